@@ -58,11 +58,13 @@ type MigrateRequest struct {
 	// Mappings gives the id of each active element its id in that definition.
 	Mappings  map[string]string
 	RequestID string
+	// MapUnchanged also maps each other element that keeps its id, type and place, unless Mappings gives it an empty id.
+	MapUnchanged bool
 }
 
 // Migrate moves an instance to another definition.
 func (c *Client) Migrate(ctx context.Context, r MigrateRequest) error {
-	op := &api.Migrate{InstanceKey: uint64(r.InstanceKey), DefinitionKey: uint64(r.DefinitionKey)}
+	op := &api.Migrate{InstanceKey: uint64(r.InstanceKey), DefinitionKey: uint64(r.DefinitionKey), MapUnchanged: r.MapUnchanged}
 	for _, source := range slices.Sorted(maps.Keys(r.Mappings)) {
 		op.Mappings = append(op.Mappings, &api.ElementMapping{SourceId: source, TargetId: r.Mappings[source]})
 	}

@@ -153,11 +153,13 @@ func (c *Client) SendMessage(ctx context.Context, r SendMessageRequest) error {
 type CancelRequest struct {
 	InstanceKey int64
 	RequestID   string
+	// SkipListeners ends it without the canceling listeners of its user tasks, even if those are running.
+	SkipListeners bool
 }
 
 // Cancel terminates an instance.
 func (c *Client) Cancel(ctx context.Context, r CancelRequest) error {
-	op := &api.Cancel{InstanceKey: uint64(r.InstanceKey)}
+	op := &api.Cancel{InstanceKey: uint64(r.InstanceKey), SkipListeners: r.SkipListeners}
 	_, err := c.write(ctx, r.RequestID, &api.Request{Op: &api.Request_Cancel{Cancel: op}})
 	return err
 }

@@ -30,5 +30,5 @@ These constants stay, because stock clients require the members and Millrace has
 ## The documents' caveats
 
 Rereading those of `55b86ba7` found four that hid a wrong result and are mended: DMN's types, children and business ids, long values under a pattern, and `batch create resolve --error`, which resolved other incidents too.
-One [is open](bugs/2027-01-08-resent-cancellation-skips-listeners.md). We left three as they are. The Java client's empty list cannot be told from no list.
+One [was mended later](bugs/2027-01-08-resent-cancellation-skips-listeners.md). We left three as they are. The Java client's empty list cannot be told from no list.
 Resuming a process with its instances is asked to resume them all. A search of variables shows ended scopes only on request, so that it shows what an instance has now.

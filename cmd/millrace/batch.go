@@ -44,8 +44,9 @@ var batchActions = map[string]batchAction{
 // batchFlags holds the flags of `millrace batch create`.
 type batchFlags struct {
 	filter          instanceFilter
-	target          uint64
-	mappings, moves map[string]string
+	migration       migrationFlags
+	moves           map[string]string
+	skipListeners   bool
 	confirmed, wait bool
 }
 
@@ -61,8 +62,8 @@ func createBatchCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}, f.create)
 	f.filter.addFlags(cmd)
-	cmd.Flags().Uint64Var(&f.target, "to", 0, "for migrate: the key of the target process definition")
-	cmd.Flags().StringToStringVar(&f.mappings, "map", nil, "for migrate: SOURCE=TARGET, the ids of an element in the two definitions")
+	f.migration.addFlags(cmd, "for migrate: ")
+	cmd.Flags().BoolVar(&f.skipListeners, "skip-listeners", false, "for cancel: "+skipListenersUsage)
 	cmd.Flags().StringToStringVar(&f.moves, "move", nil, "for modify: SOURCE=TARGET, an element to terminate and one to activate in its place")
 	cmd.Flags().BoolVar(&f.confirmed, "yes", false, "begin the operation; without this, its instances are only counted")
 	cmd.Flags().BoolVar(&f.wait, "wait", false, "wait until it has ended, and fail unless it changed all its instances")
@@ -79,8 +80,10 @@ func instructions(pairs map[string]string) []map[string]string {
 
 func (f *batchFlags) body(action string) (map[string]any, error) {
 	switch {
-	case (action == "migrate") != (f.target != 0), action != "migrate" && len(f.mappings) > 0:
-		return nil, errors.New("migrate needs --to, and only migrate takes --to and --map")
+	case (action == "migrate") != (f.migration.target != 0), action != "migrate" && (len(f.migration.mappings) > 0 || f.migration.unchanged):
+		return nil, errors.New("migrate needs --to, and only migrate takes --to, --map and --map-unchanged")
+	case action != "cancel" && f.skipListeners:
+		return nil, errors.New("only cancel takes --skip-listeners")
 	case (action == "modify") != (len(f.moves) > 0):
 		return nil, errors.New("modify needs --move, and only modify takes it")
 	}
@@ -90,7 +93,10 @@ func (f *batchFlags) body(action string) (map[string]any, error) {
 		body["endedAgo"] = f.filter.endedAgo.Milliseconds()
 	}
 	if action == "migrate" {
-		body["migrationPlan"] = migrationPlan(f.target, f.mappings)
+		body["migrationPlan"] = f.migration.plan()
+	}
+	if f.skipListeners {
+		body["skipListeners"] = true
 	}
 	if action == "modify" {
 		body["moveInstructions"] = instructions(f.moves)

@@ -63,16 +63,29 @@ func migrateCommand() *cobra.Command {
 		Example: "  millrace migrate 4503599627370504 --to 42 --map book-carrier=reserve",
 		Args:    cobra.ExactArgs(1),
 	}
-	target := cmd.Flags().Uint64("to", 0, "the key of the target process definition")
-	mappings := cmd.Flags().StringToString("map", nil, "SOURCE=TARGET, the ids of an active element in the two definitions")
+	var f migrationFlags
+	f.addFlags(cmd, "")
 	_ = cmd.MarkFlagRequired("to") // The flag exists.
 	return remoteWriteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
-		return r.changeInstance(ctx, args[0], "migration", migrationPlan(*target, *mappings), "Migrated")
+		return r.changeInstance(ctx, args[0], "migration", f.plan(), "Migrated")
 	})
 }
 
-func migrationPlan(target uint64, mappings map[string]string) map[string]any {
-	return map[string]any{"targetProcessDefinitionKey": rest.Key(target), "mappingInstructions": instructions(mappings)}
+// migrationFlags describes the migration of one instance, or of a batch.
+type migrationFlags struct {
+	target    uint64
+	mappings  map[string]string
+	unchanged bool
+}
+
+func (f *migrationFlags) addFlags(cmd *cobra.Command, when string) {
+	cmd.Flags().Uint64Var(&f.target, "to", 0, when+"the key of the target process definition")
+	cmd.Flags().StringToStringVar(&f.mappings, "map", nil, when+"SOURCE=TARGET, the ids of an element in the two definitions, or SOURCE= for no target")
+	cmd.Flags().BoolVar(&f.unchanged, "map-unchanged", false, when+"also map each other element that keeps its id, type and place")
+}
+
+func (f *migrationFlags) plan() map[string]any {
+	return map[string]any{"targetProcessDefinitionKey": rest.Key(f.target), "mappingInstructions": instructions(f.mappings), "mapUnchanged": f.unchanged}
 }
 
 // changeInstance posts to a route of one instance, and reports the outcome.

@@ -36,6 +36,9 @@ func fingerprint(req *api.Request) uint64 {
 		f = f.number(4).text(op.SendMessage.Name).variables(op.SendMessage.Variables)
 	case *api.Request_Cancel:
 		f = f.number(5)
+		if op.Cancel.SkipListeners {
+			f = f.number(1)
+		}
 	case *api.Request_CompleteJob:
 		f = f.number(6).variables(op.CompleteJob.Variables)
 		if op.CompleteJob.Verdict != nil {

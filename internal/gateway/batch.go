@@ -30,7 +30,9 @@ func (c *check) batchPlan(p *api.BatchPlan) {
 	sources := map[string]bool{}
 	for _, mapping := range p.Mappings {
 		c.required("source element id", mapping.SourceId)
-		c.required("target element id", mapping.TargetId)
+		if modifies || mapping.TargetId != "" {
+			c.required("target element id", mapping.TargetId)
+		}
 		if sources[mapping.SourceId] {
 			c.invalid("element %.40q is the source of two instructions: give one", mapping.SourceId)
 		}

@@ -32,6 +32,6 @@ func (c *check) migrate(m *api.Migrate) {
 	c.count("mapping instruction", len(m.Mappings))
 	for _, mapping := range m.Mappings {
 		c.required("source element id", mapping.SourceId)
-		c.required("target element id", mapping.TargetId)
+		c.optional("target element id", mapping.TargetId)
 	}
 }

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
@@ -25,23 +26,39 @@ type proposer struct {
 
 // ProposeMigration maps each element to the one that has its id and can take over from it, unless the request has chosen otherwise.
 func ProposeMigration(from, to *bpmn.Process, req *api.ProposeMigration) (*api.MigrationProposal, *Refusal) {
-	mapped := slices.DeleteFunc(slices.Clone(req.Chosen), func(m *api.ElementMapping) bool { return m.TargetId == "" })
-	if refusal := newMigrationPlan(from, to).read(mapped); refusal != nil {
+	if refusal := newMigrationPlan(from, to).read(req.Chosen); refusal != nil {
 		return nil, refusal
 	}
-	p := &proposer{migrationPlan: newMigrationPlan(from, to), chosen: map[string]string{}, asked: map[string]bool{}, proposal: new(api.MigrationProposal)}
-	for _, m := range req.Chosen {
-		p.chosen[m.SourceId] = m.TargetId
-	}
+	p := newProposer(from, to, req.Chosen)
 	for _, id := range req.CandidatesFor {
 		p.asked[id] = true
 	}
-	p.findHandlers()
 	p.proposeElements()
 	p.proposeFlows()
 	p.proposeCompensations()
 	p.listNewEvents()
 	return p.proposal, nil
+}
+
+func newProposer(from, to *bpmn.Process, chosen []*api.ElementMapping) *proposer {
+	p := &proposer{migrationPlan: newMigrationPlan(from, to), chosen: map[string]string{}, asked: map[string]bool{}, proposal: new(api.MigrationProposal)}
+	for _, m := range chosen {
+		p.chosen[m.SourceId] = m.TargetId
+		p.add(m.SourceId, m.TargetId)
+	}
+	p.findHandlers()
+	return p
+}
+
+// imply returns the part of a proposal that a migration takes for granted. The compensations always belong to that.
+func (p *migrationPlan) imply(req *api.Migrate) map[string]string {
+	rest := newProposer(p.from, p.to, req.Mappings)
+	rest.questions = maxQuestions // Nobody needs candidates.
+	if req.MapUnchanged {
+		rest.proposeElements()
+	}
+	rest.proposeCompensations()
+	return rest.ids
 }
 
 // drawn returns the elements that a mapping can name, apart from compensation boundary events.
@@ -120,20 +137,25 @@ func (p *proposer) proposeFlows() {
 	}
 }
 
-// proposeCompensations lets a compensation boundary event follow its activity. Only if that has no mapping does its own id count.
+// proposeCompensations lets a compensation boundary event follow its activity. If that has no mapping, the activity's
+// id counts, or else the event's own, unless that leads to an activity to which another one is mapped.
 func (p *proposer) proposeCompensations() {
-	ofActivity := map[*bpmn.Element]*bpmn.Element{}
+	ofActivity := map[string]*bpmn.Element{}
 	for _, e := range p.to.Elements {
 		if compensates(e) {
-			ofActivity[e.AttachedTo] = e
+			ofActivity[e.AttachedTo.ID] = e
 		}
+	}
+	taken := map[string]bool{}
+	for _, e := range p.from.Elements {
+		taken[p.ids[e.ID]] = true
 	}
 	for _, e := range p.from.Elements {
 		if !compensates(e) {
 			continue
 		}
-		obvious := p.to.Element(e.ID)
-		if activity := p.element(e.AttachedTo); activity != nil {
+		obvious := cmp.Or(ofActivity[e.AttachedTo.ID], p.to.Element(e.ID))
+		if activity := p.ids[e.AttachedTo.ID]; activity != "" || compensates(obvious) && taken[obvious.AttachedTo.ID] {
 			obvious = ofActivity[activity]
 		}
 		p.proposeAmong(e, api.ProposedMapping_NOT_COMPENSATED, obvious, p.to.Elements, compensates)

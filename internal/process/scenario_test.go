@@ -195,7 +195,7 @@ func (s *scenario) input(doc []byte) input {
 		return request((*Runner).Send, &api.SendMessage{Name: arg[string](s, "name"), Variables: doc})
 	}
 	require.Equal(s.t, "cancel", s.d.Cmd)
-	return cancel
+	return request((*Runner).Cancel, &api.Cancel{SkipListeners: s.d.HasArg("skip-listeners")})
 }
 
 func (s *scenario) waitsAt() []*Wait {

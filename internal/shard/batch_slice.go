@@ -111,9 +111,11 @@ func (r *sliceRun) change(i *instance, turn *record.BatchTurn) bool {
 	var req api.Request
 	switch r.plan.Type {
 	case api.BatchPlan_CANCEL_PROCESS_INSTANCE:
-		req.Op = &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: i.Key}}
+		req.Op = &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: i.Key, SkipListeners: r.plan.SkipListeners}}
 	case api.BatchPlan_MIGRATE_PROCESS_INSTANCE:
-		req.Op = &api.Request_Migrate{Migrate: &api.Migrate{InstanceKey: i.Key, DefinitionKey: r.plan.DefinitionKey, Mappings: r.plan.Mappings}}
+		req.Op = &api.Request_Migrate{Migrate: &api.Migrate{
+			InstanceKey: i.Key, DefinitionKey: r.plan.DefinitionKey, Mappings: r.plan.Mappings, MapUnchanged: r.plan.MapUnchanged,
+		}}
 	case api.BatchPlan_MODIFY_PROCESS_INSTANCE:
 		modify := r.modification(i)
 		if len(modify.Terminate) == 0 {

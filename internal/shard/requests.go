@@ -217,9 +217,9 @@ func (ir *instanceRequests) run(inst *process.Instance, req *api.Request, cause 
 		return ir.runner.ActivateAdHoc(inst, cause, op.ActivateAdHoc)
 	case *api.Request_Cancel:
 		if ir.isOrphan(inst) {
-			return ir.runner.Terminate(inst, cause), nil
+			return ir.runner.Terminate(inst, cause, op.Cancel.SkipListeners), nil
 		}
-		return ir.runner.Cancel(inst, cause)
+		return ir.runner.Cancel(inst, cause, op.Cancel)
 	default:
 		return nil, &process.Refusal{Code: api.Code_INVALID_ARGUMENT, Detail: "this request is not a write"}
 	}

@@ -52,7 +52,9 @@ func ofInstance(inst *process.Instance) search.Facts {
 		case api.FieldState:
 			return c.Texts(inst.ShownState().String())
 		case api.FieldHasIncident:
-			return c.Truth(inst.Summary().HasIncident)
+			return c.Truth(inst.HasIncident())
+		case api.FieldHasOwnIncident:
+			return c.Truth(inst.HasOwnIncident())
 		case api.FieldParentKey:
 			return c.Optional(int64(inst.Caller.Instance))
 		case api.FieldParentElementKey:

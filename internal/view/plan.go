@@ -93,7 +93,7 @@ func (v *View) unionClause(branches []search.Filter) (union clause) {
 // withoutIncident is the facts of whatever has no incident.
 func withoutIncident(c search.Condition) search.Verdict {
 	switch c.Field {
-	case api.FieldHasIncident:
+	case api.FieldHasIncident, api.FieldHasOwnIncident:
 		return c.Truth(false)
 	case api.FieldErrorMessage:
 		return c.Texts()
@@ -138,10 +138,8 @@ func (v *View) ofTerm(kind api.Search_Kind, term index.Term) search.Facts {
 			return c.Presence(term.Has(index.Child))
 		case c.Field == api.FieldHasIncident && (of == index.HasIncident || of == index.Incident):
 			return c.Truth(true)
-		case api.FiltersIncidents(c.Field) && of == index.HasIncident && term.Value() == onlyBelow:
-			return search.Fails
-		case c.Field == api.FieldIncidentElementID && of == index.HasIncident:
-			return c.Presence(true)
+		case c.Field == api.FieldHasOwnIncident && of == index.HasIncident:
+			return c.Truth(term.Value() != onlyBelow)
 		case c.Field == api.FieldDefinitionName || c.Field == api.FieldDefinitionTag:
 			process := v.processOf(term)
 			return search.OfModel(process.processName, process.versionTag)(c)

@@ -3,7 +3,9 @@
 **How it showed.** By rereading the documents' caveats. A second cancellation is how an operator ends an instance whose listeners never answer.
 A stock client that resends a cancellation after a lost reply has no request id, so its repeat does the same, and the listeners' jobs are cancelled.
 
-**Still open.** Skipping the listeners should take an explicit option, and a plain repeat should change nothing. That changes a documented way to end an instance, in the API, the command line and the console.
-A repeat with the same request id is safe.
+**Fix.** Skipping the listeners takes the option `skipListeners`, which also works on the first cancellation. A plain repeat changes nothing.
+It gets 404, because that is what a client that resends already expects. Success would have let a script that relies on the old meaning believe that the instance had ended, while the refusal names the option.
 
-**Test.** `TestAResentCancellationLeavesTheCancelingListenersTheirJobs` in `internal/process/repeated_cancel_test.go` is expected to fail.
+**An option that lost.** We could have kept the old meaning for a repeat that comes late, or with a request id of its own. A client can resend at any time, and two callers can cancel one order, so both were guesses.
+
+**Test.** `internal/process/repeated_cancel_test.go`.

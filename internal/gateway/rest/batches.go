@@ -19,6 +19,11 @@ type batchRequest struct {
 	EndedAgo *int64         `json:"endedAgo,omitempty" doc:"The age in milliseconds from which filter.endDate was worked out. A repeat is then compared by this, and keeps the first request's date."`
 }
 
+type batchCancellationRequest struct {
+	batchRequest
+	cancellationRequest
+}
+
 type batchMigrationRequest struct {
 	batchRequest
 	MigrationPlan migrationRequest `json:"migrationPlan"`
@@ -101,10 +106,17 @@ func resolveIncidentsOfInstance(c *call, _ *emptyRequest) *api.Request {
 	return createBatch(&api.BatchPlan{Type: api.BatchPlan_RESOLVE_INCIDENT, Conditions: []*api.Condition{c.withDescendants()}, ForInstance: c.path("key")})
 }
 
+func cancelBatch(c *call, b *batchCancellationRequest) *api.Request {
+	plan := b.plan(c, api.BatchPlan_CANCEL_PROCESS_INSTANCE)
+	plan.SkipListeners = b.SkipListeners
+	return createBatch(plan)
+}
+
 func migrateBatch(c *call, b *batchMigrationRequest) *api.Request {
 	plan := b.plan(c, api.BatchPlan_MIGRATE_PROCESS_INSTANCE)
 	plan.DefinitionKey = uint64(b.MigrationPlan.TargetProcessDefinitionKey)
 	plan.Mappings = mappingsOf(b.MigrationPlan.MappingInstructions)
+	plan.MapUnchanged = b.MigrationPlan.MapUnchanged
 	return createBatch(plan)
 }
 
@@ -124,6 +136,7 @@ func batchCreatedOf(resp *api.Response) BatchCreated { return batchReply(resp).B
 
 type batchPreviewRequest struct {
 	batchRequest
+	cancellationRequest
 	BatchOperationType string               `json:"batchOperationType"`
 	MigrationPlan      migrationRequest     `json:"migrationPlan,omitzero"`
 	MoveInstructions   []mappingInstruction `json:"moveInstructions,omitempty"`

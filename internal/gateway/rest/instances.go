@@ -83,8 +83,12 @@ func startedOf(req *api.Request, resp *api.Response) Started {
 
 type emptyRequest struct{}
 
-func cancel(c *call, _ *emptyRequest) *api.Request {
-	return &api.Request{Op: &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: c.path("key")}}}
+type cancellationRequest struct {
+	SkipListeners bool `json:"skipListeners,omitempty" doc:"End the instance at once, without the canceling listeners of its user tasks, even if those are running."`
+}
+
+func cancel(c *call, b *cancellationRequest) *api.Request {
+	return &api.Request{Op: &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: c.path("key"), SkipListeners: b.SkipListeners}}}
 }
 
 type resolutionRequest struct {

@@ -33,11 +33,10 @@ type ProposedMapping struct {
 
 func proposalOf(req *api.Request, resp *api.Response) MigrationProposal {
 	proposal := resp.GetMigrationProposal()
-	plan := migrationRequest{Key(req.GetProposeMigration().GetTargetKey()), []mappingInstruction{}}
+	asked := req.GetProposeMigration()
+	chosen := list(asked.GetChosen(), func(m *api.ElementMapping) mappingInstruction { return mappingInstruction{m.SourceId, m.TargetId} })
+	plan := migrationRequest{Key(asked.GetTargetKey()), chosen, true}
 	elements := list(proposal.GetMappings(), func(m *api.ProposedMapping) ProposedMapping {
-		if m.TargetId != "" {
-			plan.MappingInstructions = append(plan.MappingInstructions, mappingInstruction{m.SourceId, m.TargetId})
-		}
 		return ProposedMapping{m.SourceId, NullableText(m.TargetId), m.IfUnmapped.String(), append([]string{}, m.Candidates...)}
 	})
 	return MigrationProposal{plan, elements, append([]string{}, proposal.GetNewEventIds()...)}

@@ -49,7 +49,8 @@ func (a activateInstruction) activation() *api.Activation {
 
 type migrationRequest struct {
 	TargetProcessDefinitionKey Key                  `json:"targetProcessDefinitionKey"`
-	MappingInstructions        []mappingInstruction `json:"mappingInstructions"`
+	MappingInstructions        []mappingInstruction `json:"mappingInstructions" doc:"An empty target leaves its source unmapped."`
+	MapUnchanged               bool                 `json:"mapUnchanged,omitempty" doc:"Also map each other element that keeps its id, type and place."`
 }
 
 type mappingInstruction struct {
@@ -60,6 +61,6 @@ type mappingInstruction struct {
 func migrate(c *call, b *migrationRequest) *api.Request {
 	return &api.Request{Op: &api.Request_Migrate{Migrate: &api.Migrate{
 		InstanceKey: c.path("key"), DefinitionKey: uint64(b.TargetProcessDefinitionKey),
-		Mappings: mappingsOf(b.MappingInstructions),
+		Mappings: mappingsOf(b.MappingInstructions), MapUnchanged: b.MapUnchanged,
 	}}}
 }

@@ -69,7 +69,7 @@ var routes = []route{
 
 	{"POST", "/v2/process-instances/{key}/deletion", api.RoleAdmin, "Erase an ended instance", withBody(erase), noContent},
 	{"POST", "/v2/process-instances/cancellation", api.RoleWrite, "Cancel instances by filter",
-		withBody(filterBatch(api.BatchPlan_CANCEL_PROCESS_INSTANCE)), replyOf(batchCreatedOf)},
+		withBody(cancelBatch), replyOf(batchCreatedOf)},
 	{"POST", "/v2/process-instances/incident-resolution", api.RoleWrite, "Resolve incidents by filter",
 		withBody(filterBatch(api.BatchPlan_RESOLVE_INCIDENT)), replyOf(batchCreatedOf)},
 	{"POST", "/v2/process-instances/{key}/incident-resolution", api.RoleWrite, "Resolve the incidents of an instance and of those that it has called",

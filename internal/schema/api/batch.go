@@ -27,8 +27,7 @@ func (p *BatchPlan) Selection() []*Condition {
 	case BatchPlan_CANCEL_PROCESS_INSTANCE:
 		require(FieldParentKey, Condition_ABSENT) // A child ends with its parent.
 	case BatchPlan_RESOLVE_INCIDENT:
-		require(FieldHasIncident, Condition_IN, &Operand{Number: 1})
-		require(FieldIncidentElementID, Condition_PRESENT) // It must be the instance's own.
+		require(FieldHasOwnIncident, Condition_IN, &Operand{Number: 1})
 	case BatchPlan_MIGRATE_PROCESS_INSTANCE:
 		require(FieldDefinitionKey, Condition_NOT_IN, &Operand{Number: int64(p.DefinitionKey)})
 	case BatchPlan_MODIFY_PROCESS_INSTANCE:

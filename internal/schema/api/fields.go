@@ -42,6 +42,7 @@ const (
 	FieldFollowUpDate        = "followUpDate"
 	FieldHasFailed           = "hasFailedWithRetriesLeft"
 	FieldHasIncident         = "hasIncident"
+	FieldHasOwnIncident      = "hasOwnIncident"
 	FieldHasStartForm        = "hasStartForm"
 	FieldIncidentElementID   = "incidentElementId"
 	FieldIncidentMessage     = "incidentErrorMessage"
@@ -115,7 +116,7 @@ var Fields = map[Search_Kind]map[string]Datatype{
 	Search_INSTANCES: ofInstance(map[string]Datatype{
 		FieldState: Text, FieldHasIncident: Truth, FieldStartDate: Time, FieldEndDate: Time, FieldElementID: Text,
 		FieldErrorMessage: Text, FieldParentKey: Key, FieldParentElementKey: Key, FieldVariables: Text, FieldTags: Text, FieldDefinitionName: Text,
-		FieldIncidentElementID: Text, FieldIncidentMessage: Text, FieldDefinitionTag: Text,
+		FieldHasOwnIncident: Truth, FieldIncidentElementID: Text, FieldIncidentMessage: Text, FieldDefinitionTag: Text,
 	}),
 	Search_INCIDENTS: ofInstance(map[string]Datatype{
 		FieldIncidentKey: Key, FieldErrorType: Text, FieldErrorMessage: Text, FieldElementID: Text,
