@@ -9,7 +9,7 @@ We gave a child's index entry a term for its root and one for its business id. T
 The first version gathered the children for a look-up, and fell back to a full scan beyond 256 pages. Making the terms one more clause of the ordinary index search removed that bound and half of the code.
 The cost of the two terms for each child has not been measured.
 
-A child in the middle of a tree has no term, so its descendants are listed level by level, up to 900. `hasIncident` [is still the instance's own](bugs/2027-01-08-caller-not-marked-stuck.md).
+A child in the middle of a tree has no term, so its descendants are listed level by level, up to 900. `hasIncident` [is reported upwards](bugs/2027-01-08-caller-not-marked-stuck.md).
 
 ## The audit (false-empty-searches)
 
@@ -30,5 +30,5 @@ These constants stay, because stock clients require the members and Millrace has
 ## The documents' caveats
 
 Rereading those of `55b86ba7` found four that hid a wrong result and are mended: DMN's types, children and business ids, long values under a pattern, and `batch create resolve --error`, which resolved other incidents too.
-One [is open](bugs/2027-01-08-resent-cancellation-skips-listeners.md). We left three as they are. The Java client's empty list cannot be told from no list.
+One [was mended later](bugs/2027-01-08-resent-cancellation-skips-listeners.md). We left three as they are. The Java client's empty list cannot be told from no list.
 Resuming a process with its instances is asked to resume them all. A search of variables shows ended scopes only on request, so that it shows what an instance has now.
