@@ -39,6 +39,8 @@ func describeInput(in *record.Input) (requestID, what string, variables []byte) 
 		return req.RequestId, fmt.Sprint("completion of job ", req.GetCompleteJob().JobKey), req.GetCompleteJob().Variables
 	case req.GetFailJob() != nil:
 		return req.RequestId, fmt.Sprint("failure of job ", req.GetFailJob().JobKey), req.GetFailJob().Variables
+	case req.GetSetVariables() != nil:
+		return req.RequestId, "variables", req.GetSetVariables().Variables
 	case req != nil:
 		return req.RequestId, fmt.Sprint("error of job ", req.GetThrowError().JobKey), req.GetThrowError().Variables
 	case in.Signal != nil:

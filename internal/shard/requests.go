@@ -100,10 +100,14 @@ func (ir *instanceRequests) take(i *instance, cmd *record.Command) Result {
 	if i == nil {
 		return notFound(noun, target)
 	}
-	if _, exists := i.PathOfKey(target); exists && i.Suspended() && !isRepair(req) && (i.Running() || ir.suspensions.hasInputsAhead(i)) {
+	_, exists := i.PathOfKey(target)
+	if exists && i.Suspended() && !isRepair(req) && (i.Running() || ir.suspensions.hasInputsAhead(i)) {
 		return refuse(api.Code_INVALID_STATE, "instance %d is suspended, and has earlier inputs to take first: resume it, and try again", i.Key)
 	}
 	isEarly := req.GetSetVariables() != nil && i.ShownState() == api.State_SUSPENDED && ir.suspensions.hasInputsAhead(i)
+	if isEarly && exists && i.Watches(req.GetSetVariables().Variables) { // The condition's event must not pass earlier inputs.
+		return ir.families.dispatch.park(i, &record.Input{Request: cmd, At: ir.meta.Now, Block: ir.meta.Block})
+	}
 	if isEarly && !ir.canPark(i, req.SizeVT()) {
 		return noRoomToPark(i)
 	}

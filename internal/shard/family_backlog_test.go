@@ -1,0 +1,75 @@
+package shard
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+)
+
+func TestASuspendedInstanceQueuesMoreResultsThanItsVariablesHaveRoomFor(t *testing.T) {
+	c := newBoundedCluster(t)
+	c.deploy("p", "scan: serviceTask; job scan\nlog: scriptTask; script route =append(route, depot)\nscan -> log"+strings.Repeat("\nstart -> scan", 7))
+	key := c.must("r", "k1", start("p", "", []byte(`{"route":[]}`)))
+	c.must("suspend", "", suspension(key, false))
+	for n, job := range c.jobsOf(key) {
+		require.True(t, c.acknowledged(fmt.Sprint(n), complete(job, fmt.Appendf(nil, `{"depot":%d,"photo":%q}`, n, strings.Repeat("x", 1_000_000)))))
+	}
+	c.must("resume", "", suspension(key, true))
+	c.settle()
+	require.True(t, strings.Contains(string(c.describe(key).Variables), `"route":[0,1,2,3,4,5,6]`))
+}
+
+func TestAQueuedSignalWithLargeVariablesReachesManyWaitsInBoundedEntries(t *testing.T) {
+	const waits = 100
+	c := newBoundedCluster(t)
+	c.deploy("p", "wait: intermediateCatchEvent; signal s2; output seen =true\nwait -> end"+strings.Repeat("\nstart -> wait", waits))
+	key := c.must("r", "k1", start("p", "", nil))
+	c.settle()
+	c.must("suspend", "", suspension(key, false))
+	c.must("g", "", broadcast("s2", padded("photo", 500_000)))
+	c.settle()
+	before := c.home(key).store.DirtyBytes()
+	c.must("resume", "", suspension(key, true))
+	c.settle()
+	require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State)
+	require.InDelta(t, before, c.home(key).store.DirtyBytes(), 5*500_000, "the variables are not stored for each wait")
+}
+
+func TestRequestsBesideAnEndlessLoopAreAcknowledgedOnceTheyHaveDrainedTheInbox(t *testing.T) {
+	t.Parallel()
+	c := newDayLongCluster(t)
+	c.deploy("p", "spin: task\nc: receiveTask; message c k2\nd: receiveTask; message d k2\nwork: serviceTask; job work\n"+
+		"a: boundaryEvent; on work; message a k2; non-interrupting\nb: boundaryEvent; on work; message b k2; non-interrupting\n"+
+		"start -> c -> work\nb -> d\nstart -> spin -> spin")
+	network := newHoldingNetwork(c, 1)
+	require.True(t, network.acknowledgedWithin(100, "r", start("p", "", nil)))
+	key := c.allInstances()[0]
+	for name := range strings.FieldsSeq("e f g h i j k l m n o p q r s t u v a b c") {
+		require.True(t, network.acknowledgedWithin(100, "send "+name, send(key, name, nil)), name)
+	}
+	require.NotEmpty(t, c.shards[1].mailboxes.load(keys.SlotOf(testSalt, "k2"), "d", "k2", "").Consumers)
+}
+
+func TestAWriteThatAConditionWatchesIsQueuedOnlyBehindEarlierInputs(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "work: serviceTask; job work\nalarm: boundaryEvent; on work; when =n = 1\nrest: serviceTask; job rest\nstart -> work -> rest")
+	key := c.must("r", "k1", start("p", "", nil))
+	c.must("suspend", "", suspension(key, false))
+	c.must("at once", "", set(key, numbered(0)))
+	c.must("done", "", complete(c.jobsOf(key)[0], nil))
+	for range 2 {
+		require.True(t, c.acknowledged("queued", set(key, numbered(1))))
+	}
+	require.JSONEq(t, `{"n":0}`, string(c.describe(key).Variables))
+	require.Equal(t, 2, c.countEvents(key, "INPUT_QUEUED"))
+	c.must("resume", "", suspension(key, true))
+	c.settle()
+	require.Contains(t, c.openJobs(), "rest")
+	require.JSONEq(t, `{"n":1}`, string(c.describe(key).Variables))
+	c.mustLeaveNothing()
+}
