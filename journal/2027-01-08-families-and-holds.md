@@ -68,7 +68,7 @@ An early publication costs 1.1 log entries on 12 shards and on 96.
 
 An instance whose every input opens a new message wait now takes one input for each round trip, where it used to take them
 as fast as they came. `TestABusyInstanceAcknowledgesEachRequestInItsTurn` offered one request every 30 ms and expected half
-to be acknowledged meanwhile. It now expects a tenth. This follows from rule 2, since the new wait may be owed a message.
+to be acknowledged meanwhile. It now expects a fifth. This follows from rule 2, since the new wait may be owed a message.
 The items of a parallel multi-instance are exempt.
 
 Two known issues end only by the contract's new wording, and behave as before: `taken-after-time-to-live` and

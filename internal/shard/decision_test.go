@@ -87,9 +87,12 @@ func TestATimerMovesItsInstanceOnWhileAnotherPathWaitsForTheCatalog(t *testing.T
 	c.deployDecisions("one: =1")
 	c.deploy("p", "rule: businessRuleTask; with calledDecision decisionId one resultVariable n\n"+
 		"nap: intermediateCatchEvent; duration PT1S\nwork: serviceTask; job work\nstart -> rule\nstart -> nap -> work")
+	c.must("first use", "k1", start("p", "", nil))
+	c.cannotResolve = true
 	instance := c.must("r", "k1", start("p", "", nil))
 	c.now += 10 * second
-	c.workOff() // No envelope is carried, and the catalog is not asked.
+	c.workOff() // No envelope is carried, and the catalog does not answer.
+	require.False(t, c.describe(instance).Summary.HasIncident)
 	require.True(t, c.hasEvent(instance, "TIMER_FIRED"))
 	movedOn := c.hasEvent(instance, "JOB_CREATED")
 	c.settle()
@@ -149,6 +152,8 @@ func TestAResultMovesItsInstanceOnWhileAnotherPathWaitsForTheCatalog(t *testing.
 	c.deployDecisions("one: =1")
 	c.deploy("p", "rule: businessRuleTask; with calledDecision decisionId one resultVariable n\n"+
 		"first: serviceTask; job first\nsecond: serviceTask; job second\nstart -> rule\nstart -> first -> second")
+	c.must("stop", "", cancel(c.must("first use", "k1", start("p", "", nil))))
+	c.cannotResolve = true
 	c.must("r", "k1", start("p", "", nil))
 	c.must("c", "", complete(c.openJobs()["first"], numbered(1)))
 	movedOn := c.openJobs()["second"] != 0

@@ -62,6 +62,36 @@ func TestALowDiskLetsALongMultiInstanceActivityEnd(t *testing.T) {
 	knownissue.Expect(t, "low-disk-stops-finite-work", func(t testing.TB) { require.Empty(t, incidents) })
 }
 
+// The instance needs two round trips for each signal, and gets one every 30 ms.
+func TestSignalsThatOutrunAnInstanceAreRefusedOrArriveInTime(t *testing.T) {
+	const signals = 250
+	c := newDayLongCluster(t)
+	c.deploy("p", "work: serviceTask; job work\non: boundaryEvent; on work; signal s3; non-interrupting\n"+
+		"take: receiveTask; message kept =string(n)\nsent: receiveTask; message sent =string(n)\nstart -> work\non -> take -> sent")
+	instance := c.must("r", "k1", start("p", "", nil))
+	for n := range signals {
+		c.must("m", "", publish("kept", fmt.Sprint(n), hour, nil))
+	}
+	c.settle()
+	network := newHoldingNetwork(c, 1)
+	sentAt := map[string]int64{}
+	for n := range signals {
+		if c.submit(c.command(fmt.Sprint(n), "", broadcast("s3", numbered(n)))).Key != 0 {
+			sentAt[fmt.Sprint(n)] = c.now
+		}
+		network.advance(3)
+	}
+	network.advance(3000)
+	require.Len(t, c.signalsReceivedBy(instance), len(sentAt))
+	var longest int64
+	for _, e := range c.journal(instance, 1) {
+		if e.Type == "SIGNAL_RECEIVED" {
+			longest = max(longest, e.Time-sentAt[e.RequestId])
+		}
+	}
+	knownissue.Expect(t, "unfit-signals-accepted", func(t testing.TB) { require.LessOrEqual(t, longest, int64(5*second)) })
+}
+
 // acknowledgedWithin reports whether a request is acknowledged before some ticks have passed.
 func (n *holdingNetwork) acknowledgedWithin(ticks int, id string, req *api.Request) (acknowledged bool) {
 	n.ask(id, req, func() { acknowledged = true })
