@@ -72,7 +72,7 @@ to be acknowledged meanwhile. It now expects a fifth. This follows from rule 2, 
 The items of a parallel multi-instance are exempt.
 
 Two known issues end only by the contract's new wording, and behave as before: `taken-after-time-to-live` and
-`loop-falls-behind`. Their tests now require that behaviour. `endless-work-holds-reply` is fixed, because a run is bounded.
+`loop-falls-behind`. Their tests now require that behaviour. `endless-work-holds-reply` was wrongly called fixed, because a run is bounded: a loop of throws takes minutes to reach that bound.
 
 ## Wrong guesses that tests caught
 

@@ -92,6 +92,13 @@ func TestSignalsThatOutrunAnInstanceAreRefusedOrArriveInTime(t *testing.T) {
 	knownissue.Expect(t, "unfit-signals-accepted", func(t testing.TB) { require.LessOrEqual(t, longest, int64(5*second)) })
 }
 
+func TestAStartThatLeadsIntoAnEndlessLoopOfThrowsIsAcknowledged(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "cry: intermediateThrowEvent; signal s1\nstart -> cry -> cry")
+	acknowledged := newHoldingNetwork(c, 1).acknowledgedWithin(3000, "r", start("p", "", nil))
+	knownissue.Expect(t, "endless-work-holds-reply", func(t testing.TB) { require.True(t, acknowledged) })
+}
+
 // acknowledgedWithin reports whether a request is acknowledged before some ticks have passed.
 func (n *holdingNetwork) acknowledgedWithin(ticks int, id string, req *api.Request) (acknowledged bool) {
 	n.ask(id, req, func() { acknowledged = true })

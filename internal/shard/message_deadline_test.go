@@ -66,6 +66,18 @@ func TestATimerIsADeadlineAlthoughARequestRunsTheRestOfItsPath(t *testing.T) {
 	c.mustLeaveNothing()
 }
 
+func TestATimerThatThrowsASignalPassesNoAcknowledgedMessage(t *testing.T) {
+	const cry = "late: intermediateCatchEvent; duration PT20S\ncry: endEvent; signal s3\nstart -> late -> cry\n"
+	const paid = "paid: receiveTask; message paid k2\nstart -> paid\n"
+	for name, model := range map[string]string{
+		"on the wait's boundary":    cry + paid + "news: boundaryEvent; on paid; signal s3",
+		"before a terminate event":  cry + paid + "news: intermediateCatchEvent; signal s3\nstop: endEvent; terminate\nstart -> news -> stop",
+		"that only a child catches": cry + "call: callActivity; call listener\nstart -> call",
+	} {
+		t.Run(name, func(t *testing.T) { mustHaveDeadline(t, model) })
+	}
+}
+
 // The instruction belongs to the instance, so nothing in its model says that the timer is a deadline.
 func TestATimerThatLeadsToARuntimeInstructionIsADeadline(t *testing.T) {
 	req := start("p", "", nil)

@@ -90,11 +90,7 @@ func (r *rig) open() {
 
 func (r *rig) log(cmd *record.Command) {
 	command, _ := cmd.MarshalVT()
-	r.Propose(flow.Ticket{}, command, func(reply *wire.Reply) {
-		if reply.Status != wire.Reply_NOT_YET { // A stored request whose hold still stands gets that.
-			require.Equal(r.t, api.Code_OK, reply.Response.Code, reply.Response.Detail)
-		}
-	})
+	r.Propose(flow.Ticket{}, command, func(reply *wire.Reply) { require.Equal(r.t, api.Code_OK, reply.Response.Code, reply.Response.Detail) })
 }
 
 // store starts parcels in one commit, so that their timers are due at one instant.

@@ -27,3 +27,5 @@ In `internal/shard/barrier_circle_test.go`, so are the demands for timely answer
 **Cost.** An instance's barrier row has two more fields, and is read and often written in each step of an instance that has work left.
 
 **Review.** A second person sent bursts of requests along random paths of decisions, calls, throws and kept messages. That found [two ways to an early acknowledgement](2027-01-02-busy-instance-acknowledges-early.md), which are mended.
+
+**With families and holds.** The barrier is gone, and a run is bounded. A loop of throws still holds its reply until `RUN_TOO_LONG`, so `TestAStartThatLeadsIntoAnEndlessLoopOfThrowsIsAcknowledged` is expected to fail.
