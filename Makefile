@@ -4,11 +4,11 @@ BUF         := go run github.com/bufbuild/buf/cmd/buf@v1.76.0
 MODULE      := github.com/millrace-io/millrace
 
 # These start real nodes, which take a starved core for a fault.
-CLUSTER_TESTS := $(addprefix $(MODULE)/,internal/testing/localcluster internal/testing/verify/faults internal/testing/verify)
+CLUSTER_TESTS := $(addprefix $(MODULE)/,internal/tools/localcluster internal/tools/verify/faults internal/tools/verify)
 UNIT_TESTS     = $(filter-out $(CLUSTER_TESTS) $(MODULE)/e2e,$(shell go list ./...))
 # The race detector pays where goroutines meet: in these packages, and between the
 # loops of real nodes, which the end-to-end tests then build with it too.
-RACE_TESTS    := ./client ./internal/testing/bench ./internal/gateway/... ./internal/transport/tcp ./internal/platform/loop
+RACE_TESTS    := ./client ./internal/tools/bench ./internal/gateway/... ./internal/transport/tcp ./internal/platform/loop
 RACE_E2E      := KillingEachNode|Drained|Snapshot|EveryRoute
 # The binary under test is built by the tests, so Go's cache cannot tell when it changes.
 TEST_NODES    := go test -count 1 -timeout 40m

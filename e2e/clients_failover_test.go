@@ -11,7 +11,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/gateway"
 	"github.com/millrace-io/millrace/internal/gateway/rest"
-	"github.com/millrace-io/millrace/internal/testing/localcluster"
+	"github.com/millrace-io/millrace/internal/tools/localcluster"
 )
 
 // A desk is Kestrel's order desk and its workers, on a stock client. They reach the

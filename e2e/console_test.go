@@ -16,7 +16,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/security/auth"
 	"github.com/millrace-io/millrace/internal/security/auth/authtest"
-	"github.com/millrace-io/millrace/internal/testing/localcluster"
+	"github.com/millrace-io/millrace/internal/tools/localcluster"
 )
 
 // TestTheConsoleInABrowser gives each file of console/test a new cluster.

@@ -13,7 +13,7 @@ import (
 	"github.com/millrace-io/millrace/examples/models"
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
-	"github.com/millrace-io/millrace/internal/testing/localcluster"
+	"github.com/millrace-io/millrace/internal/tools/localcluster"
 )
 
 // launchDev runs `millrace dev` on free ports until the test ends.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/millrace-io/millrace/examples/models"
 	"github.com/millrace-io/millrace/internal/gateway/rest"
-	"github.com/millrace-io/millrace/internal/testing/localcluster"
+	"github.com/millrace-io/millrace/internal/tools/localcluster"
 )
 
 // program prepares a command that ends with the test, and whose output is shown if that fails.

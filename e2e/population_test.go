@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/millrace-io/millrace/internal/testing/bench"
+	"github.com/millrace-io/millrace/internal/tools/bench"
 )
 
 // inStep runs a benchmark as two generators that meet, and returns the first one's output.

@@ -18,7 +18,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 	"github.com/millrace-io/millrace/internal/storage/s3"
-	"github.com/millrace-io/millrace/internal/testing/localcluster"
+	"github.com/millrace-io/millrace/internal/tools/localcluster"
 )
 
 // startS3 runs the Versity gateway with the bucket "backups", and points this process and its children at it.

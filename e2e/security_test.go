@@ -16,7 +16,7 @@ import (
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 	"github.com/millrace-io/millrace/internal/security/auth/authtest"
 	"github.com/millrace-io/millrace/internal/security/login"
-	"github.com/millrace-io/millrace/internal/testing/localcluster"
+	"github.com/millrace-io/millrace/internal/tools/localcluster"
 )
 
 // foundSecure returns a cluster with TLS, tokens and the process "order".

@@ -17,7 +17,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 	"github.com/millrace-io/millrace/internal/schema/record"
-	"github.com/millrace-io/millrace/internal/testing/localcluster"
+	"github.com/millrace-io/millrace/internal/tools/localcluster"
 )
 
 // Each fixture in testdata/stored is an archive of what an earlier build wrote, with a storedRecord of what that build

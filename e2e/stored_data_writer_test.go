@@ -21,7 +21,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
-	"github.com/millrace-io/millrace/internal/testing/localcluster"
+	"github.com/millrace-io/millrace/internal/tools/localcluster"
 )
 
 var writeStored = flag.String("write-stored", "", "a new fixture to write: COMMIT-backup, COMMIT-killed or COMMIT-stopped")

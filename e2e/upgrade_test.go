@@ -14,7 +14,7 @@ import (
 	"github.com/millrace-io/millrace/internal/cluster/upgrade"
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 	"github.com/millrace-io/millrace/internal/schema/record"
-	"github.com/millrace-io/millrace/internal/testing/localcluster"
+	"github.com/millrace-io/millrace/internal/tools/localcluster"
 )
 
 // foundWith is found for another build.

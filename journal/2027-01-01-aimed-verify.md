@@ -12,7 +12,7 @@ a deadline. Others were in the record, but no rule looked for them. This work wa
 ## The decision
 
 An *episode* arranges one coincidence, under the ordinary load. Like a random round it judges nothing, and the rules remain functions of the record alone.
-So they also apply to the random schedule and to the simulation. [docs/verify.md](../internal/testing/verify/README.md#aimed-episodes) lists both.
+So they also apply to the random schedule and to the simulation. [docs/verify.md](../internal/tools/verify/README.md#aimed-episodes) lists both.
 
 | option | result |
 |---|---|

@@ -45,7 +45,7 @@ answer of the node that was lost nearest to the due time. A night in which no no
 whole night and of each second are therefore reported beside it.
 
 **`verify` filters in the server.** Following the feed of a few shards only would have left the feed's rules unchecked for most of its instances. So the feed now takes a prefix of the process id and a position to begin at. It tells an instance's
-process from the search index, which spares it the journal. The rules are unchanged, and [verify.md](../internal/testing/verify/README.md#beside-other-work) says what the audit can no longer see.
+process from the search index, which spares it the journal. The rules are unchanged, and [verify.md](../internal/tools/verify/README.md#beside-other-work) says what the audit can no longer see.
 
 ## What the rehearsals found
 

@@ -51,7 +51,7 @@ A leader's estimate of its own speed also takes in a stall. It forgets a fifth o
 
 ## What `verify` got wrong
 
-P5 says that a replica with a crawling disk is not live, but `verify` knew only of the faults that it injected. It now [measures the stalls](../internal/testing/verify/README.md#stalls-of-the-machine) of the disk
+P5 says that a replica with a crawling disk is not live, but `verify` knew only of the faults that it injected. It now [measures the stalls](../internal/tools/verify/README.md#stalls-of-the-machine) of the disk
 and of its own process. We did not infer them from the nodes' silence, because that would excuse the very defects that the rules look for. A stall of the disk does not excuse a late answer.
 
 | Run | Before | After |

@@ -14,9 +14,9 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/millrace-io/millrace/internal/platform/machine"
-	"github.com/millrace-io/millrace/internal/testing/bench"
-	"github.com/millrace-io/millrace/internal/testing/localcluster"
-	"github.com/millrace-io/millrace/internal/testing/plot"
+	"github.com/millrace-io/millrace/internal/tools/bench"
+	"github.com/millrace-io/millrace/internal/tools/localcluster"
+	"github.com/millrace-io/millrace/internal/tools/plot"
 )
 
 // These trade memory for fewer collections, which would show as latency. The ballast is never

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/millrace-io/millrace/internal/testing/bench"
+	"github.com/millrace-io/millrace/internal/tools/bench"
 )
 
 func nightCommand() *cobra.Command {

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/millrace-io/millrace/internal/testing/demo"
-	"github.com/millrace-io/millrace/internal/testing/localcluster"
+	"github.com/millrace-io/millrace/internal/tools/demo"
+	"github.com/millrace-io/millrace/internal/tools/localcluster"
 )
 
 func init() {

@@ -14,7 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/millrace-io/millrace/internal/testing/localcluster"
+	"github.com/millrace-io/millrace/internal/tools/localcluster"
 )
 
 func init() {

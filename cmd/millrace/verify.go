@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/millrace-io/millrace/internal/testing/verify"
-	"github.com/millrace-io/millrace/internal/testing/verify/faults"
-	"github.com/millrace-io/millrace/internal/testing/verify/record"
-	"github.com/millrace-io/millrace/internal/testing/verify/workload"
+	"github.com/millrace-io/millrace/internal/tools/verify"
+	"github.com/millrace-io/millrace/internal/tools/verify/faults"
+	"github.com/millrace-io/millrace/internal/tools/verify/record"
+	"github.com/millrace-io/millrace/internal/tools/verify/workload"
 )
 
 func init() { root.AddCommand(verifyCommand()) }

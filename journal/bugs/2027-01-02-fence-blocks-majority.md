@@ -14,7 +14,7 @@ In the second, A is cut off for that minute; C returns and acknowledges a write 
 If they wait, the flag does nothing.
 
 The aimed schedule of `millrace verify` sets the flag, and met this at seed 12008: one episode ended a partition, and the next killed the fence's holder 0.3 s later. A quicker release would only narrow that window.
-So the report now [puts such violations down to this issue](../../internal/testing/verify/README.md#slow-links-and-known-issues) if a node's `/readyz` names the fence and the log of faults bears it out. That explains all 658 violations in that run's record.
+So the report now [puts such violations down to this issue](../../internal/tools/verify/README.md#slow-links-and-known-issues) if a node's `/readyz` names the fence and the log of faults bears it out. That explains all 658 violations in that run's record.
 
 A [planned stop beside a dead replica](../2027-01-08-planned-stop.md) also leaves a fence, whatever the flags, until the node is back.
 

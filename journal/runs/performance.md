@@ -371,7 +371,7 @@ The p99 was about 120 ms at first, and rose to a minute as soon as the nodes beg
 
 ## Other workloads
 
-The gains over the baseline are not limited to short, small shipments. [benchmarks.md](../../internal/testing/bench/README.md#the-other-scenarios) defines the variants. The baseline and `be41a59` ran
+The gains over the baseline are not limited to short, small shipments. [benchmarks.md](../../internal/tools/bench/README.md#the-other-scenarios) defines the variants. The baseline and `be41a59` ran
 side by side on the Xeon under the same generator, and then again with their cores swapped. Other tests shared the disk.
 
 ```sh

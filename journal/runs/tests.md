@@ -143,7 +143,7 @@ All three schedules still held on `5c48dae`, in which an independent check found
 Each of the README's [known issues](../../docs/known-issues.md) has a test that states the promised behaviour inside `knownissue.Expect`. Such a test is skipped while the bug shows, and fails once
 it no longer does, so that it is then made an ordinary test. `git grep knownissue.Expect` lists them, and `go test -v` prints each expected failure.
 
-The rules of `verify` and the simulation excuse [three of those issues](../../internal/testing/verify/README.md#slow-links-and-known-issues) by name, and a report says when they have. `TestSeedsWithFences` allows for a fourth, `fence-blocks-majority`.
+The rules of `verify` and the simulation excuse [three of those issues](../../internal/tools/verify/README.md#slow-links-and-known-issues) by name, and a report says when they have. `TestSeedsWithFences` allows for a fourth, `fence-blocks-majority`.
 No fault reboots two replicas on older copies, which is `two-older-copies`. [The journal](../2027-01-02-stricter-verify.md) lists the other excuses, and the clause of the contract that grants each.
 
 One failure has no known cause. An aimed run of `verify` (seed 13, on an overloaded machine) [found a node not ready](../2027-01-01-review-of-changed-tests.md#failures-that-the-review-met) because a shard had no leader during a flood of starts.

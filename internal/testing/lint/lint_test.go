@@ -37,9 +37,9 @@ var layers = [][]string{
 	{"engine"},
 	{"sandbox"},
 	{"node", "millracetest"},
-	{"testing/localcluster", "testing/verify/record"},
-	{"testing/bench", "testing/demo", "testing/verify/check", "testing/verify/faults", "testing/verify/workload"},
-	{"testing/verify", "testing/plot"},
+	{"tools/localcluster", "tools/verify/record"},
+	{"tools/bench", "tools/demo", "tools/verify/check", "tools/verify/faults", "tools/verify/workload"},
+	{"tools/verify", "tools/plot"},
 	{"testing/sim"},
 	{"examples/workers/go", "cmd/millrace"},
 }

@@ -3,7 +3,7 @@ package sim
 import (
 	"slices"
 
-	"github.com/millrace-io/millrace/internal/testing/verify/record"
+	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
 // amendments relax the few rules that ask more than the contract does, in corner cases that only

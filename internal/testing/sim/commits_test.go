@@ -7,7 +7,7 @@ import (
 
 	"github.com/millrace-io/millrace/examples/models"
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/testing/verify/record"
+	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
 // Only the links between a shard's replicas are slow here. So each commit in a row adds one slow round trip to

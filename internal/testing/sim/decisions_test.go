@@ -9,7 +9,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/model/dmn/dmntest"
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/testing/verify/record"
+	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
 // A quote asks for the fee that it was deployed with, and twice for the latest.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/millrace-io/millrace/internal/testing/verify/record"
+	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
 // A remoteCell is a cell that has no part in the catalog.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	schema "github.com/millrace-io/millrace/internal/schema/record"
-	"github.com/millrace-io/millrace/internal/testing/verify/record"
+	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
 // A fault is a task that does some harm, undoes it, and logs it. Faults overlap

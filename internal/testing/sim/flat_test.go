@@ -12,7 +12,7 @@ import (
 	"github.com/millrace-io/millrace/internal/engine"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
-	"github.com/millrace-io/millrace/internal/testing/verify/record"
+	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
 var flatNodes = flag.Int("flat-nodes", 96, "the size of the cluster in which deployments, surveys and searches for leaders are counted")

@@ -7,7 +7,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	stored "github.com/millrace-io/millrace/internal/schema/record"
-	"github.com/millrace-io/millrace/internal/testing/verify/record"
+	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
 // maxNodes bounds the machines of a run that has only its seed to go by.

@@ -12,7 +12,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	shardrecord "github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shardhost"
-	"github.com/millrace-io/millrace/internal/testing/verify/record"
+	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
 // plantBug starts an instance with a timer, and makes its row unreadable on all replicas alike, so

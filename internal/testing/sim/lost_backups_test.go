@@ -16,7 +16,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/storage/backup"
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
-	"github.com/millrace-io/millrace/internal/testing/verify/record"
+	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
 // backUpAroundASetback takes a backup, sets all disks back together, which no node can tell, and takes another.

@@ -11,7 +11,7 @@ import (
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/storage/backup"
-	"github.com/millrace-io/millrace/internal/testing/verify/record"
+	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
 // loseChangesThatShardsKeep has the catalog of four nodes lose the change that f returns, and many before it. The node

@@ -7,7 +7,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
 	stored "github.com/millrace-io/millrace/internal/schema/record"
-	"github.com/millrace-io/millrace/internal/testing/verify/record"
+	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/testing/verify/record"
+	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
 // mustRecover runs a script that loses writes on purpose, and so is held only to its own demands.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/millrace-io/millrace/internal/testing/verify/record"
+	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
 var manyNodes = flag.Int("nodes", 200, "the larger of the two clusters whose costs are compared; a soak runs 1000")

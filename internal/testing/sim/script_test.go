@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/millrace-io/millrace/internal/testing/verify/record"
+	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
 var scriptSeeds = flag.Uint64("script-seeds", 3, "how many timings to try each script with, without write sets and with them")

@@ -13,7 +13,7 @@ import (
 	"github.com/millrace-io/millrace/examples/models"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/storage/store"
-	"github.com/millrace-io/millrace/internal/testing/verify/record"
+	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
 const day = 24 * time.Hour

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
-	"github.com/millrace-io/millrace/internal/testing/verify/record"
+	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
 // slowLinks delays all that a node sends and receives by so much each way, and keeps it in order.

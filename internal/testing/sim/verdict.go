@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/millrace-io/millrace/internal/testing/verify/check"
+	"github.com/millrace-io/millrace/internal/tools/verify/check"
 )
 
 // A verdict says what was wrong with a run that has closed.

@@ -23,7 +23,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
-	"github.com/millrace-io/millrace/internal/testing/verify/record"
+	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
 var epoch = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)

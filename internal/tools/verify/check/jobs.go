@@ -1,0 +1,111 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/tools/verify/record"
+)
+
+// jobsAreHandedOut relies on the end of a run, where workers complete every job
+// that they get until none has come for longer than a lease.
+func jobsAreHandedOut(h *history, t *tally) {
+	for _, w := range h.waitsOpenedBy(record.JobCreated) {
+		in := w.opened.in
+		t.expect(w.closed != nil, w.opened.Time, "job %d of %s, of type %s, was left undone after %d leases; the journal ends with %s",
+			w.opened.Key, w.opened, in.started().Name, len(in.leases), in.steps[len(in.steps)-1])
+	}
+}
+
+func leasedJobsAreCommitted(h *history, t *tally) {
+	for _, lease := range h.Leases {
+		var created *step
+		if in := h.byKey[lease.Instance]; in != nil {
+			created = in.jobCreated(lease.Job)
+		}
+		t.expect(created != nil && created.after <= lease.Done, lease.Done, "job %d of instance %d was handed out by %s, but its creation is %v", lease.Job, lease.Instance, &lease.Exchange, created)
+	}
+}
+
+// leasesAreExclusive knows only that a lease began while its poll was under way,
+// so two certainly overlap if each poll ended before the other's lease can have.
+func leasesAreExclusive(h *history, t *tally) {
+	for _, leases := range groupBy(h.Leases, func(l *record.Lease) record.Key { return l.Job }) {
+		for i, a := range leases {
+			for _, b := range leases[i+1:] {
+				from := min(a.Sent, b.Sent)
+				until := max(a.Done, b.Done)
+				if h.mayHaveFailed(a, from, until) || h.mayHaveChangedLeader(a.Instance, from, until) {
+					continue
+				}
+				t.expect(until >= from.Add(a.Timeout-h.slack), until, "job %d of instance %d, leased for %s, was handed out by %s and by %s",
+					a.Job, a.Instance, a.Timeout, &a.Exchange, &b.Exchange)
+			}
+		}
+	}
+}
+
+// mayHaveFailed reports whether the journal has a failure of a lease's job that can
+// have been committed from one time to another.
+func (h *history) mayHaveFailed(lease *record.Lease, from, until record.Time) bool {
+	in := h.byKey[lease.Instance]
+	return in != nil && slices.ContainsFunc(in.steps, func(s *step) bool {
+		return s.Type == record.JobFailed && s.Key == lease.Job && s.after < until && s.by > from
+	})
+}
+
+func backOffsAreKept(h *history, t *tally) {
+	for _, in := range h.instances {
+		for _, s := range where(in.steps, func(s *step) bool { return s.Type == record.JobBackOffStarted }) {
+			for _, lease := range in.leases {
+				if lease.Job == s.Key && lease.Sent > s.by && !h.mayHaveChangedLeader(in.Key, s.after, lease.Done) {
+					t.expect(lease.Done.Add(h.slack) >= s.DueAt, lease.Done, "job %d was handed out by %s, after %s until %s", s.Key, &lease.Exchange, s, s.DueAt)
+				}
+			}
+		}
+	}
+}
+
+// mayHaveChangedLeader counts any change that a node reported, since leaders also
+// move to balance load. As an election can end with the same leader, it also counts
+// a fault on the shard's replicas, unless that left the leader its majority.
+func (h *history) mayHaveChangedLeader(key record.Key, from, until record.Time) bool {
+	const reportingLag = 2 * time.Second
+	holdsKey := func(s record.Shard) bool { return s.FirstKey <= key && key <= s.LastKey }
+	since := from.Add(-deadline)
+	harmed := slices.ContainsFunc(h.faultsBetween(since, until), func(f *record.Fault) bool {
+		return f.Kind.Measured() || h.live.holds(slices.Concat(f.Nodes, f.Peers), key, since, until)
+	})
+	if !harmed {
+		return h.leaderMoved(from.Add(-reportingLag), until.Add(reportingLag), holdsKey)
+	}
+	return h.leaderMoved(since, until.Add(reportingLag), holdsKey) || !h.live.keptMajority(h.leaderAt(since, holdsKey), key, since, until)
+}
+
+// leaderAt returns the address last reported for a matching shard's leader, if any.
+func (h *history) leaderAt(moment record.Time, match func(record.Shard) bool) string {
+	moment = max(moment, h.Layouts[0].At)
+	for _, layout := range slices.Backward(h.Layouts) {
+		if i := slices.IndexFunc(layout.Shards, match); i >= 0 && layout.At <= moment {
+			return layout.Address(layout.Shards[i].Leader)
+		}
+	}
+	return ""
+}
+
+// leaderMoved reports whether, in the given time, a matching shard was seen with a new leader or none.
+func (h *history) leaderMoved(from, until record.Time, match func(record.Shard) bool) bool {
+	for i, layout := range h.Layouts[1:] {
+		if layout.At < from || layout.At > until {
+			continue
+		}
+		for _, s := range where(layout.Shards, match) {
+			if !slices.ContainsFunc(h.Layouts[i].Shards, func(old record.Shard) bool {
+				return old.FirstKey <= s.FirstKey && s.FirstKey <= old.LastKey && old.Leader == s.Leader
+			}) {
+				return true
+			}
+		}
+	}
+	return false
+}
