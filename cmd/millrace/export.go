@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
-	"github.com/millrace-io/millrace/internal/view/export"
+	"github.com/millrace-io/millrace/internal/tools/export"
 )
 
 func init() {

@@ -35,7 +35,7 @@ type Leaser interface {
 }
 
 // A Reply is called once with the outcome of a call, on any loop.
-type Reply func(*wire.Reply)
+type Reply = func(*wire.Reply)
 
 // A Stamp bounds the time at which an entry was proposed, in milliseconds, by the
 // clocks of a quorum of the replicas.

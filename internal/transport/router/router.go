@@ -24,7 +24,6 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/platform/loop"
-	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
@@ -89,7 +88,7 @@ type Transport interface {
 // Replicas is what a Router needs of this node's replicas.
 type Replicas interface {
 	// Serve answers a call if this node leads its group, and refuses it otherwise. reply may run on any loop.
-	Serve(call *wire.Call, reply replica.Reply)
+	Serve(call *wire.Call, reply func(*wire.Reply))
 	// Leader returns the node that this one takes for a group's leader, or zero.
 	Leader(group uint64) uint64
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/platform/loop/looptest"
-	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
@@ -53,7 +52,7 @@ type message struct {
 	to    uint64
 	call  *wire.Call
 	reply *wire.Reply
-	serve replica.Reply
+	serve func(*wire.Reply)
 }
 
 func newRig(t *testing.T) *rig {
@@ -76,7 +75,7 @@ func (r *rig) Send(to uint64, _ mesh.Kind, _ mesh.Priority, msg mesh.Message) {
 	r.sent = append(r.sent, message{to: to, call: call, reply: reply})
 }
 
-func (r *rig) Serve(call *wire.Call, reply replica.Reply) {
+func (r *rig) Serve(call *wire.Call, reply func(*wire.Reply)) {
 	r.sent = append(r.sent, message{to: self, call: call, serve: reply})
 }
 
