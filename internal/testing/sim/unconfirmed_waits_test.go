@@ -13,6 +13,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
@@ -363,4 +364,39 @@ func TestEarlyPublicationsBesideADeadShardCrowdOutNoOtherRequest(t *testing.T) {
 			w.must(w.eventually(time.Minute, senders.idle), "a publication was never answered")
 		})
 	})
+}
+
+// Each request queues at an instance of its own, whose wait gets no answer.
+func TestRequestsThatWaitForADeadShardCrowdOutNoOtherRequest(t *testing.T) {
+	t.Parallel()
+	large := fmt.Appendf(nil, `{"note":%q}`, strings.Repeat("x", 1_000_000))
+	var started *api.Response
+	withSleepers(t, 1, func(w *world) {
+		w.deploy(sketched("stuck", "nap: intermediateCatchEvent; duration PT8S\nfar: receiveTask; message far =far\n"+
+			"paid: receiveTask; message paid =box\nstart -> nap -> far\nstart -> paid"))
+		dead := w.groups()[1].nodes[:2]
+		far := w.boxWhere(func(g group) bool { return g.needs(dead) })
+		var boxes []string
+		for len(boxes) < 45 {
+			box := w.boxOutside(dead)
+			if key := w.startWith("stuck", fmt.Sprintf(`{"box":%q,"far":%q}`, box, far)); !w.shardOf(record.Key(key)).needs(dead) {
+				boxes = append(boxes, box)
+			}
+		}
+		w.withOneShardDown(func(via *node, liveBox func() string) {
+			senders := taskGroup{scheduler: &w.scheduler}
+			for _, box := range boxes {
+				req := publication("paid", box, time.Hour)
+				req.GetPublish().Variables = large
+				senders.spawn(func() {
+					_, response := w.exchange(via, req)
+					w.must(response.GetCode() != api.Code_OK, "a publication has not had to wait")
+				})
+				w.sleep(100 * time.Millisecond)
+			}
+			_, started = w.exchange(via, startAt("sleeper", liveBox(), liveBox()))
+			w.must(w.eventually(time.Minute, senders.idle), "a publication was never answered")
+		})
+	})
+	knownissue.Expect(t, "held-requests-crowd-out-starts", func(t testing.TB) { require.Equal(t, api.Code_OK, started.GetCode(), started.GetDetail()) })
 }
