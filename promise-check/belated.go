@@ -43,7 +43,7 @@ var belatedKinds = map[string]storyKind{
 			for _, a := range message.Attempts {
 				renewed = renewed || a.Sent < c.first() && !a.acked() && !a.refused()
 			}
-			if !renewed && (state == "EXPIRED" || state == "DELIVERED") {
+			if !renewed && (state == "EXPIRED" && dig(c.reply(), "final") != false || state == "DELIVERED") {
 				v.need("status-changed", (state == "DELIVERED") == (v.taken(message) != nil), v.about(s, "%v read as %s at %s", message, state, stamp(c.first())))
 			}
 		}

@@ -13,15 +13,15 @@ import (
 
 // The rules, under the promise that each serves. Those of "notes" are reported, and fail only under -strict.
 var promises = []struct{ title, rules string }{
-	{"1 exactly once", "lost doubled doubled-by-migration wrong-place uncaused answers-differ repeat-refused reused-id refused-took-effect bad-status message-lost message-beaten message-status overtaken signal-missed signal-after job-phantom child"},
+	{"1 exactly once", "lost doubled doubled-by-migration wrong-place uncaused answers-differ repeat-refused reused-id refused-took-effect bad-status message-lost message-beaten message-status overtaken signal-missed signal-after job-phantom child queued-input-unsettled lapsed-without-cause"},
 	{"2 journals", "journal-gap journal-after-end journal-listed-twice read-changed read-backwards read-misses-write"},
 	{"3 timers", "timer-early timer-twice timer-lost timer-late timer-not-moved-on timer-skipped stamp-ahead"},
 	{"4 views", "view-names-version view-wrong view-backwards position-backwards position-silent view-behind feed search-wrong counts-wrong"},
 	{"5 overload", "start-dropped refusal-unclear"},
 	{"messages", "next-message-expired next-expired-after-throw next-expired-after-chain next-expired-after-circle next-expired-behind-hub acknowledged-before-wait next-lost-behind-deployment acknowledged-before-taken loop-lost-message child-loop-lost-message extended-message-taken expired-message-taken missed-without-outage message-start-overlaps correlation-wrong correlation-refused signal-wait-not-open message-wait-not-open wait-behind-catcher-not-open next-expired-behind-timer next-expired-behind-start status-changed message-not-passed-on recall-overtaken worker-held-up acknowledged-before-delivered variables-mixed inbox-variables-mixed"},
 	{"jobs", "leased-to-nobody lease-shared lease-deadline"},
-	{"newer requests", "business-id task-wrong modification-wrong migration-lost-input modification-lost-message erasure-harms listeners-skipped suspension-ignored suspension-changes-outcome inbox-changes-outcome left-running left-suspended conditional-wrong erasure-wrong erased-result-differs batch-stuck batch-count batch-total batch-stood-half-done batch-turns batch-goes-on repair-refused await-wrong deployment-wrong malformed-accepted story-hung"},
-	{"recovery", "comes-back one-bad-disk-waits disks-back-in-vain recover-in-vain node-hung ready-lapsed backup"},
+	{"newer requests", "business-id task-wrong modification-wrong migration-lost-input modification-lost-message erasure-harms listeners-skipped suspension-ignored suspension-changes-outcome inbox-changes-outcome placement-changes-outcome left-running left-suspended conditional-wrong erasure-wrong erased-result-differs batch-stuck batch-count batch-total batch-stood-half-done batch-turns batch-goes-on repair-refused await-wrong deployment-wrong malformed-accepted story-hung"},
+	{"recovery", "comes-back one-bad-disk-waits disks-back-in-vain recover-in-vain node-hung ready-lapsed backup upgrade-unfinished"},
 	{"isolation and access", "runaway long-history role-ignored locked-out choke-point"},
 	{"notes", "node-exited unknown-without-fault refused-after-outage timer-late-plain-reading timer-slow-after-outage unavailable-while-live unavailable-while-all-live signal-slow answer-slow view-misses-write"},
 }

@@ -20,7 +20,8 @@ import (
 
 var (
 	program      = flag.String("bin", os.Getenv("MILLRACE_BIN"), "the millrace binary (default $MILLRACE_BIN)")
-	upgrade      = flag.String("upgrade", "", "a second binary of the same formats, which the operation roll puts in the place of the first")
+	upgrade      = flag.String("upgrade", "", "a second binary, which the operation roll puts in the place of the first")
+	newVersion   = flag.Int64("upgrade-version", 0, "the cluster version that -upgrade must lead to")
 	python       = flag.String("python", "", "a Python that has pyzeebe, which then carries much of the steady load over gRPC")
 	nodeSDK      = flag.String("node-sdk", "", "a folder in which npm has installed @camunda8/sdk, which then takes the part of pyzeebe")
 	withTokens   = flag.Bool("tokens", false, "make the nodes require tokens; not with -python or -node-sdk")
@@ -213,6 +214,11 @@ func (m *nemesis) finish() {
 	}
 	if why := await(2**recoverLimit, m.unsettled); why != "" {
 		m.trouble("comes-back", "%s", why)
+	}
+	if *newVersion != 0 {
+		if why := await(*recoverLimit, m.unswitched); why != "" {
+			m.trouble("upgrade-unfinished", "%s", why)
+		}
 	}
 	say("settled %.1f s after the load stopped", secs(now()-rec.Stopped))
 	idle := func() string {

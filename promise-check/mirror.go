@@ -20,6 +20,10 @@ type sketch struct {
 	r     *rand.Rand
 	ids   int
 	timed bool
+
+	// If set, these draw in place of the decision and of the timer.
+	step  func(depth int) (e el, outline string)
+	rival func() (definition, outline string)
 }
 
 func (k *sketch) id(kind string) string { k.ids++; return fmt.Sprint("x", kind, k.ids) }
@@ -32,6 +36,9 @@ func (k *sketch) note() el {
 
 // event gives this message, or now and then the model's only timer.
 func (k *sketch) event(name string) (definition, outline string) {
+	if k.rival != nil && k.r.IntN(3) == 0 {
+		return k.rival()
+	}
 	if !k.timed && k.r.IntN(3) == 0 {
 		k.timed = true
 		return onDate, "T"
@@ -52,6 +59,10 @@ func (k *sketch) path(from el, depth int) (xml, outline string) {
 		names := k.r.Perm(len(mirrorNames))
 		first, second := mirrorNames[names[0]], mirrorNames[names[1]]
 		switch choice := k.r.IntN(10); {
+		case k.step != nil && k.r.IntN(3) == 0:
+			e, letter := k.step(depth)
+			then(e, k.note())
+			outline += " " + letter
 		case choice == 0:
 			then(tag("businessRuleTask", k.id("decide"), "", ext(`<zeebe:calledDecision decisionId="xdecision" resultVariable="r"/>`)))
 			outline += " D"

@@ -184,6 +184,11 @@ func planted(rec *Record, clean *verdict) bool {
 					}
 				}
 			}},
+			{"a queued input was neither taken nor shown as lapsed", "queued-input-unsettled", vanish("queue", "result")},
+			{"a queued result lapsed although its job was open", "lapsed-without-cause", func(r *Record) {
+				_, _, e := own(r, "queue", "result")
+				e.Type = "INPUT_LAPSED"
+			}},
 			{"a correlation is gone", "lost", vanish("correlate", "message")},
 			{"a conditional start is gone", "conditional-wrong", vanish("conditional", "evaluate")},
 			{"nobody won a claim", "task-wrong", func(r *Record) {

@@ -138,7 +138,7 @@ func storyModels() []string {
 		process("xthrower", row(none, a, tag("endEvent", "xthrow", "", onSignal))),
 		process("xfarewell", row(none, tag("userTask", "xtask", "", ext(`<zeebe:userTask/><zeebe:taskListeners><zeebe:taskListener eventType="canceling" type="xjob"/></zeebe:taskListeners>`)))),
 	}
-	parts = slices.Concat(parts, consequenceModels(), belatedModels(), []string{pathsModel()})
+	parts = slices.Concat(parts, consequenceModels(), belatedModels(), queueModels(), []string{pathsModel()})
 	names := []string{`<signal id="s-own" name="=sig"/><message id="m-begun" name="xbegun"/><message id="m-opens" name="xopens"/><message id="m-vacancy" name="xvacancy"/><message id="m-held" name="xheld"/>`,
 		`<message id="m-fixed" name="xa">` + ext(`<zeebe:subscription correlationKey="=sig"/>`) + `</message>`}
 	older := []string{process("xsame", mover...), process("xtimed", mover...), process("xdead-migrated", row(none, a)), process("xopens-migrated", row(none, a))}
@@ -237,7 +237,7 @@ func init() {
 		}},
 
 		// One sender feeds a loop, each message after the last one's acknowledgement.
-		"loop": {1.5, "plain plain timer child", func(s *Story) {
+		"loop": {1.5, "plain plain timer child away", func(s *Story) {
 			s.start("start", "xloop-"+s.Variant, nil)
 			ttl := 600
 			if s.Variant == "plain" {
@@ -267,7 +267,7 @@ func init() {
 				}
 				before = p
 				if opened := events(v.Own[p.instance][:p.e.Version], "MESSAGE_WAIT_OPENED", ""); s.Variant != "plain" && len(opened) > 0 {
-					late := opened[len(opened)-1].Time - c.ackAt() - c.TTL
+					late := pastItsLife(c, opened[len(opened)-1], v.journal(s))
 					v.weigh("extended-message-taken", late < 100*ms, late, v.about(s, "%v reached a wait that opened %d ms after its time to live", c, late/ms))
 				}
 			}
@@ -624,7 +624,7 @@ func init() {
 			case "child":
 				fine = ended(v.journal(s))
 			case "parent":
-				fine = ended(v.Own[uint64(s.Numbers["child"])])
+				fine = v.Own[uint64(s.Numbers["child"])] == nil
 			case "business", "held", "vacancy":
 				fine = v.taken(s.one("heir")) != nil && v.taken(s.one("rival")) == nil
 			case "taker":
@@ -1077,6 +1077,8 @@ func init() {
 	maps.Copy(storyKinds, relayKinds)
 	maps.Copy(storyKinds, circleKinds)
 	maps.Copy(storyKinds, mirrorKinds)
+	maps.Copy(storyKinds, tripletKinds)
+	maps.Copy(storyKinds, queueKinds)
 }
 
 // alone wants no two instances that the story's messages started to be active at once.

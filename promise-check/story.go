@@ -264,7 +264,7 @@ func (l *load) tell(perSecond float64, named string) {
 	if named == "all" {
 		chosen = slices.DeleteFunc(slices.Collect(maps.Keys(storyKinds)), func(name string) bool { return storyKinds[name].weight == 0 })
 	}
-	for name, models := range map[string]func() string{"relay": relayModels, "circle": circleModels, "hub": hubModels, "mirror": mirrorModels} {
+	for name, models := range map[string]func() string{"relay": relayModels, "circle": circleModels, "hub": hubModels, "mirror": mirrorModels, "triplets": tripletModels} {
 		if strings.Contains(named, name) {
 			l.deploy(0, models())
 		}
@@ -410,11 +410,17 @@ func (s *Story) one(label string) *Call {
 }
 
 func (v *verdict) taken(c *Call) *place {
-	if c != nil {
-		for i, p := range v.storyEffects[c.ID] {
-			if c.Event == "" || p.e.Type == c.Event {
-				return &v.storyEffects[c.ID][i]
-			}
+	if c == nil {
+		return nil
+	}
+	return v.shown(c, c.Event)
+}
+
+// shown finds an event that carries the call's id. An empty type means any.
+func (v *verdict) shown(c *Call, eventType string) *place {
+	for i, p := range v.storyEffects[c.ID] {
+		if eventType == "" || p.e.Type == eventType {
+			return &v.storyEffects[c.ID][i]
 		}
 	}
 	return nil
@@ -472,6 +478,7 @@ func (v *verdict) stories() {
 			}
 			if c.Label == "erase" {
 				v.erased[uint64(s.Numbers["erased"])] = true
+				v.erased[uint64(s.Numbers["child"])] = true
 			}
 			if c.Method == "GET" || strings.HasSuffix(c.Path, "/search") {
 				reads++
@@ -506,16 +513,23 @@ func (v *verdict) stories() {
 			if c.refused() {
 				v.need("refused-took-effect", len(places) == 0, v.about(s, "%v", c))
 			}
+			queued, lapsed := v.shown(c, "INPUT_QUEUED"), v.shown(c, "INPUT_LAPSED")
 			if c.Owed && c.ok() && !erasing {
-				v.need("lost", effect != nil, v.about(s, "%v", c))
+				v.need("lost", effect != nil || queued != nil && lapsed != nil, v.about(s, "%v", c))
 			}
-			if effect != nil && c.Owed && c.ok() {
-				v.need("stamp-ahead", effect.e.Time <= at+2*ms, v.about(s, "%v is stamped %s", c, stamp(effect.e.Time)))
+			if stored := cmp.Or(queued, effect); stored != nil && c.Owed && c.ok() {
+				v.need("stamp-ahead", stored.e.Time <= at+2*ms, v.about(s, "%v is stamped %s", c, stamp(stored.e.Time)))
 			}
 			for _, p := range places {
 				where := fmt.Sprint(p.instance, p.e.Type, p.e.Element)
 				if p.e.Type == c.Event && s.Kind != "conditional" {
 					where = c.Event
+				}
+				if s.Kind == "triplets" && p.e.Type == "SIGNAL_RECEIVED" { // several tokens may wait at one element, so its judge counts these
+					continue
+				}
+				if _, process, _ := strings.Cut(p.e.Element, "."); s.Kind == "triplets" { // a parent and its child may each take a publication
+					where += process
 				}
 				rule := "doubled"
 				if s.Kind == "migrate" && (s.Variant == "long" || s.Variant == "short") { // the same promise, kept apart so that it hides no other double
@@ -550,6 +564,7 @@ func (v *verdict) stories() {
 			}
 		}
 		v.need("journal-gap", whole, f("instance %d", key))
+		v.queuedInputs(key, h)
 	}
 	v.leases()
 	if v.Counts != "" {
@@ -577,7 +592,8 @@ func (v *verdict) storiesRestored() {
 			if c.first() > v.From.Ended || c.refused() {
 				v.need("backup", n == 0, v.about(s, "it has %v", c))
 			} else if c.ackAt() < v.From.Began && (c.Owed || s.Kind == "begun") {
-				v.need("backup", n > 0, v.about(s, "it lacks %v", c))
+				queued := slices.ContainsFunc(effects[c.ID], func(p place) bool { return p.e.Type == "INPUT_QUEUED" })
+				v.need("backup", n > 0 || queued, v.about(s, "it lacks %v", c))
 			}
 		}
 		if c := s.one("create"); s.Kind == "batch" && c.ok() && c.ackAt() < v.From.Began && (s.one("hold") == nil || s.one("hold").first() > v.From.Ended) {
