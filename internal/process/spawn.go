@@ -41,23 +41,3 @@ func (r *Runner) resumeSpawning(scope *token) {
 		r.emitAbout(scope, &event{kind: activationResumed})
 	}
 }
-
-// queueChild sends a spawner's next child on its way, if one is to go now.
-func (inst *Instance) queueChild(t *token) {
-	switch {
-	case t.arrivals > 0:
-	case t.loop == nil && !t.undo.empty():
-		inst.addArrival(t, t.undo.next(inst.Model).Entry)
-	case t.loop != nil && len(t.loop.items) > 0 && (!t.element.Loop.Sequential || !t.hasChildTokens()):
-		inst.addArrival(t, t.element.Loop.Activity.Entry)
-	}
-}
-
-func (inst *Instance) applySpawn(child *token) {
-	if t := child.parent; t.loop != nil {
-		inst.beginItem(child)
-	} else if !t.undo.empty() {
-		inst.beginHandler(child)
-	}
-	inst.queueChild(child.parent)
-}

@@ -40,11 +40,6 @@ func (r *Runner) setStartOptions(req *api.Start) {
 	}
 }
 
-func (inst *Instance) applyStartOptions(doc []byte) bool {
-	inst.options = new(startOptions)
-	return json.Unmarshal(doc, inst.options) == nil
-}
-
 // Tags returns the tags of the instance's start. The caller must not change them.
 func (inst *Instance) Tags() []string { return inst.options.tags() }
 

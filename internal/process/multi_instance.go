@@ -3,7 +3,6 @@ package process
 import (
 	"fmt"
 	"slices"
-	"strconv"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/model/feel"
@@ -194,46 +193,6 @@ func countItems(list []byte) (n int) {
 	return n
 }
 
-func (inst *Instance) applyLoopStart(t *token, doc []byte) bool {
-	if t.element.Loop == nil || t.loop != nil {
-		return false
-	}
-	list := variables.Get(doc, inputCollection)
-	t.loop = &loop{items: itemsOf(list), total: countItems(list)}
-	inst.localBytes += t.loop.size()
-	if name := t.element.Loop.Results; name != "" {
-		// This local variable only absorbs writes to the name, such as from a worker that returns all
-		// that it was given.
-		inst.put(t, toLocals, variables.Append(nil, []byte(name), null))
-	}
-	inst.queueChild(t)
-	return true
-}
-
-// beginItem gives an instance of the activity its local variables.
-func (inst *Instance) beginItem(t *token) {
-	l := t.parent.loop
-	model := t.parent.element.Loop
-	before := l.size()
-	item := l.takeItem()
-	inst.localBytes -= before - l.size()
-	l.begun++
-	t.item = int32(l.begun)
-
-	var doc []byte
-	declare := func(name string, value []byte) {
-		if name != "" && variables.Get(doc, name) == nil {
-			doc = variables.Append(doc, []byte(name), value)
-		}
-	}
-	declare(model.Item, item)
-	declare(loopCounter, strconv.AppendInt(nil, int64(l.begun), 10))
-	if model.ResultPath != nil {
-		declare(model.ResultPath[0], null)
-	}
-	inst.put(t, toLocals, doc)
-}
-
 // leaveItem is leave for an instance of a multi-instance activity. The expressions
 // see the writes, which are not made until nothing can fail.
 func (r *Runner) leaveItem(t *token, writes []write) (f *failure) {
@@ -297,17 +256,6 @@ func (l *loop) created(model *bpmn.Loop) int {
 	return l.total
 }
 
-func (inst *Instance) applyResultOfItem(t *token, doc []byte) bool {
-	l := t.parent.loop
-	if l == nil || t.item < 1 {
-		return false
-	}
-	result := variables.Get(doc, outputElement)
-	inst.noteCollected(t.parent, result)
-	inst.collect(l, int(t.item), result)
-	return true
-}
-
 // collect adds the result of an item, which has had none before.
 func (inst *Instance) collect(l *loop, item int, result []byte) {
 	if !l.resultsAbsent {
@@ -318,19 +266,4 @@ func (inst *Instance) collect(l *loop, item int, result []byte) {
 	}
 	l.resultBytes += len(result)
 	inst.localBytes += len(result)
-}
-
-func (inst *Instance) applyCompletionCondition(t *token) bool {
-	if t.element.AdHoc != nil {
-		inst.interrupt(t)
-		return true
-	}
-	if t.loop == nil {
-		return false
-	}
-	inst.localBytes -= len(t.loop.items) + t.loop.laterBytes
-	t.loop.items = nil
-	t.loop.later = nil
-	t.loop.laterBytes = 0
-	return true
 }

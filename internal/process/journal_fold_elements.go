@@ -1,0 +1,289 @@
+package process
+
+import (
+	"slices"
+	"strconv"
+
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/model/variables"
+)
+
+// This file folds the events of particular kinds of element.
+
+func (inst *Instance) applyJoin(scope *token, gateway *bpmn.Element) bool {
+	if gateway.Kind != bpmn.InclusiveGateway || gateway.Entry == nil || gateway.Scope != scope.element {
+		return false
+	}
+	for _, flow := range gateway.Incoming {
+		if scope.joined[flow.Index] > 0 {
+			scope.addJoined(flow.Index, -1)
+		}
+	}
+	inst.addArrival(scope, gateway.Entry)
+	return true
+}
+
+// holdUpLeaving is finish for a token that a listener or an incident keeps from leaving its element. A terminate end
+// event has emptied its scope by then, and does not do so again, so no event subprocess may start there any more.
+func (inst *Instance) holdUpLeaving(t *token) {
+	inst.finish(t)
+	if t.element.Kind == bpmn.TerminateEnd {
+		inst.interrupt(t.parent)
+	}
+}
+
+// applyDiscard drops the tokens that are between elements.
+func (inst *Instance) applyDiscard(scope *token) {
+	inst.arrivals = slices.DeleteFunc(inst.arrivals, func(a arrival) bool {
+		inside := a.scope.within(scope)
+		if inside {
+			a.uncount()
+		}
+		return inside
+	})
+	for _, count := range scope.joined {
+		scope.children -= count
+	}
+	scope.joined = nil
+}
+
+// interrupt keeps any further event subprocess of a scope from starting. Its
+// boundary events can still happen.
+func (inst *Instance) interrupt(scope *token) {
+	scope.interrupted = true
+	for w := scope.waits; w != nil; w = w.next {
+		if w.element.Kind == bpmn.StartEvent {
+			inst.closeWait(w)
+		}
+	}
+	if scope.element.AdHoc != nil {
+		inst.dismissWorker(scope)
+	}
+}
+
+// queueChild sends a spawner's next child on its way, if one is to go now.
+func (inst *Instance) queueChild(t *token) {
+	switch {
+	case t.arrivals > 0:
+	case t.loop == nil && !t.undo.empty():
+		inst.addArrival(t, t.undo.next(inst.Model).Entry)
+	case t.loop != nil && len(t.loop.items) > 0 && (!t.element.Loop.Sequential || !t.hasChildTokens()):
+		inst.addArrival(t, t.element.Loop.Activity.Entry)
+	}
+}
+
+func (inst *Instance) applySpawn(child *token) {
+	if t := child.parent; t.loop != nil {
+		inst.beginItem(child)
+	} else if !t.undo.empty() {
+		inst.beginHandler(child)
+	}
+	inst.queueChild(child.parent)
+}
+
+func (inst *Instance) applyLoopStart(t *token, doc []byte) bool {
+	if t.element.Loop == nil || t.loop != nil {
+		return false
+	}
+	list := variables.Get(doc, inputCollection)
+	t.loop = &loop{items: itemsOf(list), total: countItems(list)}
+	inst.localBytes += t.loop.size()
+	if name := t.element.Loop.Results; name != "" {
+		// This local variable only absorbs writes to the name, such as from a worker that returns all
+		// that it was given.
+		inst.put(t, toLocals, variables.Append(nil, []byte(name), null))
+	}
+	inst.queueChild(t)
+	return true
+}
+
+// beginItem gives an instance of the activity its local variables.
+func (inst *Instance) beginItem(t *token) {
+	l := t.parent.loop
+	model := t.parent.element.Loop
+	before := l.size()
+	item := l.takeItem()
+	inst.localBytes -= before - l.size()
+	l.begun++
+	t.item = int32(l.begun)
+
+	var doc []byte
+	declare := func(name string, value []byte) {
+		if name != "" && variables.Get(doc, name) == nil {
+			doc = variables.Append(doc, []byte(name), value)
+		}
+	}
+	declare(model.Item, item)
+	declare(loopCounter, strconv.AppendInt(nil, int64(l.begun), 10))
+	if model.ResultPath != nil {
+		declare(model.ResultPath[0], null)
+	}
+	inst.put(t, toLocals, doc)
+}
+
+func (inst *Instance) applyResultOfItem(t *token, doc []byte) bool {
+	l := t.parent.loop
+	if l == nil || t.item < 1 {
+		return false
+	}
+	result := variables.Get(doc, outputElement)
+	inst.noteCollected(t.parent, result)
+	inst.collect(l, int(t.item), result)
+	return true
+}
+
+func (inst *Instance) applyCompletionCondition(t *token) bool {
+	if t.element.AdHoc != nil {
+		inst.interrupt(t)
+		return true
+	}
+	if t.loop == nil {
+		return false
+	}
+	inst.localBytes -= len(t.loop.items) + t.loop.laterBytes
+	t.loop.items = nil
+	t.loop.later = nil
+	t.loop.laterBytes = 0
+	return true
+}
+
+func (inst *Instance) applyPath(path *token, element *bpmn.Element, to destination) bool {
+	if path.element.Kind != bpmn.AdHocPath || element.Scope != path.element || element.Entry == nil {
+		return false
+	}
+	if to.postpones() {
+		path.postponedAt = inst.Version
+		inst.backlog.add(postponed{version: inst.Version, token: path.id, element: element, destination: toBacklog})
+	} else {
+		inst.addArrival(path, element.Entry)
+	}
+	return true
+}
+
+// dismissWorker drops the job of a subprocess that is to complete, in whatever state the job is.
+func (inst *Instance) dismissWorker(subprocess *token) {
+	if w := subprocess.waitFor(ParentWait); w != nil {
+		inst.closeWait(w)
+	}
+	inst.setIncident(subprocess, nil)
+	inst.dropJob(subprocess)
+}
+
+// beginHandler takes the next completion off the list of a handler's throw event. The variables of the completed
+// subprocesses around that activity become the handler's own.
+func (inst *Instance) beginHandler(handler *token) {
+	l := &handler.parent.undo
+	if last := len(l.counted) - 1; last >= 0 {
+		l.counted[last].count--
+		if l.counted[last].count <= 0 {
+			l.counted = l.counted[:last]
+		}
+		return
+	}
+	depth := l.log.first()
+	for _, scope := range l.log.records[:depth] {
+		inst.put(handler, toLocals, scope.variables)
+	}
+	inst.localBytes -= l.log.bytes
+	l.log.dropFirst()
+	inst.localBytes += l.log.bytes
+}
+
+// noteUndoable hands a completed activity, and all that completed inside it, to its scope for later
+// compensation.
+func (inst *Instance) noteUndoable(t *token, completion *event) {
+	if t.element.Kind == bpmn.EventSubProcess || t.parent.element.Kind == bpmn.Compensate {
+		return
+	}
+	if completion.destination == keepsVariables && !t.variables.empty() {
+		inst.keepVariables(t)
+	}
+	inst.moveUndoable(&t.parent.undo, &t.undo, nil)
+	if t.element.Undo != nil {
+		t.parent.undo.add(undoable{t.element, 1})
+	}
+}
+
+func (inst *Instance) applyCompensation(t *token) {
+	inst.moveUndoable(&t.undo, &t.parent.undo, t.element.Undoes)
+	if kind := t.parent.element.Kind; kind == bpmn.EventSubProcess || kind == bpmn.AdHocPath {
+		inst.moveUndoable(&t.undo, &t.parent.parent.undo, t.element.Undoes)
+	}
+	inst.queueChild(t)
+}
+
+func applyToCondition(w *Wait, e *event) bool {
+	if w == nil || w.Kind != ConditionWait {
+		return false
+	}
+	w.deferred = e.kind == conditionDeferred
+	return true
+}
+
+func (inst *Instance) applyListenerJob(t *token, e *event, now int64) bool {
+	at := e.stage()
+	if at == noListeners || at == stageCount {
+		return false
+	}
+	if t.listeners.stage != at {
+		t.listeners = listenerProgress{stage: at}
+	}
+	if at.isLeaving() {
+		inst.holdUpLeaving(t)
+		inst.put(t, toHeld, nil) // The result has been written by now.
+	}
+	if at == endingProcess {
+		inst.interrupt(t.parent)
+	}
+	t.job = job{key: e.key, kind: e.name, retries: e.retries, created: inst.Version}
+	inst.takeKeys(t, e)
+	inst.offerJob(t, e, now)
+	return true
+}
+
+func (inst *Instance) setTask(t *token, task string) {
+	inst.localBytes += len(task) - len(t.task)
+	t.task = task
+}
+
+func (inst *Instance) applyToTask(t *token, e *event, now int64) {
+	inst.setTask(t, e.text)
+	switch e.kind {
+	case userTaskCorrected:
+		return
+	case userTaskCreated, userTaskCreating:
+		if w := t.waitFor(FormWait); w != nil {
+			inst.closeWait(w)
+			inst.put(t, toHeld, nil)
+		}
+		if t.waitFor(UserTaskWait) == nil {
+			inst.takeOwnKey(t, e)
+			inst.openWait(t, UserTaskWait, e, now)
+		}
+	case userTaskCompleting:
+		inst.put(t, toHeld, e.variables)
+	case userTaskCanceling:
+		inst.put(t, toHeld, nil)
+		inst.openWait(t, UserTaskWait, e, now) // The termination has closed all its waits.
+	case userTaskDenied:
+		inst.put(t, toHeld, nil)
+	case userTaskCompleted, userTaskCanceled:
+		inst.setTask(t, "")
+		inst.put(t, toHeld, nil)
+		inst.applyResult(t, e.destination, e.variables)
+	}
+	t.listeners = listenerProgress{stage: stageAfter[e.kind]}
+	if t.listeners.stage.changesTask() && e.destination.postpones() {
+		inst.applyPostponement(t, e.destination, nil) // The variables of a completion are held already.
+	}
+}
+
+func (inst *Instance) applyWithdrawal(t *token) {
+	for name, before := range variables.All([]byte(t.unmapped)) {
+		inst.localBytes -= t.variables.remove(name)
+		if value := itemsOf(before); len(value) > 0 {
+			inst.put(t, toLocals, variables.Append(nil, name, value))
+		}
+	}
+	inst.setUnmapped(t, "")
+}
