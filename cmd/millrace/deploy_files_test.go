@@ -14,7 +14,7 @@ import (
 func TestDeploymentFilesSetFlagsThatExist(t *testing.T) {
 	node, _, err := root.Find([]string{"node"})
 	require.NoError(t, err)
-	settings := regexp.MustCompile(`(?m)--([a-z-]+)=|^MILLRACE_([A-Z_]+)=`)
+	settings := regexp.MustCompile(`(?m)--([a-z-]+)=|(?:^|[= ])MILLRACE_([A-Z_]+)=`)
 	for _, path := range []string{"Dockerfile", "deploy/helm/millrace/templates/statefulset.yaml", "deploy/systemd/millrace.service", "deploy/systemd/millrace.env"} {
 		text, err := os.ReadFile("../../" + path)
 		require.NoError(t, err)

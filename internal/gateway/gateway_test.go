@@ -63,7 +63,7 @@ func TestBadRequestsNeverReachTheEngine(t *testing.T) {
 		`start {process_id: "p" start_before: ""}`:                                       "start instruction is missing",
 		`modify {instance_key: 1 terminate {}}`:                                          "either the key of an element instance",
 		`modify {instance_key: 1 activate {element_id: "a" variables {variables: "1"}}}`: "variables",
-		`migrate {instance_key: 1 definition_key: 1 mappings {source_id: "a"}}`:          "target element id is missing",
+		`migrate {instance_key: 1 definition_key: 1 mappings {target_id: "a"}}`:          "source element id is missing",
 		`update_user_task {user_task_key: 1 due_date: "tomorrow"}`:                       "not RFC 3339",
 		`update_user_task {user_task_key: 1 priority: 101}`:                              "priority is 101",
 		`delete_resource {}`:                                                             "resource key is 0",
