@@ -63,6 +63,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [message-extensions](2027-01-01-message-extensions.md) | Keeping messages alive in line for an instance that comes back, indirect deadlines, and withdrawing a correlation |
 | [calls](calls.md) | Child instances and timer start events |
 | [calls-in-families](2027-01-08-calls-in-families.md) | Calls as tasks of a run, wide manifests, and keeping children with their parent |
+| [shards-that-are-down](2027-01-08-shards-that-are-down.md) | Refusing calls to a shard without a quorum at once, and moving starts that need no particular shard |
 | [bindings](2027-01-08-bindings.md) | Finding a called process, a decision or a form without the catalog |
 | [runaway-calls](2027-01-01-runaway-calls.md) | Letting a cancellation overtake a tree of calls |
 | [start-events](2027-01-01-start-events.md) | Letting shards decide what a message or a signal starts |

@@ -52,8 +52,9 @@ func newCaller(c *core) *caller {
 // A call is a client's request on its way to a shard.
 type call struct {
 	router.Request
-	caller *caller
-	weight int64
+	caller     *caller
+	weight     int64
+	isEnvelope bool
 	// receipt is what the shard answered beside the response, if anything.
 	receipt *record.Receipt
 	done    func(*api.Response)
@@ -69,15 +70,26 @@ func (r *caller) send(to router.Address, kind wire.Call_Kind, body []byte, deadl
 
 // sendForReceipt is send for a command that may be answered with a receipt.
 func (r *caller) sendForReceipt(to router.Address, kind wire.Call_Kind, body []byte, deadline time.Duration, done func(*api.Response, *record.Receipt)) {
+	r.begin(callForReceipt(done), to, kind, body, deadline)
+}
+
+// sendEnvelope is sendForReceipt for a shard's own command, which waits for a shard that is down.
+func (r *caller) sendEnvelope(slot uint32, kind wire.Call_Kind, body []byte, done func(*api.Response, *record.Receipt)) {
+	c := callForReceipt(done)
+	c.isEnvelope = true
+	r.begin(c, router.Slot(slot), kind, body, r.runtime.Now()+router.Timeout)
+}
+
+func callForReceipt(done func(*api.Response, *record.Receipt)) *call {
 	c := new(call)
 	c.done = func(response *api.Response) { done(response, c.receipt) }
-	r.begin(c, to, kind, body, deadline)
+	return c
 }
 
 func (r *caller) begin(c *call, to router.Address, kind wire.Call_Kind, body []byte, deadline time.Duration) {
 	c.caller = r
 	c.weight = weigh(len(body))
-	c.Request = router.Request{To: to, Kind: kind, Body: body, Deadline: deadline, Done: c.replied}
+	c.Request = router.Request{To: to, Kind: kind, Body: body, Deadline: deadline, Impatient: !c.isEnvelope, Done: c.replied}
 	if load := c.counter().Add(c.weight); load > maxLoad || kind == wire.Call_READ && load > maxReadLoad || kind == wire.Call_START && load > maxLoadForStarts {
 		c.finish(tooManyRequests(c.isWrite()))
 		return
@@ -147,10 +159,10 @@ func (c *call) replied(reply *wire.Reply) {
 		response = overloaded(c.isWrite(), c.groupName(), reply.Reason)
 	case c.WasInDoubt && c.receipt.GetRefusesRepeat():
 		response = &api.Response{Code: api.Code_UNKNOWN, Detail: response.Detail, Key: response.Key}
-	case response == nil && c.Kind == wire.Call_READ:
+	case response == nil && c.Kind == wire.Call_READ && !c.caller.router.Down(c.To):
 		response = api.Failure(api.Code_UNAVAILABLE, "%s had no answer in time: it has no leader, or has not reached the version asked for; try again", c.groupName())
 	case response == nil:
-		response = api.RefuseForNow(api.Code_UNAVAILABLE, "%s has no leader that this node can reach", c.groupName())
+		response = refuseForNow(c.Kind != wire.Call_READ, api.Code_UNAVAILABLE, "%s has no leader that this node can reach", c.groupName())
 	}
 	c.finishUnlessInDoubt(response)
 }

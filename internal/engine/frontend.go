@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -108,8 +107,9 @@ func (f *frontend) submit(ctx context.Context, req *api.Request, held time.Durat
 	case *api.Request_GetView, *api.Request_GetUserTask, *api.Request_GetJournal, *api.Request_GetMessage, *api.Request_GetSignal:
 		f.read(req, done)
 	default:
-		if req.RequestId == "" || forgetRequestIDs {
-			req.RequestId = f.idPrefix + strconv.FormatUint(f.lastID.Add(1), 36)
+		madeUp := req.RequestId == "" || forgetRequestIDs
+		if madeUp {
+			req.RequestId = f.makeUpID()
 		}
 		if steer := req.GetSteerBatch(); steer != nil {
 			batchCoordinator{f.calls}.steer(ctx, req.RequestId, steer, deadline, done)
@@ -117,6 +117,9 @@ func (f *frontend) submit(ctx context.Context, req *api.Request, held time.Durat
 		}
 		if req.GetStart().GetAwait() != nil {
 			done = f.thenAwait(ctx, req.GetStart().Await, done)
+		}
+		if madeUp && isPlacedByID(req) {
+			done = f.orElsewhere(req, deadline, done)
 		}
 		f.write(req, false, deadline, done)
 	}

@@ -111,7 +111,7 @@ func (m *boundEnvelope) send(kind wire.Call_Kind, more *record.Command, done fun
 	n := m.node
 	// Two encoded messages, one after the other, decode as one.
 	body := slices.Concat(m.command, marshal(more))
-	n.calls.sendForReceipt(router.Slot(m.slot), kind, body, n.runtime.Now()+router.Timeout, done)
+	n.calls.sendEnvelope(m.slot, kind, body, done)
 }
 
 func (n *shardNode) BindingsVersion() uint64 { return n.catalog.Map().BindingsVersion() }

@@ -47,6 +47,8 @@ const (
 	reclaimTicks = 40
 	// healthySilence is how many ticks a healthy follower may go without hearing its leader.
 	healthySilence = 3
+	// longestTick is the most that one tick adds to a leader's silence, so that a single pause of a whole host deposes nobody.
+	longestTick = 6 * tick
 )
 
 // An election holds a replica's election timers.
@@ -143,6 +145,37 @@ func (e *election) goesBefore(rivalPlace, answerTicks int) bool {
 func (e *election) ticksRaft(sinceElected int) bool {
 	firstAnswer := e.roundTrip + ballotTicks
 	return sinceElected > firstAnswer || sinceElected%(1+firstAnswer/quorumTicks) == 0
+}
+
+// A silenceMeter measures how long a leader has heard from no follower. Raft counts ticks for that, but a node that
+// stutters has few, and each sends heartbeats that keep its followers from campaigning.
+type silenceMeter struct{ silence, tickedAt time.Duration }
+
+func (m *silenceMeter) tick(now, heardAt time.Duration) time.Duration {
+	if heardAt >= m.tickedAt {
+		m.silence = 0
+	}
+	m.silence += min(now-max(heardAt, m.tickedAt), longestTick)
+	m.tickedAt = now
+	return m.silence
+}
+
+// tickRaft lets a leader's Raft time pass. If that has fallen behind while no follower was heard, it catches up, and Raft deposes the leader.
+func (rn *raftNode) tickRaft() {
+	if rn.election.ticksRaft(rn.leadership.ticks) {
+		rn.raft.Tick()
+	}
+	var heardAt time.Duration
+	for _, at := range rn.peerHeardAt {
+		heardAt = max(heardAt, at)
+	}
+	silence := rn.leadership.unheard.tick(rn.host.Runtime.Now(), heardAt)
+	if heardAt == 0 || int(silence/tick) < 2*(quorumTicks+rn.election.roundTrip) {
+		return
+	}
+	for ticks := 0; ticks < 2*quorumTicks && rn.raft.BasicStatus().RaftState == raft.StateLeader; ticks++ {
+		rn.raft.Tick()
+	}
 }
 
 // tickLeader reports whether the leader is to look for a replica to transfer the lead to.

@@ -26,7 +26,8 @@ type leadership struct {
 	keptWriteSets map[uint64]*writeSetQueue
 
 	// ticks counts those since the election.
-	ticks int
+	ticks   int
+	unheard silenceMeter
 	// firstIndex is the term's first entry, or zero until that is committed.
 	firstIndex uint64
 
@@ -212,9 +213,7 @@ func (rn *raftNode) tickLeader() {
 	rn.updateReplicated()
 	rn.sendWriteSets(nil)
 	rn.leadership.ticks++
-	if rn.election.ticksRaft(rn.leadership.ticks) {
-		rn.raft.Tick()
-	}
+	rn.tickRaft()
 	if rn.serving {
 		rn.tickControlEntries()
 	}

@@ -442,6 +442,8 @@ type Reply struct {
 	Term   uint64 `protobuf:"varint,9,opt,name=term,proto3" json:"term,omitempty"`
 	// The leader's answer to a PING also has the round trip to its nearest follower in microseconds, if that is long.
 	Reach uint32 `protobuf:"varint,15,opt,name=reach,proto3" json:"reach,omitempty"`
+	// With a NOT_LEADER for a PING: the replica has been out of touch with a majority of its group for some seconds.
+	Alone bool `protobuf:"varint,16,opt,name=alone,proto3" json:"alone,omitempty"`
 	// Why the group is OVERLOADED.
 	Reason string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Answers a LEASE: the shard has more jobs of the type.
@@ -540,6 +542,13 @@ func (x *Reply) GetReach() uint32 {
 		return x.Reach
 	}
 	return 0
+}
+
+func (x *Reply) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
 }
 
 func (x *Reply) GetReason() string {
@@ -2012,7 +2021,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x04PING\x10\x04\x12\x11\n" +
 	"\rCONTROL_STATE\x10P\x12\x10\n" +
 	"\fFIRST_ANSWER\x10Z\x12\r\n" +
-	"\bOVERRIDE\x10\x8c\x01\"\xcf\x04\n" +
+	"\bOVERRIDE\x10\x8c\x01\"\xe5\x04\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1e.millrace.wire.v1.Reply.StatusR\x06status\x121\n" +
@@ -2021,7 +2030,8 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x05group\x18\x05 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06leader\x18\x06 \x01(\x04R\x06leader\x12\x12\n" +
 	"\x04term\x18\t \x01(\x04R\x04term\x12\x14\n" +
-	"\x05reach\x18\x0f \x01(\rR\x05reach\x12\x16\n" +
+	"\x05reach\x18\x0f \x01(\rR\x05reach\x12\x14\n" +
+	"\x05alone\x18\x10 \x01(\bR\x05alone\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12\x12\n" +
 	"\x04more\x18\b \x01(\bR\x04more\x12\x14\n" +
 	"\x05model\x18\n" +

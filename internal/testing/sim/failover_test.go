@@ -152,13 +152,13 @@ func TestAReadThatWasHeldIsGivenUpWithinSevenSecondsInAll(t *testing.T) {
 		w.open()
 		w.awaitReady()
 		key := uint64(w.mustStart(record.Request{Process: lookout, Name: "storm", Box: "box"}))
-		defer w.stopAll(record.Kill, w.nodes[1:]...)()
-		w.sleep(5 * time.Second)
 		for _, read := range []*api.Request{
 			{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: key}}},
 			{Op: &api.Request_GetJournal{GetJournal: &api.GetJournal{InstanceKey: key}}},
 			{Op: &api.Request_GetBatches{GetBatches: new(api.GetBatches)}},
 		} {
+			// Each read has an outage of its own, because an older one would get it refused at once.
+			restart := w.stopAll(record.Kill, w.nodes[1:]...)
 			var codes []api.Code
 			w.nodes[0].process.engine.SubmitHeld(context.Background(), read, held, func(r *api.Response) { codes = append(codes, r.Code) })
 			w.sleep(7*time.Second - held - 200*time.Millisecond)
@@ -167,6 +167,8 @@ func TestAReadThatWasHeldIsGivenUpWithinSevenSecondsInAll(t *testing.T) {
 			w.must(len(codes) == 1, "%v is still being tried", read)
 			w.sleep(10 * time.Second)
 			w.must(len(codes) == 1 && codes[0] == api.Code_UNAVAILABLE, "%v got %v", read, codes)
+			restart()
+			w.awaitReady()
 		}
 	})
 	require.Empty(t, w.failures)

@@ -174,6 +174,14 @@ func (m *Mesh) Silence(node uint64) time.Duration {
 	return m.Runtime.Now() - since
 }
 
+// Unanswered returns for how long a node has owed an acknowledgement.
+func (m *Mesh) Unanswered(node uint64) time.Duration {
+	if p := m.peers[node]; p != nil && p.awaited > p.echoed {
+		return m.Runtime.Now() - p.waitingSince
+	}
+	return 0
+}
+
 // EverHeard reports whether any frame has come from a node.
 func (m *Mesh) EverHeard(node uint64) bool {
 	p := m.peers[node]

@@ -17,7 +17,7 @@ import (
 // 5 in the package's comment. So a route comes only from a node that has seen the election:
 //
 //  1. For a group that it has never used, a node pings one replica, the likeliest leader. A replica
-//     that does not lead forwards the ping.
+//     that does not lead forwards the ping. A client's write to a leader that has long been silent waits for one ping too.
 //  2. A replica that refuses a call names the leader that it knows. If that is of a later term, the call
 //     goes there without a ping.
 //  3. Otherwise, or if the one ping fails, the node pings all replicas, and repeats that at an interval
@@ -37,8 +37,9 @@ const (
 	pingsPerTick = 32
 )
 
-// A search is a route's looking for its leader. It lasts while calls are parked.
+// A search is a route's looking for its leader. It lasts while calls are parked, or the route is watched.
 type search struct {
+	outage
 	// active says that the route is in Router.searching.
 	active bool
 	began  time.Duration
@@ -53,7 +54,9 @@ func (rt *route) forgetLeader() {
 	rt.via = 0
 }
 
-func (rt *route) learnLeader(reply *wire.Reply, via uint64) {
+func (rt *route) learnLeader(reply *wire.Reply, via uint64, now time.Duration) {
+	rt.search.outage = outage{}
+	rt.servedAt = now
 	rt.leader = reply.Leader
 	rt.term = reply.Term
 	rt.reach = time.Duration(reply.Reach) * time.Microsecond
@@ -74,20 +77,46 @@ func (r *Router) holdTime() time.Duration {
 	return 0
 }
 
-// park holds a request until a ping finds the leader. The first pings go out at once. Later ones go out
-// only at a tick, however often a leader is found and lost again.
+// park holds a request until a ping finds the leader, or the group is found to be down.
 func (r *Router) park(route *route, req *Request) {
-	route.forgetLeader()
+	if req.Impatient {
+		route.watchedUntil = r.Runtime.Now() + watchFor
+	}
+	if route.search.down && req.endsWhenDown() {
+		r.giveUpOn(req)
+		return
+	}
 	route.parked = append(route.parked, req)
+	r.beginSearch(route)
+}
+
+// giveUpOn ends a request for which no leader was found.
+func (r *Router) giveUpOn(req *Request) {
+	if req.Impatient && req.route.search.down {
+		r.watchShardsLike(req.route)
+	}
+	req.Done(nil)
+}
+
+// beginSearch sends the first pings at once. Later ones go out only at a tick, however often a leader is found and lost again.
+func (r *Router) beginSearch(route *route) {
+	likeliest := route.via
+	if route.term == 0 && !route.search.active {
+		likeliest = r.likeliestLeader(route.group)
+	}
+	route.forgetLeader()
+	asksOne := likeliest != 0 && !r.Transport.Suspect(likeliest)
+	if asksOne {
+		r.pingAll(route, []uint64{likeliest})
+	}
 	if route.search.active {
 		return
 	}
 	now := r.Runtime.Now()
 	r.searching = append(r.searching, route)
 	route.search = search{active: true, began: now}
-	if likeliest := r.likeliestLeader(route.group); route.term == 0 && likeliest != 0 && !r.Transport.Suspect(likeliest) {
+	if asksOne {
 		route.search.quietUntil = now + firstPingTimeout - tick
-		r.pingAll(route, []uint64{likeliest})
 	} else {
 		r.ping(route)
 	}
@@ -104,7 +133,8 @@ func (r *Router) likeliestLeader(group uint64) uint64 {
 }
 
 // ping asks a group's replicas who leads. A node can be cut off from all of them and still reach others,
-// so a search that goes on also asks one neighbour at a time to forward the ping.
+// so a search that goes on also asks one neighbour at a time to forward the ping. It asks them all
+// before it finds the group down.
 func (r *Router) ping(route *route) {
 	now := r.Runtime.Now()
 	route.search.quietUntil = now + r.pingInterval() - tick
@@ -112,9 +142,12 @@ func (r *Router) ping(route *route) {
 	r.pingReplicas(route)
 	if now-route.search.began >= directSearch {
 		r.pingSuccessors(route)
-		if others := r.Neighbours(); len(others) > 0 {
-			r.pingAll(route, others[route.search.rounds%len(others):][:1])
+		others := r.Neighbours()
+		lastChance := r.awaitsVerdict(route) && r.lacksMajority(route.group, r.isSilent)
+		if len(others) > 0 && !lastChance {
+			others = others[route.search.rounds%len(others):][:1]
 		}
+		r.pingAll(route, others)
 	}
 }
 
@@ -147,6 +180,7 @@ func (r *Router) receivePingReply(from uint64, reply *wire.Reply) {
 	if route == nil {
 		return
 	}
+	r.noteAlone(route, from, reply.Alone)
 	if reply.Status == wire.Reply_MOVED {
 		r.markMoved(from, route)
 	}
@@ -159,7 +193,7 @@ func (r *Router) receivePingReply(from uint64, reply *wire.Reply) {
 		return
 	}
 	if from == reply.Leader && reply.Term >= route.term || route.via == 0 {
-		route.learnLeader(reply, from)
+		route.learnLeader(reply, from, r.Runtime.Now())
 	}
 	r.sendParked(route)
 }
@@ -170,7 +204,7 @@ func (r *Router) leaderRefused(req *Request, reply *wire.Reply) {
 	route := req.route
 	switch {
 	case reply.Leader != 0 && reply.Term > route.term && !req.forwarded && !route.moved:
-		route.learnLeader(reply, reply.Leader)
+		route.learnLeader(reply, reply.Leader, r.Runtime.Now())
 		r.sendParked(route)
 	case route.via == req.via && route.term == req.term:
 		route.forgetLeader()
@@ -185,7 +219,7 @@ func (r *Router) sendParked(route *route) {
 	}
 }
 
-// reviewRoutes redirects or times out the parked requests, and pings again for those that remain.
+// reviewRoutes redirects or gives up the parked requests, and pings again for those that remain.
 func (r *Router) reviewRoutes() {
 	now := r.Runtime.Now()
 	for _, route := range slices.Clone(r.searching) {
@@ -193,19 +227,26 @@ func (r *Router) reviewRoutes() {
 	}
 	var expired []*Request
 	r.searching = slices.DeleteFunc(r.searching, func(route *route) bool {
+		watched := route.via == 0 && now < route.watchedUntil && !route.moved && !r.ShardMap().Ended(route.group)
+		if len(route.parked) == 0 && !watched {
+			route.search.active = false
+			route.search.outage = outage{}
+			return true
+		}
+		r.judge(route)
 		route.parked = slices.DeleteFunc(route.parked, func(req *Request) bool {
-			if now >= req.Deadline {
+			over := now >= req.Deadline || route.search.down && req.endsWhenDown()
+			if over {
 				expired = append(expired, req)
 			}
-			return now >= req.Deadline
+			return over
 		})
-		route.search.active = len(route.parked) > 0
-		if route.search.active && now > route.search.quietUntil {
+		if now > route.search.quietUntil {
 			r.ping(route)
 		}
-		return !route.search.active
+		return false
 	})
 	for _, req := range expired {
-		req.Done(nil)
+		r.giveUpOn(req)
 	}
 }

@@ -9,6 +9,7 @@
 //  1. Send resolves the request's address to a group, and looks up that group's route.
 //  2. If the route has no leader, the request is parked, and pings ask the replicas who leads
 //     (discovery.go). A ping changes nothing, so a request that has only been parked is never in doubt.
+//     It may be given up early if its group is down (outage.go).
 //  3. Once a leader is known, an attempt goes to it, or to a node that forwards it there (serve.go). An
 //     attempt names the leader's term and has a higher id than all before it.
 //  4. A reply that promises that nothing happened leads to another attempt. Silence does too, but it puts
@@ -56,6 +57,8 @@ type Request struct {
 	WasInDoubt bool
 	// Deadline is by the runtime's clock. Send sets it if it is zero.
 	Deadline time.Duration
+	// Impatient says that a client waits for the call, so that it ends without a reply as soon as its group is down.
+	Impatient bool
 
 	// These describe the latest attempt: its route and id, the node that it was sent to, the term that it
 	// named, and whether that node was to forward it.
@@ -80,6 +83,9 @@ type Transport interface {
 	Send(to uint64, kind mesh.Kind, priority mesh.Priority, msg mesh.Message)
 	// Suspect reports whether a node has lately failed to acknowledge what it was sent.
 	Suspect(node uint64) bool
+	// Silence returns how long nothing has been heard from a node, and Unanswered how long it has owed an acknowledgement.
+	Silence(node uint64) time.Duration
+	Unanswered(node uint64) time.Duration
 	// LostSince reports whether a lost frame to or from a node, or its restart, was noticed after t.
 	LostSince(node uint64, t time.Duration) bool
 	// RoundTrip returns the time to a node and back, if that has lately been measured.
@@ -113,8 +119,10 @@ type Config struct {
 type Router struct {
 	Config
 	routes map[uint64]*route
-	// searching has the routes that have calls parked, or had at the last tick.
+	// searching has the routes that have calls parked or are watched, or were at the last tick.
 	searching []*route
+	// startedAt is when the router was made, and nextWatch the earliest time at which watchShardsLike looks again.
+	startedAt, nextWatch time.Duration
 	// held has other nodes' pings, for the few groups that they are looking for here.
 	held   []*heldPings
 	recent recentWrites
@@ -148,6 +156,8 @@ type route struct {
 	pingsHeldUntil time.Duration
 	// nextCheck is the earliest time at which checkRoute pings again.
 	nextCheck time.Duration
+	// servedAt is when a leader last answered. Until watchedUntil, a search goes on without any call.
+	servedAt, watchedUntil time.Duration
 	// moved says that the group is known to have ended.
 	moved bool
 }
@@ -157,6 +167,7 @@ type route struct {
 func New(config Config) *Router {
 	r := &Router{Config: config, routes: map[uint64]*route{}, pingID: config.Rand.Uint64() >> 24}
 	r.firstID = r.pingID + 1
+	r.startedAt = r.Runtime.Now()
 	return r
 }
 
@@ -182,7 +193,7 @@ func (r *Router) Send(req *Request) {
 	if route.via != route.leader && !r.Transport.Suspect(route.leader) {
 		route.via = route.leader // The leader can be reached directly again.
 	}
-	if route.via == 0 || r.Transport.Suspect(route.via) {
+	if route.via == 0 || r.Transport.Suspect(route.via) || r.needsFreshRoute(req) {
 		r.park(route, req)
 		return
 	}
@@ -274,6 +285,7 @@ func (r *Router) ReceiveReply(from uint64, reply *wire.Reply) {
 	case wire.Reply_DONE:
 		req.WasInDoubt = req.InDoubt
 		req.InDoubt = false // See step 5 in the package's comment.
+		req.route.servedAt = req.sentAt
 		r.recordTiming(req, reply.Timing)
 		req.Done(reply)
 	default:

@@ -34,6 +34,7 @@ type rig struct {
 	sent     []message
 	suspects map[uint64]bool
 	lossAt   map[uint64]time.Duration
+	silences map[uint64]time.Duration
 	// roundTrips has those that are known.
 	roundTrips map[uint64]time.Duration
 
@@ -87,6 +88,9 @@ func (r *rig) NodeCount() int                              { return r.nodeCount 
 func (r *rig) CatalogGroup() uint64                        { return shard }
 func (r *rig) Placement(group uint64) *record.Placement    { return r.groups[group] }
 func (r *rig) Ended(group uint64) bool                     { return r.ended && group == shard }
+
+func (r *rig) Silence(node uint64) time.Duration    { return r.silences[node] }
+func (r *rig) Unanswered(node uint64) time.Duration { return r.silences[node] }
 
 func (r *rig) RoundTrip(node uint64) (time.Duration, bool) {
 	roundTrip, known := r.roundTrips[node]

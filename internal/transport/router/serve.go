@@ -52,6 +52,8 @@ func (r *Router) ReceiveCall(from uint64, call *wire.Call) {
 		}
 		r.Loop.Post(func() {
 			r.reportMoved(call.Group, reply)
+			// The reply to a forwarded ping would be taken for the word of the node that brings it.
+			reply.Alone = call.Kind == wire.Call_PING && call.Origin == 0 && reply.Status == wire.Reply_NOT_LEADER && r.isAlone(call.Group)
 			if reply.Timing != nil {
 				reply.Timing.Total = wire.Microseconds(r.Runtime.Now() - arrivedAt)
 			}

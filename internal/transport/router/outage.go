@@ -1,0 +1,150 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+)
+
+// Groups that are down.
+//
+// The problem: a call waits for a leader until its deadline, so that elections go unnoticed. But a client has only
+// so many threads, and a few dead shards would soon hold them all.
+//
+// The invariant: a call is given up early only while it is parked, and a write only if it is not in doubt. So a
+// wrong verdict can cause a needless refusal, but never an untrue one.
+//
+// The steps:
+//
+//  1. A replica that has no leader, and has lost touch with a majority, says in its answers to pings that it is alone.
+//  2. A group is down if each of its replicas either says so or is out of touch with this node too. One replica that
+//     is heard and not alone is enough to keep calls waiting, so neither an election nor a broken link counts.
+//  3. It is also down if a search has found no leader for a whole Timeout, whatever the reason.
+//  4. The search goes on in the background, so the verdict ends when a replica returns, and before the election.
+//  5. The other shards of the same nodes are searched too, so that their first calls need not wait for a verdict.
+//
+// A search's age is counted in ticks, which stop while the process does.
+const (
+	// downAfter is how long a node is silent before it is out of touch. Calls ride out an outage of three seconds.
+	downAfter = 3500 * time.Millisecond
+	// verdictAfter is how long a search lasts at least, besides one interval of pings. In that time old suspicions are
+	// checked again, and a neighbour can find a leader that this node cannot reach.
+	verdictAfter = 11 * tick
+	// watchFor is how long a search goes on after the latest impatient call.
+	watchFor = time.Minute
+	// aloneFor is how long a replica's word holds, besides one interval of pings. One that has found a leader does not take it back.
+	aloneFor = 10 * tick
+)
+
+// An outage is what a search has found out about its group's replicas. It is forgotten when a leader answers.
+type outage struct {
+	down bool
+	// age is that of the search, and hopeful the latest part of it in which a leader could have been elected.
+	age, hopeful time.Duration
+	// aloneUntil has the replicas that have said that they are alone.
+	aloneUntil map[uint64]time.Duration
+}
+
+// Down reports whether impatient calls to an address are being given up at once.
+func (r *Router) Down(to Address) bool { return r.resolve(to).search.down }
+
+// endsWhenDown reports whether a parked request is given up with its group. A write that is in doubt may yet get an answer.
+func (req *Request) endsWhenDown() bool {
+	return req.Impatient && (!req.InDoubt || req.Kind == wire.Call_READ)
+}
+
+// needsFreshRoute reports whether a ping must go before a request. Nobody notices the death of a node that is sent
+// nothing, and an attempt that went to it could no longer be refused.
+func (r *Router) needsFreshRoute(req *Request) bool {
+	return req.Impatient && !req.mayCopy() && r.isSilent(req.route.via)
+}
+
+func (r *Router) isSilent(node uint64) bool {
+	return node != r.Self && r.Transport.Silence(node) >= downAfter
+}
+
+func (r *Router) isOutOfTouch(node uint64) bool { return r.isSilent(node) && r.Transport.Suspect(node) }
+
+// lacksMajority reports whether a group has none without the replicas that are absent.
+func (r *Router) lacksMajority(group uint64, absent func(node uint64) bool) bool {
+	replicas := r.ShardMap().Placement(group).GetReplicas()
+	count := 0
+	for _, node := range replicas {
+		if absent(node) {
+			count++
+		}
+	}
+	return count > 0 && 2*count >= len(replicas)
+}
+
+// isAlone is step 1.
+func (r *Router) isAlone(group uint64) bool {
+	return !r.isOutsider(group) && r.Replicas.Leader(group) == 0 && r.lacksMajority(group, r.isOutOfTouch)
+}
+
+// noteAlone takes in what a node's answer to a ping says about itself.
+func (r *Router) noteAlone(rt *route, node uint64, alone bool) {
+	if !alone {
+		delete(rt.search.aloneUntil, node)
+		return
+	}
+	if rt.search.aloneUntil == nil {
+		rt.search.aloneUntil = map[uint64]time.Duration{}
+	}
+	rt.search.aloneUntil[node] = r.Runtime.Now() + aloneFor + r.pingInterval()
+}
+
+// hasLostMajority is step 2. A node that was sent nothing is silent too, so somebody must have waited for downAfter.
+func (r *Router) hasLostMajority(rt *route) bool {
+	now := r.Runtime.Now()
+	waited := false
+	for _, node := range r.ShardMap().Placement(rt.group).GetReplicas() {
+		alone := now < rt.search.aloneUntil[node] || node == r.Self && r.isAlone(rt.group)
+		if !alone && !r.isOutOfTouch(node) {
+			return false
+		}
+		waited = waited || alone || r.Transport.Unanswered(node) >= downAfter
+	}
+	return waited && !rt.moved && now-rt.servedAt >= downAfter
+}
+
+// judge runs at each tick of a search that has found no leader.
+func (r *Router) judge(rt *route) {
+	s := &rt.search
+	s.age += tick
+	s.hopeful += tick
+	lost := r.hasLostMajority(rt)
+	if lost {
+		s.hopeful = 0
+	}
+	// The nodes of a cluster start together after an upgrade, and some take longer than others.
+	tooEarly := r.awaitsVerdict(rt) || r.Runtime.Now()-r.startedAt < Timeout
+	s.down = !tooEarly && (lost || s.hopeful >= Timeout)
+}
+
+func (r *Router) awaitsVerdict(rt *route) bool { return rt.search.age < verdictAfter+r.pingInterval() }
+
+// watchShardsLike is step 5, for a route on which a call is being given up.
+func (r *Router) watchShardsLike(rt *route) {
+	now := r.Runtime.Now()
+	if now < r.nextWatch {
+		return
+	}
+	r.nextWatch = now + verdictAfter
+	shards := r.ShardMap()
+	nodes := shards.Placement(rt.group).GetReplicas()
+	isShared := func(node uint64) bool { return slices.Contains(nodes, node) }
+	for slot := uint32(0); slot < keys.Slots; {
+		owner := shards.Owner(slot)
+		slot = owner.LastSlot + 1
+		if !r.lacksMajority(owner.Id, isShared) {
+			continue
+		}
+		if other := r.route(owner.Id); now-other.servedAt >= downAfter {
+			other.watchedUntil = now + watchFor
+			r.beginSearch(other)
+		}
+	}
+}

@@ -1,0 +1,11 @@
+# A poll gets the jobs of only one shard
+
+**How it showed.** On `55b86ba7`, a worker that asked for 32 of 320 waiting jobs at a time needed 12 polls on 3 shards, 48 on 48 and 157 on 192. In the simulation of this build, 64 jobs on 24 shards take 21 polls.
+
+**Cause.** `match` in `cluster/dispatch` pairs a poll with one shard, and the poll is answered as soon as that gives any job.
+
+**Still open.** A hint could carry the number of jobs, so that a poll can be divided among several shards. That has not been tried.
+
+**Test.** `TestAPollIsFilledFromSeveralShards` in `internal/testing/sim/known_delays_test.go` is expected to fail.
+
+**Cost.** None.
