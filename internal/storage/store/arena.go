@@ -3,9 +3,11 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"math/bits"
-	"runtime"
 	"slices"
+
+	"github.com/millrace-io/millrace/internal/platform/cpucache"
 )
 
 // An arena holds a layer's rows in a few large arrays. They have no pointers for the garbage
@@ -33,8 +35,8 @@ const (
 	minChunk  = 4 << 10
 	maxChunks = 1<<(32-placeBits) - 1
 
-	// The header is the lengths of the cell, of the key and of the value, and flags.
-	headerBytes = 4 + 4 + 4 + 1
+	// The header is the lengths of the cell, of the key and of the value, the number of a recorder's note, and flags.
+	headerBytes = 4 + 4 + 4 + 4 + 1
 	flagsAt     = headerBytes - 1
 
 	tombstone = 1 << 0
@@ -47,8 +49,7 @@ const (
 )
 
 // cellSize rounds up by at most an eighth.
-func cellSize(key, value []byte) int {
-	need := headerBytes + len(key) + len(value)
+func cellSize(need int) int {
 	step := max(cellAlign, 1<<bits.Len(uint(need))>>4)
 	return (need + step - 1) &^ (step - 1)
 }
@@ -66,18 +67,39 @@ func (a *arena) cell(id rowID) cell {
 	return a.chunks[id>>placeBits-1][int(id&(1<<placeBits-1))*cellAlign:]
 }
 
-// prefetchRows is how many rows are prefetched at once.
-const prefetchRows = 32
+const (
+	// fetchAhead is how many rows before its use a row is fetched.
+	fetchAhead = 8
+	// maxFetched is how much of a row is fetched. The processor itself reads ahead in a longer one.
+	maxFetched = 2 << 10
+)
 
-// prefetch makes the processor load the starts of some rows into its cache together. Read one by
-// one, each would be a cache miss to wait for.
-func (a *arena) prefetch(rows []entry) {
-	sum := byte(0)
-	for _, e := range rows {
-		sum += a.cell(e.row)[0]
-	}
-	runtime.KeepAlive(sum)
+// fetch has the processor fetch a row's header, and some bytes of its key and value.
+func (a *arena) fetch(id rowID, bytes int) {
+	c := a.cell(id)
+	cpucache.FetchBytes(c[:min(len(c), headerBytes+bytes, maxFetched)])
 }
+
+// cells yields the cells of some entries, and fetches ahead either their heads or the whole rows.
+func (a *arena) cells(rows []entry, whole bool) iter.Seq2[int, cell] {
+	return func(yield func(int, cell) bool) {
+		for i := range rows {
+			if next := i + 2*fetchAhead; next < len(rows) {
+				a.fetch(rows[next].row, 1+headBytes)
+			}
+			if next := i + fetchAhead; whole && next < len(rows) {
+				c := a.cell(rows[next].row)
+				a.fetch(rows[next].row, len(c.key())+len(c.value()))
+			}
+			if !yield(i, a.cell(rows[i].row)) {
+				return
+			}
+		}
+	}
+}
+
+func (c cell) note() uint32          { return binary.LittleEndian.Uint32(c[12:]) }
+func (c cell) setNote(number uint32) { binary.LittleEndian.PutUint32(c[12:], number) }
 
 func (c cell) size() int { return int(binary.LittleEndian.Uint32(c)) }
 
@@ -96,25 +118,24 @@ func (c cell) value() []byte {
 	return c[from:end:end]
 }
 
-func (c cell) setValue(value []byte) {
+// setValue makes the value its first kept bytes, followed by head and rest.
+func (c cell) setValue(kept int, head, rest []byte) {
 	c[flagsAt] &^= tombstone
-	if value == nil {
-		c[flagsAt] |= tombstone
-	}
-	binary.LittleEndian.PutUint32(c[8:], uint32(len(value)))
-	copy(c[headerBytes+len(c.key()):], value)
+	binary.LittleEndian.PutUint32(c[8:], uint32(kept+len(head)+len(rest)))
+	value := c[headerBytes+len(c.key())+kept:]
+	copy(value[copy(value, head):], rest)
 }
 
-func (a *arena) add(key, value []byte, flags byte) rowID {
-	size := cellSize(key, value)
+// add returns a new cell of at least the needed size, with a tombstone for a key.
+func (a *arena) add(key []byte, need int, flags byte) (rowID, cell) {
+	size := cellSize(need)
 	id := a.allocate(size)
 	c := a.cell(id)
 	binary.LittleEndian.PutUint32(c, uint32(size))
 	binary.LittleEndian.PutUint32(c[4:], uint32(len(key)))
-	c[flagsAt] = flags
+	c[flagsAt] = flags | tombstone
 	copy(c[headerBytes:], key)
-	c.setValue(value)
-	return id
+	return id, c
 }
 
 func (a *arena) allocate(size int) rowID {

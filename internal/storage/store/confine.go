@@ -47,6 +47,7 @@ func (s *Store) Purge(rows int) (more bool) {
 	if c.purgeFrom == nil {
 		return false
 	}
+	s.recorder.settle(&s.active.arena)
 	it := s.iterate(nil)
 	defer it.Close()
 	var next []byte
@@ -59,7 +60,8 @@ func (s *Store) Purge(rows int) (more bool) {
 		value, err := it.ValueAndErr()
 		s.check(err)
 		if c.hides(it.Key(), value) {
-			s.set(it.Key(), nil, 0) // It is left out of the write set, since each replica purges by itself.
+			p := s.placeToWrite(it.Key(), hashKey(it.Key()))
+			p.delete(it.Key()) // It is left out of the write set, since each replica purges by itself.
 		}
 	}
 	s.check(it.Error())

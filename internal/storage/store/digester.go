@@ -161,5 +161,6 @@ func (s *keySet) add(key []byte) {
 	if t == nil {
 		t = s.keys.newTable(key[0], 0)
 	}
-	t.set(key, nil, 0)
+	p := t.placeOf(key, hashKey(key))
+	p.delete(key)
 }

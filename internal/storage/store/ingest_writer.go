@@ -2,7 +2,6 @@ package store
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -51,12 +50,8 @@ func (p *ingestWriter) add(key, value []byte) {
 }
 
 func (p *ingestWriter) addRows(t *table, rows []entry) {
-	for some := range slices.Chunk(rows, prefetchRows) {
-		t.layer.arena.prefetch(some)
-		for _, e := range some {
-			c := t.cell(e.row)
-			p.add(c.key(), c.value())
-		}
+	for _, c := range t.layer.arena.cells(rows, true) {
+		p.add(c.key(), c.value())
 	}
 }
 

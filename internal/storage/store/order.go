@@ -34,11 +34,13 @@ type entry struct {
 	row  rowID
 }
 
-// A head is the 24 bytes of a key that follow its table.
-type head [3]uint64
+// A head is the bytes of a key that follow its table.
+type head [headBytes / 8]uint64
+
+const headBytes = 24
 
 func headOf(key []byte) head {
-	var b [24]byte
+	var b [headBytes]byte
 	copy(b[:], key[1:])
 	return head{binary.BigEndian.Uint64(b[:]), binary.BigEndian.Uint64(b[8:]), binary.BigEndian.Uint64(b[16:])}
 }
@@ -75,8 +77,8 @@ func (o *order) locate(key []byte) (page, at int) {
 
 func pageOf(entries []entry) page { return page{entries[len(entries)-1], entries} }
 
-func (o *order) add(id rowID) {
-	o.table.cell(id)[flagsAt] |= unlisted
+func (o *order) add(id rowID, c cell) {
+	c[flagsAt] |= unlisted
 	o.waiting = append(o.waiting, id)
 }
 

@@ -7,6 +7,8 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+
+	"github.com/millrace-io/millrace/internal/platform/cpucache"
 )
 
 // A layer is the writes between two checkpoints.
@@ -31,6 +33,29 @@ func (l *layer) find(key []byte, hash uint32) cell {
 	}
 	_, c := t.probe(key, hash)
 	return c
+}
+
+// fetchSlot has the processor fetch the slot at which the search for a key begins.
+func (l *layer) fetchSlot(table byte, hash uint32) {
+	if t := l.tables[table]; t != nil {
+		cpucache.Fetch(&t.slots[hash&uint32(len(t.slots)-1)])
+	}
+}
+
+// fetchCell has the processor fetch some bytes of the row that probably has a key. It returns false if there is none.
+func (l *layer) fetchCell(table byte, hash uint32, bytes int) bool {
+	t := l.tables[table]
+	if t == nil {
+		return false
+	}
+	mask := uint32(len(t.slots) - 1)
+	for at := hash & mask; t.slots[at].row != 0; at = (at + 1) & mask {
+		if t.slots[at].hash == hash {
+			l.arena.fetch(t.slots[at].row, bytes)
+			return true
+		}
+	}
+	return false
 }
 
 // clone returns a copy of the tables below end, without their order. Later writes do not affect it.
@@ -116,57 +141,104 @@ func (t *table) probe(key []byte, hash uint32) (uint32, cell) {
 	return at, nil
 }
 
-// set stores a value, or a tombstone for nil. The fresh flag counts only if the layer has no entry
-// for the key, since after a tombstone the row may well exist below.
-func (t *table) set(key, value []byte, flags byte) {
-	hash := hashKey(key)
-	arena := &t.layer.arena
-	at, old := t.probe(key, hash)
-	if old == nil {
-		t.slots[at] = slot{hash, arena.add(key, value, flags)}
-		t.list(t.slots[at].row, value)
-		t.count(1)
-		if value == nil {
-			t.tombstones++
-		}
-		return
-	}
+// A place is where a table has a key, or would put it. It is valid until the table is written elsewhere.
+type place struct {
+	table    *table
+	at, hash uint32
+	// cell is nil if the table has neither a row nor a tombstone there.
+	cell cell
+}
 
-	id := t.slots[at].row
-	listed := old.value() != nil
-	fits := headerBytes+len(key)+len(value) <= old.size()
-	if listed && t.order != nil && (value == nil || !fits) {
-		t.order.remove(old)
-		listed = false
-	}
-	switch {
-	case value == nil && old[flagsAt]&fresh != 0:
-		arena.release(id)
-		t.vacate(at)
-		t.count(-1)
-	case fits:
-		old.setValue(value)
-	default:
-		t.slots[at].row = arena.add(key, value, old[flagsAt])
-		arena.release(id)
-	}
-	if !listed {
-		t.list(t.slots[at].row, value)
+func (t *table) placeOf(key []byte, hash uint32) place {
+	at, c := t.probe(key, hash)
+	return place{t, at, hash, c}
+}
+
+func (p *place) row() rowID { return p.table.slots[p.at].row }
+
+// set stores a value, or a tombstone for nil. If the place has a value, that begins with the same kept bytes.
+func (p *place) set(key []byte, kept int, value []byte, flags byte) {
+	if value == nil {
+		p.delete(key)
+	} else {
+		p.splice(key, value[:kept], value[kept:], flags)
 	}
 }
 
-func (t *table) list(id rowID, value []byte) {
-	if t.order != nil && value != nil {
-		t.order.add(id)
+// splice stores head followed by rest. If the place has a value, that begins with head. The fresh flag counts only if
+// the layer has no entry for the key, since after a tombstone the row may well exist below.
+func (p *place) splice(key, head, rest []byte, flags byte) {
+	t := p.table
+	arena := &t.layer.arena
+	need := headerBytes + len(key) + len(head) + len(rest)
+	old := p.cell
+	switch {
+	case old == nil:
+		p.fill(key, need, flags)
+		p.cell.setValue(0, head, rest)
+	case need <= old.size() && old.value() != nil:
+		old.setValue(len(head), nil, rest)
+		return
+	case need <= old.size():
+		old.setValue(0, head, rest)
+	default:
+		id := p.row()
+		if old.value() != nil {
+			t.unlist(old)
+		}
+		t.slots[p.at].row, p.cell = arena.add(key, need+roomToGrow(need), old[flagsAt])
+		p.cell.setNote(old.note())
+		p.cell.setValue(0, head, rest)
+		arena.release(id)
+	}
+	if t.order != nil {
+		t.order.add(p.row(), p.cell)
+	}
+}
+
+// roomToGrow is for a row that has outgrown its cell, as a journal would again at every step.
+func roomToGrow(need int) int { return min(need/2, 1<<10) }
+
+// fill gives an empty place a cell with a tombstone.
+func (p *place) fill(key []byte, need int, flags byte) {
+	t := p.table
+	if 2*(t.rows+1) > len(t.slots) {
+		t.doubleSlots()
+		p.at, _ = t.probe(key, p.hash)
+	}
+	t.slots[p.at].hash = p.hash
+	t.slots[p.at].row, p.cell = t.layer.arena.add(key, need, flags)
+	t.count(1)
+}
+
+func (p *place) delete(key []byte) {
+	t := p.table
+	if p.cell == nil {
+		p.fill(key, headerBytes+len(key), 0)
+		t.tombstones++
+		return
+	}
+	if p.cell.value() != nil {
+		t.unlist(p.cell)
+	}
+	if p.cell[flagsAt]&fresh == 0 {
+		p.cell[flagsAt] |= tombstone
+		return
+	}
+	t.layer.arena.release(p.row())
+	t.vacate(p.at)
+	t.count(-1)
+}
+
+func (t *table) unlist(c cell) {
+	if t.order != nil {
+		t.order.remove(c)
 	}
 }
 
 func (t *table) count(rows int) {
 	t.layer.rows += rows
 	t.rows += rows
-	if 2*t.rows > len(t.slots) {
-		t.doubleSlots()
-	}
 }
 
 // vacate empties a slot and shifts back the entries that had probed past it, so that deletions

@@ -22,15 +22,12 @@ func (t *table) sorted(keep func(cell) bool, pace func()) []entry {
 	}
 	s := sorter{table: t, pace: pace}
 	kept := 0
-	for some := range slices.Chunk(entries, prefetchRows) {
-		t.layer.arena.prefetch(some)
-		for _, e := range some {
-			if c := t.cell(e.row); keep(c) {
-				entries[kept] = entry{headOf(c.key()), e.row}
-				kept++
-			}
+	for i, c := range t.layer.arena.cells(entries, false) {
+		if keep(c) {
+			entries[kept] = entry{headOf(c.key()), entries[i].row}
+			kept++
 		}
-		s.step(len(some))
+		s.step(1)
 	}
 	s.spare = make([]entry, kept)
 	s.sort(entries[:kept], 0)

@@ -20,7 +20,8 @@ func TestRowsAreSortedHoweverLongTheirKeysAreAlike(t *testing.T) {
 			for range rng.IntN(12) {
 				key = append(key, byte(rng.IntN(1<<rng.IntN(9))))
 			}
-			table.set(key, nil, 0)
+			p := table.placeOf(key, hashKey(key))
+			p.delete(key)
 			keys[string(key)] = true
 		}
 		var got []string

@@ -16,6 +16,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/millrace-io/millrace/internal/platform/cpucache"
 )
 
 // Bits of a table's number.
@@ -32,6 +34,8 @@ const (
 	tableCount = 256
 
 	recentCalls = 5
+	// A value of up to fetchedByKey bytes has mostly come into the processor's cache with its key.
+	fetchedByKey = 64
 )
 
 var (
@@ -104,8 +108,6 @@ type Store struct {
 	recorder *recorder
 	// digester is nil unless one is still reading the active layer.
 	digester *Digester
-	// prefetched is never read; see layer.prefetch.
-	prefetched byte
 
 	// yield is nil unless SetYield has been called. uses counts the rows that were read or written.
 	yield func()
@@ -160,6 +162,9 @@ func (s *Store) Get(key []byte) []byte {
 	s.check(nil)
 	s.countUse()
 	if value, ok := s.inMemory(key); ok {
+		if len(value) > fetchedByKey {
+			cpucache.FetchBytes(value[:min(len(value), maxFetched)])
+		}
 		return value
 	}
 	return s.read(key)
@@ -168,12 +173,34 @@ func (s *Store) Get(key []byte) []byte {
 // inMemory is Get for the layers in memory. It returns false if only the disk can tell.
 func (s *Store) inMemory(key []byte) (value []byte, ok bool) {
 	hash := hashKey(key)
-	for _, l := range [...]*layer{s.active, s.frozen, s.recent} {
-		if c := l.find(key, hash); c != nil {
-			return c.value(), true
-		}
+	c := s.active.find(key, hash)
+	if c == nil {
+		c = s.older().find(key, hash)
 	}
-	return nil, false
+	return valueOf(c)
+}
+
+// valueAt is inMemory for a key whose place in the active layer is known.
+func (s *Store) valueAt(p *place, key []byte) (value []byte, ok bool) {
+	if p.cell != nil {
+		return valueOf(p.cell)
+	}
+	return valueOf(s.older().find(key, p.hash))
+}
+
+func valueOf(c cell) (value []byte, ok bool) {
+	if c == nil {
+		return nil, false
+	}
+	return c.value(), true
+}
+
+// older returns the layer below the active one. Either frozen or recent is empty.
+func (s *Store) older() *layer {
+	if s.checkpoint != nil {
+		return s.frozen
+	}
+	return s.recent
 }
 
 // read reads a row from the disk. It uses an iterator, because Pebble's Get skips the filters of
@@ -231,8 +258,8 @@ func (s *Store) check(readErr error) {
 	}
 }
 
-// usesPerYield rows take a few microseconds.
-const usesPerYield = 8
+// usesPerYield rows take some tens of microseconds.
+const usesPerYield = 32
 
 // SetYield has a function called after every few rows that are read or written, so that whatever uses
 // the store for long lets others run. The function must not use the store.
@@ -261,18 +288,23 @@ func (s *Store) Insert(key, value []byte) {
 func (s *Store) Delete(key []byte) { s.write(key, nil, 0) }
 
 func (s *Store) write(key, value []byte, flags byte) {
-	if s.scans > 0 {
-		panic(fmt.Sprintf("store: writing to table %#x during %d scans", key[0], s.scans))
-	}
 	if s.strict {
 		s.confined.mustKeep(bytes.Clone(key), bytes.Clone(value))
 	}
-	s.countUse()
-	s.record(key, value, flags)
-	s.set(key, value, flags)
+	p := s.placeToWrite(key, hashKey(key))
+	if s.recorder.records(key) {
+		s.setRecorded(&p, key, value, flags)
+	} else {
+		p.set(key, 0, value, flags)
+	}
 }
 
-func (s *Store) set(key, value []byte, flags byte) {
+// placeToWrite returns a key's place in the active layer. Every write begins with it.
+func (s *Store) placeToWrite(key []byte, hash uint32) place {
+	if s.scans > 0 {
+		panic(fmt.Sprintf("store: writing to table %#x during %d scans", key[0], s.scans))
+	}
+	s.countUse()
 	if s.digester != nil {
 		s.digester.beforeWrite(key)
 	}
@@ -281,7 +313,7 @@ func (s *Store) set(key, value []byte, flags byte) {
 	if t == nil {
 		t = s.active.newTable(key[0], s.lastRows[key[0]])
 	}
-	t.set(key, value, flags)
+	return t.placeOf(key, hash)
 }
 
 // present turns nil into an empty value, because nil stands for no row.

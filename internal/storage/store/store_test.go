@@ -230,9 +230,8 @@ func TestALargeStoreCompactsItsTablesIntoFilesOfTheirOwn(t *testing.T) {
 
 func TestCellsOfOneClassHaveOneSize(t *testing.T) {
 	sizes := map[int]int{}
-	value := make([]byte, 8<<20)
-	for n := 0; n < len(value); n += 1 + n/100 {
-		size := cellSize(nil, value[:n])
+	for n := 0; n < 8<<20; n += 1 + n/100 {
+		size := cellSize(headerBytes + n)
 		if known, ok := sizes[classOf(size)]; ok {
 			require.Equal(t, known, size)
 		}

@@ -3,9 +3,9 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"hash/crc32"
+	"math/bits"
 	"slices"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 // A write set is the net effect of some writes. A follower whose store has the rows that the
@@ -21,31 +21,9 @@ const (
 	actionPut = iota
 	actionInsert
 	actionDelete
-	// actionNone marks, in a recorder, a write that a later one has replaced.
-	actionNone
 )
 
-const (
-	// minKept is the size of the smallest value that is worth comparing with its predecessor.
-	minKept = 64
-	// prefetchWrites is how many rows of a write set are prefetched at once.
-	prefetchWrites = 32
-	// maxRecorded bounds a recorder's memory.
-	maxRecorded = 4 << 20
-	// maxBytesPerWrite is the mean size beyond which sending the rows costs more than computing
-	// them again.
-	maxBytesPerWrite = 160
-)
-
-type recorder struct {
-	// data is laid out as a write set.
-	data []byte
-	// latest finds the last write of a key by its hash, as its offset in data plus one. A collision
-	// only costs a write that could have been left out.
-	latest [8 << 10]uint32
-	// size is that of the writes that have not been replaced, and calls counts all writes.
-	size, calls int
-}
+const checksumBytes = 4
 
 type rowWrite struct {
 	action    byte
@@ -54,143 +32,131 @@ type rowWrite struct {
 	key, rest []byte
 }
 
-func checksumOf(value []byte) uint32 { return uint32(xxhash.Sum64(value)) }
+func appendWrite(dst []byte, action byte, key []byte, kept int, value []byte) []byte {
+	dst = binary.AppendUvarint(append(dst, action), uint64(kept))
+	if kept > 0 {
+		dst = binary.LittleEndian.AppendUint32(dst, crc32.Checksum(value, castagnoli))
+	}
+	return appendField(appendField(dst, key), value[kept:])
+}
+
+// encodedSize returns how much appendWrite appends for a key and a value of these lengths.
+func encodedSize(key, kept, value int) int {
+	size := 1 + uvarintSize(kept) + uvarintSize(key) + key + uvarintSize(value-kept) + value - kept
+	if kept > 0 {
+		size += checksumBytes
+	}
+	return size
+}
+
+func uvarintSize(n int) int { return (bits.Len(uint(n)|1) + 6) / 7 }
+
+// decode reads the first write in b, and returns what follows it.
+func (row *rowWrite) decode(b []byte) (more []byte) {
+	kept, n := binary.Uvarint(b[1:])
+	row.action = b[0]
+	row.kept = int(kept)
+	more = b[1+n:]
+	if kept > 0 {
+		row.checksum = binary.LittleEndian.Uint32(more)
+		more = more[checksumBytes:]
+	}
+	row.key, more = cutField(more)
+	row.rest, more = cutField(more)
+	return more
+}
 
 // produces reports whether the write leaves its row with a given value, or for nil without one.
-func (row rowWrite) produces(value []byte) bool {
+func (row *rowWrite) produces(value []byte) bool {
 	switch {
 	case row.action == actionDelete || value == nil:
 		return row.action == actionDelete && value == nil
 	case row.kept == 0:
 		return bytes.Equal(value, row.rest)
 	default:
-		return len(value) == row.kept+len(row.rest) && checksumOf(value) == row.checksum
+		return len(value) == row.kept+len(row.rest) && crc32.Checksum(value, castagnoli) == row.checksum
 	}
 }
 
-// Record begins or ends the recording of writes for TakeWriteSet.
-func (s *Store) Record(on bool) {
-	s.recorder = nil
-	if on {
-		s.recorder = new(recorder)
-	}
-}
-
-// RecordedBytes returns how much has been recorded since the last write set was taken.
-func (s *Store) RecordedBytes() int { return len(s.recorder.data) }
-
-// record adds a write to the write set. It must be called before the write is made.
-func (s *Store) record(key, value []byte, flags byte) {
-	r := s.recorder
-	if r == nil || key[0] >= Local || len(r.data) > maxRecorded {
-		return
-	}
-	row := rowWrite{key: key}
-	switch {
-	case value == nil:
-		row.action = actionDelete
-	case flags&fresh != 0:
-		row.action = actionInsert
-	case len(value) >= minKept:
-		// A row that is only on the disk is sent whole, which saves the followers from reading it.
-		old, _ := s.inMemory(key)
-		row.kept = sharedPrefix(old, value)
-	}
-	r.add(row, value)
-}
-
-func sharedPrefix(a, b []byte) int {
-	n := 0
-	end := min(len(a), len(b))
-	for n+8 <= end && binary.LittleEndian.Uint64(a[n:]) == binary.LittleEndian.Uint64(b[n:]) {
-		n += 8
-	}
-	for n < end && a[n] == b[n] {
-		n++
-	}
-	return n
-}
-
-func (r *recorder) add(row rowWrite, value []byte) {
-	r.calls++
-	latest := &r.latest[xxhash.Sum64(row.key)%uint64(len(r.latest))]
-	if at := int(*latest) - 1; at >= 0 {
-		if before, size := decodeWrite(r.data[at:]); bytes.Equal(before.key, row.key) {
-			r.data[at] = actionNone
-			r.size = r.size - size
-			row = row.after(before)
-			if row.action == actionNone {
-				*latest = 0
-				return
-			}
-		}
-	}
-	from := len(r.data)
-	r.data = binary.AppendUvarint(append(r.data, row.action), uint64(row.kept))
-	if row.kept > 0 {
-		r.data = binary.LittleEndian.AppendUint32(r.data, checksumOf(value))
-	}
-	r.data = appendField(appendField(r.data, row.key), value[row.kept:])
-	*latest = uint32(from + 1)
-	r.size = r.size + len(r.data) - from
-}
-
-// after merges this write with an earlier write of the same key.
-func (row rowWrite) after(before rowWrite) rowWrite {
-	row.kept = min(row.kept, before.kept)
-	switch {
-	case before.action == actionInsert && row.action == actionDelete:
-		row.action = actionNone
-	case before.action == actionInsert:
-		row.action = actionInsert
-	case row.action == actionInsert:
-		row.action = actionPut
-	}
-	return row
-}
-
-// TakeWriteSet appends to dst the writes since it or Record was last called. It returns false if they are
-// too large to be worth sending. Writes that were costly to compute are worth extraBytes more.
-func (s *Store) TakeWriteSet(dst []byte, extraBytes int) (writeSet []byte, ok bool) {
-	r := s.recorder
-	ok = len(r.data) <= maxRecorded && r.size <= r.calls*maxBytesPerWrite+extraBytes
-	writeSet = dst
-	if ok {
-		writeSet = slices.Grow(writeSet, r.size)
-		for data := r.data; len(data) > 0; {
-			row, size := decodeWrite(data)
-			if row.action != actionNone {
-				writeSet = append(writeSet, data[:size]...)
-			}
-			data = data[size:]
-		}
-	}
-	clear(r.latest[:])
-	r.data = r.data[:0]
-	r.size = 0
-	r.calls = 0
-	return writeSet, ok
+// follows reports whether a write that keeps bytes was made to a row that began as old does.
+func (row *rowWrite) follows(old []byte) bool {
+	return len(old) >= row.kept && crc32.Update(crc32.Checksum(old[:row.kept], castagnoli), castagnoli, row.rest) == row.checksum
 }
 
 // ApplyWriteSet makes the writes in another store's write set. If a row does not come out as it did
 // there, the two stores differed before. It then stops, and returns that row's key. The writes made
 // until then are not the state at any position, so the store must be closed without a checkpoint.
+//
+// Nearly every slot and cell that it needs is in no cache. So the writes pass through a pipeline, whose
+// first stage fetches a write's slots, the second its cell, and the third makes it.
 func (s *Store) ApplyWriteSet(writeSet []byte) (differs []byte) {
-	var value []byte
-	for rows := make([]rowWrite, 0, prefetchWrites); len(writeSet) > 0; rows = rows[:0] {
-		for len(writeSet) > 0 && len(rows) < prefetchWrites {
-			row, size := decodeWrite(writeSet)
-			rows = append(rows, row)
-			writeSet = writeSet[size:]
+	s.check(nil)
+	const length = 2 * fetchAhead
+	var pipeline [length]struct {
+		rowWrite
+		hash uint32
+	}
+	for step, decoded := 0, 0; step < decoded+length; step++ {
+		w := &pipeline[step%length]
+		if step >= length && !s.applyWrite(&w.rowWrite, w.hash) {
+			return w.key
 		}
-		s.prefetched += s.active.prefetch(rows)
-		for _, row := range rows {
-			if !s.applyWrite(row, &value) {
-				return row.key
+		if len(writeSet) > 0 {
+			writeSet = w.decode(writeSet)
+			decoded++
+			w.hash = hashKey(w.key)
+			s.active.fetchSlot(w.key[0], w.hash)
+			if w.action == actionInsert {
+				s.older().fetchSlot(w.key[0], w.hash)
+			}
+		}
+		if middle := step - fetchAhead; 0 <= middle && middle < decoded {
+			w := &pipeline[middle%length]
+			if bytes := len(w.key) + w.kept + len(w.rest); !s.active.fetchCell(w.key[0], w.hash, bytes) && w.kept > 0 {
+				s.older().fetchCell(w.key[0], w.hash, bytes)
 			}
 		}
 	}
 	return nil
+}
+
+// applyWrite makes one write, unless its result would be wrong.
+func (s *Store) applyWrite(row *rowWrite, hash uint32) (ok bool) {
+	p := s.placeToWrite(row.key, hash)
+	switch {
+	case row.action == actionDelete:
+		p.set(row.key, 0, nil, 0)
+	case row.action == actionInsert:
+		if s.knownToExist(&p, row.key) {
+			return false
+		}
+		p.set(row.key, 0, row.rest, fresh)
+	case row.kept == 0:
+		p.set(row.key, 0, row.rest, 0)
+	default:
+		old, ok := s.valueAt(&p, row.key)
+		if !ok {
+			old = s.read(row.key)
+		}
+		if !row.follows(old) {
+			return false
+		}
+		p.splice(row.key, old[:row.kept], row.rest, 0)
+	}
+	if s.strict && row.action != actionDelete {
+		s.confined.mustKeep(row.key, p.cell.value())
+	}
+	return true
+}
+
+// knownToExist reports whether a row exists, as far as can be told without reading the disk. A strict
+// store reads that too.
+func (s *Store) knownToExist(p *place, key []byte) bool {
+	value, ok := s.valueAt(p, key)
+	if !ok && s.strict {
+		value = s.read(key)
+	}
+	return value != nil
 }
 
 // CheckWriteSet is for a store that has computed the same writes by itself. It returns the first
@@ -198,9 +164,9 @@ func (s *Store) ApplyWriteSet(writeSet []byte) (differs []byte) {
 func (s *Store) CheckWriteSet(writeSet []byte) (differs []byte) {
 	var rows []rowWrite
 	for len(writeSet) > 0 {
-		row, size := decodeWrite(writeSet)
+		var row rowWrite
+		writeSet = row.decode(writeSet)
 		rows = append(rows, row)
-		writeSet = writeSet[size:]
 	}
 	// A key may be written more than once, and only its last write counts.
 	checked := make(map[string]bool, len(rows))
@@ -211,83 +177,4 @@ func (s *Store) CheckWriteSet(writeSet []byte) (differs []byte) {
 		checked[string(row.key)] = true
 	}
 	return differs
-}
-
-// prefetch makes the processor load the slots and cells of some rows all at once, instead of
-// waiting for one cache miss after another. The result only keeps the compiler from dropping the
-// loads.
-func (l *layer) prefetch(rows []rowWrite) (sum byte) {
-	var places [prefetchWrites]*slot
-	var found [prefetchWrites]slot
-	var hashes [prefetchWrites]uint32
-	for i, row := range rows {
-		places[i] = &found[i]
-		hashes[i] = hashKey(row.key)
-		if l.tables[row.key[0]] != nil {
-			slots := l.tables[row.key[0]].slots
-			places[i] = &slots[hashes[i]&uint32(len(slots)-1)]
-		}
-	}
-	for i := range rows {
-		found[i] = *places[i]
-	}
-	for i := range rows {
-		if s := found[i]; s.row != 0 && s.hash == hashes[i] {
-			c := l.arena.cell(s.row)
-			for at := 0; at <= rows[i].kept && at < len(c); at += 64 {
-				sum += c[at]
-			}
-		}
-	}
-	return sum
-}
-
-// applyWrite makes one write, unless its result would be wrong.
-func (s *Store) applyWrite(row rowWrite, scratch *[]byte) (ok bool) {
-	switch {
-	case row.action == actionDelete:
-		s.Delete(row.key)
-	case row.action == actionInsert:
-		if s.knownToExist(row.key) {
-			return false
-		}
-		s.Insert(row.key, row.rest)
-	case row.kept == 0:
-		s.Put(row.key, row.rest)
-	default:
-		old := s.Get(row.key)
-		if len(old) < row.kept {
-			return false
-		}
-		*scratch = append(append((*scratch)[:0], old[:row.kept]...), row.rest...)
-		if !row.produces(*scratch) {
-			return false
-		}
-		s.Put(row.key, *scratch)
-	}
-	return true
-}
-
-// knownToExist reports whether a row exists, as far as can be told without reading the disk. A strict
-// store reads that too.
-func (s *Store) knownToExist(key []byte) bool {
-	value, ok := s.inMemory(key)
-	if !ok && s.strict {
-		value = s.read(key)
-	}
-	return value != nil
-}
-
-// decodeWrite decodes the first write in b, and returns its encoded size.
-func decodeWrite(b []byte) (row rowWrite, size int) {
-	kept, n := binary.Uvarint(b[1:])
-	row = rowWrite{action: b[0], kept: int(kept)}
-	more := b[1+n:]
-	if kept > 0 {
-		row.checksum = binary.LittleEndian.Uint32(more)
-		more = more[4:]
-	}
-	row.key, more = cutField(more)
-	row.rest, more = cutField(more)
-	return row, len(b) - len(more)
 }

@@ -38,7 +38,6 @@ func writeAtRandom(s *Store, rng *rand.Rand, keys int) {
 }
 
 func TestWriteSetsGiveAnotherStoreTheSameRows(t *testing.T) {
-	// The many keys share places in the recorder's table.
 	for _, keys := range []int{3, 50, 2000} {
 		rng := rand.New(rand.NewPCG(uint64(keys), 0))
 		leader := recording(t)
@@ -47,8 +46,15 @@ func TestWriteSetsGiveAnotherStoreTheSameRows(t *testing.T) {
 		for range 60 {
 			for range rng.IntN(4 * keys) {
 				writeAtRandom(leader, rng, keys)
+				if rng.IntN(8*keys) == 0 {
+					checkpoint(t, leader)
+				}
 			}
-			require.Nil(t, follower.ApplyWriteSet(writeSetOf(t, leader)))
+			size := leader.RecordedBytes()
+			writeSet, ok := leader.TakeWriteSet(nil, size)
+			require.True(t, ok)
+			require.Len(t, writeSet, size)
+			require.Nil(t, follower.ApplyWriteSet(writeSet))
 			require.Equal(t, contents(leader), contents(follower))
 			if rng.IntN(2) == 0 {
 				checkpoint(t, []*Store{leader, follower}[rng.IntN(2)])
@@ -70,8 +76,8 @@ func TestAWriteSetHasOnlyWhatChanged(t *testing.T) {
 	s.Put(numbered(plain, 1), append(journal, "a step"...))
 	s.Put(numbered(plain, 1), append(journal, "a step, and another"...))
 	writeSet := writeSetOf(t, s)
-	row, size := decodeWrite(writeSet)
-	require.Len(t, writeSet, size)
+	var row rowWrite
+	require.Empty(t, row.decode(writeSet))
 	require.Equal(t, "a step, and another", string(row.rest))
 }
 
@@ -134,7 +140,8 @@ func TestCheckWriteSetNamesARowThatCameOutDifferently(t *testing.T) {
 		writeSet := writeSetOf(t, leader)
 		require.Nil(t, leader.CheckWriteSet(writeSet))
 
-		row, _ := decodeWrite(writeSet)
+		var row rowWrite
+		row.decode(writeSet)
 		wrong := append(bytes.Clone(leader.Get(row.key)), 0)
 		wrong[0] ^= 1
 		leader.Put(row.key, wrong[:max(1, len(wrong)-1)])

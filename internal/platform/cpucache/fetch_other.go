@@ -1,0 +1,7 @@
+//go:build !amd64 && !arm64
+
+package cpucache
+
+import "unsafe"
+
+func fetch(unsafe.Pointer, uintptr) {}
