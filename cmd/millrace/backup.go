@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/millrace-io/millrace/internal/engine"
+	"github.com/millrace-io/millrace/internal/cluster/restore"
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 	"github.com/millrace-io/millrace/internal/node"
 	"github.com/millrace-io/millrace/internal/storage/backup"
@@ -68,7 +68,7 @@ func verifyBackup(cmd *cobra.Command, args []string) error {
 	}
 	b, err := backup.Open(place)
 	if err == nil {
-		err = engine.VerifyBackup(b)
+		err = restore.Verify(b)
 	}
 	if err == nil {
 		fmt.Fprintf(cmd.OutOrStdout(), "Backup %s is whole: the catalog and %d shards.\n", b.Name, len(b.Parts))

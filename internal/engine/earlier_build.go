@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
+	"github.com/millrace-io/millrace/internal/cluster/identity"
 	"github.com/millrace-io/millrace/internal/cluster/upgrade"
 	"github.com/millrace-io/millrace/internal/raft/wal"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -38,15 +39,11 @@ func CheckFolder(files vfs.FS, dir string, limit uint32) error {
 	case err != nil:
 		return err
 	case version > min(limit, record.ClusterVersion):
-		return tooNew("the data in "+dir, version, min(limit, record.ClusterVersion))
+		return upgrade.TooNew("the data in "+dir, version, min(limit, record.ClusterVersion))
 	case version < record.ClusterVersion:
 		return &NeedsEarlierBuild{version}
 	}
 	return nil
-}
-
-func tooNew(what string, version, limit uint32) error {
-	return fmt.Errorf("%s has switched to cluster version %d, and this node goes only as far as %d: run a newer build, without --max-cluster-version", what, version, limit)
 }
 
 // folderVersion returns the cluster version that a data folder has reached, or zero if it has no member's data.
@@ -56,7 +53,7 @@ func folderVersion(files vfs.FS, dir string) (version uint32, err error) {
 		return 0, nil
 	}
 	for _, member := range members {
-		if len(clustersAmong([]string{member})) == 0 {
+		if !identity.IsMemberFolder(member) {
 			continue
 		}
 		names, err := files.List(files.PathJoin(dir, member))

@@ -1,17 +1,13 @@
 // Package engine is one node without its sockets. It is handed its clocks, loops, network, files and
 // randomness, so that a simulation can run a whole cluster of engines from one seed.
 //
-// An Engine starts its parts and connects them. Each part owns its state:
+// An Engine starts the node's parts and connects them. Package frontend answers requests, so start reading
+// there. What remains here is how the node follows the catalog:
 //
-//   - The frontend decides which group a client's request is for (frontend.go). Start reading there.
-//   - The caller sends requests through the router, and turns the outcomes into answers (calls.go).
-//   - The parking holds the writes that must wait for the catalog (parked.go).
-//   - The shardNode serves the shards on this node, and delivers their envelopes (shard_node.go).
 //   - The holdings open and close replicas as the catalog says (holdings.go).
 //   - The membership tells the catalog of nodes and moves (membership.go).
 //   - The losses are those that an operator accepts, and that the catalog must hear of (losses.go).
 //   - The upgrader hands the node over to the next build (upgrade.go).
-//   - The surveyor describes the cluster (survey.go), and backups begins and tracks backups (backups.go).
 //
 // Unless a comment says otherwise, all of this runs on the control loop.
 package engine
@@ -21,25 +17,24 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
 	"github.com/millrace-io/millrace/internal/cluster/dispatch"
+	"github.com/millrace-io/millrace/internal/cluster/identity"
+	"github.com/millrace-io/millrace/internal/cluster/restore"
+	"github.com/millrace-io/millrace/internal/cluster/survey"
 	"github.com/millrace-io/millrace/internal/cluster/upgrade"
 	"github.com/millrace-io/millrace/internal/flow"
+	"github.com/millrace-io/millrace/internal/frontend"
 	"github.com/millrace-io/millrace/internal/model/parsed"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/raft/wal"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
-	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/shardhost"
 	"github.com/millrace-io/millrace/internal/storage/backup"
 	"github.com/millrace-io/millrace/internal/storage/folder"
@@ -65,19 +60,7 @@ type Config struct {
 	// The simulation lets time pass for it.
 	OnWork func(flow.Work)
 
-	FS  vfs.FS
-	Dir string
-	// MarkDir holds the log's high-water mark, apart from Dir; see package wal.
-	MarkFS  vfs.FS
-	MarkDir string
-	// BootID differs after each reboot of the machine. It is empty if the system has none.
-	BootID     string
-	TrustDisks bool
-	// StateDir, if set, outlives both Dir and a reboot, and is shared with the machine's other nodes; see lasting_note.go.
-	// ListFolder then lists the data folder of one of those.
-	StateFS    vfs.FS
-	StateDir   string
-	ListFolder func(address, dir string) ([]string, error)
+	identity.Disks
 	// Backups is where backups go, and Restore is the one that the cluster begins from. Either may be nil.
 	Backups, Restore backup.Place
 
@@ -156,20 +139,16 @@ type Engine struct {
 	Config
 	Counters shardhost.Counters
 	// Failures is filled in by whoever passes the engine's answers to clients.
-	Failures Failures
+	Failures survey.Failures
 
 	core
 	rand      *rand.Rand
 	bootstrap *catalog.Bootstrap
 	cache     *store.Cache
-	origin    *origin
-	loneRun   loneRunFile
+	// origin is nil without Config.Restore.
+	origin *restore.Origin
+	past   *identity.Past
 
-	membershipFile membershipFile
-	// lastingNote is the latest that the node has read or written.
-	lastingNote lastingNote
-	// lastLoggedGroup is the highest group that the log had when it was opened.
-	lastLoggedGroup uint64
 	// marked says that the data folder is this build's. Until then, welcomedUnder is the latest cluster version under which a member has answered.
 	marked        bool
 	welcomedUnder uint32
@@ -182,8 +161,8 @@ type Engine struct {
 	mesh       *mesh.Mesh
 	host       *replica.Host
 	dispatcher *dispatch.Dispatcher
-	frontend   *frontend
-	surveyor   *surveyor
+	frontend   *frontend.Frontend
+	surveyor   *survey.Surveyor
 	holdings   *holdings
 	membership *membership
 	losses     *losses
@@ -200,7 +179,7 @@ type core struct {
 	catalog          *catalog.LocalCache
 	// settled says that the cache has been checked against other nodes since this one started, so
 	// that it can be trusted for starts.
-	settled atomic.Bool
+	settled bool
 
 	// These are set when the node joins.
 	self   uint64
@@ -210,14 +189,13 @@ type core struct {
 
 // Start reads what is on disk and starts the engine's loops.
 func Start(config Config) (*Engine, error) {
-	if err := checkNoSplitBrain(config.FS, config.Dir); err != nil {
+	if err := config.CheckNoSplitBrain(); err != nil {
 		return nil, err
 	}
 	e := &Engine{
-		Config:         config,
-		core:           core{runtime: config.Runtime, loop: config.Runtime.NewLoop(loop.Control), background: config.Runtime.NewLoop(loop.Background)},
-		rand:           rand.New(rand.NewChaCha8(config.Seed)),
-		membershipFile: newMembershipFile(&config),
+		Config: config,
+		core:   core{runtime: config.Runtime, loop: config.Runtime.NewLoop(loop.Control), background: config.Runtime.NewLoop(loop.Background)},
+		rand:   rand.New(rand.NewChaCha8(config.Seed)),
 	}
 	e.idPrefix = "~" + strconv.FormatUint(e.rand.Uint64(), 36) + "-"
 	stored, err := folderVersion(e.FS, e.Dir)
@@ -225,39 +203,36 @@ func Start(config Config) (*Engine, error) {
 		return nil, err
 	}
 	e.marked = stored == record.ClusterVersion
-	e.origin, err = e.openOrigin()
+	var restores string
+	if e.Restore != nil {
+		e.origin, err = restore.Open(e.Restore, e.Self.ClusterVersion, e.Fatal)
+		if err != nil {
+			return nil, err
+		}
+		restores = e.origin.Name
+	}
+	e.catalog, err = catalog.OpenLocalCache(e.FS, e.FS.PathJoin(e.Dir, "catalog"), e.Sizes.FileCache, e.loop, e.Runtime, e.Logger, e.CatalogMarks(e.Self.PeerAddress)...)
 	if err != nil {
 		return nil, err
 	}
-	e.catalog, err = catalog.OpenLocalCache(e.FS, e.FS.PathJoin(e.Dir, "catalog"), e.Sizes.FileCache, e.loop, e.Runtime, e.Logger, e.catalogMarks()...)
+	e.past, err = identity.Open(identity.Config{
+		Disks: e.Disks, Loop: e.loop, Background: e.background, Rand: e.rand, Logger: e.Logger, Catalog: e.catalog, Self: e.Self, Restores: restores,
+	})
 	if err != nil {
 		return nil, err
 	}
-	if err := e.loadLoneRun(); err != nil {
-		return nil, err
-	}
-	if err := e.loadFirstDisk(); err != nil {
-		return nil, err
-	}
-	e.warnIfAddressChanged()
-	dataOf, err := e.clustersOnDisk()
-	if err != nil {
-		return nil, err
-	}
-	e.lastingNote = e.readLastingNote(noteName(&config))
-	needsOrder := e.NeedsOrder
-	var former []string
-	if note := e.formerMembership(); note != nil {
-		needsOrder = true
-		former = note.Peers
-	}
+	verdict := e.past.Verdict()
 	e.cache = store.NewCache(int64(e.Sizes.BlockCache))
 	e.loop.Post(func() {
 		e.bootstrap = catalog.NewBootstrap(catalog.BootstrapConfig{
 			Runtime: e.Runtime, Loop: e.loop, Network: e.Network, Rand: e.rand, Logger: e.Logger, Cache: e.catalog,
-			Self: e.Self, Join: e.Join, Expect: e.Expect, Isolated: e.Isolated, Former: former, NeedsOrder: needsOrder, DataOf: dataOf,
+			Self: e.Self, Join: e.Join, Expect: e.Expect, Isolated: e.Isolated, Former: verdict.FormerPeers, NeedsOrder: e.NeedsOrder || verdict.Wiped, DataOf: verdict.DataOf,
 			Found: e.foundCluster, Admit: e.admit,
-			Verified: func(group uint64) bool { return e.host != nil && e.host.Verified(group) }, SplitBrain: e.stopOnSplitBrain,
+			Verified: func(group uint64) bool { return e.host != nil && e.host.Verified(group) },
+			SplitBrain: func(member string) {
+				e.member.Store(false)
+				e.Fatal(e.RecordSplitBrain(member))
+			},
 		})
 		e.catalog.Watch(e.joinIfMember)
 		e.joinIfMember()
@@ -265,20 +240,17 @@ func Start(config Config) (*Engine, error) {
 	return e, nil
 }
 
-// markPath names a mark after the machine's boot. So if MarkDir is on a disk, a mark that was restored
-// together with the data vouches for nothing, and one that a loss of power has left stale accuses nothing.
-func (e *Engine) markPath(name string) string { return e.MarkFS.PathJoin(e.MarkDir, e.BootID+name) }
-
-// catalogMarks returns the files that record how far the node's cache of the catalog got. They are named
-// after the node's address, which is all that a wiped node knows of itself. A disk that is trusted never
-// to be rolled back keeps a second mark, which survives a reboot.
-func (e *Engine) catalogMarks() []catalog.MarkFile {
-	name := fmt.Sprintf("catalog-%016x", xxhash.Sum64String(e.Self.PeerAddress))
-	marks := []catalog.MarkFile{{FS: e.MarkFS, Path: e.markPath(name)}}
-	if e.TrustDisks {
-		marks = append(marks, catalog.MarkFile{FS: e.FS, Path: e.FS.PathJoin(e.Dir, name)})
+// foundCluster makes the first change of a new cluster's catalog.
+func (e *Engine) foundCluster(cluster uint64, founders []*record.Member, done func(*record.Change)) {
+	first := catalog.Found(cluster, founders)
+	if e.origin == nil {
+		done(first)
+		return
 	}
-	return marks
+	e.background.Post(func() {
+		e.origin.Refound(first, cluster, e.Logger, e.Restore, e.Backups)
+		e.loop.Post(func() { done(first) })
+	})
 }
 
 // Submit implements api.Backend. It does what it can on the caller's goroutine.
@@ -289,10 +261,10 @@ func (e *Engine) Submit(ctx context.Context, req *api.Request, done func(*api.Re
 // SubmitHeld is Submit for a request that the node has kept waiting. It is tried for that much less time.
 func (e *Engine) SubmitHeld(ctx context.Context, req *api.Request, held time.Duration, done func(*api.Response)) {
 	if !e.member.Load() {
-		done(refuseForNow(req.Role() != api.RoleRead, api.Code_UNAVAILABLE, "this node has not joined a cluster yet (try another; its /readyz says what it waits for)"))
+		done(frontend.RefuseForNow(req.Role() != api.RoleRead, api.Code_UNAVAILABLE, "this node has not joined a cluster yet (try another; its /readyz says what it waits for)"))
 		return
 	}
-	e.frontend.submit(ctx, req, held, done)
+	e.frontend.Submit(ctx, req, held, done)
 }
 
 // Joined reports whether the node has joined a cluster. From then on its control loop never uses the
@@ -333,8 +305,12 @@ func (e *Engine) Close() error {
 // node.
 func (e *Engine) joinIfMember() {
 	m := e.catalog.Map()
-	if err := e.checkCatalog(m); err != nil {
+	if err := e.origin.Fill(e.catalog); err != nil {
 		e.Fatal(err)
+		return
+	}
+	if m.ClusterVersion > e.Self.ClusterVersion {
+		e.Fatal(upgrade.TooNew("the cluster", m.ClusterVersion, e.Self.ClusterVersion))
 		return
 	}
 	listed := m.Admitted(e.Self.PeerAddress)
@@ -347,12 +323,12 @@ func (e *Engine) joinIfMember() {
 		e.Fatal(err)
 		return
 	}
-	e.Logger.Info("member of a cluster", "cluster", clusterName(m), "nodes", len(m.Members), "shards", len(m.Shards))
+	e.Logger.Info("member of a cluster", "cluster", m.ClusterName(), "nodes", len(m.Members), "shards", len(m.Shards))
 	e.member.Store(true)
 	e.gossip.Settle(func() {
 		e.holdings.lastOldGroup = e.catalog.Map().LastGroup
-		e.settled.Store(true)
-		e.frontend.parking.resume()
+		e.settled = true
+		e.frontend.Settle()
 	})
 	e.membership.correctListing()
 }
@@ -364,11 +340,9 @@ func (e *Engine) admit(node *record.Member) {
 	}
 }
 
-func clusterName(m *catalog.Map) string { return fmt.Sprintf("%016x", m.Cluster) }
-
 // join opens the log, and starts everything that needs the node's id.
 func (e *Engine) join(m *catalog.Map) error {
-	name := folderName(m, e.self)
+	name := identity.FolderName(m, e.self)
 	dir := e.FS.PathJoin(e.Dir, name)
 	if err := e.markFolder(dir, m); err != nil {
 		return err
@@ -378,13 +352,13 @@ func (e *Engine) join(m *catalog.Map) error {
 		return err
 	}
 	e.log, err = wal.Open(wal.Options{
-		FS: e.FS, Dir: e.FS.PathJoin(dir, "log"), MarkFS: e.MarkFS, MarkPath: e.markPath(name), LastingFS: e.StateFS, LastingPath: e.lastingReceiptsPath(name),
+		FS: e.FS, Dir: e.FS.PathJoin(dir, "log"), MarkFS: e.MarkFS, MarkPath: e.MarkPath(name), LastingFS: e.StateFS, LastingPath: e.LastingReceiptsPath(name),
 		OnlyCopy: len(m.Members) == 1, Nonce: e.rand.Uint64(), SegmentBytes: e.Sizes.LogSegment, SpareBytes: e.Sizes.LogSpare, Logger: e.Logger,
 	})
 	if err != nil {
 		return err
 	}
-	e.lastLoggedGroup = slices.Max(append(e.log.Groups(), 0))
+	e.past.Joined(e.self, e.log.Groups())
 
 	e.mesh = mesh.New(mesh.Config{
 		Runtime: e.Runtime, Loop: e.loop, Network: e.Network, Logger: e.Logger,
@@ -397,8 +371,8 @@ func (e *Engine) join(m *catalog.Map) error {
 		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Rand: e.rand, Logger: e.Logger, Fatal: e.Fatal,
 		Log: e.log, LogLimit: slowReplicaFactor * e.Sizes.LogSpare, Dir: e.FS.PathJoin(dir, "groups"), Store: store.Options{FS: e.FS, Cache: e.cache, Logger: e.Logger, Pacer: e.Pacer, Strict: e.Strict},
 		PollMembers:     e.pollMembers,
-		CatalogCutShort: e.catalogCutShort,
-		Outgrown:        e.outgrown,
+		CatalogCutShort: func() bool { return e.past.Verdict().CutShort },
+		Outgrown:        func() bool { return e.past.Verdict().Outgrown },
 		CallRoll:        e.bootstrap.CallRoll,
 		Established:     func(move uint64) { e.membership.finishMove(move) },
 		Abandoned:       func(move uint64) { e.membership.abandonMove(move) },
@@ -423,11 +397,9 @@ func (e *Engine) join(m *catalog.Map) error {
 	e.dispatcher = dispatch.New(dispatch.Config{Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Router: e.router, Map: e.catalog.Map, FirstFetch: e.rand.Uint64()})
 	e.makeParts()
 	e.startUpgrader()
-	e.losses = &losses{membership: e.membership, rand: e.rand}
-	mesh.Handle(e.mesh, mesh.Report, e.surveyor.receiveReport)
 
 	e.holdings.arrange()
-	e.spendFirstDisk()
+	e.past.SpendFirstDisk(e.host.AfterSync)
 	e.catalog.Watch(e.holdings.arrange)
 	e.catalog.Watch(func() {
 		if e.member.Load() {
@@ -439,37 +411,51 @@ func (e *Engine) join(m *catalog.Map) error {
 	loop.Every(e.loop, watchEvery, func() {
 		e.membership.watch()
 		e.losses.watch()
-		e.updateLastingNote()
+		e.past.NoteGrowth(e.holdings.allVerified)
 	})
 	return nil
 }
 
-// makeParts connects the parts that the package's comment lists.
+// makeParts makes the parts that stand on the mesh, the replicas and the router.
 func (e *Engine) makeParts() {
-	calls := newCaller(&e.core)
-	backups := &backups{core: &e.core, place: e.Backups, archive: e.host.Archive, mesh: e.mesh, rand: e.rand}
-	e.surveyor = &surveyor{core: &e.core, mesh: e.mesh, host: e.host, rand: e.rand, counters: &e.Counters, failures: &e.Failures, dispatcher: e.dispatcher, version: e.Version}
-	e.surveyor.reports = map[uint64]*wire.Report{}
-	e.surveyor.askedAt = map[uint64]time.Duration{}
-	e.frontend = &frontend{
-		logger: e.Logger, host: e.host,
-		core: &e.core, calls: calls, dispatcher: e.dispatcher, surveyor: e.surveyor, backups: backups, idPrefix: e.idPrefix,
-		localReads: newLocalReads(e.runtime, e.background),
-	}
-	e.frontend.parking = &parking{core: &e.core, load: &calls.load, write: e.frontend.write}
+	e.surveyor = survey.New(survey.Config{
+		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Background: e.background, Rand: e.rand, Catalog: e.catalog, Mesh: e.mesh, Host: e.host,
+		Dispatcher: e.dispatcher, Counters: &e.Counters, Failures: &e.Failures, Version: e.Version, WhyNotReady: e.whyNotReady,
+	})
+	e.frontend = frontend.New(frontend.Config{
+		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Background: e.background, Logger: e.Logger, Rand: e.rand, Catalog: e.catalog, Gossip: e.gossip,
+		Mesh: e.mesh, Router: e.router, Host: e.host, Dispatcher: e.dispatcher, Backups: e.Backups, Survey: e.surveyor.Survey, IDPrefix: e.idPrefix,
+	})
 	e.holdings = &holdings{
-		core: &e.core, config: &e.Config, mesh: e.mesh, host: e.host, origin: e.origin, backups: backups, counters: &e.Counters,
-		shardNode: &shardNode{core: &e.core, calls: calls, dispatcher: e.dispatcher},
-		models:    parsed.NewCache(e.Sizes.ModelCache),
-		parsers:   shardhost.NewParsers(e.runtime, int(e.Self.Cores)),
+		core: &e.core, config: &e.Config, mesh: e.mesh, host: e.host, origin: e.origin, past: e.past, frontend: e.frontend, counters: &e.Counters,
+		models:  parsed.NewCache(e.Sizes.ModelCache),
+		parsers: shardhost.NewParsers(e.runtime, int(e.Self.Cores)),
 	}
 	e.membership = &membership{
 		core: &e.core, mesh: e.mesh, host: e.host, logger: e.Logger, description: e.Self, replaceAfter: e.ReplaceAfter,
 		neighbours: e.holdings.neighbours, inFlight: map[string]bool{},
 	}
+	e.losses = &losses{membership: e.membership, frontend: e.frontend, rand: e.rand}
 }
 
-func marshal(m interface{ MarshalVT() ([]byte, error) }) []byte {
-	b, _ := m.MarshalVT() // Generated code has no error to give.
-	return b
+func (e *Engine) noteMembership() {
+	e.past.NoteGrowth(e.holdings.allVerified)
+	e.past.NoteMembership()
+}
+
+// pollMembers wraps Gossip.PollMembers, so that a lone run is on record before the first replica serves.
+// A replica that must wait asks again at its next tick.
+func (e *Engine) pollMembers() (unsure []uint64, mustWait bool) {
+	unsure, mustWait = e.gossip.PollMembers()
+	if !mustWait && e.bootstrap.HoldsCatalogAlone() && !e.past.MayServeAlone() {
+		return nil, true
+	}
+	return unsure, mustWait
+}
+
+// stopOnFork is for a node that was away while an operator accepted the catalog's loss of changes that only it had.
+func (e *Engine) stopOnFork() {
+	e.member.Store(false)
+	e.Fatal(fmt.Errorf("this node has deployments or other changes that the catalog has lost, by a loss that an operator accepted while it was away: "+
+		"move %s aside, and start it again", e.Dir))
 }

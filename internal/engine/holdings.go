@@ -5,9 +5,13 @@ import (
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
+	"github.com/millrace-io/millrace/internal/cluster/identity"
+	"github.com/millrace-io/millrace/internal/cluster/restore"
+	"github.com/millrace-io/millrace/internal/frontend"
 	"github.com/millrace-io/millrace/internal/model/parsed"
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/shard"
 	"github.com/millrace-io/millrace/internal/shardhost"
 	"github.com/millrace-io/millrace/internal/transport/mesh"
@@ -16,16 +20,16 @@ import (
 // holdings are the replicas that the catalog places on this node.
 type holdings struct {
 	*core
-	config    *Config
-	mesh      *mesh.Mesh
-	host      *replica.Host
-	origin    *origin
-	backups   *backups
-	counters  *shardhost.Counters
-	shardNode *shardNode
-	models    *parsed.Cache
-	parsers   *shardhost.Parsers
-	previews  shardhost.PreviewBudget
+	config   *Config
+	mesh     *mesh.Mesh
+	host     *replica.Host
+	origin   *restore.Origin
+	past     *identity.Past
+	frontend *frontend.Frontend
+	counters *shardhost.Counters
+	models   *parsed.Cache
+	parsers  *shardhost.Parsers
+	previews shardhost.PreviewBudget
 
 	// held has the groups that this node is a member or an observer of.
 	held []*record.Placement
@@ -84,34 +88,38 @@ func (h *holdings) announceDeletions(m *catalog.Map) {
 
 func (h *holdings) holds(p *record.Placement) bool { return slices.Contains(p.Replicas, h.self) }
 
+func (h *holdings) allVerified() bool {
+	return !slices.ContainsFunc(h.held, func(p *record.Placement) bool { return !h.host.Verified(p.Id) })
+}
+
 // describeGroup tells the replica host how to open one group.
 func (h *holdings) describeGroup(m *catalog.Map, p *record.Placement, cacheBytes int) replica.GroupConfig {
-	g := replica.GroupConfig{ID: p.Id, Replicas: p.Replicas, Origin: h.origin.describe(m, p)}
-	g.Origin.FirstDisk = h.onFirstDisk(m)
+	g := replica.GroupConfig{ID: p.Id, Replicas: p.Replicas, Origin: h.origin.Describe(m, p)}
+	g.Origin.FirstDisk = h.past.Verdict().FirstDisk
 	origin := m.Origin(p.Id)
 	if move := m.MoveOf(p.Id); move != nil {
 		g.Move = replica.Move{ID: catalog.MoveID(move), Nodes: catalog.NodesOf(move.To...)}
 	}
 	config := shardhost.Config{
-		ID: p.Id, Node: h.shardNode, Runtime: h.runtime, Counters: h.counters, Leaves: h.handoffs[p.Id],
+		ID: p.Id, Node: h.frontend.ShardNode(), Runtime: h.runtime, Counters: h.counters, Leaves: h.handoffs[p.Id],
 		Shard:     shard.Config{Slots: catalog.Slots(p), Salt: m.Salt, Generation: m.Restored().GetGeneration(), Cluster: m.Cluster, ClockMayStand: h.config.ClockMayStand, CacheBytes: cacheBytes, Models: h.models},
 		Deletions: h.listeners[p.Id], OnWork: h.config.OnWork, Parsers: h.parsers, Previews: &h.previews,
 	}
 	if origin != nil {
 		g.Origin = replica.Origin{Move: catalog.MoveID(origin), Pending: m.Move(catalog.MoveID(origin)) != nil}
-		g.Origin.Fresh = h.settled.Load() && p.Id > h.lastOldGroup
+		g.Origin.Fresh = h.settled && p.Id > h.lastOldGroup
 		config.Successor = true
 		config.Inherits = h.handoffs[origin.From]
 	}
 	if m.HoldsCatalog(p.Id) {
 		g.Open = h.openCatalog
-		g.Preamble = marshal(h.gossip.TermStart())
+		g.Preamble = wire.Marshal(h.gossip.TermStart())
 		return g
 	}
-	g.CreatePart = h.backups.createPart(catalog.Slots(p))
+	g.CreatePart = h.frontend.CreatePart(catalog.Slots(p))
 	// Replicas must act alike, so they go by the settings that their leader logs.
 	// A shard that has lost writes must hear of that before it takes others.
-	g.Preamble = marshal(&record.Command{
+	g.Preamble = wire.Marshal(&record.Command{
 		Settings: &record.Settings{DedupWindow: h.config.DedupWindow.Milliseconds(), Retention: h.config.Retention.Milliseconds()}, Losses: m.Losses(),
 	})
 	g.Open = func(env replica.Env) (replica.StateMachine, error) { return shardhost.Open(env, config) }

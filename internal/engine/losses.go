@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/frontend"
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/transport/router"
@@ -27,7 +28,8 @@ const (
 //  3. The catalog's leader asks all shards how far they are, and records when all have registered again.
 type losses struct {
 	*membership
-	rand *rand.Rand
+	frontend *frontend.Frontend
+	rand     *rand.Rand
 
 	// unrecorded has the losses that the node's cache of the catalog does not show yet.
 	unrecorded []*record.Loss
@@ -131,12 +133,12 @@ func (l *losses) watch() {
 	deadline := l.runtime.Now() + router.Timeout
 	if version := m.UnrepairedLoss(); version != 0 && l.host.Leader(m.Catalog.Id) == l.self {
 		l.once("repair", func(done func()) {
-			l.awaitLossRepair(version, deadline, l.tellUnlessBehind(&record.CatalogCommand{Repaired: version}, done))
+			l.frontend.AwaitLossRepair(version, deadline, l.tellUnlessBehind(&record.CatalogCommand{Repaired: version}, done))
 		})
 	}
 	if rollout := m.EraRollout(); rollout != nil && l.host.Leader(m.Catalog.Id) == l.self {
 		l.once("era", func(done func()) {
-			l.awaitRollout(rollout, deadline, l.tellUnlessBehind(&record.CatalogCommand{EraReached: rollout.CatalogVersion}, done))
+			l.frontend.AwaitRollout(rollout, deadline, l.tellUnlessBehind(&record.CatalogCommand{EraReached: rollout.CatalogVersion}, done))
 		})
 	}
 }

@@ -57,7 +57,7 @@ func (s *membership) once(subject string, task func(done func())) {
 }
 
 func (s *membership) tell(cmd *record.CatalogCommand, done func()) {
-	s.router.Send(&router.Request{To: router.Catalog, Body: marshal(cmd), Done: func(*wire.Reply) { done() }})
+	s.router.Send(&router.Request{To: router.Catalog, Body: wire.Marshal(cmd), Done: func(*wire.Reply) { done() }})
 }
 
 // admit asks the catalog to list a node. The node asks again if this fails.

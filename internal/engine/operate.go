@@ -9,9 +9,7 @@ import (
 	"github.com/millrace-io/millrace/internal/cluster/dispatch"
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
-	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/shardhost"
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 	"github.com/millrace-io/millrace/internal/transport/router"
@@ -59,17 +57,30 @@ func (e *Engine) Health(done func(Health)) {
 			return
 		}
 		replicas := e.host.Status()
-		trouble := e.surveyor.whyNotReady(replicas)
+		trouble := e.whyNotReady(replicas)
 		if trouble == "" {
 			trouble = e.upgrader.whyNotReady()
 		}
 		done(Health{
 			Trouble: trouble, Replicas: replicas, LogBytes: e.log.Bytes(), LogWrites: e.host.LogWrites(),
 			Relayed: e.mesh.Relayed(), Timings: e.router.Timings(), Links: e.mesh.Links(), Scrubbed: e.host.Scrubbed(),
-			Pings: e.router.PingsReceived(), Reports: e.surveyor.reportsSent, JobHints: e.dispatcher.HintsReceived(),
+			Pings: e.router.PingsReceived(), Reports: e.surveyor.ReportsSent, JobHints: e.dispatcher.HintsReceived(),
 			Workers: e.dispatcher.Workers(dispatch.RememberedFor),
 		})
 	})
+}
+
+// whyNotReady returns an empty string if the node is ready. It runs on the control loop.
+func (e *Engine) whyNotReady(replicas []replica.Status) string {
+	for _, r := range replicas {
+		if r.Trouble != "" {
+			return fmt.Sprintf("its replica of %s: %s", e.catalog.Map().GroupName(r.Group), r.Trouble)
+		}
+	}
+	if !e.settled {
+		return "checking what is deployed"
+	}
+	return ""
 }
 
 // OrderFounding passes on an operator's word that there is no cluster yet. The order lapses within seconds,
@@ -77,7 +88,7 @@ func (e *Engine) Health(done func(Health)) {
 func (e *Engine) OrderFounding(done func(cluster, waitsFor string)) {
 	e.loop.Post(func() {
 		if e.member.Load() {
-			done(clusterName(e.catalog.Map()), "")
+			done(e.catalog.Map().ClusterName(), "")
 			return
 		}
 		e.bootstrap.Order()
@@ -141,21 +152,18 @@ func (e *Engine) AcceptLoss(group uint64, gone []uint64, done func(silent []uint
 	})
 }
 
-// SetAside has a shard do without a command or an instance that makes it panic. Unlike the others
-// here it acts on the whole shard, whichever nodes hold it. It is safe to repeat.
+// SetAside acts on a whole shard, whichever nodes hold it; see frontend.Frontend.SetAside.
 func (e *Engine) SetAside(shard uint64, order *record.SetAside, done func(*api.Response)) {
-	switch m := e.catalog.Map(); {
-	case !e.member.Load():
+	if !e.member.Load() {
 		done(api.Failure(api.Code_UNAVAILABLE, "%v", errNoCluster))
-	case m.HoldsCatalog(shard) || m.Placement(shard) == nil:
-		done(noSuchShard(shard))
-	case (order.Command == 0) == (order.Instance == 0):
-		done(api.Failure(api.Code_INVALID_ARGUMENT, "name either a command or an instance"))
-	case order.Instance != 0 && !catalog.Slots(m.Placement(shard)).Contains(keys.Slot(order.Instance)):
-		done(api.Failure(api.Code_INVALID_ARGUMENT, "instance %d does not belong to shard %d", order.Instance, shard))
-	default:
-		e.frontend.calls.send(router.Shard(shard), wire.Call_OVERRIDE, marshal(&record.Command{SetAside: order}), e.Runtime.Now()+router.Timeout, done)
+		return
 	}
+	e.frontend.SetAside(shard, order, done)
+}
+
+// ConfirmBackup is for a node that has joined; see frontend.Frontend.ConfirmBackup.
+func (e *Engine) ConfirmBackup(id uint64, done func(*api.Response)) {
+	e.frontend.ConfirmBackup(id, done)
 }
 
 // Resign transfers the leadership of the node's groups before it stops. It calls done once the node

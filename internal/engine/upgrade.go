@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/cluster/identity"
 	"github.com/millrace-io/millrace/internal/cluster/upgrade"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -46,7 +47,7 @@ func (e *Engine) startUpgrader() {
 func (u *upgrader) tick() {
 	now := u.runtime.Now()
 	m := u.catalog.Map()
-	if !u.caughtUp && u.surveyor.whyNotReady(u.host.Status()) == "" {
+	if !u.caughtUp && u.Engine.whyNotReady(u.host.Status()) == "" {
 		u.caughtUp = true
 		u.membership.correctListing()
 	}
@@ -80,7 +81,7 @@ func (u *upgrader) tick() {
 func (u *upgrader) leave() {
 	u.leaving = true
 	u.router.GiveUp()
-	marker := u.FS.PathJoin(u.Dir, folderName(u.catalog.Map(), u.self), upgrade.Marker(nextClusterVersion))
+	marker := u.FS.PathJoin(u.Dir, identity.FolderName(u.catalog.Map(), u.self), upgrade.Marker(nextClusterVersion))
 	u.Logger.Info("handing over to the next build", "cluster version", nextClusterVersion)
 	u.background.Post(func() {
 		if err := folder.Make(u.FS, marker); err != nil {

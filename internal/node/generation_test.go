@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/cluster/identity"
 	"github.com/millrace-io/millrace/internal/engine"
 )
 
@@ -28,7 +29,7 @@ func TestARestoredMachineSendsNothingAndForgetsItsMarks(t *testing.T) {
 	network := new(countingNetwork)
 	var stopped error
 	start := func() engine.Config {
-		config := engine.Config{Network: network, BootID: "boot-", Fatal: func(err error) { stopped = err }}
+		config := engine.Config{Network: network, Disks: identity.Disks{BootID: "boot-"}, Fatal: func(err error) { stopped = err }}
 		t.Cleanup(guardGeneration(&config, path, slog.New(slog.DiscardHandler)))
 		return config
 	}

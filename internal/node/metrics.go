@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
-	"github.com/millrace-io/millrace/internal/engine"
+	"github.com/millrace-io/millrace/internal/cluster/survey"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -25,14 +25,14 @@ type metrics struct {
 	failures   *prometheus.CounterVec
 	rejections prometheus.Counter
 	// surveyed counts the failures that the engine reports in /api/v1/cluster.
-	surveyed *engine.Failures
+	surveyed *survey.Failures
 }
 
 // alarming are the codes that alerts watch. Their series must exist before the first
 // failure, or Prometheus would not see that as an increase.
 var alarming = []api.Code{api.Code_UNKNOWN, api.Code_UNAVAILABLE, api.Code_RESOURCE_EXHAUSTED}
 
-func newMetrics(rest prometheus.Collector, surveyed *engine.Failures) *metrics {
+func newMetrics(rest prometheus.Collector, surveyed *survey.Failures) *metrics {
 	seconds := prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "millrace_request_seconds", Help: "Time to answer the requests of this node's clients.",
 		Buckets: []float64{.002, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5},

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/millrace-io/millrace/internal/engine"
+	"github.com/millrace-io/millrace/internal/frontend"
 	"github.com/millrace-io/millrace/internal/gateway/console"
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -77,7 +78,7 @@ type self struct {
 
 // audit logs who has given an order. It is called with the engine's answer, so a caller cannot avoid it by hanging up.
 func (s *self) audit(ctx context.Context, operation string, outcome api.Code, about ...any) {
-	engine.LogAudit(s.logger, time.Now(), operation, api.Actor(ctx), outcome, about...)
+	frontend.LogAudit(s.logger, time.Now(), operation, api.Actor(ctx), outcome, about...)
 }
 
 // outcomeOf returns the code with which the REST gateway reports the result of an order.

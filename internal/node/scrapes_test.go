@@ -15,7 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
-	"github.com/millrace-io/millrace/internal/engine"
+	"github.com/millrace-io/millrace/internal/cluster/survey"
 	"github.com/millrace-io/millrace/internal/gateway/zeebepb"
 )
 
@@ -26,7 +26,7 @@ func TestScrapesThatArriveTogetherAreMadeOnce(t *testing.T) {
 			time.Sleep(time.Millisecond)
 			return float64(made.Add(1))
 		})
-		handler := newMetrics(slow, new(engine.Failures)).handler()
+		handler := newMetrics(slow, new(survey.Failures)).handler()
 		var flood sync.WaitGroup
 		for range 100 {
 			flood.Go(func() { handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest("GET", "/metrics", nil)) })

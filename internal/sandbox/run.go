@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/millrace-io/millrace/internal/cluster/identity"
 	"github.com/millrace-io/millrace/internal/engine"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/platform/version"
@@ -59,7 +60,7 @@ func startRun(ctx context.Context, c Config, at time.Time) (*run, error) {
 	files := vfs.NewMem()
 	config := engine.Config{
 		Runtime: runtime{r.system, &r.clock}, Network: noNetwork{}, Logger: c.Logger, Fatal: r.end,
-		FS: files, Dir: "data", MarkFS: files, MarkDir: "marks", Expect: 1, Isolated: true, Version: version.Current(),
+		Disks: identity.Disks{FS: files, Dir: "data", MarkFS: files, MarkDir: "marks"}, Expect: 1, Isolated: true, Version: version.Current(),
 		// A node with one core has one shard, so a single probe sees all that is pending.
 		Self: &record.Member{
 			PeerAddress: "sandbox", Machine: "sandbox", HttpAddress: c.HTTPAddress, GrpcAddress: c.GRPCAddress,

@@ -16,6 +16,7 @@
 package catalog
 
 import (
+	"fmt"
 	"iter"
 	"maps"
 	"slices"
@@ -88,6 +89,9 @@ type Definition struct {
 
 // Version returns the number of changes in m.
 func (m *Map) Version() uint64 { return uint64(len(m.Changes)) }
+
+// ClusterName returns the cluster's id as users see it.
+func (m *Map) ClusterName() string { return fmt.Sprintf("%016x", m.Cluster) }
 
 // With returns the map that results from applying some changes to m.
 func (m *Map) With(changes ...*record.Change) *Map {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -44,6 +45,14 @@ func (m *Map) CatalogGroup() uint64 { return m.Catalog.Id }
 // HoldsCatalog reports whether a group is the catalog's or is about to be, and not a shard.
 func (m *Map) HoldsCatalog(group uint64) bool {
 	return group == m.Catalog.Id || group != 0 && group == MoveID(m.MoveOf(m.Catalog.Id))
+}
+
+// GroupName names a group in a message for users.
+func (m *Map) GroupName(group uint64) string {
+	if m.HoldsCatalog(group) {
+		return "the catalog"
+	}
+	return "shard " + strconv.FormatUint(group, 10)
 }
 
 // Ended reports whether a group once existed and no longer does.

@@ -444,7 +444,7 @@ type Member struct {
 	// Identifies the latest run in which the node trusted its disk with no other replica to
 	// confirm it. It is a random id, or zero; see catalog/split_brain.go.
 	LoneRun uint64 `protobuf:"fixed64,90,opt,name=lone_run,json=loneRun,proto3" json:"lone_run,omitempty"`
-	// For a founder, the random id of the blank disk with which it founded the cluster; see engine/first_disk.go.
+	// For a founder, the random id of the blank disk with which it founded the cluster; see identity/first_disk.go.
 	FirstDisk uint64 `protobuf:"fixed64,95,opt,name=first_disk,json=firstDisk,proto3" json:"first_disk,omitempty"`
 	// The values of the flags that should be the same on every node, such as "--retention=168h0m0s".
 	SharedFlags []string `protobuf:"bytes,170,rep,name=shared_flags,json=sharedFlags,proto3" json:"shared_flags,omitempty"`

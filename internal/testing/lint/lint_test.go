@@ -33,7 +33,8 @@ var layers = [][]string{
 	{"shard", "raft/replica", "security/login"},
 	{"view"},
 	{"shardhost", "cluster/catalog"},
-	{"cluster/dispatch"},
+	{"cluster/dispatch", "cluster/identity", "cluster/restore"},
+	{"frontend", "cluster/survey"},
 	{"engine"},
 	{"sandbox"},
 	{"node", "millracetest"},
@@ -52,7 +53,7 @@ var (
 	harmless = map[string][]string{"model/feel": {"sync.Pool", "sync.OnceValue", "sync.OnceValues"}}
 
 	// A seed must replay these, so their time and concurrency come from a loop.Runtime.
-	replayed = append([]string{"flow", "transport/mesh", "raft/replica", "transport/router", "cluster/catalog", "cluster/dispatch", "shardhost", "engine"}, pure...)
+	replayed = append([]string{"flow", "transport/mesh", "raft/replica", "transport/router", "cluster/catalog", "cluster/dispatch", "cluster/identity", "cluster/restore", "cluster/survey", "shardhost", "frontend", "engine"}, pure...)
 	timely   = []string{
 		"time.Now", "time.Since", "time.Until", "time.Sleep", "time.After", "time.AfterFunc", "time.Tick", "time.NewTicker", "time.NewTimer",
 		module + "internal/platform/nap.For", "context.WithTimeout", "context.WithDeadline", "context.AfterFunc", "sync.WaitGroup", "golang.org/x/sync/errgroup.Group",
@@ -63,6 +64,11 @@ var (
 func layerOf(pkg string) int {
 	pkg = strings.TrimPrefix(pkg, "internal/")
 	return slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, pkg) })
+}
+
+// isForTests reports whether a package must stay out of the binary.
+func isForTests(pkg string) bool {
+	return strings.HasPrefix(strings.TrimPrefix(pkg, "internal/"), "testing/") || strings.HasSuffix(pkg, "test")
 }
 
 // A file is one source file, and the rules that it breaks.
@@ -101,6 +107,8 @@ func (f *file) checkImport(spec *ast.ImportSpec) {
 	}
 	if ours, ok := strings.CutPrefix(imported, module); ok && layerOf(ours) >= layerOf(f.pkg) {
 		f.breaks("imports %s, which is not below it", ours)
+	} else if ok && isForTests(ours) && !isForTests(f.pkg) {
+		f.breaks("imports %s, which is for tests alone", ours)
 	}
 }
 
@@ -166,6 +174,7 @@ func TestEachRuleCanBeBroken(t *testing.T) {
 		{"unheard-of", ``, "its package is in no layer: add it to the list"},
 		{"shard", `import _ "` + module + `internal/engine"`, "imports internal/engine, which is not below it"},
 		{"shard", `import _ "` + module + `internal/raft/replica"`, "imports internal/raft/replica, which is not below it"},
+		{"tools/bench", `import _ "` + module + `internal/testing/knownissue"`, "imports internal/testing/knownissue, which is for tests alone"},
 		{"shard", `import "math/rand/v2"; var _ = rand.Int()`, "uses math/rand/v2.Int"},
 		{"view", `import "sync"; var _ sync.Pool`, "uses sync.Pool"},
 		{"model/feel", `import "sync"; var _ sync.Mutex`, "uses sync.Mutex"},

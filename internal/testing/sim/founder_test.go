@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
+	"github.com/millrace-io/millrace/internal/cluster/identity"
 	"github.com/millrace-io/millrace/internal/engine"
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
@@ -97,7 +98,7 @@ func TestAFounderThatWentOnAloneStopsWhenItsClusterReachesIt(t *testing.T) {
 			require.NotEmpty(t, w.failures, "it goes on")
 			require.Regexp(t, "n1 stopped: .*went on alone", w.failures[0])
 
-			_, err := engine.Start(engine.Config{FS: &volume{root: w.nodes[0].disk}, Dir: dataDir})
+			_, err := engine.Start(engine.Config{Disks: identity.Disks{FS: &volume{root: w.nodes[0].disk}, Dir: dataDir}})
 			require.ErrorContains(t, err, "went on alone", "a restart must not hide it")
 		})
 	}

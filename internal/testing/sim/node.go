@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/cluster/identity"
 	"github.com/millrace-io/millrace/internal/engine"
 	"github.com/millrace-io/millrace/internal/gateway"
 	"github.com/millrace-io/millrace/internal/platform/loop"
@@ -105,8 +106,8 @@ func (n *node) boot() {
 	n.disk = nil
 	config := engine.Config{
 		Runtime: p, Network: p, OnWork: p.work, Logger: w.logger.With("at", n.address),
-		Fatal: func(err error) { w.failf("%s stopped: %v", n, err) },
-		FS:    p.files, Dir: dataDir, MarkFS: p.files, MarkDir: markDir, BootID: n.bootID, TrustDisks: w.trustDisks,
+		Fatal:   func(err error) { w.failf("%s stopped: %v", n, err) },
+		Disks:   identity.Disks{FS: p.files, Dir: dataDir, MarkFS: p.files, MarkDir: markDir, BootID: n.bootID, TrustDisks: w.trustDisks},
 		Self:    &record.Member{PeerAddress: n.address, HttpAddress: n.address, Machine: n.address, Zone: w.zones[n.address], Cores: w.cores, ClusterVersion: record.ClusterVersion},
 		Backups: backup.OnDisk(w.archive, backupDir), Restore: w.restorePlace(),
 		Join: n.join, Expect: n.expect, NeedsOrder: !w.onLoopback,

@@ -1,0 +1,32 @@
+package identity
+
+import (
+	"errors"
+	"fmt"
+)
+
+// A split brain arises if a node serves alone from an empty or older disk while its real cluster is out of
+// reach; package catalog detects it. splitBrainFile then keeps the node stopped. Otherwise a supervisor
+// would restart it, and it would serve again until the cluster next reached it.
+const splitBrainFile = "SPLIT_BRAIN"
+
+func splitBrainError(dir string) error {
+	return fmt.Errorf("this node went on alone with an empty or older disk while its cluster was out of reach, and that cluster has nothing "+
+		"that it acknowledged since: move %s aside, add a member to --join, and start it again", dir)
+}
+
+// RecordSplitBrain keeps the node from starting again, and returns the error with which it must stop. member is the one that has shown it.
+func (d *Disks) RecordSplitBrain(member string) error {
+	return errors.Join(
+		fmt.Errorf("%w (%s is a member)", splitBrainError(d.Dir), member),
+		replaceFile(d.FS, d.FS.PathJoin(d.Dir, splitBrainFile), member),
+	)
+}
+
+// CheckNoSplitBrain returns an error if an earlier run has recorded one.
+func (d *Disks) CheckNoSplitBrain() error {
+	if _, err := d.FS.Stat(d.FS.PathJoin(d.Dir, splitBrainFile)); err == nil {
+		return splitBrainError(d.Dir)
+	}
+	return nil
+}

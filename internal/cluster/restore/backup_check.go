@@ -1,0 +1,88 @@
+package restore
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/millrace-io/millrace/internal/cluster/upgrade"
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/model/dmn"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/storage/backup"
+	"github.com/millrace-io/millrace/internal/storage/store"
+)
+
+// Verify reads all of a backup, and returns an error unless it is undamaged and this build can restore it.
+func Verify(b *backup.Backup) error {
+	all := readCatalog(b, record.ClusterVersion)
+	if all != nil {
+		return all
+	}
+	for _, slots := range b.Parts {
+		part, err := openCheckedPart(b, slots, func(error) {})
+		if err == nil {
+			err = part.Drain()
+		}
+		all = errors.Join(all, err)
+	}
+	return all
+}
+
+// openCheckedPart opens a part that fails at the first row which this build cannot read, and then calls refuse.
+func openCheckedPart(b *backup.Backup, slots keys.Range, refuse func(error)) (*backup.Reader, error) {
+	part, err := b.OpenPart(slots)
+	if err != nil {
+		return nil, err
+	}
+	var rows shard.RowCheck
+	part.Check = func(chunk []byte) (err error) {
+		if chunk == nil {
+			err = rows.End()
+		} else {
+			err = store.VisitChunk(chunk, rows.Add)
+		}
+		if err != nil {
+			err = fmt.Errorf("this build cannot read the slots from %d to %d of backup %s: %w", slots.First, slots.Last, b.Name, err)
+			refuse(err)
+		}
+		return err
+	}
+	return part, nil
+}
+
+// readCatalog returns an error unless a backup's cluster version is within a limit and all its deployed files parse.
+// It adds what the first development builds did not note about a process.
+func readCatalog(b *backup.Backup, limit uint32) error {
+	for _, change := range b.Changes {
+		if change.ClusterVersion > limit {
+			return upgrade.TooNew("the backup", change.ClusterVersion, limit)
+		}
+	}
+	for _, change := range b.Changes {
+		for _, source := range change.Sources {
+			if err := readSource(source); err != nil {
+				return fmt.Errorf("this build cannot read a deployed file of backup %s: %w", b.Name, err)
+			}
+		}
+	}
+	return nil
+}
+
+func readSource(source *record.Source) error {
+	if source.Requirements != nil {
+		_, err := dmn.Parse(source.Requirements.ResourceName, source.Xml)
+		return err
+	}
+	for _, p := range source.Processes {
+		parsed, err := bpmn.ParseProcess(p.Definition.GetResourceName(), p.Definition.GetProcessId(), bpmn.Cut(source.Xml, p.Excerpt))
+		if err != nil {
+			return err
+		}
+		if p.MessageCatches == nil {
+			p.MessageCatches, p.MessagePrefixes = parsed.MessageCatches()
+		}
+	}
+	return nil
+}

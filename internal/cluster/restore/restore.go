@@ -1,0 +1,61 @@
+// Package restore checks a backup, and founds a cluster from it.
+package restore
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/millrace-io/millrace/internal/cluster/catalog"
+	"github.com/millrace-io/millrace/internal/raft/replica"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/storage/backup"
+)
+
+// An Origin is the backup that a node was told its cluster begins from.
+type Origin struct {
+	*backup.Backup
+	catalog *catalog.Map
+	// refuse stops the node, because it cannot read the backup.
+	refuse func(error)
+}
+
+// Open opens a backup for a node that goes as far as a cluster version. refuse is called if a part later proves unreadable.
+func Open(place backup.Place, limit uint32, refuse func(error)) (*Origin, error) {
+	b, err := backup.Open(place)
+	if err == nil {
+		err = readCatalog(b, limit)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("--restore: %w", err)
+	}
+	return &Origin{b, new(catalog.Map).With(b.Changes...), refuse}, nil
+}
+
+// Refound makes the first change of a new cluster's catalog that of a restored one. It waits for the
+// places, which may be nil, because it records the restore in them.
+func (o *Origin) Refound(first *record.Change, cluster uint64, logger *slog.Logger, places ...backup.Place) {
+	catalog.Refound(first, o.Name, o.catalog, o.Parts, o.claimGeneration(cluster, logger, places))
+	first.ClusterVersion = max(first.ClusterVersion, o.catalog.ClusterVersion)
+}
+
+// Fill adds the backup's contents to a restored catalog that lacks them, as it may again after a crash.
+// It returns an error if the catalog is that of another cluster. o may be nil.
+func (o *Origin) Fill(cache *catalog.LocalCache) error {
+	switch m := cache.Map(); {
+	case o == nil || m.Version() == 0:
+	case m.Restored().GetBackup() != o.Name:
+		return fmt.Errorf("cluster %s did not begin from backup %s: leave --restore out, or start all nodes with it on empty --data folders", m.ClusterName(), o.Name)
+	case m.Founding() == nil:
+		cache.Add(1, o.catalog.ResourceChanges())
+	}
+	return nil
+}
+
+// Describe says where the rows of a group that the cluster began with come from. o may be nil.
+func (o *Origin) Describe(m *catalog.Map, p *record.Placement) replica.Origin {
+	from := replica.Origin{Restored: m.Restored() != nil && !m.HoldsCatalog(p.Id)}
+	if from.Restored && o != nil {
+		from.OpenPart = func() (*backup.Reader, error) { return openCheckedPart(o.Backup, catalog.Slots(p), o.refuse) }
+	}
+	return from
+}

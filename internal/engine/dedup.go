@@ -1,5 +1,0 @@
-//go:build !forgetful
-
-package engine
-
-const forgetRequestIDs = false

@@ -1,0 +1,42 @@
+package frontend
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+// LogAudit writes a line that says who has asked for what. It does so at any level of logging, because the
+// line is the only record of that.
+func LogAudit(logger *slog.Logger, at time.Time, operation, actor string, outcome api.Code, about ...any) {
+	line := slog.NewRecord(at, slog.LevelInfo, "audit", 0)
+	line.Add(about...)
+	line.Add("operation", operation, "actor", actor, "outcome", outcome.String())
+	_ = logger.Handler().Handle(context.Background(), line) // There is nowhere to report that the log fails.
+}
+
+// logIfUnrecorded writes a line to the node's log for the few operators' requests whose sender is recorded
+// neither in a journal nor in the catalog. It returns done itself for all others.
+func (f *Frontend) logIfUnrecorded(req *api.Request, done func(*api.Response)) func(*api.Response) {
+	var about []any
+	switch op := req.Op.(type) {
+	case *api.Request_Erase:
+		about = []any{"instance", op.Erase.InstanceKey}
+	case *api.Request_SteerBatch:
+		about = []any{"batch", op.SteerBatch.BatchKey, "state", op.SteerBatch.State.String()}
+	case *api.Request_Drain:
+		about = []any{"drained", op.Drain.Node, "cancel", op.Drain.Cancel}
+	default:
+		return done
+	}
+	operation := req.Operation()
+	actor := req.Actor
+	return func(response *api.Response) {
+		if response.Code == api.Code_OK || response.Code == api.Code_UNKNOWN {
+			LogAudit(f.Logger, f.Runtime.Wall(), operation, actor, response.Code, about...)
+		}
+		done(response)
+	}
+}

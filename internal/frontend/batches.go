@@ -1,0 +1,279 @@
+package frontend
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/transport/router"
+	"github.com/millrace-io/millrace/internal/view/search"
+)
+
+const (
+	// maxBatchOrders bounds how often one operation is suspended and resumed.
+	maxBatchOrders = 200
+	// maxShownFailures bounds the failures in an answer.
+	maxShownFailures = 100
+)
+
+// A batchCoordinator answers the requests about batch operations. It keeps no state, because an operation
+// exists only as its parts, one on each shard; see shard/batch_operation.go.
+//
+// Every write takes two steps. The coordinator first reads the parts and merges them. It then sends all
+// shards the plan with every order that it has seen, and with its own. A shard takes what it lacks. The
+// write is acknowledged once all shards have logged it. If only some have, the outcome is unknown, and a
+// repeat or any later order brings the others up to date. An operation's key is a hash of its request id,
+// so a repeat meets the first attempt.
+type batchCoordinator struct{ calls *caller }
+
+// idHash returns a valid key for a request id.
+func idHash(requestID string) uint64 { return xxhash.Sum64String(requestID)>>1 | 1 }
+
+func batchesResponse(all *api.Batches) *api.Response {
+	return &api.Response{Result: &api.Response_Batches{Batches: all}}
+}
+
+// get answers a GetBatches request.
+func (c batchCoordinator) get(key uint64, done func(*api.Response)) {
+	c.read(key, done, func(all *api.Batches) {
+		if key != 0 && len(all.Batches) == 0 {
+			done(noSuchBatch(false, key, all.Coverage))
+		} else {
+			c.completeOlder(all, api.MaxListedBatches, done)
+		}
+	})
+}
+
+// completeOlder reads the operations of a list from some index on, one by one. They are listed because they have
+// not ended, so the shards that have done their parts have left them out.
+func (c batchCoordinator) completeOlder(all *api.Batches, from int, done func(*api.Response)) {
+	for ; from < len(all.Batches) && len(all.Coverage.MissingShards) == 0; from++ {
+		if all.Batches[from].State == api.Batch_CREATED {
+			c.read(all.Batches[from].Key, done, func(one *api.Batches) {
+				copy(all.Batches[from:], one.Batches)
+				all.Coverage.MissingShards = one.Coverage.MissingShards
+				c.completeOlder(all, from+1, done)
+			})
+			return
+		}
+	}
+	done(batchesResponse(all))
+}
+
+func noSuchBatch(isWrite bool, key uint64, coverage *api.Coverage) *api.Response {
+	if len(coverage.MissingShards) > 0 {
+		return RefuseForNow(isWrite, api.Code_UNAVAILABLE, "shards %v did not answer, and the others do not have batch operation %d", coverage.MissingShards, key)
+	}
+	return api.Failure(api.Code_NOT_FOUND, "there is no batch operation with key %d: it never existed, or is no longer kept", key)
+}
+
+// read gathers the parts of one operation, or of the newest and the unfinished ones, and merges them. It calls refused instead if it may not.
+func (c batchCoordinator) read(key uint64, refused func(*api.Response), done func(*api.Batches)) {
+	all := &api.Batches{Coverage: new(api.Coverage)}
+	parts := map[uint64][]*api.Batch{}
+	var g *gathering
+	g = &gathering{
+		coverage: all.Coverage,
+		absorb: func(response *api.Response) *api.Coverage {
+			for _, part := range response.GetBatches().Batches {
+				parts[part.Key] = append(parts[part.Key], part)
+			}
+			return response.GetBatches().Coverage
+		},
+		done: func() {
+			if g.refusal != nil {
+				refused(g.refusal)
+				return
+			}
+			for _, key := range slices.Sorted(maps.Keys(parts)) {
+				all.Batches = append(all.Batches, mergeParts(parts[key], all.Coverage))
+			}
+			slices.SortStableFunc(all.Batches, func(a, b *api.Batch) int { return cmp.Compare(b.CreatedAt, a.CreatedAt) })
+			newest := min(len(all.Batches), api.MaxListedBatches)
+			unfinished := slices.DeleteFunc(all.Batches[newest:], func(b *api.Batch) bool {
+				return !slices.ContainsFunc(parts[b.Key], func(part *api.Batch) bool { return !part.Ended() })
+			})
+			all.Batches = all.Batches[:newest+len(unfinished)]
+			done(all)
+		},
+	}
+	c.calls.gather(&api.Request{Op: &api.Request_GetBatches{GetBatches: &api.GetBatches{BatchKey: key}}}, allSlots, g)
+}
+
+// mergeParts adds up the parts of an operation. It calls the operation suspended or ended only if every
+// shard has answered, since one that is silent may still be at work.
+func mergeParts(parts []*api.Batch, coverage *api.Coverage) *api.Batch {
+	first := parts[0]
+	whole := &api.Batch{Key: first.Key, Plan: first.Plan, Fingerprint: first.Fingerprint, Actor: first.Actor, CreatedAt: first.CreatedAt}
+	states := map[api.Batch_State]bool{}
+	endedAt := int64(0)
+	for _, part := range parts {
+		states[part.State] = true
+		endedAt = max(endedAt, part.EndedAt)
+		whole.CreatedAt = min(whole.CreatedAt, part.CreatedAt)
+		whole.Expected += part.Expected
+		whole.Completed += part.Completed
+		whole.Failed += part.Failed
+		whole.Failures = append(whole.Failures, part.Failures...)
+		whole.AddOrders(part.Orders)
+	}
+	slices.SortFunc(whole.Failures, func(a, b *api.BatchFailure) int { return cmp.Compare(a.InstanceKey, b.InstanceKey) })
+	whole.Failures = whole.Failures[:min(len(whole.Failures), maxShownFailures)]
+	switch {
+	case len(parts) < len(coverage.Position):
+		whole.State = api.Batch_CREATED
+	case states[api.Batch_ACTIVE] || len(coverage.MissingShards) > 0:
+		whole.State = api.Batch_ACTIVE
+	case states[api.Batch_SUSPENDED]:
+		whole.State = api.Batch_SUSPENDED
+	case states[api.Batch_FAILED]:
+		whole.State = api.Batch_FAILED
+	case states[api.Batch_CANCELED]:
+		whole.State = api.Batch_CANCELED
+	default:
+		whole.State = api.Batch_COMPLETED
+	}
+	if whole.Ended() {
+		whole.EndedAt = endedAt
+	}
+	return whole
+}
+
+// create answers a CreateBatch request, which the frontend has put in a command.
+func (c batchCoordinator) create(cmd *record.Command, deadline time.Duration, done func(*api.Response)) {
+	plan := cmd.Request.GetCreateBatch()
+	if search.AsksWhereEndedInstancesWere(&api.Search{Conditions: plan.Selection()}) {
+		done(refuseWhereEndedInstancesWere())
+		return
+	}
+	key := idHash(cmd.Request.RequestId)
+	c.read(key, done, func(found *api.Batches) {
+		b := &api.Batch{Key: key, Plan: plan, Fingerprint: cmd.Fingerprint, Actor: cmd.Actor}
+		created := batchesResponse(&api.Batches{Batches: []*api.Batch{b}})
+		switch {
+		case len(found.Batches) > 0 && found.Batches[0].Fingerprint != cmd.Fingerprint:
+			done(api.Failure(api.Code_REQUEST_ID_REUSED, "request id %q was used before for another batch operation: give this one a new id", cmd.Request.RequestId))
+		case len(found.Batches) > 0:
+			c.spread(found.Batches[0], true, deadline, created, done)
+		case len(found.Coverage.MissingShards) > 0:
+			done(api.RefuseForNow(api.Code_UNAVAILABLE, "a batch operation needs every shard, and shards %v did not answer", found.Coverage.MissingShards))
+		case cmd.Deleted:
+			done(api.Failure(api.Code_NOT_FOUND, "process definition %d has been deleted: deploy it again, or name another version", plan.DefinitionKey))
+		default:
+			c.spread(b, false, deadline, created, done)
+		}
+	})
+}
+
+// steer answers a SteerBatch request.
+func (c batchCoordinator) steer(ctx context.Context, requestID string, op *api.SteerBatch, deadline time.Duration, done func(*api.Response)) {
+	c.read(op.BatchKey, done, func(found *api.Batches) {
+		if len(found.Batches) == 0 {
+			done(noSuchBatch(true, op.BatchKey, found.Coverage))
+			return
+		}
+		b := found.Batches[0]
+		if refusal := api.Forbids(ctx, b.Plan.Role()); refusal != nil {
+			done(refusal)
+			return
+		}
+		order := &api.BatchOrder{Id: idHash(requestID), Revision: 1, State: op.State}
+		if len(b.Orders) > 0 {
+			order.Revision = b.Orders[len(b.Orders)-1].Revision + 1
+		}
+		earlier := slices.IndexFunc(b.Orders, func(o *api.BatchOrder) bool { return o.Id == order.Id })
+		switch {
+		case earlier >= 0 && b.Orders[earlier].State != op.State:
+			done(api.Failure(api.Code_REQUEST_ID_REUSED, "request id %q was used before with other content: give this request a new id", requestID))
+		case earlier >= 0:
+			c.spread(b, true, deadline, new(api.Response), done)
+		case b.Ended(), b.OrderedState() == api.Batch_CANCELED && op.State != api.Batch_CANCELED:
+			done(api.Failure(api.Code_INVALID_STATE, "batch operation %d has ended or been cancelled", b.Key))
+		case len(b.Orders) >= maxBatchOrders && b.OrderedState() != api.Batch_CANCELED && op.State != api.Batch_CANCELED:
+			done(api.Failure(api.Code_INVALID_STATE, "batch operation %d has been suspended and resumed %d times: cancel it, and create another", b.Key, len(b.Orders)))
+		default:
+			if b.OrderedState() != api.Batch_CANCELED || len(b.Orders) < maxBatchOrders {
+				b.AddOrders([]*api.BatchOrder{order})
+			}
+			c.spread(b, false, deadline, new(api.Response), done)
+		}
+	})
+}
+
+// spread has every shard log an operation, and then answers with success. stored says that some shard has
+// logged this request already, so that it can no longer be refused. It runs on the control loop.
+func (c batchCoordinator) spread(b *api.Batch, stored bool, deadline time.Duration, success *api.Response, done func(*api.Response)) {
+	cmd := &record.Command{
+		Batch: &api.Batch{Key: b.Key, Plan: b.Plan, Fingerprint: b.Fingerprint, Actor: b.Actor, CreatedAt: b.CreatedAt, Orders: b.Orders},
+	}
+	s := &batchSpread{calls: c.calls, deadline: deadline, stored: stored, success: success, done: done}
+	if target := b.Plan.DefinitionKey; target != 0 {
+		cmd.Definitions = []uint64{target}
+		if c.calls.Catalog.Map().Definition(target) == nil {
+			s.failure = api.RefuseForNow(api.Code_UNAVAILABLE, "this node has not heard of process definition %d yet", target)
+			s.finish()
+			return
+		}
+	}
+	s.body = wire.Marshal(cmd)
+	s.send(allSlots)
+}
+
+// A batchSpread sends one command to all shards. If a shard has split meanwhile, the remaining slots are
+// sent it again.
+type batchSpread struct {
+	calls    *caller
+	body     []byte
+	deadline time.Duration
+	// open counts the calls in flight, and one more while send runs.
+	open int
+	// stored says that some shard has logged the command, or may yet.
+	stored           bool
+	success, failure *api.Response
+	done             func(*api.Response)
+}
+
+func (s *batchSpread) send(slots keys.Range) {
+	s.open++
+	for first := slots.First; first <= slots.Last; {
+		part := keys.Range{First: first, Last: min(slots.Last, s.calls.Catalog.Map().Owner(first).LastSlot)}
+		first = part.Last + 1
+		s.open++
+		s.calls.sendForReceipt(router.Slot(part.First), wire.Call_WRITE, s.body, s.deadline, func(response *api.Response, receipt *record.Receipt) {
+			s.stored = s.stored || response.Code == api.Code_OK || response.Code == api.Code_UNKNOWN
+			if response.Code == api.Code_OK {
+				s.send(keys.Range{First: receipt.BatchSlotsEnd, Last: part.Last})
+			} else {
+				s.failure = response
+			}
+			s.close()
+		})
+	}
+	s.close()
+}
+
+func (s *batchSpread) close() {
+	s.open--
+	if s.open == 0 {
+		s.finish()
+	}
+}
+
+func (s *batchSpread) finish() {
+	switch {
+	case s.failure == nil:
+		s.done(s.success)
+	case s.stored:
+		s.done(api.Failure(api.Code_UNKNOWN, "not every shard has confirmed this, and it takes effect on those that have logged it: repeat it with the same request id"))
+	default:
+		s.done(s.failure)
+	}
+}

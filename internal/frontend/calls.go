@@ -1,0 +1,254 @@
+package frontend
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/flow"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/shardhost"
+	"github.com/millrace-io/millrace/internal/transport/router"
+)
+
+// maxLoad bounds the requests that a node holds for its clients, in the units of weigh. Starts get only
+// a part of it, so that running instances can go on when that part is full.
+const maxLoad, maxLoadForStarts = 100_000, 40_000
+
+// maxReadLoad bounds the reads in the same way. They are counted apart, so that they cannot crowd out writes.
+const maxReadLoad = 40_000
+
+// A caller sends requests through the router, bounds how many the node holds, and turns what the
+// router reports into an answer for a client. send and sendForReceipt are safe on any goroutine.
+type caller struct {
+	*core
+	// load is the weight of the requests that are in flight or wait for the catalog.
+	load atomic.Int64
+	// readLoad is the same for reads, which load leaves out.
+	readLoad atomic.Int64
+	// gatherings weighs the reads of many shards, from before their calls are made.
+	gatherings load
+	shedder    flow.Shedder
+	// installing has the calls that wait for a shard to log a model.
+	installing map[installation][]*call
+	// retrying has the calls that a shard has had no room for.
+	retrying map[shardFlow]*retryQueue
+}
+
+type shardFlow struct {
+	shard uint64
+	flow  flow.ID
+}
+
+func newCaller(c *core) *caller {
+	return &caller{core: c, installing: map[installation][]*call{}, retrying: map[shardFlow]*retryQueue{}}
+}
+
+// A call is a client's request on its way to a shard.
+type call struct {
+	router.Request
+	caller     *caller
+	weight     int64
+	isEnvelope bool
+	// receipt is what the shard answered beside the response, if anything.
+	receipt *record.Receipt
+	done    func(*api.Response)
+	// queue is set from a refusal until the next attempt is answered, and refusal is the reason that was given.
+	queue   *retryQueue
+	refusal string
+}
+
+// send makes a call, and passes its answer to done.
+func (r *caller) send(to router.Address, kind wire.Call_Kind, body []byte, deadline time.Duration, done func(*api.Response)) {
+	r.begin(&call{done: done}, to, kind, body, deadline)
+}
+
+// sendForReceipt is send for a command that may be answered with a receipt.
+func (r *caller) sendForReceipt(to router.Address, kind wire.Call_Kind, body []byte, deadline time.Duration, done func(*api.Response, *record.Receipt)) {
+	r.begin(callForReceipt(done), to, kind, body, deadline)
+}
+
+// sendEnvelope is sendForReceipt for a shard's own command, which waits for a shard that is down.
+func (r *caller) sendEnvelope(slot uint32, kind wire.Call_Kind, body []byte, done func(*api.Response, *record.Receipt)) {
+	c := callForReceipt(done)
+	c.isEnvelope = true
+	r.begin(c, router.Slot(slot), kind, body, r.Runtime.Now()+router.Timeout)
+}
+
+func callForReceipt(done func(*api.Response, *record.Receipt)) *call {
+	c := new(call)
+	c.done = func(response *api.Response) { done(response, c.receipt) }
+	return c
+}
+
+func (r *caller) begin(c *call, to router.Address, kind wire.Call_Kind, body []byte, deadline time.Duration) {
+	c.caller = r
+	c.weight = weigh(len(body))
+	c.Request = router.Request{To: to, Kind: kind, Body: body, Deadline: deadline, Impatient: !c.isEnvelope, Done: c.replied}
+	if load := c.counter().Add(c.weight); load > maxLoad || kind == wire.Call_READ && load > maxReadLoad || kind == wire.Call_START && load > maxLoadForStarts {
+		c.finish(tooManyRequests(c.isWrite()))
+		return
+	}
+	r.Loop.Post(c.attempt)
+}
+
+// weigh returns a request's share of the load: one unit, and one more for each KiB.
+func weigh(bytes int) int64 { return 1 + int64(bytes)/1024 }
+
+// RefuseForNow builds a refusal that the client may try again.
+func RefuseForNow(isWrite bool, code api.Code, format string, args ...any) *api.Response {
+	if isWrite {
+		return api.RefuseForNow(code, format, args...)
+	}
+	return api.Failure(code, format+"; try again later", args...)
+}
+
+func tooManyRequests(isWrite bool) *api.Response {
+	return RefuseForNow(isWrite, api.Code_RESOURCE_EXHAUSTED, "this node has too many requests under way")
+}
+
+func (c *call) isWrite() bool { return c.Kind == wire.Call_WRITE || c.Kind == wire.Call_START }
+
+// counter returns the load that the call is part of.
+func (c *call) counter() *atomic.Int64 {
+	if c.Kind == wire.Call_READ {
+		return &c.caller.readLoad
+	}
+	return &c.caller.load
+}
+
+func (c *call) attempt() { c.caller.Router.Send(&c.Request) }
+
+func (c *call) finish(response *api.Response) {
+	if load := c.counter().Add(-c.weight); load < 0 {
+		panic(fmt.Sprintf("a call of weight %d leaves the node with a load of %d, so some request was answered twice", c.weight, load))
+	}
+	c.done(response)
+}
+
+// replied turns the router's outcome into one of the three that a write can have: done, refused with no
+// effect, or UNKNOWN. A write that is in doubt is never refused, whatever its last attempt was told.
+func (c *call) replied(reply *wire.Reply) {
+	response := reply.GetResponse()
+	c.receipt = reply.GetReceipt()
+	if c.queue != nil {
+		c.queue.onAnswer(reply == nil || reply.Status == wire.Reply_OVERLOADED)
+		c.queue = nil
+	}
+	switch {
+	case reply.GetStatus() == wire.Reply_NEEDS_MODEL:
+		c.caller.install(c, reply.Model)
+		return
+	case reply.GetStatus() == wire.Reply_MOVED:
+		response = noSuchShard(c.Group())
+	case reply.GetStatus() == wire.Reply_OVERLOADED && c.worthWaiting():
+		c.queueForRetry(reply.Reason)
+		return
+	case reply.GetStatus() == wire.Reply_OVERLOADED:
+		// If a command starts several processes, the refusal does not say which of them is to be shed.
+		// Nor does the refusal of one due time say anything about the next start's.
+		reason := flow.Refusal(reply.Reason)
+		if ticket := shardhost.Classify(c.Body); c.Kind == wire.Call_START && len(ticket.AlsoStarts) == 0 && reason != flow.TimersCrowded {
+			c.caller.shedder.Refused(c.Group(), ticket.Flow.Source, reason, c.caller.Runtime.Now())
+		}
+		response = overloaded(c.isWrite(), c.groupName(), reply.Reason)
+	case c.WasInDoubt && c.receipt.GetRefusesRepeat():
+		response = &api.Response{Code: api.Code_UNKNOWN, Detail: response.Detail, Key: response.Key}
+	case response == nil && c.Kind == wire.Call_READ && !c.caller.Router.Down(c.To):
+		response = api.Failure(api.Code_UNAVAILABLE, "%s had no answer in time: it has no leader, or has not reached the version asked for; try again", c.groupName())
+	case response == nil:
+		response = RefuseForNow(c.Kind != wire.Call_READ, api.Code_UNAVAILABLE, "%s has no leader that this node can reach", c.groupName())
+	}
+	c.finishUnlessInDoubt(response)
+}
+
+// finishUnlessInDoubt answers UNKNOWN in place of the response if an earlier attempt may take effect.
+func (c *call) finishUnlessInDoubt(response *api.Response) {
+	if c.InDoubt && c.Kind != wire.Call_READ {
+		response = api.Failure(api.Code_UNKNOWN, "%s did not confirm this in time, and it may still take effect: repeat it with the same request id", c.groupName())
+	}
+	c.finish(response)
+}
+
+// worthWaiting reports whether a call that a shard has no room for is tried again, since the shard may
+// soon have room or another leader. A start is tried again only if it is in doubt, because it can then no
+// longer be refused.
+func (c *call) worthWaiting() bool {
+	return c.InDoubt && c.Kind == wire.Call_START || c.Kind == wire.Call_WRITE && c.caller.Runtime.Now()+retryBusyAfter < c.Deadline
+}
+
+func (c *call) queueForRetry(refusal string) {
+	r := c.caller
+	id := shardFlow{c.Group(), shardhost.Classify(c.Body).Flow}
+	if r.retrying[id] == nil {
+		r.retrying[id] = newRetryQueue(r.Runtime, r.Loop, func() { delete(r.retrying, id) })
+	}
+	c.queue = r.retrying[id]
+	c.refusal = refusal
+	c.queue.add(c)
+}
+
+func (c *call) deadline() time.Duration { return c.Deadline }
+
+func (c *call) giveUp() { c.finishUnlessInDoubt(overloaded(c.isWrite(), c.groupName(), c.refusal)) }
+
+func overloaded(isWrite bool, group, reason string) *api.Response {
+	return RefuseForNow(isWrite, api.Code_RESOURCE_EXHAUSTED, "%s refuses this because %s", group, reason)
+}
+
+func noSuchShard(id uint64) *api.Response {
+	return api.Failure(api.Code_NOT_FOUND, "there is no shard %d, or it has been split or moved: /api/v1/cluster lists them", id)
+}
+
+func (c *call) groupName() string { return c.caller.Catalog.Map().GroupName(c.Group()) }
+
+// An installation is a shard's logging of a model.
+type installation struct{ shard, definition uint64 }
+
+// install serves a call that was answered NEEDS_MODEL. A shard never reads the catalog while it applies
+// its log, so a model must be logged there before its first use. install sends it once for all the calls
+// that need it, and then tries those again.
+func (r *caller) install(c *call, definition uint64) {
+	id := installation{c.Group(), definition}
+	_, underWay := r.installing[id]
+	r.installing[id] = append(r.installing[id], c)
+	// The installation may outlast c, if it waits for the disk or began with a call whose deadline is later.
+	r.Loop.After(c.Deadline-r.Runtime.Now(), func() {
+		if at := slices.Index(r.installing[id], c); at >= 0 {
+			r.installing[id] = slices.Delete(r.installing[id], at, at+1)
+			c.attempt()
+		}
+	})
+	if underWay {
+		return
+	}
+	to := c.To
+	deadline := c.Deadline
+	r.Catalog.FetchModel(definition, func(model *record.Model) {
+		if model == nil {
+			// The file is being fetched from another node. The calls are tried again until their deadlines.
+			r.Loop.After(retryBusyAfter, func() { r.endInstallation(id, nil) })
+			return
+		}
+		r.Router.Send(&router.Request{
+			To: to, Deadline: deadline, Body: wire.Marshal(&record.Command{Model: model}),
+			Done: func(reply *wire.Reply) { r.endInstallation(id, reply) },
+		})
+	})
+}
+
+// endInstallation tries the waiting calls again, unless the shard had no room for the model.
+func (r *caller) endInstallation(id installation, reply *wire.Reply) {
+	calls := r.installing[id]
+	delete(r.installing, id)
+	for _, c := range calls {
+		if reply.GetStatus() == wire.Reply_OVERLOADED {
+			c.replied(reply)
+		} else {
+			c.attempt()
+		}
+	}
+}

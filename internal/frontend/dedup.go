@@ -1,0 +1,5 @@
+//go:build !forgetful
+
+package frontend
+
+const forgetRequestIDs = false

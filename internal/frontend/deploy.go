@@ -1,0 +1,61 @@
+package frontend
+
+import (
+	"time"
+
+	"github.com/millrace-io/millrace/internal/cluster/catalog"
+	"github.com/millrace-io/millrace/internal/model/deployment"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/transport/router"
+)
+
+// deploy parses the files on this node, so that the catalog logs only valid ones.
+func (f *Frontend) deploy(cmd *record.Command, op *api.Deploy, deadline time.Duration, done func(*api.Response)) {
+	sources, err := deployment.Parse(op.Resources)
+	if err != nil {
+		done(api.Failure(api.Code_INVALID_ARGUMENT, "%v", err))
+		return
+	}
+	warnings := deployment.Warnings(op.Resources)
+	f.changeResources(cmd, &record.CatalogCommand{Deploy: sources}, deadline, func(response *api.Response) {
+		if deployed := response.GetDeployment(); deployed != nil {
+			deployed.Warnings = warnings
+		}
+		done(response)
+	})
+}
+
+// changeResources has the catalog log a change. Before it answers, it announces the change to every node
+// and waits for its rollout, so that the client's next request finds the change in force.
+func (f *Frontend) changeResources(cmd *record.Command, change *record.CatalogCommand, deadline time.Duration, done func(*api.Response)) {
+	change.RequestId = cmd.Request.RequestId
+	change.Fingerprint = cmd.Fingerprint
+	change.Actor = cmd.Actor
+	f.calls.sendForReceipt(router.Catalog, wire.Call_WRITE, wire.Marshal(change), deadline-catalog.AnnounceFor, func(response *api.Response, receipt *record.Receipt) {
+		deployed := response.GetDeployment()
+		if deployed == nil {
+			done(response)
+			return
+		}
+		pending := 2
+		finishOne := func() {
+			pending--
+			if pending == 0 {
+				done(response)
+			}
+		}
+		f.Gossip.Announce(deployed.Key, deployed.UnreachedNodes, func(unreached []uint64) {
+			deployed.UnreachedNodes = unreached
+			finishOne()
+		})
+		f.AwaitRollout(receipt.GetRollout(), deadline, func(behind []uint64) {
+			if len(behind) > 0 {
+				response = api.Failure(api.Code_UNKNOWN, "this change is stored, but the shards %v have not confirmed it, "+
+					"and may still start what they did before: repeat it with the same request id", behind)
+			}
+			finishOne()
+		})
+	})
+}

@@ -1,0 +1,159 @@
+package frontend
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/millrace-io/millrace/internal/model/variables"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+)
+
+// fingerprint hashes a write's contents, apart from those that scope its request id. A shard compares it
+// to tell a repeat from another request that reuses the id. It is stored, so it must stay the same from
+// release to release. It is never zero.
+func fingerprint(req *api.Request) uint64 {
+	f := make(fields, 0, 64)
+	switch op := req.Op.(type) {
+	case *api.Request_Start:
+		f = f.number(1).number(uint64(op.Start.Version)).number(op.Start.DefinitionKey).variables(op.Start.Variables)
+		f = f.texts(op.Start.StartBefore)
+		if len(op.Start.Tags)+len(op.Start.TerminateAfter) > 0 {
+			f = f.encoding(&api.Start{Tags: op.Start.Tags, TerminateAfter: op.Start.TerminateAfter})
+		}
+	case *api.Request_Publish:
+		f = f.number(2).number(uint64(op.Publish.TimeToLive)).variables(op.Publish.Variables)
+		if op.Publish.NeedsReceiver {
+			f = f.number(1)
+		}
+	case *api.Request_Broadcast:
+		f = f.number(3).variables(op.Broadcast.Variables)
+	case *api.Request_EvaluateConditions:
+		f = f.number(20).number(op.EvaluateConditions.DefinitionKey).variables(op.EvaluateConditions.Variables)
+	case *api.Request_SendMessage:
+		f = f.number(4).text(op.SendMessage.Name).variables(op.SendMessage.Variables)
+	case *api.Request_Cancel:
+		f = f.number(5)
+		if op.Cancel.SkipListeners {
+			f = f.number(1)
+		}
+	case *api.Request_CompleteJob:
+		f = f.number(6).variables(op.CompleteJob.Variables)
+		if op.CompleteJob.Verdict != nil {
+			f = f.encoding(op.CompleteJob.Verdict)
+		}
+		if op.CompleteJob.AdHoc != nil {
+			f = f.instruction(op.CompleteJob.AdHoc)
+		}
+	case *api.Request_ActivateAdHoc:
+		f = f.number(19).instruction(op.ActivateAdHoc.Instruction)
+	case *api.Request_FailJob:
+		j := op.FailJob
+		f = f.number(7).number(uint64(j.Retries)).number(uint64(j.RetryBackOff)).text(j.ErrorMessage).variables(j.Variables)
+	case *api.Request_ThrowError:
+		f = f.number(8).text(op.ThrowError.ErrorCode).text(op.ThrowError.ErrorMessage).variables(op.ThrowError.Variables)
+	case *api.Request_UpdateJob:
+		f = f.number(9).number(uint64(op.UpdateJob.Retries))
+		if op.UpdateJob.Timeout != nil {
+			f = f.number(uint64(*op.UpdateJob.Timeout))
+		}
+	case *api.Request_ResolveIncident:
+		f = f.number(10)
+		if op.ResolveIncident.GiveRetry {
+			f = f.number(1)
+		}
+	case *api.Request_SetVariables:
+		f = f.number(11).variables(op.SetVariables.Variables)
+		if op.SetVariables.Local {
+			f = f.number(1)
+		}
+	case *api.Request_Modify:
+		f = f.number(13).modification(op.Modify)
+	case *api.Request_Migrate:
+		f = f.number(14).encoding(op.Migrate)
+	case *api.Request_CompleteUserTask:
+		f = f.number(15).variables(op.CompleteUserTask.Variables).text(op.CompleteUserTask.Action)
+	case *api.Request_AssignUserTask:
+		f = f.number(16).encoding(op.AssignUserTask)
+	case *api.Request_UpdateUserTask:
+		f = f.number(17).encoding(op.UpdateUserTask)
+	case *api.Request_DeleteResource:
+		f = f.number(18).number(op.DeleteResource.ResourceKey)
+	case *api.Request_CreateBatch:
+		f = f.number(170).encoding(timeless(op.CreateBatch))
+	case *api.Request_MoveTimer:
+		f = f.number(174).encoding(op.MoveTimer)
+	case *api.Request_Suspend:
+		f = f.number(176).encoding(op.Suspend)
+	case *api.Request_SuspendProcess:
+		f = f.number(177).encoding(op.SuspendProcess)
+	case *api.Request_IndexVariable:
+		f = f.number(178).encoding(op.IndexVariable)
+	case *api.Request_Erase:
+		f = f.number(173)
+	case *api.Request_BeginBackup:
+		f = f.number(80)
+	case *api.Request_Deploy:
+		f = f.number(12)
+		for _, r := range op.Deploy.Resources {
+			f = f.text(r.Name).number(xxhash.Sum64(r.Content))
+		}
+	}
+	return xxhash.Sum64(f) | 1
+}
+
+// timeless returns a plan without the dates that its client has worked out from an age, and that a repeat works out anew.
+func timeless(plan *api.BatchPlan) *api.BatchPlan {
+	if key := plan.ForInstance; key != 0 {
+		return &api.BatchPlan{Type: plan.Type, Conditions: []*api.Condition{{Field: api.FieldInstanceKey, Operands: []*api.Operand{{Number: int64(key)}}}}}
+	}
+	if plan.EndedAgo == nil {
+		return plan
+	}
+	plan = proto.CloneOf(plan)
+	plan.Conditions = slices.DeleteFunc(plan.Conditions, (*api.Condition).IsLatestEndDate)
+	return plan
+}
+
+type fields []byte
+
+func (f fields) number(n uint64) fields      { return binary.LittleEndian.AppendUint64(f, n) }
+func (f fields) text(s string) fields        { return f.number(xxhash.Sum64String(s)) }
+func (f fields) variables(doc []byte) fields { return f.number(variables.Fingerprint(doc)) }
+
+func (f fields) texts(list []string) fields {
+	for _, s := range list {
+		f = f.text(s)
+	}
+	return f
+}
+
+// encoding hashes a whole message. That must have no variables, since their order must not count.
+func (f fields) encoding(m interface{ MarshalVT() ([]byte, error) }) fields {
+	return f.number(xxhash.Sum64(wire.Marshal(m)))
+}
+
+func (f fields) instruction(i *api.AdHocInstruction) fields {
+	f = f.encoding(&api.AdHocInstruction{Complete: i.GetComplete(), CancelRemaining: i.GetCancelRemaining()})
+	for _, a := range i.GetActivate() {
+		f = f.text(a.ElementId).variables(a.Variables)
+	}
+	return f
+}
+
+func (f fields) modification(m *api.Modify) fields {
+	f = f.number(uint64(len(m.Activate)))
+	for _, a := range m.Activate {
+		f = f.text(a.ElementId).number(a.AncestorKey).number(uint64(len(a.Variables)))
+		for _, v := range a.Variables {
+			f = f.text(v.ScopeId).variables(v.Variables)
+		}
+	}
+	for _, t := range m.Terminate {
+		f = f.encoding(t)
+	}
+	return f
+}

@@ -1,0 +1,36 @@
+package frontend
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+func TestARepeatedBatchOperationIsKnownByItsAgeAndNotByItsDate(t *testing.T) {
+	erasure := func(process string, endedBy int64, endedAgo *int64) uint64 {
+		plan := &api.BatchPlan{Type: api.BatchPlan_DELETE_PROCESS_INSTANCE, EndedAgo: endedAgo, Conditions: []*api.Condition{
+			{Field: api.FieldEndDate, Operator: api.Condition_AT_MOST, Operands: []*api.Operand{{Number: endedBy}}},
+			{Field: api.FieldProcessID, Operands: []*api.Operand{{Text: process}}},
+		}}
+		hash := fingerprint(&api.Request{Op: &api.Request_CreateBatch{CreateBatch: plan}})
+		require.Equal(t, api.FieldEndDate, plan.Conditions[0].Field, "the plan must keep its date")
+		return hash
+	}
+	age := new(int64(500))
+	require.Equal(t, erasure("a", 1000, age), erasure("a", 2000, age))
+	require.NotEqual(t, erasure("a", 1000, age), erasure("b", 1000, age))
+	require.NotEqual(t, erasure("a", 1000, age), erasure("a", 1000, new(int64(0))))
+	require.NotEqual(t, erasure("a", 1000, nil), erasure("a", 2000, nil))
+}
+
+func TestAnAgeDoesNotStandForTheEarliestEndDateOfABatchOperation(t *testing.T) {
+	erasure := func(endedFrom int64) uint64 {
+		return fingerprint(&api.Request{Op: &api.Request_CreateBatch{CreateBatch: &api.BatchPlan{EndedAgo: new(int64(500)), Conditions: []*api.Condition{
+			{Field: api.FieldEndDate, Operator: api.Condition_AT_LEAST, Operands: []*api.Operand{{Number: endedFrom}}},
+			{Field: api.FieldEndDate, Operator: api.Condition_AT_MOST, Operands: []*api.Operand{{Number: 1000}}},
+		}}}})
+	}
+	require.NotEqual(t, erasure(1), erasure(2))
+}

@@ -1,0 +1,40 @@
+package frontend
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/cluster/catalog"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/transport/router"
+)
+
+// publish sends a client's message to its mailbox.
+func (f *Frontend) publish(m *catalog.Map, cmd *record.Command, deadline time.Duration, done func(*api.Response)) {
+	op := cmd.Request.GetPublish()
+	cmd.Slot = keys.SlotOf(m.Salt, cmp.Or(op.CorrelationKey, cmd.Request.RequestId))
+	kind := wire.Call_WRITE
+	// The shard decides what a message starts. This node's cache of the catalog only decides how it is admitted.
+	cmd.Definitions = m.StartedBy(op.Name)
+	if len(cmd.Definitions) > 0 {
+		kind = wire.Call_START
+		done = f.unlessCaught(m, cmd, deadline, done)
+		if refusal := f.shed(m, cmd); refusal != nil {
+			done(refusal)
+			return
+		}
+	}
+	f.calls.sendForReceipt(router.Slot(cmd.Slot), kind, wire.Marshal(cmd), deadline, func(response *api.Response, receipt *record.Receipt) {
+		if !receipt.GetReferred() {
+			done(response)
+			return
+		}
+		// The first shard refers a message without a correlation key to a second; see shard/message_keyless.go.
+		referred := shard.Referred(cmd, m.Salt)
+		f.calls.send(router.Slot(referred.Slot), wire.Call_WRITE, wire.Marshal(referred), deadline, done)
+	})
+}

@@ -1,0 +1,177 @@
+package frontend
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/shardhost"
+	"github.com/millrace-io/millrace/internal/transport/router"
+)
+
+// shardNode implements shardhost.Node for all shards on this node. Its methods are safe on any loop.
+type shardNode struct {
+	*core
+	calls *caller
+}
+
+// ShardNode returns the node as its shards see it.
+func (f *Frontend) ShardNode() shardhost.Node { return &shardNode{f.core, f.calls} }
+
+func (n *shardNode) Owner(slot uint32) keys.Range { return n.Catalog.Map().Span(slot) }
+
+func (n *shardNode) Deliver(slot uint32, binding *record.Binding, command []byte, done func(*record.Receipt, shardhost.Outcome)) {
+	if binding != nil {
+		n.Loop.Post((&boundEnvelope{n, slot, binding, command, done}).lookUp)
+		return
+	}
+	// An envelope is sent until it is confirmed, so doubt costs it nothing.
+	req := &router.Request{To: router.Slot(slot), Body: command, InDoubt: true, Done: func(reply *wire.Reply) {
+		if reply != nil && reply.Status == wire.Reply_DONE {
+			done(reply.Receipt, shardhost.Logged)
+		} else {
+			done(nil, shardhost.Unconfirmed)
+		}
+	}}
+	n.Loop.Post(func() { n.Router.Send(req) })
+}
+
+// A boundEnvelope starts instances on another shard: it is a spread call, a thrown signal or a message without a key. A shard cannot read
+// the catalog, so the sender's node resolves the name and adds the definition's key.
+type boundEnvelope struct {
+	node    *shardNode
+	slot    uint32
+	binding *record.Binding
+	command []byte
+	done    func(*record.Receipt, shardhost.Outcome)
+}
+
+// lookUp follows the rule for a start: only the catalog can say that a resource does not exist. The
+// envelope stays in its outbox until the answer is known.
+func (m *boundEnvelope) lookUp() {
+	n := m.node
+	if m.binding.Kind == record.Binding_SIGNAL_STARTS {
+		// The receiver decides what a signal starts. These only decide how it is admitted.
+		m.deliver(n.Catalog.Map().StartedBySignal(m.binding.Id)...)
+	} else if m.binding.Kind == record.Binding_KNOWN {
+		m.deliver()
+	} else if !n.settled.Load() {
+		m.done(nil, shardhost.Unconfirmed)
+	} else if key := n.Catalog.Map().Bound(m.binding); key != 0 {
+		m.deliver(key)
+	} else {
+		n.Gossip.Refresh(func(fresh bool) {
+			if key := n.Catalog.Map().Bound(m.binding); key != 0 {
+				m.deliver(key)
+			} else if fresh {
+				m.deliver()
+			} else {
+				m.done(nil, shardhost.Unconfirmed)
+			}
+		})
+	}
+}
+
+// deliver sends the envelope. One that starts instances is admitted like a client's start. A signal whose
+// starts are refused is sent again without them, for the instances that wait for it.
+func (m *boundEnvelope) deliver(definitions ...uint64) {
+	kind := wire.Call_WRITE
+	more := &record.Command{Definitions: definitions}
+	if len(definitions) > 0 {
+		kind = wire.Call_START
+	}
+	m.send(kind, more, func(response *api.Response, receipt *record.Receipt) {
+		switch code := response.Code; {
+		case code == api.Code_OK:
+			m.done(receipt, shardhost.Logged)
+		case code != api.Code_RESOURCE_EXHAUSTED:
+			m.done(nil, shardhost.Unconfirmed)
+		case m.binding.Kind == record.Binding_SIGNAL_STARTS && kind == wire.Call_START:
+			m.deliverWithoutStarts()
+		default:
+			m.done(nil, shardhost.Postponed)
+		}
+	})
+}
+
+func (m *boundEnvelope) deliverWithoutStarts() {
+	m.send(wire.Call_WRITE, &record.Command{PostponeStarts: true}, func(response *api.Response, _ *record.Receipt) {
+		if response.Code == api.Code_RESOURCE_EXHAUSTED {
+			m.done(nil, shardhost.Postponed)
+		} else {
+			m.done(nil, shardhost.StartsPostponed)
+		}
+	})
+}
+
+func (m *boundEnvelope) send(kind wire.Call_Kind, more *record.Command, done func(*api.Response, *record.Receipt)) {
+	n := m.node
+	// Two encoded messages, one after the other, decode as one.
+	body := slices.Concat(m.command, wire.Marshal(more))
+	n.calls.sendEnvelope(m.slot, kind, body, done)
+}
+
+func (n *shardNode) BindingsVersion() uint64 { return n.Catalog.Map().BindingsVersion() }
+
+// missingCheckTimeout is how long a shard waits to hear from the catalog that a resource is really not deployed.
+const missingCheckTimeout = time.Second
+
+func (n *shardNode) Resolve(b *record.Binding, done func(*record.Resolution)) {
+	isFresh := false
+	answer := sync.OnceFunc(func() {
+		// A cache that lacks the calling model is behind, unless the catalog has lost that.
+		if m := n.Catalog.Map(); isFresh || n.settled.Load() && m.Definition(b.From) != nil {
+			done(&record.Resolution{Binding: b, Key: m.Bound(b), Version: m.BindingsVersion()})
+		} else {
+			done(nil)
+		}
+	})
+	if n.settled.Load() && n.Catalog.Map().Bound(b) != 0 {
+		answer()
+		return
+	}
+	n.Loop.Post(func() {
+		n.Loop.After(missingCheckTimeout, answer)
+		n.Gossip.Refresh(func(ok bool) {
+			isFresh = ok
+			answer()
+		})
+	})
+}
+
+func (n *shardNode) Schedules(slots keys.Range, known uint64) ([]*record.Schedule, uint64) {
+	m := n.Catalog.Map()
+	if m.Stamp() == known {
+		return nil, known
+	}
+	return m.Schedules(slots), m.Stamp()
+}
+
+func (n *shardNode) StartEvents(slots keys.Range, has, newerThan uint64) (*record.StartEvents, bool) {
+	m := n.Catalog.Map()
+	if m.StartEventsVersion() <= newerThan {
+		return nil, false
+	}
+	return m.StartEvents(slots, has)
+}
+
+func (n *shardNode) Losses() *record.Losses { return n.Catalog.Map().Losses() }
+
+func (n *shardNode) Model(definition uint64) *record.Model {
+	return n.Catalog.Model(definition)
+}
+
+func (n *shardNode) ProcessID(definition uint64) string {
+	if d := n.Catalog.Map().Definition(definition); d != nil {
+		return d.Definition.GetProcessId()
+	}
+	return ""
+}
+
+func (n *shardNode) Supply(shard uint64, jobType string, available bool) {
+	n.Loop.Post(func() { n.Dispatcher.Supply(shard, jobType, available) })
+}

@@ -1,0 +1,45 @@
+package frontend
+
+import (
+	"time"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+// suspendProcess suspends or resumes definitions, and then perhaps creates a batch operation for their instances.
+//
+// The order matters. Once the rollout is over, every shard starts new instances in the new state. The batch
+// operation then finds all the older ones, so even a process that starts itself cannot outrun it.
+func (f *Frontend) suspendProcess(cmd *record.Command, op *api.SuspendProcess, deadline time.Duration, done func(*api.Response)) {
+	f.changeResources(cmd, &record.CatalogCommand{Suspend: op}, deadline, func(response *api.Response) {
+		changed := response.GetDeployment()
+		if changed == nil || !op.IncludeInstances {
+			done(response)
+			return
+		}
+		create := &api.Request{RequestId: cmd.Request.RequestId, Op: &api.Request_CreateBatch{CreateBatch: suspensionPlan(op, changed.Definitions)}}
+		batch := &record.Command{Request: create, Fingerprint: fingerprint(create), Actor: cmd.Actor}
+		batchCoordinator{f.calls}.create(batch, deadline, func(created *api.Response) {
+			if created.Code != api.Code_OK {
+				// The catalog has stored its part, so this request can no longer be refused.
+				done(api.Failure(api.Code_UNKNOWN, "the definitions are changed, but the batch operation for their instances was not confirmed: %s", created.Detail))
+				return
+			}
+			changed.BatchKey = created.GetBatches().Batches[0].Key
+			done(response)
+		})
+	})
+}
+
+func suspensionPlan(op *api.SuspendProcess, definitions []*api.Definition) *api.BatchPlan {
+	selected := &api.Condition{Field: api.FieldDefinitionKey}
+	for _, d := range definitions {
+		selected.Operands = append(selected.Operands, &api.Operand{Number: int64(d.Key)})
+	}
+	plan := &api.BatchPlan{Type: api.BatchPlan_SUSPEND_PROCESS_INSTANCE, Conditions: []*api.Condition{selected}, FollowsDefinition: true}
+	if op.Resume {
+		plan.Type = api.BatchPlan_RESUME_PROCESS_INSTANCE
+	}
+	return plan
+}
