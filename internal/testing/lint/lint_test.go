@@ -68,7 +68,7 @@ func layerOf(pkg string) int {
 
 // isForTests reports whether a package must stay out of the binary.
 func isForTests(pkg string) bool {
-	return strings.HasPrefix(strings.TrimPrefix(pkg, "internal/"), "testing/") || strings.HasSuffix(pkg, "test")
+	return strings.HasPrefix(strings.TrimPrefix(pkg, "internal/"), "testing/")
 }
 
 // A file is one source file, and the rules that it breaks.
