@@ -17,8 +17,9 @@ VERSION     ?= $(shell git describe --tags --always --dirty)
 PLATFORMS   ?= linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 FUZZ_TIME   ?= 2m
 BENCH_FLAGS ?= --nodes 3
+PROMISE_FLAGS ?= -nodes 3 -duration 20s -faults plain -ops index,backup -rate 10 -story-rate 15 -ballast 0 -plant
 
-.PHONY: build program release demo test test-unit compile-nodes test-race test-cluster test-e2e test-disk test-clients test-openapi test-postgres test-s3 test-console
+.PHONY: build program release demo test test-unit compile-nodes test-race test-cluster test-e2e test-promises test-disk test-clients test-openapi test-postgres test-s3 test-console
 .PHONY: console lint lint-console generate renew-fixed-log soak test-feel test-mappings test-alerts test-helm test-systemd test-image fuzz bench
 
 # An upgrade needs the earlier release's binary beside this one. It is left out where git's history is not at hand.
@@ -46,7 +47,7 @@ demo: program
 # First, all at once, what does not mind waiting for a core. Then the real nodes, with the machine to themselves.
 test:
 	$(MAKE) -j test-unit lint lint-console tools compile-nodes
-	$(MAKE) -j1 test-race test-cluster test-e2e test-disk
+	$(MAKE) -j1 test-race test-cluster test-e2e test-promises test-disk
 
 # On two cores the simulation outlasts the ten minutes that Go allows by default.
 # The bounds on memory are also tested as releases are built, since Pebble then allocates on Go's heap.
@@ -71,6 +72,11 @@ test-cluster:
 # With Go alone, `go test ./e2e` runs those that need no tools.
 test-e2e: tools
 	$(TEST_NODES) -tags clients,postgres,console,s3 ./e2e
+
+# The second checker judges a short run under faults, and must then catch each violation that is planted in its record.
+test-promises: program
+	@if [ "$$(go env GOOS)" = linux ]; then set -x; dir=$$(mktemp -d) && go run ./e2e/promisecheck -bin bin/millrace -dir $$dir $(PROMISE_FLAGS) && rm -r $$dir; \
+	else echo "The second checker needs Linux."; fi
 
 # The mounts are made in a namespace that ends with the test, however that ends.
 test-disk:

@@ -3,7 +3,7 @@
 This page lists what the customer's brief, the [contract](../../docs/guarantees.md) and the other documents promised at `5c48dae`, each at its full strength. An edge that the documents admit does not weaken a row.
 D38 and D39 were added in the fourth check. The ids are stable: add new rows at the end of their group, and do not renumber.
 
-The verdicts come from [`promise-check/`](../../promise-check/README.md), which was written without reading the engine. It runs every node as its own process, records what clients send and get back
+The verdicts come from [`promise-check/`](../../e2e/promisecheck/README.md), which was written without reading the engine. It runs every node as its own process, records what clients send and get back
 while nodes fail under load, and judges the record. The fourth column says how, and the names in brackets are its rules.
 
 There have been seven checks. This part of the page is about the seventh, and the [sixth](#the-sixth-check-at-0bc56e4), the [fifth](#the-fifth-check-up-to-e2fa674), the [fourth](#the-fourth-check-up-to-84fd7f0), the [third](#the-third-check-up-to-8fdeb62), the [second](#the-second-check-up-to-d17d18c) and the [first](#the-first-check-at-5c48dae) follow it.

@@ -23,6 +23,8 @@ const module = "github.com/millrace-io/millrace/"
 // layers lists the packages from the bottom up, without "internal/". A package
 // may import those on earlier lines only.
 var layers = [][]string{
+	// The second checker is at the bottom, since it is independent only as long as it imports none of our code.
+	{"e2e/promisecheck"},
 	{"gateway/console", "storage/folder", "platform/nap", "platform/spool", "platform/version", "platform/machine", "platform/memory", "platform/lru", "platform/buffers", "security/reload", "raft/recovery", "flow", "raft/handoff", "cluster/upgrade", "security/auth/authtest", "testing/knownissue", "testing/statements"},
 	{"schema/api", "security/certs", "schema/keys", "model/variables", "model/jsonfile", "model/feel", "platform/loop", "transport/tcp", "raft/wal", "storage/store", "examples/models", "model/bpmn/bpmntest", "model/dmn/dmntest", "model/feel/feeltest"},
 	{"model/cycle", "gateway/tracing", "schema/record"},
@@ -141,9 +143,6 @@ func eachSource(t *testing.T, visit func(name string, source []byte)) {
 			return err
 		case entry.IsDir() && name != "." && (entry.Name()[0] == '.' || entry.Name() == "testdata" || entry.Name() == "node_modules"):
 			return fs.SkipDir
-		case name == "promise-check":
-			// That is a module of its own, which knows nothing of the engine's code.
-			return fs.SkipDir
 		case !strings.HasSuffix(name, ".go"):
 			return nil
 		}
@@ -175,6 +174,7 @@ func TestEachRuleCanBeBroken(t *testing.T) {
 		{"shard", `import _ "` + module + `internal/engine"`, "imports internal/engine, which is not below it"},
 		{"shard", `import _ "` + module + `internal/raft/replica"`, "imports internal/raft/replica, which is not below it"},
 		{"tools/bench", `import _ "` + module + `internal/testing/knownissue"`, "imports internal/testing/knownissue, which is for tests alone"},
+		{"../e2e/promisecheck", `import _ "` + module + `internal/schema/keys"`, "imports internal/schema/keys, which is not below it"},
 		{"shard", `import "math/rand/v2"; var _ = rand.Int()`, "uses math/rand/v2.Int"},
 		{"view", `import "sync"; var _ sync.Pool`, "uses sync.Pool"},
 		{"model/feel", `import "sync"; var _ sync.Mutex`, "uses sync.Mutex"},
@@ -232,6 +232,9 @@ func isExchange(s *ast.AssignStmt) bool {
 
 func TestEachLineHasOneEffect(t *testing.T) {
 	eachSource(t, func(name string, source []byte) {
+		if strings.HasPrefix(name, "e2e/promisecheck/") {
+			return // Its stories are terse scripts.
+		}
 		for _, found := range hiddenEffects(t, name, source) {
 			t.Errorf("%s: %s", name, found)
 		}

@@ -1,3 +1,5 @@
+//go:build linux
+
 // promise-check runs Millrace nodes under load and faults, records all that clients see, and checks it. See README.md.
 package main
 
@@ -5,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -54,7 +57,7 @@ var (
 	procs        = flag.Int("procs", 2, "GOMAXPROCS of a node")
 	nodeCPUs     = flag.String("node-cpus", "", "a taskset list for the nodes")
 	recoverLimit = flag.Duration("recover", 120*time.Second, "how long the cluster may take to be ready once all is healed")
-	port         = flag.Int("port", 13000, "the first port; four a node, and twelve for a restored cluster")
+	port         = flag.Int("port", 0, "the first port; four a node, and twelve for a restored cluster (default: a free range)")
 	dir          = flag.String("dir", "", "for data, logs and the record (default: a temporary folder)")
 	keep         = flag.Bool("keep", false, "keep the nodes' data")
 	recheck      = flag.String("check", "", "only check this record")
@@ -135,6 +138,9 @@ func run() *Record {
 	go func() { <-interrupted; exit(2) }()
 	say("%s; logs and the record go to %s", strings.Join(os.Args[1:], " "), *dir)
 
+	if *port == 0 {
+		*port = freePorts(4*(*founders+*grow) + 12)
+	}
 	if *withTokens {
 		issueTokens()
 	}
@@ -201,6 +207,19 @@ func run() *Record {
 	rec.mu.Lock() // for good: stragglers must not change the record while it is checked
 	must(rec.save(filepath.Join(*dir, "record.gob.gz")))
 	return rec
+}
+
+// freePorts returns the first of so many unused ports, below those that Linux gives to outgoing connections.
+func freePorts(count int) int {
+	first := 10000 + rand.IntN(10000)
+	for p := first; p < first+count && p < 26000; p++ {
+		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", p)); err != nil {
+			first = p + 1
+		} else {
+			listener.Close()
+		}
+	}
+	return first
 }
 
 // finish lets the work end, cuts the power of all nodes once more, and reads everything back.
