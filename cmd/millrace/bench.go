@@ -111,6 +111,9 @@ func scenarioCommand(s bench.Scenario) *cobra.Command {
 	if s.Timers > 0 {
 		f.IntVar(&cfg.Timers, "timers", s.Timers, "how many timers are due at once")
 	}
+	if s.Payload > 0 {
+		f.IntVar(&cfg.Payload, "payload", s.Payload, "how many `bytes` of variables each instance starts with")
+	}
 	if s.Subscribers > 0 {
 		f.IntVar(&cfg.Subscribers, "subscribers", s.Subscribers, "how many shipments wait for a signal")
 	}

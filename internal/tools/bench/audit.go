@@ -124,6 +124,12 @@ func (a *auditor) byJournal(i int) {
 	if a.stage == finished && (it.role == stranded || it.role == listening) {
 		a.countSignals(events)
 	}
+	if err == nil && it.role == mixed {
+		err = a.checkMixed(it, events, func(child int64) ([]client.Event, error) {
+			a.meter.add(countJournals, 1)
+			return a.readJournal(a.reader, child, nil)
+		})
+	}
 	if err != nil {
 		a.wrong(it, "the journal of instance %d: %v", key, err)
 		return
@@ -132,7 +138,7 @@ func (a *auditor) byJournal(i int) {
 		a.timerFired(a.meter, it, late)
 	}
 	for _, wait := range got.jobWaits {
-		if it.role == travelling {
+		if it.role.isMeasured() {
 			a.meter.time(jobWait, wait)
 		}
 	}

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/millrace-io/millrace/client"
 )
@@ -52,13 +53,47 @@ func (r *run) census(m *meter, earlier []int64) {
 	}
 	listed := r.listInstances()
 	strangers := r.crossOff(listed, earlier)
+	children := callCount{of: map[item]int{}}
 	r.each("reading unknown instances", len(strangers), func(i int) {
 		instance, _ := ask(r, func(ctx context.Context) (client.Instance, error) { return r.reader.Instance(ctx, strangers[i]) })
-		if it, ours := r.recognise(instance.BusinessID); ours && it.number%r.cfg.Generators == r.cfg.Generator {
+		switch it, ours := r.recognise(instance.BusinessID); {
+		case !ours || it.number%r.cfg.Generators != r.cfg.Generator:
+		case it.role == mixed && instance.ParentInstanceKey != 0:
+			children.add(it)
+		default:
 			r.wrong(it, "instance %d exists, though its start was refused or acknowledged with another key", strangers[i])
 		}
 	})
+	r.checkChildren(children.of)
 	m.add(countCensuses, 1)
+}
+
+// A callCount counts the children that the shards list, by the item whose business id they have.
+type callCount struct {
+	mu sync.Mutex
+	of map[item]int
+}
+
+func (c *callCount) add(parent item) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.of[parent]++
+}
+
+// checkChildren compares the children that exist with the calls that were made.
+func (r *run) checkChildren(found map[item]int) {
+	for _, c := range r.cohorts {
+		for i := 0; c.role == mixed && i < len(c.keys); i++ {
+			it := c.item(i)
+			calls := 0
+			if c.keys[i] > 0 {
+				calls = r.mixedPlan(it).children()
+			}
+			if found[it] != calls {
+				r.wrong(it, "it makes %d calls, but the shards list %d children of it", calls, found[it])
+			}
+		}
+	}
 }
 
 // crossOff returns the listed keys that are neither earlier nor acknowledged.
@@ -66,7 +101,7 @@ func (r *run) crossOff(listed, earlier []int64) (strangers []int64) {
 	claimed := make([]bool, len(listed))
 	for _, c := range r.cohorts {
 		for i, key := range c.keys {
-			if key <= 0 || c.role == narrow || c.role == flooding {
+			if key <= 0 || c.role == narrow || c.role == flooding || c.role == stray {
 				continue
 			}
 			switch at, found := slices.BinarySearch(listed, key); {

@@ -52,6 +52,8 @@ type Config struct {
 	Seed       uint64
 	// Timers is the size of a storm, and Subscribers that of a signal.
 	Timers, Subscribers int
+	// Payload is the size of a chain's variables in bytes, and zero in other scenarios.
+	Payload int
 	// Night is nil unless a night is loaded or run.
 	Night *NightConfig
 

@@ -100,8 +100,8 @@ func (f flood) timeRecovery(r *run, m *meter, probes *cohort) {
 	m.time(recoveryTime, calmSince.Sub(floodEnd))
 }
 
-func (r *run) deploySketches(sketches map[string]string) {
-	var request client.DeployRequest
+func (r *run) deploySketches(sketches map[string]string, others ...client.Resource) {
+	request := client.DeployRequest{Resources: others}
 	for _, id := range slices.Sorted(maps.Keys(sketches)) {
 		request.Resources = append(request.Resources, client.Resource{Name: id + ".bpmn", Content: bpmntest.Sketch(id, sketches[id])})
 	}

@@ -23,12 +23,15 @@ const (
 	signalReceived     = "SIGNAL_RECEIVED"
 	timerScheduled     = "TIMER_SCHEDULED"
 	timerFired         = "TIMER_FIRED"
+	childStarted       = "CHILD_STARTED"
+	childCompleted     = "CHILD_COMPLETED"
+	decisionEvaluated  = "DECISION_EVALUATED"
 )
 
 // toldEvents may appear only where a story has them. Other types are passed over.
 var toldEvents = []string{
 	instanceStarted, instanceCompleted, instanceTerminated, incidentRaised, jobCreated, jobCompleted,
-	messageReceived, signalWaitOpened, signalReceived, timerScheduled, timerFired,
+	messageReceived, signalWaitOpened, signalReceived, timerScheduled, timerFired, childStarted, childCompleted, decisionEvaluated,
 }
 
 // dueSlack is how much later than its duration a timer may be set. Without a
@@ -43,6 +46,10 @@ type milestone struct {
 	// A timer is set either for a duration or for a date.
 	after time.Duration
 	at    time.Time
+	// outcome has variables that the instance must have by now.
+	outcome []byte
+	// A milestone that is loose may change places with the loose ones next to it. One that is optional may be missing.
+	loose, optional bool
 }
 
 // A story is every told event of a journal, in order.
@@ -61,8 +68,10 @@ const (
 )
 
 func (w *workload) story(it item, s stage) story {
-	start := w.start(it)
-	told := story{{event: instanceStarted, requestID: start.RequestID, variables: start.Variables}}
+	if c := w.courseOf(it); c != nil {
+		return c.story(it, s)
+	}
+	told := begun(w.start(it))
 	if it.role == stored {
 		told = append(told, milestone{event: timerScheduled, element: "midnight", at: w.dueAt(it)})
 		if s == loaded {
@@ -76,6 +85,8 @@ func (w *workload) story(it item, s stage) story {
 		told = w.withJob(told, it, task)
 	}
 	wait := milestone{event: signalWaitOpened, element: "port-closed"}
+	// A message that is there already may end the wait before the signal's shard has answered.
+	wait.optional = w.clearsEarly(it)
 	told = append(w.withJob(told, it, bookCarrier), wait)
 	if s == loaded && it.role != parked {
 		return told
@@ -86,11 +97,8 @@ func (w *workload) story(it item, s stage) story {
 		return append(w.withJob(told, it, reroute), wait)
 	}
 
-	message := w.clearance(it)
 	hold, _ := holdOf(it)
-	told = append(told,
-		milestone{event: messageReceived, requestID: message.RequestID, variables: message.Variables},
-		milestone{event: timerScheduled, element: "hold", after: hold})
+	told = append(told.withMessage(w.clearance(it)), milestone{event: timerScheduled, element: "hold", after: hold})
 	if hold == farTimer {
 		return told
 	}
@@ -102,10 +110,39 @@ func (w *workload) story(it item, s stage) story {
 }
 
 func (w *workload) withJob(told story, it item, jobType string) story {
-	result := w.result(it, jobType)
-	return append(told,
-		milestone{event: jobCreated, element: jobType},
-		milestone{event: jobCompleted, element: jobType, requestID: result.RequestID, variables: result.Variables})
+	return told.withJob(jobType, w.result(it, jobType))
+}
+
+func (s story) inAnyOrder() {
+	for i := range s {
+		s[i].loose = true
+	}
+}
+
+// facing returns the rest of the story, beginning with the milestone that an event must be compared with.
+func (s story) facing(e client.Event) story {
+	if s[0].optional && s[0].event != e.Type {
+		return s[1:]
+	}
+	for i := 0; i < len(s) && s[i].loose; i++ {
+		if s[i].event == e.Type && (s[i].requestID == "" || s[i].requestID == e.RequestID) {
+			s[0], s[i] = s[i], s[0]
+			break
+		}
+	}
+	return s
+}
+
+// fold returns the variables that an instance has after these events.
+func fold(events []client.Event) []byte {
+	all := map[string]json.RawMessage{}
+	for _, e := range events {
+		if !e.Local {
+			_ = json.Unmarshal(e.Variables, &all) // Most events have none.
+		}
+	}
+	doc, _ := json.Marshal(all)
+	return doc
 }
 
 // A reading is what a journal says, as far as it agrees with its story.
@@ -143,7 +180,12 @@ func (s story) read(events []client.Event) (r reading, err error) {
 		if len(s) == 0 {
 			return r, fmt.Errorf("version %d is %s, where nothing more should happen", e.Version, e.Type)
 		}
-		if err := s[0].compare(e); err != nil {
+		s = s.facing(e)
+		err := s[0].compare(e)
+		if err == nil && s[0].outcome != nil {
+			err = includes(fold(events[:i+1]), s[0].outcome)
+		}
+		if err != nil {
 			return r, fmt.Errorf("version %d: %w", e.Version, err)
 		}
 		s = s[1:]

@@ -36,9 +36,14 @@ const (
 	kindCustoms kind = "residentMessage"
 	kindCluster kind = "cluster"
 	kindLookUp  kind = "lookUp"
+	// These are whole instances of a chain, from the start to the end. They have no limit.
+	kindIdleRun     kind = "idleRun"
+	kindHalfRateRun kind = "halfRateRun"
 )
 
-func (k kind) judged() bool { return k != kindBurst && k != kindFlood && k != kindFloodSignal }
+func (k kind) judged() bool {
+	return k != kindBurst && k != kindFlood && k != kindFloodSignal && k != kindIdleRun && k != kindHalfRateRun
+}
 
 func (k kind) ofBystander() bool { return k == kindBystanderStart || k == kindBystanderPublish }
 
@@ -69,6 +74,7 @@ const (
 	countRepliesLost    counter = "repliesLost"
 	countTotals         counter = "totals"
 	countUnrecovered    counter = "unrecovered"
+	countLogEntries     counter = "logEntries"
 	countWrong          counter = "wrong"
 )
 
@@ -76,25 +82,26 @@ const (
 type series string
 
 const (
-	sendingDelay   series = "sendingDelay"
-	generatorLoad  series = "generatorLoad"
-	endTime        series = "endTime"
-	jobWait        series = "jobWait"
-	timerLate      series = "timerLate"
-	timerSeen      series = "timerSeen"
-	stormLate      series = "stormLate"
-	stormSeen      series = "stormSeen"
-	burstDone      series = "burstDone"
-	signalAck      series = "signalAck"
-	signalDelivery series = "signalDelivery"
-	signalSeen     series = "signalSeen"
-	signalShards   series = "signalShards"
-	recoveryTime   series = "recoveryTime"
-	batchTime      series = "batchTime"
-	batchOverrun   series = "batchOverrun"
-	batchP99       series = "batchP99"
-	transit        series = "transit"
-	viewLag        series = "viewLag"
+	sendingDelay     series = "sendingDelay"
+	generatorLoad    series = "generatorLoad"
+	endTime          series = "endTime"
+	jobWait          series = "jobWait"
+	timerLate        series = "timerLate"
+	timerSeen        series = "timerSeen"
+	stormLate        series = "stormLate"
+	stormSeen        series = "stormSeen"
+	burstDone        series = "burstDone"
+	signalAck        series = "signalAck"
+	signalDelivery   series = "signalDelivery"
+	signalSeen       series = "signalSeen"
+	signalShards     series = "signalShards"
+	recoveryTime     series = "recoveryTime"
+	batchTime        series = "batchTime"
+	batchOverrun     series = "batchOverrun"
+	batchP99         series = "batchP99"
+	transit          series = "transit"
+	viewLag          series = "viewLag"
+	shareOfShipments series = "shareOfShipments"
 )
 
 // A trend is also kept for the first and last thirds of the run.

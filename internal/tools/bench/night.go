@@ -47,7 +47,7 @@ type NightConfig struct {
 }
 
 // NightScenario has the night's defaults.
-var NightScenario = Scenario{"night", "Lose a machine at the instant of a storm and a closure, on a cold population", holdDuration, 0, 0, (*run).night}
+var NightScenario = Scenario{"night", "Lose a machine at the instant of a storm and a closure, on a cold population", holdDuration, 0, 0, 0, (*run).night}
 
 // WholeNight loads a population, restarts the nodes and runs the night.
 func WholeNight(ctx context.Context, cfg Config) (report *Report, err error) {

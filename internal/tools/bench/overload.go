@@ -38,7 +38,7 @@ func (r *run) timeRecovery(m *meter) (started []*cohort) {
 		c := r.newCohort(travelling, s.count())
 		second.Start = at
 		started = append(started, c)
-		r.offerShipments(second, s, c)
+		r.offerStarts(second, s, c, nil)
 		// A second whose answers came late is not made up for with a burst.
 		at = at.Add(time.Second)
 		if time.Since(at) > latencyLimit {

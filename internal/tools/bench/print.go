@@ -35,6 +35,12 @@ func (r *Report) printTotals(w io.Writer) {
 	if r.CostMicroseconds > 0 {
 		fmt.Fprintf(w, "cost\t%.0f µs of server CPU each\n", r.CostMicroseconds)
 	}
+	if r.ShareOfShipments > 0 {
+		fmt.Fprintf(w, "share\t%.0f%% of the rate that plain shipments held\n", 100*r.ShareOfShipments)
+	}
+	if r.LogEntriesPerMessage > 0 {
+		fmt.Fprintf(w, "log\t%.2f entries for each message\n", r.LogEntriesPerMessage)
+	}
 	if r.TimersSeen > 0 {
 		fmt.Fprintf(w, "timers\t%d early; up to %.0f ms late by journals, %.0f ms by %d looks from outside\n",
 			r.TimerEarlyCount, r.TimerLateJournalMaxMs, r.TimerLateSeenMaxMs, r.TimersSeen)
@@ -55,6 +61,9 @@ func (r *Report) printScenario(w io.Writer) {
 	if r.StormFigures != nil {
 		fmt.Fprintf(w, "storm\t%d timers fired from %.0f to %.0f ms after their due time; a sample was seen fired from %.0f to %.0f ms\n",
 			r.StormTimers, r.StormEarliestMs, r.StormLatestMs, r.StormEarliestSeenMs, r.StormLatestSeenMs)
+	}
+	if r.ChainFigures != nil {
+		fmt.Fprintf(w, "start to end\t%.1f ms when idle and %.1f ms at half the rate, in the median\n", r.IdleP50Ms, r.HalfRateP50Ms)
 	}
 	if r.SignalFigures != nil {
 		if r.AcknowledgedMs > 0 {

@@ -29,6 +29,7 @@ type Setting struct {
 	Nodes            int     `json:"nodes"`
 	ServerCores      int     `json:"serverCores,omitempty"`
 	ResidentsPerNode int     `json:"residentsPerNode"`
+	Payload          int     `json:"payload,omitempty"`
 	Population       string  `json:"population,omitempty"`
 	// Generator counts from one, and is zero in a merged report.
 	Generator  int `json:"generator,omitempty"`
@@ -49,6 +50,8 @@ type Report struct {
 	CompletedPerSecondPerCore float64 `json:"completedPerSecondPerCore,omitempty"`
 	Score                     float64 `json:"score,omitempty"`
 	CostMicroseconds          float64 `json:"costMicroseconds,omitempty"`
+	LogEntriesPerMessage      float64 `json:"logEntriesPerMessage,omitempty"`
+	ShareOfShipments          float64 `json:"shareOfShipments,omitempty"`
 
 	// Unfinished says why the run ended early, in which case its checks are incomplete.
 	Unfinished    string   `json:"unfinished,omitempty"`
@@ -79,6 +82,7 @@ type Report struct {
 	// BurstJobsMs runs from the first result of a storm's or a closure's jobs to the last.
 	BurstJobsMs float64 `json:"burstJobsMs,omitempty"`
 	*StormFigures
+	*ChainFigures
 	*SignalFigures
 	*OverloadFigures
 	*BatchFigures
@@ -115,6 +119,14 @@ type StormFigures struct {
 	StormLatestMs       float64 `json:"stormLatestMs"`
 	StormEarliestSeenMs float64 `json:"stormEarliestSeenMs"`
 	StormLatestSeenMs   float64 `json:"stormLatestSeenMs"`
+}
+
+// ChainFigures are the times that a client sees from the start of an instance to its end.
+type ChainFigures struct {
+	IdleP50Ms     float64 `json:"idleP50Ms"`
+	IdleP99Ms     float64 `json:"idleP99Ms"`
+	HalfRateP50Ms float64 `json:"halfRateP50Ms"`
+	HalfRateP99Ms float64 `json:"halfRateP99Ms"`
 }
 
 // SignalFigures are counted from a signal's first sending.
@@ -174,6 +186,9 @@ func newReport(s Setting, m *meter) *Report {
 	// The servers' time went into the shipments of every generator.
 	if s.Generators <= 1 || s.Generator == 0 {
 		r.CostMicroseconds = math.Round(ratio(float64(m.ServerCPU.Microseconds()), float64(r.Completed)))
+		if messages := m.Requests[kindPublish]; messages != nil {
+			r.LogEntriesPerMessage = round(ratio(float64(counts[countLogEntries]), float64(messages.Sent)))
+		}
 	}
 	for k, t := range m.Requests {
 		r.Requests[k] = t.figures()
@@ -211,6 +226,10 @@ func (r *Report) addScenarioFigures(m *meter) {
 	counts := m.Counts
 	samples := m.Samples
 	r.BurstJobsMs = round(samples[burstDone].Max - samples[burstDone].Min)
+	r.ShareOfShipments = round(samples[shareOfShipments].Max)
+	if idle, half := r.Requests[kindIdleRun], r.Requests[kindHalfRateRun]; idle.Sent+half.Sent > 0 {
+		r.ChainFigures = &ChainFigures{idle.P50Ms, idle.P99Ms, half.P50Ms, half.P99Ms}
+	}
 	journals := samples[stormLate]
 	seen := samples[stormSeen]
 	if journals.Count+seen.Count > 0 {

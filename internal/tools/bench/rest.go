@@ -55,6 +55,7 @@ func (d *restEndpoint) ActivateJobs(ctx context.Context, r client.ActivateJobsRe
 			Key         int64 `json:"jobKey,string"`
 			InstanceKey int64 `json:"processInstanceKey,string"`
 			BusinessID  string
+			ElementID   string
 			Variables   json.RawMessage
 		}
 	}
@@ -64,7 +65,7 @@ func (d *restEndpoint) ActivateJobs(ctx context.Context, r client.ActivateJobsRe
 	}, &reply)
 	jobs := make([]client.Job, len(reply.Jobs))
 	for i, j := range reply.Jobs {
-		jobs[i] = client.Job{Key: j.Key, Type: r.Type, InstanceKey: j.InstanceKey, BusinessID: j.BusinessID, Variables: j.Variables}
+		jobs[i] = client.Job{Key: j.Key, Type: r.Type, InstanceKey: j.InstanceKey, BusinessID: j.BusinessID, ElementID: j.ElementID, Variables: j.Variables}
 	}
 	return jobs, err
 }

@@ -27,34 +27,37 @@ const (
 type Scenario struct {
 	Name, Summary string
 	// These are defaults. A size that the scenario does not have is zero.
-	Duration            time.Duration
-	Timers, Subscribers int
+	Duration                     time.Duration
+	Timers, Subscribers, Payload int
 
 	measure func(*run) *meter
 }
 
 // Scenarios lists them all, the main job first.
 var Scenarios = []Scenario{
-	{"shipments", "Carry shipments from start to end: the main job", holdDuration, 0, 0, (*run).shipments},
-	{"overload", "Offer three times the score, and watch the recovery", time.Minute, 0, 0, (*run).overload},
-	{"storm", "Fire many cold timers at one instant, while shipments go on", time.Minute, 100_000, 0, (*run).storm},
-	{"fanout", "Close a port on many cold shipments, while others go on", time.Minute, 0, 100_000, (*run).fanout},
-	{"bursts", "Close a port at the instant of a storm, while shipments go on", time.Minute, 100_000, 25_000, (*run).bursts},
-	{"signals", "Send many signals with a few subscribers each", holdDuration, 0, 3, (*run).signals},
-	{"views", "Search and count the residents, while shipments go on", time.Minute, 0, 0, (*run).views},
-	{"by-variable", "Find orders by an indexed variable, while shipments go on", time.Minute, 0, 0, (*run).byVariable},
-	{"batch-resolve", "Resolve many incidents with one request and kill a node, while shipments go on", time.Minute, 0, 0, (*run).batchResolve},
-	{"batch-migrate", "Migrate many orders with one request and kill a node, while shipments go on", time.Minute, 0, 0, (*run).batchMigrate},
-	{"large", "Carry shipments that start with 10 KB of variables", holdDuration, 0, 0, (*run).large},
-	{"tasks", "Carry shipments that have ten tasks instead of one", holdDuration, 0, 0, (*run).tasks},
-	{"cold", "Send messages to shipments that have long been waiting", time.Minute, 0, 0, (*run).cold},
-	{"flood-signals", "Send more signals than can be delivered, beside a bystander", floodDuration, 0, 0, signalFlood.measure},
-	{"flood-messages", "Start too many instances by message, beside a bystander", floodDuration, 0, 0, messageStartFlood.measure},
-	{"flood-costly", "Offer too many starts that run a costly script, beside a bystander", floodDuration, 0, 0, costlyStartFlood.measure},
-	{"flood-later", "Offer cheap starts that run a costly script after a timer, beside a bystander", floodDuration, 0, 0, costlyLaterFlood.measure},
-	{"flood-chains", "Offer starts that run twelve scripts after a timer, and costly signals, beside a bystander", floodDuration, 0, 0, scriptChainFlood.measure},
-	{"flood-loops", "Start instances that loop without a wait, beside a bystander", floodDuration, 0, 0, loopFlood.measure},
-	{"flood-wide", "Start parents of 2,000 children that end in mixed order, beside a bystander", floodDuration, 0, 0, wideFlood.measure},
+	{"shipments", "Carry shipments from start to end: the main job", holdDuration, 0, 0, 0, (*run).shipments},
+	{"early", "Carry shipments whose messages come early, or have no taker", holdDuration, 0, 0, 0, (*run).early},
+	{"chain", "Run ten service tasks in a row, with a large payload", holdDuration, 0, 0, defaultPayload, (*run).chain},
+	{"mixed", "Run forty processes with calls, multi-instances, decisions, loops and busy keys", holdDuration, 0, 0, 0, (*run).mixed},
+	{"overload", "Offer three times the score, and watch the recovery", time.Minute, 0, 0, 0, (*run).overload},
+	{"storm", "Fire many cold timers at one instant, while shipments go on", time.Minute, 100_000, 0, 0, (*run).storm},
+	{"fanout", "Close a port on many cold shipments, while others go on", time.Minute, 0, 100_000, 0, (*run).fanout},
+	{"bursts", "Close a port at the instant of a storm, while shipments go on", time.Minute, 100_000, 25_000, 0, (*run).bursts},
+	{"signals", "Send many signals with a few subscribers each", holdDuration, 0, 3, 0, (*run).signals},
+	{"views", "Search and count the residents, while shipments go on", time.Minute, 0, 0, 0, (*run).views},
+	{"by-variable", "Find orders by an indexed variable, while shipments go on", time.Minute, 0, 0, 0, (*run).byVariable},
+	{"batch-resolve", "Resolve many incidents with one request and kill a node, while shipments go on", time.Minute, 0, 0, 0, (*run).batchResolve},
+	{"batch-migrate", "Migrate many orders with one request and kill a node, while shipments go on", time.Minute, 0, 0, 0, (*run).batchMigrate},
+	{"large", "Carry shipments that start with 10 KB of variables", holdDuration, 0, 0, 0, (*run).large},
+	{"tasks", "Carry shipments that have ten tasks instead of one", holdDuration, 0, 0, 0, (*run).tasks},
+	{"cold", "Send messages to shipments that have long been waiting", time.Minute, 0, 0, 0, (*run).cold},
+	{"flood-signals", "Send more signals than can be delivered, beside a bystander", floodDuration, 0, 0, 0, signalFlood.measure},
+	{"flood-messages", "Start too many instances by message, beside a bystander", floodDuration, 0, 0, 0, messageStartFlood.measure},
+	{"flood-costly", "Offer too many starts that run a costly script, beside a bystander", floodDuration, 0, 0, 0, costlyStartFlood.measure},
+	{"flood-later", "Offer cheap starts that run a costly script after a timer, beside a bystander", floodDuration, 0, 0, 0, costlyLaterFlood.measure},
+	{"flood-chains", "Offer starts that run twelve scripts after a timer, and costly signals, beside a bystander", floodDuration, 0, 0, 0, scriptChainFlood.measure},
+	{"flood-loops", "Start instances that loop without a wait, beside a bystander", floodDuration, 0, 0, 0, loopFlood.measure},
+	{"flood-wide", "Start parents of 2,000 children that end in mixed order, beside a bystander", floodDuration, 0, 0, 0, wideFlood.measure},
 }
 
 // A run is one scenario on one cluster, from one generator. What keeps it from
@@ -86,6 +89,8 @@ type run struct {
 	// nextWatch is the Unix time, in nanoseconds, from which another shipment may be followed.
 	nextWatch atomic.Int64
 
+	// turns says, for each message to a busy key that was found taken, which instance took it.
+	turns sync.Map
 	// cohorts lists every instance that this generator tried to start.
 	cohorts []*cohort
 	// populationFound is when a run began to look for residents that were loaded before it.
@@ -122,6 +127,9 @@ func (r *run) callContext() context.Context { return r.callContexts[rand.N(len(r
 func Run(ctx context.Context, s Scenario, cfg Config) (report *Report, err error) {
 	if cfg.Duration <= 0 {
 		return nil, errors.New("--duration must be positive")
+	}
+	if s.Payload > 0 && (cfg.Payload < leastPayload || cfg.Payload > mostPayload) {
+		return nil, fmt.Errorf("--payload is from %d to %d bytes", leastPayload, mostPayload)
 	}
 	err = connected(ctx, cfg, func(r *run) { report = r.measure(s) })
 	return report, err
@@ -171,7 +179,7 @@ func connected(ctx context.Context, cfg Config, do func(*run)) (err error) {
 func (r *run) report(s Scenario, m *meter) *Report {
 	report := newReport(Setting{
 		Scenario: s.Name, Run: r.run, Protocol: r.cfg.Protocol, Seed: r.cfg.Seed, Rate: round(r.rate),
-		Nodes: len(r.servers.all), ServerCores: r.servers.cores, ResidentsPerNode: r.cfg.Residents, Population: r.cfg.Population,
+		Nodes: len(r.servers.all), ServerCores: r.servers.cores, ResidentsPerNode: r.cfg.Residents, Population: r.cfg.Population, Payload: r.cfg.Payload,
 		Generator: r.cfg.Generator + 1, Generators: r.cfg.Generators,
 	}, m)
 	report.WrongExamples = r.examples

@@ -160,7 +160,10 @@ func (r *run) startRequest(it item, planned time.Time, insist bool) request {
 }
 
 func (r *run) clearanceRequest(it item, planned time.Time) request {
-	message := r.clearance(it)
+	return r.publishRequest(it, r.clearance(it), planned)
+}
+
+func (r *run) publishRequest(it item, message client.PublishRequest, planned time.Time) request {
 	return request{kindPublish, it, planned, true, func(d endpoint) (int64, error) { return d.Publish(r.callContext(), message) }}
 }
 

@@ -84,9 +84,17 @@ func (r *run) offer(m *meter, s schedule, k kind, c *cohort, send func(i int, pl
 	}
 }
 
-func (r *run) offerShipments(m *meter, s schedule, c *cohort) {
+// A sequel is told of a start that was acknowledged.
+type sequel func(m *meter, it item, key int64, planned time.Time)
+
+// offerStarts takes a sequel, or nil.
+func (r *run) offerStarts(m *meter, s schedule, c *cohort, started sequel) {
 	r.offer(m, s, kindStart, c, func(i int, planned time.Time) (int64, error) {
-		return r.send(m, r.startRequest(c.item(i), planned, false))
+		key, err := r.send(m, r.startRequest(c.item(i), planned, false))
+		if err == nil && started != nil {
+			started(m, c.item(i), key, planned)
+		}
+		return key, err
 	})
 }
 
@@ -122,7 +130,7 @@ func (r *run) conduct(t trial) *meter {
 		}
 		drivers.Wait()
 		stop()
-		m.ServerCPU = r.cpuSince(before)
+		r.measureCost(m, before)
 		for _, audit := range t.audits {
 			audit(m)
 		}
@@ -168,12 +176,17 @@ func (m *meter) status() (line string) {
 
 // shipmentTrial is the main job, to which other scenarios add.
 func (r *run) shipmentTrial(rate float64, duration time.Duration) trial {
+	return r.instanceTrial(travelling, []string{bookCarrier}, rate, duration, nil)
+}
+
+// instanceTrial starts instances of a role at a rate, and checks each to its end.
+func (r *run) instanceTrial(of role, jobTypes []string, rate float64, duration time.Duration, started sequel) trial {
 	s := r.newSchedule(rate, duration)
-	c := r.newCohort(travelling, s.count())
+	c := r.newCohort(of, s.count())
 	return trial{
-		rate: rate, duration: duration, start: r.cfg.StartAt, jobTypes: []string{bookCarrier},
+		rate: rate, duration: duration, start: r.cfg.StartAt, jobTypes: jobTypes,
 		drive: []func(*meter){func(m *meter) {
-			r.offerShipments(m, s, c)
+			r.offerStarts(m, s, c, started)
 			r.await(c.tail(), finished)
 		}},
 		audits: []func(*meter){func(m *meter) {

@@ -40,6 +40,8 @@ type gauge struct {
 	cpu            time.Duration
 	rss, peakRSS   int64
 	packets, peers float64
+	// applied adds up the log entries that its replicas have applied.
+	applied float64
 }
 
 // gauges looks at every node at once. It is empty for all generators but the
@@ -67,7 +69,7 @@ func (r *run) gauge(node int) gauge {
 		return gauge{}
 	}
 	metrics := sumMetrics(string(page))
-	g := gauge{packets: metrics["millrace_frames_sent_total"], peers: metrics["millrace_peers"]}
+	g := gauge{packets: metrics["millrace_frames_sent_total"], peers: metrics["millrace_peers"], applied: metrics["millrace_replica_applied_index"]}
 	if own := r.servers.own; own != nil {
 		usage := own.Nodes[node].Usage()
 		g.cpu = usage.CPU
@@ -132,14 +134,19 @@ func ranThroughout(before, after gauge) bool {
 	return before.cpu > 0 && after.cpu >= before.cpu && after.packets >= before.packets
 }
 
-// cpuSince is zero if it cannot be told, as when a node was restarted by someone else.
-func (r *run) cpuSince(before []gauge) (total time.Duration) {
+// measureCost records nothing if it cannot be told, as when a node was restarted by someone else.
+func (r *run) measureCost(m *meter, before []gauge) {
+	const replicas = 3
+	var cpu time.Duration
+	var applied float64
 	after := r.gauges()
 	for i := range min(len(before), len(after)) {
 		if !ranThroughout(before[i], after[i]) {
-			return 0
+			return
 		}
-		total += after[i].cpu - before[i].cpu
+		cpu += after[i].cpu - before[i].cpu
+		applied += after[i].applied - before[i].applied
 	}
-	return total
+	m.ServerCPU = cpu
+	m.add(countLogEntries, int(applied)/min(replicas, len(r.servers.all)))
 }

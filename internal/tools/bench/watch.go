@@ -20,6 +20,13 @@ func (r *run) mayWatch() bool {
 	return now.UnixNano() >= next && r.nextWatch.CompareAndSwap(next, now.Add(watchGap).UnixNano())
 }
 
+// watchSome follows a sample of the instances from outside.
+func (r *run) watchSome(m *meter, it item, key int64, _ time.Time) {
+	if r.mayWatch() {
+		r.pending.Go(func() { r.watch(m, it, key) })
+	}
+}
+
 // nextLook polls ever more rarely for something that has been expected since a
 // given time: what is measured comes out up to 25 ms and 5% too high, never low.
 func nextLook(since time.Time) time.Time {
@@ -30,7 +37,7 @@ func nextLook(since time.Time) time.Time {
 // stamped before their commit, so they alone would flatter the engine.
 func (r *run) watch(m *meter, it item, key int64) {
 	events, ok := r.watchTimers(m, it, key)
-	if ok && it.role == travelling {
+	if ok && it.role.isMeasured() {
 		r.watchView(m, it, key, events)
 	}
 }

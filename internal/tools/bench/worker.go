@@ -39,13 +39,15 @@ func (r *run) withWorkers(m *meter, jobTypes, burstTypes []string, during func()
 	var apart []*meter
 	for _, d := range r.endpoints {
 		for _, jobType := range jobTypes {
-			r.employ(polling, &worker{meter: m, endpoint: d, jobType: jobType})
+			r.employ(polling, r.newWorker(m, d, jobType))
 		}
 		for _, burstType := range burstTypes {
 			own := newMeter()
 			own.Night = m.Night
 			apart = append(apart, own)
-			r.employ(polling, &worker{meter: own, endpoint: d, jobType: burstType, yields: true})
+			w := r.newWorker(own, d, burstType)
+			w.yields = true
+			r.employ(polling, w)
 		}
 	}
 	during()
@@ -67,10 +69,12 @@ type worker struct {
 	room   *semaphore.Weighted
 }
 
+func (r *run) newWorker(m *meter, d endpoint, jobType string) *worker {
+	return &worker{meter: m, endpoint: d, jobType: jobType, room: semaphore.NewWeighted(int64(jobsPerCore * r.servers.coresPerNode()))}
+}
+
 func (r *run) employ(polling context.Context, w *worker) {
-	cores := r.servers.coresPerNode()
-	w.room = semaphore.NewWeighted(int64(jobsPerCore * cores))
-	for range pollsPerCore * cores {
+	for range pollsPerCore * r.servers.coresPerNode() {
 		r.pending.Go(func() { r.poll(polling, w) })
 	}
 }
@@ -130,11 +134,13 @@ func (r *run) work(m *meter, job client.Job, received time.Time) {
 		m.add(countForeignJobs, 1)
 		return
 	}
-	if job.Type != reroute && !sameJSON(job.Variables, r.variablesAt(it, job.Type)) {
-		r.wrong(it, "job %d came with variables %s, but %s were sent", job.Key, job.Variables, r.variablesAt(it, job.Type))
+	result := r.serve(it, job)
+	if r.clearsEarly(it) {
+		if !r.clearCustoms(m, it, received) {
+			return
+		}
+		received = time.Now()
 	}
-	result := r.result(it, job.Type)
-	result.JobKey = job.Key
 	complete := func(d endpoint) (int64, error) { return 0, d.CompleteJob(r.callContext(), result) }
 	k := kindComplete
 	if it.role == stored || it.role == stranded {
@@ -145,12 +151,29 @@ func (r *run) work(m *meter, job client.Job, received time.Time) {
 	case k == kindBurst:
 		m.sample(burstDone, float64(time.Now().UnixMilli()))
 		m.during(time.Now(), func(s *moment) { s.BurstJobs++ })
+	case it.role == mixed && job.ElementID == "prepare":
+		r.sendUpdates(m, it, 0)
 	case job.Type != bookCarrier:
 	case it.role == parked:
 		r.clearCustoms(m, it, time.Now())
 	case it.role == travelling:
 		r.carryOn(m, it, job.InstanceKey)
 	}
+}
+
+// serve checks a job, and returns its result.
+func (r *run) serve(it item, job client.Job) (result client.CompleteJobRequest) {
+	var err error
+	if c := r.courseOf(it); c != nil {
+		result, err = c.serve(it, job)
+	} else if result = r.result(it, job.Type); job.Type != reroute {
+		err = sameVariables(job.Variables, r.variablesAt(it, job.Type))
+	}
+	if err != nil {
+		r.wrong(it, "job %d: %v", job.Key, err)
+	}
+	result.JobKey = job.Key
+	return result
 }
 
 // carryOn plans the rest of a shipment that has just been booked. Each step has
@@ -160,7 +183,7 @@ func (r *run) carryOn(m *meter, it item, key int64) {
 	view := func(planned time.Time) { r.lookUp(m, it, key, planned) }
 	r.later(firstViewAfter, view)
 	r.later(customsDelay, func(planned time.Time) {
-		if !r.clearCustoms(m, it, planned) {
+		if !r.clearsEarly(it) && !r.clearCustoms(m, it, planned) {
 			return
 		}
 		r.later(secondViewAfter, view)

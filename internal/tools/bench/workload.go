@@ -31,6 +31,9 @@ const (
 	awaitCustoms, onHold, atMidnight = "await-customs", "hold", "midnight"
 )
 
+// trackingVariable repeats an instance's business id, for a protocol whose jobs lack that.
+const trackingVariable = "trackingNumber"
+
 // The job types of the two models, which are also their tasks' ids.
 const (
 	bookCarrier = "book-carrier"
@@ -55,11 +58,18 @@ const (
 	flooding   role = 'O' // A request of a flood.
 	bystanding role = 'B' // An instance that runs beside a flood.
 	ordered    role = 'R' // An order, which an operator works on.
+	stray      role = 'U' // A customs message that nobody waits for.
+	returning  role = 'E' // An instance of a second process that waits for customs.
+	chained    role = 'H' // An instance of ten service tasks.
+	mixed      role = 'M' // An instance of one of forty processes.
 )
 
 func (r role) isShipment() bool {
 	return slices.Contains([]role{travelling, waiting, parked, stranded, listening, dormant}, r)
 }
+
+// isMeasured reports whether the instances of a role are those that a trial offers.
+func (r role) isMeasured() bool { return r == travelling || r == chained || r == mixed }
 
 // An item is one instance or signal of a run. Generator i of n makes those whose
 // number is i modulo n.
@@ -83,7 +93,9 @@ type workload struct {
 	// midnight is when a storm is due.
 	midnight time.Time
 	// These make the measured shipments variants of the main job's.
-	bulky, inspected bool
+	bulky, inspected, hasty bool
+	// payload is the size of a chain's variables.
+	payload int
 	// labelled repeats their tracking number in a variable, for a protocol whose jobs lack the business id.
 	labelled bool
 }
@@ -116,7 +128,7 @@ func newWorkload(cfg Config) workload {
 	w := workload{
 		run:         prefixOf(name),
 		contentSalt: xxhash.Sum64(fmt.Append(nil, cfg.Seed)), idSalt: name,
-		generators: cfg.Generators, subscribers: cfg.Subscribers, labelled: cfg.Protocol == Zeebe,
+		generators: cfg.Generators, subscribers: cfg.Subscribers, labelled: cfg.Protocol == Zeebe, payload: cfg.Payload,
 	}
 	w.population = origin{w.run, w.contentSalt, w.idSalt}
 	if cfg.Population != "" {
@@ -136,7 +148,11 @@ const (
 	stepBulk
 	// Each inspection has one, from here on.
 	stepInspection
+	stepHaste = 1<<8 - 1
 )
+
+// A step that an item takes many times has its number from partShift on, above the role.
+const partShift = 16
 
 func (it item) random(salt, step uint64) *rand.PCG {
 	const golden = 0x9e3779b97f4a7c15 // Spreads neighbouring seeds apart.
@@ -191,22 +207,31 @@ func (w *workload) recognise(businessID string) (item, bool) {
 	return it, err == nil && prefix == w.originOf(it).name
 }
 
-// portWeights is the running sum of Zipf's weights.
-var portWeights = func() (sums [ports]float64) {
+// weights are the running sums of the shares of some ranks.
+type weights []float64
+
+func zipfWeights(ranks int, skew float64) (sums weights) {
 	total := 0.0
-	for rank := range sums {
-		total += math.Pow(float64(rank+1), -portSkew)
-		sums[rank] = total
+	for rank := range ranks {
+		total += math.Pow(float64(rank+1), -skew)
+		sums = append(sums, total)
 	}
 	return sums
-}()
+}
+
+// draw returns a rank, counted from zero.
+func (sums weights) draw(source *rand.Rand) int {
+	rank, _ := slices.BinarySearch(sums, source.Float64()*sums[len(sums)-1])
+	return rank
+}
+
+var portWeights = zipfWeights(ports, portSkew)
 
 func (w *workload) port(it item) string {
 	if it.role == stranded || it.role == listening {
 		return w.trackingNumber(w.signalFor(it))
 	}
-	draw := rand.New(it.random(w.originOf(it).contentSalt, stepPort)).Float64()
-	rank, _ := slices.BinarySearch(portWeights[:], draw*portWeights[ports-1])
+	rank := portWeights.draw(rand.New(it.random(w.originOf(it).contentSalt, stepPort)))
 	// Residents and new shipments share the same 200 ports, also if the residents were loaded by an earlier run.
 	return w.population.name + "-" + strconv.Itoa(rank+1)
 }
@@ -245,7 +270,7 @@ func (w *workload) startVariables(it item) []byte {
 	template := `{"consignee":"#","hold":"` + hold + `","manifest":"#","port":"` + w.port(it) + `","returnWindow":"PT2S","sender":"#"}`
 	doc := w.fill(it, stepStart, template, 60, 200, 60)
 	if w.labelled && it.role == travelling {
-		doc = append(doc[:len(doc)-1], `,"trackingNumber":"`+w.trackingNumber(it)+`"}`...)
+		doc = append(doc[:len(doc)-1], `,"`+trackingVariable+`":"`+w.trackingNumber(it)+`"}`...)
 	}
 	if w.bulky && it.role == travelling {
 		return w.withBulk(it, doc)
@@ -254,16 +279,16 @@ func (w *workload) startVariables(it item) []byte {
 }
 
 func (w *workload) start(it item) client.StartRequest {
+	if c := w.courseOf(it); c != nil {
+		return c.start(it)
+	}
 	process := shipmentProcess
 	if it.role == stored {
 		process = stormProcess
 	} else if w.inspectionsOf(it) != nil {
 		process = inspectedProcess
 	}
-	return client.StartRequest{
-		ProcessID: process, BusinessID: w.trackingNumber(it),
-		RequestID: w.id(it, stepStart), Variables: w.startVariables(it),
-	}
+	return w.startOf(it, process, w.startVariables(it))
 }
 
 // result is what a worker answers to a job, less the job's key.

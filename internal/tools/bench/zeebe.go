@@ -14,6 +14,7 @@ import (
 	"github.com/millrace-io/millrace/client"
 	"github.com/millrace-io/millrace/internal/gateway/zeebe"
 	"github.com/millrace-io/millrace/internal/gateway/zeebepb"
+	"github.com/millrace-io/millrace/internal/model/variables"
 	"github.com/millrace-io/millrace/internal/security/login"
 )
 
@@ -71,7 +72,7 @@ func (d *zeebeEndpoint) ActivateJobs(ctx context.Context, r client.ActivateJobsR
 		var reply *zeebepb.Jobs
 		reply, err = replies.Recv()
 		for _, j := range reply.GetJobs() {
-			job := client.Job{Key: int64(j.Key), Type: j.Type, InstanceKey: int64(j.InstanceKey), Variables: j.Variables}
+			job := client.Job{Key: int64(j.Key), Type: j.Type, InstanceKey: int64(j.InstanceKey), ElementID: j.ElementId, Variables: j.Variables}
 			job.BusinessID, err = d.businessID(ctx, job)
 			if err != nil {
 				return jobs, err
@@ -88,9 +89,9 @@ func (d *zeebeEndpoint) ActivateJobs(ctx context.Context, r client.ActivateJobsR
 // businessID finds what this protocol's jobs do not say. The measured shipments have it among their
 // variables, and other instances are looked up.
 func (d *zeebeEndpoint) businessID(ctx context.Context, job client.Job) (string, error) {
-	var labelled struct{ TrackingNumber string }
-	if json.Unmarshal(job.Variables, &labelled) == nil && labelled.TrackingNumber != "" {
-		return labelled.TrackingNumber, nil
+	var label string
+	if json.Unmarshal(variables.Get(job.Variables, trackingVariable), &label) == nil && label != "" {
+		return label, nil
 	}
 	view, err := d.View(ctx, job.InstanceKey, 1)
 	return view.BusinessID, err
