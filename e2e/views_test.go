@@ -135,6 +135,14 @@ func TestTheVariantsOfTheMainJobGetRightAnswers(t *testing.T) {
 	}
 }
 
+func TestTheScenariosBeyondTheMainJobGetRightAnswers(t *testing.T) {
+	t.Parallel()
+	d := found(t, 3).endpoint(0)
+	for _, scenario := range []string{"early", "chain", "mixed"} {
+		require.Regexp(t, `\ncompleted +[1-9]`, d.run("bench", scenario, "--rate", "60", "--duration", "1s", "--residents", "0"))
+	}
+}
+
 func TestTheBenchmarksOfOrdersFindOneAndChangeAll(t *testing.T) {
 	t.Parallel()
 	for scenario, want := range map[string]string{
