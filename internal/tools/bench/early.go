@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,7 +63,8 @@ func (r *run) earlyTrial(rate float64, duration time.Duration) trial {
 		r.each("reading messages", len(strays.keys), func(i int) {
 			if key := strays.keys[i]; key > 0 {
 				status, err := ask(r, func(ctx context.Context) (client.MessageStatus, error) { return r.reader.MessageStatus(ctx, key) })
-				if err = errors.Join(err, r.checkStray(strays.item(i), status)); err != nil {
+				err = cmp.Or(err, r.checkStray(strays.item(i), status))
+				if err != nil {
 					r.wrong(strays.item(i), "message %d: %v", key, err)
 				}
 			}

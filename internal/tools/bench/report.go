@@ -227,7 +227,9 @@ func (r *Report) addScenarioFigures(m *meter) {
 	samples := m.Samples
 	r.BurstJobsMs = round(samples[burstDone].Max - samples[burstDone].Min)
 	r.ShareOfShipments = round(samples[shareOfShipments].Max)
-	if idle, half := r.Requests[kindIdleRun], r.Requests[kindHalfRateRun]; idle.Sent+half.Sent > 0 {
+	idle := r.Requests[kindIdleRun]
+	half := r.Requests[kindHalfRateRun]
+	if idle.Sent+half.Sent > 0 {
 		r.ChainFigures = &ChainFigures{idle.P50Ms, idle.P99Ms, half.P50Ms, half.P99Ms}
 	}
 	journals := samples[stormLate]

@@ -166,8 +166,11 @@ func (r *run) serve(it item, job client.Job) (result client.CompleteJobRequest) 
 	var err error
 	if c := r.courseOf(it); c != nil {
 		result, err = c.serve(it, job)
-	} else if result = r.result(it, job.Type); job.Type != reroute {
-		err = sameVariables(job.Variables, r.variablesAt(it, job.Type))
+	} else {
+		result = r.result(it, job.Type)
+		if job.Type != reroute {
+			err = sameVariables(job.Variables, r.variablesAt(it, job.Type))
+		}
 	}
 	if err != nil {
 		r.wrong(it, "job %d: %v", job.Key, err)
