@@ -138,10 +138,14 @@ func (a *arena) add(key []byte, need int, flags byte) (rowID, cell) {
 	return id, c
 }
 
+// allocate also has the processor fetch the memory that later calls will return.
 func (a *arena) allocate(size int) rowID {
 	if class := classOf(size); class < len(a.free) && len(a.free[class]) > 0 {
 		spare := a.free[class]
 		a.free[class] = spare[:len(spare)-1]
+		if len(spare) > 1 {
+			a.fetch(spare[len(spare)-2], size)
+		}
 		return spare[len(spare)-1]
 	}
 	if len(a.chunks) == maxChunks {
@@ -158,6 +162,9 @@ func (a *arena) allocate(size int) rowID {
 	}
 	chunk := a.chunks[a.open-1]
 	a.chunks[a.open-1] = chunk[:len(chunk)+size]
+	if ahead := len(chunk) + maxFetched; ahead+size <= cap(chunk) {
+		cpucache.FetchBytes(chunk[ahead : ahead+size])
+	}
 	return rowID(a.open<<placeBits | len(chunk)/cellAlign)
 }
 

@@ -60,7 +60,8 @@ func (s *Store) Purge(rows int) (more bool) {
 		value, err := it.ValueAndErr()
 		s.check(err)
 		if c.hides(it.Key(), value) {
-			p := s.placeToWrite(it.Key(), hashKey(it.Key()))
+			var p place
+			s.beginWrite(&p, it.Key(), hashKey(it.Key()))
 			p.delete(it.Key()) // It is left out of the write set, since each replica purges by itself.
 		}
 	}

@@ -161,6 +161,7 @@ func (s *keySet) add(key []byte) {
 	if t == nil {
 		t = s.keys.newTable(key[0], 0)
 	}
-	p := t.placeOf(key, hashKey(key))
+	var p place
+	p.find(t, key, hashKey(key))
 	p.delete(key)
 }

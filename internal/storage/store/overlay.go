@@ -149,9 +149,11 @@ type place struct {
 	cell cell
 }
 
-func (t *table) placeOf(key []byte, hash uint32) place {
-	at, c := t.probe(key, hash)
-	return place{t, at, hash, c}
+// find moves the place to a key. A place is not returned by value, because copying one that has just been
+// filled makes the processor wait for all its earlier writes to reach the cache.
+func (p *place) find(t *table, key []byte, hash uint32) {
+	p.table, p.hash = t, hash
+	p.at, p.cell = t.probe(key, hash)
 }
 
 func (p *place) row() rowID { return p.table.slots[p.at].row }

@@ -291,7 +291,8 @@ func (s *Store) write(key, value []byte, flags byte) {
 	if s.strict {
 		s.confined.mustKeep(bytes.Clone(key), bytes.Clone(value))
 	}
-	p := s.placeToWrite(key, hashKey(key))
+	var p place
+	s.beginWrite(&p, key, hashKey(key))
 	if s.recorder.records(key) {
 		s.setRecorded(&p, key, value, flags)
 	} else {
@@ -299,8 +300,8 @@ func (s *Store) write(key, value []byte, flags byte) {
 	}
 }
 
-// placeToWrite returns a key's place in the active layer. Every write begins with it.
-func (s *Store) placeToWrite(key []byte, hash uint32) place {
+// beginWrite finds a key's place in the active layer.
+func (s *Store) beginWrite(p *place, key []byte, hash uint32) {
 	if s.scans > 0 {
 		panic(fmt.Sprintf("store: writing to table %#x during %d scans", key[0], s.scans))
 	}
@@ -313,7 +314,7 @@ func (s *Store) placeToWrite(key []byte, hash uint32) place {
 	if t == nil {
 		t = s.active.newTable(key[0], s.lastRows[key[0]])
 	}
-	return t.placeOf(key, hash)
+	p.find(t, key, hash)
 }
 
 // present turns nil into an empty value, because nil stands for no row.

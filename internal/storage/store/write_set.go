@@ -122,7 +122,8 @@ func (s *Store) ApplyWriteSet(writeSet []byte) (differs []byte) {
 
 // applyWrite makes one write, unless its result would be wrong.
 func (s *Store) applyWrite(row *rowWrite, hash uint32) (ok bool) {
-	p := s.placeToWrite(row.key, hash)
+	var p place
+	s.beginWrite(&p, row.key, hash)
 	switch {
 	case row.action == actionDelete:
 		p.set(row.key, 0, nil, 0)
