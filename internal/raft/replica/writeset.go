@@ -50,15 +50,16 @@ type writeSet struct {
 	term uint64
 	// took is how long the leader needed to run the entries, in nanoseconds.
 	took uint64
-	// packed has the index delta and the rows; see writeset_packing.go. It is nil if there are no entries.
-	packed []byte
+	// contents are the length of the index delta, that delta, and the rows. They are nil if there are no entries.
+	// They are not compressed, which would cost more CPU time than the network spends on the bytes that it saves.
+	contents []byte
 }
 
 func (ws *writeSet) encode(frame []byte) []byte {
 	for _, field := range [...]uint64{ws.group, ws.after, ws.index, ws.term, ws.took} {
 		frame = binary.AppendUvarint(frame, field)
 	}
-	return append(frame, ws.packed...)
+	return append(frame, ws.contents...)
 }
 
 // decode reports whether the payload is well formed.
@@ -71,14 +72,25 @@ func (ws *writeSet) decode(payload []byte) bool {
 		*field = value
 		payload = payload[n:]
 	}
-	ws.packed = buffers.Clone(payload)
+	if ws.after < ws.index {
+		if length, n := binary.Uvarint(payload); n <= 0 || length > uint64(len(payload)-n) {
+			return false
+		}
+		ws.contents = buffers.Clone(payload)
+	}
 	return true
 }
 
-// recycle gives up the packed contents, once they have been sent or unpacked.
+// parts returns the contents' parts, which are valid until recycle.
+func (ws *writeSet) parts() (indexDelta, rows []byte) {
+	length, n := binary.Uvarint(ws.contents)
+	return ws.contents[n:][:length], ws.contents[n:][length:]
+}
+
+// recycle gives up the contents, once they have been sent or used.
 func (ws *writeSet) recycle() {
-	buffers.Put(ws.packed)
-	ws.packed = nil
+	buffers.Put(ws.contents)
+	ws.contents = nil
 }
 
 // A writeSetRecorder makes a leader's write sets. It belongs to the apply loop.
@@ -149,14 +161,16 @@ func (w *writeSetRecorder) flush() {
 func (w *writeSetRecorder) take() *writeSet {
 	a := w.applier
 	ws := &writeSet{group: a.replica.ID, after: a.applied.Index, index: a.applied.Index}
-	p := borrowPacker()
-	defer p.release()
-	if p.fill(w.source.TakeIndexDelta(), a.store, w.took) {
+	indexDelta := w.source.TakeIndexDelta()
+	if a.store.IsWriteSetWorthSending(int(w.took / costlyTimePerByte)) {
 		ws.after = w.sentTo
 		ws.term = a.applied.Term
 		ws.took = uint64(w.took)
-		ws.packed = p.pack()
+		ws.contents = buffers.Get(binary.MaxVarintLen32 + len(indexDelta) + a.store.RecordedBytes())
+		ws.contents = append(binary.AppendUvarint(ws.contents[:0], uint64(len(indexDelta))), indexDelta...)
+		ws.contents = a.store.AppendWriteSet(ws.contents)
 	}
+	a.store.Record(true)
 	w.sentTo = a.applied.Index
 	w.took = 0
 	return ws
@@ -186,13 +200,8 @@ func (a *applier) audit(ws *writeSet) {
 		if a.applied.Index != ws.index {
 			panic(fmt.Sprintf("replica: group %d audits the write set up to entry %d at entry %d", a.replica.ID, ws.index, a.applied.Index))
 		}
-		p := borrowPacker()
-		defer p.release()
-		_, rows, err := p.unpack(ws.packed)
-		ws.recycle()
-		if err != nil {
-			return // The commands have been run here, so only the check is lost.
-		}
+		defer ws.recycle()
+		_, rows := ws.parts()
 		if differs := bytes.Clone(a.store.CheckWriteSet(rows)); differs != nil {
 			a.postToControl(func(r *Replica) { r.comparer.suspectRow(differs) })
 		}
@@ -205,14 +214,8 @@ func (a *applier) applyWriteSet(ws *writeSet, done func()) {
 		if a.applied.Index != ws.after {
 			panic(fmt.Sprintf("replica: group %d is at entry %d, and is handed the write set for the entries after %d", a.replica.ID, a.applied.Index, ws.after))
 		}
-		p := borrowPacker()
-		defer p.release()
-		indexDelta, rows, err := p.unpack(ws.packed)
-		ws.recycle()
-		if err != nil {
-			a.fail(err)
-			return
-		}
+		defer ws.recycle()
+		indexDelta, rows := ws.parts()
 		var differs []byte
 		a.scheduler.run(handedAt, func() {
 			differs = bytes.Clone(a.store.ApplyWriteSet(rows))

@@ -44,7 +44,7 @@ func (q *writeSetQueue) empty() bool { return q == nil || len(q.queued) == 0 }
 func (q *writeSetQueue) oldest() *writeSet { return q.queued[0].writeSet }
 
 func (q *writeSetQueue) add(ws *writeSet) {
-	bytes := cap(ws.packed) + writeSetOverhead
+	bytes := cap(ws.contents) + writeSetOverhead
 	for !q.empty() && q.bytes+bytes > maxQueuedWriteSets {
 		q.overflow += time.Duration(q.oldest().took)
 		q.dropOldest()
@@ -60,7 +60,7 @@ func (q *writeSetQueue) dropOldest() {
 }
 
 func (ws *writeSet) costly() bool {
-	return ws.packed != nil && time.Duration(ws.took) > costlyTimePerByte*time.Duration(len(ws.packed))
+	return ws.contents != nil && time.Duration(ws.took) > costlyTimePerByte*time.Duration(len(ws.contents))
 }
 
 // sendWriteSets gives each follower the write sets that were kept for it and then the latest, as far as it has their

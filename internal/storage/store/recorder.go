@@ -2,7 +2,7 @@ package store
 
 import (
 	"encoding/binary"
-	"slices"
+	"fmt"
 )
 
 const (
@@ -39,11 +39,15 @@ type note struct {
 	action byte
 }
 
-// Record begins or ends the recording of writes for TakeWriteSet.
+// Record begins a new write set, or ends the recording of writes.
 func (s *Store) Record(on bool) {
-	s.recorder = nil
-	if on {
+	switch r := s.recorder; {
+	case !on:
+		s.recorder = nil
+	case r == nil:
 		s.recorder = new(recorder)
+	default:
+		*r = recorder{data: r.data[:0], notes: r.notes[:0]}
 	}
 }
 
@@ -160,14 +164,18 @@ func (r *recorder) settle(a *arena) {
 	r.notes = r.notes[:0]
 }
 
-// TakeWriteSet appends to dst the writes since it or Record was last called. It returns false if they are
-// too large to be worth sending. Writes that were costly to compute are worth extraBytes more.
-func (s *Store) TakeWriteSet(dst []byte, extraBytes int) (writeSet []byte, ok bool) {
+// IsWriteSetWorthSending reports whether the writes since Record was last called are small enough. Writes that were
+// costly to compute are worth extraBytes more.
+func (s *Store) IsWriteSetWorthSending(extraBytes int) bool {
 	r := s.recorder
-	ok = !r.overflowed && r.size <= r.calls*maxBytesPerWrite+extraBytes
-	if ok {
-		dst = r.appendNoted(append(slices.Grow(dst, r.size), r.data...), &s.active.arena)
+	return !r.overflowed && r.size <= r.calls*maxBytesPerWrite+extraBytes
+}
+
+// AppendWriteSet appends the writes since Record was last called, which must be worth sending.
+func (s *Store) AppendWriteSet(dst []byte) []byte {
+	r := s.recorder
+	if r.overflowed {
+		panic(fmt.Sprintf("store: taking a write set that was given up at %d bytes", r.size))
 	}
-	*r = recorder{data: r.data[:0], notes: r.notes[:0]}
-	return dst, ok
+	return r.appendNoted(append(dst, r.data...), &s.active.arena)
 }

@@ -17,9 +17,9 @@ func recording(t *testing.T) *Store {
 
 func writeSetOf(t *testing.T, s *Store) []byte {
 	t.Helper()
-	writeSet, ok := s.TakeWriteSet(nil, 0)
-	require.True(t, ok)
-	return writeSet
+	require.True(t, s.IsWriteSetWorthSending(1<<10))
+	defer s.Record(true)
+	return s.AppendWriteSet(nil)
 }
 
 // writeAtRandom mostly keeps some beginning of the row that is there.
@@ -51,8 +51,7 @@ func TestWriteSetsGiveAnotherStoreTheSameRows(t *testing.T) {
 				}
 			}
 			size := leader.RecordedBytes()
-			writeSet, ok := leader.TakeWriteSet(nil, size)
-			require.True(t, ok)
+			writeSet := writeSetOf(t, leader)
 			require.Len(t, writeSet, size)
 			require.Nil(t, follower.ApplyWriteSet(writeSet))
 			require.Equal(t, contents(leader), contents(follower))
@@ -84,15 +83,15 @@ func TestAWriteSetHasOnlyWhatChanged(t *testing.T) {
 func TestLargeRowsMakeNoWriteSet(t *testing.T) {
 	s := recording(t)
 	s.Put(numbered(plain, 1), make([]byte, 10<<10))
-	_, ok := s.TakeWriteSet(nil, 0)
-	require.False(t, ok)
+	require.False(t, s.IsWriteSetWorthSending(0))
+	s.Record(true)
 
 	for i := range maxRecorded / 50 {
 		s.Put(numbered(plain, i), make([]byte, 100))
 	}
 	require.Less(t, s.RecordedBytes(), maxRecorded+200)
-	_, ok = s.TakeWriteSet(nil, 0)
-	require.False(t, ok)
+	require.False(t, s.IsWriteSetWorthSending(0))
+	s.Record(true)
 
 	s.Delete(numbered(plain, 1))
 	require.NotEmpty(t, writeSetOf(t, s))
@@ -146,6 +145,6 @@ func TestCheckWriteSetNamesARowThatCameOutDifferently(t *testing.T) {
 		wrong[0] ^= 1
 		leader.Put(row.key, wrong[:max(1, len(wrong)-1)])
 		require.Equal(t, row.key, leader.CheckWriteSet(writeSet))
-		leader.TakeWriteSet(nil, 0)
+		leader.Record(true)
 	}
 }
