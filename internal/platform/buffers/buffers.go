@@ -11,7 +11,7 @@ import (
 
 // Slices are recycled in sizes that are powers of two, from 1<<leastBits to 1<<mostBits. Smaller ones
 // cost too little to be worth it, and larger ones are rare.
-const leastBits, mostBits = 9, 18
+const leastBits, mostBits = 9, 21
 
 var pools [mostBits + 1]sync.Pool
 

@@ -30,8 +30,9 @@ import (
 //  4. A follower checks its leader in two ways. A row that a write set extends must match a checksum,
 //     and for a sample of the write sets it runs the commands after all. compare.go settles any difference.
 
-// writeSetBytes ends a write set early, so that it holds up neither a link nor a follower's core.
-const writeSetBytes = 256 << 10
+// writeSetBytes ends a write set early, so that it holds up neither a link nor a follower's core. It
+// should not end one much sooner than a job or an envelope lives, because their rows cancel only within a write set.
+const writeSetBytes = 768 << 10
 
 // A WriteSetSource is a StateMachine whose followers can take its rows instead of running its commands.
 type WriteSetSource interface {
