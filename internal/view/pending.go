@@ -1,7 +1,6 @@
 package view
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -59,14 +58,15 @@ type batch struct {
 
 	// Scratch.
 	terms  []index.Term
+	spare  []queuedStep
 	sorted []index.Update
 }
 
 // A queuedStep locates an instance's entry at entries[from:to]. If that is empty, the entry has to
 // be computed from the journal.
 type queuedStep struct {
-	age              uint64
-	serial, from, to uint32
+	age      uint64
+	from, to uint32
 }
 
 func (b *batch) add(key uint64, inst *process.Instance, settings *record.ProcessSettings) {
@@ -87,7 +87,7 @@ func (b *batch) addFolded(key uint64, s *shard.Shard) {
 
 // enqueue records that entries[from:] is the entry of the instance with this key.
 func (b *batch) enqueue(key uint64, from int) {
-	b.steps = append(b.steps, queuedStep{keys.Age(key), uint32(len(b.steps)), uint32(from), uint32(len(b.entries))})
+	b.steps = append(b.steps, queuedStep{keys.Age(key), uint32(from), uint32(len(b.entries))})
 }
 
 func (b *batch) appendEntry(inst *process.Instance, settings *record.ProcessSettings) {
@@ -144,14 +144,12 @@ func termFor(fact process.Fact, definition uint64) index.Term {
 
 // updates returns the newest entry of each instance, oldest instance first.
 func (b *batch) updates(s *shard.Shard) []index.Update {
-	slices.SortFunc(b.steps, func(m, n queuedStep) int {
-		if m.age != n.age {
-			return cmp.Compare(m.age, n.age)
-		}
-		return cmp.Compare(n.serial, m.serial)
-	})
+	b.sortSteps()
 	b.sorted = b.sorted[:0]
-	for _, n := range slices.CompactFunc(b.steps, func(m, n queuedStep) bool { return m.age == n.age }) {
+	for i, n := range b.steps {
+		if i+1 < len(b.steps) && b.steps[i+1].age == n.age {
+			continue
+		}
 		key := keys.OfAge(n.age)
 		entry := b.entries[n.from:n.to]
 		if len(entry) == 0 {
@@ -162,6 +160,32 @@ func (b *batch) updates(s *shard.Shard) []index.Update {
 		b.sorted = append(b.sorted, index.Update{Key: key, Entry: entry})
 	}
 	return b.sorted
+}
+
+// sortSteps is a radix sort by age, which keeps the order of one instance's steps. Ages differ in few of their bytes.
+func (b *batch) sortSteps() {
+	differing := uint64(0)
+	for _, n := range b.steps {
+		differing |= n.age ^ b.steps[0].age
+	}
+	b.spare = slices.Grow(b.spare[:0], len(b.steps))[:len(b.steps)]
+	for shift := 0; differing>>shift != 0; shift += 8 {
+		var next [256]uint32
+		for _, n := range b.steps {
+			next[byte(n.age>>shift)]++
+		}
+		at := uint32(0)
+		for digit, count := range &next {
+			next[digit] = at
+			at += count
+		}
+		for _, n := range b.steps {
+			digit := byte(n.age >> shift)
+			b.spare[next[digit]] = n
+			next[digit]++
+		}
+		b.steps, b.spare = b.spare, b.steps
+	}
 }
 
 func (b *batch) clear() {

@@ -133,12 +133,25 @@ func (e Entry) Definition() uint64 {
 	return e.take() >> traitBits
 }
 
+// A shape is an entry without its times. Instances of one age mostly have the same few.
+type shape []byte
+
+func (e Entry) shape() shape {
+	at := 0
+	for times := 0; times < 2 && at < len(e); at++ {
+		if e[at] < 0x80 { // A varint ends here.
+			times++
+		}
+	}
+	return shape(e[at:])
+}
+
 // Terms yields each term once, with how often it is true. An empty entry has none.
-func (e Entry) Terms() iter.Seq2[Term, int64] {
+func (e Entry) Terms() iter.Seq2[Term, int64] { return e.shape().terms() }
+
+func (s shape) terms() iter.Seq2[Term, int64] {
 	return func(yield func(Term, int64) bool) {
-		rest := e
-		rest.take()
-		rest.take()
+		rest := Entry(s)
 		for definitionAndTraits := rest.take(); len(rest) > 0; {
 			n := rest.take()
 			kind := Kind(n & (1<<kindBits - 1))

@@ -39,7 +39,8 @@ type Index struct {
 
 	// Scratch.
 	page, batch tally
-	data        []byte
+	shapes      shapeTally
+	data, row   []byte
 }
 
 // Open returns a generation of the index in rows, which is empty if it is new.

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"encoding/binary"
 	"iter"
 
@@ -53,9 +54,13 @@ func (p Page) Entry(key uint64) Entry {
 }
 
 func (p Page) has(term Term) bool {
+	var last shape
 	for _, entry := range p.Entries() {
-		if entry.HasAny([]Term{term}) {
-			return true
+		if s := entry.shape(); !bytes.Equal(s, last) {
+			if entry.HasAny([]Term{term}) {
+				return true
+			}
+			last = s
 		}
 	}
 	return false

@@ -63,6 +63,7 @@ func (x *Index) rewrite(old Page, updates []Update) {
 	for _, u := range updates {
 		x.replace(nil, u)
 	}
+	x.shapes.moveTo(&x.page) // Storing the page overwrites the old shapes.
 	if !bytes.Equal(old.data, x.data) {
 		x.store(x.key(rowPage, old.Number), x.data)
 	}
@@ -82,12 +83,8 @@ func (x *Index) rewrite(old Page, updates []Update) {
 }
 
 func (x *Index) replace(old Entry, u Update) {
-	for term, times := range old.Terms() {
-		x.page.add(Count{term, -1, -times})
-	}
-	for term, times := range u.Entry.Terms() {
-		x.page.add(Count{term, 1, times})
-	}
+	x.shapes.add(old.shape(), -1)
+	x.shapes.add(u.Entry.shape(), 1)
 	if len(u.Entry) > 0 {
 		x.data = appendToPage(x.data, u.Key, u.Entry)
 	}
@@ -95,25 +92,29 @@ func (x *Index) replace(old Entry, u Update) {
 
 // mark sets or clears a page's bit.
 func (x *Index) mark(term Term, page uint64, set bool) {
-	var bitmap [pagesPerBitmap / 8]byte
 	key := x.key(rowBitmap, uint64(term), page/pagesPerBitmap)
 	offset, stored := storedBitmap(x.rows.Get(key))
+	at := int(page % pagesPerBitmap / 8)
+	if len(stored) == 0 {
+		offset = at
+	}
+	var bitmap [pagesPerBitmap / 8]byte
 	copy(bitmap[offset:], stored)
-	at := page % pagesPerBitmap / 8
-	bit := byte(1) << (page % 8)
-	if (bitmap[at]&bit != 0) != set {
+	if bit := byte(1) << (page % 8); (bitmap[at]&bit != 0) != set {
 		bitmap[at] ^= bit
-		x.store(key, encodeBitmap(bitmap[:]))
+		from := min(offset, at)
+		x.row = appendBitmap(x.row[:0], from, bitmap[from:max(offset+len(stored), at+1)])
+		x.store(key, x.row)
 	}
 }
 
-// encodeBitmap returns what storedBitmap decodes, or nothing if no bit is set.
-func encodeBitmap(bitmap []byte) []byte {
-	rest := bytes.TrimLeft(bitmap, "\x00")
+// appendBitmap appends what storedBitmap decodes, or nothing if no bit is set. All bytes outside the part at offset are zero.
+func appendBitmap(dst []byte, offset int, part []byte) []byte {
+	rest := bytes.TrimLeft(part, "\x00")
 	if len(rest) == 0 {
-		return nil
+		return dst
 	}
-	return append(binary.AppendUvarint(nil, uint64(len(bitmap)-len(rest))), bytes.TrimRight(rest, "\x00")...)
+	return append(binary.AppendUvarint(dst, uint64(offset+len(part)-len(rest))), bytes.TrimRight(rest, "\x00")...)
 }
 
 func (x *Index) count(delta Count) {
@@ -134,6 +135,38 @@ func (x *Index) store(key, value []byte) {
 	} else {
 		x.rows.Put(key, value)
 	}
+}
+
+// A shapeTally counts the entries that a page gains and loses by their shapes, so that few have to be decoded.
+type shapeTally []shapeCount
+
+type shapeCount struct {
+	shape     shape
+	instances int64
+}
+
+// recentShapes bounds the search for an equal shape. With indexed variables, no two are equal.
+const recentShapes = 4
+
+func (t *shapeTally) add(s shape, instances int64) {
+	recent := (*t)[max(0, len(*t)-recentShapes):]
+	for i := range recent {
+		if bytes.Equal(recent[i].shape, s) {
+			recent[i].instances += instances
+			return
+		}
+	}
+	*t = append(*t, shapeCount{s, instances})
+}
+
+func (t *shapeTally) moveTo(terms *tally) {
+	for _, c := range *t {
+		for term, times := range c.shape.terms() {
+			terms.add(Count{term, c.instances, c.instances * times})
+		}
+	}
+	clear(*t)
+	*t = (*t)[:0]
 }
 
 // A tally adds up counts by term, and keeps them in the order first seen.
