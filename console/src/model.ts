@@ -22,6 +22,7 @@ export interface Model {
   elements: Map<string, ModelElement>;
   /** flows has the names of the sequence flows by id. */
   flows: Map<string, string>;
+  hasCancelingListeners: boolean;
   xml: string;
   /** drawn is false if the file gives the process no shapes. Then xml is ready for a layout. */
   drawn: boolean;
@@ -46,7 +47,15 @@ function parseModel(xml: string, processId: string): Model {
   const outermost = nodes.find((node) => node.parentElement === process && shapes.has(node.id));
   const diagram = outermost && shapes.get(outermost.id)!.closest("BPMNDiagram");
   const name = process.getAttribute("name") || processId;
-  return { name, elements, flows, drawn: !!diagram, xml: diagram ? withFirst(file, diagram) : forLayout(file, process, nodes) };
+  const hasCancelingListeners = all(process, "taskListener", "*").some((l) => /^cancel/.test(l.getAttribute("eventType") ?? ""));
+  return {
+    name,
+    elements,
+    flows,
+    hasCancelingListeners,
+    drawn: !!diagram,
+    xml: diagram ? withFirst(file, diagram) : forLayout(file, process, nodes),
+  };
 }
 
 const shapesIn = (file: Document) =>

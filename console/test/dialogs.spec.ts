@@ -1,8 +1,8 @@
 // A dialog acts on what it states, and its failures are told truly.
 import { expect } from "@playwright/test";
 import { writeFileSync } from "node:fs";
-import { button, card, heading, rows, submit, test, tile } from "./cluster";
-import { calls, element, job, manyJobs, model, timer, times } from "./models";
+import { badge, button, card, heading, rows, submit, test, tile } from "./cluster";
+import { calls, element, job, manyJobs, model, timer, times, userTask } from "./models";
 
 test("a batch operation takes the filter on the screen, and states it", async ({ page, programs }) => {
   await programs.deployText("ports.bpmn", model("ports", [job("check")]));
@@ -100,9 +100,57 @@ test("erasing an instance erases those that it called, and says so first", async
   await page.goto(`/#/instances/${key}`);
   await button(page, "Erase").click();
   await expect(page.getByRole("dialog")).toContainText("2 instances that it called (middle, leaf)");
+  const erased: string[] = [];
+  page.on("request", (request) => erased.push(...(request.url().match(/\d+(?=\/deletion)/) ?? [])));
   await button(page, "Erase it").click();
   const filter = { processDefinitionId: { $in: ["top", "middle", "leaf"] } };
   await expect.poll(async () => (await programs.call("/v2/process-instances/search", { filter })).items).toEqual([]);
+  expect(erased).toEqual([key]);
+});
+
+test("a cancellation skips the listeners only if that is chosen", async ({ page, programs }) => {
+  const key = await programs.run("told", [userTask("check", undefined, ["canceling"])]);
+  await page.goto(`/#/instances/${key}`);
+  await submit(page, "Cancel instance", {}, "Cancel it");
+  await expect(card(page, "Waits for")).toContainText("canceling");
+  await submit(page, "Cancel instance", {}, "Cancel it");
+  await expect(page.getByRole("alert")).toContainText("only waits for canceling listeners");
+  await page.getByLabel("Canceling listeners").selectOption("skip");
+  await button(page, "Cancel it").click();
+  await expect(heading(page)).toContainText(/Terminated|Cancel+ed/);
+});
+
+test("a multi-instance's badge counts its items", async ({ page, programs }) => {
+  await page.goto(`/#/instances/${await programs.run("boxes", [manyJobs("box", 70)])}`);
+  await expect(badge(page, "box")).toHaveText("70");
+});
+
+test("the journal explains queued and lapsed inputs", async ({ page, programs }) => {
+  const key = await programs.run("paused", [job("scan"), job("load")]);
+  const { jobKey } = await programs.take("scan");
+  await programs.call(`/v2/process-instances/${key}/suspension`, {});
+  await programs.call(`/v2/jobs/${jobKey}/completion`, { variables: { depot: "Hull" } });
+  await programs.call(`/v2/process-instances/${key}/cancellation`, {});
+  await page.goto(`/#/instances/${key}`);
+  const event = (type: string) => card(page, "Journal").getByRole("listitem").filter({ hasText: type });
+  await expect(event("Input queued")).toContainText(new RegExp(`completion of job ${jobKey}.*resumed.*Hull`, "s"));
+  await expect(event("Input lapsed")).toContainText("never taken");
+  await expect(event("Input lapsed").locator(".alarm")).toBeVisible();
+});
+
+test("a caller shows that its child has run for too long", async ({ page, programs }) => {
+  const loop = '<sequenceFlow id="again" sourceRef="turn" targetRef="spin"/></process>';
+  await programs.deployText(
+    "spinner.bpmn",
+    model("spinner", [element("task", "spin"), element("task", "turn")]).replace("</process>", loop),
+  );
+  await programs.deployText("waiter.bpmn", model("waiter", [timer("soon", "PT0S"), calls("spinner")]));
+  await page.goto(`/#/instances/${await programs.start("waiter", "waiter-1", {})}`);
+  await expect(heading(page)).toContainText("Incident", { timeout: 60_000 });
+  await expect(page.getByRole("main")).toContainText("Run too long at");
+  await card(page, "Journal").getByRole("listitem").filter({ hasText: "Child incident raised" }).getByRole("link").click();
+  await expect(heading(page)).toContainText("called by");
+  await expect(card(page, "Journal")).toContainText("RUN_TOO_LONG");
 });
 
 test("the variables of any item with an incident can be edited", async ({ page, programs }) => {

@@ -145,3 +145,18 @@ test("a modification asks which of several active scopes is meant", async ({ pag
   await button(page, "Modify it").click();
   await expect.poll(() => programs.events(key, "JOB_CREATED")).toHaveLength(3);
 });
+
+test("a model with more elements than a request may map is migrated", async ({ page, programs }) => {
+  const saga = await begin(programs, "saga");
+  const spare = Array.from(
+    { length: 1100 },
+    (_, n) => `<task xmlns="http://www.omg.org/spec/BPMN/20100524/MODEL" id="spare-${n}"/>`,
+  ).join("");
+  const enlarged = (version: number) => (xml: string) => xml.replace(/<\/(\w+:)?process>/, `${spare}<!-- ${version} -->$&`);
+  await saga.upgrade(enlarged(2));
+  const key = await programs.start(saga.id, "large", {});
+  await saga.upgrade(enlarged(3));
+  await open(page, key, "Migrate");
+  await button(page, "Migrate it").click();
+  await expect(heading(page)).toContainText("v3");
+});

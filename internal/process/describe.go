@@ -164,6 +164,7 @@ func (inst *Instance) Describe(fetch ...string) *api.Instance {
 	return described
 }
 
+// countElements counts a multi-instance's items, and the body around them only if that has an incident or stands alone.
 func (inst *Instance) countElements() (counts []*api.ElementCount) {
 	byID := map[string]*api.ElementCount{}
 	for _, t := range inst.tokens {
@@ -173,7 +174,7 @@ func (inst *Instance) countElements() (counts []*api.ElementCount) {
 			byID[t.element.ID] = count
 			counts = append(counts, count)
 		}
-		count.Active++
+		count.Active += bit(t.element.Loop == nil || t.incident != nil || !t.hasChildTokens())
 		count.Incidents += bit(t.incident != nil)
 	}
 	return counts

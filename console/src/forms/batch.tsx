@@ -22,7 +22,7 @@ export const actions: Record<BatchType, Action> = {
   RESOLVE_INCIDENT: {
     verb: "Retry incidents",
     route: "incident-resolution",
-    effect: "will have all their incidents retried once.",
+    effect: "will have all their incidents retried once. A caller whose only incidents are in its children is not among them.",
   },
   CANCEL_PROCESS_INSTANCE: {
     verb: "Cancel instances",
@@ -49,7 +49,7 @@ export const actions: Record<BatchType, Action> = {
     verb: "Erase ended instances",
     route: "deletion",
     effect:
-      "will be erased, with their journals and variables. A result that a start awaited stays for its repeats until the dedup window ends. This cannot be undone.",
+      "will be erased, with their journals and variables, and with the instances that they called. A result that a start awaited stays for its repeats until the dedup window ends. This cannot be undone.",
   },
 };
 

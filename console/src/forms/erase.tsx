@@ -19,7 +19,7 @@ async function children({ processInstanceKey, journalVersion }: View): Promise<K
   return keys;
 }
 
-/** descendants returns the instances that one has called, directly or not, and that are still kept. Each comes after its caller. */
+/** descendants returns the instances that one has called, directly or not, and that are still kept. The node erases those with it. */
 async function descendants(of: View): Promise<View[]> {
   const found: View[] = [];
   for (const keys = await children(of); keys.length > 0;) {
@@ -33,16 +33,8 @@ async function descendants(of: View): Promise<View[]> {
   return found;
 }
 
-/** erase takes the instance itself last, so that a failure leaves it there to be erased again. */
-async function erase(key: Key, called: View[], requestId: string) {
-  const one = (key: Key) => write("POST", `v2/process-instances/${key}/deletion`, {}, requestId);
-  for (const rest = called.toReversed(); rest.length > 0;) {
-    const some = rest.splice(0, atOnce);
-    await Promise.all(some.map((child) => one(child.processInstanceKey).catch(unlessMissing)));
-  }
-  await one(key);
-  go("instances");
-}
+const erase = (key: Key, requestId: string) =>
+  write("POST", `v2/process-instances/${key}/deletion`, {}, requestId).then(() => go("instances"));
 
 /** Erase is what can be done to an instance that has ended. */
 export const Erase = ({ of }: { of: Instance }) => (
@@ -59,7 +51,7 @@ function EraseForm({ of }: { of: Instance }) {
       </p>
       <Loaded reading={useRead(() => descendants(of), [])}>
         {(called) => (
-          <Form verb="Erase it" dangerous submit={(_, id) => erase(of.processInstanceKey, called, id)}>
+          <Form verb="Erase it" dangerous submit={(_, id) => erase(of.processInstanceKey, id)}>
             {called.length > 0 && (
               <Notice tone="warn">
                 This also erases {plural(called.length, "instance")} that it called (

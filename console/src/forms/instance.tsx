@@ -1,6 +1,7 @@
 import { useState } from "preact/hooks";
 import { write } from "../api";
 import { moment, plural } from "../format";
+import { useModel } from "../model";
 import type { Instance } from "../replies";
 import { Action, Choice, Dialog, Field, Form, VariablesField, type Entries } from "./form";
 import { MigrateForm } from "./migrate";
@@ -90,13 +91,21 @@ export function InstanceActions({ of }: { of: Instance }) {
           <Form
             verb="Cancel it"
             dangerous
-            submit={(_, id) => write("POST", `v2/process-instances/${key}/cancellation`, {}, id).then(close)}
+            submit={(e, id) =>
+              write(
+                "POST",
+                `v2/process-instances/${key}/cancellation`,
+                { skipListeners: e.text("listeners") === "skip" },
+                id,
+              ).then(close)
+            }
           >
             <p tabindex={-1} autofocus>
               It ends at once, with its jobs, timers and waits
               {called > 0 && `, and so ${called === 1 ? "does" : "do"} the ${plural(called, "instance")} that it has called`}. Its
               journal is kept. This cannot be undone.
             </p>
+            <ListenersField of={of} />
           </Form>
         )}
       </Dialog>
@@ -121,4 +130,13 @@ function TimerFields({ of, timers }: { of: Instance; timers: string[] }) {
       {!now && <Field label="Due" name="due" type="datetime-local" required min={thisMinute()} max="9999-12-31T23:59" />}
     </>
   );
+}
+
+function ListenersField({ of }: { of: Instance }) {
+  if (!useModel(of).value?.hasCancelingListeners) return null;
+  const options = [
+    ["run", "Run them: it ends once they have answered"],
+    ["skip", "Skip them, even if they are running"],
+  ];
+  return <Choice label="Canceling listeners" name="listeners" options={options} />;
 }

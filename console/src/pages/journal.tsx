@@ -45,6 +45,8 @@ export function Stepper({ version, last, event, model, step }: Stepping & { even
   );
 }
 
+const alarming = /INCIDENT_RAISED|JOB_FAILED|INPUT_LAPSED|MESSAGE_MAY_HAVE_BEEN_MISSED/;
+
 /** context is the pixels of neighbouring events that stay in sight. */
 const context = 80;
 
@@ -72,7 +74,7 @@ export function Events({ events, version, last, model, step }: Stepping & { even
             <button tabindex={-1} onClick={() => step(event.version)}>
               <span class="muted">{event.version}</span>
               <span>
-                <strong class={/INCIDENT_RAISED|JOB_FAILED/.test(event.type) ? "alarm" : undefined}>{words(event.type)}</strong>
+                <strong class={alarming.test(event.type) ? "alarm" : undefined}>{words(event.type)}</strong>
                 {event.elementId && ` · ${nameOf(model, event.elementId)}`}
               </span>
               <time class="muted" datetime={event.time} title={moment(event.time)}>
@@ -97,7 +99,21 @@ export function Events({ events, version, last, model, step }: Stepping & { even
   );
 }
 
-const sectionOfKey: Record<string, string> = { SIGNAL_RECEIVED: "signals", MESSAGE_RECEIVED: "messages" };
+const sectionOfKey: Record<string, string> = {
+  SIGNAL_RECEIVED: "signals",
+  MESSAGE_RECEIVED: "messages",
+  CHILD_STARTED: "instances",
+  CHILD_COMPLETED: "instances",
+  CHILD_INCIDENT_RAISED: "instances",
+  CHILD_INCIDENT_CLEARED: "instances",
+};
+
+/** meanings explains the events whose types do not speak for themselves. */
+const meanings: Record<string, string> = {
+  INPUT_QUEUED: "kept until the instance is resumed",
+  INPUT_LAPSED: "never taken, because its wait had ended before its turn",
+  MESSAGE_MAY_HAVE_BEEN_MISSED: "a timer or a cancellation went on before the shard of this key had answered",
+};
 
 function Particulars({
   of: { type, key, name, correlationKey, dueAt, errorMessage, variables, requestId, actor },
@@ -110,6 +126,7 @@ function Particulars({
       {name && (section ? <a href={link(`${section}/${key}`)}>{name}</a> : <code>{name}</code>)}
       {correlationKey && <span>key {correlationKey}</span>}
       {dueAt && <span>due {moment(dueAt)}</span>}
+      {meanings[type] && <span>{meanings[type]}</span>}
       {errorMessage && <span>{errorMessage}</span>}
       {variables && Object.keys(variables).length > 0 && <Json value={variables} />}
       {actor && <strong>by {actor}</strong>}
