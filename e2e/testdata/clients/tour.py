@@ -46,7 +46,8 @@ client.fail_job(job.job_key, data=sdk.JobFailRequest(retries=0, error_message="n
 [incident] = search(client.search_incidents, sdk.IncidentSearchQuery, processInstanceKey=key, state="ACTIVE")
 [element] = search(client.search_element_instances, sdk.ElementInstanceSearchQuery, processInstanceKey=key, state="ACTIVE")
 assert (incident.job_key, element.incident_key) == (job.job_key, incident.incident_key)
-assert client.get_process_definition_statistics(definition.process_definition_key).items[0].incidents == 1
+statistics = client.get_process_definition_statistics(definition.process_definition_key).items
+assert [(s.element_id, s.incidents) for s in statistics if not s.completed] == [(element.element_id, 1)]
 assert client.get_incident(incident.incident_key).error_message == "no scales"
 assert client.get_element_instance(element.element_instance_key).has_incident
 client.update_job(job.job_key, data=sdk.JobUpdateRequest.from_dict({"changeset": {"retries": 1}}))
