@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/platform/loop/looptest"
-	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
@@ -34,6 +33,7 @@ type rig struct {
 	sent     []message
 	suspects map[uint64]bool
 	lossAt   map[uint64]time.Duration
+	silences map[uint64]time.Duration
 	// roundTrips has those that are known.
 	roundTrips map[uint64]time.Duration
 
@@ -53,7 +53,7 @@ type message struct {
 	to    uint64
 	call  *wire.Call
 	reply *wire.Reply
-	serve replica.Reply
+	serve func(*wire.Reply)
 }
 
 func newRig(t *testing.T) *rig {
@@ -76,7 +76,7 @@ func (r *rig) Send(to uint64, _ mesh.Kind, _ mesh.Priority, msg mesh.Message) {
 	r.sent = append(r.sent, message{to: to, call: call, reply: reply})
 }
 
-func (r *rig) Serve(call *wire.Call, reply replica.Reply) {
+func (r *rig) Serve(call *wire.Call, reply func(*wire.Reply)) {
 	r.sent = append(r.sent, message{to: self, call: call, serve: reply})
 }
 
@@ -87,6 +87,9 @@ func (r *rig) NodeCount() int                              { return r.nodeCount 
 func (r *rig) CatalogGroup() uint64                        { return shard }
 func (r *rig) Placement(group uint64) *record.Placement    { return r.groups[group] }
 func (r *rig) Ended(group uint64) bool                     { return r.ended && group == shard }
+
+func (r *rig) Silence(node uint64) time.Duration    { return r.silences[node] }
+func (r *rig) Unanswered(node uint64) time.Duration { return r.silences[node] }
 
 func (r *rig) RoundTrip(node uint64) (time.Duration, bool) {
 	roundTrip, known := r.roundTrips[node]
