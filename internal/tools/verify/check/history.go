@@ -23,6 +23,8 @@ type history struct {
 	byKey     map[record.Key]*instance
 	// published has the messages of each name and correlation key.
 	published map[pair][]*request
+	// keyOfSignal has the key of one signal of each name.
+	keyOfSignal map[string]record.Key
 	// startedByName has, for the name of a message or signal, the deployments of processes that it starts.
 	startedByName map[string][]*request
 	// strays are the events that claim to be caused by a request nobody made.
@@ -130,6 +132,12 @@ func (h *history) groupCalls() {
 }
 
 func (h *history) indexNames() {
+	h.keyOfSignal = map[string]record.Key{}
+	for _, c := range h.Calls {
+		if c.Op == record.Signal && c.Key != 0 {
+			h.keyOfSignal[c.Name] = c.Key
+		}
+	}
 	h.published = map[pair][]*request{}
 	for _, m := range h.requestsOf(record.Publish) {
 		key := pair{m.Name, m.Box}

@@ -53,6 +53,29 @@ func delayChain(s script) {
 	}
 }
 
+// hearBehindTimer has a timer fire some time after the signal at 50.1 s. The wait that it opens takes that signal.
+func hearBehindTimer(firedAt int) func(script) {
+	return func(s script) {
+		s.start(49_000, 1063, "echo", record.Request{Name: "storm"})
+		s.log(49_005, 1063, record.TimerScheduled, "delay", "").DueAt = at(firedAt)
+		s.log(firedAt, 1063, record.TimerFired, "delay", "")
+		s.read(50_500, 1063, record.FromJournal, 2)
+		s.log(50_600, 1063, record.SignalWaitOpened, "listen", "")
+		s.log(50_600, 1063, record.SignalReceived, "listen", "signal")
+	}
+}
+
+// neverAccept has a signal refused at each attempt, so that no reply gives its key.
+func neverAccept(s script) {
+	s.send(63_000, "turned away", record.Request{Op: record.Signal, Name: "storm"}, 503, 0).Title = unavailable
+	s.start(51_000, 1064, "bystander", record.Request{Name: "storm"})
+	s.log(51_005, 1064, record.SignalWaitOpened, record.Aside, "")
+	s.start(51_000, 61, "bystander", record.Request{Name: "storm"})
+	s.log(51_005, 61, record.SignalWaitOpened, record.Aside, "")
+	s.read(70_500, 1064, record.FromJournal, 2)
+	s.read(70_500, 61, record.FromJournal, 2)
+}
+
 // repairs restarts the wait of instance 680 and migrates it while a message is on its way.
 func (s script) repairs() {
 	s.start(46_000, 680, "ward", record.Request{Box: "ward"})
@@ -111,6 +134,12 @@ func TestTheEdgesOfChainsRepairsAndSlowLinks(t *testing.T) {
 			s.call("paid").TTL = time.Second
 		}, false},
 		{"a message reaches a wait that only its stamp shows too late", "expired-reaches-nobody", func(s script) { s.event(630, 2).Time = at(37_200) }, asItIs, false},
+		{"a late wait takes a signal that came after its cause", "signal-spares-latecomers", hearBehindTimer(50_050), asItIs, true},
+		{"a late wait takes a signal that was acknowledged before its cause", "signal-spares-latecomers", hearBehindTimer(50_400), asItIs, false},
+		{"a signal is never accepted beside a dead shard", "dead-shard-refuses-nothing", neverAccept, asItIs, false},
+		{"a signal is never accepted while its name's shard is down", "dead-shard-refuses-nothing", neverAccept, func(s script) {
+			s.call("signal").Key, s.call("in the dark").Key = 1069, 1068
+		}, true},
 		{"a repair loses a message", "taker-gets-message", func(s script) { s.truncate(680, 8) }, asItIs, false},
 		{"a migration doubles a message", "never-twice", func(s script) { s.log(46_108, 680, record.MessageReceived, "receive", "cleared") }, asItIs, false},
 		{"a migration is forgotten", "acknowledged-durable", func(s script) { s.truncate(680, 5) }, asItIs, false},

@@ -52,9 +52,10 @@ func deadShardsRefuseNoSignal(h *history, t *tally) {
 	}
 }
 
-// reachesName reports whether a node could reach the shard of a signal's name, which the key in a reply gives.
+// reachesName reports whether a node could reach the shard of a signal's name, which the key of any signal of that name gives.
 func (h *history) reachesName(node string, signal *request, from, until record.Time) bool {
-	return slices.ContainsFunc(signal.calls, func(c *record.Call) bool { return c.Key != 0 && h.live.reaches(node, c.Key, from, until) })
+	key := h.keyOfSignal[signal.Name]
+	return key != 0 && h.live.reaches(node, key, from, until)
 }
 
 // triggerBy returns the step in which a wait took a request, or nil.
