@@ -138,7 +138,8 @@ func TestTheEdgesOfChainsRepairsAndSlowLinks(t *testing.T) {
 		{"a late wait takes a signal that was acknowledged before its cause", "signal-spares-latecomers", hearBehindTimer(50_400), asItIs, false},
 		{"a signal is never accepted beside a dead shard", "dead-shard-refuses-nothing", neverAccept, asItIs, false},
 		{"a signal is never accepted while its name's shard is down", "dead-shard-refuses-nothing", neverAccept, func(s script) {
-			s.call("signal").Key, s.call("in the dark").Key = 1069, 1068
+			s.call("signal").Key = 1069
+			s.call("in the dark").Key = 1068
 		}, true},
 		{"a repair loses a message", "taker-gets-message", func(s script) { s.truncate(680, 8) }, asItIs, false},
 		{"a migration doubles a message", "never-twice", func(s script) { s.log(46_108, 680, record.MessageReceived, "receive", "cleared") }, asItIs, false},
