@@ -22,6 +22,8 @@ type admission struct {
 	// as any are refused, since each jump would let in a second of starts whose work comes later. refusedAt is when one last was.
 	wary      bool
 	refusedAt time.Duration
+	// Until shutUntil requests are about to be refused, so the processes that are being limited get no start at all.
+	shutUntil time.Duration
 	// speed is the machine's at the last tick.
 	speed float64
 }
@@ -33,6 +35,8 @@ type account struct {
 	spent float64
 	// charged is the work taken on in this tick, and rate its average.
 	charged, rate float64
+	// limitedUntil is a while after one of its starts was last refused.
+	limitedUntil time.Duration
 
 	starts, work, timersAdded float64
 	timerWork, timersFired    float64
@@ -92,10 +96,10 @@ func (a *admission) admit(ticket Ticket, speed float64, delay, now time.Duration
 	for _, c := range accounts {
 		switch {
 		case now < c.suspendedUntil:
-			a.refusedAt = now
+			a.noteRefusal(c, now)
 			return c.suspension
-		case c.spent >= depth, congested && c.rate+c.charged > a.floor:
-			a.refusedAt = now
+		case c.spent >= depth, congested && c.rate+c.charged > a.floor, now < min(a.shutUntil, c.limitedUntil):
+			a.noteRefusal(c, now)
 			return OverShare
 		case ticket.DiskBehind && c.rate+c.charged > lightLevel*speed:
 			return DiskBehind
@@ -108,6 +112,11 @@ func (a *admission) admit(ticket Ticket, speed float64, delay, now time.Duration
 		c.starts++
 	}
 	return ""
+}
+
+func (a *admission) noteRefusal(c *account, now time.Duration) {
+	a.refusedAt = now
+	c.limitedUntil = now + shedFor
 }
 
 // suspend refuses a process's starts for a while.
@@ -136,10 +145,42 @@ func (a *admission) observe(usage Usage, now time.Duration) {
 // pressure is what the queues have shown in a tick.
 type pressure struct {
 	saturated bool
-	// liveBehind says that requests to running instances have waited for a good part of the time after which they are refused.
-	liveBehind bool
+	// liveBehind says that requests to running instances have waited for a good part of the time after which they are refused,
+	// and liveAtRisk for most of it.
+	liveBehind, liveAtRisk bool
 	// mostServed is the work that the busiest flow with a backlog was served.
 	mostServed Work
+	// liveDemand is the work that requests to running instances have lately asked for in a tick.
+	liveDemand float64
+}
+
+// leftForStarts returns what all starts together may take on in a tick while requests are behind.
+func (p pressure) leftForStarts(speed float64) float64 {
+	if p.isFlood(speed) {
+		return yieldingLevel * speed
+	}
+	return min(max(maxYieldedShare*speed-p.liveDemand, lightLevel*speed), yieldingLevel*speed)
+}
+
+// isFlood reports whether the requests would not fit even without any start. They are then slowed by their own refusals.
+func (p pressure) isFlood(speed float64) bool { return p.liveDemand > maxYieldedShare*speed }
+
+// heaviestPart returns the part of all that is taken on which falls to a process at the level. One that is being refused
+// counts as at the level. Its rate says little, since with many processes it gets a start only now and then.
+func (a *admission) heaviestPart(now time.Duration) float64 {
+	var heaviest, total float64
+	for _, c := range a.all {
+		claim := c.rate
+		if a.level > 0 && (claim > a.level || now < c.limitedUntil) {
+			claim = a.level
+		}
+		heaviest = max(heaviest, claim)
+		total += claim
+	}
+	if total == 0 {
+		return 1
+	}
+	return heaviest / total
 }
 
 // tick moves the level, and lets the accounts fade.
@@ -150,6 +191,9 @@ func (a *admission) tick(p pressure, speed float64, now time.Duration) {
 		c.charged = 0
 		heaviest = max(heaviest, c.rate)
 		total += c.rate
+	}
+	if p.liveAtRisk && !p.isFlood(speed) {
+		a.shutUntil = now + 2*Tick
 	}
 	unlimited := a.level == 0
 	a.moveLevel(p, speed, heaviest, total, now)
@@ -182,10 +226,11 @@ func (a *admission) moveLevel(p pressure, speed, heaviest, total float64, now ti
 	}
 	a.speed = speed
 	a.floor = max(minLevel*speed, float64(p.mostServed))
+	part := a.heaviestPart(now)
 	held := a.wary && now-a.refusedAt < shedFor
 	switch {
 	case p.liveBehind && total > 0:
-		a.yield(yieldingLevel*speed*heaviest/total, heaviest, p.saturated)
+		a.yield(p.leftForStarts(speed)*part, heaviest, p.saturated)
 	case p.saturated && a.level == 0:
 		a.level = max(heaviest, a.floor)
 	case p.saturated && (!held || a.level > a.floor):
@@ -194,10 +239,10 @@ func (a *admission) moveLevel(p pressure, speed, heaviest, total float64, now ti
 		a.level = 0
 		a.wary = false
 	case a.level > 0:
-		a.level += a.level*levelRise + min(a.level, minLevel*speed)/10
+		a.level += a.level*levelRise + min(a.level, minLevel*speed*part)/10
 	}
 	if total-heaviest > lightLevel*speed && total > maxLevel*speed {
-		a.level = min(a.currentLevel(speed), maxLevel*speed*heaviest/total)
+		a.level = min(a.currentLevel(speed), maxLevel*speed*part)
 	}
 }
 

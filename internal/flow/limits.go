@@ -23,6 +23,8 @@ const (
 
 	// A request that has been queued for maxWait is refused, and none joins a queue that is half as old.
 	maxWait = 2 * time.Second
+	// atRiskAfter leaves a queue of requests some time to turn before it is closed.
+	atRiskAfter = 500 * time.Millisecond
 	// No start joins a queue that is older than maxStartWait, and one that has waited behind other work for maxStartStay
 	// is refused. That is longer than the burst takes which a process can save up.
 	maxStartWait, maxStartStay = 200 * time.Millisecond, 500 * time.Millisecond
@@ -45,8 +47,8 @@ const (
 	// The level stays between these shares of the machine's speed.
 	minLevel, maxLevel = 0.005, 0.8
 	// While requests to running instances are behind, the level is cut by yieldingCut in each tick,
-	// until all processes together take on the share yieldingLevel.
-	yieldingLevel, yieldingCut = 0.33, 0.3
+	// until all processes together take on the share yieldingLevel, or what those requests leave of maxYieldedShare.
+	yieldingLevel, yieldingCut, maxYieldedShare = 0.33, 0.3, 0.9
 	// A process that takes on less than this share is not why a disk falls behind, and is not refused for that.
 	lightLevel = 0.02
 	// burstTicks is how much of its level a process can save up.

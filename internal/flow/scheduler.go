@@ -38,7 +38,10 @@ type Scheduler[T any] struct {
 	promptAt time.Duration
 	// liveBehind is what putLiveFirst found at the last tick.
 	liveBehind bool
-	admission  admission
+	// liveOffered is the work of the requests to running instances that have come since then, and liveDemand its average.
+	liveOffered Work
+	liveDemand  float64
+	admission   admission
 }
 
 type queue[T any] struct {
@@ -101,6 +104,9 @@ func (s *Scheduler[T]) Add(ticket Ticket, value T, now time.Duration) Refusal {
 		ticket.Flow = pinned.flow.id
 	}
 	q := s.queue(ticket.Flow, now)
+	if ticket.Flow.Class == Live {
+		s.liveOffered += cmp.Or(ticket.Cost, q.estimate)
+	}
 	if refusal := s.judge(q, ticket, now); refusal != "" {
 		return refusal
 	}
@@ -131,7 +137,7 @@ func (s *Scheduler[T]) judge(q *queue[T], ticket Ticket, now time.Duration) Refu
 		return QueueFull
 	case class != Start || ticket.InDoubt:
 		return ""
-	case backlog > maxStartWait+s.fixedDelay:
+	case backlog > maxStartWait+s.fixedDelay && s.startsPileUp():
 		return OverShare
 	default:
 		return s.admission.admit(ticket, s.speed.perTick(), s.delay(now), now)
@@ -145,6 +151,22 @@ func (s *Scheduler[T]) backlog(q *queue[T], now time.Duration) time.Duration {
 		return 0
 	}
 	return q.age(now)
+}
+
+// startsPileUp reports whether the queued starts would fill an entry. Fewer are only waiting for a costly command to end, and go next.
+func (s *Scheduler[T]) startsPileUp() bool {
+	var queued Work
+	for _, q := range s.turns.classes[Start].waiting {
+		each := commandWork
+		if q.learned {
+			each = q.estimate
+		}
+		queued += Work(len(q.items)-q.head) * each
+		if s.speed.timeFor(queued) >= window/entriesPerWindow {
+			return true
+		}
+	}
+	return false
 }
 
 // isBusy reports whether the log holds enough unapplied work to be the reason for a queue.
@@ -354,18 +376,24 @@ func (s *Scheduler[T]) Tick(now, fixedDelay time.Duration, refuse func(T)) {
 	})
 	s.rivals += (rivalsOfDeliveries(backlogs) - s.rivals) / 4
 	s.speed.decay()
-	s.admission.tick(pressure{s.Saturated(now), s.liveBehind, mostServed}, s.speed.perTick(), now)
+	s.liveDemand += (float64(s.liveOffered) - s.liveDemand) / 4
+	s.liveOffered = 0
+	s.admission.tick(pressure{s.Saturated(now), s.liveBehind, s.liveBehind && s.liveHasWaited(atRiskAfter, now), mostServed, s.liveDemand}, s.speed.perTick(), now)
 }
 
 // hasWaitedTooLong reports whether the oldest command of a queue is to be refused.
 func (s *Scheduler[T]) hasWaitedTooLong(q *queue[T], now time.Duration) bool {
-	return q.id.Class.refusable() && q.age(now) > maxWait || q.id.Class == Start && s.backlog(q, now) > maxStartStay+s.fixedDelay
+	return q.id.Class.refusable() && q.age(now) > maxWait || q.id.Class == Start && s.backlog(q, now) > maxStartStay+s.fixedDelay && s.startsPileUp()
+}
+
+func (s *Scheduler[T]) liveHasWaited(longerThan, now time.Duration) bool {
+	return slices.ContainsFunc(s.all, func(q *queue[T]) bool { return q.id.Class == Live && s.backlog(q, now) > longerThan+s.fixedDelay })
 }
 
 // putLiveFirst reports whether requests to running instances are behind. If so, it refuses the starts of
 // each process with a backlog of timers, since those go before such requests.
 func (s *Scheduler[T]) putLiveFirst(now time.Duration) (behind bool) {
-	if !slices.ContainsFunc(s.all, func(q *queue[T]) bool { return q.id.Class == Live && s.backlog(q, now) > saturatedAfter+s.fixedDelay }) {
+	if !s.liveHasWaited(saturatedAfter, now) {
 		return false
 	}
 	for _, q := range s.all {

@@ -467,5 +467,43 @@ func TestStartsOfVeryManyProcessesYieldToRequestsThatNeedMostOfTheCore(t *testin
 	l.forget()
 	l.run(20*time.Second, load)
 	require.Positive(t, l.done[ID{Start, 10}])
-	knownissue.Expect(t, "live-refused-before-starts", func(t testing.TB) { require.Zero(t, l.refused[publications]) })
+	require.Zero(t, l.refused[publications])
+}
+
+// overload offers far more starts than fit, beside publications that need some share of the core. It calls each after every tick.
+func overload(processes uint64, percent time.Duration, each func(accepted, refusedPublications int)) {
+	publications := ID{Live, 10_000}
+	l := newLeader()
+	for range 12 * time.Second / Tick {
+		l.forget()
+		offered := 0
+		l.run(Tick, func() {
+			for range max(1, 40/processes) {
+				l.offerMany(processes, job{cost: 50 * time.Microsecond, later: 500 * time.Microsecond})
+				offered += int(processes)
+			}
+			l.offer(10, job{flow: publications, cost: percent * 10 * time.Microsecond})
+		})
+		for process := range processes {
+			offered -= l.refused[ID{Start, 10 + process}]
+		}
+		each(offered, l.refused[publications])
+	}
+}
+
+func TestNoStartOfAnOverloadIsAcceptedWhileARequestThatWouldFitIsRefused(t *testing.T) {
+	for _, processes := range []uint64{1, 40, 400, 1000} {
+		for _, percent := range []time.Duration{50, 65, 80} {
+			overload(processes, percent, func(accepted, refused int) {
+				require.False(t, accepted > 0 && refused > 0, "%d processes, %d%%: %d starts, %d refusals", processes, percent, accepted, refused)
+			})
+		}
+	}
+}
+
+// What a start costs shows only when the first timer fires, and by then a second of starts has been accepted.
+func TestTheTimersOfASuddenOverloadGetNoRequestRefused(t *testing.T) {
+	total := 0
+	overload(1, 60, func(_, refused int) { total += refused })
+	knownissue.Expect(t, "timers-crowd-out-requests", func(t testing.TB) { require.Zero(t, total) })
 }

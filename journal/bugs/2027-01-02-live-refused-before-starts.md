@@ -10,10 +10,23 @@ Once a queue of requests is 400 ms old, starts together are cut to a third of th
 
 Below that third, the limit goes on falling while the shard is saturated. While requests are behind, the log may also hold the work of a slow commit, so that the core is not idle.
 
-**Still open.** Each of hundreds of processes is light by itself, so a few of their starts are accepted while requests that need most of the core are refused. To refuse light processes too would let one flood of messages stop all starts, against P10.
-`TestStartsOfVeryManyProcessesYieldToRequestsThatNeedMostOfTheCore` is expected to fail.
+**Hundreds of processes** still overran that third, because each gets a start only now and then, and the level rose by a fixed step for each of them. The table has what three further rules gain in the model of a leader in `scheduler_test.go`.
+It counts the publications refused in 40 s of a steady overload, of 40,000, and each column includes those before it.
 
-**Test.** `TestNoRequestToALiveInstanceIsRefusedWhileStartsAreAccepted`, `TestStartsYieldToRequestsThatNeedMostOfTheCore` and `TestManyProcessesTakeOnNoMoreThanTheirTimersCanFire` in `internal/flow/scheduler_test.go` fail without the fix. The reproduction had 1,071 publications refused just before the fix, and none in three runs after it, with timers at most 1.6 s late.
+| Processes, and the publications' share of the core | Before | A refused process counts as at the level, the rise is shared, and starts get only what requests leave | No start of such a process while requests have waited 500 ms |
+|---|---|---|---|
+| 1, 60% | 0 | 980 | 980 |
+| 40, 80% | 8,760 | 0 | 0 |
+| 400, 60% | 13,610 | 0 | 0 |
+| 1,000, 50% | 15,960 | 8,500 | 0 |
+| 1,000, 60% | 19,700 | 9,350 | 570 |
+
+The starts that are accepted fill the rest of the core, as before. Keeping the level from rising while the shard is saturated gained nothing. Requests that need over nine tenths of the core are a flood, and leave starts their third.
+
+**Still open** (`timers-crowd-out-requests`). Timers go before requests, and what they cost shows only as they fire. So a second of starts that was accepted too freely gets requests refused afterwards, when starts have already stopped. That is the first row, and the onset of every such overload.
+`TestTheTimersOfASuddenOverloadGetNoRequestRefused` is expected to fail.
+
+**Test.** `TestNoRequestToALiveInstanceIsRefusedWhileStartsAreAccepted`, `TestStartsYieldToRequestsThatNeedMostOfTheCore`, `TestNoStartOfAnOverloadIsAcceptedWhileARequestThatWouldFitIsRefused` and `TestManyProcessesTakeOnNoMoreThanTheirTimersCanFire` in `internal/flow/scheduler_test.go` fail without the fix. The reproduction had 1,071 publications refused just before the fix, and none in three runs after it, with timers at most 1.6 s late.
 
 **Cost.** Beside one process's backlog of timers, the starts of all others share a fifth of the leader, where each had a share before. Once starts have had to yield, their limit rises by about 16% a second for as long as any are refused.
 A light process's starts are still accepted while a flood of one message name is refused, as P10 demands.
