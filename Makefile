@@ -111,7 +111,7 @@ lint:
 	go vet -tags mount,clients,postgres,console,s3,oracle ./...
 	$(STATICCHECK) -tags mount,clients,postgres,console,s3,oracle ./...
 
-# Only for a cluster version that has not been released; see docs/upgrades.md.
+# Only for a cluster version that has not been released; see internal/README.md.
 renew-fixed-log:
 	go test -count 1 -run FixedLog ./e2e -renew-fixed-log
 

@@ -44,7 +44,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.gauge("ready", "Whether every replica on this node is caught up and voting.", oneIf(h.Trouble == ""))
 	s.with("version", version.Current()).gauge("build_info", "Always 1. The label is the node's version.", 1)
 	s.gauge("groups", "Raft groups that the cluster should have, by this node's catalog: the shards and the catalog itself.", c.groups())
-	s.gauge("certificate_expiry_timestamp_seconds", "When the first of this node's certificates expires. It is infinite without TLS.", c.certificateExpiry())
+	s.gauge("certificate_expiry_timestamp_seconds", "When the first of this node's certificates expires. It is infinite without TLS, and 0 if one cannot be read.", c.certificateExpiry())
 	m := c.engine.Catalog()
 	s.gauge("backup_timestamp_seconds", "When the latest whole backup began, or 0 if there is none.", float64(m.BackupTime(m.LastWholeBackup))/1000)
 	s.gauge("backup_interval_seconds", "This node's --backup-every, or 0 if it has no schedule.", c.backupEvery.Seconds())
@@ -52,7 +52,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.counter("log_syncs_total", "Writes to the Raft log, each with its fsyncs.", float64(h.Syncs))
 	s.counter("log_sync_seconds_total", "Time spent writing and syncing the Raft log.", h.SyncTime.Seconds())
 	s.counter("scrubbed_bytes_total", "Bytes of stores and of the Raft log whose checksums were verified in the background.", float64(h.ScrubbedBytes))
-	s.counter("damaged_files_total", "Damaged files that were found, by a scrub, by a read or at start-up.", float64(h.DamagedFiles))
+	s.counter("damaged_files_total", "Damaged files that were found, by a scrub, by a read or at start-up. Damage at the end of a manifest looks like a loss of power, and is not counted.", float64(h.DamagedFiles))
 	if usage, err := vfs.Default.GetDiskUsage(c.data); err == nil {
 		s.gauge("disk_free_bytes", "Room left on the disk of --data.", float64(usage.AvailBytes))
 		s.gauge("disk_size_bytes", "Size of the disk of --data.", float64(usage.TotalBytes))
@@ -65,7 +65,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.counter("frames_sent_total", "Frames sent to other nodes.", float64(frames))
 	s.counter("frame_bytes_sent_total", "Bytes sent to other nodes.", float64(bytes))
 	s.counter("frames_relayed_total", "Frames passed on for other nodes, inside its own.", float64(h.Relayed))
-	s.counter("leader_pings_total", "Questions from other nodes about who leads a group.", float64(h.Pings))
+	s.counter("leader_pings_total", "Questions from other nodes about who leads a group. Like reports and job hints, they should not grow with the cluster.", float64(h.Pings))
 	s.counter("survey_reports_total", "Reports sent to nodes that describe the cluster.", float64(h.Reports))
 	s.counter("job_hints_total", "Hints from other nodes that a shard has jobs for this node's workers.", float64(h.JobHints))
 	s.gauge("peers", "Nodes that this one is connected to.", float64(peers))
@@ -129,15 +129,15 @@ func (s scrape) counter(name, help string, value float64) {
 }
 
 func (s scrape) timings(writes string, t router.StageTimes) {
-	s.with("writes", writes).counter("timed_writes_total", "Sampled writes that this node sent to leaders. The slow ones took over 60 ms.", float64(t.Writes))
+	s.with("writes", writes).counter("timed_writes_total", "One in 16 of the writes that this node sent to other nodes. The slow ones took over 60 ms.", float64(t.Writes))
 	for stage, spent := range t.Stages() {
 		labelled := scrape{s.out, prometheus.Labels{"writes": writes, "stage": stage}}
-		labelled.counter("timed_write_seconds_total", "Where the sampled writes spent their time.", spent.Seconds())
+		labelled.counter("timed_write_seconds_total", "Where the sampled writes spent their time: in the mesh, in the leader's queue, until their commit, and to apply.", spent.Seconds())
 	}
 }
 
 func (s scrape) link(l mesh.Link) {
-	s.counter("link_round_trips_total", "Round trips that were timed on a link of the overlay.", float64(l.RoundTrips))
+	s.counter("link_round_trips_total", "Round trips that were timed on a link of the overlay. Peer 0 stands for all other direct connections.", float64(l.RoundTrips))
 	s.counter("link_round_trip_seconds_total", "Their time in the network and in the two nodes' queues.", l.RoundTripTime.Seconds())
 }
 
@@ -154,10 +154,10 @@ func (s scrape) replica(r replica.Status, viewLag uint64) {
 	s.gauge("replica_term", "The Raft term.", float64(r.Term))
 	s.gauge("replica_applied_index", "The last entry applied.", float64(r.Applied))
 	s.counter("replica_write_set_entries_total", "Entries for which a follower wrote its leader's write set instead of running their commands.", float64(r.WriteSetEntries))
-	s.gauge("replica_delay_seconds", "How long the oldest unapplied entry has waited.", r.Delay.Seconds())
+	s.gauge("replica_delay_seconds", "How long the oldest unapplied entry has waited. Followers wait for write sets, so 0.2 s is normal for them.", r.Delay.Seconds())
 	s.gauge("replica_view_lag_changes", "Commits that this replica's view has yet to take in.", float64(viewLag))
-	s.gauge("replica_timer_lateness_seconds", "How far a leader's timers are behind.", oneIf(r.Leading)*r.Lateness.Seconds())
-	s.gauge("replica_time_ahead_seconds", "How far the time in the log is ahead of the clocks, if that is over 5 s.", r.TimeAhead.Seconds())
+	s.gauge("replica_timer_lateness_seconds", "How far a leader's timers, and the steps that were postponed or paused, are behind.", oneIf(r.Leading)*r.Lateness.Seconds())
+	s.gauge("replica_time_ahead_seconds", "How far the time in the log is ahead of the clocks, if that is over 5 s. New timers are late by as much.", r.TimeAhead.Seconds())
 	s.gauge("replica_disk_bytes", "Size of the replica's store.", float64(r.Store.DiskBytes))
 	s.gauge("replica_compaction_debt_bytes", "Bytes that compaction has yet to rewrite.", float64(r.Store.CompactionDebt))
 	s.gauge("replica_l0_sublevels", "Checkpoints that compaction has yet to merge.", float64(r.Store.L0Sublevels))
@@ -174,7 +174,7 @@ func (s scrape) queues(all []*api.JobQueue) {
 	if unlisted != nil {
 		unlistedIdle = float64(unlisted.Unasked) / 1000
 	}
-	s.gauge("jobs_unlisted_idle_seconds", "How long ago a worker fetched jobs of a type that this node had no room to remember.", unlistedIdle)
+	s.gauge("jobs_unlisted_idle_seconds", "How long ago a worker fetched jobs of a type that this node had no room to remember, beyond 2,048. That counts as a worker for every type. It is infinite if none has lately.", unlistedIdle)
 
 	others := new(api.JobQueue)
 	onlyHeld := func(q *api.JobQueue) bool { return q.Waiting == 0 && len(q.Workers) == 0 }
@@ -208,7 +208,7 @@ func (s scrape) idleTime(q *api.JobQueue) {
 
 func (s scrape) tally(t shard.Tally) {
 	for kind, count := range t.Events.All() {
-		s.with("type", kind).counter("events_total", "Events added to journals by shards that this node led.", float64(count))
+		s.with("type", kind).counter("events_total", "Events added to journals by shards that this node led. A few are missed at each election.", float64(count))
 	}
 	s.counter("envelopes_total", "Envelopes that shards put in their outboxes while this node led them.", float64(t.Envelopes))
 

@@ -42,7 +42,7 @@ func newMetrics(rest prometheus.Collector, surveyed *survey.Failures) *metrics {
 		surveyed: surveyed,
 		seconds:  map[string]prometheus.Observer{},
 		failures: prometheus.NewCounterVec(prometheus.CounterOpts{
-			Name: "millrace_request_failures_total", Help: "Requests that were refused, or whose outcome is unknown.",
+			Name: "millrace_request_failures_total", Help: "Requests that were refused, or whose outcome is unknown, except those that cannot be decoded or lack the role for their route.",
 		}, []string{"operation", "code"}),
 		rejections: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "millrace_rejected_tokens_total", Help: "Calls with a token that was unknown, expired or could not be checked.",

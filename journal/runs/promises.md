@@ -675,7 +675,7 @@ Two more were found, and are gone from the last build.
 
 - **M15.** At `f3e1d67`, a message that went to the inbox beside an endless loop got 504 on every repeat, although that loop could reach no wait (runs 152 and 181). It is mended (runs 222 and 249).
 - **M16.** `f3e1d67` and `e762ae7` had the same cluster version, but computed different rows for the instances of M14. During a rolling upgrade, shards found that no quorum agreed, and stopped serving (runs 205 and 236).
-  Neither build did so alone, nor did the two without those instances (run 233). The upgrade from `f3e1d67` to the last build held (run 256). Only the cluster version keeps such builds apart, and [a developer must raise it](../../docs/upgrades.md#changing-the-rules).
+  Neither build did so alone, nor did the two without those instances (run 233). The upgrade from `f3e1d67` to the last build held (run 256). Only the cluster version keeps such builds apart, and [a developer must raise it](../../internal/README.md#changing-the-rules).
 
 The check also aimed at the fixes since the third.
 
