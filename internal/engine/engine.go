@@ -142,12 +142,8 @@ type Engine struct {
 	Failures survey.Failures
 
 	core
-	rand      *rand.Rand
 	bootstrap *catalog.Bootstrap
 	cache     *store.Cache
-	// origin is nil without Config.Restore.
-	origin *restore.Origin
-	past   *identity.Past
 
 	// marked says that the data folder is this build's. Until then, welcomedUnder is the latest cluster version under which a member has answered.
 	marked        bool
@@ -158,10 +154,7 @@ type Engine struct {
 	// member says that the node has joined a cluster, and that the fields below are set.
 	member     atomic.Bool
 	log        *wal.Log
-	mesh       *mesh.Mesh
-	host       *replica.Host
 	dispatcher *dispatch.Dispatcher
-	frontend   *frontend.Frontend
 	surveyor   *survey.Surveyor
 	holdings   *holdings
 	membership *membership
@@ -170,21 +163,28 @@ type Engine struct {
 	upgrader *upgrader
 }
 
-// core is what the parts of an engine have in common: the loops, the node's cache of the catalog, and
-// the means to call a group.
+// core is what the parts of an engine have in common: the loops, the node's past and its cache of the catalog,
+// its replicas, and the means to call a group.
 type core struct {
 	runtime loop.Runtime
 	// loop is the control loop, and background takes work that would hold it up.
 	loop, background loop.Loop
+	rand             *rand.Rand
 	catalog          *catalog.LocalCache
+	past             *identity.Past
+	// origin is nil without Config.Restore.
+	origin *restore.Origin
 	// settled says that the cache has been checked against other nodes since this one started, so
 	// that it can be trusted for starts.
 	settled bool
 
 	// These are set when the node joins.
-	self   uint64
-	router *router.Router
-	gossip *catalog.Gossip
+	self     uint64
+	router   *router.Router
+	gossip   *catalog.Gossip
+	mesh     *mesh.Mesh
+	host     *replica.Host
+	frontend *frontend.Frontend
 }
 
 // Start reads what is on disk and starts the engine's loops.
@@ -195,8 +195,8 @@ func Start(config Config) (*Engine, error) {
 	e := &Engine{
 		Config: config,
 		core:   core{runtime: config.Runtime, loop: config.Runtime.NewLoop(loop.Control), background: config.Runtime.NewLoop(loop.Background)},
-		rand:   rand.New(rand.NewChaCha8(config.Seed)),
 	}
+	e.rand = rand.New(rand.NewChaCha8(config.Seed))
 	e.idPrefix = "~" + strconv.FormatUint(e.rand.Uint64(), 36) + "-"
 	stored, err := folderVersion(e.FS, e.Dir)
 	if err != nil {
@@ -427,15 +427,15 @@ func (e *Engine) makeParts() {
 		Mesh: e.mesh, Router: e.router, Host: e.host, Dispatcher: e.dispatcher, Backups: e.Backups, Survey: e.surveyor.Survey, IDPrefix: e.idPrefix,
 	})
 	e.holdings = &holdings{
-		core: &e.core, config: &e.Config, mesh: e.mesh, host: e.host, origin: e.origin, past: e.past, frontend: e.frontend, counters: &e.Counters,
+		core: &e.core, config: &e.Config, counters: &e.Counters,
 		models:  parsed.NewCache(e.Sizes.ModelCache),
 		parsers: shardhost.NewParsers(e.runtime, int(e.Self.Cores)),
 	}
 	e.membership = &membership{
-		core: &e.core, mesh: e.mesh, host: e.host, logger: e.Logger, description: e.Self, replaceAfter: e.ReplaceAfter,
+		core: &e.core, logger: e.Logger, description: e.Self, replaceAfter: e.ReplaceAfter,
 		neighbours: e.holdings.neighbours, inFlight: map[string]bool{},
 	}
-	e.losses = &losses{membership: e.membership, frontend: e.frontend, rand: e.rand}
+	e.losses = &losses{membership: e.membership}
 }
 
 func (e *Engine) noteMembership() {

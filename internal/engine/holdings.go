@@ -5,27 +5,18 @@ import (
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
-	"github.com/millrace-io/millrace/internal/cluster/identity"
-	"github.com/millrace-io/millrace/internal/cluster/restore"
-	"github.com/millrace-io/millrace/internal/frontend"
 	"github.com/millrace-io/millrace/internal/model/parsed"
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/shard"
 	"github.com/millrace-io/millrace/internal/shardhost"
-	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
 
 // holdings are the replicas that the catalog places on this node.
 type holdings struct {
 	*core
 	config   *Config
-	mesh     *mesh.Mesh
-	host     *replica.Host
-	origin   *restore.Origin
-	past     *identity.Past
-	frontend *frontend.Frontend
 	counters *shardhost.Counters
 	models   *parsed.Cache
 	parsers  *shardhost.Parsers

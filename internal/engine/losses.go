@@ -2,11 +2,9 @@ package engine
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
-	"github.com/millrace-io/millrace/internal/frontend"
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/transport/router"
@@ -28,8 +26,6 @@ const (
 //  3. The catalog's leader asks all shards how far they are, and records when all have registered again.
 type losses struct {
 	*membership
-	frontend *frontend.Frontend
-	rand     *rand.Rand
 
 	// unrecorded has the losses that the node's cache of the catalog does not show yet.
 	unrecorded []*record.Loss

@@ -12,7 +12,6 @@ import (
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
-	"github.com/millrace-io/millrace/internal/transport/mesh"
 	"github.com/millrace-io/millrace/internal/transport/router"
 )
 
@@ -32,8 +31,6 @@ const (
 // the catalog does not show the effect.
 type membership struct {
 	*core
-	mesh   *mesh.Mesh
-	host   *replica.Host
 	logger *slog.Logger
 	// description is this node as its flags describe it.
 	description  *record.Member

@@ -121,9 +121,7 @@ type backupStatus struct {
 	core     *core
 	backup   *api.Backup
 	stamp    uint64
-	awaited  int
 	deadline time.Duration
-	done     func(*api.Response)
 }
 
 // backupStatusTimeout is short, since a shard that does not answer is not done either.
@@ -147,12 +145,8 @@ func (f *Frontend) backupStatus(id uint64, done func(*api.Response)) {
 	case id < m.LastBackup:
 		done(api.Failure(api.Code_INVALID_STATE, "backup %d has taken the place of backup %d: `millrace backup verify` says whether its folder is whole", m.LastBackup, id))
 	default:
-		q := &backupStatus{core: f.core, stamp: m.LastBackupStamp, backup: &api.Backup{Id: id, Name: f.folderOf(m, id).Name}, deadline: f.Runtime.Now() + backupStatusTimeout, done: done}
-		q.awaited++
-		for _, p := range m.Shards {
-			q.ask(catalog.Slots(p))
-		}
-		q.answered()
+		q := &backupStatus{core: f.core, stamp: m.LastBackupStamp, backup: &api.Backup{Id: id, Name: f.folderOf(m, id).Name}, deadline: f.Runtime.Now() + backupStatusTimeout}
+		f.askOwners(allSlots, q.ask, func() { done(&api.Response{Key: id, Result: &api.Response_Backup{Backup: q.backup}}) })
 	}
 }
 
@@ -160,12 +154,12 @@ func noSuchBackup(id uint64) *api.Response {
 	return api.Failure(api.Code_NOT_FOUND, "this cluster has begun no backup %d", id)
 }
 
-func (q *backupStatus) ask(slots keys.Range) {
-	q.awaited++
+func (q *backupStatus) ask(slots keys.Range, answered func(rest uint32)) {
 	q.backup.Shards++
 	req := &router.Request{To: router.Slot(slots.First), Kind: wire.Call_CONTROL_STATE, Deadline: q.deadline}
 	req.Done = func(reply *wire.Reply) {
-		defer q.answered()
+		rest := slots.Last + 1
+		defer func() { answered(rest) }()
 		state := reply.GetControlState()
 		m := q.core.Catalog.Map()
 		shard := m.Placement(req.Group())
@@ -187,16 +181,7 @@ func (q *backupStatus) ask(slots keys.Range) {
 		default:
 			q.backup.ShardsDone++
 		}
-		if shard.LastSlot < slots.Last { // It has split meanwhile.
-			q.ask(keys.Range{First: shard.LastSlot + 1, Last: slots.Last})
-		}
+		rest = shard.LastSlot + 1
 	}
 	q.core.Router.Send(req)
-}
-
-func (q *backupStatus) answered() {
-	q.awaited--
-	if q.awaited == 0 {
-		q.done(&api.Response{Key: q.backup.Id, Result: &api.Response_Backup{Backup: q.backup}})
-	}
 }

@@ -214,66 +214,35 @@ func (c batchCoordinator) spread(b *api.Batch, stored bool, deadline time.Durati
 	cmd := &record.Command{
 		Batch: &api.Batch{Key: b.Key, Plan: b.Plan, Fingerprint: b.Fingerprint, Actor: b.Actor, CreatedAt: b.CreatedAt, Orders: b.Orders},
 	}
-	s := &batchSpread{calls: c.calls, deadline: deadline, stored: stored, success: success, done: done}
+	var failure *api.Response
+	finish := func() {
+		switch {
+		case failure == nil:
+			done(success)
+		case stored:
+			done(api.Failure(api.Code_UNKNOWN, "not every shard has confirmed this, and it takes effect on those that have logged it: repeat it with the same request id"))
+		default:
+			done(failure)
+		}
+	}
 	if target := b.Plan.DefinitionKey; target != 0 {
 		cmd.Definitions = []uint64{target}
 		if c.calls.Catalog.Map().Definition(target) == nil {
-			s.failure = api.RefuseForNow(api.Code_UNAVAILABLE, "this node has not heard of process definition %d yet", target)
-			s.finish()
+			failure = api.RefuseForNow(api.Code_UNAVAILABLE, "this node has not heard of process definition %d yet", target)
+			finish()
 			return
 		}
 	}
-	s.body = wire.Marshal(cmd)
-	s.send(allSlots)
-}
-
-// A batchSpread sends one command to all shards. If a shard has split meanwhile, the remaining slots are
-// sent it again.
-type batchSpread struct {
-	calls    *caller
-	body     []byte
-	deadline time.Duration
-	// open counts the calls in flight, and one more while send runs.
-	open int
-	// stored says that some shard has logged the command, or may yet.
-	stored           bool
-	success, failure *api.Response
-	done             func(*api.Response)
-}
-
-func (s *batchSpread) send(slots keys.Range) {
-	s.open++
-	for first := slots.First; first <= slots.Last; {
-		part := keys.Range{First: first, Last: min(slots.Last, s.calls.Catalog.Map().Owner(first).LastSlot)}
-		first = part.Last + 1
-		s.open++
-		s.calls.sendForReceipt(router.Slot(part.First), wire.Call_WRITE, s.body, s.deadline, func(response *api.Response, receipt *record.Receipt) {
-			s.stored = s.stored || response.Code == api.Code_OK || response.Code == api.Code_UNKNOWN
+	body := wire.Marshal(cmd)
+	c.calls.askOwners(allSlots, func(part keys.Range, answered func(rest uint32)) {
+		c.calls.sendForReceipt(router.Slot(part.First), wire.Call_WRITE, body, deadline, func(response *api.Response, receipt *record.Receipt) {
+			stored = stored || response.Code == api.Code_OK || response.Code == api.Code_UNKNOWN
 			if response.Code == api.Code_OK {
-				s.send(keys.Range{First: receipt.BatchSlotsEnd, Last: part.Last})
+				answered(receipt.BatchSlotsEnd)
 			} else {
-				s.failure = response
+				failure = response
+				answered(part.Last + 1)
 			}
-			s.close()
 		})
-	}
-	s.close()
-}
-
-func (s *batchSpread) close() {
-	s.open--
-	if s.open == 0 {
-		s.finish()
-	}
-}
-
-func (s *batchSpread) finish() {
-	switch {
-	case s.failure == nil:
-		s.done(s.success)
-	case s.stored:
-		s.done(api.Failure(api.Code_UNKNOWN, "not every shard has confirmed this, and it takes effect on those that have logged it: repeat it with the same request id"))
-	default:
-		s.done(s.failure)
-	}
+	}, finish)
 }

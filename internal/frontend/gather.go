@@ -14,8 +14,6 @@ import (
 // gatherTimeout covers an election, and is how long a dead shard delays the answer.
 const gatherTimeout = 4 * time.Second
 
-var allSlots = keys.Range{Last: keys.Slots - 1}
-
 // A gathering sends one read to all the shards that own some slots. Each shard answers for the slots that
 // it owns now. If it has split, the remaining slots are asked again, so that each slot is counted once. A
 // shard that does not answer is listed as missing.
@@ -23,8 +21,6 @@ type gathering struct {
 	caller   *caller
 	body     []byte
 	deadline time.Duration
-	// open counts the reads in flight, and one more while ask runs, so that done is not called early.
-	open     int
 	coverage *api.Coverage
 	// missing has the slots that have not been answered for.
 	missing []keys.Range
@@ -50,23 +46,15 @@ func (r *caller) gather(req *api.Request, slots keys.Range, g *gathering) {
 		g.done()
 		return
 	}
-	r.Loop.Post(func() { g.ask(slots) })
+	r.Loop.Post(func() { r.askOwners(slots, g.ask, g.finish) })
 }
 
-func (g *gathering) ask(slots keys.Range) {
-	g.open++
-	for first := slots.First; first <= slots.Last; {
-		owner := g.caller.Catalog.Map().Owner(first)
-		part := keys.Range{First: first, Last: min(slots.Last, owner.LastSlot)}
-		g.open++
-		first = part.Last + 1
-		g.caller.send(router.Slot(part.First), wire.Call_READ, g.body, g.deadline, func(response *api.Response) { g.answered(part, response) })
-	}
-	g.close()
+func (g *gathering) ask(part keys.Range, answered func(rest uint32)) {
+	g.caller.send(router.Slot(part.First), wire.Call_READ, g.body, g.deadline, func(response *api.Response) { answered(g.take(part, response)) })
 }
 
-func (g *gathering) answered(part keys.Range, response *api.Response) {
-	defer g.close()
+// take notes a shard's answer, and returns the first slot that is still to be asked for.
+func (g *gathering) take(part keys.Range, response *api.Response) uint32 {
 	if response.Code == api.Code_TOO_LARGE {
 		g.refusal = response
 	}
@@ -77,19 +65,16 @@ func (g *gathering) answered(part keys.Range, response *api.Response) {
 			g.coverage.MissingShards = append(g.coverage.MissingShards, owner.Id)
 			first = owner.LastSlot + 1
 		}
-		return
+		return part.Last + 1
 	}
 	progress := g.absorb(response).Position[0]
 	g.coverage.Position = append(g.coverage.Position, progress)
-	g.ask(keys.Range{First: progress.LastSlot + 1, Last: part.Last})
+	return progress.LastSlot + 1
 }
 
-func (g *gathering) close() {
-	g.open--
-	if g.open == 0 {
-		slices.SortFunc(g.coverage.Position, func(a, b *api.Progress) int { return cmp.Compare(a.FirstSlot, b.FirstSlot) })
-		g.coverage.MissingShards = slices.Compact(slices.Sorted(slices.Values(g.coverage.MissingShards)))
-		g.caller.gatherings.release(g.weight)
-		g.done()
-	}
+func (g *gathering) finish() {
+	slices.SortFunc(g.coverage.Position, func(a, b *api.Progress) int { return cmp.Compare(a.FirstSlot, b.FirstSlot) })
+	g.coverage.MissingShards = slices.Compact(slices.Sorted(slices.Values(g.coverage.MissingShards)))
+	g.caller.gatherings.release(g.weight)
+	g.done()
 }

@@ -27,7 +27,7 @@ type rolloutWait struct {
 	progress func(*record.Receipt) *record.StartEventsProgress
 	version  uint64
 	deadline time.Duration
-	// pending counts the ranges of slots that have neither confirmed nor timed out.
+	// pending counts the calls of await whose slots have neither confirmed nor timed out.
 	pending int
 	// behind has the shards that timed out.
 	behind []uint64
@@ -42,10 +42,10 @@ func (f *Frontend) AwaitRollout(rollout *record.Rollout, deadline time.Duration,
 		version: rollout.GetCatalogVersion(), deadline: deadline, pending: 1, done: done,
 	}
 	if rollout.GetAllSlots() {
-		w.askOwners(allSlots)
+		w.await(allSlots)
 	}
 	for _, slot := range rollout.GetSlots() {
-		w.askOwners(keys.Range{First: slot, Last: slot})
+		w.await(keys.Range{First: slot, Last: slot})
 	}
 	w.finishOne()
 }
@@ -56,36 +56,29 @@ func (f *Frontend) AwaitLossRepair(version uint64, deadline time.Duration, done 
 		core: f.core, query: &record.Command{Losses: new(record.Losses)}, progress: (*record.Receipt).GetLossRepair,
 		version: version, deadline: deadline, pending: 1, done: done,
 	}
-	w.askOwners(allSlots)
+	w.await(allSlots)
 	w.finishOne()
 }
 
-// askOwners asks each shard that owns some of the slots, as far as this node knows.
-func (w *rolloutWait) askOwners(slots keys.Range) {
-	for slots.First <= slots.Last {
-		last := min(slots.Last, w.core.Catalog.Map().Owner(slots.First).LastSlot)
-		w.pending++
-		w.ask(keys.Range{First: slots.First, Last: last}, firstRolloutPause)
-		slots.First = last + 1
-	}
+func (w *rolloutWait) await(slots keys.Range) {
+	w.pending++
+	w.core.askOwners(slots, func(part keys.Range, answered func(rest uint32)) { w.ask(part, firstRolloutPause, answered) }, w.finishOne)
 }
 
 // ask logs an empty update, whose receipt says how far the shard is. The commit also prompts the
 // leader to look at its node's cache of the catalog.
-func (w *rolloutWait) ask(slots keys.Range, pause time.Duration) {
+func (w *rolloutWait) ask(slots keys.Range, pause time.Duration, answered func(rest uint32)) {
 	req := &router.Request{To: router.Slot(slots.First), Body: wire.Marshal(w.query), Deadline: w.deadline}
 	req.Done = func(reply *wire.Reply) {
 		progress := w.progress(reply.GetReceipt())
 		switch {
 		case reply == nil:
 			w.behind = append(w.behind, req.Group())
-			w.finishOne()
+			answered(slots.Last + 1)
 		case progress.GetCatalogVersion() < w.version:
-			w.core.Loop.After(pause, func() { w.ask(slots, min(2*pause, maxRolloutPause)) })
+			w.core.Loop.After(pause, func() { w.ask(slots, min(2*pause, maxRolloutPause), answered) })
 		default:
-			// The shard may have split, and then it speaks only for the first of these slots.
-			w.askOwners(keys.Range{First: progress.LastSlot + 1, Last: slots.Last})
-			w.finishOne()
+			answered(progress.LastSlot + 1)
 		}
 	}
 	w.core.Router.Send(req)
