@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-	"google.golang.org/grpc"
 
 	"github.com/millrace-io/millrace/client"
 	"github.com/millrace-io/millrace/internal/gateway/gatewaytest"
+	"github.com/millrace-io/millrace/internal/gateway/rpc"
 	"github.com/millrace-io/millrace/internal/gateway/stream"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -21,7 +21,7 @@ import (
 // sampleNode serves sample answers over TCP.
 func sampleNode() (address string, stop func()) {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	server := grpc.NewServer(stream.ServerOptions()...)
+	server := rpc.NewServer(rpc.Config{})
 	stream.Register(server, gatewaytest.Func(func(_ context.Context, req *api.Request, done func(*api.Response)) {
 		done(gatewaytest.Sample(req))
 	}), gatewaytest.BatchInterval)

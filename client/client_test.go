@@ -18,6 +18,7 @@ import (
 
 	"github.com/millrace-io/millrace/client"
 	"github.com/millrace-io/millrace/internal/gateway/gatewaytest"
+	"github.com/millrace-io/millrace/internal/gateway/rpc"
 	"github.com/millrace-io/millrace/internal/gateway/stream"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -25,7 +26,7 @@ import (
 // A testCluster has a node for each backend, in memory, so that synctest can run its clock.
 type testCluster struct {
 	*client.Client
-	servers []*grpc.Server
+	servers []*rpc.Server
 	batches atomic.Int64
 }
 
@@ -36,8 +37,8 @@ func newCluster(t *testing.T, backends []api.Backend, opts ...client.Option) *te
 	for i, backend := range backends {
 		address := string(rune('a' + i))
 		listener := bufconn.Listen(1 << 20)
-		server := grpc.NewServer(append(stream.ServerOptions(), grpc.StreamInterceptor(c.countBatches))...)
-		stream.Register(server, backend, gatewaytest.BatchInterval)
+		server := rpc.NewServer(rpc.Config{})
+		stream.Register(countingServer{server, &c.batches}, backend, gatewaytest.BatchInterval)
 		go server.Serve(listener)
 		listeners[address] = listener
 		addresses = append(addresses, address)
@@ -57,8 +58,17 @@ func newCluster(t *testing.T, backends []api.Backend, opts ...client.Option) *te
 	return c
 }
 
-func (c *testCluster) countBatches(srv any, s grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-	return handle(srv, countingStream{s, &c.batches})
+type countingServer struct {
+	*rpc.Server
+	batches *atomic.Int64
+}
+
+func (s countingServer) RegisterService(service *grpc.ServiceDesc, impl any) {
+	exchange := service.Streams[0]
+	exchange.Handler = func(impl any, stream grpc.ServerStream) error {
+		return service.Streams[0].Handler(impl, countingStream{stream, s.batches})
+	}
+	s.Server.RegisterService(&grpc.ServiceDesc{ServiceName: service.ServiceName, Streams: []grpc.StreamDesc{exchange}}, impl)
 }
 
 type countingStream struct {

@@ -31,6 +31,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/millrace-io/millrace/client"
+	"github.com/millrace-io/millrace/internal/gateway/rpc"
 	"github.com/millrace-io/millrace/internal/gateway/stream"
 	"github.com/millrace-io/millrace/internal/sandbox"
 )
@@ -67,7 +68,7 @@ func NewAt(t testing.TB, now time.Time) *Engine {
 		return err
 	})
 	pipe := bufconn.Listen(pipeBytes)
-	server := grpc.NewServer(stream.ServerOptions()...)
+	server := rpc.NewServer(rpc.Config{})
 	stream.Register(server, e.sandbox, func() time.Duration { return 0 })
 	go func() { _ = server.Serve(pipe) }() // It returns when the server is stopped.
 	t.Cleanup(func() {

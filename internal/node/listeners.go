@@ -6,18 +6,17 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"slices"
 	"time"
-
-	"google.golang.org/grpc"
 
 	"github.com/millrace-io/millrace/internal/engine"
 	"github.com/millrace-io/millrace/internal/gateway"
 	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/gateway/rpc"
 	"github.com/millrace-io/millrace/internal/gateway/serve"
 	"github.com/millrace-io/millrace/internal/gateway/stream"
 	"github.com/millrace-io/millrace/internal/gateway/tracing"
 	"github.com/millrace-io/millrace/internal/gateway/zeebe"
+	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/transport/router"
@@ -29,7 +28,7 @@ type listeners struct {
 
 	routes *rest.Mux
 	http   serve.HTTP
-	grpc   *grpc.Server
+	grpc   *rpc.Server
 	// endWaits end the streams and polls that would otherwise stay open for as long as a client likes.
 	endWaits []func()
 }
@@ -66,7 +65,7 @@ func (l *listeners) open(e *engine.Engine, meter *metrics, tracer *tracing.Trace
 
 // serve starts the gRPC gateways on backend, and the HTTP server on handler.
 func (l *listeners) serve(backend api.Backend, batchInterval func() time.Duration, handler http.Handler, rules serve.Rules, stop func(error)) {
-	l.grpc = grpc.NewServer(slices.Concat(stream.ServerOptions(), rules.GRPC(callRoles), []grpc.ServerOption{zeebe.ServerOption()})...)
+	l.grpc = rules.GRPC(callRoles, func() time.Duration { return loop.Linger(batchInterval()) })
 	l.endWaits = []func(){stream.Register(l.grpc, backend, batchInterval), zeebe.Register(l.grpc, backend)}
 	l.http = rules.HTTP(handler)
 	go func() { stop(l.grpc.Serve(l.grpcListener)) }()

@@ -164,22 +164,19 @@ func (n *guardedNode) tryRoutes(t *testing.T, c credential) {
 }
 
 func (n *guardedNode) tryCalls(ctx context.Context, t *testing.T, conn *grpc.ClientConn, c credential) {
-	for service, info := range n.grpc.GetServiceInfo() {
-		for _, method := range info.Methods {
-			name := "/" + service + "/" + method.Name
-			require.GreaterOrEqual(t, callRoles[name], api.RoleRead, "%s has no role: give it one in roles.go", name)
-			ctx, cancel := context.WithCancel(ctx)
-			call, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, name)
+	for _, name := range n.grpc.Methods() {
+		require.GreaterOrEqual(t, callRoles[name], api.RoleRead, "%s has no role: give it one in roles.go", name)
+		ctx, cancel := context.WithCancel(ctx)
+		call, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, name)
+		require.NoError(t, err)
+		if err := call.SendMsg(new(emptypb.Empty)); err != io.EOF {
 			require.NoError(t, err)
-			if err := call.SendMsg(new(emptypb.Empty)); err != io.EOF {
-				require.NoError(t, err)
-			}
-			require.NoError(t, call.CloseSend())
-			err = call.RecvMsg(new(emptypb.Empty))
-			cancel()
-			got := map[codes.Code]api.Code{codes.Unauthenticated: api.Code_UNAUTHENTICATED, codes.PermissionDenied: api.Code_PERMISSION_DENIED}[status.Code(err)]
-			require.Equal(t, c.verdict(callRoles[name]), got, "%s: %v", name, err)
 		}
+		require.NoError(t, call.CloseSend())
+		err = call.RecvMsg(new(emptypb.Empty))
+		cancel()
+		got := map[codes.Code]api.Code{codes.Unauthenticated: api.Code_UNAUTHENTICATED, codes.PermissionDenied: api.Code_PERMISSION_DENIED}[status.Code(err)]
+		require.Equal(t, c.verdict(callRoles[name]), got, "%s: %v", name, err)
 	}
 }
 

@@ -47,11 +47,15 @@ func (Codec) Marshal(v any) (mem.BufferSlice, error) {
 
 // Unmarshal implements encoding.CodecV2.
 func (Codec) Unmarshal(data mem.BufferSlice, v any) error {
-	m, ok := v.(interface{ UnmarshalVT([]byte) error })
-	if !ok {
-		return encoding.GetCodecV2(proto.Name).Unmarshal(data, v)
-	}
 	buf := data.MaterializeToBuffer(mem.DefaultBufferPool())
 	defer buf.Free()
-	return m.UnmarshalVT(buf.ReadOnlyData())
+	return Unmarshal(buf.ReadOnlyData(), v)
+}
+
+// Unmarshal decodes a protobuf message, and keeps no part of data.
+func Unmarshal(data []byte, into any) error {
+	if fast, ok := into.(interface{ UnmarshalVT([]byte) error }); ok {
+		return fast.UnmarshalVT(data)
+	}
+	return encoding.GetCodecV2(proto.Name).Unmarshal(mem.BufferSlice{mem.SliceBuffer(data)}, into)
 }

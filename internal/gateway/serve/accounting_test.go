@@ -20,11 +20,15 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"github.com/millrace-io/millrace/internal/gateway/exchange"
 	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 const patience = 20 * time.Second
+
+// openHeadersBytes is what a connection pays for headers that span several frames.
+const openHeadersBytes = 2 * maxHeaderBytes
 
 // A testService has four methods. Idle sends its headers and reads nothing, Leave returns when it is told to, Echo
 // answers each message, and Write stands for a write that is stored and not yet confirmed.
@@ -73,7 +77,7 @@ func startTestServiceOn(t *testing.T, listener net.Listener, rules Rules, budget
 	rules.Memory = s.pool
 	rules.Strangers = s.strangers
 	roles := map[string]api.Role{"/Test/Idle": api.RoleRead, "/Test/Leave": api.RoleRead, "/Test/Echo": api.RoleRead, "/Test/Write": api.RoleRead}
-	server := grpc.NewServer(append(rules.GRPC(roles), grpc.StaticStreamWindowSize(8<<20), grpc.StaticConnWindowSize(8<<20))...)
+	server := rules.GRPC(roles, nil)
 	server.RegisterService(&grpc.ServiceDesc{ServiceName: "Test", Methods: []grpc.MethodDesc{{MethodName: "Write", Handler: write}}, Streams: []grpc.StreamDesc{
 		{StreamName: "Idle", Handler: idle, ClientStreams: true, ServerStreams: true}, {StreamName: "Leave", Handler: leave, ClientStreams: true},
 		{StreamName: "Echo", Handler: echo, ClientStreams: true, ServerStreams: true},
@@ -156,8 +160,7 @@ func TestCallsThatAreOverHoldNothing(t *testing.T) {
 	})
 }
 
-// gRPC takes over 40 bytes for a frame that has one.
-func TestAMessageInTinyFramesIsChargedForEachUntilItIsWhole(t *testing.T) {
+func TestAMessageInTinyFramesIsChargedForItsBufferUntilItIsWhole(t *testing.T) {
 	const length = 1000
 	s := startTestService(t, 1<<20)
 	frames := s.openStream(t, "/Test/Echo", "good")
@@ -168,22 +171,27 @@ func TestAMessageInTinyFramesIsChargedForEachUntilItIsWhole(t *testing.T) {
 		require.NoError(t, frames.WriteDataPadded(1, false, message[i:i+1], make([]byte, i%3)))
 	}
 	waitUntilRead(t, frames)
-	require.Greater(t, s.used(), int64(40*length))
+	require.InDelta(t, 1.5*length, s.used(), 0.5*length)
 
 	require.NoError(t, frames.WriteData(1, false, message[last:]))
 	// The decoded message stays on the call's account.
-	require.Eventually(t, func() bool { return s.used() == length }, patience, time.Millisecond)
+	footprint, err := exchange.Footprint(message[5:], new(wrapperspb.BytesValue).ProtoReflect().Descriptor())
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return s.used() == int64(footprint) }, patience, time.Millisecond)
 }
 
 func TestTinyRepliesAreChargedForEachUntilTheyAreWritten(t *testing.T) {
-	const replies, emptyMessageBytes = 100, 5
+	const replies, emptyMessageBytes, leastReplyBytes = 100, 5, 64
+	footprint, err := exchange.Footprint(nil, nil)
+	require.NoError(t, err)
+	decoded := int64(replies * footprint)
 	s := startTestService(t, 1<<20)
 	frames := s.openStream(t, "/Test/Echo", "good", http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
 	require.NoError(t, frames.WriteData(1, false, make([]byte, replies*emptyMessageBytes)))
-	require.Eventually(t, func() bool { return s.used() == replies*leastReplyBytes }, patience, time.Millisecond)
+	require.Eventually(t, func() bool { return s.used() == decoded+replies*leastReplyBytes }, patience, time.Millisecond)
 
 	require.NoError(t, frames.WriteWindowUpdate(1, replies*emptyMessageBytes))
-	require.Eventually(t, func() bool { return s.used() == 0 }, patience, time.Millisecond)
+	require.Eventually(t, func() bool { return s.used() == decoded }, patience, time.Millisecond)
 }
 
 func TestUnfinishedHeadersOfCallsAreBoundedTogether(t *testing.T) {
@@ -229,7 +237,7 @@ func TestStrangersCannotHaveAKnownClientEvictedForItsLongHeaders(t *testing.T) {
 	require.Zero(t, evictions)
 }
 
-// gRPC's decoder keeps the buffer that it needed for them.
+// The decoder keeps the buffer that it needed for them.
 func TestAStrangerPaysForItsLongHeadersUntilItLeaves(t *testing.T) {
 	s := startTestService(t, 1<<20)
 	conn := say(t, s.listener, http2.ClientPreface)

@@ -11,11 +11,12 @@ import (
 const recheckInterval = time.Second
 
 // authenticate attaches the caller to ctx. It calls end if the credential expires, is revoked or
-// loses its role before ctx ends. That holds for every kind of call, because polls, awaited results
+// loses its role before ctx ends or release is called. That holds for every kind of call, because polls, awaited results
 // and profiles stay open for as long as streams do.
-func (r Rules) authenticate(ctx context.Context, authorization string, end context.CancelCauseFunc) context.Context {
+func (r Rules) authenticate(ctx context.Context, authorization string, end context.CancelCauseFunc) (authenticated context.Context, release func()) {
+	release = func() {}
 	if r.Identify == nil {
-		return ctx
+		return ctx, release
 	}
 	caller := r.Identify(ctx, authorization)
 	if caller.Doubt == nil {
@@ -30,7 +31,7 @@ func (r Rules) authenticate(ctx context.Context, authorization string, end conte
 				}
 			}
 		})
-		context.AfterFunc(ctx, func() { first.Stop() })
+		release = func() { first.Stop() }
 	}
-	return api.WithCaller(ctx, caller)
+	return api.WithCaller(ctx, caller), release
 }

@@ -23,6 +23,8 @@ const (
 	readAheadBytes = 4096
 	// readAheadLines bounds the lines that it gets in one read. Those that belong to the next request are not counted for that.
 	readAheadLines = 40
+	// fieldBytes is about what a parsed header takes beside its text.
+	fieldBytes = 100
 	// After firstWarnings failed handshakes, only one a second is logged, so that strangers cannot fill the log.
 	firstWarnings = 20
 )

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/gateway/rpc"
 	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -19,8 +20,7 @@ const (
 	DefaultTimeout = 30 * time.Second
 	// idleTimeoutFactor is how many timeouts a connection may stay open without a call.
 	idleTimeoutFactor = 10
-	// maxHeaderBytes has room for an OIDC token that lists many groups.
-	maxHeaderBytes = 64 << 10
+	maxHeaderBytes    = rpc.MaxHeaderBytes
 )
 
 // Rules are the limits and credentials that both the HTTP and the gRPC server enforce.
@@ -88,7 +88,8 @@ func (r Rules) guard(handler http.Handler) http.HandlerFunc {
 			w.Header().Set(api.SignInHeader, "sign-in")
 			authorization = r.Session(req)
 		}
-		ctx = r.authenticate(ctx, authorization, end)
+		ctx, release := r.authenticate(ctx, authorization, end)
+		defer release()
 		conn := ctx.Value(connKey{}).(*headerConn)
 		if api.Forbids(ctx, api.RoleRead) == nil {
 			if !conn.keepPlace() {

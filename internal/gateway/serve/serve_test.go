@@ -88,7 +88,7 @@ func flood(t *testing.T, rules Rules, roles map[string]api.Role) (stream grpc.Cl
 		}
 		return err
 	}}
-	server := grpc.NewServer(rules.GRPC(roles)...)
+	server := rules.GRPC(roles, nil)
 	listener := listen(t, 1)
 	server.RegisterService(&grpc.ServiceDesc{ServiceName: "Test", Streams: []grpc.StreamDesc{desc}}, nil)
 	go server.Serve(listener)
@@ -162,7 +162,7 @@ func TestAUnaryCallEndsWithItsCredential(t *testing.T) {
 		ended <- awaitEnd(ctx)
 		return nil, status.Error(codes.Aborted, "ended")
 	}}
-	server := grpc.NewServer(revocable().GRPC(map[string]api.Role{"/Test/Wait": api.RoleRead})...)
+	server := revocable().GRPC(map[string]api.Role{"/Test/Wait": api.RoleRead}, nil)
 	server.RegisterService(&grpc.ServiceDesc{ServiceName: "Test", Methods: []grpc.MethodDesc{method}}, nil)
 	listener := listen(t, 1)
 	go server.Serve(listener)

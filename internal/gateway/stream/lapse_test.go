@@ -12,11 +12,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
-	"google.golang.org/grpc/tap"
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/millrace-io/millrace/internal/gateway"
 	"github.com/millrace-io/millrace/internal/gateway/gatewaytest"
+	"github.com/millrace-io/millrace/internal/gateway/rpc"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -26,10 +26,10 @@ func TestAStreamWhoseTokenLapsesWithinABatchEndsWithoutRefusingTheRest(t *testin
 	for range 64 {
 		synctest.Test(t, func(t *testing.T) {
 			var lapse context.CancelCauseFunc
-			server := grpc.NewServer(append(ServerOptions(), grpc.InTapHandle(func(ctx context.Context, _ *tap.Info) (context.Context, error) {
-				ctx, lapse = context.WithCancelCause(api.WithCaller(ctx, api.Caller{Role: api.RoleAdmin}))
-				return ctx, nil
-			}))...)
+			server := rpc.NewServer(rpc.Config{Admit: func(ctx context.Context, _, _ string, end context.CancelCauseFunc) (context.Context, func(), *api.Response) {
+				lapse = end
+				return api.WithCaller(ctx, api.Caller{Role: api.RoleAdmin}), nil, nil
+			}})
 			// The first request's answer keeps the writer here until the second has been refused.
 			batchInterval := func() time.Duration {
 				time.Sleep(time.Second)

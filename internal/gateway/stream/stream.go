@@ -12,7 +12,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
 	"github.com/millrace-io/millrace/internal/gateway"
@@ -33,24 +32,12 @@ const (
 // keptBatchBytes is the most memory that a stream keeps for reading its next batch. No account pays for it.
 const keptBatchBytes = 32 << 10
 
-// ServerOptions returns the options that a gRPC server needs for this gateway.
-func ServerOptions() []grpc.ServerOption {
-	return []grpc.ServerOption{
-		grpc.ForceServerCodecV2(exchange.Codec{}),
-		grpc.MaxRecvMsgSize(exchange.MaxMessage),
-		grpc.StaticStreamWindowSize(exchange.Window),
-		grpc.StaticConnWindowSize(exchange.Window),
-		// gRPC's default hangs up on stock clients, which ping every 45 s.
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 10 * time.Second, PermitWithoutStream: true}),
-	}
-}
-
 // Register serves Exchange on s. Requests are checked before backend sees them. Both ends of a
 // stream wait a fraction of the node's batch interval between two batches.
 //
-// Clients keep their streams open, so s.GracefulStop alone would wait for ever. After drain is
+// Clients keep their streams open, so a graceful stop alone would wait for ever. After drain is
 // called, each stream refuses further requests, answers those that it has taken, and ends with OK.
-func Register(s *grpc.Server, backend api.Backend, batchInterval func() time.Duration) (drain func()) {
+func Register(s grpc.ServiceRegistrar, backend api.Backend, batchInterval func() time.Duration) (drain func()) {
 	open, drain := context.WithCancel(context.Background())
 	api.RegisterMillraceServer(s, &server{backend: gateway.Checked(backend), batchInterval: batchInterval, open: open})
 	return drain

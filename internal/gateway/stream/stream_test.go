@@ -19,13 +19,14 @@ import (
 
 	"github.com/millrace-io/millrace/internal/gateway/exchange"
 	"github.com/millrace-io/millrace/internal/gateway/gatewaytest"
+	"github.com/millrace-io/millrace/internal/gateway/rpc"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // connect serves backend in memory to a client that has none of our options.
 func connect(t *testing.T, backend api.Backend, opts ...grpc.DialOption) *grpc.ClientConn {
 	listener := bufconn.Listen(1 << 20)
-	server := grpc.NewServer(ServerOptions()...)
+	server := rpc.NewServer(rpc.Config{})
 	Register(server, backend, gatewaytest.BatchInterval)
 	go server.Serve(listener)
 	conn, err := grpc.NewClient("passthrough:///node", append(opts, grpc.WithTransportCredentials(insecure.NewCredentials()),
@@ -135,7 +136,7 @@ func TestGarbageEndsTheStream(t *testing.T) {
 func TestADrainingStreamRefusesNewRequestsAtOnce(t *testing.T) {
 	held := make(chan func(*api.Response), 1)
 	listener := bufconn.Listen(1 << 20)
-	server := grpc.NewServer(ServerOptions()...)
+	server := rpc.NewServer(rpc.Config{})
 	drain := Register(server, gatewaytest.Func(func(_ context.Context, _ *api.Request, done func(*api.Response)) { held <- done }), gatewaytest.BatchInterval)
 	go server.Serve(listener)
 	defer server.Stop()

@@ -1,23 +1,18 @@
 package zeebe
 
 import (
-	"context"
-
 	"github.com/millrace-io/millrace/internal/gateway/camunda"
 	"github.com/millrace-io/millrace/internal/gateway/zeebepb"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-func (s *server) EvaluateDecision(ctx context.Context, in *zeebepb.Question) (*zeebepb.Evaluation, error) {
-	if err := checkTenants(in.Tenant); err != nil {
-		return nil, err
-	}
-	resp, err := s.ask(ctx, &api.Request{Op: &api.Request_EvaluateDecision{EvaluateDecision: &api.EvaluateDecision{
+func decisionRequest(in *zeebepb.Question) (*api.Request, error) {
+	return &api.Request{Op: &api.Request_EvaluateDecision{EvaluateDecision: &api.EvaluateDecision{
 		DecisionId: in.DecisionId, DecisionKey: keyOrNone(in.DecisionKey), Variables: in.Variables,
-	}}})
-	if err != nil {
-		return nil, err
-	}
+	}}}, checkTenants(in.Tenant)
+}
+
+func decisionReply(_ *zeebepb.Question, resp *api.Response) *zeebepb.Evaluation {
 	e := resp.GetEvaluation()
 	d := e.GetDecision()
 	return &zeebepb.Evaluation{
@@ -25,7 +20,7 @@ func (s *server) EvaluateDecision(ctx context.Context, in *zeebepb.Question) (*z
 		RequirementsId: d.GetRequirementsId(), RequirementsKey: d.GetRequirementsKey(),
 		Output: e.GetOutput(), Decisions: camunda.List(e.GetDecisions(), evaluatedDecisionOf),
 		FailedDecisionId: e.GetFailedDecisionId(), FailureMessage: e.GetFailureMessage(), Tenant: camunda.DefaultTenant,
-	}, nil
+	}
 }
 
 func evaluatedDecisionOf(e *api.EvaluatedDecision) *zeebepb.EvaluatedDecision {

@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"github.com/millrace-io/millrace/internal/gateway/camunda"
+	"github.com/millrace-io/millrace/internal/gateway/rpc"
 	"github.com/millrace-io/millrace/internal/gateway/zeebepb"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -64,10 +65,13 @@ func deployedForm(f *api.Form) *zeebepb.Deployed {
 	}}
 }
 
-func (s *server) DeleteResource(ctx context.Context, in *zeebepb.Deletion) (*zeebepb.Deleted, error) {
+func deleteRequest(in *zeebepb.Deletion) (*api.Request, error) {
 	if in.WithHistory {
-		return nil, notImplemented("deleteHistory")
+		return nil, rpc.NotImplemented("deleteHistory")
 	}
-	_, err := s.ask(ctx, &api.Request{Op: &api.Request_DeleteResource{DeleteResource: &api.DeleteResource{ResourceKey: in.Key}}})
-	return &zeebepb.Deleted{Key: strconv.FormatUint(in.Key, 10)}, err
+	return &api.Request{Op: &api.Request_DeleteResource{DeleteResource: &api.DeleteResource{ResourceKey: in.Key}}}, nil
+}
+
+func deleteReply(in *zeebepb.Deletion, _ *api.Response) *zeebepb.Deleted {
+	return &zeebepb.Deleted{Key: strconv.FormatUint(in.Key, 10)}
 }

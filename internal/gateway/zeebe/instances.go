@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/gateway/camunda"
+	"github.com/millrace-io/millrace/internal/gateway/rpc"
 	"github.com/millrace-io/millrace/internal/gateway/zeebepb"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -13,29 +14,22 @@ import (
 // RESOURCE_EXHAUSTED, on which stock clients send the call again.
 const stockReplyLimit = 4 << 20
 
-func (s *server) start(ctx context.Context, in *zeebepb.Start, await *api.Await) (*api.Response, error) {
-	if err := checkTenants(in.GetTenant()); err != nil {
-		return nil, err
-	}
+func startRequest(in *zeebepb.Start) (*api.Request, error) {
 	terminateAfter := camunda.List(in.GetRuntimeInstructions(), func(i *zeebepb.RuntimeInstruction) string { return i.GetTerminateAfter().GetId() })
-	return s.ask(ctx, &api.Request{Op: &api.Request_Start{Start: &api.Start{
+	return &api.Request{Op: &api.Request_Start{Start: &api.Start{
 		ProcessId: in.GetProcessId(), Version: in.GetVersion(), DefinitionKey: keyOrNone(in.GetDefinitionKey()),
 		BusinessId: in.GetBusinessId(), Variables: in.GetVariables(),
-		StartBefore: camunda.List(in.GetStartBefore(), (*zeebepb.Element).GetId), Await: await,
-		Tags: slices.Clone(in.GetTags()), TerminateAfter: terminateAfter,
-	}}})
+		StartBefore: camunda.List(in.GetStartBefore(), (*zeebepb.Element).GetId),
+		Tags:        slices.Clone(in.GetTags()), TerminateAfter: terminateAfter,
+	}}}, checkTenants(in.GetTenant())
 }
 
-func (s *server) CreateProcessInstance(ctx context.Context, in *zeebepb.Start) (*zeebepb.Started, error) {
-	resp, err := s.start(ctx, in, nil)
-	if err != nil {
-		return nil, err
-	}
+func startReply(in *zeebepb.Start, resp *api.Response) *zeebepb.Started {
 	d := resp.GetDefinition()
 	return &zeebepb.Started{
 		DefinitionKey: d.GetKey(), ProcessId: d.GetProcessId(), Version: d.GetVersion(),
 		InstanceKey: resp.Key, BusinessId: in.BusinessId, Tags: in.Tags, Tenant: camunda.DefaultTenant,
-	}, nil
+	}
 }
 
 func (s *server) CreateProcessInstanceWithResult(ctx context.Context, in *zeebepb.AwaitedStart) (*zeebepb.Result, error) {
@@ -44,7 +38,12 @@ func (s *server) CreateProcessInstanceWithResult(ctx context.Context, in *zeebep
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	defer context.AfterFunc(s.open, giveUp)()
-	resp, err := s.start(ctx, in.Start, &api.Await{Timeout: fit(ctx, max(in.Timeout, 0)), FetchVariables: in.FetchVariables})
+	req, err := startRequest(in.Start)
+	if err != nil {
+		return nil, err
+	}
+	req.GetStart().Await = &api.Await{Timeout: fit(ctx, max(in.Timeout, 0)), FetchVariables: in.FetchVariables}
+	resp, err := s.ask(ctx, req)
 	if err != nil {
 		return nil, err
 	}
@@ -58,22 +57,22 @@ func (s *server) CreateProcessInstanceWithResult(ctx context.Context, in *zeebep
 		tooLarge := api.Failure(api.Code_UNKNOWN, "instance %d has completed, but its result of %d bytes is more than clients accept: "+
 			"repeat this with the same request id and fewer variables to fetch, or read the instance", result.InstanceKey, size)
 		tooLarge.Key = result.InstanceKey
-		return nil, statusOf(tooLarge)
+		return nil, rpc.StatusOf(tooLarge)
 	}
 	return result, nil
 }
 
-func (s *server) CancelProcessInstance(ctx context.Context, in *zeebepb.Key) (*zeebepb.Nothing, error) {
-	return s.tell(ctx, &api.Request{Op: &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: in.Key}}})
+func cancelRequest(in *zeebepb.Key) (*api.Request, error) {
+	return &api.Request{Op: &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: in.Key}}}, nil
 }
 
-func (s *server) ModifyProcessInstance(ctx context.Context, in *zeebepb.Modification) (*zeebepb.Nothing, error) {
+func modifyRequest(in *zeebepb.Modification) (*api.Request, error) {
 	if len(in.Moves) > 0 {
-		return nil, notImplemented("moveInstructions")
+		return nil, rpc.NotImplemented("moveInstructions")
 	}
-	return s.tell(ctx, &api.Request{Op: &api.Request_Modify{Modify: &api.Modify{
+	return &api.Request{Op: &api.Request_Modify{Modify: &api.Modify{
 		InstanceKey: in.InstanceKey, Activate: camunda.List(in.Activate, activationOf), Terminate: camunda.List(in.Terminate, terminationOf),
-	}}})
+	}}}, nil
 }
 
 func activationOf(a *zeebepb.Activation) *api.Activation {
@@ -89,23 +88,24 @@ func terminationOf(t *zeebepb.Termination) *api.Termination {
 	return &api.Termination{ElementInstanceKey: keyOrNone(t.ElementInstanceKey), ElementId: t.ElementId}
 }
 
-func (s *server) MigrateProcessInstance(ctx context.Context, in *zeebepb.Migration) (*zeebepb.Nothing, error) {
-	return s.tell(ctx, &api.Request{Op: &api.Request_Migrate{Migrate: &api.Migrate{
+func migrateRequest(in *zeebepb.Migration) (*api.Request, error) {
+	return &api.Request{Op: &api.Request_Migrate{Migrate: &api.Migrate{
 		InstanceKey: in.InstanceKey, DefinitionKey: in.Plan.GetDefinitionKey(),
 		Mappings: camunda.List(in.Plan.GetMappings(), func(m *zeebepb.Mapping) *api.ElementMapping {
 			return &api.ElementMapping{SourceId: m.SourceId, TargetId: m.TargetId}
 		}),
-	}}})
+	}}}, nil
 }
 
-// SetVariables answers with the scope's key, since a change has none of its own.
-func (s *server) SetVariables(ctx context.Context, in *zeebepb.Assignment) (*zeebepb.Key, error) {
-	_, err := s.ask(ctx, &api.Request{Op: &api.Request_SetVariables{SetVariables: &api.SetVariables{
-		ScopeKey: in.ScopeKey, Variables: in.Variables, Local: in.Local,
-	}}})
-	return &zeebepb.Key{Key: in.ScopeKey}, err
+func setVariablesRequest(in *zeebepb.Assignment) (*api.Request, error) {
+	return &api.Request{Op: &api.Request_SetVariables{SetVariables: &api.SetVariables{ScopeKey: in.ScopeKey, Variables: in.Variables, Local: in.Local}}}, nil
 }
 
-func (s *server) ResolveIncident(ctx context.Context, in *zeebepb.Key) (*zeebepb.Nothing, error) {
-	return s.tell(ctx, &api.Request{Op: &api.Request_ResolveIncident{ResolveIncident: &api.ResolveIncident{IncidentKey: in.Key}}})
+// setVariablesReply has the scope's key, since a change has none of its own.
+func setVariablesReply(in *zeebepb.Assignment, _ *api.Response) *zeebepb.Key {
+	return &zeebepb.Key{Key: in.ScopeKey}
+}
+
+func resolveRequest(in *zeebepb.Key) (*api.Request, error) {
+	return &api.Request{Op: &api.Request_ResolveIncident{ResolveIncident: &api.ResolveIncident{IncidentKey: in.Key}}}, nil
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/millrace-io/millrace/internal/gateway/camunda"
+	"github.com/millrace-io/millrace/internal/gateway/rpc"
 	"github.com/millrace-io/millrace/internal/gateway/zeebepb"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -29,7 +30,7 @@ func (s *server) activate(ctx context.Context, poll *api.ActivateJobs) ([]*zeebe
 	if resp.Code == api.Code_UNKNOWN {
 		return nil, errPollInDoubt
 	}
-	return camunda.List(resp.GetJobs().GetJobs(), jobOf), statusOf(resp)
+	return camunda.List(resp.GetJobs().GetJobs(), jobOf), rpc.StatusOf(resp)
 }
 
 // failOversized uses up a retry of each job that clients would refuse to receive, as a worker would, and returns the others.
@@ -43,22 +44,23 @@ func (s *server) failOversized(ctx context.Context, jobs []*zeebepb.Job) []*zeeb
 		}
 		reason := fmt.Sprintf("with its variables this job has %d bytes, and gRPC clients accept only %d: "+
 			"have the worker fetch fewer variables, or make them smaller, then give the job retries and resolve this", size, stockReplyLimit)
-		_, _ = s.FailJob(ctx, &zeebepb.Failure{JobKey: job.Key, Retries: max(0, job.Retries-1), Message: reason}) // If this fails, the job comes again after its lease.
+		failure := &api.FailJob{JobKey: job.Key, Retries: max(0, job.Retries-1), ErrorMessage: reason}
+		_, _ = s.ask(ctx, &api.Request{Op: &api.Request_FailJob{FailJob: failure}}) // If this fails, the job comes again after its lease.
 		return true
 	})
 }
 
-func (s *server) ActivateJobs(in *zeebepb.Poll, rpc grpc.ServerStreamingServer[zeebepb.Jobs]) error {
+func (s *server) ActivateJobs(in *zeebepb.Poll, out grpc.ServerStreamingServer[zeebepb.Jobs]) error {
 	if err := checkTenants(in.Tenants...); err != nil {
 		return err
 	}
-	jobs, err := s.activate(rpc.Context(), &api.ActivateJobs{
+	jobs, err := s.activate(out.Context(), &api.ActivateJobs{
 		Type: in.Type, Worker: in.Worker, Timeout: in.Timeout, MaxJobs: in.MaxJobs,
-		FetchVariables: in.FetchVariables, RequestTimeout: fit(rpc.Context(), in.RequestTimeout),
+		FetchVariables: in.FetchVariables, RequestTimeout: fit(out.Context(), in.RequestTimeout),
 	})
 	for err == nil && len(jobs) > 0 {
 		n := fitInMessage(jobs)
-		err = rpc.Send(&zeebepb.Jobs{Jobs: s.failOversized(rpc.Context(), jobs[:n])})
+		err = out.Send(&zeebepb.Jobs{Jobs: s.failOversized(out.Context(), jobs[:n])})
 		jobs = jobs[n:]
 	}
 	return err
@@ -87,31 +89,31 @@ func jobOf(j *api.Job) *zeebepb.Job {
 	}
 }
 
-func (s *server) CompleteJob(ctx context.Context, in *zeebepb.Completion) (*zeebepb.Nothing, error) {
+func completeRequest(in *zeebepb.Completion) (*api.Request, error) {
 	completion := &api.CompleteJob{JobKey: in.JobKey, Variables: in.Variables}
 	if in.Result != nil {
 		completion.Verdict = verdictOf(in.Result)
 		completion.AdHoc = instructionOf(in.Result)
 	}
-	return s.tell(ctx, &api.Request{Op: &api.Request_CompleteJob{CompleteJob: completion}})
+	return &api.Request{Op: &api.Request_CompleteJob{CompleteJob: completion}}, nil
 }
 
-func (s *server) FailJob(ctx context.Context, in *zeebepb.Failure) (*zeebepb.Nothing, error) {
-	return s.tell(ctx, &api.Request{Op: &api.Request_FailJob{FailJob: &api.FailJob{
+func failRequest(in *zeebepb.Failure) (*api.Request, error) {
+	return &api.Request{Op: &api.Request_FailJob{FailJob: &api.FailJob{
 		JobKey: in.JobKey, Retries: in.Retries, ErrorMessage: in.Message, RetryBackOff: in.BackOff, Variables: in.Variables,
-	}}})
+	}}}, nil
 }
 
-func (s *server) ThrowError(ctx context.Context, in *zeebepb.Error) (*zeebepb.Nothing, error) {
-	return s.tell(ctx, &api.Request{Op: &api.Request_ThrowError{ThrowError: &api.ThrowError{
+func throwRequest(in *zeebepb.Error) (*api.Request, error) {
+	return &api.Request{Op: &api.Request_ThrowError{ThrowError: &api.ThrowError{
 		JobKey: in.JobKey, ErrorCode: in.Code, ErrorMessage: in.Message, Variables: in.Variables,
-	}}})
+	}}}, nil
 }
 
-func (s *server) UpdateJobRetries(ctx context.Context, in *zeebepb.Retries) (*zeebepb.Nothing, error) {
-	return s.tell(ctx, &api.Request{Op: &api.Request_UpdateJob{UpdateJob: &api.UpdateJob{JobKey: in.JobKey, Retries: in.Retries}}})
+func retriesRequest(in *zeebepb.Retries) (*api.Request, error) {
+	return &api.Request{Op: &api.Request_UpdateJob{UpdateJob: &api.UpdateJob{JobKey: in.JobKey, Retries: in.Retries}}}, nil
 }
 
-func (s *server) UpdateJobTimeout(ctx context.Context, in *zeebepb.Lease) (*zeebepb.Nothing, error) {
-	return s.tell(ctx, &api.Request{Op: &api.Request_UpdateJob{UpdateJob: &api.UpdateJob{JobKey: in.JobKey, Timeout: &in.Timeout}}})
+func leaseRequest(in *zeebepb.Lease) (*api.Request, error) {
+	return &api.Request{Op: &api.Request_UpdateJob{UpdateJob: &api.UpdateJob{JobKey: in.JobKey, Timeout: &in.Timeout}}}, nil
 }

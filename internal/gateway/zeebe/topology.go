@@ -1,23 +1,21 @@
 package zeebe
 
 import (
-	"context"
-
 	"github.com/millrace-io/millrace/internal/gateway/camunda"
 	"github.com/millrace-io/millrace/internal/gateway/zeebepb"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-func (s *server) Topology(ctx context.Context, _ *zeebepb.Nothing) (*zeebepb.Cluster, error) {
-	resp, err := s.ask(ctx, &api.Request{Op: &api.Request_GetCluster{GetCluster: new(api.GetCluster)}})
-	if err != nil {
-		return nil, err
-	}
+func topologyRequest(*zeebepb.Nothing) (*api.Request, error) {
+	return &api.Request{Op: &api.Request_GetCluster{GetCluster: new(api.GetCluster)}}, nil
+}
+
+func topologyReply(_ *zeebepb.Nothing, resp *api.Response) *zeebepb.Cluster {
 	t := camunda.TopologyOf(resp)
 	return &zeebepb.Cluster{
 		Id: t.ClusterID, Size: int32(t.ClusterSize), Partitions: int32(t.PartitionsCount), ReplicationFactor: int32(t.ReplicationFactor),
 		Version: t.GatewayVersion, Brokers: camunda.List(t.Brokers, brokerOf),
-	}, nil
+	}
 }
 
 func brokerOf(b camunda.Broker) *zeebepb.Broker {

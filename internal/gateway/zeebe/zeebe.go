@@ -3,36 +3,29 @@
 package zeebe
 
 import (
+	"cmp"
 	"context"
 	"time"
 
-	"google.golang.org/grpc"
-	_ "google.golang.org/grpc/encoding/gzip" // The JavaScript client compresses every request.
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"github.com/millrace-io/millrace/internal/gateway"
+	"github.com/millrace-io/millrace/internal/gateway/camunda"
+	"github.com/millrace-io/millrace/internal/gateway/rpc"
 	"github.com/millrace-io/millrace/internal/gateway/zeebepb"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// RequestIDMetadata carries the request id of a write.
-const RequestIDMetadata = "idempotency-key"
-
-// ServerOption makes a server answer a method that it does not implement with that method's name.
-func ServerOption() grpc.ServerOption {
-	return grpc.UnknownServiceHandler(func(_ any, rpc grpc.ServerStream) error {
-		method, _ := grpc.MethodFromServerStream(rpc)
-		return notImplemented(method)
-	})
-}
-
 // Register serves the gateway protocol and gRPC's health service on s. Requests are checked before
 // backend sees them. A node that is stopping calls drain.
-func Register(s *grpc.Server, backend api.Backend) (drain func()) {
+func Register(s *rpc.Server, backend api.Backend) (drain func()) {
 	open, stop := context.WithCancel(context.Background())
-	zeebepb.RegisterGatewayServer(s, &server{backend: gateway.Checked(backend), open: open})
+	backend = gateway.Checked(backend)
+	zeebepb.RegisterGatewayServer(s, &server{backend: backend, open: open})
+	registerTranslations(s, backend)
 	alive := health.NewServer()
 	// The Java client checks the service's health by name.
 	alive.SetServingStatus(zeebepb.Gateway_ServiceDesc.ServiceName, healthpb.HealthCheckResponse_SERVING)
@@ -43,6 +36,28 @@ func Register(s *grpc.Server, backend api.Backend) (drain func()) {
 	}
 }
 
+// registerTranslations adds the methods that never wait for anything but one response.
+func registerTranslations(s *rpc.Server, backend api.Backend) {
+	rpc.Translate(s, zeebepb.Gateway_Topology_FullMethodName, backend, topologyRequest, topologyReply)
+	rpc.Translate(s, zeebepb.Gateway_CreateProcessInstance_FullMethodName, backend, startRequest, startReply)
+	rpc.Translate(s, zeebepb.Gateway_CancelProcessInstance_FullMethodName, backend, cancelRequest, nothing)
+	rpc.Translate(s, zeebepb.Gateway_ModifyProcessInstance_FullMethodName, backend, modifyRequest, nothing)
+	rpc.Translate(s, zeebepb.Gateway_MigrateProcessInstance_FullMethodName, backend, migrateRequest, nothing)
+	rpc.Translate(s, zeebepb.Gateway_SetVariables_FullMethodName, backend, setVariablesRequest, setVariablesReply)
+	rpc.Translate(s, zeebepb.Gateway_ResolveIncident_FullMethodName, backend, resolveRequest, nothing)
+	rpc.Translate(s, zeebepb.Gateway_PublishMessage_FullMethodName, backend, publishRequest, receipt)
+	rpc.Translate(s, zeebepb.Gateway_BroadcastSignal_FullMethodName, backend, broadcastRequest, receipt)
+	rpc.Translate(s, zeebepb.Gateway_EvaluateConditional_FullMethodName, backend, conditionsRequest, conditionsReply)
+	rpc.Translate(s, zeebepb.Gateway_CompleteJob_FullMethodName, backend, completeRequest, nothing)
+	rpc.Translate(s, zeebepb.Gateway_FailJob_FullMethodName, backend, failRequest, nothing)
+	rpc.Translate(s, zeebepb.Gateway_ThrowError_FullMethodName, backend, throwRequest, nothing)
+	rpc.Translate(s, zeebepb.Gateway_UpdateJobRetries_FullMethodName, backend, retriesRequest, nothing)
+	rpc.Translate(s, zeebepb.Gateway_UpdateJobTimeout_FullMethodName, backend, leaseRequest, nothing)
+	rpc.Translate(s, zeebepb.Gateway_DeleteResource_FullMethodName, backend, deleteRequest, deleteReply)
+	rpc.Translate(s, zeebepb.Gateway_EvaluateDecision_FullMethodName, backend, decisionRequest, decisionReply)
+}
+
+// A server has the other methods, which stream, parse files or await an instance's end.
 type server struct {
 	zeebepb.UnimplementedGatewayServer
 	backend api.Backend
@@ -51,37 +66,34 @@ type server struct {
 }
 
 // ask returns the response to req if its code is OK, and a gRPC status otherwise.
-//
-// A caller whose own deadline passes sees DEADLINE_EXCEEDED, on which stock clients retry without a
-// request id. So ask gives up a little earlier, and reports an unknown outcome.
 func (s *server) ask(ctx context.Context, req *api.Request) (*api.Response, error) {
-	if ids := metadata.ValueFromIncomingContext(ctx, RequestIDMetadata); req.RequestId == "" && len(ids) > 0 {
-		req.RequestId = ids[0]
-	}
+	req.RequestId = cmp.Or(req.RequestId, rpc.RequestID(ctx))
 	if deadline, ok := ctx.Deadline(); ok {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-margin(time.Until(deadline))))
+		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-rpc.Margin(time.Until(deadline))))
 		defer cancel()
 	}
 	answered := make(chan *api.Response, 1)
 	s.backend.Submit(ctx, req, func(resp *api.Response) { answered <- resp })
 	select {
 	case resp := <-answered:
-		return resp, statusOf(resp)
+		return resp, rpc.StatusOf(resp)
 	case <-ctx.Done():
-		return nil, statusOf(api.Failure(api.Code_UNKNOWN,
-			"the call's time is up or this node is stopping, and a write may still take effect: repeat it with the same request id"))
+		return nil, rpc.StatusOf(rpc.Unanswered)
 	}
 }
 
-// tell is ask for a request whose answer is only its outcome.
-func (s *server) tell(ctx context.Context, req *api.Request) (*zeebepb.Nothing, error) {
-	_, err := s.ask(ctx, req)
-	return new(zeebepb.Nothing), err
-}
+// nothing is the reply to a request whose answer is only its outcome.
+func nothing[In any](*In, *api.Response) *zeebepb.Nothing { return new(zeebepb.Nothing) }
 
-// margin is the part of a caller's time that is kept for an answer to reach it.
-func margin(left time.Duration) time.Duration { return min(left/10, 250*time.Millisecond) }
+func checkTenants(ids ...string) error {
+	for _, id := range ids {
+		if !camunda.IsDefaultTenant(id) {
+			return status.Errorf(codes.InvalidArgument, "there is no tenant %.100q: give %s or none", id, camunda.DefaultTenant)
+		}
+	}
+	return nil
+}
 
 // fit shortens a wait, in milliseconds, so that the engine ends it before ask gives up.
 func fit(ctx context.Context, wait int64) int64 {
@@ -93,7 +105,7 @@ func fit(ctx context.Context, wait int64) int64 {
 		wait = gateway.DefaultWait
 	}
 	left := time.Until(deadline)
-	return max(1, min(wait, (left-3*margin(left)).Milliseconds()))
+	return max(1, min(wait, (left-3*rpc.Margin(left)).Milliseconds()))
 }
 
 // keyOrNone takes -1, which Camunda's clients send, for no key.

@@ -21,7 +21,6 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
-	"google.golang.org/grpc/tap"
 	"google.golang.org/grpc/test/bufconn"
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
@@ -29,7 +28,7 @@ import (
 	"google.golang.org/protobuf/types/dynamicpb"
 
 	"github.com/millrace-io/millrace/internal/gateway/gatewaytest"
-	"github.com/millrace-io/millrace/internal/gateway/stream"
+	"github.com/millrace-io/millrace/internal/gateway/rpc"
 	"github.com/millrace-io/millrace/internal/gateway/zeebepb"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -40,9 +39,15 @@ type node struct {
 }
 
 // connect serves backend in memory, with a node's options, to a client that has none.
-func connect(t *testing.T, backend api.Backend, options ...grpc.ServerOption) node {
+func connect(t *testing.T, backend api.Backend) node {
+	return connectAs(t, backend, api.Caller{Role: api.RoleAdmin})
+}
+
+func connectAs(t *testing.T, backend api.Backend, caller api.Caller) node {
 	listener := bufconn.Listen(1 << 20)
-	server := grpc.NewServer(append(append(options, stream.ServerOptions()...), ServerOption())...)
+	server := rpc.NewServer(rpc.Config{Admit: func(ctx context.Context, _, _ string, _ context.CancelCauseFunc) (context.Context, func(), *api.Response) {
+		return api.WithCaller(ctx, caller), nil, nil
+	}})
 	drain := Register(server, backend)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
@@ -78,7 +83,7 @@ func TestScripts(t *testing.T) {
 			if d.MaybeScanArgs(t, "role", &role) {
 				caller.Role = map[string]api.Role{"read": api.RoleRead, "write": api.RoleWrite}[role]
 			}
-			answers := call(ctx, t, connect(t, engine, grpc.InTapHandle(callerIs(caller))), d.Cmd, d.Input)
+			answers := call(ctx, t, connectAs(t, engine, caller), d.Cmd, d.Input)
 			var out strings.Builder
 			for _, req := range engine.Seen() {
 				reached[d.Cmd] = true
@@ -91,12 +96,6 @@ func TestScripts(t *testing.T) {
 		})
 	})
 	require.Len(t, reached, methods.Len())
-}
-
-func callerIs(caller api.Caller) tap.ServerInHandle {
-	return func(ctx context.Context, _ *tap.Info) (context.Context, error) {
-		return api.WithCaller(ctx, caller), nil
-	}
 }
 
 // call makes any kind of call as a stream, which is all the same on the wire.
@@ -129,13 +128,6 @@ func describe(s *status.Status) string {
 // text undoes the spacing that prototext varies on purpose.
 func text(m proto.Message) string {
 	return strings.Join(strings.Fields(prototext.MarshalOptions{}.Format(m)), " ")
-}
-
-func TestEveryCodeHasAStatus(t *testing.T) {
-	for code, name := range api.Code_name {
-		_, ok := grpcCodes[api.Code(code)]
-		require.Equal(t, api.Code(code) != api.Code_OK, ok, name)
-	}
 }
 
 func TestAMethodThatIsNotServedIsNamed(t *testing.T) {

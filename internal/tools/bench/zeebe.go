@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/millrace-io/millrace/client"
-	"github.com/millrace-io/millrace/internal/gateway/zeebe"
+	"github.com/millrace-io/millrace/internal/gateway/rpc"
 	"github.com/millrace-io/millrace/internal/gateway/zeebepb"
 	"github.com/millrace-io/millrace/internal/security/login"
 )
@@ -100,7 +100,7 @@ func (d *zeebeEndpoint) businessID(ctx context.Context, job client.Job) (string,
 func callUnary[In, Out any](ctx context.Context, method func(context.Context, In, ...grpc.CallOption) (Out, error), requestID string, in In) (Out, error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	out, err := method(metadata.AppendToOutgoingContext(ctx, zeebe.RequestIDMetadata, requestID), in)
+	out, err := method(metadata.AppendToOutgoingContext(ctx, rpc.RequestIDMetadata, requestID), in)
 	return out, clientError(err, requestID)
 }
 

@@ -1,4 +1,4 @@
-package zeebe
+package rpc
 
 import (
 	"strconv"
@@ -7,7 +7,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/millrace-io/millrace/internal/gateway/camunda"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -29,9 +28,9 @@ var grpcCodes = map[api.Code]codes.Code{
 	api.Code_UNAVAILABLE:        codes.Unavailable,
 }
 
-// statusOf is nil for a response that is OK. Otherwise its details have Millrace's
+// StatusOf is nil for a response that is OK. Otherwise its details have Millrace's
 // own code, and the key of the instance that the failure is about.
-func statusOf(resp *api.Response) error {
+func StatusOf(resp *api.Response) error {
 	if resp.Code == api.Code_OK {
 		return nil
 	}
@@ -47,15 +46,7 @@ func statusOf(resp *api.Response) error {
 	return detailed.Err()
 }
 
-func notImplemented(what string) error {
+// NotImplemented is the status of a method or a field that Millrace lacks.
+func NotImplemented(what string) error {
 	return status.Errorf(codes.Unimplemented, "%.200s is not implemented: Millrace's docs/coverage.md lists what is", what)
-}
-
-func checkTenants(ids ...string) error {
-	for _, id := range ids {
-		if !camunda.IsDefaultTenant(id) {
-			return status.Errorf(codes.InvalidArgument, "there is no tenant %.100q: give %s or none", id, camunda.DefaultTenant)
-		}
-	}
-	return nil
 }
