@@ -23,6 +23,8 @@ const module = "github.com/millrace-io/millrace/"
 // layers lists the packages from the bottom up, without "internal/". A package
 // may import those on earlier lines only.
 var layers = [][]string{
+	// The second checker is at the bottom, since it is independent only as long as it imports none of our code.
+	{"e2e/promisecheck"},
 	{"gateway/console", "storage/folder", "platform/nap", "platform/spool", "platform/version", "platform/machine", "platform/memory", "platform/lru", "platform/buffers", "security/reload", "raft/recovery", "flow", "raft/handoff", "cluster/upgrade", "security/auth/authtest", "testing/knownissue", "testing/statements"},
 	{"schema/api", "security/certs", "schema/keys", "model/variables", "model/jsonfile", "model/feel", "platform/loop", "transport/tcp", "raft/wal", "storage/store", "examples/models", "model/bpmn/bpmntest", "model/dmn/dmntest", "model/feel/feeltest"},
 	{"model/cycle", "gateway/tracing", "schema/record"},
@@ -34,7 +36,8 @@ var layers = [][]string{
 	{"shard", "raft/replica", "security/login"},
 	{"view"},
 	{"shardhost", "cluster/catalog"},
-	{"cluster/dispatch"},
+	{"cluster/dispatch", "cluster/identity", "cluster/restore"},
+	{"frontend", "cluster/survey"},
 	{"engine"},
 	{"sandbox"},
 	{"node", "millracetest"},
@@ -53,7 +56,7 @@ var (
 	harmless = map[string][]string{"model/feel": {"sync.Pool", "sync.OnceValue", "sync.OnceValues"}}
 
 	// A seed must replay these, so their time and concurrency come from a loop.Runtime.
-	replayed = append([]string{"flow", "transport/mesh", "raft/replica", "transport/router", "cluster/catalog", "cluster/dispatch", "shardhost", "engine"}, pure...)
+	replayed = append([]string{"flow", "transport/mesh", "raft/replica", "transport/router", "cluster/catalog", "cluster/dispatch", "cluster/identity", "cluster/restore", "cluster/survey", "shardhost", "frontend", "engine"}, pure...)
 	timely   = []string{
 		"time.Now", "time.Since", "time.Until", "time.Sleep", "time.After", "time.AfterFunc", "time.Tick", "time.NewTicker", "time.NewTimer",
 		module + "internal/platform/nap.For", "context.WithTimeout", "context.WithDeadline", "context.AfterFunc", "sync.WaitGroup", "golang.org/x/sync/errgroup.Group",
@@ -64,6 +67,11 @@ var (
 func layerOf(pkg string) int {
 	pkg = strings.TrimPrefix(pkg, "internal/")
 	return slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, pkg) })
+}
+
+// isForTests reports whether a package must stay out of the binary.
+func isForTests(pkg string) bool {
+	return strings.HasPrefix(strings.TrimPrefix(pkg, "internal/"), "testing/")
 }
 
 // A file is one source file, and the rules that it breaks.
@@ -102,6 +110,8 @@ func (f *file) checkImport(spec *ast.ImportSpec) {
 	}
 	if ours, ok := strings.CutPrefix(imported, module); ok && layerOf(ours) >= layerOf(f.pkg) {
 		f.breaks("imports %s, which is not below it", ours)
+	} else if ok && isForTests(ours) && !isForTests(f.pkg) {
+		f.breaks("imports %s, which is for tests alone", ours)
 	}
 }
 
@@ -134,9 +144,6 @@ func eachSource(t *testing.T, visit func(name string, source []byte)) {
 			return err
 		case entry.IsDir() && name != "." && (entry.Name()[0] == '.' || entry.Name() == "testdata" || entry.Name() == "node_modules"):
 			return fs.SkipDir
-		case name == "promise-check":
-			// That is a module of its own, which knows nothing of the engine's code.
-			return fs.SkipDir
 		case !strings.HasSuffix(name, ".go"):
 			return nil
 		}
@@ -167,6 +174,8 @@ func TestEachRuleCanBeBroken(t *testing.T) {
 		{"unheard-of", ``, "its package is in no layer: add it to the list"},
 		{"shard", `import _ "` + module + `internal/engine"`, "imports internal/engine, which is not below it"},
 		{"shard", `import _ "` + module + `internal/raft/replica"`, "imports internal/raft/replica, which is not below it"},
+		{"tools/bench", `import _ "` + module + `internal/testing/knownissue"`, "imports internal/testing/knownissue, which is for tests alone"},
+		{"../e2e/promisecheck", `import _ "` + module + `internal/schema/keys"`, "imports internal/schema/keys, which is not below it"},
 		{"shard", `import "math/rand/v2"; var _ = rand.Int()`, "uses math/rand/v2.Int"},
 		{"view", `import "sync"; var _ sync.Pool`, "uses sync.Pool"},
 		{"model/feel", `import "sync"; var _ sync.Mutex`, "uses sync.Mutex"},
@@ -224,6 +233,9 @@ func isExchange(s *ast.AssignStmt) bool {
 
 func TestEachLineHasOneEffect(t *testing.T) {
 	eachSource(t, func(name string, source []byte) {
+		if strings.HasPrefix(name, "e2e/promisecheck/") {
+			return // Its stories are terse scripts.
+		}
 		for _, found := range hiddenEffects(t, name, source) {
 			t.Errorf("%s: %s", name, found)
 		}
