@@ -81,7 +81,8 @@ func (c *call) begin(inEnded bool) {
 // receive takes the data of a frame of length bytes. If that completes the request of a translated call, it
 // returns the request with its prefix, and the caller must pass that to translate.
 func (c *call) receive(data []byte, length int, last bool) (request []byte) {
-	if c.unacknowledged += length; c.inEnded || c.unacknowledged > exchange.Window {
+	c.unacknowledged += length
+	if c.inEnded || c.unacknowledged > exchange.Window {
 		c.reset(http2.ErrCodeFlowControl)
 		return nil
 	}
@@ -90,7 +91,8 @@ func (c *call) receive(data []byte, length int, last bool) (request []byte) {
 		return nil
 	}
 	translated := c.method.translation != nil
-	if request = data; !translated || !last || len(c.in) > 0 {
+	request = data
+	if !translated || !last || len(c.in) > 0 {
 		c.buffer(data)
 		request = c.in
 	}
@@ -157,7 +159,8 @@ func (c *call) take(bytes int) bool {
 		return false
 	}
 	c.admitted = bytes
-	c.taken, c.conn.tookCalls = true, true
+	c.taken = true
+	c.conn.tookCalls = true
 	return true
 }
 
@@ -173,7 +176,9 @@ func (c *call) send(message []byte) {
 
 // finish ends the handling of the call. Its status is sent after its messages.
 func (c *call) finish(result error) {
-	c.finished, c.handling, c.result = true, false, result
+	c.finished = true
+	c.handling = false
+	c.result = result
 	c.conn.account.Release(c.admitted)
 	c.admitted = 0
 	c.schedule()
@@ -203,7 +208,8 @@ func (c *call) reset(reason http2.ErrCode) {
 func (c *call) close() {
 	c.closed = true
 	delete(c.conn.calls, c.id)
-	c.in, c.out = nil, nil
+	c.in = nil
+	c.out = nil
 	c.interrupt(nil)
 	c.settle()
 	if c.queued || c.conn.phase == closing {

@@ -84,7 +84,8 @@ func (c *conn) serve() {
 	link := c.socket
 	if c.config.Secure != nil {
 		var err error
-		if link, err = c.config.Secure(c.socket); err != nil {
+		link, err = c.config.Secure(c.socket)
+		if err != nil {
 			return
 		}
 	}
@@ -114,7 +115,8 @@ func (c *conn) checkPulse() {
 	if len(c.calls) == 0 {
 		c.idle += c.config.Timeout
 	}
-	dead, idle := c.silentPulses > pingAfter, c.idle > c.config.Idle
+	dead := c.silentPulses > pingAfter
+	idle := c.idle > c.config.Idle
 	if c.phase != over {
 		c.pulse.Reset(c.config.Timeout)
 	}
@@ -211,7 +213,8 @@ func (c *conn) end() bool {
 	for _, call := range c.calls {
 		call.close()
 	}
-	c.answered, c.ready = nil, nil
+	c.answered = nil
+	c.ready = nil
 	for _, timer := range []*time.Timer{c.expiry, c.pulse} {
 		if timer != nil {
 			timer.Stop()

@@ -117,10 +117,12 @@ func (c *conn) appendTrailers(frames []byte, stream uint32, httpStatus int, resu
 	} else {
 		block = appendStatus(block, result)
 	}
-	kind, flags := http2.FrameHeaders, http2.FlagHeadersEndStream
+	kind := http2.FrameHeaders
+	flags := http2.FlagHeadersEndStream
 	for ; len(block) > maxFrameBytes; block = block[maxFrameBytes:] {
 		frames = appendFrame(frames, kind, flags, stream, block[:maxFrameBytes])
-		kind, flags = http2.FrameContinuation, 0
+		kind = http2.FrameContinuation
+		flags = 0
 	}
 	return appendFrame(frames, kind, flags|http2.FlagHeadersEndHeaders, stream, block)
 }

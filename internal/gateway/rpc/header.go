@@ -42,7 +42,8 @@ type header struct {
 }
 
 func (h *header) add(field hpack.HeaderField) {
-	if h.decoded += int(field.Size()); h.decoded > MaxHeaderBytes {
+	h.decoded += int(field.Size())
+	if h.decoded > MaxHeaderBytes {
 		return
 	}
 	once := func(value *string) {
@@ -85,7 +86,8 @@ func (h *header) add(field hpack.HeaderField) {
 // readHeaders decodes a part of a call's headers, and opens the call after the last.
 func (r *reader) readHeaders(fragment []byte, last bool) error {
 	h := &r.header
-	if h.encoded += frameHeaderBytes + len(fragment); h.encoded > openHeadersBytes {
+	h.encoded += frameHeaderBytes + len(fragment)
+	if h.encoded > openHeadersBytes {
 		return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
 	}
 	if !last && !r.holdsHeaders {
@@ -129,7 +131,8 @@ func (r *reader) open(h *header) {
 		}
 		notify(r.wake)
 	default:
-		r.lastStream, r.idle = c.id, 0
+		r.lastStream = c.id
+		r.idle = 0
 		r.calls[c.id] = c
 		c.begin(h.endsStream)
 		return
@@ -170,7 +173,8 @@ func (r *reader) admit(c *call, h *header) error {
 	}
 	if r.config.Admit != nil {
 		ctx, release, refusal := r.config.Admit(c.Context, h.path, h.authorization, c.end)
-		c.Context, c.release = ctx, release
+		c.Context = ctx
+		c.release = release
 		if refusal != nil {
 			return StatusOf(refusal)
 		}

@@ -27,7 +27,8 @@ func tooLarge(size int) error {
 //
 // A message can grow twice: a thousand times by decompression, and a hundred times by decoding. So both wait for a turn from the pool.
 func (c *call) decode(message []byte, into any) (footprint int, err error) {
-	compressed, encoded := message[0] != 0, message[prefixBytes:]
+	compressed := message[0] != 0
+	encoded := message[prefixBytes:]
 	size := len(encoded)
 	if compressed {
 		if !c.gzipped {

@@ -162,7 +162,8 @@ func (r *reader) answerPing(f *http2.PingFrame) error {
 	} else if now.Sub(r.lastPing) < pingInterval {
 		r.earlyPings++
 	}
-	r.lastPing, r.sentSincePing = now, false
+	r.lastPing = now
+	r.sentSincePing = false
 	r.ping(http2.FlagPingAck, f.Data)
 	if r.earlyPings > maxEarlyPings {
 		r.tooManyPings = true
@@ -175,7 +176,8 @@ func (r *reader) answerPing(f *http2.PingFrame) error {
 func (r *reader) readData(f *http2.DataFrame) {
 	r.account.WaitForRoom()
 	r.lock()
-	if r.unacknowledged += int(f.Length); r.unacknowledged >= windowStep {
+	r.unacknowledged += int(f.Length)
+	if r.unacknowledged >= windowStep {
 		r.grant(0, r.unacknowledged)
 		r.unacknowledged = 0
 	}

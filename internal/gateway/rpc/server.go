@@ -68,7 +68,9 @@ type method struct {
 func NewServer(config Config) *Server {
 	if config.Timeout == 0 {
 		const never = 1000 * time.Hour
-		config.Greeting, config.Timeout, config.Idle = never, never, never
+		config.Greeting = never
+		config.Timeout = never
+		config.Idle = never
 	}
 	return &Server{config: config, methods: map[string]*method{}, conns: map[*conn]struct{}{}}
 }

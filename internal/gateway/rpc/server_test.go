@@ -54,7 +54,8 @@ func newRig(t testing.TB, backend gatewaytest.Func) rig {
 		func(_ *text, resp *api.Response) *text { return wrapperspb.Bytes([]byte(resp.Detail)) })
 	echo := func(_ any, stream grpc.ServerStream) (err error) {
 		for message := new(text); err == nil; {
-			if err = stream.RecvMsg(message); err == io.EOF {
+			err = stream.RecvMsg(message)
+			if err == io.EOF {
 				return nil
 			} else if err == nil {
 				err = stream.SendMsg(message)
@@ -112,7 +113,8 @@ func TestConcurrentCallsOfAnySizeGetTheirOwnAnswers(t *testing.T) {
 				stream, err := conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, echoMethod, compression)
 				assert.NoError(t, err)
 				for range 40 {
-					question, echoed := randomText(random), new(text)
+					question := randomText(random)
+					echoed := new(text)
 					assert.NoError(t, stream.SendMsg(wrapperspb.Bytes(question)))
 					answer, err := ask(t.Context(), conn, question, compression)
 					assert.NoError(t, err)
@@ -149,7 +151,8 @@ func TestEachCallIsGivenUpBeforeItsOwnDeadline(t *testing.T) {
 		var callers sync.WaitGroup
 		for _, seconds := range []time.Duration{9, 1, 5, 5, 60, 2} {
 			callers.Go(func() {
-				began, timeout := time.Now(), seconds*time.Second
+				began := time.Now()
+				timeout := seconds * time.Second
 				ctx, cancel := context.WithTimeout(t.Context(), timeout)
 				defer cancel()
 				_, err := ask(ctx, conn, nil)

@@ -41,7 +41,8 @@ func RequestID(ctx context.Context) string {
 
 func (c *call) startHandler() {
 	c.handling = true
-	c.readable, c.writable = make(chan struct{}, 1), make(chan struct{}, 1)
+	c.readable = make(chan struct{}, 1)
+	c.writable = make(chan struct{}, 1)
 	c.conn.running.Go(func() {
 		ctx := context.WithValue(c.Context, requestIDKey{}, c.requestID)
 		if !c.deadline.IsZero() {
@@ -178,10 +179,13 @@ func (s *stream) next() (message []byte, owned int, err error) {
 	case size > maxMessageSize:
 		return nil, 0, tooLarge(size)
 	case size < len(c.in):
-		message, c.in = c.in[:size], c.in[size:]
+		message = c.in[:size]
+		c.in = c.in[size:]
 	case size == len(c.in):
-		message, owned = c.in, c.inBytes
-		c.in, c.inBytes = nil, 0
+		message = c.in
+		owned = c.inBytes
+		c.in = nil
+		c.inBytes = 0
 	case c.inEnded && len(c.in) > 0:
 		return nil, 0, status.Error(codes.Internal, "the call ends within a message")
 	case c.inEnded:

@@ -57,7 +57,8 @@ func (c *call) await(in any, footprint int, err error) bool {
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()
 	c.hold(-c.inBytes)
-	c.in, c.inBytes = nil, 0
+	c.in = nil
+	c.inBytes = 0
 	if err == nil && !c.take(gateway.RequestCopies*footprint) {
 		err = StatusOf(gateway.NoMemory())
 	}
@@ -65,7 +66,8 @@ func (c *call) await(in any, footprint int, err error) bool {
 		c.finish(err)
 		return false
 	}
-	c.request, c.awaited = in, true
+	c.request = in
+	c.awaited = true
 	c.conn.awaited++
 	c.conn.expireBy(c.givenUpAt)
 	return true
@@ -92,7 +94,8 @@ func (c *call) accept(resp *api.Response) {
 	}
 	c.response = resp
 	c.hold(resp.SizeVT())
-	if c.conn.answered = append(c.conn.answered, c); len(c.conn.answered) == 1 {
+	c.conn.answered = append(c.conn.answered, c)
+	if len(c.conn.answered) == 1 {
 		notify(c.conn.wake)
 	}
 }
@@ -106,7 +109,8 @@ func (c *call) render() {
 	}
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()
-	c.request, c.response = nil, nil
+	c.request = nil
+	c.response = nil
 	c.hold(-c.held)
 	if err == nil {
 		c.send(message)

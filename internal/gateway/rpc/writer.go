@@ -97,12 +97,14 @@ func (c *conn) gather(frames []byte) []byte {
 	frames = append(frames, c.control...)
 	c.control = c.control[:0]
 	c.hasRoom.Signal()
-	turns, waiting := 0, len(c.ready)
+	turns := 0
+	waiting := len(c.ready)
 	for ; turns < waiting && len(frames) < writeBytes-trailersRoom; turns++ {
 		call := c.ready[turns]
 		call.queued = false
 		frames = call.appendFrames(frames)
-		if call.queued = call.hasFrames(); call.queued {
+		call.queued = call.hasFrames()
+		if call.queued {
 			c.ready = append(c.ready, call)
 		}
 		call.settle()
@@ -114,7 +116,8 @@ func (c *conn) gather(frames []byte) []byte {
 // widen takes in that the client has room for more data on a stream, or on the connection if that is zero.
 func (c *conn) widen(stream uint32, bytes int) {
 	if stream == 0 {
-		if c.window += bytes; len(c.ready) > 0 {
+		c.window += bytes
+		if len(c.ready) > 0 {
 			notify(c.wake)
 		}
 	} else if call := c.calls[stream]; call != nil {
@@ -167,7 +170,8 @@ func (c *call) appendFrames(frames []byte) []byte {
 		frames = appendFrame(frames, http2.FrameData, 0, c.id, rest[:n])
 		conn.window -= n
 		c.credit -= n
-		if c.written += n; n == len(rest) {
+		c.written += n
+		if n == len(rest) {
 			c.dropWritten()
 		}
 	}
@@ -189,7 +193,8 @@ func (c *call) appendFrames(frames []byte) []byte {
 func (c *call) dropWritten() {
 	message := c.out[0]
 	c.out[0] = nil
-	c.out, c.written = c.out[1:], 0
+	c.out = c.out[1:]
+	c.written = 0
 	c.outBytes -= cap(message)
 	c.hold(-cap(message))
 	buffers.Put(message)
