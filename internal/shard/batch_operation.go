@@ -34,14 +34,15 @@ import (
 // Both successors of a split keep the part, and go on from its cursor with their own instances.
 type batchOperations struct {
 	*state
-	shard     *Shard
+	// newJudge points into the shard's Config, where it is set after the shard has opened.
+	newJudge  *func([]*api.Condition) Judge
 	instances *instanceTable
 	requests  *instanceRequests
 	eraser    *eraser
 	fanouts   *signalFanouts
-	outbox    *outbox
-	sweeps    *sweepQueue
-	families  *familyTable
+	// deliverLocal does what the steps so far have led to on this shard.
+	deliverLocal func()
+	families     *familyTable
 
 	// slicing is the part whose slice is being applied, or nil.
 	slicing *record.BatchPart
@@ -196,15 +197,15 @@ func (bo *batchOperations) take(i *instance, in *record.Input) {
 
 // NextBatch returns the part of the active operation that follows a key, or else of the first, so that
 // operations take turns. It leaves out those that only wait for queued turns, and returns nil if none is left.
-func (s *Shard) NextBatch(after uint64) (next *record.BatchPart) {
-	s.rows.Scan(batchKey(batchActive, after+1), rows.In(tableBatch).Kind(batchActive).End(), func(_, operation []byte) bool {
-		if part := s.batches.load(rows.Number(operation)); !part.Walked || !s.rows.Any(queuedTurns(part.Batch.Key)) {
+func (bo *batchOperations) NextBatch(after uint64) (next *record.BatchPart) {
+	bo.rows.Scan(batchKey(batchActive, after+1), rows.In(tableBatch).Kind(batchActive).End(), func(_, operation []byte) bool {
+		if part := bo.load(rows.Number(operation)); !part.Walked || !bo.rows.Any(queuedTurns(part.Batch.Key)) {
 			next = part
 		}
 		return next == nil
 	})
 	if next == nil && after != 0 {
-		return s.NextBatch(0)
+		return bo.NextBatch(0)
 	}
 	return next
 }

@@ -81,8 +81,8 @@ func (r *sliceRun) walk(slice *record.BatchSlice) {
 }
 
 func (r *sliceRun) endTurn() {
-	r.outbox.deliverLocal()
-	r.instances.cache.release()
+	r.deliverLocal()
+	r.instances.release()
 }
 
 // takeTurn changes an instance if it still meets the filter. It returns false if the instance is owed more
@@ -146,9 +146,9 @@ func (r *sliceRun) change(i *instance, turn *record.BatchTurn) bool {
 // stillMatches counts the instance as failed if the filter is too costly to try on it.
 func (r *sliceRun) stillMatches(i *instance) bool {
 	if r.judge == nil {
-		r.judge = r.NewJudge(r.plan.Selection())
+		r.judge = (*r.newJudge)(r.plan.Selection())
 	}
-	judgement := r.judge(Kept{i.Instance, r.shard, i})
+	judgement := r.judge(r.instances.view(i))
 	r.meter.ChargeWork(int(judgement.Cost / timePerWork))
 	if refusal := judgement.Refusal; refusal != nil {
 		r.count(i.Key, Result{Code: refusal.Code, Detail: refusal.Detail})
@@ -238,7 +238,7 @@ func (r *sliceRun) incidentsMeant(cursor *record.IncidentCursor) (meant []openIn
 		return open, nil
 	}
 	i := r.instances.get(cursor.Instance)
-	judgement := r.NewJudge(conditions)(Kept{i.Instance, r.shard, i})
+	judgement := (*r.newJudge)(conditions)(r.instances.view(i))
 	r.meter.ChargeWork(int(judgement.Cost / timePerWork))
 	return slices.DeleteFunc(open, func(incident openIncident) bool {
 		_, meets := slices.BinarySearch(judgement.Incidents, incident.element)

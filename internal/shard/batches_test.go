@@ -60,7 +60,7 @@ func TestCostlyDeliveriesOfASignalAreSpreadOverBatches(t *testing.T) {
 	instances := c.startMany("p", 12)
 	c.limitWork()
 	signal := c.must("g", "", broadcast("s1", nil))
-	for c.shards[0].Backlog().Delivering {
+	for c.shards[0].Pending().Delivering {
 		c.commit(c.shards[0], work(0, 512, 0))
 	}
 	c.settle()

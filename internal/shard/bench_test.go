@@ -42,7 +42,7 @@ func BenchmarkStepAfterALoad(b *testing.B) {
 	atBothDepths(b, func(b *testing.B, c *cluster, depth int) {
 		key := longInstance(c, depth)
 		for b.Loop() {
-			c.home(key).instances.cache.drop(key)
+			c.home(key).instances.evict(key)
 			c.completeJobs(key, 1)
 		}
 	})

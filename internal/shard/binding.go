@@ -31,7 +31,6 @@ type bindingTable struct {
 	*state
 	models   *modelTable
 	families *familyTable
-	sweeps   *sweepQueue
 }
 
 // missingBindingLife is how long a shard remembers that something is not deployed. Expressions can make up any number of such ids.
@@ -89,13 +88,13 @@ func (bt *bindingTable) forgetIfMissing(key rows.Key) {
 }
 
 // WantedBindings yields each binding that some run waits for, after a text that identifies it.
-func (s *Shard) WantedBindings(yield func(string, *record.Binding) bool) {
-	if !s.meta.WantsBindings {
+func (bt *bindingTable) WantedBindings(yield func(string, *record.Binding) bool) {
+	if !bt.meta.WantsBindings {
 		return
 	}
 	for from := rows.In(tableBindingWaiter); ; {
 		var b *record.Binding
-		s.rows.Scan(from, rows.In(tableBindingWaiter).End(), func(_, value []byte) bool {
+		bt.rows.Scan(from, rows.In(tableBindingWaiter).End(), func(_, value []byte) bool {
 			b = rows.Parse[record.Binding](bytes.Clone(value))
 			return false
 		})
@@ -108,6 +107,6 @@ func (s *Shard) WantedBindings(yield func(string, *record.Binding) bool) {
 
 // LacksModelOf reports whether a resolution, which may be nil, names a model that neither it nor the shard has.
 // Of a form the shard needs only the key.
-func (s *Shard) LacksModelOf(r *record.Resolution) bool {
-	return r.GetKey() != 0 && r.Binding.Kind != record.Binding_FORM && r.Model == nil && !s.models.hasLogged(r.Key)
+func (bt *bindingTable) LacksModelOf(r *record.Resolution) bool {
+	return r.GetKey() != 0 && r.Binding.Kind != record.Binding_FORM && r.Model == nil && !bt.models.hasLogged(r.Key)
 }

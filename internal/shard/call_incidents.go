@@ -36,7 +36,7 @@ func (ct *callTable) reportOldIncidents(from rows.Key) (visited int) {
 		if child := ct.instances.get(rows.Number(ct.rows.Get(key))); child != nil && child.HasIncident() {
 			ct.reportIncidents(child)
 		}
-		ct.instances.cache.release()
+		ct.instances.release()
 		if n+1 == rowsPerItem || ct.meter.Exhausted() {
 			ct.sweeps.soon(sweepOldIncidents, rows.After(key))
 			return n + 1

@@ -118,7 +118,7 @@ func (ct *callTable) onCall(m *record.Envelope, definitions []uint64) Result {
 // quickResult returns the result that goes in a call's receipt, or nil. No hold here follows the small result of a child
 // that ends at once, which saves the call a Settle. The parent takes whichever copy comes first under the call's own holds.
 func (ct *callTable) quickResult(call *record.Call) *record.ChildUpdate {
-	m := rows.Load[record.Envelope](ct.rows, OutboxKey(toParent(&record.ChildUpdate{Caller: call.Caller})))
+	m := ct.outbox.pending(toParent(&record.ChildUpdate{Caller: call.Caller}))
 	if m == nil || len(m.Cause.GetHolds()) > 0 || m.Child.SizeVT() > smallEnvelope {
 		return nil
 	}
@@ -127,7 +127,7 @@ func (ct *callTable) quickResult(call *record.Call) *record.ChildUpdate {
 
 // forCall runs some steps on the parent's shard under the holds of one of its calls. That has not got its reply, so its cause still stands.
 func (ct *callTable) forCall(call *record.Envelope, steps func()) {
-	c := ct.arrivedWith(call)
+	c := ct.outbox.arrivedWith(call)
 	c.holds = call.Cause.Holds
 	ct.causedBy(c, steps)
 }
@@ -158,7 +158,7 @@ func (ct *callTable) onCallConfirmed(m *record.Envelope, receipt *record.Receipt
 
 // pendingCall returns the envelope of a call if it is still in the outbox, or nil.
 func (ct *callTable) pendingCall(c *record.Caller) *record.Envelope {
-	return rows.Load[record.Envelope](ct.rows, OutboxKey(ct.callEnvelope(&record.Call{Caller: c})))
+	return ct.outbox.pending(ct.callEnvelope(&record.Call{Caller: c}))
 }
 
 // openCaller returns the parent of a spread call that is still open, or nil. It records the child's start if
@@ -222,4 +222,12 @@ func (ct *callTable) forgetCall(key rows.Key) {
 	if ct.rows.Get(key) != nil {
 		ct.rows.Delete(key)
 	}
+}
+
+// childOf returns the child that the call in an envelope has started, or zero.
+func (ct *callTable) childOf(m *record.Envelope) uint64 {
+	if row := ct.rows.Get(callKey(m.Slot, m.Call.Caller)); row != nil {
+		return rows.Number(row)
+	}
+	return 0
 }

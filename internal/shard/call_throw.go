@@ -16,9 +16,9 @@ import (
 // repeated throw only once. After a loss the thrower throws again; see throwAgain.
 
 // Throw implements process.Host.
-func (ph *processHost) Throw(inst *process.Instance, waitID uint64, thrown process.Thrown) {
-	ph.calls.throwUp(ph.instances.cache.get(inst.Key), &record.Throw{
-		Thrower: inst.Key, Wait: waitID, AfterLoss: ph.latestLoss(),
+func (ct *callTable) Throw(inst *process.Instance, waitID uint64, thrown process.Thrown) {
+	ct.throwUp(ct.instances.inUse(inst), &record.Throw{
+		Thrower: inst.Key, Wait: waitID, AfterLoss: ct.latestLoss(),
 		Escalation: thrown.Escalation, Code: thrown.Code, Message: thrown.Message, Variables: bytes.Clone(thrown.Variables),
 	})
 }

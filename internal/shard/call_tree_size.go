@@ -36,7 +36,7 @@ func (ct *callTable) treeIsFull(top process.CallID) bool {
 
 // treeSampleKey returns the key of the row that a child has while it is active, or nil if it has none.
 func (ct *callTable) treeSampleKey(child uint64, top process.CallID) rows.Key {
-	if top.Instance == 0 || !isSampled(keys.Block(child), cmp.Or(ct.treeSampleBits, treeSampleBits)) {
+	if top.Instance == 0 || !isSampled(keys.Block(child), cmp.Or(ct.sampleBits, treeSampleBits)) {
 		return nil
 	}
 	return treeSamples(top).Key(child)

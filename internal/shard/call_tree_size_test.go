@@ -10,7 +10,7 @@ func TestAProcessThatCallsItselfTwiceStopsGrowing(t *testing.T) {
 	const sampleBits, limit = 1, maxTreeSamples * 2
 	c := newDayLongCluster(t)
 	for _, r := range c.shards {
-		r.treeSampleBits = sampleBits
+		r.calls.sampleBits = sampleBits
 	}
 	// Each level is a run of its own, so the bound on a run does not stop it.
 	c.deploy("tree", "nap: intermediateCatchEvent; duration PT1S\ncall: callActivity; call tree; each item =[1, 2]\nstart -> nap -> call -> end")

@@ -5,6 +5,9 @@ import "github.com/millrace-io/millrace/internal/schema/record"
 // maxLinks ends a hold that follows a chain of consequences, which may have no end.
 const maxLinks = 64
 
+// throttledLinks ends it sooner where thrown signals are being throttled.
+const throttledLinks = 6
+
 // A cause says what has led to the steps that are running: which replies wait for them, and from when their
 // waits count as open. It is a record.Cause that is passed by value.
 //
@@ -56,23 +59,6 @@ func (c cause) onward() cause {
 	}
 	c.links++
 	c.hurried = false
-	return c
-}
-
-// arrivedWith returns the cause of an envelope on the shard that receives it. If the sender holds a reply for it,
-// it gets a hold here.
-func (s *state) arrivedWith(m *record.Envelope) cause {
-	sent := m.Cause
-	if sent == nil {
-		return s.unheld()
-	}
-	c := cause{links: sent.Links, from: s.meta.Now, late: sent.Late, arrival: s.moment(), thrown: nameSet(sent.Thrown)}
-	if sent.Late {
-		c.from = s.localTime(m, sent.From)
-	}
-	if len(sent.Holds) > 0 {
-		c.holds = []uint64{holdOfEnvelope(m)}
-	}
 	return c
 }
 

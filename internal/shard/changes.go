@@ -16,7 +16,6 @@ import (
 // delete them from the oldest on, once the retention has passed.
 type changeLog struct {
 	*state
-	sweeps *sweepQueue
 
 	// pending holds the encoded changes of the current commit.
 	pending  []byte
@@ -35,7 +34,7 @@ type Change struct{ Instance, Version, Events uint64 }
 
 // Listen has the shard call f with an instance after each of its steps, and with nil
 // once it is deleted. f must not keep the instance, nor call the shard.
-func (s *Shard) Listen(f func(key uint64, inst *process.Instance)) { s.changes.listener = f }
+func (cl *changeLog) Listen(f func(key uint64, inst *process.Instance)) { cl.listener = f }
 
 // addStep records the events that an instance has gained since it was last reported.
 func (cl *changeLog) addStep(i *instance) {
@@ -91,14 +90,14 @@ func (cl *changeLog) trim(through uint64) (deleted int) {
 }
 
 // LastChange returns the number of the newest row of the change log.
-func (s *Shard) LastChange() uint64 { return s.meta.LastChange }
+func (cl *changeLog) LastChange() uint64 { return cl.meta.LastChange }
 
 // TrimmedChange returns the number of the newest row that is no longer kept.
-func (s *Shard) TrimmedChange() uint64 { return s.meta.TrimmedChange }
+func (cl *changeLog) TrimmedChange() uint64 { return cl.meta.TrimmedChange }
 
 // AppendChanges appends to dst the changes in one row of the change log.
-func (s *Shard) AppendChanges(dst []Change, row uint64) []Change {
-	for b := s.rows.Get(rows.In(tableChange).Number(row)); len(b) > 0; {
+func (cl *changeLog) AppendChanges(dst []Change, row uint64) []Change {
+	for b := cl.rows.Get(rows.In(tableChange).Number(row)); len(b) > 0; {
 		version, n := binary.Uvarint(b[8:])
 		events, m := binary.Uvarint(b[8+n:])
 		dst = append(dst, Change{rows.Number(b), version, events})

@@ -295,7 +295,7 @@ func work(timers, deliveries, sweeps uint32) *record.Command {
 // workOff has each shard do what is due, and reports whether there was anything.
 func (c *cluster) workOff() (worked bool) {
 	for _, r := range c.shards {
-		for b := r.Backlog(); b.Delivering || min(r.FirstTimer(), b.NextSweep) <= c.now+r.skew; b = r.Backlog() {
+		for b := r.Pending(); b.Delivering || min(r.FirstTimer(), b.NextSweep) <= c.now+r.skew; b = r.Pending() {
 			c.commit(r, work(512, 512, 256))
 			worked = true
 		}
@@ -352,7 +352,7 @@ func (c *cluster) mustLeaveNothing() {
 func (c *cluster) outliveEverything() {
 	for range 100 {
 		c.settle()
-		if !slices.ContainsFunc(c.shards, func(r *replica) bool { return r.Backlog().NextSweep != Never }) {
+		if !slices.ContainsFunc(c.shards, func(r *replica) bool { return r.Pending().NextSweep != Never }) {
 			return
 		}
 		c.now += 1000 * hour

@@ -31,7 +31,6 @@ type conditionalStarts struct {
 	models    *modelTable
 	instances *instanceTable
 	starts    *startTable
-	sweeps    *sweepQueue
 }
 
 // evaluate applies an EvaluateConditions request.
@@ -109,7 +108,7 @@ func (cs *conditionalStarts) startNext(e *record.ConditionalEvaluation) {
 	cause := process.Cause{Time: cs.meta.Now, RequestID: e.RequestId}
 	cs.starts.createWithoutRequest(i, cs.runner.StartByCondition(i.Instance, m.definition.Key, cause, start, e.Key, e.Variables))
 	e.Started = append(e.Started, &api.StartedInstance{Key: i.Key, DefinitionKey: m.definition.Key})
-	cs.instances.cache.release()
+	cs.instances.release()
 }
 
 // resume goes on with an evaluation for its sweep, and reports whether it is done.
@@ -120,7 +119,7 @@ func (cs *conditionalStarts) resume(row rows.Key) (done bool) {
 
 // forget deletes an evaluation's row, or looks again later if one of its instances is kept.
 func (cs *conditionalStarts) forget(row rows.Key) {
-	defer cs.instances.cache.release()
+	defer cs.instances.release()
 	for _, started := range rows.Load[record.ConditionalEvaluation](cs.rows, row).GetStarted() {
 		if until := cs.instances.keptUntil(started.Key); until != 0 {
 			cs.sweeps.at(max(until, cs.meta.Passed), sweepEvaluation, row)

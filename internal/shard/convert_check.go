@@ -13,9 +13,9 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// A RowCheck finds out whether this build can read a shard: that it knows the format, that each model parses, and that
+// A check finds out whether this build can read a shard's instances: that each model parses, and that
 // each journal folds. It is given the rows in order, and needs no store. The zero value is ready for use.
-type RowCheck struct {
+type check struct {
 	// head is that of the model whose source comes next.
 	head      *record.Model
 	processes map[uint64]*bpmn.Process
@@ -30,15 +30,10 @@ type longJournal struct {
 }
 
 // Add takes the next row, of which it keeps no part.
-func (c *RowCheck) Add(key, value []byte) error {
+func (c *check) Add(key, value []byte) error {
 	const kindAt = 1 + 8
 	switch table := key[0]; {
-	case table == tableMeta:
-		var meta record.Meta
-		if err := meta.UnmarshalVT(value); err != nil {
-			return err
-		}
-		return checkFormat(meta.Format)
+
 	case table == tableModel && (early.IsWholeModel(key) || key[len(key)-1] == modelHead):
 		c.head = new(record.Model)
 		if err := c.head.UnmarshalVT(value); err != nil || !early.IsWholeModel(key) {
@@ -56,14 +51,14 @@ func (c *RowCheck) Add(key, value []byte) error {
 }
 
 // End is called after the last row.
-func (c *RowCheck) End() error {
+func (c *check) End() error {
 	if len(c.long) > 0 {
 		return fmt.Errorf("the journal of instance %d lacks its beginning", c.long[0].instance)
 	}
 	return nil
 }
 
-func (c *RowCheck) addModel(source []byte) error {
+func (c *check) addModel(source []byte) error {
 	if c.head.GetDefinition() == nil && c.head.GetRequirements() == nil {
 		return errors.New("a model has no definition")
 	}
@@ -75,7 +70,7 @@ func (c *RowCheck) addModel(source []byte) error {
 	return err
 }
 
-func (c *RowCheck) addInstance(instance uint64, row []byte) error {
+func (c *check) addInstance(instance uint64, row []byte) error {
 	chunked, tail, err := rows.JournalTail(row)
 	switch {
 	case err != nil:
@@ -88,7 +83,7 @@ func (c *RowCheck) addInstance(instance uint64, row []byte) error {
 }
 
 // addChunk passes over the chunks of an instance that has been deleted or set aside.
-func (c *RowCheck) addChunk(instance, lastVersion uint64, steps []byte) error {
+func (c *check) addChunk(instance, lastVersion uint64, steps []byte) error {
 	if len(c.long) == 0 || c.long[0].instance != instance {
 		return nil
 	}
@@ -102,7 +97,7 @@ func (c *RowCheck) addChunk(instance, lastVersion uint64, steps []byte) error {
 	return c.fold(instance, journal)
 }
 
-func (c *RowCheck) fold(instance uint64, journal []byte) error {
+func (c *check) fold(instance uint64, journal []byte) error {
 	_, err := process.FromJournal(instance, journal, func(definition uint64) *bpmn.Process { return c.processes[definition] })
 	return err
 }

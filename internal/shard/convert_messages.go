@@ -11,45 +11,45 @@ import (
 // Format 2 had no families. Its unfinished work is adopted when its instance is next used, and this file converts the rest.
 
 // convertMessages makes the waits whose updates are still in the outbox unconfirmed, and gives offers their times.
-func convertMessages(s *Shard) {
-	for _, key := range s.rows.FirstKeys(rows.In(tableUnheard), rows.In(tableUnheard).End(), math.MaxInt) {
-		s.rows.Delete(key)
+func convertMessages(mb *mailboxTable, mw *messageWaits) {
+	for _, key := range mw.rows.FirstKeys(rows.In(tableUnheard), rows.In(tableUnheard).End(), math.MaxInt) {
+		mw.rows.Delete(key)
 	}
-	for _, key := range s.rows.FirstKeys(rows.In(tableOutbox), rows.In(tableOutbox).End(), math.MaxInt) {
-		switch m := rows.Load[record.Envelope](s.rows, key); {
+	for m := range mw.outbox.all {
+		switch {
 		case m.Offer != nil:
-			m.Offer.StoredAt = s.mailboxes.message(m.Offer.Message).GetPublishedAt()
+			m.Offer.StoredAt = mb.message(m.Offer.Message).GetPublishedAt()
 			for _, next := range m.Offer.Following {
-				next.StoredAt = s.mailboxes.message(next.Message).GetPublishedAt()
+				next.StoredAt = mb.message(next.Message).GetPublishedAt()
 			}
-			s.rows.Put(key, s.encode(m))
+			mw.outbox.rewrite(m)
 		case m.Wait != nil && !m.Wait.Closed:
 			t := m.Wait.Subscription
-			if i := s.instances.get(t.Instance); i != nil && i.Wait(t.Wait) != nil {
-				w := s.messageWaits.load(i.Instance, i.Wait(t.Wait))
+			if i := mw.instances.get(t.Instance); i != nil && i.Wait(t.Wait) != nil {
+				w := mw.load(i.Instance, i.Wait(t.Wait))
 				w.Parked = i.Suspended()
-				s.messageWaits.save(w)
-				s.messageWaits.announceAgain(w)
+				mw.save(w)
+				mw.announceAgain(w)
 			}
-			s.instances.cache.release()
+			mw.instances.release()
 		}
 	}
 }
 
 // convertBatches leaves the incidents that a batch operation had begun to resolve to their instance's queue.
-func convertBatches(s *Shard) {
+func convertBatches(bo *batchOperations) {
 	all := rows.In(tableBatch).Kind(batchByKey)
-	for _, key := range s.rows.FirstKeys(all, all.End(), math.MaxInt) {
-		part := s.batches.load(rows.Number(key[len(all):]))
+	for _, key := range bo.rows.FirstKeys(all, all.End(), math.MaxInt) {
+		part := bo.load(rows.Number(key[len(all):]))
 		left := part.Unfinished
-		if left == nil || !s.Slots.Contains(keys.Slot(left.Instance)) {
+		if left == nil || !bo.Slots.Contains(keys.Slot(left.Instance)) {
 			continue
 		}
 		part.Unfinished = nil
-		s.batches.save(part)
-		if i := s.instances.get(left.Instance); i != nil {
-			s.families.adoptWork(i)
-			s.batches.queue(i, &record.Input{Instance: i.Key, At: s.meta.Now, Batch: &record.BatchTurn{Batch: part.Batch.Key, Incidents: left}})
+		bo.save(part)
+		if i := bo.instances.get(left.Instance); i != nil {
+			bo.families.adoptWork(i)
+			bo.queue(i, &record.Input{Instance: i.Key, At: bo.meta.Now, Batch: &record.BatchTurn{Batch: part.Batch.Key, Incidents: left}})
 		}
 	}
 }

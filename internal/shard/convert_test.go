@@ -32,8 +32,8 @@ func TestRowsOfAnEarlierFormatAreConvertedOnce(t *testing.T) {
 			require.EqualValues(t, 7, s.meta.Now)
 			ran = append(ran, "apply")
 		}},
-		{before: format, rewrite: func(*store.Store, Config) { ran = append(ran, "rewrite") }},
-		{before: oldestFormat, rewrite: func(*store.Store, Config) { ran = append(ran, "needless") }},
+		{before: format, rewrite: func(*store.Store) { ran = append(ran, "rewrite") }},
+		{before: oldestFormat, rewrite: func(*store.Store) { ran = append(ran, "needless") }},
 	}
 	stored := storeInFormat(t, oldestFormat)
 	for range 2 {

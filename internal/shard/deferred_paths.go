@@ -16,31 +16,31 @@ func pathHolderKey(inst *process.Instance, scope uint64, element int) rows.Key {
 }
 
 // PathHolder implements process.Host.
-func (ph *processHost) PathHolder(inst *process.Instance, scope uint64, element int) uint64 {
-	if row := ph.rows.Get(pathHolderKey(inst, scope, element)); row != nil {
+func (it *instanceTable) PathHolder(inst *process.Instance, scope uint64, element int) uint64 {
+	if row := it.rows.Get(pathHolderKey(inst, scope, element)); row != nil {
 		return rows.Number(row)
 	}
 	return 0
 }
 
 // SetPathHolder implements process.Host.
-func (ph *processHost) SetPathHolder(inst *process.Instance, scope uint64, element int, holder uint64) {
-	ph.rows.Put(pathHolderKey(inst, scope, element), rows.NumberValue(holder))
+func (it *instanceTable) SetPathHolder(inst *process.Instance, scope uint64, element int, holder uint64) {
+	it.rows.Put(pathHolderKey(inst, scope, element), rows.NumberValue(holder))
 }
 
 // DeferPath implements process.Host.
-func (ph *processHost) DeferPath(inst *process.Instance, holder uint64, variables []byte) {
-	ph.rows.Insert(annex(inst.Key, annexDeferredPath).Number(holder).Number(inst.Version), append([]byte{}, variables...))
+func (it *instanceTable) DeferPath(inst *process.Instance, holder uint64, variables []byte) {
+	it.rows.Insert(annex(inst.Key, annexDeferredPath).Number(holder).Number(inst.Version), append([]byte{}, variables...))
 }
 
 // TakePath implements process.Host.
-func (ph *processHost) TakePath(inst *process.Instance, holder uint64) (variables []byte, more bool) {
+func (it *instanceTable) TakePath(inst *process.Instance, holder uint64) (variables []byte, more bool) {
 	queue := annex(inst.Key, annexDeferredPath).Number(holder)
-	first := ph.rows.FirstKeys(queue, queue.End(), 2)
+	first := it.rows.FirstKeys(queue, queue.End(), 2)
 	if len(first) == 0 {
 		panic(fmt.Sprintf("shard: token %d of instance %d holds no deferred path", holder, inst.Key))
 	}
-	variables = bytes.Clone(ph.rows.Get(first[0]))
-	ph.rows.Delete(first[0])
+	variables = bytes.Clone(it.rows.Get(first[0]))
+	it.rows.Delete(first[0])
 	return variables, len(first) > 1
 }

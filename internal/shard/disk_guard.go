@@ -66,8 +66,8 @@ func (g *diskGuard) isFilling(instance uint64) bool {
 }
 
 // MustStop implements process.Host.
-func (ph *processHost) MustStop(inst *process.Instance) bool {
-	return ph.instances.disk.isFilling(inst.Key) || inst.Caller.Family != 0 && ph.instances.disk.isFilling(inst.Family())
+func (g *diskGuard) MustStop(inst *process.Instance) bool {
+	return g.isFilling(inst.Key) || inst.Caller.Family != 0 && g.isFilling(inst.Family())
 }
 
 // report applies a DiskState.
@@ -84,12 +84,12 @@ func (g *diskGuard) report(disk *record.DiskState) {
 const maxBufferedWhileFull, maxMessageWhileFull, messageOverhead = 4 << 20, 32 << 10, 512
 
 // reserveForMessage reports whether a nearly full disk can spare the room to buffer a message, and counts it if so.
-func (s *state) reserveForMessage(op *api.Publish) bool {
+func (mb *mailboxTable) reserveForMessage(op *api.Publish) bool {
 	size := int64(messageOverhead + op.SizeVT())
-	if size > maxMessageWhileFull || s.meta.BufferedWhileFull+size > maxBufferedWhileFull {
+	if size > maxMessageWhileFull || mb.meta.BufferedWhileFull+size > maxBufferedWhileFull {
 		return false
 	}
-	s.meta.BufferedWhileFull += size
+	mb.meta.BufferedWhileFull += size
 	return true
 }
 
@@ -106,9 +106,3 @@ func refuseForDisk(why string) Result {
 func (g *diskGuard) refuses(instance uint64, req *api.Request) bool {
 	return (req.GetSetVariables() != nil || req.GetSendMessage() != nil) && g.isFilling(instance)
 }
-
-// DiskNearlyFull returns what the last DiskState in the log said.
-func (s *Shard) DiskNearlyFull() bool { return s.meta.DiskNearlyFull }
-
-// DiskLow returns what the last DiskState in the log said.
-func (s *Shard) DiskLow() bool { return s.meta.DiskLow }

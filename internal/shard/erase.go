@@ -27,8 +27,7 @@ import (
 type eraser struct {
 	*state
 	instances *instanceTable
-	sweeper   *sweeper
-	sweeps    *sweepQueue
+	starts    *startTable
 	outbox    *outbox
 	holds     *holdTable
 }
@@ -36,7 +35,7 @@ type eraser struct {
 func erasedKey(instance uint64) rows.Key { return rows.In(tableErased).Key(instance) }
 
 // Erased reports whether an instance has been erased, and would otherwise still be kept.
-func (s *Shard) Erased(instance uint64) bool { return s.rows.Get(erasedKey(instance)) != nil }
+func (e *eraser) Erased(instance uint64) bool { return e.rows.Get(erasedKey(instance)) != nil }
 
 // apply answers an Erase request.
 func (e *eraser) apply(cmd *record.Command) Result {
@@ -54,7 +53,7 @@ func (e *eraser) apply(cmd *record.Command) Result {
 	case i.State == api.State_ACTIVE:
 		return refuse(api.Code_INVALID_STATE, "instance %d is active: cancel it, and then erase it", key)
 	}
-	e.rows.Put(receiptKey(key, key, id), rows.NumberValue(cmd.Fingerprint))
+	e.instances.fileReceipt(key, id, process.Receipt{Target: key, Fingerprint: cmd.Fingerprint})
 	e.causedBy(e.heldBy(hold), func() { e.erase(i, e.meta.Now+e.idLife()) })
 	return Result{Hold: hold}
 }
@@ -63,27 +62,67 @@ func (e *eraser) apply(cmd *record.Command) Result {
 // until all the chunks are deleted, because those may show further children.
 func (e *eraser) erase(i *instance, idsEnd int64) {
 	key := i.Key
-	swept := i.head.chunked > 0
+	swept := i.isChunked()
 	e.holds.add(e.cause.holds)
 	e.rows.Put(erasedKey(key), append([]byte{1}, e.encode(e.cause.record())...))
-	e.sweeper.deleteJournal(i, idsEnd)
+	e.deleteJournal(i, idsEnd)
 	if !swept {
-		e.sweeper.sweep(sweepAnnex, rows.NumberValue(key)) // Even a short journal can have left user tasks there.
+		e.clearAnnex(sweepAnnex, rows.NumberValue(key)) // Even a short journal can have left user tasks there.
 	}
 }
 
-// whileClearing runs deleteRows, which deletes a part of an instance's annex, under the cause of its erasure if there was one.
-func (e *eraser) whileClearing(instance uint64, isLast bool, deleteRows func()) {
+// deleteJournal deletes an ended instance, and keeps its request ids until idsEnd.
+func (e *eraser) deleteJournal(i *instance, idsEnd int64) {
+	key := i.Key
+	for _, child := range slices.Collect(process.Children(key, i.tail())) {
+		e.eraseChild(key, child)
+	}
+	ids := append(rows.NumberValue(key), e.starts.startRow(i)...)
+	if idsEnd <= e.meta.Passed {
+		e.clearAnnex(sweepIDs, ids)
+	} else {
+		e.starts.keepResult(i)
+		e.instances.fileReceipts(key, i.tail())
+		e.sweeps.at(idsEnd, sweepIDs, ids)
+		if i.isChunked() {
+			e.clearAnnex(sweepAnnex, rows.NumberValue(key))
+		}
+	}
+	e.instances.remove(key)
+}
+
+// clearAnnex is a sweep that deletes a part of an instance's annex, under the cause of its erasure if there was one.
+// Only one of the kind sweepIDs deletes the request ids.
+func (e *eraser) clearAnnex(kind byte, argument []byte) (deleted int) {
+	instance := rows.Number(argument)
+	found, more := e.instances.annexRows(instance, kind == sweepIDs)
 	c := e.unheld()
 	row := e.rows.Get(erasedKey(instance))
 	if len(row) > 1 {
 		c = causeOf(rows.Parse[record.Cause](row[1:]))
 	}
-	e.causedBy(c, deleteRows)
-	if isLast && len(row) > 1 {
+	e.causedBy(c, func() {
+		for _, key := range found {
+			if key[annexKindAt] == annexChild {
+				e.eraseChild(instance, keys.FromAge(key[annexKindAt+1:]))
+			}
+			for _, child := range e.instances.deleteAnnexRow(instance, key) {
+				e.eraseChild(instance, child)
+			}
+		}
+	})
+	if more {
+		e.sweeps.soon(kind, argument)
+		return len(found)
+	}
+	if len(row) > 1 {
 		e.holds.remove(c.holds)
 		e.rows.Put(erasedKey(instance), []byte{1})
 	}
+	if kind == sweepIDs {
+		e.starts.forgetStart(instance, argument[8:])
+	}
+	return len(found)
 }
 
 // forget deletes an instance's row in tableErased, and reports false if that is still in use.
@@ -93,13 +132,6 @@ func (e *eraser) forget(instance uint64) bool {
 	}
 	e.rows.Delete(erasedKey(instance))
 	return true
-}
-
-// eraseChildren sends an Erasure to each child in some steps that are being deleted.
-func (e *eraser) eraseChildren(parent uint64, steps []byte) {
-	for _, child := range slices.Collect(process.Children(parent, steps)) {
-		e.eraseChild(parent, child)
-	}
 }
 
 func (e *eraser) eraseChild(parent, child uint64) {
@@ -121,7 +153,7 @@ func (e *eraser) onErasure(m *record.Erasure) {
 	case i == nil:
 	case m.Expired:
 		if i.State.Ended() && i.EndedAt+e.meta.Settings.Retention <= e.meta.Passed {
-			e.sweeper.deleteJournal(i, i.EndedAt+e.idLife())
+			e.deleteJournal(i, i.EndedAt+e.idLife())
 		}
 	case i.State.Ended():
 		e.erase(i, i.EndedAt+e.idLife())
@@ -150,9 +182,26 @@ func (e *eraser) onQueryConfirmed(query *record.InstanceQuery, keptUntil int64) 
 	case i == nil:
 		e.sweeps.soon(sweepJournal, child) // It may have been erased meanwhile, and have left a row.
 	case keptUntil == 0:
-		e.sweeper.deleteJournal(i, i.EndedAt+e.idLife())
+		e.deleteJournal(i, i.EndedAt+e.idLife())
 	default:
 		// The pauses double, or the questions to a parent that calls for ever would grow without bound.
 		e.sweeps.at(max(keptUntil, 2*e.meta.Now-i.EndedAt), sweepJournal, child)
 	}
 }
+
+// forgetJournal deletes an ended instance, unless it is a child. Its request ids stay for what is left
+// of the dedup window. It reports false if it has to be called again.
+func (e *eraser) forgetJournal(key uint64) bool {
+	switch i := e.instances.get(key); {
+	case i == nil:
+		return e.forget(key) // It has been erased or set aside.
+	case i.Caller.Instance != 0:
+		e.askAboutParent(i)
+	default:
+		e.deleteJournal(i, i.EndedAt+e.idLife())
+	}
+	return true
+}
+
+// hasAsked reports whether a query is one that askAboutParent has sent.
+func hasAsked(query *record.InstanceQuery) bool { return query.Row[0] == tableErased }

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bytes"
 	"cmp"
 
 	"github.com/millrace-io/millrace/internal/process"
@@ -29,17 +28,45 @@ type familyTable struct {
 	*state
 	instances *instanceTable
 	holds     *holdTable
-	timers    *timerQueue
 	bindings  *bindingTable
-	dispatch  *dispatcher
+	taker     Taker
+	alarms    Alarms
 
 	// loaded has the families that the running command has used, in the order of all. They are written when it ends.
 	loaded map[uint64]*family
 	all    []*family
 	// due has those that have changed since they were last advanced.
 	due []*family
-	// workGiven is what runSoFar last returned.
+	// workGiven is what RunWork last returned.
 	workGiven int
+}
+
+// A Taker passes the inputs whose turn has come to the parts that they concern.
+type Taker interface {
+	// Take has an instance, which may be nil, take an input now. An input whose wait has gone lapses.
+	Take(*instance, *record.Input) Result
+	// TakeOrPark is Take for what has waited for its turn.
+	TakeOrPark(*record.Input)
+	// Park acknowledges an input to a suspended instance. Its journal shows the input, and its backlog keeps it.
+	Park(*instance, *record.Input) Result
+	// Decline answers an offer that has been taken out of the queue before its turn.
+	Decline(*record.Input)
+	// LastTaken returns the message that a wait which stays open took last, or zero.
+	LastTaken(instance, wait uint64) uint64
+}
+
+// Alarms keeps the rows that wake families, in the table of timers.
+type Alarms interface {
+	// SetAlarm replaces the row with some key, if any, and returns the key of the new one, if any.
+	SetAlarm(old []byte, a Alarm) []byte
+}
+
+// An Alarm says when a family is to have its next turn. The zero value says never.
+type Alarm struct {
+	Family, Definition uint64
+	At                 int64
+	// Urgent has it wait among the timers, and not among the pauses. KeepsPlace lets an earlier alarm there stand.
+	Urgent, KeepsPlace bool
 }
 
 // A family is the decoded row of one.
@@ -77,9 +104,9 @@ func (ft *familyTable) admits(i *instance, in *record.Input) bool {
 func (ft *familyTable) submit(i *instance, in *record.Input) (_ Result, isQueued bool) {
 	switch admitted := ft.admits(i, in); {
 	case awaitsResumption(i, in):
-		return ft.dispatch.park(i, in), false
+		return ft.taker.Park(i, in), false
 	case admitted:
-		return ft.dispatch.take(i, in), false
+		return ft.taker.Take(i, in), false
 	default:
 		ft.enqueue(i.Instance, in)
 		return Result{}, true
@@ -112,6 +139,9 @@ func (ft *familyTable) peek(key uint64) *family {
 
 func (ft *familyTable) add(key uint64) *family {
 	f := &family{key: key}
+	if ft.loaded == nil {
+		ft.loaded = map[uint64]*family{}
+	}
 	ft.loaded[key] = f
 	ft.all = append(ft.all, f)
 	return f
@@ -136,6 +166,9 @@ func (ft *familyTable) touch(f *family) {
 	}
 }
 
+// hasDue reports whether advanceDue has anything to do.
+func (ft *familyTable) hasDue() bool { return len(ft.due) > 0 }
+
 // advanceDue gives each family that has changed a short turn, while the batch that began at some work lasts.
 func (ft *familyTable) advanceDue(since int) {
 	for next := 0; next < len(ft.due); next++ {
@@ -157,7 +190,7 @@ func (ft *familyTable) advance(f *family, work int) {
 	f.behind = false
 	f.retryAt = 0
 	for now := began; ft.proceed(f); {
-		ft.instances.cache.release()
+		ft.instances.release()
 		ft.endRunIfDone(f)
 		before := now
 		now = ft.meter.Reading().Work
@@ -188,7 +221,7 @@ const longestTurn, urgentTurn = process.BatchWork, 2 * process.BatchWork
 func (ft *familyTable) takeTurn(key uint64, work int) {
 	f := ft.peek(key)
 	ft.touch(f)
-	ft.setAlarm(f, nil)
+	f.Alarm = ft.alarms.SetAlarm(f.Alarm, Alarm{})
 	if f.Impatient > 0 {
 		work = urgentTurn
 	}
@@ -203,38 +236,15 @@ func (ft *familyTable) giveUpAt(f *family, t int64) bool {
 	return t <= ft.meta.Passed
 }
 
-// nextAlarm returns the key of the row that is to wake a family, or nil. It is that of a timer without a wait.
-func (ft *familyTable) nextAlarm(f *family) rows.Key {
-	queue := f.Definition
-	if f.Impatient == 0 {
-		queue |= ofPauses
+func (ft *familyTable) nextAlarm(f *family) Alarm {
+	if f.Run == nil && !f.hasQueue() || f.Impatient == 0 && len(f.Paused) > 0 { // A pause has a row of its own.
+		return Alarm{}
 	}
-	at := f.retryAt
-	switch {
-	case f.Run == nil && !f.hasQueue(), f.Impatient == 0 && len(f.Paused) > 0: // A pause has a row of its own.
-		return nil
-	case f.behind && f.Alarm != nil && timerProcess(f.Alarm) == queue:
-		at = min(timerDue(f.Alarm), ft.meta.Now)
-	case f.behind:
-		at = ft.meta.Now
-	case at == 0:
-		return nil
+	a := Alarm{Family: f.key, Definition: f.Definition, At: f.retryAt, Urgent: f.Impatient > 0, KeepsPlace: f.behind}
+	if f.behind {
+		a.At = ft.meta.Now
 	}
-	return timersOf(queue).Time(at).Key(f.key).Number(0)
-}
-
-func (ft *familyTable) setAlarm(f *family, alarm rows.Key) {
-	if bytes.Equal(alarm, f.Alarm) {
-		return
-	}
-	if f.Alarm != nil {
-		ft.rows.Delete(f.Alarm)
-	}
-	if alarm != nil {
-		ft.rows.Insert(alarm, []byte{})
-		ft.timers.floors.lower(timerProcess(alarm), timerDue(alarm))
-	}
-	f.Alarm = alarm
+	return a
 }
 
 // save ends a command by writing the families that it has changed.
@@ -245,7 +255,7 @@ func (ft *familyTable) save() {
 			continue
 		}
 		ft.storeTasks(f)
-		ft.setAlarm(f, ft.nextAlarm(f))
+		f.Alarm = ft.alarms.SetAlarm(f.Alarm, ft.nextAlarm(f))
 		switch needed := f.Run != nil || f.hasQueue() || f.Unconfirmed > 0; {
 		case needed && f.stored:
 			ft.rows.Put(familyKey(f.key), ft.encode(f))

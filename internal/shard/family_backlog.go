@@ -171,15 +171,16 @@ func (ft *familyTable) resume(i *instance) {
 	}
 }
 
-// unserved returns the inputs that the journal of an instance shows as queued, as that is about to end. It also
+// Unserved implements process.Host. It returns the inputs that the journal of an instance shows as queued, as that is about to end. It also
 // opens the backlog, so that its rows go.
-func (ft *familyTable) unserved(inst *process.Instance) (inputs []*record.Input) {
+func (ft *familyTable) Unserved(inst *process.Instance) (inputs []process.Unserved) {
 	if ft.backlog(inst.Key).Bytes == 0 {
 		return nil
 	}
 	ft.rows.Scan(backlogOf(inst), backlogOf(inst).End(), func(_, value []byte) bool {
 		if in := rows.Parse[record.Input](value); in.Journalled {
-			inputs = append(inputs, in)
+			id, what, _ := describeInput(in)
+			inputs = append(inputs, process.Unserved{RequestID: id, What: what})
 		}
 		return len(inputs) < maxUnserved
 	})

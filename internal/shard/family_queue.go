@@ -187,7 +187,7 @@ func (ft *familyTable) serveOffer(f *family, offer queued) bool {
 		ft.stepAside(f, offer, blocker)
 	case blocker.isOwed() && ft.giveUpAt(f, offer.QueuedAt+offerPatience):
 		ft.drop(f, offer)
-		ft.dispatch.decline(offer.Input)
+		ft.taker.Decline(offer.Input)
 		ft.holds.remove(offer.Cause.Holds)
 	default:
 		return false
@@ -213,7 +213,7 @@ func (ft *familyTable) take(f *family, q queued, hurried bool) {
 	} else {
 		ft.drop(f, q)
 	}
-	ft.causedBy(c, func() { ft.dispatch.takeOrPark(q.Input) })
+	ft.causedBy(c, func() { ft.taker.TakeOrPark(q.Input) })
 	ft.holds.remove(c.holds)
 }
 

@@ -25,8 +25,8 @@ const (
 	maxStall = 3 * second
 )
 
-// runSoFar returns the work of the run that an instance's step belongs to.
-func (ft *familyTable) runSoFar(inst *process.Instance) int {
+// RunWork implements process.Host. It returns the work of the run that an instance's step belongs to.
+func (ft *familyTable) RunWork(inst *process.Instance) int {
 	ft.workGiven = 0
 	if f := ft.loaded[inst.Family()]; f != nil {
 		ft.workGiven = int(f.Work)
@@ -90,7 +90,7 @@ func (ft *familyTable) beginRunOf(i *instance) {
 	if f := ft.running(i.Instance); i.Pause() != nil && !slices.Contains(f.Paused, i.Key) {
 		f.Paused = append(f.Paused, i.Key)
 	}
-	ft.dispatch.repeatLookUps(i)
+	ft.repeatLookUps(i)
 }
 
 // wakeRunOf wakes the family whose run waits for an instance that can no longer be loaded, if there is one.
@@ -182,7 +182,7 @@ func (ft *familyTable) continueMember(f *family) bool {
 func (ft *familyTable) takeTask(f *family) bool {
 	task, remove := ft.firstTask(f)
 	if binding := task.Envelope.GetBinding(); binding != nil {
-		i, w := ft.dispatch.waitOf(task.Envelope)
+		i, w := ft.waitOf(task.Envelope)
 		if w == nil {
 			remove()
 			return true
@@ -203,7 +203,7 @@ func (ft *familyTable) takeTask(f *family) bool {
 		f.Turn++
 	}
 	task.At = f.Run.From
-	ft.dispatch.takeOrPark(task)
+	ft.taker.TakeOrPark(task)
 	return true
 }
 
@@ -216,4 +216,10 @@ func (ft *familyTable) endsStall(f *family) bool {
 		}
 	}
 	return f.mustStop()
+}
+
+// RunIsTooLong implements process.Host.
+func (ft *familyTable) RunIsTooLong(inst *process.Instance) bool {
+	f := ft.loaded[inst.Family()]
+	return f != nil && f.mustStop()
 }

@@ -62,8 +62,8 @@ func (ft *familyTable) isOutdated(u *unconfirmed, offer *record.Input) bool {
 	if instance, wait := instanceAndWait(u.key); instance == offer.Instance && wait == offered {
 		return true
 	}
-	taker := rows.Load[record.WaitRecord](ft.rows, waitKey(offer.Instance, offered))
-	return taker.GetTook() != 0 && taker.Took == u.Owed.Message
+	took := ft.taker.LastTaken(offer.Instance, offered)
+	return took != 0 && took == u.Owed.Message
 }
 
 // sparesOtherItems reports whether both the wait and an input that it blocks lie within an item.
@@ -207,12 +207,6 @@ func (ft *familyTable) storedBefore(m *record.Owed, at int64, in *record.Input) 
 		return keys.Block(m.Message) <= in.Block
 	}
 	return at <= came
-}
-
-// hasPassed reports whether a cause's input has gone on without regard to a wait, whose row may be nil: because it
-// was impatient, or was for another item of a multi-instance.
-func (c cause) hasPassed(u *record.Unconfirmed) bool {
-	return u != nil && (c.hurried || u.Owed == nil && causeOf(u.Cause).arrival != c.arrival)
 }
 
 // noteMissed has the journals say which message waits an input is about to pass, once for each wait.

@@ -25,14 +25,13 @@ import (
 //     They are all in its own slot, so a split never divides them.
 //  3. The receiver of an envelope replies as soon as it has stored it. If its own hold stands then, a Settle takes
 //     the envelope's place in the outbox, and the reply to that waits.
-//  4. The leader keeps a reply until the hold's name appears in Effects.Released and HoldStands is false.
+//  4. The leader keeps a reply until the hold's name appears in Effects.Released and Shard.HoldStands is false.
 //
 // The hold of a message or a signal is named by its key, and also stands while that is being delivered.
 type holdTable struct {
 	*state
-	mailboxes *mailboxTable
-	directory *signalDirectory
-	fanouts   *signalFanouts
+	// onFanoutSettled is told when a hold ends that a fan-out waits for.
+	onFanoutSettled func(fanout, hold uint64)
 
 	// loaded has the holds that the running command has used, and changed those that it has yet to write. So a hold
 	// that ends within its command costs no row.
@@ -48,6 +47,12 @@ type hold struct {
 
 // madeUp is set in the name of a hold that is not a message's or a signal's. No key has this bit.
 const madeUp = 1 << 63
+
+// isOfDelivery reports whether a hold is a message's or a signal's.
+func isOfDelivery(name uint64) bool { return name&madeUp == 0 }
+
+// holdOfStart names the hold of a request by the key that it has been given.
+func holdOfStart(key uint64) uint64 { return madeUp | key }
 
 // holdFor names the hold of a request, by what it addresses and its id.
 func holdFor(slot uint32, target uint64, id string) uint64 {
@@ -87,6 +92,9 @@ func (ht *holdTable) change(name uint64) *record.Hold {
 		row := ht.rows.Get(holdKey(name))
 		h = &hold{name: name, stored: row != nil}
 		rows.Decode(row, h)
+		if ht.loaded == nil {
+			ht.loaded = map[uint64]*hold{}
+		}
 		ht.loaded[name] = h
 	}
 	if !h.changed {
@@ -114,17 +122,8 @@ func (ht *holdTable) remove(names []uint64) {
 	}
 }
 
-// counts reports whether a hold has any part.
-func (ht *holdTable) counts(name uint64) bool { return ht.read(name).GetParts() > 0 }
-
-// HoldStands reports whether a reply still has to wait for a Result.Hold. It is for use between commits.
-// unlogged has confirmations of the hold's envelopes that are on their way into the log. They count already,
-// since their receipts stay true, and that saves the reply a commit.
-func (s *Shard) HoldStands(name uint64, unlogged ...*record.Confirmation) bool {
-	return s.holds.stands(name, unlogged)
-}
-
-func (ht *holdTable) stands(name uint64, unlogged []*record.Confirmation) bool {
+// counts reports whether a hold has any part, apart from the envelopes that some confirmations have settled.
+func (ht *holdTable) counts(name uint64, unlogged ...*record.Confirmation) bool {
 	parts := int(ht.read(name).GetParts())
 	if parts > len(unlogged) {
 		return true
@@ -134,7 +133,7 @@ func (ht *holdTable) stands(name uint64, unlogged []*record.Confirmation) bool {
 			parts--
 		}
 	}
-	return parts > 0 || name&madeUp == 0 && (ht.mailboxes.delays(name, unlogged) || ht.directory.delays(name, unlogged))
+	return parts > 0
 }
 
 // isSettled reports whether nothing is left of an envelope with some receipt, which may be nil.
@@ -167,6 +166,16 @@ func (ht *holdTable) save() {
 func (ht *holdTable) end(h *hold) {
 	ht.effects.Released = append(ht.effects.Released, h.name)
 	if h.Fanout != 0 {
-		ht.fanouts.onHoldEnded(h.Fanout, h.name)
+		ht.onFanoutSettled(h.Fanout, h.name)
 	}
+}
+
+// joinFanout has a fan-out wait for a hold that the running command has used, and reports false if there is none or it does already.
+func (ht *holdTable) joinFanout(name, fanout uint64) bool {
+	h := ht.loaded[name]
+	if h == nil || h.Fanout != 0 {
+		return false
+	}
+	h.Fanout = fanout
+	return true
 }

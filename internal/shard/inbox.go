@@ -4,21 +4,16 @@ import (
 	"cmp"
 
 	"github.com/millrace-io/millrace/internal/schema/record"
-	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// inbox passes each envelope that arrives, and each confirmation of one that was sent, to the part
-// that it concerns. It has no state: every part recognizes a repeat by its own rows.
+// A receiver passes each envelope that arrives, and each confirmation of one that was sent, to the part
+// that it concerns. It keeps nothing between commits: every part recognizes a repeat by its own rows.
 type inbox struct {
-	*state
-	instances    *instanceTable
-	keptIDs      *keptIDs
-	calls        *callTable
-	mailboxes    *mailboxTable
-	messageWaits *messageWaits
-	directory    *signalDirectory
-	signalWaits  *signalWaits
-	fanouts      *signalFanouts
+	*Shard
+	// unsettled has the local envelopes that it has received, and that may have to be sent again or be followed by a Settle.
+	unsettled []unsettledEnvelope
+	// localQuota is how many more local envelopes the current commit may receive.
+	localQuota int
 }
 
 // receive applies an envelope. cmd is the command that brought it, with the resource that its binding
@@ -27,7 +22,7 @@ func (ib *inbox) receive(m *record.Envelope, cmd *record.Command) (result Result
 	if !ib.addresseeIsCaughtUp(m) {
 		return putOff
 	}
-	c := ib.arrivedWith(m)
+	c := ib.outbox.arrivedWith(m)
 	ib.causedBy(c, func() { result = ib.passOn(m, cmd) })
 	switch {
 	case m.Settle != nil:
@@ -55,17 +50,14 @@ func (ib *inbox) passOn(m *record.Envelope, cmd *record.Command) (result Result)
 		ib.mailboxes.onStartedInstanceEnded(m)
 	case m.InstanceQuery != nil:
 		result.Receipt = ib.instances.answerQuery(m.InstanceQuery)
+		if m.InstanceQuery.Reach == nil {
+			result.Receipt.KeptUntil = max(result.Receipt.KeptUntil, ib.mailboxes.startingUntil(m.InstanceQuery.Instance))
+		}
 	case m.Interest != nil:
 		ib.directory.onInterestUpdate(m.Interest)
 		result.Receipt = ib.directory.listPast(m)
 	case m.Signal != nil:
-		result.Receipt = ib.directory.restOfSpan(m)
-		ib.fanouts.onSignal(m)
-		if ib.fanouts.open().isUnfinished(m.Signal.Key) {
-			result.Receipt = &record.Receipt{Rest: result.Receipt.GetRest(), Unfinished: true, Backlog: ib.fanouts.backlogOf(m.Signal.Name)}
-		} else if backlog := ib.fanouts.backlogOf(m.Signal.Name); backlog != nil {
-			result.Receipt = &record.Receipt{Rest: result.Receipt.GetRest(), Backlog: backlog}
-		}
+		result.Receipt = ib.directory.onSignal(m)
 	case m.BroadcastRequest != nil:
 		result = ib.directory.onBroadcastRequest(m, cmd)
 	case m.FanoutResult != nil:
@@ -79,7 +71,7 @@ func (ib *inbox) passOn(m *record.Envelope, cmd *record.Command) (result Result)
 	case m.Throw != nil:
 		result = ib.calls.onThrow(m)
 	case m.Erasure != nil:
-		ib.calls.eraser.onErasure(m.Erasure)
+		ib.eraser.onErasure(m.Erasure)
 	case m.MessageStart != nil:
 		result = ib.mailboxes.onMessageStart(m)
 	}
@@ -89,7 +81,7 @@ func (ib *inbox) passOn(m *record.Envelope, cmd *record.Command) (result Result)
 // addresseeIsCaughtUp delivers the signals that are owed to the instance which an envelope may move,
 // as far as the meter allows. It reports whether the envelope can be received now.
 func (ib *inbox) addresseeIsCaughtUp(m *record.Envelope) bool {
-	if !ib.fanouts.open().delivering() {
+	if !ib.fanouts.delivering() {
 		return true
 	}
 	var key uint64
@@ -103,9 +95,7 @@ func (ib *inbox) addresseeIsCaughtUp(m *record.Envelope) bool {
 	case m.Throw != nil:
 		key = cmp.Or(m.Throw.Orphan, m.Throw.Thrower)
 	case m.Call.GetCancelled():
-		if child := ib.rows.Get(callKey(m.Slot, m.Call.Caller)); child != nil {
-			key = rows.Number(child)
-		}
+		key = ib.calls.childOf(m)
 	}
 	if key == 0 {
 		return true
@@ -121,8 +111,8 @@ func (ib *inbox) onConfirmed(m *record.Envelope, receipt *record.Receipt) {
 		ib.messageWaits.onAnswer(m.Wait, receipt)
 	case m.BroadcastRequest != nil:
 		ib.directory.confirmThrow(m)
-	case m.InstanceQuery != nil && m.InstanceQuery.Row[0] == tableErased:
-		ib.calls.eraser.onQueryConfirmed(m.InstanceQuery, receipt.GetKeptUntil())
+	case m.InstanceQuery != nil && hasAsked(m.InstanceQuery):
+		ib.eraser.onQueryConfirmed(m.InstanceQuery, receipt.GetKeptUntil())
 	case m.InstanceQuery != nil:
 		ib.keptIDs.onQueryConfirmed(m.InstanceQuery, receipt)
 	case m.Interest != nil:

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bytes"
 	"cmp"
 
 	"github.com/millrace-io/millrace/internal/process"
@@ -120,30 +119,17 @@ func (jq *jobQueues) update(inst *process.Instance, cause process.Cause, op *api
 
 // Jobs visits the queue of a type from a place on. The shard knows nothing of leases, so this
 // includes the jobs that workers hold.
-func (s *Shard) Jobs(jobType string, from JobPlace, visit func(place JobPlace, instance uint64) bool) {
-	s.rows.Scan(jobKey(jobType, from), rows.In(tableJob).Text(jobType).End(), func(key, value []byte) bool {
+func (jq *jobQueues) Jobs(jobType string, from JobPlace, visit func(place JobPlace, instance uint64) bool) {
+	jq.rows.Scan(jobKey(jobType, from), rows.In(tableJob).Text(jobType).End(), func(key, value []byte) bool {
 		return visit(JobPlace{int64(rows.Number(key[len(key)-16:])), keys.FromAge(key[len(key)-8:])}, rows.Number(value))
 	})
 }
 
-// Job describes a queued job for a worker. It returns nil if the instance has been set aside.
-func (s *Shard) Job(instance, job uint64, fetch []string) *api.Job {
-	defer s.instances.cache.release()
-	i := s.instances.get(instance)
-	if i == nil {
-		return nil
-	}
-	described := i.Job(job, fetch)
-	described.Definition = s.Definition(i.DefinitionKey)
-	described.Variables = bytes.Clone(described.Variables)
-	return described
-}
-
 // JobTypes returns the first types that have jobs, up to a limit, at the cost of one seek for each.
-func (s *Shard) JobTypes(limit int) []string {
+func (jq *jobQueues) JobTypes(limit int) []string {
 	var types []string
 	for from := rows.In(tableJob); ; {
-		found := s.rows.FirstKeys(from, rows.In(tableJob).End(), 1)
+		found := jq.rows.FirstKeys(from, rows.In(tableJob).End(), 1)
 		if len(found) == 0 || len(types) == limit {
 			return types
 		}

@@ -33,13 +33,10 @@ import (
 // <= head.chunked <= the instance's version.
 type instanceTable struct {
 	*state
-	models    *modelTable
-	changes   *changeLog
-	calls     *callTable
-	mailboxes *mailboxTable
-	fanouts   *signalFanouts
-	families  *familyTable
-	sweeps    *sweepQueue
+	models  *modelTable
+	changes *changeLog
+	// afterStep is called with an instance after each step that has been recorded.
+	afterStep func(*instance)
 	disk      *diskGuard
 
 	cache instanceCache
@@ -73,7 +70,7 @@ const (
 	annexDeferredPath = 'd' // holder, version → variables; see deferred_paths.go
 	annexPathHolder   = 'f' // scope, element → holder
 	annexGrowth       = 'g' // → its bucket; see diskGuard
-	annexOverdue      = 'l' // rank, due time, wait; see overdueTimers
+	annexOverdue      = 'l' // rank, due time, wait; see package timers
 	annexSnapshot     = 's' // → its core
 	annexPage         = 'p' // a process.PageKey; see pageRows
 	annexAlias        = 'x' // block of keys
@@ -153,6 +150,26 @@ func (i *instance) beginRow(room []byte) {
 	i.tailAt = len(i.row)
 }
 
+// instanceKey returns the key of an instance's row.
+func instanceKey(instance uint64) rows.Key { return rows.In(tableInstance).Key(instance) }
+
+// isChunked reports whether some of the journal is in the annex.
+func (i *instance) isChunked() bool { return i.head.chunked > 0 }
+
+// begin and end enclose a log entry.
+func (it *instanceTable) begin() { it.cache.pinned = true }
+
+func (it *instanceTable) end() { it.cache.unpin() }
+
+// release ends the use of all instances; see instanceCache.release.
+func (it *instanceTable) release() { it.cache.release() }
+
+// inUse returns the instance whose step is running.
+func (it *instanceTable) inUse(inst *process.Instance) *instance { return it.cache.get(inst.Key) }
+
+// evict drops an instance from memory, as one must be whose start was refused.
+func (it *instanceTable) evict(key uint64) { it.cache.drop(key) }
+
 // get returns the instance with this key, or nil. It is valid until the cache is released.
 func (it *instanceTable) get(key uint64) *instance {
 	it.lastUsed = key
@@ -171,7 +188,7 @@ func (it *instanceTable) get(key uint64) *instance {
 // load reads an instance into the cache. Its reads are not metered, because a replica that has the
 // instance cached does not make them.
 func (it *instanceTable) load(key uint64) *instance {
-	row := it.rows.Unmetered.Get(rows.In(tableInstance).Key(key))
+	row := it.rows.Unmetered.Get(instanceKey(key))
 	if row == nil {
 		return nil
 	}
@@ -255,8 +272,7 @@ func (it *instanceTable) create(i *instance, step []byte) *instance {
 	return i
 }
 
-// record appends a step to an instance's journal. If the step ended the instance, it schedules the
-// journal's deletion, and tells the mailbox or the parent that started the instance.
+// record appends a step to an instance's journal.
 func (it *instanceTable) record(i *instance, step []byte) {
 	it.movedProcess = i.FirstDefinition()
 	first := i.head.chunked == 0 && len(i.tail()) == 0
@@ -269,23 +285,12 @@ func (it *instanceTable) record(i *instance, step []byte) {
 	row := append(append(i.row, i.bookmark...), byte(len(i.bookmark)))
 	i.row = row[:len(i.row)]
 	if first {
-		it.rows.Insert(rows.In(tableInstance).Key(i.Key), row)
+		it.rows.Insert(instanceKey(i.Key), row)
 	} else {
-		it.rows.Put(rows.In(tableInstance).Key(i.Key), row)
+		it.rows.Put(instanceKey(i.Key), row)
 	}
 	it.changes.addStep(i)
-	if i.Caller.Instance != 0 && i.HasIncident() != i.reportedIncident {
-		it.calls.reportIncidents(i)
-	}
-
-	if i.State != api.State_ACTIVE {
-		it.sweeps.at(it.meta.Now+it.meta.Settings.Retention, sweepJournal, rows.NumberValue(i.Key))
-		it.mailboxes.reportStartedInstanceEnded(i)
-		if i.Caller.Instance != 0 {
-			it.calls.childEnded(i)
-		}
-	}
-	it.families.noteStep(i)
+	it.afterStep(i)
 }
 
 // moveBookmark brings the bookmark up to date after a step. An instance that has ended gets none,
@@ -325,8 +330,13 @@ func (it *instanceTable) spill(i *instance, step []byte) {
 // those steps have left the tail.
 func (it *instanceTable) fileReceipts(instance uint64, steps []byte) {
 	for id, receipt := range process.Receipts(instance, steps) {
-		it.rows.Put(receiptKey(instance, receipt.Target, string(id)), rows.NumberValue(receipt.Fingerprint))
+		it.fileReceipt(instance, string(id), receipt)
 	}
+}
+
+// fileReceipt gives one request id a row.
+func (it *instanceTable) fileReceipt(instance uint64, requestID string, receipt process.Receipt) {
+	it.rows.Put(receiptKey(instance, receipt.Target, requestID), rows.NumberValue(receipt.Fingerprint))
 }
 
 func receiptKey(instance, target uint64, requestID string) rows.Key {
@@ -389,4 +399,37 @@ func (it *instanceTable) charge(i *instance) {
 	default:
 		it.meter.ChargeLoad(replayed + i.coreBytes)
 	}
+}
+
+// remove deletes the row of an instance. Its annex stays.
+func (it *instanceTable) remove(key uint64) {
+	it.meta.IdsOutliveJournals = true
+	it.rows.Delete(instanceKey(key))
+	it.cache.drop(key)
+	it.changes.add(Change{Instance: key}, nil)
+}
+
+// setAside moves the row of an instance to its annex without loading it, and reports whether there was one.
+func (it *instanceTable) setAside(key uint64) bool {
+	row := it.rows.Get(instanceKey(key))
+	if row == nil || !it.Slots.Contains(keys.Slot(key)) {
+		return false
+	}
+	it.rows.Insert(annex(key, annexSetAside), bytes.Clone(row))
+	it.remove(key)
+	return true
+}
+
+// rowsFrom returns the keys of the next rows of instances.
+func (it *instanceTable) rowsFrom(from rows.Key) []rows.Key {
+	return it.rows.FirstKeys(from, rows.In(tableInstance).End(), rowsPerItem)
+}
+
+// firstRow is before the rows of all instances.
+func firstRow() rows.Key { return rows.In(tableInstance) }
+
+// newTable returns a table that keeps so many bytes of instances decoded.
+func newTable(models *modelTable, changes *changeLog, cacheBytes int, afterStep func(*instance)) instanceTable {
+	s := models.state
+	return instanceTable{state: s, models: models, changes: changes, disk: &diskGuard{s}, cache: newInstanceCache(cacheBytes), afterStep: afterStep}
 }

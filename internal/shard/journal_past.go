@@ -33,7 +33,7 @@ func (k Kept) History(kind api.Search_Kind) (_ []*process.Record, ok bool) {
 func (k Kept) Explain(record *process.Record) (_ *api.EvaluatedDecision, steps int) {
 	journal, _ := k.wholeJournal() // History has read it.
 	deployed := record.Item.Decision
-	file := k.shard.models.dmnFile(deployed.RequirementsKey)
+	file := k.table.models.dmnFile(deployed.RequirementsKey)
 	outcome, err := k.Reevaluate(record, file.Decision(deployed.Id), journal)
 	rows.Check(err)
 	// Another release may have evaluated it, under other rules. The explanation would then be of another result.
@@ -51,13 +51,13 @@ func (k Kept) Explain(record *process.Record) (_ *api.EvaluatedDecision, steps i
 
 // wholeJournal returns the journal in pieces, unless it is too long to replay.
 func (k Kept) wholeJournal() (_ [][]byte, ok bool) {
-	if k.Version > maxHistoryEvents || !k.shard.instances.mayParsePast(k.stored) {
+	if k.Version > maxHistoryEvents || !k.table.mayParsePast(k.stored) {
 		return nil, false
 	}
 	var chunks [][]byte
 	room := maxHistoryBytes - len(k.stored.tail())
 	if k.stored.head.chunked > 0 {
-		k.shard.instances.chunks(k.Key, 1, func(_ uint64, steps []byte) bool {
+		k.table.chunks(k.Key, 1, func(_ uint64, steps []byte) bool {
 			chunks = append(chunks, steps)
 			room -= len(steps)
 			return room >= 0

@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
@@ -25,7 +26,8 @@ import (
 type keptIDs struct {
 	*state
 	outbox *outbox
-	sweeps *sweepQueue
+	// forgetLastTaken deletes a row that a mailbox has left to an id.
+	forgetLastTaken func(row []byte)
 }
 
 // minIDLife is far longer than a node goes on repeating one call. However short the dedup window is, those repeats must be recognized.
@@ -45,6 +47,22 @@ func keptSignalKey(slot uint32, name, id string) rows.Key {
 // keptStatusKey is the row of the status of a message that needed a receiver, whose sender's answer is made from that.
 func keptStatusKey(message uint64) rows.Key {
 	return rows.In(tableKeptID).Slot(keys.Slot(message)).Kind('k').Key(message)
+}
+
+// ofStart is the row of the instance that a message from another shard has started.
+func ofStart(slot uint32, start *record.MessageStart) rows.Key {
+	return rows.In(tableKeptID).Slot(slot).Kind('r').Key(start.Key).Number(start.Definition)
+}
+
+// keepStatus stores the last status of the message of an id that is about to be kept.
+func (ki *keptIDs) keepStatus(id *record.KeptID, status *api.MessageStatus) {
+	id.HasStatus = true
+	ki.rows.Put(keptStatusKey(id.Key), ki.encode(status))
+}
+
+// status returns what keepStatus has stored, or nil.
+func (ki *keptIDs) status(message uint64) *api.MessageStatus {
+	return rows.Load[api.MessageStatus](ki.rows, keptStatusKey(message))
 }
 
 // keep remembers the id of a request that was stored at some time, if there is still a reason to.
@@ -86,7 +104,7 @@ func (ki *keptIDs) review(row rows.Key) {
 			ki.rows.Delete(keptStatusKey(id.Key))
 		}
 		for _, lastTaken := range id.GetLastTakenRows() {
-			ki.rows.Delete(lastTaken)
+			ki.forgetLastTaken(lastTaken)
 		}
 		ki.rows.Delete(row)
 	}
@@ -132,13 +150,13 @@ func addReach(reaches []*record.Reach, r *record.Reach) []*record.Reach {
 func (it *instanceTable) answerQuery(query *record.InstanceQuery) *record.Receipt {
 	r := query.Reach
 	if r == nil {
-		return &record.Receipt{KeptUntil: max(it.keptUntil(query.Instance), it.mailboxes.startingUntil(query.Instance))}
+		return &record.Receipt{KeptUntil: it.keptUntil(query.Instance)}
 	}
 	receipt := new(record.Receipt)
 	if r.LastSlot > it.Slots.Last {
 		receipt.Rest = it.Slots.Last + 1
 	}
-	for _, key := range it.rows.FirstKeys(rows.In(tableInstance).Key(keys.New(0, r.Oldest)), rows.In(tableInstance).Key(keys.New(0, r.Newest+1)), 1) {
+	for _, key := range it.rows.FirstKeys(instanceKey(keys.New(0, r.Oldest)), instanceKey(keys.New(0, r.Newest+1)), 1) {
 		receipt.KeptUntil = it.keptUntil(keys.FromAge(key[1:]))
 	}
 	return receipt

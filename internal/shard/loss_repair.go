@@ -13,7 +13,7 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// lossRepair makes the shards agree again after an operator has let one of them go on without some of its writes.
+// The repair after a loss makes the shards agree again after an operator has let one of them go on without some of its writes.
 //
 // The problem: an envelope is sent only until it is confirmed. A shard that has gone back in time has forgotten
 // envelopes that it confirmed, and also ones that it sent, and it would hand out their keys and epochs again.
@@ -37,15 +37,6 @@ import (
 // An instance that has gone back gives the ids of its forgotten waits to new ones. So an envelope reaches a wait only
 // if that is of the right kind, and an offer only if it opened at the right time; see awaitsOffer and awaitsChild.
 // A call that meets the child of a forgotten one fails.
-type lossRepair struct {
-	*state
-	instances    *instanceTable
-	calls        *callTable
-	mailboxes    *mailboxTable
-	signalWaits  *signalWaits
-	messageWaits *messageWaits
-	sweeps       *sweepQueue
-}
 
 // These are more blocks of keys and more serials than a shard uses in days.
 const lossBlockGap, lossSerialGap = 1 << 30, 1 << 40
@@ -66,34 +57,34 @@ func (s *state) latestLoss() uint64 { return s.meta.Losses.GetLatest() }
 // directoriesInDoubt reports whether a signal's directory may lack a shard that has subscribers.
 func (s *state) directoriesInDoubt() bool { return s.latestLoss() > s.meta.Losses.GetRepaired() }
 
-// apply begins the repair of the losses that are new, and reports how far the shard is.
-func (lr *lossRepair) apply(losses *record.Losses) Result {
-	before := lr.latestLoss()
+// applyLosses begins the repair of the losses that are new, and reports how far the shard is.
+func (s *Shard) applyLosses(losses *record.Losses) Result {
+	before := s.latestLoss()
 	for _, loss := range losses.Accepted {
-		if loss.Version > lr.latestLoss() {
-			lr.note(loss)
+		if loss.Version > s.latestLoss() {
+			s.noteLoss(loss)
 		}
 	}
-	if repair := lr.meta.Losses; repair != nil {
+	if repair := s.meta.Losses; repair != nil {
 		repair.Repaired = max(repair.Repaired, losses.Repaired)
 	}
-	if lr.latestLoss() > before {
-		lr.sweeps.soon(sweepLostInterests, lr.cursor(0, rows.In(tableInterest)))
-		lr.sweeps.soon(sweepLostWaits, lr.cursor(0, rows.In(tableInstance)))
-		lr.sweeps.soon(sweepLostOffers, lr.cursor(0, rows.In(tableMailbox)))
+	if s.latestLoss() > before {
+		s.signalWaits.beginRepair()
+		s.sweeps.soon(sweepLostWaits, s.lossCursor(0, firstRow()))
+		s.mailboxes.beginRepair()
 	}
-	return Result{Receipt: &record.Receipt{LossRepair: &record.StartEventsProgress{CatalogVersion: lr.meta.Losses.GetRegistered(), LastSlot: lr.Slots.Last}}}
+	return Result{Receipt: &record.Receipt{LossRepair: &record.StartEventsProgress{CatalogVersion: s.meta.Losses.GetRegistered(), LastSlot: s.Slots.Last}}}
 }
 
-func (lr *lossRepair) note(loss *record.Loss) {
-	repair := cmp.Or(lr.meta.Losses, new(record.LossRepair))
-	lr.meta.Losses = repair
+func (s *Shard) noteLoss(loss *record.Loss) {
+	repair := cmp.Or(s.meta.Losses, new(record.LossRepair))
+	s.meta.Losses = repair
 	repair.Latest = loss.Version
 	concerned := &record.Span{First: loss.FirstSlot, Last: loss.LastSlot}
-	if loss.FirstSlot <= lr.Slots.Last && loss.LastSlot >= lr.Slots.First {
-		lr.meta.Block += lossBlockGap
-		lr.meta.Serial += lossSerialGap
-		repair.Setbacks = append(repair.Setbacks, lr.meta.LastChange)
+	if loss.FirstSlot <= s.Slots.Last && loss.LastSlot >= s.Slots.First {
+		s.meta.Block += lossBlockGap
+		s.meta.Serial += lossSerialGap
+		repair.Setbacks = append(repair.Setbacks, s.meta.LastChange)
 		// Its waits may have closed in the time that it has forgotten, and then no mailbox has them.
 		concerned = &record.Span{Last: keys.Slots - 1}
 	}
@@ -103,103 +94,103 @@ func (lr *lossRepair) note(loss *record.Loss) {
 	repair.Unannounced = concerned
 }
 
-// cursor returns the argument of a sweep that goes on at a row, and within an instance after a wait.
-func (lr *lossRepair) cursor(afterWait uint64, row rows.Key) []byte {
-	return slices.Concat(rows.NumberValue(lr.latestLoss()), rows.NumberValue(afterWait), []byte(row))
+// lossCursor returns the argument of a sweep that goes on at a row, and within an instance after a wait.
+func (s *state) lossCursor(afterWait uint64, row rows.Key) []byte {
+	return slices.Concat(rows.NumberValue(s.latestLoss()), rows.NumberValue(afterWait), []byte(row))
 }
 
-// readCursor reports false if a later loss has begun the walk anew.
-func (lr *lossRepair) readCursor(cursor []byte) (afterWait uint64, row rows.Key, current bool) {
-	return rows.Number(cursor[8:]), bytes.Clone(cursor[16:]), rows.Number(cursor) == lr.latestLoss()
+// readLossCursor reports false if a later loss has begun the walk anew.
+func (s *state) readLossCursor(cursor []byte) (afterWait uint64, row rows.Key, current bool) {
+	return rows.Number(cursor[8:]), bytes.Clone(cursor[16:]), rows.Number(cursor) == s.latestLoss()
 }
 
 // registerAgain registers some interests from a cursor on, and returns how many it has looked at. It comes back to
 // the same ones until their directories have confirmed them.
-func (lr *lossRepair) registerAgain(cursor []byte) int {
-	_, from, current := lr.readCursor(cursor)
+func (sw *signalWaits) registerAgain(cursor []byte) int {
+	_, from, current := sw.readLossCursor(cursor)
 	if !current {
 		return 0
 	}
-	found := lr.rows.FirstKeys(from, rows.In(tableInterest).End(), rowsPerItem)
+	found := sw.rows.FirstKeys(from, rows.In(tableInterest).End(), rowsPerItem)
 	confirmed := true
 	for _, key := range found {
-		confirmed = lr.registerOnce(rows.TextAt(key, 1)) && confirmed
+		confirmed = sw.registerOnce(rows.TextAt(key, 1)) && confirmed
 	}
 	switch {
 	case !confirmed:
-		lr.sweeps.at(lr.meta.Now, sweepLostInterests, lr.cursor(0, from))
+		sw.sweeps.at(sw.meta.Now, sweepLostInterests, sw.lossCursor(0, from))
 	case len(found) == rowsPerItem:
-		lr.sweeps.soon(sweepLostInterests, lr.cursor(0, rows.After(found[len(found)-1])))
+		sw.sweeps.soon(sweepLostInterests, sw.lossCursor(0, rows.After(found[len(found)-1])))
 	default:
-		lr.meta.Losses.Registered = lr.latestLoss()
+		sw.meta.Losses.Registered = sw.latestLoss()
 	}
 	return len(found)
 }
 
 // registerOnce registers an interest unless that has been done since the latest loss, and reports whether it is confirmed.
-func (lr *lossRepair) registerOnce(name string) bool {
-	interest := lr.signalWaits.interest(name)
-	if interest.RegisteredAfterLoss == lr.latestLoss() {
-		update := &record.Envelope{Slot: keys.SlotOf(lr.Salt, name), Interest: &record.InterestUpdate{Name: name, FirstSlot: lr.Slots.First}}
-		return lr.rows.Get(OutboxKey(update)) == nil
+func (sw *signalWaits) registerOnce(name string) bool {
+	interest := sw.interest(name)
+	if interest.RegisteredAfterLoss == sw.latestLoss() {
+		update := &record.Envelope{Slot: keys.SlotOf(sw.Salt, name), Interest: &record.InterestUpdate{Name: name, FirstSlot: sw.Slots.First}}
+		return sw.outbox.pending(update) == nil
 	}
-	interest.RegisteredAfterLoss = lr.latestLoss()
-	lr.signalWaits.register(name, interest, nil)
+	interest.RegisteredAfterLoss = sw.latestLoss()
+	sw.register(name, interest, nil)
 	return false
 }
 
 // announceAgain announces the message waits of some instances from a cursor on, and returns how many instances it has read.
-func (lr *lossRepair) announceAgain(cursor []byte) int {
-	afterWait, from, current := lr.readCursor(cursor)
+func (s *Shard) announceAgain(cursor []byte) int {
+	afterWait, from, current := s.readLossCursor(cursor)
 	if !current {
 		return 0
 	}
-	found := lr.rows.FirstKeys(from, rows.In(tableInstance).End(), rowsPerItem)
+	found := s.instances.rowsFrom(from)
 	for n, key := range found {
 		if !bytes.Equal(key, from) {
 			afterWait = 0
 		}
-		stoppedAt := lr.announceWaits(keys.FromAge(key[1:]), afterWait)
-		lr.instances.cache.release()
+		stoppedAt := s.announceWaits(keys.FromAge(key[1:]), afterWait)
+		s.instances.release()
 		if stoppedAt != 0 {
-			lr.sweeps.soon(sweepLostWaits, lr.cursor(stoppedAt, key))
+			s.sweeps.soon(sweepLostWaits, s.lossCursor(stoppedAt, key))
 			return n + 1
 		}
-		if n+1 == rowsPerItem || lr.meter.Exhausted() {
-			lr.sweeps.soon(sweepLostWaits, lr.cursor(0, rows.After(key)))
+		if n+1 == rowsPerItem || s.meter.Exhausted() {
+			s.sweeps.soon(sweepLostWaits, s.lossCursor(0, rows.After(key)))
 			return n + 1
 		}
 	}
-	lr.meta.Losses.Unannounced = nil
+	s.meta.Losses.Unannounced = nil
 	return len(found)
 }
 
 // announceWaits announces an instance's message waits, calls and throws that come after some wait. If the meter stops it, it returns
 // the last that it has announced.
-func (lr *lossRepair) announceWaits(key, after uint64) (stoppedAt uint64) {
-	i := lr.instances.get(key)
+func (s *Shard) announceWaits(key, after uint64) (stoppedAt uint64) {
+	i := s.instances.get(key)
 	if after == 0 && i != nil && isRunningChild(i.Instance) {
-		lr.calls.askAboutCall(i)
-		lr.calls.reportIncidents(i)
+		s.calls.askAboutCall(i)
+		s.calls.reportIncidents(i)
 	}
 	if i == nil || !i.Awaits(process.MessageWait) && !i.Awaits(process.ChildWait) && !i.Awaits(process.ParentWait) {
 		return 0
 	}
-	lost := keys.Range{First: lr.meta.Losses.Unannounced.First, Last: lr.meta.Losses.Unannounced.Last}
+	lost := keys.Range{First: s.meta.Losses.Unannounced.First, Last: s.meta.Losses.Unannounced.Last}
 	for w := range i.Waits() {
 		switch {
 		case w.ID <= after:
 			continue
-		case w.Kind == process.MessageWait && lost.Contains(keys.SlotOf(lr.Salt, w.CorrelationKey)):
-			lr.messageWaits.announceAgain(lr.messageWaits.load(i.Instance, w))
+		case w.Kind == process.MessageWait && lost.Contains(keys.SlotOf(s.Salt, w.CorrelationKey)):
+			s.messageWaits.repair(i.Instance, w)
 		case w.Kind == process.ChildWait && !w.InFamily:
-			lr.calls.askAfterLoss(i.Instance, w, lost)
+			s.calls.askAfterLoss(i.Instance, w, lost)
 		case w.Kind == process.ParentWait && (i.Caller.InItem || i.Caller.Family == 0):
-			lr.calls.throwAgain(i, w)
+			s.calls.throwAgain(i, w)
 		default:
 			continue
 		}
-		if lr.meter.Exhausted() {
+		if s.meter.Exhausted() {
 			return w.ID
 		}
 	}
@@ -220,16 +211,16 @@ func (mw *messageWaits) announceAgain(w *messageWait) {
 }
 
 // offerAgain repeats the unanswered offers of some mailboxes from a cursor on, and returns how many mailboxes it has read.
-func (lr *lossRepair) offerAgain(cursor []byte) int {
-	_, from, current := lr.readCursor(cursor)
+func (mb *mailboxTable) offerAgain(cursor []byte) int {
+	_, from, current := mb.readLossCursor(cursor)
 	if !current {
 		return 0
 	}
-	found := lr.rows.FirstKeys(from, rows.In(tableMailbox).End(), rowsPerItem)
+	found := mb.rows.FirstKeys(from, rows.In(tableMailbox).End(), rowsPerItem)
 	for n, key := range found {
-		lr.mailboxes.repeatOffers(rows.Load[record.Mailbox](lr.rows, key))
-		if n+1 == rowsPerItem || lr.meter.Exhausted() {
-			lr.sweeps.soon(sweepLostOffers, lr.cursor(0, rows.After(key)))
+		mb.repeatOffers(rows.Load[record.Mailbox](mb.rows, key))
+		if n+1 == rowsPerItem || mb.meter.Exhausted() {
+			mb.sweeps.soon(sweepLostOffers, mb.lossCursor(0, rows.After(key)))
 			return n + 1
 		}
 	}
@@ -395,8 +386,8 @@ func (ct *callTable) forgetOrphan(child uint64) {
 }
 
 // isOrphan reports whether an instance is a running child whose parent has said, since the latest loss, that it has no call for it.
-func (s *state) isOrphan(inst *process.Instance) bool {
-	return isRunningChild(inst) && bytes.Equal(s.rows.Get(annex(inst.Key, annexOrphan)), rows.NumberValue(s.latestLoss()))
+func (ct *callTable) isOrphan(inst *process.Instance) bool {
+	return isRunningChild(inst) && bytes.Equal(ct.rows.Get(annex(inst.Key, annexOrphan)), rows.NumberValue(ct.latestLoss()))
 }
 
 // willAnswer reports whether a call's child, which may be zero, has yet to end or to have that confirmed by its parent.
@@ -404,7 +395,7 @@ func (ct *callTable) willAnswer(c *record.Caller, child uint64) bool {
 	if i := ct.instances.get(child); i != nil && i.State == api.State_ACTIVE {
 		return true
 	}
-	return ct.rows.Get(OutboxKey(&record.Envelope{Slot: keys.Slot(c.Instance), Child: &record.ChildUpdate{Caller: c}})) != nil
+	return ct.outbox.pending(&record.Envelope{Slot: keys.Slot(c.Instance), Child: &record.ChildUpdate{Caller: c}}) != nil
 }
 
 // reportLostChild fails a call. A parent that has had the result meanwhile ignores that.
@@ -453,7 +444,22 @@ func (sf *signalFanouts) adopt(signal *record.Signal, seen *record.SeenSignal) {
 
 // reportAgain answers a reminder, unless the result is still to come. The count has been lost with the first answer.
 func (sf *signalFanouts) reportAgain(signal *record.Signal) {
-	if m := sf.resultEnvelope(signal, 0); !sf.open().isUnfinished(signal.Key) && sf.rows.Get(OutboxKey(m)) == nil {
+	if m := sf.resultEnvelope(signal, 0); !sf.isUnfinished(signal.Key) && sf.outbox.pending(m) == nil {
 		sf.outbox.send(m)
 	}
+}
+
+// beginRepair schedules registerAgain after a loss.
+func (sw *signalWaits) beginRepair() {
+	sw.sweeps.soon(sweepLostInterests, sw.lossCursor(0, rows.In(tableInterest)))
+}
+
+// beginRepair schedules offerAgain after a loss.
+func (mb *mailboxTable) beginRepair() {
+	mb.sweeps.soon(sweepLostOffers, mb.lossCursor(0, rows.In(tableMailbox)))
+}
+
+// repair announces an open wait again after a loss.
+func (mw *messageWaits) repair(inst *process.Instance, w *process.Wait) {
+	mw.announceAgain(mw.load(inst, w))
 }

@@ -48,7 +48,6 @@ type mailboxTable struct {
 	starts      *startTable
 	startEvents *startEventTable
 	outbox      *outbox
-	sweeps      *sweepQueue
 
 	pool mailboxPool
 	// freeingKey is set while the end of an instance lets the next message start one.
@@ -100,6 +99,9 @@ func (mb *mailboxTable) load(slot uint32, name, correlationKey, messageID string
 	mb.prolongRefusals(b, mb.meta.Now)
 	return b
 }
+
+// release ends the use of all mailboxes.
+func (mb *mailboxTable) release() { mb.pool.used = 0 }
 
 // loadFor loads the mailbox of a stored message.
 func (mb *mailboxTable) loadFor(key uint64, msg *record.Message) *mailbox {
@@ -224,13 +226,13 @@ func (mb *mailboxTable) withdraw(b *mailbox, key uint64) bool {
 // wouldStart reports whether publishing a message with a correlation key would create an instance now. It would not
 // if it is a repeat, or if each process that it can start has an instance that waits for it or that its key has started.
 func (mb *mailboxTable) wouldStart(cmd *record.Command, op *api.Publish) bool {
-	mb.pool.used = 0
+	mb.release()
 	b := mb.load(cmd.Slot, op.Name, op.CorrelationKey, "")
 	if _, known := mb.keptAnswer(cmd, op); known || mb.bufferedWithID(b, cmd.Request.RequestId) != nil {
 		return false
 	}
 	return slices.ContainsFunc(mb.startEvents.lookUp(false, op.Name), func(definition uint64) bool {
-		consumer := b.consumer(mb.models.definition(definition).ProcessId)
+		consumer := b.consumer(mb.models.Definition(definition).ProcessId)
 		return consumer.First == nil && consumer.Started == 0
 	})
 }
@@ -239,7 +241,7 @@ func (mb *mailboxTable) wouldStart(cmd *record.Command, op *api.Publish) bool {
 func (mb *mailboxTable) hasReceiver(b *mailbox, starts []uint64) bool {
 	subscribed := func(consumer *record.Consumer) bool { return consumer.First != nil }
 	free := func(definition uint64) bool {
-		return b.consumer(mb.models.definition(definition).ProcessId).Started == 0
+		return b.consumer(mb.models.Definition(definition).ProcessId).Started == 0
 	}
 	return slices.ContainsFunc(b.Consumers, subscribed) || slices.ContainsFunc(starts, free)
 }
@@ -307,7 +309,7 @@ func (mb *mailboxTable) enqueue(b *mailbox, buffered *record.BufferedMessage, ms
 	mb.addBuffered(b, buffered)
 	b.published = msg
 	for _, definition := range msg.Starts {
-		if consumer := b.consumer(mb.models.definition(definition).ProcessId); !consumer.Startable {
+		if consumer := b.consumer(mb.models.Definition(definition).ProcessId); !consumer.Startable {
 			consumer.Startable = true
 			consumer.StartCursor = b.Last - 1
 		}
@@ -508,7 +510,7 @@ func (mb *mailboxTable) causeOfStart(consumer *record.Consumer, buffered *record
 // startedBy returns the version of a process that a message can start, or nil.
 func (mb *mailboxTable) startedBy(msg *record.Message, processID string) *model {
 	for _, definition := range msg.Starts {
-		if mb.models.definition(definition).ProcessId == processID {
+		if mb.models.Definition(definition).ProcessId == processID {
 			return mb.models.process(definition)
 		}
 	}

@@ -356,8 +356,7 @@ func (mb *mailboxTable) keepID(id *record.KeptID, msg *record.Message) {
 		id.Instances = append(id.Instances, d.InstanceKey)
 	}
 	if msg.NeedsReceiver {
-		id.HasStatus = true
-		mb.rows.Put(keptStatusKey(key), mb.encode(mb.status(key, msg, mb.meta.Now)))
+		mb.keptIDs.keepStatus(id, mb.status(key, msg, mb.meta.Now))
 	}
 	mb.keptIDs.keep(keptMessageKey(keys.Slot(key), msg.Name, msg.CorrelationKey, msg.MessageId), id, msg.ExpiresAt)
 }

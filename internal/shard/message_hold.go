@@ -122,3 +122,8 @@ func (mb *mailboxTable) releasePublications(b *mailbox, consumer *record.Consume
 	})
 	consumer.HeldFrom = 0
 }
+
+// owes reports whether the wait of an update that has been received is still owed a message.
+func (mb *mailboxTable) owes(m *record.Envelope) bool {
+	return mb.receiptFor(mb.load(m.Slot, m.Wait.Name, m.Wait.CorrelationKey, ""), m.Wait) != nil
+}

@@ -16,7 +16,7 @@ import (
 // is an expression counts as waiting for every name that begins like it.
 //
 // That mailbox decides what a referred message starts, but the instances still start in the slot of the id. A
-// MessageStart takes the message there, and a row in tableKeptID recognizes its repeats.
+// MessageStart takes the message there, and a kept id recognizes its repeats.
 //
 // A deployment can change whether a repeat would be referred. So every attempt begins at the slot of
 // the id, which remembers what happened to the first.
@@ -83,7 +83,7 @@ func (mb *mailboxTable) mayOvertake(b *mailbox, consumer *record.Consumer, posit
 // onMessageStart starts the instance of a referred message, once.
 func (mb *mailboxTable) onMessageStart(m *record.Envelope) Result {
 	start := m.MessageStart
-	row := rows.In(tableKeptID).Slot(m.Slot).Kind('r').Key(start.Key).Number(start.Definition)
+	row := ofStart(m.Slot, start)
 	id := rows.Load[record.KeptID](mb.rows, row)
 	if id == nil {
 		i := mb.starts.startByMessage(m.Slot, mb.models.process(start.Definition), start.Key, start.Message)
@@ -97,7 +97,7 @@ func (mb *mailboxTable) onMessageStart(m *record.Envelope) Result {
 // onStartConfirmed completes the delivery of a referred message with the instance that it has started.
 func (mb *mailboxTable) onStartConfirmed(start *record.MessageStart, instance uint64) {
 	msg := mb.message(start.Key)
-	processID := mb.models.definition(start.Definition).ProcessId
+	processID := mb.models.Definition(start.Definition).ProcessId
 	if at := slices.IndexFunc(msg.GetDeliveries(), func(d *api.Delivery) bool { return d.ProcessId == processID }); at >= 0 {
 		msg.Deliveries[at].InstanceKey = instance
 		mb.rows.Put(rows.In(tableMessage).Key(start.Key), mb.encode(msg))

@@ -189,6 +189,6 @@ func FuzzAMessageThatExpiresWithNothingUnderWayIsNeverDelivered(f *testing.F) {
 // Nor may a wait have been passed, since its messages stay owed to the next.
 func (c *cluster) isQuiet() bool {
 	return !c.anyHasEvent("MESSAGE_MAY_HAVE_BEEN_MISSED") && !slices.ContainsFunc(c.shards, func(r *replica) bool {
-		return len(r.outbox()) > 0 || r.Backlog().Delivering || r.rows.Any(rows.In(tableFamily))
+		return len(r.outbox()) > 0 || r.Pending().Delivering || r.rows.Any(rows.In(tableFamily))
 	})
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
-	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
 // An instance that loops on one correlation key must not pay a round trip between two shards for each
@@ -64,7 +63,7 @@ func (mb *mailboxTable) offer(b *mailbox, consumer *record.Consumer, next match)
 	}
 	if mb.latestLoss() != 0 {
 		// This may replace the same offer with a longer run, which the instance may have taken.
-		replaced := rows.Load[record.Envelope](mb.rows, OutboxKey(m)).GetCause().GetHolds()
+		replaced := mb.outbox.pending(m).GetCause().GetHolds()
 		publications.holds = slices.Compact(slices.Sorted(slices.Values(append(publications.holds, replaced...))))
 	}
 	mb.outbox.sendFor(publications, m)

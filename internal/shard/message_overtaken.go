@@ -192,3 +192,6 @@ func (mb *mailboxTable) forgetLastTaken(b *mailbox, msg *record.Message) (kept [
 	}
 	return kept
 }
+
+// deleteLastTaken deletes a row that forgetLastTaken has returned.
+func (mb *mailboxTable) deleteLastTaken(row []byte) { mb.rows.Delete(row) }

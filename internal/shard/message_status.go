@@ -46,9 +46,17 @@ func (mb *mailboxTable) expiryIfSkipped(b *mailbox, msg *record.Message) (expiry
 
 // IsOnOffer reports whether an offer of a message has yet to be answered. Its publication may have been acknowledged
 // all the same, so a read of its status should wait for that answer.
-func (s *Shard) IsOnOffer(key uint64) bool {
-	msg := s.mailboxes.message(key)
-	return msg != nil && slices.ContainsFunc(s.mailboxes.loadFor(key, msg).Consumers, func(consumer *record.Consumer) bool {
+func (mb *mailboxTable) IsOnOffer(key uint64) bool {
+	msg := mb.message(key)
+	return msg != nil && slices.ContainsFunc(mb.loadFor(key, msg).Consumers, func(consumer *record.Consumer) bool {
 		return consumer.OfferedTo != nil && consumer.OfferedPosition <= msg.Position && msg.Position <= consumer.OfferedThrough
 	})
+}
+
+// describe returns the status of a message, or nil if nothing is known of it.
+func (mb *mailboxTable) describe(key uint64, now int64) *api.MessageStatus {
+	if msg := mb.message(key); msg != nil {
+		return mb.status(key, msg, now)
+	}
+	return mb.keptIDs.status(key)
 }

@@ -199,11 +199,7 @@ func isAheadOf(inst *process.Instance, other, w *process.Wait) bool {
 // message, it could claim an older message that had expired in between, and the instance would get the
 // two out of order. A departure would come too late to extend that older message.
 func (mw *messageWaits) earlierUpdates(inst *process.Instance, m *record.Envelope) (earlier []*record.SubscriptionUpdate) {
-	prefix := rows.In(tableOutbox).Slot(m.Slot).Kind(outboxSubscriptionUpdate).Number(m.Wait.Subscription.Instance)
-	visited := 0
-	mw.rows.Scan(prefix, prefix.End(), func(_, value []byte) bool {
-		var pending record.Envelope
-		rows.Decode(value, &pending)
+	visited := mw.outbox.visitUpdates(m.Slot, m.Wait.Subscription.Instance, maxEarlierUpdates, func(pending *record.Envelope) {
 		switch w := pending.Wait; {
 		case w.Name != m.Wait.Name || w.CorrelationKey != m.Wait.CorrelationKey:
 		case w.LeftAt != 0:
@@ -212,8 +208,6 @@ func (mw *messageWaits) earlierUpdates(inst *process.Instance, m *record.Envelop
 		case opens(w) && isAheadOf(inst, inst.Wait(w.Subscription.Wait), inst.Wait(m.Wait.Subscription.Wait)):
 			earlier = append(earlier, w)
 		}
-		visited++
-		return visited < maxEarlierUpdates
 	})
 	if visited == maxEarlierUpdates {
 		// The departures that were not read are unknown, and doubt goes in the messages' favour.
@@ -239,7 +233,7 @@ func (mw *messageWaits) close(inst *process.Instance, wait *process.Wait) {
 	}
 	w := mw.load(inst, wait)
 	closing := mw.update(w)
-	if u := mw.forget(w, closing.Wait); mw.cause.hasPassed(u) && closing.Wait.LeftAt != 0 {
+	if u := mw.forget(w, closing.Wait); hasPassed(mw.cause, u) && closing.Wait.LeftAt != 0 {
 		mw.rows.Put(missedKey(inst, wait), mw.encode(&record.Stay{Since: claimedSince(closing.Wait.Subscription), Until: mw.meta.Now}))
 	}
 	mw.nameSuccessor(closing, inst, wait)
@@ -303,8 +297,7 @@ func (mw *messageWaits) answerForClosedWait(o *record.Offer) {
 	answer := &record.Envelope{Slot: keys.SlotOf(mw.Salt, o.CorrelationKey), Wait: &record.SubscriptionUpdate{
 		Name: o.Name, CorrelationKey: o.CorrelationKey, ProcessId: o.ProcessId, Subscription: subscription, Closed: true,
 	}}
-	key := OutboxKey(answer)
-	switch pending := rows.Load[record.Envelope](mw.rows, key); {
+	switch pending := mw.outbox.pending(answer); {
 	case !sameWait(pending.GetWait().GetSubscription(), subscription):
 		// After a loss, a later wait may have the same id or get it. This gives the answer an outbox key of its own.
 		answer.Wait.AfterLoss = max(o.AfterLoss, mw.latestLoss())
@@ -313,7 +306,7 @@ func (mw *messageWaits) answerForClosedWait(o *record.Offer) {
 		answer.Before = pending.Before
 	default:
 		// Its instance has been set aside. This update would queue the wait again each time that it is sent.
-		mw.outbox.remove(key, pending)
+		mw.outbox.remove(OutboxKey(pending), pending)
 		mw.onAnswer(pending.Wait, nil)
 	}
 	mw.replaceCarriedOpenings(answer)
@@ -325,26 +318,36 @@ func (mw *messageWaits) answerForClosedWait(o *record.Offer) {
 func (mw *messageWaits) replaceCarriedOpenings(closing *record.Envelope) {
 	t := closing.Wait.Subscription
 	isItsOpening := func(u *record.SubscriptionUpdate) bool { return opens(u) && sameWait(u.Subscription, t) }
-	updates := rows.In(tableOutbox).Slot(closing.Slot).Kind(outboxSubscriptionUpdate).Number(t.Instance)
 	var carriers []*record.Envelope
-	visited := 0
-	mw.rows.Scan(updates, updates.End(), func(_, value []byte) bool {
-		pending := new(record.Envelope)
-		rows.Decode(value, pending)
+	mw.outbox.visitUpdates(closing.Slot, t.Instance, maxEarlierUpdates, func(pending *record.Envelope) {
 		if n := slices.IndexFunc(pending.Before, isItsOpening); n >= 0 {
 			pending.Before[n] = proto.CloneOf(closing.Wait)
 			pending.Before[n].Successor = nil // As in earlierUpdates.
 			carriers = append(carriers, pending)
 		}
-		visited++
-		return visited < maxEarlierUpdates
 	})
 	for _, m := range carriers {
-		mw.rows.Put(OutboxKey(m), mw.encode(m))
+		mw.outbox.rewrite(m)
 	}
 }
 
 // sameWait compares the times too, because an instance that has lost writes gives out its ids again.
 func sameWait(a, b *record.Subscription) bool {
 	return a != nil && b != nil && a.Instance == b.Instance && a.Wait == b.Wait && a.OpenedAt == b.OpenedAt
+}
+
+// hasPassed reports whether a cause's input has gone on without regard to a wait, whose row may be nil: because it
+// was impatient, or was for another item of a multi-instance.
+func hasPassed(c cause, u *record.Unconfirmed) bool {
+	return u != nil && (c.hurried || u.Owed == nil && causeOf(u.Cause).arrival != c.arrival)
+}
+
+// took returns the message that an open wait took last, or zero.
+func (mw *messageWaits) took(instance, wait uint64) uint64 {
+	return rows.Load[record.WaitRecord](mw.rows, waitKey(instance, wait)).GetTook()
+}
+
+// isParked reports whether the mailbox has been told that a wait is parked.
+func (mw *messageWaits) isParked(inst *process.Instance, w *process.Wait) bool {
+	return mw.load(inst, w).Parked
 }

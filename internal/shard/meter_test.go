@@ -469,7 +469,7 @@ func FuzzReadIsBounded(f *testing.F) {
 			key, _ := req.Target()
 			_, i := r.instances.owner(key)
 			require.LessOrEqual(t, int64(r.ParseWork()-parsedBefore), r.models.head(i.DefinitionKey).ParseWork, "a read parses only its own model")
-			r.instances.cache.release()
+			r.instances.release()
 			return response
 		}
 		for _, key := range instances {
@@ -490,7 +490,7 @@ func TestTheStatementsOfReadsAreBounded(t *testing.T) {
 			parsedBefore := r.ParseWork()
 			for _, key := range instances {
 				readInstance(key, func(req *api.Request) *api.Response {
-					defer r.instances.cache.release()
+					defer r.instances.release()
 					response := r.Read(req, c.now)
 					allowed += statementsPerRead + statementsPerByte*response.SizeVT()
 					return response

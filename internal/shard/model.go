@@ -37,6 +37,7 @@ import (
 type modelTable struct {
 	*state
 
+	cache *parsed.Cache
 	// heads caches what is stored about each model, apart from its source.
 	heads *lru.Cache[uint64, *record.Model]
 	// used has the models of the entry that is being applied, and is empty between entries.
@@ -135,13 +136,13 @@ func (mt *modelTable) head(key uint64) *record.Model {
 
 func (mt *modelTable) hasLogged(key uint64) bool { return mt.head(key) != nil }
 
-// definition returns a definition that the shard has logged. It parses nothing.
-func (mt *modelTable) definition(key uint64) *api.Definition { return mt.head(key).Definition }
+// Definition returns a definition that the shard has logged. It parses nothing.
+func (mt *modelTable) Definition(key uint64) *api.Definition { return mt.head(key).Definition }
 
 // process pays for a definition that the shard has logged, and returns it.
 func (mt *modelTable) process(key uint64) *model {
 	mt.pay(key)
-	return &model{mt.load(key).Process, mt.definition(key)}
+	return &model{mt.load(key).Process, mt.Definition(key)}
 }
 
 // dmnFile pays for a DMN file and returns it, or nil if the key is not that of a logged one.
@@ -207,7 +208,7 @@ func (mt *modelTable) load(key uint64) parsed.Model {
 	}
 	m, ok := mt.cached(key, head)
 	if !ok {
-		m = mt.Models.Add(parsed.ID{Key: key, Hash: head.XmlHash}, mt.parse(key, head), int(head.ParseWork/workPerByte))
+		m = mt.cache.Add(parsed.ID{Key: key, Hash: head.XmlHash}, mt.parse(key, head), int(head.ParseWork/workPerByte))
 	}
 	if mt.applying {
 		mt.used[key] = usedModel{m, use.paid}
@@ -216,7 +217,7 @@ func (mt *modelTable) load(key uint64) parsed.Model {
 }
 
 func (mt *modelTable) cached(key uint64, head *record.Model) (_ parsed.Model, ok bool) {
-	return mt.Models.Get(parsed.ID{Key: key, Hash: head.XmlHash}, int(head.ParseWork/workPerByte))
+	return mt.cache.Get(parsed.ID{Key: key, Hash: head.XmlHash}, int(head.ParseWork/workPerByte))
 }
 
 func (mt *modelTable) parse(key uint64, head *record.Model) parsed.Model {
@@ -236,14 +237,30 @@ func parseModel(head *record.Model, source []byte) (m parsed.Model, err error) {
 }
 
 // ForgetModels drops from memory the models for which unwanted reports true.
-func (s *Shard) ForgetModels(unwanted func(key uint64) bool) { s.Models.Forget(unwanted) }
+func (mt *modelTable) ForgetModels(unwanted func(key uint64) bool) { mt.cache.Forget(unwanted) }
 
 // ParseWork returns what this replica has spent on parsing models, in the meter's units. Only the difference
 // between two readings means anything, and only if no entry was applied between them.
-func (s *Shard) ParseWork() int { return s.models.parseWork }
+func (mt *modelTable) ParseWork() int { return mt.parseWork }
 
 // CachedModel is like Model, but returns nil if the process would have to be parsed.
-func (s *Shard) CachedModel(definition uint64) *bpmn.Process {
-	m, _ := s.models.cached(definition, s.models.head(definition))
+func (mt *modelTable) CachedModel(definition uint64) *bpmn.Process {
+	m, _ := mt.cached(definition, mt.head(definition))
 	return m.Process
+}
+
+// Decision returns a decision in a DMN file that the shard has logged, and the type of its logic.
+func (mt *modelTable) Decision(fileKey uint64, id string) (_ *api.Decision, logic string) {
+	file := mt.dmnFile(fileKey)
+	return file.deployed(id), file.Decision(id).Type()
+}
+
+// Model returns the process of a definition that the shard has logged.
+func (mt *modelTable) Model(definition uint64) *bpmn.Process { return mt.processOf(definition) }
+
+// newModels returns a table that parses into a cache, or into one of its own if that is nil. It stays valid when the state is reloaded.
+func newModels(s *state, cache *parsed.Cache) *modelTable {
+	mt := &modelTable{state: s, cache: cmp.Or(cache, parsed.NewCache(0)), heads: lru.New[uint64, *record.Model](headCacheBytes), used: map[uint64]usedModel{}}
+	mt.processOf = mt.lookUpProcess
+	return mt
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/millrace-io/millrace/internal/model/parsed"
 	"github.com/millrace-io/millrace/internal/process"
-	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
 // This is the part of modelTable that keeps timers and deliveries from parsing on the apply loop.
@@ -58,7 +57,7 @@ func (mt *modelTable) stopsAtInstance(key uint64) bool {
 	if !mt.ahead.leaves {
 		return false
 	}
-	definition, _ := binary.Uvarint(mt.rows.Get(rows.In(tableInstance).Key(key)))
+	definition, _ := binary.Uvarint(mt.rows.Get(instanceKey(key)))
 	return mt.stopsAt(definition)
 }
 
@@ -70,19 +69,19 @@ func (mt *modelTable) prepay(definition uint64) {
 }
 
 // CostOfParse returns the work of parsing a definition that the shard has logged.
-func (s *Shard) CostOfParse(definition uint64) int { return int(s.models.head(definition).ParseWork) }
+func (mt *modelTable) CostOfParse(definition uint64) int { return int(mt.head(definition).ParseWork) }
 
 // PrepareParse returns a function that brings such a definition into memory, and is safe on any goroutine.
 // The model stays there for as long as that function's result is kept.
-func (s *Shard) PrepareParse(definition uint64) func() parsed.Model {
-	head := s.models.head(definition)
-	if m, ok := s.models.cached(definition, head); ok {
+func (mt *modelTable) PrepareParse(definition uint64) func() parsed.Model {
+	head := mt.head(definition)
+	if m, ok := mt.cached(definition, head); ok {
 		return func() parsed.Model { return m }
 	}
-	cache := s.Models
+	cache := mt.cache
 	id := parsed.ID{Key: definition, Hash: head.XmlHash}
 	size := int(head.ParseWork / workPerByte)
-	source := bytes.Clone(s.rows.Unmetered.Get(modelRow(definition, modelSource)))
+	source := bytes.Clone(mt.rows.Unmetered.Get(modelRow(definition, modelSource)))
 	return func() parsed.Model {
 		if m, ok := cache.Get(id, size); ok {
 			return m // Another shard has parsed it meanwhile.

@@ -34,7 +34,7 @@ func TestAForgottenModelGivesItsMemoryBack(t *testing.T) {
 func TestInstancesRunWithRoomForOneModel(t *testing.T) {
 	c := newCluster(t)
 	for _, s := range c.shards {
-		s.Models = parsed.NewCache(1)
+		s.forgetAllModels()
 	}
 	c.deploy("child", "start -> end")
 	c.deploy("parent", "call: callActivity; with calledElement processId child\nstart -> call -> end")
@@ -60,7 +60,7 @@ func (c *cluster) deployLarge(processID, sketch string, work int) {
 
 // forgetAllModels leaves a replica as it is after a restart, with room for one model.
 func (r *replica) forgetAllModels() {
-	r.Models = parsed.NewCache(1)
+	r.Config.Models = parsed.NewCache(1)
 	r.restart()
 }
 
@@ -160,7 +160,7 @@ func TestBatchesLeaveCostlyModelsToTheLeaderWhateverIsCached(t *testing.T) {
 				c.deliver(m)
 			}
 		}
-		finish(&record.Work{Deliveries: 100, LeavesParsing: true}, func() bool { return r.Backlog().Delivering })
+		finish(&record.Work{Deliveries: 100, LeavesParsing: true}, func() bool { return r.Pending().Delivering })
 		c.now += 2 * hour
 		for definition := uint64(3); definition <= processes; definition += 3 {
 			finish(&record.Work{Timers: 100, Process: definition, LeavesParsing: true}, func() bool { return r.NextTimer(definition) != Never })

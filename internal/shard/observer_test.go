@@ -93,7 +93,7 @@ func (r *replica) outcome(results []Result, effects *Effects) string {
 	for _, m := range effects.Envelopes {
 		fmt.Fprintf(&text, "%x\n", marshal(m))
 	}
-	fmt.Fprintln(&text, effects.Jobs, effects.Released, effects.Cost, r.Backlog())
+	fmt.Fprintln(&text, effects.Jobs, effects.Released, effects.Cost, r.Pending())
 	if r.index%32 == 0 {
 		digest, err := r.store.Digest()()
 		require.NoError(r.t, err)

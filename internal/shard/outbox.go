@@ -1,10 +1,10 @@
 package shard
 
 import (
-	"slices"
+	"math"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -24,7 +24,7 @@ import (
 //
 //  1. The envelope is written in the same commit as its cause, and listed in Effects.Envelopes.
 //  2. The leader sends it to the owner of its slot, again and again until it has a reply.
-//  3. The receiver logs and applies it; see inbox.
+//  3. The receiver logs and applies it; see shard/receive.go.
 //  4. The sender logs a Confirmation, which deletes the row unless a newer envelope has replaced it.
 //     If a hold waits for the envelope and its consequences are not in place yet, a Settle takes its place.
 //
@@ -36,23 +36,11 @@ import (
 // never written.
 type outbox struct {
 	*state
-	instances *instanceTable
-	mailboxes *mailboxTable
-	inbox     *inbox
-	families  *familyTable
-	holds     *holdTable
+	holds *holdTable
 
 	// local holds the envelopes that the shard has sent to itself and not yet received.
 	local []*record.Envelope
-	// unsettled has those that it has received, and that may have to be sent again or be followed by a Settle.
-	unsettled []unsettledEnvelope
-	// localQuota is how many more of those the current commit may receive.
-	localQuota int
 }
-
-// localEnvelopesPerCommit ends a chain of envelopes that a shard sends to itself, as when an instance
-// loops through a deep buffer. The rest go through the outbox.
-const localEnvelopesPerCommit = 4096
 
 // The kinds of outbox row that are looked for by prefix.
 const outboxSubscriptionUpdate, outboxBroadcastRequest = 'w', 'a'
@@ -183,8 +171,8 @@ func Confirmation(m *record.Envelope, receipt *record.Receipt) *record.Confirmat
 }
 
 // confirm removes an envelope from the outbox, unless its wait is still owed a message. It ignores a confirmation
-// that is repeated, or whose envelope has been replaced.
-func (ob *outbox) confirm(c *record.Confirmation) {
+// that is repeated, or whose envelope has been replaced. tell passes the receipt to the part that sent it.
+func (ob *outbox) confirm(c *record.Confirmation, tell func(*record.Envelope, *record.Receipt)) {
 	switch row := ob.rows.Get(c.OutboxKey); {
 	case row == nil || serialOf(row) != c.Serial:
 	case c.Plain:
@@ -194,7 +182,7 @@ func (ob *outbox) confirm(c *record.Confirmation) {
 		if c.Receipt.GetOwed() == nil {
 			ob.remove(c.OutboxKey, m)
 		}
-		ob.inbox.onConfirmed(m, c.Receipt)
+		tell(m, c.Receipt)
 		ob.settleLater(m, c.Receipt.GetUnsettled())
 	}
 }
@@ -217,45 +205,79 @@ func serialOf(row []byte) uint64 {
 	return serial
 }
 
-// Outbox visits the unconfirmed envelopes for some slots, beginning after the outbox key given, if
-// any.
-func (s *Shard) Outbox(slots keys.Range, afterKey []byte, visit func(*record.Envelope) bool) {
+// visit visits the envelopes for some slots, beginning after the outbox key given, if any.
+func (ob *outbox) visit(slots keys.Range, afterKey []byte, visit func(*record.Envelope) bool) {
 	from := rows.In(tableOutbox).Slot(slots.First)
 	if afterKey != nil {
 		from = rows.After(afterKey)
 	}
-	s.rows.Scan(from, rows.In(tableOutbox).Slot(slots.Last+1), func(_, value []byte) bool {
-		return visit(s.withVariables(value))
-	})
+	ob.rows.Scan(from, rows.In(tableOutbox).Slot(slots.Last+1), func(_, value []byte) bool { return visit(rows.Parse[record.Envelope](value)) })
 }
 
-// Unconfirmed returns the envelope with an outbox key and a serial, or nil if it has been confirmed or replaced.
-func (s *Shard) Unconfirmed(key []byte, serial uint64) *record.Envelope {
-	if row := s.rows.Get(key); row != nil && serialOf(row) == serial {
-		return s.withVariables(row)
+// visitUpdates visits the first SubscriptionUpdates of an instance for one slot, and returns how many.
+func (ob *outbox) visitUpdates(slot uint32, instance uint64, limit int, visit func(*record.Envelope)) (visited int) {
+	prefix := rows.In(tableOutbox).Slot(slot).Kind(outboxSubscriptionUpdate).Number(instance)
+	ob.rows.Scan(prefix, prefix.End(), func(_, value []byte) bool {
+		visit(rows.Parse[record.Envelope](value))
+		visited++
+		return visited < limit
+	})
+	return visited
+}
+
+// hasRoomToThrow reports whether it has fewer thrown signals of a name than some number and some bytes.
+func (ob *outbox) hasRoomToThrow(name string, count, size int) bool {
+	thrown := rows.In(tableOutbox).Slot(keys.SlotOf(ob.Salt, name)).Kind(outboxBroadcastRequest).Text(name)
+	ob.rows.Scan(thrown, thrown.End(), func(_, envelope []byte) bool {
+		count--
+		size -= len(envelope)
+		return count > 0 && size > 0
+	})
+	return count > 0 && size > 0
+}
+
+// all yields every envelope to a conversion, which may change the outbox meanwhile.
+func (ob *outbox) all(yield func(*record.Envelope) bool) {
+	for _, key := range ob.rows.FirstKeys(rows.In(tableOutbox), rows.In(tableOutbox).End(), math.MaxInt) {
+		if m := rows.Load[record.Envelope](ob.rows, key); m != nil && !yield(m) {
+			return
+		}
+	}
+}
+
+// pending returns the envelope that has the outbox key of another, or nil.
+func (ob *outbox) pending(like *record.Envelope) *record.Envelope {
+	return rows.Load[record.Envelope](ob.rows, OutboxKey(like))
+}
+
+// rewrite stores a change to a pending envelope, without sending it anew.
+func (ob *outbox) rewrite(m *record.Envelope) { ob.rows.Put(OutboxKey(m), ob.encode(m)) }
+
+// unconfirmed returns the envelope with an outbox key and a serial, or nil if it has been confirmed or replaced.
+func (ob *outbox) unconfirmed(key []byte, serial uint64) *record.Envelope {
+	if row := ob.rows.Get(key); row != nil && serialOf(row) == serial {
+		return rows.Parse[record.Envelope](row)
 	}
 	return nil
 }
 
-// withVariables decodes a row of the outbox. Its message or signal is swept only once the envelope has had its effect.
-func (s *Shard) withVariables(row []byte) *record.Envelope {
-	m := rows.Parse[record.Envelope](row)
-	if m.Offer != nil {
-		m.Variables = s.mailboxes.message(m.Offer.Message).GetVariables()
-		for _, next := range m.Offer.Following {
-			m.FollowingVariables = append(m.FollowingVariables, s.mailboxes.message(next.Message).GetVariables())
-		}
-	} else if m.Signal != nil {
-		m.Variables = s.directory.broadcastRow(m.Signal.Key).GetVariables()
-	}
-	return m
-}
+// minSeenFor is the least time that a shard remembers a signal or a call, however short the dedup
+// window. No copy of an envelope is in flight for so long.
+const minSeenFor = int64(time.Hour / time.Millisecond)
 
-// fieldsOf describes an envelope for a failed assertion. It leaves out the values, because variables must not be logged.
-func fieldsOf(m *record.Envelope) (names []protoreflect.Name) {
-	for field := range m.ProtoReflect().Range {
-		names = append(names, field.Name())
+// arrivedWith returns the cause of an envelope on the shard that receives it. If the sender holds a reply for it,
+// it gets a hold here.
+func (ob *outbox) arrivedWith(m *record.Envelope) cause {
+	sent := m.Cause
+	if sent == nil {
+		return ob.unheld()
 	}
-	slices.Sort(names)
-	return names
+	c := cause{links: sent.Links, from: ob.meta.Now, late: sent.Late, arrival: ob.moment(), thrown: nameSet(sent.Thrown)}
+	if sent.Late {
+		c.from = ob.localTime(m, sent.From)
+	}
+	if len(sent.Holds) > 0 {
+		c.holds = []uint64{holdOfEnvelope(m)}
+	}
+	return c
 }

@@ -1,135 +1,79 @@
 package shard
 
-// parts lists the parts of a shard. Each owns some tables and some state in memory, and names in
-// its fields the other parts that it calls.
+// parts lists the parts of a shard, from the lowest package up. Each owns some tables and some state in memory, and names
+// in its fields the parts that it calls. It reaches a higher one only through a function or a small interface.
 type parts struct {
-	models       modelTable
+	holds        holdTable
+	outbox       outbox
+	keptIDs      keptIDs
+	models       *modelTable
+	changes      *changeLog
 	instances    instanceTable
-	disk         diskGuard
-	changes      changeLog
-	requests     instanceRequests
-	host         processHost
+	families     familyTable
+	bindings     bindingTable
+	jobs         jobQueues
 	starts       startTable
 	startEvents  startEventTable
 	conditionals conditionalStarts
-	keptIDs      keptIDs
-	schedules    scheduleTable
-	timers       timerQueue
-	jobs         jobQueues
-	decisions    decisionTasks
+	eraser       eraser
 	calls        callTable
-	bindings     bindingTable
-	mailboxes    mailboxTable
-	messageWaits messageWaits
 	directory    signalDirectory
 	signalWaits  signalWaits
 	fanouts      signalFanouts
 	retained     retainedSignals
-	outbox       outbox
-	inbox        inbox
-	families     familyTable
-	dispatch     dispatcher
-	holds        holdTable
-	sweeps       sweepQueue
-	sweeper      sweeper
-	splitRepair  splitRepair
-	lossRepair   lossRepair
-	eraser       eraser
-	suspensions  suspensions
+	mailboxes    mailboxTable
+	messageWaits messageWaits
+	timers       timerQueue
+	schedules    scheduleTable
+	requests     instanceRequests
 	batches      batchOperations
+	inbox        inbox
 }
 
-// connectParts resets every part, and gives it the others that it calls.
+// connectParts gives each part the others that it calls.
 func (s *Shard) connectParts() {
-	s.models = modelTable{state: &s.state}
-	s.instances = instanceTable{
-		state: &s.state, models: &s.models, changes: &s.changes, calls: &s.calls,
-		mailboxes: &s.mailboxes, fanouts: &s.fanouts, families: &s.families, sweeps: &s.sweeps, disk: &s.disk,
-	}
-	s.disk = diskGuard{state: &s.state}
-	s.changes = changeLog{state: &s.state, sweeps: &s.sweeps}
-	s.requests = instanceRequests{
-		state: &s.state, instances: &s.instances, jobs: &s.jobs,
-		fanouts: &s.fanouts, families: &s.families, holds: &s.holds, suspensions: &s.suspensions,
-	}
-	s.host = processHost{
-		state: &s.state, sweeps: &s.sweeps, instances: &s.instances, timers: &s.timers, jobs: &s.jobs,
-		decisions: &s.decisions, calls: &s.calls, messageWaits: &s.messageWaits, signalWaits: &s.signalWaits,
-		outbox: &s.outbox, families: &s.families,
-	}
-	s.starts = startTable{state: &s.state, models: &s.models, instances: &s.instances}
-	s.startEvents = startEventTable{state: &s.state, models: &s.models}
-	s.conditionals = conditionalStarts{
-		state: &s.state, models: &s.models, instances: &s.instances, starts: &s.starts,
-		sweeps: &s.sweeps,
-	}
-	s.keptIDs = keptIDs{state: &s.state, outbox: &s.outbox, sweeps: &s.sweeps}
-	s.schedules = scheduleTable{state: &s.state, models: &s.models, instances: &s.instances, starts: &s.starts, timers: &s.timers}
-	s.timers = timerQueue{
-		overdue: overdueTimers{state: &s.state},
-		state:   &s.state, instances: &s.instances, schedules: &s.schedules, fanouts: &s.fanouts, families: &s.families,
-	}
-	s.jobs = jobQueues{state: &s.state}
-	s.decisions = decisionTasks{state: &s.state, models: &s.models, instances: &s.instances, families: &s.families}
+	all := &s.state
+	s.sweeps = sweepQueue{state: all}
+	s.holds = holdTable{state: all, onFanoutSettled: s.fanouts.onHoldEnded}
+	s.outbox = outbox{state: all, holds: &s.holds}
+	s.keptIDs = keptIDs{state: all, outbox: &s.outbox, forgetLastTaken: s.mailboxes.deleteLastTaken}
+	s.instances = newTable(s.models, s.changes, s.Config.CacheBytes, s.afterStep)
+	s.families = familyTable{state: all, instances: &s.instances, holds: &s.holds, bindings: &s.bindings, taker: dispatcher{s}, alarms: &s.timers}
+	s.bindings = bindingTable{state: all, models: s.models, families: &s.families}
+	s.jobs = jobQueues{state: all}
+	s.starts = startTable{state: all, models: s.models, instances: &s.instances}
+	s.startEvents = startEventTable{state: all, models: s.models}
+	s.conditionals = conditionalStarts{state: all, models: s.models, instances: &s.instances, starts: &s.starts}
+	s.eraser = eraser{state: all, instances: &s.instances, starts: &s.starts, outbox: &s.outbox, holds: &s.holds}
 	s.calls = callTable{
-		state: &s.state, models: &s.models, instances: &s.instances, starts: &s.starts,
-		outbox: &s.outbox, sweeps: &s.sweeps, families: &s.families, eraser: &s.eraser,
-	}
-	s.bindings = bindingTable{state: &s.state, models: &s.models, families: &s.families, sweeps: &s.sweeps}
-	s.mailboxes = mailboxTable{
-		state: &s.state, keptIDs: &s.keptIDs, models: &s.models, instances: &s.instances, starts: &s.starts,
-		startEvents: &s.startEvents, outbox: &s.outbox, sweeps: &s.sweeps,
-	}
-	s.messageWaits = messageWaits{
-		state: &s.state, instances: &s.instances, families: &s.families, outbox: &s.outbox,
+		state: all, models: s.models, instances: &s.instances, starts: &s.starts, outbox: &s.outbox, families: &s.families,
+		eraser: &s.eraser, sampleBits: s.Config.treeSampleBits,
 	}
 	s.directory = signalDirectory{
-		state: &s.state, keptIDs: &s.keptIDs, models: &s.models, instances: &s.instances, starts: &s.starts,
-		fanouts: &s.fanouts, retained: &s.retained, outbox: &s.outbox, holds: &s.holds, sweeps: &s.sweeps,
+		state: all, keptIDs: &s.keptIDs, models: s.models, instances: &s.instances, starts: &s.starts, families: &s.families,
+		fanouts: &s.fanouts, retained: &s.retained, outbox: &s.outbox, holds: &s.holds, deliverLocal: s.inbox.deliverLocal,
 	}
-	s.signalWaits = signalWaits{
-		state: &s.state, fanouts: &s.fanouts, retained: &s.retained, families: &s.families, outbox: &s.outbox, sweeps: &s.sweeps,
-	}
+	s.signalWaits = signalWaits{state: all, fanouts: &s.fanouts, retained: &s.retained, families: &s.families, outbox: &s.outbox}
 	s.fanouts = signalFanouts{
-		state: &s.state, instances: &s.instances, signalWaits: &s.signalWaits, retained: &s.retained, families: &s.families,
-		outbox: &s.outbox, holds: &s.holds, sweeps: &s.sweeps,
+		state: all, instances: &s.instances, signalWaits: &s.signalWaits, retained: &s.retained, families: &s.families,
+		outbox: &s.outbox, holds: &s.holds,
 	}
-	s.retained = retainedSignals{state: &s.state, sweeps: &s.sweeps}
-	s.outbox = outbox{
-		state: &s.state, instances: &s.instances, mailboxes: &s.mailboxes, inbox: &s.inbox,
-		families: &s.families, holds: &s.holds,
+	s.retained = retainedSignals{state: all}
+	s.mailboxes = mailboxTable{
+		state: all, keptIDs: &s.keptIDs, models: s.models, instances: &s.instances, starts: &s.starts,
+		startEvents: &s.startEvents, outbox: &s.outbox,
 	}
-	s.inbox = inbox{
-		state: &s.state, keptIDs: &s.keptIDs, instances: &s.instances, calls: &s.calls,
-		mailboxes: &s.mailboxes, messageWaits: &s.messageWaits, directory: &s.directory, signalWaits: &s.signalWaits,
-		fanouts: &s.fanouts,
+	s.messageWaits = messageWaits{state: all, instances: &s.instances, families: &s.families, outbox: &s.outbox}
+	s.timers = timerQueue{state: all, instances: &s.instances, schedules: &s.schedules, fanouts: &s.fanouts, families: &s.families}
+	s.schedules = scheduleTable{state: all, models: s.models, instances: &s.instances, starts: &s.starts, timers: &s.timers}
+	s.requests = instanceRequests{
+		state: all, instances: &s.instances, jobs: &s.jobs, fanouts: &s.fanouts, families: &s.families, holds: &s.holds,
+		calls: &s.calls, timers: &s.timers, messageWaits: &s.messageWaits,
 	}
-	s.families = familyTable{
-		state: &s.state, instances: &s.instances, holds: &s.holds, timers: &s.timers, bindings: &s.bindings, dispatch: &s.dispatch,
-	}
-	s.dispatch = dispatcher{
-		state: &s.state, instances: &s.instances, families: &s.families, requests: &s.requests, timers: &s.timers,
-		messageWaits: &s.messageWaits, fanouts: &s.fanouts, calls: &s.calls, decisions: &s.decisions, batches: &s.batches,
-	}
-	s.holds = holdTable{state: &s.state, mailboxes: &s.mailboxes, directory: &s.directory, fanouts: &s.fanouts}
-	s.sweeps = sweepQueue{state: &s.state}
-	s.sweeper = sweeper{
-		state: &s.state, keptIDs: &s.keptIDs, instances: &s.instances, changes: &s.changes, starts: &s.starts,
-		calls: &s.calls, bindings: &s.bindings, eraser: &s.eraser, mailboxes: &s.mailboxes, directory: &s.directory, signalWaits: &s.signalWaits,
-		fanouts: &s.fanouts, sweeps: &s.sweeps, splitRepair: &s.splitRepair, lossRepair: &s.lossRepair, batches: &s.batches, conditionals: &s.conditionals,
-	}
-	s.suspensions = suspensions{state: &s.state, families: &s.families, messageWaits: &s.messageWaits, jobs: &s.jobs, timers: &s.timers}
-	s.eraser = eraser{state: &s.state, instances: &s.instances, sweeper: &s.sweeper, sweeps: &s.sweeps, outbox: &s.outbox, holds: &s.holds}
 	s.batches = batchOperations{
-		state: &s.state, shard: s, instances: &s.instances, requests: &s.requests, eraser: &s.eraser, families: &s.families,
-		fanouts: &s.fanouts, outbox: &s.outbox, sweeps: &s.sweeps,
+		state: all, newJudge: &s.Config.NewJudge, instances: &s.instances, requests: &s.requests, eraser: &s.eraser, families: &s.families,
+		fanouts: &s.fanouts, deliverLocal: s.inbox.deliverLocal,
 	}
-	s.lossRepair = lossRepair{
-		state: &s.state, instances: &s.instances, calls: &s.calls, mailboxes: &s.mailboxes,
-		signalWaits: &s.signalWaits, messageWaits: &s.messageWaits, sweeps: &s.sweeps,
-	}
-	s.splitRepair = splitRepair{
-		state: &s.state, signalWaits: &s.signalWaits, fanouts: &s.fanouts, outbox: &s.outbox,
-		sweeps: &s.sweeps,
-	}
+	s.inbox = inbox{Shard: s}
+	s.reads = reads{&s.batches, &s.bindings, s.changes, &s.eraser, &s.jobs, &s.instances, &s.mailboxes, s.models, &s.schedules, &s.startEvents, &s.timers, &s.fanouts, &s.starts}
 }

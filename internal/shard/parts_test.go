@@ -39,15 +39,16 @@ func TestSweepItemsOfOneSecondShareARowAndAreNotDueEarly(t *testing.T) {
 	require.Equal(t, 2, countRows(s, tableSweep))
 
 	s.meta.Passed = 1999
-	require.Empty(t, s.takeDue(tableSweep, &s.meta.SweepFloor, 10))
+	require.Empty(t, sweeps.takeDue(10))
 	s.meta.Passed = 2000
-	require.Len(t, s.takeDue(tableSweep, &s.meta.SweepFloor, 10), 1)
+	require.Len(t, sweeps.takeDue(10), 1)
 	require.EqualValues(t, 6000, s.meta.SweepFloor)
 }
 
 func TestTheChangeLogIsTrimmedInBatchesAndNeverPastItsEnd(t *testing.T) {
 	s := newState(t)
-	changes := changeLog{state: s, sweeps: &sweepQueue{state: s}}
+	s.sweeps = sweepQueue{state: s}
+	changes := changeLog{state: s}
 	for version := range uint64(rowsPerItem + 3) {
 		changes.add(Change{Instance: 1, Version: version + 1, Events: 1}, nil)
 		changes.save()

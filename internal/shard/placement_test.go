@@ -59,7 +59,7 @@ func (c *impatientClient) limitBudgets() {
 func (c *impatientClient) step() {
 	var moves []func()
 	for _, r := range c.shards {
-		if r.Backlog().Delivering || r.FirstTimer() <= c.now {
+		if r.Pending().Delivering || r.FirstTimer() <= c.now {
 			moves = append(moves, func() { c.commit(r, work(1, 1, 0)) })
 		}
 		for _, m := range r.outbox() {

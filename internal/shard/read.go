@@ -3,25 +3,24 @@ package shard
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
 // The bounds of a page.
 const (
-	eventsPerPage     = 1000
-	maxEventsPerPage  = 10000
-	eventBytesPerPage = 2 << 20
-	keysPerPage       = 2000
+	eventsPerPage    = 1000
+	maxEventsPerPage = 10000
+	keysPerPage      = 2000
 )
 
 // Read answers a request for what the shard holds now. It changes no row. The
 // shard's own time stands still while nothing is logged, so the caller gives it.
 func (s *Shard) Read(req *api.Request, now int64) *api.Response {
-	defer s.instances.cache.release()
+	defer s.instances.release()
 	var res api.Response
 	switch op := req.Op.(type) {
 	case *api.Request_GetInstance:
@@ -30,10 +29,7 @@ func (s *Shard) Read(req *api.Request, now int64) *api.Response {
 		}
 	case *api.Request_GetJournal:
 		if i := s.instances.get(op.GetJournal.InstanceKey); i != nil {
-			limit := min(int(op.GetJournal.Limit), maxEventsPerPage)
-			if limit == 0 {
-				limit = eventsPerPage
-			}
+			limit := min(cmp.Or(int(op.GetJournal.Limit), eventsPerPage), maxEventsPerPage)
 			events := s.instances.events(i, max(1, op.GetJournal.From), limit)
 			res.Result = &api.Response_Journal{Journal: &api.Journal{Events: events, JournalVersion: i.Version}}
 		}
@@ -42,9 +38,7 @@ func (s *Shard) Read(req *api.Request, now int64) *api.Response {
 			res.Result = &api.Response_UserTask{UserTask: task}
 		}
 	case *api.Request_GetMessage:
-		if msg := s.mailboxes.message(op.GetMessage.MessageKey); msg != nil {
-			res.Result = &api.Response_Message{Message: s.mailboxes.status(op.GetMessage.MessageKey, msg, now)}
-		} else if status := rows.Load[api.MessageStatus](s.rows, keptStatusKey(op.GetMessage.MessageKey)); status != nil {
+		if status := s.mailboxes.describe(op.GetMessage.MessageKey, now); status != nil {
 			res.Result = &api.Response_Message{Message: status}
 		}
 	case *api.Request_GetSignal:
@@ -67,27 +61,6 @@ func (s *Shard) Read(req *api.Request, now int64) *api.Response {
 	return &res
 }
 
-// IsSmallRead reports whether a read of one object is sure to be cheap. It looks at two rows at most.
-func (s *Shard) IsSmallRead(req *api.Request) bool {
-	if req.GetGetMessage() != nil || req.GetGetSignal() != nil {
-		return true
-	}
-	key, _ := req.Target()
-	row := s.rows.Get(rows.In(tableInstance).Key(keys.Head(key)))
-	if row == nil {
-		// A user task may belong to any instance, by an alias. Any other read will find nothing.
-		return req.GetGetUserTask() == nil
-	}
-	var h head
-	for _, field := range h.fields() {
-		value, n := binary.Uvarint(row)
-		*field = value
-		row = row[max(0, n):]
-	}
-	// A journal gets its first snapshot at minSnapshotSpan bytes.
-	return h.snapshot == 0 && (s.models.head(h.definition).ParseWork < SliceParseWork || s.CachedModel(h.definition) != nil)
-}
-
 // describe answers a GetInstance request.
 func (it *instanceTable) describe(i *instance, req *api.GetInstance) *api.Response {
 	inst := i.Instance
@@ -100,19 +73,9 @@ func (it *instanceTable) describe(i *instance, req *api.GetInstance) *api.Respon
 	}
 	described := inst.Describe(req.Await.GetFetchVariables()...)
 	described.Variables = bytes.Clone(described.Variables)
-	described.Summary.Definition = it.models.definition(inst.DefinitionKey)
+	described.Summary.Definition = it.models.Definition(inst.DefinitionKey)
 	return &api.Response{Result: &api.Response_Instance{Instance: described}}
 }
-
-// Active reports whether an instance is kept and has not ended.
-func (s *Shard) Active(key uint64) bool {
-	defer s.instances.cache.release()
-	i := s.instances.get(key)
-	return i != nil && i.State == api.State_ACTIVE
-}
-
-// Definition returns a definition that the shard has logged.
-func (s *Shard) Definition(key uint64) *api.Definition { return s.models.definition(key) }
 
 // events returns a page of an instance's journal, from a version on.
 func (it *instanceTable) events(i *instance, from uint64, limit int) []*api.Event {
@@ -146,5 +109,77 @@ func (it *instanceTable) events(i *instance, from uint64, limit int) []*api.Even
 // kept reports whether an instance that has a start row is still stored. The row
 // can outlast it, but only once some journal has been deleted.
 func (it *instanceTable) kept(key uint64) bool {
-	return !it.meta.IdsOutliveJournals || it.rows.Get(rows.In(tableInstance).Key(key)) != nil
+	return !it.meta.IdsOutliveJournals || it.rows.Get(instanceKey(key)) != nil
+}
+
+// LoadedBytes counts the bytes that have been read from the store. Only the difference between two
+// readings means anything, and only if no entry was applied between them.
+func (s *Shard) LoadedBytes() int { return s.meter.Reading().Loaded }
+
+// DiskNearlyFull returns what the last DiskState in the log said.
+func (s *Shard) DiskNearlyFull() bool { return s.meta.DiskNearlyFull }
+
+// DiskLow returns what the last DiskState in the log said.
+func (s *Shard) DiskLow() bool { return s.meta.DiskLow }
+
+// Time returns the latest timestamp that the shard has applied, in Unix milliseconds. It never goes back.
+func (s *Shard) Time() int64 { return s.meta.Now }
+
+// FirstAnswer returns what a repeat of a start would be told, or NOT_FOUND if no start with its request
+// id is stored. It writes nothing, and is for use between commits. The command must name its process by id.
+//
+// UNKNOWN says that the command would create no instance, and has to be logged to get its answer. For a message
+// with a correlation key, that and NOT_FOUND are the only answers.
+func (s *Shard) FirstAnswer(cmd *record.Command) Result {
+	defer s.instances.release()
+	if publish := cmd.Request.GetPublish(); publish != nil {
+		if s.mailboxes.wouldStart(cmd, publish) {
+			return Result{Code: api.Code_NOT_FOUND}
+		}
+		return refuse(api.Code_UNKNOWN, "this message starts no instance")
+	}
+	result := s.starts.firstAnswer(cmd)
+	if result.Hold != 0 && s.HoldStands(result.Hold) {
+		return refuse(api.Code_UNKNOWN, "this start is stored, but the waits that it leads to are not open yet: repeat it with the same request id")
+	}
+	return result
+}
+
+// Passed returns the latest time that has surely come, by the entries applied so far.
+func (s *Shard) Passed() int64 { return s.meta.Passed }
+
+// Now returns the latest time that may have come.
+func (s *Shard) Now() int64 { return s.meta.Now }
+
+// Settings returns the settings last logged.
+func (s *Shard) Settings() *record.Settings { return s.meta.Settings }
+
+// Outbox visits the unconfirmed envelopes for some slots, beginning after the outbox key given, if any.
+func (s *Shard) Outbox(slots keys.Range, afterKey []byte, visit func(*record.Envelope) bool) {
+	s.outbox.visit(slots, afterKey, func(m *record.Envelope) bool { return visit(s.withVariables(m)) })
+}
+
+// Unconfirmed returns the envelope with an outbox key and a serial, or nil if it has been confirmed or replaced.
+func (s *Shard) Unconfirmed(key []byte, serial uint64) *record.Envelope {
+	return s.withVariables(s.outbox.unconfirmed(key, serial))
+}
+
+// withVariables completes an envelope from the outbox, or nil. Its message or signal is swept only once the envelope has had its effect.
+func (s *Shard) withVariables(m *record.Envelope) *record.Envelope {
+	if m.GetOffer() != nil {
+		m.Variables = s.mailboxes.message(m.Offer.Message).GetVariables()
+		for _, next := range m.Offer.Following {
+			m.FollowingVariables = append(m.FollowingVariables, s.mailboxes.message(next.Message).GetVariables())
+		}
+	} else if m.GetSignal() != nil {
+		m.Variables = s.directory.broadcastRow(m.Signal.Key).GetVariables()
+	}
+	return m
+}
+
+// HoldStands reports whether a reply still has to wait for a Result.Hold. It is for use between commits.
+// unlogged has confirmations of the hold's envelopes that are on their way into the log. They count already,
+// since their receipts stay true, and that saves the reply a commit.
+func (s *Shard) HoldStands(name uint64, unlogged ...*record.Confirmation) bool {
+	return s.holds.counts(name, unlogged...) || isOfDelivery(name) && (s.mailboxes.delays(name, unlogged) || s.directory.delays(name, unlogged))
 }

@@ -17,12 +17,14 @@ import (
 // is in its family's queue, its hold has the fingerprint instead.
 type instanceRequests struct {
 	*state
-	instances   *instanceTable
-	jobs        *jobQueues
-	fanouts     *signalFanouts
-	families    *familyTable
-	holds       *holdTable
-	suspensions *suspensions
+	instances    *instanceTable
+	jobs         *jobQueues
+	calls        *callTable
+	timers       *timerQueue
+	messageWaits *messageWaits
+	fanouts      *signalFanouts
+	families     *familyTable
+	holds        *holdTable
 }
 
 var growsTooQuickly = refuseForDisk("and this instance's journal has been growing quickly")
@@ -101,12 +103,12 @@ func (ir *instanceRequests) take(i *instance, cmd *record.Command) Result {
 		return notFound(noun, target)
 	}
 	_, exists := i.PathOfKey(target)
-	if exists && i.Suspended() && !isRepair(req) && (i.Running() || ir.suspensions.hasInputsAhead(i)) {
+	if exists && i.Suspended() && !isRepair(req) && (i.Running() || ir.hasInputsAhead(i)) {
 		return refuse(api.Code_INVALID_STATE, "instance %d is suspended, and has earlier inputs to take first: resume it, and try again", i.Key)
 	}
-	isEarly := req.GetSetVariables() != nil && i.ShownState() == api.State_SUSPENDED && ir.suspensions.hasInputsAhead(i)
+	isEarly := req.GetSetVariables() != nil && i.ShownState() == api.State_SUSPENDED && ir.hasInputsAhead(i)
 	if isEarly && exists && i.Watches(req.GetSetVariables().Variables) { // The condition's event must not pass earlier inputs.
-		return ir.families.dispatch.park(i, &record.Input{Request: cmd, At: ir.meta.Now, Block: ir.meta.Block})
+		return ir.families.taker.Park(i, &record.Input{Request: cmd, At: ir.meta.Now, Block: ir.meta.Block})
 	}
 	if isEarly && !ir.canPark(i, req.SizeVT()) {
 		return noRoomToPark(i)
@@ -116,7 +118,7 @@ func (ir *instanceRequests) take(i *instance, cmd *record.Command) Result {
 		return Result{Code: refusal.Code, Detail: refusal.Detail}
 	}
 	if req.GetSuspend() != nil {
-		ir.suspensions.apply(i)
+		ir.applySuspension(i)
 	}
 	if isEarly {
 		ir.families.collect(i.Instance, &record.Input{Written: req.GetSetVariables(), At: ir.meta.Now, Block: ir.meta.Block, Cause: ir.unheld().record()})
@@ -220,7 +222,7 @@ func (ir *instanceRequests) run(inst *process.Instance, req *api.Request, cause 
 	case *api.Request_ActivateAdHoc:
 		return ir.runner.ActivateAdHoc(inst, cause, op.ActivateAdHoc)
 	case *api.Request_Cancel:
-		if ir.isOrphan(inst) {
+		if ir.calls.isOrphan(inst) {
 			return ir.runner.Terminate(inst, cause, op.Cancel.SkipListeners), nil
 		}
 		return ir.runner.Cancel(inst, cause, op.Cancel)

@@ -47,24 +47,22 @@ func isScheduleTimer(key uint64) bool { return key == keys.New(keys.Slot(key), 0
 
 // Outdates reports whether a schedule from the catalog should replace the one that this shard has.
 // Nodes learn of deployments at different times, so a new leader may know less than the last.
-func (s *Shard) Outdates(order *record.Schedule) bool { return s.schedules.outdates(order) }
-
-func (sc *scheduleTable) outdates(order *record.Schedule) bool {
+func (sc *scheduleTable) Outdates(order *record.Schedule) bool {
 	known := rows.Load[record.Schedule](sc.rows, sc.scheduleKey(order.ProcessId))
 	return order.CatalogVersion > known.GetCatalogVersion() && order.Definition != known.GetDefinition()
 }
 
 // EndUnlistedSchedules returns an empty schedule for each of the shard's that a version of the catalog does not list.
 // That version is either too old to outdate the schedule, or the catalog has lost the schedule's deployment.
-func (s *Shard) EndUnlistedSchedules(listed []*record.Schedule, version uint64) (orders []*record.Schedule) {
+func (sc *scheduleTable) EndUnlistedSchedules(listed []*record.Schedule, version uint64) (orders []*record.Schedule) {
 	isListed := map[string]bool{}
 	for _, schedule := range listed {
 		isListed[schedule.ProcessId] = true
 	}
 	table := rows.In(tableSchedule)
-	s.rows.Scan(table, table.End(), func(_, value []byte) bool {
+	sc.rows.Scan(table, table.End(), func(_, value []byte) bool {
 		id := rows.Parse[record.Schedule](value).ProcessId
-		if !isListed[id] && s.Slots.Contains(keys.SlotOf(s.Salt, id)) {
+		if !isListed[id] && sc.Slots.Contains(keys.SlotOf(sc.Salt, id)) {
 			orders = append(orders, &record.Schedule{ProcessId: id, CatalogVersion: version})
 		}
 		return true
@@ -75,7 +73,7 @@ func (s *Shard) EndUnlistedSchedules(listed []*record.Schedule, version uint64) 
 // reschedule replaces a process's schedule with that of its latest definition, unless the order is
 // out of date.
 func (sc *scheduleTable) reschedule(order *record.Schedule) {
-	if !sc.Slots.Contains(keys.SlotOf(sc.Salt, order.ProcessId)) || !sc.outdates(order) {
+	if !sc.Slots.Contains(keys.SlotOf(sc.Salt, order.ProcessId)) || !sc.Outdates(order) {
 		return
 	}
 	replaced := rows.Load[record.Schedule](sc.rows, sc.scheduleKey(order.ProcessId))
@@ -147,5 +145,5 @@ func (sc *scheduleTable) fire(timer rows.Key, definition uint64) {
 // stays due.
 func (sc *scheduleTable) postpone(timer rows.Key, definition uint64) {
 	sc.rows.Delete(timer)
-	sc.save(rows.Load[record.Schedule](sc.rows, sc.scheduleKey(sc.models.definition(definition).ProcessId)), sc.meta.Passed+second)
+	sc.save(rows.Load[record.Schedule](sc.rows, sc.scheduleKey(sc.models.Definition(definition).ProcessId)), sc.meta.Passed+second)
 }

@@ -7,10 +7,10 @@ import (
 )
 
 // NextTimerStarts returns when each of the shard's timer start events is next due.
-func (s *Shard) NextTimerStarts() (due []int64) {
+func (sc *scheduleTable) NextTimerStarts() (due []int64) {
 	table := rows.In(tableSchedule)
-	s.rows.Unmetered.Scan(table, table.End(), func(_, value []byte) bool {
-		if schedule := rows.Parse[record.Schedule](value); s.Slots.Contains(keys.SlotOf(s.Salt, schedule.ProcessId)) {
+	sc.rows.Unmetered.Scan(table, table.End(), func(_, value []byte) bool {
+		if schedule := rows.Parse[record.Schedule](value); sc.Slots.Contains(keys.SlotOf(sc.Salt, schedule.ProcessId)) {
 			for _, timer := range schedule.Timers {
 				due = append(due, timer.DueAt)
 			}

@@ -1,13 +1,11 @@
 package shard
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
@@ -69,15 +67,7 @@ func (s *Shard) setAside(order *record.SetAside) {
 		list := append(s.meta.SetAside, order.Command)
 		s.meta.SetAside = list[max(0, len(list)-maxSetAsideCommands):]
 	}
-	key := order.Instance
-	row := s.rows.Get(rows.In(tableInstance).Key(key))
-	if row == nil || !s.Slots.Contains(keys.Slot(key)) {
-		return
+	if s.instances.setAside(order.Instance) {
+		s.families.wakeRunOf(order.Instance)
 	}
-	s.rows.Insert(annex(key, annexSetAside), bytes.Clone(row))
-	s.rows.Delete(rows.In(tableInstance).Key(key))
-	s.instances.cache.drop(key)
-	s.meta.IdsOutliveJournals = true
-	s.changes.add(Change{Instance: key}, nil)
-	s.families.wakeRunOf(key)
 }

@@ -6,29 +6,28 @@
 // there is something to do. Each log entry is one commit: a call of Begin, a call of Apply for each
 // command, and a call of Commit.
 //
-// Shard itself only routes commands and answers reads. The work is done by the types listed in
-// parts.go, and the comment on each explains its protocol. To follow a command, begin here:
+// Shard itself only routes commands and answers reads. The work is done by the packages below it, which
+// parts.go connects. The comment on each part explains its protocol. To follow a command, begin here:
 //
-//   - A start: startTable.start, then instanceTable.record, which stores the step. While the step
+//   - A start: starts.Table.Start, then instances.Table.Record, which stores the step. While the step
 //     runs, processHost is told of each wait that opens.
-//   - A job's completion, or any other request to an instance: instanceRequests.apply, then
-//     familyTable.submit, which is the entrance for every input. holdTable says when the reply leaves.
-//   - A timer: timerQueue.set, and later timerQueue.fireDue.
-//   - A message: mailboxTable.publish, then messageWaits.onOffer on the shard of the instance.
-//   - A signal: signalDirectory.broadcast, then signalFanouts.onSignal on each shard with
-//     subscribers.
-//   - A batch operation: batchOperations.update, then batchOperations.applySlice.
-//   - Anything between two shards: outbox.send, then inbox.receive.
+//   - A job's completion, or any other request to an instance: requests.Handler.Apply, then
+//     families.Table.Submit, which is the entrance for every input. outbox.Holds says when the reply leaves.
+//   - A timer: timers.Queues.Set, and later timers.Queues.RunBatch.
+//   - A message: messages.Mailboxes.Publish, then messages.Waits.OnOffer on the shard of the instance.
+//   - A signal: signals.Directory.Send, then signals.Directory.OnSignal on each shard with subscribers.
+//   - A batch operation: batches.Operations.Update, then batches.Operations.ApplySlice.
+//   - Anything between two shards: outbox.Outbox.Send, then receiver.receive.
 package shard
 
 import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/model/parsed"
-	"github.com/millrace-io/millrace/internal/platform/lru"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
@@ -134,13 +133,20 @@ func (e *Effects) OutcomeOf(result Result) Result {
 type Shard struct {
 	state
 	parts
+	reads
+	Config Config
 	// running is the command that is being applied, which Suspect reports.
 	running *record.Command
 }
 
 // state is what all the parts of a shard share.
 type state struct {
-	Config
+	// These are as in shard.Config.
+	Slots         keys.Range
+	Salt          keys.Salt
+	ClockMayStand bool
+
+	sweeps sweepQueue
 	// cause is that of the steps that are running. Each command begins with an unheld one.
 	cause cause
 	// postponing is set while a step is to leave its tasks for later; see stepAfterEvent.
@@ -167,38 +173,28 @@ type state struct {
 
 // Open returns the shard that a store holds. An empty store is a new shard.
 func Open(stored *store.Store, config Config) (*Shard, error) {
-	s := &Shard{state: state{Config: config, rows: &rows.Store{Unmetered: stored}}}
-	s.Models = cmp.Or(config.Models, parsed.NewCache(0))
-	s.models.heads = lru.New[uint64, *record.Model](headCacheBytes)
+	s := &Shard{Config: config, state: state{rows: &rows.Store{Unmetered: stored}}}
+	s.models = newModels(&s.state, config.Models)
+	s.changes = &changeLog{state: &s.state}
 	return s, s.load()
 }
 
 // Reload must be called after rows were written from outside, as by a write set or a snapshot.
 // It drops all state in memory except the listener and the models, which never change.
 func (s *Shard) Reload() {
-	models := s.models
-	listener := s.changes.listener
-	*s = Shard{state: state{Config: s.Config, rows: s.rows}}
+	config := s.Config
+	*s = Shard{Config: config, state: state{Slots: config.Slots, Salt: config.Salt, ClockMayStand: config.ClockMayStand, rows: s.rows}, parts: parts{models: s.models, changes: s.changes}}
 	s.connectParts()
-	s.models.heads = models.heads
-	s.models.used = map[uint64]usedModel{}
-	s.models.processOf = s.models.lookUpProcess
-	s.changes.listener = listener
-	s.families.loaded = map[uint64]*family{}
-	s.holds.loaded = map[uint64]*hold{}
-	s.instances.cache = newInstanceCache(s.CacheBytes)
-	s.signalWaits.interests = map[string]*record.Interest{}
-
 	s.meta = rows.Parse[record.Meta](s.rows.Unmetered.Get(rows.In(tableMeta)))
 	if s.meta == nil {
 		s.meta = &record.Meta{Format: format, Settings: &record.Settings{}, SweepFloor: Never, Width: s.width()}
 	}
-	if s.meta.Generation != s.Generation {
+	if s.meta.Generation != config.Generation {
 		// The rows may be from a cluster that was restored itself, and backed up before it had stored its own gap.
-		s.meta.Block += uint64(s.Generation-s.meta.Generation)*restoreGap + s.Cluster%(restoreGap/2)
-		s.meta.Generation = s.Generation
+		s.meta.Block += uint64(config.Generation-s.meta.Generation)*restoreGap + config.Cluster%(restoreGap/2)
+		s.meta.Generation = config.Generation
 	}
-	s.runner = process.NewRunner(&s.host)
+	s.runner = process.NewRunner(&processHost{s, &s.instances, s.instances.disk, &s.families, &s.calls, &s.directory})
 	s.meter = rows.NewMeter(s.runner, Budget)
 	s.rows.Meter = s.meter
 }
@@ -209,16 +205,15 @@ func (s *Shard) Reload() {
 func (s *Shard) Begin(earliest, latest int64) {
 	s.applying = true
 	s.meter.BeginEntry()
-	s.instances.cache.pinned = true
+	s.instances.begin()
 	s.meta.Passed = max(s.meta.Passed, earliest)
 	s.meta.Now = max(s.meta.Now, latest)
 	s.effects = Effects{Envelopes: s.effects.Envelopes[:0], Jobs: s.effects.Jobs[:0], Released: s.effects.Released[:0], Booked: s.effects.Booked[:0], Usage: s.effects.Usage[:0]}
 	s.cause = s.unheld()
-	s.outbox.localQuota = localEnvelopesPerCommit
+	s.inbox.localQuota = localEnvelopesPerCommit
 	s.forgiveStepDebts()
-	if s.splitRepair.needed() {
-		s.splitRepair.begin()
-		s.finishCommand()
+	if s.hasSplit() {
+		s.repairAfterSplit()
 	}
 }
 
@@ -253,7 +248,7 @@ func (s *Shard) execute(cmd *record.Command) Result {
 			return Result{NeedsModel: key}
 		}
 	}
-	s.mailboxes.pool.used = 0
+	s.mailboxes.release()
 	var result Result
 	switch {
 	case cmd.Request != nil:
@@ -284,11 +279,11 @@ func (s *Shard) execute(cmd *record.Command) Result {
 	case cmd.SetAside != nil:
 		s.setAside(cmd.SetAside)
 	case cmd.Disk != nil:
-		s.disk.report(cmd.Disk)
+		s.instances.disk.report(cmd.Disk)
 	case cmd.Settings != nil || cmd.Losses != nil:
 		s.meta.Settings = cmp.Or(cmd.Settings, s.meta.Settings)
 		if cmd.Losses != nil {
-			result = s.lossRepair.apply(cmd.Losses)
+			result = s.applyLosses(cmd.Losses)
 		}
 	default:
 		for _, c := range cmd.Confirmations {
@@ -296,7 +291,7 @@ func (s *Shard) execute(cmd *record.Command) Result {
 				result = putOff
 				break
 			}
-			s.outbox.confirm(c)
+			s.outbox.confirm(c, s.inbox.onConfirmed)
 		}
 	}
 	s.finishCommand()
@@ -321,20 +316,20 @@ func (s *Shard) receive(cmd *record.Command) Result {
 // finishCommand does what a command has led to on this shard, and writes what was kept in memory meanwhile.
 func (s *Shard) finishCommand() {
 	s.cause = s.unheld()
-	s.outbox.finishLocal()
+	s.inbox.finishLocal()
 	s.families.save()
-	s.instances.cache.release()
+	s.instances.release()
 }
 
 // completed adds to the result of a command what is known only at its end.
 func (s *Shard) completed(cmd *record.Command, result Result) Result {
 	if result.Receipt.GetUnfinished() {
-		result.Receipt.Unfinished = s.fanouts.open().isUnfinished(cmd.Envelope.Signal.Key)
+		result.Receipt.Unfinished = s.fanouts.isUnfinished(cmd.Envelope.Signal.Key)
 	}
 	switch {
 	case result.Hold == 0:
 	case cmd.Envelope != nil && cmd.Envelope.Settle == nil:
-		if s.holds.stands(result.Hold, nil) {
+		if s.HoldStands(result.Hold) {
 			result.Receipt = cmp.Or(result.Receipt, new(record.Receipt))
 			result.Receipt.Unsettled = result.Hold
 		}
@@ -353,7 +348,7 @@ func (s *Shard) work(batch *record.Work) (result Result) {
 		s.models.prepay(batch.Parsed)
 	}
 	result.Unparsed = s.models.leavingParsing(batch.LeavesParsing, func() { s.runTimersAndDeliveries(batch) })
-	s.sweeper.runBatch(int(batch.Sweeps))
+	s.sweeps.runBatch(int(batch.Sweeps), s.sweep)
 	for n := earlier; n < len(s.effects.Jobs); n++ {
 		s.effects.Jobs[n].Batch = batch
 	}
@@ -399,7 +394,7 @@ func (s *Shard) Commit() *Effects {
 	s.effects.Tally.Events = s.runner.TakeTally()
 	s.effects.Tally.Envelopes = uint64(len(s.effects.Envelopes))
 	s.effects.Cost = s.meter.EntryCost()
-	s.instances.cache.unpin()
+	s.instances.end()
 	s.applying = false
 	return &s.effects
 }
@@ -423,35 +418,17 @@ func (s *Shard) request(cmd *record.Command) Result {
 	}
 }
 
-// Passed returns the latest time that has surely come, by the entries applied so far.
-func (s *Shard) Passed() int64 { return s.meta.Passed }
-
-// Now returns the latest time that may have come.
-func (s *Shard) Now() int64 { return s.meta.Now }
-
-// FirstTimer returns a time before which no timer of any process is due, nor the end of any pause, or Never.
-func (s *Shard) FirstTimer() int64 {
-	first := int64(Never)
-	for _, q := range s.TimerQueues() {
-		first = min(first, q.Next)
-	}
-	return first
-}
-
-// Settings returns the settings last logged.
-func (s *Shard) Settings() *record.Settings { return s.meta.Settings }
-
-// Backlog says when the shard next needs a Work command, apart from its timers.
-type Backlog struct {
+// Pending says when the shard next needs a Work command, apart from its timers.
+type Pending struct {
 	// NextSweep is a lower bound, or Never.
 	NextSweep int64
 	// Delivering says that there is work to do at once: a fan-out, or the repair that follows a split.
 	Delivering bool
 }
 
-// Backlog reports what is waiting to be done.
-func (s *Shard) Backlog() Backlog {
-	return Backlog{s.meta.SweepFloor, s.fanouts.open().delivering() || s.splitRepair.needed()}
+// Pending reports what is waiting to be done.
+func (s *Shard) Pending() Pending {
+	return Pending{s.meta.SweepFloor, s.fanouts.delivering() || s.hasSplit()}
 }
 
 // newKey returns the first key of a new block of keys in a slot.
@@ -484,3 +461,6 @@ func (s *state) encode(m rows.Message) []byte {
 	rows.Check(err)
 	return s.encoded
 }
+
+// second is in the log's unit of time.
+const second = int64(time.Second / time.Millisecond)

@@ -39,10 +39,12 @@ type signalDirectory struct {
 	keptIDs   *keptIDs
 	starts    *startTable
 	fanouts   *signalFanouts
+	families  *familyTable
 	outbox    *outbox
-	retained  *retainedSignals
-	holds     *holdTable
-	sweeps    *sweepQueue
+	// deliverLocal does what the steps so far have led to on this shard.
+	deliverLocal func()
+	retained     *retainedSignals
+	holds        *holdTable
 }
 
 // onInterestUpdate keeps the latest update for each slot. An update or a row may be that of a shard

@@ -67,7 +67,7 @@ const (
 	deliveryWork = 1000
 	// nominalSpeed stands in for Meta.delivery_speed until a leader has logged one. It is half of the meter's nominal speed.
 	nominalSpeed = 50_000
-	// maxSlowdown is how much longer than its estimate a backlog is believed to take. A small backlog
+	// maxSlowdown is how much longer than its estimate a load is believed to take. A small load
 	// that is old is the result of an outage, and no reason to refuse anything.
 	maxSlowdown = 20
 	// An estimate counts at most maxCounted subscriptions, and serves for the name's later fan-outs for estimateLife.
@@ -75,7 +75,7 @@ const (
 )
 
 // microseconds returns the log's time as a Unix time in microseconds.
-func (s *state) microseconds() int64 { return s.meta.Now * millisecond }
+func (s *state) microseconds() int64 { return s.meta.Now * 1000 }
 
 // timeFor returns how long some work of delivering takes, with the share of the machine that deliveries have lately had.
 func (sf *signalFanouts) timeFor(work int64) int64 {
@@ -106,7 +106,7 @@ func (sf *signalFanouts) estimate(f *fanout) {
 	sf.open().setCost(f, f.Work+left*each, sf.microseconds())
 }
 
-// delaySince returns how long a fan-out has waited, as far as the backlog can explain that.
+// delaySince returns how long a fan-out has waited, as far as the load can explain that.
 func (sf *signalFanouts) delaySince(at int64) int64 {
 	return min(sf.microseconds()-at, maxSlowdown*sf.timeFor(sf.open().cost))
 }
@@ -133,8 +133,8 @@ func (sf *signalFanouts) waitFor(name string) int64 {
 	return own + min(max(others, delay), maxReportedDelay)
 }
 
-// backlogOf returns what the receipt for a signal is to say about its name, or nil if that is negligible.
-func (sf *signalFanouts) backlogOf(name string) *record.SignalBacklog {
+// loadOf returns what the receipt for a signal is to say about its name, or nil if that is negligible.
+func (sf *signalFanouts) loadOf(name string) *record.SignalLoad {
 	queue := sf.open().ofName(name)
 	if len(queue) == 0 {
 		return nil
@@ -144,7 +144,7 @@ func (sf *signalFanouts) backlogOf(name string) *record.SignalBacklog {
 	if cost < negligibleCost && wait < maxSignalWait/2 {
 		return nil
 	}
-	return &record.SignalBacklog{Wait: wait, Cost: cost, Pace: wait / int64(len(queue))}
+	return &record.SignalLoad{Wait: wait, Cost: cost, Pace: wait / int64(len(queue))}
 }
 
 // copyTime returns how long a shard needs to copy a signal's variables to some subscribers.
@@ -201,7 +201,7 @@ func (sd *signalDirectory) refusal(op *record.BroadcastRequest, directory []*rec
 	return Result{Provisional: awaitsReceipt}
 }
 
-// charge adds an accepted signal to the backlogs of its directory.
+// charge adds an accepted signal to the loads of its directory.
 func (sd *signalDirectory) charge(b *record.Broadcast, directory []*record.InterestUpdate) {
 	now := sd.microseconds()
 	for _, row := range directory {
@@ -237,10 +237,10 @@ func (sd *signalDirectory) guess(b *record.Broadcast, row *record.InterestUpdate
 	return true
 }
 
-// noteBacklog takes what the receipt for a signal's envelope says about the way to a shard, and about that shard.
-func (sd *signalDirectory) noteBacklog(b *record.Broadcast, slot uint32, receipt *record.Receipt) {
+// noteLoad takes what the receipt for a signal's envelope says about the way to a shard, and about that shard.
+func (sd *signalDirectory) noteLoad(b *record.Broadcast, slot uint32, receipt *record.Receipt) {
 	now := sd.microseconds()
-	wait := receipt.GetBacklog().GetWait()
+	wait := receipt.GetLoad().GetWait()
 	// An envelope that was late while few others were under way was held up by an outage.
 	if delay := now - b.At*millisecond; receipt.GetCrowded() && delay > maxSignalWait/2 {
 		wait += min(delay, maxReportedDelay)
@@ -257,8 +257,8 @@ func (sd *signalDirectory) noteBacklog(b *record.Broadcast, slot uint32, receipt
 			row.CheapFrom = 0
 		}
 		row.BusyUntil = max(row.BusyUntil, now+wait)
-		row.Pace = receipt.GetBacklog().GetPace()
-		row.Cost = max(row.Cost, unlessNegligible(receipt.GetBacklog().GetCost()))
+		row.Pace = receipt.GetLoad().GetPace()
+		row.Cost = max(row.Cost, unlessNegligible(receipt.GetLoad().GetCost()))
 		sd.saveRow(row)
 	}
 }

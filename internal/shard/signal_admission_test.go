@@ -61,7 +61,7 @@ func TestOnlyTheFloodedNameIsRefusedAndOnlyForAWhile(t *testing.T) {
 	c.commit(c.shards[0], work(0, 256, 0))
 	c.commit(c.shards[0], work(0, 256, 0))
 	require.Equal(t, 1, c.countEvents(other[0], "SIGNAL_RECEIVED"))
-	require.True(t, c.shards[0].Backlog().Delivering)
+	require.True(t, c.shards[0].Pending().Delivering)
 
 	c.settle()
 	require.Equal(t, accepted, c.countEvents(flooded[19], "SIGNAL_RECEIVED"), "the refused signal has had no effect")
@@ -129,7 +129,7 @@ func TestASmallBacklogAfterAnOutageRefusesNothing(t *testing.T) {
 	c.startMany("p", 40)
 	c.settle()
 	c.must("before", "", broadcast("s1", nil))
-	require.True(t, c.shards[0].Backlog().Delivering)
+	require.True(t, c.shards[0].Pending().Delivering)
 	c.now += minute
 	for n := range 3 {
 		c.must(fmt.Sprint("after", n), "", broadcast("s1", nil))
@@ -152,7 +152,7 @@ func TestASignalIsChargedForTheTurnsOfOtherNamesWhileItsShardIsBusy(t *testing.T
 	c := newDayLongCluster(t)
 	c.listen("s2", 1)
 	c.must("first", "", broadcast("s2", nil))
-	receipt := &record.Receipt{Backlog: &record.SignalBacklog{Wait: 900 * millisecond, Cost: 10 * millisecond, Pace: 900 * millisecond}}
+	receipt := &record.Receipt{Load: &record.SignalLoad{Wait: 900 * millisecond, Cost: 10 * millisecond, Pace: 900 * millisecond}}
 	c.commit(c.shards[1], &record.Command{Confirmations: []*record.Confirmation{Confirmation(c.shards[1].outbox()[0], receipt)}})
 	require.Equal(t, 1, c.flood("s2", "busy", func() {}))
 	c.now += 5 * second
@@ -172,7 +172,7 @@ func TestAStartCostsTheSameBesideManyFanouts(t *testing.T) {
 			c.must("r", "", broadcast(fmt.Sprint("n", n), nil))
 		}
 		c.exchange()
-		require.True(t, c.shards[0].Backlog().Delivering)
+		require.True(t, c.shards[0].Pending().Delivering)
 		total := 0
 		c.committed = func(_ *replica, _ entry, _ []Result, effects *Effects) { total = effects.Cost.Work }
 		c.must("other", "k1", start("p", "", []byte(`{"name":"s1"}`)))

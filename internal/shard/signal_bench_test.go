@@ -15,7 +15,7 @@ func BenchmarkBroadcast(b *testing.B) {
 			for n := 0; b.Loop(); n++ {
 				c.now += int64(subscribers)
 				c.must(fmt.Sprint("g", n), "", broadcast("s1", nil))
-				for c.shards[0].Backlog().Delivering {
+				for c.shards[0].Pending().Delivering {
 					c.commit(c.shards[0], work(0, 512, 0))
 				}
 				if n%(20_000/subscribers) == 0 {

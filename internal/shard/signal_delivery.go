@@ -22,8 +22,8 @@ func signalMarkKey(instance uint64, name string) rows.Key {
 }
 
 // signalMark returns the moment up to which an instance has been given the signals of a name.
-func (s *state) signalMark(instance uint64, name string) moment {
-	return momentAt(s.rows.Get(signalMarkKey(instance, name)))
+func (sw *signalWaits) signalMark(instance uint64, name string) moment {
+	return momentAt(sw.rows.Get(signalMarkKey(instance, name)))
 }
 
 // catchUp gives an instance the signals that it is owed, in the order in which they were logged, and
@@ -74,7 +74,7 @@ func (sf *signalFanouts) owedTo(inst *process.Instance) (owed []*fanout) {
 			continue // The running step has opened it.
 		}
 		judged[w.Name] = true // The name's oldest wait decides.
-		mark := sf.signalMark(inst.Key, w.Name)
+		mark := sf.signalWaits.signalMark(inst.Key, w.Name)
 		first := sort.Search(len(queue), func(n int) bool { return queue[n].owes(rows.Number(row)) && queue[n].follows(mark) })
 		owed = append(owed, queue[first:]...)
 	}
@@ -84,11 +84,11 @@ func (sf *signalFanouts) owedTo(inst *process.Instance) (owed []*fanout) {
 }
 
 // beforeOwed returns the moment just before the first of some fan-outs that has a name, or else the present one.
-func (s *state) beforeOwed(owed []*fanout, name string) moment {
+func (sw *signalWaits) beforeOwed(owed []*fanout, name string) moment {
 	if n := slices.IndexFunc(owed, func(f *fanout) bool { return f.Name == name }); n >= 0 {
 		return moment{owed[n].moment().at, owed[n].Serial - 1}
 	}
-	return s.moment()
+	return sw.moment()
 }
 
 // give submits a fan-out's signal to an instance.
@@ -113,8 +113,7 @@ func (sf *signalFanouts) give(f *fanout, i *instance) {
 		_, isQueued := sf.families.submit(i, in)
 		sf.postponed = sf.postponed || isQueued
 	})
-	if h := sf.holds.loaded[hold]; h != nil && h.Fanout == 0 {
-		h.Fanout = f.Serial
+	if sf.holds.joinFanout(hold, f.Serial) {
 		f.holds++
 		sf.rows.Insert(fanoutHoldKey(f.Serial, hold), []byte{})
 	}

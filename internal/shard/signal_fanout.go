@@ -2,7 +2,6 @@ package shard
 
 import (
 	"slices"
-	"time"
 
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/keys"
@@ -43,7 +42,6 @@ type signalFanouts struct {
 	retained    *retainedSignals
 	families    *familyTable
 	holds       *holdTable
-	sweeps      *sweepQueue
 
 	// list is nil until open has loaded it.
 	list *fanoutList
@@ -62,7 +60,7 @@ const (
 	// without another commit.
 	firstBatch = 8
 	// firstBatchWork ends a first batch early. It is work in the signal's own command, where admission cannot
-	// see a backlog, and where the acknowledgements of other signals wait for it.
+	// see a load, and where the acknowledgements of other signals wait for it.
 	firstBatchWork = 50_000
 	// There is no first batch while maxOpenForFirst fan-outs are open, or once an entry has served firstPerEntry
 	// subscriptions in that way. A flood then waits in the fan-outs, where it is measured and takes turns with
@@ -72,9 +70,6 @@ const (
 	perTurn = 32
 	// passesPerDelivery is how much cheaper it is to pass over a subscription than to load its instance.
 	passesPerDelivery = 16
-	// minSeenFor is the least time that a shard remembers a signal or a call, however short the dedup
-	// window. No copy of an envelope is in flight for so long.
-	minSeenFor = int64(time.Hour / time.Millisecond)
 )
 
 // open returns the unfinished fan-outs. They are loaded at their first use, so a follower that only
@@ -85,6 +80,12 @@ func (sf *signalFanouts) open() *fanoutList {
 	}
 	return sf.list
 }
+
+// delivering reports whether any fan-out has subscriptions left to serve.
+func (sf *signalFanouts) delivering() bool { return sf.open().delivering() }
+
+// isUnfinished reports whether a signal has a fan-out that has not ended.
+func (sf *signalFanouts) isUnfinished(signal uint64) bool { return sf.open().bySignal[signal] != nil }
 
 // save writes the fan-outs that the commit has changed, and so ends it.
 func (sf *signalFanouts) save() {
@@ -213,7 +214,7 @@ func (sf *signalFanouts) run(f *fanout, limit, since int) int {
 	})
 	for _, key := range slices.Compact(owed) {
 		caughtUp := !sf.sliceSpent(since) && !sf.instances.models.stopsAtInstance(key) && sf.serveSubscriber(f, key)
-		sf.instances.cache.release()
+		sf.instances.release()
 		if !caughtUp {
 			f.Cursor = rows.In(tableSignalSubscription).Text(f.Name).Key(key)
 			finished = false
@@ -235,7 +236,7 @@ func (sf *signalFanouts) run(f *fanout, limit, since int) int {
 // serveSubscriber reports whether the fan-out is done with an instance.
 func (sf *signalFanouts) serveSubscriber(f *fanout, key uint64) bool {
 	// In a flood, an earlier fan-out has mostly brought this signal too, and the instance need not be loaded.
-	if f.Signal != nil && len(sf.open().ofName(f.Name)) > 1 && !f.follows(sf.signalMark(key, f.Name)) {
+	if f.Signal != nil && len(sf.open().ofName(f.Name)) > 1 && !f.follows(sf.signalWaits.signalMark(key, f.Name)) {
 		return true
 	}
 	before := sf.meter.Reading()
@@ -276,4 +277,20 @@ func (sf *signalFanouts) resultEnvelope(signal *record.Signal, instances uint64)
 	return &record.Envelope{Slot: keys.Slot(signal.Key), FanoutResult: &record.FanoutResult{
 		Signal: signal.Key, Name: signal.Name, RequestId: signal.RequestId, FirstSlot: sf.Slots.First, LastSlot: sf.Slots.Last, Instances: instances,
 	}}
+}
+
+// WideFanouts returns the serial of the oldest unfinished fan-out of each name, for up to limit names.
+func (sf *signalFanouts) WideFanouts(limit int) (serials []uint64) {
+	for turn := sf.open().turns.Front(); turn != nil && len(serials) < limit; turn = turn.Next() {
+		serials = append(serials, turn.Value.(*fanoutQueue).fanouts[0].Serial)
+	}
+	return serials
+}
+
+// UpcomingSubscribers is UpcomingTimers for the instances that one of WideFanouts has yet to reach.
+func (sf *signalFanouts) UpcomingSubscribers(serial uint64, cursor []byte, limit int) (instances [][]byte, next []byte) {
+	f := sf.open().bySerial[serial]
+	next = sf.instances.visitWaits(slices.MaxFunc([][]byte{cursor, f.Cursor}, slices.Compare), rows.In(tableSignalSubscription).Text(f.Name).End(), limit,
+		func(_, instance []byte) { instances = append(instances, instance) })
+	return instances, next
 }

@@ -96,11 +96,6 @@ func (l *fanoutList) next() *fanout { return l.turns.Front().Value.(*fanoutQueue
 // all returns every fan-out, oldest first. It is for repairs after a split or a loss.
 func (l *fanoutList) all() []*fanout { return slices.SortedFunc(maps.Values(l.bySerial), bySerial) }
 
-// isUnfinished reports whether a signal has a fan-out that has not ended.
-func (l *fanoutList) isUnfinished(signal uint64) bool {
-	return l.bySignal[signal] != nil
-}
-
 func (l *fanoutList) add(f *fanout) {
 	l.bySerial[f.Serial] = f
 	if f.Signal != nil {

@@ -60,7 +60,7 @@ func TestASignalPassesOverTheInstanceThatItStartsLater(t *testing.T) {
 		BroadcastRequest: &record.BroadcastRequest{Name: "s2", RequestId: "second", Fingerprint: 1},
 	}
 	r.Begin(c.now, c.now)
-	r.Shard.outbox.localQuota = 0
+	r.inbox.localQuota = 0
 	r.Apply(&record.Command{Envelope: request, PostponeStarts: true})
 	r.Commit()
 	signal := rows.Load[record.Answer](r.rows, signalIDKey("s2", "second")).Key

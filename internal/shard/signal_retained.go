@@ -13,7 +13,6 @@ import (
 // The invariant: they take at most maxRetainedBytes, and the oldest go first. One sweep is scheduled while there are any.
 type retainedSignals struct {
 	*state
-	sweeps *sweepQueue
 }
 
 const (

@@ -6,7 +6,6 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
-	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
 // A signal is for the slots that were in its name's directory. The shards that registered those slots
@@ -19,12 +18,17 @@ import (
 // down delays only its own slots.
 func ProbableBorder(rest uint32) *record.Receipt { return &record.Receipt{Rest: rest, Unsent: true} }
 
-// restOfSpan tells the sender of a signal where this shard ends, if the envelope was for more slots.
-func (sd *signalDirectory) restOfSpan(m *record.Envelope) *record.Receipt {
-	if m.LastSlot <= sd.Slots.Last {
+// onSignal receives a signal. Its receipt says where this shard ends, if the envelope was for more slots, and how busy it is.
+func (sd *signalDirectory) onSignal(m *record.Envelope) *record.Receipt {
+	sd.fanouts.onSignal(m)
+	receipt := &record.Receipt{Unfinished: sd.fanouts.isUnfinished(m.Signal.Key), Load: sd.fanouts.loadOf(m.Signal.Name)}
+	if m.LastSlot > sd.Slots.Last {
+		receipt.Rest = sd.Slots.Last + 1
+	}
+	if receipt.SizeVT() == 0 {
 		return nil
 	}
-	return &record.Receipt{Rest: sd.Slots.Last + 1}
+	return receipt
 }
 
 func signalEnvelope(signal *record.Signal, span *record.Span, variables []byte) *record.Envelope {
@@ -55,7 +59,7 @@ func divide(b *record.Broadcast, slot uint32) {
 // not reach.
 func (sd *signalDirectory) onSignalConfirmed(m *record.Envelope, receipt *record.Receipt) {
 	b := sd.broadcastRow(m.Signal.Key)
-	sd.noteBacklog(b, m.Slot, receipt)
+	sd.noteLoad(b, m.Slot, receipt)
 	if rest := receipt.GetRest(); rest != 0 {
 		unreached := keys.Range{First: rest, Last: m.LastSlot}
 		if receipt.Unsent {
@@ -81,8 +85,7 @@ func (sd *signalDirectory) delays(key uint64, unlogged []*record.Confirmation) b
 		return left+len(b.GetUnstarted()) > 0
 	}
 	for _, c := range unlogged {
-		m := rows.Load[record.Envelope](sd.rows, c.OutboxKey)
-		if m.GetSignal() != nil && m.Serial == c.Serial && isSettled(c.Receipt) && !c.Receipt.GetUnfinished() && c.Receipt.GetBacklog() == nil {
+		if sd.outbox.unconfirmed(c.OutboxKey, c.Serial).GetSignal() != nil && isSettled(c.Receipt) && !c.Receipt.GetUnfinished() && c.Receipt.GetLoad() == nil {
 			left--
 		}
 	}
@@ -113,9 +116,8 @@ func (sd *signalDirectory) onFanoutResult(r *record.FanoutResult) {
 			continue
 		}
 		overlaps = true
-		row := OutboxKey(signalEnvelope(&record.Signal{Key: r.Signal}, span, nil))
-		if m := rows.Load[record.Envelope](sd.rows, row); m != nil {
-			sd.outbox.remove(row, m)
+		if m := sd.outbox.pending(signalEnvelope(&record.Signal{Key: r.Signal}, span, nil)); m != nil {
+			sd.outbox.remove(OutboxKey(m), m)
 			recalled = append(recalled, m)
 		}
 	}

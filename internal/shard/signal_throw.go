@@ -25,7 +25,6 @@ const maxThrown, maxThrownBytes = 128, 2 << 20
 //   - A throttled process gets no starts, except where its throws may be waiting for those very starts. So no circle stands still.
 //   - After maxCircles throws that close a circle, the runs that would make another end in incidents.
 const (
-	throttledLinks = 6
 	maxUnsettled   = 16 << 10
 	throttlingEnds = 10 * second
 	maxCircles     = 8192
@@ -44,8 +43,8 @@ func (s nameSet) with(name string) nameSet {
 func throttlingKey(name string) rows.Key { return rows.In(tableThrottling).Text(name) }
 
 // startedBy returns the signals that have led to the start of an instance's family.
-func (s *state) startedBy(inst *process.Instance) nameSet {
-	if row := s.rows.Get(annex(inst.Family(), annexStartedBy)); row != nil {
+func (sd *signalDirectory) startedBy(inst *process.Instance) nameSet {
+	if row := sd.rows.Get(annex(inst.Family(), annexStartedBy)); row != nil {
 		return nameSet(rows.Number(row))
 	}
 	return 0
@@ -53,22 +52,22 @@ func (s *state) startedBy(inst *process.Instance) nameSet {
 
 // Broadcast implements process.Host, for a signal throw event. The event's place in its journal
 // serves as the signal's request id, by which the name's shard recognizes a repeat.
-func (ph *processHost) Broadcast(inst *process.Instance, name string, doc []byte) {
-	c := ph.cause.onward()
-	earlier := c.thrown | ph.startedBy(inst)
+func (sd *signalDirectory) Broadcast(inst *process.Instance, name string, doc []byte) {
+	c := sd.cause.onward()
+	earlier := c.thrown | sd.startedBy(inst)
 	c.thrown = earlier.with(name)
-	if t := rows.Load[record.Throttling](ph.rows, throttlingKey(name)); t != nil {
-		t.ThrownAt = ph.meta.Now
+	if t := rows.Load[record.Throttling](sd.rows, throttlingKey(name)); t != nil {
+		t.ThrownAt = sd.meta.Now
 		if c.thrown == earlier {
 			t.Circles++
 		}
-		ph.rows.Put(throttlingKey(name), ph.encode(t))
-		if c.links > throttledLinks || len(c.holds) > 0 && ph.families.holds.read(c.holds[0]).GetParts() > maxUnsettled {
+		sd.rows.Put(throttlingKey(name), sd.encode(t))
+		if c.links > throttledLinks || len(c.holds) > 0 && sd.holds.read(c.holds[0]).GetParts() > maxUnsettled {
 			c = c.released()
 		}
 	}
-	ph.outbox.sendFor(c, &record.Envelope{
-		Slot: keys.SlotOf(ph.Salt, name), Binding: &record.Binding{Kind: record.Binding_SIGNAL_STARTS, Id: name},
+	sd.outbox.sendFor(c, &record.Envelope{
+		Slot: keys.SlotOf(sd.Salt, name), Binding: &record.Binding{Kind: record.Binding_SIGNAL_STARTS, Id: name},
 		BroadcastRequest: &record.BroadcastRequest{
 			Name: name, RequestId: api.ThrownSignalID(inst.Key, inst.Version), Fingerprint: variables.Fingerprint(doc) | 1,
 			Variables: bytes.Clone(doc), Thrower: inst.Key,
@@ -77,43 +76,30 @@ func (ph *processHost) Broadcast(inst *process.Instance, name string, doc []byte
 }
 
 // MustThrottle implements process.Host.
-func (ph *processHost) MustThrottle(inst *process.Instance, name string) bool {
-	t := rows.Load[record.Throttling](ph.rows, throttlingKey(name))
-	isFull := !ph.hasRoomToThrow(name)
+func (sd *signalDirectory) MustThrottle(inst *process.Instance, name string) bool {
+	t := rows.Load[record.Throttling](sd.rows, throttlingKey(name))
+	isFull := !sd.outbox.hasRoomToThrow(name, maxThrown, maxThrownBytes)
 	if isFull && t == nil {
-		t = &record.Throttling{ThrownAt: ph.meta.Now}
-		ph.sweeps.at(ph.meta.Now+throttlingEnds, sweepThrottling, []byte(name))
+		t = &record.Throttling{ThrownAt: sd.meta.Now}
+		sd.sweeps.at(sd.meta.Now+throttlingEnds, sweepThrottling, []byte(name))
 	}
-	if isFull && t.FullAt < ph.meta.Now {
-		t.FullAt = ph.meta.Now
-		ph.rows.Put(throttlingKey(name), ph.encode(t))
+	if isFull && t.FullAt < sd.meta.Now {
+		t.FullAt = sd.meta.Now
+		sd.rows.Put(throttlingKey(name), sd.encode(t))
 	}
 	if t == nil {
 		return false
 	}
-	earlier := ph.cause.thrown | ph.startedBy(inst)
+	earlier := sd.cause.thrown | sd.startedBy(inst)
 	closesCircle := earlier.with(name) == earlier
-	if closesCircle && (t.Circles >= maxCircles || !ph.families.hasRoom(inst)) {
-		ph.families.running(inst).Work = process.MaxRunWork
+	if closesCircle && (t.Circles >= maxCircles || !sd.families.hasRoom(inst)) {
+		sd.families.running(inst).Work = process.MaxRunWork
 		return true
 	}
-	if mayAwaitItself := closesCircle || earlier != 0 && ph.meta.Now > t.ThrownAt+stuckAfter; isFull && !mayAwaitItself {
-		ph.usageOf(inst.FirstDefinition()).Throttled = true
+	if mayAwaitItself := closesCircle || earlier != 0 && sd.meta.Now > t.ThrownAt+stuckAfter; isFull && !mayAwaitItself {
+		sd.usageOf(inst.FirstDefinition()).Throttled = true
 	}
 	return isFull
-}
-
-func (ph *processHost) hasRoomToThrow(name string) bool {
-	thrown := rows.In(tableOutbox).Slot(keys.SlotOf(ph.Salt, name)).Kind(outboxBroadcastRequest).Text(name)
-	var count, size int
-	hasRoom := true
-	ph.rows.Scan(thrown, thrown.End(), func(_, envelope []byte) bool {
-		count++
-		size += len(envelope)
-		hasRoom = count < maxThrown && size < maxThrownBytes
-		return hasRoom
-	})
-	return hasRoom
 }
 
 // reviewThrottling deletes the row of a name once that has had room for long enough.

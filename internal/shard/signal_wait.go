@@ -34,7 +34,6 @@ type signalWaits struct {
 	retained *retainedSignals
 	families *familyTable
 	outbox   *outbox
-	sweeps   *sweepQueue
 
 	// interests caches the rows of tableInterest, including their absence.
 	interests map[string]*record.Interest
@@ -57,8 +56,8 @@ func signalSubscriptionKey(instance uint64, w *process.Wait) rows.Key {
 func (sw *signalWaits) interest(name string) *record.Interest {
 	interest, ok := sw.interests[name]
 	if !ok {
-		if len(sw.interests) >= cachedInterests {
-			clear(sw.interests)
+		if sw.interests == nil || len(sw.interests) >= cachedInterests {
+			sw.interests = map[string]*record.Interest{}
 		}
 		interest = rows.Parse[record.Interest](sw.rows.Unmetered.Get(rows.In(tableInterest).Text(name)))
 		sw.interests[name] = interest

@@ -19,7 +19,7 @@ func (r *replica) successor(slots keys.Range) *replica {
 	fork, err := r.store.Fork(store.Position{Index: r.index, Term: 1}, ".fork", successor.dir, store.Options{FS: r.fs})
 	require.NoError(r.t, err)
 	require.NoError(r.t, fork.Install())
-	successor.open(Config{Slots: slots, Salt: r.Salt, CacheBytes: r.CacheBytes})
+	successor.open(Config{Slots: slots, Salt: r.Salt, CacheBytes: r.Config.CacheBytes})
 	r.t.Cleanup(func() { require.NoError(r.t, successor.store.Close()) })
 	return successor
 }

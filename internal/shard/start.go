@@ -78,7 +78,7 @@ func (st *startTable) start(cmd *record.Command, op *api.Start) Result {
 	st.cause = st.heldBy(holdOfStart(inst.Key))
 	step, refusal := st.runner.Start(inst.Instance, m.definition.Key, process.Cause{Time: st.meta.Now, RequestID: requestID}, op)
 	if refusal != nil {
-		st.instances.cache.drop(inst.Key)
+		st.instances.evict(inst.Key)
 		return Result{Code: refusal.Code, Detail: refusal.Detail}
 	}
 	answer := &record.Answer{Key: inst.Key, Fingerprint: cmd.Fingerprint, RequestId: requestID, Definition: m.definition.Key, Awaited: op.Await != nil}
@@ -92,9 +92,6 @@ func (st *startTable) start(cmd *record.Command, op *api.Start) Result {
 	return Result{Key: inst.Key, Definition: m.definition, Hold: holdOfStart(inst.Key)}
 }
 
-// holdOfStart names the hold of a request by the key that it has been given.
-func holdOfStart(key uint64) uint64 { return madeUp | key }
-
 // findStart returns the key of a start's row in the start table, the start that is in that row
 // now, and the one that was made under the request id. Either start may be nil.
 func (st *startTable) findStart(slot uint32, processID, businessID, requestID string) (key rows.Key, latest, first *record.Answer) {
@@ -107,31 +104,6 @@ func (st *startTable) findStart(slot uint32, processID, businessID, requestID st
 		return key, latest, latest
 	}
 	return key, latest, rows.Load[record.Answer](st.rows, startKey(slot, startEarlier, processID, businessID).Text(requestID))
-}
-
-// FirstAnswer returns what a repeat of a start would be told, or NOT_FOUND if no start with its request
-// id is stored. It writes nothing, and is for use between commits. The command must name its process by id.
-//
-// UNKNOWN says that the command would create no instance, and has to be logged to get its answer. For a message
-// with a correlation key, that and NOT_FOUND are the only answers.
-func (s *Shard) FirstAnswer(cmd *record.Command) Result {
-	defer s.instances.cache.release()
-	if publish := cmd.Request.GetPublish(); publish != nil {
-		if s.mailboxes.wouldStart(cmd, publish) {
-			return Result{Code: api.Code_NOT_FOUND}
-		}
-		return refuse(api.Code_UNKNOWN, "this message starts no instance")
-	}
-	op := cmd.Request.GetStart()
-	_, _, first := s.starts.findStart(cmd.Slot, op.ProcessId, op.BusinessId, cmd.Request.RequestId)
-	if first == nil {
-		return Result{Code: api.Code_NOT_FOUND}
-	}
-	result := s.starts.repeatStart(cmd, first)
-	if result.Hold != 0 && s.HoldStands(result.Hold) {
-		return refuse(api.Code_UNKNOWN, "this start is stored, but the waits that it leads to are not open yet: repeat it with the same request id")
-	}
-	return result
 }
 
 func deleted(cmd *record.Command) Result {
@@ -148,7 +120,7 @@ func (st *startTable) repeatStart(cmd *record.Command, first *record.Answer) Res
 			return result
 		}
 	}
-	return Result{Key: first.Key, Definition: st.models.definition(first.Definition), Hold: holdOfStart(first.Key)}
+	return Result{Key: first.Key, Definition: st.models.Definition(first.Definition), Hold: holdOfStart(first.Key)}
 }
 
 // startByMessage starts an instance. For a message with a correlation key the slot is its own, so that its mailbox
@@ -267,4 +239,59 @@ func (st *startTable) list(afterKey uint64, limit int) []uint64 {
 	})
 	endSlot()
 	return page
+}
+
+// StartedAs returns instances that were started with a business id, of one process or
+// of any. Some may no longer be kept. It stops once it has limit.
+func (st *startTable) StartedAs(processID, businessID string, limit int) (instances []uint64) {
+	slot := keys.SlotOf(st.Salt, businessID)
+	processIDs := []string{processID}
+	if processID == "" {
+		processIDs = st.processesIn(slot)
+	}
+	for _, id := range processIDs {
+		latest := rows.Load[record.Answer](st.rows, startKey(slot, startByBusinessID, id, businessID))
+		if latest == nil {
+			continue
+		}
+		instances = append(instances, latest.Key)
+		earlier := startKey(slot, startEarlier, id, businessID)
+		st.rows.Scan(earlier, earlier.End(), func(_, value []byte) bool {
+			var answer record.Answer
+			rows.Decode(value, &answer)
+			instances = append(instances, answer.Key)
+			return len(instances) < limit
+		})
+	}
+	return instances
+}
+
+// InstancesOfSlot returns up to limit of a slot's instances, in no order. Some may no longer be kept. from is
+// nil at first, and next is nil once there are no more.
+func (st *startTable) InstancesOfSlot(slot uint32, from []byte, limit int) (instances []uint64, next []byte) {
+	all := rows.In(tableStart).Slot(slot)
+	if from == nil {
+		from = all
+	}
+	st.rows.Scan(from, all.End(), func(key, value []byte) bool {
+		if len(instances) == limit {
+			next = bytes.Clone(key)
+			return false
+		}
+		var answer record.Answer
+		rows.Decode(value, &answer)
+		instances = append(instances, answer.Key)
+		return true
+	})
+	return instances, next
+}
+
+// firstAnswer answers a start as a repeat, or with NOT_FOUND if it is none.
+func (st *startTable) firstAnswer(cmd *record.Command) Result {
+	op := cmd.Request.GetStart()
+	_, _, first := st.findStart(cmd.Slot, op.ProcessId, op.BusinessId, cmd.Request.RequestId)
+	if first == nil {
+		return Result{Code: api.Code_NOT_FOUND}
+	}
+	return st.repeatStart(cmd, first)
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
@@ -81,8 +82,8 @@ func (se *startEventTable) resolve(cmd *record.Command) []uint64 {
 	return cmd.Definitions
 }
 
-// newerThan returns the version of the catalog that an update must exceed to be applied.
-func (se *startEventTable) newerThan() uint64 {
+// StartEventsNewerThan returns the version of the catalog that an update of the start events must exceed.
+func (se *startEventTable) StartEventsNewerThan() uint64 {
 	if se.meta.StartEventsBegun > se.meta.StartEventsVersion {
 		return se.meta.StartEventsBegun - 1 // The rest of that version is still to come.
 	}
@@ -91,7 +92,7 @@ func (se *startEventTable) newerThan() uint64 {
 
 // update ignores rows from a version of the catalog that the table has passed.
 func (se *startEventTable) update(update *record.StartEvents) {
-	if update.CatalogVersion <= se.newerThan() {
+	if update.CatalogVersion <= se.StartEventsNewerThan() {
 		return
 	}
 	for _, event := range update.Events {
@@ -111,8 +112,8 @@ func (se *startEventTable) update(update *record.StartEvents) {
 	}
 }
 
-// difference returns the updates that would make the table hold the wanted events, and no others if those are the whole.
-func (se *startEventTable) difference(wanted []*record.StartEvent, isWhole bool) (updates []*record.StartEvent) {
+// StartEventUpdates returns the updates that would give the shard the wanted start events, and no others if those are the whole.
+func (se *startEventTable) StartEventUpdates(wanted []*record.StartEvent, isWhole bool) (updates []*record.StartEvent) {
 	isWanted := map[string]bool{}
 	for _, event := range wanted {
 		isWanted[string(startEventKey(event.Signal, event.Name))] = true
@@ -139,32 +140,20 @@ func (se *startEventTable) difference(wanted []*record.StartEvent, isWhole bool)
 // reached.
 func (se *startEventTable) apply(update *record.StartEvents) Result {
 	update.Events = slices.DeleteFunc(update.Events, func(event *record.StartEvent) bool {
-		return !se.Keeps(startEventKey(event.Signal, event.Name), nil)
+		return event.Signal && !se.Slots.Contains(keys.SlotOf(se.Salt, event.Name))
 	})
-	if missing := se.missingModels(update.Events); len(missing) > 0 {
+	if missing := se.MissingModels(update.Events); len(missing) > 0 {
 		return Result{NeedsModel: missing[0]}
 	}
 	se.update(update)
 	return Result{Receipt: &record.Receipt{StartEvents: &record.StartEventsProgress{LastSlot: se.Slots.Last, CatalogVersion: se.meta.StartEventsVersion}}}
 }
 
-// StartEventsNewerThan returns the version of the catalog that an update of the start events must exceed.
-func (s *Shard) StartEventsNewerThan() uint64 { return s.startEvents.newerThan() }
-
 // StartEventsVersion returns the last version of the catalog of which the shard has logged all start events.
-func (s *Shard) StartEventsVersion() uint64 { return s.meta.StartEventsVersion }
-
-// StartEventUpdates returns the updates that would give the shard the wanted start events, and no others if those are the whole.
-func (s *Shard) StartEventUpdates(wanted []*record.StartEvent, isWhole bool) []*record.StartEvent {
-	return s.startEvents.difference(wanted, isWhole)
-}
+func (se *startEventTable) StartEventsVersion() uint64 { return se.meta.StartEventsVersion }
 
 // MissingModels returns the keys of the definitions that some start events name and the shard has not logged.
-func (s *Shard) MissingModels(events []*record.StartEvent) []uint64 {
-	return s.startEvents.missingModels(events)
-}
-
-func (se *startEventTable) missingModels(events []*record.StartEvent) []uint64 {
+func (se *startEventTable) MissingModels(events []*record.StartEvent) []uint64 {
 	var named []uint64
 	for _, event := range events {
 		named = append(named, event.Definitions...)

@@ -66,7 +66,7 @@ func (mb *mailboxTable) continueStarts(b *mailbox, message uint64) {
 func (sd *signalDirectory) startBySignal(key uint64, op *record.BroadcastRequest, definitions []uint64) *record.Broadcast {
 	// This shard's own fan-out begins first, so that a new instance which goes on to wait for the name is
 	// not owed the signal that started it.
-	sd.outbox.deliverLocal()
+	sd.deliverLocal()
 	b := sd.broadcastRow(key)
 	b.StartsDue = false
 	b.Unstarted = definitions
@@ -96,14 +96,14 @@ func (sd *signalDirectory) runSignalStarts(key uint64, b *record.Broadcast) *rec
 		b.Started = append(b.Started, sd.startOne(key, b, b.Unstarted[0]))
 		b.Unstarted = b.Unstarted[1:]
 		b.Delivered++
-		sd.instances.cache.release()
+		sd.instances.release()
 	}
 	if len(b.Unstarted) == 0 {
 		b.StartVariables = nil
 		sd.effects.Released = append(sd.effects.Released, key)
 	}
 	sd.rows.Put(rows.In(tableBroadcast).Key(key), sd.encode(b))
-	sd.outbox.deliverLocal()
+	sd.deliverLocal()
 	return sd.broadcastRow(key)
 }
 

@@ -22,7 +22,7 @@ import (
 //  2. While a process owes more than maxStepDebt, its events are journalled, and their instances leave
 //     them and pause.
 //  3. Paused instances have a queue of their own, which gets what the process's timers leave of its share; see timerQueue.
-//     Its backlog refuses that process's starts. An acknowledgement waits for them as for any other pause.
+//     Its length refuses that process's starts. An acknowledgement waits for them as for any other pause.
 const (
 	// behindAfter is how late an event is, in milliseconds, when it begins to count as behind.
 	behindAfter = 500

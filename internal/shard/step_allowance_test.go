@@ -108,7 +108,7 @@ func (c *cluster) broadcastSlowly(signal *api.Request) Result {
 	result := c.submit(c.command("g", "", signal))
 	require.Equal(c.t, api.Code_OK, result.Code, result.Detail)
 	c.deliverEnvelopes()
-	c.workSlowly(&record.Work{Deliveries: 256}, func() bool { return c.shards[0].Backlog().Delivering })
+	c.workSlowly(&record.Work{Deliveries: 256}, func() bool { return c.shards[0].Pending().Delivering })
 	return result
 }
 
@@ -153,7 +153,7 @@ func throwLargeSignal(t *testing.T) (c *cluster, own, others []uint64, sent int6
 	sent = c.now
 	c.submit(c.command("throw", "k1", start("thrower", "", fmt.Appendf(nil, `{"note":%q}`, strings.Repeat("x", 100_000)))))
 	c.deliverEnvelopes()
-	c.workSlowly(&record.Work{Deliveries: 256}, func() bool { return c.shards[0].Backlog().Delivering })
+	c.workSlowly(&record.Work{Deliveries: 256}, func() bool { return c.shards[0].Pending().Delivering })
 	return c, own, others, sent
 }
 

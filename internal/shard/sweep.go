@@ -1,14 +1,14 @@
 package shard
 
 import (
+	"bytes"
 	"encoding/binary"
-	"time"
 
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
 // sweepQueue schedules work for later, mostly the deletion of rows whose time is over. It writes
-// tableSweep, and the sweeper works that table off.
+// tableSweep, and works it off.
 //
 // The problem: journals, messages and request ids are each kept for some time, and searching for the
 // old ones would cost more as the store grows. So whoever stores such a thing also schedules an item
@@ -59,7 +59,6 @@ const (
 )
 
 const (
-	second = int64(time.Second / time.Millisecond)
 	// rowsPerItem bounds what one item deletes before it schedules itself again.
 	rowsPerItem = 512
 	// sweepRowBytes keeps the work of one row small.
@@ -105,4 +104,45 @@ func (sq *sweepQueue) save() {
 		sq.meta.SweepFloor = min(sq.meta.SweepFloor, row.due)
 	}
 	sq.pending = sq.pending[:0]
+}
+
+// runBatch works through due rows until it has deleted about limit things.
+func (sq *sweepQueue) runBatch(limit int, sweep func(kind byte, argument []byte) (deleted int)) {
+	for _, key := range sq.takeDue(limit / 4) {
+		if limit <= 0 || sq.meter.Exhausted() {
+			sq.meta.SweepFloor = int64(rows.Number(key[1:]))
+			return
+		}
+		for items := sq.rows.Get(key); len(items) > 0; {
+			if sq.meter.Exhausted() {
+				sq.rows.Put(key, bytes.Clone(items))
+				sq.meta.SweepFloor = int64(rows.Number(key[1:]))
+				return
+			}
+			length, n := binary.Uvarint(items[1:])
+			limit -= 1 + sweep(items[0], items[1+n:][:length])
+			items = items[1+n+int(length):]
+		}
+		sq.rows.Delete(key)
+	}
+}
+
+// takeDue returns the keys of up to limit due rows, and raises
+// the floor to the time of the next. The caller must delete them or lower the floor again.
+func (sq *sweepQueue) takeDue(limit int) []rows.Key {
+	if sq.meta.SweepFloor > sq.meta.Passed {
+		return nil
+	}
+	var due []rows.Key
+	from := rows.In(tableSweep).Time(sq.meta.SweepFloor)
+	sq.meta.SweepFloor = Never
+	sq.rows.Scan(from, rows.In(tableSweep).End(), func(key, _ []byte) bool {
+		if at := int64(rows.Number(key[1:])); at > sq.meta.Passed || len(due) == limit {
+			sq.meta.SweepFloor = at
+			return false
+		}
+		due = append(due, append(rows.Key(nil), key...))
+		return true
+	})
+	return due
 }

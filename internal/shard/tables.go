@@ -70,3 +70,6 @@ const (
 func instanceAndWait(key []byte) (instance, wait uint64) {
 	return keys.FromAge(key[len(key)-16:]), rows.Number(key[len(key)-8:])
 }
+
+// annexKindAt is where the key of an annex row has its kind.
+const annexKindAt = 9

@@ -18,7 +18,7 @@ import (
 // The problem: a timer must fire once and never early, on every replica at the same place in the log,
 // although their clocks differ. So no replica looks at a clock.
 //
-// The invariant: each open timer wait has one row, unless it is queued or its instance is suspended. Each process has a queue of its own, so that a backlog
+// The invariant: each open timer wait has one row, unless it is queued or its instance is suspended. Each process has a queue of its own, so that a delay
 // in one does not make the timers of another late. The timers that end its instances' pauses have a second queue. They have no
 // deadline, and may each take a whole step, so they get what the first queue leaves of a batch.
 //
@@ -36,7 +36,10 @@ type timerQueue struct {
 	fanouts   *signalFanouts
 	families  *familyTable
 	floors    timerFloors
-	overdue   overdueTimers
+	// firing is the due time of the timer whose step is running, or zero.
+	firing int64
+	// overdueAdded counts the rows that addOverdue has written. Only differences within one command mean anything.
+	overdueAdded int
 	// withoutSteps is that of the running batch, and postponed says that the last one has fired a timer without its step.
 	withoutSteps, postponed bool
 	// share is the work that each family which is due may do in its turn.
@@ -50,7 +53,7 @@ const Never = math.MaxInt64
 // those have on disk. A date in the past counts as due when it was set, so that no timer appears far
 // behind the ones already fired. A cycle that catches up after an outage therefore joins the end of
 // the queue again and again. So does a timer that fell due while its instance was suspended.
-// overdueTimers keeps the timers of one instance in their order all the same.
+// firstToFire keeps the timers of one instance in their order all the same.
 func timerKey(table rows.Key, inst *process.Instance, w *process.Wait) rows.Key {
 	return table.Number(queueOf(inst, w)).Time(queuedFor(inst, w)).Key(inst.Key).Number(w.ID)
 }
@@ -75,7 +78,7 @@ func (tq *timerQueue) set(inst *process.Instance, w *process.Wait) {
 func (tq *timerQueue) insert(inst *process.Instance, w *process.Wait) {
 	tq.rows.Insert(timerKey(rows.In(tableTimer), inst, w), []byte{})
 	tq.floors.lower(queueOf(inst, w), queuedFor(inst, w))
-	tq.overdue.add(inst, w)
+	tq.addOverdue(inst, w)
 	tq.book(inst, w)
 	tq.usageOf(inst.FirstDefinition()).TimersAdded++
 }
@@ -88,7 +91,7 @@ func (tq *timerQueue) cancel(inst *process.Instance, w *process.Wait) {
 
 func (tq *timerQueue) remove(inst *process.Instance, w *process.Wait) {
 	tq.rows.Delete(timerKey(rows.In(tableTimer), inst, w))
-	tq.overdue.remove(inst, w)
+	tq.removeOverdue(inst, w)
 	tq.unbook(inst, w)
 	tq.usageOf(inst.FirstDefinition()).TimersAdded--
 }
@@ -112,7 +115,7 @@ func (tq *timerQueue) runBatch(batch *record.Work) {
 	default:
 		// The cached queues may include empty ones, and looking into those would be charged on some replicas only.
 		tq.floors = timerFloors{}
-		queues := slices.Clone(tq.allQueues())
+		queues := slices.Clone(tq.TimerQueues())
 		slices.SortStableFunc(queues, func(a, b TimerQueue) int { return cmp.Compare(a.Next, b.Next) })
 		for _, q := range queues {
 			limit -= tq.fireDue(q.Process, limit, since, batch.PostponeStarts)
@@ -121,11 +124,11 @@ func (tq *timerQueue) runBatch(batch *record.Work) {
 }
 
 // PostponedSteps reports whether the last batch has left the step after a timer for later.
-func (s *Shard) PostponedSteps() bool { return s.timers.postponed }
+func (tq *timerQueue) PostponedSteps() bool { return tq.postponed }
 
 // HasPaused reports whether instances of a definition may be waiting for their next step.
-func (s *Shard) HasPaused(definition uint64) bool {
-	return s.timers.floors.get(definition|ofPauses) != Never
+func (tq *timerQueue) HasPaused(definition uint64) bool {
+	return tq.floors.get(definition|ofPauses) != Never
 }
 
 // queuesOf returns the queues of a batch's definitions, in the order in which they are served.
@@ -176,7 +179,7 @@ func (tq *timerQueue) fireDue(process uint64, limit, since int, postponeStarts b
 				skipped[instance] = true
 				tq.floors.lower(process, timerDue(row))
 			}
-			tq.instances.cache.release()
+			tq.instances.release()
 		}
 		if next > tq.meta.Passed || tried == limit || tq.sliceSpent(since) {
 			tq.floors.lower(process, next)
@@ -204,8 +207,8 @@ func (tq *timerQueue) findDue(process uint64, from rows.Key, limit int, leftOut 
 }
 
 // NextTimer returns a time before which nothing in either queue of a process is due, or Never.
-func (s *Shard) NextTimer(process uint64) int64 {
-	return min(s.timers.floors.get(process), s.timers.floors.get(process|ofPauses))
+func (tq *timerQueue) NextTimer(process uint64) int64 {
+	return min(tq.floors.get(process), tq.floors.get(process|ofPauses))
 }
 
 // fire fires the timer of one row. It reports false if the timer has to wait for the signals that its
@@ -283,15 +286,15 @@ const repeatsPerTurn = 16
 // fireInOrder gives an instance the turn of one of its timers. It fires that timer and the overdue ones that were due
 // before the turn, earliest first, for as long as the family stays at rest. It reports false if it has not got as far as that timer.
 func (tq *timerQueue) fireInOrder(i *instance, in *record.Input, since int) bool {
-	enough := tq.overdue.added + repeatsPerTurn
+	enough := tq.overdueAdded + repeatsPerTurn
 	waitID := in.Timer
-	for w := tq.overdue.first(i, waitID, in.At); w != nil; {
+	for w := tq.firstToFire(i, waitID, in.At); w != nil; {
 		if w.ID == waitID {
 			waitID = 0
 		}
 		tq.fireWait(i, w)
-		w = tq.overdue.first(i, waitID, in.At)
-		if w != nil && (tq.overdue.added >= enough || tq.sliceSpent(since) || !tq.families.admits(i, in)) {
+		w = tq.firstToFire(i, waitID, in.At)
+		if w != nil && (tq.overdueAdded >= enough || tq.sliceSpent(since) || !tq.families.admits(i, in)) {
 			return waitID == 0 || i.Wait(waitID) == nil
 		}
 	}
@@ -308,9 +311,9 @@ func (tq *timerQueue) fireWait(i *instance, w *process.Wait) {
 	tq.stepAfterEvent(i.Instance, late, func(brief bool) {
 		brief = brief || tq.withoutSteps
 		tq.postponed = tq.postponed || brief
-		tq.overdue.firing = w.DueAt
+		tq.firing = w.DueAt
 		step := tq.runner.FireTimer(i.Instance, process.Cause{Time: tq.meta.Now, Brief: brief}, w.ID)
-		tq.overdue.firing = 0
+		tq.firing = 0
 		tq.instances.record(i, step)
 	})
 }
@@ -322,24 +325,4 @@ func owedSince(inst *process.Instance, w *process.Wait) int64 {
 		return max(w.DueAt, inst.ResumedAt())
 	}
 	return queuedFor(inst, w)
-}
-
-// takeDue returns the keys of up to limit due rows of a table that is ordered by time, and raises
-// floor to the time of the next. The caller must delete them or lower the floor again.
-func (s *state) takeDue(table byte, floor *int64, limit int) []rows.Key {
-	if *floor > s.meta.Passed {
-		return nil
-	}
-	var due []rows.Key
-	from := rows.In(table).Time(*floor)
-	*floor = Never
-	s.rows.Scan(from, rows.In(table).End(), func(key, _ []byte) bool {
-		if at := int64(rows.Number(key[1:])); at > s.meta.Passed || len(due) == limit {
-			*floor = at
-			return false
-		}
-		due = append(due, append(rows.Key(nil), key...))
-		return true
-	})
-	return due
 }

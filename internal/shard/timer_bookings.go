@@ -82,11 +82,11 @@ func (tq *timerQueue) occurrences(w *process.Wait) int {
 }
 
 // VisitBookings visits the bookings from one time until before another, in order. It is for use between commits.
-func (s *Shard) VisitBookings(from, before int64, visit func(Booking)) {
+func (tq *timerQueue) VisitBookings(from, before int64, visit func(Booking)) {
 	if from >= before {
 		return
 	}
-	s.rows.Unmetered.Scan(rows.In(tableBooking).Time(from), rows.In(tableBooking).Time(before), func(key, value []byte) bool {
+	tq.rows.Unmetered.Scan(rows.In(tableBooking).Time(from), rows.In(tableBooking).Time(before), func(key, value []byte) bool {
 		visit(Booking{rows.Number(value), int64(rows.Number(key[1:])), int64(rows.Number(value[8:]))})
 		return true
 	})

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -66,9 +67,7 @@ func (f *timerFloors) lower(process uint64, due int64) {
 }
 
 // TimerQueues returns the queues that hold timers. The result is valid until the next command.
-func (s *Shard) TimerQueues() []TimerQueue { return s.timers.allQueues() }
-
-func (tq *timerQueue) allQueues() []TimerQueue {
+func (tq *timerQueue) TimerQueues() []TimerQueue {
 	f := &tq.floors
 	if f.complete {
 		return f.queues
@@ -91,3 +90,51 @@ func timersOf(process uint64) rows.Key { return rows.In(tableTimer).Number(proce
 func timerProcess(key []byte) uint64 { return rows.Number(key[1:]) }
 
 func timerDue(key []byte) int64 { return int64(rows.Number(key[9:])) }
+
+// FirstTimer returns a time before which no timer of any process is due, nor the end of any pause, or Never.
+func (tq *timerQueue) FirstTimer() int64 {
+	first := int64(Never)
+	for _, q := range tq.TimerQueues() {
+		first = min(first, q.Next)
+	}
+	return first
+}
+
+// UpcomingTimers returns the row keys of up to limit instances of a process whose timers are due before
+// a time. It continues from a cursor, which is nil at first, and returns the next. A leader has those instances read ahead.
+func (tq *timerQueue) UpcomingTimers(process uint64, cursor []byte, before int64, limit int) (instances [][]byte, next []byte) {
+	next = tq.VisitTimers(process, cursor, 0, before, limit, func(_ int64, instance []byte) { instances = append(instances, instance) })
+	return instances, next
+}
+
+// VisitTimers is UpcomingTimers for the timers that are due from some time on, and also tells when each is due.
+func (tq *timerQueue) VisitTimers(process uint64, cursor []byte, from, before int64, limit int, visit func(due int64, instance []byte)) (next []byte) {
+	first := timersOf(process).Time(max(from, tq.floors.get(process)))
+	return tq.instances.visitWaits(slices.MaxFunc([][]byte{cursor, first}, slices.Compare), timersOf(process).Time(before), limit,
+		func(row, instance []byte) { visit(timerDue(row), instance) })
+}
+
+// SetAlarm implements families.Alarms. The row of an alarm is that of a timer without a wait.
+func (tq *timerQueue) SetAlarm(old []byte, a Alarm) (row []byte) {
+	queue := a.Definition
+	if !a.Urgent {
+		queue |= ofPauses
+	}
+	if a.KeepsPlace && old != nil && timerProcess(old) == queue {
+		a.At = min(timerDue(old), a.At)
+	}
+	if a.At != 0 {
+		row = timersOf(queue).Time(a.At).Key(a.Family).Number(0)
+	}
+	if bytes.Equal(row, old) {
+		return old
+	}
+	if old != nil {
+		tq.rows.Delete(old)
+	}
+	if row != nil {
+		tq.rows.Insert(row, []byte{})
+		tq.floors.lower(queue, a.At)
+	}
+	return row
+}

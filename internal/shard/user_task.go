@@ -8,9 +8,9 @@ import (
 
 // TaskEnded implements process.Host. The row saves searching the journal for the task. It names the
 // definition that has the rest, because the instance may yet be migrated.
-func (ph *processHost) TaskEnded(inst *process.Instance, task *api.UserTask) {
+func (it *instanceTable) TaskEnded(inst *process.Instance, task *api.UserTask) {
 	task.Definition = &api.Definition{Key: inst.DefinitionKey}
-	ph.rows.Insert(annex(task.InstanceKey, annexTask).Number(task.Key), ph.encode(task))
+	it.rows.Insert(annex(task.InstanceKey, annexTask).Number(task.Key), it.encode(task))
 }
 
 // userTask returns a task, open or ended, or nil if its instance is not kept.
@@ -24,7 +24,7 @@ func (it *instanceTable) userTask(key uint64) *api.UserTask {
 		task = it.endedTask(i.Key, key)
 	}
 	if task != nil {
-		task.Definition = it.models.definition(i.DefinitionKey)
+		task.Definition = it.models.Definition(i.DefinitionKey)
 		task.Tags = i.Tags()
 		task.BusinessId = i.BusinessID
 		task.RootInstanceKey = i.RootKey()

@@ -127,7 +127,7 @@ func Open(env replica.Env, config Config) (*Host, error) {
 	h := &Host{Config: config, env: env, loop: env.Loop(), shard: state, view: view.Open(state, env.Store()), leases: newLeaseTable()}
 	h.gate.runtime = config.Runtime
 	h.gate.budget = cmp.Or(config.Previews, new(PreviewBudget))
-	state.NewJudge = h.view.NewJudge
+	state.JudgeWith(h.view.NewJudge)
 	h.scheduleView()
 	h.inheritLeases()
 	h.resumeLeases()

@@ -31,7 +31,7 @@ func (h *Host) Probe(done func(Pending)) {
 		for _, q := range h.shard.TimerQueues() {
 			nextTimer = min(nextTimer, q.Next)
 		}
-		busy := !applied || h.shard.Backlog().Delivering || nextTimer <= h.shard.Time() || h.hasEnvelopes() || h.wantsBindings() || h.leader.schedules.behind()
+		busy := !applied || h.shard.Pending().Delivering || nextTimer <= h.shard.Time() || h.hasEnvelopes() || h.wantsBindings() || h.leader.schedules.behind()
 		done(Pending{Busy: busy, NextTimer: nextTimer, JobTypes: h.shard.JobTypes(math.MaxInt)})
 	})
 }

@@ -97,6 +97,6 @@ func TestReadingAheadKeepsUpWithAFanOutOnACrowdedNode(t *testing.T) {
 
 	r.log(&record.Command{Request: &api.Request{RequestId: "s", Op: &api.Request_Broadcast{Broadcast: &api.Broadcast{Name: "go", Variables: []byte("{}")}}}, Fingerprint: 1})
 	r.clock.Advance(time.Second)
-	require.False(t, r.host.shard.Backlog().Delivering)
+	require.False(t, r.host.shard.Pending().Delivering)
 	require.Greater(t, r.rowsRead, 2*int(time.Second/readStep)*crowdedRowsPerStep)
 }

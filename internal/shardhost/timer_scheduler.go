@@ -148,14 +148,14 @@ func (t *timerScheduler) findDue(now int64) (due []dueWork, next int64) {
 		}
 		due[at].queues = append(due[at].queues, q)
 	}
-	backlog := t.shard.Backlog()
-	if backlog.Delivering {
+	pending := t.shard.Pending()
+	if pending.Delivering {
 		due = append(due, dueWork{flow: flow.Deliveries})
 	}
-	if backlog.NextSweep <= now {
+	if pending.NextSweep <= now {
 		due = append(due, dueWork{flow: sweepFlow})
 	} else {
-		next = min(next, backlog.NextSweep)
+		next = min(next, pending.NextSweep)
 	}
 	return due, next
 }
@@ -273,7 +273,7 @@ func (t *timerScheduler) applied(batch *record.Work, cost shard.Cost) {
 	if isHeavy(cost) || !t.leftStepsOut(batch, cost) {
 		t.writes.observe(id, cost, t.Runtime.Now())
 	}
-	left := t.shard.Backlog().NextSweep < t.shard.Passed()
+	left := t.shard.Pending().NextSweep < t.shard.Passed()
 	var lateness int64
 	switch {
 	case batch.Timers > 0:
@@ -285,7 +285,7 @@ func (t *timerScheduler) applied(batch *record.Work, cost shard.Cost) {
 		lateness = t.shard.Passed() - next
 		left = lateness > 0
 	case batch.Deliveries > 0:
-		left = t.shard.Backlog().Delivering
+		left = t.shard.Pending().Delivering
 	}
 	state := t.busy[id]
 	switch {

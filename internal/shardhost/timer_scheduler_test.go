@@ -137,9 +137,9 @@ func TestOnlyTheProcessesThatWriteMuchWaitForTheDisk(t *testing.T) {
 
 	r.log(&record.Command{Request: &api.Request{RequestId: "s", Op: &api.Request_Broadcast{Broadcast: &api.Broadcast{Name: "go", Variables: []byte("{}")}}}, Fingerprint: 1})
 	r.clock.Advance(roundTrip)
-	require.True(t, r.host.shard.Backlog().Delivering)
+	require.True(t, r.host.shard.Pending().Delivering)
 	r.clock.Advance(time.Second / 2)
-	require.False(t, r.host.shard.Backlog().Delivering)
+	require.False(t, r.host.shard.Pending().Delivering)
 
 	r.backedUp = false
 	r.clock.Advance(3 * time.Second)

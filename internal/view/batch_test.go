@@ -16,7 +16,7 @@ const batchKey = 7
 // beginBatch deploys a model and starts some instances of it, and then creates an operation.
 func beginBatch(t *testing.T, model string, instances int, plan *api.BatchPlan) (f *fixture, started []uint64) {
 	f = newFixture(t)
-	f.shard.NewJudge = f.View.NewJudge
+	f.shard.JudgeWith(f.View.NewJudge)
 	f.deploy(99, "batched", bpmntest.Sketch("batched", model))
 	for range instances {
 		started = append(started, f.start(99, "", `{"keep":false}`))

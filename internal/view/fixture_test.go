@@ -173,7 +173,7 @@ func (f *fixture) lengthen(key uint64) {
 // pass lets time go by, and does all the work that falls due.
 func (f *fixture) pass(millis int64) {
 	f.now += millis
-	for b := f.shard.Backlog(); min(f.shard.FirstTimer(), b.NextSweep) <= f.now; b = f.shard.Backlog() {
+	for b := f.shard.Pending(); min(f.shard.FirstTimer(), b.NextSweep) <= f.now; b = f.shard.Pending() {
 		f.commit(&record.Command{Work: &record.Work{Timers: 512, Sweeps: 256}})
 	}
 }

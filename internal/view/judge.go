@@ -6,7 +6,7 @@ import (
 	"github.com/millrace-io/millrace/internal/view/search"
 )
 
-// NewJudge implements shard.Config.NewJudge. A judge reads only the instance, and not the index, and its
+// NewJudge is for Shard.JudgeWith. A judge reads only the instance, and not the index, and its
 // costs are estimates. So it gives the same answer on every replica.
 func (v *View) NewJudge(conditions []*api.Condition) shard.Judge {
 	s := &Search{view: v, req: &api.Search{Kind: api.Search_INSTANCES, Conditions: conditions}}

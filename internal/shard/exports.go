@@ -1,0 +1,100 @@
+package shard
+
+import (
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/model/parsed"
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+// reads has the questions that a leader and a view may put to the parts between commits. The parts document them.
+type reads struct {
+	batchReads
+	bindingReads
+	changeReads
+	erasureReads
+	jobReads
+	instanceReads
+	messageReads
+	modelReads
+	scheduleReads
+	startEventReads
+	timerReads
+	fanoutReads
+	startReads
+}
+
+type (
+	batchReads interface {
+		NextBatch(after uint64) (next *record.BatchPart)
+	}
+	bindingReads interface {
+		WantedBindings(yield func(string, *record.Binding) bool)
+		LacksModelOf(r *record.Resolution) bool
+	}
+	changeReads interface {
+		Listen(f func(key uint64, inst *process.Instance))
+		LastChange() uint64
+		TrimmedChange() uint64
+		AppendChanges(dst []Change, row uint64) []Change
+	}
+	erasureReads interface {
+		Erased(instance uint64) bool
+	}
+	jobReads interface {
+		Jobs(jobType string, from JobPlace, visit func(place JobPlace, instance uint64) bool)
+		JobTypes(limit int) []string
+	}
+	instanceReads interface {
+		Job(instance, job uint64, fetch []string) *api.Job
+		Visit(key uint64, f func(Kept)) bool
+		Owner(member uint64) uint64
+		LastKey() uint64
+		InstancesAfter(key uint64, limit int) (instances []uint64, more bool)
+		Active(key uint64) bool
+		IsSmallRead(req *api.Request) bool
+	}
+	messageReads interface {
+		IsOnOffer(key uint64) bool
+	}
+	modelReads interface {
+		Decision(fileKey uint64, id string) (_ *api.Decision, logic string)
+		Model(definition uint64) *bpmn.Process
+		ForgetModels(unwanted func(key uint64) bool)
+		ParseWork() int
+		CachedModel(definition uint64) *bpmn.Process
+		CostOfParse(definition uint64) int
+		PrepareParse(definition uint64) func() parsed.Model
+		Definition(key uint64) *api.Definition
+	}
+	scheduleReads interface {
+		Outdates(order *record.Schedule) bool
+		EndUnlistedSchedules(listed []*record.Schedule, version uint64) (orders []*record.Schedule)
+		NextTimerStarts() (due []int64)
+	}
+	startEventReads interface {
+		StartEventsNewerThan() uint64
+		StartEventUpdates(wanted []*record.StartEvent, isWhole bool) (updates []*record.StartEvent)
+		MissingModels(events []*record.StartEvent) []uint64
+		StartEventsVersion() uint64
+	}
+	timerReads interface {
+		PostponedSteps() bool
+		HasPaused(definition uint64) bool
+		NextTimer(process uint64) int64
+		TimerQueues() []TimerQueue
+		VisitBookings(from, before int64, visit func(Booking))
+		FirstTimer() int64
+		UpcomingTimers(process uint64, cursor []byte, before int64, limit int) (instances [][]byte, next []byte)
+		VisitTimers(process uint64, cursor []byte, from, before int64, limit int, visit func(due int64, instance []byte)) (next []byte)
+	}
+	fanoutReads interface {
+		WideFanouts(limit int) (serials []uint64)
+		UpcomingSubscribers(serial uint64, cursor []byte, limit int) (instances [][]byte, next []byte)
+	}
+	startReads interface {
+		StartedAs(processID, businessID string, limit int) (instances []uint64)
+		InstancesOfSlot(slot uint32, from []byte, limit int) (instances []uint64, next []byte)
+	}
+)
