@@ -34,8 +34,7 @@ import (
 // Both successors of a split keep the part, and go on from its cursor with their own instances.
 type batchOperations struct {
 	*state
-	// newJudge points into the shard's Config, where it is set after the shard has opened.
-	newJudge  *func([]*api.Condition) Judge
+	newJudge  func([]*api.Condition) Judge
 	instances *instanceTable
 	requests  *instanceRequests
 	eraser    *eraser

@@ -146,7 +146,7 @@ func (r *sliceRun) change(i *instance, turn *record.BatchTurn) bool {
 // stillMatches counts the instance as failed if the filter is too costly to try on it.
 func (r *sliceRun) stillMatches(i *instance) bool {
 	if r.judge == nil {
-		r.judge = (*r.newJudge)(r.plan.Selection())
+		r.judge = r.newJudge(r.plan.Selection())
 	}
 	judgement := r.judge(r.instances.view(i))
 	r.meter.ChargeWork(int(judgement.Cost / timePerWork))
@@ -238,7 +238,7 @@ func (r *sliceRun) incidentsMeant(cursor *record.IncidentCursor) (meant []openIn
 		return open, nil
 	}
 	i := r.instances.get(cursor.Instance)
-	judgement := (*r.newJudge)(conditions)(r.instances.view(i))
+	judgement := r.newJudge(conditions)(r.instances.view(i))
 	r.meter.ChargeWork(int(judgement.Cost / timePerWork))
 	return slices.DeleteFunc(open, func(incident openIncident) bool {
 		_, meets := slices.BinarySearch(judgement.Incidents, incident.element)

@@ -71,7 +71,7 @@ func (s *Shard) connectParts() {
 		calls: &s.calls, timers: &s.timers, messageWaits: &s.messageWaits,
 	}
 	s.batches = batchOperations{
-		state: all, newJudge: &s.Config.NewJudge, instances: &s.instances, requests: &s.requests, eraser: &s.eraser, families: &s.families,
+		state: all, newJudge: s.batches.newJudge, instances: &s.instances, requests: &s.requests, eraser: &s.eraser, families: &s.families,
 		fanouts: &s.fanouts, deliverLocal: s.inbox.deliverLocal,
 	}
 	s.inbox = inbox{Shard: s}

@@ -53,8 +53,6 @@ type Config struct {
 	ClockMayStand bool
 	// CacheBytes bounds the instances kept decoded. It never changes a result.
 	CacheBytes int
-	// NewJudge prepares a filter. Only batch operations need it, and package view has the meaning of filters.
-	NewJudge func([]*api.Condition) Judge
 	// Models holds parsed models. If it is nil, the shard keeps all of its own. It never changes a result either.
 	Models *parsed.Cache
 
@@ -179,11 +177,15 @@ func Open(stored *store.Store, config Config) (*Shard, error) {
 	return s, s.load()
 }
 
+// JudgeWith says how to prepare a filter. Only batch operations need that, and package view has the meaning of filters.
+func (s *Shard) JudgeWith(newJudge func([]*api.Condition) Judge) { s.batches.newJudge = newJudge }
+
 // Reload must be called after rows were written from outside, as by a write set or a snapshot.
-// It drops all state in memory except the listener and the models, which never change.
+// It drops all state in memory except the listener, the judges and the models, which never change.
 func (s *Shard) Reload() {
 	config := s.Config
-	*s = Shard{Config: config, state: state{Slots: config.Slots, Salt: config.Salt, ClockMayStand: config.ClockMayStand, rows: s.rows}, parts: parts{models: s.models, changes: s.changes}}
+	kept := parts{models: s.models, changes: s.changes, batches: batchOperations{newJudge: s.batches.newJudge}}
+	*s = Shard{Config: config, state: state{Slots: config.Slots, Salt: config.Salt, ClockMayStand: config.ClockMayStand, rows: s.rows}, parts: kept}
 	s.connectParts()
 	s.meta = rows.Parse[record.Meta](s.rows.Unmetered.Get(rows.In(tableMeta)))
 	if s.meta == nil {
