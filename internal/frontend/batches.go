@@ -25,7 +25,7 @@ const (
 )
 
 // A batchCoordinator answers the requests about batch operations. It keeps no state, because an operation
-// exists only as its parts, one on each shard; see shard/batch_operation.go.
+// exists only as its parts, one on each shard; see shard/batches/operation.go.
 //
 // Every write takes two steps. The coordinator first reads the parts and merges them. It then sends all
 // shards the plan with every order that it has seen, and with its own. A shard takes what it lacks. The

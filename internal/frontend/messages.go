@@ -33,7 +33,7 @@ func (f *Frontend) publish(m *catalog.Map, cmd *record.Command, deadline time.Du
 			done(response)
 			return
 		}
-		// The first shard refers a message without a correlation key to a second; see shard/message_keyless.go.
+		// The first shard refers a message without a correlation key to a second; see shard/messages/starts.go.
 		referred := shard.Referred(cmd, m.Salt)
 		f.calls.send(router.Slot(referred.Slot), wire.Call_WRITE, wire.Marshal(referred), deadline, done)
 	})

@@ -10,6 +10,7 @@ import (
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 func newDayLongCluster(t testing.TB) *cluster {
@@ -25,15 +26,15 @@ func (c *cluster) startMany(processID string, count int) (instances []uint64) {
 	return instances
 }
 
-func (c *cluster) version(key uint64) uint64 { return c.home(key).instances.get(key).Version }
+func (c *cluster) version(key uint64) uint64 { return c.home(key).instances.Get(key).Version }
 
 // limitWork fails the test if any later commit does much more than one batch of work.
 func (c *cluster) limitWork() {
 	r := c.shards[0]
-	before := r.runner.Work()
+	before := r.Runner.Work()
 	c.committed = func(*replica, entry, []Result, *Effects) {
-		require.Less(c.t, r.runner.Work()-before, process.BatchWork*3/2)
-		before = r.runner.Work()
+		require.Less(c.t, r.Runner.Work()-before, process.BatchWork*3/2)
+		before = r.Runner.Work()
 	}
 }
 
@@ -73,7 +74,7 @@ func TestASignalForEveryItemOfAMultiInstanceStartsEndlessLoopsInABoundedCommit(t
 	c.limitWork()
 	c.must("g", "", broadcast("s1", nil))
 	c.settle()
-	require.False(t, c.home(key).instances.get(key).Awaits(process.SignalWait))
+	require.False(t, c.home(key).instances.Get(key).Awaits(process.SignalWait))
 }
 
 // Both chains are of envelopes that a shard sends itself, and go on by way of its outbox.
@@ -121,7 +122,7 @@ which -> end by default`)
 		c.must(fmt.Sprint(n), "", publish("item", "k1", hour, nil))
 	}
 	c.limitWork()
-	c.now += second
+	c.now += state.Second
 	c.workOff()
 	require.NotEmpty(t, c.shards[0].outbox())
 	c.settle()
@@ -158,7 +159,7 @@ func TestThePathsOfAWideSignalDoNotSeeTheVariablesOfTheNext(t *testing.T) {
 	c.must("g1", "", broadcast("s1", []byte(`{"port":1}`)))
 	c.must("g2", "", broadcast("s1", []byte(`{"port":10000}`)))
 	c.settle()
-	require.Equal(t, fmt.Sprintf(`{"sum":%d}`, items*10001), string(c.home(key).instances.get(key).Variables([]string{"sum"})))
+	require.Equal(t, fmt.Sprintf(`{"sum":%d}`, items*10001), string(c.home(key).instances.Get(key).Variables([]string{"sum"})))
 }
 
 func TestAnInterruptingSignalDoesNotCutOffThePathsOfAnEarlierOne(t *testing.T) {
@@ -174,5 +175,5 @@ recalled: boundaryEvent; on each; signal s2
 	c.must("g1", "", broadcast("s1", nil))
 	c.must("g2", "", broadcast("s2", nil))
 	c.settle()
-	require.Equal(t, fmt.Sprintf(`{"sum":%d}`, items), string(c.home(key).instances.get(key).Variables([]string{"sum"})))
+	require.Equal(t, fmt.Sprintf(`{"sum":%d}`, items), string(c.home(key).instances.Get(key).Variables([]string{"sum"})))
 }

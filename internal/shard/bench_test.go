@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 // Each benchmark runs on a fresh and on a deep history, and should show the same cost.
@@ -12,7 +14,7 @@ func atBothDepths(b *testing.B, run func(b *testing.B, c *cluster, depth int)) {
 	for _, depth := range []int{0, 100_000} {
 		b.Run(fmt.Sprint("depth=", depth), func(b *testing.B) {
 			c := newDayLongCluster(b)
-			c.shards[0].rows.Unmetered = c.shards[0].store // The checks would be most of the cost.
+			c.shards[0].Rows.Unmetered = c.shards[0].store // The checks would be most of the cost.
 			run(b, c, depth)
 		})
 	}
@@ -42,7 +44,7 @@ func BenchmarkStepAfterALoad(b *testing.B) {
 	atBothDepths(b, func(b *testing.B, c *cluster, depth int) {
 		key := longInstance(c, depth)
 		for b.Loop() {
-			c.home(key).instances.evict(key)
+			c.home(key).instances.Evict(key)
 			c.completeJobs(key, 1)
 		}
 	})
@@ -60,7 +62,7 @@ func newBuffer(c *cluster, depth int, timeToLive func(n int) int64) *buffer {
 	for n := range depth {
 		f.publish(timeToLive(n))
 	}
-	f.now += second
+	f.now += state.Second
 	f.shards[0].checkpoint()
 	return f
 }

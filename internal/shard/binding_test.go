@@ -8,6 +8,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 // countCommits returns how many commits f makes on all shards.
@@ -71,7 +72,7 @@ func TestAllRunsThatWaitForABindingGoOnAfterARestartAndASplit(t *testing.T) {
 	c.deploy("p", decides+"\nstart -> rule")
 	c.cannotResolve = true
 	var waiting []uint64
-	for n := range 6 * rowsPerItem {
+	for n := range 6 * state.RowsPerItem {
 		waiting = append(waiting, c.must(fmt.Sprint(n), fmt.Sprint(n), start("p", "", nil)))
 	}
 	c.settle()
@@ -94,7 +95,7 @@ func TestABindingThatNoLeaderAnswersDoesNotHoldUpATimer(t *testing.T) {
 		c.cannotResolve = true
 		key := c.must("r", "k1", start("p", "", nil))
 		for range 5 {
-			c.now += second
+			c.now += state.Second
 			c.workOff()
 		}
 		require.True(t, c.hasEvent(key, "JOB_CREATED"), element)

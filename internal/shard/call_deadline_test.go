@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/families"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 // carryAtRandom delivers up to count envelopes, each drawn from all that are unconfirmed.
@@ -59,9 +61,9 @@ func TestAParentsTimerNeverBeatsAnAcknowledgedMessageWithoutANote(t *testing.T) 
 				require.True(t, c.acknowledged("m", publish("paid", "k2", hour, nil)))
 				parent := c.must("r", "k1", start("parent", "", nil))
 				c.carryAtRandom(random, carried/8)
-				c.now += 20 * second
+				c.now += 20 * state.Second
 				c.workOff()
-				c.now += patience
+				c.now += families.Patience
 				c.workOff()
 				c.carryAtRandom(random, 20)
 				c.settle()
@@ -83,7 +85,7 @@ func TestACallThatTimesOutWithNothingOnItsWayHasNoNote(t *testing.T) {
 	c := callsWithDeadline(t, "middle")
 	parent := c.must("r", "k1", start("parent", "", nil))
 	c.settle()
-	c.now += 20 * second
+	c.now += 20 * state.Second
 	c.settle()
 	require.True(t, c.hasEvent(parent, "TIMER_FIRED"))
 	require.False(t, c.anyHasEvent("MESSAGE_MAY_HAVE_BEEN_MISSED"))

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/shard/calls"
 )
 
 // forEachKindOfCall runs a story in many orders, for a call within the family and a spread one, with up to two instances
@@ -68,7 +69,7 @@ func TestACallThatEndsInTheRunThatMakesItLeavesNoChild(t *testing.T) {
 
 // A small result comes both in the call's receipt and by itself, in either order.
 func TestAStartWaitsForWhatFollowsAChildThatEndsAtOnce(t *testing.T) {
-	for _, size := range []int{10, 2 * smallEnvelope} {
+	for _, size := range []int{10, 2 * calls.SmallEnvelope} {
 		forEachKindOfCall(t, func(t *testing.T, c *impatientClient, call string) {
 			c.deploy("leaf", "start -> end")
 			c.deploy("order", call+"\nsent: receiveTask; message sent k3\nstart -> call -> sent")

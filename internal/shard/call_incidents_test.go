@@ -9,6 +9,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/outbox"
 )
 
 // startTree starts an instance whose call leads to a middle instance, and that to a leaf with a job.
@@ -105,7 +106,7 @@ func TestTheConversionMarksTheCallersOfIncidentsThatWereNeverReported(t *testing
 			c.toggleIncident(leaf)
 			report := r.outbox()[0]
 			r.Begin(c.now, c.now)
-			r.parts.outbox.withdraw(OutboxKey(report))
+			r.parts.outbox.Withdraw(outbox.Key(report))
 			r.Commit()
 		}
 	}

@@ -8,6 +8,8 @@ import (
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/starts"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 func TestChildrenSpreadOverTheShards(t *testing.T) {
@@ -74,7 +76,7 @@ func TestAWideManifestDoesNotReachTheBoundOnARun(t *testing.T) {
 	for name, rest := range map[string]string{"spread": "", "sequential": "; sequential", "with a deadline": "\nlate: boundaryEvent; on call; duration PT1H"} {
 		t.Run(name, func(t *testing.T) {
 			c := newDayLongCluster(t)
-			c.shards[0].runner.Limits.Run = process.MaxRunWork / 20
+			c.shards[0].Runner.Limits.Run = process.MaxRunWork / 20
 			c.deploy("child", "double: scriptTask; script twice =2 * item\nstart -> double -> end")
 			c.deploy("parent", "call: callActivity; call child; each item =for i in 1..500 return i; collect all =twice"+rest+
 				"\nadd: scriptTask; script all =sum(all)\nstart -> call -> add -> end")
@@ -91,7 +93,7 @@ func TestACallThatIsNotAdmittedDoesNotHoldUpATimer(t *testing.T) {
 	c.deploy("child", "start -> end")
 	c.deploy("p", "call: callActivity; call child; each x =[1,2]\nremind: boundaryEvent; on call; duration PT1S; non-interrupting\nstart -> call")
 	parent := c.must("r", "k1", start("p", "", nil))
-	c.now += second
+	c.now += state.Second
 	c.workOff()
 	require.Len(t, c.shards[0].outbox(), 2)
 	require.True(t, c.hasEvent(parent, "TIMER_FIRED"))
@@ -145,15 +147,15 @@ func TestTheConversionDropsEchoesAndTheRowsOfCatchers(t *testing.T) {
 	r := c.shards[0]
 	r.Begin(c.now, c.now)
 	for wait, echo := range []bool{true, false} {
-		r.parts.outbox.persist(&record.Envelope{Throw: &record.Throw{Wait: uint64(wait), Echo: echo}})
+		r.parts.outbox.Persist(&record.Envelope{Throw: &record.Throw{Wait: uint64(wait), Echo: echo}})
 	}
-	r.rows.Put(startEventKey(false, "caught"), marshal(&record.StartEvent{Name: "caught", Caught: true}))
+	r.Rows.Put(starts.StartEventKey(false, "caught"), marshal(&record.StartEvent{Name: "caught", Caught: true}))
 	convertCalls(r.Shard)
 	r.Commit()
 	require.Len(t, r.outbox(), 1)
 	require.False(t, r.outbox()[0].Throw.Echo)
-	require.Nil(t, r.startEvents.row(false, "caught"))
-	require.NotNil(t, r.startEvents.row(false, "order"))
+	require.Nil(t, r.startEvents.Row(false, "caught"))
+	require.NotNil(t, r.startEvents.Row(false, "order"))
 }
 
 func TestAnEndlessLoopOfCallsEndsInAnIncident(t *testing.T) {

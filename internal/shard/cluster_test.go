@@ -17,7 +17,10 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/messages"
+	"github.com/millrace-io/millrace/internal/shard/outbox"
 	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/shard/state"
 	"github.com/millrace-io/millrace/internal/storage/store"
 )
 
@@ -25,7 +28,7 @@ const (
 	shardCount = 3
 	// epoch is when every test begins.
 	epoch  = 1_800_000_000_000
-	minute = 60 * second
+	minute = 60 * state.Second
 	hour   = 60 * minute
 )
 
@@ -114,13 +117,13 @@ func (r *replica) outbox() (envelopes []*record.Envelope) {
 }
 
 var tableNames = map[byte]string{
-	tableStart: "start", tableMailbox: "mailbox", tableMessageID: "message-id", tableSignalID: "signal-id",
-	tableInterest: "interest", tableSeenSignal: "seen-signal", tableAlias: "alias", tableBroadcast: "broadcast",
-	tableMessage: "message", tableInstance: "instance", tableChange: "change", tableSweep: "sweep", tableAnnex: "annex",
-	tableBuffered: "buffered", tableMessageSubscription: "message-subscription", tableDirectory: "directory", tableFanout: "fan-out",
-	tableSignalSubscription: "subscription", tableTimer: "timer", tableBooking: "booking", tableJob: "job", tableOutbox: "outbox",
-	tableFanoutHold: "fan-out-hold", tableRetained: "retained", tableCall: "call", tableLastTaken: "last-taken", tableStays: "stays", tableKeptID: "kept-id",
-	tableFamily: "family", tableInput: "input", tableUnconfirmed: "unconfirmed", tableHold: "hold", tableParked: "parked",
+	rows.TableStart: "start", rows.TableMailbox: "mailbox", rows.TableMessageID: "message-id", rows.TableSignalID: "signal-id",
+	rows.TableInterest: "interest", rows.TableSeenSignal: "seen-signal", rows.TableAlias: "alias", rows.TableBroadcast: "broadcast",
+	rows.TableMessage: "message", rows.TableInstance: "instance", rows.TableChange: "change", rows.TableSweep: "sweep", rows.TableAnnex: "annex",
+	rows.TableBuffered: "buffered", rows.TableMessageSubscription: "message-subscription", rows.TableDirectory: "directory", rows.TableFanout: "fan-out",
+	rows.TableSignalSubscription: "subscription", rows.TableTimer: "timer", rows.TableBooking: "booking", rows.TableJob: "job", rows.TableOutbox: "outbox",
+	rows.TableFanoutHold: "fan-out-hold", rows.TableRetained: "retained", rows.TableCall: "call", rows.TableLastTaken: "last-taken", rows.TableStays: "stays", rows.TableKeptID: "kept-id",
+	rows.TableFamily: "family", rows.TableInput: "input", rows.TableUnconfirmed: "unconfirmed", rows.TableHold: "hold", rows.TableParked: "parked",
 }
 
 // A cluster is some shards, a clock, and no outbox sender: envelopes move when a test moves them.
@@ -199,7 +202,7 @@ func (c *cluster) deploy(processID, sketch string) {
 	caught, _ := processes[0].MessageCatches()
 	for _, name := range caught {
 		c.caught[name] = true
-		if c.shards[0].startEvents.lookUp(false, name) != nil {
+		if c.shards[0].startEvents.LookUp(false, name) != nil {
 			c.addStartEvent(false, name)
 		}
 	}
@@ -214,7 +217,7 @@ func (c *cluster) deploy(processID, sketch string) {
 // addStartEvent is what the leaders log when a deployment has a name start more definitions, or catches it.
 func (c *cluster) addStartEvent(signal bool, name string, definitions ...uint64) {
 	for _, r := range c.shards {
-		event := &record.StartEvent{Signal: signal, Name: name, Definitions: append(r.startEvents.lookUp(signal, name), definitions...)}
+		event := &record.StartEvent{Signal: signal, Name: name, Definitions: append(r.startEvents.LookUp(signal, name), definitions...)}
 		event.Caught = !signal && c.caught[name]
 		c.commit(r, &record.Command{StartEvents: &record.StartEvents{CatalogVersion: r.StartEventsNewerThan() + 1, Events: []*record.StartEvent{event}}})
 	}
@@ -264,7 +267,7 @@ func (c *cluster) command(id, place string, req *api.Request) *record.Command {
 func (c *cluster) submit(cmd *record.Command) Result {
 	result := c.commit(c.owner(cmd.Slot), cmd)[0]
 	if result.Receipt.GetReferred() {
-		return c.submit(Referred(cmd, testSalt))
+		return c.submit(messages.Referred(cmd, testSalt))
 	}
 	return result
 }
@@ -285,7 +288,7 @@ func (r *replica) confirmation(m *record.Envelope, result Result) *record.Comman
 	if result.Code == api.Code_RESOURCE_EXHAUSTED || result.Provisional || result.Receipt.GetAskAgain() || result.Hold != 0 && r.HoldStands(result.Hold) {
 		return nil
 	}
-	return &record.Command{Confirmations: []*record.Confirmation{Confirmation(m, result.Receipt)}}
+	return &record.Command{Confirmations: []*record.Confirmation{outbox.Confirmation(m, result.Receipt)}}
 }
 
 func work(timers, deliveries, sweeps uint32) *record.Command {
@@ -364,14 +367,14 @@ func (c *cluster) outliveEverything() {
 func (c *cluster) rowCounts() map[string]int {
 	counts := map[string]int{}
 	for _, r := range c.shards {
-		for table := byte(tableModel + 1); table < store.Local; table++ {
+		for table := byte(rows.TableModel + 1); table < store.Local; table++ {
 			r.store.Scan([]byte{table}, nil, func(_, _ []byte) bool {
 				counts[cmp.Or(tableNames[table], fmt.Sprint("table ", table))]++
 				return true
 			})
 		}
 	}
-	for _, table := range []byte{tableBinding, tableSchedule, tableMessageStart, tableSignalStart} {
+	for _, table := range []byte{rows.TableBinding, rows.TableSchedule, rows.TableMessageStart, rows.TableSignalStart} {
 		delete(counts, fmt.Sprint("table ", table))
 	}
 	return counts
@@ -461,4 +464,4 @@ func resolve(incident uint64) *api.Request {
 	return &api.Request{Op: &api.Request_ResolveIncident{ResolveIncident: &api.ResolveIncident{IncidentKey: incident}}}
 }
 
-func marshal(m rows.Message) []byte { return new(Shard).encode(m) }
+func marshal(m rows.Message) []byte { return new(Shard).Encode(m) }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 func evaluateConditions(doc []byte) *api.Request {
@@ -63,7 +64,7 @@ func TestATimerStartEventCanHaveAnExpression(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("p", "start: startEvent; cycle =cycle(2, @\"PT1S\")\nstart -> end")
 	for range 3 {
-		c.now += second
+		c.now += state.Second
 		c.settle()
 	}
 	require.Len(t, c.allInstances(), 2)

@@ -10,23 +10,24 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/shard/signals"
 )
 
 // reopenAsFormat2 changes some rows to what format 2 had, and has the shard convert them.
 func (r *replica) reopenAsFormat2(change func()) {
 	r.index++
-	r.Begin(r.meta.Passed, r.meta.Now)
+	r.Begin(r.Meta.Passed, r.Meta.Now)
 	change()
-	r.meta.Format = 2
+	r.Meta.Format = 2
 	r.Commit()
 	r.restart()
 }
 
 func (r *replica) putOldFanout(signal *record.Signal, change func(*record.Fanout)) {
-	f := &record.Fanout{Serial: r.nextSerial(), Name: signal.Name, Signal: signal, Cursor: rows.In(tableSignalSubscription).Text(signal.Name), BegunAt: r.microseconds()}
+	f := &record.Fanout{Serial: r.NextSerial(), Name: signal.Name, Signal: signal, Cursor: rows.In(rows.TableSignalSubscription).Text(signal.Name), BegunAt: r.Microseconds()}
 	change(f)
-	r.rows.Put(rows.In(tableFanout).Number(f.Serial), marshal(f))
-	r.rows.Put(seenSignalKey(signal.Name, signal.RequestId), marshal(&record.SeenSignal{Key: signal.Key, Fingerprint: signal.Fingerprint, At: r.meta.Now}))
+	r.Rows.Put(rows.In(rows.TableFanout).Number(f.Serial), marshal(f))
+	r.Rows.Put(signals.SeenSignalKey(signal.Name, signal.RequestId), marshal(&record.SeenSignal{Key: signal.Key, Fingerprint: signal.Fingerprint, At: r.Meta.Now}))
 }
 
 // listenThrice returns a cluster whose one instance has three waits for s2, which stay open.
@@ -45,9 +46,9 @@ func TestAFanOutThatWaitedAtABarrierEndsAfterTheConversion(t *testing.T) {
 		r.putOldFanout(c.shards[1].outbox()[0].Signal, func(f *record.Fanout) {
 			f.Walked = true
 			f.Reached = 1
-			r.rows.Put(rows.In(tableFanoutHold).Number(f.Serial).Key(key), rows.NumberValue(f.Serial))
+			r.Rows.Put(rows.In(rows.TableFanoutHold).Number(f.Serial).Key(key), rows.NumberValue(f.Serial))
 		})
-		r.rows.Put(rows.In(tablePastSignals).Text("s2").Number(1).Kind('l'), []byte{})
+		r.Rows.Put(rows.In(rows.TablePastSignals).Text("s2").Number(1).Kind('l'), []byte{})
 	})
 	c.settle()
 	require.True(t, c.acknowledged("g", broadcast("s2", nil)))
@@ -62,8 +63,8 @@ func TestASignalThatHadReachedSomeWaitsReachesOnlyTheRestAfterTheConversion(t *t
 	r := c.home(key)
 	r.reopenAsFormat2(func() {
 		r.putOldFanout(c.shards[1].outbox()[0].Signal, func(f *record.Fanout) {
-			first := r.rows.FirstKeys(f.Cursor, rows.Key(f.Cursor).End(), 1)[0]
-			r.rows.Put(first, append(rows.NumberValue(f.Serial), r.rows.Get(first)[8:]...))
+			first := r.Rows.FirstKeys(f.Cursor, rows.Key(f.Cursor).End(), 1)[0]
+			r.Rows.Put(first, append(rows.NumberValue(f.Serial), r.Rows.Get(first)[8:]...))
 		})
 	})
 	c.settle()
@@ -79,7 +80,7 @@ func TestASignalThatHadBypassedItsNamesShardIsDeliveredOnceAfterTheConversion(t 
 		r := c.home(key)
 		r.reopenAsFormat2(func() {
 			r.putOldFanout(&record.Signal{Name: "s2", RequestId: "g", Fingerprint: cmd.Fingerprint}, func(*record.Fanout) {})
-			r.Shard.outbox.persist(&record.Envelope{Slot: cmd.Slot, BroadcastRequest: &record.BroadcastRequest{Name: "s2", RequestId: "g", Fingerprint: cmd.Fingerprint}})
+			r.Shard.outbox.Persist(&record.Envelope{Slot: cmd.Slot, BroadcastRequest: &record.BroadcastRequest{Name: "s2", RequestId: "g", Fingerprint: cmd.Fingerprint}})
 		})
 		if endsFirst {
 			c.workOff()
@@ -96,10 +97,10 @@ func TestASignalWhoseIDHadTwoContentsIsNeverAcknowledged(t *testing.T) {
 	signal := c.must("g", "", broadcast("s2", nil))
 	r := c.owner(keys.Slot(signal))
 	r.reopenAsFormat2(func() {
-		b := r.directory.broadcastRow(signal)
+		b := r.directory.BroadcastRow(signal)
 		b.Contested = true
 		b.Cause = nil
-		r.rows.Put(rows.In(tableBroadcast).Key(signal), marshal(b))
+		r.Rows.Put(rows.In(rows.TableBroadcast).Key(signal), marshal(b))
 	})
 	require.Equal(t, api.Code_REQUEST_ID_REUSED, c.submit(c.command("g", "", broadcast("s2", nil))).Code)
 	c.mustLeaveNothing()
@@ -112,8 +113,8 @@ func TestAWaitThatWasPendingMissesNoSignalAfterTheConversion(t *testing.T) {
 	key := c.must("r", "k1", start("p", "", nil))
 	r := c.home(key)
 	r.reopenAsFormat2(func() {
-		for _, table := range []byte{tableHold, tableUnconfirmed} {
-			r.rows.Delete(bytes.Clone(r.rows.FirstKeys(rows.In(table), rows.In(table).End(), 1)[0]))
+		for _, table := range []byte{rows.TableHold, rows.TableUnconfirmed} {
+			r.Rows.Delete(bytes.Clone(r.Rows.FirstKeys(rows.In(table), rows.In(table).End(), 1)[0]))
 		}
 	})
 	c.tell("g", broadcast("s2", nil))

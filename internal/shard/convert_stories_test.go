@@ -46,7 +46,7 @@ func (c *cluster) play(n int, action string) *record.Command {
 	word := append(strings.Fields(strings.TrimSuffix(action, "&")), "", "", "")
 	for _, r := range c.shards {
 		for _, key := range r.listAll() {
-			i := r.instances.get(key)
+			i := r.instances.Get(key)
 			if i.Model.ID == "p" {
 				first = key
 			}
@@ -80,7 +80,7 @@ func (c *cluster) play(n int, action string) *record.Command {
 func (c *cluster) outcomeOfStory() (lines []string) {
 	for _, r := range c.shards {
 		for _, key := range r.listAll() {
-			i := r.instances.get(key)
+			i := r.instances.Get(key)
 			lines = append(lines, fmt.Sprintf("%s %s %s", i.Model.ID, i.State, i.Variables([]string{"route"})))
 		}
 	}

@@ -20,7 +20,7 @@ func storeInFormat(t *testing.T, number uint32) *store.Store {
 	t.Cleanup(func() { require.NoError(t, stored.Close()) })
 	meta, err := (&record.Meta{Format: number, Now: 7, Passed: 5, Settings: &record.Settings{}, SweepFloor: Never, Width: 1}).MarshalVT()
 	require.NoError(t, err)
-	stored.Put(rows.In(tableMeta), meta)
+	stored.Put(rows.In(rows.TableMeta), meta)
 	return stored
 }
 
@@ -29,7 +29,7 @@ func TestRowsOfAnEarlierFormatAreConvertedOnce(t *testing.T) {
 	defer func(real []conversion) { conversions = real }(conversions)
 	conversions = []conversion{
 		{before: format, apply: func(s *Shard) {
-			require.EqualValues(t, 7, s.meta.Now)
+			require.EqualValues(t, 7, s.Meta.Now)
 			ran = append(ran, "apply")
 		}},
 		{before: format, rewrite: func(*store.Store) { ran = append(ran, "rewrite") }},

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 // firedTimes returns the due times of all timers that have fired, counted from the test's beginning.
@@ -36,7 +37,7 @@ func TestEveryTurnOfACycleFiresAfterAnOutage(t *testing.T) {
 			if sketch == reminders {
 				c.must("r", "k1", start("p", "", nil))
 			}
-			c.now += 3*minute + 30*second
+			c.now += 3*minute + 30*state.Second
 			c.settle()
 			require.ElementsMatch(t, []int64{minute, 2 * minute, 3 * minute}, c.firedTimes())
 		})
@@ -61,7 +62,7 @@ func TestAVersionThatComesLateRepeatsNoTurnOfTheOneBefore(t *testing.T) {
 	c := newDayLongCluster(t)
 	const everyMinute = "start: startEvent; cycle 0 * * * * *\nstart -> end"
 	c.deploy("p", everyMinute)
-	c.now += 2*minute + second
+	c.now += 2*minute + state.Second
 	c.settle()
 
 	// The second version was deployed a second after the first, and the shard hears of it only now.
@@ -71,7 +72,7 @@ func TestAVersionThatComesLateRepeatsNoTurnOfTheOneBefore(t *testing.T) {
 	late.Definition = c.deployments
 	late.Model.Definition.Key = c.deployments
 	late.CatalogVersion = c.deployments
-	late.LatestSince = epoch + second
+	late.LatestSince = epoch + state.Second
 	c.schedule(late)
 	c.settle()
 	require.ElementsMatch(t, []int64{minute, 2 * minute, 3 * minute, 4 * minute}, c.firedTimes())

@@ -12,6 +12,7 @@ import (
 	"github.com/millrace-io/millrace/internal/model/variables"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 // deployDecisions logs nothing: a shard gets the file when it asks for it.
@@ -90,7 +91,7 @@ func TestATimerMovesItsInstanceOnWhileAnotherPathWaitsForTheCatalog(t *testing.T
 	c.must("first use", "k1", start("p", "", nil))
 	c.cannotResolve = true
 	instance := c.must("r", "k1", start("p", "", nil))
-	c.now += 10 * second
+	c.now += 10 * state.Second
 	c.workOff() // No envelope is carried, and the catalog does not answer.
 	require.False(t, c.describe(instance).Summary.HasIncident)
 	require.True(t, c.hasEvent(instance, "TIMER_FIRED"))

@@ -29,7 +29,7 @@ start -> host
 start -> crowd
 `+itemPath)
 	key := c.must("r", "k1", start("p", "", []byte(`{"seen":[]}`)))
-	for n := 0; c.home(key).instances.get(key).Breadth() <= 55_000; n++ {
+	for n := 0; c.home(key).instances.Get(key).Breadth() <= 55_000; n++ {
 		c.must(fmt.Sprint("grow", n), "", publish("grow", "k3", hour, nil))
 		if n%50 == 0 {
 			c.settle()
@@ -65,14 +65,14 @@ func TestDeferredPathsRunInOrderOnceThereIsRoom(t *testing.T) {
 			const paths = 300
 			c := newDayLongCluster(t)
 			key := c.overfill(itemPath)
-			breadth := c.home(key).instances.get(key).Breadth()
+			breadth := c.home(key).instances.Get(key).Breadth()
 			var sent []string
 			for n := range paths {
 				c.must(fmt.Sprint(n), "", publish("item", "k2", hour, fmt.Appendf(nil, `{"n":%d}`, n)))
 				sent = append(sent, fmt.Sprint(n))
 			}
 			c.settle()
-			require.Equal(t, breadth+1, c.home(key).instances.get(key).Breadth(), "one token stands for them all")
+			require.Equal(t, breadth+1, c.home(key).instances.Get(key).Breadth(), "one token stands for them all")
 
 			version := c.version(key)
 			recent := c.journal(key, version-2*paths)

@@ -9,6 +9,9 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/instances"
+	"github.com/millrace-io/millrace/internal/shard/messages"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 func (c *cluster) reportDisk(nearlyFull bool) {
@@ -18,7 +21,7 @@ func (c *cluster) reportDisk(nearlyFull bool) {
 // workFor fires the first shard's timers once a second.
 func (c *cluster) workFor(seconds int) {
 	for range seconds {
-		c.now += second
+		c.now += state.Second
 		c.commit(c.shards[0], work(512, 512, 256))
 	}
 }
@@ -80,7 +83,7 @@ func TestAParentsTimerDoesNotDeleteTheJournalOfAStoppedChild(t *testing.T) {
 	c.reportDisk(true)
 	for range 25 {
 		c.settle()
-		c.now += second
+		c.now += state.Second
 	}
 	require.True(t, c.hasEvent(parent, "TIMER_FIRED"))
 	instances := c.allInstances()
@@ -160,14 +163,14 @@ func TestTheRemainingStartsOfARequestWaitWhileTheDiskIsNearlyFull(t *testing.T) 
 
 			c.reportDisk(true)
 			for range 3 {
-				c.now += second
+				c.now += state.Second
 				c.settle()
 				require.True(t, c.submit(cmd).Provisional)
 			}
 			require.Len(t, c.allInstances(), started)
 
 			c.reportDisk(false)
-			c.now += second
+			c.now += state.Second
 			c.settle()
 			require.Len(t, c.allInstances(), processes)
 			require.Equal(t, api.Code_OK, c.insist(cmd).Code)
@@ -200,7 +203,7 @@ func TestAnEvaluationThatWouldStoreTooMuchStartsNothing(t *testing.T) {
 func (c *cluster) useUpRoomForMessages(correlationKey string) (accepted int) {
 	for c.submit(c.command(fmt.Sprint("filler", accepted), "", publish("fill", correlationKey, hour, nil))).Code == api.Code_OK {
 		accepted++
-		require.Less(c.t, accepted, maxBufferedWhileFull/messageOverhead)
+		require.Less(c.t, accepted, messages.MaxBufferedWhileFull/messages.MessageOverhead)
 	}
 	return accepted
 }
@@ -213,9 +216,9 @@ func TestANearlyFullDiskRefusesAMessageThatWouldOnlyBeBuffered(t *testing.T) {
 	c.settle()
 
 	c.reportDisk(true)
-	require.Equal(t, api.Code_RESOURCE_EXHAUSTED, c.submit(c.command("large", "", publish("item", "k3", hour, padded("v", maxMessageWhileFull)))).Code)
+	require.Equal(t, api.Code_RESOURCE_EXHAUSTED, c.submit(c.command("large", "", publish("item", "k3", hour, padded("v", messages.MaxMessageWhileFull)))).Code)
 	small := c.useUpRoomForMessages("k3")
-	require.InDelta(t, maxBufferedWhileFull/messageOverhead, small, 500, "messages that come just before their waits go on for a while")
+	require.InDelta(t, messages.MaxBufferedWhileFull/messages.MessageOverhead, small, 500, "messages that come just before their waits go on for a while")
 	require.Equal(t, api.Code_RESOURCE_EXHAUSTED, c.submit(c.command("m", "", publish("item", "k3", hour, nil))).Code)
 	require.Equal(t, 1+small, c.rowCounts()["message"])
 	require.Equal(t, earlier, c.must("earlier", "", publish("item", "k2", hour, nil)))
@@ -238,7 +241,7 @@ func TestANearlyFullDiskRefusesVariablesWithoutEndForOneInstance(t *testing.T) {
 			accepted++
 		}
 	}
-	require.InDelta(t, stopGrowth/10_000, accepted, 1)
+	require.InDelta(t, instances.StopGrowth/10_000, accepted, 1)
 	c.must("0", "", set(key, padded("v0", 10_000)))
 	c.must("cancel", "", cancel(key))
 }

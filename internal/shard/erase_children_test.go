@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 // forEachTree runs a test on a parent that has finished its calls, and waits for a job. Each child has had a child of its own.
@@ -34,10 +35,10 @@ func TestChildrenAreKeptForAsLongAsTheirParent(t *testing.T) {
 		c.now += hour
 		c.settle()
 		c.must("done", "", complete(c.latestJob(parent), nil))
-		c.now += minute - second
+		c.now += minute - state.Second
 		c.settle()
 		require.Equal(t, all, c.allInstances())
-		c.now += 2 * second
+		c.now += 2 * state.Second
 		c.settle()
 		require.Empty(t, c.allInstances())
 	})

@@ -6,6 +6,47 @@ import (
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/batches"
+	"github.com/millrace-io/millrace/internal/shard/instances"
+	"github.com/millrace-io/millrace/internal/shard/messages"
+	"github.com/millrace-io/millrace/internal/shard/outbox"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/shard/signals"
+	"github.com/millrace-io/millrace/internal/shard/state"
+	"github.com/millrace-io/millrace/internal/shard/timers"
+)
+
+// These are the parts' own, and are named here so that the shard's callers need no other package.
+type (
+	Result     = state.Result
+	Effects    = state.Effects
+	Cost       = rows.Cost
+	Tally      = state.Tally
+	JobPlace   = state.JobPlace
+	JobChange  = state.JobChange
+	Booking    = state.Booking
+	Change     = instances.Change
+	Kept       = instances.Kept
+	TimerQueue = timers.TimerQueue
+	Judge      = batches.Judge
+	Judgement  = batches.Judgement
+)
+
+// So are these.
+const (
+	Never          = state.Never
+	MinChangeLife  = instances.MinChangeLife
+	SliceParseWork = instances.SliceParseWork
+)
+
+// And these.
+var (
+	Budget         = state.Budget
+	LatenessBounds = state.LatenessBounds
+	OutboxKey      = outbox.Key
+	Confirmation   = outbox.Confirmation
+	ProbableBorder = signals.ProbableBorder
+	Referred       = messages.Referred
 )
 
 // reads has the questions that a leader and a view may put to the parts between commits. The parts document them.
@@ -83,7 +124,7 @@ type (
 		PostponedSteps() bool
 		HasPaused(definition uint64) bool
 		NextTimer(process uint64) int64
-		TimerQueues() []TimerQueue
+		TimerQueues() []timers.TimerQueue
 		VisitBookings(from, before int64, visit func(Booking))
 		FirstTimer() int64
 		UpcomingTimers(process uint64, cursor []byte, before int64, limit int) (instances [][]byte, next []byte)

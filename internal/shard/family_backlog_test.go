@@ -52,7 +52,7 @@ func TestRequestsBesideAnEndlessLoopAreAcknowledgedOnceTheyHaveDrainedTheInbox(t
 	for name := range strings.FieldsSeq("e f g h i j k l m n o p q r s t u v a b c") {
 		require.True(t, network.acknowledgedWithin(100, "send "+name, send(key, name, nil)), name)
 	}
-	require.NotEmpty(t, c.shards[1].mailboxes.load(keys.SlotOf(testSalt, "k2"), "d", "k2", "").Consumers)
+	require.NotEmpty(t, c.shards[1].mailboxes.Load(keys.SlotOf(testSalt, "k2"), "d", "k2", "").Consumers)
 }
 
 func TestAWriteThatAConditionWatchesIsQueuedOnlyBehindEarlierInputs(t *testing.T) {

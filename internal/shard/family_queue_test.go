@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/shard/families"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 func (c *cluster) jobsOf(instance uint64) (jobs []uint64) {
@@ -43,13 +45,13 @@ func TestAFullQueueRefusesRequestsButNotACancellation(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("p", "take: receiveTask; message paid k2\nstart -> take")
 	key := c.must("r", "k1", start("p", "", nil))
-	for n := range maxQueued {
+	for n := range families.MaxQueued {
 		c.must(fmt.Sprint(n), "", set(key, numbered(n)))
 	}
 	require.Equal(t, api.Code_RESOURCE_EXHAUSTED, c.submit(c.command("one more", "", set(key, numbered(0)))).Code)
 	require.False(t, c.acknowledged("0", set(key, numbered(0))), "a repeat is not refused, since it is stored")
 	require.False(t, c.acknowledged("stop", cancel(key)))
-	c.now += patience
+	c.now += families.Patience
 	c.workOff()
 	require.True(t, c.acknowledged("stop", cancel(key)))
 	require.Equal(t, api.Code_NOT_FOUND, c.submit(c.command("0", "", set(key, numbered(0)))).Code)
@@ -62,7 +64,7 @@ func TestTimersThatEachOpenAnUnansweredWaitDoNotFallBehind(t *testing.T) {
 		"take: receiveTask; message paid k2\nstart -> work\ntick -> take")
 	key := c.must("r", "k1", start("p", "", nil))
 	for due := 1; due <= 50; due++ {
-		c.now += second / 5
+		c.now += state.Second / 5
 		c.settleWithoutMessages()
 		require.InDelta(t, max(due-5, 1), c.countEvents(key, "TIMER_FIRED"), 1, "each waits a second")
 	}

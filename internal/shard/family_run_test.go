@@ -9,6 +9,8 @@ import (
 
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/shard/outbox"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 // spinning is a path from the element "spin" on that never ends. Its turns are costly, so that its journal stays short.
@@ -36,7 +38,7 @@ func TestAnEndlessRunEndsInAnIncidentAndItsQueueGoesOn(t *testing.T) {
 		require.False(t, c.acknowledged(name, send(key, name, nil)))
 	}
 	c.settle()
-	require.False(t, c.home(key).HoldStands(holdOfStart(key)))
+	require.False(t, c.home(key).HoldStands(outbox.HoldOfStart(key)))
 	for _, name := range names {
 		require.True(t, c.acknowledged(name, send(key, name, nil)))
 	}
@@ -59,7 +61,7 @@ func TestAllTheWorkAheadOfATimerSharesOneBound(t *testing.T) {
 	for n := range 50 {
 		c.must(fmt.Sprint(n), "", send(key, "go", nil))
 	}
-	c.now += second
+	c.now += state.Second
 	commits := 0
 	cost := 0
 	for ; c.describe(key).Summary.State == api.State_ACTIVE && c.latestJobIsOpen(key); commits++ {
@@ -81,7 +83,7 @@ func TestARunThatIsSuspendedKeepsTheTimeOfItsCause(t *testing.T) {
 	key := c.must("r", "k1", start("p", "", nil))
 	require.True(t, c.acknowledged("suspend", suspension(key, false)))
 	require.False(t, c.awaitsMessage(key))
-	c.now += second
+	c.now += state.Second
 	c.must("m", "", publish("paid", "k2", 0, nil))
 	c.now += minute
 	c.must("resume", "", suspension(key, true))
@@ -99,7 +101,7 @@ func TestAStartIsAcknowledgedAlthoughItsScriptsNeverReachTheirThrow(t *testing.T
 			c.now++
 			c.commit(c.home(key), work(512, 512, 256))
 		}
-		return !c.home(key).HoldStands(holdOfStart(key))
+		return !c.home(key).HoldStands(outbox.HoldOfStart(key))
 	}
 	require.True(t, isAcknowledged("endEvent"))
 	require.True(t, isAcknowledged("endEvent; signal s1"))

@@ -8,6 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/shard/messages"
+	"github.com/millrace-io/millrace/internal/shard/signals"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 // inManyOrders runs a story several times, with the envelopes in another order each time.
@@ -21,7 +24,7 @@ func inManyOrders(t *testing.T, story func(t *testing.T, c *impatientClient)) {
 
 // then sends a request some time after the last was acknowledged, and returns its key.
 func (c *impatientClient) then(id string, req *api.Request) uint64 {
-	c.now += second
+	c.now += state.Second
 	result := c.ask(id, "k1", req)
 	require.Equal(c.t, api.Code_OK, result.Code, result.Detail)
 	return result.Key
@@ -154,7 +157,7 @@ func (c *cluster) carryOneFollowed() bool {
 }
 
 func TestARequestFollowsAChainOfThrownSignals(t *testing.T) {
-	require.True(t, waitIsOpenBehind(t, "cry: endEvent; signal link1\nstart -> cry", maxLinks))
+	require.True(t, waitIsOpenBehind(t, "cry: endEvent; signal link1\nstart -> cry", state.MaxLinks))
 }
 
 func TestARequestFollowsAThrowAfterAnyNumberOfPauses(t *testing.T) {
@@ -174,10 +177,10 @@ func TestARequestFollowsAThrowAfterManyOthers(t *testing.T) {
 	}
 	for name, thrower := range map[string]string{
 		"a multi-instance that pauses":       each(20, longScript),
-		"a multi-instance that is throttled": each(2*maxThrown, "task"),
-		"one that catches its own throws":    "hear: boundaryEvent; on again; signal s3; non-interrupting\n" + each(2*maxThrown, "task"),
+		"a multi-instance that is throttled": each(2*signals.MaxThrown, "task"),
+		"one that catches its own throws":    "hear: boundaryEvent; on again; signal s3; non-interrupting\n" + each(2*signals.MaxThrown, "task"),
 		"a loop that pauses":                 counted(20, longScript),
-		"a loop that is throttled":           counted(2*maxThrown, "task"),
+		"a loop that is throttled":           counted(2*signals.MaxThrown, "task"),
 	} {
 		t.Run(name, func(t *testing.T) { require.True(t, waitIsOpenBehind(t, thrower, 1)) })
 	}
@@ -185,7 +188,7 @@ func TestARequestFollowsAThrowAfterManyOthers(t *testing.T) {
 
 // Each link gets its signal to the next in one of several ways, and the last tells the first.
 func TestARequestFollowsALongChainOfAnyKindOfLink(t *testing.T) {
-	const links = 2 * throttledLinks
+	const links = 2 * state.ThrottledLinks
 	const hear, cry = "hear: intermediateCatchEvent; signal link%[1]d\n", "cry: endEvent; signal link%[2]d\n"
 	kinds := []string{
 		hear + cry + "start -> hear -> cry",
@@ -245,7 +248,7 @@ func TestAnEndlessChainHoldsNeitherItsStartNorAnyEnvelope(t *testing.T) {
 			}
 			require.True(t, network.acknowledgedWithin(2000, "r", start("crier0", "", nil)))
 			network.advance(10_000)
-			require.LessOrEqual(t, deepest, uint32(maxLinks))
+			require.LessOrEqual(t, deepest, uint32(state.MaxLinks))
 			require.Positive(t, c.envelopes(), "the chain goes on")
 			require.Less(t, c.envelopes(), 10*ring)
 		})
@@ -260,8 +263,8 @@ func TestARequestFollowsEveryThrownSignal(t *testing.T) {
 			"again: endEvent; signal s3; input n =n + 1\nfirst: endEvent; signal s3; input n =1\nchoice: exclusiveGateway\n"+
 			"start -> first\nhear -> choice\nchoice -> cry if =n = %d\nchoice -> again by default", times)
 	}
-	require.True(t, waitIsOpenBehind(t, inCircles(throttledLinks+1), 1))
-	require.True(t, waitIsOpenBehind(t, inCircles(maxLinks-1), 1))
+	require.True(t, waitIsOpenBehind(t, inCircles(state.ThrottledLinks+1), 1))
+	require.True(t, waitIsOpenBehind(t, inCircles(state.MaxLinks-1), 1))
 }
 
 func TestTheChildrenOfAnInterruptedCallTakeNoLaterMessage(t *testing.T) {
@@ -336,7 +339,7 @@ func TestNothingOvertakesTheDeliveriesOfAnAcknowledgedSignal(t *testing.T) {
 	inManyOrders(t, func(t *testing.T, c *impatientClient) {
 		c.deploy("crowd", "hear: intermediateCatchEvent; signal s2\nstart -> hear")
 		c.deploy("next", "hear: intermediateCatchEvent; signal s2\ntake: receiveTask; message item k3\nstart -> hear -> take")
-		c.startMany("crowd", 3*firstBatch)
+		c.startMany("crowd", 3*signals.FirstBatch)
 		c.then("first", start("crowd", "k1", nil))
 		c.then("next", start("next", "", nil))
 		c.then("g", broadcast("s2", nil))
@@ -381,7 +384,7 @@ func TestEveryStartIsAcknowledged(t *testing.T) {
 			c.deploy("again", "start: startEvent; signal again\ncall: callActivity; call p\nstart -> call")
 			c.deploy("p", model)
 			if name == "two that answer each other" || name == "a signal that starts its own thrower" {
-				// These hold maxLinks links, and most of the client's steps repeat one that cannot be confirmed yet.
+				// These hold state.MaxLinks links, and most of the client's steps repeat one that cannot be confirmed yet.
 				c.maxSteps = 200_000
 			}
 			c.then("echo", start("echo", "", nil))
@@ -396,7 +399,7 @@ func TestABusyKeyDoesNotHoldUpTheRequestsToItsInstance(t *testing.T) {
 	key := c.must("r", "k1", start("p", "", nil))
 	c.settle()
 	flood := func(round int) {
-		for n := range 2 * maxFollowing {
+		for n := range 2 * messages.MaxFollowing {
 			c.submit(c.command(fmt.Sprint(round, "-", n), "", publish("tick", "k2", 0, nil)))
 		}
 		c.carryOnce()

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 // recallableTrip has a subprocess that ends a few steps after its job, unless a message interrupts it.
@@ -30,7 +31,7 @@ func TestAMessagePassesToTheNextTakerIfAPausedInstanceIsLeavingItsScope(t *testi
 	second := c.must("second", "k1", start("p", "", nil))
 	c.settle()
 	c.must("done", "", complete(job, nil))
-	require.NotNil(t, c.home(first).instances.get(first).Pause())
+	require.NotNil(t, c.home(first).instances.Get(first).Pause())
 	c.must("m", "", publish("recall", "k2", hour, nil))
 	c.deliverEnvelopes()
 	c.settle()
@@ -51,14 +52,14 @@ func (c *cluster) lapseInSuspension(instance, job uint64, timeToLive int64) {
 }
 
 func TestAMessageThatComesTooLateToInterruptKeepsItsTimeToLive(t *testing.T) {
-	for timeToLive, isTaken := range map[int64]bool{0: false, 59 * second: false, hour: true} {
+	for timeToLive, isTaken := range map[int64]bool{0: false, 59 * state.Second: false, hour: true} {
 		c := newDayLongCluster(t)
 		c.deploy("p", recallableTrip+"rest: serviceTask; job rest\ntrip -> rest -> trip")
 		key := c.must("r", "k1", start("p", "", nil))
 		c.settle()
 		c.lapseInSuspension(key, c.openJobs()["travel"], timeToLive)
 		c.home(key).restart()
-		c.now += 60 * second
+		c.now += 60 * state.Second
 		c.must("rested", "", complete(c.openJobs()["rest"], nil))
 		c.settle()
 		require.Equal(t, isTaken, c.describe(key).Summary.State == api.State_COMPLETED, "the next trip is recalled")
@@ -95,7 +96,7 @@ func TestAResultDoesNotOvertakeAConditionThatTheNextStepMakesTrue(t *testing.T) 
 			key := cl.must("r", "k1", start("p", "", nil))
 			cl.settle()
 			cl.must("other", "", complete(cl.openJobs()["other"], nil))
-			require.NotNil(t, cl.home(key).instances.get(key).Pause())
+			require.NotNil(t, cl.home(key).instances.Get(key).Pause())
 			cl.submit(cl.command("result", "", c.result(cl, key)))
 			cl.deliverEnvelopes()
 			cl.settle()
@@ -121,7 +122,7 @@ start -> other -> price -> raise`, costlySum, items, level))
 	c.settle()
 	jobs := c.openJobs()
 	c.must("other", "", complete(jobs["other"], nil))
-	require.NotNil(t, c.home(key).instances.get(key).Pause())
+	require.NotNil(t, c.home(key).instances.Get(key).Pause())
 	return c, key, jobs["work"]
 }
 
@@ -218,7 +219,7 @@ func TestAWaitThatAQueuedInputWillEndTakesNoPublishedOne(t *testing.T) {
 
 // The wait closes only at the resumption. The time to live of a message that was queued for it begins again then.
 func TestAWaitThatAQueuedInputEndsExtendsItsMessagesOnce(t *testing.T) {
-	for timeToLive, isTaken := range map[int64]bool{10 * second: false, 2 * minute: true} {
+	for timeToLive, isTaken := range map[int64]bool{10 * state.Second: false, 2 * minute: true} {
 		c, key := keepingReply(t, "missed -> reply")
 		message := c.must("m", "", publish("b", "k2", timeToLive, nil))
 		c.settle()
@@ -279,7 +280,7 @@ start -> approve
 start -> other -> price -> move`)
 			key := c.must("r", "k1", start("p", "", []byte(`{"desk":"Leeds"}`)))
 			c.settle()
-			task := slices.Collect(c.home(key).instances.get(key).UserTasks())[0].Key
+			task := slices.Collect(c.home(key).instances.Get(key).UserTasks())[0].Key
 			finish := func() *api.Request {
 				return &api.Request{Op: &api.Request_CompleteUserTask{CompleteUserTask: &api.CompleteUserTask{UserTaskKey: task}}}
 			}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 // wideShapes are multi-instance activities, each with a way to end item n once those before it have
@@ -19,7 +20,7 @@ var wideShapes = map[string]struct {
 }{
 	"jobs":            {"serviceTask; job work", completeOldestJob},
 	"sequential jobs": {"serviceTask; job work; sequential", completeOldestJob},
-	"timers":          {"subProcess", func(c *cluster, _ int) { c.now += second }},
+	"timers":          {"subProcess", func(c *cluster, _ int) { c.now += state.Second }},
 	"messages":        {"receiveTask; message news =item.n", publishNews},
 	"calls":           {"callActivity; call child propagateAllParentVariables false", publishNews},
 }
@@ -64,7 +65,7 @@ func TestAStepOnAWideInstanceLoadsLittleOfIt(t *testing.T) {
 			before := c.version(parent)
 			n := 1
 			// Until the next snapshot, a load also replays the step that made the last items.
-			for ; n < 20 && c.home(parent).instances.get(parent).head.snapshot < before; n++ {
+			for ; n < 20 && c.home(parent).instances.Get(parent).Head.Snapshot < before; n++ {
 				shape.end(c, n)
 				c.settle()
 			}

@@ -28,7 +28,7 @@ func TestEveryVersionReadsAsItDidAtItsTime(t *testing.T) {
 	seen = append(seen, c.describe(key))
 
 	c.home(key).restart()
-	require.NotZero(t, c.home(key).instances.get(key).head.snapshot, "some versions are to lie on each side of a snapshot")
+	require.NotZero(t, c.home(key).instances.Get(key).Head.Snapshot, "some versions are to lie on each side of a snapshot")
 	for _, then := range seen {
 		got := c.readAt(key, then.Summary.JournalVersion).GetInstance()
 		require.True(t, proto.Equal(then, got), "want %v, got %v", then, got)
@@ -81,7 +81,7 @@ func BenchmarkTheDeepestPast(b *testing.B) {
 	c.deploy("p", endlessJobs)
 	key := c.must("r", "k1", start("p", "", nil))
 	c.completeJobs(key, 30_000)
-	version := c.home(key).instances.get(key).head.snapshot - 1
+	version := c.home(key).instances.Get(key).Head.Snapshot - 1
 	for b.Loop() {
 		require.Equal(b, api.Code_TOO_LARGE, c.readAt(key, version).Code)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/shard/instances"
 )
 
 const endlessJobs = "work: serviceTask; job work\nstart -> work -> work"
@@ -29,15 +30,15 @@ func numbered(n int) []byte { return fmt.Appendf(nil, `{"n":%d}`, n) }
 
 // mustFold checks that the whole journal, without any snapshot, gives the instance that the shard has.
 func (r *replica) mustFold(key uint64) {
-	stored := r.instances.get(key)
+	stored := r.instances.Get(key)
 	folded := process.New(key, stored.ModelAt(1))
 	folded.Models = stored.Models
-	r.instances.chunks(key, 1, func(first uint64, steps []byte) bool {
+	r.instances.Chunks(key, 1, func(first uint64, steps []byte) bool {
 		require.Equal(r.t, folded.Version+1, first)
 		require.NoError(r.t, folded.Replay(steps))
 		return true
 	})
-	require.NoError(r.t, folded.Replay(stored.tail()))
+	require.NoError(r.t, folded.Replay(stored.Tail()))
 	require.Equal(r.t, stored.Snapshot(), folded.Snapshot())
 }
 
@@ -88,11 +89,11 @@ func TestLongJournal(t *testing.T) {
 	}
 
 	r.restart()
-	head := r.instances.get(key).head
-	require.Less(t, head.replayBytes, uint64(minReplayBytes+1), "a load replays only what follows the snapshot")
-	require.Greater(t, head.snapshot, uint64(len(whole)/2))
+	head := r.instances.Get(key).Head
+	require.Less(t, head.ReplayBytes, uint64(instances.MinReplayBytes+1), "a load replays only what follows the snapshot")
+	require.Greater(t, head.Snapshot, uint64(len(whole)/2))
 	r.mustFold(key)
-	for _, from := range []uint64{1, head.snapshot, head.chunked - 3, head.chunked, head.chunked + 1} {
+	for _, from := range []uint64{1, head.Snapshot, head.Chunked - 3, head.Chunked, head.Chunked + 1} {
 		require.Equal(t, whole[from-1:][:7], c.page(key, from, 7))
 	}
 	require.Len(t, c.page(key, 0, 0), eventsPerPage)
@@ -162,7 +163,7 @@ func TestAStartAsksForAModelThatTheShardLacks(t *testing.T) {
 
 func TestRowsOfANewerFormatAreRefused(t *testing.T) {
 	r := newCluster(t).shards[0]
-	r.meta.Format++
+	r.Meta.Format++
 	r.Commit()
 	_, err := Open(r.store, r.Config)
 	require.ErrorContains(t, err, "run a newer build")

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 // repeatable has requests that each move one instance of a model. One that waits is started beforehand, on another shard than its key.
@@ -62,10 +63,10 @@ func TestAnIDIsRememberedForAsLongAsItsInstanceIsKept(t *testing.T) {
 			}
 			require.Equal(t, api.Code_REQUEST_ID_REUSED, c.submit(c.command("id", "k2", test.request([]byte(`{"other":1}`)))).Code)
 			c.must("cancel", "", cancel(instance))
-			require.Equal(t, key, repeatAfter(24*hour-second), "at the end of its retention")
-			c.now += 3 * second
+			require.Equal(t, key, repeatAfter(24*hour-state.Second), "at the end of its retention")
+			c.now += 3 * state.Second
 			c.settle()
-			require.NotEqual(t, key, repeatAfter(2*second), "once it is gone")
+			require.NotEqual(t, key, repeatAfter(2*state.Second), "once it is gone")
 			c.mustLeaveNothing()
 		})
 	}
@@ -81,7 +82,7 @@ func TestAnIDOutlivesTheRepeatsOfANodeHoweverShortTheWindow(t *testing.T) {
 			c.deploy("plain", "start -> end")
 			started := c.must("plain", "k1", start("plain", "", nil))
 			c.must("cancel", "", cancel(instance))
-			c.now += 50 * second
+			c.now += 50 * state.Second
 			c.settle()
 			require.Equal(t, key, c.must("id", "k2", test.request(nil)))
 			require.Equal(t, started, c.must("plain", "k1", start("plain", "", nil)))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/state"
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
@@ -17,24 +18,24 @@ func TestTheCostlyStepsAfterAStormOfTimersRunInTime(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("p", costlyAfter("duration PT1M")["a script"])
 	instances := c.startMany("p", 200)
-	c.now += 60 * second
+	c.now += 60 * state.Second
 	due := c.now
 	c.workSlowly(&record.Work{Timers: 512, Process: c.definitions["p"]}, func() bool { return c.shards[0].FirstTimer() != Never })
 	late := c.lastEventAt(instances, "INSTANCE_COMPLETED") - due
-	knownissue.Expect(t, "steps-after-timers-late", func(t testing.TB) { require.LessOrEqual(t, late, int64(5*second)) })
+	knownissue.Expect(t, "steps-after-timers-late", func(t testing.TB) { require.LessOrEqual(t, late, int64(5*state.Second)) })
 }
 
 // The steps that were postponed inside a scope must run before its deadline may end it.
 func TestADeadlineAroundPostponedStepsFiresInTime(t *testing.T) {
 	lateness, _ := missDeadlines(t)
-	knownissue.Expect(t, "steps-after-timers-late", func(t testing.TB) { require.LessOrEqual(t, slices.Max(lateness), int64(5*second)) })
+	knownissue.Expect(t, "steps-after-timers-late", func(t testing.TB) { require.LessOrEqual(t, slices.Max(lateness), int64(5*state.Second)) })
 }
 
 // A client would get 413 for so many copies of these variables, but a thrower cannot be refused.
 func TestAThrownSignalWithLargeVariablesArrivesInTime(t *testing.T) {
 	c, own, _, sent := throwLargeSignal(t)
 	took := c.lastEventAt(own, "SIGNAL_RECEIVED") - sent
-	knownissue.Expect(t, "unfit-signals-accepted", func(t testing.TB) { require.LessOrEqual(t, took, int64(5*second)) })
+	knownissue.Expect(t, "unfit-signals-accepted", func(t testing.TB) { require.LessOrEqual(t, took, int64(5*state.Second)) })
 }
 
 func TestAModificationCostsTheSameAtAnyWidth(t *testing.T) {
@@ -89,7 +90,7 @@ func TestSignalsThatOutrunAnInstanceAreRefusedOrArriveInTime(t *testing.T) {
 			longest = max(longest, e.Time-sentAt[e.RequestId])
 		}
 	}
-	knownissue.Expect(t, "unfit-signals-accepted", func(t testing.TB) { require.LessOrEqual(t, longest, int64(5*second)) })
+	knownissue.Expect(t, "unfit-signals-accepted", func(t testing.TB) { require.LessOrEqual(t, longest, int64(5*state.Second)) })
 }
 
 func TestAStartThatLeadsIntoAnEndlessLoopOfThrowsIsAcknowledged(t *testing.T) {

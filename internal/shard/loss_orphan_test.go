@@ -10,6 +10,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 // runningChildrenOf returns a parent's active children on all shards.
@@ -87,7 +88,7 @@ func TestALateQuestionFromAnEarlierLossDoesNotDisplaceTheAnswerToALaterOne(t *te
 
 // The parent has more children than a sweep reads at once. Their questions overtake the news of their starts.
 func TestNoChildOfAMultiInstanceWhoseCallsAreOpenCanBeCancelled(t *testing.T) {
-	const children = 4 * rowsPerItem
+	const children = 4 * state.RowsPerItem
 	model := fmt.Sprintf("call: callActivity; call child; each x =for i in 1..%d return i\nstart -> call -> end", children)
 	for name, change := range map[string]func(c *losingCluster, parent uint64){
 		"running":   func(*losingCluster, uint64) {},
@@ -118,7 +119,7 @@ func TestNoChildOfAMultiInstanceWhoseCallsAreOpenCanBeCancelled(t *testing.T) {
 					}
 				}
 			}
-			require.Greater(t, questions, 2*rowsPerItem)
+			require.Greater(t, questions, 2*state.RowsPerItem)
 			c.settle()
 			c.lose(3, func() {})
 			c.settle()

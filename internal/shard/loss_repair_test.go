@@ -10,6 +10,10 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/calls"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/shard/signals"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 const (
@@ -62,7 +66,7 @@ func (c *losingCluster) registered() bool {
 func (c *losingCluster) repair() {
 	for turn := 0; !c.registered(); turn++ {
 		require.Less(c.t, turn, 10, "the interests are never confirmed")
-		c.now += second
+		c.now += state.Second
 		c.settle()
 	}
 	c.losses.Repaired = uint64(len(c.losses.Accepted))
@@ -104,7 +108,7 @@ func TestALossIsNotRepairedUntilTheDirectoriesHaveConfirmed(t *testing.T) {
 	c := newLosingCluster(t, awaitsSignal)
 	c.lose(2, func() { c.begin("before") })
 	for range 3 {
-		c.now += second
+		c.now += state.Second
 		c.workOff()
 	}
 	require.False(t, c.registered())
@@ -131,9 +135,9 @@ func TestAShardThatHasLostWritesUsesNoKeyOrEpochAgain(t *testing.T) {
 		c.lose(1, func() {
 			require.Greater(t, c.begin(fmt.Sprint("first", round)), lost)
 			lost = c.begin(fmt.Sprint("second", round))
-			serial = c.shards[0].meta.Serial
+			serial = c.shards[0].Meta.Serial
 		})
-		require.Greater(t, c.shards[0].meta.Serial, serial+1000)
+		require.Greater(t, c.shards[0].Meta.Serial, serial+1000)
 	}
 }
 
@@ -141,7 +145,7 @@ func TestAMessageReachesAWaitThatItsMailboxHasForgotten(t *testing.T) {
 	c := newLosingCluster(t, awaitsMessage)
 	var waiting []uint64
 	c.lose(2, func() {
-		for n := range rowsPerItem + 2 {
+		for n := range state.RowsPerItem + 2 {
 			waiting = append(waiting, c.must(fmt.Sprint("wait", n), "k1", start("p", "", nil)))
 		}
 		c.settle()
@@ -198,7 +202,7 @@ func (c *losingCluster) beginCall() (parent uint64, childShard int) {
 	c.must("trial over", "", cancel(trial))
 	for n := 0; ; n++ {
 		parent = c.begin(fmt.Sprint("parent", n))
-		childShard = slices.Index(c.shards, c.owner(callSlot(testSalt, &record.Caller{Instance: parent, Wait: wait}))) + 1
+		childShard = slices.Index(c.shards, c.owner(calls.CallSlot(testSalt, &record.Caller{Instance: parent, Wait: wait}))) + 1
 		if childShard != 1 {
 			return parent, childShard
 		}
@@ -261,7 +265,7 @@ func TestACallTakesNothingFromTheChildOfAForgottenCall(t *testing.T) {
 					c.must("forgotten", "", complete(c.latestJob(parent), []byte(`{"amount":1}`)))
 					c.settle()
 				})
-				c.now += second
+				c.now += state.Second
 				child := c.shards[childShard-1]
 				finishChild := func() { c.must("child", "", complete(c.latestJob(child.listAll()[0]), nil)) }
 				c.must("again", "", complete(c.latestJob(parent), []byte(`{"amount":2}`)))
@@ -309,7 +313,7 @@ func TestASignalFromBeforeALossIsAcknowledgedOnceItIsDelivered(t *testing.T) {
 	for name, resultIsLost := range map[string]bool{"its fan-out goes on": false, "its result is lost": true} {
 		t.Run(name, func(t *testing.T) {
 			c := newLosingCluster(t, awaitsSignal)
-			waiters := c.startMany("p", 3*firstBatch)
+			waiters := c.startMany("p", 3*signals.FirstBatch)
 			c.settle()
 			signal := c.must("g", "", broadcast("s2", nil))
 			c.carryOnce()
@@ -334,7 +338,7 @@ func TestASignalPassesOverTheInstanceThatItStartsWhileALossIsRepaired(t *testing
 	c.lose(3, func() {})
 	signal := c.must("second", "", broadcast("s2", nil))
 	c.settle()
-	require.Equal(t, 1, c.countEvents(c.home(signal).directory.broadcastRow(signal).Started[0], "SIGNAL_RECEIVED"))
+	require.Equal(t, 1, c.countEvents(c.home(signal).directory.BroadcastRow(signal).Started[0], "SIGNAL_RECEIVED"))
 }
 
 const listensForEver = "wait: intermediateCatchEvent; signal s2\nstart -> wait -> wait"
@@ -343,7 +347,7 @@ func TestTheRepeatOfALostSignalReachesNoCatchTwice(t *testing.T) {
 	for name, fanoutEnds := range map[string]bool{"its fan-out has ended": true, "its fan-out goes on": false} {
 		t.Run(name, func(t *testing.T) {
 			c := newLosingCluster(t, listensForEver)
-			waiters := c.startMany("p", 3*firstBatch)
+			waiters := c.startMany("p", 3*signals.FirstBatch)
 			c.settle()
 			c.lose(2, func() {
 				c.must("g", "", broadcast("s2", nil))
@@ -395,7 +399,7 @@ func TestTheRepeatOfASignalThatIsLostAgainReachesNoCatchTwice(t *testing.T) {
 	for name, repaired := range map[string]bool{"during the repair": false, "after the repair": true} {
 		t.Run(name, func(t *testing.T) {
 			c := newLosingCluster(t, listensForEver)
-			waiters := c.startMany("p", 3*firstBatch)
+			waiters := c.startMany("p", 3*signals.FirstBatch)
 			c.settle()
 			for _, deliver := range []func(){c.settle, func() { c.carryOnce() }, c.settle} {
 				c.lose(2, func() {
@@ -424,9 +428,9 @@ func TestAWaitThatHasTheIDOfAForgottenOneLeavesItsMailbox(t *testing.T) {
 	key := c.begin("back")
 	other := c.begin("other")
 	c.lose(1, func() { c.finishJob(key) })
-	c.now += second
+	c.now += state.Second
 	c.finishJob(other)
-	c.now += second
+	c.now += state.Second
 	c.finishJob(key)
 	c.must("cancel", "", cancel(key))
 	c.settle()
@@ -478,7 +482,7 @@ func TestAChildWhoseCallIsLostCanBeCancelled(t *testing.T) {
 		},
 		"a later call has its id": func(c *losingCluster, parent uint64, _ int) {
 			c.lose(1, func() { c.finishJob(parent) })
-			c.now += second
+			c.now += state.Second
 			c.must("again", "", complete(c.latestJob(parent), nil))
 		},
 		"the child forgets its cancellation": func(c *losingCluster, parent uint64, childShard int) {
@@ -505,7 +509,7 @@ func TestAChildWhoseCallIsLostCanBeCancelled(t *testing.T) {
 			c.settle()
 			require.Equal(t, "INSTANCE_TERMINATED", c.lastEvent(child).Type)
 			require.Equal(t, before, c.lastEvent(parent).Version)
-			require.Nil(t, c.home(child).rows.Unmetered.Get(annex(child, annexOrphan)))
+			require.Nil(t, c.home(child).Rows.Unmetered.Get(rows.Annex(child, rows.AnnexOrphan)))
 			c.mustLeaveNothing()
 		})
 	}
@@ -551,7 +555,7 @@ func TestAChildWhoseCallALaterLossBringsBackRefusesACancellation(t *testing.T) {
 			c.settle()
 		})
 		c.settle()
-		require.NotNil(t, c.home(child).rows.Unmetered.Get(annex(child, annexOrphan)))
+		require.NotNil(t, c.home(child).Rows.Unmetered.Get(rows.Annex(child, rows.AnnexOrphan)))
 	})
 	require.Equal(t, api.Code_INVALID_STATE, c.submit(c.command("at once", "", cancel(child))).Code)
 	c.settle()
@@ -584,7 +588,7 @@ func TestAChildThatIsCalledAfterALossRefusesACancellation(t *testing.T) {
 	c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child; each x =[1]\nstart -> pack -> call -> end")
 	parent, childShard := c.beginCall()
 	c.lose(1, func() {})
-	c.now += second
+	c.now += state.Second
 	c.finishJob(parent)
 	require.Equal(t, api.Code_INVALID_STATE, c.submit(c.command("stop", "", cancel(c.shards[childShard-1].listAll()[0]))).Code)
 }
@@ -724,7 +728,7 @@ func TestAMessageWhoseOfferIsLostPassesToAWaitThatIsOpenAlready(t *testing.T) {
 	var message, next uint64
 	c.lose(1, func() {
 		c.begin("lost")
-		c.now += second
+		c.now += state.Second
 		next = c.must("next", "k3", start("p", "", nil))
 		c.settle()
 		message = c.must("message", "", publish("item", "k2", hour, nil))
@@ -751,7 +755,7 @@ func TestAnOfferToAForgottenWaitIsAnsweredApartFromTheWaitThatHasItsID(t *testin
 				c.workOff()
 				message := c.must("message", "", publish("item", "k2", hour, nil))
 				offer := func() { c.commit(c.shards[1], c.deliver(c.shards[1].outbox()[0])) }
-				c.now += second
+				c.now += state.Second
 				if offerComesFirst {
 					offer()
 				}
@@ -779,7 +783,7 @@ func TestAnOfferThatIsRepeatedAfterALossKeepsItsTimeToLive(t *testing.T) {
 	key := c.begin("trip")
 	c.must("suspend", "", suspension(key, false))
 	c.must("done", "", complete(c.latestJob(key), nil))
-	c.now += second
+	c.now += state.Second
 	c.must("recall", "", publish("recall", "k2", hour, nil))
 	c.lose(3, func() {})
 	c.workOff()
@@ -801,7 +805,7 @@ func TestOffersThatALossElsewhereRepeatsAreTakenOnce(t *testing.T) {
 			c := newLosingCluster(t, model)
 			c.deploy("q", model)
 			takers := map[string][]uint64{}
-			for n := range rowsPerItem + 2 {
+			for n := range state.RowsPerItem + 2 {
 				name := fmt.Sprint("item", n)
 				for _, process := range []string{"p", "q"} {
 					takers[name] = append(takers[name], c.must(process+name, "k1", start(process, "", fmt.Appendf(nil, `{"name":%q}`, name))))

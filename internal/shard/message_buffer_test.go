@@ -10,6 +10,8 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/messages"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 // publishExpiring publishes many messages without a time to live.
@@ -50,7 +52,7 @@ func TestExpiredMessagesBehindALongLivedOneAreNotWalked(t *testing.T) {
 				for n, message := range live {
 					deliveries := c.messageStatus(message).Deliveries
 					require.Len(t, deliveries, 1, "message %d", n)
-					c.finishTurn(deliveries[0].InstanceKey, second)
+					c.finishTurn(deliveries[0].InstanceKey, state.Second)
 				}
 				return most
 			}
@@ -64,8 +66,8 @@ func TestJumpingOverExpiredMessagesFindsWhatAPlainScanFinds(t *testing.T) {
 	c := newCluster(t)
 	c.configure(30*time.Second, time.Hour)
 	random := rand.New(rand.NewPCG(1, 0))
-	for n := range 5 * segmentLength {
-		timeToLive := int64(random.IntN(2 * int(second)))
+	for n := range 5 * messages.SegmentLength {
+		timeToLive := int64(random.IntN(2 * int(state.Second)))
 		if random.IntN(1500) == 0 {
 			timeToLive = int64(random.IntN(int(3 * minute)))
 		}
@@ -74,20 +76,20 @@ func TestJumpingOverExpiredMessagesFindsWhatAPlainScanFinds(t *testing.T) {
 	}
 	c.settle()
 	mb := &c.shards[1].mailboxes
-	b := mb.load(keys.SlotOf(testSalt, "k2"), "item", "k2", "")
+	b := mb.Load(keys.SlotOf(testSalt, "k2"), "item", "k2", "")
 	for range 300 {
 		moment := func() int64 { return epoch + random.Int64N(2*minute) }
 		stay := moment()
-		claim := claim{since: moment(), stays: []*record.Stay{{Since: stay, Until: stay + random.Int64N(10*second)}}}
+		claim := messages.Claim{Since: moment(), Stays: []*record.Stay{{Since: stay, Until: stay + random.Int64N(10*state.Second)}}}
 		from := random.Uint64N(b.Last)
 		var want uint64
-		mb.scanBuffer(b, from, func(buffered *record.BufferedMessage) bool {
-			if claim.covers(buffered) {
+		mb.ScanBuffer(b, from, func(buffered *record.BufferedMessage) bool {
+			if claim.Covers(buffered) {
 				want = buffered.Position
 			}
 			return want == 0
 		})
-		found, _ := mb.walk(b, from, claim, func(*record.Message) bool { return true }, func(uint64, int64) {})
+		found, _ := mb.Walk(b, from, claim, func(*record.Message) bool { return true }, func(uint64, int64) {})
 		require.Equal(t, want, found.GetPosition())
 	}
 }

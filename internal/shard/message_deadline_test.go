@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/shard/families"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 // acknowledged sends a publication, or repeats it, and reports whether the reply is given at once.
@@ -54,9 +56,9 @@ func TestATimerIsADeadlineAlthoughARequestRunsTheRestOfItsPath(t *testing.T) {
 		"long: "+longScript+"\nstart -> paid\nstart -> late -> long -> stop")
 	key := c.must("unknown to the mailbox", "k1", start("p", "", nil))
 	require.True(t, c.acknowledged("early", publish("paid", "k2", hour, nil)))
-	c.now += 20 * second
+	c.now += 20 * state.Second
 	c.commit(c.home(key), work(1, 0, 0))
-	c.now += patience
+	c.now += families.Patience
 	c.commit(c.home(key), work(1, 0, 0))
 	for n := 0; c.describe(key).Summary.State == api.State_ACTIVE; n++ {
 		require.Less(t, n, 10)
@@ -85,7 +87,7 @@ func TestATimerThatLeadsToARuntimeInstructionIsADeadline(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("p", "paid: receiveTask; message paid k2\nlate: intermediateCatchEvent; duration PT20S\nstart -> paid\nstart -> late")
 	passDeadline := func(instance uint64) {
-		c.passWithoutMessages(20 * second)
+		c.passWithoutMessages(20 * state.Second)
 		require.Equal(t, api.State_TERMINATED, c.describe(instance).Summary.State)
 	}
 
@@ -125,8 +127,8 @@ func TestAMessageStaysOwedIfTheTimerOfAnotherItemEndsItsWait(t *testing.T) {
 		"  choice: exclusiveGateway\n  sub-start -> choice\n  choice -> paid if =n = 1\n  choice -> late by default\n"+
 		"chase: serviceTask; job chase\nagain: receiveTask; message paid k2\nstart -> sub -> chase -> again")
 	key := c.must("r", "k1", start("p", "", nil))
-	require.True(t, c.acknowledged("early", publish("paid", "k2", second, nil)))
-	c.passWithoutMessages(20 * second)
+	require.True(t, c.acknowledged("early", publish("paid", "k2", state.Second, nil)))
+	c.passWithoutMessages(20 * state.Second)
 	c.now += minute
 	c.settle()
 	c.must("chased", "", complete(c.latestJob(key), nil))
@@ -212,7 +214,7 @@ func (c *cluster) settleWithoutMessages() {
 
 // passWithoutMessages lets a timer fall due, and then lose its patience.
 func (c *cluster) passWithoutMessages(span int64) {
-	for _, span := range []int64{span, patience} {
+	for _, span := range []int64{span, families.Patience} {
 		c.now += span
 		c.settleWithoutMessages()
 	}
@@ -226,7 +228,7 @@ func mustHaveDeadline(t *testing.T, model string) {
 	c.deploy("p", model)
 	passDeadline := func() {
 		for range 2 {
-			c.passWithoutMessages(20 * second)
+			c.passWithoutMessages(20 * state.Second)
 		}
 	}
 	// startElsewhere tries until the wait is not on the key's shard, which depends on where the children fall.

@@ -12,13 +12,14 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 // openWaitByTimer starts an instance whose timer has just opened a message wait, of which the mailbox has not heard.
 func (c *cluster) openWaitByTimer(rest string) uint64 {
 	c.deploy("p", "nap: intermediateCatchEvent; duration PT1S\ntake: receiveTask; message paid k2\nstart -> nap -> take\n"+rest)
 	instance := c.must("r", "k1", start("p", "", nil))
-	c.now += second
+	c.now += state.Second
 	c.workOff()
 	require.True(c.t, c.awaitsMessage(instance))
 	return instance
@@ -51,7 +52,7 @@ func TestNothingOvertakesAMessageForAWaitThatATimerOpened(t *testing.T) {
 				instance := c.openWaitByTimer(story.rest)
 				c.ask("m", "", publish("paid", "k2", hour, nil))
 				c.ask("next", "", story.next())
-				c.now += second
+				c.now += state.Second
 				c.settle()
 				require.True(t, c.hasEvent(instance, "INSTANCE_COMPLETED"), "seed %d", seed)
 				c.mustLeaveNothing()
@@ -63,8 +64,8 @@ func TestNothingOvertakesAMessageForAWaitThatATimerOpened(t *testing.T) {
 func TestAMessageThatReadsExpiredStillReachesAWaitThatOpenedInTime(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.openWaitByTimer("")
-	message := c.must("m", "", publish("paid", "k2", second, nil))
-	c.now += 2 * second
+	message := c.must("m", "", publish("paid", "k2", state.Second, nil))
+	c.now += 2 * state.Second
 	require.Equal(t, api.MessageStatus_EXPIRED, c.messageStatus(message).State)
 	require.False(t, c.messageStatus(message).Final)
 	c.settle()
@@ -86,14 +87,14 @@ func TestASkippedMessageExpiresOnlyIfItsExtensionEndedBeforeItsTakerCameBack(t *
 			c := newDayLongCluster(t)
 			c.deploy("p", workingLoop)
 			begin := c.now
-			c.must("first", "", publish("item", "k2", 10*second, nil))
-			message := c.must("second", "", publish("item", "k2", 10*second, nil))
-			c.now = begin + 8*second
+			c.must("first", "", publish("item", "k2", 10*state.Second, nil))
+			message := c.must("second", "", publish("item", "k2", 10*state.Second, nil))
+			c.now = begin + 8*state.Second
 			loop := c.must("loop", "k1", start("p", "", nil))
 			c.settle()
-			c.now = begin + story.backAt*second
+			c.now = begin + story.backAt*state.Second
 			c.must("work", "", complete(c.latestJob(loop), nil))
-			c.now = begin + 20*second
+			c.now = begin + 20*state.Second
 			c.must("other", "k2", start("p", "", nil))
 			c.workOff()
 			c.settle()
@@ -105,10 +106,10 @@ func TestASkippedMessageExpiresOnlyIfItsExtensionEndedBeforeItsTakerCameBack(t *
 
 func TestAnExpiredMessageStaysSoUntilItIsRenewed(t *testing.T) {
 	c := newDayLongCluster(t)
-	message := c.must("m", "", publish("paid", "k2", second, nil))
-	c.now += 2 * second
+	message := c.must("m", "", publish("paid", "k2", state.Second, nil))
+	c.now += 2 * state.Second
 	require.Equal(t, api.MessageStatus_EXPIRED, c.messageStatus(message).State)
-	c.must("m", "", publish("paid", "k2", second, nil))
+	c.must("m", "", publish("paid", "k2", state.Second, nil))
 	require.Equal(t, api.MessageStatus_BUFFERED, c.messageStatus(message).State)
 }
 
@@ -140,14 +141,14 @@ func FuzzAMessageThatExpiresWithNothingUnderWayIsNeverDelivered(f *testing.F) {
 			case kind == 0:
 				c.must(id, id, start([]string{"p", "q"}[c.random.IntN(2)], "", nil))
 			case kind < 5:
-				req := publish(fmt.Sprint("m", c.random.IntN(2)), fmt.Sprint("k", 1+c.random.IntN(3)), c.random.Int64N(3)*second, nil)
+				req := publish(fmt.Sprint("m", c.random.IntN(2)), fmt.Sprint("k", 1+c.random.IntN(3)), c.random.Int64N(3)*state.Second, nil)
 				messages = append(messages, c.must(id, "", req))
 			case kind < 7:
 				for _, job := range slices.Sorted(maps.Values(c.openJobs())) {
 					c.submit(c.command(id, "", complete(job, nil)))
 				}
 			case kind < 10:
-				c.now += c.random.Int64N(second)
+				c.now += c.random.Int64N(state.Second)
 			case kind == 10:
 				c.slow = c.shards[c.random.IntN(len(c.shards))]
 			case kind < 14:
@@ -158,7 +159,7 @@ func FuzzAMessageThatExpiresWithNothingUnderWayIsNeverDelivered(f *testing.F) {
 					continue
 				}
 				messages = slices.DeleteFunc(messages, func(key uint64) bool {
-					status := c.home(key).mailboxes.status(key, c.home(key).mailboxes.message(key), c.now-mostDoubt)
+					status := c.home(key).mailboxes.Status(key, c.home(key).mailboxes.Message(key), c.now-mostDoubt)
 					state := status.State
 					if state == api.MessageStatus_EXPIRED {
 						expired = append(expired, key)
@@ -172,7 +173,7 @@ func FuzzAMessageThatExpiresWithNothingUnderWayIsNeverDelivered(f *testing.F) {
 			}
 		}
 		for range 100 { // Some pauses end only as time passes.
-			c.now += second
+			c.now += state.Second
 			c.carryOnce()
 			c.workOff()
 		}
@@ -189,6 +190,6 @@ func FuzzAMessageThatExpiresWithNothingUnderWayIsNeverDelivered(f *testing.F) {
 // Nor may a wait have been passed, since its messages stay owed to the next.
 func (c *cluster) isQuiet() bool {
 	return !c.anyHasEvent("MESSAGE_MAY_HAVE_BEEN_MISSED") && !slices.ContainsFunc(c.shards, func(r *replica) bool {
-		return len(r.outbox()) > 0 || r.Pending().Delivering || r.rows.Any(rows.In(tableFamily))
+		return len(r.outbox()) > 0 || r.Pending().Delivering || r.Rows.Any(rows.In(rows.TableFamily))
 	})
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/shard/messages"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 func (c *cluster) latestJob(instance uint64) uint64 {
@@ -56,7 +58,7 @@ func TestAMessageFollowsAWaitThatIsClosedAndOpenedAgain(t *testing.T) {
 			for round := range 20 {
 				instance := c.must("r", "k1", start("p", "", nil))
 				c.settle()
-				message := c.must("m", "", publish("item", "k2", second, nil))
+				message := c.must("m", "", publish("item", "k2", state.Second, nil))
 				for n := range 1 + round%3 {
 					c.now += minute
 					test.reopen(c, instance, fmt.Sprint(n))
@@ -64,7 +66,7 @@ func TestAMessageFollowsAWaitThatIsClosedAndOpenedAgain(t *testing.T) {
 				c.carryAtRandom(random, 30)
 				c.settle()
 				require.Equal(t, []uint64{message}, c.messagesTakenBy(instance), "round %d", round)
-				require.True(t, c.acknowledged("m", publish("item", "k2", second, nil)))
+				require.True(t, c.acknowledged("m", publish("item", "k2", state.Second, nil)))
 				c.mustEndEverything()
 			}
 		})
@@ -96,7 +98,7 @@ func TestAMessageDoesNotExpireBecauseTheOneBeforeItWasHeldUp(t *testing.T) {
 			instance := c.must("r", "k1", start("p", "", nil))
 			c.settle()
 			for _, message := range []string{"paid", "sent"} {
-				for !c.acknowledged(message, publish(message, "k2", 5*second, nil)) {
+				for !c.acknowledged(message, publish(message, "k2", 5*state.Second, nil)) {
 					c.now += minute
 					c.settle()
 				}
@@ -105,7 +107,7 @@ func TestAMessageDoesNotExpireBecauseTheOneBeforeItWasHeldUp(t *testing.T) {
 				c.now += minute // The outage has held up no acknowledgement, and is still to end.
 			}
 			c.settle()
-			c.finishTurn(instance, second)
+			c.finishTurn(instance, state.Second)
 			require.True(t, c.hasEvent(instance, "INSTANCE_COMPLETED"))
 			c.mustLeaveNothing()
 		})
@@ -127,7 +129,7 @@ func (c *cluster) finishTurn(instance uint64, turn int64) {
 }
 
 func TestALoopKeepsUpWithItsSenderOrTheSenderIsRefused(t *testing.T) {
-	const timeToLive, turn = second, 100
+	const timeToLive, turn = state.Second, 100
 	c := newDayLongCluster(t)
 	c.deploy("p", workingLoop)
 	instance := c.must("r", "k1", start("p", "", nil))
@@ -149,7 +151,7 @@ func TestALoopKeepsUpWithItsSenderOrTheSenderIsRefused(t *testing.T) {
 // A sender publishes ten messages for each turn of the loop, and they live for fifty turns.
 func TestALoopThatWorksBetweenItsWaitsTakesWhatIsAcknowledged(t *testing.T) {
 	for name, place := range places {
-		for _, turn := range []int64{100, 15 * second} {
+		for _, turn := range []int64{100, 15 * state.Second} {
 			t.Run(fmt.Sprintf("%s, with turns of %d ms", name, turn), func(t *testing.T) {
 				t.Parallel()
 				c := newDayLongCluster(t)
@@ -192,7 +194,7 @@ func TestALoopBehindSlowEnvelopesTakesWhatIsAcknowledged(t *testing.T) {
 			for tick := range 25_000 {
 				c.now += 10
 				if tick < 1500 {
-					if result := c.submit(c.command(fmt.Sprint(tick), "", publish("item", "k2", 5*second, nil))); result.Code == api.Code_OK {
+					if result := c.submit(c.command(fmt.Sprint(tick), "", publish("item", "k2", 5*state.Second, nil))); result.Code == api.Code_OK {
 						accepted = append(accepted, result.Key)
 					} else {
 						require.Equal(t, api.Code_RESOURCE_EXHAUSTED, result.Code)
@@ -217,7 +219,7 @@ func TestALoopBehindSlowEnvelopesTakesWhatIsAcknowledged(t *testing.T) {
 
 // The loop is away for most of its messages' time to live, and its sender goes on all the while.
 func TestALoopWithLongTurnsDoesNotFallEverFurtherBehind(t *testing.T) {
-	const timeToLive, step, stepsInTurn = 5 * second, 100, 45
+	const timeToLive, step, stepsInTurn = 5 * state.Second, 100, 45
 	c := newDayLongCluster(t)
 	c.deploy("p", workingLoop)
 	instance := c.must("r", "k1", start("p", "", nil))
@@ -233,8 +235,8 @@ func TestALoopWithLongTurnsDoesNotFallEverFurtherBehind(t *testing.T) {
 			c.finishTurn(instance, 0)
 		}
 	}
-	require.LessOrEqual(t, len(accepted)-len(c.messagesTakenBy(instance)), 2*leastLine)
-	for range 2 * leastLine {
+	require.LessOrEqual(t, len(accepted)-len(c.messagesTakenBy(instance)), 2*messages.LeastLine)
+	for range 2 * messages.LeastLine {
 		c.finishTurn(instance, stepsInTurn*step)
 	}
 	require.Equal(t, accepted, c.messagesTakenBy(instance))
@@ -242,8 +244,8 @@ func TestALoopWithLongTurnsDoesNotFallEverFurtherBehind(t *testing.T) {
 
 // The loop's own worker publishes in each of two jobs, and repeats a refused message before it completes its job.
 func TestALoopTakesAllThatItsOwnWorkerPublishes(t *testing.T) {
-	const turn, timeToLive = 100, 5 * second
-	for _, burst := range []int{30, maxDelayedAcks + 100} {
+	const turn, timeToLive = 100, 5 * state.Second
+	for _, burst := range []int{30, messages.MaxDelayedAcks + 100} {
 		t.Run(fmt.Sprint(burst), func(t *testing.T) {
 			c := newDayLongCluster(t)
 			c.deploy("p", workingLoop)
@@ -268,7 +270,7 @@ func TestALoopTakesAllThatItsOwnWorkerPublishes(t *testing.T) {
 			for range 60 {
 				c.finishTurn(instance, turn)
 			}
-			require.Equal(t, burst > maxDelayedAcks, publishBurst(30) > 0, "only a full line refuses")
+			require.Equal(t, burst > messages.MaxDelayedAcks, publishBurst(30) > 0, "only a full line refuses")
 			for range sent {
 				c.finishTurn(instance, turn)
 			}
@@ -367,7 +369,7 @@ func (c *cluster) mustTakeWhatIsInLine(random *rand.Rand, round int) (extended i
 		case step > round%30:
 			c.carryAtRandom(random, random.IntN(6))
 		}
-		c.now += []int64{1, 1, 300, 2 * second}[random.IntN(4)]
+		c.now += []int64{1, 1, 300, 2 * state.Second}[random.IntN(4)]
 		c.workOff()
 	}
 	c.settle()
@@ -396,9 +398,9 @@ func TestAMessageOutlastsAnyNumberOfWaitsThatItsMailboxHasNotHeardOf(t *testing.
 	c := newDayLongCluster(t)
 	c.deploy("p", comingBack["after its timer"])
 	instance := c.must("r", "k1", start("p", "", nil))
-	message := c.must("m", "", publish("item", "k2", second, nil))
-	for range 2 * maxEarlierUpdates {
-		c.now += 3 * second
+	message := c.must("m", "", publish("item", "k2", state.Second, nil))
+	for range 2 * messages.MaxEarlierUpdates {
+		c.now += 3 * state.Second
 		c.workOff()
 	}
 	envelopes := c.shards[0].outbox()
@@ -419,12 +421,12 @@ func TestTheStatusOfAMessageInLineFollowsItsExtensions(t *testing.T) {
 			for n := range 100 {
 				c.must(fmt.Sprint(n), "", publish("item", "k2", hour, nil))
 			}
-			last := c.must("last", "", publish("item", "k2", 5*second, nil))
+			last := c.must("last", "", publish("item", "k2", 5*state.Second, nil))
 			for range 10 {
-				c.finishTurn(instance, 4*second)
+				c.finishTurn(instance, 4*state.Second)
 				require.Equal(t, api.MessageStatus_BUFFERED, c.messageStatus(last).State)
 			}
-			c.now += 5 * second
+			c.now += 5 * state.Second
 			require.Equal(t, api.MessageStatus_BUFFERED, c.messageStatus(last).State)
 			c.now++
 			require.Equal(t, api.MessageStatus_EXPIRED, c.messageStatus(last).State)
@@ -441,14 +443,14 @@ func TestTheStatusOfAMessageInLineFollowsItsExtensions(t *testing.T) {
 func TestAnInstanceThatDoesNotComeBackExtendsAMessageOnceAndForNoOther(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("p", "take: receiveTask; message item k2\nwork: serviceTask; job work\nstart -> take -> work")
-	c.must("taken", "", publish("item", "k2", 5*second, nil))
-	left := c.must("left", "", publish("item", "k2", 5*second, nil))
+	c.must("taken", "", publish("item", "k2", 5*state.Second, nil))
+	left := c.must("left", "", publish("item", "k2", 5*state.Second, nil))
 	for n := range 2 {
-		c.now += 4 * second
+		c.now += 4 * state.Second
 		c.must(fmt.Sprint(n), "k1", start("p", "", nil))
 		c.settle()
 	}
-	c.now += second
+	c.now += state.Second
 	require.Equal(t, api.MessageStatus_BUFFERED, c.messageStatus(left).State)
 	c.now++
 	require.Equal(t, api.MessageStatus_EXPIRED, c.messageStatus(left).State)
@@ -458,12 +460,12 @@ func TestAnInstanceThatDoesNotComeBackExtendsAMessageOnceAndForNoOther(t *testin
 func TestAnInstanceThatDoesNotComeBackPreventsNoRenewal(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("p", "take: receiveTask; message item k2\nwork: serviceTask; job work\nstart -> take -> work")
-	sent := c.publishMany("m", 2, 5*second)
-	c.now += 4 * second
+	sent := c.publishMany("m", 2, 5*state.Second)
+	c.now += 4 * state.Second
 	c.must("first", "k2", start("p", "", nil))
-	c.now += 2 * second
-	require.Equal(t, sent, c.publishMany("m", 2, 5*second))
-	c.now += 4 * second
+	c.now += 2 * state.Second
+	require.Equal(t, sent, c.publishMany("m", 2, 5*state.Second))
+	c.now += 4 * state.Second
 	require.Equal(t, sent[1:], c.messagesTakenBy(c.must("second", "k2", start("p", "", nil))))
 	c.mustLeaveNothing()
 }
@@ -485,7 +487,7 @@ func (c *cluster) fillLine(instance uint64, timeToLive int64) (accepted []uint64
 }
 
 func TestALineOutlastsAnyBackOffOfItsLoopsWorker(t *testing.T) {
-	const timeToLive = 5 * second
+	const timeToLive = 5 * state.Second
 	for name, place := range places {
 		for _, retries := range []bool{true, false} {
 			t.Run(fmt.Sprint(name, ", with a retry: ", retries), func(t *testing.T) {
@@ -509,7 +511,7 @@ func TestALineOutlastsAnyBackOffOfItsLoopsWorker(t *testing.T) {
 }
 
 func TestALineExpiresOnceItsLoopCannotBeWaitingForARefusedSender(t *testing.T) {
-	const timeToLive = 5 * second
+	const timeToLive = 5 * state.Second
 	for name, end := range map[string]func(c *cluster, instance uint64){
 		"the loop has had a turn": func(c *cluster, instance uint64) { c.finishTurn(instance, minute) },
 		"a retry is accepted": func(c *cluster, _ uint64) {
@@ -533,7 +535,7 @@ func TestALineExpiresOnceItsLoopCannotBeWaitingForARefusedSender(t *testing.T) {
 
 // The loop samples a stream of readings. Refusals would keep those alive, and it would take ever older ones.
 func TestALoopWhoseTurnsOutlastTheTimeToLiveHasNoSenderRefused(t *testing.T) {
-	const timeToLive, step, stepsInTurn = 5 * second, 100, 80
+	const timeToLive, step, stepsInTurn = 5 * state.Second, 100, 80
 	c := newDayLongCluster(t)
 	c.deploy("p", workingLoop)
 	instance := c.must("r", "k1", start("p", "", nil))
@@ -553,7 +555,7 @@ func TestALoopWhoseTurnsOutlastTheTimeToLiveHasNoSenderRefused(t *testing.T) {
 func TestALoopTakesAMessageInLineAfterItsOwnTimeToLive(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("p", workingLoop)
-	sent := c.publishMany("m", 3, second)
+	sent := c.publishMany("m", 3, state.Second)
 	instance := c.must("r", "k1", start("p", "", nil))
 	c.settle()
 	for range 2 {
@@ -564,7 +566,7 @@ func TestALoopTakesAMessageInLineAfterItsOwnTimeToLive(t *testing.T) {
 
 // The worker completes its job only when its ten messages have been acknowledged.
 func TestALoopThatItsOwnWorkerOutrunsLosesNoMessage(t *testing.T) {
-	const timeToLive, turn = second, 100
+	const timeToLive, turn = state.Second, 100
 	c := newDayLongCluster(t)
 	c.deploy("p", workingLoop)
 	instance := c.must("r", "k1", start("p", "", nil))

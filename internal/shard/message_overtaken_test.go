@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 // One instance waits in time, but an outage hides it from the key's shard. Another begins to wait there after the
@@ -17,19 +19,19 @@ func TestAMessageThatOneInstancePassedOverIsExtendedForAnother(t *testing.T) {
 	hidden := c.must("hidden", "k1", start("p", "", nil))
 	var early []uint64
 	for n := range 3 {
-		early = append(early, c.must(fmt.Sprint("early", n), "", publish("item", "k2", 5*second, nil)))
+		early = append(early, c.must(fmt.Sprint("early", n), "", publish("item", "k2", 5*state.Second, nil)))
 	}
-	c.now += 10 * second
+	c.now += 10 * state.Second
 	near := c.must("near", "k2", start("p", "", nil))
-	late := c.must("late", "", publish("item", "k2", 5*second, nil))
+	late := c.must("late", "", publish("item", "k2", 5*state.Second, nil))
 	c.must("done", "", complete(c.latestJob(near), nil))
 
 	c.settle()
-	latest := c.must("latest", "", publish("item", "k2", 5*second, nil))
+	latest := c.must("latest", "", publish("item", "k2", 5*state.Second, nil))
 	require.Equal(t, []uint64{late, latest}, c.messagesTakenBy(near), "the messages that wait for the other hold up no later one")
 	c.finishTurn(near, 1)
 	for range 2 {
-		c.finishTurn(hidden, 4*second)
+		c.finishTurn(hidden, 4*state.Second)
 	}
 	require.Equal(t, early, c.messagesTakenBy(hidden))
 	require.Equal(t, []uint64{late, latest}, c.messagesTakenBy(near))
@@ -41,15 +43,15 @@ func TestAnInstanceDoesNotExtendAMessageThatItHasOvertaken(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("p", workingLoop)
 	c.must("hidden", "k1", start("p", "", nil))
-	c.must("taken", "", publish("item", "k2", 5*second, nil))
-	left := c.must("left", "", publish("item", "k2", 5*second, nil))
-	c.now += 10 * second
+	c.must("taken", "", publish("item", "k2", 5*state.Second, nil))
+	left := c.must("left", "", publish("item", "k2", 5*state.Second, nil))
+	c.now += 10 * state.Second
 	near := c.must("near", "k2", start("p", "", nil))
 	var states []string
 	for n := range 4 {
-		c.must(fmt.Sprint(n), "", publish("item", "k2", 5*second, nil))
+		c.must(fmt.Sprint(n), "", publish("item", "k2", 5*state.Second, nil))
 		c.settle()
-		c.finishTurn(near, 2*second)
+		c.finishTurn(near, 2*state.Second)
 		states = append(states, c.messageStatus(left).State.String())
 	}
 	require.Equal(t, []string{"BUFFERED", "BUFFERED", "EXPIRED", "EXPIRED"}, states)
@@ -84,7 +86,7 @@ type sentMessage struct {
 }
 
 func (c *cluster) publishAtRandom(random *rand.Rand, id string) sentMessage {
-	timeToLive := []int64{0, second, 5 * second}[random.IntN(3)]
+	timeToLive := []int64{0, state.Second, 5 * state.Second}[random.IntN(3)]
 	result := c.submit(c.command(id, "", publish("item", "k2", timeToLive, nil)))
 	return sentMessage{key: result.Key, expiresAt: c.now + timeToLive, timeToLive: timeToLive, held: c.home(result.Key).HoldStands(result.Hold)}
 }
@@ -106,7 +108,7 @@ func (c *cluster) shareAKeyAtRandom(random *rand.Rand, round int) (instances []u
 		case step > round%40 && step/10%3 != 2:
 			c.carryAtRandom(random, random.IntN(6))
 		}
-		c.now += []int64{1, 1, 300, 2 * second}[random.IntN(4)]
+		c.now += []int64{1, 1, 300, 2 * state.Second}[random.IntN(4)]
 		c.workOff()
 	}
 	c.settle()

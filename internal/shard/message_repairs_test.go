@@ -11,7 +11,9 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/messages"
 	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 // migrationTo maps some elements to those of the same id in the latest version of a process.
@@ -67,7 +69,7 @@ func TestAnInstanceTakesEachMessageOnceAcrossMigrations(t *testing.T) {
 						default:
 							c.carryAtRandom(random, random.IntN(6))
 						}
-						c.now += second
+						c.now += state.Second
 					}
 					c.settle()
 					require.Equal(t, sent, c.messagesTakenBy(instance), "round %d", round)
@@ -90,14 +92,14 @@ func TestAMigratedInstanceCountsAsOneOfItsNewProcess(t *testing.T) {
 	early := c.publishMany("early", 2, hour)
 	c.settle()
 	c.must("migrate", "", c.migrationTo("q", moves, "work"))
-	c.finishTurn(moves, second)
+	c.finishTurn(moves, state.Second)
 	require.Equal(t, early[1:], c.messagesTakenBy(moves), "it gets neither its own message again nor the one before that")
 
 	native := c.must("native", "k3", start("q", "", nil))
 	c.settle()
-	c.finishTurn(native, second)
-	c.finishTurn(native, second)
-	c.finishTurn(stays, second)
+	c.finishTurn(native, state.Second)
+	c.finishTurn(native, state.Second)
+	c.finishTurn(stays, state.Second)
 	late := c.publishMany("late", 1, hour)
 	c.settle()
 	require.Equal(t, []uint64{early[0], late[0]}, c.messagesTakenBy(stays))
@@ -153,7 +155,7 @@ func TestAMessageFollowsAWaitThatARepairOpensAgain(t *testing.T) {
 					instance := c.must("r", "k1", start("p", "", nil))
 					c.deploy("p", model+"\nnews: intermediateCatchEvent; signal s1\ntake -> news")
 					c.deploy("q", model)
-					c.now += second
+					c.now += state.Second
 					c.workOff()
 					if known {
 						c.settle()
@@ -197,13 +199,13 @@ func TestMessagesStayInLineHoweverTheirTakerComesBack(t *testing.T) {
 			c.deploy("middle", "call: callActivity; call once\nstart -> call")
 			c.deploy("p", test.model)
 			c.deploy("q", test.model)
-			sent := c.publishMany("m", 12, 5*second)
-			c.now += 4 * second
+			sent := c.publishMany("m", 12, 5*state.Second)
+			c.now += 4 * state.Second
 			instance := c.must("r", "k1", start("p", "", nil))
 			for turn := range sent {
 				c.settle()
 				require.Len(t, c.messageStatus(sent[turn]).Deliveries, 1, "message %d", turn)
-				c.now += 4 * second
+				c.now += 4 * state.Second
 				test.comeBack(c, instance, turn)
 			}
 			c.mustLeaveNothing()
@@ -219,7 +221,7 @@ func TestMessagesDoNotExpireWhileTheirLoopsWorkerIsRefused(t *testing.T) {
 	instance := c.must("r", "k1", start("p", "", nil))
 	c.settle()
 	var accepted []uint64
-	for refusals := 0; refusals < 2*maxStays; {
+	for refusals := 0; refusals < 2*messages.MaxStays; {
 		for range 20 {
 			cmd := c.command(fmt.Sprint(len(accepted)), "", publish("item", "k2", timeToLive, nil))
 			result := c.submit(cmd)
@@ -231,7 +233,7 @@ func TestMessagesDoNotExpireWhileTheirLoopsWorkerIsRefused(t *testing.T) {
 			require.Equal(t, api.Code_OK, result.Code, "refusals do not prolong themselves")
 			accepted = append(accepted, result.Key)
 		}
-		require.Less(t, len(accepted), 2*maxDelayedAcks, "a full line goes on refusing")
+		require.Less(t, len(accepted), 2*messages.MaxDelayedAcks, "a full line goes on refusing")
 		c.finishTurn(instance, 100)
 	}
 	for range accepted {
@@ -247,7 +249,7 @@ func TestInstancesThatWaitOnceDoNotPassAnExtensionOn(t *testing.T) {
 	c.deploy("p", "take: receiveTask; message item k2\nwork: serviceTask; job work\nstart -> take -> work")
 	var lastOfTurn []uint64
 	for turn := range 300 {
-		lastOfTurn = append(lastOfTurn, c.publishMany(fmt.Sprint(turn, "-"), 50, 5*second)[49])
+		lastOfTurn = append(lastOfTurn, c.publishMany(fmt.Sprint(turn, "-"), 50, 5*state.Second)[49])
 		c.must(fmt.Sprint(turn), "k1", start("p", "", nil))
 		c.settle()
 		c.now += 100
@@ -262,15 +264,15 @@ func TestInstancesThatWaitOnceDoNotPassAnExtensionOn(t *testing.T) {
 func TestAnExtendedMessageIsOfferedBehindAnyNumberOfOthers(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("p", workingLoop)
-	sent := c.publishMany("m", 4, 4*second)
+	sent := c.publishMany("m", 4, 4*state.Second)
 	instance := c.must("r", "k1", start("p", "", nil))
 	c.settle()
-	c.finishTurn(instance, 3*second)
-	c.now += 2 * second
-	c.startMany("p", 5*searchPage)
+	c.finishTurn(instance, 3*state.Second)
+	c.now += 2 * state.Second
+	c.startMany("p", 5*messages.SearchPage)
 	c.settle()
-	c.finishTurn(instance, second)
-	c.finishTurn(instance, second)
+	c.finishTurn(instance, state.Second)
+	c.finishTurn(instance, state.Second)
 	require.Equal(t, sent, c.messagesTakenBy(instance))
 	c.mustLeaveNothing()
 }
@@ -279,24 +281,24 @@ func TestAnExtendedMessageIsOfferedBehindAnyNumberOfOthers(t *testing.T) {
 func TestTheSearchForAnExtendedMessagesTakerGoesOnInLaterEntries(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("p", workingLoop)
-	sent := c.publishMany("m", 4, 4*second)
+	sent := c.publishMany("m", 4, 4*state.Second)
 	instance := c.must("r", "k1", start("p", "", nil))
 	c.settle()
-	c.finishTurn(instance, 3*second)
-	c.now += 2 * second
-	c.startMany("p", 10*searchPage)
+	c.finishTurn(instance, 3*state.Second)
+	c.now += 2 * state.Second
+	c.startMany("p", 10*messages.SearchPage)
 	c.settle()
-	c.finishTurn(instance, second)
+	c.finishTurn(instance, state.Second)
 
 	box := c.shards[1]
-	box.meter = rows.NewMeter(box.runner, Cost{Work: 1000, Written: Budget.Written, Loaded: Budget.Loaded})
-	box.rows.Meter = box.meter
-	c.now += second
+	box.Meter = rows.NewMeter(box.Runner, Cost{Work: 1000, Written: Budget.Written, Loaded: Budget.Loaded})
+	box.Rows.Meter = box.Meter
+	c.now += state.Second
 	c.must("done", "", complete(c.latestJob(instance), nil))
 	// The mailbox is made to forget how far it had come, as when it has skipped another message.
-	b := box.mailboxes.load(keys.SlotOf(testSalt, "k2"), "item", "k2", "")
-	b.consumer("p").SearchFrom = nil
-	box.mailboxes.save(b)
+	b := box.mailboxes.Load(keys.SlotOf(testSalt, "k2"), "item", "k2", "")
+	b.Consumer("p").SearchFrom = nil
+	box.mailboxes.Save(b)
 	require.NotNil(t, c.deliver(c.shards[0].outbox()[0]).Confirmations[0].Receipt.GetOwed(), "the wait is not confirmed while a message may be owed to it")
 	require.Empty(t, box.outbox(), "one entry does not reach it")
 	c.workOff()
@@ -308,17 +310,17 @@ func TestTheSearchForAnExtendedMessagesTakerGoesOnInLaterEntries(t *testing.T) {
 func TestMessagesDoNotExpireWhileTheirLoopsWorkerIsRefusedForTheDisk(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("p", workingLoop)
-	sent := c.publishMany("m", 2, 5*second)
+	sent := c.publishMany("m", 2, 5*state.Second)
 	instance := c.must("r", "k1", start("p", "", nil))
 	c.settle()
 	c.commit(c.shards[1], &record.Command{Disk: &record.DiskState{NearlyFull: true}})
 	c.useUpRoomForMessages("k2")
 	for range 20 {
-		require.Equal(t, api.Code_RESOURCE_EXHAUSTED, c.submit(c.command("refused", "", publish("item", "k2", 5*second, nil))).Code)
+		require.Equal(t, api.Code_RESOURCE_EXHAUSTED, c.submit(c.command("refused", "", publish("item", "k2", 5*state.Second, nil))).Code)
 		c.now += api.RetryAfter.Milliseconds()
 	}
 	c.commit(c.shards[1], &record.Command{Disk: &record.DiskState{}})
-	c.finishTurn(instance, second)
+	c.finishTurn(instance, state.Second)
 	require.Equal(t, sent, c.messagesTakenBy(instance))
 	c.mustLeaveNothing()
 }
@@ -370,7 +372,7 @@ func TestInstancesThatShareAKeyTakeMessagesOnceAndInOrderAcrossRepairs(t *testin
 			default:
 				c.carryAtRandom(random, random.IntN(6))
 			}
-			c.now += second
+			c.now += state.Second
 		}
 		for range len(sent) + 1 {
 			for _, instance := range instances {
@@ -423,11 +425,11 @@ func TestTheDeletionOfALaterMessageHidesNoOlderOne(t *testing.T) {
 
 		c.deploy("q", workingLoop)
 		c.must("migrate", "", c.migrationTo("q", overtaker, "work"))
-		c.finishTurn(overtaker, second)
+		c.finishTurn(overtaker, state.Second)
 		require.Equal(t, later, c.messagesTakenBy(overtaker), "it gets nothing older than it has taken")
 		c.deploy("q", idle)
 		c.must("migrate", "", c.migrationTo("q", newcomer, "idle"))
-		c.finishTurn(newcomer, second)
+		c.finishTurn(newcomer, state.Second)
 		require.Equal(t, older, c.messagesTakenBy(newcomer))
 		c.mustLeaveNothing()
 	})
@@ -443,12 +445,12 @@ func TestAStaleSubscriptionOfAMigratedInstanceKeepsNoMessageFromOthers(t *testin
 	c.settle()
 	c.must("migrate", "", c.migrationTo("q", moves, "take"))
 	c.settle()
-	brief := c.publishMany("brief", 1, second)
+	brief := c.publishMany("brief", 1, state.Second)
 	sent := c.publishMany("m", 1, hour)
 	c.settle()
 	c.deliver(opening)
 
-	c.now += 5 * second
+	c.now += 5 * state.Second
 	other := c.must("other", "k1", start("p", "", nil))
 	c.settle()
 	require.Equal(t, append(brief, sent...), c.messagesTakenBy(moves))
@@ -463,8 +465,8 @@ func TestAMigrationHoldsNoPublicationThatItsNewProcessHasSkipped(t *testing.T) {
 	c.deploy("q", workingLoop)
 	slow := c.must("slow", "k1", start("p", "", nil))
 	c.settle()
-	skipped := c.publishMany("skipped", 1, second)[0]
-	c.now += 5 * second
+	skipped := c.publishMany("skipped", 1, state.Second)[0]
+	c.now += 5 * state.Second
 	moves := c.must("moves", "k2", start("p", "", nil))
 	native := c.must("native", "k3", start("q", "", nil))
 	c.deliver(c.home(native).outbox()[0])

@@ -16,6 +16,8 @@ import (
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/instances"
+	"github.com/millrace-io/millrace/internal/shard/state"
 	"github.com/millrace-io/millrace/internal/testing/statements"
 )
 
@@ -64,7 +66,7 @@ func newBoundedCluster(t testing.TB) *cluster {
 		brake.on.Store(false)
 		require.Less(t, r.store.DirtyBytes()-storedBefore, maxStoredPerEntry, "bytes stored by one entry")
 		require.Less(t, effects.Cost.Work, 4*Budget.Work, "work of one entry")
-		require.Less(t, r.ParseWork()-parsedBefore, effects.Cost.Work+maxPaidWork, "parsing in one entry")
+		require.Less(t, r.ParseWork()-parsedBefore, effects.Cost.Work+instances.MaxPaidWork, "parsing in one entry")
 		if r.store.DirtyBytes() > 64<<20 {
 			r.checkpoint()
 		}
@@ -123,7 +125,7 @@ func TestActivationsThatCopyTooMuchAreRefusedWhole(t *testing.T) {
 
 	small := c.must("small", "k1", start("p", "", nil))
 	c.must("many", "", activate(small, "ship", 1000))
-	require.Equal(t, 1001, c.home(small).instances.get(small).Count(process.ChildWait))
+	require.Equal(t, 1001, c.home(small).instances.Get(small).Count(process.ChildWait))
 }
 
 func TestCallsDoNotCopyVariablesThatGrowLaterInTheirStep(t *testing.T) {
@@ -164,7 +166,7 @@ func TestALargeSignalForManyWaitsOfOneInstanceIsSpreadOverEntries(t *testing.T) 
 			key := c.awaitingPort(waits, mapping)
 			signal := c.must("g", "", broadcast("s1", padded("notice", nearlyMaximal)))
 
-			c.now += 2 * second
+			c.now += 2 * state.Second
 			c.commit(c.shards[0], &record.Command{Work: &record.Work{Timers: 512, Process: c.definitions["bystander"]}})
 			require.Equal(t, api.State_COMPLETED, c.describe(bystander).Summary.State, "another instance's timer does not wait")
 			require.True(t, c.submit(c.command("set", "", set(key, numbered(1)))).Provisional, "no request overtakes the signal")
@@ -254,7 +256,7 @@ func TestCancellingManyTasksWithListenersIsBounded(t *testing.T) {
 	key := c.must("r", "k1", start("p", "", []byte(`{"items":[0`+strings.Repeat(",0", tasks-1)+`]}`)))
 	c.settle()
 	c.must("first", "", cancel(key))
-	require.Equal(t, tasks, c.home(key).instances.get(key).Count(process.JobWait))
+	require.Equal(t, tasks, c.home(key).instances.Get(key).Count(process.JobWait))
 	c.must("second", "", cancel(key))
 	require.Equal(t, api.State_TERMINATED, c.describe(key).Summary.State)
 	c.mustLeaveNothing()
@@ -269,7 +271,7 @@ func TestAnEntryOfManyCostlyRequestsPutsSomeOffAndStillFiresTimers(t *testing.T)
 	for n := range 200 {
 		pending = append(pending, c.command(fmt.Sprint(n), "k1", start("p", "", nil)))
 	}
-	c.now += second
+	c.now += state.Second
 	for len(pending) > 0 {
 		results := c.commit(c.shards[0], append(slices.Clone(pending), work(512, 0, 0))...)
 		require.Equal(t, api.State_COMPLETED, c.describe(bystander).Summary.State)
@@ -366,7 +368,7 @@ func FuzzEntryIsBounded(f *testing.F) {
 			c.commit(r, commands...)
 			c.commit(r, slices.Repeat([]*record.Command{work(512, 256, 256)}, 16)...)
 			c.deliverSome(8 + round)
-			c.now += second
+			c.now += state.Second
 		}
 		c.commit(r, c.command("last", "", cancel(key)))
 	})
@@ -416,7 +418,7 @@ func TestAPageOfAJournalIsBoundedByAllThatItsEventsHold(t *testing.T) {
 	c.settle()
 	for _, key := range []uint64{headed, assigned} {
 		page := &api.Journal{Events: c.page(key, 1, maxEventsPerPage)}
-		require.Less(t, page.SizeVT(), eventBytesPerPage+100_000)
+		require.Less(t, page.SizeVT(), instances.EventBytesPerPage+100_000)
 		require.Len(t, c.journal(key, 1), int(c.version(key)))
 	}
 	require.Len(t, c.page(headed, 1, maxEventsPerPage), int(c.version(headed)), "events leave out what the model fixes")
@@ -454,7 +456,7 @@ func FuzzReadIsBounded(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		const fixedBytes, bytesPerByte, bytesPerWork = 4 << 20, 50, 10
-		c, instances := startManyVersions(t, seed)
+		c, started := startManyVersions(t, seed)
 		r := c.shards[0]
 		read := func(req *api.Request) *api.Response {
 			brake.on.Store(true)
@@ -465,14 +467,14 @@ func FuzzReadIsBounded(f *testing.F) {
 			response := r.Read(req, c.now)
 			covered := bytesPerByte*(r.LoadedBytes()-loadedBefore) + response.SizeVT() + bytesPerWork*(r.ParseWork()-parsedBefore)
 			require.Less(t, allocated()-allocatedBefore, fixedBytes+covered, req)
-			require.Less(t, response.SizeVT(), 2*eventBytesPerPage, req)
+			require.Less(t, response.SizeVT(), 2*instances.EventBytesPerPage, req)
 			key, _ := req.Target()
-			_, i := r.instances.owner(key)
-			require.LessOrEqual(t, int64(r.ParseWork()-parsedBefore), r.models.head(i.DefinitionKey).ParseWork, "a read parses only its own model")
-			r.instances.release()
+			_, i := r.instances.OfMember(key)
+			require.LessOrEqual(t, int64(r.ParseWork()-parsedBefore), r.models.Head(i.DefinitionKey).ParseWork, "a read parses only its own model")
+			r.instances.Release()
 			return response
 		}
-		for _, key := range instances {
+		for _, key := range started {
 			readInstance(key, read)
 			c.submit(c.command("cancel", "", cancel(key)))
 		}
@@ -483,14 +485,14 @@ func FuzzReadIsBounded(f *testing.F) {
 func TestTheStatementsOfReadsAreBounded(t *testing.T) {
 	const statementsPerRead, statementsPerByte, statementsPerWork = 5000, 20, 20
 	statements.Bound(t, func(t *testing.T, seed uint64) statements.Work {
-		c, instances := startManyVersions(t, seed)
+		c, started := startManyVersions(t, seed)
 		r := c.shards[0]
 		return func() (allowed int) {
 			loadedBefore := r.LoadedBytes()
 			parsedBefore := r.ParseWork()
-			for _, key := range instances {
+			for _, key := range started {
 				readInstance(key, func(req *api.Request) *api.Response {
-					defer r.instances.release()
+					defer r.instances.Release()
 					response := r.Read(req, c.now)
 					allowed += statementsPerRead + statementsPerByte*response.SizeVT()
 					return response

@@ -14,6 +14,8 @@ import (
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/instances"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 func TestAForgottenModelGivesItsMemoryBack(t *testing.T) {
@@ -78,7 +80,7 @@ func TestAnEntryParsesOnlySoManyModels(t *testing.T) {
 	var before int
 	c.committing = func(r *replica) { before = r.ParseWork() }
 	c.committed = func(r *replica, _ entry, _ []Result, effects *Effects) {
-		require.Less(t, r.ParseWork()-before, effects.Cost.Work+maxPaidWork+modelWork)
+		require.Less(t, r.ParseWork()-before, effects.Cost.Work+instances.MaxPaidWork+modelWork)
 		require.Less(t, effects.Cost.Work, 4*Budget.Work)
 	}
 	c.must("g", "", broadcast("s1", nil))
@@ -104,7 +106,7 @@ func TestPausedInstancesOfManyCostlyVersionsGoOn(t *testing.T) {
 	for n := range versions {
 		c.deploy("p", "long: "+longScript+"\nstart -> long -> end"+costlyPadding())
 		key := c.submit(c.command(fmt.Sprint(n), "k1", start("p", "", nil))).Key
-		require.NotNil(t, r.instances.get(key).Pause())
+		require.NotNil(t, r.instances.Get(key).Pause())
 	}
 	var parsed uint64
 	for batches := 0; ; batches++ {
@@ -118,7 +120,7 @@ func TestPausedInstancesOfManyCostlyVersionsGoOn(t *testing.T) {
 			return
 		}
 		require.Less(t, batches, 20*versions, "the batches make no progress")
-		c.now += second
+		c.now += state.Second
 		batch := &record.Work{Timers: 100, Process: paused[0], OtherVersions: paused[1:], LeavesParsing: true, Parsed: parsed}
 		parsed = c.commit(r, &record.Command{Work: batch})[0].Unparsed
 	}
@@ -193,7 +195,7 @@ func TestAModelIsChargedOnceWhateverIsCached(t *testing.T) {
 }
 
 func TestLoadingAnInstanceDoesNotParseAllThatItWasMigratedFrom(t *testing.T) {
-	const sketch, modelWork = "pack: serviceTask; job pack\nstart -> pack -> end", SliceParseWork
+	const sketch, modelWork = "pack: serviceTask; job pack\nstart -> pack -> end", instances.SliceParseWork
 	c := newDayLongCluster(t)
 	c.deployLarge("p", sketch, modelWork)
 	key := c.must("r", "k1", start("p", "", nil))
@@ -213,7 +215,7 @@ func TestLoadingAnInstanceDoesNotParseAllThatItWasMigratedFrom(t *testing.T) {
 
 func TestAModelThatAnotherShardHasParsedMeanwhileIsNotParsedAgain(t *testing.T) {
 	c := newCluster(t)
-	c.deployLarge("p", "start -> end", costlyParse)
+	c.deployLarge("p", "start -> end", instances.CostlyParse)
 	r := c.shards[0]
 	r.forgetAllModels()
 	first := r.PrepareParse(1)

@@ -200,7 +200,7 @@ func (s *script) status(name string) {
 		s.printf("%s is %s %s", name, m.State, s.namesOf(receivers))
 	} else if g := s.signalStatus(key); g != nil {
 		s.printf("%s: %d of %d shards done, %d reached, complete=%t", name, g.ShardsDone, g.Shards, g.Delivered, g.Complete)
-	} else if u := s.home(key).instances.userTask(key); u != nil {
+	} else if u := s.home(key).instances.UserTask(key); u != nil {
 		s.printf("%s is %s, for %q", name, u.State, u.Assignee)
 	} else if i := s.describe(key); i != nil {
 		s.printf("%s is %s", name, i.Summary.State)

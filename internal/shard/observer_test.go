@@ -118,7 +118,7 @@ func (o *observer) sending(cmd *record.Command) {
 }
 
 func (o *observer) waits(key uint64) []*process.Wait {
-	if i := o.home(key).instances.get(key); i != nil {
+	if i := o.home(key).instances.Get(key); i != nil {
 		return slices.Collect(i.Waits())
 	}
 	return nil
@@ -153,7 +153,7 @@ func (o *observer) observe(r *replica, e entry, results []Result, effects *Effec
 			o.answered(req, outcome)
 		}
 	}
-	o.sawCommit(r, r.meta.Now)
+	o.sawCommit(r, r.Meta.Now)
 	for _, result := range results {
 		if result.Hold != 0 && r.HoldStands(result.Hold) {
 			o.held[holdOn{r, result.Hold}] = true
@@ -186,7 +186,7 @@ func (o *observer) readOn(r *replica, key uint64, earliest int64) {
 	for _, e := range events {
 		if e.Version == 1 {
 			o.instances = append(o.instances, key)
-			o.processOf[key] = r.instances.get(key).Model.ID
+			o.processOf[key] = r.instances.Get(key).Model.ID
 		}
 		if e.Type == "TIMER_FIRED" {
 			require.LessOrEqual(o.t, e.DueAt, earliest, "a timer of %d fired early", key)

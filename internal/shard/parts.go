@@ -1,79 +1,96 @@
 package shard
 
+import (
+	"github.com/millrace-io/millrace/internal/shard/batches"
+	"github.com/millrace-io/millrace/internal/shard/calls"
+	"github.com/millrace-io/millrace/internal/shard/erasure"
+	"github.com/millrace-io/millrace/internal/shard/families"
+	"github.com/millrace-io/millrace/internal/shard/instances"
+	"github.com/millrace-io/millrace/internal/shard/jobs"
+	"github.com/millrace-io/millrace/internal/shard/keptid"
+	"github.com/millrace-io/millrace/internal/shard/messages"
+	"github.com/millrace-io/millrace/internal/shard/outbox"
+	"github.com/millrace-io/millrace/internal/shard/requests"
+	"github.com/millrace-io/millrace/internal/shard/signals"
+	"github.com/millrace-io/millrace/internal/shard/starts"
+	"github.com/millrace-io/millrace/internal/shard/state"
+	"github.com/millrace-io/millrace/internal/shard/timers"
+)
+
 // parts lists the parts of a shard, from the lowest package up. Each owns some tables and some state in memory, and names
 // in its fields the parts that it calls. It reaches a higher one only through a function or a small interface.
 type parts struct {
-	holds        holdTable
-	outbox       outbox
-	keptIDs      keptIDs
-	models       *modelTable
-	changes      *changeLog
-	instances    instanceTable
-	families     familyTable
-	bindings     bindingTable
-	jobs         jobQueues
-	starts       startTable
-	startEvents  startEventTable
-	conditionals conditionalStarts
-	eraser       eraser
-	calls        callTable
-	directory    signalDirectory
-	signalWaits  signalWaits
-	fanouts      signalFanouts
-	retained     retainedSignals
-	mailboxes    mailboxTable
-	messageWaits messageWaits
-	timers       timerQueue
-	schedules    scheduleTable
-	requests     instanceRequests
-	batches      batchOperations
-	inbox        inbox
+	holds        outbox.Holds
+	outbox       outbox.Outbox
+	keptIDs      keptid.Table
+	models       *instances.Models
+	changes      *instances.ChangeLog
+	instances    instances.Table
+	families     families.Table
+	bindings     families.Bindings
+	jobs         jobs.Queues
+	starts       starts.Table
+	startEvents  starts.Events
+	conditionals starts.Conditionals
+	eraser       erasure.Eraser
+	calls        calls.Table
+	directory    signals.Directory
+	signalWaits  signals.Waits
+	fanouts      signals.Fanouts
+	retained     signals.Retained
+	mailboxes    messages.Mailboxes
+	messageWaits messages.Waits
+	timers       timers.Queues
+	schedules    timers.Schedules
+	requests     requests.Handler
+	batches      batches.Operations
+	receiver     receiver
 }
 
 // connectParts gives each part the others that it calls.
 func (s *Shard) connectParts() {
-	all := &s.state
-	s.sweeps = sweepQueue{state: all}
-	s.holds = holdTable{state: all, onFanoutSettled: s.fanouts.onHoldEnded}
-	s.outbox = outbox{state: all, holds: &s.holds}
-	s.keptIDs = keptIDs{state: all, outbox: &s.outbox, forgetLastTaken: s.mailboxes.deleteLastTaken}
-	s.instances = newTable(s.models, s.changes, s.Config.CacheBytes, s.afterStep)
-	s.families = familyTable{state: all, instances: &s.instances, holds: &s.holds, bindings: &s.bindings, taker: dispatcher{s}, alarms: &s.timers}
-	s.bindings = bindingTable{state: all, models: s.models, families: &s.families}
-	s.jobs = jobQueues{state: all}
-	s.starts = startTable{state: all, models: s.models, instances: &s.instances}
-	s.startEvents = startEventTable{state: all, models: s.models}
-	s.conditionals = conditionalStarts{state: all, models: s.models, instances: &s.instances, starts: &s.starts}
-	s.eraser = eraser{state: all, instances: &s.instances, starts: &s.starts, outbox: &s.outbox, holds: &s.holds}
-	s.calls = callTable{
-		state: all, models: s.models, instances: &s.instances, starts: &s.starts, outbox: &s.outbox, families: &s.families,
-		eraser: &s.eraser, sampleBits: s.Config.treeSampleBits,
+	all := &s.State
+	s.Sweeps = state.SweepQueue{State: all}
+	s.holds = outbox.Holds{State: all, OnFanoutSettled: s.fanouts.OnHoldEnded}
+	s.outbox = outbox.Outbox{State: all, Holds: &s.holds}
+	s.keptIDs = keptid.Table{State: all, Outbox: &s.outbox, ForgetLastTaken: s.mailboxes.DeleteLastTaken}
+	s.instances = instances.NewTable(s.models, s.changes, s.Config.CacheBytes, s.afterStep)
+	s.families = families.Table{State: all, Instances: &s.instances, Holds: &s.holds, Bindings: &s.bindings, Taker: dispatcher{s}, Alarms: &s.timers}
+	s.bindings = families.Bindings{State: all, Models: s.models, Families: &s.families}
+	s.jobs = jobs.Queues{State: all}
+	s.starts = starts.Table{State: all, Models: s.models, Instances: &s.instances}
+	s.startEvents = starts.Events{State: all, Models: s.models}
+	s.conditionals = starts.Conditionals{State: all, Models: s.models, Instances: &s.instances, Starts: &s.starts}
+	s.eraser = erasure.Eraser{State: all, Instances: &s.instances, Starts: &s.starts, Outbox: &s.outbox, Holds: &s.holds}
+	s.calls = calls.Table{
+		State: all, Models: s.models, Instances: &s.instances, Starts: &s.starts, Outbox: &s.outbox, Families: &s.families,
+		Eraser: &s.eraser, SampleBits: s.Config.treeSampleBits,
 	}
-	s.directory = signalDirectory{
-		state: all, keptIDs: &s.keptIDs, models: s.models, instances: &s.instances, starts: &s.starts, families: &s.families,
-		fanouts: &s.fanouts, retained: &s.retained, outbox: &s.outbox, holds: &s.holds, deliverLocal: s.inbox.deliverLocal,
+	s.directory = signals.Directory{
+		State: all, KeptIDs: &s.keptIDs, Models: s.models, Instances: &s.instances, Starts: &s.starts, Families: &s.families,
+		Fanouts: &s.fanouts, Retained: &s.retained, Outbox: &s.outbox, Holds: &s.holds, DeliverLocal: s.receiver.deliverLocal,
 	}
-	s.signalWaits = signalWaits{state: all, fanouts: &s.fanouts, retained: &s.retained, families: &s.families, outbox: &s.outbox}
-	s.fanouts = signalFanouts{
-		state: all, instances: &s.instances, signalWaits: &s.signalWaits, retained: &s.retained, families: &s.families,
-		outbox: &s.outbox, holds: &s.holds,
+	s.signalWaits = signals.Waits{State: all, Fanouts: &s.fanouts, Retained: &s.retained, Families: &s.families, Outbox: &s.outbox}
+	s.fanouts = signals.Fanouts{
+		State: all, Instances: &s.instances, Waits: &s.signalWaits, Retained: &s.retained, Families: &s.families,
+		Outbox: &s.outbox, Holds: &s.holds,
 	}
-	s.retained = retainedSignals{state: all}
-	s.mailboxes = mailboxTable{
-		state: all, keptIDs: &s.keptIDs, models: s.models, instances: &s.instances, starts: &s.starts,
-		startEvents: &s.startEvents, outbox: &s.outbox,
+	s.retained = signals.Retained{State: all}
+	s.mailboxes = messages.Mailboxes{
+		State: all, KeptIDs: &s.keptIDs, Models: s.models, Instances: &s.instances, Starts: &s.starts,
+		StartEvents: &s.startEvents, Outbox: &s.outbox,
 	}
-	s.messageWaits = messageWaits{state: all, instances: &s.instances, families: &s.families, outbox: &s.outbox}
-	s.timers = timerQueue{state: all, instances: &s.instances, schedules: &s.schedules, fanouts: &s.fanouts, families: &s.families}
-	s.schedules = scheduleTable{state: all, models: s.models, instances: &s.instances, starts: &s.starts, timers: &s.timers}
-	s.requests = instanceRequests{
-		state: all, instances: &s.instances, jobs: &s.jobs, fanouts: &s.fanouts, families: &s.families, holds: &s.holds,
-		calls: &s.calls, timers: &s.timers, messageWaits: &s.messageWaits,
+	s.messageWaits = messages.Waits{State: all, Instances: &s.instances, Families: &s.families, Outbox: &s.outbox}
+	s.timers = timers.Queues{State: all, Instances: &s.instances, Schedules: &s.schedules, Fanouts: &s.fanouts, Families: &s.families}
+	s.schedules = timers.Schedules{State: all, Models: s.models, Instances: &s.instances, Starts: &s.starts, Timers: &s.timers}
+	s.requests = requests.Handler{
+		State: all, Instances: &s.instances, Jobs: &s.jobs, Fanouts: &s.fanouts, Families: &s.families, Holds: &s.holds,
+		Calls: &s.calls, Timers: &s.timers, MessageWaits: &s.messageWaits,
 	}
-	s.batches = batchOperations{
-		state: all, newJudge: s.batches.newJudge, instances: &s.instances, requests: &s.requests, eraser: &s.eraser, families: &s.families,
-		fanouts: &s.fanouts, deliverLocal: s.inbox.deliverLocal,
+	s.batches = batches.Operations{
+		State: all, NewJudge: s.batches.NewJudge, Instances: &s.instances, Requests: &s.requests, Eraser: &s.eraser, Families: &s.families,
+		Fanouts: &s.fanouts, DeliverLocal: s.receiver.deliverLocal,
 	}
-	s.inbox = inbox{Shard: s}
+	s.receiver = receiver{Shard: s}
 	s.reads = reads{&s.batches, &s.bindings, s.changes, &s.eraser, &s.jobs, &s.instances, &s.mailboxes, s.models, &s.schedules, &s.startEvents, &s.timers, &s.fanouts, &s.starts}
 }

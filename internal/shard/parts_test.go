@@ -8,69 +8,72 @@ import (
 
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/instances"
+	"github.com/millrace-io/millrace/internal/shard/jobs"
 	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/shard/state"
 	"github.com/millrace-io/millrace/internal/storage/store"
 )
 
 // newState returns what a part needs to run without a Shard.
-func newState(t *testing.T) *state {
+func newState(t *testing.T) *state.State {
 	stored, err := store.Open("shard", store.Options{FS: vfs.NewMem(), Strict: true})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, stored.Close()) })
 	meter := rows.NewMeter(process.NewRunner(nil), Budget)
-	return &state{
-		rows:  &rows.Store{Unmetered: stored, Meter: meter},
-		meter: meter,
-		meta:  &record.Meta{Settings: &record.Settings{}, SweepFloor: Never},
+	return &state.State{
+		Rows:  &rows.Store{Unmetered: stored, Meter: meter},
+		Meter: meter,
+		Meta:  &record.Meta{Settings: &record.Settings{}, SweepFloor: Never},
 	}
 }
 
-func countRows(s *state, table byte) int {
-	return len(s.rows.FirstKeys(rows.In(table), rows.In(table).End(), 1<<20))
+func countRows(s *state.State, table byte) int {
+	return len(s.Rows.FirstKeys(rows.In(table), rows.In(table).End(), 1<<20))
 }
 
 func TestSweepItemsOfOneSecondShareARowAndAreNotDueEarly(t *testing.T) {
 	s := newState(t)
-	sweeps := sweepQueue{state: s}
+	sweeps := state.SweepQueue{State: s}
 	for _, at := range []int64{5000, 1000, 1999} {
-		sweeps.at(at, sweepJournal, rows.NumberValue(1))
+		sweeps.At(at, state.SweepJournal, rows.NumberValue(1))
 	}
-	sweeps.save()
-	require.Equal(t, 2, countRows(s, tableSweep))
+	sweeps.Save()
+	require.Equal(t, 2, countRows(s, rows.TableSweep))
 
-	s.meta.Passed = 1999
-	require.Empty(t, sweeps.takeDue(10))
-	s.meta.Passed = 2000
-	require.Len(t, sweeps.takeDue(10), 1)
-	require.EqualValues(t, 6000, s.meta.SweepFloor)
+	s.Meta.Passed = 1999
+	require.Empty(t, sweeps.TakeDue(10))
+	s.Meta.Passed = 2000
+	require.Len(t, sweeps.TakeDue(10), 1)
+	require.EqualValues(t, 6000, s.Meta.SweepFloor)
 }
 
 func TestTheChangeLogIsTrimmedInBatchesAndNeverPastItsEnd(t *testing.T) {
 	s := newState(t)
-	s.sweeps = sweepQueue{state: s}
-	changes := changeLog{state: s}
-	for version := range uint64(rowsPerItem + 3) {
-		changes.add(Change{Instance: 1, Version: version + 1, Events: 1}, nil)
-		changes.save()
-		changes.save() // A commit without changes writes no row.
+	s.Sweeps = state.SweepQueue{State: s}
+	changes := instances.ChangeLog{State: s}
+	for version := range uint64(state.RowsPerItem + 3) {
+		changes.Add(Change{Instance: 1, Version: version + 1, Events: 1}, nil)
+		changes.Save()
+		changes.Save() // A commit without changes writes no row.
 	}
 
-	require.Equal(t, rowsPerItem, changes.trim(rowsPerItem+2))
-	require.Equal(t, 2, changes.trim(rowsPerItem+2))
-	require.Equal(t, 1, countRows(s, tableChange))
-	require.Panics(t, func() { changes.trim(rowsPerItem + 4) })
+	require.Equal(t, state.RowsPerItem, changes.Trim(state.RowsPerItem+2))
+	require.Equal(t, 2, changes.Trim(state.RowsPerItem+2))
+	require.Equal(t, 1, countRows(s, rows.TableChange))
+	require.Panics(t, func() { changes.Trim(state.RowsPerItem + 4) })
 }
 
 func TestAJobIsQueuedWhileItsWaitIsOpen(t *testing.T) {
 	s := newState(t)
-	jobs := jobQueues{state: s}
+	jobs := jobs.Queues{State: s}
 	wait := &process.Wait{Name: "pack", OpenedAt: 5, JobKey: 9}
 
-	jobs.enqueue(new(process.Instance), wait)
-	require.Equal(t, 1, countRows(s, tableJob))
-	jobs.dequeue(new(process.Instance), wait)
-	require.Zero(t, countRows(s, tableJob))
+	jobs.Enqueue(new(process.Instance), wait)
+	require.Equal(t, 1, countRows(s, rows.TableJob))
+	jobs.Dequeue(new(process.Instance), wait)
+	require.Zero(t, countRows(s, rows.TableJob))
 
 	place := JobPlace{Since: 5, Key: 9}
-	require.Equal(t, []JobChange{{Type: "pack", Place: place, Queued: true}, {Type: "pack", Place: place}}, s.effects.Jobs)
+	require.Equal(t, []JobChange{{Type: "pack", Place: place, Queued: true}, {Type: "pack", Place: place}}, s.Effects.Jobs)
 }

@@ -15,7 +15,9 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/outbox"
 	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 // An impatientClient sends one request at a time, and the next as soon as that is acknowledged. Meanwhile its
@@ -50,8 +52,8 @@ func (c *impatientClient) limitBudgets() {
 		if c.random.IntN(2) == 0 {
 			budget.Work = 200 << c.random.IntN(6)
 		}
-		r.meter = rows.NewMeter(r.runner, budget)
-		r.rows.Meter = r.meter
+		r.Meter = rows.NewMeter(r.Runner, budget)
+		r.Rows.Meter = r.Meter
 	}
 }
 
@@ -94,7 +96,7 @@ func (c *impatientClient) complete(cmd *record.Command) Result {
 	c.slow = c.shards[c.random.IntN(len(c.shards))]
 	for {
 		result := c.submit(cmd)
-		if r := c.owner(slotOfHold(result.Hold)); result.Hold != 0 && r.HoldStands(result.Hold) {
+		if r := c.owner(outbox.SlotOfHold(result.Hold)); result.Hold != 0 && r.HoldStands(result.Hold) {
 			if c.repeats && c.random.IntN(8) == 0 {
 				c.interrupt()
 				continue
@@ -268,12 +270,12 @@ func (c *cluster) mustHaveRunEachScan() {
 	}
 }
 
-func (c *cluster) processOf(key uint64) string { return c.home(key).instances.get(key).Model.ID }
+func (c *cluster) processOf(key uint64) string { return c.home(key).instances.Get(key).Model.ID }
 
 // instanceWith returns the instance that has an open job.
 func (c *cluster) instanceWith(job string) uint64 {
 	key := c.openJobs()[job]
-	instance, _ := c.home(key).instances.owner(key)
+	instance, _ := c.home(key).instances.OfMember(key)
 	return instance
 }
 
@@ -361,7 +363,7 @@ func (w *twinClusters) act() {
 
 func (w *twinClusters) resume() {
 	// A suspended child is terminated if its call is interrupted.
-	if key := w.suspended[w.one]; key != 0 && w.one.home(key).instances.get(key).State != api.State_TERMINATED {
+	if key := w.suspended[w.one]; key != 0 && w.one.home(key).instances.Get(key).State != api.State_TERMINATED {
 		w.both(func(c *cluster) *api.Request { return suspension(w.suspended[c], true) })
 	}
 	clear(w.suspended)
@@ -378,7 +380,7 @@ func (w *twinClusters) actOnJob(job string) {
 		w.both(func(c *cluster) *api.Request {
 			key := c.instanceWith(job)
 			if orParent {
-				key = cmp.Or(c.home(key).instances.get(key).Caller.Instance, key)
+				key = cmp.Or(c.home(key).instances.Get(key).Caller.Instance, key)
 			}
 			w.suspended[c] = key
 			return suspension(w.suspended[c], false)
@@ -415,7 +417,7 @@ func FuzzPlacementChangesNoHistory(f *testing.F) {
 		t.Log(strings.Join(w.models.sketches, "\n"))
 		for range 120 {
 			w.act()
-			w.one.now += 10 * second
+			w.one.now += 10 * state.Second
 			w.many.now = w.one.now
 		}
 		w.resume()

@@ -59,7 +59,7 @@ func (o *observer) checkInstances() {
 	locks := map[string]bool{}
 	jobs := map[JobChange]bool{}
 	for _, key := range o.instances {
-		i := o.home(key).instances.get(key)
+		i := o.home(key).instances.Get(key)
 		if i == nil {
 			continue
 		}
@@ -76,7 +76,7 @@ func (o *observer) checkInstances() {
 			require.False(o.t, w.Pending, "%d still waits for the directory", key)
 			require.False(o.t, w.Kind == process.TimerWait && w.DueAt <= o.now, "a timer of %d is overdue", key)
 			if w.Kind == process.JobWait {
-				jobs[JobChange{Type: w.Name, Place: JobPlace{w.OpenedAt, w.JobKey}}] = true
+				jobs[JobChange{Type: w.Name, Place: JobPlace{Since: w.OpenedAt, Key: w.JobKey}}] = true
 			}
 		}
 	}

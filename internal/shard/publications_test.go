@@ -10,6 +10,8 @@ import (
 
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/shard/messages"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 // A seenMessage is what the sender of a message can know of it.
@@ -32,9 +34,9 @@ func (o *observer) sawPublication(r *replica, result Result) {
 		m = &seenMessage{key: result.Key}
 		o.messages[result.Key] = m
 	}
-	if expiresAt := r.mailboxes.message(m.key).ExpiresAt; expiresAt != m.expiresAt {
+	if expiresAt := r.mailboxes.Message(m.key).ExpiresAt; expiresAt != m.expiresAt {
 		m.expiresAt = expiresAt
-		m.timeToLive = expiresAt - r.meta.Now
+		m.timeToLive = expiresAt - r.Meta.Now
 		m.publishedAt = append(m.publishedAt, o.tick)
 	}
 	m.pending = true
@@ -48,7 +50,7 @@ func (o *observer) sawCommit(r *replica, now int64) {
 			continue
 		}
 		m.pendingUntil = now
-		if msg := r.mailboxes.message(m.key); msg == nil || !r.mailboxes.delays(m.key, nil) {
+		if msg := r.mailboxes.Message(m.key); msg == nil || !r.mailboxes.Delays(m.key, nil) {
 			m.pending = false
 			m.acknowledgedUntil = m.expiresAt
 		}
@@ -155,9 +157,9 @@ func TestABusyKeyDeliversManyMessagesInEachRoundTrip(t *testing.T) {
 	var sent []uint64
 	for range 20 {
 		for range 200 {
-			sent = append(sent, c.must(fmt.Sprint(len(sent)), "", publish("tick", "k2", second, nil)))
+			sent = append(sent, c.must(fmt.Sprint(len(sent)), "", publish("tick", "k2", state.Second, nil)))
 		}
-		c.now += second
+		c.now += state.Second
 		c.carryOnce()
 	}
 	for range 3 {
@@ -173,16 +175,16 @@ func TestAKeyWhoseReceiverIsCutOffRefusesPublicationsAndLosesNone(t *testing.T) 
 	key := c.must("r", "k1", start("p", "", nil))
 	c.settle()
 	var sent []uint64
-	for n := range 1 + maxDelayedAcks {
-		sent = append(sent, c.must(fmt.Sprint(n), "", publish("tick", "k2", second, nil)))
+	for n := range 1 + messages.MaxDelayedAcks {
+		sent = append(sent, c.must(fmt.Sprint(n), "", publish("tick", "k2", state.Second, nil)))
 	}
-	refused := c.submit(c.command("one too many", "", publish("tick", "k2", second, nil)))
+	refused := c.submit(c.command("one too many", "", publish("tick", "k2", state.Second, nil)))
 	require.Equal(t, api.Code_RESOURCE_EXHAUSTED, refused.Code)
-	require.Equal(t, sent[1], c.must("1", "", publish("tick", "k2", second, nil)), "a repeat is not refused")
+	require.Equal(t, sent[1], c.must("1", "", publish("tick", "k2", state.Second, nil)), "a repeat is not refused")
 
 	c.now += minute
 	c.settle()
-	sent = append(sent, c.must("one too many", "", publish("tick", "k2", second, nil)))
+	sent = append(sent, c.must("one too many", "", publish("tick", "k2", state.Second, nil)))
 	c.settle()
 	require.Equal(t, sent, c.messagesTakenBy(key))
 	c.mustLeaveNothing()

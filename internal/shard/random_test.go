@@ -13,6 +13,8 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/messages"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 // The models wait for the message "item" with the key in the variable key, and for
@@ -110,7 +112,7 @@ func (s *storm) request() *api.Request {
 	case n < 35 || len(s.instances) == 0:
 		return start(pick(s, randomModels...).id, pick(s, "", "", "", "", "k1", "k2"), doc)
 	case n < 58:
-		return publish("item", pick(s, key, key, key, key, ""), pick(s, 0, 0, 300, 5*second, minute), doc)
+		return publish("item", pick(s, key, key, key, key, ""), pick(s, 0, 0, 300, 5*state.Second, minute), doc)
 	case n < 66:
 		return broadcast(pick(s, "s1", "s2", "s2", "s3"), nil)
 	}
@@ -123,7 +125,7 @@ func (s *storm) request() *api.Request {
 		}
 	}
 	return pick(s, cancel(instance), cancel(instance), cancel(member), send(instance, "item", nil), set(instance, numbered(0)),
-		complete(member, doc), complete(member, nil), failJob(member, s.Int32N(3), s.Int64N(2)*second),
+		complete(member, doc), complete(member, nil), failJob(member, s.Int32N(3), s.Int64N(2)*state.Second),
 		throwError(member), updateJob(member, 1), resolve(member))
 }
 
@@ -145,7 +147,7 @@ func (s *storm) flush(r *replica) {
 	for n, result := range s.commit(r, commands...) {
 		cmd := commands[n]
 		if result.Receipt.GetReferred() {
-			s.dispatch(packet{nil, s.owner(keys.SlotOf(testSalt, "")), Referred(cmd, testSalt)})
+			s.dispatch(packet{nil, s.owner(keys.SlotOf(testSalt, "")), messages.Referred(cmd, testSalt)})
 		}
 		if cmd.Envelope == nil {
 			continue
@@ -206,7 +208,7 @@ func (s *storm) act() {
 	case n < 997:
 		s.now += s.Int64N(400)
 	default:
-		s.now += 70 * second
+		s.now += 70 * state.Second
 	}
 }
 

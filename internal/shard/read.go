@@ -1,13 +1,13 @@
 package shard
 
 import (
-	"bytes"
 	"cmp"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
-	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/shard/outbox"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 // The bounds of a page.
@@ -20,110 +20,59 @@ const (
 // Read answers a request for what the shard holds now. It changes no row. The
 // shard's own time stands still while nothing is logged, so the caller gives it.
 func (s *Shard) Read(req *api.Request, now int64) *api.Response {
-	defer s.instances.release()
+	defer s.instances.Release()
 	var res api.Response
 	switch op := req.Op.(type) {
 	case *api.Request_GetInstance:
-		if i := s.instances.get(op.GetInstance.InstanceKey); i != nil {
-			return s.instances.describe(i, op.GetInstance)
+		if i := s.instances.Get(op.GetInstance.InstanceKey); i != nil {
+			return s.instances.Describe(i, op.GetInstance)
 		}
 	case *api.Request_GetJournal:
-		if i := s.instances.get(op.GetJournal.InstanceKey); i != nil {
+		if i := s.instances.Get(op.GetJournal.InstanceKey); i != nil {
 			limit := min(cmp.Or(int(op.GetJournal.Limit), eventsPerPage), maxEventsPerPage)
-			events := s.instances.events(i, max(1, op.GetJournal.From), limit)
+			events := s.instances.Events(i, max(1, op.GetJournal.From), limit)
 			res.Result = &api.Response_Journal{Journal: &api.Journal{Events: events, JournalVersion: i.Version}}
 		}
 	case *api.Request_GetUserTask:
-		if task := s.instances.userTask(op.GetUserTask.UserTaskKey); task != nil {
+		if task := s.instances.UserTask(op.GetUserTask.UserTaskKey); task != nil {
 			res.Result = &api.Response_UserTask{UserTask: task}
 		}
 	case *api.Request_GetMessage:
-		if status := s.mailboxes.describe(op.GetMessage.MessageKey, now); status != nil {
+		if status := s.mailboxes.Describe(op.GetMessage.MessageKey, now); status != nil {
 			res.Result = &api.Response_Message{Message: status}
 		}
 	case *api.Request_GetSignal:
-		if b := s.directory.broadcastRow(op.GetSignal.SignalKey); b != nil {
+		if b := s.directory.BroadcastRow(op.GetSignal.SignalKey); b != nil {
 			res.Result = &api.Response_Signal{Signal: &api.SignalStatus{
 				Key: op.GetSignal.SignalKey, Name: b.Name, BroadcastAt: b.At, Complete: len(b.Delivering) == 0 && len(b.Unstarted) == 0,
 				Delivered: b.Delivered, Shards: b.Shards, ShardsDone: b.Shards - uint32(len(b.Delivering)),
 			}}
 		}
 	case *api.Request_GetBatches:
-		res.Result = &api.Response_Batches{Batches: s.batches.read(op.GetBatches.BatchKey)}
+		res.Result = &api.Response_Batches{Batches: s.batches.Read(op.GetBatches.BatchKey)}
 	case *api.Request_ListInstances:
 		limit := min(cmp.Or(int(op.ListInstances.Limit), keysPerPage), keysPerPage)
-		res.Result = &api.Response_Keys{Keys: &api.Keys{Keys: s.starts.list(op.ListInstances.After, limit)}}
+		res.Result = &api.Response_Keys{Keys: &api.Keys{Keys: s.starts.List(op.ListInstances.After, limit)}}
 	}
 	if res.Result == nil {
 		key, noun := req.Target()
-		return api.Failure(api.Code_NOT_FOUND, "%s", notFound(noun, key).Detail)
+		return api.Failure(api.Code_NOT_FOUND, "%s", state.NotFound(noun, key).Detail)
 	}
 	return &res
 }
 
-// describe answers a GetInstance request.
-func (it *instanceTable) describe(i *instance, req *api.GetInstance) *api.Response {
-	inst := i.Instance
-	if req.Version != 0 && req.Version != i.Version {
-		var refusal *api.Response
-		inst, refusal = it.past(i, req.Version)
-		if refusal != nil {
-			return refusal
-		}
-	}
-	described := inst.Describe(req.Await.GetFetchVariables()...)
-	described.Variables = bytes.Clone(described.Variables)
-	described.Summary.Definition = it.models.Definition(inst.DefinitionKey)
-	return &api.Response{Result: &api.Response_Instance{Instance: described}}
-}
-
-// events returns a page of an instance's journal, from a version on.
-func (it *instanceTable) events(i *instance, from uint64, limit int) []*api.Event {
-	var page []*api.Event
-	size := 0
-	parsedBefore := it.models.parseWork
-	// Each migration brings another model, which may have to be parsed.
-	hasRoom := func() bool {
-		return len(page) == 0 || len(page) < limit && size < eventBytesPerPage && it.models.parseWork-parsedBefore < SliceParseWork
-	}
-	add := func(first uint64, steps []byte) bool {
-		events, err := i.Events(steps, first)
-		rows.Check(err)
-		for _, e := range events {
-			if e.Version >= from && len(page) < limit && size < eventBytesPerPage {
-				page = append(page, e)
-				size += e.SizeVT()
-			}
-		}
-		return hasRoom()
-	}
-	if from <= i.head.chunked {
-		it.chunks(i.Key, from, add)
-	}
-	if hasRoom() {
-		add(i.head.chunked+1, bytes.Clone(i.tail()))
-	}
-	return page
-}
-
-// kept reports whether an instance that has a start row is still stored. The row
-// can outlast it, but only once some journal has been deleted.
-func (it *instanceTable) kept(key uint64) bool {
-	return !it.meta.IdsOutliveJournals || it.rows.Get(instanceKey(key)) != nil
-}
-
 // LoadedBytes counts the bytes that have been read from the store. Only the difference between two
 // readings means anything, and only if no entry was applied between them.
-func (s *Shard) LoadedBytes() int { return s.meter.Reading().Loaded }
+func (s *Shard) LoadedBytes() int { return s.Meter.Reading().Loaded }
 
 // DiskNearlyFull returns what the last DiskState in the log said.
-func (s *Shard) DiskNearlyFull() bool { return s.meta.DiskNearlyFull }
+func (s *Shard) DiskNearlyFull() bool { return s.Meta.DiskNearlyFull }
 
 // DiskLow returns what the last DiskState in the log said.
-func (s *Shard) DiskLow() bool { return s.meta.DiskLow }
+func (s *Shard) DiskLow() bool { return s.Meta.DiskLow }
 
 // Time returns the latest timestamp that the shard has applied, in Unix milliseconds. It never goes back.
-func (s *Shard) Time() int64 { return s.meta.Now }
+func (s *Shard) Time() int64 { return s.Meta.Now }
 
 // FirstAnswer returns what a repeat of a start would be told, or NOT_FOUND if no start with its request
 // id is stored. It writes nothing, and is for use between commits. The command must name its process by id.
@@ -131,48 +80,48 @@ func (s *Shard) Time() int64 { return s.meta.Now }
 // UNKNOWN says that the command would create no instance, and has to be logged to get its answer. For a message
 // with a correlation key, that and NOT_FOUND are the only answers.
 func (s *Shard) FirstAnswer(cmd *record.Command) Result {
-	defer s.instances.release()
+	defer s.instances.Release()
 	if publish := cmd.Request.GetPublish(); publish != nil {
-		if s.mailboxes.wouldStart(cmd, publish) {
+		if s.mailboxes.WouldStart(cmd, publish) {
 			return Result{Code: api.Code_NOT_FOUND}
 		}
-		return refuse(api.Code_UNKNOWN, "this message starts no instance")
+		return state.Refuse(api.Code_UNKNOWN, "this message starts no instance")
 	}
-	result := s.starts.firstAnswer(cmd)
+	result := s.starts.FirstAnswer(cmd)
 	if result.Hold != 0 && s.HoldStands(result.Hold) {
-		return refuse(api.Code_UNKNOWN, "this start is stored, but the waits that it leads to are not open yet: repeat it with the same request id")
+		return state.Refuse(api.Code_UNKNOWN, "this start is stored, but the waits that it leads to are not open yet: repeat it with the same request id")
 	}
 	return result
 }
 
 // Passed returns the latest time that has surely come, by the entries applied so far.
-func (s *Shard) Passed() int64 { return s.meta.Passed }
+func (s *Shard) Passed() int64 { return s.Meta.Passed }
 
 // Now returns the latest time that may have come.
-func (s *Shard) Now() int64 { return s.meta.Now }
+func (s *Shard) Now() int64 { return s.Meta.Now }
 
 // Settings returns the settings last logged.
-func (s *Shard) Settings() *record.Settings { return s.meta.Settings }
+func (s *Shard) Settings() *record.Settings { return s.Meta.Settings }
 
 // Outbox visits the unconfirmed envelopes for some slots, beginning after the outbox key given, if any.
 func (s *Shard) Outbox(slots keys.Range, afterKey []byte, visit func(*record.Envelope) bool) {
-	s.outbox.visit(slots, afterKey, func(m *record.Envelope) bool { return visit(s.withVariables(m)) })
+	s.outbox.Visit(slots, afterKey, func(m *record.Envelope) bool { return visit(s.withVariables(m)) })
 }
 
 // Unconfirmed returns the envelope with an outbox key and a serial, or nil if it has been confirmed or replaced.
 func (s *Shard) Unconfirmed(key []byte, serial uint64) *record.Envelope {
-	return s.withVariables(s.outbox.unconfirmed(key, serial))
+	return s.withVariables(s.outbox.Unconfirmed(key, serial))
 }
 
 // withVariables completes an envelope from the outbox, or nil. Its message or signal is swept only once the envelope has had its effect.
 func (s *Shard) withVariables(m *record.Envelope) *record.Envelope {
 	if m.GetOffer() != nil {
-		m.Variables = s.mailboxes.message(m.Offer.Message).GetVariables()
+		m.Variables = s.mailboxes.Message(m.Offer.Message).GetVariables()
 		for _, next := range m.Offer.Following {
-			m.FollowingVariables = append(m.FollowingVariables, s.mailboxes.message(next.Message).GetVariables())
+			m.FollowingVariables = append(m.FollowingVariables, s.mailboxes.Message(next.Message).GetVariables())
 		}
 	} else if m.GetSignal() != nil {
-		m.Variables = s.directory.broadcastRow(m.Signal.Key).GetVariables()
+		m.Variables = s.directory.BroadcastRow(m.Signal.Key).GetVariables()
 	}
 	return m
 }
@@ -181,5 +130,5 @@ func (s *Shard) withVariables(m *record.Envelope) *record.Envelope {
 // unlogged has confirmations of the hold's envelopes that are on their way into the log. They count already,
 // since their receipts stay true, and that saves the reply a commit.
 func (s *Shard) HoldStands(name uint64, unlogged ...*record.Confirmation) bool {
-	return s.holds.counts(name, unlogged...) || isOfDelivery(name) && (s.mailboxes.delays(name, unlogged) || s.directory.delays(name, unlogged))
+	return s.holds.Counts(name, unlogged...) || outbox.IsOfDelivery(name) && (s.mailboxes.Delays(name, unlogged) || s.directory.Delays(name, unlogged))
 }

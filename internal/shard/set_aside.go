@@ -7,7 +7,9 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/outbox"
 	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 // An operator can set aside a command or an instance that makes the shard panic. The order reaches
@@ -32,7 +34,7 @@ type Suspect struct {
 }
 
 // Suspect is called after a panic, to tell the operator what could be set aside.
-func (s *Shard) Suspect() Suspect { return Suspect{identity(s.running), s.instances.lastUsed} }
+func (s *Shard) Suspect() Suspect { return Suspect{identity(s.running), s.instances.LastUsed} }
 
 // identity returns a number below 2^63 that a request or an envelope has in common only with its
 // repeats. It is zero for the shard's own commands, which are all alike.
@@ -42,7 +44,7 @@ func identity(cmd *record.Command) uint64 {
 	case cmd.GetRequest() != nil:
 		key = key.Text(cmd.Request.RequestId).Number(cmd.Fingerprint)
 	case cmd.GetEnvelope() != nil:
-		key = outboxKey(key, cmd.Envelope).Number(cmd.Envelope.Serial)
+		key = outbox.AppendKey(key, cmd.Envelope).Number(cmd.Envelope.Serial)
 	default:
 		return 0
 	}
@@ -53,21 +55,21 @@ func identity(cmd *record.Command) uint64 {
 // sender drops it.
 func (s *Shard) answerSetAside(cmd *record.Command) (_ Result, isSetAside bool) {
 	switch {
-	case len(s.meta.SetAside) == 0 || !slices.Contains(s.meta.SetAside, identity(cmd)):
+	case len(s.Meta.SetAside) == 0 || !slices.Contains(s.Meta.SetAside, identity(cmd)):
 		return Result{}, false
 	case cmd.Envelope != nil:
 		return Result{}, true
 	default:
-		return refuse(api.Code_INVALID_STATE, "an operator has set this request aside, because it stopped its shard: do not send it again"), true
+		return state.Refuse(api.Code_INVALID_STATE, "an operator has set this request aside, because it stopped its shard: do not send it again"), true
 	}
 }
 
 func (s *Shard) setAside(order *record.SetAside) {
-	if order.Command != 0 && !slices.Contains(s.meta.SetAside, order.Command) {
-		list := append(s.meta.SetAside, order.Command)
-		s.meta.SetAside = list[max(0, len(list)-maxSetAsideCommands):]
+	if order.Command != 0 && !slices.Contains(s.Meta.SetAside, order.Command) {
+		list := append(s.Meta.SetAside, order.Command)
+		s.Meta.SetAside = list[max(0, len(list)-maxSetAsideCommands):]
 	}
-	if s.instances.setAside(order.Instance) {
-		s.families.wakeRunOf(order.Instance)
+	if s.instances.SetAside(order.Instance) {
+		s.families.WakeRunOf(order.Instance)
 	}
 }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 func TestTheWaitsOfAnInstanceThatIsSetAsideStopNothing(t *testing.T) {
@@ -28,7 +30,7 @@ start -> take`)
 
 	c.must("g", "", broadcast("s1", nil))
 	c.must("m", "", publish("item", "k2", hour, nil))
-	c.now += second
+	c.now += state.Second
 	c.settle()
 	require.Len(t, c.describe(other).Waits, 1, "the other instance has had its timer, the signal and the message")
 	require.Equal(t, []uint64{other}, r.listAll())
@@ -40,7 +42,7 @@ start -> take`)
 	})
 	require.Nil(t, r.Job(jobs[0], jobs[1], nil))
 	require.NotNil(t, r.Job(jobs[2], jobs[3], nil))
-	require.NotNil(t, r.store.Get(annex(aside, annexSetAside)), "its journal is kept")
+	require.NotNil(t, r.store.Get(rows.Annex(aside, rows.AnnexSetAside)), "its journal is kept")
 	c.must("again", "k1", start("p", "parcel", nil))
 	c.cancelAll()
 	c.outliveEverything()

@@ -11,6 +11,8 @@ import (
 	"github.com/millrace-io/millrace/examples/models"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/outbox"
+	"github.com/millrace-io/millrace/internal/shard/state"
 	"github.com/millrace-io/millrace/internal/storage/store"
 )
 
@@ -35,7 +37,7 @@ func newDepot(b *testing.B) *depot {
 		var err error
 		r.store, err = store.Open(r.dir, store.Options{FS: r.fs}) // Strict would be much of the cost.
 		require.NoError(b, err)
-		r.rows.Unmetered = r.store
+		r.Rows.Unmetered = r.store
 	}
 	d.configure(24*time.Hour, 24*time.Hour)
 	d.definitions["shipment"] = 1
@@ -66,7 +68,7 @@ func (d *depot) batch() {
 			strings.Repeat("c", 60), strings.Repeat("m", 200), n)))
 	}
 	d.booked = append(d.booked, nil)
-	if len(d.booked) > int(second/batch) {
+	if len(d.booked) > int(state.Second/batch) {
 		for _, reference := range d.booked[0] {
 			d.send("", publish("customs-cleared", reference, hour, fmt.Appendf(nil, `{"declaration":"%084d"}`, 0)))
 		}
@@ -100,7 +102,7 @@ func (d *depot) react(r *replica, effects *Effects) {
 	confirming := new(record.Command)
 	for _, m := range effects.Envelopes {
 		d.queue(d.owner(m.Slot), &record.Command{Envelope: m})
-		confirming.Confirmations = append(confirming.Confirmations, Confirmation(m, nil))
+		confirming.Confirmations = append(confirming.Confirmations, outbox.Confirmation(m, nil))
 	}
 	d.queue(r, confirming)
 	d.envelopes += uint64(len(effects.Envelopes))
@@ -112,7 +114,7 @@ func (d *depot) react(r *replica, effects *Effects) {
 // BenchmarkShipment reports what one replica does for a shipment, with 30,000 under way.
 func BenchmarkShipment(b *testing.B) {
 	d := newDepot(b)
-	for range 6 * second / batch {
+	for range 6 * state.Second / batch {
 		d.batch()
 	}
 	d.applying = 0

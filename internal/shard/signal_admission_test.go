@@ -9,6 +9,9 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/outbox"
+	"github.com/millrace-io/millrace/internal/shard/signals"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 // listen starts instances on the first shard that take every signal of a name, and run a costly script for each.
@@ -65,7 +68,7 @@ func TestOnlyTheFloodedNameIsRefusedAndOnlyForAWhile(t *testing.T) {
 
 	c.settle()
 	require.Equal(t, accepted, c.countEvents(flooded[19], "SIGNAL_RECEIVED"), "the refused signal has had no effect")
-	c.now += 5 * second
+	c.now += 5 * state.Second
 	c.must(fmt.Sprint("r", accepted), "", broadcast("s2", nil))
 	c.mustLeaveNothing()
 }
@@ -88,7 +91,7 @@ func TestAThrownSignalThatIsRefusedWaitsInItsOutbox(t *testing.T) {
 	c.exchange()
 	require.Len(t, c.shards[2].outbox(), 1)
 
-	c.now += 5 * second
+	c.now += 5 * state.Second
 	c.settle()
 	require.Equal(t, accepted+1, c.countEvents(listener, "SIGNAL_RECEIVED"))
 	c.mustLeaveNothing()
@@ -101,13 +104,13 @@ func TestALoopThatThrowsSignalsIsThrottled(t *testing.T) {
 	for range 10 {
 		c.commit(c.home(thrower), work(100, 0, 0))
 	}
-	require.Len(t, c.home(thrower).outbox(), maxThrown)
+	require.Len(t, c.home(thrower).outbox(), signals.MaxThrown)
 
 	c.exchange()
 	c.exchange()
-	c.now += second
+	c.now += state.Second
 	c.commit(c.home(thrower), work(100, 0, 0))
-	require.Equal(t, 2*maxThrown, c.countEvents(thrower, "SIGNAL_THROWN"))
+	require.Equal(t, 2*signals.MaxThrown, c.countEvents(thrower, "SIGNAL_THROWN"))
 }
 
 func TestSignalsAreAdmittedByTheSpeedThatDeliveriesGet(t *testing.T) {
@@ -120,7 +123,7 @@ func TestSignalsAreAdmittedByTheSpeedThatDeliveriesGet(t *testing.T) {
 		c.now += minute
 		return c.flood("s2", "r", func() {})
 	}
-	require.InEpsilon(t, accepted(nominalSpeed)/4, accepted(nominalSpeed/4), 0.2)
+	require.InEpsilon(t, accepted(signals.NominalSpeed)/4, accepted(signals.NominalSpeed/4), 0.2)
 }
 
 func TestASmallBacklogAfterAnOutageRefusesNothing(t *testing.T) {
@@ -141,10 +144,10 @@ func TestEnvelopesThatAreLateInAFullWindowGetAllSignalsRefused(t *testing.T) {
 		c := newDayLongCluster(t)
 		c.listen("s2", 1)
 		c.must("r", "", broadcast("s2", nil))
-		c.now += 4 * second
-		c.commit(c.shards[1], &record.Command{Confirmations: []*record.Confirmation{Confirmation(c.shards[1].outbox()[0], &record.Receipt{Crowded: crowded})}})
+		c.now += 4 * state.Second
+		c.commit(c.shards[1], &record.Command{Confirmations: []*record.Confirmation{outbox.Confirmation(c.shards[1].outbox()[0], &record.Receipt{Crowded: crowded})}})
 		require.Equal(t, crowded, c.submit(c.command("next", "", broadcast("s2", nil))).Code == api.Code_RESOURCE_EXHAUSTED)
-		require.Equal(t, crowded, c.shards[1].meta.SignalsRefusedUntil > 0)
+		require.Equal(t, crowded, c.shards[1].Meta.SignalsRefusedUntil > 0)
 	}
 }
 
@@ -152,10 +155,10 @@ func TestASignalIsChargedForTheTurnsOfOtherNamesWhileItsShardIsBusy(t *testing.T
 	c := newDayLongCluster(t)
 	c.listen("s2", 1)
 	c.must("first", "", broadcast("s2", nil))
-	receipt := &record.Receipt{Load: &record.SignalLoad{Wait: 900 * millisecond, Cost: 10 * millisecond, Pace: 900 * millisecond}}
-	c.commit(c.shards[1], &record.Command{Confirmations: []*record.Confirmation{Confirmation(c.shards[1].outbox()[0], receipt)}})
+	receipt := &record.Receipt{Load: &record.SignalLoad{Wait: 900 * signals.Millisecond, Cost: 10 * signals.Millisecond, Pace: 900 * signals.Millisecond}}
+	c.commit(c.shards[1], &record.Command{Confirmations: []*record.Confirmation{outbox.Confirmation(c.shards[1].outbox()[0], receipt)}})
 	require.Equal(t, 1, c.flood("s2", "busy", func() {}))
-	c.now += 5 * second
+	c.now += 5 * state.Second
 	require.Equal(t, 101, c.flood("s2", "idle", func() {}))
 }
 
@@ -164,7 +167,7 @@ func TestAStartCostsTheSameBesideManyFanouts(t *testing.T) {
 	cost := func(names int) int {
 		c := newDayLongCluster(t)
 		c.deploy("p", "news: intermediateCatchEvent; signal =name\nstart -> news -> news")
-		for n := range names * (firstBatch + 1) {
+		for n := range names * (signals.FirstBatch + 1) {
 			c.must(fmt.Sprint(n), "k1", start("p", "", fmt.Appendf(nil, `{"name":"n%d"}`, n%names)))
 		}
 		c.settle()
@@ -211,7 +214,7 @@ func TestACheapNameIsPutOffOnlyUntilItsReceiptOrForAMoment(t *testing.T) {
 
 	c.now += minute
 	require.Equal(t, 8, c.burst("s2", "after a pause"))
-	c.now += second
+	c.now += state.Second
 	require.Equal(t, 1000, c.burst("s2", "with the subscriber's shard down"))
 }
 
@@ -221,7 +224,7 @@ func TestTheDirectoryFollowsTheNumberOfSubscribers(t *testing.T) {
 	c.startMany("p", 1000)
 	c.settle()
 	directory := func() *record.InterestUpdate {
-		return c.shards[1].directory.overlapping(&record.InterestUpdate{Name: "s2"})[0]
+		return c.shards[1].directory.Overlapping(&record.InterestUpdate{Name: "s2"})[0]
 	}
 	require.InEpsilon(t, 1000, directory().Subscribers, 0.25)
 
@@ -229,18 +232,18 @@ func TestTheDirectoryFollowsTheNumberOfSubscribers(t *testing.T) {
 	require.Equal(t, api.Code_TOO_LARGE, c.submit(c.command("large", "", large)).Code)
 	require.Equal(t, 1, c.burst("s2", "r"))
 	c.settle()
-	require.Less(t, directory().Subscribers, int64(recountAfter))
+	require.Less(t, directory().Subscribers, int64(signals.RecountAfter))
 	c.must("large", "", large)
 }
 
 func TestManyInstancesThatThrowOneSignalWaitForRoom(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("thrower", "shout: endEvent; signal s2\nstart -> shout")
-	throwers := c.startMany("thrower", 3*maxThrown)
-	require.Len(t, c.shards[0].outbox(), maxThrown)
+	throwers := c.startMany("thrower", 3*signals.MaxThrown)
+	require.Len(t, c.shards[0].outbox(), signals.MaxThrown)
 	for range 2 {
 		c.settle()
-		c.now += second
+		c.now += state.Second
 	}
 	c.settle()
 	for _, key := range throwers {

@@ -9,6 +9,8 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/signals"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 const (
@@ -63,7 +65,7 @@ func loadHub(t *testing.T, requests, ticksApart int, steps ...string) (early, un
 
 func (c *cluster) waitsForSent(n int) bool {
 	slot := keys.SlotOf(testSalt, fmt.Sprint(n))
-	return len(c.owner(slot).mailboxes.load(slot, "sent", fmt.Sprint(n), "").Consumers) > 0
+	return len(c.owner(slot).mailboxes.Load(slot, "sent", fmt.Sprint(n), "").Consumers) > 0
 }
 
 func TestShortChainsThatComeBackToABusyInstanceDoNotAddUp(t *testing.T) {
@@ -151,7 +153,7 @@ func TestAShortChainIsFollowedBesideEndlessCirclesInItsInstance(t *testing.T) {
 	require.Equal(t, requests, acknowledged)
 }
 
-// Each of these holds maxLinks links before it is given up.
+// Each of these holds state.MaxLinks links before it is given up.
 func TestAStartThatLeadsIntoAnEndlessCircleIsAcknowledged(t *testing.T) {
 	const rule = "rule: businessRuleTask; with calledDecision decisionId one resultVariable n\n"
 	const hub = "work: serviceTask; job work\nhear: boundaryEvent; on work; signal s1; non-interrupting\nfirst: endEvent; signal s1\n" +
@@ -177,7 +179,7 @@ func TestAStartThatLeadsIntoAnEndlessCircleIsAcknowledged(t *testing.T) {
 				c.settle()
 				network := newHoldingNetwork(c, seed)
 				network.slow = seed%2 == 1
-				require.True(t, network.acknowledgedWithin(60*maxLinks, "r", start("p", "", nil)), "seed %d", seed)
+				require.True(t, network.acknowledgedWithin(60*state.MaxLinks, "r", start("p", "", nil)), "seed %d", seed)
 				require.Positive(t, network.envelopes(), "the circle goes on")
 			}
 		})
@@ -210,13 +212,13 @@ func TestACircleThatBranchesIsAcknowledgedAndEndsInIncidents(t *testing.T) {
 			for quiet := 0; quiet < 5; quiet++ {
 				require.Less(t, network.tick, 30_000)
 				network.advance(50)
-				require.Less(t, c.envelopes(), 16*maxThrown)
+				require.Less(t, c.envelopes(), 16*signals.MaxThrown)
 				if c.envelopes() > 0 || slices.ContainsFunc(c.shards, func(r *replica) bool { return r.FirstTimer() != Never }) {
 					quiet = 0
 				}
 			}
 			require.True(t, c.anyHasEvent("INCIDENT_RAISED"))
-			require.Less(t, c.rowCounts()["instance"], 2*maxCircles)
+			require.Less(t, c.rowCounts()["instance"], 2*signals.MaxCircles)
 			c.committed = nil
 			c.mustLeaveNothing()
 		})
@@ -245,7 +247,7 @@ func TestEndlessCirclesKeepNoEnvelopeWaitingOnceTheyAreAcknowledged(t *testing.T
 				for _, r := range c.shards {
 					waiting += len(slices.DeleteFunc(r.outbox(), func(m *record.Envelope) bool { return m.Settle == nil }))
 				}
-				require.LessOrEqual(t, waiting, 2*maxLinks*circles)
+				require.LessOrEqual(t, waiting, 2*state.MaxLinks*circles)
 			}
 			require.Zero(t, waiting)
 			require.Positive(t, c.envelopes(), "the circles go on")

@@ -7,6 +7,9 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/outbox"
+	"github.com/millrace-io/millrace/internal/shard/signals"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 func TestASignalFindsTheWaitThatTheOneBeforeLedTo(t *testing.T) {
@@ -37,7 +40,7 @@ func TestASignalWaitsForTheMessageOfAnUnconfirmedWait(t *testing.T) {
 	key := c.must("r", "k1", start("p", "", nil))
 	require.True(t, c.acknowledged("m", publish("paid", "k2", hour, nil)))
 	for range 30 {
-		c.now += second
+		c.now += state.Second
 		c.workOff()
 		c.settleWithout(c.shards[1])
 	}
@@ -53,11 +56,11 @@ func TestAThrottledInstanceFiresItsTimerInTime(t *testing.T) {
 	c.deploy("p", "cry: intermediateThrowEvent; signal s3\nnap: intermediateCatchEvent; duration PT10S\nstart -> nap\nstart -> cry -> cry")
 	key := c.must("r", "k1", start("p", "", nil))
 	for range 150 {
-		c.now += second / 10
+		c.now += state.Second / 10
 		c.workOff()
 	}
 	require.True(t, c.hasEvent(key, "TIMER_FIRED"))
-	require.Len(t, c.shards[0].outbox(), maxThrown)
+	require.Len(t, c.shards[0].outbox(), signals.MaxThrown)
 }
 
 // The loop has an exit, which it never takes. Its throws are stored, and none is settled.
@@ -70,7 +73,7 @@ func TestAnEndlessLoopOfThrowsFillsNoOutboxAndEndsInAnIncident(t *testing.T) {
 	var unsent, unsettled []*record.Envelope
 	c.committed = func(_ *replica, _ entry, _ []Result, effects *Effects) { unsent = append(unsent, effects.Envelopes...) }
 	confirm := func(m *record.Envelope, receipt *record.Receipt) {
-		c.commit(home, &record.Command{Confirmations: []*record.Confirmation{Confirmation(m, receipt)}})
+		c.commit(home, &record.Command{Confirmations: []*record.Confirmation{outbox.Confirmation(m, receipt)}})
 	}
 	started := c.submit(c.command("r", "k1", start("p", "", nil)))
 	for home.FirstTimer() != Never || len(unsent) > 0 {
@@ -81,11 +84,11 @@ func TestAnEndlessLoopOfThrowsFillsNoOutboxAndEndsInAnIncident(t *testing.T) {
 				confirm(m, &record.Receipt{Unsettled: 1})
 			}
 		}
-		c.now += second
+		c.now += state.Second
 		c.commit(home, work(512, 512, 256))
 	}
-	require.Greater(t, c.countEvents(started.Key, "SIGNAL_THROWN"), maxUnsettled+8*maxThrown)
-	require.InDelta(t, maxUnsettled, len(unsettled), maxThrown)
+	require.Greater(t, c.countEvents(started.Key, "SIGNAL_THROWN"), signals.MaxUnsettled+8*signals.MaxThrown)
+	require.InDelta(t, signals.MaxUnsettled, len(unsettled), signals.MaxThrown)
 	require.True(t, c.hasEvent(started.Key, "INCIDENT_RAISED"))
 	for _, m := range unsettled {
 		confirm(m, nil)

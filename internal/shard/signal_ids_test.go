@@ -11,7 +11,9 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/keptid"
 	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/shard/signals"
 )
 
 // splitAt replaces a shard by two, the second of which begins at a slot.
@@ -42,7 +44,7 @@ func TestASignalPassesOverTheInstanceThatItStartsOnASplitShard(t *testing.T) {
 
 			signal := c.must("second", "", broadcast("s2", nil))
 			c.settle()
-			require.Equal(t, 1, c.countEvents(c.home(signal).directory.broadcastRow(signal).Started[0], "SIGNAL_RECEIVED"))
+			require.Equal(t, 1, c.countEvents(c.home(signal).directory.BroadcastRow(signal).Started[0], "SIGNAL_RECEIVED"))
 			require.True(t, c.signalStatus(signal).Complete)
 		})
 	}
@@ -60,14 +62,14 @@ func TestASignalPassesOverTheInstanceThatItStartsLater(t *testing.T) {
 		BroadcastRequest: &record.BroadcastRequest{Name: "s2", RequestId: "second", Fingerprint: 1},
 	}
 	r.Begin(c.now, c.now)
-	r.inbox.localQuota = 0
+	r.receiver.localQuota = 0
 	r.Apply(&record.Command{Envelope: request, PostponeStarts: true})
 	r.Commit()
-	signal := rows.Load[record.Answer](r.rows, signalIDKey("s2", "second")).Key
+	signal := rows.Load[record.Answer](r.Rows, signals.SignalIDKey("s2", "second")).Key
 
 	c.commit(r, &record.Command{Envelope: request})
 	c.settle()
-	require.Equal(t, 1, c.countEvents(r.directory.broadcastRow(signal).Started[0], "SIGNAL_RECEIVED"))
+	require.Equal(t, 1, c.countEvents(r.directory.BroadcastRow(signal).Started[0], "SIGNAL_RECEIVED"))
 }
 
 func (c *cluster) signalsReceivedBy(instance uint64) (ids []string) {
@@ -104,12 +106,12 @@ func TestASignalIDThatIsReusedInAnOutageGets422(t *testing.T) {
 
 // The instances are on more shards than the signal's row lists, and the last one's shard splits afterwards.
 func TestASignalsIDIsRememberedUntilTheLastInstanceThatItReachedIsGone(t *testing.T) {
-	const listeners = 3 * maxReaches
+	const listeners = 3 * keptid.MaxReaches
 	for _, survivor := range []int{0, 7, 20, listeners - 1} {
 		c := newCluster(t)
 		c.configure(time.Hour, time.Hour)
-		for n := range uint32(maxReaches + 4) {
-			c.splitAt((n + 1) * (keys.Slots / (maxReaches + 7)))
+		for n := range uint32(keptid.MaxReaches + 4) {
+			c.splitAt((n + 1) * (keys.Slots / (keptid.MaxReaches + 7)))
 		}
 		c.deploy("p", listensInALoop)
 		var reached []uint64

@@ -9,6 +9,8 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/signals"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 // carryMeasured is settle for shards with wrong clocks, whose leaders have measured the offsets to within some doubt.
@@ -37,7 +39,7 @@ func (c *cluster) carryMeasured(doubt int64) {
 
 // tell has a request take its full effect, a second after the one before.
 func (c *cluster) tell(id string, req *api.Request) uint64 {
-	c.now += second
+	c.now += state.Second
 	key := c.must(id, "k1", req)
 	c.carryMeasured(0)
 	return key
@@ -116,7 +118,7 @@ func TestAWaitForWhichAReplyIsHeldCollectsNothing(t *testing.T) {
 	c.deploy("p", "work: "+longScript+"\nstart -> work\n"+hearsAll)
 	c.tell("listener", start("listener", "", nil))
 	key := c.must("r", "k1", start("p", "", nil))
-	c.now += second
+	c.now += state.Second
 	c.must("g", "", broadcast("s2", nil))
 	c.deliverEnvelopes()
 	c.settle()
@@ -153,9 +155,9 @@ func TestALateWaitDoesNotCollectTheSignalThatCausedIt(t *testing.T) {
 		c.deploy("p", "nap: intermediateCatchEvent; duration PT1S\ncry: endEvent; signal s2\nstart -> nap -> cry\n"+
 			"back: intermediateCatchEvent; signal s3\nhear: intermediateCatchEvent; signal s2\nstart -> back -> hear")
 		c.tell("r", start("p", "", nil))
-		c.now += second
+		c.now += state.Second
 		c.workOff()
-		c.now += second
+		c.now += state.Second
 		c.carryMeasured(0)
 		for _, key := range c.allInstances() {
 			require.Len(t, c.signalsReceivedBy(key), 1)
@@ -194,7 +196,7 @@ func TestAMessageBehindACollectedSignalIsTakenWhateverTheClocksSay(t *testing.T)
 		c.tell("m", publish("sent", "k1", 0, nil))
 		c.now += 10 * minute
 		c.must("resume", "", suspension(key, true))
-		c.carryMeasured(5 * second)
+		c.carryMeasured(5 * state.Second)
 		require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State, "skew %d", skew)
 	}
 }
@@ -219,7 +221,7 @@ func TestAChainOfAnyLengthLosesNeitherAMessageNorASignal(t *testing.T) {
 		}
 		require.False(t, c.hasEvent(last, "SIGNAL_RECEIVED"))
 		for n, req := range []*api.Request{publish("sent", "k3", 0, nil), broadcast("s2", nil)} {
-			c.now += second
+			c.now += state.Second
 			require.True(t, c.acknowledged(fmt.Sprint("next", n), req))
 		}
 		c.now += 10 * minute
@@ -245,9 +247,9 @@ func TestTheOldestSignalsMakeRoomForNewOnes(t *testing.T) {
 	const size = 512 << 10
 	c := newDayLongCluster(t)
 	key := c.fallBehind("hear: intermediateCatchEvent; signal s2\nwork -> hear")
-	for n := range maxRetainedBytes/size + 10 {
+	for n := range signals.MaxRetainedBytes/size + 10 {
 		c.tell(fmt.Sprint(n), broadcast("s2", padded("notice", size)))
-		require.LessOrEqual(t, c.shards[1].meta.RetainedBytes, int64(maxRetainedBytes))
+		require.LessOrEqual(t, c.shards[1].Meta.RetainedBytes, int64(signals.MaxRetainedBytes))
 	}
 	c.tell("resume", suspension(key, true))
 	require.Equal(t, []string{"11"}, c.signalsReceivedBy(key))
@@ -277,14 +279,14 @@ func TestAWaitCollectsEachSignalOnceWhateverHappensBetweenThePages(t *testing.T)
 			var sent []string
 			for n := range 10 {
 				sent = append(sent, fmt.Sprint(n))
-				c.tell(sent[n], broadcast("s2", padded("notice", pastPageBytes/3)))
+				c.tell(sent[n], broadcast("s2", padded("notice", signals.PastPageBytes/3)))
 			}
 			c.must("resume", "", suspension(key, true))
 			c.deliverOnce()
 			c.must("between", "", broadcast("s2", nil))
 			require.False(t, c.hasEvent(key, "SIGNAL_WAIT_OPENED"))
 			fault(c, key)
-			c.now += second
+			c.now += state.Second
 			c.settle()
 			require.Equal(t, append(sent, "between"), c.signalsReceivedBy(key))
 			c.mustLeaveNothing()

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 // deployWeb deploys and starts a few hubs. Each link is heard by a hub, or by a child of one, which passes it on to a later link.
@@ -44,7 +46,7 @@ func (c *cluster) deployWeb(random *rand.Rand, links int) (hubs []uint64) {
 }
 
 func TestChainsThatMeetAreAllAcknowledged(t *testing.T) {
-	const links = 2 * throttledLinks
+	const links = 2 * state.ThrottledLinks
 	for seed := range uint64(40) {
 		c := newDayLongCluster(t)
 		random := rand.New(rand.NewPCG(seed, 3))
@@ -67,7 +69,7 @@ func TestChainsThatMeetAreAllAcknowledged(t *testing.T) {
 func TestARequestFollowsChainsThatMeet(t *testing.T) {
 	isFollowed := func(seed uint64) bool {
 		c := newImpatientClient(newDayLongCluster(t), seed)
-		hubs := c.deployWeb(rand.New(rand.NewPCG(seed, 3)), 2*throttledLinks)
+		hubs := c.deployWeb(rand.New(rand.NewPCG(seed, 3)), 2*state.ThrottledLinks)
 		events := func() (sum uint64) {
 			for _, hub := range hubs {
 				sum += c.version(hub)

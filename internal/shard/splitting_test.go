@@ -9,6 +9,8 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/outbox"
+	"github.com/millrace-io/millrace/internal/shard/signals"
 	"github.com/millrace-io/millrace/internal/storage/store"
 )
 
@@ -71,8 +73,8 @@ func (s *storm) divide() {
 	r := pick(s, s.shards...)
 	for _, m := range r.outbox() {
 		if m.LastSlot > m.Slot {
-			border := ProbableBorder(m.Slot + 1 + s.Uint32N(m.LastSlot-m.Slot))
-			s.enqueue(r, &record.Command{Confirmations: []*record.Confirmation{Confirmation(m, border)}})
+			border := signals.ProbableBorder(m.Slot + 1 + s.Uint32N(m.LastSlot-m.Slot))
+			s.enqueue(r, &record.Command{Confirmations: []*record.Confirmation{outbox.Confirmation(m, border)}})
 			return
 		}
 	}

@@ -23,10 +23,10 @@ func TestStartEventsNeverReturnToAnEarlierCatalog(t *testing.T) {
 	require.EqualValues(t, 5, confirmed(update(5, false, 1)))
 	require.EqualValues(t, 5, confirmed(update(9, true, 2)), "a part of a version confirms nothing")
 	require.EqualValues(t, 5, confirmed(update(7, false)))
-	require.Equal(t, []uint64{2}, r.startEvents.lookUp(false, "order"))
+	require.Equal(t, []uint64{2}, r.startEvents.LookUp(false, "order"))
 
 	require.Equal(t, Result{NeedsModel: 3}, update(9, false, 3))
 	require.EqualValues(t, 9, confirmed(update(9, false, 2)))
 	require.EqualValues(t, 10, confirmed(update(10, false)))
-	require.Empty(t, r.startEvents.lookUp(false, "order"))
+	require.Empty(t, r.startEvents.LookUp(false, "order"))
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
 func erase(instance uint64) *api.Request {
@@ -101,7 +102,7 @@ func TestTheResultOfAnErasedInstanceOutlastsItsLongJournalAndASplit(t *testing.T
 	c.deploy("p", "add: scriptTask; script n =x; each x =for i in 1..500 return i; sequential\nstart -> add")
 	key := c.awaitStart("one", "").Key
 	c.settle()
-	require.NotZero(t, c.home(key).instances.get(key).head.chunked)
+	require.NotZero(t, c.home(key).instances.Get(key).Head.Chunked)
 	first := c.describe(key)
 	c.must("erase", "", erase(key))
 	c.splitAt(keys.Slot(key))
@@ -119,7 +120,7 @@ func TestAnErasureKeepsNoResultThatNoRepeatIsOwed(t *testing.T) {
 	c.now += hour
 	for _, key := range []uint64{old, c.must("not awaited", "", start("p", "", nil))} {
 		c.must("erase", "", erase(key))
-		require.Nil(t, c.home(key).rows.Get(annex(key, annexResult)))
+		require.Nil(t, c.home(key).Rows.Get(rows.Annex(key, rows.AnnexResult)))
 	}
 	c.mustLeaveNothing()
 }

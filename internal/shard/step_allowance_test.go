@@ -9,6 +9,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 const (
@@ -61,11 +62,11 @@ func TestTimersFireInTimeWhateverTheStepsAfterThemCost(t *testing.T) {
 			c := newDayLongCluster(t)
 			c.deploy("p", sketch)
 			instances := c.startMany("p", 200)
-			c.now += 60 * second
+			c.now += 60 * state.Second
 			due := c.now
 			c.workSlowly(&record.Work{Timers: 512, Process: c.definitions["p"]}, func() bool { return c.shards[0].FirstTimer() != Never })
-			require.Greater(t, c.now-due, int64(10*second), "the test needs more work than fits")
-			require.LessOrEqual(t, c.lastEventAt(instances, "TIMER_FIRED")-due, int64(5*second))
+			require.Greater(t, c.now-due, int64(10*state.Second), "the test needs more work than fits")
+			require.LessOrEqual(t, c.lastEventAt(instances, "TIMER_FIRED")-due, int64(5*state.Second))
 			c.requirePriced(instances)
 			c.mustLeaveNothing()
 		})
@@ -94,8 +95,8 @@ func TestASignalArrivesInTimeWhateverTheStepsAfterItCost(t *testing.T) {
 			c.settle()
 			sent := c.now
 			c.broadcastSlowly(broadcast("s2", nil))
-			require.LessOrEqual(t, c.lastEventAt(instances, "SIGNAL_RECEIVED")-sent, int64(5*second))
-			require.LessOrEqual(t, c.lastEventAt(others, "INSTANCE_COMPLETED")-sent, int64(5*second))
+			require.LessOrEqual(t, c.lastEventAt(instances, "SIGNAL_RECEIVED")-sent, int64(5*state.Second))
+			require.LessOrEqual(t, c.lastEventAt(others, "INSTANCE_COMPLETED")-sent, int64(5*state.Second))
 			c.settle()
 			c.requirePriced(instances)
 		})
@@ -159,8 +160,8 @@ func throwLargeSignal(t *testing.T) (c *cluster, own, others []uint64, sent int6
 
 func TestCopyingALargeSignalToOneProcessDoesNotDelayAnother(t *testing.T) {
 	c, own, others, sent := throwLargeSignal(t)
-	require.Greater(t, c.lastEventAt(own, "SIGNAL_RECEIVED")-sent, int64(10*second), "the test needs more work than fits")
-	require.LessOrEqual(t, c.lastEventAt(others, "SIGNAL_RECEIVED")-sent, int64(5*second))
+	require.Greater(t, c.lastEventAt(own, "SIGNAL_RECEIVED")-sent, int64(10*state.Second), "the test needs more work than fits")
+	require.LessOrEqual(t, c.lastEventAt(others, "SIGNAL_RECEIVED")-sent, int64(5*state.Second))
 }
 
 // missDeadlines has a storm postpone a costly script in each instance, and a deadline around it fall due soon afterwards.
@@ -178,7 +179,7 @@ start -> scope
 deadline -> end`)
 	instances := c.startMany("p", 200)
 	c.committed = func(_ *replica, _ entry, _ []Result, effects *Effects) { tally.Add(&effects.Tally) }
-	c.now += 60 * second
+	c.now += 60 * state.Second
 	c.workSlowly(&record.Work{Timers: 512, Process: c.definitions["p"]}, func() bool { return c.shards[0].FirstTimer() != Never })
 	for _, key := range instances {
 		require.True(t, c.hasEvent(key, "INSTANCE_COMPLETED"))
@@ -196,7 +197,7 @@ func TestADeadlineThatFiresInItsTurnIsCountedAsLateAsItsJournalShows(t *testing.
 	lateness, tally := missDeadlines(t)
 	var byJournals Tally
 	for _, late := range lateness {
-		byJournals.fired(late)
+		byJournals.Fired(late)
 	}
 	require.Equal(t, byJournals.Timers, tally.Timers)
 	require.Equal(t, byJournals.Lateness, tally.Lateness)

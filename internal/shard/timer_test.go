@@ -10,6 +10,8 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/state"
+	"github.com/millrace-io/millrace/internal/shard/timers"
 )
 
 // A leader whose rows are cold logs slices of 3,000 to 10,000 units. A timer or a delivery must not then cost
@@ -29,7 +31,7 @@ func TestDueWorkCostsLittleMoreInASmallSlice(t *testing.T) {
 					c.deliver(m)
 				}
 			}
-			c.now += 2 * second
+			c.now += 2 * state.Second
 			before := c.countCompleted(instances)
 			cost := c.commit(c.home(instances[0]), &record.Command{Work: batch})[0].Cost.Work
 			moved := c.countCompleted(instances) - before
@@ -68,7 +70,7 @@ func dateAfter(offset int64) string { return time.UnixMilli(epoch + offset).UTC(
 
 func everySecond(count int64) (times []int64) {
 	for n := range count {
-		times = append(times, (n+1)*second)
+		times = append(times, (n+1)*state.Second)
 	}
 	return times
 }
@@ -92,14 +94,14 @@ first: intermediateCatchEvent; duration PT2S
 middle: intermediateCatchEvent; duration PT3S
 start -> gate -> last
 gate -> first
-gate -> middle`, []int64{2 * second}},
+gate -> middle`, []int64{2 * state.Second}},
 		"dates in a row": {fmt.Sprintf(`
 fork: parallelGateway
 one: intermediateCatchEvent; date %s
 two: intermediateCatchEvent; date %s
 three: intermediateCatchEvent; date %s
 start -> fork -> one -> two
-fork -> three`, dateAfter(second), dateAfter(2*second), dateAfter(3*second)), everySecond(3)},
+fork -> three`, dateAfter(state.Second), dateAfter(2*state.Second), dateAfter(3*state.Second)), everySecond(3)},
 	}
 	for name, test := range cases {
 		for _, suspend := range []bool{false, true} {
@@ -140,7 +142,7 @@ stop: endEvent; terminate
 start -> fork -> again -> again
 fork -> deadline -> stop`, dateAfter(-hour)))
 	key := c.must("r", "k1", start("p", "", nil))
-	c.now += 2 * second
+	c.now += 2 * state.Second
 	c.commit(c.home(key), work(10, 0, 0))
 	require.NotEqual(t, api.State_ACTIVE, c.describe(key).Summary.State)
 }
@@ -170,11 +172,11 @@ func TestACycleIsLateFromItsDueTimeAndCatchesUp(t *testing.T) {
 		_, effects := r.apply(entry{earliest: c.now, latest: c.now + 1, commands: batch})
 		return effects
 	}
-	c.now += 6 * second
+	c.now += 6 * state.Second
 	commit()
 	effects := commit()
-	overFiveSeconds := slices.Index(LatenessBounds[:], 5000) + 1
-	require.Equal(t, uint64(repeatsPerTurn), effects.Tally.Timers[overFiveSeconds])
+	overFiveSeconds := slices.Index(state.LatenessBounds[:], 5000) + 1
+	require.Equal(t, uint64(timers.RepeatsPerTurn), effects.Tally.Timers[overFiveSeconds])
 	require.Greater(t, effects.Usage[0].CycleLag, 5*time.Second)
 
 	for range 600 {

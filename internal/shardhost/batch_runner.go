@@ -13,7 +13,7 @@ const targetsPerSlice = 250
 // batchFlow has the least weight, so slices yield to requests and timers. Its source sets it apart from the sweeps.
 var batchFlow = flow.ID{Class: flow.Background, Source: 1}
 
-// A batchRunner is the leader's side of batch operations; see shard/batch_operation.go. It searches the
+// A batchRunner is the leader's side of batch operations; see shard/batches/operation.go. It searches the
 // view for the next instances of an operation, and logs them as a slice.
 //
 // Only one slice is under way at a time, however many operations are active. A request is therefore never

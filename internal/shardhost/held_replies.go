@@ -11,7 +11,7 @@ import (
 // holdTimeout is how long one attempt waits for a hold. A router that still wants the answer asks again.
 const holdTimeout = 2 * time.Second
 
-// heldReplies keeps the replies that wait for holds; see shard/hold.go.
+// heldReplies keeps the replies that wait for holds; see shard/outbox/hold.go.
 //
 // A hold is in the shard's rows. Only the waiting replies are kept here, and a caller whose reply is dropped
 // repeats its request and meets the same hold.

@@ -18,7 +18,7 @@ const (
 )
 
 // A parseQueue parses the models at which the leader's batches have stopped, one at a time and off the
-// apply loop. shard/model_ahead.go has the protocol.
+// apply loop. shard/instances/model.go has the protocol.
 type parseQueue struct {
 	*leaderState
 	// awaited has the model of each flow that has stopped, until a batch has taken it along.

@@ -122,7 +122,8 @@ func (f *fixture) startOnManyVersions(versions int) (oneModel int) {
 		f.start(10+n, "", "")
 		f.cancel(f.start(10+n, "", ""))
 	}
-	f.shard.Models = parsed.NewCache(1)
+	f.shard.Config.Models = parsed.NewCache(1)
+f.shard.Reload()
 	return bpmn.ByteWork * len(xml)
 }
 

@@ -1,0 +1,212 @@
+// Package erasure deletes ended instances, on request or when their retention is over.
+package erasure
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/instances"
+	"github.com/millrace-io/millrace/internal/shard/outbox"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/shard/starts"
+	"github.com/millrace-io/millrace/internal/shard/state"
+)
+
+// Eraser deletes ended instances before their retention is over. It owns rows.TableErased.
+//
+// The journal goes at once, as it would in a sweep. The request ids stay for the dedup window, or else
+// the repeat of a start would create the instance again. So does the result of an awaited start; see starts/start.go.
+// The change log still names the instance, so a row in rows.TableErased tells the change feed that these events
+// were not lost by accident. The sweep that would have deleted the journal deletes that row.
+//
+// A child is kept for as long as its parent, unless it is erased by its own key. It has copies of its parent's
+// data, and is a part of its history. The steps:
+//
+//  1. Whatever deletes a journal sends an Erasure to each child that it shows. One that is still active goes when it ends.
+//  2. A child whose retention is over asks whether its parent is kept, and if so asks again later. So it goes
+//     in the end even if its parent has been set aside, or has lost track of it.
+type Eraser struct {
+	*state.State
+	Instances *instances.Table
+	Starts    *starts.Table
+	Outbox    *outbox.Outbox
+	Holds     *outbox.Holds
+}
+
+func erasedKey(instance uint64) rows.Key { return rows.In(rows.TableErased).Key(instance) }
+
+// Erased reports whether an instance has been erased, and would otherwise still be kept.
+func (e *Eraser) Erased(instance uint64) bool { return e.Rows.Get(erasedKey(instance)) != nil }
+
+// Apply answers an Erase request.
+func (e *Eraser) Apply(cmd *record.Command) state.Result {
+	key, noun := cmd.Request.Target()
+	id := cmd.Request.RequestId
+	i := e.Instances.Get(key)
+	hold := outbox.HoldFor(keys.Slot(key), key, id)
+	switch fingerprint := e.Instances.Receipt(i, key, key, id); {
+	case fingerprint == cmd.Fingerprint:
+		return state.Result{Hold: hold}
+	case fingerprint != 0:
+		return state.Reused(id)
+	case i == nil:
+		return state.NotFound(noun, key)
+	case i.State == api.State_ACTIVE:
+		return state.Refuse(api.Code_INVALID_STATE, "instance %d is active: cancel it, and then erase it", key)
+	}
+	e.Instances.FileReceipt(key, id, process.Receipt{Target: key, Fingerprint: cmd.Fingerprint})
+	e.CausedBy(e.HeldBy(hold), func() { e.Erase(i, e.Meta.Now+e.IdLife()) })
+	return state.Result{Hold: hold}
+}
+
+// Erase deletes an ended instance, and keeps its request ids until idsEnd. Its row in rows.TableErased has the present cause
+// until all the chunks are deleted, because those may show further children.
+func (e *Eraser) Erase(i *instances.Instance, idsEnd int64) {
+	key := i.Key
+	swept := i.IsChunked()
+	e.Holds.Add(e.Cause.Holds)
+	e.Rows.Put(erasedKey(key), append([]byte{1}, e.Encode(e.Cause.Record())...))
+	e.deleteJournal(i, idsEnd)
+	if !swept {
+		e.ClearAnnex(state.SweepAnnex, rows.NumberValue(key)) // Even a short journal can have left user tasks there.
+	}
+}
+
+// deleteJournal deletes an ended instance, and keeps its request ids until idsEnd.
+func (e *Eraser) deleteJournal(i *instances.Instance, idsEnd int64) {
+	key := i.Key
+	for _, child := range slices.Collect(process.Children(key, i.Tail())) {
+		e.eraseChild(key, child)
+	}
+	ids := append(rows.NumberValue(key), e.Starts.StartRow(i)...)
+	if idsEnd <= e.Meta.Passed {
+		e.ClearAnnex(state.SweepIDs, ids)
+	} else {
+		e.Starts.KeepResult(i)
+		e.Instances.FileReceipts(key, i.Tail())
+		e.Sweeps.At(idsEnd, state.SweepIDs, ids)
+		if i.IsChunked() {
+			e.ClearAnnex(state.SweepAnnex, rows.NumberValue(key))
+		}
+	}
+	e.Instances.Remove(key)
+}
+
+// ClearAnnex is a sweep that deletes a part of an instance's annex, under the cause of its erasure if there was one.
+// Only one of the kind state.SweepIDs deletes the request ids.
+func (e *Eraser) ClearAnnex(kind byte, argument []byte) (deleted int) {
+	instance := rows.Number(argument)
+	found, more := e.Instances.AnnexRows(instance, kind == state.SweepIDs)
+	c := e.Unheld()
+	row := e.Rows.Get(erasedKey(instance))
+	if len(row) > 1 {
+		c = state.CauseOf(rows.Parse[record.Cause](row[1:]))
+	}
+	e.CausedBy(c, func() {
+		for _, key := range found {
+			if key[rows.KindOfAnnexAt] == rows.AnnexChild {
+				e.eraseChild(instance, keys.FromAge(key[rows.KindOfAnnexAt+1:]))
+			}
+			for _, child := range e.Instances.DeleteAnnexRow(instance, key) {
+				e.eraseChild(instance, child)
+			}
+		}
+	})
+	if more {
+		e.Sweeps.Soon(kind, argument)
+		return len(found)
+	}
+	if len(row) > 1 {
+		e.Holds.Remove(c.Holds)
+		e.Rows.Put(erasedKey(instance), []byte{1})
+	}
+	if kind == state.SweepIDs {
+		e.Starts.ForgetStart(instance, argument[8:])
+	}
+	return len(found)
+}
+
+// forget deletes an instance's row in rows.TableErased, and reports false if that is still in use.
+func (e *Eraser) forget(instance uint64) bool {
+	if len(e.Rows.Get(erasedKey(instance))) > 1 {
+		return false
+	}
+	e.Rows.Delete(erasedKey(instance))
+	return true
+}
+
+func (e *Eraser) eraseChild(parent, child uint64) {
+	expired := e.Rows.Get(erasedKey(parent)) == nil
+	e.Outbox.Follow(&record.Envelope{Slot: keys.Slot(child), Erasure: &record.Erasure{Parent: parent, Child: child, Expired: expired}})
+}
+
+// NoteChild remembers the child of a cancelled spread call, which the parent's journal may not show.
+func (e *Eraser) NoteChild(parent, child uint64) {
+	if e.Instances.Kept(parent) {
+		e.Rows.Put(rows.Annex(parent, rows.AnnexChild).Key(child), []byte{})
+	} else {
+		e.eraseChild(parent, child)
+	}
+}
+
+func (e *Eraser) OnErasure(m *record.Erasure) {
+	switch i := e.Instances.Get(m.Child); {
+	case i == nil:
+	case m.Expired:
+		if i.State.Ended() && i.EndedAt+e.Meta.Settings.Retention <= e.Meta.Passed {
+			e.deleteJournal(i, i.EndedAt+e.IdLife())
+		}
+	case i.State.Ended():
+		e.Erase(i, i.EndedAt+e.IdLife())
+	default:
+		e.Rows.Put(rows.Annex(i.Key, rows.AnnexParentGone), []byte{1})
+	}
+}
+
+// ChildEnded erases a child whose Erasure came while it was active.
+func (e *Eraser) ChildEnded(child uint64) {
+	if e.Rows.Get(rows.Annex(child, rows.AnnexParentGone)) != nil {
+		e.Outbox.Follow(&record.Envelope{Slot: keys.Slot(child), Erasure: &record.Erasure{Parent: child, Child: child}})
+	}
+}
+
+// askAboutParent is called when a child's retention is over. The query's row only names the child.
+func (e *Eraser) askAboutParent(child *instances.Instance) {
+	query := &record.InstanceQuery{Instance: child.Caller.Instance, Row: bytes.Clone(rows.In(rows.TableErased).Slot(keys.Slot(child.Key)).Number(child.Key))}
+	e.Outbox.Send(&record.Envelope{Slot: keys.Slot(query.Instance), InstanceQuery: query})
+}
+
+// OnQueryConfirmed receives the time until which that parent is kept, which is zero if it is gone.
+func (e *Eraser) OnQueryConfirmed(query *record.InstanceQuery, keptUntil int64) {
+	child := query.Row[len(query.Row)-8:]
+	switch i := e.Instances.Get(rows.Number(child)); {
+	case i == nil:
+		e.Sweeps.Soon(state.SweepJournal, child) // It may have been erased meanwhile, and have left a row.
+	case keptUntil == 0:
+		e.deleteJournal(i, i.EndedAt+e.IdLife())
+	default:
+		// The pauses double, or the questions to a parent that calls for ever would grow without bound.
+		e.Sweeps.At(max(keptUntil, 2*e.Meta.Now-i.EndedAt), state.SweepJournal, child)
+	}
+}
+
+// ForgetJournal deletes an ended instance, unless it is a child. Its request ids stay for what is left
+// of the dedup window. It reports false if it has to be called again.
+func (e *Eraser) ForgetJournal(key uint64) bool {
+	switch i := e.Instances.Get(key); {
+	case i == nil:
+		return e.forget(key) // It has been erased or set aside.
+	case i.Caller.Instance != 0:
+		e.askAboutParent(i)
+	default:
+		e.deleteJournal(i, i.EndedAt+e.IdLife())
+	}
+	return true
+}
+
+// HasAsked reports whether a query is one that askAboutParent has sent.
+func HasAsked(query *record.InstanceQuery) bool { return query.Row[0] == rows.TableErased }

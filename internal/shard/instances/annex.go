@@ -1,0 +1,125 @@
+package instances
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/shard/state"
+)
+
+// NextKey implements process.Host. An instance that has used up its block of keys gets another, and
+// an alias row leads from that block back to the instance.
+func (it *Table) NextKey(instance, last uint64) uint64 {
+	if next, ok := keys.Next(last); ok {
+		return next
+	}
+	block := it.NewKey(keys.Slot(instance))
+	it.Rows.Insert(rows.In(rows.TableAlias).Key(block), rows.NumberValue(instance))
+	it.Rows.Insert(rows.Annex(instance, rows.AnnexAlias).Key(block), []byte{})
+	return block
+}
+
+// AnnexRows returns the keys of the first rows in an instance's annex, and reports whether more may be left. Unless all is set,
+// it leaves out the kinds that outlast the journal. Chunks can be large, so it also stops when the meter is exhausted.
+func (it *Table) AnnexRows(instance uint64, all bool) (found []rows.Key, more bool) {
+	end := rows.Annex(instance, rows.AnnexAlias)
+	if all {
+		end = rows.In(rows.TableAnnex).Key(instance).End()
+	}
+	it.Rows.Scan(rows.In(rows.TableAnnex).Key(instance), end, func(key, _ []byte) bool {
+		found = append(found, bytes.Clone(key))
+		more = len(found) == state.RowsPerItem || len(found) > 1 && it.Meter.Exhausted()
+		return !more
+	})
+	return found, more
+}
+
+// DeleteAnnexRow deletes one of those, and returns the children that it shows if it is a chunk.
+func (it *Table) DeleteAnnexRow(instance uint64, key rows.Key) (children []uint64) {
+	switch key[rows.KindOfAnnexAt] {
+	case rows.AnnexAlias:
+		it.Rows.Delete(rows.In(rows.TableAlias).Key(keys.FromAge(key[rows.KindOfAnnexAt+1:])))
+	case rows.AnnexChunk:
+		children = slices.Collect(process.Children(instance, it.Rows.Get(key)[8:]))
+	}
+	it.Rows.Delete(key)
+	return children
+}
+
+// These methods implement process.DeferredPaths in the annex rows of kinds rows.AnnexDeferredPath and
+// rows.AnnexPathHolder. The rows of a holder that is terminated stay until the journal is deleted.
+
+func pathHolderKey(inst *process.Instance, scope uint64, element int) rows.Key {
+	return rows.Annex(inst.Key, rows.AnnexPathHolder).Number(scope).Number(uint64(element))
+}
+
+// PathHolder implements process.Host.
+func (it *Table) PathHolder(inst *process.Instance, scope uint64, element int) uint64 {
+	if row := it.Rows.Get(pathHolderKey(inst, scope, element)); row != nil {
+		return rows.Number(row)
+	}
+	return 0
+}
+
+// SetPathHolder implements process.Host.
+func (it *Table) SetPathHolder(inst *process.Instance, scope uint64, element int, holder uint64) {
+	it.Rows.Put(pathHolderKey(inst, scope, element), rows.NumberValue(holder))
+}
+
+// DeferPath implements process.Host.
+func (it *Table) DeferPath(inst *process.Instance, holder uint64, variables []byte) {
+	it.Rows.Insert(rows.Annex(inst.Key, rows.AnnexDeferredPath).Number(holder).Number(inst.Version), append([]byte{}, variables...))
+}
+
+// TakePath implements process.Host.
+func (it *Table) TakePath(inst *process.Instance, holder uint64) (variables []byte, more bool) {
+	queue := rows.Annex(inst.Key, rows.AnnexDeferredPath).Number(holder)
+	first := it.Rows.FirstKeys(queue, queue.End(), 2)
+	if len(first) == 0 {
+		panic(fmt.Sprintf("shard: token %d of instance %d holds no deferred path", holder, inst.Key))
+	}
+	variables = bytes.Clone(it.Rows.Get(first[0]))
+	it.Rows.Delete(first[0])
+	return variables, len(first) > 1
+}
+
+// TaskEnded implements process.Host. The row saves searching the journal for the task. It names the
+// definition that has the rest, because the instance may yet be migrated.
+func (it *Table) TaskEnded(inst *process.Instance, task *api.UserTask) {
+	task.Definition = &api.Definition{Key: inst.DefinitionKey}
+	it.Rows.Insert(rows.Annex(task.InstanceKey, rows.AnnexTask).Number(task.Key), it.Encode(task))
+}
+
+// UserTask returns a task, open or ended, or nil if its instance is not kept.
+func (it *Table) UserTask(key uint64) *api.UserTask {
+	_, i := it.OfMember(key)
+	if i == nil {
+		return nil
+	}
+	task := i.UserTask(key)
+	if task == nil {
+		task = it.endedTask(i.Key, key)
+	}
+	if task != nil {
+		task.Definition = it.Models.Definition(i.DefinitionKey)
+		task.Tags = i.Tags()
+		task.BusinessId = i.BusinessID
+		task.RootInstanceKey = i.RootKey()
+		task.ProcessName = i.Model.Name
+		task.JournalVersion = i.Version
+	}
+	return task
+}
+
+func (it *Table) endedTask(instance, key uint64) *api.UserTask {
+	task := rows.Load[api.UserTask](it.Rows, rows.Annex(instance, rows.AnnexTask).Number(key))
+	if task == nil {
+		return nil
+	}
+	return process.DescribeEndedTask(task, it.Models.processOf(task.Definition.Key))
+}

@@ -1,0 +1,405 @@
+// Package instances stores process instances as their journals, and the models that those are replayed with.
+package instances
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/shard/state"
+)
+
+// Table stores process instances. It owns rows.TableInstance, rows.TableAnnex and rows.TableAlias.
+//
+// An instance is stored as its journal, and loaded by replaying that. The problem is that a journal
+// can grow without bound, while neither a step nor a load may cost more for a long history. So a
+// journal is stored in up to three forms:
+//
+//  1. The instance's row holds the tail: the newest steps, which for most instances are all of them.
+//     While that is so, the row also has a bookmark, which lets the replay skip what no longer
+//     matters.
+//  2. A tail that outgrows maxTail moves to a chunk in the annex, the rows that are keyed by the
+//     instance.
+//  3. Once the chunks since the last snapshot outweigh that snapshot, the instance's state is written
+//     as a new one. A load begins there. This is an instance snapshot, which has nothing to do with
+//     the snapshots that Raft's replicas send to each other. A load reads only its core, and a step
+//     then reads the pages that it uses, so a step costs no more on a wide instance either.
+//
+// The invariant: the chunks and the tail together hold each version exactly once, and head.snapshot
+// <= head.chunked <= the instance's version.
+type Table struct {
+	*state.State
+	Models  *Models
+	changes *ChangeLog
+	// afterStep is called with an instance after each step that has been recorded.
+	afterStep func(*Instance)
+	Disk      *DiskGuard
+
+	cache instanceCache
+	// LastUsed is the key that was last asked for, which Suspect reports.
+	LastUsed uint64
+}
+
+// The sizes, in bytes, at which a tail becomes a chunk and at which chunks may earn a snapshot.
+const (
+	maxTail        = 4 << 10
+	MinReplayBytes = 16 << 10
+	// An instance is wide if it has more than WideBreadth elements and waits, or its snapshot has more
+	// elements than that in pages. Replaying one of its steps may read a page, so its tail is shorter, and
+	// any chunk may earn a snapshot.
+	WideBreadth, maxWideTail = 128, 1 << 10
+	// wideReplayWork is the work of replaying one byte of a wide instance's journal.
+	wideReplayWork = 8
+	// maxWideReplayBytes keeps that replay to a quarter of a budget, however large the snapshot's core is. If
+	// loading an instance took a whole budget, its due timer would keep a signal from ever reaching it.
+	maxWideReplayBytes = 256 << 10
+	// maxReplayedMigrations is how many migrations may follow a snapshot.
+	maxReplayedMigrations = 1
+	// stepRoom is left after a row for the step that it was loaded for.
+	stepRoom = 192
+)
+
+// Instance is a process instance and the row that it came from.
+type Instance struct {
+	*process.Instance
+	// row is the four numbers of head, then the tail, which begins at tailAt. It is only ever appended
+	// to, because the instance's variables are slices of it.
+	row    []byte
+	tailAt int
+	// bookmark is stored after the tail. The last byte of the stored row is its length.
+	bookmark []byte
+	Head     head
+	// replayBuffer is the memory into which the chunks since the snapshot were loaded.
+	replayBuffer []byte
+	// coreBytes is the size of the snapshot's core.
+	coreBytes int
+	// reportedVersion is the last version that the change log has for it.
+	reportedVersion uint64
+	// ReportedIncident is its HasIncident before the present step.
+	ReportedIncident bool
+	// weight is what the cache has counted for it.
+	weight int
+}
+
+// head is the beginning of an instance's row. It says where the rest of the journal is.
+type head struct {
+	// definition is the one that the instance had where the replay begins: at the snapshot, if there is
+	// one.
+	definition uint64
+	// Chunked and snapshot are the last versions that the chunks and the snapshot cover.
+	Chunked, Snapshot uint64
+	// ReplayBytes is the size of the chunks since the snapshot.
+	ReplayBytes uint64
+}
+
+func (h *head) fields() [4]*uint64 {
+	return [4]*uint64{&h.definition, &h.Chunked, &h.Snapshot, &h.ReplayBytes}
+}
+
+func (i *Instance) wide() bool { return max(i.Breadth(), i.PagedTokens()) > WideBreadth }
+
+// migratedOften reports whether the instance needs a snapshot, so that loading it does not parse one model after another.
+func (i *Instance) migratedOften() bool {
+	return len(i.DefinitionsSince(i.Head.Snapshot)) > maxReplayedMigrations
+}
+
+func (i *Instance) Tail() []byte { return i.row[i.tailAt:] }
+
+// beginRow gives the instance a new row with an empty tail.
+func (i *Instance) beginRow(room []byte) {
+	i.row = room
+	for _, f := range i.Head.fields() {
+		i.row = binary.AppendUvarint(i.row, *f)
+	}
+	i.tailAt = len(i.row)
+}
+
+// RowKey returns the key of an instance's row.
+func RowKey(instance uint64) rows.Key { return rows.In(rows.TableInstance).Key(instance) }
+
+// IsChunked reports whether some of the journal is in the annex.
+func (i *Instance) IsChunked() bool { return i.Head.Chunked > 0 }
+
+// Begin and end enclose a log entry.
+func (it *Table) Begin() { it.cache.pinned = true }
+
+func (it *Table) End() { it.cache.unpin() }
+
+// Release ends the use of all instances; see instanceCache.release.
+func (it *Table) Release() { it.cache.release() }
+
+// InUse returns the instance whose step is running.
+func (it *Table) InUse(inst *process.Instance) *Instance { return it.cache.get(inst.Key) }
+
+// Evict drops an instance from memory, as one must be whose start was refused.
+func (it *Table) Evict(key uint64) { it.cache.drop(key) }
+
+// Get returns the instance with this key, or nil. It is valid until the cache is released.
+func (it *Table) Get(key uint64) *Instance {
+	it.LastUsed = key
+	i := it.cache.get(key)
+	if i == nil {
+		i = it.load(key)
+	}
+	if i == nil {
+		it.Meter.ChargeLoad(0)
+	} else {
+		it.charge(i)
+	}
+	return i
+}
+
+// load reads an instance into the cache. Its reads are not metered, because a replica that has the
+// instance cached does not make them.
+func (it *Table) load(key uint64) *Instance {
+	row := it.Rows.Unmetered.Get(RowKey(key))
+	if row == nil {
+		return nil
+	}
+	i := it.cache.blank()
+	last := len(row) - 1
+	tailEnd := last - int(row[last])
+	i.row = append(slices.Grow(i.row, len(row)+stepRoom), row[:tailEnd]...)
+	i.bookmark = append(i.bookmark, row[tailEnd:last]...)
+	for _, f := range i.Head.fields() {
+		value, n := binary.Uvarint(row[i.tailAt:])
+		if n <= 0 {
+			rows.Check(errors.New("an instance's head is cut short"))
+		}
+		*f = value
+		i.tailAt = i.tailAt + n
+	}
+	it.replay(i, key)
+	if i.Head.Snapshot > i.Head.Chunked || i.Head.Chunked > i.Version {
+		panic(fmt.Sprintf("shard: instance %d is at version %d, with chunks up to %d and a snapshot at %d", key, i.Version, i.Head.Chunked, i.Head.Snapshot))
+	}
+	i.reportedVersion = i.Version
+	i.ReportedIncident = i.HasIncident()
+	it.cache.add(i)
+	return i
+}
+
+// replay rebuilds an instance's state from its snapshot, the chunks since, and its tail.
+func (it *Table) replay(i *Instance, key uint64) {
+	if i.Head.Snapshot == 0 {
+		i.Reset(key, it.Models.processOf(i.Head.definition))
+	} else {
+		i.Instance, i.coreBytes = it.openSnapshot(key, i.Head.definition)
+	}
+	i.Models = it.Models.processOf
+	if i.Head.Chunked > i.Head.Snapshot {
+		it.loadChunks(i)
+		rows.Check(i.Replay(i.replayBuffer))
+	}
+	rows.Check(i.Resume(i.Tail(), i.bookmark))
+}
+
+// loadChunks reads the chunks since the snapshot. It goes from the last one back, because each says
+// where the one before it ends, and a few look-ups cost less than a scan.
+func (it *Table) loadChunks(i *Instance) {
+	i.replayBuffer = slices.Grow(i.replayBuffer, int(i.Head.ReplayBytes))[:i.Head.ReplayBytes]
+	for last, rest := i.Head.Chunked, i.replayBuffer; last > i.Head.Snapshot; {
+		chunk := it.Rows.Unmetered.Get(rows.Annex(i.Key, rows.AnnexChunk).Number(last))
+		if len(chunk) < 8 || rows.Number(chunk) > last {
+			panic(fmt.Sprintf("shard: instance %d has no valid chunk that ends at version %d (%d bytes)", i.Key, last, len(chunk)))
+		}
+		at := len(rest) - len(chunk[8:])
+		copy(rest[at:], chunk[8:])
+		last = rows.Number(chunk) - 1
+		rest = rest[:at]
+	}
+}
+
+// Chunks visits an instance's chunks, beginning with the one that holds version.
+func (it *Table) Chunks(key, version uint64, visit func(first uint64, steps []byte) bool) {
+	it.Rows.Scan(rows.Annex(key, rows.AnnexChunk).Number(version), rows.Annex(key, rows.AnnexChunk).End(), func(_, value []byte) bool {
+		return visit(rows.Number(value), bytes.Clone(value[8:]))
+	})
+}
+
+// Blank returns an empty instance with a new key, for the runner to start. Nothing is stored until
+// create is called.
+func (it *Table) Blank(slot uint32, m *Model) *Instance {
+	it.LastUsed = 0
+	i := it.cache.blank()
+	i.Reset(it.NewKey(slot), m.Process)
+	i.Head.definition = m.Definition.Key
+	i.Models = it.Models.processOf
+	it.cache.add(i)
+	return i
+}
+
+// Create stores a new instance with its first step.
+func (it *Table) Create(i *Instance, step []byte) *Instance {
+	i.beginRow(i.row)
+	it.Record(i, step)
+	return i
+}
+
+// Record appends a step to an instance's journal.
+func (it *Table) Record(i *Instance, step []byte) {
+	it.MovedProcess = i.FirstDefinition()
+	first := i.Head.Chunked == 0 && len(i.Tail()) == 0
+	if size := len(i.Tail()) + len(step); size > maxTail || size > maxWideTail && i.wide() || i.migratedOften() {
+		it.spill(i, step)
+	} else {
+		i.row = append(i.row, step...)
+	}
+	i.moveBookmark(len(step))
+	row := append(append(i.row, i.bookmark...), byte(len(i.bookmark)))
+	i.row = row[:len(i.row)]
+	if first {
+		it.Rows.Insert(RowKey(i.Key), row)
+	} else {
+		it.Rows.Put(RowKey(i.Key), row)
+	}
+	it.changes.addStep(i)
+	it.afterStep(i)
+}
+
+// moveBookmark brings the bookmark up to date after a step. An instance that has ended gets none,
+// because it is kept for long and seldom loaded.
+func (i *Instance) moveBookmark(stepSize int) {
+	if i.Head.Chunked > 0 || i.State != api.State_ACTIVE {
+		i.bookmark = i.bookmark[:0]
+		return
+	}
+	var room [process.MaxBookmark]byte
+	if bookmark, ok := i.AppendBookmark(room[:0], i.Tail(), len(i.Tail())-stepSize); ok {
+		i.bookmark = append(i.bookmark[:0], bookmark...)
+	}
+}
+
+// spill moves the tail and one more step to a chunk.
+func (it *Table) spill(i *Instance, step []byte) {
+	it.Encoded = append(append(binary.BigEndian.AppendUint64(it.Encoded[:0], i.Head.Chunked+1), i.Tail()...), step...)
+	it.Rows.Insert(rows.Annex(i.Key, rows.AnnexChunk).Number(i.Version), it.Encoded)
+	it.FileReceipts(i.Key, it.Encoded[8:])
+	it.Disk.addChunk(i.Key, len(i.Tail())+len(step))
+	i.Head.Chunked = i.Version
+	i.Head.ReplayBytes += uint64(len(i.Tail()) + len(step))
+	outgrown := i.Head.ReplayBytes > uint64(i.coreBytes) && (i.Head.ReplayBytes >= MinReplayBytes || i.wide())
+	if outgrown || i.wide() && i.Head.ReplayBytes > maxWideReplayBytes || i.migratedOften() {
+		core := i.Save(pageRows{it, i.Key}, pageLimits)
+		it.Rows.Put(rows.Annex(i.Key, rows.AnnexSnapshot), core)
+		i.coreBytes = len(core)
+		i.Head.Snapshot = i.Version
+		i.Head.ReplayBytes = 0
+		i.Head.definition = i.DefinitionKey
+	}
+	i.beginRow(make([]byte, 0, stepRoom))
+}
+
+// FileReceipts gives the request ids in some steps rows of their own, so that they are found once
+// those steps have left the tail.
+func (it *Table) FileReceipts(instance uint64, steps []byte) {
+	for id, receipt := range process.Receipts(instance, steps) {
+		it.FileReceipt(instance, string(id), receipt)
+	}
+}
+
+// FileReceipt gives one request id a row.
+func (it *Table) FileReceipt(instance uint64, requestID string, receipt process.Receipt) {
+	it.Rows.Put(receiptKey(instance, receipt.Target, requestID), rows.NumberValue(receipt.Fingerprint))
+}
+
+func receiptKey(instance, target uint64, requestID string) rows.Key {
+	return rows.Annex(instance, rows.AnnexReceipt).Number(target).Text(requestID)
+}
+
+// Receipt returns the fingerprint of the request that was accepted under a request id, or zero. i is
+// nil if the instance is no longer kept: its request ids can outlast it.
+func (it *Table) Receipt(i *Instance, key, target uint64, requestID string) uint64 {
+	if i != nil {
+		for id, receipt := range process.Receipts(key, i.Tail()) {
+			if receipt.Target == target && string(id) == requestID {
+				return receipt.Fingerprint
+			}
+		}
+		if i.Head.Chunked == 0 {
+			return 0
+		}
+	}
+	if value := it.Rows.Get(receiptKey(key, target, requestID)); value != nil {
+		return rows.Number(value)
+	}
+	return 0
+}
+
+// OfMember returns the key of the instance that a job, element or incident belongs
+// to, and the instance if it is kept.
+func (it *Table) OfMember(member uint64) (uint64, *Instance) {
+	key := keys.Head(member)
+	if i := it.Get(key); i != nil {
+		return key, i
+	}
+	if alias := it.Rows.Get(rows.In(rows.TableAlias).Key(key)); alias != nil {
+		return rows.Number(alias), it.Get(rows.Number(alias))
+	}
+	if instance, _, ok := keys.SplitElement(member); ok {
+		return instance, it.Get(instance)
+	}
+	return key, nil
+}
+
+// charge charges for an instance as if it had not been cached. A short one is replayed for each
+// use. A long one stays in the cache until the entry ends, and so is charged once.
+func (it *Table) charge(i *Instance) {
+	it.Models.Pay(i.DefinitionKey)
+	it.Models.Pay(i.Head.definition)
+	for _, earlier := range i.DefinitionsSince(i.Head.Snapshot) {
+		it.Models.Pay(earlier)
+	}
+	replayed := len(i.row) + int(i.Head.ReplayBytes)
+	switch {
+	case !i.long():
+		it.Meter.ChargeLoad(replayed)
+	case !it.Meter.FirstUse(i.Key):
+	case i.Head.Snapshot == 0:
+		it.Meter.ChargeLoad(replayed + i.Weight())
+	case i.wide():
+		it.Meter.ChargeLoad(replayed + i.coreBytes)
+		it.Meter.ChargeWork(replayed * wideReplayWork)
+	default:
+		it.Meter.ChargeLoad(replayed + i.coreBytes)
+	}
+}
+
+// Remove deletes the row of an instance. Its annex stays.
+func (it *Table) Remove(key uint64) {
+	it.Meta.IdsOutliveJournals = true
+	it.Rows.Delete(RowKey(key))
+	it.cache.drop(key)
+	it.changes.Add(Change{Instance: key}, nil)
+}
+
+// SetAside moves the row of an instance to its annex without loading it, and reports whether there was one.
+func (it *Table) SetAside(key uint64) bool {
+	row := it.Rows.Get(RowKey(key))
+	if row == nil || !it.Slots.Contains(keys.Slot(key)) {
+		return false
+	}
+	it.Rows.Insert(rows.Annex(key, rows.AnnexSetAside), bytes.Clone(row))
+	it.Remove(key)
+	return true
+}
+
+// RowsFrom returns the keys of the next rows of instances.
+func (it *Table) RowsFrom(from rows.Key) []rows.Key {
+	return it.Rows.FirstKeys(from, rows.In(rows.TableInstance).End(), state.RowsPerItem)
+}
+
+// FirstRow is before the rows of all instances.
+func FirstRow() rows.Key { return rows.In(rows.TableInstance) }
+
+// NewTable returns a table that keeps so many bytes of instances decoded.
+func NewTable(models *Models, changes *ChangeLog, cacheBytes int, afterStep func(*Instance)) Table {
+	s := models.State
+	return Table{State: s, Models: models, changes: changes, Disk: &DiskGuard{s}, cache: newInstanceCache(cacheBytes), afterStep: afterStep}
+}

@@ -1,0 +1,117 @@
+// Package jobs keeps the queues from which a shard's leader hands out jobs.
+package jobs
+
+import (
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/shard/state"
+)
+
+// Queues keeps one queue of open jobs for each job type, oldest first. It owns rows.TableJob.
+//
+// A job has a row exactly while its wait is open, its instance is not suspended and no result of it is queued. Which worker holds a job is not stored: leases live
+// in the leader's memory, and the leader follows the queues through Effects.Jobs.
+type Queues struct {
+	*state.State
+}
+
+func placeOf(w *process.Wait) state.JobPlace { return state.JobPlace{Since: w.OpenedAt, Key: w.JobKey} }
+
+func jobKey(jobType string, p state.JobPlace) rows.Key {
+	return rows.In(rows.TableJob).Text(jobType).Time(p.Since).Number(keys.Age(p.Key))
+}
+
+func (jq *Queues) Enqueue(inst *process.Instance, w *process.Wait) {
+	if !inst.Suspended() {
+		jq.insert(inst, w)
+	}
+}
+
+func (jq *Queues) insert(inst *process.Instance, w *process.Wait) {
+	place := placeOf(w)
+	jq.Rows.Insert(jobKey(w.Name, place), rows.NumberValue(inst.Key))
+	jq.Effects.Jobs = append(jq.Effects.Jobs, state.JobChange{Type: w.Name, Place: place, Queued: true})
+}
+
+func (jq *Queues) Dequeue(inst *process.Instance, w *process.Wait) {
+	place := placeOf(w)
+	if !inst.Suspended() {
+		jq.Rows.Delete(jobKey(w.Name, place))
+	}
+	jq.Effects.Jobs = append(jq.Effects.Jobs, state.JobChange{Type: w.Name, Place: place})
+}
+
+// Withhold takes an open job out of its queue, if it is there.
+func (jq *Queues) Withhold(w *process.Wait) {
+	if place := placeOf(w); jq.Rows.Get(jobKey(w.Name, place)) != nil {
+		jq.Rows.Delete(jobKey(w.Name, place))
+		jq.Effects.Jobs = append(jq.Effects.Jobs, state.JobChange{Type: w.Name, Place: place, Withheld: true})
+	}
+}
+
+// Restore undoes withhold, unless there is still a reason for that.
+func (jq *Queues) Restore(inst *process.Instance, w *process.Wait) {
+	if !inst.Suspended() && jq.Rows.Get(queuedResultKey(inst, w.JobKey)) == nil && jq.Rows.Get(jobKey(w.Name, placeOf(w))) == nil {
+		jq.insert(inst, w)
+	}
+}
+
+func queuedResultKey(inst *process.Instance, job uint64) rows.Key {
+	return rows.Annex(inst.Key, rows.AnnexJobResult).Number(job)
+}
+
+// Reserve withholds a job because its result is queued, unless it has an earlier one.
+func (jq *Queues) Reserve(inst *process.Instance, job uint64, requestID string) {
+	if w := inst.JobWait(job); w != nil && jq.Rows.Get(queuedResultKey(inst, job)) == nil {
+		jq.Rows.Insert(queuedResultKey(inst, job), []byte(requestID))
+		jq.Withhold(w)
+	}
+}
+
+// HasOtherResult reports whether a job is reserved for another request.
+func (jq *Queues) HasOtherResult(inst *process.Instance, job uint64, requestID string) bool {
+	first := jq.Rows.Get(queuedResultKey(inst, job))
+	return first != nil && string(first) != requestID
+}
+
+// Release undoes reserve. The job is still open only if its result was refused.
+func (jq *Queues) Release(inst *process.Instance, job uint64) {
+	jq.Rows.Delete(queuedResultKey(inst, job))
+	if w := inst.JobWait(job); w != nil {
+		jq.Restore(inst, w)
+	}
+}
+
+// Update applies an UpdateJob request. A new timeout concerns only the lease, so it is passed to the
+// leader.
+func (jq *Queues) Update(inst *process.Instance, cause process.Cause, op *api.UpdateJob) ([]byte, *process.Refusal) {
+	step, refusal := jq.Runner.UpdateJob(inst, cause, op)
+	if w := inst.JobWait(op.JobKey); refusal == nil && op.Timeout != nil && w != nil {
+		jq.Effects.Jobs = append(jq.Effects.Jobs, state.JobChange{Type: w.Name, Place: placeOf(w), Lease: op.Timeout})
+	}
+	return step, refusal
+}
+
+// Jobs visits the queue of a type from a place on. The shard knows nothing of leases, so this
+// includes the jobs that workers hold.
+func (jq *Queues) Jobs(jobType string, from state.JobPlace, visit func(place state.JobPlace, instance uint64) bool) {
+	jq.Rows.Scan(jobKey(jobType, from), rows.In(rows.TableJob).Text(jobType).End(), func(key, value []byte) bool {
+		return visit(state.JobPlace{Since: int64(rows.Number(key[len(key)-16:])), Key: keys.FromAge(key[len(key)-8:])}, rows.Number(value))
+	})
+}
+
+// JobTypes returns the first types that have jobs, up to a limit, at the cost of one seek for each.
+func (jq *Queues) JobTypes(limit int) []string {
+	var types []string
+	for from := rows.In(rows.TableJob); ; {
+		found := jq.Rows.FirstKeys(from, rows.In(rows.TableJob).End(), 1)
+		if len(found) == 0 || len(types) == limit {
+			return types
+		}
+		prefix := found[0][:rows.SkipText(found[0], 1)]
+		types = append(types, rows.TextAt(prefix, 1))
+		from = prefix.End()
+	}
+}

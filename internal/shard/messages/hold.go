@@ -1,0 +1,186 @@
+package messages
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/outbox"
+	"github.com/millrace-io/millrace/internal/shard/state"
+)
+
+// This is the mailbox's part of outbox.Holds, and of a family's unconfirmed waits.
+//
+// The problem: a message reaches an instance on another shard some time after the mailbox has it, and that
+// can be any time. A deadline or the sender's next request must not close the wait first.
+//
+// The invariant: a wait that its mailbox has confirmed has no acknowledged message on its way to it.
+//
+// The steps:
+//
+//  1. A publication's acknowledgement is delayed for each consumer that has a wait. Those of all later messages
+//     are then delayed too (Consumer.held_from).
+//  2. That ends when the process has taken the message, or the consumer has no wait any more.
+//     Until then it does not expire for that process: for its sender, it has not been published yet.
+//  3. The offer is a part of the message's hold, so the publication also waits for the taker's run.
+//  4. A mailbox refuses further publications while MaxDelayedAcks of them wait for one consumer.
+//
+// That leaves the messages that were acknowledged before the mailbox heard of the wait:
+//
+//  5. The receipt for the wait's update names the oldest of those that it may take. The update is sent again until
+//     there is none, and the wait is unconfirmed for that long.
+
+// MaxDelayedAcks is a few offers' worth, so that only a consumer which is falling behind reaches it.
+const MaxDelayedAcks = 4 * (MaxFollowing + 1)
+
+// publicationResult returns the reply to a publication.
+func (mb *Mailboxes) publicationResult(b *mailbox, key uint64) state.Result {
+	if b.StartsDue && !mb.ContinueMessageStarts(key) {
+		return state.PutOff
+	}
+	return state.Result{Key: key, Hold: key}
+}
+
+// Delays reports whether the publication of a message waits for some process to take it. unlogged is as in HoldStands.
+func (mb *Mailboxes) Delays(key uint64, unlogged []*record.Confirmation) bool {
+	msg := mb.Message(key)
+	return msg != nil && slices.ContainsFunc(mb.loadFor(key, msg).Consumers, func(consumer *record.Consumer) bool {
+		if consumer.OfferAwaited && consumer.OfferedMessage == key {
+			return true
+		}
+		return isHeld(consumer, msg.Position) && !takenBy(msg, consumer.ProcessId) && !hasTaken(consumer, msg.Position, unlogged)
+	})
+}
+
+// isHeld reports whether the message at a position is not acknowledged until a consumer has taken it.
+func isHeld(consumer *record.Consumer, position uint64) bool {
+	return consumer.GetHeldFrom() != 0 && position >= consumer.HeldFrom
+}
+
+// hasTaken reports whether the receipt of a consumer's offer says that the message at a position was taken.
+func hasTaken(consumer *record.Consumer, position uint64, confirmations []*record.Confirmation) bool {
+	return consumer.OfferedTo != nil && slices.ContainsFunc(confirmations, func(c *record.Confirmation) bool {
+		offer := record.Offer{Subscription: consumer.OfferedTo, Message: consumer.OfferedMessage}
+		return c.Receipt.GetTookThrough() >= position &&
+			bytes.Equal(c.OutboxKey, outbox.Key(&record.Envelope{Slot: keys.Slot(consumer.OfferedTo.Instance), Offer: &offer}))
+	})
+}
+
+// mayOweAcknowledged reports whether a wait of the consumer may yet be offered a message that has
+// been acknowledged. An offer of an unacknowledged message proves that no acknowledged one is left
+// before it, unless an older subscription, with a claim to older messages, has arrived since, or
+// a skipped message has been revived.
+func mayOweAcknowledged(consumer *record.Consumer) bool {
+	if consumer.OfferedTo == nil {
+		return consumer.Searching
+	}
+	return !isHeld(consumer, consumer.OfferedPosition) || !SameWait(consumer.OfferedTo, consumer.First) || consumer.Cursor < consumer.SkippedThrough
+}
+
+// receiptFor answers an update that asks what its wait is owed. It returns nil if that is nothing.
+func (mb *Mailboxes) receiptFor(b *mailbox, update *record.SubscriptionUpdate) *record.Receipt {
+	consumer := b.Consumer(update.ProcessId)
+	if update.AskingFamily == 0 || !mayOweAcknowledged(consumer) {
+		return nil
+	}
+	t := mb.findSubscription(b, consumer, update.Subscription)
+	if t == nil {
+		return nil
+	}
+	c := mb.claimOf(b, consumer, t)
+	cursor, _ := rewound(consumer, claimedSince(t))
+	oldest, _ := mb.Walk(b, max(cursor, mb.lastTaken(b, consumer, t)), c, c.wants, func(uint64, int64) {})
+	if oldest == nil || isHeld(consumer, oldest.Position) {
+		return nil
+	}
+	return &record.Receipt{Owed: &record.Owed{StoredAt: storedAt(oldest), Message: oldest.Message}}
+}
+
+// storedAt returns when a message was published or renewed.
+func storedAt(buffered *record.BufferedMessage) int64 {
+	return buffered.ExpiresAt - buffered.TimeToLive
+}
+
+// congestedConsumer returns a consumer that delays as many acknowledgements as it may, or nil.
+func (b *mailbox) congestedConsumer() *record.Consumer {
+	for _, consumer := range b.Consumers {
+		if consumer.HeldFrom != 0 && b.Last-max(consumer.HeldFrom-1, consumer.OfferedPosition) >= MaxDelayedAcks {
+			return consumer
+		}
+	}
+	return nil
+}
+
+// releasePublications acknowledges the messages that a consumer has delayed. Renewals are never
+// refused, so there can be more than it releases here. Their senders are answered when they ask
+// again.
+func (mb *Mailboxes) releasePublications(b *mailbox, consumer *record.Consumer) {
+	released := 0
+	mb.ScanBuffer(b, max(consumer.HeldFrom-1, consumer.Cursor), func(buffered *record.BufferedMessage) bool {
+		mb.Effects.Released = append(mb.Effects.Released, buffered.Message)
+		released++
+		return released < MaxDelayedAcks+MaxFollowing
+	})
+	consumer.HeldFrom = 0
+}
+
+// Owes reports whether the wait of an update that has been received is still owed a message.
+func (mb *Mailboxes) Owes(m *record.Envelope) bool {
+	return mb.receiptFor(mb.Load(m.Slot, m.Wait.Name, m.Wait.CorrelationKey, ""), m.Wait) != nil
+}
+
+// Status describes a message for a client. Only a delivery is final: a mailbox cannot know that no wait has
+// opened in time, short of asking every shard.
+func (mb *Mailboxes) Status(key uint64, msg *record.Message, now int64) *api.MessageStatus {
+	status := &api.MessageStatus{
+		Key: key, Name: msg.Name, CorrelationKey: msg.CorrelationKey, MessageId: msg.MessageId,
+		PublishedAt: msg.PublishedAt, ExpiresAt: msg.ExpiresAt, Deliveries: slices.DeleteFunc(slices.Clone(msg.Deliveries), isStarting),
+	}
+	switch {
+	case len(status.Deliveries) > 0:
+		status.State = api.MessageStatus_DELIVERED
+		status.Final = true
+	case !isPast(msg, msg.ExpiresAt, now):
+	case len(msg.Deliveries) > 0 || mb.isClaimed(mb.loadFor(key, msg), msg, now):
+		status.Overdue = true
+	default:
+		status.State = api.MessageStatus_EXPIRED
+	}
+	return status
+}
+
+// isClaimed reports whether a wait or a start that the mailbox knows of may take a message after its time to live.
+func (mb *Mailboxes) isClaimed(b *mailbox, msg *record.Message, now int64) bool {
+	mb.prolongRefusals(b, now)
+	return b.offering(msg) || b.StartsDue || mb.isReserved(b, msg) || !isPast(msg, max(mb.expiryOf(b, msg), mb.expiryIfSkipped(b, msg)), now)
+}
+
+// expiryIfSkipped is expiryOf for the processes whose cursors have passed a message. A wait whose
+// subscription is late moves the cursor back, and may claim the message by an extension.
+func (mb *Mailboxes) expiryIfSkipped(b *mailbox, msg *record.Message) (expiry int64) {
+	for _, consumer := range b.Consumers {
+		if len(consumer.Stays) > 0 && msg.Position <= consumer.Cursor && !takenBy(msg, consumer.ProcessId) {
+			expiry = max(expiry, extendedExpiry(consumer, mb.bufferedAfter(b, msg.Position-1)))
+		}
+	}
+	return expiry
+}
+
+// IsOnOffer reports whether an offer of a message has yet to be answered. Its publication may have been acknowledged
+// all the same, so a read of its status should wait for that answer.
+func (mb *Mailboxes) IsOnOffer(key uint64) bool {
+	msg := mb.Message(key)
+	return msg != nil && slices.ContainsFunc(mb.loadFor(key, msg).Consumers, func(consumer *record.Consumer) bool {
+		return consumer.OfferedTo != nil && consumer.OfferedPosition <= msg.Position && msg.Position <= consumer.OfferedThrough
+	})
+}
+
+// Describe returns the status of a message, or nil if nothing is known of it.
+func (mb *Mailboxes) Describe(key uint64, now int64) *api.MessageStatus {
+	if msg := mb.Message(key); msg != nil {
+		return mb.Status(key, msg, now)
+	}
+	return mb.KeptIDs.Status(key)
+}

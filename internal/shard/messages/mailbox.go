@@ -1,0 +1,502 @@
+// Package messages correlates messages with waits. Mailboxes is the side of the correlation key's shard, and Waits
+// is the side of the instance.
+package messages
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/instances"
+	"github.com/millrace-io/millrace/internal/shard/keptid"
+	"github.com/millrace-io/millrace/internal/shard/outbox"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/shard/starts"
+	"github.com/millrace-io/millrace/internal/shard/state"
+)
+
+// Mailboxes is the mailbox's side of message correlation, and messageWaits is the instance's side.
+// It owns rows.TableMessage, rows.TableMailbox, rows.TableMessageID, rows.TableBuffered, rows.TableMessageSubscription, rows.TableLastTaken
+// and rows.TableStays.
+//
+// The problem: a message and the wait for it can come in either order, and the waiting instance can
+// be on any shard. They meet in a mailbox. There is one for each name and correlation key, in the
+// slot of that key. A mailbox buffers messages in order of arrival, and has one consumer for each
+// process, which queues that process's subscriptions by the time they opened.
+//
+// The invariant: a message reaches at most one instance of each process, and an instance takes the
+// messages of a mailbox in order.
+//
+// The steps:
+//
+//  1. publish stores the message and adds it to the mailbox's buffer (buffer.go).
+//  2. An instance that opens a message wait sends a SubscriptionUpdate, and the consumer queues it.
+//  3. When a consumer has both a message and a subscription, advance sends an offer
+//     (offer.go).
+//  4. The instance takes the message in its turn, if its wait is still open. Either way it answers with another
+//     SubscriptionUpdate, and the consumer goes on to its next offer.
+//  5. A consumer with nothing to offer lets a message start an instance, if the process has a start
+//     event for it and the instance that it last started has ended.
+//
+// A consumer has one offer in flight at a time. With more, a message whose subscription had closed
+// could go on to an instance that has already taken a later one. One offer can carry many messages
+// instead. extension.go keeps the messages alive that are in line for an instance which comes back.
+type Mailboxes struct {
+	*state.State
+	Models      *instances.Models
+	Instances   *instances.Table
+	KeptIDs     *keptid.Table
+	Starts      *starts.Table
+	StartEvents *starts.Events
+	Outbox      *outbox.Outbox
+
+	pool mailboxPool
+	// freeingKey is set while the end of an instance lets the next message start one.
+	freeingKey bool
+}
+
+// A mailbox is the decoded row of one name and correlation key. Changes to it are lost unless it is
+// saved.
+type mailbox struct {
+	record.Mailbox
+	key                  rows.Key
+	name, correlationKey string
+	stored               bool
+	// published is the newest message, while it is being published and equals its row. It saves a read.
+	published *record.Message
+}
+
+// mailboxPool is the memory of the few mailboxes that a command uses. The next command
+// finds it in the processor's cache.
+type mailboxPool struct {
+	boxes [4]mailbox
+	used  int
+}
+
+func (r *mailboxPool) blank() *mailbox {
+	if r.used == len(r.boxes) {
+		return new(mailbox)
+	}
+	b := &r.boxes[r.used]
+	*b = mailbox{Mailbox: record.Mailbox{Consumers: b.Consumers[:0]}, key: b.key[:0]}
+	r.used++
+	return b
+}
+
+// Load reads a mailbox, or makes an empty one. The result is valid until the next command. A message
+// without a correlation key has a mailbox of its own, named by its id, unless it was referred; see
+// starts.go.
+func (mb *Mailboxes) Load(slot uint32, name, correlationKey, messageID string) *mailbox {
+	b := mb.pool.blank()
+	b.key = append(b.key, rows.TableMailbox).Slot(slot).Text(name).Text(correlationKey)
+	b.name = name
+	b.correlationKey = correlationKey
+	if correlationKey == "" && messageID != "" {
+		b.key = b.key.Text(messageID)
+	}
+	row := mb.Rows.Get(b.key)
+	rows.Decode(row, b)
+	b.stored = row != nil
+	mb.prolongRefusals(b, mb.Meta.Now)
+	return b
+}
+
+// Release ends the use of all mailboxes.
+func (mb *Mailboxes) Release() { mb.pool.used = 0 }
+
+// loadFor loads the mailbox of a stored message.
+func (mb *Mailboxes) loadFor(key uint64, msg *record.Message) *mailbox {
+	if msg.Referred {
+		return mb.Load(keys.Slot(key), msg.Name, "", "")
+	}
+	return mb.Load(keys.Slot(key), msg.Name, msg.CorrelationKey, msg.MessageId)
+}
+
+// Save writes a mailbox's row, or deletes it if the mailbox has nothing left to remember.
+func (mb *Mailboxes) Save(b *mailbox) {
+	if b.Newest == nil && b.OlderCount == 0 {
+		b.Consumers = slices.DeleteFunc(b.Consumers, func(consumer *record.Consumer) bool {
+			return consumer.First == nil && consumer.Started == 0 && consumer.Parked == 0
+		})
+	}
+	switch empty := b.Newest == nil && b.OlderCount == 0 && len(b.Consumers) == 0; {
+	case !empty && b.stored:
+		mb.Rows.Put(b.key, mb.Encode(b))
+	case !empty:
+		mb.Rows.Insert(b.key, mb.Encode(b))
+	case b.stored:
+		mb.Rows.Delete(b.key)
+	}
+}
+
+// Consumer returns the consumer of a process, which it adds if there is none.
+func (b *mailbox) Consumer(processID string) *record.Consumer {
+	for _, consumer := range b.Consumers {
+		if consumer.ProcessId == processID {
+			return consumer
+		}
+	}
+	b.Consumers = append(b.Consumers, &record.Consumer{ProcessId: processID})
+	return b.Consumers[len(b.Consumers)-1]
+}
+
+// Message returns a stored message, or nil.
+func (mb *Mailboxes) Message(key uint64) *record.Message {
+	return rows.Load[record.Message](mb.Rows, rows.In(rows.TableMessage).Key(key))
+}
+
+func (mb *Mailboxes) messageOf(b *mailbox, buffered *record.BufferedMessage) *record.Message {
+	if b.published != nil && buffered == b.Newest {
+		return b.published
+	}
+	return mb.Message(buffered.Message)
+}
+
+// Publish applies a Publish request. The request id is the message's id, so a repeat finds the first
+// message.
+func (mb *Mailboxes) Publish(cmd *record.Command, op *api.Publish) state.Result {
+	id := cmd.Request.RequestId
+	boxID := id
+	if cmd.Referred {
+		boxID = ""
+	}
+	b := mb.Load(cmd.Slot, op.Name, op.CorrelationKey, boxID)
+	if first := mb.bufferedWithID(b, id); first != nil {
+		if first.Fingerprint != cmd.Fingerprint {
+			return state.Reused(id)
+		}
+		if op.NeedsReceiver && !mb.hasReceiver(b, cmd.Definitions) && mb.withdraw(b, first.Message) {
+			return noReceiver
+		}
+		return mb.publishAgain(cmd, b, first)
+	}
+	if result, known := mb.keptAnswer(cmd, op); known {
+		return result
+	}
+	if op.CorrelationKey == "" && !cmd.Referred && mb.refer(cmd, op, b) {
+		return state.Result{Receipt: &record.Receipt{Referred: true}}
+	}
+	if op.NeedsReceiver && !mb.hasReceiver(b, cmd.Definitions) {
+		return noReceiver
+	}
+	if mb.Meta.DiskNearlyFull && !mb.hasReceiver(b, cmd.Definitions) && !mb.reserveForMessage(op) {
+		mb.noteRefusal(b)
+		return state.RefuseForDisk("and no instance waits for this message")
+	}
+	if consumer := b.congestedConsumer(); consumer != nil {
+		mb.noteRefusal(b)
+		return state.Refuse(api.Code_RESOURCE_EXHAUSTED,
+			"%d messages of this name and correlation key are already waiting to be taken by process %q; nothing was stored, try again later", MaxDelayedAcks, consumer.ProcessId)
+	}
+	if consumer := mb.overdueConsumer(b, op.TimeToLive); consumer != nil {
+		mb.noteRefusal(b)
+		return state.Refuse(api.Code_RESOURCE_EXHAUSTED,
+			"process %q is %d messages of this name and correlation key behind, and would not reach this one within its time to live; "+
+				"nothing was stored, try again later", consumer.ProcessId, b.acknowledgedInLine(consumer))
+	}
+
+	mb.noteAcceptance(b)
+	key := mb.NewKey(cmd.Slot)
+	msg := &record.Message{
+		Name: op.Name, CorrelationKey: op.CorrelationKey, MessageId: id, Variables: op.Variables,
+		PublishedAt: mb.Meta.Now, ExpiresAt: mb.Meta.Now + op.TimeToLive, Position: b.Last + 1, Starts: cmd.Definitions, Referred: cmd.Referred,
+	}
+	msg.NeedsReceiver = op.NeedsReceiver
+	msg.Momentary = mb.ClockMayStand && op.TimeToLive == 0
+	mb.Rows.Insert(rows.In(rows.TableMessage).Key(key), mb.Encode(msg))
+	mb.Sweeps.At(msg.ExpiresAt+mb.Meta.Settings.DedupWindow, state.SweepMessage, rows.NumberValue(key))
+	mb.enqueue(b, &record.BufferedMessage{Message: key, Fingerprint: cmd.Fingerprint, MessageId: id}, msg, op.TimeToLive)
+	return mb.publicationResult(b, key)
+}
+
+// keptAnswer returns the reply to the repeat of a message that has been deleted, and reports whether its id is still known.
+func (mb *Mailboxes) keptAnswer(cmd *record.Command, op *api.Publish) (_ state.Result, known bool) {
+	id := cmd.Request.RequestId
+	return mb.KeptIDs.Answer(keptid.OfMessage(cmd.Slot, op.Name, op.CorrelationKey, id), id, cmd.Fingerprint)
+}
+
+var noReceiver = state.Refuse(api.Code_NOT_FOUND, "no instance waits for a message of this name and correlation key, and it can start none: publish it to have it kept")
+
+// withdraw deletes a message that needs a receiver and has lost it, so that no wait can take it any more
+// and its sender can be refused. It reports false if the message has been taken, or may be on its way.
+func (mb *Mailboxes) withdraw(b *mailbox, key uint64) bool {
+	msg := mb.Message(key)
+	return len(msg.Deliveries) == 0 && mb.deleteUnlessOffered(b, key, msg)
+}
+
+// WouldStart reports whether publishing a message with a correlation key would create an instance now. It would not
+// if it is a repeat, or if each process that it can start has an instance that waits for it or that its key has started.
+func (mb *Mailboxes) WouldStart(cmd *record.Command, op *api.Publish) bool {
+	mb.Release()
+	b := mb.Load(cmd.Slot, op.Name, op.CorrelationKey, "")
+	if _, known := mb.keptAnswer(cmd, op); known || mb.bufferedWithID(b, cmd.Request.RequestId) != nil {
+		return false
+	}
+	return slices.ContainsFunc(mb.StartEvents.LookUp(false, op.Name), func(definition uint64) bool {
+		consumer := b.Consumer(mb.Models.Definition(definition).ProcessId)
+		return consumer.First == nil && consumer.Started == 0
+	})
+}
+
+// hasReceiver reports whether a mailbox has a subscription, or one of some definitions is free to start.
+func (mb *Mailboxes) hasReceiver(b *mailbox, starts []uint64) bool {
+	subscribed := func(consumer *record.Consumer) bool { return consumer.First != nil }
+	free := func(definition uint64) bool {
+		return b.Consumer(mb.Models.Definition(definition).ProcessId).Started == 0
+	}
+	return slices.ContainsFunc(b.Consumers, subscribed) || slices.ContainsFunc(starts, free)
+}
+
+// publishAgain answers a repeat, which renews a message that has expired without being taken. Whether one that may be
+// on offer has been taken is not known until that offer is answered, so the repeat waits for that.
+func (mb *Mailboxes) publishAgain(cmd *record.Command, b *mailbox, known *record.BufferedMessage) state.Result {
+	if msg := mb.expiredUntaken(known); msg != nil {
+		if consumer := b.offerer(msg); consumer != nil {
+			return mb.awaitAnswer(b, consumer, known.Message)
+		}
+		// A message that a loop has extended has not expired, and keeps its one place in the line.
+		if isPast(msg, mb.expiryOf(b, msg), mb.Meta.Now) || !b.hasLoop() {
+			mb.renew(cmd, b, known, msg)
+		}
+	}
+	return mb.publicationResult(b, known.Message)
+}
+
+// awaitAnswer has the publication of a message repeated once a consumer's offer has been answered.
+func (mb *Mailboxes) awaitAnswer(b *mailbox, consumer *record.Consumer, key uint64) state.Result {
+	consumer.OfferAwaited = true
+	mb.Save(b)
+	return state.Result{Key: key, Hold: consumer.OfferedMessage, Provisional: true}
+}
+
+// expiredUntaken returns a buffered message if its own time to live is over and no delivery of it is known, or else nil.
+func (mb *Mailboxes) expiredUntaken(known *record.BufferedMessage) *record.Message {
+	if known.ExpiresAt >= mb.Meta.Now && !mb.ClockMayStand {
+		return nil
+	}
+	if msg := mb.Message(known.Message); isPast(msg, msg.ExpiresAt, mb.Meta.Now) && len(msg.Deliveries) == 0 {
+		return msg
+	}
+	return nil
+}
+
+// isPast reports whether a message that expires at some time has expired.
+func isPast(msg *record.Message, expiry, now int64) bool { return msg.Momentary || expiry < now }
+
+// renew gives a new time to live to a message.
+//
+// The consumers' cursors may have passed its place in the buffer, so it gets a second place at the
+// end. It keeps the first too, so that a wait which opened in time, but whose subscription arrives
+// late, gets it in the original order. A consumer skips whichever place it comes to second, because
+// the message's row says which processes have taken it.
+func (mb *Mailboxes) renew(cmd *record.Command, b *mailbox, known *record.BufferedMessage, msg *record.Message) {
+	if msg.FirstPosition == 0 {
+		msg.FirstPosition = msg.Position
+	} else {
+		mb.removeBuffered(b, msg.Position)
+	}
+	msg.Position = b.Last + 1
+	timeToLive := cmd.Request.GetPublish().TimeToLive
+	msg.ExpiresAt = mb.Meta.Now + timeToLive
+	msg.Starts = cmd.Definitions
+	mb.Rows.Put(rows.In(rows.TableMessage).Key(known.Message), mb.Encode(msg))
+	mb.enqueue(b, &record.BufferedMessage{Message: known.Message, Fingerprint: known.Fingerprint, MessageId: msg.MessageId, Renewal: true}, msg, timeToLive)
+}
+
+// enqueue adds a stored message to the end of its mailbox, and lets each consumer act on it.
+func (mb *Mailboxes) enqueue(b *mailbox, buffered *record.BufferedMessage, msg *record.Message, timeToLive int64) {
+	buffered.ExpiresAt = msg.ExpiresAt
+	buffered.TimeToLive = timeToLive
+	mb.addBuffered(b, buffered)
+	b.published = msg
+	for _, definition := range msg.Starts {
+		if consumer := b.Consumer(mb.Models.Definition(definition).ProcessId); !consumer.Startable {
+			consumer.Startable = true
+			consumer.StartCursor = b.Last - 1
+		}
+	}
+	for _, consumer := range b.Consumers {
+		if consumer.HeldFrom == 0 && consumer.First != nil {
+			consumer.HeldFrom = buffered.Position
+		}
+	}
+	mb.advanceConsumers(b, buffered.Message)
+	mb.Save(b)
+}
+
+// OnSubscriptionUpdate applies what an instance says about one of its waits, which may be the answer
+// to an offer. The updates of earlier waits that were sent along with it go first.
+func (mb *Mailboxes) OnSubscriptionUpdate(m *record.Envelope, clockUnchecked bool) state.Result {
+	update := onOwnClock(m.Wait, m.ClockOffset)
+	b := mb.Load(m.Slot, update.Name, update.CorrelationKey, "")
+	consumer := b.Consumer(update.ProcessId)
+	if clockUnchecked && opens(update) && mb.mayHaveExpiredFor(b, consumer) {
+		return state.Result{Receipt: &record.Receipt{AskAgain: true}}
+	}
+	for _, earlier := range m.Before {
+		its := b.Consumer(earlier.ProcessId)
+		mb.applyUpdate(b, its, onOwnClock(earlier, m.ClockOffset))
+		if its != consumer { // A migration has moved the instance to another process.
+			mb.advance(b, its)
+		}
+	}
+	mb.applyUpdate(b, consumer, update)
+	mb.advance(b, consumer)
+	mb.Save(b)
+	if !update.Closed && b.awaitsFormerAnswer(update.Subscription) {
+		return state.PutOff
+	}
+	return state.Result{Receipt: mb.receiptFor(b, update)}
+}
+
+// mayHaveExpiredFor reports whether a message that a process has not taken may have expired. Only then
+// do the clocks decide what a new wait takes.
+func (mb *Mailboxes) mayHaveExpiredFor(b *mailbox, consumer *record.Consumer) bool {
+	switch next := consumer.Cursor + 1; {
+	case len(consumer.Skips) > 0:
+		return true
+	case next > b.Last || isHeld(consumer, next):
+		return false
+	default:
+		return b.Newest.GetPosition() != next || b.Newest.ExpiresAt < mb.Meta.Now
+	}
+}
+
+// onOwnClock converts the times of an update from another shard. That of a wait's opening also names the wait, so its leeway changes instead.
+func onOwnClock(update *record.SubscriptionUpdate, offset int64) *record.SubscriptionUpdate {
+	if offset == 0 {
+		return update
+	}
+	update = proto.CloneOf(update)
+	if update.LeftAt != 0 {
+		update.LeftAt += offset
+	}
+	for _, t := range []*record.Subscription{update.Subscription, update.Successor} {
+		if t != nil {
+			t.Leeway -= offset
+		}
+		if away := t.GetAway(); away != nil {
+			away.Since += offset
+			away.Until += offset
+		}
+	}
+	return update
+}
+
+// applyUpdate changes a consumer's offer, stays and queue. The consumer must be advanced afterwards.
+func (mb *Mailboxes) applyUpdate(b *mailbox, consumer *record.Consumer, update *record.SubscriptionUpdate) {
+	answersOffer := SameWait(consumer.OfferedTo, update.Subscription) &&
+		(update.Closed || update.Took == consumer.OfferedMessage || update.DeclinedBefore > consumer.OfferSerial)
+	if answersOffer {
+		mb.endOffer(b, consumer, update)
+	}
+	mb.noteDeparture(b, consumer, update, answersOffer)
+	mb.placeSubscription(b, consumer, update)
+	switch {
+	case update.Successor == nil:
+	case update.SuccessorProcessId != "" && update.SuccessorProcessId != consumer.ProcessId:
+		mb.handOver(b, consumer, b.Consumer(update.SuccessorProcessId), update.Successor)
+	case update.SuccessorProcessId != "" || answersOffer:
+		mb.addSubscription(b, consumer, update.Successor, nil)
+	}
+}
+
+// placeSubscription queues, parks or removes the subscription of an update.
+func (mb *Mailboxes) placeSubscription(b *mailbox, consumer *record.Consumer, update *record.SubscriptionUpdate) {
+	t := update.Subscription
+	if update.Closed {
+		mb.removeSubscription(b, consumer, t)
+		mb.unpark(b, consumer, t)
+		return
+	}
+	switch known := cmp.Or(mb.findSubscription(b, consumer, t), mb.parked(b, consumer, t)); {
+	case known == nil && update.Took != 0: // The wait's closing has overtaken this answer.
+	case known != nil && known.Epoch >= t.Epoch:
+	case update.Parked:
+		mb.removeSubscription(b, consumer, t)
+		parked := cmp.Or(known, mb.received(b, t))
+		parked.Epoch = t.Epoch
+		mb.park(b, consumer, parked)
+	default:
+		mb.removeSubscription(b, consumer, t)
+		mb.unpark(b, consumer, t)
+		mb.addSubscription(b, consumer, t, known)
+	}
+}
+
+// endOffer records which messages of the consumer's offer were taken, if any.
+func (mb *Mailboxes) endOffer(b *mailbox, consumer *record.Consumer, answer *record.SubscriptionUpdate) {
+	if answer.Took == consumer.OfferedMessage {
+		mb.markTaken(consumer, consumer.OfferedPosition, consumer.OfferedMessage, answer.Subscription.Instance)
+		for _, key := range answer.TookFollowing {
+			mb.recordDelivery(consumer, key, answer.Subscription.Instance)
+		}
+		mb.Effects.Released = append(mb.Effects.Released, answer.TookFollowing...)
+		consumer.LastFollowing = uint32(len(answer.TookFollowing))
+		mb.noteTaken(b, consumer, answer.Subscription.Instance, answer.TookThrough)
+	}
+	mb.Effects.Released = append(mb.Effects.Released, consumer.OfferedMessage)
+	consumer.OfferedTo = nil
+	consumer.OfferedMessage = 0
+	consumer.OfferedPosition = 0
+	consumer.OfferedThrough = 0
+	consumer.OfferSerial = 0
+	consumer.OfferedAfterLoss = 0
+	consumer.OfferAwaited = false
+}
+
+// advance offers the consumer's next message to its first subscription that may take it. If there is nothing to offer,
+// it lets messages start instances.
+func (mb *Mailboxes) advance(b *mailbox, consumer *record.Consumer) {
+	if consumer.Cursor > b.Last {
+		panic(fmt.Sprintf("shard: the cursor of %q is at %d, but mailbox %q/%q ends at %d", consumer.ProcessId, consumer.Cursor, b.name, b.correlationKey, b.Last))
+	}
+	if consumer.HeldFrom != 0 && consumer.First == nil {
+		mb.releasePublications(b, consumer)
+	}
+	if consumer.OfferedTo != nil {
+		mb.offerAgainAfterLoss(b, consumer)
+		return
+	}
+	consumer.Searching = false
+	if consumer.First != nil {
+		if m := mb.nextMatch(b, consumer); m.buffered != nil {
+			mb.offer(b, consumer, m)
+			return
+		}
+	}
+	if consumer.HeldFrom != 0 && consumer.Cursor < b.Last && !consumer.Searching {
+		mb.releasePublications(b, consumer) // Its waits have overtaken the messages that are left.
+	}
+	consumer.HeldFrom = 0 // The process has taken all that it may of the messages whose acknowledgements were delayed.
+	if consumer.Startable {
+		mb.startInstances(b, consumer)
+	}
+}
+
+// markTaken records a delivery, and moves the consumer's cursor if the message was the next after it.
+func (mb *Mailboxes) markTaken(consumer *record.Consumer, position, key, instance uint64) {
+	mb.recordDelivery(consumer, key, instance)
+	if position == consumer.Cursor+1 {
+		consumer.Cursor = position
+	}
+}
+
+// recordDelivery adds a delivery to a message's row without decoding the row.
+func (mb *Mailboxes) recordDelivery(consumer *record.Consumer, key, instance uint64) {
+	// Two encoded messages, one after the other, decode as one.
+	delivery, err := (&record.Message{Deliveries: []*api.Delivery{{ProcessId: consumer.ProcessId, InstanceKey: instance}}}).MarshalVT()
+	rows.Check(err)
+	row := rows.In(rows.TableMessage).Key(key)
+	stored := mb.Rows.Get(row)
+	if stored == nil && mb.LatestLoss() != 0 {
+		return // The answer is to a run that this shard has lost.
+	}
+	mb.Encoded = append(append(mb.Encoded[:0], stored...), delivery...)
+	mb.Rows.Put(row, mb.Encoded)
+}

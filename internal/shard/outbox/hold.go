@@ -1,0 +1,182 @@
+package outbox
+
+import (
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/shard/state"
+)
+
+// Holds keeps a reply back until the consequences of its request are in place. It owns rows.TableHold.
+//
+// The problem: a client sends its next request as soon as it has a reply, and that must find what the first has
+// brought about. But a step reaches other shards only by envelopes, which the next request could overtake.
+//
+// The invariant: a hold stands while anything that its own request has set off is unfinished. Nothing but a
+// reply ever waits for a hold, and holds form a tree of causes, so they cannot deadlock.
+//
+// The steps:
+//
+//  1. A request or an envelope names a hold, which a repeat names again. It goes with the cause of all that follows.
+//  2. The hold counts its parts: queued inputs, unfinished runs, pending signal waits and unconfirmed envelopes.
+//     They are all in its own slot, so a split never divides them.
+//  3. The receiver of an envelope replies as soon as it has stored it. If its own hold stands then, a Settle takes
+//     the envelope's place in the outbox, and the reply to that waits.
+//  4. The leader keeps a reply until the hold's name appears in Effects.Released and Shard.HoldStands is false.
+//
+// The hold of a message or a signal is named by its key, and also stands while that is being delivered.
+type Holds struct {
+	*state.State
+	// OnFanoutSettled is told when a hold ends that a fan-out waits for.
+	OnFanoutSettled func(fanout, hold uint64)
+
+	// loaded has the holds that the running command has used, and changed those that it has yet to write. So a hold
+	// that ends within its command costs no row.
+	loaded  map[uint64]*hold
+	changed []*hold
+}
+
+type hold struct {
+	record.Hold
+	name            uint64
+	stored, changed bool
+}
+
+// madeUp is set in the name of a hold that is not a message's or a signal's. No key has this bit.
+const madeUp = 1 << 63
+
+// IsOfDelivery reports whether a hold is a message's or a signal's.
+func IsOfDelivery(name uint64) bool { return name&madeUp == 0 }
+
+// HoldOfStart names the hold of a request by the key that it has been given.
+func HoldOfStart(key uint64) uint64 { return madeUp | key }
+
+// HoldFor names the hold of a request, by what it addresses and its id.
+func HoldFor(slot uint32, target uint64, id string) uint64 {
+	return holdNamed(slot, xxhash.Sum64(append(make(rows.Key, 0, 128).Number(target), id...)))
+}
+
+// HoldOfEnvelope names the hold that an envelope gets from its receiver. An envelope that replaces another gets its own, since
+// it may follow from that one's consequences. Only an offer that is made again shares the hold of the first.
+func HoldOfEnvelope(m *record.Envelope) uint64 {
+	name := AppendKey(make(rows.Key, 0, 128), m)
+	if m.Offer == nil {
+		name = name.Number(m.Serial)
+	}
+	return holdNamed(m.Slot, xxhash.Sum64(name))
+}
+
+func holdNamed(slot uint32, hash uint64) uint64 {
+	return madeUp | keys.New(slot, 0) | hash%keys.New(1, 0)
+}
+
+func SlotOfHold(name uint64) uint32 { return keys.Slot(name &^ madeUp) }
+
+func holdKey(name uint64) rows.Key { return rows.In(rows.TableHold).Number(name) }
+
+// Read returns a hold without loading it for a change. It may return nil.
+func (ht *Holds) Read(name uint64) *record.Hold {
+	if h := ht.loaded[name]; h != nil {
+		return &h.Hold
+	}
+	return rows.Load[record.Hold](ht.Rows, holdKey(name))
+}
+
+// Change returns a hold that is written at the end of the command, unless it has no parts by then.
+func (ht *Holds) Change(name uint64) *record.Hold {
+	h := ht.loaded[name]
+	if h == nil {
+		row := ht.Rows.Get(holdKey(name))
+		h = &hold{name: name, stored: row != nil}
+		rows.Decode(row, h)
+		if ht.loaded == nil {
+			ht.loaded = map[uint64]*hold{}
+		}
+		ht.loaded[name] = h
+	}
+	if !h.changed {
+		h.changed = true
+		ht.changed = append(ht.changed, h)
+	}
+	return &h.Hold
+}
+
+// Add gives each of some holds one more part.
+func (ht *Holds) Add(names []uint64) {
+	for _, name := range names {
+		ht.Change(name).Parts++
+	}
+}
+
+// Remove undoes add.
+func (ht *Holds) Remove(names []uint64) {
+	for _, name := range names {
+		h := ht.Change(name)
+		if h.Parts == 0 {
+			panic(fmt.Sprintf("shard: the hold %#x in slot %d loses a part that it does not have", name, SlotOfHold(name)))
+		}
+		h.Parts--
+	}
+}
+
+// Counts reports whether a hold has any part, apart from the envelopes that some confirmations have settled.
+func (ht *Holds) Counts(name uint64, unlogged ...*record.Confirmation) bool {
+	parts := int(ht.Read(name).GetParts())
+	if parts > len(unlogged) {
+		return true
+	}
+	for _, c := range unlogged {
+		if row := ht.Rows.Get(c.OutboxKey); row != nil && SerialOf(row) == c.Serial && IsSettled(c.Receipt) {
+			parts--
+		}
+	}
+	return parts > 0
+}
+
+// IsSettled reports whether nothing is left of an envelope with some receipt, which may be nil.
+func IsSettled(r *record.Receipt) bool {
+	return r.GetUnsettled() == 0 && r.GetOwed() == nil && r.GetRest() == 0 && r.GetStarted() == 0
+}
+
+// Save writes the holds that have changed, and announces those without parts. That can send envelopes.
+func (ht *Holds) Save() {
+	for next := 0; next < len(ht.changed); next++ {
+		h := ht.changed[next]
+		h.changed = false
+		switch {
+		case h.Parts > 0 && h.stored:
+			ht.Rows.Put(holdKey(h.name), ht.Encode(h))
+		case h.Parts > 0:
+			ht.Rows.Insert(holdKey(h.name), ht.Encode(h))
+		case h.stored:
+			ht.Rows.Delete(holdKey(h.name))
+		}
+		delete(ht.loaded, h.name)
+		if h.Parts == 0 {
+			ht.end(h)
+		}
+	}
+	clear(ht.changed)
+	ht.changed = ht.changed[:0]
+}
+
+func (ht *Holds) end(h *hold) {
+	ht.Effects.Released = append(ht.Effects.Released, h.name)
+	if h.Fanout != 0 {
+		ht.OnFanoutSettled(h.Fanout, h.name)
+	}
+}
+
+// JoinFanout has a fan-out wait for a hold that the running command has used, and reports false if there is none or it does already.
+func (ht *Holds) JoinFanout(name, fanout uint64) bool {
+	h := ht.loaded[name]
+	if h == nil || h.Fanout != 0 {
+		return false
+	}
+	h.Fanout = fanout
+	return true
+}

@@ -1,0 +1,139 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/flow"
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+// Effects are what the commands of one commit ask of the leader.
+type Effects struct {
+	// Envelopes were added to the outbox.
+	Envelopes []*record.Envelope
+	// Jobs joined or left their queues, in this order.
+	Jobs []JobChange
+	// Released has the holds that may have ended.
+	Released []uint64
+	// Outcomes has the results of the requests that have had their turn in a queue. Each replaces
+	// the provisional result with the same hold.
+	Outcomes []Result
+	// Booked has the bookings of the timers that were set.
+	Booked []Booking
+	Tally  Tally
+	// Usage says what each process's instances did.
+	Usage []flow.Usage
+	// Cost is what the whole entry took.
+	Cost Cost
+}
+
+// OutcomeOf returns the latest outcome for a provisional result, or else that result.
+func (e *Effects) OutcomeOf(result Result) Result {
+	for n := len(e.Outcomes) - 1; n >= 0 && result.Provisional; n-- {
+		if e.Outcomes[n].Hold == result.Hold {
+			return e.Outcomes[n]
+		}
+	}
+	return result
+}
+
+// A JobPlace is a job's place in the queue of its type.
+type JobPlace struct {
+	Since int64
+	Key   uint64
+}
+
+// Compare orders places as the queue does. Of the jobs of one millisecond, those with older keys come first.
+func (p JobPlace) Compare(q JobPlace) int {
+	return cmp.Or(cmp.Compare(p.Since, q.Since), cmp.Compare(keys.Age(p.Key), keys.Age(q.Key)))
+}
+
+// A JobChange says that a job can be activated from now on, or no longer.
+type JobChange struct {
+	Type   string
+	Place  JobPlace
+	Queued bool
+	// Batch is set if the shard's own work caused it, such as a timer or a signal's fan-out.
+	Batch *record.Work
+	// Withheld says that the job left its queue because its instance was suspended. Its lease goes on.
+	Withheld bool
+	// Lease, if set, says instead that the job's lease is to end in so many milliseconds.
+	Lease *int64
+}
+
+// A Booking stands for some timers of one definition that are due at about the same time.
+type Booking struct {
+	Definition uint64
+	Due        int64
+	// Work is what it takes to fire them.
+	Work int64
+}
+
+// LatenessBounds are the upper bounds of Tally.Timers, in milliseconds. The contract's is 5 s.
+var LatenessBounds = [...]int64{50, 100, 250, 500, 1000, 2500, 5000, 15_000, 60_000}
+
+// A Tally counts what some commits did. It is for metrics, and no part of the shard's state.
+type Tally struct {
+	Events process.Tally
+	// Timers counts the timers that fired, by how late they were. The last bucket is for those beyond all
+	// bounds.
+	Timers [len(LatenessBounds) + 1]uint64
+	// Lateness is their sum, in milliseconds.
+	Lateness  uint64
+	Envelopes uint64
+}
+
+func (t *Tally) Fired(lateness int64) {
+	bucket, _ := slices.BinarySearch(LatenessBounds[:], lateness)
+	t.Timers[bucket]++
+	t.Lateness += uint64(lateness)
+}
+
+// DueWork returns how many timers fired and how many signals were delivered.
+func (t *Tally) DueWork() int {
+	count := t.Events.SignalsReceived()
+	for _, fired := range t.Timers {
+		count += fired
+	}
+	return int(count)
+}
+
+// Add adds other to t.
+func (t *Tally) Add(other *Tally) {
+	for i, count := range other.Events {
+		t.Events[i] += count
+	}
+	for i, count := range other.Timers {
+		t.Timers[i] += count
+	}
+	t.Lateness += other.Lateness
+	t.Envelopes += other.Envelopes
+}
+
+// UsageOf returns the record of what a process has done in this commit.
+func (s *State) UsageOf(process uint64) *flow.Usage {
+	all := s.Effects.Usage
+	for i := len(all) - 1; i >= 0; i-- {
+		if all[i].Process == process {
+			return &all[i]
+		}
+	}
+	s.Effects.Usage = append(all, flow.Usage{Process: process})
+	return &s.Effects.Usage[len(all)]
+}
+
+// ChargeProcess puts the cost of the command that has just run down to the process whose instance it moved last.
+func (s *State) ChargeProcess(cost Cost, firedTimers bool) {
+	if s.MovedProcess == 0 {
+		return
+	}
+	usage := s.UsageOf(s.MovedProcess)
+	usage.Work += flow.Work(cost.Work)
+	if firedTimers {
+		usage.TimerWork += flow.Work(cost.Work)
+	}
+	s.MovedProcess = 0
+}

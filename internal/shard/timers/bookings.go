@@ -1,0 +1,86 @@
+package timers
+
+import (
+	"encoding/binary"
+
+	"github.com/millrace-io/millrace/internal/model/cycle"
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/shard/state"
+)
+
+// This is the part of Queues that says how much work is due when. It owns rows.TableBooking.
+//
+// The problem: the leader is to refuse starts whose timers would not fire in time, so it must know what is due at any
+// moment, days ahead and for all processes together. A counter for each second would be one more write for
+// every timer, and a split would leave it wrong.
+//
+// The invariant: one in 1<<bookingBits of the open timers, chosen by a hash, has a booking that stands for so many timers.
+// It is a row that comes and goes with the timer's own, and belongs to the same instance.
+//
+// No command reads the bookings. Only the leader does, before it logs a start; see shardhost/timer_admission.go.
+const (
+	bookingBits = 5
+	// firingWork is the fixed cost of a timer, with what the meter does not see of it, such as the followers' part.
+	firingWork = 850
+	// Loading an instance takes one more unit for each weightPerWork of its weight.
+	weightPerWork = 16
+	// A cycle is booked for its occurrences within cycleSpan milliseconds, but for no more than maxBookedOccurrences.
+	cycleSpan, maxBookedOccurrences = 6 * state.Second, 64
+)
+
+func isBooked(inst *process.Instance, w *process.Wait) bool {
+	return !w.Resumes() && state.IsSampled(keys.Block(inst.Key)+w.ID<<32, bookingBits)
+}
+
+func bookingKey(inst *process.Instance, w *process.Wait) rows.Key {
+	return rows.In(rows.TableBooking).Time(queuedFor(inst, w)).Key(inst.Key).Number(w.ID)
+}
+
+func (tq *Queues) book(inst *process.Instance, w *process.Wait) {
+	if !isBooked(inst, w) {
+		return
+	}
+	// The timers of a wide instance load only their own pages.
+	work := firingWork + inst.Weight()/weightPerWork/max(1, inst.Count(process.TimerWait))
+	b := state.Booking{Definition: inst.FirstDefinition(), Due: queuedFor(inst, w), Work: int64(work*tq.occurrences(w)) << bookingBits}
+	tq.Rows.Insert(bookingKey(inst, w), binary.BigEndian.AppendUint64(rows.NumberValue(b.Definition), uint64(b.Work)))
+	tq.Effects.Booked = append(tq.Effects.Booked, b)
+}
+
+func (tq *Queues) unbook(inst *process.Instance, w *process.Wait) {
+	if isBooked(inst, w) {
+		tq.Rows.Delete(bookingKey(inst, w))
+	}
+}
+
+// occurrences returns how many firings a timer is booked for.
+func (tq *Queues) occurrences(w *process.Wait) int {
+	if !w.Repeats() || !w.StaysOpen() {
+		return 1
+	}
+	c, _ := cycle.Parse(w.Name) // Cycle.String wrote this text, so it parses.
+	count := 1
+	for due := w.DueAt; count < maxBookedOccurrences; count++ {
+		rest, next, ok := c.Next(due)
+		tq.Meter.ChargeWork(c.SearchWork(due, next, ok))
+		if !ok || next-w.DueAt > cycleSpan {
+			break
+		}
+		c = rest
+		due = next
+	}
+	return count
+}
+
+// VisitBookings visits the bookings from one time until before another, in order. It is for use between commits.
+func (tq *Queues) VisitBookings(from, before int64, visit func(state.Booking)) {
+	if from >= before {
+		return
+	}
+	tq.Rows.Unmetered.Scan(rows.In(rows.TableBooking).Time(from), rows.In(rows.TableBooking).Time(before), func(key, value []byte) bool {
+		visit(state.Booking{Definition: rows.Number(value), Due: int64(rows.Number(key[1:])), Work: int64(rows.Number(value[8:]))})
+		return true
+	})
+}

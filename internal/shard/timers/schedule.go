@@ -1,0 +1,166 @@
+package timers
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/instances"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/shard/starts"
+	"github.com/millrace-io/millrace/internal/shard/state"
+)
+
+// Schedules fires timer start events. It owns rows.TableSchedule.
+//
+// The problem: each due time of a timer start event must start exactly one instance in the whole
+// cluster. So a process's timer start events belong to the one shard that owns the slot of its id, as
+// one row: its schedule. That shard starts the instance itself, in the same commit that moves the
+// schedule on.
+//
+// The earliest of a schedule's due times has a row in rows.TableTimer. In place of an instance that row
+// names block zero of the slot, which is never handed out, and in place of a wait it names the
+// definition.
+type Schedules struct {
+	*state.State
+	Models    *instances.Models
+	Instances *instances.Table
+	Starts    *starts.Table
+	Timers    *Queues
+}
+
+func (sc *Schedules) scheduleKey(processID string) rows.Key {
+	return rows.In(rows.TableSchedule).Slot(keys.SlotOf(sc.Salt, processID)).Text(processID)
+}
+
+// scheduleTimer returns the key of a schedule's timer, or nil if it has run out.
+func (sc *Schedules) scheduleTimer(schedule *record.Schedule) rows.Key {
+	if len(schedule.GetTimers()) == 0 {
+		return nil
+	}
+	return timersOf(schedule.Definition).Time(nextStart(schedule)).Key(keys.New(keys.SlotOf(sc.Salt, schedule.ProcessId), 0)).Number(schedule.Definition)
+}
+
+func nextStart(schedule *record.Schedule) int64 { return max(schedule.Timers[0].DueAt, schedule.SetAt) }
+
+func isScheduleTimer(key uint64) bool { return key == keys.New(keys.Slot(key), 0) }
+
+// Outdates reports whether a schedule from the catalog should replace the one that this shard has.
+// Nodes learn of deployments at different times, so a new leader may know less than the last.
+func (sc *Schedules) Outdates(order *record.Schedule) bool {
+	known := rows.Load[record.Schedule](sc.Rows, sc.scheduleKey(order.ProcessId))
+	return order.CatalogVersion > known.GetCatalogVersion() && order.Definition != known.GetDefinition()
+}
+
+// EndUnlistedSchedules returns an empty schedule for each of the shard's that a version of the catalog does not list.
+// That version is either too old to outdate the schedule, or the catalog has lost the schedule's deployment.
+func (sc *Schedules) EndUnlistedSchedules(listed []*record.Schedule, version uint64) (orders []*record.Schedule) {
+	isListed := map[string]bool{}
+	for _, schedule := range listed {
+		isListed[schedule.ProcessId] = true
+	}
+	table := rows.In(rows.TableSchedule)
+	sc.Rows.Scan(table, table.End(), func(_, value []byte) bool {
+		id := rows.Parse[record.Schedule](value).ProcessId
+		if !isListed[id] && sc.Slots.Contains(keys.SlotOf(sc.Salt, id)) {
+			orders = append(orders, &record.Schedule{ProcessId: id, CatalogVersion: version})
+		}
+		return true
+	})
+	return orders
+}
+
+// Reschedule replaces a process's schedule with that of its latest definition, unless the order is
+// out of date.
+func (sc *Schedules) Reschedule(order *record.Schedule) {
+	if !sc.Slots.Contains(keys.SlotOf(sc.Salt, order.ProcessId)) || !sc.Outdates(order) {
+		return
+	}
+	replaced := rows.Load[record.Schedule](sc.Rows, sc.scheduleKey(order.ProcessId))
+	if timer := sc.scheduleTimer(replaced); timer != nil {
+		sc.Rows.Delete(timer)
+	}
+	order.LastFired = replaced.GetLastFired()
+	if order.Model != nil {
+		sc.Models.Install(order.Model)
+		m := sc.Models.Process(order.Definition)
+		since := sc.firstTurnFrom(order)
+		for _, start := range m.TimerStarts {
+			if due, cycle, ok := sc.Runner.FirstStart(start, sc.deployedAt(order), since, sc.Meta.Now); ok {
+				order.Timers = append(order.Timers, &record.StartTimer{Element: uint32(start.Index), DueAt: due, Cycle: cycle})
+			}
+		}
+	}
+	order.Model = nil
+	sc.save(order, sc.Meta.Passed)
+}
+
+// firstTurnFrom returns the time from which a new schedule owes the due times of a calendar. The
+// shard may learn of a deployment long after it was acknowledged, and must not leave out the times in
+// between. But the version before may have gone on firing meanwhile, and those times must not fire
+// twice.
+func (sc *Schedules) firstTurnFrom(order *record.Schedule) int64 {
+	return max(sc.deployedAt(order), order.LastFired+1)
+}
+
+// deployedAt returns when the catalog logged the deployment, but no time that is still to come on this shard.
+func (sc *Schedules) deployedAt(order *record.Schedule) int64 {
+	return min(order.LatestSince, sc.Meta.Now)
+}
+
+// save writes a schedule and the timer row of its next start, which is no earlier than notBefore.
+func (sc *Schedules) save(schedule *record.Schedule, notBefore int64) {
+	slices.SortStableFunc(schedule.Timers, func(a, b *record.StartTimer) int { return cmp.Compare(a.DueAt, b.DueAt) })
+	schedule.SetAt = notBefore
+	if timer := sc.scheduleTimer(schedule); timer != nil {
+		sc.Rows.Insert(timer, []byte{})
+		sc.Timers.floors.lower(schedule.Definition, nextStart(schedule))
+	}
+	sc.Rows.Put(sc.scheduleKey(schedule.ProcessId), sc.Encode(schedule))
+}
+
+// fire starts an instance for a schedule's earliest due time, and moves the schedule on.
+func (sc *Schedules) fire(timer rows.Key, definition uint64) {
+	m := sc.Models.Process(definition)
+	schedule := rows.Load[record.Schedule](sc.Rows, sc.scheduleKey(m.ID))
+	due := schedule.Timers[0]
+	if due.DueAt > sc.Meta.Passed {
+		panic(fmt.Sprintf("shard: the timer start event of %q is due at %d, and would fire at %d", m.ID, due.DueAt, sc.Meta.Passed))
+	}
+	sc.Rows.Delete(timer)
+
+	i := sc.Instances.Blank(sc.Starts.AnySlot(), m)
+	sc.Starts.CreateWithoutRequest(i, sc.Runner.StartByTimer(i.Instance, definition, process.Cause{Time: sc.Meta.Now}, m.Elements[due.Element], due.DueAt))
+
+	schedule.LastFired = max(schedule.LastFired, due.DueAt)
+	var again bool
+	due.DueAt, due.Cycle, again = process.NextStart(due.Cycle, due.DueAt)
+	if !again {
+		schedule.Timers = schedule.Timers[1:]
+	}
+	sc.save(schedule, sc.Meta.Passed)
+}
+
+// postpone moves a schedule's timer row a second ahead, out of the way of the other timers. The start
+// stays due.
+func (sc *Schedules) postpone(timer rows.Key, definition uint64) {
+	sc.Rows.Delete(timer)
+	sc.save(rows.Load[record.Schedule](sc.Rows, sc.scheduleKey(sc.Models.Definition(definition).ProcessId)), sc.Meta.Passed+state.Second)
+}
+
+// NextTimerStarts returns when each of the shard's timer start events is next due.
+func (sc *Schedules) NextTimerStarts() (due []int64) {
+	table := rows.In(rows.TableSchedule)
+	sc.Rows.Unmetered.Scan(table, table.End(), func(_, value []byte) bool {
+		if schedule := rows.Parse[record.Schedule](value); sc.Slots.Contains(keys.SlotOf(sc.Salt, schedule.ProcessId)) {
+			for _, timer := range schedule.Timers {
+				due = append(due, timer.DueAt)
+			}
+		}
+		return true
+	})
+	return due
+}
