@@ -3,7 +3,7 @@
 This page lists what the customer's brief, the [contract](../../docs/guarantees.md) and the other documents promised at `5c48dae`, each at its full strength. An edge that the documents admit does not weaken a row.
 D38 and D39 were added in the fourth check. The ids are stable: add new rows at the end of their group, and do not renumber.
 
-The verdicts come from [`promise-check/`](../../promise-check/README.md), which was written without reading the engine. It runs every node as its own process, records what clients send and get back
+The verdicts come from [`promise-check/`](../../e2e/promisecheck/README.md), which was written without reading the engine. It runs every node as its own process, records what clients send and get back
 while nodes fail under load, and judges the record. The fourth column says how, and the names in brackets are its rules.
 
 There have been seven checks. This part of the page is about the seventh, and the [sixth](#the-sixth-check-at-0bc56e4), the [fifth](#the-fifth-check-up-to-e2fa674), the [fourth](#the-fourth-check-up-to-84fd7f0), the [third](#the-third-check-up-to-8fdeb62), the [second](#the-second-check-up-to-d17d18c) and the [first](#the-first-check-at-5c48dae) follow it.
@@ -675,7 +675,7 @@ Two more were found, and are gone from the last build.
 
 - **M15.** At `f3e1d67`, a message that went to the inbox beside an endless loop got 504 on every repeat, although that loop could reach no wait (runs 152 and 181). It is mended (runs 222 and 249).
 - **M16.** `f3e1d67` and `e762ae7` had the same cluster version, but computed different rows for the instances of M14. During a rolling upgrade, shards found that no quorum agreed, and stopped serving (runs 205 and 236).
-  Neither build did so alone, nor did the two without those instances (run 233). The upgrade from `f3e1d67` to the last build held (run 256). Only the cluster version keeps such builds apart, and [a developer must raise it](../../docs/upgrades.md#changing-the-rules).
+  Neither build did so alone, nor did the two without those instances (run 233). The upgrade from `f3e1d67` to the last build held (run 256). Only the cluster version keeps such builds apart, and [a developer must raise it](../../internal/README.md#changing-the-rules).
 
 The check also aimed at the fixes since the third.
 
