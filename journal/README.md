@@ -18,6 +18,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [edges](2027-01-01-edges.md) | Which limits of the guarantees cost only time, which are unavoidable, and which are open |
 | [core in simulation](2027-01-08-core-in-simulation.md) | What whole clusters showed of the new core, how far clocks are trusted, and which tests changed |
 | [manual](2027-01-08-manual.md) | Turning the documents into a manual, and where the rest went |
+| [shard packages](2027-01-08-shard-packages.md) | Splitting the shard so that imports point one way and each table has one owner |
 | [readable-code](2027-01-01-readable-code.md) | Making the code readable for a newcomer, counted before and after |
 
 ## Running processes
