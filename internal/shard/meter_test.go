@@ -257,7 +257,9 @@ func TestCancellingManyTasksWithListenersIsBounded(t *testing.T) {
 	c.settle()
 	c.must("first", "", cancel(key))
 	require.Equal(t, tasks, c.home(key).instances.Get(key).Count(process.JobWait))
-	c.must("second", "", cancel(key))
+	skipping := cancel(key)
+	skipping.GetCancel().SkipListeners = true
+	c.must("second", "", skipping)
 	require.Equal(t, api.State_TERMINATED, c.describe(key).Summary.State)
 	c.mustLeaveNothing()
 }

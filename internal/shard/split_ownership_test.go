@@ -4,7 +4,7 @@ import (
 	"go/ast"
 	"go/parser"
 	"go/token"
-	"path/filepath"
+
 	"regexp"
 	"testing"
 
@@ -12,11 +12,9 @@ import (
 )
 
 func TestEveryTableAndSweepSaysHowItSplits(t *testing.T) {
-	files, err := filepath.Glob("*.go")
-	require.NoError(t, err)
-	isKind := regexp.MustCompile(`^(table|sweep)[A-Z]`)
+	isKind := regexp.MustCompile(`^(Table|Sweep)[A-Z]`)
 	var declared, listed []string
-	for _, name := range files {
+	for _, name := range []string{"rows/tables.go", "state/sweep.go", "split_ownership.go"} {
 		file, err := parser.ParseFile(token.NewFileSet(), name, nil, parser.SkipObjectResolution)
 		require.NoError(t, err)
 		ast.Inspect(file, func(node ast.Node) bool {
@@ -24,14 +22,14 @@ func TestEveryTableAndSweepSaysHowItSplits(t *testing.T) {
 			case *ast.GenDecl:
 				declared = append(declared, constants(node, isKind)...)
 			case *ast.KeyValueExpr:
-				if key, ok := node.Key.(*ast.Ident); ok && name == "split_ownership.go" && isKind.MatchString(key.Name) {
-					listed = append(listed, key.Name)
+				if key, ok := node.Key.(*ast.SelectorExpr); ok && isKind.MatchString(key.Sel.Name) {
+					listed = append(listed, key.Sel.Name)
 				}
 			}
 			return true
 		})
 	}
-	require.ElementsMatch(t, declared, append(listed, "sweepRowBytes"), "say in split_ownership.go which slot each goes with when a shard splits")
+	require.ElementsMatch(t, declared, listed, "say in split_ownership.go which slot each goes with when a shard splits")
 }
 
 func constants(decl *ast.GenDecl, matching *regexp.Regexp) (names []string) {

@@ -123,7 +123,7 @@ func (f *fixture) startOnManyVersions(versions int) (oneModel int) {
 		f.cancel(f.start(10+n, "", ""))
 	}
 	f.shard.Config.Models = parsed.NewCache(1)
-f.shard.Reload()
+	f.shard.Reload()
 	return bpmn.ByteWork * len(xml)
 }
 
