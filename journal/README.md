@@ -18,6 +18,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [edges](2027-01-01-edges.md) | Which limits of the guarantees cost only time, which are unavoidable, and which are open |
 | [core in simulation](2027-01-08-core-in-simulation.md) | What whole clusters showed of the new core, how far clocks are trusted, and which tests changed |
 | [manual](2027-01-08-manual.md) | Turning the documents into a manual, and where the rest went |
+| [layout](2027-01-08-layout.md) | Splitting the engine, one verdict on a node's past, two checkers, and a second cut of the manual |
 | [readable-code](2027-01-01-readable-code.md) | Making the code readable for a newcomer, counted before and after |
 
 ## Running processes
