@@ -39,6 +39,14 @@ func Clone(b []byte) []byte {
 	return clone
 }
 
+// Grow returns b, or if that has no room for so many more bytes, a copy in a slice from Get that has.
+func Grow(b []byte, more int) []byte {
+	if len(b)+more <= cap(b) {
+		return b
+	}
+	return append(Get(len(b) + more)[:0], b...)
+}
+
 // Put recycles a slice, none of which may be used afterwards. A slice that is never put back is simply collected.
 func Put(b []byte) {
 	if class, recycled := classOf(cap(b)); recycled && cap(b) == 1<<class {

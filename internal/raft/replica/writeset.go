@@ -60,7 +60,7 @@ func (ws *writeSet) encode(frame []byte) []byte {
 	for _, field := range [...]uint64{ws.group, ws.after, ws.index, ws.term, ws.took} {
 		frame = binary.AppendUvarint(frame, field)
 	}
-	return append(frame, ws.contents...)
+	return append(buffers.Grow(frame, len(ws.contents)), ws.contents...)
 }
 
 // decode reports whether the payload is well formed.

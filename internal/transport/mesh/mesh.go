@@ -223,6 +223,8 @@ func (m *Mesh) finishFrame(frame []byte, p *peer, now time.Duration) []byte {
 		p.awaited = now
 		if cap(p.frame) <= maxBufferBytes && len(m.buffers) < maxBuffers {
 			m.buffers = append(m.buffers, p.frame)
+		} else {
+			buffers.Put(p.frame)
 		}
 	}
 	p.frame = nil
