@@ -293,7 +293,7 @@ func (p *randomClients) endAll() {
 	p.sleep(20 * time.Second)
 	p.everyInstance(func(key uint64) {
 		if p.waitsOnlyForCancelingListeners(key) && p.isTerminating(key) {
-			p.tell(key, &api.Request{Op: &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: key}}})
+			p.tell(key, &api.Request{Op: &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: key, SkipListeners: true}}})
 		}
 		p.must(p.instance(key).Summary.EndedAt != 0, "an instance has outlived its parent: %v", p.instance(key))
 	})
