@@ -152,7 +152,8 @@ type place struct {
 // find moves the place to a key. A place is not returned by value, because copying one that has just been
 // filled makes the processor wait for all its earlier writes to reach the cache.
 func (p *place) find(t *table, key []byte, hash uint32) {
-	p.table, p.hash = t, hash
+	p.table = t
+	p.hash = hash
 	p.at, p.cell = t.probe(key, hash)
 }
 
