@@ -127,13 +127,13 @@ func (j *jobLeaser) lease(req *wire.Lease) *wire.Reply {
 		j.want(jobType)
 	}
 	found := new(api.Jobs)
+	more := false
 	if _, abandoned := j.abandonedAt[req.Fetch]; !abandoned && req.Activate != nil && j.onOffer(req.Activate.Type) {
-		found.Jobs = j.activate(req.Activate, req.Fetch)
+		var tooLarge bool
+		found.Jobs, tooLarge = j.activate(req)
+		more = (len(found.Jobs) > 0 || tooLarge) && j.onOffer(req.Activate.Type)
 	}
-	return &wire.Reply{
-		Response: &api.Response{Result: &api.Response_Jobs{Jobs: found}},
-		More:     len(found.Jobs) > 0 && j.onOffer(req.Activate.Type),
-	}
+	return &wire.Reply{Response: &api.Response{Result: &api.Response_Jobs{Jobs: found}}, More: more}
 }
 
 // abandon ends the leases that some activations have got.
@@ -157,8 +157,10 @@ func (j *jobLeaser) onOffer(jobType string) bool {
 	return q != nil && !q.withheld
 }
 
-// activate leases the first free jobs of a queue, and drops the queue if none is left.
-func (j *jobLeaser) activate(ask *api.ActivateJobs, fetch uint64) (found []*api.Job) {
+// activate leases the first free jobs of a queue, and drops the queue if none is left. tooLarge says that it stopped
+// at a job which does not fit the fetch's share of an activation.
+func (j *jobLeaser) activate(req *wire.Lease) (found []*api.Job, tooLarge bool) {
+	ask := req.Activate
 	q := j.queues[ask.Type]
 	until := j.Runtime.Now() + time.Duration(ask.Timeout)*time.Millisecond
 	q.askedAt = j.Runtime.Now()
@@ -194,13 +196,19 @@ func (j *jobLeaser) activate(ask *api.ActivateJobs, fetch uint64) (found []*api.
 		if job == nil {
 			continue
 		}
-		// The factor keeps a job type that is named after its process from cancelling out.
-		j.sources.note(place.Key, 3*j.processOf(job.Definition.Key)^xxhash.Sum64String(ask.Type))
 		job.Worker = ask.Worker
 		job.Deadline = deadline
-		found = append(found, job)
 		size += job.SizeVT()
-		j.leases.put(lease{ask.Type, place, until, ask.Worker, ask.Holder, fetch})
+		tooLarge = req.Shares > 1 && size > maxJobBytes/int(req.Shares)
+		if tooLarge {
+			drained = false
+			q.from = place
+			break
+		}
+		// The factor keeps a job type that is named after its process from cancelling out.
+		j.sources.note(place.Key, 3*j.processOf(job.Definition.Key)^xxhash.Sum64String(ask.Type))
+		found = append(found, job)
+		j.leases.put(lease{ask.Type, place, until, ask.Worker, ask.Holder, req.Fetch})
 		j.nextExpiry = min(j.nextExpiry, until)
 	}
 	if drained {
@@ -209,7 +217,7 @@ func (j *jobLeaser) activate(ask *api.ActivateJobs, fetch uint64) (found []*api.
 	} else {
 		j.spend(ask.Type, q, len(found))
 	}
-	return found
+	return found, tooLarge
 }
 
 // showHolders adds to the waits for jobs who holds them.

@@ -4,8 +4,8 @@
 
 **Cause.** `match` in `cluster/dispatch` pairs a poll with one shard, and the poll is answered as soon as that gives any job.
 
-**Still open.** A hint could carry the number of jobs, so that a poll can be divided among several shards. That has not been tried.
+**Fix.** A poll is divided among up to 32 shards at once. [The journal](../2027-01-08-job-hints.md) has the design.
 
-**Test.** `TestAPollIsFilledFromSeveralShards` in `internal/testing/sim/known_delays_test.go` is expected to fail.
+**Test.** `TestAPollIsFilledFromSeveralShards` in `internal/testing/sim/job_hints_test.go`.
 
 **Cost.** None.

@@ -21,13 +21,13 @@ type abandonment struct {
 	inFlight bool
 }
 
-func (d *Dispatcher) abandon(slots keys.Range, fetch uint64) *abandonment {
-	at := slices.IndexFunc(d.abandoned, func(a *abandonment) bool { return a.slots == slots && !a.inFlight })
+func (d *Dispatcher) abandon(f fetch) *abandonment {
+	at := slices.IndexFunc(d.abandoned, func(a *abandonment) bool { return a.slots == f.slots && !a.inFlight })
 	if at < 0 {
 		at = len(d.abandoned)
-		d.abandoned = append(d.abandoned, &abandonment{slots: slots})
+		d.abandoned = append(d.abandoned, &abandonment{slots: f.slots})
 	}
-	d.abandoned[at].fetches = append(d.abandoned[at].fetches, fetch)
+	d.abandoned[at].fetches = append(d.abandoned[at].fetches, f.id)
 	d.keepTicking()
 	return d.abandoned[at]
 }

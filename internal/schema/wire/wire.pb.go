@@ -666,7 +666,10 @@ type Lease struct {
 	// Earlier activations whose jobs have reached no worker, and never will.
 	Abandoned []uint64 `protobuf:"fixed64,3,rep,packed,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// Job types for which workers wait, for a leader that has more types than it keeps track of.
-	Wanted        []string `protobuf:"bytes,4,rep,name=wanted,proto3" json:"wanted,omitempty"`
+	Wanted []string `protobuf:"bytes,4,rep,name=wanted,proto3" json:"wanted,omitempty"`
+	// The number of shards that one poll draws on at once, if there are several. Each gives no more than its share of
+	// the bytes of an activation, even if that is too little for one job.
+	Shares        uint32 `protobuf:"varint,5,opt,name=shares,proto3" json:"shares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -727,6 +730,13 @@ func (x *Lease) GetWanted() []string {
 		return x.Wanted
 	}
 	return nil
+}
+
+func (x *Lease) GetShares() uint32 {
+	if x != nil {
+		return x.Shares
+	}
+	return 0
 }
 
 // Probe is how a replica whose disk is not verified learns what it may have acknowledged. The answer is
@@ -1783,10 +1793,13 @@ func (x *Workers) GetLifetime() int64 {
 
 // Supply tells a node with idle workers that a shard has jobs for them.
 type Supply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	JobType       string                 `protobuf:"bytes,1,opt,name=job_type,json=jobType,proto3" json:"job_type,omitempty"`
-	Shard         uint64                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	Node          uint64                 `protobuf:"varint,3,opt,name=node,proto3" json:"node,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	JobType string                 `protobuf:"bytes,1,opt,name=job_type,json=jobType,proto3" json:"job_type,omitempty"`
+	Shard   uint64                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Node    uint64                 `protobuf:"varint,3,opt,name=node,proto3" json:"node,omitempty"`
+	// The node that got this hint first, or zero if it is not to be passed on, and how often it has been passed on.
+	First         uint64 `protobuf:"varint,4,opt,name=first,proto3" json:"first,omitempty"`
+	Passes        uint32 `protobuf:"varint,5,opt,name=passes,proto3" json:"passes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1838,6 +1851,20 @@ func (x *Supply) GetShard() uint64 {
 func (x *Supply) GetNode() uint64 {
 	if x != nil {
 		return x.Node
+	}
+	return 0
+}
+
+func (x *Supply) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Supply) GetPasses() uint32 {
+	if x != nil {
+		return x.Passes
 	}
 	return 0
 }
@@ -2052,12 +2079,13 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06Timing\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\rR\x05total\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\rR\x06commit\x12\x14\n" +
-	"\x05apply\x18\x03 \x01(\rR\x05apply\"\x8a\x01\n" +
+	"\x05apply\x18\x03 \x01(\rR\x05apply\"\xa2\x01\n" +
 	"\x05Lease\x125\n" +
 	"\bactivate\x18\x01 \x01(\v2\x19.millrace.v1.ActivateJobsR\bactivate\x12\x14\n" +
 	"\x05fetch\x18\x02 \x01(\x06R\x05fetch\x12\x1c\n" +
 	"\tabandoned\x18\x03 \x03(\x06R\tabandoned\x12\x16\n" +
-	"\x06wanted\x18\x04 \x03(\tR\x06wanted\"\x90\x06\n" +
+	"\x06wanted\x18\x04 \x03(\tR\x06wanted\x12\x16\n" +
+	"\x06shares\x18\x05 \x01(\rR\x06shares\"\x90\x06\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x16\n" +
@@ -2175,11 +2203,13 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\aWorkers\x12\x19\n" +
 	"\bjob_type\x18\x01 \x01(\tR\ajobType\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\x04R\x04node\x12\x1a\n" +
-	"\blifetime\x18\x03 \x01(\x03R\blifetime\"M\n" +
+	"\blifetime\x18\x03 \x01(\x03R\blifetime\"{\n" +
 	"\x06Supply\x12\x19\n" +
 	"\bjob_type\x18\x01 \x01(\tR\ajobType\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\x04R\x05shard\x12\x12\n" +
-	"\x04node\x18\x03 \x01(\x04R\x04node\"\x84\x02\n" +
+	"\x04node\x18\x03 \x01(\x04R\x04node\x12\x14\n" +
+	"\x05first\x18\x04 \x01(\x04R\x05first\x12\x16\n" +
+	"\x06passes\x18\x05 \x01(\rR\x06passes\"\x84\x02\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06survey\x18\x01 \x01(\x04R\x06survey\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\bR\x06answer\x12\x18\n" +

@@ -58,19 +58,3 @@ func TestInstancesThatShareAKeyAreServedInParallel(t *testing.T) {
 	})
 	knownissue.Expect(t, "shared-key-serial", func(t testing.TB) { require.LessOrEqual(t, together, 3*apart) })
 }
-
-func TestAPollIsFilledFromSeveralShards(t *testing.T) {
-	t.Parallel()
-	const jobs, perPoll = 64, 32
-	polls := 0
-	p := reliablePlan(1, 3)
-	p.cores = 8
-	runScript(t, p, func(w *world) {
-		w.startLongJobs(jobs)
-		for got := 0; got < jobs; polls++ {
-			w.must(polls < 2*jobs, "the worker got only %d jobs", got)
-			got += len(w.activate("long", perPoll))
-		}
-	})
-	knownissue.Expect(t, "poll-reads-one-shard", func(t testing.TB) { require.LessOrEqual(t, polls, 4*jobs/perPoll) })
-}

@@ -1,0 +1,240 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+)
+
+const (
+	// fetchTimeout bounds how long a shard without a leader keeps a worker from other shards. It doubles up to
+	// maxFetchTimeout for a shard whose answers come too late, as they do over slow links.
+	fetchTimeout, maxFetchTimeout = time.Second, 4 * time.Second
+	// maxFetches bounds the fetches under way from one shard for one type.
+	maxFetches = 32
+	// maxShares bounds the shards that one poll draws on at once.
+	maxShares = 32
+	// gatherFor is how long the jobs of some of those wait for the answers of the others.
+	gatherFor = 100 * time.Millisecond
+	// A shard that has more jobs than it was asked for is expected to have depthGrowth times as many.
+	depthGrowth = 4
+)
+
+// A source is a shard that is thought to have jobs.
+type source struct {
+	shard uint64
+	// fetches are in flight, and up to width may be. The width doubles while the jobs keep coming.
+	fetches, width int
+	// depth is how many jobs it is expected to give a fetch.
+	depth int
+	// hints counts the times that the shard was said to have jobs. An empty fetch drops the source only if no
+	// hint has come meanwhile.
+	hints int
+	// route is nil unless its hint is yet to be passed on.
+	route *route
+	// large says that its next job did not fit a share of a poll.
+	large bool
+}
+
+// A draw is one attempt to fill a poll, with a fetch from each of some shards.
+type draw struct {
+	t *typeState
+	// p is nil once the poll has been answered, or waits again.
+	p *poll
+	// pending counts the fetches without an answer, and served has those that brought jobs.
+	pending int
+	served  []fetch
+	jobs    []*api.Job
+	overdue bool
+}
+
+// A fetch is named by its id, to the shards that have some slots.
+type fetch struct {
+	slots keys.Range
+	id    uint64
+}
+
+// addSource takes a hint that a shard has jobs, with its route if it is to be passed on.
+func (d *Dispatcher) addSource(t *typeState, shard uint64, r *route) {
+	at := slices.IndexFunc(t.sources, func(s *source) bool { return s.shard == shard })
+	if at < 0 {
+		at = len(t.sources)
+		t.sources = append(t.sources, &source{shard: shard, width: 1, depth: 1})
+	}
+	s := t.sources[at]
+	s.hints++
+	if r != nil {
+		if s.route == nil {
+			t.unpassed = append(t.unpassed, s)
+		}
+		s.route = r
+	}
+	d.match(t)
+}
+
+func (t *typeState) dropSource(s *source) {
+	isIt := func(other *source) bool { return other == s }
+	t.sources = slices.DeleteFunc(t.sources, isIt)
+	t.unpassed = slices.DeleteFunc(t.unpassed, isIt)
+}
+
+// match pairs waiting polls with sources. It announces demand if polls are left over, and passes hints on if none are.
+func (d *Dispatcher) match(t *typeState) {
+	for len(t.polls) > 0 {
+		p := t.polls[0]
+		if p.ctx.Err() != nil {
+			t.polls = t.polls[1:]
+			d.answer(p, new(api.Jobs))
+			continue
+		}
+		chosen := d.choose(t, int(p.ask.MaxJobs))
+		if len(chosen) == 0 {
+			d.announceDemand(t)
+			return
+		}
+		t.polls = t.polls[1:]
+		d.draw(t, p, chosen)
+	}
+	d.passHints(t)
+}
+
+// choose returns the sources for the first poll, and moves them to the end of the line. It takes as many as are expected
+// to fill the poll, but leaves the other polls theirs.
+func (d *Dispatcher) choose(t *typeState, wanted int) (chosen []*source) {
+	free := 0
+	for i := 0; i < len(t.sources) && free < maxShares*len(t.polls); i++ {
+		if s := t.sources[i]; s.fetches < s.width {
+			free++
+		}
+	}
+	most := (free + len(t.polls) - 1) / len(t.polls)
+	for i := 0; i < len(t.sources) && len(chosen) < most; {
+		s := t.sources[i]
+		alone := s.large || d.slow[s.shard]
+		if s.fetches >= s.width {
+			i++
+			continue
+		}
+		if alone && len(chosen) > 0 {
+			break
+		}
+		chosen = append(chosen, s)
+		t.sources = slices.Delete(t.sources, i, i+1)
+		wanted -= s.depth
+		if alone || wanted <= 0 {
+			break
+		}
+	}
+	t.sources = append(t.sources, chosen...)
+	return chosen
+}
+
+// draw divides a poll among some sources. Each is asked for its depth and an equal part of what is left.
+func (d *Dispatcher) draw(t *typeState, p *poll, chosen []*source) {
+	w := &draw{t: t, p: p, pending: len(chosen)}
+	d.workers.noteFetch(p.ask, d.Runtime.Now())
+	if len(chosen) == 1 {
+		d.fetch(w, chosen[0], &wire.Lease{Activate: p.ask})
+		return
+	}
+	left := int(p.ask.MaxJobs)
+	spare := left
+	for _, s := range chosen {
+		spare -= s.depth
+	}
+	part := proto.CloneOf(p.ask)
+	for i, s := range chosen {
+		extra := max(0, spare) / (len(chosen) - i)
+		part.MaxJobs = int32(min(s.depth+extra, left))
+		spare -= extra
+		left -= int(part.MaxJobs)
+		d.fetch(w, s, &wire.Lease{Activate: part, Shares: uint32(len(chosen))})
+	}
+	d.Loop.After(gatherFor, func() {
+		w.overdue = true
+		d.conclude(w)
+	})
+}
+
+// fetch asks a shard for jobs. The lease is encoded before it returns.
+func (d *Dispatcher) fetch(w *draw, s *source, lease *wire.Lease) {
+	s.fetches++
+	hints := s.hints
+	d.fetches++
+	f := fetch{d.slotsOf(s.shard), d.FirstFetch + d.fetches}
+	lease.Fetch = f.id
+	sentAt := d.Runtime.Now()
+	d.call(s.shard, lease, max(fetchTimeout, d.timeouts[s.shard]), func(reply *wire.Reply, inDoubt bool) {
+		s.fetches--
+		w.pending--
+		d.adapt(s.shard, d.Runtime.Now()-sentAt, inDoubt)
+		jobs := reply.GetResponse().GetJobs().GetJobs()
+		switch {
+		case inDoubt || len(jobs) > 0 && w.p == nil:
+			given := d.abandon(f)
+			if w.p != nil {
+				w.p.doubts = append(w.p.doubts, given)
+			}
+			if len(d.abandoned) == 1 {
+				d.sendAbandoned()
+			}
+		case len(jobs) > 0:
+			w.served = append(w.served, f)
+			w.jobs = append(w.jobs, jobs...)
+		}
+		s.large = reply.GetMore() && len(jobs) == 0
+		s.depth = max(1, depthGrowth*len(jobs))
+		if reply.GetMore() {
+			s.width = min(2*s.width, maxFetches)
+		} else {
+			s.width = 1
+			s.depth = 1
+			if s.hints == hints {
+				w.t.dropSource(s)
+			}
+		}
+		d.conclude(w)
+		d.match(w.t)
+	})
+}
+
+// conclude answers a poll if it has waited long enough for its fetches. If they bring no jobs, the poll goes back to the head of the queue.
+func (d *Dispatcher) conclude(w *draw) {
+	p := w.p
+	if p == nil || w.pending > 0 && (!w.overdue || len(w.jobs) == 0) {
+		return
+	}
+	switch {
+	case len(w.jobs) == 0:
+		w.t.polls = slices.Insert(w.t.polls, 0, p)
+		d.expire(w.t)
+	case p.ctx.Err() != nil:
+		for _, f := range w.served {
+			d.abandon(f)
+		}
+		d.answer(p, new(api.Jobs))
+	default:
+		d.answer(p, &api.Jobs{Jobs: w.jobs})
+	}
+	w.p = nil
+	w.jobs = nil
+}
+
+// adapt is given how long a fetch took, and whether it may have been served without its answer arriving.
+func (d *Dispatcher) adapt(shard uint64, took time.Duration, unanswered bool) {
+	if unanswered {
+		d.timeouts[shard] = min(2*max(fetchTimeout, d.timeouts[shard]), maxFetchTimeout)
+	} else if took < fetchTimeout/2 {
+		delete(d.timeouts, shard)
+	}
+	if took >= gatherFor {
+		d.slow[shard] = true
+	} else {
+		delete(d.slow, shard)
+	}
+}
