@@ -129,11 +129,20 @@ func encodeRequest(req *api.Request, inDoubt bool) ([]byte, error) {
 // call retries req until it has a final answer. wait is how long a healthy node may take on
 // purpose, as in a long poll.
 func (c *Client) call(ctx context.Context, req *api.Request, wait time.Duration) (*api.Response, error) {
-	return c.callObserved(ctx, req, wait, nil)
+	return c.callAs(ctx, req, wait, nil)
 }
 
-// callObserved is call, and tells attemptFailed of each failure that is worth another attempt.
-func (c *Client) callObserved(ctx context.Context, req *api.Request, wait time.Duration, attemptFailed func(error)) (*api.Response, error) {
+// A caller makes one call after another, and has a say in how each is made.
+type caller struct {
+	// attemptFailed is told of each failure that is worth another attempt.
+	attemptFailed func(error)
+	// node has answered the last call. The next goes there first if stays is set.
+	node  int
+	stays bool
+}
+
+// callAs is call for a caller, which may be nil.
+func (c *Client) callAs(ctx context.Context, req *api.Request, wait time.Duration, as *caller) (*api.Response, error) {
 	inDoubt := c.doubts.contains(ctx, req.RequestId)
 	body, err := encodeRequest(req, inDoubt)
 	if err != nil {
@@ -144,10 +153,16 @@ func (c *Client) callObserved(ctx context.Context, req *api.Request, wait time.D
 	}
 	resp := neverSent
 	at := int(c.turn.Add(1) % uint64(len(c.nodes)))
+	if as != nil && as.stays {
+		at = as.node - 1
+	}
 	for backOff := firstBackOff; c.interrupted(ctx) == nil; backOff = min(2*backOff, lastBackOff) {
 		at = c.pick(at)
 		resp = c.nodes[at].attempt(ctx, body, c.attemptTimeout+wait)
 		if resp.Code == api.Code_OK {
+			if as != nil {
+				as.node = at
+			}
 			return resp, nil
 		}
 		if resp.Code == api.Code_UNKNOWN && !inDoubt && req.RequestId != "" {
@@ -158,8 +173,8 @@ func (c *Client) callObserved(ctx context.Context, req *api.Request, wait time.D
 		if !Code(resp.Code).transient() {
 			return nil, newError(req, resp, inDoubt, nil)
 		}
-		if attemptFailed != nil && c.interrupted(ctx) == nil {
-			attemptFailed(newError(req, resp, inDoubt, nil))
+		if as != nil && c.interrupted(ctx) == nil {
+			as.attemptFailed(newError(req, resp, inDoubt, nil))
 		}
 		if c.once {
 			break

@@ -55,13 +55,13 @@ func (c *Client) ActivateJobs(ctx context.Context, r ActivateJobsRequest) ([]Job
 	return c.activateJobs(ctx, r, nil)
 }
 
-func (c *Client) activateJobs(ctx context.Context, r ActivateJobsRequest, attemptFailed func(error)) ([]Job, error) {
+func (c *Client) activateJobs(ctx context.Context, r ActivateJobsRequest, as *caller) ([]Job, error) {
 	wait := cmp.Or(r.RequestTimeout, 10*time.Second)
 	op := &api.ActivateJobs{
 		Type: r.Type, Worker: r.Worker, Timeout: r.Timeout.Milliseconds(), MaxJobs: int32(r.MaxJobs),
 		RequestTimeout: cmp.Or(wait.Milliseconds(), -1), FetchVariables: r.FetchVariables,
 	}
-	resp, err := c.callObserved(ctx, &api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: op}}, max(wait, 0), attemptFailed)
+	resp, err := c.callAs(ctx, &api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: op}}, max(wait, 0), as)
 	return convert(resp.GetJobs().GetJobs(), jobOf), err
 }
 

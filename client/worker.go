@@ -114,8 +114,12 @@ func (w *worker) poll(ctx context.Context) error {
 	defer context.AfterFunc(w.client.open, cancel)()
 	defer jobs.Wait()
 
+	poller := &caller{attemptFailed: w.pollFailed}
 	for room := w.reserve(ctx); room > 0; room = w.reserve(ctx) {
-		batch, err := w.activate(ctx, room)
+		batch, err := w.activate(ctx, room, poller)
+		// The shards tell a node of jobs for some time after a poll, so the next poll gets them soonest there.
+		// A node that gives none may be cut off from them.
+		poller.stays = len(batch) > 0
 		w.release(room - len(batch))
 		for _, job := range batch {
 			jobs.Go(func() {
@@ -136,7 +140,7 @@ func (w *worker) poll(ctx context.Context) error {
 
 // activate lets a poll run for its whole wait after ctx ends, because a node
 // cannot be told to drop it.
-func (w *worker) activate(ctx context.Context, room int) ([]Job, error) {
+func (w *worker) activate(ctx context.Context, room int, poller *caller) ([]Job, error) {
 	poll, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	defer context.AfterFunc(ctx, func() {
@@ -147,7 +151,7 @@ func (w *worker) activate(ctx context.Context, room int) ([]Job, error) {
 		Type: w.jobType, Worker: w.Name, Timeout: w.Lease, MaxJobs: room,
 		RequestTimeout: w.PollWait, FetchVariables: w.FetchVariables,
 	}
-	return w.client.activateJobs(poll, request, w.pollFailed)
+	return w.client.activateJobs(poll, request, poller)
 }
 
 func (w *worker) pollFailed(err error) {

@@ -106,6 +106,22 @@ func TestWorkerFillsItsConcurrencyAndNoMore(t *testing.T) {
 	})
 }
 
+func TestAWorkerKeepsPollingANodeWhileThatHasJobs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queues := []*jobQueue{{total: 20}, {total: 20}, {total: 20}}
+		var jobs []int64
+		c := newCluster(t, []api.Backend{queues[0], queues[1], queues[2]})
+		require.NoError(t, c.Work(within(t, time.Minute), "book", func(_ context.Context, job client.Job) (any, error) {
+			jobs = append(jobs, job.Key)
+			return nil, nil
+		}, client.WorkOptions{Concurrency: 1}))
+		require.Len(t, jobs, 60, "it has not moved on from a node without jobs")
+		for i, key := range jobs {
+			require.EqualValues(t, 1+i%20, key)
+		}
+	})
+}
+
 func TestWorkerFinishesJobsThatArriveAfterItIsStopped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := &jobQueue{total: 1, delay: time.Second}
