@@ -1,150 +1,134 @@
 package shard
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/binary"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
-	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/outbox"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 // The bounds of a page.
 const (
-	eventsPerPage     = 1000
-	maxEventsPerPage  = 10000
-	eventBytesPerPage = 2 << 20
-	keysPerPage       = 2000
+	eventsPerPage    = 1000
+	maxEventsPerPage = 10000
+	keysPerPage      = 2000
 )
 
 // Read answers a request for what the shard holds now. It changes no row. The
 // shard's own time stands still while nothing is logged, so the caller gives it.
 func (s *Shard) Read(req *api.Request, now int64) *api.Response {
-	defer s.instances.cache.release()
+	defer s.instances.Release()
 	var res api.Response
 	switch op := req.Op.(type) {
 	case *api.Request_GetInstance:
-		if i := s.instances.get(op.GetInstance.InstanceKey); i != nil {
-			return s.instances.describe(i, op.GetInstance)
+		if i := s.instances.Get(op.GetInstance.InstanceKey); i != nil {
+			return s.instances.Describe(i, op.GetInstance)
 		}
 	case *api.Request_GetJournal:
-		if i := s.instances.get(op.GetJournal.InstanceKey); i != nil {
-			limit := min(int(op.GetJournal.Limit), maxEventsPerPage)
-			if limit == 0 {
-				limit = eventsPerPage
-			}
-			events := s.instances.events(i, max(1, op.GetJournal.From), limit)
+		if i := s.instances.Get(op.GetJournal.InstanceKey); i != nil {
+			limit := min(cmp.Or(int(op.GetJournal.Limit), eventsPerPage), maxEventsPerPage)
+			events := s.instances.Events(i, max(1, op.GetJournal.From), limit)
 			res.Result = &api.Response_Journal{Journal: &api.Journal{Events: events, JournalVersion: i.Version}}
 		}
 	case *api.Request_GetUserTask:
-		if task := s.instances.userTask(op.GetUserTask.UserTaskKey); task != nil {
+		if task := s.instances.UserTask(op.GetUserTask.UserTaskKey); task != nil {
 			res.Result = &api.Response_UserTask{UserTask: task}
 		}
 	case *api.Request_GetMessage:
-		if msg := s.mailboxes.message(op.GetMessage.MessageKey); msg != nil {
-			res.Result = &api.Response_Message{Message: s.mailboxes.status(op.GetMessage.MessageKey, msg, now)}
-		} else if status := rows.Load[api.MessageStatus](s.rows, keptStatusKey(op.GetMessage.MessageKey)); status != nil {
+		if status := s.mailboxes.Describe(op.GetMessage.MessageKey, now); status != nil {
 			res.Result = &api.Response_Message{Message: status}
 		}
 	case *api.Request_GetSignal:
-		if b := s.directory.broadcastRow(op.GetSignal.SignalKey); b != nil {
+		if b := s.directory.BroadcastRow(op.GetSignal.SignalKey); b != nil {
 			res.Result = &api.Response_Signal{Signal: &api.SignalStatus{
 				Key: op.GetSignal.SignalKey, Name: b.Name, BroadcastAt: b.At, Complete: len(b.Delivering) == 0 && len(b.Unstarted) == 0,
 				Delivered: b.Delivered, Shards: b.Shards, ShardsDone: b.Shards - uint32(len(b.Delivering)),
 			}}
 		}
 	case *api.Request_GetBatches:
-		res.Result = &api.Response_Batches{Batches: s.batches.read(op.GetBatches.BatchKey)}
+		res.Result = &api.Response_Batches{Batches: s.batches.Read(op.GetBatches.BatchKey)}
 	case *api.Request_ListInstances:
 		limit := min(cmp.Or(int(op.ListInstances.Limit), keysPerPage), keysPerPage)
-		res.Result = &api.Response_Keys{Keys: &api.Keys{Keys: s.starts.list(op.ListInstances.After, limit)}}
+		res.Result = &api.Response_Keys{Keys: &api.Keys{Keys: s.starts.List(op.ListInstances.After, limit)}}
 	}
 	if res.Result == nil {
 		key, noun := req.Target()
-		return api.Failure(api.Code_NOT_FOUND, "%s", notFound(noun, key).Detail)
+		return api.Failure(api.Code_NOT_FOUND, "%s", state.NotFound(noun, key).Detail)
 	}
 	return &res
 }
 
-// IsSmallRead reports whether a read of one object is sure to be cheap. It looks at two rows at most.
-func (s *Shard) IsSmallRead(req *api.Request) bool {
-	if req.GetGetMessage() != nil || req.GetGetSignal() != nil {
-		return true
-	}
-	key, _ := req.Target()
-	row := s.rows.Get(rows.In(tableInstance).Key(keys.Head(key)))
-	if row == nil {
-		// A user task may belong to any instance, by an alias. Any other read will find nothing.
-		return req.GetGetUserTask() == nil
-	}
-	var h head
-	for _, field := range h.fields() {
-		value, n := binary.Uvarint(row)
-		*field = value
-		row = row[max(0, n):]
-	}
-	// A journal gets its first snapshot at minSnapshotSpan bytes.
-	return h.snapshot == 0 && (s.models.head(h.definition).ParseWork < SliceParseWork || s.CachedModel(h.definition) != nil)
-}
+// LoadedBytes counts the bytes that have been read from the store. Only the difference between two
+// readings means anything, and only if no entry was applied between them.
+func (s *Shard) LoadedBytes() int { return s.Meter.Reading().Loaded }
 
-// describe answers a GetInstance request.
-func (it *instanceTable) describe(i *instance, req *api.GetInstance) *api.Response {
-	inst := i.Instance
-	if req.Version != 0 && req.Version != i.Version {
-		var refusal *api.Response
-		inst, refusal = it.past(i, req.Version)
-		if refusal != nil {
-			return refusal
+// DiskNearlyFull returns what the last DiskState in the log said.
+func (s *Shard) DiskNearlyFull() bool { return s.Meta.DiskNearlyFull }
+
+// DiskLow returns what the last DiskState in the log said.
+func (s *Shard) DiskLow() bool { return s.Meta.DiskLow }
+
+// Time returns the latest timestamp that the shard has applied, in Unix milliseconds. It never goes back.
+func (s *Shard) Time() int64 { return s.Meta.Now }
+
+// FirstAnswer returns what a repeat of a start would be told, or NOT_FOUND if no start with its request
+// id is stored. It writes nothing, and is for use between commits. The command must name its process by id.
+//
+// UNKNOWN says that the command would create no instance, and has to be logged to get its answer. For a message
+// with a correlation key, that and NOT_FOUND are the only answers.
+func (s *Shard) FirstAnswer(cmd *record.Command) Result {
+	defer s.instances.Release()
+	if publish := cmd.Request.GetPublish(); publish != nil {
+		if s.mailboxes.WouldStart(cmd, publish) {
+			return Result{Code: api.Code_NOT_FOUND}
 		}
+		return state.Refuse(api.Code_UNKNOWN, "this message starts no instance")
 	}
-	described := inst.Describe(req.Await.GetFetchVariables()...)
-	described.Variables = bytes.Clone(described.Variables)
-	described.Summary.Definition = it.models.definition(inst.DefinitionKey)
-	return &api.Response{Result: &api.Response_Instance{Instance: described}}
+	result := s.starts.FirstAnswer(cmd)
+	if result.Hold != 0 && s.HoldStands(result.Hold) {
+		return state.Refuse(api.Code_UNKNOWN, "this start is stored, but the waits that it leads to are not open yet: repeat it with the same request id")
+	}
+	return result
 }
 
-// Active reports whether an instance is kept and has not ended.
-func (s *Shard) Active(key uint64) bool {
-	defer s.instances.cache.release()
-	i := s.instances.get(key)
-	return i != nil && i.State == api.State_ACTIVE
+// Passed returns the latest time that has surely come, by the entries applied so far.
+func (s *Shard) Passed() int64 { return s.Meta.Passed }
+
+// Now returns the latest time that may have come.
+func (s *Shard) Now() int64 { return s.Meta.Now }
+
+// Settings returns the settings last logged.
+func (s *Shard) Settings() *record.Settings { return s.Meta.Settings }
+
+// Outbox visits the unconfirmed envelopes for some slots, beginning after the outbox key given, if any.
+func (s *Shard) Outbox(slots keys.Range, afterKey []byte, visit func(*record.Envelope) bool) {
+	s.outbox.Visit(slots, afterKey, func(m *record.Envelope) bool { return visit(s.withVariables(m)) })
 }
 
-// Definition returns a definition that the shard has logged.
-func (s *Shard) Definition(key uint64) *api.Definition { return s.models.definition(key) }
+// Unconfirmed returns the envelope with an outbox key and a serial, or nil if it has been confirmed or replaced.
+func (s *Shard) Unconfirmed(key []byte, serial uint64) *record.Envelope {
+	return s.withVariables(s.outbox.Unconfirmed(key, serial))
+}
 
-// events returns a page of an instance's journal, from a version on.
-func (it *instanceTable) events(i *instance, from uint64, limit int) []*api.Event {
-	var page []*api.Event
-	size := 0
-	parsedBefore := it.models.parseWork
-	// Each migration brings another model, which may have to be parsed.
-	hasRoom := func() bool {
-		return len(page) == 0 || len(page) < limit && size < eventBytesPerPage && it.models.parseWork-parsedBefore < SliceParseWork
-	}
-	add := func(first uint64, steps []byte) bool {
-		events, err := i.Events(steps, first)
-		rows.Check(err)
-		for _, e := range events {
-			if e.Version >= from && len(page) < limit && size < eventBytesPerPage {
-				page = append(page, e)
-				size += e.SizeVT()
-			}
+// withVariables completes an envelope from the outbox, or nil. Its message or signal is swept only once the envelope has had its effect.
+func (s *Shard) withVariables(m *record.Envelope) *record.Envelope {
+	if m.GetOffer() != nil {
+		m.Variables = s.mailboxes.Message(m.Offer.Message).GetVariables()
+		for _, next := range m.Offer.Following {
+			m.FollowingVariables = append(m.FollowingVariables, s.mailboxes.Message(next.Message).GetVariables())
 		}
-		return hasRoom()
+	} else if m.GetSignal() != nil {
+		m.Variables = s.directory.BroadcastRow(m.Signal.Key).GetVariables()
 	}
-	if from <= i.head.chunked {
-		it.chunks(i.Key, from, add)
-	}
-	if hasRoom() {
-		add(i.head.chunked+1, bytes.Clone(i.tail()))
-	}
-	return page
+	return m
 }
 
-// kept reports whether an instance that has a start row is still stored. The row
-// can outlast it, but only once some journal has been deleted.
-func (it *instanceTable) kept(key uint64) bool {
-	return !it.meta.IdsOutliveJournals || it.rows.Get(rows.In(tableInstance).Key(key)) != nil
+// HoldStands reports whether a reply still has to wait for a Result.Hold. It is for use between commits.
+// unlogged has confirmations of the hold's envelopes that are on their way into the log. They count already,
+// since their receipts stay true, and that saves the reply a commit.
+func (s *Shard) HoldStands(name uint64, unlogged ...*record.Confirmation) bool {
+	return s.holds.Counts(name, unlogged...) || outbox.IsOfDelivery(name) && (s.mailboxes.Delays(name, unlogged) || s.directory.Delays(name, unlogged))
 }
