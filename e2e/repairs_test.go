@@ -29,7 +29,7 @@ func useRepairRoutes(d endpoint) {
 	mappings := []object{{"sourceElementId": "weigh", "targetElementId": "measure"}, {"sourceElementId": "refused", "targetElementId": "refused"}}
 	question := object{"sourceProcessDefinitionKey": first, "targetProcessDefinitionKey": second, "mappingInstructions": mappings[:1]}
 	proposal := d.must(post(question, "/api/v1/migrations/proposal"))
-	require.Contains(d.t, proposal.body, `{"sourceElementId":"refused","targetElementId":"refused"}`)
+	require.Contains(d.t, proposal.body, `{"sourceElementId":"refused","targetElementId":"refused",`)
 	d.must(post(object{"targetProcessDefinitionKey": second, "mappingInstructions": mappings}, "/v2/process-instances/%d/migration", key))
 	d.must(post(object{
 		"terminateInstructions": []object{{"elementId": "measure"}}, "activateInstructions": []object{{"elementId": "inspect"}},
