@@ -130,7 +130,8 @@ func (w *response) appendHead(out []byte, final bool) []byte {
 	req := &w.conn.request
 	w.committed = true
 	w.last = !req.body.skip() || req.Close || w.conn.stopping.Load()
-	out = strconv.AppendInt(append(out, "HTTP/1.1 "...), int64(w.status), 10)
+	out = append(append(out, "HTTP/1."...), '0'+byte(min(req.ProtoMinor, 1)), ' ')
+	out = strconv.AppendInt(out, int64(w.status), 10)
 	out = append(append(append(out, ' '), http.StatusText(w.status)...), "\r\n"...)
 	w.announced = -1
 	hasPolicy := false
