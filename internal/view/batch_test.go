@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
+	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard"
@@ -65,7 +66,12 @@ func TestManyIncidentsOfOneInstanceAreResolvedOnceInBoundedSlices(t *testing.T) 
 		f.pass(1000) // The items are activated over several steps.
 	}
 	slices := 0
-	for ; f.shard.NextBatch(0) != nil; slices++ {
+	for ; f.shard.NextBatch(0) != nil || f.shard.FirstTimer() <= f.now; slices++ {
+		if f.shard.FirstTimer() <= f.now {
+			// The rest of an instance's turn is due work, a batch of which stops at the first step beyond BatchWork.
+			require.Less(t, f.commit(&record.Command{Work: &record.Work{Timers: 1}}).Cost.Work, process.BatchWork+process.StepWork)
+			continue
+		}
 		slice := f.nextSlice()
 		require.Less(t, f.commit(slice).Cost.Work, shard.Budget.Work/8)
 		f.commit(slice) // A repeat must be ignored.

@@ -2,6 +2,7 @@ package view
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -141,7 +142,7 @@ func TestTheIndexCountsWhatABatchOperationSelects(t *testing.T) {
 	}
 	f.deploy(99, "parent", bpmntest.Sketch("parent", "call: callActivity; call order\nstart -> call -> end"))
 	f.start(99, "", `{}`)
-	f.deliverCalls(order)
+	f.resolveCalls(order)
 	f.settle()
 
 	ofOrder := is(api.FieldProcessID, "order")
@@ -156,16 +157,12 @@ func TestTheIndexCountsWhatABatchOperationSelects(t *testing.T) {
 	f.requireTotal(10, ofOrder, is(api.FieldElementID, "pack"))
 }
 
-// deliverCalls does what a leader does for the calls in its outbox.
-func (f *fixture) deliverCalls(definition uint64) {
-	var calls []*record.Envelope
-	f.shard.Outbox(everySlot, nil, func(call *record.Envelope) bool {
-		calls = append(calls, call)
-		return true
-	})
-	for _, call := range calls {
-		f.must(&record.Command{Envelope: call, Definitions: []uint64{definition}})
+// resolveCalls does what a leader does for the calls that wait to learn which definition they mean.
+func (f *fixture) resolveCalls(definition uint64) {
+	for _, binding := range maps.Collect(f.shard.WantedBindings) {
+		f.must(&record.Command{Resolution: &record.Resolution{Binding: binding, Key: definition}})
 	}
+	f.pass(0)
 }
 
 func TestATotalLeavesOutTheInstancesBeyondTheBlockLimit(t *testing.T) {

@@ -102,6 +102,9 @@ func (r *sliceRun) takeTurn(target *record.BatchTarget) bool {
 	in := &record.Input{Batch: turn}
 	if mayGo := r.Families.Admits(i, in) || r.plan.Type == api.BatchPlan_SUSPEND_PROCESS_INSTANCE; !mayGo || !r.change(i, turn) {
 		r.queue(i, in)
+		if r.spent() {
+			r.Families.Yield(i.Instance)
+		}
 	}
 	return true
 }
