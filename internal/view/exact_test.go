@@ -2,6 +2,7 @@ package view
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -156,11 +157,12 @@ func TestTheIndexCountsWhatABatchOperationSelects(t *testing.T) {
 	f.requireTotal(10, ofOrder, is(api.FieldElementID, "pack"))
 }
 
-// resolveCalls does what a leader does for the processes that the shard's runs wait to call.
+// resolveCalls does what a leader does for the calls that wait to learn which definition they mean.
 func (f *fixture) resolveCalls(definition uint64) {
-	for _, binding := range f.shard.WantedBindings {
+	for _, binding := range maps.Collect(f.shard.WantedBindings) {
 		f.must(&record.Command{Resolution: &record.Resolution{Binding: binding, Key: definition}})
 	}
+	f.pass(0)
 }
 
 func TestATotalLeavesOutTheInstancesBeyondTheBlockLimit(t *testing.T) {
