@@ -12,7 +12,7 @@ import (
 
 // These are field numbers of record.Command, api.Request and record.Envelope. A test holds them to the schema.
 const (
-	commandRequest, commandDefinitions, commandEnvelope = 1, 4, 5
+	commandRequest, commandDefinitions, commandEnvelope, commandBundle = 1, 4, 5, 12
 
 	requestTag, requestID, requestProbablyNew   = 1, 2, 90
 	requestPublish, requestBroadcast            = 4, 8
@@ -44,7 +44,10 @@ func Classify(command []byte) flow.Ticket {
 		case commandRequest:
 			ticket = classifyRequest(value)
 		case commandEnvelope:
-			ticket.Flow.Source = classifyEnvelope(value)
+			ticket.Flow.Source = classifyEnvelope(number, value)
+		case commandBundle: // Bundles cost more, and so have flows of their own.
+			ticket.Flow.Source = classifyEnvelope(number, value)
+			return ticket
 		}
 	}
 	return ticket
@@ -87,14 +90,14 @@ func classifyRequest(request []byte) flow.Ticket {
 	return ticket
 }
 
-func classifyEnvelope(envelope []byte) uint64 {
+func classifyEnvelope(part protowire.Number, envelope []byte) uint64 {
 	for kind, content := range messageFields(envelope) {
 		switch kind {
 		case envelopeVariables:
 		case envelopeWait, envelopeOffer:
-			return liveSource(commandEnvelope, kind, bucketOf(content, processIDField))
+			return liveSource(part, kind, bucketOf(content, processIDField))
 		default:
-			return liveSource(commandEnvelope, kind, 0)
+			return liveSource(part, kind, 0)
 		}
 	}
 	return 0

@@ -127,9 +127,10 @@ func (l *leaderState) tick() {
 
 // committed answers the callers of one applied entry, and acts on the entry's effects.
 func (l *leaderState) committed(at replica.Stamp, results []shard.Result, replies []replica.Reply, effects *shard.Effects) {
-	held := 0
+	var answered, held int
 	for i, reply := range replies {
 		r := results[i]
+		answered += max(1, len(r.Receipt.GetEach()))
 		switch {
 		case r.PutOff && l.env.BackedUp():
 			// The command ran out of its budget of writes. Its repeat may write as much again, so the reply is delayed
@@ -144,7 +145,7 @@ func (l *leaderState) committed(at replica.Stamp, results []shard.Result, replie
 			held++
 		}
 	}
-	l.env.CountReplies(len(replies), held)
+	l.env.CountReplies(answered, held)
 	for _, outcome := range effects.Outcomes {
 		l.replies.decide(outcome.Hold, func() *wire.Reply { return replyTo(outcome) })
 	}

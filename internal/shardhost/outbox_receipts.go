@@ -20,23 +20,26 @@ func (s *outboxSender) shardTime() (earliest, latest int64) {
 	return earliest, earliest + s.shard.Now() - s.shard.Passed()
 }
 
-// measureClock takes the receiver's time out of a receipt, and returns what is left of that, or nil.
-func (s *outboxSender) measureClock(sent inFlightEnvelope, receipt *record.Receipt) *record.Receipt {
+// measureClock takes the receiver's time out of the receipt for a command that was sent at some time, and reports whether it had any.
+func (s *outboxSender) measureClock(dest *destination, sentAt int64, receipt *record.Receipt) bool {
 	if receipt.GetLatest() == 0 {
-		return receipt
+		return false
 	}
-	clock := &sent.destination.clock
-	if _, now := s.shardTime(); sent.at != 0 {
-		// Each of the times has been cut to a whole millisecond.
-		clock.measure(receipt.Earliest-now-1, receipt.Latest-sent.at)
-		sent.destination.clockCheckedUntil = s.Runtime.Now() + clockCheckLasts
-	}
+	_, now := s.shardTime()
+	// Each of the times has been cut to a whole millisecond.
+	dest.clock.measure(receipt.Earliest-now-1, receipt.Latest-sentAt)
+	dest.clockCheckedUntil = s.Runtime.Now() + clockCheckLasts
 	receipt.Earliest = 0
 	receipt.Latest = 0
+	return true
+}
+
+// convert adds to a receipt how its times are converted, or returns nil if it is empty.
+func (c clockOffset) convert(receipt *record.Receipt) *record.Receipt {
 	if receipt.SizeVT() == 0 {
 		return nil
 	}
-	receipt.ClockOffset, receipt.ClockDoubt = clock.inward()
+	receipt.ClockOffset, receipt.ClockDoubt = c.inward()
 	return receipt
 }
 

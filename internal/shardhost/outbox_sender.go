@@ -37,7 +37,7 @@ const (
 // its other effects. The invariant is that the envelope stays there until the receiver has logged it, and
 // that at most one attempt to send it is in flight from this leader. The steps are:
 //
-//  1. send gets the envelopes of each commit, and dispatch hands each to the node, which forwards it to
+//  1. send gets the envelopes of each commit, and transmit hands them to the node, which forwards them to
 //     the receiver's leader.
 //  2. The receiver logs the envelope and replies with a receipt. It recognizes repeats.
 //  3. confirm logs a confirmation in this shard, and applying that removes the envelope.
@@ -53,6 +53,8 @@ type outboxSender struct {
 	// inFlight has the serial numbers of the envelopes that are sent and not yet confirmed in the log.
 	inFlight map[uint64]struct{}
 
+	// bundles has those that dispatch has begun.
+	bundles []bundle
 	// These gather for the next command of confirmations.
 	confirmations []*record.Confirmation
 	confirming    []inFlightEnvelope
@@ -147,8 +149,6 @@ type inFlightEnvelope struct {
 	topic       topic
 	slot        uint32
 	serial      uint64
-	// at is Command.sent_at.
-	at int64
 	// askAgainAfter is set if the envelope is to be sent again, although its receipt is logged.
 	askAgainAfter time.Duration
 	// waiting equals weight if the envelope may wait for a hold, and is zero otherwise.
@@ -213,55 +213,85 @@ func (s *outboxSender) send(envelopes []*record.Envelope) {
 			dest.backlog = true
 		}
 	}
+	s.transmitBundles()
 }
 
-// dispatch makes one attempt to deliver an envelope.
+// dispatch begins one attempt to deliver an envelope. The caller must then call transmitBundles.
 func (s *outboxSender) dispatch(dest *destination, envelope *record.Envelope) {
-	cmd := &record.Command{Envelope: envelope}
 	sent := inFlightEnvelope{destination: dest, envelope: envelope, topic: topicOf(envelope), slot: envelope.Slot, serial: envelope.Serial, weight: 1 + envelope.SizeVT()/1024}
-	if !s.shard.Slots.Contains(envelope.Slot) {
-		sent.at, _ = s.shardTime()
-		cmd.SentAt = sent.at
-		cmd.ClockOffset = dest.clock.outward()
-		cmd.ClockUnchecked = s.Runtime.Now() >= dest.clockCheckedUntil
-	}
-	if envelope.Settle != nil && dest.waiting+sent.weight > maxWaiting {
-		cmd.CannotWait = true
-	} else if envelope.Settle != nil {
+	if envelope.Settle != nil && dest.waiting+sent.weight <= maxWaiting {
 		sent.waiting = sent.weight
 	}
-	command, _ := cmd.MarshalVT()
 	dest.addLoad(sent.topic, sent.weight)
 	dest.waiting += sent.waiting
 	s.inFlight[envelope.Serial] = struct{}{}
-	if envelope.LastSlot > dest.slots.Last {
+	switch {
+	case envelope.LastSlot > dest.slots.Last:
 		// The envelope is for a range of slots that more than one shard now owns. This receipt makes the shard
 		// split it at the border.
 		s.confirm(sent, shard.ProbableBorder(dest.slots.Last+1))
-		return
+	case envelope.Wait != nil || envelope.Offer != nil:
+		s.bundle(sent)
+	default:
+		s.transmit([]inFlightEnvelope{sent})
 	}
-	s.Node.Deliver(envelope.Slot, envelope.Binding, command, func(receipt *record.Receipt, outcome Outcome) {
+}
+
+// transmit sends one envelope or a bundle as one command.
+func (s *outboxSender) transmit(all []inFlightEnvelope) {
+	first := all[0]
+	dest := first.destination
+	cmd := &record.Command{CannotWait: first.envelope.Settle != nil && first.waiting == 0}
+	if len(all) == 1 {
+		cmd.Envelope = first.envelope
+	} else {
+		cmd.Bundle = envelopesOf(all)
+	}
+	if !s.shard.Slots.Contains(first.slot) {
+		cmd.SentAt, _ = s.shardTime()
+		cmd.ClockOffset = dest.clock.outward()
+		cmd.ClockUnchecked = s.Runtime.Now() >= dest.clockCheckedUntil
+	}
+	command, _ := cmd.MarshalVT()
+	s.Node.Deliver(first.slot, first.envelope.Binding, command, func(receipt *record.Receipt, outcome Outcome) {
 		s.after(0, func() {
-			receipt = s.measureClock(sent, receipt)
-			switch {
-			case receipt.GetAskAgain() && sent.at != 0 && (cmd.ClockUnchecked || *cmd.ClockOffset != *dest.clock.outward()):
-				s.retryLater(sent, askAgainSoon)
-			case receipt.GetAskAgain():
-				s.retryLater(sent, askAgainAfter)
-			case outcome == Logged:
-				dest.retries.Accepted(sent.weight)
-				s.onStored(sent, receipt)
-			case outcome == Postponed && sent.topic != topic{}:
-				s.postpone(sent)
-			case outcome == StartsPostponed:
-				// Later signals of the name must go on, since running instances may be waiting for them.
-				s.retryLater(sent, askAgainAfter)
-			default:
-				dest.retries.Refused(s.Runtime.Now())
-				s.endAttempt(sent, false)
+			measured := s.measureClock(dest, cmd.SentAt, receipt)
+			for n, sent := range all {
+				own := receipt
+				if n < len(receipt.GetEach()) {
+					own = receipt.Each[n]
+				}
+				if measured {
+					own = dest.clock.convert(own)
+				}
+				s.onReply(cmd, sent, own, outcome)
 			}
 		})
 	})
+}
+
+// onReply takes the outcome of an envelope that was sent in some command.
+func (s *outboxSender) onReply(cmd *record.Command, sent inFlightEnvelope, receipt *record.Receipt, outcome Outcome) {
+	dest := sent.destination
+	switch {
+	case receipt.GetUnbundle():
+		s.transmit([]inFlightEnvelope{sent})
+	case receipt.GetAskAgain() && cmd.SentAt != 0 && (cmd.ClockUnchecked || *cmd.ClockOffset != *dest.clock.outward()):
+		s.retryLater(sent, askAgainSoon)
+	case receipt.GetAskAgain():
+		s.retryLater(sent, askAgainAfter)
+	case outcome == Logged:
+		dest.retries.Accepted(sent.weight)
+		s.onStored(sent, receipt)
+	case outcome == Postponed && sent.topic != topic{}:
+		s.postpone(sent)
+	case outcome == StartsPostponed:
+		// Later signals of the name must go on, since running instances may be waiting for them.
+		s.retryLater(sent, askAgainAfter)
+	default:
+		dest.retries.Refused(s.Runtime.Now())
+		s.endAttempt(sent, false)
+	}
 }
 
 // postpone keeps a refused envelope, and the others of its topic, in the outbox for a while.
@@ -363,4 +393,5 @@ func (s *outboxSender) catchUp(dest *destination) {
 		}
 		return !dest.scanning
 	})
+	s.transmitBundles()
 }

@@ -1,0 +1,81 @@
+package shardhost
+
+import (
+	"cmp"
+
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard"
+)
+
+// Each message costs three envelopes, and a command costs its nodes more than a small envelope costs its shard. So the
+// subscription updates and the offers that one commit has for one shard travel as one command, a bundle.
+//
+// The receiver applies each envelope as if it were a command. If one cannot be answered at once, because it was put
+// off or belongs to another shard by now, its sender repeats it alone. So a bundle never waits, and is never refused in part.
+
+// A bundle weighs at most maxBundle, unless it has only one envelope.
+const maxBundle = 32
+
+// A bundle has envelopes of one flow, so that it takes no process's turn in front of the receiver's log; see Classify.
+type bundle struct {
+	key    bundleKey
+	weight int
+	all    []inFlightEnvelope
+}
+
+type bundleKey struct {
+	destination *destination
+	ofOffers    bool
+	processID   string
+}
+
+// bundle adds an envelope to one that has room. It looks at only the last few, in case there are very many processes.
+func (s *outboxSender) bundle(sent inFlightEnvelope) {
+	const searched = 64
+	m := sent.envelope
+	key := bundleKey{sent.destination, m.Offer != nil, cmp.Or(m.Offer.GetProcessId(), m.Wait.GetProcessId())}
+	for n := len(s.bundles) - 1; n >= max(0, len(s.bundles)-searched); n-- {
+		if b := &s.bundles[n]; b.key == key && b.weight+sent.weight <= maxBundle {
+			b.weight += sent.weight
+			b.all = append(b.all, sent)
+			return
+		} else if b.key == key {
+			break // The envelopes keep their order.
+		}
+	}
+	s.bundles = append(s.bundles, bundle{key, sent.weight, append(make([]inFlightEnvelope, 0, maxBundle/4), sent)})
+}
+
+func (s *outboxSender) transmitBundles() {
+	for _, b := range s.bundles {
+		s.transmit(b.all)
+	}
+	clear(s.bundles)
+	s.bundles = s.bundles[:0]
+}
+
+func envelopesOf(all []inFlightEnvelope) []*record.Envelope {
+	envelopes := make([]*record.Envelope, len(all))
+	for n, sent := range all {
+		envelopes[n] = sent.envelope
+	}
+	return envelopes
+}
+
+// applyBundle runs the envelopes of a bundle. The result has their receipts, and their cost together.
+func (h *Host) applyBundle(cmd *record.Command) shard.Result {
+	all := shard.Result{Receipt: &record.Receipt{Each: make([]*record.Receipt, len(cmd.Bundle))}}
+	for n, m := range cmd.Bundle {
+		result := shard.Result{Provisional: true}
+		if h.shard.Slots.Contains(m.Slot) {
+			cmd.Envelope = m
+			result = h.shard.Apply(cmd)
+		}
+		all.Cost = all.Cost.Plus(result.Cost)
+		all.Receipt.Each[n] = result.Receipt
+		if result.Provisional {
+			all.Receipt.Each[n] = &record.Receipt{Unbundle: true}
+		}
+	}
+	return all
+}

@@ -1,0 +1,57 @@
+package shardhost
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/flow"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+)
+
+// A splitReceiver logs commands in the rig's own shard, and has the envelopes of bundles for its slot 1 seem to be another shard's.
+type splitReceiver struct {
+	Node
+	rig     *rig
+	bundles int
+	alone   []uint32
+}
+
+func (to *splitReceiver) Deliver(_ uint32, _ *record.Binding, command []byte, done func(*record.Receipt, Outcome)) {
+	var cmd record.Command
+	require.NoError(to.rig.t, cmd.UnmarshalVT(command))
+	if cmd.Envelope != nil {
+		to.alone = append(to.alone, cmd.Envelope.Slot)
+	} else {
+		to.bundles++
+	}
+	for _, m := range cmd.Bundle {
+		require.Equal(to.rig.t, Classify(command), Classify(encoded(&record.Command{Bundle: []*record.Envelope{m}})), "a bundle mixes flows")
+		if m.Slot == 1 {
+			m.Slot = to.rig.host.shard.Slots.Last + 1
+		}
+	}
+	to.rig.Propose(flow.Ticket{}, encoded(&cmd), func(reply *wire.Reply) { done(reply.Receipt, Logged) })
+}
+
+func TestEnvelopesTravelInBundlesAndThoseThatWereNotReceivedFollowAlone(t *testing.T) {
+	r := newRig(t)
+	to := &splitReceiver{Node: r.host.Node, rig: r}
+	r.host.Node = to
+	var envelopes []*record.Envelope
+	for n := range uint64(4 * maxBundle) {
+		update := &record.SubscriptionUpdate{CorrelationKey: fmt.Sprint(n), ProcessId: fmt.Sprint(n % 2), Subscription: &record.Subscription{Instance: n + 1}}
+		envelopes = append(envelopes, &record.Envelope{Serial: n + 1, Wait: update})
+	}
+	envelopes[0].Slot = 1
+	envelopes[7].Slot = 1
+	r.host.leader.outbox.send(envelopes)
+	r.clock.Advance(time.Second)
+
+	require.Equal(t, 4, to.bundles)
+	require.Equal(t, []uint32{1, 1}, to.alone)
+	require.Empty(t, r.host.leader.outbox.inFlight)
+}
