@@ -10,6 +10,7 @@ import (
 
 	"github.com/millrace-io/millrace/examples/models"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/outbox"
 	"github.com/millrace-io/millrace/internal/shard/state"
@@ -83,9 +84,24 @@ func (d *depot) batch() {
 			d.bytes = d.bytes + uint64(len(command))
 		}
 		began := time.Now()
-		_, effects := r.apply(e)
+		results, effects := r.apply(e)
+		r.serve(results, effects)
 		d.applying += time.Since(began)
 		d.react(r, effects)
+	}
+}
+
+// serve asks what a leader asks after a commit: whether replies may leave, and what the new jobs are.
+func (r *replica) serve(results []Result, effects *Effects) {
+	for _, result := range results {
+		if result.Hold != 0 {
+			r.HoldStands(result.Hold)
+		}
+	}
+	for _, job := range effects.Jobs {
+		if job.Queued {
+			r.Job(keys.Head(job.Place.Key), job.Place.Key, nil)
+		}
 	}
 }
 
