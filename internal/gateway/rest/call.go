@@ -118,15 +118,26 @@ func (b admittedBody) Read(p []byte) (int, error) {
 // decode reads the JSON body, which may be empty, into body. It passes over
 // members that Camunda's API does not have, since stock clients send some.
 func (c *call) decode(body any) {
-	data, err := io.ReadAll(c.body(maxJSONBody))
+	data, err := c.readJSON()
 	switch {
 	case err != nil:
 		c.unreadable(err)
 	case !utf8.Valid(data): // encoding/json would turn two different bad ids into the same one.
 		c.invalid("the body is not valid UTF-8")
 	case len(bytes.TrimSpace(data)) > 0 && c.admitValues(countValues(data)):
-		memory.AccountOf(c.r.Context()).Decode(len(data), func() { c.explain(json.Unmarshal(data, body)) })
+		memory.AccountOf(c.r.Context()).Decode(len(data), func() { c.explain(unmarshal(data, body)) })
 	}
+}
+
+// readJSON takes the body's length on trust only if that is small.
+func (c *call) readJSON() ([]byte, error) {
+	const trustedBytes = 4 << 10
+	if c.r.ContentLength <= 0 || c.r.ContentLength > trustedBytes {
+		return io.ReadAll(c.body(maxJSONBody))
+	}
+	data := make([]byte, c.r.ContentLength)
+	_, err := io.ReadFull(admittedBody{c.r.Body, memory.AccountOf(c.r.Context())}, data)
+	return data, err
 }
 
 func (c *call) explain(err error) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/gateway"
 	"github.com/millrace-io/millrace/internal/gateway/exchange"
+	"github.com/millrace-io/millrace/internal/model/variables"
 	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -31,10 +32,10 @@ func countValues(text []byte) (values int) {
 	for i := 0; i < len(text); i++ {
 		switch char := text[i]; {
 		case char == '"':
-			end := endOfString(text, i)
-			name = text[i+1 : end]
-			i = end
-		case char == '{' && (inVariables > 0 || bytes.EqualFold(name, []byte("variables"))):
+			end := variables.StringEnd(text, i)
+			name = text[i:end]
+			i = end - 1
+		case char == '{' && (inVariables > 0 || bytes.EqualFold(name, []byte(`"variables"`))):
 			inVariables++
 		case char == '}' && inVariables > 0:
 			inVariables--
@@ -45,19 +46,6 @@ func countValues(text []byte) (values int) {
 		}
 	}
 	return values
-}
-
-// endOfString returns the index of the quote that closes the one at start, or the length of the text.
-func endOfString(text []byte, start int) int {
-	for i := start + 1; i < len(text); i++ {
-		switch text[i] {
-		case '"':
-			return i
-		case '\\':
-			i++
-		}
-	}
-	return len(text)
 }
 
 // isEmpty reports whether a JSON value is a list or an object with nothing in it.

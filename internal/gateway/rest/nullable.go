@@ -1,7 +1,6 @@
 package rest
 
 import (
-	"encoding/json"
 	"reflect"
 )
 
@@ -41,7 +40,7 @@ func nullIfZero[T comparable](value T) ([]byte, error) {
 	if value == *new(T) {
 		return []byte("null"), nil
 	}
-	return json.Marshal(value)
+	return encodeOther(nil, reflect.ValueOf(value))
 }
 
 func nullableTime(unixMilli int64) NullableTime { return NullableTime(optionalTime(unixMilli)) }

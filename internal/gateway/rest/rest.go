@@ -3,7 +3,6 @@
 package rest
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/millrace-io/millrace/internal/gateway"
+	"github.com/millrace-io/millrace/internal/platform/buffers"
 	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -104,16 +104,19 @@ func (c *call) forget(resp *api.Response) {
 
 const jsonType = "application/json"
 
+// usualReplyBytes has room for most replies.
+const usualReplyBytes = 4 << 10
+
 func send(w http.ResponseWriter, status int, contentType string, document any) {
-	var body bytes.Buffer
-	encoder := json.NewEncoder(&body)
-	encoder.SetEscapeHTML(false)
-	if err := encoder.Encode(document); err != nil {
+	buffer := buffers.Get(usualReplyBytes)
+	defer buffers.Put(buffer)
+	body, err := appendJSON(buffer[:0], document)
+	if err != nil {
 		send(w, http.StatusInternalServerError, problemType,
 			problem(http.StatusInternalServerError, "INTERNAL", "cannot encode the reply: %v", err))
 		return
 	}
-	write(w, status, contentType, body.Bytes())
+	write(w, status, contentType, append(body, '\n'))
 }
 
 func write(w http.ResponseWriter, status int, contentType string, body []byte) {

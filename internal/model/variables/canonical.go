@@ -48,7 +48,7 @@ func appendCanonical(dst, doc []byte, at, depth int) (_ []byte, end int) {
 
 // textAt decodes the string that opens at doc[at], and returns the offset just past it.
 func textAt(doc []byte, at int) (text []byte, end int) {
-	end = stringEnd(doc, at)
+	end = StringEnd(doc, at)
 	return unescape(doc[at+1 : max(at+1, end-1)]), end
 }
 

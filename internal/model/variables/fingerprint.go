@@ -27,7 +27,7 @@ func hashValue(doc []byte, at, depth int) (hash uint64, end int) {
 	}
 	switch doc[at] {
 	case '"':
-		end = stringEnd(doc, at)
+		end = StringEnd(doc, at)
 		return mix(stringSeed, xxhash.Sum64(unescape(doc[at+1:max(at+1, end-1)]))), end
 	case '[':
 		hash = listSeed

@@ -3,7 +3,6 @@ package variables
 import (
 	"bytes"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -36,13 +35,7 @@ func Normalize(raw []byte) ([]byte, error) {
 		}
 		return nil, fmt.Errorf("variables are not valid JSON at byte %d", c.at)
 	}
-	if c.spaced {
-		var compact bytes.Buffer
-		if err := json.Compact(&compact, raw); err != nil {
-			return nil, fmt.Errorf("variables are not valid JSON: %w", err)
-		}
-		raw = compact.Bytes()
-	}
+	raw = c.compact()
 	if len(raw) == len("{}") {
 		return nil, nil
 	}
@@ -50,6 +43,36 @@ func Normalize(raw []byte) ([]byte, error) {
 		return keepLast(raw), nil
 	}
 	return raw, nil
+}
+
+// Compact returns any JSON value without white space, and raw itself if that has none. It reports false unless
+// raw is valid JSON in UTF-8 that nests no deeper than MaxDepth.
+func Compact(raw []byte) (compact []byte, valid bool) {
+	c := checker{text: raw}
+	valid = utf8.Valid(raw) && c.value(1)
+	c.space()
+	if !valid || c.at < len(raw) {
+		return nil, false
+	}
+	return c.compact(), true
+}
+
+// compact returns a text that has been found valid, without its white space.
+func (c *checker) compact() []byte {
+	if !c.spaced {
+		return c.text
+	}
+	compact := make([]byte, 0, len(c.text))
+	for at := 0; at < len(c.text); at++ {
+		if char := c.text[at]; char == '"' {
+			end := StringEnd(c.text, at)
+			compact = append(compact, c.text[at:end]...)
+			at = end - 1
+		} else if char > ' ' {
+			compact = append(compact, char)
+		}
+	}
+	return compact
 }
 
 // mayRepeatNames compares hashes, so that the usual document needs no map.

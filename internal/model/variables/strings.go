@@ -18,16 +18,20 @@ const (
 func AppendString(dst, text []byte) []byte {
 	const hex = "0123456789abcdef"
 	dst = append(dst, '"')
-	for _, c := range text {
-		if c >= ' ' && c != '"' && c != '\\' {
-			dst = append(dst, c)
-		} else if i := strings.IndexByte(escapedChars, c); i >= 0 {
+	for {
+		plain := plainLength(text)
+		dst = append(dst, text[:plain]...)
+		if plain == len(text) {
+			return append(dst, '"')
+		}
+		c := text[plain]
+		text = text[plain+1:]
+		if i := strings.IndexByte(escapedChars, c); i >= 0 {
 			dst = append(dst, '\\', escapeLetters[i])
 		} else {
 			dst = append(dst, '\\', 'u', '0', '0', hex[c>>4], hex[c&0xf])
 		}
 	}
-	return append(dst, '"')
 }
 
 // unescape decodes what stands between a string's quotes.

@@ -104,7 +104,7 @@ func memberAt(doc []byte, at int) (name, value []byte, next int) {
 	if at >= len(doc) || doc[at] != '"' {
 		return nil, nil, 0
 	}
-	colon := stringEnd(doc, at)
+	colon := StringEnd(doc, at)
 	if colon+1 >= len(doc) {
 		return nil, nil, 0
 	}
@@ -112,8 +112,8 @@ func memberAt(doc []byte, at int) (name, value []byte, next int) {
 	return unescape(doc[at+1 : colon-1]), doc[colon+1 : end : end], end + 1
 }
 
-// stringEnd returns the offset just past the string that opens at doc[at].
-func stringEnd(doc []byte, at int) int {
+// StringEnd returns the offset just past the string that opens at doc[at], or the length of doc if it does not end.
+func StringEnd(doc []byte, at int) int {
 	for i := at + 1; ; i++ {
 		n := bytes.IndexByte(doc[i:], '"')
 		if n < 0 {
@@ -135,7 +135,7 @@ func valueEnd(doc []byte, at int) int {
 	for depth := 0; at < len(doc); at++ {
 		switch doc[at] {
 		case '"':
-			at = stringEnd(doc, at) - 1
+			at = StringEnd(doc, at) - 1
 		case '{', '[':
 			depth++
 		case '}', ']':

@@ -121,6 +121,11 @@ func FuzzNormalize(f *testing.F) {
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		Take(raw, "a")
 		Fingerprint(raw)
+		if compact, valid := Compact(raw); valid {
+			var want bytes.Buffer
+			require.NoError(t, json.Compact(&want, raw))
+			require.Equal(t, want.String(), string(compact))
+		}
 		doc, err := Normalize(raw)
 		if err != nil {
 			object := bytes.HasPrefix(bytes.TrimLeft(raw, " \t\r\n"), []byte("{"))
