@@ -126,15 +126,21 @@ func TestEveryOrderOfFaultsKeepsWhatWasAcknowledged(t *testing.T) {
 		"a former machine and a wipe":    founded(budget{elections: 1, badDisks: 1, spares: 1}),
 		"a former machine and a restart": founded(budget{elections: 1, restarts: 1, spares: 1}),
 		"a blackout":                     founded(budget{restarts: 3}),
+		"two ends without receipts":      founded(budget{elections: 1, earlyTears: 2}),
+		"no receipt beside an old copy":  founded(budget{elections: 1, badDisks: 1, copies: 1, earlyTears: 1}),
+		"no receipt beside a fence":      founded(budget{elections: 1, fences: 1, earlyTears: 2}),
 		"two older copies":               copiedLongAgo(t, budget{elections: 1, badDisks: 1, tears: 1}),
 	}
 	if *deep {
 		searches = map[string]world{
-			"from founding": newWorld(budget{elections: 1, restarts: 1, badDisks: 2}),
-			"three faults":  founded(budget{elections: 1, restarts: 1, badDisks: 2, copies: 1}),
-			"two leaders":   founded(budget{elections: 2, restarts: 1, badDisks: 1, copies: 1}),
-			"two wipes":     founded(budget{elections: 2, badDisks: 2}),
-			"fences":        founded(budget{elections: 2, badDisks: 1, copies: 1, delays: 1, fences: 1}),
+			"from founding":                newWorld(budget{elections: 1, restarts: 1, badDisks: 2}),
+			"three faults":                 founded(budget{elections: 1, restarts: 1, badDisks: 2, copies: 1}),
+			"two leaders":                  founded(budget{elections: 2, restarts: 1, badDisks: 1, copies: 1}),
+			"no receipts in a blackout":    founded(budget{elections: 1, restarts: 1, earlyTears: 2}),
+			"no receipts":                  founded(budget{elections: 2, earlyTears: 2}),
+			"no receipts and other faults": founded(budget{elections: 1, badDisks: 1, copies: 1, delays: 1, earlyTears: 2}),
+			"two wipes":                    founded(budget{elections: 2, badDisks: 2}),
+			"fences":                       founded(budget{elections: 2, badDisks: 1, copies: 1, delays: 1, fences: 1}),
 		}
 	}
 	for name, start := range searches {
@@ -194,6 +200,11 @@ func TestTheSearchCatchesABrokenRule(t *testing.T) {
 		"incarnations are forgotten": {founded(budget{elections: 2, spares: 1}), eachPeer(func(m *Machine, _ *peer) {
 			m.durable.Peers = [maxPeers]Incarnation{}
 		})},
+		"two replicas commit without receipts": {founded(budget{elections: 1, earlyTears: 2}), func(w *world) {
+			for i := range w.nodes {
+				w.nodes[i].storedBy = [replicas]bool{true, true, true}
+			}
+		}},
 		"a fence is lifted without its holder": {founded(budget{elections: 1, badDisks: 1, fences: 1}), eachPeer(func(m *Machine, _ *peer) {
 			if m.phase == Verified {
 				m.durable.Fenced = 0

@@ -42,12 +42,16 @@ type modelDisk struct {
 	log    raftLog
 	commit uint8
 	common uint8
+	// unreceipted says that the last entry has no receipt yet.
+	unreceipted bool
 }
 
 type modelNode struct {
 	disk    modelDisk
 	machine Machine
 	leading bool
+	// storedBy says which followers have acknowledged a leader's whole log, with or without receipts.
+	storedBy [replicas]bool
 	// mark is the id of its high-water mark.
 	mark uint32
 	// harm is what the disk has suffered, and rebooted says that the mark was lost, since the replica was last verified.
@@ -64,6 +68,8 @@ const (
 	// exposed is an older copy that the mark shows to be one, and unnoticed one that comes with a reboot.
 	exposed
 	unnoticed
+	// endsEarly is a log whose last entry was damaged in a reboot before it had a receipt, and passes for torn.
+	endsEarly
 	// leftBehind is the disk of a former machine, which its mark there still matches.
 	leftBehind
 )
@@ -77,6 +83,8 @@ type delayedReport struct {
 // A budget bounds a search by counting the steps of each kind that are left.
 type budget struct {
 	elections, restarts, badDisks, copies, delays, fences, spares, tears int8
+	// earlyTears counts the tears of entries without receipts. While any is left, receipts lag behind their entries.
+	earlyTears int8
 }
 
 type world struct {
@@ -133,6 +141,8 @@ func (w *world) startWith(i int, mark markedState) {
 		}
 	}
 	n.leading = false
+	n.storedBy = [replicas]bool{}
+	n.disk.unreceipted = false
 	n.machine = New(Config{Peers: peers, Durable: n.disk.durable, Trusted: mark.proven, HasFloor: mark.hasFloor, Floor: mark.floor, Mark: n.mark})
 	// This stands for the new nonce, which no answer to an earlier run matches.
 	if int(w.delayed.to) == i {
@@ -187,6 +197,7 @@ func always(contact Contact) Contacts { return func(uint64) Contact { return con
 func (w *world) ask(i int, probe Probe, contact Contact, delay bool) {
 	j := int(probe.To - 1)
 	peer := &w.nodes[j]
+	peer.disk.unreceipted = false
 	report := peer.machine.OnProbe(nodeID(i), probe, peer.describeLog(), always(contact))
 	peer.save()
 	if delay {
@@ -252,39 +263,71 @@ func (w *world) elect(i, j int) (bool, error) {
 	for _, n := range []*modelNode{candidate, voter} {
 		n.disk.term = term
 		n.disk.voted = true
+		n.disk.unreceipted = false
 		n.leading = n == candidate
+		n.storedBy = [replicas]bool{}
 	}
 	if log := &candidate.disk.log; log.length < maxLog {
 		log.terms[log.length] = term
 		log.length++
+		candidate.disk.unreceipted = w.left.earlyTears > 0
 	}
 	return true, nil
 }
 
-// replicate copies a leader's log to a follower, which commits it if it ends in the leader's term.
+// replicate copies a leader's log to a follower, and has both write their receipts, which commits it.
 func (w *world) replicate(i, j int) (bool, error) {
+	if !w.copyLog(i, j) {
+		return false, nil
+	}
+	w.nodes[i].disk.unreceipted = false
+	w.nodes[j].disk.unreceipted = false
+	return true, w.commit(i)
+}
+
+// replicateEarly copies a leader's log to a follower, which acknowledges it before either has written a receipt. That
+// commits it if the third replica has acknowledged it too, whatever has happened to that one since.
+func (w *world) replicateEarly(i, j int) (bool, error) {
+	if w.left.earlyTears == 0 || !w.copyLog(i, j) {
+		return false, nil
+	}
+	if !w.nodes[i].storedBy[replicas-i-j] {
+		return true, nil
+	}
+	return true, w.commit(i)
+}
+
+func (w *world) copyLog(i, j int) bool {
 	leader := &w.nodes[i]
 	follower := &w.nodes[j]
 	if !leader.leading || !w.linked(i, j) || follower.disk.term > leader.disk.term {
-		return false, nil
+		return false
 	}
-	log := leader.disk.log
 	if follower.disk.term < leader.disk.term {
 		follower.disk.term = leader.disk.term
 		follower.disk.voted = false
 	}
 	follower.leading = false
-	follower.disk.log = log
+	follower.disk.unreceipted = follower.disk.unreceipted || follower.disk.log != leader.disk.log
+	follower.disk.log = leader.disk.log
 	follower.disk.commit = leader.disk.commit
-	if log.last().Term == uint64(leader.disk.term) {
-		leader.disk.commit = log.length
-		if !log.contains(w.acknowledged) {
-			return true, fmt.Errorf("node %d commits %v over the acknowledged log %v", i, log, w.acknowledged)
-		}
-		w.acknowledged = log
-	}
+	leader.storedBy[j] = w.left.earlyTears > 0
 	w.advance(j)
-	return true, nil
+	return true
+}
+
+// commit commits a leader's log, if that ends in its term.
+func (w *world) commit(i int) error {
+	disk := &w.nodes[i].disk
+	if disk.log.last().Term != uint64(disk.term) {
+		return nil
+	}
+	disk.commit = disk.log.length
+	if !disk.log.contains(w.acknowledged) {
+		return fmt.Errorf("node %d commits %v over the acknowledged log %v", i, disk.log, w.acknowledged)
+	}
+	w.acknowledged = disk.log
+	return nil
 }
 
 // spoil gives a node another disk. It reports false if nothing is promised for the result: for two bad
@@ -307,6 +350,20 @@ func (w *world) spoil(i int, disk modelDisk, how harm) bool {
 		w.start(i, false)
 	}
 	return true
+}
+
+// tear reboots a node without the last entry of its log.
+func (w *world) tear(i int, how harm) bool {
+	disk := w.nodes[i].disk
+	if disk.log.length == 0 {
+		return false
+	}
+	disk.log.length--
+	disk.log.terms[disk.log.length] = 0
+	disk.commit = min(disk.commit, disk.log.length)
+	disk.common = min(disk.common, disk.log.length)
+	w.loseMark(i)
+	return w.spoil(i, disk, how)
 }
 
 // thirdExposesOne reports whether the sound node knows of an entry that one of two older copies has had and lacks.
@@ -382,17 +439,9 @@ func faultSteps(i int) []step {
 		fault("is wiped", func(w *world) bool { return spend(&w.left.badDisks) && w.spoil(i, modelDisk{}, wiped) }),
 		fault("restarts from the copy", rollBack(exposed)),
 		fault("reboots from the copy", rollBack(unnoticed)),
-		fault("reboots without the end of its log", func(w *world) bool {
-			disk := w.nodes[i].disk
-			if disk.log.length == 0 || !spend(&w.left.tears) {
-				return false
-			}
-			disk.log.length--
-			disk.log.terms[disk.log.length] = 0
-			disk.commit = min(disk.commit, disk.log.length)
-			disk.common = min(disk.common, disk.log.length)
-			w.loseMark(i)
-			return w.spoil(i, disk, unnoticed)
+		fault("reboots without the end of its log", func(w *world) bool { return spend(&w.left.tears) && w.tear(i, unnoticed) }),
+		fault("reboots without an entry that has no receipt", func(w *world) bool {
+			return w.nodes[i].disk.unreceipted && spend(&w.left.earlyTears) && w.tear(i, endsEarly)
 		}),
 		fault("moves to a spare machine", func(w *world) bool {
 			n := &w.nodes[i]
@@ -433,6 +482,7 @@ func pairSteps(i, j int) []step {
 			return w.elect(i, j)
 		}},
 		{name("replicates to"), func(w *world) (bool, error) { return w.replicate(i, j) }},
+		{name("replicates without receipts to"), func(w *world) (bool, error) { return w.replicateEarly(i, j) }},
 		{name("is rebuffed by"), func(w *world) (bool, error) { return w.rebuff(i, j), nil }},
 	}
 	for _, delay := range []bool{false, true} {

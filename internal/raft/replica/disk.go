@@ -34,8 +34,7 @@ func (h *Host) LogWrites() LogWrites { return h.disk.LogWrites }
 
 type diskWatch struct {
 	LogWrites
-	writeBegan time.Duration
-	recent     recentSyncs
+	recent recentSyncs
 	// nearlyFull is shared with the other loops. So is critical, which says that half of the reserve is gone too.
 	nearlyFull, critical atomic.Bool
 	// low says that less than one and a half times the reserve would be free.
@@ -49,12 +48,6 @@ type diskWatch struct {
 	room, reserve, unwritten atomic.Int64
 	// storedAtTheEnd is the bytes of the rows that were added since only a quarter of the reserve is left.
 	storedAtTheEnd atomic.Int64
-}
-
-func (d *diskWatch) wrote(took time.Duration) {
-	d.recent.add(took)
-	d.Syncs++
-	d.SyncTime += took
 }
 
 func (h *Host) watchFreeSpace() {
@@ -194,7 +187,7 @@ func (h *Host) provenSyncTime() time.Duration {
 
 // keepSyncTimeFresh has an idle log write an empty batch, since only writes show that a disk has recovered.
 func (h *Host) keepSyncTimeFresh() {
-	if !h.writing && h.Runtime.Now()-h.disk.writeBegan > idleAfter {
+	if h.writer.isIdle() && h.Runtime.Now()-h.writer.batches.began > idleAfter {
 		h.Log.RequestBatch()
 	}
 }
@@ -202,8 +195,11 @@ func (h *Host) keepSyncTimeFresh() {
 // unfinishedSyncTime is how long the current sync has lasted, less one tick in which a busy node may not notice
 // its end. A sync that never ends would not move the median.
 func (h *Host) unfinishedSyncTime() time.Duration {
-	if !h.writing {
-		return 0
+	var longest time.Duration
+	for _, stage := range [...]*writeStage{&h.writer.batches, &h.writer.receipts} {
+		if stage.isBusy() {
+			longest = max(longest, h.Runtime.Now()-stage.began-tick)
+		}
 	}
-	return h.Runtime.Now() - h.disk.writeBegan - tick
+	return longest
 }

@@ -7,8 +7,8 @@
 //  2. The command waits in the proposalQueue. Once in each batch interval, the waiting commands get
 //     a time stamp and are proposed as one entry (leader.go).
 //  3. Host.handleReady takes the new entries of all groups. The sync loop writes them with one fsync,
-//     while they are sent to the followers (host.go, raftnode.go).
-//  4. Once a quorum has the entry, it goes through the backlog to the apply loop. There the applier
+//     while they are sent to the followers (log_writer.go, raftnode.go).
+//  4. Once the entry is committed (acks.go), it goes through the backlog to the apply loop. There the applier
 //     runs it on the StateMachine, which answers the callers (applier.go).
 //  5. The followers run the entry too, or write the rows that the leader sends them (writeset.go).
 //  6. The rows stay in memory until a checkpoint, after which the log is released (checkpoint.go).
@@ -20,7 +20,7 @@
 // A loop runs one function at a time, and owns the state that those functions use. Host, Replica and
 // raftNode belong to the node's control loop, which never waits for a write to the disk, but does read
 // old log entries. Each replica has an apply loop, which owns its applier. The node has one loop each
-// for the log, checkpoints, snapshots, backups and the search for damage.
+// for the log, its receipts, checkpoints, snapshots, backups and the search for damage.
 //
 // # The other protocols
 //

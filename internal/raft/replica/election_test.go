@@ -63,7 +63,7 @@ func TestANodeThatNoticesMostSyncsLateIsNotTakenForSlow(t *testing.T) {
 		if i%8 == 0 {
 			took = time.Millisecond
 		}
-		h.disk.wrote(took)
+		h.disk.recent.add(took)
 		c.tick(h.provenSyncTime(), h.reportedSyncTime(), time.Millisecond)
 		h.disk.recent.endTick()
 		require.False(t, c.slow)

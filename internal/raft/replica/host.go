@@ -126,10 +126,7 @@ type Host struct {
 	commitWait      *loop.Alarm
 	readyPosted     bool
 	handleReadyFunc func()
-	// writing says that the sync loop has a batch of the log. afterBatch is what to do once that is
-	// durable, and afterNext what to do once the next one is.
-	writing               bool
-	afterBatch, afterNext []func()
+	writer          logWriter
 
 	disk     diskWatch
 	scrubber *scrubber
@@ -149,6 +146,7 @@ func NewHost(config Config) (*Host, error) {
 	h.readers = newReaders(config.Runtime)
 	h.load.runtime = config.Runtime
 	h.batches.host = h
+	h.writer = logWriter{host: h, receiptLoop: config.Runtime.NewLoop(loop.Sync)}
 	h.handleReadyFunc = h.handleReady
 	h.commitWait = loop.NewAlarm(h.Runtime, h.Loop, h.wake)
 	h.scrubber = newScrubber(h)
@@ -347,13 +345,7 @@ func (h *Host) handleReady() {
 	}
 	h.batches.flushIfDue()
 	h.readyPosted = false
-	if !h.writing && h.Log.Pending() {
-		h.writing = true
-		h.disk.writeBegan = h.Runtime.Now()
-		h.afterBatch, h.afterNext = h.afterNext, h.afterBatch
-		batch := h.Log.Take()
-		h.syncLoop.Post(func() { h.write(batch) })
-	}
+	h.writer.beginWrites()
 	if read := h.Log.TakeRead(); read != nil {
 		h.syncLoop.Post(func() {
 			read.Run()
@@ -374,45 +366,11 @@ func (h *Host) finishRead(read *wal.Read) {
 	h.wake()
 }
 
-// write runs on the sync loop.
-func (h *Host) write(batch *wal.Batch) {
-	began := h.Runtime.Now()
-	if err := batch.Write(); err != nil {
-		h.Logger.Error("cannot write the log; trying again", "error", err)
-		h.syncLoop.After(retryDiskAfter, func() { h.write(batch) })
-		return
-	}
-	took := h.Runtime.Now() - began
-	h.logged(batch.Bytes())
-	h.Loop.Post(func() {
-		h.Log.Finish(batch)
-		h.disk.wrote(took)
-		// A callback may append further ones, which must run after those that are already waiting.
-		for i := 0; i < len(h.afterBatch); i++ {
-			h.afterBatch[i]()
-		}
-		clear(h.afterBatch)
-		h.writing = false
-		h.afterBatch = h.afterBatch[:0]
-		h.wake()
-	})
-}
-
 // AfterSync runs f once the log has recorded the replicas that have been arranged so far.
 func (h *Host) AfterSync(f func()) { h.afterSync(f) }
 
-// afterSync runs f once all that has been given to the log so far is durable.
-func (h *Host) afterSync(f func()) {
-	switch {
-	case h.Log.Pending():
-		h.afterNext = append(h.afterNext, f)
-		h.wake()
-	case h.writing:
-		h.afterBatch = append(h.afterBatch, f)
-	default:
-		f()
-	}
-}
+// afterSync runs f once all that has been given to the log so far is durable, and has its receipts.
+func (h *Host) afterSync(f func()) { h.writer.await(&h.writer.receipts, f) }
 
 // Close releases the node's files. The loops must have stopped.
 func (h *Host) Close() {

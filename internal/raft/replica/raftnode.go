@@ -202,7 +202,7 @@ func (rn *raftNode) tick() {
 // applying reports whether the apply loop has entries that it has not finished.
 func (rn *raftNode) applying() bool { return rn.applied < rn.backlog.handed }
 
-// append gives entries and votes to the log, and sends Raft's responses only once they are durable.
+// append gives entries and votes to the log, and has Raft's responses sent once they are durable; see acks.go.
 func (rn *raftNode) append(m *raftpb.Message) {
 	if n := len(m.Entries); n > 0 {
 		rn.log.Append(m.Entries)
@@ -211,23 +211,10 @@ func (rn *raftNode) append(m *raftpb.Message) {
 	if m.Term != nil {
 		rn.log.SetHardState(m.GetTerm(), m.GetVote(), m.GetCommit())
 	}
-	if len(m.Responses) == 0 {
-		return
+	if len(m.Responses) > 0 {
+		rn.host.writer.await(&rn.host.writer.batches, func() { rn.respondEarly(m) })
+		rn.host.afterSync(func() { rn.respond(m) })
 	}
-	rn.host.afterSync(func() {
-		for _, response := range m.Responses {
-			switch {
-			case rn.stopped:
-			case response.GetTo() == rn.host.Self:
-				_ = rn.raft.Step(response)
-				rn.countEarlyVote()
-			case response.GetType() == raftpb.MsgAppResp && len(m.Entries) == 0 && !response.GetReject():
-				rn.send(response, mesh.Piggyback)
-			default:
-				rn.send(response, mesh.Immediate)
-			}
-		}
-	})
 }
 
 // apply puts committed entries in the backlog.
@@ -325,7 +312,7 @@ func (h *Host) receiveRaft(from uint64, whole []byte) {
 	}
 	if rn.admitsCommon(msg, common) && rn.admitRaft(msg, traits(payload[0])) {
 		rn.campaigning = msg.GetType() == raftpb.MsgTimeoutNow
-		_ = rn.raft.Step(msg)
+		rn.step(msg)
 		rn.campaigning = false
 	}
 	h.wake()

@@ -61,15 +61,9 @@ func (b *Batch) Write() error {
 			return err
 		}
 	}
-	err := b.store()
-	if err == nil {
-		err = b.log.receipt.write(receiptAt(b.segment, b.end))
+	if err := b.store(); err != nil {
+		return b.log.cannotWrite(err)
 	}
-	if err != nil {
-		return fmt.Errorf("write the Raft log in %s; check the disk and its free space: %w", b.log.options.Dir, err)
-	}
-	b.log.lasting.recordBatch(b)
-	b.log.lasting.save()
 	for _, c := range b.changes {
 		if c.promises {
 			b.log.mark.recordMovedOn(c.group)
@@ -86,6 +80,10 @@ func (b *Batch) Write() error {
 	b.written = true
 	b.dropped = nil
 	return nil
+}
+
+func (l *Log) cannotWrite(cause error) error {
+	return fmt.Errorf("write the Raft log in %s; check the disk and its free space: %w", l.options.Dir, cause)
 }
 
 // Bytes returns what a batch that has been written has added to the log.

@@ -13,11 +13,11 @@ import (
 //
 // The problem: a data folder that is restored during a reboot brings its own receipt, and the mark is gone.
 //
-// The invariant: a file apart from the data folder names the last entry of each group that anybody has been told of.
+// The invariant: a file apart from the data folder names the last entry of each group on which a majority may count.
 //
 // The steps:
 //
-//  1. After a batch with new entries is durable, and before anybody is told of it, the file is overwritten and synced.
+//  1. After a batch with new entries is durable, and before it counts towards a majority, the file is overwritten and synced.
 //  2. Open takes a group for rolled back if the log has neither that batch nor an entry that is as late.
 //
 // The file only ever speaks against a log, because it may have been restored too. So one that is stale, torn or

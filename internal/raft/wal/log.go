@@ -1,13 +1,15 @@
 // Package wal keeps the Raft logs of all of a node's groups in shared, append-only segment files,
-// so that one write serves them all. A write has four steps:
+// so that one write serves them all. A write has five steps:
 //
 //  1. Groups stage changes, with Group.Append and the like.
 //  2. Log.Take gathers everything staged into a Batch.
-//  3. Batch.Write makes the batch durable, and updates the receipts and the high-water mark (see receipt.go, lasting.go and mark.go).
+//  3. Batch.Write makes the batch durable, and updates the high-water mark (see mark.go).
 //  4. Log.Finish makes it visible to the groups' readers.
+//  5. Log.TakeReceipts and Receipts.Write record that it has been durable (see receipt.go and lasting.go). The next
+//     batch need not wait for that.
 //
 // At most one batch is outstanding, and a crash keeps a batch wholly or not at all. Everything but
-// Batch.Write and Read.Run must be called on one goroutine, which never waits for the disk
+// Batch.Write, Receipts.Write and Read.Run must be called on one goroutine, which never waits for the disk
 // once the log is open. The package has no goroutine, clock or randomness of its own.
 package wal
 
@@ -89,11 +91,13 @@ type Log struct {
 
 	pending     bool
 	outstanding *Batch
-	// mark, receipt, lasting and buffer belong to the outstanding batch while there is one.
-	mark    mark
-	receipt receiptFile
-	lasting lastingFile
-	buffer  []byte
+	// mark and buffer belong to the outstanding batch while there is one.
+	mark   mark
+	buffer []byte
+	// unreceipted has the finished batches that TakeReceipts has yet to take. The two files belong to what it took last.
+	unreceipted []*Batch
+	receipt     receiptFile
+	lasting     lastingFile
 }
 
 // Damaged reports whether Open set a damaged log aside and started blank.
@@ -263,6 +267,7 @@ func (l *Log) Finish(b *Batch) {
 	l.end = b.end
 	l.chain = b.chain
 	l.outstanding = nil
+	l.unreceipted = append(l.unreceipted, b)
 	for _, c := range b.changes {
 		l.Group(c.group).apply(c)
 	}

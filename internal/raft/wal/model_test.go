@@ -166,6 +166,9 @@ func (tr *trial) runBatch() {
 	}
 	require.NoError(tr.t, b.Write())
 	tr.Finish(b)
+	if tr.oneIn(2) {
+		require.NoError(tr.t, tr.TakeReceipts().Write())
+	}
 	tr.finished = taken
 	require.NoError(tr.t, tr.finished.differsFrom(tr.t, tr.Log), "after Finish")
 	tr.checkVerifications()

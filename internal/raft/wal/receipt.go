@@ -16,12 +16,13 @@ import (
 // The problem: a last batch that has been damaged looks like one that a loss of power has torn, and a reboot erases
 // the mark that tells them apart. Replicas that have all lost power must go on unaided, so a torn batch cannot count as a loss.
 //
-// The invariant: a file beside the segments, the receipt, names the end of a batch that has been durable, and nobody
-// has been told of a later one. So a log that falls short of its receipt has been damaged, and one that reaches it has not.
+// The invariant: a file beside the segments, the receipt, names the end of a batch that has been durable, and no
+// majority counts on a later one. So a log that falls short of its receipt has been damaged, and one that reaches it has
+// at most lost entries that all the other replicas have too.
 //
 // The steps:
 //
-//  1. After each batch is durable, and before anybody is told of it, the receipt is overwritten and synced. This
+//  1. After each batch is durable, and before it counts towards a majority, the receipt is overwritten and synced. This
 //     cannot share the batch's own fsync, or else a torn batch could have a receipt.
 //  2. Open compares the receipt with the end of the log.
 //
@@ -58,6 +59,36 @@ func decodeReceipt(data []byte) (r receipt, valid bool) {
 		return receipt{}, false
 	}
 	return receipt{segment, offset}, true
+}
+
+// Receipts are those of one or more finished batches.
+type Receipts struct {
+	log     *Log
+	batches []*Batch
+}
+
+// TakeReceipts returns the receipts of the batches that were finished since its last call, or nil if there are none. Those
+// of the last call must have been written.
+func (l *Log) TakeReceipts() *Receipts {
+	if len(l.unreceipted) == 0 {
+		return nil
+	}
+	r := &Receipts{log: l, batches: l.unreceipted}
+	l.unreceipted = nil
+	return r
+}
+
+// Write makes the receipts durable. It may run on any goroutine, also beside a Batch.Write, and can be called again after an error.
+func (r *Receipts) Write() error {
+	last := r.batches[len(r.batches)-1]
+	if err := r.log.receipt.write(receiptAt(last.segment, last.end)); err != nil {
+		return r.log.cannotWrite(err)
+	}
+	for _, b := range r.batches {
+		r.log.lasting.recordBatch(b)
+	}
+	r.log.lasting.save()
+	return nil
 }
 
 type receiptFile struct {

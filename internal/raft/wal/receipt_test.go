@@ -66,7 +66,7 @@ func TestAReceiptShowsThatALogHasLostItsEnd(t *testing.T) {
 	}
 }
 
-func TestAReceiptIsDurableAsSoonAsItsBatchIs(t *testing.T) {
+func TestAReceiptIsDurableOnceItIsWritten(t *testing.T) {
 	for name, damage := range damagedEnds {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
@@ -88,7 +88,7 @@ func TestAReceiptIsDurableAsSoonAsItsBatchIs(t *testing.T) {
 	}
 }
 
-func TestABatchWaitsForTwoSyncs(t *testing.T) {
+func TestABatchTakesOneSyncAndBatchesShareAReceipt(t *testing.T) {
 	r := newRig(t)
 	r.grow(1, 1)
 	syncs := 0
@@ -98,8 +98,32 @@ func TestABatchWaitsForTwoSyncs(t *testing.T) {
 		}
 		return nil
 	}
-	r.grow(1, 5)
-	require.Equal(t, 10, syncs)
+	for index := range uint64(5) {
+		r.Group(1).Append([]*raftpb.Entry{testEntry(2+index, 1, 1000)})
+		b := r.Take()
+		require.NoError(t, b.Write())
+		r.Finish(b)
+	}
+	require.Equal(t, 5, syncs)
+	require.NoError(t, r.TakeReceipts().Write())
+	require.Equal(t, 6, syncs)
+	require.Nil(t, r.TakeReceipts())
+
+	r.spoilEntry(1, 6)
+	r.memory = vfs.NewMem()
+	r.restart()
+	require.True(t, r.Group(1).RolledBack())
+}
+
+func TestTheMarkShowsADamagedEndThatHasNoReceiptYet(t *testing.T) {
+	r := grownRig(t)
+	r.Group(1).Append([]*raftpb.Entry{testEntry(21, 1, 1000)})
+	b := r.Take()
+	require.NoError(t, b.Write())
+	r.Finish(b)
+	r.spoilEntry(1, 21)
+	r.restart()
+	require.True(t, r.Group(1).RolledBack())
 }
 
 // The batch is an ordinary one, or the first of a log, or one that opens a segment and deletes others.
@@ -120,7 +144,7 @@ func TestALossOfPowerLeavesNoDoubtAboutALog(t *testing.T) {
 				return nil
 			}
 			r.Group(1).SetHardState(2, 1, 0)
-			written = r.Take().Write() == nil
+			written = r.write(r.Take()) == nil
 			r.onDisk = nil
 			r.reboot()
 			require.False(t, r.RolledBack() || r.Damaged(), "after %d batches and %d steps", batches, steps)
@@ -224,8 +248,7 @@ func (tr *trial) growUntilFull() bool {
 	g.Append([]*raftpb.Entry{testEntry(g.last()+1, 1, 1000)})
 	b := tr.Take()
 	for range 2 {
-		if tr.runOutOfRoom(b.Write) == nil {
-			tr.Finish(b)
+		if tr.runOutOfRoom(func() error { return tr.write(b) }) == nil {
 			return true
 		}
 	}

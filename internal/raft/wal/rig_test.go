@@ -18,6 +18,8 @@ type rig struct {
 	t            testing.TB
 	disk, memory *vfs.MemFS
 	settings     Options
+	// receipts are those that write took last.
+	receipts *Receipts
 	// onDisk and onMemory, if set, see each file operation first and may fail it.
 	onDisk, onMemory errorfs.InjectorFunc
 }
@@ -72,10 +74,20 @@ func (r *rig) restore(disk *vfs.MemFS) {
 
 func (r *rig) commit() {
 	r.t.Helper()
-	b := r.Take()
-	require.NoError(r.t, b.Write())
-	r.Finish(b)
+	require.NoError(r.t, r.write(r.Take()))
 	runReads(r.Log)
+}
+
+// write takes a batch through all its steps. After an error, it goes on from the step that failed.
+func (r *rig) write(b *Batch) error {
+	if b == r.outstanding {
+		if err := b.Write(); err != nil {
+			return err
+		}
+		r.Finish(b)
+		r.receipts = r.TakeReceipts()
+	}
+	return r.receipts.Write()
 }
 
 // grow commits a batch of one 1000-byte entry to a group, count times.

@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/platform/loop"
+	"github.com/millrace-io/millrace/internal/raft/wal"
+)
+
+// maxUnreceipted is how many batches the log may be ahead of its receipts.
+const maxUnreceipted = 4
+
+// A logWriter takes the log's batches through two stages, each on a loop of its own. The first makes a batch durable, and
+// the second writes the receipts of all the batches that the first has done meanwhile. It belongs to the control loop.
+type logWriter struct {
+	host              *Host
+	receiptLoop       loop.Loop
+	batches, receipts writeStage
+	// batchTime is how long the latest batch took in the first stage.
+	batchTime time.Duration
+}
+
+type writeStage struct {
+	// begun and done count the batches that have entered and left the stage. The latest entered at began.
+	begun, done uint64
+	began       time.Duration
+	// waiters are in the order of their batches.
+	waiters []writeWaiter
+}
+
+type writeWaiter struct {
+	batch uint64
+	run   func()
+}
+
+func (s *writeStage) isBusy() bool { return s.begun > s.done }
+
+// finish runs those who have waited for the batches in the stage. They may add further waiters, which run after them.
+func (s *writeStage) finish() {
+	s.done = s.begun
+	ran := 0
+	for ; ran < len(s.waiters) && s.waiters[ran].batch <= s.done; ran++ {
+		s.waiters[ran].run()
+	}
+	s.waiters = slices.Delete(s.waiters, 0, ran)
+}
+
+func (w *logWriter) isIdle() bool { return w.receipts.done == w.batches.begun }
+
+// await runs f once all that has been given to the log so far has passed a stage.
+func (w *logWriter) await(stage *writeStage, f func()) {
+	batch := w.batches.begun
+	if w.host.Log.Pending() {
+		batch++
+		w.host.wake()
+	}
+	if batch == stage.done && len(stage.waiters) == 0 {
+		f()
+	} else {
+		stage.waiters = append(stage.waiters, writeWaiter{batch, f})
+	}
+}
+
+// beginWrites gives work to each stage that is free.
+func (w *logWriter) beginWrites() {
+	h := w.host
+	if !w.batches.isBusy() && h.Log.Pending() && w.batches.begun-w.receipts.done < maxUnreceipted {
+		w.writeBatch(h.Log.Take())
+	}
+	if !w.receipts.isBusy() && w.receipts.done < w.batches.done {
+		w.writeReceipts(h.Log.TakeReceipts())
+	}
+}
+
+func (w *logWriter) writeBatch(batch *wal.Batch) {
+	h := w.host
+	w.batches.begun++
+	w.batches.began = h.Runtime.Now()
+	w.persist(h.syncLoop, batch.Write, func(took time.Duration) {
+		h.logged(batch.Bytes())
+		h.Loop.Post(func() {
+			h.Log.Finish(batch)
+			w.batchTime = took
+			h.disk.Syncs++
+			h.disk.SyncTime += took
+			w.batches.finish()
+			h.wake()
+		})
+	})
+}
+
+func (w *logWriter) writeReceipts(receipts *wal.Receipts) {
+	h := w.host
+	w.receipts.begun = w.batches.done
+	w.receipts.began = h.Runtime.Now()
+	w.persist(w.receiptLoop, receipts.Write, func(took time.Duration) {
+		h.Loop.Post(func() {
+			h.disk.recent.add(w.batchTime + took)
+			h.disk.SyncTime += took
+			w.receipts.finish()
+			h.wake()
+		})
+	})
+}
+
+// persist runs write on a loop until it succeeds, and then tells done, on that loop, how long the last attempt took.
+func (w *logWriter) persist(l loop.Loop, write func() error, done func(took time.Duration)) {
+	h := w.host
+	l.Post(func() {
+		began := h.Runtime.Now()
+		if err := write(); err != nil {
+			h.Logger.Error("cannot write the log; trying again", "error", err)
+			l.After(retryDiskAfter, func() { w.persist(l, write, done) })
+			return
+		}
+		done(h.Runtime.Now() - began)
+	})
+}
