@@ -95,11 +95,16 @@ func (b *Batch) store() error {
 		b.log.buffer = data
 	}
 	b.end = b.start + int64(len(data))
+	w := &b.log.newest
 	if b.opensSegment {
-		return b.segment.create(b.log.options, data)
+		return b.segment.create(b.log.options, w, data)
 	}
-	b.segment.fillAhead(b.log.options, b.start-b.segment.start, int64(len(data)))
-	return b.segment.writeSynced(data, b.start-b.segment.start)
+	offset := b.start - b.segment.start
+	// The batch may still fit where the zeros do not.
+	if zeros := b.segment.zerosAhead(b.log.options, offset, int64(len(data))); zeros > 0 && w.write(data, offset, zeros) == nil {
+		return nil
+	}
+	return w.write(data, offset, 0)
 }
 
 // encode returns the bytes that belong at b.start. It records the batch's chain value and the

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/millrace-io/millrace/internal/storage/folder"
 )
 
@@ -43,7 +41,7 @@ func (r lastingReceipt) sum() uint64 { return hashWords(r.group, r.last.index, r
 
 type lastingFile struct {
 	options  Options
-	file     vfs.File
+	file     syncedFile
 	buffer   []byte
 	receipts []lastingReceipt
 	// replayed has the chain values that Open found in the file, and says whether the log has those batches.
@@ -137,7 +135,7 @@ func (f *lastingFile) save() {
 }
 
 func (f *lastingFile) overwrite() error {
-	if f.file == nil {
+	if !f.file.isOpen() {
 		if err := f.open(); err != nil {
 			return err
 		}
@@ -146,10 +144,7 @@ func (f *lastingFile) overwrite() error {
 	for _, r := range f.receipts {
 		f.buffer = appendWords(f.buffer, r.group, r.last.index, r.last.term, r.chain, r.sum(), 0, 0, 0)
 	}
-	if _, err := f.file.WriteAt(f.buffer, 0); err != nil {
-		return err
-	}
-	return f.file.SyncData()
+	return f.file.write(f.buffer, 0, 0)
 }
 
 func (f *lastingFile) open() error {
@@ -158,15 +153,13 @@ func (f *lastingFile) open() error {
 	if err := folder.Make(fs, dir); err != nil {
 		return err
 	}
-	file, err := fs.OpenReadWrite(f.options.LastingPath, vfs.WriteCategoryUnspecified)
-	if err != nil {
+	if err := f.file.open(fs, f.options.LastingPath); err != nil {
 		return err
 	}
-	f.file = file
 	return folder.Sync(fs, dir)
 }
 
-func (f *lastingFile) close() error { return closeOnce(&f.file) }
+func (f *lastingFile) close() error { return f.file.close() }
 
 // checkLastingReceipts flags the groups that fall short of their receipts.
 func (l *Log) checkLastingReceipts() {

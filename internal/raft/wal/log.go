@@ -91,8 +91,9 @@ type Log struct {
 
 	pending     bool
 	outstanding *Batch
-	// mark and buffer belong to the outstanding batch while there is one.
+	// mark, newest and buffer belong to the outstanding batch while there is one. newest writes the last segment.
 	mark   mark
+	newest syncedFile
 	buffer []byte
 	// unreceipted has the finished batches that TakeReceipts has yet to take. The two files belong to what it took last.
 	unreceipted []*Batch
@@ -284,7 +285,7 @@ func (l *Log) Close() error {
 	if b := l.outstanding; b != nil {
 		open = slices.Concat(open, b.dropped, []*segment{b.segment})
 	}
-	err := errors.Join(l.mark.close(), l.receipt.close(), l.lasting.close())
+	err := errors.Join(l.mark.close(), l.newest.close(), l.receipt.close(), l.lasting.close())
 	for _, s := range open {
 		err = errors.Join(err, s.close())
 	}

@@ -157,8 +157,11 @@ func (r *replay) run() error {
 	}
 	// The last batch may be only in the page cache, and even marked clean there if its fsync
 	// failed. Writing it again is the only way to be sure that it is durable.
-	newest := r.segments[len(r.segments)-1]
-	return newest.writeSynced(r.file[r.last.offset:r.last.end()], int64(r.last.offset))
+	if err := r.newest.open(r.options.FS, r.options.segmentPath(numbers[len(numbers)-1])); err != nil {
+		return err
+	}
+	r.newest.resume(r.file[:r.last.offset])
+	return r.newest.write(r.file[r.last.offset:r.last.end()], int64(r.last.offset), 0)
 }
 
 // oldestNeeded reads from the newest segment where the log begins. It first checks that the

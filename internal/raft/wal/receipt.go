@@ -6,8 +6,6 @@ import (
 	"io/fs"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/millrace-io/millrace/internal/storage/folder"
 )
 
@@ -28,7 +26,7 @@ import (
 //
 // A receipt is copied together with its log, and so says nothing about older copies. For those, see lasting.go.
 
-// The receipt's file has the following layout. It fits into one sector, so a loss of power does not tear it.
+// The receipt's file has the following layout, and perhaps zeros after it. It fits into one sector, so a loss of power does not tear it.
 //
 //	receipt  segment:8 offset:8 sum:8
 const (
@@ -55,7 +53,7 @@ func decodeReceipt(data []byte) (r receipt, valid bool) {
 	words := wordReader{rest: data}
 	segment := words.word()
 	offset := words.word()
-	if len(data) != receiptBytes || words.word() != hashWords(segment, offset) {
+	if len(data) < receiptBytes || words.word() != hashWords(segment, offset) {
 		return receipt{}, false
 	}
 	return receipt{segment, offset}, true
@@ -93,7 +91,7 @@ func (r *Receipts) Write() error {
 
 type receiptFile struct {
 	options Options
-	file    vfs.File
+	file    syncedFile
 	// valid says that Open found a receipt in the file.
 	valid bool
 }
@@ -117,15 +115,12 @@ func (f *receiptFile) read() (r receipt, err error) {
 
 // write durably replaces the receipt.
 func (f *receiptFile) write(r receipt) error {
-	if f.file == nil {
+	if !f.file.isOpen() {
 		if err := f.open(); err != nil {
 			return err
 		}
 	}
-	if _, err := f.file.WriteAt(r.encode(), 0); err != nil {
-		return err
-	}
-	return f.file.SyncData()
+	return f.file.write(r.encode(), 0, 0)
 }
 
 // open replaces a file that is not valid, since it may lie on a bad sector.
@@ -135,14 +130,12 @@ func (f *receiptFile) open() error {
 			return err
 		}
 	}
-	file, err := f.options.FS.OpenReadWrite(f.path(), vfs.WriteCategoryUnspecified)
-	if err != nil {
+	if err := f.file.open(f.options.FS, f.path()); err != nil {
 		return err
 	}
 	if err := folder.Sync(f.options.FS, f.options.Dir); err != nil {
-		return errors.Join(err, file.Close())
+		return errors.Join(err, f.close())
 	}
-	f.file = file
 	return nil
 }
 
@@ -172,4 +165,4 @@ func (l *Log) checkReceipt() error {
 	return l.receipt.write(end)
 }
 
-func (f *receiptFile) close() error { return closeOnce(&f.file) }
+func (f *receiptFile) close() error { return f.file.close() }

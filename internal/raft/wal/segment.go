@@ -57,13 +57,13 @@ func (o Options) segmentNumbers() ([]uint64, error) {
 	return numbers, err
 }
 
-// create makes the segment's file appear with its first bytes already durable.
-func (s *segment) create(o Options, data []byte) error {
+// create makes the segment's file appear with its first bytes already durable, and has w go on writing it.
+func (s *segment) create(o Options, w *syncedFile, data []byte) error {
 	o.reserveSpare()
-	if err := s.open(o.FS, o.sparePath()); err != nil {
+	if err := errors.Join(s.open(o.FS, o.sparePath()), w.open(o.FS, o.sparePath())); err != nil {
 		return err
 	}
-	if err := s.writeSynced(data, 0); err != nil {
+	if err := w.write(data, 0, 0); err != nil {
 		return err
 	}
 	if err := o.FS.Rename(o.sparePath(), o.segmentPath(s.number)); err != nil {
@@ -93,30 +93,22 @@ func (s *segment) open(fs vfs.FS, path string) error {
 	return err
 }
 
-func (s *segment) writeSynced(data []byte, offset int64) error {
-	if _, err := s.file.WriteAt(data, offset); err != nil {
-		return err
-	}
-	return s.file.SyncData()
-}
-
-// fillAhead writes zeros after a small batch that makes the file longer. The next batches then overwrite those, and their
-// syncs have no new size to commit. Errors are ignored, because the batch itself may still fit.
-func (s *segment) fillAhead(o Options, offset, length int64) {
+// zerosAhead returns how many zeros to write after a batch. If a small one makes the file longer, the next ones can then
+// overwrite those, and their syncs have no new size to commit.
+func (s *segment) zerosAhead(o Options, offset, length int64) int {
 	const fillsPerSegment, leastBatchesPerFill = 64, 8
 	fill := o.SegmentBytes / fillsPerSegment
 	end := offset + length
 	if end <= s.size || length*leastBatchesPerFill > fill || end+fill > o.SegmentBytes {
-		return
+		return 0
 	}
-	info, err := s.file.Stat()
-	if err != nil {
-		return
+	if info, err := s.file.Stat(); err == nil {
+		s.size = info.Size()
 	}
-	s.size = info.Size()
-	if end > s.size {
-		_, _ = s.file.WriteAt(make([]byte, fill), end)
+	if end <= s.size {
+		return 0
 	}
+	return int(fill)
 }
 
 func (s *segment) readEntry(at slot, index uint64) (*raftpb.Entry, error) {

@@ -1,0 +1,116 @@
+package wal
+
+import (
+	"errors"
+	"syscall"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// blockBytes is a multiple of the alignment that direct I/O needs on all common disks.
+	blockBytes = 4096
+	// directBufferBytes is the most that is written at once.
+	directBufferBytes = 1 << 20
+)
+
+// A syncedFile is the writing end of a file in which each write is synced, and follows the last or replaces the whole.
+//
+// It bypasses the page cache where the file system allows that. The log is hardly ever read, and each page that it went
+// through would have to be found, filled and written back.
+type syncedFile struct {
+	file   vfs.File
+	direct bool
+	// buffer is aligned to a block. It begins with the part of the last block that lies before end.
+	buffer []byte
+	end    int64
+}
+
+func (f *syncedFile) isOpen() bool { return f.file != nil }
+
+// open creates the file if it is missing. Any earlier one is closed.
+func (f *syncedFile) open(fs vfs.FS, path string) error {
+	if err := f.close(); err != nil {
+		return err
+	}
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		*f = syncedFile{file: file, direct: setDirect(file, true), buffer: f.buffer}
+	}
+	return err
+}
+
+// resume says what the file holds up to the place of the next write.
+func (f *syncedFile) resume(contents []byte) {
+	f.end = int64(len(contents))
+	if f.direct {
+		copy(f.aligned(blockBytes), contents[len(contents)&^(blockBytes-1):])
+	}
+}
+
+// write makes data durable at an offset, which is zero or the end of the last write that succeeded. At least so many zeros
+// are written after it.
+func (f *syncedFile) write(data []byte, offset int64, zeros int) error {
+	var err error
+	if f.direct {
+		err = f.writeBlocks(data, offset, zeros)
+		// A file system may take the flag and still refuse the writes, or need a larger alignment.
+		f.direct = !errors.Is(err, syscall.EINVAL) || !setDirect(f.file, false)
+	}
+	if !f.direct {
+		_, err = f.file.WriteAt(append(data, make([]byte, zeros)...), offset)
+	}
+	if err == nil {
+		err = f.file.SyncData()
+	}
+	if err == nil {
+		f.advance(data, offset)
+	}
+	return err
+}
+
+// writeBlocks leaves the start of the buffer as it is, in case the write must be repeated.
+func (f *syncedFile) writeBlocks(data []byte, offset int64, zeros int) error {
+	if offset != 0 && offset != f.end {
+		panic("wal: a direct write does not follow the last")
+	}
+	head := int(offset % blockBytes)
+	left := (head + len(data) + zeros + blockBytes - 1) &^ (blockBytes - 1)
+	buffer := f.aligned(blockBytes + min(left, directBufferBytes))
+	copy(buffer[blockBytes:], buffer[:head])
+	for offset -= int64(head); left > 0; head = 0 {
+		piece := buffer[blockBytes:][:min(left, directBufferBytes)]
+		taken := copy(piece[head:], data)
+		clear(piece[head+taken:])
+		if _, err := f.file.WriteAt(piece, offset); err != nil {
+			return err
+		}
+		data = data[taken:]
+		offset += int64(len(piece))
+		left -= len(piece)
+	}
+	return nil
+}
+
+func (f *syncedFile) advance(data []byte, offset int64) {
+	f.end = offset + int64(len(data))
+	if tail := int(f.end % blockBytes); f.direct {
+		fresh := min(tail, len(data))
+		copy(f.buffer[tail-fresh:], data[len(data)-fresh:])
+	}
+}
+
+// aligned returns the buffer, grown to a size.
+func (f *syncedFile) aligned(size int) []byte {
+	if len(f.buffer) < size {
+		size = min(2*size, blockBytes+directBufferBytes)
+		memory := make([]byte, size+blockBytes)
+		skip := -uintptr(unsafe.Pointer(&memory[0])) % blockBytes
+		copy(memory[skip:], f.buffer)
+		f.buffer = memory[skip:][:size]
+	}
+	return f.buffer
+}
+
+func (f *syncedFile) close() error { return closeOnce(&f.file) }

@@ -1,0 +1,21 @@
+package wal
+
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+// setDirect turns direct I/O on or off for an open file, and reports whether that was possible.
+func setDirect(file vfs.File, on bool) bool {
+	if file.Fd() == vfs.InvalidFd {
+		return false
+	}
+	flags, err := unix.FcntlInt(file.Fd(), unix.F_GETFL, 0)
+	if flags &^= unix.O_DIRECT; on {
+		flags |= unix.O_DIRECT
+	}
+	if err == nil {
+		_, err = unix.FcntlInt(file.Fd(), unix.F_SETFL, flags)
+	}
+	return err == nil
+}
