@@ -20,7 +20,7 @@ const (
 	waitBudget            = 56 * time.Millisecond
 	lingerShare, hopShare = 0.4, 0.5
 
-	shortestBatchInterval = 2 * time.Millisecond
+	shortestBatchInterval = time.Millisecond
 	// mostBudgetedHops bounds how often a node sends. On longer paths requests take longer instead.
 	mostBudgetedHops = 3
 )

@@ -8,7 +8,7 @@ import (
 )
 
 // An idle node can afford a packet and an fsync for each request, but a busy node does better to batch
-// them. So the batch interval grows from the shortest to the longest as the load rises; see budget.go.
+// them. So the batch interval grows as the time that the node has to spare shrinks; see intervalAt.
 const (
 	// loadWindow is how often the load is computed.
 	loadWindow = 100 * time.Millisecond
@@ -21,9 +21,8 @@ const (
 // Unlike CPU time, that also rises when other processes take the core.
 type gauge struct {
 	cores int32
-	// As the share rises from light to heavy, the gauge asks for an ever longer batch interval.
-	light, heavy  float64
-	busy          atomic.Int32
+	busy  atomic.Int32
+	// extraInterval is how much longer than the shortest a batch interval the share calls for.
 	extraInterval atomic.Int64
 
 	mu                sync.Mutex
@@ -54,19 +53,25 @@ func (g *gauge) end(now time.Duration) {
 		g.share += (float64(g.busyFor)/float64(window) - g.share) / 3
 		g.busyFor = 0
 		g.opened = now
-		along := min(1, max(0, (g.share-g.light)/(g.heavy-g.light)))
-		g.extraInterval.Store(int64(along * float64(LongestBatchInterval(1, 1)-shortestBatchInterval)))
+		g.extraInterval.Store(int64(intervalAt(g.share) - shortestBatchInterval))
 	}
 }
 
-// gauges returns the gauges that count the work of a kind of loop. Applying is the better sign of
-// load: the rest is mostly overhead for each batch, which shrinks as the interval grows.
+// intervalAt returns the batch interval for loops that are busy for a share of the time. A round costs about the same
+// whatever it carries, so rounds take a part of the idle time, and an ever smaller part as that runs out.
+func intervalAt(busy float64) time.Duration {
+	idle := max(0, 1-busy)
+	return time.Duration(min(float64(shortestBatchInterval)/(idle*idle), float64(LongestBatchInterval(1, 1))))
+}
+
+// gauges returns the gauges that count the work of a kind of loop. On a node with many cores, the control loop can be
+// full while the others are not.
 func (s *System) gauges(kind Kind) []*gauge {
-	switch kind {
-	case Control:
+	switch {
+	case kind == Control && s.cores > 1:
+		return []*gauge{&s.working, &s.controlling}
+	case kind == Control, kind == Apply:
 		return []*gauge{&s.working}
-	case Apply:
-		return []*gauge{&s.working, &s.applying}
 	default:
 		return nil
 	}
@@ -74,7 +79,7 @@ func (s *System) gauges(kind Kind) []*gauge {
 
 // BatchInterval implements Runtime.
 func (s *System) BatchInterval() time.Duration {
-	return shortestBatchInterval + time.Duration(max(s.working.extraInterval.Load(), s.applying.extraInterval.Load()))
+	return shortestBatchInterval + time.Duration(max(s.working.extraInterval.Load(), s.controlling.extraInterval.Load()))
 }
 
 // Yield implements Runtime. Go would let a goroutine keep its thread for 10 ms, and Linux would let that thread

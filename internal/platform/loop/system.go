@@ -10,21 +10,21 @@ import (
 
 // System is the Runtime of a real node.
 type System struct {
-	start             time.Time
-	cores             int
-	offset            atomic.Int64
-	stopped           atomic.Bool
-	stop              chan struct{}
-	running           sync.WaitGroup
-	gate              priorityGate
-	working, applying gauge
+	start                time.Time
+	cores                int
+	offset               atomic.Int64
+	stopped              atomic.Bool
+	stop                 chan struct{}
+	running              sync.WaitGroup
+	gate                 priorityGate
+	working, controlling gauge
 }
 
 // NewSystem returns a Runtime on goroutines and the machine's clocks, for a node with so many cores.
 func NewSystem(cores int) *System {
 	return &System{
 		start: time.Now(), cores: cores, stop: make(chan struct{}), gate: priorityGate{cores: cores},
-		working: gauge{cores: int32(cores), light: 0.2, heavy: 0.6}, applying: gauge{cores: int32(cores), light: 0.07, heavy: 0.3},
+		working: gauge{cores: int32(cores)}, controlling: gauge{cores: 1},
 	}
 }
 

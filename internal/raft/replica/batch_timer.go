@@ -2,16 +2,17 @@ package replica
 
 import (
 	"slices"
-	"time"
+
+	"github.com/millrace-io/millrace/internal/platform/loop"
 )
 
 // A batchTimer decides when a node's leaders flush their batches. They do so at most once in each
 // batch interval, because Raft's cost is per entry and per frame, and hardly per command. They all
 // do so together, because they have the same followers, and so share their frames and their syncs.
 type batchTimer struct {
-	host *Host
-	// lastFlush is when the last batches were flushed, and scheduled says that a timer is set for the next.
-	lastFlush time.Duration
+	host    *Host
+	cadence loop.Cadence
+	// scheduled says that a timer is set for the next flush.
 	scheduled bool
 }
 
@@ -22,7 +23,8 @@ func (t *batchTimer) flushIfDue() {
 		return
 	}
 	now := h.Runtime.Now()
-	if wait := t.lastFlush + h.Mesh.BatchInterval() - now; wait > 0 {
+	interval := h.Mesh.BatchInterval()
+	if wait := t.cadence.Wait(now, interval); wait > 0 {
 		t.scheduled = true
 		h.Loop.After(wait, func() {
 			t.scheduled = false
@@ -30,7 +32,7 @@ func (t *batchTimer) flushIfDue() {
 		})
 		return
 	}
-	t.lastFlush = now
+	t.cadence.Begin(now, interval)
 	for _, r := range h.replicas {
 		if r.hasBatch() {
 			r.node.flushBatch()

@@ -258,7 +258,7 @@ func (l *serial) runNext() {
 
 // BatchInterval wanders over the range that a real node's load gives it.
 func (p *process) BatchInterval() time.Duration {
-	return time.Duration(2+p.Now()/time.Second%19) * time.Millisecond
+	return time.Duration(1+p.Now()/time.Second%20) * time.Millisecond
 }
 
 func (p *process) Yield()                        {}

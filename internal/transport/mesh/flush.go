@@ -7,6 +7,9 @@ import (
 	"github.com/millrace-io/millrace/internal/platform/loop"
 )
 
+// fewestPeers is how many peers a node has in a cluster of three.
+const fewestPeers = 2
+
 // flushSchedule decides when Batched messages are sent.
 type flushSchedule struct {
 	// batched has the peers whose messages await the next flush.
@@ -14,19 +17,20 @@ type flushSchedule struct {
 	// lastFlush is the time of the last flush, and lastHint that of the last FlushHint that
 	// was followed.
 	lastFlush, lastHint time.Duration
+	cadence             loop.Cadence
 	// peersPerFlush is a moving average of how many peers a flush goes to.
 	peersPerFlush  float64
 	flushScheduled bool
 }
 
 // BatchInterval returns how long work should gather before it is sent or proposed. When direct flushes
-// go to more than a third of DirectPeers, it grows in proportion.
+// go to more peers than the smallest cluster has, it grows in proportion, so that a node's packets do not grow with the cluster.
 func (m *Mesh) BatchInterval() time.Duration {
 	interval := m.BudgetedInterval()
 	if m.usesRelays {
 		return interval
 	}
-	crowding := 3 * m.peersPerFlush / float64(max(1, m.DirectPeers))
+	crowding := m.peersPerFlush / fewestPeers
 	return max(interval, min(time.Duration(float64(interval)*crowding), time.Duration(m.budget.longest.Load())))
 }
 
@@ -65,14 +69,18 @@ func (m *Mesh) scheduleFlush() {
 // untilFlush returns the time until the next flush is due. When a hint is expected, it allows for
 // that to be a little late. A relayed message waits for a flush at each hop, so those are more frequent.
 func (m *Mesh) untilFlush() time.Duration {
-	now := m.Runtime.Now()
-	interval := m.BatchInterval()
-	if m.usesRelays {
-		interval = loop.HopInterval(interval)
-	} else if m.lastFlush == m.lastHint {
+	interval := m.flushInterval()
+	if !m.usesRelays && m.lastFlush == m.lastHint {
 		interval += interval / 2
 	}
-	return m.lastFlush + interval - now
+	return m.cadence.Wait(m.Runtime.Now(), interval)
+}
+
+func (m *Mesh) flushInterval() time.Duration {
+	if m.usesRelays {
+		return loop.HopInterval(m.BatchInterval())
+	}
+	return m.BatchInterval()
 }
 
 func (m *Mesh) flush() {
@@ -80,6 +88,7 @@ func (m *Mesh) flush() {
 		return
 	}
 	m.lastFlush = m.Runtime.Now()
+	m.cadence.Begin(m.lastFlush, m.flushInterval())
 	m.peersPerFlush += (float64(len(m.batched)) - m.peersPerFlush) / 4
 	// Relaying adds the links to m.batched, which the second pass then sends to.
 	for _, p := range m.batched {

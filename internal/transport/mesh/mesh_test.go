@@ -20,17 +20,22 @@ func TestMessagesShareFramesAndKeepTheirOrder(t *testing.T) {
 	r.Advance(0)
 	require.Equal(t, []string{"one", "two", ""}, b.got)
 
-	a.say(2, Batched, "quiet")
-	r.Advance(0)
-	require.Len(t, a.sent, 2, "the first flush waits for nothing")
-	a.sent = a.sent[1:]
+	for flush := range 2 {
+		a.say(2, Batched, "quiet")
+		r.Advance(0)
+		require.Len(t, a.sent, 2+flush, "the first flushes wait for nothing")
+	}
+	a.say(2, Batched, "the rest of the credit")
+	r.Advance(a.BatchInterval() / 2)
+	require.Len(t, a.sent, 4)
+	a.sent = a.sent[3:]
 	a.say(2, Batched, "three")
 	r.Advance(a.BatchInterval() - 1)
 	a.say(2, Batched, "four")
 	require.Len(t, a.sent, 1)
 	r.Advance(1)
 	require.Len(t, a.sent, 2)
-	require.Len(t, b.got, 6)
+	require.Len(t, b.got, 8)
 
 	a.say(2, Piggyback, strings.Repeat("x", fullFrame))
 	require.Len(t, a.sent, 3, "a full frame waits for nothing")

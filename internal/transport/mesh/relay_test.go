@@ -161,9 +161,14 @@ func TestAHintBringsAFlushForwardButNotTwiceInHalfAnInterval(t *testing.T) {
 	r := newRig(0)
 	a := r.nodes[1]
 	r.Advance(tick / 2)
-	a.say(2, Batched, "one")
-	r.Advance(time.Millisecond)
+	for range 2 {
+		a.say(2, Batched, "on credit")
+		r.Advance(0)
+	}
+	a.sent = a.sent[1:]
 	a.say(2, Batched, "two")
+	r.Advance(time.Millisecond)
+	require.Len(t, a.sent, 1)
 	a.FlushHint()
 	require.Len(t, a.sent, 2)
 	a.say(2, Batched, "three")
