@@ -122,8 +122,8 @@ type Host struct {
 	logWasReplaced bool
 
 	batches batchTimer
-	// commitWait wakes the host when the first entry that a leader holds back may be applied.
-	commitWait      *loop.Alarm
+	// wakeAlarm wakes the host for whatever it holds back. Each handleReady sets it again for what is still held.
+	wakeAlarm       *loop.Alarm
 	readyPosted     bool
 	handleReadyFunc func()
 	writer          logWriter
@@ -148,7 +148,7 @@ func NewHost(config Config) (*Host, error) {
 	h.batches.host = h
 	h.writer = logWriter{host: h, receiptLoop: config.Runtime.NewLoop(loop.Sync)}
 	h.handleReadyFunc = h.handleReady
-	h.commitWait = loop.NewAlarm(h.Runtime, h.Loop, h.wake)
+	h.wakeAlarm = loop.NewAlarm(h.Runtime, h.Loop, h.wake)
 	h.scrubber = newScrubber(h)
 	h.logWasReplaced = h.Log.RolledBack() || h.Log.Damaged()
 	h.recordDoubts()

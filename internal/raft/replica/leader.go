@@ -203,7 +203,7 @@ func (rn *raftNode) applyAfterCommitWait() {
 		m := rn.held[0]
 		commitWaitEnds := max(l.inheritedCommitWaitEnds, l.proposals.commitWaitEnds(m.Entries[len(m.Entries)-1].GetIndex()))
 		if wait := commitWaitEnds - rn.host.Runtime.Now(); wait > 0 {
-			rn.host.commitWait.Within(wait)
+			rn.host.wakeAlarm.Within(wait)
 			return
 		}
 		rn.held = slices.Delete(rn.held, 0, 1)

@@ -65,7 +65,7 @@ func (w *logWriter) await(stage *writeStage, f func()) {
 // beginWrites gives work to each stage that is free.
 func (w *logWriter) beginWrites() {
 	h := w.host
-	if !w.batches.isBusy() && h.Log.Pending() && w.batches.begun-w.receipts.done < maxUnreceipted {
+	if !w.batches.isBusy() && h.Log.Pending() && w.batches.begun-w.receipts.done < maxUnreceipted && !h.batches.gathers() {
 		w.writeBatch(h.Log.Take())
 	}
 	if !w.receipts.isBusy() && w.receipts.done < w.batches.done {

@@ -60,6 +60,9 @@ type raftNode struct {
 	// reach is the shortest round trip to another replica, as of the last tick; see slowness.go.
 	reach time.Duration
 
+	// entriesReceivedAt is when it last took entries from a leader.
+	entriesReceivedAt time.Duration
+
 	// held has the messages in which Raft has committed entries that are not in the backlog yet.
 	held []*raftpb.Message
 	// earlyVote is a peer's vote that has come before this candidate's own was durable, or nil.
@@ -207,6 +210,9 @@ func (rn *raftNode) append(m *raftpb.Message) {
 	if n := len(m.Entries); n > 0 {
 		rn.log.Append(m.Entries)
 		rn.appended = m.Entries[n-1].GetIndex()
+		if !rn.leading {
+			rn.host.batches.onEntriesReceived(rn)
+		}
 	}
 	if m.Term != nil {
 		rn.log.SetHardState(m.GetTerm(), m.GetVote(), m.GetCommit())
