@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"math"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -21,14 +22,16 @@ const (
 // Unlike CPU time, that also rises when other processes take the core.
 type gauge struct {
 	cores int32
-	busy  atomic.Int32
+	// cpuTime, if set, is that of the process. Its share counts if it is the greater.
+	cpuTime func() time.Duration
+	busy    atomic.Int32
 	// extraInterval is how much longer than the shortest a batch interval the share calls for.
 	extraInterval atomic.Int64
 
-	mu                sync.Mutex
-	busySince, opened time.Duration
-	busyFor           time.Duration
-	share             float64
+	mu                    sync.Mutex
+	busySince, opened     time.Duration
+	busyFor, cpuAtOpening time.Duration
+	share                 float64
 }
 
 func (g *gauge) begin(now time.Duration) {
@@ -50,6 +53,11 @@ func (g *gauge) end(now time.Duration) {
 	g.count(now)
 	g.busy.Add(-1)
 	if window := now - g.opened; window >= loadWindow {
+		if g.cpuTime != nil {
+			used := g.cpuTime()
+			g.busyFor = min(window, max(g.busyFor, (used-g.cpuAtOpening)/time.Duration(g.cores)))
+			g.cpuAtOpening = used
+		}
 		g.share += (float64(g.busyFor)/float64(window) - g.share) / 3
 		g.busyFor = 0
 		g.opened = now
@@ -57,11 +65,11 @@ func (g *gauge) end(now time.Duration) {
 	}
 }
 
-// intervalAt returns the batch interval for loops that are busy for a share of the time. A round costs about the same
+// intervalAt returns the batch interval for a node that is busy for a share of the time. A round costs about the same
 // whatever it carries, so rounds take a part of the idle time, and an ever smaller part as that runs out.
 func intervalAt(busy float64) time.Duration {
 	idle := max(0, 1-busy)
-	return time.Duration(min(float64(shortestBatchInterval)/(idle*idle), float64(LongestBatchInterval(1, 1))))
+	return time.Duration(min(float64(shortestBatchInterval)/(idle*math.Sqrt(idle)), float64(LongestBatchInterval(1, 1))))
 }
 
 // gauges returns the gauges that count the work of a kind of loop. On a node with many cores, the control loop can be
@@ -75,6 +83,13 @@ func (s *System) gauges(kind Kind) []*gauge {
 	default:
 		return nil
 	}
+}
+
+// CountCPUTime has all the work of the process count as load, such as that of its servers and of the kernel. It is for
+// a process that runs nothing but the node, and must be called before any loop is started.
+func (s *System) CountCPUTime(used func() time.Duration) {
+	s.working.cpuTime = used
+	s.working.cpuAtOpening = used()
 }
 
 // BatchInterval implements Runtime.

@@ -82,7 +82,7 @@ func TestTheBatchIntervalFollowsTheLoadOfEachCore(t *testing.T) {
 		synctest.Test(t, func(*testing.T) {
 			s := NewSystem(cores)
 			for range busyLoops {
-				Every(s.NewLoop(Apply), 6*time.Millisecond, func() { time.Sleep(4 * time.Millisecond) })
+				Every(s.NewLoop(Apply), 4*time.Millisecond, func() { time.Sleep(6 * time.Millisecond) })
 			}
 			time.Sleep(5 * time.Second)
 			interval = s.BatchInterval()
@@ -92,4 +92,15 @@ func TestTheBatchIntervalFollowsTheLoadOfEachCore(t *testing.T) {
 	}
 	require.Equal(t, intervalWith(1, 1), intervalWith(8, 8))
 	require.Less(t, intervalWith(8, 1), intervalWith(1, 1)/2)
+}
+
+func TestWorkOutsideTheLoopsLengthensTheBatchIntervalToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := NewSystem(2)
+		s.CountCPUTime(func() time.Duration { return s.Now() * 3 / 2 })
+		Every(s.NewLoop(Apply), time.Millisecond, func() {})
+		time.Sleep(5 * time.Second)
+		require.InEpsilon(t, 8*shortestBatchInterval, s.BatchInterval(), 0.01)
+		s.Stop()
+	})
 }

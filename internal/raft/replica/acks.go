@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/millrace-io/millrace/internal/storage/store"
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
 
@@ -26,12 +27,18 @@ import (
 // So a reply waits for one sync on the slowest replica, or for three on the second slowest, whichever ends first. The
 // search in package recovery checks the rule. Votes and probes always wait for the receipts.
 
+// A receiptedLog is the part of a group's log that has its receipts. An election relies on no more.
+type receiptedLog struct {
+	term uint64
+	last store.Position
+}
+
 // earlyContext marks an early acknowledgement. Raft's own have no context.
 var earlyContext = []byte{1}
 
-// worthwhileShare is the part of the batch interval that a write to the log must take for an early acknowledgement to be
+// worthwhileShare is the part of the batch interval that the receipts must take for an early acknowledgement to be
 // worth its frame.
-const worthwhileShare = 0.25
+const worthwhileShare = 0.125
 
 // acknowledgesEarly is false for trusted disks, which vote after a reboot without asking their peers. Nor could a log-only
 // replica lead if it were left with the only copy.
@@ -52,7 +59,7 @@ func (rn *raftNode) respondEarly(m *raftpb.Message) {
 		case !isAck(response) || len(m.Entries) == 0 || !rn.acknowledgesEarly():
 		case response.GetTo() == h.Self:
 			rn.countStored(response)
-		case float64(h.SyncTime()) > worthwhileShare*float64(h.Mesh.BatchInterval()):
+		case float64(h.writer.receiptTime) > worthwhileShare*float64(h.Mesh.BatchInterval()):
 			rn.send(&raftpb.Message{
 				Type: response.Type, From: response.From, To: response.To, Term: response.Term, Index: response.Index, Context: earlyContext,
 			}, mesh.Immediate)
@@ -62,6 +69,10 @@ func (rn *raftNode) respondEarly(m *raftpb.Message) {
 
 // respond is called when that batch has its receipts too.
 func (rn *raftNode) respond(m *raftpb.Message) {
+	rn.receipted.term = max(rn.receipted.term, m.GetTerm())
+	if n := len(m.Entries); n > 0 {
+		rn.receipted.last = store.Position{Index: m.Entries[n-1].GetIndex(), Term: m.Entries[n-1].GetTerm()}
+	}
 	for _, response := range m.Responses {
 		switch {
 		case rn.stopped, response.GetType() == raftpb.MsgStorageAppendResp:

@@ -187,7 +187,7 @@ func (h *Host) provenSyncTime() time.Duration {
 
 // keepSyncTimeFresh has an idle log write an empty batch, since only writes show that a disk has recovered.
 func (h *Host) keepSyncTimeFresh() {
-	if h.writer.isIdle() && h.Runtime.Now()-h.writer.batches.began > idleAfter {
+	if h.writer.isIdle() && h.Runtime.Now()-h.writer.lastBegan > idleAfter {
 		h.Log.RequestBatch()
 	}
 }
@@ -195,11 +195,8 @@ func (h *Host) keepSyncTimeFresh() {
 // unfinishedSyncTime is how long the current sync has lasted, less one tick in which a busy node may not notice
 // its end. A sync that never ends would not move the median.
 func (h *Host) unfinishedSyncTime() time.Duration {
-	var longest time.Duration
-	for _, stage := range [...]*writeStage{&h.writer.batches, &h.writer.receipts} {
-		if stage.isBusy() {
-			longest = max(longest, h.Runtime.Now()-stage.began-tick)
-		}
+	if h.writer.isIdle() {
+		return 0
 	}
-	return longest
+	return h.Runtime.Now() - h.writer.unreceipted[0] - tick
 }

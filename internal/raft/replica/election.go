@@ -265,7 +265,7 @@ func (rn *raftNode) campaign() {
 }
 
 func (rn *raftNode) tickFollower() {
-	if rn.leader == 0 && rn.log.HardState().GetTerm() < rn.term {
+	if rn.leader == 0 && rn.receipted.term < rn.term {
 		rn.election.awaitVotes() // Its own vote counts, for itself or for another, only once it is durable.
 	}
 	forgetLeader, campaign := rn.election.tickFollower()
@@ -522,7 +522,7 @@ func (rn *raftNode) admitRaft(m *raftpb.Message, sender traits) bool {
 // Raft would let it lead on the votes of the two others. After a crash it could then forget the term, and lead in it again with
 // other entries. A new leader also counts its whole log as stored; see updateReplicated. One vote and its own are a majority.
 func (rn *raftNode) holdsBackVote(m *raftpb.Message) bool {
-	isEarly := m.GetType() == raftpb.MsgVoteResp && m.GetTerm() == rn.term && rn.log.HardState().GetTerm() < rn.term
+	isEarly := m.GetType() == raftpb.MsgVoteResp && m.GetTerm() == rn.term && rn.receipted.term < rn.term
 	if isEarly {
 		rn.earlyVote = m
 	}
@@ -531,7 +531,7 @@ func (rn *raftNode) holdsBackVote(m *raftpb.Message) bool {
 
 // countEarlyVote is called when the log has made something durable.
 func (rn *raftNode) countEarlyVote() {
-	if m := rn.earlyVote; m != nil && m.GetTerm() <= rn.log.HardState().GetTerm() {
+	if m := rn.earlyVote; m != nil && m.GetTerm() <= rn.receipted.term {
 		rn.earlyVote = nil
 		_ = rn.raft.Step(m)
 	}
@@ -540,7 +540,7 @@ func (rn *raftNode) countEarlyVote() {
 // requestVote sends a candidate's request once the log that it describes is durable. Otherwise the candidate could crash, lose that
 // log's end together with the term, campaign in the same term again, and count a vote that was given for entries which it lacks.
 func (rn *raftNode) requestVote(m *raftpb.Message) {
-	if last := rn.replica.last(); m.GetIndex() == last.Index && m.GetLogTerm() == last.Term {
+	if last := rn.receipted.last; m.GetIndex() == last.Index && m.GetLogTerm() == last.Term {
 		rn.send(m, mesh.Immediate)
 		return
 	}

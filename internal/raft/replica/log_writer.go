@@ -17,14 +17,18 @@ type logWriter struct {
 	host              *Host
 	receiptLoop       loop.Loop
 	batches, receipts writeStage
+	// unreceipted has when each batch was begun that has yet to leave the second stage, and lastBegan when the latest was.
+	unreceipted []time.Duration
+	lastBegan   time.Duration
 	// batchTime is how long the latest batch took in the first stage.
 	batchTime time.Duration
+	// receiptTime is about the least that the second stage has taken lately, which leaves out the waits for a core.
+	receiptTime time.Duration
 }
 
 type writeStage struct {
-	// begun and done count the batches that have entered and left the stage. The latest entered at began.
+	// begun and done count the batches that have entered and left the stage.
 	begun, done uint64
-	began       time.Duration
 	// waiters are in the order of their batches.
 	waiters []writeWaiter
 }
@@ -46,7 +50,7 @@ func (s *writeStage) finish() {
 	s.waiters = slices.Delete(s.waiters, 0, ran)
 }
 
-func (w *logWriter) isIdle() bool { return w.receipts.done == w.batches.begun }
+func (w *logWriter) isIdle() bool { return len(w.unreceipted) == 0 }
 
 // await runs f once all that has been given to the log so far has passed a stage.
 func (w *logWriter) await(stage *writeStage, f func()) {
@@ -65,7 +69,7 @@ func (w *logWriter) await(stage *writeStage, f func()) {
 // beginWrites gives work to each stage that is free.
 func (w *logWriter) beginWrites() {
 	h := w.host
-	if !w.batches.isBusy() && h.Log.Pending() && w.batches.begun-w.receipts.done < maxUnreceipted && !h.batches.gathers() {
+	if !w.batches.isBusy() && h.Log.Pending() && len(w.unreceipted) < maxUnreceipted && !h.batches.gathers() {
 		w.writeBatch(h.Log.Take())
 	}
 	if !w.receipts.isBusy() && w.receipts.done < w.batches.done {
@@ -76,7 +80,8 @@ func (w *logWriter) beginWrites() {
 func (w *logWriter) writeBatch(batch *wal.Batch) {
 	h := w.host
 	w.batches.begun++
-	w.batches.began = h.Runtime.Now()
+	w.lastBegan = h.Runtime.Now()
+	w.unreceipted = append(w.unreceipted, w.lastBegan)
 	w.persist(h.syncLoop, batch.Write, func(took time.Duration) {
 		h.logged(batch.Bytes())
 		h.Loop.Post(func() {
@@ -93,11 +98,12 @@ func (w *logWriter) writeBatch(batch *wal.Batch) {
 func (w *logWriter) writeReceipts(receipts *wal.Receipts) {
 	h := w.host
 	w.receipts.begun = w.batches.done
-	w.receipts.began = h.Runtime.Now()
 	w.persist(w.receiptLoop, receipts.Write, func(took time.Duration) {
 		h.Loop.Post(func() {
+			w.receiptTime = min(took, w.receiptTime+took/32)
 			h.disk.recent.add(w.batchTime + took)
 			h.disk.SyncTime += took
+			w.unreceipted = slices.Delete(w.unreceipted, 0, int(w.receipts.begun-w.receipts.done))
 			w.receipts.finish()
 			h.wake()
 		})

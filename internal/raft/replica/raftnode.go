@@ -49,6 +49,7 @@ type raftNode struct {
 	campaigning bool
 	// appended is the last index given to the log. On a follower that is behind, committed is greater.
 	appended, committed, applied uint64
+	receipted                    receiptedLog
 	// committedTerm is the latest term from which there is word of commits; see hearOfCommit.
 	committedTerm uint64
 	// forkedAt is an applied entry in whose place a leader has another, or zero; see noticesFork.
@@ -92,7 +93,8 @@ func (r *Replica) startRaft() {
 	r.node = &raftNode{
 		replica: r, host: r.host, log: r.log, logger: r.logger,
 		raft: node, term: status.GetTerm(),
-		appended: r.last().Index, committed: status.GetCommit(), applied: r.durable.Index,
+		receipted: receiptedLog{status.GetTerm(), r.last()},
+		appended:  r.last().Index, committed: status.GetCommit(), applied: r.durable.Index,
 		peerTraits: map[uint64]traits{}, peerConditions: map[uint64]condition{}, peerHeardAt: map[uint64]time.Duration{},
 		reach: unknownReach, backlog: backlog{handed: r.durable.Index},
 	}
@@ -217,7 +219,7 @@ func (rn *raftNode) append(m *raftpb.Message) {
 	if m.Term != nil {
 		rn.log.SetHardState(m.GetTerm(), m.GetVote(), m.GetCommit())
 	}
-	if len(m.Responses) > 0 {
+	if len(m.Responses) > 0 || m.GetTerm() > rn.receipted.term {
 		rn.host.writer.await(&rn.host.writer.batches, func() { rn.respondEarly(m) })
 		rn.host.afterSync(func() { rn.respond(m) })
 	}

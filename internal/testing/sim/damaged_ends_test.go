@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
@@ -42,20 +44,24 @@ func (w *world) startAndDamage(damage logDamage, victims ...*node) (starts []*re
 		n.process.files.root.logDir().entries["receipt"].loseWrites(w.rand, false)
 		restarts = append(restarts, w.stop(record.Reboot, n))
 		sound = append(sound, n.backUp())
-		log := n.disk.logDir()
-		for _, name := range slices.Sorted(maps.Keys(log.entries)) {
-			switch earlier := before[i].entries[name]; {
-			case !strings.HasSuffix(name, ".log"):
-			case earlier == nil:
-				log.replace(name, nil)
-			default:
-				damage(log.entries[name], earlier.data)
-			}
-		}
+		n.disk.logDir().damageSince(before[i], damage)
 	}
 	return starts, sound, func() {
 		for _, restart := range restarts {
 			restart()
+		}
+	}
+}
+
+// damageSince harms what a log's folder has gained since a copy was made of it.
+func (n *inode) damageSince(before *inode, damage logDamage) {
+	for _, name := range slices.Sorted(maps.Keys(n.entries)) {
+		switch earlier := before.entries[name]; {
+		case !strings.HasSuffix(name, ".log"):
+		case earlier == nil:
+			n.replace(name, nil)
+		default:
+			damage(n.entries[name], earlier.data)
 		}
 	}
 }
@@ -108,4 +114,46 @@ func TestDisksThatAreTrustedAfterTheRebootLoseNothingToDamage(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The receipts of all three nodes hang, so that only the rule of three replicas can commit the start.
+func TestAStartWithoutReceiptsSurvivesABlackoutThatDamagesTwoLogs(t *testing.T) {
+	t.Parallel()
+	for name, damage := range logDamages {
+		eachSeed(t, name, func(t *testing.T, seed uint64) {
+			p := reliablePlan(seed, 3)
+			p.syncLatency = 5 * time.Millisecond
+			mustHold(t, p, func(w *world) {
+				w.revise(w.nodes[0], 1)
+				for range 20 {
+					w.startRevised(w.nodes[0])
+				}
+				w.sleep(5 * time.Second)
+				var before []*inode
+				for _, n := range w.nodes {
+					before = append(before, n.process.files.root.logDir().clone())
+					n.process.receiptLoop().stall(time.Hour)
+				}
+				starts := []*record.Call{w.insist(w.identify(record.Request{Op: record.Start, Process: revised}))}
+				restart := w.stopAll(record.Reboot, w.nodes...)
+				victims := w.others(w.nodes[seed%3])
+				for i, n := range w.nodes {
+					w.must(bytes.Equal(before[i].entries["receipt"].data, n.disk.logDir().entries["receipt"].data), "%s has written a receipt", n)
+					if slices.Contains(victims, n) {
+						n.disk.logDir().damageSince(before[i], damage)
+					}
+				}
+				endDamage := w.logWait("two bad disks", victims)
+				restart()
+				w.awaitReady()
+				endDamage()
+				w.mustKeep(starts)
+			})
+		})
+	}
+}
+
+func (p *process) receiptLoop() *serial {
+	syncing := p.loopsOf(loop.Sync)
+	return syncing[len(syncing)-1]
 }

@@ -101,27 +101,35 @@ func TestNoJobIsLeasedToNobody(t *testing.T) {
 
 // The poll hears of the job after one round trip, and gives its fetch up before a second one has ended.
 // The read begins after the poll's answer, and reaches the leader before the news that the fetch was given up.
+// In some runs the node suspects the distant leader just then, and sends no fetch.
 func TestAPollThatMayHoldALeaseIsNotToldThatItHasNone(t *testing.T) {
 	t.Parallel()
-	w := simulate(t, reliablePlan(1, 3), logs(), func(w *world) {
-		w.awaitReady()
-		w.deploy(sketched("long", "work: serviceTask; job long\nstart -> work -> end"))
-		key := w.startWith("long", "{}")
-		replicas := w.shardOf(record.Key(key)).nodes
-		leader := replicas[0]
-		via := replicas[2]
-		heal := w.slowLinks(via, 700*time.Millisecond)
-		_, polled := w.exchange(via, &api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: &api.ActivateJobs{
-			Type: "long", Worker: "distant", MaxJobs: 1, Timeout: time.Hour.Milliseconds(), RequestTimeout: 2000,
-		}}})
-		w.must(polled.GetCode() == api.Code_UNKNOWN, "the poll was answered with %v", polled)
-		_, read := w.exchange(leader, &api.Request{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: key}}})
-		waits := read.GetInstance().GetWaits()
-		w.must(len(waits) == 1 && waits[0].Worker == "distant", "the read was answered with %v", read)
-		w.must(w.pollFor(leader, "long", 1, 2*time.Second) == 1, "the lease has not been ended")
-		heal()
-	})
-	require.Empty(t, w.failures)
+	leases := 0
+	for seed := range uint64(12) {
+		w := simulate(t, reliablePlan(1+seed, 3), logs(), func(w *world) {
+			w.awaitReady()
+			w.deploy(sketched("long", "work: serviceTask; job long\nstart -> work -> end"))
+			key := w.startWith("long", "{}")
+			replicas := w.shardOf(record.Key(key)).nodes
+			leader := replicas[0]
+			via := replicas[2]
+			heal := w.slowLinks(via, 700*time.Millisecond)
+			_, polled := w.exchange(via, &api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: &api.ActivateJobs{
+				Type: "long", Worker: "distant", MaxJobs: 1, Timeout: time.Hour.Milliseconds(), RequestTimeout: 2000,
+			}}})
+			_, read := w.exchange(leader, &api.Request{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: key}}})
+			waits := read.GetInstance().GetWaits()
+			w.must(len(waits) == 1, "the read was answered with %v", read)
+			if len(waits) == 1 && waits[0].Worker == "distant" {
+				leases++
+				w.must(polled.GetCode() == api.Code_UNKNOWN, "the poll was answered with %v", polled)
+			}
+			w.must(w.pollFor(leader, "long", 1, 2*time.Second) == 1, "the lease has not been ended")
+			heal()
+		})
+		require.Empty(t, w.failures)
+	}
+	require.Positive(t, leases)
 }
 
 func TestAWorkerGetsItsJobBesideVeryManyJobTypes(t *testing.T) {

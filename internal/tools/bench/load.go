@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/client"
+	"github.com/millrace-io/millrace/internal/platform/machine"
 )
 
 const (
@@ -73,7 +74,7 @@ func (l *LoadReport) Print(out io.Writer) error {
 func (r *run) loadPopulation() *LoadReport {
 	before := decided(r, r.readTotals)
 	began := time.Now()
-	cpuBefore := generatorCPU()
+	cpuBefore := machine.CPUTime()
 	forCustoms, onTimers := r.residentSpans()
 	spans := []span{forCustoms, onTimers}
 	var nights []time.Time
@@ -104,7 +105,7 @@ func (r *run) loadPopulation() *LoadReport {
 	report.Nights = nights
 	report.Instances = countOf(spans)
 	report.PerSecond = round(float64(report.Instances) / report.Seconds)
-	report.GeneratorMicroseconds = round(ratio(float64(r.sum(int((generatorCPU() - cpuBefore).Microseconds()))), float64(report.Instances)))
+	report.GeneratorMicroseconds = round(ratio(float64(r.sum(int((machine.CPUTime() - cpuBefore).Microseconds()))), float64(report.Instances)))
 	report.Wrong = r.sum(r.wrongCount)
 	report.WrongExamples = r.examples
 	return report

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/millrace-io/millrace/internal/platform/machine"
 )
 
 // gaugeTimeout is how long a node that has lost power can hold up a look at the others.
@@ -100,7 +102,7 @@ func sumMetrics(page string) map[string]float64 {
 // nodes read as before, until offering ends.
 func (r *run) measureLoad(m *meter, before []gauge) {
 	began := time.Now()
-	generatorBefore := generatorCPU()
+	generatorBefore := machine.CPUTime()
 	peaks := make([]int64, len(r.servers.all))
 	look := func() []gauge {
 		all := r.gauges()
@@ -116,7 +118,7 @@ func (r *run) measureLoad(m *meter, before []gauge) {
 	r.sleepUntil(m.Start.Add(m.Duration))
 	stop()
 	seconds := time.Since(began).Seconds()
-	m.sample(generatorLoad, (generatorCPU()-generatorBefore).Seconds()/seconds/float64(runtime.GOMAXPROCS(0)))
+	m.sample(generatorLoad, (machine.CPUTime()-generatorBefore).Seconds()/seconds/float64(runtime.GOMAXPROCS(0)))
 	after := look()
 	for i := range min(len(before), len(after)) {
 		if !ranThroughout(before[i], after[i]) {

@@ -1,13 +1,14 @@
 //go:build unix
 
-package bench
+package machine
 
 import (
 	"syscall"
 	"time"
 )
 
-func generatorCPU() time.Duration {
+// CPUTime returns how much this process has used.
+func CPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for bad arguments.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

@@ -1,11 +1,12 @@
-package bench
+package machine
 
 import (
 	"syscall"
 	"time"
 )
 
-func generatorCPU() time.Duration {
+// CPUTime returns how much this process has used.
+func CPUTime() time.Duration {
 	var created, exited, kernel, user syscall.Filetime
 	// Neither call can fail for the calling process.
 	self, _ := syscall.GetCurrentProcess()
