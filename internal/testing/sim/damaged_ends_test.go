@@ -116,7 +116,8 @@ func TestDisksThatAreTrustedAfterTheRebootLoseNothingToDamage(t *testing.T) {
 	}
 }
 
-// The receipts of all three nodes hang, so that only the rule of three replicas can commit the start.
+// The receipts of all three nodes hang, so that only the rule of three replicas can commit the start. The shard
+// goes on by itself, or waits for a true disk if the third replica knows that the start was committed.
 func TestAStartWithoutReceiptsSurvivesABlackoutThatDamagesTwoLogs(t *testing.T) {
 	t.Parallel()
 	for name, damage := range logDamages {
@@ -137,16 +138,23 @@ func TestAStartWithoutReceiptsSurvivesABlackoutThatDamagesTwoLogs(t *testing.T) 
 				starts := []*record.Call{w.insist(w.identify(record.Request{Op: record.Start, Process: revised}))}
 				restart := w.stopAll(record.Reboot, w.nodes...)
 				victims := w.others(w.nodes[seed%3])
+				var sound []*inode
 				for i, n := range w.nodes {
 					w.must(bytes.Equal(before[i].entries["receipt"].data, n.disk.logDir().entries["receipt"].data), "%s has written a receipt", n)
 					if slices.Contains(victims, n) {
+						sound = append(sound, n.backUp())
 						n.disk.logDir().damageSince(before[i], damage)
 					}
 				}
 				endDamage := w.logWait("two bad disks", victims)
 				restart()
-				w.awaitReady()
+				w.sleep(5 * time.Second)
+				w.mustNotDeny(victims[0], starts)
+				if !w.eventually(10*time.Second, victims[0].ready) {
+					w.exchangeDisks(record.Kill, victims[:1], sound[:1])
+				}
 				endDamage()
+				w.awaitReady()
 				w.mustKeep(starts)
 			})
 		})
