@@ -11,7 +11,8 @@ func setDirect(file vfs.File, on bool) bool {
 		return false
 	}
 	flags, err := unix.FcntlInt(file.Fd(), unix.F_GETFL, 0)
-	if flags &^= unix.O_DIRECT; on {
+	flags &^= unix.O_DIRECT
+	if on {
 		flags |= unix.O_DIRECT
 	}
 	if err == nil {
