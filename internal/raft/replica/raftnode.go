@@ -49,6 +49,7 @@ type raftNode struct {
 	campaigning bool
 	// appended is the last index given to the log. On a follower that is behind, committed is greater.
 	appended, committed, applied uint64
+	receipted                    receiptedLog
 	// committedTerm is the latest term from which there is word of commits; see hearOfCommit.
 	committedTerm uint64
 	// forkedAt is an applied entry in whose place a leader has another, or zero; see noticesFork.
@@ -59,6 +60,9 @@ type raftNode struct {
 	peerHeardAt    map[uint64]time.Duration
 	// reach is the shortest round trip to another replica, as of the last tick; see slowness.go.
 	reach time.Duration
+
+	// entriesReceivedAt is when it last took entries from a leader.
+	entriesReceivedAt time.Duration
 
 	// held has the messages in which Raft has committed entries that are not in the backlog yet.
 	held []*raftpb.Message
@@ -89,7 +93,8 @@ func (r *Replica) startRaft() {
 	r.node = &raftNode{
 		replica: r, host: r.host, log: r.log, logger: r.logger,
 		raft: node, term: status.GetTerm(),
-		appended: r.last().Index, committed: status.GetCommit(), applied: r.durable.Index,
+		receipted: receiptedLog{status.GetTerm(), r.last()},
+		appended:  r.last().Index, committed: status.GetCommit(), applied: r.durable.Index,
 		peerTraits: map[uint64]traits{}, peerConditions: map[uint64]condition{}, peerHeardAt: map[uint64]time.Duration{},
 		reach: unknownReach, backlog: backlog{handed: r.durable.Index},
 	}
@@ -202,32 +207,22 @@ func (rn *raftNode) tick() {
 // applying reports whether the apply loop has entries that it has not finished.
 func (rn *raftNode) applying() bool { return rn.applied < rn.backlog.handed }
 
-// append gives entries and votes to the log, and sends Raft's responses only once they are durable.
+// append gives entries and votes to the log, and has Raft's responses sent once they are durable; see acks.go.
 func (rn *raftNode) append(m *raftpb.Message) {
 	if n := len(m.Entries); n > 0 {
 		rn.log.Append(m.Entries)
 		rn.appended = m.Entries[n-1].GetIndex()
+		if !rn.leading {
+			rn.host.batches.onEntriesReceived(rn)
+		}
 	}
 	if m.Term != nil {
 		rn.log.SetHardState(m.GetTerm(), m.GetVote(), m.GetCommit())
 	}
-	if len(m.Responses) == 0 {
-		return
+	if len(m.Responses) > 0 || m.GetTerm() > rn.receipted.term {
+		rn.host.writer.await(&rn.host.writer.batches, func() { rn.respondEarly(m) })
+		rn.host.afterSync(func() { rn.respond(m) })
 	}
-	rn.host.afterSync(func() {
-		for _, response := range m.Responses {
-			switch {
-			case rn.stopped:
-			case response.GetTo() == rn.host.Self:
-				_ = rn.raft.Step(response)
-				rn.countEarlyVote()
-			case response.GetType() == raftpb.MsgAppResp && len(m.Entries) == 0 && !response.GetReject():
-				rn.send(response, mesh.Piggyback)
-			default:
-				rn.send(response, mesh.Immediate)
-			}
-		}
-	})
 }
 
 // apply puts committed entries in the backlog.
@@ -325,7 +320,7 @@ func (h *Host) receiveRaft(from uint64, whole []byte) {
 	}
 	if rn.admitsCommon(msg, common) && rn.admitRaft(msg, traits(payload[0])) {
 		rn.campaigning = msg.GetType() == raftpb.MsgTimeoutNow
-		_ = rn.raft.Step(msg)
+		rn.step(msg)
 		rn.campaigning = false
 	}
 	h.wake()
