@@ -61,15 +61,9 @@ func (b *Batch) Write() error {
 			return err
 		}
 	}
-	err := b.store()
-	if err == nil {
-		err = b.log.receipt.write(receiptAt(b.segment, b.end))
+	if err := b.store(); err != nil {
+		return b.log.cannotWrite(err)
 	}
-	if err != nil {
-		return fmt.Errorf("write the Raft log in %s; check the disk and its free space: %w", b.log.options.Dir, err)
-	}
-	b.log.lasting.recordBatch(b)
-	b.log.lasting.save()
 	for _, c := range b.changes {
 		if c.promises {
 			b.log.mark.recordMovedOn(c.group)
@@ -88,6 +82,10 @@ func (b *Batch) Write() error {
 	return nil
 }
 
+func (l *Log) cannotWrite(cause error) error {
+	return fmt.Errorf("write the Raft log in %s; check the disk and its free space: %w", l.options.Dir, cause)
+}
+
 // Bytes returns what a batch that has been written has added to the log.
 func (b *Batch) Bytes() int64 { return b.end - b.start }
 
@@ -97,11 +95,16 @@ func (b *Batch) store() error {
 		b.log.buffer = data
 	}
 	b.end = b.start + int64(len(data))
+	w := &b.log.newest
 	if b.opensSegment {
-		return b.segment.create(b.log.options, data)
+		return b.segment.create(b.log.options, w, data)
 	}
-	b.segment.fillAhead(b.log.options, b.start-b.segment.start, int64(len(data)))
-	return b.segment.writeSynced(data, b.start-b.segment.start)
+	offset := b.start - b.segment.start
+	// The batch may still fit where the zeros do not.
+	if zeros := b.segment.zerosAhead(b.log.options, offset, int64(len(data))); zeros > 0 && w.write(data, offset, zeros) == nil {
+		return nil
+	}
+	return w.write(data, offset, 0)
 }
 
 // encode returns the bytes that belong at b.start. It records the batch's chain value and the

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/millrace-io/millrace/internal/storage/folder"
 )
 
@@ -13,11 +11,11 @@ import (
 //
 // The problem: a data folder that is restored during a reboot brings its own receipt, and the mark is gone.
 //
-// The invariant: a file apart from the data folder names the last entry of each group that anybody has been told of.
+// The invariant: a file apart from the data folder names the last entry of each group on which a majority may count.
 //
 // The steps:
 //
-//  1. After a batch with new entries is durable, and before anybody is told of it, the file is overwritten and synced.
+//  1. After a batch with new entries is durable, and before it counts towards a majority, the file is overwritten and synced.
 //  2. Open takes a group for rolled back if the log has neither that batch nor an entry that is as late.
 //
 // The file only ever speaks against a log, because it may have been restored too. So one that is stale, torn or
@@ -43,7 +41,7 @@ func (r lastingReceipt) sum() uint64 { return hashWords(r.group, r.last.index, r
 
 type lastingFile struct {
 	options  Options
-	file     vfs.File
+	file     syncedFile
 	buffer   []byte
 	receipts []lastingReceipt
 	// replayed has the chain values that Open found in the file, and says whether the log has those batches.
@@ -137,7 +135,7 @@ func (f *lastingFile) save() {
 }
 
 func (f *lastingFile) overwrite() error {
-	if f.file == nil {
+	if !f.file.isOpen() {
 		if err := f.open(); err != nil {
 			return err
 		}
@@ -146,10 +144,7 @@ func (f *lastingFile) overwrite() error {
 	for _, r := range f.receipts {
 		f.buffer = appendWords(f.buffer, r.group, r.last.index, r.last.term, r.chain, r.sum(), 0, 0, 0)
 	}
-	if _, err := f.file.WriteAt(f.buffer, 0); err != nil {
-		return err
-	}
-	return f.file.SyncData()
+	return f.file.write(f.buffer, 0, 0)
 }
 
 func (f *lastingFile) open() error {
@@ -158,15 +153,13 @@ func (f *lastingFile) open() error {
 	if err := folder.Make(fs, dir); err != nil {
 		return err
 	}
-	file, err := fs.OpenReadWrite(f.options.LastingPath, vfs.WriteCategoryUnspecified)
-	if err != nil {
+	if err := f.file.open(fs, f.options.LastingPath); err != nil {
 		return err
 	}
-	f.file = file
 	return folder.Sync(fs, dir)
 }
 
-func (f *lastingFile) close() error { return closeOnce(&f.file) }
+func (f *lastingFile) close() error { return f.file.close() }
 
 // checkLastingReceipts flags the groups that fall short of their receipts.
 func (l *Log) checkLastingReceipts() {
