@@ -336,7 +336,9 @@ func (c *cluster) cancelAll() {
 		for _, r := range c.shards {
 			for _, key := range r.listAll() {
 				if c.describe(key).Summary.State == api.State_ACTIVE {
-					c.submit(c.command(fmt.Sprint("the end ", r.index), "", cancel(key))) // A second one skips canceling listeners.
+					end := cancel(key)
+					end.GetCancel().SkipListeners = true
+					c.submit(c.command(fmt.Sprint("the end ", r.index), "", end))
 					again = true
 				}
 			}
