@@ -18,6 +18,10 @@ import (
 // a part of it, so that running instances can go on when that part is full.
 const maxLoad, maxLoadForStarts = 100_000, 40_000
 
+// Beyond maxLoadForHeld, a write whose shard has kept it waiting for longestHold is answered UNKNOWN. Such writes usually
+// wait for another shard that is down, and would otherwise take the room of the requests that do not need that one.
+const maxLoadForHeld, longestHold = maxLoadForStarts / 2, time.Second
+
 // maxReadLoad bounds the reads in the same way. They are counted apart, so that they cannot crowd out writes.
 const maxReadLoad = 40_000
 
@@ -88,6 +92,7 @@ func (r *caller) begin(c *call, to router.Address, kind wire.Call_Kind, body []b
 	c.caller = r
 	c.weight = weigh(len(body))
 	c.Request = router.Request{To: to, Kind: kind, Body: body, Deadline: deadline, Impatient: !c.isEnvelope, Done: c.replied}
+	c.HearsNotYet = c.Impatient && c.isWrite()
 	if load := c.counter().Add(c.weight); load > maxLoad || kind == wire.Call_READ && load > maxReadLoad || kind == wire.Call_START && load > maxLoadForStarts {
 		c.finish(tooManyRequests(c.isWrite()))
 		return
@@ -132,6 +137,10 @@ func (c *call) finish(response *api.Response) {
 // replied turns the router's outcome into one of the three that a write can have: done, refused with no
 // effect, or UNKNOWN. A write that is in doubt is never refused, whatever its last attempt was told.
 func (c *call) replied(reply *wire.Reply) {
+	if reply.GetStatus() == wire.Reply_NOT_YET && !c.isInTheWay() {
+		c.attempt()
+		return
+	}
 	response := reply.GetResponse()
 	c.receipt = reply.GetReceipt()
 	if c.queue != nil {
@@ -163,6 +172,11 @@ func (c *call) replied(reply *wire.Reply) {
 		response = RefuseForNow(c.Kind != wire.Call_READ, api.Code_UNAVAILABLE, "%s has no leader that this node can reach", c.groupName())
 	}
 	c.finishUnlessInDoubt(response)
+}
+
+// isInTheWay reports whether a write has waited long, and the node needs its room.
+func (c *call) isInTheWay() bool {
+	return c.caller.load.Load() > maxLoadForHeld && c.Deadline-c.caller.Runtime.Now() < router.Timeout-longestHold
 }
 
 // finishUnlessInDoubt answers UNKNOWN in place of the response if an earlier attempt may take effect.

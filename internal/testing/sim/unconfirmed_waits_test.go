@@ -13,7 +13,6 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
@@ -398,5 +397,5 @@ func TestRequestsThatWaitForADeadShardCrowdOutNoOtherRequest(t *testing.T) {
 			w.must(w.eventually(time.Minute, senders.idle), "a publication was never answered")
 		})
 	})
-	knownissue.Expect(t, "held-requests-crowd-out-starts", func(t testing.TB) { require.Equal(t, api.Code_OK, started.GetCode(), started.GetDetail()) })
+	require.Equal(t, api.Code_OK, started.GetCode(), started.GetDetail())
 }

@@ -58,6 +58,8 @@ type Request struct {
 	Deadline time.Duration
 	// Impatient says that a client waits for the call, so that it ends without a reply as soon as its group is down.
 	Impatient bool
+	// HearsNotYet says that Done is also given a reply of NOT_YET, and decides whether to ask again.
+	HearsNotYet bool
 
 	// These describe the latest attempt: its route and id, the node that it was sent to, the term that it
 	// named, and whether that node was to forward it.
@@ -267,7 +269,11 @@ func (r *Router) ReceiveReply(from uint64, reply *wire.Reply) {
 	switch reply.Status {
 	case wire.Reply_NOT_YET:
 		req.InDoubt = true
-		r.retry(req)
+		if req.HearsNotYet {
+			req.Done(reply)
+		} else {
+			r.retry(req)
+		}
 	case wire.Reply_IN_DOUBT:
 		req.InDoubt = true
 		fallthrough
