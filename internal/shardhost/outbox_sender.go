@@ -18,8 +18,12 @@ const window = 2048
 
 // maxWaiting is the part of the window that may wait for the receiver's holds, as a Settle does. A
 // hold ends only when other envelopes get through, so a window full of waiting envelopes could
-// deadlock. The rest is told not to wait, and is sent again when there is room, or else after askAgainAfter.
-const maxWaiting, maxNextToWait, askAgainAfter = window / 4, 16 * window, 500 * time.Millisecond
+// deadlock. The rest is told not to wait, and is sent again when there is room, or else after a pause that doubles from
+// firstAskAgain to askAgainAfter. So a hold that ends soon is settled soon, however many long ones there are.
+const (
+	maxWaiting, maxNextToWait    = window / 4, 16 * window
+	firstAskAgain, askAgainAfter = 20 * time.Millisecond, 500 * time.Millisecond
+)
 
 const (
 	// A topic with less than topicShare in flight is not held up by a window that other topics have filled.
@@ -52,6 +56,8 @@ type outboxSender struct {
 	all          []*destination
 	// inFlight has the serial numbers of the envelopes that are sent and not yet confirmed in the log.
 	inFlight map[uint64]struct{}
+	// pauses has the last pause of each Settle that has been told to ask again.
+	pauses map[uint64]time.Duration
 
 	// These gather for the next command of confirmations.
 	confirmations []*record.Confirmation
@@ -157,6 +163,7 @@ type inFlightEnvelope struct {
 
 func newOutboxSender(l *leaderState) *outboxSender {
 	s := &outboxSender{leaderState: l, destinations: map[uint32]*destination{}, inFlight: map[uint64]struct{}{}}
+	s.pauses = map[uint64]time.Duration{}
 	s.unlogged = map[uint64][]*record.Confirmation{}
 	s.findBacklogs(keys.Range{Last: keys.Slots - 1})
 	return s
@@ -246,9 +253,13 @@ func (s *outboxSender) dispatch(dest *destination, envelope *record.Envelope) {
 			switch {
 			case receipt.GetAskAgain() && sent.at != 0 && (cmd.ClockUnchecked || *cmd.ClockOffset != *dest.clock.outward()):
 				s.retryLater(sent, askAgainSoon)
+			case receipt.GetAskAgain() && envelope.Settle != nil:
+				s.pauses[sent.serial] = min(max(2*s.pauses[sent.serial], firstAskAgain), askAgainAfter)
+				s.retryLater(sent, s.pauses[sent.serial])
 			case receipt.GetAskAgain():
 				s.retryLater(sent, askAgainAfter)
 			case outcome == Logged:
+				delete(s.pauses, sent.serial)
 				dest.retries.Accepted(sent.weight)
 				s.onStored(sent, receipt)
 			case outcome == Postponed && sent.topic != topic{}:

@@ -11,6 +11,7 @@ import (
 	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 )
 
@@ -123,4 +124,45 @@ func TestEnvelopesThatWaitForHoldsLeaveRoomForTheEnvelopesThatEndThem(t *testing
 	}
 	r.host.leader.outbox.send([]*record.Envelope{{Serial: 3 * window, Interest: &record.InterestUpdate{Name: "s"}}})
 	require.Equal(t, 1, to.updates)
+}
+
+// A briefHold ends at some time. The other holds of its shard stand.
+type briefHold struct {
+	stuckReceiver
+	now               func() time.Duration
+	endsAt, settledAt time.Duration
+}
+
+func (r *briefHold) Deliver(slot uint32, binding *record.Binding, command []byte, done func(*record.Receipt, Outcome)) {
+	var cmd record.Command
+	if err := cmd.UnmarshalVT(command); err == nil && cmd.Envelope.Settle.GetHold() == 2 && r.now() >= r.endsAt {
+		r.settledAt = r.now()
+		done(nil, Logged)
+		return
+	}
+	r.stuckReceiver.Deliver(slot, binding, command, done)
+}
+
+func TestAHoldThatEndsSoonIsSettledSoonWhileLongOnesFillTheWindow(t *testing.T) {
+	r := newRig(t)
+	const lasts = 30 * time.Millisecond
+	to := &briefHold{stuckReceiver: stuckReceiver{Node: r.host.Node}, now: r.clock.Now}
+	r.host.Node = to
+	settle := func(serial, hold uint64) {
+		m := &record.Envelope{Serial: serial, Settle: &record.Settle{Hold: hold, Serial: serial}}
+		row, _ := m.MarshalVT()
+		r.rows.Put(shard.OutboxKey(m), row)
+		r.host.leader.outbox.send([]*record.Envelope{m})
+		r.clock.Advance(time.Microsecond)
+	}
+	for n := range uint64(4556) {
+		settle(n+1, 1)
+	}
+	r.clock.Advance(2 * time.Second)
+	began := r.clock.Now()
+	to.endsAt = began + lasts
+	settle(10_000, 2)
+	r.clock.Advance(3 * time.Second)
+	require.NotZero(t, to.settledAt)
+	require.Less(t, to.settledAt-began, 4*lasts)
 }
