@@ -17,6 +17,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [design-and-libraries](design-and-libraries.md) | Why we chose this design, these libraries, and event loops instead of goroutines |
 | [edges](2027-01-01-edges.md) | Which limits of the guarantees cost only time, which are unavoidable, and which are open |
 | [core in simulation](2027-01-08-core-in-simulation.md) | What whole clusters showed of the new core, how far clocks are trusted, and which tests changed |
+| [review of the core's tests](2027-01-08-review-of-the-cores-tests.md) | Which changed tests hid a bug, and which test catches each bug of the design's model |
 | [manual](2027-01-08-manual.md) | Turning the documents into a manual, and where the rest went |
 | [readable-code](2027-01-01-readable-code.md) | Making the code readable for a newcomer, counted before and after |
 
