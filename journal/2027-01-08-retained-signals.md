@@ -12,7 +12,7 @@ The alternatives below were argued, not built.
 
 **One hold for each slot.** A hold's parts must stay together through a split, and a fan-out spans slots. So it counts one hold for each slot in which a run is unsettled, and its result serves as the settled receipt. A delivery that ends at once costs no hold. An instance that a signal starts has its own hold, which the signal's follows by a `Settle`. That replaced the echoes after a split.
 
-**A mark instead of a set.** The model keeps every signal that an instance has had. The engine keeps one row for each instance and name, with the latest moment that it was given. The price is that a late wait does not collect a signal that is older than one of that name which its instance has already had. Searching the journal would need no row, but has no bound.
+**A mark instead of a set.** The model keeps every signal that an instance has had. The engine keeps one row for each instance and name, with the latest moment that it was given. That alone [lost the older signals of a late wait](bugs/2027-01-08-late-wait-skips-older-signal.md), so the mark now has gaps. Searching the journal would need no row, but has no bound.
 
 **One missed signal at a time.** The model queues all that a wait has missed, which could be 64 MiB for each instance in one step. The engine queues the first, with the range of the rest.
 
@@ -44,4 +44,4 @@ Both builds ran in turn, three times, on four cores of a machine that was busy w
 
 A wide fan-out is within the noise from end to end, although a delivery costs the shard over a microsecond more. A narrow signal costs about 8 µs more, and now writes two retained rows, their two index rows and the marks.
 
-An endless circle is now followed for all 64 links unless it is throttled. Forty at once kept up to 4,556 `Settle` envelopes waiting for one shard, where 512 may wait and the rest are repeated twice a second. They are gone once the requests are acknowledged. An endless loop of throws holds its reply until its run reaches the bound, which takes minutes at the throttled pace.
+An endless circle is now followed for all 64 links unless it is throttled. Forty at once kept up to 4,556 `Settle` envelopes waiting for one shard, where 512 may wait and the rest are repeated, at first soon and then twice a second. They are gone once the requests are acknowledged.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/families"
 	"github.com/millrace-io/millrace/internal/shard/state"
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
@@ -93,11 +94,21 @@ func TestSignalsThatOutrunAnInstanceAreRefusedOrArriveInTime(t *testing.T) {
 	knownissue.Expect(t, "unfit-signals-accepted", func(t testing.TB) { require.LessOrEqual(t, longest, int64(5*state.Second)) })
 }
 
-func TestAStartThatLeadsIntoAnEndlessLoopOfThrowsIsAcknowledged(t *testing.T) {
+// Only a refusal of the name, which would stop its other subscribers, or a loss could bound these.
+func TestTheSignalsThatQueueAtAnInstanceAreBounded(t *testing.T) {
+	const signals = 2 * families.MaxQueued
 	c := newDayLongCluster(t)
-	c.deploy("p", "cry: intermediateThrowEvent; signal s1\nstart -> cry -> cry")
-	acknowledged := newHoldingNetwork(c, 1).acknowledgedWithin(3000, "r", start("p", "", nil))
-	knownissue.Expect(t, "endless-work-holds-reply", func(t testing.TB) { require.True(t, acknowledged) })
+	c.deploy("p", listensInALoop)
+	key := c.tell("r", start("p", "", nil))
+	c.tell("suspend", suspension(key, false))
+	for n := range signals {
+		c.now += 10
+		c.submit(c.command(fmt.Sprint(n), "", broadcast("s2", nil)))
+		c.settle()
+	}
+	c.tell("resume", suspension(key, true))
+	queued := len(c.signalsReceivedBy(key))
+	knownissue.Expect(t, "queued-signals-unbounded", func(t testing.TB) { require.LessOrEqual(t, queued, families.MaxQueued) })
 }
 
 // acknowledgedWithin reports whether a request is acknowledged before some ticks have passed.

@@ -113,6 +113,9 @@ func (s *Shard) Unconfirmed(key []byte, serial uint64) *record.Envelope {
 	return s.withVariables(s.outbox.Unconfirmed(key, serial))
 }
 
+// HoldsBack reports whether an envelope of the outbox has to wait for another one.
+func (s *Shard) HoldsBack(m *record.Envelope) bool { return s.signalWaits.HoldsBack(m) }
+
 // withVariables completes an envelope from the outbox, or nil. Its message or signal is swept only once the envelope has had its effect.
 func (s *Shard) withVariables(m *record.Envelope) *record.Envelope {
 	if m.GetOffer() != nil {

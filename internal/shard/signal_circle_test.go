@@ -193,6 +193,13 @@ func (c *cluster) envelopes() (count int) {
 	return count
 }
 
+// A tick is 10 ms, so it is answered before a request's deadline.
+func TestAStartThatLeadsIntoAnEndlessLoopOfThrowsIsAcknowledged(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "cry: intermediateThrowEvent; signal s1\nstart -> cry -> cry")
+	require.True(t, newHoldingNetwork(c, 1).acknowledgedWithin(700, "r", start("p", "", nil)))
+}
+
 // Each signal leads to two more, for ever.
 func TestACircleThatBranchesIsAcknowledgedAndEndsInIncidents(t *testing.T) {
 	const twice = "left: endEvent; signal again\nright: endEvent; signal again\n"

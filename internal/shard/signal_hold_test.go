@@ -63,9 +63,29 @@ func TestAThrottledInstanceFiresItsTimerInTime(t *testing.T) {
 	require.Len(t, c.shards[0].outbox(), signals.MaxThrown)
 }
 
-// The loop has an exit, which it never takes. Its throws are stored, and none is settled.
 func TestAnEndlessLoopOfThrowsFillsNoOutboxAndEndsInAnIncident(t *testing.T) {
 	t.Parallel()
+	throttledEachTime := unsettledThrows(t, func(c *cluster, _ int) {
+		c.now += state.Second
+		c.commit(c.shards[0], work(512, 512, 256))
+	})
+	require.LessOrEqual(t, throttledEachTime, (state.ThrottledLinks+1)*signals.MaxThrown)
+
+	throttledAtFirst := unsettledThrows(t, func(c *cluster, turn int) {
+		batch := work(512, 512, 256)
+		if turn > 0 {
+			batch.Work.Slice = 1
+		}
+		if next := c.shards[0].FirstTimer(); next != Never {
+			c.now = max(c.now, next)
+		}
+		c.commit(c.shards[0], batch)
+	})
+	require.InDelta(t, signals.MaxUnsettled, throttledAtFirst, signals.MaxThrown)
+}
+
+// unsettledThrows runs a loop whose exit is never taken. Its throws are stored, and none is settled. It returns how many its start waits for.
+func unsettledThrows(t *testing.T, takeTurn func(c *cluster, turn int)) int {
 	c := newDayLongCluster(t)
 	c.deploy("p", "cry: intermediateThrowEvent; signal s3\nchoice: exclusiveGateway\nstart -> cry -> choice\n"+
 		"choice -> end if =count(for i in 1..40 return i) = 0\nchoice -> cry by default")
@@ -76,7 +96,7 @@ func TestAnEndlessLoopOfThrowsFillsNoOutboxAndEndsInAnIncident(t *testing.T) {
 		c.commit(home, &record.Command{Confirmations: []*record.Confirmation{outbox.Confirmation(m, receipt)}})
 	}
 	started := c.submit(c.command("r", "k1", start("p", "", nil)))
-	for home.FirstTimer() != Never || len(unsent) > 0 {
+	for turn := 0; home.FirstTimer() != Never || len(unsent) > 0; turn++ {
 		for ; len(unsent) > 0; unsent = unsent[1:] {
 			if m := unsent[0]; m.Settle != nil {
 				unsettled = append(unsettled, m)
@@ -84,16 +104,15 @@ func TestAnEndlessLoopOfThrowsFillsNoOutboxAndEndsInAnIncident(t *testing.T) {
 				confirm(m, &record.Receipt{Unsettled: 1})
 			}
 		}
-		c.now += state.Second
-		c.commit(home, work(512, 512, 256))
+		takeTurn(c, turn)
 	}
 	require.Greater(t, c.countEvents(started.Key, "SIGNAL_THROWN"), signals.MaxUnsettled+8*signals.MaxThrown)
-	require.InDelta(t, signals.MaxUnsettled, len(unsettled), signals.MaxThrown)
 	require.True(t, c.hasEvent(started.Key, "INCIDENT_RAISED"))
 	for _, m := range unsettled {
 		confirm(m, nil)
 	}
 	require.False(t, home.HoldStands(started.Hold))
+	return len(unsettled)
 }
 
 func TestASuspensionDoesNotAcknowledgeTheStartBeforeItsSignalWaitIsOpen(t *testing.T) {

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,6 +29,10 @@ func (c *cluster) carryMeasured(doubt int64) {
 				result := c.commit(to, cmd)[0]
 				if result.Receipt != nil {
 					result.Receipt.ClockOffset = high
+					if low <= 0 && 0 <= high {
+						result.Receipt.ClockOffset = 0
+						result.Receipt.ClockDoubt = high
+					}
 				}
 				if confirmation := to.confirmation(m, result); confirmation != nil {
 					c.commit(from, confirmation)
@@ -148,6 +153,66 @@ func TestALateWaitDoesNotCollectWhatItsInstanceHasHad(t *testing.T) {
 	require.Len(t, c.signalsReceivedBy(both), 2)
 }
 
+// heardBy returns the ids of the clients' signals that an instance has received.
+func (c *cluster) heardBy(key uint64) []string {
+	return slices.DeleteFunc(c.signalsReceivedBy(key), api.IsThrownSignalID)
+}
+
+// nudged has a wait for s2 behind each poke, and a loop of them behind the signal s3.
+const nudged = `
+poke: receiveTask; message poke k1
+once: intermediateCatchEvent; signal s2
+nudge: intermediateCatchEvent; signal s3
+again: intermediateCatchEvent; signal s2
+start -> poke -> once -> poke
+start -> nudge -> again -> again`
+
+// The instance has had some signals, and had no wait for the others. An input from before them all then leads it to a loop.
+func TestALateWaitCollectsEachSignalThatItsInstanceHadNoWaitFor(t *testing.T) {
+	const signals = 5
+	for awaited := range 1 << signals {
+		withAndWithoutListener(t, func(t *testing.T, c *cluster) {
+			c.deploy("nudged", nudged)
+			key := c.tell("nudged", start("nudged", "", nil))
+			c.tell("before", broadcast("s2", nil))
+			thrower := c.fallBehind("cry: endEvent; signal s3\nwork -> cry")
+			var had, missed []string
+			for n := range signals {
+				id := fmt.Sprint("g", n)
+				if awaited>>n&1 == 1 {
+					c.tell("poke "+id, send(key, "poke", nil))
+					had = append(had, id)
+				} else {
+					missed = append(missed, id)
+				}
+				c.tell(id, broadcast("s2", nil))
+			}
+			c.tell("resume", suspension(thrower, true))
+			c.tell("after", broadcast("s2", nil))
+			require.Equal(t, slices.Concat(had, missed, []string{"after"}), c.heardBy(key))
+		})
+	}
+}
+
+// The first late wait takes one signal, and the others find no wait in their turns.
+func TestALateWaitCollectsTheSignalsThatAnEarlierOneLeft(t *testing.T) {
+	withAndWithoutListener(t, func(t *testing.T, c *cluster) {
+		thrower := c.fallBehind("cry: endEvent; signal s3\nwork -> cry")
+		c.deploy("nudged", nudged)
+		key := c.tell("nudged", start("nudged", "", nil))
+		c.tell("suspend it", suspension(key, false))
+		c.tell("poke", send(key, "poke", nil))
+		sent := []string{"g1", "g2", "g3"}
+		for _, id := range sent {
+			c.tell(id, broadcast("s2", nil))
+		}
+		c.tell("resume it", suspension(key, true))
+		require.Equal(t, sent[:1], c.heardBy(key))
+		c.tell("resume", suspension(thrower, true))
+		require.Equal(t, sent, c.heardBy(key))
+	})
+}
+
 // Both throws are late, and count from before the first was stored.
 func TestALateWaitDoesNotCollectTheSignalThatCausedIt(t *testing.T) {
 	withAndWithoutListener(t, func(t *testing.T, c *cluster) {
@@ -199,6 +264,18 @@ func TestAMessageBehindACollectedSignalIsTakenWhateverTheClocksSay(t *testing.T)
 		c.carryMeasured(5 * state.Second)
 		require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State, "skew %d", skew)
 	}
+}
+
+func TestAMessageBehindACollectedSignalIsTakenAlthoughTheClocksSeemToAgree(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.shards[1].skew = 3 * state.Second
+	key := c.fallBehind("hear: intermediateCatchEvent; signal s2\nsent: receiveTask; message sent k1\nwork -> hear -> sent")
+	c.tell("g", broadcast("s2", nil))
+	c.tell("m", publish("sent", "k1", 0, nil))
+	c.now += 10 * minute
+	c.must("resume", "", suspension(key, true))
+	c.carryMeasured(5 * state.Second)
+	require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State)
 }
 
 // The client goes on as soon as the hold has ended, while most of the chain is still to come.

@@ -56,7 +56,7 @@ type outboxSender struct {
 	all          []*destination
 	// inFlight has the serial numbers of the envelopes that are sent and not yet confirmed in the log.
 	inFlight map[uint64]struct{}
-	// pauses has the last pause of each Settle that has been told to ask again.
+	// pauses has the last pause of each envelope that retrySoon has kept back.
 	pauses map[uint64]time.Duration
 
 	// These gather for the next command of confirmations.
@@ -247,6 +247,10 @@ func (s *outboxSender) dispatch(dest *destination, envelope *record.Envelope) {
 		s.confirm(sent, shard.ProbableBorder(dest.slots.Last+1))
 		return
 	}
+	if s.shard.HoldsBack(envelope) {
+		s.retrySoon(sent)
+		return
+	}
 	s.Node.Deliver(envelope.Slot, envelope.Binding, command, func(receipt *record.Receipt, outcome Outcome) {
 		s.after(0, func() {
 			receipt = s.measureClock(sent, receipt)
@@ -254,8 +258,7 @@ func (s *outboxSender) dispatch(dest *destination, envelope *record.Envelope) {
 			case receipt.GetAskAgain() && sent.at != 0 && (cmd.ClockUnchecked || *cmd.ClockOffset != *dest.clock.outward()):
 				s.retryLater(sent, askAgainSoon)
 			case receipt.GetAskAgain() && envelope.Settle != nil:
-				s.pauses[sent.serial] = min(max(2*s.pauses[sent.serial], firstAskAgain), askAgainAfter)
-				s.retryLater(sent, s.pauses[sent.serial])
+				s.retrySoon(sent)
 			case receipt.GetAskAgain():
 				s.retryLater(sent, askAgainAfter)
 			case outcome == Logged:
@@ -285,6 +288,13 @@ func (s *outboxSender) postpone(sent inFlightEnvelope) {
 			dest.backlog = true
 		})
 	}
+}
+
+// retrySoon is retryLater with a pause that doubles each time.
+func (s *outboxSender) retrySoon(sent inFlightEnvelope) {
+	pause := min(max(2*s.pauses[sent.serial], firstAskAgain), askAgainAfter)
+	s.pauses[sent.serial] = pause
+	s.after(0, func() { s.retryLater(sent, pause) })
 }
 
 // retryLater frees an envelope's share of the window, and keeps it from being sent for a while. The more

@@ -2,10 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // circlesEnd throws a burst of each of some signals. Each starts a process that passes a step and throws the next, until three have.
@@ -41,4 +44,18 @@ func TestABurstOfSignalsThatStartTheirOwnThrowerComesToAnEnd(t *testing.T) {
 	require.True(t, circlesEnd(t, 1000, "task", "again"))
 	require.True(t, circlesEnd(t, 1000, "intermediateCatchEvent; duration PT1S", "again"), "through a timer")
 	require.True(t, circlesEnd(t, 1000, "task", "ping", "pong"), "through two names")
+}
+
+// Each name is new, so the shard registers for it in the run that throws it.
+func TestAWaitGetsASignalThatItsOwnRunThrows(t *testing.T) {
+	t.Parallel()
+	const hear, cry = "hear: intermediateCatchEvent; signal =name\n", "cry: endEvent; signal =name\n"
+	runScript(t, plainPlan(1, 5), func(w *world) {
+		w.deploy(sketched("crier", cry+"start -> cry"), sketched("fork", hear+cry+"start -> hear\nstart -> cry"),
+			sketched("caller", hear+"call: callActivity; call crier\nstart -> hear\nstart -> call"))
+		all(w, slices.Repeat([]string{"fork", "caller"}, 40), func(processID string) {
+			key := w.startWith(processID, fmt.Sprintf(`{"name":%q}`, w.fresh("signal")))
+			w.must(w.describe(key).Summary.State == api.State_COMPLETED, "an instance of %s has missed its own signal", processID)
+		})
+	})
 }
