@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"math"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -8,7 +9,7 @@ import (
 )
 
 // An idle node can afford a packet and an fsync for each request, but a busy node does better to batch
-// them. So the batch interval grows from the shortest to the longest as the load rises; see budget.go.
+// them. So the batch interval grows as the time that the node has to spare shrinks; see intervalAt.
 const (
 	// loadWindow is how often the load is computed.
 	loadWindow = 100 * time.Millisecond
@@ -21,15 +22,16 @@ const (
 // Unlike CPU time, that also rises when other processes take the core.
 type gauge struct {
 	cores int32
-	// As the share rises from light to heavy, the gauge asks for an ever longer batch interval.
-	light, heavy  float64
-	busy          atomic.Int32
+	// cpuTime, if set, is that of the process. Its share counts if it is the greater.
+	cpuTime func() time.Duration
+	busy    atomic.Int32
+	// extraInterval is how much longer than the shortest a batch interval the share calls for.
 	extraInterval atomic.Int64
 
-	mu                sync.Mutex
-	busySince, opened time.Duration
-	busyFor           time.Duration
-	share             float64
+	mu                    sync.Mutex
+	busySince, opened     time.Duration
+	busyFor, cpuAtOpening time.Duration
+	share                 float64
 }
 
 func (g *gauge) begin(now time.Duration) {
@@ -51,30 +53,48 @@ func (g *gauge) end(now time.Duration) {
 	g.count(now)
 	g.busy.Add(-1)
 	if window := now - g.opened; window >= loadWindow {
+		if g.cpuTime != nil {
+			used := g.cpuTime()
+			g.busyFor = min(window, max(g.busyFor, (used-g.cpuAtOpening)/time.Duration(g.cores)))
+			g.cpuAtOpening = used
+		}
 		g.share += (float64(g.busyFor)/float64(window) - g.share) / 3
 		g.busyFor = 0
 		g.opened = now
-		along := min(1, max(0, (g.share-g.light)/(g.heavy-g.light)))
-		g.extraInterval.Store(int64(along * float64(LongestBatchInterval(1, 1)-shortestBatchInterval)))
+		g.extraInterval.Store(int64(intervalAt(g.share) - shortestBatchInterval))
 	}
 }
 
-// gauges returns the gauges that count the work of a kind of loop. Applying is the better sign of
-// load: the rest is mostly overhead for each batch, which shrinks as the interval grows.
+// intervalAt returns the batch interval for a node that is busy for a share of the time. A round costs about the same
+// whatever it carries, so rounds take a part of the idle time, and an ever smaller part as that runs out.
+func intervalAt(busy float64) time.Duration {
+	idle := max(0, 1-busy)
+	return time.Duration(min(float64(shortestBatchInterval)/(idle*math.Sqrt(idle)), float64(LongestBatchInterval(1, 1))))
+}
+
+// gauges returns the gauges that count the work of a kind of loop. On a node with many cores, the control loop can be
+// full while the others are not.
 func (s *System) gauges(kind Kind) []*gauge {
-	switch kind {
-	case Control:
+	switch {
+	case kind == Control && s.cores > 1:
+		return []*gauge{&s.working, &s.controlling}
+	case kind == Control, kind == Apply:
 		return []*gauge{&s.working}
-	case Apply:
-		return []*gauge{&s.working, &s.applying}
 	default:
 		return nil
 	}
 }
 
+// CountCPUTime has all the work of the process count as load, such as that of its servers and of the kernel. It is for
+// a process that runs nothing but the node, and must be called before any loop is started.
+func (s *System) CountCPUTime(used func() time.Duration) {
+	s.working.cpuTime = used
+	s.working.cpuAtOpening = used()
+}
+
 // BatchInterval implements Runtime.
 func (s *System) BatchInterval() time.Duration {
-	return shortestBatchInterval + time.Duration(max(s.working.extraInterval.Load(), s.applying.extraInterval.Load()))
+	return shortestBatchInterval + time.Duration(max(s.working.extraInterval.Load(), s.controlling.extraInterval.Load()))
 }
 
 // Yield implements Runtime. Go would let a goroutine keep its thread for 10 ms, and Linux would let that thread

@@ -161,5 +161,7 @@ func (s *keySet) add(key []byte) {
 	if t == nil {
 		t = s.keys.newTable(key[0], 0)
 	}
-	t.set(key, nil, 0)
+	var p place
+	p.find(t, key, hashKey(key))
+	p.delete(key)
 }

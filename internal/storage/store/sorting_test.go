@@ -20,7 +20,9 @@ func TestRowsAreSortedHoweverLongTheirKeysAreAlike(t *testing.T) {
 			for range rng.IntN(12) {
 				key = append(key, byte(rng.IntN(1<<rng.IntN(9))))
 			}
-			table.set(key, nil, 0)
+			var p place
+			p.find(table, key, hashKey(key))
+			p.delete(key)
 			keys[string(key)] = true
 		}
 		var got []string
