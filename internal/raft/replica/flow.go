@@ -15,7 +15,7 @@ import (
 const (
 	// The disk is not keeping up with more sublevels than this, or while checkpoints are behind.
 	// In the second case it takes no large writes.
-	startSublevels = 20
+	startSublevels = store.MaxSublevels
 	largeWrite     = 32 << 10
 	// urgentReadDelay is how far behind a leader may be and still look up what a refusal waits for.
 	urgentReadDelay = 400 * time.Millisecond

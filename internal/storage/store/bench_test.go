@@ -124,7 +124,7 @@ func cpuMicroseconds(b *testing.B) float64 {
 
 // BenchmarkShipment wants many checkpoints: run it with -benchtime 2000000x.
 func BenchmarkShipment(b *testing.B) {
-	b.Run("hot", func(b *testing.B) { benchmarkShipments(b, 4000) })
+	b.Run("hot", func(b *testing.B) { benchmarkShipments(b, 12_000) })
 	b.Run("cold", func(b *testing.B) { benchmarkShipments(b, 100_000) })
 }
 
@@ -143,7 +143,7 @@ func benchmarkShipments(b *testing.B, gap int) {
 		} else {
 			s.step(n)
 		}
-		if n%30_000 == 0 {
+		if n%40_000 == 0 {
 			checkpoint(b, store)
 			require.NoError(b, store.Health().Err)
 		}

@@ -40,6 +40,9 @@ type Checkpoint struct {
 	written bool
 	// garbage is what the rows delete, as far as that is worth reclaiming.
 	garbage []garbageRange
+	// muchAsked are the tables to summarize.
+	muchAsked []byte
+	summaries []summary
 }
 
 // Freeze begins a checkpoint of the writes so far, which must be the state at the given position.
@@ -52,7 +55,7 @@ func (s *Store) Freeze(at Position) *Checkpoint {
 		panic(fmt.Sprintf("store: freezing at %v during %d scans", at, s.scans))
 	}
 	s.recorder.settle(&s.active.arena)
-	s.checkpoint = &Checkpoint{disk: s.disk, rows: s.active, at: at}
+	s.checkpoint = &Checkpoint{disk: s.disk, rows: s.active, at: at, muchAsked: s.filters.takeMuchAsked()}
 	s.frozen = s.active
 	s.frozen.frozen = true
 	s.active = new(layer)
@@ -77,7 +80,8 @@ func (s *Store) Finish(c *Checkpoint) {
 		panic(fmt.Sprintf("store: finishing checkpoint %v, which is unwritten or not the outstanding one", c.at))
 	}
 	s.closeReaders() // They still see the disk as it was before the checkpoint.
-	s.filters.expire()
+	s.filters.checkpointed(c.summaries)
+	s.gathering.checkpointed(s.frozen)
 	clear(s.diskGaps)
 	s.recent = s.frozen
 	s.recentFor = recentCalls
@@ -99,13 +103,17 @@ func (c *Checkpoint) Write() error {
 	err := c.disk.use(func() error {
 		parts := newIngestWriter(c.disk.fs, c.disk.dir, c.disk.beginWork())
 		defer parts.remove()
-		if !slices.ContainsFunc(c.rows.tables[:], func(t *table) bool { return t != nil && t.tombstones >= manyTombstones }) {
+		if !c.rows.hasManyTombstones() {
 			parts.options = withoutTombstoneCompactions(parts.options)
 		}
 		if err := c.fill(parts); err != nil {
 			return err
 		}
-		return c.disk.ingest(parts, c.at)
+		if err := c.disk.ingest(parts, c.at); err != nil {
+			return err
+		}
+		c.summaries = c.disk.summarize(c.muchAsked, parts.pace)
+		return nil
 	})
 	if err != nil {
 		return fmt.Errorf("checkpoint of %s at index %d: %w", c.disk.dir, c.at.Index, err)
@@ -113,6 +121,10 @@ func (c *Checkpoint) Write() error {
 	c.written = true
 	c.disk.reclaimer.add(c.garbage)
 	return nil
+}
+
+func (l *layer) hasManyTombstones() bool {
+	return slices.ContainsFunc(l.tables[:], func(t *table) bool { return t != nil && t.tombstones >= manyTombstones })
 }
 
 func (c *Checkpoint) fill(parts *ingestWriter) error {

@@ -157,11 +157,7 @@ type keySet struct{ keys layer }
 func (s *keySet) has(key []byte) bool { return s.keys.find(key, hashKey(key)) != nil }
 
 func (s *keySet) add(key []byte) {
-	t := s.keys.tables[key[0]]
-	if t == nil {
-		t = s.keys.newTable(key[0], 0)
-	}
 	var p place
-	p.find(t, key, hashKey(key))
+	p.find(s.keys.unorderedTable(key[0]), key, hashKey(key))
 	p.delete(key)
 }

@@ -50,20 +50,14 @@ func (l *line) add(p fingerprint) {
 }
 
 // maxLines is more than there are levels and sublevels before starts are refused.
-const maxLines = 32
+const maxLines = 2 * MaxSublevels
 
-// anyHas reports whether any of up to maxLines lines may have a key. It goes through them word by
-// word, so that the processor fetches them all at once.
-func anyHas(lines []*line, p fingerprint) bool {
-	left := ^uint32(0)
-	for word, places := 0, p.places(); word < lineBytes && left != 0; word, places = word+8, places>>6 {
-		have := uint32(0)
-		for _, l := range lines {
-			have = have<<1 | uint32(binary.LittleEndian.Uint64(l[word:])>>(places&63)&1)
-		}
-		left &= have
-	}
-	return left != 0
+// has reports whether the line may have a key. It tests four words before it branches, since
+// few lines pass that test and the processor can predict it.
+func (l *line) has(p fingerprint) bool {
+	places := p.places()
+	bit := func(word int) uint64 { return binary.LittleEndian.Uint64(l[8*word:]) >> (places >> (6 * word) & 63) }
+	return bit(0)&bit(1)&bit(2)&bit(3)&1 != 0 && bit(4)&bit(5)&bit(6)&bit(7)&1 != 0
 }
 
 // filterPolicy makes Pebble write a filter into each file, and query it.
@@ -73,7 +67,7 @@ func (filterPolicy) Name() string { return "millrace.lines1" }
 
 func (filterPolicy) MayContain(_ pebble.FilterType, stored, key []byte) bool {
 	p := fingerprintOf(key)
-	return len(stored) < lineBytes || anyHas([]*line{filter(stored).lineOf(p)}, p)
+	return len(stored) < lineBytes || filter(stored).lineOf(p).has(p)
 }
 
 func (filterPolicy) NewWriter(pebble.FilterType) pebble.FilterWriter { return new(filterWriter) }

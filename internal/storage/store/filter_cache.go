@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"slices"
 	"sync/atomic"
+
+	"github.com/millrace-io/millrace/internal/platform/cpucache"
 )
 
 // ownFilterBytes is the memory for filters of a store that shares no Cache.
@@ -29,6 +31,10 @@ type filterCache struct {
 	files  []*filteredFile // by their first keys
 	// tables has the sublevels of the tables that have been read.
 	tables [tableCount][]sublevel
+
+	// summaries take the place of the files' filters; see summary.go. asked counts the calls of mayHave.
+	summaries [tableCount]filter
+	asked     [tableCount]int
 }
 
 func newFilterCache(d *disk, cache *Cache) *filterCache {
@@ -45,9 +51,9 @@ func newFilterCache(d *disk, cache *Cache) *filterCache {
 // A sublevel is a sorted list of files that do not overlap, so a key can be in only one of them.
 type sublevel []sublevelFile
 
-// A sublevelFile repeats the start of the file's last key, so that a search follows few pointers.
+// A sublevelFile repeats the starts of the file's first and last keys, so that a search follows few pointers.
 type sublevelFile struct {
-	lastPrefix uint64
+	firstPrefix, lastPrefix uint64
 	*filteredFile
 }
 
@@ -78,19 +84,23 @@ func (s sublevel) fileFor(key []byte, prefix uint64) *filteredFile {
 			end = middle
 		}
 	}
-	if at == len(s) || bytes.Compare(key, s[at].first) < 0 {
+	if at == len(s) || prefix < s[at].firstPrefix || prefix == s[at].firstPrefix && bytes.Compare(key, s[at].first) < 0 {
 		return nil
 	}
 	return s[at].filteredFile
 }
 
-// mayHave is false only if no file has a row or a tombstone for key.
+// mayHave is false only if the disk has no row for key.
 func (s *filterCache) mayHave(key []byte) bool {
+	s.asked[key[0]]++
+	fingerprint := fingerprintOf(key)
+	if summary := s.summaries[key[0]]; summary != nil {
+		return summary.lineOf(fingerprint).has(fingerprint)
+	}
 	if !s.listed && s.list() != nil {
 		return true
 	}
 	prefix := prefixOf(key)
-	fingerprint := fingerprintOf(key)
 	lines := make([]*line, 0, maxLines)
 	for _, level := range s.sublevels(key[0]) {
 		switch f := level.fileFor(key, prefix); {
@@ -98,10 +108,12 @@ func (s *filterCache) mayHave(key []byte) bool {
 		case len(f.filter) < lineBytes || len(lines) == maxLines:
 			return true
 		default:
-			lines = append(lines, f.filter.lineOf(fingerprint))
+			l := f.filter.lineOf(fingerprint)
+			cpucache.Fetch(&l[0])
+			lines = append(lines, l)
 		}
 	}
-	return anyHas(lines, fingerprint)
+	return slices.ContainsFunc(lines, func(l *line) bool { return l.has(fingerprint) })
 }
 
 // missed loads the filters that could have shown that key is absent. Errors are left for Pebble to
@@ -172,7 +184,7 @@ func (s *filterCache) sublevels(table byte) []sublevel {
 			at = len(levels)
 			levels = append(levels, nil)
 		}
-		levels[at] = append(levels[at], sublevelFile{prefixOf(f.last), f})
+		levels[at] = append(levels[at], sublevelFile{prefixOf(f.first), prefixOf(f.last), f})
 	}
 	s.tables[table] = levels
 	return levels

@@ -114,6 +114,14 @@ func (l *layer) newTable(number byte, expectRows int) *table {
 	return t
 }
 
+// unorderedTable returns a table of a layer that is never scanned, and makes it if need be.
+func (l *layer) unorderedTable(number byte) *table {
+	if l.tables[number] == nil {
+		l.newTable(number, 0).order = nil
+	}
+	return l.tables[number]
+}
+
 func (t *table) cell(id rowID) cell { return t.layer.arena.cell(id) }
 
 // all yields the rows and tombstones, in no order.

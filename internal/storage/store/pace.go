@@ -34,8 +34,8 @@ const (
 	easyRefill, fullRefill = 0.35, 1
 	// A checkpoint of up to smallCheckpointBytes is soon written at any pace.
 	smallCheckpointBytes = 16 << 20
-	// Compaction is behind once level 0 has grown past the depth at which it begins.
-	easySublevels, fullSublevels = compactedSublevels + 1, 2 * compactedSublevels
+	// Compaction is behind once level 0 has grown past the greatest depth at which it begins.
+	easySublevels, fullSublevels = gatheredSublevels + 2, gatheredSublevels + 12
 )
 
 func (s *Store) pressure(sublevels int) float64 {

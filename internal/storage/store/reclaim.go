@@ -124,6 +124,12 @@ func (r *reclaimer) add(found []garbageRange) {
 	}
 }
 
+func (r *reclaimer) isRunning() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.running
+}
+
 // worthwhile needs mu.
 func (r *reclaimer) worthwhile() bool {
 	total := uint64(0)

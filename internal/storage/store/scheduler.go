@@ -27,10 +27,12 @@ func (s *scheduler) pause() {
 	s.paused = true
 }
 
-func (s *scheduler) resume() {
+// resume ends a pause. If compactions are to wait for more checkpoints, it instead begins one, once Pebble has
+// finished those that it has been let to begin.
+func (s *scheduler) resume(wait bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.paused = false
+	s.paused = wait && !s.running
 	s.offer()
 }
 

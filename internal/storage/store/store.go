@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -33,7 +34,8 @@ const (
 	lastTable  = 0xFE
 	tableCount = 256
 
-	recentCalls = 5
+	recentCalls     = 5
+	maxFetchedBytes = 512 << 10
 	// A value of up to fetchedByKey bytes has mostly come into the processor's cache with its key.
 	fetchedByKey = 64
 )
@@ -99,8 +101,11 @@ type Store struct {
 	recentFor int
 	// kept has rows of the disk that were read ahead.
 	kept *keptRows
+	// fetched has rows that Get has read from the disk since readers were opened.
+	fetched *layer
 
-	confined confinement
+	gathering gathering
+	confined  confinement
 	// flushed says that Fork has begun a checkpoint.
 	flushed bool
 
@@ -141,6 +146,7 @@ func Open(dir string, opts Options) (*Store, error) {
 		active:     new(layer),
 		frozen:     new(layer),
 		recent:     new(layer),
+		fetched:    new(layer),
 		kept:       newKeptRows(opts.Cache),
 		strict:     opts.Strict,
 		diskGaps:   map[byte]*gaps{},
@@ -215,6 +221,10 @@ func (s *Store) read(key []byte) []byte {
 	if !s.filters.mayHave(key) {
 		return nil
 	}
+	hash := hashKey(key)
+	if c := s.fetched.find(key, hash); c != nil {
+		return c.value()
+	}
 	it := s.readers[key[0]]
 	if it == nil {
 		it = s.iterate(tableBounds(key[0]))
@@ -233,9 +243,21 @@ func (s *Store) read(key []byte) []byte {
 	if s.confined.hides(it.Key(), stored) {
 		return nil
 	}
-	value := make([]byte, len(stored))
-	copy(value, stored)
-	return value
+	return s.keepFetched(key, hash, stored)
+}
+
+// keepFetched returns a copy of a value from the disk. Reading it again would cost twenty times what finding that does.
+func (s *Store) keepFetched(key []byte, hash uint32, value []byte) []byte {
+	if len(value) > maxFetchedBytes/8 {
+		return slices.Clip(slices.Clone(value))
+	}
+	if s.fetched.bytes() > maxFetchedBytes {
+		s.fetched = new(layer)
+	}
+	var p place
+	p.find(s.fetched.unorderedTable(key[0]), key, hash)
+	p.set(key, 0, present(value), 0)
+	return p.cell.value()
 }
 
 // iterate opens an iterator. It does not check for a failure of other work, since a panic would
@@ -343,6 +365,9 @@ func (s *Store) Idle() {
 }
 
 func (s *Store) closeReaders() {
+	if s.fetched.rows > 0 {
+		s.fetched = new(layer)
+	}
 	for table, it := range &s.readers {
 		if it != nil {
 			_ = it.Close() // It only repeats an error that Get has raised.
@@ -364,12 +389,13 @@ func (s *Store) Health() Health {
 	if err := s.disk.failure(); err != nil {
 		return Health{Err: err}
 	}
-	s.disk.compactions.resume()
 	m := s.disk.db.Metrics()
+	sublevels := int(m.Levels[0].Sublevels)
+	s.disk.compactions.resume(s.gathering.goesOn(sublevels) && !s.disk.reclaimer.isRunning())
 	s.disk.large.Store(m.DiskSpaceUsage() >= largeBytes)
-	s.disk.pacer.Press(s.pressure(int(m.Levels[0].Sublevels)))
+	s.disk.pacer.Press(s.pressure(sublevels))
 	return Health{
-		L0Sublevels:    int(m.Levels[0].Sublevels),
+		L0Sublevels:    sublevels,
 		CompactionDebt: m.Compact.EstimatedDebt,
 		DiskBytes:      m.DiskSpaceUsage(),
 	}

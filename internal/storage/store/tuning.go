@@ -15,8 +15,7 @@ const (
 	pebbleFormat = pebble.FormatTableFormatV6
 
 	bytesPerSync = 1 << 20
-	// compactedSublevels is how many checkpoints are merged at once. The filter cache makes reads
-	// cheap at that depth.
+	// compactedSublevels is how many checkpoints are merged at once, unless they are gathering.
 	compactedSublevels = 8
 	// largeBytes is the size from which a store can afford a file for each table and level.
 	largeBytes = 32 << 20
@@ -65,7 +64,7 @@ func tuning() *pebble.Options {
 		L0CompactionFileThreshold: 32,
 		// This is about what level 0 holds when it is compacted, which rewrites the whole base
 		// level.
-		LBaseMaxBytes:       64 << 20,
+		LBaseMaxBytes:       256 << 20,
 		MaxManifestFileSize: 4 << 20,
 	}
 	o.TargetFileSizes = [...]int64{4 << 20, 4 << 20, 8 << 20, maxPartBytes, maxPartBytes, maxPartBytes, maxPartBytes}

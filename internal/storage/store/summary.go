@@ -1,0 +1,63 @@
+package store
+
+const (
+	// A table is summarized if at least manyMisses reads since the last checkpoint have looked for a row on the disk,
+	// and it takes at most summarizedBytes there.
+	manyMisses      = 1 << 10
+	summarizedBytes = 2 << 20
+)
+
+// A summary is one filter of all the rows that the disk has of a small table, as of a checkpoint.
+//
+// Tables of rows that live for a moment, such as the outbox, are asked most often for rows that they lack. They
+// have a few rows or tombstones in the files of every checkpoint, so without a summary each such read would
+// query all those files' filters.
+type summary struct {
+	table  byte
+	filter filter
+}
+
+// summarize makes the summaries of those tables that are small. An error only leaves a table without one.
+func (d *disk) summarize(tables []byte, pace func()) (summaries []summary) {
+	for _, table := range tables {
+		if size, err := d.db.EstimateDiskUsage([]byte{table}, []byte{table + 1}); err != nil || size > summarizedBytes {
+			continue
+		}
+		it, err := d.db.NewIter(tableBounds(table))
+		if err != nil {
+			continue
+		}
+		var keys filterWriter
+		for it.First(); it.Valid(); it.Next() {
+			keys.AddKey(it.Key())
+			if len(keys.prints)%stepsPerPace == 0 {
+				pace()
+			}
+		}
+		if it.Close() == nil {
+			summaries = append(summaries, summary{table, keys.Finish(nil)})
+		}
+		pace()
+	}
+	return summaries
+}
+
+// takeMuchAsked returns the tables that are worth summarizing, and begins to count anew.
+func (s *filterCache) takeMuchAsked() (tables []byte) {
+	for table, asked := range &s.asked {
+		if asked >= manyMisses {
+			tables = append(tables, byte(table))
+		}
+	}
+	clear(s.asked[:])
+	return tables
+}
+
+// checkpointed says that the disk has other rows now.
+func (s *filterCache) checkpointed(summaries []summary) {
+	s.expire()
+	clear(s.summaries[:])
+	for _, one := range summaries {
+		s.summaries[one.table] = one.filter
+	}
+}
