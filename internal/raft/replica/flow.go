@@ -13,10 +13,8 @@ import (
 // safety depends on them.
 
 const (
-	// The disk is not keeping up with more sublevels than this, or while checkpoints are behind.
-	// In the second case it takes no large writes.
-	startSublevels = store.MaxSublevels
-	largeWrite     = 32 << 10
+	// A largeWrite is refused while checkpoints are behind.
+	largeWrite = 32 << 10
 	// urgentReadDelay is how far behind a leader may be and still look up what a refusal waits for.
 	urgentReadDelay = 400 * time.Millisecond
 
@@ -132,7 +130,7 @@ func (rn *raftNode) admit(call *wire.Call, reply Reply) {
 		refuse(reply, flow.TimersCrowded)
 	default:
 		ticket.InDoubt = !isStart
-		ticket.DiskBehind = r.vitals.backedUp || r.vitals.L0Sublevels > startSublevels
+		ticket.DiskBehind = r.vitals.backedUp || r.vitals.L0Sublevels > store.MaxSublevels
 		rn.enqueue(ticket, call.Body, reply)
 	}
 }

@@ -20,6 +20,8 @@ type order struct {
 	// waiting has the rows added since the order was last used, including some that have been
 	// deleted since. In a table that is seldom scanned, most rows never need to be inserted.
 	waiting []rowID
+	// finger is the page of the last search. A queue is used at the same place many times in a row.
+	finger int
 }
 
 type page struct {
@@ -40,9 +42,13 @@ type head [headBytes / 8]uint64
 const headBytes = 24
 
 func headOf(key []byte) head {
-	var b [headBytes]byte
-	copy(b[:], key[1:])
-	return head{binary.BigEndian.Uint64(b[:]), binary.BigEndian.Uint64(b[8:]), binary.BigEndian.Uint64(b[16:])}
+	b := key[1:]
+	if len(b) < headBytes {
+		var padded [headBytes]byte
+		copy(padded[:], b)
+		b = padded[:]
+	}
+	return head{binary.BigEndian.Uint64(b), binary.BigEndian.Uint64(b[8:]), binary.BigEndian.Uint64(b[16:])}
 }
 
 func (h *head) compare(other *head) int {
@@ -57,22 +63,28 @@ func (h *head) compare(other *head) int {
 // locate returns the place of the first row at or after key. Past the last
 // row, page is len(o.pages).
 func (o *order) locate(key []byte) (page, at int) {
-	if len(o.pages) == 0 {
-		return 0, 0
-	}
 	h := headOf(key)
-	reaches := func(e *entry) bool {
-		if c := e.head.compare(&h); c != 0 {
-			return c > 0
-		}
-		return bytes.Compare(o.table.cell(e.row).key(), key) >= 0
+	page = o.finger
+	if page >= len(o.pages) || !o.reaches(&o.pages[page].last, &h, key) || page > 0 && o.reaches(&o.pages[page-1].last, &h, key) {
+		page = sort.Search(len(o.pages), func(p int) bool { return o.reaches(&o.pages[p].last, &h, key) })
 	}
-	page = sort.Search(len(o.pages), func(p int) bool { return reaches(&o.pages[p].last) })
 	if page == len(o.pages) {
 		return page, 0
 	}
+	o.finger = page
 	entries := o.pages[page].entries
-	return page, sort.Search(len(entries), func(i int) bool { return reaches(&entries[i]) })
+	if o.reaches(&entries[0], &h, key) {
+		return page, 0
+	}
+	return page, sort.Search(len(entries), func(i int) bool { return o.reaches(&entries[i], &h, key) })
+}
+
+// reaches reports whether an entry is at or after a key with the given head.
+func (o *order) reaches(e *entry, h *head, key []byte) bool {
+	if c := e.head.compare(h); c != 0 {
+		return c > 0
+	}
+	return bytes.Compare(o.table.cell(e.row).key(), key) >= 0
 }
 
 func pageOf(entries []entry) page { return page{entries[len(entries)-1], entries} }
@@ -85,7 +97,10 @@ func (o *order) add(id rowID, c cell) {
 // insertWaiting inserts the waiting rows in their places. It leaves the cells of a frozen layer as they
 // are, because other goroutines read them.
 func (o *order) insertWaiting() {
-	for _, id := range o.waiting {
+	for i, id := range o.waiting {
+		if i+fetchAhead < len(o.waiting) {
+			o.table.layer.arena.fetch(o.waiting[i+fetchAhead], 1+headBytes)
+		}
 		// The cell may have been reused for a row of another table.
 		if c := o.table.cell(id); c[flagsAt]&unlisted != 0 && o.table.layer.tables[c.key()[0]] == o.table {
 			if !o.table.layer.frozen {
@@ -100,7 +115,11 @@ func (o *order) insertWaiting() {
 // insert does nothing if the row is listed already. A cell that was reused waits more than once.
 func (o *order) insert(id rowID, key []byte) {
 	e := entry{headOf(key), id}
-	at, place := o.locate(key)
+	at := len(o.pages)
+	place := 0
+	if at > 0 && o.reaches(&o.pages[at-1].last, &e.head, key) {
+		at, place = o.locate(key)
+	}
 	if at < len(o.pages) && o.pages[at].entries[place].row == id {
 		return
 	}

@@ -8,7 +8,7 @@ import (
 
 const (
 	// Up to fewEntries are sorted by comparison. More are first distributed into buckets.
-	fewEntries = 24
+	fewEntries = 16
 	bucketBits = 8
 )
 
@@ -30,7 +30,7 @@ func (t *table) sorted(keep func(cell) bool, pace func()) []entry {
 		s.step(1)
 	}
 	s.spare = make([]entry, kept)
-	s.sort(entries[:kept], 0)
+	s.sort(entries[:kept], 0, 0)
 	return entries[:kept]
 }
 
@@ -50,10 +50,14 @@ func (s *sorter) step(steps int) {
 	}
 }
 
-// sort sorts entries whose heads are equal before the given word.
-func (s *sorter) sort(entries []entry, word int) {
-	if len(entries) <= fewEntries || word == len(head{}) {
-		slices.SortFunc(entries, s.compare)
+// sort sorts entries whose keys are equal before the given word of their heads. The heads begin after skipped bytes.
+func (s *sorter) sort(entries []entry, word, skipped int) {
+	if len(entries) <= fewEntries {
+		s.insertionSort(entries)
+		return
+	}
+	if word == len(head{}) {
+		s.sortByLaterBytes(entries, skipped+headBytes)
 		return
 	}
 	differing := uint64(0)
@@ -61,16 +65,48 @@ func (s *sorter) sort(entries []entry, word int) {
 		differing |= entries[i].head[word] ^ entries[0].head[word]
 	}
 	if differing == 0 {
-		s.sort(entries, word+1)
+		s.sort(entries, word+1, skipped)
 		return
 	}
 	from := 0
 	for _, end := range s.distribute(entries, word, max(0, bits.Len64(differing)-bucketBits)) {
 		if end > from+1 {
-			s.sort(entries[from:end], word)
+			s.sort(entries[from:end], word, skipped)
 		}
 		from = end
 	}
+}
+
+// sortByLaterBytes sorts entries whose heads are equal, as those of the waits for one long name are.
+func (s *sorter) sortByLaterBytes(entries []entry, skipped int) {
+	common := entries[0].head
+	longest := 0
+	for i, c := range s.table.layer.arena.cells(entries, false) {
+		key := c.key()
+		longest = max(longest, len(key))
+		entries[i].head = headOf(key[min(skipped, len(key)-1):])
+		s.step(1)
+	}
+	if longest <= skipped+1 { // The keys differ only in how many zeros they end with.
+		slices.SortFunc(entries, func(a, b entry) int { return s.compare(&a, &b) })
+	} else {
+		s.sort(entries, 0, skipped)
+	}
+	for i := range entries {
+		entries[i].head = common
+	}
+}
+
+func (s *sorter) insertionSort(entries []entry) {
+	for i := 1; i < len(entries); i++ {
+		e := entries[i]
+		at := i
+		for ; at > 0 && s.compare(&e, &entries[at-1]) < 0; at-- {
+			entries[at] = entries[at-1]
+		}
+		entries[at] = e
+	}
+	s.step(len(entries))
 }
 
 // distribute orders entries by some bits of one word, and returns where each bucket ends.
@@ -94,8 +130,7 @@ func (s *sorter) distribute(entries []entry, word, shift int) (ends [1 << bucket
 	return ends
 }
 
-func (s *sorter) compare(a, b entry) int {
-	s.step(1)
+func (s *sorter) compare(a, b *entry) int {
 	if c := a.head.compare(&b.head); c != 0 {
 		return c
 	}

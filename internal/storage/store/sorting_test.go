@@ -12,7 +12,7 @@ import (
 
 func TestRowsAreSortedHoweverLongTheirKeysAreAlike(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
-	for alike := range 30 {
+	for alike := range 60 {
 		table := new(layer).newTable(plain, 0)
 		keys := map[string]bool{}
 		for range 3000 {

@@ -64,7 +64,7 @@ func tuning() *pebble.Options {
 		L0CompactionFileThreshold: 32,
 		// This is about what level 0 holds when it is compacted, which rewrites the whole base
 		// level.
-		LBaseMaxBytes:       256 << 20,
+		LBaseMaxBytes:       64 << 20,
 		MaxManifestFileSize: 4 << 20,
 	}
 	o.TargetFileSizes = [...]int64{4 << 20, 4 << 20, 8 << 20, maxPartBytes, maxPartBytes, maxPartBytes, maxPartBytes}
