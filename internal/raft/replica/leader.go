@@ -198,17 +198,27 @@ func (rn *raftNode) onClockAwaited() {
 // applyAfterCommitWait passes on the committed entries, up to the first whose stamp may still lie in the future.
 // Spanner calls that delay the commit wait.
 func (rn *raftNode) applyAfterCommitWait() {
-	l := &rn.leadership
 	for len(rn.held) > 0 {
 		m := rn.held[0]
-		commitWaitEnds := max(l.inheritedCommitWaitEnds, l.proposals.commitWaitEnds(m.Entries[len(m.Entries)-1].GetIndex()))
-		if wait := commitWaitEnds - rn.host.Runtime.Now(); wait > 0 {
+		if wait := rn.commitWait(m.Entries[len(m.Entries)-1].GetIndex()); wait > 0 {
 			rn.host.wakeAlarm.Within(wait)
 			return
 		}
 		rn.held = slices.Delete(rn.held, 0, 1)
 		rn.apply(m)
 	}
+}
+
+// commitWait returns for how long a stamp up to an index may still lie in the future.
+func (rn *raftNode) commitWait(index uint64) time.Duration {
+	l := &rn.leadership
+	now := rn.host.Runtime.Now()
+	if l.proposals.commitWaitEnds(index) > now {
+		if at, ok := rn.replica.readClock(); ok {
+			l.proposals.onClockRead(at)
+		}
+	}
+	return max(l.inheritedCommitWaitEnds, l.proposals.commitWaitEnds(index)) - now
 }
 
 func (rn *raftNode) tickLeader() {

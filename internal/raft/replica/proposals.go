@@ -65,8 +65,9 @@ type proposal struct {
 	index      uint64
 	replies    []Reply
 	proposedAt time.Duration
-	// commitWaitEnds is when its stamp can no longer lie in the future.
+	// commitWaitEnds is when its stamp can no longer lie in the future, at the latest. The clocks may show that sooner.
 	commitWaitEnds time.Duration
+	stampedLatest  int64
 }
 
 // ready reports whether there are commands that may be proposed now.
@@ -111,7 +112,7 @@ func (q *proposalQueue) onProposed(index uint64, at Stamp, now time.Duration) {
 		panic(fmt.Sprintf("replica: entry %d is proposed after entry %d", index, q.inflight[last].index))
 	}
 	ahead := time.Duration(at.Latest-at.Earliest-roundingUncertainty) * time.Millisecond
-	q.inflight = append(q.inflight, proposal{index, q.batch[0].replies, now, now + max(0, ahead)})
+	q.inflight = append(q.inflight, proposal{index, q.batch[0].replies, now, now + max(0, ahead), at.Latest})
 	q.batch = slices.Delete(q.batch, 0, 1)
 	q.stuck = 0
 }
@@ -125,6 +126,16 @@ func (q *proposalQueue) commitWaitEnds(index uint64) (at time.Duration) {
 		at = max(at, p.commitWaitEnds)
 	}
 	return at
+}
+
+// onClockRead ends the commit wait of the entries whose stamps the time has reached. The wait is reckoned in whole
+// milliseconds, where the true uncertainty is often a few microseconds.
+func (q *proposalQueue) onClockRead(now Stamp) {
+	for i, p := range q.inflight {
+		if p.stampedLatest-roundingUncertainty <= now.Earliest {
+			q.inflight[i].commitWaitEnds = 0
+		}
+	}
 }
 
 // onCommitted returns the proposal for an entry, which is empty if nobody waits for it.
