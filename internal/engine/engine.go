@@ -319,6 +319,15 @@ func (e *Engine) Receive(frame []byte, done func()) {
 	})
 }
 
+// Refused says that nothing listens at a peer's address. It is safe on any goroutine.
+func (e *Engine) Refused(address string) {
+	e.loop.Post(func() {
+		if e.mesh != nil {
+			e.mesh.Refused(address)
+		}
+	})
+}
+
 // Close releases the engine's files. Its loops must have stopped.
 func (e *Engine) Close() error {
 	defer e.cache.Close()

@@ -139,7 +139,7 @@ func (rn *raftNode) watchFollowersDisks() {
 		}
 		reported := rn.peerTraits[id].shortage()
 		// A disk that is stuck stores nothing. So stopping instances would not spare it, and its room is of no use.
-		if rn.peerConditions[id].syncTime < stuckAfter {
+		if rn.peerConditions[id].Sync < stuckAfter {
 			anyLow = anyLow || reported >= diskLow
 		} else if reported < diskNearlyFull {
 			continue

@@ -27,7 +27,7 @@
 // Each is explained at the top of its file.
 //
 //	lifecycle.go           the states of a replica, and its reopening
-//	election.go            when to campaign, and who should lead
+//	election.go            elections and transfers of the lead, with package leadership
 //	recovery.go            whether the disk can be trusted, with package recovery
 //	snapshot.go            catching up from another replica's checkpoint
 //	logonly.go             voting before that snapshot has come

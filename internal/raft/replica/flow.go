@@ -160,9 +160,11 @@ func (a *applier) reportCosts(e committedEntry, took time.Duration) {
 	a.postToControl(func(r *Replica) {
 		if rn := r.node; rn != nil && rn.leading && rn.term == e.GetTerm() {
 			rn.leadership.proposals.scheduler.Applied(report, r.host.Runtime.Now())
+			var work flow.Work
 			for _, cost := range report.Costs {
-				r.host.ledWork.thisTick += cost
+				work += cost
 			}
+			rn.seat.OnWork(uint64(work), took)
 			r.host.wake()
 		}
 	})

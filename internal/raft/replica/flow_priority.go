@@ -37,7 +37,7 @@ const (
 
 func (f *flowControl) applyPriority() applyPriority {
 	rn := f.node
-	leaderIsHealthy := rn.leader != 0 && rn.election.silence <= spareSilence && rn.peerTraits[rn.leader]&fitToLead != 0
+	leaderIsHealthy := rn.leader != 0 && rn.seat.Silence() <= spareSilence && rn.peerTraits[rn.leader]&fitToLead != 0
 	switch {
 	case rn.leading:
 		return highPriority

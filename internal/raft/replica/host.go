@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/platform/loop"
+	"github.com/millrace-io/millrace/internal/raft/leadership"
 	"github.com/millrace-io/millrace/internal/raft/wal"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/storage/backup"
@@ -17,7 +18,7 @@ import (
 )
 
 const (
-	tick = 100 * time.Millisecond
+	tick = leadership.Tick
 	// keepReadsFor is how long old entries of the log stay in memory after their last use, at least.
 	keepReadsFor = 500 * time.Millisecond
 	// retryDiskAfter spaces the attempts on a disk that is full or failing.
@@ -111,7 +112,7 @@ type Host struct {
 	holdings        holdings
 	checkpointBytes atomic.Int64
 	load            nodeLoad
-	ledWork         workMeter
+	machine         leadership.Machine
 	agreed          agreedClock
 	// resigned says that the node has been about to stop since resignedAt.
 	resigned   bool
@@ -154,6 +155,7 @@ func NewHost(config Config) (*Host, error) {
 	h.scrubber = newScrubber(h)
 	h.logWasReplaced = h.Log.RolledBack() || h.Log.Damaged()
 	h.recordDoubts()
+	h.Mesh.HandleGone(h.onGone)
 	h.Mesh.HandleBytes(mesh.Raft, h.receiveRaft)
 	h.Mesh.HandleBytes(mesh.WriteSet, h.receiveWriteSet)
 	h.Mesh.HandleBytes(mesh.ReadAhead, h.receiveReadAhead)
@@ -316,6 +318,7 @@ func (h *Host) Status() []Status {
 }
 
 func (h *Host) tick() {
+	h.machine.Tick(h.Runtime.Now(), h.Cores)
 	for _, r := range h.replicas {
 		r.tick()
 		r.readiness.observe(h.Runtime.Now(), r.verified(), r.whyNotReady() == "")
@@ -325,7 +328,6 @@ func (h *Host) tick() {
 	}
 	h.disk.recent.endTick()
 	h.limitSpareLog()
-	h.ledWork.tick()
 	h.scrubber.beginPassIfDue()
 	h.wake()
 }

@@ -13,8 +13,8 @@ import (
 // as long, and would then only have to end the leases again.
 const leaseStaleAfter = 500 * time.Millisecond
 
-// leadership is all that a leader forgets at the end of its term.
-type leadership struct {
+// A tenure is all that a leader forgets at the end of its term.
+type tenure struct {
 	// preamble is the term's first command, until it has been proposed.
 	preamble []byte
 	// preface is the last that was proposed in this term; see Prefacer.
@@ -25,9 +25,6 @@ type leadership struct {
 	// keptWriteSets has those that each follower could not be sent yet.
 	keptWriteSets map[uint64]*writeSetQueue
 
-	// ticks counts those since the election.
-	ticks   int
-	unheard silenceMeter
 	// firstIndex is the term's first entry, or zero until that is committed.
 	firstIndex uint64
 
@@ -77,7 +74,7 @@ func (rn *raftNode) enqueue(ticket flow.Ticket, command []byte, reply Reply) {
 	switch reason := rn.leadership.proposals.add(ticket, command, reply, rn.host.Runtime.Now()); {
 	case reason == "":
 		rn.host.wake()
-	case rn.election.givingUpLead():
+	case rn.seat.GivingUp():
 		reply(&wire.Reply{Status: wire.Reply_NOT_LEADER}) // Its backlog says nothing about the next leader's.
 	default:
 		refuse(reply, reason)
@@ -212,8 +209,9 @@ func (rn *raftNode) applyAfterCommitWait() {
 func (rn *raftNode) tickLeader() {
 	rn.updateReplicated()
 	rn.sendWriteSets(nil)
-	rn.leadership.ticks++
-	rn.tickRaft()
+	if rn.seat.TicksRaft() {
+		rn.raft.Tick()
+	}
 	if rn.serving {
 		rn.tickControlEntries()
 	}
@@ -224,10 +222,6 @@ func (rn *raftNode) tickLeader() {
 	}
 	rn.leadership.proposals.tick(rn.host.Runtime.Now(), rn.host.commitDiskDelay()+rn.commitLinkDelay())
 	rn.watchStall()
-	if rn.election.tickLeader() {
-		rn.transferLeadership()
-	}
-	rn.considerLoan()
 }
 
 // releaseReads queues the confirmed reads behind the entries that they must see.
@@ -250,5 +244,5 @@ func (rn *raftNode) stepDown() {
 	rn.serving = false
 	rn.leadership.proposals.onLeadLost()
 	rn.leadership.reads.onLeadLost()
-	rn.leadership = leadership{}
+	rn.leadership = tenure{}
 }

@@ -11,16 +11,14 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/millrace-io/millrace/internal/flow"
+	"github.com/millrace-io/millrace/internal/raft/leadership"
 	"github.com/millrace-io/millrace/internal/raft/recovery"
 	"github.com/millrace-io/millrace/internal/raft/wal"
+	"github.com/millrace-io/millrace/internal/storage/store"
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
 
 const (
-	// quorumTicks is how long a leader goes on without hearing from a quorum, at
-	// least; at most it is twice that.
-	quorumTicks = 8
 	// The most that is under way to one follower, and to the apply loop.
 	maxInflightBytes, maxInflightMessages = 8 << 20, 512
 	maxApplyingBytes                      = 4 << 20
@@ -55,27 +53,28 @@ type raftNode struct {
 	forkedAt uint64
 	// peerTraits and peerConditions have what each of the others last said about itself, and peerHeardAt when.
 	peerTraits     map[uint64]traits
-	peerConditions map[uint64]condition
+	peerConditions map[uint64]leadership.Condition
 	peerHeardAt    map[uint64]time.Duration
-	// reach is the shortest round trip to another replica, as of the last tick; see slowness.go.
-	reach time.Duration
 
 	// held has the messages in which Raft has committed entries that are not in the backlog yet.
 	held []*raftpb.Message
 	// earlyVote is a peer's vote that has come before this candidate's own was durable, or nil.
 	earlyVote *raftpb.Message
 
-	election   election
-	leadership leadership
-	stall      stallDetector
-	backlog    backlog
-	flow       flowControl
+	seat       *leadership.Seat
+	leadership tenure
+	// claimed is the end of the log that the replica's latest pre-vote has named.
+	claimed   store.Position
+	applyLoop hangDetector
+	stall     stallDetector
+	backlog   backlog
+	flow      flowControl
 }
 
 func (r *Replica) startRaft() {
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: r.host.Self, Storage: storage{r.log, r}, Applied: max(r.durable.Index, r.logBase()), Logger: raftLogger{r.logger},
-		HeartbeatTick: 1, ElectionTick: quorumTicks, CheckQuorum: true, PreVote: true,
+		HeartbeatTick: 1, ElectionTick: leadership.QuorumTicks, CheckQuorum: true, PreVote: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true,
 		MaxSizePerMsg: maxEntryBytes, MaxInflightBytes: maxInflightBytes, MaxInflightMsgs: maxInflightMessages,
 		MaxCommittedSizePerReady: maxApplyingBytes,
@@ -90,8 +89,8 @@ func (r *Replica) startRaft() {
 		replica: r, host: r.host, log: r.log, logger: r.logger,
 		raft: node, term: status.GetTerm(),
 		appended: r.last().Index, committed: status.GetCommit(), applied: r.durable.Index,
-		peerTraits: map[uint64]traits{}, peerConditions: map[uint64]condition{}, peerHeardAt: map[uint64]time.Duration{},
-		reach: unknownReach, backlog: backlog{handed: r.durable.Index},
+		peerTraits: map[uint64]traits{}, peerConditions: map[uint64]leadership.Condition{}, peerHeardAt: map[uint64]time.Duration{},
+		backlog: backlog{handed: r.durable.Index},
 	}
 	r.node.flow.node = r.node
 	r.node.beginElections()
@@ -156,7 +155,7 @@ func (rn *raftNode) observe() {
 		rn.logger.Info("no longer leading", "term", rn.term)
 		rn.stepDown()
 		vote := status.GetVote()
-		rn.election.onDeposed(vote != 0 && vote != rn.host.Self)
+		rn.seat.OnDeposed(vote != 0 && vote != rn.host.Self)
 	}
 	if status.Lead != rn.leader && status.Lead != 0 && !leading {
 		rn.replica.applier.noteOtherLeader()
@@ -167,7 +166,7 @@ func (rn *raftNode) observe() {
 		rn.logger.Info("leading", "term", rn.term)
 		rn.leading = true
 		now := rn.host.Runtime.Now()
-		rn.leadership = leadership{
+		rn.leadership = tenure{
 			preamble: rn.replica.Preamble, proposals: newProposalQueue(now),
 			inheritedCommitWaitEnds: now + overlappedUncertainty*time.Millisecond,
 		}
@@ -190,13 +189,11 @@ func (rn *raftNode) hearOfCommit(term, index uint64) {
 func (rn *raftNode) tick() {
 	rn.workOffBacklog()
 	rn.flow.tick()
-	rn.judgeFitness()
 	rn.watchFollowersDisks()
 	if rn.leading {
 		rn.tickLeader()
-	} else {
-		rn.tickFollower()
 	}
+	rn.tickSeat()
 }
 
 // applying reports whether the apply loop has entries that it has not finished.
@@ -273,6 +270,7 @@ func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
 	if rn.replica.recovery.Fences(m.GetTo()) {
 		return
 	}
+	rn.notePreVote(m)
 	if m.GetType() == raftpb.MsgSnap {
 		rn.replica.sender.onOffered(m.GetTo(), rn.host.Runtime.Now())
 	}
@@ -282,10 +280,9 @@ func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
 		frame = binary.AppendUvarint(frame, rn.commonFor(m))
 		frame = binary.AppendUvarint(frame, uint64(rn.replica.recovery.Durable().Own))
 		own := rn.condition()
-		frame = binary.AppendUvarint(frame, uint64(own.syncTime/time.Millisecond))
-		frame = binary.AppendUvarint(frame, uint64(own.lag/time.Microsecond))
-		frame = binary.AppendUvarint(frame, uint64(own.reach/time.Millisecond))
-		frame = binary.AppendUvarint(frame, uint64(own.work))
+		frame = binary.AppendUvarint(frame, uint64(own.Sync/time.Millisecond))
+		frame = binary.AppendUvarint(frame, uint64(own.Delay/time.Microsecond))
+		frame = binary.AppendUvarint(frame, own.Work)
 		frame = append(frame, byte(rn.ownTraits(m.GetTo())))
 		frame, _ = proto.MarshalOptions{}.MarshalAppend(frame, m)
 		return frame
@@ -294,8 +291,8 @@ func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
 
 func (h *Host) receiveRaft(from uint64, whole []byte) {
 	payload := whole
-	var id, committed, replicated, common, incarnation, syncMillis, lagMicros, reachMillis, work uint64
-	for _, field := range [...]*uint64{&id, &committed, &replicated, &common, &incarnation, &syncMillis, &lagMicros, &reachMillis, &work} {
+	var id, committed, replicated, common, incarnation, syncMillis, delayMicros, work uint64
+	for _, field := range [...]*uint64{&id, &committed, &replicated, &common, &incarnation, &syncMillis, &delayMicros, &work} {
 		value, n := binary.Uvarint(payload)
 		if n <= 0 || n == len(payload) {
 			return
@@ -316,9 +313,8 @@ func (h *Host) receiveRaft(from uint64, whole []byte) {
 	if kind := msg.GetType(); kind != raftpb.MsgPreVote && kind != raftpb.MsgPreVoteResp && !r.recovery.Fences(from) {
 		rn.hearOfCommit(msg.GetTerm(), committed)
 	}
-	rn.peerConditions[from] = condition{
-		syncTime: time.Duration(syncMillis) * time.Millisecond, lag: time.Duration(lagMicros) * time.Microsecond,
-		reach: time.Duration(reachMillis) * time.Millisecond, work: flow.Work(work),
+	rn.peerConditions[from] = leadership.Condition{
+		Sync: time.Duration(syncMillis) * time.Millisecond, Delay: time.Duration(delayMicros) * time.Microsecond, Work: work,
 	}
 	if from == rn.leader && msg.GetType() == raftpb.MsgHeartbeat {
 		rn.replica.replicated = replicated

@@ -93,7 +93,7 @@ func (rn *raftNode) sendWriteSets(latest *writeSet) {
 	}
 }
 
-func (l *leadership) keepWriteSet(follower uint64, ws *writeSet) *writeSetQueue {
+func (l *tenure) keepWriteSet(follower uint64, ws *writeSet) *writeSetQueue {
 	if l.keptWriteSets == nil {
 		l.keptWriteSets = map[uint64]*writeSetQueue{}
 	}

@@ -111,6 +111,7 @@ func (w *world) keepDown(kind record.Kind, note string, n *node, d time.Duration
 }
 
 func (n *node) losePower() {
+	n.refuses = false
 	var marks *inode
 	if kept := n.disk.entries[markDir]; kept != nil && n.keepsMark {
 		marks = kept.clone()

@@ -59,6 +59,32 @@ func (w *world) transmit(from, to *node, frame []byte) {
 		delay += w.between(0, odds.delay)
 	}
 	w.deliver(to, frame, delay)
+	if to.process == nil {
+		w.dial(from, to)
+	}
+}
+
+// closeConnections has the nodes that were talking to a process dial it again, once it has died.
+func (w *world) closeConnections(dead *node) {
+	for _, n := range w.nodes {
+		if l := n.links[dead]; l != nil && w.now-l.lastUsed < 500*time.Millisecond {
+			w.after(w.distance(dead, n), func() { w.dial(n, dead) })
+		}
+	}
+}
+
+// dial tells a node if the other's machine refuses the connection.
+func (w *world) dial(from, to *node) {
+	w.after(w.distance(from, to)+w.distance(to, from), func() {
+		isCut := w.link(from, to).cuts+w.link(to, from).cuts > 0
+		if from.process != nil && to.process == nil && to.refuses && !isCut {
+			from.process.engine.Refused(to.address)
+		}
+	})
+}
+
+func (w *world) distance(from, to *node) time.Duration {
+	return w.link(from, to).lag + from.lag + to.lag + w.linkLatency
 }
 
 // deliver hands a frame to whichever process the node runs by then.

@@ -39,6 +39,8 @@ type node struct {
 	disk    *inode
 	// oldBackup is a copy of its data from some time ago, or nil.
 	oldBackup *inode
+	// refuses says that its process is dead while the machine is up, so that it refuses connections.
+	refuses bool
 	// outages counts the faults that keep it down.
 	outages int
 	trap    *trap
@@ -169,6 +171,8 @@ func (n *node) kill() {
 	n.process = nil
 	n.trap = nil
 	p.dead = true
+	n.refuses = true
+	n.world.closeConnections(n)
 	for _, tell := range p.onExit {
 		tell()
 	}

@@ -9,20 +9,22 @@ import (
 //
 // A machine can be slow without failing: its processor may be old, or shared with a noisy neighbour.
 // Frames then wait before they are read and written, which shows in the round trips of all its
-// connections. So the mesh keeps a moving average of each, and draws two conclusions:
-//
-//   - A node's own lag is its shortest round trip, since one slow peer lengthens only one of them.
-//   - A link whose round trip is much longer than most is avoided by relayed frames.
+// connections. So the mesh keeps a moving average of each. A link whose round trip is much longer than most
+// is avoided by relayed frames, and Delay sums a link up for those who choose leaders.
 const (
 	// The average is over about lagTicks. No round trip counts for more than longestSample, so that
 	// one pause is soon forgotten.
 	lagTicks, longestSample = 10, 50 * time.Millisecond
 	// A link is avoided for at least avoidFor, because a node that has less to relay soon looks quick.
 	avoidFor = 20 * time.Second
+	// usualHold is how long a peer may keep an echo before that counts as a delay.
+	usualHold = tick * 3 / 2
+	// The share of losses is taken over about lossFrames frames. Each one beyond usualLosses costs a resend.
+	lossFrames, usualLosses, resendTime = 32, 0.15, time.Second
 )
 
-// MuchSlower reports whether one lag is clearly longer than another, beyond the usual noise.
-func MuchSlower(lag, other time.Duration) bool { return lag > 2*other+2*time.Millisecond }
+// muchSlower reports whether one lag is clearly longer than another, beyond the usual noise.
+func muchSlower(lag, other time.Duration) bool { return lag > 2*other+2*time.Millisecond }
 
 // roundTrips times the echoes in a peer's direct frames, without the time for which it held them.
 type roundTrips struct {
@@ -65,8 +67,36 @@ func (r *roundTrips) current(now time.Duration) bool {
 	return r.averagedAt != 0 && now-r.averagedAt < lagTicks*tick
 }
 
-// Lag returns how long a round trip to this node's quickest peer takes, or zero if it has none.
-func (m *Mesh) Lag() time.Duration { return m.lag }
+// A lossShare is a moving average of how many of a peer's frames show a loss in either direction.
+type lossShare float64
+
+func (s *lossShare) add(lost bool) {
+	*s -= *s / lossFrames
+	if lost {
+		*s += 1.0 / lossFrames
+	}
+}
+
+func (s lossShare) delay() time.Duration {
+	return time.Duration(max(0, s-usualLosses) * lossShare(resendTime))
+}
+
+// Delay returns how long it now takes to get an answer from a node to which something goes in each tick.
+//
+// That is the round trip, while answers come. When they stop, or only repeat an old echo, it is the age of the latest
+// frame that was answered. So it grows from the first moment, whether the node is frozen, deaf, mute or far away.
+func (m *Mesh) Delay(node uint64) time.Duration {
+	now := m.Runtime.Now()
+	p := m.peers[node]
+	if p == nil {
+		return now - m.startedAt
+	}
+	delay := max(0, now-max(p.answeredAt, m.startedAt)-usualHold)
+	if p.roundTrips.current(now) {
+		delay = max(delay, p.roundTrips.average, p.roundTrips.lastShortest)
+	}
+	return delay + p.losses.delay()
+}
 
 // RoundTrip returns the shortest of the latest round trips to a node. It is unknown if there has been none for a second.
 func (m *Mesh) RoundTrip(node uint64) (shortest time.Duration, known bool) {
@@ -77,7 +107,7 @@ func (m *Mesh) RoundTrip(node uint64) (shortest time.Duration, known bool) {
 	return p.roundTrips.lastShortest, true
 }
 
-// reviewLag updates the node's lag, and marks the peers that are slow.
+// reviewLag marks the peers that are slow.
 func (m *Mesh) reviewLag(now time.Duration) {
 	var averages []time.Duration
 	for _, p := range m.active {
@@ -86,16 +116,14 @@ func (m *Mesh) reviewLag(now time.Duration) {
 			averages = append(averages, p.roundTrips.average)
 		}
 	}
-	m.lag = 0
 	if len(averages) == 0 {
 		return
 	}
 	slices.Sort(averages)
-	m.lag = averages[0]
 	// Most links may be to the same machine, and those to others are not slow merely for that.
 	usual := averages[len(averages)*2/3]
 	for _, p := range m.active {
-		if p.roundTrips.current(now) && MuchSlower(p.roundTrips.average, usual) {
+		if p.roundTrips.current(now) && muchSlower(p.roundTrips.average, usual) {
 			p.slowUntil = now + avoidFor
 		}
 	}

@@ -68,6 +68,8 @@ type Mesh struct {
 	Config
 	handlers [kinds]func(from uint64, payload []byte)
 	peers    map[uint64]*peer
+	// gone is told of each node that has refused a connection.
+	gone func(node uint64)
 	// active has the peers with which there is something to do, or lately was.
 	active []*peer
 	// immediate has the peers for which an Immediate message is queued.
@@ -81,7 +83,6 @@ type Mesh struct {
 	sendImmediate func()
 	nextWarning   time.Duration
 	backup        uint64
-	lag           time.Duration
 	startedAt     time.Duration
 	// clock follows this node's own wall clock, in order to notice its jumps.
 	clock clockBounds

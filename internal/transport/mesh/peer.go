@@ -14,6 +14,7 @@ import "time"
 //  2. When a frame with messages has not been echoed, the sender pings, since the frame or its echo
 //     may simply have been lost.
 //  3. When no newer echo has come for suspectAfter, the peer is suspect. The next echo clears it.
+//  4. A peer whose machine refuses a connection is suspect at once, until it is heard again.
 //
 // An echo needs both directions to work, so a one-way partition is detected too. Suspicion is only
 // a hint: a slow peer looks the same as a dead one.
@@ -67,6 +68,11 @@ type peer struct {
 	queriedAt                     time.Duration
 	// echoedBy is the peer's boot that sent the latest echo.
 	echoedBy uint64
+	// refused says that its machine has refused a connection since its latest frame.
+	refused bool
+	// answeredAt is how recent its latest answer is; see Delay.
+	answeredAt time.Duration
+	losses     lossShare
 
 	clock      clockBounds
 	roundTrips roundTrips
@@ -125,7 +131,9 @@ func (m *Mesh) acceptHeader(p *peer, h *header, first *preamble) bool {
 	if h.boot != p.boot {
 		p.received = frameWindow{}
 	}
-	if p.detectLoss(h, now) && m.usesRelays && !p.overlayHasTurn(now) {
+	lost := p.detectLoss(h, now)
+	p.losses.add(lost)
+	if lost && m.usesRelays && !p.overlayHasTurn(now) {
 		m.bypass(p, now) // The cause may be a relay that cannot reach the next.
 	}
 	if h.asksDirect {
@@ -135,7 +143,9 @@ func (m *Mesh) acceptHeader(p *peer, h *header, first *preamble) bool {
 	p.received.add(h.number)
 	p.sent = h.sent
 	p.heardAt = now
+	p.refused = false
 	if h.echoBoot == m.Boot && h.echo <= p.lastSent {
+		p.answeredAt = max(p.answeredAt, h.echo+min(h.held, usualHold))
 		if first != nil {
 			m.samplePeerClock(p, first.wall, h.echo+h.held, now)
 			if h.echo > p.echoed || h.held < echoCountsFor {
@@ -164,6 +174,21 @@ func (m *Mesh) Suspect(node uint64) bool {
 	}
 	return p.overdue(p.queriedAt, suspectAfter)
 }
+
+// Refused takes the news that nothing listens at an address.
+func (m *Mesh) Refused(address string) {
+	for _, p := range m.active {
+		if !p.refused && m.Address(p.id) == address {
+			p.refused = true
+			if m.gone != nil {
+				m.gone(p.id)
+			}
+		}
+	}
+}
+
+// HandleGone has f told of each node whose machine begins to refuse connections.
+func (m *Mesh) HandleGone(f func(node uint64)) { m.gone = f }
 
 // Silence returns how long nothing has been heard from a node, or how long the mesh has run if that is shorter.
 func (m *Mesh) Silence(node uint64) time.Duration {
@@ -210,9 +235,9 @@ func (p *peer) detectLoss(h *header, now time.Duration) (missing bool) {
 	return missing
 }
 
-// overdue reports whether p has owed us an echo for longer than a limit.
+// overdue reports whether p has owed us an echo for longer than a limit, or cannot be expected to send it.
 func (p *peer) overdue(now, limit time.Duration) bool {
-	return p.awaited > p.echoed && now-p.waitingSince > limit
+	return p.awaited > p.echoed && (p.refused || now-p.waitingSince > limit)
 }
 
 // needsPings reports whether p owes us an echo that anybody still cares about. A lost frame is never

@@ -316,8 +316,8 @@ func TestASlowNodeKnowsItsLagAndRelaysOnlySecondCopies(t *testing.T) {
 		}
 	}
 	talk()
-	require.Equal(t, 2*time.Millisecond, from.Lag())
-	require.Equal(t, 22*time.Millisecond, slow.Lag())
+	require.Equal(t, 2*time.Millisecond, from.Delay(3))
+	require.Equal(t, 22*time.Millisecond, slow.Delay(1))
 	require.Equal(t, pathPair{path{3, 4}, path{2, 4}}, from.pathsTo(4))
 }
 

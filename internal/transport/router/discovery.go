@@ -25,7 +25,8 @@ import (
 //  4. A replica holds a ping for that interval, and passes it to the next leader as soon as there is one
 //     (serve.go). So a long interval does not delay the end of an outage.
 //  5. A former leader behind slow links is not suspect, and its refusal comes late. So a call that has long had no
-//     answer also makes the node ping all replicas. The route stays in use until a later leader answers.
+//     answer also makes the node ping all replicas. So does one whose node is late even with its acknowledgement, since
+//     the followers are then about to replace it. The route stays in use until a later leader answers.
 const (
 	// firstPingTimeout is how long the one ping for a new group has, before all replicas are asked.
 	firstPingTimeout = 4 * tick
@@ -33,6 +34,8 @@ const (
 	directSearch = 4 * tick
 	// checkRouteAfter is how long a call goes without an answer before its route is checked.
 	checkRouteAfter = time.Second
+	// lateAfter is how long an acknowledgement may take before its node is late.
+	lateAfter = 250 * time.Millisecond
 	// pingsPerTick is how many pings a replica is to get in a tick, if all nodes look for its leader.
 	pingsPerTick = 32
 )
@@ -153,12 +156,20 @@ func (r *Router) ping(route *route) {
 
 // checkRoute asks whether a route that is slow to answer still ends at the leader.
 func (r *Router) checkRoute(route *route) {
-	now := r.Runtime.Now()
-	if route.via != 0 && now >= route.nextCheck {
-		route.nextCheck = now + max(resendAfter, r.pingInterval())
+	if route.via == 0 {
+		return
+	}
+	interval := r.pingInterval()
+	if !r.isLate(route.via) {
+		interval = max(interval, resendAfter)
+	}
+	if now := r.Runtime.Now(); route.checkedAt == 0 || now-route.checkedAt >= interval {
+		route.checkedAt = now
 		r.pingReplicas(route)
 	}
 }
+
+func (r *Router) isLate(node uint64) bool { return r.Transport.Unanswered(node) > lateAfter }
 
 func (r *Router) pingReplicas(route *route) {
 	route.pingsHeldUntil = r.Runtime.Now() + r.holdTime()

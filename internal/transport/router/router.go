@@ -153,8 +153,8 @@ type route struct {
 	search search
 	// pingsHeldUntil is how long the replicas hold the last pings that all of them were sent.
 	pingsHeldUntil time.Duration
-	// nextCheck is the earliest time at which checkRoute pings again.
-	nextCheck time.Duration
+	// checkedAt is when checkRoute last pinged.
+	checkedAt time.Duration
 	// servedAt is when a leader last answered. Until watchedUntil, a search goes on without any call.
 	servedAt, watchedUntil time.Duration
 	// moved says that the group is known to have ended.
@@ -344,14 +344,15 @@ func (r *Router) reviewAttempts() {
 		if timedOut && route.via == req.via && route.via != route.leader {
 			route.forgetLeader()
 		}
-		if now-req.silentSince > checkRouteAfter {
+		late := r.isLate(req.via)
+		if late || now-req.silentSince > checkRouteAfter {
 			r.checkRoute(route)
 		}
 		// A leader that is merely slow answers in the end. One that has been replaced, or has missed a frame, may
 		// never answer.
 		replaced := route.via != 0 && route.via != req.via || route.moved
 		missed := !req.mayCopy() && r.Transport.LostSince(req.via, req.sentAt) && r.answerIsDue(req, now)
-		retryEarly := now-req.sentAt > 10*tick && (replaced || missed)
+		retryEarly := now-req.sentAt > 10*tick && (replaced || missed) || replaced && late
 		if timedOut || retryEarly || now >= req.Deadline || r.Transport.Suspect(req.via) {
 			r.attempts[i] = nil
 			req.inFlight = false

@@ -8,7 +8,8 @@
 // node with the lower address dialed, and the other is closed once it is found unused.
 //
 // Each end also acknowledges what it has read. By the absence of that, a dead connection is noticed
-// long before TCP would give up on it.
+// long before TCP would give up on it. A process that dies on a live machine is noticed at once: its
+// connections are closed, and the next dial is refused.
 package tcp
 
 import (
@@ -52,6 +53,7 @@ type Network struct {
 	// connections has the open connections by the address of the far end, oldest first.
 	connections map[string][]*connection
 	self        string
+	refused     func(address string)
 
 	framesSent, bytesSent atomic.Uint64
 }
@@ -99,6 +101,22 @@ func (n *Network) Advertise(address string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.self = address
+}
+
+// OnRefused has f called, on any goroutine, whenever nothing listens at an address that is dialed.
+func (n *Network) OnRefused(f func(address string)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.refused = f
+}
+
+func (n *Network) reportRefused(address string) {
+	n.mu.Lock()
+	refused := n.refused
+	n.mu.Unlock()
+	if refused != nil {
+		refused(address)
+	}
 }
 
 func (n *Network) advertised() string {

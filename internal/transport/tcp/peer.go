@@ -3,6 +3,8 @@ package tcp
 import (
 	"cmp"
 	"context"
+	"errors"
+	"syscall"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/platform/buffers"
@@ -13,6 +15,8 @@ const (
 	dialTimeout = time.Second
 	minBackoff  = 10 * time.Millisecond
 	maxBackoff  = 250 * time.Millisecond
+	// watchFor is how long after its last frame a peer is dialed again even if there is nothing to send.
+	watchFor = 500 * time.Millisecond
 )
 
 // A peer is the goroutine that sends to one address, over one connection after another.
@@ -23,6 +27,8 @@ type peer struct {
 	stop    context.CancelFunc
 	// used is guarded by the network's mutex.
 	used bool
+	// sentAt is when a connection last took a frame.
+	sentAt time.Time
 }
 
 func (n *Network) startPeer(address string) *peer {
@@ -32,11 +38,11 @@ func (n *Network) startPeer(address string) *peer {
 	return p
 }
 
-// run sends until ctx ends. It dials only while frames are queued, so a peer that has left the
-// cluster costs nothing.
+// run sends until ctx ends. It dials only while frames are queued or have just been sent, so a peer that has
+// left the cluster costs nothing.
 func (p *peer) run(ctx context.Context) {
 	var backoff time.Duration
-	for p.queue.wait(ctx, nil) {
+	for time.Since(p.sentAt) < watchFor || p.queue.wait(ctx, nil) {
 		worked, err := p.connectAndSend(ctx)
 		if ctx.Err() != nil {
 			return
@@ -62,13 +68,17 @@ func (p *peer) connectAndSend(ctx context.Context) (worked bool, err error) {
 	c := n.connectionTo(p.address)
 	if c == nil {
 		c, err = n.dial(ctx, p.address)
+		if errors.Is(err, syscall.ECONNREFUSED) {
+			n.reportRefused(p.address)
+		}
 		if err != nil {
 			return false, err
 		}
 	}
 	for p.queue.wait(ctx, c.ctx.Done()) {
 		c = cmp.Or(n.connectionTo(p.address), c)
-		if frame, ok := p.queue.pop(time.Now()); ok && c.send(frame) {
+		p.sentAt = time.Now()
+		if frame, ok := p.queue.pop(p.sentAt); ok && c.send(frame) {
 			n.framesSent.Add(1)
 			n.bytesSent.Add(uint64(len(frame)))
 			buffers.Put(frame)

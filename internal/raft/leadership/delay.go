@@ -1,0 +1,114 @@
+package leadership
+
+import "time"
+
+// The measure.
+//
+// The problem: no fixed time tells a slow leader from a usual one. Where all replicas are alike, or the delay
+// comes from the load, a new leader would only have the same trouble.
+//
+// The invariant: the lead moves for slowness only to a replica that is clearly quicker.
+//
+// The steps:
+//
+//  1. At each tick, a replica works out its delay. That is the time for its own sync, and the longer of the wait for its
+//     node to wake and the wait for an answer from its nearest peer. Followers measure this just as leaders do.
+//  2. Each Raft message carries the worst that the sender's delay has lately been.
+//  3. A replica's excess is what its delay exceeds twice its rival's by. That is added up over time, and
+//     when the sum reaches a limit, the replica is slow. So a long delay is acted on within a second, and one of a few
+//     milliseconds after many. One pause is never enough.
+const (
+	// margin is a difference that is not worth an election.
+	margin = 5 * time.Millisecond
+	// excessLimit is the sum at which a replica is slow. It is in seconds of delay times seconds of duration.
+	excessLimit = 0.15
+	// fewestSlowTicks is how many ticks it takes to reach that, at least.
+	fewestSlowTicks = 4
+	// After forgivenTicks without any excess, the sum is forgotten.
+	forgivenTicks = 25
+	// worstTicks is the time in which the memory of a delay fades to about a third.
+	worstTicks = 10
+	// longestDelay bounds what is remembered, so that it fades within seconds.
+	longestDelay = 3 * time.Second
+	// loadDelay is the most that load may add to a delay, apart from the disk's share.
+	loadDelay = 250 * time.Millisecond
+)
+
+// A delay is how long a write would wait if the replica led.
+type delay struct {
+	// disk is for its sync, and rest for all else.
+	disk, rest time.Duration
+}
+
+func (d delay) total() time.Duration { return d.disk + d.rest }
+
+// unloaded returns the part that no load explains.
+func (d delay) unloaded() delay { return delay{d.disk, max(0, d.rest-loadDelay)} }
+
+// A gauge is a replica's record of its delay and its work.
+type gauge struct {
+	worst time.Duration
+	// excess is the sum of step 3, and fairTicks counts the ticks since anything was added.
+	excess    float64
+	fairTicks int
+	slow      bool
+
+	// work and busy are the seat's shares of the Machine's. The others have been counted since the last tick.
+	work, newWork uint64
+	busy, newBusy time.Duration
+}
+
+// OnWork counts what an entry has cost the replica as the leader, by the state machine's meter and by the clock.
+func (s *Seat) OnWork(work uint64, took time.Duration) {
+	s.newWork += work
+	s.newBusy += took
+}
+
+func (s *Seat) measure(f *Facts) delay {
+	m := s.machine
+	var link time.Duration
+	for i, p := range f.Peers {
+		if i == 0 || p.Link < link {
+			link = p.Link
+		}
+	}
+	// A write that came while the node was held up has waited for half of that, on average.
+	now := delay{disk: f.BestSync, rest: max(link, m.lateness()/2)}
+	s.worst = max(s.worst-s.worst/worstTicks, min(f.UsualSync+now.rest, longestDelay))
+
+	share := float64(Tick) / float64(m.elapsed) / float64(m.cores)
+	s.work = (s.work*(workTicks-1) + uint64(float64(s.newWork)*share)) / workTicks
+	s.busy = (s.busy*(workTicks-1) + time.Duration(float64(s.newBusy)*share)) / workTicks
+	s.newWork = 0
+	s.newBusy = 0
+	m.nextWork += s.work
+	m.nextBusy += s.busy
+	return now
+}
+
+// excessOver returns what a delay adds to the sum in a tick that has taken some time. It is negative for a fair delay.
+func excessOver(own, rival, elapsed time.Duration) float64 {
+	return (own - 2*rival - margin).Seconds() * elapsed.Seconds()
+}
+
+// judge takes a tick's excess.
+func (g *gauge) judge(excess float64) {
+	g.excess = min(max(0, g.excess+min(excess, excessLimit/fewestSlowTicks)), excessLimit)
+	g.fairTicks++
+	if excess > 0 {
+		g.fairTicks = 0
+	}
+	if g.fairTicks >= forgivenTicks {
+		g.excess = 0
+	}
+	g.slow = g.excess >= excessLimit || g.slow && g.excess > 0
+}
+
+// loadWouldFollow reports whether the seat's own work may be what holds its node up, so that a rival would fare no better.
+//
+// That is not so if the node has little to do, or no more than the rival's. Nor is it if its other shards alone are more than
+// the rival has. A shard beside a busy one thus moves away, and the busy one stays.
+func (s *Seat) loadWouldFollow(rival Peer) bool {
+	m := s.machine
+	return m.busy > Tick/10 && m.work > rival.Work*3/2 && m.work-min(m.work, s.work) <= rival.Work*5/4
+}

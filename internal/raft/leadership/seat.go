@@ -1,0 +1,156 @@
+// Package leadership decides when a replica campaigns, and when it passes the lead on or asks for it. It is a
+// pure state machine: facts go in, and decisions come out.
+//
+// # The problem
+//
+// Raft replaces only a leader that is silent. But one that stutters, is deaf, or has a slow disk, slow links or a
+// slow processor holds its group up just as well, and every client's requests go to every group. Raft's own
+// timer also draws from a random source that a simulation cannot seed.
+//
+// # The invariant
+//
+// This package only chooses the moments at which Raft campaigns or transfers the lead, and withholds messages, as the
+// network might. So no decision can break Raft's safety. Nothing else depends on a timer here either: a read
+// is confirmed by a quorum, and a job's lease ends with its leader's term.
+//
+// # The steps
+//
+//  1. Each replica measures one thing, its delay: how long a write would wait if it led (delay.go).
+//  2. A leader whose delay stays much longer than a follower's passes the lead to it (transfer.go). The preferred
+//     replica, which is the first member, asks for the lead once it has been about as quick for a while.
+//  3. A leader may be too far gone for that. So followers elect another if it is silent, if its process has
+//     ended, or if both get answers from each other far sooner than from it (election.go).
+//
+// Ticks stop while the process does. So a node that wakes from a pause reads its messages before it gives up on its leader.
+package leadership
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// Tick is the interval at which Machine.Tick and then Seat.Tick are called.
+	Tick = 100 * time.Millisecond
+	// QuorumTicks is how long Raft is to let a leader go on without hearing from a quorum, or try a transfer.
+	QuorumTicks = 8
+)
+
+// A Condition is what a replica says about itself and its node with each Raft message.
+type Condition struct {
+	// Sync is how long a write to its log usually takes, and Delay the worst that its delay has lately been.
+	Sync, Delay time.Duration
+	// Work is that of the shards which its node leads, in each tick and for each of its cores.
+	Work uint64
+}
+
+// A Peer is another replica of the group.
+type Peer struct {
+	ID uint64
+	Condition
+	// Link is how long it now takes to get an answer from its node.
+	Link time.Duration
+	// Able says that it is in touch, and has no handicap.
+	Able bool
+	// HasLog says that it has all that the leader has stored, and Streamed that it is sent each new entry at once.
+	HasLog, Streamed bool
+}
+
+// Facts describe a replica at a tick.
+type Facts struct {
+	// Serving says that it leads, and has committed an entry of its own term.
+	Leading, Serving bool
+	// Leader is the one that Raft follows, or zero.
+	Leader uint64
+	// MayLead says that it is safe for it to lead, and Ready that it has caught up.
+	MayLead, Ready bool
+	// Handicap says why another replica had better lead, however quick this one is, or is empty.
+	Handicap string
+	// StoringVote says that its vote is not durable yet.
+	StoringVote bool
+	// BestSync is a time that its disk has not beaten lately. A node that is short of processor time notices many syncs
+	// late, but not all. So that is held against the replica itself, and UsualSync only speaks for its rivals.
+	BestSync, UsualSync time.Duration
+	// Bursting says that its node is working off a burst, which a new leader would begin again with cold caches.
+	Bursting bool
+	Peers    []Peer
+}
+
+func (f *Facts) peer(id uint64) (_ Peer, found bool) {
+	if at := slices.IndexFunc(f.Peers, func(p Peer) bool { return p.ID == id }); at >= 0 {
+		return f.Peers[at], true
+	}
+	return Peer{}, false
+}
+
+// A Decision is what the replica is to do now, in this order.
+type Decision struct {
+	// Forget has Raft forget its leader, so that it may vote for another. Campaign begins a pre-vote.
+	Forget, Campaign bool
+	// Beacon sends the peers a message that says whether the replica Doubts its leader.
+	Beacon, Doubts bool
+	// TimeDisk has an idle log write something, since only that shows that a disk has recovered.
+	TimeDisk bool
+	// PassTo, unless it is zero, is the replica that Raft is to transfer the lead to. It may be this one.
+	PassTo uint64
+	Reason string
+	// Abruptly has that replica campaign as soon as it has received what is on its way to it. Raft would first wait for
+	// it to confirm the whole log, which behind slow links takes longer than it keeps a transfer up.
+	Abruptly bool
+}
+
+// A Seat is one replica's part in choosing its group's leader.
+type Seat struct {
+	machine *Machine
+	self    uint64
+	members []uint64
+	intN    func(n int) int
+
+	// able is as of the last tick.
+	able bool
+
+	election
+	gauge
+	office
+}
+
+// NewSeat returns the seat of one of a group's members. intN draws a number below n.
+func NewSeat(machine *Machine, self uint64, members []uint64, intN func(n int) int) *Seat {
+	s := &Seat{machine: machine, self: self, members: members, intN: intN, able: true}
+	s.campaignAt = longestPatience + s.place(self)
+	return s
+}
+
+// Begin is called once, before the first tick.
+func (s *Seat) Begin() (d Decision) {
+	if s.preferred() {
+		d.Campaign = s.attempt()
+	}
+	return d
+}
+
+func (s *Seat) place(member uint64) int { return slices.Index(s.members, member) }
+
+func (s *Seat) preferred() bool { return s.place(s.self) == 0 }
+
+// Able reports whether the replica had no handicap at the last tick.
+func (s *Seat) Able() bool { return s.able }
+
+// Condition returns what the replica is to say about itself.
+func (s *Seat) Condition(sync time.Duration) Condition {
+	return Condition{Sync: sync, Delay: max(s.worst, sync, s.rest.delay), Work: s.machine.work}
+}
+
+// Tick takes the facts of the moment.
+func (s *Seat) Tick(f Facts) (d Decision) {
+	s.able = f.Handicap == ""
+	now := s.measure(&f)
+	if f.Leading {
+		s.election.onLeading()
+		s.tickOffice(&f, now, &d)
+	} else {
+		s.tickElection(&f, &d)
+		s.tickOutOfOffice(&f, now, &d)
+	}
+	return d
+}

@@ -1,0 +1,170 @@
+package leadership
+
+import "time"
+
+// Passing the lead on, and taking it back.
+//
+// The problem: a node that has passed the lead on has less to do, and may look quick only for that. So the lead
+// could go back and forth.
+//
+// The invariant: within a rest, the lead returns to a replica only from one that does far worse than it did itself.
+//
+// The steps:
+//
+//  1. A leader that is slow passes the lead to its quickest follower, and rests. Meanwhile it goes on reporting the
+//     delay that it had as the leader.
+//  2. The preferred replica asks for the lead after a trial, in which it was on average about as quick as the leader.
+//  3. A replica that is slow again soon after it has the lead back rests four times as long as before.
+const (
+	// transferTicks spaces a leader's attempts to pass the lead on.
+	transferTicks = 15
+	// trialTicks is the length of a trial, so that a node that comes and goes does not keep taking the lead.
+	trialTicks = 40
+	// trialSlack is the excess that a trial allows, in the unit of excessLimit.
+	trialSlack = 0.005
+	// healthySilence is how many ticks a follower on trial may go without hearing its leader.
+	healthySilence = 3
+	// A rest lasts between these two, and is short again after a replica has led for provenTicks.
+	shortestRest, longestRest = 4 * time.Second, 16 * time.Minute
+	provenTicks               = 600
+	// smallDelay is the longest that may be cured by relieving a node of just one of its shards.
+	smallDelay = 100 * time.Millisecond
+	// farLink is the longest link over which Raft's own transfer ends in time.
+	farLink = 250 * time.Millisecond
+)
+
+// An office holds what a replica needs to pass the lead on or ask for it.
+type office struct {
+	// ledTicks counts the ticks for which it has led. Its latest attempt to pass the lead on was at passedAt, if that is not zero.
+	ledTicks, passedAt int
+	abrupt             bool
+	// reliefs is the Machine's, as far as the seat has taken them into account.
+	reliefs int
+	rest    rest
+	// trial counts the ticks of the present one, and trialExcess sums their excess.
+	trial       int
+	trialExcess float64
+}
+
+type rest struct {
+	length, until time.Duration
+	// delay is what the replica reports at least, or zero after the rest.
+	delay time.Duration
+}
+
+// TicksInOffice returns for how long a leader has made no attempt to pass the lead on.
+func (s *Seat) TicksInOffice() int { return s.ledTicks - s.passedAt }
+
+func (s *Seat) isPassing() bool { return s.passedAt > 0 && s.TicksInOffice() < transferTicks }
+
+// GivingUp reports whether a leader behind slow links has lately told another replica to take over.
+func (s *Seat) GivingUp() bool { return s.abrupt && s.isPassing() }
+
+func (s *Seat) tickOffice(f *Facts, own delay, d *Decision) {
+	m := s.machine
+	s.ledTicks++
+	s.endTrial()
+	if s.ledTicks == 1 {
+		s.rest.until = 0
+		s.rest.delay = 0
+	}
+	if s.ledTicks == provenTicks {
+		s.rest.length = 0
+	}
+	if s.reliefs != m.reliefs && s.worst < smallDelay {
+		s.excess = 0 // Losing the other shard may be enough.
+	}
+	s.reliefs = m.reliefs
+
+	rival, found := quickest(f.Peers, func(p Peer) bool { return p.Streamed })
+	excess := 0.0
+	if found {
+		if f.Bursting || s.loadWouldFollow(rival) {
+			own = own.unloaded()
+		}
+		excess = excessOver(own.total(), rival.Delay, m.elapsed)
+		d.TimeDisk = excessOver(own.disk, rival.Delay, m.elapsed) > 0
+	}
+	s.judge(excess)
+
+	switch {
+	case s.isPassing():
+	case f.Handicap != "":
+		if heir, found := quickest(f.Peers, func(p Peer) bool { return p.HasLog }); found {
+			s.pass(d, heir.ID, f.Handicap, false)
+		}
+	case s.slow && excess > 0:
+		s.beginRest()
+		s.pass(d, rival.ID, "it is much slower than that replica", rival.Link > farLink)
+	}
+}
+
+// quickest returns the best of the peers that are able to lead and suitable.
+func quickest(peers []Peer, suitable func(Peer) bool) (best Peer, found bool) {
+	for _, p := range peers {
+		if p.Able && suitable(p) && (!found || p.Delay < best.Delay) {
+			best = p
+			found = true
+		}
+	}
+	return best, found
+}
+
+func (s *Seat) pass(d *Decision, to uint64, reason string, abruptly bool) {
+	s.passedAt = s.ledTicks
+	s.abrupt = abruptly
+	d.PassTo = to
+	d.Reason = reason
+	d.Abruptly = abruptly
+}
+
+func (s *Seat) beginRest() {
+	if s.passedAt == 0 {
+		s.rest.length = min(max(shortestRest, 4*s.rest.length), longestRest)
+	}
+	s.rest.until = s.machine.now + s.rest.length
+	s.rest.delay = min(s.worst, smallDelay)
+	s.machine.reliefs++
+	s.reliefs = s.machine.reliefs
+}
+
+func (s *Seat) endTrial() {
+	s.trial = 0
+	s.trialExcess = 0
+}
+
+func (s *Seat) tickOutOfOffice(f *Facts, own delay, d *Decision) {
+	m := s.machine
+	s.ledTicks = 0
+	s.passedAt = 0
+	if m.now >= s.rest.until {
+		s.rest.delay = 0
+	}
+	leader, found := f.peer(f.Leader)
+	if !found || s.silence > healthySilence {
+		s.endTrial()
+		return
+	}
+	excess := excessOver(own.total(), leader.Delay, m.elapsed)
+	s.judge(excess)
+	if !s.preferred() {
+		return
+	}
+	d.TimeDisk = excessOver(own.disk, leader.Delay, m.elapsed) > 0
+	if s.trial > 0 {
+		s.trialExcess += excess // The first tick may still have the pause in which the replica lost the lead.
+	}
+	s.trial++
+	// Raft gives a transfer up after QuorumTicks. Over a slower link, it would only depose the leader again and again.
+	isNear := int(leader.Link/Tick)+ballotTicks < QuorumTicks
+	switch {
+	case !s.able || !f.Ready || !isNear || s.trialExcess > trialSlack:
+		s.endTrial()
+	case s.trial < trialTicks:
+	case s.trialExcess <= 0 && m.now >= s.rest.until:
+		d.PassTo = s.self
+		fallthrough
+	default:
+		s.endTrial()
+	}
+}
