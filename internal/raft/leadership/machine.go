@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// Patience is how many ticks of silence make a follower campaign. It is the shortest on a calm machine.
-	shortestPatience, longestPatience = 5, 10
+	shortestPatience, longestPatience = 4, 10
 	// hiccupTicks is the time in which the memory of a hiccup fades to about a third.
 	hiccupTicks = 200
 	// workTicks is the time over which work is averaged.

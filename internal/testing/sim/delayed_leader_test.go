@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // latestBehindADelayedLeader slows a leader's links so much that its followers almost replace it in the first silence.
@@ -39,7 +37,7 @@ func TestFollowersReplaceADelayedLeaderInTime(t *testing.T) {
 	for seed := uint64(1); seed <= 6 && latest <= promisedDelay; seed++ {
 		latest = latestBehindADelayedLeader(t, seed, 150*ms, 1000*ms, 1200*ms)
 	}
-	knownissue.Expect(t, "slow-relays-delay-election", func(t testing.TB) { require.LessOrEqual(t, latest, promisedDelay) })
+	require.LessOrEqual(t, latest, promisedDelay)
 }
 
 // No silence is long enough for an election, and heartbeats go on arriving long after the leader has stepped down.
@@ -57,7 +55,7 @@ func TestFollowersReplaceALeaderWhoseDelayGrowsInTime(t *testing.T) {
 			}
 			w.sleep(15 * time.Second)
 		})
-		knownissue.Expect(t, "slow-relays-delay-election", func(t testing.TB) { require.LessOrEqual(t, latest, promisedDelay) })
+		require.LessOrEqual(t, latest, promisedDelay)
 	})
 }
 

@@ -125,7 +125,7 @@ func TestTheEdgesOfChainsRepairsAndSlowLinks(t *testing.T) {
 		{"a late timer, with a slow pair", "timer-within-5s", fireLate, slowPair(slowPairLag), false},
 		{"a late timer, with a pair that loses frames", "timer-within-5s", fireLate, slowPair(0), true},
 		{"an unknown, beside a slow replica", "failover-ridden-out", hedge, slowLink(1000, 14_000, time.Second, "b"), false},
-		{"an unknown, beside a replica that loses frames", "failover-ridden-out", hedge, slowLink(1000, 14_000, 0, "b"), true},
+		{"an unknown, beside a replica that loses frames", "failover-ridden-out", hedge, slowLink(1000, 14_000, 0, "b"), false},
 		{"an unknown, through a slow node", "failover-ridden-out", hedge, slowLink(1000, 14_000, time.Second, "a"), true},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -143,10 +143,8 @@ func TestAReportNamesTheKnownIssuesThatItHasMet(t *testing.T) {
 	s := clean()
 	fireLate(s)
 	slowPair(700 * time.Millisecond)(s)
-	s.call("too late").Status = 504
-	slowLink(29_000, 31_000, 0, "b")(s)
 	report := Check(s.Record)
-	require.Equal(t, map[string]map[string]int{slowPairLate: {"timer-within-5s": 1}, lossyLeaderStays: {"failover-ridden-out": 1}}, report.KnownIssues)
+	require.Equal(t, map[string]map[string]int{slowPairLate: {"timer-within-5s": 1}}, report.KnownIssues)
 	require.Contains(t, report.String(), "Put down to the known issue slow-pair-late: 1 of timer-within-5s")
 }
 
