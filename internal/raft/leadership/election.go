@@ -85,7 +85,7 @@ func (s *Seat) OnLeaderHeard(leader, term uint64, now time.Duration) {
 		s.formerTerm = term
 		s.knownSince = now
 	} else if gap := now - s.heardAt; gap < longestPatience*Tick {
-		s.machine.noteHiccup(gap - Tick)
+		s.machine.lateLeader.note(gap - Tick)
 	}
 	s.heardAt = now
 	s.silence = 0
@@ -267,7 +267,7 @@ func (s *Seat) watchLeader(f *Facts, d *Decision) {
 	link := min(leader.Link, s.machine.now-s.knownSince)
 	withoutLeader := other.Link + 2*max(f.UsualSync, other.Sync)
 	s.lagging++
-	if link < time.Duration(s.machine.patience()-2)*Tick+withoutLeader*3/2 {
+	if link < time.Duration(s.machine.lateTick.patience()-2)*Tick+withoutLeader*3/2 {
 		s.lagging = 0
 	}
 	s.seconded = max(0, s.seconded-1)

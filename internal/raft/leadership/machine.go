@@ -15,9 +15,9 @@ const (
 type Machine struct {
 	// now is the time of the last tick, and elapsed the time between that and the one before.
 	now, elapsed time.Duration
-	// hiccup is the longest that a tick or a leader's message has lately been late.
-	hiccup time.Duration
-	cores  uint64
+	// lateTick and lateLeader are the longest that a tick and a leader's message have lately been late.
+	lateTick, lateLeader hiccup
+	cores                uint64
 	// work is that of all the seats, in each tick and for each core, and busy the time that it took.
 	work, nextWork uint64
 	busy, nextBusy time.Duration
@@ -33,8 +33,9 @@ func (m *Machine) Tick(now time.Duration, cores int) {
 	}
 	m.now = now
 	m.cores = uint64(max(1, cores))
-	m.hiccup -= m.hiccup / hiccupTicks
-	m.noteHiccup(m.lateness())
+	m.lateTick.fade()
+	m.lateLeader.fade()
+	m.lateTick.note(m.lateness())
 	m.work, m.nextWork = m.nextWork, 0
 	m.busy, m.nextBusy = m.nextBusy, 0
 }
@@ -42,11 +43,16 @@ func (m *Machine) Tick(now time.Duration, cores int) {
 // lateness is how long the node was held up before the last tick.
 func (m *Machine) lateness() time.Duration { return m.elapsed - Tick }
 
-func (m *Machine) noteHiccup(late time.Duration) {
-	m.hiccup = max(m.hiccup, min(late, longestPatience*Tick/2))
-}
-
 // patience is longer where silences are usual, as on a busy host.
-func (m *Machine) patience() int {
-	return min(max(shortestPatience, 3+int(3*m.hiccup/Tick)), longestPatience)
+func (m *Machine) patience() int { return max(m.lateTick, m.lateLeader).patience() }
+
+// A hiccup is the fading memory of something that was late.
+type hiccup time.Duration
+
+func (h *hiccup) note(late time.Duration) { *h = max(*h, hiccup(min(late, longestPatience*Tick/2))) }
+
+func (h *hiccup) fade() { *h -= *h / hiccupTicks }
+
+func (h hiccup) patience() int {
+	return min(max(shortestPatience, 3+ticksIn(3*time.Duration(h))), longestPatience)
 }

@@ -93,6 +93,7 @@ type Decision struct {
 	TimeDisk bool
 	// PassTo, unless it is zero, is the replica that Raft is to transfer the lead to. It may be this one.
 	PassTo uint64
+	// Reason is empty unless a leader has just decided that.
 	Reason string
 	// Abruptly has that replica campaign as soon as it has received what is on its way to it. Raft would first wait for
 	// it to confirm the whole log, which behind slow links takes longer than it keeps a transfer up.

@@ -29,15 +29,16 @@ const (
 	provenTicks               = 600
 	// smallDelay is the longest that may be cured by relieving a node of just one of its shards.
 	smallDelay = 100 * time.Millisecond
-	// farLink is the longest link over which Raft's own transfer ends in time.
-	farLink = 250 * time.Millisecond
+	// farLink is the longest link over which Raft's own transfer is relied on.
+	farLink = 150 * time.Millisecond
 )
 
 // An office holds what a replica needs to pass the lead on or ask for it.
 type office struct {
 	// ledTicks counts the ticks for which it has led. Its latest attempt to pass the lead on was at passedAt, if that is not zero.
 	ledTicks, passedAt int
-	abrupt             bool
+	// heir is the replica that it has then told to take over abruptly, or zero.
+	heir uint64
 	// reliefs is the Machine's, as far as the seat has taken them into account.
 	reliefs int
 	rest    rest
@@ -58,7 +59,7 @@ func (s *Seat) TicksInOffice() int { return s.ledTicks - s.passedAt }
 func (s *Seat) isPassing() bool { return s.passedAt > 0 && s.TicksInOffice() < transferTicks }
 
 // GivingUp reports whether a leader behind slow links has lately told another replica to take over.
-func (s *Seat) GivingUp() bool { return s.abrupt && s.isPassing() }
+func (s *Seat) GivingUp() bool { return s.heir != 0 && s.isPassing() }
 
 func (s *Seat) tickOffice(f *Facts, own delay, d *Decision) {
 	m := s.machine
@@ -88,6 +89,9 @@ func (s *Seat) tickOffice(f *Facts, own delay, d *Decision) {
 	s.judge(excess)
 
 	switch {
+	case s.GivingUp():
+		d.PassTo = s.heir // The order may have been lost.
+		d.Abruptly = true
 	case s.isPassing():
 	case f.Handicap != "":
 		if heir, found := quickest(f.Peers, func(p Peer) bool { return p.HasLog }); found {
@@ -112,7 +116,10 @@ func quickest(peers []Peer, suitable func(Peer) bool) (best Peer, found bool) {
 
 func (s *Seat) pass(d *Decision, to uint64, reason string, abruptly bool) {
 	s.passedAt = s.ledTicks
-	s.abrupt = abruptly
+	s.heir = 0
+	if abruptly {
+		s.heir = to
+	}
 	d.PassTo = to
 	d.Reason = reason
 	d.Abruptly = abruptly

@@ -120,7 +120,7 @@ func (rn *raftNode) carryOut(d leadership.Decision) {
 	if d.PassTo == 0 {
 		return
 	}
-	if d.PassTo != h.Self {
+	if d.Reason != "" {
 		rn.logger.Warn("passing the lead on", "to", d.PassTo, "because", d.Reason, "delay", rn.condition().Delay, "theirDelay", rn.peerConditions[d.PassTo].Delay)
 	}
 	rn.raft.TransferLeader(d.PassTo) // This also keeps new entries from putting the other follower ahead.
@@ -271,7 +271,9 @@ func (rn *raftNode) admitRaft(m *raftpb.Message, sender traits) bool {
 			return !rn.holdsBackVote(m)
 		}
 	case raftpb.MsgTimeoutNow:
-		rn.seat.OnChosen(rn.voter(from))
+		if m.GetTerm() >= rn.term {
+			rn.seat.OnChosen(rn.voter(from))
+		}
 		return rn.mayLead()
 	}
 	return true

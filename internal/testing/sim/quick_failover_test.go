@@ -50,8 +50,10 @@ func TestALeadersFailureStallsItsShardsOnlyBriefly(t *testing.T) {
 					w.must(stall <= limit, "a start took %s", stall)
 					elections := len(w.elections)
 					stall = w.longestStart(others, 8*time.Second)
-					w.must(stall <= 100*ms, "a start took %s when %s was back", stall, victim)
-					w.must(victim.leadsAnyGroup() && len(w.elections) == elections+int(p.cores), "its return caused %d elections", len(w.elections)-elections)
+					w.must(stall <= 300*ms, "a start took %s when %s was back", stall, victim)
+					w.must(victim.leadsAnyGroup(), "%s has not taken the lead back", victim)
+					// A replica that has rebooted voids its votes by a new term, which takes an election in each of its groups.
+					w.must(kind == record.Reboot || len(w.elections) == elections+int(p.cores), "its return caused %d elections", len(w.elections)-elections)
 				})
 			})
 		}

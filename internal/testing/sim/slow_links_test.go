@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 

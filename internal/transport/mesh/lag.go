@@ -67,14 +67,15 @@ func (r *roundTrips) current(now time.Duration) bool {
 	return r.averagedAt != 0 && now-r.averagedAt < lagTicks*tick
 }
 
-// A lossShare is a moving average of how many of a peer's frames show a loss in either direction.
+// A lossShare is a moving average of the share of frames that are lost, to or from a peer.
 type lossShare float64
 
-func (s *lossShare) add(lost bool) {
-	*s -= *s / lossFrames
-	if lost {
-		*s += 1.0 / lossFrames
+// add counts a frame that has come, and some that have not. One long gap counts as a short one.
+func (s *lossShare) add(lost uint64) {
+	for range min(lost, 3) {
+		*s += (1 - *s) / lossFrames
 	}
+	*s -= *s / lossFrames
 }
 
 func (s lossShare) delay() time.Duration {

@@ -131,9 +131,8 @@ func (m *Mesh) acceptHeader(p *peer, h *header, first *preamble) bool {
 	if h.boot != p.boot {
 		p.received = frameWindow{}
 	}
-	lost := p.detectLoss(h, now)
-	p.losses.add(lost)
-	if lost && m.usesRelays && !p.overlayHasTurn(now) {
+	p.losses.add(h.number - p.received.highest - 1 + min(1, h.gaps-p.remoteGaps))
+	if p.detectLoss(h, now) && m.usesRelays && !p.overlayHasTurn(now) {
 		m.bypass(p, now) // The cause may be a relay that cannot reach the next.
 	}
 	if h.asksDirect {
