@@ -1,135 +1,96 @@
 package shard
 
-// parts lists the parts of a shard. Each owns some tables and some state in memory, and names in
-// its fields the other parts that it calls.
+import (
+	"github.com/millrace-io/millrace/internal/shard/batches"
+	"github.com/millrace-io/millrace/internal/shard/calls"
+	"github.com/millrace-io/millrace/internal/shard/erasure"
+	"github.com/millrace-io/millrace/internal/shard/families"
+	"github.com/millrace-io/millrace/internal/shard/instances"
+	"github.com/millrace-io/millrace/internal/shard/jobs"
+	"github.com/millrace-io/millrace/internal/shard/keptid"
+	"github.com/millrace-io/millrace/internal/shard/messages"
+	"github.com/millrace-io/millrace/internal/shard/outbox"
+	"github.com/millrace-io/millrace/internal/shard/requests"
+	"github.com/millrace-io/millrace/internal/shard/signals"
+	"github.com/millrace-io/millrace/internal/shard/starts"
+	"github.com/millrace-io/millrace/internal/shard/state"
+	"github.com/millrace-io/millrace/internal/shard/timers"
+)
+
+// parts lists the parts of a shard, from the lowest package up. Each owns some tables and some state in memory, and names
+// in its fields the parts that it calls. It reaches a higher one only through a function or a small interface.
 type parts struct {
-	models       modelTable
-	instances    instanceTable
-	disk         diskGuard
-	changes      changeLog
-	requests     instanceRequests
-	host         processHost
-	starts       startTable
-	startEvents  startEventTable
-	conditionals conditionalStarts
-	keptIDs      keptIDs
-	schedules    scheduleTable
-	timers       timerQueue
-	jobs         jobQueues
-	decisions    decisionTasks
-	calls        callTable
-	bindings     bindingTable
-	mailboxes    mailboxTable
-	messageWaits messageWaits
-	directory    signalDirectory
-	signalWaits  signalWaits
-	fanouts      signalFanouts
-	retained     retainedSignals
-	outbox       outbox
-	inbox        inbox
-	families     familyTable
-	dispatch     dispatcher
-	holds        holdTable
-	sweeps       sweepQueue
-	sweeper      sweeper
-	splitRepair  splitRepair
-	lossRepair   lossRepair
-	eraser       eraser
-	suspensions  suspensions
-	batches      batchOperations
+	holds        outbox.Holds
+	outbox       outbox.Outbox
+	keptIDs      keptid.Table
+	models       *instances.Models
+	changes      *instances.ChangeLog
+	instances    instances.Table
+	families     families.Table
+	bindings     families.Bindings
+	jobs         jobs.Queues
+	starts       starts.Table
+	startEvents  starts.Events
+	conditionals starts.Conditionals
+	eraser       erasure.Eraser
+	calls        calls.Table
+	directory    signals.Directory
+	signalWaits  signals.Waits
+	fanouts      signals.Fanouts
+	retained     signals.Retained
+	mailboxes    messages.Mailboxes
+	messageWaits messages.Waits
+	timers       timers.Queues
+	schedules    timers.Schedules
+	requests     requests.Handler
+	batches      batches.Operations
+	receiver     receiver
 }
 
-// connectParts resets every part, and gives it the others that it calls.
+// connectParts gives each part the others that it calls.
 func (s *Shard) connectParts() {
-	s.models = modelTable{state: &s.state}
-	s.instances = instanceTable{
-		state: &s.state, models: &s.models, changes: &s.changes, calls: &s.calls,
-		mailboxes: &s.mailboxes, fanouts: &s.fanouts, families: &s.families, sweeps: &s.sweeps, disk: &s.disk,
+	all := &s.State
+	s.Sweeps = state.SweepQueue{State: all}
+	s.holds = outbox.Holds{State: all, OnFanoutSettled: s.fanouts.OnHoldEnded}
+	s.outbox = outbox.Outbox{State: all, Holds: &s.holds}
+	s.keptIDs = keptid.Table{State: all, Outbox: &s.outbox, ForgetLastTaken: s.mailboxes.DeleteLastTaken}
+	s.instances = instances.NewTable(s.models, s.changes, s.Config.CacheBytes, s.afterStep)
+	s.families = families.Table{State: all, Instances: &s.instances, Holds: &s.holds, Bindings: &s.bindings, Taker: dispatcher{s}, Alarms: &s.timers}
+	s.bindings = families.Bindings{State: all, Models: s.models, Families: &s.families}
+	s.jobs = jobs.Queues{State: all}
+	s.starts = starts.Table{State: all, Models: s.models, Instances: &s.instances}
+	s.startEvents = starts.Events{State: all, Models: s.models}
+	s.conditionals = starts.Conditionals{State: all, Models: s.models, Instances: &s.instances, Starts: &s.starts}
+	s.eraser = erasure.Eraser{State: all, Instances: &s.instances, Starts: &s.starts, Outbox: &s.outbox, Holds: &s.holds}
+	s.calls = calls.Table{
+		State: all, Models: s.models, Instances: &s.instances, Starts: &s.starts, Outbox: &s.outbox, Families: &s.families,
+		Eraser: &s.eraser, SampleBits: s.Config.treeSampleBits,
 	}
-	s.disk = diskGuard{state: &s.state}
-	s.changes = changeLog{state: &s.state, sweeps: &s.sweeps}
-	s.requests = instanceRequests{
-		state: &s.state, instances: &s.instances, jobs: &s.jobs,
-		fanouts: &s.fanouts, families: &s.families, holds: &s.holds, suspensions: &s.suspensions,
+	s.directory = signals.Directory{
+		State: all, KeptIDs: &s.keptIDs, Models: s.models, Instances: &s.instances, Starts: &s.starts, Families: &s.families,
+		Fanouts: &s.fanouts, Retained: &s.retained, Outbox: &s.outbox, Holds: &s.holds, DeliverLocal: s.receiver.deliverLocal,
 	}
-	s.host = processHost{
-		state: &s.state, sweeps: &s.sweeps, instances: &s.instances, timers: &s.timers, jobs: &s.jobs,
-		decisions: &s.decisions, calls: &s.calls, messageWaits: &s.messageWaits, signalWaits: &s.signalWaits,
-		outbox: &s.outbox, families: &s.families,
+	s.signalWaits = signals.Waits{State: all, Fanouts: &s.fanouts, Retained: &s.retained, Families: &s.families, Outbox: &s.outbox}
+	s.fanouts = signals.Fanouts{
+		State: all, Instances: &s.instances, Waits: &s.signalWaits, Retained: &s.retained, Families: &s.families,
+		Outbox: &s.outbox, Holds: &s.holds,
 	}
-	s.starts = startTable{state: &s.state, models: &s.models, instances: &s.instances}
-	s.startEvents = startEventTable{state: &s.state, models: &s.models}
-	s.conditionals = conditionalStarts{
-		state: &s.state, models: &s.models, instances: &s.instances, starts: &s.starts,
-		sweeps: &s.sweeps,
+	s.retained = signals.Retained{State: all}
+	s.mailboxes = messages.Mailboxes{
+		State: all, KeptIDs: &s.keptIDs, Models: s.models, Instances: &s.instances, Starts: &s.starts,
+		StartEvents: &s.startEvents, Outbox: &s.outbox,
 	}
-	s.keptIDs = keptIDs{state: &s.state, outbox: &s.outbox, sweeps: &s.sweeps}
-	s.schedules = scheduleTable{state: &s.state, models: &s.models, instances: &s.instances, starts: &s.starts, timers: &s.timers}
-	s.timers = timerQueue{
-		overdue: overdueTimers{state: &s.state},
-		state:   &s.state, instances: &s.instances, schedules: &s.schedules, fanouts: &s.fanouts, families: &s.families,
+	s.messageWaits = messages.Waits{State: all, Instances: &s.instances, Families: &s.families, Outbox: &s.outbox}
+	s.timers = timers.Queues{State: all, Instances: &s.instances, Schedules: &s.schedules, Fanouts: &s.fanouts, Families: &s.families}
+	s.schedules = timers.Schedules{State: all, Models: s.models, Instances: &s.instances, Starts: &s.starts, Timers: &s.timers}
+	s.requests = requests.Handler{
+		State: all, Instances: &s.instances, Jobs: &s.jobs, Fanouts: &s.fanouts, Families: &s.families, Holds: &s.holds,
+		Calls: &s.calls, Timers: &s.timers, MessageWaits: &s.messageWaits,
 	}
-	s.jobs = jobQueues{state: &s.state}
-	s.decisions = decisionTasks{state: &s.state, models: &s.models, instances: &s.instances, families: &s.families}
-	s.calls = callTable{
-		state: &s.state, models: &s.models, instances: &s.instances, starts: &s.starts,
-		outbox: &s.outbox, sweeps: &s.sweeps, families: &s.families, eraser: &s.eraser,
+	s.batches = batches.Operations{
+		State: all, NewJudge: s.batches.NewJudge, Instances: &s.instances, Requests: &s.requests, Eraser: &s.eraser, Families: &s.families,
+		Fanouts: &s.fanouts, DeliverLocal: s.receiver.deliverLocal,
 	}
-	s.bindings = bindingTable{state: &s.state, models: &s.models, families: &s.families, sweeps: &s.sweeps}
-	s.mailboxes = mailboxTable{
-		state: &s.state, keptIDs: &s.keptIDs, models: &s.models, instances: &s.instances, starts: &s.starts,
-		startEvents: &s.startEvents, outbox: &s.outbox, sweeps: &s.sweeps,
-	}
-	s.messageWaits = messageWaits{
-		state: &s.state, instances: &s.instances, families: &s.families, outbox: &s.outbox,
-	}
-	s.directory = signalDirectory{
-		state: &s.state, keptIDs: &s.keptIDs, models: &s.models, instances: &s.instances, starts: &s.starts,
-		fanouts: &s.fanouts, retained: &s.retained, outbox: &s.outbox, holds: &s.holds, sweeps: &s.sweeps,
-	}
-	s.signalWaits = signalWaits{
-		state: &s.state, fanouts: &s.fanouts, retained: &s.retained, families: &s.families, outbox: &s.outbox, sweeps: &s.sweeps,
-	}
-	s.fanouts = signalFanouts{
-		state: &s.state, instances: &s.instances, signalWaits: &s.signalWaits, retained: &s.retained, families: &s.families,
-		outbox: &s.outbox, holds: &s.holds, sweeps: &s.sweeps,
-	}
-	s.retained = retainedSignals{state: &s.state, sweeps: &s.sweeps}
-	s.outbox = outbox{
-		state: &s.state, instances: &s.instances, mailboxes: &s.mailboxes, inbox: &s.inbox,
-		families: &s.families, holds: &s.holds,
-	}
-	s.inbox = inbox{
-		state: &s.state, keptIDs: &s.keptIDs, instances: &s.instances, calls: &s.calls,
-		mailboxes: &s.mailboxes, messageWaits: &s.messageWaits, directory: &s.directory, signalWaits: &s.signalWaits,
-		fanouts: &s.fanouts,
-	}
-	s.families = familyTable{
-		state: &s.state, instances: &s.instances, holds: &s.holds, timers: &s.timers, bindings: &s.bindings, dispatch: &s.dispatch,
-	}
-	s.dispatch = dispatcher{
-		state: &s.state, instances: &s.instances, families: &s.families, requests: &s.requests, timers: &s.timers,
-		messageWaits: &s.messageWaits, fanouts: &s.fanouts, calls: &s.calls, decisions: &s.decisions, batches: &s.batches,
-	}
-	s.holds = holdTable{state: &s.state, mailboxes: &s.mailboxes, directory: &s.directory, fanouts: &s.fanouts}
-	s.sweeps = sweepQueue{state: &s.state}
-	s.sweeper = sweeper{
-		state: &s.state, keptIDs: &s.keptIDs, instances: &s.instances, changes: &s.changes, starts: &s.starts,
-		calls: &s.calls, bindings: &s.bindings, eraser: &s.eraser, mailboxes: &s.mailboxes, directory: &s.directory, signalWaits: &s.signalWaits,
-		fanouts: &s.fanouts, sweeps: &s.sweeps, splitRepair: &s.splitRepair, lossRepair: &s.lossRepair, batches: &s.batches, conditionals: &s.conditionals,
-	}
-	s.suspensions = suspensions{state: &s.state, families: &s.families, messageWaits: &s.messageWaits, jobs: &s.jobs, timers: &s.timers}
-	s.eraser = eraser{state: &s.state, instances: &s.instances, sweeper: &s.sweeper, sweeps: &s.sweeps, outbox: &s.outbox, holds: &s.holds}
-	s.batches = batchOperations{
-		state: &s.state, shard: s, instances: &s.instances, requests: &s.requests, eraser: &s.eraser, families: &s.families,
-		fanouts: &s.fanouts, outbox: &s.outbox, sweeps: &s.sweeps,
-	}
-	s.lossRepair = lossRepair{
-		state: &s.state, instances: &s.instances, calls: &s.calls, mailboxes: &s.mailboxes,
-		signalWaits: &s.signalWaits, messageWaits: &s.messageWaits, sweeps: &s.sweeps,
-	}
-	s.splitRepair = splitRepair{
-		state: &s.state, signalWaits: &s.signalWaits, fanouts: &s.fanouts, outbox: &s.outbox,
-		sweeps: &s.sweeps,
-	}
+	s.receiver = receiver{Shard: s}
+	s.reads = reads{&s.batches, &s.bindings, s.changes, &s.eraser, &s.jobs, &s.instances, &s.mailboxes, s.models, &s.schedules, &s.startEvents, &s.timers, &s.fanouts, &s.starts}
 }

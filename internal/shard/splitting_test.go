@@ -9,6 +9,8 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/outbox"
+	"github.com/millrace-io/millrace/internal/shard/signals"
 	"github.com/millrace-io/millrace/internal/storage/store"
 )
 
@@ -19,7 +21,7 @@ func (r *replica) successor(slots keys.Range) *replica {
 	fork, err := r.store.Fork(store.Position{Index: r.index, Term: 1}, ".fork", successor.dir, store.Options{FS: r.fs})
 	require.NoError(r.t, err)
 	require.NoError(r.t, fork.Install())
-	successor.open(Config{Slots: slots, Salt: r.Salt, CacheBytes: r.CacheBytes})
+	successor.open(Config{Slots: slots, Salt: r.Salt, CacheBytes: r.Config.CacheBytes})
 	r.t.Cleanup(func() { require.NoError(r.t, successor.store.Close()) })
 	return successor
 }
@@ -71,8 +73,8 @@ func (s *storm) divide() {
 	r := pick(s, s.shards...)
 	for _, m := range r.outbox() {
 		if m.LastSlot > m.Slot {
-			border := ProbableBorder(m.Slot + 1 + s.Uint32N(m.LastSlot-m.Slot))
-			s.enqueue(r, &record.Command{Confirmations: []*record.Confirmation{Confirmation(m, border)}})
+			border := signals.ProbableBorder(m.Slot + 1 + s.Uint32N(m.LastSlot-m.Slot))
+			s.enqueue(r, &record.Command{Confirmations: []*record.Confirmation{outbox.Confirmation(m, border)}})
 			return
 		}
 	}
