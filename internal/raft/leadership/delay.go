@@ -13,6 +13,7 @@ import "time"
 //
 //  1. At each tick, a replica works out its delay. That is the time for its own sync, and the longer of the wait for its
 //     node to wake and the wait for an answer from its nearest peer. Followers measure this just as leaders do.
+//     A leader adds the part of its backlog that comes from its machine's taking longer for the same work.
 //  2. Each Raft message carries the worst that the sender's delay has lately been.
 //  3. A replica's excess is what its delay exceeds twice its rival's by. That is added up over time, and
 //     when the sum reaches a limit, the replica is slow. So a long delay is acted on within a second, and one of a few
@@ -86,6 +87,15 @@ func (s *Seat) measure(f *Facts) delay {
 	return now
 }
 
+// avoidable returns the part of a leader's backlog that a rival would not have, even at half its speed.
+func (s *Seat) avoidable(backlog time.Duration, rival Peer) time.Duration {
+	own := s.machine.pace
+	if rival.Pace == 0 || own <= 2*rival.Pace || !s.machine.isLoaded() {
+		return 0
+	}
+	return time.Duration(float64(backlog) * (1 - float64(2*rival.Pace)/float64(own)))
+}
+
 // excessOver returns what a delay adds to the sum in a tick that has taken some time. It is negative for a fair delay.
 func excessOver(own, rival, elapsed time.Duration) float64 {
 	return (own - 2*rival - margin).Seconds() * elapsed.Seconds()
@@ -110,5 +120,5 @@ func (g *gauge) judge(excess float64) {
 // the rival has. A shard beside a busy one thus moves away, and the busy one stays.
 func (s *Seat) loadWouldFollow(rival Peer) bool {
 	m := s.machine
-	return m.busy > Tick/10 && m.work > rival.Work*3/2 && m.work-min(m.work, s.work) <= rival.Work*5/4
+	return m.isLoaded() && m.work > rival.Work*3/2 && m.work-min(m.work, s.work) <= rival.Work*5/4
 }

@@ -9,6 +9,8 @@ const (
 	hiccupTicks = 200
 	// workTicks is the time over which work is averaged.
 	workTicks = 10
+	// paceWork is the amount of work by which the speeds of machines are compared.
+	paceWork = 1000
 )
 
 // A Machine is what the seats of one node have in common.
@@ -21,7 +23,8 @@ type Machine struct {
 	// work is that of all the seats, in each tick and for each core, and busy the time that it took.
 	work, nextWork uint64
 	busy, nextBusy time.Duration
-	// reliefs counts the leads that the node has passed on for a small delay.
+	pace           time.Duration
+	// reliefs counts the leads that the node has passed on for being slow.
 	reliefs int
 }
 
@@ -38,7 +41,13 @@ func (m *Machine) Tick(now time.Duration, cores int) {
 	m.lateTick.note(m.lateness())
 	m.work, m.nextWork = m.nextWork, 0
 	m.busy, m.nextBusy = m.nextBusy, 0
+	if m.isLoaded() && m.work > 0 {
+		m.pace = m.busy * paceWork / time.Duration(m.work)
+	}
 }
+
+// isLoaded reports whether the node's leaders do enough to matter.
+func (m *Machine) isLoaded() bool { return m.busy > Tick/20 }
 
 // lateness is how long the node was held up before the last tick.
 func (m *Machine) lateness() time.Duration { return m.elapsed - Tick }

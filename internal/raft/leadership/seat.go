@@ -42,6 +42,8 @@ type Condition struct {
 	Sync, Delay time.Duration
 	// Work is that of the shards which its node leads, in each tick and for each of its cores.
 	Work uint64
+	// Pace is how long its node takes for paceWork of that, or zero if it has never had enough to tell.
+	Pace time.Duration
 }
 
 // A Peer is another replica of the group.
@@ -58,8 +60,7 @@ type Peer struct {
 
 // Facts describe a replica at a tick.
 type Facts struct {
-	// Serving says that it leads, and has committed an entry of its own term.
-	Leading, Serving bool
+	Leading bool
 	// Leader is the one that Raft follows, or zero.
 	Leader uint64
 	// MayLead says that it is safe for it to lead, and Ready that it has caught up.
@@ -71,6 +72,8 @@ type Facts struct {
 	// BestSync is a time that its disk has not beaten lately. A node that is short of processor time notices many syncs
 	// late, but not all. So that is held against the replica itself, and UsualSync only speaks for its rivals.
 	BestSync, UsualSync time.Duration
+	// Backlog is how long a leader's oldest unapplied entry has waited.
+	Backlog time.Duration
 	// Bursting says that its node is working off a burst, which a new leader would begin again with cold caches.
 	Bursting bool
 	Peers    []Peer
@@ -139,7 +142,7 @@ func (s *Seat) Able() bool { return s.able }
 
 // Condition returns what the replica is to say about itself.
 func (s *Seat) Condition(sync time.Duration) Condition {
-	return Condition{Sync: sync, Delay: max(s.worst, sync, s.rest.delay), Work: s.machine.work}
+	return Condition{Sync: sync, Delay: max(s.worst, sync, s.rest.delay), Work: s.machine.work, Pace: s.machine.pace}
 }
 
 // Tick takes the facts of the moment.

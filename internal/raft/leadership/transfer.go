@@ -27,6 +27,8 @@ const (
 	// A rest lasts between these two, and is short again after a replica has led for provenTicks.
 	shortestRest, longestRest = 4 * time.Second, 16 * time.Minute
 	provenTicks               = 600
+	// loadedRest is the shortest for a node that was slow under load, since a trial without that load shows little.
+	loadedRest = 2 * time.Minute
 	// smallDelay is the longest that may be cured by relieving a node of just one of its shards.
 	smallDelay = 100 * time.Millisecond
 	// farLink is the longest link over which Raft's own transfer is relied on.
@@ -82,6 +84,8 @@ func (s *Seat) tickOffice(f *Facts, own delay, d *Decision) {
 	if found {
 		if f.Bursting || s.loadWouldFollow(rival) {
 			own = own.unloaded()
+		} else {
+			own.rest += s.avoidable(f.Backlog, rival)
 		}
 		excess = excessOver(own.total(), rival.Delay, m.elapsed)
 		d.TimeDisk = excessOver(own.disk, rival.Delay, m.elapsed) > 0
@@ -98,7 +102,7 @@ func (s *Seat) tickOffice(f *Facts, own delay, d *Decision) {
 			s.pass(d, heir.ID, f.Handicap, false)
 		}
 	case s.slow && excess > 0:
-		s.beginRest()
+		s.beginRest(own)
 		s.pass(d, rival.ID, "it is much slower than that replica", rival.Link > farLink)
 	}
 }
@@ -125,12 +129,15 @@ func (s *Seat) pass(d *Decision, to uint64, reason string, abruptly bool) {
 	d.Abruptly = abruptly
 }
 
-func (s *Seat) beginRest() {
+func (s *Seat) beginRest(own delay) {
 	if s.passedAt == 0 {
 		s.rest.length = min(max(shortestRest, 4*s.rest.length), longestRest)
 	}
+	if s.machine.isLoaded() && own.rest > own.disk {
+		s.rest.length = max(s.rest.length, loadedRest)
+	}
 	s.rest.until = s.machine.now + s.rest.length
-	s.rest.delay = min(s.worst, smallDelay)
+	s.rest.delay = min(max(s.worst, own.total()), smallDelay)
 	s.machine.reliefs++
 	s.reliefs = s.machine.reliefs
 }

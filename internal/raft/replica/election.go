@@ -70,10 +70,10 @@ func (rn *raftNode) tickSeat() {
 	h := rn.host
 	rn.applyLoop.tick(rn.applying(), max(rn.applied, rn.replica.applier.lastRun.Load()))
 	facts := leadership.Facts{
-		Leading: rn.leading, Serving: rn.serving, Leader: rn.leader,
+		Leading: rn.leading, Leader: rn.leader,
 		MayLead: rn.mayLead(), Handicap: rn.handicap(), Ready: rn.replica.whyNotReady() == "",
 		StoringVote: rn.log.HardState().GetTerm() < rn.term,
-		BestSync:    h.provenSyncTime(), UsualSync: h.reportedSyncTime(), Bursting: h.load.bursting(),
+		BestSync:    h.provenSyncTime(), UsualSync: h.reportedSyncTime(), Backlog: rn.flow.delay(), Bursting: h.load.bursting(),
 	}
 	stored := rn.replica.last().Index
 	rn.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {

@@ -174,3 +174,42 @@ func TestFramesOfAnEarlierRunAreDropped(t *testing.T) {
 	r.Advance(time.Millisecond)
 	require.Equal(t, []string{"from after"}, a.got)
 }
+
+func TestANodeThatRefusesConnectionsIsSuspectUntilItIsHeard(t *testing.T) {
+	r := newRig(time.Millisecond)
+	leader := r.nodes[1]
+	var gone []uint64
+	leader.HandleGone(func(node uint64) { gone = append(gone, node) })
+	r.chat(time.Second)
+	leader.say(2, Immediate, "beat")
+	r.Advance(0)
+	leader.Refused("2")
+	leader.Refused("2")
+	require.Equal(t, []uint64{2}, gone)
+	require.True(t, leader.Suspect(2))
+	require.False(t, leader.Suspect(3))
+	r.chat(time.Second)
+	require.False(t, leader.Suspect(2))
+}
+
+func TestTheDelayGrowsWhateverKeepsAnswersAway(t *testing.T) {
+	for name, trouble := range map[string]func(*node){
+		"mute": func(n *node) { n.mute = true },
+		"deaf": func(n *node) { n.deaf = true },
+		"far":  func(n *node) { n.slowness = time.Second },
+	} {
+		r := newRig(time.Millisecond)
+		talk := func() {
+			for range 10 {
+				r.nodes[2].say(1, Immediate, "beat")
+				r.chat(tick)
+			}
+		}
+		talk()
+		require.Less(t, r.nodes[1].Delay(2), 5*time.Millisecond, name)
+		trouble(r.nodes[2])
+		talk()
+		require.InDelta(t, 850*time.Millisecond, r.nodes[1].Delay(2), float64(2*tick), name)
+		require.Less(t, r.nodes[1].Delay(3), tick, name)
+	}
+}

@@ -356,3 +356,15 @@ func TestASlowBacklogDoesNotBreakTheOtherDirection(t *testing.T) {
 		})
 	}
 }
+
+func TestAPeerThatHasEndedIsReported(t *testing.T) {
+	from, to := pair(t)
+	refused := make(chan string, 1024)
+	from.OnRefused(func(address string) { refused <- address })
+	from.Send(to.Address(), []byte("beat"))
+	next(t, to.inbox)
+	require.Empty(t, refused)
+	from.Send(to.Address(), []byte("beat"))
+	to.Close()
+	require.Equal(t, to.Address(), next(t, refused))
+}

@@ -1,0 +1,264 @@
+package leadership
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const ms = time.Millisecond
+
+// A rig is one seat among the members 1, 2 and 3, whose peers are quick unless a test changes the facts.
+type rig struct {
+	*Seat
+	Facts
+	now time.Duration
+	// Each tick takes elapsed, and the seat does work in it, which takes busy.
+	elapsed, busy time.Duration
+	work          uint64
+	// neighbour is another leader on the node, which does neighbourWork.
+	neighbour     *Seat
+	neighbourWork uint64
+	silent        bool
+}
+
+func newRig(self, leader uint64) *rig {
+	members := []uint64{1, 2, 3}
+	machine := new(Machine)
+	noJitter := func(int) int { return 0 }
+	r := &rig{Seat: NewSeat(machine, self, members, noJitter), neighbour: NewSeat(machine, self, members, noJitter), elapsed: Tick}
+	r.Facts = Facts{MayLead: true, Ready: true, BestSync: ms, UsualSync: ms}
+	for _, id := range members {
+		if id != self {
+			r.Peers = append(r.Peers, Peer{ID: id, Condition: Condition{Sync: ms, Delay: 2 * ms}, Link: ms, Able: true, HasLog: true, Streamed: true})
+		}
+	}
+	r.follow(leader)
+	r.tick()
+	return r
+}
+
+func (r *rig) follow(leader uint64) {
+	r.Leader = leader
+	r.Leading = leader == r.self
+}
+
+func (r *rig) tick() Decision {
+	if !r.Leading && !r.silent {
+		r.OnLeaderHeard(r.Leader, 1, r.now)
+	}
+	r.now += r.elapsed
+	r.machine.Tick(r.now, 1)
+	r.OnWork(r.work, r.busy)
+	r.neighbour.OnWork(r.neighbourWork, 0)
+	r.neighbour.Tick(Facts{Leading: true})
+	return r.Tick(r.Facts)
+}
+
+const never = time.Hour
+
+// until returns how long it takes to come to a decision.
+func (r *rig) until(wanted func(Decision) bool) time.Duration {
+	for began := r.now; r.now-began < never; {
+		if wanted(r.tick()) {
+			return r.now - began
+		}
+	}
+	return never
+}
+
+func passes(d Decision) bool    { return d.PassTo != 0 }
+func campaigns(d Decision) bool { return d.Campaign }
+
+func (r *rig) setPeers(change func(*Peer)) {
+	for i := range r.Peers {
+		change(&r.Peers[i])
+	}
+}
+
+// load has the seat do so much work in a fifth of each tick, and its peers so much at a given pace.
+func (r *rig) load(own, others uint64, theirPace time.Duration) {
+	r.work = own
+	r.busy = Tick / 5
+	r.setPeers(func(p *Peer) {
+		p.Work = others
+		p.Pace = theirPace
+	})
+}
+
+func (r *rig) slowLinks(link time.Duration) { r.setPeers(func(p *Peer) { p.Link = link }) }
+
+func TestHowSoonASlowLeaderPassesTheLeadOn(t *testing.T) {
+	const usualPace = Tick / 5
+	for name, c := range map[string]struct {
+		trouble     func(*rig)
+		least, most time.Duration
+	}{
+		"none":          {func(*rig) {}, never, never},
+		"a stuck disk":  {func(r *rig) { r.BestSync = time.Second }, 400 * ms, 500 * ms},
+		"a slow disk":   {func(r *rig) { r.BestSync = 60 * ms }, 2 * time.Second, 3 * time.Second},
+		"late notices":  {func(r *rig) { r.UsualSync = 90 * ms }, never, never},
+		"slow links":    {func(r *rig) { r.slowLinks(400 * ms) }, 400 * ms, 500 * ms},
+		"one slow link": {func(r *rig) { r.Peers[0].Link = time.Second }, never, never},
+		"a stutter":     {func(r *rig) { r.elapsed = 250 * ms }, time.Second, 3 * time.Second},
+		"a handicap":    {func(r *rig) { r.Handicap = "it is stopping" }, Tick, Tick},
+		"all disks are slow": {func(r *rig) {
+			r.BestSync = time.Second
+			r.setPeers(func(p *Peer) { p.Delay = 600 * ms })
+		}, never, never},
+		"a lag with no more work": {func(r *rig) {
+			r.load(1000, 1000, usualPace)
+			r.slowLinks(30 * ms)
+		}, 5 * time.Second, 10 * time.Second},
+		"a lag in a burst": {func(r *rig) {
+			r.Bursting = true
+			r.slowLinks(30 * ms)
+		}, never, never},
+		"a lag from its own busy shard": {func(r *rig) {
+			r.load(3000, 1000, usualPace)
+			r.slowLinks(30 * ms)
+		}, never, never},
+		"a lag from a busy shard beside it": {func(r *rig) {
+			r.load(1000, 1000, usualPace)
+			r.neighbourWork = 3000
+			r.slowLinks(30 * ms)
+		}, 5 * time.Second, 10 * time.Second},
+		"a backlog at the usual pace": {func(r *rig) {
+			r.load(1000, 1000, usualPace)
+			r.Backlog = 100 * ms
+		}, never, never},
+		"a backlog at a quarter of the pace": {func(r *rig) {
+			r.load(1000, 1000, usualPace/4)
+			r.Backlog = 100 * ms
+		}, 2 * time.Second, 5 * time.Second},
+	} {
+		r := newRig(1, 1)
+		c.trouble(r)
+		took := r.until(passes)
+		require.True(t, c.least <= took && took <= c.most, "%s: %s", name, took)
+	}
+}
+
+func TestPausesThatAreFarApartMoveNothing(t *testing.T) {
+	r := newRig(1, 1)
+	for tick := range 1000 {
+		r.elapsed = Tick
+		if tick%50 == 0 {
+			r.elapsed = time.Minute
+		}
+		require.False(t, passes(r.tick()))
+	}
+}
+
+func TestANodeGivesUpOneShardAtATimeForASmallDelay(t *testing.T) {
+	r := newRig(1, 1)
+	r.slowLinks(30 * ms)
+	alone := r.until(passes)
+
+	r = newRig(1, 1)
+	r.slowLinks(30 * ms)
+	for r.now < alone/2 {
+		r.tick()
+	}
+	r.neighbour.beginRest(delay{})
+	require.Equal(t, alone, r.until(passes))
+}
+
+// The node looks quick whenever it does not lead.
+func TestEachRestIsLongerUntilTheLeaderHasProvedItself(t *testing.T) {
+	r := newRig(1, 1)
+	rest := func() time.Duration {
+		r.slowLinks(30 * ms)
+		r.until(passes)
+		r.slowLinks(ms)
+		r.follow(2)
+		for range 30 {
+			r.tick()
+		}
+		require.GreaterOrEqual(t, r.Seat.Condition(ms).Delay, 30*ms, "the next leader would pass the lead straight back")
+		defer r.follow(1)
+		return 30*Tick + r.until(passes)
+	}
+	for _, seconds := range []time.Duration{4, 16, 64, 256, 960, 960} {
+		require.InDelta(t, seconds*time.Second, rest(), float64(trialTicks*Tick))
+	}
+	require.Equal(t, never, r.until(passes))
+	require.Equal(t, shortestRest, rest())
+	r.load(1000, 1000, 0)
+	require.GreaterOrEqual(t, rest(), loadedRest)
+}
+
+func TestOnlyAHealthyPreferredReplicaAsksForTheLead(t *testing.T) {
+	require.Equal(t, (trialTicks-1)*Tick, newRig(1, 2).until(passes))
+	require.Equal(t, never, newRig(3, 2).until(passes))
+	for name, trouble := range map[string]func(*rig){
+		"behind":     func(r *rig) { r.Ready = false },
+		"handicap":   func(r *rig) { r.Handicap = "it is stopping" },
+		"slow disk":  func(r *rig) { r.BestSync = 20 * ms },
+		"stuttering": func(r *rig) { r.elapsed = 200 * ms },
+	} {
+		r := newRig(1, 2)
+		trouble(r)
+		require.Equal(t, never, r.until(passes), name)
+	}
+}
+
+func TestWhenAFollowerCampaigns(t *testing.T) {
+	for name, c := range map[string]struct {
+		self  uint64
+		event func(*rig)
+		ticks time.Duration
+	}{
+		"the first follower":            {2, func(*rig) {}, shortestPatience},
+		"the second follower":           {3, func(*rig) {}, shortestPatience + 1},
+		"a leader that lost its quorum": {2, func(r *rig) { r.OnDeposed(false) }, 1},
+		"a leader that voted":           {2, func(r *rig) { r.OnDeposed(true) }, ballotTicks},
+		"asked for its vote at the last moment": {2, func(r *rig) {
+			r.silence = shortestPatience - 1
+			r.OnBallot()
+		}, ballotTicks},
+		"on a host that has just been busy": {2, func(r *rig) {
+			r.machine.lateTick.note(300 * ms)
+			r.OnLeaderHeard(1, 1, r.now)
+		}, longestPatience},
+	} {
+		r := newRig(c.self, 1)
+		r.silent = true
+		r.OnLeaderHeard(1, 1, r.now)
+		c.event(r)
+		require.Equal(t, c.ticks*Tick, r.until(campaigns), name)
+	}
+}
+
+func TestARefusedConnectionEndsThePatienceButDisturbsNoBallot(t *testing.T) {
+	r := newRig(2, 1)
+	require.Zero(t, r.OnGone(3))
+	require.Equal(t, Decision{Forget: true, Campaign: true}, r.OnGone(1))
+	require.True(t, r.OnOutbid().Campaign)
+	require.Zero(t, r.OnOutbid())
+
+	r = newRig(2, 1)
+	r.OnChosen(Voter{ID: 1})
+	require.Zero(t, r.OnGone(1))
+}
+
+func TestALeaderThatIsHeardIsLeftOnlyWhileBothFollowersDoubtIt(t *testing.T) {
+	doubts := func(d Decision) bool { return d.Doubts }
+	r := newRig(2, 1)
+	r.slowLinks(2 * time.Second)
+	require.Equal(t, never, r.until(doubts), "the other follower is as far away")
+	require.Zero(t, r.OnBeacon(3, true))
+
+	r.OnBeacon(3, false)
+	r.Peers[1].Link = ms
+	require.Equal(t, doubtTicks*Tick, r.until(doubts))
+	require.Equal(t, never, r.until(campaigns))
+	require.False(t, r.Ignores(1))
+
+	require.True(t, r.OnBeacon(3, true).Campaign)
+	require.True(t, r.Ignores(1))
+	require.False(t, r.Ignores(2))
+	r.OnBeacon(3, false)
+	require.False(t, r.Ignores(1))
+}
