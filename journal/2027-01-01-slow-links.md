@@ -1,7 +1,7 @@
 # Giving up the lead behind very slow links
 
 Date: 2027-01-01
-Status: current
+Status: replaced by [one measure of a leader](2027-01-08-leadership.md)
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # Moving the lead off a slow machine
 
 Date: 2027-01-01
-Status: current
+Status: replaced by [one measure of a leader](2027-01-08-leadership.md)
 
 ## The problem
 

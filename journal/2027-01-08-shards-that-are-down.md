@@ -1,5 +1,8 @@
 # Refusing calls to a shard that is down
 
+Date: 2027-01-08
+Status: current
+
 ## The problem
 
 A call waited its whole 7 s for a leader, however long its shard had been down. Clients have only so many threads, so with 6.2% of the shards

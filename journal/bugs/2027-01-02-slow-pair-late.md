@@ -31,8 +31,10 @@ Such a leader goes on sending heartbeats until it misses its quorum, which takes
 Each figure on the left is the worst of 6 runs. Each on the right is the worst of at least 16, and of 144 at 200 and 225 ms. At 900 ms it is 11.5 s. So the advice is now 200 ms, which assumes quick disks and spare CPU time.
 Starts that were sent just after a leader's death were all acknowledged at 400 ms, within 5.8 s, and some got 504 at 500 ms. On real nodes, one got 504 at 400 ms.
 
+The right column has since been mended, because followers [no longer wait for a deaf leader to step down](../2027-01-08-leadership.md). It is now 2.9 s at 200 ms, 4.6 s at 357 ms and 5.4 s at 450 ms.
+
 **Test.** `TestTwoReplicasAnswerWritesOverAVerySlowLink` in `internal/testing/sim/late_test.go` fails without the fix. `TestTwoReplicasFireTimersInTimeOverAVerySlowLink` and `TestTwoReplicasAnswerWritesOverAnEvenSlowerLink` are expected to fail.
-So are two tests in `internal/testing/sim/far_election_test.go`, for the late timers and the writes. A third there checks the advised distance, and `TestADistantPairKeepsALeaderThroughOneWayCuts` fails if old echoes count.
+So is the test of writes in `internal/testing/sim/far_election_test.go`. Two others there check the timers through one-way cuts, and `TestADistantPairKeepsALeaderThroughOneWayCuts` fails if old echoes count.
 
 **Cost.** If a frame is lost and the mesh does not notice, its call is repeated four round trips later than before. On a quick network that is a few milliseconds.
 

@@ -7,7 +7,9 @@ Before the answer came, the leader's delayed messages arrived, and it followed t
 Its heartbeats kept arriving until 3.6 s, the followers waited their whole timeout after that, and the election ended at 5.2 s.
 In other timings the followers also skipped turns to campaign, because they had judged their links against that leader's former ones, and the old leader then split the vote.
 
-**Still open.** Timers are up to 6.2 s late with the followers 150 ms apart and the leader 1.0 or 1.2 s slow. They are 7.9 to 9.7 s late if the delay grows by steps to 3.5 s, at 200 ms apart.
+**Fix.** Followers now go by the age of the leader's answers, which delayed heartbeats do not renew, and [leave it only together](../2027-01-08-leadership.md). The latest timer is 1.6 s late for a sudden delay, and 3.3 s for one that grows.
+
+**Before that.** Timers were up to 6.2 s late with the followers 150 ms apart and the leader 1.0 or 1.2 s slow. They were 7.9 to 9.7 s late if the delay grows by steps to 3.5 s, at 200 ms apart.
 
 A fix was built and undone (`fc03170f`). A leader that lost its quorum told its followers, who then forgot it and campaigned at once. Most such elections ended 0.8 s sooner, the 6.2 s became 4.7 s,
 and the one-way cuts of [slow-pair-late](2027-01-02-slow-pair-late.md) were on time up to 357 ms. It did not mend delays from 1.3 s on, and it made other timers late, as the review says.
@@ -19,7 +21,7 @@ Five further changes were built and measured on top of it, and none closed the g
 - A follower drops the judgement of its links whenever it forgets a leader. Timers were up to 6.3 s late at 1.2 s.
 - A leader also gives notice when a later term deposes it. The worst case went only from 8.9 to 8.1 s.
 
-**Test.** In `internal/testing/sim/delayed_leader_test.go`, `TestFollowersReplaceADelayedLeaderInTime` and `TestFollowersReplaceALeaderWhoseDelayGrowsInTime` are expected to fail. Their scripts showed the bug in each of 20 and 60 seeds.
+**Test.** In `internal/testing/sim/delayed_leader_test.go`, `TestFollowersReplaceADelayedLeaderInTime` and `TestFollowersReplaceALeaderWhoseDelayGrowsInTime` fail without the fix. Their scripts showed the bug in each of 20 and 60 seeds.
 They replace the replay of the first seed, which any change of timing made another run. `TestFollowersLeaveABrieflyDeafLeaderTimeToReturn` there fails with the undone fix.
 
 **Cost.** None.

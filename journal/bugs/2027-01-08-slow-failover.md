@@ -4,8 +4,8 @@
 
 **Cause.** A follower campaigns after ten ticks of silence, and a closed connection does not shorten that.
 
-**Still open.** The goal is 300 ms for a killed leader and 700 ms for a paused one. With four ticks, and suspicion after 400 ms, the stall was 0.5 to 0.6 s, but the return of the node then stalled requests for up to 1.6 s and got some refused. Campaigning at once after a reset and a refused dial has not been tried.
+**Fix.** Followers campaign at once when the leader's machine refuses a connection, and otherwise after 0.4 s, or longer on a busy host. The router looks for the next leader meanwhile. The figures are in [the entry on leadership](../2027-01-08-leadership.md).
 
-**Test.** `TestAKilledLeaderStallsItsShardOnlyBriefly` in `internal/testing/sim/known_delays_test.go` is expected to fail.
+**Test.** `TestALeadersFailureStallsItsShardsOnlyBriefly` in `internal/testing/sim/quick_failover_test.go`.
 
-**Cost.** None.
+**Cost.** The first freeze of over 0.3 s on a calm machine now causes an election.

@@ -16,15 +16,17 @@ import "time"
 //     A leader adds the part of its backlog that comes from its machine's taking longer for the same work.
 //  2. Each Raft message carries the worst that the sender's delay has lately been.
 //  3. A replica's excess is what its delay exceeds twice its rival's by. That is added up over time, and
-//     when the sum reaches a limit, the replica is slow. So a long delay is acted on within a second, and one of a few
-//     milliseconds after many. One pause is never enough.
+//     when the sum reaches a limit, the replica is slow. So a long delay is acted on within a second, but one pause is
+//     never enough. An excess of a few milliseconds counts once it has been there at every tick for some seconds.
 const (
-	// margin is a difference that is not worth an election.
-	margin = 5 * time.Millisecond
+	// margin is a difference that is not worth an election, and quickSync a sync that is no delay.
+	margin, quickSync = 5 * time.Millisecond, 10 * time.Millisecond
 	// excessLimit is the sum at which a replica is slow. It is in seconds of delay times seconds of duration.
 	excessLimit = 0.15
 	// fewestSlowTicks is how many ticks it takes to reach that, at least.
 	fewestSlowTicks = 4
+	// steadyTicks is how many ticks in a row make a replica slow, however small their excess.
+	steadyTicks = 30
 	// After forgivenTicks without any excess, the sum is forgotten.
 	forgivenTicks = 25
 	// worstTicks is the time in which the memory of a delay fades to about a third.
@@ -43,16 +45,18 @@ type delay struct {
 
 func (d delay) total() time.Duration { return d.disk + d.rest }
 
+func diskDelay(sync time.Duration) time.Duration { return max(0, sync-quickSync) }
+
 // unloaded returns the part that no load explains.
 func (d delay) unloaded() delay { return delay{d.disk, max(0, d.rest-loadDelay)} }
 
 // A gauge is a replica's record of its delay and its work.
 type gauge struct {
 	worst time.Duration
-	// excess is the sum of step 3, and fairTicks counts the ticks since anything was added.
-	excess    float64
-	fairTicks int
-	slow      bool
+	// excess is the sum of step 3, and the two counts are of the ticks in a row without an excess and with one.
+	excess               float64
+	fairTicks, slowTicks int
+	slow                 bool
 
 	// work and busy are the seat's shares of the Machine's. The others have been counted since the last tick.
 	work, newWork uint64
@@ -74,8 +78,8 @@ func (s *Seat) measure(f *Facts) delay {
 		}
 	}
 	// A write that came while the node was held up has waited for half of that, on average.
-	now := delay{disk: f.BestSync, rest: max(link, m.lateness()/2)}
-	s.worst = max(s.worst-s.worst/worstTicks, min(f.UsualSync+now.rest, longestDelay))
+	now := delay{disk: diskDelay(f.BestSync), rest: max(link, m.lateness()/2)}
+	s.worst = max(s.worst-s.worst/worstTicks, min(diskDelay(f.UsualSync)+now.rest, longestDelay))
 
 	share := float64(Tick) / float64(m.elapsed) / float64(m.cores)
 	s.work = (s.work*(workTicks-1) + uint64(float64(s.newWork)*share)) / workTicks
@@ -105,13 +109,16 @@ func excessOver(own, rival, elapsed time.Duration) float64 {
 func (g *gauge) judge(excess float64) {
 	g.excess = min(max(0, g.excess+min(excess, excessLimit/fewestSlowTicks)), excessLimit)
 	g.fairTicks++
+	g.slowTicks++
 	if excess > 0 {
 		g.fairTicks = 0
+	} else {
+		g.slowTicks = 0
 	}
 	if g.fairTicks >= forgivenTicks {
 		g.excess = 0
 	}
-	g.slow = g.excess >= excessLimit || g.slow && g.excess > 0
+	g.slow = g.excess >= excessLimit || g.slowTicks >= steadyTicks || g.slow && g.excess > 0
 }
 
 // loadWouldFollow reports whether the seat's own work may be what holds its node up, so that a rival would fare no better.

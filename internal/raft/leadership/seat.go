@@ -142,7 +142,7 @@ func (s *Seat) Able() bool { return s.able }
 
 // Condition returns what the replica is to say about itself.
 func (s *Seat) Condition(sync time.Duration) Condition {
-	return Condition{Sync: sync, Delay: max(s.worst, sync, s.rest.delay), Work: s.machine.work, Pace: s.machine.pace}
+	return Condition{Sync: sync, Delay: max(s.worst, diskDelay(sync), s.rest.delay), Work: s.machine.work, Pace: s.machine.pace}
 }
 
 // Tick takes the facts of the moment.

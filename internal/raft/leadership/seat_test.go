@@ -97,7 +97,7 @@ func TestHowSoonASlowLeaderPassesTheLeadOn(t *testing.T) {
 	}{
 		"none":          {func(*rig) {}, never, never},
 		"a stuck disk":  {func(r *rig) { r.BestSync = time.Second }, 400 * ms, 500 * ms},
-		"a slow disk":   {func(r *rig) { r.BestSync = 60 * ms }, 2 * time.Second, 3 * time.Second},
+		"a slow disk":   {func(r *rig) { r.BestSync = 60 * ms }, 2 * time.Second, 4 * time.Second},
 		"late notices":  {func(r *rig) { r.UsualSync = 90 * ms }, never, never},
 		"slow links":    {func(r *rig) { r.slowLinks(400 * ms) }, 400 * ms, 500 * ms},
 		"one slow link": {func(r *rig) { r.Peers[0].Link = time.Second }, never, never},
@@ -110,7 +110,7 @@ func TestHowSoonASlowLeaderPassesTheLeadOn(t *testing.T) {
 		"a lag with no more work": {func(r *rig) {
 			r.load(1000, 1000, usualPace)
 			r.slowLinks(30 * ms)
-		}, 5 * time.Second, 10 * time.Second},
+		}, 3 * time.Second, 4 * time.Second},
 		"a lag in a burst": {func(r *rig) {
 			r.Bursting = true
 			r.slowLinks(30 * ms)
@@ -123,7 +123,7 @@ func TestHowSoonASlowLeaderPassesTheLeadOn(t *testing.T) {
 			r.load(1000, 1000, usualPace)
 			r.neighbourWork = 3000
 			r.slowLinks(30 * ms)
-		}, 5 * time.Second, 10 * time.Second},
+		}, 3 * time.Second, 4 * time.Second},
 		"a backlog at the usual pace": {func(r *rig) {
 			r.load(1000, 1000, usualPace)
 			r.Backlog = 100 * ms
@@ -169,14 +169,14 @@ func TestANodeGivesUpOneShardAtATimeForASmallDelay(t *testing.T) {
 func TestEachRestIsLongerUntilTheLeaderHasProvedItself(t *testing.T) {
 	r := newRig(1, 1)
 	rest := func() time.Duration {
-		r.slowLinks(30 * ms)
+		r.slowLinks(90 * ms)
 		r.until(passes)
 		r.slowLinks(ms)
 		r.follow(2)
 		for range 30 {
 			r.tick()
 		}
-		require.GreaterOrEqual(t, r.Seat.Condition(ms).Delay, 30*ms, "the next leader would pass the lead straight back")
+		require.GreaterOrEqual(t, r.Seat.Condition(ms).Delay, 90*ms, "the next leader would pass the lead straight back")
 		defer r.follow(1)
 		return 30*Tick + r.until(passes)
 	}
@@ -195,7 +195,7 @@ func TestOnlyAHealthyPreferredReplicaAsksForTheLead(t *testing.T) {
 	for name, trouble := range map[string]func(*rig){
 		"behind":     func(r *rig) { r.Ready = false },
 		"handicap":   func(r *rig) { r.Handicap = "it is stopping" },
-		"slow disk":  func(r *rig) { r.BestSync = 20 * ms },
+		"slow disk":  func(r *rig) { r.BestSync = 30 * ms },
 		"stuttering": func(r *rig) { r.elapsed = 200 * ms },
 	} {
 		r := newRig(1, 2)

@@ -27,7 +27,7 @@ const (
 	// A rest lasts between these two, and is short again after a replica has led for provenTicks.
 	shortestRest, longestRest = 4 * time.Second, 16 * time.Minute
 	provenTicks               = 600
-	// loadedRest is the shortest for a node that was slow under load, since a trial without that load shows little.
+	// loadedRest is the shortest for a node that was slow under load, or only a little slow, since a trial shows neither.
 	loadedRest = 2 * time.Minute
 	// smallDelay is the longest that may be cured by relieving a node of just one of its shards.
 	smallDelay = 100 * time.Millisecond
@@ -75,7 +75,10 @@ func (s *Seat) tickOffice(f *Facts, own delay, d *Decision) {
 		s.rest.length = 0
 	}
 	if s.reliefs != m.reliefs && s.worst < smallDelay {
-		s.excess = 0 // Losing the other shard may be enough.
+		// Losing the other shard may be enough.
+		s.excess = 0
+		s.slowTicks = 0
+		s.slow = false
 	}
 	s.reliefs = m.reliefs
 
@@ -88,7 +91,7 @@ func (s *Seat) tickOffice(f *Facts, own delay, d *Decision) {
 			own.rest += s.avoidable(f.Backlog, rival)
 		}
 		excess = excessOver(own.total(), rival.Delay, m.elapsed)
-		d.TimeDisk = excessOver(own.disk, rival.Delay, m.elapsed) > 0
+		d.TimeDisk = excess > 0 && own.disk > 0
 	}
 	s.judge(excess)
 
@@ -133,7 +136,7 @@ func (s *Seat) beginRest(own delay) {
 	if s.passedAt == 0 {
 		s.rest.length = min(max(shortestRest, 4*s.rest.length), longestRest)
 	}
-	if s.machine.isLoaded() && own.rest > own.disk {
+	if own.rest > own.disk && (s.machine.isLoaded() || s.excess < excessLimit) {
 		s.rest.length = max(s.rest.length, loadedRest)
 	}
 	s.rest.until = s.machine.now + s.rest.length
@@ -164,7 +167,7 @@ func (s *Seat) tickOutOfOffice(f *Facts, own delay, d *Decision) {
 	if !s.preferred() {
 		return
 	}
-	d.TimeDisk = excessOver(own.disk, leader.Delay, m.elapsed) > 0
+	d.TimeDisk = excess > 0 && own.disk > 0
 	if s.trial > 0 {
 		s.trialExcess += excess // The first tick may still have the pause in which the replica lost the lead.
 	}
