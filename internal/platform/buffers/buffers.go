@@ -11,7 +11,7 @@ import (
 
 // Slices are recycled in sizes that are powers of two, from 1<<leastBits to 1<<mostBits. Smaller ones
 // cost too little to be worth it, and larger ones are rare.
-const leastBits, mostBits = 9, 18
+const leastBits, mostBits = 9, 21
 
 var pools [mostBits + 1]sync.Pool
 
@@ -37,6 +37,14 @@ func Clone(b []byte) []byte {
 	clone := Get(len(b))
 	copy(clone, b)
 	return clone
+}
+
+// Grow returns b, or if that has no room for so many more bytes, a copy in a slice from Get that has.
+func Grow(b []byte, more int) []byte {
+	if len(b)+more <= cap(b) {
+		return b
+	}
+	return append(Get(len(b) + more)[:0], b...)
 }
 
 // Put recycles a slice, none of which may be used afterwards. A slice that is never put back is simply collected.

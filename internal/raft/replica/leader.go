@@ -22,6 +22,8 @@ type tenure struct {
 	proposals proposalQueue
 	reads     readQueue
 	control   proposedControl
+	// stored has how much of this term's log each of three replicas has acknowledged, with or without receipts.
+	stored [3]uint64
 	// keptWriteSets has those that each follower could not be sent yet.
 	keptWriteSets map[uint64]*writeSetQueue
 
@@ -198,7 +200,7 @@ func (rn *raftNode) applyAfterCommitWait() {
 		m := rn.held[0]
 		commitWaitEnds := max(l.inheritedCommitWaitEnds, l.proposals.commitWaitEnds(m.Entries[len(m.Entries)-1].GetIndex()))
 		if wait := commitWaitEnds - rn.host.Runtime.Now(); wait > 0 {
-			rn.host.commitWait.Within(wait)
+			rn.host.wakeAlarm.Within(wait)
 			return
 		}
 		rn.held = slices.Delete(rn.held, 0, 1)

@@ -15,7 +15,7 @@ func TestANodeThatNoticesMostSyncsLateIsNotTakenForSlow(t *testing.T) {
 		if i%8 == 0 {
 			took = time.Millisecond
 		}
-		h.disk.wrote(took)
+		h.disk.recent.add(took)
 		proven = append(proven, h.provenSyncTime())
 		h.disk.recent.endTick()
 	}

@@ -6,8 +6,6 @@ import (
 	"io/fs"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/millrace-io/millrace/internal/storage/folder"
 )
 
@@ -16,18 +14,19 @@ import (
 // The problem: a last batch that has been damaged looks like one that a loss of power has torn, and a reboot erases
 // the mark that tells them apart. Replicas that have all lost power must go on unaided, so a torn batch cannot count as a loss.
 //
-// The invariant: a file beside the segments, the receipt, names the end of a batch that has been durable, and nobody
-// has been told of a later one. So a log that falls short of its receipt has been damaged, and one that reaches it has not.
+// The invariant: a file beside the segments, the receipt, names the end of a batch that has been durable, and no
+// majority counts on a later one. So a log that falls short of its receipt has been damaged, and one that reaches it has
+// at most lost entries that all the other replicas have too.
 //
 // The steps:
 //
-//  1. After each batch is durable, and before anybody is told of it, the receipt is overwritten and synced. This
+//  1. After each batch is durable, and before it counts towards a majority, the receipt is overwritten and synced. This
 //     cannot share the batch's own fsync, or else a torn batch could have a receipt.
 //  2. Open compares the receipt with the end of the log.
 //
 // A receipt is copied together with its log, and so says nothing about older copies. For those, see lasting.go.
 
-// The receipt's file has the following layout. It fits into one sector, so a loss of power does not tear it.
+// The receipt's file has the following layout, and perhaps zeros after it. It fits into one sector, so a loss of power does not tear it.
 //
 //	receipt  segment:8 offset:8 sum:8
 const (
@@ -54,15 +53,45 @@ func decodeReceipt(data []byte) (r receipt, valid bool) {
 	words := wordReader{rest: data}
 	segment := words.word()
 	offset := words.word()
-	if len(data) != receiptBytes || words.word() != hashWords(segment, offset) {
+	if len(data) < receiptBytes || words.word() != hashWords(segment, offset) {
 		return receipt{}, false
 	}
 	return receipt{segment, offset}, true
 }
 
+// Receipts are those of one or more finished batches.
+type Receipts struct {
+	log     *Log
+	batches []*Batch
+}
+
+// TakeReceipts returns the receipts of the batches that were finished since its last call, or nil if there are none. Those
+// of the last call must have been written.
+func (l *Log) TakeReceipts() *Receipts {
+	if len(l.unreceipted) == 0 {
+		return nil
+	}
+	r := &Receipts{log: l, batches: l.unreceipted}
+	l.unreceipted = nil
+	return r
+}
+
+// Write makes the receipts durable. It may run on any goroutine, also beside a Batch.Write, and can be called again after an error.
+func (r *Receipts) Write() error {
+	last := r.batches[len(r.batches)-1]
+	if err := r.log.receipt.write(receiptAt(last.segment, last.end)); err != nil {
+		return r.log.cannotWrite(err)
+	}
+	for _, b := range r.batches {
+		r.log.lasting.recordBatch(b)
+	}
+	r.log.lasting.save()
+	return nil
+}
+
 type receiptFile struct {
 	options Options
-	file    vfs.File
+	file    syncedFile
 	// valid says that Open found a receipt in the file.
 	valid bool
 }
@@ -86,15 +115,12 @@ func (f *receiptFile) read() (r receipt, err error) {
 
 // write durably replaces the receipt.
 func (f *receiptFile) write(r receipt) error {
-	if f.file == nil {
+	if !f.file.isOpen() {
 		if err := f.open(); err != nil {
 			return err
 		}
 	}
-	if _, err := f.file.WriteAt(r.encode(), 0); err != nil {
-		return err
-	}
-	return f.file.SyncData()
+	return f.file.write(r.encode(), 0, 0)
 }
 
 // open replaces a file that is not valid, since it may lie on a bad sector.
@@ -104,14 +130,12 @@ func (f *receiptFile) open() error {
 			return err
 		}
 	}
-	file, err := f.options.FS.OpenReadWrite(f.path(), vfs.WriteCategoryUnspecified)
-	if err != nil {
+	if err := f.file.open(f.options.FS, f.path()); err != nil {
 		return err
 	}
 	if err := folder.Sync(f.options.FS, f.options.Dir); err != nil {
-		return errors.Join(err, file.Close())
+		return errors.Join(err, f.close())
 	}
-	f.file = file
 	return nil
 }
 
@@ -141,4 +165,4 @@ func (l *Log) checkReceipt() error {
 	return l.receipt.write(end)
 }
 
-func (f *receiptFile) close() error { return closeOnce(&f.file) }
+func (f *receiptFile) close() error { return f.file.close() }

@@ -17,9 +17,9 @@ func recording(t *testing.T) *Store {
 
 func writeSetOf(t *testing.T, s *Store) []byte {
 	t.Helper()
-	writeSet, ok := s.TakeWriteSet(nil, 0)
-	require.True(t, ok)
-	return writeSet
+	require.True(t, s.IsWriteSetWorthSending(1<<10))
+	defer s.Record(true)
+	return s.AppendWriteSet(nil)
 }
 
 // writeAtRandom mostly keeps some beginning of the row that is there.
@@ -38,7 +38,6 @@ func writeAtRandom(s *Store, rng *rand.Rand, keys int) {
 }
 
 func TestWriteSetsGiveAnotherStoreTheSameRows(t *testing.T) {
-	// The many keys share places in the recorder's table.
 	for _, keys := range []int{3, 50, 2000} {
 		rng := rand.New(rand.NewPCG(uint64(keys), 0))
 		leader := recording(t)
@@ -47,8 +46,14 @@ func TestWriteSetsGiveAnotherStoreTheSameRows(t *testing.T) {
 		for range 60 {
 			for range rng.IntN(4 * keys) {
 				writeAtRandom(leader, rng, keys)
+				if rng.IntN(8*keys) == 0 {
+					checkpoint(t, leader)
+				}
 			}
-			require.Nil(t, follower.ApplyWriteSet(writeSetOf(t, leader)))
+			size := leader.RecordedBytes()
+			writeSet := writeSetOf(t, leader)
+			require.Len(t, writeSet, size)
+			require.Nil(t, follower.ApplyWriteSet(writeSet))
 			require.Equal(t, contents(leader), contents(follower))
 			if rng.IntN(2) == 0 {
 				checkpoint(t, []*Store{leader, follower}[rng.IntN(2)])
@@ -70,23 +75,23 @@ func TestAWriteSetHasOnlyWhatChanged(t *testing.T) {
 	s.Put(numbered(plain, 1), append(journal, "a step"...))
 	s.Put(numbered(plain, 1), append(journal, "a step, and another"...))
 	writeSet := writeSetOf(t, s)
-	row, size := decodeWrite(writeSet)
-	require.Len(t, writeSet, size)
+	var row rowWrite
+	require.Empty(t, row.decode(writeSet))
 	require.Equal(t, "a step, and another", string(row.rest))
 }
 
 func TestLargeRowsMakeNoWriteSet(t *testing.T) {
 	s := recording(t)
 	s.Put(numbered(plain, 1), make([]byte, 10<<10))
-	_, ok := s.TakeWriteSet(nil, 0)
-	require.False(t, ok)
+	require.False(t, s.IsWriteSetWorthSending(0))
+	s.Record(true)
 
 	for i := range maxRecorded / 50 {
 		s.Put(numbered(plain, i), make([]byte, 100))
 	}
 	require.Less(t, s.RecordedBytes(), maxRecorded+200)
-	_, ok = s.TakeWriteSet(nil, 0)
-	require.False(t, ok)
+	require.False(t, s.IsWriteSetWorthSending(0))
+	s.Record(true)
 
 	s.Delete(numbered(plain, 1))
 	require.NotEmpty(t, writeSetOf(t, s))
@@ -134,11 +139,12 @@ func TestCheckWriteSetNamesARowThatCameOutDifferently(t *testing.T) {
 		writeSet := writeSetOf(t, leader)
 		require.Nil(t, leader.CheckWriteSet(writeSet))
 
-		row, _ := decodeWrite(writeSet)
+		var row rowWrite
+		row.decode(writeSet)
 		wrong := append(bytes.Clone(leader.Get(row.key)), 0)
 		wrong[0] ^= 1
 		leader.Put(row.key, wrong[:max(1, len(wrong)-1)])
 		require.Equal(t, row.key, leader.CheckWriteSet(writeSet))
-		leader.TakeWriteSet(nil, 0)
+		leader.Record(true)
 	}
 }
