@@ -44,5 +44,5 @@ Kills and pauses are from three real nodes with 3,500 shipments a second, on a b
 
 ## What is left
 
-- A rebooted replica moves to a new term, which costs each of its groups one election and 0.13 to 0.23 s. That voids the votes that it may have forgotten.
+- A rebooted replica moves to a new term, which costs each of its groups one election. That voids the votes that it may have forgotten.
 - Only the lead moves. A busy key's shard stays as busy, and a slow machine still serves its own clients.

@@ -112,6 +112,9 @@ func (e *election) forgetDoubts() {
 func (e *election) onLeading() {
 	e.former = 0
 	e.beacons = 0
+	e.attempts = 0
+	e.balloted = false
+	e.outbidden = false
 	e.forgetDoubts()
 }
 
@@ -169,10 +172,10 @@ func (s *Seat) reviewDoubts(d *Decision) {
 	}
 }
 
-// OnOutbid is called when a replica without a leader has turned a rival down. The rival will support it now, even
-// if it has ignored an earlier request, so there is no reason to wait.
+// OnOutbid is called when a replica without a leader has turned a rival down, or has been deposed by a peer that only
+// has a later term. The other will support it now, even if it has ignored an earlier request, so there is no reason to wait.
 func (s *Seat) OnOutbid() (d Decision) {
-	if !s.outbidden && !s.balloted && s.voteTicks == 0 && s.able {
+	if !s.outbidden && !s.balloted && s.voteTicks == 0 && s.able && s.heir == 0 {
 		s.outbidden = true
 		d.Campaign = s.attempt()
 	}

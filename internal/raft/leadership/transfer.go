@@ -154,6 +154,7 @@ func (s *Seat) tickOutOfOffice(f *Facts, own delay, d *Decision) {
 	m := s.machine
 	s.ledTicks = 0
 	s.passedAt = 0
+	s.heir = 0
 	if m.now >= s.rest.until {
 		s.rest.delay = 0
 	}

@@ -178,7 +178,7 @@ func (rn *raftNode) notePreVote(m *raftpb.Message) {
 	}
 }
 
-// outbid is for a replica that has turned a rival down.
+// outbid is for a replica that has turned a rival down, or has been deposed by a later term.
 func (rn *raftNode) outbid() {
 	rn.host.Loop.Post(func() {
 		if status := rn.raft.BasicStatus(); !rn.stopped && status.Lead == 0 && status.RaftState != raft.StateCandidate {

@@ -161,6 +161,9 @@ func (rn *raftNode) observe() {
 		rn.stepDown()
 		vote := status.GetVote()
 		rn.seat.OnDeposed(vote != 0 && vote != rn.host.Self)
+		if status.GetTerm() != rn.term {
+			rn.outbid()
+		}
 	}
 	if status.Lead != rn.leader && status.Lead != 0 && !leading {
 		rn.replica.applier.noteOtherLeader()
