@@ -179,12 +179,14 @@ func TestASlowDiskDoesNotSplitTheVote(t *testing.T) {
 			shard := w.groups()[1]
 			slow := shard.nodes[1]
 			term := first.replica(shard.id).Term
-			// A leader that hears nobody steps down, and leaves its followers with equal logs.
+			// A leader that hears nobody steps down, and leaves its followers with equal logs. They cannot replace it meanwhile.
 			w.cut(w.others(first), []*node{first})
+			heal := w.sever(shard.nodes[1:2], shard.nodes[2:])
 			w.must(w.eventually(5*time.Second, func() bool { return !first.leads(shard.id) }), "%s still leads", first)
 			slow.slowSyncsFor(2*time.Second, time.Hour, w.now)
 			w.sleep(100 * time.Millisecond)
 			w.stop(record.Kill, first)
+			heal()
 			elections := len(w.elections)
 			isOver := func() bool {
 				return slices.ContainsFunc(w.elections[elections:], func(e election) bool { return e.group == shard.id })

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // stutter freezes a node again and again for a while.
@@ -51,16 +49,42 @@ func TestAHostThatFreezesAllItsNodesCausesNoElection(t *testing.T) {
 	}
 }
 
-func TestALeaderThatStuttersGivesUpTheLead(t *testing.T) {
+func TestALeaderThatStuttersGivesUpTheLeadAndTakesItBackOnlyOnceItHasStopped(t *testing.T) {
 	t.Parallel()
-	var leads bool
-	runScript(t, reliablePlan(1, 3), func(w *world) {
-		w.sleep(10 * time.Second)
-		shard := w.groups()[1]
-		w.must(shard.nodes[0].leads(shard.id), "%s does not lead its shard", shard.nodes[0])
-		w.meanwhile(0, func() { w.stutter(shard.nodes[0], 600*time.Millisecond, 1400*time.Millisecond, 36*time.Second) })
-		w.startThrough(shard.nodes[1:], 36*time.Second)
-		leads = shard.nodes[0].leads(shard.id)
+	const ms, lasting = time.Millisecond, 36 * time.Second
+	for frozen, awake := range map[time.Duration]time.Duration{600 * ms: 1400 * ms, 250 * ms: 750 * ms, 200 * ms: 50 * ms} {
+		eachSeed(t, fmt.Sprint(frozen), func(t *testing.T, seed uint64) {
+			runScript(t, reliablePlan(seed, 3), func(w *world) {
+				w.sleep(10 * time.Second)
+				shard := w.groups()[1]
+				slow := shard.nodes[0]
+				w.must(slow.leads(shard.id), "%s does not lead its shard", slow)
+				term := slow.replica(shard.id).Term
+				w.meanwhile(0, func() { w.stutter(slow, frozen, awake, lasting) })
+				w.startThrough(shard.nodes[1:], lasting)
+				w.must(!slow.leads(shard.id), "%s still leads", slow)
+				w.must(slow.replica(shard.id).Term == term+1, "the term went from %d to %d", term, slow.replica(shard.id).Term)
+				w.must(w.eventually(15*time.Second, func() bool { return slow.leads(shard.id) }), "%s does not take the lead back", slow)
+			})
+		})
+	}
+}
+
+// Each node is held up at moments of its own, as among noisy neighbours.
+func TestABusyHostCausesNoElection(t *testing.T) {
+	t.Parallel()
+	const ms = time.Millisecond
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		underLoad(t, seed, func(w *world, _ *node) {
+			elections := len(w.elections)
+			began := w.now
+			all(w, w.nodes, func(n *node) {
+				for ; w.now < began+30*time.Second; w.sleep(w.about(300 * ms)) {
+					longest := 100*ms + (w.now-began)/30
+					w.pause(n, min(w.about(80*ms), longest, 600*ms))
+				}
+			})
+			w.must(len(w.elections) == elections, "there were %d elections", len(w.elections)-elections)
+		})
 	})
-	knownissue.Expect(t, "stuttering-leader-stays", func(t testing.TB) { require.False(t, leads) })
 }

@@ -1,0 +1,67 @@
+package leadership
+
+import "time"
+
+const (
+	// Patience is how many ticks of silence make a follower campaign. It is the shortest on a calm machine.
+	shortestPatience, longestPatience = 4, 10
+	// hiccupTicks is the time in which the memory of a hiccup fades to about a third.
+	hiccupTicks = 200
+	// workTicks is the time over which work is averaged.
+	workTicks = 10
+	// paceWork is the amount of work by which the speeds of machines are compared.
+	paceWork = 1000
+)
+
+// A Machine is what the seats of one node have in common.
+type Machine struct {
+	// now is the time of the last tick, and elapsed the time between that and the one before.
+	now, elapsed time.Duration
+	// lateTick and lateLeader are the longest that a tick and a leader's message have lately been late.
+	lateTick, lateLeader hiccup
+	cores                uint64
+	// work is that of all the seats, in each tick and for each core, and busy the time that it took.
+	work, nextWork uint64
+	busy, nextBusy time.Duration
+	pace           time.Duration
+	// reliefs counts the leads that the node has passed on for being slow.
+	reliefs int
+}
+
+// Tick is called before the seats' ticks.
+func (m *Machine) Tick(now time.Duration, cores int) {
+	m.elapsed = Tick
+	if m.cores != 0 {
+		m.elapsed = max(Tick, now-m.now)
+	}
+	m.now = now
+	m.cores = uint64(max(1, cores))
+	m.lateTick.fade()
+	m.lateLeader.fade()
+	m.lateTick.note(m.lateness())
+	m.work, m.nextWork = m.nextWork, 0
+	m.busy, m.nextBusy = m.nextBusy, 0
+	if m.isLoaded() && m.work > 0 {
+		m.pace = m.busy * paceWork / time.Duration(m.work)
+	}
+}
+
+// isLoaded reports whether the node's leaders do enough to matter.
+func (m *Machine) isLoaded() bool { return m.busy > Tick/20 }
+
+// lateness is how long the node was held up before the last tick.
+func (m *Machine) lateness() time.Duration { return m.elapsed - Tick }
+
+// patience is longer where silences are usual, as on a busy host.
+func (m *Machine) patience() int { return max(m.lateTick, m.lateLeader).patience() }
+
+// A hiccup is the fading memory of something that was late.
+type hiccup time.Duration
+
+func (h *hiccup) note(late time.Duration) { *h = max(*h, hiccup(min(late, longestPatience*Tick/2))) }
+
+func (h *hiccup) fade() { *h -= *h / hiccupTicks }
+
+func (h hiccup) patience() int {
+	return min(max(shortestPatience, 3+ticksIn(3*time.Duration(h))), longestPatience)
+}

@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/tools/verify/record"
+)
+
+// longestStart returns the longest that a start takes, of a hundred a second through some nodes.
+func (w *world) longestStart(via []*node, lasting time.Duration) (longest time.Duration) {
+	callers := taskGroup{scheduler: &w.scheduler}
+	for end := w.now + lasting; w.now < end; w.sleep(10 * time.Millisecond) {
+		callers.spawn(func() {
+			began := w.now
+			c := w.call(oneOf(w.rand, via...), w.waiter())
+			w.must(c.OK(), "a start got %s", c.Exchange)
+			longest = max(longest, w.now-began)
+		})
+	}
+	w.must(w.eventually(time.Minute, callers.idle), "a start never ended")
+	return longest
+}
+
+func TestALeadersFailureStallsItsShardsOnlyBriefly(t *testing.T) {
+	t.Parallel()
+	const ms = time.Millisecond
+	for kind, limit := range map[record.Kind]time.Duration{record.Kill: 300 * ms, record.Reboot: 700 * ms, record.Pause: 700 * ms} {
+		for _, size := range []int{3, 6} {
+			eachSeed(t, fmt.Sprint(kind, "-of-", size), func(t *testing.T, seed uint64) {
+				p := reliablePlan(seed, size)
+				p.cores = 2
+				runScript(t, p, func(w *world) {
+					w.sleep(6 * time.Second)
+					victim := w.anyNode()
+					others := w.others(victim)
+					w.must(victim.leadsAnyGroup(), "%s leads nothing", victim)
+					w.meanwhile(0, func() {
+						w.sleep(w.between(time.Second, 1100*ms))
+						if kind == record.Pause {
+							w.pause(victim, 2*time.Second)
+							return
+						}
+						defer w.stop(kind, victim)()
+						w.sleep(2 * time.Second)
+					})
+					stall := w.longestStart(others, 3*time.Second)
+					t.Logf("the stall was %s", stall)
+					w.must(stall <= limit, "a start took %s", stall)
+					elections := len(w.elections)
+					stall = w.longestStart(others, 8*time.Second)
+					w.must(stall <= 300*ms, "a start took %s when %s was back", stall, victim)
+					w.must(victim.leadsAnyGroup(), "%s has not taken the lead back", victim)
+					// A replica that has rebooted voids its votes by a new term, which takes an election in each of its groups.
+					w.must(kind == record.Reboot || len(w.elections) == elections+int(p.cores), "its return caused %d elections", len(w.elections)-elections)
+				})
+			})
+		}
+	}
+}
+
+// A firewall refuses connections just as a machine does whose process has ended.
+func TestOneFollowersRefusedConnectionsDeposeNobody(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		underLoad(t, seed, func(w *world, leader *node) {
+			elections := len(w.elections)
+			follower := oneOf(w.rand, w.others(leader)...)
+			for range 50 {
+				follower.process.engine.Refused(leader.address)
+				w.sleep(w.between(0, 200*time.Millisecond))
+			}
+			w.must(len(w.elections) == elections, "there were %d elections", len(w.elections)-elections)
+		})
+	})
+}
