@@ -49,8 +49,6 @@ type liveness struct {
 	lags map[pair][]time.Duration
 	// majorityLag is the most that the links of a live majority may take.
 	majorityLag time.Duration
-	// toleratesLossyLeaders lets a group answer nobody while a link between its members loses frames.
-	toleratesLossyLeaders bool
 	// stuckFences is empty unless they are tolerated.
 	stuckFences []stuckFence
 	// groups has each set of replicas that was ever listed, the catalog's too.
@@ -80,7 +78,6 @@ func newLiveness(r *record.Record, tolerated []string) *liveness {
 		stopped: map[string]track{}, unfit: map[string]track{}, lags: map[pair][]time.Duration{}, majorityLag: deadline,
 		stops: map[string][]stop{}, cut: map[pair]track{}, served: map[string]track{},
 	}
-	l.toleratesLossyLeaders = slices.Contains(tolerated, lossyLeaderStays)
 	if slices.Contains(tolerated, slowPairLate) {
 		l.majorityLag = slowPairLag
 	}
@@ -301,22 +298,12 @@ func (l *liveness) cutOff(n string, g *group, i int) bool {
 	})
 }
 
-// losesFrames reports whether a link between two members of g may hold frames for any time, or lose them.
-func (l *liveness) losesFrames(g *group, i int) bool {
-	for link, lags := range l.lags {
-		if lags[i] >= endlessLag && g.live[link[0]] != nil && g.live[link[1]] != nil {
-			return true
-		}
-	}
-	return false
-}
-
 func (l *liveness) serves(n string, i int) bool {
 	if !l.fit(n, i) {
 		return false
 	}
 	for _, g := range l.groups {
-		if own := g.live[n]; g.inCharge[i] && (own != nil && !own[i] || l.cutOff(n, g, i) || l.toleratesLossyLeaders && l.losesFrames(g, i)) {
+		if own := g.live[n]; g.inCharge[i] && (own != nil && !own[i] || l.cutOff(n, g, i)) {
 			return false
 		}
 	}
