@@ -101,6 +101,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [mesh](mesh.md) | Direct links compared with two ways of relaying |
 | [overlay](2027-01-01-overlay.md) | What broke at 400 nodes, and a graph of fixed degree compared with hubs |
 | [flatness](2027-01-01-flatness.md) | Two paths for each frame, flushes in step, and how overload collapsed at 48 nodes |
+| [vouchers](2027-01-08-vouchers.md) | Letting `--state-dir` vouch for a rebooted disk, and why that cannot be the default |
 | [leadership](2027-01-08-leadership.md) | Quick failovers, and one measure of whether a leader gets its work done |
 | [slow links](2027-01-01-slow-links.md) | Giving up the lead of all groups at once behind very slow links |
 | [slow machines](2027-01-01-slow-machines.md) | Finding a slow machine by its round trips, and lending its lead |

@@ -361,7 +361,7 @@ func (e *Engine) join(m *catalog.Map) error {
 		return err
 	}
 	e.log, err = wal.Open(wal.Options{
-		FS: e.FS, Dir: e.FS.PathJoin(dir, "log"), MarkFS: e.MarkFS, MarkPath: e.MarkPath(name), LastingFS: e.StateFS, LastingPath: e.LastingReceiptsPath(name),
+		FS: e.FS, Dir: e.FS.PathJoin(dir, "log"), MarkFS: e.MarkFS, MarkPath: e.MarkPath(name), LastingVouches: e.TrustStateDir, LastingFS: e.StateFS, LastingPath: e.LastingReceiptsPath(name),
 		OnlyCopy: len(m.Members) == 1, Nonce: e.rand.Uint64(), SegmentBytes: e.Sizes.LogSegment, SpareBytes: e.Sizes.LogSpare, Logger: e.Logger,
 	})
 	if err != nil {
@@ -385,7 +385,7 @@ func (e *Engine) join(m *catalog.Map) error {
 		CallRoll:        e.bootstrap.CallRoll,
 		Established:     func(move uint64) { e.membership.finishMove(move) },
 		Abandoned:       func(move uint64) { e.membership.abandonMove(move) },
-		CheckpointEvery: e.Sizes.CheckpointEvery, CheckpointLoops: 1 + int(e.Self.Cores)/coresPerCheckpointLoop, TrustDisks: e.TrustDisks,
+		CheckpointEvery: e.Sizes.CheckpointEvery, CheckpointLoops: 1 + int(e.Self.Cores)/coresPerCheckpointLoop, TrustDisks: e.TrustDisks, TrustStateDir: e.TrustStateDir,
 		WriteSetEvery: e.Sizes.WriteSetEvery, ScrubEvery: e.Sizes.ScrubEvery, CompareEvery: e.Sizes.CompareEvery, AuditOneIn: e.Sizes.AuditOneIn,
 		FenceAfter: e.FenceAfter, Cores: int(e.Self.Cores), WarmStores: uint64(e.Sizes.WarmStores),
 	})

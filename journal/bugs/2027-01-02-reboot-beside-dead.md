@@ -10,7 +10,7 @@ from just before. A has heard nothing in either, and B's disk and memory are the
 Only evidence from outside ends the wait: C's answer, `--trust-disks`, `millrace recover`, or a promise that B made to A before the reboot. That promise is a fence, which B may give only after C has been silent for a while, and which
 [has a wait of its own](2027-01-02-fence-blocks-majority.md). The other options are in [the earlier entry](../2027-01-01-disk-recovery.md#a-reboot-beside-a-dead-replica).
 
-A node that gets SIGTERM [gives that promise as it stops](../2027-01-08-planned-stop.md), so only crashes are left.
+A node that gets SIGTERM [gives that promise as it stops](../2027-01-08-planned-stop.md), so only crashes are left. [`--trust-state-dir`](../2027-01-08-vouchers.md) covers those, but cannot be the default.
 
 **Test.** `TestARebootedReplicaCountsBesideADeadOne` in `internal/testing/sim/witness_test.go` is expected to fail. The reproduction still shows the wait.
 

@@ -27,6 +27,10 @@ type Disks struct {
 	StateFS    vfs.FS
 	StateDir   string
 	ListFolder func(address, dir string) ([]string, error)
+	// TrustStateDir lets StateDir vouch for a rebooted disk, so that a reboot beside a dead node or a lost disk stops no
+	// shard. It is off because a whole machine that is restored would then lose writes, and because each commit then takes
+	// three syncs. Turn it on where StateDir is on a disk that no snapshot covers. See journal/2027-01-08-vouchers.md.
+	TrustStateDir bool
 }
 
 // MarkPath names a mark after the machine's boot. So if MarkDir is on a disk, a mark that was restored

@@ -98,6 +98,11 @@ func founded(left budget) world {
 	return w
 }
 
+func (w world) with(vouching vouching) world {
+	w.vouching = vouching
+	return w
+}
+
 // copiedLongAgo returns a group in which node 2 knows that all have had an entry which the backup of node 0 lacks.
 func copiedLongAgo(t *testing.T, left budget) world {
 	w := founded(left)
@@ -119,6 +124,13 @@ func TestEveryOrderOfFaultsKeepsWhatWasAcknowledged(t *testing.T) {
 		"late answers":  founded(budget{elections: 1, badDisks: 2, delays: 1}),
 		"fences":        founded(budget{elections: 1, badDisks: 1, copies: 1, delays: 1, fences: 1}),
 
+		"vouchers and reboots":          founded(budget{elections: 1, restarts: 2, badDisks: 1}).with(keptVouchers),
+		"vouchers and old copies":       founded(budget{elections: 1, restarts: 1, badDisks: 1, copies: 1}).with(keptVouchers),
+		"vouchers and two leaders":      founded(budget{elections: 2, badDisks: 1, copies: 1}).with(keptVouchers),
+		"vouchers and a damaged tail":   founded(budget{elections: 1, badDisks: 1, tears: 1}).with(keptVouchers),
+		"vouchers and a former machine": founded(budget{elections: 1, restarts: 1, spares: 1}).with(keptVouchers),
+		"vouchers while founding":       newWorld(budget{restarts: 1, badDisks: 1}).with(keptVouchers),
+
 		"a restart while founding":       newWorld(budget{restarts: 1, badDisks: 1}),
 		"three blank disks":              founded(budget{elections: 1, badDisks: 3}),
 		"a damaged tail beside a wipe":   founded(budget{elections: 1, badDisks: 1, tears: 1}),
@@ -139,6 +151,7 @@ func TestEveryOrderOfFaultsKeepsWhatWasAcknowledged(t *testing.T) {
 			"no receipts in a blackout":    founded(budget{elections: 1, restarts: 1, earlyTears: 2}),
 			"no receipts":                  founded(budget{elections: 2, earlyTears: 2}),
 			"no receipts and other faults": founded(budget{elections: 1, badDisks: 1, copies: 1, delays: 1, earlyTears: 2}),
+			"vouchers":                     founded(budget{elections: 1, restarts: 1, badDisks: 2, copies: 1}).with(keptVouchers),
 			"two wipes":                    founded(budget{elections: 2, badDisks: 2}),
 			"fences":                       founded(budget{elections: 2, badDisks: 1, copies: 1, delays: 1, fences: 1}),
 		}
@@ -205,6 +218,8 @@ func TestTheSearchCatchesABrokenRule(t *testing.T) {
 				w.nodes[i].storedBy = [replicas]bool{true, true, true}
 			}
 		}},
+		"a voucher is restored with its disk": {founded(budget{elections: 2, badDisks: 1, copies: 1}).with(restoredVouchers), nil},
+		"a voucher lags behind a commit":      {founded(budget{elections: 2, earlyTears: 2}).with(keptVouchers), nil},
 		"a fence is lifted without its holder": {founded(budget{elections: 1, badDisks: 1, fences: 1}), eachPeer(func(m *Machine, _ *peer) {
 			if m.phase == Verified {
 				m.durable.Fenced = 0
@@ -234,6 +249,24 @@ func TestAFenceLetsAReplicaRecoverWithOnePeer(t *testing.T) {
 		healed, err = w.heal(0, 1)
 		require.NoError(t, err)
 		require.Equal(t, fenced, healed)
+	}
+}
+
+func TestAVoucherLetsARebootedReplicaCountBesideADeadOrWipedOne(t *testing.T) {
+	for _, vouching := range []vouching{noVouchers, keptVouchers} {
+		w := founded(budget{}).with(vouching)
+		led, err := w.leadAll([]int{0, 1, 2})
+		require.True(t, led && err == nil)
+		w.loseMark(1)
+		w.start(1, w.isVouchedFor(1, w.nodes[1].disk))
+		healed, err := w.heal(0, 1)
+		require.NoError(t, err)
+		require.Equal(t, vouching == keptVouchers, healed)
+
+		w.spoil(2, modelDisk{}, wiped)
+		healed, err = w.heal(0, 1, 2)
+		require.NoError(t, err)
+		require.Equal(t, vouching == keptVouchers, healed)
 	}
 }
 

@@ -103,7 +103,29 @@ type world struct {
 	left        budget
 	// mayWait says that a disk has been bad while another was bad too, or had not been verified since
 	// a reboot. The group may then wait for an operator.
-	mayWait bool
+	mayWait  bool
+	vouching vouching
+}
+
+// vouching says whether lasting receipts vouch for a rebooted disk.
+type vouching uint8
+
+const (
+	noVouchers vouching = iota
+	// keptVouchers are never set back, and restoredVouchers are part of each copy.
+	keptVouchers
+	restoredVouchers
+)
+
+// isVouchedFor reports whether a node that reboots with some disk takes that for its own.
+func (w *world) isVouchedFor(i int, disk modelDisk) bool {
+	n := &w.nodes[i]
+	own := n.disk
+	if own.unreceipted {
+		own.log.length--
+	}
+	matches := disk.durable == own.durable && disk.term == own.term && disk.voted == own.voted && disk.log.contains(own.log)
+	return w.vouching == restoredVouchers || w.vouching == keptVouchers && n.machine.Proven() && matches
 }
 
 func nodeID(i int) uint64 { return uint64(i + 1) }
@@ -339,6 +361,7 @@ func (w *world) spoil(i int, disk modelDisk, how harm) bool {
 	if how == unnoticed && (a == unnoticed || b == unnoticed) && !w.thirdExposesOne(i, disk) || min(a, b) != unharmed && max(a, b, how) != wiped {
 		return false
 	}
+	vouched := (how == unnoticed || how == endsEarly) && w.isVouchedFor(i, disk)
 	n.disk = disk
 	n.harm = how
 	if how == exposed {
@@ -347,7 +370,7 @@ func (w *world) spoil(i int, disk modelDisk, how harm) bool {
 	if how == leftBehind {
 		w.startWith(i, w.formerState)
 	} else {
-		w.start(i, false)
+		w.start(i, vouched)
 	}
 	return true
 }
@@ -420,7 +443,7 @@ func faultSteps(i int) []step {
 				w.startWith(i, w.nodes[i].marked())
 			} else {
 				w.loseMark(i)
-				w.start(i, false)
+				w.start(i, w.isVouchedFor(i, w.nodes[i].disk))
 			}
 			return spend(&w.left.restarts)
 		}

@@ -43,7 +43,7 @@ const worthwhileShare = 0.125
 // acknowledgesEarly is false for trusted disks, which vote after a reboot without asking their peers. Nor could a log-only
 // replica lead if it were left with the only copy.
 func (rn *raftNode) acknowledgesEarly() bool {
-	return len(rn.replica.Replicas) == len(rn.leadership.stored) && !rn.host.TrustDisks && !rn.replica.logOnly
+	return len(rn.replica.Replicas) == len(rn.leadership.stored) && !rn.host.rebootsAlone() && !rn.replica.logOnly
 }
 
 func isAck(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgAppResp && !m.GetReject() }

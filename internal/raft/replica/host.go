@@ -59,6 +59,8 @@ type Config struct {
 	AuditOneIn   uint64
 	// TrustDisks declares that a disk is never replaced by an older copy of itself.
 	TrustDisks bool
+	// TrustStateDir says that the log's lasting receipts vouch for it.
+	TrustStateDir bool
 	// FenceAfter is how long a replica may be silent before the other two fence it off, so that either
 	// can recover from a reboot without it. Zero is for ever.
 	FenceAfter time.Duration

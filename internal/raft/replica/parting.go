@@ -43,7 +43,7 @@ func (h *Host) missesFarewell(peer uint64) bool {
 }
 
 func (r *Replica) mayOfferFence() bool {
-	return len(r.Replicas) == 3 && !r.host.TrustDisks && r.lifecycle.logReconciled() && !r.isObserver() && r.verified() && !r.partingFenceHeld
+	return len(r.Replicas) == 3 && !r.host.rebootsAlone() && r.lifecycle.logReconciled() && !r.isObserver() && r.verified() && !r.partingFenceHeld
 }
 
 // tendPartingFence offers the fence before a stop, and takes it back afterwards.

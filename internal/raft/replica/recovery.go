@@ -257,7 +257,10 @@ func (r *Replica) askForIncarnation() {
 }
 
 // fences reports whether absent replicas are fenced off. Trusted disks have no need of that.
-func (h *Host) fences() bool { return h.FenceAfter > 0 && !h.TrustDisks }
+func (h *Host) fences() bool { return h.FenceAfter > 0 && !h.rebootsAlone() }
+
+// rebootsAlone reports whether the node's replicas vote after a reboot without asking their peers.
+func (h *Host) rebootsAlone() bool { return h.TrustDisks || h.TrustStateDir }
 
 func (r *Replica) contact(peer uint64) recovery.Contact {
 	h := r.host

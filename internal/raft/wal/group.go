@@ -158,7 +158,7 @@ func (g *Group) HardState() *raftpb.HardState {
 }
 
 // Verified reports whether the group is known to have forgotten nothing: SetVerified
-// said so, and the mark has matched at every Open since.
+// said so, and the mark or a voucher has matched at every Open since.
 func (g *Group) Verified() bool { return g.verified }
 
 // RolledBack reports whether the mark or a receipt showed, at Open, that the group may have acknowledged entries

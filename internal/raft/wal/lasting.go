@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/storage/folder"
@@ -18,14 +19,14 @@ import (
 //  1. After a batch with new entries is durable, and before it counts towards a majority, the file is overwritten and synced.
 //  2. Open takes a group for rolled back if the log has neither that batch nor an entry that is as late.
 //
-// The file only ever speaks against a log, because it may have been restored too. So one that is stale, torn or
-// missing does no more harm than having none. A replica that abstains leaves its receipt alone, so a true disk
+// The file only ever speaks against a log, because it may have been restored too; for the exception, see voucher.go. So one
+// that is stale, torn or missing does no more harm than having none. A replica that abstains leaves its receipt alone, so a true disk
 // that is put back is an older copy only for the groups that have gone on without it.
 
 // The file is an array of records. None crosses a sector, and each keeps its place, so a torn write leaves
 // each either old or new. A free place has a chain value of zero.
 //
-//	record  group:8 lastIndex:8 lastTerm:8 chain:8 sum:8 unused:24
+//	record  group:8 lastIndex:8 lastTerm:8 chain:8 sum:8 voucherIndex:8 voucherTerm:8 voucherDigest:8
 const lastingReceiptBytes = 64
 
 // A lastingReceipt says that a group's log reached an entry with the batch that has a chain value.
@@ -33,6 +34,10 @@ type lastingReceipt struct {
 	group uint64
 	last  entryID
 	chain uint64
+	// voucher is zero unless the group is verified. earned is what it would be then, and is not stored.
+	voucher, earned voucher
+	// reached says that Open has found the state that the voucher names.
+	reached bool
 }
 
 func (r lastingReceipt) isFree() bool { return r.chain == 0 }
@@ -64,8 +69,10 @@ func (f *lastingFile) read() {
 	f.replayed = map[uint64]bool{}
 	for record := range slices.Chunk(data, lastingReceiptBytes) {
 		words := wordReader{rest: record}
-		r := lastingReceipt{words.word(), entryID{words.word(), words.word()}, words.word()}
-		if words.word() != r.sum() {
+		r := lastingReceipt{group: words.word(), last: entryID{words.word(), words.word()}, chain: words.word()}
+		isValid := words.word() == r.sum()
+		r.voucher = voucher{entryID{words.word(), words.word()}, words.word()}
+		if !isValid {
 			r = lastingReceipt{}
 		}
 		f.receipts = append(f.receipts, r)
@@ -99,7 +106,9 @@ func (f *lastingFile) record(next lastingReceipt, verified bool) {
 		place = &f.receipts[slices.IndexFunc(f.receipts, lastingReceipt.isFree)]
 	}
 	if place.last.before(next.last) || verified && place.last != next.last {
-		*place = next
+		place.group = next.group
+		place.last = next.last
+		place.chain = next.chain
 		f.unsaved = true
 	}
 }
@@ -112,19 +121,23 @@ func (f *lastingFile) recordBatch(b *Batch) {
 			f.unsaved = true
 		} else if c.promises {
 			_, verified := slices.BinarySearch(b.verified, c.group)
-			f.record(lastingReceipt{c.group, c.last(), b.chain}, verified)
+			f.record(lastingReceipt{group: c.group, last: c.last(), chain: b.chain}, verified)
 		}
 	}
 }
 
 // save makes the receipts durable. The log goes on without them if it fails, since they are on another disk than the data.
-func (f *lastingFile) save() {
+// It returns the error only if they vouch.
+func (f *lastingFile) save() error {
 	if !f.unsaved || f.options.LastingPath == "" {
-		return
+		return nil
 	}
 	err := f.overwrite()
 	if err != nil {
 		err = errors.Join(err, f.close())
+	}
+	if err != nil && f.options.LastingVouches {
+		return fmt.Errorf("write the lasting receipts in %s; check that disk: %w", f.options.LastingPath, err)
 	}
 	if err != nil && !f.failing {
 		f.options.Logger.Warn("cannot write the lasting receipts; after a reboot this node may not notice an older copy of its data folder",
@@ -132,6 +145,7 @@ func (f *lastingFile) save() {
 	}
 	f.failing = err != nil
 	f.unsaved = f.failing
+	return nil
 }
 
 func (f *lastingFile) overwrite() error {
@@ -142,7 +156,7 @@ func (f *lastingFile) overwrite() error {
 	}
 	f.buffer = f.buffer[:0]
 	for _, r := range f.receipts {
-		f.buffer = appendWords(f.buffer, r.group, r.last.index, r.last.term, r.chain, r.sum(), 0, 0, 0)
+		f.buffer = appendWords(f.buffer, r.group, r.last.index, r.last.term, r.chain, r.sum(), r.voucher.last.index, r.voucher.last.term, r.voucher.digest)
 	}
 	return f.file.write(f.buffer, 0, 0)
 }
@@ -162,7 +176,7 @@ func (f *lastingFile) open() error {
 func (f *lastingFile) close() error { return f.file.close() }
 
 // checkLastingReceipts flags the groups that fall short of their receipts.
-func (l *Log) checkLastingReceipts() {
+func (l *Log) checkLastingReceipts() error {
 	for _, g := range l.groups {
 		if r := l.lasting.of(g.id); r != nil && !l.lasting.replayed[r.chain] && g.idAt(g.last()).before(r.last) {
 			l.rolledBack = true
@@ -171,8 +185,9 @@ func (l *Log) checkLastingReceipts() {
 		}
 		if !g.rolledBack {
 			// Whatever Open has found may be acknowledged from now on.
-			l.lasting.record(lastingReceipt{g.id, g.idAt(g.last()), l.chain}, g.verified)
+			l.lasting.record(lastingReceipt{group: g.id, last: g.idAt(g.last()), chain: l.chain}, g.verified)
 		}
 	}
-	l.lasting.save()
+	l.redeemVouchers()
+	return l.lasting.save()
 }

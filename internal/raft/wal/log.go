@@ -49,6 +49,8 @@ type Options struct {
 	// should not be restored together with Dir either.
 	LastingFS   vfs.FS
 	LastingPath string
+	// LastingVouches declares that the lasting receipts are never set back; see voucher.go.
+	LastingVouches bool
 	// OnlyCopy says that no other node has these groups. Open then fails if the disk cannot read the log,
 	// because that may pass.
 	OnlyCopy bool

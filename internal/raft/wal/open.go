@@ -49,10 +49,12 @@ func open(o Options) (*Log, error) {
 	if err == nil {
 		err = l.checkReceipt()
 	}
+	if err == nil {
+		err = l.checkLastingReceipts()
+	}
 	if err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
-	l.checkLastingReceipts()
 	for _, g := range l.groups {
 		g.staged = staged{hard: g.hard, recovery: g.recovery, common: g.common, verified: g.verified, floor: g.floor}
 	}
@@ -229,7 +231,9 @@ func (r *replay) applyChanges(body []byte, position int64) (ok bool) {
 		if !ok {
 			return false
 		}
-		r.Group(c.group).apply(&c)
+		g := r.Group(c.group)
+		g.apply(&c)
+		r.lasting.onReplayed(g)
 		body = body[size:]
 		position = position + int64(size)
 	}

@@ -84,9 +84,9 @@ func (r *Receipts) Write() error {
 	}
 	for _, b := range r.batches {
 		r.log.lasting.recordBatch(b)
+		r.log.lasting.recordVouchers(b)
 	}
-	r.log.lasting.save()
-	return nil
+	return r.log.lasting.save()
 }
 
 type receiptFile struct {

@@ -119,6 +119,7 @@ func (n *node) boot() {
 	if w.keepsNotes {
 		config.StateFS = w.archive
 		config.StateDir = stateDir
+		config.TrustStateDir = w.trustsNotes
 		config.ListFolder = w.listFolder
 	}
 	binary.LittleEndian.PutUint64(config.Seed[:], w.rand.Uint64())

@@ -58,6 +58,8 @@ type plan struct {
 	onLoopback bool
 	// keepsNotes gives the nodes a --state-dir, which they share and which no fault touches.
 	keepsNotes bool
+	// trustsNotes lets that vouch for their disks.
+	trustsNotes bool
 }
 
 // writeSetSeeds is the first of the seeds whose followers apply their leaders' write sets. Below it
@@ -104,6 +106,7 @@ func drawPlan(seed uint64) plan {
 	}
 	p.trustDisks = r.IntN(6) == 0
 	p.keepsNotes = seed%3 == 0
+	p.trustsNotes = seed%6 == 0 && !p.trustDisks
 	p.roughStart = r.IntN(6) == 0
 	p.linkLatency = oneOf(r, ms/5, ms, 10*ms)
 	p.syncLatency = oneOf(r, ms/2, 4*ms, 20*ms)
