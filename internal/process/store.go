@@ -6,8 +6,6 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/millrace-io/millrace/internal/model/variables"
 )
 
@@ -15,8 +13,8 @@ import (
 const (
 	maxLayers     = 16
 	maxLayerBytes = 64 << 10
-	// A store of over smallBytes is scanned only maxScans times.
-	smallBytes, maxScans = 2048, 8
+	// A store of over smallBytes is scanned only maxScans times, and only with up to maxLaterNames above its first layer.
+	smallBytes, maxScans, maxLaterNames = 2048, 8, 32
 )
 
 // A store holds one scope's variables, in the order in which they were last written.
@@ -117,16 +115,20 @@ func (s *store) remove(name []byte) (freed int) {
 
 // get returns a variable's raw value, or nil.
 func (s *store) get(name string) []byte {
+	s.countScan()
+	if s.index != nil {
+		return s.index.get(name)
+	}
+	return newest(s.layers, name)
+}
+
+func (s *store) countScan() {
 	if s.index == nil && s.bound > smallBytes {
 		s.scans++
 		if s.scans > maxScans {
 			s.buildIndex()
 		}
 	}
-	if s.index != nil {
-		return s.index.get(name)
-	}
-	return newest(s.layers, name)
 }
 
 // sizeOf returns the length of a variable's raw value, or zero. It reads no blob.
@@ -149,26 +151,23 @@ func newest(layers [][]byte, name string) []byte {
 func (s *store) empty() bool { return s.bound == 0 }
 
 func (s *store) all() iter.Seq2[[]byte, []byte] {
-	if len(s.layers) > 1 && s.bound > smallBytes {
-		s.buildIndex()
+	var later []laterName
+	if len(s.layers) > 1 {
+		s.countScan()
+		later = s.laterNames()
 	}
 	if s.index != nil {
 		return s.index.all
 	}
 	layers := s.layers
 	return func(yield func(name, value []byte) bool) {
-		// later[i] is a Bloom filter of the names in the layers above i. It saves most names a search
-		// there.
-		var later [maxLayers]uint64
-		for i := len(layers) - 1; i > 0; i-- {
-			later[i-1] = later[i]
-			for name := range variables.All(layers[i]) {
-				later[i-1] |= nameBit(name)
-			}
-		}
+		above := later
 		for i, layer := range layers {
+			for len(above) > 0 && above[0].layer <= i {
+				above = above[1:]
+			}
 			for name, value := range variables.All(layer) {
-				replaced := later[i]&nameBit(name) != 0 && newest(layers[i+1:], string(name)) != nil
+				replaced := slices.ContainsFunc(above, func(l laterName) bool { return bytes.Equal(l.name, name) })
 				if !replaced && !yield(name, value) {
 					return
 				}
@@ -177,7 +176,25 @@ func (s *store) all() iter.Seq2[[]byte, []byte] {
 	}
 }
 
-func nameBit(name []byte) uint64 { return 1 << (xxhash.Sum64(name) % 64) }
+// A laterName is that of a variable in a layer above the first, which replaces any of the same name below.
+type laterName struct {
+	name  []byte
+	layer int
+}
+
+// laterNames returns them by layer. It builds the index instead if they are too many to compare with every name.
+func (s *store) laterNames() (later []laterName) {
+	for i := 1; i < len(s.layers); i++ {
+		for name := range variables.All(s.layers[i]) {
+			if len(later) == maxLaterNames && s.bound > smallBytes {
+				s.buildIndex()
+				return nil
+			}
+			later = append(slices.Grow(later, len(s.layers)-i), laterName{name, i})
+		}
+	}
+	return later
+}
 
 // names returns the names in the order in which they were last written.
 func (x *index) names() []string {

@@ -171,11 +171,10 @@ func (c *checker) string() bool {
 
 // plainLength returns how many bytes come before the first quote, backslash or control character.
 func plainLength(text []byte) (n int) {
-	const ones = 0x0101010101010101
 	for ; n+8 <= len(text); n += 8 {
 		// A subtraction sets the top bit of an ASCII byte that is below what it takes away.
 		word := binary.LittleEndian.Uint64(text[n:])
-		if ((word-' '*ones)|((word^'"'*ones)-ones)|((word^'\\'*ones)-ones))&^word&(0x80*ones) != 0 {
+		if ((word-' '*ones)|((word^'"'*ones)-ones)|((word^'\\'*ones)-ones))&^word&tops != 0 {
 			break
 		}
 	}

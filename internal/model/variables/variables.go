@@ -112,46 +112,6 @@ func memberAt(doc []byte, at int) (name, value []byte, next int) {
 	return unescape(doc[at+1 : colon-1]), doc[colon+1 : end : end], end + 1
 }
 
-// StringEnd returns the offset just past the string that opens at doc[at], or the length of doc if it does not end.
-func StringEnd(doc []byte, at int) int {
-	for i := at + 1; ; i++ {
-		n := bytes.IndexByte(doc[i:], '"')
-		if n < 0 {
-			return len(doc)
-		}
-		i += n
-		backslashes := 0
-		for doc[i-1-backslashes] == '\\' {
-			backslashes++
-		}
-		if backslashes%2 == 0 {
-			return i + 1
-		}
-	}
-}
-
-// valueEnd returns the offset of the comma or bracket after the value at doc[at].
-func valueEnd(doc []byte, at int) int {
-	for depth := 0; at < len(doc); at++ {
-		switch doc[at] {
-		case '"':
-			at = StringEnd(doc, at) - 1
-		case '{', '[':
-			depth++
-		case '}', ']':
-			if depth == 0 {
-				return at
-			}
-			depth--
-		case ',':
-			if depth == 0 {
-				return at
-			}
-		}
-	}
-	return len(doc)
-}
-
 // An Index is a document's raw values by name, as the scope of an expression.
 type Index map[string][]byte
 
