@@ -15,8 +15,7 @@ const (
 	pebbleFormat = pebble.FormatTableFormatV6
 
 	bytesPerSync = 1 << 20
-	// compactedSublevels is how many checkpoints are merged at once. The filter cache makes reads
-	// cheap at that depth.
+	// compactedSublevels is how many checkpoints are merged at once, unless they are gathering.
 	compactedSublevels = 8
 	// largeBytes is the size from which a store can afford a file for each table and level.
 	largeBytes = 32 << 20
