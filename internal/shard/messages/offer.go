@@ -112,7 +112,7 @@ func carries(o *record.Offer, message uint64) bool {
 //
 // The steps:
 //
-//  1. A consumer keeps a row for each instance that takes a message, with the
+//  1. A consumer keeps a row for each instance that takes one of several messages, with the
 //     last position taken. The row is deleted together with the message at that position, unless
 //     the mailbox has others, which may be older. It then stays for as long as the instance is kept.
 //  2. A departure that extends skipped messages moves the cursor back to them (extension.go).
@@ -258,9 +258,12 @@ func (mb *Mailboxes) recordedTaken(b *mailbox, consumer *record.Consumer, instan
 	return 0
 }
 
-// noteTaken records that an instance has taken the message at a position.
+// noteTaken records that an instance has taken the message at a position. A mailbox's only message overtakes
+// nothing, and its own row says who has had it.
 func (mb *Mailboxes) noteTaken(b *mailbox, consumer *record.Consumer, instance, position uint64) {
-	mb.Rows.Put(lastTakenKey(b, consumer, instance), rows.NumberValue(position))
+	if b.OlderCount > 0 {
+		mb.Rows.Put(lastTakenKey(b, consumer, instance), rows.NumberValue(position))
+	}
 }
 
 // noteStarted records that the message at a position has started an instance. That instance has overtaken
