@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
@@ -81,7 +82,7 @@ func (c *instanceCache) add(i *Instance) { c.inUse = append(c.inUse, i) }
 // even by a slice of its variables.
 func (c *instanceCache) release() {
 	for _, i := range c.inUse {
-		if i.long() {
+		if i.long() || i.State == api.State_ACTIVE {
 			c.keep(i)
 		} else if len(c.spare) < maxSpare {
 			c.spare = append(c.spare, i)
