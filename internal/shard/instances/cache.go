@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/process"
-	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
@@ -82,7 +81,7 @@ func (c *instanceCache) add(i *Instance) { c.inUse = append(c.inUse, i) }
 // even by a slice of its variables.
 func (c *instanceCache) release() {
 	for _, i := range c.inUse {
-		if i.long() || i.State == api.State_ACTIVE {
+		if i.long() {
 			c.keep(i)
 		} else if len(c.spare) < maxSpare {
 			c.spare = append(c.spare, i)
