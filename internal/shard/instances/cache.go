@@ -9,7 +9,7 @@ import (
 )
 
 // instanceCache holds the instances that the current command uses. After that it keeps only those
-// with long journals.
+// with long journals, and those with large ones that have a job, since a worker is about to need them twice.
 //
 // A short journal is replayed for each step, into memory that the previous instance has just left and
 // the processor still has in its cache. That is quicker than visiting a decoded instance that has
@@ -81,7 +81,7 @@ func (c *instanceCache) add(i *Instance) { c.inUse = append(c.inUse, i) }
 // even by a slice of its variables.
 func (c *instanceCache) release() {
 	for _, i := range c.inUse {
-		if i.long() {
+		if i.long() || i.IsChunked() && i.Awaits(process.JobWait) {
 			c.keep(i)
 		} else if len(c.spare) < maxSpare {
 			c.spare = append(c.spare, i)
@@ -92,9 +92,9 @@ func (c *instanceCache) release() {
 }
 
 func (c *instanceCache) keep(i *Instance) {
-	i.replayBuffer = nil
+	i.replayBuffer = nil // Its variables may be slices of that.
 	c.young[i.Key] = i
-	i.weight = cap(i.row) + i.Size()
+	i.weight = cap(i.row) + i.Size() + int(i.Head.ReplayBytes)
 	c.bytes += i.weight
 	c.evict()
 }
