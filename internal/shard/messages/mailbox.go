@@ -56,6 +56,9 @@ type Mailboxes struct {
 	Outbox      *outbox.Outbox
 
 	pool mailboxPool
+	// short and shortNewest are the memory of encodeMailbox.
+	short       record.Mailbox
+	shortNewest record.BufferedMessage
 	// freeingKey is set while the end of an instance lets the next message start one.
 	freeingKey bool
 }
@@ -101,6 +104,7 @@ func (mb *Mailboxes) Load(slot uint32, name, correlationKey, messageID string) *
 	}
 	row := mb.Rows.Get(b.key)
 	rows.Decode(row, b)
+	b.expand()
 	b.stored = row != nil
 	mb.prolongRefusals(b, mb.Meta.Now)
 	return b
@@ -126,11 +130,31 @@ func (mb *Mailboxes) Save(b *mailbox) {
 	}
 	switch empty := b.Newest == nil && b.OlderCount == 0 && len(b.Consumers) == 0; {
 	case !empty && b.stored:
-		mb.Rows.Put(b.key, mb.Encode(b))
+		mb.Rows.Put(b.key, mb.encodeMailbox(b))
 	case !empty:
-		mb.Rows.Insert(b.key, mb.Encode(b))
+		mb.Rows.Insert(b.key, mb.encodeMailbox(b))
 	case b.stored:
 		mb.Rows.Delete(b.key)
+	}
+}
+
+// encodeMailbox leaves out of a mailbox with one message all that follows from that message. Most mailboxes never get
+// another, and their rows are keyed by hash, so every compaction copies them.
+func (mb *Mailboxes) encodeMailbox(b *mailbox) []byte {
+	only := b.Newest
+	if b.Last != 1 || only == nil || only.Message != b.FirstMessage {
+		return mb.Encode(b)
+	}
+	mb.shortNewest = record.BufferedMessage{Message: only.Message, Fingerprint: only.Fingerprint, ExpiresAt: only.ExpiresAt, TimeToLive: only.TimeToLive}
+	mb.short = record.Mailbox{Newest: &mb.shortNewest, Consumers: b.Consumers, StartsDue: b.StartsDue}
+	return mb.Encode(&mb.short)
+}
+
+// expand undoes that, except for the message's id; see newestID.
+func (b *mailbox) expand() {
+	if only := b.Newest; only != nil && b.Last == 0 {
+		b.Newest = nil
+		b.append(only)
 	}
 }
 
