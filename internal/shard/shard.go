@@ -94,6 +94,7 @@ func (s *Shard) Reload() {
 	s.models.Cache = cmp.Or(config.Models, models.Cache)
 	s.changes = changes
 	s.batches.NewJudge = newJudge
+	s.Rows.Forget()
 	s.connectParts()
 	s.Meta = rows.Parse[record.Meta](s.Rows.Unmetered.Get(rows.In(rows.TableMeta)))
 	if s.Meta == nil {

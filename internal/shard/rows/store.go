@@ -3,6 +3,7 @@
 package rows
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/millrace-io/millrace/internal/storage/store"
@@ -13,11 +14,47 @@ type Store struct {
 	// Unmetered is for the reads that fill a cache, which only some replicas make.
 	Unmetered *store.Store
 	Meter     *Meter
+	// settled has rows of the settled tables, and nil for those that are absent.
+	settled map[string][]byte
+}
+
+// maxSettled bounds the rows in Store.settled.
+const maxSettled = 4096
+
+// isSettled reports whether a table's rows are small, read by many commands and seldom written. The store would find them only on the disk.
+func isSettled(table byte) bool {
+	return table == TableModel || table == TableBinding || table == TableMessageStart || table == TableSignalStart
+}
+
+// Forget must be called after rows were written from outside.
+func (r *Store) Forget() { r.settled = nil }
+
+func (r *Store) getSettled(key []byte) []byte {
+	value, known := r.settled[string(key)]
+	if !known {
+		if r.settled == nil || len(r.settled) == maxSettled {
+			r.settled = map[string][]byte{}
+		}
+		value = bytes.Clone(r.Unmetered.Get(key))
+		r.settled[string(key)] = value
+	}
+	return value
+}
+
+func (r *Store) beforeWrite(key, value []byte) {
+	r.Meter.chargeWrite(len(key) + len(value))
+	if isSettled(key[0]) {
+		delete(r.settled, string(key))
+	}
 }
 
 // Get returns the value at a key, or nil.
-func (r *Store) Get(key []byte) []byte {
-	value := r.Unmetered.Get(key)
+func (r *Store) Get(key []byte) (value []byte) {
+	if isSettled(key[0]) {
+		value = r.getSettled(key)
+	} else {
+		value = r.Unmetered.Get(key)
+	}
 	r.Meter.ChargeLoad(len(value))
 	return value
 }
@@ -33,19 +70,19 @@ func (r *Store) Scan(from, to []byte, visit func(key, value []byte) bool) {
 
 // Put writes a row.
 func (r *Store) Put(key, value []byte) {
-	r.Meter.chargeWrite(len(key) + len(value))
+	r.beforeWrite(key, value)
 	r.Unmetered.Put(key, value)
 }
 
 // Insert writes a row that must not exist yet.
 func (r *Store) Insert(key, value []byte) {
-	r.Meter.chargeWrite(len(key) + len(value))
+	r.beforeWrite(key, value)
 	r.Unmetered.Insert(key, value)
 }
 
 // Delete deletes a row.
 func (r *Store) Delete(key []byte) {
-	r.Meter.chargeWrite(len(key))
+	r.beforeWrite(key, nil)
 	r.Unmetered.Delete(key)
 }
 
