@@ -34,16 +34,19 @@ type Holds struct {
 	// OnFanoutSettled is told when a hold ends that a fan-out waits for.
 	OnFanoutSettled func(fanout, hold uint64)
 
-	// loaded has the holds that the running command has used, and changed those that it has yet to write. So a hold
+	// loaded has the holds that the running command has yet to write, and changed has them in order. So a hold
 	// that ends within its command costs no row.
 	loaded  map[uint64]*hold
 	changed []*hold
+	spare   state.Spares[hold]
+	// stored is what Read has last decoded.
+	stored record.Hold
 }
 
 type hold struct {
 	record.Hold
-	name            uint64
-	stored, changed bool
+	name   uint64
+	stored bool
 }
 
 // madeUp is set in the name of a hold that is not a message's or a signal's. No key has this bit.
@@ -78,12 +81,14 @@ func SlotOfHold(name uint64) uint32 { return keys.Slot(name &^ madeUp) }
 
 func holdKey(name uint64) rows.Key { return rows.In(rows.TableHold).Number(name) }
 
-// Read returns a hold without loading it for a change. It may return nil.
+// Read returns a hold without loading it for a change. The result is valid until the next call.
 func (ht *Holds) Read(name uint64) *record.Hold {
 	if h := ht.loaded[name]; h != nil {
 		return &h.Hold
 	}
-	return rows.Load[record.Hold](ht.Rows, holdKey(name))
+	ht.stored = record.Hold{}
+	rows.Decode(ht.Rows.Get(holdKey(name)), &ht.stored)
+	return &ht.stored
 }
 
 // Change returns a hold that is written at the end of the command, unless it has no parts by then.
@@ -91,17 +96,17 @@ func (ht *Holds) Change(name uint64) *record.Hold {
 	h := ht.loaded[name]
 	if h == nil {
 		row := ht.Rows.Get(holdKey(name))
-		h = &hold{name: name, stored: row != nil}
+		h = ht.spare.Take()
+		h.name = name
+		h.stored = row != nil
 		rows.Decode(row, h)
 		if ht.loaded == nil {
 			ht.loaded = map[uint64]*hold{}
 		}
 		ht.loaded[name] = h
-	}
-	if !h.changed {
-		h.changed = true
 		ht.changed = append(ht.changed, h)
 	}
+
 	return &h.Hold
 }
 
@@ -146,7 +151,6 @@ func IsSettled(r *record.Receipt) bool {
 func (ht *Holds) Save() {
 	for next := 0; next < len(ht.changed); next++ {
 		h := ht.changed[next]
-		h.changed = false
 		switch {
 		case h.Parts > 0 && h.stored:
 			ht.Rows.Put(holdKey(h.name), ht.Encode(h))
@@ -160,8 +164,7 @@ func (ht *Holds) Save() {
 			ht.end(h)
 		}
 	}
-	clear(ht.changed)
-	ht.changed = ht.changed[:0]
+	ht.changed = ht.spare.PutAll(ht.changed)
 }
 
 func (ht *Holds) end(h *hold) {
