@@ -129,8 +129,33 @@ func (s *Shard) Begin(earliest, latest int64) {
 }
 
 // Apply runs one command of the commit. It may keep the command's parts, but not the command.
-// Every command passes through here, and is metered.
 func (s *Shard) Apply(cmd *record.Command) Result {
+	if cmd.Bundle != nil {
+		return s.applyBundle(cmd)
+	}
+	return s.applyOne(cmd)
+}
+
+// applyBundle runs the envelopes of a bundle like so many commands. The result has their receipts, and their cost together.
+func (s *Shard) applyBundle(cmd *record.Command) Result {
+	all := Result{Receipt: &record.Receipt{Each: make([]*record.Receipt, len(cmd.Bundle))}}
+	for n, m := range cmd.Bundle {
+		result := Result{Provisional: true}
+		if s.Slots.Contains(m.Slot) {
+			cmd.Envelope = m
+			result = s.applyOne(cmd)
+		}
+		all.Cost = all.Cost.Plus(result.Cost)
+		all.Receipt.Each[n] = result.Receipt
+		if result.Provisional {
+			all.Receipt.Each[n] = &record.Receipt{Unbundle: true}
+		}
+	}
+	return all
+}
+
+// applyOne meters every command.
+func (s *Shard) applyOne(cmd *record.Command) Result {
 	s.Meter.Bill(state.ClassOf(cmd))
 	// A Work command stops by itself when the meter is exhausted. A model, the settings or the state of
 	// the disk cost only their own size.

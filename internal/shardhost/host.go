@@ -171,12 +171,7 @@ func (h *Host) Apply(at replica.Stamp, commands [][]byte, replies []replica.Repl
 
 // apply runs one command. The leader learns from the result what its own batches cost, and which process a key belongs to.
 func (h *Host) apply(cmd *record.Command) shard.Result {
-	var result shard.Result
-	if cmd.Bundle != nil {
-		result = h.applyBundle(cmd)
-	} else {
-		result = h.shard.Apply(cmd)
-	}
+	result := h.shard.Apply(cmd)
 	switch {
 	case h.leader == nil:
 	case cmd.SentAt != 0:

@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"github.com/millrace-io/millrace/internal/schema/record"
-	"github.com/millrace-io/millrace/internal/shard"
 )
 
 // Each message costs three envelopes, and a command costs its nodes more than a small envelope costs its shard. So the
@@ -60,22 +59,4 @@ func envelopesOf(all []inFlightEnvelope) []*record.Envelope {
 		envelopes[n] = sent.envelope
 	}
 	return envelopes
-}
-
-// applyBundle runs the envelopes of a bundle. The result has their receipts, and their cost together.
-func (h *Host) applyBundle(cmd *record.Command) shard.Result {
-	all := shard.Result{Receipt: &record.Receipt{Each: make([]*record.Receipt, len(cmd.Bundle))}}
-	for n, m := range cmd.Bundle {
-		result := shard.Result{Provisional: true}
-		if h.shard.Slots.Contains(m.Slot) {
-			cmd.Envelope = m
-			result = h.shard.Apply(cmd)
-		}
-		all.Cost = all.Cost.Plus(result.Cost)
-		all.Receipt.Each[n] = result.Receipt
-		if result.Provisional {
-			all.Receipt.Each[n] = &record.Receipt{Unbundle: true}
-		}
-	}
-	return all
 }
