@@ -18,8 +18,12 @@ const window = 2048
 
 // maxWaiting is the part of the window that may wait for the receiver's holds, as a Settle does. A
 // hold ends only when other envelopes get through, so a window full of waiting envelopes could
-// deadlock. The rest is told not to wait, and is sent again when there is room, or else after askAgainAfter.
-const maxWaiting, maxNextToWait, askAgainAfter = window / 4, 16 * window, 500 * time.Millisecond
+// deadlock. The rest is told not to wait, and is sent again when there is room, or else after a pause that doubles from
+// firstAskAgain to askAgainAfter. So a hold that ends soon is settled soon, however many long ones there are.
+const (
+	maxWaiting, maxNextToWait    = window / 4, 16 * window
+	firstAskAgain, askAgainAfter = 20 * time.Millisecond, 500 * time.Millisecond
+)
 
 const (
 	// A topic with less than topicShare in flight is not held up by a window that other topics have filled.
@@ -52,6 +56,8 @@ type outboxSender struct {
 	all          []*destination
 	// inFlight has the serial numbers of the envelopes that are sent and not yet confirmed in the log.
 	inFlight map[uint64]struct{}
+	// pauses has the last pause of each envelope that retrySoon has kept back.
+	pauses map[uint64]time.Duration
 
 	// bundles has those that dispatch has begun.
 	bundles []bundle
@@ -157,6 +163,7 @@ type inFlightEnvelope struct {
 
 func newOutboxSender(l *leaderState) *outboxSender {
 	s := &outboxSender{leaderState: l, destinations: map[uint32]*destination{}, inFlight: map[uint64]struct{}{}}
+	s.pauses = map[uint64]time.Duration{}
 	s.unlogged = map[uint64][]*record.Confirmation{}
 	s.findBacklogs(keys.Range{Last: keys.Slots - 1})
 	return s
@@ -230,6 +237,8 @@ func (s *outboxSender) dispatch(dest *destination, envelope *record.Envelope) {
 		// The envelope is for a range of slots that more than one shard now owns. This receipt makes the shard
 		// split it at the border.
 		s.confirm(sent, shard.ProbableBorder(dest.slots.Last+1))
+	case s.shard.HoldsBack(envelope):
+		s.retrySoon(sent)
 	case envelope.Wait != nil || envelope.Offer != nil:
 		s.bundle(sent)
 	default:
@@ -278,9 +287,12 @@ func (s *outboxSender) onReply(cmd *record.Command, sent inFlightEnvelope, recei
 		s.transmit([]inFlightEnvelope{sent})
 	case receipt.GetAskAgain() && cmd.SentAt != 0 && (cmd.ClockUnchecked || *cmd.ClockOffset != *dest.clock.outward()):
 		s.retryLater(sent, askAgainSoon)
+	case receipt.GetAskAgain() && sent.envelope.Settle != nil:
+		s.retrySoon(sent)
 	case receipt.GetAskAgain():
 		s.retryLater(sent, askAgainAfter)
 	case outcome == Logged:
+		delete(s.pauses, sent.serial)
 		dest.retries.Accepted(sent.weight)
 		s.onStored(sent, receipt)
 	case outcome == Postponed && sent.topic != topic{}:
@@ -304,6 +316,13 @@ func (s *outboxSender) postpone(sent inFlightEnvelope) {
 			dest.backlog = true
 		})
 	}
+}
+
+// retrySoon is retryLater with a pause that doubles each time.
+func (s *outboxSender) retrySoon(sent inFlightEnvelope) {
+	pause := min(max(2*s.pauses[sent.serial], firstAskAgain), askAgainAfter)
+	s.pauses[sent.serial] = pause
+	s.after(0, func() { s.retryLater(sent, pause) })
 }
 
 // retryLater frees an envelope's share of the window, and keeps it from being sent for a while. The more

@@ -41,7 +41,7 @@ func TestTimersAreOnTimeThroughOneWayCutsAtTheAdvisedDistance(t *testing.T) {
 func TestTimersAreOnTimeThroughOneWayCutsBesideADistantPair(t *testing.T) {
 	t.Parallel()
 	latest := latestThroughOneWayCuts(t, 357*time.Millisecond)
-	knownissue.Expect(t, "slow-pair-late", func(t testing.TB) { require.LessOrEqual(t, latest, promisedDelay) })
+	require.LessOrEqual(t, latest, promisedDelay)
 }
 
 // If the replica that A no longer hears still took A for near, the leader would keep trying to hand over to it.

@@ -40,6 +40,8 @@ type node struct {
 	disk    *inode
 	// oldBackup is a copy of its data from some time ago, or nil.
 	oldBackup *inode
+	// refuses says that its process is dead while the machine is up, so that it refuses connections.
+	refuses bool
 	// outages counts the faults that keep it down.
 	outages int
 	trap    *trap
@@ -117,6 +119,7 @@ func (n *node) boot() {
 	if w.keepsNotes {
 		config.StateFS = w.archive
 		config.StateDir = stateDir
+		config.TrustStateDir = w.trustsNotes
 		config.ListFolder = w.listFolder
 	}
 	binary.LittleEndian.PutUint64(config.Seed[:], w.rand.Uint64())
@@ -170,6 +173,8 @@ func (n *node) kill() {
 	n.process = nil
 	n.trap = nil
 	p.dead = true
+	n.refuses = true
+	n.world.closeConnections(n)
 	for _, tell := range p.onExit {
 		tell()
 	}

@@ -11,13 +11,11 @@ import (
 const (
 	// slowPairLate lets a shard be late whose only majority has a link slower than slowPairLag.
 	slowPairLate = "slow-pair-late"
-	// lossyLeaderStays lets requests go unanswered while a replica, which may be the leader, has links that lose frames.
-	lossyLeaderStays = "lossy-leader-stays"
 	// fenceBlocksMajority lets a replica not count while another says that it cannot lift its fence against it; see fences.go.
 	fenceBlocksMajority = "fence-blocks-majority"
 )
 
-var knownIssues = []string{slowPairLate, lossyLeaderStays, fenceBlocksMajority}
+var knownIssues = []string{slowPairLate, fenceBlocksMajority}
 
 // allowForKnownIssues judges a record again that has broken a rule, and finds out what each known issue explains.
 func allowForKnownIssues(r *record.Record, strict *Report) *Report {
