@@ -15,7 +15,7 @@ A step cannot be divided. In those runs one took 163 ms, and up to 489 ms where 
 That rule now applies only while the queued starts would fill a log entry. The refusals fell from 5 to none with the smaller script, and from 33 to none in two timings of three with the larger. In the third, three starts met a queue that had stood still for a second.
 
 **Test.** `TestTheCostlyStepsAfterAStormOfTimersRunInTime` and `TestADeadlineAroundPostponedStepsFiresInTime` in `internal/shard/known_issues_test.go` are expected to fail.
-So is `TestVeryCostlyPostponedStepsGetNoStartOfAnotherProcessRefused` in `internal/testing/sim/postponed_steps_test.go`, which tries up to five seeds. `TestPostponedStepsGetTheStartsOfTheirProcessRefused` there fails without the refusal.
+`TestVeryCostlyPostponedStepsGetNoStartOfAnotherProcessRefused` in `internal/testing/sim/postponed_steps_test.go` was too, until the changes to admission of 2027-01-08. It now passes with all five of its seeds. `TestPostponedStepsGetTheStartsOfTheirProcessRefused` there fails without the refusal.
 
 **Cost.** None.
 

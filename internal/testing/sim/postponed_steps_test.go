@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 const startsBehindSteps = 40
@@ -55,12 +54,10 @@ func TestPostponedStepsGetTheStartsOfTheirProcessRefused(t *testing.T) {
 	require.Zero(t, others)
 }
 
-// About one timing in thirty gets no start refused, so several are tried.
 func TestVeryCostlyPostponedStepsGetNoStartOfAnotherProcessRefused(t *testing.T) {
 	t.Parallel()
-	others := 0
-	for seed := uint64(1); seed <= 5 && others == 0; seed++ {
-		_, others = refusedBehindSteps(t, seed, 300, 30_000)
+	for seed := uint64(1); seed <= 5; seed++ {
+		_, others := refusedBehindSteps(t, seed, 300, 30_000)
+		require.Zero(t, others, "seed %d", seed)
 	}
-	knownissue.Expect(t, "steps-after-timers-late", func(t testing.TB) { require.Zero(t, others) })
 }

@@ -57,6 +57,22 @@ func holdUp(s script) {
 	s.event(63, 3).Time = at(70_100)
 }
 
+// awaitMessageFrom has a request open a message wait in the instances that holdUp delays. In the outage it gets no answer.
+func awaitMessageFrom(moment int) func(script) {
+	return func(s script) {
+		for _, key := range []record.Key{62, 63} {
+			in := s.instance(key)
+			in.Events = slices.Insert(in.Events, 2, record.Event{Version: 3, Type: record.MessageWaitOpened, Element: "receive", Time: at(moment)})
+			in.Events[3].Version = 4
+			if moment > 60_000 {
+				start := s.call(fmt.Sprint("start", key))
+				start.Status = 504
+				start.Done = at(moment + 7000)
+			}
+		}
+	}
+}
+
 func refuseInTheDark(s script) { s.repeat(63_000, "in the dark", 503, 0).Title = unavailable }
 
 func shedMessage(s script) { s.repeat(90_000, "through", 503, 0).Title = exhausted }
@@ -299,6 +315,8 @@ func TestWhatTheContractExcuses(t *testing.T) {
 		{"a held signal, through a node cut off", "live-shards-deliver", holdUp, func(s script) { s.fault(61_000, 63_000, record.Partition, "a") }, true},
 		{"a held signal, through a node cut off from the dead", "live-shards-deliver", holdUp, func(s script) { s.fault(61_000, 63_000, record.Partition, "a").Peers = []string{"d"} }, false},
 		{"a held signal, with its subscribers' shard down too", "live-shards-deliver", holdUp, func(s script) { s.fault(66_000, 66_500, record.Pause, "b", "c") }, true},
+		{"a held signal, behind an answered wait", "live-shards-deliver", holdUp, awaitMessageFrom(51_006), false},
+		{"a held signal, behind a wait that opened in the outage", "live-shards-deliver", holdUp, awaitMessageFrom(61_000), true},
 		{"a held signal, with slow links", "live-shards-deliver", holdUp, func(s script) { s.fault(61_000, 63_000, record.Delay, "d") }, false},
 		{"a held signal, through a slow node", "live-shards-deliver", holdUp, func(s script) { s.fault(61_000, 63_000, record.Delay, "a") }, true},
 		{"a held signal, whose sender hung up", "live-shards-deliver", holdUp, func(s script) { s.call("in the dark").Status = record.NoAnswer }, true},

@@ -84,7 +84,7 @@ func (h *history) deliveriesFromSending(t *tally, allLive bool) {
 		}
 		c := signal.calls[i]
 		limit := signal.calls[i].Sent.Add(deadline)
-		if h.live.everyUp(c.Sent, limit) != allLive {
+		if h.live.everyUp(c.Sent, limit) != allLive || h.mayAwaitDeadShard(w.opened.in, c.Sent, limit) {
 			return
 		}
 		if received := w.triggerBy(signal); received != nil {
@@ -93,6 +93,14 @@ func (h *history) deliveriesFromSending(t *tally, allLive bool) {
 			// A wait that outlasted the acknowledgement is judged by signalsReachThoseOwed.
 			t.expect(false, c.Sent, "%s was taken on by %s, but never reached %s on a live shard, closed by %v", signal, &c.Exchange, w.opened, w.closed)
 		}
+	})
+}
+
+// mayAwaitDeadShard reports whether an instance had a message wait, between two times, that a shard which was down may not have
+// answered. Its inputs queue meanwhile.
+func (h *history) mayAwaitDeadShard(in *instance, from, until record.Time) bool {
+	return !h.live.everyUp(from, until) && slices.ContainsFunc(in.waitsOpenedBy(record.MessageWaitOpened), func(w *wait) bool {
+		return w.opened.after < until && (w.closed == nil || w.closed.by > from) && !h.wasAnswered(w, from)
 	})
 }
 
@@ -123,7 +131,7 @@ func liveShardsKeepPace(h *history, t *tally) {
 		unsettled := slices.ContainsFunc(h.faultsBetween(signal.sent, limit), func(f *record.Fault) bool {
 			return !f.Kind.OfClients() && (record.At(f.From) > signal.sent || f.Kind.OfLinks())
 		})
-		if first != received && !unsettled && h.live.keyUp(w.opened.in.Key, signal.sent, limit) {
+		if first != received && !unsettled && h.live.keyUp(w.opened.in.Key, signal.sent, limit) && !h.mayAwaitDeadShard(w.opened.in, signal.sent, limit) {
 			t.expect(h.committed(received) <= limit, signal.sent, "%s reached %s, but a live shard had to wait for a dead one until %s", signal, first, received)
 		}
 	})
