@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 )
 
 // A Pacer keeps the checkpoints and compactions of a node's stores out of the way of requests.
@@ -29,7 +28,7 @@ func (unpaced) YieldToLoops() {}
 
 const (
 	stepsPerPace = 1 << 11
-	writeBytes   = 1 << 20
+	writeBytes   = 192 << 10
 
 	// A checkpoint is behind once the writes made after it have reached this share of its size.
 	easyRefill, fullRefill = 0.35, 1
@@ -66,7 +65,6 @@ type pacedFile struct {
 	pace func()
 	// pending turns Pebble's writes of one block each into few system calls.
 	pending *bufio.Writer
-	flushes int
 }
 
 var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBytes) }}
@@ -76,26 +74,8 @@ func (f *pacedFile) Write(p []byte) (int, error) {
 	if f.pending == nil {
 		f.pending = writeBuffers.Get().(*bufio.Writer)
 		f.pending.Reset(f.File)
-		f.setDirect(f.flushes == 0)
 	}
-	for rest := p; len(rest) > 0; {
-		n := min(len(rest), writeBytes/2) // A longer write could bypass the aligned buffer.
-		if _, err := f.pending.Write(rest[:n]); err != nil {
-			return 0, err
-		}
-		rest = rest[n:]
-	}
-	return len(p), nil
-}
-
-func (f *pacedFile) setDirect(on bool) {
-	if flags, err := unix.FcntlInt(f.Fd(), unix.F_GETFL, 0); err == nil && f.Fd() != vfs.InvalidFd {
-		flags &^= unix.O_DIRECT
-		if on {
-			flags |= unix.O_DIRECT
-		}
-		_, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, flags)
-	}
+	return f.pending.Write(p)
 }
 
 // flush writes what is pending, and gives up the buffer.
@@ -103,8 +83,6 @@ func (f *pacedFile) flush() error {
 	if f.pending == nil {
 		return nil
 	}
-	f.flushes++
-	f.setDirect(false) // The end of the file is not aligned.
 	if err := f.pending.Flush(); err != nil {
 		return err
 	}
@@ -118,7 +96,11 @@ func (f *pacedFile) Sync() error     { return f.flushAnd(f.File.Sync) }
 func (f *pacedFile) SyncData() error { return f.flushAnd(f.File.SyncData) }
 
 func (f *pacedFile) SyncTo(length int64) (fullSync bool, err error) {
-	return false, nil // Direct writes leave nothing to write back.
+	err = f.flush()
+	if err == nil {
+		fullSync, err = f.File.SyncTo(length)
+	}
+	return fullSync, err
 }
 
 func (f *pacedFile) flushAnd(then func() error) error {
