@@ -103,6 +103,7 @@ func (c *Checkpoint) Write() error {
 	err := c.disk.use(func() error {
 		parts := newIngestWriter(c.disk.fs, c.disk.dir, c.disk.beginWork())
 		defer parts.remove()
+		parts.options.Compression = compression(false, c.disk.pacer)
 		if !c.rows.hasManyTombstones() {
 			parts.options = withoutTombstoneCompactions(parts.options)
 		}

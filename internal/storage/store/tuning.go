@@ -47,7 +47,7 @@ func (c *Cache) Close() {
 }
 
 // tuning returns the options that all stores have in common.
-func tuning() *pebble.Options {
+func tuning(pacer Pacer) *pebble.Options {
 	o := &pebble.Options{
 		FormatMajorVersion: pebbleFormat,
 		BytesPerSync:       bytesPerSync,
@@ -71,7 +71,7 @@ func tuning() *pebble.Options {
 	for i := range o.Levels {
 		o.Levels[i].FilterPolicy = filterPolicy{}
 		o.Levels[i].IndexBlockSize = 32 << 10
-		o.Levels[i].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+		o.Levels[i].Compression = func() *sstable.CompressionProfile { return compression(i == len(o.Levels)-1, pacer) }
 	}
 	// Without a log, an ingestion that is queued like a memtable returns before
 	// it is durable.
@@ -81,10 +81,23 @@ func tuning() *pebble.Options {
 	return o
 }
 
+// compression returns how a file is to be compressed. One that is meant to last always is, so that no store grows by being
+// rewritten or copied. The others are compressed only with time to spare, since that takes a twentieth of a busy node's.
+//
+// Zstandard would save another fifth. But it takes seven times as long, and a storm of timers would wait for its reads.
+func compression(lasting bool, pacer Pacer) *sstable.CompressionProfile {
+	if lasting || pacer.HasTimeToSpare() {
+		return sstable.FastestCompression
+	}
+	return sstable.NoCompression
+}
+
 var partOptions = sync.OnceValue(func() sstable.WriterOptions {
-	o := tuning()
+	o := tuning(unpaced{})
 	o.EnsureDefaults()
-	return o.MakeWriterOptions(0, pebbleFormat.MaxTableFormat())
+	part := o.MakeWriterOptions(0, pebbleFormat.MaxTableFormat())
+	part.Compression = compression(true, nil)
+	return part
 })
 
 // withoutTombstoneCompactions keeps Pebble from noticing a file's tombstones. It would compact them
