@@ -48,8 +48,6 @@ type applier struct {
 	// scratch is reused for the commands of each entry.
 	scratch [][]byte
 
-	held         []*writeSet
-	receiver     *store.Receiver
 	checkpointer checkpointer
 	recorder     writeSetRecorder
 	backup       backupWriter
@@ -182,7 +180,6 @@ func (a *applier) open(prepareFiles func() error) {
 }
 
 func (a *applier) openMachine() {
-	a.receiver = a.store.NewReceiver()
 	a.store.SetYield(a.scheduler.yieldIfDue)
 	err := a.loadControlState()
 	if err == nil {
@@ -224,7 +221,6 @@ func (a *applier) close() {
 func (a *applier) apply(entries []committedEntry, done func()) {
 	handedAt := a.host.Runtime.Now()
 	a.Post(func() {
-		a.applyHeld()
 		for _, e := range entries {
 			began := a.host.Runtime.Now()
 			a.scheduler.run(handedAt, func() { a.applyCommitted(e) })

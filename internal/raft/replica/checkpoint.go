@@ -84,19 +84,10 @@ func (c *checkpointer) begin() {
 	if a.applyingIndex != 0 {
 		panic(fmt.Sprintf("replica: group %d begins a checkpoint in the middle of entry %d", a.replica.ID, a.applyingIndex))
 	}
-	_, ships := a.machine.(WriteSetSource)
-	if ships && !a.leading {
-		return
-	}
-	a.recorder.flush()
 	c.writing = true
 	c.replayTime = 0
 	c.postpone()
-	frozen := a.store.Freeze(a.applied)
-	if ships {
-		frozen.Ship = a.shipTo(a.applied)
-	}
-	c.write(frozen, a.applied)
+	c.write(a.store.Freeze(a.applied), a.applied)
 }
 
 func (c *checkpointer) postpone() { c.dueAt = c.applier.host.Runtime.Now() + c.interval }

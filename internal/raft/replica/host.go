@@ -155,7 +155,6 @@ func NewHost(config Config) (*Host, error) {
 	h.recordDoubts()
 	h.Mesh.HandleGone(h.onGone)
 	h.Mesh.HandleBytes(mesh.Raft, h.receiveRaft)
-	h.Mesh.HandleBytes(mesh.CheckpointFile, h.receiveCheckpointFile)
 	h.Mesh.HandleBytes(mesh.WriteSet, h.receiveWriteSet)
 	h.Mesh.HandleBytes(mesh.ReadAhead, h.receiveReadAhead)
 	mesh.Handle(h.Mesh, mesh.Probe, func(from uint64, p *wire.Probe) {

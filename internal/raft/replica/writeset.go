@@ -210,11 +210,26 @@ func (a *applier) audit(ws *writeSet) {
 }
 
 func (a *applier) applyWriteSet(ws *writeSet, done func()) {
+	handedAt := a.host.Runtime.Now()
 	a.Post(func() {
 		if a.applied.Index != ws.after {
 			panic(fmt.Sprintf("replica: group %d is at entry %d, and is handed the write set for the entries after %d", a.replica.ID, a.applied.Index, ws.after))
 		}
-		a.held = append(a.held, ws)
+		defer ws.recycle()
+		indexDelta, rows := ws.parts()
+		var differs []byte
+		a.scheduler.run(handedAt, func() {
+			differs = bytes.Clone(a.store.ApplyWriteSet(rows))
+			if differs == nil {
+				a.machine.(WriteSetSource).WriteSetApplied(indexDelta)
+			}
+		})
+		if differs != nil {
+			// Either store may be the wrong one, so this one is only reopened, at its last checkpoint.
+			a.postToControl(func(r *Replica) { r.comparer.suspectRow(differs) })
+			a.fail(errWriteSetDiffers)
+			return
+		}
 		a.applied = store.Position{Index: ws.index, Term: ws.term}
 		a.checkpointer.replayTime += time.Duration(ws.took)
 		a.writeSetEntries.Add(ws.index - ws.after)

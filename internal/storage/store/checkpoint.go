@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"slices"
 	"sort"
@@ -33,7 +32,6 @@ const manyTombstones = 1 << 15
 //
 // At most one checkpoint is outstanding, and the rows of the frozen layer never change.
 type Checkpoint struct {
-	Ship func(file int, piece []byte)
 	disk *disk
 	rows *layer
 	at   Position
@@ -111,12 +109,6 @@ func (c *Checkpoint) Write() error {
 		}
 		if err := c.fill(parts); err != nil {
 			return err
-		}
-		if c.Ship != nil {
-			parts.add(positionKey, appendPosition(nil, c.at))
-			parts.endFile()
-			c.ship(parts)
-			return c.disk.db.Ingest(context.Background(), parts.paths)
 		}
 		if err := c.disk.ingest(parts, c.at); err != nil {
 			return err

@@ -34,7 +34,6 @@ const (
 	WriteSet
 	Comparison
 	ReadAhead
-	CheckpointFile
 	kinds
 )
 
