@@ -35,7 +35,9 @@ type connection struct {
 	used      atomic.Bool
 
 	writing sync.Mutex
-	out     *bufio.Writer
+	out     io.Writer
+	// joined is reused for a header with a frame that is copied behind it.
+	joined []byte
 
 	mu sync.Mutex
 	// The watchdog fails the connection. It runs while sent exceeds acknowledged. These and received
@@ -61,7 +63,7 @@ func guard(ctx context.Context, socket net.Conn) (context.Context, context.Cance
 }
 
 func newConnection(ctx context.Context, fail context.CancelCauseFunc, stream io.Writer) *connection {
-	c := &connection{ctx: ctx, fail: fail, out: bufio.NewWriterSize(stream, bufferBytes)}
+	c := &connection{ctx: ctx, fail: fail, out: stream}
 	c.used.Store(true)
 	c.watchdog = time.AfterFunc(ackTimeout, func() { fail(errSilent) })
 	c.watchdog.Stop()
@@ -76,21 +78,23 @@ func (c *connection) send(frame []byte) bool {
 	c.writing.Lock()
 	defer c.writing.Unlock()
 	c.expectAcknowledgement(weight(frame))
-	// Flush repeats the error of an earlier write.
-	_, _ = c.out.Write(appendHeader(c.out.AvailableBuffer(), frame, c.takeAcknowledgement()))
-	_, _ = c.out.Write(frame)
-	return c.flush()
+	c.joined = appendHeader(c.joined[:0], frame, c.takeAcknowledgement())
+	// A plain socket takes two buffers in one system call. TLS would make a packet of each.
+	if _, plain := c.out.(*net.TCPConn); !plain && len(frame) <= bufferBytes {
+		c.joined = append(c.joined, frame...)
+		return c.write(c.joined)
+	}
+	return c.write(c.joined, frame)
 }
 
 func (c *connection) sendAcknowledgement() {
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	_, _ = c.out.Write(appendAcknowledgement(c.out.AvailableBuffer(), c.takeAcknowledgement()))
-	c.flush()
+	c.write(appendAcknowledgement(c.joined[:0], c.takeAcknowledgement()))
 }
 
-func (c *connection) flush() bool {
-	err := c.out.Flush()
+func (c *connection) write(parts ...[]byte) bool {
+	_, err := (*net.Buffers)(&parts).WriteTo(c.out)
 	if err != nil {
 		c.fail(err)
 	}
@@ -147,12 +151,14 @@ func (c *connection) onReceived(weight uint64) {
 // readFrames hands frames to receive until the connection fails.
 func (c *connection) readFrames(stream io.Reader, receive func(frame []byte)) {
 	in := bufio.NewReaderSize(stream, bufferBytes)
+	largest := 0
 	for {
-		frame, err := readFrame(in, c)
+		frame, err := readFrame(in, c, largest)
 		if err != nil {
 			c.fail(err)
 			return
 		}
+		largest = max(largest, len(frame))
 		c.used.Store(true)
 		receive(frame)
 	}

@@ -74,8 +74,8 @@ type progress interface {
 	onReceived(weight uint64)
 }
 
-// readFrame reads records up to the end of the next frame.
-func readFrame(r io.Reader, p progress) ([]byte, error) {
+// readFrame reads records up to the end of the next frame. largest is the size of the largest that has come before.
+func readFrame(r io.Reader, p progress, largest int) ([]byte, error) {
 	var header [headerBytes]byte
 	var weight uint32
 	for weight == 0 {
@@ -94,7 +94,7 @@ func readFrame(r io.Reader, p progress) ([]byte, error) {
 		r = largeFrameReader{r, p}
 		uncounted = 1
 	}
-	frame, err := readBody(r, int(length))
+	frame, err := readBody(r, int(length), largest)
 	if err != nil {
 		return nil, err
 	}
@@ -120,12 +120,12 @@ func (r largeFrameReader) Read(p []byte) (int, error) {
 }
 
 // readBody reads length bytes. It claims memory in steps as they arrive, so that a header alone
-// cannot claim that of the largest frame.
-func readBody(r io.Reader, length int) ([]byte, error) {
+// cannot claim much more than its connection has already delivered in one frame.
+func readBody(r io.Reader, length, delivered int) ([]byte, error) {
 	const growth = 8
 	var body []byte
 	for len(body) < length {
-		larger := buffers.Get(min(length, growth*max(len(body), bufferBytes/2)))
+		larger := buffers.Get(min(length, growth*max(len(body), delivered, bufferBytes/2)))
 		if _, err := io.ReadFull(r, larger[copy(larger, body):]); err != nil {
 			return nil, err
 		}

@@ -19,7 +19,7 @@ func TestMalformedFramesAreRefused(t *testing.T) {
 		"\x03\x00\x00\x00............a": "unexpected EOF",
 		"\x02\x00\x00\x00............a": "wrong checksum",
 	} {
-		_, err := readFrame(strings.NewReader(data), ignored{})
+		_, err := readFrame(strings.NewReader(data), ignored{}, 0)
 		require.ErrorContains(t, err, problem)
 	}
 	_, err := readPreface(strings.NewReader("GET / HTTP/1.1\r\nHost: x\r\n"))
