@@ -1,0 +1,77 @@
+# The commit path
+
+Date: 2027-01-08
+Status: current. It supersedes the batch interval of [turns](turns.md).
+
+## The problem
+
+A node that was half idle already waited the longest batch interval, so two thirds of a request's time were deliberate waiting. On an idle cluster a reply
+waited for three syncs in a row, and the second commit of a publication for a 2 ms interval. Each leader's entries also cost every replica a write of their
+own: 200 batches a second for 85 rounds.
+
+## What was built
+
+1. **One sync on the reply's path** (`3eb7510c`). An entry is committed when all three replicas have synced its batch, or two have synced its receipts.
+2. **Direct I/O** for the log and its receipts (`546095c6`).
+3. **An interval that follows the spare time** (`375acf25`), with credit on a quiet node.
+4. **Nodes in step** (`38bc6b3b`), so that one write serves a round.
+
+Each row adds one change to the row above. The five builds ran at the same time on one otherwise idle machine, each with three one-core nodes, for 6 to 12 s
+(`bench shipments --residents 5000`). The figures are medians of three runs, in ms, as p50 / p99. They include the generator's own delay in sending, about 0.6 ms.
+
+| | Start at 30 a second | Publication at 30 | Publication at 3,500 | µs at 3,500 | Publication at 7,500 | µs at 7,500 |
+|---|---|---|---|---|---|---|
+| Before | 3.6 / 8.4 | 5.7 / 13.2 | 32.9 / 56.5 | 585 | 52 / 160 | 373 |
+| 1 | 2.6 / 6.0 | 4.2 / 9.2 | 32.2 / 52.2 | 597 | 49 / 202 | 383 |
+| 2 | 2.5 / 5.6 | 4.2 / 9.0 | 31.2 / 51.9 | 592 | 49 / 163 | 380 |
+| 3 | 2.4 / 3.7 | 3.4 / 5.7 | 13.6 / 29.8 | 877 | 41 / 191 | 416 |
+| 4 | 2.4 / 4.1 | 3.5 / 6.0 | 12.6 / 29.0 | 856 | 37 / 178 | 421 |
+
+The first of the three runs was disturbed, and had p99s of up to 96 ms at 30 a second and 397 ms at 7,500 for all builds alike.
+
+### One sync
+
+A receipt tells a damaged end from a torn one. That matters only if two replicas lose an entry that the third lacks, because a replica that has rebooted takes the
+longest of its peers' logs as its floor. So an entry that all three have needs no receipt. The lasting receipts guard against two older copies, and the same holds for them.
+
+The search in `raft/recovery` now has entries without receipts, early acknowledgements that go stale, and reboots that lose such an entry. It finds no loss beside a
+second such reboot, an older copy, a fence or a blackout, and finds one at once if two early acknowledgements commit. What is given up lies outside P8: if the same entry
+is damaged on all three disks, in a loss of power that comes before any of their receipts, all three take it for torn.
+
+| Option | Verdict |
+|---|---|
+| Receipts after the reply, with a majority of two | Forgets a write with two damaged ends. |
+| The receipt in the batch's own sync | A mere blackout can need an operator. |
+| Receipts only when the third replica is late | Not built. It would save two syncs and two frames a round, which is about 1% of a saturated node. But every slow sync on one replica would then cost a timeout and two syncs on the others. |
+| **Receipts at once, on a loop of their own** | Chosen. No commit is later than it was. |
+
+An early acknowledgement is one more frame, and cost 3% at 7,500 a second. So it is now sent only where the receipts take an eighth of the interval or more.
+
+The simulation found one mistake. Elections read the term from the log, where it now appeared two syncs before the vote counted, so a candidate with a slow disk gave up too soon.
+
+### Direct I/O
+
+A write and its sync took this much CPU time, in µs, over 240 of each in turn.
+
+| | 4 KiB, appended | 4 KiB, overwritten | 64 KiB, appended | 64 KiB, overwritten |
+|---|---|---|---|---|
+| Buffered | 101 | 82 | 118 | 116 |
+| **Direct** | 90 | 61 | 87 | 79 |
+| Direct with `O_DSYNC` | 88 | 60 | 85 | 79 |
+
+`O_DSYNC` gains nothing over a separate sync, which the tests can fail and count. Segments were already preallocated and recycled. Giving them their full size beforehand
+saved another 10 µs until recycling begins, and was left out. The log also stops filling the page cache, so a restart reads it from the disk.
+
+### The interval
+
+The interval is 1 ms divided by the idle share to the power of 1.5, within the budget for two commits. It grows in proportion where a flush goes to more than two peers.
+
+We guessed that a round costs half a millisecond. It costs 0.9 ms, spread evenly over TCP, Raft, the log, the scheduler and the gateway, all with cold caches. We also
+took the loops' busy time for the load, but that is two thirds of the CPU time. Rows 3 and 4 therefore kept short intervals on a node that was 81% busy. The load is now the greater of the two.
+
+At middle rates a shipment costs more than it did, and that is the price of the lower latency.
+
+### In step
+
+A prototype had all nodes flush on the beats of the wall clock. That needs clocks within a millisecond, and one interval for all. Instead a node flushes when another's
+entries arrive in the second half of its own interval, and holds its write back for up to a quarter of it. Writes fell from 2.3 a round to 1.06.
