@@ -17,6 +17,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [design-and-libraries](design-and-libraries.md) | Why we chose this design, these libraries, and event loops instead of goroutines |
 | [edges](2027-01-01-edges.md) | Which limits of the guarantees cost only time, which are unavoidable, and which are open |
 | [core in simulation](2027-01-08-core-in-simulation.md) | What whole clusters showed of the new core, how far clocks are trusted, and which tests changed |
+| [review of the core's tests](2027-01-08-review-of-the-cores-tests.md) | Which changed tests hid a bug, and which test catches each bug of the design's model |
 | [manual](2027-01-08-manual.md) | Turning the documents into a manual, and where the rest went |
 | [shard packages](2027-01-08-shard-packages.md) | Splitting the shard so that imports point one way and each table has one owner |
 | [layout](2027-01-08-layout.md) | Splitting the engine, one verdict on a node's past, two checkers, and a second cut of the manual |
@@ -101,6 +102,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [mesh](mesh.md) | Direct links compared with two ways of relaying |
 | [overlay](2027-01-01-overlay.md) | What broke at 400 nodes, and a graph of fixed degree compared with hubs |
 | [flatness](2027-01-01-flatness.md) | Two paths for each frame, flushes in step, and how overload collapsed at 48 nodes |
+| [vouchers](2027-01-08-vouchers.md) | Letting `--state-dir` vouch for a rebooted disk, and why that cannot be the default |
 | [leadership](2027-01-08-leadership.md) | Quick failovers, and one measure of whether a leader gets its work done |
 | [slow links](2027-01-01-slow-links.md) | Giving up the lead of all groups at once behind very slow links |
 | [slow machines](2027-01-01-slow-machines.md) | Finding a slow machine by its round trips, and lending its lead |
