@@ -66,6 +66,7 @@ func (r *run) offer(m *meter, s schedule, k kind, c *cohort, send func(i int, pl
 		}
 		room <- struct{}{}
 		unanswered.Go(func() {
+			growStack(0)
 			m.time(sendingDelay, time.Since(planned))
 			m.add(countOffered, 1)
 			key, err := send(i, planned)

@@ -113,6 +113,7 @@ func (r *run) poll(polling context.Context, w *worker) {
 		room.Release(int64(jobsPerPoll - len(jobs)))
 		for _, job := range jobs {
 			r.pending.Go(func() {
+				growStack(0)
 				r.work(m, job, received)
 				room.Release(1)
 			})
@@ -201,6 +202,7 @@ func (r *run) later(wait time.Duration, do func(planned time.Time)) {
 	r.pending.Add(1)
 	time.AfterFunc(wait, func() {
 		defer r.pending.Done()
+		growStack(0)
 		do(planned)
 	})
 }
