@@ -3,20 +3,26 @@
 package e2e
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/exec"
 	"os/user"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/tools/export"
 )
 
 // A database is a PostgreSQL of the test's own, reached through a socket in its folder.
@@ -216,4 +222,51 @@ func TestPostgresIsToldWhenRetentionHasPassedIt(t *testing.T) {
 	})
 	require.Equal(t, 1, db.number("SELECT count(lost_at) FROM millrace_cursors"))
 	e.stop(syscall.SIGINT)
+}
+
+// The feed is made up. Its first shards are down, and each read of them takes long to fail.
+func TestPostgresFindsManyShardsOnceAndGoesOnBesideDeadOnes(t *testing.T) {
+	t.Parallel()
+	const shards, dead, workers = 1000, 8, 4
+	var mu sync.Mutex
+	reads := map[int]int{}
+	var total, readsToFindAll, retrying, mostRetrying int
+	read := func(ctx context.Context, cursor string, _ bool) (rest.Feed, error) {
+		shard, _ := strconv.Atoi(cursor)
+		mu.Lock()
+		defer mu.Unlock()
+		reads[shard]++
+		total++
+		page := rest.Feed{Cursor: strconv.Itoa(shard), CaughtUp: true}
+		switch {
+		case reads[shard] == 1 && shard < shards-1:
+			page.Rest = strconv.Itoa(shard + 1)
+		case reads[shard] == 1:
+			readsToFindAll = total
+		case shard < dead && reads[shard] == 2:
+			return page, errors.New("the shard has just gone down")
+		case shard < dead:
+			retrying++
+			mostRetrying = max(mostRetrying, retrying)
+			mu.Unlock()
+			time.Sleep(100 * time.Millisecond)
+			mu.Lock()
+			retrying--
+			return page, errors.New("the shard is still down")
+		}
+		return page, nil
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	ended := make(chan error)
+	config := export.Config{URL: startDatabase(t).url(), Cluster: "c", Read: read, Workers: workers, Logger: slog.New(slog.DiscardHandler)}
+	go func() { ended <- export.Postgres(ctx, config) }()
+	await(t, "every shard is read again", func() bool {
+		mu.Lock()
+		defer mu.Unlock()
+		return reads[shards-1] >= 2 && reads[dead-1] >= 4
+	})
+	stop()
+	require.NoError(t, <-ended)
+	require.Less(t, readsToFindAll, 4*workers*shards)
+	require.Equal(t, 1, mostRetrying)
 }

@@ -43,8 +43,9 @@ the shards that are thought to have jobs, as long as the other waiting polls get
 nothing changes.
 
 The first idea was a count in each hint. But a leader does not know how long a queue is, which lies on its disk, and a count
-would be stale by the time of the fetch. Instead a shard is expected to have one job, and four times what it last gave if it
-said that it had more. So a deep backlog soon costs one fetch for each poll again.
+would be stale by the time of the fetch. Instead a shard is expected to have one job, and as many as it has given so far if it
+says that it has more. So a deep backlog soon costs one fetch for each poll again. Expecting four times its last answer
+overshot, and took 22 polls of 32 for 320 jobs on 96 shards.
 
 Two things must not get worse. A silent shard must not keep back the others' jobs, so the poll is answered after 100 ms,
 and a later answer is abandoned like that of any lost fetch. And the answer must stay as small as one shard's, so each

@@ -35,6 +35,7 @@ import (
 	"github.com/millrace-io/millrace/internal/raft/wal"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/shardhost"
 	"github.com/millrace-io/millrace/internal/storage/backup"
 	"github.com/millrace-io/millrace/internal/storage/folder"
@@ -393,7 +394,7 @@ func (e *Engine) join(m *catalog.Map) error {
 		return err
 	}
 	e.router = router.New(router.Config{
-		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Transport: e.mesh, Replicas: e.host, Rand: e.rand,
+		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Transport: e.mesh, Replicas: leadingNode{e.host, e}, Rand: e.rand,
 		ShardMap: func() router.ShardMap { return e.catalog.Map() }, AskForCatalog: func(node uint64) { e.gossip.Ask(node) },
 		Neighbours: func() []uint64 { return e.holdings.neighbours() },
 	})
@@ -423,6 +424,20 @@ func (e *Engine) join(m *catalog.Map) error {
 		e.past.NoteGrowth(e.holdings.allVerified)
 	})
 	return nil
+}
+
+// A leadingNode serves the calls that reach this node. Each is for one replica, unless it gathers from several.
+type leadingNode struct {
+	*replica.Host
+	engine *Engine
+}
+
+func (n leadingNode) Serve(call *wire.Call, reply func(*wire.Reply)) {
+	if call.Kind == wire.Call_GATHER {
+		n.engine.frontend.GatherOwn(call.Body, reply)
+	} else {
+		n.Host.Serve(call, reply)
+	}
 }
 
 // makeParts makes the parts that stand on the mesh, the replicas and the router.

@@ -82,7 +82,7 @@ func (c batchCoordinator) read(key uint64, refused func(*api.Response), done fun
 	var g *gathering
 	g = &gathering{
 		coverage: all.Coverage,
-		absorb: func(response *api.Response) *api.Coverage {
+		absorb: func(response *api.Response, _ bool) *api.Coverage {
 			for _, part := range response.GetBatches().Batches {
 				parts[part.Key] = append(parts[part.Key], part)
 			}

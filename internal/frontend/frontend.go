@@ -70,6 +70,7 @@ type Frontend struct {
 	calls      *caller
 	parking    *parking
 	localReads *localReads
+	sharing    *sharing
 
 	// lastID is the number of the latest request id that was made up.
 	lastID  atomic.Uint64
@@ -81,7 +82,7 @@ type Frontend struct {
 // New returns a Frontend that parks starts until Settle is called.
 func New(config Config) *Frontend {
 	c := &core{Config: config}
-	f := &Frontend{core: c, calls: newCaller(c), localReads: newLocalReads(c.Runtime, c.Background)}
+	f := &Frontend{core: c, calls: newCaller(c), localReads: newLocalReads(c.Runtime, c.Background), sharing: newSharing(c)}
 	f.parking = &parking{core: c, load: &f.calls.load, write: f.write}
 	return f
 }
@@ -135,7 +136,7 @@ func (f *Frontend) Submit(ctx context.Context, req *api.Request, held time.Durat
 	case *api.Request_Count:
 		f.count(req, done)
 	case *api.Request_GetBatches:
-		batchCoordinator{f.calls}.get(op.GetBatches.BatchKey, done)
+		f.sharing.do(req, done, func(done func(*api.Response)) { batchCoordinator{f.calls}.get(op.GetBatches.BatchKey, done) })
 	case *api.Request_GetDefinition:
 		f.getDefinition(op.GetDefinition, done)
 	case *api.Request_ProposeMigration:

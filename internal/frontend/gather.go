@@ -17,16 +17,29 @@ const gatherTimeout = 4 * time.Second
 // A gathering sends one read to all the shards that own some slots. Each shard answers for the slots that
 // it owns now. If it has split, the remaining slots are asked again, so that each slot is counted once. A
 // shard that does not answer is listed as missing.
+//
+// A search or a count goes first to each node that should lead several shards, which merges their answers
+// (gather_nodes.go and gather_own.go). Only the shards that this leaves out are asked one by one.
 type gathering struct {
-	caller   *caller
+	caller *caller
+	// req belongs to the gathering, which sends each shard only its own part of minPosition.
+	req         *api.Request
+	minPosition []*api.Progress
+	// body is req as it is sent to every shard, or nil if that differs.
 	body     []byte
 	deadline time.Duration
 	coverage *api.Coverage
 	// missing has the slots that have not been answered for.
 	missing []keys.Range
-	// absorb takes one shard's answer and returns what that reflects.
-	absorb func(*api.Response) *api.Coverage
+	// limitFor returns how many items of a page so many shards are asked for. It is nil unless the read is a search.
+	limitFor func(shards int) uint32
+	// absorb takes the answer of some shards, and returns what that reflects. filled says that a page has ended at its limit.
+	absorb func(response *api.Response, filled bool) *api.Coverage
 	done   func()
+	// questions has those to nodes. It is emptied at the end, so that their timer keeps no page in memory.
+	questions *[]*nodeQuestion
+	// open counts the questions without an answer, and one more while they are being sent.
+	open int
 	// weight is its part of the node's load.
 	weight int64
 	// refusal is set if the node has no room for the read, or a shard has found it too costly.
@@ -35,22 +48,85 @@ type gathering struct {
 
 func (r *caller) gather(req *api.Request, slots keys.Range, g *gathering) {
 	g.caller = r
-	g.body = wire.Marshal(req)
+	g.req = req
+	g.questions = new([]*nodeQuestion)
 	g.deadline = r.Runtime.Now() + gatherTimeout
-	g.weight = weigh(len(g.body))
-	if slots == allSlots {
-		g.weight *= int64(len(r.Catalog.Map().Shards))
+	g.weight = weigh(req.SizeVT())
+	if position := minPositionOf(req); position != nil && len(*position) > 1 && isInOrder(*position) {
+		g.minPosition = *position
+		*position = nil
+	} else {
+		g.body = wire.Marshal(req)
+	}
+	byNode := slots == allSlots && minPositionOf(req) != nil
+	if m := r.Catalog.Map(); byNode {
+		g.weight += weigh(req.SizeVT()) * int64(m.NodeCount()-1)
+	} else if slots == allSlots {
+		g.weight *= int64(len(m.Shards))
 	}
 	if !r.gatherings.admit(g.weight, maxGatherLoad) {
 		g.refusal = tooManyRequests(false)
 		g.done()
 		return
 	}
-	r.Loop.Post(func() { r.askOwners(slots, g.ask, g.finish) })
+	r.Loop.Post(func() {
+		g.open = 1
+		if byNode {
+			g.askNodes()
+		} else {
+			g.askShards(slots, g.take)
+		}
+		g.answered()
+	})
 }
 
-func (g *gathering) ask(part keys.Range, answered func(rest uint32)) {
-	g.caller.send(router.Slot(part.First), wire.Call_READ, g.body, g.deadline, func(response *api.Response) { answered(g.take(part, response)) })
+// minPositionOf returns nil unless a request is a search or a count.
+func minPositionOf(req *api.Request) *[]*api.Progress {
+	switch op := req.Op.(type) {
+	case *api.Request_Search:
+		return &op.Search.MinPosition
+	case *api.Request_Count:
+		return &op.Count.MinPosition
+	}
+	return nil
+}
+
+// isInOrder holds for any position that an answer has given.
+func isInOrder(position []*api.Progress) bool {
+	for i := 1; i < len(position); i++ {
+		if position[i].FirstSlot <= position[i-1].LastSlot {
+			return false
+		}
+	}
+	return true
+}
+
+// requestFor returns the request for the owners of some slots. It is valid until the next call.
+func (g *gathering) requestFor(parts ...keys.Range) *api.Request {
+	if g.minPosition == nil {
+		return g.req
+	}
+	var own []*api.Progress
+	for _, part := range parts {
+		at, _ := slices.BinarySearchFunc(g.minPosition, part.First, func(p *api.Progress, slot uint32) int { return cmp.Compare(p.LastSlot, slot) })
+		for ; at < len(g.minPosition) && g.minPosition[at].FirstSlot <= part.Last; at++ {
+			own = append(own, g.minPosition[at])
+		}
+	}
+	*minPositionOf(g.req) = own
+	return g.req
+}
+
+// askShards asks the owners of some slots one by one. take is given each answer, and returns as g.take does.
+func (g *gathering) askShards(slots keys.Range, take func(keys.Range, *api.Response) uint32) {
+	g.open++
+	g.caller.askOwners(slots, func(part keys.Range, answered func(rest uint32)) {
+		body := g.body
+		if body == nil {
+			body = wire.Marshal(g.requestFor(part))
+		}
+		g.caller.send(router.Slot(part.First), wire.Call_READ, body, g.deadline, func(response *api.Response) { answered(take(part, response)) })
+	}, g.answered)
 }
 
 // take notes a shard's answer, and returns the first slot that is still to be asked for.
@@ -59,22 +135,34 @@ func (g *gathering) take(part keys.Range, response *api.Response) uint32 {
 		g.refusal = response
 	}
 	if response.Code != api.Code_OK {
-		g.missing = append(g.missing, part)
-		for first := part.First; first <= part.Last; {
-			owner := g.caller.Catalog.Map().Owner(first)
-			g.coverage.MissingShards = append(g.coverage.MissingShards, owner.Id)
-			first = owner.LastSlot + 1
-		}
+		g.miss(part)
 		return part.Last + 1
 	}
-	progress := g.absorb(response).Position[0]
+	progress := g.absorb(response, fillsLimit(g.req.GetSearch(), response.GetFound())).Position[0]
 	g.coverage.Position = append(g.coverage.Position, progress)
 	return progress.LastSlot + 1
+}
+
+func (g *gathering) miss(part keys.Range) {
+	g.missing = append(g.missing, part)
+	for first := part.First; first <= part.Last; {
+		owner := g.caller.Catalog.Map().Owner(first)
+		g.coverage.MissingShards = append(g.coverage.MissingShards, owner.Id)
+		first = owner.LastSlot + 1
+	}
+}
+
+func (g *gathering) answered() {
+	g.open--
+	if g.open == 0 {
+		g.finish()
+	}
 }
 
 func (g *gathering) finish() {
 	slices.SortFunc(g.coverage.Position, func(a, b *api.Progress) int { return cmp.Compare(a.FirstSlot, b.FirstSlot) })
 	g.coverage.MissingShards = slices.Compact(slices.Sorted(slices.Values(g.coverage.MissingShards)))
+	*g.questions = nil
 	g.caller.gatherings.release(g.weight)
 	g.done()
 }

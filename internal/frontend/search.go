@@ -22,18 +22,19 @@ func (f *Frontend) search(op *api.Search, done func(*api.Response)) {
 	}
 	op.WithoutChildren = false
 	slots, mayMissChildren := slotsOf(search.NewFilter(op.Conditions), m.Salt)
-	// Instances are spread evenly, so a shard seldom has more of a page than this.
-	share := min(op.Limit, 2*op.Limit/uint32(len(m.Shards))+8)
+	everywhere := func() {
+		f.sharing.do(&api.Request{Op: &api.Request_Search{Search: op}}, done, func(done func(*api.Response)) { f.searchShards(op, allSlots, true, done) })
+	}
 	if slots == allSlots {
-		f.searchShards(op, allSlots, share, done)
+		everywhere()
 		return
 	}
 	first := proto.CloneOf(op)
 	first.WithoutChildren = mayMissChildren
-	f.searchShards(first, slots, op.Limit, func(response *api.Response) {
+	f.searchShards(first, slots, false, func(response *api.Response) {
 		page := response.GetFound()
 		if page.GetMayHaveChildren() {
-			f.searchShards(op, allSlots, share, done)
+			everywhere()
 			return
 		}
 		if mayMissChildren && len(page.GetCoverage().GetMissingShards()) > 0 {
@@ -48,33 +49,31 @@ func refuseWhereEndedInstancesWere() *api.Response {
 		"this filter knows the elements and incidents of active instances only: leave out the ended states and the end date, or search element instances or incidents")
 }
 
-// searchShards asks each shard for its share of the page. If that was too little to fill the page, it asks
-// each for a whole one.
-func (f *Frontend) searchShards(op *api.Search, slots keys.Range, share uint32, done func(*api.Response)) {
+// searchShards asks each shard for a whole page, or else only for its share. If that was too little to fill the page, it asks again.
+func (f *Frontend) searchShards(op *api.Search, slots keys.Range, byShares bool, done func(*api.Response)) {
+	total := len(f.Catalog.Map().Shards)
+	limitFor := func(shards int) uint32 {
+		if !byShares {
+			return op.Limit
+		}
+		// Instances are spread evenly, so some shards seldom have more of a page than this.
+		return min(op.Limit, uint32(2*int(op.Limit)*shards/total+8))
+	}
 	asked := proto.CloneOf(op)
-	asked.Limit = share
-	all := &api.Found{Exact: true, Coverage: new(api.Coverage)}
-	shortOfShare := false
+	asked.Limit = limitFor(1)
+	page := newMergedPage(op)
+	all := page.all
 	var g *gathering
 	g = &gathering{
-		coverage: all.Coverage,
-		absorb: func(response *api.Response) *api.Coverage {
-			part := response.GetFound()
-			end := all.Next
-			search.MergeFound(op, all, part)
-			if all.Next != end {
-				shortOfShare = all.Next == part.Next && len(part.Items) == int(share)
-			}
-			return part.Coverage
-		},
+		coverage: all.Coverage, limitFor: limitFor, absorb: page.absorb,
 		done: func() {
 			if g.refusal != nil {
 				done(g.refusal)
 				return
 			}
 			whole := len(all.Coverage.MissingShards) == 0
-			if whole && shortOfShare && len(all.Items) < int(op.Limit) {
-				f.searchShards(op, slots, op.Limit, done)
+			if whole && byShares && page.endsAtShare && len(all.Items) < int(op.Limit) {
+				f.searchShards(op, slots, false, done)
 				return
 			}
 			if op.From == nil && len(all.Items) == 0 && all.Next == nil && len(all.PartialInstances) > 0 {
@@ -89,6 +88,32 @@ func (f *Frontend) searchShards(op *api.Search, slots keys.Range, share uint32, 
 		},
 	}
 	f.calls.gather(&api.Request{Op: &api.Request_Search{Search: asked}}, slots, g)
+}
+
+// A mergedPage adds up the pages of some shards.
+type mergedPage struct {
+	op  *api.Search
+	all *api.Found
+	// endsAtShare says that it ends where a part does that had as many items as were asked of it.
+	endsAtShare bool
+}
+
+func newMergedPage(op *api.Search) *mergedPage {
+	return &mergedPage{op: op, all: &api.Found{Exact: true, Coverage: new(api.Coverage)}}
+}
+
+func (p *mergedPage) absorb(response *api.Response, filled bool) *api.Coverage {
+	part := response.GetFound()
+	end := p.all.Next
+	search.MergeFound(p.op, p.all, part)
+	if p.all.Next != end {
+		p.endsAtShare = p.all.Next == part.Next && filled
+	}
+	return part.Coverage
+}
+
+func fillsLimit(op *api.Search, page *api.Found) bool {
+	return len(page.GetItems()) == int(op.GetLimit())
 }
 
 func found(f *api.Found) *api.Response { return &api.Response{Result: &api.Response_Found{Found: f}} }
@@ -116,14 +141,21 @@ func slotsOf(f search.Filter, salt keys.Salt) (_ keys.Range, mayMissChildren boo
 }
 
 func (f *Frontend) count(req *api.Request, done func(*api.Response)) {
-	all := &api.Counts{Coverage: new(api.Coverage)}
-	g := &gathering{
-		coverage: all.Coverage,
-		absorb: func(response *api.Response) *api.Coverage {
-			search.MergeCounts(all, response.GetCounts())
-			return response.GetCounts().Coverage
-		},
+	f.sharing.do(req, done, func(done func(*api.Response)) {
+		all := &api.Counts{Coverage: new(api.Coverage)}
+		g := &gathering{coverage: all.Coverage, absorb: addingTo(all)}
+		g.done = func() { done(cmp.Or(g.refusal, counted(all))) }
+		f.calls.gather(proto.CloneOf(req), allSlots, g)
+	})
+}
+
+func addingTo(all *api.Counts) func(*api.Response, bool) *api.Coverage {
+	return func(response *api.Response, _ bool) *api.Coverage {
+		search.MergeCounts(all, response.GetCounts())
+		return response.GetCounts().Coverage
 	}
-	g.done = func() { done(cmp.Or(g.refusal, &api.Response{Result: &api.Response_Counts{Counts: all}})) }
-	f.calls.gather(req, allSlots, g)
+}
+
+func counted(c *api.Counts) *api.Response {
+	return &api.Response{Result: &api.Response_Counts{Counts: c}}
 }

@@ -21,8 +21,6 @@ const (
 	maxShares = 32
 	// gatherFor is how long the jobs of some of those wait for the answers of the others.
 	gatherFor = 100 * time.Millisecond
-	// A shard that has more jobs than it was asked for is expected to have depthGrowth times as many.
-	depthGrowth = 4
 )
 
 // A source is a shard that is thought to have jobs.
@@ -30,8 +28,8 @@ type source struct {
 	shard uint64
 	// fetches are in flight, and up to width may be. The width doubles while the jobs keep coming.
 	fetches, width int
-	// depth is how many jobs it is expected to give a fetch.
-	depth int
+	// given counts its jobs since it last had no more.
+	given int
 	// hints counts the times that the shard was said to have jobs. An empty fetch drops the source only if no
 	// hint has come meanwhile.
 	hints int
@@ -40,6 +38,9 @@ type source struct {
 	// large says that its next job did not fit a share of a poll.
 	large bool
 }
+
+// depth returns how many jobs it is expected to give a fetch: as many as it has given so far.
+func (s *source) depth() int { return max(1, s.given) }
 
 // A draw is one attempt to fill a poll, with a fetch from each of some shards.
 type draw struct {
@@ -64,7 +65,7 @@ func (d *Dispatcher) addSource(t *typeState, shard uint64, r *route) {
 	at := slices.IndexFunc(t.sources, func(s *source) bool { return s.shard == shard })
 	if at < 0 {
 		at = len(t.sources)
-		t.sources = append(t.sources, &source{shard: shard, width: 1, depth: 1})
+		t.sources = append(t.sources, &source{shard: shard, width: 1})
 	}
 	s := t.sources[at]
 	s.hints++
@@ -125,7 +126,7 @@ func (d *Dispatcher) choose(t *typeState, wanted int) (chosen []*source) {
 		}
 		chosen = append(chosen, s)
 		t.sources = slices.Delete(t.sources, i, i+1)
-		wanted -= s.depth
+		wanted -= s.depth()
 		if alone || wanted <= 0 {
 			break
 		}
@@ -145,12 +146,12 @@ func (d *Dispatcher) draw(t *typeState, p *poll, chosen []*source) {
 	left := int(p.ask.MaxJobs)
 	spare := left
 	for _, s := range chosen {
-		spare -= s.depth
+		spare -= s.depth()
 	}
 	part := proto.CloneOf(p.ask)
 	for i, s := range chosen {
 		extra := max(0, spare) / (len(chosen) - i)
-		part.MaxJobs = int32(min(s.depth+extra, left))
+		part.MaxJobs = int32(min(s.depth()+extra, left))
 		spare -= extra
 		left -= int(part.MaxJobs)
 		d.fetch(w, s, &wire.Lease{Activate: part, Shares: uint32(len(chosen))})
@@ -188,12 +189,12 @@ func (d *Dispatcher) fetch(w *draw, s *source, lease *wire.Lease) {
 			w.jobs = append(w.jobs, jobs...)
 		}
 		s.large = reply.GetMore() && len(jobs) == 0
-		s.depth = max(1, depthGrowth*len(jobs))
+		s.given += len(jobs)
 		if reply.GetMore() {
 			s.width = min(2*s.width, maxFetches)
 		} else {
 			s.width = 1
-			s.depth = 1
+			s.given = 0
 			if s.hints == hints {
 				w.t.dropSource(s)
 			}

@@ -70,6 +70,19 @@ func (c *call) count(count *api.Count) *api.Request {
 	return &api.Request{Op: &api.Request_Count{Count: count}}
 }
 
+// A countRequest has a position that may be too long for a URL, as that of a few thousand shards is.
+type countRequest struct {
+	MinPosition string `json:"minPosition,omitempty" doc:"The position of an earlier answer, which this one must reach."`
+}
+
+func positioned(count func(*call) *api.Request) func(*call, *countRequest) *api.Request {
+	return func(c *call, b *countRequest) *api.Request {
+		req := count(c)
+		req.GetCount().MinPosition = append(req.GetCount().MinPosition, c.position(b.MinPosition)...)
+		return req
+	}
+}
+
 func countInstances(c *call) *api.Request {
 	return c.count(&api.Count{DefinitionKey: c.query("processDefinitionKey")})
 }

@@ -119,6 +119,8 @@ var routes = []route{
 	composed("POST", "/v2/process-definitions/statistics/process-instances", "Count instances by process", countByProcess),
 	composed("POST", "/v2/process-definitions/statistics/process-instances-by-version", "Count instances by version", countByVersion),
 	{"GET", "/api/v1/counts", api.RoleRead, "Count instances", withQuery(countInstances, "processDefinitionKey", "minPosition"), replyOf(countsOf)},
+	{"POST", "/api/v1/counts", api.RoleRead, "Count instances, with the position in the body", withBody(positioned(countInstances)).and("processDefinitionKey"), replyOf(countsOf)},
+	{"POST", "/api/v1/timers", api.RoleRead, "Count timers by hour, with the position in the body", withBody(positioned(countTimers)).and("hours"), replyOf(timersOf)},
 	{"GET", "/api/v1/timers", api.RoleRead, "Count timers by hour", withQuery(countTimers, "hours", "minPosition"), replyOf(timersOf)},
 	{"GET", feedPath, api.RoleRead, "Read the change feed", withQuery(readFeed, "cursor", "position", "limit", "acceptLoss", "processIdPrefix"), replyOf(feedOf)},
 }

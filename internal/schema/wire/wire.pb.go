@@ -44,6 +44,8 @@ const (
 	Call_FIRST_ANSWER Call_Kind = 90
 	// The body is an operator's command, which even a halted leader logs.
 	Call_OVERRIDE Call_Kind = 140
+	// The body is a Gather, which the leader's node answers for several shards.
+	Call_GATHER Call_Kind = 141
 )
 
 // Enum value maps for Call_Kind.
@@ -57,6 +59,7 @@ var (
 		80:  "CONTROL_STATE",
 		90:  "FIRST_ANSWER",
 		140: "OVERRIDE",
+		141: "GATHER",
 	}
 	Call_Kind_value = map[string]int32{
 		"WRITE":         0,
@@ -67,6 +70,7 @@ var (
 		"CONTROL_STATE": 80,
 		"FIRST_ANSWER":  90,
 		"OVERRIDE":      140,
+		"GATHER":        141,
 	}
 )
 
@@ -215,7 +219,7 @@ func (x Probe_Purpose) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Probe_Purpose.Descriptor instead.
 func (Probe_Purpose) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{4, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type MoveProgress_Stage int32
@@ -269,7 +273,7 @@ func (x MoveProgress_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MoveProgress_Stage.Descriptor instead.
 func (MoveProgress_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{8, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type Greeting_Kind int32
@@ -321,7 +325,7 @@ func (x Greeting_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Greeting_Kind.Descriptor instead.
 func (Greeting_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{11, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // Call asks something of the leader of a group: a shard, or the catalog.
@@ -446,7 +450,7 @@ type Reply struct {
 	Alone bool `protobuf:"varint,16,opt,name=alone,proto3" json:"alone,omitempty"`
 	// Why the group is OVERLOADED.
 	Reason string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
-	// Answers a LEASE: the shard has more jobs of the type.
+	// Answers a LEASE: the shard has more jobs of the type. Answers a GATHER: the page has ended at a limit of items.
 	More bool `protobuf:"varint,8,opt,name=more,proto3" json:"more,omitempty"`
 	// The definition that the shard needs.
 	Model        uint64               `protobuf:"varint,10,opt,name=model,proto3" json:"model,omitempty"`
@@ -739,6 +743,70 @@ func (x *Lease) GetShares() uint32 {
 	return 0
 }
 
+// Gather is the body of a GATHER call. The answer merges those of the shards that the node leads. Its coverage has
+// the position of each that answered, and names as missing each that refused. The caller must ask the others itself.
+type Gather struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A search or a count.
+	Request *api.Request `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Shards  []uint64     `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// The most items of the merged page.
+	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gather) Reset() {
+	*x = Gather{}
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gather) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gather) ProtoMessage() {}
+
+func (x *Gather) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gather.ProtoReflect.Descriptor instead.
+func (*Gather) Descriptor() ([]byte, []int) {
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Gather) GetRequest() *api.Request {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *Gather) GetShards() []uint64 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *Gather) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
 // Probe is how a replica whose disk is not verified learns what it may have acknowledged. The answer is
 // the same message with the rest filled in.
 type Probe struct {
@@ -775,7 +843,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[4]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +855,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[4]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +868,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{4}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Probe) GetGroup() uint64 {
@@ -974,7 +1042,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1054,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1067,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{5}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Chunk) GetGroup() uint64 {
@@ -1075,7 +1143,7 @@ type LogStream struct {
 
 func (x *LogStream) Reset() {
 	*x = LogStream{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[6]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1155,7 @@ func (x *LogStream) String() string {
 func (*LogStream) ProtoMessage() {}
 
 func (x *LogStream) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[6]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1168,7 @@ func (x *LogStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogStream.ProtoReflect.Descriptor instead.
 func (*LogStream) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{6}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LogStream) GetGroup() uint64 {
@@ -1162,7 +1230,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1242,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1255,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{7}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -1225,7 +1293,7 @@ type MoveProgress struct {
 
 func (x *MoveProgress) Reset() {
 	*x = MoveProgress{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1305,7 @@ func (x *MoveProgress) String() string {
 func (*MoveProgress) ProtoMessage() {}
 
 func (x *MoveProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1318,7 @@ func (x *MoveProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgress.ProtoReflect.Descriptor instead.
 func (*MoveProgress) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{8}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MoveProgress) GetGroup() uint64 {
@@ -1325,7 +1393,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1405,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1418,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{9}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Comparison) GetGroup() uint64 {
@@ -1435,7 +1503,7 @@ type Gossip struct {
 
 func (x *Gossip) Reset() {
 	*x = Gossip{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1515,7 @@ func (x *Gossip) String() string {
 func (*Gossip) ProtoMessage() {}
 
 func (x *Gossip) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1528,7 @@ func (x *Gossip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gossip.ProtoReflect.Descriptor instead.
 func (*Gossip) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Gossip) GetVersion() uint64 {
@@ -1608,7 +1676,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1688,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1701,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{11}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Greeting) GetKind() Greeting_Kind {
@@ -1695,7 +1763,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1707,7 +1775,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +1788,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{12}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Demand) GetWorkers() []*Workers {
@@ -1742,7 +1810,7 @@ type Workers struct {
 
 func (x *Workers) Reset() {
 	*x = Workers{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1822,7 @@ func (x *Workers) String() string {
 func (*Workers) ProtoMessage() {}
 
 func (x *Workers) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1835,7 @@ func (x *Workers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Workers.ProtoReflect.Descriptor instead.
 func (*Workers) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{13}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Workers) GetJobType() string {
@@ -1806,7 +1874,7 @@ type Supply struct {
 
 func (x *Supply) Reset() {
 	*x = Supply{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1886,7 @@ func (x *Supply) String() string {
 func (*Supply) ProtoMessage() {}
 
 func (x *Supply) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +1899,7 @@ func (x *Supply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Supply.ProtoReflect.Descriptor instead.
 func (*Supply) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{14}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Supply) GetJobType() string {
@@ -1888,7 +1956,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +1968,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +1981,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{15}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Report) GetSurvey() uint64 {
@@ -1977,7 +2045,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2057,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2070,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{16}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Leadership) GetGroup() uint64 {
@@ -2030,7 +2098,7 @@ var File_millrace_wire_v1_wire_proto protoreflect.FileDescriptor
 
 const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x1bmillrace/wire/v1/wire.proto\x12\x10millrace.wire.v1\x1a millrace/record/v1/catalog.proto\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\xc0\x02\n" +
+	"\x1bmillrace/wire/v1/wire.proto\x12\x10millrace.wire.v1\x1a millrace/record/v1/catalog.proto\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\xcd\x02\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12/\n" +
@@ -2039,7 +2107,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\aforward\x18\x05 \x01(\bR\aforward\x12\x16\n" +
 	"\x06origin\x18\x06 \x01(\x04R\x06origin\x12\x12\n" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12\x16\n" +
-	"\x06caller\x18\b \x01(\x04R\x06caller\"o\n" +
+	"\x06caller\x18\b \x01(\x04R\x06caller\"|\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05WRITE\x10\x00\x12\t\n" +
 	"\x05START\x10\x01\x12\b\n" +
@@ -2048,7 +2116,8 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x04PING\x10\x04\x12\x11\n" +
 	"\rCONTROL_STATE\x10P\x12\x10\n" +
 	"\fFIRST_ANSWER\x10Z\x12\r\n" +
-	"\bOVERRIDE\x10\x8c\x01\"\xe5\x04\n" +
+	"\bOVERRIDE\x10\x8c\x01\x12\v\n" +
+	"\x06GATHER\x10\x8d\x01\"\xe5\x04\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1e.millrace.wire.v1.Reply.StatusR\x06status\x121\n" +
@@ -2085,7 +2154,11 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x05fetch\x18\x02 \x01(\x06R\x05fetch\x12\x1c\n" +
 	"\tabandoned\x18\x03 \x03(\x06R\tabandoned\x12\x16\n" +
 	"\x06wanted\x18\x04 \x03(\tR\x06wanted\x12\x16\n" +
-	"\x06shares\x18\x05 \x01(\rR\x06shares\"\x90\x06\n" +
+	"\x06shares\x18\x05 \x01(\rR\x06shares\"f\n" +
+	"\x06Gather\x12.\n" +
+	"\arequest\x18\x01 \x01(\v2\x14.millrace.v1.RequestR\arequest\x12\x16\n" +
+	"\x06shards\x18\x02 \x03(\x04R\x06shards\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\x90\x06\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x16\n" +
@@ -2237,7 +2310,7 @@ func file_millrace_wire_v1_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_wire_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_millrace_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_millrace_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_millrace_wire_v1_wire_proto_goTypes = []any{
 	(Call_Kind)(0),              // 0: millrace.wire.v1.Call.Kind
 	(Reply_Status)(0),           // 1: millrace.wire.v1.Reply.Status
@@ -2248,52 +2321,55 @@ var file_millrace_wire_v1_wire_proto_goTypes = []any{
 	(*Reply)(nil),               // 6: millrace.wire.v1.Reply
 	(*Timing)(nil),              // 7: millrace.wire.v1.Timing
 	(*Lease)(nil),               // 8: millrace.wire.v1.Lease
-	(*Probe)(nil),               // 9: millrace.wire.v1.Probe
-	(*Chunk)(nil),               // 10: millrace.wire.v1.Chunk
-	(*LogStream)(nil),           // 11: millrace.wire.v1.LogStream
-	(*Entry)(nil),               // 12: millrace.wire.v1.Entry
-	(*MoveProgress)(nil),        // 13: millrace.wire.v1.MoveProgress
-	(*Comparison)(nil),          // 14: millrace.wire.v1.Comparison
-	(*Gossip)(nil),              // 15: millrace.wire.v1.Gossip
-	(*Greeting)(nil),            // 16: millrace.wire.v1.Greeting
-	(*Demand)(nil),              // 17: millrace.wire.v1.Demand
-	(*Workers)(nil),             // 18: millrace.wire.v1.Workers
-	(*Supply)(nil),              // 19: millrace.wire.v1.Supply
-	(*Report)(nil),              // 20: millrace.wire.v1.Report
-	(*Leadership)(nil),          // 21: millrace.wire.v1.Leadership
-	(*api.Response)(nil),        // 22: millrace.v1.Response
-	(*record.ControlEntry)(nil), // 23: millrace.record.v1.ControlEntry
-	(*record.Receipt)(nil),      // 24: millrace.record.v1.Receipt
-	(*api.ActivateJobs)(nil),    // 25: millrace.v1.ActivateJobs
-	(*record.Change)(nil),       // 26: millrace.record.v1.Change
-	(*record.Member)(nil),       // 27: millrace.record.v1.Member
-	(*api.Activity)(nil),        // 28: millrace.v1.Activity
-	(*api.JobQueue)(nil),        // 29: millrace.v1.JobQueue
+	(*Gather)(nil),              // 9: millrace.wire.v1.Gather
+	(*Probe)(nil),               // 10: millrace.wire.v1.Probe
+	(*Chunk)(nil),               // 11: millrace.wire.v1.Chunk
+	(*LogStream)(nil),           // 12: millrace.wire.v1.LogStream
+	(*Entry)(nil),               // 13: millrace.wire.v1.Entry
+	(*MoveProgress)(nil),        // 14: millrace.wire.v1.MoveProgress
+	(*Comparison)(nil),          // 15: millrace.wire.v1.Comparison
+	(*Gossip)(nil),              // 16: millrace.wire.v1.Gossip
+	(*Greeting)(nil),            // 17: millrace.wire.v1.Greeting
+	(*Demand)(nil),              // 18: millrace.wire.v1.Demand
+	(*Workers)(nil),             // 19: millrace.wire.v1.Workers
+	(*Supply)(nil),              // 20: millrace.wire.v1.Supply
+	(*Report)(nil),              // 21: millrace.wire.v1.Report
+	(*Leadership)(nil),          // 22: millrace.wire.v1.Leadership
+	(*api.Response)(nil),        // 23: millrace.v1.Response
+	(*record.ControlEntry)(nil), // 24: millrace.record.v1.ControlEntry
+	(*record.Receipt)(nil),      // 25: millrace.record.v1.Receipt
+	(*api.ActivateJobs)(nil),    // 26: millrace.v1.ActivateJobs
+	(*api.Request)(nil),         // 27: millrace.v1.Request
+	(*record.Change)(nil),       // 28: millrace.record.v1.Change
+	(*record.Member)(nil),       // 29: millrace.record.v1.Member
+	(*api.Activity)(nil),        // 30: millrace.v1.Activity
+	(*api.JobQueue)(nil),        // 31: millrace.v1.JobQueue
 }
 var file_millrace_wire_v1_wire_proto_depIdxs = []int32{
 	0,  // 0: millrace.wire.v1.Call.kind:type_name -> millrace.wire.v1.Call.Kind
 	1,  // 1: millrace.wire.v1.Reply.status:type_name -> millrace.wire.v1.Reply.Status
-	22, // 2: millrace.wire.v1.Reply.response:type_name -> millrace.v1.Response
-	23, // 3: millrace.wire.v1.Reply.control_state:type_name -> millrace.record.v1.ControlEntry
-	24, // 4: millrace.wire.v1.Reply.receipt:type_name -> millrace.record.v1.Receipt
+	23, // 2: millrace.wire.v1.Reply.response:type_name -> millrace.v1.Response
+	24, // 3: millrace.wire.v1.Reply.control_state:type_name -> millrace.record.v1.ControlEntry
+	25, // 4: millrace.wire.v1.Reply.receipt:type_name -> millrace.record.v1.Receipt
 	7,  // 5: millrace.wire.v1.Reply.timing:type_name -> millrace.wire.v1.Timing
-	25, // 6: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
-	2,  // 7: millrace.wire.v1.Probe.purpose:type_name -> millrace.wire.v1.Probe.Purpose
-	12, // 8: millrace.wire.v1.LogStream.entries:type_name -> millrace.wire.v1.Entry
-	3,  // 9: millrace.wire.v1.MoveProgress.stage:type_name -> millrace.wire.v1.MoveProgress.Stage
-	26, // 10: millrace.wire.v1.Gossip.changes:type_name -> millrace.record.v1.Change
-	4,  // 11: millrace.wire.v1.Greeting.kind:type_name -> millrace.wire.v1.Greeting.Kind
-	27, // 12: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
-	15, // 13: millrace.wire.v1.Greeting.gossip:type_name -> millrace.wire.v1.Gossip
-	18, // 14: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
-	21, // 15: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
-	28, // 16: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity
-	29, // 17: millrace.wire.v1.Report.queues:type_name -> millrace.v1.JobQueue
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	26, // 6: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
+	27, // 7: millrace.wire.v1.Gather.request:type_name -> millrace.v1.Request
+	2,  // 8: millrace.wire.v1.Probe.purpose:type_name -> millrace.wire.v1.Probe.Purpose
+	13, // 9: millrace.wire.v1.LogStream.entries:type_name -> millrace.wire.v1.Entry
+	3,  // 10: millrace.wire.v1.MoveProgress.stage:type_name -> millrace.wire.v1.MoveProgress.Stage
+	28, // 11: millrace.wire.v1.Gossip.changes:type_name -> millrace.record.v1.Change
+	4,  // 12: millrace.wire.v1.Greeting.kind:type_name -> millrace.wire.v1.Greeting.Kind
+	29, // 13: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
+	16, // 14: millrace.wire.v1.Greeting.gossip:type_name -> millrace.wire.v1.Gossip
+	19, // 15: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
+	22, // 16: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
+	30, // 17: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity
+	31, // 18: millrace.wire.v1.Report.queues:type_name -> millrace.v1.JobQueue
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_millrace_wire_v1_wire_proto_init() }
@@ -2307,7 +2383,7 @@ func file_millrace_wire_v1_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_wire_v1_wire_proto_rawDesc), len(file_millrace_wire_v1_wire_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

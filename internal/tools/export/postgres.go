@@ -27,9 +27,10 @@ import (
 var schema string
 
 const (
-	// restFor is the pause before a cursor that has caught up is read again, and retryAfter the pause
-	// after a failure.
-	restFor, retryAfter = 200 * time.Millisecond, time.Second
+	// restFor is the pause before a cursor that has caught up is read again.
+	restFor = 200 * time.Millisecond
+	// The pause after a failure is retryAfter. It doubles up to longestRetry while a cursor keeps failing.
+	retryAfter, longestRetry = time.Second, 8 * time.Second
 	// A copy that freezes or is cut off loses its cursor to the others after lockFor.
 	// Reading the feed takes less.
 	lockFor, readFor = 30 * time.Second, 20 * time.Second
@@ -54,7 +55,8 @@ type Config struct {
 
 type exporter struct {
 	Config
-	pool *pgxpool.Pool
+	pool    *pgxpool.Pool
+	failing failures
 }
 
 // Postgres exports until ctx ends, or until something is wrong that waiting will not mend.
@@ -70,7 +72,7 @@ func Postgres(ctx context.Context, config Config) error {
 		return err
 	}
 	defer pool.Close()
-	e := &exporter{config, pool}
+	e := &exporter{Config: config, pool: pool}
 	if err := pgx.BeginFunc(ctx, pool, func(tx pgx.Tx) error { return e.prepare(ctx, tx) }); err != nil {
 		return fmt.Errorf("cannot prepare the database: %w", err)
 	}
@@ -101,8 +103,10 @@ func (e *exporter) prepare(ctx context.Context, tx pgx.Tx) error {
 	}
 }
 
+// addCursor puts a cursor at the head of the queue. Each new one tells of the next, so at the back they would be
+// found one for each round of all the others.
 func (e *exporter) addCursor(ctx context.Context, tx pgx.Tx, cursor string) error {
-	_, err := tx.Exec(ctx, "INSERT INTO millrace_cursors (cluster, cursor) VALUES ($1, $2)", e.Cluster, cursor)
+	_, err := tx.Exec(ctx, "INSERT INTO millrace_cursors (cluster, cursor, due_at) VALUES ($1, $2, 'epoch')", e.Cluster, cursor)
 	return err
 }
 
@@ -149,11 +153,14 @@ func (e *exporter) advanceCursor(ctx context.Context, tx pgx.Tx) error {
 	}
 	var id int64
 	var cursor string
-	const take = "SELECT id, cursor FROM millrace_cursors WHERE due_at <= now() ORDER BY due_at LIMIT 1 FOR UPDATE SKIP LOCKED"
-	if err := tx.QueryRow(ctx, take).Scan(&id, &cursor); err != nil {
+	const take = "SELECT id, cursor FROM millrace_cursors WHERE due_at <= now() AND id <> ALL($1) ORDER BY due_at LIMIT 1 FOR UPDATE SKIP LOCKED"
+	turn := e.failing.begin()
+	defer turn.end()
+	if err := tx.QueryRow(ctx, take, turn.avoided).Scan(&id, &cursor); err != nil {
 		return err
 	}
-	page, pause, err := e.read(ctx, cursor)
+	turn.took(id)
+	page, pause, err := e.read(ctx, id, cursor)
 	if err == nil && len(page.Events) > 0 {
 		err = store(ctx, tx, page.Events)
 	}
@@ -169,7 +176,7 @@ func (e *exporter) advanceCursor(ctx context.Context, tx pgx.Tx) error {
 
 // read returns an empty page for a shard that is down, so that its cursor goes to the
 // back of the queue and the other shards are exported meanwhile.
-func (e *exporter) read(ctx context.Context, cursor string) (page rest.Feed, pause time.Duration, err error) {
+func (e *exporter) read(ctx context.Context, id int64, cursor string) (page rest.Feed, pause time.Duration, err error) {
 	reading, cancel := context.WithTimeout(ctx, readFor)
 	defer cancel()
 	page, err = e.Read(reading, cursor, e.AcceptLoss)
@@ -181,10 +188,11 @@ func (e *exporter) read(ctx context.Context, cursor string) (page rest.Feed, pau
 		return page, 0, err
 	case err != nil:
 		e.Logger.Warn("cannot read the feed; trying again", "cursor", cursor, "error", err)
-		return rest.Feed{Cursor: cursor}, retryAfter, nil
+		return rest.Feed{Cursor: cursor}, e.failing.note(id), nil
 	case page.Lost:
 		e.Logger.Warn("retention has passed the export, or a shard has been set back; going on without some events", "cursor", cursor)
 	}
+	e.failing.forget(id)
 	if page.CaughtUp {
 		pause = restFor
 	}

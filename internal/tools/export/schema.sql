@@ -55,4 +55,7 @@ DO $$ BEGIN
             GROUP BY process_definition_id
         ) AS counts;
     END IF;
+    IF to_regclass('millrace_cursors_due_at') IS NULL THEN
+        CREATE INDEX millrace_cursors_due_at ON millrace_cursors (due_at);
+    END IF;
 END $$;

@@ -31,7 +31,9 @@ const (
 )
 
 // mayCopy reports whether a copy of the latest attempt would cost the request no certainty.
-func (req *Request) mayCopy() bool { return req.InDoubt || req.Kind == wire.Call_READ }
+func (req *Request) mayCopy() bool { return req.InDoubt || req.isRead() }
+
+func (req *Request) isRead() bool { return req.Kind == wire.Call_READ || req.Kind == wire.Call_GATHER }
 
 // sendCopies is step 1.
 func (r *Router) sendCopies() {

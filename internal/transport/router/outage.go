@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/schema/keys"
-	"github.com/millrace-io/millrace/internal/schema/wire"
 )
 
 // Groups that are down.
@@ -52,7 +51,7 @@ func (r *Router) Down(to Address) bool { return r.resolve(to).search.down }
 
 // endsWhenDown reports whether a parked request is given up with its group. A write that is in doubt may yet get an answer.
 func (req *Request) endsWhenDown() bool {
-	return req.Impatient && (!req.InDoubt || req.Kind == wire.Call_READ)
+	return req.Impatient && (!req.InDoubt || req.isRead())
 }
 
 // needsFreshRoute reports whether a ping must go before a request. Nobody notices the death of a node that is sent

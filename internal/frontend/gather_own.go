@@ -1,0 +1,88 @@
+package frontend
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+)
+
+// gatherOwnTimeout is a little longer than a shard takes over a read, and ends before the caller gives up.
+const gatherOwnTimeout = 1700 * time.Millisecond
+
+// An ownGathering asks this node's replicas for another node's gathering. It tries nothing twice, and looks for no
+// leader: a shard that is not led from here is left to the caller.
+type ownGathering struct {
+	reply   func(*wire.Reply)
+	merged  *api.Response
+	covered *api.Coverage
+	// page is nil for a count.
+	page   *mergedPage
+	absorb func(*api.Response, bool) *api.Coverage
+	open   int
+}
+
+// GatherOwn serves a GATHER call. It runs on the control loop.
+func (f *Frontend) GatherOwn(body []byte, reply func(*wire.Reply)) {
+	var question wire.Gather
+	if question.UnmarshalVT(body) != nil || question.Request == nil || minPositionOf(question.Request) == nil {
+		reply(&wire.Reply{Response: api.Failure(api.Code_INVALID_ARGUMENT, "unreadable query")})
+		return
+	}
+	g := newOwnGathering(&question, reply)
+	asked := wire.Marshal(question.Request)
+	for _, shard := range question.Shards {
+		f.Host.Serve(&wire.Call{Group: shard, Kind: wire.Call_READ, Body: asked}, func(answer *wire.Reply) {
+			f.Loop.Post(func() { g.take(shard, answer, question.Request.GetSearch()) })
+		})
+	}
+	f.Loop.After(gatherOwnTimeout, g.finish)
+}
+
+func newOwnGathering(question *wire.Gather, reply func(*wire.Reply)) *ownGathering {
+	g := &ownGathering{reply: reply, open: len(question.Shards)}
+	if op := proto.CloneOf(question.Request.GetSearch()); op != nil {
+		op.Limit = question.Limit
+		g.page = newMergedPage(op)
+		g.merged = found(g.page.all)
+		g.covered = g.page.all.Coverage
+		g.absorb = g.page.absorb
+		return g
+	}
+	g.covered = new(api.Coverage)
+	all := &api.Counts{Coverage: g.covered}
+	g.merged = counted(all)
+	g.absorb = addingTo(all)
+	return g
+}
+
+// take is given what the shard was asked, if that was a search.
+func (g *ownGathering) take(shard uint64, answer *wire.Reply, asked *api.Search) {
+	if g.reply == nil {
+		return
+	}
+	g.open--
+	switch response := answer.Response; {
+	case response.GetCode() == api.Code_TOO_LARGE:
+		g.merged = response
+		g.open = 0
+	case response != nil && response.Code == api.Code_OK:
+		g.covered.Position = append(g.covered.Position, g.absorb(response, fillsLimit(asked, response.GetFound())).Position...)
+	case response != nil || answer.Status == wire.Reply_OVERLOADED:
+		g.covered.MissingShards = append(g.covered.MissingShards, shard)
+	}
+	if g.open == 0 {
+		g.finish()
+	}
+}
+
+func (g *ownGathering) finish() {
+	if g.reply == nil {
+		return
+	}
+	filled := g.page != nil && (g.page.endsAtShare || fillsLimit(g.page.op, g.page.all))
+	g.reply(&wire.Reply{Response: g.merged, More: filled})
+	*g = ownGathering{} // The timer must not keep the page in memory.
+}

@@ -1,0 +1,48 @@
+# Searches, positions and the export on thousands of shards
+
+## The problem
+
+400 nodes of 16 cores have 6,400 shards. A study of `55b86ba7` at up to 1,152 found three limits, and reading the code found two more.
+
+- A node admitted 20,000 calls for gatherings at once, which is three searches at 6,400 shards. On 1,152 with a cell down,
+  58% of ten searches a second were refused.
+- Counts took a position only in the URL, and one of 6,400 shards got 431.
+- Every open console asked every shard for the same counts every 2 s.
+- Each shard was sent the whole position. That is about 70 KB to each of 6,400 shards for one search.
+- The export learns of each shard from the one before, and queued the new cursor behind all the others. Finding S shards
+  so took S²/2 reads, which is 20 million.
+
+## What was built
+
+**Merging on the leading nodes.** A search or a count goes to each preferred leader once, with the list of its shards. That
+node asks its own replicas, merges their answers, and says which shards it has covered. The caller asks the rest one by one,
+as before, so a split or a change of leader needs no new rule. The call travels as one for the node's first shard, which
+gives it the router's retries and relays.
+
+The other design was to have that node find the leaders itself. It would then wait up to 4 s for a dead shard, which is
+longer than the router waits before it sends a call again, so it was not built.
+
+A node that has not answered after 2 s is not given up, since it may only be far away. Its shards are asked as well, and
+whichever comes first counts. A node's page is cut to that node's share of the whole page, and each shard's to its own.
+
+**Each shard gets only its own part of a position.** A position that no answer gave, with entries that overlap, is still sent
+whole, and weighs accordingly.
+
+**Identical reads share a gathering,** but only one that begins after they came. Joining one under way would be cheaper, and
+could miss a write that was acknowledged meanwhile. They wait for at most 200 ms, so a dead shard does not delay them twice.
+
+**The export** puts a new cursor first. A failing cursor waits from 1 to 8 s, and only one worker at a time tries those.
+
+## Results
+
+`go test ./internal/testing/sim -run OnManyShards -v -wide-nodes 400` takes a minute and 8 GB. Times are simulated.
+
+| | 96 shards | 768 | 6,400 |
+|---|---|---|---|
+| a count at an earlier position | 3 ms | 18 ms | 18 ms |
+| its bytes on the node that was asked, for each shard | 85 | 42 | 34 |
+| searches refused, of ten a second beside a dead cell | 0 | 0 | 0 |
+| polls of 32 for 320 jobs | 14 | 13 | 13 |
+
+Lists of batch operations share gatherings too, but are not merged on the way, so a node has room for only three different
+ones at once at 6,400 shards.
