@@ -51,9 +51,9 @@ func useViewRoutes(d endpoint, definition rest.Key) {
 		answer[rest.Statistics](d, post(nil, "/v2/process-definitions/%d/statistics/element-instances", definition)).Items)
 	require.EqualValues(t, 1, read[rest.Counts](d, "/api/v1/counts").Definitions[0].Active)
 	require.Empty(t, read[rest.Timers](d, "/api/v1/timers").Hours)
-	position := object{"minPosition": read[rest.Counts](d, "/api/v1/counts").Position}
-	require.EqualValues(t, 1, answer[rest.Counts](d, post(position, "/api/v1/counts")).Definitions[0].Active)
-	require.Empty(t, answer[rest.Timers](d, post(position, "/api/v1/timers")).MissingShards)
+	earlier := object{"minPosition": read[rest.Counts](d, "/api/v1/counts").Position}
+	require.EqualValues(t, 1, answer[rest.Counts](d, post(earlier, "/api/v1/counts")).Definitions[0].Active)
+	require.Empty(t, answer[rest.Timers](d, post(earlier, "/api/v1/timers")).MissingShards)
 	require.NotEmpty(t, read[rest.Feed](d, "/api/v1/feed").Rest)
 	shard := d.cluster().Shards[0].ID
 	for _, order := range []string{"pause", "resume", "rebuild"} {

@@ -107,7 +107,8 @@ function Nodes({ cluster, sample }: { cluster: Cluster; sample?: Sample }) {
       {node.detail && <small>{node.detail}</small>}
     </>
   );
-  const shardsWhere = (holds: (shard: Shard) => boolean) => cluster.shards.filter(holds).length;
+  const led = tally(cluster.shards.map((shard) => shard.leader));
+  const held = tally(cluster.shards.flatMap((shard) => shard.replicas));
   return (
     <Card title="Nodes">
       <Table
@@ -122,7 +123,7 @@ function Nodes({ cluster, sample }: { cluster: Cluster; sample?: Sample }) {
           {
             name: "Leads",
             numeric: true,
-            cell: (node) => `${shardsWhere((s) => s.leader === node.id)} of ${shardsWhere((s) => s.replicas.includes(node.id))}`,
+            cell: (node) => `${led.get(node.id) ?? 0} of ${held.get(node.id) ?? 0}`,
           },
           rateColumn("Started /s", "started"),
           rateColumn("Completed /s", "completed"),
@@ -131,6 +132,12 @@ function Nodes({ cluster, sample }: { cluster: Cluster; sample?: Sample }) {
       />
     </Card>
   );
+}
+
+function tally<T>(values: T[]) {
+  const counts = new Map<T, number>();
+  for (const value of values) counts.set(value, (counts.get(value) ?? 0) + 1);
+  return counts;
 }
 
 const percentOfKeys = (key: string) => (100 * Number(key)) / 2 ** 63;
@@ -155,16 +162,23 @@ const Replicas = ({ of }: { of: Shard }) => (
   </span>
 );
 
+/** The page is drawn anew every few seconds, which thousands of rows would make slow. */
+const shownShards = 200;
+
+const trouble = (shard: Shard) =>
+  shard.leader === null ? Number.MAX_SAFE_INTEGER : latenessTone(shard.timerLateness) ? shard.timerLateness : 0;
+
 function Shards({ shards }: { shards: Shard[] }) {
   function lateness({ leader, timerLateness }: Shard) {
     const tone = latenessTone(timerLateness);
     if (leader === null) return <Nothing />;
     return tone ? <Pill tone={tone}>{duration(timerLateness)}</Pill> : duration(timerLateness);
   }
+  const cut = shards.length > shownShards;
   return (
-    <Card title="Shards">
+    <Card title="Shards" aside={cut && <span class="muted">{`${shownShards} of ${shards.length}, those in trouble first`}</span>}>
       <Table
-        rows={shards}
+        rows={cut ? [...shards].sort((a, b) => trouble(b) - trouble(a)).slice(0, shownShards) : shards}
         id={(shard) => shard.id}
         columns={[
           { name: "Shard", cell: (shard) => <strong>{shard.id}</strong> },
