@@ -74,17 +74,45 @@ func newConnection(ctx context.Context, fail context.CancelCauseFunc, stream io.
 
 // send reports whether the socket took the whole frame.
 func (c *connection) send(frame []byte) bool {
-	c.used.Store(true)
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	c.expectAcknowledgement(weight(frame))
-	c.joined = appendHeader(c.joined[:0], frame, c.takeAcknowledgement())
+	c.beginFrame(frame)
 	// A plain socket takes two buffers in one system call. TLS would make a packet of each.
 	if _, plain := c.out.(*net.TCPConn); !plain && len(frame) <= bufferBytes {
 		c.joined = append(c.joined, frame...)
 		return c.write(c.joined)
 	}
 	return c.write(c.joined, frame)
+}
+
+// sendNow reports whether it has taken a frame, and never waits. What the socket has no room for is written in the
+// background, ahead of anything else. It calls sent once the socket has the whole frame.
+func (c *connection) sendNow(frame []byte, sent func(frame []byte)) bool {
+	socket, plain := c.out.(*net.TCPConn)
+	if !plain || len(frame) > bufferBytes || !c.writing.TryLock() {
+		return false
+	}
+	c.beginFrame(frame)
+	written := writeWhatFits(socket, c.joined, frame)
+	if written == headerBytes+len(frame) {
+		c.writing.Unlock()
+		sent(frame)
+		return true
+	}
+	go func() {
+		defer c.writing.Unlock()
+		if c.write(c.joined[min(written, headerBytes):], frame[max(0, written-headerBytes):]) {
+			sent(frame)
+		}
+	}()
+	return true
+}
+
+// beginFrame puts a frame's header in joined.
+func (c *connection) beginFrame(frame []byte) {
+	c.used.Store(true)
+	c.expectAcknowledgement(weight(frame))
+	c.joined = appendHeader(c.joined[:0], frame, c.takeAcknowledgement())
 }
 
 func (c *connection) sendAcknowledgement() {

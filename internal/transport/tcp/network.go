@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/platform/buffers"
 	"github.com/millrace-io/millrace/internal/platform/nap"
 )
 
@@ -152,17 +153,24 @@ func (n *Network) connectionTo(address string) (best *connection) {
 	return best
 }
 
-// Send queues a frame for the node at address, and never blocks. The caller must not
+// Send sends or queues a frame for the node at address, and never blocks. The caller must not
 // use the frame afterwards, because its memory is recycled.
 func (n *Network) Send(address string, frame []byte) {
 	if len(frame) > MaxFrameBytes {
 		n.logger.Error("dropped a frame that is too large", "peer", address, "bytes", len(frame), "limit", MaxFrameBytes)
 		return
 	}
+	if p := n.peerAt(address); p != nil {
+		p.send(frame)
+	}
+}
+
+// peerAt returns nil once the network has been closed.
+func (n *Network) peerAt(address string) *peer {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.peers == nil {
-		return
+		return nil
 	}
 	p := n.peers[address]
 	if p == nil {
@@ -170,7 +178,13 @@ func (n *Network) Send(address string, frame []byte) {
 		n.peers[address] = p
 	}
 	p.used = true
-	p.queue.push(frame, time.Now())
+	return p
+}
+
+func (n *Network) onSent(frame []byte) {
+	n.framesSent.Add(1)
+	n.bytesSent.Add(uint64(len(frame)))
+	buffers.Put(frame)
 }
 
 // Stats counts what was handed to connections, and the peers now connected to.

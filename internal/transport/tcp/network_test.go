@@ -138,6 +138,32 @@ func TestFramesOfEverySizeArriveWhole(t *testing.T) {
 	}, hang, time.Millisecond)
 }
 
+// The receiver reads nothing until all have been sent, so the socket fills in the middle of one that is written at once.
+func TestFramesKeepTheirOrderWhenTheSocketFills(t *testing.T) {
+	from, to := pair(t)
+	sent := make(chan struct{})
+	r := startProxy(t, to.Address(), func(_ int64, data []byte) []byte {
+		if len(data) > 10_000 {
+			<-sent
+		}
+		return data
+	})
+	from.Send(r.address, noise(1))
+	next(t, to.inbox)
+	require.Eventually(t, func() bool { return from.peerAt(r.address).idleOn.Load() != nil }, hang, time.Millisecond)
+	var frames [][]byte
+	for i := range 300 {
+		frames = append(frames, noise(50_000+i))
+	}
+	for _, frame := range frames {
+		from.Send(r.address, bytes.Clone(frame))
+	}
+	close(sent)
+	for i, frame := range frames {
+		require.True(t, bytes.Equal(frame, next(t, to.inbox)), "frame %d", i)
+	}
+}
+
 func TestDialsFromTheListeningAddress(t *testing.T) {
 	from := listen(t, "127.0.0.7:0")
 	to := listen(t, "127.0.0.1:0")

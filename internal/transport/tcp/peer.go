@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"syscall"
 	"time"
 
-	"github.com/millrace-io/millrace/internal/platform/buffers"
 	"github.com/millrace-io/millrace/internal/platform/nap"
 )
 
@@ -27,13 +27,17 @@ type peer struct {
 	stop    context.CancelFunc
 	// used is guarded by the network's mutex.
 	used bool
-	// sentAt is when a connection last took a frame.
-	sentAt time.Time
+	// sentAt is when a connection last took a frame, as the time since started.
+	sentAt  atomic.Int64
+	started time.Time
+	// idleOn is the connection on which the goroutine is waiting for frames, if it is.
+	idleOn atomic.Pointer[connection]
 }
 
 func (n *Network) startPeer(address string) *peer {
 	ctx, stop := context.WithCancel(n.ctx)
-	p := &peer{network: n, address: address, queue: newQueue(), stop: stop}
+	p := &peer{network: n, address: address, queue: newQueue(), stop: stop, started: time.Now()}
+	p.sentAt.Store(int64(-watchFor))
 	n.goroutines.Go(func() { p.run(ctx) })
 	return p
 }
@@ -42,7 +46,7 @@ func (n *Network) startPeer(address string) *peer {
 // left the cluster costs nothing.
 func (p *peer) run(ctx context.Context) {
 	var backoff time.Duration
-	for time.Since(p.sentAt) < watchFor || p.queue.wait(ctx, nil) {
+	for time.Since(p.started)-time.Duration(p.sentAt.Load()) < watchFor || p.queue.wait(ctx, nil) {
 		worked, err := p.connectAndSend(ctx)
 		if ctx.Err() != nil {
 			return
@@ -75,13 +79,12 @@ func (p *peer) connectAndSend(ctx context.Context) (worked bool, err error) {
 			return false, err
 		}
 	}
-	for p.queue.wait(ctx, c.ctx.Done()) {
+	for p.awaitFrames(ctx, c) {
 		c = cmp.Or(n.connectionTo(p.address), c)
-		p.sentAt = time.Now()
-		if frame, ok := p.queue.pop(p.sentAt); ok && c.send(frame) {
-			n.framesSent.Add(1)
-			n.bytesSent.Add(uint64(len(frame)))
-			buffers.Put(frame)
+		now := time.Now()
+		p.sentAt.Store(int64(now.Sub(p.started)))
+		if frame, ok := p.queue.pop(now); ok && c.send(frame) {
+			n.onSent(frame)
 		}
 	}
 	worked, lostFrames := c.outcome()
@@ -89,4 +92,24 @@ func (p *peer) connectAndSend(ctx context.Context) (worked bool, err error) {
 		return true, nil
 	}
 	return worked, context.Cause(c.ctx)
+}
+
+func (p *peer) awaitFrames(ctx context.Context, c *connection) bool {
+	p.idleOn.Store(c)
+	defer p.idleOn.Store(nil)
+	return p.queue.wait(ctx, c.ctx.Done())
+}
+
+// send never blocks. If no frame is ahead of this one, it writes it at once, which saves waking the goroutine.
+func (p *peer) send(frame []byte) {
+	now := time.Now()
+	// The goroutine stops being idle before it takes a frame, so these two must be read in this order.
+	if p.queue.empty(now) {
+		c := p.idleOn.Load()
+		if c != nil && c == p.network.connectionTo(p.address) && c.sendNow(frame, p.network.onSent) {
+			p.sentAt.Store(int64(now.Sub(p.started)))
+			return
+		}
+	}
+	p.queue.push(frame, now)
 }

@@ -14,3 +14,10 @@ func ackDelayer(socket net.Conn) func() {
 	set := func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) }
 	return func() { _ = raw.Control(set) }
 }
+
+// writeWhatFits writes without waiting, and returns how many bytes the socket took. The next ordinary write finds any error.
+func writeWhatFits(socket *net.TCPConn, parts ...[]byte) (written int) {
+	raw, _ := socket.SyscallConn()
+	_ = raw.Control(func(fd uintptr) { written, _ = unix.Writev(int(fd), parts) })
+	return max(0, written)
+}
