@@ -89,6 +89,10 @@ func (c *conn) serve() {
 			return
 		}
 	}
+	// These come first, so that even a client of another protocol learns what it has reached.
+	if c.flush(link, appendGreeting(nil)) != nil {
+		return
+	}
 	go c.write(link)
 	if code, ok := errors.AsType[http2.ConnectionError](newReader(c, link).run()); ok {
 		c.dismiss(http2.ErrCode(code))

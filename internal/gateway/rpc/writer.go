@@ -39,9 +39,6 @@ type output struct {
 // write sends what the connection has for its client, until it is over.
 func (c *conn) write(link net.Conn) {
 	var answered []*call
-	if c.flush(link, appendGreeting(nil)) != nil {
-		return
-	}
 	for range c.wake {
 		c.mu.Lock()
 		answered, c.answered = c.answered, answered[:0]
