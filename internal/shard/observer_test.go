@@ -31,6 +31,8 @@ type observer struct {
 	accepted map[string]acceptance
 	// inQueue has the requests that wait for their turn, by their holds.
 	inQueue map[uint64]*api.Request
+	// queuedAt has the time at which each of those first came, by its id. The waits that it opens count from then.
+	queuedAt map[string]int64
 	// held has the holds that replies wait for, and queuedJobs what a leader would believe.
 	held                     map[holdOn]bool
 	queuedJobs, withheldJobs map[JobChange]bool
@@ -78,7 +80,7 @@ func newObserver(t testing.TB) *observer {
 		cluster: newCluster(t), judging: true, logs: map[*replica][]logged{},
 		processOf: map[uint64]string{}, journals: map[uint64][]seenEvent{}, sentAt: map[string]int{}, accepted: map[string]acceptance{},
 		held: map[holdOn]bool{}, queuedJobs: map[JobChange]bool{}, signals: map[string]*seenSignal{}, messages: map[uint64]*seenMessage{},
-		withheldJobs: map[JobChange]bool{}, inQueue: map[uint64]*api.Request{}, openWaits: map[uint64][]process.Wait{}, stays: map[consumerID][]stay{},
+		withheldJobs: map[JobChange]bool{}, inQueue: map[uint64]*api.Request{}, queuedAt: map[string]int64{}, openWaits: map[uint64][]process.Wait{}, stays: map[consumerID][]stay{},
 	}
 	o.committed = o.observe
 	return o
@@ -202,6 +204,9 @@ func (o *observer) readOn(r *replica, key uint64, earliest int64) {
 func (o *observer) answered(req *api.Request, result Result) {
 	if target, _ := req.Target(); target != 0 && result.Provisional {
 		o.inQueue[result.Hold] = req
+		if _, known := o.queuedAt[req.RequestId]; !known {
+			o.queuedAt[req.RequestId] = o.now
+		}
 	} else if first, repeat := o.accepted[req.RequestId]; repeat {
 		require.Equal(o.t, api.Code_OK, result.Code, "the repeat of %v", req)
 		require.Equal(o.t, first.key, result.Key, "the repeat of %v", req)

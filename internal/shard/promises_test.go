@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -92,12 +93,17 @@ func (o *observer) checkInstances() {
 // each, and they are served oldest first.
 func (o *observer) checkReceipts(key uint64) {
 	opened := map[string][]seenEvent{}
+	countsFrom := map[uint64]int64{}
 	tokens := map[string]int{}
 	lastMessage := map[string]uint64{}
 	catchesLeft := map[string]int{}
 	latestSent := -1
 	var latestDue int64
+	var input string
 	for _, e := range o.journals[key] {
+		if e.RequestId != "" || e.Type == "TIMER_FIRED" {
+			input = e.RequestId
+		}
 		catches := max(1, tokens[e.ElementId])
 		wait := func() seenEvent { return opened[e.ElementId][max(0, len(opened[e.ElementId])-catches)] }
 		switch {
@@ -107,6 +113,7 @@ func (o *observer) checkReceipts(key uint64) {
 			tokens[e.ElementId] = catches - 1
 		case e.Type == "MESSAGE_WAIT_OPENED" || e.Type == "SIGNAL_WAIT_OPENED":
 			opened[e.ElementId] = append(opened[e.ElementId], e)
+			countsFrom[e.Version] = cmp.Or(o.queuedAt[input], e.Time)
 		case e.Type == "MESSAGE_RECEIVED" && e.Key != 0 && e.Version > 2:
 			m := o.messages[e.Key]
 			if last := lastMessage[e.CorrelationKey]; last != 0 {
@@ -115,7 +122,7 @@ func (o *observer) checkReceipts(key uint64) {
 			lastMessage[e.CorrelationKey] = e.Key
 			// A message does not expire before it has been acknowledged.
 			expiry := o.expiryFor(consumerID{o.processOf[key], e.CorrelationKey}, m, waitOf{key, wait().Version}, e.Time)
-			require.Less(o.t, wait().Time-maxDoubt, max(expiry, m.pendingUntil), "%d took an expired message", key)
+			require.Less(o.t, countsFrom[wait().Version]-maxDoubt, max(expiry, m.pendingUntil), "%d took an expired message", key)
 		case e.Type == "TIMER_FIRED":
 			latestDue = max(latestDue, e.DueAt)
 		case e.Type == "SIGNAL_RECEIVED":

@@ -4,8 +4,14 @@
 
 **Cause.** A mailbox has one offer in flight for each process, so each instance costs a round trip of commits.
 
-**Still open.** Offers to different instances could go out together where the model cannot come back to the wait. That has not been tried.
+**Fix.** Up to 33 offers go out together, while all their messages are unacknowledged (`shard/messages/beside.go`). None of those was sent after another's acknowledgement, so any order keeps P2. The 200 messages now take 0.1 s either way.
 
-**Test.** `TestInstancesThatShareAKeyAreServedInParallel` in `internal/testing/sim/known_delays_test.go` is expected to fail.
+The first attempt did that for every wait. The guarantees allow it, but ten seeds of the storms showed loops that took their messages out of the order in which they were stored, and two showed a wait that never got the message it had passed.
+So it applies only where the model waits for the message once.
 
-**Cost.** None.
+**Still open.** Messages that were acknowledged before their waits opened go one at a time. If the first of two were not taken, the second would have passed it. So do those of a model that can wait again.
+
+**Test.** `TestInstancesThatShareAKeyAreServedInParallel` in `internal/testing/sim` fails without the fix, and `TestInstancesThatShareAKeyTakeItsBufferedMessagesInParallel` is expected to fail.
+`FuzzInstancesThatWaitOnceShareAKey` in `internal/shard` checks such offers under faults. The new timing made one storm open a wait for a result that had queued for 5 s. The storms' rule about expired messages now counts such a wait from the result's arrival, as the engine does.
+
+**Cost.** A subscription has two more bytes. If a wait closes with its offer on the way, the next instance can get a later, concurrent message instead of that one.

@@ -144,6 +144,8 @@ type Element struct {
 	NonInterrupting bool
 	// LeadsToMessage says that a wait for a message may open, without further input, after the element's wait has ended.
 	LeadsToMessage bool
+	// AwaitedOnce says that the model has an instance wait for this catch's message at most once.
+	AwaitedOnce bool
 	// EndedByTimer marks a call that a timer's path may end, by a terminate end event, a throw, a conditional
 	// event or a completion condition.
 	EndedByTimer bool

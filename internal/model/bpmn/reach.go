@@ -34,6 +34,7 @@ func markReach(p *Process) {
 	}
 	markLeadsToMessage(p, causes)
 	markEndedByTimer(p, effects)
+	markAwaitedOnce(p)
 }
 
 func markLeadsToMessage(p *Process, causes map[moment][]moment) {
@@ -133,4 +134,37 @@ func (e *Element) handlings(leads func(cause, effect moment)) {
 	for _, handler := range e.Handlers {
 		leads(hearing(e), ending(handler))
 	}
+}
+
+// markAwaitedOnce marks the catches that are the only ones of their message's name, and that nothing in the model repeats.
+// It takes paths that merge for alternatives.
+func markAwaitedOnce(p *Process) {
+	catches := map[string]int{}
+	all := 0
+	for _, catch := range p.messageCatches() {
+		catches[catch.Trigger.Name.Static]++
+		all++
+	}
+	known := map[*Element]bool{p.Elements[0]: true}
+	for host, catch := range p.messageCatches() {
+		isAlone := all == 1 || catches[""] == 0 && catches[catch.Trigger.Name.Static] == 1
+		catch.AwaitedOnce = isAlone && !catch.NonInterrupting && host.isEnteredOnce(known)
+	}
+}
+
+func (e *Element) isEnteredOnce(known map[*Element]bool) bool {
+	if once, found := known[e]; found {
+		return once
+	}
+	known[e] = false // So it is if the search comes back to it.
+	switch {
+	case e.NonInterrupting || e.Scope.Loop != nil || e.Scope.AdHoc != nil:
+	case e.AttachedTo != nil:
+		known[e] = e.AttachedTo.isEnteredOnce(known)
+	case e == e.Scope.Start || len(e.Incoming) == 0 && e.Scope.Scope == nil && e.Kind == StartEvent:
+		known[e] = e.Scope.isEnteredOnce(known)
+	default:
+		known[e] = len(e.Incoming) > 0 && !slices.ContainsFunc(e.Incoming, func(f *Flow) bool { return !f.Source.isEnteredOnce(known) })
+	}
+	return known[e]
 }

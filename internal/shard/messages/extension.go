@@ -46,7 +46,8 @@ func (mb *Mailboxes) noteDeparture(b *mailbox, consumer *record.Consumer, update
 	if update.LeftAt == 0 {
 		return
 	}
-	lineIsEmpty := consumer.Cursor == b.Last || answersOffer && update.Took != 0 && update.TookThrough == b.Last
+	tookLast := answersOffer && update.Took != 0 && update.TookThrough == b.Last
+	lineIsEmpty := consumer.Cursor == b.Last || tookLast && consumer.OfferedTo == nil && !consumer.LeftBehind
 	if lineIsEmpty && consumer.SkippedThrough == 0 {
 		dropStays(consumer)
 		return

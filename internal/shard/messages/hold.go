@@ -61,10 +61,11 @@ func isHeld(consumer *record.Consumer, position uint64) bool {
 
 // hasTaken reports whether the receipt of a consumer's offer says that the message at a position was taken.
 func hasTaken(consumer *record.Consumer, position uint64, confirmations []*record.Confirmation) bool {
-	return consumer.OfferedTo != nil && slices.ContainsFunc(confirmations, func(c *record.Confirmation) bool {
-		offer := record.Offer{Subscription: consumer.OfferedTo, Message: consumer.OfferedMessage}
-		return c.Receipt.GetTookThrough() >= position &&
-			bytes.Equal(c.OutboxKey, outbox.Key(&record.Envelope{Slot: keys.Slot(consumer.OfferedTo.Instance), Offer: &offer}))
+	return slices.ContainsFunc(confirmations, func(c *record.Confirmation) bool {
+		return c.Receipt.GetTookThrough() >= position && hasOffer(consumer, func(o *record.OpenOffer) bool {
+			offer := record.Offer{Subscription: o.To, Message: o.Message}
+			return o.Position <= position && bytes.Equal(c.OutboxKey, outbox.Key(&record.Envelope{Slot: keys.Slot(o.To.Instance), Offer: &offer}))
+		})
 	})
 }
 
@@ -173,7 +174,9 @@ func (mb *Mailboxes) expiryIfSkipped(b *mailbox, msg *record.Message) (expiry in
 func (mb *Mailboxes) IsOnOffer(key uint64) bool {
 	msg := mb.Message(key)
 	return msg != nil && slices.ContainsFunc(mb.loadFor(key, msg).Consumers, func(consumer *record.Consumer) bool {
-		return consumer.OfferedTo != nil && consumer.OfferedPosition <= msg.Position && msg.Position <= consumer.OfferedThrough
+		return hasOffer(consumer, func(o *record.OpenOffer) bool {
+			return o.Position <= msg.Position && msg.Position <= max(o.Position, consumer.OfferedThrough)
+		})
 	})
 }
 

@@ -43,9 +43,8 @@ import (
 //  5. A consumer with nothing to offer lets a message start an instance, if the process has a start
 //     event for it and the instance that it last started has ended.
 //
-// A consumer has one offer in flight at a time. With more, a message whose subscription had closed
-// could go on to an instance that has already taken a later one. One offer can carry many messages
-// instead. extension.go keeps the messages alive that are in line for an instance which comes back.
+// A consumer has one offer in flight at a time, apart from those of beside.go. One offer can carry many
+// messages instead. extension.go keeps the messages alive that are in line for an instance which comes back.
 type Mailboxes struct {
 	*state.State
 	Models      *instances.Models
@@ -414,11 +413,7 @@ func onOwnClock(update *record.SubscriptionUpdate, offset int64) *record.Subscri
 
 // applyUpdate changes a consumer's offer, stays and queue. The consumer must be advanced afterwards.
 func (mb *Mailboxes) applyUpdate(b *mailbox, consumer *record.Consumer, update *record.SubscriptionUpdate) {
-	answersOffer := SameWait(consumer.OfferedTo, update.Subscription) &&
-		(update.Closed || update.Took == consumer.OfferedMessage || update.DeclinedBefore > consumer.OfferSerial)
-	if answersOffer {
-		mb.endOffer(b, consumer, update)
-	}
+	answersOffer := mb.endAnsweredOffer(b, consumer, update)
 	mb.noteDeparture(b, consumer, update, answersOffer)
 	mb.placeSubscription(b, consumer, update)
 	switch {
@@ -453,25 +448,20 @@ func (mb *Mailboxes) placeSubscription(b *mailbox, consumer *record.Consumer, up
 	}
 }
 
-// endOffer records which messages of the consumer's offer were taken, if any.
-func (mb *Mailboxes) endOffer(b *mailbox, consumer *record.Consumer, answer *record.SubscriptionUpdate) {
-	if answer.Took == consumer.OfferedMessage {
-		mb.markTaken(consumer, consumer.OfferedPosition, consumer.OfferedMessage, answer.Subscription.Instance)
+// endOffer records which messages of an offer were taken, if any.
+func (mb *Mailboxes) endOffer(b *mailbox, consumer *record.Consumer, o *record.OpenOffer, answer *record.SubscriptionUpdate) {
+	if answer.Took == o.Message {
+		mb.markTaken(consumer, o.Position, o.Message, answer.Subscription.Instance)
 		for _, key := range answer.TookFollowing {
 			mb.recordDelivery(consumer, key, answer.Subscription.Instance)
 		}
 		mb.Effects.Released = append(mb.Effects.Released, answer.TookFollowing...)
 		consumer.LastFollowing = uint32(len(answer.TookFollowing))
 		mb.noteTaken(b, consumer, answer.Subscription.Instance, answer.TookThrough)
+	} else if consumer.BesideThrough != 0 {
+		consumer.LeftBehind = true
 	}
-	mb.Effects.Released = append(mb.Effects.Released, consumer.OfferedMessage)
-	consumer.OfferedTo = nil
-	consumer.OfferedMessage = 0
-	consumer.OfferedPosition = 0
-	consumer.OfferedThrough = 0
-	consumer.OfferSerial = 0
-	consumer.OfferedAfterLoss = 0
-	consumer.OfferAwaited = false
+	mb.Effects.Released = append(mb.Effects.Released, o.Message)
 }
 
 // advance offers the consumer's next message to its first subscription that may take it. If there is nothing to offer,
@@ -485,12 +475,15 @@ func (mb *Mailboxes) advance(b *mailbox, consumer *record.Consumer) {
 	}
 	if consumer.OfferedTo != nil {
 		mb.offerAgainAfterLoss(b, consumer)
+		mb.offerBeside(b, consumer)
 		return
 	}
 	consumer.Searching = false
+	consumer.LeftBehind = false
 	if consumer.First != nil {
 		if m := mb.nextMatch(b, consumer); m.buffered != nil {
 			mb.offer(b, consumer, m)
+			mb.offerBeside(b, consumer)
 			return
 		}
 	}

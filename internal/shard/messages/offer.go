@@ -35,33 +35,43 @@ const (
 func (mb *Mailboxes) offer(b *mailbox, consumer *record.Consumer, next match) {
 	t := next.subscription
 	buffered := next.buffered
-	msg := next.message
 	if consumer.OfferedTo != nil {
 		panic(fmt.Sprintf("shard: message %d is offered to %q while message %d still is", buffered.Message, consumer.ProcessId, consumer.OfferedMessage))
 	}
 	consumer.OfferedTo = t
 	consumer.OfferedMessage = buffered.Message
 	consumer.OfferedPosition = buffered.Position
+	consumer.OfferedThrough = buffered.Position
 	consumer.OfferSerial = mb.NextSerial()
 	consumer.OfferedAfterLoss = mb.LatestLoss()
-	o := &record.Offer{
-		Name: b.name, CorrelationKey: b.correlationKey, ProcessId: consumer.ProcessId, Subscription: t,
-		Message: buffered.Message, MessageId: msg.MessageId, Position: buffered.Position, StoredAt: storedAt(buffered),
-		Serial: consumer.OfferSerial, HeldFrom: consumer.HeldFrom, NothingOwed: !mayOweAcknowledged(consumer), AfterLoss: mb.LatestLoss(),
-	}
-	m := &record.Envelope{Slot: keys.Slot(t.Instance), Variables: msg.Variables, Offer: o}
-	if t.Returns || t.StaysOpen {
+	m := mb.offerEnvelope(b, consumer, next, consumer.OfferSerial)
+	if (t.Returns || t.StaysOpen) && !t.Once {
 		mb.addFollowing(b, consumer, m)
 	}
+	if following := m.Offer.Following; len(following) > 0 {
+		consumer.OfferedThrough = following[len(following)-1].Position
+	}
+	mb.sendOffer(consumer, m)
+}
+
+func (mb *Mailboxes) offerEnvelope(b *mailbox, consumer *record.Consumer, next match, serial uint64) *record.Envelope {
+	return &record.Envelope{Slot: keys.Slot(next.subscription.Instance), Variables: next.message.Variables, Offer: &record.Offer{
+		Name: b.name, CorrelationKey: b.correlationKey, ProcessId: consumer.ProcessId, Subscription: next.subscription,
+		Message: next.buffered.Message, MessageId: next.message.MessageId, Position: next.buffered.Position, StoredAt: storedAt(next.buffered),
+		Serial: serial, HeldFrom: consumer.HeldFrom, NothingOwed: !mayOweAcknowledged(consumer), AfterLoss: mb.LatestLoss(),
+	}}
+}
+
+// sendOffer makes an offer a part of the holds of its unacknowledged messages.
+func (mb *Mailboxes) sendOffer(consumer *record.Consumer, m *record.Envelope) {
 	var publications state.Cause
 	include := func(message, position uint64) {
-		consumer.OfferedThrough = position
 		if isHeld(consumer, position) {
 			publications.Holds = append(publications.Holds, message)
 		}
 	}
-	include(o.Message, o.Position)
-	for _, next := range o.Following {
+	include(m.Offer.Message, m.Offer.Position)
+	for _, next := range m.Offer.Following {
 		include(next.Message, next.Position)
 	}
 	if mb.LatestLoss() != 0 {

@@ -39,5 +39,26 @@ func TestInstancesThatShareAKeyAreServedInParallel(t *testing.T) {
 		apart = w.timeToPay(own)
 		together = w.timeToPay(shared)
 	})
+	require.LessOrEqual(t, together, 3*apart)
+}
+
+func TestInstancesThatShareAKeyTakeItsBufferedMessagesInParallel(t *testing.T) {
+	t.Parallel()
+	var apart, together time.Duration
+	runScript(t, reliablePlan(1, 3), func(w *world) {
+		w.deploy(sketched("payee", "wait: receiveTask; message paid =box\nstart -> wait"))
+		timeToCollect := func(box func() string) time.Duration {
+			boxes := make([]string, 200)
+			for n := range boxes {
+				boxes[n] = box()
+			}
+			all(w, boxes, func(box string) { w.command(publication("paid", box, time.Hour)) })
+			began := w.now
+			all(w, boxes, func(box string) { w.startWith("payee", fmt.Sprintf(`{"box":%q}`, box)) })
+			return w.now - began
+		}
+		apart = timeToCollect(func() string { return w.fresh("box") })
+		together = timeToCollect(func() string { return "vessel" })
+	})
 	knownissue.Expect(t, "shared-key-serial", func(t testing.TB) { require.LessOrEqual(t, together, 3*apart) })
 }
