@@ -275,13 +275,17 @@ func (e *Engine) Joined() bool { return e.member.Load() }
 // Receive takes a frame from the network. It is safe on any goroutine, and calls
 // done once the frame has been handled. No part of the frame is used after that.
 func (e *Engine) Receive(frame []byte, done func()) {
+	var decoded mesh.Decoded
+	if e.member.Load() {
+		decoded = e.mesh.Decode(frame)
+	}
 	e.loop.Post(func() {
 		if len(frame) > 0 && frame[0] == catalog.GreetingFrame {
 			e.receiveGreeting(frame)
 		} else if len(frame) > 0 && frame[0] == upgrade.Frame {
 			e.receiveUpgradeReport(frame)
 		} else if e.mesh != nil {
-			e.mesh.Receive(frame)
+			e.mesh.Receive(frame, decoded)
 			if len(e.catalog.Map().Members) == 1 {
 				e.bootstrap.Overhear()
 			}

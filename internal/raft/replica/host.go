@@ -156,7 +156,7 @@ func NewHost(config Config) (*Host, error) {
 	h.logWasReplaced = h.Log.RolledBack() || h.Log.Damaged()
 	h.recordDoubts()
 	h.Mesh.HandleGone(h.onGone)
-	h.Mesh.HandleBytes(mesh.Raft, h.receiveRaft)
+	h.Mesh.HandleDecoded(mesh.Raft, decodeRaft, h.receiveRaft)
 	h.Mesh.HandleBytes(mesh.WriteSet, h.receiveWriteSet)
 	h.Mesh.HandleBytes(mesh.ReadAhead, h.receiveReadAhead)
 	mesh.Handle(h.Mesh, mesh.Probe, func(from uint64, p *wire.Probe) {

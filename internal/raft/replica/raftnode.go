@@ -288,37 +288,54 @@ func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
 	})
 }
 
-func (h *Host) receiveRaft(from uint64, whole []byte) {
-	payload := whole
-	var id, committed, replicated, common, incarnation, syncMillis, delayMicros, work, pace uint64
-	for _, field := range [...]*uint64{&id, &committed, &replicated, &common, &incarnation, &syncMillis, &delayMicros, &work, &pace} {
+// A raftArrival is a Raft message with what its sender says beside it.
+type raftArrival struct {
+	group, committed, replicated, common, incarnation, syncMillis, delayMicros, work, pace uint64
+
+	traits  traits
+	message raftpb.Message
+}
+
+// decodeRaft returns a *raftArrival, or nil. It is safe on any goroutine.
+func decodeRaft(payload []byte) any {
+	in := new(raftArrival)
+	for _, field := range [...]*uint64{&in.group, &in.committed, &in.replicated, &in.common, &in.incarnation, &in.syncMillis, &in.delayMicros, &in.work, &in.pace} {
 		value, n := binary.Uvarint(payload)
 		if n <= 0 || n == len(payload) {
-			return
+			return nil
 		}
 		*field = value
 		payload = payload[n:]
 	}
-	r := h.sharedWith(from, id)
-	if r == nil || !r.admitsIncarnation(from, recovery.Incarnation(incarnation)) {
+	in.traits = traits(payload[0])
+	if proto.Unmarshal(payload[1:], &in.message) != nil {
+		return nil
+	}
+	return in
+}
+
+func (h *Host) receiveRaft(from uint64, whole []byte, decoded any) {
+	in := decoded.(*raftArrival)
+	r := h.sharedWith(from, in.group)
+	if r == nil || !r.admitsIncarnation(from, recovery.Incarnation(in.incarnation)) {
 		return
 	}
-	msg := new(raftpb.Message)
-	if r.bufferRaftMessage(from, whole) || r.node == nil || proto.Unmarshal(payload[1:], msg) != nil || msg.GetFrom() != from {
+	msg := &in.message
+	if r.bufferRaftMessage(from, whole) || r.node == nil || msg.GetFrom() != from {
 		return
 	}
 	rn := r.node
 	// The term of a pre-vote has not begun, and that of a fenced replica may be one that this group never has.
 	if kind := msg.GetType(); kind != raftpb.MsgPreVote && kind != raftpb.MsgPreVoteResp && !r.recovery.Fences(from) {
-		rn.hearOfCommit(msg.GetTerm(), committed)
+		rn.hearOfCommit(msg.GetTerm(), in.committed)
 	}
 	rn.peerConditions[from] = leadership.Condition{
-		Sync: time.Duration(syncMillis) * time.Millisecond, Delay: time.Duration(delayMicros) * time.Microsecond, Work: work, Pace: time.Duration(pace),
+		Sync: time.Duration(in.syncMillis) * time.Millisecond, Delay: time.Duration(in.delayMicros) * time.Microsecond, Work: in.work, Pace: time.Duration(in.pace),
 	}
 	if from == rn.leader && msg.GetType() == raftpb.MsgHeartbeat {
-		rn.replica.replicated = replicated
+		rn.replica.replicated = in.replicated
 	}
-	if rn.admitsCommon(msg, common) && rn.admitRaft(msg, traits(payload[0])) {
+	if rn.admitsCommon(msg, in.common) && rn.admitRaft(msg, in.traits) {
 		rn.campaigning = msg.GetType() == raftpb.MsgTimeoutNow
 		rn.step(msg)
 		rn.campaigning = false

@@ -95,7 +95,9 @@ func (r *Replica) bufferRaftMessage(from uint64, payload []byte) bool {
 
 func (r *Replica) replayBuffered() {
 	for _, m := range r.birth.TakeBuffered() {
-		r.host.receiveRaft(m.From, m.Payload)
+		if decoded := decodeRaft(m.Payload); decoded != nil {
+			r.host.receiveRaft(m.From, m.Payload, decoded)
+		}
 	}
 }
 

@@ -63,7 +63,7 @@ func TestAFrameThatWasHeldUpDoesNotSetTheClockBack(t *testing.T) {
 	late := r.nodes[2].sent[len(r.nodes[2].sent)-1]
 	r.boot(2)
 	r.chat(time.Second)
-	r.nodes[1].Receive(late)
+	r.nodes[1].Receive(late, Decoded{})
 	requireTrue(t, r)
 }
 

@@ -11,9 +11,9 @@ package mesh
 
 import (
 	"encoding/binary"
-	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/platform/buffers"
@@ -66,8 +66,10 @@ type Config struct {
 // A Mesh is one node's end of the mesh. It must be used only on Config.Loop.
 type Mesh struct {
 	Config
-	handlers [kinds]func(from uint64, payload []byte)
-	peers    map[uint64]*peer
+	handlers [kinds]handler
+	// decodedBytes is what Decode has made and Receive has not yet taken.
+	decodedBytes atomic.Int64
+	peers        map[uint64]*peer
 	// gone is told of each node that has refused a connection.
 	gone func(node uint64)
 	// active has the peers with which there is something to do, or lately was.
@@ -108,27 +110,6 @@ type Message interface {
 	SizeVT() int
 	MarshalToSizedBufferVT([]byte) (int, error)
 	UnmarshalVT([]byte) error
-}
-
-// HandleBytes sets the handler for a kind of message. It must copy whatever it keeps of the payload.
-func (m *Mesh) HandleBytes(kind Kind, handle func(from uint64, payload []byte)) {
-	if kind == ping || kind == relayed || kind >= kinds {
-		panic(fmt.Sprintf("mesh: kind %d is the mesh's own or unknown, and cannot have a handler", kind))
-	}
-	m.handlers[kind] = handle
-}
-
-// Handle sets the handler for a kind whose messages are of type T. A message that cannot be decoded
-// is dropped.
-func Handle[T any, P interface {
-	*T
-	Message
-}](m *Mesh, kind Kind, handle func(from uint64, msg P)) {
-	m.HandleBytes(kind, func(from uint64, payload []byte) {
-		if msg := P(new(T)); msg.UnmarshalVT(payload) == nil {
-			handle(from, msg)
-		}
-	})
 }
 
 // Send queues a message for another node.
@@ -235,8 +216,9 @@ func (m *Mesh) finishFrame(frame []byte, p *peer, now time.Duration) []byte {
 	return frame
 }
 
-// Receive hands the messages of a frame to their handlers.
-func (m *Mesh) Receive(frame []byte) {
+// Receive hands the messages of a frame to their handlers. decoded is what Decode made of it, or zero.
+func (m *Mesh) Receive(frame []byte, decoded Decoded) {
+	m.decodedBytes.Add(-decoded.bytes)
 	if len(frame) > 0 && frame[0] != Version {
 		m.warn("refusing a node whose frames this build cannot read; run the same release or the next on both", "its version", frame[0], "ours", Version)
 	}
@@ -249,11 +231,11 @@ func (m *Mesh) Receive(frame []byte) {
 		return
 	}
 	m.HearOfBackup(first.backup)
-	m.receiveFrame(rest, &first)
+	m.receiveFrame(rest, &first, decoded.messages)
 }
 
 // receiveFrame takes a frame from its header on. The preamble is nil if it was relayed.
-func (m *Mesh) receiveFrame(frame []byte, first *preamble) {
+func (m *Mesh) receiveFrame(frame []byte, first *preamble, decoded []any) {
 	h, rest, ok := parseHeader(frame)
 	if !ok {
 		return
@@ -280,10 +262,15 @@ func (m *Mesh) receiveFrame(frame []byte, first *preamble) {
 		}
 		rest = next
 		p.owedEcho = true
+		var msg any
+		if len(decoded) > 0 {
+			msg = decoded[0]
+			decoded = decoded[1:]
+		}
 		if kind == relayed && first != nil {
 			m.receiveRelayed(payload)
-		} else if kind < kinds && m.handlers[kind] != nil {
-			m.handlers[kind](h.from, payload)
+		} else if kind < kinds {
+			m.handlers[kind].deliver(h.from, payload, msg)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -125,11 +126,11 @@ func TestForeignFramesLeaveNoTrace(t *testing.T) {
 		"half a header":    sound[:len(sound)/2],
 	} {
 		n := newRig(0).nodes[1]
-		n.Receive(frame)
+		n.Receive(frame, n.Decode(frame))
 		require.Empty(t, n.got, name)
 		require.Empty(t, n.peers, name)
-		n.Receive(sound[:len(sound)-1])
-		n.Receive(sound)
+		n.Receive(sound[:len(sound)-1], Decoded{})
+		n.Receive(sound, Decoded{})
 		require.Equal(t, []string{"hello"}, n.got, name)
 	}
 }
@@ -150,8 +151,8 @@ func FuzzFrames(f *testing.F) {
 				n.say(uint64(to), Batched, "")
 			}
 		})
-		n.Receive(first)
-		n.Receive(second)
+		n.Receive(first, Decoded{})
+		n.Receive(second, Decoded{})
 		r.chat(time.Second)
 		n.Time(everyone)
 		require.LessOrEqual(t, len(n.peers), len(everyone))
@@ -174,7 +175,7 @@ func TestFramesOfAnEarlierRunAreDropped(t *testing.T) {
 	r.chat(time.Second)
 	a := r.nodes[1]
 	a.got = nil
-	a.Receive(late)
+	a.Receive(late, Decoded{})
 	r.nodes[2].say(1, Immediate, "from after")
 	r.Advance(time.Millisecond)
 	require.Equal(t, []string{"from after"}, a.got)
@@ -217,4 +218,44 @@ func TestTheDelayGrowsWhateverKeepsAnswersAway(t *testing.T) {
 		require.InDelta(t, 850*time.Millisecond, r.nodes[1].Delay(2), float64(2*tick), name)
 		require.Less(t, r.nodes[1].Delay(3), tick, name)
 	}
+}
+
+func TestMessagesArriveInOrderWhereverTheyAreDecoded(t *testing.T) {
+	const frames, each = 40, 500
+	r := newRig(0)
+	sender := r.nodes[2]
+	sender.mute = true
+	var got, want []string
+	decodings := 0
+	n := r.nodes[1]
+	n.HandleDecoded(Call, func(payload []byte) any {
+		decodings++
+		if len(payload) == 0 {
+			return nil
+		}
+		return string(payload)
+	}, func(_ uint64, _ []byte, msg any) { got = append(got, msg.(string)) })
+	for range frames {
+		for i := range each {
+			text := strconv.Itoa(len(want))
+			want = append(want, text)
+			sender.SendBytes(1, Call, Batched, func(frame []byte) []byte { return append(frame, text...) })
+			if i%100 == 0 {
+				sender.say(1, Batched, "undecoded")
+				sender.SendBytes(1, Call, Batched, func(frame []byte) []byte { return frame })
+			}
+		}
+		sender.sendFrame(sender.peers[1])
+	}
+	var decoded []Decoded
+	for _, frame := range sender.sent {
+		decoded = append(decoded, n.Decode(frame))
+	}
+	require.InEpsilon(t, maxDecodedBytes/decodedOverhead, decodings, 0.05, "the loop is left with what exceeds the bound")
+	for i, frame := range sender.sent {
+		n.Receive(frame, decoded[i])
+	}
+	require.Equal(t, want, got)
+	require.Len(t, n.got, frames*each/100)
+	require.Zero(t, n.decodedBytes.Load())
 }

@@ -142,7 +142,7 @@ func (m *Mesh) receiveRelayed(payload []byte) {
 		return
 	}
 	if len(way) == 0 {
-		m.receiveFrame(in.rest, nil)
+		m.receiveFrame(in.rest, nil, nil)
 		return
 	}
 	if len(way) > 1 && m.stateOf(way[0]) >= late {

@@ -101,7 +101,7 @@ func (n *node) Send(address string, frame []byte) {
 	n.sent = append(n.sent, frame)
 	n.wroteTo[uint64(id)] = true
 	if !n.mute && !n.nodes[id].deaf && n.cutFrom != uint64(id) {
-		n.After(n.delay+n.slowness+n.nodes[id].slowness, func() { n.nodes[id].Receive(frame) })
+		n.After(n.delay+n.slowness+n.nodes[id].slowness, func() { n.nodes[id].Receive(frame, n.nodes[id].Decode(frame)) })
 	}
 }
 
