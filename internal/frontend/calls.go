@@ -3,6 +3,7 @@ package frontend
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -63,11 +64,38 @@ type call struct {
 	// queue is set from a refusal until the next attempt is answered, and refusal is the reason that was given.
 	queue   *retryQueue
 	refusal string
+	// listed says that a queue or a timer may still refer to the call after its answer.
+	listed bool
+	// These are its methods, which would otherwise be allocated for each use.
+	onAttempt func()
+	onReply   func(*wire.Reply)
+}
+
+// spareCalls has calls that nothing refers to.
+var spareCalls sync.Pool
+
+func newCall(done func(*api.Response)) *call {
+	c, _ := spareCalls.Get().(*call)
+	if c == nil {
+		c = new(call)
+		c.onAttempt = c.attempt
+		c.onReply = c.replied
+	}
+	c.done = done
+	return c
+}
+
+// recycle follows a reply of DONE, after which the router has let go of the call.
+func (c *call) recycle() {
+	if !c.listed {
+		*c = call{onAttempt: c.onAttempt, onReply: c.onReply}
+		spareCalls.Put(c)
+	}
 }
 
 // send makes a call, and passes its answer to done.
 func (r *caller) send(to router.Address, kind wire.Call_Kind, body []byte, deadline time.Duration, done func(*api.Response)) {
-	r.begin(&call{done: done}, to, kind, body, deadline)
+	r.begin(newCall(done), to, kind, body, deadline)
 }
 
 // sendForReceipt is send for a command that may be answered with a receipt.
@@ -83,7 +111,7 @@ func (r *caller) sendEnvelope(slot uint32, kind wire.Call_Kind, body []byte, don
 }
 
 func callForReceipt(done func(*api.Response, *record.Receipt)) *call {
-	c := new(call)
+	c := newCall(nil)
 	c.done = func(response *api.Response) { done(response, c.receipt) }
 	return c
 }
@@ -91,13 +119,13 @@ func callForReceipt(done func(*api.Response, *record.Receipt)) *call {
 func (r *caller) begin(c *call, to router.Address, kind wire.Call_Kind, body []byte, deadline time.Duration) {
 	c.caller = r
 	c.weight = weigh(len(body))
-	c.Request = router.Request{To: to, Kind: kind, Body: body, Deadline: deadline, Impatient: !c.isEnvelope, Done: c.replied}
+	c.Request = router.Request{To: to, Kind: kind, Body: body, Deadline: deadline, Impatient: !c.isEnvelope, Done: c.onReply}
 	c.HearsNotYet = c.Impatient && c.isWrite()
 	if load := c.counter().Add(c.weight); load > maxLoad || kind == wire.Call_READ && load > maxReadLoad || kind == wire.Call_START && load > maxLoadForStarts {
 		c.finish(tooManyRequests(c.isWrite()))
 		return
 	}
-	r.Loop.Post(c.attempt)
+	r.Loop.Post(c.onAttempt)
 }
 
 // weigh returns a request's share of the load: one unit, and one more for each KiB.
@@ -172,6 +200,9 @@ func (c *call) replied(reply *wire.Reply) {
 		response = RefuseForNow(c.Kind != wire.Call_READ, api.Code_UNAVAILABLE, "%s has no leader that this node can reach", c.groupName())
 	}
 	c.finishUnlessInDoubt(response)
+	if reply != nil && reply.Status == wire.Reply_DONE {
+		c.recycle()
+	}
 }
 
 // isInTheWay reports whether a write has waited long, and the node needs its room.
@@ -202,6 +233,7 @@ func (c *call) queueForRetry(refusal string) {
 	}
 	c.queue = r.retrying[id]
 	c.refusal = refusal
+	c.listed = true
 	c.queue.add(c)
 }
 
@@ -227,6 +259,7 @@ type installation struct{ shard, definition uint64 }
 // that need it, and then tries those again.
 func (r *caller) install(c *call, definition uint64) {
 	id := installation{c.Group(), definition}
+	c.listed = true
 	_, underWay := r.installing[id]
 	r.installing[id] = append(r.installing[id], c)
 	// The installation may outlast c, if it waits for the disk or began with a call whose deadline is later.

@@ -228,7 +228,7 @@ func (f *Frontend) readFeed(req *api.Request, deadline time.Duration, done func(
 func (f *Frontend) write(req *api.Request, fresh bool, deadline time.Duration, done func(*api.Response)) {
 	m := f.Catalog.Map()
 	kind := wire.Call_WRITE
-	cmd := &record.Command{Request: &api.Request{RequestId: req.RequestId, Op: req.Op}, Fingerprint: fingerprint(req), Actor: req.Actor}
+	cmd := commandOf(req)
 	switch op := req.Op.(type) {
 	case *api.Request_Deploy:
 		f.deploy(cmd, op.Deploy, deadline, done)
@@ -303,6 +303,16 @@ func (f *Frontend) write(req *api.Request, fresh bool, deadline time.Duration, d
 		}
 	}
 	f.calls.send(router.Slot(cmd.Slot), kind, wire.Marshal(cmd), deadline, done)
+}
+
+// commandOf wraps what is logged of a request, in one allocation.
+func commandOf(req *api.Request) *record.Command {
+	both := &struct {
+		command record.Command
+		request api.Request
+	}{record.Command{Fingerprint: fingerprint(req), Actor: req.Actor}, api.Request{RequestId: req.RequestId, Op: req.Op}}
+	both.command.Request = &both.request
+	return &both.command
 }
 
 // shed returns the refusal of a start that its shard would most likely refuse, or else nil.

@@ -68,11 +68,15 @@ type measured struct {
 	backend api.Backend
 }
 
+// loadedAt lets a time be taken with one reading of the clock, where time.Now makes two.
+var loadedAt = time.Now()
+
 func (m *measured) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
 	operation := req.Operation()
-	began := time.Now()
+	seconds := m.seconds[operation]
+	began := time.Since(loadedAt)
 	m.backend.Submit(ctx, req, func(response *api.Response) {
-		m.seconds[operation].Observe(time.Since(began).Seconds())
+		seconds.Observe((time.Since(loadedAt) - began).Seconds())
 		if response.Code != api.Code_OK {
 			m.failures.WithLabelValues(operation, response.Code.String()).Inc()
 			m.surveyed.Note(response.Code)

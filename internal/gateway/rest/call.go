@@ -58,10 +58,18 @@ func (c *call) path(name string) uint64 { return c.number(name, c.r.PathValue(na
 
 // query returns zero for a parameter that is absent or empty.
 func (c *call) query(name string) uint64 {
-	if text := c.r.URL.Query().Get(name); text != "" {
+	if text := c.parameter(name); text != "" {
 		return c.number(name, text)
 	}
 	return 0
+}
+
+// parameter needs no map for a query that is just that parameter.
+func (c *call) parameter(name string) string {
+	if first, text, _ := strings.Cut(c.r.URL.RawQuery, "="); first == name && !strings.ContainsAny(text, "&;%+") {
+		return text
+	}
+	return c.r.URL.Query().Get(name)
 }
 
 // numbers returns a parameter that is a list with commas.

@@ -121,7 +121,9 @@ func send(w http.ResponseWriter, status int, contentType string, document any) {
 
 func write(w http.ResponseWriter, status int, contentType string, body []byte) {
 	w.Header().Set("Content-Type", contentType)
-	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	if len(body) > usualReplyBytes { // The server adds it to a short one.
+		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	}
 	w.WriteHeader(status)
 	_, _ = w.Write(body) // A client that has gone cannot be told so.
 }

@@ -36,7 +36,9 @@ func (k *Key) UnmarshalJSON(data []byte) error {
 type millis int64
 
 func (m *millis) UnmarshalJSON(data []byte) error {
-	if json.Unmarshal(bytes.Trim(data, `"`), (*int64)(m)) != nil {
+	if n, err := strconv.ParseInt(string(data), 10, 64); err == nil {
+		*m = millis(n)
+	} else if json.Unmarshal(bytes.Trim(data, `"`), (*int64)(m)) != nil {
 		return notA[millis]()
 	}
 	return nil
@@ -46,7 +48,11 @@ func (m *millis) UnmarshalJSON(data []byte) error {
 type Time string
 
 func timeOf(unixMilli int64) Time {
-	return Time(time.UnixMilli(unixMilli).UTC().Format("2006-01-02T15:04:05.000Z"))
+	// Package time is several times as fast with this layout as with any other.
+	at := time.UnixMilli(unixMilli).UTC()
+	text := at.AppendFormat(make([]byte, 0, 32), time.RFC3339)
+	ms := at.Nanosecond() / 1e6
+	return Time(append(text[:len(text)-len("Z")], '.', '0'+byte(ms/100), '0'+byte(ms/10%10), '0'+byte(ms%10), 'Z'))
 }
 
 func optionalTime(unixMilli int64) Time {

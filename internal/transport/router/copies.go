@@ -44,7 +44,7 @@ func (r *Router) sendCopies() {
 			continue
 		}
 		if waited := now - req.copiedAt; waited > 10*tick || waited > tick && sent < earlyCopiesPerTick {
-			r.transmit(req)
+			r.transmit(req, now)
 			sent++
 		}
 	}
@@ -71,12 +71,17 @@ func (w *recentWrites) find(call *wire.Call) (reply *wire.Reply, found bool) {
 	return reply, found
 }
 
-// add notes that a write has arrived. It forgets those whose callers have made new attempts by now.
-func (w *recentWrites) add(call *wire.Call, now time.Duration) {
+// expire forgets the writes whose callers have made new attempts by now, and makes room for one more.
+func (w *recentWrites) expire(now time.Duration) {
 	for len(w.order) >= maxRecentWrites || len(w.order) > 0 && now-w.order[0].arrivedAt > resendAfter {
 		delete(w.replies, w.order[0].id)
 		w.order = w.order[1:]
 	}
+}
+
+// add notes that a write has arrived.
+func (w *recentWrites) add(call *wire.Call, now time.Duration) {
+	w.expire(now)
 	if w.replies == nil {
 		w.replies = map[writeID]*wire.Reply{}
 	}

@@ -209,12 +209,12 @@ func (r *Router) Send(req *Request) {
 	req.forwarded = route.via != route.leader
 	req.inFlight = true
 	r.attempts = append(r.attempts, req)
-	r.transmit(req)
+	r.transmit(req, now)
 }
 
 // transmit sends a request's latest attempt.
-func (r *Router) transmit(req *Request) {
-	req.copiedAt = r.Runtime.Now()
+func (r *Router) transmit(req *Request, now time.Duration) {
+	req.copiedAt = now
 	kind := req.Kind
 	if kind == wire.Call_START && req.InDoubt {
 		// It may be stored already, so admission control could no longer refuse it truthfully.
@@ -313,6 +313,7 @@ func (r *Router) tick() {
 	}
 	r.reviewAttempts()
 	r.sendCopies()
+	r.recent.expire(r.Runtime.Now())
 	r.reviewRoutes()
 	r.reviewHeldPings()
 	if len(r.attempts) > 0 || len(r.searching) > 0 || len(r.held) > 0 {
