@@ -6,6 +6,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
@@ -132,31 +134,55 @@ func FuzzARequestIsReadAsNetHTTPReadsIt(f *testing.F) {
 	for request := range goodRequests {
 		f.Add(request + next)
 	}
-	f.Fuzz(func(t *testing.T, text string) {
-		c := &httpConn{in: bufio.NewReader(strings.NewReader(text))}
-		c.request.conn = c
-		if c.request.read() != nil {
-			return
+	f.Fuzz(func(t *testing.T, text string) { isReadAsNetHTTPReadsIt(t, text) })
+}
+
+func TestAMutatedRequestIsRefusedOrReadAsNetHTTPReadsIt(t *testing.T) {
+	requests := slices.Concat(slices.Sorted(maps.Keys(ambiguousRequests)), slices.Sorted(maps.Keys(goodRequests)))
+	pieces := []string{"", "\r", "\n", "\r\n", " ", "\t", ":", ";", ",", "0", "1", "-", "\x00", "\x85", "/", "%",
+		"Content-Length: 2\r\n", "Transfer-Encoding: chunked\r\n", "Connection: close\r\n", "Host: c\r\n"}
+	random := rand.New(rand.NewPCG(1, 2))
+	accepted := 0
+	for range 30_000 {
+		text := requests[random.IntN(len(requests))]
+		text = text[:min(len(text), 200)] + next
+		for range 1 + random.IntN(3) {
+			at := random.IntN(len(text) - 2)
+			text = text[:at] + pieces[random.IntN(len(pieces))] + text[at+random.IntN(3):]
 		}
-		got := &c.request.Request
-		c.request.body.awaitsInvitation = false
-		body, err := io.ReadAll(got.Body)
-		if err != nil || got.Header["Trailer"] != nil || got.Header["Pragma"] != nil { // net/http acts on these.
-			return
+		if isReadAsNetHTTPReadsIt(t, text) {
+			accepted++
 		}
-		in := bufio.NewReader(strings.NewReader(strings.TrimLeft(text, "\r\n")))
-		want, err := http.ReadRequest(in)
-		require.NoError(t, err)
-		delete(want.Header, "Host")
-		require.Equal(t, []any{want.Method, want.URL, want.Host, want.Header, want.ContentLength, want.Close}, []any{got.Method, got.URL, got.Host, got.Header, got.ContentLength, got.Close})
-		// It is stricter about the trailers that the server throws away.
-		if wantBody, err := io.ReadAll(want.Body); err == nil {
-			require.Equal(t, wantBody, body)
-			wantRest, _ := io.ReadAll(in)
-			rest, _ := io.ReadAll(c.in)
-			require.Equal(t, wantRest, rest)
-		}
-	})
+	}
+	require.Greater(t, accepted, 2000)
+}
+
+// isReadAsNetHTTPReadsIt reports false for a request that is refused, and fails the test for one that is read differently.
+func isReadAsNetHTTPReadsIt(t *testing.T, text string) bool {
+	c := &httpConn{in: bufio.NewReader(strings.NewReader(text))}
+	c.request.conn = c
+	if c.request.read() != nil {
+		return false
+	}
+	got := &c.request.Request
+	c.request.body.awaitsInvitation = false
+	body, err := io.ReadAll(got.Body)
+	if err != nil || got.Header["Trailer"] != nil || got.Header["Pragma"] != nil { // net/http acts on these.
+		return false
+	}
+	in := bufio.NewReader(strings.NewReader(strings.TrimLeft(text, "\r\n")))
+	want, err := http.ReadRequest(in)
+	require.NoError(t, err, "%q", text)
+	delete(want.Header, "Host")
+	require.Equal(t, []any{want.Method, want.URL, want.Host, want.Header, want.ContentLength, want.Close}, []any{got.Method, got.URL, got.Host, got.Header, got.ContentLength, got.Close})
+	// It is stricter about the trailers that the server throws away.
+	if wantBody, err := io.ReadAll(want.Body); err == nil {
+		require.Equal(t, wantBody, body)
+		wantRest, _ := io.ReadAll(in)
+		rest, _ := io.ReadAll(c.in)
+		require.Equal(t, wantRest, rest)
+	}
+	return true
 }
 
 func TestAResponseOfAnySizeIsFramed(t *testing.T) {

@@ -1,0 +1,98 @@
+# Unary calls, and the way to the leader's queue
+
+Date: 2027-01-08
+Status: current. It replaces grpc-go's and net/http's servers, and the accounting around them in [the memory budget](2027-01-01-memory-budget.md).
+
+## The problem
+
+Stock clients make one call for each request, and a shipment takes five. At 3,500 shipments a second on three one-core nodes, those cost
+287 µs more through Zeebe's protocol than through our stream, and 337 µs more through REST. That is about 60 µs a call. Profiles put
+20% of the Zeebe run in grpc-go, of which our own code was a ninth, and 43% of the REST run in net/http and its handlers.
+
+The floor for HTTP/1.1 is a read, a write and a wake-up for each request, since a connection has only one at a time. On loopback, where
+the write also pays for the receiver's TCP, the kernel and Go's scheduler take 13 µs for that. Calls on one gRPC connection can share all
+three, so their floor is the decoding, about 3 µs.
+
+## The servers
+
+grpc-go was tuned already, with stream workers, static windows, a buffer pool and a codec without reflection. To see what the libraries
+can do at best, each server ran alone on one core, with a handler that does nothing. Two hundred callers sent 450 bytes each, 10,000 times a
+second in all, and were answered in batches every 5 ms. The libraries ran without our guards, and our servers with them.
+
+| Server | µs a call, in three runs on a busy machine |
+|---|---|
+| grpc-go, tuned | 21.6, 31.2, 31.7 |
+| `gateway/rpc` | 11.8, 12.8, 11.2 |
+| net/http, without any timeouts | 32.7, 29.8, 33.1 |
+| net/http, with ours | 34.0, 23.6, 35.3 |
+| fasthttp 1.40, with a handler of its own kind | 20.1, 21.6, 23.2 |
+| `gateway/serve` | 19.4, 24.4, 23.8 |
+
+**gRPC.** grpc-go gives each call a goroutine, several contexts, two timers, a map of metadata and three trips through its writer's queue, and no
+option removes those. `gateway/rpc` keeps x/net's framer and HPACK decoder, and grpc-go's generated services, statuses and TLS. The goroutine that
+reads submits a call, and the one that writes renders all waiting answers into one write. One timer serves a connection's deadlines. It also owns
+its buffers, so the 660 lines are gone that followed grpc-go's frames from outside to guess its memory.
+
+**HTTP.** fasthttp is as fast as our loop. It was not chosen, because its handlers cannot tell that a client has left, which polls need in order to give
+jobs back, and because every route, the console, the sign-in and Prometheus are `http.Handler`s. `gateway/serve` keeps those, and net/http's
+router, URL parser and chunk reader. The part that is ours and could be dangerous is the parser of the head. It refuses all that is ambiguous, and
+a seeded test and a fuzz target check that `http.ReadRequest` reads whatever it accepts in the same way. The gap to net/http is a third, which is
+less than for gRPC. If this server ever becomes a burden, going back costs about 50 µs a shipment through REST.
+
+**JSON** was then a quarter of a REST call. segmentio/encoding lacks `omitzero`, and json/v2 needs a build flag. So `rest/encode.go` and
+`rest/decode.go` handle the usual kinds of value, with the checker of `model/variables`, and leave the rest and every error to encoding/json.
+Tests compare the two on random values of every route's types.
+
+## What each change gained
+
+These are from one profile each, on a machine so busy that only ratios mean anything. The unit is the CPU time of applying the log, which none of
+the changes touches.
+
+| Change | Run | What was counted | Before | After |
+|---|---|---|---|---|
+| The gRPC server | Zeebe | All of gRPC, with the checks and the frontend | 1.23 | 0.39 |
+| The HTTP server | REST | All of HTTP, likewise | 3.15 | 1.94 |
+| JSON | REST | Reading, decoding and encoding bodies | 0.52 | 0.24 |
+
+All three together, `9f9478a8` against `6628d185`, alternating on a quiet machine at 3,500 a second for 20 s. Other changes between those
+commits made the engine cheaper, so the stream is the control.
+
+| µs a shipment | Before | After | Median beyond the stream's |
+|---|---|---|---|
+| Stream | 535, 489, 483 | 458, 439, 460 | |
+| Zeebe | 811, 775, 776 | 606, 596, 617 | 287, then 148 |
+| REST | 885, 826, 822 | 684, 664, 676 | 337, then 218 |
+
+The tail did not improve in those runs. The publications' p99 was 94 to 209 ms before and 146 to 211 after through Zeebe's protocol, and 188 to
+547 before and 62 to 328 after through REST. On the busy machine such tails came with the generator's falling behind its plan.
+
+Two of a Zeebe client's five calls are reads through REST, and they are now over half of what it costs beyond the stream.
+
+## What did not help
+
+- **Fewer threads.** The guess was that each arriving request wakes a thread that disturbs the engine. Beside an unchanged node on the next core,
+  `GOMAXPROCS=1` cost 277 µs against 296, 2 cost 284 against 290, and `SCHED_BATCH` cost 289 against 295. One thread has a worse tail on the stream.
+- **An idle server predicts a node badly.** A REST call costs about 22 µs alone and 40 beside the engine. The profile is flat, and the likely cause is that a
+  connection's stack, buffers and socket have left the cache by the time it is answered. That was not measured, since this machine has no counters.
+  The next step would be to poll all connections from one goroutine, as one gRPC connection is, and keep no stack for a request that waits. It was not built.
+
+## The control loop
+
+On six-core nodes the loop that runs Raft, the mesh and the router is the first to be full. It took 13.5% of the CPU of two-core nodes, which is
+most of a core at six.
+
+| Part | Share of the node's CPU |
+|---|---|
+| Raft, its queue of proposals, and the mesh's frames | 7.5% |
+| Decoding messages | 1.7% |
+| Calling back the gateways and metrics | 1.3% |
+| Admitting calls to the leader's queue | 1.3% |
+| The router itself, with encoding | 1.7% |
+
+So a router for each core, which was the plan, would move only an eighth of the loop, since every call must still reach the queue of its
+Raft group. It was not built. The decoding moved to the goroutines that read the connections (`mesh/decoding.go`), and is a pure function, so the
+simulation stays deterministic. Calls are recycled, and two clock readings and two map look-ups are gone. Together those took receiving, routing and
+answering from 9.0% to 6.8%.
+
+The callbacks stayed, because posting them to another loop would cost over half of what they do. Decoding requests in place was not built either.
+All allocation between the socket and the queue is 3% of the CPU, and a request that waits would keep its whole batch alive, uncharged.
