@@ -78,8 +78,7 @@ Two of a Zeebe client's five calls are reads through REST, and they are now over
 
 ## The control loop
 
-On six-core nodes the loop that runs Raft, the mesh and the router is the first to be full. It took 13.5% of the CPU of two-core nodes, which is
-most of a core at six.
+One loop runs Raft, the mesh and the router. It took 13.5% of the CPU of two-core nodes, which would be most of a core on a busy node of six.
 
 | Part | Share of the node's CPU |
 |---|---|
@@ -96,3 +95,22 @@ answering from 9.0% to 6.8%.
 
 The callbacks stayed, because posting them to another loop would cost over half of what they do. Decoding requests in place was not built either.
 All allocation between the socket and the queue is 3% of the CPU, and a request that waits would keep its whole batch alive, uncharged.
+
+## Where that leaves the goals
+
+These are single runs of 20 s on three nodes with 2,000 residents each, on a quiet machine. None is a score.
+
+| Build | Nodes and protocol | Offered a second | µs a shipment | Publications' p99, ms | Starts refused |
+|---|---|---|---|---|---|
+| `a01372de` | one core, stream | 7,500; 9,000 | 337; 317 | 86; 501 | none; 4% |
+| `a01372de` | one core, Zeebe | 6,000 | 460 | 99 | none |
+| `a01372de` | one core, REST | 6,000 | 553 | 398 | 8% |
+| `a01372de` | six cores, stream | 30,000; 40,000 | 359; 318 | 49; 121 | none |
+
+So Zeebe's protocol carries about 2,000 a core and REST about 1,700, against a goal of 2,800.
+
+The two changes to the control loop were then timed by themselves, `e710be3f` against `1893a9ab`. Three of the six runs were spoiled by stalls that hit
+both clusters and their generators. In the others, one-core nodes carried 8,400 a second at 303 and 299 µs before, and 288 after. Six-core nodes did not carry 43,000 a second
+with either build. They refused 15 to 18% of the starts before and 15% after, with only three of their cores busy, while the generator was 160 to 290 ms behind its plan. At that load
+the control loop should be under half full, so the limit may be the generator, or the first touch of 4 GB of memory on each node. It was not found. A gain for large nodes is therefore
+not shown, and they are known to reach only about 60 to 80% of the one-core rate for each core.

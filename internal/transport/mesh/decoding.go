@@ -2,7 +2,7 @@ package mesh
 
 import "fmt"
 
-// The mesh's loop also runs Raft and the router, and on a node with many cores it is the first to be full. So a frame's
+// The mesh's loop also runs Raft and the router, so its work grows with all of a node's cores. So a frame's
 // messages are decoded before it is posted there, by the goroutine that has read it. That needs none of the mesh's state.
 
 const (
