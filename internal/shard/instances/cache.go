@@ -9,7 +9,7 @@ import (
 )
 
 // instanceCache holds the instances that the current command uses. After that it keeps only those
-// with long journals, and the busy ones.
+// with long journals, and those with large ones that have a job, since a worker is about to need them twice.
 //
 // A short journal is replayed for each step, into memory that the previous instance has just left and
 // the processor still has in its cache. That is quicker than visiting a decoded instance that has
@@ -81,7 +81,7 @@ func (c *instanceCache) add(i *Instance) { c.inUse = append(c.inUse, i) }
 // even by a slice of its variables.
 func (c *instanceCache) release() {
 	for _, i := range c.inUse {
-		if i.long() || i.isBusy() {
+		if i.long() || i.IsChunked() && i.Awaits(process.JobWait) {
 			c.keep(i)
 		} else if len(c.spare) < maxSpare {
 			c.spare = append(c.spare, i)
@@ -118,19 +118,6 @@ func (c *instanceCache) evict() {
 
 // long reports whether an instance is worth keeping decoded.
 func (i *Instance) long() bool { return i.Head.Snapshot > 0 || i.Head.Chunked > shortJournal }
-
-// maxQuickReplay is the most events that a load replays more quickly than it would find them decoded.
-const maxQuickReplay = 24
-
-// isBusy reports whether an instance is costly to replay, and is likely to be needed soon, by a worker or a child.
-// Unlike long, it has no bearing on what is charged.
-func (i *Instance) isBusy() bool {
-	if !i.Awaits(process.JobWait) && !i.Awaits(process.ChildWait) {
-		return false
-	}
-	// Without chunks it gets bookmarks, which must be those of a replica that has replayed it.
-	return i.IsChunked() || i.EventsAfter(i.bookmark) > maxQuickReplay && i.BookmarksAsReplayed()
-}
 
 func (c *instanceCache) drop(key uint64) {
 	c.take(key)
