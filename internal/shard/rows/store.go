@@ -91,6 +91,7 @@ type Message interface {
 	SizeVT() int
 	MarshalToSizedBufferVT([]byte) (int, error)
 	UnmarshalVT([]byte) error
+	UnmarshalVTUnsafe([]byte) error
 }
 
 // Load returns the row at key, or nil.
@@ -116,7 +117,7 @@ func Parse[T any, P interface {
 
 // Decode decodes a row into m.
 func Decode(value []byte, m Message) {
-	Check(m.UnmarshalVT(value))
+	Check(m.UnmarshalVTUnsafe(bytes.Clone(value)))
 }
 
 // Check stops the node if its own rows make no sense. They have passed the store's
