@@ -8,5 +8,5 @@ plugins:
     opt: module=github.com/millrace-io/millrace
   - local: [go, tool, protoc-gen-go-vtproto]
     out: .
-    opt: [module=github.com/millrace-io/millrace, features=marshal+unmarshal+unmarshal_unsafe+size]
+    opt: [module=github.com/millrace-io/millrace, features=marshal+unmarshal+size]
     strategy: all # So that messages of another package are called directly.

@@ -151,7 +151,7 @@ func (h *Host) Apply(at replica.Stamp, commands [][]byte, replies []replica.Repl
 	var cmd record.Command
 	for _, command := range commands {
 		cmd = record.Command{}
-		if err := cmd.UnmarshalVTUnsafe(slices.Clone(command)); err != nil {
+		if err := cmd.UnmarshalVT(command); err != nil {
 			h.results = append(h.results, shard.Result{Code: api.Code_INVALID_ARGUMENT, Detail: fmt.Sprint("unreadable command: ", err)})
 		} else {
 			h.results = append(h.results, h.apply(&cmd))

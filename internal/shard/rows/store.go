@@ -91,7 +91,6 @@ type Message interface {
 	SizeVT() int
 	MarshalToSizedBufferVT([]byte) (int, error)
 	UnmarshalVT([]byte) error
-	UnmarshalVTUnsafe([]byte) error
 }
 
 // Load returns the row at key, or nil.
@@ -117,7 +116,7 @@ func Parse[T any, P interface {
 
 // Decode decodes a row into m.
 func Decode(value []byte, m Message) {
-	Check(m.UnmarshalVTUnsafe(bytes.Clone(value)))
+	Check(m.UnmarshalVT(value))
 }
 
 // Check stops the node if its own rows make no sense. They have passed the store's
