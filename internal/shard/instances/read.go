@@ -174,10 +174,10 @@ func (it *Table) Events(i *Instance, from uint64, limit int) []*api.Event {
 		return len(page) == 0 || len(page) < limit && size < EventBytesPerPage && it.Models.parseWork-parsedBefore < SliceParseWork
 	}
 	add := func(first uint64, steps []byte) bool {
-		events, err := i.Events(steps, first)
+		events, err := i.EventsBetween(steps, first, from, from+uint64(limit)-1)
 		rows.Check(err)
 		for _, e := range events {
-			if e.Version >= from && len(page) < limit && size < EventBytesPerPage {
+			if len(page) < limit && size < EventBytesPerPage {
 				page = append(page, e)
 				size += e.SizeVT()
 			}
