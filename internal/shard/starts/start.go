@@ -87,7 +87,10 @@ func (st *Table) Start(cmd *record.Command, op *api.Start) state.Result {
 		st.Instances.Evict(inst.Key)
 		return state.Result{Code: refusal.Code, Detail: refusal.Detail}
 	}
-	answer := &record.Answer{Key: inst.Key, Fingerprint: cmd.Fingerprint, RequestId: requestID, Definition: m.Definition.Key, Awaited: op.Await != nil}
+	answer := &record.Answer{Key: inst.Key, Fingerprint: cmd.Fingerprint, Definition: m.Definition.Key, Awaited: op.Await != nil}
+	if op.BusinessId != "" { // Otherwise the key has it.
+		answer.RequestId = requestID
+	}
 	if latest != nil {
 		answer.Earlier = latest.Earlier + 1
 		latest.Earlier = 0
@@ -106,7 +109,7 @@ func (st *Table) findStart(slot uint32, processID, businessID, requestID string)
 		key = startKey(slot, startByBusinessID, processID, businessID)
 	}
 	latest = rows.Load[record.Answer](st.Rows, key)
-	if latest == nil || latest.RequestId == requestID {
+	if latest == nil || businessID == "" || latest.RequestId == requestID {
 		return key, latest, latest
 	}
 	return key, latest, rows.Load[record.Answer](st.Rows, startKey(slot, startEarlier, processID, businessID).Text(requestID))
