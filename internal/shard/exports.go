@@ -35,7 +35,6 @@ type (
 // So are these.
 const (
 	Never          = state.Never
-	MinChangeLife  = instances.MinChangeLife
 	SliceParseWork = instances.SliceParseWork
 )
 

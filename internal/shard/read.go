@@ -71,9 +71,6 @@ func (s *Shard) DiskNearlyFull() bool { return s.Meta.DiskNearlyFull }
 // DiskLow returns what the last DiskState in the log said.
 func (s *Shard) DiskLow() bool { return s.Meta.DiskLow }
 
-// Time returns the latest timestamp that the shard has applied, in Unix milliseconds. It never goes back.
-func (s *Shard) Time() int64 { return s.Meta.Now }
-
 // FirstAnswer returns what a repeat of a start would be told, or NOT_FOUND if no start with its request
 // id is stored. It writes nothing, and is for use between commits. The command must name its process by id.
 //

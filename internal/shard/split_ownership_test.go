@@ -21,9 +21,9 @@ func TestEveryTableAndSweepSaysHowItSplits(t *testing.T) {
 			switch node := node.(type) {
 			case *ast.GenDecl:
 				declared = append(declared, constants(node, isKind)...)
-			case *ast.KeyValueExpr:
-				if key, ok := node.Key.(*ast.SelectorExpr); ok && isKind.MatchString(key.Sel.Name) {
-					listed = append(listed, key.Sel.Name)
+			case *ast.SelectorExpr:
+				if name == "split_ownership.go" && isKind.MatchString(node.Sel.Name) {
+					listed = append(listed, node.Sel.Name)
 				}
 			}
 			return true

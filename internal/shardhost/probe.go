@@ -31,13 +31,13 @@ func (h *Host) Probe(done func(Pending)) {
 		for _, q := range h.shard.TimerQueues() {
 			nextTimer = min(nextTimer, q.Next)
 		}
-		busy := !applied || h.shard.Pending().Delivering || nextTimer <= h.shard.Time() || h.hasEnvelopes() || h.wantsBindings() || h.leader.schedules.behind()
+		busy := !applied || h.shard.Pending().Delivering || nextTimer <= h.shard.Now() || h.hasEnvelopes() || h.wantsBindings() || h.leader.schedules.behind()
 		done(Pending{Busy: busy, NextTimer: nextTimer, JobTypes: h.shard.JobTypes(math.MaxInt)})
 	})
 }
 
 // Time implements replica.Timed. It returns the latest timestamp in the shard's log.
-func (h *Host) Time() int64 { return h.shard.Time() }
+func (h *Host) Time() int64 { return h.shard.Now() }
 
 func (h *Host) hasEnvelopes() (found bool) {
 	h.shard.Outbox(keys.Range{Last: keys.Slots - 1}, nil, func(*record.Envelope) bool {

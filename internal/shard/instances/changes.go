@@ -24,8 +24,8 @@ type ChangeLog struct {
 }
 
 const (
-	// MinChangeLife is the least time that a change is kept, however short the retention.
-	MinChangeLife = int64(time.Minute / time.Millisecond)
+	// minChangeLife is the least time that a change is kept, however short the retention.
+	minChangeLife = int64(time.Minute / time.Millisecond)
 	trimEvery     = 10 * state.Second
 )
 
@@ -66,7 +66,7 @@ func (cl *ChangeLog) Save() {
 	}
 }
 
-func (cl *ChangeLog) lifetime() int64 { return max(cl.Meta.Settings.Retention, MinChangeLife) }
+func (cl *ChangeLog) lifetime() int64 { return max(cl.Meta.Settings.Retention, minChangeLife) }
 
 func (cl *ChangeLog) scheduleTrim() {
 	cl.Meta.TrimScheduledAt = cl.Meta.Now

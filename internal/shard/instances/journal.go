@@ -102,6 +102,19 @@ func (h *head) fields() [4]*uint64 {
 	return [4]*uint64{&h.definition, &h.Chunked, &h.Snapshot, &h.ReplayBytes}
 }
 
+// readHead returns the head of a row, and where that ends.
+func readHead(row []byte) (h head, end int) {
+	for _, f := range h.fields() {
+		value, n := binary.Uvarint(row[end:])
+		if n <= 0 {
+			rows.Check(errors.New("an instance's head is cut short"))
+		}
+		*f = value
+		end += n
+	}
+	return h, end
+}
+
 func (i *Instance) wide() bool { return max(i.Breadth(), i.PagedTokens()) > WideBreadth }
 
 // migratedOften reports whether the instance needs a snapshot, so that loading it does not parse one model after another.
@@ -167,14 +180,7 @@ func (it *Table) load(key uint64) *Instance {
 	tailEnd := last - int(row[last])
 	i.row = append(slices.Grow(i.row, len(row)+stepRoom), row[:tailEnd]...)
 	i.bookmark = append(i.bookmark, row[tailEnd:last]...)
-	for _, f := range i.Head.fields() {
-		value, n := binary.Uvarint(row[i.tailAt:])
-		if n <= 0 {
-			rows.Check(errors.New("an instance's head is cut short"))
-		}
-		*f = value
-		i.tailAt = i.tailAt + n
-	}
+	i.Head, i.tailAt = readHead(row)
 	it.replay(i, key)
 	if i.Head.Snapshot > i.Head.Chunked || i.Head.Chunked > i.Version {
 		panic(fmt.Sprintf("shard: instance %d is at version %d, with chunks up to %d and a snapshot at %d", key, i.Version, i.Head.Chunked, i.Head.Snapshot))

@@ -2,7 +2,6 @@ package instances
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/model/variables"
@@ -135,13 +134,7 @@ func (it *Table) IsSmallRead(req *api.Request) bool {
 		// A user task may belong to any instance, by an alias. Any other read will find nothing.
 		return req.GetGetUserTask() == nil
 	}
-	var h head
-	for _, field := range h.fields() {
-		value, n := binary.Uvarint(row)
-		*field = value
-		row = row[max(0, n):]
-	}
-	// A journal gets its first snapshot at minSnapshotSpan bytes.
+	h, _ := readHead(row)
 	return h.Snapshot == 0 && (it.Models.Head(h.definition).ParseWork < SliceParseWork || it.Models.CachedModel(h.definition) != nil)
 }
 

@@ -316,11 +316,12 @@ func extendedExpiry(consumer *record.Consumer, buffered *record.BufferedMessage)
 	return min(latest, expiryThrough(consumer.Stays, buffered.ExpiresAt, buffered.TimeToLive))
 }
 
-// expiryOf returns when a message expires for the last of the processes that have not taken it.
-func (mb *Mailboxes) expiryOf(b *mailbox, msg *record.Message) int64 {
+// expiryOf returns when a message expires for the last of the processes that have not taken it. ifSkipped includes those whose
+// cursors have passed it: a wait whose subscription is late moves the cursor back, and may claim it by an extension.
+func (mb *Mailboxes) expiryOf(b *mailbox, msg *record.Message, ifSkipped bool) int64 {
 	expiry := msg.ExpiresAt
 	for _, consumer := range b.Consumers {
-		if len(consumer.Stays) > 0 && msg.Position > consumer.Cursor && !takenBy(msg, consumer.ProcessId) {
+		if len(consumer.Stays) > 0 && (ifSkipped || msg.Position > consumer.Cursor) && !takenBy(msg, consumer.ProcessId) {
 			expiry = max(expiry, extendedExpiry(consumer, mb.bufferedAfter(b, msg.Position-1)))
 		}
 	}

@@ -154,18 +154,7 @@ func (mb *Mailboxes) Status(key uint64, msg *record.Message, now int64) *api.Mes
 // isClaimed reports whether a wait or a start that the mailbox knows of may take a message after its time to live.
 func (mb *Mailboxes) isClaimed(b *mailbox, msg *record.Message, now int64) bool {
 	mb.prolongRefusals(b, now)
-	return b.offering(msg) || b.StartsDue || mb.isReserved(b, msg) || !isPast(msg, max(mb.expiryOf(b, msg), mb.expiryIfSkipped(b, msg)), now)
-}
-
-// expiryIfSkipped is expiryOf for the processes whose cursors have passed a message. A wait whose
-// subscription is late moves the cursor back, and may claim the message by an extension.
-func (mb *Mailboxes) expiryIfSkipped(b *mailbox, msg *record.Message) (expiry int64) {
-	for _, consumer := range b.Consumers {
-		if len(consumer.Stays) > 0 && msg.Position <= consumer.Cursor && !takenBy(msg, consumer.ProcessId) {
-			expiry = max(expiry, extendedExpiry(consumer, mb.bufferedAfter(b, msg.Position-1)))
-		}
-	}
-	return expiry
+	return b.offering(msg) || b.StartsDue || mb.isReserved(b, msg) || !isPast(msg, mb.expiryOf(b, msg, true), now)
 }
 
 // IsOnOffer reports whether an offer of a message has yet to be answered. Its publication may have been acknowledged

@@ -284,7 +284,7 @@ func (mb *Mailboxes) publishAgain(cmd *record.Command, b *mailbox, known *record
 			return mb.awaitAnswer(b, consumer, known.Message)
 		}
 		// A message that a loop has extended has not expired, and keeps its one place in the line.
-		if isPast(msg, mb.expiryOf(b, msg), mb.Meta.Now) || !b.hasLoop() {
+		if isPast(msg, mb.expiryOf(b, msg, false), mb.Meta.Now) || !b.hasLoop() {
 			mb.renew(cmd, b, known, msg)
 		}
 	}
