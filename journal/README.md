@@ -20,6 +20,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [review of the core's tests](2027-01-08-review-of-the-cores-tests.md) | Which changed tests hid a bug, and which test catches each bug of the design's model |
 | [manual](2027-01-08-manual.md) | Turning the documents into a manual, and where the rest went |
 | [shard packages](2027-01-08-shard-packages.md) | Splitting the shard so that imports point one way and each table has one owner |
+| [cost of the shard](2027-01-08-cost-of-the-shard.md) | Bundles of envelopes, fewer rows for a message, and why instances are still replayed |
 | [layout](2027-01-08-layout.md) | Splitting the engine, one verdict on a node's past, two checkers, and a second cut of the manual |
 | [readable-code](2027-01-01-readable-code.md) | Making the code readable for a newcomer, counted before and after |
 
