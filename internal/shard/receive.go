@@ -172,6 +172,7 @@ func (ib *receiver) receiveLocal(since int) {
 		ib.localQuota = max(0, ib.localQuota-1-len(m.FollowingVariables))
 		ib.confirmLocal(m, ib.receive(m, nil))
 		ib.instances.Release()
+		ib.mailboxes.Release()
 	}
 }
 

@@ -135,7 +135,8 @@ func (l *leaderState) committed(at replica.Stamp, results []shard.Result, replie
 		case r.PutOff && l.env.BackedUp():
 			// The command ran out of its budget of writes. Its repeat may write as much again, so the reply is delayed
 			// to let checkpoints catch up.
-			l.loop.After(tick, func() { reply(replyTo(r)) })
+			late := replyTo(r)
+			l.loop.After(tick, func() { reply(late) })
 		case r.Hold == 0 || !l.shard.HoldStands(r.Hold):
 			reply(replyTo(effects.OutcomeOf(r)))
 		case r.CannotWait:

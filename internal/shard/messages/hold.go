@@ -44,7 +44,9 @@ func (mb *Mailboxes) publicationResult(b *mailbox, key uint64) state.Result {
 }
 
 // Delays reports whether the publication of a message waits for some process to take it. unlogged is as in HoldStands.
+// No mailbox may be in use.
 func (mb *Mailboxes) Delays(key uint64, unlogged []*record.Confirmation) bool {
+	mb.Release()
 	msg := mb.Message(key)
 	return msg != nil && slices.ContainsFunc(mb.loadFor(key, msg).Consumers, func(consumer *record.Consumer) bool {
 		if consumer.OfferAwaited && consumer.OfferedMessage == key {

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -71,6 +73,8 @@ type mailbox struct {
 	stored               bool
 	// published is the newest message, while it is being published and equals its row. It saves a read.
 	published *record.Message
+	// firstConsumer is the memory of the first of Consumers, which is most of a mailbox.
+	firstConsumer record.Consumer
 }
 
 // mailboxPool is the memory of the few mailboxes that a command uses. The next command
@@ -102,8 +106,7 @@ func (mb *Mailboxes) Load(slot uint32, name, correlationKey, messageID string) *
 		b.key = b.key.Text(messageID)
 	}
 	row := mb.Rows.Get(b.key)
-	rows.Decode(row, b)
-	b.expand()
+	b.decode(row)
 	b.stored = row != nil
 	mb.prolongRefusals(b, mb.Meta.Now)
 	return b
@@ -149,8 +152,23 @@ func (mb *Mailboxes) encodeMailbox(b *mailbox) []byte {
 	return mb.Encode(&mb.short)
 }
 
-// expand undoes that, except for the message's id; see newestID.
-func (b *mailbox) expand() {
+// decode undoes that, except for the message's id; see newestID.
+func (b *mailbox) decode(row []byte) {
+	const consumersField = 4
+	for at := 0; at < len(row); {
+		field, _, size := protowire.ConsumeField(row[at:])
+		rows.Check(protowire.ParseError(size))
+		if field == consumersField {
+			first, _ := protowire.ConsumeBytes(row[at+protowire.SizeTag(field):])
+			rows.Decode(first, &b.firstConsumer)
+			b.Consumers = append(b.Consumers, &b.firstConsumer)
+			rows.Decode(row[:at], b)
+			row = row[at+size:]
+			break
+		}
+		at += size
+	}
+	rows.Decode(row, b)
 	if only := b.Newest; only != nil && b.Last == 0 {
 		b.Newest = nil
 		b.append(only)
