@@ -56,6 +56,8 @@ type node struct {
 	unreadable func(name string, file *inode) bool
 	// lag delays all its frames in both directions, as on a machine that is short of processor time.
 	lag time.Duration
+	// slowdown, if set, multiplies the time that its work takes.
+	slowdown int
 	// slowApply, if set, is how long each function on an apply loop takes.
 	slowApply time.Duration
 	// diskFaulty says that a fault of the disk is in force, and unsound that the disk may

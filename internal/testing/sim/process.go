@@ -59,7 +59,7 @@ func (p *process) work(work flow.Work) {
 			sharing++
 		}
 	}
-	l.workingUntil = p.now + p.worked() + time.Duration(work)*p.timePerWork*time.Duration(sharing)
+	l.workingUntil = p.now + p.worked() + time.Duration(work)*p.timePerWork*time.Duration(sharing*max(1, p.node.slowdown))
 }
 
 // worked returns how far the running function is ahead of the world's clock.

@@ -84,6 +84,39 @@ func TestWhatWouldSlowAnyLeaderCausesNoElection(t *testing.T) {
 	}
 }
 
+// Each leader is busy for a fifth of the time, so the slow machine cannot keep up, and another can take on its shard.
+func TestASlowerMachineGivesUpTheLeadOnce(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "6-times", func(t *testing.T, seed uint64) {
+		runScript(t, withSeed(slowPlan(), seed), func(w *world) {
+			w.deploy(sketched("heavy", scriptOf10ms+"start -> work -> end"))
+			var longest time.Duration
+			load := func(lasting time.Duration) {
+				callers := taskGroup{scheduler: &w.scheduler}
+				longest = 0
+				for end := w.now + lasting; w.now < end; w.sleep(time.Second / 60) {
+					callers.spawn(func() {
+						began := w.now
+						w.exchange(w.nodes[1], startOf("heavy"))
+						longest = max(longest, w.now-began)
+					})
+				}
+				w.must(w.eventually(time.Minute, callers.idle), "a start never ended")
+			}
+			load(5 * time.Second)
+			usual := longest
+			elections := len(w.elections)
+			w.nodes[0].slowdown = 6
+			load(8 * time.Second)
+			t.Logf("the longest start took %s before, and %s while the slow machine led", usual, longest)
+			load(30 * time.Second)
+			t.Logf("it took %s afterwards", longest)
+			w.must(len(w.elections) == elections+1, "there were %d elections", len(w.elections)-elections)
+			w.must(longest < 3*usual, "a start took %s", longest)
+		})
+	})
+}
+
 func TestALeaderThatAppliesNothingHandsOver(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
