@@ -16,21 +16,21 @@ Each looked at the best or the average of some samples, so none saw a leader tha
 
 | Part | What it gains |
 |---|---|
-| `tcp` dials again as soon as a connection in use breaks, and reports a refusal. The peer is then suspect, and its followers campaign. | A kill: 1.2 s to 0.14–0.18 s |
+| `tcp` dials again as soon as a connection in use breaks, and reports a refusal. The peer is then suspect, and its followers campaign. | A kill: 1.2 s to 0.07–0.20 s in 8 rounds |
 | A replica that turns a rival's pre-vote down asks again at once. Its first request may have come before the rival had given up the leader. | It saves a turn of 0.2 to 0.4 s, by reasoning. |
-| Patience is four ticks, and grows to ten with the node's own late ticks and the gaps in its leaders' messages. The router pings once an acknowledgement is 250 ms late. | A pause: 1.2 s to 0.66–0.72 s with five ticks. With four, the simulation shows 0.37 to 0.54 s. |
+| Patience is four ticks, and grows to ten with the node's own late ticks and the gaps in its leaders' messages. The router pings once an acknowledgement is 250 ms late. | A pause: 1.2 s to 0.44–0.70 s in 12 rounds. A thirteenth took 2.1 s, for a reason that was not found. Five ticks gave 0.66–0.72 s. |
 | A replica's delay is its sync, plus the longer of its own lateness and the wait for its nearest peer. What exceeds twice the rival's is summed over time. | A node frozen for 0.6 s in 2 s: p99 of starts from 171–409 ms to 12 ms |
 | The wait for a peer is the age of the latest frame that it has answered, plus a charge for lost frames. | Lossy links: 30 of 40 runs had a 504, and now none of 60 |
 | Followers exchange beacons while the leader is slow, and ignore it while both doubt it. | The latest timer: a delayed leader 6.2 to 1.6 s, a growing delay 9.7 to 3.3 s, one-way cuts at 357 ms 6.4 to 4.6 s |
-| A leader counts the share of its backlog that comes from a slower pace, and a shard beside a busy one moves away. | See below. |
+| A leader counts the share of its backlog that comes from a slower pace, and a shard beside a busy one moves away. | A machine that became six times slower, in the simulation: it keeps the lead for 2 to 6 s, and the longest start falls from 0.6 s to 0.1 s. |
 
-Kills and pauses are from three real nodes with 3,500 shipments a second, on a busy machine. The timers and the lossy links are simulated.
+Kills and pauses are from three real nodes with 5,500 shipments a second, on a machine that was busy with other work. The old figures were at 3,500. The timers and the lossy links are simulated.
 
 ## Options
 
 | Option | Verdict |
 |---|---|
-| Only lower the timeout | Tried earlier. Both stalls were 0.5 to 0.6 s, and a node's return then stalled requests for up to 1.6 s. It is now 0.24 to 0.37 s. |
+| Only lower the timeout | Tried earlier. Both stalls were 0.5 to 0.6 s, and a node's return then stalled requests for up to 1.6 s. It is now 0.06 to 0.40 s. |
 | Measure the leader's real commit times | Weighed on paper. A follower has no such figure, and a fixed limit would move the lead under every overload. |
 | The leader tells its followers that it has lost its quorum | Built and undone [earlier](bugs/2027-01-02-slow-relays-delay-election.md). The news is as late as the leader is. |
 | One follower ignores a slow leader by itself | Weighed on paper. It cannot tell the leader's links from its own. With the other's word it can. |
@@ -40,9 +40,14 @@ Kills and pauses are from three real nodes with 3,500 shipments a second, on a b
 
 - At first the gaps in a leader's messages also raised the limit for doubting it, and its order to take over was sent once. A lossy leader so made its followers patient, and the order got lost. Two of twelve seeds kept it for 8 and 21 s.
 - Without the backlog, a node that shared its core with three busy loops kept the lead. Its round trips were 10 to 20 ms against 3 ms, but it took ten times as long for the same work, and the p99 was 160 to 320 ms.
+- The backlog was first only that in the log, which flow control keeps short. The slower machine then led for 7 to 11 s. It now includes the queue, and a rival with a backlog of its own is not chosen.
 - The sum alone took over a minute for a steady 12 ms, which the rule for slow machines had handled in 2 s. So any excess that lasts for 3 s now counts too.
+
+On two cores with twelve busy loops, three real nodes had no election in 110 s. Where five such loops shared one node's core, it passed its lead on once in each of three runs, after 3 to 17 s.
+The old rule took 2 s, but also moved the lead off a node that kept up: the median was then 26 ms, against 20 ms in a run that left it there. These are single runs on a noisy machine.
 
 ## What is left
 
 - A rebooted replica moves to a new term, which costs each of its groups one election. That voids the votes that it may have forgotten.
+- That a shard moves away from a busy neighbour is shown only by a unit test.
 - Only the lead moves. A busy key's shard stays as busy, and a slow machine still serves its own clients.

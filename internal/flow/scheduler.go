@@ -429,6 +429,14 @@ func (s *Scheduler[T]) Pace() Pace {
 // Saturated reports whether the shard has had more work than it can do promptly for some time.
 func (s *Scheduler[T]) Saturated(now time.Duration) bool { return now-s.promptAt > saturatedAfter }
 
+// Waiting returns how long ago the oldest entry that is not applied was begun, by the queueing of its first request.
+func (s *Scheduler[T]) Waiting(now time.Duration) time.Duration {
+	if len(s.logged) == 0 {
+		return 0
+	}
+	return now - s.logged[0].queuedAt
+}
+
 // Drain hands over every queued command.
 func (s *Scheduler[T]) Drain(take func(T)) {
 	for _, q := range s.all {

@@ -86,18 +86,20 @@ func (s *Seat) measure(f *Facts) delay {
 	s.busy = (s.busy*(workTicks-1) + time.Duration(float64(s.newBusy)*share)) / workTicks
 	s.newWork = 0
 	s.newBusy = 0
+	m.backlog = max(m.backlog, min(f.Backlog, longestDelay))
 	m.nextWork += s.work
 	m.nextBusy += s.busy
 	return now
 }
 
-// avoidable returns the part of a leader's backlog that a rival would not have, even at half its speed.
+// avoidable returns the part of a leader's backlog that a rival would not have, even at half its speed. One that has a
+// backlog itself has no room for more.
 func (s *Seat) avoidable(backlog time.Duration, rival Peer) time.Duration {
 	own := s.machine.pace
 	if rival.Pace == 0 || own <= 2*rival.Pace || !s.machine.isLoaded() {
 		return 0
 	}
-	return time.Duration(float64(backlog) * (1 - float64(2*rival.Pace)/float64(own)))
+	return max(0, time.Duration(float64(backlog)*(1-float64(2*rival.Pace)/float64(own)))-2*rival.Backlog)
 }
 
 // excessOver returns what a delay adds to the sum in a tick that has taken some time. It is negative for a fair delay.

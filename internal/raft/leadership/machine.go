@@ -23,7 +23,7 @@ type Machine struct {
 	// work is that of all the seats, in each tick and for each core, and busy the time that it took.
 	work, nextWork uint64
 	busy, nextBusy time.Duration
-	pace           time.Duration
+	pace, backlog  time.Duration
 	// reliefs counts the leads that the node has passed on for being slow.
 	reliefs int
 }
@@ -39,6 +39,7 @@ func (m *Machine) Tick(now time.Duration, cores int) {
 	m.lateTick.fade()
 	m.lateLeader.fade()
 	m.lateTick.note(m.lateness())
+	m.backlog -= m.backlog / worstTicks
 	m.work, m.nextWork = m.nextWork, 0
 	m.busy, m.nextBusy = m.nextBusy, 0
 	if m.isLoaded() && m.work > 0 {

@@ -44,6 +44,8 @@ type Condition struct {
 	Work uint64
 	// Pace is how long its node takes for paceWork of that, or zero if it has never had enough to tell.
 	Pace time.Duration
+	// Backlog is the longest that those shards have lately had.
+	Backlog time.Duration
 }
 
 // A Peer is another replica of the group.
@@ -72,7 +74,7 @@ type Facts struct {
 	// BestSync is a time that its disk has not beaten lately. A node that is short of processor time notices many syncs
 	// late, but not all. So that is held against the replica itself, and UsualSync only speaks for its rivals.
 	BestSync, UsualSync time.Duration
-	// Backlog is how long a leader's oldest unapplied entry has waited.
+	// Backlog is how long a leader's next request to be applied has waited.
 	Backlog time.Duration
 	// Bursting says that its node is working off a burst, which a new leader would begin again with cold caches.
 	Bursting bool
@@ -142,7 +144,7 @@ func (s *Seat) Able() bool { return s.able }
 
 // Condition returns what the replica is to say about itself.
 func (s *Seat) Condition(sync time.Duration) Condition {
-	return Condition{Sync: sync, Delay: max(s.worst, diskDelay(sync), s.rest.delay), Work: s.machine.work, Pace: s.machine.pace}
+	return Condition{Sync: sync, Delay: max(s.worst, diskDelay(sync), s.rest.delay), Work: s.machine.work, Pace: s.machine.pace, Backlog: s.machine.backlog}
 }
 
 // Tick takes the facts of the moment.

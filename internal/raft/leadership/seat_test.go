@@ -128,6 +128,11 @@ func TestHowSoonASlowLeaderPassesTheLeadOn(t *testing.T) {
 			r.load(1000, 1000, usualPace)
 			r.Backlog = 100 * ms
 		}, never, never},
+		"a backlog on every node": {func(r *rig) {
+			r.load(1000, 1000, usualPace/4)
+			r.Backlog = 500 * ms
+			r.setPeers(func(p *Peer) { p.Backlog = 300 * ms })
+		}, never, never},
 		"a backlog at a quarter of the pace": {func(r *rig) {
 			r.load(1000, 1000, usualPace/4)
 			r.Backlog = 100 * ms

@@ -73,7 +73,10 @@ func (rn *raftNode) tickSeat() {
 		Leading: rn.leading, Leader: rn.leader,
 		MayLead: rn.mayLead(), Handicap: rn.handicap(), Ready: rn.replica.whyNotReady() == "",
 		StoringVote: rn.receipted.term < rn.term,
-		BestSync:    h.provenSyncTime(), UsualSync: h.reportedSyncTime(), Backlog: rn.flow.delay(), Bursting: h.load.bursting(),
+		BestSync:    h.provenSyncTime(), UsualSync: h.reportedSyncTime(), Bursting: h.load.bursting(),
+	}
+	if rn.leading {
+		facts.Backlog = rn.leadership.proposals.scheduler.Waiting(h.Runtime.Now())
 	}
 	stored := rn.replica.last().Index
 	rn.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {

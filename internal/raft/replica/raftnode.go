@@ -282,6 +282,7 @@ func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
 		frame = binary.AppendUvarint(frame, uint64(own.Delay/time.Microsecond))
 		frame = binary.AppendUvarint(frame, own.Work)
 		frame = binary.AppendUvarint(frame, uint64(own.Pace))
+		frame = binary.AppendUvarint(frame, uint64(own.Backlog/time.Millisecond))
 		frame = append(frame, byte(rn.ownTraits(m.GetTo())))
 		frame, _ = proto.MarshalOptions{}.MarshalAppend(frame, m)
 		return frame
@@ -290,8 +291,8 @@ func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
 
 func (h *Host) receiveRaft(from uint64, whole []byte) {
 	payload := whole
-	var id, committed, replicated, common, incarnation, syncMillis, delayMicros, work, pace uint64
-	for _, field := range [...]*uint64{&id, &committed, &replicated, &common, &incarnation, &syncMillis, &delayMicros, &work, &pace} {
+	var id, committed, replicated, common, incarnation, syncMillis, delayMicros, work, pace, backlogMillis uint64
+	for _, field := range [...]*uint64{&id, &committed, &replicated, &common, &incarnation, &syncMillis, &delayMicros, &work, &pace, &backlogMillis} {
 		value, n := binary.Uvarint(payload)
 		if n <= 0 || n == len(payload) {
 			return
@@ -313,7 +314,8 @@ func (h *Host) receiveRaft(from uint64, whole []byte) {
 		rn.hearOfCommit(msg.GetTerm(), committed)
 	}
 	rn.peerConditions[from] = leadership.Condition{
-		Sync: time.Duration(syncMillis) * time.Millisecond, Delay: time.Duration(delayMicros) * time.Microsecond, Work: work, Pace: time.Duration(pace),
+		Sync: time.Duration(syncMillis) * time.Millisecond, Delay: time.Duration(delayMicros) * time.Microsecond,
+		Work: work, Pace: time.Duration(pace), Backlog: time.Duration(backlogMillis) * time.Millisecond,
 	}
 	if from == rn.leader && msg.GetType() == raftpb.MsgHeartbeat {
 		rn.replica.replicated = replicated

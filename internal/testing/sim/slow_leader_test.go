@@ -112,7 +112,7 @@ func TestASlowerMachineGivesUpTheLeadOnce(t *testing.T) {
 			load(30 * time.Second)
 			t.Logf("it took %s afterwards", longest)
 			w.must(len(w.elections) == elections+1, "there were %d elections", len(w.elections)-elections)
-			w.must(longest < 3*usual, "a start took %s", longest)
+			w.must(longest < 200*time.Millisecond, "a start took %s", longest)
 		})
 	})
 }
