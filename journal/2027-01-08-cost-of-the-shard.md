@@ -14,7 +14,7 @@ where they say otherwise.
 
 | Change | What it gains by itself |
 |---|---|
-| **Bundles.** The updates and offers that one commit has for one shard are one command, with one reply. | At the same rate the nodes handle 3 calls and a fraction for a shipment instead of 5. The host's share fell from 24 to 19 µs, with the changes below. |
+| **Bundles.** The updates and offers that one commit has for one shard are one command, with one reply. So are children's results, erasures, and the queries by which ids expire. | At the same rate the nodes handle 3 calls and a fraction for a shipment instead of 5. The host's share fell from 24 to 19 µs, with the changes below. |
 | **No row for the taker of a mailbox's only message.** That row only keeps an instance from older messages, and there are none. | A message takes two rows instead of three. The third was keyed by hash, and such a row costs about 7 µs over its life on three replicas, mostly in compactions. |
 | **A short row for a mailbox with one message.** The message's id and five fields that repeat others are left out. | 124 bytes become 46. |
 | **A start without a business id** stores its request id once. | 38 bytes of a row that is keyed by hash. |

@@ -6,8 +6,8 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
-// Each message costs three envelopes, and a command costs its nodes more than a small envelope costs its shard. So the
-// subscription updates and the offers that one commit has for one shard travel as one command, a bundle.
+// A command costs its nodes more than a small envelope costs its shard. So the envelopes of a frequent kind that one
+// commit has for one shard travel as one command, a bundle.
 //
 // The receiver applies each envelope as if it were a command. If one cannot be answered at once, because it was put
 // off or belongs to another shard by now, its sender repeats it alone. So a bundle never waits, and is never refused in part.
@@ -24,15 +24,44 @@ type bundle struct {
 
 type bundleKey struct {
 	destination *destination
-	ofOffers    bool
+	kind        bundleKind
 	processID   string
+}
+
+type bundleKind uint8
+
+const (
+	notBundled bundleKind = iota
+	updates
+	offers
+	childUpdates
+	queries
+	erasures
+)
+
+// bundleKindOf leaves out the envelopes that can be refused, wait for a hold, or are addressed to a range of slots.
+func bundleKindOf(m *record.Envelope) bundleKind {
+	switch {
+	case m.Wait != nil:
+		return updates
+	case m.Offer != nil:
+		return offers
+	case m.Child != nil:
+		return childUpdates
+	case m.InstanceQuery != nil:
+		return queries
+	case m.Erasure != nil:
+		return erasures
+	default:
+		return notBundled
+	}
 }
 
 // bundle adds an envelope to one that has room. It looks at only the last few, in case there are very many processes.
 func (s *outboxSender) bundle(sent inFlightEnvelope) {
 	const searched = 64
 	m := sent.envelope
-	key := bundleKey{sent.destination, m.Offer != nil, cmp.Or(m.Offer.GetProcessId(), m.Wait.GetProcessId())}
+	key := bundleKey{sent.destination, bundleKindOf(m), cmp.Or(m.Offer.GetProcessId(), m.Wait.GetProcessId())}
 	for n := len(s.bundles) - 1; n >= max(0, len(s.bundles)-searched); n-- {
 		if b := &s.bundles[n]; b.key == key && b.weight+sent.weight <= maxBundle {
 			b.weight += sent.weight

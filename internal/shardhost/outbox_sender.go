@@ -239,7 +239,7 @@ func (s *outboxSender) dispatch(dest *destination, envelope *record.Envelope) {
 		s.confirm(sent, shard.ProbableBorder(dest.slots.Last+1))
 	case s.shard.HoldsBack(envelope):
 		s.retrySoon(sent)
-	case envelope.Wait != nil || envelope.Offer != nil:
+	case bundleKindOf(envelope) != notBundled:
 		s.bundle(sent)
 	default:
 		s.transmit([]inFlightEnvelope{sent})
