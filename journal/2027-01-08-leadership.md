@@ -17,6 +17,7 @@ Each looked at the best or the average of some samples, so none saw a leader tha
 | Part | What it gains |
 |---|---|
 | `tcp` dials again as soon as a connection in use breaks, and reports a refusal. The peer is then suspect, and its followers campaign. | A kill: 1.2 s to 0.07–0.20 s in 8 rounds |
+| The last relay tells a sender of such a refusal, and the sender then dials for itself. | A kill among 36 simulated nodes that relay: up to 0.40 s to 0.13–0.26 s |
 | A replica that turns a rival's pre-vote down asks again at once. Its first request may have come before the rival had given up the leader. | It saves a turn of 0.2 to 0.4 s, by reasoning. |
 | Patience is four ticks, and grows to ten with the node's own late ticks and the gaps in its leaders' messages. The router pings once an acknowledgement is 250 ms late. | A pause: 1.2 s to 0.44–0.70 s in 12 rounds. A thirteenth took 2.1 s, for a reason that was not found. Five ticks gave 0.66–0.72 s. |
 | A replica's delay is its sync, plus the longer of its own lateness and the wait for its nearest peer. What exceeds twice the rival's is summed over time. | A node frozen for 0.6 s in 2 s: p99 of starts from 171–409 ms to 12 ms |

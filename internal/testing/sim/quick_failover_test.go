@@ -27,10 +27,13 @@ func TestALeadersFailureStallsItsShardsOnlyBriefly(t *testing.T) {
 	t.Parallel()
 	const ms = time.Millisecond
 	for kind, limit := range map[record.Kind]time.Duration{record.Kill: 300 * ms, record.Reboot: 700 * ms, record.Pause: 700 * ms} {
-		for _, size := range []int{3, 6} {
+		for _, size := range []int{3, 6, 36} {
 			eachSeed(t, fmt.Sprint(kind, "-of-", size), func(t *testing.T, seed uint64) {
 				p := reliablePlan(seed, size)
 				p.cores = 2
+				if size > 6 {
+					p.sizes.DirectPeers = 0
+				}
 				runScript(t, p, func(w *world) {
 					w.sleep(6 * time.Second)
 					victim := w.anyNode()

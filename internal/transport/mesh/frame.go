@@ -34,6 +34,7 @@ const (
 	WriteSet
 	Comparison
 	ReadAhead
+	undeliverable
 	kinds
 )
 

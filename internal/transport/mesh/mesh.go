@@ -98,6 +98,7 @@ func New(config Config) *Mesh {
 		}
 		m.immediate = m.immediate[:0]
 	}
+	m.handlers[undeliverable] = m.receiveUndeliverable
 	m.reviewBudget()
 	loop.Every(m.Loop, tick, m.tick)
 	return m
@@ -112,7 +113,7 @@ type Message interface {
 
 // HandleBytes sets the handler for a kind of message. It must copy whatever it keeps of the payload.
 func (m *Mesh) HandleBytes(kind Kind, handle func(from uint64, payload []byte)) {
-	if kind == ping || kind == relayed || kind >= kinds {
+	if kind == ping || kind == relayed || kind == undeliverable || kind >= kinds {
 		panic(fmt.Sprintf("mesh: kind %d is the mesh's own or unknown, and cannot have a handler", kind))
 	}
 	m.handlers[kind] = handle

@@ -23,6 +23,8 @@ import (
 //     that node has stopped answering, the relay replaces the path with one of its own.
 //  3. Relays do not read the frame. The two ends therefore notice a loss or a dead peer just as they
 //     would on a direct connection. They then bypass the overlay for a while.
+//  4. The last relay tells the sender if the receiver's machine refuses connections. The sender then tries for
+//     itself, and so learns of a dead process nearly as soon as its neighbours do.
 const (
 	// A frame larger than largestRelayed is worth a packet of its own.
 	largestRelayed = 64 << 10
@@ -145,10 +147,33 @@ func (m *Mesh) receiveRelayed(payload []byte) {
 		m.receiveFrame(in.rest, nil)
 		return
 	}
+	if len(way) == 1 {
+		m.reportIfRefused(way[0], in.rest)
+	}
 	if len(way) > 1 && m.stateOf(way[0]) >= late {
 		way = m.pathsTo(way.destination()).first
 	}
 	if len(way) > 0 && way[0] != m.Self && m.enclose(way, hops, in.rest) {
 		m.passedOn++
+	}
+}
+
+// reportIfRefused is step 4, for a frame that is about to go to its receiver.
+func (m *Mesh) reportIfRefused(receiver uint64, frame []byte) {
+	if p := m.peers[receiver]; p == nil || !p.refused {
+		return
+	}
+	if h, _, ok := parseHeader(frame); ok && h.from != m.Self {
+		m.SendBytes(h.from, undeliverable, Batched, func(frame []byte) []byte { return binary.AppendUvarint(frame, receiver) })
+	}
+}
+
+// receiveUndeliverable does not take the relay's word, because a firewall may refuse only that one.
+func (m *Mesh) receiveUndeliverable(_ uint64, payload []byte) {
+	receiver, _ := binary.Uvarint(payload)
+	now := m.Runtime.Now()
+	if p := m.peers[receiver]; p != nil && p.awaited > p.echoed && !p.overlayHasTurn(now) {
+		m.bypass(p, now)
+		m.SendBytes(p.id, ping, Batched, func(frame []byte) []byte { return frame })
 	}
 }
