@@ -107,7 +107,7 @@ func Dial(addresses []string, opts ...Option) (*Client, error) {
 func (c *Client) Close() (err error) {
 	c.close(ErrClosed)
 	for _, n := range c.nodes {
-		err = errors.Join(err, n.conn.Close())
+		err = errors.Join(err, n.Conn.Close())
 	}
 	return err
 }

@@ -11,8 +11,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
-
-	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // WithTLS encrypts the connections. A nil config trusts this machine's
@@ -54,15 +52,3 @@ func (b bearer) GetRequestMetadata(context.Context, ...string) (map[string]strin
 
 // RequireTransportSecurity is false because a sidecar may add the TLS.
 func (bearer) RequireTransportSecurity() bool { return false }
-
-// authRefusal returns the refusal for a stream that failed because of its credential, or nil. A
-// node rejects a credential only before it has read any request, so the outcome is certain.
-func authRefusal(cause error) *api.Response {
-	switch s := status.Convert(cause); s.Code() {
-	case codes.Unauthenticated:
-		return api.Failure(api.Code_UNAUTHENTICATED, "%s", s.Message())
-	case codes.PermissionDenied:
-		return api.Failure(api.Code_PERMISSION_DENIED, "%s", s.Message())
-	}
-	return nil
-}

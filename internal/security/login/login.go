@@ -114,12 +114,12 @@ func (l Login) Dial(addresses []string, options ...client.Option) (*client.Clien
 }
 
 // DialGRPC returns a plain gRPC connection to a node, logged in.
-func (l Login) DialGRPC(address string) (*grpc.ClientConn, error) {
+func (l Login) DialGRPC(address string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
 	transport := insecure.NewCredentials()
 	if l.tls != nil {
 		transport = credentials.NewTLS(l.tls)
 	}
-	options := []grpc.DialOption{grpc.WithTransportCredentials(transport)}
+	options = append(options, grpc.WithTransportCredentials(transport))
 	if l.tokens != nil {
 		options = append(options, grpc.WithPerRPCCredentials(client.TokenCredentials(l.tokens)))
 	}

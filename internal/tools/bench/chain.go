@@ -71,7 +71,7 @@ func (r *run) chainTrial(rate float64, duration time.Duration, timed *meter) tri
 	return r.instanceTrial(chained, r.chainJobTypes(), rate, duration, func(m *meter, it item, key int64, planned time.Time) {
 		r.watchSome(m, it, key, planned)
 		if timed != nil && it.number/r.cfg.Generators%timedEvery == 0 {
-			r.timeEnd(timed, kindHalfRateRun, it, key, planned)
+			r.pending.Go(func() { r.timeEnd(timed, kindHalfRateRun, it, key, planned) })
 		}
 	})
 }

@@ -154,5 +154,5 @@ func (r *run) finishResidents(m *meter, forCustoms, onTimers *cohort) {
 // clearResidents sends residents their message.
 func (r *run) clearResidents(cleared *cohort) {
 	offClock := unmeasured()
-	r.each("clearing residents", len(cleared.keys), func(i int) { r.clearCustoms(offClock, cleared.item(i), time.Now()) })
+	r.each("clearing residents", len(cleared.keys), func(i int) { _, _ = r.send(offClock, r.clearanceRequest(cleared.item(i), time.Now())) })
 }

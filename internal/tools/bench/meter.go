@@ -190,8 +190,11 @@ func (m *meter) add(c counter, n int) {
 	m.updates.do(func() { m.Counts[c] += int64(n) })
 }
 
-func (m *meter) sample(s series, value float64) {
-	m.updates.do(func() { m.Samples[s] = m.Samples[s].plus(summary{Count: 1, Min: value, Max: value, Sum: value}) })
+func (m *meter) sample(s series, value float64) { m.updates.do(func() { m.note(s, value) }) }
+
+// note is sample for a function that is an update already.
+func (m *meter) note(s series, value float64) {
+	m.Samples[s] = m.Samples[s].plus(summary{Count: 1, Min: value, Max: value, Sum: value})
 }
 
 func (m *meter) time(s series, d time.Duration) { m.sample(s, millis(d)) }

@@ -33,9 +33,7 @@ func (r *run) sendUpdates(m *meter, it item, from int) {
 		return
 	}
 	r.later(updateGap, func(planned time.Time) {
-		if _, err := r.send(m, r.publishRequest(it, c.message(it, from), planned)); err == nil {
-			r.sendUpdates(m, it, from+1)
-		}
+		r.post(m, r.publishRequest(it, c.message(it, from), planned), onSuccess(func() { r.sendUpdates(m, it, from+1) }))
 	})
 }
 

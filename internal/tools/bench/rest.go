@@ -37,8 +37,14 @@ func (d *restEndpoint) Close() error {
 
 type object = map[string]any
 
-// raw keeps the workload's bytes from being encoded as base64.
-func raw(variables any) json.RawMessage { return variables.([]byte) }
+// raw returns a request's variables as JSON. The workload's own are that already.
+func raw(variables any) json.RawMessage {
+	doc, isJSON := variables.([]byte)
+	if !isJSON && variables != nil {
+		doc, _ = json.Marshal(variables) // These are maps of plain values.
+	}
+	return doc
+}
 
 func (d *restEndpoint) Start(ctx context.Context, r client.StartRequest) (client.Started, error) {
 	var reply struct {

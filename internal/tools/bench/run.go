@@ -85,6 +85,7 @@ type run struct {
 
 	// pending holds what workers and duplicates still have to do.
 	pending sync.WaitGroup
+	agenda  agenda
 	watched watchList
 	// nextWatch is the Unix time, in nanoseconds, from which another shipment may be followed.
 	nextWatch atomic.Int64

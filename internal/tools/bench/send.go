@@ -35,14 +35,18 @@ type endpoint interface {
 	Close() error
 }
 
-// An inDoubtEndpoint tells its node that a start may be stored already. The earlier attempt went through another client.
+// An inDoubtEndpoint tells its node that a start may be stored already.
 type inDoubtEndpoint struct{ endpoint }
 
+type inDoubtKey struct{}
+
 func (d inDoubtEndpoint) Start(ctx context.Context, r client.StartRequest) (client.Started, error) {
-	if balanced, ok := d.endpoint.(*balancedEndpoint); ok {
-		return balanced.endpoint.Start(client.InDoubt(balanced.context()), r)
+	plain := d.endpoint
+	if balanced, ok := plain.(*balancedEndpoint); ok {
+		plain = balanced.endpoint
+		ctx = balanced.context()
 	}
-	return d.endpoint.Start(client.InDoubt(ctx), r)
+	return plain.Start(context.WithValue(ctx, inDoubtKey{}, true), r)
 }
 
 // A request is one measured call about one item.
@@ -67,9 +71,38 @@ func transient(err error) bool {
 func (r *run) send(m *meter, req request) (int64, error) {
 	at := r.anyNode()
 	key, err := req.attempt(r.endpoints[at])
-	m.firstAttempt(req.kind, req.planned, err)
+	return r.pursue(m, req, at, key, err)
+}
+
+// post is send for a caller that does not wait. then must not block. Over the stream, a request takes a goroutine only if it fails.
+func (r *run) post(m *meter, req request, then func(key int64, err error)) {
+	at := r.anyNode()
+	d, isStream := r.endpoints[at].(*streamEndpoint)
+	if !isStream {
+		r.pending.Go(func() { then(r.send(m, req)) })
+		return
+	}
+	r.pending.Add(1)
+	d.begin(req.attempt, func(key int64, err error) {
+		defer r.pending.Done()
+		if err == nil && !r.losesReplies {
+			then(r.pursue(m, req, at, key, nil))
+		} else {
+			r.pending.Go(func() { then(r.pursue(m, req, at, key, err)) })
+		}
+	})
+}
+
+// pursue is given the outcome of a request's first attempt, and the node that it went to.
+func (r *run) pursue(m *meter, req request, at int, key int64, err error) (int64, error) {
 	firstKey := key
 	replyLost := r.losesReplies && err == nil && rand.N(lostReplyEvery) == 0
+	if err == nil && !replyLost {
+		m.answeredAtOnce(req.kind, req.planned)
+		r.duplicateSome(m, req, at, key)
+		return key, nil
+	}
+	m.firstAttempt(req.kind, req.planned, err)
 	if replyLost {
 		m.add(countRepliesLost, 1)
 		err = errReplyLost
@@ -96,13 +129,18 @@ func (r *run) send(m *meter, req request) (int64, error) {
 		r.wrong(req.about, "%s gave key %d in a reply that was lost, but its repeat gave %d", req.kind, firstKey, key)
 	case err == nil:
 		m.answered(req.kind, req.planned)
-		if rand.N(duplicateEvery) == 0 {
-			r.pending.Go(func() { r.duplicate(m, req, r.endpoints[r.nodeAfter(at)], key) })
-		}
+		r.duplicateSome(m, req, at, key)
 	case !transient(err):
 		r.wrong(req.about, "%s failed: %v", req.kind, err)
 	}
 	return key, err
+}
+
+func (r *run) duplicateSome(m *meter, req request, at int, key int64) {
+	if rand.N(duplicateEvery) == 0 {
+		repeated := req // Only this copy goes to the heap.
+		r.pending.Go(func() { r.duplicate(m, repeated, r.endpoints[r.nodeAfter(at)], key) })
+	}
 }
 
 func (r *run) duplicate(m *meter, req request, other endpoint, first int64) {
@@ -144,6 +182,15 @@ func (m *meter) answered(k kind, planned time.Time) {
 	m.tallyPlanned(k, planned, func(t *tally) { t.Latency.record(latency) })
 }
 
+// answeredAtOnce is firstAttempt and answered in one update.
+func (m *meter) answeredAtOnce(k kind, planned time.Time) {
+	latency := time.Since(planned)
+	m.tallyPlanned(k, planned, func(t *tally) {
+		t.Sent++
+		t.Latency.record(latency)
+	})
+}
+
 // backOff sleeps for about *pause and doubles it. It reports false once the run has ended.
 func (r *run) backOff(pause *time.Duration) bool {
 	wake := time.Now().Add(*pause/2 + rand.N(*pause))
@@ -167,10 +214,16 @@ func (r *run) publishRequest(it item, message client.PublishRequest, planned tim
 	return request{kindPublish, it, planned, true, func(d endpoint) (int64, error) { return d.Publish(r.callContext(), message) }}
 }
 
-func (r *run) clearCustoms(m *meter, it item, planned time.Time) bool {
-	_, err := r.send(m, r.clearanceRequest(it, planned))
-	return err == nil
+// onSuccess is for post.
+func onSuccess(do func()) func(int64, error) {
+	return func(_ int64, err error) {
+		if err == nil {
+			do()
+		}
+	}
 }
+
+func regardless(int64, error) {}
 
 func (r *run) sendSignal(m *meter, it item, planned time.Time) (int64, error) {
 	signal := r.broadcast(it)

@@ -91,7 +91,7 @@ func TestDuplicateMustGetTheFirstAnswer(t *testing.T) {
 func TestForeignJobIsLeftAlone(t *testing.T) {
 	r := scriptedRun(t)
 	m := newMeter()
-	r.work(m, client.Job{Type: bookCarrier, BusinessID: "KP-000001"}, time.Now())
+	r.work(m, client.Job{Type: bookCarrier, BusinessID: "KP-000001"}, time.Now(), func() {})
 	require.Empty(t, m.Requests)
 	require.EqualValues(t, 1, m.Counts[countForeignJobs])
 }

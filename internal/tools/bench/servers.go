@@ -42,7 +42,7 @@ func (s *servers) dial(node int, protocol string) (endpoint, error) {
 	case Zeebe:
 		return newZeebeEndpoint(s.login, s.grpc[node], s.http[node])
 	default:
-		return s.login.Dial(s.grpc[node:node+1], client.WithoutRetries(), client.WithAttemptTimeout(attemptTimeout))
+		return newStreamEndpoint(s.login, s.grpc[node])
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/millrace-io/millrace/client"
@@ -50,52 +51,77 @@ func (s schedule) count() (n int) {
 // offer sends each arrival at its planned time, whatever became of the earlier
 // ones, and returns when all have their answers.
 func (r *run) offer(m *meter, s schedule, k kind, c *cohort, send func(i int, planned time.Time) (int64, error)) {
-	var unanswered sync.WaitGroup
-	defer unanswered.Wait()
-	room := make(chan struct{}, mostUnanswered)
-	for i, offset := range s.arrivals() {
-		planned := m.Start.Add(offset)
-		if !r.sleepUntil(planned) {
-			return
-		}
-		// This loop takes no lock: waiting its turn at one for each arrival, it would never catch up.
-		if len(room) == cap(room) {
-			m.add(countOffered, 1)
-			m.firstAttempt(k, planned, &client.Error{Outcome: client.Unknown})
-			continue
-		}
-		room <- struct{}{}
-		unanswered.Go(func() {
-			growStack(0)
-			m.time(sendingDelay, time.Since(planned))
-			m.add(countOffered, 1)
-			key, err := send(i, planned)
-			switch client.OutcomeOf(err) {
-			case client.Acknowledged:
-				m.add(countAccepted, 1)
-			case client.Refused:
-				key = refused
-				m.add(countRefused, 1)
-			default: // The run has ended with this one in doubt.
-				key = refused
+	r.offerPosted(m, s, k, c, func(i int, planned time.Time, then func(int64, error)) {
+		go func() { then(send(i, planned)) }()
+	})
+}
+
+// offerPosted is offer with a function that does not block. Each lane takes its turn of the arrivals.
+func (r *run) offerPosted(m *meter, s schedule, k kind, c *cohort, post func(i int, planned time.Time, then func(int64, error))) {
+	var all sync.WaitGroup
+	defer all.Wait()
+	count := lanes()
+	for lane := range count {
+		all.Go(func() {
+			var answers sync.WaitGroup
+			defer answers.Wait()
+			var unanswered atomic.Int64
+			for i, offset := range s.arrivals() {
+				planned := m.Start.Add(offset)
+				switch {
+				case i%count != lane:
+				case !r.sleepUntil(planned):
+					return
+				case int(unanswered.Load())*count >= mostUnanswered:
+					m.add(countOffered, 1)
+					m.firstAttempt(k, planned, &client.Error{Outcome: client.Unknown})
+				default:
+					unanswered.Add(1)
+					answers.Add(1)
+					m.offered(time.Since(planned))
+					post(i, planned, func(key int64, err error) {
+						c.keys[i] = m.arrived(key, err)
+						unanswered.Add(-1)
+						answers.Done()
+					})
+				}
 			}
-			c.keys[i] = key
-			<-room
 		})
 	}
 }
 
-// A sequel is told of a start that was acknowledged.
+func (m *meter) offered(delay time.Duration) {
+	m.updates.do(func() {
+		m.Counts[countOffered]++
+		m.note(sendingDelay, millis(delay))
+	})
+}
+
+// arrived counts the outcome of an arrival, and returns what its cohort is to hold.
+func (m *meter) arrived(key int64, err error) int64 {
+	switch client.OutcomeOf(err) {
+	case client.Acknowledged:
+		m.add(countAccepted, 1)
+		return key
+	case client.Refused:
+		m.add(countRefused, 1)
+	default: // The run has ended with this one in doubt.
+	}
+	return refused
+}
+
+// A sequel is told of a start that was acknowledged. It must not block.
 type sequel func(m *meter, it item, key int64, planned time.Time)
 
 // offerStarts takes a sequel, or nil.
 func (r *run) offerStarts(m *meter, s schedule, c *cohort, started sequel) {
-	r.offer(m, s, kindStart, c, func(i int, planned time.Time) (int64, error) {
-		key, err := r.send(m, r.startRequest(c.item(i), planned, false))
-		if err == nil && started != nil {
-			started(m, c.item(i), key, planned)
-		}
-		return key, err
+	r.offerPosted(m, s, kindStart, c, func(i int, planned time.Time, then func(int64, error)) {
+		r.post(m, r.startRequest(c.item(i), planned, false), func(key int64, err error) {
+			if err == nil && started != nil {
+				started(m, c.item(i), key, planned)
+			}
+			then(key, err)
+		})
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -96,6 +97,7 @@ func (r *run) poll(polling context.Context, w *worker) {
 	d := w.endpoint
 	jobType := w.jobType
 	room := w.room
+	release := func() { room.Release(1) }
 	activation := client.ActivateJobsRequest{Type: jobType, Worker: "bench-" + r.run, Timeout: lease, MaxJobs: jobsPerPoll, RequestTimeout: pollWait}
 	for pause := firstPause; room.Acquire(polling, jobsPerPoll) == nil; {
 		if w.yields {
@@ -112,11 +114,7 @@ func (r *run) poll(polling context.Context, w *worker) {
 		}
 		room.Release(int64(jobsPerPoll - len(jobs)))
 		for _, job := range jobs {
-			r.pending.Go(func() {
-				growStack(0)
-				r.work(m, job, received)
-				room.Release(1)
-			})
+			r.work(m, job, received, release)
 		}
 		switch {
 		case err == nil:
@@ -129,37 +127,52 @@ func (r *run) poll(polling context.Context, w *worker) {
 	}
 }
 
-func (r *run) work(m *meter, job client.Job, received time.Time) {
+// work does not block. It calls done when the job's result has its answer.
+func (r *run) work(m *meter, job client.Job, received time.Time, done func()) {
 	it, ours := r.recognise(job.BusinessID)
 	if !ours {
 		m.add(countForeignJobs, 1)
+		done()
 		return
 	}
 	result := r.serve(it, job)
-	if r.clearsEarly(it) {
-		if !r.clearCustoms(m, it, received) {
-			return
-		}
-		received = time.Now()
+	job.Variables = nil
+	if !r.clearsEarly(it) {
+		r.complete(m, it, &job, result, received, done)
+		return
 	}
-	complete := func(d endpoint) (int64, error) { return 0, d.CompleteJob(r.callContext(), result) }
+	r.post(m, r.clearanceRequest(it, received), func(_ int64, err error) {
+		if err == nil {
+			r.complete(m, it, &job, result, time.Now(), done)
+		} else {
+			done()
+		}
+	})
+}
+
+func (r *run) complete(m *meter, it item, job *client.Job, result client.CompleteJobRequest, planned time.Time, done func()) {
 	k := kindComplete
 	if it.role == stored || it.role == stranded {
 		k = kindBurst
 	}
-	switch _, err := r.send(m, request{k, it, received, true, complete}); {
-	case err != nil:
-	case k == kindBurst:
-		m.sample(burstDone, float64(time.Now().UnixMilli()))
-		m.during(time.Now(), func(s *moment) { s.BurstJobs++ })
-	case it.role == mixed && job.ElementID == "prepare":
-		r.sendUpdates(m, it, 0)
-	case job.Type != bookCarrier:
-	case it.role == parked:
-		r.clearCustoms(m, it, time.Now())
-	case it.role == travelling:
-		r.carryOn(m, it, job.InstanceKey)
-	}
+	attempt := func(d endpoint) (int64, error) { return 0, d.CompleteJob(r.callContext(), result) }
+	r.post(m, request{k, it, planned, true, attempt}, func(_ int64, err error) {
+		switch {
+		case err != nil:
+		case k == kindBurst:
+			m.sample(burstDone, float64(time.Now().UnixMilli()))
+			m.during(time.Now(), func(s *moment) { s.BurstJobs++ })
+		case it.role == mixed && job.ElementID == "prepare":
+			r.sendUpdates(m, it, 0)
+		case job.Type != bookCarrier:
+		case it.role == parked:
+			r.post(m, r.clearanceRequest(it, time.Now()), func(int64, error) { done() })
+			return
+		case it.role == travelling:
+			r.carryOn(m, it, job.InstanceKey)
+		}
+		done()
+	})
 }
 
 // serve checks a job, and returns its result.
@@ -180,29 +193,29 @@ func (r *run) serve(it item, job client.Job) (result client.CompleteJobRequest) 
 	return result
 }
 
-// carryOn plans the rest of a shipment that has just been booked. Each step has
-// a timer of its own, so that a slow answer to one does not hold back the next.
+// carryOn plans the rest of a shipment that has just been booked. A slow answer to a read holds back no other step.
 func (r *run) carryOn(m *meter, it item, key int64) {
 	r.watched.offer(it, key)
 	view := func(planned time.Time) { r.lookUp(m, it, key, planned) }
+	cleared := func() {
+		r.later(secondViewAfter, view)
+		r.watchSome(m, it, key, time.Time{})
+	}
 	r.later(firstViewAfter, view)
 	r.later(customsDelay, func(planned time.Time) {
-		if !r.clearsEarly(it) && !r.clearCustoms(m, it, planned) {
-			return
-		}
-		r.later(secondViewAfter, view)
-		if r.mayWatch() {
-			r.watch(m, it, key)
+		if r.clearsEarly(it) {
+			cleared()
+		} else {
+			r.post(m, r.clearanceRequest(it, planned), onSuccess(cleared))
 		}
 	})
 }
 
+// later takes a function that does not block.
 func (r *run) later(wait time.Duration, do func(planned time.Time)) {
-	planned := time.Now().Add(wait)
 	r.pending.Add(1)
-	time.AfterFunc(wait, func() {
+	r.agenda.after(wait, func(planned time.Time) {
 		defer r.pending.Done()
-		growStack(0)
 		do(planned)
 	})
 }
@@ -211,7 +224,7 @@ func (r *run) lookUp(m *meter, it item, key int64, planned time.Time) {
 	if rand.N(muchWatchedOdds) == 0 {
 		it, key = r.watched.pick()
 	}
-	_, _ = r.send(m, request{kindView, it, planned, false, func(d endpoint) (int64, error) {
+	r.post(m, request{kindView, it, planned, false, func(d endpoint) (int64, error) {
 		view, err := d.View(r.callContext(), key, 0)
 		if client.CodeOf(err) == client.CodeNotFound {
 			m.add(countViewsMissing, 1) // A right answer, from a view that lags.
@@ -221,7 +234,7 @@ func (r *run) lookUp(m *meter, it item, key int64, planned time.Time) {
 			r.checkView(it, key, view)
 		}
 		return 0, err
-	}})
+	}}, regardless)
 }
 
 // A watchList holds the much-watched shipments: the first ones offered.
@@ -229,15 +242,21 @@ type watchList struct {
 	mu    sync.Mutex
 	items []item
 	keys  []int64
+	// full spares every shipment the lock.
+	full atomic.Bool
 }
 
 func (w *watchList) offer(it item, key int64) {
+	if w.full.Load() {
+		return
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if len(w.items) < muchWatched {
 		w.items = append(w.items, it)
 		w.keys = append(w.keys, key)
 	}
+	w.full.Store(len(w.items) == muchWatched)
 }
 
 func (w *watchList) pick() (item, int64) {

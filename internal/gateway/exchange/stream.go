@@ -1,4 +1,4 @@
-package client
+package exchange
 
 import (
 	"context"
@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/millrace-io/millrace/internal/gateway/exchange"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -16,12 +15,15 @@ import (
 // for.
 const firstLinger, maxLinger = time.Millisecond, 20 * time.Millisecond
 
+// deadlineSlack is how late an attempt may time out if no goroutine waits for it.
+const deadlineSlack = time.Second
+
 // A stream is one Exchange call and the attempts that wait on it.
 type stream struct {
 	address string
 	alive   context.Context
 	fail    context.CancelCauseFunc
-	outbox  *exchange.Outbox[uint64]
+	outbox  *Outbox[uint64]
 	// asked is the linger that the node last asked for, in microseconds.
 	asked atomic.Int64
 
@@ -29,34 +31,50 @@ type stream struct {
 	lastTag uint64
 	pending map[uint64]*attempt
 	broken  bool
+	// watching says that the deadlines of the attempts are looked after.
+	watching bool
 }
 
 // An attempt is one request in flight. Whoever removes it from pending must answer it.
 type attempt struct {
-	body exchange.Raw
+	body Raw
 	// sent is set before the first byte can leave, so an attempt without it certainly had no effect.
 	sent bool
-	// reply takes the response, or nil if the stream broke.
-	reply chan *api.Response
+	// reply takes the response, or nil if the stream broke. An attempt for which no goroutine waits has done and a deadline instead.
+	reply    chan *api.Response
+	done     func(*api.Response)
+	deadline time.Time
 }
 
-func openStream(n *node) *stream {
-	s := &stream{address: n.address, outbox: exchange.NewOutbox[uint64](), pending: map[uint64]*attempt{}}
+// answer takes nil if the stream has broken.
+func (s *stream) answer(a *attempt, resp *api.Response) {
+	if a.done == nil {
+		a.reply <- resp
+		return
+	}
+	if resp == nil {
+		resp, _ = s.broke(a)
+	}
+	a.done(resp)
+}
+
+func openStream(n *Line) *stream {
+	s := &stream{address: n.Address, outbox: NewOutbox[uint64](), pending: map[uint64]*attempt{}}
 	s.asked.Store(firstLinger.Microseconds())
-	s.alive, s.fail = context.WithCancelCause(n.open)
+	s.alive, s.fail = context.WithCancelCause(n.Open)
 	context.AfterFunc(s.alive, s.releaseAll)
 	go func() {
-		rpc, err := api.NewMillraceClient(n.conn).Exchange(s.alive)
+		rpc, err := api.NewMillraceClient(n.Conn).Exchange(s.alive)
 		if err != nil {
 			s.fail(err)
 			return
 		}
 		go func() { s.fail(s.receive(rpc)) }()
-		linger := func() time.Duration { return n.linger }
-		if n.linger < 0 {
+		linger := func() time.Duration { return n.Linger }
+		if n.Linger < 0 {
 			linger = func() time.Duration { return min(time.Duration(s.asked.Load())*time.Microsecond, maxLinger) }
 		}
-		w := &exchange.Writer{Stream: rpc}
+		w := &Writer{Stream: rpc}
 		err = s.outbox.Drain(s.alive, linger, func(tags []uint64) error { return s.send(w, tags) })
 		if err != io.EOF { // After EOF the receiver has the real reason.
 			s.fail(err)
@@ -66,7 +84,7 @@ func openStream(n *node) *stream {
 }
 
 // exchange sends body and reports whether the response is the node's own.
-func (s *stream) exchange(ctx context.Context, body exchange.Raw, timeout time.Duration) (*api.Response, bool) {
+func (s *stream) exchange(ctx context.Context, body Raw, timeout time.Duration) (*api.Response, bool) {
 	a := &attempt{body: body, reply: make(chan *api.Response, 1)}
 	tag, ok := s.register(a)
 	if !ok {
@@ -96,6 +114,38 @@ func (s *stream) exchange(ctx context.Context, body exchange.Raw, timeout time.D
 	return resp, true
 }
 
+func (s *stream) begin(body Raw, timeout time.Duration, done func(*api.Response)) {
+	a := &attempt{body: body, done: done, deadline: time.Now().Add(timeout)}
+	if tag, ok := s.register(a); ok {
+		s.outbox.Put(tag)
+	} else {
+		s.answer(a, nil)
+	}
+}
+
+// watchDeadlines spares each attempt a timer of its own.
+func (s *stream) watchDeadlines() {
+	for s.alive.Err() == nil {
+		time.Sleep(deadlineSlack)
+		for _, a := range s.removeOverdue() {
+			a.done(s.lost(a, "it has been silent for too long"))
+		}
+	}
+}
+
+func (s *stream) removeOverdue() (overdue []*attempt) {
+	now := time.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for tag, a := range s.pending {
+		if a.done != nil && now.After(a.deadline) {
+			overdue = append(overdue, a)
+			delete(s.pending, tag)
+		}
+	}
+	return overdue
+}
+
 func (s *stream) broke(a *attempt) (resp *api.Response, answered bool) {
 	if context.Cause(s.alive) == io.EOF {
 		return api.Failure(api.Code_UNAVAILABLE, "%s is stopping, and did not take this", s.address), false
@@ -119,6 +169,10 @@ func (s *stream) register(a *attempt) (tag uint64, ok bool) {
 	if s.broken {
 		return 0, false
 	}
+	if a.done != nil && !s.watching {
+		s.watching = true
+		go s.watchDeadlines()
+	}
 	s.lastTag++
 	s.pending[s.lastTag] = a
 	return s.lastTag, true
@@ -134,19 +188,20 @@ func (s *stream) remove(tag uint64) *attempt {
 
 func (s *stream) releaseAll() {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, a := range s.pending {
-		a.reply <- nil
-	}
+	pending := s.pending
 	s.pending = nil
 	s.broken = true
+	s.mu.Unlock()
+	for _, a := range pending {
+		s.answer(a, nil)
+	}
 }
 
 // send writes the attempts whose callers still wait.
 //
 // It takes the lock once for the whole batch, and so does receive. Were they to queue for it with
 // thousands of callers for each request, the stream would slow down the more callers waited for it.
-func (s *stream) send(w *exchange.Writer, tags []uint64) error {
+func (s *stream) send(w *Writer, tags []uint64) error {
 	for i, a := range s.markSent(tags) {
 		if a == nil {
 			continue
@@ -181,7 +236,7 @@ func (s *stream) receive(rpc api.Millrace_ExchangeClient) error {
 		s.asked.Store(batch.LingerMicroseconds)
 		for i, a := range s.removeAnswered(batch.Responses) {
 			if a != nil {
-				a.reply <- batch.Responses[i]
+				s.answer(a, batch.Responses[i])
 			}
 		}
 	}

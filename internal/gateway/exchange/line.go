@@ -1,0 +1,84 @@
+package exchange
+
+import (
+	"context"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+// A Line is a client's end of the connection to one node. It outlives the streams that it opens.
+type Line struct {
+	Address string
+	// Conn was made with DialOptions.
+	Conn *grpc.ClientConn
+	// Open ends with the line.
+	Open context.Context
+	// Linger is the least time between two batches. If it is negative, the node chooses.
+	Linger time.Duration
+
+	// current is replaced only under mu.
+	mu      sync.Mutex
+	current atomic.Pointer[stream]
+}
+
+// DialOptions returns those of a line's connection, apart from its credentials.
+func DialOptions() []grpc.DialOption {
+	return []grpc.DialOption{
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(Codec{}), grpc.MaxCallRecvMsgSize(math.MaxInt32)),
+		grpc.WithStaticStreamWindowSize(Window),
+		grpc.WithStaticConnWindowSize(Window),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 15 * time.Second, Timeout: 10 * time.Second}),
+		// gRPC's own back-off grows to two minutes, long after a node has come back.
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second},
+			MinConnectTimeout: 5 * time.Second,
+		}),
+	}
+}
+
+// Exchange sends an encoded request once, and reports whether the response is the node's own. If it is not, it is
+// UNAVAILABLE if the request was never sent, and UNKNOWN otherwise.
+func (n *Line) Exchange(ctx context.Context, body Raw, timeout time.Duration) (*api.Response, bool) {
+	return n.stream().exchange(ctx, body, timeout)
+}
+
+// Begin is Exchange for a caller that does not wait. done must not block, because it holds up the other responses.
+func (n *Line) Begin(body Raw, timeout time.Duration, done func(*api.Response)) {
+	n.stream().begin(body, timeout, done)
+}
+
+// stream returns the current stream, and opens another if that has broken.
+func (n *Line) stream() *stream {
+	seen := n.current.Load()
+	if seen != nil && seen.alive.Err() == nil {
+		return seen
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.current.Load() == seen {
+		n.current.Store(openStream(n))
+	}
+	return n.current.Load()
+}
+
+// authRefusal returns the refusal for a stream that failed because of its credential, or nil. A
+// node rejects a credential only before it has read any request, so the outcome is certain.
+func authRefusal(cause error) *api.Response {
+	switch s := status.Convert(cause); s.Code() {
+	case codes.Unauthenticated:
+		return api.Failure(api.Code_UNAUTHENTICATED, "%s", s.Message())
+	case codes.PermissionDenied:
+		return api.Failure(api.Code_PERMISSION_DENIED, "%s", s.Message())
+	}
+	return nil
+}

@@ -1,0 +1,123 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/millrace-io/millrace/client"
+	"github.com/millrace-io/millrace/internal/gateway/exchange"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/security/login"
+)
+
+// A streamEndpoint uses the Go client's stream, and sends what that client sends. Unlike the client, it can
+// also make a call for which no goroutine waits, which takes the generator less than half the time.
+type streamEndpoint struct {
+	*streamCalls
+	line *exchange.Line
+}
+
+func newStreamEndpoint(in login.Login, address string) (*streamEndpoint, error) {
+	conn, err := in.DialGRPC(address, exchange.DialOptions()...)
+	open, hangUp := context.WithCancel(context.Background())
+	line := &exchange.Line{Address: address, Conn: conn, Open: open, Linger: -1}
+	call := func(ctx context.Context, req *api.Request) (*api.Response, error) {
+		inDoubt := ctx.Value(inDoubtKey{}) != nil
+		wait := time.Duration(req.GetActivateJobs().GetRequestTimeout()) * time.Millisecond
+		resp, _ := line.Exchange(ctx, encode(req, inDoubt), attemptTimeout+wait)
+		return resp, failureOf(req, resp, inDoubt)
+	}
+	return &streamEndpoint{&streamCalls{call, func() error { hangUp(); return conn.Close() }}, line}, err
+}
+
+var errNotYet = errors.New("the call has only begun")
+
+// begin makes an attempt without waiting for it. The attempt runs twice: now, to tell what is to be sent, and again
+// when the answer is there. then must not block.
+func (d *streamEndpoint) begin(attempt func(endpoint) (int64, error), then func(int64, error)) {
+	var sent *api.Request
+	var answer *api.Response
+	twice := &streamCalls{call: func(_ context.Context, req *api.Request) (*api.Response, error) {
+		if answer == nil {
+			sent = req
+			return nil, errNotYet
+		}
+		return answer, failureOf(req, answer, false)
+	}}
+	_, _ = attempt(twice)
+	body := encode(sent, false)
+	sent = nil
+	d.line.Begin(body, attemptTimeout, func(resp *api.Response) {
+		answer = resp
+		then(attempt(twice))
+	})
+}
+
+func encode(req *api.Request, inDoubt bool) []byte {
+	req.ProbablyNew = req.GetStart() != nil && !inDoubt
+	body, _ := req.MarshalVT() // Generated code fails only for a buffer that is too small.
+	return body
+}
+
+// failureOf returns the Go client's error for a response.
+func failureOf(req *api.Request, resp *api.Response, inDoubt bool) error {
+	if resp.Code == api.Code_OK {
+		return nil
+	}
+	failure := &client.Error{Code: client.Code(resp.Code), Outcome: client.Refused, Detail: resp.Detail, RequestID: req.RequestId}
+	if req.RequestId != "" && (inDoubt || resp.Code == api.Code_UNKNOWN) {
+		failure.Outcome = client.Unknown
+	}
+	return failure
+}
+
+// streamCalls turns an endpoint's calls into the stream's requests.
+type streamCalls struct {
+	call  func(context.Context, *api.Request) (*api.Response, error)
+	close func() error
+}
+
+func (d *streamCalls) Close() error { return d.close() }
+
+func (d *streamCalls) Start(ctx context.Context, r client.StartRequest) (client.Started, error) {
+	op := &api.Start{ProcessId: r.ProcessID, BusinessId: r.BusinessID, Variables: raw(r.Variables)}
+	resp, err := d.call(ctx, &api.Request{RequestId: r.RequestID, Op: &api.Request_Start{Start: op}})
+	return client.Started{InstanceKey: int64(resp.GetKey())}, err
+}
+
+func (d *streamCalls) ActivateJobs(ctx context.Context, r client.ActivateJobsRequest) ([]client.Job, error) {
+	resp, err := d.call(ctx, &api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: &api.ActivateJobs{
+		Type: r.Type, Worker: r.Worker, Timeout: r.Timeout.Milliseconds(), MaxJobs: int32(r.MaxJobs), RequestTimeout: r.RequestTimeout.Milliseconds(),
+	}}})
+	jobs := make([]client.Job, len(resp.GetJobs().GetJobs()))
+	for i, j := range resp.GetJobs().GetJobs() {
+		jobs[i] = client.Job{Key: int64(j.Key), Type: j.Type, InstanceKey: int64(j.InstanceKey), BusinessID: j.BusinessId, ElementID: j.ElementId, Variables: j.Variables}
+	}
+	return jobs, err
+}
+
+func (d *streamCalls) CompleteJob(ctx context.Context, r client.CompleteJobRequest) error {
+	op := &api.CompleteJob{JobKey: uint64(r.JobKey), Variables: raw(r.Variables)}
+	_, err := d.call(ctx, &api.Request{RequestId: r.RequestID, Op: &api.Request_CompleteJob{CompleteJob: op}})
+	return err
+}
+
+func (d *streamCalls) Publish(ctx context.Context, r client.PublishRequest) (int64, error) {
+	op := &api.Publish{Name: r.Name, CorrelationKey: r.CorrelationKey, TimeToLive: r.TimeToLive.Milliseconds(), Variables: raw(r.Variables)}
+	resp, err := d.call(ctx, &api.Request{RequestId: r.RequestID, Op: &api.Request_Publish{Publish: op}})
+	return int64(resp.GetKey()), err
+}
+
+func (d *streamCalls) Broadcast(ctx context.Context, r client.BroadcastRequest) (int64, error) {
+	op := &api.Broadcast{Name: r.Name, Variables: raw(r.Variables)}
+	resp, err := d.call(ctx, &api.Request{RequestId: r.RequestID, Op: &api.Request_Broadcast{Broadcast: op}})
+	return int64(resp.GetKey()), err
+}
+
+func (d *streamCalls) View(ctx context.Context, instanceKey, minVersion int64) (client.View, error) {
+	op := &api.GetView{InstanceKey: uint64(instanceKey), MinVersion: uint64(minVersion)}
+	resp, err := d.call(ctx, &api.Request{Op: &api.Request_GetView{GetView: op}})
+	v := resp.GetView()
+	return client.View{InstanceKey: int64(v.GetInstanceKey()), BusinessID: v.GetBusinessId(), State: client.State(v.GetState().String()), HasIncident: v.GetHasIncident()}, err
+}
