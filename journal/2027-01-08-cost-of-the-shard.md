@@ -14,14 +14,15 @@ where they say otherwise.
 
 | Change | What it gains by itself |
 |---|---|
-| **Bundles.** The updates and offers that one commit has for one shard are one command, with one reply. So are children's results, erasures, and the queries by which ids expire. | At the same rate the nodes handle 3 calls and a fraction for a shipment instead of 5. The host's share fell from 24 to 19 µs, with the changes below. |
+| **Bundles.** The updates and offers that one commit has for one shard are one command, with one reply. So are children's results, erasures, and the queries by which ids expire. | A shipment's two envelopes become a share of a command. Side by side on the same three cores, at 3,200 a second each: 299 → 296, 368 → 340 and 307 → 303 µs. That is less than the 10 µs that I had estimated, but bundles are small at that rate. |
 | **No row for the taker of a mailbox's only message.** That row only keeps an instance from older messages, and there are none. | A message takes two rows instead of three. The third was keyed by hash, and such a row costs about 7 µs over its life on three replicas, mostly in compactions. |
 | **A short row for a mailbox with one message.** The message's id and five fields that repeat others are left out. | 124 bytes become 46. |
 | **A start without a business id** stores its request id once. | 38 bytes of a row that is keyed by hash. |
 | **Settled rows stay in memory:** payments for models, bindings and start events. They are seldom written, so the store had them only on the disk. | 1% of the CPU of `chain`, where every entry read a payment from Pebble. |
-| **A large instance stays decoded while it has a job.** | In `chain`, loads fall from 18% of the CPU to under 1%. The one paired run gained only 2%, at a low rate. |
+| **A large instance stays decoded while it has a job.** | In `chain`, loads fall to 0.6% of the CPU, from 18% in an earlier build. The one paired run gained only 2%, at a low rate. |
 | A family that is at rest is looked up once in a command, holds and families reuse their memory, and the confirmation of an offer decodes no row. | 4 reads and 13 of the 191 allocations in `BenchmarkShipment`. No gain in time could be told from the noise. |
-| **A page of a journal describes only its own events.** | The sweep of an instance loses 5 µs. The change feed described a whole journal for each step. |
+| A mailbox's first consumer, a due timer and a reply use no memory of their own. | About 2 KB of the 43 KB that a shipment allocates, by the profile before. |
+| **A page of a journal describes only its own events.** | That was 5 µs of the sweep of an instance. The change feed described a whole journal for each step. |
 
 A bundle has envelopes of one kind and one process, and not all those of a pair of shards. Otherwise one process's
 backlog of costly offers would share a queue in front of the log with every other's.

@@ -1,7 +1,10 @@
 package shard
 
 import (
+	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -25,4 +28,32 @@ func TestAnswersOutliveTheirInstancesMemory(t *testing.T) {
 	require.Equal(t, numbered(1), described.Variables)
 	require.Equal(t, numbered(1), job.Variables)
 	require.Equal(t, numbered(1), events[0].Variables)
+}
+
+// Only the leader reads jobs, and reads change the form in which a decoded instance has its variables.
+func TestThatALargeInstanceWithAJobStaysDecodedChangesNoRowAndNoCost(t *testing.T) {
+	c := newCluster(t)
+	cold := newReplica(t, c.shards[0].Slots, 0)
+	c.committed = func(r *replica, e entry, _ []Result, effects *Effects) {
+		if r == c.shards[0] {
+			cold.Reload()
+			_, coldEffects := cold.apply(e)
+			require.Equal(t, effects.Cost, coldEffects.Cost)
+		}
+	}
+	c.configure(24*time.Hour, 24*time.Hour)
+	c.deploy("p", endlessJobs)
+	key := c.must("r", "k1", start("p", "", fmt.Appendf(nil, `{"text":%q}`, strings.Repeat("x", 6000))))
+	for n := range 30 {
+		job := c.describe(key).Waits[0].Key
+		for range n % 12 {
+			require.Equal(t, cold.Job(key, job, []string{"n", "text"}).Variables, c.shards[0].Job(key, job, []string{"n", "text"}).Variables)
+		}
+		c.must(fmt.Sprint(n), "", complete(job, fmt.Appendf(nil, `{"n":%d,"result%d":%q}`, n, n%3, strings.Repeat("y", 100*n))))
+	}
+	warmDigest, err := c.shards[0].store.Digest()()
+	require.NoError(t, err)
+	coldDigest, err := cold.store.Digest()()
+	require.NoError(t, err)
+	require.Equal(t, warmDigest, coldDigest)
 }

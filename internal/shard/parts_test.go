@@ -77,3 +77,17 @@ func TestAJobIsQueuedWhileItsWaitIsOpen(t *testing.T) {
 	place := JobPlace{Since: 5, Key: 9}
 	require.Equal(t, []JobChange{{Type: "pack", Place: place, Queued: true}, {Type: "pack", Place: place}}, s.Effects.Jobs)
 }
+
+func TestASettledRowIsReadAnewAfterAnyWrite(t *testing.T) {
+	r := newReplica(t, slotsOf(0), 0)
+	key := rows.In(rows.TableBinding).Text("a")
+	require.Nil(t, r.Rows.Get(key))
+	r.Rows.Insert(key, []byte("own"))
+	require.Equal(t, "own", string(r.Rows.Get(key)))
+
+	r.store.Put(key, []byte("from a write set"))
+	r.Reload()
+	require.Equal(t, "from a write set", string(r.Rows.Get(key)))
+	r.Rows.Delete(key)
+	require.Nil(t, r.Rows.Get(key))
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,6 +12,7 @@ import (
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/shard/messages"
+	"github.com/millrace-io/millrace/internal/shard/rows"
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
@@ -187,5 +189,24 @@ func TestAKeyWhoseReceiverIsCutOffRefusesPublicationsAndLosesNone(t *testing.T) 
 	sent = append(sent, c.must("one too many", "", publish("tick", "k2", state.Second, nil)))
 	c.settle()
 	require.Equal(t, sent, c.messagesTakenBy(key))
+	c.mustLeaveNothing()
+}
+
+func TestAMailboxsOnlyMessageTakesTwoRowsAndKeepsItsID(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "take: receiveTask; message item k2\nstart -> take -> end")
+	c.must("r", "k1", start("p", "", nil))
+	id := strings.Repeat("i", 100)
+	first := c.must(id, "", publish("item", "k2", hour, nil))
+	c.settle()
+	r := c.shards[1]
+	require.Zero(t, countRows(&r.State, rows.TableLastTaken))
+	boxes := r.Rows.FirstKeys(rows.In(rows.TableMailbox), rows.In(rows.TableMailbox).End(), 2)
+	require.Len(t, boxes, 1)
+	require.Less(t, len(r.Rows.Get(boxes[0])), 50)
+
+	require.Equal(t, first, c.must(id, "", publish("item", "k2", hour, nil)))
+	require.NotEqual(t, first, c.must("second", "", publish("item", "k2", hour, nil)))
+	require.Equal(t, first, c.must(id, "", publish("item", "k2", hour, nil)), "the second message has displaced the first's id")
 	c.mustLeaveNothing()
 }
