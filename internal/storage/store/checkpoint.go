@@ -147,8 +147,7 @@ func (c *Checkpoint) fillTable(parts *ingestWriter, number byte, t *table) error
 	rows := t.sorted(func(cell) bool { return true }, parts.pace)
 	c.garbage = c.disk.reclaimer.findGarbage(c.garbage, t, rows)
 	if !t.needOwnFile(rows) {
-		parts.addRows(t, rows)
-		return nil
+		return c.addRows(parts, t, rows)
 	}
 	last, err := c.disk.lastKey(number)
 	if err != nil {
@@ -160,9 +159,19 @@ func (c *Checkpoint) fillTable(parts *ingestWriter, number byte, t *table) error
 	}
 	for _, piece := range [][]entry{rows[:old], rows[old:]} {
 		parts.endFile()
-		parts.addRows(t, piece)
+		if err := c.addRows(parts, t, piece); err != nil {
+			return err
+		}
 	}
 	parts.endFile()
+	return nil
+}
+
+func (c *Checkpoint) addRows(parts *ingestWriter, t *table, rows []entry) error {
+	if t.order != nil && min(t.tombstones, len(rows)) >= minDeadRange {
+		return c.disk.addQueue(parts, t, rows)
+	}
+	parts.addRows(t, rows)
 	return nil
 }
 

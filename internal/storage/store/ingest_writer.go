@@ -33,20 +33,32 @@ func newIngestWriter(fs vfs.FS, dir string, pace func()) *ingestWriter {
 
 // add writes a row, or a tombstone if value is nil.
 func (p *ingestWriter) add(key, value []byte) {
+	switch {
+	case !p.makeRoom(len(key) + len(value)):
+	case value == nil:
+		p.err = p.writer.Delete(key)
+	default:
+		p.err = p.writer.Set(key, value)
+	}
+}
+
+// addDeadRange deletes all rows from first to last, inclusive.
+func (p *ingestWriter) addDeadRange(first, last []byte) {
+	if p.makeRoom(len(first) + len(last)) {
+		p.err = p.writer.DeleteRange(first, SpanOf(last).To)
+	}
+}
+
+// makeRoom reports whether a file is open for so many more bytes.
+func (p *ingestWriter) makeRoom(bytes int) bool {
 	if p.bytes >= maxPartBytes {
 		p.endFile()
 	}
 	if p.err == nil && p.writer == nil {
 		p.err = p.begin()
 	}
-	switch {
-	case p.err != nil:
-	case value == nil:
-		p.err = p.writer.Delete(key)
-	default:
-		p.err = p.writer.Set(key, value)
-	}
-	p.bytes += len(key) + len(value)
+	p.bytes += bytes
+	return p.err == nil
 }
 
 func (p *ingestWriter) addRows(t *table, rows []entry) {

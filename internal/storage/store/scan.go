@@ -39,6 +39,7 @@ func (s *Store) Scan(from, to []byte, visit func(key, value []byte) bool) {
 		runs[i].advance(from, to)
 	}
 	for r := lowest(runs[:]); r != nil; r = lowest(runs[:]) {
+		s.countUse()
 		switch {
 		case r.seekPending:
 			r.arrive(r.key, r.seek(r.key), to, true)
