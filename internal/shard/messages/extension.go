@@ -46,7 +46,8 @@ func (mb *Mailboxes) noteDeparture(b *mailbox, consumer *record.Consumer, update
 	if update.LeftAt == 0 {
 		return
 	}
-	lineIsEmpty := consumer.Cursor == b.Last || answersOffer && update.Took != 0 && update.TookThrough == b.Last
+	tookLast := answersOffer && update.Took != 0 && update.TookThrough == b.Last
+	lineIsEmpty := consumer.Cursor == b.Last || tookLast && consumer.OfferedTo == nil && !consumer.LeftBehind
 	if lineIsEmpty && consumer.SkippedThrough == 0 {
 		dropStays(consumer)
 		return
@@ -316,11 +317,12 @@ func extendedExpiry(consumer *record.Consumer, buffered *record.BufferedMessage)
 	return min(latest, expiryThrough(consumer.Stays, buffered.ExpiresAt, buffered.TimeToLive))
 }
 
-// expiryOf returns when a message expires for the last of the processes that have not taken it.
-func (mb *Mailboxes) expiryOf(b *mailbox, msg *record.Message) int64 {
+// expiryOf returns when a message expires for the last of the processes that have not taken it. ifSkipped includes those whose
+// cursors have passed it: a wait whose subscription is late moves the cursor back, and may claim it by an extension.
+func (mb *Mailboxes) expiryOf(b *mailbox, msg *record.Message, ifSkipped bool) int64 {
 	expiry := msg.ExpiresAt
 	for _, consumer := range b.Consumers {
-		if len(consumer.Stays) > 0 && msg.Position > consumer.Cursor && !takenBy(msg, consumer.ProcessId) {
+		if len(consumer.Stays) > 0 && (ifSkipped || msg.Position > consumer.Cursor) && !takenBy(msg, consumer.ProcessId) {
 			expiry = max(expiry, extendedExpiry(consumer, mb.bufferedAfter(b, msg.Position-1)))
 		}
 	}
