@@ -168,7 +168,8 @@ func (c *Checkpoint) fillTable(parts *ingestWriter, number byte, t *table) error
 }
 
 func (c *Checkpoint) addRows(parts *ingestWriter, t *table, rows []entry) error {
-	if t.order != nil && min(t.tombstones, len(rows)) >= minDeadRange {
+	// Many tombstones stay single, because Pebble then compacts them at once.
+	if t.order != nil && min(t.tombstones, len(rows)) >= minDeadRange && t.tombstones < manyTombstones {
 		return c.disk.addQueue(parts, t, rows)
 	}
 	parts.addRows(t, rows)
