@@ -157,7 +157,8 @@ func (rn *raftNode) propose(entry []byte) bool {
 // The problem: the time is known only within bounds, from a quorum of clocks.
 //
 // The invariant: a command's time is no earlier than its sending, and does not lie in the future.
-// Otherwise a slow link or a wrong clock would drag the shard's time along and fire timers early.
+// Otherwise a slow link or a wrong clock would drag the shard's time along and fire timers early. Nor would a request
+// that follows another's answer always get a later time, by which inputs from different shards are put in order.
 //
 // The steps: the leader takes the upper bound when it forms the batch, and waits until the lower
 // bound has passed that. The last few milliseconds of the wait, which on a healthy network are all
@@ -210,12 +211,14 @@ func (rn *raftNode) applyAfterCommitWait() {
 func (rn *raftNode) commitWait(index uint64) time.Duration {
 	l := &rn.leadership
 	now := rn.host.Runtime.Now()
-	if l.proposals.commitWaitEnds(index) > now {
-		if at, ok := rn.replica.readClock(); ok {
-			l.proposals.onClockRead(at)
+	stamp, ends := l.proposals.lastStamp(index)
+	// That is reckoned in whole milliseconds, where the true uncertainty is often a few microseconds.
+	if ends > now {
+		if wait, ok := rn.host.Mesh.Until(rn.replica.Replicas, stamp); ok {
+			ends = min(ends, now+wait)
 		}
 	}
-	return max(l.inheritedCommitWaitEnds, l.proposals.commitWaitEnds(index)) - now
+	return max(l.inheritedCommitWaitEnds, ends) - now
 }
 
 func (rn *raftNode) tickLeader() {

@@ -15,8 +15,7 @@ const (
 	maxEntryBytes = 512 << 10
 	// stuckTicks is how long commands wait for the clocks to agree, or for a transfer of the lead to end.
 	stuckTicks = 10
-	// roundingUncertainty is the uncertainty, in milliseconds, that comes from rounding alone. A
-	// stamp is ahead of the true time by no more.
+	// roundingUncertainty is the uncertainty, in milliseconds, that comes from rounding alone.
 	roundingUncertainty = 1
 	// overlappedUncertainty is how many more milliseconds are waited out during replication instead of before it.
 	overlappedUncertainty = 4
@@ -111,31 +110,22 @@ func (q *proposalQueue) onProposed(index uint64, at Stamp, now time.Duration) {
 	if last := len(q.inflight) - 1; last >= 0 && q.inflight[last].index >= index {
 		panic(fmt.Sprintf("replica: entry %d is proposed after entry %d", index, q.inflight[last].index))
 	}
-	ahead := time.Duration(at.Latest-at.Earliest-roundingUncertainty) * time.Millisecond
+	ahead := time.Duration(at.Latest-at.Earliest) * time.Millisecond
 	q.inflight = append(q.inflight, proposal{index, q.batch[0].replies, now, now + max(0, ahead), at.Latest})
 	q.batch = slices.Delete(q.batch, 0, 1)
 	q.stuck = 0
 }
 
-// commitWaitEnds returns when no stamp up to an index can lie in the future any more.
-func (q *proposalQueue) commitWaitEnds(index uint64) (at time.Duration) {
+// lastStamp returns the latest stamp up to an index, and when none of them can lie in the future any more.
+func (q *proposalQueue) lastStamp(index uint64) (stamp int64, commitWaitEnds time.Duration) {
 	for _, p := range q.inflight {
 		if p.index > index {
 			break
 		}
-		at = max(at, p.commitWaitEnds)
+		stamp = max(stamp, p.stampedLatest)
+		commitWaitEnds = max(commitWaitEnds, p.commitWaitEnds)
 	}
-	return at
-}
-
-// onClockRead ends the commit wait of the entries whose stamps the time has reached. The wait is reckoned in whole
-// milliseconds, where the true uncertainty is often a few microseconds.
-func (q *proposalQueue) onClockRead(now Stamp) {
-	for i, p := range q.inflight {
-		if p.stampedLatest-roundingUncertainty <= now.Earliest {
-			q.inflight[i].commitWaitEnds = 0
-		}
-	}
+	return stamp, commitWaitEnds
 }
 
 // onCommitted returns the proposal for an entry, which is empty if nobody waits for it.

@@ -176,7 +176,7 @@ func (rn *raftNode) observe() {
 		now := rn.host.Runtime.Now()
 		rn.leadership = tenure{
 			preamble: rn.replica.Preamble, proposals: newProposalQueue(now),
-			inheritedCommitWaitEnds: now + overlappedUncertainty*time.Millisecond,
+			inheritedCommitWaitEnds: now + (roundingUncertainty+overlappedUncertainty)*time.Millisecond,
 		}
 	}
 }

@@ -164,3 +164,27 @@ func TestALastingDelayDoesNotHideThatAMailboxsClockIsBehind(t *testing.T) {
 	})
 	knownissue.Expect(t, "slow-link-hides-clock", func(t testing.TB) { require.Zero(t, lost) })
 }
+
+// Inputs from different shards are put in order by their times, which are in whole milliseconds.
+func TestARequestGetsALaterTimeThanOneThatWasAnsweredWithinTheSameMillisecond(t *testing.T) {
+	t.Parallel()
+	p := reliablePlan(*firstSeed, 3)
+	p.linkLatency = 20 * time.Microsecond
+	p.syncLatency = 50 * time.Microsecond
+	w := simulate(t, p, logs(), func(w *world) {
+		w.awaitReady()
+		w.deploy(sketched("p", "work: serviceTask; job work\nstart -> work"))
+		var started []uint64
+		for range 40 {
+			w.sleep(100 * time.Millisecond) // A node that is idle commits at once.
+			started = append(started, w.startWith("p", "{}"), w.startWith("p", "{}"))
+		}
+		var last int64
+		for _, key := range started {
+			at := w.describe(key).GetSummary().GetStartedAt()
+			w.must(at > last, "instance %d started at %d, and the one before it at %d", key, at, last)
+			last = at
+		}
+	})
+	require.Empty(t, w.failures)
+}

@@ -173,17 +173,28 @@ type reading struct {
 //     does, there is no time until the jump has lasted. Going on from the old time instead would set
 //     timers too early if the jump was a correction.
 func (m *Mesh) Time(nodes []uint64) (earliest, latest int64, ok bool) {
+	low, high, ok := m.exactTime(nodes)
+	return low.Milliseconds(), (high + time.Millisecond - 1).Milliseconds(), ok
+}
+
+// Until returns how long it will be until Time's lower bound reaches a moment.
+func (m *Mesh) Until(nodes []uint64, unixMilli int64) (_ time.Duration, ok bool) {
+	low, _, ok := m.exactTime(nodes)
+	return time.Duration(unixMilli)*time.Millisecond - low, ok
+}
+
+func (m *Mesh) exactTime(nodes []uint64) (low, high time.Duration, ok bool) {
 	var room, chosen [5]reading
 	majority := len(nodes)/2 + 1
 	readings, now := m.readClocks(nodes, room[:0], (*clockBounds).sharp)
 	if len(readings) < majority {
 		readings, now = m.readClocks(nodes, room[:0], (*clockBounds).sharpOrSlow)
 	}
-	low, high, ok := m.combine(appendIf(chosen[:0], readings, steady), majority, now)
+	low, high, ok = m.combine(appendIf(chosen[:0], readings, steady), majority, now)
 	if !ok {
 		low, high, ok = m.combine(appendIf(chosen[:0], readings, current), majority, now)
 	}
-	return low.Milliseconds(), (high + time.Millisecond - 1).Milliseconds(), ok
+	return low, high, ok
 }
 
 // A gauge returns the offsets of a clock, if they are good enough.
