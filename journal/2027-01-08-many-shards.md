@@ -44,5 +44,10 @@ could miss a write that was acknowledged meanwhile. They wait for at most 200 ms
 | searches refused, of ten a second beside a dead cell | 0 | 0 | 0 |
 | polls of 32 for 320 jobs | 14 | 13 | 13 |
 
+On 66 real nodes with 1,056 shards, which shared five cores, a search took 27 ms and a count 38 ms, or 58 ms at a position of
+6,400 entries. A hundred identical counts at once took 0.19 s, and 320 jobs took 12 polls. The export had all shards after
+8.6 s. With a cell down, none of 100 different searches was refused. This is one run. The console was not opened at this size:
+it now draws at most 200 shards, but still fetches the description of all of them every 2 s.
+
 Lists of batch operations share gatherings too, but are not merged on the way, so a node has room for only three different
 ones at once at 6,400 shards.

@@ -134,7 +134,7 @@ func TestEveryDoorRefusesAMissingExpiredOrWeakCredential(t *testing.T) {
 var (
 	wildcard = regexp.MustCompile(`\{[^$]*?\}`)
 	// mayRead matches the routes that change nothing, whatever their method.
-	mayRead = regexp.MustCompile(`^GET |/(search|evaluation|statistics|preview|proposal)\b`)
+	mayRead = regexp.MustCompile(`^GET |^POST /api/v1/(counts|timers)$|/(search|evaluation|statistics|preview|proposal)\b`)
 )
 
 func (n *guardedNode) tryRoutes(t *testing.T, c credential) {
