@@ -14,8 +14,9 @@ The refusals of large and other writes near the end of the reserve go by the sam
 **Still open.** Work that would have ended is stopped too, although accepted work is promised to finish (`low-disk-stops-finite-work`). The rule goes by how fast a journal grows, which says nothing of how much is to come.
 To spare all work without a loop would not be safe, because nested multi-instance activities can have millions of items. `TestALowDiskLetsALongMultiInstanceActivityEnd` in `internal/shard/known_issues_test.go` is expected to fail.
 
-One disk that is nearly full refuses only the starts of the shards that its node leads. The other shards go on storing starts there, so it comes to refuse writes for live instances while starts are accepted, against P7 (`starts-fill-one-disk`).
-Refusing those starts would let one disk stop all starts of a small cluster. The node should give up its leads instead, which was not built. `TestStartsAreRefusedBeforeWritesWhenOneDiskIsNearlyFull` in `internal/testing/sim/followers_disks_test.go` is expected to fail.
+One disk that was nearly full refused only the starts of the shards that its node led. The others went on storing starts there, so it came to refuse writes for live instances while starts were accepted, against P7 (`starts-fill-one-disk`).
+Such a node now passes its leads to replicas with room, and so refuses nothing. If its disk fills, that is the failure of one replica. Refusing all starts that it stores would keep the third copy, but would let one disk stop all starts of a small cluster.
+`TestStartsAreRefusedBeforeWritesWhenOneDiskIsNearlyFull` in `internal/testing/sim/followers_disks_test.go` fails without that.
 
 **Test.** `TestALoopIsStoppedBeforeItsDisksRefuseStarts` in `internal/testing/sim/runaways_test.go` fails without the fix. Five runs of the original reproduction ended 60 to 256 MB outside the reserve, and each accepted the next start.
 `TestALoopIsStoppedWhenOnlyItsFollowersDisksAreNearlyFull` and `TestStartsAreRefusedOnlyWhileNoFollowerHasRoom` fail if the followers are not watched.

@@ -2,10 +2,12 @@ package replica
 
 import (
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/platform/loop"
+	"github.com/millrace-io/millrace/internal/raft/leadership"
 )
 
 const (
@@ -149,6 +151,30 @@ func (rn *raftNode) watchFollowersDisks() {
 // shortage is that of the disks which a write needs: the replica's own, and one follower's. It may run on any loop.
 func (r *Replica) shortage() shortage {
 	return max(r.host.disk.shortage(), shortage(r.followersDisks.least.Load()))
+}
+
+func (rn *raftNode) hasRoom(peer uint64) bool { return rn.peerTraits[peer].shortage() < diskNearlyFull }
+
+// lacksRoomBeside reports whether the replica would refuse writes for its disk that another would accept as the leader.
+func (rn *raftNode) lacksRoomBeside(peer uint64) bool {
+	return rn.host.disk.nearlyFull.Load() && rn.hasRoom(peer)
+}
+
+// preferRoom keeps the lead with the replicas that have room, if there are any. One nearly full disk then refuses nothing, and
+// starts are refused before other writes once that disk is needed for a quorum.
+func (rn *raftNode) preferRoom(facts *leadership.Facts) {
+	isFull := rn.host.disk.nearlyFull.Load()
+	if isFull && !slices.ContainsFunc(facts.Peers, func(p leadership.Peer) bool { return p.Able && rn.hasRoom(p.ID) }) {
+		return
+	}
+	if isFull && facts.Handicap == "" {
+		facts.Handicap = "its disk is nearly full"
+	} else if facts.Handicap != "" {
+		return // Any heir is better than none.
+	}
+	for n, p := range facts.Peers {
+		facts.Peers[n].Able = p.Able && rn.hasRoom(p.ID)
+	}
 }
 
 // logged runs on the sync loop. The log can use up the whole reserve in less than the second between two looks.

@@ -71,7 +71,7 @@ func (rn *raftNode) tickSeat() {
 	rn.applyLoop.tick(rn.applying(), max(rn.applied, rn.replica.applier.lastRun.Load()))
 	facts := leadership.Facts{
 		Leading: rn.leading, Leader: rn.leader,
-		MayLead: rn.mayLead(), Handicap: rn.handicap(), Ready: rn.replica.whyNotReady() == "",
+		MayLead: rn.mayLead(), Handicap: rn.handicap(), Ready: rn.replica.whyNotReady() == "" && !rn.lacksRoomBeside(rn.leader),
 		StoringVote: rn.receipted.term < rn.term,
 		BestSync:    h.provenSyncTime(), UsualSync: h.reportedSyncTime(), Backlog: rn.flow.delay(), Bursting: h.load.bursting(),
 	}
@@ -88,6 +88,9 @@ func (rn *raftNode) tickSeat() {
 			Streamed: p.State == tracker.StateReplicate,
 		})
 	})
+	if rn.leading {
+		rn.preferRoom(&facts)
+	}
 	rn.carryOut(rn.seat.Tick(facts))
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
@@ -165,5 +164,5 @@ func TestStartsAreRefusedBeforeWritesWhenOneDiskIsNearlyFull(t *testing.T) {
 			startAccepted = startAccepted || response.Code == api.Code_OK
 		}
 	})
-	knownissue.Expect(t, "starts-fill-one-disk", func(t testing.TB) { require.False(t, writeRefused && startAccepted) })
+	require.False(t, writeRefused && startAccepted)
 }
