@@ -294,7 +294,9 @@ func (s *Shard) work(batch *record.Work) (result Result) {
 func (s *Shard) runTimersAndDeliveries(batch *record.Work) {
 	s.InSlice(int(cmp.Or(batch.Slice, int64(Budget.Work))), func() {
 		s.timers.RunBatch(batch)
+		s.Frugal = batch.Frugal
 		s.fanouts.RunBatch(int(batch.Deliveries))
+		s.Frugal = false
 	})
 }
 
@@ -341,6 +343,9 @@ type Pending struct {
 	// Delivering says that there is work to do at once: a fan-out, or the repair that follows a split.
 	Delivering bool
 }
+
+// OwesSmallSignals reports whether a frugal batch would have anything to deliver.
+func (s *Shard) OwesSmallSignals() bool { return s.fanouts.OwesSmallSignals() }
 
 // Pending reports what is waiting to be done.
 func (s *Shard) Pending() Pending {

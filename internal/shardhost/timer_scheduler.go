@@ -223,13 +223,14 @@ func (t *timerScheduler) topUp(work dueWork, now int64) {
 	for state.wantsMore() && !t.parses.holdsUp(work.flow) {
 		release, withSteps := t.writes.admit(work.flow, t.env.BackedUp(), t.Runtime.Now())
 		if !withSteps {
-			if !t.firesWithoutSteps(work, now) {
+			if !t.goesOnLightly(work, now) {
 				return // A tick will look again.
 			}
 			release = func() {}
 		}
 		ticket, batch := t.batchFor(work, now)
-		batch.WithoutSteps = !withSteps
+		batch.WithoutSteps = !withSteps && batch.Timers > 0
+		batch.Frugal = !withSteps && batch.Deliveries > 0
 		if state.behind > 0 {
 			// The last batch may have been cheap by chance, and the next ones may each take a whole slice.
 			ticket.Cost = max(state.cost, flow.Work(batch.Slice))
@@ -255,8 +256,12 @@ func (t *timerScheduler) topUp(work dueWork, now int64) {
 	}
 }
 
-// firesWithoutSteps reports whether a flow that may not have a whole batch has timers that cannot wait for its trial.
-func (t *timerScheduler) firesWithoutSteps(work dueWork, now int64) bool {
+// goesOnLightly reports whether a flow that may not have a whole batch has timers that cannot wait for its trial, or signals
+// that are cheap to copy. All signals are one flow, so the subscribers of one must not make the others wait for the disk.
+func (t *timerScheduler) goesOnLightly(work dueWork, now int64) bool {
+	if work.flow == flow.Deliveries {
+		return t.shard.OwesSmallSignals()
+	}
 	if !t.writes.awaitsTrial(work.flow) {
 		return false
 	}
@@ -270,7 +275,7 @@ func (t *timerScheduler) firesWithoutSteps(work dueWork, now int64) bool {
 // applied notes what a batch has cost, and whether it has left work behind.
 func (t *timerScheduler) applied(batch *record.Work, cost shard.Cost) {
 	id := t.flowOf(batch)
-	if isHeavy(cost) || !t.leftStepsOut(batch, cost) {
+	if !batch.Frugal && (isHeavy(cost) || !t.leftStepsOut(batch, cost)) {
 		t.writes.observe(id, cost, t.Runtime.Now())
 	}
 	left := t.shard.Pending().NextSweep < t.shard.Passed()

@@ -147,30 +147,31 @@ func TestOnlyTheProcessesThatWriteMuchWaitForTheDisk(t *testing.T) {
 }
 
 func TestASignalWhoseSubscribersWriteMuchDelaysNoOtherSignal(t *testing.T) {
-	reachesListenersInTime := func(signals ...string) bool {
+	reachesListenersInTime := func(listening, size int, signals ...string) bool {
 		r := newRig(t)
 		afterTimer := fmt.Sprintf(largeWrites, strings.Repeat("x", 2048))
 		r.start(r.deploy("filler", strings.Replace(afterTimer, "duration PT2S", "signal fill", 1)), 300)
-		listeners := r.offer(r.deploy("listener", "wait: intermediateCatchEvent; signal go\nstart -> wait -> end"), 2000, at(0))
-		require.Len(t, listeners, 2000)
+		listeners := r.offer(r.deploy("listener", "wait: intermediateCatchEvent; signal go\nstart -> wait -> end"), listening, at(0))
+		require.Len(t, listeners, listening)
 		for n := range 10 {
 			r.start(r.deploy(fmt.Sprint("heavy", n), afterTimer), 30)
 		}
 		r.backedUp = true
 		r.clock.Advance(4 * time.Second)
 		for _, name := range signals {
-			broadcast := &api.Request{RequestId: "s", Op: &api.Request_Broadcast{Broadcast: &api.Broadcast{Name: name, Variables: []byte("{}")}}}
+			broadcast := &api.Request{RequestId: "s", Op: &api.Request_Broadcast{Broadcast: &api.Broadcast{Name: name, Variables: fmt.Appendf(nil, `{"note":%q}`, strings.Repeat("x", size))}}}
 			command, _ := (&record.Command{Request: broadcast, Fingerprint: 1}).MarshalVT()
 			r.Propose(flow.Ticket{}, command, func(reply *wire.Reply) {
 				require.Equal(t, api.Code_OK, reply.GetResponse().GetCode(), "it was refused")
 			})
 		}
 		r.clock.Advance(5 * time.Second)
+		require.Less(t, r.rows.DirtyBytes(), 64<<20, "of the 150 MB that are due")
 		return !slices.ContainsFunc(listeners, r.host.shard.Active)
 	}
-	require.True(t, reachesListenersInTime("go"))
-	inTime := reachesListenersInTime("fill", "go")
-	knownissue.Expect(t, "heavy-signal-delays-others", func(t testing.TB) { require.True(t, inTime) })
+	require.True(t, reachesListenersInTime(2000, 0, "go"))
+	require.True(t, reachesListenersInTime(2000, 0, "fill", "go"))
+	require.True(t, reachesListenersInTime(200, 4000, "fill", "go"))
 }
 
 func TestProcessesOfWhichNothingIsKnownBeginAFewAtATime(t *testing.T) {

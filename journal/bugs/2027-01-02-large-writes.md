@@ -6,8 +6,11 @@
 
 **Fix.** A `writeThrottle` learns which flows write much. They take turns, with 16 MiB on the way between them, and share 4 MiB a second while the store is backed up. No other flow waits. All versions of a process are one flow.
 
-**Still open.** All deliveries of a shard are one flow, so they all wait for the disk once the subscribers of one signal write much (`heavy-signal-delays-others`). Beside ten other heavy processes, a signal then took 15 s to reach 2,000 light subscribers, against P3.
-A mend needs a flow for each signal name, which was not built. `TestASignalWhoseSubscribersWriteMuchDelaysNoOtherSignal` in `internal/shardhost/timer_scheduler_test.go` is expected to fail.
+All deliveries of a shard are one flow, so they all waited for the disk once the subscribers of one signal wrote much (`heavy-signal-delays-others`). Beside ten other heavy processes, a signal then took 15 s to reach 2,000 light subscribers.
+While that flow has to wait, it now gets *frugal* batches. Their steps pay for what they write from their process's allowance, so a heavy one is postponed to that process's own flow. A flow for each name was not built, since a name can have light and heavy subscribers alike.
+`TestASignalWhoseSubscribersWriteMuchDelaysNoOtherSignal` fails without them.
+
+**Still open.** A signal that itself copies over 1 KiB to each subscriber, and over 1 MiB in all, waits for the disk with the heavy flows. That is part of [unfit-signals-accepted](2027-01-02-unfit-signals-accepted.md).
 
 **Test.** `TestOnlyTheProcessesThatWriteMuchWaitForTheDisk` in `internal/shardhost/timer_scheduler_test.go` fails without the fix. In the reproduction, the bystander's timers are now 0.5 s late, signals take 0.6 s, and memory peaks at 1.8 GB.
 

@@ -5,6 +5,7 @@ import (
 	"container/list"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -92,6 +93,27 @@ func (l *fanoutList) ofName(name string) []*fanout {
 
 // next returns the oldest fan-out of the name whose turn it is. The list must be delivering.
 func (l *fanoutList) next() *fanout { return l.turns.Front().Value.(*fanoutQueue).fanouts[0] }
+
+// nextSmall is next among the names whose oldest fan-out copies little. It returns nil if there is none.
+func (l *fanoutList) nextSmall() *fanout {
+	for turn := l.turns.Front(); turn != nil; turn = turn.Next() {
+		if f := turn.Value.(*fanoutQueue).fanouts[0]; f.frugalRoom() > 0 {
+			return f
+		}
+	}
+	return nil
+}
+
+// frugalCopies is the bytes of variables over smallVariables that a fan-out may copy before it has to wait for the disk.
+const frugalCopies = 1 << 20
+
+// frugalRoom returns how many more deliveries a fan-out may make in frugal batches.
+func (f *fanout) frugalRoom() int {
+	if len(f.Variables) <= smallVariables {
+		return math.MaxInt
+	}
+	return max(0, frugalCopies/len(f.Variables)-int(f.Deliveries))
+}
 
 // all returns every fan-out, oldest first. It is for repairs after a split or a loss.
 func (l *fanoutList) all() []*fanout { return slices.SortedFunc(maps.Values(l.bySerial), bySerial) }

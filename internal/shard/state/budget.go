@@ -87,7 +87,7 @@ const (
 
 // StepAfterEvent runs the step of a timer or a delivery that is so many milliseconds late. step is told whether to be brief.
 func (s *State) StepAfterEvent(inst *process.Instance, late int64, step func(brief bool)) {
-	if late < behindAfter {
+	if late < behindAfter && !s.Frugal {
 		step(false)
 		return
 	}
@@ -98,11 +98,15 @@ func (s *State) StepAfterEvent(inst *process.Instance, late int64, step func(bri
 	debt := &s.Meta.StepDebts[xxhash.Sum64String(inst.Model.ID)%debtBuckets]
 	brief := *debt > maxStepDebt
 	since := s.Runner.Work()
+	written := s.Meter.Reading().Written
 	s.Postponing = true
 	step(brief)
 	s.Postponing = false
 	if !brief {
 		*debt += int64(s.Runner.Work() - since)
+	}
+	if !brief && s.Frugal {
+		*debt += int64(s.Meter.Reading().Written - written)
 	}
 	*debt = max(0, *debt-stepAllowance)
 }

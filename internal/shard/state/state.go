@@ -27,6 +27,8 @@ type State struct {
 	Cause Cause
 	// Postponing is set while a step is to leave its tasks for later; see StepAfterEvent.
 	Postponing bool
+	// Frugal is set during the deliveries of a Work command that says so.
+	Frugal bool
 	// Applying is set from Begin to Commit.
 	Applying bool
 	// MovedProcess is the first definition of the instance that the running command moved last, or zero.
