@@ -91,7 +91,7 @@ func TestSignalsThatOutrunAnInstanceAreRefusedOrArriveInTime(t *testing.T) {
 			longest = max(longest, e.Time-sentAt[e.RequestId])
 		}
 	}
-	knownissue.Expect(t, "unfit-signals-accepted", func(t testing.TB) { require.LessOrEqual(t, longest, int64(5*state.Second)) })
+	require.LessOrEqual(t, longest, int64(5*state.Second))
 }
 
 // Only a refusal of the name, which would stop its other subscribers, or a loss could bound these.

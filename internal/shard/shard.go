@@ -284,6 +284,10 @@ func (s *Shard) work(batch *record.Work) (result Result) {
 		s.models.Prepay(batch.Parsed)
 	}
 	result.Unparsed = s.models.LeavingParsing(batch.LeavesParsing, func() { s.runTimersAndDeliveries(batch) })
+	if batch.Slice != 0 {
+		// The families that the batch has given an input share one more slice. The rest go on in their processes' own turns.
+		s.InSlice(int(batch.Slice), s.receiver.deliverLocal)
+	}
 	s.Sweeps.RunBatch(int(batch.Sweeps), s.sweep)
 	for n := earlier; n < len(s.Effects.Jobs); n++ {
 		s.Effects.Jobs[n].Batch = batch

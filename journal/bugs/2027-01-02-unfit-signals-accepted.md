@@ -10,8 +10,8 @@ A wide signal is refused while the deliveries that other names owe on its name's
 
 **Still open.** The copying itself can take over 5 s, and then makes that process's own deliveries late. A client gets 413 for such variables, but a thrower has moved on before the name's shard has counted the subscribers.
 Nor is a first signal refused for the mere number of its subscribers, or for other names' signals that have not reached its name's shard.
-Admission does not see a family's queue either. In `TestSignalsThatOutrunAnInstanceAreRefusedOrArriveInTime`, which is expected to fail, signals wait there for over 9 s.
-Counting that wait would let one instance whose key's shard is down have a name refused for all others.
+Signals that outran one instance waited in its family's queue for over 9 s. The time that a client's signal has waited there now counts once its turn comes, so a family that is blocked gets nothing refused (`TestSignalsThatOutrunAnInstanceAreRefusedOrArriveInTime`).
+Thrown signals do not count. When they did, a circle within one instance had its own throws refused, and its request was not answered in 30 s.
 
 **Test.** `TestASignalArrivesInTimeWhateverTheStepsAfterItCost` and `TestCopyingALargeSignalToOneProcessDoesNotDelayAnother` in `internal/shard/step_allowance_test.go` fail without the fix, and so does
 `TestAWideSignalIsRefusedWhileOtherNamesOweTooMuch`. The other process now has the first signal after 1.7 s, and the second after 0.1 s by its journals. The start that throws it gets 504, because it waits for all the copies.

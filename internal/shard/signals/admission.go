@@ -32,7 +32,8 @@ import (
 //  4. A row that has no cost and has not been used lately says nothing. Its signals are charged a guess
 //     from the number of subscribers (waits.go). Once the guesses reach maxSignalWait, further signals
 //     are put off until a receipt has come. They are not refused, since most names turn out to be cheap.
-//  5. A signal's variables are copied into every subscriber's journal. That is charged from the same number.
+//  5. Signals that have had to queue at a family count too, by how long they have waited there.
+//  6. A signal's variables are copied into every subscriber's journal. That is charged from the same number.
 //
 // Names take turns on each shard, so a name that is not flooded is neither delayed much nor refused.
 // But a flood can use each name only once. So the name's shard refuses all signals that have
@@ -134,15 +135,31 @@ func (sf *Fanouts) waitFor(name string) int64 {
 // loadOf returns what the receipt for a signal is to say about its name, or nil if that is negligible.
 func (sf *Fanouts) loadOf(name string) *record.SignalLoad {
 	queue := sf.open().ofName(name)
-	if len(queue) == 0 {
-		return nil
-	}
-	cost := sf.timeFor(queue[len(queue)-1].Cost)
+	var cost, pace int64
 	wait := sf.waitFor(name)
+	if len(queue) > 0 {
+		cost = sf.timeFor(queue[len(queue)-1].Cost)
+		pace = wait / int64(len(queue))
+	}
+	wait = max(wait, sf.Waits.interest(name).GetQueuedUntil()-sf.Microseconds())
 	if cost < negligibleCost && wait < maxSignalWait/2 {
 		return nil
 	}
-	return &record.SignalLoad{Wait: wait, Cost: cost, Pace: wait / int64(len(queue))}
+	return &record.SignalLoad{Wait: wait, Cost: cost, Pace: pace}
+}
+
+// noteQueueing is told of a signal whose turn has come in a family's queue. The next is expected to wait as long. Only
+// a turn counts, so a family that waits for a shard that is down gets no signal refused meanwhile.
+func (sf *Fanouts) noteQueueing(in *record.SignalInput) {
+	if api.IsThrownSignalID(in.Signal.RequestId) {
+		return // The queue may be waiting for its own throws to be accepted.
+	}
+	waited := (sf.Meta.Now - in.At) * Millisecond
+	until := sf.Microseconds() + min(waited, maxReportedDelay)
+	if interest := sf.Waits.interest(in.Signal.Name); interest != nil && waited > maxSignalWait/2 && until > interest.QueuedUntil {
+		interest.QueuedUntil = until
+		sf.Waits.saveInterest(in.Signal.Name, interest)
+	}
 }
 
 // copyTime returns how long a shard needs to copy a signal's variables to some subscribers.

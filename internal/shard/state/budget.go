@@ -41,9 +41,9 @@ func (s *State) InSlice(work int, f func()) {
 	s.SliceEnd = outer
 }
 
-// SliceSpent is BatchSpent for the loops inside InSlice. However small the slice is, they make one step.
+// SliceSpent is BatchSpent for the loops that may be inside InSlice. However small the slice is, they make one step.
 func (s *State) SliceSpent(since int) bool {
-	return s.Ahead.StoppedAt != 0 || s.BatchSpent(since) || s.Meter.Reading().Work >= s.SliceEnd && s.Runner.Work() > since
+	return s.Ahead.StoppedAt != 0 || s.BatchSpent(since) || s.SliceEnd != 0 && s.Meter.Reading().Work >= s.SliceEnd && s.Runner.Work() > since
 }
 
 // ParsingAhead describes the batch that is running.
