@@ -2,7 +2,6 @@ package instances
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/model/variables"
@@ -135,13 +134,7 @@ func (it *Table) IsSmallRead(req *api.Request) bool {
 		// A user task may belong to any instance, by an alias. Any other read will find nothing.
 		return req.GetGetUserTask() == nil
 	}
-	var h head
-	for _, field := range h.fields() {
-		value, n := binary.Uvarint(row)
-		*field = value
-		row = row[max(0, n):]
-	}
-	// A journal gets its first snapshot at minSnapshotSpan bytes.
+	h, _ := readHead(row)
 	return h.Snapshot == 0 && (it.Models.Head(h.definition).ParseWork < SliceParseWork || it.Models.CachedModel(h.definition) != nil)
 }
 
@@ -174,10 +167,10 @@ func (it *Table) Events(i *Instance, from uint64, limit int) []*api.Event {
 		return len(page) == 0 || len(page) < limit && size < EventBytesPerPage && it.Models.parseWork-parsedBefore < SliceParseWork
 	}
 	add := func(first uint64, steps []byte) bool {
-		events, err := i.Events(steps, first)
+		events, err := i.EventsBetween(steps, first, from, from+uint64(limit)-1)
 		rows.Check(err)
 		for _, e := range events {
-			if e.Version >= from && len(page) < limit && size < EventBytesPerPage {
+			if len(page) < limit && size < EventBytesPerPage {
 				page = append(page, e)
 				size += e.SizeVT()
 			}
