@@ -19,6 +19,8 @@ The expected failures of the issues that the design calls fixed are now ordinary
 | The chain of 150 links requires that nothing is lost, and no longer that its last wait is open at the acknowledgement. | Sound. It sends a message without a time to live and a signal before the chain has ended, with clocks a minute apart. Chains of 64 links must still be followed. |
 | Branching circles are bounded by their envelopes and instances, and must end. | Stricter. |
 | The cases of pauses have 20 turns for 74, and 200 items for 400. | Sound. The old sizes passed a limit of 64 pauses that is gone, and now end in `RUN_TOO_LONG`. The case with 200 items still pauses far more than 64 times. |
+| `verify` excuses a late signal if its subscriber had a message wait that may be unanswered while a shard is down. | It follows P3, and has a test on either side. It does not ask whether the dead shard is that wait's, so it also excuses waits that opened in the outage on live shards. Answered waits are judged as before. |
+| `TestManyIncidentsOfOneInstanceAreResolvedOnceInBoundedSlices` also runs the due work between slices. | Sound. The bound on a slice is unchanged, and the rest has one of its own. |
 
 ## The model's planted bugs
 
