@@ -153,7 +153,7 @@ func (s *Scheduler[T]) backlog(q *queue[T], now time.Duration) time.Duration {
 	return q.age(now)
 }
 
-// startsPileUp reports whether the queued starts would fill an entry. Fewer are only waiting for a costly command to end, and go next.
+// startsPileUp reports whether the queued starts would fill the window. Fewer are only waiting for a costly command to end, and go next.
 func (s *Scheduler[T]) startsPileUp() bool {
 	var queued Work
 	for _, q := range s.turns.classes[Start].waiting {
@@ -162,7 +162,7 @@ func (s *Scheduler[T]) startsPileUp() bool {
 			each = q.estimate
 		}
 		queued += Work(len(q.items)-q.head) * each
-		if s.speed.timeFor(queued) >= window/entriesPerWindow {
+		if s.speed.timeFor(queued) >= window {
 			return true
 		}
 	}
@@ -267,8 +267,12 @@ func (s *Scheduler[T]) unpin(subject uint64) {
 }
 
 // EntryIsFull reports whether the commands taken so far should end an entry. An entry is applied and
-// answered as a whole, so the window has room again sooner if it holds several.
+// answered as a whole, so the window has room again sooner if it holds several. Nor do requests share one with a
+// command that fills the window alone.
 func (s *Scheduler[T]) EntryIsFull() bool {
+	if s.taking.hasRequest && s.commands > 0 && s.speed.timeFor(s.turns.next().nextCost()) >= window {
+		return true
+	}
 	return s.speed.timeFor(s.taking.estimate) >= window/entriesPerWindow
 }
 

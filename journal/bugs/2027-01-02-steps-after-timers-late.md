@@ -12,7 +12,7 @@ To run the later steps of a few starts on trial would catch a flood like this on
 A deadline around postponed steps fires only after them. To cut them off would change the outcome, which the order of promises puts above the 5 s. The steps after a signal are late in the same way.
 If each step is very costly, the starts of other processes are refused too, although a process should be slowed alone. On simulated nodes with a twentieth of the usual speed, scripts over 30,000 items got 33 of a light process's 40 starts refused, and scripts over 15,000 got up to 14 refused, in 9 timings of 24.
 A step cannot be divided. In those runs one took 163 ms, and up to 489 ms where three shards shared a core. A start waited behind it, and the next start of its process was refused, because none might join a queue that was over 200 ms old.
-That rule now applies only while the queued starts would fill a log entry. The refusals fell from 5 to none with the smaller script, and from 33 to none in two timings of three with the larger. In the third, three starts met a queue that had stood still for a second.
+That rule now applies only while the queued starts would fill the log's window, and a request no longer shares a log entry with such a step. The refusals fell from 5 to none with the smaller script, and from 33 to none in five timings with the larger. With one log entry as the threshold, some timings still had two or three.
 
 **Test.** `TestTheCostlyStepsAfterAStormOfTimersRunInTime` and `TestADeadlineAroundPostponedStepsFiresInTime` in `internal/shard/known_issues_test.go` are expected to fail.
 `TestVeryCostlyPostponedStepsGetNoStartOfAnotherProcessRefused` in `internal/testing/sim/postponed_steps_test.go` was too, until the changes to admission of 2027-01-08. It now passes with all five of its seeds. `TestPostponedStepsGetTheStartsOfTheirProcessRefused` there fails without the refusal.
