@@ -126,6 +126,7 @@ func (rn *raftNode) drain() {
 				rn.held = append(rn.held, m)
 			case m.GetType() == raftpb.MsgVote:
 				rn.requestVote(m)
+			case rn.nextBatchSupersedes(m):
 			default:
 				rn.send(m, priorityOf(m, len(ready.Entries) > 0))
 			}
@@ -250,6 +251,13 @@ func (rn *raftNode) apply(m *raftpb.Message) {
 	}
 	rn.backlog.endBatch(m.Responses[0])
 	rn.workOffBacklog()
+}
+
+// nextBatchSupersedes reports whether a message only carries the commit index, to a follower that is about to get that
+// with new entries. On a busy node, such messages and their answers would be half of Raft's.
+func (rn *raftNode) nextBatchSupersedes(m *raftpb.Message) bool {
+	q := &rn.leadership.proposals
+	return m.GetType() == raftpb.MsgApp && len(m.Entries) == 0 && m.GetIndex() == rn.appended && rn.leading && q.stuck == 0 && q.ready()
 }
 
 // priorityOf lets a message that only carries the commit index wait for other traffic, because no
