@@ -16,16 +16,19 @@ type System struct {
 	stopped              atomic.Bool
 	stop                 chan struct{}
 	running              sync.WaitGroup
+	waker                waker
 	gate                 priorityGate
 	working, controlling gauge
 }
 
 // NewSystem returns a Runtime on goroutines and the machine's clocks, for a node with so many cores.
 func NewSystem(cores int) *System {
-	return &System{
+	s := &System{
 		start: time.Now(), cores: cores, stop: make(chan struct{}), gate: priorityGate{cores: cores},
 		working: gauge{cores: int32(cores)}, controlling: gauge{cores: 1},
 	}
+	s.waker.open()
+	return s
 }
 
 // Now implements Runtime.
@@ -54,6 +57,7 @@ func (s *System) Stop() {
 	s.stopped.Store(true)
 	close(s.stop)
 	s.running.Wait()
+	s.waker.close()
 }
 
 type goroutine struct {
@@ -81,12 +85,24 @@ func (l *goroutine) Post(f func()) {
 	}
 }
 
+// A wait of less than shortWait ends on time. A longer one may be a millisecond late, and saves a system call.
+const shortWait = time.Millisecond
+
 func (l *goroutine) After(d time.Duration, f func()) {
 	if d <= 0 {
 		l.Post(f)
 		return
 	}
-	time.AfterFunc(d, func() { l.Post(f) })
+	if d >= shortWait {
+		time.AfterFunc(d, func() { l.Post(f) })
+		return
+	}
+	s := l.system
+	time.AfterFunc(d, func() {
+		s.waker.onTimer(s.Now())
+		l.Post(f)
+	})
+	s.waker.add(s.Now(), d)
 }
 
 func (l *goroutine) run() {

@@ -104,3 +104,16 @@ func TestWorkOutsideTheLoopsLengthensTheBatchIntervalToo(t *testing.T) {
 		s.Stop()
 	})
 }
+
+func BenchmarkShortWait(b *testing.B) {
+	s := NewSystem(1)
+	defer s.Stop()
+	l := s.NewLoop(Control)
+	done := make(chan struct{})
+	for b.Loop() {
+		l.After(300*time.Microsecond, func() { done <- struct{}{} })
+		l.After(100*time.Microsecond, func() { done <- struct{}{} })
+		<-done
+		<-done
+	}
+}
