@@ -129,5 +129,8 @@ func (g *gauge) judge(excess float64) {
 // the rival has. A shard beside a busy one thus moves away, and the busy one stays.
 func (s *Seat) loadWouldFollow(rival Peer) bool {
 	m := s.machine
-	return m.isLoaded() && m.work > rival.Work*3/2 && m.work-min(m.work, s.work) <= rival.Work*5/4
+	return m.isLoaded() && m.work > rival.Work*3/2 && !s.hasBusierNeighbours(rival)
 }
+
+// hasBusierNeighbours reports whether the node's other shards alone are clearly more work than all of a rival's.
+func (s *Seat) hasBusierNeighbours(rival Peer) bool { return s.machine.work > s.work+rival.Work*5/4 }

@@ -25,6 +25,7 @@
 package leadership
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 )
@@ -109,6 +110,7 @@ type Decision struct {
 type Seat struct {
 	machine *Machine
 	self    uint64
+	// members are in the order in which they are to lead.
 	members []uint64
 	intN    func(n int) int
 
@@ -121,7 +123,12 @@ type Seat struct {
 }
 
 // NewSeat returns the seat of one of a group's members. intN draws a number below n.
-func NewSeat(machine *Machine, self uint64, members []uint64, intN func(n int) int) *Seat {
+func NewSeat(machine *Machine, group, self uint64, members []uint64, intN func(n int) int) *Seat {
+	// Half of a node's groups pass to each of its peers, whether their ids are consecutive or evenly spaced.
+	if bits.OnesCount64(group-1)%2 == 1 {
+		members = slices.Clone(members)
+		slices.Reverse(members[1:])
+	}
 	s := &Seat{machine: machine, self: self, members: members, intN: intN, able: true}
 	s.campaignAt = longestPatience + s.place(self)
 	return s

@@ -27,7 +27,7 @@ func newRig(self, leader uint64) *rig {
 	members := []uint64{1, 2, 3}
 	machine := new(Machine)
 	noJitter := func(int) int { return 0 }
-	r := &rig{Seat: NewSeat(machine, self, members, noJitter), neighbour: NewSeat(machine, self, members, noJitter), elapsed: Tick}
+	r := &rig{Seat: NewSeat(machine, 1, self, members, noJitter), neighbour: NewSeat(machine, 1, self, members, noJitter), elapsed: Tick}
 	r.Facts = Facts{MayLead: true, Ready: true, BestSync: ms, UsualSync: ms}
 	for _, id := range members {
 		if id != self {
@@ -168,6 +168,19 @@ func TestANodeGivesUpOneShardAtATimeForASmallDelay(t *testing.T) {
 	}
 	r.neighbour.beginRest(delay{})
 	require.Equal(t, alone, r.until(passes))
+}
+
+func TestOnlyALeaderOutOfTurnEvensOutTheLoad(t *testing.T) {
+	passesAfter := func(self, neighbourWork uint64) time.Duration {
+		r := newRig(self, self)
+		r.load(1000, 1000, 0)
+		r.neighbourWork = neighbourWork
+		return r.until(passes)
+	}
+	require.InDelta(t, trialTicks*Tick, passesAfter(3, 3000), float64(time.Second))
+	require.Equal(t, never, passesAfter(3, 1000), "the other node would then have as much")
+	require.Equal(t, never, passesAfter(2, 3000))
+	require.Equal(t, never, passesAfter(1, 3000))
 }
 
 // The node looks quick whenever it does not lead.

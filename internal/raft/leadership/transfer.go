@@ -11,10 +11,12 @@ import "time"
 //
 // The steps:
 //
-//  1. A leader that is slow passes the lead to its quickest follower, and rests. Meanwhile it goes on reporting the
+//  1. A leader that is slow passes the lead to a quicker follower, and rests. Meanwhile it goes on reporting the
 //     delay that it had as the leader.
 //  2. The preferred replica asks for the lead after a trial, in which it was on average about as quick as the leader.
 //  3. A replica that is slow again soon after it has the lead back rests four times as long as before.
+//  4. A follower that has had a dead leader's last frame wins the elections of all its groups. It then passes on
+//     those in which the other follower is next in line.
 const (
 	// transferTicks spaces a leader's attempts to pass the lead on.
 	transferTicks = 15
@@ -44,6 +46,8 @@ type office struct {
 	// reliefs is the Machine's, as far as the seat has taken them into account.
 	reliefs int
 	rest    rest
+	// uneven counts the ticks in a row at which the second in line had less to do.
+	uneven int
 	// trial counts the ticks of the present one, and trialExcess sums their excess.
 	trial       int
 	trialExcess float64
@@ -82,7 +86,7 @@ func (s *Seat) tickOffice(f *Facts, own delay, d *Decision) {
 	}
 	s.reliefs = m.reliefs
 
-	rival, found := quickest(f.Peers, func(p Peer) bool { return p.Streamed })
+	rival, found := s.successor(f, func(p Peer) bool { return p.Streamed })
 	excess := 0.0
 	if found {
 		if f.Bursting || s.loadWouldFollow(rival) {
@@ -95,30 +99,46 @@ func (s *Seat) tickOffice(f *Facts, own delay, d *Decision) {
 	}
 	s.judge(excess)
 
+	evensOut := s.evensOut(f)
 	switch {
 	case s.GivingUp():
 		d.PassTo = s.heir // The order may have been lost.
 		d.Abruptly = true
 	case s.isPassing():
 	case f.Handicap != "":
-		if heir, found := quickest(f.Peers, func(p Peer) bool { return p.HasLog }); found {
+		if heir, found := s.successor(f, func(p Peer) bool { return p.HasLog }); found {
 			s.pass(d, heir.ID, f.Handicap, false)
 		}
 	case s.slow && excess > 0:
 		s.beginRest(own)
 		s.pass(d, rival.ID, "it is much slower than that replica", rival.Link > farLink)
+	case evensOut:
+		s.pass(d, s.members[1], "that node has less to do", false)
 	}
 }
 
-// quickest returns the best of the peers that are able to lead and suitable.
-func quickest(peers []Peer, suitable func(Peer) bool) (best Peer, found bool) {
-	for _, p := range peers {
-		if p.Able && suitable(p) && (!found || p.Delay < best.Delay) {
+// successor returns the first in line of the peers that are able to lead and suitable, unless another is much quicker.
+func (s *Seat) successor(f *Facts, suitable func(Peer) bool) (best Peer, found bool) {
+	for _, id := range s.members {
+		if p, isPeer := f.peer(id); isPeer && p.Able && suitable(p) && (!found || excessOver(best.Delay, p.Delay, Tick) > 0) {
 			best = p
 			found = true
 		}
 	}
 	return best, found
+}
+
+// evensOut reports whether the replica leads out of turn, and the second in line has long had much less to do.
+func (s *Seat) evensOut(f *Facts) bool {
+	s.uneven++
+	if s.place(s.self) < 2 {
+		return false
+	}
+	second, found := f.peer(s.members[1])
+	if !found || !second.Able || !second.Streamed || second.Delay > s.worst+margin || f.Bursting || !s.hasBusierNeighbours(second) {
+		s.uneven = 0
+	}
+	return s.uneven >= trialTicks
 }
 
 func (s *Seat) pass(d *Decision, to uint64, reason string, abruptly bool) {
@@ -153,6 +173,7 @@ func (s *Seat) endTrial() {
 func (s *Seat) tickOutOfOffice(f *Facts, own delay, d *Decision) {
 	m := s.machine
 	s.ledTicks = 0
+	s.uneven = 0
 	s.passedAt = 0
 	s.heir = 0
 	if m.now >= s.rest.until {

@@ -57,7 +57,7 @@ func (rn *raftNode) condition() leadership.Condition {
 }
 
 func (rn *raftNode) beginElections() {
-	rn.seat = leadership.NewSeat(&rn.host.machine, rn.host.Self, rn.replica.Replicas, rn.host.Rand.IntN)
+	rn.seat = leadership.NewSeat(&rn.host.machine, rn.replica.ID, rn.host.Self, rn.replica.Replicas, rn.host.Rand.IntN)
 	rn.carryOut(rn.seat.Begin())
 }
 

@@ -78,3 +78,39 @@ func TestOneFollowersRefusedConnectionsDeposeNobody(t *testing.T) {
 		})
 	})
 }
+
+// A node that took them all would have twice the work, and not one and a half times.
+func TestTheShardsOfANodeThatLeavesAreSharedByTheOthers(t *testing.T) {
+	t.Parallel()
+	const cores = 8
+	for name, leave := range map[string]func(*world, *node){
+		"killed": func(w *world, n *node) { w.stop(record.Kill, n) },
+		"one-follower-behind": func(w *world, n *node) {
+			w.cut([]*node{n}, w.others(n)[:1])
+			w.sleep(250 * time.Millisecond)
+			w.stop(record.Kill, n)
+		},
+		"silent":  func(w *world, n *node) { w.stop(record.Reboot, n) },
+		"stopped": func(w *world, n *node) { w.stopAsPlanned(record.Kill, n) },
+		"slow":    func(w *world, n *node) { n.slowSyncsFor(300*time.Millisecond, time.Hour, w.now) },
+	} {
+		eachSeed(t, name, func(t *testing.T, seed uint64) {
+			p := reliablePlan(seed, 3)
+			p.cores = cores
+			runScript(t, p, func(w *world) {
+				w.sleep(6 * time.Second)
+				victim := w.anyNode()
+				others := w.others(victim)
+				w.meanwhile(0, func() {
+					w.sleep(w.between(time.Second, 1100*time.Millisecond))
+					leave(w, victim)
+				})
+				w.longestStart(others, 10*time.Second)
+				for _, n := range others {
+					led := len(without(w.groups()[1:], func(g group) bool { return !n.leads(g.id) }))
+					w.must(led > cores*5/4 && led < cores*7/4, "%s leads %d shards", n, led)
+				}
+			})
+		})
+	}
+}
