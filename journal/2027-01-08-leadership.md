@@ -23,7 +23,7 @@ Each looked at the best or the average of some samples, so none saw a leader tha
 | A replica's delay is its sync, plus the longer of its own lateness and the wait for its nearest peer. What exceeds twice the rival's is summed over time. | A node frozen for 0.6 s in 2 s: p99 of starts from 171–409 ms to 12 ms |
 | The wait for a peer is the age of the latest frame that it has answered, plus a charge for lost frames. | Lossy links: 30 of 40 runs had a 504, and now none of 60 |
 | Followers exchange beacons while the leader is slow, and ignore it while both doubt it. | The latest timer: a delayed leader 6.2 to 1.6 s, a growing delay 9.7 to 3.3 s, one-way cuts at 357 ms 6.4 to 4.6 s |
-| The order of the followers alternates between groups, and one that leads out of turn evens the load out after 4 s. | A node of 8 shards leaves: the others lead 12 each, and not 8 and 16. |
+| The order of the followers alternates between groups, and one that leads out of turn evens the load out after 4 s. | A node of 8 shards leaves: the others lead 10 to 14 each, and not 8 and 16. |
 | A leader counts the share of its backlog that comes from a slower pace, and a shard beside a busy one moves away. | A machine that became six times slower, in the simulation: it keeps the lead for 2 to 6 s, and the longest start falls from 0.6 s to 0.1 s. |
 
 Kills and pauses are from three real nodes with 5,500 shipments a second, on a machine that was busy with other work. The old figures were at 3,500. The timers and the lossy links are simulated.
@@ -43,6 +43,7 @@ Kills and pauses are from three real nodes with 5,500 shipments a second, on a m
 - At first the gaps in a leader's messages also raised the limit for doubting it, and its order to take over was sent once. A lossy leader so made its followers patient, and the order got lost. Two of twelve seeds kept it for 8 and 21 s.
 - Without the backlog, a node that shared its core with three busy loops kept the lead. Its round trips were 10 to 20 ms against 3 ms, but it took ten times as long for the same work, and the p99 was 160 to 320 ms.
 - The backlog was first only that in the log, which flow control keeps short. The slower machine then led for 7 to 11 s. It now includes the queue, and a rival with a backlog of its own is not chosen.
+- A replica with a very slow disk could grant a pre-vote just as its own succeeded, which split the vote in 9 of 200 runs. Such a grant is now dropped, and none of 300 did.
 - The sum alone took over a minute for a steady 12 ms, which the rule for slow machines had handled in 2 s. So any excess that lasts for 3 s now counts too.
 
 On two cores with twelve busy loops, three real nodes had no election in 110 s. Where five such loops shared one node's core, it passed its lead on once in each of three runs, after 3 to 17 s.

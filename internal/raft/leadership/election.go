@@ -49,6 +49,8 @@ type election struct {
 	// voteTicks adds the time that the voter needs to store it. It is zero once another leader has been heard.
 	voteTicks int
 	supporter uint64
+	// supported says that the supporter has answered since the latest attempt.
+	supported bool
 
 	// lagging counts the ticks in a row at which the leader was far behind. The other two count down.
 	lagging, beacons, seconded int
@@ -73,6 +75,9 @@ func (s *Seat) Silence() int { return s.silence }
 
 // Supporter returns the peer whose vote the replica has lately been promised, or zero.
 func (s *Seat) Supporter() uint64 { return s.supporter }
+
+// Supported reports whether a peer has backed the replica's latest campaign.
+func (s *Seat) Supported() bool { return s.supported }
 
 // Ignores reports whether the entries and heartbeats of a term are to be dropped.
 func (s *Seat) Ignores(term uint64) bool { return s.forsaken && term == s.formerTerm }
@@ -184,6 +189,7 @@ func (s *Seat) OnOutbid() (d Decision) {
 
 // attempt schedules the next turn to campaign, with a back-off and some ticks of jitter, and reports whether to take this one.
 func (s *Seat) attempt() bool {
+	s.supported = false
 	s.attempts++
 	s.attemptedAt = s.silence
 	s.campaignAt = s.silence + 1 + min(s.attempts, 8) + s.intN(3)
@@ -199,6 +205,7 @@ func (s *Seat) OnBallot() {
 // OnSupported gives a candidate the time to fetch its supporter's vote.
 func (s *Seat) OnSupported(by Voter) {
 	s.supporter = by.ID
+	s.supported = true
 	s.roundTrip = ticksIn(by.RoundTrip)
 	s.voteTicks = s.roundTrip + ticksToStore(by.Sync)
 	if s.voteTicks > 0 {

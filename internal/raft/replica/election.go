@@ -171,14 +171,20 @@ func (rn *raftNode) handicap() string {
 	}
 }
 
-// notePreVote sees each message that the replica sends.
-func (rn *raftNode) notePreVote(m *raftpb.Message) {
+// reviewPreVote sees each message that the replica is about to send, and reports whether it is still to go.
+//
+// A pre-vote is granted only after the next sync. If the replica has found support itself by then, the grant would split the vote.
+func (rn *raftNode) reviewPreVote(m *raftpb.Message) bool {
 	switch {
 	case m.GetType() == raftpb.MsgPreVote:
 		rn.claimed = store.Position{Index: m.GetIndex(), Term: m.GetLogTerm()}
 	case m.GetType() == raftpb.MsgPreVoteResp && m.GetReject():
 		rn.outbid()
+	case m.GetType() == raftpb.MsgPreVoteResp:
+		status := rn.raft.BasicStatus()
+		return status.GetTerm() < m.GetTerm() && (status.RaftState != raft.StatePreCandidate || !rn.seat.Supported())
 	}
+	return true
 }
 
 // outbid is for a replica that has turned a rival down, or has been deposed by a later term.

@@ -265,10 +265,9 @@ func priorityOf(m *raftpb.Message, withEntries bool) mesh.Priority {
 // send puts a header before a Raft message: the group, the sender's commit index (which Raft does not
 // show a follower that lags), how much of the log every reachable replica has and how much all have had, and the sender's incarnation, condition and traits.
 func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
-	if rn.replica.recovery.Fences(m.GetTo()) {
+	if rn.replica.recovery.Fences(m.GetTo()) || !rn.reviewPreVote(m) {
 		return
 	}
-	rn.notePreVote(m)
 	if m.GetType() == raftpb.MsgSnap {
 		rn.replica.sender.onOffered(m.GetTo(), rn.host.Runtime.Now())
 	}

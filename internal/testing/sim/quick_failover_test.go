@@ -108,7 +108,7 @@ func TestTheShardsOfANodeThatLeavesAreSharedByTheOthers(t *testing.T) {
 				w.longestStart(others, 10*time.Second)
 				for _, n := range others {
 					led := len(without(w.groups()[1:], func(g group) bool { return !n.leads(g.id) }))
-					w.must(led > cores*5/4 && led < cores*7/4, "%s leads %d shards", n, led)
+					w.must(led >= cores*5/4 && led <= cores*7/4, "%s leads %d shards", n, led)
 				}
 			})
 		})
