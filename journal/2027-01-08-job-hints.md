@@ -50,3 +50,13 @@ overshot, and took 22 polls of 32 for 320 jobs on 96 shards.
 Two things must not get worse. A silent shard must not keep back the others' jobs, so the poll is answered after 100 ms,
 and a later answer is abandoned like that of any lost fetch. And the answer must stay as small as one shard's, so each
 shard gives only its share of the bytes. A shard that was too slow, or whose job was too large for a share, is next asked alone.
+
+## A worker that never waits
+
+A node told the others of its worker only when a poll had to wait. A worker that polls once a second, on a node whose own shards
+always have a new job, so never got the jobs of the other nodes, however much room it had. A poll that is not filled now
+counts as demand too. One that is filled does not, so that workers which are busy on every node keep to their own shards.
+
+## What it costs
+
+On the main job, leasing and dispatch together take 1.7% of a node's CPU time, so nothing more was done to make activation cheaper.

@@ -14,7 +14,7 @@
 
 ## What was built
 
-**Merging on the leading nodes.** A search or a count goes to each preferred leader once, with the list of its shards. That
+**Merging on the leading nodes.** A search, a count or a read of batch operations goes to each preferred leader once, with the list of its shards. That
 node asks its own replicas, merges their answers, and says which shards it has covered. The caller asks the rest one by one,
 as before, so a split or a change of leader needs no new rule. The call travels as one for the node's first shard, which
 gives it the router's retries and relays.
@@ -48,6 +48,3 @@ On 66 real nodes with 1,056 shards, which shared five cores, a search took 27 ms
 6,400 entries. A hundred identical counts at once took 0.19 s, and 320 jobs took 12 polls. The export had all shards after
 8.6 s. With a cell down, none of 100 different searches was refused. This is one run. The console was not opened at this size:
 it now draws at most 200 shards, but still fetches the description of all of them every 2 s.
-
-Lists of batch operations share gatherings too, but are not merged on the way, so a node has room for only three different
-ones at once at 6,400 shards.

@@ -18,7 +18,7 @@ const gatherTimeout = 4 * time.Second
 // it owns now. If it has split, the remaining slots are asked again, so that each slot is counted once. A
 // shard that does not answer is listed as missing.
 //
-// A search or a count goes first to each node that should lead several shards, which merges their answers
+// A read of all shards goes first to each node that should lead several shards, which merges their answers
 // (gather_nodes.go and gather_own.go). Only the shards that this leaves out are asked one by one.
 type gathering struct {
 	caller *caller
@@ -58,11 +58,8 @@ func (r *caller) gather(req *api.Request, slots keys.Range, g *gathering) {
 	} else {
 		g.body = wire.Marshal(req)
 	}
-	byNode := slots == allSlots && minPositionOf(req) != nil
-	if m := r.Catalog.Map(); byNode {
-		g.weight += weigh(req.SizeVT()) * int64(m.NodeCount()-1)
-	} else if slots == allSlots {
-		g.weight *= int64(len(m.Shards))
+	if slots == allSlots {
+		g.weight += weigh(req.SizeVT()) * int64(r.Catalog.Map().NodeCount()-1)
 	}
 	if !r.gatherings.admit(g.weight, maxGatherLoad) {
 		g.refusal = tooManyRequests(false)
@@ -71,7 +68,7 @@ func (r *caller) gather(req *api.Request, slots keys.Range, g *gathering) {
 	}
 	r.Loop.Post(func() {
 		g.open = 1
-		if byNode {
+		if slots == allSlots {
 			g.askNodes()
 		} else {
 			g.askShards(slots, g.take)

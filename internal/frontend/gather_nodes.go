@@ -86,7 +86,7 @@ func (q *nodeQuestion) takeMerged(reply *wire.Reply) {
 		q.refusal = response
 		return
 	}
-	covered := cmp.Or(response.GetFound().GetCoverage(), response.GetCounts().GetCoverage())
+	covered := cmp.Or(response.GetFound().GetCoverage(), response.GetCounts().GetCoverage(), response.GetBatches().GetCoverage())
 	if q.askedApart && (q.shardsCount || len(covered.GetPosition()) < len(q.shards)) {
 		return
 	}

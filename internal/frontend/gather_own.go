@@ -7,6 +7,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/view/search"
 )
 
 // gatherOwnTimeout is a little longer than a shard takes over a read, and ends before the caller gives up.
@@ -18,7 +19,7 @@ type ownGathering struct {
 	reply   func(*wire.Reply)
 	merged  *api.Response
 	covered *api.Coverage
-	// page is nil for a count.
+	// page is nil unless the read is a search.
 	page   *mergedPage
 	absorb func(*api.Response, bool) *api.Coverage
 	open   int
@@ -27,7 +28,7 @@ type ownGathering struct {
 // GatherOwn serves a GATHER call. It runs on the control loop.
 func (f *Frontend) GatherOwn(body []byte, reply func(*wire.Reply)) {
 	var question wire.Gather
-	if question.UnmarshalVT(body) != nil || question.Request == nil || minPositionOf(question.Request) == nil {
+	if question.UnmarshalVT(body) != nil || !isGathered(question.Request) {
 		reply(&wire.Reply{Response: api.Failure(api.Code_INVALID_ARGUMENT, "unreadable query")})
 		return
 	}
@@ -41,6 +42,10 @@ func (f *Frontend) GatherOwn(body []byte, reply func(*wire.Reply)) {
 	f.Loop.After(gatherOwnTimeout, g.finish)
 }
 
+func isGathered(req *api.Request) bool {
+	return req.GetSearch() != nil || req.GetCount() != nil || req.GetGetBatches() != nil
+}
+
 func newOwnGathering(question *wire.Gather, reply func(*wire.Reply)) *ownGathering {
 	g := &ownGathering{reply: reply, open: len(question.Shards)}
 	if op := proto.CloneOf(question.Request.GetSearch()); op != nil {
@@ -52,10 +57,29 @@ func newOwnGathering(question *wire.Gather, reply func(*wire.Reply)) *ownGatheri
 		return g
 	}
 	g.covered = new(api.Coverage)
+	if question.Request.GetGetBatches() != nil {
+		parts := &api.Batches{Coverage: g.covered}
+		g.merged = batchesResponse(parts)
+		g.absorb = listingIn(parts)
+		return g
+	}
 	all := &api.Counts{Coverage: g.covered}
 	g.merged = counted(all)
 	g.absorb = addingTo(all)
 	return g
+}
+
+// listingIn only lists the shards' parts of batch operations, which the caller adds up. Beyond a page's bytes it leaves shards to the caller.
+func listingIn(parts *api.Batches) func(*api.Response, bool) *api.Coverage {
+	size := 0
+	return func(response *api.Response, _ bool) *api.Coverage {
+		size += response.SizeVT()
+		if size > search.PageBytes {
+			return new(api.Coverage)
+		}
+		parts.Batches = append(parts.Batches, response.GetBatches().Batches...)
+		return response.GetBatches().Coverage
+	}
 }
 
 // take is given what the shard was asked, if that was a search.

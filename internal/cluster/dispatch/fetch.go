@@ -220,6 +220,10 @@ func (d *Dispatcher) conclude(w *draw) {
 		}
 		d.answer(p, new(api.Jobs))
 	default:
+		// Its worker has room for more. If this node's own shards had a job for every poll, the others would never hear of it.
+		if len(w.jobs) < int(p.ask.MaxJobs) {
+			d.announceDemand(w.t)
+		}
 		d.answer(p, &api.Jobs{Jobs: w.jobs})
 	}
 	w.p = nil

@@ -747,7 +747,7 @@ func (x *Lease) GetShares() uint32 {
 // the position of each that answered, and names as missing each that refused. The caller must ask the others itself.
 type Gather struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A search or a count.
+	// A search, a count, or a read of batch operations.
 	Request *api.Request `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	Shards  []uint64     `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	// The most items of the merged page.

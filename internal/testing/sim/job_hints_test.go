@@ -171,3 +171,22 @@ func TestASilentShardKeepsBackNoJobsOfThePollsOtherShards(t *testing.T) {
 		heal()
 	})
 }
+
+// The worker's own node has a new job for each poll, so no poll ever waits.
+func TestAWorkerWithRoomToSpareGetsTheJobsOfOtherNodes(t *testing.T) {
+	t.Parallel()
+	const rounds, perRound = 20, 24
+	runScript(t, reliablePlan(1, 3), func(w *world) {
+		w.startLongJobs(0)
+		got := 0
+		for range rounds {
+			w.startMany("long", perRound)
+			w.sleep(time.Second)
+			_, response := w.exchange(w.nodes[0], &api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: &api.ActivateJobs{
+				Type: "long", MaxJobs: 4 * perRound, Timeout: time.Hour.Milliseconds(),
+			}}})
+			got += len(response.GetJobs().GetJobs())
+		}
+		w.must(got >= (rounds-1)*perRound, "the worker got %d of %d jobs", got, rounds*perRound)
+	})
+}
