@@ -43,6 +43,8 @@ type Checkpoint struct {
 	// muchAsked are the tables to summarize.
 	muchAsked []byte
 	summaries []summary
+	// invitesGathering says that more large checkpoints are likely, and that there is room for them.
+	invitesGathering bool
 }
 
 // Freeze begins a checkpoint of the writes so far, which must be the state at the given position.
@@ -81,7 +83,7 @@ func (s *Store) Finish(c *Checkpoint) {
 	}
 	s.closeReaders() // They still see the disk as it was before the checkpoint.
 	s.filters.checkpointed(c.summaries)
-	s.gathering.checkpointed(s.frozen)
+	s.gathering.checkpointed(c.invitesGathering)
 	clear(s.diskGaps)
 	s.recent = s.frozen
 	s.recentFor = recentCalls
@@ -120,6 +122,7 @@ func (c *Checkpoint) Write() error {
 		return fmt.Errorf("checkpoint of %s at index %d: %w", c.disk.dir, c.at.Index, err)
 	}
 	c.written = true
+	c.invitesGathering = c.disk.invitesGathering(c.rows)
 	c.disk.reclaimer.add(c.garbage)
 	return nil
 }

@@ -8,6 +8,9 @@ const (
 	MaxSublevels = gatheredSublevels + 16
 	// gatherCalls is for how many calls of Health a large checkpoint leads the store to expect another.
 	gatherCalls = 30
+	// roomToGather is the least free space for it. A merge needs room for its output before it frees its input, and
+	// those of all a node's stores must not come near the disk's reserve.
+	roomToGather = 8 << 30
 )
 
 // gathering holds compactions back while large checkpoints follow each other.
@@ -19,9 +22,18 @@ type gathering struct {
 	callsLeft int
 }
 
-func (g *gathering) checkpointed(rows *layer) {
+// invitesGathering is for a checkpoint's own goroutine to call.
+func (d *disk) invitesGathering(rows *layer) bool {
+	if rows.bytes() <= smallCheckpointBytes || rows.hasManyTombstones() {
+		return false
+	}
+	usage, err := d.fs.GetDiskUsage(d.dir)
+	return err != nil || usage.AvailBytes >= roomToGather
+}
+
+func (g *gathering) checkpointed(invites bool) {
 	g.callsLeft = 0
-	if rows.bytes() > smallCheckpointBytes && !rows.hasManyTombstones() {
+	if invites {
 		g.callsLeft = gatherCalls
 	}
 }

@@ -46,3 +46,18 @@ func TestAStoreThatHasCalmedDownMergesWhatItHasGathered(t *testing.T) {
 		require.Zero(t, sublevelsAfterASecond(s))
 	})
 }
+
+type crowdedFS struct{ vfs.FS }
+
+func (crowdedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: roomToGather - 1}, nil
+}
+
+func TestCheckpointsDoNotGatherOnADiskWithLittleRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := open(t, crowdedFS{vfs.NewMem()})
+		for range 2 * compactedSublevels {
+			require.Less(t, checkpointLarge(t, s), compactedSublevels)
+		}
+	})
+}
