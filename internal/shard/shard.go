@@ -284,6 +284,10 @@ func (s *Shard) work(batch *record.Work) (result Result) {
 		s.models.Prepay(batch.Parsed)
 	}
 	result.Unparsed = s.models.LeavingParsing(batch.LeavesParsing, func() { s.runTimersAndDeliveries(batch) })
+	if batch.Slice != 0 {
+		// The families that the batch has given an input share one more slice. The rest go on in their processes' own turns.
+		s.InSlice(int(batch.Slice), s.receiver.deliverLocal)
+	}
 	s.Sweeps.RunBatch(int(batch.Sweeps), s.sweep)
 	for n := earlier; n < len(s.Effects.Jobs); n++ {
 		s.Effects.Jobs[n].Batch = batch
@@ -294,7 +298,9 @@ func (s *Shard) work(batch *record.Work) (result Result) {
 func (s *Shard) runTimersAndDeliveries(batch *record.Work) {
 	s.InSlice(int(cmp.Or(batch.Slice, int64(Budget.Work))), func() {
 		s.timers.RunBatch(batch)
+		s.Frugal = batch.Frugal
 		s.fanouts.RunBatch(int(batch.Deliveries))
+		s.Frugal = false
 	})
 }
 
@@ -341,6 +347,9 @@ type Pending struct {
 	// Delivering says that there is work to do at once: a fan-out, or the repair that follows a split.
 	Delivering bool
 }
+
+// OwesSmallSignals reports whether a frugal batch would have anything to deliver.
+func (s *Shard) OwesSmallSignals() bool { return s.fanouts.OwesSmallSignals() }
 
 // Pending reports what is waiting to be done.
 func (s *Shard) Pending() Pending {
