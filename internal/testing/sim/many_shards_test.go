@@ -84,7 +84,7 @@ func TestReadsOfAllShardsWorkOnManyShards(t *testing.T) {
 		t.Logf("%d jobs take %d polls of %d", instances, polls, perPoll)
 		w.must(polls <= 2*instances/perPoll, "the jobs took %d polls", polls)
 
-		w.mustComplete(w.createBatch("cancel", planFor(api.BatchPlan_CANCEL, "long")), instances, 0)
+		w.mustComplete(w.createBatch("cancel", planFor(api.BatchPlan_CANCEL_PROCESS_INSTANCE, "long")), instances, 0)
 		w.mustReadBesideADeadCell(via)
 	})
 	require.Empty(t, w.failures)
