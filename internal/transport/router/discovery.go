@@ -57,9 +57,10 @@ func (rt *route) forgetLeader() {
 	rt.via = 0
 }
 
-func (rt *route) learnLeader(reply *wire.Reply, via uint64, now time.Duration) {
+func (r *Router) learnLeader(rt *route, reply *wire.Reply, via uint64) {
+	r.endVerdict(rt)
 	rt.search.outage = outage{}
-	rt.servedAt = now
+	rt.servedAt = r.Runtime.Now()
 	rt.leader = reply.Leader
 	rt.term = reply.Term
 	rt.reach = time.Duration(reply.Reach) * time.Microsecond
@@ -204,7 +205,7 @@ func (r *Router) receivePingReply(from uint64, reply *wire.Reply) {
 		return
 	}
 	if from == reply.Leader && reply.Term >= route.term || route.via == 0 {
-		route.learnLeader(reply, from, r.Runtime.Now())
+		r.learnLeader(route, reply, from)
 	}
 	r.sendParked(route)
 }
@@ -215,7 +216,7 @@ func (r *Router) leaderRefused(req *Request, reply *wire.Reply) {
 	route := req.route
 	switch {
 	case reply.Leader != 0 && reply.Term > route.term && !req.forwarded && !route.moved:
-		route.learnLeader(reply, reply.Leader, r.Runtime.Now())
+		r.learnLeader(route, reply, reply.Leader)
 		r.sendParked(route)
 	case route.via == req.via && route.term == req.term:
 		route.forgetLeader()
@@ -237,7 +238,8 @@ func (r *Router) reviewRoutes() {
 		r.redirect(route)
 	}
 	var expired []*Request
-	r.searching = slices.DeleteFunc(r.searching, func(route *route) bool {
+	// Judging one route looks at the others, so they are filtered in a copy.
+	r.searching = slices.DeleteFunc(slices.Clone(r.searching), func(route *route) bool {
 		watched := route.via == 0 && now < route.watchedUntil && !route.moved && !r.ShardMap().Ended(route.group)
 		if len(route.parked) == 0 && !watched {
 			route.search.active = false
@@ -252,9 +254,7 @@ func (r *Router) reviewRoutes() {
 			}
 			return over
 		})
-		if now > route.search.quietUntil {
-			r.ping(route)
-		}
+		r.pingIfDue(route)
 		return false
 	})
 	for _, req := range expired {

@@ -23,6 +23,8 @@ import (
 //  3. It is also down if a search has found no leader for a whole Timeout, whatever the reason.
 //  4. The search goes on in the background, so the verdict ends when a replica returns, and before the election.
 //  5. The other shards of the same nodes are searched too, so that their first calls need not wait for a verdict.
+//  6. Groups that are down on the same nodes will return together. So only one of them is pinged at the usual
+//     interval, and the end of its verdict ends theirs.
 //
 // A search's age is counted in ticks, which stop while the process does.
 const (
@@ -33,8 +35,10 @@ const (
 	verdictAfter = 11 * tick
 	// watchFor is how long a search goes on after the latest impatient call.
 	watchFor = time.Minute
+	// downPingInterval is how often each group that is down has a round of pings of its own, at most.
+	downPingInterval = 20 * tick
 	// aloneFor is how long a replica's word holds, besides one interval of pings. One that has found a leader does not take it back.
-	aloneFor = 10 * tick
+	aloneFor = downPingInterval + 10*tick
 )
 
 // An outage is what a search has found out about its group's replicas. It is forgotten when a leader answers.
@@ -42,6 +46,8 @@ type outage struct {
 	down bool
 	// age is that of the search, and hopeful the latest part of it in which a leader could have been elected.
 	age, hopeful time.Duration
+	// nextRound is when a group that is down has its next round of pings.
+	nextRound time.Duration
 	// aloneUntil has the replicas that have said that they are alone.
 	aloneUntil map[uint64]time.Duration
 }
@@ -120,7 +126,50 @@ func (r *Router) judge(rt *route) {
 	}
 	// The nodes of a cluster start together after an upgrade, and some take longer than others.
 	tooEarly := r.awaitsVerdict(rt) || r.Runtime.Now()-r.startedAt < Timeout
-	s.down = !tooEarly && (lost || s.hopeful >= Timeout)
+	down := !tooEarly && (lost || s.hopeful >= Timeout)
+	if !down {
+		r.endVerdict(rt)
+	}
+	s.down = down
+}
+
+// cellOf returns the same node for groups that have the same replicas.
+func (r *Router) cellOf(rt *route) (least uint64) {
+	if replicas := r.ShardMap().Placement(rt.group).GetReplicas(); len(replicas) > 0 {
+		least = slices.Min(replicas)
+	}
+	return least
+}
+
+// pingIfDue repeats a search's pings.
+func (r *Router) pingIfDue(rt *route) {
+	now := r.Runtime.Now()
+	s := &rt.search
+	switch cell := r.cellOf(rt); {
+	case now <= s.quietUntil:
+	case !s.down || now >= s.nextRound:
+		s.nextRound = now + downPingInterval
+		r.ping(rt)
+	case now > r.cellsQuietUntil[cell]:
+		r.cellsQuietUntil[cell] = now + r.pingInterval() - tick
+		r.pingReplicas(rt)
+	}
+}
+
+// endVerdict is step 6, for a group that may have been down.
+func (r *Router) endVerdict(rt *route) {
+	if !rt.search.down {
+		return
+	}
+	cell := r.cellOf(rt)
+	delete(r.cellsQuietUntil, cell)
+	for _, other := range r.searching {
+		if other.search.down && r.cellOf(other) == cell {
+			other.search.down = false
+			other.search.quietUntil = 0
+			clear(other.search.aloneUntil)
+		}
+	}
 }
 
 func (r *Router) awaitsVerdict(rt *route) bool { return rt.search.age < verdictAfter+r.pingInterval() }

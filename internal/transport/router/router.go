@@ -124,6 +124,8 @@ type Router struct {
 	searching []*route
 	// startedAt is when the router was made, and nextWatch the earliest time at which watchShardsLike looks again.
 	startedAt, nextWatch time.Duration
+	// cellsQuietUntil spaces the pings for groups that are down on the same nodes.
+	cellsQuietUntil map[uint64]time.Duration
 	// held has other nodes' pings, for the few groups that they are looking for here.
 	held   []*heldPings
 	recent recentWrites
@@ -166,7 +168,7 @@ type route struct {
 // New returns a router. Its owner must pass it the mesh's calls and replies: see ReceiveCall and
 // ReceiveReply.
 func New(config Config) *Router {
-	r := &Router{Config: config, routes: map[uint64]*route{}, pingID: config.Rand.Uint64() >> 24}
+	r := &Router{Config: config, routes: map[uint64]*route{}, cellsQuietUntil: map[uint64]time.Duration{}, pingID: config.Rand.Uint64() >> 24}
 	r.firstID = r.pingID + 1
 	r.startedAt = r.Runtime.Now()
 	return r
