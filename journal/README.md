@@ -20,6 +20,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [review of the core's tests](2027-01-08-review-of-the-cores-tests.md) | Which changed tests hid a bug, and which test catches each bug of the design's model |
 | [manual](2027-01-08-manual.md) | Turning the documents into a manual, and where the rest went |
 | [shard packages](2027-01-08-shard-packages.md) | Splitting the shard so that imports point one way and each table has one owner |
+| [cost of the shard](2027-01-08-cost-of-the-shard.md) | Bundles of envelopes, fewer rows for a message, and why instances are still replayed |
 | [layout](2027-01-08-layout.md) | Splitting the engine, one verdict on a node's past, two checkers, and a second cut of the manual |
 | [readable-code](2027-01-01-readable-code.md) | Making the code readable for a newcomer, counted before and after |
 
@@ -69,6 +70,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [shards-that-are-down](2027-01-08-shards-that-are-down.md) | Refusing calls to a shard without a quorum at once, and moving starts that need no particular shard |
 | [job-hints](2027-01-08-job-hints.md) | Bringing a job to a worker that moves, and filling a poll from many shards |
 | [many-shards](2027-01-08-many-shards.md) | Searches, positions and the export on thousands of shards |
+| [other-workloads](2027-01-08-other-workloads.md) | The scenarios `early`, `chain` and `mixed`, what they showed, and a generator that keeps up |
 | [bindings](2027-01-08-bindings.md) | Finding a called process, a decision or a form without the catalog |
 | [runaway-calls](2027-01-01-runaway-calls.md) | Letting a cancellation overtake a tree of calls |
 | [start-events](2027-01-01-start-events.md) | Letting shards decide what a message or a signal starts |

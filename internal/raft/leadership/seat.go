@@ -25,6 +25,7 @@
 package leadership
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 )
@@ -44,6 +45,8 @@ type Condition struct {
 	Work uint64
 	// Pace is how long its node takes for paceWork of that, or zero if it has never had enough to tell.
 	Pace time.Duration
+	// Backlog is the longest that those shards have lately had.
+	Backlog time.Duration
 }
 
 // A Peer is another replica of the group.
@@ -72,7 +75,7 @@ type Facts struct {
 	// BestSync is a time that its disk has not beaten lately. A node that is short of processor time notices many syncs
 	// late, but not all. So that is held against the replica itself, and UsualSync only speaks for its rivals.
 	BestSync, UsualSync time.Duration
-	// Backlog is how long a leader's oldest unapplied entry has waited.
+	// Backlog is how long a leader's next request to be applied has waited.
 	Backlog time.Duration
 	// Bursting says that its node is working off a burst, which a new leader would begin again with cold caches.
 	Bursting bool
@@ -107,6 +110,7 @@ type Decision struct {
 type Seat struct {
 	machine *Machine
 	self    uint64
+	// members are in the order in which they are to lead.
 	members []uint64
 	intN    func(n int) int
 
@@ -119,7 +123,12 @@ type Seat struct {
 }
 
 // NewSeat returns the seat of one of a group's members. intN draws a number below n.
-func NewSeat(machine *Machine, self uint64, members []uint64, intN func(n int) int) *Seat {
+func NewSeat(machine *Machine, group, self uint64, members []uint64, intN func(n int) int) *Seat {
+	// Half of a node's groups pass to each of its peers, whether their ids are consecutive or evenly spaced.
+	if bits.OnesCount64(group-1)%2 == 1 {
+		members = slices.Clone(members)
+		slices.Reverse(members[1:])
+	}
 	s := &Seat{machine: machine, self: self, members: members, intN: intN, able: true}
 	s.campaignAt = longestPatience + s.place(self)
 	return s
@@ -142,7 +151,7 @@ func (s *Seat) Able() bool { return s.able }
 
 // Condition returns what the replica is to say about itself.
 func (s *Seat) Condition(sync time.Duration) Condition {
-	return Condition{Sync: sync, Delay: max(s.worst, diskDelay(sync), s.rest.delay), Work: s.machine.work, Pace: s.machine.pace}
+	return Condition{Sync: sync, Delay: max(s.worst, diskDelay(sync), s.rest.delay), Work: s.machine.work, Pace: s.machine.pace, Backlog: s.machine.backlog}
 }
 
 // Tick takes the facts of the moment.

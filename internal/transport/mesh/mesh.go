@@ -100,6 +100,7 @@ func New(config Config) *Mesh {
 		}
 		m.immediate = m.immediate[:0]
 	}
+	m.handlers[undeliverable] = handler{handle: func(from uint64, payload []byte, _ any) { m.receiveUndeliverable(from, payload) }}
 	m.reviewBudget()
 	loop.Every(m.Loop, tick, m.tick)
 	return m
