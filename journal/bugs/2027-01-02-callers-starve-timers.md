@@ -14,5 +14,8 @@ But the logs do not show why the shard of the latest timer stood still for 11 s 
 **Still open.** Two small rules were tried, in one run each, and neither was kept. With each start yielding to the other goroutines first, timers were still 7.4 s late. With each refusal held for a second, they were 4.0 s late.
 But that gives up prompt refusals, some answers still took 7 s, and it only slows callers that wait for their answer, so more of them would bring the bug back. A fix has to bound the CPU time of the gateways, before a request is read.
 
+**On `d4082bc0`,** whose requests cost far less, the same load (`e2e/promisecheck -mixed 9000`, three nodes on one core of a busy machine) made the latest sampled timer 1.1, 1.6 and 4.4 s late, against 7.4 s on `55b86ba7` in one run.
+A fourth run had timers 82 s late. It took 47 s longer than the others, on a machine that stalled for about a minute several times in that hour, but its logs were not kept. With 18,000 callers, timers were 16 s late. So the bound has only moved.
+
 **Test.** `TestTimersAreOnTimeWhileCallersTakeMostOfTheCPUTime` in `internal/testing/sim/storms_test.go` is expected to fail. The simulation charges nothing for serving HTTP, so nodes that slow down stand in for the callers.
 It shows the late timers, and not their cause.
