@@ -66,6 +66,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [calls](calls.md) | Child instances and timer start events |
 | [calls-in-families](2027-01-08-calls-in-families.md) | Calls as tasks of a run, wide manifests, and keeping children with their parent |
 | [shards-that-are-down](2027-01-08-shards-that-are-down.md) | Refusing calls to a shard without a quorum at once, and moving starts that need no particular shard |
+| [job-hints](2027-01-08-job-hints.md) | Bringing a job to a worker that moves, and filling a poll from many shards |
 | [bindings](2027-01-08-bindings.md) | Finding a called process, a decision or a form without the catalog |
 | [runaway-calls](2027-01-01-runaway-calls.md) | Letting a cancellation overtake a tree of calls |
 | [start-events](2027-01-01-start-events.md) | Letting shards decide what a message or a signal starts |
@@ -100,6 +101,8 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [mesh](mesh.md) | Direct links compared with two ways of relaying |
 | [overlay](2027-01-01-overlay.md) | What broke at 400 nodes, and a graph of fixed degree compared with hubs |
 | [flatness](2027-01-01-flatness.md) | Two paths for each frame, flushes in step, and how overload collapsed at 48 nodes |
+| [vouchers](2027-01-08-vouchers.md) | Letting `--state-dir` vouch for a rebooted disk, and why that cannot be the default |
+| [leadership](2027-01-08-leadership.md) | Quick failovers, and one measure of whether a leader gets its work done |
 | [slow links](2027-01-01-slow-links.md) | Giving up the lead of all groups at once behind very slow links |
 | [slow machines](2027-01-01-slow-machines.md) | Finding a slow machine by its round trips, and lending its lead |
 | [night at 400](2027-01-01-night-at-400.md) | What broke in the peak night at full size, and reading ahead |

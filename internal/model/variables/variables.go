@@ -104,52 +104,12 @@ func memberAt(doc []byte, at int) (name, value []byte, next int) {
 	if at >= len(doc) || doc[at] != '"' {
 		return nil, nil, 0
 	}
-	colon := stringEnd(doc, at)
+	colon := StringEnd(doc, at)
 	if colon+1 >= len(doc) {
 		return nil, nil, 0
 	}
 	end := valueEnd(doc, colon+1)
 	return unescape(doc[at+1 : colon-1]), doc[colon+1 : end : end], end + 1
-}
-
-// stringEnd returns the offset just past the string that opens at doc[at].
-func stringEnd(doc []byte, at int) int {
-	for i := at + 1; ; i++ {
-		n := bytes.IndexByte(doc[i:], '"')
-		if n < 0 {
-			return len(doc)
-		}
-		i += n
-		backslashes := 0
-		for doc[i-1-backslashes] == '\\' {
-			backslashes++
-		}
-		if backslashes%2 == 0 {
-			return i + 1
-		}
-	}
-}
-
-// valueEnd returns the offset of the comma or bracket after the value at doc[at].
-func valueEnd(doc []byte, at int) int {
-	for depth := 0; at < len(doc); at++ {
-		switch doc[at] {
-		case '"':
-			at = stringEnd(doc, at) - 1
-		case '{', '[':
-			depth++
-		case '}', ']':
-			if depth == 0 {
-				return at
-			}
-			depth--
-		case ',':
-			if depth == 0 {
-				return at
-			}
-		}
-	}
-	return len(doc)
 }
 
 // An Index is a document's raw values by name, as the scope of an expression.

@@ -49,10 +49,12 @@ func open(o Options) (*Log, error) {
 	if err == nil {
 		err = l.checkReceipt()
 	}
+	if err == nil {
+		err = l.checkLastingReceipts()
+	}
 	if err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
-	l.checkLastingReceipts()
 	for _, g := range l.groups {
 		g.staged = staged{hard: g.hard, recovery: g.recovery, common: g.common, verified: g.verified, floor: g.floor}
 	}
@@ -157,8 +159,11 @@ func (r *replay) run() error {
 	}
 	// The last batch may be only in the page cache, and even marked clean there if its fsync
 	// failed. Writing it again is the only way to be sure that it is durable.
-	newest := r.segments[len(r.segments)-1]
-	return newest.writeSynced(r.file[r.last.offset:r.last.end()], int64(r.last.offset))
+	if err := r.newest.open(r.options.FS, r.options.segmentPath(numbers[len(numbers)-1])); err != nil {
+		return err
+	}
+	r.newest.resume(r.file[:r.last.offset])
+	return r.newest.write(r.file[r.last.offset:r.last.end()], int64(r.last.offset), 0)
 }
 
 // oldestNeeded reads from the newest segment where the log begins. It first checks that the
@@ -226,7 +231,9 @@ func (r *replay) applyChanges(body []byte, position int64) (ok bool) {
 		if !ok {
 			return false
 		}
-		r.Group(c.group).apply(&c)
+		g := r.Group(c.group)
+		g.apply(&c)
+		r.lasting.onReplayed(g)
 		body = body[size:]
 		position = position + int64(size)
 	}

@@ -20,17 +20,22 @@ func TestMessagesShareFramesAndKeepTheirOrder(t *testing.T) {
 	r.Advance(0)
 	require.Equal(t, []string{"one", "two", ""}, b.got)
 
-	a.say(2, Batched, "quiet")
-	r.Advance(0)
-	require.Len(t, a.sent, 2, "the first flush waits for nothing")
-	a.sent = a.sent[1:]
+	for flush := range 2 {
+		a.say(2, Batched, "quiet")
+		r.Advance(0)
+		require.Len(t, a.sent, 2+flush, "the first flushes wait for nothing")
+	}
+	a.say(2, Batched, "the rest of the credit")
+	r.Advance(a.BatchInterval() / 2)
+	require.Len(t, a.sent, 4)
+	a.sent = a.sent[3:]
 	a.say(2, Batched, "three")
 	r.Advance(a.BatchInterval() - 1)
 	a.say(2, Batched, "four")
 	require.Len(t, a.sent, 1)
 	r.Advance(1)
 	require.Len(t, a.sent, 2)
-	require.Len(t, b.got, 6)
+	require.Len(t, b.got, 8)
 
 	a.say(2, Piggyback, strings.Repeat("x", fullFrame))
 	require.Len(t, a.sent, 3, "a full frame waits for nothing")
@@ -173,4 +178,43 @@ func TestFramesOfAnEarlierRunAreDropped(t *testing.T) {
 	r.nodes[2].say(1, Immediate, "from after")
 	r.Advance(time.Millisecond)
 	require.Equal(t, []string{"from after"}, a.got)
+}
+
+func TestANodeThatRefusesConnectionsIsSuspectUntilItIsHeard(t *testing.T) {
+	r := newRig(time.Millisecond)
+	leader := r.nodes[1]
+	var gone []uint64
+	leader.HandleGone(func(node uint64) { gone = append(gone, node) })
+	r.chat(time.Second)
+	leader.say(2, Immediate, "beat")
+	r.Advance(0)
+	leader.Refused("2")
+	leader.Refused("2")
+	require.Equal(t, []uint64{2}, gone)
+	require.True(t, leader.Suspect(2))
+	require.False(t, leader.Suspect(3))
+	r.chat(time.Second)
+	require.False(t, leader.Suspect(2))
+}
+
+func TestTheDelayGrowsWhateverKeepsAnswersAway(t *testing.T) {
+	for name, trouble := range map[string]func(*node){
+		"mute": func(n *node) { n.mute = true },
+		"deaf": func(n *node) { n.deaf = true },
+		"far":  func(n *node) { n.slowness = time.Second },
+	} {
+		r := newRig(time.Millisecond)
+		talk := func() {
+			for range 10 {
+				r.nodes[2].say(1, Immediate, "beat")
+				r.chat(tick)
+			}
+		}
+		talk()
+		require.Less(t, r.nodes[1].Delay(2), 5*time.Millisecond, name)
+		trouble(r.nodes[2])
+		talk()
+		require.InDelta(t, 850*time.Millisecond, r.nodes[1].Delay(2), float64(2*tick), name)
+		require.Less(t, r.nodes[1].Delay(3), tick, name)
+	}
 }

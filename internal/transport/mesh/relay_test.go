@@ -161,9 +161,14 @@ func TestAHintBringsAFlushForwardButNotTwiceInHalfAnInterval(t *testing.T) {
 	r := newRig(0)
 	a := r.nodes[1]
 	r.Advance(tick / 2)
-	a.say(2, Batched, "one")
-	r.Advance(time.Millisecond)
+	for range 2 {
+		a.say(2, Batched, "on credit")
+		r.Advance(0)
+	}
+	a.sent = a.sent[1:]
 	a.say(2, Batched, "two")
+	r.Advance(time.Millisecond)
+	require.Len(t, a.sent, 1)
 	a.FlushHint()
 	require.Len(t, a.sent, 2)
 	a.say(2, Batched, "three")
@@ -316,8 +321,8 @@ func TestASlowNodeKnowsItsLagAndRelaysOnlySecondCopies(t *testing.T) {
 		}
 	}
 	talk()
-	require.Equal(t, 2*time.Millisecond, from.Lag())
-	require.Equal(t, 22*time.Millisecond, slow.Lag())
+	require.Equal(t, 2*time.Millisecond, from.Delay(3))
+	require.Equal(t, 22*time.Millisecond, slow.Delay(1))
 	require.Equal(t, pathPair{path{3, 4}, path{2, 4}}, from.pathsTo(4))
 }
 
