@@ -50,7 +50,7 @@ var (
 	funnel       = flag.Int("funnel", 0, "send most requests through node 0, beside so many loops of counts, so that it writes to every peer in each round and uses relays")
 	feed         = flag.Bool("feed", true, "follow the change feed")
 	latent       = flag.Bool("latent", false, "do not make a node read a damaged store before the next disk fault")
-	power        = flag.Bool("power", false, "give each node an ext4 image, so that a reboot drops unsynced writes (root; run under unshare -m)")
+	power        = flag.Bool("power", false, "give each node ext4 images for its data and its --state-dir, so that a reboot drops unsynced writes (root; run under unshare -m)")
 	replaceAfter = flag.String("replace-after", "5m", "passed to the nodes")
 	fence        = flag.Duration("fence", 0, "passed to the nodes as --fence-after; 0, their default, means never")
 	nodeFlags    = flag.String("node-flags", "", "more flags for the nodes")
