@@ -17,8 +17,10 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [design-and-libraries](design-and-libraries.md) | Why we chose this design, these libraries, and event loops instead of goroutines |
 | [edges](2027-01-01-edges.md) | Which limits of the guarantees cost only time, which are unavoidable, and which are open |
 | [core in simulation](2027-01-08-core-in-simulation.md) | What whole clusters showed of the new core, how far clocks are trusted, and which tests changed |
+| [review of the core's tests](2027-01-08-review-of-the-cores-tests.md) | Which changed tests hid a bug, and which test catches each bug of the design's model |
 | [manual](2027-01-08-manual.md) | Turning the documents into a manual, and where the rest went |
 | [shard packages](2027-01-08-shard-packages.md) | Splitting the shard so that imports point one way and each table has one owner |
+| [cost of the shard](2027-01-08-cost-of-the-shard.md) | Bundles of envelopes, fewer rows for a message, and why instances are still replayed |
 | [layout](2027-01-08-layout.md) | Splitting the engine, one verdict on a node's past, two checkers, and a second cut of the manual |
 | [readable-code](2027-01-01-readable-code.md) | Making the code readable for a newcomer, counted before and after |
 
@@ -67,6 +69,8 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [calls-in-families](2027-01-08-calls-in-families.md) | Calls as tasks of a run, wide manifests, and keeping children with their parent |
 | [shards-that-are-down](2027-01-08-shards-that-are-down.md) | Refusing calls to a shard without a quorum at once, and moving starts that need no particular shard |
 | [job-hints](2027-01-08-job-hints.md) | Bringing a job to a worker that moves, and filling a poll from many shards |
+| [many-shards](2027-01-08-many-shards.md) | Searches, positions and the export on thousands of shards |
+| [other-workloads](2027-01-08-other-workloads.md) | The scenarios `early`, `chain` and `mixed`, what they showed, and a generator that keeps up |
 | [bindings](2027-01-08-bindings.md) | Finding a called process, a decision or a form without the catalog |
 | [runaway-calls](2027-01-01-runaway-calls.md) | Letting a cancellation overtake a tree of calls |
 | [start-events](2027-01-01-start-events.md) | Letting shards decide what a message or a signal starts |
@@ -117,6 +121,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [repeats-under-overload](2027-01-01-repeats-under-overload.md) | Answering the repeat of a stored start while starts are refused |
 | [slower-leaders](2027-01-01-slower-leaders.md) | Handing the lead over for a slow disk, and not for load |
 | [slow-requests](slow-requests.md) | The causes of slow requests |
+| [commit path](2027-01-08-commit-path.md) | One sync for a reply, direct I/O, and a batch interval that follows the spare time |
 | [turns](turns.md) | What a wake-up and a packet cost, and how batching saves them |
 | [stalls-on-one-core](2027-01-01-stalls-on-one-core.md) | Comparisons, page faults and collections in the p99, and the bytes that a shipment allocates and sends |
 | [signal-floods](2027-01-01-signal-floods.md) | Refusing signals that could not be delivered in time, and keeping a backlog cheap |

@@ -71,9 +71,6 @@ func (s *Shard) DiskNearlyFull() bool { return s.Meta.DiskNearlyFull }
 // DiskLow returns what the last DiskState in the log said.
 func (s *Shard) DiskLow() bool { return s.Meta.DiskLow }
 
-// Time returns the latest timestamp that the shard has applied, in Unix milliseconds. It never goes back.
-func (s *Shard) Time() int64 { return s.Meta.Now }
-
 // FirstAnswer returns what a repeat of a start would be told, or NOT_FOUND if no start with its request
 // id is stored. It writes nothing, and is for use between commits. The command must name its process by id.
 //
@@ -112,6 +109,9 @@ func (s *Shard) Outbox(slots keys.Range, afterKey []byte, visit func(*record.Env
 func (s *Shard) Unconfirmed(key []byte, serial uint64) *record.Envelope {
 	return s.withVariables(s.outbox.Unconfirmed(key, serial))
 }
+
+// HoldsBack reports whether an envelope of the outbox has to wait for another one.
+func (s *Shard) HoldsBack(m *record.Envelope) bool { return s.signalWaits.HoldsBack(m) }
 
 // withVariables completes an envelope from the outbox, or nil. Its message or signal is swept only once the envelope has had its effect.
 func (s *Shard) withVariables(m *record.Envelope) *record.Envelope {

@@ -126,6 +126,7 @@ func (rn *raftNode) drain() {
 				rn.held = append(rn.held, m)
 			case m.GetType() == raftpb.MsgVote:
 				rn.requestVote(m)
+			case rn.nextBatchSupersedes(m):
 			default:
 				rn.send(m, priorityOf(m, len(ready.Entries) > 0))
 			}
@@ -176,7 +177,7 @@ func (rn *raftNode) observe() {
 		now := rn.host.Runtime.Now()
 		rn.leadership = tenure{
 			preamble: rn.replica.Preamble, proposals: newProposalQueue(now),
-			inheritedCommitWaitEnds: now + overlappedUncertainty*time.Millisecond,
+			inheritedCommitWaitEnds: now + (roundingUncertainty+overlappedUncertainty)*time.Millisecond,
 		}
 	}
 }
@@ -252,6 +253,13 @@ func (rn *raftNode) apply(m *raftpb.Message) {
 	rn.workOffBacklog()
 }
 
+// nextBatchSupersedes reports whether a message only carries the commit index, to a follower that is about to get that
+// with new entries. On a busy node, such messages and their answers would be half of Raft's.
+func (rn *raftNode) nextBatchSupersedes(m *raftpb.Message) bool {
+	q := &rn.leadership.proposals
+	return m.GetType() == raftpb.MsgApp && len(m.Entries) == 0 && m.GetIndex() == rn.appended && rn.leading && q.stuck == 0 && q.ready()
+}
+
 // priorityOf lets a message that only carries the commit index wait for other traffic, because no
 // caller waits for a follower's apply loop. The answer to a heartbeat waits for the answer to the
 // entries that came with it.
@@ -265,10 +273,9 @@ func priorityOf(m *raftpb.Message, withEntries bool) mesh.Priority {
 // send puts a header before a Raft message: the group, the sender's commit index (which Raft does not
 // show a follower that lags), how much of the log every reachable replica has and how much all have had, and the sender's incarnation, condition and traits.
 func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
-	if rn.replica.recovery.Fences(m.GetTo()) {
+	if rn.replica.recovery.Fences(m.GetTo()) || !rn.reviewPreVote(m) {
 		return
 	}
-	rn.notePreVote(m)
 	if m.GetType() == raftpb.MsgSnap {
 		rn.replica.sender.onOffered(m.GetTo(), rn.host.Runtime.Now())
 	}
@@ -282,6 +289,7 @@ func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
 		frame = binary.AppendUvarint(frame, uint64(own.Delay/time.Microsecond))
 		frame = binary.AppendUvarint(frame, own.Work)
 		frame = binary.AppendUvarint(frame, uint64(own.Pace))
+		frame = binary.AppendUvarint(frame, uint64(own.Backlog/time.Millisecond))
 		frame = append(frame, byte(rn.ownTraits(m.GetTo())))
 		frame, _ = proto.MarshalOptions{}.MarshalAppend(frame, m)
 		return frame
@@ -290,8 +298,8 @@ func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
 
 func (h *Host) receiveRaft(from uint64, whole []byte) {
 	payload := whole
-	var id, committed, replicated, common, incarnation, syncMillis, delayMicros, work, pace uint64
-	for _, field := range [...]*uint64{&id, &committed, &replicated, &common, &incarnation, &syncMillis, &delayMicros, &work, &pace} {
+	var id, committed, replicated, common, incarnation, syncMillis, delayMicros, work, pace, backlogMillis uint64
+	for _, field := range [...]*uint64{&id, &committed, &replicated, &common, &incarnation, &syncMillis, &delayMicros, &work, &pace, &backlogMillis} {
 		value, n := binary.Uvarint(payload)
 		if n <= 0 || n == len(payload) {
 			return
@@ -313,7 +321,8 @@ func (h *Host) receiveRaft(from uint64, whole []byte) {
 		rn.hearOfCommit(msg.GetTerm(), committed)
 	}
 	rn.peerConditions[from] = leadership.Condition{
-		Sync: time.Duration(syncMillis) * time.Millisecond, Delay: time.Duration(delayMicros) * time.Microsecond, Work: work, Pace: time.Duration(pace),
+		Sync: time.Duration(syncMillis) * time.Millisecond, Delay: time.Duration(delayMicros) * time.Microsecond,
+		Work: work, Pace: time.Duration(pace), Backlog: time.Duration(backlogMillis) * time.Millisecond,
 	}
 	if from == rn.leader && msg.GetType() == raftpb.MsgHeartbeat {
 		rn.replica.replicated = replicated

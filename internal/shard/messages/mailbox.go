@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -43,9 +45,8 @@ import (
 //  5. A consumer with nothing to offer lets a message start an instance, if the process has a start
 //     event for it and the instance that it last started has ended.
 //
-// A consumer has one offer in flight at a time. With more, a message whose subscription had closed
-// could go on to an instance that has already taken a later one. One offer can carry many messages
-// instead. extension.go keeps the messages alive that are in line for an instance which comes back.
+// A consumer has one offer in flight at a time, apart from those of beside.go. One offer can carry many
+// messages instead. extension.go keeps the messages alive that are in line for an instance which comes back.
 type Mailboxes struct {
 	*state.State
 	Models      *instances.Models
@@ -72,6 +73,8 @@ type mailbox struct {
 	stored               bool
 	// published is the newest message, while it is being published and equals its row. It saves a read.
 	published *record.Message
+	// firstConsumer is the memory of the first of Consumers, which is most of a mailbox.
+	firstConsumer record.Consumer
 }
 
 // mailboxPool is the memory of the few mailboxes that a command uses. The next command
@@ -103,8 +106,7 @@ func (mb *Mailboxes) Load(slot uint32, name, correlationKey, messageID string) *
 		b.key = b.key.Text(messageID)
 	}
 	row := mb.Rows.Get(b.key)
-	rows.Decode(row, b)
-	b.expand()
+	b.decode(row)
 	b.stored = row != nil
 	mb.prolongRefusals(b, mb.Meta.Now)
 	return b
@@ -150,8 +152,23 @@ func (mb *Mailboxes) encodeMailbox(b *mailbox) []byte {
 	return mb.Encode(&mb.short)
 }
 
-// expand undoes that, except for the message's id; see newestID.
-func (b *mailbox) expand() {
+// decode undoes that, except for the message's id; see newestID.
+func (b *mailbox) decode(row []byte) {
+	const consumersField = 4
+	for at := 0; at < len(row); {
+		field, _, size := protowire.ConsumeField(row[at:])
+		rows.Check(protowire.ParseError(size))
+		if field == consumersField {
+			first, _ := protowire.ConsumeBytes(row[at+protowire.SizeTag(field):])
+			rows.Decode(first, &b.firstConsumer)
+			b.Consumers = append(b.Consumers, &b.firstConsumer)
+			rows.Decode(row[:at], b)
+			row = row[at+size:]
+			break
+		}
+		at += size
+	}
+	rows.Decode(row, b)
 	if only := b.Newest; only != nil && b.Last == 0 {
 		b.Newest = nil
 		b.append(only)
@@ -284,7 +301,7 @@ func (mb *Mailboxes) publishAgain(cmd *record.Command, b *mailbox, known *record
 			return mb.awaitAnswer(b, consumer, known.Message)
 		}
 		// A message that a loop has extended has not expired, and keeps its one place in the line.
-		if isPast(msg, mb.expiryOf(b, msg), mb.Meta.Now) || !b.hasLoop() {
+		if isPast(msg, mb.expiryOf(b, msg, false), mb.Meta.Now) || !b.hasLoop() {
 			mb.renew(cmd, b, known, msg)
 		}
 	}
@@ -414,11 +431,7 @@ func onOwnClock(update *record.SubscriptionUpdate, offset int64) *record.Subscri
 
 // applyUpdate changes a consumer's offer, stays and queue. The consumer must be advanced afterwards.
 func (mb *Mailboxes) applyUpdate(b *mailbox, consumer *record.Consumer, update *record.SubscriptionUpdate) {
-	answersOffer := SameWait(consumer.OfferedTo, update.Subscription) &&
-		(update.Closed || update.Took == consumer.OfferedMessage || update.DeclinedBefore > consumer.OfferSerial)
-	if answersOffer {
-		mb.endOffer(b, consumer, update)
-	}
+	answersOffer := mb.endAnsweredOffer(b, consumer, update)
 	mb.noteDeparture(b, consumer, update, answersOffer)
 	mb.placeSubscription(b, consumer, update)
 	switch {
@@ -453,25 +466,20 @@ func (mb *Mailboxes) placeSubscription(b *mailbox, consumer *record.Consumer, up
 	}
 }
 
-// endOffer records which messages of the consumer's offer were taken, if any.
-func (mb *Mailboxes) endOffer(b *mailbox, consumer *record.Consumer, answer *record.SubscriptionUpdate) {
-	if answer.Took == consumer.OfferedMessage {
-		mb.markTaken(consumer, consumer.OfferedPosition, consumer.OfferedMessage, answer.Subscription.Instance)
+// endOffer records which messages of an offer were taken, if any.
+func (mb *Mailboxes) endOffer(b *mailbox, consumer *record.Consumer, o *record.OpenOffer, answer *record.SubscriptionUpdate) {
+	if answer.Took == o.Message {
+		mb.markTaken(consumer, o.Position, o.Message, answer.Subscription.Instance)
 		for _, key := range answer.TookFollowing {
 			mb.recordDelivery(consumer, key, answer.Subscription.Instance)
 		}
 		mb.Effects.Released = append(mb.Effects.Released, answer.TookFollowing...)
 		consumer.LastFollowing = uint32(len(answer.TookFollowing))
 		mb.noteTaken(b, consumer, answer.Subscription.Instance, answer.TookThrough)
+	} else if consumer.BesideThrough != 0 {
+		consumer.LeftBehind = true
 	}
-	mb.Effects.Released = append(mb.Effects.Released, consumer.OfferedMessage)
-	consumer.OfferedTo = nil
-	consumer.OfferedMessage = 0
-	consumer.OfferedPosition = 0
-	consumer.OfferedThrough = 0
-	consumer.OfferSerial = 0
-	consumer.OfferedAfterLoss = 0
-	consumer.OfferAwaited = false
+	mb.Effects.Released = append(mb.Effects.Released, o.Message)
 }
 
 // advance offers the consumer's next message to its first subscription that may take it. If there is nothing to offer,
@@ -485,12 +493,15 @@ func (mb *Mailboxes) advance(b *mailbox, consumer *record.Consumer) {
 	}
 	if consumer.OfferedTo != nil {
 		mb.offerAgainAfterLoss(b, consumer)
+		mb.offerBeside(b, consumer)
 		return
 	}
 	consumer.Searching = false
+	consumer.LeftBehind = false
 	if consumer.First != nil {
 		if m := mb.nextMatch(b, consumer); m.buffered != nil {
 			mb.offer(b, consumer, m)
+			mb.offerBeside(b, consumer)
 			return
 		}
 	}

@@ -43,6 +43,8 @@ type Checkpoint struct {
 	// muchAsked are the tables to summarize.
 	muchAsked []byte
 	summaries []summary
+	// invitesGathering says that more large checkpoints are likely, and that there is room for them.
+	invitesGathering bool
 }
 
 // Freeze begins a checkpoint of the writes so far, which must be the state at the given position.
@@ -81,7 +83,7 @@ func (s *Store) Finish(c *Checkpoint) {
 	}
 	s.closeReaders() // They still see the disk as it was before the checkpoint.
 	s.filters.checkpointed(c.summaries)
-	s.gathering.checkpointed(s.frozen)
+	s.gathering.checkpointed(c.invitesGathering)
 	clear(s.diskGaps)
 	s.recent = s.frozen
 	s.recentFor = recentCalls
@@ -103,6 +105,7 @@ func (c *Checkpoint) Write() error {
 	err := c.disk.use(func() error {
 		parts := newIngestWriter(c.disk.fs, c.disk.dir, c.disk.beginWork())
 		defer parts.remove()
+		parts.options.Compression = compression(false, c.disk.pacer)
 		if !c.rows.hasManyTombstones() {
 			parts.options = withoutTombstoneCompactions(parts.options)
 		}
@@ -119,6 +122,7 @@ func (c *Checkpoint) Write() error {
 		return fmt.Errorf("checkpoint of %s at index %d: %w", c.disk.dir, c.at.Index, err)
 	}
 	c.written = true
+	c.invitesGathering = c.disk.invitesGathering(c.rows)
 	c.disk.reclaimer.add(c.garbage)
 	return nil
 }
@@ -146,8 +150,7 @@ func (c *Checkpoint) fillTable(parts *ingestWriter, number byte, t *table) error
 	rows := t.sorted(func(cell) bool { return true }, parts.pace)
 	c.garbage = c.disk.reclaimer.findGarbage(c.garbage, t, rows)
 	if !t.needOwnFile(rows) {
-		parts.addRows(t, rows)
-		return nil
+		return c.addRows(parts, t, rows)
 	}
 	last, err := c.disk.lastKey(number)
 	if err != nil {
@@ -159,9 +162,20 @@ func (c *Checkpoint) fillTable(parts *ingestWriter, number byte, t *table) error
 	}
 	for _, piece := range [][]entry{rows[:old], rows[old:]} {
 		parts.endFile()
-		parts.addRows(t, piece)
+		if err := c.addRows(parts, t, piece); err != nil {
+			return err
+		}
 	}
 	parts.endFile()
+	return nil
+}
+
+func (c *Checkpoint) addRows(parts *ingestWriter, t *table, rows []entry) error {
+	// Many tombstones stay single, because Pebble then compacts them at once.
+	if t.order != nil && min(t.tombstones, len(rows)) >= minDeadRange && t.tombstones < manyTombstones {
+		return c.disk.addQueue(parts, t, rows)
+	}
+	parts.addRows(t, rows)
 	return nil
 }
 

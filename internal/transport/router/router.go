@@ -58,6 +58,8 @@ type Request struct {
 	Deadline time.Duration
 	// Impatient says that a client waits for the call, so that it ends without a reply as soon as its group is down.
 	Impatient bool
+	// HearsNotYet says that Done is also given a reply of NOT_YET, and decides whether to ask again.
+	HearsNotYet bool
 
 	// These describe the latest attempt: its route and id, the node that it was sent to, the term that it
 	// named, and whether that node was to forward it.
@@ -122,6 +124,8 @@ type Router struct {
 	searching []*route
 	// startedAt is when the router was made, and nextWatch the earliest time at which watchShardsLike looks again.
 	startedAt, nextWatch time.Duration
+	// cellsQuietUntil spaces the pings for groups that are down on the same nodes.
+	cellsQuietUntil map[uint64]time.Duration
 	// held has other nodes' pings, for the few groups that they are looking for here.
 	held   []*heldPings
 	recent recentWrites
@@ -164,7 +168,7 @@ type route struct {
 // New returns a router. Its owner must pass it the mesh's calls and replies: see ReceiveCall and
 // ReceiveReply.
 func New(config Config) *Router {
-	r := &Router{Config: config, routes: map[uint64]*route{}, pingID: config.Rand.Uint64() >> 24}
+	r := &Router{Config: config, routes: map[uint64]*route{}, cellsQuietUntil: map[uint64]time.Duration{}, pingID: config.Rand.Uint64() >> 24}
 	r.firstID = r.pingID + 1
 	r.startedAt = r.Runtime.Now()
 	return r
@@ -267,7 +271,11 @@ func (r *Router) ReceiveReply(from uint64, reply *wire.Reply) {
 	switch reply.Status {
 	case wire.Reply_NOT_YET:
 		req.InDoubt = true
-		r.retry(req)
+		if req.HearsNotYet {
+			req.Done(reply)
+		} else {
+			r.retry(req)
+		}
 	case wire.Reply_IN_DOUBT:
 		req.InDoubt = true
 		fallthrough
