@@ -4,6 +4,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -14,6 +15,22 @@ func belatedModels() []string {
 	return []string{
 		process("xexpiry", row(none, catch("xnap", onDate), a)),
 		process("xeager", row(none, a, b)),
+	}
+}
+
+// excuseNearWait turns it into a note if a correlation that one process has taken also reaches the later wait of
+// another. A wait's moment is known only to within the network's delay. The time that this wait took to get the
+// message bounds that delay, so a wait that opened longer than that after the acknowledgement is still judged.
+func (v *verdict) excuseNearWait(s *Story, c *Call) {
+	later, places := s.one("later").key(), v.storyEffects[c.ID]
+	i := slices.IndexFunc(places, func(p place) bool { return p.instance == later })
+	if len(places) != 2 || i < 0 || places[1-i].instance == later {
+		return
+	}
+	opened := v.Own[later][0].Time
+	if opened-c.ackAt() <= places[i].e.Time-opened+ms {
+		v.need("taken-within-delay", false, v.about(s, "%v also reached %d", c, later))
+		v.storyEffects[c.ID] = slices.Delete(places, i, i+1)
 	}
 }
 

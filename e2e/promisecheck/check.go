@@ -25,7 +25,7 @@ var promises = []struct{ title, rules string }{
 	{"newer requests", "business-id task-wrong modification-wrong migration-lost-input modification-lost-message erasure-harms listeners-skipped suspension-ignored suspension-changes-outcome inbox-changes-outcome placement-changes-outcome left-running left-suspended conditional-wrong erasure-wrong erased-result-differs batch-stuck batch-count batch-total batch-stood-half-done batch-turns batch-goes-on repair-refused await-wrong deployment-wrong malformed-accepted story-hung"},
 	{"recovery", "comes-back one-bad-disk-waits disks-back-in-vain recover-in-vain node-hung ready-lapsed backup upgrade-unfinished"},
 	{"isolation and access", "runaway long-history role-ignored locked-out choke-point"},
-	{"notes", "node-exited unknown-without-fault refused-after-outage timer-late-plain-reading timer-slow-after-outage unavailable-while-live unavailable-while-all-live signal-slow answer-slow view-misses-write"},
+	{"notes", "node-exited unknown-without-fault refused-after-outage timer-late-plain-reading timer-slow-after-outage unavailable-while-live unavailable-while-all-live signal-slow answer-slow view-misses-write taken-within-delay"},
 }
 
 var digits = regexp.MustCompile(`[0-9][0-9.]*`)

@@ -487,6 +487,9 @@ func (v *verdict) stories() {
 				continue
 			}
 			writes++
+			if s.Kind == "correlate" && s.Variant == "deadline" && c.Label == "message" && c.ok() {
+				v.excuseNearWait(s, c)
+			}
 			at, first, effect := c.ackAt(), canonical(c.reply()), v.taken(c)
 			for _, a := range c.Attempts {
 				if a.Altered {
