@@ -17,7 +17,7 @@ const askAgainSoon = 5 * time.Millisecond
 // shardTime returns the bounds of the shard's time now.
 func (s *outboxSender) shardTime() (earliest, latest int64) {
 	earliest = max(s.env.Now(), s.shard.Passed())
-	return earliest, earliest + s.shard.Now() - s.shard.Passed()
+	return earliest, earliest + max(s.env.Uncertainty(), s.shard.Now()-s.shard.Passed())
 }
 
 // measureClock takes the receiver's time out of the receipt for a command that was sent at some time, and reports whether it had any.

@@ -20,7 +20,9 @@ type Timed interface {
 type agreedClock struct {
 	// offset is how many milliseconds the time is ahead of the monotonic clock.
 	offset atomic.Int64
-	known  atomic.Bool
+	// width is how many milliseconds later the time may be.
+	width atomic.Int64
+	known atomic.Bool
 }
 
 func (c *agreedClock) set(at int64, monotonic time.Duration) {
@@ -42,6 +44,7 @@ func (r *Replica) readClock() (Stamp, bool) {
 		r.host.agreed.set(earliest, now)
 		if r.applier != nil {
 			r.applier.agreed.set(earliest, now)
+			r.applier.agreed.width.Store(latest - earliest)
 		}
 	}
 	return Stamp{earliest, latest}, ok
@@ -95,6 +98,8 @@ func (a *applier) Now() int64 {
 	a.loggedOffset = max(a.loggedOffset, a.loggedTime()-monotonic.Milliseconds())
 	return monotonic.Milliseconds() + a.loggedOffset
 }
+
+func (a *applier) Uncertainty() int64 { return a.agreed.width.Load() }
 
 func (a *applier) loggedTime() int64 {
 	if timed, ok := a.machine.(Timed); ok {

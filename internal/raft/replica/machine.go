@@ -52,6 +52,8 @@ type Env interface {
 	Propose(ticket flow.Ticket, command []byte, reply Reply)
 	// Now estimates the Earliest of a Stamp taken now. It may be behind while no quorum of clocks has agreed.
 	Now() int64
+	// Uncertainty is how much later the Latest of that Stamp would be. An entry's own may be narrower, since the leader waits before it proposes.
+	Uncertainty() int64
 	// Pace says how a leader is to size its own work. It is zero until that is known.
 	Pace() flow.Pace
 	// BackedUp reports whether the store holds more in memory than checkpoints can keep up with.

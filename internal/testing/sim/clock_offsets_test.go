@@ -153,6 +153,30 @@ func TestABriefDelayDoesNotHideThatAMailboxsClockIsBehind(t *testing.T) {
 	})
 }
 
+// With two clocks that differ, a leader waits before it proposes, so its entries' own bounds are narrow. The shard's time is not.
+func TestAShardThatIsUnsureOfTheTimeDoesNotTakeThatForAnOffset(t *testing.T) {
+	t.Parallel()
+	const behind = 400 * time.Millisecond
+	withSites(t, *firstSeed, 2, func(w *world, sites []site) {
+		d := distantSites{w, sites[0], sites[1], 0, sites[0].anyShard(), sites[1].anyShard()}
+		w.deploy(sketched("reader", waysToWait["at once"]))
+		d.home.members[1].clockError -= behind
+		w.stop(record.Kill, d.home.members[2])
+		for round := range 3 {
+			w.sleep(10 * time.Second)
+			box := d.boxOn(d.mailboxes)
+			w.spawn(func() {
+				w.sleep(behind / 2)
+				d.post.tell(publication("letter", box, 0))
+			})
+			key := d.post.tell(startAt("reader", d.boxOn(d.instances), box)).Key
+			w.sleep(5 * time.Second)
+			// The first round has the process logged, and the clocks compared.
+			w.must(round == 0 || w.describe(key).GetSummary().GetState() == api.State_COMPLETED, "the message was lost in round %d", round)
+		}
+	})
+}
+
 // The two shards cannot tell this from good clocks and a message that expired just before its wait.
 func TestALastingDelayDoesNotHideThatAMailboxsClockIsBehind(t *testing.T) {
 	t.Parallel()
