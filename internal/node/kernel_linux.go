@@ -1,6 +1,7 @@
 package node
 
 import (
+	"github.com/millrace-io/millrace/internal/platform/loop"
 	"os"
 	"runtime"
 	"time"
@@ -50,7 +51,10 @@ func ShareCores() {
 	// A real-time process keeps a slack of zero, and would start over for ever.
 	if unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0) == nil && relaxed() {
 		if how, err := unix.SchedGetAttr(0, 0); err == nil && how.Policy == unix.SCHED_NORMAL {
-			how.Policy = unix.SCHED_BATCH
+			if loop.Knob("KN", 0) == 0 {
+				how.Policy = unix.SCHED_BATCH
+			}
+			how.Runtime = uint64(1000 * loop.Knob("KS", 0))
 			_ = unix.SchedSetAttr(0, how, 0)
 		}
 		_ = unix.Exec(self, os.Args, os.Environ()) // If either fails, the node only costs more.
