@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"github.com/millrace-io/millrace/internal/platform/loop"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -47,7 +46,7 @@ type heapNeed struct {
 
 // next returns the goal after a collection that left live bytes, and scanned some of them.
 func (p *heapGoalPolicy) next(live, scanned int, now time.Time) int {
-	need := live + min(live, int(loop.Knob("KH", 32))*scanned)
+	need := live + min(live, headroomPerScannedByte*scanned)
 	p.peaks = slices.DeleteFunc(p.peaks, func(peak heapNeed) bool {
 		return peak.bytes <= need || now.Sub(peak.at) > holdGoalFor
 	})

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"github.com/millrace-io/millrace/internal/platform/loop"
 	"os"
 	"runtime"
 	"time"
@@ -51,10 +50,7 @@ func ShareCores() {
 	// A real-time process keeps a slack of zero, and would start over for ever.
 	if unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0) == nil && relaxed() {
 		if how, err := unix.SchedGetAttr(0, 0); err == nil && how.Policy == unix.SCHED_NORMAL {
-			if loop.Knob("KN", 0) == 0 {
-				how.Policy = unix.SCHED_BATCH
-			}
-			how.Runtime = uint64(1000 * loop.Knob("KS", 0))
+			how.Policy = unix.SCHED_BATCH
 			_ = unix.SchedSetAttr(0, how, 0)
 		}
 		_ = unix.Exec(self, os.Args, os.Environ()) // If either fails, the node only costs more.

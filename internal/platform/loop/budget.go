@@ -30,7 +30,7 @@ const (
 func LongestBatchInterval(hops, commits float64) time.Duration {
 	hops = min(max(1, hops), mostBudgetedHops)
 	intervals := 2*lingerShare + commits*(2*hops*hopShare+1)
-	return time.Duration(budgetScale * float64(waitBudget) / intervals).Round(100 * time.Microsecond)
+	return time.Duration(float64(waitBudget) / intervals).Round(100 * time.Microsecond)
 }
 
 // Linger returns how long each end of a client's stream waits between two batches.

@@ -84,7 +84,7 @@ func (s *applyScheduler) run(handedAt time.Duration, f func()) {
 	}
 	runtime := s.load.runtime
 	switch priority := s.priority.Load(); {
-	case priority == normalPriority || !always && !s.load.bursting():
+	case priority == normalPriority || !s.load.bursting():
 		inTurns(runtime.Yield)
 	case priority == highPriority:
 		runtime.RunHigh(func() { inTurns(runtime.Yield) })
@@ -115,5 +115,3 @@ func (s *applyScheduler) beginTurn() {
 
 func (a *applier) Crowded() bool { return a.host.load.crowded() }
 func (a *applier) ReportBurst()  { a.host.load.reportBurst() }
-
-var always = loop.Knob("KP", 0) > 0
