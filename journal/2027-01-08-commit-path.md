@@ -75,3 +75,43 @@ At middle rates a shipment costs more than it did, and that is the price of the 
 
 A prototype had all nodes flush on the beats of the wall clock. That needs clocks within a millisecond, and one interval for all. Instead a node flushes when another's
 entries arrive in the second half of its own interval, and holds its write back for up to a quarter of it. Writes fell from 2.3 a round to 1.06.
+
+On more nodes, at 600 shipments a second each, a shipment costs a little less than before. These are single runs of 10 to 12 s, before and after all four changes and the new measure of load.
+
+| Nodes | µs a shipment | Publication, p50 / p99 in ms |
+|---|---|---|
+| 12 | 1,100 → 1,047 | 41 / 69 → 39 / 57 |
+| 24 | 1,170 → 1,098 | 48 / 78 → 34 / 52 |
+
+## Cheaper rounds
+
+These are shares of one node's profile, at 6,000 a second with the interval fixed at 5 ms. Each is one pair of runs on a busy machine.
+
+| Change | Gain by itself |
+|---|---|
+| The sender writes a frame itself if none is ahead of it (`c245ede7`) | TCP, the mesh, the loops and the scheduler fell from 22.6% to 19.4%, in a prototype that could block. |
+| A bare commit index is dropped when a batch is about to follow (`eb61ea1c`) | 16 Raft messages a round became 9, and Raft fell from 8.6% to 7.0%. |
+| Frames are sent without a copy, and large ones received in one piece (`86afac9c`) | Too small to measure. All copying of frames and entries was 4 µs a shipment. |
+
+## The tail
+
+A collection holds a core for about 25 ms every 2 s at 11,000 a second. Marking is a third of that. The rest is Go's background sweeper, which takes any idle thread for a
+spare core, and has no setting. We tried these at 9,500 a second and about 80% busy (`8a4c72c9`), five builds at a time for 22 s. The figures are a publication's p99 in ms. One
+run of the first group, in which the host stalled and all builds refused a fifth of the starts or more, is left out.
+
+| Change | With it | Unchanged, in the same runs |
+|---|---|---|
+| A heap headroom of 8 times what is scanned, instead of 32 | 377, 149 | 165, 132 |
+| Followers always apply at low priority | 162, 139 | 165, 132 |
+| Kernel time slices of 0.5 ms | 199, 156 | 165, 132 |
+| Those three together | 176, 180 | 165, 132 |
+| A headroom of 4 times | 616, 386, 325 | 252, 192, 149 |
+| `GOMAXPROCS=2` | 192, 268, 149 | 252, 192, 149 |
+| A longest interval of 8 ms | 260, 280, 159 | 252, 192, 149 |
+| A longest interval of 16 ms | 327, 204, 717 | 252, 192, 149 |
+
+None helped. We had expected a smaller heap to trade one long stall for several short ones, but it cost 2 to 10% more CPU time and had starts refused.
+
+A profile of an overloaded cluster on that virtual machine shows what else is in the tail. First touches of memory took 6% of the cores over a minute, and up to a third of a
+core in the first seconds, while the heap grew. On another machine they took under 1%. Short runs therefore overstate the tail, and it has not been removed. What is left to try is
+less garbage, since sweeping is paid by the byte, and keeping the stores' arenas outside Go's heap, so that its size stops swinging.
