@@ -124,6 +124,8 @@ type Router struct {
 	searching []*route
 	// startedAt is when the router was made, and nextWatch the earliest time at which watchShardsLike looks again.
 	startedAt, nextWatch time.Duration
+	// cellsQuietUntil spaces the pings for groups that are down on the same nodes.
+	cellsQuietUntil map[uint64]time.Duration
 	// held has other nodes' pings, for the few groups that they are looking for here.
 	held   []*heldPings
 	recent recentWrites
@@ -166,7 +168,7 @@ type route struct {
 // New returns a router. Its owner must pass it the mesh's calls and replies: see ReceiveCall and
 // ReceiveReply.
 func New(config Config) *Router {
-	r := &Router{Config: config, routes: map[uint64]*route{}, pingID: config.Rand.Uint64() >> 24}
+	r := &Router{Config: config, routes: map[uint64]*route{}, cellsQuietUntil: map[uint64]time.Duration{}, pingID: config.Rand.Uint64() >> 24}
 	r.firstID = r.pingID + 1
 	r.startedAt = r.Runtime.Now()
 	return r
@@ -209,12 +211,12 @@ func (r *Router) Send(req *Request) {
 	req.forwarded = route.via != route.leader
 	req.inFlight = true
 	r.attempts = append(r.attempts, req)
-	r.transmit(req)
+	r.transmit(req, now)
 }
 
 // transmit sends a request's latest attempt.
-func (r *Router) transmit(req *Request) {
-	req.copiedAt = r.Runtime.Now()
+func (r *Router) transmit(req *Request, now time.Duration) {
+	req.copiedAt = now
 	kind := req.Kind
 	if kind == wire.Call_START && req.InDoubt {
 		// It may be stored already, so admission control could no longer refuse it truthfully.
@@ -313,6 +315,7 @@ func (r *Router) tick() {
 	}
 	r.reviewAttempts()
 	r.sendCopies()
+	r.recent.expire(r.Runtime.Now())
 	r.reviewRoutes()
 	r.reviewHeldPings()
 	if len(r.attempts) > 0 || len(r.searching) > 0 || len(r.held) > 0 {
