@@ -115,3 +115,23 @@ None helped. We had expected a smaller heap to trade one long stall for several 
 A profile of an overloaded cluster on that virtual machine shows what else is in the tail. First touches of memory took 6% of the cores over a minute, and up to a third of a
 core in the first seconds, while the heap grew. On another machine they took under 1%. Short runs therefore overstate the tail, and it has not been removed. What is left to try is
 less garbage, since sweeping is paid by the byte, and keeping the stores' arenas outside Go's heap, so that its size stops swinging.
+
+## The commit wait
+
+Quicker commits let a reply overtake its entry's stamp ([same-millisecond](bugs/2027-01-08-same-millisecond.md)), so an entry now waits for the end of its millisecond. Go sleeps
+in `epoll` for whole milliseconds, and `BenchmarkShortWait` showed 1,120 µs for a wait of 300. A `timerfd` among the files that Go polls makes that 330 µs.
+
+These are medians in ms, from three runs of the builds side by side on an idle cluster. The first two columns include the generator's delay of 0.6 ms.
+
+| | Start | Publication | Ten service tasks |
+|---|---|---|---|
+| No wait, which gave wrong answers | 2.3, 2.1, 2.3 | 3.0, 3.0, 3.3 | 21.9, 21.9, 23.2 |
+| A wait by Go's timers | 2.3, 2.3, 2.4 | 3.3, 3.2, 3.6 | 23.3, 25.1, 25.4 |
+| **A wait that ends on time** | 2.4, 2.2, 2.3 | 3.3, 3.2, 3.3 | 23.0, 23.6, 23.6 |
+
+The gain is small, because a commit on that machine mostly outlasts the millisecond. A quicker disk would gain more.
+
+## Where this leaves the goals
+
+At 5,000 a second, with the cores 65% busy, a publication took 13 ms at the median, and 32, 36 and 44 ms at p99. The goal was 30 ms at a higher rate. Without the generator's delay,
+an idle start takes about 1.7 ms and a publication 2.7, against goals of 1.5 and 3.
