@@ -11,6 +11,7 @@ A wide signal is refused while the deliveries that other names owe on its name's
 **Still open.** The copying itself can take over 5 s, and then makes that process's own deliveries late. A client gets 413 for such variables, but a thrower has moved on before the name's shard has counted the subscribers.
 Nor is a first signal refused for the mere number of its subscribers, or for other names' signals that have not reached its name's shard.
 Signals that outran one instance waited in its family's queue for over 9 s. The time that a client's signal has waited there now counts once its turn comes, so a family that is blocked gets nothing refused (`TestSignalsThatOutrunAnInstanceAreRefusedOrArriveInTime`).
+It counts for at most 100 ms for each input that is still queued, or a single signal that an outage had held up would get its name refused.
 Thrown signals do not count. When they did, a circle within one instance had its own throws refused, and its request was not answered in 30 s.
 
 **Test.** `TestASignalArrivesInTimeWhateverTheStepsAfterItCost` and `TestCopyingALargeSignalToOneProcessDoesNotDelayAnother` in `internal/shard/step_allowance_test.go` fail without the fix, and so does

@@ -72,6 +72,8 @@ const (
 	// maxSlowdown is how much longer than its estimate a load is believed to take. A small load
 	// that is old is the result of an outage, and no reason to refuse anything.
 	maxSlowdown = 20
+	// longestTurn is likewise the most that an input in a family's queue is believed to take.
+	longestTurn = 100 * Millisecond
 	// An estimate counts at most maxCounted subscriptions, and serves for the name's later fan-outs for estimateLife.
 	maxCounted, estimateLife = 64 << 10, 1000 * Millisecond
 )
@@ -150,11 +152,11 @@ func (sf *Fanouts) loadOf(name string) *record.SignalLoad {
 
 // noteQueueing is told of a signal whose turn has come in a family's queue. The next is expected to wait as long. Only
 // a turn counts, so a family that waits for a shard that is down gets no signal refused meanwhile.
-func (sf *Fanouts) noteQueueing(in *record.SignalInput) {
+func (sf *Fanouts) noteQueueing(in *record.SignalInput, behind int) {
 	if api.IsThrownSignalID(in.Signal.RequestId) {
 		return // The queue may be waiting for its own throws to be accepted.
 	}
-	waited := (sf.Meta.Now - in.At) * Millisecond
+	waited := min((sf.Meta.Now-in.At)*Millisecond, int64(behind)*longestTurn)
 	until := sf.Microseconds() + min(waited, maxReportedDelay)
 	if interest := sf.Waits.interest(in.Signal.Name); interest != nil && waited > maxSignalWait/2 && until > interest.QueuedUntil {
 		interest.QueuedUntil = until
