@@ -25,7 +25,10 @@ A start without any id of the client's gets a new made-up id if its shard is dow
 
 ## The result
 
-With one cell of 16 down on 48 real nodes, starts went from 159 to 158 a second, and pages of the feed from 265 to 197. That is one run on a busy machine,
-and the feed's readers lose 6% of their cursors.
+With one cell of 16 down on 48 real nodes, eight threads' starts stayed at 156 to 159 a second, and a refusal took 0.6 ms.
+
+Four readers of the feed kept 68 to 74% of their rate in three runs, where a run without any fault kept 95%. No reader was held, but a healthy page took 17 ms instead of 12.
+Twelve nodes each pinged for six dead shards ten times a second, which was more traffic than the load itself. Now one shard of a cell is pinged that often, and the others once a second.
+The readers then kept 74 and 78%, so they still miss the goal of 90%. All nodes use about an eighth more CPU time meanwhile. We take the remaining pings for the cause, but have not shown that.
 
 The silence that counts was first 3 s. It is 3.5 s, so that calls still ride out an outage of three seconds.
