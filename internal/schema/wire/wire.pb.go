@@ -9,13 +9,15 @@
 package wire
 
 import (
-	api "github.com/millrace-io/millrace/internal/schema/api"
-	record "github.com/millrace-io/millrace/internal/schema/record"
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+
+	api "github.com/millrace-io/millrace/internal/schema/api"
+	record "github.com/millrace-io/millrace/internal/schema/record"
 )
 
 const (
@@ -747,7 +749,7 @@ func (x *Lease) GetShares() uint32 {
 // the position of each that answered, and names as missing each that refused. The caller must ask the others itself.
 type Gather struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A search or a count.
+	// A search, a count, or a read of batch operations.
 	Request *api.Request `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	Shards  []uint64     `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	// The most items of the merged page.
