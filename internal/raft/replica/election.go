@@ -184,8 +184,8 @@ func (rn *raftNode) reviewPreVote(m *raftpb.Message) bool {
 	case m.GetType() == raftpb.MsgPreVoteResp && m.GetReject():
 		rn.outbid()
 	case m.GetType() == raftpb.MsgPreVoteResp:
-		status := rn.raft.BasicStatus()
-		return status.GetTerm() < m.GetTerm() && (status.RaftState != raft.StatePreCandidate || !rn.seat.Supported())
+		state := rn.raft.BasicStatus().RaftState
+		return !(state == raft.StateCandidate && rn.raft.BasicStatus().GetTerm() == m.GetTerm() || state == raft.StatePreCandidate && rn.seat.Supported())
 	}
 	return true
 }
