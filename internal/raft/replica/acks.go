@@ -77,6 +77,7 @@ func (rn *raftNode) respond(m *raftpb.Message) {
 		switch {
 		case rn.stopped, response.GetType() == raftpb.MsgStorageAppendResp:
 		case response.GetTo() == rn.host.Self:
+			rn.awaitsOwnPreVote = rn.awaitsOwnPreVote && response.GetType() != raftpb.MsgPreVoteResp
 			rn.step(response)
 			rn.countEarlyVote()
 		case isAck(response) && len(m.Entries) == 0:

@@ -114,6 +114,7 @@ func (rn *raftNode) carryOut(d leadership.Decision) {
 	}
 	if d.Campaign && rn.mayLead() {
 		rn.campaigning = true
+		rn.awaitsOwnPreVote = true
 		_ = rn.raft.Campaign()
 		rn.campaigning = false
 	}
@@ -184,8 +185,10 @@ func (rn *raftNode) reviewPreVote(m *raftpb.Message) bool {
 	case m.GetType() == raftpb.MsgPreVoteResp && m.GetReject():
 		rn.outbid()
 	case m.GetType() == raftpb.MsgPreVoteResp:
-		state := rn.raft.BasicStatus().RaftState
-		return !(state == raft.StateCandidate && rn.raft.BasicStatus().GetTerm() == m.GetTerm() || state == raft.StatePreCandidate && rn.seat.Supported())
+		status := rn.raft.BasicStatus()
+		stands := status.RaftState == raft.StateCandidate && status.GetTerm() == m.GetTerm()
+		aboutToStand := status.RaftState == raft.StatePreCandidate && rn.seat.Supported() && rn.awaitsOwnPreVote
+		return !stands && !aboutToStand
 	}
 	return true
 }

@@ -67,6 +67,8 @@ type raftNode struct {
 
 	seat       *leadership.Seat
 	leadership tenure
+	// awaitsOwnPreVote says that the replica has campaigned, and Raft counts its own pre-vote only after the next sync.
+	awaitsOwnPreVote bool
 	// claimed is the end of the log that the replica's latest pre-vote has named.
 	claimed   store.Position
 	applyLoop hangDetector
