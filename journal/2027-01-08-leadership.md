@@ -44,6 +44,7 @@ Kills and pauses are from three real nodes with 5,500 shipments a second, on a m
 - Without the backlog, a node that shared its core with three busy loops kept the lead. Its round trips were 10 to 20 ms against 3 ms, but it took ten times as long for the same work, and the p99 was 160 to 320 ms.
 - The backlog was first only that in the log, which flow control keeps short. The slower machine then led for 7 to 11 s. It now includes the queue, and a rival with a backlog of its own is not chosen.
 - A replica with a very slow disk could grant a pre-vote just as its own succeeded, which split the vote in 9 of 200 runs. Such a grant is now dropped, and none of 300 did.
+  That rule was at first too wide, in two ways that random runs found: it also dropped grants for a term already voted in, which left a shard without a leader for good, and those of a candidate that was stuck.
 - The sum alone took over a minute for a steady 12 ms, which the rule for slow machines had handled in 2 s. So any excess that lasts for 3 s now counts too.
 
 On two cores with twelve busy loops, three real nodes had no election in 110 s. Where five such loops shared one node's core, it passed its lead on once in each of three runs, after 3 to 17 s.

@@ -251,7 +251,11 @@ func (s *Seat) TicksRaft() bool {
 
 func (s *Seat) tickElection(f *Facts, d *Decision) {
 	if f.Leader == 0 && f.StoringVote {
-		s.awaitVotes() // Its own vote counts, for itself or for another, only once it is durable.
+		// Its own vote counts, for itself or for another, only once it is durable.
+		s.campaignAt = max(s.campaignAt, s.silence+ballotTicks)
+		if s.supported {
+			s.awaitVotes()
+		}
 	}
 	s.silence++
 	// Both followers have forgotten a silent leader by the time that the first campaigns.

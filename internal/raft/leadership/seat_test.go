@@ -249,6 +249,18 @@ func TestWhenAFollowerCampaigns(t *testing.T) {
 	}
 }
 
+func TestAnEarlierSlowVoteDelaysNoLaterCampaign(t *testing.T) {
+	r := newRig(2, 1)
+	r.silent = true
+	r.Leader = 0
+	r.OnSupported(Voter{ID: 3, RoundTrip: 4 * time.Second})
+	require.Greater(t, r.until(campaigns), 4*time.Second)
+	r.StoringVote = true // A rejection has told it of a later term.
+	r.tick()
+	r.StoringVote = false
+	require.LessOrEqual(t, r.until(campaigns), ballotTicks*Tick)
+}
+
 func TestARefusedConnectionEndsThePatienceButDisturbsNoBallot(t *testing.T) {
 	r := newRig(2, 1)
 	require.Zero(t, r.OnGone(3))
