@@ -38,6 +38,11 @@ The search in `raft/recovery` now has entries without receipts, early acknowledg
 second such reboot, an older copy, a fence or a blackout, and finds one at once if two early acknowledgements commit. What is given up lies outside P8: if the same entry
 is damaged on all three disks, in a loss of power that comes before any of their receipts, all three take it for torn.
 
+The deep search found a loss in the first version, with three bad disks of which only two overlapped. A follower acknowledged early, lost the entry in a reboot, and questioned the
+third replica before that had it. The leader then committed on the stale acknowledgement, and the follower became verified without the entry. Voiding the acknowledgement when the
+leader is questioned was not enough, because the leader may be asked last. The rule now holds only for 200 ms after an entry was made, and assumes that no machine reboots so quickly.
+A rule without a clock would need a recovering replica to question both peers again under a new nonce, and let those answers raise its floor.
+
 | Option | Verdict |
 |---|---|
 | Receipts after the reply, with a majority of two | Forgets a write with two damaged ends. |

@@ -220,6 +220,12 @@ func (w *world) ask(i int, probe Probe, contact Contact, delay bool) {
 	j := int(probe.To - 1)
 	peer := &w.nodes[j]
 	peer.disk.unreceipted = false
+	// This stands for the leader's limit on the age of an entry, which has passed by the end of a reboot.
+	if probe.Purpose == Recover && w.nodes[i].rebooted {
+		for leader := range w.nodes {
+			w.nodes[leader].storedBy[i] = false
+		}
+	}
 	report := peer.machine.OnProbe(nodeID(i), probe, peer.describeLog(), always(contact))
 	peer.save()
 	if delay {
@@ -308,7 +314,7 @@ func (w *world) replicate(i, j int) (bool, error) {
 }
 
 // replicateEarly copies a leader's log to a follower, which acknowledges it before either has written a receipt. That
-// commits it if the third replica has acknowledged it too, whatever has happened to that one since.
+// commits it if the third replica has acknowledged it too, even if that one has been harmed since.
 func (w *world) replicateEarly(i, j int) (bool, error) {
 	if w.left.earlyTears == 0 || !w.copyLog(i, j) {
 		return false, nil

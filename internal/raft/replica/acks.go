@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -24,6 +25,9 @@ import (
 //  2. Once all three replicas have acknowledged an entry in any way, the leader tells Raft so.
 //  3. When the receipts are written, each replica acknowledges as Raft intends. Two of those commit the entry too.
 //
+// Step 2 is only for an entry that is newer than a reboot takes. Otherwise a replica could have lost it since, and have
+// heard from the third before that had it, so that its floor would lack it.
+//
 // So a reply waits for one sync on the slowest replica, or for three on the second slowest, whichever ends first. The
 // search in package recovery checks the rule. Votes and probes always wait for the receipts.
 
@@ -31,6 +35,33 @@ import (
 type receiptedLog struct {
 	term uint64
 	last store.Position
+}
+
+// newEntryFor is less than a machine needs to lose power, start again and question a peer.
+const newEntryFor = 200 * time.Millisecond
+
+// entryAges knows roughly when a leader made its latest entries.
+type entryAges [2]struct {
+	// No entry from this index on was made before at. It is zero while there has been none.
+	index uint64
+	at    time.Duration
+}
+
+func (a *entryAges) onAppend(first uint64, now time.Duration) {
+	if a[1].index == 0 || now-a[1].at >= newEntryFor/2 {
+		a[0] = a[1]
+		a[1].index = first
+		a[1].at = now
+	}
+}
+
+func (a *entryAges) isNew(index uint64, now time.Duration) bool {
+	for _, since := range a {
+		if since.index != 0 && since.index <= index && now-since.at < newEntryFor {
+			return true
+		}
+	}
+	return false
 }
 
 // earlyContext marks an early acknowledgement. Raft's own have no context.
@@ -106,7 +137,7 @@ func (rn *raftNode) countStored(ack *raftpb.Message) {
 	at := slices.Index(rn.replica.Replicas, ack.GetFrom())
 	stored[at] = max(stored[at], ack.GetIndex())
 	index := slices.Min(stored)
-	if index <= rn.raft.BasicStatus().GetCommit() {
+	if index <= rn.raft.BasicStatus().GetCommit() || !rn.leadership.ages.isNew(index, rn.host.Runtime.Now()) {
 		return
 	}
 	for _, id := range rn.replica.Replicas {

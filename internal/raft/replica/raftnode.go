@@ -213,7 +213,9 @@ func (rn *raftNode) append(m *raftpb.Message) {
 	if n := len(m.Entries); n > 0 {
 		rn.log.Append(m.Entries)
 		rn.appended = m.Entries[n-1].GetIndex()
-		if !rn.leading {
+		if rn.leading {
+			rn.leadership.ages.onAppend(m.Entries[0].GetIndex(), rn.host.Runtime.Now())
+		} else {
 			rn.host.batches.onEntriesReceived(rn)
 		}
 	}
