@@ -42,7 +42,7 @@ func (mb *Mailboxes) offerBeside(b *mailbox, consumer *record.Consumer) {
 			return
 		}
 		msg := mb.messageOf(b, buffered)
-		if msg.FirstPosition != 0 || !mb.claimOf(b, consumer, t).wants(msg) || mb.lastTaken(b, consumer, t) >= last {
+		if c := mb.claimOf(b, consumer, t); msg.FirstPosition != 0 || !c.Covers(buffered) || !c.wants(msg) || mb.lastTaken(b, consumer, t) >= last {
 			return
 		}
 		m := mb.offerEnvelope(b, consumer, match{t, buffered, msg}, mb.NextSerial())
