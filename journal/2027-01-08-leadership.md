@@ -17,7 +17,7 @@ Each looked at the best or the average of some samples, so none saw a leader tha
 | Part | What it gains |
 |---|---|
 | `tcp` dials again as soon as a connection in use breaks, and reports a refusal. The peer is then suspect, and its followers campaign. | A kill: 1.2 s to 0.07–0.20 s in 8 rounds |
-| The last relay tells a sender of such a refusal, and the sender then dials for itself. | A kill among 36 simulated nodes that relay: up to 0.40 s to 0.13–0.26 s |
+| The last relay tells a sender of such a refusal, and the sender then dials for itself. | A kill among 36 simulated nodes that relay: up to 0.40 s to 0.15–0.27 s in 60 runs. Without its memory of the latest senders, one run in ten took 0.4 s. |
 | A replica that turns a rival's pre-vote down asks again at once. Its first request may have come before the rival had given up the leader. | It saves a turn of 0.2 to 0.4 s, by reasoning. |
 | Patience is four ticks, and grows to ten with the node's own late ticks and the gaps in its leaders' messages. The router pings once an acknowledgement is 250 ms late. | A pause: 1.2 s to 0.44–0.70 s in 12 rounds. A thirteenth took 2.1 s, for a reason that was not found. Five ticks gave 0.66–0.72 s. |
 | A replica's delay is its sync, plus the longer of its own lateness and the wait for its nearest peer. What exceeds twice the rival's is summed over time. | A node frozen for 0.6 s in 2 s: p99 of starts from 171–409 ms to 12 ms |
@@ -54,4 +54,5 @@ The old rule took 2 s, but also moved the lead off a node that kept up: the medi
 
 - A rebooted replica moves to a new term, which costs each of its groups one election. That voids the votes that it may have forgotten.
 - That a shard moves away from a busy neighbour is shown only by a unit test.
+- While no quorum of clocks agrees, each leader in turn passes the lead on, about once a second. It did so before, and nothing is served meanwhile anyway.
 - Only the lead moves. A busy key's shard stays as busy, and a slow machine still serves its own clients.

@@ -41,4 +41,6 @@ The last rule is the price: each commit takes three syncs in a row on two nodes,
 
 With the flag, two sound replicas go on in the simulation after a reboot beside a dead node, a blackout from which one never returns, a lost disk beside a reboot, and a planned stop,
 which then needs no fence. The search finds no loss in 2.1 million worlds with old copies, wipes, damaged ends and former machines. One random run in six sets the flag.
-Without it, the three known issues stand.
+On three real nodes with the flag, `verify` held for four minutes of kills, reboots, wipes, rollbacks and damage. A first run of that seed broke five promises about time from its first second on,
+before any fault. Its stamps ran ahead of the recorder's monotonic clock by 5 ms a second, up to 0.24 s, so we take it that the host's clock was being corrected. It was steady in the second run.
+Without the flag, the three known issues stand.

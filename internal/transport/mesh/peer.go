@@ -70,6 +70,7 @@ type peer struct {
 	echoedBy uint64
 	// refused says that its machine has refused a connection since its latest frame.
 	refused bool
+	senders recentSenders
 	// answeredAt is how recent its latest answer is; see Delay.
 	answeredAt time.Duration
 	losses     lossShare
@@ -179,6 +180,7 @@ func (m *Mesh) Refused(address string) {
 	for _, p := range m.active {
 		if !p.refused && m.Address(p.id) == address {
 			p.refused = true
+			m.reportUndeliverable(p)
 			if m.gone != nil {
 				m.gone(p.id)
 			}

@@ -148,7 +148,7 @@ func (m *Mesh) receiveRelayed(payload []byte) {
 		return
 	}
 	if len(way) == 1 {
-		m.reportIfRefused(way[0], in.rest)
+		m.noteLastHop(way[0], in.rest)
 	}
 	if len(way) > 1 && m.stateOf(way[0]) >= late {
 		way = m.pathsTo(way.destination()).first
@@ -158,14 +158,34 @@ func (m *Mesh) receiveRelayed(payload []byte) {
 	}
 }
 
-// reportIfRefused is step 4, for a frame that is about to go to its receiver.
-func (m *Mesh) reportIfRefused(receiver uint64, frame []byte) {
-	if p := m.peers[receiver]; p == nil || !p.refused {
+// recentSenders are those whose latest frames this node has passed to their receiver. A busy sender may drop
+// out, but soon sends another.
+type recentSenders struct {
+	nodes [8]uint64
+	next  int
+}
+
+// noteLastHop is step 4, for a frame that is about to go to its receiver.
+func (m *Mesh) noteLastHop(receiver uint64, frame []byte) {
+	p := m.peer(receiver)
+	h, _, ok := parseHeader(frame)
+	if p == nil || !ok || h.from == m.Self {
 		return
 	}
-	if h, _, ok := parseHeader(frame); ok && h.from != m.Self {
-		m.SendBytes(h.from, undeliverable, Batched, func(frame []byte) []byte { return binary.AppendUvarint(frame, receiver) })
+	p.senders.nodes[p.senders.next] = h.from
+	p.senders.next = (p.senders.next + 1) % len(p.senders.nodes)
+	if p.refused {
+		m.reportUndeliverable(p)
 	}
+}
+
+func (m *Mesh) reportUndeliverable(receiver *peer) {
+	for _, sender := range receiver.senders.nodes {
+		if sender != 0 {
+			m.SendBytes(sender, undeliverable, Batched, func(frame []byte) []byte { return binary.AppendUvarint(frame, receiver.id) })
+		}
+	}
+	receiver.senders = recentSenders{}
 }
 
 // receiveUndeliverable does not take the relay's word, because a firewall may refuse only that one.
