@@ -54,8 +54,8 @@ type Config struct {
 	// Fatal stops the node. It may be called on any loop, and more than once.
 	Fatal func(error)
 
-	// Pacer, if set, paces checkpoints, compactions and backups.
-	Pacer store.Pacer
+	// Pacer, if set, paces checkpoints and backups, and CompactionPacer compactions.
+	Pacer, CompactionPacer store.Pacer
 
 	// OnWork, if set, is told on an apply loop what each log entry has cost, before its callers are answered.
 	// The simulation lets time pass for it.
@@ -383,7 +383,7 @@ func (e *Engine) join(m *catalog.Map) error {
 	})
 	e.host, err = replica.NewHost(replica.Config{
 		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Rand: e.rand, Logger: e.Logger, Fatal: e.Fatal,
-		Log: e.log, LogLimit: slowReplicaFactor * e.Sizes.LogSpare, Dir: e.FS.PathJoin(dir, "groups"), Store: store.Options{FS: e.FS, Cache: e.cache, Logger: e.Logger, Pacer: e.Pacer, Strict: e.Strict},
+		Log: e.log, LogLimit: slowReplicaFactor * e.Sizes.LogSpare, Dir: e.FS.PathJoin(dir, "groups"), Store: store.Options{FS: e.FS, Cache: e.cache, Logger: e.Logger, Pacer: e.Pacer, CompactionPacer: e.CompactionPacer, Strict: e.Strict},
 		PollMembers:     e.pollMembers,
 		CatalogCutShort: func() bool { return e.past.Verdict().CutShort },
 		Outgrown:        func() bool { return e.past.Verdict().Outgrown },

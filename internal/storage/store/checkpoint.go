@@ -103,7 +103,7 @@ func (c *Checkpoint) Write() error {
 		return nil
 	}
 	err := c.disk.use(func() error {
-		parts := newIngestWriter(c.disk.fs, c.disk.dir, c.disk.beginWork())
+		parts := newIngestWriter(c.disk.fs, c.disk.dir, c.disk.beginWork(c.disk.pacer))
 		defer parts.remove()
 		parts.options.Compression = compression(false, c.disk.pacer)
 		if !c.rows.hasManyTombstones() {

@@ -33,14 +33,14 @@ func decodePosition(b []byte) Position {
 
 // A disk is the Pebble database: the part of a store that goroutines share.
 type disk struct {
-	fs          vfs.FS
-	dir         string
-	logger      *slog.Logger
-	pacer       Pacer
-	lock        *pebble.Lock
-	db          *pebble.DB
-	compactions scheduler
-	reclaimer   *reclaimer
+	fs                     vfs.FS
+	dir                    string
+	logger                 *slog.Logger
+	pacer, compactionPacer Pacer
+	lock                   *pebble.Lock
+	db                     *pebble.DB
+	compactions            scheduler
+	reclaimer              *reclaimer
 	// tornManifest is what was wrong with the manifest when Pebble opened it and continued from its
 	// last whole record. A loss of power leaves such an end, which stays until the next checkpoint.
 	tornManifest string
@@ -60,7 +60,7 @@ type disk struct {
 }
 
 func openDisk(dir string, opts Options) (*disk, error) {
-	d := &disk{fs: opts.FS, dir: dir, logger: opts.Logger, pacer: opts.Pacer}
+	d := &disk{fs: opts.FS, dir: dir, logger: opts.Logger, pacer: opts.Pacer, compactionPacer: opts.CompactionPacer}
 	d.reclaimer = newReclaimer(d)
 	err := folder.Make(d.fs, dir)
 	if err == nil {

@@ -118,7 +118,7 @@ func (f haltingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	if err == nil && strings.HasPrefix(f.PathBase(name), "MANIFEST") {
 		file = haltingFile{file, f.disk}
 	} else if err == nil && strings.HasSuffix(name, ".sst") {
-		file = &pacedFile{File: file, pace: f.disk.beginWork()}
+		file = &pacedFile{File: file, pace: f.disk.beginWork(f.disk.compactionPacer)}
 	}
 	return file, err
 }

@@ -3,9 +3,9 @@ package store
 const (
 	// gatheredSublevels is how many large checkpoints are merged at once. The filter cache makes reads
 	// cheap at that depth.
-	gatheredSublevels = 24
+	gatheredSublevels = 20
 	// MaxSublevels is the depth beyond which compaction is not keeping up with the writes.
-	MaxSublevels = gatheredSublevels + 16
+	MaxSublevels = gatheredSublevels + 24
 	// gatherCalls is for how many calls of Health a large checkpoint leads the store to expect another.
 	gatherCalls = 30
 	// roomToGather is the least free space for it. A merge needs room for its output before it frees its input, and

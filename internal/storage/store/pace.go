@@ -37,23 +37,28 @@ const (
 	easyRefill, fullRefill = 0.35, 1
 	// A checkpoint of up to smallCheckpointBytes is soon written at any pace.
 	smallCheckpointBytes = 16 << 20
-	// Compaction is behind once level 0 has grown past the greatest depth at which it begins.
-	easySublevels, fullSublevels = gatheredSublevels + 2, gatheredSublevels + 12
+	// Compaction is behind once level 0 has grown by more than it does during a paced merge.
+	easySublevels, fullSublevels = gatheredSublevels + 8, MaxSublevels - 4
 )
 
-func (s *Store) pressure(sublevels int) float64 {
-	pressure := float64(sublevels-easySublevels) / (fullSublevels - easySublevels)
-	if s.checkpoint != nil {
-		refill := float64(s.active.bytes()) / float64(max(s.frozen.bytes(), smallCheckpointBytes))
-		pressure = max(pressure, (refill-easyRefill)/(fullRefill-easyRefill))
+func (s *Store) checkpointPressure() float64 {
+	if s.checkpoint == nil {
+		return 0
 	}
-	return min(1, max(0, pressure))
+	refill := float64(s.active.bytes()) / float64(max(s.frozen.bytes(), smallCheckpointBytes))
+	return min(1, max(0, (refill-easyRefill)/(fullRefill-easyRefill)))
+}
+
+// compactionPressure rises slowly at first, because a few percent more of a core are mostly enough.
+func compactionPressure(sublevels int) float64 {
+	behind := min(1, max(0, float64(sublevels-easySublevels)/(fullSublevels-easySublevels)))
+	return behind * behind
 }
 
 // beginWork returns the pacing function for one piece of work. It stops pacing once somebody waits
 // for this store.
-func (d *disk) beginWork() func() {
-	pace := d.pacer.Begin()
+func (d *disk) beginWork(pacer Pacer) func() {
+	pace := pacer.Begin()
 	return func() {
 		if !d.urgent.Load() && d.failure() == nil {
 			pace()

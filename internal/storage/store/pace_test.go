@@ -34,3 +34,16 @@ func TestPressureRisesAsRowsGatherBehindACheckpoint(t *testing.T) {
 	s.Finish(c)
 	require.Zero(t, pressureAfter(4, 0))
 }
+
+func TestACheckpointThatIsBehindDoesNotHurryCompactions(t *testing.T) {
+	checkpoints := new(notingPacer)
+	compactions := new(notingPacer)
+	s, err := Open(testDir, Options{FS: vfs.NewMem(), Pacer: checkpoints, CompactionPacer: compactions})
+	require.NoError(t, err)
+	defer s.Close()
+	s.Freeze(Position{1, 1})
+	s.Put(numbered(plain, 1), make([]byte, smallCheckpointBytes))
+	require.NoError(t, s.Health().Err)
+	require.Equal(t, []float64{1, 0}, []float64{checkpoints.pressure, compactions.pressure})
+	require.EqualValues(t, 1, compactionPressure(MaxSublevels), "all of the core is given before starts are refused")
+}

@@ -66,6 +66,8 @@ type Options struct {
 	Cache  *Cache       // default: a small one of its own
 	Logger *slog.Logger // default: none
 	Pacer  Pacer        // default: none
+	// CompactionPacer is apart, so that a checkpoint which is behind does not hurry compactions too. The default is Pacer.
+	CompactionPacer Pacer
 	// Strict is for tests. It makes an Insert of an existing row panic. Without it, that mistake
 	// shows only later, and only on some replicas.
 	Strict bool
@@ -77,6 +79,9 @@ func (o Options) withDefaults() Options {
 	}
 	if o.Pacer == nil {
 		o.Pacer = unpaced{}
+	}
+	if o.CompactionPacer == nil {
+		o.CompactionPacer = o.Pacer
 	}
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
@@ -393,7 +398,8 @@ func (s *Store) Health() Health {
 	sublevels := int(m.Levels[0].Sublevels)
 	s.disk.compactions.resume(s.gathering.goesOn(sublevels) && !s.disk.reclaimer.isRunning())
 	s.disk.large.Store(m.DiskSpaceUsage() >= largeBytes)
-	s.disk.pacer.Press(s.pressure(sublevels))
+	s.disk.compactionPacer.Press(compactionPressure(sublevels))
+	s.disk.pacer.Press(s.checkpointPressure())
 	return Health{
 		L0Sublevels:    sublevels,
 		CompactionDebt: m.Compact.EstimatedDebt,
