@@ -114,6 +114,7 @@ func (rn *raftNode) carryOut(d leadership.Decision) {
 	}
 	if d.Campaign && rn.mayLead() {
 		rn.campaigning = true
+		rn.awaitsOwnPreVote = true
 		_ = rn.raft.Campaign()
 		rn.campaigning = false
 	}
@@ -185,7 +186,9 @@ func (rn *raftNode) reviewPreVote(m *raftpb.Message) bool {
 		rn.outbid()
 	case m.GetType() == raftpb.MsgPreVoteResp:
 		status := rn.raft.BasicStatus()
-		return status.GetTerm() < m.GetTerm() && (status.RaftState != raft.StatePreCandidate || !rn.seat.Supported())
+		stands := status.RaftState == raft.StateCandidate && status.GetTerm() == m.GetTerm()
+		aboutToStand := status.RaftState == raft.StatePreCandidate && rn.seat.Supported() && rn.awaitsOwnPreVote
+		return !stands && !aboutToStand
 	}
 	return true
 }
