@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
@@ -113,4 +116,20 @@ func TestTheShardsOfANodeThatLeavesAreSharedByTheOthers(t *testing.T) {
 			})
 		})
 	}
+}
+
+// No other replica could tell the time either.
+func TestClocksThatAllDisagreeCauseFewElections(t *testing.T) {
+	t.Parallel()
+	var elections int
+	runScript(t, reliablePlan(1, 3), func(w *world) {
+		w.sleep(6 * time.Second)
+		before := len(w.elections)
+		for i, n := range w.nodes {
+			n.clockError = time.Duration(i) * time.Hour
+		}
+		w.sleep(30 * time.Second)
+		elections = len(w.elections) - before
+	})
+	knownissue.Expect(t, "clockless-leaders-rotate", func(t testing.TB) { require.LessOrEqual(t, elections, 9) })
 }
