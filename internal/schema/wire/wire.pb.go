@@ -9,15 +9,13 @@
 package wire
 
 import (
+	api "github.com/millrace-io/millrace/internal/schema/api"
+	record "github.com/millrace-io/millrace/internal/schema/record"
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-
-	api "github.com/millrace-io/millrace/internal/schema/api"
-	record "github.com/millrace-io/millrace/internal/schema/record"
 )
 
 const (
