@@ -7,4 +7,5 @@ These are the records of measurements and checks, as they stood at the first rel
 | [performance](performance.md) | Every benchmark run, with its build and its command |
 | [tests](tests.md) | The long runs under faults, and the bugs that they found |
 | [promises](promises.md) | Seven independent checks of each promise |
+| [promise check](2027-01-08-promise-check.md) | The independent check of the second release |
 | [results](results/README.md) | The raw reports |

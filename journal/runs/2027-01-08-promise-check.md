@@ -1,0 +1,107 @@
+# The promise check of the second release
+
+This check was made from the contract and the manual, without reading the engine, while the speed work was landing. It used
+[the recorder](../../e2e/promisecheck/README.md), [`millrace verify`](../../docs/verify.md) and throwaway scripts, on eight cores of a busy machine.
+No seed was run twice. **No run lost an acknowledged write, or gave one to a process twice,** apart from the one that accepts a loss on purpose.
+
+## What is promised, and what judged it
+
+| Promise | Judged by |
+|---|---|
+| Three outcomes, P1 exactly once, P4 journals, P5 timers, P6 views, P7 overload | Every run of the recorder and of `verify` |
+| One input at a time, P2 messages, P3 signals, calls, suspension | The recorder's stories, and the scripts *families* and *order* |
+| P8 disks | The recorder's disk faults and losses of power, which now reach `--state-dir` too, and `verify`'s aimed schedule |
+| P9: a dead shard is refused at once, and harms no other | The script *outage* |
+| P10 isolation | `verify`'s floods, the scenario `echo`, and the scripts for the protocols |
+| P11 stored data | Upgrades from `55b86ba7` under load and kills, and restores of its backups |
+| Jobs and deployments | The recorder's stories, and the script *polls* |
+
+Not checked: more than seven nodes, and so relays; separate machines; tokens; the backups of the development builds; an hour of `verify`.
+
+## Findings
+
+**F1. `verify` raised a false alarm. Fixed.** A signal waited for a subscriber whose message wait a dead shard had not answered. The contract allows that, and the rule did not.
+
+**F2. A later message overtook an acknowledged input. Fixed in `d98fae57`.** A suspended instance got a job's result, and only then was a message
+published for its boundary event. On resumption the message won, in 1% of tries and without any fault. A write now took 0.6 ms, so it
+could be answered before the millisecond of its stamp had come. An answer now waits for its stamp, and none of 4,800 pairs was out of order afterwards.
+
+**F3. A message without a time to live can reach a wait that opens just after its acknowledgement.** That happened in about half of the tries with no pause
+between the two requests, as on `55b86ba7`, and never with a pause of 2 ms. P2 allows it, since a wait's moment is known only to within the network's delay.
+The recorder called it a double when a second process took an accepted correlation. That one case is now a note, which is the only rule that this check changed. None of 469 refused correlations was taken.
+
+**F4. Such a message can also reach a wait that it has itself caused.** A child takes it and ends, and the parent then waits for the same name, and takes it too.
+That happened in 140 of 140 tries on the key's shard, and in 140 of 160 on another. On `55b86ba7` it happened in 69 of 300. The same clause of P2 allows it, but
+the outcome then depends on placement and load, which P1 rules out.
+
+**F5. `verify` does not notice that its host's clock has moved.** The wall clock slid by 0.72 s against the monotonic one in three minutes. The nodes' logs show that, and `verify` reported it as over half a million violations.
+
+**F6. Leaders change needlessly while all clocks are in doubt.** After the host had stood still for 56 s, the shards took no writes for as long again, as documented. Each passed its lead on about once a second meanwhile.
+
+## Runs of the recorder and of `verify`
+
+A run with `-upgrade` begins on `55b86ba7`, which breaks rules that are new since. Its violations were sorted by the time of the switch. Repeats of its deployments
+also differ afterwards, by the new member `warnings`.
+
+| Seed | Commit | Flags | Writes | Verdict |
+|---|---|---|---|---|
+| 91101 | `e30070d0` | `-nodes 3 -duration 150s -faults plain -rate 10 -plant -python -ops index,backup,roll` | 26,231 | Held. 44 of 44 plants were caught. |
+| 91102 | `e30070d0` | `-nodes 3 -duration 150s -faults all -power -rate 10 -ops backup,index` | 27,096 | Held |
+| 91103 | `e30070d0` | `-upgrade -nodes 3 -duration 120s -faults kill,kill,kill2,killall,crashloop,pause -hold 0.5 -rate 10 -ops backup,roll,index -node-sdk` | 20,697 | Held after the switch, which came only 25 s before the end. Before it, the release showed its own faults. |
+| 91104 | `e30070d0` | `verify --schedule aimed --duration 1m` | 184,956 | False alarm, F1 |
+| 91105 | `e30070d0` | `-upgrade -nodes 4 -grow 1 -duration 150s -faults kill,reboot,crashloop,isolate -power -hold 0.5 -rate 8 -story-rate 15 -stories mirror,triplets,relay,circle,queue,belated -ops roll,grow,backup` | 0 | **Void:** the recorder added a node of the old build after the switch, which was rightly refused. |
+| 91106 | `e30070d0` | `-upgrade -nodes 4 -grow 1 -duration 150s -faults kill,reboot,crashloop,isolate -power -hold 0.5 -rate 8 -story-rate 15 -ops roll,grow,backup` | 17,310 | Held after the switch |
+| 91107 | `94945049` | `-scenario elections -power -nodes 3 -duration 100s -rate 10` | 18,973 | Held |
+| 91108 | `e30070d0` | `verify --duration 3m` | 57,727 | Held |
+| 91201 | `94945049` | `verify --schedule floods --duration 1m` | 36,704 | Held |
+| 91202 | `94945049` | `-nodes 4 -grow 2 -duration 200s -faults harsh -power -rate 8 -story-rate 20 -aim -plant -recover 70s -ops grow,backup,drain,index,grow,roll` | 29,772 | Held. 44 of 44 plants were caught. |
+| 91203 | `94945049` | `-nodes 3 -duration 120s -faults plain -rate 3 -story-rate 30 -ops none -stories mirror,triplets,relay,circle,queue,belated,hub` | 36,587 | Held |
+| 91204 | `94945049` | `-scenario two-torn -power -nodes 3 -duration 8s -rate 8 -stories none` | 2,145 | Held |
+| 91205 | `94945049` | `-scenario two-stale -nodes 3 -duration 5s -rate 8 -stories none` | 5,862 | The shards waited. The loss that `recover` then accepted was found, as it must be. |
+| 91206 | `a01372de` | `-nodes 3 -duration 150s -faults forgetful,twobad,planned,badlog,stale,rebootall,reboot2,killall -hold 0.3 -power -rate 15 -story-rate 10 -recover 60s -ops none` | 20,292 | **F2** |
+| 91207 | `94945049` | `-scenario full-disk:1 -power -nodes 3 -duration 12s -rate 8 -story-rate 8` | 3,285 | Held |
+| 91208 | `94945049` | `-scenario hung-disk -power -nodes 3 -duration 12s -rate 8 -story-rate 8` | 3,458 | Held |
+| 91209 | `94945049` | `-scenario dead-disk -power -nodes 3 -duration 10s -rate 8 -stories none -ballast 0` | 1,148 | Held |
+| 91210 | `94945049` | `-scenario deadline:200:1 -nodes 6 -procs 1 -duration 12s -rate 5 -stories none -ballast 0` | 1,383 | Held |
+| 91211 | `94945049` | `-scenario new-name:6:60 -nodes 6 -procs 1 -duration 9s -rate 3 -stories none -ballast 0` | 2,901 | Held |
+| 91212 | `a01372de` | `-scenario echo:2:1 -nodes 3 -duration 25s -rate 8 -stories none -ballast 0` | 1,973 | Held |
+| 91213 | `a01372de` | `-scenario recover-calls:200:1 -nodes 3 -rate 0 -stories none -ballast 0` | 0 | Held |
+| 91301 | `a01372de` | `-nodes 3 -duration 180s -faults plain -power -hold 0.6 -rate 10 -plant -python -ops index,backup,roll` | 30,525 | F3. 44 of 44 plants were caught. |
+| 91302 | `a01372de` | `-nodes 3 -duration 150s -faults forgetful,twobad,planned,badlog,stale,wipe,reboot,rebootall,reboot2,kill,isolate -hold 0.4 -power -node-flags --trust-state-dir -rate 15 -story-rate 10 -recover 60s -ops none` | 17,916 | Held |
+| 91303 | `a01372de` | `-scenario elections -power -node-flags --trust-state-dir -nodes 3 -duration 80s -rate 10 -story-rate 10` | 9,674 | Held |
+| 91304 | `a01372de` | `-scenario deaf-stutter:700 -nodes 3 -duration 10s -rate 5 -stories none -ballast 0` | 2,829 | Held |
+| 91305 | `a01372de` | `-scenario far-cut:400 -nodes 3 -duration 10s -rate 5 -stories none -ballast 0` | 2,745 | Timers 6.0 s late: slow-pair-late |
+| 91306 | `a01372de` | `-scenario far-pair:300 -nodes 3 -duration 20s -rate 5 -stories none -ballast 0` | 1,533 | Held |
+| 91307 | `a01372de` | `-scenario far-stutter -nodes 3 -duration 10s -rate 5 -stories none -ballast 0` | 2,100 | Held |
+| 91308 | `a01372de` | `-scenario ready -nodes 3 -duration 40s -rate 5 -stories none -ballast 0` | 1,956 | Held |
+| 91309 | `a01372de` | `-scenario dead-and-reboot -node-flags --trust-state-dir -power -strict -nodes 3 -duration 20s -rate 5 -stories none -ballast 0` | 1,366 | Held |
+| 91310 | `a01372de` | `verify --duration 3m` | 59,102 | Held |
+| 91311 | `d98fae57` | `-nodes 3 -duration 25s -faults none -rate 0 -ballast 0 -ops none -stories belated,queue -story-rate 100` | 16,510 | **Void for timing:** the host stalled. Safety held. |
+| 91312 | `d98fae57` | `-nodes 5 -grow 2 -procs 1 -duration 240s -faults all -power -rate 8 -story-rate 20 -aim -hold 0.6 -recover 60s -storm 3000` | 41,345 | Waited for an operator: lost-disk-beside-reboot. Nothing was lost after `recover`. |
+| 91313 | `d98fae57` | `-upgrade -nodes 3 -duration 150s -faults kill,kill2,killall,pause -hold 0.3 -rate 10 -ops roll,backup -node-sdk` | 25,886 | **Void for timing:** the host stalled. Held after the switch. |
+| 91314 | `d98fae57` | `-nodes 3 -duration 150s -faults clock,clock,drift,stutter,slow,far,flap,resets,links,bridge,kill -hold 0.7 -rate 10 -ops none` | 25,844 | F3 |
+| 91401 | `d98fae57` | `-nodes 3 -duration 180s -faults plain -power -hold 0.6 -rate 10 -plant -node-sdk -ops index,backup,roll` | 31,802 | F3. Six stamps were 2 to 4 ms early while the host's clock slid. 44 of 44 plants were caught. |
+| 91402 | `d98fae57` | `verify --schedule aimed --duration 1m` | 202,548 | **Void:** the host's clock slid, F5 |
+| 91403 | `634ae274` | `-nodes 3 -duration 100s -faults plain -rate 3 -story-rate 30 -ops none -stories mirror,triplets,relay,circle,queue,belated,hub` | 30,797 | **F4** |
+
+## Scripts
+
+*families* plays spread and nested calls that are recalled, cancelled or suspended, messages that race a timer, shared keys and thrown signals. It judges all journals, and compares the replicas' digests.
+Its faults are kills, pauses, stops, reboots and wiped disks. It plants three violations in each run, and caught all.
+
+| Script | Commit and seed | Verdict |
+|---|---|---|
+| *families*, no faults | `e30070d0` 91151; `634ae274` 91551 | Held |
+| *families*, faults | `94945049` 91252; `a01372de` 91355; `634ae274` 91452, 91552 | Held |
+| *families*, an upgrade with kills during the switch | `e30070d0` 91153; `a01372de` 91353; `d98fae57` 91453 | Held |
+| *families*, a restore of the release's backup | `e30070d0` 91154; `a01372de` 91354 | Held. In 91354 the script blamed a 404 for an instance that was started after the backup began. |
+| *order*: pairs of inputs, the second sent the moment that the first is acknowledged | `e30070d0`, `a01372de`, `d98fae57` | F2 on `a01372de`, and F3 on all |
+| *order*, as a leader loses both followers | `634ae274` | Held in 194 pairs |
+| *outage*: one, two or three replicas killed or frozen, on six nodes | `e30070d0`, `a01372de` | Held. After 5.5 s a refusal took at most 10 ms. A kill of one cost 1.09 s on the first and 0.07 s on the second, and a freeze 1.11 s and 0.41 s. |
+| *polls*: REST and gRPC on six nodes, with large jobs and faults | `94945049`, `a01372de` | Held |
+| 72 unusual HTTP exchanges, with and without TLS, against `55b86ba7` | `e30070d0`, `94945049` | The second refuses folded headers, repeated lengths, a length beside chunks, and `OPTIONS *`. It stores nothing for those. |
+| 5,000 odd or broken JSON bodies against `55b86ba7`, repeated after an upgrade | `e30070d0` 91161; `94945049` 91261; `a01372de` 91361 | No difference |
+| gRPC: sizes, gzip, deadlines, cancellations, tiny windows, SIGTERM and TLS | `e30070d0`, `94945049` | Held |
+| Camunda's Java client: both protocols, job streams and TLS | `94945049` | Held |
+| `millrace bench` under kills, pauses and wipes | `94945049` 91271; `d98fae57` 91371, 91372 | No wrong answer. 91371 is void for timing, since the host stalled. |
+| Data on tmpfs, and on ramfs, which has no direct I/O | `94945049` | Both restart whole. ramfs reports no free space, so starts are refused. |
