@@ -67,6 +67,8 @@ type raftNode struct {
 
 	seat       *leadership.Seat
 	leadership tenure
+	// awaitsOwnPreVote says that the replica has campaigned, and Raft counts its own pre-vote only after the next sync.
+	awaitsOwnPreVote bool
 	// claimed is the end of the log that the replica's latest pre-vote has named.
 	claimed   store.Position
 	applyLoop hangDetector
@@ -213,7 +215,9 @@ func (rn *raftNode) append(m *raftpb.Message) {
 	if n := len(m.Entries); n > 0 {
 		rn.log.Append(m.Entries)
 		rn.appended = m.Entries[n-1].GetIndex()
-		if !rn.leading {
+		if rn.leading {
+			rn.leadership.ages.onAppend(m.Entries[0].GetIndex(), rn.host.Runtime.Now())
+		} else {
 			rn.host.batches.onEntriesReceived(rn)
 		}
 	}
