@@ -42,6 +42,7 @@ The deep search found a loss in the first version, with three bad disks of which
 third replica before that had it. The leader then committed on the stale acknowledgement, and the follower became verified without the entry. Voiding the acknowledgement when the
 leader is questioned was not enough, because the leader may be asked last. The rule now holds only for 200 ms after an entry was made, and assumes that no machine reboots so quickly.
 A rule without a clock would need a recovering replica to question both peers again under a new nonce, and let those answers raise its floor.
+With the limit, that search passes its 1.3 million worlds, and without it fails. With a delayed answer as well, it was stopped after 400 s, in which it found nothing.
 
 | Option | Verdict |
 |---|---|

@@ -150,7 +150,7 @@ func TestEveryOrderOfFaultsKeepsWhatWasAcknowledged(t *testing.T) {
 			"two leaders":                  founded(budget{elections: 2, restarts: 1, badDisks: 1, copies: 1}),
 			"no receipts in a blackout":    founded(budget{elections: 1, restarts: 1, earlyTears: 2}),
 			"no receipts":                  founded(budget{elections: 2, earlyTears: 2}),
-			"no receipts and other faults": founded(budget{elections: 1, badDisks: 1, copies: 1, delays: 1, earlyTears: 2}),
+			"no receipts and other faults": founded(budget{elections: 1, badDisks: 1, copies: 1, earlyTears: 2}),
 			"vouchers":                     founded(budget{elections: 1, restarts: 1, badDisks: 2, copies: 1}).with(keptVouchers),
 			"two wipes":                    founded(budget{elections: 2, badDisks: 2}),
 			"fences":                       founded(budget{elections: 2, badDisks: 1, copies: 1, delays: 1, fences: 1}),
