@@ -54,5 +54,5 @@ The old rule took 2 s, but also moved the lead off a node that kept up: the medi
 
 - A rebooted replica moves to a new term, which costs each of its groups one election. That voids the votes that it may have forgotten.
 - That a shard moves away from a busy neighbour is shown only by a unit test.
-- While no quorum of clocks agrees, each leader in turn passes the lead on, about once a second. It did so before, and nothing is served meanwhile anyway.
+- While no quorum of clocks agrees, [the lead goes round](bugs/2027-01-08-clockless-leaders-rotate.md).
 - Only the lead moves. A busy key's shard stays as busy, and a slow machine still serves its own clients.
