@@ -156,3 +156,28 @@ func TestMembersThatAskForUniquenessOrFencingAreRefused(t *testing.T) {
 		require.NotEmpty(t, engine.Seen(), c)
 	}
 }
+
+// A watchedRecorder ends its request's context when it is asked to watch the client, as if that had already left.
+type watchedRecorder struct {
+	*httptest.ResponseRecorder
+	leave context.CancelFunc
+}
+
+func (w watchedRecorder) WatchClient() { w.leave() }
+
+// Otherwise a worker that has gone would still be leased jobs.
+func TestTheEngineLearnsThatTheClientOfALongWaitHasLeft(t *testing.T) {
+	for target, body := range map[string]string{
+		"/v2/jobs/activation":   `{"type":"j","timeout":1,"maxJobsToActivate":1}`,
+		"/v2/process-instances": `{"processDefinitionId":"p","awaitCompletion":true}`,
+	} {
+		ctx, leave := context.WithCancel(t.Context())
+		var learned error
+		engine := gatewaytest.Func(func(ctx context.Context, req *api.Request, done func(*api.Response)) {
+			learned = ctx.Err()
+			done(gatewaytest.Sample(req))
+		})
+		New(engine).ServeHTTP(watchedRecorder{httptest.NewRecorder(), leave}, newRequest("POST", target, body).WithContext(ctx))
+		require.ErrorIs(t, learned, context.Canceled, target)
+	}
+}

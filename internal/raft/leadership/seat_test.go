@@ -292,3 +292,23 @@ func TestALeaderThatIsHeardIsLeftOnlyWhileBothFollowersDoubtIt(t *testing.T) {
 	r.OnBeacon(3, false)
 	require.False(t, r.Ignores(1))
 }
+
+// A slow replica's answers to pre-votes leave at the end of a sync, just when its own pre-vote counts.
+func TestASlowDiskOnEitherSideMakesATieLastLonger(t *testing.T) {
+	for name, c := range map[string]struct {
+		self, rival        uint64
+		ownSync, rivalSync time.Duration
+		wins               bool
+	}{
+		"quick disks":                {2, 3, ms, ms, false},
+		"its own is slow":            {2, 3, 2 * time.Second, ms, true},
+		"the rival's is slow":        {2, 3, ms, 2 * time.Second, true},
+		"the rival is first in line": {3, 2, 2 * time.Second, ms, false},
+	} {
+		r := newRig(c.self, 1)
+		r.silent = true
+		r.until(campaigns)
+		r.silence += int(2 * time.Second / Tick)
+		require.Equal(t, c.wins, r.WinsTie(Voter{ID: c.rival, Sync: c.rivalSync}, c.ownSync), name)
+	}
+}
