@@ -181,6 +181,13 @@ func TestOnlyALeaderOutOfTurnEvensOutTheLoad(t *testing.T) {
 	require.Equal(t, never, passesAfter(3, 1000), "the other node would then have as much")
 	require.Equal(t, never, passesAfter(2, 3000))
 	require.Equal(t, never, passesAfter(1, 3000))
+
+	far := newRig(3, 3)
+	far.load(1000, 1000, 0)
+	far.neighbourWork = 3000
+	far.slowLinks(time.Second)
+	far.setPeers(func(p *Peer) { p.Delay = time.Second })
+	require.Equal(t, never, far.until(passes))
 }
 
 // The node looks quick whenever it does not lead.

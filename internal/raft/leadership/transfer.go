@@ -135,7 +135,9 @@ func (s *Seat) evensOut(f *Facts) bool {
 		return false
 	}
 	second, found := f.peer(s.members[1])
-	if !found || !second.Able || !second.Streamed || second.Delay > s.worst+margin || f.Bursting || !s.hasBusierNeighbours(second) {
+	// Over a long link, the election would cost more than it gains.
+	isQuick := second.Link <= farLink && second.Delay <= s.worst+margin
+	if !found || !second.Able || !second.Streamed || !isQuick || f.Bursting || !s.hasBusierNeighbours(second) {
 		s.uneven = 0
 	}
 	return s.uneven >= trialTicks
