@@ -107,10 +107,19 @@ These are single runs of 20 s on three nodes with 2,000 residents each, on a qui
 | `a01372de` | one core, REST | 6,000 | 553 | 398 | 8% |
 | `a01372de` | six cores, stream | 30,000; 40,000 | 359; 318 | 49; 121 | none |
 
-So Zeebe's protocol carries about 2,000 a core and REST about 1,700, against a goal of 2,800.
+The two changes to the control loop were first timed by themselves, `e710be3f` against `1893a9ab`. Three of the six runs were spoiled by stalls that hit
+both clusters and their generators. In the others, one-core nodes carried 8,400 a second at 303 and 299 µs before, and 288 after. Six-core nodes refused 15 to 18% of 43,000 starts
+a second with either build, with only three of their cores busy. The limit was the generator, which was 160 to 290 ms behind its plan.
 
-The two changes to the control loop were then timed by themselves, `e710be3f` against `1893a9ab`. Three of the six runs were spoiled by stalls that hit
-both clusters and their generators. In the others, one-core nodes carried 8,400 a second at 303 and 299 µs before, and 288 after. Six-core nodes did not carry 43,000 a second
-with either build. They refused 15 to 18% of the starts before and 15% after, with only three of their cores busy, while the generator was 160 to 290 ms behind its plan. At that load
-the control loop should be under half full, so the limit may be the generator, or the first touch of 4 GB of memory on each node. It was not found. A gain for large nodes is therefore
-not shown, and they are known to reach only about 60 to 80% of the one-core rate for each core.
+They were timed again with a cheaper generator, `634ae274` against `e7846bcb`. The host happened to withhold more CPU time from all three earlier runs, so this shows what the later build
+carries, and not what the changes gain.
+
+| Nodes and protocol | Offered a second | µs before | µs after | Publications' p99 before, ms | After |
+|---|---|---|---|---|---|
+| one core, stream | 8,400 | 366, 314 | 308, 302 | 504, 137 | 104, 77 |
+| six cores, stream | 43,000 | 427, 302 | 299, 291 | 1,036, 121 | 75, 60 |
+| one core, Zeebe | 7,000 | 424 | 407 | 238 | 110 |
+| one core, REST | 6,000 | 542 | 516 | 810 | 344, with 1% of starts refused |
+
+So six-core nodes carried 2,390 a core with room to spare, which is 85% of the 2,800 at which one-core nodes reached their limit. Zeebe's protocol carries about 2,200 a core and REST
+about 1,800, against a goal of 2,800. At that goal a shipment may cost about 300 µs, which the stream alone still takes on this machine.
