@@ -18,6 +18,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [edges](2027-01-01-edges.md) | Which limits of the guarantees cost only time, which are unavoidable, and which are open |
 | [core in simulation](2027-01-08-core-in-simulation.md) | What whole clusters showed of the new core, how far clocks are trusted, and which tests changed |
 | [review of the core's tests](2027-01-08-review-of-the-cores-tests.md) | Which changed tests hid a bug, and which test catches each bug of the design's model |
+| [review of changed tests](2027-01-08-review-of-changed-tests.md) | Whether the tests that changed with the package split and the work on speed and failures are as strict as before |
 | [manual](2027-01-08-manual.md) | Turning the documents into a manual, and where the rest went |
 | [shard packages](2027-01-08-shard-packages.md) | Splitting the shard so that imports point one way and each table has one owner |
 | [cost of the shard](2027-01-08-cost-of-the-shard.md) | Bundles of envelopes, fewer rows for a message, and why instances are still replayed |

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
@@ -203,32 +204,48 @@ func TestTwoReplicasElectALeaderAlthoughOneHasAVerySlowDisk(t *testing.T) {
 	}
 }
 
-// A slow replica's answers to pre-votes leave at the end of a sync, just when its own pre-vote counts. If it granted its rival's,
-// the two would become candidates at the same moment.
+// termsToElect returns how many terms two followers with equal logs need to elect one of them, while one has a slow disk.
+func termsToElect(t *testing.T, seed uint64, slowMember int) (terms uint64) {
+	underLoad(t, seed, func(w *world, first *node) {
+		shard := w.groups()[1]
+		slow := shard.nodes[slowMember]
+		term := first.replica(shard.id).Term
+		// A leader that hears nobody steps down, and leaves its followers with equal logs. They cannot replace it meanwhile.
+		w.cut(w.others(first), []*node{first})
+		heal := w.sever(shard.nodes[1:2], shard.nodes[2:])
+		w.must(w.eventually(5*time.Second, func() bool { return !first.leads(shard.id) }), "%s still leads", first)
+		slow.slowSyncsFor(2*time.Second, time.Hour, w.now)
+		w.sleep(100 * time.Millisecond)
+		w.stop(record.Kill, first)
+		heal()
+		elections := len(w.elections)
+		isOver := func() bool {
+			return slices.ContainsFunc(w.elections[elections:], func(e election) bool { return e.group == shard.id })
+		}
+		w.must(w.eventually(time.Minute, isOver), "nobody is elected")
+		terms = slow.replica(shard.id).Term - term
+	})
+	return terms
+}
+
+// termsOfOneElection allows for a winner that has already begun to pass the lead on.
+const termsOfOneElection uint64 = 2
+
 func TestASlowDiskDoesNotSplitTheVote(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
-		underLoad(t, seed, func(w *world, first *node) {
-			shard := w.groups()[1]
-			slow := shard.nodes[1]
-			term := first.replica(shard.id).Term
-			// A leader that hears nobody steps down, and leaves its followers with equal logs. They cannot replace it meanwhile.
-			w.cut(w.others(first), []*node{first})
-			heal := w.sever(shard.nodes[1:2], shard.nodes[2:])
-			w.must(w.eventually(5*time.Second, func() bool { return !first.leads(shard.id) }), "%s still leads", first)
-			slow.slowSyncsFor(2*time.Second, time.Hour, w.now)
-			w.sleep(100 * time.Millisecond)
-			w.stop(record.Kill, first)
-			heal()
-			elections := len(w.elections)
-			isOver := func() bool {
-				return slices.ContainsFunc(w.elections[elections:], func(e election) bool { return e.group == shard.id })
-			}
-			w.must(w.eventually(time.Minute, isOver), "nobody is elected")
-			// The winner may already have begun to pass the lead on.
-			w.must(slow.replica(shard.id).Term <= term+2, "the term has gone from %d to %d", term, slow.replica(shard.id).Term)
-		})
+		require.LessOrEqual(t, termsToElect(t, seed, 1), termsOfOneElection)
 	})
+}
+
+// About one timing in five needs more terms, so several are tried.
+func TestASlowDiskOfTheLastMemberDoesNotSplitTheVote(t *testing.T) {
+	t.Parallel()
+	var terms uint64
+	for seed := uint64(1); seed <= 40 && terms <= termsOfOneElection; seed++ {
+		terms = termsToElect(t, seed, 2)
+	}
+	knownissue.Expect(t, "slow-disk-splits-vote", func(t testing.TB) { require.LessOrEqual(t, terms, termsOfOneElection) })
 }
 
 // Only one replica can win, and it expects a vote from a slow disk. The voter dies first, and a majority with sound disks is back at once.

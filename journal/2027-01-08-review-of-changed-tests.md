@@ -1,0 +1,35 @@
+# Are the tests that changed since `b9d10e76` as strict as before?
+
+The changed and deleted tests and the rules of both checkers were read by a reviewer who wrote none of the changes. Most changes are renames. One test had become weaker, and one behaviour had no test.
+
+## Changes of substance
+
+| Change | Verdict |
+|---|---|
+| `TestASlowDiskDoesNotSplitTheVote` keeps the followers apart until the leader is dead. | The cut is needed, because they now elect one of themselves before the leader steps down, so the old script fails with all six seeds. But the test **became weaker**: it used to fail without the time for a sync in `WinsTie`, and no longer does. A unit test now covers that rule. Variants of the script found [slow-disk-splits-vote](bugs/2027-01-08-slow-disk-splits-vote.md). |
+| `TestALongPollIsNoSlowClient` calls `WatchClient`, which the new HTTP server needs to notice that a client has left. | The change is sound, but **nothing tested** that the REST routes call it. A new test does, for polls and awaited starts, and fails without the call. |
+| `TestAPollThatMayHoldALeaseIsNotToldThatItHasNone` judges only the runs in which a lease was taken. | It is sound. Four of its twelve seeds take one, where it had a single seed, and it fails if none does. |
+| `TestAReadThatWasHeldIsGivenUpWithinSevenSecondsInAll` gives each read a fresh outage. | It is sound. P9 now has an older outage refused at once, which `outage_test.go` checks. The limits are unchanged. |
+| A killed process refuses connections in the simulation, so its peers notice sooner. | Real machines do too. Reboots and pauses remain silent, and have their own limit on the stall. |
+| `TestABusyInstanceAcknowledgesEachRequestInItsTurn` repeats a signal that is refused for its backlog. | P7 demands that refusal, and the test fails without the repeat. Its limits are unchanged. |
+| The shard's observer counts a wait from the arrival of its queued input. | That is P2's moment of the cause. |
+| Three tests of cancellations set `SkipListeners`, and a migration may have an empty target. | These follow changes that the changelog lists. |
+| The tests of elections and loans in `raft/replica`, and of compressed write sets, were deleted. | `raft/leadership` tests the rules that replace them, and a truncated write set is still tested. Loans and compression no longer exist. |
+| The log syncs once for a batch, and the model of recovery drops a rebooted follower's acknowledgement. | Three damaged logs are a new limit. The model now assumes that no machine reboots within 200 ms. The known issues say both, but no test that is expected to fail shows the second. |
+| The deep search of receipts has no delayed answer. | That search is new, and did not finish with one. The combination remains unproved. |
+| The gRPC server's tests expect other charges for tiny frames and replies. | They follow the new buffers. The charge for frames now has an upper bound too. The tests of floods and strangers keep their limits. |
+| `mayRead` includes `POST /api/v1/counts` and `/timers`. | Both only read. The pattern is anchored, so it does not match the route that moves a timer. |
+| The store's tests of write sets, sorting and cells changed with its interface. | They check as much or more. |
+| Tests of delayed and lossy leaders, one-way cuts, a full disk, costly steps, and heavy or unfit signals became ordinary ones. | All keep their limits and workloads. The checker has lost its excuse for lossy leaders. |
+| The checker excuses a late signal while its subscriber has an unanswered wait and a shard is down. | P3 allows that only if the shard is the wait's own. The checker does not ask which is down, so it excuses somewhat more. |
+| The second checker accepts lapsed inputs, an expiry that is not final, and a wait within the network's delay. | P1 and P2 allow each. It still reports a shard that does not come back, before it overrides the wait. |
+
+## Three reproductions of mended bugs
+
+They no longer compiled. Each passes with the new names, and the project already has a test as strict, so none was added.
+
+| Bug | Renames | The project's test, in `internal/shard` |
+|---|---|---|
+| signal-twice-after-split | `broadcastRow` is `BroadcastRow`. | `TestASignalPassesOverTheInstanceThatItStartsOnASplitShard` tries three splits instead of one. |
+| barrier-second-message | `HasBarrier(result.Barrier)` is `HoldStands(result.Hold)`. | `TestAStartWaitsForTheSignalWaitsOfAllItsBufferedMessages` has 40 messages in 20 orders, instead of three in one. |
+| one-timer-a-batch | `instances.get` is `instances.Get`, and `instances.cache.release` is `instances.Release`. | `TestDueWorkCostsLittleMoreInASmallSlice` has the same slices and limit. |
