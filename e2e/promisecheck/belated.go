@@ -30,7 +30,7 @@ func (v *verdict) excuseNearWait(s *Story, c *Call) {
 	opened := v.Own[later][0].Time
 	if opened-c.ackAt() <= places[i].e.Time-opened+ms {
 		v.need("taken-within-delay", false, v.about(s, "%v also reached %d", c, later))
-		v.storyEffects[c.ID] = slices.Delete(places, i, i+1)
+		v.storyEffects[c.ID], c.nearWait = slices.Delete(places, i, i+1), later
 	}
 }
 

@@ -34,6 +34,8 @@ type Call struct {
 	Event                     string // the event that carries its id, if it takes effect
 	Owed                      bool   // an acknowledgement alone means that this event exists
 	Status                    string // of a published message, read at the very end
+
+	nearWait uint64 // the instance whose taking of it excuseNearWait has allowed
 }
 
 // A Poll is one request for the stories' jobs. Its worker's name is unique.
@@ -589,7 +591,7 @@ func (v *verdict) storiesRestored() {
 			continue
 		}
 		for _, c := range s.Calls {
-			n := len(slices.DeleteFunc(slices.Clone(effects[c.ID]), func(p place) bool { return p.e.Type != c.Event }))
+			n := len(slices.DeleteFunc(slices.Clone(effects[c.ID]), func(p place) bool { return p.e.Type != c.Event || p.instance == c.nearWait }))
 			if c.Event == "" || len(c.Attempts) == 0 {
 				continue
 			}
