@@ -107,13 +107,21 @@ func (c *checkpointer) write(frozen *store.Checkpoint, at store.Position) {
 			return
 		}
 		a.host.measureRoom()
-		a.Post(func() {
-			a.store.Finish(frozen)
-			c.reportUnwritten(a.store.DirtyBytes())
-			c.writing = false
-			a.postToControl(func(r *Replica) { r.onCheckpointed(at) })
-		})
+		a.Post(func() { c.finish(frozen, at) })
 	})
+}
+
+// finish works in steps, between which the log is applied.
+func (c *checkpointer) finish(frozen *store.Checkpoint, at store.Position) {
+	a := c.applier
+	if a.store.Carry(frozen) {
+		a.Post(func() { c.finish(frozen, at) })
+		return
+	}
+	a.store.Finish(frozen)
+	c.reportUnwritten(a.store.DirtyBytes())
+	c.writing = false
+	a.postToControl(func(r *Replica) { r.onCheckpointed(at) })
 }
 
 func (r *Replica) onCheckpointed(at store.Position) {

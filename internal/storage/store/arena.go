@@ -35,8 +35,11 @@ const (
 	minChunk  = 4 << 10
 	maxChunks = 1<<(32-placeBits) - 1
 
-	// The header is the lengths of the cell, of the key and of the value, the number of a recorder's note, and flags.
-	headerBytes = 4 + 4 + 4 + 4 + 1
+	// The header is the lengths of the cell, of the key and of the value, the number of a recorder's note, the time of
+	// the row's arrival, the class of its lifespan, and flags.
+	headerBytes = 4 + 4 + 4 + 4 + 4 + 1 + 1
+	bornAt      = 16
+	lifespanAt  = bornAt + 4
 	flagsAt     = headerBytes - 1
 
 	tombstone = 1 << 0
@@ -46,6 +49,9 @@ const (
 	unlisted = 1 << 2
 	// vacant says that the cell has been freed.
 	vacant = 1 << 3
+	// unwritten says that the row has been carried, and that its table on the disk does not have it. Unlike a fresh row it
+	// may be in the layer below, so deleting it leaves a tombstone. But no checkpoint writes that.
+	unwritten = 1 << 7
 )
 
 // cellSize rounds up by at most an eighth.
@@ -117,6 +123,8 @@ func (c cell) value() []byte {
 	end := from + binary.LittleEndian.Uint32(c[8:])
 	return c[from:end:end]
 }
+
+func (c cell) deletesFromDisk() bool { return c[flagsAt]&(tombstone|unwritten) == tombstone }
 
 // setValue makes the value its first kept bytes, followed by head and rest.
 func (c cell) setValue(kept int, head, rest []byte) {

@@ -26,7 +26,7 @@ const manyTombstones = 1 << 15
 //  1. Store.Freeze sets the active layer aside as the frozen one, and begins an empty layer for new
 //     writes. Reads consult both.
 //  2. Checkpoint.Write, on any goroutine, sorts the frozen rows into files. Pebble ingests those
-//     files and the new position in one atomic and durable step.
+//     files and the new position in one atomic and durable step. Young rows are stored apart; see carriage.
 //  3. Store.Finish, on the store's goroutine, retires the frozen layer and advances Durable. Only
 //     now may the log be released up to that position.
 //
@@ -36,8 +36,9 @@ type Checkpoint struct {
 	rows *layer
 	at   Position
 	// writing lets Fork write a checkpoint that has been handed to another goroutine.
-	writing sync.Mutex
-	written bool
+	writing  sync.Mutex
+	written  bool
+	carriage carriage
 	// garbage is what the rows delete, as far as that is worth reclaiming.
 	garbage []garbageRange
 	// muchAsked are the tables to summarize.
@@ -60,7 +61,7 @@ func (s *Store) Freeze(at Position) *Checkpoint {
 	s.checkpoint = &Checkpoint{disk: s.disk, rows: s.active, at: at, muchAsked: s.filters.takeMuchAsked()}
 	s.frozen = s.active
 	s.frozen.frozen = true
-	s.active = new(layer)
+	s.active = &layer{now: s.frozen.now, began: s.frozen.now}
 	s.recent = new(layer)
 	s.digester = nil // Its layer no longer changes.
 	for number, t := range &s.frozen.tables {
@@ -80,6 +81,8 @@ func (s *Store) Finish(c *Checkpoint) {
 	}
 	if c != s.checkpoint || !c.written {
 		panic(fmt.Sprintf("store: finishing checkpoint %v, which is unwritten or not the outstanding one", c.at))
+	}
+	for s.Carry(c) {
 	}
 	s.closeReaders() // They still see the disk as it was before the checkpoint.
 	s.filters.checkpointed(c.summaries)
@@ -133,6 +136,10 @@ func (l *layer) hasManyTombstones() bool {
 
 func (c *Checkpoint) fill(parts *ingestWriter) error {
 	c.garbage = nil
+	c.carriage = carriage{}
+	if !c.disk.urgent.Load() { // A fork must have all its rows on the disk; see confinement.
+		c.carriage.room = c.rows.bytes() * maxCarriedPeriods / (maxCarriedPeriods + 1)
+	}
 	for number, t := range &c.rows.tables {
 		if t != nil {
 			if err := c.fillTable(parts, byte(number), t); err != nil {
@@ -140,6 +147,7 @@ func (c *Checkpoint) fill(parts *ingestWriter) error {
 			}
 		}
 	}
+	c.carriage.write(parts, c.rows)
 	return nil
 }
 
@@ -147,7 +155,7 @@ func (c *Checkpoint) fill(parts *ingestWriter) error {
 // those get a file of their own. That file overlaps nothing, so Pebble puts it straight in the
 // bottom level and has no reason to rewrite it.
 func (c *Checkpoint) fillTable(parts *ingestWriter, number byte, t *table) error {
-	rows := t.sorted(func(cell) bool { return true }, parts.pace)
+	rows := c.carriage.sort(t, parts.pace)
 	c.garbage = c.disk.reclaimer.findGarbage(c.garbage, t, rows)
 	if !t.needOwnFile(rows) {
 		return c.addRows(parts, t, rows)

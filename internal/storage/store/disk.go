@@ -196,7 +196,7 @@ func (d *disk) ingest(p *ingestWriter, at Position) error {
 	}
 	d.ingesting.Lock()
 	defer d.ingesting.Unlock()
-	err := d.db.Ingest(context.Background(), p.paths)
+	_, err := d.db.IngestAndExcise(context.Background(), p.paths, nil, nil, carriageSpan)
 	if d.halted.Load() {
 		return errors.Join(err, d.failure())
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -17,14 +18,15 @@ const (
 // An ingestWriter writes rows, given in order, to the sorted files of one ingestion. After its
 // first error it does nothing more.
 type ingestWriter struct {
-	fs      vfs.FS
-	dir     string
-	pace    func()
-	options sstable.WriterOptions
-	paths   []string
-	writer  *sstable.Writer // nil between files
-	bytes   int             // given to writer
-	err     error
+	fs         vfs.FS
+	dir        string
+	pace       func()
+	options    sstable.WriterOptions
+	paths      []string
+	writer     *sstable.Writer // nil between files
+	bytes      int             // given to writer
+	inCarriage bool
+	err        error
 }
 
 func newIngestWriter(fs vfs.FS, dir string, pace func()) *ingestWriter {
@@ -33,6 +35,10 @@ func newIngestWriter(fs vfs.FS, dir string, pace func()) *ingestWriter {
 
 // add writes a row, or a tombstone if value is nil.
 func (p *ingestWriter) add(key, value []byte) {
+	if !p.inCarriage && key[0] >= lastTable && bytes.Compare(key, carriageSpan.Start) >= 0 {
+		p.endFile() // A file that reached into that span would be cut by the next checkpoint, and keep its space.
+		p.inCarriage = true
+	}
 	switch {
 	case !p.makeRoom(len(key) + len(value)):
 	case value == nil:

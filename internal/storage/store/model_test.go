@@ -43,7 +43,7 @@ func (m rows) putInto(s *Store) {
 func contents(s *Store) rows {
 	m := rows{}
 	for _, table := range testTables {
-		s.Scan([]byte{table}, nil, func(key, value []byte) bool {
+		s.Scan([]byte{table}, []byte{table, 0xFF}, func(key, value []byte) bool {
 			m[string(key)] = string(value)
 			return true
 		})
@@ -203,6 +203,9 @@ func (w *walk) scan() {
 	if w.rng.IntN(3) == 0 {
 		from = from[:1]
 		to = nil
+		if from[0] == lastTable {
+			to = carriageSpan.Start
+		}
 	}
 	limit := 2 << w.rng.IntN(8)
 	var got []string
@@ -223,6 +226,11 @@ func (w *walk) scan() {
 func (w *walk) advanceCheckpoint() {
 	if w.checkpoint != nil {
 		require.NoError(w, <-w.written)
+		if w.rng.IntN(2) == 0 {
+			w.store.Carry(w.checkpoint)
+			w.written <- nil
+			return
+		}
 		w.store.Finish(w.checkpoint)
 		require.Equal(w, w.checkpoint.at, w.store.Durable())
 		w.checkpoint = nil

@@ -165,7 +165,7 @@ func orderOf(t *table, from, to []byte) *order {
 		t.order.insertWaiting()
 		return t.order
 	}
-	entries := t.sorted(func(c cell) bool {
+	entries := t.sorted(func(_ rowID, c cell) bool {
 		return c.value() != nil && bytes.Compare(from, c.key()) <= 0 && bytes.Compare(c.key(), to) < 0
 	}, func() {})
 	if len(entries) == 0 {

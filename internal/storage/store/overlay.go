@@ -16,6 +16,8 @@ type layer struct {
 	tables [tableCount]*table
 	arena  arena
 	rows   int
+	// now counts the store's writes, and began is what it was before the layer's first.
+	now, began uint32
 	// frozen says that the rows no longer change. Only the tables' orders do, which stay with the store's goroutine.
 	frozen bool
 }
@@ -92,8 +94,9 @@ type table struct {
 	layer *layer
 	slots []slot // a power of two, at most half full
 	rows  int
-	// tombstones counts the rows below that have been deleted, even if some were written again.
+	// tombstones counts those that may have a row on the disk.
 	tombstones int
+	lifespans  lifespans
 	order      *order // of the rows that have a value; nil unless Ordered
 }
 
@@ -183,9 +186,16 @@ func (p *place) splice(key, head, rest []byte, flags byte) {
 	arena := &t.layer.arena
 	need := headerBytes + len(key) + len(head) + len(rest)
 	old := p.cell
+	if old != nil {
+		t.noteWrite(old)
+		if old.deletesFromDisk() {
+			t.tombstones--
+		}
+	}
 	switch {
 	case old == nil:
 		p.fill(key, need, flags)
+		t.layer.now++
 		p.cell.setValue(0, head, rest)
 	case need <= old.size() && old.value() != nil:
 		old.setValue(len(head), nil, rest)
@@ -199,6 +209,8 @@ func (p *place) splice(key, head, rest []byte, flags byte) {
 		}
 		t.slots[p.at].row, p.cell = arena.add(key, need+roomToGrow(need), old[flagsAt])
 		p.cell.setNote(old.note())
+		p.cell.setBorn(old.born())
+		p.cell[lifespanAt] = old[lifespanAt]
 		p.cell.setValue(0, head, rest)
 		arena.release(id)
 	}
@@ -219,6 +231,7 @@ func (p *place) fill(key []byte, need int, flags byte) {
 	}
 	t.slots[p.at].hash = p.hash
 	t.slots[p.at].row, p.cell = t.layer.arena.add(key, need, flags)
+	t.noteArrival(p.cell)
 	t.count(1)
 }
 
@@ -227,13 +240,19 @@ func (p *place) delete(key []byte) {
 	if p.cell == nil {
 		p.fill(key, headerBytes+len(key), 0)
 		t.tombstones++
+		t.layer.now++
 		return
 	}
-	if p.cell.value() != nil {
-		t.unlist(p.cell)
+	if p.cell.value() == nil {
+		return
 	}
+	t.noteWrite(p.cell)
+	t.unlist(p.cell)
 	if p.cell[flagsAt]&fresh == 0 {
 		p.cell[flagsAt] |= tombstone
+		if p.cell.deletesFromDisk() {
+			t.tombstones++
+		}
 		return
 	}
 	t.layer.arena.release(p.row())

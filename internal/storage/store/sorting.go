@@ -13,7 +13,7 @@ const (
 )
 
 // sorted returns the rows and tombstones that keep accepts, by key.
-func (t *table) sorted(keep func(cell) bool, pace func()) []entry {
+func (t *table) sorted(keep func(rowID, cell) bool, pace func()) []entry {
 	entries := make([]entry, 0, t.rows)
 	for _, s := range t.slots {
 		if s.row != 0 {
@@ -23,7 +23,7 @@ func (t *table) sorted(keep func(cell) bool, pace func()) []entry {
 	s := sorter{table: t, pace: pace}
 	kept := 0
 	for i, c := range t.layer.arena.cells(entries, false) {
-		if keep(c) {
+		if keep(entries[i].row, c) {
 			entries[kept] = entry{headOf(c.key()), entries[i].row}
 			kept++
 		}

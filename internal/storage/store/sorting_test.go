@@ -26,7 +26,7 @@ func TestRowsAreSortedHoweverLongTheirKeysAreAlike(t *testing.T) {
 			keys[string(key)] = true
 		}
 		var got []string
-		for _, e := range table.sorted(func(cell) bool { return true }, func() {}) {
+		for _, e := range table.sorted(func(rowID, cell) bool { return true }, func() {}) {
 			got = append(got, string(table.cell(e.row).key()))
 		}
 		require.Equal(t, slices.Sorted(maps.Keys(keys)), got)

@@ -101,7 +101,7 @@ type Store struct {
 	// lastRows lets a table start as large as it was at the last checkpoint.
 	lastRows [tableCount]int
 	// recent is the last checkpoint's layer, kept as a cache for recentFor more calls of Idle. The
-	// disk has the same rows, but those last written are the likeliest to be read next.
+	// disk or the active layer has the same rows, but those last written are the likeliest to be read next.
 	recent    *layer
 	recentFor int
 	// kept has rows of the disk that were read ahead.
@@ -158,6 +158,9 @@ func Open(dir string, opts Options) (*Store, error) {
 		frozenGaps: map[byte]*gaps{},
 	}
 	s.durable, err = d.position()
+	if err == nil {
+		err = s.loadCarriage()
+	}
 	if err == nil {
 		err = removeFiles(opts.FS, dir, withSuffix(partSuffix)) // of a checkpoint cut short by a crash
 	}
