@@ -143,7 +143,7 @@ func benchmarkShipments(b *testing.B, gap int) {
 		} else {
 			s.step(n)
 		}
-		if n%40_000 == 0 {
+		if store.DirtyBytes() > 80<<20 {
 			checkpoint(b, store)
 			require.NoError(b, store.Health().Err)
 		}

@@ -20,11 +20,11 @@ type chunkHeader struct {
 	at     Position
 }
 
-const chunkHeaderBytes = 10 + positionBytes
+const chunkFormat, chunkHeaderBytes = 1, 10 + positionBytes
 
 // put writes the header into the space left for it before the rows.
 func (h chunkHeader) put(chunk []byte) {
-	chunk[4] = formatVersion
+	chunk[4] = chunkFormat
 	chunk[5] = 0
 	if h.last {
 		chunk[5] = 1
@@ -42,7 +42,7 @@ func openChunk(chunk []byte) (h chunkHeader, rows []byte, err error) {
 	if len(chunk) < chunkHeaderBytes || binary.BigEndian.Uint32(chunk) != crc32.Checksum(chunk[4:], castagnoli) {
 		return h, nil, errors.New("the chunk fails its checksum")
 	}
-	if chunk[4] > formatVersion {
+	if chunk[4] > chunkFormat {
 		return h, nil, fmt.Errorf("the chunk has format %d: %w", chunk[4], ErrFormat)
 	}
 	h = chunkHeader{last: chunk[5] != 0, number: binary.BigEndian.Uint32(chunk[6:]), at: decodePosition(chunk[10:])}

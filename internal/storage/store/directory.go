@@ -26,7 +26,8 @@ const (
 )
 
 const (
-	formatVersion = 1
+	// formatVersion 2 has a carriage, whose rows a build of format 1 would not see.
+	formatVersion = 2
 	formatFile    = "FORMAT"
 	formatLayout  = "millrace store %d %x\n"
 	lockFile      = "LOCK" // Pebble's
@@ -39,13 +40,13 @@ func formatText(version int) string {
 	return fmt.Sprintf(formatLayout, version, crc32.Checksum(fmt.Append(nil, version), castagnoli))
 }
 
-// checkFormat reports whether dir holds a store. Writing the format file is the last step of
+// checkFormat returns the format of the store in dir, or zero if there is none. Writing the format file is the last step of
 // creating a store, and comes before any row. So a folder without it is either half created, and is
 // then emptied, or damaged.
-func checkFormat(files vfs.FS, dir string) (exists bool, err error) {
+func checkFormat(files vfs.FS, dir string) (version int, err error) {
 	file, err := files.Open(files.PathJoin(dir, formatFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return false, clearHalfCreated(files, dir)
+		return 0, clearHalfCreated(files, dir)
 	}
 	var text []byte
 	if err == nil {
@@ -53,19 +54,19 @@ func checkFormat(files vfs.FS, dir string) (exists bool, err error) {
 		err = errors.Join(err, file.Close())
 	}
 	if Unreadable(err) {
-		return false, corrupt(err)
+		return 0, corrupt(err)
 	}
 	if err != nil {
-		return false, err
+		return 0, err
 	}
-	var version, sum int
+	var sum int
 	if _, err := fmt.Sscanf(string(text), formatLayout, &version, &sum); err != nil || string(text) != formatText(version) {
-		return false, corrupt(fmt.Errorf("its %s file is unreadable", formatFile))
+		return 0, corrupt(fmt.Errorf("its %s file is unreadable", formatFile))
 	}
 	if version > formatVersion {
-		return false, fmt.Errorf("format %d is beyond %d: %w", version, formatVersion, ErrFormat)
+		return 0, fmt.Errorf("format %d is beyond %d: %w", version, formatVersion, ErrFormat)
 	}
-	return true, checkPebbleFormat(files, dir)
+	return version, checkPebbleFormat(files, dir)
 }
 
 // checkPebbleFormat is needed because Pebble's own error for a later format cannot be told from damage.

@@ -79,7 +79,11 @@ func openDisk(dir string, opts Options) (*disk, error) {
 }
 
 func (d *disk) open(cache *Cache) error {
-	exists, err := checkFormat(d.fs, d.dir)
+	version, err := checkFormat(d.fs, d.dir)
+	exists := version != 0
+	if err == nil && exists && version < formatVersion {
+		err = writeFormat(d.fs, d.dir)
+	}
 	if err != nil {
 		return err
 	}
