@@ -30,3 +30,17 @@ after about 25 calls had been turned round by hand. The fixed log, recorded befo
 
 Package clauses, imports and the comments on exported names added about 300 lines, although six small parts went.
 The tests stayed in `shard`, so about fifty limits and helpers are exported only for them.
+
+## The core did not get smaller
+
+The new core was meant to bring `shard`, `process` and `engine` under the 30,800 lines of source that they had at `55b86ba7`.
+By name they now have 30,100, but only because 4,700 lines moved out of `engine`. Counted with those, they have 34,700 at `ae02345e`.
+
+| | `55b86ba7` | `ae02345e` |
+|---|---|---|
+| `shard` and its packages | 13,100 | 16,400 |
+| `process` | 12,700 | 12,300 |
+| `engine`, and what moved to `frontend` and `cluster` | 5,400 | 6,100 |
+
+The horizon, the barriers' rounds, the fallback broadcast and the predictions are gone. But families, holds and retained signals are new, and so are the
+conversion of the release's rows, the folding of its journals, and searches that merge on the nodes. Messages and signals have 5,800 lines between them, which is where a further cut would have to begin.

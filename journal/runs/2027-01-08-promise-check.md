@@ -34,7 +34,7 @@ The recorder called it a double when a second process took an accepted correlati
 That happened in 140 of 140 tries on the key's shard, and in 140 of 160 on another. On `55b86ba7` it happened in 69 of 300. The same clause of P2 allows it, but
 the outcome then depends on placement and load, which P1 rules out.
 
-**F5. `verify` does not notice that its host's clock has moved.** The wall clock slid by 0.72 s against the monotonic one in three minutes. The nodes' logs show that, and `verify` reported it as over half a million violations.
+**F5. `verify` does not notice that its host's clock has moved. Its error now says so.** The wall clock slid by 0.72 s against the monotonic one in three minutes. The nodes' logs show that, and `verify` reported it as over half a million violations.
 
 **F6. Leaders change needlessly while all clocks are in doubt.** After the host had stood still for 56 s, the shards took no writes for as long again, as documented. Each passed its lead on about once a second meanwhile.
 

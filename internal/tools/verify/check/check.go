@@ -106,6 +106,9 @@ func (r *Report) measure(h *history) {
 	r.countFaults(h, troubled, lost)
 	r.DiskStalls = h.stalls(record.DiskStall)
 	r.RecorderStalls = h.stalls(record.RecorderStall)
+	if shift := h.Audit.ClockShift; shift.Abs() > h.slack {
+		r.ClockShiftMs = shift.Milliseconds()
+	}
 	live, all := greatestLateness(h)
 	r.TimerLateMaxMs = live.Milliseconds()
 	r.TimerLateAfterOutageMaxMs = all.Milliseconds()

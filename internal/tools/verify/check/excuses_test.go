@@ -84,6 +84,16 @@ func TestAReportNamesWhatOnlyAStallHasExcused(t *testing.T) {
 	require.Contains(t, report.String(), "Excused only by these stalls: 1 of timer-within-5s")
 }
 
+func TestAClockThatMovedIsNamedBesideAViolationAndExcusesNothing(t *testing.T) {
+	s := clean()
+	s.Audit.ClockShift = -720 * time.Millisecond
+	require.NoError(t, Check(s.Record).Err())
+	plants["timer-within-5s"](s)
+	require.ErrorContains(t, Check(s.Record).Err(), "clock moved by -720 ms")
+	s.Audit.ClockShift = time.Microsecond
+	require.NotContains(t, Check(s.Record).Err().Error(), "clock moved")
+}
+
 // A node that reboots on a full disk cannot open its stores, so it cannot ask its peers about them either.
 func TestTheGraceAfterARebootDoesNotRunOnAFullDisk(t *testing.T) {
 	s := newScript()

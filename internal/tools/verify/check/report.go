@@ -33,6 +33,8 @@ type Report struct {
 	// No replica counts as live during these.
 	DiskStalls     Stalls `json:"diskStalls"`
 	RecorderStalls Stalls `json:"recorderStalls"`
+	// ClockShiftMs is how far the machine's clock moved during the run, if that is more than the rules allow for. It excuses nothing.
+	ClockShiftMs int64 `json:"clockShiftMs,omitempty"`
 	// ExcusedByStalls counts, by rule, the violations that the run would have but for those stalls.
 	// The nodes may have caused a stall themselves, so these must not pass unseen.
 	ExcusedByStalls map[string]int `json:"excusedByStalls,omitempty"`
@@ -116,6 +118,10 @@ func (r *Report) Err() error {
 		with[p.Verdict] = append(with[p.Verdict], p.ID)
 	}
 	if ids := with[Violated]; len(ids) > 0 {
+		if r.ClockShiftMs != 0 {
+			return fmt.Errorf("violated: %s; but this machine's clock moved by %d ms during the run, which breaks the rules about time, so repeat the run",
+				strings.Join(ids, ", "), r.ClockShiftMs)
+		}
 		return fmt.Errorf("violated: %s", strings.Join(ids, ", "))
 	}
 	if ids := with[NotExamined]; len(ids) > 0 {

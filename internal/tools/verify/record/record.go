@@ -26,6 +26,12 @@ var processStart = time.Now()
 // cannot reorder a record.
 func Now() Time { return At(processStart).Add(time.Since(processStart)) }
 
+// ClockShift returns how far this machine's clock, by which local nodes go, has moved away from Now.
+func ClockShift() time.Duration {
+	now := time.Now()
+	return At(now).Sub(At(processStart)) - now.Sub(processStart)
+}
+
 // At converts t.
 func At(t time.Time) Time { return Time(t.UnixMicro()) }
 
@@ -350,6 +356,8 @@ type Status struct {
 // An Audit ends a record. Without it the record is incomplete.
 type Audit struct {
 	Began, Ended Time
+	// ClockShift is what the function of that name returned at the end.
+	ClockShift time.Duration `json:",omitempty"`
 	// FeedRead says that the change feed was followed to its end, after the journals were read.
 	FeedRead bool `json:",omitempty"`
 	// Abandoned says why the cluster could not be read back. The record then has no final journals.

@@ -124,7 +124,7 @@ func (a *actor) audit() error {
 	if err := a.ctx.Err(); err != nil {
 		return err
 	}
-	a.log.Write(record.Entry{Audit: &record.Audit{Began: began, Ended: record.Now(), FeedRead: true}})
+	a.log.Write(record.Entry{Audit: &record.Audit{Began: began, Ended: record.Now(), ClockShift: record.ClockShift(), FeedRead: true}})
 	return nil
 }
 
