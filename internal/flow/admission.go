@@ -38,8 +38,9 @@ type account struct {
 	// limitedUntil is a while after one of its starts was last refused.
 	limitedUntil time.Duration
 
-	starts, work, timersAdded float64
-	timerWork, timersFired    float64
+	starts, work, timersAdded     float64
+	timerWork, timersFired, turns float64
+	cycles                        cycleRate
 
 	// All its starts are refused until suspendedUntil, with the reason suspension.
 	suspension     Refusal
@@ -132,6 +133,10 @@ func (a *admission) observe(usage Usage, now time.Duration) {
 	c.timersAdded += float64(usage.TimersAdded)
 	c.timerWork += float64(usage.TimerWork)
 	c.timersFired += float64(usage.TimersFired)
+	c.turns += float64(usage.Turns)
+	if usage.Occurrences > 0 {
+		c.cycles.add(usage.Occurrences, usage.Periods/time.Duration(usage.Occurrences))
+	}
 	switch {
 	case usage.Throttled:
 		a.suspend(usage.Process, Throttled, now)
@@ -195,6 +200,7 @@ func (a *admission) tick(p pressure, speed float64, now time.Duration) {
 	if p.liveAtRisk && !p.isFlood(speed) {
 		a.shutUntil = now + 2*Tick
 	}
+	a.limitCycles(speed, now)
 	unlimited := a.level == 0
 	a.moveLevel(p, speed, heaviest, total, now)
 	if unlimited && (p.saturated || p.liveBehind) {
@@ -267,4 +273,5 @@ func (c *account) fade(level, speed float64) {
 	c.timersAdded *= memory
 	c.timerWork *= memory
 	c.timersFired *= memory
+	c.turns *= memory
 }

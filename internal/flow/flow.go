@@ -19,7 +19,7 @@
 //  4. A start is charged for all the work that its process has been seen to cause for each start.
 //     Each process may take on work at the same rate, the level. The level falls while requests are
 //     delayed, and rises otherwise. So the heaviest processes are refused first, and alone. While requests to
-//     running instances are behind, all starts together are held to a small share.
+//     running instances are behind, all starts together are held to a small share. Timer cycles, whose work never ends, have a budget of their own.
 //  5. Other nodes hear of refusals, and shed the same process's starts before they send them.
 //     Whatever else is refused is sent again within a window that shrinks with each refusal.
 //  6. The shard sizes its batches of timers and deliveries by the leader's Pace, and admits signals
@@ -103,6 +103,11 @@ type Usage struct {
 	// TimerWork is the part of Work that was spent on the timers that fired.
 	TimerWork   Work
 	TimersFired int
+	// Turns is the part of TimersFired that only let an instance go on after a pause.
+	Turns int
+	// Occurrences is the part that belongs to cycles, and Periods is the sum of the times that those had waited.
+	Occurrences int
+	Periods     time.Duration
 	// TimersAdded is the timers that were set, less those that fired or were cancelled.
 	TimersAdded int
 	// CycleLag is the furthest that a cycle was still behind after it had fired.
@@ -133,6 +138,7 @@ const (
 	QueueFull     Refusal = "its queue for such requests is full"
 	TimersLate    Refusal = "the timers of this process are running late"
 	TimersCrowded Refusal = "this process sets timers for a time at which more are due than the shard can fire within 5 s: spread their due times, or add nodes"
+	CyclesFull    Refusal = "the timer cycles of this process take all the time that the shard has for cycles: make them rarer or cheaper, or add nodes"
 	Throttled     Refusal = "the instances of this process throw signals faster than they can be delivered"
 	DiskBehind    Refusal = "its disk is not keeping up"
 	OverShare     Refusal = "this process brings more work than the shard can do in time"

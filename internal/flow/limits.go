@@ -51,6 +51,11 @@ const (
 	yieldingLevel, yieldingCut, maxYieldedShare = 0.33, 0.3, 0.9
 	// A process that takes on less than this share is not why a disk falls behind, and is not refused for that.
 	lightLevel = 0.02
+	// Cycles may take cycleShare of the machine's speed. That leaves room for a second shard's after a failover, and for catching up.
+	// A process is not refused for them unless its own take minCyclePart of an equal share of that.
+	cycleShare, minCyclePart = 0.33, 0.25
+	// The occurrences of a cycle are averaged over its period, within these bounds.
+	shortestPeriod, longestPeriod = time.Second, time.Minute
 	// burstTicks is how much of its level a process can save up.
 	burstTicks = 5
 

@@ -207,6 +207,9 @@ func (h *Host) Costs() ([]flow.Work, []flow.Usage) {
 		if h.leader != nil && usage[i].CycleLag > 0 {
 			usage[i].CycleLag = h.leader.timers.owedToLoad(usage[i].CycleLag)
 		}
+		if h.leader != nil && usage[i].Occurrences > 0 && !h.leader.timers.hadTimeToCatchUp() {
+			usage[i].Occurrences = 0 // Those that an outage has left come faster than their cycles ask.
+		}
 	}
 	return costs, usage
 }

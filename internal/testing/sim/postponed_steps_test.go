@@ -61,3 +61,35 @@ func TestVeryCostlyPostponedStepsGetNoStartOfAnotherProcessRefused(t *testing.T)
 		require.Zero(t, others, "seed %d", seed)
 	}
 }
+
+// An occurrence waits for the script of the one before it, so cycles that fill a shard never catch up.
+func TestCostlyCyclesAreRefusedWhileThoseThatRunAreStillOnTime(t *testing.T) {
+	t.Parallel()
+	var accepted []uint64
+	var latest time.Duration
+	w := simulate(t, withSeed(slowPlan(), 1), logs(), func(w *world) {
+		w.awaitReady()
+		w.deploy(sketched("poll", "hold: serviceTask; job nobody\ntick: boundaryEvent; on hold; non-interrupting; cycle R/PT1S\n"+
+			"work: scriptTask; script n =count(for i in 1..15000 return i)\nstart -> hold\ntick -> work -> end"))
+		for range 150 {
+			start := startOf("poll")
+			start.RequestId = w.fresh("id")
+			if _, response := w.exchange(w.anyNode(), start); response.GetCode() == api.Code_OK {
+				accepted = append(accepted, response.GetKey())
+			}
+			w.sleep(250 * time.Millisecond)
+		}
+		w.sleep(30 * time.Second)
+		for _, key := range accepted {
+			fired := w.eventsOf(key, "TIMER_FIRED")
+			w.must(len(fired) >= 25, "the cycle of instance %d has fired %d times", key, len(fired))
+			for _, e := range fired {
+				latest = max(latest, e.Time.Sub(e.DueAt))
+			}
+		}
+	})
+	require.Empty(t, w.failures)
+	t.Logf("%d starts were accepted, and the latest timer was %s late", len(accepted), latest)
+	require.GreaterOrEqual(t, len(accepted), 6)
+	require.LessOrEqual(t, latest, promisedDelay)
+}
