@@ -10,6 +10,9 @@ A late occurrence [has a fixed cost](2027-01-02-unfit-timers-accepted.md), and a
 **Test.** `TestACycleIsLateFromItsDueTimeAndCatchesUp` in `internal/shard/timer_test.go` fails without the fix. The cycle of 1 ms is now on time. The costly cycles are 0.5 s late, and their scripts fall behind instead.
 `TestCyclesAreRefusedBeforeTheyNeedMoreThanTheShardCanDo` in `internal/shardhost/timer_admission_test.go` fails without the bookings.
 
+**Since the new core,** an occurrence waits for the script of the last, and the costly cycles were 7 to 10 s late again. [A budget for cycles](../2027-01-08-budgets-for-endless-work.md) mended that.
+`TestCostlyCyclesAreRefusedWhileThoseThatRunAreStillOnTime` in `internal/testing/sim/postponed_steps_test.go` fails without it.
+
 **Cost.** A process's starts are refused while its cycles catch up after an outage, if that takes [over a second](2027-01-02-refusals-after-outage.md).
 
 **Review.** A second person ran both reproductions again. The fast cycle was on time. The costly cycles were 23 s late and were counted. That was before a firing had a fixed cost.

@@ -17,10 +17,8 @@ That rule now applies only while the queued starts would fill the log's window, 
 **Test.** `TestTheCostlyStepsAfterAStormOfTimersRunInTime` and `TestADeadlineAroundPostponedStepsFiresInTime` in `internal/shard/known_issues_test.go` are expected to fail.
 `TestVeryCostlyPostponedStepsGetNoStartOfAnotherProcessRefused` in `internal/testing/sim/postponed_steps_test.go` was too, until the changes to admission of 2027-01-08. It now passes with all five of its seeds. `TestPostponedStepsGetTheStartsOfTheirProcessRefused` there fails without the refusal.
 
-**Cycles, since the new core.** An instance now takes one input at a time, so a cycle's next occurrence waits for the script of the one before. With cycles of a second whose scripts took about 5 ms, three one-core nodes
-accepted 604 of 900 starts and fired about 570 occurrences a second. After 40 s a cycle was 9.8 s late, which the metrics showed. `55b86ba7` accepted 595 and fired them 0.5 s late, because it let the scripts fall behind instead.
-So the reproduction of [late-cycles-unseen](2027-01-02-late-cycles-unseen.md) stands again. Starts are refused only once steps are postponed, and by then the cycles need all of the shard for good.
-A cycle is booked for the fixed cost of its firings. It should be booked for its process's usual work for each timer, with some slack. That has not been built.
+**Cycles, since the new core.** An instance now takes one input at a time, so a cycle's next occurrence waits for the script of the one before, and cycles that fill a shard never catch up.
+They now have [a budget](../2027-01-08-budgets-for-endless-work.md). It cannot stop the starts that come before the first occurrence has shown its cost.
 
 **Cost.** None.
 
