@@ -93,9 +93,8 @@ func (f *fixture) checkpoint() {
 
 // keep makes the shard one half of what it was, as a split does.
 func (f *fixture) keep(half keys.Range) {
-	for range 3 { // A fork has no rows in memory, neither carried ones nor those of the last checkpoint.
-		f.checkpoint()
-	}
+	f.checkpoint()
+	f.checkpoint() // A fork has no rows in memory, not even those of the last checkpoint.
 	f.slots = half
 	config := shard.Config{Slots: half}
 	f.store.Confine(uint64(half.First)<<32|uint64(half.Last), config.Keeps)

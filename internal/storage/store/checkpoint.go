@@ -62,7 +62,6 @@ func (s *Store) Freeze(at Position) *Checkpoint {
 	s.frozen = s.active
 	s.frozen.frozen = true
 	s.active = &layer{now: s.frozen.now, began: s.frozen.now}
-	s.recent = new(layer)
 	s.digester = nil // Its layer no longer changes.
 	for number, t := range &s.frozen.tables {
 		s.lastRows[number] = 0
@@ -88,8 +87,6 @@ func (s *Store) Finish(c *Checkpoint) {
 	s.filters.checkpointed(c.summaries)
 	s.gathering.checkpointed(c.invitesGathering)
 	clear(s.diskGaps)
-	s.recent = s.frozen
-	s.recentFor = recentCalls
 	s.durable = c.at
 	s.frozen = new(layer)
 	s.checkpoint = nil

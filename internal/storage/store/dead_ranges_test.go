@@ -52,9 +52,6 @@ func TestDeadRangesSpareTheRowsBetweenTombstones(t *testing.T) {
 			}
 		}
 		checkpoint(t, s)
-		for range recentCalls {
-			s.Idle()
-		}
 		got := map[string]string{}
 		s.Scan([]byte{queue}, nil, func(key, value []byte) bool {
 			got[string(key)] = string(value)

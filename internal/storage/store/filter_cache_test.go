@@ -24,9 +24,6 @@ func interleaved(t *testing.T, s *Store, checkpoints int) {
 
 // readAll checks the rows and those between, and returns for how many of the latter Pebble was asked.
 func readAll(t *testing.T, s *Store) (asked int) {
-	for range recentCalls {
-		s.Idle()
-	}
 	for i := range filteredRows {
 		if s.filters.mayHave(numbered(plain, 2*i+1)) {
 			asked++

@@ -34,7 +34,6 @@ const (
 	lastTable  = 0xFE
 	tableCount = 256
 
-	recentCalls     = 5
 	maxFetchedBytes = 512 << 10
 	// A value of up to fetchedByKey bytes has mostly come into the processor's cache with its key.
 	fetchedByKey = 64
@@ -100,10 +99,6 @@ type Store struct {
 	checkpoint *Checkpoint
 	// lastRows lets a table start as large as it was at the last checkpoint.
 	lastRows [tableCount]int
-	// recent is the last checkpoint's layer, kept as a cache for recentFor more calls of Idle. The
-	// disk or the active layer has the same rows, but those last written are the likeliest to be read next.
-	recent    *layer
-	recentFor int
 	// kept has rows of the disk that were read ahead.
 	kept *keptRows
 	// fetched has rows that Get has read from the disk since readers were opened.
@@ -150,7 +145,6 @@ func Open(dir string, opts Options) (*Store, error) {
 		filters:    newFilterCache(d, opts.Cache),
 		active:     new(layer),
 		frozen:     new(layer),
-		recent:     new(layer),
 		fetched:    new(layer),
 		kept:       newKeptRows(opts.Cache),
 		strict:     opts.Strict,
@@ -189,7 +183,7 @@ func (s *Store) inMemory(key []byte) (value []byte, ok bool) {
 	hash := hashKey(key)
 	c := s.active.find(key, hash)
 	if c == nil {
-		c = s.older().find(key, hash)
+		c = s.frozen.find(key, hash)
 	}
 	return valueOf(c)
 }
@@ -199,7 +193,7 @@ func (s *Store) valueAt(p *place, key []byte) (value []byte, ok bool) {
 	if p.cell != nil {
 		return valueOf(p.cell)
 	}
-	return valueOf(s.older().find(key, p.hash))
+	return valueOf(s.frozen.find(key, p.hash))
 }
 
 func valueOf(c cell) (value []byte, ok bool) {
@@ -207,14 +201,6 @@ func valueOf(c cell) (value []byte, ok bool) {
 		return nil, false
 	}
 	return c.value(), true
-}
-
-// older returns the layer below the active one. Either frozen or recent is empty.
-func (s *Store) older() *layer {
-	if s.checkpoint != nil {
-		return s.frozen
-	}
-	return s.recent
 }
 
 // read reads a row from the disk. It uses an iterator, because Pebble's Get skips the filters of
@@ -364,10 +350,6 @@ func (s *Store) DirtyBytes() int { return s.active.bytes() + s.frozen.bytes() }
 // Idle releases the files that Get holds open, so that those which a compaction has replaced can be
 // deleted. Call it about once a second.
 func (s *Store) Idle() {
-	s.recentFor--
-	if s.recentFor == 0 {
-		s.recent = new(layer)
-	}
 	s.kept.idle()
 	s.closeReaders()
 }
@@ -418,6 +400,5 @@ func (s *Store) Close() error {
 	s.kept.dropUpTo(s.kept.reads)
 	s.active = new(layer)
 	s.frozen = new(layer)
-	s.recent = new(layer)
 	return s.disk.close()
 }

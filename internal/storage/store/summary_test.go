@@ -35,7 +35,7 @@ func TestNoRowIsHiddenByASummaryOrByAnEarlierRead(t *testing.T) {
 		require.NoError(t, c.Write())
 		use(100)
 		s.Finish(c)
-		for range rng.IntN(2) * recentCalls {
+		for range rng.IntN(2) {
 			s.Idle()
 		}
 		if s.filters.summaries[plain] != nil {

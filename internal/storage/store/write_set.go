@@ -107,13 +107,13 @@ func (s *Store) ApplyWriteSet(writeSet []byte) (differs []byte) {
 			w.hash = hashKey(w.key)
 			s.active.fetchSlot(w.key[0], w.hash)
 			if w.action == actionInsert {
-				s.older().fetchSlot(w.key[0], w.hash)
+				s.frozen.fetchSlot(w.key[0], w.hash)
 			}
 		}
 		if middle := step - fetchAhead; 0 <= middle && middle < decoded {
 			w := &pipeline[middle%length]
 			if bytes := len(w.key) + w.kept + len(w.rest); !s.active.fetchCell(w.key[0], w.hash, bytes) && w.kept > 0 {
-				s.older().fetchCell(w.key[0], w.hash, bytes)
+				s.frozen.fetchCell(w.key[0], w.hash, bytes)
 			}
 		}
 	}
