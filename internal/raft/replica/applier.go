@@ -18,8 +18,6 @@ import (
 
 const (
 	maintainEvery = time.Second
-	// backedUpFactor is how many checkpoints' worth of changes may gather in memory before starts are refused.
-	backedUpFactor = 3
 )
 
 // An applier is the half of a replica that belongs to its apply loop: the store and the state
@@ -96,7 +94,7 @@ func (a *applier) ReportLateness(d time.Duration) { a.lateness.Store(int64(d)) }
 func (a *applier) CountReplies(replies, chained int) { a.host.Mesh.CountReplies(replies, chained) }
 
 func (a *applier) BackedUp() bool {
-	return a.store.DirtyBytes() > backedUpFactor*int(a.host.checkpointBytes.Load())
+	return a.store.DirtyBytes() > int(a.host.checkpointBytes.Load())*backedUpPercent/100
 }
 
 func (a *applier) NearlyFull() bool { return a.replica.shortage() >= diskNearlyFull }

@@ -12,7 +12,7 @@ import (
 // A checkpointer decides when a store writes its recent changes to its files. It belongs to the apply loop.
 //
 // A checkpoint that waited behind another would only grow stale, and leave more of the log to replay after
-// a restart. So while all of the node's writers are busy, a checkpoint is put off, by up to a quarter of
+// a restart. So while all of the node's writers are busy, a checkpoint is put off, by a part of
 // its interval or of its size.
 type checkpointer struct {
 	applier  *applier
@@ -31,6 +31,10 @@ type checkpointer struct {
 // longer to run again than to checkpoint, so a checkpoint is also due after maxReplayTime of them.
 const maxReplayTime, costlyTimePerByte = time.Second, 500 * time.Nanosecond
 
+// These are shares of a checkpoint's size. They say how much may gather in a store's memory before a checkpoint is no longer
+// put off, before it is hurried, and before starts are refused. One that is under way counts too.
+const putOffPercent, urgentPercent, backedUpPercent = 115, 185, 220
+
 // intervalWhenNearlyFull is short, because deleted rows give their space back only after a checkpoint.
 const intervalWhenNearlyFull = 2 * time.Second
 
@@ -45,9 +49,9 @@ func (c *checkpointer) beginIfFull() {
 	c.reportUnwritten(dirty)
 	full := int(h.checkpointBytes.Load())
 	switch {
-	case dirty > (backedUpFactor-1)*full:
+	case dirty > full*urgentPercent/100:
 		c.beginUrgently()
-	case dirty > full+full/4, dirty > full && h.checkpoints.anyIdle():
+	case dirty > full*putOffPercent/100, dirty > full && h.checkpoints.anyIdle():
 		c.begin()
 	case c.replayTime > max(maxReplayTime, costlyTimePerByte*time.Duration(dirty)):
 		c.begin()

@@ -135,7 +135,7 @@ func (c *Checkpoint) fill(parts *ingestWriter) error {
 	c.garbage = nil
 	c.carriage = carriage{}
 	if !c.disk.urgent.Load() { // A fork must have all its rows on the disk; see confinement.
-		c.carriage.room = c.rows.bytes() * maxCarriedPeriods / (maxCarriedPeriods + 1)
+		c.carriage.room = c.rows.bytes() / 2
 	}
 	for number, t := range &c.rows.tables {
 		if t != nil {

@@ -13,8 +13,8 @@ type lifespans [256]int32
 const (
 	// Carrying a row over a checkpoint costs about one part in carryAdvantage of writing it to its table in vain.
 	carryAdvantage = 4
-	// maxCarriedPeriods is the most periods between checkpoints that a row is carried for. So at least a third of a
-	// layer leaves the memory at each checkpoint, and all of it once the writes stop.
+	// maxCarriedPeriods is the most periods between checkpoints that a row is carried for. So nothing
+	// is carried once the writes stop.
 	maxCarriedPeriods = 2
 )
 

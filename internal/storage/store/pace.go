@@ -33,8 +33,9 @@ const (
 	stepsPerPace = 1 << 11
 	writeBytes   = 192 << 10
 
-	// A checkpoint is behind once the writes made after it have reached this share of its size.
-	easyRefill, fullRefill = 0.35, 1
+	// A checkpoint is behind once the writes made after it have reached this share of its size. Up to
+	// half of it may be written again, or be carried.
+	easyRefill, fullRefill = 0.55, 0.9
 	// A checkpoint of up to smallCheckpointBytes is soon written at any pace.
 	smallCheckpointBytes = 16 << 20
 	// Compaction is behind once level 0 has grown by more than it does during a paced merge.
