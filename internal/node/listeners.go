@@ -54,19 +54,20 @@ func (c *Config) listen(rules serve.Rules) (l *listeners, err error) {
 }
 
 // open begins to serve e. It calls stop if a server fails.
-func (l *listeners) open(e *engine.Engine, meter *metrics, tracer *tracing.Tracer, rules clientRules, maxVariables int, stop func(error)) {
+func (l *listeners) open(e *engine.Engine, meter *metrics, tracer *tracing.Tracer, rules clientRules, maxVariables, cores int, stop func(error)) {
 	awaiting, endAwaits := gateway.EndingAwaits(holdWhileOpening(e))
 	backend := gateway.Watched(gateway.OneDeploymentAtATime(awaiting), maxVariables, func(next api.Backend) api.Backend { return tracer.Backend(meter.measure(next)) })
 	rules.Identify = meter.countRejections(rules.Identify)
-	l.routes = routes(e, backend, meter, rules.signIn, rules.Logger)
-	l.serve(backend, e.BatchInterval, tracer.Handler(l.routes), rules.Rules, stop)
+	unary := gateway.Paced(backend, cores)
+	l.routes = routes(e, unary, meter, rules.signIn, rules.Logger)
+	l.serve(backend, unary, e.BatchInterval, tracer.Handler(l.routes), rules.Rules, stop)
 	l.endWaits = append(l.endWaits, e.EndPolls, endAwaits)
 }
 
-// serve starts the gRPC gateways on backend, and the HTTP server on handler.
-func (l *listeners) serve(backend api.Backend, batchInterval func() time.Duration, handler http.Handler, rules serve.Rules, stop func(error)) {
+// serve starts the batching stream on backend, Zeebe's gateway on unary, and the HTTP server on handler.
+func (l *listeners) serve(backend, unary api.Backend, batchInterval func() time.Duration, handler http.Handler, rules serve.Rules, stop func(error)) {
 	l.grpc = rules.GRPC(callRoles, func() time.Duration { return loop.Linger(batchInterval()) })
-	l.endWaits = []func(){stream.Register(l.grpc, backend, batchInterval), zeebe.Register(l.grpc, backend)}
+	l.endWaits = []func(){stream.Register(l.grpc, backend, batchInterval), zeebe.Register(l.grpc, unary)}
 	l.http = rules.HTTP(handler)
 	go func() { stop(l.grpc.Serve(l.grpcListener)) }()
 	go func() { stop(l.http.Serve(l.httpListener)) }()

@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+const (
+	// refusalsPerCore is how many refusals in a second take about a tenth of a core, over REST.
+	refusalsPerCore = 2500
+	// refusalBurst is how much of that rate can be saved up.
+	refusalBurst = time.Second
+	// longestHold is no longer than a request may wait in a leader's queue.
+	longestHold = 2 * time.Second
+)
+
+// Paced returns a backend that spaces out its refusals for overload, once they come faster than a node with so many
+// cores can afford. backend must be one that [Checked] would return.
+//
+// A caller who ignores Retry-After sends its next request as soon as it has a refusal. Go gives each connection the same turn
+// as a shard, so thousands of those leave the timers next to nothing. All that slows such a caller is its answer.
+// The batching stream needs no pacing, because all its callers share a few goroutines.
+func Paced(backend api.Backend, cores int) api.Backend {
+	return watched{&paced{backend: backend, spacing: time.Second / time.Duration(refusalsPerCore*cores)}}
+}
+
+type paced struct {
+	backend api.Backend
+	spacing time.Duration
+	mu      sync.Mutex
+	// nextTurn is when the next refusal may go out.
+	nextTurn time.Time
+}
+
+func (p *paced) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
+	deadline, hasDeadline := ctx.Deadline()
+	p.backend.Submit(ctx, req, func(response *api.Response) {
+		var hold time.Duration
+		if response.Code == api.Code_RESOURCE_EXHAUSTED {
+			hold = p.takeTurn()
+		}
+		if hold > 0 && hasDeadline {
+			hold = min(hold, time.Until(deadline)/2) // A call that runs out of time would end as unknown.
+		}
+		if hold > 0 {
+			time.AfterFunc(hold, func() { done(response) })
+		} else {
+			done(response)
+		}
+	})
+}
+
+// takeTurn returns how long a refusal has to wait.
+func (p *paced) takeTurn() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	hold := max(p.nextTurn.Sub(now), -refusalBurst)
+	if hold > longestHold {
+		// All turns are taken. An equal wait for the rest would bring their callers back in waves.
+		return longestHold - rand.N(longestHold/4)
+	}
+	p.nextTurn = now.Add(hold + p.spacing)
+	return hold
+}
