@@ -23,6 +23,9 @@ var errNoCluster = errors.New("this node has not joined a cluster yet")
 // Catalog returns the latest version that the node has.
 func (e *Engine) Catalog() *catalog.Map { return e.catalog.Map() }
 
+// TimersAreLate reports whether a shard that the node leads is short of time for its timers. It is safe on any goroutine.
+func (e *Engine) TimersAreLate() bool { return e.Counters.TimersAreLate(e.Runtime) }
+
 // BatchInterval returns how long the node gathers work before it sends it. It is safe on any goroutine.
 func (e *Engine) BatchInterval() time.Duration {
 	if !e.member.Load() {

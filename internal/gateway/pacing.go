@@ -3,17 +3,16 @@ package gateway
 import (
 	"context"
 	"math/rand/v2"
-	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 const (
-	// refusalsPerCore is how many refusals in a second take about a tenth of a core, over REST.
+	// refusalsPerCore is how many refusals in a second take about a tenth of a core, over REST. One second's worth can be saved up.
 	refusalsPerCore = 2500
-	// refusalBurst is how much of that rate can be saved up.
-	refusalBurst = time.Second
 	// longestHold is no longer than a request may wait in a leader's queue.
 	longestHold = 2 * time.Second
 )
@@ -25,18 +24,16 @@ const (
 // as a shard, so thousands of those leave the timers next to nothing. All that slows such a caller is its answer.
 // The batching stream needs no pacing, because all its callers share a few goroutines.
 func Paced(backend api.Backend, cores int) api.Backend {
-	return watched{&paced{backend: backend, spacing: time.Second / time.Duration(refusalsPerCore*cores)}}
+	perSecond := refusalsPerCore * cores
+	return watched{paced{backend, rate.NewLimiter(rate.Limit(perSecond), perSecond)}}
 }
 
 type paced struct {
 	backend api.Backend
-	spacing time.Duration
-	mu      sync.Mutex
-	// nextTurn is when the next refusal may go out.
-	nextTurn time.Time
+	limiter *rate.Limiter
 }
 
-func (p *paced) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
+func (p paced) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
 	deadline, hasDeadline := ctx.Deadline()
 	p.backend.Submit(ctx, req, func(response *api.Response) {
 		var hold time.Duration
@@ -55,15 +52,10 @@ func (p *paced) Submit(ctx context.Context, req *api.Request, done func(*api.Res
 }
 
 // takeTurn returns how long a refusal has to wait.
-func (p *paced) takeTurn() time.Duration {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	now := time.Now()
-	hold := max(p.nextTurn.Sub(now), -refusalBurst)
-	if hold > longestHold {
+func (p paced) takeTurn() time.Duration {
+	if -p.limiter.Tokens() >= float64(p.limiter.Limit())*longestHold.Seconds() {
 		// All turns are taken. An equal wait for the rest would bring their callers back in waves.
 		return longestHold - rand.N(longestHold/4)
 	}
-	p.nextTurn = now.Add(hold + p.spacing)
-	return hold
+	return min(p.limiter.Reserve().Delay(), longestHold)
 }

@@ -25,6 +25,7 @@ import (
 // listeners are the two sockets that clients use, and the servers on them.
 type listeners struct {
 	httpListener, grpcListener net.Listener
+	turns                      *serve.Turns
 
 	routes *rest.Mux
 	http   *serve.HTTP
@@ -34,12 +35,16 @@ type listeners struct {
 }
 
 func (c *Config) listen(rules serve.Rules) (l *listeners, err error) {
-	l = new(listeners)
+	l = &listeners{turns: serve.NewTurns(max(1, c.Cores))}
 	share := divide(cmp.Or(c.Memory, memory.Standard)).connections
 	httpPlaces := rules.HTTPPlaces(c.MaxConnections, share)
 	grpcPlaces := rules.GRPCPlaces(c.MaxConnections, share)
+	httpPlaces.Turns = l.turns
+	grpcPlaces.Turns = l.turns
 	if sockets := inheritSockets(); sockets != nil {
-		return &listeners{httpListener: serve.Bounded(sockets[0], httpPlaces), grpcListener: serve.Bounded(sockets[1], grpcPlaces)}, nil
+		l.httpListener = serve.Bounded(sockets[0], httpPlaces)
+		l.grpcListener = serve.Bounded(sockets[1], grpcPlaces)
+		return l, nil
 	}
 	l.httpListener, err = serve.Listen(c.Listen, httpPlaces)
 	if err != nil {
@@ -58,6 +63,7 @@ func (l *listeners) open(e *engine.Engine, meter *metrics, tracer *tracing.Trace
 	awaiting, endAwaits := gateway.EndingAwaits(holdWhileOpening(e))
 	backend := gateway.Watched(gateway.OneDeploymentAtATime(awaiting), maxVariables, func(next api.Backend) api.Backend { return tracer.Backend(meter.measure(next)) })
 	rules.Identify = meter.countRejections(rules.Identify)
+	l.turns.Scarce = e.TimersAreLate
 	unary := gateway.Paced(backend, cores)
 	l.routes = routes(e, unary, meter, rules.signIn, rules.Logger)
 	l.serve(backend, unary, e.BatchInterval, tracer.Handler(l.routes), rules.Rules, stop)

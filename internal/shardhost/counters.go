@@ -2,7 +2,10 @@ package shardhost
 
 import (
 	"sync"
+	"sync/atomic"
+	"time"
 
+	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/shard"
@@ -17,6 +20,23 @@ type Counters struct {
 	viewLags map[uint64]uint64
 	// queues has the last census of each shard that is led here. Its reports are never changed.
 	queues map[uint64][]*api.JobQueue
+	// lateUntil is when the last report of late timers lapses.
+	lateUntil atomic.Int64
+}
+
+// Timers count as late from lateAfter on, which leaves them most of their 5 s. A report of that holds for lateFor,
+// since a shard that is starved commits only now and then.
+const lateAfter, lateFor = time.Second, 2 * time.Second
+
+func (c *Counters) noteLateness(lateness time.Duration, runtime loop.Runtime) {
+	if lateness > lateAfter {
+		c.lateUntil.Store(int64(runtime.Now() + lateFor))
+	}
+}
+
+// TimersAreLate reports whether the timers of some shard have just been found to be well behind.
+func (c *Counters) TimersAreLate(runtime loop.Runtime) bool {
+	return runtime.Now() < time.Duration(c.lateUntil.Load())
 }
 
 func (c *Counters) add(t *shard.Tally) {

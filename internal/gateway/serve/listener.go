@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -38,6 +39,8 @@ type Places struct {
 	Wait time.Duration
 	// Refusal is sent to a connection that is turned away. It is empty where a handshake would have to come first.
 	Refusal string
+	// Turns may be nil.
+	Turns *Turns
 }
 
 // HTTPPlaces returns the places of a port with so many HTTP connections, and with so much memory for those of strangers.
@@ -294,6 +297,8 @@ type countedConn struct {
 	socket   *net.TCPConn
 	listener *boundedListener
 	leave    sync.Once
+	// hasTurn says that nothing has been written since it last took one of the Turns.
+	hasTurn atomic.Bool
 	// The listener's mutex guards the rest. since is when the connection arrived, and then when it got its place.
 	since                         time.Time
 	asWaiting, inLine, asStranger *list.Element
