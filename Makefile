@@ -125,6 +125,7 @@ soak: build
 	bin/millrace verify --nodes 3 --duration 20m --schedule aimed
 	bin/millrace verify --nodes 5 --duration 10m --schedule floods
 	go test ./e2e -count 1 -timeout 0 -v -run 'Upgrade.*MainJob|UpgradeSurvivesKills' -upgrade-rounds 20 -upgrade-residents 200000 -upgrade-rate 1500
+	go test ./e2e -count 1 -timeout 0 -v -run CallersThatNeverPause -restless-callers 9500
 	go test ./internal/raft/recovery -timeout 0 -deep
 	go test ./internal/model/bpmn ./internal/shard -timeout 0 -run Statements -counted-seeds 200
 	go test ./internal/testing/sim -timeout 0 -seeds 5000 -nodes 1000 -flat-nodes 1000

@@ -384,3 +384,17 @@ func TestALateCycleGetsStartsRefusedOnlyOnceItHasHadTimeToCatchUp(t *testing.T) 
 	r.clock.Advance(catchUpTime)
 	require.Greater(t, reportedLag(), flow.MaxLateness)
 }
+
+func TestANodeKnowsWhileItsTimersAreLate(t *testing.T) {
+	r := newRig(t)
+	r.pace.Slice = 1
+	r.start(r.deploy("p", "nap: intermediateCatchEvent; duration PT2S\nstart -> nap -> end"), 200)
+	r.latency = 300 * time.Millisecond
+	r.clock.Advance(2*time.Second + lateAfter/2)
+	require.False(t, r.host.Counters.TimersAreLate(r.clock))
+	r.clock.Advance(lateAfter)
+	require.True(t, r.host.Counters.TimersAreLate(r.clock))
+	r.clock.Advance(time.Minute)
+	require.False(t, r.timersLeft())
+	require.False(t, r.host.Counters.TimersAreLate(r.clock))
+}

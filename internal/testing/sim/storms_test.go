@@ -195,27 +195,3 @@ func TestTheTimersOfAcceptedStartsFireInTimeHoweverCostlyTheirSteps(t *testing.T
 		})
 	}
 }
-
-// The simulation charges nothing for serving HTTP. Nodes that slow down after they have accepted a steady load stand in
-// for those whose callers take most of their CPU time.
-func TestTimersAreOnTimeWhileCallersTakeMostOfTheCPUTime(t *testing.T) {
-	t.Parallel()
-	var latest time.Duration
-	w := simulate(t, withSeed(slowPlan(), 1), logs(), func(w *world) {
-		w.awaitReady()
-		w.deploy(sketched("nap", dozeSketch+"start -> doze -> end"))
-		const starts, spacing = 2000, time.Millisecond
-		first := w.now + 5*time.Minute
-		var naps []uint64
-		for n := range starts {
-			naps = append(naps, w.startDozers("nap", first+time.Duration(n)*spacing, 1)...)
-		}
-		w.must(len(naps) == starts, "only %d starts were accepted", len(naps))
-		w.sleep(first - w.now)
-		w.timePerWork = crawlingPlan().timePerWork
-		w.sleep(time.Minute)
-		latest = w.latestTimerOf(naps)
-	})
-	require.Empty(t, w.failures)
-	knownissue.Expect(t, "callers-starve-timers", func(t testing.TB) { require.LessOrEqual(t, latest, promisedDelay) })
-}
