@@ -65,7 +65,7 @@ func TestAStormOfTimersIsOnTimeBesideCallersThatNeverPause(t *testing.T) {
 			d := launch(t, localcluster.Config{Nodes: 1, CPUs: cores[:1], Flags: []string{"--memory", "4GiB"}}).endpoint(0)
 			due := time.Now().Add(45 * time.Second)
 			d.must(deployment(
-				string(bpmntest.Sketch("nap", "nap: intermediateCatchEvent; date "+due.UTC().Format(time.RFC3339Nano)+"\nstart -> nap -> end")),
+				string(bpmntest.Sketch("nap", "doze: intermediateCatchEvent; date "+due.UTC().Format(time.RFC3339Nano)+"\nstart -> doze -> end")),
 				string(bpmntest.Sketch("busy", "work: scriptTask; script n =count(for i in 1..3000 return i)\nstart -> work -> end"))))
 			var mu sync.Mutex
 			var started [][]byte
