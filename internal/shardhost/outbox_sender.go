@@ -239,6 +239,9 @@ func (s *outboxSender) dispatch(dest *destination, envelope *record.Envelope) {
 		s.confirm(sent, shard.ProbableBorder(dest.slots.Last+1))
 	case s.shard.HoldsBack(envelope):
 		s.retrySoon(sent)
+	case !s.env.KnowsTime():
+		// The receipt would seem to show that the receiver's clock is ahead, and messages would expire early by as much.
+		s.retrySoon(sent)
 	case bundleKindOf(envelope) != notBundled:
 		s.bundle(sent)
 	default:

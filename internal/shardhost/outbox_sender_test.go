@@ -32,6 +32,17 @@ func (r *receiver) Deliver(_ uint32, binding *record.Binding, _ []byte, done fun
 	}
 }
 
+// withCaller logs the process that call starts, and returns the receiver of its calls.
+func (r *rig) withCaller(answer func(func(*record.Receipt, Outcome))) *receiver {
+	to := &receiver{Node: r.host.Node, calls: map[string]int{}, answer: answer}
+	r.host.Node = to
+	r.log(&record.Command{Model: &record.Model{
+		Definition: &api.Definition{Key: 2, ProcessId: "caller", Version: 1},
+		Xml:        bpmntest.Sketch("caller", "call: callActivity; call =child; each x =[1]\nstart -> call"),
+	}})
+	return to
+}
+
 // call starts instances that each call a process, and waits for one commit.
 func (r *rig) call(process string, count int) {
 	for range count {
@@ -51,12 +62,7 @@ func TestTheCallsOfOneProcessDoNotHoldUpThoseOfAnother(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
-			to := &receiver{Node: r.host.Node, calls: map[string]int{}, answer: answer}
-			r.host.Node = to
-			r.log(&record.Command{Model: &record.Model{
-				Definition: &api.Definition{Key: 2, ProcessId: "caller", Version: 1},
-				Xml:        bpmntest.Sketch("caller", "call: callActivity; call =child; each x =[1]\nstart -> call"),
-			}})
+			to := r.withCaller(answer)
 			r.call("flooded", window)
 			r.call("other", 1)
 			require.Equal(t, 1, to.calls["other"])
@@ -165,4 +171,16 @@ func TestAHoldThatEndsSoonIsSettledSoonWhileLongOnesFillTheWindow(t *testing.T) 
 	r.clock.Advance(3 * time.Second)
 	require.NotZero(t, to.settledAt)
 	require.Less(t, to.settledAt-began, 4*lasts)
+}
+
+func TestALeaderSendsNothingUntilItKnowsTheTime(t *testing.T) {
+	r := newRig(t)
+	to := r.withCaller(nil)
+	r.timeless = true
+	r.call("child", 1)
+	r.clock.Advance(3 * time.Second)
+	require.Empty(t, to.calls)
+	r.timeless = false
+	r.clock.Advance(askAgainAfter + roundTrip)
+	require.Equal(t, 1, to.calls["child"])
 }

@@ -101,6 +101,8 @@ func (a *applier) Now() int64 {
 
 func (a *applier) Uncertainty() int64 { return a.agreed.width.Load() }
 
+func (a *applier) KnowsTime() bool { return a.agreed.known.Load() }
+
 func (a *applier) loggedTime() int64 {
 	if timed, ok := a.machine.(Timed); ok {
 		return timed.Time()

@@ -50,10 +50,12 @@ type Env interface {
 	// Propose logs a command of the state machine's own, if this replica still leads. Its flow
 	// must be of a class that is never refused. reply is called on Loop.
 	Propose(ticket flow.Ticket, command []byte, reply Reply)
-	// Now estimates the Earliest of a Stamp taken now. It may be behind while no quorum of clocks has agreed.
+	// Now estimates the Earliest of a Stamp taken now.
 	Now() int64
 	// Uncertainty is how much later the Latest of that Stamp would be. An entry's own may be narrower, since the leader waits before it proposes.
 	Uncertainty() int64
+	// KnowsTime reports whether a quorum of clocks has ever agreed. Until then, Now may be behind by any amount.
+	KnowsTime() bool
 	// Pace says how a leader is to size its own work. It is zero until that is known.
 	Pace() flow.Pace
 	// BackedUp reports whether the store holds more in memory than checkpoints can keep up with.

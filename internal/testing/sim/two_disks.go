@@ -111,13 +111,13 @@ func (n *node) hasCaughtUpOrWaits() bool {
 	})
 }
 
-// isStranded reports whether some replica of a group waits because it has only the end of the log. The rest is on the
-// disk that was taken away. The others say only that they are catching up, if that replica leads.
+// isStranded reports whether some replica of a group says that it needs an operator, or that it has only the end of the
+// log, whose rest is on the disk that was taken away. A replica that was catching up with it does not say so itself.
 func (w *world) isStranded(group uint64) bool {
 	return slices.ContainsFunc(w.nodes, func(n *node) bool {
 		health, _ := n.health()
 		return slices.ContainsFunc(health.Replicas, func(r replica.Status) bool {
-			return r.Group == group && strings.Contains(r.Wait.Reason, "only the end of the log")
+			return r.Group == group && (r.Wait.Answered || strings.Contains(r.Wait.Reason, "only the end of the log"))
 		})
 	})
 }
