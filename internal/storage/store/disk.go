@@ -79,7 +79,11 @@ func openDisk(dir string, opts Options) (*disk, error) {
 }
 
 func (d *disk) open(cache *Cache) error {
-	exists, err := checkFormat(d.fs, d.dir)
+	version, err := checkFormat(d.fs, d.dir)
+	exists := version != 0
+	if err == nil && exists && version < formatVersion {
+		err = writeFormat(d.fs, d.dir)
+	}
 	if err != nil {
 		return err
 	}
@@ -196,7 +200,7 @@ func (d *disk) ingest(p *ingestWriter, at Position) error {
 	}
 	d.ingesting.Lock()
 	defer d.ingesting.Unlock()
-	err := d.db.Ingest(context.Background(), p.paths)
+	_, err := d.db.IngestAndExcise(context.Background(), p.paths, nil, nil, carriageSpan)
 	if d.halted.Load() {
 		return errors.Join(err, d.failure())
 	}
