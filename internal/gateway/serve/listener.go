@@ -3,8 +3,8 @@ package serve
 import (
 	"cmp"
 	"container/list"
-	"errors"
 	"net"
+	"slices"
 	"sync"
 	"time"
 )
@@ -22,8 +22,6 @@ const (
 	lastWords = 250 * time.Millisecond
 	// spareSockets is how many connections may wait beside a port that is full.
 	spareSockets = 1024
-	// acceptPause follows a failure to accept a connection, as when the process is out of file descriptors.
-	acceptPause = 50 * time.Millisecond
 	// peekEvery is how often the silent connections that wait are checked for input.
 	peekEvery = 100 * time.Millisecond
 )
@@ -111,7 +109,6 @@ type boundedListener struct {
 	served, leaving int
 }
 
-// Accept fails only once the listener is closed.
 func (l *boundedListener) Accept() (net.Conn, error) {
 	l.begin.Do(func() { go l.receive() })
 	for {
@@ -125,10 +122,7 @@ func (l *boundedListener) Accept() (net.Conn, error) {
 		case <-l.changed:
 		case <-time.After(pause):
 		case err := <-l.failed:
-			if errors.Is(err, net.ErrClosed) {
-				return nil, err
-			}
-			time.Sleep(acceptPause)
+			return nil, err
 		case <-l.closed:
 			l.turnAwayAll()
 			return nil, net.ErrClosed
@@ -136,7 +130,7 @@ func (l *boundedListener) Accept() (net.Conn, error) {
 	}
 }
 
-// receive empties the kernel's backlog until the listener is closed.
+// receive empties the kernel's backlog until the listener is closed. The server decides what follows an error.
 func (l *boundedListener) receive() {
 	for {
 		socket, err := l.AcceptTCP()
@@ -330,4 +324,25 @@ func (c *countedConn) freePlace() {
 		l.leaving--
 	}
 	l.notify()
+}
+
+// progressBytes is how much a client must read within each timeout. A deadline for the whole answer
+// would cut off long polls and profiles.
+const progressBytes = 64 << 10
+
+type timeoutConn struct {
+	halfCloser
+	timeout time.Duration
+}
+
+func (c *timeoutConn) Write(data []byte) (written int, err error) {
+	for piece := range slices.Chunk(data, progressBytes) {
+		_ = c.SetWriteDeadline(time.Now().Add(c.timeout)) // On a closed connection the write fails too.
+		n, err := c.halfCloser.Write(piece)
+		written += n
+		if err != nil {
+			return written, err
+		}
+	}
+	return written, nil
 }
