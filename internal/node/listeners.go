@@ -27,7 +27,7 @@ type listeners struct {
 	httpListener, grpcListener net.Listener
 
 	routes *rest.Mux
-	http   serve.HTTP
+	http   *serve.HTTP
 	grpc   *rpc.Server
 	// endWaits end the streams and polls that would otherwise stay open for as long as a client likes.
 	endWaits []func()
@@ -90,7 +90,7 @@ func (l *listeners) drain(timeout time.Duration) {
 	for _, end := range l.endWaits {
 		end()
 	}
-	_ = l.http.Shutdown(ctx) // What is late is cut off by close.
+	l.http.Shutdown(ctx) // What is late is cut off by close.
 	select {
 	case <-drained:
 	case <-ctx.Done():
@@ -99,7 +99,7 @@ func (l *listeners) drain(timeout time.Duration) {
 
 // close cuts off the clients.
 func (l *listeners) close() {
-	_ = l.http.Close()
+	l.http.Close()
 	go l.grpc.Stop()
 }
 

@@ -36,6 +36,21 @@ func newMux() *Mux {
 
 // Handle serves path, a pattern of http.ServeMux, to the callers that have role.
 func (m *Mux) Handle(method, path string, role api.Role, serve http.HandlerFunc) {
+	m.handle(method, path, role, func(w http.ResponseWriter, r *http.Request) {
+		watchClient(w)
+		serve(w, r)
+	})
+}
+
+// watchClient has the request's context end if its client leaves. The node's server does that only when it is asked to.
+func watchClient(w http.ResponseWriter) {
+	if server, ok := w.(interface{ WatchClient() }); ok {
+		server.WatchClient()
+	}
+}
+
+// handle is Handle for a route that calls watchClient itself, where it may wait.
+func (m *Mux) handle(method, path string, role api.Role, serve http.HandlerFunc) {
 	if m.methods[path] == nil {
 		m.methods[path] = methods{}
 		m.paths.Handle(path, m.methods[path])

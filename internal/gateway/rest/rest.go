@@ -38,7 +38,7 @@ func New(backend api.Backend) *Mux {
 		write(w, http.StatusOK, jsonType, document())
 	})
 	for _, route := range routes {
-		mux.Handle(route.method, route.path, route.role, func(w http.ResponseWriter, r *http.Request) { route.serve(backend, w, r) })
+		mux.handle(route.method, route.path, route.role, func(w http.ResponseWriter, r *http.Request) { route.serve(backend, w, r) })
 	}
 	return mux
 }
@@ -46,6 +46,7 @@ func New(backend api.Backend) *Mux {
 func (route route) serve(backend api.Backend, w http.ResponseWriter, r *http.Request) {
 	c := &call{w: w, r: r, backend: backend}
 	if route.request.compose != nil {
+		watchClient(w)
 		c.sendComposed(route.request.compose(c))
 		return
 	}
@@ -60,6 +61,9 @@ func (route route) serve(backend api.Backend, w http.ResponseWriter, r *http.Req
 	}
 	if req.RequestId == "" {
 		req.RequestId = r.Header.Get(RequestIDHeader)
+	}
+	if req.GetActivateJobs() != nil || req.Awaits() || c.arrangement != nil {
+		watchClient(w)
 	}
 	resp := c.answer(req)
 	switch {

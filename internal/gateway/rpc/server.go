@@ -15,7 +15,6 @@ package rpc
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"net"
 	"slices"
@@ -89,7 +88,7 @@ func (s *Server) RegisterService(service *grpc.ServiceDesc, impl any) {
 // Methods returns the full names of all that is served, such as /grpc.health.v1.Health/Check.
 func (s *Server) Methods() []string { return slices.Sorted(maps.Keys(s.methods)) }
 
-// Serve accepts connections until the listener is closed. It returns nil if the server has been stopped.
+// Serve accepts connections until the listener fails. It returns nil if the server has been stopped.
 func (s *Server) Serve(listener net.Listener) error {
 	defer listener.Close()
 	if !s.unlessStopping(func() { s.listeners = append(s.listeners, listener) }) {
@@ -100,20 +99,14 @@ func (s *Server) Serve(listener net.Listener) error {
 		if err != nil {
 			if !s.unlessStopping(func() {}) {
 				return nil
-			} else if errors.Is(err, net.ErrClosed) {
-				return err
 			}
-			time.Sleep(acceptPause)
-			continue
+			return err
 		}
 		if !s.unlessStopping(func() { s.open(socket) }) {
 			_ = socket.Close()
 		}
 	}
 }
-
-// acceptPause follows a failure to accept a connection, as when the process is out of file descriptors.
-const acceptPause = 50 * time.Millisecond
 
 func (s *Server) unlessStopping(do func()) bool {
 	s.mu.Lock()

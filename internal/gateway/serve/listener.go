@@ -3,8 +3,8 @@ package serve
 import (
 	"cmp"
 	"container/list"
+	"errors"
 	"net"
-	"slices"
 	"sync"
 	"time"
 )
@@ -22,6 +22,8 @@ const (
 	lastWords = 250 * time.Millisecond
 	// spareSockets is how many connections may wait beside a port that is full.
 	spareSockets = 1024
+	// acceptPause follows a failure to accept a connection, as when the process is out of file descriptors.
+	acceptPause = 50 * time.Millisecond
 	// peekEvery is how often the silent connections that wait are checked for input.
 	peekEvery = 100 * time.Millisecond
 )
@@ -109,6 +111,7 @@ type boundedListener struct {
 	served, leaving int
 }
 
+// Accept fails only once the listener is closed.
 func (l *boundedListener) Accept() (net.Conn, error) {
 	l.begin.Do(func() { go l.receive() })
 	for {
@@ -122,7 +125,10 @@ func (l *boundedListener) Accept() (net.Conn, error) {
 		case <-l.changed:
 		case <-time.After(pause):
 		case err := <-l.failed:
-			return nil, err
+			if errors.Is(err, net.ErrClosed) {
+				return nil, err
+			}
+			time.Sleep(acceptPause)
 		case <-l.closed:
 			l.turnAwayAll()
 			return nil, net.ErrClosed
@@ -130,7 +136,7 @@ func (l *boundedListener) Accept() (net.Conn, error) {
 	}
 }
 
-// receive empties the kernel's backlog until the listener is closed. The server decides what follows an error.
+// receive empties the kernel's backlog until the listener is closed.
 func (l *boundedListener) receive() {
 	for {
 		socket, err := l.AcceptTCP()
@@ -324,25 +330,4 @@ func (c *countedConn) freePlace() {
 		l.leaving--
 	}
 	l.notify()
-}
-
-// progressBytes is how much a client must read within each timeout. A deadline for the whole answer
-// would cut off long polls and profiles.
-const progressBytes = 64 << 10
-
-type timeoutConn struct {
-	halfCloser
-	timeout time.Duration
-}
-
-func (c *timeoutConn) Write(data []byte) (written int, err error) {
-	for piece := range slices.Chunk(data, progressBytes) {
-		_ = c.SetWriteDeadline(time.Now().Add(c.timeout)) // On a closed connection the write fails too.
-		n, err := c.halfCloser.Write(piece)
-		written += n
-		if err != nil {
-			return written, err
-		}
-	}
-	return written, nil
 }

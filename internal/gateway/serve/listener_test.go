@@ -142,13 +142,11 @@ func TestAClientThatIsDisplacedBeforeItsRequestIsRefused(t *testing.T) {
 	t.Parallel()
 	listener := listenWith(t, Places{All: 2, Strangers: 1, Wait: time.Hour})
 	late := say(t, listener, "")
-	accepted, err := newHeaderListener(listener, patient()).Accept()
+	accepted, err := listener.Accept()
 	require.NoError(t, err)
-	accepted.(*headerConn).enter(http.StateNew)
 	say(t, listener, "")
 	go listener.Accept()
-	_, err = accepted.Read(make([]byte, 1))
-	require.Error(t, err)
+	go newHTTPConn(patient().HTTP(nil), accepted.(*countedConn)).serve()
 	requireTurnedAway(t, late)
 }
 
@@ -171,12 +169,12 @@ func TestFailedHandshakesDoNotFillTheLog(t *testing.T) {
 	rules := patient()
 	rules.TLS = &tls.Config{}
 	rules.Logger = slog.New(slog.NewTextHandler(&log, nil))
-	listener := newHeaderListener(nil, rules)
+	web := rules.HTTP(nil)
 	began := time.Now()
 	for range 1000 {
 		server, client := net.Pipe()
 		require.NoError(t, client.Close())
-		require.Error(t, listener.shakeHands(tls.Server(server, rules.TLS)))
+		require.Error(t, web.shakeHands(tls.Server(server, rules.TLS)))
 	}
 	lines := strings.Count(log.String(), "a TLS handshake failed")
 	require.GreaterOrEqual(t, lines, firstWarnings)
@@ -198,7 +196,7 @@ func TestAFailedHandshakeIsLoggedInAShortLine(t *testing.T) {
 	defer client.Close()
 	go io.WriteString(client, "\x16\x03\x01"+sized("\x01\x00"+sized(greeting)))
 	go io.Copy(io.Discard, client)
-	require.Error(t, newHeaderListener(nil, rules).shakeHands(tls.Server(server, rules.TLS)))
+	require.Error(t, rules.HTTP(nil).shakeHands(tls.Server(server, rules.TLS)))
 	require.True(t, strings.Contains(log.String(), "no cipher suite"))
 	require.Less(t, log.Len(), 500)
 }

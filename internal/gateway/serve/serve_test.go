@@ -69,6 +69,7 @@ func TestSlowHTTPClientsAreThrownOut(t *testing.T) {
 func TestALongPollIsNoSlowClient(t *testing.T) {
 	listener := listen(t, 1)
 	go shortTimeout.HTTP(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.(*response).WatchClient()
 		_, _ = io.ReadAll(r.Body)
 		time.Sleep(2 * shortTimeout.Timeout)
 		fmt.Fprint(w, "error: ", r.Context().Err())

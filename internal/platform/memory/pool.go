@@ -21,7 +21,7 @@ const (
 // goroutine.
 //
 // Limits on each message, stream and connection do not bound that memory, because they multiply.
-// So each gRPC connection and each HTTP request has an Account, and there are four rules:
+// So each connection has an Account, and there are four rules:
 //
 //  1. Admitted requests may fill half of the pool. Beyond that, requests are refused.
 //  2. Other bytes cannot be refused: messages that are still arriving, and replies that have been made.
@@ -184,6 +184,16 @@ func (a *Account) Decode(bytes int, decode func()) {
 	a.pool.Decode(bytes, decode)
 }
 
+// Reset gives back all of the account's bytes, and leaves it open.
+func (a *Account) Reset() {
+	if a == nil {
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.refundAll()
+}
+
 // Close gives back all of the account's bytes. Later charges and refunds are ignored.
 func (a *Account) Close() {
 	if a == nil {
@@ -224,13 +234,17 @@ func (a *Account) bytes() int64 {
 func (a *Account) writeOff() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.refundAll()
+	a.closed = true
+}
+
+func (a *Account) refundAll() {
 	a.pool.used.Add(-a.used)
 	a.pool.admitted.Add(-a.admitted)
 	a.pool.calls.Add(-a.calls)
 	a.calls = 0
 	a.used = 0
 	a.admitted = 0
-	a.closed = true
 }
 
 type accountKey struct{}
