@@ -8,4 +8,5 @@ These are the records of measurements and checks, as they stood at the first rel
 | [tests](tests.md) | The long runs under faults, and the bugs that they found |
 | [promises](promises.md) | Seven independent checks of each promise |
 | [promise check](2027-01-08-promise-check.md) | The independent check of the second release |
+| [throughput](2027-01-08-throughput.md) | The runs behind the second release's figures for one machine |
 | [results](results/README.md) | The raw reports |
