@@ -93,7 +93,7 @@ func (r *rig) timeSearches(size int) {
 			"instances --variable clerk=clerk-7", instances(client.InstanceFilter{Variables: map[string]any{"clerk": "clerk-7"}}, page)},
 		{"tasks-of-one", "user-tasks", `"filter":{"assignee":"clerk-7","state":"CREATED"}`,
 			"tasks --assignee clerk-7", func(int64) { take(r, r.stream.UserTasks(r.ctx, client.UserTaskFilter{Assignee: "clerk-7"}), page) }},
-		{"urgent-tasks", "user-tasks", `"filter":{"state":"CREATED"},"sort":[{"field":"priority","order":"DESC"}]`, "tasks", nil},
+		{"urgent-tasks", "user-tasks", `"filter":{"state":"CREATED","assignee":"clerk-7"},"sort":[{"field":"priority","order":"DESC"}]`, "", nil},
 		{"jobs", "jobs", `"filter":{"type":"fetch","state":"CREATED"}`, "queues", nil},
 		{"elements", "element-instances", `"filter":{"elementId":"assess","state":"ACTIVE"}`, "", nil},
 		{"subscription", "message-subscriptions", `"filter":{"correlationKey":"claim-777","messageName":"reply"}`, "", nil},
@@ -115,7 +115,8 @@ func (r *rig) timeSearches(size int) {
 func take[T any](r *rig, items iter.Seq2[T, error], limit int) {
 	for _, err := range items {
 		r.must(err)
-		if limit--; limit == 0 {
+		limit--
+		if limit == 0 {
 			return
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -62,7 +63,7 @@ func newRig(b *testing.B) *rig {
 	conn, err := r.cluster.Login.DialGRPC(r.cluster.Nodes[0].GRPC)
 	r.must(err)
 	r.zeebe = zeebepb.NewGatewayClient(conn)
-	b.Cleanup(func() { _, _ = r.stream.Close(), conn.Close() })
+	b.Cleanup(func() { r.must(errors.Join(r.stream.Close(), conn.Close())) })
 	return r
 }
 
