@@ -44,8 +44,6 @@ var brake compactionBrake
 func (b *compactionBrake) Begin() func() { return b.YieldToLoops }
 func (b *compactionBrake) Press(float64) {}
 
-func (*compactionBrake) HasTimeToSpare() bool { return false }
-
 func (b *compactionBrake) YieldToLoops() {
 	for b.on.Load() {
 		time.Sleep(time.Millisecond)

@@ -13,9 +13,7 @@ const (
 	// Bulk work runs in time slices with pauses between them. A slice that lasts longer than
 	// longestSlice has mostly waited for the disk or for a core, and counts as no longer than that.
 	shortestSlice, longestSlice = time.Millisecond, 3 * time.Millisecond
-	// A node that is busy for less than spareBelow of the time has some to spare.
-	spareBelow   = 0.6
-	pressureLife = 1500 * time.Millisecond
+	pressureLife                = 1500 * time.Millisecond
 )
 
 // A Pacer spreads a node's checkpoints and compactions evenly over time. They are a tenth of its
@@ -73,9 +71,6 @@ func (p *Pacer) Press(pressure float64) {
 		p.pressedAt = now
 	}
 }
-
-// HasTimeToSpare reports whether the node can afford work that is not necessary.
-func (p *Pacer) HasTimeToSpare() bool { return p.system.BatchInterval() < intervalAt(spareBelow) }
 
 // YieldToLoops calls System.YieldToLoops. It is for work that needs no pauses.
 func (p *Pacer) YieldToLoops() { p.system.YieldToLoops() }

@@ -105,7 +105,6 @@ func (c *Checkpoint) Write() error {
 	err := c.disk.use(func() error {
 		parts := newIngestWriter(c.disk.fs, c.disk.dir, c.disk.beginWork(c.disk.pacer))
 		defer parts.remove()
-		parts.options.Compression = compression(false, c.disk.pacer)
 		if !c.rows.hasManyTombstones() {
 			parts.options = withoutTombstoneCompactions(parts.options)
 		}

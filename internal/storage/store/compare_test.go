@@ -93,7 +93,7 @@ func TestASweepReachesEveryRowThoughAnEarlierTableOutgrowsIt(t *testing.T) {
 	written := map[byte]int{}
 	addFile := func(table byte) {
 		for range 10 {
-			s.Put(numbered(table, written[table]), make([]byte, ownFileBytes/9))
+			s.Put(numbered(table, written[table]), noise(ownFileBytes/9))
 			written[table]++
 		}
 		checkpoint(t, s)

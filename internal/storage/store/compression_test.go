@@ -8,34 +8,23 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-type sparingPacer struct {
-	unpaced
-	hasTime bool
-}
-
-func (p sparingPacer) HasTimeToSpare() bool { return p.hasTime }
-
-func TestFilesAreCompressedIfTheyLastOrIfThereIsTime(t *testing.T) {
+func TestCheckpointsAndCompactionsCompressTheirFiles(t *testing.T) {
 	const rows = 1000
 	value := bytes.Repeat([]byte(`{"port":"Rotterdam"}`), 50)
-	for _, hasTime := range []bool{false, true} {
-		s, err := Open(testDir, Options{FS: vfs.NewMem(), Pacer: sparingPacer{hasTime: hasTime}})
+	s := open(t, vfs.NewMem())
+	size := func() int {
+		size, err := s.disk.db.EstimateDiskUsage([]byte{plain}, []byte{plain + 1})
 		require.NoError(t, err)
-		isCompressed := func() bool {
-			size, err := s.disk.db.EstimateDiskUsage([]byte{plain}, []byte{plain + 1})
-			require.NoError(t, err)
-			return int(size) < rows*len(value)/2
-		}
-		for range 2 {
-			for n := range rows {
-				s.Put(numbered(plain, n), value)
-			}
-			checkpoint(t, s)
-		}
-		require.Equal(t, hasTime, isCompressed())
-		require.NoError(t, s.disk.db.Compact(t.Context(), []byte{plain}, []byte{plain + 1}, false))
-		require.True(t, isCompressed())
-		require.Equal(t, value, s.read(numbered(plain, 1)))
-		require.NoError(t, s.Close())
+		return int(size)
 	}
+	for range 2 {
+		for n := range rows {
+			s.Put(numbered(plain, n), value)
+		}
+		checkpoint(t, s)
+	}
+	require.Less(t, size(), rows*len(value)/2)
+	require.NoError(t, s.disk.db.Compact(t.Context(), []byte{plain}, []byte{plain + 1}, false))
+	require.Less(t, size(), rows*len(value)/4)
+	require.Equal(t, value, s.read(numbered(plain, 1)))
 }

@@ -95,7 +95,7 @@ func (d *disk) open(cache *Cache) error {
 	if err := syncManifests(d.fs, d.dir); err != nil {
 		return err
 	}
-	o := tuning(d.pacer)
+	o := tuning()
 	o.ErrorIfNotExists = exists
 	o.Lock = d.lock
 	o.Experimental.CompactionScheduler = &d.compactions

@@ -38,6 +38,7 @@ func (p *ingestWriter) add(key, value []byte) {
 	if !p.inCarriage && key[0] >= lastTable && bytes.Compare(key, carriageSpan.Start) >= 0 {
 		p.endFile() // A file that reached into that span would be cut by the next checkpoint, and keep its space.
 		p.inCarriage = true
+		p.options.Compression = sstable.NoCompression // The file lasts only for seconds.
 	}
 	switch {
 	case !p.makeRoom(len(key) + len(value)):

@@ -2,11 +2,13 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -58,6 +60,17 @@ func open(t testing.TB, fs vfs.FS) *Store {
 	t.Cleanup(func() { require.NoError(t, s.Close()) })
 	return s
 }
+
+// noise returns a value that does not compress, even beside the others.
+func noise(bytes int) []byte {
+	var seed [32]byte
+	binary.BigEndian.PutUint64(seed[:], noises.Add(1))
+	value := make([]byte, bytes)
+	_, _ = rand.NewChaCha8(seed).Read(value)
+	return value
+}
+
+var noises atomic.Uint64
 
 func checkpoint(t testing.TB, s *Store) {
 	t.Helper()

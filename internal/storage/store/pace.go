@@ -17,17 +17,14 @@ type Pacer interface {
 	Press(pressure float64)
 	// YieldToLoops may wait for more urgent work. It is for work that needs no pauses.
 	YieldToLoops()
-	// HasTimeToSpare reports whether the node can afford work that only saves space.
-	HasTimeToSpare() bool
 }
 
 // unpaced is the Pacer that never waits.
 type unpaced struct{}
 
-func (unpaced) Begin() func()        { return func() {} }
-func (unpaced) Press(float64)        {}
-func (unpaced) YieldToLoops()        {}
-func (unpaced) HasTimeToSpare() bool { return false }
+func (unpaced) Begin() func() { return func() {} }
+func (unpaced) Press(float64) {}
+func (unpaced) YieldToLoops() {}
 
 const (
 	stepsPerPace = 1 << 11

@@ -20,7 +20,7 @@ func TestPressureRisesAsRowsGatherBehindACheckpoint(t *testing.T) {
 	require.NoError(t, err)
 	defer s.Close()
 	pressureAfter := func(row, bytes int) float64 {
-		s.Put(numbered(plain, row), make([]byte, bytes))
+		s.Put(numbered(plain, row), noise(bytes))
 		require.NoError(t, s.Health().Err)
 		return pacer.pressure
 	}

@@ -10,8 +10,8 @@ import (
 
 const (
 	// leastScanReads is how many reads must each begin near where the last one ended, before they pass for a scan.
-	leastScanReads = 3
-	// maxScanGap is how near, and covers two blocks. Reading those too costs a disk less than another request would.
+	leastScanReads = 5
+	// maxScanGap is how near, and covers a block. Reading that too costs a disk less than another request would.
 	maxScanGap = 10 << 10
 	// watchedSeries is more than the readers that a file has at one time.
 	watchedSeries = 16

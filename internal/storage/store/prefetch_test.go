@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -46,7 +45,7 @@ func TestAScanIsPrefetchedAndScatteredRowsAreNot(t *testing.T) {
 		s, err := Open(testDir, Options{FS: fs})
 		require.NoError(t, err)
 		for i := range rows {
-			s.Put(numbered(plain, i), bytes.Repeat([]byte{byte(i)}, rowBytes))
+			s.Put(numbered(plain, i), noise(rowBytes))
 		}
 		checkpoint(t, s)
 		require.NoError(t, s.Close())

@@ -23,7 +23,7 @@ func TestDeletedRowsGiveTheirSpaceBackWithoutFurtherWrites(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := open(t, vfs.NewMem())
 				for n := range rowCount {
-					s.Insert(numbered(plain, n), make([]byte, rowBytes))
+					s.Insert(numbered(plain, n), noise(rowBytes))
 				}
 				checkpoint(t, s)
 				for n := range rowCount {

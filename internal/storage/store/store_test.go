@@ -49,7 +49,7 @@ func TestMissesReadNoDataBlocks(t *testing.T) {
 		s := open(t, vfs.NewMem())
 		const n = 2000
 		for i := range n {
-			s.Insert(numbered(plain, 2*i), make([]byte, 1000))
+			s.Insert(numbered(plain, 2*i), noise(1000))
 		}
 		checkpoint(t, s)
 		synctest.Wait()
@@ -66,7 +66,7 @@ func TestQueueScansCrossDeadRowsOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := open(t, vfs.NewMem())
 		for i := range 3000 {
-			s.Insert(numbered(queue, i), make([]byte, 100))
+			s.Insert(numbered(queue, i), noise(100))
 		}
 		s.Insert(numbered(queue, 1e9), nil)
 		checkpoint(t, s)
@@ -97,7 +97,7 @@ func TestScansOfManyQueuesDoNotCrossEachOthersDeadRowsAgain(t *testing.T) {
 		const queues = 1000
 		s := open(t, vfs.NewMem())
 		for i := range queues {
-			s.Insert(numbered(queue, i), make([]byte, 1000))
+			s.Insert(numbered(queue, i), noise(1000))
 		}
 		checkpoint(t, s)
 		synctest.Wait()
@@ -117,7 +117,7 @@ func TestAppendedRowsAreNotRewritten(t *testing.T) {
 		s := open(t, vfs.NewMem())
 		const perCheckpoint = 1200
 		for i := range 20 * perCheckpoint {
-			s.Insert(numbered(2, i), make([]byte, 1000))
+			s.Insert(numbered(2, i), noise(1000))
 			if (i+1)%perCheckpoint == 0 {
 				s.Put(numbered(1, 0), nil)
 				s.Put(numbered(3, 0), nil)
@@ -213,7 +213,7 @@ func TestOnlyManyTombstonesAreCompactedAtOnce(t *testing.T) {
 
 func TestALargeStoreCompactsItsTablesIntoFilesOfTheirOwn(t *testing.T) {
 	s := open(t, vfs.NewMem())
-	s.Put(numbered(3, 0), make([]byte, largeBytes))
+	s.Put(numbered(3, 0), noise(largeBytes))
 	for range 2 {
 		s.Put(numbered(1, 0), nil)
 		s.Put(numbered(2, 0), nil)

@@ -49,7 +49,7 @@ func TestALargeTableGetsNoSummary(t *testing.T) {
 	s := open(t, vfs.NewMem())
 	for n := range manyMisses {
 		require.Nil(t, s.Get(numbered(plain, n)))
-		s.Insert(numbered(plain, n), make([]byte, 2*summarizedBytes/manyMisses))
+		s.Insert(numbered(plain, n), noise(2*summarizedBytes/manyMisses))
 	}
 	checkpoint(t, s)
 	require.Nil(t, s.filters.summaries[plain])

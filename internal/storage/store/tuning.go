@@ -15,6 +15,8 @@ const (
 	pebbleFormat = pebble.FormatTableFormatV6
 
 	bytesPerSync = 1 << 20
+	// blockBytes of rows take about 6 KB compressed. Larger blocks are cheaper to write, but a storm reads one for each timer.
+	blockBytes = 8 << 10
 	// compactedSublevels is how many checkpoints are merged at once, unless they are gathering.
 	compactedSublevels = 8
 	// largeBytes is the size from which a store can afford a file for each table and level.
@@ -47,7 +49,7 @@ func (c *Cache) Close() {
 }
 
 // tuning returns the options that all stores have in common.
-func tuning(pacer Pacer) *pebble.Options {
+func tuning() *pebble.Options {
 	o := &pebble.Options{
 		FormatMajorVersion: pebbleFormat,
 		BytesPerSync:       bytesPerSync,
@@ -71,7 +73,10 @@ func tuning(pacer Pacer) *pebble.Options {
 	for i := range o.Levels {
 		o.Levels[i].FilterPolicy = filterPolicy{}
 		o.Levels[i].IndexBlockSize = 32 << 10
-		o.Levels[i].Compression = func() *sstable.CompressionProfile { return compression(i == len(o.Levels)-1, pacer) }
+		o.Levels[i].BlockSize = blockBytes
+		// This takes no longer than writing the bytes that it saves. Zstandard would save another sixth. But it
+		// takes four times as long, and a storm of timers would wait for its reads.
+		o.Levels[i].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
 	}
 	// Without a log, an ingestion that is queued like a memtable returns before
 	// it is durable.
@@ -81,23 +86,10 @@ func tuning(pacer Pacer) *pebble.Options {
 	return o
 }
 
-// compression returns how a file is to be compressed. One that is meant to last always is, so that no store grows by being
-// rewritten or copied. The others are compressed only with time to spare, since that takes a twentieth of a busy node's.
-//
-// Zstandard would save another fifth. But it takes seven times as long, and a storm of timers would wait for its reads.
-func compression(lasting bool, pacer Pacer) *sstable.CompressionProfile {
-	if lasting || pacer.HasTimeToSpare() {
-		return sstable.FastestCompression
-	}
-	return sstable.NoCompression
-}
-
 var partOptions = sync.OnceValue(func() sstable.WriterOptions {
-	o := tuning(unpaced{})
+	o := tuning()
 	o.EnsureDefaults()
-	part := o.MakeWriterOptions(0, pebbleFormat.MaxTableFormat())
-	part.Compression = compression(true, nil)
-	return part
+	return o.MakeWriterOptions(0, pebbleFormat.MaxTableFormat())
 })
 
 // withoutTombstoneCompactions keeps Pebble from noticing a file's tombstones. It would compact them
