@@ -33,7 +33,7 @@ const maxReplayTime, costlyTimePerByte = time.Second, 500 * time.Nanosecond
 
 // These are shares of a checkpoint's size. They say how much may gather in a store's memory before a checkpoint is no longer
 // put off, before it is hurried, and before starts are refused. One that is under way counts too.
-const putOffPercent, urgentPercent, backedUpPercent = 115, 185, 220
+const putOffPercent, urgentPercent, backedUpPercent = 115, 180, 215
 
 // intervalWhenNearlyFull is short, because deleted rows give their space back only after a checkpoint.
 const intervalWhenNearlyFull = 2 * time.Second

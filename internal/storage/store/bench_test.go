@@ -143,7 +143,7 @@ func benchmarkShipments(b *testing.B, gap int) {
 		} else {
 			s.step(n)
 		}
-		if store.DirtyBytes() > 120<<20 {
+		if store.DirtyBytes() > 112<<20 {
 			checkpoint(b, store)
 			require.NoError(b, store.Health().Err)
 		}
