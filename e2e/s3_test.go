@@ -70,7 +70,7 @@ func TestAFileOfManyPartsAppearsInS3OnlyOnceItIsWhole(t *testing.T) {
 			upload.Abort()
 		}
 	}
-	names, err := place.List()
+	names, err := place.List("")
 	require.NoError(t, err)
 	require.Equal(t, []string{"whole"}, names)
 	file, err := place.Open("whole")

@@ -22,17 +22,21 @@ func init() {
 		Use:   "backup",
 		Short: "Back up a running cluster",
 		Long: `Back up a running cluster, and wait until that is done. Each shard is written by
-one of its nodes, to a new folder under that node's --backup-dir.
+one of its nodes, to a new folder under that node's --backup-dir. This is a full
+backup, which stands alone. For a continuous one, start the nodes with --backup-every.
 
 To restore, start new nodes with empty data folders and --restore FOLDER.`,
 		Args: cobra.NoArgs,
 	}, takeBackup)
-	cmd.AddCommand(&cobra.Command{
+	var at time.Time
+	verify := &cobra.Command{
 		Use:   "verify (FOLDER | s3://BUCKET/FOLDER)",
 		Short: "Check that a backup is whole, and that this build can restore it",
 		Args:  cobra.ExactArgs(1),
-		RunE:  verifyBackup,
-	})
+		RunE:  func(cmd *cobra.Command, args []string) error { return verifyBackup(cmd, args, at) },
+	}
+	verify.Flags().TimeVar(&at, "at", time.Time{}, []string{time.RFC3339Nano}, "check the point that --restore-at takes for this time (default: the latest)")
+	cmd.AddCommand(verify, backupListCommand())
 	root.AddCommand(cmd)
 }
 
@@ -58,15 +62,20 @@ func takeBackup(ctx context.Context, r *remote, _ []string) error {
 	})
 }
 
-func verifyBackup(cmd *cobra.Command, args []string) error {
+// backupPlace returns the place that a command's only argument names.
+func backupPlace(cmd *cobra.Command, args []string) (backup.Place, error) {
 	if err := refuseEmpty(args, cmd.Flags(), new(pflag.FlagSet)); err != nil {
-		return err
+		return nil, err
 	}
-	place, err := node.BackupPlace(args[0])
+	return node.BackupPlace(args[0])
+}
+
+func verifyBackup(cmd *cobra.Command, args []string, at time.Time) error {
+	place, err := backupPlace(cmd, args)
 	if err != nil {
 		return err
 	}
-	b, err := backup.Open(place)
+	b, err := backup.Choose(place, at)
 	if err == nil {
 		err = restore.Verify(b)
 	}

@@ -24,6 +24,7 @@ import (
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
 	"github.com/millrace-io/millrace/internal/cluster/dispatch"
 	"github.com/millrace-io/millrace/internal/cluster/identity"
+	"github.com/millrace-io/millrace/internal/cluster/points"
 	"github.com/millrace-io/millrace/internal/cluster/restore"
 	"github.com/millrace-io/millrace/internal/cluster/survey"
 	"github.com/millrace-io/millrace/internal/cluster/upgrade"
@@ -64,6 +65,9 @@ type Config struct {
 	identity.Disks
 	// Backups is where backups go, and Restore is the one that the cluster begins from. Either may be nil.
 	Backups, Restore backup.Place
+	// RestoreAt chooses among the backups in Restore; see backup.Choose.
+	RestoreAt time.Time
+	Schedule  points.Schedule
 
 	// Version names the build, for the cluster's status.
 	Version string
@@ -206,7 +210,7 @@ func Start(config Config) (*Engine, error) {
 	e.marked = stored == record.ClusterVersion
 	var restores string
 	if e.Restore != nil {
-		e.origin, err = restore.Open(e.Restore, e.Self.ClusterVersion, e.Fatal)
+		e.origin, err = restore.Open(e.Restore, e.RestoreAt, e.Self.ClusterVersion, e.Fatal)
 		if err != nil {
 			return nil, err
 		}
@@ -249,7 +253,10 @@ func (e *Engine) foundCluster(cluster uint64, founders []*record.Member, done fu
 		return
 	}
 	e.background.Post(func() {
-		e.origin.Refound(first, cluster, e.Logger, e.Restore, e.Backups)
+		if err := e.origin.Refound(first, cluster, e.Logger, e.Backups); err != nil {
+			e.Fatal(err)
+			return
+		}
 		e.loop.Post(func() { done(first) })
 	})
 }
@@ -263,6 +270,10 @@ func (e *Engine) Submit(ctx context.Context, req *api.Request, done func(*api.Re
 func (e *Engine) SubmitHeld(ctx context.Context, req *api.Request, held time.Duration, done func(*api.Response)) {
 	if !e.member.Load() {
 		done(frontend.RefuseForNow(req.Role() != api.RoleRead, api.Code_UNAVAILABLE, "this node has not joined a cluster yet (try another; its /readyz says what it waits for)"))
+		return
+	}
+	if e.catalog.Map().IsLoading() && req.GetGetCluster() == nil {
+		done(frontend.RefuseForNow(req.Role() != api.RoleRead, api.Code_UNAVAILABLE, stillLoading))
 		return
 	}
 	e.frontend.Submit(ctx, req, held, done)
@@ -464,6 +475,10 @@ func (e *Engine) makeParts() {
 		neighbours: e.holdings.neighbours, inFlight: map[string]bool{},
 	}
 	e.losses = &losses{membership: e.membership}
+	points.Start(points.Config{
+		Schedule: e.Schedule, Backups: e.Backups, Runtime: e.Runtime, Loop: e.loop, Logger: e.Logger,
+		Catalog: e.catalog, Gossip: e.gossip, Mesh: e.mesh, Router: e.router, Host: e.host,
+	})
 }
 
 func (e *Engine) noteMembership() {

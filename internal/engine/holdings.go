@@ -107,7 +107,7 @@ func (h *holdings) describeGroup(m *catalog.Map, p *record.Placement, cacheBytes
 		g.Preamble = wire.Marshal(h.gossip.TermStart())
 		return g
 	}
-	g.CreatePart = h.frontend.CreatePart(catalog.Slots(p))
+	g.WritePart = h.frontend.WritePart(catalog.Slots(p))
 	// Replicas must act alike, so they go by the settings that their leader logs.
 	// A shard that has lost writes must hear of that before it takes others.
 	g.Preamble = wire.Marshal(&record.Command{

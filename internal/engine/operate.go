@@ -18,6 +18,8 @@ import (
 // These methods are for an operator, and concern this node alone. Each is safe on any goroutine, and calls
 // done on one of the engine's loops.
 
+const stillLoading = "some shards are still being loaded from the backup (`millrace status` names them)"
+
 var errNoCluster = errors.New("this node has not joined a cluster yet")
 
 // Catalog returns the latest version that the node has.
@@ -47,6 +49,8 @@ type Health struct {
 	Pings, Reports, JobHints uint64
 	// Workers says when each worker last polled this node.
 	Workers []*api.JobQueue
+	// BackedUpAt is when the latest whole backup or point began, in Unix milliseconds, or zero.
+	BackedUpAt int64
 }
 
 // Health reports how the node is.
@@ -65,7 +69,8 @@ func (e *Engine) Health(done func(Health)) {
 			Trouble: trouble, Replicas: replicas, LogBytes: e.log.Bytes(), LogWrites: e.host.LogWrites(),
 			Relayed: e.mesh.Relayed(), Timings: e.router.Timings(), Links: e.mesh.Links(), Scrubbed: e.host.Scrubbed(),
 			Pings: e.router.PingsReceived(), Reports: e.surveyor.ReportsSent, JobHints: e.dispatcher.HintsReceived(),
-			Workers: e.dispatcher.Workers(dispatch.RememberedFor),
+			Workers:    e.dispatcher.Workers(dispatch.RememberedFor),
+			BackedUpAt: max(e.Catalog().BackupTime(e.Catalog().LastWholeBackup), int64(e.mesh.Points().WholeAt)),
 		})
 	})
 }
@@ -79,6 +84,9 @@ func (e *Engine) whyNotReady(replicas []replica.Status) string {
 	}
 	if !e.settled {
 		return "checking what is deployed"
+	}
+	if e.catalog.Map().IsLoading() {
+		return stillLoading
 	}
 	return ""
 }

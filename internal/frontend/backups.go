@@ -26,14 +26,18 @@ func (f *Frontend) folderOf(m *catalog.Map, id uint64) backup.Folder {
 	return backup.In(f.Backups, m.Cluster, m.StampOf(id), m.Changes[id-1].BackupNonce)
 }
 
-// CreatePart returns what a replica calls to write some slots. That is safe on any loop.
-func (f *Frontend) CreatePart(slots keys.Range) func(stamp uint64) (*backup.Writer, error) {
-	return func(stamp uint64) (*backup.Writer, error) {
+// WritePart returns what a replica calls to write some slots. That is safe on any loop.
+func (f *Frontend) WritePart(slots keys.Range) func(replica.PartOrder) (*backup.Copy, error) {
+	return func(order replica.PartOrder) (*backup.Copy, error) {
 		m := f.Catalog.Map()
+		stamp := order.Backup
 		id := m.BackupWithStamp(stamp)
 		switch {
 		case f.Backups == nil:
 			return nil, errors.New(noBackupDir)
+		case order.Series == replica.Points:
+			link := backup.Link{After: order.After, Slots: slots, Point: order.Backup, Nonce: order.Nonce, Node: f.Self}
+			return backup.PointsOf(f.Backups, m.Cluster).WritePart(link, order.Rows)
 		case m.Stamp() < stamp: // A barrier can travel faster than the catalog's change.
 			return nil, replica.ErrBackupUnknown
 		case id == 0:
@@ -45,7 +49,7 @@ func (f *Frontend) CreatePart(slots keys.Range) func(stamp uint64) (*backup.Writ
 		case m.LastWholeBackup >= id:
 			return nil, errors.New("this backup, or a later one, is whole already")
 		}
-		return f.folderOf(m, id).CreatePart(slots, f.Self)
+		return f.folderOf(m, id).WritePart(slots, f.Self, order.Rows)
 	}
 }
 

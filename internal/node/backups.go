@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
@@ -29,21 +28,12 @@ func BackupPlace(name string) (backup.Place, error) {
 	return backup.OnDisk(vfs.Default, name), nil
 }
 
-const (
-	// backupCheckInterval is how often a backupKeeper looks whether it has anything to do.
-	backupCheckInterval = 2 * time.Second
-	// retryBackupAfter is how soon a scheduled backup follows one that failed, unless the schedule is quicker.
-	retryBackupAfter = 10 * time.Minute
-)
+// backupCheckInterval is how often a backupKeeper looks whether it has anything to do.
+const backupCheckInterval = 2 * time.Second
 
-// A backupKeeper begins scheduled backups, and has the catalog note when any backup is whole.
-//
-// Every node has one, but only that of the catalog's leader acts. All that it goes by is in the catalog, so the
-// next leader carries on. Two that act at once do no harm, because they use the same request ids.
+// A backupKeeper has the catalog note when a full backup is whole. Every node has one, but only that of the catalog's leader acts.
 type backupKeeper struct {
 	engine *engine.Engine
-	// every is zero without a schedule.
-	every  time.Duration
 	logger *slog.Logger
 	// failed is the latest backup that is known to have failed.
 	failed uint64
@@ -55,45 +45,11 @@ func (k *backupKeeper) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticks:
-			k.check(ctx, k.engine.Catalog())
+			if m := k.engine.Catalog(); m.LastBackup > m.LastWholeBackup && m.LastBackup != k.failed && k.leadsCatalog(ctx, m) {
+				k.follow(ctx, m.LastBackup)
+			}
 		}
 	}
-}
-
-func (k *backupKeeper) check(ctx context.Context, m *catalog.Map) {
-	// A backup that is running is never superseded, or one that takes longer than the interval would never end.
-	running := m.LastBackup > m.LastWholeBackup && m.LastBackup != k.failed
-	if !running && !k.due(m, k.now(ctx)) || !k.leadsCatalog(ctx, m) {
-		return
-	}
-	if running {
-		k.follow(ctx, m.LastBackup)
-		return
-	}
-	begin := &api.Request{RequestId: fmt.Sprint("scheduled-after-", m.LastBackup), Op: &api.Request_BeginBackup{BeginBackup: new(api.BeginBackup)}}
-	k.ask(ctx, "begin a scheduled backup", func(done func(*api.Response)) { k.engine.Submit(ctx, begin, done) })
-}
-
-// now returns the time by a quorum of clocks, which the catalog's times go by too. While that is unknown, it
-// returns the zero time, at which nothing is due.
-func (k *backupKeeper) now(ctx context.Context) time.Time {
-	now, _ := await(ctx, func(done func(time.Time, error)) {
-		k.engine.Time(func(now time.Time, known bool) {
-			if !known {
-				now = time.Time{}
-			}
-			done(now, nil)
-		})
-	})
-	return now
-}
-
-func (k *backupKeeper) due(m *catalog.Map, now time.Time) bool {
-	wait := k.every
-	if m.LastBackup == k.failed {
-		wait = min(wait, retryBackupAfter)
-	}
-	return k.every > 0 && now.Sub(time.UnixMilli(m.BackupTime(m.LastBackup))) >= wait
 }
 
 func (k *backupKeeper) leadsCatalog(ctx context.Context, m *catalog.Map) bool {

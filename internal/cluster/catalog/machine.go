@@ -118,6 +118,8 @@ func (m *StateMachine) Apply(at replica.Stamp, commands [][]byte, replies []repl
 			response = m.arrange(cmd.Arrange)
 		case cmd.WholeBackup != 0:
 			response = m.confirmBackup(cmd.WholeBackup)
+		case cmd.Loaded:
+			response = m.recordLoaded()
 		case cmd.Outcome != nil:
 			response = m.endMove(cmd.Outcome)
 		default:

@@ -77,6 +77,8 @@ type Map struct {
 	era uint32
 	// unreachedEra is the era's first stamp until all shards are known to have logged it, and then zero.
 	unreachedEra uint64
+	// loaded says that all shards have their rows from the backup; see IsLoading.
+	loaded bool
 }
 
 // A Definition is one version of a process.
@@ -154,6 +156,7 @@ func (m *Map) apply(c *record.Change, version uint64) {
 		m.unreachedEra = 0
 	}
 	m.ClusterVersion = max(m.ClusterVersion, c.ClusterVersion)
+	m.loaded = m.loaded || c.Loaded
 	m.LastWholeBackup = max(m.LastWholeBackup, c.WholeBackup)
 	for _, member := range c.Members {
 		if m.Member(member.Id) != nil {

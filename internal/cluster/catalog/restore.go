@@ -3,6 +3,7 @@ package catalog
 import (
 	"google.golang.org/protobuf/proto"
 
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
@@ -16,7 +17,7 @@ import (
 // old is the backup's catalog. Each part of the backup becomes a shard, and the shards are spread
 // over the replica sets that the new cluster would have had. The generation must be later than old's.
 func Refound(first *record.Change, name string, old *Map, parts []keys.Range, generation uint32) {
-	first.Restored = &record.Restoration{Backup: name, Salt: uint64(old.Salt), Version: old.Version(), Generation: generation}
+	first.Restored = &record.Restoration{Backup: name, Salt: uint64(old.Salt), Version: old.Version(), Generation: generation, Cluster: old.Cluster}
 	places := first.Shards
 	first.Shards = nil
 	for i, slots := range parts {
@@ -42,6 +43,7 @@ func (m *Map) ResourceChanges() (changes []*record.Change) {
 		c.ClusterVersion = 0
 		c.FoundedAt = 0
 		c.SkipsKeys = false
+		c.Loaded = false
 		changes = append(changes, c)
 	}
 	return changes
@@ -53,6 +55,17 @@ func (m *Map) Restored() *record.Restoration {
 		return nil
 	}
 	return m.Changes[0].Restored
+}
+
+// IsLoading reports whether the cluster began from a backup, and some shard may still lack its rows. It serves
+// nobody meanwhile, so that a damaged file never leaves it half restored.
+func (m *Map) IsLoading() bool { return m.Restored().GetCluster() != 0 && !m.loaded }
+
+func (m *StateMachine) recordLoaded() *api.Response {
+	if m.current.IsLoading() {
+		m.commit(&record.Change{Loaded: true})
+	}
+	return &api.Response{Key: m.current.Version()}
 }
 
 // keysPerGeneration is far more definitions, or other resources, than a catalog can hold.

@@ -3,7 +3,9 @@ package restore
 import (
 	"errors"
 	"fmt"
+	"io"
 
+	"github.com/millrace-io/millrace/internal/cluster/catalog"
 	"github.com/millrace-io/millrace/internal/cluster/upgrade"
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/model/dmn"
@@ -16,12 +18,13 @@ import (
 
 // Verify reads all of a backup, and returns an error unless it is undamaged and this build can restore it.
 func Verify(b *backup.Backup) error {
-	all := readCatalog(b, record.ClusterVersion)
+	all := errors.Join(readCatalog(b, record.ClusterVersion), b.FindFiles())
 	if all != nil {
 		return all
 	}
+	o := &Origin{Backup: b, catalog: new(catalog.Map).With(b.Changes...), refuse: func(error) {}}
 	for _, slots := range b.Parts {
-		part, err := openCheckedPart(b, slots, func(error) {})
+		part, err := o.openCheckedPart(slots)
 		if err == nil {
 			err = part.Drain()
 		}
@@ -31,23 +34,26 @@ func Verify(b *backup.Backup) error {
 }
 
 // openCheckedPart opens a part that fails at the first row which this build cannot read, and then calls refuse.
-func openCheckedPart(b *backup.Backup, slots keys.Range, refuse func(error)) (*backup.Reader, error) {
-	part, err := b.OpenPart(slots)
+func (o *Origin) openCheckedPart(slots keys.Range) (*backup.Rows, error) {
+	part, err := o.OpenRows(slots, (&shard.Config{Slots: slots, Salt: o.catalog.Salt}).Keeps)
 	if err != nil {
 		return nil, err
 	}
 	var rows shard.RowCheck
-	part.Check = func(chunk []byte) (err error) {
-		if chunk == nil {
-			err = rows.End()
-		} else {
-			err = store.VisitChunk(chunk, rows.Add)
+	next := part.Next
+	part.Next = func() ([]byte, error) {
+		chunk, err := next()
+		var unreadable error
+		if err == nil {
+			unreadable = store.VisitChunk(chunk, rows.Add)
+		} else if err == io.EOF {
+			unreadable = rows.End()
 		}
-		if err != nil {
-			err = fmt.Errorf("this build cannot read the slots from %d to %d of backup %s: %w", slots.First, slots.Last, b.Name, err)
-			refuse(err)
+		if unreadable != nil {
+			err = fmt.Errorf("this build cannot read the slots from %d to %d of backup %s: %w", slots.First, slots.Last, o.Name, unreadable)
+			o.refuse(err)
 		}
-		return err
+		return chunk, err
 	}
 	return part, nil
 }

@@ -50,11 +50,13 @@ type applier struct {
 
 	checkpointer checkpointer
 	recorder     writeSetRecorder
-	backup       backupWriter
+	backups      [seriesCount]backupWriter
 	scheduler    applyScheduler
 	gate         gatedLoop
 	// knownOverrides are those that the control loop had found by this opening; see override.go.
 	knownOverrides []override
+	// storeBytes is the size of the store's files at the last look.
+	storeBytes uint64
 	// digesting says that a span is being hashed for a comparison.
 	digesting bool
 	// loggedOffset is how far the time is at least ahead of the monotonic clock, by the log; see Now.
@@ -83,7 +85,7 @@ func newApplier(r *Replica) *applier {
 	a := &applier{replica: r, host: r.host, generation: r.lifecycle.generation}
 	a.checkpointer = checkpointer{applier: a, interval: interval}
 	a.recorder = writeSetRecorder{applier: a}
-	a.backup = backupWriter{applier: a}
+	a.backups = [...]backupWriter{{applier: a, series: FullBackups}, {applier: a, series: Points}}
 	a.scheduler = applyScheduler{load: &r.host.load}
 	a.adoptOverrides()
 	return a
@@ -181,6 +183,7 @@ func (a *applier) open(prepareFiles func() error) {
 
 func (a *applier) openMachine() {
 	a.store.SetYield(a.scheduler.yieldIfDue)
+	a.storeBytes = a.store.Health().DiskBytes
 	err := a.loadControlState()
 	if err == nil {
 		a.machine, err = a.replica.Open(a)
@@ -209,7 +212,9 @@ func (a *applier) openMachine() {
 // close runs on the apply loop, or after it has stopped.
 func (a *applier) close() {
 	a.closed = true
-	a.backup.release()
+	for s := range a.backups {
+		a.backups[s].release()
+	}
 	a.checkpointer.reportUnwritten(0)
 	if a.store != nil {
 		_ = a.store.Close() // Whatever this fails to write is still in the log.
@@ -351,6 +356,10 @@ func (a *applier) maintain() {
 		return
 	}
 	a.postToControl(func(r *Replica) { r.vitals = now })
+	a.storeBytes = now.DiskBytes
+	for s := range a.backups {
+		a.backups[s].releaseIfLowOnDisk()
+	}
 	a.checkpointer.beginIfDue()
 }
 

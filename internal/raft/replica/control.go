@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
 
 // A control entry is a log entry for the replica itself, and not for its state machine. It seals the log
@@ -18,7 +20,7 @@ const (
 type proposedControl struct {
 	seal bool
 	// These are the latest backups whose barrier was proposed, whose part was asked for, and whose end was proposed.
-	barrier, asked, ended uint64
+	backups [seriesCount]struct{ barrier, asked, ended uint64 }
 }
 
 func (rn *raftNode) proposeControlEntry(entry *record.ControlEntry) bool {
@@ -35,8 +37,9 @@ func (rn *raftNode) tickControlEntries() {
 	if rn.host.sealing && !proposed.seal && !isSealedForUpgrade(rn.replica.controlState) {
 		proposed.seal = rn.proposeControlEntry(&record.ControlEntry{ClusterVersion: nextClusterVersion})
 	}
-	rn.proposeBackupBarrier()
-	rn.tickBackup()
+	rn.proposeBackupBarriers()
+	rn.tickBackup(FullBackups)
+	rn.tickBackup(Points)
 }
 
 func (a *applier) loadControlState() error {
@@ -52,7 +55,8 @@ func (a *applier) applyControlEntry(data []byte) error {
 	if err != nil {
 		return err
 	}
-	state := a.backup.apply(entry)
+	state := a.backups[FullBackups].apply(entry)
+	state.Point = a.backups[Points].apply(entry)
 	state.ClusterVersion = max(a.controlState.ClusterVersion, entry.ClusterVersion)
 	row, _ := state.MarshalVT()
 	a.store.Put([]byte{tableControl}, row)
@@ -74,9 +78,11 @@ func decodeControlEntry(data []byte) (*record.ControlEntry, error) {
 
 func (a *applier) setControlState(state *record.ControlEntry) {
 	a.controlState = state
+	a.store.ForgetChangesBefore(cmp.Or(state.Point.GetChain().GetPoint(), state.Point.GetBackup()))
 	// This reaches the control loop before anything that the next entries cause.
 	a.postToControl(func(r *Replica) {
 		r.controlState = state
 		r.host.Mesh.HearOfBackup(state.Backup)
+		r.host.Mesh.HearOfPoints(mesh.Points{Latest: state.Point.GetBackup()})
 	})
 }

@@ -92,9 +92,9 @@ type GroupConfig struct {
 	Preamble []byte
 	Origin   Origin
 	Move     Move
-	// CreatePart begins the file of the group's part in a backup. Without it, the group has none.
+	// WritePart begins to write the group's part of a backup. Without it, the group has none.
 	// It may return ErrBackupUnknown.
-	CreatePart func(id uint64) (*backup.Writer, error)
+	WritePart func(PartOrder) (*backup.Copy, error)
 }
 
 // A Host runs all of a node's replicas. It belongs to the control loop.
@@ -103,8 +103,8 @@ type Host struct {
 	syncLoop, background loop.Loop
 	// checkpoints are paced, and so are too slow to share with the snapshots on background.
 	checkpoints checkpointWriters
-	// archive writes backups, to a disk that may be far away.
-	archive loop.Loop
+	// archives write backups, to a disk that may be far away.
+	archives []loop.Loop
 	// verifying reads whole files or ranges of rows, slowly, to look for damage.
 	verifying loop.Loop
 	readers   *readers
@@ -143,8 +143,10 @@ func NewHost(config Config) (*Host, error) {
 		background:  config.Runtime.NewLoop(loop.Background),
 		checkpoints: newCheckpointWriters(config.Runtime, max(1, config.CheckpointLoops)),
 		verifying:   config.Runtime.NewLoop(loop.Background),
-		archive:     config.Runtime.NewLoop(loop.Background),
 		byID:        map[uint64]*Replica{},
+	}
+	for range 1 + config.Cores/coresPerArchiveLoop {
+		h.archives = append(h.archives, config.Runtime.NewLoop(loop.Background))
 	}
 	h.readers = newReaders(config.Runtime)
 	h.load.runtime = config.Runtime
@@ -250,8 +252,11 @@ func (h *Host) Leader(id uint64) uint64 {
 	return 0
 }
 
-// Archive runs f on the loop that writes backups.
-func (h *Host) Archive(f func()) { h.archive.Post(f) }
+// Archive runs f on a loop that writes backups, which is always the same one.
+func (h *Host) Archive(f func()) { h.archives[0].Post(f) }
+
+// Leads reports whether this node serves a group.
+func (h *Host) Leads(id uint64) bool { return h.byID[id] != nil && h.byID[id].serving() }
 
 // Status describes one replica.
 type Status struct {

@@ -98,7 +98,7 @@ func (rn *raftNode) flushBatch() {
 func (rn *raftNode) proposeBatch() {
 	l := &rn.leadership
 	at, ok := rn.awaitClockUncertainty()
-	if !ok || rn.replica.comparer.stopped() || !rn.proposeBackupBarrier() {
+	if !ok || rn.replica.comparer.stopped() || !rn.proposeBackupBarriers() {
 		return
 	}
 	if l.preamble != nil {

@@ -65,7 +65,7 @@ type Replica struct {
 	observer  observer
 	observers observerCursors
 	restorer  restorer
-	backup    backupProgress
+	backups   [seriesCount]backupProgress
 
 	// These hand the state over from a parent to its successors.
 	mover mover
@@ -176,7 +176,7 @@ func (r *Replica) whyNotReady() string {
 	case r.logOnly:
 		return "has the log, and is fetching the rest"
 	case r.Origin.Restored && r.uninitialized():
-		return "waits for its rows, from --restore or from a replica that has read them"
+		return "waits for its rows, from --restore or from a replica that has read them" + r.restorer.trouble
 	case r.node.leader == 0:
 		return "has no leader"
 	case r.fetcher.active():

@@ -23,13 +23,15 @@ type restorer struct {
 	// attempt is nil unless the file is being read.
 	attempt *restoreAttempt
 	retryAt time.Duration
+	// trouble is empty, or says after a colon why the last attempt failed.
+	trouble string
 }
 
-// A restoreAttempt belongs to the background loop.
+// A restoreAttempt belongs to the apply loop, which has nothing else to do yet. So a node loads all its replicas at once.
 type restoreAttempt struct {
 	// generation is the replica's when the attempt began.
 	generation uint64
-	file       *backup.Reader
+	file       *backup.Rows
 	staged     *store.Import
 }
 
@@ -45,7 +47,7 @@ func (s *restorer) tick() {
 	attempt := &restoreAttempt{generation: r.lifecycle.generation}
 	open := r.Origin.OpenPart
 	s.attempt = attempt
-	h.background.Post(func() {
+	r.applyLoop.Post(func() {
 		var err error
 		attempt.file, err = open()
 		if err == nil {
@@ -55,7 +57,7 @@ func (s *restorer) tick() {
 	})
 }
 
-// read runs on the background loop, a chunk at a time, until there is an error or the file ends.
+// read runs on the apply loop, a chunk at a time, until there is an error or the file ends.
 func (s *restorer) read(attempt *restoreAttempt, err error) {
 	h := s.replica.host
 	if err == nil {
@@ -66,7 +68,7 @@ func (s *restorer) read(attempt *restoreAttempt, err error) {
 		}
 	}
 	if err == nil {
-		h.background.Post(func() { s.read(attempt, nil) })
+		s.replica.applyLoop.Post(func() { s.read(attempt, nil) })
 		return
 	}
 	if err == io.EOF {
@@ -95,6 +97,7 @@ func (s *restorer) finish(attempt *restoreAttempt, err error) {
 	s.attempt = nil
 	if err != nil {
 		r.logger.Error("cannot restore this replica; trying again, unless another has been restored", "error", err)
+		s.trouble = ": " + err.Error()
 		s.retryAt = r.host.Runtime.Now() + retryRestoreAfter
 	} else if r.lifecycle.accepts(attempt.generation) {
 		r.install(attempt.staged)

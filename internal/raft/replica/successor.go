@@ -24,7 +24,7 @@ type Origin struct {
 	FirstDisk bool
 	// Restored says that the state is a part of a backup. OpenPart is nil if this node lacks that.
 	Restored bool
-	OpenPart func() (*backup.Reader, error)
+	OpenPart func() (*backup.Rows, error)
 }
 
 func (o Origin) hasInitialState() bool { return o.Move != 0 || o.Restored }

@@ -57,6 +57,8 @@ type Change struct {
 	ClusterVersion uint32 `protobuf:"varint,81,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Set only in the first change.
 	Restored *Restoration `protobuf:"bytes,82,opt,name=restored,proto3" json:"restored,omitempty"`
+	// Every shard of a restored cluster has loaded its rows.
+	Loaded bool `protobuf:"varint,176,opt,name=loaded,proto3" json:"loaded,omitempty"`
 	// Set only in the first change: the time by the founder's clock, in milliseconds since the Unix epoch.
 	FoundedAt int64 `protobuf:"varint,83,opt,name=founded_at,json=foundedAt,proto3" json:"founded_at,omitempty"`
 	// Tells this change from any other that was given the same version; follows is the id of the change before it.
@@ -242,6 +244,13 @@ func (x *Change) GetRestored() *Restoration {
 	return nil
 }
 
+func (x *Change) GetLoaded() bool {
+	if x != nil {
+		return x.Loaded
+	}
+	return false
+}
+
 func (x *Change) GetFoundedAt() int64 {
 	if x != nil {
 		return x.FoundedAt
@@ -366,7 +375,12 @@ type Restoration struct {
 	// The changes up to this version are the backup's.
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// How often the rows have been restored, this time included.
-	Generation    uint32 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint32 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The id of the cluster that was backed up. It is zero if a build of cluster version 1 has restored it.
+	Cluster uint64 `protobuf:"fixed64,5,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// The backup has every write that was acknowledged before began, and none that was sent after until, unless that is zero.
+	Began         int64 `protobuf:"varint,6,opt,name=began,proto3" json:"began,omitempty"`
+	Until         int64 `protobuf:"varint,7,opt,name=until,proto3" json:"until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -425,6 +439,27 @@ func (x *Restoration) GetVersion() uint64 {
 func (x *Restoration) GetGeneration() uint32 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *Restoration) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
+}
+
+func (x *Restoration) GetBegan() int64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
+}
+
+func (x *Restoration) GetUntil() int64 {
+	if x != nil {
+		return x.Until
 	}
 	return 0
 }
@@ -961,6 +996,7 @@ type CatalogCommand struct {
 	Actor       string              `protobuf:"bytes,172,opt,name=actor,proto3" json:"actor,omitempty"`
 	// The id of a backup that has been written whole.
 	WholeBackup uint64       `protobuf:"varint,173,opt,name=whole_backup,json=wholeBackup,proto3" json:"whole_backup,omitempty"`
+	Loaded      bool         `protobuf:"varint,183,opt,name=loaded,proto3" json:"loaded,omitempty"`
 	Arrange     *Arrangement `protobuf:"bytes,70,opt,name=arrange,proto3" json:"arrange,omitempty"`
 	Outcome     *MoveOutcome `protobuf:"bytes,71,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// The id of a node that has been silent for the whole grace period.
@@ -1090,6 +1126,13 @@ func (x *CatalogCommand) GetWholeBackup() uint64 {
 		return x.WholeBackup
 	}
 	return 0
+}
+
+func (x *CatalogCommand) GetLoaded() bool {
+	if x != nil {
+		return x.Loaded
+	}
+	return false
 }
 
 func (x *CatalogCommand) GetArrange() *Arrangement {
@@ -1372,7 +1415,7 @@ var File_millrace_record_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\x87\b\n" +
+	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\xa0\b\n" +
 	"\x06Change\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.millrace.record.v1.MemberR\amembers\x125\n" +
@@ -1392,7 +1435,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\fbackup_nonce\x18\xaf\x01 \x01(\x06R\vbackupNonce\x12\"\n" +
 	"\fwhole_backup\x18\xae\x01 \x01(\x04R\vwholeBackup\x12'\n" +
 	"\x0fcluster_version\x18Q \x01(\rR\x0eclusterVersion\x12;\n" +
-	"\brestored\x18R \x01(\v2\x1f.millrace.record.v1.RestorationR\brestored\x12\x1d\n" +
+	"\brestored\x18R \x01(\v2\x1f.millrace.record.v1.RestorationR\brestored\x12\x17\n" +
+	"\x06loaded\x18\xb0\x01 \x01(\bR\x06loaded\x12\x1d\n" +
 	"\n" +
 	"founded_at\x18S \x01(\x03R\tfoundedAt\x12\x0e\n" +
 	"\x02id\x18T \x01(\x06R\x02id\x12\x18\n" +
@@ -1408,14 +1452,17 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\aCatcher\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"s\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xb9\x01\n" +
 	"\vRestoration\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\tR\x06backup\x12\x12\n" +
 	"\x04salt\x18\x02 \x01(\x06R\x04salt\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\rR\n" +
-	"generation\"\x90\x03\n" +
+	"generation\x12\x18\n" +
+	"\acluster\x18\x05 \x01(\x06R\acluster\x12\x14\n" +
+	"\x05began\x18\x06 \x01(\x03R\x05began\x12\x14\n" +
+	"\x05until\x18\a \x01(\x03R\x05until\"\x90\x03\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12!\n" +
@@ -1468,7 +1515,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x11indexed_variables\x18\xaa\x01 \x03(\tR\x10indexedVariables\x12\x19\n" +
 	"\aexcerpt\x18\xbe\x01 \x03(\rR\aexcerpt\x12\x1e\n" +
 	"\n" +
-	"parse_work\x18\xbf\x01 \x01(\x03R\tparseWorkJ\x04\b!\x10\"J\x04\b\"\x10#J\x04\b$\x10%\"\xef\x06\n" +
+	"parse_work\x18\xbf\x01 \x01(\x03R\tparseWorkJ\x04\b!\x10\"J\x04\b\"\x10#J\x04\b$\x10%\"\x88\a\n" +
 	"\x0eCatalogCommand\x12.\n" +
 	"\x04join\x18\x01 \x01(\v2\x1a.millrace.record.v1.MemberR\x04join\x12\x1d\n" +
 	"\n" +
@@ -1482,7 +1529,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\asuspend\x18\xaa\x01 \x01(\v2\x1b.millrace.v1.SuspendProcessR\asuspend\x121\n" +
 	"\x05index\x18\xab\x01 \x01(\v2\x1a.millrace.v1.IndexVariableR\x05index\x12\x15\n" +
 	"\x05actor\x18\xac\x01 \x01(\tR\x05actor\x12\"\n" +
-	"\fwhole_backup\x18\xad\x01 \x01(\x04R\vwholeBackup\x129\n" +
+	"\fwhole_backup\x18\xad\x01 \x01(\x04R\vwholeBackup\x12\x17\n" +
+	"\x06loaded\x18\xb7\x01 \x01(\bR\x06loaded\x129\n" +
 	"\aarrange\x18F \x01(\v2\x1f.millrace.record.v1.ArrangementR\aarrange\x129\n" +
 	"\aoutcome\x18G \x01(\v2\x1f.millrace.record.v1.MoveOutcomeR\aoutcome\x12\x12\n" +
 	"\x04gone\x18H \x01(\x04R\x04gone\x12(\n" +

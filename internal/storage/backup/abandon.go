@@ -4,12 +4,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 )
 
 var errAbandoned = errors.New("the node is stopping, and the backup's storage has not answered")
 
-// Abandonable returns a place whose writers stop waiting for p once ctx has ended. A write to a network
-// disk cannot be cancelled, so it goes on behind them, and leaves no more than a crash would.
+// Abandonable returns a place whose users stop waiting for p once ctx has ended. A call to a network
+// disk cannot be cancelled, so it goes on behind them, and a write leaves no more than a crash would.
 func Abandonable(ctx context.Context, p Place) Place {
 	if p == nil {
 		return nil
@@ -25,16 +26,41 @@ type abandonablePlace struct {
 func (p abandonablePlace) Sub(name string) Place { return abandonablePlace{p.Place.Sub(name), p.ctx} }
 
 func (p abandonablePlace) Create(name string, node uint64) (Upload, error) {
-	u := &abandonableUpload{ctx: p.ctx}
-	err := u.await(func() (err error) {
-		u.upload, err = p.Place.Create(name, node)
-		return err
-	})
+	upload, err := await(p.ctx, func() (Upload, error) { return p.Place.Create(name, node) })
 	if err != nil {
 		return nil, err
 	}
-	return u, nil
+	return &abandonableUpload{p.ctx, upload}, nil
 }
+
+func (p abandonablePlace) Open(name string) (io.ReadCloser, error) {
+	file, err := await(p.ctx, func() (io.ReadCloser, error) { return p.Place.Open(name) })
+	if err != nil {
+		return nil, err
+	}
+	return abandonableFile{p.ctx, file}, nil
+}
+
+func (p abandonablePlace) List(before string) ([]string, error) {
+	return await(p.ctx, func() ([]string, error) { return p.Place.List(before) })
+}
+
+func (p abandonablePlace) Remove(name string) error {
+	return awaitEnd(p.ctx, func() error { return p.Place.Remove(name) })
+}
+
+type abandonableFile struct {
+	ctx  context.Context
+	file io.ReadCloser
+}
+
+func (f abandonableFile) Read(into []byte) (int, error) {
+	own := make([]byte, len(into)) // The read may outlast this call.
+	n, err := await(f.ctx, func() (int, error) { return f.file.Read(own) })
+	return copy(into, own[:n]), err
+}
+
+func (f abandonableFile) Close() error { return awaitEnd(f.ctx, f.file.Close) }
 
 type abandonableUpload struct {
 	ctx    context.Context
@@ -42,36 +68,39 @@ type abandonableUpload struct {
 }
 
 // await runs an operation beside its caller. None begins after one has been abandoned.
-func (u *abandonableUpload) await(operation func() error) error {
-	if u.ctx.Err() != nil {
-		return errAbandoned
+func await[T any](ctx context.Context, operation func() (T, error)) (T, error) {
+	var result, none T
+	if ctx.Err() != nil {
+		return none, errAbandoned
 	}
 	ended := make(chan error, 1)
-	go func() { ended <- operation() }()
+	go func() {
+		var err error
+		result, err = operation()
+		ended <- err
+	}()
 	select {
 	case err := <-ended:
-		return err
-	case <-u.ctx.Done():
-		return errAbandoned
+		return result, err
+	case <-ctx.Done():
+		return none, errAbandoned
 	}
+}
+
+func awaitEnd(ctx context.Context, operation func() error) error {
+	_, err := await(ctx, func() (struct{}, error) { return struct{}{}, operation() })
+	return err
 }
 
 func (u *abandonableUpload) Write(p []byte) (int, error) {
 	own := bytes.Clone(p) // The write may outlast this call.
-	err := u.await(func() error {
-		_, err := u.upload.Write(own)
-		return err
-	})
-	if err != nil {
-		return 0, err
-	}
-	return len(p), nil
+	return await(u.ctx, func() (int, error) { return u.upload.Write(own) })
 }
 
-func (u *abandonableUpload) Commit() error { return u.await(u.upload.Commit) }
+func (u *abandonableUpload) Commit() error { return awaitEnd(u.ctx, u.upload.Commit) }
 
 func (u *abandonableUpload) Abort() {
-	_ = u.await(func() error {
+	_ = awaitEnd(u.ctx, func() error {
 		u.upload.Abort()
 		return nil
 	})

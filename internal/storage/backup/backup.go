@@ -1,6 +1,8 @@
-// Package backup defines the layout of a backup: a folder with one file for the catalog,
-// and one file, called a part, for each shard. There is no list of the parts, because some node
-// would have to write it last. A backup is complete if its parts cover every slot.
+// Package backup defines the files of backups, of which there are two kinds. A full backup, which this file
+// describes, stands alone. The points of the continuous backup share their files; see points.go.
+//
+// A full backup is a folder with one file for the catalog, and one file, called a part, for each shard. There is no
+// list of the parts, because some node would have to write it last. It is complete if its parts cover every slot.
 //
 // Each part is taken at its shard's backup barrier, which makes the parts consistent with each
 // other.
@@ -14,11 +16,13 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/storage/store"
 )
 
 const (
-	catalogName = "catalog"
-	partLayout  = "slots-%06d-%06d"
+	catalogName  = "catalog"
+	partLayout   = "slots-%06d-%06d"
+	folderLayout = "%016x-%06d-%016x"
 )
 
 // A Folder is where one backup is.
@@ -31,20 +35,27 @@ type Folder struct {
 // In returns where a cluster puts one of its backups under root. The number puts the folders in order. A cluster whose
 // disks are set back uses its numbers again, so it is the random nonce that keeps two backups apart.
 func In(root Place, cluster, number, nonce uint64) Folder {
-	name := fmt.Sprintf("%016x-%06d-%016x", cluster, number, nonce)
+	name := fmt.Sprintf(folderLayout, cluster, number, nonce)
 	return Folder{root.Sub(name), name}
 }
 
 func partName(slots keys.Range) string { return fmt.Sprintf(partLayout, slots.First, slots.Last) }
 
+// ChangeAt returns the change of the catalog that made a version.
+type ChangeAt func(version uint64) (*record.Change, error)
+
 // WriteCatalog saves the catalog's history up to a version, one change at a time. node is the id of the
 // node that writes it.
-func (f Folder) WriteCatalog(last uint64, changeAt func(version uint64) (*record.Change, error), node uint64) error {
-	w, err := create(f, catalogName, f.Name, node)
+func (f Folder) WriteCatalog(last uint64, changeAt ChangeAt, node uint64) error {
+	w, err := create(f.Place, catalogName, f.Name, node)
 	if err != nil {
 		return err
 	}
-	for version := uint64(1); version <= last; version++ {
+	return w.finishWithChanges(1, last, changeAt)
+}
+
+func (w *Writer) finishWithChanges(first, last uint64, changeAt ChangeAt) error {
+	for version := first; version <= last; version++ {
 		change, err := changeAt(version)
 		if err == nil {
 			data, _ := change.MarshalVT()
@@ -60,45 +71,62 @@ func (f Folder) WriteCatalog(last uint64, changeAt func(version uint64) (*record
 
 // CreatePart begins the file of a shard, whose records are the chunks of a store's export.
 func (f Folder) CreatePart(slots keys.Range, node uint64) (*Writer, error) {
-	return create(f, partName(slots), f.Name+" "+partName(slots), node)
+	return create(f.Place, partName(slots), f.Name+" "+partName(slots), node)
+}
+
+// WritePart begins to copy a capture into the file of a shard.
+func (f Folder) WritePart(slots keys.Range, node uint64, rows *Capture) (*Copy, error) {
+	file, err := f.CreatePart(slots, node)
+	if err != nil {
+		return nil, err
+	}
+	return &Copy{from: rows.next, to: file, Outcome: &record.ControlEntry{Folder: f.Name}}, nil
 }
 
 // OpenPart refuses a file that was made for other slots or another backup.
 func (f Folder) OpenPart(slots keys.Range) (*Reader, error) {
-	r, label, err := open(f.Place, partName(slots))
-	if want := f.Name + " " + partName(slots); err == nil && label != want {
-		r.Close()
-		return nil, fmt.Errorf("%s holds %q, not %q: do not mix backups", r.path, label, want)
-	}
-	return r, err
+	return openLabelled(f.Place, partName(slots), f.Name+" "+partName(slots))
 }
 
-// A Backup is a Folder that is known to have all its files.
+// A Backup is a full backup that is known to have all its files, or a point.
 type Backup struct {
 	Folder
+	Times
 	Changes []*record.Change
 	// Parts are in order of slot.
 	Parts []keys.Range
+	// chains is nil for a full backup, and otherwise has one for each part.
+	chains []*record.Chain
 }
 
-// Open reads the catalog in a place, and makes sure that no part is missing.
+// Times says what a backup has: every write that was acknowledged before Began, and none that was sent after Until.
+// They are in Unix milliseconds. A full backup does not know the second, and that of a development build neither.
+type Times struct{ Began, Until int64 }
+
+// Open reads the catalog of a full backup, and makes sure that no part is missing.
 func Open(place Place) (*Backup, error) {
 	r, name, err := open(place, catalogName)
 	if err != nil {
 		return nil, fmt.Errorf("%s is no whole backup: %w", place, err)
 	}
 	b := &Backup{Folder: Folder{place, name}}
-	if err := r.each(func(data []byte) error {
-		b.Changes = append(b.Changes, new(record.Change))
-		return b.Changes[len(b.Changes)-1].UnmarshalVT(data)
-	}); err != nil {
+	if err := r.each(b.addChange); err != nil {
 		return nil, err
 	}
+	if len(b.Changes) == 0 {
+		return nil, r.damaged(errors.New("it has no changes"))
+	}
+	b.Began = b.Changes[len(b.Changes)-1].LoggedAt
 	return b, b.findParts()
 }
 
+func (b *Backup) addChange(data []byte) error {
+	b.Changes = append(b.Changes, new(record.Change))
+	return b.Changes[len(b.Changes)-1].UnmarshalVT(data)
+}
+
 func (b *Backup) findParts() error {
-	names, err := b.Place.List()
+	names, err := b.Place.List("")
 	if err != nil {
 		return err
 	}
@@ -117,11 +145,52 @@ func (b *Backup) findParts() error {
 	return nil
 }
 
+// Rows reads one shard's rows, as the chunks of a store's export.
+type Rows struct {
+	Next  store.Chunks
+	files []*Reader
+}
+
+// OpenRows opens one of the parts. keeps says whether a row belongs to it.
+func (b *Backup) OpenRows(slots keys.Range, keeps func(key, value []byte) bool) (*Rows, error) {
+	if b.chains == nil {
+		r, err := b.OpenPart(slots)
+		if err != nil {
+			return nil, err
+		}
+		return &Rows{r.Next, []*Reader{r}}, nil
+	}
+	at := slices.Index(b.Parts, slots)
+	if at < 0 {
+		return nil, fmt.Errorf("backup %s has no part with the slots from %d to %d", b.Name, slots.First, slots.Last)
+	}
+	files, chunks, err := Points{b.Place}.openFiles(b.chains[at].Files)
+	if err != nil {
+		return nil, err
+	}
+	return &Rows{store.Merge(chunks[0], chunks[1:], keeps).Chunks(mergedChunkBytes), files}, nil
+}
+
+// Drain reads the remaining chunks, and closes the files.
+func (r *Rows) Drain() error {
+	defer r.Close()
+	return each(r.Next, func([]byte) error { return nil })
+}
+
+// Close releases the files.
+func (r *Rows) Close() { closeAll(r.files) }
+
+func closeAll(files []*Reader) {
+	for _, file := range files {
+		file.Close()
+	}
+}
+
 // Verify reads every part to its end, and checks its checksums.
 func (b *Backup) Verify() error {
 	var all error
 	for _, slots := range b.Parts {
-		r, err := b.OpenPart(slots)
+		r, err := b.OpenRows(slots, func(_, _ []byte) bool { return true })
 		if err == nil {
 			err = r.Drain()
 		}
@@ -130,14 +199,15 @@ func (b *Backup) Verify() error {
 	return all
 }
 
-// Drain reads the remaining records, and closes the file.
-func (r *Reader) Drain() error { return r.each(func([]byte) error { return nil }) }
-
 // each visits the remaining records, and closes the file.
 func (r *Reader) each(visit func(data []byte) error) error {
 	defer r.Close()
+	return each(r.Next, visit)
+}
+
+func each(next func() ([]byte, error), visit func(data []byte) error) error {
 	for {
-		data, err := r.Next()
+		data, err := next()
 		if err == io.EOF {
 			return nil
 		} else if err == nil {

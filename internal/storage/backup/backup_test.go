@@ -102,7 +102,7 @@ func TestAPartOnADiskIsNeverReplaced(t *testing.T) {
 	content, err := r.Next()
 	require.NoError(t, err)
 	require.Equal(t, "before a loss", string(content))
-	names, err := f.Place.List()
+	names, err := f.Place.List("")
 	require.NoError(t, err)
 	require.Len(t, names, 1)
 }

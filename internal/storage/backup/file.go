@@ -1,12 +1,12 @@
 package backup
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 
 	"github.com/klauspost/compress/s2"
 )
@@ -35,16 +35,16 @@ type Writer struct {
 	file Upload
 	// Bytes is the size of the file so far.
 	Bytes uint64
-	// Folder is the name of the backup that the file belongs to.
-	Folder string
+	// buffer is reused for each record.
+	buffer []byte
 }
 
-func create(f Folder, name, label string, node uint64) (*Writer, error) {
-	file, err := f.Place.Create(name, node)
+func create(place Place, name, label string, node uint64) (*Writer, error) {
+	file, err := place.Create(name, node)
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{file: file, Folder: f.Name}
+	w := &Writer{file: file}
 	if err := errors.Join(w.write(append([]byte(magic), format)), w.Add([]byte(label))); err != nil {
 		w.Abort()
 		return nil, err
@@ -54,11 +54,12 @@ func create(f Folder, name, label string, node uint64) (*Writer, error) {
 
 // Add appends a record.
 func (w *Writer) Add(data []byte) error {
+	w.buffer = slices.Grow(w.buffer[:0], recordHeaderBytes+s2.MaxEncodedLen(len(data)))
 	//lint:ignore SA1019 S2 is part of the format of backups.
-	packed := s2.Encode(nil, data)
-	header := binary.BigEndian.AppendUint32(nil, uint32(len(packed)))
+	packed := s2.Encode(w.buffer[recordHeaderBytes:cap(w.buffer)], data)
+	header := binary.BigEndian.AppendUint32(w.buffer, uint32(len(packed)))
 	header = binary.BigEndian.AppendUint32(header, crc32.Checksum(packed, castagnoli))
-	return w.write(append(header, packed...))
+	return w.write(header[:recordHeaderBytes+len(packed)])
 }
 
 func (w *Writer) write(data []byte) error {
@@ -81,9 +82,6 @@ func (w *Writer) Abort() { w.file.Abort() }
 
 // A Reader gives back the records of a file.
 type Reader struct {
-	// Check, if set, is shown each record, and nil after the last. Next returns its errors.
-	Check func(data []byte) error
-
 	file io.ReadCloser
 	path string
 }
@@ -113,7 +111,7 @@ func (r *Reader) checkFormat() error {
 		return r.unread(err)
 	}
 	if err != nil || string(head[:len(magic)]) != magic {
-		return fmt.Errorf("%s is not a file of a Millrace backup", r.path)
+		return damage{fmt.Errorf("%s is not a file of a Millrace backup", r.path)}
 	}
 	if found := head[len(magic)]; found != format {
 		return fmt.Errorf("%s is in format %d and this build knows only %d: use the build that wrote it, or a newer one", r.path, found, format)
@@ -123,14 +121,6 @@ func (r *Reader) checkFormat() error {
 
 // Next returns the next record, or io.EOF after the last.
 func (r *Reader) Next() ([]byte, error) {
-	data, err := r.read()
-	if r.Check != nil && (err == nil || err == io.EOF) {
-		err = cmp.Or(r.Check(data), err)
-	}
-	return data, err
-}
-
-func (r *Reader) read() ([]byte, error) {
 	var header [recordHeaderBytes]byte
 	if _, err := io.ReadFull(r.file, header[:]); err != nil {
 		return nil, r.unread(err)
@@ -165,7 +155,20 @@ func (r *Reader) unread(cause error) error {
 
 // damaged returns the error for a bad record. It does not wrap the cause, which may be io.EOF.
 func (r *Reader) damaged(cause error) error {
-	return fmt.Errorf("%s is damaged or cut short (%v): copy it again, or use another backup", r.path, cause)
+	return damage{fmt.Errorf("%s is damaged or cut short (%v): copy it again, or use another backup", r.path, cause)}
+}
+
+// A damage is an error that reading the file again would not mend.
+type damage struct{ error }
+
+// openLabelled refuses a file that was made for something else.
+func openLabelled(place Place, name, want string) (*Reader, error) {
+	r, label, err := open(place, name)
+	if err == nil && label != want {
+		r.Close()
+		return nil, damage{fmt.Errorf("%s holds %q, not %q: do not mix backups", r.path, label, want)}
+	}
+	return r, err
 }
 
 // Close releases the file.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -17,9 +18,12 @@ type Place interface {
 	Sub(name string) Place
 	// Create begins a file. node tells apart two writers of the same file, since two replicas may write one part.
 	Create(name string, node uint64) (Upload, error)
+	// Open returns fs.ErrNotExist if the file is known to be missing.
 	Open(name string) (io.ReadCloser, error)
-	// List returns the names of the files.
-	List() ([]string, error)
+	// List returns the names of the files and places, in no order. Unless before is empty, it leaves out those from there on.
+	List(before string) ([]string, error)
+	// Remove deletes a file, if there is one.
+	Remove(name string) error
 	// String returns its path or its URL.
 	fmt.Stringer
 }
@@ -50,7 +54,18 @@ func (p diskPlace) String() string { return p.dir }
 
 func (p diskPlace) Open(name string) (io.ReadCloser, error) { return p.fs.Open(p.path(name)) }
 
-func (p diskPlace) List() ([]string, error) { return p.fs.List(p.dir) }
+func (p diskPlace) List(before string) ([]string, error) {
+	names, err := p.fs.List(p.dir)
+	return slices.DeleteFunc(names, func(name string) bool { return before != "" && name >= before }), err
+}
+
+// Remove syncs the folder, so that files are gone in the order of their removal.
+func (p diskPlace) Remove(name string) error {
+	if err := p.fs.Remove(p.path(name)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return folder.Sync(p.fs, p.dir)
+}
 
 func (p diskPlace) Create(name string, node uint64) (Upload, error) {
 	if err := folder.Make(p.fs, p.dir); err != nil {

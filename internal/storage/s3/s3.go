@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/url"
 	"os"
 	"path"
@@ -71,30 +72,43 @@ func (p place) request(key string, send func(context.Context) error) error {
 	return nil
 }
 
-func (p place) List() (names []string, err error) {
+func (p place) List(before string) (names []string, err error) {
 	prefix := strings.TrimPrefix(p.prefix+"/", "/")
 	err = p.request(prefix, func(ctx context.Context) error {
 		for object := range p.client.ListObjectsIter(ctx, p.bucket, minio.ListObjectsOptions{Prefix: prefix}) {
 			if object.Err != nil {
 				return object.Err
 			}
-			names = append(names, strings.TrimPrefix(object.Key, prefix))
+			name := strings.TrimSuffix(strings.TrimPrefix(object.Key, prefix), "/")
+			if before != "" && name >= before {
+				break // Objects come in order.
+			}
+			names = append(names, name)
 		}
 		return ctx.Err()
 	})
 	return names, err
 }
 
+func (p place) Remove(name string) error {
+	return p.request(p.key(name), func(ctx context.Context) error {
+		return p.client.RemoveObject(ctx, p.bucket, p.key(name), minio.RemoveObjectOptions{})
+	})
+}
+
 func (p place) Open(name string) (io.ReadCloser, error) {
 	d := &download{place: p, key: p.key(name)}
 	return d, p.request(d.key, func(ctx context.Context) (err error) {
 		d.object, err = p.client.StatObject(ctx, p.bucket, d.key, minio.StatObjectOptions{})
+		if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+			return fs.ErrNotExist
+		}
 		return err
 	})
 }
 
-// rangeBytes is how much a download asks for at once.
-const rangeBytes = 4 << 20
+// rangeBytes is how much a download asks for at once. A restore has dozens open for each shard.
+const rangeBytes = 2 << 20
 
 // A download reads an object range by range. So each request has a timeout, however slowly the reader goes.
 type download struct {

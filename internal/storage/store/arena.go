@@ -46,6 +46,8 @@ const (
 	unlisted = 1 << 2
 	// vacant says that the cell has been freed.
 	vacant = 1 << 3
+	// older says that the row has not been written since the store's latest mark, and purged that Purge has deleted it.
+	older, purged = 1 << 6, 1 << 7
 )
 
 // cellSize rounds up by at most an eighth.
@@ -120,7 +122,7 @@ func (c cell) value() []byte {
 
 // setValue makes the value its first kept bytes, followed by head and rest.
 func (c cell) setValue(kept int, head, rest []byte) {
-	c[flagsAt] &^= tombstone
+	c[flagsAt] &^= tombstone | older | purged
 	binary.LittleEndian.PutUint32(c[8:], uint32(kept+len(head)+len(rest)))
 	value := c[headerBytes+len(c.key())+kept:]
 	copy(value[copy(value, head):], rest)

@@ -16,7 +16,9 @@ func (s *Store) Capture(at Position, edit func(key, value []byte) []byte) (*Expo
 		return nil, err
 	}
 	v.it.First()
-	rows := &merger{disk: v, layers: []*layer{s.active.clone(Local), s.frozen}, confined: s.confined, edit: edit}
+	active := s.active.clone(Local)
+	active.marks = s.marks
+	rows := &merger{disk: v, layers: []*layer{active, s.frozen}, confined: s.confined, edit: edit}
 	return &Export{snapshot: v, rows: rows, at: at}, nil
 }
 

@@ -43,6 +43,7 @@ type Checkpoint struct {
 	// muchAsked are the tables to summarize.
 	muchAsked []byte
 	summaries []summary
+	lister    *lister
 	// invitesGathering says that more large checkpoints are likely, and that there is room for them.
 	invitesGathering bool
 }
@@ -60,6 +61,7 @@ func (s *Store) Freeze(at Position) *Checkpoint {
 	s.checkpoint = &Checkpoint{disk: s.disk, rows: s.active, at: at, muchAsked: s.filters.takeMuchAsked()}
 	s.frozen = s.active
 	s.frozen.frozen = true
+	s.frozen.marks = s.marks
 	s.active = new(layer)
 	s.recent = new(layer)
 	s.digester = nil // Its layer no longer changes.
@@ -131,8 +133,12 @@ func (l *layer) hasManyTombstones() bool {
 	return slices.ContainsFunc(l.tables[:], func(t *table) bool { return t != nil && t.tombstones >= manyTombstones })
 }
 
-func (c *Checkpoint) fill(parts *ingestWriter) error {
+func (c *Checkpoint) fill(parts *ingestWriter) (err error) {
 	c.garbage = nil
+	c.lister, err = c.disk.newLister(c.rows.marks)
+	if err != nil {
+		return err
+	}
 	for number, t := range &c.rows.tables {
 		if t != nil {
 			if err := c.fillTable(parts, byte(number), t); err != nil {
@@ -140,6 +146,7 @@ func (c *Checkpoint) fill(parts *ingestWriter) error {
 			}
 		}
 	}
+	c.lister.write(parts)
 	return nil
 }
 
@@ -148,6 +155,7 @@ func (c *Checkpoint) fill(parts *ingestWriter) error {
 // bottom level and has no reason to rewrite it.
 func (c *Checkpoint) fillTable(parts *ingestWriter, number byte, t *table) error {
 	rows := t.sorted(func(cell) bool { return true }, parts.pace)
+	c.lister.add(number, t, rows)
 	c.garbage = c.disk.reclaimer.findGarbage(c.garbage, t, rows)
 	if !t.needOwnFile(rows) {
 		return c.addRows(parts, t, rows)

@@ -63,6 +63,9 @@ func (s *Store) Purge(rows int) (more bool) {
 			var p place
 			s.beginWrite(&p, it.Key(), hashKey(it.Key()))
 			p.delete(it.Key()) // It is left out of the write set, since each replica purges by itself.
+			if p.cell != nil {
+				p.cell[flagsAt] |= purged
+			}
 		}
 	}
 	s.check(it.Error())

@@ -5,11 +5,14 @@ import "errors"
 // An Export streams the durable rows of all tables to an Import. It may be used
 // from one other goroutine, and keeps its files on the disk until it is closed.
 type Export struct {
+	// snapshot is nil for a merge of other exports.
 	snapshot *diskSnapshot
 	rows     sequence
 	at       Position
 	chunks   uint32
 	ended    bool
+	// lastBytes is the room that the last chunk had.
+	lastBytes int
 }
 
 // A sequence yields rows in order, and then a nil key.
@@ -48,21 +51,26 @@ func (e *Export) Next(maxBytes int) (chunk []byte, last bool, err error) {
 	if e.ended {
 		return nil, false, errors.New("the export has ended; begin another")
 	}
-	err = e.snapshot.disk.use(func() error {
+	if e.snapshot == nil {
 		chunk, last, err = e.gather(maxBytes)
-		return err
-	})
+	} else {
+		err = e.snapshot.disk.use(func() error {
+			chunk, last, err = e.gather(maxBytes)
+			return err
+		})
+	}
 	if err != nil {
 		return nil, false, err
 	}
 	chunkHeader{last: last, number: e.chunks, at: e.at}.put(chunk)
 	e.chunks++
+	e.lastBytes = len(chunk) + len(chunk)/8
 	e.ended = last
 	return chunk, last, nil
 }
 
 func (e *Export) gather(maxBytes int) (chunk []byte, last bool, err error) {
-	for chunk = make([]byte, chunkHeaderBytes); ; e.rows.next() {
+	for chunk = make([]byte, chunkHeaderBytes, e.lastBytes+chunkHeaderBytes); ; e.rows.next() {
 		key, value, err := e.rows.row()
 		if key == nil || err != nil {
 			return chunk, true, err

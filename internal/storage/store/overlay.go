@@ -18,6 +18,8 @@ type layer struct {
 	rows   int
 	// frozen says that the rows no longer change. Only the tables' orders do, which stay with the store's goroutine.
 	frozen bool
+	// marks are set once the rows no longer change.
+	marks marks
 }
 
 // slotBytes is a row's share of its table's slots.
@@ -233,7 +235,7 @@ func (p *place) delete(key []byte) {
 		t.unlist(p.cell)
 	}
 	if p.cell[flagsAt]&fresh == 0 {
-		p.cell[flagsAt] |= tombstone
+		p.cell[flagsAt] = p.cell[flagsAt]&^older | tombstone
 		return
 	}
 	t.layer.arena.release(p.row())

@@ -111,6 +111,7 @@ type Store struct {
 
 	gathering gathering
 	confined  confinement
+	marks     marks
 	// flushed says that Fork has begun a checkpoint.
 	flushed bool
 
@@ -158,6 +159,9 @@ func Open(dir string, opts Options) (*Store, error) {
 		frozenGaps: map[byte]*gaps{},
 	}
 	s.durable, err = d.position()
+	if err == nil {
+		err = s.loadMarks()
+	}
 	if err == nil {
 		err = removeFiles(opts.FS, dir, withSuffix(partSuffix)) // of a checkpoint cut short by a crash
 	}

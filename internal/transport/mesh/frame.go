@@ -45,6 +45,7 @@ type preamble struct {
 	wall time.Duration
 	// backup is the id of the latest backup that the sender has heard of.
 	backup uint64
+	points Points
 }
 
 // A header is what the two ends of a frame tell each other. Messages follow it, each as a kind, a
@@ -68,7 +69,7 @@ type header struct {
 
 const (
 	// maxHeaderSize is the most that a preamble and a header take together.
-	maxHeaderSize = 2 + 4*8 + 8*binary.MaxVarintLen64
+	maxHeaderSize = 2 + 4*8 + 10*binary.MaxVarintLen64
 	prefixSize    = 1 + 4
 )
 
@@ -76,7 +77,9 @@ func (p *preamble) append(b []byte) []byte {
 	b = append(b, Version)
 	b = binary.LittleEndian.AppendUint64(b, p.cluster)
 	b = binary.LittleEndian.AppendUint64(b, uint64(p.wall))
-	return binary.AppendUvarint(b, p.backup)
+	b = binary.AppendUvarint(b, p.backup)
+	b = binary.AppendUvarint(b, p.points.Latest)
+	return binary.AppendUvarint(b, p.points.WholeAt)
 }
 
 func parsePreamble(frame []byte) (p preamble, rest []byte, ok bool) {
@@ -85,6 +88,7 @@ func parsePreamble(frame []byte) (p preamble, rest []byte, ok bool) {
 	p.cluster = in.fixed()
 	p.wall = time.Duration(in.fixed())
 	p.backup = in.uvarint()
+	p.points = Points{Latest: in.uvarint(), WholeAt: in.uvarint()}
 	return p, in.rest, !in.failed && version == Version
 }
 

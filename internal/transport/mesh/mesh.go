@@ -85,6 +85,7 @@ type Mesh struct {
 	sendImmediate func()
 	nextWarning   time.Duration
 	backup        uint64
+	points        Points
 	startedAt     time.Duration
 	// clock follows this node's own wall clock, in order to notice its jumps.
 	clock clockBounds
@@ -184,7 +185,7 @@ func (m *Mesh) sendFrame(p *peer) {
 	// The header says that the wall clock was read no earlier than now; see clockBounds. The process can
 	// stall between any two readings, so they must be taken in this order.
 	now := m.Runtime.Now()
-	first := preamble{cluster: m.Cluster, wall: time.Duration(m.Runtime.Wall().UnixNano()), backup: m.backup}
+	first := preamble{cluster: m.Cluster, wall: time.Duration(m.Runtime.Wall().UnixNano()), backup: m.backup, points: m.points}
 	frame := first.append(buffers.Get(maxHeaderSize + len(p.frame))[:0])
 	m.Network.Send(m.Address(p.id), m.finishFrame(frame, p, now))
 }
@@ -232,6 +233,7 @@ func (m *Mesh) Receive(frame []byte, decoded Decoded) {
 		return
 	}
 	m.HearOfBackup(first.backup)
+	m.HearOfPoints(first.points)
 	m.receiveFrame(rest, &first, decoded.messages)
 }
 
@@ -329,3 +331,17 @@ func (m *Mesh) tick() {
 	}
 	m.reviewBudget()
 }
+
+// Points is what a node has heard of the continuous backup. It travels as the id of a backup does.
+type Points struct {
+	// Latest is the number of the latest point that was begun, and WholeAt the time of the latest whole one, in Unix milliseconds.
+	Latest, WholeAt uint64
+}
+
+// HearOfPoints makes every later frame carry the news.
+func (m *Mesh) HearOfPoints(news Points) {
+	m.points = Points{Latest: max(m.points.Latest, news.Latest), WholeAt: max(m.points.WholeAt, news.WholeAt)}
+}
+
+// Points returns the latest news.
+func (m *Mesh) Points() Points { return m.points }

@@ -1,0 +1,167 @@
+package backup
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+// Points is the folder of one cluster's continuous backup. No file in it is ever changed.
+//
+//	points/NUMBER-BEGAN-UNTIL   a record.Point, which is written last and so says that the point is whole
+//	rows/NUMBER-NONCE           a file of a shard's chain; see chain.go
+//	catalog/FIRST-LAST-ID       some changes of the catalog, and the id of the last
+type Points struct{ Place Place }
+
+// Numbers are padded, so that names are in order of time.
+const (
+	clusterLayout = "%016x"
+	numberLayout  = "%016d"
+	pointLayout   = numberLayout + "-%d-%d"
+)
+
+// PointsOf returns where a cluster keeps its points under root.
+func PointsOf(root Place, cluster uint64) Points {
+	return Points{root.Sub(fmt.Sprintf(clusterLayout, cluster))}
+}
+
+func (p Points) points() Place  { return p.Place.Sub("points") }
+func (p Points) rows() Place    { return p.Place.Sub("rows") }
+func (p Points) catalog() Place { return p.Place.Sub("catalog") }
+
+func fileName(f *record.ChainFile) string {
+	return fmt.Sprintf(numberLayout+"-%016x", f.Point, f.Nonce)
+}
+
+// NextPoint returns the number of a point that follows another. It is the time, where that is later, so that a cluster
+// whose disks are set back uses no number again. Its last bit tells every shard to begin a new chain.
+func NextPoint(latest uint64, now int64, anew bool) uint64 {
+	number := max(uint64(max(0, now))<<1, latest|1+1)
+	if anew {
+		number++
+	}
+	return number
+}
+
+// BeginsAnew reports whether a point must use no earlier file.
+func BeginsAnew(number uint64) bool { return number&1 != 0 }
+
+// A Point is one whole backup in Points.
+type Point struct {
+	Number uint64
+	Times
+}
+
+func (p Point) name() string { return fmt.Sprintf(pointLayout, p.Number, p.Began, p.Until) }
+
+// List returns the whole points, oldest first.
+func (p Points) List() (points []Point, err error) {
+	names, err := p.points().List("")
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		var point Point
+		if _, err := fmt.Sscanf(name, pointLayout, &point.Number, &point.Began, &point.Until); err == nil && name == point.name() {
+			points = append(points, point)
+		}
+	}
+	return points, err
+}
+
+func (p Points) read(point Point) (*record.Point, error) {
+	r, err := openLabelled(p.points(), point.name(), point.name())
+	if err != nil {
+		return nil, nameIfMissing(p.points(), point.name(), err)
+	}
+	contents := new(record.Point)
+	if err := r.each(contents.UnmarshalVT); err != nil {
+		return nil, err
+	}
+	if !coverAllSlots(contents.Shards) {
+		return nil, r.damaged(errors.New("some slots have no files"))
+	}
+	return contents, nil
+}
+
+func coverAllSlots(chains []*record.Chain) bool {
+	var next uint32
+	for _, chain := range chains {
+		if chain.FirstSlot != next || len(chain.Files) == 0 {
+			return false
+		}
+		next = chain.LastSlot + 1
+	}
+	return next == keys.Slots
+}
+
+// Open reads a point's catalog. It does not look for the other files.
+func (p Points) Open(point Point) (*Backup, error) {
+	contents, err := p.read(point)
+	if err != nil {
+		return nil, err
+	}
+	b := &Backup{Folder: Folder{Place: p.Place}, Times: point.Times, chains: contents.Shards}
+	for _, name := range contents.Catalog {
+		r, err := openLabelled(p.catalog(), name, name)
+		if err == nil {
+			err = r.each(b.addChange)
+		}
+		if err != nil {
+			return nil, nameIfMissing(p.catalog(), name, err)
+		}
+	}
+	if len(b.Changes) == 0 {
+		return nil, fmt.Errorf("%s has no catalog", p.points().Sub(point.name()))
+	}
+	b.Name = fmt.Sprintf(clusterLayout+"-point-%d", b.Changes[0].Cluster, point.Number)
+	for _, chain := range b.chains {
+		b.Parts = append(b.Parts, keys.Range{First: chain.FirstSlot, Last: chain.LastSlot})
+	}
+	return b, nil
+}
+
+// FindFiles names each file of a point that is missing. Open has done so for a full backup.
+func (b *Backup) FindFiles() error { return Points{b.Place}.find(fileNames(b.chains), nil) }
+
+// fileNames returns each name once, in order. The successors of a split share files.
+func fileNames(chains []*record.Chain) (names []string) {
+	for _, chain := range chains {
+		for _, file := range chain.Files {
+			names = append(names, fileName(file))
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// find looks for some files of rows and of the catalog.
+func (p Points) find(rows, catalog []string) error {
+	const atOnce = 16
+	var lookups errgroup.Group
+	lookups.SetLimit(atOnce)
+	failures := make([]error, len(rows)+len(catalog))
+	for i, name := range slices.Concat(rows, catalog) {
+		place := p.rows()
+		if i >= len(rows) {
+			place = p.catalog()
+		}
+		lookups.Go(func() error {
+			file, err := place.Open(name)
+			if err == nil {
+				err = file.Close()
+			}
+			failures[i] = nameIfMissing(place, name, err)
+			return nil
+		})
+	}
+	return cmp.Or(lookups.Wait(), errors.Join(failures...))
+}
