@@ -29,19 +29,17 @@ func rewriteFirstPart(t *testing.T, dir string, table byte, change func(value []
 	rows, err := store.Open("rows", store.Options{FS: vfs.NewMem()})
 	require.NoError(t, err)
 	defer rows.Close()
-	part.Check = func(chunk []byte) error {
-		if chunk == nil {
-			return io.EOF
-		}
-		return store.VisitChunk(chunk, func(key, value []byte) error {
+	defer part.Close()
+	for chunk, err := part.Next(); err != io.EOF; chunk, err = part.Next() {
+		require.NoError(t, err)
+		require.NoError(t, store.VisitChunk(chunk, func(key, value []byte) error {
 			if key[0] == table {
 				value = change(bytes.Clone(value))
 			}
 			rows.Put(key, value)
 			return nil
-		})
+		}))
 	}
-	require.NoError(t, part.Drain())
 
 	files, _ := filepath.Glob(filepath.Join(dir, "slots-000000-*"))
 	require.NoError(t, os.Remove(files[0]))

@@ -28,14 +28,13 @@ backup, which stands alone. For a continuous one, start the nodes with --backup-
 To restore, start new nodes with empty data folders and --restore FOLDER.`,
 		Args: cobra.NoArgs,
 	}, takeBackup)
-	var at time.Time
 	verify := &cobra.Command{
 		Use:   "verify (FOLDER | s3://BUCKET/FOLDER)",
 		Short: "Check that a backup is whole, and that this build can restore it",
 		Args:  cobra.ExactArgs(1),
-		RunE:  func(cmd *cobra.Command, args []string) error { return verifyBackup(cmd, args, at) },
+		RunE:  verifyBackup,
 	}
-	verify.Flags().TimeVar(&at, "at", time.Time{}, []string{time.RFC3339Nano}, "check the point that --restore-at takes for this time (default: the latest)")
+	verify.Flags().Time("at", time.Time{}, []string{time.RFC3339Nano}, "check the point that --restore-at takes for this time (default: the latest)")
 	cmd.AddCommand(verify, backupListCommand())
 	root.AddCommand(cmd)
 }
@@ -70,11 +69,12 @@ func backupPlace(cmd *cobra.Command, args []string) (backup.Place, error) {
 	return node.BackupPlace(args[0])
 }
 
-func verifyBackup(cmd *cobra.Command, args []string, at time.Time) error {
+func verifyBackup(cmd *cobra.Command, args []string) error {
 	place, err := backupPlace(cmd, args)
 	if err != nil {
 		return err
 	}
+	at, _ := cmd.Flags().GetTime("at") // Without the flag it is zero.
 	b, err := backup.Choose(place, at)
 	if err == nil {
 		err = restore.Verify(b)

@@ -35,7 +35,7 @@ Run as many copies as you like: they share the shards among them.`,
 	var config export.Config
 	cmd.Flags().StringVar(&config.URL, "database", "", "as in postgres://user@host/name; PGPASSWORD and the other PG variables apply")
 	cmd.Flags().IntVar(&config.Workers, "workers", 4, "how many shards this copy reads at a time")
-	cmd.Flags().BoolVar(&config.AcceptLoss, "accept-loss", false, "go on if retention has deleted events that were not exported")
+	cmd.Flags().BoolVar(&config.AcceptLoss, "accept-loss", false, "go on if retention has deleted events that were not exported, or a restore has taken back some that were")
 	remoteCommand(cmd, func(ctx context.Context, r *remote, _ []string) error {
 		if config.URL == "" || config.Workers < 1 || config.Workers > 1000 {
 			return errors.New("give --database, as in postgres://user@host/name, and from 1 to 1000 --workers")
@@ -45,6 +45,11 @@ Run as many copies as you like: they share the shards among them.`,
 			return err
 		}
 		config.Cluster = cluster.ID
+		config.RestoredFrom = cluster.RestoredFrom
+		config.Journal = func(ctx context.Context, instance, from, limit int64) (page rest.Journal, err error) {
+			err = r.get(ctx, &page, "/api/v1/instances/%d/journal?from=%d&limit=%d", instance, from, limit)
+			return page, err
+		}
 		config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 		config.Read = func(ctx context.Context, cursor string, acceptLoss bool) (page rest.Feed, err error) {
 			err = r.get(ctx, &page, "/api/v1/feed?cursor=%s&limit=%d&acceptLoss=%t", url.QueryEscape(cursor), eventsPerRead, acceptLoss)

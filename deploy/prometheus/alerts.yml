@@ -39,10 +39,10 @@ groups:
       # One backup may be missed. A cluster that has never had one counts from 1970.
       - alert: MillraceBackupOld
         expr: time() - max by (job) (millrace_backup_timestamp_seconds) > 2 * max by (job) (millrace_backup_interval_seconds > 0)
-        for: 1h
+        for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "The scheduled backups of {{ $labels.job }} are failing or falling behind."
+          summary: "The continuous backup of {{ $labels.job }} is failing or falling behind."
 
       - alert: MillraceShardHasNoLeader
         expr: max by (job, group) (millrace_replica_leading) == 0

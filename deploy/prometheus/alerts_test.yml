@@ -240,9 +240,9 @@ tests:
       - {series: 'millrace_backup_timestamp_seconds{job="unscheduled", instance="a"}', values: "0x240"}
       - {series: 'millrace_backup_interval_seconds{job="unscheduled", instance="a"}', values: "0x240"}
     alert_rule_test:
-      - {eval_time: 3h, alertname: MillraceBackupOld}
-      - eval_time: 3h15m
+      - {eval_time: 2h15m, alertname: MillraceBackupOld}
+      - eval_time: 2h25m
         alertname: MillraceBackupOld
         exp_alerts:
           - exp_labels: {job: stopped, severity: warning}
-            exp_annotations: {summary: The scheduled backups of stopped are failing or falling behind.}
+            exp_annotations: {summary: The continuous backup of stopped is failing or falling behind.}

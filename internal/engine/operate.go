@@ -104,18 +104,6 @@ func (e *Engine) OrderFounding(done func(cluster, waitsFor string)) {
 	})
 }
 
-// Time reports the time by a quorum of clocks, if the node knows it; see replica.Host.Time.
-func (e *Engine) Time(done func(now time.Time, known bool)) {
-	e.loop.Post(func() {
-		if !e.member.Load() {
-			done(time.Time{}, false)
-			return
-		}
-		now, known := e.host.Time()
-		done(time.UnixMilli(now), known)
-	})
-}
-
 // Digest hashes this node's replica of a group; see replica.Host.Digest. If the
 // replica is reopened meanwhile, done is never called.
 func (e *Engine) Digest(group uint64, done func(applied, digest uint64, err error)) {

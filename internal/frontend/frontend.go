@@ -204,19 +204,20 @@ func (f *Frontend) read(req *api.Request, done func(*api.Response)) {
 	f.calls.send(router.Slot(keys.Slot(key)), wire.Call_READ, wire.Marshal(req), f.Runtime.Now()+router.Timeout, done)
 }
 
-// readFeed ties the feed's cursors to this cluster. One that is restored from it counts its commits differently.
+// readFeed ties the feed's cursors to this cluster. One that is restored from it goes on with them, as after a loss.
 func (f *Frontend) readFeed(req *api.Request, deadline time.Duration, done func(*api.Response)) {
 	m := f.Catalog.Map()
 	cursor := req.GetReadFeed().Cursor
-	if cursor.Cluster != 0 && cursor.Cluster != m.Cluster {
-		done(api.Failure(api.Code_INVALID_ARGUMENT, "the cursor is from cluster %016x, and this is cluster %s, as after a restore: "+
+	if cursor.Cluster != 0 && cursor.Cluster != m.Cluster && cursor.Cluster != m.Restored().GetCluster() {
+		done(api.Failure(api.Code_INVALID_ARGUMENT, "the cursor is from cluster %016x, and this is cluster %s, which was not restored from it: "+
 			"read the feed from its beginning, and export it into another database", cursor.Cluster, m.ClusterName()))
 		return
 	}
 	f.calls.send(router.Slot(cursor.Progress.FirstSlot), wire.Call_READ, wire.Marshal(req), deadline, func(response *api.Response) {
-		for _, given := range []*api.FeedCursor{response.GetFeed().GetNext(), response.GetFeed().GetRest()} {
-			if given != nil {
-				given.Cluster = m.Cluster
+		if page := response.GetFeed(); page != nil {
+			page.Next.Cluster = m.Cluster
+			if page.Rest != nil {
+				page.Rest.Cluster = cmp.Or(cursor.Cluster, m.Cluster)
 			}
 		}
 		done(response)

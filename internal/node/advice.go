@@ -23,6 +23,7 @@ const joinsWithin = 3 * time.Second
 func (c *Config) sharedFlags() []string {
 	return []string{
 		fmt.Sprint("--dedup-window=", c.DedupWindow), fmt.Sprint("--retention=", c.Retention), fmt.Sprint("--backup-every=", c.BackupEvery),
+		fmt.Sprint("--backup-keep=", c.BackupKeep),
 	}
 }
 

@@ -44,9 +44,19 @@ func (s *Shard) LacksLosses(losses *record.Losses) bool {
 	return len(accepted) > 0 && accepted[len(accepted)-1].Version > s.LatestLoss() || losses.GetRepaired() > s.Meta.Losses.GetRepaired()
 }
 
-// Setbacks returns, for each loss of the shard's own, the last row of the change log that it kept. The numbers
+// Setbacks returns, for each loss of the shard's own and each restore, the last row of the change log that it kept. The numbers
 // after that have been used again. The caller must not change the list.
 func (s *Shard) Setbacks() []uint64 { return s.Meta.Losses.GetSetbacks() }
+
+// SetbacksSharedWith reports whether a cluster is the one that this was restored from, and how many setbacks its backup had.
+func (s *Shard) SetbacksSharedWith(cluster uint64) (shared uint32, isEarlier bool) {
+	return s.Meta.SetbacksBeforeRestore, s.Meta.Generation > 0 && cluster != 0 && cluster != s.Config.Cluster
+}
+
+func (s *Shard) noteSetback() {
+	s.Meta.Losses = cmp.Or(s.Meta.Losses, new(record.LossRepair))
+	s.Meta.Losses.Setbacks = append(s.Meta.Losses.Setbacks, s.Meta.LastChange)
+}
 
 // applyLosses begins the repair of the losses that are new, and reports how far the shard is.
 func (s *Shard) applyLosses(losses *record.Losses) Result {
@@ -75,7 +85,7 @@ func (s *Shard) noteLoss(loss *record.Loss) {
 	if loss.FirstSlot <= s.Slots.Last && loss.LastSlot >= s.Slots.First {
 		s.Meta.Block += state.LossBlockGap
 		s.Meta.Serial += state.LossSerialGap
-		repair.Setbacks = append(repair.Setbacks, s.Meta.LastChange)
+		s.noteSetback()
 		// Its waits may have closed in the time that it has forgotten, and then no mailbox has them.
 		concerned = &record.Span{Last: keys.Slots - 1}
 	}

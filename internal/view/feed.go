@@ -56,6 +56,10 @@ func (r *FeedRead) Step() *api.Response {
 func (r *FeedRead) setback() (kept uint64, wentBack bool) {
 	cursor := r.req.Cursor
 	all := r.view.shard.Setbacks()
+	if shared, isEarlier := r.view.shard.SetbacksSharedWith(cursor.Cluster); isEarlier && cursor.Setbacks > shared {
+		// That cluster lost commits after its backup, so the cursor's number may mean another commit than it does here.
+		return min(slices.Min(all[shared:]), cursor.Progress.Change), true
+	}
 	if cursor.Cluster == 0 || int(cursor.Setbacks) >= len(all) {
 		return 0, false
 	}
@@ -71,7 +75,7 @@ func (r *FeedRead) Answer() *api.Response {
 	_, wentBack := r.setback()
 	if wentBack && !r.req.AcceptLoss {
 		return api.Failure(api.Code_INVALID_STATE,
-			"this cursor has passed events whose loss an operator has accepted: send acceptLoss=true to go on from the last that was kept")
+			"this cursor has passed events that a restore or an accepted loss has taken back: send acceptLoss=true to go on from the last that was kept")
 	}
 	if r.page.Lost && !r.req.AcceptLoss {
 		return api.Failure(api.Code_INVALID_STATE,

@@ -10,6 +10,7 @@
 package survey
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -231,6 +232,9 @@ func (s *Surveyor) leaders(m *catalog.Map) map[uint64]uint64 {
 func (s *Surveyor) describeCluster(m *catalog.Map) *api.Cluster {
 	cluster := &api.Cluster{Id: m.ClusterName(), Self: s.Self, ClusterVersion: m.ClusterVersion, CatalogReplicas: m.Catalog.Replicas, CatalogGroup: m.Catalog.Id, Settled: s.judged == m && s.atRest}
 	cluster.MaxReportAge = reportLife(m).Milliseconds()
+	if from := m.Restored(); from.GetCluster() != 0 {
+		cluster.RestoredFrom = &api.RestoredFrom{Cluster: fmt.Sprintf("%016x", from.Cluster), Began: from.Began, Until: from.Until}
+	}
 	holders := catalog.NodesOf(m.Groups()...)
 	for _, member := range m.Members {
 		if _, holds := slices.BinarySearch(holders, member.Id); member.Gone && member.Draining && !holds {

@@ -32,6 +32,22 @@ type Cluster struct {
 	MaxReportAge    int64    `json:"maxReportAge,omitempty" doc:"Milliseconds by which the nodes' states and activities, the leaders and the queues may be out of date. Left out for up to 24 nodes, where they are current."`
 
 	Queues []JobQueue `json:"queues,omitempty" doc:"The job types that have waiting jobs or workers, the one with the oldest job first."`
+
+	RestoredFrom *RestoredFrom `json:"restoredFrom,omitempty" doc:"Left out unless the cluster began from a backup."`
+}
+
+// RestoredFrom describes the backup that a cluster began from.
+type RestoredFrom struct {
+	Cluster string       `json:"cluster" doc:"The id of the cluster that was backed up."`
+	Time    Time         `json:"time" doc:"The backup has every write that was acknowledged before this."`
+	Until   NullableTime `json:"until" doc:"It has none that was sent after this. Null for a full backup."`
+}
+
+func restoredFromOf(from *api.RestoredFrom) *RestoredFrom {
+	if from == nil {
+		return nil
+	}
+	return &RestoredFrom{from.Cluster, timeOf(from.Began), nullableTime(from.Until)}
 }
 
 // A JobQueue describes the jobs of one type that no worker holds.
@@ -112,8 +128,8 @@ func clusterOf(resp *api.Response) Cluster {
 			return Node{n.Id, n.Address, n.GrpcAddress, n.PeerAddress, n.State, n.Detail, n.Machine, n.Zone, n.Draining, n.Gone, n.ClusterVersion, n.Version, activityOf(n.Activity)}
 		}),
 		CatalogGroup: c.GetCatalogGroup(), Settled: c.GetSettled(), ClusterVersion: c.GetClusterVersion(), Queues: list(c.GetQueues(), jobQueueOf),
-		MaxReportAge: c.GetMaxReportAge(),
-		Moves:        list(c.GetMoves(), func(m *api.Move) Move { return Move{shardOf(m.From), list(m.To, shardOf), m.Catalog} }),
+		MaxReportAge: c.GetMaxReportAge(), RestoredFrom: restoredFromOf(c.GetRestoredFrom()),
+		Moves: list(c.GetMoves(), func(m *api.Move) Move { return Move{shardOf(m.From), list(m.To, shardOf), m.Catalog} }),
 	}
 }
 

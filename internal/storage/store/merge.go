@@ -30,7 +30,9 @@ func Merge(base Chunks, changes []Chunks, keeps func(key, value []byte) bool) *E
 }
 
 // MergeChanges returns one export of changes that does what several do, oldest first.
-func MergeChanges(changes []Chunks) *Export { return &Export{rows: &latest{unread: readChunks(changes)}} }
+func MergeChanges(changes []Chunks) *Export {
+	return &Export{rows: &latest{unread: readChunks(changes)}}
+}
 
 func readChunks(exports []Chunks) (sources []sequence) {
 	for _, next := range exports {

@@ -78,6 +78,10 @@ func TestADamagedPartIsNeverServed(t *testing.T) {
 		for _, n := range w.nodes {
 			health, _ := n.health()
 			w.must(strings.Contains(health.Trouble, "shard 3: waits for its rows"), "%s says %q", n, health.Trouble)
+			w.must(strings.Contains(health.Trouble, slices.Max(files)+" is damaged"), "%s does not name the file: %q", n, health.Trouble)
+			for range 10 {
+				w.must(!w.call(n, w.waiter()).Conclusive(), "the sound shards serve")
+			}
 		}
 	}).failures)
 }

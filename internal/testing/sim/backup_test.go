@@ -24,6 +24,8 @@ type cargo struct {
 	name string
 	// These are zero unless acknowledged before the backup began.
 	key, clearance uint64
+	// sentAt is when it was first sent, and the others are when those two were acknowledged.
+	sentAt, keyAt, clearanceAt time.Time
 }
 
 // backupClients are the clients of a cluster, and then of the one restored from it.
@@ -73,19 +75,25 @@ var upsets = []func(*world){
 	(*world).stepClock,
 }
 
-func (h *backupClients) workAndBackUp(w *world) {
+// work sends cargoes, so far apart on average, and does their jobs.
+func (h *backupClients) work(w *world, gap time.Duration, done func() bool) *taskGroup {
 	w.ask(&api.Request{Op: deployment(models.Shipment)})
 	w.awaitReady()
-	clients := taskGroup{scheduler: &w.scheduler}
+	clients := &taskGroup{scheduler: &w.scheduler}
 	clients.spawn(func() {
-		for h.taken == nil {
-			c := &cargo{name: fmt.Sprint("cargo-", len(h.cargoes))}
+		for !done() {
+			c := &cargo{name: fmt.Sprint("cargo-", len(h.cargoes)), sentAt: w.trueTime()}
 			h.cargoes = append(h.cargoes, c)
 			clients.spawn(func() { h.send(w, c) })
-			w.sleep(w.about(20 * time.Millisecond))
+			w.sleep(w.about(gap))
 		}
 	})
-	h.employ(w, &clients, func() bool { return h.taken != nil })
+	h.employ(w, clients, done)
+	return clients
+}
+
+func (h *backupClients) workAndBackUp(w *world) {
+	clients := h.work(w, 20*time.Millisecond, func() bool { return h.taken != nil })
 	if w.chance(0.5) {
 		for range 3 { // Shards split and move to these.
 			w.addNode(w.nodes[0].join, w.size)
@@ -180,10 +188,11 @@ func (h *backupClients) send(w *world, c *cargo) {
 	variables := fmt.Appendf(nil, `{"customsRef":"ref of %s","port":"rotterdam","hold":"PT1S","returnWindow":"PT1S"}`, c.name)
 	steps := []struct {
 		key *uint64
+		at  *time.Time
 		req *api.Request
 	}{
-		{&c.key, &api.Request{RequestId: "book", Op: &api.Request_Start{Start: &api.Start{ProcessId: "shipment", BusinessId: c.name, Variables: variables}}}},
-		{&c.clearance, &api.Request{RequestId: "clear", Op: &api.Request_Publish{Publish: &api.Publish{
+		{&c.key, &c.keyAt, &api.Request{RequestId: "book", Op: &api.Request_Start{Start: &api.Start{ProcessId: "shipment", BusinessId: c.name, Variables: variables}}}},
+		{&c.clearance, &c.clearanceAt, &api.Request{RequestId: "clear", Op: &api.Request_Publish{Publish: &api.Publish{
 			Name: "customs-cleared", CorrelationKey: "ref of " + c.name, TimeToLive: day.Milliseconds(),
 		}}}},
 	}
@@ -197,6 +206,7 @@ func (h *backupClients) send(w *world, c *cargo) {
 			h.youngest = max(h.youngest, ageOf(response.Key))
 			if !h.backingUp {
 				*step.key = response.Key
+				*step.at = w.trueTime()
 			}
 			w.sleep(w.between(0, 300*time.Millisecond))
 		}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -66,27 +67,36 @@ func TestEachRestoreOfAClustersBackupsGetsItsOwnRangeOfKeys(t *testing.T) {
 	require.Equal(t, []uint32{1, 2, 3}, generations)
 }
 
-func TestARestoredClusterRefusesTheOldCursorsOfTheFeed(t *testing.T) {
+func TestARestoredClusterGoesOnWithTheOldCursorsOfTheFeed(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "1-node", func(t *testing.T, seed uint64) {
-		read := func(w *world, cursor *api.FeedCursor) *api.Response {
-			_, response := w.ask(&api.Request{Op: &api.Request_ReadFeed{ReadFeed: &api.ReadFeed{Cursor: cursor}}})
+		read := func(w *world, cursor *api.FeedCursor, acceptLoss bool) *api.Response {
+			_, response := w.ask(&api.Request{Op: &api.Request_ReadFeed{ReadFeed: &api.ReadFeed{Cursor: cursor, AcceptLoss: acceptLoss}}})
 			return response
 		}
 		p := reliablePlan(seed, 1)
 		var backup string
-		var cursor *api.FeedCursor
+		var before, after, ofSibling *api.FeedCursor
 		inLife(t, p, 0, "", func(w *world) {
 			w.open()
+			w.startWaiters()
+			before = read(w, nil, false).GetFeed().Next
 			backup = w.awaitBackup(w.beginBackup()).Name
 			w.startWaiters()
-			cursor = read(w, nil).GetFeed().Next
+			after = read(w, before, false).GetFeed().Next
 		})
 		inLife(t, p, 1, backup, func(w *world) {
 			w.startWaiters()
 			w.startWaiters()
-			answer := read(w, cursor)
-			w.must(answer.Code == api.Code_INVALID_ARGUMENT, "the old cursor gets %s", answer.Code)
+			w.must(read(w, after, false).Code == api.Code_INVALID_STATE, "a cursor from after the backup goes on unawares")
+			unbroken, resumed := read(w, before, false).GetFeed(), read(w, after, true).GetFeed()
+			w.must(!unbroken.Lost && resumed.Lost && len(resumed.Steps) > 0, "the pages are %v and %v", unbroken, resumed)
+			w.must(fmt.Sprint(unbroken.Steps) == fmt.Sprint(resumed.Steps), "the two cursors get different events")
+			ofSibling = resumed.Next
+			w.must(read(w, ofSibling, false).Code == api.Code_OK, "the cursor is set back again")
+		})
+		inLife(t, p, 2, backup, func(w *world) {
+			w.must(read(w, ofSibling, true).Code == api.Code_INVALID_ARGUMENT, "the cursor of another restore is taken")
 		})
 	})
 }

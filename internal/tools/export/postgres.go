@@ -37,7 +37,7 @@ const (
 )
 
 // ErrPassed says that retention has deleted events which were not exported, or that a shard has lost some that were.
-var ErrPassed = errors.New("retention has passed the export, or millrace recover has set a shard back, and some events are gone")
+var ErrPassed = errors.New("retention has passed the export, or a restore or millrace recover has set a shard back, and some events are gone")
 
 // Config describes one copy of the export.
 type Config struct {
@@ -47,6 +47,9 @@ type Config struct {
 	Cluster string
 	// Read returns a page of the feed.
 	Read func(ctx context.Context, cursor string, acceptLoss bool) (rest.Feed, error)
+	// RestoredFrom is nil unless that cluster began from a backup. Journal then returns some of an instance's events.
+	RestoredFrom *rest.RestoredFrom
+	Journal      func(ctx context.Context, instance int64, from, limit int64) (rest.Journal, error)
 	// Workers is how many cursors this copy follows at a time.
 	Workers    int
 	AcceptLoss bool
@@ -96,6 +99,8 @@ func (e *exporter) prepare(ctx context.Context, tx pgx.Tx) error {
 	switch err := tx.QueryRow(ctx, "SELECT cluster FROM millrace_cursors LIMIT 1").Scan(&cluster); {
 	case errors.Is(err, pgx.ErrNoRows):
 		return e.addCursor(ctx, tx, "")
+	case err == nil && e.RestoredFrom != nil && cluster == e.RestoredFrom.Cluster:
+		return e.followRestore(ctx, tx)
 	case err == nil && cluster != e.Cluster:
 		return fmt.Errorf("it has the events of cluster %s, and this is cluster %s: use another database or schema", cluster, e.Cluster)
 	default:
@@ -142,7 +147,7 @@ func isPermanent(err error) bool {
 		class := refusal.Code[:2]
 		return class == badData || class == brokenConstraint || class == badStatementOrRights
 	}
-	return errors.Is(err, ErrPassed)
+	return errors.Is(err, ErrPassed) || errors.Is(err, errReplaced)
 }
 
 // advanceCursor exports one page for the cursor that has waited longest, among those that no other
@@ -153,10 +158,10 @@ func (e *exporter) advanceCursor(ctx context.Context, tx pgx.Tx) error {
 	}
 	var id int64
 	var cursor string
-	const take = "SELECT id, cursor FROM millrace_cursors WHERE due_at <= now() AND id <> ALL($1) ORDER BY due_at LIMIT 1 FOR UPDATE SKIP LOCKED"
+	const take = "SELECT id, cursor FROM millrace_cursors WHERE due_at <= now() AND id <> ALL($1) AND cluster = $2 ORDER BY due_at LIMIT 1 FOR UPDATE SKIP LOCKED"
 	turn := e.failing.begin()
 	defer turn.end()
-	if err := tx.QueryRow(ctx, take, turn.avoided).Scan(&id, &cursor); err != nil {
+	if err := tx.QueryRow(ctx, take, turn.avoided, e.Cluster).Scan(&id, &cursor); err != nil {
 		return err
 	}
 	turn.took(id)
@@ -182,6 +187,8 @@ func (e *exporter) read(ctx context.Context, id int64, cursor string) (page rest
 	page, err = e.Read(reading, cursor, e.AcceptLoss)
 	problem, _ := errors.AsType[*rest.Problem](err)
 	switch {
+	case err == nil && isOfAnotherCluster(page.Cursor, e.Cluster):
+		return page, 0, errReplaced
 	case problem != nil && problem.Status == http.StatusConflict:
 		return page, 0, ErrPassed
 	case err != nil && (isPermanent(err) || ctx.Err() != nil):
