@@ -20,13 +20,13 @@ import (
 //
 //  1. Mark flags the cells of the active layer as older. Writing a cell clears its flag.
 //  2. A checkpoint adds a sorted list of its older cells, and one of the others. Lists are rows of the store's own
-//     table, so they become durable with the checkpoint, and go wherever the rows go.
+//     table, so they become durable with the checkpoint, and go wherever the rows go. A row that is carried keeps its flag instead.
 //  3. A list has small values itself, since their keys are scattered and looking them up would cost more.
 //  4. A checkpoint also deletes the lists that are no longer needed, and all of them if they have grown too large.
 
 const (
 	maxListedValue = 96
-	pieceBytes     = 32 << 10
+	listPieceBytes = 32 << 10
 	// The lists may take minListedBytes, and one part in listedShare of the store. A merge holds a piece of each.
 	minListedBytes, listedShare, maxLists = 16 << 20, 4, 2048
 )
@@ -66,8 +66,10 @@ func (s *Store) Mark(mark uint64) {
 	for _, t := range s.active.tables[:Local] {
 		if t != nil {
 			for _, c := range t.all() {
-				// A backup may have the row now, so its deletion must leave a tombstone.
-				c[flagsAt] = c[flagsAt]&^fresh | older
+				c[flagsAt] |= older
+				if c[flagsAt]&tombstone == 0 {
+					c[flagsAt] &^= fresh | unwritten // A backup may have the row now, so its deletion must reach a list.
+				}
 			}
 		}
 	}
@@ -185,8 +187,8 @@ func (l *lister) add(number byte, t *table, rows []entry) {
 }
 
 func appendToList(pieces [][]byte, c cell) [][]byte {
-	if len(pieces) == 0 || len(pieces[len(pieces)-1]) >= pieceBytes {
-		pieces = append(pieces, make([]byte, 0, pieceBytes+4*maxListedValue))
+	if len(pieces) == 0 || len(pieces[len(pieces)-1]) >= listPieceBytes {
+		pieces = append(pieces, make([]byte, 0, listPieceBytes+4*maxListedValue))
 	}
 	piece := appendField(pieces[len(pieces)-1], c.key())
 	switch value := c.value(); {

@@ -65,7 +65,7 @@ func (l *layerChanges) row() (key, field []byte, err error) {
 			return nil, nil, nil
 		}
 		if t := l.layer.tables[l.sortedTables]; t != nil {
-			l.rows = t.sorted(func(c cell) bool { return c[flagsAt]&purged == 0 && l.layer.marks.of(c) >= l.since }, func() {})
+			l.rows = t.sorted(func(_ rowID, c cell) bool { return c[flagsAt]&purged == 0 && l.layer.marks.of(c) >= l.since }, func() {})
 		}
 	}
 	if len(l.rows) > fetchAhead {

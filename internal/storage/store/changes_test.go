@@ -112,11 +112,21 @@ func TestAFirstExportAndItsChangesAddUpToTheRows(t *testing.T) {
 					outstanding = s.Freeze(Position{s.Durable().Index + 1, 1})
 				case n < 94 && outstanding != nil:
 					require.NoError(t, outstanding.Write())
+					if rng.IntN(2) == 0 {
+						s.Carry(outstanding)
+					}
 				case n < 95:
 					finish()
 					checkpoint(t, s)
 					require.NoError(t, s.Close())
 					s = open(t, fs)
+					for _, table := range []byte{plain, queue} { // A restart counts the carried rows as written.
+						if carried := s.active.tables[table]; carried != nil {
+							for _, c := range carried.all() {
+								written[mark][string(c.key())] = true
+							}
+						}
+					}
 				case n >= 97:
 					e := capture(t, s)
 					mark++
