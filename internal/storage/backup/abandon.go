@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -30,7 +29,7 @@ func (p abandonablePlace) Create(name string, node uint64) (Upload, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &abandonableUpload{p.ctx, upload}, nil
+	return &abandonableUpload{ctx: p.ctx, upload: upload}, nil
 }
 
 func (p abandonablePlace) Open(name string) (io.ReadCloser, error) {
@@ -65,6 +64,8 @@ func (f abandonableFile) Close() error { return awaitEnd(f.ctx, f.file.Close) }
 type abandonableUpload struct {
 	ctx    context.Context
 	upload Upload
+	// own has a copy of what is being written, since a write may outlast its call.
+	own []byte
 }
 
 // await runs an operation beside its caller. None begins after one has been abandoned.
@@ -93,8 +94,11 @@ func awaitEnd(ctx context.Context, operation func() error) error {
 }
 
 func (u *abandonableUpload) Write(p []byte) (int, error) {
-	own := bytes.Clone(p) // The write may outlast this call.
-	return await(u.ctx, func() (int, error) { return u.upload.Write(own) })
+	if u.ctx.Err() != nil {
+		return 0, errAbandoned
+	}
+	u.own = append(u.own[:0], p...)
+	return await(u.ctx, func() (int, error) { return u.upload.Write(u.own) })
 }
 
 func (u *abandonableUpload) Commit() error { return awaitEnd(u.ctx, u.upload.Commit) }

@@ -6,6 +6,7 @@ import (
 	"crypto/md5"
 	"encoding/base64"
 	"net/http"
+	"slices"
 
 	"github.com/minio/minio-go/v7"
 
@@ -31,6 +32,9 @@ func (p place) Create(name string, _ uint64) (backup.Upload, error) {
 }
 
 func (u *upload) Write(data []byte) (int, error) {
+	if len(u.buffer)+len(data) > cap(u.buffer) {
+		u.buffer = slices.Grow(u.buffer, len(u.buffer)+len(data)) // Doubling copies less than append would.
+	}
 	u.buffer = append(u.buffer, data...)
 	if len(u.buffer) < firstPartBytes*(1+len(u.parts)/partsPerSize) {
 		return len(data), nil

@@ -106,7 +106,7 @@ func (c *capturedChanges) row() (key, field []byte, err error) {
 		}
 		value := field[1:]
 		if field[0] == changeIsOnDisk {
-			value, err = seekRow(c.disk.it, key)
+			value, err = c.read(key)
 			if err != nil {
 				return nil, nil, c.disk.disk.fail(err)
 			}
@@ -119,4 +119,12 @@ func (c *capturedChanges) row() (key, field []byte, err error) {
 			return key, c.field, c.disk.disk.failure()
 		}
 	}
+}
+
+// read tries the next row first. Large rows are keyed by age, so those that have changed are mostly neighbours.
+func (c *capturedChanges) read(key []byte) ([]byte, error) {
+	if it := c.disk.it; it.Valid() && it.Next() && bytes.Equal(it.Key(), key) {
+		return it.ValueAndErr()
+	}
+	return seekRow(c.disk.it, key)
 }
