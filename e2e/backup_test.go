@@ -134,8 +134,28 @@ func TestTheScheduleOfBackupsGoesByTheAgreedTime(t *testing.T) {
 	require.NoError(t, os.WriteFile(clock, []byte("-7h"), 0o600))
 	d := found(t, 3, "--backup-dir", backups, "--backup-every", "6h", "--test-clock-file", clock).endpoint(0)
 	await(t, "the first backup is whole", func() bool { return d.series()["millrace_backup_timestamp_seconds"] > 0 })
-	time.Sleep(5 * time.Second) // The schedule is looked at every two seconds.
-	taken, err := os.ReadDir(backups)
-	require.NoError(t, err)
-	require.Len(t, taken, 1)
+	time.Sleep(2 * time.Second) // The schedule is looked at several times a second.
+	require.Len(t, d.backups(backups), 1)
+}
+
+// A listedBackup is a line of `millrace backup list`.
+type listedBackup struct {
+	Time   time.Time
+	Folder string
+}
+
+func (d endpoint) backups(place string) []listedBackup {
+	return decode[[]listedBackup](d.t, d.run("backup", "list", place, "--json"))
+}
+
+// awaitPoint returns the first point that begins from now on.
+func (d endpoint) awaitPoint(place string) (next listedBackup) {
+	now := time.Now()
+	await(d.t, "another point is whole", func() bool {
+		return slices.ContainsFunc(d.backups(place), func(b listedBackup) bool {
+			next = b
+			return b.Time.After(now)
+		})
+	})
+	return next
 }

@@ -23,6 +23,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 	"github.com/millrace-io/millrace/internal/tools/export"
+	"github.com/millrace-io/millrace/internal/tools/localcluster"
 )
 
 // A database is a PostgreSQL of the test's own, reached through a socket in its folder.
@@ -195,6 +196,38 @@ func TestPostgresGetsEachEventOnceWhateverFails(t *testing.T) {
 	latin := c.export(db, "--database", db.url()+"&dbname=latin")
 	require.Error(t, latin.Wait())
 	require.Contains(t, latin.log.String(), "its encoding is LATIN1")
+}
+
+func TestPostgresGoesOnAfterARestore(t *testing.T) {
+	t.Parallel()
+	db := startDatabase(t)
+	backups := t.TempDir()
+	var chosen listedBackup
+	t.Run("export", func(t *testing.T) {
+		c := found(t, 3, "--backup-dir", backups, "--backup-every", "500ms")
+		l := c.load()
+		e := c.export(db)
+		l.advance(300)
+		chosen = c.endpoint(0).awaitPoint(backups)
+		late := fmt.Sprintf("SELECT count(*) FROM millrace_events WHERE time > '%s'", chosen.Time.Add(6*time.Second).Format(time.RFC3339))
+		await(t, "much later events are exported", func() bool { return db.number(late) > 0 })
+		e.stop(syscall.SIGKILL)
+	})
+	exported := db.events()
+
+	c := launch(t, localcluster.Config{Nodes: 3, Flags: []string{"--restore", backups, "--restore-at", chosen.Time.Format(time.RFC3339Nano)}})
+	for _, key := range c.endpoint(0).census() { // They get other events under the versions that were lost.
+		c.endpoint(0).resume(key, nil)
+	}
+	e := c.export(db)
+	require.Error(t, e.Wait())
+	require.Contains(t, e.log.String(), "give --accept-loss")
+	require.Equal(t, exported, db.events())
+
+	e = c.export(db, "--accept-loss")
+	await(t, "the lost events are set aside", func() bool { return db.number("SELECT count(*) FROM millrace_lost_events") > 0 })
+	c.requireExported(db)
+	e.stop(syscall.SIGINT)
 }
 
 func TestPostgresIsToldWhenRetentionHasPassedIt(t *testing.T) {

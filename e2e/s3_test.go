@@ -3,9 +3,10 @@
 package e2e
 
 import (
+	"bytes"
 	"crypto/rand"
-	"fmt"
 	"io"
+	"maps"
 	"net"
 	"os"
 	"os/exec"
@@ -80,45 +81,80 @@ func TestAFileOfManyPartsAppearsInS3OnlyOnceItIsWhole(t *testing.T) {
 	require.True(t, slices.Equal(content, stored))
 }
 
-func TestScheduledBackupsToS3OutliveTheirLeaderAndRestore(t *testing.T) {
+// Shards split and move, the node that takes the points dies, and then all are destroyed under load.
+func TestAPointInS3HasEveryWriteAcknowledgedBeforeIt(t *testing.T) {
 	bucket := startS3(t)
-	const age = "millrace_backup_timestamp_seconds"
-	var key rest.Key
-	var name string
-	o := order{ref: "kept"}
+	const backups = "s3://backups/kestrel"
+	var certain, all map[rest.Key][]string
+	var chosen listedBackup
 	t.Run("back up", func(t *testing.T) {
-		c := found(t, 3, "--backup-dir", "s3://backups/kestrel", "--backup-every", "3s")
-		key = c.endpoint(0).start(o)
-		awaitNewBackup := func(d endpoint) {
-			before := d.series()[age]
-			await(t, "another backup is whole", func() bool { return d.series()[age] > before })
-		}
-		awaitNewBackup(c.endpoint(0))
-
+		c := launch(t, localcluster.Config{Nodes: 3, Spares: 2, Flags: []string{"--backup-dir", backups, "--backup-every", "500ms", "--backup-keep", "5s"}})
+		c.endpoint(0).must(deployment(orderModel))
+		l := c.load()
+		first := c.endpoint(0).awaitPoint(backups)
+		l.advance(300)
+		_, err := c.Grow(2)
+		require.NoError(t, err)
+		await(t, "shards have split and moved", func() bool {
+			picture := c.endpoint(0).cluster()
+			return picture.Settled && len(picture.Nodes) == 5
+		})
 		catalog := c.endpoint(0).cluster().CatalogGroup
-		leader := slices.IndexFunc(c.Nodes, func(n *localcluster.Node) bool {
-			return read[rest.Replica](c.endpoint(n.Index), "/api/v1/shards/%d/replica", catalog).Leading
+		var leader int
+		await(t, "the catalog has a leader", func() bool {
+			leader = slices.IndexFunc(c.Nodes, func(n *localcluster.Node) bool {
+				return bytes.Contains(c.endpoint(n.Index).send(get("/api/v1/shards/%d/replica", catalog)).body, []byte(`"leading":true`))
+			})
+			return leader >= 0
 		})
 		c.Nodes[leader].Kill()
-		survivor := c.endpoint((leader + 1) % len(c.Nodes))
-		// The first of these may have begun under the old leader.
-		awaitNewBackup(survivor)
-		awaitNewBackup(survivor)
-		began := survivor.series()[age]
-		entries := read[rest.AuditLog](survivor, "/api/v1/audit-log").Entries
-		whole := slices.IndexFunc(entries, func(e rest.AuditEntry) bool {
-			at, err := time.Parse(time.RFC3339, string(e.Time))
-			return err == nil && float64(at.UnixMilli())/1000 == began
-		})
-		folders, err := filepath.Glob(filepath.Join(bucket, "kestrel", fmt.Sprintf("*-%06d-*", entries[whole].Version)))
-		require.NoError(t, err)
-		name = filepath.Base(folders[0])
-		require.Contains(t, survivor.run("backup", "verify", "s3://backups/kestrel/"+name), "is whole")
+		survivor := c.endpoint(leader + 1)
+		l.advance(300)
+		await(t, "the first point is pruned", func() bool { return survivor.backups(backups)[0].Time.After(first.Time) })
+		certain = l.sofar()
+		chosen = survivor.awaitPoint(backups)
+		survivor.awaitPoint(backups)
+		require.GreaterOrEqual(t, survivor.series()["millrace_backup_timestamp_seconds"], float64(chosen.Time.Unix()))
+		c.killAll()
+		all = l.sofar()
 	})
 
-	d := launch(t, localcluster.Config{Nodes: 1, Flags: []string{"--restore", "s3://backups/kestrel/" + name}}).endpoint(0)
-	d.finish(key, o)
+	at := chosen.Time.Format(time.RFC3339Nano)
+	c := launch(t, localcluster.Config{Nodes: 2, Flags: []string{"--restore", backups, "--restore-at", at}})
+	d := c.endpoint(0)
+	await(t, "the shards have come to rest", func() bool { return d.cluster().Settled })
+	restored := d.census()
+	require.Subset(t, restored, slices.Collect(maps.Keys(certain)))
+	require.Less(t, len(restored), len(all), "it has the writes of a later point")
+	for _, key := range restored {
+		d.resume(key, certain[key])
+	}
+	c.digests()
+
+	for _, point := range d.backups(backups) {
+		require.Contains(t, d.run("backup", "verify", backups, "--at", point.Time.Format(time.RFC3339Nano)), "is whole")
+	}
+	files, err := filepath.Glob(filepath.Join(bucket, "kestrel", "*", "rows", "*"))
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(files[0]))
+	missing := filepath.Base(files[0]) + " is missing"
+	require.Contains(t, d.refuses("backup", "verify", backups, "--at", at), missing)
+	started, err := localcluster.Start(localcluster.Config{Nodes: 1, Binary: binary, Flags: []string{"--restore", backups, "--restore-at", at}})
+	require.NoError(t, err)
+	require.Contains(t, (&cluster{started, t}).refusesToRun(started.Nodes[0]), missing)
+	require.NoError(t, started.Close())
 
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "wrong")
-	require.Contains(t, d.refuses("backup", "verify", "s3://backups/kestrel/"+name), "s3://backups/kestrel/"+name+"/catalog: ")
+	require.Contains(t, d.refuses("backup", "verify", backups), backups+"/: ")
+}
+
+func TestAFullBackupInS3Restores(t *testing.T) {
+	startS3(t)
+	o := order{ref: "kept"}
+	d := found(t, 3, "--backup-dir", "s3://backups/kestrel").endpoint(0)
+	key := d.start(o)
+	folder := "s3://backups/kestrel/" + decode[rest.Backup](t, d.run("backup", "--json")).Name
+	require.Equal(t, folder, d.backups("s3://backups/kestrel")[0].Folder)
+	require.Contains(t, d.run("backup", "verify", folder), "is whole")
+	launch(t, localcluster.Config{Nodes: 1, Flags: []string{"--restore", folder}}).endpoint(0).finish(key, o)
 }

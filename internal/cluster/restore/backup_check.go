@@ -35,7 +35,7 @@ func Verify(b *backup.Backup) error {
 
 // openCheckedPart opens a part that fails at the first row which this build cannot read, and then calls refuse.
 func (o *Origin) openCheckedPart(slots keys.Range) (*backup.Rows, error) {
-	part, err := o.OpenRows(slots, (&shard.Config{Slots: slots, Salt: o.catalog.Salt}).Keeps)
+	part, err := o.openPart(slots)
 	if err != nil {
 		return nil, err
 	}

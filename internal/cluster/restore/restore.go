@@ -8,7 +8,9 @@ import (
 
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
 	"github.com/millrace-io/millrace/internal/raft/replica"
+	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard"
 	"github.com/millrace-io/millrace/internal/storage/backup"
 )
 
@@ -67,7 +69,15 @@ func (o *Origin) Fill(cache *catalog.LocalCache) error {
 func (o *Origin) Describe(m *catalog.Map, p *record.Placement) replica.Origin {
 	from := replica.Origin{Restored: m.Restored() != nil && !m.HoldsCatalog(p.Id)}
 	if from.Restored && o != nil && m.Restored().Backup == o.Name {
-		from.OpenPart = func() (*backup.Rows, error) { return o.openCheckedPart(catalog.Slots(p)) }
+		open := o.openCheckedPart
+		if o.ClusterVersion == record.ClusterVersion { // The check is a third of a restore's work, and these rules wrote the rows.
+			open = o.openPart
+		}
+		from.OpenPart = func() (*backup.Rows, error) { return open(catalog.Slots(p)) }
 	}
 	return from
+}
+
+func (o *Origin) openPart(slots keys.Range) (*backup.Rows, error) {
+	return o.OpenRows(slots, (&shard.Config{Slots: slots, Salt: o.catalog.Salt}).Keeps)
 }

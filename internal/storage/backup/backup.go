@@ -95,6 +95,8 @@ type Backup struct {
 	Changes []*record.Change
 	// Parts are in order of slot.
 	Parts []keys.Range
+	// ClusterVersion is that of the build which has written a point, and zero for a full backup.
+	ClusterVersion uint32
 	// chains is nil for a full backup, and otherwise has one for each part.
 	chains []*record.Chain
 }

@@ -148,7 +148,7 @@ func (l *Ledger) write(point Point, contents *record.Point) error {
 	}
 	catalog := contents.Catalog
 	for chains := range slices.Chunk(contents.Shards, chainsPerRecord) {
-		data, _ := (&record.Point{Shards: chains, Catalog: catalog}).MarshalVT()
+		data, _ := (&record.Point{Shards: chains, Catalog: catalog, ClusterVersion: record.ClusterVersion}).MarshalVT()
 		catalog = nil
 		if err := w.Add(data); err != nil {
 			w.Abort()

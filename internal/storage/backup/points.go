@@ -109,7 +109,7 @@ func (p Points) Open(point Point) (*Backup, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &Backup{Folder: Folder{Place: p.Place}, Times: point.Times, chains: contents.Shards}
+	b := &Backup{Folder: Folder{Place: p.Place}, Times: point.Times, ClusterVersion: contents.ClusterVersion, chains: contents.Shards}
 	for _, name := range contents.Catalog {
 		r, err := openLabelled(p.catalog(), name, name)
 		if err == nil {
