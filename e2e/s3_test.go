@@ -3,7 +3,6 @@
 package e2e
 
 import (
-	"bytes"
 	"crypto/rand"
 	"io"
 	"maps"
@@ -12,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -103,7 +103,7 @@ func TestAPointInS3HasEveryWriteAcknowledgedBeforeIt(t *testing.T) {
 		var leader int
 		await(t, "the catalog has a leader", func() bool {
 			leader = slices.IndexFunc(c.Nodes, func(n *localcluster.Node) bool {
-				return bytes.Contains(c.endpoint(n.Index).send(get("/api/v1/shards/%d/replica", catalog)).body, []byte(`"leading":true`))
+				return strings.Contains(c.endpoint(n.Index).send(get("/api/v1/shards/%d/replica", catalog)).body, `"leading":true`)
 			})
 			return leader >= 0
 		})
