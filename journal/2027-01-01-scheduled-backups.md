@@ -1,7 +1,7 @@
 # Backups to S3, on a schedule
 
 Date: 2027-01-01
-Status: current
+Status: current for S3; the schedule is superseded by [the continuous backup](2027-01-08-continuous-backup.md)
 
 ## The problem
 

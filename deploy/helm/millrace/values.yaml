@@ -26,7 +26,7 @@ backups:
   # or the name of a PersistentVolumeClaim that all nodes can mount. Without either there are no backups.
   s3: ""
   claim: ""
-  # Such as 6h. Empty means that backups are taken only on request.
+  # How often the continuous backup takes a point, such as 1m. Empty means that backups are taken only on request.
   every: ""
 
 # A Secret whose keys become variables, such as AWS_ACCESS_KEY_ID or MILLRACE_OIDC_CLIENT_SECRET.
