@@ -146,6 +146,9 @@ func Open(key uint64, model *bpmn.Process, core []byte, rows PageStore) (*Instan
 	return inst, nil
 }
 
+// HasSnapshot reports whether reading the instance's tokens, waits or variables may be charged as a read of rows.
+func (inst *Instance) HasSnapshot() bool { return inst.paging != nil }
+
 // PagedTokens returns how many tokens the last Save kept out of the core.
 func (inst *Instance) PagedTokens() int {
 	if inst.paging == nil {

@@ -33,12 +33,25 @@ func (v *View) onStep(key uint64, inst *process.Instance) {
 	case !v.hasRoom():
 		v.recordDelta(key, nil)
 		return
-	case inst == nil || inst.Breadth() > maxEagerBreadth:
+	case inst == nil || inst.Breadth() > maxEagerBreadth || v.wouldReadSnapshot(inst):
 		v.pending.addUnknown(key)
 	default:
 		v.pending.add(key, inst, v.shard.ProcessSettings())
 	}
 	v.recordDelta(key, v.pending.entries[from:])
+}
+
+// wouldReadSnapshot reports whether an instance's entry needs more than the core of its snapshot. Within a step, the log entry
+// would be charged for that, but not on a replica whose queue has overflowed. The two could then end the log entry in different places.
+func (v *View) wouldReadSnapshot(inst *process.Instance) (would bool) {
+	if inst.HasSnapshot() {
+		settings := v.shard.ProcessSettings()
+		for range indexedVariables(inst.Model, settings, settings.GetVersion()) {
+			return true
+		}
+		inst.CountFacts(func(fact process.Fact, _ int) { would = would || fact.Kind == process.UserTaskOpen })
+	}
+	return would
 }
 
 // hasRoom reports whether another step can be queued. When the queue is full it is dropped, and the
@@ -104,12 +117,17 @@ func (b *batch) appendEntry(inst *process.Instance, settings *record.ProcessSett
 	if inst.IsIrregular() {
 		add(index.Irregular, 0)
 	}
+	hasTasks := false
 	inst.CountFacts(func(fact process.Fact, count int) {
+		hasTasks = hasTasks || fact.Kind == process.UserTaskOpen
 		term := termFor(fact, inst.DefinitionKey)
 		for range count {
 			b.terms = append(b.terms, term)
 		}
 	})
+	if hasTasks {
+		b.terms = appendPeopleTerms(b.terms, inst)
+	}
 	b.terms = appendVariableTerms(b.terms, inst, settings)
 	b.terms = appendChildTerms(b.terms, inst)
 	b.entries = index.AppendEntry(b.entries, inst.StartedAt, inst.EndedAt, inst.DefinitionKey, traitsOf(inst), b.terms)

@@ -23,7 +23,7 @@ func (v *View) clauses(kind api.Search_Kind, f search.Filter) []clause {
 	case api.Search_INCIDENTS:
 		return []clause{v.clause(kind, index.Incident, f)}
 	case api.Search_USER_TASKS:
-		return []clause{v.clause(kind, index.Task, f)}
+		return append(peopleClauses(f), v.clause(kind, index.Task, f))
 	case api.Search_ELEMENTS:
 		if f.Judge(withoutIncident) == search.Fails {
 			return []clause{v.clause(kind, index.Incident, f)}

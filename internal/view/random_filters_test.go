@@ -151,10 +151,12 @@ func (r *reading) add(e *api.Event) {
 				job[api.FieldState] = "CANCELED"
 			}
 		}
-	case "USER_TASK_CREATED", "USER_TASK_ASSIGNED":
+	case "USER_TASK_CREATED":
 		r.task = row{api.FieldState: "CREATED"}
+	case "USER_TASK_ASSIGNED":
+		r.task = row{api.FieldState: "CREATED", api.FieldAssignee: "ada"}
 	case "USER_TASK_ASSIGNING", "USER_TASK_CANCELED":
-		r.task = row{api.FieldState: strings.TrimPrefix(e.Type, "USER_TASK_")}
+		r.task[api.FieldState] = strings.TrimPrefix(e.Type, "USER_TASK_")
 	case "JOB_CREATED":
 		r.jobs = append(r.jobs, row{api.FieldJobKey: e.Key, api.FieldState: "CREATED", api.FieldType: e.Name, api.FieldCreationTime: e.Time, api.FieldHasFailed: false})
 	default:

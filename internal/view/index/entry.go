@@ -19,7 +19,7 @@ const (
 	Incident                // the index of an element with an incident
 	Task                    // the index of an element with an open user task
 	Timer                   // the hour in which a timer is due
-	Value                   // a hash of the name and the value of an indexed variable, or of a child's root or business id
+	Value                   // a hash of the name and the value of an indexed variable, of a child's root or business id, or of who may do a task
 	Irregular               // none: the instance has had an incident or a migration
 )
 

@@ -17,7 +17,7 @@ import (
 )
 
 // Format is the version of the rows.
-const Format = 6
+const Format = 7
 
 const table = store.Local | store.Ordered | 1
 
