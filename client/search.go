@@ -133,11 +133,14 @@ func (q query) number(field string, value int64) {
 	}
 }
 
+// Pages grow, because many loops end early, while a long one pays for each page on every shard.
+const firstPage, largestPage = 100, 1000
+
 func search[Item any](ctx context.Context, c *Client, first *api.Search, convert func(*api.Item) Item) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
 		var from *api.Place
-		for {
-			op := &api.Search{Kind: first.Kind, Conditions: first.Conditions, NewestFirst: first.NewestFirst, From: from}
+		for limit := uint32(firstPage); ; limit = min(2*limit, largestPage) {
+			op := &api.Search{Kind: first.Kind, Conditions: first.Conditions, NewestFirst: first.NewestFirst, From: from, Limit: limit}
 			req := &api.Request{Op: &api.Request_Search{Search: op}}
 			resp, err := c.call(ctx, req, 0)
 			page := resp.GetFound()

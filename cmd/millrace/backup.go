@@ -15,8 +15,6 @@ import (
 	"github.com/millrace-io/millrace/internal/storage/backup"
 )
 
-const backupPollInterval = 500 * time.Millisecond
-
 func init() {
 	cmd := remoteWriteCommand(&cobra.Command{
 		Use:   "backup",
@@ -39,9 +37,9 @@ To restore, start new nodes with empty data folders and --restore FOLDER.`,
 func takeBackup(ctx context.Context, r *remote, _ []string) error {
 	var b rest.Backup
 	err := r.post(ctx, "/api/v1/backups", map[string]any{}, &b)
-	for err == nil && b.State == rest.BackupRunning {
+	for began := time.Now(); err == nil && b.State == rest.BackupRunning; {
 		select {
-		case <-time.After(backupPollInterval):
+		case <-nextLook(began):
 			err = r.get(ctx, &b, "/api/v1/backups/%d", b.ID)
 		case <-ctx.Done():
 			return fmt.Errorf("backup %d goes on, with %d of %d shards done: to wait for it, run this again with --request-id %s", b.ID, b.ShardsDone, b.Shards, r.requestID)

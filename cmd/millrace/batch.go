@@ -15,8 +15,6 @@ import (
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 )
 
-const batchPollInterval = 500 * time.Millisecond
-
 func init() { root.AddCommand(batchCommand()) }
 
 func batchCommand() *cobra.Command {
@@ -145,13 +143,13 @@ func (r *remote) previewBatch(ctx context.Context, body map[string]any) error {
 
 func (r *remote) awaitBatch(ctx context.Context, key rest.Key) error {
 	var b rest.BatchOperation
-	for b.EndDate == "" {
+	for began := time.Now(); b.EndDate == ""; {
 		if err := r.get(ctx, &b, "/v2/batch-operations/%d", key); err != nil {
 			return fmt.Errorf("batch operation %d goes on, but reading it failed: %w", key, err)
 		}
 		if b.EndDate == "" {
 			select {
-			case <-time.After(batchPollInterval):
+			case <-nextLook(began):
 			case <-ctx.Done():
 			}
 		}

@@ -177,6 +177,11 @@ func judgeAttempt(err error) (again, unknown bool) {
 	return true, !neverConnected(err)
 }
 
+// nextLook says when to ask again about an operation, so that waiting adds little to a short one.
+func nextLook(began time.Time) <-chan time.Time {
+	return time.After(min(10*time.Millisecond+time.Since(began)/10, 500*time.Millisecond))
+}
+
 // explainLogin turns the failures that happen before a request is sent into final refusals.
 func explainLogin(err error) error {
 	if untrusted, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -25,9 +26,13 @@ func tasksCommand() *cobra.Command {
 		filter := map[string]any{"state": open, "processDefinitionId": *process, "assignee": *assignee, "candidateGroup": *group}
 		maps.DeleteFunc(filter, func(_ string, value any) bool { return value == "" })
 		q := query{"user-tasks", filter, []map[string]string{sortBy("priority", "DESC"), sortBy("dueDate", "ASC")}, *limit}
-		return reportSearch(ctx, r, q, "tasks", []any{"KEY", "NAME", "PRIORITY", "DUE", "ASSIGNEE", "PROCESS", "BUSINESS ID"}, func(t rest.UserTask) []any {
+		err := reportSearch(ctx, r, q, "tasks", []any{"KEY", "NAME", "PRIORITY", "DUE", "ASSIGNEE", "PROCESS", "BUSINESS ID"}, func(t rest.UserTask) []any {
 			return []any{t.UserTaskKey, t.Name, t.Priority, t.DueDate, t.Assignee, t.ProcessDefinitionID, t.BusinessID}
 		})
+		if problem, ok := errors.AsType[*rest.Problem](err); ok && problem.Status == http.StatusRequestEntityTooLarge {
+			return errors.New("too many tasks are open to sort them by urgency: choose some with --assignee, --group or --process")
+		}
+		return err
 	})
 	cmd.AddCommand(claimTaskCommand(), releaseTaskCommand(), completeTaskCommand())
 	return cmd

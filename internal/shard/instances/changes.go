@@ -34,7 +34,7 @@ const (
 type Change struct{ Instance, Version, Events uint64 }
 
 // Listen has the shard call f with an instance after each of its steps, and with nil
-// once it is deleted. f must not keep the instance, nor call the shard.
+// once it is deleted. f must not keep the instance, call the shard, or read anything that is charged to the meter.
 func (cl *ChangeLog) Listen(f func(key uint64, inst *process.Instance)) { cl.listener = f }
 
 // addStep records the events that an instance has gained since it was last reported.
