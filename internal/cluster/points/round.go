@@ -47,7 +47,8 @@ func (k *keeper) poll(r *round, done func(ended bool)) {
 	}
 	open := 1
 	answered := func() {
-		if open--; open == 0 {
+		open--
+		if open == 0 {
 			done(len(r.waitsFor(k.Catalog.Map())) == 0)
 		}
 	}

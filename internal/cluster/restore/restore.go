@@ -46,7 +46,8 @@ func (o *Origin) Refound(first *record.Change, cluster uint64, logger *slog.Logg
 	}
 	logger.Info("restoring", "backup", o.Name, "time", time.UnixMilli(o.Began).UTC())
 	catalog.Refound(first, o.Name, o.catalog, o.Parts, o.claimGeneration(cluster, logger, []backup.Place{o.Place, backups}))
-	first.Restored.Began, first.Restored.Until = o.Began, o.Until
+	first.Restored.Began = o.Began
+	first.Restored.Until = o.Until
 	first.ClusterVersion = max(first.ClusterVersion, o.catalog.ClusterVersion)
 	return nil
 }

@@ -111,7 +111,8 @@ func (rn *raftNode) proposeBackupBarrier(s Series) bool {
 		if !known {
 			return false
 		}
-		fields.Earliest, fields.Latest = now.Earliest, now.Latest
+		fields.Earliest = now.Earliest
+		fields.Latest = now.Latest
 	}
 	if rn.proposeControlEntry(s.entryWith(fields)) {
 		proposed.barrier = barrier

@@ -46,7 +46,8 @@ func (p Points) WritePart(link Link, rows *Capture) (*Copy, error) {
 	}
 	if incremental {
 		var first []byte
-		if first, err = rows.next(); err == nil && !store.HasRows(first) {
+		first, err = rows.next()
+		if err == nil && !store.HasRows(first) {
 			chain.Files = earlier
 			return c, nil
 		}

@@ -79,7 +79,8 @@ func (c *Copy) Step() (ended bool, err error) {
 	chunk, err := c.from()
 	switch {
 	case err == nil:
-		if err = c.to.Add(chunk); err == nil {
+		err = c.to.Add(chunk)
+		if err == nil {
 			return false, nil
 		}
 	case err == io.EOF:
@@ -99,5 +100,6 @@ func (c *Copy) Abort() {
 		c.to.Abort()
 	}
 	closeAll(c.merged)
-	c.to, c.merged = nil, nil
+	c.to = nil
+	c.merged = nil
 }

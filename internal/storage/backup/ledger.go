@@ -67,7 +67,9 @@ func (l *Ledger) loadLast() {
 	if points, _ := l.List(); len(points) > 0 {
 		last := points[len(points)-1]
 		if contents, err := l.read(last); err == nil {
-			l.last, l.contents, l.firstNew = last, contents, last.Number+1
+			l.last = last
+			l.contents = contents
+			l.firstNew = last.Number+1
 		}
 	}
 }
@@ -80,7 +82,8 @@ func (l *Ledger) Begin(latest uint64, now int64) uint64 {
 	}
 	if l.anew {
 		l.contents = nil
-		l.anew, l.hasBegunAnew = false, true
+		l.anew = false
+		l.hasBegunAnew = true
 	}
 	return number
 }
@@ -99,13 +102,16 @@ func (l *Ledger) Publish(point Point, chains []*record.Chain, changes []*record.
 	}
 	contents := &record.Point{Shards: chains}
 	var err error
-	if contents.Catalog, err = l.writeCatalog(changes, changeAt); err != nil {
+	contents.Catalog, err = l.writeCatalog(changes, changeAt)
+	if err != nil {
 		return err
 	}
 	if err := l.write(point, contents); err != nil {
 		return err
 	}
-	l.last, l.contents, l.firstNew = point, contents, point.Number+1
+	l.last = point
+	l.contents = contents
+	l.firstNew = point.Number+1
 	return nil
 }
 

@@ -15,7 +15,8 @@ func (e *Export) NarrowToChanges(since uint64, ignoredTable byte) (ok bool, err 
 	it := e.snapshot.it
 	err = e.snapshot.disk.use(func() error {
 		x, err := readListIndex(it)
-		if ok = err == nil && x.from <= since; !ok {
+		ok = err == nil && x.from <= since
+		if !ok {
 			it.First()
 			return e.snapshot.disk.fail(err)
 		}

@@ -33,7 +33,8 @@ func replaying(exports ...[][]byte) (all []Chunks) {
 			if len(chunks) == 0 {
 				return nil, io.EOF
 			}
-			chunk, chunks = chunks[0], chunks[1:]
+			chunk = chunks[0]
+			chunks = chunks[1:]
 			return chunk, nil
 		})
 	}
@@ -78,7 +79,8 @@ func TestAFirstExportAndItsChangesAddUpToTheRows(t *testing.T) {
 			s := open(t, fs)
 			model := rows{}
 			chain := [][][]byte{drain(t, capture(t, s))}
-			mark, last := uint64(1), uint64(1)
+			mark := uint64(1)
+			last := uint64(1)
 			s.Mark(mark)
 			var outstanding *Checkpoint
 			finish := func() {
@@ -96,7 +98,8 @@ func TestAFirstExportAndItsChangesAddUpToTheRows(t *testing.T) {
 				switch n := rng.IntN(100); {
 				case n < 90:
 					value := strings.Repeat(fmt.Sprint(n%10), []int{0, 5, maxListedValue + 1}[rng.IntN(3)])
-					if model[key] = value; n < 35 {
+					model[key] = value
+					if n < 35 {
 						delete(model, key)
 						s.Delete([]byte(key))
 					} else if exists {
@@ -140,7 +143,8 @@ func TestAFirstExportAndItsChangesAddUpToTheRows(t *testing.T) {
 					if last == mark-1 {
 						require.Subset(t, written[last], keysOf(rowsIn(t, changes)), "it has rows that have not changed")
 					}
-					if chain = append(chain, changes); len(chain) > 6 {
+					chain = append(chain, changes)
+					if len(chain) > 6 {
 						chain = append(chain[:2], drain(t, MergeChanges(replaying(chain[2:]...))))
 					}
 					require.Equal(t, model, rowsIn(t, drain(t, Merge(replaying(chain[0])[0], replaying(chain[1:]...), keepsAll))))

@@ -56,7 +56,8 @@ type fieldPairs struct {
 
 func (p *fieldPairs) row() (key, value []byte, err error) {
 	for p.key == nil && len(p.rest) == 0 {
-		if p.rest, err = p.more(); err == io.EOF {
+		p.rest, err = p.more()
+		if err == io.EOF {
 			return nil, nil, nil
 		} else if err != nil {
 			return nil, nil, err

@@ -89,7 +89,8 @@ func TestARestoredClusterGoesOnWithTheOldCursorsOfTheFeed(t *testing.T) {
 			w.startWaiters()
 			w.startWaiters()
 			w.must(read(w, after, false).Code == api.Code_INVALID_STATE, "a cursor from after the backup goes on unawares")
-			unbroken, resumed := read(w, before, false).GetFeed(), read(w, after, true).GetFeed()
+			unbroken := read(w, before, false).GetFeed()
+			resumed := read(w, after, true).GetFeed()
 			w.must(!unbroken.Lost && resumed.Lost && len(resumed.Steps) > 0, "the pages are %v and %v", unbroken, resumed)
 			w.must(fmt.Sprint(unbroken.Steps) == fmt.Sprint(resumed.Steps), "the two cursors get different events")
 			ofSibling = resumed.Next

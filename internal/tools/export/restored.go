@@ -59,7 +59,8 @@ func (e *exporter) followRestore(ctx context.Context, tx pgx.Tx) error {
 	if err != nil {
 		return err
 	}
-	began, until = began.Add(-timeSlack), until.Add(timeSlack)
+	began = began.Add(-timeSlack)
+	until = until.Add(timeSlack)
 	instances, firstLost, err := e.findLost(ctx, tx, began, until)
 	if err != nil {
 		return err
