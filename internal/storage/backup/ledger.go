@@ -69,7 +69,7 @@ func (l *Ledger) loadLast() {
 		if contents, err := l.read(last); err == nil {
 			l.last = last
 			l.contents = contents
-			l.firstNew = last.Number+1
+			l.firstNew = last.Number + 1
 		}
 	}
 }
@@ -111,7 +111,7 @@ func (l *Ledger) Publish(point Point, chains []*record.Chain, changes []*record.
 	}
 	l.last = point
 	l.contents = contents
-	l.firstNew = point.Number+1
+	l.firstNew = point.Number + 1
 	return nil
 }
 
