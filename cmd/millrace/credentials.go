@@ -53,19 +53,34 @@ reach it. Its folder is named after the first. Run this again to add or renew a 
 
 func tokenCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "token NAME --role read|write|admin",
+		Use:   "token NAME --role ROLE[,ROLE…]",
 		Short: "Make an API token",
 		Long: `Make an API token, print it, and add its hash to the file that nodes read with --tokens.
 
 The token is kept nowhere. Give every node the file; to revoke a token, delete its line.
-A node notices either within a second.`,
+A node notices either within a second.
+
+The roles read, write and admin apply to the whole cluster. The others allow less:
+
+  monitor            metrics, counts and the state of the cluster, but no instances
+  worker:JOBTYPE     take those jobs, and give their results
+  clerk[:PROCESS]    see, claim and complete the user tasks of NAME, and of each group:GROUP
+  read:PROCESS       see its instances
+  start:PROCESS      start it
+  write:PROCESS      see, start and change its instances
+  publish:MESSAGE, broadcast:SIGNAL, evaluate:DECISION
+
+A name that ends with * stands for all that begin like it.`,
+		Example: `  millrace token ops --role admin
+  millrace token labels --role worker:print-label,worker:book-carrier
+  millrace token ada --role 'clerk:retail-*,group:returns'`,
 		Args: cobra.ExactArgs(1),
 	}
 	file := cmd.Flags().String("tokens", "tokens", "the file to add it to")
-	roleName := cmd.Flags().String("role", "", "read, write or admin")
+	roleNames := cmd.Flags().StringArray("role", nil, "what it allows; repeat this, or put commas between the roles")
 	life := cmd.Flags().Duration("valid-for", 0, "how long it lasts (default: for ever)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		role, err := auth.ParseRole(*roleName)
+		roles, err := auth.ParseRoles(strings.Join(*roleNames, ","))
 		if err != nil {
 			return fmt.Errorf("--role: %w", err)
 		}
@@ -73,7 +88,7 @@ A node notices either within a second.`,
 		if *life != 0 {
 			until = time.Now().Add(*life)
 		}
-		token, err := auth.AddToken(*file, args[0], role, until)
+		token, err := auth.AddToken(*file, args[0], roles, until)
 		if err == nil {
 			fmt.Fprintln(cmd.OutOrStdout(), token)
 		}

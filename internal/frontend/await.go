@@ -11,8 +11,8 @@ import (
 const maxAwaitPause = 3 * time.Second
 
 // getInstance reads an instance, and first waits for its end if asked to.
-func (f *Frontend) getInstance(ctx context.Context, op *api.GetInstance, done func(*api.Response)) {
-	req := &api.Request{Op: &api.Request_GetInstance{GetInstance: op}}
+func (f *Frontend) getInstance(ctx context.Context, req *api.Request, done func(*api.Response)) {
+	op := req.GetGetInstance()
 	if op.Await == nil {
 		f.read(req, done)
 		return
@@ -59,7 +59,7 @@ func (f *Frontend) thenAwait(ctx context.Context, await *api.Await, done func(*a
 			return
 		}
 		rest := &api.Await{Timeout: (until - f.Runtime.Now()).Milliseconds(), FetchVariables: await.FetchVariables}
-		f.getInstance(ctx, &api.GetInstance{InstanceKey: started.Key, Await: rest}, func(response *api.Response) {
+		f.getInstance(ctx, &api.Request{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: started.Key, Await: rest}}}, func(response *api.Response) {
 			switch response.GetInstance().GetSummary().GetState() {
 			case api.State_COMPLETED:
 			case api.State_TERMINATED:

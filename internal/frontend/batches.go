@@ -42,10 +42,12 @@ func batchesResponse(all *api.Batches) *api.Response {
 }
 
 // get answers a GetBatches request.
-func (c batchCoordinator) get(key uint64, done func(*api.Response)) {
-	c.read(key, done, func(all *api.Batches) {
-		if key != 0 && len(all.Batches) == 0 {
-			done(noSuchBatch(false, key, all.Coverage))
+func (c batchCoordinator) get(op *api.GetBatches, done func(*api.Response)) {
+	c.read(op.BatchKey, op.Scope, done, func(all *api.Batches) {
+		if op.BatchKey != 0 && len(all.Batches) == 0 {
+			done(noSuchBatch(false, op.BatchKey, all.Coverage))
+		} else if op.BatchKey == 0 && op.Scope != nil {
+			c.completeOlder(all, 0, done) // Any of them may be older than some shard has looked.
 		} else {
 			c.completeOlder(all, api.MaxListedBatches, done)
 		}
@@ -57,7 +59,7 @@ func (c batchCoordinator) get(key uint64, done func(*api.Response)) {
 func (c batchCoordinator) completeOlder(all *api.Batches, from int, done func(*api.Response)) {
 	for ; from < len(all.Batches) && len(all.Coverage.MissingShards) == 0; from++ {
 		if all.Batches[from].State == api.Batch_CREATED {
-			c.read(all.Batches[from].Key, done, func(one *api.Batches) {
+			c.read(all.Batches[from].Key, nil, done, func(one *api.Batches) {
 				copy(all.Batches[from:], one.Batches)
 				all.Coverage.MissingShards = one.Coverage.MissingShards
 				c.completeOlder(all, from+1, done)
@@ -76,7 +78,7 @@ func noSuchBatch(isWrite bool, key uint64, coverage *api.Coverage) *api.Response
 }
 
 // read gathers the parts of one operation, or of the newest and the unfinished ones, and merges them. It calls refused instead if it may not.
-func (c batchCoordinator) read(key uint64, refused func(*api.Response), done func(*api.Batches)) {
+func (c batchCoordinator) read(key uint64, scope *api.Scope, refused func(*api.Response), done func(*api.Batches)) {
 	all := &api.Batches{Coverage: new(api.Coverage)}
 	parts := map[uint64][]*api.Batch{}
 	var g *gathering
@@ -105,7 +107,7 @@ func (c batchCoordinator) read(key uint64, refused func(*api.Response), done fun
 			done(all)
 		},
 	}
-	c.calls.gather(&api.Request{Op: &api.Request_GetBatches{GetBatches: &api.GetBatches{BatchKey: key}}}, allSlots, g)
+	c.calls.gather(&api.Request{Op: &api.Request_GetBatches{GetBatches: &api.GetBatches{BatchKey: key, Scope: scope}}}, allSlots, g)
 }
 
 // mergeParts adds up the parts of an operation. It calls the operation suspended or ended only if every
@@ -155,7 +157,7 @@ func (c batchCoordinator) create(cmd *record.Command, deadline time.Duration, do
 		return
 	}
 	key := idHash(cmd.Request.RequestId)
-	c.read(key, done, func(found *api.Batches) {
+	c.read(key, nil, done, func(found *api.Batches) {
 		b := &api.Batch{Key: key, Plan: plan, Fingerprint: cmd.Fingerprint, Actor: cmd.Actor}
 		created := batchesResponse(&api.Batches{Batches: []*api.Batch{b}})
 		switch {
@@ -174,25 +176,25 @@ func (c batchCoordinator) create(cmd *record.Command, deadline time.Duration, do
 }
 
 // steer answers a SteerBatch request.
-func (c batchCoordinator) steer(ctx context.Context, requestID string, op *api.SteerBatch, deadline time.Duration, done func(*api.Response)) {
-	c.read(op.BatchKey, done, func(found *api.Batches) {
+func (c batchCoordinator) steer(ctx context.Context, req *api.Request, op *api.SteerBatch, deadline time.Duration, done func(*api.Response)) {
+	c.read(op.BatchKey, req.Scope, done, func(found *api.Batches) {
 		if len(found.Batches) == 0 {
 			done(noSuchBatch(true, op.BatchKey, found.Coverage))
 			return
 		}
 		b := found.Batches[0]
-		if refusal := api.Forbids(ctx, b.Plan.Role()); refusal != nil {
+		if refusal := api.Refuses(ctx, req.Operation(), b.Plan.Role(), api.MayWrite); refusal != nil {
 			done(refusal)
 			return
 		}
-		order := &api.BatchOrder{Id: idHash(requestID), Revision: 1, State: op.State}
+		order := &api.BatchOrder{Id: idHash(req.RequestId), Revision: 1, State: op.State}
 		if len(b.Orders) > 0 {
 			order.Revision = b.Orders[len(b.Orders)-1].Revision + 1
 		}
 		earlier := slices.IndexFunc(b.Orders, func(o *api.BatchOrder) bool { return o.Id == order.Id })
 		switch {
 		case earlier >= 0 && b.Orders[earlier].State != op.State:
-			done(api.Failure(api.Code_REQUEST_ID_REUSED, "request id %q was used before with other content: give this request a new id", requestID))
+			done(api.Failure(api.Code_REQUEST_ID_REUSED, "request id %q was used before with other content: give this request a new id", req.RequestId))
 		case earlier >= 0:
 			c.spread(b, true, deadline, new(api.Response), done)
 		case b.Ended(), b.OrderedState() == api.Batch_CANCELED && op.State != api.Batch_CANCELED:

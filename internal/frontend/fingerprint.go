@@ -102,6 +102,9 @@ func fingerprint(req *api.Request) uint64 {
 			f = f.text(r.Name).number(xxhash.Sum64(r.Content))
 		}
 	}
+	if req.Scope != nil { // Only the same caller gets the first answer.
+		f = f.text(req.Scope.User)
+	}
 	return xxhash.Sum64(f) | 1
 }
 

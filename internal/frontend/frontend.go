@@ -120,7 +120,7 @@ func (f *Frontend) Submit(ctx context.Context, req *api.Request, held time.Durat
 	case *api.Request_EvaluateExpression:
 		f.evaluateExpression(op.EvaluateExpression, done)
 	case *api.Request_GetResource:
-		f.getResource(op.GetResource, done)
+		f.getResource(op.GetResource, req.Scope, done)
 	case *api.Request_GetBackup:
 		f.Loop.Post(func() { f.backupStatus(op.GetBackup.Id, done) })
 	case *api.Request_GetCluster:
@@ -136,7 +136,7 @@ func (f *Frontend) Submit(ctx context.Context, req *api.Request, held time.Durat
 	case *api.Request_Count:
 		f.count(req, done)
 	case *api.Request_GetBatches:
-		f.sharing.do(req, done, func(done func(*api.Response)) { batchCoordinator{f.calls}.get(op.GetBatches.BatchKey, done) })
+		f.sharing.do(req, done, func(done func(*api.Response)) { batchCoordinator{f.calls}.get(op.GetBatches, done) })
 	case *api.Request_GetDefinition:
 		f.getDefinition(op.GetDefinition, done)
 	case *api.Request_ProposeMigration:
@@ -148,7 +148,7 @@ func (f *Frontend) Submit(ctx context.Context, req *api.Request, held time.Durat
 	case *api.Request_Drain:
 		f.calls.send(router.Catalog, wire.Call_WRITE, wire.Marshal(&record.CatalogCommand{Drain: op.Drain}), deadline, done)
 	case *api.Request_GetInstance:
-		f.getInstance(ctx, op.GetInstance, done)
+		f.getInstance(ctx, req, done)
 	case *api.Request_GetView, *api.Request_GetUserTask, *api.Request_GetJournal, *api.Request_GetMessage, *api.Request_GetSignal:
 		f.read(req, done)
 	default:
@@ -157,7 +157,7 @@ func (f *Frontend) Submit(ctx context.Context, req *api.Request, held time.Durat
 			req.RequestId = f.makeUpID()
 		}
 		if steer := req.GetSteerBatch(); steer != nil {
-			batchCoordinator{f.calls}.steer(ctx, req.RequestId, steer, deadline, done)
+			batchCoordinator{f.calls}.steer(ctx, req, steer, deadline, done)
 			return
 		}
 		if req.GetStart().GetAwait() != nil {
@@ -310,7 +310,7 @@ func commandOf(req *api.Request) *record.Command {
 	both := &struct {
 		command record.Command
 		request api.Request
-	}{record.Command{Fingerprint: fingerprint(req), Actor: req.Actor}, api.Request{RequestId: req.RequestId, Op: req.Op}}
+	}{record.Command{Fingerprint: fingerprint(req), Actor: req.Actor, Scope: req.Scope}, api.Request{RequestId: req.RequestId, Op: req.Op}}
 	both.command.Request = &both.request
 	return &both.command
 }

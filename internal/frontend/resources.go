@@ -108,9 +108,9 @@ func (f *Frontend) evaluate(r *catalog.Resource, doc []byte, now time.Time) *api
 	return &api.Response{Result: &api.Response_Evaluation{Evaluation: evaluation}}
 }
 
-func (f *Frontend) getResource(op *api.GetResource, done func(*api.Response)) {
+func (f *Frontend) getResource(op *api.GetResource, scope *api.Scope, done func(*api.Response)) {
 	if op.Kind == api.GetResource_USER_TASK {
-		f.getTaskForm(op.Key, done)
+		f.getTaskForm(op.Key, scope, done)
 		return
 	}
 	if op.Kind == api.GetResource_DEFINITION {
@@ -121,8 +121,8 @@ func (f *Frontend) getResource(op *api.GetResource, done func(*api.Response)) {
 	f.readResource(resourceQuery{fmt.Sprint(strings.ToLower(op.Kind.String()), " ", op.Key), find, f.describeResource}, done)
 }
 
-func (f *Frontend) getTaskForm(key uint64, done func(*api.Response)) {
-	f.read(&api.Request{Op: &api.Request_GetUserTask{GetUserTask: &api.GetUserTask{UserTaskKey: key}}}, func(response *api.Response) {
+func (f *Frontend) getTaskForm(key uint64, scope *api.Scope, done func(*api.Response)) {
+	f.read(&api.Request{Scope: scope, Op: &api.Request_GetUserTask{GetUserTask: &api.GetUserTask{UserTaskKey: key}}}, func(response *api.Response) {
 		switch task := response.GetUserTask(); {
 		case task == nil:
 			done(response)

@@ -43,6 +43,8 @@ func ofDecision(m *catalog.Map, d *api.Decision) search.Facts {
 		switch c.Field {
 		case api.FieldDecisionID:
 			return c.Texts(d.Id)
+		case api.FieldScope:
+			return c.InScope(c.Scope.HasName(d.Id))
 		case api.FieldDecisionKey:
 			return c.Number(int64(d.Key))
 		case api.FieldName:

@@ -13,12 +13,13 @@ import (
 )
 
 // Checked returns a backend that refuses bad requests itself, and those beyond the
-// caller's role, and hands the rest to engine in normal form:
+// caller's role and grants, and hands the rest to engine in normal form:
 //
 //   - names and ids are valid UTF-8 of at most api.MaxName bytes;
 //   - keys are positive and fit 63 bits;
 //   - variables are normalized, within their limit, and free of RequestIDVariable;
 //   - the actor is the caller's name if the request is audited, and otherwise empty;
+//   - a scope is the caller's own, and is set only where the caller lacks the request's role;
 //   - durations and counts are within the bounds below, so sums of them cannot overflow.
 //
 // A request without an id keeps none. Wrapping twice checks once.
@@ -33,7 +34,7 @@ func CheckedWithin(engine api.Backend, maxVariables int) api.Backend {
 	case checked, watched:
 		return engine
 	}
-	return checked{engine, maxVariables}
+	return checked{engine, maxVariables, &guard{engine: engine}}
 }
 
 // Watched is like CheckedWithin, but puts the wrapper that watch returns in front of the checks, so that
@@ -78,13 +79,25 @@ const (
 type checked struct {
 	engine       api.Backend
 	maxVariables int
+	guard        *guard
 }
 
 func (b checked) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
-	if refusal := api.Forbids(ctx, req.Role()); refusal != nil {
+	caller := api.CallerOf(ctx)
+	needed := req.Role()
+	lacksRole := caller != nil && caller.Role < needed
+	var granting api.Actions
+	if lacksRole {
+		granting = ruleOf(req, caller).actions
+	}
+	if refusal := caller.Forbids(ctx, needed, granting); refusal != nil {
+		if refusal.Code == api.Code_PERMISSION_DENIED {
+			caller.Refused(req.Operation(), refusal.Code)
+		}
 		done(refusal)
 		return
 	}
+	req.Scope = nil
 	req.Actor = ""
 	if req.Audited() {
 		req.Actor = api.Actor(ctx)
@@ -98,6 +111,10 @@ func (b checked) Submit(ctx context.Context, req *api.Request, done func(*api.Re
 	}
 	if c.refusal != nil {
 		done(c.refusal)
+		return
+	}
+	if lacksRole {
+		b.guard.submit(ctx, caller, ruleOf(req, caller), req, done)
 		return
 	}
 	b.engine.Submit(ctx, req, done)
@@ -157,6 +174,7 @@ func (c *check) op() {
 		c.steerBatch(op.SteerBatch)
 	case *api.Request_GetBatches:
 		c.position("batch operation key", op.GetBatches.BatchKey)
+		op.GetBatches.Scope = nil
 	case *api.Request_MoveTimer:
 		c.key("instance key", op.MoveTimer.InstanceKey)
 		c.required("id of the timer event", op.MoveTimer.ElementId)

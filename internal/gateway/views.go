@@ -107,7 +107,7 @@ func (c *check) oneTask(conditions []*api.Condition) {
 
 func (c *check) condition(kind api.Search_Kind, condition *api.Condition) {
 	datatype := api.Fields[kind][condition.Field]
-	if datatype == 0 || len(condition.Alternatives) > 0 {
+	if datatype == 0 || len(condition.Alternatives) > 0 || condition.Scope != nil {
 		c.invalid("this search cannot filter by %.40q: leave it out", condition.Field)
 	}
 	if api.FiltersVariables(condition.Field) {
@@ -130,10 +130,12 @@ func (c *check) condition(kind api.Search_Kind, condition *api.Condition) {
 func (c *check) counting(count *api.Count) {
 	c.position("process definition key", count.DefinitionKey)
 	c.minPosition(count.MinPosition)
+	count.Scope = nil
 	count.TimerHours = min(count.TimerHours, maxTimerHours)
 }
 
 func (c *check) readFeed(r *api.ReadFeed) {
+	r.Scope = nil
 	r.Limit = min(cmp.Or(r.Limit, defaultFeedPage), MaxJournalPage)
 	if r.Cursor.GetProgress() == nil {
 		r.Cursor = &api.FeedCursor{Progress: &api.Progress{LastSlot: keys.Slots - 1}}

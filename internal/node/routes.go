@@ -26,14 +26,16 @@ import (
 func routes(e *engine.Engine, backend api.Backend, meter *metrics, signIn *auth.SignIn, logger *slog.Logger) *rest.Mux {
 	mux := rest.New(backend)
 	rest.HandleSelf(mux, &self{engine: func() *engine.Engine { return e }, logger: logger})
-	mux.Handle("GET", "/metrics", api.RoleRead, meter.handler().ServeHTTP)
+	mux.HandleGranted("GET", "/metrics", api.RoleRead, api.MayMonitor, meter.handler().ServeHTTP)
 	consoleRole := api.RoleRead
 	if signIn != nil {
 		// The console offers the sign-in, so its files must load without one. They hold no data.
 		consoleRole = api.RoleAnyone
 		signIn.Mount(func(method, path string, serve http.HandlerFunc) { mux.Handle(method, path, api.RoleAnyone, serve) })
 	}
-	console.Mount(func(pattern string, serve http.HandlerFunc) { mux.Handle("GET", pattern, consoleRole, serve) })
+	console.Mount(func(pattern string, serve http.HandlerFunc) {
+		mux.HandleGranted("GET", pattern, consoleRole, api.AnyAction, serve)
+	})
 	mux.Handle("GET", "/debug/pprof/", api.RoleAdmin, pprof.Index)
 	mux.Handle("GET", "/debug/pprof/profile", api.RoleAdmin, pprof.Profile)
 	mux.Handle("GET", "/debug/pprof/trace", api.RoleAdmin, pprof.Trace)

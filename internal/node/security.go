@@ -95,7 +95,7 @@ func (c *Config) clientRules(ctx context.Context) (rules clientRules, err error)
 		if err != nil {
 			return rules, err
 		}
-		rules.Identify = guard.Identify
+		rules.Identify = newRefusalLog(c.Logger).attach(guard.Identify)
 		rules.signIn = guard.SignIn
 		if guard.SignIn != nil {
 			rules.Session = guard.SignIn.Authorization

@@ -49,16 +49,37 @@ func (s *Shard) Read(req *api.Request, now int64) *api.Response {
 			}}
 		}
 	case *api.Request_GetBatches:
-		res.Result = &api.Response_Batches{Batches: s.batches.Read(op.GetBatches.BatchKey)}
+		res.Result = &api.Response_Batches{Batches: s.batches.Read(op.GetBatches.BatchKey, op.GetBatches.Scope)}
 	case *api.Request_ListInstances:
 		limit := min(cmp.Or(int(op.ListInstances.Limit), keysPerPage), keysPerPage)
 		res.Result = &api.Response_Keys{Keys: &api.Keys{Keys: s.starts.List(op.ListInstances.After, limit)}}
 	}
 	if res.Result == nil {
-		key, noun := req.Target()
-		return api.Failure(api.Code_NOT_FOUND, "%s", state.NotFound(noun, key).Detail)
+		return notFound(req)
 	}
 	return &res
+}
+
+func notFound(req *api.Request) *api.Response {
+	key, noun := req.Target()
+	return api.Failure(api.Code_NOT_FOUND, "%s", state.NotFound(noun, key).Detail)
+}
+
+// Hides returns the answer to a read of a key that is not in the request's scope, and nil for any other read.
+func (s *Shard) Hides(req *api.Request, now int64) *api.Response {
+	if req.Scope == nil {
+		return nil
+	}
+	defer s.instances.Release()
+	key, _ := req.Target()
+	if req.GetGetMessage() != nil || req.GetGetSignal() != nil {
+		if found := s.Read(req, now); req.Scope.HasName(found.GetMessage().GetName() + found.GetSignal().GetName()) {
+			return nil
+		}
+	} else if _, i := s.instances.OfMember(key); s.instances.InScope(req.Scope, i, key) {
+		return nil
+	}
+	return notFound(req)
 }
 
 // LoadedBytes counts the bytes that have been read from the store. Only the difference between two

@@ -102,7 +102,12 @@ func (r *readScheduler) readNow(req *api.Request, reply replica.Reply) {
 // readObject schedules a read that takes one slice. answer returns nil if it has taken over the reply.
 func (r *readScheduler) readObject(req *api.Request, reply replica.Reply, answer func() *api.Response) {
 	drop := func(why fair.Reason) { reply(replyToDropped(why)) }
-	slice := func() (time.Duration, bool) { return sendAnswer(reply, answer()), true }
+	slice := func() (time.Duration, bool) {
+		if hidden := r.shard.Hides(req, r.env.Now()); hidden != nil {
+			return sendAnswer(reply, hidden), true
+		}
+		return sendAnswer(reply, answer()), true
+	}
 	if req.GetListInstances() != nil || req.GetGetBatches() != nil {
 		r.large.Add(listingFlow, &fair.Task{Bytes: req.SizeVT(), Slice: slice, Drop: drop})
 		return

@@ -29,7 +29,8 @@ func (v *View) Count(req *api.Count, now int64) *api.Counts {
 
 func (v *View) countDefinitions(req *api.Count, counts *api.Counts) {
 	for _, c := range v.serving.Counts(0, index.NewTerm(index.Task, 0, 0)) {
-		if req.DefinitionKey == 0 || req.DefinitionKey == c.Term.Definition() {
+		key := c.Term.Definition()
+		if (req.DefinitionKey == 0 || req.DefinitionKey == key) && req.Scope.HasProcess(v.shard.Definition(key).ProcessId) {
 			search.MergeCounts(counts, &api.Counts{Definitions: []*api.DefinitionCount{v.describeCount(c)}})
 		}
 	}

@@ -267,6 +267,8 @@ func ofUserTask(task *api.UserTask) search.Facts {
 			return c.Texts(task.ElementId)
 		case api.FieldName:
 			return c.Texts(task.Name)
+		case api.FieldScope:
+			return c.InScope(c.Scope.HasTask(task.Definition.GetProcessId(), task))
 		case api.FieldAssignee:
 			return c.Texts(task.Assignee)
 		case api.FieldCandidateUser:

@@ -156,7 +156,7 @@ func (r *FeedRead) fill() (complete bool) {
 func (r *FeedRead) take(c shard.Change, commit uint64) (left uint64) {
 	v := r.view
 	// The index tells an instance's process for far less than its journal does.
-	if r.req.ProcessIdPrefix != "" && v.Reflects(commit) {
+	if (r.req.ProcessIdPrefix != "" || r.req.Scope != nil) && v.Reflects(commit) {
 		r.Charge(costOfRow)
 		entry := v.serving.Page(index.PageOf(c.Instance)).Entry(c.Instance)
 		if entry != nil && !r.wants(v.shard.Definition(entry.Definition())) {
@@ -173,7 +173,7 @@ func (r *FeedRead) take(c shard.Change, commit uint64) (left uint64) {
 }
 
 func (r *FeedRead) wants(d *api.Definition) bool {
-	return strings.HasPrefix(d.ProcessId, r.req.ProcessIdPrefix)
+	return strings.HasPrefix(d.ProcessId, r.req.ProcessIdPrefix) && r.req.Scope.HasProcess(d.ProcessId)
 }
 
 func (r *FeedRead) add(kept shard.Kept, c shard.Change) (left uint64) {

@@ -1,6 +1,10 @@
 package rest
 
-import "github.com/millrace-io/millrace/internal/schema/api"
+import (
+	"cmp"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
 
 func getAuditLog(c *call) *api.Request {
 	return &api.Request{Op: &api.Request_GetAuditLog{GetAuditLog: &api.GetAuditLog{BeforeVersion: c.query("before")}}}
@@ -28,9 +32,11 @@ func auditLogOf(resp *api.Response) AuditLog {
 
 // An Identity says who sent a request.
 type Identity struct {
-	Name NullableText `json:"name" doc:"What the caller's changes are recorded under. Null if the node asks for no credentials."`
+	Name  NullableText `json:"name" doc:"What the caller's changes are recorded under. Null if the node asks for no credentials."`
+	Roles []string     `json:"roles" doc:"As in the file of tokens, such as read or worker:print-label. If the node asks for no credentials, it is admin."`
 }
 
 func readIdentity(c *call, _ *noBody) *Identity {
-	return &Identity{NullableText(api.Actor(c.r.Context()))}
+	caller := cmp.Or(api.CallerOf(c.r.Context()), &api.Caller{Role: api.RoleAdmin})
+	return &Identity{NullableText(caller.Name), api.RoleNames(caller.Role, caller.Grants)}
 }

@@ -87,11 +87,20 @@ func findOnly[Reply any](c *call, op *api.Search, what string, convert func(*api
 	case len(found.GetCoverage().GetMissingShards()) > 0 || found.GetNext() != nil:
 		c.fail(api.Code_UNAVAILABLE, "the shard of this key did not answer in time: try again")
 	case kind.InCatalog():
+		c.auditNotFound()
 		c.fail(api.Code_NOT_FOUND, "there is no %s with this key: a search lists them", what)
 	default:
+		c.auditNotFound()
 		c.fail(api.Code_NOT_FOUND, "there is no %s with this key: it never existed, or its instance is no longer kept", what)
 	}
 	return nil
+}
+
+// auditNotFound records that a search for one key has found nothing among what the caller's grants reach.
+func (c *call) auditNotFound() {
+	if caller := api.CallerOf(c.r.Context()); c.problem == nil && caller != nil && caller.Role < api.RoleRead {
+		caller.Refused(c.r.Method+" "+c.r.Pattern, api.Code_NOT_FOUND, "key", c.r.PathValue("key")+c.r.PathValue(evaluationParameter))
+	}
 }
 
 func readIncident(c *call, _ *noBody) *Incident {

@@ -28,6 +28,7 @@ func filterMembers(conditions []*api.Condition) dict {
 	}
 	for _, c := range conditions {
 		switch {
+		case c.Field == api.FieldScope: // It is no part of what the client sent.
 		case c.Field == api.FieldOr:
 			members[c.Field] = list(c.Alternatives, func(a *api.Alternative) dict { return filterMembers(a.Conditions) })
 		case api.FiltersVariables(c.Field):

@@ -24,6 +24,8 @@ type Mux struct {
 type Endpoint struct {
 	Method, Path string
 	Role         api.Role
+	// Actions are those whose grants open it too.
+	Actions api.Actions
 }
 
 func newMux() *Mux {
@@ -36,7 +38,12 @@ func newMux() *Mux {
 
 // Handle serves path, a pattern of http.ServeMux, to the callers that have role.
 func (m *Mux) Handle(method, path string, role api.Role, serve http.HandlerFunc) {
-	m.handle(method, path, role, func(w http.ResponseWriter, r *http.Request) {
+	m.HandleGranted(method, path, role, 0, serve)
+}
+
+// HandleGranted is Handle for a route that is also served to the callers with a grant of one of some actions.
+func (m *Mux) HandleGranted(method, path string, role api.Role, actions api.Actions, serve http.HandlerFunc) {
+	m.handle(method, path, role, actions, func(w http.ResponseWriter, r *http.Request) {
 		watchClient(w)
 		serve(w, r)
 	})
@@ -49,15 +56,16 @@ func watchClient(w http.ResponseWriter) {
 	}
 }
 
-// handle is Handle for a route that calls watchClient itself, where it may wait.
-func (m *Mux) handle(method, path string, role api.Role, serve http.HandlerFunc) {
+// handle is HandleGranted for a route that calls watchClient itself, where it may wait.
+func (m *Mux) handle(method, path string, role api.Role, actions api.Actions, serve http.HandlerFunc) {
 	if m.methods[path] == nil {
 		m.methods[path] = methods{}
 		m.paths.Handle(path, m.methods[path])
 	}
-	m.endpoints = append(m.endpoints, Endpoint{method, path, role})
+	m.endpoints = append(m.endpoints, Endpoint{method, path, role, actions})
+	operation := method + " " + path
 	m.methods[path][method] = func(w http.ResponseWriter, r *http.Request) {
-		if refusal := api.Forbids(r.Context(), role); refusal != nil {
+		if refusal := api.Refuses(r.Context(), operation, role, actions); refusal != nil {
 			refuse(w, r, problemOf(refusal))
 		} else if m.origins.Check(r) != nil {
 			refuse(w, r, problemOf(api.Failure(api.Code_PERMISSION_DENIED, "a page of another site may not send this")))

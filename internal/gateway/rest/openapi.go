@@ -48,7 +48,7 @@ func openAPI() dict {
 		},
 		"paths": paths,
 		"components": dict{"schemas": s, "securitySchemes": dict{"token": dict{
-			"type": "http", "scheme": "bearer", "description": "An API token or an OIDC token, unless the node asks for none. Each operation names the least role.",
+			"type": "http", "scheme": "bearer", "description": "An API token or an OIDC token, unless the node asks for none. Each operation names the least role that allows it for everything. Roles such as worker:TYPE allow some operations for some things.",
 		}}},
 	}
 }

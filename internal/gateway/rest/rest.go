@@ -34,11 +34,12 @@ func New(backend api.Backend) *Mux {
 		encoded, _ := json.Marshal(openAPI()) // It has only maps, lists, strings and numbers.
 		return encoded
 	})
-	mux.Handle("GET", "/openapi.json", api.RoleRead, func(w http.ResponseWriter, _ *http.Request) {
+	mux.HandleGranted("GET", "/openapi.json", api.RoleRead, api.AnyAction, func(w http.ResponseWriter, _ *http.Request) {
 		write(w, http.StatusOK, jsonType, document())
 	})
 	for _, route := range routes {
-		mux.handle(route.method, route.path, route.role, func(w http.ResponseWriter, r *http.Request) { route.serve(backend, w, r) })
+		// Grants are judged with each request that the route makes.
+		mux.handle(route.method, route.path, route.role, api.AnyAction, func(w http.ResponseWriter, r *http.Request) { route.serve(backend, w, r) })
 	}
 	return mux
 }
@@ -52,7 +53,7 @@ func (route route) serve(backend api.Backend, w http.ResponseWriter, r *http.Req
 	}
 	req := route.request.parse(c)
 	// The token may have lapsed while the body was arriving.
-	if refusal := api.Forbids(r.Context(), route.role); refusal != nil {
+	if refusal := api.CallerOf(r.Context()).Forbids(r.Context(), route.role, api.AnyAction); refusal != nil {
 		c.problem = problemOf(refusal)
 	}
 	if c.problem != nil {

@@ -106,7 +106,7 @@ func HandleSelf(mux *Mux, self Self) {
 			fmt.Fprintln(w, "ready")
 		}
 	})
-	mux.Handle("GET", "/v2/status", api.RoleRead, func(w http.ResponseWriter, r *http.Request) {
+	mux.HandleGranted("GET", "/v2/status", api.RoleRead, api.AnyAction, func(w http.ResponseWriter, r *http.Request) {
 		if self.WhyNotReady(r.Context()) != "" {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		} else {
@@ -116,7 +116,7 @@ func HandleSelf(mux *Mux, self Self) {
 	mux.Handle("POST", setAsidePath, api.RoleAdmin, func(w http.ResponseWriter, r *http.Request) { serveSetAside(self, w, r) })
 	mux.Handle("POST", foundingPath, api.RoleAdmin, func(w http.ResponseWriter, r *http.Request) { serveFounding(self, w, r) })
 	for _, route := range selfRoutes {
-		mux.Handle(route.method, route.path, route.role, func(w http.ResponseWriter, r *http.Request) { route.serve(self, w, r) })
+		mux.HandleGranted(route.method, route.path, route.role, api.MayMonitor, func(w http.ResponseWriter, r *http.Request) { route.serve(self, w, r) })
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 const recheckInterval = time.Second
 
 // authenticate attaches the caller to ctx. It calls end if the credential expires, is revoked or
-// loses its role before ctx ends or release is called. That holds for every kind of call, because polls, awaited results
+// loses a role or a group before ctx ends or release is called. That holds for every kind of call, because polls, awaited results
 // and profiles stay open for as long as streams do.
 func (r Rules) authenticate(ctx context.Context, authorization string, end context.CancelCauseFunc) (authenticated context.Context, release func()) {
 	release = func() {}
@@ -24,7 +24,7 @@ func (r Rules) authenticate(ctx context.Context, authorization string, end conte
 		first := time.AfterFunc(recheckInterval, func() {
 			defer end(api.ErrCredentialLapsed)
 			ticks := time.Tick(recheckInterval)
-			for ctx.Err() == nil && r.Identify(ctx, authorization).Role >= caller.Role {
+			for ctx.Err() == nil && r.Identify(ctx, authorization).Keeps(caller) {
 				select {
 				case <-ticks:
 				case <-ctx.Done():

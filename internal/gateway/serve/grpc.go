@@ -12,7 +12,8 @@ import (
 )
 
 // GRPC returns a server that enforces the rules, and takes a listener from Listen. roles gives the role that each
-// method needs by its full name, such as /grpc.health.v1.Health/Check. linger may be nil.
+// method needs by its full name, such as /grpc.health.v1.Health/Check. Any grant
+// opens the methods below admin, which must submit their requests through gateway.Checked. linger may be nil.
 func (r Rules) GRPC(roles map[string]api.Role, linger func() time.Duration) *rpc.Server {
 	config := rpc.Config{
 		KeepPlace: func(socket net.Conn) bool { return socket.(*countedConn).keepPlace() },
@@ -22,7 +23,7 @@ func (r Rules) GRPC(roles map[string]api.Role, linger func() time.Duration) *rpc
 	if r.Identify != nil {
 		config.Admit = func(ctx context.Context, method, authorization string, end context.CancelCauseFunc) (context.Context, func(), *api.Response) {
 			ctx, release := r.authenticate(ctx, authorization, end)
-			return ctx, release, api.Forbids(ctx, roles[method])
+			return ctx, release, api.Refuses(ctx, method, roles[method], api.AnyAction)
 		}
 	}
 	if r.TLS != nil {

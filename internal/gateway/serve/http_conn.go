@@ -194,7 +194,7 @@ func (c *httpConn) handle(req *http.Request) bool {
 		ctx, release = c.rules.authenticate(ctx, authorization, end)
 		defer release()
 	}
-	if api.Forbids(ctx, api.RoleRead) == nil {
+	if api.Known(ctx) {
 		c.known = c.known || c.socket.keepPlace()
 		if !c.known {
 			return false

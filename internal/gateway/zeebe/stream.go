@@ -107,7 +107,7 @@ func (w *window) isOver(ctx context.Context, s sample) bool {
 	if time.Now().After(s.leasedUntil) {
 		return true
 	}
-	ctx, cancel := context.WithTimeout(ctx, lastPause)
+	ctx, cancel := context.WithTimeout(api.AsNode(ctx), lastPause) // A worker may not read instances.
 	defer cancel()
 	resp, _ := w.server.ask(ctx, &api.Request{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: s.instance}}})
 	return !slices.ContainsFunc(resp.GetInstance().GetWaits(), func(wait *api.Wait) bool {

@@ -16,7 +16,7 @@ func (r *Request) Audited() bool {
 
 // Actor returns the name of a call's caller. It is empty on a node that asks for no credentials.
 func Actor(ctx context.Context) string {
-	if caller, guarded := ctx.Value(callerKey{}).(*Caller); guarded {
+	if caller := CallerOf(ctx); caller != nil {
 		return caller.Name
 	}
 	return ""

@@ -78,3 +78,6 @@ func (b *Batch) OrderedState() Batch_State {
 
 // MaxListedBatches bounds a list of batch operations.
 const MaxListedBatches = 50
+
+// MaxSiftedBatches bounds the operations among which those of a Scope are looked for.
+const MaxSiftedBatches = 500

@@ -71,6 +71,9 @@ type Caller struct {
 	Role Role
 	// Name is the name of its token, or who its provider says that it is.
 	Name string
+	Grants
+	// Audit, if not nil, records a request that was refused to the caller. about has names and values in turn.
+	Audit func(caller *Caller, operation string, outcome Code, about ...any)
 	// Doubt, if not nil, is the refusal that says why the credential was not accepted.
 	Doubt *Response
 }
@@ -87,21 +90,64 @@ func WithCaller(ctx context.Context, caller Caller) context.Context {
 	return context.WithValue(ctx, callerKey{}, &caller)
 }
 
+// AsNode returns a context for a read that the node makes for itself, and whose answer no caller sees.
+func AsNode(ctx context.Context) context.Context {
+	return context.WithValue(ctx, callerKey{}, (*Caller)(nil))
+}
+
+// CallerOf returns nil on a node that asks for no credentials.
+func CallerOf(ctx context.Context) *Caller {
+	caller, _ := ctx.Value(callerKey{}).(*Caller)
+	return caller
+}
+
+// Keeps reports whether a caller may still do all that it could when its call began.
+func (c Caller) Keeps(earlier Caller) bool {
+	return c.Role >= earlier.Role && c.Includes(earlier.Grants)
+}
+
+// Known reports whether a call needs no credential, or has one that allows anything at all.
+func Known(ctx context.Context) bool { return CallerOf(ctx).Forbids(ctx, RoleRead, AnyAction) == nil }
+
 // Forbids returns the refusal of a call that lacks the needed role, or whose credential has lapsed since it began.
-// It returns nil for any other.
+// It returns nil for any other. Grants do not count.
 func Forbids(ctx context.Context, needed Role) *Response {
-	caller, guarded := ctx.Value(callerKey{}).(*Caller)
+	return CallerOf(ctx).Forbids(ctx, needed, 0)
+}
+
+// Refuses is Forbids for a door that grants of some actions open too. It records a refusal under the name of the operation.
+func Refuses(ctx context.Context, operation string, needed Role, otherwise Actions) *Response {
+	caller := CallerOf(ctx)
+	refusal := caller.Forbids(ctx, needed, otherwise)
+	if refusal.GetCode() == Code_PERMISSION_DENIED {
+		caller.Refused(operation, refusal.Code)
+	}
+	return refusal
+}
+
+// Refused records a refusal.
+func (c *Caller) Refused(operation string, outcome Code, about ...any) {
+	if c.Audit != nil {
+		c.Audit(c, operation, outcome, about...)
+	}
+}
+
+// Forbids returns the refusal of a caller that has neither the needed role nor a grant of one of some actions. No grant stands
+// for RoleAdmin. The caller may be nil.
+func (c *Caller) Forbids(ctx context.Context, needed Role, otherwise Actions) *Response {
 	switch {
-	case !guarded || needed == RoleAnyone:
+	case c == nil || needed == RoleAnyone:
 		return nil
-	case caller.Doubt != nil:
-		return caller.Doubt
+	case c.Doubt != nil:
+		return c.Doubt
 	case ctx.Err() != nil && errors.Is(context.Cause(ctx), ErrCredentialLapsed):
 		return Failure(Code_UNAUTHENTICATED, "%v: repeat it with a valid token", ErrCredentialLapsed)
 	case needed == 0:
 		return Failure(Code_PERMISSION_DENIED, "this node knows of no role that allows this: check the call, or upgrade the node")
-	case caller.Role < needed:
-		return Failure(Code_PERMISSION_DENIED, "this needs the role %s, and the token has %s: use a token with that role", needed, caller.Role)
+	case c.Role >= needed || needed < RoleAdmin && c.Has(otherwise):
+		return nil
+	case len(c.Held) > 0:
+		return Failure(Code_PERMISSION_DENIED, "this needs the role %s, and the token's roles do not allow it: GET /api/v1/caller lists them", needed)
 	}
-	return nil
+	return Failure(Code_PERMISSION_DENIED, "this needs the role %s, and the token has %s: use a token with that role", needed, c.Role)
 }

@@ -323,7 +323,9 @@ type Condition struct {
 	Operator Condition_Operator `protobuf:"varint,3,opt,name=operator,proto3,enum=millrace.v1.Condition_Operator" json:"operator,omitempty"`
 	Operands []*Operand         `protobuf:"bytes,4,rep,name=operands,proto3" json:"operands,omitempty"`
 	// Only with the field "$or", which holds if one of these does. They cannot have that field in turn.
-	Alternatives  []*Alternative `protobuf:"bytes,5,rep,name=alternatives,proto3" json:"alternatives,omitempty"`
+	Alternatives []*Alternative `protobuf:"bytes,5,rep,name=alternatives,proto3" json:"alternatives,omitempty"`
+	// Only with the field "$scope", which the node adds for a caller with grants, and which a client cannot send.
+	Scope         *Scope `protobuf:"bytes,250,opt,name=scope,proto3" json:"scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,6 +395,106 @@ func (x *Condition) GetAlternatives() []*Alternative {
 	return nil
 }
 
+func (x *Condition) GetScope() *Scope {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
+}
+
+// Scope is what a caller's grants let one request reach. Anything else is treated as if it did not exist. None
+// means no limit. The node sets it from the credential, and ignores what a client sends.
+//
+// An entry that ends with * stands for all the names that begin like it.
+type Scope struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The caller's name.
+	User string `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	// These processes, with all that their instances have.
+	Processes []string `protobuf:"bytes,2,rep,name=processes,proto3" json:"processes,omitempty"`
+	// The jobs of these types, in any process.
+	JobTypes []string `protobuf:"bytes,3,rep,name=job_types,json=jobTypes,proto3" json:"job_types,omitempty"`
+	// The user tasks of these processes that are assigned to the user, or to nobody with the user or one of the groups as a candidate.
+	TaskProcesses []string `protobuf:"bytes,4,rep,name=task_processes,json=taskProcesses,proto3" json:"task_processes,omitempty"`
+	Groups        []string `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
+	// The messages, signals or decisions with these names.
+	Names         []string `protobuf:"bytes,6,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Scope) Reset() {
+	*x = Scope{}
+	mi := &file_millrace_v1_views_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Scope) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Scope) ProtoMessage() {}
+
+func (x *Scope) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_views_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Scope.ProtoReflect.Descriptor instead.
+func (*Scope) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Scope) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Scope) GetProcesses() []string {
+	if x != nil {
+		return x.Processes
+	}
+	return nil
+}
+
+func (x *Scope) GetJobTypes() []string {
+	if x != nil {
+		return x.JobTypes
+	}
+	return nil
+}
+
+func (x *Scope) GetTaskProcesses() []string {
+	if x != nil {
+		return x.TaskProcesses
+	}
+	return nil
+}
+
+func (x *Scope) GetGroups() []string {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *Scope) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 // Alternative holds if all its conditions do.
 type Alternative struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -403,7 +505,7 @@ type Alternative struct {
 
 func (x *Alternative) Reset() {
 	*x = Alternative{}
-	mi := &file_millrace_v1_views_proto_msgTypes[2]
+	mi := &file_millrace_v1_views_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +517,7 @@ func (x *Alternative) String() string {
 func (*Alternative) ProtoMessage() {}
 
 func (x *Alternative) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[2]
+	mi := &file_millrace_v1_views_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +530,7 @@ func (x *Alternative) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Alternative.ProtoReflect.Descriptor instead.
 func (*Alternative) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{2}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Alternative) GetConditions() []*Condition {
@@ -449,7 +551,7 @@ type Operand struct {
 
 func (x *Operand) Reset() {
 	*x = Operand{}
-	mi := &file_millrace_v1_views_proto_msgTypes[3]
+	mi := &file_millrace_v1_views_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +563,7 @@ func (x *Operand) String() string {
 func (*Operand) ProtoMessage() {}
 
 func (x *Operand) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[3]
+	mi := &file_millrace_v1_views_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +576,7 @@ func (x *Operand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operand.ProtoReflect.Descriptor instead.
 func (*Operand) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{3}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Operand) GetText() string {
@@ -511,7 +613,7 @@ type Place struct {
 
 func (x *Place) Reset() {
 	*x = Place{}
-	mi := &file_millrace_v1_views_proto_msgTypes[4]
+	mi := &file_millrace_v1_views_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +625,7 @@ func (x *Place) String() string {
 func (*Place) ProtoMessage() {}
 
 func (x *Place) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[4]
+	mi := &file_millrace_v1_views_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +638,7 @@ func (x *Place) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Place.ProtoReflect.Descriptor instead.
 func (*Place) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{4}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Place) GetStartedAt() int64 {
@@ -601,7 +703,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_millrace_v1_views_proto_msgTypes[5]
+	mi := &file_millrace_v1_views_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +715,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[5]
+	mi := &file_millrace_v1_views_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +728,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{5}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Gap) GetFirstSlot() uint32 {
@@ -662,7 +764,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_millrace_v1_views_proto_msgTypes[6]
+	mi := &file_millrace_v1_views_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +776,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[6]
+	mi := &file_millrace_v1_views_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +789,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{6}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Progress) GetFirstSlot() uint32 {
@@ -723,7 +825,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_millrace_v1_views_proto_msgTypes[7]
+	mi := &file_millrace_v1_views_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +837,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[7]
+	mi := &file_millrace_v1_views_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +850,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{7}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Coverage) GetPosition() []*Progress {
@@ -784,7 +886,7 @@ type ElementInstance struct {
 
 func (x *ElementInstance) Reset() {
 	*x = ElementInstance{}
-	mi := &file_millrace_v1_views_proto_msgTypes[8]
+	mi := &file_millrace_v1_views_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +898,7 @@ func (x *ElementInstance) String() string {
 func (*ElementInstance) ProtoMessage() {}
 
 func (x *ElementInstance) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[8]
+	mi := &file_millrace_v1_views_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +911,7 @@ func (x *ElementInstance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElementInstance.ProtoReflect.Descriptor instead.
 func (*ElementInstance) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{8}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ElementInstance) GetKey() uint64 {
@@ -874,7 +976,7 @@ type Incident struct {
 
 func (x *Incident) Reset() {
 	*x = Incident{}
-	mi := &file_millrace_v1_views_proto_msgTypes[9]
+	mi := &file_millrace_v1_views_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +988,7 @@ func (x *Incident) String() string {
 func (*Incident) ProtoMessage() {}
 
 func (x *Incident) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[9]
+	mi := &file_millrace_v1_views_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +1001,7 @@ func (x *Incident) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incident.ProtoReflect.Descriptor instead.
 func (*Incident) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{9}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Incident) GetKey() uint64 {
@@ -953,7 +1055,7 @@ type JobProgress struct {
 
 func (x *JobProgress) Reset() {
 	*x = JobProgress{}
-	mi := &file_millrace_v1_views_proto_msgTypes[10]
+	mi := &file_millrace_v1_views_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1067,7 @@ func (x *JobProgress) String() string {
 func (*JobProgress) ProtoMessage() {}
 
 func (x *JobProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[10]
+	mi := &file_millrace_v1_views_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1080,7 @@ func (x *JobProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobProgress.ProtoReflect.Descriptor instead.
 func (*JobProgress) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{10}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *JobProgress) GetCreatedAt() int64 {
@@ -1039,7 +1141,7 @@ type DecisionInstance struct {
 
 func (x *DecisionInstance) Reset() {
 	*x = DecisionInstance{}
-	mi := &file_millrace_v1_views_proto_msgTypes[11]
+	mi := &file_millrace_v1_views_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1153,7 @@ func (x *DecisionInstance) String() string {
 func (*DecisionInstance) ProtoMessage() {}
 
 func (x *DecisionInstance) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[11]
+	mi := &file_millrace_v1_views_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1166,7 @@ func (x *DecisionInstance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionInstance.ProtoReflect.Descriptor instead.
 func (*DecisionInstance) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{11}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DecisionInstance) GetVersion() uint64 {
@@ -1109,7 +1211,7 @@ type Variable struct {
 
 func (x *Variable) Reset() {
 	*x = Variable{}
-	mi := &file_millrace_v1_views_proto_msgTypes[12]
+	mi := &file_millrace_v1_views_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1223,7 @@ func (x *Variable) String() string {
 func (*Variable) ProtoMessage() {}
 
 func (x *Variable) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[12]
+	mi := &file_millrace_v1_views_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1236,7 @@ func (x *Variable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Variable.ProtoReflect.Descriptor instead.
 func (*Variable) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{12}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Variable) GetName() string {
@@ -1180,13 +1282,14 @@ type Count struct {
 	// If not zero, timers are counted instead, by the hour, for this many hours from the present one.
 	TimerHours    uint32      `protobuf:"varint,2,opt,name=timer_hours,json=timerHours,proto3" json:"timer_hours,omitempty"`
 	MinPosition   []*Progress `protobuf:"bytes,3,rep,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
+	Scope         *Scope      `protobuf:"bytes,250,opt,name=scope,proto3" json:"scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Count) Reset() {
 	*x = Count{}
-	mi := &file_millrace_v1_views_proto_msgTypes[13]
+	mi := &file_millrace_v1_views_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1301,7 @@ func (x *Count) String() string {
 func (*Count) ProtoMessage() {}
 
 func (x *Count) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[13]
+	mi := &file_millrace_v1_views_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1314,7 @@ func (x *Count) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Count.ProtoReflect.Descriptor instead.
 func (*Count) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{13}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Count) GetDefinitionKey() uint64 {
@@ -1235,6 +1338,13 @@ func (x *Count) GetMinPosition() []*Progress {
 	return nil
 }
 
+func (x *Count) GetScope() *Scope {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
+}
+
 type ElementCount struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ElementId string                 `protobuf:"bytes,1,opt,name=element_id,json=elementId,proto3" json:"element_id,omitempty"`
@@ -1249,7 +1359,7 @@ type ElementCount struct {
 
 func (x *ElementCount) Reset() {
 	*x = ElementCount{}
-	mi := &file_millrace_v1_views_proto_msgTypes[14]
+	mi := &file_millrace_v1_views_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1371,7 @@ func (x *ElementCount) String() string {
 func (*ElementCount) ProtoMessage() {}
 
 func (x *ElementCount) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[14]
+	mi := &file_millrace_v1_views_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1384,7 @@ func (x *ElementCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElementCount.ProtoReflect.Descriptor instead.
 func (*ElementCount) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{14}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ElementCount) GetElementId() string {
@@ -1323,7 +1433,7 @@ type HourCount struct {
 
 func (x *HourCount) Reset() {
 	*x = HourCount{}
-	mi := &file_millrace_v1_views_proto_msgTypes[15]
+	mi := &file_millrace_v1_views_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1445,7 @@ func (x *HourCount) String() string {
 func (*HourCount) ProtoMessage() {}
 
 func (x *HourCount) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[15]
+	mi := &file_millrace_v1_views_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1458,7 @@ func (x *HourCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HourCount.ProtoReflect.Descriptor instead.
 func (*HourCount) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{15}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HourCount) GetHour() int64 {
@@ -1377,7 +1487,7 @@ type GetDefinition struct {
 
 func (x *GetDefinition) Reset() {
 	*x = GetDefinition{}
-	mi := &file_millrace_v1_views_proto_msgTypes[16]
+	mi := &file_millrace_v1_views_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1499,7 @@ func (x *GetDefinition) String() string {
 func (*GetDefinition) ProtoMessage() {}
 
 func (x *GetDefinition) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[16]
+	mi := &file_millrace_v1_views_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1512,7 @@ func (x *GetDefinition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDefinition.ProtoReflect.Descriptor instead.
 func (*GetDefinition) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{16}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetDefinition) GetDefinitionKey() uint64 {
@@ -1430,13 +1540,14 @@ type ReadFeed struct {
 	AcceptLoss bool `protobuf:"varint,3,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
 	// Leaves out the instances of processes whose id does not begin with this.
 	ProcessIdPrefix string `protobuf:"bytes,4,opt,name=process_id_prefix,json=processIdPrefix,proto3" json:"process_id_prefix,omitempty"`
+	Scope           *Scope `protobuf:"bytes,250,opt,name=scope,proto3" json:"scope,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadFeed) Reset() {
 	*x = ReadFeed{}
-	mi := &file_millrace_v1_views_proto_msgTypes[17]
+	mi := &file_millrace_v1_views_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1559,7 @@ func (x *ReadFeed) String() string {
 func (*ReadFeed) ProtoMessage() {}
 
 func (x *ReadFeed) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[17]
+	mi := &file_millrace_v1_views_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1572,7 @@ func (x *ReadFeed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeed.ProtoReflect.Descriptor instead.
 func (*ReadFeed) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{17}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadFeed) GetCursor() *FeedCursor {
@@ -1492,6 +1603,13 @@ func (x *ReadFeed) GetProcessIdPrefix() string {
 	return ""
 }
 
+func (x *ReadFeed) GetScope() *Scope {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
+}
+
 // FeedCursor is a place in the history of some slots: after a commit, and after
 // some steps of the next.
 type FeedCursor struct {
@@ -1510,7 +1628,7 @@ type FeedCursor struct {
 
 func (x *FeedCursor) Reset() {
 	*x = FeedCursor{}
-	mi := &file_millrace_v1_views_proto_msgTypes[18]
+	mi := &file_millrace_v1_views_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1640,7 @@ func (x *FeedCursor) String() string {
 func (*FeedCursor) ProtoMessage() {}
 
 func (x *FeedCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[18]
+	mi := &file_millrace_v1_views_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1653,7 @@ func (x *FeedCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedCursor.ProtoReflect.Descriptor instead.
 func (*FeedCursor) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{18}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FeedCursor) GetProgress() *Progress {
@@ -1610,13 +1728,14 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\x18EFFECTIVE_TASK_VARIABLES\x10\v\x12\x10\n" +
 	"\fCORRELATIONS\x10\f\x12\x16\n" +
 	"\x12DECISION_INSTANCES\x10\r\x12\x12\n" +
-	"\x0eSEQUENCE_FLOWS\x10\x0e\"\xde\x02\n" +
+	"\x0eSEQUENCE_FLOWS\x10\x0e\"\x89\x03\n" +
 	"\tCondition\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12\x1a\n" +
 	"\bvariable\x18\x02 \x01(\tR\bvariable\x12;\n" +
 	"\boperator\x18\x03 \x01(\x0e2\x1f.millrace.v1.Condition.OperatorR\boperator\x120\n" +
 	"\boperands\x18\x04 \x03(\v2\x14.millrace.v1.OperandR\boperands\x12<\n" +
-	"\falternatives\x18\x05 \x03(\v2\x18.millrace.v1.AlternativeR\falternatives\"r\n" +
+	"\falternatives\x18\x05 \x03(\v2\x18.millrace.v1.AlternativeR\falternatives\x12)\n" +
+	"\x05scope\x18\xfa\x01 \x01(\v2\x12.millrace.v1.ScopeR\x05scope\"r\n" +
 	"\bOperator\x12\x06\n" +
 	"\x02IN\x10\x00\x12\n" +
 	"\n" +
@@ -1628,7 +1747,14 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\aAT_MOST\x10\x06\x12\v\n" +
 	"\aPRESENT\x10\a\x12\n" +
 	"\n" +
-	"\x06ABSENT\x10\b\"E\n" +
+	"\x06ABSENT\x10\b\"\xab\x01\n" +
+	"\x05Scope\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1c\n" +
+	"\tprocesses\x18\x02 \x03(\tR\tprocesses\x12\x1b\n" +
+	"\tjob_types\x18\x03 \x03(\tR\bjobTypes\x12%\n" +
+	"\x0etask_processes\x18\x04 \x03(\tR\rtaskProcesses\x12\x16\n" +
+	"\x06groups\x18\x05 \x03(\tR\x06groups\x12\x14\n" +
+	"\x05names\x18\x06 \x03(\tR\x05names\"E\n" +
 	"\vAlternative\x126\n" +
 	"\n" +
 	"conditions\x18\x01 \x03(\v2\x16.millrace.v1.ConditionR\n" +
@@ -1694,12 +1820,13 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +
 	"\ttruncated\x18\x03 \x01(\bR\ttruncated\x12\x1b\n" +
 	"\tscope_key\x18\x04 \x01(\x04R\bscopeKey\x12\x10\n" +
-	"\x03key\x18\x05 \x01(\x06R\x03key\"\x89\x01\n" +
+	"\x03key\x18\x05 \x01(\x06R\x03key\"\xb4\x01\n" +
 	"\x05Count\x12%\n" +
 	"\x0edefinition_key\x18\x01 \x01(\x04R\rdefinitionKey\x12\x1f\n" +
 	"\vtimer_hours\x18\x02 \x01(\rR\n" +
 	"timerHours\x128\n" +
-	"\fmin_position\x18\x03 \x03(\v2\x15.millrace.v1.ProgressR\vminPosition\"\xa1\x01\n" +
+	"\fmin_position\x18\x03 \x03(\v2\x15.millrace.v1.ProgressR\vminPosition\x12)\n" +
+	"\x05scope\x18\xfa\x01 \x01(\v2\x12.millrace.v1.ScopeR\x05scope\"\xa1\x01\n" +
 	"\fElementCount\x12\x1d\n" +
 	"\n" +
 	"element_id\x18\x01 \x01(\tR\telementId\x12\x16\n" +
@@ -1715,13 +1842,14 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\rGetDefinition\x12%\n" +
 	"\x0edefinition_key\x18\x01 \x01(\x04R\rdefinitionKey\x12\x1f\n" +
 	"\vwith_status\x18\x02 \x01(\bR\n" +
-	"withStatus\"\x9e\x01\n" +
+	"withStatus\"\xc9\x01\n" +
 	"\bReadFeed\x12/\n" +
 	"\x06cursor\x18\x01 \x01(\v2\x17.millrace.v1.FeedCursorR\x06cursor\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1f\n" +
 	"\vaccept_loss\x18\x03 \x01(\bR\n" +
 	"acceptLoss\x12*\n" +
-	"\x11process_id_prefix\x18\x04 \x01(\tR\x0fprocessIdPrefix\"\xa3\x01\n" +
+	"\x11process_id_prefix\x18\x04 \x01(\tR\x0fprocessIdPrefix\x12)\n" +
+	"\x05scope\x18\xfa\x01 \x01(\v2\x12.millrace.v1.ScopeR\x05scope\"\xa3\x01\n" +
 	"\n" +
 	"FeedCursor\x121\n" +
 	"\bprogress\x18\x01 \x01(\v2\x15.millrace.v1.ProgressR\bprogress\x12\x14\n" +
@@ -1743,51 +1871,55 @@ func file_millrace_v1_views_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_v1_views_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_millrace_v1_views_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_millrace_v1_views_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_millrace_v1_views_proto_goTypes = []any{
 	(Search_Kind)(0),         // 0: millrace.v1.Search.Kind
 	(Condition_Operator)(0),  // 1: millrace.v1.Condition.Operator
 	(*Search)(nil),           // 2: millrace.v1.Search
 	(*Condition)(nil),        // 3: millrace.v1.Condition
-	(*Alternative)(nil),      // 4: millrace.v1.Alternative
-	(*Operand)(nil),          // 5: millrace.v1.Operand
-	(*Place)(nil),            // 6: millrace.v1.Place
-	(*Gap)(nil),              // 7: millrace.v1.Gap
-	(*Progress)(nil),         // 8: millrace.v1.Progress
-	(*Coverage)(nil),         // 9: millrace.v1.Coverage
-	(*ElementInstance)(nil),  // 10: millrace.v1.ElementInstance
-	(*Incident)(nil),         // 11: millrace.v1.Incident
-	(*JobProgress)(nil),      // 12: millrace.v1.JobProgress
-	(*DecisionInstance)(nil), // 13: millrace.v1.DecisionInstance
-	(*Variable)(nil),         // 14: millrace.v1.Variable
-	(*Count)(nil),            // 15: millrace.v1.Count
-	(*ElementCount)(nil),     // 16: millrace.v1.ElementCount
-	(*HourCount)(nil),        // 17: millrace.v1.HourCount
-	(*GetDefinition)(nil),    // 18: millrace.v1.GetDefinition
-	(*ReadFeed)(nil),         // 19: millrace.v1.ReadFeed
-	(*FeedCursor)(nil),       // 20: millrace.v1.FeedCursor
+	(*Scope)(nil),            // 4: millrace.v1.Scope
+	(*Alternative)(nil),      // 5: millrace.v1.Alternative
+	(*Operand)(nil),          // 6: millrace.v1.Operand
+	(*Place)(nil),            // 7: millrace.v1.Place
+	(*Gap)(nil),              // 8: millrace.v1.Gap
+	(*Progress)(nil),         // 9: millrace.v1.Progress
+	(*Coverage)(nil),         // 10: millrace.v1.Coverage
+	(*ElementInstance)(nil),  // 11: millrace.v1.ElementInstance
+	(*Incident)(nil),         // 12: millrace.v1.Incident
+	(*JobProgress)(nil),      // 13: millrace.v1.JobProgress
+	(*DecisionInstance)(nil), // 14: millrace.v1.DecisionInstance
+	(*Variable)(nil),         // 15: millrace.v1.Variable
+	(*Count)(nil),            // 16: millrace.v1.Count
+	(*ElementCount)(nil),     // 17: millrace.v1.ElementCount
+	(*HourCount)(nil),        // 18: millrace.v1.HourCount
+	(*GetDefinition)(nil),    // 19: millrace.v1.GetDefinition
+	(*ReadFeed)(nil),         // 20: millrace.v1.ReadFeed
+	(*FeedCursor)(nil),       // 21: millrace.v1.FeedCursor
 }
 var file_millrace_v1_views_proto_depIdxs = []int32{
 	0,  // 0: millrace.v1.Search.kind:type_name -> millrace.v1.Search.Kind
 	3,  // 1: millrace.v1.Search.conditions:type_name -> millrace.v1.Condition
-	6,  // 2: millrace.v1.Search.from:type_name -> millrace.v1.Place
-	8,  // 3: millrace.v1.Search.min_position:type_name -> millrace.v1.Progress
+	7,  // 2: millrace.v1.Search.from:type_name -> millrace.v1.Place
+	9,  // 3: millrace.v1.Search.min_position:type_name -> millrace.v1.Progress
 	1,  // 4: millrace.v1.Condition.operator:type_name -> millrace.v1.Condition.Operator
-	5,  // 5: millrace.v1.Condition.operands:type_name -> millrace.v1.Operand
-	4,  // 6: millrace.v1.Condition.alternatives:type_name -> millrace.v1.Alternative
-	3,  // 7: millrace.v1.Alternative.conditions:type_name -> millrace.v1.Condition
-	7,  // 8: millrace.v1.Place.gaps:type_name -> millrace.v1.Gap
-	6,  // 9: millrace.v1.Gap.from:type_name -> millrace.v1.Place
-	8,  // 10: millrace.v1.Coverage.position:type_name -> millrace.v1.Progress
-	11, // 11: millrace.v1.ElementInstance.incident:type_name -> millrace.v1.Incident
-	8,  // 12: millrace.v1.Count.min_position:type_name -> millrace.v1.Progress
-	20, // 13: millrace.v1.ReadFeed.cursor:type_name -> millrace.v1.FeedCursor
-	8,  // 14: millrace.v1.FeedCursor.progress:type_name -> millrace.v1.Progress
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	6,  // 5: millrace.v1.Condition.operands:type_name -> millrace.v1.Operand
+	5,  // 6: millrace.v1.Condition.alternatives:type_name -> millrace.v1.Alternative
+	4,  // 7: millrace.v1.Condition.scope:type_name -> millrace.v1.Scope
+	3,  // 8: millrace.v1.Alternative.conditions:type_name -> millrace.v1.Condition
+	8,  // 9: millrace.v1.Place.gaps:type_name -> millrace.v1.Gap
+	7,  // 10: millrace.v1.Gap.from:type_name -> millrace.v1.Place
+	9,  // 11: millrace.v1.Coverage.position:type_name -> millrace.v1.Progress
+	12, // 12: millrace.v1.ElementInstance.incident:type_name -> millrace.v1.Incident
+	9,  // 13: millrace.v1.Count.min_position:type_name -> millrace.v1.Progress
+	4,  // 14: millrace.v1.Count.scope:type_name -> millrace.v1.Scope
+	21, // 15: millrace.v1.ReadFeed.cursor:type_name -> millrace.v1.FeedCursor
+	4,  // 16: millrace.v1.ReadFeed.scope:type_name -> millrace.v1.Scope
+	9,  // 17: millrace.v1.FeedCursor.progress:type_name -> millrace.v1.Progress
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_millrace_v1_views_proto_init() }
@@ -1801,7 +1933,7 @@ func file_millrace_v1_views_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_v1_views_proto_rawDesc), len(file_millrace_v1_views_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,4 +1,4 @@
-// Package auth finds out which role a credential has. It knows two kinds: API
+// Package auth finds out which roles a credential has. It knows two kinds: API
 // tokens, whose hashes are listed in a file, and the tokens of an OIDC provider.
 // Each node judges by itself, so no service sees every request.
 package auth
@@ -22,8 +22,8 @@ type Config struct {
 	// Tokens is the file that AddToken writes.
 	Tokens string
 	// Issuer is the URL of an OIDC provider. Its tokens must be for Audience, and
-	// list their roles under RolesClaim, which may be a path with dots.
-	Issuer, Audience, RolesClaim string
+	// list their roles under RolesClaim and their groups under GroupsClaim, which may be paths with dots.
+	Issuer, Audience, RolesClaim, GroupsClaim string
 	// ClientID, if set, lets people sign in to the console at ConsoleURL through that provider. A public
 	// client has no ClientSecret.
 	ClientID, ClientSecret, ConsoleURL string
@@ -47,7 +47,7 @@ type Guard struct {
 
 // A grant is what a genuine token allows.
 type grant struct {
-	role api.Role
+	Roles
 	// name is recorded as the actor of what the token does.
 	name string
 	// until is zero for a token that does not expire.
@@ -89,7 +89,7 @@ func (g *Guard) Identify(ctx context.Context, authorization string) api.Caller {
 	case err != nil:
 		return api.Caller{Doubt: api.Failure(api.Code_UNAUTHENTICATED, "%v", err)}
 	}
-	return api.Caller{Role: found.role, Name: strings.ToValidUTF8(found.name[:min(len(found.name), api.MaxName)], "")}
+	return api.Caller{Role: found.Role, Grants: found.Grants, Name: strings.ToValidUTF8(found.name[:min(len(found.name), api.MaxName)], "")}
 }
 
 var errExpired = errors.New("the token has expired: get a new one")
@@ -120,14 +120,4 @@ func tokenIn(authorization string) string {
 		return password
 	}
 	return ""
-}
-
-// ParseRole reads the name of a role that a token can have.
-func ParseRole(name string) (api.Role, error) {
-	for role := api.RoleRead; role <= api.RoleAdmin; role++ {
-		if role.String() == name {
-			return role, nil
-		}
-	}
-	return 0, fmt.Errorf("the role is %q: it must be read, write or admin", name)
 }

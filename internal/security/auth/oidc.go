@@ -16,8 +16,6 @@ import (
 	"golang.org/x/oauth2"
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
-
-	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 const (
@@ -112,7 +110,7 @@ func (p *provider) check(ctx context.Context, token string) (grant, error) {
 	case err != nil:
 		return grant{}, fmt.Errorf("the token is not one of %s for %s: %w", p.Issuer, p.Audience, err)
 	}
-	return grant{strongestRole(claimAt(claims, p.RolesClaim)), nameIn(claims), genuine.Expiry}, nil
+	return grant{rolesIn(claimAt(claims, p.RolesClaim), claimAt(claims, p.GroupsClaim)), nameIn(claims), genuine.Expiry}, nil
 }
 
 // nameIn returns the claim that best tells a reader whose token this is.
@@ -164,23 +162,4 @@ func claimAt(claims map[string]any, path string) any {
 		return claimAt(inner, rest)
 	}
 	return nil
-}
-
-// strongestRole reads a list of names, or names between spaces as in a scope.
-func strongestRole(claim any) api.Role {
-	strongest := api.RoleAnyone
-	switch claim := claim.(type) {
-	case []any:
-		for _, item := range claim {
-			strongest = max(strongest, strongestRole(item))
-		}
-	case string:
-		for word := range strings.FieldsSeq(claim) {
-			if name, ours := strings.CutPrefix(word, rolePrefix); ours {
-				role, _ := ParseRole(name)
-				strongest = max(strongest, role)
-			}
-		}
-	}
-	return strongest
 }

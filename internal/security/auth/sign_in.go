@@ -12,8 +12,6 @@ import (
 	"time"
 
 	"golang.org/x/oauth2"
-
-	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // A SignIn gets a token for a person in a browser, by OAuth's authorization code flow with PKCE.
@@ -201,8 +199,8 @@ func (s *SignIn) choose(ctx context.Context, tokens *oauth2.Token) (string, erro
 		case token == "":
 		case err != nil:
 			reasons = errors.Join(reasons, err)
-		case granted.role < api.RoleRead:
-			reasons = errors.Join(reasons, fmt.Errorf("%q has no role here: ask for millrace:read, millrace:write or millrace:admin", granted.name))
+		case granted.allowNothing():
+			reasons = errors.Join(reasons, fmt.Errorf("%q has no role here: ask for one such as millrace:clerk or millrace:read", granted.name))
 		case len(token) > maxCookieValue:
 			reasons = errors.Join(reasons, fmt.Errorf("the token has %d bytes, and a cookie holds %d: have the provider leave out some claims", len(token), maxCookieValue))
 		default:

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -8,11 +9,11 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"regexp"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
-
-	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 const (
@@ -27,8 +28,8 @@ type digest [sha256.Size]byte
 func digestOf(token string) digest { return sha256.Sum256([]byte(token)) }
 
 // AddToken makes a token and appends a line for it to file, which need not exist.
-// The line does not give the token away. A zero until means for ever.
-func AddToken(file, name string, role api.Role, until time.Time) (token string, err error) {
+// The line does not give the token away. roles is a Roles, or an api.Role alone. A zero until means for ever.
+func AddToken(file, name string, roles fmt.Stringer, until time.Time) (token string, err error) {
 	if name == "" || name[0] == '#' || strings.ContainsFunc(name, unicode.IsSpace) {
 		return "", fmt.Errorf("the token's name is %q: give one word", name)
 	}
@@ -36,9 +37,13 @@ func AddToken(file, name string, role api.Role, until time.Time) (token string, 
 	if !until.IsZero() {
 		expiry = until.UTC().Format(time.RFC3339)
 	}
+	text, _ := os.ReadFile(file)
+	if _, err := textOf(file, text); err != nil {
+		return "", err
+	}
 	// An editor may have left the last line without its newline.
 	separator := ""
-	if text, _ := os.ReadFile(file); len(text) > 0 && text[len(text)-1] != '\n' {
+	if len(text) > 0 && text[len(text)-1] != '\n' {
 		separator = "\n"
 	}
 	f, err := os.OpenFile(file, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
@@ -46,24 +51,30 @@ func AddToken(file, name string, role api.Role, until time.Time) (token string, 
 		return "", err
 	}
 	token = tokenPrefix + rand.Text()
-	_, err = fmt.Fprintf(f, "%s%s %s %s %x\n", separator, name, role, expiry, digestOf(token))
+	_, err = fmt.Fprintf(f, "%s%s %s %s %x\n", separator, name, roles, expiry, digestOf(token))
 	return token, errors.Join(err, f.Close())
 }
 
 // readTokens returns the tokens of the valid lines, even together with an error about the others.
 func readTokens(file string) (map[digest]grant, error) {
-	text, err := os.ReadFile(file)
+	contents, err := os.ReadFile(file)
 	if err != nil {
 		return nil, err
 	}
 	tokens := map[digest]grant{}
-	var mistakes error
-	for i, line := range strings.Split(string(text), "\n") {
+	text, mistakes := textOf(file, contents)
+	for i, line := range strings.Split(text, "\n") {
 		fields := strings.Fields(line)
-		if len(fields) == 0 || fields[0][0] == '#' {
+		if remark := slices.IndexFunc(fields, func(field string) bool { return field[0] == '#' }); remark >= 0 {
+			fields = fields[:remark]
+		}
+		if len(fields) == 0 {
 			continue
 		}
 		hash, granted, err := parseToken(fields)
+		if earlier, twice := tokens[hash]; err == nil && twice && len(earlier.Held)+len(granted.Held) > 0 && earlier.String() != granted.String() {
+			err = errors.New("an earlier line has the same token with other roles: give them all on one line, with commas between them")
+		}
 		if err != nil {
 			mistakes = errors.Join(mistakes, fmt.Errorf("%s:%d: %w", file, i+1, err))
 			continue
@@ -97,24 +108,43 @@ func (f *tokenFile) load() (map[digest]grant, error) {
 	return tokens, nil
 }
 
+// parseToken takes the fields of a line. Its errors never repeat a token that has been pasted there.
 func parseToken(fields []string) (hash digest, g grant, err error) {
-	if len(fields) != 4 {
-		return hash, g, errors.New("a line must be NAME ROLE EXPIRY HASH, as `millrace token` writes it")
+	if slices.ContainsFunc(fields, pastedToken.MatchString) {
+		return hash, g, errors.New("this line has a token itself, where its hash belongs: give that token up, and let `millrace token` write the line of a new one")
+	}
+	if len(fields) < 4 {
+		return hash, g, errors.New("a line must be NAME ROLES EXPIRY HASH, as `millrace token` writes it")
 	}
 	g.name = fields[0]
-	g.role, err = ParseRole(fields[1])
-	if err != nil {
-		return hash, g, err
+	roles := fields[1 : len(fields)-2]
+	decoded, err := hex.DecodeString(fields[len(fields)-1])
+	if err != nil || len(decoded) != len(hash) {
+		return hash, g, errors.New("the line must end with a token's SHA-256, in 64 hexadecimal digits, and a remark after that must begin with #")
 	}
-	if fields[2] != never {
-		g.until, err = time.Parse(time.RFC3339, fields[2])
+	if expiry := fields[len(fields)-2]; !strings.EqualFold(expiry, never) {
+		g.until, err = time.Parse(time.RFC3339, expiry)
 		if err != nil {
-			return hash, g, fmt.Errorf("the expiry must be %q or a time such as 2030-01-31T00:00:00Z", never)
+			return hash, g, fmt.Errorf("the expiry is %.40q: it must be %q or a time such as 2030-01-31T00:00:00Z", expiry, never)
 		}
 	}
-	decoded, err := hex.DecodeString(fields[3])
-	if err != nil || len(decoded) != len(hash) {
-		return hash, g, errors.New("the hash must be a token's SHA-256, in 64 hexadecimal digits")
+	// The second word of a name could otherwise be taken for a role, such as admin.
+	for i := 1; i < len(roles); i++ {
+		if !strings.HasSuffix(roles[i-1], ",") && !strings.HasPrefix(roles[i], ",") {
+			return hash, g, fmt.Errorf("there is a space before %.40q: the token's name is one word, roles have commas between them, and a space in a role is written %%20", roles[i])
+		}
 	}
-	return digest(decoded), g, nil
+	g.Roles, err = ParseRoles(strings.Join(roles, ""))
+	return digest(decoded), g, err
+}
+
+var pastedToken = regexp.MustCompile(tokenPrefix + `[A-Z2-7]{26}`)
+
+// textOf returns the contents of a file of tokens, without the marks that editors put at its beginning. Files that have been
+// joined have those further on too.
+func textOf(file string, contents []byte) (string, error) {
+	if bytes.IndexByte(contents, 0) >= 0 {
+		return "", fmt.Errorf("%s has zero bytes, as a file in UTF-16 does: save it as UTF-8", file)
+	}
+	return strings.NewReplacer("\uFEFF", "", "\r\n", "\n", "\r", "\n").Replace(string(contents)), nil
 }

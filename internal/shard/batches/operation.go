@@ -219,21 +219,24 @@ func (bo *Operations) NextBatch(after uint64) (next *record.BatchPart) {
 
 // Read answers a GetBatches request. It lists more operations than a client gets, because shards may
 // have logged them in different orders.
-func (bo *Operations) Read(operation uint64) *api.Batches {
+func (bo *Operations) Read(operation uint64, scope *api.Scope) *api.Batches {
 	position := &api.Progress{FirstSlot: bo.Slots.First, LastSlot: bo.Slots.Last, Change: bo.Meta.LastChange}
 	answer := &api.Batches{Coverage: &api.Coverage{Position: []*api.Progress{position}}}
 	if operation != 0 {
-		if part := bo.load(operation); part != nil {
+		if part := bo.load(operation); part != nil && scope.HasBatch(part.Batch.Plan) {
 			answer.Batches = []*api.Batch{part.Batch}
 		}
 		return answer
 	}
-	for _, key := range bo.listed() {
+	for _, key := range bo.listed(scope) {
 		part := bo.load(key)
 		if part == nil {
 			panic(fmt.Sprintf("shard: the list of batch operations has the key %d, but no part", key))
 		}
 		b := part.Batch
+		if !scope.HasBatch(b.Plan) {
+			continue
+		}
 		b.Plan = &api.BatchPlan{Type: b.Plan.Type}
 		b.Orders = nil
 		b.Failures = nil
@@ -243,10 +246,14 @@ func (bo *Operations) Read(operation uint64) *api.Batches {
 }
 
 // listed returns the keys of the newest operations, and then of the others that have not ended.
-func (bo *Operations) listed() (operations []uint64) {
+func (bo *Operations) listed(scope *api.Scope) (operations []uint64) {
+	limit := 2 * api.MaxListedBatches
+	if scope != nil {
+		limit = api.MaxSiftedBatches
+	}
 	for _, kind := range []byte{batchByAge, batchActive, batchSuspended} {
 		all := rows.In(rows.TableBatch).Kind(kind)
-		for _, row := range bo.Rows.FirstKeys(all, all.End(), 2*api.MaxListedBatches) {
+		for _, row := range bo.Rows.FirstKeys(all, all.End(), limit) {
 			if key := rows.Number(row[len(row)-8:]); !slices.Contains(operations, key) {
 				operations = append(operations, key)
 			}

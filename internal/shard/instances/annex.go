@@ -116,6 +116,21 @@ func (it *Table) UserTask(key uint64) *api.UserTask {
 	return task
 }
 
+// InScope reports whether a scope reaches a key of an instance, which may be nil.
+func (it *Table) InScope(scope *api.Scope, i *Instance, key uint64) bool {
+	switch {
+	case scope == nil || i == nil:
+		return scope == nil
+	case len(scope.TaskProcesses) == 0:
+		return scope.HasProcess(i.Model.ID) || scope.HasJobType(i.JobType(key))
+	}
+	task := i.UserTask(key)
+	if task == nil {
+		task = it.endedTask(i.Key, key)
+	}
+	return scope.HasTask(i.Model.ID, task)
+}
+
 func (it *Table) endedTask(instance, key uint64) *api.UserTask {
 	task := rows.Load[api.UserTask](it.Rows, rows.Annex(instance, rows.AnnexTask).Number(key))
 	if task == nil {

@@ -212,6 +212,13 @@ func (c Condition) Truth(truth bool) Verdict {
 	return c.Number(0)
 }
 
+// InScope judges a condition on api.FieldScope.
+func (c Condition) InScope(inScope bool) Verdict {
+	s := c.Scope
+	c.meter.Charge(costOfValue * time.Duration(len(s.Processes)+len(s.TaskProcesses)+len(s.Groups)+len(s.Names)))
+	return c.verdict(inScope)
+}
+
 func (c Condition) existential() bool {
 	return c.Operator == api.Condition_PRESENT || c.Operator == api.Condition_ABSENT
 }
@@ -281,6 +288,11 @@ func OfDefinition(d *api.Definition) Facts {
 			return c.Number(int64(d.Version))
 		case api.FieldTenant:
 			return c.Texts(api.DefaultTenant)
+		case api.FieldScope:
+			// For a clerk it depends on the task.
+			if whole := c.Scope.HasProcess(d.ProcessId); whole || !c.Scope.MayHaveTasks(d.ProcessId) {
+				return c.InScope(whole)
+			}
 		}
 		return Unknown
 	}

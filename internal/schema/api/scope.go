@@ -1,0 +1,61 @@
+package api
+
+import (
+	"slices"
+	"strings"
+)
+
+// The methods of a nil Scope admit everything. Shards call them as they apply the log, so their meaning must not change.
+
+// FieldScope is the field of a condition that holds for what its Scope reaches.
+const FieldScope = "$scope"
+
+// Condition returns the condition that narrows a filter to the scope.
+func (s *Scope) Condition() *Condition { return &Condition{Field: FieldScope, Scope: s} }
+
+func standsFor(entry, name string) bool {
+	prefix, isOpen := strings.CutSuffix(entry, "*")
+	return entry == name || isOpen && strings.HasPrefix(name, prefix)
+}
+
+func lists(entries []string, name string) bool {
+	return slices.ContainsFunc(entries, func(entry string) bool { return standsFor(entry, name) })
+}
+
+// HasProcess reports whether the scope has all of a process.
+func (s *Scope) HasProcess(id string) bool { return s == nil || lists(s.Processes, id) }
+
+// HasJobType reports whether the scope has the jobs of a type, whatever their process.
+func (s *Scope) HasJobType(jobType string) bool {
+	return s == nil || jobType != "" && lists(s.JobTypes, jobType)
+}
+
+// HasName reports whether the scope has a message, a signal or a decision.
+func (s *Scope) HasName(name string) bool { return s == nil || lists(s.Names, name) }
+
+// MayHaveTasks reports whether HasTask can hold in a process.
+func (s *Scope) MayHaveTasks(processID string) bool {
+	return s.HasProcess(processID) || lists(s.TaskProcesses, processID)
+}
+
+// HasTask reports whether the scope has a user task of a process. The task is nil if there is none.
+func (s *Scope) HasTask(processID string, task *UserTask) bool {
+	switch {
+	case s.HasProcess(processID):
+		return true
+	case task == nil || !s.MayHaveTasks(processID):
+		return false
+	case task.Assignee != "":
+		return task.Assignee == s.User
+	}
+	return slices.Contains(task.CandidateUsers, s.User) ||
+		slices.ContainsFunc(task.CandidateGroups, func(group string) bool { return slices.Contains(s.Groups, group) })
+}
+
+// HasBatch reports whether a batch operation was made under a scope that reaches no further than this one.
+func (s *Scope) HasBatch(plan *BatchPlan) bool {
+	return s == nil || slices.ContainsFunc(plan.Conditions, func(c *Condition) bool {
+		// An entry has * only at its end, so one that stands for another stands for all that one's names too.
+		return c.Field == FieldScope && !slices.ContainsFunc(c.Scope.Processes, func(entry string) bool { return !s.HasProcess(entry) })
+	})
+}
