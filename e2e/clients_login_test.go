@@ -59,3 +59,34 @@ func TestStockClientsLogInByOAuthOverTLS(t *testing.T) {
 		}
 	})
 }
+
+func TestStockClientsWorkOnOnlyTheJobTypesThatTheyAreGranted(t *testing.T) {
+	t.Parallel()
+	provider := authtest.Start(t, time.Hour)
+	c := launch(t, localcluster.Config{Nodes: 1, Secure: true, Flags: []string{"--oidc-issuer", provider.URL, "--oidc-audience", authtest.Audience}})
+	forEach(t, stockClients, func(t *testing.T, client stockClient) {
+		as := func(role string) session {
+			return client.open(t, append(client.addressing("https", c.Nodes[0].HTTP, c.Nodes[0].GRPC), credentials(t, provider, c.Admin.CA, role)...))
+		}
+		own := client.name + "-own"
+		other := client.name + "-other"
+		admin := as("admin")
+		worker := as("worker:" + own)
+		admin.deploy(map[string]string{"label.bpmn": labelModel})
+		print := func(printer string) { admin.must("start", object{"process": "label", "variables": object{"printer": printer}}) }
+
+		require.Equal(t, 1, worker.must("topology", nil).Brokers)
+		print(own)
+		worker.must("complete", object{"key": worker.insist("activate", object{"type": own}).Key})
+		if client.streams {
+			print(own)
+			worker.must("complete", object{"key": worker.must("stream", object{"type": own}).Key})
+		}
+
+		print(other)
+		foreign := object{"key": admin.insist("activate", object{"type": other}).Key}
+		require.NotEmpty(t, worker.try("complete", foreign).Error)
+		admin.must("complete", foreign)
+		worker.refused("start", object{"process": "label"}, "needs the role write")
+	})
+}

@@ -1,5 +1,5 @@
 import { useState } from "preact/hooks";
-import { useCaller } from "./session";
+import { useCaller } from "./caller";
 
 const storageKey = "millrace.assignee";
 

@@ -1,6 +1,7 @@
 import { render } from "preact";
 import { useEffect, useRef } from "preact/hooks";
-import type { Reading } from "./hooks";
+import { CallerContext, holds } from "./caller";
+import { useRead, type Reading } from "./hooks";
 import { BatchesPage, BatchPage } from "./pages/batches";
 import { ClusterPage } from "./pages/cluster";
 import { IncidentsPage } from "./pages/incidents";
@@ -18,33 +19,43 @@ import { Page } from "./parts/layout";
 import { Empty } from "./parts/states";
 import { go, isKey, link, usePlace, type Place } from "./place";
 import { usePulse, verdict, type Pulse } from "./pulse";
-import { search } from "./api";
+import { get, search } from "./api";
 import type { Caller } from "./replies";
-import { Account, SessionEnded, SignedOut, useCaller, useSessionEnded } from "./session";
+import { Account, SessionEnded, SignedOut, useSessionEnded } from "./session";
 
-const sections = {
-  "": "Cluster",
-  processes: "Processes",
-  instances: "Instances",
-  incidents: "Incidents",
-  tasks: "Tasks",
-  batches: "Batches",
-  queues: "Queues",
-  timers: "Timers",
-  send: "Send",
-};
+/** A section is shown to those who may read everything, and to those with a grant of one of its actions. */
+const sections = [
+  { path: "", name: "Cluster", actions: ["monitor"] },
+  { path: "processes", name: "Processes", actions: ["read", "write"] },
+  { path: "instances", name: "Instances", actions: ["read", "write"] },
+  { path: "incidents", name: "Incidents", actions: ["read", "write"] },
+  { path: "tasks", name: "Tasks", actions: ["read", "write", "clerk"] },
+  { path: "batches", name: "Batches", actions: ["read", "write"] },
+  { path: "queues", name: "Queues", actions: ["monitor"] },
+  { path: "timers", name: "Timers", actions: ["monitor"] },
+  { path: "send", name: "Send", actions: ["publish", "broadcast"] },
+];
 
 function App() {
-  const caller = useCaller();
+  const { value: caller, error } = useRead(() => get<Caller>("api/v1/caller"), []);
   const ended = useSessionEnded();
   if (ended && !caller) return <SignedOut />;
-  return <Console caller={caller} ended={ended} />;
+  if (!caller && !error) return null;
+  return (
+    <CallerContext.Provider value={caller}>
+      <Console caller={caller} ended={ended} />
+    </CallerContext.Provider>
+  );
 }
 
 function Console({ caller, ended }: { caller?: Caller; ended: boolean }) {
-  const place = usePlace();
-  const pulse = usePulse();
+  const shown = sections.filter(({ actions }) => holds(caller, ...actions));
+  const asked = usePlace();
+  const place = { ...asked, section: asked.section || (shown[0]?.path ?? "") };
+  const monitors = holds(caller, "monitor");
+  const pulse = usePulse(monitors);
   const section = ["signals", "messages"].includes(place.section) ? "send" : place.section;
+  const forbidden = sections.some((one) => one.path === section && !shown.includes(one));
   return (
     <>
       <header class="top">
@@ -53,22 +64,28 @@ function Console({ caller, ended }: { caller?: Caller; ended: boolean }) {
           Millrace
         </a>
         <nav aria-label="Sections">
-          {Object.entries(sections).map(([path, name]) => (
+          {shown.map(({ path, name }) => (
             <a href={link(path)} aria-current={path === section ? "page" : undefined}>
               {name}
             </a>
           ))}
         </nav>
-        <Finder />
-        <Health pulse={pulse} />
+        {holds(caller, "read", "write") && <Finder />}
+        {monitors && <Health pulse={pulse} />}
         <Account caller={caller} />
       </header>
       {ended && <SessionEnded />}
       <LateFailures />
-      <Screen key={`${place.section}/${place.key}`} place={place} pulse={pulse} />
+      {forbidden ? <Forbidden caller={caller} /> : <Screen key={`${place.section}/${place.key}`} place={place} pulse={pulse} />}
     </>
   );
 }
+
+const Forbidden = ({ caller }: { caller?: Caller }) => (
+  <Page title="Not allowed">
+    <Empty title="Your roles do not allow this page">You have {caller?.roles.join(", ")}.</Empty>
+  </Page>
+);
 
 function Screen({ place: { section, key, query }, pulse }: { place: Place; pulse: Reading<Pulse> }) {
   switch (key === "" ? section : `${section}/${isKey(key) ? "KEY" : key}`) {

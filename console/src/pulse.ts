@@ -47,7 +47,7 @@ export function nodeRate(sample: Sample | undefined, node: number, counter: Coun
 export const clusterRate = (sample: Sample, counter: Counter) =>
   sum([...sample.nodes.keys()], (node) => nodeRate(sample, node, counter) ?? 0);
 
-export function usePulse() {
+export function usePulse(wanted: boolean) {
   const last = useRef<Pulse | undefined>(undefined);
   async function survey() {
     const cluster = await get<Cluster>("api/v1/cluster");
@@ -56,7 +56,7 @@ export function usePulse() {
       : [];
     return (last.current = { cluster, samples: samples.slice(-keptSamples) });
   }
-  return useRead(survey, [], often);
+  return useRead(wanted ? survey : () => new Promise<never>(() => {}), [wanted], often);
 }
 
 /** promisedLateness is the contract's bound on a timer, in milliseconds. */

@@ -283,6 +283,7 @@ export interface AuditEntry {
 export interface Caller {
   /** name is null on a node that asks for no credentials. */
   name?: string;
+  roles: string[];
 }
 
 export interface SequenceFlow {

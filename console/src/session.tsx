@@ -1,10 +1,7 @@
 import { useEffect, useState } from "preact/hooks";
-import { get, session } from "./api";
-import { useRead } from "./hooks";
+import { session } from "./api";
 import { Empty, Notice } from "./parts/states";
 import type { Caller } from "./replies";
-
-export const useCaller = () => useRead(() => get<Caller>("api/v1/caller"), []).value;
 
 export function useSessionEnded() {
   const [ended, setEnded] = useState(false);

@@ -1,10 +1,12 @@
 import { expect, type Page } from "@playwright/test";
-import { button, card, cluster, heading, order, shipment, submit, test } from "./cluster";
+import { button, card, cluster, heading, order, rows, shipment, submit, test } from "./cluster";
+import { model, userTask } from "./models";
 
-async function signIn(page: Page, name: string, role: string) {
+async function signIn(page: Page, name: string, role: string, group = "") {
   await page.getByRole("link", { name: "Sign in" }).click();
   await page.getByLabel("Name").fill(name);
   await page.getByLabel("Role").fill(role);
+  await page.getByLabel("Group").fill(group);
   await button(page, "Continue").click();
 }
 
@@ -56,4 +58,48 @@ test("a code from somebody else's sign-in is refused", async ({ page, request })
   await page.goto("/sign-in");
   await page.goto(callback);
   await expect(page.getByText("was not begun in this browser")).toBeVisible();
+});
+
+test("a clerk sees only their own tasks, and completes one", async ({ page, programs }) => {
+  const form = {
+    id: "desk",
+    type: "default",
+    schemaVersion: 16,
+    components: [{ type: "textfield", key: "note", label: "Note" }],
+  };
+  await programs.deployText("desk.form", JSON.stringify(form));
+  const assigned = '<zeebe:userTask/><zeebe:assignmentDefinition assignee="=who" candidateGroups="=teams"/>';
+  const text = model("desk", [userTask("review", "desk", ["completing"])]).replace("<zeebe:userTask/>", assigned);
+  await programs.deployText("desk.bpmn", text);
+  await programs.start("desk", "hers", { who: "ada", teams: [] });
+  await programs.start("desk", "her-teams", { who: "", teams: ["returns"], note: "Dented" });
+  await programs.start("desk", "a-colleagues", { who: "bob", teams: ["returns"] });
+  const foreign = await programs.start("desk", "another-teams", { who: "", teams: ["freight"] });
+  const all = async () => (await programs.call("/v2/user-tasks/search", { filter: { processDefinitionId: "desk" } })).items;
+  await expect.poll(all).toHaveLength(4);
+  const refused: string[] = [];
+  page.on("response", (reply) => reply.status() === 403 && refused.push(reply.url()));
+
+  await page.goto("/");
+  await signIn(page, "ada", "clerk", "returns");
+  await expect(page.getByRole("navigation", { name: "Sections" }).getByRole("link")).toHaveText(["Tasks"]);
+  await expect(rows(page, "Open tasks")).toHaveCount(2);
+  await expect(rows(page, "Open tasks").filter({ hasText: "hers" })).toHaveCount(1);
+  await rows(page, "Open tasks").filter({ hasText: "her-teams" }).getByRole("link").click();
+  await button(page, "Claim").click();
+  await expect(button(page, "Unassign")).toBeVisible();
+  await expect(page.getByLabel("Note")).toHaveValue("Dented");
+  await button(page, "Complete").click();
+  await programs.work("completing", 1, "completion", { result: { type: "userTask", denied: true } });
+  await expect(page.getByText("A listener denied the completion")).toBeVisible();
+  await button(page, "Complete").click();
+  await programs.work("completing", 1, "completion");
+  await expect(rows(page, "Open tasks")).toHaveCount(1);
+
+  const { userTaskKey } = (await all()).find((task: { processInstanceKey: string }) => task.processInstanceKey === foreign);
+  await page.goto(`/#/tasks/${userTaskKey}`);
+  await expect(page.getByText("there is no user task with key")).toBeVisible();
+  await page.goto(`/#/instances/${foreign}`);
+  await expect(page.getByText("Your roles do not allow this page")).toBeVisible();
+  expect(refused, "the console asks for what a clerk may not have").toEqual([]);
 });

@@ -1,3 +1,4 @@
+import { holds, useCaller } from "../caller";
 import { get, latestDefinitions } from "../api";
 import { sum, words } from "../format";
 import { Deploy } from "../forms/deploy";
@@ -38,6 +39,7 @@ function RecentChanges() {
 }
 
 export function ProcessesPage() {
+  const caller = useCaller();
   const deployed = useRead(latestDefinitions, [], seldom);
   const counts = useRead(() => get<Counts>("api/v1/counts"), [], often);
   const byProcess = counts.value && !counts.error && Map.groupBy(counts.value.definitions, (d) => d.processDefinitionId);
@@ -82,7 +84,7 @@ export function ProcessesPage() {
           }
         </Loaded>
       </div>
-      <RecentChanges />
+      {holds(caller) && <RecentChanges />}
     </Page>
   );
 }

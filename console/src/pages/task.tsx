@@ -1,6 +1,7 @@
 import { useEffect, useRef, useState } from "preact/hooks";
-import { get, write } from "../api";
+import { get, unlessMissing, write } from "../api";
 import { useAssignee } from "../assignee";
+import { useSeesInstances } from "../caller";
 import { moment, words } from "../format";
 import { Action, Dialog, Field, Form } from "../forms/form";
 import { TaskForm, useWork } from "../forms/task";
@@ -9,7 +10,7 @@ import { Card, Page } from "../parts/layout";
 import { Empty, Loaded, Notice } from "../parts/states";
 import { InstanceLink, Nothing, Pill, ProcessLink } from "../parts/values";
 import { go, link } from "../place";
-import type { Journal, Key, UserTask, View } from "../replies";
+import type { Journal, Key, UserTask } from "../replies";
 import { eventsPerPage } from "./journal";
 import { candidates, Due, openStates } from "./tasks";
 import { VariableList } from "./variables";
@@ -28,13 +29,24 @@ interface Followed {
   denial?: string;
 }
 
-/** follow reads a task, and what its journal has gained since an earlier reading. Only the journal has a denial. */
-async function follow(taskKey: Key, earlier?: Followed): Promise<Followed> {
+/**
+ * follow reads a task, and what its journal has gained since an earlier reading. Only the journal has a denial.
+ * A clerk cannot read that, and only finds that the task is open although its completion was accepted.
+ */
+async function follow(taskKey: Key, earlier: Followed | undefined, seesInstances: boolean, accepted: boolean): Promise<Followed> {
   const now = { ...earlier, task: await get<UserTask>(`v2/user-tasks/${taskKey}`) };
   const { processInstanceKey, journalVersion, state } = now.task;
+  const withoutJournal = {
+    task: now.task,
+    change: "completion",
+    denial: accepted && state === "CREATED" ? "an operator can see its reason" : undefined,
+  };
+  if (!seesInstances) return withoutJournal;
   for (let seen = earlier?.task.journalVersion ?? journalVersion; seen < journalVersion && openStates.includes(state);) {
     const limit = Math.min(journalVersion - seen, eventsPerPage);
-    const { events } = await get<Journal>(`api/v1/instances/${processInstanceKey}/journal?from=${seen + 1}&limit=${limit}`);
+    const path = `api/v1/instances/${processInstanceKey}/journal?from=${seen + 1}&limit=${limit}`;
+    const events = (await get<Journal>(path).catch(unlessMissing))?.events;
+    if (!events) return withoutJournal;
     for (const { type, errorMessage } of events.filter((event) => event.key === taskKey)) {
       now.change = changes[type] ?? now.change;
       now.denial = type === "USER_TASK_CHANGE_DENIED" ? (errorMessage ?? "it gave no reason") : undefined;
@@ -47,9 +59,14 @@ async function follow(taskKey: Key, earlier?: Followed): Promise<Followed> {
 export function TaskPage({ taskKey }: { taskKey: Key }) {
   const me = useAssignee();
   const last = useRef<Followed | undefined>(undefined);
-  const reading = useRead(async () => (last.current = await follow(taskKey, last.current)), [], often);
-  const task = reading.value?.task;
+  const seesInstances = useSeesInstances();
   const [accepted, setAccepted] = useState(false);
+  const reading = useRead(
+    async () => (last.current = await follow(taskKey, last.current, seesInstances, accepted)),
+    [accepted],
+    often,
+  );
+  const task = reading.value?.task;
   useEffect(() => void (accepted && task?.state === "COMPLETED" && go("tasks")), [accepted, task?.state]);
   const settled = task?.state === "CREATED";
   return (
@@ -89,10 +106,9 @@ export function TaskPage({ taskKey }: { taskKey: Key }) {
 }
 
 function Origin({ of: task }: { of: UserTask }) {
-  const instance = useRead(() => get<View>(`v2/process-instances/${task.processInstanceKey}`), []).value;
   return (
     <>
-      <ProcessLink to={task} /> · instance <InstanceLink to={instance ?? task} /> · created {moment(task.creationDate)}
+      <ProcessLink to={task} /> · instance <InstanceLink to={task} /> · created {moment(task.creationDate)}
     </>
   );
 }

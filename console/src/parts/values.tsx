@@ -1,4 +1,5 @@
 import type { ComponentChildren as Children } from "preact";
+import { useSeesInstances } from "../caller";
 import { count, moment, relative, words } from "../format";
 import { link } from "../place";
 import type { OfDefinition, OfInstance, Time, View } from "../replies";
@@ -30,14 +31,18 @@ export const Count = ({ of, href, alarming }: { of: number; href: string; alarmi
     </a>
   );
 
+/** An OperatorsLink is plain text for a clerk. */
+const OperatorsLink = ({ to, children }: { to: string; children: Children }) =>
+  useSeesInstances() ? <a href={link(to)}>{children}</a> : <span>{children}</span>;
+
 export const InstanceLink = ({ to }: { to: Pick<OfInstance, "processInstanceKey" | "businessId"> }) => (
-  <a href={link(`instances/${to.processInstanceKey}`)}>{to.businessId ?? to.processInstanceKey}</a>
+  <OperatorsLink to={`instances/${to.processInstanceKey}`}>{to.businessId ?? to.processInstanceKey}</OperatorsLink>
 );
 
 export const ProcessLink = ({ to }: { to: OfDefinition }) => (
-  <a href={link(`processes/${to.processDefinitionKey}`)}>
+  <OperatorsLink to={`processes/${to.processDefinitionKey}`}>
     {to.processDefinitionId} <span class="muted">v{to.processDefinitionVersion}</span>
-  </a>
+  </OperatorsLink>
 );
 
 /** longestLine is the most JSON that is shown without being asked for. */

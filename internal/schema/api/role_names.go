@@ -20,11 +20,14 @@ func (g Grant) String() string {
 	return ActionNames[g.Action] + ":" + EscapeName(g.Name)
 }
 
+// Quotes are those that a person may put around roles.
+const Quotes = `"'“”‘’`
+
 // EscapeName writes a name so that it is one word, and so that url.PathUnescape gives it back.
 func EscapeName(name string) string {
 	var escaped strings.Builder
 	for _, r := range name {
-		if strings.ContainsRune(`%,#"'`, r) || !unicode.IsGraphic(r) || unicode.IsSpace(r) {
+		if strings.ContainsRune(`%,#`+Quotes, r) || !unicode.IsGraphic(r) || unicode.IsSpace(r) {
 			escaped.WriteString(url.PathEscape(string(r)))
 		} else {
 			escaped.WriteRune(r)

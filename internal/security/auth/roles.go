@@ -27,7 +27,7 @@ type Roles struct {
 func ParseRoles(list string) (Roles, error) {
 	roles := Roles{Role: api.RoleAnyone}
 	for word := range strings.SplitSeq(list, ",") {
-		word = strings.Trim(strings.TrimSpace(word), `"'“”‘’`)
+		word = strings.Trim(strings.TrimSpace(word), api.Quotes)
 		if word == "" {
 			continue
 		}

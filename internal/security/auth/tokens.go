@@ -114,7 +114,7 @@ func parseToken(fields []string) (hash digest, g grant, err error) {
 		return hash, g, errors.New("this line has a token itself, where its hash belongs: give that token up, and let `millrace token` write the line of a new one")
 	}
 	if len(fields) < 4 {
-		return hash, g, errors.New("a line must be NAME ROLES EXPIRY HASH, as `millrace token` writes it")
+		return hash, g, errors.New("a line must be NAME ROLE EXPIRY HASH, as `millrace token` writes it")
 	}
 	g.name = fields[0]
 	roles := fields[1 : len(fields)-2]

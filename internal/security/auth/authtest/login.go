@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"golang.org/x/oauth2"
@@ -19,9 +20,9 @@ const (
 )
 
 // A login is a person who has signed in. challenge and redirect are empty once its code has been redeemed.
-type login struct{ name, role, challenge, redirect string }
+type login struct{ name, role, group, challenge, redirect string }
 
-// authorize asks a person for a name and a role, and believes the answer.
+// authorize asks a person for a name, a role and a group, and believes the answer.
 func (p *Provider) authorize(w http.ResponseWriter, r *http.Request) {
 	query := r.URL.Query()
 	switch {
@@ -29,10 +30,10 @@ func (p *Provider) authorize(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "the client is unknown, or does not use PKCE", http.StatusBadRequest)
 	case r.Method == http.MethodGet:
 		w.Header().Set("Content-Type", "text/html")
-		fmt.Fprint(w, `<form method="post"><label>Name <input name="name"></label><label>Role <input name="role"></label><button>Continue</button></form>`)
+		fmt.Fprint(w, `<form method="post"><label>Name <input name="name"></label><label>Role <input name="role"></label><label>Group <input name="group"></label><button>Continue</button></form>`)
 	default:
 		code := rand.Text()
-		p.logins.Store(code, login{r.FormValue("name"), r.FormValue("role"), query.Get("code_challenge"), query.Get("redirect_uri")})
+		p.logins.Store(code, login{r.FormValue("name"), r.FormValue("role"), r.FormValue("group"), query.Get("code_challenge"), query.Get("redirect_uri")})
 		http.Redirect(w, r, query.Get("redirect_uri")+"?"+url.Values{"code": {code}, "state": {query.Get("state")}}.Encode(), http.StatusSeeOther)
 	}
 }
@@ -49,9 +50,11 @@ func (p *Provider) redeem(w http.ResponseWriter, r *http.Request, life time.Dura
 		return
 	}
 	refreshToken := rand.Text()
-	p.logins.Store(refreshToken, login{name: l.name, role: l.role})
+	p.logins.Store(refreshToken, login{name: l.name, role: l.role, group: l.group})
 	_ = json.NewEncoder(w).Encode(map[string]any{
 		"token_type": "Bearer", "expires_in": int(life.Seconds()), "refresh_token": refreshToken,
-		"access_token": p.Sign(map[string]any{"preferred_username": l.name, "exp": time.Now().Add(life).Unix(), "roles": []string{"millrace:" + l.role}}),
+		"access_token": p.Sign(map[string]any{
+			"preferred_username": l.name, "exp": time.Now().Add(life).Unix(), "roles": []string{"millrace:" + l.role}, "groups": strings.Fields(l.group),
+		}),
 	})
 }

@@ -1,0 +1,15 @@
+// The console leaves out what the caller's roles do not allow. That is a courtesy, and the node does the refusing.
+
+import { createContext } from "preact";
+import { useContext } from "preact/hooks";
+import type { Caller } from "./replies";
+
+export const CallerContext = createContext<Caller | undefined>(undefined);
+
+export const useCaller = () => useContext(CallerContext);
+
+/** holds reports whether a caller may read everything, or has a grant of one of some actions. One that is not known may. */
+export const holds = (caller: Caller | undefined, ...actions: string[]) =>
+  !caller || caller.roles.some((role) => ["read", "write", "admin"].includes(role) || actions.includes(role.split(":")[0]!));
+
+export const useSeesInstances = () => holds(useCaller(), "read", "write");
