@@ -1,5 +1,5 @@
-import { holds, useCaller } from "../caller";
 import { get, latestDefinitions } from "../api";
+import { holds, useCaller } from "../caller";
 import { sum, words } from "../format";
 import { Deploy } from "../forms/deploy";
 import { often, seldom, useRead } from "../hooks";

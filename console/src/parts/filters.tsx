@@ -1,5 +1,6 @@
 import type { ComponentChildren as Children } from "preact";
 import { latestDefinitions } from "../api";
+import { useSeesInstances } from "../caller";
 import { Field } from "../forms/form";
 import { refresh, useRead } from "../hooks";
 import { go, link, type Query } from "../place";
@@ -44,7 +45,7 @@ export function Filters({ section, query, children }: { section: string; query: 
     apply(section, event.currentTarget as HTMLFormElement);
     refresh();
   };
-  const known = useRead(latestDefinitions, []).value ?? [];
+  const known = useRead(useSeesInstances() ? latestDefinitions : async () => [], []).value ?? [];
   return (
     <form class="filters" key={JSON.stringify(query)} onSubmit={submit} aria-label="Filters">
       <Field label="Process" name="process" defaultValue={query.process} list="processes" placeholder="Any" />
