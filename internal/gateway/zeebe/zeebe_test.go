@@ -241,7 +241,8 @@ func TestAStreamLeasesNoMoreThanItsWorkerFinishes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const full = maxSamples * streamBatch
 		jobs := new(backlog)
-		rpc, err := zeebepb.NewGatewayClient(connect(t, jobs)).StreamActivatedJobs(t.Context(), &zeebepb.Subscription{Type: "book", Timeout: 30_000})
+		worker := api.Caller{Role: api.RoleAnyone, Grants: api.Grants{Held: []api.Grant{{Action: api.MayWork, Name: "book"}}}} // It may not read instances.
+		rpc, err := zeebepb.NewGatewayClient(connectAs(t, jobs, worker)).StreamActivatedJobs(t.Context(), &zeebepb.Subscription{Type: "book", Timeout: 30_000})
 		require.NoError(t, err)
 		go func() { // Like the stock clients, it reads all that it is sent.
 			for _, err := rpc.Recv(); err == nil; _, err = rpc.Recv() {
