@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,33 +61,33 @@ func TestStockClientsLogInByOAuthOverTLS(t *testing.T) {
 	})
 }
 
-func TestStockClientsWorkOnOnlyTheJobTypesThatTheyAreGranted(t *testing.T) {
+func TestStockClientsWorkWithOnlyAWorkersRoles(t *testing.T) {
 	t.Parallel()
 	provider := authtest.Start(t, time.Hour)
-	c := launch(t, localcluster.Config{Nodes: 1, Secure: true, Flags: []string{"--oidc-issuer", provider.URL, "--oidc-audience", authtest.Audience}})
+	provider.Roles = map[string][]string{"carrier": {"millrace:worker:book-carrier", "millrace:worker:reroute"}}
 	forEach(t, stockClients, func(t *testing.T, client stockClient) {
-		as := func(role string) session {
-			return client.open(t, append(client.addressing("https", c.Nodes[0].HTTP, c.Nodes[0].GRPC), credentials(t, provider, c.Admin.CA, role)...))
+		c := launch(t, localcluster.Config{Nodes: 1, Secure: true, Flags: []string{"--oidc-issuer", provider.URL, "--oidc-audience", authtest.Audience}})
+		as := func(id string) []string {
+			return append(client.addressing("https", c.Nodes[0].HTTP, c.Nodes[0].GRPC), credentials(t, provider, c.Admin.CA, id)...)
 		}
-		own := client.name + "-own"
-		other := client.name + "-other"
-		admin := as("admin")
-		worker := as("worker:" + own)
-		admin.deploy(map[string]string{"label.bpmn": labelModel})
-		print := func(printer string) { admin.must("start", object{"process": "label", "variables": object{"printer": printer}}) }
+		admin := client.open(t, as("admin"))
+		admin.must("deploy", object{"files": []string{"../examples/models/shipment.bpmn"}})
+		key := admin.must("start", object{"process": "shipment", "variables": shipment("KP-1")}).Key
 
-		require.Equal(t, 1, worker.must("topology", nil).Brokers)
-		print(own)
-		worker.must("complete", object{"key": worker.insist("activate", object{"type": own}).Key})
-		if client.streams {
-			print(own)
-			worker.must("complete", object{"key": worker.must("stream", object{"type": own}).Key})
+		carrier := client.open(t, as("carrier"))
+		require.Equal(t, 1, carrier.must("topology", nil).Brokers)
+		carrier.refused("start", object{"process": "shipment"}, "needs the role write")
+		if client.name == "pyzeebe" { // Its example worker does not log in.
+			require.Equal(t, "KP-1", carrier.must("stream", object{"type": "book-carrier"}).Variables["trackingNumber"])
+			return
 		}
-
-		print(other)
-		foreign := object{"key": admin.insist("activate", object{"type": other}).Key}
-		require.NotEmpty(t, worker.try("complete", foreign).Error)
-		admin.must("complete", foreign)
-		worker.refused("start", object{"process": "label"}, "needs the role write")
+		for _, worker := range client.workers {
+			keepRunning(t, program(t, append(as("carrier"), client.env...), worker...))
+		}
+		witness := c.dialAs(c.Admin)
+		await(t, "the worker's result", func() bool {
+			instance, err := witness.Instance(t.Context(), int64(key))
+			return err == nil && strings.Contains(string(instance.Variables), "CUSTOMS-KP-1")
+		})
 	})
 }

@@ -49,6 +49,19 @@ Two reads had to be let through. Stock clients ask for the topology as they conn
 stream reads some of its instances to see whether its worker keeps up. Under the worker's own roles it would have taken each refusal for
 a finished job, and leased the whole backlog.
 
+## What it costs
+
+`millrace bench shipments --secure --nodes 3 --rate 5000 --duration 25s --residents 20000`, on a quiet machine with 32 AMD EPYC cores, with the builds in turn.
+Each cell has the median and the range of six runs, in µs of server CPU for each shipment. The two rows ran side by side, each always on the same cores.
+
+| the load's token | before | after |
+|---|---|---|
+| `admin` | 447 (443 to 448) | 442 (436 to 457) |
+| before `admin`, and after that only grants | 451 (447 to 452) | 448 (443 to 465) |
+
+Neither difference can be told from noise. The worst runs, at 2% and 3% more, came from one round. The benchmark has only one token, so for the second row
+a patch judged its starts, messages, signals, polls, job results and reads under six grants.
+
 ## Tenants
 
 A tenant would be one more field of `api.Grant` and of `api.Scope`, and one more test in `Grants.Allows` and in the scope's methods. The

@@ -21,7 +21,7 @@ import (
 const (
 	// Audience is what the tokens are for, unless a test says otherwise.
 	Audience = "millrace"
-	// Secret is that of every client. A client's id is the name of its role.
+	// Secret is that of every client. A client's id is the name of its role, unless Provider.Roles has it.
 	Secret = "open sesame"
 	// TokenPath is where clients trade their secret for a token.
 	TokenPath = "/token"
@@ -30,6 +30,8 @@ const (
 // A Provider publishes a key, and gives tokens by OAuth's client credentials flow and its authorization code flow.
 type Provider struct {
 	URL string
+	// Roles has the roles of some clients by their ids. It must be set before any asks for a token.
+	Roles map[string][]string
 	// Down makes it fail every request.
 	Down atomic.Bool
 	// InMaintenance makes it answer every request with a web page and the status 200, as a proxy may.
@@ -86,12 +88,16 @@ func (p *Provider) grant(w http.ResponseWriter, r *http.Request, life time.Durat
 		http.Error(w, `{"error":"invalid_client"}`, http.StatusUnauthorized)
 		return
 	}
+	roles, listed := p.Roles[id]
+	if !listed {
+		roles = []string{"millrace:" + id}
+	}
 	p.Granted.Add(1)
 	w.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(w).Encode(map[string]any{
 		"token_type": "Bearer", "expires_in": int(life.Seconds()),
 		"access_token": p.Sign(map[string]any{
-			"aud": r.FormValue("audience"), "exp": time.Now().Add(life).Unix(), "roles": []string{"millrace:" + id},
+			"aud": r.FormValue("audience"), "exp": time.Now().Add(life).Unix(), "roles": roles,
 		}),
 	})
 }
