@@ -76,7 +76,7 @@ func TestStockClientsWorkWithOnlyAWorkersRoles(t *testing.T) {
 
 		carrier := client.open(t, as("carrier"))
 		require.Equal(t, 1, carrier.must("topology", nil).Brokers)
-		carrier.refused("start", object{"process": "shipment"}, "needs the role write")
+		carrier.refused("start", object{"process": "shipment", "variables": shipment("KP-2")}, "needs the role write")
 		if client.name == "pyzeebe" { // Its example worker does not log in.
 			require.Equal(t, "KP-1", carrier.must("stream", object{"type": "book-carrier"}).Variables["trackingNumber"])
 			return
