@@ -40,14 +40,14 @@ func ParseRoles(list string) (Roles, error) {
 	case len(roles.Groups) > 0 && !roles.Has(api.MayClerk):
 		return roles, errors.New("a group counts only for a clerk: add the role clerk")
 	case roles.allowNothing():
-		return roles, errors.New("no role is given: give one of " + knownRoles)
+		return roles, errors.New("no role is given: give " + knownRoles)
 	case len(roles.Held)+len(roles.Groups) > maxRoles:
 		return roles, fmt.Errorf("there are more than %d roles: end a name with * to cover several", maxRoles)
 	}
 	return roles, nil
 }
 
-const knownRoles = "read, write, admin, monitor, clerk, or with a name worker:JOBTYPE, read:PROCESS, start:PROCESS, write:PROCESS, " +
+const knownRoles = "read, write or admin for the whole cluster, or else monitor, clerk, worker:JOBTYPE, read:PROCESS, start:PROCESS, write:PROCESS, " +
 	"clerk:PROCESS, group:GROUP, publish:MESSAGE, broadcast:SIGNAL or evaluate:DECISION"
 
 func (r Roles) allowNothing() bool { return r.Role < api.RoleRead && len(r.Held) == 0 }

@@ -116,11 +116,13 @@ func parseToken(fields []string) (hash digest, g grant, err error) {
 	if len(fields) < 4 {
 		return hash, g, errors.New("a line must be NAME ROLE EXPIRY HASH, as `millrace token` writes it")
 	}
+	if at := slices.IndexFunc(fields[3:], writtenHash.MatchString); at >= 0 && 3+at < len(fields)-1 {
+		return hash, g, errors.New("a remark after the hash must begin with #")
+	}
 	g.name = fields[0]
-	roles := fields[1 : len(fields)-2]
-	decoded, err := hex.DecodeString(fields[len(fields)-1])
-	if err != nil || len(decoded) != len(hash) {
-		return hash, g, errors.New("the line must end with a token's SHA-256, in 64 hexadecimal digits, and a remark after that must begin with #")
+	g.Roles, err = rolesOnLine(fields[1 : len(fields)-2])
+	if err != nil {
+		return hash, g, err
 	}
 	if expiry := fields[len(fields)-2]; !strings.EqualFold(expiry, never) {
 		g.until, err = time.Parse(time.RFC3339, expiry)
@@ -128,15 +130,24 @@ func parseToken(fields []string) (hash digest, g grant, err error) {
 			return hash, g, fmt.Errorf("the expiry is %.40q: it must be %q or a time such as 2030-01-31T00:00:00Z", expiry, never)
 		}
 	}
-	// The second word of a name could otherwise be taken for a role, such as admin.
-	for i := 1; i < len(roles); i++ {
-		if !strings.HasSuffix(roles[i-1], ",") && !strings.HasPrefix(roles[i], ",") {
-			return hash, g, fmt.Errorf("there is a space before %.40q: the token's name is one word, roles have commas between them, and a space in a role is written %%20", roles[i])
+	decoded, err := hex.DecodeString(fields[len(fields)-1])
+	if err != nil || len(decoded) != len(hash) {
+		return hash, g, errors.New("the hash must be a token's SHA-256, in 64 hexadecimal digits")
+	}
+	return digest(decoded), g, nil
+}
+
+// rolesOnLine allows spaces only beside commas. The second word of a token's name could otherwise be taken for a role, such as admin.
+func rolesOnLine(fields []string) (Roles, error) {
+	for i := 1; i < len(fields); i++ {
+		if !strings.HasSuffix(fields[i-1], ",") && !strings.HasPrefix(fields[i], ",") {
+			return Roles{}, fmt.Errorf("there is a space before %.40q: the token's name is one word, roles have commas between them, and a space in a role is written %%20", fields[i])
 		}
 	}
-	g.Roles, err = ParseRoles(strings.Join(roles, ""))
-	return digest(decoded), g, err
+	return ParseRoles(strings.Join(fields, ""))
 }
+
+var writtenHash = regexp.MustCompile(`^[[:xdigit:]]{64}$`)
 
 var pastedToken = regexp.MustCompile(tokenPrefix + `[A-Z2-7]{26}`)
 
