@@ -1,6 +1,7 @@
 package process
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/model/variables"
@@ -8,7 +9,7 @@ import (
 )
 
 // Job returns a job as a worker gets it, but without its definition and lease, or nil if there is
-// no such job. An empty fetch means all variables.
+// no such job. An empty fetch means all variables. They are a copy.
 func (inst *Instance) Job(jobKey uint64, fetch []string) *api.Job {
 	t, refusal := inst.jobToken(jobKey)
 	if refusal != nil {
@@ -25,7 +26,19 @@ func (inst *Instance) Job(jobKey uint64, fetch []string) *api.Job {
 		t.variables.set(t.parent.held)
 	}
 	described.Variables = t.fetch(fetch)
+	if t.isLayer(described.Variables) {
+		described.Variables = bytes.Clone(described.Variables)
+	}
 	return described
+}
+
+// isLayer reports whether a document that t has fetched is one that it or a scope above it stores.
+func (t *token) isLayer(doc []byte) bool {
+	if t == nil || len(doc) == 0 {
+		return false
+	}
+	layers := t.variables.layers
+	return len(layers) == 1 && &layers[0][0] == &doc[0] || t.parent.isLayer(doc)
 }
 
 // describeJob returns t's job without its instance and its variables.

@@ -15,6 +15,8 @@ const (
 	maxLayerBytes = 64 << 10
 	// A store of over smallBytes is scanned only maxScans times, and only with up to maxLaterNames above its first layer.
 	smallBytes, maxScans, maxLaterNames = 2048, 8, 32
+	// A store that is listed twice stays in memory between its jobs, and will be listed for each.
+	scansOfListing = maxScans/2 + 1
 )
 
 // A store holds one scope's variables, in the order in which they were last written.
@@ -115,16 +117,16 @@ func (s *store) remove(name []byte) (freed int) {
 
 // get returns a variable's raw value, or nil.
 func (s *store) get(name string) []byte {
-	s.countScan()
+	s.countScans(1)
 	if s.index != nil {
 		return s.index.get(name)
 	}
 	return newest(s.layers, name)
 }
 
-func (s *store) countScan() {
+func (s *store) countScans(n int) {
 	if s.index == nil && s.bound > smallBytes {
-		s.scans++
+		s.scans += n
 		if s.scans > maxScans {
 			s.buildIndex()
 		}
@@ -153,7 +155,7 @@ func (s *store) empty() bool { return s.bound == 0 }
 func (s *store) all() iter.Seq2[[]byte, []byte] {
 	var later []laterName
 	if len(s.layers) > 1 {
-		s.countScan()
+		s.countScans(scansOfListing)
 		later = s.laterNames()
 	}
 	if s.index != nil {

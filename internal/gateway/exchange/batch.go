@@ -2,10 +2,11 @@ package exchange
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/millrace-io/millrace/internal/platform/buffers"
 )
 
 const (
@@ -72,9 +73,9 @@ type Writer struct {
 // not changed, so it may be shared.
 func (w *Writer) Add(tag uint64, item Message) error {
 	size := item.SizeVT()
-	b := protowire.AppendTag(w.batch, itemField, protowire.BytesType)
+	b := protowire.AppendTag(w.room(size), itemField, protowire.BytesType)
 	b = protowire.AppendVarint(b, uint64(size+protowire.SizeTag(tagField)+protowire.SizeVarint(tag)))
-	b = slices.Grow(b, size)[:len(b)+size]
+	b = b[:len(b)+size]
 	if _, err := item.MarshalToSizedBufferVT(b[len(b)-size:]); err != nil {
 		return err
 	}
@@ -86,6 +87,16 @@ func (w *Writer) Add(tag uint64, item Message) error {
 	return w.Flush()
 }
 
+// room returns the batch, with room for an item of some size.
+func (w *Writer) room(size int) []byte {
+	const leastBytes, framingBytes = 16 << 10, 64
+	if size += framingBytes; len(w.batch)+size <= cap(w.batch) {
+		return w.batch
+	}
+	defer buffers.Put(w.batch)
+	return buffers.Grow(w.batch, max(size, leastBytes))
+}
+
 // Flush sends what has been added.
 func (w *Writer) Flush() error {
 	if len(w.batch) == 0 {
@@ -95,9 +106,7 @@ func (w *Writer) Flush() error {
 		w.batch = protowire.AppendVarint(protowire.AppendTag(w.batch, lingerField, protowire.VarintType), uint64(w.Linger.Microseconds()))
 	}
 	err := w.Stream.SendMsg(w.batch)
-	w.batch = w.batch[:0]
-	if cap(w.batch) > 2*batchBytes {
-		w.batch = nil
-	}
+	buffers.Put(w.batch)
+	w.batch = nil
 	return err
 }

@@ -93,7 +93,6 @@ func (it *Table) Job(instance, job uint64, fetch []string) *api.Job {
 	}
 	described := i.Job(job, fetch)
 	described.Definition = it.Models.Definition(i.DefinitionKey)
-	described.Variables = bytes.Clone(described.Variables)
 	return described
 }
 
