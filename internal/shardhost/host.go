@@ -103,6 +103,8 @@ type Host struct {
 	// results and usage are those of the last entry. Apply reuses their memory.
 	results []shard.Result
 	usage   []flow.Usage
+	// decoded is the memory of the commands that are being applied.
+	decoded [decodedAtOnce]record.Command
 
 	// leases has the leased jobs by key. It outlives a term, because an election may bring the same leader
 	// back, but not the term of another leader.
@@ -148,14 +150,8 @@ func (h *Host) Apply(at replica.Stamp, commands [][]byte, replies []replica.Repl
 	}
 	h.shard.Begin(at.Earliest, at.Latest)
 	h.results = h.results[:0]
-	var cmd record.Command
-	for _, command := range commands {
-		cmd = record.Command{}
-		if err := cmd.UnmarshalVT(command); err != nil {
-			h.results = append(h.results, shard.Result{Code: api.Code_INVALID_ARGUMENT, Detail: fmt.Sprint("unreadable command: ", err)})
-		} else {
-			h.results = append(h.results, h.apply(&cmd))
-		}
+	for some := range slices.Chunk(commands, decodedAtOnce) {
+		h.applySome(some)
 	}
 	effects := h.shard.Commit()
 	h.usage = effects.Usage
@@ -167,6 +163,26 @@ func (h *Host) Apply(at replica.Stamp, commands [][]byte, replies []replica.Repl
 		h.leader.committed(at, h.results, replies, effects)
 	}
 	h.scheduleView()
+}
+
+// decodedAtOnce is how many commands wait for their rows together.
+const decodedAtOnce = 8
+
+func (h *Host) applySome(commands [][]byte) {
+	var errs [decodedAtOnce]error
+	decoded := h.decoded[:len(commands)]
+	defer clear(decoded)
+	for n, command := range commands {
+		errs[n] = decoded[n].UnmarshalVT(command)
+	}
+	h.shard.Expect(decoded)
+	for n := range decoded {
+		if errs[n] != nil {
+			h.results = append(h.results, shard.Result{Code: api.Code_INVALID_ARGUMENT, Detail: fmt.Sprint("unreadable command: ", errs[n])})
+		} else {
+			h.results = append(h.results, h.apply(&decoded[n]))
+		}
+	}
 }
 
 // apply runs one command. The leader learns from the result what its own batches cost, and which process a key belongs to.

@@ -40,6 +40,9 @@ func (r *Router) sendCopies() {
 	now := r.Runtime.Now()
 	sent := 0
 	for _, req := range r.attempts {
+		if req != nil && now-req.sentAt <= tick {
+			break // The rest are younger still.
+		}
 		if req == nil || !req.mayCopy() || !r.Transport.LostSince(req.via, req.copiedAt) || !r.answerIsDue(req, now) {
 			continue
 		}

@@ -24,6 +24,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/platform/cpucache"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/transport/mesh"
@@ -39,6 +40,7 @@ const (
 	// uncertainty of the clocks for the batch before and for its own, and one to commit.
 	writeRoundTrips = 4
 	tick            = 50 * time.Millisecond
+	fetchAhead      = 8
 )
 
 // A Request is a call on its way. It may be given to Send again once it is done, and then keeps its
@@ -266,6 +268,10 @@ func (r *Router) ReceiveReply(from uint64, reply *wire.Reply) {
 	}
 	req := r.attempts[at]
 	r.attempts[at] = nil
+	// Replies come in bursts and roughly in order, long after their requests have left the processor's cache.
+	if soon := at + fetchAhead; soon < uint64(len(r.attempts)) && r.attempts[soon] != nil {
+		cpucache.Fetch(r.attempts[soon])
+	}
 	req.inFlight = false
 	req.silent = false
 	switch reply.Status {
@@ -345,8 +351,10 @@ func (r *Router) reviewAttempts() {
 	now := r.Runtime.Now()
 	var overdue []*Request
 	for i, req := range r.attempts {
-		if req == nil || now-req.sentAt < tick {
+		if req == nil {
 			continue
+		} else if now-req.sentAt < tick {
+			break // The rest are younger still.
 		}
 		route := req.route
 		timedOut := now-req.sentAt > resendAfter && (now >= req.Deadline || now-req.sentAt > resendAfter+r.linkDelay(req))
