@@ -171,7 +171,6 @@ const decodedAtOnce = 8
 func (h *Host) applySome(commands [][]byte) {
 	var errs [decodedAtOnce]error
 	decoded := h.decoded[:len(commands)]
-	defer clear(decoded)
 	for n, command := range commands {
 		errs[n] = decoded[n].UnmarshalVT(command)
 	}
@@ -183,6 +182,7 @@ func (h *Host) applySome(commands [][]byte) {
 			h.results = append(h.results, h.apply(&decoded[n]))
 		}
 	}
+	clear(decoded) // After a panic, Suspect still needs them.
 }
 
 // apply runs one command. The leader learns from the result what its own batches cost, and which process a key belongs to.
