@@ -18,6 +18,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -255,7 +256,6 @@ func (f *Frontend) write(req *api.Request, fresh bool, deadline time.Duration, d
 		}
 		kind = wire.Call_START
 		cmd.Slot = keys.SlotOf(m.Salt, cmp.Or(op.Start.BusinessId, req.RequestId))
-		done = f.unlessRepeat(m, req, cmd, deadline, done)
 	case *api.Request_EvaluateConditions:
 		cmd.Definitions = m.StartedByConditions()
 		if want := wantedDefinition(req); want != nil && !bindDefinition(cmd, m, want, fresh) || !f.settled.Load() {
@@ -296,23 +296,36 @@ func (f *Frontend) write(req *api.Request, fresh bool, deadline time.Duration, d
 		key, _ := req.Target()
 		cmd.Slot = keys.Slot(key)
 	}
+	defer spareCommands.Put(cmd)
+	body := wire.Marshal(cmd)
+	if req.GetStart() != nil {
+		done = f.unlessRepeat(m, req, cmd, body, deadline, done)
+	}
 	if kind == wire.Call_START {
 		if refusal := f.shed(m, cmd); refusal != nil {
 			done(refusal)
 			return
 		}
 	}
-	f.calls.send(router.Slot(cmd.Slot), kind, wire.Marshal(cmd), deadline, done)
+	f.calls.send(router.Slot(cmd.Slot), kind, body, deadline, done)
 }
 
-// commandOf wraps what is logged of a request, in one allocation.
+// spareCommands has commands that nothing refers to, each with a request.
+var spareCommands = sync.Pool{New: func() any { return &record.Command{Request: new(api.Request)} }}
+
+// commandOf wraps what is logged of a request.
 func commandOf(req *api.Request) *record.Command {
-	both := &struct {
-		command record.Command
-		request api.Request
-	}{record.Command{Fingerprint: fingerprint(req), Actor: req.Actor}, api.Request{RequestId: req.RequestId, Op: req.Op}}
-	both.command.Request = &both.request
-	return &both.command
+	cmd := spareCommands.Get().(*record.Command)
+	*cmd.Request = api.Request{RequestId: req.RequestId, Op: req.Op}
+	*cmd = record.Command{Request: cmd.Request, Fingerprint: fingerprint(req), Actor: req.Actor}
+	return cmd
+}
+
+// decodeOwn undoes the encoding of a command, on the rare ways that need it again.
+func decodeOwn(body []byte) *record.Command {
+	cmd := new(record.Command)
+	_ = cmd.UnmarshalVT(body) // This node has just encoded it.
+	return cmd
 }
 
 // shed returns the refusal of a start that its shard would most likely refuse, or else nil.

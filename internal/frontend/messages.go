@@ -15,26 +15,28 @@ import (
 
 // publish sends a client's message to its mailbox.
 func (f *Frontend) publish(m *catalog.Map, cmd *record.Command, deadline time.Duration, done func(*api.Response)) {
+	defer spareCommands.Put(cmd)
 	op := cmd.Request.GetPublish()
 	cmd.Slot = keys.SlotOf(m.Salt, cmp.Or(op.CorrelationKey, cmd.Request.RequestId))
 	kind := wire.Call_WRITE
 	// The shard decides what a message starts. This node's cache of the catalog only decides how it is admitted.
 	cmd.Definitions = m.StartedBy(op.Name)
+	body := wire.Marshal(cmd)
 	if len(cmd.Definitions) > 0 {
 		kind = wire.Call_START
-		done = f.unlessCaught(m, cmd, deadline, done)
+		done = f.unlessCaught(m, op, body, deadline, done)
 		if refusal := f.shed(m, cmd); refusal != nil {
 			done(refusal)
 			return
 		}
 	}
-	f.calls.sendForReceipt(router.Slot(cmd.Slot), kind, wire.Marshal(cmd), deadline, func(response *api.Response, receipt *record.Receipt) {
+	f.calls.sendForReceipt(router.Slot(cmd.Slot), kind, body, deadline, func(response *api.Response, receipt *record.Receipt) {
 		if !receipt.GetReferred() {
 			done(response)
 			return
 		}
 		// The first shard refers a message without a correlation key to a second; see shard/messages/starts.go.
-		referred := shard.Referred(cmd, m.Salt)
+		referred := shard.Referred(decodeOwn(body), m.Salt)
 		f.calls.send(router.Slot(referred.Slot), wire.Call_WRITE, wire.Marshal(referred), deadline, done)
 	})
 }

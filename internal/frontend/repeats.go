@@ -65,35 +65,34 @@ type possibleRepeat struct {
 	frontend *Frontend
 	done     func(*api.Response)
 
-	command     *record.Command
+	command     []byte
 	deadline    time.Duration
 	probablyNew bool
 	processID   string
 }
 
 // unlessRepeat wraps the callback of a start, so that a refusal for overload gives way to the first answer.
-func (f *Frontend) unlessRepeat(m *catalog.Map, req *api.Request, cmd *record.Command, deadline time.Duration, done func(*api.Response)) func(*api.Response) {
+func (f *Frontend) unlessRepeat(m *catalog.Map, req *api.Request, cmd *record.Command, body []byte, deadline time.Duration, done func(*api.Response)) func(*api.Response) {
 	if strings.HasPrefix(req.RequestId, f.IDPrefix) {
 		return done // This node has just made the id up.
 	}
 	start := &possibleRepeat{
-		frontend: f, done: done, probablyNew: req.ProbablyNew, command: cmd, deadline: deadline,
+		frontend: f, done: done, probablyNew: req.ProbablyNew, command: body, deadline: deadline,
 		processID: m.Definition(cmd.Definitions[0]).Definition.ProcessId,
 	}
 	return start.answered
 }
 
 // unlessCaught wraps the callback of a message whose name starts a process, so that it is not refused for overload if it is for a live instance.
-func (f *Frontend) unlessCaught(m *catalog.Map, cmd *record.Command, deadline time.Duration, done func(*api.Response)) func(*api.Response) {
-	if op := cmd.Request.GetPublish(); op.CorrelationKey == "" || !m.Caught(op.Name) {
+func (f *Frontend) unlessCaught(m *catalog.Map, op *api.Publish, body []byte, deadline time.Duration, done func(*api.Response)) func(*api.Response) {
+	if op.CorrelationKey == "" || !m.Caught(op.Name) {
 		return done
 	}
-	return (&possibleRepeat{frontend: f, done: done, command: cmd, deadline: deadline}).answered
+	return (&possibleRepeat{frontend: f, done: done, command: body, deadline: deadline}).answered
 }
 
-// question returns the command's request without its variables.
-func (p *possibleRepeat) question() *api.Request {
-	req := p.command.Request
+// question returns a request without its variables.
+func (p *possibleRepeat) question(req *api.Request) *api.Request {
 	if op := req.GetPublish(); op != nil {
 		return &api.Request{RequestId: req.RequestId, Op: &api.Request_Publish{Publish: &api.Publish{Name: op.Name, CorrelationKey: op.CorrelationKey}}}
 	}
@@ -107,19 +106,19 @@ func (p *possibleRepeat) answered(response *api.Response) {
 		p.done(response)
 		return
 	}
-	cmd := p.command
+	cmd := decodeOwn(p.command)
 	lookUp := &router.Request{
 		To:       router.Slot(cmd.Slot),
 		Kind:     wire.Call_FIRST_ANSWER,
-		Body:     wire.Marshal(&record.Command{Slot: cmd.Slot, Fingerprint: cmd.Fingerprint, Request: p.question()}),
+		Body:     wire.Marshal(&record.Command{Slot: cmd.Slot, Fingerprint: cmd.Fingerprint, Request: p.question(cmd.Request)}),
 		Deadline: f.Runtime.Now() + lookUpTimeout,
-		Done:     func(reply *wire.Reply) { p.lookedUp(response, reply.GetResponse()) },
+		Done:     func(reply *wire.Reply) { p.lookedUp(cmd.Slot, response, reply.GetResponse()) },
 	}
 	f.Loop.Post(func() { f.Router.Send(lookUp) })
 }
 
 // lookedUp tells the client what was found, which is nil if the leader did not answer.
-func (p *possibleRepeat) lookedUp(refusal, found *api.Response) {
+func (p *possibleRepeat) lookedUp(slot uint32, refusal, found *api.Response) {
 	switch {
 	case found == nil:
 		p.done(refusal)
@@ -128,7 +127,7 @@ func (p *possibleRepeat) lookedUp(refusal, found *api.Response) {
 	case found.Code == api.Code_UNKNOWN:
 		// The message starts nothing, or the start is stored and its answer waits for its signal waits to open.
 		// Either way the command is like any other write to a live instance.
-		p.frontend.calls.send(router.Slot(p.command.Slot), wire.Call_WRITE, wire.Marshal(p.command), p.deadline, p.done)
+		p.frontend.calls.send(router.Slot(slot), wire.Call_WRITE, p.command, p.deadline, p.done)
 	default:
 		p.done(found)
 	}

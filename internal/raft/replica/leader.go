@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/flow"
+	"github.com/millrace-io/millrace/internal/platform/buffers"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 )
 
@@ -112,9 +113,11 @@ func (rn *raftNode) proposeBatch() {
 	}
 	for len(l.proposals.batch) > 0 {
 		e := l.proposals.batch[0]
-		if !rn.propose(encodeEntry(at, e.commands, e.bytes)) {
+		entry := encodeEntry(at, e.commands, e.bytes)
+		if !rn.propose(entry) {
 			return
 		}
+		buffers.Put(entry) // Raft has made a copy.
 		l.proposals.onProposed(rn.appended, at, rn.host.Runtime.Now())
 	}
 	if l.proposals.scheduler.Len() > 0 && !l.proposals.ready() {

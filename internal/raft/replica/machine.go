@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/flow"
+	"github.com/millrace-io/millrace/internal/platform/buffers"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
@@ -80,7 +81,7 @@ type Env interface {
 const entryFormat = record.ClusterVersion
 
 func encodeEntry(at Stamp, commands [][]byte, size int) []byte {
-	data := append(make([]byte, 0, 32+size+4*len(commands)), entryFormat)
+	data := append(buffers.Get(32 + size + 4*len(commands))[:0], entryFormat)
 	data = binary.AppendVarint(binary.AppendVarint(data, at.Earliest), at.Latest-at.Earliest)
 	for _, command := range commands {
 		data = append(binary.AppendUvarint(data, uint64(len(command))), command...)

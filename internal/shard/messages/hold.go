@@ -8,6 +8,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/outbox"
+	"github.com/millrace-io/millrace/internal/shard/rows"
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
@@ -47,8 +48,12 @@ func (mb *Mailboxes) publicationResult(b *mailbox, key uint64) state.Result {
 // No mailbox may be in use.
 func (mb *Mailboxes) Delays(key uint64, unlogged []*record.Confirmation) bool {
 	mb.Release()
-	msg := mb.Message(key)
-	return msg != nil && slices.ContainsFunc(mb.loadFor(key, msg).Consumers, func(consumer *record.Consumer) bool {
+	// This is asked several times for each message, so the memory of the variables is used again.
+	msg := &mb.delayed
+	*msg = record.Message{Variables: msg.Variables[:0]}
+	row := mb.Rows.Get(rows.In(rows.TableMessage).Key(key))
+	rows.Decode(row, msg)
+	return row != nil && slices.ContainsFunc(mb.loadFor(key, msg).Consumers, func(consumer *record.Consumer) bool {
 		if consumer.OfferAwaited && consumer.OfferedMessage == key {
 			return true
 		}
@@ -66,7 +71,7 @@ func hasTaken(consumer *record.Consumer, position uint64, confirmations []*recor
 	return slices.ContainsFunc(confirmations, func(c *record.Confirmation) bool {
 		return c.Receipt.GetTookThrough() >= position && hasOffer(consumer, func(o *record.OpenOffer) bool {
 			offer := record.Offer{Subscription: o.To, Message: o.Message}
-			return o.Position <= position && bytes.Equal(c.OutboxKey, outbox.Key(&record.Envelope{Slot: keys.Slot(o.To.Instance), Offer: &offer}))
+			return o.Position <= position && bytes.Equal(c.OutboxKey, outbox.AppendKey(rows.In(rows.TableOutbox), &record.Envelope{Slot: keys.Slot(o.To.Instance), Offer: &offer}))
 		})
 	})
 }

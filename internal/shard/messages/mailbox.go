@@ -60,6 +60,8 @@ type Mailboxes struct {
 	// short and shortNewest are the memory of encodeMailbox.
 	short       record.Mailbox
 	shortNewest record.BufferedMessage
+	// delayed is the memory of Delays.
+	delayed record.Message
 	// freeingKey is set while the end of an instance lets the next message start one.
 	freeingKey bool
 }
@@ -187,8 +189,13 @@ func (b *mailbox) Consumer(processID string) *record.Consumer {
 			return consumer
 		}
 	}
-	b.Consumers = append(b.Consumers, &record.Consumer{ProcessId: processID})
-	return b.Consumers[len(b.Consumers)-1]
+	added := &b.firstConsumer
+	if added.ProcessId != "" || len(b.Consumers) > 0 {
+		added = new(record.Consumer)
+	}
+	added.ProcessId = processID
+	b.Consumers = append(b.Consumers, added)
+	return added
 }
 
 // Message returns a stored message, or nil.
