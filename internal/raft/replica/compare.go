@@ -47,8 +47,8 @@ const (
 	// recheckEvery and recheckedBytesPerSecond space the comparisons of a span that is in dispute.
 	recheckEvery            = 2 * time.Second
 	recheckedBytesPerSecond = 4 << 20
-	// digestPause lies between two steps of hashing the rows that are in memory.
-	digestPause = 2 * time.Millisecond
+	// digestPause lies between two steps of hashing the rows that are in memory. A node may hash for several replicas at once.
+	digestPause = 10 * time.Millisecond
 	// keptReports bounds the digests that wait for a replica which is behind the others.
 	keptReports = 32
 )
