@@ -90,7 +90,8 @@ func (w *Writer) Add(tag uint64, item Message) error {
 // room returns the batch, with room for an item of some size.
 func (w *Writer) room(size int) []byte {
 	const leastBytes, framingBytes = 16 << 10, 64
-	if size += framingBytes; len(w.batch)+size <= cap(w.batch) {
+	size += framingBytes
+	if len(w.batch)+size <= cap(w.batch) {
 		return w.batch
 	}
 	defer buffers.Put(w.batch)

@@ -71,7 +71,7 @@ func hasTaken(consumer *record.Consumer, position uint64, confirmations []*recor
 	return slices.ContainsFunc(confirmations, func(c *record.Confirmation) bool {
 		return c.Receipt.GetTookThrough() >= position && hasOffer(consumer, func(o *record.OpenOffer) bool {
 			offer := record.Offer{Subscription: o.To, Message: o.Message}
-			return o.Position <= position && bytes.Equal(c.OutboxKey, outbox.AppendKey(rows.In(rows.TableOutbox), &record.Envelope{Slot: keys.Slot(o.To.Instance), Offer: &offer}))
+			return o.Position <= position && bytes.Equal(c.OutboxKey, outbox.Key(&record.Envelope{Slot: keys.Slot(o.To.Instance), Offer: &offer}))
 		})
 	})
 }
