@@ -255,6 +255,10 @@ func (s *store) size() int {
 	if len(s.layers) == 0 {
 		return s.bound
 	}
+	// Without escapes, each variable takes in a document just what it counts for.
+	if only := s.layers[0]; len(s.layers) == 1 && len(only) > len("{}") && bytes.IndexByte(only, '\\') < 0 {
+		return len(only) - len("{")
+	}
 	return s.layeredSize()
 }
 
