@@ -43,6 +43,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [variable-indexes](2027-01-01-variable-indexes.md) | Finding an instance by the value of a variable |
 | [actors-and-sign-in](2027-01-01-actors-and-sign-in.md) | Recording who changed what, and signing in without sessions |
 | [scheduled-backups](2027-01-01-scheduled-backups.md) | Backups to S3, their schedule and their metric |
+| [continuous-backup](2027-01-08-continuous-backup.md) | Incremental points, their pruning, and restoring to a time |
 | [hand-over](2027-01-08-hand-over.md) | Upgrading without keeping old rules, and reading old backups |
 | [queue-census](2027-01-01-queue-census.md) | Counting waiting jobs without a stored counter |
 | [shard-time](shard-time.md) | A shard's time, which one wrong clock cannot move |
@@ -144,6 +145,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [forms-at-creation](2027-01-01-forms-at-creation.md) | A user task waits for the version of its form, as a business rule task does for its decision |
 | [camunda-replies](2027-01-01-camunda-replies.md) | Replies that generated clients accept, and the REST operations that were added or left out |
 | [testing-models](2027-01-01-testing-models.md) | Testing a model with a clock that moves, in Go and through `millrace dev` |
+| [permissions](2027-01-08-permissions.md) | Roles for named things, judged where the key is known, without another round trip |
 | [security](security.md) | Secure defaults, and what TLS costs |
 | [metrics](metrics.md) | Keeping metrics and traces cheap |
 | [console](console.md) | A web console without a database |
