@@ -12,14 +12,14 @@ type expectedRow struct {
 func (s *Store) Expect(key []byte) {
 	row := expectedRow{key[0], hashKey(key)}
 	s.active.fetchSlot(row.table, row.hash)
-	s.older().fetchSlot(row.table, row.hash)
+	s.frozen.fetchSlot(row.table, row.hash)
 	s.expected = append(s.expected, row)
 }
 
 // FetchExpected has the processor fetch those of the expected rows that are in memory.
 func (s *Store) FetchExpected() {
 	for _, row := range s.expected {
-		_ = s.active.fetchCell(row.table, row.hash, expectedBytes) || s.older().fetchCell(row.table, row.hash, expectedBytes)
+		_ = s.active.fetchCell(row.table, row.hash, expectedBytes) || s.frozen.fetchCell(row.table, row.hash, expectedBytes)
 	}
 	s.expected = s.expected[:0]
 }
