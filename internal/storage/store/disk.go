@@ -50,6 +50,8 @@ type disk struct {
 	large  atomic.Bool           // see spanOf
 	halted atomic.Bool           // see haltingFS
 
+	errorsSinceFailure atomic.Int32
+
 	inUse  sync.RWMutex // held for reading by other goroutines' calls
 	closed bool
 
@@ -70,6 +72,7 @@ func openDisk(dir string, opts Options) (*disk, error) {
 		return nil, fmt.Errorf("lock store %s: %w", dir, err)
 	}
 	if err := d.open(opts.Cache); err != nil {
+		d.reclaimer.close()
 		if d.db != nil {
 			_ = d.db.Close()
 		}

@@ -69,7 +69,19 @@ func (d *disk) watch(o *pebble.Options) {
 			if damaged(err) {
 				d.stop(corrupt(err))
 			}
+			d.holdRetries()
 		},
+	}
+}
+
+// holdRetries keeps Pebble from reading the statistics of a damaged file over and over, until the store is closed.
+//
+// A compaction reports its error under Pebble's lock, and must not be held. But none begins after a failure, so
+// only the first few errors can be a compaction's.
+func (d *disk) holdRetries() {
+	const maxCompactionErrors = 8
+	if d.failure() != nil && d.errorsSinceFailure.Add(1) > maxCompactionErrors {
+		<-d.reclaimer.closing.Done()
 	}
 }
 
