@@ -14,7 +14,7 @@ import (
 
 // A Handler does a job and returns the variables to complete it with. A
 // [*BPMNError] is thrown to the model; any other error, or a panic, fails the job
-// and uses up a retry. Its context ends with the lease. To give a task listener's verdict or to steer an
+// and uses up a retry, unless it is a [*JobError]. Its context ends with the lease. To give a task listener's verdict or to steer an
 // ad-hoc subprocess, return a [CompleteJobRequest] in place of the variables.
 //
 // A job may be handed out more than once, so what a handler does to the outside
@@ -29,6 +29,17 @@ type BPMNError struct {
 }
 
 func (e *BPMNError) Error() string { return fmt.Sprintf("BPMN error %s: %s", e.Code, e.Message) }
+
+// A JobError, returned by a handler, fails the job on its own terms.
+type JobError struct {
+	Message string
+	// Retries is how many are left. Without any, an incident is raised.
+	Retries      int32
+	RetryBackOff time.Duration
+	Variables    any
+}
+
+func (e *JobError) Error() string { return e.Message }
 
 // WorkOptions tune a worker. The zero value is usable.
 type WorkOptions struct {
@@ -216,6 +227,8 @@ func (w *worker) report(ctx context.Context, job Job, variables any, failure err
 	var err error
 	if thrown, ok := errors.AsType[*BPMNError](failure); ok {
 		err = w.client.ThrowError(ctx, ThrowErrorRequest{JobKey: job.Key, ErrorCode: thrown.Code, ErrorMessage: thrown.Message, Variables: thrown.Variables})
+	} else if own, ok := errors.AsType[*JobError](failure); ok {
+		err = w.client.FailJob(ctx, FailJobRequest{JobKey: job.Key, Retries: own.Retries, ErrorMessage: own.Message, RetryBackOff: own.RetryBackOff, Variables: own.Variables})
 	} else if failure != nil {
 		return w.fail(ctx, job, failure)
 	} else {

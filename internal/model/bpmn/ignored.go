@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
-
-	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // warnOfIgnored names what a model's author may expect to have an effect, although it has none here. Only Warnings calls
@@ -76,10 +74,6 @@ func ignoredInExtension(n *node) string {
 	switch name := n.attr("name"); {
 	case n.parent.Name.Space == bpmnSpace && !n.parent.is("extensionElements"):
 		return fmt.Sprintf("zeebe:%.100s is ignored here: move it into <extensionElements>", n.Name.Local)
-	case n.is("taskDefinition") && isConnector(n.attr("type")):
-		return fmt.Sprintf("%.100s is a connector's job type, and no connectors are built in: run a worker for that type, or the task will wait", n.attr("type"))
-	case n.is("property") && name == api.InboundTypeProperty:
-		return "inbound connectors are not built in, so nothing will trigger this: publish the message, or start the instance, from a service of your own"
 	case n.is("property") && strings.HasPrefix(name, "millrace:") && (name != indexProperty || !n.owner().is("process")):
 		return fmt.Sprintf("the property %.100s has no effect here: only a process has one, which is %s", name, indexProperty)
 	case n.is("header") && n.attr("key") == "" && n.attr("value") != "":
@@ -92,10 +86,6 @@ func ignoredInExtension(n *node) string {
 		return ignoredInForm(n, n.owner())
 	}
 	return ""
-}
-
-func isConnector(jobType string) bool {
-	return strings.HasPrefix(jobType, "io.camunda:") || strings.HasPrefix(jobType, "io.camunda.") && jobType != userTaskJobType
 }
 
 func ignoredInForm(form, owner *node) string {

@@ -50,6 +50,7 @@ func Warnings(resourceName string, xml []byte) []string {
 	for _, process := range processes {
 		p.warnOfIgnored(p.byID[process.ID])
 		p.warnOfUnreached(process)
+		p.warnOfConnectors(process)
 	}
 	for n := range p.root.in(bpmnSpace) {
 		if p.named[n] != nil {

@@ -82,7 +82,7 @@ func (c *compiler) literalCall(n callNode) code {
 	named := len(arguments) > 0 && n.arguments[0].name != ""
 	return func(m *machine, f *frame) Value {
 		fn, ok := callee(m, f).(Function)
-		if !ok || !named && len(arguments) != len(fn.parameters) {
+		if !ok || !named && (len(arguments) > len(fn.parameters) || len(arguments) < len(fn.parameters)-fn.optional) {
 			return nil
 		}
 		m.spend(len(fn.parameters))

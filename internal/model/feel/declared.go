@@ -30,3 +30,9 @@ func NewFunction(parameters []string, run func(arguments []Value) (Value, error)
 		return result
 	}}
 }
+
+// WithOptional returns a function whose last parameters may be left out, and are then null.
+func (f Function) WithOptional(parameters int) Function {
+	f.optional = parameters
+	return f
+}

@@ -66,10 +66,15 @@ func (f Functions) CompileTests(source string) (*Expression, error) {
 	return f.compile(source, (*parser).cell)
 }
 
-func (f Functions) compile(source string, grammar func(*parser) node) (e *Expression, err error) {
+func (f Functions) compile(source string, grammar func(*parser) node) (*Expression, error) {
 	if len(source) > maxSourceBytes {
 		return nil, fmt.Errorf("the expression has %d bytes and the limit is %d: move data into variables", len(source), maxSourceBytes)
 	}
+	return f.assemble(source, func() node { return parse(source, f, grammar) })
+}
+
+// assemble compiles a syntax tree of the source. Both read and the compiler may refuse it.
+func (f Functions) assemble(source string, read func() node) (e *Expression, err error) {
 	defer func() {
 		switch r := recover().(type) {
 		case nil:
@@ -80,7 +85,7 @@ func (f Functions) compile(source string, grammar func(*parser) node) (e *Expres
 		}
 	}()
 	c := compiler{slots: map[string]int{}, outside: f}
-	tree := parse(source, f, grammar)
+	tree := read()
 	run := c.compile(tree)
 	names := slices.Sorted(maps.Keys(c.slots))
 	reads := c.readingNodes + (c.nodes-c.readingNodes)*readsPerStep

@@ -23,6 +23,8 @@ type Function struct {
 	parameters []string
 	body       code
 	enclosing  *frame
+	// optional is how many of the last parameters a call may leave out.
+	optional int
 }
 
 // Context maps names to values and keeps them in the order in which they were first put.

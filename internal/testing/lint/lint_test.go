@@ -27,7 +27,7 @@ var layers = [][]string{
 	{"e2e/promisecheck"},
 	{"gateway/console", "storage/folder", "platform/nap", "platform/spool", "platform/version", "platform/machine", "platform/memory", "platform/lru", "platform/buffers", "platform/cpucache", "security/reload", "raft/recovery", "flow", "raft/handoff", "raft/leadership", "cluster/upgrade", "security/auth/authtest", "testing/knownissue", "testing/statements"},
 	{"schema/api", "security/certs", "schema/keys", "model/variables", "model/jsonfile", "model/feel", "platform/loop", "transport/tcp", "raft/wal", "storage/store", "examples/models", "model/bpmn/bpmntest", "model/dmn/dmntest", "model/feel/feeltest"},
-	{"model/cycle", "gateway/tracing", "schema/record"},
+	{"model/cycle", "model/connector", "gateway/tracing", "schema/record"},
 	{"security/auth", "model/bpmn", "model/dmn", "view/index", "view/search", "transport/mesh", "platform/loop/looptest", "platform/fair", "gateway", "gateway/camunda", "gateway/zeebepb", "gateway/exchange", "gateway/gatewaytest"},
 	{"gateway/rpc"},
 	{"schema/wire", "gateway/serve", "storage/backup", "model/deployment", "model/parsed", "process", "gateway/rest", "gateway/stream", "gateway/zeebe", "client"},
@@ -47,16 +47,19 @@ var layers = [][]string{
 	{"engine"},
 	{"sandbox"},
 	{"node", "millracetest"},
-	{"tools/export", "tools/localcluster", "tools/verify/record"},
+	{"connect/guard", "connect/health", "connect/inbound"},
+	{"connect/broker", "connect/webhook"},
+	{"connect/consumer", "connect/outbound"},
+	{"connect", "tools/export", "tools/localcluster", "tools/localkafka", "tools/verify/record"},
 	{"tools/bench", "tools/demo", "tools/verify/check", "tools/verify/faults", "tools/verify/workload"},
 	{"tools/verify", "tools/plot"},
 	{"testing/sim"},
-	{"examples/workers/go", "cmd/millrace"},
+	{"examples/workers/go", "examples/connectors", "cmd/millrace"},
 }
 
 var (
 	// Every replica must get the same result from these, so they have no way out.
-	pure        = []string{"model/variables", "model/feel", "model/cycle", "model/bpmn", "model/dmn", "process", "shard/rows", "shard/early", "shard/state", "shard/outbox", "shard/instances", "shard/jobs", "shard/keptid", "shard/families", "shard/starts", "shard/erasure", "shard/signals", "shard/messages", "shard/calls", "shard/timers", "shard/requests", "shard/batches", "shard", "view/index", "view/search", "view", "raft/recovery", "raft/handoff", "raft/leadership"}
+	pure        = []string{"model/variables", "model/feel", "model/cycle", "model/connector", "model/bpmn", "model/dmn", "process", "shard/rows", "shard/early", "shard/state", "shard/outbox", "shard/instances", "shard/jobs", "shard/keptid", "shard/families", "shard/starts", "shard/erasure", "shard/signals", "shard/messages", "shard/calls", "shard/timers", "shard/requests", "shard/batches", "shard", "view/index", "view/search", "view", "raft/recovery", "raft/handoff", "raft/leadership"}
 	impureRoots = []string{"os", "net", "syscall", "math/rand", "crypto/rand", "sync"}
 	// FEEL reuses machines and loads zones lazily, neither of which can change a result.
 	harmless = map[string][]string{"model/feel": {"sync.Pool", "sync.OnceValue", "sync.OnceValues"}}

@@ -1,0 +1,161 @@
+package guard
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/millrace-io/millrace/internal/model/connector"
+	"github.com/millrace-io/millrace/internal/model/variables"
+)
+
+const (
+	// environmentPrefix keeps a model from reading the rest of the environment, which has the cluster's token.
+	environmentPrefix = "SECRET_"
+	mask              = "***"
+	// shortestMasked is the least length of a secret that is looked for in variables. A shorter one, such as an account's
+	// number, would be found where it does not stand, and the mask would change data.
+	shortestMasked = 6
+)
+
+var secretName = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]*$`)
+
+// Secrets come from the environment, or else from the files in a folder. They are read at each use, so they can be rotated.
+type Secrets struct{ Dir string }
+
+func (s Secrets) read(name string) (string, error) {
+	if !secretName.MatchString(name) {
+		return "", fmt.Errorf("%.100q is not the name of a secret: use letters, digits, dots, dashes and underscores", name)
+	}
+	if value, ok := os.LookupEnv(environmentPrefix + name); ok {
+		return value, nil
+	}
+	if s.Dir != "" {
+		content, err := os.ReadFile(filepath.Join(s.Dir, name))
+		if !errors.Is(err, fs.ErrNotExist) {
+			return strings.TrimRight(string(content), "\r\n"), err
+		}
+	}
+	return "", fmt.Errorf("there is no secret %s: set %s%[1]s, or put a file of that name in --secrets", name, environmentPrefix)
+}
+
+// A Use is one job's or one endpoint's use of secrets. It remembers those that it has given out, in order to mask
+// them in whatever comes back. Once it gives out no more, goroutines may share it.
+type Use struct {
+	secrets Secrets
+	// hidden has the longest first, since one may contain another.
+	hidden []string
+}
+
+// Use begins a use.
+func (s Secrets) Use() *Use { return &Use{secrets: s} }
+
+// Any reports whether there is anything to mask.
+func (u *Use) Any() bool { return len(u.hidden) > 0 }
+
+// Hide has a value masked, in each spelling that a connector sends or an error may quote.
+func (u *Use) Hide(value string) {
+	quoted := variables.AppendString(nil, []byte(value))
+	inPath := (&url.URL{Path: value}).EscapedPath()
+	for _, spelling := range []string{value, string(quoted[1 : len(quoted)-1]), url.QueryEscape(value), url.PathEscape(value), inPath} {
+		if spelling != "" && !slices.Contains(u.hidden, spelling) {
+			u.hidden = append(u.hidden, spelling)
+		}
+	}
+	slices.SortFunc(u.hidden, func(a, b string) int { return cmp.Compare(len(b), len(a)) })
+}
+
+// Fill replaces the marks in text that an author or an operator has written. It must never be given data.
+func (u *Use) Fill(written string) (string, error) {
+	pieces, err := u.piecesOf(written)
+	return join(pieces), err
+}
+
+func (u *Use) piecesOf(written string) (pieces []Piece, err error) {
+	from := 0
+	for _, mark := range connector.SecretMark.FindAllStringSubmatchIndex(written, -1) {
+		value, err := u.secrets.read(written[mark[2]:mark[3]])
+		if err != nil {
+			return nil, err
+		}
+		u.Hide(value)
+		pieces = append(pieces, Piece{written[from:mark[0]], Written}, Piece{value, Secret})
+		from = mark[1]
+	}
+	return append(pieces, Piece{written[from:], Written}), nil
+}
+
+func (u *Use) masked(text string, shortest int) string {
+	for _, secret := range u.hidden {
+		if len(secret) >= shortest {
+			text = strings.ReplaceAll(text, secret, mask)
+		}
+	}
+	return text
+}
+
+// MaskText masks the secrets in a message.
+func (u *Use) MaskText(text string) string { return u.masked(text, 1) }
+
+// MaskError returns an error that is fit for a log, and wraps nothing.
+func (u *Use) MaskError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return errors.New(u.MaskText(err.Error()))
+}
+
+// MaskJSON masks the secrets in the strings of a document.
+func (u *Use) MaskJSON(doc []byte) []byte {
+	if !u.Any() {
+		return doc
+	}
+	masked, _ := mapStrings(doc, func(text string) (string, error) { return u.masked(text, shortestMasked), nil })
+	return masked
+}
+
+// mapStrings changes each string of valid JSON, names included.
+func mapStrings(doc []byte, change func(string) (string, error)) (out []byte, err error) {
+	for at := slices.Index(doc, '"'); at >= 0; at = slices.Index(doc, '"') {
+		end := variables.StringEnd(doc, at)
+		text, _ := Text(doc[at:end])
+		text, err = change(text)
+		if err != nil {
+			return nil, err
+		}
+		out = variables.AppendString(append(out, doc[:at]...), []byte(text))
+		doc = doc[end:]
+	}
+	return append(out, doc...), nil
+}
+
+// Text returns the string that a JSON value is. Any other value comes back as it is spelled, and null as "".
+func Text(value []byte) (text string, isString bool) {
+	switch {
+	case len(value) == 0 || string(value) == "null":
+		return "", false
+	case variables.IsPlainString(value):
+		return string(value[1 : len(value)-1]), true
+	case value[0] == '"' && json.Unmarshal(value, &text) == nil:
+		return text, true
+	}
+	return string(value), false
+}
+
+// A Word is a setting that may be given as a string, a number or a boolean.
+type Word string
+
+// UnmarshalJSON takes any value.
+func (w *Word) UnmarshalJSON(value []byte) error {
+	text, _ := Text(value)
+	*w = Word(text)
+	return nil
+}

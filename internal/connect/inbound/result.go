@@ -1,0 +1,61 @@
+package inbound
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/model/connector"
+	"github.com/millrace-io/millrace/internal/model/feel"
+	"github.com/millrace-io/millrace/internal/model/variables"
+)
+
+// Variables returns the JSON object that a connector's result variable and expression make of an input, or nil.
+func Variables(result connector.Result, in Input) (doc []byte, err error) {
+	if result.Expression != nil {
+		doc, err = Context(in, result.Expression)
+		if err != nil {
+			return nil, fmt.Errorf("the result expression: %w", err)
+		}
+	}
+	if result.Variable == "" || variables.Get(doc, result.Variable) != nil {
+		return doc, nil
+	}
+	whole, err := in.Whole()
+	return variables.SetPath(doc, []string{result.Variable}, whole), err
+}
+
+// Context returns the JSON of an expression that must give a context, or nil if it gives null.
+func Context(in Input, e *feel.Expression) ([]byte, error) {
+	value, err := in.Eval(e)
+	if err != nil || value == nil {
+		return nil, err
+	}
+	if _, ok := value.(*feel.Context); !ok {
+		return nil, fmt.Errorf("it must give a context, as in {name: value}, and its type is %s", feel.TypeName(value))
+	}
+	return feel.AppendJSON(make([]byte, 0, 256), value)
+}
+
+// A Document is an input that is at hand as JSON.
+type Document struct {
+	// Names are what expressions can read.
+	Names variables.Index
+	JSON  []byte
+}
+
+// Eval computes an expression.
+func (d Document) Eval(e *feel.Expression) (feel.Value, error) {
+	value, _, err := e.Eval(d.Names, time.Now())
+	return value, err
+}
+
+// Whole returns d.JSON.
+func (d Document) Whole() ([]byte, error) { return d.JSON, nil }
+
+// JSONOrText returns content as compact JSON if it is that, and otherwise as a string. It must be valid UTF-8.
+func JSONOrText(content []byte) (value []byte, isJSON bool) {
+	if compact, ok := variables.Compact(content); ok {
+		return compact, true
+	}
+	return variables.AppendString(nil, content), false
+}

@@ -1,0 +1,176 @@
+package outbound
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+	"unicode/utf8"
+
+	"golang.org/x/oauth2"
+
+	"github.com/millrace-io/millrace/internal/connect/guard"
+	"github.com/millrace-io/millrace/internal/connect/inbound"
+	"github.com/millrace-io/millrace/internal/model/connector"
+)
+
+const (
+	// longestWait takes the place of a time-out of zero, which asks for none.
+	longestWait  = time.Hour
+	maxRedirects = 10
+	maxHeaders   = 64 << 10
+	// maxKeptError is the largest body that a failure keeps. Each attempt adds it to the journal.
+	maxKeptError = 64 << 10
+)
+
+// A web makes the calls of the HTTP connector.
+type web struct {
+	base      *http.Transport
+	transport http.RoundTripper
+	tokens    tokens
+	maxBody   int64
+}
+
+func newWeb(hosts guard.Hosts, maxBody int64, jobs int) *web {
+	w := &web{maxBody: maxBody, base: &http.Transport{
+		Proxy: http.ProxyFromEnvironment, DialContext: new(net.Dialer).DialContext, ForceAttemptHTTP2: true, TLSHandshakeTimeout: time.Minute,
+		MaxIdleConns: 4 * jobs, MaxIdleConnsPerHost: jobs, IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: maxHeaders,
+	}}
+	w.transport = hosts.Transport(w.base)
+	w.tokens.client = &http.Client{Transport: w.transport, CheckRedirect: stayHere}
+	w.tokens.kept = map[authentication]*oauth2.Token{}
+	return w
+}
+
+func (w *web) close() { w.base.CloseIdleConnections() }
+
+func stayHere(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+
+func (w *web) call(ctx context.Context, c *call) ([]byte, error) {
+	in := new(httpInputs)
+	if err := c.secrets.Inputs(c.Inputs, c.variables, in); err != nil {
+		return nil, err
+	}
+	ctx, stop, err := withTimeouts(ctx, in)
+	if err != nil {
+		return nil, err
+	}
+	defer stop()
+	req, err := w.request(ctx, c, in)
+	if err == nil {
+		err = w.authenticate(req, in.Authentication, c.secrets)
+	}
+	if err != nil {
+		return nil, err
+	}
+	caller := http.Client{Transport: w.transport, CheckRedirect: c.checkRedirect}
+	if in.FollowRedirects == "false" {
+		caller.CheckRedirect = stayHere
+	}
+	resp, err := caller.Do(req)
+	if withURL, ok := errors.AsType[*url.Error](err); ok {
+		return nil, fmt.Errorf("%s %s: %w", req.Method, req.URL.Host, withURL.Err)
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode == http.StatusUnauthorized {
+		w.tokens.forget(in.Authentication)
+	}
+	body, err := io.ReadAll(io.LimitReader(resp.Body, w.maxBody+1))
+	switch {
+	case resp.StatusCode >= http.StatusBadRequest:
+		if err != nil || int64(len(body)) > min(maxKeptError, w.maxBody) {
+			body = nil
+		}
+		return nil, &fault{
+			Code: strconv.Itoa(resp.StatusCode), Message: fmt.Sprintf("%s %s answered %s", req.Method, req.URL.Host, resp.Status),
+			Variables: map[string]json.RawMessage{"response": responseOf(resp, body, in)},
+		}
+	case err != nil:
+		return nil, fmt.Errorf("cannot read the reply of %s: %w", req.URL.Host, err)
+	case int64(len(body)) > w.maxBody:
+		return nil, fmt.Errorf("the reply of %s has more than %d bytes: ask for less, or raise --max-body", req.URL.Host, w.maxBody)
+	case !utf8.Valid(body) && c.Result != connector.Result{}:
+		return nil, fmt.Errorf("the reply of %s is not UTF-8, so no variable can hold it: ask for JSON or text, or map no result", req.URL.Host)
+	}
+	return responseOf(resp, body, in), nil
+}
+
+// withTimeouts limits the time to get a connection, and from then on the time until the whole reply has come.
+func withTimeouts(ctx context.Context, in *httpInputs) (_ context.Context, stop func(), err error) {
+	toConnect, badConnect := seconds("connectionTimeoutInSeconds", in.ConnectionTimeoutInSeconds)
+	toRead, badRead := seconds("readTimeoutInSeconds", in.ReadTimeoutInSeconds)
+	if err := cmp.Or(badConnect, badRead); err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	var connected atomic.Bool
+	timer := time.AfterFunc(toConnect, func() {
+		if connected.Load() {
+			cancel(fmt.Errorf("timed out: no whole reply came within %s", toRead))
+		} else {
+			cancel(fmt.Errorf("timed out: no connection was made within %s", toConnect))
+		}
+	})
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
+		connected.Store(true)
+		timer.Reset(toRead)
+	}}
+	return httptrace.WithClientTrace(ctx, trace), func() {
+		timer.Stop()
+		cancel(nil)
+	}, nil
+}
+
+func seconds(name string, value guard.Word) (time.Duration, error) {
+	n, err := strconv.ParseUint(string(cmp.Or(value, "20")), 10, 31)
+	if err != nil {
+		return 0, fmt.Errorf("%s is not a whole number: write it like 20", name)
+	}
+	return min(cmp.Or(time.Duration(n)*time.Second, longestWait), longestWait), nil
+}
+
+// checkRedirect keeps what was meant for one service from another, although both are allowed.
+func (c *call) checkRedirect(next *http.Request, earlier []*http.Request) error {
+	first := earlier[0].URL
+	switch {
+	case len(earlier) > maxRedirects:
+		return fmt.Errorf("it redirected more than %d times", maxRedirects)
+	case next.URL.Scheme == first.Scheme && next.URL.Host == first.Host:
+		return nil
+	case next.ContentLength > 0 && c.secrets.Any():
+		return fmt.Errorf("it redirected a request with a body and credentials to %s: call that host directly", next.URL.Host)
+	}
+	for name := range next.Header {
+		if name != "Accept" && name != "Content-Type" && name != idempotencyHeader {
+			next.Header.Del(name)
+		}
+	}
+	return nil
+}
+
+func responseOf(resp *http.Response, body []byte, in *httpInputs) []byte {
+	headers := map[string]any{}
+	for name, values := range resp.Header {
+		headers[strings.ToLower(name)] = strings.Join(values, ", ")
+	}
+	if cookies := resp.Header["Set-Cookie"]; cookies != nil && in.GroupSetCookieHeaders == "true" {
+		headers["set-cookie"] = cookies
+	}
+	var content json.RawMessage
+	if len(body) > 0 {
+		content, _ = inbound.JSONOrText(bytes.ToValidUTF8(bytes.TrimPrefix(body, []byte("\uFEFF")), []byte("\uFFFD")))
+	}
+	doc, _ := json.Marshal(map[string]any{"status": resp.StatusCode, "reason": http.StatusText(resp.StatusCode), "headers": headers, "body": content})
+	return doc
+}

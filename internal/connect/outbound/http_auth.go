@@ -1,0 +1,103 @@
+package outbound
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+
+	"golang.org/x/oauth2"
+	"golang.org/x/oauth2/clientcredentials"
+
+	"github.com/millrace-io/millrace/internal/connect/guard"
+)
+
+// keptTokens bounds the tokens that are kept, since variables can name ever new clients.
+const keptTokens = 1024
+
+// authentication has the fields of all the types.
+type authentication struct {
+	Type                                                                               guard.Word
+	Username, Password, Token                                                          guard.Word
+	APIKeyLocation, Name, Value                                                        guard.Word
+	OAuthTokenEndpoint, ClientID, ClientSecret, Audience, Scopes, ClientAuthentication guard.Word
+}
+
+// authenticate hides each credential, also one that is no secret to the model.
+func (w *web) authenticate(req *http.Request, a authentication, secrets *guard.Use) error {
+	for _, credential := range []guard.Word{a.Password, a.Token, a.Value, a.ClientSecret} {
+		secrets.Hide(string(credential))
+	}
+	switch strings.ToLower(string(a.Type)) {
+	case "", "noauth":
+	case "basic":
+		req.SetBasicAuth(string(a.Username), string(a.Password))
+		secrets.Hide(strings.TrimPrefix(req.Header.Get("Authorization"), "Basic "))
+	case "bearer":
+		req.Header.Set("Authorization", "Bearer "+string(a.Token))
+	case "apikey":
+		if a.APIKeyLocation == "query" {
+			addQuery(req.URL, url.Values{string(a.Name): {string(a.Value)}})
+		} else {
+			req.Header.Set(string(a.Name), string(a.Value))
+		}
+	case "oauth-client-credentials-flow":
+		token, err := w.tokens.get(req.Context(), a)
+		if err != nil {
+			return err
+		}
+		secrets.Hide(token)
+		req.Header.Set("Authorization", "Bearer "+token)
+	default:
+		return fmt.Errorf("authentication.type %.60q is not supported: choose another in the template", a.Type)
+	}
+	return nil
+}
+
+// tokens has OAuth's tokens, until they expire or are refused.
+type tokens struct {
+	client *http.Client
+	mu     sync.Mutex
+	kept   map[authentication]*oauth2.Token
+}
+
+func (t *tokens) get(ctx context.Context, a authentication) (string, error) {
+	t.mu.Lock()
+	token := t.kept[a]
+	t.mu.Unlock()
+	if token.Valid() {
+		return token.AccessToken, nil
+	}
+	flow := clientcredentials.Config{
+		TokenURL: string(a.OAuthTokenEndpoint), ClientID: string(a.ClientID), ClientSecret: string(a.ClientSecret),
+		Scopes: strings.Fields(string(a.Scopes)), AuthStyle: oauth2.AuthStyleInHeader,
+	}
+	if a.ClientAuthentication == "credentialsBody" {
+		flow.AuthStyle = oauth2.AuthStyleInParams
+	}
+	if a.Audience != "" {
+		flow.EndpointParams = url.Values{"audience": {string(a.Audience)}}
+	}
+	token, err := flow.Token(context.WithValue(ctx, oauth2.HTTPClient, t.client))
+	if refusal, ok := err.(*oauth2.RetrieveError); ok { // Its text has the reply, which may repeat the request.
+		return "", fmt.Errorf("the token endpoint answered %s %s", refusal.Response.Status, refusal.ErrorCode)
+	}
+	if err != nil {
+		return "", fmt.Errorf("cannot get a token: %w", err)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.kept) == keptTokens {
+		clear(t.kept)
+	}
+	t.kept[a] = token
+	return token.AccessToken, nil
+}
+
+func (t *tokens) forget(a authentication) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.kept, a)
+}

@@ -1,0 +1,168 @@
+package outbound
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"mime"
+	"net/http"
+	"net/url"
+	"regexp"
+	"strings"
+
+	"github.com/millrace-io/millrace/internal/connect/guard"
+	"github.com/millrace-io/millrace/internal/model/variables"
+)
+
+// httpInputs are those of the REST connector's template.
+type httpInputs struct {
+	Method                                           guard.Word
+	Headers, QueryParameters                         map[string]json.RawMessage
+	Body                                             json.RawMessage
+	Authentication                                   authentication
+	ConnectionTimeoutInSeconds, ReadTimeoutInSeconds guard.Word
+	// These are check boxes.
+	StoreResponse, SkipEncoding, IgnoreNullValues, FollowRedirects, GroupSetCookieHeaders guard.Word
+}
+
+func (w *web) request(ctx context.Context, c *call, in *httpInputs) (*http.Request, error) {
+	if in.StoreResponse == "true" {
+		return nil, errors.New("storeResponse is not supported: turn it off, since Millrace stores no documents")
+	}
+	target, err := targetOf(c, in.SkipEncoding == "true")
+	if err != nil {
+		return nil, fmt.Errorf("url: %w", err)
+	}
+	addQuery(target, valuesOf(in.QueryParameters))
+	header := http.Header{}
+	for name, values := range valuesOf(in.Headers) {
+		header[http.CanonicalHeaderKey(name)] = values
+	}
+	method := strings.ToUpper(string(in.Method))
+	if method == "" {
+		return nil, errors.New("method is empty: choose one")
+	}
+	var body []byte
+	if method != http.MethodGet && method != http.MethodHead {
+		body, err = bodyOf(in, header)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if int64(len(body)) > w.maxBody {
+		return nil, fmt.Errorf("the request's body has %d bytes, and the limit is %d: send less, or raise --max-body", len(body), w.maxBody)
+	}
+	req, err := http.NewRequestWithContext(ctx, method, target.String(), bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	req.Header = header
+	header.Set(idempotencyHeader, cmp.Or(header.Get(idempotencyHeader), c.idempotencyKey()))
+	return req, nil
+}
+
+var (
+	// pastHost matches a URL whose path has begun.
+	pastHost   = regexp.MustCompile(`://[^/]*/`)
+	partOfHost = regexp.MustCompile(`^[\w.:\[\]-]*$`)
+)
+
+// targetOf returns the URL in which each variable is only text. One that begins the URL is the exception: it is an
+// address, and --allow-host judges it.
+func targetOf(c *call, skipEncoding bool) (*url.URL, error) {
+	text, isString := guard.Text(c.variables["url"])
+	if !isString {
+		return nil, errors.New("it is not a string: check that its variables are set, and wrap numbers in string()")
+	}
+	pieces, err := c.secrets.Trace(c.Inputs["url"].Outline, text, c.variables)
+	if err != nil {
+		return nil, err
+	}
+	var built string
+	for _, p := range pieces {
+		switch {
+		case skipEncoding || p.Origin == guard.Written || built == "":
+			built += strings.ReplaceAll(p.Text, " ", "%20")
+		case strings.ContainsAny(built, "?#"):
+			built += url.QueryEscape(p.Text)
+		case p.Origin == guard.Secret:
+			built += p.Text
+		case pastHost.MatchString(built) && p.Text != "." && p.Text != "..":
+			built += url.PathEscape(p.Text)
+		case !pastHost.MatchString(built) && partOfHost.MatchString(p.Text):
+			built += p.Text
+		default:
+			return nil, fmt.Errorf("a variable's text, %q, would change the URL around it: write the slashes in the model, or set skipEncoding", p.Text)
+		}
+	}
+	target, err := url.Parse(built)
+	if err != nil || target.Scheme != "http" && target.Scheme != "https" || target.Host == "" {
+		return nil, errors.New("it is not a URL: begin it with http:// or https:// and a host, and write a percent sign as %25")
+	}
+	return target, nil
+}
+
+func addQuery(target *url.URL, parameters url.Values) {
+	if target.RawQuery != "" && len(parameters) > 0 {
+		target.RawQuery += "&"
+	}
+	target.RawQuery += parameters.Encode()
+}
+
+// valuesOf gives a name once for each item of a list, and leaves it out for null.
+func valuesOf(context map[string]json.RawMessage) url.Values {
+	values := url.Values{}
+	for name, value := range context {
+		var items []json.RawMessage
+		if json.Unmarshal(value, &items) != nil {
+			items = append(items, value)
+		}
+		for _, item := range items {
+			if text := bytesOf(item); text != nil {
+				values.Add(name, string(text))
+			}
+		}
+	}
+	return values
+}
+
+// bodyOf encodes the body as the header says, and says JSON there if that says nothing.
+func bodyOf(in *httpInputs, header http.Header) ([]byte, error) {
+	body := bytesOf(in.Body)
+	if body == nil {
+		return nil, nil
+	}
+	header.Set("Content-Type", cmp.Or(header.Get("Content-Type"), "application/json"))
+	mediaType, _, _ := mime.ParseMediaType(header.Get("Content-Type"))
+	switch {
+	case in.Body[0] != '{':
+	case mediaType == "application/x-www-form-urlencoded":
+		var fields map[string]json.RawMessage
+		err := json.Unmarshal(body, &fields)
+		return []byte(valuesOf(fields).Encode()), err
+	case strings.HasPrefix(mediaType, "multipart/"):
+		return nil, errors.New("a multipart body is not supported: send JSON, text or a form")
+	case in.IgnoreNullValues == "true":
+		return withoutNulls(body), nil
+	}
+	return body, nil
+}
+
+func withoutNulls(value []byte) []byte {
+	if value[0] != '{' {
+		return value
+	}
+	var kept []byte
+	for name, member := range variables.All(value) {
+		if string(member) != "null" {
+			kept = variables.Append(kept, name, withoutNulls(member))
+		}
+	}
+	if kept == nil {
+		return []byte("{}")
+	}
+	return kept
+}

@@ -1,0 +1,72 @@
+package webhook
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"mime"
+	"net/http"
+	"net/url"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/millrace-io/millrace/internal/connect/inbound"
+	"github.com/millrace-io/millrace/internal/model/variables"
+)
+
+// documentOf returns a request as expressions see it.
+func documentOf(r *http.Request, body []byte) (inbound.Document, *refusal) {
+	content, refused := contentOf(r.Header.Get("Content-Type"), bytes.TrimPrefix(body, []byte("\uFEFF")))
+	if refused != nil {
+		return inbound.Document{}, refused
+	}
+	headers := map[string]string{"host": r.Host}
+	for name, values := range r.Header {
+		headers[strings.ToLower(name)] = strings.Join(values, ", ")
+	}
+	request := map[string]any{"body": content, "headers": headers, "params": firstOfEach(r.URL.Query())}
+	doc, _ := json.Marshal(map[string]any{"request": request, "connectorData": struct{}{}}) // Its raw part is valid.
+	return inbound.Document{Names: variables.IndexOf(doc), JSON: doc}, nil
+}
+
+func contentOf(contentType string, body []byte) (any, *refusal) {
+	mediaType, _, _ := mime.ParseMediaType(contentType)
+	switch {
+	case len(body) == 0:
+		return struct{}{}, nil
+	case strings.HasPrefix(mediaType, "multipart/") || !utf8.Valid(body):
+		return nil, &refusal{http.StatusUnsupportedMediaType, "the body must be JSON, a form or text, in UTF-8"}
+	}
+	switch value, isJSON := inbound.JSONOrText(body); {
+	case !isJSON && strings.HasSuffix(mediaType, "json"):
+		return nil, &refusal{http.StatusBadRequest, "the body is not valid JSON, or nests more than 100 levels deep"}
+	case !isJSON && mediaType == "application/x-www-form-urlencoded":
+		form, err := url.ParseQuery(string(body))
+		if err != nil || bytes.HasPrefix(body, []byte("{")) {
+			return nil, &refusal{http.StatusBadRequest, "the body is neither a valid form nor valid JSON"}
+		}
+		return firstOfEach(form), nil
+	default:
+		return json.RawMessage(value), nil
+	}
+}
+
+func firstOfEach(values url.Values) map[string]string {
+	first := map[string]string{}
+	for name := range values {
+		first[name] = values.Get(name)
+	}
+	return first
+}
+
+// requestID is the same for a repeat of a call that has an Idempotency-Key, and otherwise empty. It covers the content,
+// so that a sender who uses a key twice loses nothing.
+func requestID(r *http.Request, body []byte) string {
+	key := r.Header.Get("Idempotency-Key")
+	if key == "" {
+		return ""
+	}
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %x", key, r.URL.RequestURI(), sha256.Sum256(body)))
+	return fmt.Sprintf("webhook:%x", sum[:16])
+}

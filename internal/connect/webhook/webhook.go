@@ -1,0 +1,265 @@
+// Package webhook serves the endpoints of the Webhook connector, each at /inbound/ and its id.
+package webhook
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/millrace-io/millrace/client"
+	"github.com/millrace-io/millrace/internal/connect/guard"
+	"github.com/millrace-io/millrace/internal/connect/health"
+	"github.com/millrace-io/millrace/internal/connect/inbound"
+	"github.com/millrace-io/millrace/internal/model/connector"
+	"github.com/millrace-io/millrace/internal/model/feel"
+)
+
+const (
+	// Patience is how long a call waits for the cluster.
+	Patience = 10 * time.Second
+	// The calls that are being served may have heldBytes together, and each counts callBytes besides its body.
+	heldBytes, callBytes = 64 << 20, 16 << 10
+)
+
+// Config describes a server.
+type Config struct {
+	Client  *client.Client
+	Board   *health.Board
+	Secrets guard.Secrets
+	MaxBody int64
+	// Refresh returns once Update has been told of all deployments that were acknowledged before.
+	Refresh func(context.Context) error
+}
+
+// A Server is the http.Handler of all endpoints.
+type Server struct {
+	Config
+	room      *semaphore.Weighted
+	endpoints atomic.Pointer[map[string]*endpoint]
+}
+
+// New returns a server without endpoints.
+func New(config Config) *Server {
+	s := &Server{Config: config, room: semaphore.NewWeighted(heldBytes + config.MaxBody)}
+	s.endpoints.Store(&map[string]*endpoint{})
+	return s
+}
+
+// Update replaces the endpoints by those of the routes, which come newest first, and returns the routes' problems.
+func (s *Server) Update(routes []inbound.Route) (problems map[string]error) {
+	problems = map[string]error{}
+	endpoints := map[string]*endpoint{}
+	for _, route := range routes {
+		e := newEndpoint(route, s.Secrets)
+		id := strings.Trim(cmp.Or(string(e.Context), route.Source["inbound.context"].Source), "/ ")
+		switch first := endpoints[id]; {
+		case first == nil:
+			endpoints[id] = e
+		case first.routes[0].Definition.ProcessID != route.Definition.ProcessID:
+			// Whichever were given the calls, somebody's data would go to a process that it was not meant for.
+			e.problem = fmt.Errorf("%s has the same webhook id, so neither is served: change one", first.routes[0])
+			first.problem = e.problem
+		case route.Definition == first.routes[0].Definition:
+			first.routes = append(first.routes, route)
+			first.problem = cmp.Or(first.problem, e.problem)
+		default:
+			e.problem = route.Problem // Its own credentials are not used.
+			if e.problem == nil {
+				first.routes = inbound.Join(first.routes, route)
+			}
+		}
+		if e.problem != nil {
+			problems[route.String()] = e.problem
+		}
+	}
+	s.endpoints.Store(&endpoints)
+	return problems
+}
+
+// A refusal is any answer other than that a call has taken effect.
+type refusal struct {
+	status int
+	detail string
+}
+
+// A reply is what a response or a verification expression gives.
+type reply struct {
+	StatusCode int
+	Headers    map[string]guard.Word
+	Body       json.RawMessage
+}
+
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	ctx, cancel := context.WithTimeout(r.Context(), Patience)
+	defer cancel()
+	answer, refused := s.serve(ctx, r)
+	if refused != nil {
+		problem, _ := json.Marshal(map[string]any{"status": refused.status, "title": http.StatusText(refused.status), "detail": refused.detail})
+		answer = &reply{refused.status, map[string]guard.Word{"Content-Type": "application/problem+json"}, problem}
+		if refused.status == http.StatusServiceUnavailable {
+			answer.Headers["Retry-After"] = "1"
+		}
+	}
+	status := cmp.Or(answer.StatusCode, http.StatusOK)
+	s.Board.Counter(connector.Webhook, strconv.Itoa(status)).Inc()
+	body, isText := guard.Text(answer.Body)
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Content-Type", "application/json")
+	if isText {
+		w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	}
+	for name, value := range answer.Headers {
+		w.Header().Set(name, string(value))
+	}
+	w.WriteHeader(status)
+	_, _ = io.WriteString(w, body) // It fails only if the caller has gone.
+}
+
+func (s *Server) serve(ctx context.Context, r *http.Request) (*reply, *refusal) {
+	e, refused := s.find(ctx, r.URL.Path)
+	if refused != nil {
+		return nil, refused
+	}
+	if !e.allowsMethod(r.Method) {
+		return nil, &refusal{http.StatusMethodNotAllowed, "this webhook takes only " + strings.ToUpper(string(e.Method))}
+	}
+	tooLarge := &refusal{http.StatusRequestEntityTooLarge, fmt.Sprintf("the body may have %d bytes", s.MaxBody)}
+	if r.ContentLength > s.MaxBody {
+		return nil, tooLarge
+	}
+	weight := callBytes + r.ContentLength
+	if r.ContentLength < 0 {
+		weight += s.MaxBody
+	}
+	if !s.room.TryAcquire(weight) {
+		return nil, &refusal{http.StatusServiceUnavailable, "too many calls are under way; nothing was stored, try again"}
+	}
+	defer s.room.Release(weight)
+	switch body, err := io.ReadAll(io.LimitReader(r.Body, s.MaxBody+1)); {
+	case err != nil:
+		return nil, &refusal{http.StatusBadRequest, "the body did not arrive whole"}
+	case int64(len(body)) > s.MaxBody:
+		return nil, tooLarge
+	default:
+		return s.take(ctx, e, r, body)
+	}
+}
+
+// find looks for a newer deployment before it says that there is no such endpoint, since a sender does not repeat a 404.
+func (s *Server) find(ctx context.Context, path string) (*endpoint, *refusal) {
+	id, isWebhook := strings.CutPrefix(strings.TrimSuffix(path, "/"), "/inbound/")
+	if isWebhook && (*s.endpoints.Load())[id] == nil && s.Refresh(ctx) != nil {
+		return nil, &refusal{http.StatusServiceUnavailable, "the deployments cannot be read; nothing was stored, try again"}
+	}
+	switch e := (*s.endpoints.Load())[id]; {
+	case e == nil || !isWebhook:
+		return nil, &refusal{http.StatusNotFound, "no deployed model has this webhook"}
+	case e.problem != nil:
+		return nil, &refusal{http.StatusServiceUnavailable, "this webhook is not set up correctly, and the log of millrace connect says why; nothing was stored"}
+	default:
+		return e, nil
+	}
+}
+
+var unauthorized = &refusal{http.StatusUnauthorized, "the signature or the credential is missing or wrong"}
+
+func (s *Server) take(ctx context.Context, e *endpoint, r *http.Request, body []byte) (*reply, *refusal) {
+	if !e.admits(r, body) {
+		return nil, unauthorized
+	}
+	request, refused := documentOf(r, body)
+	if refused != nil {
+		return nil, refused
+	}
+	if !e.findsKey(request) {
+		return nil, unauthorized
+	}
+	answer, err := replyOf(request, e.routes[0].Verification)
+	if answer != nil {
+		return answer, nil
+	}
+	var writes []inbound.Write
+	if err == nil {
+		writes, err = inbound.Plan(e.routes, request, requestID(r, body))
+	}
+	if err != nil {
+		return nil, &refusal{http.StatusUnprocessableEntity, "nothing was stored: " + e.secrets.MaskText(err.Error())}
+	}
+	if len(writes) == 0 {
+		return &reply{Body: []byte(`{"unmatched":true}`)}, nil
+	}
+	correlation, refused := s.send(ctx, e, writes)
+	if refused != nil {
+		return nil, refused
+	}
+	request.Names["correlation"] = correlation
+	answer, err = replyOf(request, e.responseFor(writes[0]))
+	if err != nil { // The call has taken effect, so an error would only have it sent again.
+		s.Board.Warn("a response expression has failed", "of", e.routes[0].String(), "error", e.secrets.MaskError(err))
+	}
+	return cmp.Or(answer, &reply{Body: correlation}), nil
+}
+
+func (e *endpoint) responseFor(w inbound.Write) *feel.Expression {
+	for _, route := range e.routes {
+		if route.Message == w.Message {
+			return route.Response
+		}
+	}
+	return nil
+}
+
+// send returns a JSON object with the keys that the writes have got.
+func (s *Server) send(ctx context.Context, e *endpoint, writes []inbound.Write) ([]byte, *refusal) {
+	correlation := map[string]any{"tenantId": "<default>"}
+	for i, w := range writes {
+		w.Variables = e.secrets.MaskJSON(w.Variables)
+		key, err := w.Send(ctx, s.Client)
+		switch {
+		case err == nil && key == 0:
+		case err == nil && w.Message == "":
+			correlation["processInstanceKey"] = strconv.FormatInt(key, 10)
+		case err == nil:
+			correlation["messageKey"] = strconv.FormatInt(key, 10)
+		case i > 0 || client.OutcomeOf(err) == client.Unknown:
+			return nil, &refusal{http.StatusGatewayTimeout, "the call may have taken effect: repeat it, with the same Idempotency-Key or message id"}
+		case client.CodeOf(err) == client.CodeTooLarge:
+			return nil, &refusal{http.StatusRequestEntityTooLarge, e.secrets.MaskText(err.Error())}
+		case inbound.IsBad(err):
+			return nil, &refusal{http.StatusUnprocessableEntity, e.secrets.MaskText(err.Error())}
+		default:
+			if code := client.CodeOf(err); code != client.CodeResourceExhausted && code != client.CodeUnavailable {
+				s.Board.Warn("the cluster has refused a webhook's call", "of", e.routes[0].String(), "error", e.secrets.MaskError(err))
+			}
+			return nil, &refusal{http.StatusServiceUnavailable, fmt.Sprintf("the cluster answered %s; nothing was stored, try again", client.CodeOf(err))}
+		}
+	}
+	doc, _ := json.Marshal(correlation)
+	return doc, nil
+}
+
+// replyOf returns nil if there is no expression, or it gives null.
+func replyOf(request inbound.Document, e *feel.Expression) (*reply, error) {
+	if e == nil {
+		return nil, nil
+	}
+	doc, err := inbound.Context(request, e)
+	if doc == nil {
+		return nil, err
+	}
+	answer := new(reply)
+	if json.Unmarshal(doc, answer) != nil || answer.StatusCode != 0 && (answer.StatusCode < 200 || answer.StatusCode > 599) {
+		return nil, errors.New("a response must have a statusCode from 200 to 599, and a context as its headers")
+	}
+	return answer, nil
+}

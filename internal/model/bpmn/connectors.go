@@ -1,0 +1,66 @@
+package bpmn
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/millrace-io/millrace/internal/model/connector"
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+// Connectors returns the connectors in one process of a file that Parse has accepted. A Process does not hold
+// them, since nodes run none.
+func Connectors(resourceName, id string, xml []byte) (connector.Set, error) {
+	processes, p, err := (&Usage{stored: true}).parse(resourceName, xml, func(n *node) bool { return n.attr("id") == id })
+	if err != nil {
+		return connector.Set{}, fmt.Errorf("process %q: %w", id, err)
+	}
+	return p.connectors(processes[0]), nil
+}
+
+func (p *parser) connectors(process *Process) (set connector.Set) {
+	for _, e := range process.Elements {
+		n := p.byID[e.ID]
+		if n == nil || e.Kind == MultiInstance || e.Kind == AdHocPath {
+			continue
+		}
+		if jobType := n.extension("taskDefinition"); jobType != nil && isConnector(jobType.attr("type")) {
+			inputs := fieldsOf(n.extension("ioMapping"), "input", "target", "source")
+			headers := fieldsOf(n.extension("taskHeaders"), "header", "key", "value")
+			set.AddTask(e.ID, jobType.attr("type"), inputs, headers)
+		}
+		if properties := fieldsOf(n.extension("properties"), "property", "name", "value"); properties[api.InboundTypeProperty] != "" {
+			set.AddEvent(e.ID, properties[api.InboundTypeProperty], placeOf(process, e), properties)
+		}
+	}
+	return set
+}
+
+func isConnector(jobType string) bool {
+	return strings.HasPrefix(jobType, "io.camunda:") || strings.HasPrefix(jobType, "io.camunda.") && jobType != userTaskJobType
+}
+
+// fieldsOf leaves out the fields without a value, which Modeler writes for what was not filled in.
+func fieldsOf(list *node, tag, name, value string) connector.Fields {
+	fields := connector.Fields{}
+	for n := range list.in(zeebeSpace) {
+		if text := strings.TrimSpace(n.attr(value)); n.is(tag) && text != "" && text != "=" {
+			fields[strings.TrimSpace(n.attr(name))] = n.attr(value)
+		}
+	}
+	return fields
+}
+
+func placeOf(process *Process, e *Element) connector.Place {
+	place := connector.Place{Starts: e.Kind == StartEvent && e.Scope.Kind == Root, Plain: e == process.NoneStart}
+	if e.Trigger != nil && e.Trigger.Kind == Message {
+		place.Message = e.Trigger.Name.Static
+	}
+	return place
+}
+
+func (p *parser) warnOfConnectors(process *Process) {
+	for _, finding := range p.connectors(process).Findings {
+		p.warn(p.byID[finding.ElementID], finding.Text)
+	}
+}
