@@ -8,7 +8,7 @@ CLUSTER_TESTS := $(addprefix $(MODULE)/,internal/tools/localcluster internal/too
 UNIT_TESTS     = $(filter-out $(CLUSTER_TESTS) $(MODULE)/e2e,$(shell go list ./...))
 # The race detector pays where goroutines meet: in these packages, and between the
 # loops of real nodes, which the end-to-end tests then build with it too.
-RACE_TESTS    := ./client ./internal/tools/bench ./internal/gateway/... ./internal/transport/tcp ./internal/platform/loop
+RACE_TESTS    := ./client ./internal/tools/bench ./internal/gateway/... ./internal/transport/tcp ./internal/platform/loop ./internal/connect/...
 RACE_E2E      := KillingEachNode|Drained|Snapshot|EveryRoute
 # The binary under test is built by the tests, so Go's cache cannot tell when it changes.
 TEST_NODES    := go test -count 1 -timeout 40m
@@ -19,8 +19,8 @@ FUZZ_TIME   ?= 2m
 BENCH_FLAGS ?= --nodes 3
 PROMISE_FLAGS ?= -nodes 3 -duration 20s -faults plain -ops index,backup -rate 10 -story-rate 15 -ballast 0 -plant
 
-.PHONY: build program release demo test test-unit compile-nodes test-race test-cluster test-e2e test-promises test-disk test-clients test-openapi test-postgres test-s3 test-console
-.PHONY: console lint lint-console generate renew-fixed-log soak test-feel test-mappings test-alerts test-helm test-systemd test-image fuzz bench
+.PHONY: build program release demo demo-connectors test test-unit compile-nodes test-race test-cluster test-e2e test-promises test-disk test-clients test-openapi test-postgres test-s3 test-kafka test-console
+.PHONY: console lint lint-console generate renew-fixed-log soak test-feel test-mappings test-alerts test-helm test-systemd test-image fuzz bench bench-kafka
 
 # An upgrade needs the earlier release's binary beside this one. It is left out where git's history is not at hand.
 build: program
@@ -43,6 +43,9 @@ include e2e/tools.mk
 
 demo: program
 	bin/millrace demo
+
+demo-connectors: program $(KAFKA)
+	go run ./examples/connectors
 
 # First, all at once, what does not mind waiting for a core. Then the real nodes, with the machine to themselves.
 test:
@@ -71,7 +74,7 @@ test-cluster:
 
 # With Go alone, `go test ./e2e` runs those that need no tools.
 test-e2e: tools
-	$(TEST_NODES) -tags clients,postgres,console,s3 ./e2e
+	$(TEST_NODES) -tags clients,postgres,console,s3,kafka ./e2e
 
 # The second checker judges a short run under faults, and must then catch each violation that is planted in its record.
 test-promises: program
@@ -83,7 +86,7 @@ test-disk:
 	@if unshare -rm mount -t tmpfs tmpfs /tmp 2>/dev/null; then set -x; unshare -rm $(TEST_NODES) -tags mount -run FullDisk ./e2e; \
 	else echo "This machine does not let a test mount a small disk. Full disks have been tested by injected errors only."; fi
 
-# Five parts of test-e2e, each with only the tools that it needs.
+# Six parts of test-e2e, each with only the tools that it needs.
 test-clients: $(CLIENTS)
 	$(TEST_NODES) -tags clients -run StockClients ./e2e
 
@@ -95,6 +98,9 @@ test-postgres: postgres
 
 test-s3: .clients/versitygw
 	$(TEST_NODES) -tags s3 -run S3 ./e2e
+
+test-kafka: $(KAFKA)
+	$(TEST_NODES) -tags kafka -run Kafka ./e2e
 
 test-console: lint-console chromium
 	$(TEST_NODES) -tags console -run Console ./e2e
@@ -108,8 +114,8 @@ lint-console: console/node_modules
 
 lint:
 	@unformatted=$$("$$(go env GOROOT)/bin/gofmt" -l client cmd e2e examples internal millracetest) && [ -z "$$unformatted" ] || { echo "Run gofmt -w on:" $$unformatted; exit 1; }
-	go vet -tags mount,clients,postgres,console,s3,oracle ./...
-	$(STATICCHECK) -tags mount,clients,postgres,console,s3,oracle ./...
+	go vet -tags mount,clients,postgres,console,s3,kafka,oracle ./...
+	$(STATICCHECK) -tags mount,clients,postgres,console,s3,kafka,oracle ./...
 
 # Only for a cluster version that has not been released; see internal/README.md.
 renew-fixed-log:
@@ -166,3 +172,7 @@ fuzz:
 
 bench: program
 	bin/millrace bench shipments $(BENCH_FLAGS)
+
+# Needs Linux, and 20 cores for the nodes to keep up with the connector.
+bench-kafka: $(KAFKA)
+	go test -tags kafka -run '^$$' -bench KafkaConsumer -benchtime 1000000x -timeout 20m ./e2e

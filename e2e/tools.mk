@@ -2,12 +2,13 @@
 # Camunda's clients go into .clients, with the example workers and the tests' drivers.
 CLIENTS      := .clients/zbctl .clients/python/built .clients/typescript/built .clients/java/built .clients/python-sdk/built .clients/typescript-sdk/built
 SCHEMATHESIS := .clients/schemathesis/built
+KAFKA        := .clients/kafka/built
 DRIVERS      := e2e/testdata/clients
 WORKERS      := examples/workers
 MODEL_TESTS  := examples/testing
 
 .PHONY: tools chromium postgres
-tools: $(CLIENTS) $(SCHEMATHESIS) console/node_modules chromium postgres .clients/versitygw
+tools: $(CLIENTS) $(SCHEMATHESIS) $(KAFKA) console/node_modules chromium postgres .clients/versitygw
 
 # Two of these at once would fail on apt's own locks, so they take turns.
 apt-install = DEBIAN_FRONTEND=noninteractive flock Makefile sh -xc 'apt-get update -q && apt-get install -qy --no-install-recommends $(1)'
@@ -28,6 +29,12 @@ console/node_modules: console/package-lock.json
 # An S3 server.
 .clients/versitygw:
 	GOBIN=$(CURDIR)/.clients go install github.com/versity/versitygw/cmd/versitygw@v1.8.0
+
+# A Kafka broker.
+$(KAFKA): examples/connectors/pom.xml
+	rm -rf $(@D) && mkdir -p $(@D) && cp $< $(@D)
+	cd $(@D) && mvn --quiet --batch-mode dependency:copy-dependencies -DoutputDirectory=.
+	touch $@
 
 .clients/helm:
 	GOBIN=$(CURDIR)/.clients go install helm.sh/helm/v4/cmd/helm@v4.3.2

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/millrace-io/millrace/internal/gateway"
+	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/model/deployment"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -24,6 +25,8 @@ type verdict struct {
 	Processes  []string `json:"processes"`
 	Decisions  []string `json:"decisions"`
 	Forms      []string `json:"forms"`
+	// Connected has the processes that need `millrace connect`.
+	Connected []string `json:"connected"`
 }
 
 func checkCommand() *cobra.Command {
@@ -66,7 +69,7 @@ func judge(files []string) (*verdict, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := &verdict{Problems: []string{}, Warnings: append([]string{}, deployment.Warnings(resources)...), Processes: []string{}, Decisions: []string{}, Forms: []string{}}
+	v := &verdict{Problems: []string{}, Warnings: append([]string{}, deployment.Warnings(resources)...), Processes: []string{}, Decisions: []string{}, Forms: []string{}, Connected: []string{}}
 	deploy := &api.Request{Op: &api.Request_Deploy{Deploy: &api.Deploy{Resources: resources}}}
 	gateway.Checked(v).Submit(context.Background(), deploy, func(resp *api.Response) {
 		v.Deployable = resp.Code == api.Code_OK
@@ -87,6 +90,9 @@ func (v *verdict) Submit(_ context.Context, req *api.Request, done func(*api.Res
 	for _, source := range sources {
 		for _, p := range source.Processes {
 			v.Processes = append(v.Processes, p.Definition.ProcessId)
+			if set, _ := bpmn.Connectors("", p.Definition.ProcessId, source.Xml); len(set.Tasks)+len(set.Events) > 0 {
+				v.Connected = append(v.Connected, p.Definition.ProcessId)
+			}
 		}
 		for _, d := range source.Decisions {
 			v.Decisions = append(v.Decisions, d.Id)
@@ -109,4 +115,5 @@ func (v *verdict) describe(w io.Writer) {
 	list("Would deploy process ", v.Processes)
 	list("Would deploy decision ", v.Decisions)
 	list("Would deploy form ", v.Forms)
+	list("`millrace connect` must be running for the connectors of ", v.Connected)
 }

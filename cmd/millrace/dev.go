@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"os"
@@ -12,6 +13,8 @@ import (
 
 func init() {
 	c := node.Config{Security: node.Security{MaxConnections: 10_000}}
+	var connectors connectFlags
+	connectors.Purged = true
 	cmd := &cobra.Command{
 		Use:   "dev",
 		Short: "Run one node for tests, with a clock that can be set",
@@ -26,8 +29,11 @@ Besides the usual APIs it serves these routes, which an ordinary node refuses:
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			c.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
-			return node.RunDev(cmd.Context(), c, func(httpAddress, grpcAddress string) {
-				fmt.Fprintf(cmd.OutOrStdout(), "Ready. REST and the console: http://%s gRPC: %s\n", httpAddress, grpcAddress)
+			return connectors.around(cmd, func(ctx context.Context, ready func(...string)) error {
+				return node.RunDev(ctx, c, func(httpAddress, grpcAddress string) {
+					ready(grpcAddress)
+					fmt.Fprintf(cmd.OutOrStdout(), "Ready. REST and the console: http://%s gRPC: %s\n", httpAddress, grpcAddress)
+				})
 			})
 		},
 	}
@@ -36,5 +42,6 @@ Besides the usual APIs it serves these routes, which an ordinary node refuses:
 	f.StringVar(&c.GRPCListen, "grpc-listen", "127.0.0.1:26500", "where to serve gRPC")
 	f.Var(&c.MaxVariables, "max-variables", maxVariablesUsage)
 	f.BoolVar(&c.Insecure, "insecure", false, "allow listening on addresses other than loopback, as in a container")
+	connectors.addOptional(f)
 	root.AddCommand(cmd)
 }

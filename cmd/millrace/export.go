@@ -6,15 +6,18 @@ import (
 	"fmt"
 	"log/slog"
 	"net/url"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/millrace-io/millrace/internal/connect/broker"
+	"github.com/millrace-io/millrace/internal/connect/guard"
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 	"github.com/millrace-io/millrace/internal/tools/export"
 )
 
 func init() {
-	cmd := &cobra.Command{Use: "export", Short: "Copy every event into another system"}
+	cmd := exportKafkaCommand()
 	cmd.AddCommand(exportPostgresCommand())
 	root.AddCommand(cmd)
 }
@@ -34,11 +37,69 @@ Run as many copies as you like: they share the shards among them.`,
 	}
 	var config export.Config
 	cmd.Flags().StringVar(&config.URL, "database", "", "as in postgres://user@host/name; PGPASSWORD and the other PG variables apply")
+	exportCommand(cmd, &config, func() error {
+		if config.URL == "" {
+			return errors.New("give --database, as in postgres://user@host/name")
+		}
+		return nil
+	}, export.Postgres)
+	return cmd
+}
+
+func exportKafkaCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "export --kafka HOST:PORT",
+		Short: "Copy every event into Kafka or PostgreSQL",
+		Long: `Copy every event into a Kafka topic, once, until Ctrl-C. The key is the instance's, so its events stay in order.
+
+It writes in transactions, keeps its place in a second topic whose name ends in -cursors, and goes on where it left off.
+Run one copy for each --part. Two of the same part write nothing twice, but keep interrupting each other.`,
+		Args: cobra.NoArgs,
+	}
+	var (
+		config        export.Config
+		target        export.Topic
+		secrets       guard.Secrets
+		servers, part string
+		properties    []string
+	)
+	cmd.Flags().StringVar(&servers, "kafka", "", "the bootstrap servers, with commas between them")
+	cmd.Flags().StringVar(&target.Name, "topic", "millrace-events", "the topic, which is made if there is none")
+	cmd.Flags().StringArrayVar(&properties, "kafka-property", nil, "NAME=VALUE for TLS or SASL, as in a connector; the value may have {{secrets.NAME}}")
+	cmd.Flags().StringVar(&secrets.Dir, "secrets", "", "a `folder` with a file for each secret")
+	cmd.Flags().StringVar(&part, "part", "1/1", "which part of the instances this copy exports, such as 2/8")
+	exportCommand(cmd, &config, func() (err error) {
+		if servers == "" {
+			return errors.New("give --kafka HOST:PORT, or use `millrace export postgres`")
+		}
+		if _, err := fmt.Sscanf(part+"\n", "%d/%d\n", &target.Part, &target.Parts); err != nil || target.Part < 1 || target.Part > target.Parts || target.Parts > 1024 {
+			return errors.New("write --part like 2/8, for the second of eight; there may be 1024")
+		}
+		settings := broker.Settings{AdditionalProperties: map[string]guard.Word{"bootstrap.servers": guard.Word(servers)}}
+		for _, property := range properties {
+			name, written, _ := strings.Cut(property, "=")
+			value, err := secrets.Use().Fill(written)
+			if err != nil {
+				return err
+			}
+			settings.AdditionalProperties[name] = guard.Word(value)
+		}
+		target.Options, err = settings.Options(func(string) error { return nil }) // The operator has named the brokers.
+		return err
+	}, func(ctx context.Context, config export.Config) error { return export.Kafka(ctx, config, target) })
+	return cmd
+}
+
+// exportCommand gives cmd the flags that all targets share. It calls check before it asks the cluster anything.
+func exportCommand(cmd *cobra.Command, config *export.Config, check func() error, run func(context.Context, export.Config) error) {
 	cmd.Flags().IntVar(&config.Workers, "workers", 4, "how many shards this copy reads at a time")
 	cmd.Flags().BoolVar(&config.AcceptLoss, "accept-loss", false, "go on if retention has deleted events that were not exported")
 	remoteCommand(cmd, func(ctx context.Context, r *remote, _ []string) error {
-		if config.URL == "" || config.Workers < 1 || config.Workers > 1000 {
-			return errors.New("give --database, as in postgres://user@host/name, and from 1 to 1000 --workers")
+		if config.Workers < 1 || config.Workers > 1000 {
+			return errors.New("give from 1 to 1000 --workers")
+		}
+		if err := check(); err != nil {
+			return err
 		}
 		var cluster rest.Cluster
 		if err := r.get(ctx, &cluster, "/api/v1/cluster"); err != nil {
@@ -50,11 +111,10 @@ Run as many copies as you like: they share the shards among them.`,
 			err = r.get(ctx, &page, "/api/v1/feed?cursor=%s&limit=%d&acceptLoss=%t", url.QueryEscape(cursor), eventsPerRead, acceptLoss)
 			return page, err
 		}
-		err := export.Postgres(ctx, config)
+		err := run(ctx, *config)
 		if errors.Is(err, export.ErrPassed) {
 			return fmt.Errorf("%w\nGive --accept-loss to go on from what is left. To keep it from happening again, raise the nodes' --retention", err)
 		}
 		return err
 	})
-	return cmd
 }

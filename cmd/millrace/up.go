@@ -19,6 +19,7 @@ import (
 
 func init() {
 	cfg := localcluster.Config{Persistent: true, Ports: localcluster.WellKnownPorts()}
+	var connectors connectFlags
 	cmd := &cobra.Command{
 		Use:   "up [-- FLAGS FOR EVERY NODE]",
 		Short: "Run a cluster of node processes on this machine, until Ctrl-C",
@@ -27,7 +28,7 @@ func init() {
 			"On a folder that was used before, the same cluster comes back, and a higher --nodes grows it.",
 		RunE: func(cmd *cobra.Command, args []string) error {
 			cfg.Flags = args
-			return runUp(cmd, cfg)
+			return connectors.around(cmd, func(ctx context.Context, ready func(...string)) error { return runUp(ctx, cmd, cfg, ready) })
 		},
 	}
 	cmd.Flags().IntVar(&cfg.Nodes, "nodes", 3, "how many nodes to run")
@@ -35,10 +36,11 @@ func init() {
 	cmd.Flags().IntVar(&cfg.Ports.HTTP, "http-port", cfg.Ports.HTTP, "the first node's port for REST and the console")
 	cmd.Flags().IntVar(&cfg.Ports.GRPC, "grpc-port", cfg.Ports.GRPC, "the first node's port for gRPC")
 	cmd.Flags().IntVar(&cfg.Ports.Peer, "peer-port", cfg.Ports.Peer, "the first node's port for the other nodes; a --data that was used before keeps its own")
+	connectors.addOptional(cmd.Flags())
 	root.AddCommand(cmd)
 }
 
-func runUp(cmd *cobra.Command, cfg localcluster.Config) (err error) {
+func runUp(ctx context.Context, cmd *cobra.Command, cfg localcluster.Config, ready func(grpcAddresses ...string)) (err error) {
 	if existing := localcluster.NodesIn(cfg.Dir); existing > 0 {
 		if cmd.Flags().Changed("nodes") && cfg.Nodes < existing {
 			return fmt.Errorf("%s holds a cluster of %d nodes, which can grow but not shrink: leave --nodes out, or name another --data", cfg.Dir, existing)
@@ -59,10 +61,11 @@ func runUp(cmd *cobra.Command, cfg localcluster.Config) (err error) {
 	}
 	defer func() { err = errors.Join(err, cluster.Close()) }()
 	fmt.Fprintf(cmd.OutOrStdout(), "Starting %d nodes in %s.\n", cfg.Nodes, cluster.Dir)
-	if err := cluster.WaitReady(cmd.Context()); err != nil {
+	if err := cluster.WaitReady(ctx); err != nil {
 		return err
 	}
-	return keepCluster(cmd.Context(), cluster, cmd.OutOrStdout())
+	ready(cluster.GRPCAddresses()...)
+	return keepCluster(ctx, cluster, cmd.OutOrStdout())
 }
 
 // keepPeerPort notes the peer port of a new cluster in its folder, and gives an existing cluster the one

@@ -76,8 +76,12 @@ func (c Config) work(ctx context.Context, jobType string, handler client.Handler
 	subject := "the jobs of " + jobType
 	options := client.WorkOptions{
 		Name: "millrace connect", Concurrency: c.Jobs, Lease: lease, PollWait: time.Second,
-		OnError:     func(job client.Job, err error) { c.Board.Warn("a job's result was not acknowledged", "job", job.Key, "error", err) },
-		OnPollError: func(err error) { c.Board.Warn("cannot ask for jobs, and will try again", "type", jobType, "error", err) },
+		OnError: func(job client.Job, err error) {
+			c.Board.Warn("a job's result was not acknowledged", "job", job.Key, "error", err)
+		},
+		OnPollError: func(err error) {
+			c.Board.Warn("cannot ask for jobs, and will try again", "type", jobType, "error", err)
+		},
 	}
 	for ctx.Err() == nil {
 		accepted := time.AfterFunc(refusedPause, func() { c.Board.Report(subject, nil) })

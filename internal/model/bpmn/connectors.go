@@ -1,6 +1,7 @@
 package bpmn
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 
@@ -11,6 +12,9 @@ import (
 // Connectors returns the connectors in one process of a file that Parse has accepted. A Process does not hold
 // them, since nodes run none.
 func Connectors(resourceName, id string, xml []byte) (connector.Set, error) {
+	if !bytes.Contains(xml, []byte("io.camunda")) {
+		return connector.Set{}, nil
+	}
 	processes, p, err := (&Usage{stored: true}).parse(resourceName, xml, func(n *node) bool { return n.attr("id") == id })
 	if err != nil {
 		return connector.Set{}, fmt.Errorf("process %q: %w", id, err)

@@ -10,7 +10,7 @@ func (c *compiler) function(n functionNode) code {
 		c.locals = append(c.locals, local{name: name})
 	}
 	body := c.repeated(n.body)
-	return func(_ *machine, f *frame) Value { return Function{n.parameters, body, f} }
+	return func(_ *machine, f *frame) Value { return Function{parameters: n.parameters, body: body, enclosing: f} }
 }
 
 func (c *compiler) call(n callNode) code {

@@ -1,8 +1,8 @@
-// Package export copies the change feed into PostgreSQL.
+// Package export copies the change feed into PostgreSQL or Kafka.
 //
-// The database holds the cursors beside the events, and one transaction locks a cursor,
-// stores a page and moves the cursor on. So each event is written once however a copy
-// ends, and copies share the work without knowing of each other.
+// The target holds the cursors beside the events, and one transaction stores a page and moves
+// its cursor on. So each event is written once however a copy ends. In PostgreSQL that transaction
+// also locks the cursor, so that copies share the work without knowing of each other.
 package export
 
 import (
@@ -41,7 +41,7 @@ var ErrPassed = errors.New("retention has passed the export, or millrace recover
 
 // Config describes one copy of the export.
 type Config struct {
-	// URL is PostgreSQL's connection string. The tables go into its default schema.
+	// URL is PostgreSQL's connection string. The tables go into its default schema. Kafka does not use it.
 	URL string
 	// Cluster is the id of the cluster that Read reads.
 	Cluster string

@@ -260,3 +260,7 @@ func (n *Node) ready() error {
 	}
 	return err
 }
+
+// Spawn starts another program as a node is started: on cpus, if any are given, and so that it dies with this
+// process. It calls exited once the program has ended.
+func Spawn(cmd *exec.Cmd, cpus []int, exited func()) error { return spawn(cmd, cpus, exited) }

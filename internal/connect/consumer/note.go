@@ -1,0 +1,89 @@
+package consumer
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/millrace-io/millrace/internal/connect/inbound"
+)
+
+// A note is the metadata of a committed offset. It is committed before any record of a batch is sent, so the next owner
+// of the partition knows which records may have taken effect, and whether it is still safe to send them again.
+type note struct {
+	// Topic is the id of the topic that the offset is in.
+	Topic string `json:"topicId"`
+	// The records from the committed offset on, and before SendingUpTo, may have been sent. None was before Since.
+	SendingUpTo int64     `json:"sendingUpTo,omitempty"`
+	Since       time.Time `json:"since,omitzero"`
+	// Starts is what startsOf gave for the routes of those records.
+	Starts string `json:"starts,omitempty"`
+}
+
+// noteOf takes metadata that is no note, such as that of another program, for an empty one.
+func noteOf(metadata *string) (n note) {
+	if metadata == nil || json.Unmarshal([]byte(*metadata), &n) != nil {
+		return note{}
+	}
+	return n
+}
+
+// startsOf sums up where routes start instances. The cluster scopes a request id by the process, or by the message's name
+// and key. So if those change, it does not recognise a repeat, and starts a second instance.
+func startsOf(routes []inbound.Route) string {
+	var targets []string
+	for _, r := range routes {
+		if r.Starts {
+			targets = append(targets, fmt.Sprintf("%q %q %v %v", r.Definition.ProcessID, r.Message, r.CorrelationKey, r.MessageID))
+		}
+	}
+	if targets == nil {
+		return ""
+	}
+	slices.Sort(targets)
+	return fmt.Sprintf("%016x", xxhash.Sum64String(strings.Join(targets, "\n")))
+}
+
+// commit stores p.next and p.note in Kafka, unless they are there. It fails for a consumer that is no longer in the group.
+func (p *partition) commit(ctx context.Context) (err error) {
+	if p.next < 0 || p.next == p.committedNext && p.note == p.committedNote {
+		return nil
+	}
+	metadata, err := json.Marshal(p.note)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, kafkaTimeout)
+	defer cancel()
+	ctx = kgo.PreCommitFnContext(ctx, func(request *kmsg.OffsetCommitRequest) error {
+		for _, topic := range request.Topics {
+			topic.Partitions[0].Metadata = new(string(metadata))
+		}
+		return nil
+	})
+	offsets := map[string]map[int32]kgo.EpochOffset{p.topic: {p.number: {Epoch: p.epoch, Offset: p.next}}}
+	p.committedNext = -1 // A commit that fails may still be stored.
+	p.member.CommitOffsetsSync(ctx, offsets, func(_ *kgo.Client, _ *kmsg.OffsetCommitRequest, response *kmsg.OffsetCommitResponse, failure error) {
+		err = failure
+		for i := 0; err == nil && i < len(response.Topics); i++ {
+			for _, answer := range response.Topics[i].Partitions {
+				err = cmp.Or(err, kerr.ErrorForCode(answer.ErrorCode))
+			}
+		}
+	})
+	if err != nil {
+		return fmt.Errorf("cannot commit: %w", err)
+	}
+	p.committedNext = p.next
+	p.committedNote = p.note
+	return nil
+}
