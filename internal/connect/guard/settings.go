@@ -62,7 +62,7 @@ func decode(settings map[string]connector.Setting, into any, valueOf func(path [
 	}
 	err := json.Unmarshal(doc, into)
 	if wrong, ok := err.(*json.UnmarshalTypeError); ok {
-		return fmt.Errorf("%s cannot be a %s: give it a context", wrong.Field, wrong.Value)
+		return fmt.Errorf("%s cannot be a %s: give it a context", strings.ToLower(wrong.Field[:1])+wrong.Field[1:], wrong.Value)
 	}
 	return err
 }

@@ -15,8 +15,8 @@ func TestWhatWillHaveNoEffectIsNamedAndStillParses(t *testing.T) {
 		return fmt.Sprintf(`<%s id="it"><extensionElements>%s</extensionElements></%[1]s>`, tag, extensions)
 	}
 	for elements, want := range map[string]string{
-		with("serviceTask", `<z:taskDefinition type="io.camunda:http-json:1"/>`):                          "connector's job type",
-		with("task", `<z:properties><z:property name="inbound.type" value="webhook"/></z:properties>`):    "inbound connectors",
+		with("serviceTask", `<z:taskDefinition type="io.camunda:slack:1"/>`):                              "run a worker for that job type",
+		with("task", `<z:properties><z:property name="inbound.type" value="webhook"/></z:properties>`):    "nothing will trigger this",
 		with("task", `<z:properties><z:property name="millrace:index" value="a"/></z:properties>`):        "only a process has one",
 		with("task", `<z:ioMapping><z:input source="=camunda.vars.env.URL" target="url"/></z:ioMapping>`): "camunda.vars is not provided",
 		with("task", `<z:ioMapping><z:input source='="see camunda.vars"' target="url"/></z:ioMapping>`):   "",

@@ -1,0 +1,122 @@
+package connect_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/client"
+	"github.com/millrace-io/millrace/internal/connect"
+	"github.com/millrace-io/millrace/internal/connect/guard"
+	"github.com/millrace-io/millrace/millracetest"
+)
+
+const (
+	// secret is the value of {{secrets.KEY}}. No test may leave it in a journal or in the log.
+	secret  = "s3cr3t/k+y"
+	maxBody = 4096
+)
+
+// A rig is an engine, and one copy of the connectors. Kafka is tested in e2e.
+type rig struct {
+	t                *testing.T
+	engine           *millracetest.Engine
+	client           *client.Client
+	webhooks, status string
+}
+
+type lockedBuffer struct {
+	sync.Mutex
+	bytes.Buffer
+}
+
+func (b *lockedBuffer) Write(p []byte) (int, error) {
+	b.Lock()
+	defer b.Unlock()
+	return b.Buffer.Write(p)
+}
+
+func newRig(t *testing.T, allowed ...string) *rig {
+	t.Parallel()
+	r := &rig{t: t, engine: millracetest.New(t)}
+	r.client = r.engine.Client()
+	log := new(lockedBuffer)
+	config := connect.Config{Client: r.client, Logger: slog.New(slog.NewTextHandler(log, nil)), Jobs: 8, MaxBody: maxBody}
+	config.Secrets.Dir = t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(config.Secrets.Dir, "KEY"), []byte(secret+"\n"), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(config.Secrets.Dir, "EMPTY"), nil, 0o600))
+	config.Hosts = must(guard.ParseHosts(allowed))
+	config.Webhooks = must(net.Listen("tcp", "127.0.0.1:0"))
+	config.Status = must(net.Listen("tcp", "127.0.0.1:0"))
+	r.webhooks = "http://" + config.Webhooks.Addr().String() + "/inbound/"
+	r.status = "http://" + config.Status.Addr().String()
+	ctx, stop := context.WithCancel(context.Background())
+	ended := make(chan error)
+	go func() { ended <- connect.Run(ctx, config) }()
+	t.Cleanup(func() {
+		stop()
+		require.NoError(t, <-ended)
+		everything := log.String()
+		for view, err := range r.client.Instances(context.Background(), client.InstanceFilter{}) {
+			require.NoError(t, err)
+			everything += string(must(json.Marshal(must(r.client.Journal(context.Background(), view.InstanceKey, 1, 0)))))
+		}
+		require.NotContains(t, everything, "s3cr3t")
+	})
+	return r
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func (r *rig) deploy(xml []byte) client.Definition {
+	return must(r.client.Deploy(r.t.Context(), client.DeployRequest{Resources: []client.Resource{{Name: "m.bpmn", Content: xml}}})).Definitions[0]
+}
+
+func (r *rig) start(processID string, variables any) int64 {
+	return must(r.client.Start(r.t.Context(), client.StartRequest{ProcessID: processID, Variables: variables})).InstanceKey
+}
+
+func (r *rig) await(what string, holds func() bool) {
+	r.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(5 * time.Millisecond) {
+		require.True(r.t, time.Now().Before(deadline), "gave up waiting until %s", what)
+	}
+}
+
+// outcome returns an instance's variables once it has ended, or else its incident's message.
+func (r *rig) outcome(key int64) (variables, incident string) {
+	r.t.Helper()
+	var instance client.Instance
+	r.await("the instance has ended or has an incident", func() bool {
+		instance = must(r.client.Instance(r.t.Context(), key))
+		return instance.State != client.Active || instance.HasIncident
+	})
+	for _, wait := range instance.Waits {
+		if wait.Kind == "INCIDENT" {
+			return "", wait.ErrorMessage
+		}
+	}
+	return string(instance.Variables), ""
+}
+
+func (r *rig) problems() string {
+	resp := must(http.Get(r.status + "/problems"))
+	defer resp.Body.Close()
+	return string(must(io.ReadAll(resp.Body)))
+}
