@@ -90,6 +90,7 @@ func (k *kafka) secure() (address, secrets string) {
 	address = freeAddress(k.t, "127.0.0.1")
 	k.Properties = []string{
 		fmt.Sprintf("listeners=PLAINTEXT://%s,CONTROLLER://%s,SASL_SSL://%s", k.Address, k.Controller, address),
+		"listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SASL_SSL:SASL_SSL",
 		"ssl.keystore.type=PEM", "ssl.keystore.location=" + filepath.Join(secrets, "store"), "sasl.enabled.mechanisms=PLAIN,SCRAM-SHA-512",
 		`listener.name.sasl_ssl.plain.sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required user_kestrel="s3cr3t-word";`,
 		`listener.name.sasl_ssl.scram-sha-512.sasl.jaas.config=org.apache.kafka.common.security.scram.ScramLoginModule required;`,

@@ -8,7 +8,9 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/millrace-io/millrace/internal/connect/broker"
@@ -27,7 +29,8 @@ type producers struct {
 
 type producer struct {
 	*kgo.Client
-	users int
+	users       int
+	hasAnswered atomic.Bool
 }
 
 func (p *producers) send(ctx context.Context, c *call) ([]byte, error) {
@@ -54,10 +57,27 @@ func (p *producers) send(ctx context.Context, c *call) ([]byte, error) {
 		return nil, err
 	}
 	defer p.release(through)
+	if err := through.checkLogin(ctx); err != nil {
+		return nil, err
+	}
 	if err := broker.Produce(ctx, through.Client, record); err != nil {
 		return nil, fmt.Errorf("cannot write to the topic %.250q: %w", record.Topic, err)
 	}
 	return json.Marshal(map[string]any{"topic": record.Topic, "partition": record.Partition, "offset": record.Offset, "timestamp": record.Timestamp.UnixMilli()})
+}
+
+// checkLogin fails at once for a wrong password, which a write would try until its time is up. It leaves any
+// other failure to the write, since that may pass.
+func (p *producer) checkLogin(ctx context.Context) error {
+	if p.hasAnswered.Load() {
+		return nil
+	}
+	err := p.Ping(ctx)
+	p.hasAnswered.Store(err == nil)
+	if errors.Is(err, kerr.SaslAuthenticationFailed) {
+		return err
+	}
+	return nil
 }
 
 // bytesOf returns a string as it is, null as nil, and any other value as JSON.
