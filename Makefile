@@ -174,6 +174,6 @@ fuzz:
 bench: program
 	bin/millrace bench shipments $(BENCH_FLAGS)
 
-# Needs Linux, and 20 cores for the nodes to keep up with the connector.
+# Needs Linux, and three cores or more.
 bench-kafka: $(KAFKA)
 	go test -tags kafka -run '^$$' -bench KafkaConsumer -benchtime 1000000x -timeout 20m ./e2e

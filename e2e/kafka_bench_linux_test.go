@@ -28,7 +28,7 @@ import (
 var takenRecords = regexp.MustCompile(`outcome="taken"} (\S+)`)
 
 // BenchmarkKafkaConsumer has one connector, on one core, work off a backlog in which each record starts an instance.
-// The broker and six nodes share the other cores.
+// The broker and three nodes share the other cores.
 func BenchmarkKafkaConsumer(b *testing.B) {
 	cpus := localcluster.AllowedCPUs()
 	require.NoError(b, localcluster.PinSelf(cpus[1:]))
@@ -39,7 +39,7 @@ func BenchmarkKafkaConsumer(b *testing.B) {
 }
 
 func benchmarkConsumer(b *testing.B, cpus []int, nextKey func() uint64) {
-	nodes, err := localcluster.Start(localcluster.Config{Nodes: 6, Binary: binary})
+	nodes, err := localcluster.Start(localcluster.Config{Nodes: 3, Binary: binary})
 	require.NoError(b, err)
 	defer nodes.Close()
 	require.NoError(b, nodes.WaitReady(b.Context()))
