@@ -1,0 +1,80 @@
+# Connectors: Kafka, HTTP and webhooks outside the nodes
+
+## The problem
+
+A model with Camunda's connectors deployed and then waited for ever. Customs messages arrive on Kafka, carriers are
+booked over HTTP and call back by webhook, so every user had to write the same glue, and get exactly once right in it.
+
+The behaviour follows Camunda's public documentation. That describes most fields by their labels, so their names in the
+XML are from models and from memory of what Modeler writes. No file that Modeler has saved with the current Kafka
+templates was at hand. For that reason every field that is not understood gets a warning, and none is passed over.
+
+## Where they run
+
+In the nodes, connectors would need no second process. But a node would then hold secrets and call out, and a slow
+carrier would share its memory. A separate process on the public API costs one more hop and nothing else.
+
+One package, `model/connector`, reads the templates' fields for both the warnings and the runtime, so the two cannot
+disagree. It evaluates nothing, because nodes call it for each deployment.
+
+## Exactly once from Kafka
+
+The request id names the record's place, and offsets follow acknowledgements. Four things break that simple rule.
+
+| What happens | Options | Choice |
+|---|---|---|
+| A topic is made again, or Kafka loses the end of a partition, so a place is used twice | The place alone would drop the new record as a repeat | The id also hashes the topic's id and the record's timestamp |
+| A repeat has other content, after a new version or from `now()` | Treat 422 as a bad record, or as a repeat | A repeat: the id stands for the record |
+| The repeat comes after the dedup window | Document it; keep ids for ever; notice it | Notice it, and stop |
+| A deployment renames the start message between two attempts, and ids are scoped by name | Replay with the old version; notice it | Notice it, and stop |
+
+To notice, a consumer commits a note beside the offset *before* it sends a batch: how far it will send, since when, and
+what the records start. That costs one commit for each batch, which also moves the offset, and it shuts out a consumer
+that has lost its place in the group. An open-ended note, renewed every second, would keep the commit off the path of
+a lone record, but would stop partitions on records that nobody had sent.
+
+Order needs no fence. Every sender waits for the record before, so a frozen consumer that wakes up can only repeat.
+A batch is sent in waves, and a record's wave is one after that of the last with its key. Each partition has its own
+goroutine, so a bad record stops no other.
+
+`latest` has a gap in most consumers: until the first commit, a new owner begins at a later end. So the end is
+committed on assignment.
+
+## Secrets that data cannot summon
+
+The engine evaluates `="Bearer {{secrets.A}}" + note`, and the job has only the result.
+
+| Option | Fault |
+|---|---|
+| Replace every mark, as Camunda's documents describe | Any variable can read any secret |
+| Replace the names that the element mentions | A variable can copy the token into the body |
+| Evaluate the input again, with the marks made unique | Variables may have changed, an input may hide the variable that it reads, and `uuid()` differs |
+| Have the engine keep the origin of text | Changes stored rows, for a feature that nodes do not run |
+| **Lay the result over the expression's outline** | A mark inside a function call is not replaced, which `check` says |
+
+The same division says which parts of a URL are data, to be escaped. The first idea was to match the outline alone.
+But `base + "/" + id` fits in several ways whenever `base` has a slash, so the job's variables decide such cases.
+Where they cannot, the job fails and says so.
+
+Masking what comes back was first meant for secrets of any length. An account number of `42` would then have changed
+replies, so variables are masked from six bytes on.
+
+## The export
+
+Cursors go into a compacted topic, in the transaction that has the events. After any failure the exporter starts again
+from that topic. It reads up to a record of its own, since the end offset says nothing of a transaction that is still
+being settled. At first a fenced exporter ended. But a broker outage of over 30 s gives the same errors, so it retries.
+
+## Measurements
+
+`make bench-kafka` on three cores of a busy machine: one for the connector, and two for the broker and the nodes.
+
+| Nodes | Records | Distinct keys | Uneven keys | CPU for a record | Peak memory |
+|---|---|---|---|---|---|
+| 6 | 200,000 | 25,900 a second | 11,500 a second | 27 and 33 µs | 240 MiB |
+| 3 | 1,000,000 | 33,800 a second | 20,600 a second | 24 and 26 µs | 265 MiB |
+
+With uneven keys the limit is the busiest key's chain of acknowledgements, and so the nodes' latency.
+
+A producer with a wrong password took 45 s to fail, because the client retries a login like an outage. A new client
+now logs in once by itself.
