@@ -63,7 +63,7 @@ replies, so variables are masked from six bytes on.
 
 Cursors go into a compacted topic, in the transaction that has the events. After any failure the exporter starts again
 from that topic. It reads up to a record of its own, since the end offset says nothing of a transaction that is still
-being settled. At first a fenced exporter ended. But a broker outage of over 30 s gives the same errors, so it retries.
+being settled. At first a fenced exporter ended. But a transaction that times out can give the same errors, so it retries.
 
 ## Measurements
 
