@@ -44,6 +44,7 @@ type Checkpoint struct {
 	// muchAsked are the tables to summarize.
 	muchAsked []byte
 	summaries []summary
+	lister    *lister
 	// invitesGathering says that more large checkpoints are likely, and that there is room for them.
 	invitesGathering bool
 }
@@ -61,6 +62,7 @@ func (s *Store) Freeze(at Position) *Checkpoint {
 	s.checkpoint = &Checkpoint{disk: s.disk, rows: s.active, at: at, muchAsked: s.filters.takeMuchAsked()}
 	s.frozen = s.active
 	s.frozen.frozen = true
+	s.frozen.marks = s.marks
 	s.active = &layer{now: s.frozen.now, began: s.frozen.now}
 	s.recent = new(layer)
 	s.digester = nil // Its layer no longer changes.
@@ -134,8 +136,12 @@ func (l *layer) hasManyTombstones() bool {
 	return slices.ContainsFunc(l.tables[:], func(t *table) bool { return t != nil && t.tombstones >= manyTombstones })
 }
 
-func (c *Checkpoint) fill(parts *ingestWriter) error {
+func (c *Checkpoint) fill(parts *ingestWriter) (err error) {
 	c.garbage = nil
+	c.lister, err = c.disk.newLister(c.rows.marks)
+	if err != nil {
+		return err
+	}
 	c.carriage = carriage{}
 	if !c.disk.urgent.Load() { // A fork must have all its rows on the disk; see confinement.
 		c.carriage.room = c.rows.bytes() * maxCarriedPeriods / (maxCarriedPeriods + 1)
@@ -147,6 +153,7 @@ func (c *Checkpoint) fill(parts *ingestWriter) error {
 			}
 		}
 	}
+	c.lister.write(parts)
 	c.carriage.write(parts, c.rows)
 	return nil
 }
@@ -156,6 +163,7 @@ func (c *Checkpoint) fill(parts *ingestWriter) error {
 // bottom level and has no reason to rewrite it.
 func (c *Checkpoint) fillTable(parts *ingestWriter, number byte, t *table) error {
 	rows := c.carriage.sort(t, parts.pace)
+	c.lister.add(number, t, rows)
 	c.garbage = c.disk.reclaimer.findGarbage(c.garbage, t, rows)
 	if !t.needOwnFile(rows) {
 		return c.addRows(parts, t, rows)

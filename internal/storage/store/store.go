@@ -113,6 +113,7 @@ type Store struct {
 
 	gathering gathering
 	confined  confinement
+	marks     marks
 	// flushed says that Fork has begun a checkpoint.
 	flushed bool
 
@@ -160,6 +161,9 @@ func Open(dir string, opts Options) (*Store, error) {
 		frozenGaps: map[byte]*gaps{},
 	}
 	s.durable, err = d.position()
+	if err == nil {
+		err = s.loadMarks()
+	}
 	if err == nil {
 		err = s.loadCarriage()
 	}
