@@ -5,6 +5,7 @@
 #
 # Each argument is the cores for --cpus, and then what follows `millrace bench`. Runs that name the same cores take
 # turns, and the others run at the same time. The whole reports and the progress are kept in $REPORTS.
+# A run is interrupted after $TIME_LIMIT, and then reports what it has.
 set -euo pipefail
 
 millrace=${MILLRACE:-bin/millrace}
@@ -13,14 +14,14 @@ mkdir -p "$reports"
 
 row='def r: if . == null then "" elif . < 20 then (. * 10 | round) / 10 else round end;
 	def latency: if . then "\(.p50Ms | r)/\(.p99Ms | r)" else "" end;
-	[$run, (.rate | r), (if .unfinished then .unfinished elif .withinLimits then "kept" else "missed" end), .wrong, .refused,
+	[$run, (.rate | r), (if .unfinished then "unfinished" elif .withinLimits then "kept" else "missed" end), .wrong, .refused,
 		(.costMicroseconds | r), (.p99Ms | r), (.requests | (.start, .publish) | latency), (.meanNode.cpu * 100 | r),
 		(.generatorLoad * 100 | r), (.idleP50Ms | r), (.search // [] | map("\(.rate | r):\(.p99Ms | r)") | join(" "))] | @tsv'
 
 measure() {
 	local name=$1 cores=$2
 	shift 2
-	"$millrace" bench "$@" --cpus "$cores" --json >"$reports/$name.json" 2>"$reports/$name.txt" || tail -n 1 "$reports/$name.txt"
+	timeout -s INT "${TIME_LIMIT:-1d}" "$millrace" bench "$@" --cpus "$cores" --json >"$reports/$name.json" 2>"$reports/$name.txt" || tail -n 1 "$reports/$name.txt"
 	jq -r --arg run "$*" "$row" "$reports/$name.json"
 }
 

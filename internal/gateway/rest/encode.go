@@ -12,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/millrace-io/millrace/internal/model/variables"
+	"github.com/millrace-io/millrace/internal/platform/buffers"
 )
 
 // encoding/json allocates for each key and each member that may be null, and scans variables at a tenth of the speed of
@@ -119,6 +120,9 @@ func encodeOther(out []byte, v reflect.Value) ([]byte, error) {
 	return bytes.TrimSuffix(buffer.Bytes(), []byte("\n")), err
 }
 
+// mostForeseen bounds the room that is made for the rest of a list, unless the reply is as large already.
+const mostForeseen = 256 << 10
+
 func listEncoder(encode encoder) encoder {
 	return func(out []byte, v reflect.Value) (_ []byte, err error) {
 		out = append(out, '[')
@@ -126,7 +130,12 @@ func listEncoder(encode encoder) encoder {
 			if i > 0 {
 				out = append(out, ',')
 			}
+			before := len(out)
 			out, err = encode(out, v.Index(i))
+			// The items that follow are probably of about this size.
+			if size := len(out) - before; cap(out)-len(out) < size {
+				out = buffers.Grow(out, min(size*(v.Len()-1-i), max(len(out), mostForeseen)))
+			}
 		}
 		return append(out, ']'), err
 	}
@@ -139,7 +148,10 @@ func objectEncoder(members []member, around []reflect.Type) encoder {
 		empty := len(out)
 		for i := 0; i < len(members) && err == nil; i++ {
 			m := &members[i]
-			field := v.FieldByIndex(m.index)
+			field := v
+			for _, at := range m.index {
+				field = field.Field(at)
+			}
 			if m.omitZero && field.IsZero() || m.omitEmpty && isEmptyValue(field) {
 				continue
 			}

@@ -81,7 +81,11 @@ type FeedEvent struct {
 
 func feedOf(resp *api.Response) Feed {
 	f := resp.GetFeed()
-	feed := Feed{[]FeedEvent{}, feedCursorOf(f.GetNext()), feedCursorOf(f.GetRest()), f.GetCaughtUp(), f.GetLost()}
+	events := 0
+	for _, step := range f.GetSteps() {
+		events += len(step.Events)
+	}
+	feed := Feed{make([]FeedEvent, 0, events), feedCursorOf(f.GetNext()), feedCursorOf(f.GetRest()), f.GetCaughtUp(), f.GetLost()}
 	for _, step := range f.GetSteps() {
 		for _, e := range step.Events {
 			feed.Events = append(feed.Events, FeedEvent{Key(step.InstanceKey), step.BusinessId, definitionOf(step.Definition), eventOf(e)})

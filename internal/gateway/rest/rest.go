@@ -108,9 +108,8 @@ const jsonType = "application/json"
 const usualReplyBytes = 4 << 10
 
 func send(w http.ResponseWriter, status int, contentType string, document any) {
-	buffer := buffers.Get(usualReplyBytes)
-	defer buffers.Put(buffer)
-	body, err := appendJSON(buffer[:0], document)
+	body, err := appendJSON(buffers.Get(usualReplyBytes)[:0], document)
+	defer buffers.Put(body)
 	if err != nil {
 		send(w, http.StatusInternalServerError, problemType,
 			problem(http.StatusInternalServerError, "INTERNAL", "cannot encode the reply: %v", err))
