@@ -15,8 +15,9 @@ mkdir -p "$reports"
 row='def r: if . == null then "" elif . < 20 then (. * 10 | round) / 10 else round end;
 	def latency: if . then "\(.p50Ms | r)/\(.p99Ms | r)" else "" end;
 	[$run, (.rate | r), (if .unfinished then "unfinished" elif .withinLimits then "kept" else "missed" end), .wrong, .refused,
-		(.costMicroseconds | r), (.p99Ms | r), (.requests | (.start, .publish) | latency), (.meanNode.cpu * 100 | r),
-		(.generatorLoad * 100 | r), (.idleP50Ms | r), (.search // [] | map("\(.rate | r):\(.p99Ms | r)") | join(" "))] | @tsv'
+		(.costMicroseconds | r), (.p99Ms | r), (.requests | (.start, .publish) | latency), ((.meanNode.cpu // 0) * 100 | r),
+		(.generatorLoad * 100 | r), ((.meanNode.writtenBytesPerSecond // 0) * .nodes / ([.rate, 1] | max) / 1000 | r), (.idleP50Ms | r),
+		(.search // [] | map("\(.rate | r):\(.p99Ms | r)") | join(" "))] | @tsv'
 
 measure() {
 	local name=$1 cores=$2
@@ -25,7 +26,7 @@ measure() {
 	jq -r --arg run "$*" "$row" "$reports/$name.json"
 }
 
-printf 'run\trate\tlimits\twrong\trefused\tµs\tp99\tstart\tpublish\tcpu%%\tgenerator%%\tidle\tsearch\n'
+printf 'run\trate\tlimits\twrong\trefused\tµs\tp99\tstart\tpublish\tcpu%%\tgenerator%%\tKB written\tidle\tsearch\n'
 for cores in $(printf '%s\n' "${@%% *}" | sort -u); do
 	for ((i = 1; i <= $#; i++)); do
 		read -ra words <<<"${!i}"

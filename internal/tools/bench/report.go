@@ -273,11 +273,11 @@ func (r *Report) addNodes(nodes []NodeLoad) {
 			r.Busiest = &nodes[i]
 		}
 		sum = NodeLoad{"", sum.CPU + n.CPU, sum.PacketsPerSecond + n.PacketsPerSecond, sum.Peers + n.Peers,
-			sum.RSSBeforeBytes + n.RSSBeforeBytes, sum.PeakRSSBytes + n.PeakRSSBytes}
+			sum.RSSBeforeBytes + n.RSSBeforeBytes, sum.PeakRSSBytes + n.PeakRSSBytes, sum.WrittenBytesPerSecond + n.WrittenBytesPerSecond}
 	}
 	count := float64(len(nodes))
 	r.Mean = &NodeLoad{"mean", round(sum.CPU / count), round(sum.PacketsPerSecond / count), round(sum.Peers / count),
-		sum.RSSBeforeBytes / int64(count), sum.PeakRSSBytes / int64(count)}
+		sum.RSSBeforeBytes / int64(count), sum.PeakRSSBytes / int64(count), sum.WrittenBytesPerSecond / int64(count)}
 }
 
 func (f RequestFigures) missed(k kind) []string {

@@ -31,16 +31,18 @@ type NodeLoad struct {
 	// CPU is in cores.
 	CPU float64 `json:"cpu"`
 	// A packet is a frame sent to another node.
-	PacketsPerSecond float64 `json:"packetsPerSecond"`
-	Peers            float64 `json:"peers"`
-	RSSBeforeBytes   int64   `json:"rssBeforeBytes"`
-	PeakRSSBytes     int64   `json:"peakRssBytes"`
+	PacketsPerSecond      float64 `json:"packetsPerSecond"`
+	Peers                 float64 `json:"peers"`
+	RSSBeforeBytes        int64   `json:"rssBeforeBytes"`
+	PeakRSSBytes          int64   `json:"peakRssBytes"`
+	WrittenBytesPerSecond int64   `json:"writtenBytesPerSecond,omitempty"`
 }
 
 // A gauge is one look at a node.
 type gauge struct {
 	cpu            time.Duration
 	rss, peakRSS   int64
+	written        int64
 	packets, peers float64
 	// applied adds up the log entries that its replicas have applied.
 	applied float64
@@ -77,6 +79,7 @@ func (r *run) gauge(node int) gauge {
 		g.cpu = usage.CPU
 		g.rss = usage.RSS
 		g.peakRSS = usage.PeakRSS
+		g.written = usage.Written
 		return g
 	}
 	g.cpu = time.Duration(metrics["process_cpu_seconds_total"] * float64(time.Second))
@@ -128,6 +131,7 @@ func (r *run) measureLoad(m *meter, before []gauge) {
 			Address: r.servers.all[i], CPU: round((after[i].cpu - before[i].cpu).Seconds() / seconds),
 			PacketsPerSecond: round((after[i].packets - before[i].packets) / seconds), Peers: after[i].peers,
 			RSSBeforeBytes: before[i].rss, PeakRSSBytes: peaks[i],
+			WrittenBytesPerSecond: int64(float64(after[i].written-before[i].written) / seconds),
 		})
 	}
 }

@@ -62,6 +62,8 @@ type Usage struct {
 	// CPU and PeakRSS cover every process that the node has had.
 	CPU          time.Duration
 	RSS, PeakRSS int64 // In bytes.
+	// Written is the bytes that its present process has sent to the disk.
+	Written int64
 }
 
 func nodeName(index int) string { return fmt.Sprintf("node-%d", index+1) }
@@ -212,7 +214,7 @@ func (n *Node) ExitError() error {
 	return fmt.Errorf("%s ended (%s); %s ends:\n%s", n.Name, n.lastExit, n.LogFile, tail)
 }
 
-// Usage reads the node's use of CPU and memory.
+// Usage reads the node's use of CPU, memory and disk.
 func (n *Node) Usage() Usage {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -221,7 +223,7 @@ func (n *Node) Usage() Usage {
 		live = processUsage(n.process.Pid)
 	}
 	n.spent.PeakRSS = max(n.spent.PeakRSS, live.PeakRSS)
-	return Usage{CPU: n.spent.CPU + live.CPU, RSS: live.RSS, PeakRSS: n.spent.PeakRSS}
+	return Usage{CPU: n.spent.CPU + live.CPU, RSS: live.RSS, PeakRSS: n.spent.PeakRSS, Written: live.Written}
 }
 
 // WaitReady returns once /readyz answers 200, or with an error if the node exits.

@@ -111,6 +111,9 @@ func processUsage(pid int) (usage Usage) {
 			*sizes[fields[0]] = kib << 10
 		}
 	}
+	traffic, _ := os.ReadFile(fmt.Sprintf("/proc/%d/io", pid))
+	_, written, _ := strings.Cut(string(traffic), "\nwrite_bytes:")
+	_, _ = fmt.Sscan(written, &usage.Written)
 	return usage
 }
 
