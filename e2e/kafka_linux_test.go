@@ -157,6 +157,64 @@ func TestKafkaConnectors(t *testing.T) {
 		c.awaitStarted(1, 1, 2)
 	})
 
+	run("a partition that is added is read from its start", func(t *testing.T, c topicRig) {
+		c.put(0, `{"n":9}`)
+		c.deploy("", ct.Fields{"autoOffsetReset": "latest"})
+		h := c.connectors(c.nodes.Cluster).start()
+		await(t, "the end is committed", func() bool { return c.committed(c.topic) == 1 })
+		h.signal(syscall.SIGTERM)
+		_, err := c.admin.UpdatePartitions(t.Context(), 3, c.topic)
+		require.NoError(t, err)
+		c.put(2, `{"n":1}`)
+		h.start()
+		c.awaitStarted(1)
+	})
+
+	run("stopped partitions with long backlogs leave room for the others", func(t *testing.T, c topicRig) {
+		const stopped = 12
+		_, err := c.admin.UpdatePartitions(t.Context(), stopped+1, c.topic)
+		require.NoError(t, err)
+		for partition := range int32(stopped) {
+			c.put(partition, slices.Repeat([]string{strings.Repeat("x", 900_000)}, 5)...)
+		}
+		c.deploy("", nil)
+		h := c.connectors(c.nodes.Cluster).start()
+		await(t, "all those have stopped", func() bool { return strings.Count(h.page("problems"), "stopped at offset 0") == stopped })
+		c.put(stopped, `{"n":1}`)
+		c.awaitStarted(1)
+	})
+
+	run("the documented roles are enough", func(t *testing.T, c topicRig) {
+		secure := launch(t, localcluster.Config{Nodes: 1, Secure: true})
+		d := secure.endpoint(0)
+		model := filepath.Join(t.TempDir(), "p.bpmn")
+		require.NoError(t, os.WriteFile(model, ct.Process("p",
+			ct.Start("", c.consuming(c.topic, ct.Fields{"activationCondition": "=value.n = 1"})),
+			ct.Catch("m", c.consuming(c.topic, ct.Fields{"activationCondition": "=value.n = 2", "correlationKeyExpression": "=key"})),
+			ct.Task(connector.Kafka, ct.Fields{"topic.bootstrapServers": c.Address, "topic.topicName": "by-roles", "message.value": "=n"}, nil)), 0o600))
+		d.run("deploy", model)
+		token := d.run("token", "connectors", "--tokens", secure.TokensFile(), "--role", "read:p,start:p,publish:m,worker:"+connector.HTTP+",worker:"+connector.Kafka)
+		c.makeTopic("by-roles", 1)
+		c.put(0, `{"n":1}`, `{"n":2}`)
+		h := c.connectors(secure.Cluster, "--ca", secure.Admin.CA, "--token", strings.TrimSpace(token)).start()
+		require.Equal(t, "2", string(c.read(t, "by-roles", 1)[0].Value))
+		await(t, "the job is completed", func() bool { return strings.Contains(d.run("instances"), "COMPLETED") })
+		await(t, "no problem is left", func() bool { return h.page("problems") == "{}\n" })
+	})
+
+	run("the export takes the largest events, and refuses a topic that is not its own", func(t *testing.T, c topicRig) {
+		c.deploy("", nil)
+		d := c.nodes.endpoint(0)
+		large := strings.Repeat("x", 1<<20-100)
+		d.must(post(object{"processDefinitionId": "p", "variables": object{"large": large}}, "/v2/process-instances"))
+		export := []string{"export", "--kafka", c.Address, "--topic", "large"}
+		h := newHelper(t, append(export, "--address", d.address)...).start()
+		require.Contains(t, string(c.read(t, "large", 1)[0].Value), large)
+		h.signal(syscall.SIGTERM)
+		require.Contains(t, d.refuses(append(export, "--part", "2/2")...), "is written in 1 parts")
+		require.Contains(t, launch(t, localcluster.Config{Nodes: 1}).endpoint(0).refuses(export...), "use another --topic")
+	})
+
 	for name, note := range map[string]func(topicRig){
 		"may have forgotten its request id": func(c topicRig) { c.leaveNote(time.Now().Add(-25*time.Hour), "") },
 		"has since changed what it starts":  func(c topicRig) { c.leaveNote(time.Now(), "another") },

@@ -38,7 +38,13 @@ A batch is sent in waves, and a record's wave is one after that of the last with
 goroutine, so a bad record stops no other.
 
 `latest` has a gap in most consumers: until the first commit, a new owner begins at a later end. So the end is
-committed on assignment.
+committed on assignment. The note also has the topic's number of partitions, so that one which is added later is read
+from its start.
+
+Two faults of the first version were found by reading it again. Stopped partitions counted towards the consumer's 32 MiB,
+so eight of them stopped all the others. And a copy that started while a shard was down could miss an older version whose
+last instances were there, and acknowledge inputs without that version's messages. It now waits for all shards once.
+Serving every version meanwhile would be worse, because an old group would replay records that are long forgotten.
 
 ## Secrets that data cannot summon
 

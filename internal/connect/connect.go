@@ -160,6 +160,9 @@ func (r *runtime) refresh(ctx context.Context) error {
 	}
 	r.problems = problems
 	r.ready.Store(true)
+	if !r.deployments.complete {
+		return errIncomplete
+	}
 	return nil
 }
 

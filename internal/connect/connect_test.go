@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,7 +20,11 @@ import (
 	"github.com/millrace-io/millrace/client"
 	"github.com/millrace-io/millrace/internal/connect"
 	"github.com/millrace-io/millrace/internal/connect/guard"
-	"github.com/millrace-io/millrace/millracetest"
+	"github.com/millrace-io/millrace/internal/gateway/gatewaytest"
+	"github.com/millrace-io/millrace/internal/gateway/rpc"
+	"github.com/millrace-io/millrace/internal/gateway/stream"
+	"github.com/millrace-io/millrace/internal/sandbox"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 const (
@@ -31,9 +36,31 @@ const (
 // A rig is an engine, and one copy of the connectors. Kafka is tested in e2e.
 type rig struct {
 	t                *testing.T
-	engine           *millracetest.Engine
 	client           *client.Client
 	webhooks, status string
+	// fault, if set, may answer a request in place of the engine.
+	fault atomic.Pointer[func(*api.Request) *api.Response]
+}
+
+func (r *rig) startEngine() {
+	engine := must(sandbox.Start(r.t.Context(), sandbox.Config{Logger: slog.New(slog.DiscardHandler)}))
+	faulty := gatewaytest.Func(func(ctx context.Context, req *api.Request, done func(*api.Response)) {
+		if fault := r.fault.Load(); fault != nil && (*fault)(req) != nil {
+			done((*fault)(req))
+		} else {
+			engine.Submit(ctx, req, done)
+		}
+	})
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	server := rpc.NewServer(rpc.Config{})
+	stream.Register(server, faulty, gatewaytest.BatchInterval)
+	go server.Serve(listener)
+	r.client = must(client.Dial([]string{listener.Addr().String()}))
+	r.t.Cleanup(func() {
+		require.NoError(r.t, r.client.Close())
+		server.Stop()
+		require.NoError(r.t, engine.Close())
+	})
 }
 
 type lockedBuffer struct {
@@ -48,9 +75,20 @@ func (b *lockedBuffer) Write(p []byte) (int, error) {
 }
 
 func newRig(t *testing.T, allowed ...string) *rig {
+	r := newEngine(t)
+	r.startConnectors(allowed...)
+	return r
+}
+
+func newEngine(t *testing.T) *rig {
 	t.Parallel()
-	r := &rig{t: t, engine: millracetest.New(t)}
-	r.client = r.engine.Client()
+	r := &rig{t: t}
+	r.startEngine()
+	return r
+}
+
+func (r *rig) startConnectors(allowed ...string) {
+	t := r.t
 	log := new(lockedBuffer)
 	config := connect.Config{Client: r.client, Logger: slog.New(slog.NewTextHandler(log, nil)), Jobs: 8, MaxBody: maxBody}
 	config.Secrets.Dir = t.TempDir()
@@ -74,7 +112,6 @@ func newRig(t *testing.T, allowed ...string) *rig {
 		}
 		require.NotContains(t, everything, "s3cr3t")
 	})
-	return r
 }
 
 func must[T any](value T, err error) T {

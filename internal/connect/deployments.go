@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -19,6 +20,8 @@ import (
 // censusEvery is how often all shards are asked which older versions still have instances. A version stays in use for
 // two such periods after it was last seen, since a start may have been on its way.
 const censusEvery = 30 * time.Second
+
+var errIncomplete = errors.New("it is not known yet which older versions have instances, because a shard does not answer")
 
 // models has the connectors of the definitions that are in use. It is safe for concurrent use.
 type models struct {
@@ -70,6 +73,8 @@ type deployments struct {
 	seenAt map[client.Definition]time.Time
 	// censusAt is when the last census began, or zero if that failed.
 	censusAt time.Time
+	// complete says that no older version can have instances unknown to seenAt, because all shards have answered once.
+	complete bool
 }
 
 // routes returns those of each process's latest version, and then the waits of older ones that have instances.
@@ -89,6 +94,11 @@ func (d *deployments) routes(ctx context.Context) (routes []inbound.Route, err e
 			return nil, fmt.Errorf("version %d of %s: %w", definition.Version, definition.ProcessID, err)
 		}
 		for _, event := range set.Events {
+			// An input must not be acknowledged while a version that waits for it may be unknown.
+			if !d.complete && definition.Version > 1 && !(event.Starts && event.Type == connector.Webhook) {
+				event = new(*event)
+				event.Problem = errIncomplete
+			}
 			if latest[definition] || !event.Starts {
 				routes = append(routes, inbound.Route{Event: event, Definition: definition, Superseded: !latest[definition]})
 			}
@@ -123,7 +133,7 @@ func (d *deployments) latest(ctx context.Context) (map[client.Definition]bool, e
 // takeCensus brings seenAt up to date. It asks the shards early if a version may have come and gone unseen.
 func (d *deployments) takeCensus(ctx context.Context, latest map[client.Definition]bool) error {
 	now := time.Now()
-	isDue := now.Sub(d.censusAt) > censusEvery
+	isDue := !d.complete || now.Sub(d.censusAt) > censusEvery
 	for definition := range latest {
 		isDue = isDue || definition.Version > 1 && d.seenAt[definition].IsZero()
 		d.seenAt[definition] = now
@@ -139,6 +149,7 @@ func (d *deployments) takeCensus(ctx context.Context, latest map[client.Definiti
 		return err
 	}
 	d.censusAt = now
+	d.complete = d.complete || whole
 	for _, definition := range inUse {
 		d.seenAt[definition] = now
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/millrace-io/millrace/client"
 	"github.com/millrace-io/millrace/internal/model/connector"
 	ct "github.com/millrace-io/millrace/internal/model/connector/connectortest"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 func hook(id string, more ...ct.Fields) ct.Fields {
@@ -167,4 +168,43 @@ func TestWebhooksFollowTheDeployments(t *testing.T) {
 	r.expect(200, "new-1", `{"parcel":"b"}`)
 	r.expect(404, "new-2", `{"parcel":"b"}`)
 	require.JSONEq(t, "{}", r.problems())
+}
+
+func TestACallThatIsNotAcknowledgedSaysWhetherItMayTakeEffect(t *testing.T) {
+	for code, status := range map[api.Code]int{api.Code_RESOURCE_EXHAUSTED: 503, api.Code_PERMISSION_DENIED: 503, api.Code_UNKNOWN: 504} {
+		t.Run(code.String(), func(t *testing.T) {
+			r := newRig(t)
+			r.deploy(ct.Process("p", ct.Start("", hook("a"))))
+			r.fault.Store(new(func(req *api.Request) *api.Response {
+				if req.GetStart() == nil {
+					return nil
+				}
+				return api.Failure(code, "not now")
+			}))
+			r.expect(status, "a", "{}")
+		})
+	}
+}
+
+func TestACopyThatStartsWhileAShardIsDownMissesNoOlderVersion(t *testing.T) {
+	r := newEngine(t)
+	r.deploy(ct.Process("p", ct.Start("", nil), ct.Catch("paid-1", hook("paid"))))
+	key := r.start("p", map[string]string{"parcel": "a"})
+	r.deploy(ct.Process("p", ct.Start("", hook("new")), ct.Catch("paid-2", hook("paid"))))
+	r.fault.Store(new(func(req *api.Request) *api.Response {
+		if req.GetCount() == nil {
+			return nil
+		}
+		return &api.Response{Result: &api.Response_Counts{Counts: &api.Counts{Coverage: &api.Coverage{MissingShards: []uint64{1}}}}}
+	}))
+	r.startConnectors()
+	r.expect(503, "unheard-of", "{}")
+	r.expect(503, "paid", `{"parcel":"a"}`)
+	r.expect(200, "new", `{"parcel":"b"}`)
+	require.Contains(t, r.problems(), "a shard does not answer")
+
+	r.fault.Store(nil)
+	r.refresh()
+	r.expect(200, "paid", `{"parcel":"a"}`)
+	require.Equal(t, client.Completed, must(r.client.Instance(t.Context(), key)).State)
 }

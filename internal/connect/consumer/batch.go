@@ -205,6 +205,6 @@ func (p *partition) settle(head []*entry) {
 func (p *partition) closeNote(rest []*entry) {
 	isTouched := func(e *entry) bool { return e.done || !e.sentSince.IsZero() }
 	if p.next >= p.note.SendingUpTo || p.next >= p.inherited.SendingUpTo && !slices.ContainsFunc(rest, isTouched) {
-		p.note = note{Topic: p.note.Topic}
+		p.note = note{Topic: p.note.Topic, Partitions: p.note.Partitions}
 	}
 }

@@ -22,6 +22,8 @@ import (
 type note struct {
 	// Topic is the id of the topic that the offset is in.
 	Topic string `json:"topicId"`
+	// Partitions is how many the topic had when this one was first consumed.
+	Partitions int32 `json:"partitions,omitempty"`
 	// The records from the committed offset on, and before SendingUpTo, may have been sent. None was before Since.
 	SendingUpTo int64     `json:"sendingUpTo,omitempty"`
 	Since       time.Time `json:"since,omitzero"`

@@ -1,6 +1,7 @@
 package consumer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -62,6 +63,8 @@ type partition struct {
 	queue   []*entry
 	bytes   int64
 	paused  bool
+	// stuck says that its last pass has failed. It is then not fetched, and its bytes do not keep the others from being.
+	stuck bool
 	// fetchedTo is the offset after the last that was fetched, or -1.
 	fetchedTo int64
 }
@@ -86,6 +89,7 @@ func (p *partition) startOver() {
 
 func (p *partition) start() {
 	p.note.Topic = p.topicID.String()
+	p.note.Partitions = cmp.Or(p.note.Partitions, p.partitionCount)
 	p.fetchedTo = p.next
 	p.ended.Go(p.run)
 }
@@ -103,6 +107,7 @@ func (p *partition) release(stillOwned bool) {
 		_ = p.commit(context.Background()) // The last note covers all that was sent.
 	}
 	p.dequeue(len(p.queue))
+	p.setStuck(false)
 	p.report(p.name(), nil)
 	p.report("fetching "+p.name(), nil)
 }
@@ -146,15 +151,29 @@ func (p *partition) dequeue(count int) {
 
 func (p *partition) addBytes(bytes int64) {
 	p.bytes += bytes
-	p.queued.Add(bytes)
+	if !p.stuck {
+		p.queued.Add(bytes)
+	}
 	switch this := map[string][]int32{p.topic: {p.number}}; {
-	case !p.paused && p.bytes > partitionBytes:
+	case !p.paused && (p.stuck || p.bytes > partitionBytes):
 		p.paused = true
 		p.member.PauseFetchPartitions(this)
-	case p.paused && p.bytes < partitionBytes/2:
+	case p.paused && !p.stuck && p.bytes < partitionBytes/2:
 		p.paused = false
 		p.member.ResumeFetchPartitions(this)
 	}
+}
+
+func (p *partition) setStuck(stuck bool) {
+	p.queueMu.Lock()
+	defer p.queueMu.Unlock()
+	if stuck && !p.stuck {
+		p.queued.Add(-p.bytes)
+	} else if !stuck && p.stuck {
+		p.queued.Add(p.bytes)
+	}
+	p.stuck = stuck
+	p.addBytes(0)
 }
 
 // head returns the first entries of the queue. Only the partition's goroutine removes any.
@@ -169,6 +188,7 @@ func (p *partition) run() {
 		var err error
 		if head := p.head(); len(head) > 0 {
 			err = p.pass(head)
+			p.setStuck(err != nil)
 			p.reportUnlessStopping(err)
 		} else {
 			err = p.idle()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -40,6 +41,8 @@ var errTopicGone = errors.New("the topic has been deleted")
 type session struct {
 	*subscription
 	topicID kadm.TopicID
+	// partitionCount is as of the session's beginning.
+	partitionCount int32
 	// member is in the group. side is not, and reads the topic's metadata and writes dead letters.
 	member, side *kgo.Client
 	queued       atomic.Int64
@@ -78,7 +81,7 @@ func (s *session) run(ctx context.Context) error {
 		return err
 	}
 	defer s.side.Close()
-	s.topicID, err = s.lookUpTopic(ctx)
+	s.topicID, s.partitionCount, err = s.lookUpTopic(ctx)
 	if err != nil {
 		return err
 	}
@@ -128,29 +131,29 @@ func (s *session) offsetReset() string {
 	return s.Property("auto.offset.reset", cmp.Or(s.AutoOffsetReset, "earliest"))
 }
 
-func (s *session) lookUpTopic(ctx context.Context) (kadm.TopicID, error) {
+func (s *session) lookUpTopic(ctx context.Context) (id kadm.TopicID, partitions int32, err error) {
 	ctx, cancel := context.WithTimeout(ctx, kafkaTimeout)
 	defer cancel()
 	request := kmsg.NewPtrMetadataRequest()
 	request.Topics = []kmsg.MetadataRequestTopic{{Topic: &s.topic}}
 	metadata, err := request.RequestWith(ctx, s.side)
 	if err != nil {
-		return kadm.TopicID{}, fmt.Errorf("cannot reach Kafka: %w", err)
+		return id, 0, fmt.Errorf("cannot reach Kafka: %w", err)
 	}
 	if len(metadata.Topics) != 1 {
-		return kadm.TopicID{}, errors.New("the broker did not describe the topic")
+		return id, 0, errors.New("the broker did not describe the topic")
 	}
 	err = kerr.ErrorForCode(metadata.Topics[0].ErrorCode)
 	if errors.Is(err, kerr.UnknownTopicOrPartition) {
 		s.missedTopic.Store(true)
 	}
-	return metadata.Topics[0].TopicID, err
+	return metadata.Topics[0].TopicID, int32(len(metadata.Topics[0].Partitions)), err
 }
 
 // watchTopic returns once the session's topic is gone. It also shows that Kafka is down, of which polls say nothing.
 func (s *session) watchTopic(ctx context.Context) error {
 	for pause(ctx, retryPause) {
-		switch id, err := s.lookUpTopic(ctx); {
+		switch id, _, err := s.lookUpTopic(ctx); {
 		case errors.Is(err, kerr.UnknownTopicOrPartition), err == nil && id != s.topicID:
 			s.missedTopic.Store(true)
 			return errTopicGone
@@ -215,7 +218,7 @@ func (s *session) readNotes(_ context.Context, _ *kgo.Client, committed *kmsg.Of
 
 // begin starts the partitions, and corrects where they are read from.
 func (s *session) begin(ctx context.Context, offsets map[string]map[int32]kgo.Offset) (map[string]map[int32]kgo.Offset, error) {
-	var ends kadm.ListedOffsets
+	latest := sync.OnceValues(func() (map[int32]int64, error) { return s.latestStarts(ctx) })
 	for number := range offsets[s.topic] {
 		s.mu.Lock()
 		p := s.partitions[number]
@@ -227,21 +230,47 @@ func (s *session) begin(ctx context.Context, offsets map[string]map[int32]kgo.Of
 			p.startOver()
 			offsets[s.topic][number] = kgo.NewOffset().AtStart()
 		case p.next < 0 && s.offsetReset() == "latest" && !s.missedTopic.Load():
-			// The end is fixed and committed now. Otherwise the next owner would begin at a later one.
-			var err error
-			if ends == nil {
-				ends, err = kadm.NewClient(s.side).ListCommittedOffsets(ctx, s.topic)
+			// The place is fixed and committed now. Otherwise the next owner would begin at a later end.
+			starts, err := latest()
+			start, found := starts[number]
+			if !found {
+				return nil, errors.Join(fmt.Errorf("cannot find the end of partition %d", number), err)
 			}
-			end, found := ends.Lookup(s.topic, number)
-			if err != nil || !found || end.Err != nil {
-				return nil, errors.Join(fmt.Errorf("cannot find the end of partition %d", number), err, end.Err)
+			if start >= 0 {
+				p.next = start
+				offsets[s.topic][number] = kgo.NewOffset().At(start)
 			}
-			p.next = end.Offset
-			offsets[s.topic][number] = kgo.NewOffset().At(end.Offset)
 		}
 		p.start()
 	}
 	return offsets, nil
+}
+
+// latestStarts returns the end of each partition. For one that was added after the group began it returns -1, since all
+// its records are new.
+func (s *session) latestStarts(ctx context.Context) (map[int32]int64, error) {
+	admin := kadm.NewClient(s.side)
+	committed, err := admin.FetchOffsets(ctx, s.group)
+	if err != nil {
+		return nil, err
+	}
+	ends, err := admin.ListCommittedOffsets(ctx, s.topic)
+	starts := map[int32]int64{}
+	for number, end := range ends[s.topic] {
+		if end.Err == nil {
+			starts[number] = end.Offset
+		}
+	}
+	original := int32(math.MaxInt32)
+	for _, offset := range committed[s.topic] {
+		original = min(original, cmp.Or(noteOf(&offset.Metadata).Partitions, original))
+	}
+	for number := range starts {
+		if number >= original {
+			starts[number] = -1
+		}
+	}
+	return starts, err
 }
 
 // release stops some partitions, or all for nil. If they are still the session's, it commits how far they have come.

@@ -32,6 +32,9 @@ func (w *web) authenticate(req *http.Request, a authentication, secrets *guard.U
 	}
 	switch strings.ToLower(string(a.Type)) {
 	case "", "noauth":
+		if password, inURL := req.URL.User.Password(); inURL {
+			return w.authenticate(req, authentication{Type: "basic", Username: guard.Word(req.URL.User.Username()), Password: guard.Word(password)}, secrets)
+		}
 	case "basic":
 		req.SetBasicAuth(string(a.Username), string(a.Password))
 		secrets.Hide(strings.TrimPrefix(req.Header.Get("Authorization"), "Basic "))

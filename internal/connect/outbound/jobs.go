@@ -22,7 +22,7 @@ const (
 	// grace is how long the jobs that are running may take once the process is to stop.
 	grace = 10 * time.Second
 	// refusedPause comes after the cluster has refused to give jobs, as it does to a token that may not have them.
-	refusedPause = 5 * time.Second
+	refusedPause = 2 * time.Second
 	// idempotencyHeader goes with each request and each record.
 	idempotencyHeader = "Idempotency-Key"
 )

@@ -165,7 +165,7 @@ func (s *Server) find(ctx context.Context, path string) (*endpoint, *refusal) {
 	case e == nil || !isWebhook:
 		return nil, &refusal{http.StatusNotFound, "no deployed model has this webhook"}
 	case e.problem != nil:
-		return nil, &refusal{http.StatusServiceUnavailable, "this webhook is not set up correctly, and the log of millrace connect says why; nothing was stored"}
+		return nil, &refusal{http.StatusServiceUnavailable, "this webhook is not working, and the log of millrace connect says why; nothing was stored"}
 	default:
 		return e, nil
 	}
