@@ -20,10 +20,16 @@ const updateGap = 100 * time.Millisecond
 var mixedTasks = []string{"first", "second", "third", "prepare", "finish", "each"}
 
 func (r *run) mixed() *meter {
+	r.deployMixed()
+	return r.atRateOrScore(r.mixedTrial)
+}
+
+func (r *run) deployMixed() {
 	r.deploySketches(mixedSketches(), client.Resource{Name: "customs-check.dmn", Content: models.CustomsCheck})
-	return r.atRateOrScore(func(rate float64, duration time.Duration) trial {
-		return r.instanceTrial(mixed, mixedIDs, rate, duration, r.watchSome)
-	})
+}
+
+func (r *run) mixedTrial(rate float64, duration time.Duration) trial {
+	return r.instanceTrial(mixed, mixedIDs, rate, duration, r.watchSome)
 }
 
 // sendUpdates sends an instance's messages one after another, from the one with that number on.

@@ -10,12 +10,20 @@ const (
 	calmSeconds   = 3
 )
 
-func (r *run) overload() *meter {
+func (r *run) overload() *meter { return r.overloadWith(r.shipmentTrial, travelling, nil) }
+
+func (r *run) mixedOverload() *meter {
+	r.deployMixed()
+	return r.overloadWith(r.mixedTrial, mixed, r.watchSome)
+}
+
+// overloadWith is given a workload's trial, and the role and the sequel of its starts.
+func (r *run) overloadWith(trialAt func(float64, time.Duration) trial, of role, sequel sequel) *meter {
 	r.everyCensus = true
-	r.chooseRate(overloadFactor)
-	t := r.shipmentTrial(r.rate, r.cfg.Duration)
+	r.chooseRateOf(trialAt, overloadFactor)
+	t := trialAt(r.rate, r.cfg.Duration)
 	var aftermath []*cohort
-	t.drive = append(t.drive, func(m *meter) { aftermath = r.timeRecovery(m) })
+	t.drive = append(t.drive, func(m *meter) { aftermath = r.timeRecovery(m, of, sequel) })
 	t.audits = append(t.audits, func(m *meter) {
 		for _, c := range aftermath {
 			r.audit(m, c, finished, func(int, reading) {})
@@ -24,8 +32,8 @@ func (r *run) overload() *meter {
 	return r.conduct(t)
 }
 
-// timeRecovery returns the shipments that it started.
-func (r *run) timeRecovery(m *meter) (started []*cohort) {
+// timeRecovery returns the instances that it started.
+func (r *run) timeRecovery(m *meter, of role, sequel sequel) (started []*cohort) {
 	overloadEnd := m.Start.Add(m.Duration)
 	calmSince := overloadEnd
 	for calm, at := 0, overloadEnd; calm < calmSeconds && r.sleepUntil(at); {
@@ -35,10 +43,10 @@ func (r *run) timeRecovery(m *meter) (started []*cohort) {
 		}
 		second := newMeter()
 		s := r.newSchedule(r.rate*recoveryShare, time.Second)
-		c := r.newCohort(travelling, s.count())
+		c := r.newCohort(of, s.count())
 		second.Start = at
 		started = append(started, c)
-		r.offerStarts(second, s, c, nil)
+		r.offerStarts(second, s, c, sequel)
 		// A second whose answers came late is not made up for with a burst.
 		at = at.Add(time.Second)
 		if time.Since(at) > latencyLimit {

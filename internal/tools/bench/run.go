@@ -40,6 +40,7 @@ var Scenarios = []Scenario{
 	{"chain", "Run ten service tasks in a row, with a large payload", holdDuration, 0, 0, defaultPayload, (*run).chain},
 	{"mixed", "Run forty processes with calls, multi-instances, decisions, loops and busy keys", holdDuration, 0, 0, 0, (*run).mixed},
 	{"overload", "Offer three times the score, and watch the recovery", time.Minute, 0, 0, 0, (*run).overload},
+	{"overload-mixed", "Offer three times the score of mixed, and watch the recovery", time.Minute, 0, 0, 0, (*run).mixedOverload},
 	{"storm", "Fire many cold timers at one instant, while shipments go on", time.Minute, 100_000, 0, 0, (*run).storm},
 	{"fanout", "Close a port on many cold shipments, while others go on", time.Minute, 0, 100_000, 0, (*run).fanout},
 	{"bursts", "Close a port at the instant of a storm, while shipments go on", time.Minute, 100_000, 25_000, 0, (*run).bursts},

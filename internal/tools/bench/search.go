@@ -99,10 +99,12 @@ func (r *run) atRateOrScore(plan func(float64, time.Duration) trial) *meter {
 }
 
 // chooseRate settles on the given rate, or else a multiple of the score's.
-func (r *run) chooseRate(timesScore float64) {
+func (r *run) chooseRate(timesScore float64) { r.chooseRateOf(r.shipmentTrial, timesScore) }
+
+func (r *run) chooseRateOf(trialAt func(float64, time.Duration) trial, timesScore float64) {
 	r.rate = r.cfg.Rate
 	if r.rate == 0 {
-		rate, _ := r.search(r.shipmentTrial, holdDuration)
+		rate, _ := r.search(trialAt, holdDuration)
 		r.rate = timesScore * max(rate, lowestRate)
 	}
 }
