@@ -42,3 +42,25 @@ They count round trips and not time, so they do not bound costly requests, which
 We did not build longer turns for the apply loop, because Go preempts a goroutine after 10 ms and a round of these callers took 380 ms.
 
 One run with 18,000 callers seemed to show a cluster that never recovered. The peers' links went through a proxy in the callers' process, which had most likely run out of file descriptors. The mixed load of `e2e/promisecheck` now links the nodes directly.
+
+## Recovery after an overload
+
+Three one-core nodes on a quiet AMD EPYC were overloaded for 15 s, with 1,000 residents each, and then offered a sixth of that rate. The time runs until starts have kept their limits for three seconds. Other requests are not part of it.
+`mixed` just missed its limits at 4,000 a second, and `shipments` missed them at 11,000, so the first row of each is about three times the score. No answer was wrong, and no message or job result was refused.
+
+| `millrace bench … --duration 15s --residents 1000` | Recovery in each run, s | Latest timer, s |
+|---|---|---|
+| `overload --rate 27000` | 3.0, 1.0, 7.1 | 0.8 |
+| `overload --rate 36000` | 3.0, 3.0, 3.0 | 0.5 |
+| `overload --rate 60000` | 38, 25, 13 | 1.2 |
+| `overload-mixed --rate 12000` | 6.3, 6.0, 4.1, 7.1, 4.0, 5.6 | 0.9 |
+| `overload-mixed --rate 18000` | 9.1, 7.4, 6.3 | 0.8 |
+| `overload-mixed --rate 27000` | 42, 15, 16 | 0.9 |
+
+In the last row of each, the load that follows is itself at the score or above it, so those do not show a slow recovery. Nor does a run at 100,000, which never came within the limits and was cut off before its check.
+During the overload of `mixed` at 12,000, the p99 of starts was 6 to 13 s, while refusals took under 0.5 s. We did not trace that. A likely cause is that a spread child waits while its shard refuses starts, and its parent's reply with it.
+
+## What was left
+
+The tests of `steps-after-timers-late` and `unfit-signals-accepted` owe more than 5 s of work that was accepted before its cost could be known, so no budget helps them.
+For `timers-crowd-out-requests`, requests could weigh as much as timers while they are about to be refused. On paper that saves the requests of its test, but takes the largest admitted storm on a node that has taken over a second shard from 4.5 s to over 5 s. We did not build it.
