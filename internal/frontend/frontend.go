@@ -18,6 +18,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -204,19 +205,20 @@ func (f *Frontend) read(req *api.Request, done func(*api.Response)) {
 	f.calls.send(router.Slot(keys.Slot(key)), wire.Call_READ, wire.Marshal(req), f.Runtime.Now()+router.Timeout, done)
 }
 
-// readFeed ties the feed's cursors to this cluster. One that is restored from it counts its commits differently.
+// readFeed ties the feed's cursors to this cluster. One that is restored from it goes on with them, as after a loss.
 func (f *Frontend) readFeed(req *api.Request, deadline time.Duration, done func(*api.Response)) {
 	m := f.Catalog.Map()
 	cursor := req.GetReadFeed().Cursor
-	if cursor.Cluster != 0 && cursor.Cluster != m.Cluster {
-		done(api.Failure(api.Code_INVALID_ARGUMENT, "the cursor is from cluster %016x, and this is cluster %s, as after a restore: "+
+	if cursor.Cluster != 0 && cursor.Cluster != m.Cluster && cursor.Cluster != m.Restored().GetCluster() {
+		done(api.Failure(api.Code_INVALID_ARGUMENT, "the cursor is from cluster %016x, and this is cluster %s, which was not restored from it: "+
 			"read the feed from its beginning, and export it into another database", cursor.Cluster, m.ClusterName()))
 		return
 	}
 	f.calls.send(router.Slot(cursor.Progress.FirstSlot), wire.Call_READ, wire.Marshal(req), deadline, func(response *api.Response) {
-		for _, given := range []*api.FeedCursor{response.GetFeed().GetNext(), response.GetFeed().GetRest()} {
-			if given != nil {
-				given.Cluster = m.Cluster
+		if page := response.GetFeed(); page != nil {
+			page.Next.Cluster = m.Cluster
+			if page.Rest != nil {
+				page.Rest.Cluster = cmp.Or(cursor.Cluster, m.Cluster)
 			}
 		}
 		done(response)
@@ -255,7 +257,6 @@ func (f *Frontend) write(req *api.Request, fresh bool, deadline time.Duration, d
 		}
 		kind = wire.Call_START
 		cmd.Slot = keys.SlotOf(m.Salt, cmp.Or(op.Start.BusinessId, req.RequestId))
-		done = f.unlessRepeat(m, req, cmd, deadline, done)
 	case *api.Request_EvaluateConditions:
 		cmd.Definitions = m.StartedByConditions()
 		if want := wantedDefinition(req); want != nil && !bindDefinition(cmd, m, want, fresh) || !f.settled.Load() {
@@ -296,23 +297,36 @@ func (f *Frontend) write(req *api.Request, fresh bool, deadline time.Duration, d
 		key, _ := req.Target()
 		cmd.Slot = keys.Slot(key)
 	}
+	defer spareCommands.Put(cmd)
+	body := wire.Marshal(cmd)
+	if req.GetStart() != nil {
+		done = f.unlessRepeat(m, req, cmd, body, deadline, done)
+	}
 	if kind == wire.Call_START {
 		if refusal := f.shed(m, cmd); refusal != nil {
 			done(refusal)
 			return
 		}
 	}
-	f.calls.send(router.Slot(cmd.Slot), kind, wire.Marshal(cmd), deadline, done)
+	f.calls.send(router.Slot(cmd.Slot), kind, body, deadline, done)
 }
 
-// commandOf wraps what is logged of a request, in one allocation.
+// spareCommands has commands that nothing refers to, each with a request.
+var spareCommands = sync.Pool{New: func() any { return &record.Command{Request: new(api.Request)} }}
+
+// commandOf wraps what is logged of a request.
 func commandOf(req *api.Request) *record.Command {
-	both := &struct {
-		command record.Command
-		request api.Request
-	}{record.Command{Fingerprint: fingerprint(req), Actor: req.Actor, Scope: req.Scope}, api.Request{RequestId: req.RequestId, Op: req.Op}}
-	both.command.Request = &both.request
-	return &both.command
+	cmd := spareCommands.Get().(*record.Command)
+	*cmd.Request = api.Request{RequestId: req.RequestId, Op: req.Op}
+	*cmd = record.Command{Request: cmd.Request, Fingerprint: fingerprint(req), Actor: req.Actor, Scope: req.Scope}
+	return cmd
+}
+
+// decodeOwn undoes the encoding of a command, on the rare ways that need it again.
+func decodeOwn(body []byte) *record.Command {
+	cmd := new(record.Command)
+	_ = cmd.UnmarshalVT(body) // This node has just encoded it.
+	return cmd
 }
 
 // shed returns the refusal of a start that its shard would most likely refuse, or else nil.

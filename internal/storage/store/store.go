@@ -108,9 +108,12 @@ type Store struct {
 	kept *keptRows
 	// fetched has rows that Get has read from the disk since readers were opened.
 	fetched *layer
+	// expected has the rows that Expect has named.
+	expected []expectedRow
 
 	gathering gathering
 	confined  confinement
+	marks     marks
 	// flushed says that Fork has begun a checkpoint.
 	flushed bool
 
@@ -158,6 +161,9 @@ func Open(dir string, opts Options) (*Store, error) {
 		frozenGaps: map[byte]*gaps{},
 	}
 	s.durable, err = d.position()
+	if err == nil {
+		err = s.loadMarks()
+	}
 	if err == nil {
 		err = s.loadCarriage()
 	}
