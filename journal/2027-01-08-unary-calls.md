@@ -68,6 +68,19 @@ The tail did not improve in those runs. The publications' p99 was 94 to 209 ms b
 
 Two of a Zeebe client's five calls are reads through REST, and they are now over half of what it costs beyond the stream.
 
+## Whether the HTTP loop earns its keep
+
+A library is preferred, so the loop was to go if it gained under 10% of the score through REST. `29821953` is the same build with net/http again. One node of three ran that
+and the others ran ours, under one load of 3,600 shipments a second, so that a busy host slowed all alike.
+
+| The node with net/http | Its CPU use, in cores | The two others' |
+|---|---|---|
+| first | 0.797 | 0.708, 0.717 |
+| second | 0.791 | 0.711, 0.704 |
+| third | 0.805 | 0.701, 0.718 |
+
+net/http takes 12% more CPU time, or 73 µs a shipment. At the limit it weighs more, since the rounds' fixed cost is then spread wider. So the loop stays.
+
 ## What did not help
 
 - **Fewer threads.** The guess was that each arriving request wakes a thread that disturbs the engine. Beside an unchanged node on the next core,
@@ -95,6 +108,22 @@ answering from 9.0% to 6.8%.
 
 The callbacks stayed, because posting them to another loop would cost over half of what they do. Decoding requests in place was not built either.
 All allocation between the socket and the queue is 3% of the CPU, and a request that waits would keep its whole batch alive, uncharged.
+
+## Where a REST call's time goes now
+
+These are shares of one node's profile, at 4,000 shipments a second on a busy machine.
+
+| Part | Share |
+|---|---|
+| The write of each reply, which on loopback includes the client's TCP | 14% |
+| Reads, of which every other finds nothing and parks the goroutine | 5% |
+| Parsing the head, and routing | 5% |
+| Decoding the body, and rendering and encoding the reply | 6% |
+| Checks, the frontend and waiting for the answer | 6% |
+| The rest of the connection's goroutine | 4% |
+
+That is 40% in all, of which half is the kernel's. No part that is ours has more than 2%. One goroutine for all connections would save the empty reads and some of the scheduler's 6%, so at most 8%, and
+was again not built. Through Zeebe's protocol, the two reads over REST take 18% of a node, and all of gRPC takes 6%.
 
 ## Where that leaves the goals
 
