@@ -59,7 +59,7 @@ type options struct {
 // An Option changes a default of [Dial].
 type Option func(*options)
 
-// WithLinger sets the least time between two batches to a node. By default, or if d is
+// WithLinger sets the least time between two batches to a node, on average. By default, or if d is
 // negative, the node chooses: about 1 ms when it is quiet, and up to 10 ms when it is busy.
 // Zero lowers latency under load and costs the nodes more processor time.
 func WithLinger(d time.Duration) Option { return func(o *options) { o.linger = d } }

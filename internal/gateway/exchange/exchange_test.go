@@ -20,12 +20,12 @@ func TestOutboxLingersOnlyWhenBusy(t *testing.T) {
 		outbox := exchange.NewOutbox[string]()
 		ctx, cancel := context.WithCancel(t.Context())
 		go func() {
-			for _, item := range []string{"a", "b", "c"} {
+			for _, item := range []string{"a", "b", "c", "d", "e", "f", "g"} {
 				outbox.Put(item)
-				time.Sleep(time.Millisecond)
+				time.Sleep(1100 * time.Microsecond)
 			}
-			time.Sleep(97 * time.Millisecond)
-			outbox.Put("d")
+			time.Sleep(100*time.Millisecond - time.Since(began))
+			outbox.Put("h")
 			time.Sleep(time.Second)
 			cancel()
 		}()
@@ -34,7 +34,10 @@ func TestOutboxLingersOnlyWhenBusy(t *testing.T) {
 			return nil
 		})
 		require.ErrorIs(t, err, context.Canceled)
-		require.Equal(t, map[time.Duration][]string{0: {"a"}, 5 * time.Millisecond: {"b", "c"}, 100 * time.Millisecond: {"d"}}, sent)
+		require.Equal(t, map[time.Duration][]string{
+			0: {"a"}, 1100 * time.Microsecond: {"b"}, // The quiet time before pays for this one.
+			4 * time.Millisecond: {"c", "d"}, 9 * time.Millisecond: {"e", "f", "g"}, 100 * time.Millisecond: {"h"},
+		}, sent)
 	})
 }
 

@@ -23,7 +23,7 @@ type Line struct {
 	Conn *grpc.ClientConn
 	// Open ends with the line.
 	Open context.Context
-	// Linger is the least time between two batches. If it is negative, the node chooses.
+	// Linger is the least time between two batches, on average. If it is negative, the node chooses.
 	Linger time.Duration
 
 	// current is replaced only under mu.

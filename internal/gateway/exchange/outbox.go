@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/millrace-io/millrace/internal/platform/loop"
 )
 
 // An Outbox gathers items from many goroutines for one sender, because a packet costs a node far
@@ -32,10 +34,12 @@ func (o *Outbox[T]) Put(item T) {
 	}
 }
 
-// Drain passes what is queued to send until ctx ends or send fails. It lingers
-// after a send and not before, so an item that finds the stream quiet leaves at once.
+// Drain passes what is queued to send until ctx ends or send fails. Sends are a linger apart on average. So items that
+// find the stream quiet leave at once, even if they follow each other as closely as a client's requests can.
 func (o *Outbox[T]) Drain(ctx context.Context, linger func() time.Duration, send func([]T) error) error {
 	var taken []T
+	var cadence loop.Cadence
+	opened := time.Now().Add(-time.Hour) // The stream begins as a quiet one.
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -44,7 +48,16 @@ func (o *Outbox[T]) Drain(ctx context.Context, linger func() time.Duration, send
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		began := time.Now()
+		interval := linger()
+		if wait := cadence.Wait(time.Since(opened), interval); wait > 0 {
+			timer.Reset(wait)
+			select {
+			case <-timer.C:
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
+		}
+		cadence.Begin(time.Since(opened), interval)
 		o.mu.Lock()
 		taken, o.items = o.items, taken[:0]
 		o.mu.Unlock()
@@ -52,10 +65,5 @@ func (o *Outbox[T]) Drain(ctx context.Context, linger func() time.Duration, send
 			return err
 		}
 		clear(taken)
-		timer.Reset(linger() - time.Since(began))
-		select {
-		case <-timer.C:
-		case <-ctx.Done():
-		}
 	}
 }
