@@ -55,6 +55,7 @@ func TestEveryRouteWorks(t *testing.T) {
 	key := answer[rest.Started](d, start).ProcessInstanceKey
 
 	useViewRoutes(d, definition.ProcessDefinitionKey)
+	require.NotEmpty(t, read[rest.Explanation](d, "/api/v1/why?id=%d", key).Findings)
 	useJobRoutes(d, key)
 	useEventRoutes(d, key, o)
 	d.must(post(object{"elementId": d.waitOf(key, "TIMER").ElementID, "dueAt": "2999-01-01T00:00:00Z"}, "/api/v1/instances/%d/timers", key))

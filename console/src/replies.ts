@@ -289,3 +289,9 @@ export interface Caller {
 export interface SequenceFlow {
   elementId: string;
 }
+
+export interface Explanation {
+  summary: string;
+  partial: boolean;
+  findings: { trouble: boolean; text: string; advice?: string; count: number; processInstanceKey?: Key }[];
+}

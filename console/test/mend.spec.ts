@@ -1,5 +1,6 @@
 import { expect } from "@playwright/test";
 import { button, card, heading, rows, shape, submit, test, tile, type Programs } from "./cluster";
+import { calls, job, model } from "./models";
 
 const claim = (weight: unknown, priority = 50, due = "2999-01-01T00:00:00Z") => ({ parcel: { weight }, priority, due });
 
@@ -100,4 +101,17 @@ test("a process is suspended with its instances, and gets an index", async ({ pa
   await expect(page.getByRole("alert")).toContainText("is suspended");
   await page.goto("/#/processes");
   await expect(rows(page, "Recent changes").first()).toContainText(/Suspend\s*process claim version 1/);
+});
+
+test("an instance's page explains an incident in the instance that it has called", async ({ page, programs }) => {
+  await programs.deployText("why-child.bpmn", model("why-child", [job("why-weigh")]));
+  const key = await programs.run("why-parent", [calls("why-child")]);
+  await programs.work("why-weigh", 1, "failure", { retries: 0, errorMessage: "the <b>scale</b> is broken" });
+  await page.goto(`/#/instances/${key}`);
+  await button(page, "Explain").click();
+  const { summary, findings } = await programs.read(`/api/v1/why?id=${key}`);
+  await expect(card(page, "Why it waits")).toContainText(summary);
+  await expect(card(page, "Why it waits")).toContainText('JOB_NO_RETRIES: "the <b>scale</b> is broken"');
+  await card(page, "Why it waits").getByRole("link", { name: findings[0].processInstanceKey }).click();
+  await expect(heading(page)).toContainText("why-child");
 });

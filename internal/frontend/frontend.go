@@ -131,6 +131,8 @@ func (f *Frontend) Submit(ctx context.Context, req *api.Request, held time.Durat
 		} else {
 			f.calls.send(router.Shard(id), wire.Call_READ, wire.Marshal(req), deadline, done)
 		}
+	case *api.Request_ListMessages:
+		f.calls.send(router.Slot(keys.SlotOf(m.Salt, op.ListMessages.CorrelationKey)), wire.Call_READ, wire.Marshal(req), deadline, done)
 	case *api.Request_Search:
 		f.search(op.Search, done)
 	case *api.Request_Count:

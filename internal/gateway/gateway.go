@@ -241,6 +241,10 @@ func (c *check) op() {
 		c.key("key", op.GetResource.Key)
 	case *api.Request_GetMessage:
 		c.key("message key", op.GetMessage.MessageKey)
+	case *api.Request_ListMessages:
+		c.required("correlation key", op.ListMessages.CorrelationKey)
+		c.optional("message name", op.ListMessages.Name)
+		op.ListMessages.Scope = nil
 	case *api.Request_GetSignal:
 		c.key("signal key", op.GetSignal.SignalKey)
 	case *api.Request_ListInstances:

@@ -75,6 +75,8 @@ func ruleOf(req *api.Request, caller *api.Caller) rule {
 		return rule{actions: api.MayPublish, name: op.Publish.Name}
 	case *api.Request_GetMessage:
 		return byKey(api.MayPublish)
+	case *api.Request_ListMessages:
+		return rule{actions: api.MayPublish, scope: &op.ListMessages.Scope}
 	case *api.Request_Broadcast:
 		return rule{actions: api.MayBroadcast, name: op.Broadcast.Name}
 	case *api.Request_GetSignal:

@@ -215,6 +215,9 @@ func (c *company) doors() (doors []door) {
 	for _, e := range c.routes.Endpoints() {
 		doors = append(doors, door{e.Method + " " + e.Path, e.Role, func(token string, s sample) (api.Code, string) {
 			path := strings.TrimSuffix(wildcard.ReplaceAllString(e.Path, cmp.Or(s.key, "0")), "{$}")
+			if !wildcard.MatchString(e.Path) {
+				path += s.key
+			}
 			return c.send(token, e.Method, path, s.body)
 		}})
 	}

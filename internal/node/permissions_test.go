@@ -23,7 +23,7 @@ var lesserRoles = map[string]string{
 // Words in braces stand for a unit's names and keys; see (*company).unit.
 type sample struct {
 	who string
-	// key takes the place of the wildcard in a route's path, and may have a query after it.
+	// key takes the place of the wildcard in a route's path, or else follows the path.
 	key, body string
 }
 
@@ -106,6 +106,7 @@ var samples = map[string]sample{
 	"POST /v2/process-instances/{key}/incidents/search":            {readers, "{instance}", ""},
 	"GET /api/v1/instances/{key}":                                  {readers, "{instance}", ""},
 	"GET /api/v1/instances/{key}/journal":                          {readers, "{instance}", ""},
+	"GET /api/v1/why":                                              {readers, "?id={instance}", ""},
 	"GET /v2/incidents/{key}":                                      {readers, "{incident}", ""},
 	"GET /v2/element-instances/{key}":                              {readers, "{task}", ""},
 	"GET /v2/variables/{key}":                                      {readers, "{variable}", ""},
@@ -172,6 +173,7 @@ var samples = map[string]sample{
 	"start":               {"start write", "", `{"processId":"{unit}-quick","await":{}}`},
 	"evaluate_conditions": {"start write", "", `{"definitionKey":{quick}}`},
 	"publish":             {"publish", "", `{"name":"{unit}-news"}`},
+	"list_messages":       {"publish", "", `{"correlationKey":"{unit}","name":"{unit}-hello","scope":{"names":["*"]}}`},
 	"get_message":         {"publish", "", `{"messageKey":{message}}`},
 	"broadcast":           {"broadcast", "", `{"name":"{unit}-alarm"}`},
 	"get_signal":          {"broadcast", "", `{"signalKey":{signal}}`},

@@ -41,6 +41,8 @@ func (s *Shard) Read(req *api.Request, now int64) *api.Response {
 		if status := s.mailboxes.Describe(op.GetMessage.MessageKey, now); status != nil {
 			res.Result = &api.Response_Message{Message: status}
 		}
+	case *api.Request_ListMessages:
+		res.Result = &api.Response_Messages{Messages: s.mailboxes.List(op.ListMessages, now)}
 	case *api.Request_GetSignal:
 		if b := s.directory.BroadcastRow(op.GetSignal.SignalKey); b != nil {
 			res.Result = &api.Response_Signal{Signal: &api.SignalStatus{

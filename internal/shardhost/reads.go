@@ -95,6 +95,10 @@ func (r *readScheduler) readNow(req *api.Request, reply replica.Reply) {
 		if req.GetGetInstance().GetVersion() == 0 {
 			r.jobs.showHolders(response.GetInstance().GetWaits()...)
 		}
+		if instance := response.GetInstance(); instance != nil && req.GetGetInstance().Brief {
+			instance.Variables = nil
+			instance.ReadAt = r.env.Now()
+		}
 		return response
 	})
 }
@@ -108,7 +112,7 @@ func (r *readScheduler) readObject(req *api.Request, reply replica.Reply, answer
 		}
 		return sendAnswer(reply, answer()), true
 	}
-	if req.GetListInstances() != nil || req.GetGetBatches() != nil {
+	if req.GetListInstances() != nil || req.GetListMessages() != nil || req.GetGetBatches() != nil {
 		r.large.Add(listingFlow, &fair.Task{Bytes: req.SizeVT(), Slice: slice, Drop: drop})
 		return
 	}

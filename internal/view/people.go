@@ -55,5 +55,13 @@ func peopleClauses(f search.Filter) (clauses []clause) {
 			clauses = append(clauses, clause{terms: terms})
 		}
 	}
+	if c, ok := f.Listed(api.FieldScope); ok && len(c.Scope.Processes) == 0 { // The caller is a clerk, and no more.
+		terms := []index.Term{anybody, personTerm(api.FieldAssignee, c.Scope.User), personTerm(api.FieldCandidateUser, c.Scope.User)}
+		for _, group := range c.Scope.Groups {
+			terms = append(terms, personTerm(api.FieldCandidateGroup, group))
+		}
+		slices.Sort(terms)
+		clauses = append(clauses, clause{terms: terms})
+	}
 	return clauses
 }

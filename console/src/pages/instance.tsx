@@ -16,6 +16,7 @@ import { bookmark, link } from "../place";
 import type { Incident, Instance, Journal, JournalEvent, Key, SequenceFlow, Wait } from "../replies";
 import { Events, eventsPerPage, Stepper } from "./journal";
 import { VariableCards } from "./variables";
+import { Why } from "./why";
 
 /** present is the version that follows an instance as it goes on. */
 const present = Infinity;
@@ -78,6 +79,7 @@ function History({ now, asked }: { now: Instance; asked: number }) {
         </Notice>
       )}
       {(now.hasIncident || now.waits.some((wait) => wait.kind === "CHILD")) && <Incidents of={now} model={model.value} />}
+      {!now.endDate && <Why of={now} />}
       <Loaded reading={model}>
         {(model) => <Diagram key={model.xml} model={model} marks={instanceMarks(model, shown, events, taken, isPast)} />}
       </Loaded>

@@ -124,6 +124,7 @@ var queryDocs = map[string]string{
 	"from":       "The first version wanted.",
 	"limit":      "The most events or keys wanted. For events it is 1,000 by default, and no more than 10,000.",
 	"after":      "The last key of the page before.",
+	"id":         "A business id, or the key of an instance.",
 
 	"processDefinitionKey": "The default is all.",
 	"hours":                "How many hours to look ahead, the present one included: 168 by default, and no more than 8,784.",
@@ -138,7 +139,7 @@ var queryDocs = map[string]string{
 
 func querySchema(name string) dict {
 	switch name {
-	case "minPosition", "cursor", "position", "processIdPrefix", "gone":
+	case "minPosition", "cursor", "position", "processIdPrefix", "gone", "id":
 		return dict{"type": "string"}
 	case "truncateValues", "acceptLoss":
 		return dict{"type": "boolean"}

@@ -65,6 +65,7 @@ var routes = []route{
 	{"POST", "/api/v1/variable-indexes", api.RoleAdmin, "Index a variable", withBody(createVariableIndex), noContent},
 	{"POST", "/api/v1/variable-indexes/deletion", api.RoleAdmin, "Drop the index of a variable", withBody(dropVariableIndex), noContent},
 	{"GET", "/api/v1/audit-log", api.RoleRead, "Read who changed what is deployed", withQuery(getAuditLog, "before"), replyOf(auditLogOf)},
+	composed("GET", "/api/v1/why", "Explain what an instance waits for", explain, "id"),
 	composed("GET", "/api/v1/caller", "Read who the caller is", readIdentity),
 
 	{"POST", "/v2/process-instances/{key}/deletion", api.RoleAdmin, "Erase an ended instance", withBody(erase), noContent},

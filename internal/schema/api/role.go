@@ -42,7 +42,7 @@ func (r *Request) Role() Role {
 		return RoleWrite
 	case *Request_Modify, *Request_Migrate, *Request_CompleteUserTask, *Request_AssignUserTask, *Request_UpdateUserTask:
 		return RoleWrite
-	case *Request_GetBatches, *Request_GetAuditLog, *Request_ProposeMigration:
+	case *Request_GetBatches, *Request_GetAuditLog, *Request_ProposeMigration, *Request_ListMessages:
 		return RoleRead
 	case *Request_CreateBatch:
 		return r.GetCreateBatch().Role()

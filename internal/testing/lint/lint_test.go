@@ -29,7 +29,7 @@ var layers = [][]string{
 	{"schema/api", "security/certs", "schema/keys", "model/variables", "model/jsonfile", "model/feel", "platform/loop", "transport/tcp", "raft/wal", "storage/store", "examples/models", "model/bpmn/bpmntest", "model/dmn/dmntest", "model/feel/feeltest"},
 	{"model/cycle", "gateway/tracing", "schema/record"},
 	{"security/auth", "model/bpmn", "model/dmn", "view/index", "view/search", "transport/mesh", "platform/loop/looptest", "platform/fair", "gateway", "gateway/camunda", "gateway/zeebepb", "gateway/exchange", "gateway/gatewaytest"},
-	{"gateway/rpc"},
+	{"gateway/why", "gateway/rpc"},
 	{"schema/wire", "gateway/serve", "storage/backup", "model/deployment", "model/parsed", "process", "gateway/rest", "gateway/stream", "gateway/zeebe", "client"},
 	{"shard/rows", "storage/s3", "transport/router"},
 	{"shard/early", "shard/state"},

@@ -1,0 +1,246 @@
+package why
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+// promisedLateness is the most by which a timer may be late while its shard is up.
+const promisedLateness = 5 * time.Second
+
+// A wait is one of an instance's, with what is needed to describe it.
+type wait struct {
+	*api.Wait
+	instance *api.Instance
+}
+
+// examine adds the findings of one instance, and returns the keys of its children.
+func (q *inquiry) examine(instance *api.Instance) (children []uint64) {
+	view := instance.Summary
+	suspended := view.State == api.State_SUSPENDED
+	if suspended {
+		q.add(&Finding{
+			Cause: "SUSPENDED", Trouble: true, Instance: view, Since: view.SuspendedAt,
+			Text: fmt.Sprintf("%q has been suspended for %s. Its jobs are not handed out, and its timers do not fire.",
+				view.Definition.ProcessId, span(instance.ReadAt-view.SuspendedAt)),
+			Advice: fmt.Sprintf("Its journal says who did that. Run `millrace resume %d`.", view.InstanceKey),
+		})
+	} else if len(instance.Waits) == 0 && !view.State.Ended() {
+		q.add(q.betweenSteps(view))
+	}
+	for _, one := range instance.Waits {
+		w := wait{one, instance}
+		switch {
+		case w.Kind == "INCIDENT":
+			q.add(incident(w))
+		case suspended:
+		case !q.mayDiagnose():
+			q.Partial = true
+		default:
+			if f := q.diagnose(w); q.add(f) && !f.Trouble && w.isComparable() {
+				q.compare(w, f)
+			}
+		}
+		if w.Kind == "CHILD" && w.Key != 0 {
+			children = append(children, w.Key)
+		}
+	}
+	return children
+}
+
+// mayDiagnose counts a wait, each of which may cost a read.
+func (q *inquiry) mayDiagnose() bool {
+	q.waits++
+	return q.waits <= maxWaits && !q.isOver()
+}
+
+// isComparable reports whether the wait lasts as long as its step does, and depends on something outside the cluster.
+func (w wait) isComparable() bool {
+	return slices.Contains([]string{"JOB", "MESSAGE", "USER_TASK", "SIGNAL", "CONDITION"}, w.Kind) && w.holdsToken()
+}
+
+func (w wait) isLate() bool {
+	return w.Kind == "TIMER" && w.instance.ReadAt-w.DueAt > promisedLateness.Milliseconds()
+}
+
+// holdsToken is false for the wait of a boundary event, an event subprocess or an event after a gateway.
+func (w wait) holdsToken() bool {
+	return slices.ContainsFunc(w.instance.Elements, func(e *api.ElementCount) bool { return e.ElementId == w.ElementId })
+}
+
+// finding begins with a sentence that says what the wait is for.
+func (w wait) finding(format string, args ...any) *Finding {
+	view := w.instance.Summary
+	verb := "has been waiting"
+	if !w.holdsToken() {
+		verb = "has been ready"
+	}
+	place := fmt.Sprintf("at %q", w.ElementId)
+	if w.ElementId == "" {
+		place = "between two steps"
+	}
+	text := fmt.Sprintf("%q %s %s for %s, for %s.", view.Definition.ProcessId, verb, place, span(w.instance.ReadAt-w.Since), fmt.Sprintf(format, args...))
+	return &Finding{Cause: w.Kind, Instance: view, ElementID: w.ElementId, Since: w.Since, Text: text}
+}
+
+func (f *Finding) say(format string, args ...any) { f.Text += " " + fmt.Sprintf(format, args...) }
+
+// blame turns a finding into one of trouble.
+func (f *Finding) blame(cause, advice string) {
+	f.Cause = cause
+	f.Trouble = true
+	f.Advice = advice
+}
+
+func (q *inquiry) diagnose(w wait) (f *Finding) {
+	switch w.Kind {
+	case "TIMER":
+		return timer(w)
+	case "CHILD":
+		if w.Key != 0 {
+			return w.finding("the instance %d that it has called", w.Key)
+		}
+		return q.unlessShardIsDown(w.finding("the start of the process that it calls"))
+	case "JOB":
+		return q.job(w)
+	case "MESSAGE":
+		return q.message(w)
+	case "USER_TASK":
+		return q.userTask(w)
+	case "SIGNAL":
+		f = w.finding("the signal %q", w.Name)
+		f.Advice = "A signal reaches only the instances that wait for it already. If it was sent too early, send it again."
+	case "CONDITION":
+		f = w.finding("its condition to become true")
+		f.Advice = fmt.Sprintf("`millrace variables %d` shows the variables that the condition sees.", w.instance.Summary.InstanceKey)
+	default:
+		f = w.finding("an answer from within the cluster about its %s", strings.ToLower(w.Kind))
+		f.Advice = "That takes a moment, unless a shard or the catalog is down. `millrace status` says so."
+		return q.unlessShardIsDown(f)
+	}
+	return f
+}
+
+func incident(w wait) *Finding {
+	view := w.instance.Summary
+	f := &Finding{Instance: view, ElementID: w.ElementId, Since: w.Since}
+	f.Text = fmt.Sprintf("%q stopped at %q %s ago with the incident %s: %.500q.", view.Definition.ProcessId, w.ElementId, span(w.instance.ReadAt-w.Since), w.Name, w.ErrorMessage)
+	f.blame("INCIDENT", fmt.Sprintf("Correct the variables or the model, and run `millrace incidents resolve %d`.", w.Key))
+	if w.Name == "JOB_NO_RETRIES" {
+		f.Advice = "Fix what made the job fail. Then retry it in the console, or with `millrace batch create resolve` and a filter such as --business-id."
+	}
+	return f
+}
+
+func timer(w wait) *Finding {
+	what := "its timer"
+	if w.ElementId == "" {
+		what = "its turn to go on"
+	} else if w.Key != 0 {
+		what = "the next attempt of a job that has failed"
+	}
+	f := w.finding("%s", what)
+	if w.isLate() {
+		f.say("That was due %s ago.", span(w.instance.ReadAt-w.DueAt))
+		f.blame("TIMER_LATE", "Its shard is behind, or the process is being slowed. `millrace status` shows how late timers are.")
+	} else {
+		f.say("That is due in %s.", span(w.DueAt-w.instance.ReadAt))
+	}
+	return f
+}
+
+func (q *inquiry) job(w wait) *Finding {
+	f := w.finding("a job of the type %q", w.Name)
+	if w.LeasedUntil != 0 {
+		f.say("The worker %q holds it for another %s.", w.Worker, span(w.LeasedUntil-w.instance.ReadAt))
+		f.Advice = "If that worker has died, the job is offered again then."
+		return f
+	}
+	queues := q.readCluster().Queues
+	at := slices.IndexFunc(queues, func(queue *api.JobQueue) bool { return queue.Type == w.Name })
+	if at >= 0 && (queues[at].Unserved() || len(queues[at].Workers) == 0 && queues[at].Held == 0) {
+		f.say("No worker has asked for such jobs for at least %s.", span(queues[at].Unasked))
+		f.blame("NO_WORKER", "Start a worker for this type. `millrace queues` shows the types that workers ask for, in case it is misspelt.")
+		return f
+	}
+	f.say("No worker holds it at the moment.")
+	f.Advice = "`millrace queues` shows whether the workers keep up."
+	return f
+}
+
+func (q *inquiry) message(w wait) *Finding {
+	f := w.finding("the message %q with the correlation key %q", w.Name, w.CorrelationKey)
+	f.Advice = "Ask its sender whether it was published with exactly that name and key."
+	if w.CorrelationKey == "" || api.CallerOf(q.ctx).Forbids(q.ctx, api.RoleRead, api.MayPublish) != nil {
+		return f
+	}
+	response := q.ask(q.ctx, &api.Request{Op: &api.Request_ListMessages{ListMessages: &api.ListMessages{CorrelationKey: w.CorrelationKey, Name: w.Name}}})
+	if response.Code == api.Code_UNAVAILABLE {
+		f.say("The messages of that key cannot be read: %s.", response.Detail)
+		return shardDown(f)
+	}
+	var otherNames []string
+	for _, m := range response.GetMessages().GetMessages() {
+		switch {
+		case m.Name == w.Name && m.State == api.MessageStatus_EXPIRED && !f.Trouble:
+			f.say("Such a message was published %s ago, and expired %s before the wait began.", span(w.instance.ReadAt-m.PublishedAt), span(w.Since-m.ExpiresAt))
+			f.blame("MESSAGE_EXPIRED", "Publish it again, and have its sender give a longer time to live.")
+		case m.Name != w.Name && m.State != api.MessageStatus_DELIVERED && !slices.Contains(otherNames, m.Name):
+			otherNames = append(otherNames, m.Name)
+		}
+	}
+	if len(otherNames) > 0 && !f.Trouble && w.holdsToken() {
+		// They may well be meant for later steps, so this is no trouble by itself.
+		f.say("Messages with that key have come under other names, and nobody has taken them: %q.", otherNames)
+		f.Cause = "MESSAGE_UNDER_OTHER_NAME"
+		f.Advice = "If one of those was meant for this step, publish it again under the name that the model has, and tell its sender."
+	}
+	return f
+}
+
+func (q *inquiry) userTask(w wait) *Finding {
+	f := w.finding("a person to complete the task %d", w.Key)
+	task := q.ask(q.ctx, &api.Request{Op: &api.Request_GetUserTask{GetUserTask: &api.GetUserTask{UserTaskKey: w.Key}}}).GetUserTask()
+	candidates := slices.Concat(task.GetCandidateUsers(), task.GetCandidateGroups())
+	switch {
+	case task == nil:
+	case task.Assignee != "":
+		f.say("It is assigned to %q.", task.Assignee)
+	case len(candidates) > 0:
+		f.say("Nobody has claimed it, and its candidates are %q.", candidates[:min(len(candidates), maxRoots)])
+	default:
+		f.say("It has neither an assignee nor candidates.")
+	}
+	f.Advice = fmt.Sprintf("Work on it in the console, or with `millrace tasks complete %d`.", w.Key)
+	if due, err := time.Parse(time.RFC3339, task.GetDueDate()); err == nil && due.UnixMilli() < w.instance.ReadAt {
+		f.say("It was due %s ago.", span(w.instance.ReadAt-due.UnixMilli()))
+		f.blame("TASK_OVERDUE", f.Advice)
+	}
+	return f
+}
+
+func (q *inquiry) betweenSteps(view *api.View) *Finding {
+	text := fmt.Sprintf("%q has no open wait. It is between two steps, or at a join that no token can reach any more.", view.Definition.ProcessId)
+	advice := fmt.Sprintf("If that lasts, `millrace journal %d` shows its last step.", view.InstanceKey)
+	return q.unlessShardIsDown(&Finding{Cause: "NO_WAIT", Instance: view, Text: text, Advice: advice})
+}
+
+// unlessShardIsDown adds to the finding of a wait for another shard that some have no leader.
+func (q *inquiry) unlessShardIsDown(f *Finding) *Finding {
+	shards := q.readCluster().Shards
+	at := slices.IndexFunc(shards, func(s *api.Shard) bool { return s.Leader == 0 })
+	if at < 0 {
+		return f
+	}
+	f.say("It may need shard %d, which has no leader.", shards[at].Id)
+	return shardDown(f)
+}
+
+func shardDown(f *Finding) *Finding {
+	f.blame("SHARD_DOWN", "Nothing is lost, and it goes on once the shard is back. `millrace status` says which nodes that needs.")
+	return f
+}
