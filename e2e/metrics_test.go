@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/gateway/rest"
 )
 
 // series returns a node's metrics, each by its name and labels as they are printed.
@@ -87,4 +89,38 @@ func TestAStalledViewShowsAsLag(t *testing.T) {
 	})
 	d.must(post(nil, "/api/v1/shards/1/view/resume"))
 	await(t, "the view has caught up", func() bool { return d.series()[lag] == 0 })
+}
+
+func TestTheGaugesCountInstancesAndIncidentsOnceThroughAFailover(t *testing.T) {
+	t.Parallel()
+	c := found(t, 3)
+	d := c.endpoint(0)
+	d.deploySketch("parcel", "pack: serviceTask; job pack\nstart -> pack -> end")
+	var keys []rest.Key
+	for n := range 12 {
+		keys = append(keys, d.startAs("parcel", strconv.Itoa(n), nil))
+	}
+	for _, key := range keys[:5] {
+		d.must(post(nil, "/v2/jobs/%d/failure", d.waitOf(key, "JOB").Key))
+	}
+	d.pack(keys[5])
+	d.must(post(nil, "/v2/process-instances/%d/suspension", keys[6]))
+	awaitGauges := func(nodes int, instances, incidents float64) {
+		await(t, "the gauges add up", func() bool {
+			var live, open float64
+			for n := range nodes {
+				series := c.endpoint(n).series()
+				live += series[`millrace_instances_live{process="parcel"}`]
+				open += series[`millrace_incidents_open{process="parcel"}`]
+			}
+			return live == instances && open == incidents
+		})
+	}
+	awaitGauges(3, 11, 5)
+	c.Nodes[2].Kill()
+	awaitGauges(2, 11, 5)
+	for _, key := range keys[:5] {
+		d.must(post(nil, "/v2/process-instances/%d/cancellation", key))
+	}
+	awaitGauges(2, 6, 0)
 }

@@ -201,7 +201,8 @@ groups:
           summary: "Group {{ $labels.group }} keeps holding elections."
 
       - alert: MillraceIncidents
-        expr: sum by (job) (increase(millrace_events_total{type="INCIDENT_RAISED"}[15m])) > 0
+        # The two minutes bridge a change of leader, during which no node counts a shard's incidents.
+        expr: sum by (job, process) (max_over_time(millrace_incidents_open[2m])) > 0
         labels: {severity: info}
         annotations:
-          summary: Instances have stopped with incidents.
+          summary: 'Instances of {{ or $labels.process "processes without a label of their own" }} have open incidents.'

@@ -246,3 +246,18 @@ tests:
         exp_alerts:
           - exp_labels: {job: stopped, severity: warning}
             exp_annotations: {summary: The scheduled backups of stopped are failing or falling behind.}
+
+  - name: the alert lasts as long as the incidents do, through a change of leader
+    interval: 1m
+    input_series:
+      - {series: 'millrace_incidents_open{job="millrace", instance="a", process="return"}', values: "10x30 stale"}
+      - {series: 'millrace_incidents_open{job="millrace", instance="b", process="return"}', values: "_x32 10x28 0x10"}
+      - {series: 'millrace_incidents_open{job="millrace", instance="b", process=""}', values: "0x70"}
+    alert_rule_test:
+      - eval_time: 31m
+        alertname: MillraceIncidents
+        exp_alerts: &open
+          - exp_labels: {job: millrace, process: return, severity: info}
+            exp_annotations: {summary: "Instances of return have open incidents."}
+      - {eval_time: 59m, alertname: MillraceIncidents, exp_alerts: *open}
+      - {eval_time: 65m, alertname: MillraceIncidents}

@@ -1,7 +1,9 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -21,6 +23,7 @@ import (
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 	"github.com/millrace-io/millrace/internal/transport/router"
 	"github.com/millrace-io/millrace/internal/transport/tcp"
+	"github.com/millrace-io/millrace/internal/view"
 )
 
 // A collector asks the engine, the network and the disk how they are at each scrape.
@@ -75,6 +78,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		s.with("peer", strconv.FormatUint(link.Node, 10)).link(link)
 	}
 	s.queues(api.MergeQueues(append(c.engine.Counters.Queues(h.Replicas), h.Workers...)))
+	s.processes(c.engine.Counters.Totals(h.Replicas))
 	s.tally(c.engine.Counters.Tally())
 	for _, r := range h.Replicas {
 		s.with("group", strconv.FormatUint(r.Group, 10)).replica(r, c.engine.Counters.ViewLag(r.Group))
@@ -204,6 +208,30 @@ func (s scrape) queue(q *api.JobQueue) {
 
 func (s scrape) idleTime(q *api.JobQueue) {
 	s.gauge("jobs_idle_seconds", "How long ago a worker last asked this node or its shards for these jobs, or else for how long none is known to have.", float64(q.Unasked)/1000)
+}
+
+// maxLabelledProcesses bounds the processes that a node names in its metrics.
+const maxLabelledProcesses = 50
+
+// processes names those with the most incidents, and then those with the most instances. The others are added up under the empty name.
+func (s scrape) processes(totals map[string]view.Total) {
+	ids := slices.SortedFunc(maps.Keys(totals), func(a, b string) int {
+		return cmp.Or(cmp.Compare(totals[b].Incidents, totals[a].Incidents), cmp.Compare(totals[b].Instances, totals[a].Instances), cmp.Compare(a, b))
+	})
+	var others view.Total
+	for n, id := range ids {
+		if n < maxLabelledProcesses && utf8.ValidString(id) {
+			s.with("process", id).process(totals[id])
+		} else {
+			others = others.Plus(totals[id])
+		}
+	}
+	s.with("process", "").process(others)
+}
+
+func (s scrape) process(t view.Total) {
+	s.gauge("instances_live", "Instances that have not ended, on the shards that this node leads.", float64(t.Instances))
+	s.gauge("incidents_open", "Incidents that are open, on the shards that this node leads.", float64(t.Incidents))
 }
 
 func (s scrape) tally(t shard.Tally) {

@@ -9,6 +9,7 @@ import (
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/view"
 )
 
 // Counters sum what a node's shards did while it led them, so the counters of all nodes add up to the
@@ -20,6 +21,8 @@ type Counters struct {
 	viewLags map[uint64]uint64
 	// queues has the last census of each shard that is led here. Its reports are never changed.
 	queues map[uint64][]*api.JobQueue
+	// totals has the last report of each shard that is led here.
+	totals map[uint64]map[string]view.Total
 	// lateUntil is when the last report of late timers lapses.
 	lateUntil atomic.Int64
 }
@@ -94,4 +97,31 @@ func (c *Counters) Queues(replicas []replica.Status) []*api.JobQueue {
 		}
 	}
 	return api.MergeQueues(all)
+}
+
+func (c *Counters) setTotals(shard uint64, report map[string]view.Total) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.totals == nil {
+		c.totals = map[uint64]map[string]view.Total{}
+	}
+	c.totals[shard] = report
+	if report == nil {
+		delete(c.totals, shard)
+	}
+}
+
+// Totals adds up, by process, the instances and incidents on those of some replicas that lead.
+func (c *Counters) Totals(replicas []replica.Status) map[string]view.Total {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	all := map[string]view.Total{}
+	for _, r := range replicas {
+		for id, total := range c.totals[r.Group] {
+			if r.Leading {
+				all[id] = all[id].Plus(total)
+			}
+		}
+	}
+	return all
 }

@@ -37,6 +37,7 @@ type leaderState struct {
 	statusWaiters  *statusWaiters
 	batches        *batchRunner
 	census         *queueCensus
+	nextTotals     time.Duration
 	readAhead      *readAhead
 	parses         *parseQueue
 
@@ -74,6 +75,7 @@ func (l *leaderState) end() {
 	l.replies.dropAll()
 	l.jobs.end()
 	l.Counters.setQueues(l.ID, nil)
+	l.Counters.setTotals(l.ID, nil)
 	l.versionWaiters.end()
 	l.reads.end()
 	l.endWaiters.end()
@@ -122,6 +124,7 @@ func (l *leaderState) tick() {
 	l.statusWaiters.review()
 	l.batches.poll()
 	l.census.tick(now)
+	l.reportTotals(now)
 	l.after(tick, l.tick)
 }
 

@@ -30,6 +30,20 @@ func (h *Host) scheduleView() {
 	})
 }
 
+// totalsEvery is how often a leader reports its view's totals for the metrics.
+const totalsEvery = 5 * time.Second
+
+// reportTotals keeps the last report while the view has none, as during a rebuild.
+func (l *leaderState) reportTotals(now time.Duration) {
+	if now < l.nextTotals {
+		return
+	}
+	l.nextTotals = now + totalsEvery
+	if totals := l.view.Totals(); totals != nil {
+		l.Counters.setTotals(l.ID, totals)
+	}
+}
+
 // A ViewOrder is what an operator wants of one replica's view.
 type ViewOrder string
 

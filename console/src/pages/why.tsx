@@ -14,7 +14,10 @@ const withCommands = (advice: string) => advice.split("`").map((part, at) => (at
 export function Why({ of }: { of: Instance }) {
   const [asked, setAsked] = useState(false);
   return (
-    <Card title="Why it waits" aside={<button onClick={asked ? refresh : () => setAsked(true)}>{asked ? "Explain again" : "Explain"}</button>}>
+    <Card
+      title="Why it waits"
+      aside={<button onClick={asked ? refresh : () => setAsked(true)}>{asked ? "Explain again" : "Explain"}</button>}
+    >
       {asked && <Findings of={of} />}
     </Card>
   );
@@ -23,34 +26,35 @@ export function Why({ of }: { of: Instance }) {
 function Findings({ of }: { of: Instance }) {
   const reading = useRead(() => get<Explanation>(`api/v1/why?id=${of.processInstanceKey}`), [], onRefresh);
   return (
-      <Loaded reading={reading}>
-        {({ summary, findings, partial }) => (
-          <>
-            <dl>
-              {findings.map((finding) => (
-                <div>
-                  <dt>
-                    <Pill tone={finding.trouble ? "bad" : ""}>{finding.trouble ? "Look" : "Fine"}</Pill>
-                  </dt>
-                  <dd>
-                    {finding.text}
-                    {finding.count > 1 && ` There are ${count(finding.count)} like it.`}
-                    {finding.processInstanceKey && finding.processInstanceKey !== of.processInstanceKey && [
+    <Loaded reading={reading}>
+      {({ summary, findings, partial }) => (
+        <>
+          <dl>
+            {findings.map((finding) => (
+              <div>
+                <dt>
+                  <Pill tone={finding.trouble ? "bad" : ""}>{finding.trouble ? "Look" : "Fine"}</Pill>
+                </dt>
+                <dd>
+                  {finding.text}
+                  {finding.count > 1 && ` There are ${count(finding.count)} like it.`}
+                  {finding.processInstanceKey &&
+                    finding.processInstanceKey !== of.processInstanceKey && [
                       " This is in the instance ",
                       <InstanceLink to={{ processInstanceKey: finding.processInstanceKey }} />,
                       ".",
                     ]}
-                    {finding.advice && <small>{withCommands(finding.advice)}</small>}
-                  </dd>
-                </div>
-              ))}
-            </dl>
-            <footer class="muted">
-              {summary}
-              {partial && " Some instances or waits were not looked at."}
-            </footer>
-          </>
-        )}
-      </Loaded>
+                  {finding.advice && <small>{withCommands(finding.advice)}</small>}
+                </dd>
+              </div>
+            ))}
+          </dl>
+          <footer class="muted">
+            {summary}
+            {partial && " Some instances or waits were not looked at."}
+          </footer>
+        </>
+      )}
+    </Loaded>
   );
 }

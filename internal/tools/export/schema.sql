@@ -55,6 +55,63 @@ DO $$ BEGIN
             GROUP BY process_definition_id
         ) AS counts;
     END IF;
+    -- These three store nothing. A condition on process_instance_key reaches the table's primary key.
+    IF to_regclass('millrace_instances') IS NULL THEN
+        CREATE VIEW millrace_instances AS
+        SELECT first.process_instance_key, last.process_definition_id, last.process_definition_version, first.business_id,
+            (SELECT (event->>'key')::bigint FROM millrace_events
+                WHERE process_instance_key = first.process_instance_key AND version = 2 AND type = 'CALL_RECEIVED') AS parent_process_instance_key,
+            CASE last.type WHEN 'INSTANCE_COMPLETED' THEN 'COMPLETED' WHEN 'INSTANCE_TERMINATED' THEN 'TERMINATED' ELSE coalesce((
+                SELECT CASE type WHEN 'INSTANCE_SUSPENDED' THEN 'SUSPENDED' END FROM millrace_events
+                WHERE process_instance_key = first.process_instance_key AND type IN ('INSTANCE_SUSPENDED', 'INSTANCE_RESUMED')
+                ORDER BY version DESC LIMIT 1), 'ACTIVE') END AS state,
+            first.time AS started_at,
+            CASE WHEN last.type IN ('INSTANCE_COMPLETED', 'INSTANCE_TERMINATED') THEN last.time END AS ended_at,
+            (SELECT count(*) FROM millrace_events
+                WHERE process_instance_key = first.process_instance_key AND type = 'INCIDENT_RAISED') AS incidents_raised,
+            last.version AS journal_version
+        FROM millrace_events AS first,
+        LATERAL (SELECT * FROM millrace_events WHERE process_instance_key = first.process_instance_key ORDER BY version DESC LIMIT 1) AS last
+        WHERE first.version = 1;
+
+        -- Events do not say which run of an element they belong to, so its nth end is paired with its nth activation.
+        CREATE VIEW millrace_elements AS
+        SELECT process_instance_key, element_id, run,
+            (array_agg(process_definition_id ORDER BY version DESC))[1] AS process_definition_id,
+            (array_agg(process_definition_version ORDER BY version DESC))[1] AS process_definition_version,
+            min(business_id) AS business_id,
+            coalesce(min(substr(type, length('ELEMENT_') + 1)) FILTER (WHERE NOT begins), 'ACTIVE') AS state,
+            min(time) FILTER (WHERE begins) AS started_at,
+            min(time) FILTER (WHERE NOT begins) AS ended_at,
+            NOT bool_or(overlaps_others) AND NOT EXISTS (SELECT FROM millrace_events AS other
+                WHERE other.process_instance_key = judged.process_instance_key AND other.type = 'INSTANCE_MIGRATED') AS exact
+        FROM (
+            SELECT *, max(open) OVER (PARTITION BY process_instance_key, element_id) > 1 AS overlaps_others
+            FROM (
+                SELECT process_instance_key, element_id, version, type, time, process_definition_id, process_definition_version, business_id,
+                    type = 'ELEMENT_ACTIVATED' AS begins,
+                    row_number() OVER (PARTITION BY process_instance_key, element_id, type = 'ELEMENT_ACTIVATED' ORDER BY version) AS run,
+                    sum(CASE type WHEN 'ELEMENT_ACTIVATED' THEN 1 ELSE -1 END) OVER (PARTITION BY process_instance_key, element_id ORDER BY version) AS open
+                FROM millrace_events WHERE type IN ('ELEMENT_ACTIVATED', 'ELEMENT_COMPLETED', 'ELEMENT_TERMINATED')
+            ) AS numbered
+        ) AS judged
+        GROUP BY process_instance_key, element_id, run;
+
+        -- This folds the variables as docs/events.md says.
+        CREATE VIEW millrace_variables AS
+        SELECT DISTINCT ON (e.process_instance_key, variable.key)
+            e.process_instance_key, variable.key AS name, variable.value, e.time AS set_at, e.version AS journal_version
+        FROM millrace_events AS e,
+        LATERAL json_each(CASE WHEN e.type <> 'MESSAGE_CONSUMED' THEN e.event->'variables' ELSE (
+            SELECT event->'variables' FROM millrace_events
+            WHERE process_instance_key = e.process_instance_key AND type = 'MESSAGE_RECEIVED' AND element_id IS NULL AND event->>'name' = e.event->>'name'
+            ORDER BY version LIMIT 1 OFFSET (
+                SELECT count(*) FROM millrace_events
+                WHERE process_instance_key = e.process_instance_key AND version < e.version AND type = e.type AND event->>'name' = e.event->>'name')
+        ) END) AS variable
+        WHERE e.event->'local' IS NULL
+        ORDER BY e.process_instance_key, variable.key, e.version DESC;
+    END IF;
     IF to_regclass('millrace_cursors_due_at') IS NULL THEN
         CREATE INDEX millrace_cursors_due_at ON millrace_cursors (due_at);
     END IF;
