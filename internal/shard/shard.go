@@ -104,6 +104,8 @@ func (s *Shard) Reload() {
 		// The rows may be from a cluster that was restored itself, and backed up before it had stored its own gap.
 		s.Meta.Block += uint64(config.Generation-s.Meta.Generation)*restoreGap + config.Cluster%(restoreGap/2)
 		s.Meta.Generation = config.Generation
+		s.Meta.SetbacksBeforeRestore = uint32(len(s.Setbacks()))
+		s.noteSetback()
 	}
 	s.Runner = process.NewRunner(&processHost{s, &s.instances, s.instances.Disk, &s.families, &s.calls, &s.directory})
 	s.Meter = rows.NewMeter(s.Runner, Budget)
@@ -134,6 +136,36 @@ func (s *Shard) Apply(cmd *record.Command) Result {
 		return s.applyBundle(cmd)
 	}
 	return s.applyOne(cmd)
+}
+
+// Expect has the processor fetch the first rows that some commands will read. It changes nothing.
+func (s *Shard) Expect(commands []record.Command) {
+	for n := range commands {
+		cmd := &commands[n]
+		switch op := cmd.Request.GetOp().(type) {
+		case nil:
+			s.expectEnvelope(cmd.Envelope)
+		case *api.Request_Start:
+			s.starts.Expect(cmd, op.Start)
+		case *api.Request_Publish:
+			s.mailboxes.Expect(cmd.Slot, op.Publish.GetName(), op.Publish.GetCorrelationKey())
+		default:
+			target, _ := cmd.Request.Target()
+			s.instances.Expect(keys.Head(target))
+		}
+		for _, m := range cmd.Bundle {
+			s.expectEnvelope(m)
+		}
+	}
+	s.Rows.Unmetered.FetchExpected()
+}
+
+func (s *Shard) expectEnvelope(m *record.Envelope) {
+	if update := m.GetWait(); update != nil {
+		s.mailboxes.Expect(m.Slot, update.Name, update.CorrelationKey)
+	} else if offer := m.GetOffer(); offer != nil {
+		s.instances.Expect(offer.Subscription.GetInstance())
+	}
 }
 
 // applyBundle runs the envelopes of a bundle like so many commands. The result has their receipts, and their cost together.
