@@ -139,8 +139,10 @@ var queryDocs = map[string]string{
 
 func querySchema(name string) dict {
 	switch name {
-	case "minPosition", "cursor", "position", "processIdPrefix", "gone", "id":
+	case "minPosition", "cursor", "position", "processIdPrefix", "gone":
 		return dict{"type": "string"}
+	case "id":
+		return dict{"type": "string", "minLength": 1}
 	case "truncateValues", "acceptLoss":
 		return dict{"type": "boolean"}
 	}
@@ -154,7 +156,11 @@ func parameters(r route) []dict {
 		all = append(all, pathParameter(name))
 	}
 	for _, name := range r.request.query {
-		all = append(all, dict{"name": name, "in": "query", "description": queryDocs[name], "schema": querySchema(name)})
+		parameter := dict{"name": name, "in": "query", "description": queryDocs[name], "schema": querySchema(name)}
+		if name == "id" {
+			parameter["required"] = true
+		}
+		all = append(all, parameter)
 	}
 	if r.role > api.RoleRead && r.path != activationPath {
 		all = append(all, dict{
