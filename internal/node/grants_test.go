@@ -176,3 +176,18 @@ func TestAStreamEndsWhenItsTokenLosesAGrant(t *testing.T) {
 		t.Fatal("the stream is still open")
 	}
 }
+
+func TestAListingOfMessagesIsBoundedAndHasTheWantedNameFirst(t *testing.T) {
+	c := startCompany(t, map[string]string{"sender": "publish:name-1"})
+	const names = 200
+	for n := range names {
+		c.must("admin", `{"publish":{"name":"name-%d","correlationKey":"k","timeToLive":3600000}}`, n)
+	}
+	list := `{"listMessages":{"correlationKey":"k","name":"name-%d"}}`
+	listed := c.must("admin", list, names-1).GetMessages().Messages
+	require.Equal(t, fmt.Sprint("name-", names-1), listed[0].Name)
+	require.Less(t, len(listed), names/10)
+	granted := c.must("sender", list, 2).GetMessages().Messages
+	require.Len(t, granted, 1)
+	require.Equal(t, "name-1", granted[0].Name)
+}

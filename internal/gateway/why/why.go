@@ -117,6 +117,8 @@ func (q *inquiry) resolve(id string) ([]*api.Instance, *api.Response) {
 		q.noteUnread(key, byKey)
 	case len(missing) > 0:
 		q.add(shardDown(&Finding{Text: fmt.Sprintf("Shard %d, which would have the business id %q, does not answer.", missing[0], id)}))
+	case found.Next != nil:
+		return nil, api.Failure(api.Code_UNAVAILABLE, "the search for this business id did not end in time: try again, or give the instance's key")
 	default:
 		return nil, api.Failure(api.Code_NOT_FOUND, "no instance has %q as its key or its business id: none was started with it, or that is no longer kept", id)
 	}
