@@ -17,28 +17,27 @@ const (
 	longestHold = 2 * time.Second
 )
 
-// Paced returns a backend that spaces out its refusals for overload while timers are late, if they come faster than a node
-// with so many cores can afford. backend must be one that [Checked] would return.
+// Paced returns a backend that spaces out its refusals for overload, once they come faster than a node with so many
+// cores can afford. backend must be one that [Checked] would return.
 //
 // A caller who ignores Retry-After sends its next request as soon as it has a refusal. Go gives each connection the same turn
 // as a shard, so thousands of those leave the timers next to nothing. All that slows such a caller is its answer.
 // The batching stream needs no pacing, because all its callers share a few goroutines.
-func Paced(backend api.Backend, cores int, timersAreLate func() bool) api.Backend {
+func Paced(backend api.Backend, cores int) api.Backend {
 	perSecond := refusalsPerCore * cores
-	return watched{paced{backend, timersAreLate, rate.NewLimiter(rate.Limit(perSecond), perSecond)}}
+	return watched{paced{backend, rate.NewLimiter(rate.Limit(perSecond), perSecond)}}
 }
 
 type paced struct {
-	backend       api.Backend
-	timersAreLate func() bool
-	limiter       *rate.Limiter
+	backend api.Backend
+	limiter *rate.Limiter
 }
 
 func (p paced) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
 	deadline, hasDeadline := ctx.Deadline()
 	p.backend.Submit(ctx, req, func(response *api.Response) {
 		var hold time.Duration
-		if response.Code == api.Code_RESOURCE_EXHAUSTED && p.timersAreLate() {
+		if response.Code == api.Code_RESOURCE_EXHAUSTED {
 			hold = p.takeTurn()
 		}
 		if hold > 0 && hasDeadline {

@@ -19,8 +19,6 @@ func (answering) Submit(_ context.Context, req *api.Request, done func(*api.Resp
 	done(&api.Response{Code: api.Code(api.Code_value[req.RequestId])})
 }
 
-func late() bool { return true }
-
 // timeAnswers sends some requests at once, and returns how long each answer took, quickest first.
 func timeAnswers(ctx context.Context, backend api.Backend, code api.Code, count int) (took []time.Duration) {
 	answers := make(chan time.Duration, count)
@@ -37,7 +35,7 @@ func timeAnswers(ctx context.Context, backend api.Backend, code api.Code, count 
 
 func TestRefusalsWithinTheBudgetAreNotHeld(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		backend := Paced(answering{}, 4, late)
+		backend := Paced(answering{}, 4)
 		for range 50 {
 			require.Zero(t, slices.Max(timeAnswers(t.Context(), backend, api.Code_RESOURCE_EXHAUSTED, 4*refusalsPerCore/10)))
 			time.Sleep(time.Second / 10)
@@ -45,16 +43,9 @@ func TestRefusalsWithinTheBudgetAreNotHeld(t *testing.T) {
 	})
 }
 
-func TestNoRefusalIsHeldWhileTimersAreOnTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		backend := Paced(answering{}, 1, func() bool { return false })
-		require.Zero(t, slices.Max(timeAnswers(t.Context(), backend, api.Code_RESOURCE_EXHAUSTED, 10*refusalsPerCore)))
-	})
-}
-
 func TestAFloodOfRefusalsIsSpacedOutForAtMostTwoSeconds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		took := timeAnswers(t.Context(), Paced(answering{}, 1, late), api.Code_RESOURCE_EXHAUSTED, 10*refusalsPerCore)
+		took := timeAnswers(t.Context(), Paced(answering{}, 1), api.Code_RESOURCE_EXHAUSTED, 10*refusalsPerCore)
 		require.InDelta(t, time.Second, took[2*refusalsPerCore], float64(time.Millisecond))
 		require.LessOrEqual(t, slices.Max(took), 2*time.Second)
 	})
@@ -62,7 +53,7 @@ func TestAFloodOfRefusalsIsSpacedOutForAtMostTwoSeconds(t *testing.T) {
 
 func TestAFloodOfRefusalsHoldsNoOtherAnswerAndOutlastsNoDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		backend := Paced(answering{}, 1, late)
+		backend := Paced(answering{}, 1)
 		for range 10 * refusalsPerCore {
 			backend.Submit(t.Context(), &api.Request{RequestId: api.Code_RESOURCE_EXHAUSTED.String()}, func(*api.Response) {})
 		}

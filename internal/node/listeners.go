@@ -64,7 +64,7 @@ func (l *listeners) open(e *engine.Engine, meter *metrics, tracer *tracing.Trace
 	backend := gateway.Watched(gateway.OneDeploymentAtATime(awaiting), maxVariables, func(next api.Backend) api.Backend { return tracer.Backend(meter.measure(next)) })
 	rules.Identify = meter.countRejections(rules.Identify)
 	l.turns.Scarce = e.TimersAreLate
-	unary := gateway.Paced(backend, cores, e.TimersAreLate)
+	unary := gateway.Paced(backend, cores)
 	l.routes = routes(e, unary, meter, rules.signIn, rules.Logger)
 	l.serve(backend, unary, e.BatchInterval, tracer.Handler(l.routes), rules.Rules, stop)
 	l.endWaits = append(l.endWaits, e.EndPolls, endAwaits)

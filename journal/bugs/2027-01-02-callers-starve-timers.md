@@ -17,9 +17,9 @@ But that gives up prompt refusals, some answers still took 7 s, and it only slow
 **On `d4082bc0`,** whose requests cost far less, the same load (`e2e/promisecheck -mixed 9000`, three nodes on one core of a busy machine) made the latest sampled timer 1.1, 1.6 and 4.4 s late, against 7.4 s on `55b86ba7` in one run.
 A fourth run had timers 82 s late. It took 47 s longer than the others, on a machine that stalled for about a minute several times in that hour, but its logs were not kept. With 18,000 callers, timers were 16 s late. So the bound has only moved.
 
-**Fix.** While timers are late, refusals for overload are spaced out, and connections take turns. [The journal](../2027-01-08-budgets-for-endless-work.md#callers-that-never-pause) has the measurements.
+**Fix.** Refusals for overload are spaced out, and connections take turns while timers are late. [The journal](../2027-01-08-budgets-for-endless-work.md#callers-that-never-pause) has the measurements.
 
 **Test.** `TestAStormOfTimersIsOnTimeBesideCallersThatNeverPause` in `e2e/callers_linux_test.go` has 9,500 real callers, and runs in `make soak` because it needs a core to itself. `internal/gateway/pacing_test.go` and
 `internal/gateway/serve/turns_test.go` test the two rules. They replace a test in the simulation, which has no gateways. That test slowed its nodes down by decree, so no bound on callers could have made it pass.
 
-**Cost.** While timers are late, a refusal in a flood takes up to 2 s, and any request can wait for as long if thousands of connections are busy.
+**Cost.** In a flood, a refusal takes up to 2 s. While timers are late, any request can wait for as long if thousands of connections are busy.
