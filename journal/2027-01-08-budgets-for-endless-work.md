@@ -36,6 +36,9 @@ One node on one core had 120,000 timers due at one instant, which take it 0.6 s.
 **Spacing out refusals** (`gateway/pacing.go`) slows only those who are refused, so it also helps live requests, and thirteen times as many starts were accepted. Its price is that a refusal can take 2 s once a node is asked for more than
 2,500 a second for each core. That also holds for callers who would not have come back sooner, since a node cannot tell them apart. The batching stream is left out, because its callers share a few goroutines and its refusals are cheap.
 
+Holding refusals only while timers are late would keep them prompt in an ordinary overload. That was built (`0c911ea9`), but the storm then ended after 5.2 s, in one run on a busy machine.
+The contract puts timers first, so it was undone.
+
 **Turns** (`gateway/serve/turns.go`) came second, when a flood of reads showed that refusals are only one case. A connection waits before its request is parsed, whatever that is. They apply only while timers are late, because a core can serve four times as many.
 They count round trips and not time, so they do not bound costly requests, which have limits of their own, nor a few connections that carry many calls each, which get no more than their goroutines' share.
 
