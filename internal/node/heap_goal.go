@@ -19,7 +19,9 @@ const (
 	// Stacks and gaps between objects make the heap reach one part in fragmentationDivisor beyond its goal.
 	fragmentationDivisor = 12
 	// pausePerTouch is how many times as long as a touch took the next one waits.
-	pausePerTouch = 4
+	pausePerTouch = 15
+	// Until the memory has been touched, the heap gets one part in untouchedDivisor of its headroom.
+	untouchedDivisor = 4
 	// touchStep is a huge page.
 	touchStep = 2 << 20
 )
@@ -54,6 +56,13 @@ func (p *heapGoalPolicy) next(live, scanned int, now time.Time) int {
 	return p.peaks[0].bytes
 }
 
+// withinTouched lowers a goal to the memory that has been touched. Under a hypervisor a first touch
+// can cost ten times as much as collecting the same amount, so a heap that has to grow does better to collect more often meanwhile.
+func withinTouched(goal, live, touched int) int {
+	usable := touched - touched/(fragmentationDivisor+1)
+	return min(goal, max(usable, live+(goal-live)/untouchedDivisor))
+}
+
 // steerHeap applies a heapGoalPolicy after each collection until ctx ends, unless GOGC is set. When the
 // goal rises, it slowly touches the new memory before requests come to need it. The heap begins at base.
 func steerHeap(ctx context.Context, base uintptr) {
@@ -65,22 +74,29 @@ func steerHeap(ctx context.Context, base uintptr) {
 	collections := watchCollections(ctx)
 	var policy heapGoalPolicy
 	var touched, reach int
+	var canTouch bool
+	var pause <-chan time.Time
 	for {
-		var pause <-chan time.Time
-		if began := time.Now(); touched < reach && touch(base+uintptr(touched), touchStep) {
-			touched += touchStep
-			pause = time.After(pausePerTouch * time.Since(began))
+		if began := time.Now(); pause == nil && touched < reach {
+			canTouch = touch(base+uintptr(touched), touchStep)
+			if canTouch {
+				touched += touchStep
+				pause = time.After(pausePerTouch * time.Since(began))
+			}
 		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-pause:
+			pause = nil
 		case <-collections:
 			live := readGauge("/gc/heap/live:bytes")
-			wanted := policy.next(live, readGauge("/gc/scan/total:bytes"), time.Now())
-			debug.SetGCPercent(max(1, 100*(wanted-live)/max(1, live)))
-			goal := heapGoal()
+			goal := policy.next(live, readGauge("/gc/scan/total:bytes"), time.Now())
 			reach = int(min(int64(goal+goal/fragmentationDivisor), debug.SetMemoryLimit(-1)))
+			if canTouch {
+				goal = withinTouched(goal, live, touched)
+			}
+			debug.SetGCPercent(max(1, 100*(goal-live)/max(1, live)))
 			touched = min(touched, reach&^(touchStep-1))
 		}
 	}
@@ -111,8 +127,6 @@ func watchCollections(ctx context.Context) <-chan struct{} {
 	await(struct{}{})
 	return collections
 }
-
-func heapGoal() int { return readGauge("/gc/heap/goal:bytes") }
 
 func readGauge(name string) int {
 	sample := []gauges.Sample{{Name: name}}

@@ -33,3 +33,10 @@ func TestTheHeapGoalIsSteadyWhileCheckpointsComeAndGo(t *testing.T) {
 	}
 	require.Equal(t, 40, collect(20, 4), "memory that is no longer needed goes back")
 }
+
+func TestTheHeapGoalFollowsTheMemoryThatHasBeenTouched(t *testing.T) {
+	const goal, live = 700, 300
+	require.Equal(t, 400, withinTouched(goal, live, 100), "there is always some headroom")
+	require.Equal(t, 480, withinTouched(goal, live, 520))
+	require.Equal(t, goal, withinTouched(goal, live, goal+goal/fragmentationDivisor))
+}
