@@ -18,6 +18,8 @@ import (
 // These methods are for an operator, and concern this node alone. Each is safe on any goroutine, and calls
 // done on one of the engine's loops.
 
+const stillLoading = "some shards are still being loaded from the backup (`millrace status` names them)"
+
 var errNoCluster = errors.New("this node has not joined a cluster yet")
 
 // Catalog returns the latest version that the node has.
@@ -50,6 +52,8 @@ type Health struct {
 	Pings, Reports, JobHints uint64
 	// Workers says when each worker last polled this node.
 	Workers []*api.JobQueue
+	// BackedUpAt is when the latest whole backup or point began, in Unix milliseconds, or zero.
+	BackedUpAt int64
 }
 
 // Health reports how the node is.
@@ -68,7 +72,8 @@ func (e *Engine) Health(done func(Health)) {
 			Trouble: trouble, Replicas: replicas, LogBytes: e.log.Bytes(), LogWrites: e.host.LogWrites(),
 			Relayed: e.mesh.Relayed(), Timings: e.router.Timings(), Links: e.mesh.Links(), Scrubbed: e.host.Scrubbed(),
 			Pings: e.router.PingsReceived(), Reports: e.surveyor.ReportsSent, JobHints: e.dispatcher.HintsReceived(),
-			Workers: e.dispatcher.Workers(dispatch.RememberedFor),
+			Workers:    e.dispatcher.Workers(dispatch.RememberedFor),
+			BackedUpAt: max(e.Catalog().BackupTime(e.Catalog().LastWholeBackup), int64(e.mesh.Points().WholeAt)),
 		})
 	})
 }
@@ -83,6 +88,9 @@ func (e *Engine) whyNotReady(replicas []replica.Status) string {
 	if !e.settled {
 		return "checking what is deployed"
 	}
+	if e.catalog.Map().IsLoading() {
+		return stillLoading
+	}
 	return ""
 }
 
@@ -96,18 +104,6 @@ func (e *Engine) OrderFounding(done func(cluster, waitsFor string)) {
 		}
 		e.bootstrap.Order()
 		done("", e.bootstrap.WhyWaiting())
-	})
-}
-
-// Time reports the time by a quorum of clocks, if the node knows it; see replica.Host.Time.
-func (e *Engine) Time(done func(now time.Time, known bool)) {
-	e.loop.Post(func() {
-		if !e.member.Load() {
-			done(time.Time{}, false)
-			return
-		}
-		now, known := e.host.Time()
-		done(time.UnixMilli(now), known)
 	})
 }
 

@@ -49,6 +49,8 @@ const (
 	unlisted = 1 << 2
 	// vacant says that the cell has been freed.
 	vacant = 1 << 3
+	// older says that the row has not been written since the store's latest mark, and purged that Purge has deleted it.
+	older, purged = 1 << 4, 1 << 5
 	// unwritten says that the row has been carried, and that its table on the disk does not have it. Unlike a fresh row it
 	// may be in the layer below, so deleting it leaves a tombstone. But no checkpoint writes that.
 	unwritten = 1 << 7
@@ -128,7 +130,7 @@ func (c cell) deletesFromDisk() bool { return c[flagsAt]&(tombstone|unwritten) =
 
 // setValue makes the value its first kept bytes, followed by head and rest.
 func (c cell) setValue(kept int, head, rest []byte) {
-	c[flagsAt] &^= tombstone
+	c[flagsAt] &^= tombstone | older | purged
 	binary.LittleEndian.PutUint32(c[8:], uint32(kept+len(head)+len(rest)))
 	value := c[headerBytes+len(c.key())+kept:]
 	copy(value[copy(value, head):], rest)
