@@ -15,8 +15,8 @@ const (
 	maxLayerBytes = 64 << 10
 	// A store of over smallBytes is scanned only maxScans times, and only with up to maxLaterNames above its first layer.
 	smallBytes, maxScans, maxLaterNames = 2048, 8, 32
-	// A store that is listed twice stays in memory between its jobs, and will be listed for each.
-	scansOfListing = maxScans/2 + 1
+	// A store that serves a second job has stayed in memory, and is likely to serve more.
+	scansOfJob = maxScans / 2
 )
 
 // A store holds one scope's variables, in the order in which they were last written.
@@ -155,7 +155,7 @@ func (s *store) empty() bool { return s.bound == 0 }
 func (s *store) all() iter.Seq2[[]byte, []byte] {
 	var later []laterName
 	if len(s.layers) > 1 {
-		s.countScans(scansOfListing)
+		s.countScans(1)
 		later = s.laterNames()
 	}
 	if s.index != nil {
