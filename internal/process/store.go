@@ -230,7 +230,7 @@ func (s *store) document() []byte {
 	if s.empty() {
 		return nil
 	}
-	if len(s.layers) == 1 {
+	if s.isOneDocument() {
 		return s.layers[0]
 	}
 	doc := make([]byte, 0, s.bound+1)
@@ -238,6 +238,11 @@ func (s *store) document() []byte {
 		doc = variables.Append(doc, name, value)
 	}
 	return doc
+}
+
+// isOneDocument reports whether the only layer is just what an index would make of it, which writes names with the fewest escapes.
+func (s *store) isOneDocument() bool {
+	return len(s.layers) == 1 && len(s.layers[0]) > len("{}") && bytes.IndexByte(s.layers[0], '\\') < 0
 }
 
 // copyForFold returns a copy of the document. It charges nothing for blobs, because a replay calls it too.
@@ -255,9 +260,8 @@ func (s *store) size() int {
 	if len(s.layers) == 0 {
 		return s.bound
 	}
-	// Without escapes, each variable takes in a document just what it counts for.
-	if only := s.layers[0]; len(s.layers) == 1 && len(only) > len("{}") && bytes.IndexByte(only, '\\') < 0 {
-		return len(only) - len("{")
+	if s.isOneDocument() {
+		return len(s.layers[0]) - len("{")
 	}
 	return s.layeredSize()
 }

@@ -36,3 +36,14 @@ func TestAStoreSaysTheSameInEitherFormHoweverItIsRead(t *testing.T) {
 		}
 	}
 }
+
+func TestOneDocumentIsTheSameInEitherFormHoweverItsNamesAreEscaped(t *testing.T) {
+	for _, doc := range []string{`{"a":1}`, `{"a":[1,{"b":"}"}],"é":""}`, `{"\u0061":"\n","\"":2}`} {
+		var layered store
+		indexed := store{index: &index{entries: map[string]entry{}}}
+		layered.set([]byte(doc))
+		indexed.set([]byte(doc))
+		require.Equal(t, indexed.size(), layered.size(), doc)
+		require.Equal(t, string(indexed.document()), string(layered.document()))
+	}
+}
