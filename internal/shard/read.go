@@ -123,7 +123,12 @@ func (s *Shard) Settings() *record.Settings { return s.Meta.Settings }
 
 // Outbox visits the unconfirmed envelopes for some slots, beginning after the outbox key given, if any.
 func (s *Shard) Outbox(slots keys.Range, afterKey []byte, visit func(*record.Envelope) bool) {
-	s.outbox.Visit(slots, afterKey, func(m *record.Envelope) bool { return visit(s.withVariables(m)) })
+	s.Backlog(slots, afterKey, nil, visit)
+}
+
+// Backlog is Outbox, but may leave out the envelopes whose serials are in flight.
+func (s *Shard) Backlog(slots keys.Range, afterKey []byte, inFlight map[uint64]struct{}, visit func(*record.Envelope) bool) {
+	s.outbox.Visit(slots, afterKey, inFlight, func(m *record.Envelope) bool { return visit(s.withVariables(m)) })
 }
 
 // Unconfirmed returns the envelope with an outbox key and a serial, or nil if it has been confirmed or replaced.

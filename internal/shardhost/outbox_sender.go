@@ -402,7 +402,7 @@ func (s *outboxSender) catchUp(dest *destination) {
 		dest.cursor = nil
 	}
 	dest.scanning = false
-	s.shard.Outbox(dest.slots, dest.cursor, func(envelope *record.Envelope) bool {
+	s.shard.Backlog(dest.slots, dest.cursor, s.inFlight, func(envelope *record.Envelope) bool {
 		if _, sent := s.inFlight[envelope.Serial]; !sent && !dest.postponed[topicOf(envelope)] {
 			s.dispatch(dest, envelope)
 		} else if !sent || envelope.BroadcastRequest != nil {
