@@ -23,7 +23,8 @@ func TestAStoreThatOpensWithADamagedFooterComesToRest(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, file.Close())
 
-		if s, err = Open(testDir, Options{FS: fs}); err == nil {
+		s, err = Open(testDir, Options{FS: fs})
+		if err == nil {
 			synctest.Wait()
 			err = s.Health().Err
 			require.NoError(t, s.Close())
