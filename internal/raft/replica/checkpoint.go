@@ -91,7 +91,11 @@ func (c *checkpointer) begin() {
 	c.writing = true
 	c.replayTime = 0
 	c.postpone()
-	c.write(a.store.Freeze(a.applied), a.applied)
+	frozen := a.store.Freeze(a.applied)
+	if a.host.disk.outgrowsMemory.Load() {
+		frozen.SparePageCache()
+	}
+	c.write(frozen, a.applied)
 }
 
 func (c *checkpointer) postpone() { c.dueAt = c.applier.host.Runtime.Now() + c.interval }
@@ -133,6 +137,7 @@ func (r *Replica) onCheckpointed(at store.Position) {
 		panic(fmt.Sprintf("replica: group %d has written a checkpoint at entry %d after one at entry %d", r.ID, at.Index, r.durable.Index))
 	}
 	r.durable = at
+	r.host.disk.outgrowsMemory.Store(r.host.storesOutgrowMemory())
 	r.releaseLog()
 }
 

@@ -41,6 +41,8 @@ type diskWatch struct {
 	nearlyFull, critical atomic.Bool
 	// low says that less than one and a half times the reserve would be free.
 	low atomic.Bool
+	// outgrowsMemory is Host.storesOutgrowMemory as of the last checkpoint.
+	outgrowsMemory atomic.Bool
 	// unmeasured is what has been logged since the sync loop last looked at the free space for that reason.
 	unmeasured int64
 	// logWithRoom is the size of the log when the disk last had room, or when the host started.

@@ -3,14 +3,14 @@ package wal
 import (
 	"errors"
 	"syscall"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/millrace-io/millrace/internal/storage/direct"
 )
 
 const (
-	// blockBytes is a multiple of the alignment that direct I/O needs on all common disks.
-	blockBytes = 4096
+	blockBytes = direct.BlockBytes
 	// directBufferBytes is the most that is written at once.
 	directBufferBytes = 1 << 20
 )
@@ -36,7 +36,7 @@ func (f *syncedFile) open(fs vfs.FS, path string) error {
 	}
 	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err == nil {
-		*f = syncedFile{file: file, direct: setDirect(file, true), buffer: f.buffer}
+		*f = syncedFile{file: file, direct: direct.Set(file, true), buffer: f.buffer}
 	}
 	return err
 }
@@ -56,7 +56,7 @@ func (f *syncedFile) write(data []byte, offset int64, zeros int) error {
 	if f.direct {
 		err = f.writeBlocks(data, offset, zeros)
 		// A file system may take the flag and still refuse the writes, or need a larger alignment.
-		f.direct = !errors.Is(err, syscall.EINVAL) || !setDirect(f.file, false)
+		f.direct = !errors.Is(err, syscall.EINVAL) || !direct.Set(f.file, false)
 	}
 	if !f.direct {
 		_, err = f.file.WriteAt(append(data, make([]byte, zeros)...), offset)
@@ -105,10 +105,9 @@ func (f *syncedFile) advance(data []byte, offset int64) {
 func (f *syncedFile) aligned(size int) []byte {
 	if len(f.buffer) < size {
 		size = min(2*size, blockBytes+directBufferBytes)
-		memory := make([]byte, size+blockBytes)
-		skip := -uintptr(unsafe.Pointer(&memory[0])) % blockBytes
-		copy(memory[skip:], f.buffer)
-		f.buffer = memory[skip:][:size]
+		larger := direct.Buffer(size)
+		copy(larger, f.buffer)
+		f.buffer = larger
 	}
 	return f.buffer
 }

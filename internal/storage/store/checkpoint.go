@@ -12,6 +12,9 @@ import (
 // nothing, so smaller ones would pile up.
 const ownFileBytes = 1 << 20
 
+// If less than one in revisitedShare of a table's rows in a checkpoint are old ones, the new ones are unlikely to be needed soon.
+const revisitedShare = 32
+
 // manyTombstones is how many tombstones in one table would slow its scans if they had to wait for
 // the next regular compaction.
 const manyTombstones = 1 << 15
@@ -47,6 +50,7 @@ type Checkpoint struct {
 	lister    *lister
 	// invitesGathering says that more large checkpoints are likely, and that there is room for them.
 	invitesGathering bool
+	sparesPageCache  bool
 }
 
 // Freeze begins a checkpoint of the writes so far, which must be the state at the given position.
@@ -74,6 +78,10 @@ func (s *Store) Freeze(at Position) *Checkpoint {
 	clear(s.frozenGaps)
 	return s.checkpoint
 }
+
+// SparePageCache may be called before Write, once the node's files do not fit in memory anyway. Rows that are
+// unlikely to be read soon then do not push the others out.
+func (c *Checkpoint) SparePageCache() { c.sparesPageCache = true }
 
 // Finish ends a checkpoint whose Write has succeeded, unless Fork has done so.
 func (s *Store) Finish(c *Checkpoint) {
@@ -172,14 +180,16 @@ func (c *Checkpoint) fillTable(parts *ingestWriter, number byte, t *table) error
 	if !t.needOwnFile(rows[old:]) {
 		old = len(rows)
 	}
-	for _, piece := range [][]entry{rows[:old], rows[old:]} {
-		parts.endFile()
-		if err := c.addRows(parts, t, piece); err != nil {
-			return err
-		}
+	parts.endFile()
+	if err := c.addRows(parts, t, rows[:old]); err != nil {
+		return err
 	}
 	parts.endFile()
-	return nil
+	parts.uncached = c.sparesPageCache && old < len(rows)/revisitedShare
+	err = c.addRows(parts, t, rows[old:])
+	parts.endFile()
+	parts.uncached = false
+	return err
 }
 
 func (c *Checkpoint) addRows(parts *ingestWriter, t *table, rows []entry) error {

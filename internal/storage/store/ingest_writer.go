@@ -26,7 +26,9 @@ type ingestWriter struct {
 	writer     *sstable.Writer // nil between files
 	bytes      int             // given to writer
 	inCarriage bool
-	err        error
+	// uncached says that the files begun from now on are unlikely to be read soon.
+	uncached bool
+	err      error
 }
 
 func newIngestWriter(fs vfs.FS, dir string, pace func()) *ingestWriter {
@@ -38,6 +40,7 @@ func (p *ingestWriter) add(key, value []byte) {
 	if !p.inCarriage && key[0] >= lastTable && bytes.Compare(key, carriageSpan.Start) >= 0 {
 		p.endFile() // A file that reached into that span would be cut by the next checkpoint, and keep its space.
 		p.inCarriage = true
+		p.uncached = true
 		p.options.Compression = sstable.NoCompression // The file lasts only for seconds.
 	}
 	switch {
@@ -81,8 +84,12 @@ func (p *ingestWriter) begin() error {
 	if err != nil {
 		return err
 	}
-	// Writing back as we go keeps the final sync from holding up the Raft log's.
-	file = vfs.NewSyncingFile(&pacedFile{File: file, pace: p.pace}, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
+	if p.uncached {
+		file = newUncachedFile(file, p.pace)
+	} else {
+		// Writing back as we go keeps the final sync from holding up the Raft log's.
+		file = vfs.NewSyncingFile(&pacedFile{File: file, pace: p.pace}, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
+	}
 	p.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), p.options)
 	return nil
 }

@@ -1,7 +1,7 @@
 //go:build !linux
 
-package wal
+package direct
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
-func setDirect(vfs.File, bool) bool { return false }
+func Set(vfs.File, bool) bool { return false }

@@ -1,12 +1,12 @@
-package wal
+package direct
 
 import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
 
-// setDirect turns direct I/O on or off for an open file, and reports whether that was possible.
-func setDirect(file vfs.File, on bool) bool {
+// Set turns direct I/O on or off for an open file, and reports whether that was possible.
+func Set(file vfs.File, on bool) bool {
 	if file.Fd() == vfs.InvalidFd {
 		return false
 	}
