@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// baseShare is the share of the cores that bulk work gets while none of it is behind. That is a
-	// little more than it needs on a node at its limit.
-	baseShare = 0.15
+	// These are the shares of the cores that bulk work gets while none of it is behind. Each is a
+	// little more than the work needs on a node at its limit.
+	CheckpointShare, CompactionShare = 0.15, 0.1
 	// Bulk work runs in time slices with pauses between them. A slice that lasts longer than
 	// longestSlice has mostly waited for the disk or for a core, and counts as no longer than that.
 	shortestSlice, longestSlice = time.Millisecond, 3 * time.Millisecond
@@ -20,8 +20,8 @@ const (
 // work, but several come at once. Unpaced, they would take all that a busy core has to spare for
 // seconds, and every request in those seconds would be slow.
 type Pacer struct {
-	system *System
-	cores  float64
+	system           *System
+	cores, baseShare float64
 
 	mu sync.Mutex
 	// pausedUntil is when the pauses that the time slices so far have earned will be over.
@@ -31,7 +31,9 @@ type Pacer struct {
 }
 
 // NewPacer returns a pacer whose work also yields to the system's loops.
-func NewPacer(s *System) *Pacer { return &Pacer{system: s, cores: float64(s.cores)} }
+func NewPacer(s *System, baseShare float64) *Pacer {
+	return &Pacer{system: s, cores: float64(s.cores), baseShare: baseShare}
+}
 
 // Begin returns the function for one piece of work to call many times a millisecond. It is safe
 // on any goroutine, since Pebble writes a file's blocks on one of its own.
@@ -53,9 +55,9 @@ func (p *Pacer) Begin() (pace func()) {
 func (p *Pacer) pauseAfter(slice, now time.Duration) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	share := baseShare
+	share := p.baseShare
 	if now-p.pressedAt < pressureLife {
-		share += p.pressure * (1 - baseShare)
+		share += p.pressure * (1 - p.baseShare)
 	}
 	p.pausedUntil = max(p.pausedUntil, now-slice) + time.Duration(float64(slice)/(share*p.cores))
 	return p.pausedUntil - now

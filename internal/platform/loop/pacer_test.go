@@ -29,7 +29,8 @@ func shareTaken(p *Pacer, workers int) float64 {
 
 func TestBulkWorkSharesOneBudgetThatPressureRaisesForAWhile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := NewPacer(NewSystem(1))
+		const baseShare = CheckpointShare
+		p := NewPacer(NewSystem(1), baseShare)
 		require.InEpsilon(t, baseShare, shareTaken(p, 1), 0.05)
 		require.InEpsilon(t, baseShare, shareTaken(p, 4), 0.05)
 

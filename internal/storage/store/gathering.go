@@ -5,7 +5,7 @@ const (
 	// cheap at that depth.
 	gatheredSublevels = 20
 	// MaxSublevels is the depth beyond which compaction is not keeping up with the writes.
-	MaxSublevels = gatheredSublevels + 24
+	MaxSublevels = gatheredSublevels + 28
 	// gatherCalls is for how many calls of Health a large checkpoint leads the store to expect another.
 	gatherCalls = 30
 	// roomToGather is the least free space for it. A merge needs room for its output before it frees its input, and

@@ -36,7 +36,7 @@ const (
 	// A checkpoint of up to smallCheckpointBytes is soon written at any pace.
 	smallCheckpointBytes = 16 << 20
 	// Compaction is behind once level 0 has grown by more than it does during a paced merge.
-	easySublevels, fullSublevels = gatheredSublevels + 8, MaxSublevels - 4
+	easySublevels, fullSublevels = gatheredSublevels + 14, MaxSublevels - 4
 )
 
 func (s *Store) checkpointPressure() float64 {
