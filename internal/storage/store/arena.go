@@ -6,8 +6,6 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
-	"strings"
-	"unsafe"
 
 	"github.com/millrace-io/millrace/internal/platform/cpucache"
 )
@@ -169,7 +167,7 @@ func (a *arena) allocate(size int) rowID {
 		return rowID(len(a.chunks) << placeBits)
 	}
 	if a.open == 0 || cap(a.chunks[a.open-1])-len(a.chunks[a.open-1]) < size {
-		a.chunks = append(a.chunks, uncleared(max(size, min(max(minChunk, a.bytes), maxChunk))))
+		a.chunks = append(a.chunks, make([]byte, 0, max(size, min(max(minChunk, a.bytes), maxChunk))))
 		a.open = len(a.chunks)
 	}
 	chunk := a.chunks[a.open-1]
@@ -197,12 +195,4 @@ func (a *arena) clone() arena {
 		chunks[i] = slices.Clone(chunk)
 	}
 	return arena{chunks: chunks}
-}
-
-// uncleared returns an empty slice whose capacity has not been zeroed. A Builder is Go's only way to get one.
-func uncleared(bytes int) []byte {
-	var b strings.Builder
-	b.Grow(bytes)
-	b.WriteByte(0)
-	return unsafe.Slice(unsafe.StringData(b.String()), bytes)[:0]
 }
