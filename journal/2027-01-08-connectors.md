@@ -79,8 +79,12 @@ being settled. At first a fenced exporter ended. But a transaction that times ou
 |---|---|---|---|---|---|
 | 6 | 200,000 | 25,900 a second | 11,500 a second | 27 and 33 µs | 240 MiB |
 | 3 | 1,000,000 | 33,800 a second | 20,600 a second | 24 and 26 µs | 265 MiB |
+| 3, three later runs | 1,000,000 | 21,800, 35,300 and 34,400 | 20,400, 20,400 and 23,600 | 23 to 29 µs | 280 MiB |
 
-With uneven keys the limit is the busiest key's chain of acknowledgements, and so the nodes' latency.
+The connector's core was never full. With uneven keys the likely limit is the busiest key's chain of acknowledgements, and
+so the nodes' latency. No run has given the nodes more cores.
+
+The test with kills was checked by making request ids differ on a repeat, and it then finds a doubled record.
 
 A producer with a wrong password took 45 s to fail, because the client retries a login like an outage. A new client
 now logs in once by itself.
