@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
@@ -15,7 +16,7 @@ import (
 const machineGroup = 8
 
 // rings is how many random rings the overlay has. Each gives a node two links.
-const rings = 2
+var rings = int(loop.Knob("RINGS", 2))
 
 // An Overlay is the graph through which nodes relay each other's frames. A node has the same few
 // links in a cluster of any size:

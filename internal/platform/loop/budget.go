@@ -30,15 +30,15 @@ const (
 func LongestBatchInterval(hops, commits float64) time.Duration {
 	hops = min(max(1, hops), mostBudgetedHops)
 	intervals := 2*lingerShare + commits*(2*hops*hopShare+1)
-	return time.Duration(float64(waitBudget) / intervals).Round(100 * time.Microsecond)
+	return time.Duration(Knob("BUDGET",56)*1e6 / intervals).Round(100 * time.Microsecond)
 }
 
 // Linger returns how long each end of a client's stream waits between two batches.
 func Linger(interval time.Duration) time.Duration {
-	return time.Duration(float64(interval) * lingerShare)
+	return time.Duration(float64(interval) * Knob("LINGER",lingerShare))
 }
 
 // HopInterval returns the time between two flushes of a node whose frames are relayed.
 func HopInterval(interval time.Duration) time.Duration {
-	return time.Duration(float64(interval) * hopShare)
+	return time.Duration(float64(interval) * Knob("HOP",hopShare))
 }

@@ -24,6 +24,8 @@ type gauge struct {
 	cores int32
 	// cpuTime, if set, is that of the process. Its share counts if it is the greater.
 	cpuTime func() time.Duration
+	// lostPerMille is the share of the node's cores that has lately been neither idle nor its own.
+	lostPerMille atomic.Int32
 	busy    atomic.Int32
 	// extraInterval is how much longer than the shortest a batch interval the share calls for.
 	extraInterval atomic.Int64
@@ -55,7 +57,8 @@ func (g *gauge) end(now time.Duration) {
 	if window := now - g.opened; window >= loadWindow {
 		if g.cpuTime != nil {
 			used := g.cpuTime()
-			g.busyFor = min(window, max(g.busyFor, (used-g.cpuAtOpening)/time.Duration(g.cores)))
+			own := (used - g.cpuAtOpening) / time.Duration(g.cores)
+			g.busyFor = min(window, max(g.busyFor, own+min(time.Duration(float64(own)*Knob("FOREIGN",0)), window*time.Duration(g.lostPerMille.Load())/1000)))
 			g.cpuAtOpening = used
 		}
 		g.share += (float64(g.busyFor)/float64(window) - g.share) / 3
@@ -91,6 +94,11 @@ func (s *System) CountCPUTime(used func() time.Duration) {
 	s.working.cpuTime = used
 	s.working.cpuAtOpening = used()
 }
+
+// SetLostShare says what share of the node's cores has lately gone to interrupts, other processes or other virtual machines.
+// Much of that is for the node's own packets and syncs. It counts as load, but for no more than the node's own CPU time, because
+// longer batches give a quiet node nothing back from a busy neighbour.
+func (s *System) SetLostShare(share float64) { s.working.lostPerMille.Store(int32(share * 1000)) }
 
 // BatchInterval implements Runtime.
 func (s *System) BatchInterval() time.Duration {

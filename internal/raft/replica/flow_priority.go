@@ -26,6 +26,10 @@ const (
 // the end of a turn each time. Turns are short only in a burst, because they make all other batches smaller, and so dearer.
 const burstTurn, usualTurn = 300 * time.Microsecond, 2 * time.Millisecond
 
+// On a full core, a leader with short turns would get only what all other threads leave. So in a burst its turn
+// is as long as it has waited for it, up to longestTurn.
+const longestTurn = 20 * time.Millisecond
+
 // An applyPriority says whether a replica's apply loop goes before the node's others in a burst, or after.
 type applyPriority = int32
 
@@ -79,7 +83,7 @@ func (s *applyScheduler) run(handedAt time.Duration, f func()) {
 	inTurns := func(yield func()) {
 		s.yield = yield
 		defer func() { s.yield = nil }()
-		s.beginTurn()
+		s.beginTurn(0)
 		f()
 	}
 	runtime := s.load.runtime
@@ -95,21 +99,28 @@ func (s *applyScheduler) run(handedAt time.Duration, f func()) {
 
 // yieldIfDue is called by the store, many times in a turn.
 func (s *applyScheduler) yieldIfDue() {
-	if s.yield != nil && s.load.runtime.Now() >= s.turnEnds {
+	if s.yield == nil {
+		return
+	}
+	if now := s.load.runtime.Now(); now >= s.turnEnds {
 		s.yield()
-		s.beginTurn()
+		s.beginTurn(s.load.runtime.Now() - now)
 	}
 }
 
-func (s *applyScheduler) beginTurn() {
+// beginTurn is told how long the loop has waited since its last.
+func (s *applyScheduler) beginTurn(waited time.Duration) {
 	now := s.load.runtime.Now()
 	if now-s.handedAt > crowdedDelay {
 		s.load.reportCrowded()
 	}
-	if s.load.bursting() {
-		s.turnEnds = now + burstTurn
-	} else {
+	switch {
+	case !s.load.bursting():
 		s.turnEnds = now + usualTurn
+	case s.priority.Load() == highPriority:
+		s.turnEnds = now + min(max(burstTurn, time.Duration(float64(waited)*loop.Knob("TURN",0))), longestTurn)
+	default:
+		s.turnEnds = now + burstTurn
 	}
 }
 

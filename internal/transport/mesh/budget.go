@@ -21,6 +21,8 @@ type budget struct {
 	// longest is the longest batch interval that they allow, and isSpent says that it applies at any load.
 	longest atomic.Int64
 	isSpent atomic.Bool
+	// yields says that a round takes so many packets that a node without spare time does better to exceed the budget.
+	yields atomic.Bool
 	// These count the replies of this node's leaders since the last tick, and those that waited for a second commit.
 	newReplies, newChained atomic.Int64
 	replies, chained       float64
@@ -38,10 +40,14 @@ func (m *Mesh) CountReplies(replies, chained int) {
 // send on every link in every flush. This method is safe on any goroutine.
 func (m *Mesh) BudgetedInterval() time.Duration {
 	longest := time.Duration(m.budget.longest.Load())
+	needed := m.Runtime.BatchInterval()
+	if loop.Knob("YIELD", 0) > 0 && m.budget.yields.Load() {
+		longest = max(longest, needed)
+	}
 	if m.budget.isSpent.Load() {
 		return longest
 	}
-	return min(longest, m.Runtime.BatchInterval())
+	return min(longest, needed)
 }
 
 // reviewBudget runs at each tick.
@@ -57,4 +63,5 @@ func (m *Mesh) reviewBudget() {
 	}
 	b.longest.Store(int64(loop.LongestBatchInterval(hops, commits)))
 	b.isSpent.Store(relays)
+	b.yields.Store(relays || m.peersPerFlush > 2*fewestPeers)
 }
