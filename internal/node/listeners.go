@@ -25,6 +25,7 @@ import (
 // listeners are the two sockets that clients use, and the servers on them.
 type listeners struct {
 	httpListener, grpcListener net.Listener
+	turns                      *serve.Turns
 
 	routes *rest.Mux
 	http   *serve.HTTP
@@ -34,12 +35,16 @@ type listeners struct {
 }
 
 func (c *Config) listen(rules serve.Rules) (l *listeners, err error) {
-	l = new(listeners)
+	l = &listeners{turns: serve.NewTurns(max(1, c.Cores))}
 	share := divide(cmp.Or(c.Memory, memory.Standard)).connections
 	httpPlaces := rules.HTTPPlaces(c.MaxConnections, share)
 	grpcPlaces := rules.GRPCPlaces(c.MaxConnections, share)
+	httpPlaces.Turns = l.turns
+	grpcPlaces.Turns = l.turns
 	if sockets := inheritSockets(); sockets != nil {
-		return &listeners{httpListener: serve.Bounded(sockets[0], httpPlaces), grpcListener: serve.Bounded(sockets[1], grpcPlaces)}, nil
+		l.httpListener = serve.Bounded(sockets[0], httpPlaces)
+		l.grpcListener = serve.Bounded(sockets[1], grpcPlaces)
+		return l, nil
 	}
 	l.httpListener, err = serve.Listen(c.Listen, httpPlaces)
 	if err != nil {
@@ -54,19 +59,21 @@ func (c *Config) listen(rules serve.Rules) (l *listeners, err error) {
 }
 
 // open begins to serve e. It calls stop if a server fails.
-func (l *listeners) open(e *engine.Engine, meter *metrics, tracer *tracing.Tracer, rules clientRules, maxVariables int, stop func(error)) {
+func (l *listeners) open(e *engine.Engine, meter *metrics, tracer *tracing.Tracer, rules clientRules, maxVariables, cores int, stop func(error)) {
 	awaiting, endAwaits := gateway.EndingAwaits(holdWhileOpening(e))
 	backend := gateway.Watched(gateway.OneDeploymentAtATime(awaiting), maxVariables, func(next api.Backend) api.Backend { return tracer.Backend(meter.measure(next)) })
 	rules.Identify = meter.countRejections(rules.Identify)
-	l.routes = routes(e, backend, meter, rules.signIn, rules.Logger)
-	l.serve(backend, e.BatchInterval, tracer.Handler(l.routes), rules.Rules, stop)
+	l.turns.Scarce = e.TimersAreLate
+	unary := gateway.Paced(backend, cores)
+	l.routes = routes(e, unary, meter, rules.signIn, rules.Logger)
+	l.serve(backend, unary, e.BatchInterval, tracer.Handler(l.routes), rules.Rules, stop)
 	l.endWaits = append(l.endWaits, e.EndPolls, endAwaits)
 }
 
-// serve starts the gRPC gateways on backend, and the HTTP server on handler.
-func (l *listeners) serve(backend api.Backend, batchInterval func() time.Duration, handler http.Handler, rules serve.Rules, stop func(error)) {
+// serve starts the batching stream on backend, Zeebe's gateway on unary, and the HTTP server on handler.
+func (l *listeners) serve(backend, unary api.Backend, batchInterval func() time.Duration, handler http.Handler, rules serve.Rules, stop func(error)) {
 	l.grpc = rules.GRPC(callRoles, func() time.Duration { return loop.Linger(batchInterval()) })
-	l.endWaits = []func(){stream.Register(l.grpc, backend, batchInterval), zeebe.Register(l.grpc, backend)}
+	l.endWaits = []func(){stream.Register(l.grpc, backend, batchInterval), zeebe.Register(l.grpc, unary)}
 	l.http = rules.HTTP(handler)
 	go func() { stop(l.grpc.Serve(l.grpcListener)) }()
 	go func() { stop(l.http.Serve(l.httpListener)) }()
