@@ -97,12 +97,19 @@ func (m *Mesh) flush() {
 		}
 	}
 	m.batched = slices.DeleteFunc(m.batched, func(p *peer) bool {
-		// A peer that has just had an Immediate message will soon have another, which takes the
-		// frame along.
-		p.awaitsFlush = m.usesRelays && p.frame != nil && m.lastFlush-p.lastImmediate < m.BatchInterval()
+		p.awaitsFlush = m.usesRelays && p.frame != nil && m.sitsOut(p)
 		if !p.awaitsFlush {
 			m.sendFrameIfAny(p)
 		}
 		return !p.awaitsFlush
 	})
+}
+
+// sitsOut reports whether a relaying node's direct frame for p waits for a later flush.
+//
+// A peer that has just had an Immediate message will soon have another, which takes the frame along. A frame that bypasses the overlay
+// makes only one hop, so it can wait for a whole interval. Bypasses are common under overload, when their packets cost the most.
+func (m *Mesh) sitsOut(p *peer) bool {
+	interval := m.BatchInterval()
+	return m.lastFlush-p.lastImmediate < interval || loop.Knob("BYP", 0) > 0 && m.lastFlush-p.lastSent < interval && !m.isLink(p.id)
 }
