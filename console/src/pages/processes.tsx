@@ -1,4 +1,5 @@
 import { get, latestDefinitions } from "../api";
+import { holds, useCaller } from "../caller";
 import { sum, words } from "../format";
 import { Deploy } from "../forms/deploy";
 import { often, seldom, useRead } from "../hooks";
@@ -38,6 +39,7 @@ function RecentChanges() {
 }
 
 export function ProcessesPage() {
+  const caller = useCaller();
   const deployed = useRead(latestDefinitions, [], seldom);
   const counts = useRead(() => get<Counts>("api/v1/counts"), [], often);
   const byProcess = counts.value && !counts.error && Map.groupBy(counts.value.definitions, (d) => d.processDefinitionId);
@@ -82,7 +84,7 @@ export function ProcessesPage() {
           }
         </Loaded>
       </div>
-      <RecentChanges />
+      {holds(caller) && <RecentChanges />}
     </Page>
   );
 }
