@@ -127,7 +127,7 @@ const coresPerCheckpointLoop = 2
 var DefaultSizes = Sizes{
 	BlockCache: 128 << 20, InstanceCache: 48 << 20, CheckpointBytes: 240 << 20, CheckpointEvery: 15 * time.Second,
 	FileCache: 64 << 20, ModelCache: 192 << 20, WarmStores: 2 << 30,
-	LogSegment: 16 << 20, LogSpare: 256 << 20, WriteSetEvery: 100 * time.Millisecond, DirectPeers: int(loop.Knob("DIRECT", 20)),
+	LogSegment: 16 << 20, LogSpare: 256 << 20, WriteSetEvery: 100 * time.Millisecond, DirectPeers: 20,
 	ScrubEvery: time.Minute, CompareEvery: 15 * time.Second, AuditOneIn: 200,
 }
 

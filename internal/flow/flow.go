@@ -31,8 +31,6 @@ package flow
 import (
 	"math"
 	"time"
-
-"github.com/millrace-io/millrace/internal/platform/loop"
 )
 
 // Work is processor time as the shard's meter counts it, in units of roughly 10 ns.
@@ -56,7 +54,7 @@ const (
 )
 
 func (c Class) weight() Work {
-	return [...]Work{Live: 2, Start: 1, Due: Work(loop.Knob("DUE", 4)), Background: 1}[c]
+	return [...]Work{Live: 2, Start: 1, Due: 4, Background: 1}[c]
 }
 
 func (c Class) refusable() bool { return c == Live || c == Start }

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"time"
 	"unsafe"
-
-	"github.com/millrace-io/millrace/internal/platform/loop"
 )
 
 const (
@@ -69,7 +67,7 @@ func steerHeap(ctx context.Context, base uintptr) {
 	var touched, reach int
 	for {
 		var pause <-chan time.Time
-		if began := time.Now(); touched < reach && loop.Knob("TOUCH", 1) > 0 && touch(base+uintptr(touched), touchStep) {
+		if began := time.Now(); touched < reach && touch(base+uintptr(touched), touchStep) {
 			touched += touchStep
 			pause = time.After(pausePerTouch * time.Since(began))
 		}
@@ -83,7 +81,6 @@ func steerHeap(ctx context.Context, base uintptr) {
 			debug.SetGCPercent(max(1, 100*(wanted-live)/max(1, live)))
 			goal := heapGoal()
 			reach = int(min(int64(goal+goal/fragmentationDivisor), debug.SetMemoryLimit(-1)))
-			reach = max(reach, int(loop.Knob("WARM", 0))<<20)
 			touched = min(touched, reach&^(touchStep-1))
 		}
 	}

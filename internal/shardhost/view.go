@@ -1,17 +1,11 @@
 package shardhost
 
-import (
-	"time"
-
-	"github.com/millrace-io/millrace/internal/platform/loop"
-)
+import "time"
 
 const (
 	// viewEvery lets steps gather, so that each page of the index is written once for
 	// many. A search does not wait for it.
 	viewEvery = 250 * time.Millisecond
-	// viewYieldsFor is how long they may gather in a burst, when the pages are cold and timers need the loop.
-	viewYieldsFor = 2 * time.Second
 	// viewPause follows each slice of catching up or rebuilding.
 	viewPause = 2 * time.Millisecond
 )
@@ -27,16 +21,7 @@ func (h *Host) scheduleView() {
 		wait = viewPause
 	}
 	h.viewScheduled = true
-	h.advanceViewAfter(wait, h.Runtime.Now()+viewYieldsFor)
-}
-
-// advanceViewAfter waits longer during a burst, but not beyond the latest time.
-func (h *Host) advanceViewAfter(wait, latest time.Duration) {
 	h.loop.After(wait, func() {
-		if loop.Knob("VIEW", 0) > 0 && h.env.Bursting() && !h.view.Busy() && h.Runtime.Now() < latest {
-			h.advanceViewAfter(viewEvery, latest)
-			return
-		}
 		h.viewScheduled = false
 		if !h.viewPaused {
 			h.view.Advance()

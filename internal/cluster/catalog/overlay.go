@@ -8,7 +8,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
@@ -16,7 +15,7 @@ import (
 const machineGroup = 8
 
 // rings is how many random rings the overlay has. Each gives a node two links.
-var rings = int(loop.Knob("RINGS", 2))
+const rings = 2
 
 // An Overlay is the graph through which nodes relay each other's frames. A node has the same few
 // links in a cluster of any size:

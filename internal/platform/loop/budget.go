@@ -15,7 +15,7 @@ import "time"
 // A request that waits for a second commit on another shard, as a signal does, meets the last two twice.
 //
 // The interval grows with the node's load (load.go), but never so far that the sum exceeds waitBudget.
-// That leaves the rest of 100 ms for the work itself, the network and the disk.
+// That leaves the rest of 100 ms for the work itself, the network and the disk. The one exception is in mesh.BudgetedInterval.
 const (
 	waitBudget            = 56 * time.Millisecond
 	lingerShare, hopShare = 0.4, 0.5
@@ -30,15 +30,15 @@ const (
 func LongestBatchInterval(hops, commits float64) time.Duration {
 	hops = min(max(1, hops), mostBudgetedHops)
 	intervals := 2*lingerShare + commits*(2*hops*hopShare+1)
-	return time.Duration(Knob("BUDGET",56)*1e6 / intervals).Round(100 * time.Microsecond)
+	return time.Duration(float64(waitBudget) / intervals).Round(100 * time.Microsecond)
 }
 
 // Linger returns how long each end of a client's stream waits between two batches.
 func Linger(interval time.Duration) time.Duration {
-	return time.Duration(float64(interval) * Knob("LINGER",lingerShare))
+	return time.Duration(float64(interval) * lingerShare)
 }
 
 // HopInterval returns the time between two flushes of a node whose frames are relayed.
 func HopInterval(interval time.Duration) time.Duration {
-	return time.Duration(float64(interval) * Knob("HOP",hopShare))
+	return time.Duration(float64(interval) * hopShare)
 }

@@ -26,7 +26,7 @@ type gauge struct {
 	cpuTime func() time.Duration
 	// lostPerMille is the share of the node's cores that has lately been neither idle nor its own.
 	lostPerMille atomic.Int32
-	busy    atomic.Int32
+	busy         atomic.Int32
 	// extraInterval is how much longer than the shortest a batch interval the share calls for.
 	extraInterval atomic.Int64
 
@@ -58,7 +58,8 @@ func (g *gauge) end(now time.Duration) {
 		if g.cpuTime != nil {
 			used := g.cpuTime()
 			own := (used - g.cpuAtOpening) / time.Duration(g.cores)
-			g.busyFor = min(window, max(g.busyFor, own+min(time.Duration(float64(own)*Knob("FOREIGN",0)), window*time.Duration(g.lostPerMille.Load())/1000)))
+			lost := window * time.Duration(g.lostPerMille.Load()) / 1000
+			g.busyFor = min(window, max(g.busyFor, own+min(own, lost)))
 			g.cpuAtOpening = used
 		}
 		g.share += (float64(g.busyFor)/float64(window) - g.share) / 3

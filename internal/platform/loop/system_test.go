@@ -105,6 +105,23 @@ func TestWorkOutsideTheLoopsLengthensTheBatchIntervalToo(t *testing.T) {
 	})
 }
 
+func TestTimeThatTheCoresLoseCountsAsLoadUpToTheNodesOwn(t *testing.T) {
+	intervalWith := func(own, lost float64) (interval time.Duration) {
+		synctest.Test(t, func(t *testing.T) {
+			s := NewSystem(1)
+			s.CountCPUTime(func() time.Duration { return time.Duration(float64(s.Now()) * own) })
+			s.SetLostShare(lost)
+			Every(s.NewLoop(Apply), time.Millisecond, func() {})
+			time.Sleep(5 * time.Second)
+			interval = s.BatchInterval()
+			s.Stop()
+		})
+		return interval
+	}
+	require.InEpsilon(t, intervalAt(0.75), intervalWith(0.45, 0.3), 0.01)
+	require.InEpsilon(t, intervalAt(0.1), intervalWith(0.05, 0.95), 0.01, "a quiet node beside a busy neighbour")
+}
+
 func BenchmarkShortWait(b *testing.B) {
 	s := NewSystem(1)
 	defer s.Stop()

@@ -118,12 +118,11 @@ func (s *applyScheduler) beginTurn(waited time.Duration) {
 	case !s.load.bursting():
 		s.turnEnds = now + usualTurn
 	case s.priority.Load() == highPriority:
-		s.turnEnds = now + min(max(burstTurn, time.Duration(float64(waited)*loop.Knob("TURN", 0))), longestTurn)
+		s.turnEnds = now + min(max(burstTurn, waited), longestTurn)
 	default:
 		s.turnEnds = now + burstTurn
 	}
 }
 
-func (a *applier) Crowded() bool  { return a.host.load.crowded() }
-func (a *applier) Bursting() bool { return a.host.load.bursting() }
-func (a *applier) ReportBurst()   { a.host.load.reportBurst() }
+func (a *applier) Crowded() bool { return a.host.load.crowded() }
+func (a *applier) ReportBurst()  { a.host.load.reportBurst() }

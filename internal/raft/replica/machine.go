@@ -67,8 +67,6 @@ type Env interface {
 	LowOnDisk() bool
 	// Crowded reports whether any of the node's replicas is short of time to apply its log.
 	Crowded() bool
-	// Bursting reports whether any of the node's leaders is working off a storm or a fan-out.
-	Bursting() bool
 	// ReportBurst says that the machine is working off a storm or a fan-out, so that the node's
 	// followers should give way to it.
 	ReportBurst()

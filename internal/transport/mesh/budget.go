@@ -37,11 +37,12 @@ func (m *Mesh) CountReplies(replies, chained int) {
 
 // BudgetedInterval returns the batch interval that the node's load calls for, as far as the budget allows.
 // A relaying node always spends its whole budget, because even a light load gives it something to
-// send on every link in every flush. This method is safe on any goroutine.
+// send on every link in every flush. A node with many packets in each flush exceeds the budget once it has hardly any time to
+// spare, because requests would then wait longer for its core than for its batches. This method is safe on any goroutine.
 func (m *Mesh) BudgetedInterval() time.Duration {
 	longest := time.Duration(m.budget.longest.Load())
 	needed := m.Runtime.BatchInterval()
-	if loop.Knob("YIELD", 0) > 0 && m.budget.yields.Load() {
+	if m.budget.yields.Load() {
 		longest = max(longest, needed)
 	}
 	if m.budget.isSpent.Load() {

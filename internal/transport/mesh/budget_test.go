@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/platform/loop"
 )
 
 func TestTheIntervalShrinksWhileManyRepliesWaitForASecondCommit(t *testing.T) {
@@ -20,4 +22,24 @@ func TestTheIntervalShrinksWhileManyRepliesWaitForASecondCommit(t *testing.T) {
 	require.InEpsilon(t, usual, intervalWith(500, 1), 0.05, "a few do not count")
 	require.Less(t, intervalWith(30, 4), usual*6/10)
 	require.InEpsilon(t, usual, intervalWith(500, 0), 0.01, "the interval returns")
+}
+
+func TestOnlyANodeWithManyPacketsInAFlushExceedsTheBudgetWhenItHasNoTimeToSpare(t *testing.T) {
+	const needed = 19 * time.Millisecond
+	intervalOf := func(r *rig, peers ...uint64) time.Duration {
+		busy := r.nodes[1]
+		busy.neededInterval = needed
+		for range 200 {
+			busy.CountReplies(10, 10)
+			for _, to := range peers {
+				busy.say(to, Batched, "call")
+			}
+			r.Advance(5 * time.Millisecond)
+		}
+		return busy.Mesh.BatchInterval()
+	}
+	relaying, _, _, _ := relayingRig()
+	require.Equal(t, needed, intervalOf(relaying, 3))
+	require.Equal(t, needed, intervalOf(rigOf(8, time.Millisecond), 2, 3, 4, 5, 6, 7, 8))
+	require.Equal(t, loop.LongestBatchInterval(1, 2), intervalOf(newRig(time.Millisecond), 2, 3))
 }

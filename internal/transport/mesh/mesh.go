@@ -299,7 +299,7 @@ func (m *Mesh) activate(p *peer) {
 	if !p.active {
 		p.active = true
 		m.active = append(m.active, p)
-		m.usesRelays = m.usesRelays || len(m.active) > int(loop.Knob("DIRECT",20))
+		m.usesRelays = m.usesRelays || len(m.active) > m.DirectPeers
 	}
 }
 
@@ -326,7 +326,7 @@ func (m *Mesh) tick() {
 		p.active = p.frame != nil || p.owedEcho || p.needsPings(now) || now-p.lastSent < activeFor
 		return !p.active
 	})
-	if len(m.active) < int(loop.Knob("DIRECT",20))*3/4 {
+	if len(m.active) < m.DirectPeers*3/4 {
 		m.usesRelays = false
 	}
 	m.reviewBudget()

@@ -3,7 +3,6 @@ package mesh
 import (
 	"encoding/binary"
 	"time"
-"github.com/millrace-io/millrace/internal/platform/loop"
 )
 
 // Relaying.
@@ -80,7 +79,7 @@ func (m *Mesh) relay(p *peer) bool {
 	}
 	m.finished = m.finishFrame(m.finished[:0], p, now)
 	m.enclose(paths.first, 0, m.finished)
-	if paths.second != nil && len(m.finished) <= int(loop.Knob("COPIED",largestCopied)) {
+	if paths.second != nil && len(m.finished) <= largestCopied {
 		m.enclose(paths.second, 0, m.finished)
 	}
 	return true

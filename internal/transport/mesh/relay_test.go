@@ -92,6 +92,18 @@ func TestARelayThatStallsOrDiesDelaysNothingWhileThereIsASecondPath(t *testing.T
 	}
 }
 
+func TestABypassTakesAtMostOnePacketInEachBatchInterval(t *testing.T) {
+	r, from, _, to := relayingRig()
+	r.count(from, to, time.Second)
+	from.bypass(from.peer(to.Self), from.Now())
+	from.sent = nil
+	to.got = nil
+	said := r.count(from, to, time.Second)
+	require.Equal(t, said, to.got)
+	require.True(t, from.wroteTo[to.Self])
+	require.Less(t, len(from.sent), int(time.Second/from.Mesh.BatchInterval())*6/5)
+}
+
 func TestALargeFrameTakesOnlyOnePath(t *testing.T) {
 	r := ringRig(4)
 	r.nodes[1].say(3, Batched, strings.Repeat("x", largestCopied))

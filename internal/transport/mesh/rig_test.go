@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"log/slog"
 	"strconv"
 	"time"
@@ -28,6 +29,8 @@ type node struct {
 	// Its monotonic clock began at bootedAt, and its wall clock is wrong by skew.
 	bootedAt, skew time.Duration
 	mute, deaf     bool
+	// neededInterval, if set, is the batch interval that its load calls for.
+	neededInterval time.Duration
 	// afterReading runs after each reading of either clock, if it is set.
 	afterReading func()
 	// slowness is added to the delay of its frames in both directions, and cutFrom is a node that its frames do not reach.
@@ -91,7 +94,7 @@ func (n *node) finishReading() {
 	}
 }
 
-func (n *node) BatchInterval() time.Duration  { return 4 * time.Millisecond }
+func (n *node) BatchInterval() time.Duration  { return cmp.Or(n.neededInterval, 4*time.Millisecond) }
 func (n *node) Yield()                        {}
 func (n *node) RunLow(f func(giveWay func())) { f(func() {}) }
 func (n *node) RunHigh(f func())              { f() }
