@@ -1,0 +1,37 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+)
+
+func TestAClerksQueuedRequestIsJudgedAgainInItsTurn(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", `fork: parallelGateway
+review: userTask; with userTask; with assignmentDefinition candidateGroups desk
+wait: receiveTask; message news =ref
+start -> fork -> review
+fork -> wait`)
+	// Requests queue until the shard of the message's key has answered.
+	ref := "a"
+	for c.owner(keys.SlotOf(testSalt, ref)) == c.owner(keys.SlotOf(testSalt, "home")) {
+		ref += "a"
+	}
+	key := c.must("s", "home", &api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: "p", Variables: fmt.Appendf(nil, `{"ref":%q}`, ref)}}})
+	waits := c.describe(key).Waits
+	task := waits[slices.IndexFunc(waits, func(w *api.Wait) bool { return w.Kind == "USER_TASK" })].Key
+	for _, clerk := range []string{"ada", "bob"} {
+		claim := c.command(clerk, "", &api.Request{Op: &api.Request_AssignUserTask{AssignUserTask: &api.AssignUserTask{UserTaskKey: task, Assignee: clerk}}})
+		claim.Scope = &api.Scope{User: clerk, TaskProcesses: []string{"*"}, Groups: []string{"desk"}}
+		require.True(t, c.submit(claim).Provisional, "the task is still open to %s", clerk)
+	}
+	c.settle()
+	read := c.read(&api.Request{Op: &api.Request_GetUserTask{GetUserTask: &api.GetUserTask{UserTaskKey: task}}})
+	require.Equal(t, "ada", read.GetUserTask().Assignee)
+}
