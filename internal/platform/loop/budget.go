@@ -15,7 +15,7 @@ import "time"
 // A request that waits for a second commit on another shard, as a signal does, meets the last two twice.
 //
 // The interval grows with the node's load (load.go), but never so far that the sum exceeds waitBudget.
-// That leaves the rest of 100 ms for the work itself, the network and the disk.
+// That leaves the rest of 100 ms for the work itself, the network and the disk. The one exception is in mesh.BudgetedInterval.
 const (
 	waitBudget            = 56 * time.Millisecond
 	lingerShare, hopShare = 0.4, 0.5
