@@ -33,10 +33,14 @@ type account struct {
 	process uint64
 	// spent is what the bucket lacks of being full.
 	spent float64
+	// overdraft is overdraftTicks once the process has made a call, and zero before.
+	overdraft float64
 	// charged is the work taken on in this tick, and rate its average.
 	charged, rate float64
 	// limitedUntil is a while after one of its starts was last refused.
 	limitedUntil time.Duration
+	// owesCallsUntil is a while after one of the calls that it makes was last refused.
+	owesCallsUntil time.Duration
 
 	starts, work, timersAdded     float64
 	timerWork, timersFired, turns float64
@@ -85,34 +89,53 @@ func (a *admission) currentLevel(speed float64) float64 {
 // in every tick whatever that costs, and enough processes would overload a shard at any level.
 func maxCharge(level, speed float64) float64 { return max(level, yieldingLevel*speed) }
 
-// admit charges each process that a command may start, unless one of them refuses it.
+// admit charges for each process that a command may start, unless one of them refuses it.
+//
+// A process pays for its own starts, and for the calls that it makes. Those are owed to work that was accepted, so they
+// may overdraw its bucket, and its new starts wait until that is made up for.
 func (a *admission) admit(ticket Ticket, speed float64, delay, now time.Duration) Refusal {
-	depth := burstTicks * a.currentLevel(speed)
+	level := a.currentLevel(speed)
+	depth := burstTicks * level
 	// The level takes a few ticks to fall, and a queue that is long already must not grow meanwhile.
 	congested := delay > saturatedAfter || a.level > 0 && delay > congestedDelay
-	accounts := []*account{a.account(cmp.Or(ticket.Process, ticket.Flow.Source), now)}
-	for _, process := range ticket.AlsoStarts {
-		accounts = append(accounts, a.account(process, now))
+	isCall := ticket.Caller != 0
+	if isCall {
+		// Its own queue bounds it; see Scheduler.judge.
+		congested = false
+		depth += overdraftTicks * level
 	}
-	for _, c := range accounts {
+	processes := append([]uint64{cmp.Or(ticket.Process, ticket.Flow.Source)}, ticket.AlsoStarts...)
+	for _, process := range processes {
+		started, payer := a.account(process, now), a.account(cmp.Or(ticket.Caller, process), now)
 		switch {
-		case now < c.suspendedUntil:
-			a.noteRefusal(c, now)
-			return c.suspension
-		case c.spent >= depth, congested && c.rate+c.charged > a.floor, now < min(a.shutUntil, c.limitedUntil):
-			a.noteRefusal(c, now)
+		case now < started.suspendedUntil:
+			a.noteRefusal(payer, now)
+			return started.suspension
+		case payer.spent >= depth, congested && payer.rate+payer.charged > a.floor, now < min(a.shutUntil, payer.limitedUntil):
+			a.noteRefusal(payer, now)
 			return OverShare
-		case ticket.DiskBehind && c.rate+c.charged > lightLevel*speed:
+		case ticket.DiskBehind && payer.rate+payer.charged > lightLevel*speed:
 			return DiskBehind
+		case !isCall && now < payer.owesCallsUntil:
+			return CallsWaiting
 		}
 	}
-	for _, c := range accounts {
-		cost := c.costOfStart(maxCharge(a.currentLevel(speed), speed))
-		c.spent += cost
-		c.charged += cost
-		c.starts++
+	for _, process := range processes {
+		started, payer := a.account(process, now), a.account(cmp.Or(ticket.Caller, process), now)
+		cost := started.costOfStart(maxCharge(level, speed))
+		payer.spent += cost
+		payer.charged += cost
+		started.starts++
+		if isCall {
+			payer.overdraft = overdraftTicks
+		}
 	}
 	return ""
+}
+
+// notePostponed is told that a call has been refused. Its sender will repeat it.
+func (a *admission) notePostponed(caller uint64, now time.Duration) {
+	a.account(caller, now).owesCallsUntil = now + shedFor
 }
 
 func (a *admission) noteRefusal(c *account, now time.Duration) {
@@ -267,7 +290,7 @@ func (a *admission) yield(target, heaviest float64, saturated bool) {
 }
 
 func (c *account) fade(level, speed float64) {
-	c.spent = max(0, min(c.spent, (burstTicks-1)*level+maxCharge(level, speed))-level)
+	c.spent = max(0, min(c.spent, (burstTicks-1+c.overdraft)*level+maxCharge(level, speed))-level)
 	c.starts *= memory
 	c.work *= memory
 	c.timersAdded *= memory

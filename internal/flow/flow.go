@@ -82,6 +82,8 @@ type Ticket struct {
 	Process uint64
 	// AlsoStarts has the other processes that a command of the class Start may start. Each must admit it.
 	AlsoStarts []uint64
+	// Caller, if set, is the process of the running instance whose call this start is. That one is charged for it.
+	Caller uint64
 	// Cost is the command's cost if the sender knows it. Otherwise it is zero, and the cost is estimated.
 	Cost Work
 	// InDoubt says that the command repeats a start that may be stored already. Shedding it would refuse nothing.
@@ -140,6 +142,7 @@ const (
 	TimersCrowded Refusal = "this process sets timers for a time at which more are due than the shard can fire within 5 s: spread their due times, or add nodes"
 	CyclesFull    Refusal = "the timer cycles of this process take all the time that the shard has for cycles: make them rarer or cheaper, or add nodes"
 	Throttled     Refusal = "the instances of this process throw signals faster than they can be delivered"
+	CallsWaiting  Refusal = "the calls that this process has already made are waiting for room"
 	DiskBehind    Refusal = "its disk is not keeping up"
 	OverShare     Refusal = "this process brings more work than the shard can do in time"
 )

@@ -56,8 +56,8 @@ const (
 	cycleShare, minCyclePart = 0.33, 0.25
 	// The occurrences of a cycle are averaged over its period, within these bounds.
 	shortestPeriod, longestPeriod = time.Second, time.Minute
-	// burstTicks is how much of its level a process can save up.
-	burstTicks = 5
+	// burstTicks is how much of its level a process can save up, and overdraftTicks how much more its calls may take.
+	burstTicks, overdraftTicks = 5, 10
 
 	// memory is the share of each average that survives a tick, so that it covers about ten seconds.
 	memory = 0.99

@@ -108,6 +108,9 @@ func (s *Scheduler[T]) Add(ticket Ticket, value T, now time.Duration) Refusal {
 		s.liveOffered += cmp.Or(ticket.Cost, q.estimate)
 	}
 	if refusal := s.judge(q, ticket, now); refusal != "" {
+		if ticket.Caller != 0 {
+			s.admission.notePostponed(ticket.Caller, now)
+		}
 		return refusal
 	}
 	if ticket.Late {

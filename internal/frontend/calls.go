@@ -186,9 +186,9 @@ func (c *call) replied(reply *wire.Reply) {
 		return
 	case reply.GetStatus() == wire.Reply_OVERLOADED:
 		// If a command starts several processes, the refusal does not say which of them is to be shed.
-		// Nor does the refusal of one due time say anything about the next start's.
+		// Nor does the refusal of one due time, or of a call, say anything about the next start's.
 		reason := flow.Refusal(reply.Reason)
-		if ticket := shardhost.Classify(c.Body); c.Kind == wire.Call_START && len(ticket.AlsoStarts) == 0 && reason != flow.TimersCrowded {
+		if ticket := shardhost.Classify(c.Body); c.Kind == wire.Call_START && len(ticket.AlsoStarts) == 0 && ticket.Caller == 0 && reason != flow.TimersCrowded {
 			c.caller.shedder.Refused(c.Group(), ticket.Flow.Source, reason, c.caller.Runtime.Now())
 		}
 		response = overloaded(c.isWrite(), c.groupName(), reply.Reason)

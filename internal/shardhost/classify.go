@@ -1,6 +1,7 @@
 package shardhost
 
 import (
+	"math/bits"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
 // These are field numbers of record.Command, api.Request and record.Envelope. A test holds them to the schema.
@@ -20,7 +22,7 @@ const (
 	// The name is the first field of both of those. In a request to an instance, the key is.
 	nameField, keyField = 1, 1
 
-	envelopeVariables, envelopeWait, envelopeOffer = 3, 4, 5
+	envelopeVariables, envelopeWait, envelopeOffer, envelopeBinding = 3, 4, 5, 30
 	// The process's id is the third field of a subscription update and of an offer.
 	processIDField = 3
 )
@@ -35,15 +37,18 @@ const nameBuckets = 256
 // and the name of their message or signal. Envelopes go by their kind, and those about a message by their process too.
 func Classify(command []byte) flow.Ticket {
 	ticket := flow.Ticket{Flow: flow.ID{Class: flow.Live}}
+	var envelope []byte
 	for number, value := range messageFields(command) {
 		switch number {
 		case commandDefinitions:
 			start := classifyStart(value)
 			start.NeedsRoom = ticket.NeedsRoom
+			start.Caller = callerOf(envelope)
 			return start
 		case commandRequest:
 			ticket = classifyRequest(value)
 		case commandEnvelope:
+			envelope = value
 			ticket.Flow.Source = classifyEnvelope(number, value)
 		case commandBundle: // Bundles cost more, and so have flows of their own.
 			ticket.Flow.Source = classifyEnvelope(number, value)
@@ -63,6 +68,17 @@ func classifyStart(definitions []byte) flow.Ticket {
 		ticket.AlsoStarts = append(ticket.AlsoStarts, other)
 	}
 	return ticket
+}
+
+// callerOf returns the definition that makes an envelope's call, or zero if the envelope is no call.
+func callerOf(envelope []byte) uint64 {
+	var binding record.Binding
+	for number, value := range messageFields(envelope) {
+		if number == envelopeBinding && binding.UnmarshalVT(value) == nil && binding.Kind == record.Binding_PROCESS {
+			return binding.From
+		}
+	}
+	return 0
 }
 
 // liveSource combines the part of a command, the kind within that part, and a bucket.
@@ -128,6 +144,11 @@ func (h *Host) Classify(command []byte) flow.Ticket {
 			ticket.AlsoStarts[i] = h.processOf(definition)
 			ticket.Crowded = ticket.Crowded || h.gate.refuses(ticket.AlsoStarts[i], definition, command)
 		}
+	}
+	if ticket.Caller != 0 {
+		// One model's calls of another have a flow of their own, so that they do not queue behind that one's clients.
+		ticket.Flow.Source ^= bits.Reverse64(ticket.Caller)
+		ticket.Caller = h.processOf(ticket.Caller)
 	}
 	return ticket
 }
