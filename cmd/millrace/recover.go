@@ -33,6 +33,9 @@ Any node may have changes that the catalog has lost. So the catalog goes on only
 node outside its own group answers, or is named with --gone. A node that went down
 after it had answered a waiting replica must be named too.
 
+If --gone names two of a shard's three nodes, or of the catalog's, it goes on with the
+replica that is left, and is then copied to other nodes.
+
 Without --accept-data-loss it only says what may be lost.`,
 		Args: cobra.NoArgs,
 	}

@@ -62,7 +62,13 @@ func recoverAll(ctx context.Context, r *remote, accept bool, gone []uint64) erro
 	if err := r.get(ctx, &cluster, "/api/v1/cluster"); err != nil {
 		return err
 	}
+	if len(withoutQuorum(cluster, gone)) > 0 {
+		return recoverSurvivors(ctx, r, cluster, accept, gone)
+	}
 	shards := findWaiting(ctx, r, cluster, allGroups(cluster), replicaEvidence.waits)
+	if absent := absentNodes(cluster); len(shards) == 0 && len(withoutQuorum(cluster, absent)) > 0 {
+		return recoverSurvivors(ctx, r, cluster, false, absent)
+	}
 	if len(shards) == 0 {
 		return errors.New("no replica on a reachable node waits for others, so there is nothing to recover")
 	}
@@ -78,7 +84,7 @@ then be wiped before it is started again`)
 	}
 	shards = slices.DeleteFunc(shards, func(s waitingShard) bool { return !s.Recoverable })
 	if len(shards) == 0 {
-		return errors.New("none of the waiting shards has a quorum of its replicas up: start more of their nodes first")
+		return errors.New("none of the waiting shards has a quorum of its replicas up: start more of their nodes first, or name those with --gone")
 	}
 	if unnamed := without(absentNodes(cluster), shards[0].givenUp(gone)); shards[0].ID == cluster.CatalogGroup && len(unnamed) > 0 {
 		return fmt.Errorf("nothing was done, because the catalog may have lost changes that only nodes %v have: bring them back, or name them with --gone", unnamed)

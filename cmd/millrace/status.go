@@ -48,14 +48,29 @@ func describeCluster(w io.Writer, c rest.Cluster) {
 		}
 	}
 	fmt.Fprintf(w, "Cluster %s, as node %d sees it: %d of %d shards have a leader\n\n", c.ID, c.Self, len(c.Shards)-len(leaderless), len(c.Shards))
-	tableRow(w, "NODE", "HTTP", "GRPC", "LEADS", "OF KEYS", "HOLDS", "VERSION", "STATE")
+	tableRow(w, "NODE", "ZONE", "HTTP", "GRPC", "LEADS", "OF KEYS", "HOLDS", "VERSION", "STATE")
 	for _, n := range c.Nodes {
-		tableRow(w, n.ID, n.Address, n.GRPCAddress, leads[n.ID], fmt.Sprintf("%.1f%%", 100*slots[n.ID]), holds[n.ID], cmp.Or(n.Version, "-"), describeMember(c, n))
+		tableRow(w, n.ID, cmp.Or(n.Zone, "-"), n.Address, n.GRPCAddress, leads[n.ID], fmt.Sprintf("%.1f%%", 100*slots[n.ID]), holds[n.ID], cmp.Or(n.Version, "-"), describeMember(c, n))
 	}
 	describeBalance(w, c, slots)
+	describeZoneRisks(w, c)
 	describeUnserved(w, c)
 	for _, shard := range leaderless {
 		fmt.Fprintf(w, "Shard %d has no leader; its replicas are on nodes %v\n", shard.ID, shard.Replicas)
+	}
+}
+
+func describeZoneRisks(w io.Writer, c rest.Cluster) {
+	for _, risk := range c.ZoneRisks {
+		zone := fmt.Sprintf("zone %q", risk.Zone)
+		if risk.Zone == "" {
+			zone = "the nodes without a zone"
+		}
+		stopped := fmt.Sprintf("%d of %d shards", len(risk.Shards), len(c.Shards))
+		if risk.Catalog {
+			stopped += " and the catalog"
+		}
+		fmt.Fprintf(w, "Warning: the loss of %s would stop %s.\n", zone, stopped)
 	}
 }
 

@@ -11,6 +11,7 @@ export interface Cluster {
   nodes: Node[];
   shards: Shard[];
   moves: Move[];
+  zoneRisks?: { zone: string; shards: number[]; catalog?: boolean }[];
   queues?: JobQueue[];
 }
 

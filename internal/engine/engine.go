@@ -474,7 +474,7 @@ func (e *Engine) makeParts() {
 		core: &e.core, logger: e.Logger, description: e.Self, replaceAfter: e.ReplaceAfter,
 		neighbours: e.holdings.neighbours, inFlight: map[string]bool{},
 	}
-	e.losses = &losses{membership: e.membership}
+	e.losses = &losses{membership: e.membership, holdings: e.holdings}
 	points.Start(points.Config{
 		Schedule: e.Schedule, Backups: e.Backups, Runtime: e.Runtime, Loop: e.loop, Logger: e.Logger,
 		Catalog: e.catalog, Gossip: e.gossip, Mesh: e.mesh, Router: e.router, Host: e.host,

@@ -32,6 +32,8 @@ type holdings struct {
 	// lastOldGroup is the last group that an earlier run of this node may have heard of. It is
 	// set once the cache of the catalog has settled.
 	lastOldGroup uint64
+	// survivor is set if an operator has left the catalog to this node. It counts before the catalog has recorded that.
+	survivor *record.Survivor
 }
 
 // arrange makes the node's replicas those that the latest catalog calls for.
@@ -103,6 +105,9 @@ func (h *holdings) describeGroup(m *catalog.Map, p *record.Placement, cacheBytes
 		config.Inherits = h.handoffs[origin.From]
 	}
 	if m.HoldsCatalog(p.Id) {
+		if h.survivor != nil && h.survivor.Group == p.Id {
+			g.Replicas = []uint64{h.self}
+		}
 		g.Open = h.openCatalog
 		g.Preamble = wire.Marshal(h.gossip.TermStart())
 		return g

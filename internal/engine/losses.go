@@ -26,6 +26,7 @@ const (
 //  3. The catalog's leader asks all shards how far they are, and records when all have registered again.
 type losses struct {
 	*membership
+	holdings *holdings
 
 	// unrecorded has the losses that the node's cache of the catalog does not show yet.
 	unrecorded []*record.Loss
@@ -41,6 +42,10 @@ func (l *losses) accept(group uint64, gone []uint64, done func(silent []uint64, 
 	if slices.ContainsFunc(wait.Holders, isUnnamed) {
 		done(nil, fmt.Errorf("nodes %v have entries that no replica at hand has, and no longer answer: "+
 			"bring them back, or name them with --gone to give up all that they hold", wait.Holders))
+		return
+	}
+	if wait.Reason == "" && l.isSurvivor(m.Placement(group), gone) {
+		l.goOnAlone(m.Placement(group), gone, done)
 		return
 	}
 	if wait.Reason == "" || m.Placement(group) == nil {
@@ -67,13 +72,15 @@ func (l *losses) accept(group uint64, gone []uint64, done func(silent []uint64, 
 	l.awaitRecord(loss, func() { done(append(slices.Clip(wait.GivenUp()), absent...), nil) })
 }
 
-func (l *losses) waitOf(group uint64) replica.Wait {
+func (l *losses) waitOf(group uint64) replica.Wait { return l.statusOf(group).Wait }
+
+func (l *losses) statusOf(group uint64) replica.Status {
 	for _, r := range l.host.Status() {
 		if r.Group == group {
-			return r.Wait
+			return r
 		}
 	}
-	return replica.Wait{}
+	return replica.Status{}
 }
 
 // acceptForCatalog first makes sure that no member has a change which the catalog would replace, since that member
@@ -81,16 +88,13 @@ func (l *losses) waitOf(group uint64) replica.Wait {
 func (l *losses) acceptForCatalog(group *record.Placement, wait replica.Wait, gone []uint64, done func(silent []uint64, err error)) {
 	givenUp := slices.Concat(gone, group.Replicas, wait.GivenUp())
 	l.gossip.Canvass(l.rand.Uint64(), givenUp, func(silent, differing []uint64) {
-		unnamed := slices.DeleteFunc(slices.Clone(silent), func(node uint64) bool { return slices.Contains(givenUp, node) })
+		dissent := dissentOf(silent, differing, givenUp)
 		toWipe := append([]uint64{}, slices.Compact(slices.Sorted(slices.Values(append(silent, wait.GivenUp()...))))...)
 		switch now := l.waitOf(group.Id); {
 		case now.Reason == "":
 			done(toWipe, nil)
-		case len(unnamed) > 0:
-			done(nil, fmt.Errorf("nodes %v do not answer, and may have changes that the catalog has lost: "+
-				"bring them back, or name them with --gone to give up all that they hold", unnamed))
-		case len(differing) > 0:
-			done(nil, fmt.Errorf("nodes %v are still exchanging changes of the catalog, or have not saved this order yet: try again", differing))
+		case dissent != nil:
+			done(nil, dissent)
 		case now.Reason != wait.Reason:
 			done(nil, fmt.Errorf("the wait has changed, and this replica now %s", now.Reason))
 		default:
@@ -98,6 +102,18 @@ func (l *losses) acceptForCatalog(group *record.Placement, wait replica.Wait, go
 			done(toWipe, err)
 		}
 	})
+}
+
+// dissentOf returns an error unless a canvass lets the catalog go on.
+func dissentOf(silent, differing, givenUp []uint64) error {
+	if unnamed := slices.DeleteFunc(slices.Clone(silent), func(node uint64) bool { return slices.Contains(givenUp, node) }); len(unnamed) > 0 {
+		return fmt.Errorf("nodes %v do not answer, and may have changes that the catalog has lost: "+
+			"bring them back, or name them with --gone to give up all that they hold", unnamed)
+	}
+	if len(differing) > 0 {
+		return fmt.Errorf("nodes %v are still exchanging changes of the catalog, or have not saved this order yet: try again", differing)
+	}
+	return nil
 }
 
 // awaitRecord calls done once the catalog has a loss, or has had its time.

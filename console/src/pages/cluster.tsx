@@ -19,6 +19,13 @@ export function ClusterPage({ pulse }: { pulse: Reading<Pulse> }) {
         {({ cluster, samples }) => (
           <>
             <MissingShards of={counts.value} />
+            {cluster.zoneRisks?.map((risk) => (
+              <Notice key={risk.zone} tone="warn">
+                The loss of {risk.zone ? `zone ${risk.zone}` : "the nodes without a zone"} would stop {risk.shards.length} of{" "}
+                {plural(cluster.shards.length, "shard")}
+                {risk.catalog && " and the catalog"}.
+              </Notice>
+            ))}
             <Tiles cluster={cluster} samples={samples} counts={counts.error ? undefined : counts.value} />
             {counts.value?.definitions.length === 0 && isWhole(counts.value) && (
               <Notice tone="live">
@@ -118,7 +125,8 @@ function Nodes({ cluster, sample }: { cluster: Cluster; sample?: Sample }) {
           { name: "Node", cell: (node) => <strong>{node.id}</strong> },
           { name: "State", cell: state },
           { name: "Address", cell: (node) => node.address },
-          { name: "Machine", cell: (node) => (node.zone ? `${node.machine} (${node.zone})` : node.machine) },
+          { name: "Zone", cell: (node) => node.zone ?? <Nothing /> },
+          { name: "Machine", cell: (node) => node.machine },
           { name: "Up for", numeric: true, cell: (node) => (node.activity ? duration(node.activity.uptime) : <Nothing />) },
           {
             name: "Leads",

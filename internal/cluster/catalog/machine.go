@@ -102,6 +102,8 @@ func (m *StateMachine) Apply(at replica.Stamp, commands [][]byte, replies []repl
 			response = m.relog(cmd.Relog)
 		case m.lacksChanges():
 			// There is no response, and the sender repeats the command.
+		case cmd.Survivor != nil:
+			response = m.recordSurvivor(&cmd)
 		case cmd.Loss != nil:
 			response = m.recordLoss(cmd.Loss)
 		case cmd.Repaired != 0:

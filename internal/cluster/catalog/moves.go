@@ -117,7 +117,9 @@ func (m *Map) found(c *record.Change) {
 	}
 }
 
-func movesGroups(c *record.Change) bool { return len(c.Moves)+len(c.Finished)+len(c.Abandoned) > 0 }
+func movesGroups(c *record.Change) bool {
+	return len(c.Moves)+len(c.Finished)+len(c.Abandoned) > 0 || c.Survivor != nil
+}
 
 // unshare clones the placements, so that m can change them without affecting older maps.
 func (m *Map) unshare() {
@@ -139,6 +141,9 @@ func (m *Map) applyMoves(c *record.Change) {
 	}
 	for _, id := range c.Abandoned {
 		m.drop(m.removeMove(id).GetTo()...)
+	}
+	if m.canSurvive(c.Survivor) {
+		m.leaveToSurvivor(c.Survivor)
 	}
 }
 

@@ -44,6 +44,7 @@ func (m *Map) ResourceChanges() (changes []*record.Change) {
 		c.FoundedAt = 0
 		c.SkipsKeys = false
 		c.Loaded = false
+		c.Survivor = nil
 		changes = append(changes, c)
 	}
 	return changes

@@ -33,6 +33,7 @@ type Cluster struct {
 
 	Queues []JobQueue `json:"queues,omitempty" doc:"The job types that have waiting jobs or workers, the one with the oldest job first."`
 
+	ZoneRisks    []ZoneRisk    `json:"zoneRisks,omitempty" doc:"The zones whose loss would now stop a shard or the catalog. Left out if no node has a zone."`
 	RestoredFrom *RestoredFrom `json:"restoredFrom,omitempty" doc:"Left out unless the cluster began from a backup."`
 }
 
@@ -128,7 +129,7 @@ func clusterOf(resp *api.Response) Cluster {
 			return Node{n.Id, n.Address, n.GrpcAddress, n.PeerAddress, n.State, n.Detail, n.Machine, n.Zone, n.Draining, n.Gone, n.ClusterVersion, n.Version, activityOf(n.Activity)}
 		}),
 		CatalogGroup: c.GetCatalogGroup(), Settled: c.GetSettled(), ClusterVersion: c.GetClusterVersion(), Queues: list(c.GetQueues(), jobQueueOf),
-		MaxReportAge: c.GetMaxReportAge(), RestoredFrom: restoredFromOf(c.GetRestoredFrom()),
+		MaxReportAge: c.GetMaxReportAge(), RestoredFrom: restoredFromOf(c.GetRestoredFrom()), ZoneRisks: zoneRisksOf(c),
 		Moves: list(c.GetMoves(), func(m *api.Move) Move { return Move{shardOf(m.From), list(m.To, shardOf), m.Catalog} }),
 	}
 }

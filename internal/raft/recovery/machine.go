@@ -146,6 +146,9 @@ func New(config Config) Machine {
 	for i, id := range config.Peers {
 		m.peers[i].id = id
 	}
+	if m.peerCount == 0 {
+		m.durable.Fenced = 0 // The group may have had other members.
+	}
 	m.proven = config.Trusted && (m.durable.Disk == Founding || m.durable.Disk == Founded)
 	if m.proven && m.durable.Own != 0 {
 		m.phase = Verified

@@ -31,6 +31,8 @@ type applier struct {
 	host    *Host
 	// generation is the replica's at the opening that made this applier.
 	generation uint64
+	// members are the replica's at that opening.
+	members []uint64
 
 	store   *store.Store
 	machine StateMachine
@@ -82,7 +84,7 @@ func newApplier(r *Replica) *applier {
 	// A node's replicas would otherwise all checkpoint in the same moment.
 	every := r.host.CheckpointEvery
 	interval := every*3/4 + time.Duration(r.host.Rand.Int64N(int64(every/2)))
-	a := &applier{replica: r, host: r.host, generation: r.lifecycle.generation}
+	a := &applier{replica: r, host: r.host, generation: r.lifecycle.generation, members: r.Replicas}
 	a.checkpointer = checkpointer{applier: a, interval: interval}
 	a.recorder = writeSetRecorder{applier: a}
 	a.backups = [...]backupWriter{{applier: a, series: FullBackups}, {applier: a, series: Points}}

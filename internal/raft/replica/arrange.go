@@ -39,7 +39,9 @@ func (h *Host) Arrange(wanted Arrangement) {
 
 func (h *Host) rearrange() {
 	for _, config := range h.holdings.wanted.Groups {
-		if r := h.byID[config.ID]; r != nil {
+		if r := h.byID[config.ID]; r != nil && !r.isObserver() && !slices.Contains(config.Replicas, h.Self) && r.mover.forks == 0 {
+			h.remove(r) // It was given up, and may have entries that the survivor has replaced. It comes back as an observer.
+		} else if r != nil {
 			r.update(config)
 		} else if !slices.ContainsFunc(h.holdings.leaving, func(r *Replica) bool { return r.ID == config.ID }) {
 			r = h.newReplica(config)

@@ -266,6 +266,8 @@ type Status struct {
 	Trouble string
 	// Verified says that it is known to have forgotten nothing.
 	Verified bool
+	// HasRows says that its store is open, and matches its log.
+	HasRows bool
 	// Wait is set if it cannot go on until other nodes answer or an operator steps in.
 	Wait Wait
 	// Ordered says that an operator has stepped in, and that the order has yet to take effect.
@@ -308,6 +310,7 @@ func (h *Host) Status() []Status {
 		s.Panics = r.breaker.total
 		s.Scrubbed = r.scrub.verified
 		s.Verified = r.verified()
+		s.HasRows = r.lifecycle.logReconciled() && !r.logOnly && !r.uninitialized()
 		s.Wait = r.openWait()
 		s.Ordered = r.orderStands()
 		if rn := r.node; rn != nil {

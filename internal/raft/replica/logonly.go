@@ -131,7 +131,7 @@ func flagGuards(node uint64) flag { return flag(fmt.Sprint(".covers-", node)) }
 
 // findGuardedNode runs on the apply loop.
 func (a *applier) findGuardedNode() uint64 {
-	for _, node := range a.replica.Replicas {
+	for _, node := range a.members {
 		if a.flagged(flagGuards(node)) {
 			return node
 		}

@@ -65,10 +65,25 @@ func (r *Replica) update(config GroupConfig) {
 	}
 	r.Move = config.Move
 	r.Preamble = config.Preamble
+	if !slices.Equal(config.Replicas, r.Replicas) {
+		r.changeMembers(config.Replicas)
+	}
 	r.Origin.Pending = config.Origin.Pending
 	if !r.Origin.Pending {
 		r.recovery.OnProof(false)
 	}
+}
+
+// changeMembers is for a group that an operator has left to one survivor. Raft starts again with the new members.
+func (r *Replica) changeMembers(replicas []uint64) {
+	r.logger.Warn("an operator has changed this group's members", "from", r.Replicas, "to", replicas)
+	r.stopWork()
+	r.Replicas = replicas
+	r.peersHeard = nil
+	r.deferredOrder = nil
+	r.comparer = &comparer{replica: r}
+	r.recovery = r.newRecovery()
+	r.open(nil)
 }
 
 // A mover connects a parent's replica to package handoff. It belongs to the control loop.

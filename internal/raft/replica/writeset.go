@@ -107,7 +107,7 @@ type writeSetRecorder struct {
 
 func (w *writeSetRecorder) begin() {
 	a := w.applier
-	if source, ok := a.machine.(WriteSetSource); ok && a.host.WriteSetEvery > 0 && len(a.replica.Replicas) > 1 {
+	if source, ok := a.machine.(WriteSetSource); ok && a.host.WriteSetEvery > 0 && len(a.members) > 1 {
 		w.source = source
 		w.sentTo = a.applied.Index
 		w.took = 0

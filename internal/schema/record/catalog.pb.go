@@ -65,6 +65,8 @@ type Change struct {
 	// Both are zero in the first change. See catalog/lost_changes.go.
 	Id      uint64 `protobuf:"fixed64,84,opt,name=id,proto3" json:"id,omitempty"`
 	Follows uint64 `protobuf:"fixed64,85,opt,name=follows,proto3" json:"follows,omitempty"`
+	// A group goes on with the only replica that it has left. See catalog/survivors.go.
+	Survivor *Survivor `protobuf:"bytes,177,opt,name=survivor,proto3" json:"survivor,omitempty"`
 	// An operator has accepted that a shard may have lost writes.
 	Loss *Loss `protobuf:"bytes,86,opt,name=loss,proto3" json:"loss,omitempty"`
 	// All shards have registered in the signals' directories again since the loss that made this version.
@@ -272,6 +274,13 @@ func (x *Change) GetFollows() uint64 {
 	return 0
 }
 
+func (x *Change) GetSurvivor() *Survivor {
+	if x != nil {
+		return x.Survivor
+	}
+	return nil
+}
+
 func (x *Change) GetLoss() *Loss {
 	if x != nil {
 		return x.Loss
@@ -314,6 +323,58 @@ func (x *Change) GetEraReached() uint64 {
 	return 0
 }
 
+type Survivor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Node          uint64                 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Survivor) Reset() {
+	*x = Survivor{}
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Survivor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Survivor) ProtoMessage() {}
+
+func (x *Survivor) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Survivor.ProtoReflect.Descriptor instead.
+func (*Survivor) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Survivor) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Survivor) GetNode() uint64 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
 // Catcher says that a process may wait for messages of some names. The empty name stands for an expression.
 type Catcher struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -325,7 +386,7 @@ type Catcher struct {
 
 func (x *Catcher) Reset() {
 	*x = Catcher{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[1]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -337,7 +398,7 @@ func (x *Catcher) String() string {
 func (*Catcher) ProtoMessage() {}
 
 func (x *Catcher) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[1]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -350,7 +411,7 @@ func (x *Catcher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catcher.ProtoReflect.Descriptor instead.
 func (*Catcher) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{1}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Catcher) GetProcessId() string {
@@ -387,7 +448,7 @@ type Restoration struct {
 
 func (x *Restoration) Reset() {
 	*x = Restoration{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[2]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +460,7 @@ func (x *Restoration) String() string {
 func (*Restoration) ProtoMessage() {}
 
 func (x *Restoration) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[2]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +473,7 @@ func (x *Restoration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restoration.ProtoReflect.Descriptor instead.
 func (*Restoration) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{2}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Restoration) GetBackup() string {
@@ -496,7 +557,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[3]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +569,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[3]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +582,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{3}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Member) GetId() uint64 {
@@ -635,7 +696,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[4]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +708,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[4]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +721,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{4}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Placement) GetId() uint64 {
@@ -703,7 +764,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +776,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +789,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{5}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Move) GetFrom() uint64 {
@@ -763,7 +824,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +836,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +849,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{6}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Source) GetXml() []byte {
@@ -865,7 +926,7 @@ type Deployed struct {
 
 func (x *Deployed) Reset() {
 	*x = Deployed{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +938,7 @@ func (x *Deployed) String() string {
 func (*Deployed) ProtoMessage() {}
 
 func (x *Deployed) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +951,7 @@ func (x *Deployed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deployed.ProtoReflect.Descriptor instead.
 func (*Deployed) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{7}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Deployed) GetDefinition() *api.Definition {
@@ -1006,17 +1067,20 @@ type CatalogCommand struct {
 	TermStart *TermStart `protobuf:"bytes,84,opt,name=term_start,json=termStart,proto3" json:"term_start,omitempty"`
 	// A change that a node's cache has, and that the catalog's group has lost.
 	Relog *Arrangement `protobuf:"bytes,85,opt,name=relog,proto3" json:"relog,omitempty"`
+	// With survivor: the nodes that are gone for good.
+	GivenUp []uint64 `protobuf:"varint,185,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// As in Change.
-	Loss          *Loss  `protobuf:"bytes,86,opt,name=loss,proto3" json:"loss,omitempty"`
-	Repaired      uint64 `protobuf:"varint,87,opt,name=repaired,proto3" json:"repaired,omitempty"`
-	EraReached    uint64 `protobuf:"varint,92,opt,name=era_reached,json=eraReached,proto3" json:"era_reached,omitempty"`
+	Survivor      *Survivor `protobuf:"bytes,184,opt,name=survivor,proto3" json:"survivor,omitempty"`
+	Loss          *Loss     `protobuf:"bytes,86,opt,name=loss,proto3" json:"loss,omitempty"`
+	Repaired      uint64    `protobuf:"varint,87,opt,name=repaired,proto3" json:"repaired,omitempty"`
+	EraReached    uint64    `protobuf:"varint,92,opt,name=era_reached,json=eraReached,proto3" json:"era_reached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CatalogCommand) Reset() {
 	*x = CatalogCommand{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1092,7 @@ func (x *CatalogCommand) String() string {
 func (*CatalogCommand) ProtoMessage() {}
 
 func (x *CatalogCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1105,7 @@ func (x *CatalogCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogCommand.ProtoReflect.Descriptor instead.
 func (*CatalogCommand) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{8}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CatalogCommand) GetJoin() *Member {
@@ -1177,6 +1241,20 @@ func (x *CatalogCommand) GetRelog() *Arrangement {
 	return nil
 }
 
+func (x *CatalogCommand) GetGivenUp() []uint64 {
+	if x != nil {
+		return x.GivenUp
+	}
+	return nil
+}
+
+func (x *CatalogCommand) GetSurvivor() *Survivor {
+	if x != nil {
+		return x.Survivor
+	}
+	return nil
+}
+
 func (x *CatalogCommand) GetLoss() *Loss {
 	if x != nil {
 		return x.Loss
@@ -1210,7 +1288,7 @@ type Arrangement struct {
 
 func (x *Arrangement) Reset() {
 	*x = Arrangement{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1300,7 @@ func (x *Arrangement) String() string {
 func (*Arrangement) ProtoMessage() {}
 
 func (x *Arrangement) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1313,7 @@ func (x *Arrangement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrangement.ProtoReflect.Descriptor instead.
 func (*Arrangement) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{9}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Arrangement) GetAfter() uint64 {
@@ -1264,7 +1342,7 @@ type TermStart struct {
 
 func (x *TermStart) Reset() {
 	*x = TermStart{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1354,7 @@ func (x *TermStart) String() string {
 func (*TermStart) ProtoMessage() {}
 
 func (x *TermStart) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1367,7 @@ func (x *TermStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
 func (*TermStart) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{10}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TermStart) GetCachedVersion() uint64 {
@@ -1316,7 +1394,7 @@ type MoveOutcome struct {
 
 func (x *MoveOutcome) Reset() {
 	*x = MoveOutcome{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[11]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1406,7 @@ func (x *MoveOutcome) String() string {
 func (*MoveOutcome) ProtoMessage() {}
 
 func (x *MoveOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[11]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1419,7 @@ func (x *MoveOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveOutcome.ProtoReflect.Descriptor instead.
 func (*MoveOutcome) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{11}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MoveOutcome) GetMove() uint64 {
@@ -1369,7 +1447,7 @@ type DeployAnswer struct {
 
 func (x *DeployAnswer) Reset() {
 	*x = DeployAnswer{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[12]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1459,7 @@ func (x *DeployAnswer) String() string {
 func (*DeployAnswer) ProtoMessage() {}
 
 func (x *DeployAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[12]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1472,7 @@ func (x *DeployAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeployAnswer.ProtoReflect.Descriptor instead.
 func (*DeployAnswer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{12}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeployAnswer) GetFingerprint() uint64 {
@@ -1415,7 +1493,7 @@ var File_millrace_record_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\xa0\b\n" +
+	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\xdb\b\n" +
 	"\x06Change\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.millrace.record.v1.MemberR\amembers\x125\n" +
@@ -1440,7 +1518,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"founded_at\x18S \x01(\x03R\tfoundedAt\x12\x0e\n" +
 	"\x02id\x18T \x01(\x06R\x02id\x12\x18\n" +
-	"\afollows\x18U \x01(\x06R\afollows\x12,\n" +
+	"\afollows\x18U \x01(\x06R\afollows\x129\n" +
+	"\bsurvivor\x18\xb1\x01 \x01(\v2\x1c.millrace.record.v1.SurvivorR\bsurvivor\x12,\n" +
 	"\x04loss\x18V \x01(\v2\x18.millrace.record.v1.LossR\x04loss\x12\x1a\n" +
 	"\brepaired\x18W \x01(\x04R\brepaired\x12\x1d\n" +
 	"\n" +
@@ -1448,7 +1527,10 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\bcatchers\x18Y \x03(\v2\x1b.millrace.record.v1.CatcherR\bcatchers\x12\x10\n" +
 	"\x03era\x18[ \x01(\rR\x03era\x12\x1f\n" +
 	"\vera_reached\x18\\ \x01(\x04R\n" +
-	"eraReached\">\n" +
+	"eraReached\"4\n" +
+	"\bSurvivor\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\x04R\x04node\">\n" +
 	"\aCatcher\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x12\x14\n" +
@@ -1515,7 +1597,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x11indexed_variables\x18\xaa\x01 \x03(\tR\x10indexedVariables\x12\x19\n" +
 	"\aexcerpt\x18\xbe\x01 \x03(\rR\aexcerpt\x12\x1e\n" +
 	"\n" +
-	"parse_work\x18\xbf\x01 \x01(\x03R\tparseWorkJ\x04\b!\x10\"J\x04\b\"\x10#J\x04\b$\x10%\"\x88\a\n" +
+	"parse_work\x18\xbf\x01 \x01(\x03R\tparseWorkJ\x04\b!\x10\"J\x04\b\"\x10#J\x04\b$\x10%\"\xdf\a\n" +
 	"\x0eCatalogCommand\x12.\n" +
 	"\x04join\x18\x01 \x01(\v2\x1a.millrace.record.v1.MemberR\x04join\x12\x1d\n" +
 	"\n" +
@@ -1537,7 +1619,9 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x05drain\x18I \x01(\v2\x12.millrace.v1.DrainR\x05drain\x12<\n" +
 	"\n" +
 	"term_start\x18T \x01(\v2\x1d.millrace.record.v1.TermStartR\ttermStart\x125\n" +
-	"\x05relog\x18U \x01(\v2\x1f.millrace.record.v1.ArrangementR\x05relog\x12,\n" +
+	"\x05relog\x18U \x01(\v2\x1f.millrace.record.v1.ArrangementR\x05relog\x12\x1a\n" +
+	"\bgiven_up\x18\xb9\x01 \x03(\x04R\agivenUp\x129\n" +
+	"\bsurvivor\x18\xb8\x01 \x01(\v2\x1c.millrace.record.v1.SurvivorR\bsurvivor\x12,\n" +
 	"\x04loss\x18V \x01(\v2\x18.millrace.record.v1.LossR\x04loss\x12\x1a\n" +
 	"\brepaired\x18W \x01(\x04R\brepaired\x12\x1f\n" +
 	"\vera_reached\x18\\ \x01(\x04R\n" +
@@ -1570,64 +1654,67 @@ func file_millrace_record_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_millrace_record_v1_catalog_proto_rawDescData
 }
 
-var file_millrace_record_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_millrace_record_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_millrace_record_v1_catalog_proto_goTypes = []any{
 	(*Change)(nil),             // 0: millrace.record.v1.Change
-	(*Catcher)(nil),            // 1: millrace.record.v1.Catcher
-	(*Restoration)(nil),        // 2: millrace.record.v1.Restoration
-	(*Member)(nil),             // 3: millrace.record.v1.Member
-	(*Placement)(nil),          // 4: millrace.record.v1.Placement
-	(*Move)(nil),               // 5: millrace.record.v1.Move
-	(*Source)(nil),             // 6: millrace.record.v1.Source
-	(*Deployed)(nil),           // 7: millrace.record.v1.Deployed
-	(*CatalogCommand)(nil),     // 8: millrace.record.v1.CatalogCommand
-	(*Arrangement)(nil),        // 9: millrace.record.v1.Arrangement
-	(*TermStart)(nil),          // 10: millrace.record.v1.TermStart
-	(*MoveOutcome)(nil),        // 11: millrace.record.v1.MoveOutcome
-	(*DeployAnswer)(nil),       // 12: millrace.record.v1.DeployAnswer
-	(*api.IndexVariable)(nil),  // 13: millrace.v1.IndexVariable
-	(*Loss)(nil),               // 14: millrace.record.v1.Loss
-	(*api.Requirements)(nil),   // 15: millrace.v1.Requirements
-	(*api.Decision)(nil),       // 16: millrace.v1.Decision
-	(*api.Form)(nil),           // 17: millrace.v1.Form
-	(*api.Definition)(nil),     // 18: millrace.v1.Definition
-	(*api.SuspendProcess)(nil), // 19: millrace.v1.SuspendProcess
-	(*api.Drain)(nil),          // 20: millrace.v1.Drain
-	(*api.Deployment)(nil),     // 21: millrace.v1.Deployment
+	(*Survivor)(nil),           // 1: millrace.record.v1.Survivor
+	(*Catcher)(nil),            // 2: millrace.record.v1.Catcher
+	(*Restoration)(nil),        // 3: millrace.record.v1.Restoration
+	(*Member)(nil),             // 4: millrace.record.v1.Member
+	(*Placement)(nil),          // 5: millrace.record.v1.Placement
+	(*Move)(nil),               // 6: millrace.record.v1.Move
+	(*Source)(nil),             // 7: millrace.record.v1.Source
+	(*Deployed)(nil),           // 8: millrace.record.v1.Deployed
+	(*CatalogCommand)(nil),     // 9: millrace.record.v1.CatalogCommand
+	(*Arrangement)(nil),        // 10: millrace.record.v1.Arrangement
+	(*TermStart)(nil),          // 11: millrace.record.v1.TermStart
+	(*MoveOutcome)(nil),        // 12: millrace.record.v1.MoveOutcome
+	(*DeployAnswer)(nil),       // 13: millrace.record.v1.DeployAnswer
+	(*api.IndexVariable)(nil),  // 14: millrace.v1.IndexVariable
+	(*Loss)(nil),               // 15: millrace.record.v1.Loss
+	(*api.Requirements)(nil),   // 16: millrace.v1.Requirements
+	(*api.Decision)(nil),       // 17: millrace.v1.Decision
+	(*api.Form)(nil),           // 18: millrace.v1.Form
+	(*api.Definition)(nil),     // 19: millrace.v1.Definition
+	(*api.SuspendProcess)(nil), // 20: millrace.v1.SuspendProcess
+	(*api.Drain)(nil),          // 21: millrace.v1.Drain
+	(*api.Deployment)(nil),     // 22: millrace.v1.Deployment
 }
 var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
-	3,  // 0: millrace.record.v1.Change.members:type_name -> millrace.record.v1.Member
-	4,  // 1: millrace.record.v1.Change.shards:type_name -> millrace.record.v1.Placement
-	4,  // 2: millrace.record.v1.Change.catalog:type_name -> millrace.record.v1.Placement
-	6,  // 3: millrace.record.v1.Change.sources:type_name -> millrace.record.v1.Source
-	5,  // 4: millrace.record.v1.Change.moves:type_name -> millrace.record.v1.Move
-	13, // 5: millrace.record.v1.Change.index:type_name -> millrace.v1.IndexVariable
-	2,  // 6: millrace.record.v1.Change.restored:type_name -> millrace.record.v1.Restoration
-	14, // 7: millrace.record.v1.Change.loss:type_name -> millrace.record.v1.Loss
-	1,  // 8: millrace.record.v1.Change.catchers:type_name -> millrace.record.v1.Catcher
-	4,  // 9: millrace.record.v1.Move.to:type_name -> millrace.record.v1.Placement
-	7,  // 10: millrace.record.v1.Source.processes:type_name -> millrace.record.v1.Deployed
-	15, // 11: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
-	16, // 12: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
-	17, // 13: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
-	18, // 14: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
-	3,  // 15: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
-	6,  // 16: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
-	19, // 17: millrace.record.v1.CatalogCommand.suspend:type_name -> millrace.v1.SuspendProcess
-	13, // 18: millrace.record.v1.CatalogCommand.index:type_name -> millrace.v1.IndexVariable
-	9,  // 19: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
-	11, // 20: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
-	20, // 21: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
-	10, // 22: millrace.record.v1.CatalogCommand.term_start:type_name -> millrace.record.v1.TermStart
-	9,  // 23: millrace.record.v1.CatalogCommand.relog:type_name -> millrace.record.v1.Arrangement
-	14, // 24: millrace.record.v1.CatalogCommand.loss:type_name -> millrace.record.v1.Loss
-	0,  // 25: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
-	21, // 26: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	4,  // 0: millrace.record.v1.Change.members:type_name -> millrace.record.v1.Member
+	5,  // 1: millrace.record.v1.Change.shards:type_name -> millrace.record.v1.Placement
+	5,  // 2: millrace.record.v1.Change.catalog:type_name -> millrace.record.v1.Placement
+	7,  // 3: millrace.record.v1.Change.sources:type_name -> millrace.record.v1.Source
+	6,  // 4: millrace.record.v1.Change.moves:type_name -> millrace.record.v1.Move
+	14, // 5: millrace.record.v1.Change.index:type_name -> millrace.v1.IndexVariable
+	3,  // 6: millrace.record.v1.Change.restored:type_name -> millrace.record.v1.Restoration
+	1,  // 7: millrace.record.v1.Change.survivor:type_name -> millrace.record.v1.Survivor
+	15, // 8: millrace.record.v1.Change.loss:type_name -> millrace.record.v1.Loss
+	2,  // 9: millrace.record.v1.Change.catchers:type_name -> millrace.record.v1.Catcher
+	5,  // 10: millrace.record.v1.Move.to:type_name -> millrace.record.v1.Placement
+	8,  // 11: millrace.record.v1.Source.processes:type_name -> millrace.record.v1.Deployed
+	16, // 12: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
+	17, // 13: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
+	18, // 14: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
+	19, // 15: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
+	4,  // 16: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
+	7,  // 17: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
+	20, // 18: millrace.record.v1.CatalogCommand.suspend:type_name -> millrace.v1.SuspendProcess
+	14, // 19: millrace.record.v1.CatalogCommand.index:type_name -> millrace.v1.IndexVariable
+	10, // 20: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
+	12, // 21: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
+	21, // 22: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
+	11, // 23: millrace.record.v1.CatalogCommand.term_start:type_name -> millrace.record.v1.TermStart
+	10, // 24: millrace.record.v1.CatalogCommand.relog:type_name -> millrace.record.v1.Arrangement
+	1,  // 25: millrace.record.v1.CatalogCommand.survivor:type_name -> millrace.record.v1.Survivor
+	15, // 26: millrace.record.v1.CatalogCommand.loss:type_name -> millrace.record.v1.Loss
+	0,  // 27: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
+	22, // 28: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_catalog_proto_init() }
@@ -1642,7 +1729,7 @@ func file_millrace_record_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_catalog_proto_rawDesc), len(file_millrace_record_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,153 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/millrace-io/millrace/internal/gateway/rest"
+)
+
+// A strandedGroup is a shard, or the catalog, that has no quorum without some nodes.
+type strandedGroup struct {
+	rest.Shard
+	Left []uint64 `json:"replicasLeft"`
+}
+
+// withoutQuorum returns those groups, the catalog first.
+func withoutQuorum(cluster rest.Cluster, gone []uint64) (stranded []strandedGroup) {
+	for _, group := range allGroups(cluster) {
+		if left := without(group.Replicas, gone); 2*len(left) <= len(group.Replicas) {
+			stranded = append(stranded, strandedGroup{group, append([]uint64{}, left...)})
+		}
+	}
+	return stranded
+}
+
+// recoverSurvivors explains what going on without some nodes costs, and does so if told to.
+func recoverSurvivors(ctx context.Context, r *remote, cluster rest.Cluster, accept bool, gone []uint64) error {
+	if up := without(gone, unreachableNodes(cluster)); len(up) > 0 {
+		return fmt.Errorf("nothing was done, because nodes %v answer or are no members: stop them, or leave them out of --gone", up)
+	}
+	stranded := withoutQuorum(cluster, gone)
+	if err := r.report(stranded, func(w io.Writer) { describeStranded(w, cluster, stranded) }); err != nil {
+		return err
+	}
+	switch unnamed := without(absentNodes(cluster), gone); {
+	case slices.ContainsFunc(currentOf(cluster, stranded), func(g strandedGroup) bool { return len(g.Left) == 0 }):
+		return errors.New(`nothing was done, because no replica of some of those is left.
+Restore a backup. To go on without all that they held, start empty nodes at the old addresses and run this again`)
+	case !accept:
+		return fmt.Errorf(`nothing was done.
+If nodes %v can be started with their data, do that: it loses nothing. If they are gone for good, make sure
+that they stay down, and run this again with --gone %s --accept-data-loss`, gone, joinIDs(gone))
+	case len(unnamed) > 0:
+		return fmt.Errorf("nothing was done, because nodes %v do not answer either: bring them back, or name them with --gone", unnamed)
+	}
+	if err := orderSurvivors(ctx, r, gone); err != nil {
+		return err
+	}
+	if !r.asJSON {
+		fmt.Fprintf(r.out, `They go on with one replica each, until `+"`millrace status`"+` says that no move is needed.
+Empty the data folders of nodes %v before you start them again.
+`, gone)
+	}
+	return nil
+}
+
+// currentOf leaves out the successors of moves. A move that has lost its nodes is abandoned.
+func currentOf(cluster rest.Cluster, groups []strandedGroup) []strandedGroup {
+	return slices.DeleteFunc(slices.Clone(groups), func(g strandedGroup) bool {
+		return g.ID != cluster.CatalogGroup && !slices.ContainsFunc(cluster.Shards, func(s rest.Shard) bool { return s.ID == g.ID })
+	})
+}
+
+func unreachableNodes(cluster rest.Cluster) (ids []uint64) {
+	for _, n := range cluster.Nodes {
+		if n.State == "UNREACHABLE" {
+			ids = append(ids, n.ID)
+		}
+	}
+	return ids
+}
+
+func describeStranded(w io.Writer, cluster rest.Cluster, stranded []strandedGroup) {
+	for _, g := range stranded {
+		name := fmt.Sprintf("Shard %d, with keys %d to %d,", g.ID, g.FirstKey, g.LastKey)
+		if g.ID == cluster.CatalogGroup {
+			name = "The catalog"
+		}
+		fmt.Fprintf(w, "%s has no quorum, and is left on %s.\n", name, cmp.Or(describeNodes(cluster, g.Left), "no node"))
+	}
+	fmt.Fprint(w, `At stake are their latest writes, which the replica that is left may lack: started instances may vanish,
+journals may go back, messages may be dropped or come again, and jobs and timers may run again.
+`)
+}
+
+// orderSurvivors gives orders until no group lacks a quorum or waits. A replica that waits takes two.
+func orderSurvivors(ctx context.Context, r *remote, gone []uint64) error {
+	const ordersAtOnce = 16
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+	defer cancel()
+	var refusal error
+	for {
+		var cluster rest.Cluster
+		if err := r.get(ctx, &cluster, "/api/v1/cluster"); err != nil {
+			return errors.Join(fmt.Errorf("some shards may still wait: run this again: %w", err), refusal)
+		}
+		orders := dueOrders(ctx, r, cluster, gone)
+		if len(orders) == 0 {
+			return nil
+		}
+		var giving errgroup.Group
+		giving.SetLimit(ordersAtOnce)
+		for _, order := range orders {
+			giving.Go(func() error {
+				return r.attempt(ctx, order.address, acceptCall(order.group, gone), new(rest.AcceptedLoss))
+			})
+		}
+		if err := giving.Wait(); ctx.Err() == nil {
+			refusal = err
+		}
+		select {
+		case <-time.After(recheckAfter):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// A lossOrder is for one node's replica of a group.
+type lossOrder struct {
+	group   uint64
+	address string
+}
+
+// dueOrders returns only the catalog's while that has any, since it records the others.
+func dueOrders(ctx context.Context, r *remote, cluster rest.Cluster, gone []uint64) (orders []lossOrder) {
+	stranded := withoutQuorum(cluster, gone)
+	for _, g := range stranded {
+		for _, n := range cluster.Nodes {
+			if slices.Contains(g.Left, n.ID) {
+				orders = append(orders, lossOrder{g.ID, n.Address})
+			}
+		}
+	}
+	for _, shard := range findWaiting(ctx, r, cluster, allGroups(cluster), replicaEvidence.waitsOrIsOrdered) {
+		for _, e := range shard.Replicas {
+			// A replica that waits only for nodes which are up ends its wait by itself.
+			if e.waitsOrIsOrdered() && shard.Recoverable && len(without(e.Replica.WaitsFor, gone)) < len(e.Replica.WaitsFor) {
+				orders = append(orders, lossOrder{shard.ID, e.address})
+			}
+		}
+	}
+	if ofCatalog := slices.DeleteFunc(slices.Clone(orders), func(o lossOrder) bool { return o.group != cluster.CatalogGroup }); len(ofCatalog) > 0 {
+		return ofCatalog
+	}
+	return orders
+}
