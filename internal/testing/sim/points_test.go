@@ -112,7 +112,7 @@ func TestAnyPointUnderLoadAndFaultsRestoresEveryShipmentOnce(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			h := &backupClients{}
-			p := pointsPlan(seed+seed%2*writeSetSeeds, []int{6, 3, 3, 4}[seed%4], []time.Duration{300, 2000, 700}[seed%3]*time.Millisecond, 20*time.Second)
+			p := pointsPlan(seed, []int{6, 3, 3, 4}[seed%4], []time.Duration{300, 2000, 700}[seed%3]*time.Millisecond, 20*time.Second)
 			p.linkLatency = 10 * time.Millisecond
 			var chosen backup.Point
 			require.Empty(t, simulate(t, p, logs(), func(w *world) { chosen = h.workThroughFaults(w) }).failures)

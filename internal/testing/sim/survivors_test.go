@@ -62,7 +62,7 @@ func (w *world) mustHaveThreeReplicasWithout(gone []*node) {
 // In some seeds shards are moving, and in some the survivors reboot before the order or after it.
 func TestARegionIsLostWithTheCatalogAndTheOtherGoesOn(t *testing.T) {
 	t.Parallel()
-	for _, seed := range seeds(12) {
+	for _, seed := range seeds(*backupSeeds / 3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			mustRecover(t, twoRegions(seed, 6), func(w *world) {
