@@ -20,7 +20,7 @@ BENCH_FLAGS ?= --nodes 3
 PROMISE_FLAGS ?= -nodes 3 -duration 20s -faults plain -ops index,backup -rate 10 -story-rate 15 -ballast 0 -plant
 
 .PHONY: build program release demo test test-unit compile-nodes test-race test-cluster test-e2e test-promises test-disk test-clients test-openapi test-postgres test-s3 test-console
-.PHONY: console lint lint-console generate renew-fixed-log soak test-feel test-mappings test-alerts test-helm test-systemd test-image fuzz bench
+.PHONY: console lint lint-console generate renew-fixed-log soak test-feel test-mappings test-alerts test-helm test-kubernetes test-systemd test-image fuzz bench
 
 # An upgrade needs the earlier release's binary beside this one. It is left out where git's history is not at hand.
 build: program
@@ -150,6 +150,10 @@ test-alerts: build
 
 test-helm: .clients/helm
 	e2e/install/helm.sh
+
+# This needs micromamba.
+test-kubernetes: .clients/helm .clients/kubernetes
+	e2e/install/kubernetes.sh
 
 # These two need root.
 test-systemd: build

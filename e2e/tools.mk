@@ -32,6 +32,9 @@ console/node_modules: console/package-lock.json
 .clients/helm:
 	GOBIN=$(CURDIR)/.clients go install helm.sh/helm/v4/cmd/helm@v4.3.2
 
+.clients/kubernetes:
+	micromamba create --yes --quiet --prefix $(CURDIR)/$@ --channel conda-forge kubernetes-server=1.34 kubernetes-client=1.34 etcd
+
 .clients/python/built: $(WORKERS)/python/requirements.txt
 	python3 -m venv $(@D)
 	$(@D)/bin/pip install --quiet --disable-pip-version-check --requirement $<

@@ -25,3 +25,13 @@ be the only replica before it was verified, and would wait to hear from every me
 
 Two nodes that were given up are still a quorum of their old groups, and nothing can stop them from serving their own clients
 if they return. That was so with stand-ins too.
+
+## Pods beside a dead one
+
+A StatefulSet that starts its pods in parallel rolls from the highest down, and does not look at the lower ones. So it stops a
+running pod beside a dead one. A hook before the stop would need a token and would hold up every uninstall. The chart now looks at the
+StatefulSet during an upgrade, and switches it to `OnDelete` while a pod is not ready.
+
+The chart used to demand an even spread of all pods, which two zones meet. The first mend added `minDomains: 3` to that. But
+while a zone is empty, such a rule allows one pod in each other zone, so a pod that is replaced during an outage would never come back.
+Only the first three pods are now bound to three zones, and the rest are spread by preference.

@@ -17,13 +17,16 @@ refuses() {
 }
 
 accepts nodes=12,zones.podsAreLabelled=true --join=millrace-0.millrace-peers.millrace.svc:7400,millrace-1.millrace-peers.millrace.svc:7400,millrace-2.millrace-peers.millrace.svc:7400$
-accepts nodes=1,insecure=true 'scheme: HTTP}'
+accepts nodes=1,zones.required=false,insecure=true 'scheme: HTTP}'
 accepts backups.s3=s3://backups/millrace,backups.every=6h,envFromSecret=aws --backup-dir=s3://backups/millrace
 accepts backups.claim=shared,storage.className=fast 'claimName: shared'
 accepts tokensSecret=,oidc.issuer=https://id.example.com,oidc.audience=millrace,oidc.clientId=console,oidc.consoleUrl=https://example.com --console-url=
 accepts nodes=3 DoNotSchedule
 accepts nodes=6,zones.required=false ScheduleAnyway
 accepts storage.stateSize=10Gi --state-dir=/state/node
+accepts backups.claim=shared,backups.every=1m,backups.keep=72h --backup-keep=72h
+accepts serviceMonitor.enabled=true,serviceMonitor.labels.release=prometheus 'serverName: millrace.millrace.svc'
+refuses nodes=2 'one zone could hold a quorum'
 refuses nodes=6 'one zone could hold a quorum'
 refuses backups.every=6h 'needs backups.s3'
 refuses tokensSecret= 'or else set insecure'

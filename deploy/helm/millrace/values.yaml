@@ -28,6 +28,8 @@ backups:
   claim: ""
   # How often the continuous backup takes a point, such as 1m. Empty means that backups are taken only on request.
   every: ""
+  # How far back its points reach, such as 72h. Empty means 7 days.
+  keep: ""
 
 # A Secret whose keys become variables, such as AWS_ACCESS_KEY_ID or MILLRACE_OIDC_CLIENT_SECRET.
 envFromSecret: ""
@@ -47,11 +49,24 @@ storage:
   stateSize: ""
 
 zones:
-  # Pods run only on machines with a zone label, and evenly across zones. With false, one zone may hold a quorum of a shard.
+  # There must be three nodes or more, and the first three run only in three different zones. With false, one zone may
+  # hold a quorum of a shard.
   required: true
   # More than three nodes must also know their zones. Kubernetes copies the label topology.kubernetes.io/zone
   # to pods from 1.35 on. Set this if something else does that in an older cluster.
   podsAreLabelled: false
+
+# While a pod is not ready, `helm upgrade` replaces no running pod, because shards that both hold would stop meanwhile.
+# Set this to accept that pause.
+rollBesideDeadPod: false
+
+serviceMonitor:
+  # This needs the Prometheus Operator.
+  enabled: false
+  # The labels by which your Prometheus selects its monitors.
+  labels: {}
+  # The Secret whose key `token` is from `millrace token prometheus --role monitor`.
+  tokenSecret: millrace-monitor
 
 # There is no CPU limit, because a throttled node looks paused to its peers.
 resources:

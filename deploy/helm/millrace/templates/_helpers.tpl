@@ -21,8 +21,21 @@ app.kubernetes.io/instance: {{ .Release.Name }}
 {{- join "," $addresses }}
 {{- end }}
 
+{{/* "true" if a running cluster has a pod that is not ready. Without an API server to ask, it is empty. */}}
+{{- define "millrace.holdsRoll" -}}
+{{- $status := dig "status" dict (lookup "apps/v1" "StatefulSet" .Release.Namespace .Release.Name) }}
+{{- $ready := int (dig "readyReplicas" 0 $status) }}
+{{- if and (not .Values.rollBesideDeadPod) (gt $ready 0) (lt $ready (int (dig "replicas" 0 $status))) }}true{{ end }}
+{{- end }}
+
 {{- define "millrace.check" -}}
 {{- if lt (int .Values.nodes) 1 }}{{ fail "nodes must be at least 1" }}{{ end }}
+{{- if and .Values.zones.required (lt (int .Values.nodes) 3) }}
+{{- fail "with fewer than three nodes one zone could hold a quorum: raise nodes, or set zones.required=false" }}
+{{- end }}
+{{- if and .Values.zones.required (semverCompare "<1.28.0-0" .Capabilities.KubeVersion.Version) }}
+{{- fail "before Kubernetes 1.28 pods cannot insist on three zones, so one zone could hold a quorum: set zones.required=false" }}
+{{- end }}
 {{- if and .Values.zones.required (gt (int .Values.nodes) 3) (not .Values.zones.podsAreLabelled) (semverCompare "<1.35.0-0" .Capabilities.KubeVersion.Version) }}
 {{- fail "before Kubernetes 1.35 pods do not learn their zones, so one zone could hold a quorum: copy the label topology.kubernetes.io/zone to the pods and set zones.podsAreLabelled, or set zones.required=false" }}
 {{- end }}

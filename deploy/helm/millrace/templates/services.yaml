@@ -16,6 +16,7 @@ kind: Service
 metadata:
   name: {{ .Release.Name }}-peers
   labels: {{- include "millrace.labels" . | nindent 4 }}
+    app.kubernetes.io/component: peers
 spec:
   clusterIP: None
   publishNotReadyAddresses: true

@@ -13,6 +13,13 @@ spec:
   # The first nodes wait for each other, so they must start in parallel. Updates still replace one pod at a time.
   podManagementPolicy: Parallel
   minReadySeconds: 10
+  updateStrategy:
+    {{- if include "millrace.holdsRoll" . }}
+    type: OnDelete
+    {{- else }}
+    type: RollingUpdate
+    rollingUpdate: {partition: 0}
+    {{- end }}
   selector:
     matchLabels: {{- include "millrace.labels" . | nindent 6 }}
   template:
@@ -43,9 +50,20 @@ spec:
       topologySpreadConstraints:
         - topologyKey: topology.kubernetes.io/zone
           maxSkew: 1
-          whenUnsatisfiable: {{ ternary "DoNotSchedule" "ScheduleAnyway" .Values.zones.required }}
+          whenUnsatisfiable: ScheduleAnyway
           labelSelector:
             matchLabels: {{- include "millrace.labels" . | nindent 14 }}
+        {{- if .Values.zones.required }}
+        # Three zones are enough for every shard to be in three. If this counted all pods, none could be replaced while a zone is lost.
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          minDomains: 3
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: {{- include "millrace.labels" . | nindent 14 }}
+            matchExpressions:
+              - {key: statefulset.kubernetes.io/pod-name, operator: In, values: [{{ range until 3 }}{{ $.Release.Name }}-{{ . }}, {{ end }}]}
+        {{- end }}
       containers:
         - name: millrace
           image: "{{ .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion }}"
@@ -88,6 +106,9 @@ spec:
             {{- end }}
             {{- with .Values.backups.every }}
             - --backup-every={{ . }}
+            {{- end }}
+            {{- with .Values.backups.keep }}
+            - --backup-keep={{ . }}
             {{- end }}
             {{- range .Values.extraArgs }}
             - {{ quote . }}
