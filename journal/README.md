@@ -137,6 +137,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 |---|---|
 | [client-stream](client-stream.md) | Batching between clients and nodes |
 | [unary calls](2027-01-08-unary-calls.md) | Servers of our own for gRPC and HTTP, cheaper JSON, and what fills the control loop |
+| [timing the features](2027-01-08-timing-the-features.md) | Every feature through every interface, the gaps that showed, and which are left |
 | [stock-clients](stock-clients.md) | Serving Camunda's clients, which we cannot change |
 | [views](views.md) | The search index and the change feed |
 | [bounded-reads](2027-01-01-bounded-reads.md) | Keeping searches and large reads from delaying writes |
@@ -153,6 +154,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [true-searches](2027-01-08-true-searches.md) | Finding children on any shard, and an audit of every field and filter |
 | [migration-proposals](2027-01-08-migration-proposals.md) | A node proposes a migration's mappings from the two models alone |
 | [budgets-for-endless-work](2027-01-08-budgets-for-endless-work.md) | Timer cycles and refusals each get a bounded share of a node |
+| [connectors](2027-01-08-connectors.md) | Kafka, HTTP and webhooks run outside the nodes, exactly once, with secrets that data cannot summon |
 | [typed-values](2027-01-08-typed-values.md) | What people type into forms and files is read strictly, and never guessed at |
 
 ## Testing

@@ -10,7 +10,7 @@ func (c *compiler) function(n functionNode) code {
 		c.locals = append(c.locals, local{name: name})
 	}
 	body := c.repeated(n.body)
-	return func(_ *machine, f *frame) Value { return Function{n.parameters, body, f} }
+	return func(_ *machine, f *frame) Value { return Function{parameters: n.parameters, body: body, enclosing: f} }
 }
 
 func (c *compiler) call(n callNode) code {
@@ -82,7 +82,7 @@ func (c *compiler) literalCall(n callNode) code {
 	named := len(arguments) > 0 && n.arguments[0].name != ""
 	return func(m *machine, f *frame) Value {
 		fn, ok := callee(m, f).(Function)
-		if !ok || !named && len(arguments) != len(fn.parameters) {
+		if !ok || !named && (len(arguments) > len(fn.parameters) || len(arguments) < len(fn.parameters)-fn.optional) {
 			return nil
 		}
 		m.spend(len(fn.parameters))
