@@ -146,7 +146,7 @@ func TestTheRunbookForHalfOfACluster(t *testing.T) {
 	require.Regexp(t, "(?s)The catalog has no quorum.*--gone "+strings.Join(gone, ","), b.run(d))
 	require.Contains(t, d.refuses("recover", "--accept-data-loss", "--gone", "1,2,3,4,5,6"), "nothing was done")
 	b.set("GONE", strings.Join(gone, ","))
-	require.Contains(t, b.run(d), "They go on with one replica each")
+	require.Contains(t, b.run(d), "Those that have a replica go on")
 	d.finishOrders(orders)
 	d.must(deployment(orderModel + "<!-- 2 -->"))
 	d.awaitThreeReplicasOutside(zone)

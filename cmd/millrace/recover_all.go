@@ -62,12 +62,12 @@ func recoverAll(ctx context.Context, r *remote, accept bool, gone []uint64) erro
 	if err := r.get(ctx, &cluster, "/api/v1/cluster"); err != nil {
 		return err
 	}
-	if len(withoutQuorum(cluster, gone)) > 0 {
-		return recoverSurvivors(ctx, r, cluster, accept, gone)
-	}
 	shards := findWaiting(ctx, r, cluster, allGroups(cluster), replicaEvidence.waits)
+	if len(withoutQuorum(cluster, gone)) > 0 {
+		return recoverSurvivors(ctx, r, cluster, shards, accept, gone)
+	}
 	if absent := absentNodes(cluster); len(shards) == 0 && len(withoutQuorum(cluster, absent)) > 0 {
-		return recoverSurvivors(ctx, r, cluster, false, absent)
+		return recoverSurvivors(ctx, r, cluster, nil, false, absent)
 	}
 	if len(shards) == 0 {
 		return errors.New("no replica on a reachable node waits for others, so there is nothing to recover")
@@ -118,14 +118,12 @@ func findWaiting(ctx context.Context, r *remote, cluster rest.Cluster, groups []
 		if !slices.ContainsFunc(group.Replicas, func(id uint64) bool { return nodes[id].State == "RECOVERING" }) {
 			continue
 		}
-		shard := waitingShard{ID: group.ID}
+		shard := waitingShard{ID: group.ID, Replicas: askReplicas(ctx, r, cluster, group)}
 		answered := 0
-		for _, id := range group.Replicas {
-			evidence := askReplica(ctx, r, nodes[id], group.ID)
+		for _, evidence := range shard.Replicas {
 			if evidence.Replica != nil {
 				answered++
 			}
-			shard.Replicas = append(shard.Replicas, evidence)
 		}
 		shard.Recoverable = 2*answered > len(group.Replicas)
 		if slices.ContainsFunc(shard.Replicas, waits) {
@@ -133,6 +131,15 @@ func findWaiting(ctx context.Context, r *remote, cluster rest.Cluster, groups []
 		}
 	}
 	return waiting
+}
+
+func askReplicas(ctx context.Context, r *remote, cluster rest.Cluster, group rest.Shard) (all []replicaEvidence) {
+	for _, id := range group.Replicas {
+		if at := slices.IndexFunc(cluster.Nodes, func(n rest.Node) bool { return n.ID == id }); at >= 0 {
+			all = append(all, askReplica(ctx, r, cluster.Nodes[at], group.ID))
+		}
+	}
+	return all
 }
 
 func askReplica(ctx context.Context, r *remote, node rest.Node, shard uint64) replicaEvidence {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,32 +16,43 @@ import (
 // A strandedGroup is a shard, or the catalog, that has no quorum without some nodes.
 type strandedGroup struct {
 	rest.Shard
-	Left []uint64 `json:"replicasLeft"`
+	Left []uint64
 }
 
 // withoutQuorum returns those groups, the catalog first.
 func withoutQuorum(cluster rest.Cluster, gone []uint64) (stranded []strandedGroup) {
 	for _, group := range allGroups(cluster) {
 		if left := without(group.Replicas, gone); 2*len(left) <= len(group.Replicas) {
-			stranded = append(stranded, strandedGroup{group, append([]uint64{}, left...)})
+			stranded = append(stranded, strandedGroup{group, left})
 		}
 	}
 	return stranded
 }
 
-// recoverSurvivors explains what going on without some nodes costs, and does so if told to.
-func recoverSurvivors(ctx context.Context, r *remote, cluster rest.Cluster, accept bool, gone []uint64) error {
-	if up := without(gone, unreachableNodes(cluster)); len(up) > 0 {
-		return fmt.Errorf("nothing was done, because nodes %v answer or are no members: stop them, or leave them out of --gone", up)
+// recoverSurvivors explains what going on without some nodes costs, and does so if told to. It ends the other waits too.
+func recoverSurvivors(ctx context.Context, r *remote, cluster rest.Cluster, waiting []waitingShard, accept bool, gone []uint64) error {
+	for _, n := range cluster.Nodes {
+		if n.State != "UNREACHABLE" && slices.Contains(gone, n.ID) {
+			return fmt.Errorf("nothing was done, because node %d answers: stop it, or leave it out of --gone", n.ID)
+		}
 	}
 	stranded := withoutQuorum(cluster, gone)
-	if err := r.report(stranded, func(w io.Writer) { describeStranded(w, cluster, stranded) }); err != nil {
+	waiting = slices.DeleteFunc(waiting, func(s waitingShard) bool {
+		return slices.ContainsFunc(stranded, func(g strandedGroup) bool { return g.ID == s.ID })
+	})
+	all := slices.Clone(waiting)
+	for _, g := range stranded {
+		all = append(all, waitingShard{ID: g.ID, Replicas: askReplicas(ctx, r, cluster, g.Shard), Recoverable: len(g.Left) > 0})
+	}
+	if err := r.report(all, func(w io.Writer) {
+		describeWaiting(w, cluster, waiting)
+		describeStranded(w, cluster, stranded)
+	}); err != nil {
 		return err
 	}
 	switch unnamed := without(absentNodes(cluster), gone); {
-	case slices.ContainsFunc(currentOf(cluster, stranded), func(g strandedGroup) bool { return len(g.Left) == 0 }):
-		return errors.New(`nothing was done, because no replica of some of those is left.
-Restore a backup. To go on without all that they held, start empty nodes at the old addresses and run this again`)
+	case len(without(cluster.CatalogReplicas, gone)) == 0 || !slices.ContainsFunc(all, func(s waitingShard) bool { return s.Recoverable }):
+		return errors.New("nothing was done, because no replica is left to go on with")
 	case !accept:
 		return fmt.Errorf(`nothing was done.
 If nodes %v can be started with their data, do that: it loses nothing. If they are gone for good, make sure
@@ -54,27 +64,10 @@ that they stay down, and run this again with --gone %s --accept-data-loss`, gone
 		return err
 	}
 	if !r.asJSON {
-		fmt.Fprintf(r.out, `They go on with one replica each, until `+"`millrace status`"+` says that no move is needed.
-Empty the data folders of nodes %v before you start them again.
-`, gone)
+		fmt.Fprintf(r.out, "Those that have a replica go on, and are being copied to other nodes.\n"+
+			"Empty the data folders of nodes %v before you start them again.\n", gone)
 	}
 	return nil
-}
-
-// currentOf leaves out the successors of moves. A move that has lost its nodes is abandoned.
-func currentOf(cluster rest.Cluster, groups []strandedGroup) []strandedGroup {
-	return slices.DeleteFunc(slices.Clone(groups), func(g strandedGroup) bool {
-		return g.ID != cluster.CatalogGroup && !slices.ContainsFunc(cluster.Shards, func(s rest.Shard) bool { return s.ID == g.ID })
-	})
-}
-
-func unreachableNodes(cluster rest.Cluster) (ids []uint64) {
-	for _, n := range cluster.Nodes {
-		if n.State == "UNREACHABLE" {
-			ids = append(ids, n.ID)
-		}
-	}
-	return ids
 }
 
 func describeStranded(w io.Writer, cluster rest.Cluster, stranded []strandedGroup) {
@@ -83,7 +76,11 @@ func describeStranded(w io.Writer, cluster rest.Cluster, stranded []strandedGrou
 		if g.ID == cluster.CatalogGroup {
 			name = "The catalog"
 		}
-		fmt.Fprintf(w, "%s has no quorum, and is left on %s.\n", name, cmp.Or(describeNodes(cluster, g.Left), "no node"))
+		if len(g.Left) > 0 {
+			fmt.Fprintf(w, "%s has no quorum, and is left on %s.\n", name, describeNodes(cluster, g.Left))
+		} else {
+			fmt.Fprintf(w, "%s has no replica left. Restore a backup, or start empty nodes at its addresses and run this again.\n", name)
+		}
 	}
 	fmt.Fprint(w, `At stake are their latest writes, which the replica that is left may lack: started instances may vanish,
 journals may go back, messages may be dropped or come again, and jobs and timers may run again.
@@ -96,13 +93,14 @@ func orderSurvivors(ctx context.Context, r *remote, gone []uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
 	var refusal error
+	var before []lossOrder
 	for {
 		var cluster rest.Cluster
 		if err := r.get(ctx, &cluster, "/api/v1/cluster"); err != nil {
 			return errors.Join(fmt.Errorf("some shards may still wait: run this again: %w", err), refusal)
 		}
 		orders := dueOrders(ctx, r, cluster, gone)
-		if len(orders) == 0 {
+		if len(orders)+len(before) == 0 {
 			return nil
 		}
 		var giving errgroup.Group
@@ -140,8 +138,7 @@ func dueOrders(ctx context.Context, r *remote, cluster rest.Cluster, gone []uint
 	}
 	for _, shard := range findWaiting(ctx, r, cluster, allGroups(cluster), replicaEvidence.waitsOrIsOrdered) {
 		for _, e := range shard.Replicas {
-			// A replica that waits only for nodes which are up ends its wait by itself.
-			if e.waitsOrIsOrdered() && shard.Recoverable && len(without(e.Replica.WaitsFor, gone)) < len(e.Replica.WaitsFor) {
+			if e.waitsOrIsOrdered() && shard.Recoverable {
 				orders = append(orders, lossOrder{shard.ID, e.address})
 			}
 		}
