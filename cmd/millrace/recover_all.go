@@ -18,6 +18,8 @@ import (
 // them was merely exchanging messages with its peers.
 const recheckAfter = time.Second
 
+const unnamedNodes = "nothing was done, because the catalog may have lost changes that only nodes %v have: bring them back, or name them with --gone"
+
 // A waitingShard is a shard, or the catalog, of which some replica waits.
 type waitingShard struct {
 	ID       uint64            `json:"id"`
@@ -87,7 +89,7 @@ then be wiped before it is started again`)
 		return errors.New("none of the waiting shards has a quorum of its replicas up: start more of their nodes first, or name those with --gone")
 	}
 	if unnamed := without(absentNodes(cluster), shards[0].givenUp(gone)); shards[0].ID == cluster.CatalogGroup && len(unnamed) > 0 {
-		return fmt.Errorf("nothing was done, because the catalog may have lost changes that only nodes %v have: bring them back, or name them with --gone", unnamed)
+		return fmt.Errorf(unnamedNodes, unnamed)
 	}
 	if err := acceptAllLosses(ctx, r, cluster, shards, gone); err != nil {
 		return err

@@ -50,7 +50,11 @@ func recoverSurvivors(ctx context.Context, r *remote, cluster rest.Cluster, wait
 	}); err != nil {
 		return err
 	}
-	switch unnamed := without(absentNodes(cluster), gone); {
+	var unnamed []uint64
+	if at := slices.IndexFunc(all, func(s waitingShard) bool { return s.ID == cluster.CatalogGroup }); at >= 0 {
+		unnamed = without(absentNodes(cluster), all[at].givenUp(gone))
+	}
+	switch {
 	case len(without(cluster.CatalogReplicas, gone)) == 0 || !slices.ContainsFunc(all, func(s waitingShard) bool { return s.Recoverable }):
 		return errors.New("nothing was done, because no replica is left to go on with")
 	case !accept:
@@ -58,7 +62,7 @@ func recoverSurvivors(ctx context.Context, r *remote, cluster rest.Cluster, wait
 If nodes %v can be started with their data, do that: it loses nothing. If they are gone for good, make sure
 that they stay down, and run this again with --gone %s --accept-data-loss`, gone, joinIDs(gone))
 	case len(unnamed) > 0:
-		return fmt.Errorf("nothing was done, because nodes %v do not answer either: bring them back, or name them with --gone", unnamed)
+		return fmt.Errorf(unnamedNodes, unnamed)
 	}
 	if err := orderSurvivors(ctx, r, gone); err != nil {
 		return err
@@ -131,7 +135,7 @@ func dueOrders(ctx context.Context, r *remote, cluster rest.Cluster, gone []uint
 	stranded := withoutQuorum(cluster, gone)
 	for _, g := range stranded {
 		for _, n := range cluster.Nodes {
-			if slices.Contains(g.Left, n.ID) {
+			if slices.Contains(g.Left, n.ID) && n.State != "UNREACHABLE" {
 				orders = append(orders, lossOrder{g.ID, n.Address})
 			}
 		}
