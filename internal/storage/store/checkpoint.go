@@ -64,7 +64,6 @@ func (s *Store) Freeze(at Position) *Checkpoint {
 	s.frozen.frozen = true
 	s.frozen.marks = s.marks
 	s.active = &layer{now: s.frozen.now, began: s.frozen.now}
-	s.recent = new(layer)
 	s.digester = nil // Its layer no longer changes.
 	for number, t := range &s.frozen.tables {
 		s.lastRows[number] = 0
@@ -90,8 +89,6 @@ func (s *Store) Finish(c *Checkpoint) {
 	s.filters.checkpointed(c.summaries)
 	s.gathering.checkpointed(c.invitesGathering)
 	clear(s.diskGaps)
-	s.recent = s.frozen
-	s.recentFor = recentCalls
 	s.durable = c.at
 	s.frozen = new(layer)
 	s.checkpoint = nil
@@ -110,7 +107,6 @@ func (c *Checkpoint) Write() error {
 	err := c.disk.use(func() error {
 		parts := newIngestWriter(c.disk.fs, c.disk.dir, c.disk.beginWork(c.disk.pacer))
 		defer parts.remove()
-		parts.options.Compression = compression(false, c.disk.pacer)
 		if !c.rows.hasManyTombstones() {
 			parts.options = withoutTombstoneCompactions(parts.options)
 		}
@@ -144,7 +140,7 @@ func (c *Checkpoint) fill(parts *ingestWriter) (err error) {
 	}
 	c.carriage = carriage{}
 	if !c.disk.urgent.Load() { // A fork must have all its rows on the disk; see confinement.
-		c.carriage.room = c.rows.bytes() * maxCarriedPeriods / (maxCarriedPeriods + 1)
+		c.carriage.room = c.rows.bytes() / 2
 	}
 	for number, t := range &c.rows.tables {
 		if t != nil {
