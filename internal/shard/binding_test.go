@@ -104,3 +104,25 @@ func TestABindingThatNoLeaderAnswersDoesNotHoldUpATimer(t *testing.T) {
 		c.mustLeaveNothing()
 	}
 }
+
+func TestAnOutageDoesNotStopARunThatWaitsForABindingAheadOfATimer(t *testing.T) {
+	for name, gaps := range map[string][]int64{
+		"after the timer is queued": {state.Second, minute},
+		"before it is due":          {minute, state.Second},
+	} {
+		c := newDayLongCluster(t)
+		c.deployDecisions("fee: =1")
+		c.deploy("p", decides+"\nnap: intermediateCatchEvent; duration PT1S\nstart -> rule\nstart -> nap")
+		c.cannotResolve = true
+		key := c.must("r", "k1", start("p", "", nil))
+		for _, gap := range gaps {
+			c.now += gap
+			c.workOff()
+		}
+		c.cannotResolve = false
+		c.everywhere(new(record.Command))
+		c.settle()
+		require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State, name)
+		c.mustLeaveNothing()
+	}
+}
