@@ -138,36 +138,6 @@ func (s *Shard) Apply(cmd *record.Command) Result {
 	return s.applyOne(cmd)
 }
 
-// Expect has the processor fetch the first rows that some commands will read. It changes nothing.
-func (s *Shard) Expect(commands []record.Command) {
-	for n := range commands {
-		cmd := &commands[n]
-		switch op := cmd.Request.GetOp().(type) {
-		case nil:
-			s.expectEnvelope(cmd.Envelope)
-		case *api.Request_Start:
-			s.starts.Expect(cmd, op.Start)
-		case *api.Request_Publish:
-			s.mailboxes.Expect(cmd.Slot, op.Publish.GetName(), op.Publish.GetCorrelationKey())
-		default:
-			target, _ := cmd.Request.Target()
-			s.instances.Expect(keys.Head(target))
-		}
-		for _, m := range cmd.Bundle {
-			s.expectEnvelope(m)
-		}
-	}
-	s.Rows.Unmetered.FetchExpected()
-}
-
-func (s *Shard) expectEnvelope(m *record.Envelope) {
-	if update := m.GetWait(); update != nil {
-		s.mailboxes.Expect(m.Slot, update.Name, update.CorrelationKey)
-	} else if offer := m.GetOffer(); offer != nil {
-		s.instances.Expect(offer.Subscription.GetInstance())
-	}
-}
-
 // applyBundle runs the envelopes of a bundle like so many commands. The result has their receipts, and their cost together.
 func (s *Shard) applyBundle(cmd *record.Command) Result {
 	all := Result{Receipt: &record.Receipt{Each: make([]*record.Receipt, len(cmd.Bundle))}}

@@ -103,8 +103,6 @@ type Host struct {
 	// results and usage are those of the last entry. Apply reuses their memory.
 	results []shard.Result
 	usage   []flow.Usage
-	// decoded is the memory of the commands that are being applied.
-	decoded [decodedAtOnce]record.Command
 
 	// leases has the leased jobs by key. It outlives a term, because an election may bring the same leader
 	// back, but not the term of another leader.
@@ -150,8 +148,14 @@ func (h *Host) Apply(at replica.Stamp, commands [][]byte, replies []replica.Repl
 	}
 	h.shard.Begin(at.Earliest, at.Latest)
 	h.results = h.results[:0]
-	for some := range slices.Chunk(commands, decodedAtOnce) {
-		h.applySome(some)
+	var cmd record.Command
+	for _, command := range commands {
+		cmd = record.Command{}
+		if err := cmd.UnmarshalVT(command); err != nil {
+			h.results = append(h.results, shard.Result{Code: api.Code_INVALID_ARGUMENT, Detail: fmt.Sprint("unreadable command: ", err)})
+		} else {
+			h.results = append(h.results, h.apply(&cmd))
+		}
 	}
 	effects := h.shard.Commit()
 	h.usage = effects.Usage
@@ -163,26 +167,6 @@ func (h *Host) Apply(at replica.Stamp, commands [][]byte, replies []replica.Repl
 		h.leader.committed(at, h.results, replies, effects)
 	}
 	h.scheduleView()
-}
-
-// decodedAtOnce is how many commands wait for their rows together.
-const decodedAtOnce = 8
-
-func (h *Host) applySome(commands [][]byte) {
-	var errs [decodedAtOnce]error
-	decoded := h.decoded[:len(commands)]
-	for n, command := range commands {
-		errs[n] = decoded[n].UnmarshalVT(command)
-	}
-	h.shard.Expect(decoded)
-	for n := range decoded {
-		if errs[n] != nil {
-			h.results = append(h.results, shard.Result{Code: api.Code_INVALID_ARGUMENT, Detail: fmt.Sprint("unreadable command: ", errs[n])})
-		} else {
-			h.results = append(h.results, h.apply(&decoded[n]))
-		}
-	}
-	clear(decoded) // After a panic, Suspect still needs them.
 }
 
 // apply runs one command. The leader learns from the result what its own batches cost, and which process a key belongs to.

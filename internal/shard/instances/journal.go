@@ -168,9 +168,6 @@ func (it *Table) Get(key uint64) *Instance {
 	return i
 }
 
-// Expect says that an instance will soon be asked for.
-func (it *Table) Expect(key uint64) { it.Rows.Unmetered.Expect(RowKey(key)) }
-
 // load reads an instance into the cache. Its reads are not metered, because a replica that has the
 // instance cached does not make them.
 func (it *Table) load(key uint64) *Instance {

@@ -114,11 +114,6 @@ func (mb *Mailboxes) Load(slot uint32, name, correlationKey, messageID string) *
 	return b
 }
 
-// Expect says that a mailbox will soon be loaded.
-func (mb *Mailboxes) Expect(slot uint32, name, correlationKey string) {
-	mb.Rows.Unmetered.Expect(append(make(rows.Key, 0, 128), rows.TableMailbox).Slot(slot).Text(name).Text(correlationKey))
-}
-
 // Release ends the use of all mailboxes.
 func (mb *Mailboxes) Release() { mb.pool.used = 0 }
 

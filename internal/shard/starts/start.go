@@ -101,13 +101,6 @@ func (st *Table) Start(cmd *record.Command, op *api.Start) state.Result {
 	return state.Result{Key: inst.Key, Definition: m.Definition, Hold: outbox.HoldOfStart(inst.Key)}
 }
 
-// Expect names the row that a start will read first.
-func (st *Table) Expect(cmd *record.Command, op *api.Start) {
-	if op.GetBusinessId() != "" {
-		st.Rows.Unmetered.Expect(startKey(cmd.Slot, startByBusinessID, op.ProcessId, op.BusinessId))
-	}
-}
-
 // findStart returns the key of a start's row in the start table, the start that is in that row
 // now, and the one that was made under the request id. Either start may be nil.
 func (st *Table) findStart(slot uint32, processID, businessID, requestID string) (key rows.Key, latest, first *record.Answer) {

@@ -103,8 +103,6 @@ type Store struct {
 	kept *keptRows
 	// fetched has rows that Get has read from the disk since readers were opened.
 	fetched *layer
-	// expected has the rows that Expect has named.
-	expected []expectedRow
 
 	gathering gathering
 	confined  confinement

@@ -24,7 +24,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/millrace-io/millrace/internal/platform/cpucache"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/transport/mesh"
@@ -40,7 +39,6 @@ const (
 	// uncertainty of the clocks for the batch before and for its own, and one to commit.
 	writeRoundTrips = 4
 	tick            = 50 * time.Millisecond
-	fetchAhead      = 8
 )
 
 // A Request is a call on its way. It may be given to Send again once it is done, and then keeps its
@@ -268,10 +266,6 @@ func (r *Router) ReceiveReply(from uint64, reply *wire.Reply) {
 	}
 	req := r.attempts[at]
 	r.attempts[at] = nil
-	// Replies come in bursts and roughly in order, long after their requests have left the processor's cache.
-	if soon := at + fetchAhead; soon < uint64(len(r.attempts)) && r.attempts[soon] != nil {
-		cpucache.Fetch(r.attempts[soon])
-	}
 	req.inFlight = false
 	req.silent = false
 	switch reply.Status {
