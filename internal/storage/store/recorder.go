@@ -12,7 +12,7 @@ const (
 	maxRecorded = 4 << 20
 	// maxBytesPerWrite is the mean size beyond which sending the rows costs more than computing
 	// them again.
-	maxBytesPerWrite = 160
+	maxBytesPerWrite = 512
 )
 
 // A recorder makes write sets. It only notes which rows of the active layer have been written, and copies them once,
