@@ -45,7 +45,7 @@ func (m rows) putInto(s *Store) {
 func contents(s *Store) rows {
 	m := rows{}
 	for _, table := range testTables {
-		s.Scan([]byte{table}, []byte{table, 0xFF}, func(key, value []byte) bool {
+		s.Scan([]byte{table}, nil, func(key, value []byte) bool {
 			m[string(key)] = string(value)
 			return true
 		})
@@ -216,9 +216,6 @@ func (w *walk) scan() {
 	if w.rng.IntN(3) == 0 {
 		from = from[:1]
 		to = nil
-		if from[0] == lastTable {
-			to = carriageSpan.Start
-		}
 	}
 	limit := 2 << w.rng.IntN(8)
 	var got []string
