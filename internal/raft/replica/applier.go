@@ -253,6 +253,7 @@ func (a *applier) applyCommitted(e committedEntry) {
 	if e.GetIndex() != a.applied.Index+1 {
 		panic(fmt.Sprintf("replica: group %d applies entry %d after entry %d", a.replica.ID, e.GetIndex(), a.applied.Index))
 	}
+	a.checkpointBeforeBarrier(e.Data)
 	a.applyingIndex = e.GetIndex()
 	a.runOverridesBefore(e.GetIndex())
 	err := a.applyEntry(e)

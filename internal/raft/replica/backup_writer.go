@@ -58,6 +58,18 @@ func (w *backupWriter) apply(entry *record.ControlEntry) *record.ControlEntry {
 	}
 }
 
+// checkpointBeforeBarrier is called before each entry. A capture must copy the rows in memory, unless a checkpoint has frozen
+// them. Copying many would hold up every replica of the cluster at the same moment.
+func (a *applier) checkpointBeforeBarrier(data []byte) {
+	const copiedShare = 16
+	if len(data) == 0 || data[0] != controlFormat || a.store.DirtyBytes() < int(a.host.checkpointBytes.Load())/copiedShare {
+		return
+	}
+	if entry, err := decodeControlEntry(data[1:]); err == nil && (entry.Backup != 0 && !entry.Ended || entry.Point != nil && !entry.Point.Ended) {
+		a.checkpointer.begin()
+	}
+}
+
 func (w *backupWriter) begin(id uint64) {
 	a := w.applier
 	w.release()
@@ -160,6 +172,7 @@ func (w *backupWriter) writePart(c *capture) {
 	if c.released.Load() {
 		return
 	}
+	pace := a.host.beginPacedWork()
 	if ended, err := c.copy.Step(); ended {
 		w.endCopy(c, err)
 		return
@@ -167,6 +180,9 @@ func (w *backupWriter) writePart(c *capture) {
 	a.postToControl(func(r *Replica) { r.backups[w.series].wroteAt = r.host.Runtime.Now() })
 	if pacer := a.host.Store.Pacer; pacer != nil {
 		pacer.YieldToLoops()
+		if !pacer.HasTimeToSpare() {
+			pace()
+		}
 	}
 	w.archive().Post(func() { w.writePart(c) })
 }
