@@ -166,6 +166,9 @@ func (w *backupWriter) createPart(c *capture, order PartOrder) {
 	}
 }
 
+// A node with this batch interval is about two thirds busy. Its backups then take a share of the core, as its checkpoints do.
+const pacedFromInterval = 5 * time.Millisecond
+
 // writePart runs on the archive loop, a chunk at a time.
 func (w *backupWriter) writePart(c *capture) {
 	a := w.applier
@@ -180,7 +183,7 @@ func (w *backupWriter) writePart(c *capture) {
 	a.postToControl(func(r *Replica) { r.backups[w.series].wroteAt = r.host.Runtime.Now() })
 	if pacer := a.host.Store.Pacer; pacer != nil {
 		pacer.YieldToLoops()
-		if !pacer.HasTimeToSpare() {
+		if a.host.Runtime.BatchInterval() >= pacedFromInterval {
 			pace()
 		}
 	}
