@@ -47,6 +47,9 @@ type heapNeed struct {
 // next returns the goal after a collection that left live bytes, and scanned some of them.
 func (p *heapGoalPolicy) next(live, scanned int, now time.Time) int {
 	need := live + min(live, headroomPerScannedByte*scanned)
+	if h := knob("HEADROOM"); h > 0 {
+		return live + h<<20
+	}
 	p.peaks = slices.DeleteFunc(p.peaks, func(peak heapNeed) bool {
 		return peak.bytes <= need || now.Sub(peak.at) > holdGoalFor
 	})

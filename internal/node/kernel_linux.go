@@ -50,7 +50,10 @@ func ShareCores() {
 	// A real-time process keeps a slack of zero, and would start over for ever.
 	if unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0) == nil && relaxed() {
 		if how, err := unix.SchedGetAttr(0, 0); err == nil && how.Policy == unix.SCHED_NORMAL {
-			how.Policy = unix.SCHED_BATCH
+			if knob("NORMAL") == 0 {
+				how.Policy = unix.SCHED_BATCH
+			}
+			how.Runtime = uint64(knob("SLICE")) * 1000
 			_ = unix.SchedSetAttr(0, how, 0)
 		}
 		_ = unix.Exec(self, os.Args, os.Environ()) // If either fails, the node only costs more.
