@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -57,5 +58,36 @@ func TestStockClientsLogInByOAuthOverTLS(t *testing.T) {
 			writer.must("start", object{"process": "label", "variables": object{"printer": client.name}})
 			require.Equal(t, object{"printer": client.name}, writer.must("stream", object{"type": client.name}).Variables)
 		}
+	})
+}
+
+func TestStockClientsWorkWithOnlyAWorkersRoles(t *testing.T) {
+	t.Parallel()
+	provider := authtest.Start(t, time.Hour)
+	provider.Roles = map[string][]string{"carrier": {"millrace:worker:book-carrier", "millrace:worker:reroute"}}
+	forEach(t, stockClients, func(t *testing.T, client stockClient) {
+		c := launch(t, localcluster.Config{Nodes: 1, Secure: true, Flags: []string{"--oidc-issuer", provider.URL, "--oidc-audience", authtest.Audience}})
+		as := func(id string) []string {
+			return append(client.addressing("https", c.Nodes[0].HTTP, c.Nodes[0].GRPC), credentials(t, provider, c.Admin.CA, id)...)
+		}
+		admin := client.open(t, as("admin"))
+		admin.must("deploy", object{"files": []string{"../examples/models/shipment.bpmn"}})
+		key := admin.must("start", object{"process": "shipment", "variables": shipment("KP-1")}).Key
+
+		carrier := client.open(t, as("carrier"))
+		require.Equal(t, 1, carrier.must("topology", nil).Brokers)
+		carrier.refused("start", object{"process": "shipment", "variables": shipment("KP-2")}, "needs the role write")
+		if client.name == "pyzeebe" { // Its example worker does not log in.
+			require.Equal(t, "KP-1", carrier.must("stream", object{"type": "book-carrier"}).Variables["trackingNumber"])
+			return
+		}
+		for _, worker := range client.workers {
+			keepRunning(t, program(t, append(as("carrier"), client.env...), worker...))
+		}
+		witness := c.dialAs(c.Admin)
+		await(t, "the worker's result", func() bool {
+			instance, err := witness.Instance(t.Context(), int64(key))
+			return err == nil && strings.Contains(string(instance.Variables), "CUSTOMS-KP-1")
+		})
 	})
 }

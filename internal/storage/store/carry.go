@@ -120,6 +120,9 @@ func (s *Store) carry(old cell, hash uint32) {
 	if p.cell == nil {
 		p.fill(old.key(), old.size(), 0)
 		p.cell.setValue(0, nil, old.value())
+		if s.frozen.marks.of(old) != s.marks.latest {
+			p.cell[flagsAt] |= older
+		}
 		if t.order != nil {
 			t.order.add(p.row(), p.cell)
 		}
@@ -128,7 +131,7 @@ func (s *Store) carry(old cell, hash uint32) {
 		t.setLifespan(p.cell, p.cell.born()+uint32(shortestOf(int(p.cell[lifespanAt])))-old.born())
 	}
 	p.cell.setBorn(old.born())
-	if old[flagsAt]&(fresh|unwritten) != 0 {
+	if old[flagsAt]&(fresh|unwritten) != 0 && s.frozen.marks.latest == s.marks.latest { // See Mark.
 		if p.cell.deletesFromDisk() {
 			t.tombstones--
 		}
