@@ -48,7 +48,7 @@ func ShareCores() {
 		return
 	}
 	// A real-time process keeps a slack of zero, and would start over for ever.
-	if unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0) == nil && relaxed() {
+	if unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(max(timerSlack, time.Duration(knob("SLACK"))*time.Microsecond)), 0, 0, 0) == nil && relaxed() {
 		if how, err := unix.SchedGetAttr(0, 0); err == nil && how.Policy == unix.SCHED_NORMAL {
 			if knob("NORMAL") == 0 {
 				how.Policy = unix.SCHED_BATCH

@@ -2,6 +2,7 @@ package loop
 
 import (
 	"context"
+	"os"
 	"runtime/pprof"
 	"sync"
 	"sync/atomic"
@@ -86,7 +87,7 @@ func (l *goroutine) Post(f func()) {
 }
 
 // A wait of less than shortWait ends on time. A longer one may be a millisecond late, and saves a system call.
-const shortWait = time.Millisecond
+var shortWait = map[bool]time.Duration{true: time.Millisecond, false: 20 * time.Millisecond}[os.Getenv("MR_SLACK") == ""]
 
 func (l *goroutine) After(d time.Duration, f func()) {
 	if d <= 0 {

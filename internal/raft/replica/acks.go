@@ -90,7 +90,7 @@ func (rn *raftNode) respondEarly(m *raftpb.Message) {
 		case !isAck(response) || len(m.Entries) == 0 || !rn.acknowledgesEarly():
 		case response.GetTo() == h.Self:
 			rn.countStored(response)
-		case float64(h.writer.receiptTime) > worthwhileShare*float64(h.Mesh.BatchInterval()):
+		case lazyReceipts, float64(h.writer.receiptTime) > worthwhileShare*float64(h.Mesh.BatchInterval()):
 			rn.send(&raftpb.Message{
 				Type: response.Type, From: response.From, To: response.To, Term: response.Term, Index: response.Index, Context: earlyContext,
 			}, mesh.Immediate)

@@ -72,7 +72,7 @@ func (w *logWriter) beginWrites() {
 	if !w.batches.isBusy() && h.Log.Pending() && len(w.unreceipted) < maxUnreceipted && !h.batches.gathers() {
 		w.writeBatch(h.Log.Take())
 	}
-	if !w.receipts.isBusy() && w.receipts.done < w.batches.done {
+	if !w.receipts.isBusy() && w.receipts.done < w.batches.done && !w.defersReceipts() {
 		w.writeReceipts(h.Log.TakeReceipts())
 	}
 }

@@ -1,0 +1,19 @@
+package replica
+
+import (
+	"os"
+	"time"
+)
+
+var lazyReceipts = os.Getenv("MR_LAZY") != ""
+
+// defersReceipts lets the receipts of three rounds share their writes.
+func (w *logWriter) defersReceipts() bool {
+	h := w.host
+	wait := w.unreceipted[0] + h.Mesh.BatchInterval()*5/2 - h.Runtime.Now()
+	if !lazyReceipts || wait <= time.Duration(0) || len(w.unreceipted) >= maxUnreceipted {
+		return false
+	}
+	h.wakeAlarm.Within(wait)
+	return true
+}
