@@ -4,6 +4,7 @@ import (
 	"os"
 	"reflect"
 	"strconv"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,5 +22,15 @@ func collapseText() {
 		_, _, e1 := unix.Syscall(unix.SYS_MADVISE, p, huge, unix.MADV_HUGEPAGE)
 		_, _, e2 := unix.Syscall(unix.SYS_MADVISE, p, huge, unix.MADV_COLLAPSE)
 		println("collapse", p, e1, e2)
+	}
+}
+
+var knobLog = knob("LOG") > 0
+
+func logTook(took time.Duration) {
+	if took > 20*time.Millisecond {
+		var now unix.Timespec
+		_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now)
+		println("SLOW", now.Nano(), took.Microseconds())
 	}
 }

@@ -77,6 +77,9 @@ func (m *measured) Submit(ctx context.Context, req *api.Request, done func(*api.
 	began := time.Since(loadedAt)
 	m.backend.Submit(ctx, req, func(response *api.Response) {
 		seconds.Observe((time.Since(loadedAt) - began).Seconds())
+		if took := time.Since(loadedAt) - began; operation == "publish" && knobLog {
+			logTook(took)
+		}
 		if response.Code != api.Code_OK {
 			m.failures.WithLabelValues(operation, response.Code.String()).Inc()
 			m.surveyed.Note(response.Code)

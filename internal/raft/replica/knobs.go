@@ -3,6 +3,8 @@ package replica
 import (
 	"os"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 var lazyReceipts = os.Getenv("MR_LAZY") != ""
@@ -16,4 +18,14 @@ func (w *logWriter) defersReceipts() bool {
 	}
 	h.wakeAlarm.Within(wait)
 	return true
+}
+
+var knobLog = os.Getenv("MR_LOG") != ""
+
+func logSync(took time.Duration) {
+	if knobLog && took > 6*time.Millisecond {
+		var now unix.Timespec
+		_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now)
+		println("SYNC", now.Nano(), took.Microseconds())
+	}
 }

@@ -120,6 +120,7 @@ func (w *logWriter) persist(l loop.Loop, write func() error, done func(took time
 			l.After(retryDiskAfter, func() { w.persist(l, write, done) })
 			return
 		}
+		logSync(h.Runtime.Now() - began)
 		done(h.Runtime.Now() - began)
 	})
 }
