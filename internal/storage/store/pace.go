@@ -17,28 +17,26 @@ type Pacer interface {
 	Press(pressure float64)
 	// YieldToLoops may wait for more urgent work. It is for work that needs no pauses.
 	YieldToLoops()
-	// HasTimeToSpare reports whether the node can afford work that only saves space.
-	HasTimeToSpare() bool
 }
 
 // unpaced is the Pacer that never waits.
 type unpaced struct{}
 
-func (unpaced) Begin() func()        { return func() {} }
-func (unpaced) Press(float64)        {}
-func (unpaced) YieldToLoops()        {}
-func (unpaced) HasTimeToSpare() bool { return false }
+func (unpaced) Begin() func() { return func() {} }
+func (unpaced) Press(float64) {}
+func (unpaced) YieldToLoops() {}
 
 const (
 	stepsPerPace = 1 << 11
 	writeBytes   = 192 << 10
 
-	// A checkpoint is behind once the writes made after it have reached this share of its size.
-	easyRefill, fullRefill = 0.35, 1
+	// A checkpoint is behind once the writes made after it have reached this share of its size. Up to
+	// half of it may be written again, or be carried.
+	easyRefill, fullRefill = 0.55, 0.9
 	// A checkpoint of up to smallCheckpointBytes is soon written at any pace.
 	smallCheckpointBytes = 16 << 20
 	// Compaction is behind once level 0 has grown by more than it does during a paced merge.
-	easySublevels, fullSublevels = gatheredSublevels + 8, MaxSublevels - 4
+	easySublevels, fullSublevels = gatheredSublevels + 14, MaxSublevels - 4
 )
 
 func (s *Store) checkpointPressure() float64 {
