@@ -45,6 +45,9 @@ func (m *Mesh) BudgetedInterval() time.Duration {
 	if m.budget.yields.Load() {
 		longest = max(longest, needed)
 	}
+	if knobCap > 0 {
+		longest = knobCap
+	}
 	if m.budget.isSpent.Load() {
 		return longest
 	}
