@@ -125,6 +125,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [slower-leaders](2027-01-01-slower-leaders.md) | Handing the lead over for a slow disk, and not for load |
 | [slow-requests](slow-requests.md) | The causes of slow requests |
 | [commit path](2027-01-08-commit-path.md) | One sync for a reply, direct I/O, and a batch interval that follows the spare time |
+| [the whole node](2027-01-08-whole-node.md) | Less garbage, write sets for larger rows, what is in the tail, and the distance to the floor |
 | [turns](turns.md) | What a wake-up and a packet cost, and how batching saves them |
 | [stalls-on-one-core](2027-01-01-stalls-on-one-core.md) | Comparisons, page faults and collections in the p99, and the bytes that a shipment allocates and sends |
 | [signal-floods](2027-01-01-signal-floods.md) | Refusing signals that could not be delivered in time, and keeping a backlog cheap |
