@@ -65,7 +65,15 @@ type header struct {
 	number, gaps uint64
 	// asksDirect asks the receiver not to relay its frames to the sender for a while.
 	asksDirect bool
+	// crowded asks the receiver to begin no bypass to the sender; see crowd.go.
+	crowded bool
 }
+
+// The flags of a header.
+const (
+	asksDirectFlag = 1 << iota
+	crowdedFlag
+)
 
 const (
 	// maxHeaderSize is the most that a preamble and a header take together.
@@ -98,10 +106,14 @@ func (h *header) append(b []byte) []byte {
 	for _, field := range [...]uint64{h.from, h.to, uint64(h.sent), uint64(h.echo), uint64(h.held), h.number, h.gaps} {
 		b = binary.AppendUvarint(b, field)
 	}
+	var flags byte
 	if h.asksDirect {
-		return append(b, 1)
+		flags |= asksDirectFlag
 	}
-	return append(b, 0)
+	if h.crowded {
+		flags |= crowdedFlag
+	}
+	return append(b, flags)
 }
 
 func parseHeader(frame []byte) (h header, rest []byte, ok bool) {
@@ -115,7 +127,9 @@ func parseHeader(frame []byte) (h header, rest []byte, ok bool) {
 	h.held = time.Duration(in.uvarint())
 	h.number = in.uvarint()
 	h.gaps = in.uvarint()
-	h.asksDirect = in.byte() != 0
+	flags := in.byte()
+	h.asksDirect = flags&asksDirectFlag != 0
+	h.crowded = flags&crowdedFlag != 0
 	return h, in.rest, !in.failed
 }
 

@@ -197,7 +197,7 @@ func (m *Mesh) finishFrame(frame []byte, p *peer, now time.Duration) []byte {
 	h := header{
 		from: m.Self, to: p.id, boot: m.Boot, sent: now,
 		echoBoot: p.boot, echo: p.sent, held: now - p.heardAt,
-		number: p.framesSent, gaps: p.gaps, asksDirect: now < p.directUntil,
+		number: p.framesSent, gaps: p.gaps, asksDirect: now < p.directUntil, crowded: now < m.crowdedUntil,
 	}
 	frame = append(h.append(frame), p.frame...)
 	if p.frame != nil {
@@ -311,6 +311,7 @@ func (m *Mesh) tick() {
 	for _, p := range m.active {
 		m.reviewState(p, now)
 	}
+	m.reviewCrowd(now)
 	m.pingSilentLinks(now)
 	for _, p := range m.active {
 		quiet := now - p.lastSent

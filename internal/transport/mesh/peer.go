@@ -48,6 +48,8 @@ type peer struct {
 	carriesRelayed bool
 	// Frames go directly until directUntil by our own decision, and until asksDirectUntil by the peer's.
 	lastImmediate, directUntil, asksDirectUntil time.Duration
+	// crowdedUntil is how long no bypass to it begins for a late or a missing frame.
+	crowdedUntil time.Duration
 	// active says that the peer is in Mesh.active.
 	active bool
 	state  peerState
@@ -133,7 +135,10 @@ func (m *Mesh) acceptHeader(p *peer, h *header, first *preamble) bool {
 		p.received = frameWindow{}
 	}
 	p.losses.add(h.number - p.received.highest - 1 + min(1, h.gaps-p.remoteGaps))
-	if p.detectLoss(h, now) && m.usesRelays && !p.overlayHasTurn(now) {
+	if h.crowded && first == nil {
+		p.crowdedUntil = now + directFor
+	}
+	if p.detectLoss(h, now) && m.usesRelays && !p.overlayHasTurn(now) && now >= p.crowdedUntil {
 		m.bypass(p, now) // The cause may be a relay that cannot reach the next.
 	}
 	if h.asksDirect {

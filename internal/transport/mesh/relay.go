@@ -12,6 +12,7 @@ import (
 //
 // The invariant: a node that talks to many peers writes only to its links in the overlay, to the
 // peers of its Immediate messages, and to at most maxBypasses others. None of these grow with the cluster.
+// Nor do the bypasses that others make to it, beyond a moment (crowd.go).
 //
 // The steps:
 //
@@ -51,6 +52,8 @@ type relaying struct {
 	bypassesEnd [maxBypasses]time.Duration
 	nextBypass  int
 	passedOn    uint64
+	// crowdedUntil is how long this node turns bypasses away; see crowd.go.
+	crowdedUntil time.Duration
 	// finished is reused for each frame that is relayed.
 	finished []byte
 }
@@ -64,13 +67,13 @@ func (m *Mesh) relay(p *peer) bool {
 		return false
 	}
 	now := m.Runtime.Now()
-	if p.overdue(now, bypassAfter) && (p.lastAnsweredDirectly(now) || !p.overlayHasTurn(now)) {
+	if p.overdue(now, bypassAfter) && now >= p.crowdedUntil && (p.lastAnsweredDirectly(now) || !p.overlayHasTurn(now)) {
 		m.bypass(p, now)
 	}
 	if len(p.frame) > largestRelayed {
 		p.directUntil = now + directFor
 	}
-	if p.carriesRelayed || now < p.directUntil || now < p.asksDirectUntil {
+	if p.carriesRelayed || now < p.directUntil || now < p.asksDirectUntil && now >= m.crowdedUntil {
 		return false
 	}
 	paths := m.pathsTo(p.id)

@@ -1,0 +1,42 @@
+package mesh
+
+import (
+	"slices"
+	"time"
+)
+
+// Crowds.
+//
+// The problem: a node that is short of time echoes late, so every other node takes the overlay for the cause and writes
+// to it directly. Each asks for direct answers too. In a large cluster those packets take the rest of its time.
+//
+// The steps:
+//
+//  1. A node is crowded if too many peers ask for direct frames, although one of its links works.
+//  2. It then answers them through the overlay, and says in each frame that it is crowded.
+//  3. A peer that hears this through the overlay begins no bypass to it for a while. So one that the overlay really does
+//     not reach goes on as before.
+const (
+	largestCrowd = 2 * maxBypasses
+	// crowdedFor is long beside directFor, because the crowd may gather again as soon as it is over.
+	crowdedFor = 10 * time.Second
+)
+
+// reviewCrowd runs at each tick.
+func (m *Mesh) reviewCrowd(now time.Duration) {
+	asking := 0
+	for _, p := range m.active {
+		if now < p.asksDirectUntil {
+			asking++
+		}
+	}
+	if asking <= largestCrowd && now >= m.crowdedUntil {
+		return
+	}
+	works := func(link uint64) bool { return m.stateOf(link) != silent }
+	if !m.usesRelays || !slices.ContainsFunc(m.Overlay().Links(m.Self), works) {
+		m.crowdedUntil = 0
+	} else if asking > largestCrowd {
+		m.crowdedUntil = now + crowdedFor
+	}
+}
