@@ -507,3 +507,27 @@ func TestTheTimersOfASuddenOverloadGetNoRequestRefused(t *testing.T) {
 	overload(1, 60, func(_, refused int) { total += refused })
 	knownissue.Expect(t, "timers-crowd-out-requests", func(t testing.TB) { require.Zero(t, total) })
 }
+
+func TestCallsOverdrawTheirCallersShareAndGoBeforeItsNewStarts(t *testing.T) {
+	const caller, callee = 1, 2
+	s := NewScheduler[int](0)
+	start := func(process uint64, now time.Duration) Refusal {
+		return s.Add(Ticket{Flow: ID{Start, process}}, 0, now)
+	}
+	call := func(now time.Duration) Refusal {
+		return s.Add(Ticket{Flow: ID{Start, 3}, Process: callee, Caller: caller}, 0, now)
+	}
+	for start(caller, 0) == "" {
+		require.Empty(t, call(0))
+	}
+	require.Empty(t, call(0))
+	for call(0) == "" {
+	}
+	require.Empty(t, start(callee, 0), "it has paid for none of them")
+
+	s = NewScheduler[int](0)
+	s.admission.suspend(callee, TimersLate, 0)
+	require.Equal(t, TimersLate, call(0))
+	require.Equal(t, CallsWaiting, start(caller, shedFor-ms))
+	require.Empty(t, start(caller, shedFor))
+}

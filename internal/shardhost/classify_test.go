@@ -94,3 +94,12 @@ func TestOnlyTheRequestsThatStopOrDeleteNeedNoRoom(t *testing.T) {
 	}
 	require.False(t, Classify(encoded(&record.Command{Envelope: &record.Envelope{Signal: &record.Signal{}}})).NeedsRoom)
 }
+
+func TestOnlyACallNamesItsCaller(t *testing.T) {
+	callerOf := func(kind record.Binding_Kind) uint64 {
+		envelope := encoded(&record.Command{Envelope: &record.Envelope{Binding: &record.Binding{Kind: kind, Id: "child", From: 5}}})
+		return Classify(slices.Concat(envelope, encoded(&record.Command{Definitions: []uint64{7}}))).Caller
+	}
+	require.EqualValues(t, 5, callerOf(record.Binding_PROCESS))
+	require.Zero(t, callerOf(record.Binding_SIGNAL_STARTS))
+}

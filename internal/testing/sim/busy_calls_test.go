@@ -1,65 +1,78 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // The reply to a parent's start waits for its spread children, which their shards admit like starts.
-func TestAnAcceptedStartGetsItsChildrenInAnOverload(t *testing.T) {
-	t.Parallel()
+var busyCallModels = map[string]string{
+	"child":       scriptOf10ms + "start -> work -> end",
+	"parent":      "each: callActivity; call child; each item =for i in 1..6 return i\nstart -> each -> end",
+	"grandparent": "one: callActivity; call parent\nstart -> one -> end",
+}
+
+// offerCalls offers so many starts a second of a caller, and of the child itself. It returns the longest
+// that an accepted start of the caller has waited, and how many of each process were refused.
+func offerCalls(t *testing.T, caller string, callers, children int) (longest time.Duration, refused map[string]int) {
 	const seconds = 8
-	for name, test := range map[string]struct {
-		// These are the starts a second of each process.
-		parents, children int
-		// Only the process that floods may be refused.
-		flood string
-		limit time.Duration
-	}{
-		"of the process that it calls": {parents: 2, children: 400, flood: "child", limit: time.Second},
-		"of its own process":           {parents: 100, children: 4, flood: "parent", limit: promisedDelay},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			var waits []time.Duration
-			refused := map[string]int{}
-			w := simulate(t, slowPlan(), logs(), func(w *world) {
-				w.awaitReady()
-				w.deploy(sketched("child", scriptOf10ms+"start -> work -> end"),
-					sketched("parent", "each: callActivity; call child; each item =for i in 1..6 return i\nstart -> each -> end"))
-				// The shards log the models, and learn what they cost.
-				for range 12 {
-					w.command(startOf("parent"))
-					w.command(startOf("child"))
-				}
-				offer := func(process string, perSecond int) {
-					for range perSecond * seconds {
-						w.meanwhile(seconds*time.Second, func() {
-							sent := w.now
-							switch _, response := w.exchange(w.anyNode(), startOf(process)); {
-							case response.Code == api.Code_RESOURCE_EXHAUSTED:
-								refused[process]++
-							case process == "parent":
-								waits = append(waits, w.now-sent)
-							}
-						})
+	refused = map[string]int{}
+	w := simulate(t, slowPlan(), logs(), func(w *world) {
+		w.awaitReady()
+		for _, id := range []string{"child", "parent", "grandparent"} {
+			w.deploy(sketched(id, busyCallModels[id]))
+		}
+		// The shards log the models, and learn what they cost.
+		for range 12 {
+			w.command(startOf(caller))
+			w.command(startOf("child"))
+		}
+		offer := func(process string, perSecond int) {
+			for range perSecond * seconds {
+				w.meanwhile(seconds*time.Second, func() {
+					sent := w.now
+					if _, response := w.exchange(w.anyNode(), startOf(process)); response.Code == api.Code_RESOURCE_EXHAUSTED {
+						refused[process]++
+					} else if process == caller {
+						longest = max(longest, w.now-sent)
 					}
-				}
-				offer("parent", test.parents)
-				offer("child", test.children)
-				w.must(w.eventually(time.Minute, w.storyTasks.idle), "the load does not end")
-			})
-			require.Empty(t, w.failures)
-			slices.Sort(waits)
-			t.Log(len(waits), waits[len(waits)/2], waits[len(waits)-1], refused)
-			require.Less(t, slices.Max(waits), test.limit, "an accepted parent has waited")
-			require.Positive(t, refused[test.flood], "the flood was no overload")
-			require.Len(t, refused, 1, "the light process was refused too: %v", refused)
-		})
-	}
+				})
+			}
+		}
+		offer(caller, callers)
+		offer("child", children)
+		w.must(w.eventually(time.Minute, w.storyTasks.idle), "the load does not end")
+	})
+	require.Empty(t, w.failures)
+	require.Positive(t, longest, "no caller was accepted")
+	t.Logf("the longest wait was %s, and these were refused: %v", longest, refused)
+	return longest, refused
+}
+
+func TestCallsDoNotWaitBehindAFloodOfTheProcessThatTheyCall(t *testing.T) {
+	t.Parallel()
+	longest, refused := offerCalls(t, "parent", 2, 400)
+	require.Positive(t, refused["child"], "the flood was no overload")
+	require.Zero(t, refused["parent"])
+	require.Less(t, longest, 500*time.Millisecond)
+}
+
+func TestAFloodOfParentsIsRefusedAloneAndThoseAcceptedGetTheirChildren(t *testing.T) {
+	t.Parallel()
+	longest, refused := offerCalls(t, "parent", 100, 4)
+	require.Positive(t, refused["parent"], "the flood was no overload")
+	require.Zero(t, refused["child"])
+	require.Less(t, longest, promisedDelay)
+}
+
+func TestAFloodOfGrandparentsIsRefusedAndThoseAcceptedGetTheirChildren(t *testing.T) {
+	t.Parallel()
+	longest, refused := offerCalls(t, "grandparent", 100, 4)
+	require.Zero(t, refused["child"])
+	knownissue.Expect(t, "indirect-calls-outrun-admission", func(t testing.TB) { require.Less(t, longest, promisedDelay) })
 }

@@ -162,11 +162,11 @@ func (r *run) auditBatch(m *meter, orders *cohort, plan batchPlan, reported int)
 	}
 }
 
-// A window tallies apart the requests that were planned while a batch operation ran.
+// A window tallies apart the requests that were planned in some period, such as that of a batch operation.
 type window struct {
 	*meter
 	from time.Time
-	// until is nil while the operation runs.
+	// until is nil while the period lasts.
 	until atomic.Pointer[time.Time]
 }
 

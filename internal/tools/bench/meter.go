@@ -115,7 +115,7 @@ type meter struct {
 	updates combiner
 	// deaf leaves requests out, which spares the generator their cost.
 	deaf bool
-	// window is nil until a batch operation begins.
+	// window is nil until a batch operation or a recovery begins.
 	window atomic.Pointer[window]
 
 	Start    time.Time          `json:"start"`

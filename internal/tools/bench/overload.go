@@ -5,7 +5,7 @@ import "time"
 const (
 	overloadFactor = 3
 	// After the overload, half the score is offered until calmSeconds in a row
-	// have kept the limits for starts.
+	// have kept the limits of every kind of request.
 	recoveryShare = 0.5 / overloadFactor
 	calmSeconds   = 3
 )
@@ -36,12 +36,13 @@ func (r *run) overloadWith(trialAt func(float64, time.Duration) trial, of role, 
 func (r *run) timeRecovery(m *meter, of role, sequel sequel) (started []*cohort) {
 	overloadEnd := m.Start.Add(m.Duration)
 	calmSince := overloadEnd
+	defer m.window.Store(nil)
 	for calm, at := 0, overloadEnd; calm < calmSeconds && r.sleepUntil(at); {
 		if at.Sub(overloadEnd) > stallTimeout {
 			m.add(countUnrecovered, 1)
 			break
 		}
-		second := newMeter()
+		second := m.nextStretch()
 		s := r.newSchedule(r.rate*recoveryShare, time.Second)
 		c := r.newCohort(of, s.count())
 		second.Start = at
@@ -53,7 +54,7 @@ func (r *run) timeRecovery(m *meter, of role, sequel sequel) (started []*cohort)
 			at = time.Now()
 		}
 		calm++
-		if !second.keptLimits(kindStart) {
+		if !second.keptLimits() {
 			calm = 0
 			calmSince = at
 		}
@@ -62,7 +63,20 @@ func (r *run) timeRecovery(m *meter, of role, sequel sequel) (started []*cohort)
 	return started
 }
 
-func (m *meter) keptLimits(k kind) (kept bool) {
-	m.updates.await(func() { kept = m.Requests[k] == nil || len(m.Requests[k].figures().missed(k)) == 0 })
+// nextStretch returns a meter that also gets each request that m is told of until the next call. So a late answer
+// spoils the stretch in which it comes, whenever it was asked for.
+func (m *meter) nextStretch() *meter {
+	stretch := newMeter()
+	m.window.Store(&window{meter: stretch})
+	return stretch
+}
+
+func (m *meter) keptLimits() bool {
+	kept := true
+	m.updates.await(func() {
+		for k, t := range m.Requests {
+			kept = kept && (!k.judged() || len(t.figures().missed(k)) == 0)
+		}
+	})
 	return kept
 }
