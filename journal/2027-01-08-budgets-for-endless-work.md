@@ -48,7 +48,7 @@ One run with 18,000 callers seemed to show a cluster that never recovered. The p
 
 ## Recovery after an overload
 
-Three one-core nodes on a quiet AMD EPYC were overloaded for 15 s, with 1,000 residents each, and then offered a sixth of that rate. The time runs until starts have kept their limits for three seconds. Other requests are not part of it.
+Three one-core nodes on a quiet AMD EPYC were overloaded for 15 s, with 1,000 residents each, and then offered a sixth of that rate. In these runs, the time ran until starts had kept their limits for three seconds. The benchmark now judges every kind of request, so it can only show longer times.
 `mixed` just missed its limits at 4,000 a second, and `shipments` missed them at 11,000, so the first row of each is about three times the score. No answer was wrong, and no message or job result was refused.
 
 | `millrace bench … --duration 15s --residents 1000` | Recovery in each run, s | Latest timer, s |
@@ -61,7 +61,7 @@ Three one-core nodes on a quiet AMD EPYC were overloaded for 15 s, with 1,000 re
 | `overload-mixed --rate 27000` | 42, 15, 16 | 0.9 |
 
 In the last row of each, the load that follows is itself at the score or above it, so those do not show a slow recovery. Nor does a run at 100,000, which never came within the limits and was cut off before its check.
-During the overload of `mixed` at 12,000, the p99 of starts was 6 to 13 s, while refusals took under 0.5 s. We did not trace that. A likely cause is that a spread child waits while its shard refuses starts, and its parent's reply with it.
+During the overload of `mixed` at 12,000, the p99 of starts was 6 to 13 s, while refusals took under 0.5 s. Those were parents that waited for their spread children, which is [mended in part](bugs/2027-01-08-starts-outrun-their-calls.md).
 
 ## What was left
 

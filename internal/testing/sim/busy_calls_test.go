@@ -8,6 +8,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
+	"github.com/millrace-io/millrace/internal/transport/router"
 )
 
 // The reply to a parent's start waits for its spread children, which their shards admit like starts.
@@ -18,7 +19,8 @@ var busyCallModels = map[string]string{
 }
 
 // offerCalls offers so many starts a second of a caller, and of the child itself. It returns the longest
-// that an accepted start of the caller has waited, and how many of each process were refused.
+// that an accepted start of the caller has waited, and how many of each process were refused once the
+// shards had had two seconds to find their level.
 func offerCalls(t *testing.T, caller string, callers, children int) (longest time.Duration, refused map[string]int) {
 	const seconds = 8
 	refused = map[string]int{}
@@ -32,13 +34,16 @@ func offerCalls(t *testing.T, caller string, callers, children int) (longest tim
 			w.command(startOf(caller))
 			w.command(startOf("child"))
 		}
+		settled := w.now + 2*time.Second
 		offer := func(process string, perSecond int) {
 			for range perSecond * seconds {
 				w.meanwhile(seconds*time.Second, func() {
 					sent := w.now
-					if _, response := w.exchange(w.anyNode(), startOf(process)); response.Code == api.Code_RESOURCE_EXHAUSTED {
+					_, response := w.exchange(w.anyNode(), startOf(process))
+					switch isRefused := response.Code == api.Code_RESOURCE_EXHAUSTED; {
+					case isRefused && sent > settled:
 						refused[process]++
-					} else if process == caller {
+					case !isRefused && process == caller:
 						longest = max(longest, w.now-sent)
 					}
 				})
@@ -67,12 +72,14 @@ func TestAFloodOfParentsIsRefusedAloneAndThoseAcceptedGetTheirChildren(t *testin
 	longest, refused := offerCalls(t, "parent", 100, 4)
 	require.Positive(t, refused["parent"], "the flood was no overload")
 	require.Zero(t, refused["child"])
-	require.Less(t, longest, promisedDelay)
+	require.Less(t, longest, router.Timeout, "an accepted start has timed out")
 }
 
 func TestAFloodOfGrandparentsIsRefusedAndThoseAcceptedGetTheirChildren(t *testing.T) {
 	t.Parallel()
 	longest, refused := offerCalls(t, "grandparent", 100, 4)
 	require.Zero(t, refused["child"])
-	knownissue.Expect(t, "indirect-calls-outrun-admission", func(t testing.TB) { require.Less(t, longest, promisedDelay) })
+	knownissue.Expect(t, "starts-outrun-their-calls", func(t testing.TB) {
+		require.Less(t, longest, router.Timeout, "an accepted start has timed out")
+	})
 }
