@@ -17,6 +17,7 @@ Differences in p99 of less than a third are noise. A cheaper build also shortens
 ## What was kept
 
 The first three were built together, and are told apart by the functions that they touch. The figures are from two alternating pairs at 9,000 shipments a second, and from one pair for `chain`.
+That build also had the fetching ahead that lost. Its first run of `chain` refused 40% of the starts while the machine's load rose to 71, and later runs at a higher rate refused none.
 
 | Change | What it gains by itself |
 |---|---|
@@ -80,7 +81,7 @@ This is one profile at 10,000 a second, with 60,000 residents a node and no comp
 | The shard and its host | 37 | 0 | The floor counts no protocol. Most is the message's three envelopes and two holds. |
 | The interpreter | 24 | 8 | The benchmark's memory is all in the cache. |
 | The leader's rows, write sets, checkpoints, views and reads | 74 | 35 | Misses of the cache, and compression. |
-| Allocating and collecting | 27 | 0 | 52 KB in 330 allocations. No caller has a tenth of it. |
+| Allocating and collecting | 27 | 0 | 52 KB in 330 allocations. No caller has a tenth of that time. |
 | Raft, the log, the mesh and TCP | 38 | 12 | 85 rounds a second, whatever they carry. |
 | Go's scheduler, switches of thread, and all else | 17 | 0 | The same rounds. |
 | First touches of memory | 10 | 0 | A heap that was still growing, and the page cache. |
