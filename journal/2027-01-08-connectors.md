@@ -6,8 +6,31 @@ A model with Camunda's connectors deployed and then waited for ever. Customs mes
 booked over HTTP and call back by webhook, so every user had to write the same glue, and get exactly once right in it.
 
 The behaviour follows Camunda's public documentation. That describes most fields by their labels, so their names in the
-XML are from models and from memory of what Modeler writes. No file that Modeler has saved with the current Kafka
-templates was at hand. For that reason every field that is not understood gets a warning, and none is passed over.
+XML were first written from memory. For that reason every field that is not understood gets a warning.
+
+## What the field names were checked against
+
+They were later compared with Camunda's documents for versions 8.2 to 8.10, and with eight public models, from
+camunda/camunda-8-tutorials, camunda-community-hub/camunda-8-examples and epollum/c8-kafka. The tests have their shapes.
+
+| Connector | Seen in a model | Still from memory, or from the documents' labels |
+|---|---|---|
+| REST | `url`, `method`, `headers`, `queryParameters`, `body`, two time-outs, `storeResponse`, `ignoreNullValues`, `noAuth`, and the result, error and back-off headers | The fields of each kind of authentication, and `followRedirects` |
+| Webhook | A plain start event from a derived template: the id, method, response, result and deduplication fields, with HMAC and authentication off | The fields of HMAC, Basic and API keys, verification, activation and correlation |
+| Kafka consumer | A message start event of template version 5, with SASL in its additional properties | The user name, the password and `schemaStrategy` |
+| Kafka producer | None was found | All, though `topic` is as in the consumer |
+
+No name that was seen was wrong. The faults were in how models use them.
+
+| Fault | Now |
+|---|---|
+| With a character such as `ä` or `\|` in a URL's path, Go spelled the path anew, and a variable's `..%2F` became `../` | Such characters are escaped first |
+| Templates for particular services put a secret or a part of the path into an input that a later one reads. The secret was sent as its mark, and the path's slashes were escaped | The earlier input's outline takes the place of its name, up to 256 parts |
+| `secrets.NAME` without braces was taken as text, even as a webhook's password | It is refused. Replacing it could not be told from text such as a topic's name |
+| An unknown member of `authentication` or `topic` drew no warning | It does |
+| `response.headers.Location`, and the documents' `request.headers["x-id"]`, were null without a word | They draw a warning. The second needs a change to FEEL itself |
+| `ignoreError`, the newer names of the error functions' parameters, `writeTimeoutInSeconds`, Kafka's string serializers, and `response` in a consumer were unknown | They work |
+| A byte order mark became part of a secret | It is dropped |
 
 ## Where they run
 

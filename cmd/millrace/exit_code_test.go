@@ -38,6 +38,25 @@ func TestAnUnknownSubcommandFails(t *testing.T) {
 	try(root)
 }
 
+func TestExportAlonePrintsItsHelp(t *testing.T) {
+	t.Setenv("MILLRACE_TIMEOUT", "1s")
+	run := func(args ...string) (string, error) {
+		var out strings.Builder
+		cmd := exportKafkaCommand()
+		cmd.PersistentPreRunE = root.PersistentPreRunE
+		cmd.SetOut(&out)
+		cmd.SetErr(io.Discard)
+		cmd.SetArgs(append([]string{}, args...))
+		err := cmd.ExecuteContext(t.Context())
+		return out.String(), err
+	}
+	help, err := run()
+	require.NoError(t, err)
+	require.Contains(t, help, "Usage:")
+	_, err = run("--topic", "a")
+	require.ErrorContains(t, err, "give --kafka")
+}
+
 func TestHelpSucceedsForACommandThatExists(t *testing.T) {
 	root.SetOut(io.Discard)
 	for _, line := range []string{"--help start", "batch --help cancel", "variables 4503599627370504 --help"} {

@@ -54,7 +54,6 @@ func exportKafkaCommand() *cobra.Command {
 
 It writes in transactions, keeps its place in a second topic whose name ends in -cursors, and goes on where it left off.
 Run one copy for each --part. Two of the same part write nothing twice, but keep interrupting each other.`,
-		Args: cobra.NoArgs,
 	}
 	var (
 		config        export.Config
@@ -87,6 +86,19 @@ Run one copy for each --part. Two of the same part write nothing twice, but keep
 		target.Options, err = settings.Options(func(string) error { return nil }) // The operator has named the brokers.
 		return err
 	}, func(ctx context.Context, config export.Config) error { return export.Kafka(ctx, config, target) })
+	// Without a flag it only groups its subcommands. Flags are counted before the environment sets more.
+	var isBare bool
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		isBare = cmd.Flags().NFlag() == 0
+		return cobra.NoArgs(cmd, args)
+	}
+	run := cmd.RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if isBare && servers == "" {
+			return cmd.Help()
+		}
+		return run(cmd, args)
+	}
 	return cmd
 }
 

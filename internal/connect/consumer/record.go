@@ -73,6 +73,9 @@ func (in *recordInput) Variable(name string) ([]byte, bool) {
 		return in.text("value", in.Value), true
 	case "value":
 		return in.parsedValue(), true
+	case "response":
+		doc, _ := in.Whole() // Its error is kept.
+		return doc, true
 	case "headers":
 		headers := map[string]string{}
 		for _, header := range in.Headers {

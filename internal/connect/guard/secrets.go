@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"github.com/millrace-io/millrace/internal/model/connector"
+	"github.com/millrace-io/millrace/internal/model/jsonfile"
 	"github.com/millrace-io/millrace/internal/model/variables"
 )
 
@@ -36,12 +37,12 @@ func (s Secrets) read(name string) (string, error) {
 		return "", fmt.Errorf("%.100q is not the name of a secret: use letters, digits, dots, dashes and underscores", name)
 	}
 	if value, ok := os.LookupEnv(environmentPrefix + name); ok {
-		return value, nil
+		return strings.TrimRight(value, "\r\n"), nil
 	}
 	if s.Dir != "" {
 		content, err := os.ReadFile(filepath.Join(s.Dir, name))
 		if !errors.Is(err, fs.ErrNotExist) {
-			return strings.TrimRight(string(content), "\r\n"), err
+			return strings.TrimRight(string(jsonfile.Decode(content)), "\r\n"), err
 		}
 	}
 	return "", fmt.Errorf("there is no secret %s: set %s%[1]s, or put a file of that name in --secrets", name, environmentPrefix)

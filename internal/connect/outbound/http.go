@@ -110,7 +110,13 @@ func (w *web) call(ctx context.Context, c *call) ([]byte, error) {
 func withTimeouts(ctx context.Context, in *httpInputs) (_ context.Context, stop func(), err error) {
 	toConnect, badConnect := seconds("connectionTimeoutInSeconds", in.ConnectionTimeoutInSeconds)
 	toRead, badRead := seconds("readTimeoutInSeconds", in.ReadTimeoutInSeconds)
-	if err := cmp.Or(badConnect, badRead); err != nil {
+	var badWrite error
+	if cmp.Or(in.WriteTimeoutInSeconds, "0") != "0" { // Older templates have it. One limit covers writing and reading.
+		var toWrite time.Duration
+		toWrite, badWrite = seconds("writeTimeoutInSeconds", in.WriteTimeoutInSeconds)
+		toRead += toWrite
+	}
+	if err := cmp.Or(badConnect, badRead, badWrite); err != nil {
 		return nil, nil, err
 	}
 	ctx, cancel := context.WithCancelCause(ctx)

@@ -19,11 +19,11 @@ import (
 
 // httpInputs are those of the REST connector's template.
 type httpInputs struct {
-	Method                                           guard.Word
-	Headers, QueryParameters                         map[string]json.RawMessage
-	Body                                             json.RawMessage
-	Authentication                                   authentication
-	ConnectionTimeoutInSeconds, ReadTimeoutInSeconds guard.Word
+	Method                                                                  guard.Word
+	Headers, QueryParameters                                                map[string]json.RawMessage
+	Body                                                                    json.RawMessage
+	Authentication                                                          authentication
+	ConnectionTimeoutInSeconds, ReadTimeoutInSeconds, WriteTimeoutInSeconds guard.Word
 	// These are check boxes.
 	StoreResponse, SkipEncoding, IgnoreNullValues, FollowRedirects, GroupSetCookieHeaders guard.Word
 }
@@ -68,6 +68,9 @@ var (
 	// pastHost matches a URL whose path has begun.
 	pastHost   = regexp.MustCompile(`://[^/]*/`)
 	partOfHost = regexp.MustCompile(`^[\w.:\[\]-]*$`)
+	// notInURL matches what must be escaped anywhere. If one were left in a path, url.URL would spell all of that
+	// anew, and so turn a variable's escaped slashes into real ones.
+	notInURL = regexp.MustCompile(`[ "<>\\^\x60{|}[:^ascii:]]`)
 )
 
 // targetOf returns the URL in which each variable is only text. One that begins the URL is the exception: it is an
@@ -85,7 +88,7 @@ func targetOf(c *call, skipEncoding bool) (*url.URL, error) {
 	for _, p := range pieces {
 		switch {
 		case skipEncoding || p.Origin == guard.Written || built == "":
-			built += strings.ReplaceAll(p.Text, " ", "%20")
+			built += p.Text
 		case strings.ContainsAny(built, "?#"):
 			built += url.QueryEscape(p.Text)
 		case p.Origin == guard.Secret:
@@ -98,7 +101,7 @@ func targetOf(c *call, skipEncoding bool) (*url.URL, error) {
 			return nil, fmt.Errorf("a variable's text, %q, would change the URL around it: write the slashes in the model, or set skipEncoding", p.Text)
 		}
 	}
-	target, err := url.Parse(built)
+	target, err := url.Parse(notInURL.ReplaceAllStringFunc(built, url.PathEscape))
 	if err != nil || target.Scheme != "http" && target.Scheme != "https" || target.Host == "" {
 		return nil, errors.New("it is not a URL: begin it with http:// or https:// and a host, and write a percent sign as %25")
 	}

@@ -45,10 +45,17 @@ func (c *call) conclude(response []byte, failure error) (any, error) {
 	}
 	for name, value := range variables.All(result) {
 		names[string(name)] = value
+		if failure == nil && c.OnError != nil {
+			names["response"] = variables.SetPath(names["response"], []string{string(name)}, value)
+		}
 	}
 	names["job"] = fmt.Appendf(nil, `{"retries":%d}`, c.job.Retries)
 
-	switch chosen, err := c.chosenError(names); {
+	chosen, err := c.chosenError(names)
+	if instead, ok := chosen.(ignored); ok {
+		return instead.variables, nil
+	}
+	switch {
 	case chosen != nil:
 		return nil, chosen
 	case err != nil:
@@ -61,6 +68,11 @@ func (c *call) conclude(response []byte, failure error) (any, error) {
 	}
 }
 
+// ignored asks for the job to be completed all the same.
+type ignored struct{ variables []byte }
+
+func (ignored) Error() string { return "the error is ignored" }
+
 // chosenError returns what the error expression asks for, if anything.
 func (c *call) chosenError(names variables.Index) (chosen, err error) {
 	if c.OnError == nil {
@@ -71,42 +83,51 @@ func (c *call) chosenError(names variables.Index) (chosen, err error) {
 		return nil, err
 	}
 	var asked struct {
-		ErrorType, Code, ErrorCode, Message, ErrorMessage, Timeout guard.Word
-		Variables                                                  json.RawMessage
-		Retries                                                    int64
+		ErrorType, Code, ErrorCode, Message, ErrorMessage, Timeout, RetryBackoff guard.Word
+		Variables                                                                json.RawMessage
+		Retries                                                                  int64
 	}
 	if err := json.Unmarshal(c.secrets.MaskJSON(doc), &asked); err != nil {
 		return nil, errors.New("its retries must be a whole number")
+	}
+	switch text, _ := guard.Text(asked.Variables); {
+	case text == "":
+		asked.Variables = nil
+	case asked.Variables[0] != '{':
+		return nil, errors.New("its variables must be a context, as in {name: value}")
 	}
 	message := c.secrets.MaskText(string(cmp.Or(asked.Message, asked.ErrorMessage)))
 	switch code := string(cmp.Or(asked.Code, asked.ErrorCode)); {
 	case asked.ErrorType == connector.BPMNError && code != "":
 		return &client.BPMNError{Code: code, Message: message, Variables: asked.Variables}, nil
+	case asked.ErrorType == connector.IgnoreError:
+		return ignored{asked.Variables}, nil
 	case asked.ErrorType == connector.JobError:
-		period, err := feel.ParsePeriod(string(cmp.Or(asked.Timeout, "PT0S")))
+		period, err := feel.ParsePeriod(string(cmp.Or(asked.RetryBackoff, asked.Timeout, "PT0S")))
 		now := time.Now()
 		until, _ := period.AddTo(now)
 		if err != nil {
-			return nil, errors.New(`the timeout of a jobError must be a duration, as in duration("PT30S")`)
+			return nil, errors.New(`the back-off of a jobError must be a duration, as in duration("PT30S")`)
 		}
 		retries := int32(min(max(asked.Retries, 0), math.MaxInt32))
 		return &client.JobError{Message: message, Retries: retries, RetryBackOff: max(until.Sub(now), 0), Variables: asked.Variables}, nil
 	}
-	return nil, errors.New("it must give null, a jobError, or a bpmnError that has a code")
+	return nil, errors.New("it must give null, an ignoreError, a jobError, or a bpmnError that has a code")
 }
 
 type withErrorFunctions struct{ inbound.Document }
 
 func (d withErrorFunctions) Eval(e *feel.Expression) (feel.Value, error) {
 	series := feel.NewSeries(d.Names, time.Now())
-	describing := func(errorType string, parameters ...string) feel.Value {
+	describing := func(errorType string, required int, parameters ...string) feel.Value {
 		return feel.NewFunction(parameters, func(arguments []feel.Value) (feel.Value, error) {
 			return series.Context(append([]string{"errorType"}, parameters...), append([]feel.Value{errorType}, arguments...))
-		}).WithOptional(len(parameters) - 1)
+		}).WithOptional(len(parameters) - required)
 	}
-	functions, err := series.Context([]string{connector.BPMNError, connector.JobError}, []feel.Value{
-		describing(connector.BPMNError, "code", "message", "variables"),
-		describing(connector.JobError, "message", "variables", "retries", "timeout"),
+	functions, err := series.Context([]string{connector.BPMNError, connector.JobError, connector.IgnoreError}, []feel.Value{
+		describing(connector.BPMNError, 1, "errorCode", "errorMessage", "variables"),
+		describing(connector.JobError, 1, "errorMessage", "variables", "retries", "retryBackoff"),
+		describing(connector.IgnoreError, 0, "variables"),
 	})
 	if err != nil {
 		return nil, err

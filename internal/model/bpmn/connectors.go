@@ -31,7 +31,13 @@ func (p *parser) connectors(process *Process) (set connector.Set) {
 		if jobType := n.extension("taskDefinition"); jobType != nil && isConnector(jobType.attr("type")) {
 			inputs := fieldsOf(n.extension("ioMapping"), "input", "target", "source")
 			headers := fieldsOf(n.extension("taskHeaders"), "header", "key", "value")
-			set.AddTask(e.ID, jobType.attr("type"), inputs, headers)
+			var order []string
+			for input := range n.extension("ioMapping").in(zeebeSpace) {
+				if input.is("input") {
+					order = append(order, strings.TrimSpace(input.attr("target")))
+				}
+			}
+			set.AddTask(e.ID, jobType.attr("type"), inputs, order, headers)
 		}
 		if properties := fieldsOf(n.extension("properties"), "property", "name", "value"); properties[api.InboundTypeProperty] != "" {
 			set.AddEvent(e.ID, properties[api.InboundTypeProperty], placeOf(process, e), properties)

@@ -1,6 +1,7 @@
 package bpmn
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -23,6 +24,10 @@ func TestAConnectorIsWarnedOfOnlyWhereItWillNotWorkAsDrawn(t *testing.T) {
 	consumer := func(properties ct.Fields) []byte {
 		return ct.Process("p", ct.Start("", ct.With(topic, ct.Fields{"inbound.type": connector.KafkaInbound}, properties)))
 	}
+	doubling := ct.Fields{"e00": "a", "endpoint": "=e60"}
+	for i := range 60 {
+		doubling[fmt.Sprintf("e%02d", i+1)] = fmt.Sprintf("=e%02d + e%02[1]d", i)
+	}
 	for _, c := range []struct {
 		xml  []byte
 		want string
@@ -35,7 +40,27 @@ func TestAConnectorIsWarnedOfOnlyWhereItWillNotWorkAsDrawn(t *testing.T) {
 		{rest(ct.Fields{"authentication.type": "oauth-refresh-token"}, nil), "will not run, because authentication.type"},
 		{rest(ct.Fields{"clientTls.key": "x"}, nil), "input clientTls.key is not supported"},
 		{rest(ct.Fields{"headers": `={a: to base64("{{secrets.T}}")}`}, nil), "inside a call"},
-		{rest(ct.Fields{"endpoint": "{{secrets.T}}"}, nil), "is not replaced when url reads"},
+		{rest(ct.Fields{"base": "{{secrets.T}}", "endpoint": `=base + "/a"`}, nil), ""},
+		{rest(ct.Fields{"endpoint": "{{secrets.T}}", "url": "=lower case(endpoint)"}, nil), "is not replaced when url reads"},
+		{rest(ct.Fields{"base": "{{secrets.T}}", "endpoint": "=base", "url": "=lower case(endpoint)"}, nil), "is not replaced when url reads"},
+		{rest(ct.Fields{"url": "=where", "where": "read too early"}, nil), "input where is not supported"},
+		{rest(doubling, nil), ""},
+		{rest(ct.Fields{"authentication.resource": "x", "body.a.b": "x"}, nil), "input authentication.resource is not supported"},
+		{rest(ct.Fields{"headers": `={Authorization: "Bearer secrets.T"}`}, nil), "will not run, because headers has secrets.T without braces: write {{secrets.T}}"},
+		{rest(ct.Fields{"url": "https://secrets.example/a", "body": "secrets.example.org"}, nil), ""},
+		{rest(nil, ct.Fields{"resultExpression": "={at: response.headers.Location}"}), "will not find the header Location: write headers.`location`"},
+		{rest(nil, ct.Fields{"resultExpression": `={id: get value(response.headers, "X-Id")}`}), "will not find the header X-Id"},
+		{rest(nil, ct.Fields{"resultExpression": `={all: response.headers, "Host": response.body.headers.Host, at: response.headers.location}`}), ""},
+		{webhook(ct.Fields{"correlationKeyExpression": `=request.headers["x-id"]`}), "will not find the header x-id"},
+		{webhook(ct.Fields{"correlationKeyExpression": "=request.headers.`X-Id`"}), "will not find the header X-Id"},
+		{webhook(ct.Fields{"inbound.auth.type": "BASIC", "inbound.auth.username": "a", "inbound.auth.password": "secrets.P"}), "will not run, because inbound.auth.password has secrets.P"},
+		{webhook(ct.Fields{"inbound.auth.realm": "a"}), "property inbound.auth.realm is not supported"},
+		{consumer(ct.Fields{
+			"authenticationType": "credentials", "serializationType": "json", "groupId": "", "consumeUnmatchedEvents": "true", "correlationRequired": "notRequired",
+			"messageTtl": "PT0S", "deduplicationModeManualFlag": "false", "deduplicationMode": "AUTO", "resultVariable": "", "resultExpression": "",
+			"additionalProperties": `={"sasl.jaas.config": "Module required username=\"a\" password=\"{{secrets.P}}\";",
+				"value.deserializer": "org.apache.kafka.common.serialization.StringDeserializer"}`,
+		}), ""},
 		{rest(nil, ct.Fields{"resultExpression": "={a: "}), "will not run, because resultExpression is not valid FEEL"},
 		{rest(nil, ct.Fields{"retryBackoff": "soon"}), "will not run, because retryBackoff"},
 		{webhook(ct.Fields{"inbound.auth.type": "NONE", "inbound.hmacScopes": `=["URL"]`, "deduplicationMode": "AUTO", "messageTtl": "P1D"}), ""},

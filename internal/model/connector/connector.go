@@ -135,11 +135,31 @@ type Setting struct {
 	Outline    feel.Outline
 }
 
-// settings takes the fields with the given names, and those that set a member of one.
-func (r *reader) settings(names ...string) map[string]Setting {
+func (s Setting) variables() []string {
+	if s.Expression == nil {
+		return nil
+	}
+	return s.Expression.Variables()
+}
+
+// members returns the name of a group of fields, and those of the members that are understood.
+func members(group string, names ...string) []string {
+	all := []string{group}
+	for _, name := range names {
+		all = append(all, group+"."+name)
+	}
+	return all
+}
+
+// settings takes the fields with the given names. One that ends in .* stands for a field and any member of it.
+func (r *reader) settings(lists ...[]string) map[string]Setting {
+	names := slices.Concat(lists...)
 	settings := map[string]Setting{}
 	for _, name := range slices.Sorted(maps.Keys(r.fields)) {
-		if slices.ContainsFunc(names, func(known string) bool { return name == known || strings.HasPrefix(name, known+".") }) {
+		if slices.ContainsFunc(names, func(known string) bool {
+			prefix, isOpen := strings.CutSuffix(known, "*")
+			return name == known || isOpen && strings.HasPrefix(name+".", prefix)
+		}) {
 			settings[name] = r.setting(name)
 		}
 	}
@@ -149,18 +169,53 @@ func (r *reader) settings(names ...string) map[string]Setting {
 func (r *reader) setting(name string) Setting {
 	s := Setting{Source: r.fields[name]}
 	source, isExpression := strings.CutPrefix(r.take(name), "=")
-	if !isExpression {
-		s.Outline = feel.Outline{Form: feel.Written, Text: s.Source}
-		return s
+	s.Outline = feel.Outline{Form: feel.Written, Text: s.Source}
+	if isExpression {
+		e, err := feel.Compile(source)
+		if err != nil {
+			r.refuse("%.100s is not valid FEEL: %v", name, err)
+			return s
+		}
+		s.Expression = e
+		s.Outline = e.Outline()
 	}
-	e, err := feel.Compile(source)
-	if err != nil {
-		r.refuse("%.100s is not valid FEEL: %v", name, err)
-		return s
+	if secret := bareSecretIn(s.Outline); secret != "" {
+		r.refuse("%.100s has secrets.%.100s without braces: write {{secrets.%.100[2]s}}", name, secret)
 	}
-	s.Expression = e
-	s.Outline = e.Outline()
 	return s
+}
+
+// bareSecret matches the older mention of a secret. Taken as text, it would be a password that anybody can guess.
+var bareSecret = regexp.MustCompile(`^(?:\w+ )?secrets\.([\w-]+)(?:/|\s*$)`)
+
+func bareSecretIn(o feel.Outline) string {
+	if match := bareSecret.FindStringSubmatch(o.Text); match != nil {
+		return match[1]
+	}
+	for _, part := range o.Parts {
+		if secret := bareSecretIn(part); secret != "" {
+			return secret
+		}
+	}
+	return ""
+}
+
+// missedHeader matches a header that is named with a capital, or in brackets. It captures the name.
+var missedHeader = regexp.MustCompile(`get value\(` + httpHeaders + `,\s*"` + withCapital + `|` + httpHeaders + `\.\x60?` + withCapital + `|` + httpHeaders + `\["([\w-]+)"`)
+
+const (
+	httpHeaders = `\s*\b(?:request|response)\.headers\s*`
+	withCapital = `([\w-]*[A-Z][\w-]*)`
+)
+
+// noteMissedHeaders looks through the expressions that are left for an HTTP header that they will not find.
+func (r *reader) noteMissedHeaders() {
+	for _, name := range slices.Sorted(maps.Keys(r.fields)) {
+		if match := missedHeader.FindStringSubmatch(r.fields[name]); match != nil {
+			header := strings.Join(match[1:], "")
+			r.note("%.100s will not find the header %.100s: write headers.`%.100s`", name, header, strings.ToLower(header))
+		}
+	}
 }
 
 func (r *reader) noteRest(kind string) {

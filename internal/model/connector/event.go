@@ -54,8 +54,8 @@ func (s *Set) AddEvent(elementID, inboundType string, place Place, properties Fi
 		return
 	}
 	for _, name := range slices.Sorted(maps.Keys(e.Source)) {
-		if expression := e.Source[name].Expression; expression != nil && len(expression.Variables()) > 0 {
-			r.refuse("%.100s reads the variable %.100s, and an inbound connector has none: write the value, or a secret", name, expression.Variables()[0])
+		if read := e.Source[name].variables(); len(read) > 0 {
+			r.refuse("%.100s reads the variable %.100s, and an inbound connector has none: write the value, or a secret", name, read[0])
 		}
 	}
 	r.correlation(e)
@@ -85,6 +85,7 @@ var onlyTheBody = regexp.MustCompile(`^(=\s*\[\s*("BODY")?\s*\]|BODY|)$`)
 
 func (r *reader) webhook(e *Event) {
 	r.require("inbound.context")
+	r.noteMissedHeaders()
 	r.only("inbound.auth.type", "choose None, Basic or API key, or use HMAC", "NONE", "BASIC", "APIKEY")
 	r.only("inbound.hmacAlgorithm", "choose SHA-1, SHA-256 or SHA-512", "sha_1", "sha_256", "sha_512")
 	r.only("inbound.shouldValidateHmac", "choose enabled or disabled", "enabled", "disabled")
@@ -109,7 +110,8 @@ func (r *reader) webhook(e *Event) {
 	e.KeyLocator = r.expression(nil, "inbound.auth.apiKeyLocator")
 	e.Verification = r.expression(nil, "inbound.verificationExpression")
 	e.Response = r.expression(nil, "inbound.responseExpression")
-	e.Source = r.settings("inbound.context", "inbound.method", "inbound.auth", "inbound.shouldValidateHmac", "inbound.hmacSecret", "inbound.hmacHeader", "inbound.hmacAlgorithm")
+	e.Source = r.settings(members("inbound.auth", "type", "username", "password", "apiKey"),
+		[]string{"inbound.context", "inbound.method", "inbound.shouldValidateHmac", "inbound.hmacSecret", "inbound.hmacHeader", "inbound.hmacAlgorithm"})
 	for _, other := range r.set.Events {
 		if other.Type == Webhook && other.Source["inbound.context"].Source == e.Source["inbound.context"].Source && !sameEndpoint(e, other) {
 			r.refuse("%.100s has the same webhook id with another method or authentication: make them alike, or change one id", other.ElementID)
@@ -131,6 +133,6 @@ func (r *reader) consumer(e *Event) {
 		r.refuse("offsets is not supported: remove it, and set the group's offsets with kafka-consumer-groups.sh --reset-offsets")
 	}
 	r.take("authenticationType")
-	e.Source = r.settings("authentication", "topic", "groupId", "additionalProperties", "autoOffsetReset")
+	e.Source = r.settings(connectionFields, []string{"groupId", "autoOffsetReset"})
 	r.checkClientProperties(e.Source["additionalProperties"])
 }

@@ -8,6 +8,9 @@ import (
 	"github.com/millrace-io/millrace/internal/model/feel"
 )
 
+// connectionFields are those that the producer and the consumer share.
+var connectionFields = slices.Concat(members("authentication", "username", "password"), members("topic", "bootstrapServers", "topicName"), []string{"additionalProperties.*"})
+
 // clientProperties are the properties of Kafka's Java client that have their meaning here.
 var clientProperties = []string{
 	"auto.offset.reset", "bootstrap.servers", "client.id", "client.rack", "compression.type", "delivery.timeout.ms", "group.id",
@@ -15,10 +18,14 @@ var clientProperties = []string{
 	"session.timeout.ms", "ssl.keystore.certificate.chain", "ssl.keystore.key", "ssl.truststore.certificates",
 }
 
+const textCodec = "org.apache.kafka.common.serialization.String"
+
 // fixedProperties may be given, but only with the value that always holds.
 var fixedProperties = map[string]string{
 	"acks": "all", "client.dns.lookup": "use_all_dns_ips", "enable.auto.commit": "false", "enable.idempotence": "true",
 	"ssl.endpoint.identification.algorithm": "https", "ssl.keystore.type": "PEM", "ssl.truststore.type": "PEM",
+	"key.serializer": textCodec + "Serializer", "value.serializer": textCodec + "Serializer",
+	"key.deserializer": textCodec + "Deserializer", "value.deserializer": textCodec + "Deserializer",
 }
 
 // CheckClientProperty fails for a property of a Kafka client that is not supported. An empty value is not judged.
@@ -55,5 +62,5 @@ func (r *reader) refuseSchemas() {
 	if r.take("avro.schema") != "" {
 		r.refuse("avro.schema is not supported: %s", remedy)
 	}
-	r.settings("schemaStrategy", "serializationType")
+	r.settings([]string{"schemaStrategy.*", "serializationType"})
 }

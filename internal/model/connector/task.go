@@ -1,8 +1,6 @@
 package connector
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/model/feel"
@@ -23,12 +21,13 @@ type Task struct {
 
 // The functions that an error expression may call.
 const (
-	BPMNError = "bpmnError"
-	JobError  = "jobError"
+	BPMNError   = "bpmnError"
+	JobError    = "jobError"
+	IgnoreError = "ignoreError"
 )
 
-// AddTask reads a task whose job type is a connector's.
-func (s *Set) AddTask(elementID, jobType string, inputs, headers Fields) {
+// AddTask reads a task whose job type is a connector's. order has the inputs' targets as they follow each other.
+func (s *Set) AddTask(elementID, jobType string, inputs Fields, order []string, headers Fields) {
 	r := &reader{set: s, elementID: elementID, fields: inputs}
 	task := &Task{Type: jobType}
 	switch jobType {
@@ -40,11 +39,15 @@ func (s *Set) AddTask(elementID, jobType string, inputs, headers Fields) {
 		r.note("%.100s is not one of the connectors that Millrace runs: use the REST or Kafka connector, or run a worker for that job type", jobType)
 		return
 	}
-	r.noteUnusedInputs(task)
+	r.joinInputs(task.Inputs, order)
+	r.noteRest("input")
 	r.fields = headers
+	if jobType == HTTP {
+		r.noteMissedHeaders()
+	}
 	r.take("elementTemplateId", "elementTemplateVersion")
 	task.Result = Result{r.take("resultVariable"), r.expression(nil, "resultExpression")}
-	task.OnError = r.expression(feel.Functions{BPMNError, JobError}, "errorExpression")
+	task.OnError = r.expression(feel.Functions{BPMNError, JobError, IgnoreError}, "errorExpression")
 	task.RetryBackOff = r.duration("retryBackoff", 0)
 	r.noteRest("header")
 	task.Problem = r.problem()
@@ -59,43 +62,19 @@ func (r *reader) httpInputs() map[string]Setting {
 	r.only("authentication.type", "choose None, API key, Basic, Bearer token or OAuth 2.0 with client credentials",
 		"noAuth", "apiKey", "basic", "bearer", "oauth-client-credentials-flow")
 	r.only("storeResponse", "turn it off, since Millrace stores no documents", "false")
-	return r.settings("url", "method", "headers", "queryParameters", "body", "authentication", "storeResponse", "skipEncoding",
-		"connectionTimeoutInSeconds", "readTimeoutInSeconds", "ignoreNullValues", "followRedirects", "groupSetCookieHeaders")
+	return r.settings(members("authentication", "type", "username", "password", "token", "apiKeyLocation", "name", "value",
+		"oauthTokenEndpoint", "clientId", "clientSecret", "audience", "scopes", "clientAuthentication"), []string{
+		"url", "method", "headers.*", "queryParameters.*", "body.*", "storeResponse", "skipEncoding", "ignoreNullValues", "followRedirects",
+		"connectionTimeoutInSeconds", "readTimeoutInSeconds", "writeTimeoutInSeconds", "groupSetCookieHeaders",
+	})
 }
 
 func (r *reader) producerInputs() map[string]Setting {
 	r.require("topic.bootstrapServers", "topic.topicName", "message.value")
 	r.refuseSchemas()
-	settings := r.settings("authentication", "topic", "additionalProperties", "headers", "message")
+	settings := r.settings(connectionFields, []string{"headers.*", "message.key.*", "message.value.*"})
 	r.checkClientProperties(settings["additionalProperties"])
 	return settings
-}
-
-// noteUnusedInputs passes over an input that only serves to compute another.
-func (r *reader) noteUnusedInputs(task *Task) {
-	for _, name := range slices.Sorted(maps.Keys(task.Inputs)) {
-		input := task.Inputs[name]
-		if input.Expression == nil {
-			continue
-		}
-		for _, read := range input.Expression.Variables() {
-			if SecretMark.MatchString(r.take(read)) {
-				r.note("the secret in %.100s is not replaced when %.100s reads that variable: write it there", read, name)
-			}
-		}
-		if len(SecretMark.FindAllStringIndex(input.Source, -1)) > writtenSecrets(input.Outline) {
-			r.note("a secret in %.100s is inside a call or a loop, where it is not replaced: join it to the rest with +", name)
-		}
-	}
-	r.noteRest("input")
-}
-
-func writtenSecrets(o feel.Outline) int {
-	count := len(SecretMark.FindAllStringIndex(o.Text, -1))
-	for _, part := range o.Parts {
-		count += writtenSecrets(part)
-	}
-	return count
 }
 
 func (r *reader) duration(name string, otherwise time.Duration) time.Duration {

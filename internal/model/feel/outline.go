@@ -8,6 +8,8 @@ type Outline struct {
 	Form Form
 	// Text is that of a Written string.
 	Text string
+	// Variable is set for a Computed part that is only a name.
+	Variable string
 	// Parts are the operands of a Sum, the items of a ListOf, the values of a ContextOf, or the two branches of a Choice.
 	Parts []Outline
 	// Names go with the Parts of a ContextOf.
@@ -41,6 +43,8 @@ func (e *Expression) outlineOf(tree node) (o Outline) {
 		if text, ok := n.value.(string); ok {
 			return Outline{Form: Written, Text: text}
 		}
+	case nameNode:
+		return Outline{Variable: n.name, Alone: e.alone(tree)}
 	case binaryNode:
 		if n.operator == "+" {
 			return Outline{Form: Sum, Parts: []Outline{e.outlineOf(n.left), e.outlineOf(n.right)}}

@@ -51,6 +51,13 @@ func Catch(message string, properties Fields) Element {
 	return event("intermediateCatchEvent", "await-"+message, "", message, properties)
 }
 
+// Receive is like Catch, as a receive task.
+func Receive(message string, properties Fields) Element {
+	task := event("receiveTask", "await-"+message, fmt.Sprintf(`messageRef="message-%s"`, message), "", properties)
+	task.message = message
+	return task
+}
+
 // Hold is a task that nobody does. Its boundary event takes any number of messages, whose correlation key is the variable parcel.
 func Hold(message string, properties Fields) Element {
 	boundary := event("boundaryEvent", "on-"+message, `attachedToRef="hold" cancelActivity="false"`, message, properties)
