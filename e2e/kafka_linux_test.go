@@ -140,6 +140,24 @@ func TestKafkaConnectors(t *testing.T) {
 		require.Contains(t, string(letters[1].Headers[1].Value), "not valid JSON")
 	})
 
+	run("a message start event runs with the defaults that Modeler saves, and a repeat starts nothing", func(t *testing.T, c topicRig) {
+		c.deploy("m", ct.Fields{
+			"authenticationType": "credentials", "serializationType": "json", "autoOffsetReset": "earliest", "consumeUnmatchedEvents": "true",
+			"correlationRequired": "notRequired", "messageTtl": "PT0S", "deduplicationModeManualFlag": "false", "deduplicationMode": "AUTO", "resultVariable": "",
+		})
+		c.put(0, `{"n":1}`)
+		h := c.connectors(c.nodes.Cluster).start()
+		c.awaitStarted(1)
+		h.signal(syscall.SIGTERM)
+		offsets := kadm.Offsets{}
+		offsets.Add(kadm.Offset{Topic: c.topic, LeaderEpoch: -1})
+		await(t, "the offset is reset", func() bool { return c.admin.CommitAllOffsets(t.Context(), c.topic, offsets) == nil })
+		c.put(0, `{"n":2}`)
+		h.start()
+		await(t, "both are committed", func() bool { return c.committed(c.topic) == 2 })
+		c.awaitStarted(1, 2)
+	})
+
 	run("a topic that is made again is read from its start", func(t *testing.T, c topicRig) {
 		c.put(0, `{"n":9}`)
 		c.deploy("", ct.Fields{"autoOffsetReset": "latest"})

@@ -30,7 +30,7 @@ No name that was seen was wrong. The faults were in how models use them.
 | An unknown member of `authentication` or `topic` drew no warning | It does |
 | `response.headers.Location`, and the documents' `request.headers["x-id"]`, were null without a word | They draw a warning. The second needs a change to FEEL itself |
 | `ignoreError`, the newer names of the error functions' parameters, `writeTimeoutInSeconds`, Kafka's string serializers, and `response` in a consumer were unknown | They work |
-| A byte order mark became part of a secret | It is dropped |
+| A byte order mark or trailing spaces became part of a secret | They are dropped |
 
 ## Where they run
 

@@ -53,7 +53,7 @@ func TestSecretsComeFromTheirOwnVariablesAndFolderAlone(t *testing.T) {
 func TestASecretIsTheSameHoweverItsFileWasSaved(t *testing.T) {
 	secrets := Secrets{Dir: t.TempDir()}
 	t.Setenv("SECRET_SET", "aö\n")
-	for _, content := range []string{"aö", "aö\n\n", "\uFEFFaö\r\n", "\xff\xfea\x00\xf6\x00\r\x00\n\x00"} {
+	for _, content := range []string{"aö", "aö \n\t\n", "\uFEFFaö\r\n", "\xff\xfea\x00\xf6\x00\r\x00\n\x00"} {
 		require.NoError(t, os.WriteFile(filepath.Join(secrets.Dir, "FILED"), []byte(content), 0o600))
 		text, err := secrets.Use().Fill("{{secrets.FILED}} {{secrets.SET}}")
 		require.NoError(t, err)

@@ -22,6 +22,8 @@ const (
 	// environmentPrefix keeps a model from reading the rest of the environment, which has the cluster's token.
 	environmentPrefix = "SECRET_"
 	mask              = "***"
+	// blanks are dropped from the end of a secret, where editors and shells leave them.
+	blanks = " \t\r\n"
 	// shortestMasked is the least length of a secret that is looked for in variables. A shorter one, such as an account's
 	// number, would be found where it does not stand, and the mask would change data.
 	shortestMasked = 6
@@ -37,12 +39,12 @@ func (s Secrets) read(name string) (string, error) {
 		return "", fmt.Errorf("%.100q is not the name of a secret: use letters, digits, dots, dashes and underscores", name)
 	}
 	if value, ok := os.LookupEnv(environmentPrefix + name); ok {
-		return strings.TrimRight(value, "\r\n"), nil
+		return strings.TrimRight(value, blanks), nil
 	}
 	if s.Dir != "" {
 		content, err := os.ReadFile(filepath.Join(s.Dir, name))
 		if !errors.Is(err, fs.ErrNotExist) {
-			return strings.TrimRight(string(jsonfile.Decode(content)), "\r\n"), err
+			return strings.TrimRight(string(jsonfile.Decode(content)), blanks), err
 		}
 	}
 	return "", fmt.Errorf("there is no secret %s: set %s%[1]s, or put a file of that name in --secrets", name, environmentPrefix)
