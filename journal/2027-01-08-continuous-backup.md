@@ -68,3 +68,8 @@ events near the point in their journals.
 [Performance](../docs/performance.md#backups) has the figures. In a profile of one node at 1,500 shipments a second, a point took
 2.1% of the CPU time on the archive loop and 0.4% in uploads. Half of that was reading the large rows back from Pebble. The lists
 themselves, and the copy of the memory at each barrier, were too small to show.
+
+That profile misled. With 2 million residents a node and 7,000 shipments a second, a point a minute cost 5.5% of the CPU time, but
+raised the p99 from 60 ms to 181 ms, because all of it came at once on every node. Two changes followed, and neither has been measured
+yet. A barrier now begins a checkpoint, whose frozen rows need no copy. And a busy node paces its uploads as it does its checkpoints.
+If that is not enough, only leaders need capture their rows for a point, at the price of a failed point at each change of leader.
