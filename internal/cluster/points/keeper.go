@@ -116,7 +116,7 @@ func (k *keeper) review() {
 			switch {
 			case !known || k.Mesh.Points().Latest > k.seen:
 			case err != nil:
-				k.Logger.Error("the last point of the backup has lost files, so the next is written in full", "error", err)
+				k.Logger.Error("this node's --backup-dir lacks files of the last point, so the next is written in full: give all nodes the same storage, and delete nothing there", "error", err)
 				k.begin(now)
 			case tickEvery < wait && wait <= k.Every:
 				k.beginAt = k.Runtime.Now() + wait
