@@ -275,7 +275,7 @@ func (rn *raftNode) admitRaft(m *raftpb.Message, sender traits) bool {
 			_ = rn.raft.ForgetLeader()
 		}
 		if m.GetType() == raftpb.MsgVote {
-			rn.seat.OnBallot()
+			rn.seat.OnVoteAsked(rn.voter(from))
 		} else if !rn.admitPreVote(m) {
 			return false
 		}

@@ -23,6 +23,8 @@ type readiness struct {
 	// founding says that the replica is a successor which has never trusted its disk, and has never had
 	// one to lose. Its parent cannot be sealed meanwhile, since that takes this node's consent.
 	founding bool
+	// sawParent says that its parent has been up to date on this node since the node started.
+	sawParent bool
 	// An election and a hand-over are excused until these times.
 	electionUntil, handOverUntil time.Duration
 }
@@ -39,7 +41,10 @@ func (s *readiness) observe(now time.Duration, diskTrusted, healthy bool) {
 }
 
 // observeParent is told in each tick in which a successor's parent is up to date on this node, and not sealed.
-func (s *readiness) observeParent(now time.Duration) { s.handOverUntil = now + handOverGrace }
+func (s *readiness) observeParent(now time.Duration) {
+	s.sawParent = true
+	s.handOverUntil = now + handOverGrace
+}
 
 // excuses reports whether a replica that trusts its disk counts as ready although it is not healthy.
 func (s *readiness) excuses(now time.Duration, electing bool) bool {

@@ -55,8 +55,8 @@ func (r *Replica) dormant() bool {
 	if !r.uninitialized() || !r.Origin.Pending {
 		return false
 	}
-	// Until it has heard from its peers, a restarted successor cannot tell whether it has taken over.
-	informed := r.verified() || r.readiness.founding
+	// Until it has heard from its peers and has caught up with its parent, a restarted successor cannot tell whether it is to take over.
+	informed := r.readiness.founding || r.verified() && (r.Origin.Fresh || r.readiness.sawParent)
 	sealedParent := func(parent *Replica) bool { return parent.decision.Sealed && parent.decision.Move == r.Origin.Move }
 	takingOver := r.birth.Forking() || r.birth.HeardFromPeers() || r.recovery.Floor().Index > 0 || slices.ContainsFunc(r.host.replicas, sealedParent)
 	return informed && !takingOver
