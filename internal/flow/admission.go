@@ -106,7 +106,8 @@ func (a *admission) admit(ticket Ticket, speed float64, delay, now time.Duration
 	}
 	processes := append([]uint64{cmp.Or(ticket.Process, ticket.Flow.Source)}, ticket.AlsoStarts...)
 	for _, process := range processes {
-		started, payer := a.account(process, now), a.account(cmp.Or(ticket.Caller, process), now)
+		started := a.account(process, now)
+		payer := a.account(cmp.Or(ticket.Caller, process), now)
 		switch {
 		case now < started.suspendedUntil:
 			a.noteRefusal(payer, now)
@@ -121,7 +122,8 @@ func (a *admission) admit(ticket Ticket, speed float64, delay, now time.Duration
 		}
 	}
 	for _, process := range processes {
-		started, payer := a.account(process, now), a.account(cmp.Or(ticket.Caller, process), now)
+		started := a.account(process, now)
+		payer := a.account(cmp.Or(ticket.Caller, process), now)
 		cost := started.costOfStart(maxCharge(level, speed))
 		payer.spent += cost
 		payer.charged += cost

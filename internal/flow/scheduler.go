@@ -59,6 +59,8 @@ type queue[T any] struct {
 	served Work
 	// unapplied is the cost of its commands in the log.
 	unapplied Work
+	// ofCalls says that its commands are calls.
+	ofCalls bool
 }
 
 type item[T any] struct {
@@ -104,6 +106,7 @@ func (s *Scheduler[T]) Add(ticket Ticket, value T, now time.Duration) Refusal {
 		ticket.Flow = pinned.flow.id
 	}
 	q := s.queue(ticket.Flow, now)
+	q.ofCalls = ticket.Caller != 0
 	if ticket.Flow.Class == Live {
 		s.liveOffered += cmp.Or(ticket.Cost, q.estimate)
 	}
@@ -362,7 +365,8 @@ func (s *Scheduler[T]) Tick(now, fixedDelay time.Duration, refuse func(T)) {
 	var backlogs [classes]int
 	s.liveBehind = s.putLiveFirst(now)
 	for _, q := range s.all {
-		if !q.empty() {
+		// Calls that were refused wait in their senders' outboxes, so their flow can have a backlog and an empty queue.
+		if !q.empty() || q.ofCalls && q.unapplied > 0 {
 			mostServed = max(mostServed, q.served)
 		}
 		if q.age(now) > window && q.id != Deliveries {

@@ -14,12 +14,12 @@ The simulation offers parents of six children, each with a script of 10 ms, for 
 |---|---|---|
 | Before, one seed | 1.1 s | Most timed out, and 28 of 32 direct starts were refused. |
 | The fix, but calls are also refused whenever the log is congested, three seeds | 0.3 to 1.0 s, and two parents were refused in one seed | 2.4 to 5.2 s |
-| **The fix** | 0.3 to 0.4 s | 1.6 to 5.7 s in nine runs. In one, two direct starts were refused. |
+| **The fix**, six seeds | 0.3 to 0.5 s | 1.7 to 5.7 s, and no direct start was refused |
 
-The one of those two refusals that a shard made came as the flood began, before it had set a level.
+A direct start was at first still refused in one seed. The queue of calls had just emptied, so the floor fell while the log was congested. Calls in the log now count as a backlog.
 
 On real processes we have only single runs on a shared machine, of `overload-mixed --rate 21000 --duration 15s --residents 1000`. Before the fix, the p99 of starts was 4.9 s, and 629 timed out. With a first version of it, that was 1.0 s and none, but goodput fell from 5,800 to 4,500 a second and the recovery took 20 s instead of 5.
-The machine was busier in that run, so it does not show whether the fix has such a cost. Later, with twice as much work as cores, the p99 was 19.6 s before and 1.0 s with the final fix. Goodput was 1,900 and 4,200, and neither build recovered.
+The machine was busier in that run, so it does not show whether the fix has such a cost. Later, with twice as much work as cores, the p99 was 19.6 s before and 1.0 s with the fix, apart from the rule about the floor. Goodput was 1,900 and 4,200, and neither build recovered.
 
 **Still open.** The refusal is local to the shard that postpones, and falls on the model that has the multi-instance.
 

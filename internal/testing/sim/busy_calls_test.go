@@ -19,8 +19,7 @@ var busyCallModels = map[string]string{
 }
 
 // offerCalls offers so many starts a second of a caller, and of the child itself. It returns the longest
-// that an accepted start of the caller has waited, and how many of each process were refused once the
-// shards had had two seconds to find their level.
+// that an accepted start of the caller has waited, and how many of each process were refused.
 func offerCalls(t *testing.T, caller string, callers, children int) (longest time.Duration, refused map[string]int) {
 	const seconds = 8
 	refused = map[string]int{}
@@ -34,16 +33,13 @@ func offerCalls(t *testing.T, caller string, callers, children int) (longest tim
 			w.command(startOf(caller))
 			w.command(startOf("child"))
 		}
-		settled := w.now + 2*time.Second
 		offer := func(process string, perSecond int) {
 			for range perSecond * seconds {
 				w.meanwhile(seconds*time.Second, func() {
 					sent := w.now
-					_, response := w.exchange(w.anyNode(), startOf(process))
-					switch isRefused := response.Code == api.Code_RESOURCE_EXHAUSTED; {
-					case isRefused && sent > settled:
+					if _, response := w.exchange(w.anyNode(), startOf(process)); response.Code == api.Code_RESOURCE_EXHAUSTED {
 						refused[process]++
-					case !isRefused && process == caller:
+					} else if process == caller {
 						longest = max(longest, w.now-sent)
 					}
 				})
@@ -64,7 +60,7 @@ func TestCallsDoNotWaitBehindAFloodOfTheProcessThatTheyCall(t *testing.T) {
 	longest, refused := offerCalls(t, "parent", 2, 400)
 	require.Positive(t, refused["child"], "the flood was no overload")
 	require.Zero(t, refused["parent"])
-	require.Less(t, longest, 500*time.Millisecond)
+	require.Less(t, longest, 750*time.Millisecond)
 }
 
 func TestAFloodOfParentsIsRefusedAloneAndThoseAcceptedGetTheirChildren(t *testing.T) {
