@@ -29,7 +29,7 @@ completed per second per server core, at the highest rate at which p99 latency s
 | Time to deliver a signal to 500,000 instances on 24 nodes | 2.3 s, and 5.7 to 6.5 s when they are cold | 5 s | **not when cold** |
 | Rate with [ten million stored instances](#ten-million-residents), as a share of the usual | 76% | 70% | yes |
 
-![The score, packets and CPU against the number of nodes](../../docs/images/scaling.svg)
+![The score, packets and CPU against the number of nodes](first-scaling.svg)
 
 In the plot, a dot is a search that found a score, and a line joins the medians. Each colour is another set of machines.
 
@@ -249,7 +249,7 @@ No answer was wrong. The machines' memory was touched once beforehand, because t
 ```sh
 millrace bench shipments --address … --population k --server-cores 48 --guess 33600 --generator 1/4 --meet host:7000   # and 2/4 to 4/4
 scripts/plot-scaling.py 'One-core machines=journal/runs/results/flat-one-*.json' 'Four-core machines=journal/runs/results/flat-four-*.json' \
-    'Other one-core machines, before the overlay=journal/runs/results/score-*.json' > docs/images/scaling.svg
+    'Other one-core machines, before the overlay=journal/runs/results/score-*.json' > journal/runs/first-scaling.svg
 ```
 
 | machines | build | score | p99, ms | CPU per shipment, µs | frames a second from a node | best probe | holds that missed first, and their p99 |
@@ -347,7 +347,7 @@ The nodes were restarted after loading, and the page caches were dropped then an
 flags="--address $all --population kestrel --meet gen1:7000 --generator 1/10"    # and 2/10 to 10/10
 millrace bench night load $flags
 millrace bench night run $flags --at "$due" --clock-skew 200ms --json > night.json
-millrace bench plot night.json > docs/images/night.svg
+millrace bench plot night.json > journal/runs/first-night.svg
 ```
 
 | night | latest timer | last delivery | p99 outside the failover | p99 of the whole night | starts refused | `verify` beside it |
@@ -358,7 +358,7 @@ millrace bench plot night.json > docs/images/night.svg
 
 The first night had 400 ports by mistake, and the others the usual 200, so their p99s cannot be compared. `verify` judged only its own 27,000 instances, whose timers were at most 628 ms late. So it shows that other processes were unharmed, and not that the storm kept its bound. The six seconds that are excused as the failover also hold most of the storm.
 
-![Latency and timer lateness through the first night](../../docs/images/night.svg)
+![Latency and timer lateness through the first night](first-night.svg)
 
 Loading took 95 to 120 s. In the first night a node used 28% of its core on average, and the busiest 39%. That one was pinned to a core that also handles its machine's interrupts. Seen from outside, the median machine was 59% busy.
 A node sent 1,360 frames a second, over half of its links being within its machine. It had 76 connections on average. That counts those that were opened during the restart and the failover, and at least one node had 399.
