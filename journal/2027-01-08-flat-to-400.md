@@ -78,7 +78,7 @@ A node was lost by SIGSTOP, which leaves it silent. `verify` did not run beside 
 The same share of the night made timers 1.5 and 1.7 s late on 48 machines, and 2.7 and 3.3 s on 12, where a twelfth of the nodes is lost. Three rehearsals on 48 others gave 4.2, 1.8 and 3.0 s.
 
 **The goal of 2.5 s is missed because of the slowest few machines.** The median node's timers were under 0.1 s late on average. Six of the seven latest nodes of the first night lost 35 to 55% of their
-time to their hosts in those seconds, from the moment that the storm began. We take that for the hosts providing memory, but have not shown it. No lead moves for load in a burst. What is left to try is reading ahead the mailboxes whose waits a signal closes. They cost about as much as the timers, one read at a time.
+time to their hosts in those seconds, and about as much before the storm. They still led shards, and no lead moves for load in a burst. What is left to try is reading ahead the mailboxes whose waits a signal closes. They cost about as much as the timers, one read at a time.
 
 ## What is in the way
 
@@ -92,3 +92,8 @@ No search was made on 400, whose p99 was 142 ms at 500 a second a node, and 160 
   Moving replicas by measured speed is still not built.
 
 The fix of change 5 was measured after a restart. The run at 1,500 a second that came first was then worse than before, with a p99 of 1.1 s against 0.4 s and timers 3.9 s late. We take the cold start for the cause, and did not repeat it.
+
+## Failovers
+
+[The manual's figures](../docs/performance.md#faults-and-overload) are from a second attempt. In the first, the machine's cores waited for their host for half of the time, and the p99 was 170 to 840 ms before any fault.
+The longest start then took 0.7 to 1.0 s after a kill, and 1.0 to 1.4 s after a pause. With 6% of the shards down, starts kept 93% of their rate and the feed 83%.
