@@ -18,8 +18,15 @@ The simulation offers parents of six children, each with a script of 10 ms, for 
 
 A direct start was at first still refused in one seed. The queue of calls had just emptied, so the floor fell while the log was congested. Calls in the log now count as a backlog.
 
-On real processes we have only single runs on a shared machine, of `overload-mixed --rate 21000 --duration 15s --residents 1000`. Before the fix, the p99 of starts was 4.9 s, and 629 timed out. With a first version of it, that was 1.0 s and none, but goodput fell from 5,800 to 4,500 a second and the recovery took 20 s instead of 5.
-The machine was busier in that run, so it does not show whether the fix has such a cost. Later, with twice as much work as cores, the p99 was 19.6 s before and 1.0 s with the fix, apart from the rule about the floor. Goodput was 1,900 and 4,200, and neither build recovered.
+On real processes, the builds took turns at `overload-mixed --rate 15000 --duration 15s --residents 1000`, on three nodes of a shared machine with two to four times as much work as cores.
+Neither came back within its limits there, and the runs were cut off after 45 s, before their check.
+
+| Two runs each | p99 of accepted starts | Timed out | Accepted |
+|---|---|---|---|
+| Before | 14.3 and 16.2 s | 2,108 and 1,899 | 64,000 and 48,000 |
+| **The fix** | 1.0 and 0.9 s | none | 77,000 and 92,000 |
+
+One earlier pair, at 21,000 a second and with a first version of the fix, went the other way in goodput (5,800 a second before, 4,500 after) and in recovery (5 s and 20 s). Other work on the machine varied, so a quiet one must still show whether the recovery has changed.
 
 **Still open.** The refusal is local to the shard that postpones, and falls on the model that has the multi-instance.
 

@@ -37,8 +37,8 @@ func (r *run) timeRecovery(m *meter, of role, sequel sequel) (started []*cohort)
 	overloadEnd := m.Start.Add(m.Duration)
 	calmSince := overloadEnd
 	defer m.window.Store(nil)
-	for calm, at := 0, overloadEnd; calm < calmSeconds && r.sleepUntil(at); {
-		if at.Sub(overloadEnd) > stallTimeout {
+	for calm, at := 0, overloadEnd; calm < calmSeconds; {
+		if !r.sleepUntil(at) || at.Sub(overloadEnd) > stallTimeout {
 			m.add(countUnrecovered, 1)
 			break
 		}
