@@ -1,7 +1,7 @@
 # What a shipment costs the stores
 
 Date: 2027-01-08
-Status: current. It continues [followers](followers.md) and [growing stores](growing-stores.md).
+Status: current. It continues [followers](followers.md) and [growing stores](growing-stores.md). [Carried rows](2027-01-08-carried-rows.md) goes on from here, and changes what is compressed.
 
 ## The problem
 
