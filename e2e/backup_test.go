@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"bytes"
 	"maps"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -136,6 +138,32 @@ func TestTheScheduleOfBackupsGoesByTheAgreedTime(t *testing.T) {
 	await(t, "the first backup is whole", func() bool { return d.series()["millrace_backup_timestamp_seconds"] > 0 })
 	time.Sleep(2 * time.Second) // The schedule is looked at several times a second.
 	require.Len(t, d.backups(backups), 1)
+}
+
+func TestPointsInSeparateFoldersAreReportedAndRestoreOnceCopiedTogether(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	c := launch(t, localcluster.Config{Nodes: 3, Prepare: func(n *localcluster.Node) error {
+		n.Flags = []string{"--backup-dir", filepath.Join(root, n.Name), "--backup-every", "300ms"}
+		return nil
+	}})
+	d := c.endpoint(0)
+	d.must(deployment(orderModel))
+	orders := d.startOrders()
+	now := float64(time.Now().UnixMilli()) / 1000
+	await(t, "a later point is whole", func() bool { return d.series()["millrace_backup_timestamp_seconds"] > now })
+	await(t, "a node says what is wrong", func() bool {
+		return slices.ContainsFunc(c.Nodes, func(n *localcluster.Node) bool {
+			return bytes.Contains(c.log(n), []byte("give all nodes the same storage"))
+		})
+	})
+	c.killAll()
+	together := t.TempDir()
+	for _, n := range c.Nodes {
+		output, err := exec.Command("cp", "-R", filepath.Join(root, n.Name)+"/.", together).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
+	launch(t, localcluster.Config{Nodes: 1, Flags: []string{"--restore", together}}).endpoint(0).finishOrders(orders)
 }
 
 // A listedBackup is a line of `millrace backup list`.

@@ -18,6 +18,8 @@ import (
 // them was merely exchanging messages with its peers.
 const recheckAfter = time.Second
 
+const unnamedNodes = "nothing was done, because the catalog may have lost changes that only nodes %v have: bring them back, or name them with --gone"
+
 // A waitingShard is a shard, or the catalog, of which some replica waits.
 type waitingShard struct {
 	ID       uint64            `json:"id"`
@@ -63,6 +65,12 @@ func recoverAll(ctx context.Context, r *remote, accept bool, gone []uint64) erro
 		return err
 	}
 	shards := findWaiting(ctx, r, cluster, allGroups(cluster), replicaEvidence.waits)
+	if len(withoutQuorum(cluster, gone)) > 0 {
+		return recoverSurvivors(ctx, r, cluster, shards, accept, gone)
+	}
+	if absent := absentNodes(cluster); len(shards) == 0 && len(withoutQuorum(cluster, absent)) > 0 {
+		return recoverSurvivors(ctx, r, cluster, nil, false, absent)
+	}
 	if len(shards) == 0 {
 		return errors.New("no replica on a reachable node waits for others, so there is nothing to recover")
 	}
@@ -78,10 +86,10 @@ then be wiped before it is started again`)
 	}
 	shards = slices.DeleteFunc(shards, func(s waitingShard) bool { return !s.Recoverable })
 	if len(shards) == 0 {
-		return errors.New("none of the waiting shards has a quorum of its replicas up: start more of their nodes first")
+		return errors.New("none of the waiting shards has a quorum of its replicas up: start more of their nodes first, or name those with --gone")
 	}
 	if unnamed := without(absentNodes(cluster), shards[0].givenUp(gone)); shards[0].ID == cluster.CatalogGroup && len(unnamed) > 0 {
-		return fmt.Errorf("nothing was done, because the catalog may have lost changes that only nodes %v have: bring them back, or name them with --gone", unnamed)
+		return fmt.Errorf(unnamedNodes, unnamed)
 	}
 	if err := acceptAllLosses(ctx, r, cluster, shards, gone); err != nil {
 		return err
@@ -112,14 +120,12 @@ func findWaiting(ctx context.Context, r *remote, cluster rest.Cluster, groups []
 		if !slices.ContainsFunc(group.Replicas, func(id uint64) bool { return nodes[id].State == "RECOVERING" }) {
 			continue
 		}
-		shard := waitingShard{ID: group.ID}
+		shard := waitingShard{ID: group.ID, Replicas: askReplicas(ctx, r, cluster, group)}
 		answered := 0
-		for _, id := range group.Replicas {
-			evidence := askReplica(ctx, r, nodes[id], group.ID)
+		for _, evidence := range shard.Replicas {
 			if evidence.Replica != nil {
 				answered++
 			}
-			shard.Replicas = append(shard.Replicas, evidence)
 		}
 		shard.Recoverable = 2*answered > len(group.Replicas)
 		if slices.ContainsFunc(shard.Replicas, waits) {
@@ -127,6 +133,15 @@ func findWaiting(ctx context.Context, r *remote, cluster rest.Cluster, groups []
 		}
 	}
 	return waiting
+}
+
+func askReplicas(ctx context.Context, r *remote, cluster rest.Cluster, group rest.Shard) (all []replicaEvidence) {
+	for _, id := range group.Replicas {
+		if at := slices.IndexFunc(cluster.Nodes, func(n rest.Node) bool { return n.ID == id }); at >= 0 {
+			all = append(all, askReplica(ctx, r, cluster.Nodes[at], group.ID))
+		}
+	}
+	return all
 }
 
 func askReplica(ctx context.Context, r *remote, node rest.Node, shard uint64) replicaEvidence {
