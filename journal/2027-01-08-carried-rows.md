@@ -54,7 +54,7 @@ The next were three nodes at 11,000 a second for 45 s, which is too short for an
 - **Compression is now always on,** because a file in the last level gets no second chance. It looked free here, but the writes also varied with whether the virtual machine had used those pages before.
   The writer alone took 1.9 µs for a journal either way at 8 KiB, and has 310 B less to give to the kernel.
 - **Direct I/O** lost before, because the files were read again. Carried rows never are. Neither are a table's new rows, if hardly any of its old ones change, so those pass the page cache by once the node's stores
-  outgrow its memory. DIRECT
+  outgrow its memory. It took writing the files from 3.8 to 2.3 on three nodes, and from 1.6 to 0.8 on two single nodes side by side.
 - **The pace of merges** is 10% of a core instead of 15%, and rises only from a depth of 34. A merge then lasts for most of the time until the next.
 
 Then these ran for five minutes with 200,000 residents a node, side by side on a machine that did nothing else. **All three were overloaded** at 11,000 a second, and refused a tenth of their starts. They had no direct I/O yet,
@@ -95,12 +95,18 @@ At 6% a merge took nearly as long as the next one's checkpoints took to gather, 
 **Both goals for the disk are missed,** at 10.0 KB and 1.14 KB. Each replica writes 1.4 KB of log, 1.15 of tables, 0.55 of carried rows and 0.2 in merges. Reaching 7 KB needs Zstandard for all four, which would cost over 40 µs.
 **No hold of ten minutes was made,** and 16,800 a second is beyond these machines at this cost. The merges grow with the store, and only two rounds of them were seen.
 
-Expiry still reads an instance, its start, its message and its mailbox on the apply loop, without reading ahead. It was a quarter of the time for applying entries on a node with a retention of two minutes, with all files in memory.
+Expiry still reads an instance, its start, its message and its mailbox on the apply loop, without reading ahead. That of instances alone was a quarter of the time for applying entries on a node with a retention of two minutes, with all files in memory.
 
 ## Whether the disk levels off
 
-One node ran the main job with `--retention 2m --dedup-window 2m` and 20,000 residents, on a core that it shared with its generator and another such run. So it refused up to 2% of its starts. The log took 272 MiB more.
+One node of `bc4d7982`, which has only the carrying, ran the main job at 500 a second with `--retention 2m --dedup-window 2m` and 20,000 residents. The log took 272 MiB more.
 
-LEVEL
+| Minutes | 9 to 20 | 21 to 40 | 41 to 60 | 66 to 85 | 86 to 95 |
+|---|---|---|---|---|---|
+| Stores, MiB | 263 to 408 | 349 to 564 | 497 to 743 | 881 to 983 | 820 to 996 |
+
+Journals level off within ten minutes. The rise after that is the messages, which live for an hour. Other work took the node's core from minute 65 to 85, and it refused a fifth
+of its starts then. It refused hardly any before or after. A second run with a later build, 1,000 a second and messages that live for two minutes stayed below 570 MiB for half an hour, but refused over a third
+of its starts on that same core, so it shows little.
 
 Deleted rows keep their room until their tombstones have passed through each level. When the store gained a level, that was 300 MiB of journals, or a third of it.
