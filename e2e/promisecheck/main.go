@@ -339,6 +339,7 @@ func restore(rec *Record, port int) {
 	c := newCluster(own, filepath.Join(*dir, "restored"), port, 3, 3, "--restore", filepath.Join(*dir, "backups", rec.From.Name))
 	defer c.close()
 	for _, n := range c.nodes {
+		n.upgraded.Store(*upgrade != "") // only the later build can restore the backups of both
 		c.start(n, "restart")
 	}
 	if why := await(*recoverLimit, c.unsettled); why != "" {
