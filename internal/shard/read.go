@@ -41,6 +41,8 @@ func (s *Shard) Read(req *api.Request, now int64) *api.Response {
 		if status := s.mailboxes.Describe(op.GetMessage.MessageKey, now); status != nil {
 			res.Result = &api.Response_Message{Message: status}
 		}
+	case *api.Request_ListMessages:
+		res.Result = &api.Response_Messages{Messages: s.mailboxes.List(op.ListMessages, now)}
 	case *api.Request_GetSignal:
 		if b := s.directory.BroadcastRow(op.GetSignal.SignalKey); b != nil {
 			res.Result = &api.Response_Signal{Signal: &api.SignalStatus{
@@ -123,7 +125,12 @@ func (s *Shard) Settings() *record.Settings { return s.Meta.Settings }
 
 // Outbox visits the unconfirmed envelopes for some slots, beginning after the outbox key given, if any.
 func (s *Shard) Outbox(slots keys.Range, afterKey []byte, visit func(*record.Envelope) bool) {
-	s.outbox.Visit(slots, afterKey, func(m *record.Envelope) bool { return visit(s.withVariables(m)) })
+	s.Backlog(slots, afterKey, nil, visit)
+}
+
+// Backlog is Outbox, but may leave out the envelopes whose serials are in flight.
+func (s *Shard) Backlog(slots keys.Range, afterKey []byte, inFlight map[uint64]struct{}, visit func(*record.Envelope) bool) {
+	s.outbox.Visit(slots, afterKey, inFlight, func(m *record.Envelope) bool { return visit(s.withVariables(m)) })
 }
 
 // Unconfirmed returns the envelope with an outbox key and a serial, or nil if it has been confirmed or replaced.

@@ -124,6 +124,7 @@ var queryDocs = map[string]string{
 	"from":       "The first version wanted.",
 	"limit":      "The most events or keys wanted. For events it is 1,000 by default, and no more than 10,000.",
 	"after":      "The last key of the page before.",
+	"id":         "A business id, or the key of an instance.",
 
 	"processDefinitionKey": "The default is all.",
 	"hours":                "How many hours to look ahead, the present one included: 168 by default, and no more than 8,784.",
@@ -140,6 +141,8 @@ func querySchema(name string) dict {
 	switch name {
 	case "minPosition", "cursor", "position", "processIdPrefix", "gone":
 		return dict{"type": "string"}
+	case "id":
+		return dict{"type": "string", "minLength": 1}
 	case "truncateValues", "acceptLoss":
 		return dict{"type": "boolean"}
 	}
@@ -153,7 +156,11 @@ func parameters(r route) []dict {
 		all = append(all, pathParameter(name))
 	}
 	for _, name := range r.request.query {
-		all = append(all, dict{"name": name, "in": "query", "description": queryDocs[name], "schema": querySchema(name)})
+		parameter := dict{"name": name, "in": "query", "description": queryDocs[name], "schema": querySchema(name)}
+		if name == "id" {
+			parameter["required"] = true
+		}
+		all = append(all, parameter)
 	}
 	if r.role > api.RoleRead && r.path != activationPath {
 		all = append(all, dict{
