@@ -105,3 +105,32 @@ Its faults are kills, pauses, stops, reboots and wiped disks. It plants three vi
 | Camunda's Java client: both protocols, job streams and TLS | `94945049` | Held |
 | `millrace bench` under kills, pauses and wipes | `94945049` 91271; `d98fae57` 91371, 91372 | No wrong answer. 91371 is void for timing, since the host stalled. |
 | Data on tmpfs, and on ramfs, which has no direct I/O | `94945049` | Both restart whole. ramfs reports no free space, so starts are refused. |
+
+# The second check: carried rows, roles, continuous backups and connectors
+
+This check was also made without reading the engine, by a language model, on six cores of a busy machine. The promises and their judges are those of the table above, and
+the scripts below add the manual's promises about roles, backups, connectors and floods. No checker's rule was changed. The recorder now restores with the later build after an upgrade.
+
+## Findings of the second check
+
+**F7. A fault gave a run of three elements the incident `RUN_TOO_LONG`. Fixed in `22f558e7`.** The run waited for its shard to get a called model or a decision, a timer was queued behind it, and 3 s passed in an outage.
+Seed 92103 met that once. An aimed script then got it in 2 to 4 of 400 instances after each kill, and in none of 3,600 after the fix. See [the bug](../bugs/2027-01-08-outage-stops-short-run.md).
+
+**F8. Three things about roles differed from the manual, which now says them.** `start:PROCESS` also allows that process's conditional start events. `read:PROCESS` shows the batch operations of `write:PROCESS`.
+Resolving all incidents of a hidden instance gets 200 and changes nothing, just as for one that does not exist.
+
+RUNS
+
+## Two changed tests
+
+**The test of callers that never pause is not as strict as the simulation that it replaces, but it guards more.** The old one was expected to fail, so it could catch no regression. The new one must pass, serves real HTTP,
+and times the instance's end instead of its timer. It is narrower in these ways:
+
+- The old one took the processor away for any reason. The new one covers only REST callers of one node, and nothing shows that timers are on time when a neighbour takes the processor, or under a gRPC flood.
+- It ignores the flood's answers, so it would pass if every request failed at once. It should require 503s in one case and 404s in the other.
+- It reads 500 of 120,000 instances. A script that did the same and read all found those to be the latest, at 3.0 s and 2.6 s, but the test does not check that.
+- It has no replication, lacks the simulation's general checks, and does not run in `make test`.
+
+**The change to the simulated operator weakens no check of safety.** With two bad disks P8 lets a shard wait, and asks that the shard says why, not that a particular replica does. What was acknowledged is still judged afterwards.
+It costs a little: the disk may come back sooner, which leaves less time for a wrong recovery, and a needless call for an operator by any replica now ends the episode instead of failing it. Only the diff was read, so this assumes
+that the operator acts only once both disks are spoiled.
