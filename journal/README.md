@@ -44,6 +44,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [actors-and-sign-in](2027-01-01-actors-and-sign-in.md) | Recording who changed what, and signing in without sessions |
 | [scheduled-backups](2027-01-01-scheduled-backups.md) | Backups to S3, their schedule and their metric |
 | [continuous-backup](2027-01-08-continuous-backup.md) | Incremental points, their pruning, and restoring to a time |
+| [survivors](2027-01-08-survivors.md) | Going on with one replica of three, and rolling pods beside a dead one |
 | [hand-over](2027-01-08-hand-over.md) | Upgrading without keeping old rules, and reading old backups |
 | [queue-census](2027-01-01-queue-census.md) | Counting waiting jobs without a stored counter |
 | [shard-time](shard-time.md) | A shard's time, which one wrong clock cannot move |
@@ -124,7 +125,9 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [repeats-under-overload](2027-01-01-repeats-under-overload.md) | Answering the repeat of a stored start while starts are refused |
 | [slower-leaders](2027-01-01-slower-leaders.md) | Handing the lead over for a slow disk, and not for load |
 | [slow-requests](slow-requests.md) | The causes of slow requests |
+| [flat to 400](2027-01-08-flat-to-400.md) | Scaling and the peak night on up to 400 machines: lost time as load, turns in a burst, and crowds of bypasses |
 | [commit path](2027-01-08-commit-path.md) | One sync for a reply, direct I/O, and a batch interval that follows the spare time |
+| [the whole node](2027-01-08-whole-node.md) | Less garbage, write sets for larger rows, what is in the tail, and the distance to the floor |
 | [turns](turns.md) | What a wake-up and a packet cost, and how batching saves them |
 | [stalls-on-one-core](2027-01-01-stalls-on-one-core.md) | Comparisons, page faults and collections in the p99, and the bytes that a shipment allocates and sends |
 | [signal-floods](2027-01-01-signal-floods.md) | Refusing signals that could not be delivered in time, and keeping a backlog cheap |
