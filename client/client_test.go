@@ -269,22 +269,25 @@ func TestCloseEndsCalls(t *testing.T) {
 	})
 }
 
+// A quiet stream has saved up 6 ms. That lets seven batches leave at once at the default linger, and one at a longer one.
 func TestConcurrentCallsShareBatchesAndGetTheirOwnAnswers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := oneNode(t, gatewaytest.Func(func(_ context.Context, req *api.Request, done func(*api.Response)) {
-			done(&api.Response{Key: req.GetStart().DefinitionKey})
-		}))
-		var calls sync.WaitGroup
-		for key := int64(1); key <= 1000; key++ {
-			calls.Go(func() {
-				started, err := c.Start(t.Context(), client.StartRequest{DefinitionKey: key})
-				assert.NoError(t, err)
-				assert.Equal(t, key, started.InstanceKey)
-			})
-		}
-		calls.Wait()
-		require.LessOrEqual(t, c.batches.Load(), int64(2))
-	})
+	for most, options := range map[int64][]client.Option{8: nil, 2: {client.WithLinger(10 * time.Millisecond)}} {
+		synctest.Test(t, func(t *testing.T) {
+			c := oneNode(t, gatewaytest.Func(func(_ context.Context, req *api.Request, done func(*api.Response)) {
+				done(&api.Response{Key: req.GetStart().DefinitionKey})
+			}), options...)
+			var calls sync.WaitGroup
+			for key := int64(1); key <= 1000; key++ {
+				calls.Go(func() {
+					started, err := c.Start(t.Context(), client.StartRequest{DefinitionKey: key})
+					assert.NoError(t, err)
+					assert.Equal(t, key, started.InstanceKey)
+				})
+			}
+			calls.Wait()
+			require.LessOrEqual(t, c.batches.Load(), most)
+		})
+	}
 }
 
 func TestLargeRequestsDoNotBreakTheStream(t *testing.T) {
