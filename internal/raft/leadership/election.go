@@ -131,7 +131,7 @@ func (s *Seat) OnDeposed(votedForOther bool) {
 	s.silence = longestPatience
 	s.campaignAt = s.silence + 1
 	if votedForOther {
-		s.onBallot()
+		s.OnBallot()
 	}
 }
 
@@ -196,16 +196,15 @@ func (s *Seat) attempt() bool {
 	return s.able || s.attempts > handicapAttempts
 }
 
-// onBallot puts off a campaign that would disturb an election that is under way.
-func (s *Seat) onBallot() {
+// OnBallot puts off a campaign that would disturb an election that is under way.
+func (s *Seat) OnBallot() {
 	s.balloted = true
 	s.campaignAt = max(s.campaignAt, s.silence+ballotTicks)
 }
 
-// OnVoteAsked gives a candidate the time to get the replica's vote, and to be heard as the leader.
-func (s *Seat) OnVoteAsked(by Voter) {
-	s.onBallot()
-	s.campaignAt = max(s.campaignAt, s.silence+ticksIn(by.RoundTrip)+ballotTicks)
+// OnVoted gives a candidate the time to get the replica's vote, and to be heard as the leader.
+func (s *Seat) OnVoted(candidate Voter) {
+	s.campaignAt = max(s.campaignAt, s.silence+ticksIn(candidate.RoundTrip)+ballotTicks)
 }
 
 // OnSupported gives a candidate the time to fetch its supporter's vote.
@@ -221,7 +220,7 @@ func (s *Seat) OnSupported(by Voter) {
 
 // OnChosen is called when the leader tells the replica to take over. That one's disk may have stalled, and its vote is seldom needed.
 func (s *Seat) OnChosen(leader Voter) {
-	s.onBallot()
+	s.OnBallot()
 	s.OnSupported(Voter{ID: leader.ID, RoundTrip: leader.RoundTrip})
 }
 

@@ -241,11 +241,11 @@ func TestWhenAFollowerCampaigns(t *testing.T) {
 		"a leader that voted":           {2, func(r *rig) { r.OnDeposed(true) }, ballotTicks},
 		"asked for its vote at the last moment": {2, func(r *rig) {
 			r.silence = shortestPatience - 1
-			r.OnVoteAsked(Voter{ID: 3})
+			r.OnBallot()
 		}, ballotTicks},
-		"asked for its vote from afar": {2, func(r *rig) {
+		"has voted for one that is far away": {2, func(r *rig) {
 			r.silence = shortestPatience - 1
-			r.OnVoteAsked(Voter{ID: 3, RoundTrip: 700 * ms})
+			r.OnVoted(Voter{ID: 3, RoundTrip: 700 * ms})
 		}, 7 + ballotTicks},
 		"on a host that has just been busy": {2, func(r *rig) {
 			r.machine.lateTick.note(300 * ms)

@@ -175,13 +175,15 @@ func (rn *raftNode) handicap() string {
 	}
 }
 
-// reviewPreVote sees each message that the replica is about to send, and reports whether it is still to go.
+// reviewVote sees each message that the replica is about to send, and reports whether it is still to go.
 //
 // A pre-vote is granted only after the next sync. If the replica has found support itself by then, the grant would split the vote.
-func (rn *raftNode) reviewPreVote(m *raftpb.Message) bool {
+func (rn *raftNode) reviewVote(m *raftpb.Message) bool {
 	switch {
 	case m.GetType() == raftpb.MsgPreVote:
 		rn.claimed = store.Position{Index: m.GetIndex(), Term: m.GetLogTerm()}
+	case m.GetType() == raftpb.MsgVoteResp && !m.GetReject():
+		rn.seat.OnVoted(rn.voter(m.GetTo()))
 	case m.GetType() == raftpb.MsgPreVoteResp && m.GetReject():
 		rn.outbid()
 	case m.GetType() == raftpb.MsgPreVoteResp:
@@ -275,7 +277,7 @@ func (rn *raftNode) admitRaft(m *raftpb.Message, sender traits) bool {
 			_ = rn.raft.ForgetLeader()
 		}
 		if m.GetType() == raftpb.MsgVote {
-			rn.seat.OnVoteAsked(rn.voter(from))
+			rn.seat.OnBallot()
 		} else if !rn.admitPreVote(m) {
 			return false
 		}

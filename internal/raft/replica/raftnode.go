@@ -277,7 +277,7 @@ func priorityOf(m *raftpb.Message, withEntries bool) mesh.Priority {
 // send puts a header before a Raft message: the group, the sender's commit index (which Raft does not
 // show a follower that lags), how much of the log every reachable replica has and how much all have had, and the sender's incarnation, condition and traits.
 func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
-	if rn.replica.recovery.Fences(m.GetTo()) || !rn.reviewPreVote(m) {
+	if rn.replica.recovery.Fences(m.GetTo()) || !rn.reviewVote(m) {
 		return
 	}
 	if m.GetType() == raftpb.MsgSnap {
