@@ -21,3 +21,54 @@ Each run lasted two minutes. The clusters of a round ran at the same time, and t
 
 **Four clusters disturb each other,** although no core is shared. A shipment took 11 to 29% more CPU time than with two, and loading the residents took half as long again.
 The costs of the two builds cannot be compared here, because the later one spends spare time on shorter batch intervals.
+
+## Probes, and Restate
+
+These are probes of 15 s with 20,000 residents a node, two clusters at a time, as rate and worst p99. Each search was cut short, and its first probe, which warms up, is left out.
+
+| Build and protocol | Probes |
+|---|---|
+| `d6688f3`, stream | 11,000: 108; 9,565: 122; 8,318: 68; 8,941: 89; 9,253: 91 |
+| `5c48dae`, stream | 11,000: 69; 12,650: 339; 11,825: 93; 12,238: 121 |
+| `d6688f3`, Zeebe | 8,000: 127; 6,957: 89; 7,478: 179 |
+| `d6688f3`, REST | 6,500: 191; 5,652: 137; 4,915: 80 |
+
+Restate 1.7.12 had three nodes on the first three cores. At 400, 550, 700 and 850 a second for 30 s, its worst p99 was 72, 306, 1,392 and 4,007 ms, and a shipment took 7.2, 5.7, 5.2 and 5.3 ms of CPU time.
+
+## The final engine
+
+The one-core runs lasted two minutes, in pairs as above. Each round's rate went up or down by whether the last had kept the limits. The six-core runs had the machine to themselves, for 30 s with 20,000 residents a node.
+
+| Round | Build | Offered a second | Limits | Starts refused | µs a shipment | Worst p99 | Start | Publication | Nodes busy | KB written a shipment |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | `f4cdcf2` | 10,000 | missed | 0 | 247 | 175 | 24/94 | 36/175 | 80% | 9.1 |
+| 1 | `5c48dae` | 11,000 | missed | 14,376 | 234 | 130 | 43/130 | 43/129 | 83% | 14.8 |
+| 2 | `f4cdcf2` | 9,100 | missed | 0 | 252 | 109 | 17/67 | 26/109 | 75% | 9.1 |
+| 2 | `5c48dae` | 10,000 | kept | 0 | 217 | 74 | 36/74 | 37/74 | 70% | 16.1 |
+| 3 | `f4cdcf2` | 8,600 | kept | 0 | 259 | 86 | 16/54 | 23/86 | 72% | 9.0 |
+| 3 | `5c48dae` | 10,500 | kept | 0 | 209 | 82 | 37/82 | 37/82 | 72% | 15.8 |
+| six cores | `f4cdcf2` | 48,000 | missed | 0 | 299 | 251 | 40/135 | 70/250 | 74% | 7.6 |
+| six cores | `f4cdcf2` | 42,000 | kept | 0 | 302 | 84 | 22/50 | 38/84 | 65% | 7.8 |
+| idle | `f4cdcf2` | 30 | kept | 0 | | 7.3 | 2.3/6.4 | 3.2/4.6 | 15% | |
+| idle | `f4cdcf2` | 30 | kept | 0 | | 7.4 | 2.3/5.3 | 3.2/5.2 | 16% | |
+
+**The score is 82% of `5c48dae`'s, where the goal was twice that.** It ends at the p99 of job results and publications, which wait for two commits, while a quarter of each core is still idle. Six-core nodes reach 81% of it for each core.
+
+### The hold, and what ran beside it
+
+These ran on another machine, whose host kept its cores waiting for 2,920 s while they ran for 5,220 s. In each round above they had waited for under 2 s. Everything missed the limits, even half the score, so the runs cannot tell how
+much of that is the engine's. There was no time to repeat them. The hold was interrupted during its census, having found nothing wrong. The others lasted 40 s, with 60,000 residents a node, and `chain` was not reached.
+
+| Run on `f4cdcf2` | Offered a second | Starts refused | µs | Worst p99 | Start | Publication |
+|---|---|---|---|---|---|---|
+| The hold of ten minutes | 7,800 | 152,318 | 338 | 452 | 48/188 | 77/452 |
+| Half the score | 4,200 | 0 | 497 | 247 | 33/146 | 51/247 |
+| Zeebe | 6,600 | 13,742 | 510 | 10,478 | 1,290/10,478 | 544/7,246 |
+| Zeebe | 5,900 | 0 | 517 | 13,189 | 1,401/13,189 | 381/9,757 |
+| REST | 5,100 | 32,727 | 616 | 2,273 | 624/1,675 | 917/1,841 |
+| REST | 4,600 | 16,587 | 624 | 1,966 | 720/1,849 | 878/1,966 |
+| `early` | 6,900 | 0 | 337 | 137 | 33/72 | 38/108 |
+| `mixed` | 5,600 | 0 | 472 | 244 | 63/224 | 100/244 |
+| `mixed` | 4,500 | 0 | 520 | 168 | 43/148 | 65/168 |
+
+The waits of over 10 s through Zeebe's protocol, with nodes only 60% busy, are not explained. After the hold, one node's stores had 5,246 MiB for 5.13 million instances, which is 1.07 KB each, and 9.0 KB had been written for a shipment.
