@@ -119,7 +119,51 @@ Seed 92103 met that once. An aimed script then got it in 2 to 4 of 400 instances
 **F8. Three things about roles differed from the manual, which now says them.** `start:PROCESS` also allows that process's conditional start events. `read:PROCESS` shows the batch operations of `write:PROCESS`.
 Resolving all incidents of a hidden instance gets 200 and changes nothing, just as for one that does not exist.
 
-RUNS
+**F9. An instance that took a result while it was suspended under `55b86ba7` keeps that release's rule for its next wait.** In seed 92301 it missed a message without a time to live that was acknowledged across the switch,
+as it would have on that release. The changelog's upgrade step now says so.
+
+**F10. Faults can leave the continuous backup without a point for a long time.** In seed 92253 an upgrade, a growth, the loss of a zone and a further outage came within a minute. The first point followed 80 s after the switch, where one
+was due every 12 s, and the logs named the failures. With the upgrade and the growth alone, in 92254, no point was late.
+
+## Runs of the second check
+
+**No run lost or doubled an acknowledged write under the new rules.** Each run of the recorder had `-procs 1`, and all but 92107 had `--memory 256MiB`, so that checkpoints were frequent.
+
+| Seed | Commit | Run | Verdict |
+|---|---|---|---|
+| 92101 | `020a1f48` | Recorder: losses of power, bad disks, growth, points every 3 s | Waited for an operator, so timers were late: lost-disk-beside-reboot. Nothing was lost after `recover`. 44 of 44 plants were caught. |
+| 92102 | `020a1f48` | Recorder: an upgrade with kills, and pyzeebe | Held after the switch. **Void for its restore,** which the recorder tried with the old build. |
+| 92103 | `020a1f48` | Recorder: `-faults harsh -power -aim -tokens`, 39 moves | **F7** |
+| 92104 | `07199a3f` | `verify --schedule floods --duration 1m --nodes 3 --rate 15` | Held |
+| 92105 | `07199a3f` | Recorder: kills, losses of power, and the Node.js client | Held |
+| 92106 | `07199a3f` | `verify --duration 3m --rate 15` | Held |
+| 92107 | `22f558e7` | Recorder: slow links, drift, stutters and crash loops, 60 moves | Timers 8.7 s late: slow-pair-late |
+| 92108 | `22f558e7` | Recorder: the stories that are played only by name | One false alarm. A random model threw signals to itself for ever, so its children were counted after more had run. The rest held. |
+| 92201 | `17c0a781` | `verify --schedule aimed --duration 1m --rate 10` | Held |
+| 92202 | `17c0a781` | Recorder: `-faults harsh -power -aim`, pyzeebe, 19 moves | Held. 44 of 44 plants were caught. |
+| 92203 | `f2e1d573` | `verify --schedule floods --duration 1m --nodes 3 --rate 15` | Held |
+| 92204 | `f2e1d573` | Recorder: an upgrade | **Void:** the recorder upgraded only two nodes before its time was up. |
+| 92205 | `d5e67a28` | Recorder: kills, losses of power, partitions and tokens | Held. 44 of 44 plants were caught. |
+| 92301 | `d5e67a28` | Recorder: an upgrade with kills, and the Node.js client | Held after the switch, apart from F9. Repeats of earlier deployments differed, as in the first check. |
+| 92302 | `d5e67a28` | `verify --duration 3m --rate 12` | Held |
+
+The script *ledger* runs 3,000 to 10,000 instances of mixed lifetimes, with variables of up to 90 KB, on nodes of 256 MiB, under kills, pauses, reboots and wiped or older disks. It judges every journal, the counts,
+the repeats and the replicas' digests, and plants four violations. It then restores a point while it kills a node, checks that against the point's `TIME` and `UNTIL`, and runs all its instances to their ends.
+
+| Script | Commit and seed | Verdict |
+|---|---|---|
+| *ledger* | `020a1f48` 92151, 92152 | The first is **void,** since its model was refused. The second held. |
+| *ledger*, with splits and snapshots | `020a1f48` 92153; `07199a3f` 92157 | Held. The second had no points to restore. |
+| *ledger*, with an upgrade and growth | `07199a3f` 92154; `22f558e7` 92159; `f2e1d573` 92253; `d5e67a28` 92254 | Held, apart from F10 and three false alarms. The first two found children that no parent named, which also hid one plant each. The release does not erase a child with its parent, and a parent that ends early may never show its child. One child of 92159 was traced to that, and an erasure after the switch took all of 60 children. 92253 expected zones in a restored cluster that had none. |
+| *ledger*, six nodes in three zones | `07199a3f` 92155; `d5e67a28` 92352 | Held. The first pruned its points after 40 s, and restored none. The second used S3. |
+| *ledger*, an S3 server that is killed; files of the backup deleted | `07199a3f` 92156; `22f558e7` 92158 | Held |
+| *ledger*, two nodes lost for good, and `recover --gone` | `17c0a781` 92251, 92252; `d5e67a28` 92351 | Held. Writes paused just before the loss, so that none was at stake. In 92252 one of the two came back with its disk. |
+| *roles*: 13 tokens on about 100 REST requests for an allowed and a hidden process, and 11 on both gRPC protocols, with forged scopes | `020a1f48`, `f2e1d573` | F8. Nothing hidden was shown or changed, also through the feed, batches, calls, migrations or repeats. |
+| *why*, with roles and during an outage | `07199a3f` | No wrong cause and nothing hidden. It does not find a permitted child by the business id of its hidden parent. |
+| *connect*: Kafka, REST, webhooks and the export, with the least token, under kills, pauses and deployments | `020a1f48` 92161; `f2e1d573` 92261 | Each record and call took effect once, and each key's records in order. The export equalled the feed. |
+| *floods*: 2,000 callers that never pause, and costly cycles, each with a kill | `07199a3f` 92171, 92172; `f2e1d573` 92271, 92272 | No refused start was stored, and no accepted one was lost. A refusal took at most 1.3 s, and a bystander's timer was at most 0.3 s late. Cycles were accepted again within 3 s of a cancellation. |
+
+Not checked: more than seven nodes, and so relays; separate machines; TLS and OIDC; the Java client; an hour of `verify` on one build; the simulation; `make test`, `make demo` and the packages.
 
 ## Two changed tests
 
