@@ -19,6 +19,9 @@ A third leaves room for a second shard after a failover, and for catching up. It
 
 A cycle counts only from its first occurrence, so the starts of one period come on top of the budget. A flood that fills the shard within one period is still accepted, and belongs to [steps-after-timers-late](bugs/2027-01-02-steps-after-timers-late.md).
 
+The first test of this budget passed only by its seed. Its cycles are so costly that five fill a shard, and it began four a second. A shard accepts them for about 2.5 s, and three of six seeds
+had timers 8 to 13 s late. That load is now an expected failure of the known issue, with its limit unchanged. The budget itself is tested with a start every 1.5 s. Nobody else has reviewed that change.
+
 ## Callers that never pause
 
 Go gives each connection's goroutine the same turn as a shard's apply loop, which also yields every 0.3 ms in a storm. So 9,500 connections that always have a request left the timers a twentieth of the core.
