@@ -66,7 +66,7 @@ func (b *runbook) startNodes(count int, flags ...string) *cluster {
 // foundInZones returns six nodes in some zones, and some orders that wait for their jobs.
 func foundInZones(t *testing.T, zones int) (*cluster, map[rest.Key]order) {
 	c := launch(t, localcluster.Config{Nodes: 6, Prepare: func(n *localcluster.Node) error {
-		n.Flags = []string{"--zone", fmt.Sprint("z", n.Index%zones)}
+		n.Flags = []string{"--cores", "1", "--zone", fmt.Sprint("z", n.Index%zones)}
 		return nil
 	}})
 	c.endpoint(0).must(deployment(orderModel))
@@ -157,7 +157,7 @@ func TestTheRunbookForALostRegion(t *testing.T) {
 	b := openRunbook(t, "A region is lost")
 	backups := t.TempDir()
 	b.set("BACKUPS", backups)
-	flags := []string{"--backup-dir", backups, "--backup-every", "1s"}
+	flags := []string{"--cores", "1", "--backup-dir", backups, "--backup-every", "1s"}
 	old := found(t, 3, flags...)
 	orders := old.endpoint(0).startOrders()
 	old.endpoint(0).awaitPoint(backups)
