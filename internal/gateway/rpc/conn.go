@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// maxCalls bounds the calls of one connection. A client queues the rest by itself.
-	maxCalls = 2048
+	// maxCalls bounds the calls of one connection. A client queues the rest by itself, in no fair order, and where the node
+	// cannot refuse starts in favour of other calls. So this has room for what a core is sent while a request waits its longest in a queue.
+	maxCalls = 16384
 	// grace is how long an evicted client has to take its answers, and how long any client has to hang up after the server.
 	grace = 2 * time.Second
 	// drainPatience is how long a draining connection waits to hear that its client makes no more calls.

@@ -132,6 +132,7 @@ func (r *reader) applySettings(f *http2.SettingsFrame) error {
 	}
 	r.greeted()
 	defer r.sendControl(http2.FrameSettings, http2.FlagSettingsAck, 0, nil)
+	defer r.resumeIfWidened(r.streamWindow)
 	return f.ForeachSetting(func(setting http2.Setting) error {
 		if err := setting.Valid(); err != nil {
 			return err
@@ -139,14 +140,19 @@ func (r *reader) applySettings(f *http2.SettingsFrame) error {
 		switch setting.ID {
 		case http2.SettingInitialWindowSize:
 			r.streamWindow = int(setting.Val)
-			for _, call := range r.calls {
-				call.schedule()
-			}
 		case http2.SettingHeaderTableSize:
 			r.tableShrunk = r.tableShrunk || setting.Val < headerTableBytes
 		}
 		return nil
 	})
+}
+
+func (r *reader) resumeIfWidened(earlierWindow int) {
+	if r.streamWindow > earlierWindow {
+		for _, call := range r.calls {
+			call.schedule()
+		}
+	}
 }
 
 func (r *reader) answerPing(f *http2.PingFrame) error {

@@ -166,6 +166,21 @@ func TestEachCallIsGivenUpBeforeItsOwnDeadline(t *testing.T) {
 	})
 }
 
+func TestThousandsOfCallsReachTheBackendWithoutWaitingForEachOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const calls = 10_000
+		answers := make(chan func(*api.Response), calls)
+		r := newRig(t, func(_ context.Context, _ *api.Request, done func(*api.Response)) { answers <- done })
+		frames, _ := r.greet(t)
+		for i := range uint32(calls) {
+			require.NoError(t, frames.WriteHeaders(headersOf(2*i+1)))
+			require.NoError(t, frames.WriteData(2*i+1, true, make([]byte, prefixBytes)))
+		}
+		synctest.Wait()
+		require.Len(t, answers, calls)
+	})
+}
+
 func TestACancelledCallEndsItsContextAndIgnoresItsAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(t.Context(), "Idempotency-Key", "r1"))

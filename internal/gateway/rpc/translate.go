@@ -132,13 +132,13 @@ func (c *conn) expireBy(at time.Time) {
 	}
 }
 
-// expire gives up the calls whose time is over.
+// expire gives up the calls whose time is over, or nearly. It visits every call, so it comes less often when there are many.
 func (c *conn) expire() {
-	const precision = time.Millisecond
+	const precision, precisionPerCall = time.Millisecond, 500 * time.Nanosecond
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.expiresAt = time.Time{}
-	soon := time.Now().Add(precision)
+	soon := time.Now().Add(max(precision, time.Duration(len(c.calls))*precisionPerCall))
 	for _, call := range c.calls {
 		if !call.awaited || call.givenUpAt.IsZero() {
 			continue

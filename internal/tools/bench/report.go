@@ -300,6 +300,10 @@ func (f RequestFigures) missedOf(k kind, limit time.Duration) (missed []string) 
 	return missed
 }
 
+// strainedDelay is several times the mean delay of a generator that has time to spare. One that has none is slower still
+// to read its answers, so it reports latencies of seconds for nodes that are partly idle.
+const strainedDelay = 5 * time.Millisecond
+
 func (r *Report) missedLimits() (missed []string) {
 	for _, k := range slices.Sorted(maps.Keys(r.Requests)) {
 		switch {
@@ -329,6 +333,9 @@ func (r *Report) missedLimits() (missed []string) {
 	}
 	if _, flooded := r.Requests[kindFlood]; flooded && r.OverloadFigures != nil {
 		over(r.RecoveryMs, recoveryLimit, "the recovery took %.0f ms")
+	}
+	if len(missed) > 0 {
+		over(r.SendingDelayMeanMs, strainedDelay, "the generator was short of CPU time, and sent %.0f ms behind plan on average: give it more cores")
 	}
 	if r.Wrong > 0 {
 		missed = append(missed, fmt.Sprintf("%d answers were wrong", r.Wrong))

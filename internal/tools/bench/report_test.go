@@ -55,6 +55,14 @@ func TestEachLimitIsJudged(t *testing.T) {
 	}
 }
 
+func TestAGeneratorThatIsBehindIsNamedOnlyBesideAMissedLimit(t *testing.T) {
+	m := steadyMeter()
+	m.sample(sendingDelay, 20)
+	require.True(t, newReport(Setting{}, m).WithinLimits)
+	addStarts(m, 11, 3*time.Second)
+	require.Contains(t, newReport(Setting{}, m).Missed[1], "the generator was short of CPU time")
+}
+
 func TestLateCompletionsLowerTheRate(t *testing.T) {
 	m := steadyMeter()
 	require.Equal(t, 100.0, newReport(Setting{}, m).CompletedPerSecond)
