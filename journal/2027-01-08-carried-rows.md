@@ -89,6 +89,9 @@ At 6% a merge took nearly as long as the next one's checkpoints took to gather, 
 - That carrying would cost no more bytes than before. With checkpoints of the old size it wrote each live row 1.3 times, because carried rows take half of the room.
 - That the merges which are left would be nearly free. Starts and mailboxes are keyed by hash, and cost about 1 µs a row for each merge, however small they are.
 - Smaller files made the simulation flip a bit in a footer. Pebble then retried to read that file's statistics without a pause, until the store was closed. That had always been possible, and is now held back.
+- Carried rows were written in the order of the hash table, whose seed differs between processes. The files' sizes varied with it, and so did the scrubber's pauses, so a seed of the simulation
+  gave another run in each process. Its test of that repeats a run within one process, and saw nothing. We found the first difference by logging every scheduled event of two runs.
+  A checkpoint now visits rows in the order of their memory. That also took the store's benchmark from 16.9 to 18.0 µs down to 15.4 to 16.5, in three pairs side by side.
 
 ## What is left
 

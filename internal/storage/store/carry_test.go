@@ -1,6 +1,7 @@
 package store
 
 import (
+	"hash/maphash"
 	"math/rand/v2"
 	"testing"
 
@@ -48,6 +49,25 @@ func TestCarriedRowsSurviveALossOfPower(t *testing.T) {
 	got, err := open(t, fs.CrashClone(vfs.CrashCloneCfg{})).Digest()()
 	require.NoError(t, err)
 	require.Equal(t, want, got)
+}
+
+// The sizes of files decide when a node scrubs and merges, so a simulated run repeats only if they do.
+func TestWhatIsOnTheDiskDoesNotDependOnTheSeedOfTheHash(t *testing.T) {
+	defer func(seed maphash.Seed) { hashSeed = seed }(hashSeed)
+	var sum maphash.Hash
+	written := func() uint64 {
+		hashSeed = maphash.MakeSeed()
+		it, err := carrying(t, vfs.NewMem()).disk.db.NewIter(nil)
+		require.NoError(t, err)
+		defer it.Close()
+		sum.Reset()
+		for it.First(); it.Valid(); it.Next() {
+			sum.Write(it.Key())
+			sum.Write(it.Value())
+		}
+		return sum.Sum64()
+	}
+	require.Equal(t, written(), written())
 }
 
 func TestNothingIsCarriedOnceTheWritesStop(t *testing.T) {

@@ -17,10 +17,12 @@ func (t *table) sorted(keep func(rowID, cell) bool, pace func()) []entry {
 	entries := make([]entry, 0, t.rows)
 	for _, s := range t.slots {
 		if s.row != 0 {
-			entries = append(entries, entry{row: s.row})
+			entries = append(entries, entry{head{uint64(s.row)}, s.row})
 		}
 	}
-	s := sorter{table: t, pace: pace}
+	s := sorter{table: t, spare: make([]entry, len(entries)), pace: pace}
+	// keep sees the rows in the arena's order, since that of the slots depends on hashSeed.
+	s.sort(entries, 0, 0)
 	kept := 0
 	for i, c := range t.layer.arena.cells(entries, false) {
 		if keep(entries[i].row, c) {
@@ -29,7 +31,6 @@ func (t *table) sorted(keep func(rowID, cell) bool, pace func()) []entry {
 		}
 		s.step(1)
 	}
-	s.spare = make([]entry, kept)
 	s.sort(entries[:kept], 0, 0)
 	return entries[:kept]
 }
