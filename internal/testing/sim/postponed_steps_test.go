@@ -63,10 +63,11 @@ func TestVeryCostlyPostponedStepsGetNoStartOfAnotherProcessRefused(t *testing.T)
 	}
 }
 
-// costlyCycles starts cycles for some 40 s, five of which fill a shard, and returns how late the latest occurrence was.
+// costlyCycles starts cycles for some 40 s, five of which fill a shard, and returns how they fell behind.
 // An occurrence waits for the script of the one before it, so cycles that fill a shard never catch up.
-func costlyCycles(t *testing.T, seed uint64, gap time.Duration) (latest time.Duration) {
+func costlyCycles(t *testing.T, seed uint64, gap time.Duration) (delays []string) {
 	var accepted []uint64
+	var latest time.Duration
 	w := simulate(t, withSeed(slowPlan(), seed), logs(), func(w *world) {
 		w.awaitReady()
 		w.deploy(sketched("poll", "hold: serviceTask; job nobody\ntick: boundaryEvent; on hold; non-interrupting; cycle R/PT1S\n"+
@@ -82,7 +83,9 @@ func costlyCycles(t *testing.T, seed uint64, gap time.Duration) (latest time.Dur
 		w.sleep(30 * time.Second)
 		for _, key := range accepted {
 			fired := w.eventsOf(key, "TIMER_FIRED")
-			w.must(len(fired) >= 25, "the cycle of instance %d has fired %d times", key, len(fired))
+			if len(fired) < 25 {
+				delays = append(delays, fmt.Sprintf("the cycle of instance %d has fired %d times", key, len(fired)))
+			}
 			for _, e := range fired {
 				latest = max(latest, e.Time.Sub(e.DueAt))
 			}
@@ -91,22 +94,25 @@ func costlyCycles(t *testing.T, seed uint64, gap time.Duration) (latest time.Dur
 	require.Empty(t, w.failures)
 	t.Logf("%d starts were accepted, and the latest timer was %s late", len(accepted), latest)
 	require.GreaterOrEqual(t, len(accepted), 6)
-	return latest
+	if latest > promisedDelay {
+		delays = append(delays, fmt.Sprintf("a timer was %s late", latest))
+	}
+	return delays
 }
 
 func TestCostlyCyclesAreRefusedWhileThoseThatRunAreStillOnTime(t *testing.T) {
 	t.Parallel()
 	for seed := uint64(1); seed <= 3; seed++ {
-		require.LessOrEqual(t, costlyCycles(t, seed, 1500*time.Millisecond), promisedDelay, "seed %d", seed)
+		require.Empty(t, costlyCycles(t, seed, 1500*time.Millisecond), "seed %d", seed)
 	}
 }
 
 // A shard learns what the cycles cost only from their first occurrences. In about half of the seeds, one is full by then.
 func TestCostlyCyclesThatFillAShardWithinTwoPeriodsAreOnTime(t *testing.T) {
 	t.Parallel()
-	var latest time.Duration
-	for seed := uint64(1); seed <= 10 && latest <= promisedDelay; seed++ {
-		latest = costlyCycles(t, seed, 250*time.Millisecond)
+	var delays []string
+	for seed := uint64(1); seed <= 10 && len(delays) == 0; seed++ {
+		delays = costlyCycles(t, seed, 250*time.Millisecond)
 	}
-	knownissue.Expect(t, "steps-after-timers-late", func(t testing.TB) { require.LessOrEqual(t, latest, promisedDelay) })
+	knownissue.Expect(t, "steps-after-timers-late", func(t testing.TB) { require.Empty(t, delays) })
 }
