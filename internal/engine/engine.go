@@ -296,6 +296,11 @@ func (e *Engine) Receive(frame []byte, done func()) {
 		} else if len(frame) > 0 && frame[0] == upgrade.Frame {
 			e.receiveUpgradeReport(frame)
 		} else if e.mesh != nil {
+			for _, message := range decoded.Messages() {
+				if reply, ok := message.(*wire.Reply); ok {
+					e.router.Expect(reply.Id)
+				}
+			}
 			e.mesh.Receive(frame, decoded)
 			if len(e.catalog.Map().Members) == 1 {
 				e.bootstrap.Overhear()
@@ -413,8 +418,11 @@ func (e *Engine) join(m *catalog.Map) error {
 		ShardMap: func() router.ShardMap { return e.catalog.Map() }, AskForCatalog: func(node uint64) { e.gossip.Ask(node) },
 		Neighbours: func() []uint64 { return e.holdings.neighbours() },
 	})
-	mesh.Handle(e.mesh, mesh.Call, e.router.ReceiveCall)
-	mesh.Handle(e.mesh, mesh.Reply, e.router.ReceiveReply)
+	mesh.HandleFrom(e.mesh, mesh.Call, wire.NewCall, func(from uint64, call *wire.Call) {
+		e.router.ReceiveCall(from, call)
+		call.Recycle()
+	})
+	mesh.HandleFrom(e.mesh, mesh.Reply, wire.NewReply, e.router.ReceiveReply)
 	e.gossip = catalog.NewGossip(catalog.GossipConfig{
 		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Router: e.router, Cache: e.catalog, Bootstrap: e.bootstrap, Forked: e.stopOnFork,
 		RecognizedBy: e.host.RecognizedBy, TermStartChanged: func() { e.holdings.arrange() },

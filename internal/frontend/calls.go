@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/flow"
+	"github.com/millrace-io/millrace/internal/platform/cpucache"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
@@ -80,6 +81,10 @@ func newCall(done func(*api.Response)) *call {
 		c = new(call)
 		c.onAttempt = c.attempt
 		c.onReply = c.replied
+	}
+	if next, ok := spareCalls.Get().(*call); ok {
+		cpucache.Fetch(next) // Requests come in batches, and a spare call has usually left the cache.
+		spareCalls.Put(next)
 	}
 	c.done = done
 	return c
@@ -202,6 +207,7 @@ func (c *call) replied(reply *wire.Reply) {
 	c.finishUnlessInDoubt(response)
 	if reply != nil && reply.Status == wire.Reply_DONE {
 		c.recycle()
+		reply.Recycle()
 	}
 }
 

@@ -40,6 +40,7 @@ type parked struct {
 
 // park holds a write until it can go on or must be refused. It is safe on any goroutine.
 func (k *parking) park(req *api.Request, deadline time.Duration, done func(*api.Response)) {
+	req.Keep()
 	p := &parked{parking: k, req: req, deadline: deadline, weight: weigh(req.SizeVT()), done: done}
 	if k.load.Add(p.weight) > maxLoadForStarts {
 		p.refuse(tooManyRequests(true))

@@ -33,6 +33,7 @@ func (n *shardNode) Deliver(slot uint32, binding *record.Binding, command []byte
 	req := &router.Request{To: router.Slot(slot), Body: command, InDoubt: true, Done: func(reply *wire.Reply) {
 		if reply != nil && reply.Status == wire.Reply_DONE {
 			done(reply.Receipt, shardhost.Logged)
+			reply.Recycle()
 		} else {
 			done(nil, shardhost.Unconfirmed)
 		}

@@ -199,5 +199,5 @@ func replyTo(r shard.Result) *wire.Reply {
 	} else if r.Ended != nil {
 		response.Result = &api.Response_Instance{Instance: r.Ended}
 	}
-	return &wire.Reply{Response: response, Receipt: r.Receipt}
+	return wire.Done(response, r.Receipt)
 }

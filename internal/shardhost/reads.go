@@ -138,7 +138,7 @@ func sendAnswer(reply replica.Reply, response *api.Response) time.Duration {
 	if size > maxReplyBytes {
 		response = api.Failure(api.Code_TOO_LARGE, "the answer is %d bytes and the limit is %d: search for the instance's jobs, elements and variables, which come in pages", size, maxReplyBytes)
 	}
-	reply(&wire.Reply{Response: response})
+	reply(wire.Done(response, nil))
 	return costOfReplyByte * time.Duration(size)
 }
 

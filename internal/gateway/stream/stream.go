@@ -164,8 +164,8 @@ func (c *session) submit(ctx context.Context, item []byte) error {
 		c.answer(exchange.TagOf(item), gateway.NoMemory(), 0)
 		return nil
 	}
-	req := new(api.Request)
-	if err := req.UnmarshalVT(item); err != nil {
+	req, err := api.DecodeRequest(item)
+	if err != nil {
 		c.account.Release(charge)
 		c.requests.Add(-1)
 		c.taken.Add(-1)

@@ -327,25 +327,28 @@ func (a *applier) stopLeading() {
 
 func (a *applier) query(queries []query) {
 	a.Post(func() {
+		call := new(wire.Call)
 		for _, q := range queries {
 			switch {
 			case a.decision.Sealed:
 				q.reply(&wire.Reply{Status: wire.Reply_MOVED})
 			case isSealedForUpgrade(a.controlState):
 				q.reply(&wire.Reply{Status: wire.Reply_NOT_LEADER})
-			case q.call == nil, q.staleAt != 0 && a.host.Runtime.Now() > q.staleAt && !releasesLeases(q.call):
+			case q.noCall, q.staleAt != 0 && a.host.Runtime.Now() > q.staleAt && !releasesLeases(q.body):
 				q.reply(new(wire.Reply))
 			default:
-				a.machine.Query(q.call, q.reply)
+				call.Kind = q.kind
+				call.Body = q.body
+				a.machine.Query(call, q.reply)
 			}
 		}
 	})
 }
 
 // releasesLeases reports whether a call gives jobs back, which is worth doing however late.
-func releasesLeases(call *wire.Call) bool {
+func releasesLeases(body []byte) bool {
 	var lease wire.Lease
-	return lease.UnmarshalVT(call.Body) == nil && len(lease.Abandoned) > 0
+	return lease.UnmarshalVT(body) == nil && len(lease.Abandoned) > 0
 }
 
 // maintain runs once in each maintainEvery.

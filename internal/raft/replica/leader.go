@@ -55,7 +55,7 @@ func (rn *raftNode) serve(call *wire.Call, reply Reply) {
 	case wire.Call_OVERRIDE:
 		rn.serveOverride(call.Body, reply)
 	case wire.Call_LEASE:
-		rn.replica.applier.query([]query{{call: call, reply: reply, staleAt: rn.host.Runtime.Now() + leaseStaleAfter}})
+		rn.replica.applier.query([]query{{kind: call.Kind, body: call.Body, reply: reply, staleAt: rn.host.Runtime.Now() + leaseStaleAfter}})
 	case wire.Call_READ:
 		rn.enqueueRead(call, reply)
 	case wire.Call_FIRST_ANSWER:

@@ -28,8 +28,10 @@ type readQueue struct {
 
 type query struct {
 	// A query without a call gets an empty reply, which shows only that the group has not been sealed.
-	call  *wire.Call
-	reply Reply
+	noCall bool
+	kind   wire.Call_Kind
+	body   []byte
+	reply  Reply
 	// After staleAt, unless that is zero, the query gets an empty reply instead of being run.
 	staleAt time.Duration
 }
@@ -44,7 +46,7 @@ type readBatch struct {
 func (q *readQueue) empty() bool { return len(q.waiting) == 0 }
 
 func (q *readQueue) add(call *wire.Call, reply Reply) {
-	q.waiting = append(q.waiting, query{call: call, reply: reply})
+	q.waiting = append(q.waiting, query{noCall: call == nil, kind: call.GetKind(), body: call.GetBody(), reply: reply})
 }
 
 // beginBatch returns the context by which Raft is to confirm the waiting reads. It includes the term,

@@ -38,8 +38,13 @@ func Handle[T any, P interface {
 	*T
 	Message
 }](m *Mesh, kind Kind, handle func(from uint64, msg P)) {
+	HandleFrom(m, kind, func() P { return new(T) }, handle)
+}
+
+// HandleFrom is Handle with a source of empty messages, which must be safe on any goroutine.
+func HandleFrom[P Message](m *Mesh, kind Kind, empty func() P, handle func(from uint64, msg P)) {
 	decode := func(payload []byte) any {
-		if msg := P(new(T)); msg.UnmarshalVT(payload) == nil {
+		if msg := empty(); msg.UnmarshalVT(payload) == nil {
 			return msg
 		}
 		return nil
@@ -52,6 +57,9 @@ type Decoded struct {
 	messages []any
 	bytes    int64
 }
+
+// Messages returns them.
+func (d Decoded) Messages() []any { return d.messages }
 
 // Decode prepares a frame for Receive, to which the result must be passed. It is safe on any goroutine once all handlers are set.
 func (m *Mesh) Decode(frame []byte) (d Decoded) {

@@ -94,8 +94,7 @@ func (w *recentWrites) add(call *wire.Call, now time.Duration) {
 }
 
 // noteReply keeps a reply, if its call is remembered.
-func (w *recentWrites) noteReply(call *wire.Call, reply *wire.Reply) {
-	id := writeID{call.Caller, call.Id}
+func (w *recentWrites) noteReply(id writeID, reply *wire.Reply) {
 	switch _, found := w.replies[id]; {
 	case !found:
 	case reply.SizeVT() > maxRecentReplyBytes:

@@ -47,7 +47,7 @@ type Request struct {
 	To   Address
 	Kind wire.Call_Kind
 	Body []byte
-	// Done runs on the router's loop. The reply is nil if none came in time.
+	// Done runs on the router's loop, and takes over the reply. That is nil if none came in time.
 	Done func(*wire.Reply)
 	// InDoubt says that an attempt other than the one answered may take effect. A caller that has no use for a certain
 	// refusal sets it from the start, so that a lost frame is sent again at once; see copies.go.
@@ -81,6 +81,7 @@ func (req *Request) Group() uint64 { return req.route.group }
 
 // A Transport is what a Router needs of the mesh. A message may be lost.
 type Transport interface {
+	// Send encodes msg before it returns.
 	Send(to uint64, kind mesh.Kind, priority mesh.Priority, msg mesh.Message)
 	// Suspect reports whether a node has lately failed to acknowledge what it was sent.
 	Suspect(node uint64) bool
@@ -95,7 +96,8 @@ type Transport interface {
 
 // Replicas is what a Router needs of this node's replicas.
 type Replicas interface {
-	// Serve answers a call if this node leads its group, and refuses it otherwise. reply may run on any loop.
+	// Serve answers a call if this node leads its group, and refuses it otherwise. It keeps nothing of the call
+	// but its body. reply may run on any loop, and takes over the Reply.
 	Serve(call *wire.Call, reply func(*wire.Reply))
 	// Leader returns the node that this one takes for a group's leader, or zero.
 	Leader(group uint64) uint64
@@ -127,8 +129,9 @@ type Router struct {
 	// cellsQuietUntil spaces the pings for groups that are down on the same nodes.
 	cellsQuietUntil map[uint64]time.Duration
 	// held has other nodes' pings, for the few groups that they are looking for here.
-	held   []*heldPings
-	recent recentWrites
+	held    []*heldPings
+	recent  recentWrites
+	answers answers
 
 	// attempts holds the attempts in flight, from firstID on, and nil for those that have ended. Ids begin at
 	// a random number, so that a reply to an earlier run of this node matches none.
@@ -222,7 +225,10 @@ func (r *Router) transmit(req *Request, now time.Duration) {
 		// It may be stored already, so admission control could no longer refuse it truthfully.
 		kind = wire.Call_WRITE
 	}
-	r.call(req.via, &wire.Call{Id: req.id, Group: req.route.group, Kind: kind, Body: req.Body, Forward: req.forwarded, Term: req.term, Caller: r.pingID})
+	call := wire.NewCall()
+	*call = wire.Call{Id: req.id, Group: req.route.group, Kind: kind, Body: req.Body, Forward: req.forwarded, Term: req.term, Caller: r.pingID}
+	r.call(req.via, call)
+	call.Recycle()
 }
 
 func (r *Router) route(group uint64) *route {
@@ -236,17 +242,19 @@ func (r *Router) route(group uint64) *route {
 
 // call sends a call to a node, which may be this one.
 func (r *Router) call(to uint64, call *wire.Call) {
-	if to != r.Self {
+	if to == r.Self {
+		r.serve(to, call, 0)
+	} else {
 		r.Transport.Send(to, mesh.Call, mesh.Batched, call)
-		return
 	}
-	id := call.Id
-	group := call.Group
-	r.Replicas.Serve(call, func(reply *wire.Reply) {
-		reply.Id = id
-		reply.Group = group
-		r.Loop.Post(func() { r.ReceiveReply(r.Self, reply) })
-	})
+}
+
+// attempt returns the request whose attempt is in flight under an id, or nil.
+func (r *Router) attempt(id uint64) *Request {
+	if at := id - r.firstID; at < uint64(len(r.attempts)) {
+		return r.attempts[at]
+	}
+	return nil
 }
 
 // ReceiveReply takes the reply to an attempt, to a ping, or to a call that this node has forwarded.
@@ -260,12 +268,11 @@ func (r *Router) ReceiveReply(from uint64, reply *wire.Reply) {
 		r.receivePingReply(from, reply)
 		return
 	}
-	at := reply.Id - r.firstID
-	if at >= uint64(len(r.attempts)) || r.attempts[at] == nil {
+	req := r.attempt(reply.Id)
+	if req == nil {
 		return // The attempt was given up, and its request has been in doubt since.
 	}
-	req := r.attempts[at]
-	r.attempts[at] = nil
+	r.attempts[reply.Id-r.firstID] = nil
 	req.inFlight = false
 	req.silent = false
 	switch reply.Status {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/platform/loop/looptest"
 	"github.com/millrace-io/millrace/internal/schema/keys"
@@ -73,11 +74,11 @@ func newRig(t *testing.T) *rig {
 func (r *rig) Send(to uint64, _ mesh.Kind, _ mesh.Priority, msg mesh.Message) {
 	call, _ := msg.(*wire.Call)
 	reply, _ := msg.(*wire.Reply)
-	r.sent = append(r.sent, message{to: to, call: call, reply: reply})
+	r.sent = append(r.sent, message{to: to, call: proto.CloneOf(call), reply: proto.CloneOf(reply)})
 }
 
 func (r *rig) Serve(call *wire.Call, reply func(*wire.Reply)) {
-	r.sent = append(r.sent, message{to: self, call: call, serve: reply})
+	r.sent = append(r.sent, message{to: self, call: proto.CloneOf(call), serve: reply})
 }
 
 func (r *rig) Suspect(node uint64) bool                    { return r.suspects[node] }

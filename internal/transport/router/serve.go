@@ -22,7 +22,7 @@ type heldPing struct {
 	until    time.Duration
 }
 
-// ReceiveCall serves or forwards another node's call.
+// ReceiveCall serves or forwards another node's call. It keeps nothing of it but its body.
 func (r *Router) ReceiveCall(from uint64, call *wire.Call) {
 	if call.Kind == wire.Call_PING {
 		r.pingsReceived++
@@ -44,26 +44,7 @@ func (r *Router) ReceiveCall(from uint64, call *wire.Call) {
 	if isWrite && r.Transport.LostSince(from, max(0, arrivedAt-resendAfter)) {
 		r.recent.add(call, arrivedAt)
 	}
-	r.Replicas.Serve(call, func(reply *wire.Reply) {
-		reply.Id = call.Id
-		reply.Origin = call.Origin
-		if call.Kind == wire.Call_PING {
-			reply.Group = call.Group
-		}
-		r.Loop.Post(func() {
-			r.reportMoved(call.Group, reply)
-			// The reply to a forwarded ping would be taken for the word of the node that brings it.
-			reply.Alone = call.Kind == wire.Call_PING && call.Origin == 0 && reply.Status == wire.Reply_NOT_LEADER && r.isAlone(call.Group)
-			if reply.Timing != nil {
-				reply.Timing.Total = wire.Microseconds(r.Runtime.Now() - arrivedAt)
-			}
-			r.recent.noteReply(call, reply)
-			r.Transport.Send(from, mesh.Reply, mesh.Batched, reply)
-			if call.Kind == wire.Call_PING && call.Forward && reply.Status == wire.Reply_NOT_LEADER {
-				r.hold(from, call, 0)
-			}
-		})
-	})
+	r.serve(from, call, arrivedAt)
 }
 
 // pingForOthers finds the leader of a group for a node that asks this one to forward a ping. If this node
