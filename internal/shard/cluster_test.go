@@ -18,7 +18,6 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/messages"
-	"github.com/millrace-io/millrace/internal/shard/outbox"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 	"github.com/millrace-io/millrace/internal/shard/state"
 	"github.com/millrace-io/millrace/internal/storage/store"
@@ -98,13 +97,23 @@ func (r *replica) restart() {
 func (r *replica) apply(e entry) (results []Result, effects *Effects) {
 	r.index++
 	r.Begin(e.earliest, e.latest)
-	cmd := new(record.Command)
 	for _, command := range e.commands {
-		*cmd = record.Command{}
-		rows.Decode(command, cmd)
+		cmd, err := r.Decode(command)
+		rows.Check(err)
 		results = append(results, r.Apply(cmd))
 	}
 	return results, r.Commit()
+}
+
+func envelopesOf(effects *Effects) (envelopes []*record.Envelope) {
+	for _, sent := range effects.Envelopes {
+		envelopes = append(envelopes, rows.Parse[record.Envelope](sent.Encoded))
+	}
+	return envelopes
+}
+
+func confirmationOf(m *record.Envelope, receipt *record.Receipt) *record.Confirmation {
+	return Confirmation(new(OutgoingOf(m)), receipt)
 }
 
 func (r *replica) outbox() (envelopes []*record.Envelope) {
@@ -288,7 +297,7 @@ func (r *replica) confirmation(m *record.Envelope, result Result) *record.Comman
 	if result.Code == api.Code_RESOURCE_EXHAUSTED || result.Provisional || result.Receipt.GetAskAgain() || result.Hold != 0 && r.HoldStands(result.Hold) {
 		return nil
 	}
-	return &record.Command{Confirmations: []*record.Confirmation{outbox.Confirmation(m, result.Receipt)}}
+	return &record.Command{Confirmations: []*record.Confirmation{confirmationOf(m, result.Receipt)}}
 }
 
 func work(timers, deliveries, sweeps uint32) *record.Command {

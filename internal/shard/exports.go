@@ -20,6 +20,7 @@ import (
 type (
 	Result     = state.Result
 	Effects    = state.Effects
+	Outgoing   = state.Outgoing
 	Cost       = rows.Cost
 	Tally      = state.Tally
 	JobPlace   = state.JobPlace
@@ -43,6 +44,8 @@ var (
 	Budget         = state.Budget
 	LatenessBounds = state.LatenessBounds
 	OutboxKey      = outbox.Key
+	OutgoingOf     = outbox.Outgoing
+	IsSettled      = outbox.IsSettled
 	Confirmation   = outbox.Confirmation
 	ProbableBorder = signals.ProbableBorder
 	Referred       = messages.Referred

@@ -241,7 +241,7 @@ func TestAnEndlessChainHoldsNeitherItsStartNorAnyEnvelope(t *testing.T) {
 			network := newHoldingNetwork(c, 1)
 			carry := c.committed
 			c.committed = func(r *replica, e entry, results []Result, effects *Effects) {
-				for _, m := range effects.Envelopes {
+				for _, m := range envelopesOf(effects) {
 					deepest = max(deepest, m.Cause.GetLinks())
 				}
 				carry(r, e, results, effects)

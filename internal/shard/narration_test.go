@@ -57,7 +57,7 @@ func (s *script) narrate(r *replica, e entry, results []Result, effects *Effects
 			s.printf("reply about %s released", s.names[about])
 		}
 	}
-	for _, m := range effects.Envelopes {
+	for _, m := range envelopesOf(effects) {
 		if !s.quiet {
 			s.envelopes = append(s.envelopes, sentEnvelope{Envelope: m, from: r})
 			s.printf("envelope %d, shard %d to %d: %s", len(s.envelopes), s.number(r), s.number(s.owner(m.Slot)), s.gist(m))

@@ -92,7 +92,7 @@ func (r *replica) outcome(results []Result, effects *Effects) string {
 	for _, result := range results {
 		fmt.Fprintln(&text, result.Code, result.Detail, result.Key, result.Definition.GetKey(), result.Hold, result.Cost)
 	}
-	for _, m := range effects.Envelopes {
+	for _, m := range envelopesOf(effects) {
 		fmt.Fprintf(&text, "%x\n", marshal(m))
 	}
 	fmt.Fprintln(&text, effects.Jobs, effects.Released, effects.Cost, r.Pending())
@@ -136,7 +136,7 @@ func (o *observer) observe(r *replica, e entry, results []Result, effects *Effec
 		return
 	}
 	o.tick++
-	o.lastEnvelopes = effects.Envelopes
+	o.lastEnvelopes = envelopesOf(effects)
 	for _, change := range r.AppendChanges(nil, r.LastChange()) {
 		o.readOn(r, change.Instance, e.earliest)
 	}

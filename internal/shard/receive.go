@@ -160,7 +160,11 @@ func (ib *receiver) deliverLocal() {
 func (ib *receiver) receiveLocal(since int) {
 	for len(ib.outbox.Local) > 0 {
 		m := ib.outbox.Local[0]
-		ib.outbox.Local = ib.outbox.Local[1:]
+		if len(ib.outbox.Local) == 1 {
+			ib.outbox.Local = ib.outbox.Local[:0] // This keeps the memory for the next.
+		} else {
+			ib.outbox.Local = ib.outbox.Local[1:]
+		}
 		if m.Wait != nil {
 			ib.dropEarlierUpdate(m.Wait.Subscription)
 		}
@@ -172,7 +176,6 @@ func (ib *receiver) receiveLocal(since int) {
 		ib.localQuota = max(0, ib.localQuota-1-len(m.FollowingVariables))
 		ib.confirmLocal(m, ib.receive(m, nil))
 		ib.instances.Release()
-		ib.mailboxes.Release()
 	}
 }
 

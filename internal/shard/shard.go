@@ -30,6 +30,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/batches"
 	"github.com/millrace-io/millrace/internal/shard/instances"
+	"github.com/millrace-io/millrace/internal/shard/outbox"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 	"github.com/millrace-io/millrace/internal/shard/state"
 	"github.com/millrace-io/millrace/internal/storage/store"
@@ -67,6 +68,7 @@ type Shard struct {
 	Config Config
 	// running is the command that is being applied, which Suspect reports.
 	running *record.Command
+	decoder record.CommandDecoder
 }
 
 // Open returns the shard that a store holds. An empty store is a new shard.
@@ -121,7 +123,7 @@ func (s *Shard) Begin(earliest, latest int64) {
 	s.instances.Begin()
 	s.Meta.Passed = max(s.Meta.Passed, earliest)
 	s.Meta.Now = max(s.Meta.Now, latest)
-	s.Effects = Effects{Envelopes: s.Effects.Envelopes[:0], Jobs: s.Effects.Jobs[:0], Released: s.Effects.Released[:0], Booked: s.Effects.Booked[:0], Usage: s.Effects.Usage[:0]}
+	s.Effects = Effects{Envelopes: s.Effects.Envelopes[:0], Jobs: s.Effects.Jobs[:0], Released: s.Effects.Released[:0], Changed: s.Effects.Changed[:0], Booked: s.Effects.Booked[:0], Usage: s.Effects.Usage[:0]}
 	s.Cause = s.Unheld()
 	s.receiver.localQuota = localEnvelopesPerCommit
 	s.ForgiveStepDebts()
@@ -130,7 +132,15 @@ func (s *Shard) Begin(earliest, latest int64) {
 	}
 }
 
-// Apply runs one command of the commit. It may keep the command's parts, but not the command.
+// Decode returns a command that is valid until the next call.
+func (s *Shard) Decode(command []byte) (*record.Command, error) {
+	if s.instances.HasKeptAny() {
+		s.decoder.KeepVariables()
+	}
+	return s.decoder.Decode(command)
+}
+
+// Apply runs one command of the commit. It keeps only those of its parts that a record.CommandDecoder allows.
 func (s *Shard) Apply(cmd *record.Command) Result {
 	if cmd.Bundle != nil {
 		return s.applyBundle(cmd)
@@ -186,7 +196,8 @@ func (s *Shard) execute(cmd *record.Command) Result {
 			return Result{NeedsModel: key}
 		}
 	}
-	s.mailboxes.Release()
+	s.Turn++
+	serial := s.Meta.Serial
 	var result Result
 	switch {
 	case cmd.Request != nil:
@@ -233,7 +244,7 @@ func (s *Shard) execute(cmd *record.Command) Result {
 		}
 	}
 	s.finishCommand()
-	return s.completed(cmd, result)
+	return s.completed(cmd, result, serial)
 }
 
 // receive applies an envelope from another shard.
@@ -259,8 +270,8 @@ func (s *Shard) finishCommand() {
 	s.instances.Release()
 }
 
-// completed adds to the result of a command what is known only at its end.
-func (s *Shard) completed(cmd *record.Command, result Result) Result {
+// completed adds to the result of a command what is known only at its end. serial is Meta.serial as it began.
+func (s *Shard) completed(cmd *record.Command, result Result, serial uint64) Result {
 	if result.Receipt.GetUnfinished() {
 		result.Receipt.Unfinished = s.fanouts.IsUnfinished(cmd.Envelope.Signal.Key)
 	}
@@ -274,6 +285,8 @@ func (s *Shard) completed(cmd *record.Command, result Result) Result {
 		result.Hold = 0
 	case result.Provisional && s.holds.Read(result.Hold).GetQueued() == 0:
 		return s.Effects.OutcomeOf(result)
+	case !result.Provisional && (result.OneTaker || !outbox.IsOfDelivery(result.Hold)):
+		result.Awaits = s.holds.Awaits(result.Hold, serial)
 	}
 	return result
 }

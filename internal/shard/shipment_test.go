@@ -7,12 +7,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/millrace-io/millrace/examples/models"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
-	"github.com/millrace-io/millrace/internal/shard/outbox"
 	"github.com/millrace-io/millrace/internal/shard/state"
 	"github.com/millrace-io/millrace/internal/storage/store"
 )
@@ -117,8 +117,9 @@ func (d *depot) react(r *replica, effects *Effects) {
 	}
 	confirming := new(record.Command)
 	for _, m := range effects.Envelopes {
-		d.queue(d.owner(m.Slot), &record.Command{Envelope: m})
-		confirming.Confirmations = append(confirming.Confirmations, outbox.Confirmation(m, nil))
+		to := d.owner(m.Slot)
+		d.queued[to] = append(d.queued[to], protowire.AppendBytes(protowire.AppendTag(nil, record.CommandEnvelope, protowire.BytesType), m.Encoded))
+		confirming.Confirmations = append(confirming.Confirmations, Confirmation(&m, nil))
 	}
 	d.queue(r, confirming)
 	d.envelopes += uint64(len(effects.Envelopes))

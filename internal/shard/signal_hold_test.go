@@ -7,7 +7,6 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
-	"github.com/millrace-io/millrace/internal/shard/outbox"
 	"github.com/millrace-io/millrace/internal/shard/signals"
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
@@ -91,9 +90,11 @@ func unsettledThrows(t *testing.T, takeTurn func(c *cluster, turn int)) int {
 		"choice -> end if =count(for i in 1..40 return i) = 0\nchoice -> cry by default")
 	home := c.shards[0]
 	var unsent, unsettled []*record.Envelope
-	c.committed = func(_ *replica, _ entry, _ []Result, effects *Effects) { unsent = append(unsent, effects.Envelopes...) }
+	c.committed = func(_ *replica, _ entry, _ []Result, effects *Effects) {
+		unsent = append(unsent, envelopesOf(effects)...)
+	}
 	confirm := func(m *record.Envelope, receipt *record.Receipt) {
-		c.commit(home, &record.Command{Confirmations: []*record.Confirmation{outbox.Confirmation(m, receipt)}})
+		c.commit(home, &record.Command{Confirmations: []*record.Confirmation{confirmationOf(m, receipt)}})
 	}
 	started := c.submit(c.command("r", "k1", start("p", "", nil)))
 	for turn := 0; home.FirstTimer() != Never || len(unsent) > 0; turn++ {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
-	"github.com/millrace-io/millrace/internal/shard/outbox"
 	"github.com/millrace-io/millrace/internal/shard/signals"
 	"github.com/millrace-io/millrace/internal/storage/store"
 )
@@ -74,7 +73,7 @@ func (s *storm) divide() {
 	for _, m := range r.outbox() {
 		if m.LastSlot > m.Slot {
 			border := signals.ProbableBorder(m.Slot + 1 + s.Uint32N(m.LastSlot-m.Slot))
-			s.enqueue(r, &record.Command{Confirmations: []*record.Confirmation{outbox.Confirmation(m, border)}})
+			s.enqueue(r, &record.Command{Confirmations: []*record.Confirmation{confirmationOf(m, border)}})
 			return
 		}
 	}

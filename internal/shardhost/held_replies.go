@@ -31,6 +31,8 @@ type heldReply struct {
 	reply replica.Reply
 	with  *wire.Reply
 	since time.Duration
+	// awaits is shard.Result.Awaits while that holds. The receipt then releases the reply without a look at any row.
+	awaits uint64
 }
 
 func (r *heldReplies) add(hold uint64, h heldReply) {
@@ -39,6 +41,15 @@ func (r *heldReplies) add(hold uint64, h heldReply) {
 }
 
 func (r *heldReplies) waitFor(hold uint64) bool { return r.held[hold] != nil }
+
+// changed notes that the parts of a hold have changed, and reports whether any reply waits for it.
+func (r *heldReplies) changed(hold uint64) bool {
+	held := r.held[hold]
+	for n := range held {
+		held[n].awaits = 0
+	}
+	return held != nil
+}
 
 // decide gives the provisional replies that wait for a hold the outcome of their request.
 func (r *heldReplies) decide(hold uint64, outcome func() *wire.Reply) {

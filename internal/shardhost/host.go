@@ -148,13 +148,11 @@ func (h *Host) Apply(at replica.Stamp, commands [][]byte, replies []replica.Repl
 	}
 	h.shard.Begin(at.Earliest, at.Latest)
 	h.results = h.results[:0]
-	var cmd record.Command
 	for _, command := range commands {
-		cmd = record.Command{}
-		if err := cmd.UnmarshalVT(command); err != nil {
+		if cmd, err := h.shard.Decode(command); err != nil {
 			h.results = append(h.results, shard.Result{Code: api.Code_INVALID_ARGUMENT, Detail: fmt.Sprint("unreadable command: ", err)})
 		} else {
-			h.results = append(h.results, h.apply(&cmd))
+			h.results = append(h.results, h.apply(cmd))
 		}
 	}
 	effects := h.shard.Commit()

@@ -97,7 +97,10 @@ func (l *leaderState) propose(cmd *record.Command, done func(ok bool)) {
 }
 
 func (l *leaderState) proposeAs(ticket flow.Ticket, cmd *record.Command, done func(ok bool)) {
-	command, _ := cmd.MarshalVT()
+	l.proposeEncoded(ticket, wire.Marshal(cmd), done)
+}
+
+func (l *leaderState) proposeEncoded(ticket flow.Ticket, command []byte, done func(ok bool)) {
 	l.env.Propose(ticket, command, func(r *wire.Reply) {
 		if !l.ended {
 			done(r.Status == wire.Reply_DONE)
@@ -131,6 +134,7 @@ func (l *leaderState) tick() {
 // committed answers the callers of one applied entry, and acts on the entry's effects.
 func (l *leaderState) committed(at replica.Stamp, results []shard.Result, replies []replica.Reply, effects *shard.Effects) {
 	var answered, held int
+	now := l.Runtime.Now()
 	for i, reply := range replies {
 		r := results[i]
 		answered += max(1, len(r.Receipt.GetEach()))
@@ -140,12 +144,12 @@ func (l *leaderState) committed(at replica.Stamp, results []shard.Result, replie
 			// to let checkpoints catch up.
 			late := replyTo(r)
 			l.loop.After(tick, func() { reply(late) })
-		case r.Hold == 0 || !l.shard.HoldStands(r.Hold):
+		case r.Hold == 0 || r.Awaits == 0 && !l.shard.HoldStands(r.Hold):
 			reply(replyTo(effects.OutcomeOf(r)))
 		case r.CannotWait:
 			reply(replyTo(shard.Result{Receipt: &record.Receipt{AskAgain: true}}))
 		default:
-			l.replies.add(r.Hold, heldReply{reply, replyTo(r), l.Runtime.Now()})
+			l.replies.add(r.Hold, heldReply{reply, replyTo(r), now, r.Awaits})
 			held++
 		}
 	}
@@ -153,14 +157,17 @@ func (l *leaderState) committed(at replica.Stamp, results []shard.Result, replie
 	for _, outcome := range effects.Outcomes {
 		l.replies.decide(outcome.Hold, func() *wire.Reply { return replyTo(outcome) })
 	}
+	for _, hold := range effects.Changed {
+		l.replies.changed(hold)
+	}
 	for _, hold := range effects.Released {
-		if l.replies.waitFor(hold) && !l.shard.HoldStands(hold, l.outbox.unlogged[hold]...) {
+		if l.replies.changed(hold) && !l.shard.HoldStands(hold, l.outbox.unlogged[hold]...) {
 			l.replies.release(hold)
 		}
 	}
 	l.Counters.add(&effects.Tally)
 	l.versionWaiters.committed()
-	l.outbox.send(effects.Envelopes)
+	l.outbox.send(effects.Envelopes...)
 	l.endWaiters.committed()
 	l.statusWaiters.review()
 	lateness := l.lateness(at, effects)
@@ -191,7 +198,12 @@ func replyTo(r shard.Result) *wire.Reply {
 	if r.Provisional {
 		return &wire.Reply{Status: wire.Reply_NOT_YET}
 	}
-	response := &api.Response{Code: r.Code, Detail: r.Detail, Key: r.Key}
+	both := &struct {
+		reply    wire.Reply
+		response api.Response
+	}{wire.Reply{Receipt: r.Receipt}, api.Response{Code: r.Code, Detail: r.Detail, Key: r.Key}}
+	response := &both.response
+	both.reply.Response = response
 	if r.Definition != nil {
 		response.Result = &api.Response_Definition{Definition: r.Definition}
 	} else if r.Started != nil {
@@ -199,5 +211,5 @@ func replyTo(r shard.Result) *wire.Reply {
 	} else if r.Ended != nil {
 		response.Result = &api.Response_Instance{Instance: r.Ended}
 	}
-	return &wire.Reply{Response: response, Receipt: r.Receipt}
+	return &both.reply
 }

@@ -1,9 +1,12 @@
 package shardhost
 
 import (
-	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard"
 )
 
 // A command costs its nodes more than a small envelope costs its shard. So the envelopes of a frequent kind that one
@@ -40,12 +43,12 @@ const (
 )
 
 // bundleKindOf leaves out the envelopes that can be refused, wait for a hold, or are addressed to a range of slots.
-func bundleKindOf(m *record.Envelope) bundleKind {
-	switch {
-	case m.Wait != nil:
-		return updates
-	case m.Offer != nil:
+func bundleKindOf(sent *shard.Outgoing) bundleKind {
+	switch m := sent.Other; {
+	case sent.IsOffer:
 		return offers
+	case m == nil:
+		return updates
 	case m.Child != nil:
 		return childUpdates
 	case m.InstanceQuery != nil:
@@ -58,34 +61,48 @@ func bundleKindOf(m *record.Envelope) bundleKind {
 }
 
 // bundle adds an envelope to one that has room. It looks at only the last few, in case there are very many processes.
-func (s *outboxSender) bundle(sent inFlightEnvelope) {
+func (s *outboxSender) bundle(sent *inFlightEnvelope) {
 	const searched = 64
-	m := sent.envelope
-	key := bundleKey{sent.destination, bundleKindOf(m), cmp.Or(m.Offer.GetProcessId(), m.Wait.GetProcessId())}
+	key := bundleKey{sent.destination, bundleKindOf(&sent.Outgoing), sent.ProcessID}
 	for n := len(s.bundles) - 1; n >= max(0, len(s.bundles)-searched); n-- {
 		if b := &s.bundles[n]; b.key == key && b.weight+sent.weight <= maxBundle {
 			b.weight += sent.weight
-			b.all = append(b.all, sent)
+			b.all = append(b.all, *sent)
 			return
 		} else if b.key == key {
 			break // The envelopes keep their order.
 		}
 	}
-	s.bundles = append(s.bundles, bundle{key, sent.weight, append(make([]inFlightEnvelope, 0, maxBundle/4), sent)})
+	s.bundles = slices.Grow(s.bundles, 1)[:len(s.bundles)+1]
+	b := &s.bundles[len(s.bundles)-1]
+	*b = bundle{key, sent.weight, append(b.all[:0], *sent)}
 }
 
 func (s *outboxSender) transmitBundles() {
+	const reused = 16
 	for _, b := range s.bundles {
-		s.transmit(b.all)
+		s.transmit(slices.Clone(b.all))
+		clear(b.all)
 	}
-	clear(s.bundles)
+	clear(s.bundles[min(reused, len(s.bundles)):])
 	s.bundles = s.bundles[:0]
 }
 
-func envelopesOf(all []inFlightEnvelope) []*record.Envelope {
-	envelopes := make([]*record.Envelope, len(all))
-	for n, sent := range all {
-		envelopes[n] = sent.envelope
+// commandWith encodes a command that has some envelopes and the fields of rest. Their encodings are slices of it from then on.
+func commandWith(all []inFlightEnvelope, rest *record.Command) []byte {
+	field := protowire.Number(record.CommandBundle)
+	if len(all) == 1 {
+		field = record.CommandEnvelope
 	}
-	return envelopes
+	size := rest.SizeVT()
+	for n := range all {
+		size += protowire.SizeTag(field) + protowire.SizeBytes(len(all[n].Encoded))
+	}
+	command := make([]byte, 0, size)
+	for n := range all {
+		command = protowire.AppendBytes(protowire.AppendTag(command, field, protowire.BytesType), all[n].Encoded)
+		all[n].Encoded = command[len(command)-len(all[n].Encoded):]
+	}
+	_, _ = rest.MarshalToSizedBufferVT(command[:size])
+	return command[:size]
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/shard"
 )
 
 // A splitReceiver logs commands in the rig's own shard, and has the envelopes of bundles for its slot 1 seem to be another shard's.
@@ -41,14 +42,16 @@ func TestEnvelopesTravelInBundlesAndThoseThatWereNotReceivedFollowAlone(t *testi
 	r := newRig(t)
 	to := &splitReceiver{Node: r.host.Node, rig: r}
 	r.host.Node = to
-	var envelopes []*record.Envelope
+	var envelopes []shard.Outgoing
 	for n := range uint64(4 * maxBundle) {
 		update := &record.SubscriptionUpdate{CorrelationKey: fmt.Sprint(n), ProcessId: fmt.Sprint(n % 2), Subscription: &record.Subscription{Instance: n + 1}}
-		envelopes = append(envelopes, &record.Envelope{Serial: n + 1, Wait: update})
+		m := &record.Envelope{Serial: n + 1, Wait: update}
+		if n == 0 || n == 7 {
+			m.Slot = 1
+		}
+		envelopes = append(envelopes, shard.OutgoingOf(m))
 	}
-	envelopes[0].Slot = 1
-	envelopes[7].Slot = 1
-	r.host.leader.outbox.send(envelopes)
+	r.host.leader.outbox.send(envelopes...)
 	r.clock.Advance(time.Second)
 
 	require.Equal(t, 4, to.bundles)

@@ -1,10 +1,14 @@
 package shardhost
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard"
 )
@@ -45,15 +49,15 @@ func (c clockOffset) convert(receipt *record.Receipt) *record.Receipt {
 
 // onStored takes the first receipt of an envelope. Nothing depends on that of an offer, so the leader asks for the second at once,
 // and logs them together. That saves the publication a commit. If the question fails, a Settle in the outbox takes over.
-func (s *outboxSender) onStored(sent inFlightEnvelope, receipt *record.Receipt) {
-	if sent.envelope.Offer == nil || receipt.GetUnsettled() == 0 || sent.destination.waiting+sent.weight > maxWaiting {
+func (s *outboxSender) onStored(sent *inFlightEnvelope, receipt *record.Receipt) {
+	if !sent.IsOffer || receipt.GetUnsettled() == 0 || sent.destination.waiting+sent.weight > maxWaiting {
 		s.confirm(sent, receipt)
 		return
 	}
 	sent.waiting = sent.weight
 	sent.destination.waiting += sent.waiting
-	question, _ := (&record.Command{Envelope: &record.Envelope{Slot: sent.slot, Settle: &record.Settle{Hold: receipt.Unsettled}}}).MarshalVT()
-	s.Node.Deliver(sent.slot, nil, question, func(_ *record.Receipt, outcome Outcome) {
+	question, _ := (&record.Command{Envelope: &record.Envelope{Slot: sent.Slot, Settle: &record.Settle{Hold: receipt.Unsettled}}}).MarshalVT()
+	s.Node.Deliver(sent.Slot, nil, question, func(_ *record.Receipt, outcome Outcome) {
 		s.after(0, func() {
 			if outcome == Logged {
 				receipt.Unsettled = 0
@@ -64,29 +68,44 @@ func (s *outboxSender) onStored(sent inFlightEnvelope, receipt *record.Receipt) 
 }
 
 // confirm queues a confirmation. Those that arrive together are logged as one command.
-func (s *outboxSender) confirm(sent inFlightEnvelope, receipt *record.Receipt) {
-	envelope := sent.envelope
+func (s *outboxSender) confirm(sent *inFlightEnvelope, receipt *record.Receipt) {
 	if len(s.confirming) == 0 {
 		s.after(0, s.logConfirmations)
 	}
-	if envelope.Signal != nil && sent.destination.load >= window/2 {
+	if sent.Other.GetSignal() != nil && sent.destination.load >= window/2 {
 		receipt = cmp.Or(receipt, new(record.Receipt))
 		receipt.Crowded = true
 	}
 	if receipt.GetOwed() != nil {
 		// The offer normally replaces this envelope. If the message goes to another wait, a young one learns that soon.
-		age := time.Duration(s.shard.Now()-envelope.Wait.Subscription.OpenedAt) * time.Millisecond
+		age := time.Duration(s.shard.Now()-sent.OpenedAt) * time.Millisecond
 		sent.askAgainAfter = min(max(age, askAgainSoon), askAgainAfter)
 	}
-	confirmation := shard.Confirmation(envelope, receipt)
-	for _, hold := range envelope.Cause.GetHolds() {
-		if s.replies.waitFor(hold) {
-			s.unlogged[hold] = append(s.unlogged[hold], confirmation)
+	isAll := shard.IsSettled(receipt) && (!sent.IsOffer || receipt.GetTookThrough() != 0)
+	for _, hold := range sent.Holds {
+		switch held := s.replies.held[hold]; {
+		case held == nil:
+		case isAll && len(held) == 1 && held[0].awaits == sent.Serial:
+			s.replies.release(hold)
+		default:
+			s.unlogged[hold] = append(s.unlogged[hold], shard.Confirmation(&sent.Outgoing, receipt))
 			s.answeredHolds = append(s.answeredHolds, hold)
 		}
 	}
 	s.confirming = append(s.confirming, sent)
-	s.confirmations = append(s.confirmations, confirmation)
+	s.confirmations = appendConfirmation(s.confirmations, shard.Confirmation(&sent.Outgoing, receipt))
+}
+
+// appendConfirmation adds a confirmation to an encoded command.
+func appendConfirmation(command []byte, c *record.Confirmation) []byte {
+	if c.Plain {
+		c.Receipt = nil
+	}
+	size := c.SizeVT()
+	command = protowire.AppendVarint(protowire.AppendTag(command, record.CommandConfirmations, protowire.BytesType), uint64(size))
+	command = append(command, make([]byte, size)...)
+	_, _ = c.MarshalToSizedBufferVT(command)
+	return command
 }
 
 // logConfirmations proposes the queued confirmations, and sends the replies that only those still hold back.
@@ -94,27 +113,27 @@ func (s *outboxSender) logConfirmations() {
 	batch := s.confirming
 	slices.Sort(s.answeredHolds)
 	holds := slices.Compact(s.answeredHolds)
-	s.propose(&record.Command{Confirmations: s.confirmations}, func(ok bool) { s.onLogged(batch, holds, ok) })
+	s.proposeEncoded(flow.Ticket{Flow: flow.Own}, bytes.Clone(s.confirmations), func(ok bool) { s.onLogged(batch, holds, ok) })
 	for _, hold := range holds {
 		if s.replies.waitFor(hold) && !s.shard.HoldStands(hold, s.unlogged[hold]...) {
 			s.replies.release(hold)
 		}
 	}
-	s.confirming = make([]inFlightEnvelope, 0, min(len(batch), window))
+	s.confirming = make([]*inFlightEnvelope, 0, min(len(batch), window))
 	s.confirmations = s.confirmations[:0]
 	s.answeredHolds = nil
 }
 
-func (s *outboxSender) onLogged(batch []inFlightEnvelope, holds []uint64, ok bool) {
+func (s *outboxSender) onLogged(batch []*inFlightEnvelope, holds []uint64, ok bool) {
 	serials := make(map[uint64]bool, min(len(holds), len(batch)))
 	for _, sent := range batch {
 		if len(holds) > 0 {
-			serials[sent.serial] = true
+			serials[sent.Serial] = true
 		}
 		if sent.askAgainAfter != 0 {
-			s.retryLater(sent, sent.askAgainAfter)
+			s.retryLater(*sent, sent.askAgainAfter)
 		} else {
-			s.endAttempt(sent, ok)
+			s.endAttempt(*sent, ok)
 		}
 	}
 	for _, hold := range holds {

@@ -62,8 +62,8 @@ type outboxSender struct {
 	// bundles has those that dispatch has begun.
 	bundles []bundle
 	// These gather for the next command of confirmations.
-	confirmations []*record.Confirmation
-	confirming    []inFlightEnvelope
+	confirmations []byte
+	confirming    []*inFlightEnvelope
 	answeredHolds []uint64
 	// unlogged has the confirmations of each hold's envelopes, from their receipts until they are logged.
 	unlogged map[uint64][]*record.Confirmation
@@ -90,7 +90,9 @@ type destination struct {
 	// passedOver counts the postponed envelopes that scans have read since the last tick.
 	passedOver int
 	// topicLoads has each topic's part of load, and postponed the topics that the shard has lately refused.
+	// plainLoad is the part of the zero topic.
 	topicLoads map[topic]int
+	plainLoad  int
 	postponed  map[topic]bool
 }
 
@@ -111,6 +113,8 @@ const (
 
 func topicOf(envelope *record.Envelope) topic {
 	switch {
+	case envelope == nil:
+		return topic{}
 	case envelope.Call != nil && !envelope.Call.Cancelled:
 		return topic{callTopic, envelope.Binding.GetId()}
 	case envelope.BroadcastRequest != nil && !envelope.BroadcastRequest.Confirmed:
@@ -127,13 +131,16 @@ func topicOf(envelope *record.Envelope) topic {
 // hasRoomFor reports whether a new envelope may be sent ahead of any backlog, which is left half of the window.
 // Very many topics could fill even maxLoad, so the zero topic has its share beyond that.
 func (dest *destination) hasRoomFor(t topic) bool {
-	return dest.load < window/2 || dest.topicLoads[t] < topicShare && (dest.load < maxLoad || t == topic{})
+	if t.kind == 0 {
+		return dest.load < window/2 || dest.plainLoad < topicShare
+	}
+	return dest.load < window/2 || dest.topicLoads[t] < topicShare && dest.load < maxLoad
 }
 
 // hasRoomToCancel gives the cancellation of a call room beyond the window, because the window may be full
 // of the calls that it is to stop.
 func (dest *destination) hasRoomToCancel(envelope *record.Envelope) bool {
-	return envelope.Call.GetCancelled() && dest.load < window+window/4
+	return envelope.GetCall().GetCancelled() && dest.load < window+window/4
 }
 
 func (dest *destination) retriesAreFull() bool {
@@ -142,6 +149,10 @@ func (dest *destination) retriesAreFull() bool {
 
 func (dest *destination) addLoad(t topic, weight int) {
 	dest.load += weight
+	if t.kind == 0 {
+		dest.plainLoad += weight
+		return
+	}
 	dest.topicLoads[t] += weight
 	if dest.topicLoads[t] == 0 {
 		delete(dest.topicLoads, t)
@@ -150,11 +161,9 @@ func (dest *destination) addLoad(t topic, weight int) {
 
 // An inFlightEnvelope is the share of the window that one sent envelope holds.
 type inFlightEnvelope struct {
+	shard.Outgoing
 	destination *destination
-	envelope    *record.Envelope
 	topic       topic
-	slot        uint32
-	serial      uint64
 	// askAgainAfter is set if the envelope is to be sent again, although its receipt is logged.
 	askAgainAfter time.Duration
 	// waiting equals weight if the envelope may wait for a hold, and is zero otherwise.
@@ -209,12 +218,13 @@ func (s *outboxSender) destination(slot uint32) *destination {
 }
 
 // send takes the envelopes of a commit.
-func (s *outboxSender) send(envelopes []*record.Envelope) {
-	for _, envelope := range envelopes {
+func (s *outboxSender) send(envelopes ...shard.Outgoing) {
+	for n := range envelopes {
+		envelope := &envelopes[n]
 		dest := s.destination(envelope.Slot)
-		switch t := topicOf(envelope); {
+		switch t := topicOf(envelope.Other); {
 		case dest.postponed[t]:
-		case dest.hasRoomFor(t) || dest.hasRoomToCancel(envelope):
+		case dest.hasRoomFor(t) || dest.hasRoomToCancel(envelope.Other):
 			s.dispatch(dest, envelope)
 		default:
 			dest.backlog = true
@@ -224,26 +234,26 @@ func (s *outboxSender) send(envelopes []*record.Envelope) {
 }
 
 // dispatch begins one attempt to deliver an envelope. The caller must then call transmitBundles.
-func (s *outboxSender) dispatch(dest *destination, envelope *record.Envelope) {
-	sent := inFlightEnvelope{destination: dest, envelope: envelope, topic: topicOf(envelope), slot: envelope.Slot, serial: envelope.Serial, weight: 1 + envelope.SizeVT()/1024}
-	if envelope.Settle != nil && dest.waiting+sent.weight <= maxWaiting {
+func (s *outboxSender) dispatch(dest *destination, envelope *shard.Outgoing) {
+	sent := inFlightEnvelope{Outgoing: *envelope, destination: dest, topic: topicOf(envelope.Other), weight: 1 + len(envelope.Encoded)/1024}
+	if envelope.Other.GetSettle() != nil && dest.waiting+sent.weight <= maxWaiting {
 		sent.waiting = sent.weight
 	}
 	dest.addLoad(sent.topic, sent.weight)
 	dest.waiting += sent.waiting
 	s.inFlight[envelope.Serial] = struct{}{}
 	switch {
-	case envelope.LastSlot > dest.slots.Last:
+	case envelope.Other.GetLastSlot() > dest.slots.Last:
 		// The envelope is for a range of slots that more than one shard now owns. This receipt makes the shard
 		// split it at the border.
-		s.confirm(sent, shard.ProbableBorder(dest.slots.Last+1))
-	case s.shard.HoldsBack(envelope):
+		s.confirm(new(sent), shard.ProbableBorder(dest.slots.Last+1))
+	case envelope.Other != nil && s.shard.HoldsBack(envelope.Other):
 		s.retrySoon(sent)
 	case !s.env.KnowsTime():
 		// The receipt would seem to show that the receiver's clock is ahead, and messages would expire early by as much.
 		s.retrySoon(sent)
 	case bundleKindOf(envelope) != notBundled:
-		s.bundle(sent)
+		s.bundle(&sent)
 	default:
 		s.transmit([]inFlightEnvelope{sent})
 	}
@@ -251,24 +261,18 @@ func (s *outboxSender) dispatch(dest *destination, envelope *record.Envelope) {
 
 // transmit sends one envelope or a bundle as one command.
 func (s *outboxSender) transmit(all []inFlightEnvelope) {
-	first := all[0]
+	first := &all[0]
 	dest := first.destination
-	cmd := &record.Command{CannotWait: first.envelope.Settle != nil && first.waiting == 0}
-	if len(all) == 1 {
-		cmd.Envelope = first.envelope
-	} else {
-		cmd.Bundle = envelopesOf(all)
-	}
-	if !s.shard.Slots.Contains(first.slot) {
+	cmd := &record.Command{CannotWait: first.Other.GetSettle() != nil && first.waiting == 0}
+	if !s.shard.Slots.Contains(first.Slot) {
 		cmd.SentAt, _ = s.shardTime()
 		cmd.ClockOffset = dest.clock.outward()
 		cmd.ClockUnchecked = s.Runtime.Now() >= dest.clockCheckedUntil
 	}
-	command, _ := cmd.MarshalVT()
-	s.Node.Deliver(first.slot, first.envelope.Binding, command, func(receipt *record.Receipt, outcome Outcome) {
+	s.Node.Deliver(first.Slot, first.Other.GetBinding(), commandWith(all, cmd), func(receipt *record.Receipt, outcome Outcome) {
 		s.after(0, func() {
 			measured := s.measureClock(dest, cmd.SentAt, receipt)
-			for n, sent := range all {
+			for n := range all {
 				own := receipt
 				if n < len(receipt.GetEach()) {
 					own = receipt.Each[n]
@@ -276,43 +280,43 @@ func (s *outboxSender) transmit(all []inFlightEnvelope) {
 				if measured {
 					own = dest.clock.convert(own)
 				}
-				s.onReply(cmd, sent, own, outcome)
+				s.onReply(cmd, &all[n], own, outcome)
 			}
 		})
 	})
 }
 
 // onReply takes the outcome of an envelope that was sent in some command.
-func (s *outboxSender) onReply(cmd *record.Command, sent inFlightEnvelope, receipt *record.Receipt, outcome Outcome) {
+func (s *outboxSender) onReply(cmd *record.Command, sent *inFlightEnvelope, receipt *record.Receipt, outcome Outcome) {
 	dest := sent.destination
 	switch {
 	case receipt.GetUnbundle():
-		s.transmit([]inFlightEnvelope{sent})
+		s.transmit([]inFlightEnvelope{*sent})
 	case receipt.GetAskAgain() && cmd.SentAt != 0 && (cmd.ClockUnchecked || *cmd.ClockOffset != *dest.clock.outward()):
-		s.retryLater(sent, askAgainSoon)
-	case receipt.GetAskAgain() && sent.envelope.Settle != nil:
-		s.retrySoon(sent)
+		s.retryLater(*sent, askAgainSoon)
+	case receipt.GetAskAgain() && sent.Other.GetSettle() != nil:
+		s.retrySoon(*sent)
 	case receipt.GetAskAgain():
-		s.retryLater(sent, askAgainAfter)
+		s.retryLater(*sent, askAgainAfter)
 	case outcome == Logged:
-		delete(s.pauses, sent.serial)
+		delete(s.pauses, sent.Serial)
 		dest.retries.Accepted(sent.weight)
 		s.onStored(sent, receipt)
 	case outcome == Postponed && sent.topic != topic{}:
-		s.postpone(sent)
+		s.postpone(*sent)
 	case outcome == StartsPostponed:
 		// Later signals of the name must go on, since running instances may be waiting for them.
-		s.retryLater(sent, askAgainAfter)
+		s.retryLater(*sent, askAgainAfter)
 	default:
 		dest.retries.Refused(s.Runtime.Now())
-		s.endAttempt(sent, false)
+		s.endAttempt(*sent, false)
 	}
 }
 
 // postpone keeps a refused envelope, and the others of its topic, in the outbox for a while.
 func (s *outboxSender) postpone(sent inFlightEnvelope) {
 	s.release(sent)
-	if dest := s.destination(sent.slot); !dest.postponed[sent.topic] {
+	if dest := s.destination(sent.Slot); !dest.postponed[sent.topic] {
 		dest.postponed[sent.topic] = true
 		s.after(postponeFor, func() {
 			delete(dest.postponed, sent.topic)
@@ -323,8 +327,8 @@ func (s *outboxSender) postpone(sent inFlightEnvelope) {
 
 // retrySoon is retryLater with a pause that doubles each time.
 func (s *outboxSender) retrySoon(sent inFlightEnvelope) {
-	pause := min(max(2*s.pauses[sent.serial], firstAskAgain), askAgainAfter)
-	s.pauses[sent.serial] = pause
+	pause := min(max(2*s.pauses[sent.Serial], firstAskAgain), askAgainAfter)
+	s.pauses[sent.Serial] = pause
 	s.after(0, func() { s.retryLater(sent, pause) })
 }
 
@@ -335,15 +339,15 @@ func (s *outboxSender) retryLater(sent inFlightEnvelope, pause time.Duration) {
 	sent.destination.waiting -= sent.waiting
 	sent.weight = 0
 	sent.waiting = 0
-	key := shard.OutboxKey(sent.envelope)
-	isSettle := sent.envelope.Settle != nil
-	sent.envelope = nil
+	isSettle := sent.Other.GetSettle() != nil
+	sent.Other = nil
+	sent.Encoded = nil
 	sent.destination.resting++
 	retry := sync.OnceFunc(func() {
 		sent.destination.resting--
 		s.release(sent)
-		if envelope := s.shard.Unconfirmed(key, sent.serial); envelope != nil {
-			s.send([]*record.Envelope{envelope})
+		if envelope := s.shard.Unconfirmed(sent.Key, sent.Serial); envelope != nil {
+			s.send(shard.OutgoingOf(envelope))
 		}
 	})
 	s.after(pause*time.Duration(1+sent.destination.resting/window), func() {
@@ -360,12 +364,12 @@ func (s *outboxSender) retryLater(sent inFlightEnvelope, pause time.Duration) {
 
 // release takes an envelope out of flight.
 func (s *outboxSender) release(sent inFlightEnvelope) {
-	delete(s.inFlight, sent.serial)
+	delete(s.inFlight, sent.Serial)
 	sent.destination.addLoad(sent.topic, -sent.weight)
 	sent.destination.waiting -= sent.waiting
 	if dest := sent.destination; dest.load < 0 || dest.waiting < 0 {
 		panic(fmt.Sprintf("shard %d: envelope %d leaves the window to slot %d with a load of %d, and %d waiting",
-			s.ID, sent.serial, dest.slots.First, dest.load, dest.waiting))
+			s.ID, sent.Serial, dest.slots.First, dest.load, dest.waiting))
 	}
 }
 
@@ -373,7 +377,7 @@ func (s *outboxSender) release(sent inFlightEnvelope) {
 func (s *outboxSender) endAttempt(sent inFlightEnvelope, confirmed bool) {
 	s.release(sent)
 	if !confirmed {
-		s.destination(sent.slot).backlog = true
+		s.destination(sent.Slot).backlog = true
 	}
 }
 
@@ -404,7 +408,7 @@ func (s *outboxSender) catchUp(dest *destination) {
 	dest.scanning = false
 	s.shard.Backlog(dest.slots, dest.cursor, s.inFlight, func(envelope *record.Envelope) bool {
 		if _, sent := s.inFlight[envelope.Serial]; !sent && !dest.postponed[topicOf(envelope)] {
-			s.dispatch(dest, envelope)
+			s.dispatch(dest, new(shard.OutgoingOf(envelope)))
 		} else if !sent || envelope.BroadcastRequest != nil {
 			// Those in flight are few, except for the thrown signals whose starts are postponed.
 			dest.passedOver++

@@ -24,6 +24,8 @@ type instanceCache struct {
 	// pinned is set while an entry is applied. The meter charges only once in an entry for a long
 	// instance, so the cache may then grow until it holds all that the entry's budget allows.
 	pinned bool
+	// keptAny is for HasKeptAny.
+	keptAny bool
 }
 
 // maxSpare is how many unused instances are kept for their memory. shortJournal is the most events
@@ -94,6 +96,7 @@ func (c *instanceCache) release() {
 func (c *instanceCache) keep(i *Instance) {
 	i.replayBuffer = nil // Its variables may be slices of that.
 	c.young[i.Key] = i
+	c.keptAny = true
 	i.weight = cap(i.row) + i.Size() + int(i.Head.ReplayBytes)
 	c.bytes += i.weight
 	c.evict()

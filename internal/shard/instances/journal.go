@@ -147,6 +147,12 @@ func (it *Table) End() { it.cache.unpin() }
 // Release ends the use of all instances; see instanceCache.release.
 func (it *Table) Release() { it.cache.release() }
 
+// HasKeptAny reports whether an instance has stayed in memory since the last call. Its variables may be slices of a command's.
+func (it *Table) HasKeptAny() bool {
+	defer func() { it.cache.keptAny = false }()
+	return it.cache.keptAny
+}
+
 // InUse returns the instance whose step is running.
 func (it *Table) InUse(inst *process.Instance) *Instance { return it.cache.get(inst.Key) }
 

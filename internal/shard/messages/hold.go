@@ -41,13 +41,15 @@ func (mb *Mailboxes) publicationResult(b *mailbox, key uint64) state.Result {
 	if b.StartsDue && !mb.ContinueMessageStarts(key) {
 		return state.PutOff
 	}
-	return state.Result{Key: key, Hold: key}
+	oneTaker := len(b.Consumers) == 1 && b.Consumers[0].OfferedMessage == key && !b.Consumers[0].OfferAwaited && !b.StartsDue
+	return state.Result{Key: key, Hold: key, OneTaker: oneTaker}
 }
 
 // Delays reports whether the publication of a message waits for some process to take it. unlogged is as in HoldStands.
-// No mailbox may be in use.
 func (mb *Mailboxes) Delays(key uint64, unlogged []*record.Confirmation) bool {
-	mb.Release()
+	if !mb.Applying {
+		mb.Turn++
+	}
 	// This is asked several times for each message, so the memory of the variables is used again.
 	msg := &mb.delayed
 	*msg = record.Message{Variables: msg.Variables[:0]}

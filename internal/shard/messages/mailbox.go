@@ -7,10 +7,9 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"google.golang.org/protobuf/proto"
 
+	"github.com/millrace-io/millrace/internal/platform/scratch"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -56,7 +55,8 @@ type Mailboxes struct {
 	StartEvents *starts.Events
 	Outbox      *outbox.Outbox
 
-	pool mailboxPool
+	boxes     scratch.Values[mailbox]
+	published scratch.Values[record.Message]
 	// short and shortNewest are the memory of encodeMailbox.
 	short       record.Mailbox
 	shortNewest record.BufferedMessage
@@ -73,49 +73,37 @@ type mailbox struct {
 	key                  rows.Key
 	name, correlationKey string
 	stored               bool
+	memory               *record.Scratch
 	// published is the newest message, while it is being published and equals its row. It saves a read.
 	published *record.Message
-	// firstConsumer is the memory of the first of Consumers, which is most of a mailbox.
-	firstConsumer record.Consumer
-}
-
-// mailboxPool is the memory of the few mailboxes that a command uses. The next command
-// finds it in the processor's cache.
-type mailboxPool struct {
-	boxes [4]mailbox
-	used  int
-}
-
-func (r *mailboxPool) blank() *mailbox {
-	if r.used == len(r.boxes) {
-		return new(mailbox)
-	}
-	b := &r.boxes[r.used]
-	*b = mailbox{Mailbox: record.Mailbox{Consumers: b.Consumers[:0]}, key: b.key[:0]}
-	r.used++
-	return b
+	// keyRoom and consumerRoom are the memory of a usual key, and of a short list of consumers.
+	keyRoom      [96]byte
+	consumerRoom [2]*record.Consumer
 }
 
 // Load reads a mailbox, or makes an empty one. The result is valid until the next command. A message
 // without a correlation key has a mailbox of its own, named by its id, unless it was referred; see
 // starts.go.
 func (mb *Mailboxes) Load(slot uint32, name, correlationKey, messageID string) *mailbox {
-	b := mb.pool.blank()
-	b.key = append(b.key, rows.TableMailbox).Slot(slot).Text(name).Text(correlationKey)
+	b := mb.boxes.Zero(mb.Turn)
+	b.Consumers = b.consumerRoom[:0]
+	b.key = append(rows.Key(b.keyRoom[:0]), rows.TableMailbox).Slot(slot).Text(name).Text(correlationKey)
+	b.memory = &mb.Scratch
 	b.name = name
 	b.correlationKey = correlationKey
 	if correlationKey == "" && messageID != "" {
 		b.key = b.key.Text(messageID)
 	}
 	row := mb.Rows.Get(b.key)
-	b.decode(row)
+	rows.Check(mb.DecodeMailbox(row, &b.Mailbox))
+	if only := b.Newest; only != nil && b.Last == 0 { // This undoes encodeMailbox, except for the message's id; see newestID.
+		b.Newest = nil
+		b.append(only)
+	}
 	b.stored = row != nil
 	mb.prolongRefusals(b, mb.Meta.Now)
 	return b
 }
-
-// Release ends the use of all mailboxes.
-func (mb *Mailboxes) Release() { mb.pool.used = 0 }
 
 // loadFor loads the mailbox of a stored message.
 func (mb *Mailboxes) loadFor(key uint64, msg *record.Message) *mailbox {
@@ -154,29 +142,6 @@ func (mb *Mailboxes) encodeMailbox(b *mailbox) []byte {
 	return mb.Encode(&mb.short)
 }
 
-// decode undoes that, except for the message's id; see newestID.
-func (b *mailbox) decode(row []byte) {
-	const consumersField = 4
-	for at := 0; at < len(row); {
-		field, _, size := protowire.ConsumeField(row[at:])
-		rows.Check(protowire.ParseError(size))
-		if field == consumersField {
-			first, _ := protowire.ConsumeBytes(row[at+protowire.SizeTag(field):])
-			rows.Decode(first, &b.firstConsumer)
-			b.Consumers = append(b.Consumers, &b.firstConsumer)
-			rows.Decode(row[:at], b)
-			row = row[at+size:]
-			break
-		}
-		at += size
-	}
-	rows.Decode(row, b)
-	if only := b.Newest; only != nil && b.Last == 0 {
-		b.Newest = nil
-		b.append(only)
-	}
-}
-
 // Consumer returns the consumer of a process, which it adds if there is none.
 func (b *mailbox) Consumer(processID string) *record.Consumer {
 	for _, consumer := range b.Consumers {
@@ -184,10 +149,7 @@ func (b *mailbox) Consumer(processID string) *record.Consumer {
 			return consumer
 		}
 	}
-	added := &b.firstConsumer
-	if added.ProcessId != "" || len(b.Consumers) > 0 {
-		added = new(record.Consumer)
-	}
+	added := b.memory.Consumers.Zero(b.memory.Turn)
 	added.ProcessId = processID
 	b.Consumers = append(b.Consumers, added)
 	return added
@@ -250,15 +212,15 @@ func (mb *Mailboxes) Publish(cmd *record.Command, op *api.Publish) state.Result 
 
 	mb.noteAcceptance(b)
 	key := mb.NewKey(cmd.Slot)
-	msg := &record.Message{
+	msg := mb.published.New(mb.Turn, record.Message{
 		Name: op.Name, CorrelationKey: op.CorrelationKey, MessageId: id, Variables: op.Variables,
 		PublishedAt: mb.Meta.Now, ExpiresAt: mb.Meta.Now + op.TimeToLive, Position: b.Last + 1, Starts: cmd.Definitions, Referred: cmd.Referred,
-	}
+	})
 	msg.NeedsReceiver = op.NeedsReceiver
 	msg.Momentary = mb.ClockMayStand && op.TimeToLive == 0
 	mb.Rows.Insert(rows.In(rows.TableMessage).Key(key), mb.Encode(msg))
 	mb.Sweeps.At(msg.ExpiresAt+mb.Meta.Settings.DedupWindow, state.SweepMessage, rows.NumberValue(key))
-	mb.enqueue(b, &record.BufferedMessage{Message: key, Fingerprint: cmd.Fingerprint, MessageId: id}, msg, op.TimeToLive)
+	mb.enqueue(b, mb.Buffered.New(mb.Turn, record.BufferedMessage{Message: key, Fingerprint: cmd.Fingerprint, MessageId: id}), msg, op.TimeToLive)
 	return mb.publicationResult(b, key)
 }
 
@@ -280,7 +242,7 @@ func (mb *Mailboxes) withdraw(b *mailbox, key uint64) bool {
 // WouldStart reports whether publishing a message with a correlation key would create an instance now. It would not
 // if it is a repeat, or if each process that it can start has an instance that waits for it or that its key has started.
 func (mb *Mailboxes) WouldStart(cmd *record.Command, op *api.Publish) bool {
-	mb.Release()
+	mb.Turn++
 	b := mb.Load(cmd.Slot, op.Name, op.CorrelationKey, "")
 	if _, known := mb.keptAnswer(cmd, op); known || mb.bufferedWithID(b, cmd.Request.RequestId) != nil {
 		return false

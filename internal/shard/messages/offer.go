@@ -55,11 +55,12 @@ func (mb *Mailboxes) offer(b *mailbox, consumer *record.Consumer, next match) {
 }
 
 func (mb *Mailboxes) offerEnvelope(b *mailbox, consumer *record.Consumer, next match, serial uint64) *record.Envelope {
-	return &record.Envelope{Slot: keys.Slot(next.subscription.Instance), Variables: next.message.Variables, Offer: &record.Offer{
+	offer := mb.Offers.New(mb.Turn, record.Offer{
 		Name: b.name, CorrelationKey: b.correlationKey, ProcessId: consumer.ProcessId, Subscription: next.subscription,
 		Message: next.buffered.Message, MessageId: next.message.MessageId, Position: next.buffered.Position, StoredAt: storedAt(next.buffered),
 		Serial: serial, HeldFrom: consumer.HeldFrom, NothingOwed: !mayOweAcknowledged(consumer), AfterLoss: mb.LatestLoss(),
-	}}
+	})
+	return mb.Envelopes.New(mb.Turn, record.Envelope{Slot: keys.Slot(next.subscription.Instance), Variables: next.message.Variables, Offer: offer})
 }
 
 // sendOffer makes an offer a part of the holds of its unacknowledged messages.

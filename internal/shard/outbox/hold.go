@@ -5,6 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/millrace-io/millrace/internal/platform/scratch"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
@@ -34,11 +35,11 @@ type Holds struct {
 	// OnFanoutSettled is told when a hold ends that a fan-out waits for.
 	OnFanoutSettled func(fanout, hold uint64)
 
-	// loaded has the holds that the running command has yet to write, and changed has them in order. So a hold
+	// loaded has the holds that the running command has yet to write. So a hold
 	// that ends within its command costs no row.
-	loaded  map[uint64]*hold
-	changed []*hold
-	spare   state.Spares[hold]
+	loaded scratch.Table[hold]
+	// sole is the last hold that Save has stored with one envelope as its only part.
+	sole struct{ name, envelope uint64 }
 	// stored is what Read has last decoded.
 	stored record.Hold
 }
@@ -47,6 +48,8 @@ type hold struct {
 	record.Hold
 	name   uint64
 	stored bool
+	// envelope is the serial of an envelope, if the last change was to add that.
+	envelope uint64
 }
 
 // madeUp is set in the name of a hold that is not a message's or a signal's. No key has this bit.
@@ -83,7 +86,7 @@ func holdKey(name uint64) rows.Key { return rows.In(rows.TableHold).Number(name)
 
 // Read returns a hold without loading it for a change. The result is valid until the next call.
 func (ht *Holds) Read(name uint64) *record.Hold {
-	if h := ht.loaded[name]; h != nil {
+	if h := ht.loaded.Get(name); h != nil {
 		return &h.Hold
 	}
 	ht.stored = record.Hold{}
@@ -92,22 +95,33 @@ func (ht *Holds) Read(name uint64) *record.Hold {
 }
 
 // Change returns a hold that is written at the end of the command, unless it has no parts by then.
-func (ht *Holds) Change(name uint64) *record.Hold {
-	h := ht.loaded[name]
+func (ht *Holds) Change(name uint64) *record.Hold { return &ht.change(name).Hold }
+
+func (ht *Holds) change(name uint64) *hold {
+	h := ht.loaded.Get(name)
 	if h == nil {
 		row := ht.Rows.Get(holdKey(name))
-		h = ht.spare.Take()
+		h = ht.loaded.Add(name)
 		h.name = name
 		h.stored = row != nil
 		rows.Decode(row, h)
-		if ht.loaded == nil {
-			ht.loaded = map[uint64]*hold{}
-		}
-		ht.loaded[name] = h
-		ht.changed = append(ht.changed, h)
 	}
+	h.envelope = 0
+	return h
+}
 
-	return &h.Hold
+func (ht *Holds) noteEnvelope(names []uint64, serial uint64) {
+	if len(names) == 1 {
+		ht.change(names[0]).envelope = serial
+	}
+}
+
+// Awaits returns the serial of the one envelope that a hold waits for, if the command that is ending has sent that after some serial. Otherwise it returns zero.
+func (ht *Holds) Awaits(name, after uint64) uint64 {
+	if ht.sole.name != name || ht.sole.envelope <= after {
+		return 0
+	}
+	return ht.sole.envelope
 }
 
 // Add gives each of some holds one more part.
@@ -149,22 +163,29 @@ func IsSettled(r *record.Receipt) bool {
 
 // Save writes the holds that have changed, and announces those without parts. That can send envelopes.
 func (ht *Holds) Save() {
-	for next := 0; next < len(ht.changed); next++ {
-		h := ht.changed[next]
+	for next := 0; next < len(ht.loaded.All); next++ {
+		h := ht.loaded.All[next]
+		if h.Parts == 1 && !h.stored {
+			ht.sole.name = h.name
+			ht.sole.envelope = h.envelope
+		} else if h.name == ht.sole.name {
+			ht.sole.name = 0
+		}
 		switch {
 		case h.Parts > 0 && h.stored:
 			ht.Rows.Put(holdKey(h.name), ht.Encode(h))
+			ht.Effects.Changed = append(ht.Effects.Changed, h.name)
 		case h.Parts > 0:
 			ht.Rows.Insert(holdKey(h.name), ht.Encode(h))
 		case h.stored:
 			ht.Rows.Delete(holdKey(h.name))
 		}
-		delete(ht.loaded, h.name)
+		ht.loaded.Forget(h.name)
 		if h.Parts == 0 {
 			ht.end(h)
 		}
 	}
-	ht.changed = ht.spare.PutAll(ht.changed)
+	ht.loaded.Clear()
 }
 
 func (ht *Holds) end(h *hold) {
@@ -176,7 +197,7 @@ func (ht *Holds) end(h *hold) {
 
 // JoinFanout has a fan-out wait for a hold that the running command has used, and reports false if there is none or it does already.
 func (ht *Holds) JoinFanout(name, fanout uint64) bool {
-	h := ht.loaded[name]
+	h := ht.loaded.Get(name)
 	if h == nil || h.Fanout != 0 {
 		return false
 	}

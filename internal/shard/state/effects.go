@@ -13,11 +13,13 @@ import (
 // Effects are what the commands of one commit ask of the leader.
 type Effects struct {
 	// Envelopes were added to the outbox.
-	Envelopes []*record.Envelope
+	Envelopes []Outgoing
 	// Jobs joined or left their queues, in this order.
 	Jobs []JobChange
 	// Released has the holds that may have ended.
 	Released []uint64
+	// Changed has the holds that still stand, but whose parts have changed.
+	Changed []uint64
 	// Outcomes has the results of the requests that have had their turn in a queue. Each replaces
 	// the provisional result with the same hold.
 	Outcomes []Result
@@ -28,6 +30,20 @@ type Effects struct {
 	Usage []flow.Usage
 	// Cost is what the whole entry took.
 	Cost Cost
+}
+
+// An Outgoing is an envelope of the outbox, as far as its sender needs to know it.
+type Outgoing struct {
+	Slot   uint32
+	Serial uint64
+	// Key is that of its row. Encoded is the whole envelope, and in Effects is valid only as long as those.
+	Key, Encoded []byte
+	Holds        []uint64
+	// Other is the envelope itself, unless that is an update or an offer. The remaining fields describe one of those.
+	Other         *record.Envelope
+	ProcessID     string
+	OpenedAt      int64
+	IsOffer, Asks bool
 }
 
 // OutcomeOf returns the latest outcome for a provisional result, or else that result.

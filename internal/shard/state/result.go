@@ -21,6 +21,11 @@ type Result struct {
 	Unparsed uint64
 	// Hold, if set, must have ended before the result is passed on; see outbox.Holds.
 	Hold uint64
+	// Awaits, if set, is the serial of the one envelope that the hold waits for, until the hold is among Effects.Changed.
+	// If that is an offer, its message must also be taken.
+	Awaits uint64
+	// OneTaker says that a publication waits for no other process than the one to which it is on offer.
+	OneTaker bool
 	// Provisional says that the command is to be repeated, because it was put off or its outcome is not known yet.
 	// The leader answers NOT_YET, and the sender's router sends it again.
 	Provisional bool

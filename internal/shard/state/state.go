@@ -22,6 +22,9 @@ type State struct {
 	Salt          keys.Salt
 	ClockMayStand bool
 
+	// Scratch has a turn for each command.
+	record.Scratch
+
 	Sweeps SweepQueue
 	// Cause is that of the steps that are running. Each command begins with an unheld one.
 	Cause Cause
@@ -144,27 +147,4 @@ func (s *State) UpdateProcessSettings(settings *record.ProcessSettings) {
 func (s *State) DefinitionSuspended(definition uint64) bool {
 	_, found := slices.BinarySearch(s.ProcessSettings().GetSuspended(), definition)
 	return found
-}
-
-// Spares keeps a few values that a command has done with, for the next to use while they are in the processor's cache.
-type Spares[T any] []*T
-
-// Take returns a zero value.
-func (s *Spares[T]) Take() *T {
-	last := len(*s) - 1
-	if last < 0 {
-		return new(T)
-	}
-	value := (*s)[last]
-	*s = (*s)[:last]
-	*value = *new(T)
-	return value
-}
-
-// PutAll takes values that nothing refers to any more, and returns their list emptied.
-func (s *Spares[T]) PutAll(values []*T) []*T {
-	const most = 16
-	*s = append(*s, values[:min(len(values), most-len(*s))]...)
-	clear(values)
-	return values[:0]
 }

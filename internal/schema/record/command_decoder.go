@@ -1,0 +1,95 @@
+package record
+
+import (
+	"github.com/millrace-io/millrace/internal/platform/scratch"
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+// smallVariables is the most bytes of variables that a CommandDecoder has memory for.
+const smallVariables = 1024
+
+// A CommandDecoder decodes one command after another into the same memory. That goes for the command itself, its
+// request, updates, offers and confirmations, and for a start, a publication or a job's completion with its variables. All other
+// parts, and all texts, may be kept. The zero value is ready for use.
+type CommandDecoder struct {
+	parts         Scratch
+	confirmations scratch.Values[Confirmation]
+	command       Command
+	request       api.Request
+	variables     []byte
+
+	startOp    api.Request_Start
+	start      api.Start
+	publishOp  api.Request_Publish
+	publish    api.Publish
+	completeOp api.Request_CompleteJob
+	complete   api.CompleteJob
+}
+
+// KeepVariables leaves the variables of the last command to the caller.
+func (d *CommandDecoder) KeepVariables() { d.variables = nil }
+
+// Decode returns a command that is valid until the next call.
+func (d *CommandDecoder) Decode(encoded []byte) (_ *Command, err error) {
+	d.parts.Turn++
+	cmd := &d.command
+	*cmd = Command{}
+	for len(encoded) > 0 && err == nil {
+		number, size, content := firstField(encoded)
+		switch number {
+		case CommandRequest:
+			cmd.Request = &d.request
+			err = d.decodeRequest(content)
+		case CommandEnvelope:
+			cmd.Envelope, err = d.parts.DecodeEnvelope(content)
+		case CommandBundle:
+			var m *Envelope
+			m, err = d.parts.DecodeEnvelope(content)
+			cmd.Bundle = append(cmd.Bundle, m)
+		case CommandConfirmations:
+			c := d.confirmations.Zero(d.parts.Turn)
+			cmd.Confirmations = append(cmd.Confirmations, c)
+			err = c.UnmarshalVT(content)
+		default: // Senders put the fields above first.
+			return cmd, cmd.UnmarshalVT(encoded)
+		}
+		encoded = encoded[size:]
+		if err == nil && (cmd.Request != nil || cmd.Envelope != nil) { // A second field of the kind is merged into the first.
+			return cmd, cmd.UnmarshalVT(encoded)
+		}
+	}
+	return cmd, err
+}
+
+func (d *CommandDecoder) decodeRequest(encoded []byte) error {
+	var variables *[]byte
+	d.request = api.Request{}
+	switch fields := fieldsOf(encoded); {
+	case fields.has(requestStart):
+		d.start = api.Start{}
+		d.startOp.Start = &d.start
+		d.request.Op = &d.startOp
+		variables = &d.start.Variables
+	case fields.has(requestPublish):
+		d.publish = api.Publish{}
+		d.publishOp.Publish = &d.publish
+		d.request.Op = &d.publishOp
+		variables = &d.publish.Variables
+	case fields.has(requestCompleteJob):
+		d.complete = api.CompleteJob{}
+		d.completeOp.CompleteJob = &d.complete
+		d.request.Op = &d.completeOp
+		variables = &d.complete.Variables
+	default:
+		return d.request.UnmarshalVT(encoded)
+	}
+	if cap(d.variables) < len(encoded) && len(encoded) <= smallVariables {
+		d.variables = make([]byte, 0, len(encoded))
+	}
+	*variables = d.variables
+	err := d.request.UnmarshalVT(encoded)
+	if len(*variables) == 0 {
+		*variables = nil
+	}
+	return err
+}

@@ -1,0 +1,119 @@
+package record
+
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/millrace-io/millrace/internal/platform/scratch"
+)
+
+// Scratch is the memory of the messages that nearly every command of a shard makes or decodes. They are valid until Turn is raised.
+//
+// The generated code decodes a nested message into the memory that it finds in the field. So the methods here look
+// which fields there are, supply their memory, and leave the decoding to that code.
+type Scratch struct {
+	Turn scratch.Turn
+
+	Envelopes     scratch.Values[Envelope]
+	Updates       scratch.Values[SubscriptionUpdate]
+	Offers        scratch.Values[Offer]
+	Subscriptions scratch.Values[Subscription]
+	Causes        scratch.Values[Cause]
+	Inputs        scratch.Values[Input]
+	Consumers     scratch.Values[Consumer]
+	Buffered      scratch.Values[BufferedMessage]
+}
+
+// These are field numbers. A test holds them to the schema.
+const (
+	CommandRequest, CommandEnvelope, CommandConfirmations, CommandBundle = 1, 5, 6, 12
+
+	requestStart, requestPublish, requestCompleteJob = 3, 4, 5
+	envelopeWait, envelopeOffer, envelopeCause       = 4, 5, 14
+	mailboxNewest, mailboxConsumers                  = 2, 4
+	consumerFirst, consumerOfferedTo                 = 2, 6
+)
+
+// firstField returns the number and the size of the field at the beginning of an encoded message, and its content.
+// The number is zero unless the field is length-delimited. What is malformed counts as one such field.
+func firstField(encoded []byte) (number protowire.Number, size int, content []byte) {
+	number, kind, tagSize := protowire.ConsumeTag(encoded)
+	switch {
+	case tagSize < 0:
+		return 0, len(encoded), nil
+	case kind == protowire.BytesType:
+		content, size = protowire.ConsumeBytes(encoded[tagSize:])
+	default:
+		size = protowire.ConsumeFieldValue(number, kind, encoded[tagSize:])
+		number = 0
+	}
+	if size < 0 {
+		return 0, len(encoded), nil
+	}
+	return number, tagSize + size, content
+}
+
+// A fieldSet has the numbers, below 64, of a message's length-delimited fields.
+type fieldSet uint64
+
+func fieldsOf(encoded []byte) (set fieldSet) {
+	for len(encoded) > 0 {
+		number, size, _ := firstField(encoded)
+		set |= 1 << uint(number)
+		encoded = encoded[size:]
+	}
+	return set
+}
+
+func (set fieldSet) has(number uint) bool { return set&(1<<number) != 0 }
+
+// DecodeEnvelope uses scratch memory only for an update or an offer. The caller may keep any other envelope.
+func (s *Scratch) DecodeEnvelope(encoded []byte) (*Envelope, error) {
+	fields := fieldsOf(encoded)
+	if !fields.has(envelopeWait) && !fields.has(envelopeOffer) {
+		m := new(Envelope)
+		return m, m.UnmarshalVT(encoded)
+	}
+	m := s.Envelopes.Zero(s.Turn)
+	if fields.has(envelopeWait) {
+		m.Wait = s.Updates.Zero(s.Turn)
+		m.Wait.Subscription = s.Subscriptions.Zero(s.Turn)
+	} else {
+		m.Offer = s.Offers.Zero(s.Turn)
+		m.Offer.Subscription = s.Subscriptions.Zero(s.Turn)
+	}
+	if fields.has(envelopeCause) {
+		m.Cause = s.Causes.Zero(s.Turn)
+	}
+	return m, m.UnmarshalVT(encoded)
+}
+
+// DecodeMailbox decodes into an empty mailbox.
+func (s *Scratch) DecodeMailbox(encoded []byte, b *Mailbox) (err error) {
+	for len(encoded) > 0 && err == nil {
+		number, size, content := firstField(encoded)
+		switch number {
+		case mailboxNewest:
+			b.Newest = s.Buffered.Zero(s.Turn)
+			err = b.Newest.UnmarshalVT(content)
+		case mailboxConsumers:
+			consumer := s.consumerWith(fieldsOf(content))
+			b.Consumers = append(b.Consumers, consumer)
+			err = consumer.UnmarshalVT(content)
+		default:
+			err = b.UnmarshalVT(encoded[:size])
+		}
+		encoded = encoded[size:]
+	}
+	return err
+}
+
+func (s *Scratch) consumerWith(fields fieldSet) *Consumer {
+	consumer := s.Consumers.Zero(s.Turn)
+	if fields.has(consumerFirst) {
+		consumer.First = s.Subscriptions.Zero(s.Turn)
+	}
+	if fields.has(consumerOfferedTo) {
+		consumer.OfferedTo = s.Subscriptions.Zero(s.Turn)
+	}
+	return consumer
+}
