@@ -142,7 +142,7 @@ func (s *Shard) Decode(command []byte) (*record.Command, error) {
 
 // Apply runs one command of the commit. It keeps only those of its parts that a record.CommandDecoder allows.
 func (s *Shard) Apply(cmd *record.Command) Result {
-	if cmd.Bundle != nil {
+	if len(cmd.Bundle) > 0 {
 		return s.applyBundle(cmd)
 	}
 	return s.applyOne(cmd)

@@ -13,7 +13,7 @@ const smallVariables = 1024
 // parts, and all texts, may be kept. The zero value is ready for use.
 type CommandDecoder struct {
 	parts         Scratch
-	confirmations scratch.Values[Confirmation]
+	confirmations scratch.Values[roomyConfirmation]
 	command       Command
 	request       api.Request
 	variables     []byte
@@ -26,6 +26,11 @@ type CommandDecoder struct {
 	complete   api.CompleteJob
 }
 
+type roomyConfirmation struct {
+	Confirmation
+	key [32]byte
+}
+
 // KeepVariables leaves the variables of the last command to the caller.
 func (d *CommandDecoder) KeepVariables() { d.variables = nil }
 
@@ -33,7 +38,9 @@ func (d *CommandDecoder) KeepVariables() { d.variables = nil }
 func (d *CommandDecoder) Decode(encoded []byte) (_ *Command, err error) {
 	d.parts.Turn++
 	cmd := &d.command
-	*cmd = Command{}
+	clear(cmd.Bundle)
+	clear(cmd.Confirmations)
+	*cmd = Command{Bundle: cmd.Bundle[:0], Confirmations: cmd.Confirmations[:0]}
 	for len(encoded) > 0 && err == nil {
 		number, size, content := firstField(encoded)
 		switch number {
@@ -48,7 +55,8 @@ func (d *CommandDecoder) Decode(encoded []byte) (_ *Command, err error) {
 			cmd.Bundle = append(cmd.Bundle, m)
 		case CommandConfirmations:
 			c := d.confirmations.Zero(d.parts.Turn)
-			cmd.Confirmations = append(cmd.Confirmations, c)
+			c.OutboxKey = c.key[:0]
+			cmd.Confirmations = append(cmd.Confirmations, &c.Confirmation)
 			err = c.UnmarshalVT(content)
 		default: // Senders put the fields above first.
 			return cmd, cmd.UnmarshalVT(encoded)
