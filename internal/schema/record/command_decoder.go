@@ -58,8 +58,8 @@ func (d *CommandDecoder) Decode(encoded []byte) (_ *Command, err error) {
 			c.OutboxKey = c.key[:0]
 			cmd.Confirmations = append(cmd.Confirmations, &c.Confirmation)
 			err = c.UnmarshalVT(content)
-		default: // Senders put the fields above first.
-			return cmd, cmd.UnmarshalVT(encoded)
+		default:
+			err = cmd.UnmarshalVT(encoded[:size])
 		}
 		encoded = encoded[size:]
 		if err == nil && (cmd.Request != nil || cmd.Envelope != nil) { // A second field of the kind is merged into the first.
