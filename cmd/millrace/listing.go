@@ -32,6 +32,11 @@ func sortBy(field, order string) map[string]string {
 }
 
 func searchAll[Item any](ctx context.Context, r *remote, q query) (*listing[Item], error) {
+	return searchKeeping(ctx, r, q, func(all []Item) []Item { return all })
+}
+
+// searchKeeping lets keep thin out the items after each page.
+func searchKeeping[Item any](ctx context.Context, r *remote, q query, keep func([]Item) []Item) (*listing[Item], error) {
 	const largestPage = 1000
 	l := &listing[Item]{Items: []Item{}, MissingShards: []uint64{}}
 	search := map[string]any{"filter": q.filter, "sort": q.sort}
@@ -44,7 +49,7 @@ func searchAll[Item any](ctx context.Context, r *remote, q query) (*listing[Item
 		if err := r.post(ctx, "/v2/"+q.collection+"/search", search, &page); err != nil {
 			return nil, err
 		}
-		l.Items = append(l.Items, page.Items...)
+		l.Items = keep(append(l.Items, page.Items...))
 		l.noteMissing(page.MissingShards)
 		// There is more for as long as a shard is missing, and each page waits for it.
 		if len(page.MissingShards) > 0 && len(page.Items) < size {

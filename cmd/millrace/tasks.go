@@ -1,12 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"net/http"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -25,17 +26,40 @@ func tasksCommand() *cobra.Command {
 		open := map[string]any{"$in": []string{"CREATED", "ASSIGNING", "UPDATING", "COMPLETING"}} // A listener may deny each of these changes.
 		filter := map[string]any{"state": open, "processDefinitionId": *process, "assignee": *assignee, "candidateGroup": *group}
 		maps.DeleteFunc(filter, func(_ string, value any) bool { return value == "" })
-		q := query{"user-tasks", filter, []map[string]string{sortBy("priority", "DESC"), sortBy("dueDate", "ASC")}, *limit}
-		err := reportSearch(ctx, r, q, "tasks", []any{"KEY", "NAME", "PRIORITY", "DUE", "ASSIGNEE", "PROCESS", "BUSINESS ID"}, func(t rest.UserTask) []any {
+		tasks, err := mostUrgentTasks(ctx, r, filter, *limit)
+		if err != nil {
+			return err
+		}
+		return tasks.report(r, "tasks", []any{"KEY", "NAME", "PRIORITY", "DUE", "ASSIGNEE", "PROCESS", "BUSINESS ID"}, func(t rest.UserTask) []any {
 			return []any{t.UserTaskKey, t.Name, t.Priority, t.DueDate, t.Assignee, t.ProcessDefinitionID, t.BusinessID}
 		})
-		if problem, ok := errors.AsType[*rest.Problem](err); ok && problem.Status == http.StatusRequestEntityTooLarge {
-			return errors.New("too many tasks are open to sort them by urgency: choose some with --assignee, --group or --process")
-		}
-		return err
 	})
 	cmd.AddCommand(claimTaskCommand(), releaseTaskCommand(), completeTaskCommand())
 	return cmd
+}
+
+// mostUrgentTasks reads all the matches and keeps the first so many, because a node sorts only a few thousand.
+func mostUrgentTasks(ctx context.Context, r *remote, filter map[string]any, limit int) (*listing[rest.UserTask], error) {
+	cut := false
+	tasks, err := searchKeeping(ctx, r, query{collection: "user-tasks", filter: filter}, func(found []rest.UserTask) []rest.UserTask {
+		if limit <= 0 || len(found) <= limit {
+			return found
+		}
+		cut = true
+		slices.SortStableFunc(found, byUrgency)
+		return found[:limit]
+	})
+	if err == nil {
+		slices.SortStableFunc(tasks.Items, byUrgency)
+		tasks.More = cut
+	}
+	return tasks, err
+}
+
+// byUrgency relies on due dates being text of one length and one zone.
+func byUrgency(a, b rest.UserTask) int {
+	const never = "~"
+	return cmp.Or(cmp.Compare(b.Priority, a.Priority), cmp.Compare(cmp.Or(a.DueDate, never), cmp.Or(b.DueDate, never)))
 }
 
 func claimTaskCommand() *cobra.Command {

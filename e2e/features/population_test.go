@@ -105,6 +105,7 @@ func (r *rig) timeSearches(size int) {
 		}
 		r.time(fmt.Sprintf("%s/%d", s.name, size), f)
 	}
+	r.time(fmt.Sprint("most-urgent-tasks/", size), feature{command: func(int64) { r.command(nil, "tasks") }})
 	r.time(fmt.Sprint("counts/", size), feature{rest: func(int64) { r.get("/api/v1/counts") }, command: func(int64) { r.command(nil, "status") }})
 	r.time(fmt.Sprint("list-all/", size), feature{
 		stream:  instances(client.InstanceFilter{ProcessID: "claim"}, size),
