@@ -146,6 +146,7 @@ func (h *Host) Apply(at replica.Stamp, commands [][]byte, replies []replica.Repl
 	if len(replies) > len(commands) {
 		panic(fmt.Sprintf("shard %d: an entry has %d commands but %d replies", h.ID, len(commands), len(replies)))
 	}
+	began := h.Runtime.Now()
 	h.shard.Begin(at.Earliest, at.Latest)
 	h.results = h.results[:0]
 	for _, command := range commands {
@@ -163,6 +164,7 @@ func (h *Host) Apply(at replica.Stamp, commands [][]byte, replies []replica.Repl
 	h.jobsChanged(effects.Jobs)
 	if h.leader != nil {
 		h.leader.committed(at, h.results, replies, effects)
+		h.leader.reads.large.GiveWay(began)
 	}
 	h.scheduleView()
 }

@@ -41,13 +41,13 @@ const (
 
 var (
 	smallReadLimits = fair.Limits{Flows: flowsPerKind, Tasks: 4096, Bytes: 2 << 20, Timeout: readTimeout}
-	largeReadLimits = fair.Limits{Flows: listingFlow + 1, Tasks: 256, Bytes: 2 << 20, Timeout: readTimeout}
+	largeReadLimits = fair.Limits{Flows: listingFlow + 1, Tasks: 256, Bytes: 2 << 20, Timeout: readTimeout, UsesIdleTime: true}
 )
 
 // A readScheduler keeps a leader's reads from delaying its writes.
 //
 // Only the apply loop may use the shard's store, so every read needs some of that loop's time. It gets it
-// through one of two fair queues, each of which takes at most a quarter of the loop. One has the reads of one
+// through one of two fair queues, each of which takes at most a quarter of a busy loop. One has the reads of one
 // small object, and the other all the rest. So searches and reads of huge instances never delay a small read.
 //
 // Leadership was confirmed when a read arrived, and the shard only moves forward. So the read is linearizable

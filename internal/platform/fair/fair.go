@@ -4,7 +4,8 @@
 // as they came, anyone who may read could take all of a loop's time.
 //
 // The invariant: over any period, a Queue takes at most a quarter of its loop's time, plus its burst, one
-// slice and any stalls. The tasks that wait in it are bounded in number, in bytes and in time.
+// slice and any stalls. One that is told of the urgent work takes three quarters while there is hardly any. The tasks
+// that wait in it are bounded in number, in bytes and in time.
 //
 // The steps:
 //
@@ -24,8 +25,10 @@ import (
 )
 
 const (
-	// Each nanosecond of work uses up this many nanoseconds of the loop's time.
-	timePerWork = 4
+	// These are the quarters of its loop's time that a queue takes.
+	usualShare, idleShare = 1, 3
+	// Urgent work keeps a queue to its usual share for busyPerWork times as long as it took, but for no more than longestBusy.
+	busyPerWork, longestBusy = 20, time.Second
 	// burst is how much work may run at once after a quiet time.
 	burst = 2 * time.Millisecond
 	// A slice that lasts longer than longestSlice has mostly waited for a stalled disk, or its process was
@@ -62,6 +65,8 @@ const (
 type Limits struct {
 	Flows, Tasks, Bytes int
 	Timeout             time.Duration
+	// UsesIdleTime says that the queue's owner reports the loop's urgent work to GiveWay.
+	UsesIdleTime bool
 }
 
 // A Queue belongs to its loop.
@@ -75,6 +80,8 @@ type Queue struct {
 	served time.Duration
 	// paidAt is when the work so far will have been paid for.
 	paidAt time.Duration
+	// busyUntil is when the loop will count as idle again.
+	busyUntil time.Duration
 	// awake says that run is running or will be called.
 	awake  bool
 	closed bool
@@ -111,6 +118,20 @@ func (q *Queue) Add(flowIndex int, task *Task) {
 	}
 }
 
+// GiveWay says that the loop has done urgent work from some time until now.
+func (q *Queue) GiveWay(since time.Duration) {
+	now := q.runtime.Now()
+	q.busyUntil = min(max(q.busyUntil, since)+(now-since)*busyPerWork, now+longestBusy)
+}
+
+// timeFor returns how much of the loop's time some work uses up.
+func (q *Queue) timeFor(work, now time.Duration) time.Duration {
+	if q.limits.UsesIdleTime && now >= q.busyUntil {
+		return work * 4 / idleShare
+	}
+	return work * 4 / usualShare
+}
+
 // Close drops all tasks, and any that are added later.
 func (q *Queue) Close() {
 	q.closed = true
@@ -126,7 +147,7 @@ func (q *Queue) run() {
 	q.awake = true
 	// The clock is read once, so time that passes in slices does not pay for more of them.
 	now := q.runtime.Now()
-	q.paidAt = max(q.paidAt, now-burst*timePerWork)
+	q.paidAt = max(q.paidAt, now-q.timeFor(burst, now))
 	for f := q.next(); f != nil; f = q.next() {
 		if q.paidAt > now {
 			q.loop.After(q.paidAt-q.runtime.Now(), q.run)
@@ -167,7 +188,7 @@ func (q *Queue) runSlice(f *flow) {
 	cost = max(cost, took-stalled)
 	q.served = f.served
 	f.served += cost
-	q.paidAt += stalled + cost*timePerWork
+	q.paidAt += stalled + q.timeFor(cost, began)
 }
 
 func (f *flow) insert(at int, task *Task) {

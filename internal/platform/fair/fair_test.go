@@ -50,6 +50,23 @@ func TestFlowsShareAQuarterOfTheTimeEqually(t *testing.T) {
 	require.InDelta(t, many.spent, costly.spent, float64(8*time.Millisecond))
 }
 
+func TestAQueueTakesThreeQuartersOnlyWhileUrgentWorkIsRare(t *testing.T) {
+	clock := new(looptest.Manual)
+	q := fair.NewQueue(clock, clock, fair.Limits{Flows: 1, Timeout: time.Hour, UsesIdleTime: true})
+	var c counter
+	q.Add(0, c.task(1<<30, time.Millisecond))
+	for _, phase := range []struct{ urgent, want time.Duration }{{0, 750}, {60, 250}, {700, 250}, {0, 250}, {0, 750}, {5, 700}} {
+		c.spent = 0
+		for range 10 {
+			began := clock.Now()
+			clock.Advance(phase.urgent * time.Millisecond / 10)
+			q.GiveWay(began)
+			clock.Advance(began + 100*time.Millisecond - clock.Now())
+		}
+		require.InDelta(t, phase.want*time.Millisecond, c.spent, float64(15*time.Millisecond), "with %d ms of urgent work in a second", phase.urgent)
+	}
+}
+
 func TestAFloodDelaysAndFillsOnlyItsOwnFlow(t *testing.T) {
 	for name, limits := range map[string][2]int{"tasks": {50, 1 << 20}, "bytes": {1 << 20, 500}} {
 		q, clock := newQueue(limits[0], limits[1])
