@@ -154,7 +154,7 @@ func (f *Frontend) Submit(ctx context.Context, req *api.Request, held time.Durat
 		f.getInstance(ctx, req, done)
 	case *api.Request_GetView, *api.Request_GetUserTask, *api.Request_GetJournal, *api.Request_GetMessage, *api.Request_GetSignal:
 		f.read(req, done)
-		req.Recycle()
+		req.RecycleIfTagged()
 	default:
 		madeUp := req.RequestId == "" || forgetRequestIDs
 		if madeUp {
@@ -171,7 +171,7 @@ func (f *Frontend) Submit(ctx context.Context, req *api.Request, held time.Durat
 			done = f.orElsewhere(req, deadline, done)
 		}
 		f.write(req, false, deadline, done)
-		req.Recycle()
+		req.RecycleIfTagged()
 	}
 }
 

@@ -216,17 +216,14 @@ func (h *Host) Costs() ([]flow.Work, []flow.Usage) {
 
 // Query implements replica.StateMachine. The replica calls it on the leader only.
 func (h *Host) Query(call *wire.Call, reply replica.Reply) {
-	var req api.Request
 	var lease wire.Lease
 	switch {
 	case call.Kind == wire.Call_LEASE && lease.UnmarshalVT(call.Body) == nil:
 		reply(h.leader.jobs.lease(&lease))
 	case call.Kind == wire.Call_FIRST_ANSWER:
 		reply(h.firstAnswer(call.Body))
-	case req.UnmarshalVT(call.Body) != nil:
-		reply(&wire.Reply{Response: api.Failure(api.Code_INVALID_ARGUMENT, "unreadable query")})
 	default:
-		h.leader.reads.ask(&req, reply)
+		h.leader.reads.askEncoded(call.Body, reply)
 	}
 }
 

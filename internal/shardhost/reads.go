@@ -66,6 +66,26 @@ func (r *readScheduler) end() {
 	r.large.Close()
 }
 
+// askEncoded is ask for the body of a call. The commonest read, that of a small instance's view, is usually answered at once.
+func (r *readScheduler) askEncoded(body []byte, reply replica.Reply) {
+	req, err := api.DecodeRequest(body)
+	viewAtOnce := func() (time.Duration, bool) {
+		if !r.shard.IsSmallRead(req) {
+			return 0, false
+		}
+		response := r.versionWaiters.read(req, reply)
+		if response != nil {
+			req.Recycle()
+		}
+		return sendAnswer(reply, response), true
+	}
+	if err != nil {
+		sendAnswer(reply, api.Failure(api.Code_INVALID_ARGUMENT, "unreadable query"))
+	} else if req.GetGetView() == nil || req.Scope != nil || !r.small.TryNow(viewAtOnce) {
+		r.ask(req, reply)
+	}
+}
+
 // ask schedules any read.
 func (r *readScheduler) ask(req *api.Request, reply replica.Reply) {
 	switch op := req.Op.(type) {

@@ -118,6 +118,19 @@ func (q *Queue) Add(flowIndex int, task *Task) {
 	}
 }
 
+// TryNow runs a slice at once if the queue is empty and has time to spare, and reports whether that has finished the work.
+// It spares small work a Task. slice must not add to the queue.
+func (q *Queue) TryNow(slice func() (cost time.Duration, done bool)) bool {
+	began := q.runtime.Now()
+	if q.awake || q.closed || q.paidAt > began {
+		return false
+	}
+	q.paidAt = max(q.paidAt, began-q.timeFor(burst, began))
+	cost, done := slice()
+	q.charge(began, cost)
+	return done
+}
+
 // GiveWay says that the loop has done urgent work from some time until now.
 func (q *Queue) GiveWay(since time.Duration) {
 	now := q.runtime.Now()
@@ -183,12 +196,17 @@ func (q *Queue) runSlice(f *flow) {
 	if !done {
 		f.insert(min(len(f.tasks), maxBegun-1), task)
 	}
+	q.served = f.served
+	f.served += q.charge(began, cost)
+}
+
+// charge pays for a slice that has just ended, and returns its price.
+func (q *Queue) charge(began, cost time.Duration) time.Duration {
 	took := q.runtime.Now() - began
 	stalled := max(0, took-longestSlice)
 	cost = max(cost, took-stalled)
-	q.served = f.served
-	f.served += cost
 	q.paidAt += stalled + q.timeFor(cost, began)
+	return cost
 }
 
 func (f *flow) insert(at int, task *Task) {

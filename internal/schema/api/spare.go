@@ -6,7 +6,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
-// A decoded request is usually needed only until its command has been encoded. The stream's commonest requests are then
+// A decoded request is usually needed only until its command has been encoded. The commonest requests are then
 // recycled, so that the next one is decoded into memory that is still in the processor's cache.
 
 // These are the numbers of their fields in Request.
@@ -18,8 +18,8 @@ var spareRequests [getViewField + 1]sync.Pool
 // spareVariablesBytes is the most memory that a spare request keeps for variables.
 const spareVariablesBytes = 32 << 10
 
-// DecodeRequest decodes a request of a stream, and keeps no part of encoded. If the request has a tag,
-// nothing may look at it once it has been submitted, since the engine may Recycle it.
+// DecodeRequest decodes a request, and keeps no part of encoded. If the request has a tag,
+// nothing may look at it once it has been submitted, since the engine may recycle it.
 func DecodeRequest(encoded []byte) (*Request, error) {
 	req := spareFor(encoded)
 	return req, req.UnmarshalVT(encoded)
@@ -49,11 +49,15 @@ func (r *Request) Keep() {
 	}
 }
 
-// Recycle gives up a request with its operation and variables, if it has a tag. The callers of others may still need them.
-func (r *Request) Recycle() {
-	if r.Tag == 0 {
-		return
+// RecycleIfTagged follows the engine's last use of a request. The callers of those without a tag may still need them.
+func (r *Request) RecycleIfTagged() {
+	if r.Tag != 0 {
+		r.Recycle()
 	}
+}
+
+// Recycle gives up a request with its operation and its variables.
+func (r *Request) Recycle() {
 	var field int
 	switch op := r.Op.(type) {
 	case *Request_Start:
