@@ -51,7 +51,7 @@ func TestOnlyARequestWithATagThatIsNotKeptIsRecycled(t *testing.T) {
 	kept := &Request{Tag: 1, Op: &Request_GetView{&GetView{InstanceKey: 1}}}
 	kept.Keep()
 	for _, req := range []*Request{untagged, kept} {
-		req.Recycle()
+		req.RecycleIfTagged()
 		require.EqualValues(t, 1, req.GetGetView().InstanceKey)
 	}
 }
