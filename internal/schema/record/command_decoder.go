@@ -1,7 +1,7 @@
 package record
 
 import (
-	"github.com/millrace-io/millrace/internal/platform/scratch"
+	"github.com/millrace-io/millrace/internal/platform/reuse"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -13,7 +13,7 @@ const smallVariables = 1024
 // parts, and all texts, may be kept. The zero value is ready for use.
 type CommandDecoder struct {
 	parts         Scratch
-	confirmations scratch.Values[roomyConfirmation]
+	confirmations reuse.Values[roomyConfirmation]
 	command       Command
 	request       api.Request
 	variables     []byte

@@ -3,7 +3,7 @@ package record
 import (
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/millrace-io/millrace/internal/platform/scratch"
+	"github.com/millrace-io/millrace/internal/platform/reuse"
 )
 
 // Scratch is the memory of the messages that nearly every command of a shard makes or decodes. They are valid until Turn is raised.
@@ -11,16 +11,16 @@ import (
 // The generated code decodes a nested message into the memory that it finds in the field. So the methods here look
 // which fields there are, supply their memory, and leave the decoding to that code.
 type Scratch struct {
-	Turn scratch.Turn
+	Turn reuse.Turn
 
-	Envelopes     scratch.Values[Envelope]
-	Updates       scratch.Values[SubscriptionUpdate]
-	Offers        scratch.Values[Offer]
-	Subscriptions scratch.Values[Subscription]
-	Causes        scratch.Values[Cause]
-	Inputs        scratch.Values[Input]
-	Consumers     scratch.Values[Consumer]
-	Buffered      scratch.Values[BufferedMessage]
+	Envelopes     reuse.Values[Envelope]
+	Updates       reuse.Values[SubscriptionUpdate]
+	Offers        reuse.Values[Offer]
+	Subscriptions reuse.Values[Subscription]
+	Causes        reuse.Values[Cause]
+	Inputs        reuse.Values[Input]
+	Consumers     reuse.Values[Consumer]
+	Buffered      reuse.Values[BufferedMessage]
 }
 
 // These are field numbers. A test holds them to the schema.

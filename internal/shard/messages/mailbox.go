@@ -9,7 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/millrace-io/millrace/internal/platform/scratch"
+	"github.com/millrace-io/millrace/internal/platform/reuse"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -55,8 +55,8 @@ type Mailboxes struct {
 	StartEvents *starts.Events
 	Outbox      *outbox.Outbox
 
-	boxes     scratch.Values[mailbox]
-	published scratch.Values[record.Message]
+	boxes     reuse.Values[mailbox]
+	published reuse.Values[record.Message]
 	// short and shortNewest are the memory of encodeMailbox.
 	short       record.Mailbox
 	shortNewest record.BufferedMessage

@@ -5,7 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/millrace-io/millrace/internal/platform/scratch"
+	"github.com/millrace-io/millrace/internal/platform/reuse"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
@@ -37,7 +37,7 @@ type Holds struct {
 
 	// loaded has the holds that the running command has yet to write. So a hold
 	// that ends within its command costs no row.
-	loaded scratch.Table[hold]
+	loaded reuse.Table[hold]
 	// sole is the last hold that Save has stored with one envelope as its only part.
 	sole struct{ name, envelope uint64 }
 	// stored is what Read has last decoded.
