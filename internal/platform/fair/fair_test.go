@@ -67,6 +67,22 @@ func TestAQueueTakesThreeQuartersOnlyWhileUrgentWorkIsRare(t *testing.T) {
 	}
 }
 
+func TestWorkThatIsDoneAtOnceIsChargedAndOvertakesNothing(t *testing.T) {
+	q, clock := newQueue(10, 1000)
+	var c counter
+	for range 1000 {
+		for q.TryNow(c.task(1, 100*time.Microsecond).Slice) {
+		}
+		clock.Advance(time.Millisecond)
+	}
+	require.InDelta(t, 250*time.Millisecond, c.spent, float64(3*time.Millisecond))
+	q.Add(0, c.task(1000, time.Millisecond))
+	for range 100 {
+		clock.Advance(time.Millisecond)
+		require.False(t, q.TryNow(c.task(1, 0).Slice))
+	}
+}
+
 func TestAFloodDelaysAndFillsOnlyItsOwnFlow(t *testing.T) {
 	for name, limits := range map[string][2]int{"tasks": {50, 1 << 20}, "bytes": {1 << 20, 500}} {
 		q, clock := newQueue(limits[0], limits[1])
