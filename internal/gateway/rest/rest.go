@@ -84,9 +84,6 @@ func (c *call) submit(req *api.Request) *api.Response {
 	answered := make(chan *api.Response, 1)
 	c.backend.Submit(c.r.Context(), req, func(resp *api.Response) { answered <- resp })
 	resp := <-answered
-	if server, ok := c.w.(interface{ Resume() }); ok {
-		server.Resume()
-	}
 	if errors.Is(context.Cause(c.r.Context()), api.ErrCredentialLapsed) {
 		// The answer is withheld. A status of 401 would claim that nothing was stored.
 		resp = api.Failure(api.Code_UNKNOWN, "%v, and a write may have taken effect: repeat it with a valid token and the same request id", api.ErrCredentialLapsed)
@@ -123,7 +120,7 @@ func send(w http.ResponseWriter, status int, contentType string, document any) {
 }
 
 func write(w http.ResponseWriter, status int, contentType string, body []byte) {
-	w.Header()["Content-Type"] = []string{contentType}
+	w.Header().Set("Content-Type", contentType)
 	if len(body) > usualReplyBytes { // The server adds it to a short one.
 		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	}

@@ -137,7 +137,6 @@ func (h *HTTP) shakeHands(secured *tls.Conn) error {
 // serveRequest reports whether another may follow.
 func (c *httpConn) serveRequest() bool {
 	err := c.awaitInput()
-	c.response.Resume()
 	if err == nil {
 		if c.state.Swap(active) == closed {
 			return false

@@ -51,7 +51,8 @@ type requestReader struct {
 	body          body
 	// held is what the headers hold in the strangers' pool.
 	held int
-	// values is memory for those in a usual request's Header.
+	// head and values are memory for a usual request's text, and for the values in its Header.
+	head   [usualHeadBytes]byte
 	values [usualFields]string
 }
 
@@ -94,7 +95,7 @@ func (r *requestReader) read() error {
 
 // readHead returns the text up to the first empty line. It passes over empty lines before the request.
 func (r *requestReader) readHead() (string, error) {
-	head := make([]byte, 0, usualHeadBytes)
+	head := r.head[:0]
 	lineStart := 0
 	for lines := 0; lines <= maxHeaderLines; {
 		part, err := r.conn.in.ReadSlice('\n')

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/platform/buffers"
-	"github.com/millrace-io/millrace/internal/platform/cpucache"
 )
 
 // inertPolicy is the Content-Security-Policy of every answer that does not set its own. Answers carry
@@ -41,17 +40,6 @@ func (w *response) begin() { *w = response{conn: w.conn, header: w.header} }
 func (w *response) WatchClient() {
 	w.conn.wantsWatch = true
 	w.conn.watchIfWanted()
-}
-
-// Resume says that the handler has been woken for its answer. The connection has left the processor's cache by then.
-func (w *response) Resume() {
-	c := w.conn
-	cpucache.Fetch(c)
-	cpucache.Fetch(c.link)
-	cpucache.Fetch(c.socket)
-	cpucache.Fetch(c.in)
-	cpucache.Fetch(c.account)
-	cpucache.Fetch(c.socket.socket)
 }
 
 func (w *response) Header() http.Header {
