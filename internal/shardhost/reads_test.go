@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/flow"
+	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
@@ -62,9 +63,13 @@ func TestAFloodOfLargeReadsIsPacedAndRefusedAlone(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
 			large := r.startWithText(size)
-			r.host.OnWork = func(flow.Work) { r.clock.Advance(100 * time.Millisecond) } // The shard then counts as busy for a second.
 			small := r.startWithText(10)
-			r.host.OnWork = nil
+			// After so long an entry, the shard counts as busy for a second.
+			r.host.OnWork = func(flow.Work) {
+				r.host.OnWork = nil
+				r.clock.Advance(100 * time.Millisecond)
+			}
+			r.host.Apply(replica.Stamp{}, nil, nil)
 			var greedy, modest reader
 			for range flood {
 				greedy.ask(r, request(large))
