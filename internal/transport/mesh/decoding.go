@@ -67,9 +67,9 @@ func (m *Mesh) Decode(frame []byte) (d Decoded) {
 	if !ok || first.cluster != m.Cluster {
 		return d
 	}
-	const usualMessageBytes, mostExpected = 256, 256
 	room := maxDecodedBytes - m.decodedBytes.Load()
 	_, rest, ok = parseHeader(rest)
+	d.messages = make([]any, 0, countMessages(rest))
 	for ok {
 		kind, payload, next, whole := nextMessage(rest)
 		if !whole {
@@ -84,14 +84,23 @@ func (m *Mesh) Decode(frame []byte) (d Decoded) {
 			d.bytes += size
 			msg = m.handlers[kind].decode(payload)
 		}
-		if d.messages == nil {
-			d.messages = make([]any, 0, min(1+len(next)/usualMessageBytes, mostExpected))
-		}
 		d.messages = append(d.messages, msg)
 		rest = next
 	}
 	m.decodedBytes.Add(d.bytes)
 	return d
+}
+
+// countMessages stops at the most that can wait in decoded form.
+func countMessages(messages []byte) (count int) {
+	for ; count < maxDecodedBytes/decodedOverhead; count++ {
+		_, _, rest, whole := nextMessage(messages)
+		if !whole {
+			break
+		}
+		messages = rest
+	}
+	return count
 }
 
 // deliver hands a message to its handler. msg is nil unless it has been decoded already.
