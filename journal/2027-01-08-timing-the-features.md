@@ -1,7 +1,7 @@
 # Timing every feature
 
 Date: 2027-01-08
-Status: current
+Status: current, except that [long reads and `millrace tasks`](2027-01-08-way-of-a-request.md#long-reads) have since been mended.
 
 ## The problem
 
