@@ -27,6 +27,15 @@ func (f *Frontend) readCatalog(flow, bytes int, answer func(*catalog.Map) *api.R
 	})
 }
 
+// readLasting is readCatalog, but may take a success from the node's cache, because that stays true.
+func (f *Frontend) readLasting(cached bool, answer func(*catalog.Map) *api.Response, done func(*api.Response)) {
+	if response := answer(f.Catalog.Map()); cached && response.Code == api.Code_OK {
+		done(response)
+	} else {
+		f.readCatalog(resourceFlow, 0, answer, done)
+	}
+}
+
 func withCatalogVersion(response *api.Response, m *catalog.Map) *api.Response {
 	response.CatalogVersion = m.Version()
 	return response
@@ -131,6 +140,6 @@ func noSuchDefinition(key uint64) *api.Response {
 
 func (f *Frontend) getAuditLog(op *api.GetAuditLog, done func(*api.Response)) {
 	f.readCatalog(definitionSearchFlow, 0, func(m *catalog.Map) *api.Response {
-		return &api.Response{Result: &api.Response_AuditLog{AuditLog: m.AuditLog(op.BeforeVersion)}}
+		return &api.Response{Result: &api.Response_AuditLog{AuditLog: m.AuditLog(op.BeforeVersion, op.Scope)}}
 	}, done)
 }

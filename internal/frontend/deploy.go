@@ -12,8 +12,8 @@ import (
 )
 
 // deploy parses the files on this node, so that the catalog logs only valid ones.
-func (f *Frontend) deploy(cmd *record.Command, op *api.Deploy, deadline time.Duration, done func(*api.Response)) {
-	sources, err := deployment.Parse(op.Resources)
+func (f *Frontend) deploy(cmd *record.Command, tenant string, op *api.Deploy, deadline time.Duration, done func(*api.Response)) {
+	sources, err := deployment.ParseFor(tenant, op.Resources)
 	if err != nil {
 		done(api.Failure(api.Code_INVALID_ARGUMENT, "%v", err))
 		return

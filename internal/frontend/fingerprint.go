@@ -92,6 +92,8 @@ func fingerprint(req *api.Request) uint64 {
 		f = f.number(177).encoding(op.SuspendProcess)
 	case *api.Request_IndexVariable:
 		f = f.number(178).encoding(op.IndexVariable)
+	case *api.Request_SaveTenant:
+		f = f.number(253).encoding(op.SaveTenant)
 	case *api.Request_Erase:
 		f = f.number(173)
 	case *api.Request_BeginBackup:
@@ -102,10 +104,10 @@ func fingerprint(req *api.Request) uint64 {
 			f = f.text(r.Name).number(xxhash.Sum64(r.Content))
 		}
 	}
-	if req.Scope != nil { // Only the same caller gets the first answer.
-		f = f.text(req.Scope.User)
+	if user := req.Scope.GetUser(); user != "" { // Only the same caller gets the first answer, and only in the same tenants.
+		f = f.text(user)
 	}
-	return xxhash.Sum64(f) | 1
+	return xxhash.Sum64(f.texts(req.Scope.GetTenants())) | 1
 }
 
 // timeless returns a plan without the dates that its client has worked out from an age, and that a repeat works out anew.

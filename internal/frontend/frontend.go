@@ -146,6 +146,8 @@ func (f *Frontend) Submit(ctx context.Context, req *api.Request, held time.Durat
 		f.proposeMigration(op.ProposeMigration, done)
 	case *api.Request_GetAuditLog:
 		f.getAuditLog(op.GetAuditLog, done)
+	case *api.Request_GetTenants:
+		f.readLasting(op.GetTenants.Cached, func(m *catalog.Map) *api.Response { return m.ListTenants(op.GetTenants) }, done)
 	case *api.Request_ReadFeed:
 		f.readFeed(req, deadline, done)
 	case *api.Request_Drain:
@@ -235,7 +237,7 @@ func (f *Frontend) write(req *api.Request, fresh bool, deadline time.Duration, d
 	cmd := commandOf(req)
 	switch op := req.Op.(type) {
 	case *api.Request_Deploy:
-		f.deploy(cmd, op.Deploy, deadline, done)
+		f.deploy(cmd, req.Tenant, op.Deploy, deadline, done)
 		return
 	case *api.Request_BeginBackup:
 		f.beginBackup(cmd, deadline, done)
@@ -252,6 +254,9 @@ func (f *Frontend) write(req *api.Request, fresh bool, deadline time.Duration, d
 	case *api.Request_IndexVariable:
 		f.changeResources(cmd, &record.CatalogCommand{Index: op.IndexVariable}, deadline, done)
 		return
+	case *api.Request_SaveTenant:
+		f.changeResources(cmd, &record.CatalogCommand{Tenant: op.SaveTenant}, deadline, done)
+		return
 	case *api.Request_Start:
 		if !bindDefinition(cmd, m, op.Start, fresh) || !f.settled.Load() {
 			f.parking.park(req, deadline, done)
@@ -260,7 +265,7 @@ func (f *Frontend) write(req *api.Request, fresh bool, deadline time.Duration, d
 		kind = wire.Call_START
 		cmd.Slot = keys.SlotOf(m.Salt, cmp.Or(op.Start.BusinessId, req.RequestId))
 	case *api.Request_EvaluateConditions:
-		cmd.Definitions = m.StartedByConditions()
+		cmd.Definitions = m.StartedByConditions(api.TenantID(req.Tenant))
 		if want := wantedDefinition(req); want != nil && !bindDefinition(cmd, m, want, fresh) || !f.settled.Load() {
 			f.parking.park(req, deadline, done)
 			return

@@ -102,13 +102,17 @@ func (f *Frontend) evaluate(r *catalog.Resource, doc []byte, now time.Time) *api
 	}
 	scope := requestScope{variables.IndexOf(doc), feel.Seed{xxhash.Sum64String(f.IDPrefix), f.lastID.Add(1)}}
 	evaluation := graph.Decision(r.Decision.Id).Evaluate(scope, now).Explain(func(id string) *api.Decision {
-		return r.Decisions[slices.IndexFunc(r.Decisions, func(d *api.Decision) bool { return d.Id == id })]
+		return r.Decisions[slices.IndexFunc(r.Decisions, func(d *api.Decision) bool { return api.Bare(d.Id) == id })]
 	})
 	evaluation.Decision = r.Decision
 	return &api.Response{Result: &api.Response_Evaluation{Evaluation: evaluation}}
 }
 
 func (f *Frontend) getResource(op *api.GetResource, scope *api.Scope, done func(*api.Response)) {
+	if op.Kind == api.GetResource_ANY {
+		f.readLasting(true, func(m *catalog.Map) *api.Response { return m.Identify(op.Key) }, done)
+		return
+	}
 	if op.Kind == api.GetResource_USER_TASK {
 		f.getTaskForm(op.Key, scope, done)
 		return

@@ -72,7 +72,9 @@ func ofRequirements(r *api.Requirements) search.Facts {
 		case api.FieldResourceName:
 			return c.Texts(r.ResourceName)
 		case api.FieldTenant:
-			return c.Texts(api.DefaultTenant)
+			return c.Texts(api.TenantOf(r.Id))
+		case api.FieldScope:
+			return c.InScope(c.Scope.HasName(r.Id))
 		}
 		return search.Unknown
 	}

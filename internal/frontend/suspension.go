@@ -18,7 +18,7 @@ func (f *Frontend) suspendProcess(cmd *record.Command, op *api.SuspendProcess, d
 			done(response)
 			return
 		}
-		create := &api.Request{RequestId: cmd.Request.RequestId, Op: &api.Request_CreateBatch{CreateBatch: suspensionPlan(op, changed.Definitions)}}
+		create := &api.Request{RequestId: cmd.Request.RequestId, Op: &api.Request_CreateBatch{CreateBatch: suspensionPlan(op, changed.Definitions, cmd.Scope)}}
 		batch := &record.Command{Request: create, Fingerprint: fingerprint(create), Actor: cmd.Actor}
 		batchCoordinator{f.calls}.create(batch, deadline, func(created *api.Response) {
 			if created.Code != api.Code_OK {
@@ -32,12 +32,15 @@ func (f *Frontend) suspendProcess(cmd *record.Command, op *api.SuspendProcess, d
 	})
 }
 
-func suspensionPlan(op *api.SuspendProcess, definitions []*api.Definition) *api.BatchPlan {
+func suspensionPlan(op *api.SuspendProcess, definitions []*api.Definition, scope *api.Scope) *api.BatchPlan {
 	selected := &api.Condition{Field: api.FieldDefinitionKey}
 	for _, d := range definitions {
 		selected.Operands = append(selected.Operands, &api.Operand{Number: int64(d.Key)})
 	}
 	plan := &api.BatchPlan{Type: api.BatchPlan_SUSPEND_PROCESS_INSTANCE, Conditions: []*api.Condition{selected}, FollowsDefinition: true}
+	if scope != nil { // This lets the tenant see the operation.
+		plan.Conditions = append(plan.Conditions, scope.Condition())
+	}
 	if op.Resume {
 		plan.Type = api.BatchPlan_RESUME_PROCESS_INSTANCE
 	}

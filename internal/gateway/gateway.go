@@ -19,7 +19,8 @@ import (
 //   - keys are positive and fit 63 bits;
 //   - variables are normalized, within their limit, and free of RequestIDVariable;
 //   - the actor is the caller's name if the request is audited, and otherwise empty;
-//   - a scope is the caller's own, and is set only where the caller lacks the request's role;
+//   - a scope is the caller's own, and is set only where the caller lacks the request's role or names a tenant;
+//   - names are qualified by their tenant, and those in the response are bare again;
 //   - durations and counts are within the bounds below, so sums of them cannot overflow.
 //
 // A request without an id keeps none. Wrapping twice checks once.
@@ -88,7 +89,7 @@ func (b checked) Submit(ctx context.Context, req *api.Request, done func(*api.Re
 	lacksRole := caller != nil && caller.Role < needed
 	var granting api.Actions
 	if lacksRole {
-		granting = ruleOf(req, caller).actions
+		granting = ruleOf(req, caller).opensTo()
 	}
 	if refusal := caller.Forbids(ctx, needed, granting); refusal != nil {
 		if refusal.Code == api.Code_PERMISSION_DENIED {
@@ -105,6 +106,9 @@ func (b checked) Submit(ctx context.Context, req *api.Request, done func(*api.Re
 	c := check{req: req, maxVariables: b.maxVariables, payloadLimit: b.maxVariables}
 	c.op()
 	c.optional("request id", req.RequestId)
+	if req.Tenant != "" {
+		c.tenantID(req.Tenant)
+	}
 	// Only unknown protobuf fields can make a request this large.
 	if size := req.SizeVT(); size > c.payloadLimit+maxEnvelope {
 		c.refuse(api.Code_TOO_LARGE, "the request is %d bytes: send less", size)
@@ -113,11 +117,11 @@ func (b checked) Submit(ctx context.Context, req *api.Request, done func(*api.Re
 		done(c.refusal)
 		return
 	}
-	if lacksRole {
-		b.guard.submit(ctx, caller, ruleOf(req, caller), req, done)
+	if lacksRole || req.Tenant != "" || len(req.GetActivateJobs().GetTenants()) > 0 {
+		b.guard.submit(ctx, caller, req, done)
 		return
 	}
-	b.engine.Submit(ctx, req, done)
+	b.engine.Submit(ctx, req, unqualifying(req, done))
 }
 
 func (c *check) op() {
@@ -190,6 +194,12 @@ func (c *check) op() {
 		c.key("target process definition key", op.ProposeMigration.TargetKey)
 	case *api.Request_GetAuditLog:
 		c.position("version to list before", op.GetAuditLog.BeforeVersion)
+		op.GetAuditLog.Scope = nil
+	case *api.Request_SaveTenant:
+		c.tenant(op.SaveTenant.Tenant)
+	case *api.Request_GetTenants:
+		c.optional("tenant id", op.GetTenants.Id)
+		op.GetTenants.Scope = nil
 	case *api.Request_Erase:
 		c.key("instance key", op.Erase.InstanceKey)
 	case *api.Request_CompleteUserTask:
@@ -325,6 +335,7 @@ func (c *check) updateJob(u *api.UpdateJob) {
 func (c *check) activate(a *api.ActivateJobs) {
 	c.required("job type", a.Type)
 	c.optional("worker name", a.Worker)
+	c.tenantsOfPoll(a)
 	c.positive("job timeout", a.Timeout)
 	c.positive("number of jobs to activate", int64(a.MaxJobs))
 	a.Timeout = min(a.Timeout, MaxDuration)

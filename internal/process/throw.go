@@ -39,7 +39,7 @@ func (r *Runner) catch(c *catcher, th thrown) {
 }
 
 func (r *Runner) enterThrow(t *token) *failure {
-	code, f := r.evaluateName("code", t.element.Trigger.Name)
+	code, f := r.evaluateCode("code", t.element.Trigger.Name)
 	if f != nil {
 		return f
 	}

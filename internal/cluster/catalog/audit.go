@@ -11,7 +11,7 @@ import (
 const auditPage, maxAuditSubjects = 100, 20
 
 // AuditLog returns the newest changes that clients asked for before a version. Zero stands for no limit.
-func (m *Map) AuditLog(before uint64) *api.AuditLog {
+func (m *Map) AuditLog(before uint64, scope *api.Scope) *api.AuditLog {
 	log := new(api.AuditLog)
 	version := m.Version()
 	if before != 0 {
@@ -20,13 +20,14 @@ func (m *Map) AuditLog(before uint64) *api.AuditLog {
 	for ; version > 0 && len(log.Entries) < auditPage; version-- {
 		c := m.Changes[version-1]
 		action, subjects := m.describe(c)
-		if action == "" {
+		tenant := m.tenantOf(c)
+		if action == "" || !scope.HasTenant(tenant) {
 			continue
 		}
 		if more := len(subjects) - maxAuditSubjects; more > 0 {
 			subjects = append(subjects[:maxAuditSubjects], fmt.Sprintf("%d more", more))
 		}
-		log.Entries = append(log.Entries, &api.AuditEntry{Version: version, Time: c.LoggedAt, Actor: c.Actor, Action: action, Subjects: subjects})
+		log.Entries = append(log.Entries, &api.AuditEntry{Version: version, Time: c.LoggedAt, Actor: c.Actor, Action: action, Subjects: subjects, Tenant: tenant})
 	}
 	return log
 }
@@ -46,6 +47,8 @@ func (m *Map) describe(c *record.Change) (action string, subjects []string) {
 		return "DROP_INDEX", describeIndex(c.Index)
 	case c.Index != nil:
 		return "CREATE_INDEX", describeIndex(c.Index)
+	case c.Tenant != nil:
+		return "SAVE_TENANT", []string{"tenant " + c.Tenant.Id}
 	case c.Backup:
 		return "BACKUP", nil
 	}
@@ -58,10 +61,10 @@ func describeSources(sources []*record.Source) (subjects []string) {
 			subjects = append(subjects, describeDefinition(p.Definition))
 		}
 		if r := source.Requirements; r != nil {
-			subjects = append(subjects, fmt.Sprintf("DMN file %s version %d", r.Id, r.Version))
+			subjects = append(subjects, fmt.Sprintf("DMN file %s version %d", api.Bare(r.Id), r.Version))
 		}
 		if form := source.Form; form != nil {
-			subjects = append(subjects, fmt.Sprintf("form %s version %d", form.Id, form.Version))
+			subjects = append(subjects, fmt.Sprintf("form %s version %d", api.Bare(form.Id), form.Version))
 		}
 	}
 	return subjects
@@ -79,9 +82,9 @@ func (m *Map) describeKeys(keys ...uint64) (subjects []string) {
 }
 
 func describeDefinition(d *api.Definition) string {
-	return fmt.Sprintf("process %s version %d", d.ProcessId, d.Version)
+	return fmt.Sprintf("process %s version %d", api.Bare(d.ProcessId), d.Version)
 }
 
 func describeIndex(index *api.IndexVariable) []string {
-	return []string{fmt.Sprintf("variable %s of process %s", index.Variable, index.ProcessId)}
+	return []string{fmt.Sprintf("variable %s of process %s", index.Variable, api.Bare(index.ProcessId))}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
@@ -95,19 +96,21 @@ func (m *Map) binds(b *record.Binding, deployment *record.Change, tag string) bo
 // starts indexes the start events of each process's latest version.
 type starts struct {
 	byMessage, bySignal map[string][]uint64
-	byConditions        []uint64
+	// byConditions is by tenant.
+	byConditions map[string][]uint64
 	// timed has the ids of the processes of which any version has a timer start event.
 	timed []string
 }
 
 func (m *Map) indexStarts() {
-	m.starts = starts{byMessage: map[string][]uint64{}, bySignal: map[string][]uint64{}, timed: m.timedProcesses()}
+	m.starts = starts{byMessage: map[string][]uint64{}, bySignal: map[string][]uint64{}, byConditions: map[string][]uint64{}, timed: m.timedProcesses()}
 	for _, d := range m.definitions {
 		if m.latest(d.Definition.GetProcessId()) != d {
 			continue
 		}
 		if d.HasConditionalStarts {
-			m.byConditions = append(m.byConditions, d.Definition.GetKey())
+			tenant := api.TenantOf(d.Definition.GetProcessId())
+			m.byConditions[tenant] = append(m.byConditions[tenant], d.Definition.GetKey())
 		}
 		for _, name := range d.MessageStarts {
 			m.byMessage[name] = append(m.byMessage[name], d.Definition.GetKey())
@@ -118,9 +121,9 @@ func (m *Map) indexStarts() {
 	}
 }
 
-// StartedByConditions returns the keys of the latest definitions that have conditional start events. The caller
+// StartedByConditions returns the keys of a tenant's latest definitions that have conditional start events. The caller
 // must not change the list.
-func (m *Map) StartedByConditions() []uint64 { return m.byConditions }
+func (m *Map) StartedByConditions(tenant string) []uint64 { return m.byConditions[tenant] }
 
 // StartedBy returns the keys of the definitions that a message name starts.
 func (m *Map) StartedBy(name string) []uint64 { return m.byMessage[name] }

@@ -212,6 +212,8 @@ func (m *StateMachine) carryOut(cmd *record.CatalogCommand, change *record.Chang
 		return m.suspend(cmd.Suspend, change)
 	case cmd.Index != nil:
 		return m.index(cmd.Index, change)
+	case cmd.Tenant != nil:
+		return m.saveTenant(cmd.Tenant, change)
 	}
 	return m.addVersions(cmd.Deploy, change), nil
 }

@@ -22,6 +22,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
@@ -68,6 +69,8 @@ type Map struct {
 	// everStarting has the names of the messages that start any version of any process.
 	everStarting map[string]bool
 	resources    resources
+	// tenants is nil until one has been saved.
+	tenants []*api.Tenant
 	// processSettings is nil until an operator has made one.
 	processSettings *record.ProcessSettings
 	losses          *record.Losses
@@ -166,6 +169,9 @@ func (m *Map) apply(c *record.Change, version uint64) {
 		}
 	}
 	m.resources = m.resources.with(c, version)
+	if c.Tenant != nil {
+		m.applyTenant(c.Tenant)
+	}
 	if changesProcessSettings(c) {
 		m.applyProcessSettings(c, m.stamp(version))
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
@@ -117,7 +118,9 @@ func messagePrefixes(p *record.Deployed) []string {
 }
 
 func hasAnyPrefix(name string, prefixes []string) bool {
-	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { 
+		return strings.HasPrefix(name, prefix) && api.TenantOf(name) == api.TenantOf(prefix)
+	})
 }
 
 func (m *Map) addMessageNames(sources []*record.Source) {

@@ -90,6 +90,7 @@ func (d *Dispatcher) match(t *typeState) {
 		p := t.polls[0]
 		if p.ctx.Err() != nil {
 			t.polls = t.polls[1:]
+			p.leaveOthers(t)
 			d.answer(p, new(api.Jobs))
 			continue
 		}
@@ -99,7 +100,9 @@ func (d *Dispatcher) match(t *typeState) {
 			return
 		}
 		t.polls = t.polls[1:]
+		p.leaveOthers(t)
 		d.draw(t, p, chosen)
+		t.drawnAt = d.fetches
 	}
 	d.passHints(t)
 }
@@ -213,6 +216,7 @@ func (d *Dispatcher) conclude(w *draw) {
 	switch {
 	case len(w.jobs) == 0:
 		w.t.polls = slices.Insert(w.t.polls, 0, p)
+		d.rejoinOthers(p, w.t)
 		d.expire(w.t)
 	case p.ctx.Err() != nil:
 		for _, f := range w.served {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // A file may have many processes and a large diagram, while a shard needs one process at a time, and may have to
@@ -70,11 +72,12 @@ func Cut(file []byte, offsets []uint32) (excerpt []byte) {
 }
 
 // ParseProcess returns one process of a file that Parse has accepted, or of that process's excerpt. It is the same
-// process either way, apart from its Excerpt.
+// process either way, apart from its Excerpt. If the id is qualified, so are the process's names.
 func ParseProcess(resourceName, id string, xml []byte) (*Process, error) {
-	processes, _, err := (&Usage{stored: true}).parse(resourceName, xml, func(n *node) bool { return n.attr("id") == id })
+	processes, _, err := (&Usage{stored: true}).parse(resourceName, xml, func(n *node) bool { return n.attr("id") == api.Bare(id) })
 	if err != nil {
 		return nil, fmt.Errorf("process %q: %w", id, err)
 	}
+	processes[0].Qualify(api.TenantOf(id))
 	return processes[0], nil
 }

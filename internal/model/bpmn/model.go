@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/model/feel"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // A Process is an executable process. It never changes once parsed, so
@@ -49,7 +50,7 @@ func (p *Process) Element(id string) *Element { return p.elements[id] }
 func (p *Process) MessageCatches() (names, prefixes []string) {
 	for _, catch := range p.messageCatches() {
 		if name := catch.Trigger.Name; name.Expression != nil {
-			prefixes = append(prefixes, name.Expression.Prefix())
+			prefixes = append(prefixes, p.Qualified(name.Expression.Prefix()))
 		} else {
 			names = append(names, name.Static)
 		}
@@ -61,7 +62,7 @@ func (p *Process) MessageCatches() (names, prefixes []string) {
 
 // StartFor returns the start event for a message's or a signal's name, or nil.
 func (p *Process) StartFor(kind TriggerKind, name string) *Element {
-	return p.namedStarts[namedStart{kind, name}]
+	return p.namedStarts[namedStart{kind, api.Bare(name)}]
 }
 
 type namedStart struct {

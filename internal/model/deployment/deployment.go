@@ -28,7 +28,12 @@ const maxParseWork = 50_000_000
 // Parse returns a source for each file, without keys and versions. A name that ends
 // in .dmn or .form says so, and any other file is BPMN. The error lists every problem.
 func Parse(resources []*api.Resource) ([]*record.Source, error) {
-	p := parser{definedIn: map[name]string{}}
+	return ParseFor(api.DefaultTenant, resources)
+}
+
+// ParseFor is Parse for a deployment to a tenant, whose names it qualifies.
+func ParseFor(tenant string, resources []*api.Resource) ([]*record.Source, error) {
+	p := parser{tenant: tenant, definedIn: map[name]string{}}
 	var sources []*record.Source
 	for _, r := range resources {
 		r = inUTF8(r)
@@ -68,6 +73,7 @@ func Warnings(resources []*api.Resource) (warnings []string) {
 }
 
 type parser struct {
+	tenant string
 	definedIn map[name]string
 	problems  []error
 	needs     []need
@@ -77,6 +83,8 @@ type parser struct {
 }
 
 type name struct{ kind, id string }
+
+func (p *parser) qualified(id string) string { return api.Qualify(p.tenant, id) }
 
 func (p *parser) define(r *api.Resource, kind, id string) {
 	if other, twice := p.definedIn[name{kind, id}]; twice {
@@ -121,6 +129,7 @@ func (p *parser) processes(r *api.Resource, source *record.Source) error {
 	for _, process := range processes {
 		p.define(r, "process", process.ID)
 		p.checkWork(r, fmt.Sprintf("process %q", process.ID), process.Excerpt.Work)
+		process.Qualify(p.tenant)
 		deployed := &record.Deployed{
 			Definition: &api.Definition{ProcessId: process.ID, ResourceName: r.Name}, VersionTag: process.VersionTag,
 			MessageStarts: process.MessageStarts, SignalStarts: process.SignalStarts, HasTimerStarts: len(process.TimerStarts) > 0,
@@ -133,7 +142,7 @@ func (p *parser) processes(r *api.Resource, source *record.Source) error {
 		deployed.MessageCatches, deployed.MessagePrefixes = process.MessageCatches()
 		if start := process.NoneStart; start != nil && start.StartForm != nil && start.StartForm.ID.Static != "" {
 			form := start.StartForm
-			deployed.Definition.StartForm = &api.StartForm{Id: form.ID.Static, Binding: int32(form.Type), VersionTag: form.Tag}
+			deployed.Definition.StartForm = &api.StartForm{Id: p.qualified(form.ID.Static), Binding: int32(form.Type), VersionTag: form.Tag}
 		}
 		source.Processes = append(source.Processes, deployed)
 		if len(process.MessageStarts) > 0 || len(process.SignalStarts) > 0 || len(process.TimerStarts) > 0 {
@@ -160,10 +169,10 @@ func (p *parser) decisions(r *api.Resource, source *record.Source) error {
 	p.define(r, "the decision requirements graph", graph.ID)
 	p.checkWork(r, "the file", graph.Work)
 	source.ParseWork = int64(graph.Work)
-	source.Requirements = &api.Requirements{Id: graph.ID, Name: graph.Name, ResourceName: r.Name}
+	source.Requirements = &api.Requirements{Id: p.qualified(graph.ID), Name: graph.Name, ResourceName: r.Name}
 	for _, d := range graph.Decisions {
 		p.define(r, "decision", d.ID)
-		source.Decisions = append(source.Decisions, &api.Decision{Id: d.ID, Name: d.Name, VersionTag: d.VersionTag, RequirementsId: graph.ID})
+		source.Decisions = append(source.Decisions, &api.Decision{Id: p.qualified(d.ID), Name: d.Name, VersionTag: d.VersionTag, RequirementsId: source.Requirements.Id})
 	}
 	return nil
 }

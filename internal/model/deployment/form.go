@@ -28,7 +28,7 @@ func (p *parser) form(r *api.Resource, source *record.Source) error {
 	}
 	p.define(r, "form", form.ID)
 	source.Xml = text
-	source.Form = &api.Form{Id: form.ID, VersionTag: form.VersionTag, ResourceName: r.Name}
+	source.Form = &api.Form{Id: p.qualified(form.ID), VersionTag: form.VersionTag, ResourceName: r.Name}
 	return errors.Join(inspectForm(r.Name, text).problems...)
 }
 

@@ -93,9 +93,6 @@ const InboundTypeProperty, ToolPropertyPrefix = "inbound.type", "io.camunda.tool
 // FieldOr is the field of a condition that has alternatives. As in Camunda, only a filter of instances can have one.
 const FieldOr = "$or"
 
-// DefaultTenant is the only one.
-const DefaultTenant = "<default>"
-
 // A Datatype says what a field's operands are.
 type Datatype uint8
 

@@ -22,9 +22,13 @@ const (
 	MayEvaluate
 	// MayMonitor reads metrics, counts and the state of the cluster. It is about no name.
 	MayMonitor
+	// MayMonitorTenants is what MayMonitor becomes in a token that names its tenants. It reads their counts and gauges.
+	MayMonitorTenants
+	// WithinTenants is never granted. It marks what can be limited to tenants, and so is open to a TenantRole.
+	WithinTenants
 
 	// AnyAction is for a route whose requests are judged one by one, or that shows nothing of any process.
-	AnyAction = MayMonitor<<1 - 1
+	AnyAction = WithinTenants<<1 - 1
 )
 
 // A Grant allows one action on the things of a name, which may end with * as in a Scope.
@@ -38,6 +42,10 @@ type Grants struct {
 	Held []Grant
 	// Groups are those whose user tasks a clerk may take.
 	Groups []string
+	// Tenants are those in which the grants hold, as for ListsTenant.
+	Tenants []string
+	// TenantRole, if it is not zero, allows within those tenants what a Role allows in all.
+	TenantRole Role
 }
 
 // Has reports whether one of the actions is granted on anything.
@@ -52,19 +60,20 @@ func (g Grants) Allows(actions Actions, name string) bool {
 
 // Includes reports whether g has all that other has.
 func (g Grants) Includes(other Grants) bool {
-	return isSubset(other.Held, g.Held) && isSubset(other.Groups, g.Groups)
+	return isSubset(other.Held, g.Held) && isSubset(other.Groups, g.Groups) && g.TenantRole >= other.TenantRole &&
+		includesTenants(g.Tenants, other.Tenants)
 }
 
 func isSubset[T comparable](some, all []T) bool {
 	return slices.Equal(some, all) || !slices.ContainsFunc(some, func(one T) bool { return !slices.Contains(all, one) })
 }
 
-// Scope returns what the caller's grants of some actions reach.
+// Scope returns what the caller's grants of some actions reach in the default tenant.
 func (c *Caller) Scope(actions Actions) *Scope {
 	s := &Scope{User: c.Name}
 	for _, held := range c.Held {
 		switch held.Action & actions {
-		case MayRead, MayStart, MayWrite:
+		case MayRead, MayStart, MayWrite, MayMonitorTenants:
 			s.Processes = append(s.Processes, held.Name)
 		case MayWork:
 			s.JobTypes = append(s.JobTypes, held.Name)

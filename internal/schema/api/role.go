@@ -42,7 +42,7 @@ func (r *Request) Role() Role {
 		return RoleWrite
 	case *Request_Modify, *Request_Migrate, *Request_CompleteUserTask, *Request_AssignUserTask, *Request_UpdateUserTask:
 		return RoleWrite
-	case *Request_GetBatches, *Request_GetAuditLog, *Request_ProposeMigration, *Request_ListMessages:
+	case *Request_GetBatches, *Request_GetAuditLog, *Request_ProposeMigration, *Request_ListMessages, *Request_GetTenants:
 		return RoleRead
 	case *Request_CreateBatch:
 		return r.GetCreateBatch().Role()
@@ -52,7 +52,7 @@ func (r *Request) Role() Role {
 		return RoleWrite
 	case *Request_Erase, *Request_SuspendProcess, *Request_IndexVariable:
 		return RoleAdmin
-	case *Request_Deploy, *Request_BeginBackup, *Request_DeleteResource, *Request_Drain:
+	case *Request_Deploy, *Request_BeginBackup, *Request_DeleteResource, *Request_Drain, *Request_SaveTenant:
 		return RoleAdmin
 	}
 	return 0
@@ -144,9 +144,11 @@ func (c *Caller) Forbids(ctx context.Context, needed Role, otherwise Actions) *R
 		return Failure(Code_UNAUTHENTICATED, "%v: repeat it with a valid token", ErrCredentialLapsed)
 	case needed == 0:
 		return Failure(Code_PERMISSION_DENIED, "this node knows of no role that allows this: check the call, or upgrade the node")
-	case c.Role >= needed || needed < RoleAdmin && c.Has(otherwise):
+	case c.Role >= needed || needed < RoleAdmin && c.Has(otherwise) || c.TenantRole >= needed && otherwise&WithinTenants != 0:
 		return nil
-	case len(c.Held) > 0:
+	case c.TenantRole >= needed:
+		return Failure(Code_PERMISSION_DENIED, "this is about the whole cluster, and the token is only for some tenants: use one that names no tenant")
+	case len(c.Held) > 0 || c.TenantRole != 0:
 		return Failure(Code_PERMISSION_DENIED, "this needs the role %s, and the token's roles do not allow it: GET /api/v1/caller lists them", needed)
 	}
 	return Failure(Code_PERMISSION_DENIED, "this needs the role %s, and the token has %s: use a token with that role", needed, c.Role)

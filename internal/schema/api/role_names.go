@@ -14,8 +14,8 @@ var ActionNames = map[Actions]string{
 
 // String returns a grant as a token's roles have it, such as worker:print-label.
 func (g Grant) String() string {
-	if g.Action == MayMonitor {
-		return ActionNames[g.Action]
+	if g.Action == MayMonitor || g.Action == MayMonitorTenants {
+		return ActionNames[MayMonitor]
 	}
 	return ActionNames[g.Action] + ":" + EscapeName(g.Name)
 }
@@ -39,7 +39,7 @@ func EscapeName(name string) string {
 // RoleNames returns a role and some grants as a token has them.
 func RoleNames(role Role, grants Grants) []string {
 	names := []string{}
-	if role >= RoleRead {
+	if role = max(role, grants.TenantRole); role >= RoleRead {
 		names = append(names, role.String())
 	}
 	for _, held := range grants.Held {
@@ -47,6 +47,9 @@ func RoleNames(role Role, grants Grants) []string {
 	}
 	for _, group := range grants.Groups {
 		names = append(names, "group:"+EscapeName(group))
+	}
+	for _, tenant := range grants.Tenants {
+		names = append(names, "tenant:"+tenant)
 	}
 	return names
 }

@@ -22,20 +22,29 @@ func lists(entries []string, name string) bool {
 	return slices.ContainsFunc(entries, func(entry string) bool { return standsFor(entry, name) })
 }
 
+// has reports whether some of the scope's entries stand for a qualified name.
+func (s *Scope) has(entries []string, qualified string) bool {
+	tenant, name := Split(qualified)
+	return s.HasTenant(tenant) && lists(entries, name)
+}
+
+// HasTenant reports whether the scope can have anything of a tenant.
+func (s *Scope) HasTenant(id string) bool { return s == nil || ListsTenant(s.Tenants, id) }
+
 // HasProcess reports whether the scope has all of a process.
-func (s *Scope) HasProcess(id string) bool { return s == nil || lists(s.Processes, id) }
+func (s *Scope) HasProcess(id string) bool { return s == nil || s.has(s.Processes, id) }
 
 // HasJobType reports whether the scope has the jobs of a type, whatever their process.
 func (s *Scope) HasJobType(jobType string) bool {
-	return s == nil || jobType != "" && lists(s.JobTypes, jobType)
+	return s == nil || jobType != "" && s.has(s.JobTypes, jobType)
 }
 
 // HasName reports whether the scope has a message, a signal or a decision.
-func (s *Scope) HasName(name string) bool { return s == nil || lists(s.Names, name) }
+func (s *Scope) HasName(name string) bool { return s == nil || s.has(s.Names, name) }
 
 // MayHaveTasks reports whether HasTask can hold in a process.
 func (s *Scope) MayHaveTasks(processID string) bool {
-	return s.HasProcess(processID) || lists(s.TaskProcesses, processID)
+	return s.HasProcess(processID) || s.has(s.TaskProcesses, processID)
 }
 
 // HasTask reports whether the scope has a user task of a process. The task is nil if there is none.
@@ -56,6 +65,7 @@ func (s *Scope) HasTask(processID string, task *UserTask) bool {
 func (s *Scope) HasBatch(plan *BatchPlan) bool {
 	return s == nil || slices.ContainsFunc(plan.Conditions, func(c *Condition) bool {
 		// An entry has * only at its end, so one that stands for another stands for all that one's names too.
-		return c.Field == FieldScope && !slices.ContainsFunc(c.Scope.Processes, func(entry string) bool { return !s.HasProcess(entry) })
+		return c.Field == FieldScope && includesTenants(s.Tenants, c.Scope.Tenants) &&
+			!slices.ContainsFunc(c.Scope.Processes, func(entry string) bool { return !lists(s.Processes, entry) })
 	})
 }

@@ -418,7 +418,9 @@ type Scope struct {
 	TaskProcesses []string `protobuf:"bytes,4,rep,name=task_processes,json=taskProcesses,proto3" json:"task_processes,omitempty"`
 	Groups        []string `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
 	// The messages, signals or decisions with these names.
-	Names         []string `protobuf:"bytes,6,rep,name=names,proto3" json:"names,omitempty"`
+	Names []string `protobuf:"bytes,6,rep,name=names,proto3" json:"names,omitempty"`
+	// All of the above holds in these tenants. None means the default one.
+	Tenants       []string `protobuf:"bytes,252,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -491,6 +493,13 @@ func (x *Scope) GetGroups() []string {
 func (x *Scope) GetNames() []string {
 	if x != nil {
 		return x.Names
+	}
+	return nil
+}
+
+func (x *Scope) GetTenants() []string {
+	if x != nil {
+		return x.Tenants
 	}
 	return nil
 }
@@ -1747,14 +1756,15 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\aAT_MOST\x10\x06\x12\v\n" +
 	"\aPRESENT\x10\a\x12\n" +
 	"\n" +
-	"\x06ABSENT\x10\b\"\xab\x01\n" +
+	"\x06ABSENT\x10\b\"\xc6\x01\n" +
 	"\x05Scope\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1c\n" +
 	"\tprocesses\x18\x02 \x03(\tR\tprocesses\x12\x1b\n" +
 	"\tjob_types\x18\x03 \x03(\tR\bjobTypes\x12%\n" +
 	"\x0etask_processes\x18\x04 \x03(\tR\rtaskProcesses\x12\x16\n" +
 	"\x06groups\x18\x05 \x03(\tR\x06groups\x12\x14\n" +
-	"\x05names\x18\x06 \x03(\tR\x05names\"E\n" +
+	"\x05names\x18\x06 \x03(\tR\x05names\x12\x19\n" +
+	"\atenants\x18\xfc\x01 \x03(\tR\atenants\"E\n" +
 	"\vAlternative\x126\n" +
 	"\n" +
 	"conditions\x18\x01 \x03(\v2\x16.millrace.v1.ConditionR\n" +

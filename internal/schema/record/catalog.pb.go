@@ -78,7 +78,9 @@ type Change struct {
 	// An era begins, because the catalog may have lost changes. See catalog/eras.go.
 	Era uint32 `protobuf:"varint,91,opt,name=era,proto3" json:"era,omitempty"`
 	// All shards have logged the start events of this stamp, which is the first of the present era.
-	EraReached    uint64 `protobuf:"varint,92,opt,name=era_reached,json=eraReached,proto3" json:"era_reached,omitempty"`
+	EraReached uint64 `protobuf:"varint,92,opt,name=era_reached,json=eraReached,proto3" json:"era_reached,omitempty"`
+	// A tenant is created, or replaces the one with the same id.
+	Tenant        *api.Tenant `protobuf:"bytes,252,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,6 +323,13 @@ func (x *Change) GetEraReached() uint64 {
 		return x.EraReached
 	}
 	return 0
+}
+
+func (x *Change) GetTenant() *api.Tenant {
+	if x != nil {
+		return x.Tenant
+	}
+	return nil
 }
 
 type Survivor struct {
@@ -1070,10 +1079,11 @@ type CatalogCommand struct {
 	// With survivor: the nodes that are gone for good.
 	GivenUp []uint64 `protobuf:"varint,185,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// As in Change.
-	Survivor      *Survivor `protobuf:"bytes,184,opt,name=survivor,proto3" json:"survivor,omitempty"`
-	Loss          *Loss     `protobuf:"bytes,86,opt,name=loss,proto3" json:"loss,omitempty"`
-	Repaired      uint64    `protobuf:"varint,87,opt,name=repaired,proto3" json:"repaired,omitempty"`
-	EraReached    uint64    `protobuf:"varint,92,opt,name=era_reached,json=eraReached,proto3" json:"era_reached,omitempty"`
+	Survivor      *Survivor       `protobuf:"bytes,184,opt,name=survivor,proto3" json:"survivor,omitempty"`
+	Loss          *Loss           `protobuf:"bytes,86,opt,name=loss,proto3" json:"loss,omitempty"`
+	Repaired      uint64          `protobuf:"varint,87,opt,name=repaired,proto3" json:"repaired,omitempty"`
+	EraReached    uint64          `protobuf:"varint,92,opt,name=era_reached,json=eraReached,proto3" json:"era_reached,omitempty"`
+	Tenant        *api.SaveTenant `protobuf:"bytes,252,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1274,6 +1284,13 @@ func (x *CatalogCommand) GetEraReached() uint64 {
 		return x.EraReached
 	}
 	return 0
+}
+
+func (x *CatalogCommand) GetTenant() *api.SaveTenant {
+	if x != nil {
+		return x.Tenant
+	}
+	return nil
 }
 
 // Arrangement is a change that the catalog's leader has planned. It is applied only if the catalog
@@ -1493,7 +1510,7 @@ var File_millrace_record_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\xdb\b\n" +
+	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\x89\t\n" +
 	"\x06Change\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.millrace.record.v1.MemberR\amembers\x125\n" +
@@ -1527,7 +1544,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\bcatchers\x18Y \x03(\v2\x1b.millrace.record.v1.CatcherR\bcatchers\x12\x10\n" +
 	"\x03era\x18[ \x01(\rR\x03era\x12\x1f\n" +
 	"\vera_reached\x18\\ \x01(\x04R\n" +
-	"eraReached\"4\n" +
+	"eraReached\x12,\n" +
+	"\x06tenant\x18\xfc\x01 \x01(\v2\x13.millrace.v1.TenantR\x06tenant\"4\n" +
 	"\bSurvivor\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\x04R\x04node\">\n" +
@@ -1597,7 +1615,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x11indexed_variables\x18\xaa\x01 \x03(\tR\x10indexedVariables\x12\x19\n" +
 	"\aexcerpt\x18\xbe\x01 \x03(\rR\aexcerpt\x12\x1e\n" +
 	"\n" +
-	"parse_work\x18\xbf\x01 \x01(\x03R\tparseWorkJ\x04\b!\x10\"J\x04\b\"\x10#J\x04\b$\x10%\"\xdf\a\n" +
+	"parse_work\x18\xbf\x01 \x01(\x03R\tparseWorkJ\x04\b!\x10\"J\x04\b\"\x10#J\x04\b$\x10%\"\x91\b\n" +
 	"\x0eCatalogCommand\x12.\n" +
 	"\x04join\x18\x01 \x01(\v2\x1a.millrace.record.v1.MemberR\x04join\x12\x1d\n" +
 	"\n" +
@@ -1625,7 +1643,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x04loss\x18V \x01(\v2\x18.millrace.record.v1.LossR\x04loss\x12\x1a\n" +
 	"\brepaired\x18W \x01(\x04R\brepaired\x12\x1f\n" +
 	"\vera_reached\x18\\ \x01(\x04R\n" +
-	"eraReachedJ\x06\b\xae\x01\x10\xaf\x01\"W\n" +
+	"eraReached\x120\n" +
+	"\x06tenant\x18\xfc\x01 \x01(\v2\x17.millrace.v1.SaveTenantR\x06tenantJ\x06\b\xae\x01\x10\xaf\x01\"W\n" +
 	"\vArrangement\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x122\n" +
 	"\x06change\x18\x02 \x01(\v2\x1a.millrace.record.v1.ChangeR\x06change\"Q\n" +
@@ -1672,13 +1691,15 @@ var file_millrace_record_v1_catalog_proto_goTypes = []any{
 	(*DeployAnswer)(nil),       // 13: millrace.record.v1.DeployAnswer
 	(*api.IndexVariable)(nil),  // 14: millrace.v1.IndexVariable
 	(*Loss)(nil),               // 15: millrace.record.v1.Loss
-	(*api.Requirements)(nil),   // 16: millrace.v1.Requirements
-	(*api.Decision)(nil),       // 17: millrace.v1.Decision
-	(*api.Form)(nil),           // 18: millrace.v1.Form
-	(*api.Definition)(nil),     // 19: millrace.v1.Definition
-	(*api.SuspendProcess)(nil), // 20: millrace.v1.SuspendProcess
-	(*api.Drain)(nil),          // 21: millrace.v1.Drain
-	(*api.Deployment)(nil),     // 22: millrace.v1.Deployment
+	(*api.Tenant)(nil),         // 16: millrace.v1.Tenant
+	(*api.Requirements)(nil),   // 17: millrace.v1.Requirements
+	(*api.Decision)(nil),       // 18: millrace.v1.Decision
+	(*api.Form)(nil),           // 19: millrace.v1.Form
+	(*api.Definition)(nil),     // 20: millrace.v1.Definition
+	(*api.SuspendProcess)(nil), // 21: millrace.v1.SuspendProcess
+	(*api.Drain)(nil),          // 22: millrace.v1.Drain
+	(*api.SaveTenant)(nil),     // 23: millrace.v1.SaveTenant
+	(*api.Deployment)(nil),     // 24: millrace.v1.Deployment
 }
 var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
 	4,  // 0: millrace.record.v1.Change.members:type_name -> millrace.record.v1.Member
@@ -1691,30 +1712,32 @@ var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
 	1,  // 7: millrace.record.v1.Change.survivor:type_name -> millrace.record.v1.Survivor
 	15, // 8: millrace.record.v1.Change.loss:type_name -> millrace.record.v1.Loss
 	2,  // 9: millrace.record.v1.Change.catchers:type_name -> millrace.record.v1.Catcher
-	5,  // 10: millrace.record.v1.Move.to:type_name -> millrace.record.v1.Placement
-	8,  // 11: millrace.record.v1.Source.processes:type_name -> millrace.record.v1.Deployed
-	16, // 12: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
-	17, // 13: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
-	18, // 14: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
-	19, // 15: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
-	4,  // 16: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
-	7,  // 17: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
-	20, // 18: millrace.record.v1.CatalogCommand.suspend:type_name -> millrace.v1.SuspendProcess
-	14, // 19: millrace.record.v1.CatalogCommand.index:type_name -> millrace.v1.IndexVariable
-	10, // 20: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
-	12, // 21: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
-	21, // 22: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
-	11, // 23: millrace.record.v1.CatalogCommand.term_start:type_name -> millrace.record.v1.TermStart
-	10, // 24: millrace.record.v1.CatalogCommand.relog:type_name -> millrace.record.v1.Arrangement
-	1,  // 25: millrace.record.v1.CatalogCommand.survivor:type_name -> millrace.record.v1.Survivor
-	15, // 26: millrace.record.v1.CatalogCommand.loss:type_name -> millrace.record.v1.Loss
-	0,  // 27: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
-	22, // 28: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	16, // 10: millrace.record.v1.Change.tenant:type_name -> millrace.v1.Tenant
+	5,  // 11: millrace.record.v1.Move.to:type_name -> millrace.record.v1.Placement
+	8,  // 12: millrace.record.v1.Source.processes:type_name -> millrace.record.v1.Deployed
+	17, // 13: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
+	18, // 14: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
+	19, // 15: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
+	20, // 16: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
+	4,  // 17: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
+	7,  // 18: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
+	21, // 19: millrace.record.v1.CatalogCommand.suspend:type_name -> millrace.v1.SuspendProcess
+	14, // 20: millrace.record.v1.CatalogCommand.index:type_name -> millrace.v1.IndexVariable
+	10, // 21: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
+	12, // 22: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
+	22, // 23: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
+	11, // 24: millrace.record.v1.CatalogCommand.term_start:type_name -> millrace.record.v1.TermStart
+	10, // 25: millrace.record.v1.CatalogCommand.relog:type_name -> millrace.record.v1.Arrangement
+	1,  // 26: millrace.record.v1.CatalogCommand.survivor:type_name -> millrace.record.v1.Survivor
+	15, // 27: millrace.record.v1.CatalogCommand.loss:type_name -> millrace.record.v1.Loss
+	23, // 28: millrace.record.v1.CatalogCommand.tenant:type_name -> millrace.v1.SaveTenant
+	0,  // 29: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
+	24, // 30: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_catalog_proto_init() }

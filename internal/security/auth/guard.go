@@ -24,6 +24,8 @@ type Config struct {
 	// Issuer is the URL of an OIDC provider. Its tokens must be for Audience, and
 	// list their roles under RolesClaim and their groups under GroupsClaim, which may be paths with dots.
 	Issuer, Audience, RolesClaim, GroupsClaim string
+	// TenantsClaim, if set, lists a token's tenants. One without any then has only the default tenant.
+	TenantsClaim string
 	// ClientID, if set, lets people sign in to the console at ConsoleURL through that provider. A public
 	// client has no ClientSecret.
 	ClientID, ClientSecret, ConsoleURL string

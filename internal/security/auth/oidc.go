@@ -110,7 +110,19 @@ func (p *provider) check(ctx context.Context, token string) (grant, error) {
 	case err != nil:
 		return grant{}, fmt.Errorf("the token is not one of %s for %s: %w", p.Issuer, p.Audience, err)
 	}
-	return grant{rolesIn(claimAt(claims, p.RolesClaim), claimAt(claims, p.GroupsClaim)), nameIn(claims), genuine.Expiry}, nil
+	return grant{p.rolesOf(claims), nameIn(claims), genuine.Expiry}, nil
+}
+
+func (p *provider) rolesOf(claims map[string]any) Roles {
+	var tenants []string
+	if p.TenantsClaim != "" {
+		tenants = textsIn(claimAt(claims, p.TenantsClaim))
+	}
+	roles := rolesIn(claimAt(claims, p.RolesClaim), claimAt(claims, p.GroupsClaim), tenants...)
+	if p.TenantsClaim != "" && len(roles.Tenants) == 0 { // Somebody whom the provider has given no tenant must not get them all.
+		roles.Tenants = []string{api.DefaultTenant}
+	}
+	return roles.limitedToTenants()
 }
 
 // nameIn returns the claim that best tells a reader whose token this is.

@@ -41,14 +41,42 @@ func ParseRoles(list string) (Roles, error) {
 		return roles, errors.New("a group counts only for a clerk: add the role clerk")
 	case roles.allowNothing():
 		return roles, errors.New("no role is given: give " + knownRoles)
-	case len(roles.Held)+len(roles.Groups) > maxRoles:
+	case len(roles.Held)+len(roles.Groups)+len(roles.Tenants) > maxRoles:
 		return roles, fmt.Errorf("there are more than %d roles: end a name with * to cover several", maxRoles)
 	}
-	return roles, nil
+	return roles.limitedToTenants(), nil
 }
 
 const knownRoles = "read, write or admin for the whole cluster, or else monitor, clerk, worker:JOBTYPE, read:PROCESS, start:PROCESS, write:PROCESS, " +
-	"clerk:PROCESS, group:GROUP, publish:MESSAGE, broadcast:SIGNAL or evaluate:DECISION"
+	"clerk:PROCESS, group:GROUP, publish:MESSAGE, broadcast:SIGNAL or evaluate:DECISION, and tenant:TENANT to limit those to a tenant"
+
+// limitedToTenants takes away what is for the whole cluster from roles that name their tenants.
+func (r Roles) limitedToTenants() Roles {
+	slices.Sort(r.Tenants)
+	r.Tenants = slices.Compact(r.Tenants)
+	if len(r.Tenants) == 0 || slices.Contains(r.Tenants, api.AllTenants) {
+		return r
+	}
+	if r.Role >= api.RoleRead {
+		r.TenantRole = r.Role
+		r.Role = api.RoleAnyone
+	}
+	for i, held := range r.Held {
+		if held.Action == api.MayMonitor {
+			r.Held[i].Action = api.MayMonitorTenants
+		}
+	}
+	return r
+}
+
+func (r *Roles) addTenant(id string) error {
+	// A mistaken id is kept too. It names no tenant, and without it the token might be for all of them.
+	r.Tenants = append(r.Tenants, id)
+	if !api.IsTenantID(id) && id != api.AllTenants {
+		return errors.New("needs a tenant's id, which is " + api.TenantIDForm + ", or * for all")
+	}
+	return nil
+}
 
 func (r Roles) allowNothing() bool { return r.Role < api.RoleRead && len(r.Held) == 0 }
 
@@ -57,6 +85,9 @@ func (r Roles) String() string { return strings.Join(api.RoleNames(r.Role, r.Gra
 
 // add takes one role, which named says had a colon. An error continues a sentence about that role.
 func (r *Roles) add(word, escaped string, named bool) error {
+	if word == "tenant" {
+		return r.addTenant(escaped)
+	}
 	for role := api.RoleRead; role <= api.RoleAdmin && !named; role++ {
 		if role.String() == word {
 			r.Role = max(r.Role, role)
@@ -97,8 +128,8 @@ func (r *Roles) add(word, escaped string, named bool) error {
 }
 
 // rolesIn reads the claims of an OIDC token. It passes over whatever it does not know, which may be meant for a later release.
-func rolesIn(rolesClaim, groupsClaim any) Roles {
-	roles := Roles{Role: api.RoleAnyone}
+func rolesIn(rolesClaim, groupsClaim any, tenants ...string) Roles {
+	roles := Roles{Role: api.RoleAnyone, Grants: api.Grants{Tenants: tenants}}
 	for _, text := range textsIn(rolesClaim) {
 		for word := range strings.FieldsSeq(text) { // A scope has spaces between its names.
 			if role, ours := strings.CutPrefix(word, rolePrefix); ours {

@@ -119,7 +119,7 @@ func (c Condition) Texts(values ...string) Verdict {
 		c.meter.Charge(costOfValue + time.Duration(len(text)/bytesPerNanosecond))
 	}
 	return c.verdict(slices.ContainsFunc(values, func(text string) bool {
-		switch {
+		switch text = api.Bare(text); {
 		case text == "" || c.meter.Exceeded():
 			return false
 		case c.Operator == api.Condition_LIKE:
@@ -215,7 +215,7 @@ func (c Condition) Truth(truth bool) Verdict {
 // InScope judges a condition on api.FieldScope.
 func (c Condition) InScope(inScope bool) Verdict {
 	s := c.Scope
-	c.meter.Charge(costOfValue * time.Duration(len(s.Processes)+len(s.TaskProcesses)+len(s.Groups)+len(s.Names)))
+	c.meter.Charge(costOfValue * time.Duration(len(s.Processes)+len(s.TaskProcesses)+len(s.Tenants)+len(s.Groups)+len(s.Names)))
 	return c.verdict(inScope)
 }
 
@@ -287,7 +287,7 @@ func OfDefinition(d *api.Definition) Facts {
 		case api.FieldDefinitionVersion:
 			return c.Number(int64(d.Version))
 		case api.FieldTenant:
-			return c.Texts(api.DefaultTenant)
+			return c.Texts(api.TenantOf(d.ProcessId))
 		case api.FieldScope:
 			// For a clerk it depends on the task.
 			if whole := c.Scope.HasProcess(d.ProcessId); whole || !c.Scope.MayHaveTasks(d.ProcessId) {

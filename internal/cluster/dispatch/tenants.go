@@ -1,0 +1,66 @@
+package dispatch
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+// A job type is another type in each tenant, so a poll for several tenants stands in several lines. It leaves them all
+// when its turn comes in one, and so is never given more jobs than it has asked for. It counts as one poll for each.
+
+func (d *Dispatcher) activateInTenants(p *poll) {
+	tenants := p.ask.Tenants
+	if slices.Contains(tenants, api.AllTenants) {
+		tenants = nil
+		for _, tenant := range d.Map().Tenants() {
+			tenants = append(tenants, tenant.Id)
+		}
+	}
+	jobType := p.ask.Type
+	p.ask.Tenants = nil
+	for _, tenant := range tenants {
+		p.ask.Type = api.Qualify(tenant, jobType)
+		d.workers.note(p.ask, d.Runtime.Now())
+		t := d.typeState(p.ask.Type)
+		t.polls = append(t.polls, p)
+		p.lines = append(p.lines, t)
+	}
+	d.polls += len(p.lines)
+	// The tenants take turns, so that one's backlog does not keep the worker from the others.
+	slices.SortStableFunc(p.lines, func(a, b *typeState) int { return cmp.Compare(a.drawnAt, b.drawnAt) })
+	d.matchAll(p.lines)
+}
+
+func (d *Dispatcher) matchAll(lines []*typeState) {
+	for _, t := range lines {
+		d.match(t)
+		if len(t.sources) == 0 { // Another tenant may take each poll at once, and this one's shards must still hear of the worker.
+			d.announceDemand(t)
+		}
+	}
+}
+
+// leaveOthers is for a poll that is leaving the line of t.
+func (p *poll) leaveOthers(t *typeState) {
+	for _, other := range p.lines {
+		if other == t {
+			p.ask.Type = t.jobType
+		} else if at := slices.Index(other.polls, p); at >= 0 {
+			other.polls = slices.Delete(other.polls, at, at+1)
+		}
+	}
+}
+
+// rejoinOthers is for a poll that is back at the head of the line of t.
+func (d *Dispatcher) rejoinOthers(p *poll, t *typeState) {
+	for _, other := range p.lines {
+		if other != t {
+			other.polls = slices.Insert(other.polls, 0, p)
+		}
+	}
+	if len(p.lines) > 0 {
+		d.Loop.Post(func() { d.matchAll(p.lines) })
+	}
+}

@@ -1,0 +1,181 @@
+package gateway
+
+import (
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+const maxDescription = 4096
+
+func (c *check) tenantID(id string) {
+	if !api.IsTenantID(id) {
+		c.invalid("the tenant id is %.100q: it must be %s", id, api.TenantIDForm)
+	}
+}
+
+func (c *check) tenant(t *api.Tenant) {
+	c.tenantID(t.GetId())
+	if strings.Trim(t.GetId(), ".") == "" {
+		c.invalid("the tenant id has only dots, so no URL could name it: choose another")
+	}
+	c.required("tenant's name", t.GetName())
+	if text := t.GetDescription(); len(text) > maxDescription || !utf8.ValidString(text) {
+		c.invalid("the tenant's description must be UTF-8 of at most %d bytes", maxDescription)
+	}
+}
+
+// tenantsOfPoll makes the tenants, which are a set, distinct.
+func (c *check) tenantsOfPoll(poll *api.ActivateJobs) {
+	c.count("tenant id", len(poll.Tenants))
+	if len(poll.Tenants) == 0 || c.refusal != nil {
+		return
+	}
+	tenants := make([]string, len(poll.Tenants))
+	for i, id := range poll.Tenants {
+		tenants[i] = api.TenantID(id)
+		if id != api.AllTenants {
+			c.tenantID(tenants[i])
+		}
+	}
+	slices.Sort(tenants)
+	poll.Tenants = slices.Compact(tenants)
+}
+
+// chooseTenants settles which tenants the request reaches, or returns its refusal.
+func (p *passage) chooseTenants() *api.Response {
+	own := p.caller.Tenants
+	if p.caller.Role >= p.req.Role() || p.actions&api.MayMonitor != 0 && p.caller.Has(api.MayMonitor) {
+		own = []string{api.AllTenants}
+	}
+	poll := p.req.GetActivateJobs()
+	named := poll.GetTenants()
+	if len(named) == 0 && p.req.Tenant != "" {
+		named = []string{p.req.Tenant}
+	}
+	for _, id := range named {
+		if id != api.AllTenants && !api.ListsTenant(own, id) {
+			p.caller.Refused(p.req.Operation(), api.Code_PERMISSION_DENIED, "tenant", id)
+			return api.Failure(api.Code_PERMISSION_DENIED, "the token does not allow this in tenant %q: name one of its own, which GET /api/v1/caller lists", id)
+		}
+	}
+	p.tenants = named
+	if len(named) == 0 || slices.Contains(named, api.AllTenants) {
+		p.tenants = own
+	}
+	switch {
+	case len(p.tenants) == 0:
+		p.actIn(api.DefaultTenant)
+	case len(p.tenants) == 1 && p.tenants[0] != api.AllTenants:
+		p.actIn(p.tenants[0])
+	case poll != nil || !p.hasName() && !p.inOneTenant:
+		p.req.Tenant = ""
+	case api.ListsTenant(p.tenants, api.DefaultTenant):
+		p.actIn(api.DefaultTenant)
+	default:
+		return api.Failure(api.Code_INVALID_ARGUMENT, "the token is for several tenants: name one of %s", strings.Join(p.tenants, ", "))
+	}
+	return nil
+}
+
+// actIn limits the request to one tenant.
+func (p *passage) actIn(tenant string) {
+	p.req.Tenant = tenant
+	if tenant == api.DefaultTenant {
+		p.req.Tenant = ""
+		p.tenants = nil
+	} else if len(p.tenants) != 1 || p.tenants[0] != tenant {
+		p.tenants = []string{tenant}
+	}
+}
+
+// unknownTenant returns a tenant of the request that is not known to exist, if there is one. A message to a mistyped
+// tenant would otherwise be stored for nobody, and a worker would wait there for ever.
+func (g *guard) unknownTenant(p *passage) string {
+	isUnknown := func(id string) bool {
+		if id == "" || id == api.DefaultTenant || id == api.AllTenants {
+			return false
+		}
+		_, known := g.tenants.Load(id)
+		return !known
+	}
+	polled := p.req.GetActivateJobs().GetTenants()
+	if at := slices.IndexFunc(polled, isUnknown); at >= 0 {
+		return polled[at]
+	}
+	if p.actions != api.AnyAction && isUnknown(p.req.Tenant) {
+		return p.req.Tenant
+	}
+	return ""
+}
+
+func (g *guard) proceedIfTenantExists(p passage, id string) {
+	g.engine.Submit(p.ctx, &api.Request{Op: &api.Request_GetTenants{GetTenants: &api.GetTenants{Id: id, Cached: true}}}, func(response *api.Response) {
+		switch response.Code {
+		case api.Code_OK:
+			g.tenants.Store(strings.Clone(id), true)
+			g.proceed(p)
+		case api.Code_NOT_FOUND:
+			p.done(response)
+		default:
+			p.done(api.RefuseForNow(api.Code_UNAVAILABLE, "this node cannot find out whether tenant %q exists", id))
+		}
+	})
+}
+
+// qualifyName goes on with a copy of a request that it or qualifyID changes, because a gateway may use its own again.
+func (p *passage) qualifyName() {
+	if len(p.tenants) > 0 && (p.hasName() || p.sharesID) {
+		p.req = proto.CloneOf(p.req)
+		p.rule = ruleOf(p.req, p.caller)
+	}
+	if p.hasName() {
+		*p.name = api.Qualify(p.req.Tenant, *p.name)
+	}
+	if poll := p.req.GetActivateJobs(); poll != nil {
+		poll.Tenants = nil
+		if p.req.Tenant == "" {
+			poll.Tenants = p.tenants // The dispatcher qualifies the type for each.
+		}
+	}
+}
+
+func (p *passage) qualifyID() {
+	if p.sharesID && p.req.RequestId != "" {
+		p.req.RequestId = api.Qualify(strings.Join(p.tenants, ","), p.req.RequestId)
+	}
+}
+
+// unqualifying wraps the callback of a request, so that no qualified name leaves the node. The frequent requests of the
+// default tenant need no wrapper, because their answers can only have that tenant's names.
+func unqualifying(req *api.Request, done func(*api.Response)) func(*api.Response) {
+	tenant := req.Tenant
+	mayNameOthers := true
+	switch op := req.Op.(type) {
+	case *api.Request_CompleteJob:
+		return done // Its answer has no name.
+	case *api.Request_Start:
+		mayNameOthers = op.Start.DefinitionKey != 0
+	case *api.Request_ActivateJobs:
+		mayNameOthers = len(op.ActivateJobs.Tenants) > 0
+	case *api.Request_Publish, *api.Request_Broadcast:
+		mayNameOthers = false
+	}
+	if tenant == "" && !mayNameOthers {
+		return done
+	}
+	return func(response *api.Response) {
+		bare := api.Unqualified(response)
+		if tenant != "" && bare.Code == api.Code_OK {
+			if bare == response {
+				bare = proto.CloneOf(response)
+			}
+			bare.Tenant = tenant
+		}
+		done(bare)
+	}
+}
