@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
-	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -28,13 +27,9 @@ import (
 //  3. The key of something deployed is turned into its id, which never changes, and is judged here too.
 //  4. Any other key goes to its shard with the scope. The shard judges it as it reads, or as it applies the command.
 //  5. A search or a batch operation gets the scope as one more condition, and so do counts and the feed.
-type guard struct {
-	engine api.Backend
-	// ids has the qualified id of each deployed thing that has been looked up, by its key.
-	ids sync.Map
-	// tenants has the ids of those that are known to exist. None is ever deleted.
-	tenants sync.Map
-}
+//
+// The engine answers the guard's own look-ups at once, from the node's cache of the catalog, unless that lacks the answer.
+type guard struct{ engine api.Backend }
 
 // A passage is one request on its way through the guard.
 type passage struct {
@@ -47,6 +42,8 @@ type passage struct {
 	hasRole bool
 	// tenants are those that the request may reach, as for api.ListsTenant.
 	tenants []string
+	// named are the tenants that must exist, and have yet to be looked up.
+	named []string
 }
 
 // unasked stands for the caller of a node that asks for no credentials.
@@ -70,9 +67,13 @@ func (g *guard) submit(ctx context.Context, caller *api.Caller, req *api.Request
 
 // proceed looks up what the guard does not know yet, and then hands the request to the engine.
 func (g *guard) proceed(p passage) {
-	if id := g.unknownTenant(&p); id != "" {
-		g.proceedIfTenantExists(p, id)
-		return
+	for len(p.named) > 0 {
+		id := p.named[0]
+		p.named = p.named[1:]
+		if id != api.DefaultTenant && id != api.AllTenants {
+			g.proceedIfTenantExists(p, id)
+			return
+		}
 	}
 	for i, key := range p.keys {
 		if key != 0 {
@@ -139,15 +140,10 @@ func (g *guard) proceedIfGranted(p passage, key uint64) {
 		p.actIn(tenant)
 		g.proceed(p)
 	}
-	if id, known := g.ids.Load(key); known {
-		judge(id.(string))
-		return
-	}
 	lookUp := &api.GetResource{Kind: api.GetResource_ANY, Key: key}
 	g.engine.Submit(p.ctx, &api.Request{Op: &api.Request_GetResource{GetResource: lookUp}}, func(response *api.Response) {
 		switch id := response.GetResource().GetId(); {
 		case id != "":
-			g.ids.Store(key, id)
 			judge(id)
 		case p.caller.Role >= p.req.Role():
 			g.proceed(p) // Nothing is hidden from this caller, so the engine may say what is wrong.

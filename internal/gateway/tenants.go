@@ -20,8 +20,8 @@ func (c *check) tenantID(id string) {
 
 func (c *check) tenant(t *api.Tenant) {
 	c.tenantID(t.GetId())
-	if strings.Trim(t.GetId(), ".") == "" {
-		c.invalid("the tenant id has only dots, so no URL could name it: choose another")
+	if id := t.GetId(); id == "." || id == ".." || id == "search" {
+		c.invalid("the path /v2/tenants/%s could not name this tenant: choose another id", id)
 	}
 	c.required("tenant's name", t.GetName())
 	if text := t.GetDescription(); len(text) > maxDescription || !utf8.ValidString(text) {
@@ -46,16 +46,25 @@ func (c *check) tenantsOfPoll(poll *api.ActivateJobs) {
 	poll.Tenants = slices.Compact(tenants)
 }
 
+var allTenants, onlyDefault = []string{api.AllTenants}, []string{api.DefaultTenant}
+
+func only(tenant string) []string {
+	if tenant == api.DefaultTenant { // Stock clients name it in every request.
+		return onlyDefault
+	}
+	return []string{tenant}
+}
+
 // chooseTenants settles which tenants the request reaches, or returns its refusal.
 func (p *passage) chooseTenants() *api.Response {
 	own := p.caller.Tenants
 	if p.caller.Role >= p.req.Role() || p.actions&api.MayMonitor != 0 && p.caller.Has(api.MayMonitor) {
-		own = []string{api.AllTenants}
+		own = allTenants
 	}
 	poll := p.req.GetActivateJobs()
 	named := poll.GetTenants()
 	if len(named) == 0 && p.req.Tenant != "" {
-		named = []string{p.req.Tenant}
+		named = only(p.req.Tenant)
 	}
 	for _, id := range named {
 		if id != api.AllTenants && !api.ListsTenant(own, id) {
@@ -79,6 +88,10 @@ func (p *passage) chooseTenants() *api.Response {
 	default:
 		return api.Failure(api.Code_INVALID_ARGUMENT, "the token is for several tenants: name one of %s", strings.Join(p.tenants, ", "))
 	}
+	p.named = named
+	if len(named) == 0 && p.req.Tenant != "" && (p.hasName() || p.inOneTenant) {
+		p.named = p.tenants
+	}
 	return nil
 }
 
@@ -89,35 +102,15 @@ func (p *passage) actIn(tenant string) {
 		p.req.Tenant = ""
 		p.tenants = nil
 	} else if len(p.tenants) != 1 || p.tenants[0] != tenant {
-		p.tenants = []string{tenant}
+		p.tenants = only(tenant)
 	}
 }
 
-// unknownTenant returns a tenant of the request that is not known to exist, if there is one. A message to a mistyped
-// tenant would otherwise be stored for nobody, and a worker would wait there for ever.
-func (g *guard) unknownTenant(p *passage) string {
-	isUnknown := func(id string) bool {
-		if id == "" || id == api.DefaultTenant || id == api.AllTenants {
-			return false
-		}
-		_, known := g.tenants.Load(id)
-		return !known
-	}
-	polled := p.req.GetActivateJobs().GetTenants()
-	if at := slices.IndexFunc(polled, isUnknown); at >= 0 {
-		return polled[at]
-	}
-	if p.actions != api.AnyAction && isUnknown(p.req.Tenant) {
-		return p.req.Tenant
-	}
-	return ""
-}
-
+// proceedIfTenantExists keeps a message to a mistyped tenant from being stored for nobody, and a worker from waiting there for ever.
 func (g *guard) proceedIfTenantExists(p passage, id string) {
 	g.engine.Submit(p.ctx, &api.Request{Op: &api.Request_GetTenants{GetTenants: &api.GetTenants{Id: id, Cached: true}}}, func(response *api.Response) {
 		switch response.Code {
 		case api.Code_OK:
-			g.tenants.Store(strings.Clone(id), true)
 			g.proceed(p)
 		case api.Code_NOT_FOUND:
 			p.done(response)

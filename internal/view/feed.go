@@ -177,7 +177,7 @@ func (r *FeedRead) take(c shard.Change, commit uint64) (left uint64) {
 }
 
 func (r *FeedRead) wants(d *api.Definition) bool {
-	return strings.HasPrefix(d.ProcessId, r.req.ProcessIdPrefix) && r.req.Scope.HasProcess(d.ProcessId)
+	return strings.HasPrefix(api.Bare(d.ProcessId), r.req.ProcessIdPrefix) && r.req.Scope.HasProcess(d.ProcessId)
 }
 
 func (r *FeedRead) add(kept shard.Kept, c shard.Change) (left uint64) {

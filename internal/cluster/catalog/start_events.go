@@ -118,7 +118,7 @@ func messagePrefixes(p *record.Deployed) []string {
 }
 
 func hasAnyPrefix(name string, prefixes []string) bool {
-	return slices.ContainsFunc(prefixes, func(prefix string) bool { 
+	return slices.ContainsFunc(prefixes, func(prefix string) bool {
 		return strings.HasPrefix(name, prefix) && api.TenantOf(name) == api.TenantOf(prefix)
 	})
 }

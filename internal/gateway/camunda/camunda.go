@@ -2,18 +2,9 @@
 // APIs.
 package camunda
 
-import "github.com/millrace-io/millrace/internal/schema/api"
-
 // Version is the version of the APIs that are followed. Clients choose their
 // features by the versions in the topology, so it is not Millrace's own.
 const Version = "8.9.0"
-
-// DefaultTenant is the only tenant. Others are refused, so that no client believes that its data is
-// isolated.
-const DefaultTenant = api.DefaultTenant
-
-// IsDefaultTenant reports whether a request that names this tenant can be served.
-func IsDefaultTenant(id string) bool { return id == "" || id == DefaultTenant }
 
 // Object returns a JSON object as it is, and {} for none, which clients could not parse.
 func Object(raw []byte) []byte {

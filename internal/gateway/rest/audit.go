@@ -20,13 +20,14 @@ type AuditEntry struct {
 	Version  uint64       `json:"version" doc:"The version of the catalog that the change made."`
 	Time     Time         `json:"time"`
 	Actor    NullableText `json:"actor" doc:"Null if the node asked for no credentials, or acted by itself."`
-	Action   string       `json:"action" doc:"DEPLOY, DELETE, SUSPEND, RESUME, CREATE_INDEX, DROP_INDEX or BACKUP."`
+	Action   string       `json:"action" doc:"DEPLOY, DELETE, SUSPEND, RESUME, CREATE_INDEX, DROP_INDEX, SAVE_TENANT or BACKUP."`
 	Subjects []string     `json:"subjects" doc:"What it was done to, in words."`
+	TenantID string       `json:"tenantId" doc:"It is * for a change to the whole cluster."`
 }
 
 func auditLogOf(resp *api.Response) AuditLog {
 	return AuditLog{list(resp.GetAuditLog().GetEntries(), func(e *api.AuditEntry) AuditEntry {
-		return AuditEntry{e.Version, timeOf(e.Time), NullableText(e.Actor), e.Action, append([]string{}, e.Subjects...)}
+		return AuditEntry{e.Version, timeOf(e.Time), NullableText(e.Actor), e.Action, append([]string{}, e.Subjects...), api.TenantID(e.Tenant)}
 	})}
 }
 

@@ -168,8 +168,6 @@ func expected(t reflect.Type) string {
 	switch {
 	case t == reflect.TypeFor[Key]():
 		return "a positive 64-bit integer, as a string or a number"
-	case t == reflect.TypeFor[tenant]():
-		return strconv.Quote(defaultTenant) + " or left out: there are no other tenants"
 	case t == reflect.TypeFor[millis]():
 		return "a whole number of milliseconds"
 	case t.Kind() == reflect.Int32:
@@ -178,8 +176,8 @@ func expected(t reflect.Type) string {
 	return "a JSON " + jsonKinds[t.Kind()]
 }
 
-// resources reads the files of a multipart deployment.
-func (c *call) resources() (resources []*api.Resource) {
+// resources reads the files and the tenant of a multipart deployment.
+func (c *call) resources() (resources []*api.Resource, tenant string) {
 	c.r.Body = c.body(maxMultipartBody)
 	parts, err := c.r.MultipartReader()
 	if err != nil {
@@ -201,9 +199,9 @@ func (c *call) resources() (resources []*api.Resource) {
 			resources = append(resources, &api.Resource{Name: part.FileName(), Content: content})
 		case part.FormName() != "tenantId":
 			c.invalid("there is a part named %.40q: name each file's part resources", part.FormName())
-		case !tenant(content).valid():
-			c.invalid("tenantId must be %s", expected(reflect.TypeFor[tenant]()))
+		default:
+			tenant = string(content)
 		}
 	}
-	return resources
+	return resources, tenant
 }

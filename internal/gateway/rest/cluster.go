@@ -61,10 +61,11 @@ type JobQueue struct {
 	Unserved  bool     `json:"unserved" doc:"It has been idle for a minute, and no worker holds a job of its type."`
 	Workers   []string `json:"workers" doc:"The names of up to 20 workers that have polled in the last 70 s."`
 	Held      uint64   `json:"held,omitempty" doc:"The jobs of this type that workers hold. A busy worker may not poll."`
+	TenantID  string   `json:"tenantId,omitempty" doc:"Left out for the default tenant."`
 }
 
 func jobQueueOf(q *api.JobQueue) JobQueue {
-	return JobQueue{q.Type, q.Waiting, q.Counting, q.OldestAge, q.Idle, q.Unserved(), append([]string{}, q.Workers...), q.Held}
+	return JobQueue{q.Type, q.Waiting, q.Counting, q.OldestAge, q.Idle, q.Unserved(), append([]string{}, q.Workers...), q.Held, q.Tenant}
 }
 
 // A Move is the replacement of a shard by one or more successors, which take over its keys.

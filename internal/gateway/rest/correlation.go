@@ -30,7 +30,7 @@ type correlationRequest struct {
 	Name           string          `json:"name"`
 	CorrelationKey string          `json:"correlationKey,omitempty"`
 	Variables      json.RawMessage `json:"variables,omitempty"`
-	TenantID       tenant          `json:"tenantId,omitempty"`
+	TenantID       string          `json:"tenantId,omitempty"`
 	BusinessID     unsupported     `json:"businessId"`
 }
 
@@ -75,7 +75,7 @@ func correlate(c *call, b *correlationRequest) *Correlated {
 
 func (c *call) publishToReceiver(b *correlationRequest, requestID string) *api.Response {
 	for attempt := 0; ; attempt++ {
-		resp := c.submit(&api.Request{RequestId: requestID, Op: &api.Request_Publish{Publish: &api.Publish{
+		resp := c.submit(&api.Request{RequestId: requestID, Tenant: b.TenantID, Op: &api.Request_Publish{Publish: &api.Publish{
 			Name: b.Name, CorrelationKey: b.CorrelationKey, Variables: b.Variables, NeedsReceiver: true,
 		}}})
 		if resp.Code != api.Code_NOT_FOUND || attempt == len(subscriptionPauses) || !c.pause(subscriptionPauses[attempt]) {

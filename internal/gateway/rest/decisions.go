@@ -11,11 +11,11 @@ type evaluationRequest struct {
 	DecisionDefinitionID  string          `json:"decisionDefinitionId,omitempty" doc:"Its latest version. Give either this or decisionDefinitionKey."`
 	DecisionDefinitionKey Key             `json:"decisionDefinitionKey,omitempty"`
 	Variables             json.RawMessage `json:"variables,omitempty"`
-	TenantID              tenant          `json:"tenantId,omitempty"`
+	TenantID              string          `json:"tenantId,omitempty"`
 }
 
 func evaluateDecision(_ *call, b *evaluationRequest) *api.Request {
-	return &api.Request{Op: &api.Request_EvaluateDecision{EvaluateDecision: &api.EvaluateDecision{
+	return &api.Request{Tenant: b.TenantID, Op: &api.Request_EvaluateDecision{EvaluateDecision: &api.EvaluateDecision{
 		DecisionId: b.DecisionDefinitionID, DecisionKey: uint64(b.DecisionDefinitionKey), Variables: b.Variables,
 	}}}
 }
@@ -31,7 +31,7 @@ type DecisionResult struct {
 }
 
 func decisionResultOf(d *api.Decision, output []byte) DecisionResult {
-	return DecisionResult{d.GetId(), d.GetName(), d.GetVersion(), Key(d.GetKey()), defaultTenant, string(output)}
+	return DecisionResult{d.GetId(), d.GetName(), d.GetVersion(), Key(d.GetKey()), api.TenantID(d.GetTenant()), string(output)}
 }
 
 type evaluation struct {

@@ -5,13 +5,14 @@ import "github.com/millrace-io/millrace/internal/schema/api"
 // deploymentForm describes the multipart body that call.resources reads.
 type deploymentForm struct {
 	Resources []file `json:"resources"`
-	TenantID  tenant `json:"tenantId,omitempty"`
+	TenantID  string `json:"tenantId,omitempty"`
 }
 
 type file string
 
 func deploy(c *call) *api.Request {
-	return &api.Request{Op: &api.Request_Deploy{Deploy: &api.Deploy{Resources: c.resources()}}}
+	resources, tenant := c.resources()
+	return &api.Request{Tenant: tenant, Op: &api.Request_Deploy{Deploy: &api.Deploy{Resources: resources}}}
 }
 
 // Deployment answers a deployment.
@@ -74,15 +75,15 @@ func deploymentOf(resp *api.Response) Deployment {
 		return Deployed{ProcessDefinition: &DeployedProcess{definitionOf(d), d.ResourceName}}
 	})
 	for _, d := range d.GetDecisions() {
-		all = append(all, Deployed{DecisionDefinition: &DeployedDecision{d.Id, d.Name, d.Version, Key(d.Key), d.RequirementsId, Key(d.RequirementsKey), defaultTenant}})
+		all = append(all, Deployed{DecisionDefinition: &DeployedDecision{d.Id, d.Name, d.Version, Key(d.Key), d.RequirementsId, Key(d.RequirementsKey), api.TenantID(d.Tenant)}})
 	}
 	for _, r := range d.GetRequirements() {
-		all = append(all, Deployed{DecisionRequirements: &DeployedRequirements{r.Id, r.Name, r.Version, Key(r.Key), r.ResourceName, defaultTenant}})
+		all = append(all, Deployed{DecisionRequirements: &DeployedRequirements{r.Id, r.Name, r.Version, Key(r.Key), r.ResourceName, api.TenantID(r.Tenant)}})
 	}
 	for _, f := range d.GetForms() {
-		all = append(all, Deployed{Form: &DeployedForm{f.Id, f.Version, Key(f.Key), f.ResourceName, defaultTenant}})
+		all = append(all, Deployed{Form: &DeployedForm{f.Id, f.Version, Key(f.Key), f.ResourceName, api.TenantID(f.Tenant)}})
 	}
-	return Deployment{DeploymentKey: Key(d.GetKey()), TenantID: defaultTenant, Deployments: all, UnreachedNodes: ids(d.GetUnreachedNodes()), Warnings: d.GetWarnings()}
+	return Deployment{DeploymentKey: Key(d.GetKey()), TenantID: api.TenantID(resp.Tenant), Deployments: all, UnreachedNodes: ids(d.GetUnreachedNodes()), Warnings: d.GetWarnings()}
 }
 
 type deletionRequest struct {

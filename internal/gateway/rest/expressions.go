@@ -10,12 +10,12 @@ import (
 type expressionRequest struct {
 	Expression string          `json:"expression" doc:"FEEL after an equals sign. Any other text is its own result."`
 	Variables  json.RawMessage `json:"variables,omitempty"`
-	TenantID   tenant          `json:"tenantId,omitempty"`
+	TenantID   string          `json:"tenantId,omitempty"`
 	ScopeKey   unsupported     `json:"scopeKey"`
 }
 
 func evaluateExpression(_ *call, b *expressionRequest) *api.Request {
-	return &api.Request{Op: &api.Request_EvaluateExpression{EvaluateExpression: &api.EvaluateExpression{Expression: b.Expression, Variables: b.Variables}}}
+	return &api.Request{Tenant: b.TenantID, Op: &api.Request_EvaluateExpression{EvaluateExpression: &api.EvaluateExpression{Expression: b.Expression, Variables: b.Variables}}}
 }
 
 // An anyValue is JSON of any type.

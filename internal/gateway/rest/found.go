@@ -53,7 +53,7 @@ func processDefinitionOf(item *api.Item) ProcessDefinition {
 		state = api.State_SUSPENDED
 	}
 	return ProcessDefinition{
-		Key(d.Key), d.ProcessId, item.Instance.ProcessName, d.Version, d.ResourceName, defaultTenant, d.StartForm != nil, state.String(),
+		Key(d.Key), d.ProcessId, item.Instance.ProcessName, d.Version, d.ResourceName, api.TenantID(d.Tenant), d.StartForm != nil, state.String(),
 		NullableText(item.Instance.VersionTag), append([]string{}, item.Status.GetIndexedVariables()...),
 	}
 }

@@ -16,7 +16,7 @@ type Definition struct {
 }
 
 func definitionOf(d *api.Definition) Definition {
-	return Definition{d.GetProcessId(), d.GetVersion(), Key(d.GetKey()), defaultTenant}
+	return Definition{d.GetProcessId(), d.GetVersion(), Key(d.GetKey()), api.TenantID(d.GetTenant())}
 }
 
 type startRequest struct {
@@ -25,7 +25,7 @@ type startRequest struct {
 	ProcessDefinitionKey     Key                  `json:"processDefinitionKey,omitempty"`
 	BusinessID               string               `json:"businessId,omitempty" doc:"Unique among the process's active instances."`
 	Variables                json.RawMessage      `json:"variables,omitempty"`
-	TenantID                 tenant               `json:"tenantId,omitempty"`
+	TenantID                 string               `json:"tenantId,omitempty"`
 	StartInstructions        []startInstruction   `json:"startInstructions,omitempty" doc:"Where to begin, in place of the start event."`
 	AwaitCompletion          bool                 `json:"awaitCompletion,omitempty" doc:"Answers once the instance has completed. If it has not in time, the status is 504."`
 	RequestTimeout           millis               `json:"requestTimeout,omitempty" doc:"Milliseconds to await the completion. Zero is 10 s."`
@@ -60,7 +60,7 @@ func start(c *call, b *startRequest) *api.Request {
 	if b.AwaitCompletion {
 		op.Await = &api.Await{Timeout: int64(b.RequestTimeout), FetchVariables: b.FetchVariables}
 	}
-	return &api.Request{Op: &api.Request_Start{Start: op}}
+	return &api.Request{Tenant: b.TenantID, Op: &api.Request_Start{Start: op}}
 }
 
 // Started answers a start.

@@ -13,14 +13,20 @@ type activationRequest struct {
 	MaxJobsToActivate int32       `json:"maxJobsToActivate"`
 	FetchVariable     []string    `json:"fetchVariable,omitempty" doc:"The default is all."`
 	RequestTimeout    millis      `json:"requestTimeout,omitempty" doc:"Milliseconds to wait for a job. Zero is 10 s; a negative value waits only long enough to hear from other nodes."`
-	TenantIDs         []tenant    `json:"tenantIds,omitempty"`
+	TenantIDs         []string    `json:"tenantIds,omitempty" doc:"The default is those that the token names, or else the default tenant."`
+	TenantFilter      string      `json:"tenantFilter,omitempty" doc:"ASSIGNED stands for all the tenants that the token has, in place of tenantIds. The default is PROVIDED."`
 	WithLease         unsupported `json:"withLease"`
 }
 
-func activateJobs(_ *call, b *activationRequest) *api.Request {
+func activateJobs(c *call, b *activationRequest) *api.Request {
+	if b.TenantFilter == "ASSIGNED" {
+		b.TenantIDs = []string{api.AllTenants}
+	} else if b.TenantFilter != "" && b.TenantFilter != "PROVIDED" {
+		c.invalid("tenantFilter is %.40q: give PROVIDED or ASSIGNED", b.TenantFilter)
+	}
 	return &api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: &api.ActivateJobs{
 		Type: b.Type, Worker: b.Worker, Timeout: int64(b.Timeout), MaxJobs: b.MaxJobsToActivate,
-		RequestTimeout: int64(b.RequestTimeout), FetchVariables: b.FetchVariable,
+		RequestTimeout: int64(b.RequestTimeout), FetchVariables: b.FetchVariable, Tenants: b.TenantIDs,
 	}}}
 }
 

@@ -12,12 +12,12 @@ type publicationRequest struct {
 	TimeToLive     millis          `json:"timeToLive,omitempty" doc:"Milliseconds to keep the message if nobody waits for it."`
 	MessageID      string          `json:"messageId,omitempty" doc:"The request id. It wins over the Idempotency-Key header."`
 	Variables      json.RawMessage `json:"variables,omitempty"`
-	TenantID       tenant          `json:"tenantId,omitempty"`
+	TenantID       string          `json:"tenantId,omitempty"`
 	BusinessID     unsupported     `json:"businessId"`
 }
 
 func publish(_ *call, b *publicationRequest) *api.Request {
-	return &api.Request{RequestId: b.MessageID, Op: &api.Request_Publish{Publish: &api.Publish{
+	return &api.Request{RequestId: b.MessageID, Tenant: b.TenantID, Op: &api.Request_Publish{Publish: &api.Publish{
 		Name: b.Name, CorrelationKey: b.CorrelationKey, TimeToLive: int64(b.TimeToLive), Variables: b.Variables,
 	}}}
 }
@@ -28,7 +28,9 @@ type Published struct {
 	TenantID   string `json:"tenantId"`
 }
 
-func publishedOf(resp *api.Response) Published { return Published{Key(resp.Key), defaultTenant} }
+func publishedOf(resp *api.Response) Published {
+	return Published{Key(resp.Key), api.TenantID(resp.Tenant)}
+}
 
 type messageRequest struct {
 	Name      string          `json:"name"`
@@ -56,6 +58,7 @@ type messageStatus struct {
 	PublishedAt    Time       `json:"publishedAt"`
 	ExpiresAt      Time       `json:"expiresAt"`
 	Deliveries     []delivery `json:"deliveries"`
+	TenantID       string     `json:"tenantId,omitempty" doc:"Left out for the default tenant."`
 }
 
 type delivery struct {
@@ -66,7 +69,7 @@ type delivery struct {
 func messageStatusOf(resp *api.Response) messageStatus {
 	m := resp.GetMessage()
 	return messageStatus{
-		MessageKey: Key(m.GetKey()), Name: m.GetName(), CorrelationKey: m.GetCorrelationKey(), MessageID: m.GetMessageId(),
+		MessageKey: Key(m.GetKey()), Name: m.GetName(), CorrelationKey: m.GetCorrelationKey(), MessageID: m.GetMessageId(), TenantID: m.GetTenant(),
 		State: m.GetState().String(), Final: m.GetFinal(), PublishedAt: timeOf(m.GetPublishedAt()), ExpiresAt: timeOf(m.GetExpiresAt()),
 		Deliveries: list(m.GetDeliveries(), func(d *api.Delivery) delivery { return delivery{d.ProcessId, Key(d.InstanceKey)} }),
 	}
@@ -75,11 +78,11 @@ func messageStatusOf(resp *api.Response) messageStatus {
 type broadcastRequest struct {
 	SignalName string          `json:"signalName"`
 	Variables  json.RawMessage `json:"variables,omitempty"`
-	TenantID   tenant          `json:"tenantId,omitempty"`
+	TenantID   string          `json:"tenantId,omitempty"`
 }
 
 func broadcast(_ *call, b *broadcastRequest) *api.Request {
-	return &api.Request{Op: &api.Request_Broadcast{Broadcast: &api.Broadcast{Name: b.SignalName, Variables: b.Variables}}}
+	return &api.Request{Tenant: b.TenantID, Op: &api.Request_Broadcast{Broadcast: &api.Broadcast{Name: b.SignalName, Variables: b.Variables}}}
 }
 
 // Broadcast answers a broadcast.
@@ -88,7 +91,9 @@ type Broadcast struct {
 	TenantID  string `json:"tenantId"`
 }
 
-func broadcastOf(resp *api.Response) Broadcast { return Broadcast{Key(resp.Key), defaultTenant} }
+func broadcastOf(resp *api.Response) Broadcast {
+	return Broadcast{Key(resp.Key), api.TenantID(resp.Tenant)}
+}
 
 func getSignal(c *call) *api.Request {
 	return &api.Request{Op: &api.Request_GetSignal{GetSignal: &api.GetSignal{SignalKey: c.path("key")}}}
@@ -102,12 +107,13 @@ type signalStatus struct {
 	Delivered   uint64 `json:"delivered" doc:"The instances reached by the shards that are done."`
 	Shards      uint32 `json:"shards"`
 	ShardsDone  uint32 `json:"shardsDone"`
+	TenantID    string `json:"tenantId,omitempty" doc:"Left out for the default tenant."`
 }
 
 func signalStatusOf(resp *api.Response) signalStatus {
 	s := resp.GetSignal()
 	return signalStatus{
-		SignalKey: Key(s.GetKey()), SignalName: s.GetName(), BroadcastAt: timeOf(s.GetBroadcastAt()),
+		SignalKey: Key(s.GetKey()), SignalName: s.GetName(), BroadcastAt: timeOf(s.GetBroadcastAt()), TenantID: s.GetTenant(),
 		Complete: s.GetComplete(), Delivered: s.GetDelivered(), Shards: s.GetShards(), ShardsDone: s.GetShardsDone(),
 	}
 }

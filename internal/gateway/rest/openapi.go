@@ -1,9 +1,12 @@
 package rest
 
 import (
+	"cmp"
 	"encoding/json"
 	"maps"
+	"net/http"
 	"reflect"
+	"strconv"
 	"strings"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -44,7 +47,8 @@ func openAPI() dict {
 		"openapi": "3.1.0",
 		"info": dict{
 			"title": "Millrace", "version": "1",
-			"description": "/v2 follows Camunda 8's Orchestration Cluster REST API; /api/v1 is what that API lacks. Any node answers any request.",
+			"description": "/v2 follows Camunda 8's Orchestration Cluster REST API; /api/v1 is what that API lacks. Any node answers any request. " +
+				"The header " + api.TenantHeader + " limits any of them to one tenant.",
 		},
 		"paths": paths,
 		"components": dict{"schemas": s, "securitySchemes": dict{"token": dict{
@@ -75,7 +79,7 @@ func (s schemas) operation(r route) dict {
 	} else if r.reply.body == reflect.TypeFor[xmlDocument]() {
 		responses["200"] = dict{"description": "OK.", "content": dict{xmlType: dict{"schema": dict{"type": "string"}}}}
 	} else {
-		responses["200"] = dict{"description": "OK.", "content": s.content(jsonType, r.reply.body)}
+		responses[strconv.Itoa(cmp.Or(r.reply.status, http.StatusOK))] = dict{"description": "OK.", "content": s.content(jsonType, r.reply.body)}
 	}
 	switch r.path {
 	case feedPath:
@@ -194,7 +198,6 @@ var (
 		reflect.TypeFor[Key]():             digits,
 		reflect.TypeFor[Time]():            {"type": "string", "format": "date-time"},
 		reflect.TypeFor[file]():            {"type": "string", "format": "binary"},
-		reflect.TypeFor[tenant]():          {"type": "string", "enum": []string{defaultTenant}},
 		reflect.TypeFor[anyValue]():        {"type": []string{"null", "boolean", "number", "string", "array", "object"}},
 		reflect.TypeFor[json.RawMessage](): {"type": "object", "additionalProperties": true},
 	}

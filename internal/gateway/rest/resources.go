@@ -21,5 +21,5 @@ type Form struct {
 
 func formOf(resp *api.Response) Form {
 	f := resp.GetResource().GetForm()
-	return Form{f.GetId(), f.GetVersion(), Key(f.GetKey()), string(resp.GetResource().GetContent()), defaultTenant}
+	return Form{f.GetId(), f.GetVersion(), Key(f.GetKey()), string(resp.GetResource().GetContent()), api.TenantID(f.GetTenant())}
 }

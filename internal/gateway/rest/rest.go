@@ -3,6 +3,7 @@
 package rest
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -75,12 +76,18 @@ func (route route) serve(backend api.Backend, w http.ResponseWriter, r *http.Req
 	case route.reply.body == reflect.TypeFor[xmlDocument]():
 		write(w, http.StatusOK, xmlType, route.reply.render(req, resp).(xmlDocument))
 	default:
-		send(w, http.StatusOK, jsonType, route.reply.render(req, resp))
+		send(w, cmp.Or(route.reply.status, http.StatusOK), jsonType, route.reply.render(req, resp))
 	}
 }
 
 // submit waits for the answer to a request.
 func (c *call) submit(req *api.Request) *api.Response {
+	if named := c.r.Header[api.TenantHeader]; len(named) > 0 && named[0] != "" {
+		if req.Tenant != "" && req.Tenant != named[0] {
+			return api.Failure(api.Code_INVALID_ARGUMENT, "tenantId and the header %s differ: give one of them", api.TenantHeader)
+		}
+		req.Tenant = named[0]
+	}
 	answered := make(chan *api.Response, 1)
 	c.backend.Submit(c.r.Context(), req, func(resp *api.Response) { answered <- resp })
 	resp := <-answered

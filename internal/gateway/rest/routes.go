@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"net/http"
 	"reflect"
 
 	"github.com/millrace-io/millrace/internal/gateway/camunda"
@@ -67,6 +68,11 @@ var routes = []route{
 	{"GET", "/api/v1/audit-log", api.RoleRead, "Read who changed what is deployed", withQuery(getAuditLog, "before"), replyOf(auditLogOf)},
 	composed("GET", "/api/v1/why", "Explain what an instance waits for", explain, "id"),
 	composed("GET", "/api/v1/caller", "Read who the caller is", readIdentity),
+
+	{"POST", tenantsPath, api.RoleAdmin, "Create a tenant", withBody(createTenant), replyTo(savedTenantOf).created()},
+	{"PUT", tenantPath, api.RoleAdmin, "Rename a tenant", withBody(updateTenant), replyTo(savedTenantOf)},
+	{"GET", tenantPath, api.RoleRead, "Read a tenant", withQuery(getTenant), replyOf(onlyTenantOf)},
+	composed("POST", tenantsPath+"/search", "Search tenants", searchTenants),
 
 	{"POST", "/v2/process-instances/{key}/deletion", api.RoleAdmin, "Erase an ended instance", withBody(erase), noContent},
 	{"POST", "/v2/process-instances/cancellation", api.RoleWrite, "Cancel instances by filter",
@@ -148,6 +154,13 @@ type request struct {
 type reply struct {
 	render func(*api.Request, *api.Response) any
 	body   reflect.Type
+	// status is zero for 200.
+	status int
+}
+
+func (r reply) created() reply {
+	r.status = http.StatusCreated
+	return r
 }
 
 var noContent reply

@@ -31,12 +31,12 @@ type DecisionDefinition struct {
 func decisionDefinitionOf(item *api.Item) DecisionDefinition {
 	d := item.Decision
 	r := item.Requirements
-	return DecisionDefinition{DeployedDecision{d.Id, d.Name, d.Version, Key(d.Key), r.Id, Key(r.Key), defaultTenant}, r.Name, r.Version}
+	return DecisionDefinition{DeployedDecision{d.Id, d.Name, d.Version, Key(d.Key), r.Id, Key(r.Key), api.TenantID(d.Tenant)}, r.Name, r.Version}
 }
 
 func requirementsOf(item *api.Item) DeployedRequirements {
 	r := item.Requirements
-	return DeployedRequirements{r.Id, r.Name, r.Version, Key(r.Key), r.ResourceName, defaultTenant}
+	return DeployedRequirements{r.Id, r.Name, r.Version, Key(r.Key), r.ResourceName, api.TenantID(r.Tenant)}
 }
 
 func decisionPageOf(resp *api.Response) DecisionPage {

@@ -112,7 +112,7 @@ type versionCountRequest struct {
 
 type versionCountFilter struct {
 	ProcessDefinitionID string `json:"processDefinitionId"`
-	TenantID            tenant `json:"tenantId,omitempty"`
+	TenantID            string `json:"tenantId,omitempty"`
 }
 
 // ActiveCounts divides some active instances by whether they have an incident.
@@ -149,27 +149,34 @@ type (
 )
 
 // activeDefinitions returns the counts of the definitions that have active instances, by process and version.
-func (c *call) activeDefinitions() ([]*api.DefinitionCount, Coverage) {
-	counts := c.ask(&api.Request{Op: &api.Request_Count{Count: new(api.Count)}}).GetCounts()
+func (c *call) activeDefinitions(tenant string) ([]*api.DefinitionCount, Coverage) {
+	counts := c.ask(&api.Request{Tenant: tenant, Op: &api.Request_Count{Count: new(api.Count)}}).GetCounts()
 	active := slices.DeleteFunc(counts.GetDefinitions(), func(d *api.DefinitionCount) bool { return d.Active == 0 })
 	slices.SortStableFunc(active, func(a, b *api.DefinitionCount) int {
-		return cmp.Compare(a.Definition.ProcessId, b.Definition.ProcessId)
+		return cmp.Or(cmp.Compare(a.Definition.ProcessId, b.Definition.ProcessId), cmp.Compare(a.Definition.Tenant, b.Definition.Tenant))
 	})
 	return active, coverageOf(counts.GetCoverage())
 }
 
+type processName struct{ tenant, id string }
+
+func processNameOf(d *api.Definition) processName {
+	return processName{api.TenantID(d.Tenant), d.ProcessId}
+}
+
 func countByProcess(c *call, b *processCountRequest) *ProcessCountPage {
-	definitions, coverage := c.activeDefinitions()
+	definitions, coverage := c.activeDefinitions("")
 	var all []ProcessCount
-	activeVersions := map[string]uint64{}
+	activeVersions := map[processName]uint64{}
 	for _, d := range definitions {
-		if id := d.Definition.ProcessId; len(all) > 0 && all[len(all)-1].ProcessDefinitionID == id {
+		name := processNameOf(d.Definition)
+		if activeVersions[name] != 0 {
 			all[len(all)-1].HasMultipleVersions = true
 		} else {
-			all = append(all, ProcessCount{ProcessDefinitionID: id, TenantID: defaultTenant})
+			all = append(all, ProcessCount{ProcessDefinitionID: name.id, TenantID: name.tenant})
 		}
 		all[len(all)-1].LatestProcessDefinitionName = d.ProcessName
-		activeVersions[d.Definition.ProcessId] = d.Definition.Key
+		activeVersions[name] = d.Definition.Key
 		all[len(all)-1].add(d)
 	}
 	page := pageAt(c, b.Page, all, coverage)
@@ -178,19 +185,19 @@ func countByProcess(c *call, b *processCountRequest) *ProcessCountPage {
 }
 
 // addDeployedVersions corrects some counts for the versions without active instances. It takes the key of one that has some, for each process.
-func (c *call) addDeployedVersions(counts []ProcessCount, activeVersions map[string]uint64) {
-	byID := map[string]*ProcessCount{}
+func (c *call) addDeployedVersions(counts []ProcessCount, activeVersions map[processName]uint64) {
+	byID := map[processName]*ProcessCount{}
 	for i := range counts {
-		byID[counts[i].ProcessDefinitionID] = &counts[i]
+		byID[processName{counts[i].TenantID, counts[i].ProcessDefinitionID}] = &counts[i]
 	}
 	op := &api.Search{Kind: api.Search_DEFINITIONS, Limit: gateway.MaxItems}
 	for more := len(counts) > 0; more; more = op.From != nil {
 		resp := c.ask(&api.Request{Op: &api.Request_Search{Search: op}})
 		for _, item := range resp.GetFound().GetItems() {
 			d := item.Instance.Definition
-			if count := byID[d.ProcessId]; count != nil {
+			if count := byID[processNameOf(d)]; count != nil {
 				count.LatestProcessDefinitionName = item.Instance.ProcessName
-				count.HasMultipleVersions = count.HasMultipleVersions || d.Key != activeVersions[d.ProcessId]
+				count.HasMultipleVersions = count.HasMultipleVersions || d.Key != activeVersions[processNameOf(d)]
 			}
 		}
 		op.From = resp.GetFound().GetNext()
@@ -203,7 +210,7 @@ func countByVersion(c *call, b *versionCountRequest) *VersionCountPage {
 	if b.Filter.ProcessDefinitionID == "" {
 		c.invalid("filter.processDefinitionId is missing: name a process")
 	}
-	definitions, coverage := c.activeDefinitions()
+	definitions, coverage := c.activeDefinitions(b.Filter.TenantID)
 	var all []VersionCount
 	for _, d := range definitions {
 		if d.Definition.ProcessId == b.Filter.ProcessDefinitionID {

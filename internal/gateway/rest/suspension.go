@@ -20,11 +20,11 @@ type processSuspensionRequest struct {
 	ProcessDefinitionVersion int32  `json:"processDefinitionVersion,omitempty" doc:"The default is all versions."`
 	ProcessDefinitionKey     Key    `json:"processDefinitionKey,omitempty"`
 	IncludeProcessInstances  bool   `json:"includeProcessInstances,omitempty" doc:"A batch operation does the same to the instances."`
-	TenantID                 tenant `json:"tenantId,omitempty"`
+	TenantID                 string `json:"tenantId,omitempty"`
 }
 
 func (resume suspendOrResume) process(_ *call, b *processSuspensionRequest) *api.Request {
-	return &api.Request{Op: &api.Request_SuspendProcess{SuspendProcess: &api.SuspendProcess{
+	return &api.Request{Tenant: b.TenantID, Op: &api.Request_SuspendProcess{SuspendProcess: &api.SuspendProcess{
 		ProcessId: b.ProcessDefinitionID, Version: b.ProcessDefinitionVersion, DefinitionKey: uint64(b.ProcessDefinitionKey),
 		Resume: bool(resume), IncludeInstances: b.IncludeProcessInstances,
 	}}}

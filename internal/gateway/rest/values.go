@@ -62,20 +62,6 @@ func optionalTime(unixMilli int64) Time {
 	return timeOf(unixMilli)
 }
 
-const defaultTenant = camunda.DefaultTenant
-
-// A tenant accepts only the default one.
-type tenant string
-
-func (t tenant) valid() bool { return camunda.IsDefaultTenant(string(t)) }
-
-func (t *tenant) UnmarshalJSON(data []byte) error {
-	if json.Unmarshal(data, (*string)(t)) != nil || !t.valid() {
-		return notA[tenant]()
-	}
-	return nil
-}
-
 // unsupported is a member of Camunda's API that Millrace lacks and must not ignore silently. It
 // accepts only the empty values that generated clients send when it is not used.
 type unsupported struct{}

@@ -161,7 +161,9 @@ func (q *inquiry) job(w wait) *Finding {
 		return f
 	}
 	queues := q.readCluster().Queues
-	at := slices.IndexFunc(queues, func(queue *api.JobQueue) bool { return queue.Type == w.Name })
+	at := slices.IndexFunc(queues, func(queue *api.JobQueue) bool {
+		return queue.Type == w.Name && api.TenantID(queue.Tenant) == w.tenant()
+	})
 	if at >= 0 && (queues[at].Unserved() || len(queues[at].Workers) == 0 && queues[at].Held == 0) {
 		f.say("No worker has asked for such jobs for at least %s.", span(queues[at].Unasked))
 		f.blame("NO_WORKER", "Start a worker for this type. `millrace queues` shows the types that workers ask for, in case it is misspelt.")
@@ -172,13 +174,16 @@ func (q *inquiry) job(w wait) *Finding {
 	return f
 }
 
+func (w wait) tenant() string { return api.TenantID(w.instance.Summary.Definition.GetTenant()) }
+
 func (q *inquiry) message(w wait) *Finding {
 	f := w.finding("the message %q with the correlation key %q", w.Name, w.CorrelationKey)
 	f.Advice = "Ask its sender whether it was published with exactly that name and key."
-	if w.CorrelationKey == "" || api.CallerOf(q.ctx).Forbids(q.ctx, api.RoleRead, api.MayPublish) != nil {
+	if w.CorrelationKey == "" || api.CallerOf(q.ctx).Forbids(q.ctx, api.RoleRead, api.MayPublish|api.WithinTenants) != nil {
 		return f
 	}
-	response := q.ask(q.ctx, &api.Request{Op: &api.Request_ListMessages{ListMessages: &api.ListMessages{CorrelationKey: w.CorrelationKey, Name: w.Name}}})
+	listing := &api.ListMessages{CorrelationKey: w.CorrelationKey, Name: w.Name}
+	response := q.ask(q.ctx, &api.Request{Tenant: w.tenant(), Op: &api.Request_ListMessages{ListMessages: listing}})
 	if response.Code == api.Code_UNAVAILABLE {
 		f.say("The messages of that key cannot be read: %s.", response.Detail)
 		return shardDown(f)

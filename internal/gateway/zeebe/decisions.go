@@ -7,9 +7,9 @@ import (
 )
 
 func decisionRequest(in *zeebepb.Question) (*api.Request, error) {
-	return &api.Request{Op: &api.Request_EvaluateDecision{EvaluateDecision: &api.EvaluateDecision{
+	return &api.Request{Tenant: in.Tenant, Op: &api.Request_EvaluateDecision{EvaluateDecision: &api.EvaluateDecision{
 		DecisionId: in.DecisionId, DecisionKey: keyOrNone(in.DecisionKey), Variables: in.Variables,
-	}}}, checkTenants(in.Tenant)
+	}}}, nil
 }
 
 func decisionReply(_ *zeebepb.Question, resp *api.Response) *zeebepb.Evaluation {
@@ -19,14 +19,14 @@ func decisionReply(_ *zeebepb.Question, resp *api.Response) *zeebepb.Evaluation 
 		DecisionKey: d.GetKey(), DecisionId: d.GetId(), DecisionName: d.GetName(), DecisionVersion: d.GetVersion(),
 		RequirementsId: d.GetRequirementsId(), RequirementsKey: d.GetRequirementsKey(),
 		Output: e.GetOutput(), Decisions: camunda.List(e.GetDecisions(), evaluatedDecisionOf),
-		FailedDecisionId: e.GetFailedDecisionId(), FailureMessage: e.GetFailureMessage(), Tenant: camunda.DefaultTenant,
+		FailedDecisionId: e.GetFailedDecisionId(), FailureMessage: e.GetFailureMessage(), Tenant: api.TenantID(d.GetTenant()),
 	}
 }
 
 func evaluatedDecisionOf(e *api.EvaluatedDecision) *zeebepb.EvaluatedDecision {
 	d := e.Decision
 	return &zeebepb.EvaluatedDecision{
-		Key: d.GetKey(), Id: d.GetId(), Name: d.GetName(), Version: d.GetVersion(), Type: e.Type, Tenant: camunda.DefaultTenant,
+		Key: d.GetKey(), Id: d.GetId(), Name: d.GetName(), Version: d.GetVersion(), Type: e.Type, Tenant: api.TenantID(d.GetTenant()),
 		Output: e.Output, Inputs: camunda.List(e.Inputs, valueOf), Rules: camunda.List(e.Rules, ruleOf),
 	}
 }

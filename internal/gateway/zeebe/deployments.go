@@ -11,22 +11,19 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-func (s *server) deploy(ctx context.Context, in *zeebepb.Resources) (*api.Deployment, error) {
-	if err := checkTenants(in.Tenant); err != nil {
-		return nil, err
-	}
-	resp, err := s.ask(ctx, &api.Request{Op: &api.Request_Deploy{Deploy: &api.Deploy{
+func (s *server) deploy(ctx context.Context, in *zeebepb.Resources) (*api.Response, error) {
+	return s.ask(ctx, &api.Request{Tenant: in.Tenant, Op: &api.Request_Deploy{Deploy: &api.Deploy{
 		Resources: camunda.List(in.Resources, func(r *zeebepb.Resource) *api.Resource { return &api.Resource{Name: r.Name, Content: r.Content} }),
 	}}})
-	return resp.GetDeployment(), err
 }
 
 func (s *server) DeployResource(ctx context.Context, in *zeebepb.Resources) (*zeebepb.Deployment, error) {
-	d, err := s.deploy(ctx, in)
+	resp, err := s.deploy(ctx, in)
 	if err != nil {
 		return nil, err
 	}
-	return &zeebepb.Deployment{Key: d.GetKey(), Tenant: camunda.DefaultTenant, Deployed: slices.Concat(
+	d := resp.GetDeployment()
+	return &zeebepb.Deployment{Key: d.GetKey(), Tenant: api.TenantID(resp.Tenant), Deployed: slices.Concat(
 		camunda.List(d.GetDefinitions(), func(d *api.Definition) *zeebepb.Deployed { return &zeebepb.Deployed{Process: processOf(d)} }),
 		camunda.List(d.GetDecisions(), deployedDecision),
 		camunda.List(d.GetRequirements(), deployedRequirements),
@@ -35,33 +32,34 @@ func (s *server) DeployResource(ctx context.Context, in *zeebepb.Resources) (*ze
 }
 
 func (s *server) DeployProcess(ctx context.Context, in *zeebepb.Resources) (*zeebepb.ProcessDeployment, error) {
-	d, err := s.deploy(ctx, in)
+	resp, err := s.deploy(ctx, in)
 	if err != nil {
 		return nil, err
 	}
+	d := resp.GetDeployment()
 	return &zeebepb.ProcessDeployment{Key: d.GetKey(), Processes: camunda.List(d.GetDefinitions(), processOf)}, nil
 }
 
 func processOf(d *api.Definition) *zeebepb.Definition {
-	return &zeebepb.Definition{Id: d.ProcessId, Version: d.Version, Key: d.Key, ResourceName: d.ResourceName, Tenant: camunda.DefaultTenant}
+	return &zeebepb.Definition{Id: d.ProcessId, Version: d.Version, Key: d.Key, ResourceName: d.ResourceName, Tenant: api.TenantID(d.Tenant)}
 }
 
 func deployedDecision(d *api.Decision) *zeebepb.Deployed {
 	return &zeebepb.Deployed{Decision: &zeebepb.Decision{
 		Id: d.Id, Name: d.Name, Version: d.Version, Key: d.Key,
-		RequirementsId: d.RequirementsId, RequirementsKey: d.RequirementsKey, Tenant: camunda.DefaultTenant,
+		RequirementsId: d.RequirementsId, RequirementsKey: d.RequirementsKey, Tenant: api.TenantID(d.Tenant),
 	}}
 }
 
 func deployedRequirements(r *api.Requirements) *zeebepb.Deployed {
 	return &zeebepb.Deployed{Requirements: &zeebepb.Requirements{
-		Id: r.Id, Name: r.Name, Version: r.Version, Key: r.Key, ResourceName: r.ResourceName, Tenant: camunda.DefaultTenant,
+		Id: r.Id, Name: r.Name, Version: r.Version, Key: r.Key, ResourceName: r.ResourceName, Tenant: api.TenantID(r.Tenant),
 	}}
 }
 
 func deployedForm(f *api.Form) *zeebepb.Deployed {
 	return &zeebepb.Deployed{Form: &zeebepb.Definition{
-		Id: f.Id, Version: f.Version, Key: f.Key, ResourceName: f.ResourceName, Tenant: camunda.DefaultTenant,
+		Id: f.Id, Version: f.Version, Key: f.Key, ResourceName: f.ResourceName, Tenant: api.TenantID(f.Tenant),
 	}}
 }
 

@@ -16,19 +16,19 @@ const stockReplyLimit = 4 << 20
 
 func startRequest(in *zeebepb.Start) (*api.Request, error) {
 	terminateAfter := camunda.List(in.GetRuntimeInstructions(), func(i *zeebepb.RuntimeInstruction) string { return i.GetTerminateAfter().GetId() })
-	return &api.Request{Op: &api.Request_Start{Start: &api.Start{
+	return &api.Request{Tenant: in.GetTenant(), Op: &api.Request_Start{Start: &api.Start{
 		ProcessId: in.GetProcessId(), Version: in.GetVersion(), DefinitionKey: keyOrNone(in.GetDefinitionKey()),
 		BusinessId: in.GetBusinessId(), Variables: in.GetVariables(),
 		StartBefore: camunda.List(in.GetStartBefore(), (*zeebepb.Element).GetId),
 		Tags:        slices.Clone(in.GetTags()), TerminateAfter: terminateAfter,
-	}}}, checkTenants(in.GetTenant())
+	}}}, nil
 }
 
 func startReply(in *zeebepb.Start, resp *api.Response) *zeebepb.Started {
 	d := resp.GetDefinition()
 	return &zeebepb.Started{
 		DefinitionKey: d.GetKey(), ProcessId: d.GetProcessId(), Version: d.GetVersion(),
-		InstanceKey: resp.Key, BusinessId: in.BusinessId, Tags: in.Tags, Tenant: camunda.DefaultTenant,
+		InstanceKey: resp.Key, BusinessId: in.BusinessId, Tags: in.Tags, Tenant: api.TenantID(d.GetTenant()),
 	}
 }
 
@@ -51,7 +51,7 @@ func (s *server) CreateProcessInstanceWithResult(ctx context.Context, in *zeebep
 	d := ended.GetSummary().GetDefinition()
 	result := &zeebepb.Result{
 		DefinitionKey: d.GetKey(), ProcessId: d.GetProcessId(), Version: d.GetVersion(), InstanceKey: ended.GetSummary().GetInstanceKey(),
-		BusinessId: in.Start.GetBusinessId(), Tags: in.Start.GetTags(), Variables: camunda.Object(ended.GetVariables()), Tenant: camunda.DefaultTenant,
+		BusinessId: in.Start.GetBusinessId(), Tags: in.Start.GetTags(), Variables: camunda.Object(ended.GetVariables()), Tenant: api.TenantID(d.GetTenant()),
 	}
 	if size := result.SizeVT(); size > stockReplyLimit {
 		tooLarge := api.Failure(api.Code_UNKNOWN, "instance %d has completed, but its result of %d bytes is more than clients accept: "+

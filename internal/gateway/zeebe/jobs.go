@@ -51,12 +51,9 @@ func (s *server) failOversized(ctx context.Context, jobs []*zeebepb.Job) []*zeeb
 }
 
 func (s *server) ActivateJobs(in *zeebepb.Poll, out grpc.ServerStreamingServer[zeebepb.Jobs]) error {
-	if err := checkTenants(in.Tenants...); err != nil {
-		return err
-	}
 	jobs, err := s.activate(out.Context(), &api.ActivateJobs{
 		Type: in.Type, Worker: in.Worker, Timeout: in.Timeout, MaxJobs: in.MaxJobs,
-		FetchVariables: in.FetchVariables, RequestTimeout: fit(out.Context(), in.RequestTimeout),
+		Tenants: tenantsOf(in.Tenants, in.AllTenants), FetchVariables: in.FetchVariables, RequestTimeout: fit(out.Context(), in.RequestTimeout),
 	})
 	for err == nil && len(jobs) > 0 {
 		n := fitInMessage(jobs)
@@ -85,7 +82,7 @@ func jobOf(j *api.Job) *zeebepb.Job {
 		ProcessId: j.Definition.GetProcessId(), Version: j.Definition.GetVersion(), DefinitionKey: j.Definition.GetKey(),
 		ElementId: j.ElementId, ElementInstanceKey: j.ElementInstanceKey, CustomHeaders: camunda.Object(j.CustomHeaders),
 		Worker: j.Worker, Retries: j.Retries, Deadline: j.Deadline, Variables: camunda.Object(j.Variables),
-		Tenant: camunda.DefaultTenant, Tags: j.Tags, Kind: jobKinds[j.Kind], ListenerEvent: listenerEvents[j.ListenerEvent], UserTask: taskPropertiesOf(j.TaskChange),
+		Tenant: api.TenantID(j.Definition.GetTenant()), Tags: j.Tags, Kind: jobKinds[j.Kind], ListenerEvent: listenerEvents[j.ListenerEvent], UserTask: taskPropertiesOf(j.TaskChange),
 	}
 }
 

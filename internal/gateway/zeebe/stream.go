@@ -25,15 +25,12 @@ const (
 
 // StreamActivatedJobs polls on the worker's behalf, for as long as the worker keeps up.
 func (s *server) StreamActivatedJobs(in *zeebepb.Subscription, rpc grpc.ServerStreamingServer[zeebepb.Job]) error {
-	if err := checkTenants(in.Tenants...); err != nil {
-		return err
-	}
 	ctx := rpc.Context()
 	w := window{server: s, holder: rand.Uint64() | 1, lease: time.Duration(min(in.Timeout, gateway.MaxDuration)) * time.Millisecond}
 	for w.awaitRoom(ctx) {
 		jobs, err := s.activate(ctx, &api.ActivateJobs{
 			Type: in.Type, Worker: in.Worker, Holder: w.holder, Timeout: in.Timeout, MaxJobs: streamBatch,
-			FetchVariables: in.FetchVariables, RequestTimeout: gateway.MaxPollWait,
+			Tenants: tenantsOf(in.Tenants, in.AllTenants), FetchVariables: in.FetchVariables, RequestTimeout: gateway.MaxPollWait,
 		})
 		if err != nil && err != errPollInDoubt {
 			return err

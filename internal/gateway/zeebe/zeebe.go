@@ -7,13 +7,10 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/status"
 
 	"github.com/millrace-io/millrace/internal/gateway"
-	"github.com/millrace-io/millrace/internal/gateway/camunda"
 	"github.com/millrace-io/millrace/internal/gateway/rpc"
 	"github.com/millrace-io/millrace/internal/gateway/zeebepb"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -86,13 +83,11 @@ func (s *server) ask(ctx context.Context, req *api.Request) (*api.Response, erro
 // nothing is the reply to a request whose answer is only its outcome.
 func nothing[In any](*In, *api.Response) *zeebepb.Nothing { return new(zeebepb.Nothing) }
 
-func checkTenants(ids ...string) error {
-	for _, id := range ids {
-		if !camunda.IsDefaultTenant(id) {
-			return status.Errorf(codes.InvalidArgument, "there is no tenant %.100q: give %s or none", id, camunda.DefaultTenant)
-		}
+func tenantsOf(named []string, all bool) []string {
+	if all {
+		return []string{api.AllTenants}
 	}
-	return nil
+	return named
 }
 
 // fit shortens a wait, in milliseconds, so that the engine ends it before ask gives up.

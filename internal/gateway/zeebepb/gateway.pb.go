@@ -2812,8 +2812,10 @@ type Poll struct {
 	FetchVariables []string               `protobuf:"bytes,5,rep,name=fetch_variables,json=fetchVariables,proto3" json:"fetch_variables,omitempty"`
 	RequestTimeout int64                  `protobuf:"varint,6,opt,name=request_timeout,json=requestTimeout,proto3" json:"request_timeout,omitempty"`
 	Tenants        []string               `protobuf:"bytes,7,rep,name=tenants,proto3" json:"tenants,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The clients have an enumeration here, whose second value asks for all the tenants of the token.
+	AllTenants    bool `protobuf:"varint,8,opt,name=all_tenants,json=allTenants,proto3" json:"all_tenants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Poll) Reset() {
@@ -2895,6 +2897,13 @@ func (x *Poll) GetTenants() []string {
 	return nil
 }
 
+func (x *Poll) GetAllTenants() bool {
+	if x != nil {
+		return x.AllTenants
+	}
+	return false
+}
+
 type Subscription struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Type           string                 `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
@@ -2902,8 +2911,10 @@ type Subscription struct {
 	Timeout        int64                  `protobuf:"varint,3,opt,name=timeout,proto3" json:"timeout,omitempty"`
 	FetchVariables []string               `protobuf:"bytes,5,rep,name=fetch_variables,json=fetchVariables,proto3" json:"fetch_variables,omitempty"`
 	Tenants        []string               `protobuf:"bytes,6,rep,name=tenants,proto3" json:"tenants,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in Poll.
+	AllTenants    bool `protobuf:"varint,7,opt,name=all_tenants,json=allTenants,proto3" json:"all_tenants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Subscription) Reset() {
@@ -2969,6 +2980,13 @@ func (x *Subscription) GetTenants() []string {
 		return x.Tenants
 	}
 	return nil
+}
+
+func (x *Subscription) GetAllTenants() bool {
+	if x != nil {
+		return x.AllTenants
+	}
+	return false
 }
 
 type Jobs struct {
@@ -4148,7 +4166,7 @@ const file_zeebe_gateway_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\x04R\x03key\"3\n" +
 	"\aReceipt\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x16\n" +
-	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"\xd3\x01\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"\xf4\x01\n" +
 	"\x04Poll\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x18\n" +
@@ -4156,13 +4174,17 @@ const file_zeebe_gateway_proto_rawDesc = "" +
 	"\bmax_jobs\x18\x04 \x01(\x05R\amaxJobs\x12'\n" +
 	"\x0ffetch_variables\x18\x05 \x03(\tR\x0efetchVariables\x12'\n" +
 	"\x0frequest_timeout\x18\x06 \x01(\x03R\x0erequestTimeout\x12\x18\n" +
-	"\atenants\x18\a \x03(\tR\atenants\"\x97\x01\n" +
+	"\atenants\x18\a \x03(\tR\atenants\x12\x1f\n" +
+	"\vall_tenants\x18\b \x01(\bR\n" +
+	"allTenants\"\xb8\x01\n" +
 	"\fSubscription\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x18\n" +
 	"\atimeout\x18\x03 \x01(\x03R\atimeout\x12'\n" +
 	"\x0ffetch_variables\x18\x05 \x03(\tR\x0efetchVariables\x12\x18\n" +
-	"\atenants\x18\x06 \x03(\tR\atenants\"1\n" +
+	"\atenants\x18\x06 \x03(\tR\atenants\x12\x1f\n" +
+	"\vall_tenants\x18\a \x01(\bR\n" +
+	"allTenants\"1\n" +
 	"\x04Jobs\x12)\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x15.gateway_protocol.JobR\x04jobs\"\xcf\x06\n" +
 	"\x03Job\x12\x10\n" +

@@ -73,7 +73,7 @@ func Warnings(resources []*api.Resource) (warnings []string) {
 }
 
 type parser struct {
-	tenant string
+	tenant    string
 	definedIn map[name]string
 	problems  []error
 	needs     []need

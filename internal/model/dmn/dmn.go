@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/model/feel"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // A Graph is a DMN file. It is immutable, so goroutines may share it.
@@ -38,10 +39,10 @@ type Decision struct {
 	result *dataType
 }
 
-// Decision returns the decision with an id, or nil.
+// Decision returns the decision with an id, which may be qualified, or nil.
 func (g *Graph) Decision(id string) *Decision {
 	for _, d := range g.Decisions {
-		if d.ID == id {
+		if d.ID == api.Bare(id) {
 			return d
 		}
 	}

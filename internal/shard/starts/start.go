@@ -246,15 +246,14 @@ func (st *Table) List(afterKey uint64, limit int) []uint64 {
 	return page
 }
 
-// StartedAs returns instances that were started with a business id, of one process or
-// of any. Some may no longer be kept. It stops once it has limit.
+// StartedAs returns instances that were started with a business id, of any process or
+// of those with one bare id. Some may no longer be kept. It stops once it has limit.
 func (st *Table) StartedAs(processID, businessID string, limit int) (instances []uint64) {
 	slot := keys.SlotOf(st.Salt, businessID)
-	processIDs := []string{processID}
-	if processID == "" {
-		processIDs = st.processesIn(slot)
-	}
-	for _, id := range processIDs {
+	for _, id := range st.processesIn(slot) {
+		if processID != "" && processID != api.Bare(id) {
+			continue
+		}
 		latest := rows.Load[record.Answer](st.Rows, startKey(slot, startByBusinessID, id, businessID))
 		if latest == nil {
 			continue
