@@ -53,6 +53,7 @@ type options struct {
 	linger         time.Duration
 	attemptTimeout time.Duration
 	once           bool
+	tenant         string
 	dial           []grpc.DialOption
 }
 
@@ -143,6 +144,7 @@ type caller struct {
 
 // callAs is call for a caller, which may be nil.
 func (c *Client) callAs(ctx context.Context, req *api.Request, wait time.Duration, as *caller) (*api.Response, error) {
+	req.Tenant = c.tenant
 	inDoubt := c.doubts.contains(ctx, req.RequestId)
 	body, err := encodeRequest(req, inDoubt)
 	if err != nil {

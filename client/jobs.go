@@ -47,6 +47,8 @@ type ActivateJobsRequest struct {
 	RequestTimeout time.Duration
 	// FetchVariables names the variables wanted. Empty means all.
 	FetchVariables []string
+	// Tenants are those whose jobs are wanted. The default is the client's, or else those that the token names.
+	Tenants []string
 }
 
 // ActivateJobs leases jobs, or returns none when the wait is over. Jobs granted
@@ -59,7 +61,7 @@ func (c *Client) activateJobs(ctx context.Context, r ActivateJobsRequest, as *ca
 	wait := cmp.Or(r.RequestTimeout, 10*time.Second)
 	op := &api.ActivateJobs{
 		Type: r.Type, Worker: r.Worker, Timeout: r.Timeout.Milliseconds(), MaxJobs: int32(r.MaxJobs),
-		RequestTimeout: cmp.Or(wait.Milliseconds(), -1), FetchVariables: r.FetchVariables,
+		RequestTimeout: cmp.Or(wait.Milliseconds(), -1), FetchVariables: r.FetchVariables, Tenants: r.Tenants,
 	}
 	resp, err := c.callAs(ctx, &api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: op}}, max(wait, 0), as)
 	return convert(resp.GetJobs().GetJobs(), jobOf), err

@@ -55,6 +55,8 @@ type WorkOptions struct {
 	RetryBackOff time.Duration
 	// FetchVariables names the variables that the handler needs. Empty means all.
 	FetchVariables []string
+	// Tenants is as in [ActivateJobsRequest].
+	Tenants []string
 	// OnError is called for panics and for results that were not acknowledged, on any goroutine. The
 	// default logs them with log/slog.
 	OnError func(Job, error)
@@ -160,7 +162,7 @@ func (w *worker) activate(ctx context.Context, room int, poller *caller) ([]Job,
 	})()
 	request := ActivateJobsRequest{
 		Type: w.jobType, Worker: w.Name, Timeout: w.Lease, MaxJobs: room,
-		RequestTimeout: w.PollWait, FetchVariables: w.FetchVariables,
+		RequestTimeout: w.PollWait, FetchVariables: w.FetchVariables, Tenants: w.Tenants,
 	}
 	return w.client.activateJobs(poll, request, poller)
 }

@@ -26,6 +26,8 @@ type Definition struct {
 	ProcessID    string
 	Version      int32
 	ResourceName string
+	// Tenant is empty for the default tenant.
+	Tenant string
 }
 
 // A Deployment is the result of Deploy.
@@ -217,5 +219,5 @@ func encode(variables any) ([]byte, error) {
 }
 
 func definitionOf(d *api.Definition) Definition {
-	return Definition{Key: int64(d.GetKey()), ProcessID: d.GetProcessId(), Version: d.GetVersion(), ResourceName: d.GetResourceName()}
+	return Definition{Key: int64(d.GetKey()), ProcessID: d.GetProcessId(), Version: d.GetVersion(), ResourceName: d.GetResourceName(), Tenant: d.GetTenant()}
 }

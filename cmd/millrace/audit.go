@@ -29,7 +29,7 @@ func auditCommand() *cobra.Command {
 		return r.report(log, func(w io.Writer) {
 			tableRow(w, "VERSION", "TIME", "WHO", "ACTION", "WHAT")
 			for _, e := range log.Entries {
-				tableRow(w, e.Version, e.Time, cmp.Or(e.Actor, "-"), e.Action, strings.Join(e.Subjects, ", "))
+				tableRow(w, e.Version, e.Time, cmp.Or(e.Actor, "-"), e.Action, inTenant(strings.Join(e.Subjects, ", "), e.TenantID))
 			}
 		})
 	})

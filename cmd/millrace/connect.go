@@ -13,9 +13,11 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/millrace-io/millrace/client"
 	"github.com/millrace-io/millrace/internal/connect"
 	"github.com/millrace-io/millrace/internal/connect/guard"
 	"github.com/millrace-io/millrace/internal/platform/memory"
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/security/login"
 )
 
@@ -58,6 +60,7 @@ type connectFlags struct {
 	// wanted is --connect.
 	wanted                      bool
 	webhookListen, statusListen string
+	tenant                      string
 	allowed                     []string
 	maxBody                     memory.Bytes
 }
@@ -66,6 +69,7 @@ func (f *connectFlags) add(set *pflag.FlagSet) {
 	f.DedupWindow = 24 * time.Hour
 	f.maxBody = 1 << 20
 	set.StringSliceVar(&f.allowed, "allow-host", nil, "a server or a Kafka broker that connectors may call, as HOST, HOST:PORT or *.DOMAIN (default: none)")
+	set.StringVar(&f.tenant, "tenant", client.DefaultTenant, "the tenant whose connectors run, and whose models may use the secrets")
 	set.StringVar(&f.Secrets.Dir, "secrets", "", "a `folder` with a file for each secret")
 	set.StringVar(&f.webhookListen, "webhook-listen", "127.0.0.1:8085", "where to serve webhooks")
 	set.StringVar(&f.statusListen, "status-listen", "127.0.0.1:8086", "where to serve the connectors' /problems, /metrics, /healthz and /readyz")
@@ -87,6 +91,9 @@ func (f *connectFlags) open() (err error) {
 	if f.Jobs < 1 || f.Jobs > 10_000 || f.MaxBody < 1 || f.MaxBody > 64<<20 || f.DedupWindow < time.Minute {
 		return errors.New("give from 1 to 10000 --jobs, a --max-body of up to 64MiB, and a --dedup-window of a minute or more")
 	}
+	if !api.IsTenantID(f.tenant) {
+		return errBadTenant
+	}
 	f.Hosts, err = guard.ParseHosts(f.allowed)
 	if err != nil {
 		return fmt.Errorf("--allow-host: %w", err)
@@ -106,7 +113,7 @@ func (f *connectFlags) open() (err error) {
 }
 
 func (f *connectFlags) run(ctx context.Context, as login.Login, addresses []string, log io.Writer) (err error) {
-	f.Client, err = as.Dial(addresses)
+	f.Client, err = as.Dial(addresses, client.WithTenant(f.tenant))
 	if err != nil {
 		return err
 	}

@@ -70,10 +70,14 @@ The roles read, write and admin apply to the whole cluster. The others allow les
   write:PROCESS      see, start and change its instances
   publish:MESSAGE, broadcast:SIGNAL, evaluate:DECISION
 
-A name that ends with * stands for all that begin like it.`,
+A name that ends with * stands for all that begin like it.
+
+tenant:TENANT limits all the token's roles to that tenant, and may be repeated. Without it, read,
+write, admin and monitor reach every tenant, and the others the default one. tenant:* is for all.`,
 		Example: `  millrace token ops --role admin
   millrace token labels --role worker:print-label,worker:book-carrier
-  millrace token ada --role 'clerk:retail-*,group:returns'`,
+  millrace token ada --role 'clerk:retail-*,group:returns'
+  millrace token acme-ci --role admin,tenant:acme`,
 		Args: cobra.ExactArgs(1),
 	}
 	file := cmd.Flags().String("tokens", "tokens", "the file to add it to")

@@ -56,7 +56,7 @@ func printDeployed(w io.Writer, d rest.Deployed) {
 	form := d.Form
 	switch {
 	case p != nil:
-		fmt.Fprintf(w, "Deployed %s version %d from %s\n", p.ProcessDefinitionID, p.ProcessDefinitionVersion, p.ResourceName)
+		fmt.Fprintf(w, "Deployed %s version %d from %s\n", inTenant(p.ProcessDefinitionID, p.TenantID), p.ProcessDefinitionVersion, p.ResourceName)
 	case decision != nil:
 		fmt.Fprintf(w, "Deployed decision %s version %d\n", decision.DecisionDefinitionID, decision.Version)
 	case form != nil:

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -117,6 +118,11 @@ func exportCommand(cmd *cobra.Command, config *export.Config, check func() error
 		if err := r.get(ctx, &cluster, "/api/v1/cluster"); err != nil {
 			return err
 		}
+		var caller rest.Identity
+		if err := r.get(ctx, &caller, "/api/v1/caller"); err != nil {
+			return err
+		}
+		config.Tenants = cmp.Or(r.tenant, namedTenants(caller.Roles))
 		config.Cluster = cluster.ID
 		config.RestoredFrom = cluster.RestoredFrom
 		config.Journal = func(ctx context.Context, instance, from, limit int64) (page rest.Journal, err error) {

@@ -32,7 +32,7 @@ func incidentsCommand() *cobra.Command {
 			return err
 		}
 		return groups.report(r, "incidents", []any{"INCIDENTS", "PROCESS", "VERSION", "ELEMENT", "CAUSE OF THE OLDEST"}, func(g incidentGroup) []any {
-			return []any{g.Incidents, g.ProcessDefinitionID, g.ProcessDefinitionVersion, g.ElementID, fmt.Sprintf("%.200s", g.Cause)}
+			return []any{g.Incidents, inTenant(g.ProcessDefinitionID, g.TenantID), g.ProcessDefinitionVersion, g.ElementID, fmt.Sprintf("%.200s", g.Cause)}
 		})
 	})
 	cmd.AddCommand(resolveIncidentCommand())

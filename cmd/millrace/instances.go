@@ -36,7 +36,7 @@ func instancesCommand() *cobra.Command {
 			q.sort = append(q.sort, sortBy("startDate", "DESC"))
 		}
 		return reportSearch(ctx, r, q, "instances", []any{"KEY", "PROCESS", "VERSION", "STATE", "STARTED", "BUSINESS ID"}, func(v rest.View) []any {
-			return []any{v.ProcessInstanceKey, v.ProcessDefinitionID, v.ProcessDefinitionVersion, describeState(v), v.StartDate, v.BusinessID}
+			return []any{v.ProcessInstanceKey, inTenant(v.ProcessDefinitionID, v.TenantID), v.ProcessDefinitionVersion, describeState(v), v.StartDate, v.BusinessID}
 		})
 	})
 	return cmd
@@ -60,7 +60,7 @@ func (r *remote) showInstance(ctx context.Context, arg string) error {
 	}
 	return r.report(i, func(w io.Writer) {
 		tableRow(w, "Instance", fmt.Sprint(i.ProcessInstanceKey, " ", i.BusinessID))
-		tableRow(w, "Process", fmt.Sprint(i.ProcessDefinitionID, " version ", i.ProcessDefinitionVersion))
+		tableRow(w, "Process", fmt.Sprint(inTenant(i.ProcessDefinitionID, i.TenantID), " version ", i.ProcessDefinitionVersion))
 		tableRow(w, "State", fmt.Sprint(describeState(i.View), " at journal version ", i.JournalVersion))
 		tableRow(w, "Started", i.StartDate)
 		if i.EndDate != "" {

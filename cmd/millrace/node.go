@@ -75,6 +75,7 @@ Unless --peer-listen is on loopback, the founders wait until you have run millra
 	f.StringVar(&c.Auth.Audience, "oidc-audience", "", "the audience that those tokens must have")
 	f.StringVar(&c.Auth.RolesClaim, "oidc-roles-claim", "roles", "the claim that lists roles such as millrace:read or millrace:worker:JOBTYPE")
 	f.StringVar(&c.Auth.GroupsClaim, "oidc-groups-claim", "groups", "the claim that lists the groups whose user tasks a clerk may take")
+	f.StringVar(&c.Auth.TenantsClaim, "oidc-tenants-claim", "", "the claim that lists a token's tenants; a token with none then has only the default tenant")
 	f.StringVar(&c.Auth.ClientID, "oidc-client-id", "", "the console's client id at that provider: people then sign in through it")
 	f.StringVar(&c.Auth.ClientSecret, "oidc-client-secret", "", "that client's secret, unless it is a public client; prefer MILLRACE_OIDC_CLIENT_SECRET")
 	f.StringVar(&c.Auth.Scopes, "oidc-scopes", "openid profile email", "the scopes that a sign-in asks for, with spaces between them")

@@ -44,7 +44,7 @@ func describeQueues(w io.Writer, c rest.Cluster) {
 		for _, name := range q.Workers {
 			workers = append(workers, strconv.Quote(name))
 		}
-		tableRow(w, q.Type, waiting, wholeSeconds(q.OldestAge), cmp.Or(strings.Join(workers, ", "), "none"))
+		tableRow(w, inTenant(q.Type, q.TenantID), waiting, wholeSeconds(q.OldestAge), cmp.Or(strings.Join(workers, ", "), "none"))
 	}
 	describeUnserved(w, c)
 }
@@ -61,7 +61,7 @@ func leaderless(c rest.Cluster) (shards []uint64) {
 func describeUnserved(w io.Writer, c rest.Cluster) {
 	for _, q := range c.Queues {
 		if q.Unserved {
-			fmt.Fprintf(w, "Jobs of type %q are waiting, and no worker has asked for them in %s\n", q.Type, wholeSeconds(q.Idle))
+			fmt.Fprintf(w, "Jobs of type %s are waiting, and no worker has asked for them in %s\n", inTenant(strconv.Quote(q.Type), q.TenantID), wholeSeconds(q.Idle))
 		}
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/oauth2"
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/security/login"
 )
 
@@ -31,6 +32,7 @@ type remote struct {
 	addresses []string
 	timeout   time.Duration
 	asJSON    bool
+	tenant    string
 	requestID string
 	// mayBeRepeat says that the user gave the request id, so an earlier run may have used it.
 	mayBeRepeat bool
@@ -45,6 +47,7 @@ func remoteCommand(cmd *cobra.Command, run func(ctx context.Context, r *remote, 
 	cmd.Flags().StringSliceVar(&r.addresses, "address", []string{"127.0.0.1:8080"}, "a node's HTTP address, or several to try in turn")
 	cmd.Flags().DurationVar(&r.timeout, "timeout", 30*time.Second, "how long to keep trying a request")
 	cmd.Flags().BoolVar(&r.asJSON, "json", false, "print JSON")
+	cmd.Flags().StringVar(&r.tenant, "tenant", "", "act in this tenant only")
 	var credentials login.Flags
 	credentialFlags := new(pflag.FlagSet)
 	credentials.Add(credentialFlags)
@@ -55,6 +58,9 @@ func remoteCommand(cmd *cobra.Command, run func(ctx context.Context, r *remote, 
 		}
 		if err := refuseEmpty(args, cmd.Flags(), credentialFlags); err != nil {
 			return err
+		}
+		if r.tenant != "" && !api.IsTenantID(r.tenant) {
+			return errBadTenant
 		}
 		r.login, err = credentials.Login()
 		if err != nil {
@@ -208,6 +214,9 @@ func (r *remote) attempt(ctx context.Context, address string, call remoteCall, r
 	if err != nil {
 		return &rest.Problem{Title: "--address", Detail: err.Error()}
 	}
+	if r.tenant != "" {
+		req.Header.Set(api.TenantHeader, r.tenant)
+	}
 	if call.method != http.MethodGet {
 		req.Header.Set("Content-Type", call.contentType)
 		req.Header.Set(rest.RequestIDHeader, r.requestID)
@@ -220,7 +229,7 @@ func (r *remote) attempt(ctx context.Context, address string, call remoteCall, r
 	}
 	defer resp.Body.Close()
 	switch resp.StatusCode {
-	case http.StatusOK:
+	case http.StatusOK, http.StatusCreated:
 		return json.NewDecoder(resp.Body).Decode(reply)
 	case http.StatusNoContent:
 		return nil

@@ -31,7 +31,7 @@ func startCommand() *cobra.Command {
 			return err
 		}
 		return r.report(reply, func(w io.Writer) {
-			fmt.Fprintf(w, "Started instance %d of %s version %d\n", reply.ProcessInstanceKey, reply.ProcessDefinitionID, reply.ProcessDefinitionVersion)
+			fmt.Fprintf(w, "Started instance %d of %s version %d\n", reply.ProcessInstanceKey, inTenant(reply.ProcessDefinitionID, reply.TenantID), reply.ProcessDefinitionVersion)
 		})
 	})
 }

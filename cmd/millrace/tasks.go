@@ -27,7 +27,7 @@ func tasksCommand() *cobra.Command {
 		maps.DeleteFunc(filter, func(_ string, value any) bool { return value == "" })
 		q := query{"user-tasks", filter, []map[string]string{sortBy("priority", "DESC"), sortBy("dueDate", "ASC")}, *limit}
 		err := reportSearch(ctx, r, q, "tasks", []any{"KEY", "NAME", "PRIORITY", "DUE", "ASSIGNEE", "PROCESS", "BUSINESS ID"}, func(t rest.UserTask) []any {
-			return []any{t.UserTaskKey, t.Name, t.Priority, t.DueDate, t.Assignee, t.ProcessDefinitionID, t.BusinessID}
+			return []any{t.UserTaskKey, t.Name, t.Priority, t.DueDate, t.Assignee, inTenant(t.ProcessDefinitionID, t.TenantID), t.BusinessID}
 		})
 		if problem, ok := errors.AsType[*rest.Problem](err); ok && problem.Status == http.StatusRequestEntityTooLarge {
 			return errors.New("too many tasks are open to sort them by urgency: choose some with --assignee, --group or --process")

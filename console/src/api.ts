@@ -60,8 +60,13 @@ async function call(method: string, path: string, body?: object, requestId?: str
   }
 }
 
+let tenant: string | undefined;
+
+export const limitToTenant = (id?: string) => void (tenant = id);
+
 async function attempt(method: string, path: string, body?: object, requestId?: string): Promise<string> {
   const headers = new Headers(requestId ? { "Idempotency-Key": requestId } : {});
+  if (tenant) headers.set("Millrace-Tenant", tenant);
   const isForm = body instanceof FormData;
   if (body && !isForm) headers.set("Content-Type", "application/json");
   // Paths are relative, so that the console also works under a proxy's prefix. The

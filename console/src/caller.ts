@@ -13,3 +13,7 @@ export const holds = (caller: Caller | undefined, ...actions: string[]) =>
   !caller || caller.roles.some((role) => ["read", "write", "admin"].includes(role) || actions.includes(role.split(":")[0]!));
 
 export const useSeesInstances = () => holds(useCaller(), "read", "write");
+
+/** hasTenants reports whether a caller's roles are limited to some tenants. */
+export const hasTenants = (caller?: Caller) =>
+  !!caller && caller.roles.some((role) => role.startsWith("tenant:")) && !caller.roles.includes("tenant:*");

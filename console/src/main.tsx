@@ -1,6 +1,6 @@
 import { render } from "preact";
 import { useEffect, useRef } from "preact/hooks";
-import { CallerContext, holds } from "./caller";
+import { CallerContext, hasTenants, holds } from "./caller";
 import { useRead, type Reading } from "./hooks";
 import { BatchesPage, BatchPage } from "./pages/batches";
 import { ClusterPage } from "./pages/cluster";
@@ -22,22 +22,23 @@ import { usePulse, verdict, type Pulse } from "./pulse";
 import { get, search } from "./api";
 import type { Caller } from "./replies";
 import { Account, SessionEnded, SignedOut, useSessionEnded } from "./session";
+import { enterTenant, TenantChoice } from "./tenant";
 
 /** A section is shown to those who may read everything, and to those with a grant of one of its actions. */
 const sections = [
-  { path: "", name: "Cluster", actions: ["monitor"] },
+  { path: "", name: "Cluster", actions: ["monitor"], wholeCluster: true },
   { path: "processes", name: "Processes", actions: ["read", "write"] },
   { path: "instances", name: "Instances", actions: ["read", "write"] },
   { path: "incidents", name: "Incidents", actions: ["read", "write"] },
   { path: "tasks", name: "Tasks", actions: ["read", "write", "clerk"] },
   { path: "batches", name: "Batches", actions: ["read", "write"] },
   { path: "queues", name: "Queues", actions: ["monitor"] },
-  { path: "timers", name: "Timers", actions: ["monitor"] },
+  { path: "timers", name: "Timers", actions: ["monitor"], wholeCluster: true },
   { path: "send", name: "Send", actions: ["publish", "broadcast"] },
 ];
 
 function App() {
-  const { value: caller, error } = useRead(() => get<Caller>("api/v1/caller"), []);
+  const { value: caller, error } = useRead(() => get<Caller>("api/v1/caller").then(enterTenant), []);
   const ended = useSessionEnded();
   if (ended && !caller) return <SignedOut />;
   if (!caller && !error) return null;
@@ -49,7 +50,7 @@ function App() {
 }
 
 function Console({ caller, ended }: { caller?: Caller; ended: boolean }) {
-  const shown = sections.filter(({ actions }) => holds(caller, ...actions));
+  const shown = sections.filter(({ actions, wholeCluster }) => holds(caller, ...actions) && !(wholeCluster && hasTenants(caller)));
   const asked = usePlace();
   const place = { ...asked, section: asked.section || (shown[0]?.path ?? "") };
   const monitors = holds(caller, "monitor");
@@ -72,6 +73,7 @@ function Console({ caller, ended }: { caller?: Caller; ended: boolean }) {
         </nav>
         {holds(caller, "read", "write") && <Finder />}
         {monitors && <Health pulse={pulse} />}
+        <TenantChoice caller={caller} section={section} />
         <Account caller={caller} />
       </header>
       {ended && <SessionEnded />}

@@ -285,6 +285,7 @@ export interface Caller {
   /** name is null on a node that asks for no credentials. */
   name?: string;
   roles: string[];
+  tenants: string[];
 }
 
 export interface SequenceFlow {

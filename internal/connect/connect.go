@@ -42,6 +42,7 @@ const (
 
 // Config describes one process.
 type Config struct {
+	// Client must be limited to one tenant, whose models are trusted with the secrets.
 	Client *client.Client
 	Logger *slog.Logger
 	// Webhooks and Status are served on these, which Run closes.

@@ -31,6 +31,9 @@ type admission struct {
 // An account is what a shard has learned about one process. Its sums fade with time.
 type account struct {
 	process uint64
+	tenant  Tenant
+	// crowd is how many times its work counts against the level; see weighTenants.
+	crowd float64
 	// spent is what the bucket lacks of being full.
 	spent float64
 	// overdraft is overdraftTicks once the process has made a call, and zero before.
@@ -58,7 +61,7 @@ func newAdmission() admission { return admission{accounts: map[uint64]*account{}
 func (a *admission) account(process uint64, now time.Duration) *account {
 	found := a.accounts[process]
 	if found == nil {
-		found = &account{process: process}
+		found = &account{process: process, crowd: 1}
 		a.accounts[process] = found
 		a.all = append(a.all, found)
 	}
@@ -108,11 +111,12 @@ func (a *admission) admit(ticket Ticket, speed float64, delay, now time.Duration
 	for _, process := range processes {
 		started := a.account(process, now)
 		payer := a.account(cmp.Or(ticket.Caller, process), now)
+		payer.tenant = ticket.Tenant
 		switch {
 		case now < started.suspendedUntil:
 			a.noteRefusal(payer, now)
 			return started.suspension
-		case payer.spent >= depth, congested && payer.rate+payer.charged > a.floor, now < min(a.shutUntil, payer.limitedUntil):
+		case payer.spent >= depth, congested && (payer.rate+payer.charged)*payer.crowd > a.floor, now < min(a.shutUntil, payer.limitedUntil):
 			a.noteRefusal(payer, now)
 			return OverShare
 		case ticket.DiskBehind && payer.rate+payer.charged > lightLevel*speed:
@@ -125,7 +129,7 @@ func (a *admission) admit(ticket Ticket, speed float64, delay, now time.Duration
 		started := a.account(process, now)
 		payer := a.account(cmp.Or(ticket.Caller, process), now)
 		cost := started.costOfStart(maxCharge(level, speed))
-		payer.spent += cost
+		payer.spent += cost * payer.crowd
 		payer.charged += cost
 		started.starts++
 		if isCall {
@@ -195,17 +199,13 @@ func (p pressure) leftForStarts(speed float64) float64 {
 // isFlood reports whether the requests would not fit even without any start. They are then slowed by their own refusals.
 func (p pressure) isFlood(speed float64) bool { return p.liveDemand > maxYieldedShare*speed }
 
-// heaviestPart returns the part of all that is taken on which falls to a process at the level. One that is being refused
-// counts as at the level. Its rate says little, since with many processes it gets a start only now and then.
+// heaviestPart returns the part of all that is taken on which falls to a process at the level, together with its crowd.
 func (a *admission) heaviestPart(now time.Duration) float64 {
 	var heaviest, total float64
 	for _, c := range a.all {
-		claim := c.rate
-		if a.level > 0 && (claim > a.level || now < c.limitedUntil) {
-			claim = a.level
-		}
+		claim := a.claim(c, now)
 		heaviest = max(heaviest, claim)
-		total += claim
+		total += claim / c.crowd
 	}
 	if total == 0 {
 		return 1
@@ -215,11 +215,12 @@ func (a *admission) heaviestPart(now time.Duration) float64 {
 
 // tick moves the level, and lets the accounts fade.
 func (a *admission) tick(p pressure, speed float64, now time.Duration) {
+	a.weighTenants(now)
 	var heaviest, total float64
 	for _, c := range a.all {
 		c.rate += (c.charged - c.rate) / 4
 		c.charged = 0
-		heaviest = max(heaviest, c.rate)
+		heaviest = max(heaviest, c.rate*c.crowd)
 		total += c.rate
 	}
 	if p.liveAtRisk && !p.isFlood(speed) {
@@ -231,7 +232,7 @@ func (a *admission) tick(p pressure, speed float64, now time.Duration) {
 	if unlimited && (p.saturated || p.liveBehind) {
 		// The heaviest process has had its burst.
 		for _, c := range a.all {
-			c.spent = max(c.spent, min(c.rate, a.level)*(burstTicks-1))
+			c.spent = max(c.spent, min(c.rate*c.crowd, a.level)*(burstTicks-1))
 		}
 	}
 	level := a.currentLevel(speed)
@@ -292,7 +293,7 @@ func (a *admission) yield(target, heaviest float64, saturated bool) {
 }
 
 func (c *account) fade(level, speed float64) {
-	c.spent = max(0, min(c.spent, (burstTicks-1+c.overdraft)*level+maxCharge(level, speed))-level)
+	c.spent = max(0, min(c.spent, (burstTicks-1+c.overdraft)*level+maxCharge(level, speed)*c.crowd)-level)
 	c.starts *= memory
 	c.work *= memory
 	c.timersAdded *= memory

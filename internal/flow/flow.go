@@ -24,6 +24,7 @@
 //     Whatever else is refused is sent again within a window that shrinks with each refusal.
 //  6. The shard sizes its batches of timers and deliveries by the leader's Pace, and admits signals
 //     by the share that deliveries are getting.
+//  7. Tenants have equal shares of each class and of the level; see [Tenant].
 //
 // The package has no clock and no goroutine. All its constants are in limits.go.
 package flow
@@ -73,8 +74,9 @@ var Deliveries = ID{Class: Due, Source: math.MaxUint64}
 
 // A Ticket describes a command to the Scheduler.
 type Ticket struct {
-	Flow  ID
-	Bytes int
+	Flow   ID
+	Bytes  int
+	Tenant Tenant
 	// Subject, if set, is the key that the command addresses. While a command with the same subject is queued,
 	// this one joins its flow instead of Flow. So a caller may classify by knowledge that comes and goes.
 	Subject uint64

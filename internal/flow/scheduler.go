@@ -45,10 +45,11 @@ type Scheduler[T any] struct {
 }
 
 type queue[T any] struct {
-	id    ID
-	items []item[T]
-	head  int
-	bytes int
+	id     ID
+	tenant Tenant
+	items  []item[T]
+	head   int
+	bytes  int
 	// estimate is the recent cost of one of its commands.
 	estimate Work
 	learned  bool
@@ -125,6 +126,7 @@ func (s *Scheduler[T]) Add(ticket Ticket, value T, now time.Duration) Refusal {
 	wasEmpty := q.empty()
 	q.items = append(q.items, item[T]{value, ticket.Bytes, ticket.Cost, now, ticket.Subject})
 	if wasEmpty {
+		q.tenant = ticket.Tenant
 		s.turns.join(q)
 	}
 	q.bytes += ticket.Bytes

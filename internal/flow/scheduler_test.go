@@ -15,6 +15,7 @@ const ms = time.Millisecond
 // A job is a command in the model of a leader.
 type job struct {
 	flow     ID
+	tenant   Tenant
 	cost     time.Duration
 	queuedAt time.Duration
 	// later is the cost of a timer that it sets, which is due at dueAt, or else a second later.
@@ -55,7 +56,7 @@ func (l *leader) forget() {
 func (l *leader) offer(count int, j job) {
 	j.queuedAt = l.now
 	for range count {
-		if l.Add(Ticket{Flow: j.flow}, j, l.now) != "" {
+		if l.Add(Ticket{Flow: j.flow, Tenant: j.tenant}, j, l.now) != "" {
 			l.refused[j.flow]++
 		}
 	}
@@ -103,7 +104,7 @@ func (l *leader) finish(e loggedEntry) {
 		usage := Usage{Process: j.flow.Source, Work: Work(j.cost / 10)}
 		if j.later > 0 {
 			usage.TimersAdded = 1
-			l.timers = append(l.timers, job{flow: ID{Due, j.flow.Source}, cost: j.later, queuedAt: cmp.Or(j.dueAt, l.now+time.Second)})
+			l.timers = append(l.timers, job{flow: ID{Due, j.flow.Source}, tenant: j.tenant, cost: j.later, queuedAt: cmp.Or(j.dueAt, l.now+time.Second)})
 		}
 		if j.flow.Class == Due {
 			usage.TimersAdded = -1

@@ -21,6 +21,7 @@ type classTurns[T any] struct {
 	virtualTime Work
 	// servedUntil is in the virtual time of the classes, which advances by cost over weight.
 	servedUntil Work
+	tenants     waitingTenants
 }
 
 // join is for a flow that has got its first command.
@@ -32,6 +33,7 @@ func (t *turns[T]) join(q *queue[T]) {
 	q.nextServed = max(q.nextServed, c.virtualTime)
 	q.turnEnds = q.nextServed + q.nextCost()
 	heap.Push(&c.waiting, q)
+	c.tenants.add(q.tenant, 1)
 }
 
 // next returns the flow whose turn it is, or nil.
@@ -54,11 +56,11 @@ func (t *turns[T]) next() (next *queue[T]) {
 	return next
 }
 
-// first returns the flow that is next in its class. Its estimate may have risen since it took its place.
+// first returns the flow that is next in its class. Its estimate or its crowd may have risen since it took its place.
 func (c *classTurns[T]) first() *queue[T] {
 	for {
 		q := c.waiting[0]
-		ends := q.nextServed + q.nextCost()
+		ends := q.nextServed + q.nextCost()*c.crowd(q)
 		if ends <= q.turnEnds {
 			return q
 		}
@@ -73,9 +75,10 @@ func (t *turns[T]) served(q *queue[T], cost Work) {
 	c.servedUntil += cost / q.id.Class.weight()
 	t.virtualTime = max(t.virtualTime, c.servedUntil)
 	c.virtualTime = max(c.virtualTime, q.nextServed)
-	q.nextServed += cost
+	q.nextServed += cost * c.crowd(q)
 	if q.empty() {
 		heap.Pop(&c.waiting)
+		c.tenants.add(q.tenant, -1)
 	} else {
 		q.turnEnds = q.nextServed + q.nextCost()
 		heap.Fix(&c.waiting, 0)
@@ -86,6 +89,11 @@ func (t *turns[T]) served(q *queue[T], cost Work) {
 func (t *turns[T]) dropEmpty() {
 	for i := range t.classes {
 		c := &t.classes[i]
+		for _, q := range c.waiting {
+			if q.empty() {
+				c.tenants.add(q.tenant, -1)
+			}
+		}
 		c.waiting = slices.DeleteFunc(c.waiting, (*queue[T]).empty)
 		heap.Init(&c.waiting)
 	}

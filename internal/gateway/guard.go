@@ -95,7 +95,7 @@ func (g *guard) proceed(p passage) {
 	if p.conditions != nil {
 		p.narrow()
 	}
-	if req.GetGetCluster() != nil && p.caller.Role < api.RoleRead && !p.caller.Has(api.MayMonitor) {
+	if req.GetGetCluster() != nil {
 		done = p.showingOnlyOwnWork(done)
 	}
 	p.qualifyID()
@@ -171,10 +171,10 @@ func auditingNotFound(caller *api.Caller, req *api.Request, done func(*api.Respo
 	}
 }
 
-// showingOnlyOwnWork leaves out of a description of the cluster what tells of the work in it, apart from the queues
-// of the tenants that the caller may read.
+// showingOnlyOwnWork leaves out of a description of the cluster the work that the request may not reach.
 func (p *passage) showingOnlyOwnWork(done func(*api.Response)) func(*api.Response) {
-	seesQueues := p.hasRole || p.caller.Has(api.MayMonitorTenants)
+	seesNodes := p.caller.Role >= api.RoleRead || p.caller.Has(api.MayMonitor)
+	seesQueues := seesNodes || p.hasRole || p.caller.Has(api.MayMonitorTenants)
 	tenants := p.tenants
 	return func(response *api.Response) {
 		response = proto.CloneOf(response)
@@ -183,7 +183,9 @@ func (p *passage) showingOnlyOwnWork(done func(*api.Response)) func(*api.Respons
 				return !seesQueues || !api.ListsTenant(tenants, api.TenantOf(q.Type))
 			})
 			for _, node := range cluster.Nodes {
-				node.Activity = nil
+				if !seesNodes {
+					node.Activity = nil
+				}
 			}
 		}
 		done(response)

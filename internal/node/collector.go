@@ -119,6 +119,16 @@ func (s scrape) with(label, value string) scrape {
 	return scrape{s.out, prometheus.Labels{label: value}}
 }
 
+// withName is with for a qualified name. The default tenant's have no label for that.
+func (s scrape) withName(label, qualified string) scrape {
+	tenant, name := api.Split(qualified)
+	s = s.with(label, name)
+	if tenant != api.DefaultTenant {
+		s.labels[tenantLabel] = tenant
+	}
+	return s
+}
+
 func (s scrape) describe(name, help string) *prometheus.Desc {
 	return prometheus.NewDesc("millrace_"+name, help, nil, s.labels)
 }
@@ -182,13 +192,13 @@ func (s scrape) queues(all []*api.JobQueue) {
 	others := new(api.JobQueue)
 	onlyHeld := func(q *api.JobQueue) bool { return q.Waiting == 0 && len(q.Workers) == 0 }
 	for n, q := range slices.DeleteFunc(listed, onlyHeld) {
-		fitsLabel := utf8.ValidString(q.Type)
+		fitsLabel := utf8.ValidString(api.Bare(q.Type))
 		if fitsLabel && n < maxLabelledQueues {
-			s.with("job_type", q.Type).queue(q)
+			s.withName("job_type", q.Type).queue(q)
 			continue
 		}
 		if fitsLabel && len(q.Workers) > 0 {
-			s.with("job_type", q.Type).idleTime(q)
+			s.withName("job_type", q.Type).idleTime(q)
 		}
 		others.Waiting += q.Waiting
 		others.OldestAge = max(others.OldestAge, q.OldestAge)
@@ -219,8 +229,8 @@ func (s scrape) processes(totals map[string]view.Total) {
 	})
 	var others view.Total
 	for n, id := range ids {
-		if n < maxLabelledProcesses && utf8.ValidString(id) {
-			s.with("process", id).process(totals[id])
+		if n < maxLabelledProcesses && utf8.ValidString(api.Bare(id)) {
+			s.withName("process", id).process(totals[id])
 		} else {
 			others = others.Plus(totals[id])
 		}

@@ -26,7 +26,7 @@ import (
 func routes(e *engine.Engine, backend api.Backend, meter *metrics, signIn *auth.SignIn, logger *slog.Logger) *rest.Mux {
 	mux := rest.New(backend)
 	rest.HandleSelf(mux, &self{engine: func() *engine.Engine { return e }, logger: logger})
-	mux.HandleGranted("GET", "/metrics", api.RoleRead, api.MayMonitor, meter.handler().ServeHTTP)
+	mux.HandleGranted("GET", "/metrics", api.RoleRead, api.MayMonitor|api.MayMonitorTenants|api.WithinTenants, meter.handler().ServeHTTP)
 	consoleRole := api.RoleRead
 	if signIn != nil {
 		// The console offers the sign-in, so its files must load without one. They hold no data.

@@ -3,13 +3,17 @@ package node
 import (
 	"bytes"
 	"compress/gzip"
+	"io"
 	"net/http"
 	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
 	"golang.org/x/sync/singleflight"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // pausePerScrape is how many times as long as a scrape took the next one waits, up to maxScrapePause.
@@ -28,7 +32,10 @@ type scraper struct {
 }
 
 // An exposition is the text of all metrics.
-type exposition struct{ plain, compressed bytes.Buffer }
+type exposition struct {
+	families          []*dto.MetricFamily
+	plain, compressed bytes.Buffer
+}
 
 func (s *scraper) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	shared, err, _ := s.together.Do("", func() (any, error) { return s.scrapeInTurn() })
@@ -37,12 +44,37 @@ func (s *scraper) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", string(expfmt.NewFormat(expfmt.TypeTextPlain)))
+	if caller := api.CallerOf(r.Context()); caller.Forbids(r.Context(), api.RoleRead, api.MayMonitor) != nil {
+		shared.(*exposition).writeOnly(w, caller.Tenants)
+		return
+	}
 	body := shared.(*exposition).plain.Bytes()
 	if strings.Contains(r.Header.Get("Accept-Encoding"), "gzip") {
 		w.Header().Set("Content-Encoding", "gzip")
 		body = shared.(*exposition).compressed.Bytes()
 	}
 	_, _ = w.Write(body) // A client that has gone cannot be told so.
+}
+
+const tenantLabel = "tenant"
+
+// writeOnly writes the series that are about a process or a job type of some tenants.
+func (e *exposition) writeOnly(w io.Writer, tenants []string) {
+	for _, family := range e.families {
+		own := &dto.MetricFamily{Name: family.Name, Help: family.Help, Type: family.Type}
+		for _, series := range family.Metric {
+			labels := map[string]string{}
+			for _, label := range series.Label {
+				labels[label.GetName()] = label.GetValue()
+			}
+			if labels["process"]+labels["job_type"] != "" && api.ListsTenant(tenants, api.TenantID(labels[tenantLabel])) {
+				own.Metric = append(own.Metric, series)
+			}
+		}
+		if len(own.Metric) > 0 {
+			_, _ = expfmt.MetricFamilyToText(w, own) // A client that has gone cannot be told so.
+		}
+	}
 }
 
 func (s *scraper) scrapeInTurn() (*exposition, error) {
@@ -53,7 +85,7 @@ func (s *scraper) scrapeInTurn() (*exposition, error) {
 	if err != nil {
 		return nil, err
 	}
-	result := new(exposition)
+	result := &exposition{families: families}
 	for _, family := range families {
 		if _, err := expfmt.MetricFamilyToText(&result.plain, family); err != nil {
 			return nil, err

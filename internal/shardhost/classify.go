@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/millrace-io/millrace/internal/flow"
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
@@ -49,9 +50,9 @@ func Classify(command []byte) flow.Ticket {
 			ticket = classifyRequest(value)
 		case commandEnvelope:
 			envelope = value
-			ticket.Flow.Source = classifyEnvelope(number, value)
+			ticket.Flow.Source, ticket.Tenant = classifyEnvelope(number, value)
 		case commandBundle: // Bundles cost more, and so have flows of their own.
-			ticket.Flow.Source = classifyEnvelope(number, value)
+			ticket.Flow.Source, ticket.Tenant = classifyEnvelope(number, value)
 			return ticket
 		}
 	}
@@ -93,7 +94,7 @@ func classifyRequest(request []byte) flow.Ticket {
 		case requestTag, requestID, requestProbablyNew:
 			continue
 		case requestPublish, requestBroadcast:
-			ticket.Flow.Source = liveSource(commandRequest, kind, bucketOf(op, nameField))
+			ticket.Flow.Source, ticket.Tenant = namedSource(commandRequest, kind, op, nameField)
 		default:
 			if number, wireType, size := protowire.ConsumeTag(op); number == keyField && wireType == protowire.VarintType {
 				ticket.Subject, _ = protowire.ConsumeVarint(op[size:])
@@ -106,27 +107,31 @@ func classifyRequest(request []byte) flow.Ticket {
 	return ticket
 }
 
-func classifyEnvelope(part protowire.Number, envelope []byte) uint64 {
+func classifyEnvelope(part protowire.Number, envelope []byte) (uint64, flow.Tenant) {
 	for kind, content := range messageFields(envelope) {
 		switch kind {
 		case envelopeVariables:
 		case envelopeWait, envelopeOffer:
-			return liveSource(part, kind, bucketOf(content, processIDField))
+			return namedSource(part, kind, content, processIDField)
 		default:
-			return liveSource(part, kind, 0)
+			return liveSource(part, kind, 0), 0
 		}
 	}
-	return 0
+	return 0, 0
 }
 
-// bucketOf hashes a text field of an encoded message.
-func bucketOf(message []byte, field protowire.Number) uint64 {
+// namedSource hashes a qualified name in an encoded message. Each tenant has buckets of its own.
+func namedSource(part, kind protowire.Number, message []byte, field protowire.Number) (uint64, flow.Tenant) {
 	for number, text := range messageFields(message) {
 		if number == field {
-			return xxhash.Sum64(text) % nameBuckets
+			var tenant flow.Tenant
+			if api.IsQualified(text) {
+				tenant = tenantOf(string(text))
+			}
+			return liveSource(part, kind, xxhash.Sum64(text)%nameBuckets) | uint64(tenant)<<32, tenant
 		}
 	}
-	return 0
+	return liveSource(part, kind, 0), 0
 }
 
 // Classify implements replica.Classifier. A request to an instance goes by the instance's process if that is
@@ -135,10 +140,12 @@ func (h *Host) Classify(command []byte) flow.Ticket {
 	ticket := Classify(command)
 	if source := h.sources.lookUp(ticket.Subject); source != 0 {
 		ticket.Flow.Source = uint64(source)
+		ticket.Tenant = tenantIn(uint64(source))
 	}
 	if ticket.Flow.Class == flow.Start {
 		// The flow stays the definition's, because it must not change between two attempts at one start.
 		ticket.Process = h.processOf(ticket.Flow.Source)
+		ticket.Tenant = tenantIn(ticket.Process)
 		ticket.Crowded = h.gate.refuses(ticket.Process, ticket.Flow.Source, command)
 		for i, definition := range ticket.AlsoStarts {
 			ticket.AlsoStarts[i] = h.processOf(definition)
@@ -157,7 +164,7 @@ func (h *Host) Classify(command []byte) flow.Ticket {
 // a process have one share between them. It is safe on any loop.
 func (h *Host) processOf(definition uint64) uint64 {
 	if id := h.Node.ProcessID(definition); id != "" {
-		return xxhash.Sum64String(id)
+		return withTenantOf(id, xxhash.Sum64String(id))
 	}
 	return definition
 }

@@ -206,7 +206,7 @@ func (j *jobLeaser) activate(req *wire.Lease) (found []*api.Job, tooLarge bool) 
 			break
 		}
 		// The factor keeps a job type that is named after its process from cancelling out.
-		j.sources.note(place.Key, 3*j.processOf(job.Definition.Key)^xxhash.Sum64String(ask.Type))
+		j.sources.note(place.Key, withTenantOf(ask.Type, 3*j.processOf(job.Definition.Key)^xxhash.Sum64String(ask.Type)))
 		found = append(found, job)
 		j.leases.put(lease{ask.Type, place, until, ask.Worker, ask.Holder, req.Fetch})
 		j.nextExpiry = min(j.nextExpiry, until)

@@ -167,6 +167,9 @@ func (t *timerScheduler) timerFlow(definition uint64) flow.ID {
 // batchFor returns the command that does some of a flow's work.
 func (t *timerScheduler) batchFor(work dueWork, now int64) (flow.Ticket, *record.Work) {
 	ticket := flow.Ticket{Flow: work.flow}
+	if work.flow != flow.Deliveries {
+		ticket.Tenant = tenantIn(work.flow.Source)
+	}
 	if work.flow == sweepFlow {
 		return ticket, &record.Work{Sweeps: sweepsPerBatch}
 	}

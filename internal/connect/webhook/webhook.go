@@ -221,7 +221,7 @@ func (e *endpoint) responseFor(w inbound.Write) *feel.Expression {
 
 // send returns a JSON object with the keys that the writes have got.
 func (s *Server) send(ctx context.Context, e *endpoint, writes []inbound.Write) ([]byte, *refusal) {
-	correlation := map[string]any{"tenantId": "<default>"}
+	correlation := map[string]any{"tenantId": cmp.Or(s.Client.Tenant(), client.DefaultTenant)}
 	for i, w := range writes {
 		w.Variables = e.secrets.MaskJSON(w.Variables)
 		key, err := w.Send(ctx, s.Client)

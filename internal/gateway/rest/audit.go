@@ -33,11 +33,13 @@ func auditLogOf(resp *api.Response) AuditLog {
 
 // An Identity says who sent a request.
 type Identity struct {
-	Name  NullableText `json:"name" doc:"What the caller's changes are recorded under. Null if the node asks for no credentials."`
-	Roles []string     `json:"roles" doc:"As in the file of tokens, such as read or worker:print-label. If the node asks for no credentials, it is admin."`
+	Name    NullableText `json:"name" doc:"What the caller's changes are recorded under. Null if the node asks for no credentials."`
+	Roles   []string     `json:"roles" doc:"As in the file of tokens, such as read or worker:print-label. If the node asks for no credentials, it is admin."`
+	Tenants []string     `json:"tenants" doc:"The ids of those that the caller can reach, as far as this node knows."`
 }
 
 func readIdentity(c *call, _ *noBody) *Identity {
 	caller := cmp.Or(api.CallerOf(c.r.Context()), &api.Caller{Role: api.RoleAdmin})
-	return &Identity{NullableText(caller.Name), api.RoleNames(caller.Role, caller.Grants)}
+	known := c.submit(&api.Request{Op: &api.Request_GetTenants{GetTenants: &api.GetTenants{Cached: true}}}).GetTenants().GetTenants()
+	return &Identity{NullableText(caller.Name), api.RoleNames(caller.Role, caller.Grants), list(known, (*api.Tenant).GetId)}
 }

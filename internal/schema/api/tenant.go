@@ -39,9 +39,14 @@ func IsTenantID(id string) bool { return id == DefaultTenant || tenantID.MatchSt
 // TenantID returns the id of the tenant in a field of a request or a response, where empty means the default one.
 func TenantID(field string) string { return cmp.Or(field, DefaultTenant) }
 
+// IsQualified reports whether a name may be in another tenant than the default one.
+func IsQualified[Text string | []byte](name Text) bool {
+	return len(name) > 0 && name[0] == tenantMark[0]
+}
+
 // Split returns the tenant of a qualified name, and the name as that tenant knows it.
 func Split(qualified string) (tenant, name string) {
-	if len(qualified) > 0 && qualified[0] == tenantMark[0] {
+	if IsQualified(qualified) {
 		if tenant, name, ok := strings.Cut(qualified[1:], tenantMark); ok {
 			return tenant, name
 		}

@@ -2,7 +2,6 @@ package api
 
 import (
 	"reflect"
-	"strings"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -13,7 +12,7 @@ import (
 //
 // The parts of a response may be shared with the engine, so one that has such names is copied.
 func Unqualified(response *Response) *Response {
-	if response.Result == nil && response.Detail == "" || !visitTexts(reflect.ValueOf(response), isQualified) {
+	if response.Result == nil && response.Detail == "" || !visitTexts(reflect.ValueOf(response), hasQualifier) {
 		return response
 	}
 	response = proto.CloneOf(response)
@@ -24,9 +23,9 @@ func Unqualified(response *Response) *Response {
 // A textVisitor is given a text and the message that has it. A sentence is a text that may quote names.
 type textVisitor func(message, text reflect.Value, isSentence bool) (stop bool)
 
-func isQualified(_, text reflect.Value, isSentence bool) bool {
+func hasQualifier(_, text reflect.Value, isSentence bool) bool {
 	s := text.String()
-	return strings.HasPrefix(s, tenantMark) || isSentence && WithBareNames(s) != s
+	return IsQualified(s) || isSentence && WithBareNames(s) != s
 }
 
 func unqualify(message, text reflect.Value, isSentence bool) bool {

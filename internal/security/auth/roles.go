@@ -54,7 +54,10 @@ const knownRoles = "read, write or admin for the whole cluster, or else monitor,
 func (r Roles) limitedToTenants() Roles {
 	slices.Sort(r.Tenants)
 	r.Tenants = slices.Compact(r.Tenants)
-	if len(r.Tenants) == 0 || slices.Contains(r.Tenants, api.AllTenants) {
+	if slices.Contains(r.Tenants, api.AllTenants) {
+		r.Tenants = []string{api.AllTenants}
+	}
+	if len(r.Tenants) == 0 || r.Tenants[0] == api.AllTenants {
 		return r
 	}
 	if r.Role >= api.RoleRead {

@@ -43,6 +43,7 @@ func (t Topic) cursors() string { return t.Name + "-cursors" }
 // A place is the value of a record in the topic of cursors. Its key is the part and the cursor's id.
 type place struct {
 	Cluster string `json:"cluster"`
+	Tenants string `json:"tenants,omitempty"`
 	Parts   int    `json:"parts"`
 	Cursor  string `json:"cursor,omitempty"`
 	// Start tells the record with which a copy begins from all earlier ones.
@@ -183,6 +184,8 @@ func (p *producer) resume(ctx context.Context) (map[int64]string, error) {
 				continue
 			case err != nil || at.Cluster != p.Cluster:
 				return nil, finalError{fmt.Errorf("the topic has the events of cluster %s, and this is cluster %s: use another --topic", at.Cluster, p.Cluster)}
+			case at.Tenants != p.Tenants:
+				return nil, finalError{p.otherTenants(at.Tenants, "--topic")}
 			case at.Parts != p.topic.Parts:
 				return nil, finalError{fmt.Errorf("the topic is written in %d parts, which cannot change: give such a --part, or use another --topic", at.Parts)}
 			}
@@ -196,6 +199,7 @@ func (p *producer) resume(ctx context.Context) (map[int64]string, error) {
 
 func (p *producer) placeRecord(name any, at place) *kgo.Record {
 	at.Cluster = p.Cluster
+	at.Tenants = p.Tenants
 	at.Parts = p.topic.Parts
 	value, _ := json.Marshal(at)
 	return &kgo.Record{Topic: p.topic.cursors(), Key: fmt.Append(nil, p.topic.Part, "/", name), Value: value}

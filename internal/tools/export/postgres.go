@@ -6,6 +6,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
 	"encoding/json"
@@ -45,6 +46,8 @@ type Config struct {
 	URL string
 	// Cluster is the id of the cluster that Read reads.
 	Cluster string
+	// Tenants lists those that Read is limited to, and is empty for all. Cursors pass the others' events, so a target keeps to one list.
+	Tenants string
 	// Read returns a page of the feed.
 	Read func(ctx context.Context, cursor string, acceptLoss bool) (rest.Feed, error)
 	// RestoredFrom is nil unless that cluster began from a backup. Journal then returns some of an instance's events.
@@ -95,10 +98,12 @@ func (e *exporter) prepare(ctx context.Context, tx pgx.Tx) error {
 	if _, err := tx.Exec(ctx, "SELECT pg_advisory_xact_lock(hashtext('millrace_cursors'));"+schema); err != nil {
 		return err
 	}
-	var cluster string
-	switch err := tx.QueryRow(ctx, "SELECT cluster FROM millrace_cursors LIMIT 1").Scan(&cluster); {
+	var cluster, tenants string
+	switch err := tx.QueryRow(ctx, "SELECT cluster, tenants FROM millrace_cursors LIMIT 1").Scan(&cluster, &tenants); {
 	case errors.Is(err, pgx.ErrNoRows):
 		return e.addCursor(ctx, tx, "")
+	case err == nil && tenants != e.Tenants:
+		return e.otherTenants(tenants, "database or schema")
 	case err == nil && e.RestoredFrom != nil && cluster == e.RestoredFrom.Cluster:
 		return e.followRestore(ctx, tx)
 	case err == nil && cluster != e.Cluster:
@@ -108,10 +113,15 @@ func (e *exporter) prepare(ctx context.Context, tx pgx.Tx) error {
 	}
 }
 
+func (e *exporter) otherTenants(has, target string) error {
+	const all = "all tenants"
+	return fmt.Errorf("the target has the events of %s, and this copy reads those of %s: use another %s", cmp.Or(has, all), cmp.Or(e.Tenants, all), target)
+}
+
 // addCursor puts a cursor at the head of the queue. Each new one tells of the next, so at the back they would be
 // found one for each round of all the others.
 func (e *exporter) addCursor(ctx context.Context, tx pgx.Tx, cursor string) error {
-	_, err := tx.Exec(ctx, "INSERT INTO millrace_cursors (cluster, cursor, due_at) VALUES ($1, $2, 'epoch')", e.Cluster, cursor)
+	_, err := tx.Exec(ctx, "INSERT INTO millrace_cursors (cluster, tenants, cursor, due_at) VALUES ($1, $2, $3, 'epoch')", e.Cluster, e.Tenants, cursor)
 	return err
 }
 
@@ -208,6 +218,7 @@ func (e *exporter) read(ctx context.Context, id int64, cursor string) (page rest
 
 var columns = []string{
 	"process_instance_key", "version", "type", "time", "process_definition_id", "process_definition_version", "business_id", "element_id", "actor", "event",
+	"tenant_id",
 }
 
 func store(ctx context.Context, tx pgx.Tx, events []rest.FeedEvent) error {
@@ -217,7 +228,7 @@ func store(ctx context.Context, tx pgx.Tx, events []rest.FeedEvent) error {
 		whole, badEvent := json.Marshal(e)
 		return []any{
 			int64(e.ProcessInstanceKey), int64(e.Version), e.Type, at, text(e.ProcessDefinitionID), e.ProcessDefinitionVersion,
-			text(e.BusinessID), text(e.ElementID), text(e.Actor), queryable(whole),
+			text(e.BusinessID), text(e.ElementID), text(e.Actor), queryable(whole), e.TenantID,
 		}, errors.Join(badTime, badEvent)
 	}))
 	return err

@@ -32,17 +32,22 @@ DO $$ BEGIN
         CREATE INDEX millrace_events_time ON millrace_events USING brin (time) WITH (autosummarize = on);
         CREATE INDEX millrace_events_business_id ON millrace_events (business_id) WHERE version = 1;
         CREATE INDEX millrace_events_actor ON millrace_events (actor, time) WHERE actor IS NOT NULL;
+    END IF;
+    -- The tables may be older than tenants. A column with a fixed default is added without rewriting them.
+    IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'millrace_events'::regclass AND attname = 'tenant_id') THEN
+        ALTER TABLE millrace_cursors ADD tenants text NOT NULL DEFAULT '';
+        ALTER TABLE millrace_events ADD tenant_id text NOT NULL DEFAULT '<default>';
 
-        CREATE VIEW millrace_incidents AS
-        SELECT time, process_definition_id, process_instance_key, business_id, element_id, event
+        CREATE OR REPLACE VIEW millrace_incidents AS
+        SELECT time, process_definition_id, process_instance_key, business_id, element_id, event, tenant_id
         FROM millrace_events WHERE type = 'INCIDENT_RAISED';
 
-        CREATE VIEW millrace_audit AS
-        SELECT time, actor, type, process_definition_id, process_instance_key, business_id, element_id, event
+        CREATE OR REPLACE VIEW millrace_audit AS
+        SELECT time, actor, type, process_definition_id, process_instance_key, business_id, element_id, event, tenant_id
         FROM millrace_events WHERE actor IS NOT NULL;
 
         -- Days are in the session's time zone. The bounds are on the column itself, so that the index applies.
-        CREATE VIEW millrace_daily AS
+        CREATE OR REPLACE VIEW millrace_daily AS
         SELECT day::date AS day, counts.*
         FROM generate_series(date_trunc('day', now()) - interval '30 days', now(), interval '1 day') AS day,
         LATERAL (
@@ -50,14 +55,14 @@ DO $$ BEGIN
                 count(*) FILTER (WHERE type = 'INSTANCE_STARTED')    AS started,
                 count(*) FILTER (WHERE type = 'INSTANCE_COMPLETED')  AS completed,
                 count(*) FILTER (WHERE type = 'INSTANCE_TERMINATED') AS terminated,
-                count(*) FILTER (WHERE type = 'INCIDENT_RAISED')     AS incidents
+                count(*) FILTER (WHERE type = 'INCIDENT_RAISED')     AS incidents,
+                tenant_id
             FROM millrace_events WHERE time >= day AND time < day + interval '1 day'
-            GROUP BY process_definition_id
+            GROUP BY tenant_id, process_definition_id
         ) AS counts;
-    END IF;
-    -- These three store nothing. A condition on process_instance_key reaches the table's primary key.
-    IF to_regclass('millrace_instances') IS NULL THEN
-        CREATE VIEW millrace_instances AS
+
+        -- The other views store nothing either. A condition on process_instance_key reaches the table's primary key.
+        CREATE OR REPLACE VIEW millrace_instances AS
         SELECT first.process_instance_key, last.process_definition_id, last.process_definition_version, first.business_id,
             (SELECT (event->>'key')::bigint FROM millrace_events
                 WHERE process_instance_key = first.process_instance_key AND version = 2 AND type = 'CALL_RECEIVED') AS parent_process_instance_key,
@@ -69,13 +74,13 @@ DO $$ BEGIN
             CASE WHEN last.type IN ('INSTANCE_COMPLETED', 'INSTANCE_TERMINATED') THEN last.time END AS ended_at,
             (SELECT count(*) FROM millrace_events
                 WHERE process_instance_key = first.process_instance_key AND type = 'INCIDENT_RAISED') AS incidents_raised,
-            last.version AS journal_version
+            last.version AS journal_version, first.tenant_id
         FROM millrace_events AS first,
         LATERAL (SELECT * FROM millrace_events WHERE process_instance_key = first.process_instance_key ORDER BY version DESC LIMIT 1) AS last
         WHERE first.version = 1;
 
         -- Events do not say which run of an element they belong to, so its nth end is paired with its nth activation.
-        CREATE VIEW millrace_elements AS
+        CREATE OR REPLACE VIEW millrace_elements AS
         SELECT process_instance_key, element_id, run,
             (array_agg(process_definition_id ORDER BY version DESC))[1] AS process_definition_id,
             (array_agg(process_definition_version ORDER BY version DESC))[1] AS process_definition_version,
@@ -84,11 +89,12 @@ DO $$ BEGIN
             min(time) FILTER (WHERE begins) AS started_at,
             min(time) FILTER (WHERE NOT begins) AS ended_at,
             NOT bool_or(overlaps_others) AND NOT EXISTS (SELECT FROM millrace_events AS other
-                WHERE other.process_instance_key = judged.process_instance_key AND other.type = 'INSTANCE_MIGRATED') AS exact
+                WHERE other.process_instance_key = judged.process_instance_key AND other.type = 'INSTANCE_MIGRATED') AS exact,
+            min(tenant_id) AS tenant_id
         FROM (
             SELECT *, max(open) OVER (PARTITION BY process_instance_key, element_id) > 1 AS overlaps_others
             FROM (
-                SELECT process_instance_key, element_id, version, type, time, process_definition_id, process_definition_version, business_id,
+                SELECT process_instance_key, element_id, version, type, time, process_definition_id, process_definition_version, business_id, tenant_id,
                     type = 'ELEMENT_ACTIVATED' AS begins,
                     row_number() OVER (PARTITION BY process_instance_key, element_id, type = 'ELEMENT_ACTIVATED' ORDER BY version) AS run,
                     sum(CASE type WHEN 'ELEMENT_ACTIVATED' THEN 1 ELSE -1 END) OVER (PARTITION BY process_instance_key, element_id ORDER BY version) AS open
@@ -98,9 +104,9 @@ DO $$ BEGIN
         GROUP BY process_instance_key, element_id, run;
 
         -- This folds the variables as docs/events.md says.
-        CREATE VIEW millrace_variables AS
+        CREATE OR REPLACE VIEW millrace_variables AS
         SELECT DISTINCT ON (e.process_instance_key, variable.key)
-            e.process_instance_key, variable.key AS name, variable.value, e.time AS set_at, e.version AS journal_version
+            e.process_instance_key, variable.key AS name, variable.value, e.time AS set_at, e.version AS journal_version, e.tenant_id
         FROM millrace_events AS e,
         LATERAL json_each(CASE WHEN e.type <> 'MESSAGE_CONSUMED' THEN e.event->'variables' ELSE (
             SELECT event->'variables' FROM millrace_events
