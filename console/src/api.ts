@@ -66,7 +66,8 @@ export const limitToTenant = (id?: string) => void (tenant = id);
 
 async function attempt(method: string, path: string, body?: object, requestId?: string): Promise<string> {
   const headers = new Headers(requestId ? { "Idempotency-Key": requestId } : {});
-  if (tenant) headers.set("Millrace-Tenant", tenant);
+  // A batch operation may span tenants, and must be within reach of whoever may stop it.
+  if (tenant && !path.startsWith("v2/batch-operations")) headers.set("Millrace-Tenant", tenant);
   const isForm = body instanceof FormData;
   if (body && !isForm) headers.set("Content-Type", "application/json");
   // Paths are relative, so that the console also works under a proxy's prefix. The

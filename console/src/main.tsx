@@ -50,7 +50,9 @@ function App() {
 }
 
 function Console({ caller, ended }: { caller?: Caller; ended: boolean }) {
-  const shown = sections.filter(({ actions, wholeCluster }) => holds(caller, ...actions) && !(wholeCluster && hasTenants(caller)));
+  const shown = sections.filter(
+    ({ actions, wholeCluster }) => holds(caller, ...actions) && !(wholeCluster && hasTenants(caller)),
+  );
   const asked = usePlace();
   const place = { ...asked, section: asked.section || (shown[0]?.path ?? "") };
   const monitors = holds(caller, "monitor");

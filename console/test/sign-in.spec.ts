@@ -103,3 +103,35 @@ test("a clerk sees only their own tasks, and completes one", async ({ page, prog
   await expect(page.getByText("Your roles do not allow this page")).toBeVisible();
   expect(refused, "the console asks for what a clerk may not have").toEqual([]);
 });
+
+test("a tenant's people see only that tenant, and an administrator chooses one", async ({ page, programs }) => {
+  await programs.call("/v2/tenants", { tenantId: "acme" });
+  await programs.deployText("gate.bpmn", model("gate", [userTask("review")]));
+  const foreign = await programs.start("gate", "of-the-default", {});
+  await page.goto("/#/instances");
+  await signIn(page, "root", "admin");
+  await expect(page.getByText("of-the-default")).toBeVisible();
+  const resources = { name: "gate.bpmn", mimeType: "text/xml", buffer: Buffer.from(model("gate", [userTask("review")])) };
+  expect((await page.request.post("/v2/deployments", { multipart: { resources, tenantId: "acme" } })).ok()).toBe(true);
+  await programs.call("/v2/process-instances", { processDefinitionId: "gate", businessId: "of-acme", tenantId: "acme" });
+  await page.getByLabel("Tenant").selectOption("acme");
+  await expect(page.getByText("of-acme")).toBeVisible();
+  await expect(page.getByText("of-the-default")).toBeHidden();
+
+  await button(page, "Sign out").click();
+  const refused: string[] = [];
+  page.on("response", (reply) => reply.status() === 403 && refused.push(reply.url()));
+  await signIn(page, "ada", "write millrace:tenant:acme");
+  await expect(page.getByText("of-acme")).toBeVisible();
+  await expect(page.getByLabel("Tenant")).toBeHidden();
+  const sections = page.getByRole("navigation", { name: "Sections" }).getByRole("link");
+  await expect(sections.first()).toHaveText("Processes");
+  for (const section of await sections.all()) {
+    await section.click();
+    await expect(section).toHaveAttribute("aria-current", "page");
+    await expect(page.getByText("of-the-default")).toBeHidden();
+  }
+  await page.goto(`/#/instances/${foreign}`);
+  await expect(page.getByText("there is no process instance with key").first()).toBeVisible();
+  expect(refused, "the console asks for what a tenant may not have").toEqual([]);
+});

@@ -85,14 +85,14 @@ groups:
       # New jobs are no sign of a worker, so it takes the longest wait. A worker whose type a node could not remember counts for all types.
       - alert: MillraceJobsUnserved
         expr: |
-          min by (job, job_type) (millrace_jobs_idle_seconds) > 120 and max by (job, job_type) (millrace_jobs_unserved_seconds) > 120
+          min by (job, tenant, job_type) (millrace_jobs_idle_seconds) > 120 and max by (job, tenant, job_type) (millrace_jobs_unserved_seconds) > 120
           unless on (job) millrace_jobs_unlisted_idle_seconds <= 120
         labels: {severity: page}
         annotations:
           summary: "Jobs of type {{ $labels.job_type }} are waiting, and no worker has asked for them in two minutes."
 
       - alert: MillraceJobsOld
-        expr: max by (job, job_type) (millrace_jobs_oldest_seconds) > 900
+        expr: max by (job, tenant, job_type) (millrace_jobs_oldest_seconds) > 900
         for: 5m
         labels: {severity: warning}
         annotations:

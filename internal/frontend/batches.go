@@ -183,7 +183,7 @@ func (c batchCoordinator) steer(ctx context.Context, req *api.Request, op *api.S
 			return
 		}
 		b := found.Batches[0]
-		if refusal := api.Refuses(ctx, req.Operation(), b.Plan.Role(), api.MayWrite); refusal != nil {
+		if refusal := api.Refuses(ctx, req.Operation(), b.Plan.Role(), api.MayWrite|api.WithinTenants); refusal != nil {
 			done(refusal)
 			return
 		}

@@ -101,6 +101,8 @@ func ruleOf(req *api.Request, caller *api.Caller) rule {
 			return rule{actions: seeing | api.MayStart, keys: deployed(op.GetResource.Key, 0)}
 		}
 		return rule{keys: deployed(op.GetResource.Key, 0)}
+	case *api.Request_Erase:
+		return byKey(0)
 	case *api.Request_Deploy:
 		return rule{inOneTenant: true, sharesID: true}
 	case *api.Request_DeleteResource:
@@ -143,7 +145,7 @@ func ruleOfSearch(op *api.Search, caller *api.Caller) rule {
 	case api.Search_DECISIONS:
 		r.actions = api.MayEvaluate
 	case api.Search_REQUIREMENTS:
-		return rule{} // A file may have decisions that are not granted.
+		r.actions = 0 // A file may have decisions that are not granted.
 	}
 	return r
 }

@@ -43,6 +43,8 @@ type company struct {
 	askers          map[string]func(*api.Request) *api.Response
 	// deployed has what all instances of a unit share.
 	deployed map[string]unit
+	// tenant is that of the tokens. naming, if set, is the one that each door names in its request.
+	tenant, naming string
 }
 
 // A unit has names and keys, by the words that stand for them in a sample.
@@ -52,7 +54,8 @@ type unit map[string]string
 var nowhere = unit{
 	"unit": "nowhere", "definition": "9001", "next": "9002", "quick": "9003", "decision": "9004", "instance": "9000000000",
 	"job": "9000000001", "task": "9000000002", "incident": "9000000003", "care": "9000000004", "variable": "9000000005",
-	"evaluation": "9000000000-7", "message": "9000000006", "signal": "9000000007", "batch": "9000000008",
+	"evaluation": "9000000000-7", "message": "9000000006", "signal": "9000000007", "batch": "9000000008", "form": "9005", "requirements": "9006",
+	"tenant": api.DefaultTenant,
 }
 
 // secret is the value of a variable of each instance.
@@ -79,7 +82,7 @@ fork -> care`
 // startCompany makes a token for each entry of roles, under that name. There are also admin, and a boss for each unit.
 func startCompany(t *testing.T, roles map[string]string) *company {
 	dir := t.TempDir()
-	c := &company{t: t, tokensFile: filepath.Join(dir, "tokens"), log: filepath.Join(dir, "log"), tokens: map[string]string{}}
+	c := &company{t: t, tokensFile: filepath.Join(dir, "tokens"), log: filepath.Join(dir, "log"), tokens: map[string]string{}, tenant: api.DefaultTenant}
 	all := map[string]string{"admin": "admin", "retail-boss": "write:retail*", "freight-boss": "write:freight*"}
 	maps.Copy(all, roles)
 	for name, list := range all {
@@ -126,7 +129,7 @@ func (c *company) deploy(name string) unit {
 	form := file(".form", fmt.Appendf(nil, `{"id":"%s-form","type":"default","components":[]}`, name)).Forms[0]
 	batch := c.must(name+"-boss", `{"createBatch":{"type":"CANCEL_PROCESS_INSTANCE","conditions":[{"field":"businessId","operands":[{"text":"none"}]}]}}`)
 	return unit{
-		"unit": name, "decision": fmt.Sprint(decision.Key), "requirements": fmt.Sprint(decision.RequirementsKey), "form": fmt.Sprint(form.Key),
+		"tenant": c.tenant, "unit": name, "decision": fmt.Sprint(decision.Key), "requirements": fmt.Sprint(decision.RequirementsKey), "form": fmt.Sprint(form.Key),
 		"definition": process(name, unitModel), "next": process(name, unitModel+"\npack -> end"),
 		"quick":   process(name+"-quick", "asked: startEvent; when =go\nstart -> end\nasked -> end"),
 		"message": fmt.Sprint(c.must("admin", `{"publish":{"name":"%s-rumour","timeToLive":3600000}}`, name).Key),
@@ -234,6 +237,7 @@ func (c *company) doors() (doors []door) {
 		doors = append(doors, door{empty.Operation(), empty.Role(), func(token string, s sample) (api.Code, string) {
 			req := new(api.Request)
 			require.NoError(c.t, protojson.Unmarshal(fmt.Appendf(nil, `{%q:%s,"scope":{"processes":["*"]}}`, empty.Operation(), cmp.Or(s.body, "{}")), req))
+			req.Tenant = c.naming
 			response := c.askers[token](req)
 			return response.Code, protojson.MarshalOptions{}.Format(response)
 		}})
@@ -245,6 +249,10 @@ func (c *company) send(token, method, path, body string) (api.Code, string) {
 	req, err := http.NewRequestWithContext(c.t.Context(), method, fmt.Sprintf("http://%s%s", c.httpListener.Addr(), path), strings.NewReader(body))
 	require.NoError(c.t, err)
 	req.Header.Set("Authorization", "Bearer "+token)
+	req.Header.Set(api.TenantHeader, c.naming)
+	if strings.HasPrefix(body, "--part") {
+		req.Header.Set("Content-Type", "multipart/form-data; boundary=part")
+	}
 	req.Close = true
 	resp, err := http.DefaultClient.Do(req)
 	require.NoError(c.t, err)
@@ -265,6 +273,9 @@ func (c *company) call(conn *grpc.ClientConn, token, name, body string) (api.Cod
 	in := dynamicpb.NewMessage(found.(protoreflect.MethodDescriptor).Input())
 	out := dynamicpb.NewMessage(found.(protoreflect.MethodDescriptor).Output())
 	require.NoError(c.t, protojson.Unmarshal([]byte(cmp.Or(body, "{}")), in))
+	if c.naming != "" && !nameTenant(in, c.naming) {
+		return api.Code_PERMISSION_DENIED, "the call cannot name a tenant"
+	}
 	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(c.t.Context(), "authorization", "Bearer "+token))
 	defer cancel()
 	call, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, name)

@@ -44,6 +44,10 @@ var samples = map[string]sample{
 	"GET /api/v1/caller":  {everybody, "", ""},
 	"GET /api/v1/cluster": {everybody, "", ""},
 
+	"GET /v2/tenants/{tenantId}": {everybody, "{tenant}", ""},
+	"POST /v2/tenants/search":    {everybody, "", ""},
+	"get_tenants":                {everybody, "", `{"scope":{"tenants":["*"]}}`},
+
 	"GET /metrics":                      {"monitor", "", ""},
 	"GET /api/v1/shards/{id}/view":      {"monitor", "{shard}", ""},
 	"GET /api/v1/shards/{id}/replica":   {"monitor", "{shard}", ""},

@@ -10,6 +10,9 @@ import { Camunda8 } from '@camunda8/sdk'
 const reply = process.stdout.write.bind(process.stdout)
 process.stdout.write = process.stderr.write.bind(process.stderr)
 
+const tenantId = process.env.CAMUNDA_TENANT_ID
+const poll = { worker: 'driver', timeout: 600_000, requestTimeout: 10_000, maxJobsToActivate: 1, tenantIds: tenantId && [tenantId] }
+
 function grpc() {
   const requestId = new AsyncLocalStorage()
   const oAuthProvider = { getHeaders: async () => (requestId.getStore() ? { 'idempotency-key': requestId.getStore() } : {}) }
@@ -20,8 +23,13 @@ function grpc() {
     start: async ({ process, variables }) => ({ key: (await client.createProcessInstance({ bpmnProcessId: process, variables })).processInstanceKey }),
     result: async ({ process, variables }) => ended(await client.createProcessInstanceWithResult({ bpmnProcessId: process, variables })),
     publish: ({ name, correlationKey, id }) => client.publishMessage({ name, correlationKey, messageId: id, timeToLive: 60_000 }),
-    broadcast: ({ name, variables }) => client.broadcastSignal({ signalName: name, variables }),
+    broadcast: ({ name, variables }) => client.broadcastSignal({ signalName: name, variables, tenantId }),
     cancel: ({ key, id }) => requestId.run(id, () => client.cancelProcessInstance(key)),
+    activate: async ({ type }) => {
+      const [job] = await client.activateJobs({ type, ...poll })
+      return { key: job.key, variables: job.variables }
+    },
+    complete: ({ key, variables }) => client.completeJob({ jobKey: key, variables }),
     stream: ({ type }) =>
       new Promise((resolve) => {
         const taskHandler = (job) => {
@@ -42,8 +50,13 @@ function rest() {
     start: async ({ process, variables }) => ({ key: (await client.createProcessInstance({ processDefinitionId: process, variables })).processInstanceKey }),
     result: async ({ process, variables }) => ended(await client.createProcessInstance({ processDefinitionId: process, variables, awaitCompletion: true })),
     publish: async ({ name, correlationKey, id }) => ({ key: (await client.publishMessage({ name, correlationKey, messageId: id, timeToLive: 60_000 })).messageKey }),
-    broadcast: async ({ name, variables }) => ({ key: (await client.broadcastSignal({ signalName: name, variables })).signalKey }),
+    broadcast: async ({ name, variables }) => ({ key: (await client.broadcastSignal({ signalName: name, variables, tenantId })).signalKey }),
     cancel: ({ key }) => client.cancelProcessInstance({ processInstanceKey: key }),
+    activate: async ({ type }) => {
+      const [job] = (await client.activateJobs({ type, ...poll })).jobs
+      return { key: job.jobKey, variables: job.variables }
+    },
+    complete: ({ key, variables }) => client.completeJob({ jobKey: key, variables }),
   }
 }
 

@@ -12,6 +12,7 @@ from pyzeebe import ZeebeClient
 from pyzeebe.channel.oauth_channel import create_oauth2_client_credentials_channel
 
 request_id = contextvars.ContextVar("request_id", default=None)
+tenant = os.environ.get("CAMUNDA_TENANT_ID")
 
 
 class RequestIds(grpc.aio.UnaryUnaryClientInterceptor):
@@ -27,24 +28,24 @@ async def topology(client):
 
 
 async def deploy(client, files):
-    return {"key": (await client.deploy_resource(*files)).deployments[0].process_definition_key}
+    return {"key": (await client.deploy_resource(*files, tenant_id=tenant)).deployments[0].process_definition_key}
 
 
 async def start(client, process, variables):
-    return {"key": (await client.run_process(process, variables)).process_instance_key}
+    return {"key": (await client.run_process(process, variables, tenant_id=tenant)).process_instance_key}
 
 
 async def result(client, process, variables):
-    ended = await client.run_process_with_result(process, variables)
+    ended = await client.run_process_with_result(process, variables, tenant_id=tenant)
     return {"key": ended.process_instance_key, "variables": ended.variables}
 
 
 async def publish(client, name, correlationKey, id):
-    return {"key": (await client.publish_message(name, correlationKey, message_id=id)).key}
+    return {"key": (await client.publish_message(name, correlationKey, message_id=id, tenant_id=tenant)).key}
 
 
 async def broadcast(client, name, variables):
-    return {"key": (await client.broadcast_signal(name, variables)).key}
+    return {"key": (await client.broadcast_signal(name, variables, tenant_id=tenant)).key}
 
 
 async def cancel(client, key, id):
@@ -53,8 +54,19 @@ async def cancel(client, key, id):
     return {}
 
 
+async def activate(client, type):
+    async for job in client.zeebe_adapter.activate_jobs(type, "driver", 600_000, 1, [], 10_000, tenant_ids=tenant and [tenant]):
+        return {"key": job.key, "variables": dict(job.variables)}
+    raise LookupError("there is no job")
+
+
+async def complete(client, key, variables):
+    await client.zeebe_adapter.complete_job(int(key), variables)
+    return {}
+
+
 async def stream(client, type):
-    async for job in client.zeebe_adapter.stream_activate_jobs(type, "driver", 60_000, [], 120):
+    async for job in client.zeebe_adapter.stream_activate_jobs(type, "driver", 60_000, [], 120, tenant_ids=tenant and [tenant]):
         return {"key": job.key, "variables": dict(job.variables)}
 
 

@@ -17,6 +17,11 @@ assert.match(await client.getProcessDefinitionXml({ processDefinitionKey }, atOn
 assert.equal((await client.getStartProcessForm({ processDefinitionKey }, atOnce)).formId, "review");
 await client.getStatus();
 
+assert.equal((await client.createTenant({ tenantId: "acme", name: "Acme" })).name, "Acme");
+assert.equal((await client.updateTenant({ tenantId: "acme", name: "Acme Ltd", description: "Anvils" })).description, "Anvils");
+assert.equal((await client.getTenant({ tenantId: "acme" }, atOnce)).name, "Acme Ltd");
+assert.equal((await search("searchTenants", {})).length, 2);
+
 const [{ decisionDefinitionKey }] = await search("searchDecisionDefinitions", { decisionDefinitionId: "customs-check" });
 const [{ decisionRequirementsKey }] = await search("searchDecisionRequirements", {});
 assert.equal((await client.getDecisionDefinition({ decisionDefinitionKey }, atOnce)).decisionRequirementsKey, decisionRequirementsKey);

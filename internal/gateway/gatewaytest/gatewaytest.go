@@ -124,6 +124,8 @@ func Sample(req *api.Request) *api.Response {
 	case *api.Request_GetAuditLog:
 		entry := &api.AuditEntry{Version: 4, Time: Time, Actor: "ada", Action: "DEPLOY", Subjects: []string{"process shipment version 2"}}
 		resp.Result = &api.Response_AuditLog{AuditLog: &api.AuditLog{Entries: []*api.AuditEntry{entry}}}
+	case *api.Request_GetTenants:
+		resp.Result = &api.Response_Tenants{Tenants: &api.Tenants{Tenants: []*api.Tenant{{Id: "acme", Name: "Acme"}, {Id: "zenith", Name: "Zenith"}}}}
 	case *api.Request_BeginBackup:
 		resp.Result = &api.Response_Backup{Backup: &api.Backup{Id: 5, Name: "c1-5", Shards: 2}}
 	case *api.Request_GetBackup:

@@ -40,6 +40,6 @@ type Identity struct {
 
 func readIdentity(c *call, _ *noBody) *Identity {
 	caller := cmp.Or(api.CallerOf(c.r.Context()), &api.Caller{Role: api.RoleAdmin})
-	known := c.submit(&api.Request{Op: &api.Request_GetTenants{GetTenants: &api.GetTenants{Cached: true}}}).GetTenants().GetTenants()
+	known := c.ask(&api.Request{Op: &api.Request_GetTenants{GetTenants: &api.GetTenants{Cached: true}}}).GetTenants().GetTenants()
 	return &Identity{NullableText(caller.Name), api.RoleNames(caller.Role, caller.Grants), list(known, (*api.Tenant).GetId)}
 }

@@ -35,15 +35,13 @@ func FuzzBodies(f *testing.F) {
 	}))
 	f.Fuzz(func(t *testing.T, index uint8, id, body string) {
 		route := routes[int(index)%len(routes)]
-		r := newRequest(route.method, strings.NewReplacer("{key}", "1", "{id}", "1").Replace(route.path), body)
+		r := newRequest(route.method, strings.NewReplacer("{key}", "1", "{id}", "1", "{tenantId}", "acme").Replace(route.path), body)
 		r.Header.Set(RequestIDHeader, id)
 		passed = nil
 		w := answer(h, r)
-		require.Contains(t, []int{200, 204, 400, 413}, w.Code)
+		require.Contains(t, []int{200, 201, 204, 400, 413}, w.Code)
 		require.True(t, w.Code == 204 || w.Header().Get("Content-Type") == xmlType || json.Valid(w.Body.Bytes()))
-		// The gateway knows the caller's name without asking the engine.
-		needsEngine := route.path != "/api/v1/caller"
-		require.Equal(t, w.Code < 300 && needsEngine, passed != nil)
+		require.Equal(t, w.Code < 300, passed != nil)
 		if passed != nil {
 			require.NoError(t, protorange.Range(passed.ProtoReflect(), func(path protopath.Values) error {
 				requireSane(t, path.Path.String(), path.Index(-1).Value.Interface())

@@ -39,7 +39,8 @@ func EscapeName(name string) string {
 // RoleNames returns a role and some grants as a token has them.
 func RoleNames(role Role, grants Grants) []string {
 	names := []string{}
-	if role = max(role, grants.TenantRole); role >= RoleRead {
+	role = max(role, grants.TenantRole)
+	if role >= RoleRead {
 		names = append(names, role.String())
 	}
 	for _, held := range grants.Held {

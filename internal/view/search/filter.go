@@ -119,7 +119,8 @@ func (c Condition) Texts(values ...string) Verdict {
 		c.meter.Charge(costOfValue + time.Duration(len(text)/bytesPerNanosecond))
 	}
 	return c.verdict(slices.ContainsFunc(values, func(text string) bool {
-		switch text = api.Bare(text); {
+		text = api.Bare(text)
+		switch {
 		case text == "" || c.meter.Exceeded():
 			return false
 		case c.Operator == api.Condition_LIKE:
