@@ -49,8 +49,10 @@ func (e *Eraser) Apply(cmd *record.Command) state.Result {
 	i := e.Instances.Get(key)
 	hold := outbox.HoldFor(keys.Slot(key), key, id)
 	switch fingerprint := e.Instances.Receipt(i, key, key, id); {
-	case fingerprint == cmd.Fingerprint:
+	case fingerprint == cmd.Fingerprint && !i.IsForeignTo(cmd.Scope):
 		return state.Result{Hold: hold}
+	case !e.Instances.InScope(cmd.Scope, i, key):
+		return state.NotFound(noun, key)
 	case fingerprint != 0:
 		return state.Reused(id)
 	case i == nil:
