@@ -237,7 +237,7 @@ func TestEachLesserRoleGetsOnlyWhatItIsGranted(t *testing.T) {
 		case strings.HasPrefix(d.name, "GET /console/"):
 			s.who = everybody
 		case !has:
-			t.Errorf("%s has no rule: decide in gateway/guard.go which grants allow it, and add a sample", d.name)
+			t.Errorf("%s has no rule: decide in gateway/rules.go which grants allow it, and add a sample", d.name)
 			continue
 		}
 		t.Run(d.name, func(t *testing.T) {

@@ -103,3 +103,24 @@ func TestTheClaimsOfAnOIDCTokenGiveGrantsAndGroups(t *testing.T) {
 		require.Equal(t, want, Roles{caller.Role, caller.Grants}.String())
 	}
 }
+
+func TestTheClaimsOfAnOIDCTokenLimitItToTenants(t *testing.T) {
+	provider := authtest.Start(t, time.Hour)
+	for _, c := range []struct {
+		claim, roles string
+		tenants      any
+		want         string
+	}{
+		{"", "millrace:admin millrace:tenant:acme", "zenith", "admin,tenant:acme"},
+		{"", "millrace:admin millrace:tenant:", nil, "admin,tenant:"},
+		{"org", "millrace:write", []string{"zenith", "acme"}, "write,tenant:acme,tenant:zenith"},
+		{"org", "millrace:read millrace:monitor", nil, "read,monitor,tenant:<default>"},
+	} {
+		config := Config{Issuer: provider.URL, Audience: authtest.Audience, RolesClaim: "roles", TenantsClaim: c.claim}
+		guard, err := NewGuard(t.Context(), config, slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+		caller := guard.Identify(t.Context(), "Bearer "+provider.Sign(map[string]any{"roles": c.roles, "org": c.tenants}))
+		require.Equal(t, c.want, Roles{caller.Role, caller.Grants}.String())
+		require.NotNil(t, caller.Forbids(t.Context(), api.RoleRead, api.MayMonitor), "it may read the whole cluster")
+	}
+}

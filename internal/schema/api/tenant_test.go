@@ -1,0 +1,55 @@
+package api
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+func FuzzNoNameLeavesItsTenant(f *testing.F) {
+	for _, name := range []string{"", "job", "\xff", "\xffzenith\xffjob", "\xffacme\xff\xffzenith\xffjob", "\xff\xff", "\xff<default>\xffjob"} {
+		f.Add(name)
+	}
+	f.Fuzz(func(t *testing.T, name string) {
+		for _, tenant := range []string{DefaultTenant, "acme"} {
+			qualified := Qualify(tenant, name)
+			require.Equal(t, tenant, TenantOf(qualified))
+			require.Equal(t, qualified, Qualify(tenant, qualified))
+			require.Equal(t, tenant == DefaultTenant, (&Scope{Processes: []string{"*"}}).HasProcess(qualified))
+		}
+	})
+}
+
+// fill gives every text under a field the same value, down to a depth.
+func fill(m protoreflect.Message, field protoreflect.FieldDescriptor, text string, depth int) {
+	switch {
+	case field.Kind() == protoreflect.StringKind && field.IsList():
+		m.Mutable(field).List().Append(protoreflect.ValueOfString(text))
+	case field.Kind() == protoreflect.StringKind:
+		m.Set(field, protoreflect.ValueOfString(text))
+	case field.Kind() == protoreflect.MessageKind && depth > 0:
+		inner := m.Mutable(field)
+		if field.IsList() {
+			inner = inner.List().AppendMutable()
+		}
+		for i := range field.Message().Fields().Len() {
+			fill(inner.Message(), field.Message().Fields().Get(i), text, depth-1)
+		}
+	}
+}
+
+func TestNoFieldOfAResponseKeepsItsQualifier(t *testing.T) {
+	fields := new(Response).ProtoReflect().Descriptor().Fields()
+	for i := range fields.Len() {
+		response := new(Response)
+		fill(response.ProtoReflect(), fields.Get(i), Qualify("acme", "name"), 7)
+		before := proto.CloneOf(response)
+		_, err := proto.Marshal(Unqualified(response)) // It refuses a text that is not UTF-8.
+		require.NoError(t, err, fields.Get(i).Name())
+		require.True(t, proto.Equal(before, response), "what the engine may share has been changed")
+	}
+	require.Equal(t, `no "job" here`, Unqualified(&Response{Detail: fmt.Sprintf("no %q here", Qualify("a.b", "job"))}).Detail)
+}

@@ -1,0 +1,52 @@
+# Tenants
+
+Date: 2027-01-08
+Status: current
+
+**The problem.** Two teams could not deploy the same model to one cluster. Names meet in the catalog, the start table, mailboxes,
+the signals' directories, job queues, the gossip of demand, bindings, schedules and admission. One place that forgets the tenant is a leak.
+
+## Where the tenant goes
+
+| option | why not |
+|---|---|
+| Shards of its own for each tenant | A Raft group costs too much for 1,000 tenants, and no tenant could use the whole cluster. |
+| Bits of the key | There are none to spare, and most meetings are by name. |
+| A field beside each name | Each table's key, envelope and map changes, stored rows need converting, and the default tenant pays for it. |
+| A readable prefix, such as `acme/` | A released client may use any UTF-8 in a name, and so may FEEL. It could be forged. |
+| **A prefix that is not UTF-8** | |
+
+Only the last was built. A name of tenant T is `0xFF T 0xFF NAME`, and the default tenant's names stay as they are. The gateway
+has always refused that byte. `api.Qualify` gives a name in the wanted tenant whatever bytes it gets, so FEEL need not be trusted either.
+Business ids, correlation keys and most request ids are stored only under such a name, and need nothing. The three tables that keep request
+ids under no name are the catalog's answers, batch operations and evaluations of conditions, and those ids are qualified too.
+Mailboxes, signals, timers, calls and job queues did not change by a line.
+
+A scope's `*` never crosses a tenant. A token's `admin` becomes a role within its tenants, which opens only a request whose rule limits it by
+a name, a key or a scope. So a route that nobody has thought about is closed to tenants.
+
+On the way out, one function visits every text of a response by reflection, and takes the prefixes off. A list of
+fields would be faster, but the next feature would forget one. Starts, messages, signals and polls of the default tenant, and all completions of jobs, skip it.
+
+## Fair shares
+
+Before, a tenant with 20 overloading processes got 20 shares. A third level of queues and buckets would have meant tuning admission
+anew. One bucket for each tenant would have let a tenant's heavy process starve its light ones. Instead, work is charged times the number of
+contenders in its tenant, which is one while there is a single tenant. In the model of a leader (`flow/tenants_test.go`), a tenant with one flow against another with 20 gets:
+
+| overload by | as one tenant | as two |
+|---|---|---|
+| costly starts | 5.0% | 50.7% to 50.9% |
+| starts with costly timers | | 50.7% to 50.9% |
+| requests | | 50.0% |
+
+A light process of the crowded tenant is refused nothing. A request to a key that the leader has not seen lately counts as the default tenant's.
+
+## Wrong guesses
+
+- A token with `read` or `write` was first to get only the default tenant. But it would then have lost the batch operations, timers and
+  metrics that it has today, and an export would have left tenants out in silence. Those roles remain roles for the whole cluster.
+- The guard first remembered ids and tenants for good. A sandbox's purge gives keys out again, so it now asks the node's cache of the catalog each time.
+- A shard answers a repeat before it looks at the scope. Two tenants with the same request ids would so have learned that a key exists. The tenant is now judged first.
+- Two exports for two tenants into one database would have shared cursors, and each passed the other's events. A target now keeps to its tenants.
+- The generated test found three requests without a rule for tenants: erasing, steering a batch operation, and searching DMN files. All three were refused, and none leaked.
