@@ -91,7 +91,10 @@ func (c *company) unitFor(s sample, u unit) unit {
 // nameTenant sets a gRPC request's tenant, and reports whether it has a field for that.
 func nameTenant(m protoreflect.Message, tenant string) bool {
 	fields := m.Descriptor().Fields()
-	switch one, many, start := fields.ByName("tenant"), fields.ByName("tenants"), fields.ByName("start"); {
+	one := fields.ByName("tenant")
+	many := fields.ByName("tenants")
+	start := fields.ByName("start")
+	switch {
 	case one != nil:
 		m.Set(one, protoreflect.ValueOfString(tenant))
 	case many != nil:

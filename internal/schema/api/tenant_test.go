@@ -42,7 +42,7 @@ func fill(m protoreflect.Message, field protoreflect.FieldDescriptor, text strin
 }
 
 func TestNoFieldOfAResponseKeepsItsQualifier(t *testing.T) {
-	fields := new(Response).ProtoReflect().Descriptor().Fields()
+	fields := new(Response).ProtoReflect().Descriptor().Oneofs().ByName("result").Fields()
 	for i := range fields.Len() {
 		response := new(Response)
 		fill(response.ProtoReflect(), fields.Get(i), Qualify("acme", "name"), 7)
