@@ -161,14 +161,5 @@ func unqualifying(req *api.Request, done func(*api.Response)) func(*api.Response
 	if tenant == "" && !mayNameOthers {
 		return done
 	}
-	return func(response *api.Response) {
-		bare := api.Unqualified(response)
-		if tenant != "" && bare.Code == api.Code_OK {
-			if bare == response {
-				bare = proto.CloneOf(response)
-			}
-			bare.Tenant = tenant
-		}
-		done(bare)
-	}
+	return func(response *api.Response) { done(api.Unqualified(response, tenant)) }
 }

@@ -23,13 +23,15 @@ func FuzzNoNameLeavesItsTenant(f *testing.F) {
 	})
 }
 
-// fill gives every text under a field the same value, down to a depth.
+// fill gives every text under a field the same value, down to a depth. It sets optional numbers too.
 func fill(m protoreflect.Message, field protoreflect.FieldDescriptor, text string, depth int) {
 	switch {
 	case field.Kind() == protoreflect.StringKind && field.IsList():
 		m.Mutable(field).List().Append(protoreflect.ValueOfString(text))
 	case field.Kind() == protoreflect.StringKind:
 		m.Set(field, protoreflect.ValueOfString(text))
+	case field.HasOptionalKeyword():
+		m.Set(field, m.NewField(field))
 	case field.Kind() == protoreflect.MessageKind && depth > 0:
 		inner := m.Mutable(field)
 		if field.IsList() {
@@ -47,9 +49,9 @@ func TestNoFieldOfAResponseKeepsItsQualifier(t *testing.T) {
 		response := new(Response)
 		fill(response.ProtoReflect(), fields.Get(i), Qualify("acme", "name"), 7)
 		before := proto.CloneOf(response)
-		_, err := proto.Marshal(Unqualified(response)) // It refuses a text that is not UTF-8.
+		_, err := proto.Marshal(Unqualified(response, "")) // It refuses a text that is not UTF-8.
 		require.NoError(t, err, fields.Get(i).Name())
 		require.True(t, proto.Equal(before, response), "what the engine may share has been changed")
 	}
-	require.Equal(t, `no "job" here`, Unqualified(&Response{Detail: fmt.Sprintf("no %q here", Qualify("a.b", "job"))}).Detail)
+	require.Equal(t, `no "job" here`, Unqualified(&Response{Detail: fmt.Sprintf("no %q here", Qualify("a.b", "job"))}, "").Detail)
 }

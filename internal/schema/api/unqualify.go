@@ -3,78 +3,86 @@ package api
 import (
 	"reflect"
 	"sync"
-
-	"google.golang.org/protobuf/proto"
 )
 
-// Unqualified returns a response as a client may see it. Each qualified name is bare, and its tenant is in the
-// field Tenant of the same message, if there is one. It goes by reflection, so that no field can be forgotten.
+// Unqualified returns the response to a request in a tenant, which may be empty, as a client may see it. Each qualified name is
+// bare, and its tenant is in the field Tenant of the same message, if there is one. It goes by reflection, so that no field can be forgotten.
 //
-// The parts of a response may be shared with the engine, so one that has such names is copied.
-func Unqualified(response *Response) *Response {
-	if response.Result == nil && response.Detail == "" || !visitTexts(reflect.ValueOf(response), hasQualifier) {
-		return response
+// The parts of a response may be shared with the engine, so those that change are copied.
+func Unqualified(response *Response, tenant string) *Response {
+	if bare := bareMessage(reflect.ValueOf(response), tenant); bare.IsValid() {
+		return bare.Interface().(*Response)
 	}
-	response = proto.CloneOf(response)
-	visitTexts(reflect.ValueOf(response), unqualify)
 	return response
 }
 
-// A textVisitor is given a text and the message that has it. A sentence is a text that may quote names.
-type textVisitor func(message, text reflect.Value, isSentence bool) (stop bool)
-
-func hasQualifier(_, text reflect.Value, isSentence bool) bool {
-	s := text.String()
-	return IsQualified(s) || isSentence && WithBareNames(s) != s
-}
-
-func unqualify(message, text reflect.Value, isSentence bool) bool {
-	tenant, name := Split(text.String())
-	if isSentence {
-		name = WithBareNames(name)
-	}
-	text.SetString(name)
-	if tenant != DefaultTenant {
-		if at := layoutOf(message.Type()).tenant; at != 0 {
-			message.Field(at).SetString(tenant)
-		}
-	}
-	return false
-}
-
-// visitTexts visits all the texts under a pointer to a message, and reports whether it was stopped.
-func visitTexts(pointer reflect.Value, visit textVisitor) bool {
+// bareMessage takes a pointer to a message. Like bareValue, it returns the zero Value if nothing changes.
+func bareMessage(pointer reflect.Value, tenant string) (copied reflect.Value) {
 	message := pointer.Elem()
 	l := layoutOf(message.Type())
-	for _, at := range l.fields {
-		if visitField(message, message.Field(at), at == l.detail, visit) {
-			return true
+	change := func(at int) reflect.Value {
+		if !copied.IsValid() {
+			copied = reflect.New(message.Type())
+			for _, at := range l.exported {
+				copied.Elem().Field(at).Set(message.Field(at))
+			}
+		}
+		return copied.Elem().Field(at)
+	}
+	for _, at := range l.texts {
+		text := message.Field(at).String()
+		if IsQualified(text) {
+			tenant, text = Split(text)
+			change(at).SetString(text)
+		} else if at == l.detail && WithBareNames(text) != text {
+			change(at).SetString(WithBareNames(text))
 		}
 	}
-	return false
-}
-
-func visitField(message, field reflect.Value, isSentence bool, visit textVisitor) bool {
-	switch field.Kind() {
-	case reflect.String:
-		return visit(message, field, isSentence)
-	case reflect.Pointer:
-		return !field.IsNil() && visitTexts(field, visit)
-	case reflect.Interface:
-		return !field.IsNil() && visitTexts(field.Elem(), visit)
-	}
-	for i := range field.Len() {
-		if visitField(message, field.Index(i), isSentence, visit) {
-			return true
+	for _, at := range l.parts {
+		if bare := bareValue(message.Field(at)); bare.IsValid() {
+			change(at).Set(bare)
 		}
 	}
-	return false
+	if tenant != "" && l.tenant >= 0 {
+		change(l.tenant).SetString(tenant)
+	}
+	return copied
 }
 
-// A layout has the indexes of the fields of a message that can lead to a text.
+func bareValue(value reflect.Value) (bare reflect.Value) {
+	switch kind := value.Kind(); {
+	case kind == reflect.String && IsQualified(value.String()):
+		return reflect.ValueOf(Bare(value.String()))
+	case kind == reflect.String || value.IsNil():
+	case kind == reflect.Interface:
+		return bareValue(value.Elem())
+	case kind == reflect.Slice:
+		return bareList(value)
+	case value.Elem().Kind() == reflect.Struct:
+		return bareMessage(value, "")
+	case IsQualified(value.Elem().String()):
+		return reflect.ValueOf(new(Bare(value.Elem().String())))
+	}
+	return bare
+}
+
+func bareList(list reflect.Value) (copied reflect.Value) {
+	for i := range list.Len() {
+		if bare := bareValue(list.Index(i)); bare.IsValid() {
+			if !copied.IsValid() {
+				copied = reflect.AppendSlice(reflect.Zero(list.Type()), list)
+			}
+			copied.Index(i).Set(bare)
+		}
+	}
+	return copied
+}
+
+// A layout has the indexes of a message's fields.
 type layout struct {
-	fields []int
-	// detail is -1 if there is no such field, and tenant is zero.
+	// parts are those that are not texts, but may lead to some.
+	exported, texts, parts []int
+	// detail is a sentence that may quote names. These two are -1 if the message lacks them.
 	detail, tenant int
 }
 
@@ -84,22 +92,31 @@ func layoutOf(message reflect.Type) *layout {
 	if l, known := layouts.Load(message); known {
 		return l.(*layout)
 	}
-	l := &layout{detail: -1}
+	l := &layout{detail: -1, tenant: -1}
 	for at := range message.NumField() {
-		field := message.Field(at)
-		kind := field.Type.Kind()
-		if kind == reflect.Slice {
-			kind = field.Type.Elem().Kind()
-		}
-		if field.IsExported() && (kind == reflect.String || kind == reflect.Pointer || kind == reflect.Interface) {
-			l.fields = append(l.fields, at)
-		}
-		if field.Name == "Detail" {
-			l.detail = at
-		} else if field.Name == "Tenant" && kind == reflect.String {
-			l.tenant = at
+		if field := message.Field(at); field.IsExported() {
+			l.add(at, field)
 		}
 	}
 	layouts.Store(message, l)
 	return l
+}
+
+func (l *layout) add(at int, field reflect.StructField) {
+	l.exported = append(l.exported, at)
+	inner := field.Type
+	for inner.Kind() == reflect.Slice || inner.Kind() == reflect.Pointer {
+		inner = inner.Elem()
+	}
+	switch kind := inner.Kind(); {
+	case field.Type.Kind() == reflect.String:
+		l.texts = append(l.texts, at)
+		if field.Name == "Detail" {
+			l.detail = at
+		} else if field.Name == "Tenant" {
+			l.tenant = at
+		}
+	case kind == reflect.String || kind == reflect.Struct || kind == reflect.Interface:
+		l.parts = append(l.parts, at)
+	}
 }
