@@ -80,3 +80,20 @@ func (db *database) rowsOf(key rest.Key, view string, columns ...string) []strin
 	require.NoError(db.t, err)
 	return found
 }
+
+func TestPostgresKeepsToTheTenantsThatItBeganWith(t *testing.T) {
+	t.Parallel()
+	c := found(t, 1)
+	d := c.endpoint(0)
+	db := startDatabase(t)
+	for _, tenant := range []string{"zenith", "acme"} {
+		d.run("tenants", "create", tenant)
+		d.run("deploy", "testdata/order.bpmn", "--tenant", tenant)
+		require.Contains(t, d.run("start", "order", "--business-id", "o-1", "--tenant", tenant), "order ("+tenant+") version 1")
+	}
+	exporter := c.export(db, "--tenant", "acme")
+	await(t, "the tenant's instance is exported", func() bool { return db.number("SELECT count(*) FROM millrace_instances WHERE tenant_id = 'acme'") == 1 })
+	exporter.stop(syscall.SIGTERM)
+	require.Equal(t, 1, db.number("SELECT count(*) FROM millrace_instances"))
+	require.Contains(t, d.refuses("export", "postgres", "--database", db.url()), "has the events of acme, and this copy reads those of all tenants")
+}

@@ -74,6 +74,7 @@ func TestEveryRouteWorks(t *testing.T) {
 	useAdHocRoutes(d)
 	useHistoryRoutes(d)
 	useConditionalRoute(d)
+	useTenantRoutes(d)
 	backup := answer[rest.Backup](d, post(nil, "/api/v1/backups")).ID
 	await(t, "the backup is complete", func() bool { return read[rest.Backup](d, "/api/v1/backups/%d", backup).State == "COMPLETE" })
 }

@@ -37,6 +37,7 @@ const (
 type rig struct {
 	t                *testing.T
 	client           *client.Client
+	address          string
 	webhooks, status string
 	// fault, if set, may answer a request in place of the engine.
 	fault atomic.Pointer[func(*api.Request) *api.Response]
@@ -55,7 +56,8 @@ func (r *rig) startEngine() {
 	server := rpc.NewServer(rpc.Config{})
 	stream.Register(server, faulty, gatewaytest.BatchInterval)
 	go server.Serve(listener)
-	r.client = must(client.Dial([]string{listener.Addr().String()}))
+	r.address = listener.Addr().String()
+	r.client = must(client.Dial([]string{r.address}))
 	r.t.Cleanup(func() {
 		require.NoError(r.t, r.client.Close())
 		server.Stop()

@@ -81,7 +81,9 @@ func (r *Roles) addTenant(id string) error {
 	return nil
 }
 
-func (r Roles) allowNothing() bool { return max(r.Role, r.TenantRole) < api.RoleRead && len(r.Held) == 0 }
+func (r Roles) allowNothing() bool {
+	return max(r.Role, r.TenantRole) < api.RoleRead && len(r.Held) == 0
+}
 
 // String returns what ParseRoles reads as the same roles. It is one word.
 func (r Roles) String() string { return strings.Join(api.RoleNames(r.Role, r.Grants), ",") }
