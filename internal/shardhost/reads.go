@@ -41,13 +41,13 @@ const (
 
 var (
 	smallReadLimits = fair.Limits{Flows: flowsPerKind, Tasks: 4096, Bytes: 2 << 20, Timeout: readTimeout}
-	largeReadLimits = fair.Limits{Flows: listingFlow + 1, Tasks: 256, Bytes: 2 << 20, Timeout: readTimeout}
+	largeReadLimits = fair.Limits{Flows: listingFlow + 1, Tasks: 256, Bytes: 2 << 20, Timeout: readTimeout, UsesIdleTime: true}
 )
 
 // A readScheduler keeps a leader's reads from delaying its writes.
 //
 // Only the apply loop may use the shard's store, so every read needs some of that loop's time. It gets it
-// through one of two fair queues, each of which takes at most a quarter of the loop. One has the reads of one
+// through one of two fair queues, each of which takes at most a quarter of a busy loop. One has the reads of one
 // small object, and the other all the rest. So searches and reads of huge instances never delay a small read.
 //
 // Leadership was confirmed when a read arrived, and the shard only moves forward. So the read is linearizable
@@ -64,6 +64,26 @@ func newReadScheduler(l *leaderState) *readScheduler {
 func (r *readScheduler) end() {
 	r.small.Close()
 	r.large.Close()
+}
+
+// askEncoded is ask for the body of a call. The commonest read, that of a small instance's view, is usually answered at once.
+func (r *readScheduler) askEncoded(body []byte, reply replica.Reply) {
+	req, err := api.DecodeRequest(body)
+	viewAtOnce := func() (time.Duration, bool) {
+		if !r.shard.IsSmallRead(req) {
+			return 0, false
+		}
+		response := r.versionWaiters.read(req, reply)
+		if response != nil {
+			req.Recycle()
+		}
+		return sendAnswer(reply, response), true
+	}
+	if err != nil {
+		sendAnswer(reply, api.Failure(api.Code_INVALID_ARGUMENT, "unreadable query"))
+	} else if req.GetGetView() == nil || req.Scope != nil || !r.small.TryNow(viewAtOnce) {
+		r.ask(req, reply)
+	}
 }
 
 // ask schedules any read.
@@ -138,7 +158,7 @@ func sendAnswer(reply replica.Reply, response *api.Response) time.Duration {
 	if size > maxReplyBytes {
 		response = api.Failure(api.Code_TOO_LARGE, "the answer is %d bytes and the limit is %d: search for the instance's jobs, elements and variables, which come in pages", size, maxReplyBytes)
 	}
-	reply(&wire.Reply{Response: response})
+	reply(wire.Done(response, nil))
 	return costOfReplyByte * time.Duration(size)
 }
 
