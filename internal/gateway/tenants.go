@@ -120,9 +120,9 @@ func (g *guard) proceedIfTenantExists(p passage, id string) {
 	})
 }
 
-// qualifyName goes on with a copy of a request that it or qualifyID changes, because a gateway may use its own again.
+// qualifyName goes on with a copy of a request that it or qualifyID changes, because a gateway may use one without a tag again.
 func (p *passage) qualifyName() {
-	if len(p.tenants) > 0 && (p.hasName() || p.sharesID) {
+	if len(p.tenants) > 0 && (p.hasName() || p.sharesID) && p.req.Tag == 0 {
 		p.req = proto.CloneOf(p.req)
 		p.rule = ruleOf(p.req, p.caller)
 	}
