@@ -50,6 +50,9 @@ Kills and pauses are from three real nodes with 5,500 shipments a second, on a m
 On two cores with twelve busy loops, three real nodes had no election in 110 s. Where five such loops shared one node's core, it passed its lead on once in each of three runs, after 3 to 17 s.
 The old rule took 2 s, but also moved the lead off a node that kept up: the median was then 26 ms, against 20 ms in a run that left it there. These are single runs on a noisy machine.
 
+An heir never allowed for its leader's disk, because the other follower's vote usually comes first. With that follower deaf, the heir gave up before the slow vote came, the slow
+replica won again, and the two went round for a minute in one seed of 120. The heir now waits as long as the quicker of its two voters needs. None of 300 seeds fails.
+
 ## What is left
 
 - A rebooted replica moves to a new term, which costs each of its groups one election. That voids the votes that it may have forgotten.

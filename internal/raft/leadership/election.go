@@ -218,10 +218,12 @@ func (s *Seat) OnSupported(by Voter) {
 	}
 }
 
-// OnChosen is called when the leader tells the replica to take over. That one's disk may have stalled, and its vote is seldom needed.
-func (s *Seat) OnChosen(leader Voter) {
+// OnChosen is called when the leader tells the replica to take over. One vote is enough, so the leader's disk, which
+// may have stalled, is allowed for only as far as the other follower is as slow.
+func (s *Seat) OnChosen(leader Voter, otherVoteTakes time.Duration) {
 	s.OnBallot()
-	s.OnSupported(Voter{ID: leader.ID, RoundTrip: leader.RoundTrip})
+	leader.Sync = min(leader.Sync, otherVoteTakes)
+	s.OnSupported(leader)
 }
 
 // OnPreVote shortens the wait for a slow supporter's vote, if a rival's pre-vote means that it will not come. The supporter's own

@@ -280,8 +280,21 @@ func TestARefusedConnectionEndsThePatienceButDisturbsNoBallot(t *testing.T) {
 	require.Zero(t, r.OnOutbid())
 
 	r = newRig(2, 1)
-	r.OnChosen(Voter{ID: 1})
+	r.OnChosen(Voter{ID: 1}, 0)
 	require.Zero(t, r.OnGone(1))
+}
+
+func TestAnHeirWaitsForItsLeadersSlowVoteOnlyIfNoOtherCanComeSooner(t *testing.T) {
+	leader := Voter{ID: 1, Sync: 2 * time.Second}
+	r := newRig(2, 1)
+	r.silent = true
+	r.OnChosen(leader, ms)
+	require.Less(t, r.until(campaigns), time.Second)
+
+	r = newRig(2, 1)
+	r.silent = true
+	r.OnChosen(leader, time.Minute)
+	require.Equal(t, 3*leader.Sync+ballotTicks*Tick, r.until(campaigns))
 }
 
 func TestALeaderThatIsHeardIsLeftOnlyWhileBothFollowersDoubtIt(t *testing.T) {

@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"math"
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -223,6 +226,17 @@ func (rn *raftNode) voter(id uint64) leadership.Voter {
 	return leadership.Voter{ID: id, RoundTrip: roundTrip, Sync: rn.peerConditions[id].Sync}
 }
 
+// quickestVoteWithout returns how soon a peer other than the given one can answer with a stored vote.
+func (rn *raftNode) quickestVoteWithout(peer uint64) time.Duration {
+	quickest := time.Duration(math.MaxInt64)
+	for _, id := range rn.replica.others() {
+		if id != peer {
+			quickest = min(quickest, rn.host.Mesh.Delay(id)+rn.peerConditions[id].Sync)
+		}
+	}
+	return quickest
+}
+
 // awaits reports whether the replica is campaigning, and is at the step that an answer belongs to.
 func (rn *raftNode) awaits(answer raftpb.MessageType) bool {
 	state := rn.raft.BasicStatus().RaftState
@@ -289,7 +303,7 @@ func (rn *raftNode) admitRaft(m *raftpb.Message, sender traits) bool {
 		}
 	case raftpb.MsgTimeoutNow:
 		if m.GetTerm() >= rn.term {
-			rn.seat.OnChosen(rn.voter(from))
+			rn.seat.OnChosen(rn.voter(from), rn.quickestVoteWithout(from))
 		}
 		return rn.mayLead()
 	}
