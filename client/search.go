@@ -24,7 +24,15 @@ type InstanceFilter struct {
 	// Variables must all have these values.
 	Variables map[string]any
 	// Tags must all be among the instance's.
-	Tags        []string
+	Tags []string
+	// HadIncident selects those that have or have had an incident of their own.
+	HadIncident bool
+	// SignalKey is a signal that has reached or started them, within the cluster's retention.
+	SignalKey int64
+	// They must have ended at EndedFrom or later, and before EndedBefore.
+	EndedFrom, EndedBefore time.Time
+	// ByEnd selects those that have ended, and orders them by that instead of by their starts.
+	ByEnd       bool
 	NewestFirst bool
 }
 
@@ -34,7 +42,7 @@ type InstanceFilter struct {
 // acknowledged before it began. An error ends the loop. If a shard does not answer, that is an error with
 // CodeUnavailable, so a loop that ends without one has seen all matches.
 func (c *Client) Instances(ctx context.Context, f InstanceFilter) iter.Seq2[View, error] {
-	q := query{Search: &api.Search{Kind: api.Search_INSTANCES, NewestFirst: f.NewestFirst}}
+	q := query{Search: &api.Search{Kind: api.Search_INSTANCES, NewestFirst: f.NewestFirst, ByEnd: f.ByEnd}}
 	q.text(api.FieldProcessID, f.ProcessID)
 	q.text(api.FieldBusinessID, f.BusinessID)
 	q.text(api.FieldState, string(f.State))
@@ -46,6 +54,15 @@ func (c *Client) Instances(ctx context.Context, f InstanceFilter) iter.Seq2[View
 	if f.HasIncident {
 		q.number(api.FieldHasIncident, 1)
 	}
+	if f.HadIncident {
+		q.number(api.FieldHadIncident, 1)
+	}
+	if f.ByEnd {
+		q.Conditions = append(q.Conditions, &api.Condition{Field: api.FieldEndDate, Operator: api.Condition_PRESENT})
+	}
+	q.number(api.FieldSignalKey, f.SignalKey)
+	q.time(api.FieldEndDate, api.Condition_AT_LEAST, f.EndedFrom)
+	q.time(api.FieldEndDate, api.Condition_BELOW, f.EndedBefore)
 	for _, name := range slices.Sorted(maps.Keys(f.Variables)) {
 		value, err := json.Marshal(f.Variables[name])
 		if err != nil {
@@ -133,6 +150,12 @@ func (q query) number(field string, value int64) {
 	}
 }
 
+func (q query) time(field string, operator api.Condition_Operator, value time.Time) {
+	if !value.IsZero() {
+		q.Conditions = append(q.Conditions, &api.Condition{Field: field, Operator: operator, Operands: []*api.Operand{{Number: value.UnixMilli()}}})
+	}
+}
+
 // Pages grow, because many loops end early, while a long one pays for each page on every shard.
 const firstPage, largestPage = 100, 1000
 
@@ -140,7 +163,7 @@ func search[Item any](ctx context.Context, c *Client, first *api.Search, convert
 	return func(yield func(Item, error) bool) {
 		var from *api.Place
 		for limit := uint32(firstPage); ; limit = min(2*limit, largestPage) {
-			op := &api.Search{Kind: first.Kind, Conditions: first.Conditions, NewestFirst: first.NewestFirst, From: from, Limit: limit}
+			op := &api.Search{Kind: first.Kind, Conditions: first.Conditions, NewestFirst: first.NewestFirst, ByEnd: first.ByEnd, From: from, Limit: limit}
 			req := &api.Request{Op: &api.Request_Search{Search: op}}
 			resp, err := c.call(ctx, req, 0)
 			page := resp.GetFound()

@@ -55,6 +55,7 @@ func TestEveryRouteWorks(t *testing.T) {
 	key := answer[rest.Started](d, start).ProcessInstanceKey
 
 	useViewRoutes(d, definition.ProcessDefinitionKey)
+	require.Empty(t, answer[rest.RunStatistics](d, post(object{"processDefinitionId": "unknown"}, "/api/v1/statistics")).Groups)
 	require.NotEmpty(t, read[rest.Explanation](d, "/api/v1/why?id=%d", key).Findings)
 	useJobRoutes(d, key)
 	useEventRoutes(d, key, o)

@@ -101,20 +101,22 @@ func TestWhyComparesAWaitWithThoseOfEarlierInstances(t *testing.T) {
 	d, advance := pinnedDev(t)
 	d.deploySketch("review", "check: userTask; with userTask\nstart -> check -> end")
 	var earlier []rest.Key
+	text := func(id string) string { return d.why(id).Findings[0].Text }
 	for i := range 12 {
 		earlier = append(earlier, d.startAs("review", fmt.Sprint("earlier-", i), nil))
+		if i == 3 {
+			require.Contains(t, text("earlier-3"), "too few other runs")
+		}
 	}
 	advance(time.Minute)
 	d.startAs("review", "slow", nil)
-	text := func(id string) string { return d.why(id).Findings[0].Text }
-	require.Contains(t, text("earlier-3"), "Too few earlier runs")
-	require.Contains(t, text("slow"), "Of the 12 runs of this step just before, 12 are still waiting too")
+	require.Contains(t, text("slow"), "Of the 12 other recent runs of this step, 12 are still waiting too")
 
 	advance(9 * time.Minute)
 	for _, key := range earlier {
 		d.must(post(nil, "/v2/user-tasks/%d/completion", d.waitOf(key, "USER_TASK").Key))
 	}
-	require.Contains(t, text("slow"), "That is not unusual: of the 12 runs of this step just before, 12 have ended, half of them within 10 minutes")
+	require.Contains(t, text("slow"), "That is not unusual: of the 12 other recent runs of this step, 12 have completed, half of them within 10 minutes")
 	require.False(t, d.why("slow").Trouble)
 	advance(time.Hour)
 	require.Contains(t, text("slow"), "That is unusually long")

@@ -14,11 +14,11 @@ import (
 
 // An instanceFilter holds the flags that select instances, for a list or for a batch operation.
 type instanceFilter struct {
-	process, state, businessID, element, errorPattern string
-	version                                           int
-	incident                                          bool
-	endedAgo                                          time.Duration
-	variables                                         []string
+	process, state, businessID, element, errorPattern, signal string
+	version                                                   int
+	incident, hadIncident                                     bool
+	endedAgo                                                  time.Duration
+	variables                                                 []string
 	// given reports whether a flag was given, for those whose zero value selects something too.
 	given func(flag string) bool
 }
@@ -33,6 +33,8 @@ func (f *instanceFilter) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&f.element, "element", "", "only instances in which this element is active")
 	flags.StringArrayVar(&f.variables, "variable", nil, "only instances with `NAME=VALUE`, where a value without quotes also matches that text")
 	flags.BoolVar(&f.incident, "incident", false, "only instances that have an incident")
+	flags.BoolVar(&f.hadIncident, "had-incident", false, "only instances that have or have had an incident of their own")
+	flags.StringVar(&f.signal, "signal", "", "only instances that the signal with this `key` has reached")
 	flags.StringVar(&f.errorPattern, "error", "", "only instances that have an incident with this message, where * stands for any text")
 	flags.DurationVar(&f.endedAgo, "ended-ago", 0, "only instances that ended at least this long ago")
 }
@@ -42,7 +44,7 @@ func (f *instanceFilter) members() (map[string]any, error) {
 	if !slices.Contains([]string{"", "active", "suspended", "completed", "terminated"}, strings.ToLower(f.state)) {
 		return nil, fmt.Errorf("--state is %q: give active, suspended, completed or terminated", f.state)
 	}
-	filter := map[string]any{"processDefinitionId": f.process, "state": strings.ToUpper(f.state), "businessId": f.businessID, "elementId": f.element}
+	filter := map[string]any{"processDefinitionId": f.process, "state": strings.ToUpper(f.state), "businessId": f.businessID, "elementId": f.element, "signalKey": f.signal}
 	maps.DeleteFunc(filter, func(_ string, value any) bool { return value == "" })
 	if f.version != 0 {
 		filter["processDefinitionVersion"] = f.version
@@ -54,6 +56,9 @@ func (f *instanceFilter) members() (map[string]any, error) {
 	}
 	if f.given("incident") {
 		filter["hasIncident"] = f.incident
+	}
+	if f.given("had-incident") {
+		filter["hadIncident"] = f.hadIncident
 	}
 	if f.endedAgo < 0 {
 		return nil, fmt.Errorf("--ended-ago is %s: give a duration that is not negative", f.endedAgo)

@@ -21,7 +21,8 @@ func instancesCommand() *cobra.Command {
 	}
 	var filter instanceFilter
 	filter.addFlags(cmd)
-	oldestFirst := cmd.Flags().Bool("oldest-first", false, "begin with the instances that started first")
+	oldestFirst := cmd.Flags().Bool("oldest-first", false, "begin with the instances that started or ended first")
+	byEnd := cmd.Flags().Bool("by-end", false, "list only instances that have ended, in the order of their ends")
 	limit := limitFlag(cmd)
 	remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
 		if len(args) == 1 {
@@ -32,6 +33,9 @@ func instancesCommand() *cobra.Command {
 			return err
 		}
 		q := query{collection: "process-instances", filter: members, limit: *limit}
+		if *byEnd {
+			return reportEnded(ctx, r, q, *oldestFirst)
+		}
 		if !*oldestFirst {
 			q.sort = append(q.sort, sortBy("startDate", "DESC"))
 		}
@@ -40,6 +44,20 @@ func instancesCommand() *cobra.Command {
 		})
 	})
 	return cmd
+}
+
+func reportEnded(ctx context.Context, r *remote, q query, oldestFirst bool) error {
+	if q.filter["endDate"] == nil {
+		q.filter["endDate"] = map[string]any{"$exists": true}
+	}
+	order := "DESC"
+	if oldestFirst {
+		order = "ASC"
+	}
+	q.sort = append(q.sort, sortBy("endDate", order))
+	return reportSearch(ctx, r, q, "instances", []any{"KEY", "PROCESS", "VERSION", "STATE", "ENDED", "BUSINESS ID"}, func(v rest.View) []any {
+		return []any{v.ProcessInstanceKey, v.ProcessDefinitionID, v.ProcessDefinitionVersion, v.State, v.EndDate, v.BusinessID}
+	})
 }
 
 func describeState(v rest.View) string {

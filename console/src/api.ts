@@ -1,4 +1,4 @@
-import type { Definition, Found } from "./replies";
+import type { Definition, Found, Statistics } from "./replies";
 
 /** timeout is longer than a node takes to give up on a shard, so its own answer comes first. */
 const timeout = 20_000;
@@ -102,6 +102,8 @@ export const get = async <Reply>(path: string): Promise<Reply> => parseJSON(awai
 export const ask = async <Reply>(path: string, body: object): Promise<Reply> => parseJSON(await call("POST", path, body));
 
 export const search = <Item>(what: string, query: object) => ask<Found<Item>>(`v2/${what}/search`, query);
+
+export const statistics = (query: object) => ask<Statistics>("api/v1/statistics", query);
 
 /** searchUpTo follows a search's pages until it has a number of items. more says that it stopped before the last. */
 export async function searchUpTo<Item>(path: string, filter: object, most: number) {

@@ -4,6 +4,7 @@ import { CallerContext, holds } from "./caller";
 import { useRead, type Reading } from "./hooks";
 import { BatchesPage, BatchPage } from "./pages/batches";
 import { ClusterPage } from "./pages/cluster";
+import { DurationsPage } from "./pages/durations";
 import { IncidentsPage } from "./pages/incidents";
 import { InstancePage } from "./pages/instance";
 import { InstancesPage } from "./pages/instances";
@@ -36,6 +37,9 @@ const sections = [
   { path: "send", name: "Send", actions: ["publish", "broadcast"] },
 ];
 
+/** homes has the sections of the pages that have none of their own. */
+const homes = new Map(Object.entries({ signals: "send", messages: "send", durations: "processes" }));
+
 function App() {
   const { value: caller, error } = useRead(() => get<Caller>("api/v1/caller"), []);
   const ended = useSessionEnded();
@@ -54,7 +58,7 @@ function Console({ caller, ended }: { caller?: Caller; ended: boolean }) {
   const place = { ...asked, section: asked.section || (shown[0]?.path ?? "") };
   const monitors = holds(caller, "monitor");
   const pulse = usePulse(monitors);
-  const section = ["signals", "messages"].includes(place.section) ? "send" : place.section;
+  const section = homes.get(place.section) ?? place.section;
   const forbidden = sections.some((one) => one.path === section && !shown.includes(one));
   return (
     <>
@@ -95,6 +99,8 @@ function Screen({ place: { section, key, query }, pulse }: { place: Place; pulse
       return <ProcessesPage />;
     case "processes/KEY":
       return <ProcessPage definitionKey={key} />;
+    case "durations/KEY":
+      return <DurationsPage definitionKey={key} query={query} />;
     case "instances":
       return <InstancesPage query={query} />;
     case "instances/KEY":

@@ -26,7 +26,7 @@ export function bookmark(path: string, query?: Query) {
 
 export const isKey = (text: string) => /^\d{1,19}$/.test(text) && BigInt(text) < 2n ** 63n;
 
-function here(): Place {
+export function here(): Place {
   const [path = "", query] = location.hash.slice(2).split("?");
   const [section = "", key = ""] = path.split("/");
   return { section, key, query: Object.fromEntries(new URLSearchParams(query)) };

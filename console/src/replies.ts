@@ -296,3 +296,24 @@ export interface Explanation {
   partial: boolean;
   findings: { trouble: boolean; text: string; advice?: string; count: number; processInstanceKey?: Key }[];
 }
+
+export interface Runs {
+  completed: number;
+  terminated: number;
+  incidents: number;
+  totalMs: number;
+  p50Ms: number;
+  p95Ms: number;
+}
+
+export interface RunGroup extends Runs {
+  elementId?: string;
+  hour?: string;
+  value?: string;
+}
+
+export interface Statistics extends Gathered {
+  groups: RunGroup[];
+  others: Runs;
+  partial: boolean;
+}

@@ -46,7 +46,7 @@ func (f *Frontend) search(op *api.Search, done func(*api.Response)) {
 
 func refuseWhereEndedInstancesWere() *api.Response {
 	return api.Failure(api.Code_INVALID_ARGUMENT,
-		"this filter knows the elements and incidents of active instances only: leave out the ended states and the end date, or search element instances or incidents")
+		"this filter knows the elements and incidents of active instances only: leave out the ended states and the end date, filter by hadIncident, or search element instances or incidents")
 }
 
 // searchShards asks each shard for a whole page, or else only for its share. If that was too little to fill the page, it asks again.
@@ -144,9 +144,21 @@ func (f *Frontend) count(req *api.Request, done func(*api.Response)) {
 	f.sharing.do(req, done, func(done func(*api.Response)) {
 		all := &api.Counts{Coverage: new(api.Coverage)}
 		g := &gathering{coverage: all.Coverage, absorb: addingTo(all)}
-		g.done = func() { done(cmp.Or(g.refusal, counted(all))) }
+		query := req.GetCount().Statistics
+		if query != nil {
+			all.Statistics = &api.Statistics{Total: new(api.Runs), GroupBy: query.GroupBy}
+		}
+		g.done = func() { done(cmp.Or(g.refusal, refuseUnindexed(query, all), counted(all))) }
 		f.calls.gather(proto.CloneOf(req), allSlots, g)
 	})
+}
+
+// refuseUnindexed returns nil unless some versions have runs, and none of them indexes the query's variable.
+func refuseUnindexed(query *api.StatisticsQuery, all *api.Counts) *api.Response {
+	if !all.Statistics.GetUnindexed() || all.Statistics.Indexed || len(all.Coverage.MissingShards) > 0 {
+		return nil
+	}
+	return api.Failure(api.Code_INVALID_ARGUMENT, "the variable %.40q is not indexed in this process: add an index with `millrace index create`", query.Variable)
 }
 
 func addingTo(all *api.Counts) func(*api.Response, bool) *api.Coverage {

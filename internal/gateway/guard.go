@@ -123,7 +123,8 @@ func ruleOf(req *api.Request, caller *api.Caller) rule {
 	case *api.Request_Search:
 		return ruleOfSearch(op.Search, caller)
 	case *api.Request_Count:
-		if caller.Has(api.MayMonitor) || op.Count.TimerHours > 0 { // Timers are not counted by process.
+		// Timers are not counted by process, and statistics can show the values of variables.
+		if op.Count.Statistics == nil && (caller.Has(api.MayMonitor) || op.Count.TimerHours > 0) {
 			return rule{actions: api.MayMonitor}
 		}
 		return rule{actions: seeing, scope: &op.Count.Scope}

@@ -38,8 +38,15 @@ func (c *check) search(s *api.Search) {
 	if s.Kind == api.Search_TASK_VARIABLES || s.Kind == api.Search_EFFECTIVE_TASK_VARIABLES {
 		c.oneTask(s.Conditions)
 	}
+	if s.ByEnd && (s.Kind != api.Search_INSTANCES || s.Tally) {
+		c.invalid("only a list of instances can be ordered by their ends")
+	}
+	if s.From != nil && (s.From.ByEnd != s.ByEnd || s.From.EndedAt < 0 || s.From.EndedAt > 0 && !s.ByEnd) {
+		c.invalid("the cursor is that of a search in another order: send the same sort with each page")
+	}
 	operands := 0
 	conditions := c.flatten(s.Kind, s.Conditions)
+	c.oneSignal(s.Conditions, conditions)
 	for _, condition := range conditions {
 		operands += len(condition.Operands)
 		c.condition(s.Kind, condition)
@@ -97,6 +104,16 @@ func (c *check) flatten(kind api.Search_Kind, conditions []*api.Condition) (flat
 	return flat
 }
 
+// oneSignal refuses any condition on a signal but one that names a single key, outside "$or".
+func (c *check) oneSignal(outer, all []*api.Condition) {
+	onSignal := slices.DeleteFunc(slices.Clone(all), func(c *api.Condition) bool { return c.Field != api.FieldSignalKey })
+	for n, condition := range onSignal {
+		if n > 0 || condition.Operator != api.Condition_IN || len(condition.Operands) != 1 || !slices.Contains(outer, condition) {
+			c.invalid("%s takes the key of one signal, and cannot be in $or", api.FieldSignalKey)
+		}
+	}
+}
+
 // oneTask refuses a search for a task's variables unless it names exactly one task.
 func (c *check) oneTask(conditions []*api.Condition) {
 	onTask := slices.DeleteFunc(slices.Clone(conditions), func(c *api.Condition) bool { return c.Field != api.FieldUserTaskKey })
@@ -130,6 +147,9 @@ func (c *check) condition(kind api.Search_Kind, condition *api.Condition) {
 func (c *check) counting(count *api.Count) {
 	c.position("process definition key", count.DefinitionKey)
 	c.minPosition(count.MinPosition)
+	if count.Statistics != nil {
+		c.statistics(count)
+	}
 	count.Scope = nil
 	count.TimerHours = min(count.TimerHours, maxTimerHours)
 }

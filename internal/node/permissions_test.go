@@ -52,6 +52,7 @@ var samples = map[string]sample{
 	"POST /api/v1/timers":               {"monitor", "", ""},
 	"GET /api/v1/counts":                {"monitor " + readers, "", ""},
 	"POST /api/v1/counts":               {"monitor " + readers, "", ""},
+	"POST /api/v1/statistics":           {readers, "", `{"processDefinitionKey":"{definition}"}`},
 	"GET /api/v1/feed":                  {readers, "", ""},
 	"GET /api/v1/audit-log":             {nobody, "", ""},
 	"GET /api/v1/shards/{id}/instances": {nobody, "{shard}", ""},

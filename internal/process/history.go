@@ -35,6 +35,9 @@ func (r *Record) HasHolder() bool { return r.Holder.token != nil }
 // tell what its history can hold.
 func (inst *Instance) IsIrregular() bool { return inst.hadIncident || inst.WasMigrated() }
 
+// HadIncident reports whether an element of the instance has or has had an incident.
+func (inst *Instance) HadIncident() bool { return inst.hadIncident }
+
 // WasMigrated reports whether the instance has had a migration.
 func (inst *Instance) WasMigrated() bool { return len(inst.migrations) > 0 }
 

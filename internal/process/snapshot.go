@@ -280,6 +280,7 @@ func (r *restorer) token() {
 	id := r.uint()
 	parent := r.knownToken()
 	t := r.inst.addToken(id, r.element(), parent)
+	t.startedAt = 0
 	t.key = r.uint()
 	t.finished = r.uint() != 0
 	t.postponedAt = r.uint()

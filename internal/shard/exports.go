@@ -90,6 +90,7 @@ type (
 		Job(instance, job uint64, fetch []string) *api.Job
 		Visit(key uint64, f func(Kept)) bool
 		Owner(member uint64) uint64
+		TimeOfEvent(key, version uint64) int64
 		LastKey() uint64
 		InstancesAfter(key uint64, limit int) (instances []uint64, more bool)
 		Active(key uint64) bool

@@ -36,7 +36,8 @@ const (
 	firstInstanceFlow = flowsPerKind
 	countFlow         = 2 * flowsPerKind
 	feedFlow          = countFlow + 1
-	listingFlow       = countFlow + 2
+	statisticsFlow    = countFlow + 2
+	listingFlow       = countFlow + 3
 )
 
 var (
@@ -72,7 +73,11 @@ func (r *readScheduler) ask(req *api.Request, reply replica.Reply) {
 	case *api.Request_Search:
 		r.search(op.Search, 0, reply)
 	case *api.Request_Count:
-		r.count(op.Count, reply)
+		if op.Count.Statistics != nil {
+			r.readStatistics(op.Count, reply)
+		} else {
+			r.count(op.Count, reply)
+		}
 	case *api.Request_ReadFeed:
 		r.readFeed(op.ReadFeed, reply)
 	case *api.Request_GetView:
@@ -202,6 +207,14 @@ func (r *indexRead) indexIsReady() bool {
 	return r.view.Reflects(r.change)
 }
 
+// statisticsAreReady first lets them catch up.
+func (r *indexRead) statisticsAreReady() bool {
+	if !r.viewPaused && !r.view.StatisticsReflect(r.change) {
+		r.view.FollowStatistics()
+	}
+	return r.view.StatisticsReflect(r.change)
+}
+
 func (r *indexRead) drop(why fair.Reason) {
 	if why == fair.TimedOut && r.behind {
 		r.reply(&wire.Reply{Status: wire.Reply_NOT_YET})
@@ -225,6 +238,21 @@ func (r *readScheduler) count(req *api.Count, reply replica.Reply) {
 		return sendAnswer(reply, &api.Response{Result: &api.Response_Counts{Counts: counts}}), true
 	}
 	r.large.Add(countFlow, &fair.Task{Bytes: req.SizeVT(), Slice: slice, Drop: read.drop})
+}
+
+func (r *readScheduler) readStatistics(req *api.Count, reply replica.Reply) {
+	read := r.newIndexRead(req.MinPosition, reply)
+	statistics := r.view.ReadStatistics(req, r.env.Now())
+	slice := func() (time.Duration, bool) {
+		read.behind = !read.statisticsAreReady() || statistics.AwaitsIndex()
+		if read.behind {
+			return costOfWaiting, false
+		}
+		statistics.Overdue = r.overdue()
+		response := statistics.Step()
+		return statistics.Cost() + sendAnswer(reply, response), response != nil
+	}
+	r.large.Add(statisticsFlow, &fair.Task{Bytes: req.SizeVT(), Slice: slice, Drop: read.drop})
 }
 
 type searchRead struct {
@@ -261,6 +289,7 @@ func (r *searchRead) slice() (cost time.Duration, done bool) {
 	} else {
 		r.behind = r.shard.LastChange() < r.change
 	}
+	r.behind = r.behind || r.search.NeedsStatistics() && !r.statisticsAreReady()
 	if r.behind {
 		return costOfWaiting, false
 	}

@@ -13,7 +13,7 @@ const (
 // scheduleView arranges for the view to advance, if it has anything to do.
 func (h *Host) scheduleView() {
 	h.Counters.setViewLag(h.ID, h.view.Lag())
-	if h.viewScheduled || h.viewPaused || h.view.Lag() == 0 && !h.view.Busy() {
+	if h.viewScheduled || h.viewPaused || h.view.Idle() {
 		return
 	}
 	wait := viewEvery

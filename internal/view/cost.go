@@ -19,6 +19,11 @@ const (
 	costOfItem = 200 * time.Nanosecond
 	costOfRow  = 4 * time.Microsecond
 	costOfFold = 15 * time.Microsecond
+	// costOfPageNumber is for taking one from a bitmap, and costOfScannedRow for one more row of a scan.
+	costOfPageNumber = 5 * time.Nanosecond
+	costOfScannedRow = 200 * time.Nanosecond
+	// costOfRunsByte is for decoding and adding up a byte of statistics.
+	costOfRunsByte = 10 * time.Nanosecond
 	// costOfChange is for noting one step of the commit order.
 	costOfChange = 50 * time.Nanosecond
 	// costOfEvent is for decoding one.

@@ -8,7 +8,8 @@ import (
 
 // A follower that applies write sets runs no steps, so its view would have to fold every journal
 // that grew. The leader's view therefore sends an index delta with the write set. A delta is the
-// index's format byte and then, for each step, the instance's key and its length-prefixed entry.
+// index's format byte and then, for each step, the instance's key, its entry and the step's note. Those two
+// are length-prefixed.
 
 // Tell turns the recording of index deltas on or off.
 func (v *View) Tell(on bool) {
@@ -18,11 +19,19 @@ func (v *View) Tell(on bool) {
 	}
 }
 
-func (v *View) recordDelta(key uint64, entry []byte) {
+func (v *View) recordDelta(key uint64, entry, note []byte) {
 	if v.delta != nil {
-		v.delta = binary.AppendUvarint(binary.BigEndian.AppendUint64(v.delta, key), uint64(len(entry)))
-		v.delta = append(v.delta, entry...)
+		v.delta = appendPrefixed(appendPrefixed(binary.BigEndian.AppendUint64(v.delta, key), entry), note)
 	}
+}
+
+func appendPrefixed(dst, field []byte) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(field))), field...)
+}
+
+func cutPrefixed(data []byte) (field, rest []byte) {
+	size, n := binary.Uvarint(data)
+	return data[n:][:size], data[n:][size:]
 }
 
 // TakeIndexDelta returns the delta of the steps since it or Tell was last called.
@@ -35,16 +44,21 @@ func (v *View) TakeIndexDelta() []byte {
 // ApplyIndexDelta queues the leader's delta for the steps whose write set the shard has just
 // applied.
 func (v *View) ApplyIndexDelta(delta []byte) {
-	readable := delta[0] == index.Format
-	for delta = delta[1:]; len(delta) > 0 && v.hasRoom(); {
-		size, n := binary.Uvarint(delta[8:])
+	if delta[0] != index.Format {
+		v.dropQueue()
+		v.statistics.dropQueue()
+		return
+	}
+	for delta = delta[1:]; len(delta) > 0; {
 		key := binary.BigEndian.Uint64(delta)
-		entry := delta[8+n:][:size]
-		from := len(v.pending.entries)
-		if readable {
+		var entry, note []byte
+		entry, delta = cutPrefixed(delta[8:])
+		note, delta = cutPrefixed(delta)
+		v.statistics.enqueue(key, note)
+		if v.hasRoom() {
+			from := len(v.pending.entries)
 			v.pending.entries = append(v.pending.entries, entry...)
+			v.pending.enqueue(key, from)
 		}
-		v.pending.enqueue(key, from)
-		delta = delta[8+n+len(entry):]
 	}
 }

@@ -55,6 +55,8 @@ func ofInstance(inst *process.Instance) search.Facts {
 			return c.Truth(inst.HasIncident())
 		case api.FieldHasOwnIncident:
 			return c.Truth(inst.HasOwnIncident())
+		case api.FieldHadIncident:
+			return c.Truth(inst.HadIncident())
 		case api.FieldParentKey:
 			return c.Optional(int64(inst.Caller.Instance))
 		case api.FieldParentElementKey:

@@ -24,7 +24,9 @@ func (s *Search) items(kept shard.Kept) iter.Seq[*api.Item] {
 		}
 		var summary *api.View
 		emit := func(item *api.Item, rank uint64, name string) bool {
-			item.Place = (&api.Place{StartedAt: kept.StartedAt, Key: kept.Key, Rank: rank, Name: name})
+			item.Place = s.placeOf(kept.Key, kept.StartedAt, kept.EndedAt)
+			item.Place.Rank = rank
+			item.Place.Name = name
 			if search.Skips(s.req, item.Place) {
 				return true
 			}

@@ -25,20 +25,22 @@ const (
 	hour = int64(time.Hour / time.Millisecond)
 )
 
-// onStep is all that the view does on the write path. It computes the instance's index entry while
-// the instance is in memory, which saves folding its journal again later.
+// onStep is all that the view does on the write path. It computes the instance's index entry and the step's note for
+// the statistics while the instance is in memory, which saves folding its journal again later.
 func (v *View) onStep(key uint64, inst *process.Instance) {
 	from := len(v.pending.entries)
+	note := v.statistics.noteOf(inst)
+	v.statistics.enqueue(key, note)
 	switch {
 	case !v.hasRoom():
-		v.recordDelta(key, nil)
+		v.recordDelta(key, nil, note)
 		return
 	case inst == nil || inst.Breadth() > maxEagerBreadth || v.wouldReadSnapshot(inst):
 		v.pending.addUnknown(key)
 	default:
 		v.pending.add(key, inst, v.shard.ProcessSettings())
 	}
-	v.recordDelta(key, v.pending.entries[from:])
+	v.recordDelta(key, v.pending.entries[from:], note)
 }
 
 // wouldReadSnapshot reports whether an instance's entry needs more than the core of its snapshot. Within a step, the log entry
@@ -58,10 +60,14 @@ func (v *View) wouldReadSnapshot(inst *process.Instance) (would bool) {
 // view later catches up from the commit order.
 func (v *View) hasRoom() bool {
 	if len(v.pending.steps) >= maxPending {
-		v.pending = batch{}
-		v.overflowed = true
+		v.dropQueue()
 	}
 	return !v.overflowed
+}
+
+func (v *View) dropQueue() {
+	v.pending = batch{}
+	v.overflowed = true
 }
 
 // A batch gathers updates of the index.
@@ -114,8 +120,10 @@ func (b *batch) appendEntry(inst *process.Instance, settings *record.ProcessSett
 	} else if inst.HasIncident() {
 		add(index.HasIncident, onlyBelow)
 	}
-	if inst.IsIrregular() {
-		add(index.Irregular, 0)
+	if inst.HadIncident() {
+		add(index.Irregular, 2*int(inst.ShownState())+1)
+	} else if inst.IsIrregular() {
+		add(index.Irregular, 2*int(inst.ShownState()))
 	}
 	hasTasks := false
 	inst.CountFacts(func(fact process.Fact, count int) {

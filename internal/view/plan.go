@@ -61,6 +61,9 @@ func (v *View) instanceClauses(f search.Filter) []clause {
 	if f.Judge(withoutIncident) == search.Fails {
 		clauses = append(clauses, v.clause(kind, index.HasIncident, f))
 	}
+	if f.Judge(neverHadIncident) == search.Fails {
+		clauses = append(clauses, v.clause(kind, index.Irregular, f))
+	}
 	// Each condition on elements may be met by another of an instance's elements.
 	others := slices.DeleteFunc(slices.Clone(f), func(c search.Condition) bool { return c.Field == api.FieldElementID })
 	for _, c := range f {
@@ -105,6 +108,26 @@ func withoutIncident(c search.Condition) search.Verdict {
 	return search.Unknown
 }
 
+func neverHadIncident(c search.Condition) search.Verdict {
+	if c.Field == api.FieldHadIncident {
+		return c.Truth(false)
+	}
+	return search.Unknown
+}
+
+// stateOf returns the state of the instances that have a term with a definition.
+func stateOf(term index.Term) api.State {
+	switch {
+	case term.Kind() == index.State:
+		return api.State(term.Value())
+	case term.Kind() == index.Irregular:
+		return api.State(term.Value() / 2)
+	case term.Has(index.Suspended):
+		return api.State_SUSPENDED
+	}
+	return api.State_ACTIVE
+}
+
 // clause gathers the terms of a kind that do not rule a filter out.
 func (v *View) clause(kind api.Search_Kind, of index.Kind, f search.Filter) clause {
 	c := clause{decisive: true}
@@ -128,12 +151,12 @@ func (v *View) ofTerm(kind api.Search_Kind, term index.Term) search.Facts {
 			return search.Unknown // The task may be waiting for its listeners.
 		case c.Field == api.FieldState && kind != api.Search_INSTANCES:
 			return c.Texts(api.States[kind].Current[0])
-		case c.Field == api.FieldState && of == index.State:
-			return c.Texts(api.State(term.Value()).String())
-		case c.Field == api.FieldState && term.Has(index.Suspended):
-			return c.Texts(api.State_SUSPENDED.String())
 		case c.Field == api.FieldState:
-			return c.Texts(api.State_ACTIVE.String())
+			return c.Texts(stateOf(term).String())
+		case c.Field == api.FieldEndDate && kind == api.Search_INSTANCES:
+			return c.Presence(stateOf(term).Ended())
+		case c.Field == api.FieldHadIncident && of == index.Irregular:
+			return c.Truth(term.Value()%2 == 1)
 		case c.Field == api.FieldParentKey || c.Field == api.FieldParentElementKey:
 			return c.Presence(term.Has(index.Child))
 		case c.Field == api.FieldHasIncident && (of == index.HasIncident || of == index.Incident):
@@ -143,7 +166,7 @@ func (v *View) ofTerm(kind api.Search_Kind, term index.Term) search.Facts {
 		case c.Field == api.FieldDefinitionName || c.Field == api.FieldDefinitionTag:
 			process := v.processOf(term)
 			return search.OfModel(process.processName, process.versionTag)(c)
-		case of == index.State || of == index.HasIncident:
+		case of == index.State || of == index.HasIncident || of == index.Irregular:
 			return search.Unknown
 		}
 		return ofElement(v.element(term))(c)

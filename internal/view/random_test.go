@@ -1,8 +1,10 @@
 package view
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -41,6 +43,7 @@ func TestViewAgreesWithReadingEveryInstance(t *testing.T) {
 				}
 				w.disturb()
 				w.compare()
+				w.compareStatistics()
 			}
 		})
 	}
@@ -134,6 +137,10 @@ func (w *walk) questions(moment int64) []question {
 	size := is(api.FieldVariables, "7")
 	size.Variable = "size"
 	active := is(api.FieldState, "ACTIVE")
+	var some []any
+	for n := 0; n < len(w.started); n += 5 {
+		some = append(some, w.started[n])
+	}
 	return []question{
 		{instances, nil, func(*api.Instance) int { return 1 }},
 		{instances, filter(is(api.FieldProcessID, "order"), is(api.FieldState, "ACTIVE")), func(i *api.Instance) int {
@@ -166,6 +173,12 @@ func (w *walk) questions(moment int64) []question {
 			id := i.Summary.BusinessId
 			return once(strings.HasSuffix(id[:len(id)-1], "7"))
 		}},
+		{instances, filter(is(api.FieldHadIncident, true), where(api.FieldEndDate, api.Condition_PRESENT)), func(i *api.Instance) int {
+			return once(i.Summary.EndedAt != 0 && w.countEvents(i, "INCIDENT_RAISED", "pack", "label") > 0)
+		}},
+		{instances, filter(is(api.FieldHadIncident, false)), func(i *api.Instance) int { return once(w.countEvents(i, "INCIDENT_RAISED", "pack", "label") == 0) }},
+		{instances, filter(where(api.FieldEndDate, api.Condition_ABOVE, moment)), func(i *api.Instance) int { return once(i.Summary.EndedAt > moment) }},
+		{instances, filter(is(api.FieldInstanceKey, some...)), func(i *api.Instance) int { return once(slices.Contains(some, any(i.Summary.InstanceKey))) }},
 		{instances, filter(is(api.FieldInstanceKey)), func(*api.Instance) int { return 0 }},
 		{instances, filter(is(api.FieldElementID)), func(*api.Instance) int { return 0 }},
 		{instances, filter(&api.Condition{Field: api.FieldVariables, Variable: "size"}), func(*api.Instance) int { return 0 }},
@@ -198,9 +211,11 @@ func (w *walk) questions(moment int64) []question {
 
 func (w *walk) compare() {
 	var kept []*api.Instance
+	endedAt := map[uint64]int64{}
 	for _, key := range w.started {
 		if i := w.instance(key); i != nil {
 			kept = append(kept, i)
+			endedAt[key] = i.Summary.EndedAt
 		}
 	}
 	for n, q := range w.questions(kept[w.rand.IntN(len(kept))].Summary.StartedAt) {
@@ -213,11 +228,21 @@ func (w *walk) compare() {
 			slices.Reverse(want)
 		}
 		require.Equal(w.t, want, w.turnPages(req, len(want)), "question %d", n)
+		if q.kind == api.Search_INSTANCES {
+			req.ByEnd = true
+			require.Equal(w.t, sortByEnd(want, endedAt, req.NewestFirst), w.turnPages(req, len(want)), "question %d by end", n)
+		}
 	}
 	for !w.Countable() {
 		w.Advance()
 	}
 	w.compareCounts(kept)
+}
+
+func sortByEnd(instances []uint64, endedAt map[uint64]int64, newestFirst bool) []uint64 {
+	rank := func(key uint64) int64 { return cmp.Or(endedAt[key]*int64(1-2*once(newestFirst)), math.MaxInt64) }
+	slices.SortStableFunc(instances, func(a, b uint64) int { return cmp.Compare(rank(a), rank(b)) })
+	return instances
 }
 
 // turnPages cuts some of the searches short, as a shard does that runs out of time.

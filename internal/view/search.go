@@ -52,6 +52,9 @@ type Search struct {
 	// page of the index, and pages are those that follow.
 	instances []uint64
 	pages     index.PageRange
+	narrowing narrowing
+	// ended is set while a search by end goes through the instances that have ended. Those above come afterwards.
+	ended *endOrder
 
 	// loadedAt is what the step had cost when the current instance was loaded, and paused says that the step
 	// has ended inside that instance.
@@ -79,6 +82,7 @@ func (v *View) Search(req *api.Search) *Search {
 	s.past = wantsPast(req.Kind, search.NewFilter(req.Conditions))
 	s.lookUp = s.findNamed()
 	s.sortInstances()
+	s.prepareNarrowing()
 	return s
 }
 
@@ -142,7 +146,7 @@ func (s *Search) NeedsIndex() bool { return !s.lookUp }
 func (s *Search) Step() (done bool) {
 	s.beginStep()
 	s.watchParsing(s.view.shard)
-	if s.Begun() && !s.trackChanges() {
+	if !s.findSignal() || s.Begun() && !s.trackChanges() {
 		return false
 	}
 	if s.lookUp {
@@ -199,17 +203,29 @@ func (s *Search) mustRead(key uint64) {
 	}
 }
 
-// pagesToRead returns, in order, the pages of a part that a clause points to or that have changed.
-func (s *Search) pagesToRead(part index.PageRange, c clause) []uint64 {
+// pagesToRead returns, in order, the pages of a part that all the clauses point to or that have changed.
+func (s *Search) pagesToRead(part index.PageRange, clauses []clause) (numbers []uint64) {
+	for n, c := range clauses {
+		s.Charge(costOfRow + costOfTerm*time.Duration(len(c.terms)))
+		with := s.view.serving.PagesWith(c.terms, part)
+		s.Charge(costOfPageNumber * time.Duration(len(with)))
+		if n > 0 {
+			with = intersect(with, numbers)
+		}
+		numbers = with
+		if len(numbers) == 0 {
+			break
+		}
+	}
 	first, _ := slices.BinarySearch(s.changedPages, part.First)
 	end, _ := slices.BinarySearch(s.changedPages, part.End)
-	numbers := append(s.view.serving.PagesWith(c.terms, part), s.changedPages[first:end]...)
+	numbers = append(numbers, s.changedPages[first:end]...)
 	slices.Sort(numbers)
-	return slices.Compact(numbers)
+	return s.narrowing.apply(slices.Compact(numbers))
 }
 
 func (s *Search) over() bool {
-	return s.found.Next != nil || len(s.instances) == 0 && s.pages.First >= s.pages.End
+	return s.found.Next != nil || s.ended == nil && len(s.instances) == 0 && s.pages.First >= s.pages.End
 }
 
 func (s *Search) stepThroughNamed() {
@@ -222,8 +238,15 @@ func (s *Search) stepThroughNamed() {
 	if !s.Begun() {
 		s.sortInstances()
 		s.beginAt(s.view.shard.LastChange())
+		if s.req.ByEnd {
+			s.beginByEnd()
+		}
 	}
-	s.examineInstances()
+	if s.ended != nil {
+		s.stepThroughEnded(nil)
+	} else {
+		s.examineInstances()
+	}
 }
 
 // rowsPerSlotRead is how many of a slot's instances resolveNext looks at in one go.
@@ -267,13 +290,20 @@ func (s *Search) stepThroughIndex() {
 		if s.req.Tally && s.counted && s.found.Total > maxTallied {
 			s.found.Next = new(api.Place)
 		}
+		if s.req.ByEnd {
+			s.beginByEnd()
+			return // The filter has changed, and the clauses with it.
+		}
 	}
-	if !s.trackChanges() {
+	if !s.trackChanges() || !s.findEnds() {
+		return
+	}
+	if s.ended != nil {
+		s.stepThroughEnded(clauses)
 		return
 	}
 	for !s.over() {
 		part, rest := s.pages.Split(s.req.NewestFirst)
-		s.Charge(costOfRow + costOfTerm*time.Duration(len(clauses[0].terms)))
 		if !s.walk(part, clauses) {
 			return
 		}
@@ -308,9 +338,11 @@ func (s *Search) begin(clauses []clause) {
 		_, endedBy := s.filter.Span(api.FieldEndDate)
 		to = min(to, endedBy)
 	}
-	if place := s.req.From; place != nil && s.req.NewestFirst {
+	switch place := s.req.From; {
+	case place == nil || place.EndedAt != 0:
+	case s.req.NewestFirst:
 		to = min(to, place.StartedAt)
-	} else if place != nil {
+	default:
 		from = max(from, place.StartedAt)
 	}
 	s.pages.End = index.PageOf(s.view.shard.LastKey()) + 1
@@ -349,10 +381,10 @@ func (s *Search) countBeyondLimit(c clause) (count int64, ok bool) {
 	return count, len(pages) < maxPagesBeyondLimit
 }
 
-// walk reads the pages of a part that the most selective clause points to, and reports whether it
+// walk reads the pages of a part that the clauses point to, and reports whether it
 // reached the end of the part.
 func (s *Search) walk(part index.PageRange, clauses []clause) bool {
-	numbers := s.pagesToRead(part, clauses[0])
+	numbers := s.pagesToRead(part, clauses)
 	if s.req.NewestFirst {
 		slices.Reverse(numbers)
 	}
@@ -374,8 +406,7 @@ func (s *Search) walk(part index.PageRange, clauses []clause) bool {
 func (s *Search) candidates(page index.Page, clauses []clause) (candidates []uint64) {
 	s.Charge(2 * costOfRow)
 	for key, entry := range page.Entries() {
-		changed := s.versions[key] != 0
-		if (changed || s.roots[key] || s.promising(entry, clauses)) && !s.isBeforeCursor(key, entry) {
+		if s.isCandidate(key, entry, clauses) {
 			candidates = append(candidates, key)
 		}
 	}
@@ -383,6 +414,11 @@ func (s *Search) candidates(page index.Page, clauses []clause) (candidates []uin
 		slices.Reverse(candidates)
 	}
 	return candidates
+}
+
+func (s *Search) isCandidate(key uint64, entry index.Entry, clauses []clause) bool {
+	changed := s.versions[key] != 0
+	return (changed || s.roots[key] || s.promising(entry, clauses)) && !s.isBeforeCursor(key, entry)
 }
 
 // examineInstances works through the listed instances, and reports whether the step may go on.
@@ -409,14 +445,27 @@ func (s *Search) promising(entry index.Entry, clauses []clause) bool {
 }
 
 func (s *Search) isBeforeCursor(key uint64, entry index.Entry) bool {
-	startedAt, _ := entry.Times()
-	return search.Skips(s.req, &api.Place{StartedAt: startedAt, Key: key, Rank: math.MaxUint64})
+	startedAt, endedAt := entry.Times()
+	if s.versions[key] != 0 && s.ended == nil {
+		endedAt = 0 // It may have ended after the answer's position.
+	}
+	place := s.placeOf(key, startedAt, endedAt)
+	place.Rank = math.MaxUint64
+	return search.Skips(s.req, place)
+}
+
+// placeOf returns the place of an instance.
+func (s *Search) placeOf(key uint64, startedAt, endedAt int64) *api.Place {
+	if !s.req.ByEnd {
+		endedAt = 0
+	}
+	return &api.Place{StartedAt: startedAt, Key: key, ByEnd: s.req.ByEnd, EndedAt: endedAt}
 }
 
 func (s *Search) examine(key uint64) {
 	s.paused = false
 	version, changed := s.versions[key]
-	if changed && version == 0 || s.isBeyondLimit(key) {
+	if changed && version == 0 || s.isBeyondLimit(key) || !s.meetsSignal(key) {
 		return
 	}
 	mayHaveChildren := true // They may outlast it.
@@ -447,7 +496,10 @@ func (s *Search) examine(key uint64) {
 // rewind takes an instance back to a version. If that is too costly it reports false, and ends the page before
 // the instance, because the next page has a later position.
 func (s *Search) rewind(kept *shard.Kept, version uint64) (ok bool) {
-	place := &api.Place{StartedAt: kept.StartedAt, Key: kept.Key}
+	place := s.placeOf(kept.Key, kept.StartedAt, kept.EndedAt)
+	if s.ended == nil {
+		place.EndedAt = 0
+	}
 	s.chargeLoad(kept.Size())
 	s.chargeReads(s.view.shard, func() { *kept, ok = kept.At(version) })
 	if !ok {
@@ -476,6 +528,9 @@ func (s *Search) Found() *api.Found {
 	if !s.over() {
 		s.found.Next = s.frontier()
 	}
+	if s.found.Next != nil {
+		s.found.Next.ByEnd = s.req.ByEnd
+	}
 	s.found.Tally = s.sortedTally()
 	s.found.Exact = s.counted
 	if !s.counted {
@@ -496,6 +551,9 @@ func (s *Search) notBeforeFrom(place *api.Place) *api.Place {
 }
 
 func (s *Search) boundary() (place *api.Place) {
+	if s.ended != nil {
+		return s.ended.boundary()
+	}
 	for ; place == nil && len(s.instances) > 0; s.instances = s.instances[1:] {
 		s.view.shard.Visit(s.instances[0], func(kept shard.Kept) { place = &api.Place{StartedAt: kept.StartedAt, Key: kept.Key} })
 	}

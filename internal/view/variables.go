@@ -71,10 +71,15 @@ func (v *View) rebuildForNewIndexes() {
 		return
 	}
 	v.checkedSettings = version
-	covered := max(v.state.ServingSettings, v.state.BuildingSettings)
-	if slices.ContainsFunc(v.shard.ProcessSettings().GetIndexes(), func(declared *record.VariableIndex) bool { return declared.Since > covered }) {
-		v.Rebuild()
+	if hasIndexAfter(v.shard.ProcessSettings(), max(v.state.ServingSettings, v.state.BuildingSettings)) {
+		v.rebuildIndex()
 	}
+	v.statistics.recountForNewIndexes()
+}
+
+// hasIndexAfter reports whether an operator has declared an index after some version of the settings.
+func hasIndexAfter(settings *record.ProcessSettings, version uint64) bool {
+	return slices.ContainsFunc(settings.GetIndexes(), func(declared *record.VariableIndex) bool { return declared.Since > version })
 }
 
 // variableClause narrows the clause of an instance's state by a condition on a variable. The definitions that

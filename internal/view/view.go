@@ -1,4 +1,4 @@
-// Package view answers queries over many instances: searches, counts and the change feed.
+// Package view answers queries over many instances: searches, counts, statistics and the change feed.
 //
 // It keeps an index of its shard, which it updates after the writes have been answered. The index
 // only says where to look. Results come from the journals, so the index is small and can always be
@@ -53,6 +53,8 @@ type View struct {
 	// delta is the index delta being recorded for the followers, or nil if none is.
 	delta []byte
 
+	statistics *statistics
+
 	// These belong to withElements.
 	elements      *lru.Cache[index.Term, *element]
 	parseUntil    int
@@ -71,6 +73,7 @@ func Open(s *shard.Shard, rows *store.Store) *View {
 	v.state.FirstSlot = s.Slots.First
 	v.state.LastSlot = s.Slots.Last
 	v.openIndexes()
+	v.statistics = openStatistics(s, rows)
 	s.Listen(v.onStep)
 	return v
 }
@@ -93,12 +96,17 @@ func (v *View) inherit() {
 		v.state.PruneFrom = new(uint64)
 	}
 	if v.state.Building != 0 {
-		v.Rebuild()
+		v.rebuildIndex()
 	}
 }
 
-// Rebuild begins a new index from the journals. The present one answers until it is done.
+// Rebuild begins a new index and new statistics from the journals. The present ones answer until those are done.
 func (v *View) Rebuild() {
+	v.rebuildIndex()
+	v.statistics.beginRecount()
+}
+
+func (v *View) rebuildIndex() {
 	v.state.Building = max(v.state.Serving, v.state.Building) + 1
 	v.state.BuiltTo = 0
 	v.state.BuildingSettings = v.shard.ProcessSettingsVersion()
@@ -107,7 +115,7 @@ func (v *View) Rebuild() {
 
 // startOver gives up an index that cannot be brought up to date.
 func (v *View) startOver() {
-	v.Rebuild()
+	v.rebuildIndex()
 	v.state.Serving = 0
 	v.state.PruneFrom = nil
 	v.state.Cursor = v.shard.LastChange()
@@ -123,15 +131,18 @@ func (v *View) Countable() bool { return v.state.PruneFrom == nil }
 // Lag returns how many changes the index lacks.
 func (v *View) Lag() uint64 { return v.shard.LastChange() - v.state.Cursor }
 
-// Rebuilding reports whether a new index is being made.
-func (v *View) Rebuilding() bool { return v.building != nil }
+// Rebuilding reports whether a new index or new statistics are being made, other than at leisure.
+func (v *View) Rebuilding() bool { return v.building != nil || v.statistics.recountsUrgently() }
 
 // Busy reports whether Advance has more to do than to take in new steps.
 func (v *View) Busy() bool {
 	behind := v.overflowed || v.state.Cursor < v.pendingFrom
 	hasNewSettings := v.checkedSettings != v.shard.ProcessSettingsVersion()
-	return behind || hasNewSettings || v.Rebuilding() || !v.Countable() || v.hasOldRows
+	return behind || hasNewSettings || v.Rebuilding() || !v.Countable() || v.hasOldRows || v.statistics.busy()
 }
+
+// Idle reports whether Advance has nothing to do at all, not even what can wait.
+func (v *View) Idle() bool { return v.Lag() == 0 && !v.Busy() && v.statistics.idle() }
 
 // Follow applies the queued steps to the index. That is cheap, and is all that is needed unless the
 // view is Busy.
@@ -153,6 +164,7 @@ func (v *View) Follow() {
 func (v *View) Advance() {
 	// Apply the queue first, or an older queued entry could overwrite one computed from the journal.
 	v.Follow()
+	v.FollowStatistics()
 	switch {
 	case v.state.Cursor < min(v.pendingFrom, v.shard.TrimmedChange()):
 		v.startOver()
@@ -160,11 +172,12 @@ func (v *View) Advance() {
 		v.catchUp()
 	case !v.Countable():
 		v.prune()
-	case v.Rebuilding():
+	case v.building != nil:
 		v.build()
 	case v.hasOldRows:
 		v.hasOldRows = v.serving.DropOlder(dropsPerSlice)
 	default:
+		v.statistics.advance()
 		return
 	}
 	v.Follow()

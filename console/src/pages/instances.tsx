@@ -29,12 +29,22 @@ const instant = (local?: string) => (local ? (new Date(local).toJSON() ?? local)
 /** endOf makes a time that names a minute stand for all of that minute. */
 const endOf = (local?: string) => local?.replace(/T\d\d:\d\d$/, "$&:59.999");
 
-const filterOf = ({ businessId, state, variable, from, until, ...query }: Query) => ({
+const between = (from?: string, until?: string) => (from || until ? { $gte: instant(from), $lte: instant(endOf(until)) } : undefined);
+
+const onlyEnded = ({ state = "", endedFrom, endedUntil }: Query) => ["ENDED", "COMPLETED", "TERMINATED"].includes(state) || !!(endedFrom || endedUntil);
+
+const truths: Record<string, boolean> = { yes: true, no: false };
+
+const filterOf = ({ businessId, state, variable, from, until, endedFrom, endedUntil, hadIncident, signal, ...query }: Query) => ({
   ...sharedFilter(query),
-  ...(state === "INCIDENT" ? { hasIncident: true } : { state }),
+  ...(state === "INCIDENT" ? { hasIncident: true } : { state: state === "ENDED" ? undefined : state }),
   businessId: businessId?.includes("*") ? like(businessId) : businessId,
   variables: variable && [variableFilter(variable)],
-  startDate: from || until ? { $gte: instant(from), $lte: instant(endOf(until)) } : undefined,
+  startDate: between(from, until),
+  endDate: between(endedFrom, endedUntil) ?? (state === "ENDED" ? { $exists: true } : undefined),
+  // The node refuses any other text.
+  hadIncident: hadIncident && Object.hasOwn(truths, hadIncident) ? truths[hadIncident] : hadIncident,
+  signalKey: signal,
 });
 
 const columns: Column<View>[] = [
@@ -50,10 +60,12 @@ const columns: Column<View>[] = [
   { name: "Key", numeric: true, cell: (view) => <code class="muted">{view.processInstanceKey}</code> },
 ];
 
+const ended: Column<View> = { name: "Ended", cell: (view) => view.endDate && moment(view.endDate) };
+
 const narrows = (query: Query) => Object.keys(query).length > 0;
 
 export function InstancesPage({ query: address }: { query: Query }) {
-  const query = readQuery(address, ["state", "businessId", "variable", "from", "until"]);
+  const query = readQuery(address, ["state", "businessId", "variable", "from", "until", "endedFrom", "endedUntil", "hadIncident", "signal"]);
   const changeAll = (views: View[]) =>
     narrows(query) &&
     views.length > 0 && (
@@ -71,14 +83,14 @@ export function InstancesPage({ query: address }: { query: Query }) {
     </Empty>
   );
   return (
-    <Page title="Instances" lead="Newest first, from all shards.">
+    <Page title="Instances" lead={`${onlyEnded(query) ? "The last to end" : "Newest"} first, from all shards.`}>
       <IgnoredFilters address={address} query={query} />
       <Filters section="instances" query={query}>
         <Choice
           label="State"
           name="state"
           chosen={query.state}
-          options={[["", "Any"], ...standings.map((s) => [s.state, s.label])]}
+          options={[["", "Any"], ...standings.map((s) => [s.state, s.label]), ["ENDED", "Ended"]]}
         />
         <Field label="Business id" name="businessId" defaultValue={query.businessId} placeholder="Exact, or with *" />
         <Field
@@ -91,10 +103,14 @@ export function InstancesPage({ query: address }: { query: Query }) {
         />
         <Field label="Started from" name="from" type="datetime-local" defaultValue={query.from} />
         <Field label="Started until" name="until" type="datetime-local" defaultValue={query.until} />
+        <Field label="Ended from" name="endedFrom" type="datetime-local" defaultValue={query.endedFrom} />
+        <Field label="Ended until" name="endedUntil" type="datetime-local" defaultValue={query.endedUntil} />
+        <Choice label="Ever had an incident" name="hadIncident" chosen={query.hadIncident} options={Object.entries({ "": "Any", yes: "Yes", no: "No" })} />
+        <Field label="Reached by signal" name="signal" defaultValue={query.signal} inputmode="numeric" pattern="\d*" placeholder="Its key" />
       </Filters>
 
-      <Results<View> what="process-instances" filter={filterOf(query)} newestBy="startDate" none={none} actions={changeAll}>
-        {(views) => <Table rows={views} id={(view) => view.processInstanceKey} columns={columns} />}
+      <Results<View> what="process-instances" filter={filterOf(query)} newestBy={onlyEnded(query) ? "endDate" : "startDate"} none={none} actions={changeAll}>
+        {(views) => <Table rows={views} id={(view) => view.processInstanceKey} columns={onlyEnded(query) ? columns.toSpliced(4, 0, ended) : columns} />}
       </Results>
     </Page>
   );

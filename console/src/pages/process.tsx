@@ -43,6 +43,7 @@ function Process({ definition }: { definition: Definition }) {
       }
       aside={
         <>
+          <a href={link(`durations/${definition.processDefinitionKey}`)}>Durations</a>
           <IndexVariable of={definition} />
           <Suspension of={definition} />
           {!deleted && <Start of={definition} />}

@@ -1,4 +1,5 @@
 import { get, write } from "../api";
+import { useSeesInstances } from "../caller";
 import { count, moment, words } from "../format";
 import { Choice, Field, Form, VariablesField, type Entries } from "../forms/form";
 import { often, useRead } from "../hooks";
@@ -79,6 +80,7 @@ const closely = 500;
 export function SignalPage({ signalKey }: { signalKey: Key }) {
   const reading = useRead(() => get<Signal>(`api/v1/signals/${signalKey}`), [], closely);
   const signal = reading.value;
+  const seesInstances = useSeesInstances();
   return (
     <Page
       title={`Signal ${signal?.signalName ?? signalKey}`}
@@ -89,7 +91,7 @@ export function SignalPage({ signalKey }: { signalKey: Key }) {
         {({ complete, delivered, shards, shardsDone }) => (
           <>
             <div class="tiles">
-              <Tile label="Instances reached" value={count(delivered)}>
+              <Tile label="Instances reached" value={count(delivered)} href={seesInstances ? link("instances", { signal: signalKey }) : undefined}>
                 <span>{!complete ? "On the shards that are done" : delivered === 0 && "None was waiting for it"}</span>
               </Tile>
               <Tile label="Shards done" value={`${shardsDone} of ${shards}`}>

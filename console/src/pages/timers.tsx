@@ -1,6 +1,7 @@
 import { get } from "../api";
-import { brief, count, day, dayAndHour, hour, plural, relative, sum } from "../format";
+import { brief, count, dayAndHour, hour, plural, relative, sum } from "../format";
 import { seldom, useRead } from "../hooks";
+import { HourChart } from "../parts/hour-chart";
 import { Card, Page, Table } from "../parts/layout";
 import { Empty, isWhole, Loaded, MissingShards, Notice } from "../parts/states";
 import { Pill } from "../parts/values";
@@ -70,7 +71,7 @@ function Forecast({ hours, whole }: { hours: Hour[]; whole: boolean }) {
         whole && <Notice tone="good">No storm in sight.</Notice>
       )}
       <Card title="Due by hour" aside={<span class="muted">{plural(total, "timer")}</span>}>
-        <Chart hours={hours} most={busiest[0]!.timers} />
+        <HourChart bars={hours.map((h) => ({ ...h, height: h.timers, title: `${dayAndHour(h.begins)}: ${plural(h.timers, "timer")}` }))} scale={brief} label="Timers due in each hour. The table below lists the busiest." />
       </Card>
       <Card title="Busiest hours">
         <Table
@@ -88,25 +89,5 @@ function Forecast({ hours, whole }: { hours: Hour[]; whole: boolean }) {
         </footer>
       </Card>
     </>
-  );
-}
-
-function Chart({ hours, most }: { hours: Hour[]; most: number }) {
-  // The last day gets no label if too little of it is left to hold one.
-  const labelled = (h: Hour, i: number) => new Date(h.begins).getHours() === 0 && i < hoursAhead - 12;
-  return (
-    <div class="scroll">
-      <div class="chart" role="img" aria-label="Timers due in each hour. The table below lists the busiest.">
-        <span class="most">{brief(most)}</span>
-        {hours.map((h, i) => (
-          <div
-            title={`${dayAndHour(h.begins)}: ${plural(h.timers, "timer")}`}
-            data-day={labelled(h, i) ? day(h.begins) : undefined}
-          >
-            {h.timers > 0 && <span class={h.storm ? "storm" : undefined} style={{ height: `${(100 * h.timers) / most}%` }} />}
-          </div>
-        ))}
-      </div>
-    </div>
   );
 }

@@ -119,6 +119,7 @@ var routes = []route{
 		searchTaskVariables(api.Search_EFFECTIVE_TASK_VARIABLES), "truncateValues"),
 	composed("POST", "/v2/process-definitions/statistics/process-instances", "Count instances by process", countByProcess),
 	composed("POST", "/v2/process-definitions/statistics/process-instances-by-version", "Count instances by version", countByVersion),
+	{"POST", "/api/v1/statistics", api.RoleRead, "Count the runs that have ended, with their durations", withBody(readStatistics), replyOf(statisticsOf)},
 	{"GET", "/api/v1/counts", api.RoleRead, "Count instances", withQuery(countInstances, "processDefinitionKey", "minPosition"), replyOf(countsOf)},
 	{"POST", "/api/v1/counts", api.RoleRead, "Count instances, with the position in the body", withBody(positioned(countInstances)).and("processDefinitionKey"), replyOf(countsOf)},
 	{"POST", "/api/v1/timers", api.RoleRead, "Count timers by hour, with the position in the body", withBody(positioned(countTimers)).and("hours"), replyOf(timersOf)},

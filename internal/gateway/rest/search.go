@@ -3,6 +3,8 @@ package rest
 import (
 	"encoding/base64"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/millrace-io/millrace/internal/gateway/exchange"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -15,7 +17,7 @@ type searchRequest[Filter ~filter] struct {
 }
 
 type sorting struct {
-	Field string `json:"field" doc:"A member of the items. Unless it is the search's own order, at most 5,000 items may match."`
+	Field string `json:"field" doc:"A member of the items. Unless it is the search's own order, or the endDate of instances, at most 5,000 items may match."`
 	Order string `json:"order,omitempty" doc:"ASC, which is the default, or DESC."`
 }
 
@@ -118,8 +120,8 @@ func pageOf[Item any](kind api.Search_Kind, resp *api.Response, convert func(*ap
 	end := found.GetNext()
 	if items := found.GetItems(); end == nil && len(items) > 0 {
 		// Stock clients page on until they get an empty page.
-		last := items[len(items)-1].Place
-		end = &api.Place{StartedAt: last.StartedAt, Key: last.Key, Rank: last.Rank, Name: last.Name + "\x00", SortFields: last.SortFields, Returned: last.Returned}
+		end = proto.CloneOf(items[len(items)-1].Place)
+		end.Name += "\x00"
 	}
 	if end != nil {
 		encoded, _ := end.MarshalVT()

@@ -7,13 +7,14 @@ import (
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/gateway"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/view/search"
 )
 
-// Shards return items in one order only, because an index for each field would slow every write. For any other
+// Shards return items in one order only, and instances also by their ends, because an index for each field would slow every write. For any other
 // order, the node that was asked gathers all the matches and sorts them. That is bounded, so it serves the
 // searches that are narrow enough, and refuses the others.
 const (
@@ -30,6 +31,9 @@ type arrangement struct {
 	skip   int
 	// byValue says that one of the fields is the value of a variable, which must not be cut before it is sorted.
 	byValue bool
+	// mayGoByEnd says that the shards can serve the order if there are too many matches. That comes second, because
+	// an instance that ends between two pages would move to the other side of their cursor.
+	mayGoByEnd bool
 }
 
 type sortField struct {
@@ -73,12 +77,17 @@ var presentations = map[api.Search_Kind]presentation{
 func (c *call) arrange(op *api.Search, sort []sorting, skip int) {
 	p := presentations[op.Kind]
 	a := arrangement{skip: skip}
+	byEnd := op.Kind == api.Search_INSTANCES && len(sort) == 1 && sort[0].Field == api.FieldEndDate
 	switch {
 	case len(sort) > maxSortFields:
 		c.invalid("the search is sorted by %d fields: give at most %d", len(sort), maxSortFields)
 	case len(sort) == 1 && sort[0].Field == p.ownOrder:
 		op.NewestFirst = c.isDescending(sort[0])
+	case byEnd && (op.From.GetByEnd() || op.From == nil && search.AdmitsOnlyEnded(search.NewFilter(op.Conditions))):
+		op.ByEnd = true
+		op.NewestFirst = c.isDescending(sort[0])
 	default:
+		a.mayGoByEnd = byEnd && op.From == nil
 		for _, by := range sort {
 			a.fields = append(a.fields, sortField{c.sortMember(p, by.Field), c.isDescending(by)})
 			a.byValue = a.byValue || by.Field == api.FieldValue
@@ -121,7 +130,25 @@ func (c *call) answer(req *api.Request) *api.Response {
 	if len(c.arrangement.fields) == 0 {
 		return c.answerAtOffset(op, limit)
 	}
+	if c.arrangement.mayGoByEnd {
+		return c.answerSortedOrByEnd(op, limit)
+	}
 	return c.answerSorted(op, limit)
+}
+
+func (c *call) answerSortedOrByEnd(op *api.Search, limit int) *api.Response {
+	byEnd := proto.CloneOf(op)
+	resp := c.answerSorted(op, limit)
+	if resp.Code != api.Code_TOO_LARGE {
+		return resp
+	}
+	byEnd.ByEnd = true
+	byEnd.NewestFirst = c.arrangement.fields[0].descending
+	c.arrangement.fields = nil
+	if c.arrangement.skip == 0 {
+		c.arrangement = nil
+	}
+	return c.answer(&api.Request{Op: &api.Request_Search{Search: byEnd}})
 }
 
 func (c *call) answerAtOffset(op *api.Search, limit int) *api.Response {

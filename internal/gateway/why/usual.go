@@ -1,19 +1,17 @@
 package why
 
 import (
-	"slices"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// A wait is compared with the same step in the instances that started just before its own. Later ones have had less time,
-// so only their quick runs would have ended.
+// A wait is compared with the statistics of its step, in the same version of its process.
 const (
-	// maxComparisons bounds the searches of all shards that one explanation makes.
+	// maxComparisons bounds the reads of all shards that one explanation makes.
 	maxComparisons = 3
-	// So many runs are asked for, and fewer than minPeers say nothing.
-	wantedPeers, minPeers = 50, 10
+	// Fewer other runs than this say nothing.
+	minPeers = 10
 	// A wait is unusual if it has lasted longer than this, and unusualFactor times as long as 95% of the others.
 	leastUnusual  = 5 * time.Second
 	unusualFactor = 2
@@ -25,38 +23,42 @@ func (q *inquiry) compare(w wait, f *Finding) {
 		return
 	}
 	q.comparisons++
-	own := w.instance.Summary
-	found := q.search(&api.Search{
-		Kind: api.Search_ELEMENTS, NewestFirst: true, Limit: wantedPeers, From: &api.Place{StartedAt: own.StartedAt, Key: own.InstanceKey},
-		Conditions: []*api.Condition{numberIs(api.FieldDefinitionKey, own.Definition.Key), textIs(api.FieldElementID, w.ElementId)},
-	}).GetFound()
-	var took []int64
-	stillThere := 0
-	for _, item := range found.GetItems() {
-		switch {
-		case item.Instance.InstanceKey == own.InstanceKey || item.Element.Type == "MULTI_INSTANCE_BODY":
-		case item.EndedAt == 0:
-			stillThere++
-		default:
-			took = append(took, item.EndedAt-item.Element.StartedAt)
-		}
+	definition := w.instance.Summary.Definition.Key
+	ended := q.count(&api.Count{DefinitionKey: definition, Statistics: &api.StatisticsQuery{ElementId: w.ElementId}}).GetStatistics().GetTotal()
+	if ended == nil || q.isOver() {
+		return
 	}
-	peers := len(took) + stillThere
+	stillThere := max(1, activeAt(q.count(&api.Count{DefinitionKey: definition}), w.ElementId)) - 1
+	peers := ended.Completed + ended.Terminated + stillThere
 	switch {
-	case peers < minPeers:
-		f.say("Too few earlier runs of this step were found to tell whether that is long.")
+	case ended.Completed+stillThere < minPeers:
+		f.say("This step has had too few other runs to tell whether that is long.")
 		return
-	case stillThere >= len(took):
-		f.say("Of the %d runs of this step just before, %d are still waiting too.", peers, stillThere)
+	case stillThere >= ended.Completed: // Only the quick ones may have completed.
+		f.say("Of the %d other recent runs of this step, %d are still waiting too.", peers, stillThere)
 		return
 	}
-	slices.Sort(took)
-	slow := took[(len(took)-1)*95/100]
+	slow := ended.Percentile(95)
 	verdict := "not unusual"
 	if w.instance.ReadAt-w.Since > max(leastUnusual.Milliseconds(), unusualFactor*slow) {
 		verdict = "unusually long"
 		f.Trouble = true
 	}
-	f.say("That is %s: of the %d runs of this step just before, %d have ended, half of them within %s and 95%% within %s.",
-		verdict, peers, len(took), span(took[(len(took)-1)/2]), span(slow))
+	f.say("That is %s: of the %d other recent runs of this step, %d have completed, half of them within %s and 95%% within %s.",
+		verdict, peers, ended.Completed, span(ended.Percentile(50)), span(slow))
+}
+
+func (q *inquiry) count(op *api.Count) *api.Counts {
+	return q.ask(q.ctx, &api.Request{Op: &api.Request_Count{Count: op}}).GetCounts()
+}
+
+func activeAt(counts *api.Counts, elementID string) (active uint64) {
+	for _, d := range counts.GetDefinitions() {
+		for _, e := range d.Elements {
+			if e.ElementId == elementID {
+				active += e.Active
+			}
+		}
+	}
+	return active
 }

@@ -40,6 +40,7 @@ const (
 	FieldEvaluationKey       = "decisionEvaluationInstanceKey"
 	FieldEvaluationFailure   = "evaluationFailure"
 	FieldFollowUpDate        = "followUpDate"
+	FieldHadIncident         = "hadIncident"
 	FieldHasFailed           = "hasFailedWithRetriesLeft"
 	FieldHasIncident         = "hasIncident"
 	FieldHasOwnIncident      = "hasOwnIncident"
@@ -73,6 +74,7 @@ const (
 	FieldRootDecisionKey     = "rootDecisionDefinitionKey"
 	FieldRootKey             = "rootProcessInstanceKey"
 	FieldScopeKey            = "scopeKey"
+	FieldSignalKey           = "signalKey"
 	FieldStartDate           = "startDate"
 	FieldState               = "state"
 	FieldSubscriptionState   = "messageSubscriptionState"
@@ -117,6 +119,7 @@ var Fields = map[Search_Kind]map[string]Datatype{
 		FieldState: Text, FieldHasIncident: Truth, FieldStartDate: Time, FieldEndDate: Time, FieldElementID: Text,
 		FieldErrorMessage: Text, FieldParentKey: Key, FieldParentElementKey: Key, FieldVariables: Text, FieldTags: Text, FieldDefinitionName: Text,
 		FieldHasOwnIncident: Truth, FieldIncidentElementID: Text, FieldIncidentMessage: Text, FieldDefinitionTag: Text,
+		FieldHadIncident: Truth, FieldSignalKey: Key,
 	}),
 	Search_INCIDENTS: ofInstance(map[string]Datatype{
 		FieldIncidentKey: Key, FieldErrorType: Text, FieldErrorMessage: Text, FieldElementID: Text,

@@ -182,6 +182,59 @@ func (Condition_Operator) EnumDescriptor() ([]byte, []int) {
 	return file_millrace_v1_views_proto_rawDescGZIP(), []int{1, 0}
 }
 
+type StatisticsQuery_Grouping int32
+
+const (
+	StatisticsQuery_ELEMENT StatisticsQuery_Grouping = 0
+	StatisticsQuery_HOUR    StatisticsQuery_Grouping = 1
+	StatisticsQuery_VERSION StatisticsQuery_Grouping = 2
+	// The values of the variable.
+	StatisticsQuery_VALUE StatisticsQuery_Grouping = 3
+)
+
+// Enum value maps for StatisticsQuery_Grouping.
+var (
+	StatisticsQuery_Grouping_name = map[int32]string{
+		0: "ELEMENT",
+		1: "HOUR",
+		2: "VERSION",
+		3: "VALUE",
+	}
+	StatisticsQuery_Grouping_value = map[string]int32{
+		"ELEMENT": 0,
+		"HOUR":    1,
+		"VERSION": 2,
+		"VALUE":   3,
+	}
+)
+
+func (x StatisticsQuery_Grouping) Enum() *StatisticsQuery_Grouping {
+	p := new(StatisticsQuery_Grouping)
+	*p = x
+	return p
+}
+
+func (x StatisticsQuery_Grouping) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StatisticsQuery_Grouping) Descriptor() protoreflect.EnumDescriptor {
+	return file_millrace_v1_views_proto_enumTypes[2].Descriptor()
+}
+
+func (StatisticsQuery_Grouping) Type() protoreflect.EnumType {
+	return &file_millrace_v1_views_proto_enumTypes[2]
+}
+
+func (x StatisticsQuery_Grouping) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StatisticsQuery_Grouping.Descriptor instead.
+func (StatisticsQuery_Grouping) EnumDescriptor() ([]byte, []int) {
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{15, 0}
+}
+
 // Search asks for a page of what meets all the conditions. It is answered by Found.
 type Search struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -202,7 +255,9 @@ type Search struct {
 	// A look-up by business id or root leaves out the children. A node first asks one shard so, and all only if it must.
 	WithoutChildren bool `protobuf:"varint,10,opt,name=without_children,json=withoutChildren,proto3" json:"without_children,omitempty"`
 	// For instances: the answer has no items, but counts all the runs of their elements. It is whole only if it has no next.
-	Tally         bool `protobuf:"varint,11,opt,name=tally,proto3" json:"tally,omitempty"`
+	Tally bool `protobuf:"varint,11,opt,name=tally,proto3" json:"tally,omitempty"`
+	// For instances: orders them by when they ended, and newest_first goes by that. Those that have not ended come last.
+	ByEnd         bool `protobuf:"varint,12,opt,name=by_end,json=byEnd,proto3" json:"by_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +365,13 @@ func (x *Search) GetWithoutChildren() bool {
 func (x *Search) GetTally() bool {
 	if x != nil {
 		return x.Tally
+	}
+	return false
+}
+
+func (x *Search) GetByEnd() bool {
+	if x != nil {
+		return x.ByEnd
 	}
 	return false
 }
@@ -605,8 +667,11 @@ type Place struct {
 	Gaps []*Gap `protobuf:"bytes,5,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// Only in the cursor of a search that the REST gateway sorts, which has nothing else: by how many fields it
 	// is sorted, and a hash of the place of each item that earlier pages have had.
-	SortFields    uint32   `protobuf:"varint,6,opt,name=sort_fields,json=sortFields,proto3" json:"sort_fields,omitempty"`
-	Returned      []uint64 `protobuf:"fixed64,7,rep,packed,name=returned,proto3" json:"returned,omitempty"`
+	SortFields uint32   `protobuf:"varint,6,opt,name=sort_fields,json=sortFields,proto3" json:"sort_fields,omitempty"`
+	Returned   []uint64 `protobuf:"fixed64,7,rep,packed,name=returned,proto3" json:"returned,omitempty"`
+	// Only with Search.by_end, where ended_at decides first.
+	ByEnd         bool  `protobuf:"varint,8,opt,name=by_end,json=byEnd,proto3" json:"by_end,omitempty"`
+	EndedAt       int64 `protobuf:"varint,9,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -688,6 +753,20 @@ func (x *Place) GetReturned() []uint64 {
 		return x.Returned
 	}
 	return nil
+}
+
+func (x *Place) GetByEnd() bool {
+	if x != nil {
+		return x.ByEnd
+	}
+	return false
+}
+
+func (x *Place) GetEndedAt() int64 {
+	if x != nil {
+		return x.EndedAt
+	}
+	return 0
 }
 
 // Gap says where a search goes on in some slots.
@@ -1280,9 +1359,11 @@ type Count struct {
 	// Zero means all.
 	DefinitionKey uint64 `protobuf:"varint,1,opt,name=definition_key,json=definitionKey,proto3" json:"definition_key,omitempty"`
 	// If not zero, timers are counted instead, by the hour, for this many hours from the present one.
-	TimerHours    uint32      `protobuf:"varint,2,opt,name=timer_hours,json=timerHours,proto3" json:"timer_hours,omitempty"`
-	MinPosition   []*Progress `protobuf:"bytes,3,rep,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
-	Scope         *Scope      `protobuf:"bytes,250,opt,name=scope,proto3" json:"scope,omitempty"`
+	TimerHours  uint32      `protobuf:"varint,2,opt,name=timer_hours,json=timerHours,proto3" json:"timer_hours,omitempty"`
+	MinPosition []*Progress `protobuf:"bytes,3,rep,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
+	// If this is set, the runs that have ended are counted instead.
+	Statistics    *StatisticsQuery `protobuf:"bytes,4,opt,name=statistics,proto3" json:"statistics,omitempty"`
+	Scope         *Scope           `protobuf:"bytes,250,opt,name=scope,proto3" json:"scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1338,9 +1419,369 @@ func (x *Count) GetMinPosition() []*Progress {
 	return nil
 }
 
+func (x *Count) GetStatistics() *StatisticsQuery {
+	if x != nil {
+		return x.Statistics
+	}
+	return nil
+}
+
 func (x *Count) GetScope() *Scope {
 	if x != nil {
 		return x.Scope
+	}
+	return nil
+}
+
+// StatisticsQuery selects some runs of a process's elements, and says how to group them.
+type StatisticsQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It may be empty if Count.definition_key is set.
+	ProcessId string `protobuf:"bytes,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// Zero means all.
+	Version int32                    `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	GroupBy StatisticsQuery_Grouping `protobuf:"varint,3,opt,name=group_by,json=groupBy,proto3,enum=millrace.v1.StatisticsQuery_Grouping" json:"group_by,omitempty"`
+	// None means whole instances, and in groups by element all the elements as well.
+	ElementId string `protobuf:"bytes,4,opt,name=element_id,json=elementId,proto3" json:"element_id,omitempty"`
+	// The hours count that overlap the time from the first of these up to the second. Zero means no bound.
+	From int64 `protobuf:"varint,5,opt,name=from,proto3" json:"from,omitempty"`
+	To   int64 `protobuf:"varint,6,opt,name=to,proto3" json:"to,omitempty"`
+	// An indexed variable, and the JSON that it must have had as the run ended, if any.
+	Variable      string `protobuf:"bytes,7,opt,name=variable,proto3" json:"variable,omitempty"`
+	Value         string `protobuf:"bytes,8,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatisticsQuery) Reset() {
+	*x = StatisticsQuery{}
+	mi := &file_millrace_v1_views_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatisticsQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatisticsQuery) ProtoMessage() {}
+
+func (x *StatisticsQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_views_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatisticsQuery.ProtoReflect.Descriptor instead.
+func (*StatisticsQuery) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *StatisticsQuery) GetProcessId() string {
+	if x != nil {
+		return x.ProcessId
+	}
+	return ""
+}
+
+func (x *StatisticsQuery) GetVersion() int32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *StatisticsQuery) GetGroupBy() StatisticsQuery_Grouping {
+	if x != nil {
+		return x.GroupBy
+	}
+	return StatisticsQuery_ELEMENT
+}
+
+func (x *StatisticsQuery) GetElementId() string {
+	if x != nil {
+		return x.ElementId
+	}
+	return ""
+}
+
+func (x *StatisticsQuery) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *StatisticsQuery) GetTo() int64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *StatisticsQuery) GetVariable() string {
+	if x != nil {
+		return x.Variable
+	}
+	return ""
+}
+
+func (x *StatisticsQuery) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+type Statistics struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of their numbers and texts. If they are too many, the last are left out.
+	Groups []*StatisticsGroup `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	// All the selected runs, also those that no group has.
+	Total *Runs `protobuf:"bytes,2,opt,name=total,proto3" json:"total,omitempty"`
+	// When the first hour begins that the answer covers.
+	From int64 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
+	// Whether some of the selected versions index the query's variable, and whether some do not.
+	Indexed   bool `protobuf:"varint,4,opt,name=indexed,proto3" json:"indexed,omitempty"`
+	Unindexed bool `protobuf:"varint,5,opt,name=unindexed,proto3" json:"unindexed,omitempty"`
+	// Some runs that may have had the query's value are left out.
+	Partial bool `protobuf:"varint,6,opt,name=partial,proto3" json:"partial,omitempty"`
+	// That of the query. Only a whole answer has it.
+	GroupBy       StatisticsQuery_Grouping `protobuf:"varint,7,opt,name=group_by,json=groupBy,proto3,enum=millrace.v1.StatisticsQuery_Grouping" json:"group_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Statistics) Reset() {
+	*x = Statistics{}
+	mi := &file_millrace_v1_views_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Statistics) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Statistics) ProtoMessage() {}
+
+func (x *Statistics) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_views_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Statistics.ProtoReflect.Descriptor instead.
+func (*Statistics) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Statistics) GetGroups() []*StatisticsGroup {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *Statistics) GetTotal() *Runs {
+	if x != nil {
+		return x.Total
+	}
+	return nil
+}
+
+func (x *Statistics) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Statistics) GetIndexed() bool {
+	if x != nil {
+		return x.Indexed
+	}
+	return false
+}
+
+func (x *Statistics) GetUnindexed() bool {
+	if x != nil {
+		return x.Unindexed
+	}
+	return false
+}
+
+func (x *Statistics) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+func (x *Statistics) GetGroupBy() StatisticsQuery_Grouping {
+	if x != nil {
+		return x.GroupBy
+	}
+	return StatisticsQuery_ELEMENT
+}
+
+type StatisticsGroup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// When an hour begins, or a version.
+	Number int64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// An element's id, which is empty for whole instances, or a value as JSON.
+	Text          string `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	Runs          *Runs  `protobuf:"bytes,3,opt,name=runs,proto3" json:"runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatisticsGroup) Reset() {
+	*x = StatisticsGroup{}
+	mi := &file_millrace_v1_views_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatisticsGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatisticsGroup) ProtoMessage() {}
+
+func (x *StatisticsGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_views_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatisticsGroup.ProtoReflect.Descriptor instead.
+func (*StatisticsGroup) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *StatisticsGroup) GetNumber() int64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *StatisticsGroup) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *StatisticsGroup) GetRuns() *Runs {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+// Runs sums up some runs of an element. A view stores it too.
+type Runs struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Completed  uint64                 `protobuf:"varint,1,opt,name=completed,proto3" json:"completed,omitempty"`
+	Terminated uint64                 `protobuf:"varint,2,opt,name=terminated,proto3" json:"terminated,omitempty"`
+	// The incidents that were raised, whether or not their runs have ended.
+	Incidents uint64 `protobuf:"varint,3,opt,name=incidents,proto3" json:"incidents,omitempty"`
+	// The sum and the histogram of the durations of the completed runs. The buckets are in order.
+	Millis        uint64   `protobuf:"varint,4,opt,name=millis,proto3" json:"millis,omitempty"`
+	Buckets       []uint32 `protobuf:"varint,5,rep,packed,name=buckets,proto3" json:"buckets,omitempty"`
+	Counts        []uint64 `protobuf:"varint,6,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Runs) Reset() {
+	*x = Runs{}
+	mi := &file_millrace_v1_views_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Runs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Runs) ProtoMessage() {}
+
+func (x *Runs) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_views_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Runs.ProtoReflect.Descriptor instead.
+func (*Runs) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Runs) GetCompleted() uint64 {
+	if x != nil {
+		return x.Completed
+	}
+	return 0
+}
+
+func (x *Runs) GetTerminated() uint64 {
+	if x != nil {
+		return x.Terminated
+	}
+	return 0
+}
+
+func (x *Runs) GetIncidents() uint64 {
+	if x != nil {
+		return x.Incidents
+	}
+	return 0
+}
+
+func (x *Runs) GetMillis() uint64 {
+	if x != nil {
+		return x.Millis
+	}
+	return 0
+}
+
+func (x *Runs) GetBuckets() []uint32 {
+	if x != nil {
+		return x.Buckets
+	}
+	return nil
+}
+
+func (x *Runs) GetCounts() []uint64 {
+	if x != nil {
+		return x.Counts
 	}
 	return nil
 }
@@ -1359,7 +1800,7 @@ type ElementCount struct {
 
 func (x *ElementCount) Reset() {
 	*x = ElementCount{}
-	mi := &file_millrace_v1_views_proto_msgTypes[15]
+	mi := &file_millrace_v1_views_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1812,7 @@ func (x *ElementCount) String() string {
 func (*ElementCount) ProtoMessage() {}
 
 func (x *ElementCount) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[15]
+	mi := &file_millrace_v1_views_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1825,7 @@ func (x *ElementCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElementCount.ProtoReflect.Descriptor instead.
 func (*ElementCount) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{15}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ElementCount) GetElementId() string {
@@ -1433,7 +1874,7 @@ type HourCount struct {
 
 func (x *HourCount) Reset() {
 	*x = HourCount{}
-	mi := &file_millrace_v1_views_proto_msgTypes[16]
+	mi := &file_millrace_v1_views_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1886,7 @@ func (x *HourCount) String() string {
 func (*HourCount) ProtoMessage() {}
 
 func (x *HourCount) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[16]
+	mi := &file_millrace_v1_views_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1899,7 @@ func (x *HourCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HourCount.ProtoReflect.Descriptor instead.
 func (*HourCount) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{16}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HourCount) GetHour() int64 {
@@ -1487,7 +1928,7 @@ type GetDefinition struct {
 
 func (x *GetDefinition) Reset() {
 	*x = GetDefinition{}
-	mi := &file_millrace_v1_views_proto_msgTypes[17]
+	mi := &file_millrace_v1_views_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1940,7 @@ func (x *GetDefinition) String() string {
 func (*GetDefinition) ProtoMessage() {}
 
 func (x *GetDefinition) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[17]
+	mi := &file_millrace_v1_views_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1953,7 @@ func (x *GetDefinition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDefinition.ProtoReflect.Descriptor instead.
 func (*GetDefinition) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{17}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetDefinition) GetDefinitionKey() uint64 {
@@ -1547,7 +1988,7 @@ type ReadFeed struct {
 
 func (x *ReadFeed) Reset() {
 	*x = ReadFeed{}
-	mi := &file_millrace_v1_views_proto_msgTypes[18]
+	mi := &file_millrace_v1_views_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +2000,7 @@ func (x *ReadFeed) String() string {
 func (*ReadFeed) ProtoMessage() {}
 
 func (x *ReadFeed) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[18]
+	mi := &file_millrace_v1_views_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +2013,7 @@ func (x *ReadFeed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeed.ProtoReflect.Descriptor instead.
 func (*ReadFeed) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{18}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReadFeed) GetCursor() *FeedCursor {
@@ -1628,7 +2069,7 @@ type FeedCursor struct {
 
 func (x *FeedCursor) Reset() {
 	*x = FeedCursor{}
-	mi := &file_millrace_v1_views_proto_msgTypes[19]
+	mi := &file_millrace_v1_views_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +2081,7 @@ func (x *FeedCursor) String() string {
 func (*FeedCursor) ProtoMessage() {}
 
 func (x *FeedCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[19]
+	mi := &file_millrace_v1_views_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +2094,7 @@ func (x *FeedCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedCursor.ProtoReflect.Descriptor instead.
 func (*FeedCursor) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{19}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FeedCursor) GetProgress() *Progress {
@@ -1695,7 +2136,7 @@ var File_millrace_v1_views_proto protoreflect.FileDescriptor
 
 const file_millrace_v1_views_proto_rawDesc = "" +
 	"\n" +
-	"\x17millrace/v1/views.proto\x12\vmillrace.v1\"\xcb\x05\n" +
+	"\x17millrace/v1/views.proto\x12\vmillrace.v1\"\xe2\x05\n" +
 	"\x06Search\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.millrace.v1.Search.KindR\x04kind\x126\n" +
 	"\n" +
@@ -1710,7 +2151,8 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\aexplain\x18\t \x01(\bR\aexplain\x12)\n" +
 	"\x10without_children\x18\n" +
 	" \x01(\bR\x0fwithoutChildren\x12\x14\n" +
-	"\x05tally\x18\v \x01(\bR\x05tally\"\x98\x02\n" +
+	"\x05tally\x18\v \x01(\bR\x05tally\x12\x15\n" +
+	"\x06by_end\x18\f \x01(\bR\x05byEnd\"\x98\x02\n" +
 	"\x04Kind\x12\r\n" +
 	"\tINSTANCES\x10\x00\x12\r\n" +
 	"\tINCIDENTS\x10\x01\x12\f\n" +
@@ -1761,7 +2203,7 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"conditions\"5\n" +
 	"\aOperand\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x03R\x06number\"\xc3\x01\n" +
+	"\x06number\x18\x02 \x01(\x03R\x06number\"\xf5\x01\n" +
 	"\x05Place\x12\x1d\n" +
 	"\n" +
 	"started_at\x18\x01 \x01(\x03R\tstartedAt\x12\x10\n" +
@@ -1771,7 +2213,9 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\x04gaps\x18\x05 \x03(\v2\x10.millrace.v1.GapR\x04gaps\x12\x1f\n" +
 	"\vsort_fields\x18\x06 \x01(\rR\n" +
 	"sortFields\x12\x1a\n" +
-	"\breturned\x18\a \x03(\x06R\breturned\"i\n" +
+	"\breturned\x18\a \x03(\x06R\breturned\x12\x15\n" +
+	"\x06by_end\x18\b \x01(\bR\x05byEnd\x12\x19\n" +
+	"\bended_at\x18\t \x01(\x03R\aendedAt\"i\n" +
 	"\x03Gap\x12\x1d\n" +
 	"\n" +
 	"first_slot\x18\x01 \x01(\rR\tfirstSlot\x12\x1b\n" +
@@ -1820,13 +2264,54 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +
 	"\ttruncated\x18\x03 \x01(\bR\ttruncated\x12\x1b\n" +
 	"\tscope_key\x18\x04 \x01(\x04R\bscopeKey\x12\x10\n" +
-	"\x03key\x18\x05 \x01(\x06R\x03key\"\xb4\x01\n" +
+	"\x03key\x18\x05 \x01(\x06R\x03key\"\xf2\x01\n" +
 	"\x05Count\x12%\n" +
 	"\x0edefinition_key\x18\x01 \x01(\x04R\rdefinitionKey\x12\x1f\n" +
 	"\vtimer_hours\x18\x02 \x01(\rR\n" +
 	"timerHours\x128\n" +
-	"\fmin_position\x18\x03 \x03(\v2\x15.millrace.v1.ProgressR\vminPosition\x12)\n" +
-	"\x05scope\x18\xfa\x01 \x01(\v2\x12.millrace.v1.ScopeR\x05scope\"\xa1\x01\n" +
+	"\fmin_position\x18\x03 \x03(\v2\x15.millrace.v1.ProgressR\vminPosition\x12<\n" +
+	"\n" +
+	"statistics\x18\x04 \x01(\v2\x1c.millrace.v1.StatisticsQueryR\n" +
+	"statistics\x12)\n" +
+	"\x05scope\x18\xfa\x01 \x01(\v2\x12.millrace.v1.ScopeR\x05scope\"\xbc\x02\n" +
+	"\x0fStatisticsQuery\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x01 \x01(\tR\tprocessId\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x05R\aversion\x12@\n" +
+	"\bgroup_by\x18\x03 \x01(\x0e2%.millrace.v1.StatisticsQuery.GroupingR\agroupBy\x12\x1d\n" +
+	"\n" +
+	"element_id\x18\x04 \x01(\tR\telementId\x12\x12\n" +
+	"\x04from\x18\x05 \x01(\x03R\x04from\x12\x0e\n" +
+	"\x02to\x18\x06 \x01(\x03R\x02to\x12\x1a\n" +
+	"\bvariable\x18\a \x01(\tR\bvariable\x12\x14\n" +
+	"\x05value\x18\b \x01(\tR\x05value\"9\n" +
+	"\bGrouping\x12\v\n" +
+	"\aELEMENT\x10\x00\x12\b\n" +
+	"\x04HOUR\x10\x01\x12\v\n" +
+	"\aVERSION\x10\x02\x12\t\n" +
+	"\x05VALUE\x10\x03\"\x93\x02\n" +
+	"\n" +
+	"Statistics\x124\n" +
+	"\x06groups\x18\x01 \x03(\v2\x1c.millrace.v1.StatisticsGroupR\x06groups\x12'\n" +
+	"\x05total\x18\x02 \x01(\v2\x11.millrace.v1.RunsR\x05total\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\x03R\x04from\x12\x18\n" +
+	"\aindexed\x18\x04 \x01(\bR\aindexed\x12\x1c\n" +
+	"\tunindexed\x18\x05 \x01(\bR\tunindexed\x12\x18\n" +
+	"\apartial\x18\x06 \x01(\bR\apartial\x12@\n" +
+	"\bgroup_by\x18\a \x01(\x0e2%.millrace.v1.StatisticsQuery.GroupingR\agroupBy\"d\n" +
+	"\x0fStatisticsGroup\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x03R\x06number\x12\x12\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\x12%\n" +
+	"\x04runs\x18\x03 \x01(\v2\x11.millrace.v1.RunsR\x04runs\"\xac\x01\n" +
+	"\x04Runs\x12\x1c\n" +
+	"\tcompleted\x18\x01 \x01(\x04R\tcompleted\x12\x1e\n" +
+	"\n" +
+	"terminated\x18\x02 \x01(\x04R\n" +
+	"terminated\x12\x1c\n" +
+	"\tincidents\x18\x03 \x01(\x04R\tincidents\x12\x16\n" +
+	"\x06millis\x18\x04 \x01(\x04R\x06millis\x12\x18\n" +
+	"\abuckets\x18\x05 \x03(\rR\abuckets\x12\x16\n" +
+	"\x06counts\x18\x06 \x03(\x04R\x06counts\"\xa1\x01\n" +
 	"\fElementCount\x12\x1d\n" +
 	"\n" +
 	"element_id\x18\x01 \x01(\tR\telementId\x12\x16\n" +
@@ -1870,56 +2355,67 @@ func file_millrace_v1_views_proto_rawDescGZIP() []byte {
 	return file_millrace_v1_views_proto_rawDescData
 }
 
-var file_millrace_v1_views_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_millrace_v1_views_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_millrace_v1_views_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_millrace_v1_views_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_millrace_v1_views_proto_goTypes = []any{
-	(Search_Kind)(0),         // 0: millrace.v1.Search.Kind
-	(Condition_Operator)(0),  // 1: millrace.v1.Condition.Operator
-	(*Search)(nil),           // 2: millrace.v1.Search
-	(*Condition)(nil),        // 3: millrace.v1.Condition
-	(*Scope)(nil),            // 4: millrace.v1.Scope
-	(*Alternative)(nil),      // 5: millrace.v1.Alternative
-	(*Operand)(nil),          // 6: millrace.v1.Operand
-	(*Place)(nil),            // 7: millrace.v1.Place
-	(*Gap)(nil),              // 8: millrace.v1.Gap
-	(*Progress)(nil),         // 9: millrace.v1.Progress
-	(*Coverage)(nil),         // 10: millrace.v1.Coverage
-	(*ElementInstance)(nil),  // 11: millrace.v1.ElementInstance
-	(*Incident)(nil),         // 12: millrace.v1.Incident
-	(*JobProgress)(nil),      // 13: millrace.v1.JobProgress
-	(*DecisionInstance)(nil), // 14: millrace.v1.DecisionInstance
-	(*Variable)(nil),         // 15: millrace.v1.Variable
-	(*Count)(nil),            // 16: millrace.v1.Count
-	(*ElementCount)(nil),     // 17: millrace.v1.ElementCount
-	(*HourCount)(nil),        // 18: millrace.v1.HourCount
-	(*GetDefinition)(nil),    // 19: millrace.v1.GetDefinition
-	(*ReadFeed)(nil),         // 20: millrace.v1.ReadFeed
-	(*FeedCursor)(nil),       // 21: millrace.v1.FeedCursor
+	(Search_Kind)(0),              // 0: millrace.v1.Search.Kind
+	(Condition_Operator)(0),       // 1: millrace.v1.Condition.Operator
+	(StatisticsQuery_Grouping)(0), // 2: millrace.v1.StatisticsQuery.Grouping
+	(*Search)(nil),                // 3: millrace.v1.Search
+	(*Condition)(nil),             // 4: millrace.v1.Condition
+	(*Scope)(nil),                 // 5: millrace.v1.Scope
+	(*Alternative)(nil),           // 6: millrace.v1.Alternative
+	(*Operand)(nil),               // 7: millrace.v1.Operand
+	(*Place)(nil),                 // 8: millrace.v1.Place
+	(*Gap)(nil),                   // 9: millrace.v1.Gap
+	(*Progress)(nil),              // 10: millrace.v1.Progress
+	(*Coverage)(nil),              // 11: millrace.v1.Coverage
+	(*ElementInstance)(nil),       // 12: millrace.v1.ElementInstance
+	(*Incident)(nil),              // 13: millrace.v1.Incident
+	(*JobProgress)(nil),           // 14: millrace.v1.JobProgress
+	(*DecisionInstance)(nil),      // 15: millrace.v1.DecisionInstance
+	(*Variable)(nil),              // 16: millrace.v1.Variable
+	(*Count)(nil),                 // 17: millrace.v1.Count
+	(*StatisticsQuery)(nil),       // 18: millrace.v1.StatisticsQuery
+	(*Statistics)(nil),            // 19: millrace.v1.Statistics
+	(*StatisticsGroup)(nil),       // 20: millrace.v1.StatisticsGroup
+	(*Runs)(nil),                  // 21: millrace.v1.Runs
+	(*ElementCount)(nil),          // 22: millrace.v1.ElementCount
+	(*HourCount)(nil),             // 23: millrace.v1.HourCount
+	(*GetDefinition)(nil),         // 24: millrace.v1.GetDefinition
+	(*ReadFeed)(nil),              // 25: millrace.v1.ReadFeed
+	(*FeedCursor)(nil),            // 26: millrace.v1.FeedCursor
 }
 var file_millrace_v1_views_proto_depIdxs = []int32{
 	0,  // 0: millrace.v1.Search.kind:type_name -> millrace.v1.Search.Kind
-	3,  // 1: millrace.v1.Search.conditions:type_name -> millrace.v1.Condition
-	7,  // 2: millrace.v1.Search.from:type_name -> millrace.v1.Place
-	9,  // 3: millrace.v1.Search.min_position:type_name -> millrace.v1.Progress
+	4,  // 1: millrace.v1.Search.conditions:type_name -> millrace.v1.Condition
+	8,  // 2: millrace.v1.Search.from:type_name -> millrace.v1.Place
+	10, // 3: millrace.v1.Search.min_position:type_name -> millrace.v1.Progress
 	1,  // 4: millrace.v1.Condition.operator:type_name -> millrace.v1.Condition.Operator
-	6,  // 5: millrace.v1.Condition.operands:type_name -> millrace.v1.Operand
-	5,  // 6: millrace.v1.Condition.alternatives:type_name -> millrace.v1.Alternative
-	4,  // 7: millrace.v1.Condition.scope:type_name -> millrace.v1.Scope
-	3,  // 8: millrace.v1.Alternative.conditions:type_name -> millrace.v1.Condition
-	8,  // 9: millrace.v1.Place.gaps:type_name -> millrace.v1.Gap
-	7,  // 10: millrace.v1.Gap.from:type_name -> millrace.v1.Place
-	9,  // 11: millrace.v1.Coverage.position:type_name -> millrace.v1.Progress
-	12, // 12: millrace.v1.ElementInstance.incident:type_name -> millrace.v1.Incident
-	9,  // 13: millrace.v1.Count.min_position:type_name -> millrace.v1.Progress
-	4,  // 14: millrace.v1.Count.scope:type_name -> millrace.v1.Scope
-	21, // 15: millrace.v1.ReadFeed.cursor:type_name -> millrace.v1.FeedCursor
-	4,  // 16: millrace.v1.ReadFeed.scope:type_name -> millrace.v1.Scope
-	9,  // 17: millrace.v1.FeedCursor.progress:type_name -> millrace.v1.Progress
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	7,  // 5: millrace.v1.Condition.operands:type_name -> millrace.v1.Operand
+	6,  // 6: millrace.v1.Condition.alternatives:type_name -> millrace.v1.Alternative
+	5,  // 7: millrace.v1.Condition.scope:type_name -> millrace.v1.Scope
+	4,  // 8: millrace.v1.Alternative.conditions:type_name -> millrace.v1.Condition
+	9,  // 9: millrace.v1.Place.gaps:type_name -> millrace.v1.Gap
+	8,  // 10: millrace.v1.Gap.from:type_name -> millrace.v1.Place
+	10, // 11: millrace.v1.Coverage.position:type_name -> millrace.v1.Progress
+	13, // 12: millrace.v1.ElementInstance.incident:type_name -> millrace.v1.Incident
+	10, // 13: millrace.v1.Count.min_position:type_name -> millrace.v1.Progress
+	18, // 14: millrace.v1.Count.statistics:type_name -> millrace.v1.StatisticsQuery
+	5,  // 15: millrace.v1.Count.scope:type_name -> millrace.v1.Scope
+	2,  // 16: millrace.v1.StatisticsQuery.group_by:type_name -> millrace.v1.StatisticsQuery.Grouping
+	20, // 17: millrace.v1.Statistics.groups:type_name -> millrace.v1.StatisticsGroup
+	21, // 18: millrace.v1.Statistics.total:type_name -> millrace.v1.Runs
+	2,  // 19: millrace.v1.Statistics.group_by:type_name -> millrace.v1.StatisticsQuery.Grouping
+	21, // 20: millrace.v1.StatisticsGroup.runs:type_name -> millrace.v1.Runs
+	26, // 21: millrace.v1.ReadFeed.cursor:type_name -> millrace.v1.FeedCursor
+	5,  // 22: millrace.v1.ReadFeed.scope:type_name -> millrace.v1.Scope
+	10, // 23: millrace.v1.FeedCursor.progress:type_name -> millrace.v1.Progress
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_millrace_v1_views_proto_init() }
@@ -1932,8 +2428,8 @@ func file_millrace_v1_views_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_v1_views_proto_rawDesc), len(file_millrace_v1_views_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   20,
+			NumEnums:      3,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

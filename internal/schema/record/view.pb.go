@@ -148,6 +148,207 @@ func (x *ViewState) GetBuildingSettings() uint64 {
 	return 0
 }
 
+// StatisticsState is to a view's statistics what ViewState is to its index.
+type StatisticsState struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Format uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	// The rows count exactly the steps up to here in the commit order.
+	Cursor    uint64 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	FirstSlot uint32 `protobuf:"varint,3,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
+	LastSlot  uint32 `protobuf:"varint,4,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
+	// The generation that answers, or zero, and the version of the ProcessSettings when it was begun.
+	Serving  uint32 `protobuf:"varint,5,opt,name=serving,proto3" json:"serving,omitempty"`
+	Settings uint64 `protobuf:"varint,6,opt,name=settings,proto3" json:"settings,omitempty"`
+	// The hours before this one are not kept.
+	FirstHour uint32   `protobuf:"varint,7,opt,name=first_hour,json=firstHour,proto3" json:"first_hour,omitempty"`
+	Recount   *Recount `protobuf:"bytes,8,opt,name=recount,proto3" json:"recount,omitempty"`
+	// An instance has been erased since the newest generation was begun.
+	HasErased     bool `protobuf:"varint,9,opt,name=has_erased,json=hasErased,proto3" json:"has_erased,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatisticsState) Reset() {
+	*x = StatisticsState{}
+	mi := &file_millrace_record_v1_view_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatisticsState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatisticsState) ProtoMessage() {}
+
+func (x *StatisticsState) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_view_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatisticsState.ProtoReflect.Descriptor instead.
+func (*StatisticsState) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_view_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StatisticsState) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *StatisticsState) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
+func (x *StatisticsState) GetFirstSlot() uint32 {
+	if x != nil {
+		return x.FirstSlot
+	}
+	return 0
+}
+
+func (x *StatisticsState) GetLastSlot() uint32 {
+	if x != nil {
+		return x.LastSlot
+	}
+	return 0
+}
+
+func (x *StatisticsState) GetServing() uint32 {
+	if x != nil {
+		return x.Serving
+	}
+	return 0
+}
+
+func (x *StatisticsState) GetSettings() uint64 {
+	if x != nil {
+		return x.Settings
+	}
+	return 0
+}
+
+func (x *StatisticsState) GetFirstHour() uint32 {
+	if x != nil {
+		return x.FirstHour
+	}
+	return 0
+}
+
+func (x *StatisticsState) GetRecount() *Recount {
+	if x != nil {
+		return x.Recount
+	}
+	return nil
+}
+
+func (x *StatisticsState) GetHasErased() bool {
+	if x != nil {
+		return x.HasErased
+	}
+	return false
+}
+
+// A Recount makes a generation of statistics from the journals.
+type Recount struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint32                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Settings   uint64                 `protobuf:"varint,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	// The instances after the first of these, through the second, have yet to be counted.
+	After   uint64 `protobuf:"fixed64,3,opt,name=after,proto3" json:"after,omitempty"`
+	Through uint64 `protobuf:"fixed64,4,opt,name=through,proto3" json:"through,omitempty"`
+	// If this is not zero, the instance named by after has been counted only through this version.
+	Version uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	// Nothing waits for it.
+	Leisurely     bool `protobuf:"varint,6,opt,name=leisurely,proto3" json:"leisurely,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recount) Reset() {
+	*x = Recount{}
+	mi := &file_millrace_record_v1_view_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recount) ProtoMessage() {}
+
+func (x *Recount) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_view_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recount.ProtoReflect.Descriptor instead.
+func (*Recount) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_view_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Recount) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Recount) GetSettings() uint64 {
+	if x != nil {
+		return x.Settings
+	}
+	return 0
+}
+
+func (x *Recount) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Recount) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Recount) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Recount) GetLeisurely() bool {
+	if x != nil {
+		return x.Leisurely
+	}
+	return false
+}
+
 var File_millrace_record_v1_view_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_view_proto_rawDesc = "" +
@@ -167,7 +368,29 @@ const file_millrace_record_v1_view_proto_rawDesc = "" +
 	"\x10serving_settings\x18\t \x01(\x04R\x0fservingSettings\x12+\n" +
 	"\x11building_settings\x18\n" +
 	" \x01(\x04R\x10buildingSettingsB\r\n" +
-	"\v_prune_fromB8Z6github.com/millrace-io/millrace/internal/schema/recordb\x06proto3"
+	"\v_prune_from\"\xa8\x02\n" +
+	"\x0fStatisticsState\x12\x16\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x1d\n" +
+	"\n" +
+	"first_slot\x18\x03 \x01(\rR\tfirstSlot\x12\x1b\n" +
+	"\tlast_slot\x18\x04 \x01(\rR\blastSlot\x12\x18\n" +
+	"\aserving\x18\x05 \x01(\rR\aserving\x12\x1a\n" +
+	"\bsettings\x18\x06 \x01(\x04R\bsettings\x12\x1d\n" +
+	"\n" +
+	"first_hour\x18\a \x01(\rR\tfirstHour\x125\n" +
+	"\arecount\x18\b \x01(\v2\x1b.millrace.record.v1.RecountR\arecount\x12\x1d\n" +
+	"\n" +
+	"has_erased\x18\t \x01(\bR\thasErased\"\xad\x01\n" +
+	"\aRecount\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\rR\n" +
+	"generation\x12\x1a\n" +
+	"\bsettings\x18\x02 \x01(\x04R\bsettings\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\x06R\x05after\x12\x18\n" +
+	"\athrough\x18\x04 \x01(\x06R\athrough\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x1c\n" +
+	"\tleisurely\x18\x06 \x01(\bR\tleisurelyB8Z6github.com/millrace-io/millrace/internal/schema/recordb\x06proto3"
 
 var (
 	file_millrace_record_v1_view_proto_rawDescOnce sync.Once
@@ -181,16 +404,19 @@ func file_millrace_record_v1_view_proto_rawDescGZIP() []byte {
 	return file_millrace_record_v1_view_proto_rawDescData
 }
 
-var file_millrace_record_v1_view_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_millrace_record_v1_view_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_millrace_record_v1_view_proto_goTypes = []any{
-	(*ViewState)(nil), // 0: millrace.record.v1.ViewState
+	(*ViewState)(nil),       // 0: millrace.record.v1.ViewState
+	(*StatisticsState)(nil), // 1: millrace.record.v1.StatisticsState
+	(*Recount)(nil),         // 2: millrace.record.v1.Recount
 }
 var file_millrace_record_v1_view_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: millrace.record.v1.StatisticsState.recount:type_name -> millrace.record.v1.Recount
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_view_proto_init() }
@@ -205,7 +431,7 @@ func file_millrace_record_v1_view_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_view_proto_rawDesc), len(file_millrace_record_v1_view_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -20,7 +20,7 @@ const (
 	Task                    // the index of an element with an open user task
 	Timer                   // the hour in which a timer is due
 	Value                   // a hash of the name and the value of an indexed variable, of a child's root or business id, or of who may do a task
-	Irregular               // none: the instance has had an incident or a migration
+	Irregular               // the instance has had an incident or a migration: twice its api.State, plus one for an incident
 )
 
 // Traits are true of a whole instance, and are part of each of its terms that has a definition. So instances that

@@ -17,7 +17,7 @@ import (
 )
 
 // Format is the version of the rows.
-const Format = 7
+const Format = 8
 
 const table = store.Local | store.Ordered | 1
 
@@ -26,7 +26,8 @@ const table = store.Local | store.Ordered | 1
 const (
 	rowCount  = 1 // term → instances, times
 	rowBitmap = 2 // term, number → a bit for each of pagesPerBitmap pages; see storedBitmap
-	rowPage   = 3 // number → entries
+	rowEnd    = 3 // second, number → nothing; an instance on that page ended in that second
+	rowPage   = 4 // number → entries
 )
 
 const pagesPerBitmap = 4096
@@ -38,9 +39,10 @@ type Index struct {
 	generation uint32
 
 	// Scratch.
-	page, batch tally
-	shapes      shapeTally
-	data, row   []byte
+	page, batch          tally
+	shapes               shapeTally
+	data, row            []byte
+	gainedEnds, lostEnds []int64
 }
 
 // Open returns a generation of the index in rows, which is empty if it is new.
@@ -180,14 +182,17 @@ func (x *Index) PagesWith(terms []Term, part PageRange) (numbers []uint64) {
 }
 
 // DropOlder deletes some rows of earlier generations, and reports whether more remain.
-func (x *Index) DropOlder(limit int) (more bool) {
+func (x *Index) DropOlder(limit int) (more bool) { return DropRows(x.rows, x.key(0), limit) }
+
+// DropRows deletes some of the rows that come before a key in its table, and reports whether more remain.
+func DropRows(rows *store.Store, before []byte, limit int) (more bool) {
 	var found [][]byte
-	x.rows.Scan([]byte{table}, x.key(0), func(key, _ []byte) bool {
+	rows.Scan(before[:1], before, func(key, _ []byte) bool {
 		found = append(found, slices.Clone(key))
 		return len(found) < limit
 	})
 	for _, key := range found {
-		x.rows.Delete(key)
+		rows.Delete(key)
 	}
 	return len(found) == limit
 }

@@ -69,6 +69,7 @@ func (x *Index) rewrite(old Page, updates []Update) {
 	}
 
 	page := Page{old.Number, x.data}
+	x.storeEnds(page)
 	for _, delta := range x.page.counts {
 		// Values are only searched, never counted, which saves a row for each.
 		if delta.Term.Kind() != Value {
@@ -83,6 +84,7 @@ func (x *Index) rewrite(old Page, updates []Update) {
 }
 
 func (x *Index) replace(old Entry, u Update) {
+	x.noteEnd(old, u.Entry)
 	x.shapes.add(old.shape(), -1)
 	x.shapes.add(u.Entry.shape(), 1)
 	if len(u.Entry) > 0 {

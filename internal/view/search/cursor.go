@@ -28,15 +28,15 @@ func withoutGaps(p *api.Place) *api.Place {
 	if p == nil {
 		return nil
 	}
-	return &api.Place{StartedAt: p.StartedAt, Key: p.Key, Rank: p.Rank, Name: p.Name}
+	return &api.Place{StartedAt: p.StartedAt, Key: p.Key, Rank: p.Rank, Name: p.Name, ByEnd: p.ByEnd, EndedAt: p.EndedAt}
 }
 
 // end returns a place after all items.
 func end(s *api.Search) *api.Place {
 	if s.NewestFirst {
-		return &api.Place{StartedAt: math.MinInt64}
+		return &api.Place{StartedAt: math.MinInt64, ByEnd: s.ByEnd}
 	}
-	return &api.Place{StartedAt: math.MaxInt64}
+	return &api.Place{StartedAt: math.MaxInt64, ByEnd: s.ByEnd}
 }
 
 // OnlyMissingRemain reports whether a page lacks some shards, and leaves nothing to be found in the others.

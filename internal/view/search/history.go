@@ -40,14 +40,18 @@ func AsksWhereEndedInstancesWere(s *api.Search) bool {
 	return asksWhereEndedWere(filter) || slices.ContainsFunc(filter.Branches(), asksWhereEndedWere)
 }
 
-func asksWhereEndedWere(filter Filter) bool {
-	excludesActive := slices.ContainsFunc(filter, func(c Condition) bool {
+// AdmitsOnlyEnded reports whether one of a filter's conditions rules out the instances that have not ended.
+func AdmitsOnlyEnded(filter Filter) bool {
+	return slices.ContainsFunc(filter, func(c Condition) bool {
 		if c.Field == api.FieldEndDate {
 			return c.Optional(0) == Fails
 		}
 		return c.Field == api.FieldState && c.Texts(api.State_ACTIVE.String()) == Fails && c.Texts(api.State_SUSPENDED.String()) == Fails
 	})
-	return excludesActive && slices.ContainsFunc(filter, func(c Condition) bool {
+}
+
+func asksWhereEndedWere(filter Filter) bool {
+	return AdmitsOnlyEnded(filter) && slices.ContainsFunc(filter, func(c Condition) bool {
 		return api.FiltersIncidents(c.Field) || (c.Field == api.FieldElementID || c.Field == api.FieldErrorMessage) && !c.Negative()
 	})
 }

@@ -26,7 +26,10 @@ func Truncate(v *api.Variable) {
 // Compare orders places as a search does. NewestFirst reverses the order of instances, but not of
 // the items within one.
 func Compare(s *api.Search, a, b *api.Place) int {
-	byInstance := cmp.Or(cmp.Compare(a.StartedAt, b.StartedAt), cmp.Compare(keys.Age(a.Key), keys.Age(b.Key)))
+	if (a.EndedAt == 0) != (b.EndedAt == 0) {
+		return cmp.Compare(b.EndedAt, a.EndedAt) // What has not ended comes last.
+	}
+	byInstance := cmp.Or(cmp.Compare(a.EndedAt, b.EndedAt), cmp.Compare(a.StartedAt, b.StartedAt), cmp.Compare(keys.Age(a.Key), keys.Age(b.Key)))
 	if s.NewestFirst {
 		byInstance = -byInstance
 	}
@@ -67,6 +70,10 @@ func MergeFound(s *api.Search, all, part *api.Found) {
 
 // MergeCounts adds one part of an answer to the others.
 func MergeCounts(all, part *api.Counts) {
+	if part.Statistics != nil {
+		all.Statistics = cmp.Or(all.Statistics, &api.Statistics{Total: new(api.Runs)})
+		all.Statistics.Add(part.Statistics)
+	}
 	all.Definitions = merge(all.Definitions, part.Definitions, func(d *api.DefinitionCount) uint64 { return d.Definition.Key }, addDefinition)
 	all.Hours = merge(all.Hours, part.Hours, func(h *api.HourCount) int64 { return h.Hour }, func(to, h *api.HourCount) { to.Timers += h.Timers })
 }

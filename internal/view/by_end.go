@@ -1,0 +1,174 @@
+package view
+
+import (
+	"container/heap"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/view/index"
+	"github.com/millrace-io/millrace/internal/view/search"
+)
+
+// A search by end first goes through the instances that have ended, and then through the others as any search does.
+
+// fewPages are read outright, because finding their turns among the ends would cost more.
+const fewPages = 128
+
+// An endOrder finds a search's candidates in the order of their ends.
+//
+//  1. It lists the pages that the clauses point to.
+//  2. It goes through the index's ends in order. When one names a page that is listed and unread, all the candidates
+//     of that page go into a heap. So no page is read twice, however far apart its instances ended.
+//  3. The top of the heap is examined once the ends have passed its second.
+type endOrder struct {
+	req *api.Search
+	// unlisted has the pages that step 1 has yet to look at, and named the instances of a look-up that are not in the heap yet.
+	unlisted index.PageRange
+	named    []uint64
+	// listed is in order. isRead has an element for each, of which unread are false.
+	listed []uint64
+	isRead []bool
+	unread int
+	// ends are the next to go through, and seconds has those that follow.
+	ends    []index.End
+	seconds index.Seconds
+	heap    []*api.Place
+}
+
+func (o *endOrder) Len() int           { return len(o.heap) }
+func (o *endOrder) Less(a, b int) bool { return search.Compare(o.req, o.heap[a], o.heap[b]) < 0 }
+func (o *endOrder) Swap(a, b int)      { o.heap[a], o.heap[b] = o.heap[b], o.heap[a] }
+func (o *endOrder) Push(place any)     { o.heap = append(o.heap, place.(*api.Place)) }
+
+func (o *endOrder) Pop() any {
+	last := o.heap[len(o.heap)-1]
+	o.heap = o.heap[:len(o.heap)-1]
+	return last
+}
+
+func (s *Search) beginByEnd() {
+	if s.req.From != nil && s.req.From.EndedAt == 0 {
+		s.requireEnd(api.Condition_ABSENT)
+		return
+	}
+	s.requireEnd(api.Condition_PRESENT)
+	s.ended = &endOrder{req: s.req, unlisted: s.pages, named: s.instances, seconds: s.endSeconds()}
+}
+
+// requireEnd makes the filter that of the request, for the instances that have an end or for those that have none.
+func (s *Search) requireEnd(operator api.Condition_Operator) {
+	s.filter = search.NewMeteredFilter(append(slices.Clip(s.req.Conditions), &api.Condition{Field: api.FieldEndDate, Operator: operator}), &s.Meter)
+}
+
+// endSeconds returns the seconds in which the instances that are left to be found can have ended.
+func (s *Search) endSeconds() index.Seconds {
+	from, to := s.filter.Span(api.FieldEndDate)
+	if at := s.req.From.GetEndedAt(); at != 0 && s.req.NewestFirst {
+		to = min(to, at)
+	} else if at != 0 {
+		from = max(from, at)
+	}
+	return index.Seconds{First: max(from, 0) / index.Second, End: min(to, s.view.shard.Now())/index.Second + 1}
+}
+
+func (s *Search) stepThroughEnded(clauses []clause) {
+	for o := s.ended; s.found.Next == nil; {
+		switch {
+		case o.unlisted.First < o.unlisted.End:
+			s.listPages(clauses)
+		case len(o.named) > 0:
+			s.placeNamed()
+		case o.topIsNext():
+			s.examine(heap.Pop(o).(*api.Place).Key)
+		case o.hasAll():
+			s.ended = nil
+			s.requireEnd(api.Condition_ABSENT)
+			return
+		case len(o.listed) <= fewPages:
+			s.readListed(slices.Index(o.isRead, false), clauses)
+		case len(o.ends) > 0:
+			if at, isListed := slices.BinarySearch(o.listed, o.ends[0].Page); isListed && !o.isRead[at] {
+				s.readListed(at, clauses)
+			}
+			o.ends = o.ends[1:]
+		default:
+			o.ends = s.takeEnds(&o.seconds)
+		}
+		if s.stepIsOver() {
+			return
+		}
+	}
+}
+
+func (s *Search) takeEnds(seconds *index.Seconds) []index.End {
+	ends, read := s.view.serving.TakeEnds(seconds, s.req.NewestFirst)
+	s.Charge(costOfRow + costOfScannedRow*time.Duration(read))
+	return ends
+}
+
+func (s *Search) listPages(clauses []clause) {
+	o := s.ended
+	part, rest := o.unlisted.Split(false)
+	o.unlisted = s.view.serving.SkipGap(rest, false)
+	numbers := s.pagesToRead(part, clauses)
+	o.listed = append(o.listed, numbers...)
+	o.isRead = append(o.isRead, make([]bool, len(numbers))...)
+	o.unread += len(numbers)
+}
+
+func (s *Search) placeNamed() {
+	o := s.ended
+	s.view.shard.Visit(o.named[0], func(kept shard.Kept) {
+		s.chargeLoad(kept.Size())
+		if kept.EndedAt != 0 {
+			heap.Push(o, s.placeOf(kept.Key, kept.StartedAt, kept.EndedAt))
+		}
+	})
+	o.named = o.named[1:]
+}
+
+func (s *Search) readListed(at int, clauses []clause) {
+	o := s.ended
+	o.isRead[at] = true
+	o.unread--
+	s.Charge(2 * costOfRow)
+	for key, entry := range s.view.serving.Page(o.listed[at]).Entries() {
+		if startedAt, endedAt := entry.Times(); endedAt != 0 && s.isCandidate(key, entry, clauses) {
+			s.Charge(costOfItem)
+			heap.Push(o, s.placeOf(key, startedAt, endedAt))
+		}
+	}
+}
+
+// hasAll reports whether every candidate has been put into the heap.
+func (o *endOrder) hasAll() bool {
+	endsAreOver := len(o.ends) == 0 && o.seconds.First >= o.seconds.End
+	return o.unlisted.First >= o.unlisted.End && len(o.named) == 0 && (o.unread == 0 || endsAreOver)
+}
+
+// horizon returns a place before which every candidate has been put into the heap.
+func (o *endOrder) horizon() *api.Place {
+	first, end := o.seconds.First, o.seconds.End
+	if len(o.ends) > 0 {
+		first, end = o.ends[0].Second, o.ends[0].Second+1
+	}
+	if o.req.NewestFirst {
+		return &api.Place{EndedAt: max(1, end*index.Second-1), StartedAt: math.MaxInt64}
+	}
+	return &api.Place{EndedAt: max(1, first*index.Second), StartedAt: math.MinInt64}
+}
+
+func (o *endOrder) topIsNext() bool {
+	return len(o.heap) > 0 && (o.hasAll() || search.Compare(o.req, o.heap[0], o.horizon()) < 0)
+}
+
+// boundary returns a place before which every candidate has been examined.
+func (o *endOrder) boundary() *api.Place {
+	if o.topIsNext() {
+		return o.heap[0]
+	}
+	return o.horizon()
+}

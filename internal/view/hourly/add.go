@@ -1,0 +1,218 @@
+package hourly
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/view/index"
+)
+
+// maxSums bounds the rows whose additions wait in memory.
+const maxSums = 4096
+
+// sums has what has been added since the last Flush, so that a row is written once for many steps.
+type sums struct {
+	series   []series
+	seriesAt map[seriesID]int
+	// recent is the last series that was asked for without a variable, plus one.
+	recent int
+
+	rows []*sum
+	// rowAt is keyed by the places of a series and of an element.
+	rowAt map[uint64]*sum
+
+	// reached has instances that one signal has reached on one page.
+	reached   []uint64
+	reachedBy signalRow
+
+	// Scratch.
+	values  []value
+	targets []int
+	stored  api.Runs
+	encoded []byte
+}
+
+// A seriesID names the rows of one definition in one hour: those of all runs, or those for one value of a variable.
+type seriesID struct{ hour, definition, variable, valueHash uint64 }
+
+type series struct {
+	seriesID
+	value []byte
+}
+
+type sum struct {
+	series  int
+	element uint64
+	runs    api.Runs
+}
+
+type value struct {
+	variable uint64
+	json     []byte
+}
+
+type signalRow struct{ hour, signal, page uint64 }
+
+// Add counts one step of an instance. timeOfEvent returns zero if the journal is gone.
+func (t *Table) Add(instance uint64, note Note, timeOfEvent func(instance, version uint64) int64) {
+	s := &t.sums
+	r := noteReader{note: note}
+	hour := r.number()
+	s.values = s.values[:0]
+	for r.at < len(note) {
+		item := r.number()
+		switch tag, number := item&(1<<tagBits-1), item>>tagBits; tag {
+		case tagValue:
+			s.values = append(s.values, value{binary.BigEndian.Uint64(r.bytes(8)), r.bytes(int(number))})
+		case tagDefinition:
+			t.chooseTargets(hour, number)
+		case uint64(process.SignalReceived):
+			t.addReached(signalRow{hour, r.number(), index.PageOf(instance)}, instance)
+		case uint64(process.CompletedSince):
+			if began, ended := uint64(timeOfEvent(instance, r.number())), r.number(); began != 0 {
+				s.count(process.Completed, number, ended-began)
+			}
+		default:
+			s.count(process.MilestoneKind(tag), number, r.number())
+		}
+	}
+	if len(s.rows)+len(s.series) >= maxSums {
+		t.Flush()
+	}
+}
+
+// chooseTargets finds the series that the next milestones count in.
+func (t *Table) chooseTargets(hour, definition uint64) {
+	s := &t.sums
+	if id := (seriesID{hour: hour, definition: definition}); s.recent == 0 || s.series[s.recent-1].seriesID != id {
+		at, _ := t.seriesOf(id, nil)
+		s.recent = at + 1
+	}
+	s.targets = append(s.targets[:0], s.recent-1)
+	for _, v := range s.values {
+		// A model and an operator may both have declared the index.
+		if at, ok := t.seriesOf(seriesID{hour, definition, v.variable, xxhash.Sum64(v.json)}, v.json); ok && !slices.Contains(s.targets, at) {
+			s.targets = append(s.targets, at)
+		}
+	}
+}
+
+// seriesOf reports false for a value that is not counted apart.
+func (t *Table) seriesOf(id seriesID, json []byte) (at int, ok bool) {
+	s := &t.sums
+	if at, ok = s.seriesAt[id]; ok || id.variable != 0 && !t.admit(id) {
+		return at, ok
+	}
+	if s.seriesAt == nil {
+		s.seriesAt = map[seriesID]int{}
+		s.rowAt = map[uint64]*sum{}
+	}
+	s.seriesAt[id] = len(s.series)
+	s.series = append(s.series, series{id, bytes.Clone(json)})
+	return len(s.series) - 1, true
+}
+
+// admit reports whether a value is among the first MaxValues of its hour.
+func (t *Table) admit(id seriesID) bool {
+	key := t.key(uint32(id.hour), rowValues, id.definition, id.variable)
+	hashes := t.rows.Get(key)
+	hash := appendNumbers(make([]byte, 0, 8), []uint64{id.valueHash})
+	at, found := sort.Find(len(hashes)/8, func(n int) int { return bytes.Compare(hash, hashes[8*n:][:8]) })
+	if found || len(hashes) == 8*MaxValues {
+		return found
+	}
+	t.rows.Put(key, slices.Concat(hashes[:8*at], hash, hashes[8*at:]))
+	return true
+}
+
+func (s *sums) count(kind process.MilestoneKind, element, millis uint64) {
+	for _, target := range s.targets {
+		switch runs := &s.rowOf(target, element).runs; kind {
+		case process.Completed:
+			runs.AddCompleted(millis)
+		case process.Terminated:
+			runs.Terminated++
+		default:
+			runs.Incidents++
+		}
+	}
+}
+
+// rowOf uses the memory of the sums before the last Flush again.
+func (s *sums) rowOf(series int, element uint64) *sum {
+	id := uint64(series)<<32 | element
+	if row := s.rowAt[id]; row != nil {
+		return row
+	}
+	s.rows = slices.Grow(s.rows, 1)[:len(s.rows)+1]
+	last := &s.rows[len(s.rows)-1]
+	if *last == nil {
+		*last = new(sum)
+	}
+	row := *last
+	row.series = series
+	row.element = element
+	row.runs.Clear()
+	s.rowAt[id] = row
+	return row
+}
+
+func (t *Table) addReached(row signalRow, instance uint64) {
+	if row != t.sums.reachedBy {
+		t.flushReached()
+	}
+	t.sums.reachedBy = row
+	t.sums.reached = append(t.sums.reached, instance)
+}
+
+func (t *Table) flushReached() {
+	s := &t.sums
+	if len(s.reached) == 0 {
+		return
+	}
+	key := t.key(uint32(s.reachedBy.hour), rowSignal, s.reachedBy.signal, s.reachedBy.page)
+	s.reached = decodeNumbers(s.reached, t.rows.Get(key))
+	slices.Sort(s.reached)
+	s.encoded = appendNumbers(s.encoded[:0], slices.Compact(s.reached))
+	t.rows.Put(key, s.encoded)
+	s.reached = s.reached[:0]
+}
+
+// Flush writes what has been added.
+func (t *Table) Flush() {
+	t.flushReached()
+	s := &t.sums
+	for _, row := range s.rows {
+		of := s.series[row.series]
+		key := t.key(uint32(of.hour), rowRuns, of.definition, row.element)
+		if of.variable != 0 {
+			key = append(t.key(uint32(of.hour), rowRunsOfValue, of.definition, of.variable, row.element), of.value...)
+		}
+		Decode(t.rows.Get(key), &s.stored).Add(&row.runs)
+		size := s.stored.SizeVT()
+		s.encoded = slices.Grow(s.encoded[:0], size)[:size]
+		_, _ = s.stored.MarshalToSizedBufferVT(s.encoded) // It has only numbers.
+		t.rows.Put(key, s.encoded)
+	}
+	s.series = s.series[:0]
+	s.rows = s.rows[:0]
+	s.recent = 0
+	clear(s.seriesAt)
+	clear(s.rowAt)
+}
+
+// Decode reads a row of runs into the memory of earlier ones, and returns that.
+func Decode(row []byte, into *api.Runs) *api.Runs {
+	into.Clear()
+	if err := into.UnmarshalVT(row); err != nil {
+		panic(fmt.Sprintf("view: a row of statistics of %d bytes cannot be read: %v", len(row), err))
+	}
+	return into
+}

@@ -1,0 +1,136 @@
+// Package hourly keeps what has happened on a shard in each hour: how many runs of each element ended and how long
+// they took, also for each value of an indexed variable, and which instances each signal reached.
+//
+// Its rows are sums, so the caller must add every step exactly once.
+package hourly
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/millrace-io/millrace/internal/storage/store"
+	"github.com/millrace-io/millrace/internal/view/index"
+)
+
+// Format is the version of the rows.
+const Format = 1
+
+const table = store.Local | store.Ordered | 2
+
+// A row's key has its generation, its hour, and then one of these kinds. So all writes go to the end of the table,
+// and old hours leave at its beginning.
+const (
+	rowRuns        = 1 // definition, element → api.Runs
+	rowValues      = 2 // definition, variable → the hashes of the values that have rows
+	rowRunsOfValue = 3 // definition, variable, element, value → api.Runs
+	rowSignal      = 4 // signal, page of the index → keys of instances
+
+	// hourAt and fieldsAt are where a key has its hour, and what follows its kind.
+	hourAt, fieldsAt = 5, 10
+)
+
+// MaxValues is how many values of a variable are counted apart, for one definition in one hour.
+const MaxValues = 256
+
+// A Table is one generation of rows. A store can hold several, so that one answers while the next is made.
+type Table struct {
+	rows       *store.Store
+	generation uint32
+	sums       sums
+}
+
+// Open returns a generation, which is empty if it is new.
+func Open(rows *store.Store, generation uint32) *Table {
+	return &Table{rows: rows, generation: generation}
+}
+
+func (t *Table) key(hour uint32, row byte, numbers ...uint64) []byte {
+	key := binary.BigEndian.AppendUint32(append(make([]byte, 0, 64), table), t.generation)
+	return appendNumbers(append(binary.BigEndian.AppendUint32(key, hour), row), numbers)
+}
+
+func appendNumbers(dst []byte, numbers []uint64) []byte {
+	for _, n := range numbers {
+		dst = binary.BigEndian.AppendUint64(dst, n)
+	}
+	return dst
+}
+
+func decodeNumbers(dst []uint64, data []byte) []uint64 {
+	for ; len(data) > 0; data = data[8:] {
+		dst = append(dst, binary.BigEndian.Uint64(data))
+	}
+	return dst
+}
+
+func field(key []byte, n int) uint64 { return binary.BigEndian.Uint64(key[fieldsAt+8*n:]) }
+
+// variableID is never zero.
+func variableID(name string) uint64 { return xxhash.Sum64String(name) | 1 }
+
+// NextHour returns the first hour from one on that has rows. Hours count from the Unix epoch.
+func (t *Table) NextHour(from uint32) (hour uint32, ok bool) {
+	t.rows.Scan(t.key(from, 0), binary.BigEndian.AppendUint32([]byte{table}, t.generation+1), func(key, _ []byte) bool {
+		hour, ok = binary.BigEndian.Uint32(key[hourAt:]), true
+		return false
+	})
+	return hour, ok
+}
+
+// A Cell is the runs of one element in one hour. Element zero stands for whole instances.
+type Cell struct {
+	Hour                uint32
+	Definition, Element uint64
+}
+
+// VisitCells visits an hour's cells in order, each with its encoded api.Runs, which is valid during the call.
+// A definition of zero stands for all.
+func (t *Table) VisitCells(hour uint32, definition uint64, visit func(c Cell, runs []byte)) {
+	end := t.key(hour, rowRuns+1)
+	if definition != 0 {
+		end = t.key(hour, rowRuns, definition+1)
+	}
+	t.rows.Scan(t.key(hour, rowRuns, definition), end, func(key, runs []byte) bool {
+		visit(Cell{hour, field(key, 0), field(key, 1)}, runs)
+		return true
+	})
+}
+
+// VisitValues divides a cell by the values of a variable that are counted apart.
+func (t *Table) VisitValues(c Cell, variable string, visit func(value, runs []byte)) {
+	from := t.key(c.Hour, rowRunsOfValue, c.Definition, variableID(variable), c.Element)
+	t.rows.Scan(from, t.key(c.Hour, rowRunsOfValue, c.Definition, variableID(variable), c.Element+1), func(key, runs []byte) bool {
+		visit(key[len(from):], runs)
+		return true
+	})
+}
+
+// OfValue returns the part of a cell in which a variable had a value. known is false if that may not have been counted apart.
+func (t *Table) OfValue(c Cell, variable, value string) (runs []byte, known bool) {
+	if runs = t.rows.Get(append(t.key(c.Hour, rowRunsOfValue, c.Definition, variableID(variable), c.Element), value...)); runs != nil {
+		return runs, true
+	}
+	hashes := t.rows.Get(t.key(c.Hour, rowValues, c.Definition, variableID(variable)))
+	return nil, len(hashes) < 8*MaxValues || slices.Contains(decodeNumbers(nil, hashes), xxhash.Sum64String(value))
+}
+
+// PagesReached returns the pages of the index that have instances which a signal reached in an hour.
+func (t *Table) PagesReached(hour uint32, signal uint64) (pages []uint64) {
+	t.rows.Scan(t.key(hour, rowSignal, signal), t.key(hour, rowSignal, signal+1), func(key, _ []byte) bool {
+		pages = append(pages, field(key, 1))
+		return true
+	})
+	return pages
+}
+
+// AppendReached appends those instances of one page.
+func (t *Table) AppendReached(dst []uint64, hour uint32, signal, page uint64) []uint64 {
+	return decodeNumbers(dst, t.rows.Get(t.key(hour, rowSignal, signal, page)))
+}
+
+// DropBefore deletes some rows of earlier hours and of earlier generations, and reports whether more remain.
+func (t *Table) DropBefore(hour uint32, limit int) (more bool) {
+	return index.DropRows(t.rows, t.key(hour, 0), limit)
+}

@@ -1,0 +1,137 @@
+package view
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/view/index"
+)
+
+// maxNarrowingEnds is how many ends a search reads before it gives up narrowing by them. With so many, matches are not rare.
+const maxNarrowingEnds = 1 << 16
+
+// A narrowing has the only pages on which a search can find anything, by a condition that no term stands for: one
+// on a signal, or on a range of end times.
+type narrowing struct {
+	// pages counts once isKnown is set, and is in order then.
+	pages   []uint64
+	isKnown bool
+
+	// signal is nil unless the filter names one. It reached instances in signalHours, and perhaps from nextHour on.
+	signal      *api.Operand
+	signalHours []uint32
+	nextHour    uint32
+	// reached has its instances on one page.
+	reached     []uint64
+	reachedPage uint64
+
+	// seconds has the ends that are still to be read. It is nil before the first.
+	seconds *index.Seconds
+}
+
+func (n *narrowing) finish() {
+	slices.Sort(n.pages)
+	n.pages = slices.Compact(n.pages)
+	n.isKnown = true
+}
+
+func (n *narrowing) apply(numbers []uint64) []uint64 {
+	if !n.isKnown {
+		return numbers
+	}
+	return intersect(numbers, n.pages)
+}
+
+// intersect removes from one sorted list what another lacks.
+func intersect(numbers, others []uint64) []uint64 {
+	kept := numbers[:0]
+	for _, number := range numbers {
+		if len(others) > 0 && others[0] < number {
+			at, _ := slices.BinarySearch(others, number)
+			others = others[at:]
+		}
+		if len(others) > 0 && others[0] == number {
+			kept = append(kept, number)
+			others = others[1:]
+		}
+	}
+	return kept
+}
+
+func (s *Search) prepareNarrowing() {
+	if c, ok := s.filter.Listed(api.FieldSignalKey); ok {
+		s.narrowing.signal = c.Operands[0] // The gateway has checked that there is just one.
+		s.narrowing.reachedPage = math.MaxUint64
+	}
+}
+
+// NeedsStatistics is like NeedsIndex, for StatisticsReflect. Those know whom a signal has reached.
+func (s *Search) NeedsStatistics() bool { return s.narrowing.signal != nil }
+
+// findSignal narrows the search by its signal, and reports whether the step may go on.
+func (s *Search) findSignal() (goOn bool) {
+	n := &s.narrowing
+	table := s.view.statistics.serving
+	for n.signal != nil && !n.isKnown {
+		hour, ok := table.NextHour(max(n.nextHour, s.view.statistics.state.FirstHour))
+		if !ok {
+			n.finish()
+			break
+		}
+		pages := table.PagesReached(hour, uint64(n.signal.Number))
+		if len(pages) > 0 {
+			n.signalHours = append(n.signalHours, hour)
+			n.pages = append(n.pages, pages...)
+		}
+		n.nextHour = hour + 1
+		s.chargeUndivided(2*costOfRow + costOfScannedRow*time.Duration(len(pages)))
+		if s.stepIsOver() {
+			return false
+		}
+	}
+	return true
+}
+
+// meetsSignal reports whether the filter names no signal, or one that has reached an instance.
+func (s *Search) meetsSignal(key uint64) bool {
+	n := &s.narrowing
+	if n.signal == nil {
+		return true
+	}
+	if page := index.PageOf(key); page != n.reachedPage {
+		n.reachedPage = page
+		n.reached = n.reached[:0]
+		for _, hour := range n.signalHours {
+			s.Charge(costOfRow)
+			n.reached = s.view.statistics.serving.AppendReached(n.reached, hour, uint64(n.signal.Number), page)
+		}
+	}
+	return slices.Contains(n.reached, key)
+}
+
+// findEnds narrows a search in the order of starts by its range of end times, and reports whether the step may go on.
+func (s *Search) findEnds() (goOn bool) {
+	n := &s.narrowing
+	if n.seconds == nil {
+		from, to := s.filter.Span(api.FieldEndDate)
+		if n.isKnown || s.req.Kind != api.Search_INSTANCES || s.req.ByEnd || from == math.MinInt64 && to == math.MaxInt64 {
+			return true
+		}
+		n.seconds = new(s.endSeconds())
+	}
+	for !n.isKnown && len(n.pages) < maxNarrowingEnds {
+		if n.seconds.First >= n.seconds.End {
+			n.finish()
+			break
+		}
+		for _, end := range s.takeEnds(n.seconds) {
+			n.pages = append(n.pages, end.Page)
+		}
+		if s.stepIsOver() {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,212 @@
+package view
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/storage/store"
+	"github.com/millrace-io/millrace/internal/view/hourly"
+)
+
+// A run is what a journal shows of one that has ended, or of an incident.
+type run struct {
+	process, element, outcome, size string
+	endedAt, took                   int64
+}
+
+func (f *fixture) journal(key uint64) (events []*api.Event) {
+	for {
+		read := &api.Request_GetJournal{GetJournal: &api.GetJournal{InstanceKey: key, From: uint64(len(events) + 1)}}
+		page := f.shard.Read(&api.Request{Op: read}, f.now).GetJournal().GetEvents()
+		if len(page) == 0 {
+			return events
+		}
+		events = append(events, page...)
+	}
+}
+
+// runsIn reads journals as a client would. The runs of one element must end in the order in which they began.
+func (f *fixture) runsIn(instances ...uint64) (runs []run) {
+	for _, key := range instances {
+		process := f.instance(key).GetSummary().GetDefinition().GetProcessId()
+		began := map[string][]int64{}
+		variables := struct{ Size json.RawMessage }{}
+		for _, e := range f.journal(key) {
+			if len(e.Variables) > 0 {
+				require.NoError(f.t, json.Unmarshal(e.Variables, &variables))
+			}
+			subject, outcome, _ := strings.Cut(e.Type, "_")
+			r := run{process, e.ElementId, outcome, cmp.Or(string(variables.Size), "null"), e.Time, 0}
+			switch {
+			case e.Type == "INSTANCE_STARTED":
+				began[""] = []int64{e.Time}
+				began[e.ElementId] = []int64{e.Time}
+			case e.Type == "ELEMENT_ACTIVATED":
+				began[e.ElementId] = append(began[e.ElementId], e.Time)
+			case e.Type == "INCIDENT_RAISED":
+				runs = append(runs, r)
+			case (subject == "ELEMENT" || subject == "INSTANCE") && (outcome == "COMPLETED" || outcome == "TERMINATED"):
+				r.took = e.Time - began[e.ElementId][0]
+				began[e.ElementId] = began[e.ElementId][1:]
+				runs = append(runs, r)
+			}
+		}
+	}
+	return runs
+}
+
+func (f *fixture) readStatistics(q *api.StatisticsQuery) *api.Statistics {
+	read := f.ReadStatistics(&api.Count{Statistics: q}, f.now)
+	for !f.StatisticsReflect(f.shard.LastChange()) || read.AwaitsIndex() {
+		f.Advance()
+	}
+	for {
+		if response := read.Step(); response != nil {
+			require.Equal(f.t, f.shard.LastChange(), response.GetCounts().Coverage.Position[0].Change)
+			return response.GetCounts().Statistics
+		}
+	}
+}
+
+func (f *fixture) requireStatistics(runs []run, q *api.StatisticsQuery) {
+	want := new(api.Statistics)
+	for _, r := range runs {
+		begins := r.endedAt / hour * hour
+		inTime := begins+hour > max(q.From, f.now-retention) && (q.To == 0 || begins < q.To)
+		isOfElement := r.element == q.ElementId || q.ElementId == "" && q.GroupBy == api.StatisticsQuery_ELEMENT
+		if r.process != q.ProcessId || !inTime || !isOfElement || q.Value != "" && q.Value != r.size {
+			continue
+		}
+		one := &api.Runs{Terminated: uint64(once(r.outcome == "TERMINATED")), Incidents: uint64(once(r.outcome == "RAISED"))}
+		if r.outcome == "COMPLETED" {
+			one.AddCompleted(uint64(r.took))
+		}
+		want.AddToGroup([]int64{0, begins, 1, 0}[q.GroupBy], []string{r.element, "", "", r.size}[q.GroupBy], one)
+	}
+	require.Equal(f.t, fmt.Sprint(want.Groups), fmt.Sprint(f.readStatistics(q).Groups), "%v", q)
+}
+
+func (w *walk) compareStatistics() {
+	runs := w.runsIn(w.started...)
+	moment := w.now - w.rand.Int64N(retention)
+	queries := []*api.StatisticsQuery{
+		{ProcessId: "order"}, {ProcessId: "parcel", From: moment}, {ProcessId: "parcel", To: moment},
+		{ProcessId: "parcel", ElementId: "label", GroupBy: api.StatisticsQuery_HOUR}, {ProcessId: "order", GroupBy: api.StatisticsQuery_VERSION},
+	}
+	if len(w.shard.ProcessSettings().GetIndexes()) > 0 {
+		queries = append(queries, &api.StatisticsQuery{ProcessId: "order", Variable: "size", Value: "7"},
+			&api.StatisticsQuery{ProcessId: "order", ElementId: "pack", Variable: "size", GroupBy: api.StatisticsQuery_VALUE})
+	}
+	for _, q := range queries {
+		w.requireStatistics(runs, q)
+	}
+}
+
+// Both instances have snapshots, which lack the times at which their elements began. One journal takes several slices to replay.
+func TestLongAndWideInstancesAreCountedOnce(t *testing.T) {
+	const loop, wide, items = 3, 4, 300
+	f := newFixture(t)
+	f.deploy(loop, "order", bpmntest.Sketch("order", "pack: serviceTask; job pack\nstart -> pack -> pack"))
+	f.deploy(wide, "pallet", bpmntest.Sketch("pallet", fmt.Sprintf("box: serviceTask; job box; each n =for i in 1..%d return i\nstart -> box -> end", items)))
+	f.setIndex(1, true)
+	instances := []uint64{f.start(loop, "long", `{}`), f.start(wide, "wide", `{}`)}
+	for n := range items {
+		f.pass(int64(1 + n*n))
+		f.setVariables(instances[0], fmt.Sprintf(`{"size":%d,"ballast":"%s"}`, n%7, strings.Repeat("x", 12_000)))
+		f.complete(f.jobs(instances[0])[0])
+		f.complete(f.jobs(instances[1])[0])
+		switch n % 50 {
+		case 10, 40:
+			f.settle()
+			f.Rebuild()
+		case 12, 20, 23:
+			f.reopen()
+		}
+		if n%50 != 21 && n%50 != 22 {
+			f.Advance()
+		}
+		if n%50 == 19 || n%50 == 49 {
+			runs := f.runsIn(instances...)
+			f.requireStatistics(runs, &api.StatisticsQuery{ProcessId: "pallet"})
+			f.requireStatistics(runs, &api.StatisticsQuery{ProcessId: "order", ElementId: "pack", Variable: "size", GroupBy: api.StatisticsQuery_VALUE})
+		}
+	}
+	require.EqualValues(t, items, f.readStatistics(&api.StatisticsQuery{ProcessId: "pallet", ElementId: "box"}).Total.Completed)
+}
+
+func (f *fixture) rowsOfStatistics() (rows int) {
+	f.store.Scan([]byte{store.Local | store.Ordered | 2}, nil, func(_, _ []byte) bool {
+		rows++
+		return true
+	})
+	return rows
+}
+
+var startsBySize = &api.StatisticsQuery{ProcessId: "order", ElementId: "start", Variable: "size", GroupBy: api.StatisticsQuery_VALUE}
+
+func TestOnlySoManyValuesAreCountedApartAndOnlyForTheRetention(t *testing.T) {
+	const values = 4 * hourly.MaxValues
+	f := newFixture(t)
+	f.setIndex(1, true)
+	f.start(order, "long", fmt.Sprintf(`{"size":"%s"}`, strings.Repeat("x", api.MaxGroupedValue)))
+	for n := range values {
+		f.start(order, fmt.Sprint(n), fmt.Sprintf(`{"size":%d.0}`, n))
+	}
+	f.settle()
+	bySize := f.readStatistics(startsBySize)
+	require.Len(t, bySize.Groups, hourly.MaxValues)
+	require.EqualValues(t, 1+values-hourly.MaxValues, bySize.Others().Completed)
+	require.Equal(t, hourly.MaxValues+2, f.rowsOfStatistics())
+	for value, isKnown := range map[string]bool{"3": true, "1000": false} {
+		one := f.readStatistics(&api.StatisticsQuery{ProcessId: "order", Variable: "size", Value: value})
+		require.Equal(t, !isKnown, one.Partial)
+		require.EqualValues(t, once(isKnown), one.Total.Completed)
+	}
+	f.pass(retention + hour)
+	f.settle()
+	require.Zero(t, f.rowsOfStatistics())
+	require.True(t, f.Idle())
+}
+
+func TestAnErasedInstanceLeavesTheStatistics(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		f := newFixture(t)
+		f.setIndex(1, true)
+		f.start(order, "stays", `{"size":1}`)
+		key := f.start(order, "goes", `{"size":"private"}`)
+		f.cancel(key)
+		require.Len(t, f.readStatistics(startsBySize).Groups, 2)
+		f.must(f.command(&api.Request{Op: &api.Request_Erase{Erase: &api.Erase{InstanceKey: key}}}))
+		if restarts {
+			f.reopen()
+		}
+		for !f.Idle() {
+			f.Advance()
+		}
+		groups := f.readStatistics(startsBySize).Groups
+		require.Len(t, groups, 1)
+		require.Equal(t, "1", groups[0].Text)
+	}
+}
+
+func TestARunCountsForTheDefinitionInWhichItEnded(t *testing.T) {
+	f := newFixture(t)
+	key := f.start(order, "moved", `{}`)
+	f.pass(20)
+	require.Equal(t, api.Code_OK, f.migrate(key, parcel, "pack").Code)
+	f.pass(30)
+	f.complete(f.jobs(key)[0])
+	for range 2 {
+		f.requireStatistics([]run{{process: "order", element: "start", outcome: "COMPLETED", endedAt: epoch}}, &api.StatisticsQuery{ProcessId: "order"})
+		f.requireStatistics([]run{{process: "parcel", element: "pack", outcome: "COMPLETED", endedAt: f.now, took: 50}}, &api.StatisticsQuery{ProcessId: "parcel", ElementId: "pack"})
+		f.Rebuild()
+		f.settle()
+	}
+}
