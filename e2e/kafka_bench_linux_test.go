@@ -7,10 +7,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"os"
 	"regexp"
 	"strconv"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -70,7 +68,7 @@ func benchmarkConsumer(b *testing.B, cpus []int, nextKey func() uint64) {
 		}
 	}
 	b.StopTimer()
-	peak := peakMemory(b, h)
+	peak := peakMemory(b, h.process.Process.Pid)
 	h.signal(syscall.SIGTERM)
 
 	resp, err := http.Get("http://" + nodes.Nodes[0].HTTP + "/api/v1/counts")
@@ -85,15 +83,4 @@ func benchmarkConsumer(b *testing.B, cpus []int, nextKey func() uint64) {
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "records/s")
 	b.ReportMetric(float64(cpu.Microseconds())/float64(b.N), "cpu-µs/record")
 	b.ReportMetric(peak, "peak-MiB")
-}
-
-// peakMemory does not use the process's rusage, which counts the memory of the parent that it was forked from.
-func peakMemory(b *testing.B, h *helper) float64 {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", h.process.Process.Pid))
-	require.NoError(b, err)
-	_, after, _ := strings.Cut(string(status), "VmHWM:")
-	var kiB float64
-	_, err = fmt.Sscan(after, &kiB)
-	require.NoError(b, err)
-	return kiB / 1024
 }

@@ -148,6 +148,7 @@ func (s *storedRecord) check(c *cluster) {
 		require.JSONEq(t, was.Outcome, d.outcome(key), "%+v", journal)
 	}
 	d.requireBurstWhole()
+	d.requireEndsCounted()
 	for _, start := range eventStarts {
 		before := len(d.census())
 		d.must(start())

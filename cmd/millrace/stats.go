@@ -61,7 +61,8 @@ func (q statsQuery) body(process string) map[string]any {
 	body := map[string]any{
 		"processDefinitionId": process, "processDefinitionVersion": q.version, "groupBy": q.by, "elementId": q.element, "variable": strings.TrimSpace(name),
 	}
-	switch value = strings.TrimSpace(value); {
+	value = strings.TrimSpace(value)
+	switch {
 	case hasValue && json.Valid([]byte(value)):
 		body["value"] = value
 	case hasValue:

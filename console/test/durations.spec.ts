@@ -13,7 +13,10 @@ test("the diagram shows counts and durations, also over time and for one port", 
   await programs.work("book-carrier", 1, "failure", { retries: 0, errorMessage: "no carrier" });
 
   await page.goto("/#/processes");
-  await page.getByRole("link", { name: /shipment/i }).first().click();
+  await page
+    .getByRole("link", { name: /shipment/i })
+    .first()
+    .click();
   await page.getByRole("link", { name: "Durations" }).click();
   await expect(shape(page, "book-carrier")).toHaveClass(/heat-5/);
   await expect(badge(page, "book-carrier")).toHaveText(/^[\d.]+ (ms|s|min)$/);
@@ -25,7 +28,9 @@ test("the diagram shows counts and durations, also over time and for one port", 
   await expect(badge(page, "book-carrier")).toHaveText("3");
   await expect(rows(page, "By element").first().locator("td")).toContainText(["Book carrier", "3", "0", "1"]);
   await shape(page, "book-carrier").click();
-  await expect(page.getByRole("img", { name: "Completed of Book carrier in each hour" }).locator("div span").first()).toBeVisible();
+  await expect(
+    page.getByRole("img", { name: "Completed of Book carrier in each hour" }).locator("div span").first(),
+  ).toBeVisible();
 
   await page.getByLabel("Indexed variable").selectOption("port");
   await expect(rows(page, "By port")).toHaveCount(3);

@@ -151,14 +151,14 @@ func (o *endOrder) hasAll() bool {
 
 // horizon returns a place before which every candidate has been put into the heap.
 func (o *endOrder) horizon() *api.Place {
-	first, end := o.seconds.First, o.seconds.End
+	left := o.seconds
 	if len(o.ends) > 0 {
-		first, end = o.ends[0].Second, o.ends[0].Second+1
+		left = index.Seconds{First: o.ends[0].Second, End: o.ends[0].Second + 1}
 	}
 	if o.req.NewestFirst {
-		return &api.Place{EndedAt: max(1, end*index.Second-1), StartedAt: math.MaxInt64}
+		return &api.Place{EndedAt: max(1, left.End*index.Second-1), StartedAt: math.MaxInt64}
 	}
-	return &api.Place{EndedAt: max(1, first*index.Second), StartedAt: math.MinInt64}
+	return &api.Place{EndedAt: max(1, left.First*index.Second), StartedAt: math.MinInt64}
 }
 
 func (o *endOrder) topIsNext() bool {
@@ -170,5 +170,9 @@ func (o *endOrder) boundary() *api.Place {
 	if o.topIsNext() {
 		return o.heap[0]
 	}
-	return o.horizon()
+	place := o.horizon()
+	if o.hasAll() {
+		place.EndedAt = 0 // It is before the first that has not ended.
+	}
+	return place
 }

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,9 +33,11 @@ func TestASearchByEndReadsLittleOfALargeShard(t *testing.T) {
 	} {
 		req.Limit = 10
 		s := f.Search(req)
-		for steps := 1; !s.Step(); steps++ {
-			require.Less(t, steps, 3, "%v", req)
+		var cost time.Duration
+		for done := false; !done; cost += s.Cost() {
+			done = s.Step()
 		}
+		require.Less(t, cost, 3*costPerStep/2, "%v", req)
 		require.Equal(t, want, instancesOf(s.Found().Items))
 	}
 	w := &walk{fixture: f, rand: rand.New(rand.NewPCG(1, 0))}

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 func TestAFollowerGetsItsLeadersIndexFromTheNews(t *testing.T) {
@@ -31,8 +33,12 @@ func TestAFollowerGetsItsLeadersIndexFromTheNews(t *testing.T) {
 			}
 			leader.settle()
 			follower.Follow()
+			if name == "of another format" {
+				follower.settle() // It catches up from the commit order.
+			}
 			require.True(t, follower.Reflects(leader.shard.LastChange()))
 			require.EqualValues(t, 3*99, follower.active())
+			require.EqualValues(t, 3*100, follower.readStatistics(&api.StatisticsQuery{ElementId: "start"}).Total.Completed)
 			for _, key := range leader.indexRows() {
 				require.Equal(t, leader.store.Get(key), follower.store.Get(key))
 			}

@@ -92,7 +92,8 @@ func (st *statistics) noteOf(inst *process.Instance) hourly.Note {
 	settings := st.shard.ProcessSettings()
 	for name := range indexedVariables(inst.Model, settings, settings.GetVersion()) {
 		if value := inst.SmallVariable(name, maxSpelledValue); value != nil && utf8.Valid(value) {
-			if value = variables.Canonical(value); len(value) <= api.MaxGroupedValue {
+			value = variables.Canonical(value)
+			if len(value) <= api.MaxGroupedValue {
 				st.note = st.note.WithValue(name, value)
 			}
 		}

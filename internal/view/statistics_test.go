@@ -105,6 +105,7 @@ func (w *walk) compareStatistics() {
 			&api.StatisticsQuery{ProcessId: "order", ElementId: "pack", Variable: "size", GroupBy: api.StatisticsQuery_VALUE})
 	}
 	for _, q := range queries {
+		q.From = max(q.From, w.now-retention+hour) // The oldest hour can have runs whose journals are gone.
 		w.requireStatistics(runs, q)
 	}
 }
@@ -198,14 +199,16 @@ func TestAnErasedInstanceLeavesTheStatistics(t *testing.T) {
 
 func TestARunCountsForTheDefinitionInWhichItEnded(t *testing.T) {
 	f := newFixture(t)
-	key := f.start(order, "moved", `{}`)
+	const later = 3
+	f.deploy(later, "later", bpmntest.Sketch("later", "pack: serviceTask; job pack\nstart -> pack -> end"))
+	key := f.start(order, "", `{}`)
 	f.pass(20)
-	require.Equal(t, api.Code_OK, f.migrate(key, parcel, "pack").Code)
+	require.Empty(t, f.migrate(key, later, "pack").Detail)
 	f.pass(30)
 	f.complete(f.jobs(key)[0])
 	for range 2 {
 		f.requireStatistics([]run{{process: "order", element: "start", outcome: "COMPLETED", endedAt: epoch}}, &api.StatisticsQuery{ProcessId: "order"})
-		f.requireStatistics([]run{{process: "parcel", element: "pack", outcome: "COMPLETED", endedAt: f.now, took: 50}}, &api.StatisticsQuery{ProcessId: "parcel", ElementId: "pack"})
+		f.requireStatistics([]run{{process: "later", element: "pack", outcome: "COMPLETED", endedAt: f.now, took: 50}}, &api.StatisticsQuery{ProcessId: "later", ElementId: "pack"})
 		f.Rebuild()
 		f.settle()
 	}

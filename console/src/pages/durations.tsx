@@ -62,7 +62,11 @@ export function DurationsPage({ definitionKey, query }: { definitionKey: Key; qu
     </a>
   );
   return (
-    <Page title="Durations" beside={process} lead="Runs count in the hour in which they ended. Choose an element to see it over time.">
+    <Page
+      title="Durations"
+      beside={process}
+      lead="Runs count in the hour in which they ended. Choose an element to see it over time."
+    >
       <Loaded reading={definition}>
         {(definition) => <Durations of={{ path: `durations/${definitionKey}`, query, measure, definition }} />}
       </Loaded>
@@ -129,7 +133,9 @@ function Durations({ of }: { of: Selection }) {
                     <Groups
                       of={answer}
                       heading="Element"
-                      name={({ elementId }) => <a href={link(path, { ...query, element: elementId })}>{nameOf(model, elementId)}</a>}
+                      name={({ elementId }) => (
+                        <a href={link(path, { ...query, element: elementId })}>{nameOf(model, elementId)}</a>
+                      )}
                     />
                   )}
                 </Loaded>
@@ -206,7 +212,9 @@ function Values({ of, subject }: { of: Selection; subject: string }) {
   return (
     <Card title={`By ${query.variable}`} aside={<span class="muted">{subject}</span>}>
       <Loaded reading={values}>
-        {(answer) => <Groups of={answer} heading="Value" name={({ value }) => <a href={link(path, { ...query, value })}>{value}</a>} />}
+        {(answer) => (
+          <Groups of={answer} heading="Value" name={({ value }) => <a href={link(path, { ...query, value })}>{value}</a>} />
+        )}
       </Loaded>
     </Card>
   );

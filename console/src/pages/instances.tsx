@@ -29,9 +29,11 @@ const instant = (local?: string) => (local ? (new Date(local).toJSON() ?? local)
 /** endOf makes a time that names a minute stand for all of that minute. */
 const endOf = (local?: string) => local?.replace(/T\d\d:\d\d$/, "$&:59.999");
 
-const between = (from?: string, until?: string) => (from || until ? { $gte: instant(from), $lte: instant(endOf(until)) } : undefined);
+const between = (from?: string, until?: string) =>
+  from || until ? { $gte: instant(from), $lte: instant(endOf(until)) } : undefined;
 
-const onlyEnded = ({ state = "", endedFrom, endedUntil }: Query) => ["ENDED", "COMPLETED", "TERMINATED"].includes(state) || !!(endedFrom || endedUntil);
+const onlyEnded = ({ state = "", endedFrom, endedUntil }: Query) =>
+  ["ENDED", "COMPLETED", "TERMINATED"].includes(state) || !!(endedFrom || endedUntil);
 
 const truths: Record<string, boolean> = { yes: true, no: false };
 
@@ -65,7 +67,17 @@ const ended: Column<View> = { name: "Ended", cell: (view) => view.endDate && mom
 const narrows = (query: Query) => Object.keys(query).length > 0;
 
 export function InstancesPage({ query: address }: { query: Query }) {
-  const query = readQuery(address, ["state", "businessId", "variable", "from", "until", "endedFrom", "endedUntil", "hadIncident", "signal"]);
+  const query = readQuery(address, [
+    "state",
+    "businessId",
+    "variable",
+    "from",
+    "until",
+    "endedFrom",
+    "endedUntil",
+    "hadIncident",
+    "signal",
+  ]);
   const changeAll = (views: View[]) =>
     narrows(query) &&
     views.length > 0 && (
@@ -105,12 +117,36 @@ export function InstancesPage({ query: address }: { query: Query }) {
         <Field label="Started until" name="until" type="datetime-local" defaultValue={query.until} />
         <Field label="Ended from" name="endedFrom" type="datetime-local" defaultValue={query.endedFrom} />
         <Field label="Ended until" name="endedUntil" type="datetime-local" defaultValue={query.endedUntil} />
-        <Choice label="Ever had an incident" name="hadIncident" chosen={query.hadIncident} options={Object.entries({ "": "Any", yes: "Yes", no: "No" })} />
-        <Field label="Reached by signal" name="signal" defaultValue={query.signal} inputmode="numeric" pattern="\d*" placeholder="Its key" />
+        <Choice
+          label="Ever had an incident"
+          name="hadIncident"
+          chosen={query.hadIncident}
+          options={Object.entries({ "": "Any", yes: "Yes", no: "No" })}
+        />
+        <Field
+          label="Reached by signal"
+          name="signal"
+          defaultValue={query.signal}
+          inputmode="numeric"
+          pattern="\d*"
+          placeholder="Its key"
+        />
       </Filters>
 
-      <Results<View> what="process-instances" filter={filterOf(query)} newestBy={onlyEnded(query) ? "endDate" : "startDate"} none={none} actions={changeAll}>
-        {(views) => <Table rows={views} id={(view) => view.processInstanceKey} columns={onlyEnded(query) ? columns.toSpliced(4, 0, ended) : columns} />}
+      <Results<View>
+        what="process-instances"
+        filter={filterOf(query)}
+        newestBy={onlyEnded(query) ? "endDate" : "startDate"}
+        none={none}
+        actions={changeAll}
+      >
+        {(views) => (
+          <Table
+            rows={views}
+            id={(view) => view.processInstanceKey}
+            columns={onlyEnded(query) ? columns.toSpliced(4, 0, ended) : columns}
+          />
+        )}
       </Results>
     </Page>
   );

@@ -91,7 +91,11 @@ export function SignalPage({ signalKey }: { signalKey: Key }) {
         {({ complete, delivered, shards, shardsDone }) => (
           <>
             <div class="tiles">
-              <Tile label="Instances reached" value={count(delivered)} href={seesInstances ? link("instances", { signal: signalKey }) : undefined}>
+              <Tile
+                label="Instances reached"
+                value={count(delivered)}
+                href={seesInstances ? link("instances", { signal: signalKey }) : undefined}
+              >
                 <span>{!complete ? "On the shards that are done" : delivered === 0 && "None was waiting for it"}</span>
               </Tile>
               <Tile label="Shards done" value={`${shardsDone} of ${shards}`}>

@@ -71,7 +71,11 @@ function Forecast({ hours, whole }: { hours: Hour[]; whole: boolean }) {
         whole && <Notice tone="good">No storm in sight.</Notice>
       )}
       <Card title="Due by hour" aside={<span class="muted">{plural(total, "timer")}</span>}>
-        <HourChart bars={hours.map((h) => ({ ...h, height: h.timers, title: `${dayAndHour(h.begins)}: ${plural(h.timers, "timer")}` }))} scale={brief} label="Timers due in each hour. The table below lists the busiest." />
+        <HourChart
+          bars={hours.map((h) => ({ ...h, height: h.timers, title: `${dayAndHour(h.begins)}: ${plural(h.timers, "timer")}` }))}
+          scale={brief}
+          label="Timers due in each hour. The table below lists the busiest."
+        />
       </Card>
       <Card title="Busiest hours">
         <Table

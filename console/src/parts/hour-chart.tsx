@@ -18,7 +18,9 @@ export function HourChart({ bars, scale, label }: { bars: Bar[]; scale: (most: n
         <span class="most">{scale(most)}</span>
         {bars.map((bar, i) => (
           <div title={bar.title} data-day={labelled(bar, i) ? day(bar.begins) : undefined}>
-            {bar.height > 0 && <span class={bar.storm ? "storm" : undefined} style={{ height: `${(100 * bar.height) / most}%` }} />}
+            {bar.height > 0 && (
+              <span class={bar.storm ? "storm" : undefined} style={{ height: `${(100 * bar.height) / most}%` }} />
+            )}
           </div>
         ))}
       </div>

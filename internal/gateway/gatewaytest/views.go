@@ -16,6 +16,13 @@ func sampleOfViews(req *api.Request, instance *api.View) *api.Response {
 	progress := &api.Progress{LastSlot: 99, Change: 12}
 	coverage := &api.Coverage{Position: []*api.Progress{progress}, MissingShards: []uint64{2}}
 	switch {
+	case req.GetCount().GetStatistics() != nil:
+		runs := &api.Runs{Terminated: 2, Incidents: 3}
+		runs.AddCompleted(1000)
+		statistics := &api.Statistics{Total: &api.Runs{Terminated: 1}, From: Time, GroupBy: req.GetCount().Statistics.GroupBy}
+		statistics.Total.Add(runs)
+		statistics.AddToGroup(0, `"Oslo"`, runs)
+		return &api.Response{Result: &api.Response_Counts{Counts: &api.Counts{Statistics: statistics, Coverage: coverage}}}
 	case req.GetCount() != nil:
 		return &api.Response{Result: &api.Response_Counts{Counts: &api.Counts{
 			Definitions: []*api.DefinitionCount{{

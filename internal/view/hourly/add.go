@@ -68,7 +68,8 @@ func (t *Table) Add(instance uint64, note Note, timeOfEvent func(instance, versi
 	s.values = s.values[:0]
 	for r.at < len(note) {
 		item := r.number()
-		switch tag, number := item&(1<<tagBits-1), item>>tagBits; tag {
+		number := item >> tagBits
+		switch tag := item & (1<<tagBits - 1); tag {
 		case tagValue:
 			s.values = append(s.values, value{binary.BigEndian.Uint64(r.bytes(8)), r.bytes(int(number))})
 		case tagDefinition:
@@ -76,7 +77,8 @@ func (t *Table) Add(instance uint64, note Note, timeOfEvent func(instance, versi
 		case uint64(process.SignalReceived):
 			t.addReached(signalRow{hour, r.number(), index.PageOf(instance)}, instance)
 		case uint64(process.CompletedSince):
-			if began, ended := uint64(timeOfEvent(instance, r.number())), r.number(); began != 0 {
+			began := uint64(timeOfEvent(instance, r.number()))
+			if ended := r.number(); began != 0 {
 				s.count(process.Completed, number, ended-began)
 			}
 		default:
@@ -107,7 +109,8 @@ func (t *Table) chooseTargets(hour, definition uint64) {
 // seriesOf reports false for a value that is not counted apart.
 func (t *Table) seriesOf(id seriesID, json []byte) (at int, ok bool) {
 	s := &t.sums
-	if at, ok = s.seriesAt[id]; ok || id.variable != 0 && !t.admit(id) {
+	at, ok = s.seriesAt[id]
+	if ok || id.variable != 0 && !t.admit(id) {
 		return at, ok
 	}
 	if s.seriesAt == nil {

@@ -73,7 +73,8 @@ func variableID(name string) uint64 { return xxhash.Sum64String(name) | 1 }
 // NextHour returns the first hour from one on that has rows. Hours count from the Unix epoch.
 func (t *Table) NextHour(from uint32) (hour uint32, ok bool) {
 	t.rows.Scan(t.key(from, 0), binary.BigEndian.AppendUint32([]byte{table}, t.generation+1), func(key, _ []byte) bool {
-		hour, ok = binary.BigEndian.Uint32(key[hourAt:]), true
+		hour = binary.BigEndian.Uint32(key[hourAt:])
+		ok = true
 		return false
 	})
 	return hour, ok
@@ -109,7 +110,8 @@ func (t *Table) VisitValues(c Cell, variable string, visit func(value, runs []by
 
 // OfValue returns the part of a cell in which a variable had a value. known is false if that may not have been counted apart.
 func (t *Table) OfValue(c Cell, variable, value string) (runs []byte, known bool) {
-	if runs = t.rows.Get(append(t.key(c.Hour, rowRunsOfValue, c.Definition, variableID(variable), c.Element), value...)); runs != nil {
+	runs = t.rows.Get(append(t.key(c.Hour, rowRunsOfValue, c.Definition, variableID(variable), c.Element), value...))
+	if runs != nil {
 		return runs, true
 	}
 	hashes := t.rows.Get(t.key(c.Hour, rowValues, c.Definition, variableID(variable)))

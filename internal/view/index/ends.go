@@ -18,13 +18,18 @@ func (e Entry) endSecond() int64 {
 
 // noteEnd relies on an instance's end being final.
 func (x *Index) noteEnd(old, next Entry) {
-	seconds, entry := &x.gainedEnds, next
-	if len(next) == 0 {
-		seconds, entry = &x.lostEnds, old
+	if len(next) > 0 {
+		x.gainedEnds = withEndOf(next, x.gainedEnds)
+	} else {
+		x.lostEnds = withEndOf(old, x.lostEnds)
 	}
-	if second := entry.endSecond(); second >= 0 && !slices.Contains(*seconds, second) {
-		*seconds = append(*seconds, second)
+}
+
+func withEndOf(e Entry, seconds []int64) []int64 {
+	if second := e.endSecond(); second >= 0 && !slices.Contains(seconds, second) {
+		return append(seconds, second)
 	}
+	return seconds
 }
 
 func (x *Index) storeEnds(page Page) {
@@ -81,6 +86,9 @@ func (x *Index) TakeEnds(s *Seconds, fromEnd bool) (ends []End, read int) {
 		return !tooMany
 	})
 	switch {
+	case tooMany && !fromEnd: // The last second may have more.
+		*s = Seconds{First: ends[endsPerTake].Second, End: s.End}
+		return ends[:slices.IndexFunc(ends, func(e End) bool { return e.Second == s.First })], len(ends)
 	case tooMany:
 		s.doublings--
 		return nil, len(ends)
