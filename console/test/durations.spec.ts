@@ -39,7 +39,6 @@ test("the diagram shows counts and durations, also over time and for one port", 
   await expect(badge(page, "book-carrier")).toHaveText("2");
   await page.reload();
   await expect(badge(page, "book-carrier")).toHaveText("2");
-  await page.screenshot({ path: "/work/team/data/stats/d.png", fullPage: true });
   await page.getByRole("link", { name: "Show all values" }).click();
   await expect(badge(page, "book-carrier")).toHaveText("3");
 });

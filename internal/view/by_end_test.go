@@ -24,8 +24,8 @@ func TestASearchByEndReadsLittleOfALargeShard(t *testing.T) {
 	middle := len(ended) / 2
 	lastBefore := slices.Clone(ended[middle-10 : middle])
 	slices.Reverse(lastBefore)
-	byMiddle := where(api.FieldEndDate, api.Condition_AT_MOST, epoch+int64(100*middle))
-	atMiddle := where(api.FieldEndDate, api.Condition_AT_LEAST, epoch+int64(100*middle))
+	byMiddle := where(api.FieldEndDate, api.Condition_AT_MOST, f.instance(lastBefore[0]).Summary.EndedAt)
+	atMiddle := where(api.FieldEndDate, api.Condition_AT_LEAST, f.instance(lastBefore[0]).Summary.EndedAt)
 	for req, want := range map[*api.Search][]uint64{
 		{ByEnd: true}: ended[:10],
 		{ByEnd: true, NewestFirst: true, Conditions: []*api.Condition{byMiddle}}: lastBefore,

@@ -6,7 +6,7 @@ import { often, useRead } from "../hooks";
 import { Card, Page, Table, Tile } from "../parts/layout";
 import { Empty, Loaded } from "../parts/states";
 import { InstanceLink, Pill } from "../parts/values";
-import { go } from "../place";
+import { go, link } from "../place";
 import type { Key, Message, Signal } from "../replies";
 
 async function publish(entries: Entries, requestId: string) {

@@ -39,7 +39,7 @@ func (w *world) askAllShards(req *api.Request) (response *api.Response) {
 	return response
 }
 
-func (w *world) findAll(op *api.Search) (items []*api.Item) {
+func (w *world) allPages(op *api.Search) (items []*api.Item) {
 	for {
 		page := w.askAllShards(&api.Request{Op: &api.Request_Search{Search: op}}).GetFound()
 		items = append(items, page.GetItems()...)
@@ -67,15 +67,15 @@ func (w *world) compareStatistics() {
 		one.AddCompleted(uint64(took))
 		return one
 	}
-	for _, item := range w.findAll(&api.Search{Kind: api.Search_ELEMENTS, Limit: 1000}) {
+	for _, item := range w.allPages(&api.Search{Kind: api.Search_ELEMENTS, Limit: 1000}) {
 		if item.EndedAt != 0 && item.Element.Type != "MULTI_INSTANCE_BODY" {
 			count(item.Instance, item.Element.ElementId, run(item.State, item.EndedAt-item.Element.StartedAt))
 		}
 	}
-	for _, item := range w.findAll(&api.Search{Kind: api.Search_INCIDENTS}) {
+	for _, item := range w.allPages(&api.Search{Kind: api.Search_INCIDENTS}) {
 		count(item.Instance, item.Element.ElementId, &api.Runs{Incidents: 1})
 	}
-	ended := w.findAll(&api.Search{ByEnd: true, NewestFirst: true, Limit: 17, Conditions: []*api.Condition{{Field: api.FieldEndDate, Operator: api.Condition_PRESENT}}})
+	ended := w.allPages(&api.Search{ByEnd: true, NewestFirst: true, Limit: 17, Conditions: []*api.Condition{{Field: api.FieldEndDate, Operator: api.Condition_PRESENT}}})
 	for n, item := range ended {
 		in := item.Instance
 		w.must(in.EndedAt <= ended[max(0, n-1)].Instance.EndedAt, "instance %d comes after one that ended earlier", in.InstanceKey)
@@ -91,7 +91,7 @@ func (w *world) compareStatistics() {
 
 func (w *world) compareSignalsReach() {
 	reached := map[uint64][]uint64{}
-	for _, item := range w.findAll(&api.Search{Limit: 1000}) {
+	for _, item := range w.allPages(&api.Search{Limit: 1000}) {
 		key := item.Instance.InstanceKey
 		_, response := w.ask(&api.Request{Op: &api.Request_GetJournal{GetJournal: &api.GetJournal{InstanceKey: key, Limit: 10_000}}})
 		for _, e := range response.GetJournal().GetEvents() {
@@ -102,7 +102,7 @@ func (w *world) compareSignalsReach() {
 	}
 	for _, signal := range slices.Sorted(maps.Keys(reached)) {
 		var found []uint64
-		for _, item := range w.findAll(&api.Search{Limit: 5, Conditions: []*api.Condition{keyIs(api.FieldSignalKey, signal)}}) {
+		for _, item := range w.allPages(&api.Search{Limit: 5, Conditions: []*api.Condition{keyIs(api.FieldSignalKey, signal)}}) {
 			found = append(found, item.Instance.InstanceKey)
 		}
 		w.must(slices.Equal(found, reached[signal]), "signal %d is in the journals of %v, and a search finds %v", signal, reached[signal], found)
