@@ -40,7 +40,7 @@ func TestDurationsByElementHourAndPort(t *testing.T) {
 	require.Len(t, d.statistics(object{"processDefinitionId": "review", "groupBy": "hour"}).Groups, 3)
 	require.Regexp(t, `\n\(whole instances\) +3 +1 +0 +2h0m .*\ncheck +3 +1 +0 +2h0m `, d.run("stats", "review"))
 	require.Regexp(t, `\nversion 1 +3 `, d.run("stats", "review", "--by", "version"))
-	require.Contains(t, d.run("stats", "review", "--version", "2"), "No such run")
+	require.Contains(t, d.run("stats", "review", "--process-version", "2"), "No such run")
 
 	require.Contains(t, d.refuses("stats", "review", "--variable", "port"), "millrace index create")
 	d.run("index", "create", "review", "port")
