@@ -20,9 +20,9 @@ const fewPages = 128
 // An endOrder finds a search's candidates in the order of their ends.
 //
 //  1. It lists the pages that the clauses point to.
-//  2. It goes through the index's ends in order. When one names a page that is listed and unread, all the candidates
-//     of that page go into a heap. So no page is read twice, however far apart its instances ended.
-//  3. The top of the heap is examined once the ends have passed its second.
+//  2. It goes through the index's ends in order. When one names a page that is listed and unread, the first candidate
+//     of that page goes into a heap. So a page without any is read once, however far apart its instances ended.
+//  3. The top of the heap is examined once the ends have passed its second. The next of its page takes its place.
 type endOrder struct {
 	req *api.Search
 	// unlisted has the pages that step 1 has yet to look at, and named the instances of a look-up that are not in the heap yet.
@@ -82,7 +82,11 @@ func (s *Search) stepThroughEnded(clauses []clause) {
 		case len(o.named) > 0:
 			s.placeNamed()
 		case o.topIsNext():
-			s.examine(heap.Pop(o).(*api.Place).Key)
+			top := heap.Pop(o).(*api.Place)
+			s.examine(top.Key)
+			if !s.lookUp {
+				s.pushNextOf(index.PageOf(top.Key), top, clauses)
+			}
 		case o.hasAll():
 			s.ended = nil
 			s.requireEnd(api.Condition_ABSENT)
@@ -134,22 +138,37 @@ func (s *Search) readListed(at int, clauses []clause) {
 	o := s.ended
 	o.isRead[at] = true
 	o.unread--
+	s.pushNextOf(o.listed[at], nil, clauses)
+}
+
+// pushNextOf puts the first candidate of a page into the heap that comes after a place, which may be nil.
+func (s *Search) pushNextOf(page uint64, after *api.Place, clauses []clause) {
 	s.Charge(2 * costOfRow)
-	for key, entry := range s.view.serving.Page(o.listed[at]).Entries() {
-		if startedAt, endedAt := entry.Times(); endedAt != 0 && s.isCandidate(key, entry, clauses) {
-			s.Charge(costOfItem)
-			heap.Push(o, s.placeOf(key, startedAt, endedAt))
+	from, to := s.filter.Span(api.FieldEndDate)
+	var next *api.Place
+	for key, entry := range s.view.serving.Page(page).Entries() {
+		startedAt, endedAt := entry.Times()
+		if endedAt == 0 || endedAt < from || endedAt > to {
+			continue
 		}
+		place := &api.Place{EndedAt: endedAt, StartedAt: startedAt, Key: key}
+		isSooner := next == nil || search.Compare(s.req, place, next) < 0
+		if isSooner && (after == nil || search.Compare(s.req, after, place) < 0) && s.isCandidate(key, entry, clauses) {
+			next = s.placeOf(key, startedAt, endedAt)
+		}
+	}
+	if next != nil {
+		heap.Push(s.ended, next)
 	}
 }
 
-// hasAll reports whether every candidate has been put into the heap.
+// hasAll reports whether the heap has the next candidate of every page.
 func (o *endOrder) hasAll() bool {
 	endsAreOver := len(o.ends) == 0 && o.seconds.First >= o.seconds.End
 	return o.unlisted.First >= o.unlisted.End && len(o.named) == 0 && (o.unread == 0 || endsAreOver)
 }
 
-// horizon returns a place before which every candidate has been put into the heap.
+// horizon returns a place before which no unread page has a candidate.
 func (o *endOrder) horizon() *api.Place {
 	left := o.seconds
 	if len(o.ends) > 0 {

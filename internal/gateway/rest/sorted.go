@@ -138,9 +138,12 @@ func (c *call) answer(req *api.Request) *api.Response {
 
 func (c *call) answerSortedOrByEnd(op *api.Search, limit int) *api.Response {
 	byEnd := proto.CloneOf(op)
-	resp := c.answerSorted(op, limit)
-	if resp.Code != api.Code_TOO_LARGE {
-		return resp
+	probe := proto.CloneOf(op)
+	probe.Limit = 1
+	if c.submit(&api.Request{Op: &api.Request_Search{Search: probe}}).GetFound().GetTotal() <= maxGatheredItems {
+		if resp := c.answerSorted(op, limit); resp.Code != api.Code_TOO_LARGE {
+			return resp
+		}
 	}
 	byEnd.ByEnd = true
 	byEnd.NewestFirst = c.arrangement.fields[0].descending
