@@ -14,15 +14,16 @@ import (
 
 // A search by end first goes through the instances that have ended, and then through the others as any search does.
 
-// fewPages are read outright, because finding their turns among the ends would cost more.
-const fewPages = 128
+// endsPerPage cost as much to go through as one page does to read. Once the ends have cost as much as all the
+// unread pages would, those are read outright.
+const endsPerPage = 32
 
 // An endOrder finds a search's candidates in the order of their ends.
 //
 //  1. It lists the pages that the clauses point to.
 //  2. It goes through the index's ends in order. When one names a page that is listed and unread, the first candidate
 //     of that page goes into a heap. So a page without any is read once, however far apart its instances ended.
-//  3. The top of the heap is examined once the ends have passed its second. The next of its page takes its place.
+//  3. The top of the heap is examined once the ends have passed its tick. The next of its page takes its place.
 type endOrder struct {
 	req *api.Search
 	// unlisted has the pages that step 1 has yet to look at, and named the instances of a look-up that are not in the heap yet.
@@ -32,10 +33,11 @@ type endOrder struct {
 	listed []uint64
 	isRead []bool
 	unread int
-	// ends are the next to go through, and seconds has those that follow.
-	ends    []index.End
-	seconds index.Seconds
-	heap    []*api.Place
+	// ends are the next to go through, and ticks has those that follow. taken counts all that have left that.
+	taken int
+	ends  []index.End
+	ticks index.Ticks
+	heap  []*api.Place
 }
 
 func (o *endOrder) Len() int           { return len(o.heap) }
@@ -55,7 +57,7 @@ func (s *Search) beginByEnd() {
 		return
 	}
 	s.requireEnd(api.Condition_PRESENT)
-	s.ended = &endOrder{req: s.req, unlisted: s.pages, named: s.instances, seconds: s.endSeconds()}
+	s.ended = &endOrder{req: s.req, unlisted: s.pages, named: s.instances, ticks: s.endTicks()}
 }
 
 // requireEnd makes the filter that of the request, for the instances that have an end or for those that have none.
@@ -63,15 +65,15 @@ func (s *Search) requireEnd(operator api.Condition_Operator) {
 	s.filter = search.NewMeteredFilter(append(slices.Clip(s.req.Conditions), &api.Condition{Field: api.FieldEndDate, Operator: operator}), &s.Meter)
 }
 
-// endSeconds returns the seconds in which the instances that are left to be found can have ended.
-func (s *Search) endSeconds() index.Seconds {
+// endTicks returns the ticks in which the instances that are left to be found can have ended.
+func (s *Search) endTicks() index.Ticks {
 	from, to := s.filter.Span(api.FieldEndDate)
 	if at := s.req.From.GetEndedAt(); at != 0 && s.req.NewestFirst {
 		to = min(to, at)
 	} else if at != 0 {
 		from = max(from, at)
 	}
-	return index.Seconds{First: max(from, 0) / index.Second, End: min(to, s.view.shard.Now())/index.Second + 1}
+	return index.Ticks{First: max(from, 0) / index.Tick, End: min(to, s.view.shard.Now())/index.Tick + 1}
 }
 
 func (s *Search) stepThroughEnded(clauses []clause) {
@@ -91,15 +93,19 @@ func (s *Search) stepThroughEnded(clauses []clause) {
 			s.ended = nil
 			s.requireEnd(api.Condition_ABSENT)
 			return
-		case len(o.listed) <= fewPages:
-			s.readListed(slices.Index(o.isRead, false), clauses)
+		case o.unread <= 1+o.taken/endsPerPage:
+			at := slices.Index(o.isRead, false)
+			s.readListed(at, clauses)
+			o.listed = o.listed[at:]
+			o.isRead = o.isRead[at:]
 		case len(o.ends) > 0:
 			if at, isListed := slices.BinarySearch(o.listed, o.ends[0].Page); isListed && !o.isRead[at] {
 				s.readListed(at, clauses)
 			}
 			o.ends = o.ends[1:]
 		default:
-			o.ends = s.takeEnds(&o.seconds)
+			o.ends = s.takeEnds(&o.ticks)
+			o.taken += len(o.ends)
 		}
 		if s.stepIsOver() {
 			return
@@ -107,8 +113,8 @@ func (s *Search) stepThroughEnded(clauses []clause) {
 	}
 }
 
-func (s *Search) takeEnds(seconds *index.Seconds) []index.End {
-	ends, read := s.view.serving.TakeEnds(seconds, s.req.NewestFirst)
+func (s *Search) takeEnds(ticks *index.Ticks) []index.End {
+	ends, read := s.view.serving.TakeEnds(ticks, s.req.NewestFirst)
 	s.Charge(costOfRow + costOfScannedRow*time.Duration(read))
 	return ends
 }
@@ -164,20 +170,20 @@ func (s *Search) pushNextOf(page uint64, after *api.Place, clauses []clause) {
 
 // hasAll reports whether the heap has the next candidate of every page.
 func (o *endOrder) hasAll() bool {
-	endsAreOver := len(o.ends) == 0 && o.seconds.First >= o.seconds.End
+	endsAreOver := len(o.ends) == 0 && o.ticks.First >= o.ticks.End
 	return o.unlisted.First >= o.unlisted.End && len(o.named) == 0 && (o.unread == 0 || endsAreOver)
 }
 
 // horizon returns a place before which no unread page has a candidate.
 func (o *endOrder) horizon() *api.Place {
-	left := o.seconds
+	left := o.ticks
 	if len(o.ends) > 0 {
-		left = index.Seconds{First: o.ends[0].Second, End: o.ends[0].Second + 1}
+		left = index.Ticks{First: o.ends[0].Tick, End: o.ends[0].Tick + 1}
 	}
 	if o.req.NewestFirst {
-		return &api.Place{EndedAt: max(1, left.End*index.Second-1), StartedAt: math.MaxInt64}
+		return &api.Place{EndedAt: max(1, left.End*index.Tick-1), StartedAt: math.MaxInt64}
 	}
-	return &api.Place{EndedAt: max(1, left.First*index.Second), StartedAt: math.MinInt64}
+	return &api.Place{EndedAt: max(1, left.First*index.Tick), StartedAt: math.MinInt64}
 }
 
 func (o *endOrder) topIsNext() bool {

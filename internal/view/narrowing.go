@@ -27,8 +27,8 @@ type narrowing struct {
 	reached     []uint64
 	reachedPage uint64
 
-	// seconds has the ends that are still to be read. It is nil before the first.
-	seconds *index.Seconds
+	// ticks has the ends that are still to be read. It is nil before the first.
+	ticks *index.Ticks
 }
 
 func (n *narrowing) finish() {
@@ -114,19 +114,19 @@ func (s *Search) meetsSignal(key uint64) bool {
 // findEnds narrows a search in the order of starts by its range of end times, and reports whether the step may go on.
 func (s *Search) findEnds() (goOn bool) {
 	n := &s.narrowing
-	if n.seconds == nil {
+	if n.ticks == nil {
 		from, to := s.filter.Span(api.FieldEndDate)
 		if n.isKnown || s.req.Kind != api.Search_INSTANCES || s.req.ByEnd || from == math.MinInt64 && to == math.MaxInt64 {
 			return true
 		}
-		n.seconds = new(s.endSeconds())
+		n.ticks = new(s.endTicks())
 	}
 	for !n.isKnown && len(n.pages) < maxNarrowingEnds {
-		if n.seconds.First >= n.seconds.End {
+		if n.ticks.First >= n.ticks.End {
 			n.finish()
 			break
 		}
-		for _, end := range s.takeEnds(n.seconds) {
+		for _, end := range s.takeEnds(n.ticks) {
 			n.pages = append(n.pages, end.Page)
 		}
 		if s.stepIsOver() {

@@ -3,15 +3,15 @@ package index
 import "slices"
 
 // Pages are in the order of their instances' starts. To find instances by their ends, there is a row for each page
-// and each second in which some of its instances ended. Where instances live about equally long, dozens share one.
+// and each tick of time in which some of its instances ended. Where instances live about equally long, many share one.
 
-// Second is the unit of those rows, in milliseconds.
-const Second = 1000
+// Tick is the unit of those rows, in milliseconds. A search reads all the pages of one before it has its first item.
+const Tick = 100
 
-// endSecond returns -1 for an entry that is empty or has not ended.
-func (e Entry) endSecond() int64 {
+// endTick returns -1 for an entry that is empty or has not ended.
+func (e Entry) endTick() int64 {
 	if _, endedAt := e.Times(); endedAt != 0 {
-		return endedAt / Second
+		return endedAt / Tick
 	}
 	return -1
 }
@@ -25,55 +25,55 @@ func (x *Index) noteEnd(old, next Entry) {
 	}
 }
 
-func withEndOf(e Entry, seconds []int64) []int64 {
-	if second := e.endSecond(); second >= 0 && !slices.Contains(seconds, second) {
-		return append(seconds, second)
+func withEndOf(e Entry, ticks []int64) []int64 {
+	if tick := e.endTick(); tick >= 0 && !slices.Contains(ticks, tick) {
+		return append(ticks, tick)
 	}
-	return seconds
+	return ticks
 }
 
 func (x *Index) storeEnds(page Page) {
-	for _, second := range x.gainedEnds {
-		x.rows.Put(x.key(rowEnd, uint64(second), page.Number), nil)
+	for _, tick := range x.gainedEnds {
+		x.rows.Put(x.key(rowEnd, uint64(tick), page.Number), nil)
 	}
-	for _, second := range x.lostEnds {
-		if !page.hasEndIn(second) {
-			x.rows.Delete(x.key(rowEnd, uint64(second), page.Number))
+	for _, tick := range x.lostEnds {
+		if !page.hasEndIn(tick) {
+			x.rows.Delete(x.key(rowEnd, uint64(tick), page.Number))
 		}
 	}
 	x.gainedEnds = x.gainedEnds[:0]
 	x.lostEnds = x.lostEnds[:0]
 }
 
-func (p Page) hasEndIn(second int64) bool {
+func (p Page) hasEndIn(tick int64) bool {
 	for _, entry := range p.Entries() {
-		if entry.endSecond() == second {
+		if entry.endTick() == tick {
 			return true
 		}
 	}
 	return false
 }
 
-// Seconds are those from First up to, but not including, End.
-type Seconds struct {
+// Ticks are those from First up to, but not including, End.
+type Ticks struct {
 	First, End int64
 	// doublings is the logarithm of how many TakeEnds tries next.
 	doublings int
 }
 
-// endsPerTake is about as many rows as TakeEnds reads, unless one second has more.
+// endsPerTake is about as many rows as TakeEnds reads, unless one tick has more.
 const endsPerTake = 2048
 
-// An End says that an instance on a page ended in a second.
+// An End says that an instance on a page ended in a tick.
 type End struct {
-	Second int64
-	Page   uint64
+	Tick int64
+	Page uint64
 }
 
-// TakeEnds takes some seconds, or none, off the beginning or the end of a range. It returns their ends in the order
-// of taking, and how many rows it has read. Rows cannot be read backwards, so it tries twice as many seconds each
+// TakeEnds takes some ticks, or none, off the beginning or the end of a range. It returns their ends in the order
+// of taking, and how many rows it has read. Rows cannot be read backwards, so it tries twice as many ticks each
 // time for as long as they have few.
-func (x *Index) TakeEnds(s *Seconds, fromEnd bool) (ends []End, read int) {
+func (x *Index) TakeEnds(s *Ticks, fromEnd bool) (ends []End, read int) {
 	width := min(1<<s.doublings, s.End-s.First)
 	first := s.First
 	if fromEnd {
@@ -86,9 +86,9 @@ func (x *Index) TakeEnds(s *Seconds, fromEnd bool) (ends []End, read int) {
 		return !tooMany
 	})
 	switch {
-	case tooMany && !fromEnd: // The last second may have more.
-		*s = Seconds{First: ends[endsPerTake].Second, End: s.End}
-		return ends[:slices.IndexFunc(ends, func(e End) bool { return e.Second == s.First })], len(ends)
+	case tooMany && !fromEnd: // The last tick may have more.
+		*s = Ticks{First: ends[endsPerTake].Tick, End: s.End}
+		return ends[:slices.IndexFunc(ends, func(e End) bool { return e.Tick == s.First })], len(ends)
 	case tooMany:
 		s.doublings--
 		return nil, len(ends)

@@ -26,7 +26,7 @@ const table = store.Local | store.Ordered | 1
 const (
 	rowCount  = 1 // term → instances, times
 	rowBitmap = 2 // term, number → a bit for each of pagesPerBitmap pages; see storedBitmap
-	rowEnd    = 3 // second, number → nothing; an instance on that page ended in that second
+	rowEnd    = 3 // tick, number → nothing; an instance on that page ended in that tick
 	rowPage   = 4 // number → entries
 )
 
