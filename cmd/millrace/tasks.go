@@ -31,7 +31,7 @@ func tasksCommand() *cobra.Command {
 			return err
 		}
 		return tasks.report(r, "tasks", []any{"KEY", "NAME", "PRIORITY", "DUE", "ASSIGNEE", "PROCESS", "BUSINESS ID"}, func(t rest.UserTask) []any {
-			return []any{t.UserTaskKey, t.Name, t.Priority, t.DueDate, t.Assignee, t.ProcessDefinitionID, t.BusinessID}
+			return []any{t.UserTaskKey, t.Name, t.Priority, t.DueDate, t.Assignee, inTenant(t.ProcessDefinitionID, t.TenantID), t.BusinessID}
 		})
 	})
 	cmd.AddCommand(claimTaskCommand(), releaseTaskCommand(), completeTaskCommand())

@@ -12,6 +12,7 @@ type runStatisticsRequest struct {
 	ProcessDefinitionID      string `json:"processDefinitionId,omitempty" doc:"Give this or processDefinitionKey."`
 	ProcessDefinitionVersion int32  `json:"processDefinitionVersion,omitempty" doc:"The default is all."`
 	ProcessDefinitionKey     Key    `json:"processDefinitionKey,omitempty"`
+	TenantID                 string `json:"tenantId,omitempty" doc:"That of the process."`
 	GroupBy                  string `json:"groupBy,omitempty" doc:"element, which is the default, hour, version, or value for those of the variable."`
 	ElementID                string `json:"elementId,omitempty" doc:"The default is whole instances, and in groups by element all the elements too."`
 	From                     Time   `json:"from,omitempty" doc:"It is rounded down to an hour. The default is as far back as the retention goes."`
@@ -26,7 +27,7 @@ func readStatistics(c *call, b *runStatisticsRequest) *api.Request {
 	if !ok {
 		c.invalid("groupBy is %.40q: give element, hour, version or value", b.GroupBy)
 	}
-	return &api.Request{Op: &api.Request_Count{Count: &api.Count{
+	return &api.Request{Tenant: b.TenantID, Op: &api.Request_Count{Count: &api.Count{
 		DefinitionKey: uint64(b.ProcessDefinitionKey), MinPosition: c.position(b.MinPosition),
 		Statistics: &api.StatisticsQuery{
 			ProcessId: b.ProcessDefinitionID, Version: b.ProcessDefinitionVersion, GroupBy: api.StatisticsQuery_Grouping(grouping),
