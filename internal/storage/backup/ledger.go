@@ -20,6 +20,7 @@ import (
 //
 //  1. A shard's chain only gains files that are later than its last point, so it keeps the invariant by itself, unless its
 //     disks are set back. Publish checks that against the last point, and else has every shard begin a new chain.
+//     Before the first point nothing is pruned, so that one may use any file that is there, whoever had it written.
 //  2. Pruning picks the oldest point to keep, and removes the points before it. It then removes the files that are no later
 //     than that point, and which that point does not use. No later point uses those, whoever publishes it and when.
 //  3. The catalog's files are small, and are never removed.
@@ -59,12 +60,14 @@ func (l *Ledger) Review() (Point, error) {
 	return l.last, nil
 }
 
-// loadLast ignores errors, since a node may not be allowed to list. Without a last point, no earlier file is used.
-func (l *Ledger) loadLast() {
+// loadLast reports whether it has seen that no point exists. It ignores errors, since a node may not be allowed to list.
+// Such a node uses no file from before its own first point.
+func (l *Ledger) loadLast() (hasNoPoint bool) {
 	if l.contents != nil || l.hasBegunAnew {
-		return
+		return false
 	}
-	if points, _ := l.List(); len(points) > 0 {
+	points, err := l.List()
+	if len(points) > 0 {
 		last := points[len(points)-1]
 		if contents, err := l.read(last); err == nil {
 			l.last = last
@@ -72,6 +75,7 @@ func (l *Ledger) loadLast() {
 			l.firstNew = last.Number + 1
 		}
 	}
+	return err == nil && len(points) == 0
 }
 
 // Begin returns the number of the next point.
@@ -93,10 +97,7 @@ func (l *Ledger) Publish(point Point, chains []*record.Chain, changes []*record.
 	if !coverAllSlots(chains) {
 		return errors.New("its shards' parts do not fit together")
 	}
-	if l.usesUnknownFile(chains) {
-		l.loadLast() // The storage may have failed when the point began.
-	}
-	if l.usesUnknownFile(chains) {
+	if !l.mayUse(chains) {
 		l.anew = true
 		return errors.New("a shard's part follows files that the last whole point does not have, so the next point is written in full")
 	}
@@ -115,12 +116,22 @@ func (l *Ledger) Publish(point Point, chains []*record.Chain, changes []*record.
 	return nil
 }
 
-func (l *Ledger) usesUnknownFile(chains []*record.Chain) bool {
+// mayUse reports whether the chains' files are safe from pruning.
+func (l *Ledger) mayUse(chains []*record.Chain) bool {
+	if len(l.unknownFiles(chains)) == 0 {
+		return true
+	}
+	hasNoPoint := l.loadLast() // The storage may have failed when the point began.
+	unknown := l.unknownFiles(chains)
+	return len(unknown) == 0 || hasNoPoint && l.find(unknown, nil) == nil
+}
+
+func (l *Ledger) unknownFiles(chains []*record.Chain) []string {
 	known := fileNames(l.contents.GetShards())
 	firstNew := fmt.Sprintf(numberLayout, l.firstNew)
-	return slices.ContainsFunc(fileNames(chains), func(name string) bool {
+	return slices.DeleteFunc(fileNames(chains), func(name string) bool {
 		_, found := slices.BinarySearch(known, name)
-		return !found && name < firstNew
+		return found || name >= firstNew
 	})
 }
 

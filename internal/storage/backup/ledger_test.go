@@ -150,6 +150,23 @@ func TestAChainThatWasSetBackIsNotPublished(t *testing.T) {
 	h.requireWhole()
 }
 
+func TestTheFirstWholePointUsesEarlierFilesIfTheyAreThere(t *testing.T) {
+	for _, isThere := range []bool{true, false} {
+		h := newHistory(t, inMemory(), &record.Change{Cluster: 7}, 0)
+		h.writePart()
+		h.ledger = &Ledger{Points: h.ledger.Points}
+		h.writePart()
+		require.Len(t, h.chain.Files, 2)
+		if !isThere {
+			require.NoError(t, h.ledger.rows().Remove(fileName(h.chain.Files[0])))
+			require.ErrorContains(t, h.publish(), "written in full")
+			h.writePart()
+		}
+		require.NoError(t, h.publish())
+		require.Len(t, h.requireWhole(), 1)
+	}
+}
+
 func TestATimeChoosesThePointWithNoLaterWrite(t *testing.T) {
 	root := inMemory()
 	newHistory(t, root, &record.Change{Cluster: 7}, 0).takePoints(3)

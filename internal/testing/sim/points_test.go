@@ -234,14 +234,15 @@ func TestOldPointsArePrunedAndChainsStayShort(t *testing.T) {
 	})
 }
 
-// breakable is storage that can be made to refuse new files.
+// breakable is storage that can be made to refuse new files in one folder.
 type breakable struct {
 	vfs.FS
+	folder string
 	broken *atomic.Bool
 }
 
 func (b breakable) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if b.broken.Load() {
+	if b.broken.Load() && strings.Contains(name, b.folder) {
 		return nil, fs.ErrPermission
 	}
 	return b.FS.Create(name, category)
@@ -251,7 +252,7 @@ func TestStorageThatFailsOrHangsStopsNeitherWritesNorMoves(t *testing.T) {
 	t.Parallel()
 	for _, hangs := range []bool{false, true} {
 		p := pointsPlan(1, 3, time.Second, time.Hour)
-		storage := breakable{p.archive, new(atomic.Bool)}
+		storage := breakable{p.archive, backupDir, new(atomic.Bool)}
 		p.archive = storage
 		mustRecover(t, p, func(w *world) {
 			w.startWaiters()
@@ -280,6 +281,36 @@ func TestStorageThatFailsOrHangsStopsNeitherWritesNorMoves(t *testing.T) {
 			w.mustHaveOnlyWholePoints()
 		})
 	}
+}
+
+// Only the node that began the first point knew that its files were new.
+func TestARestartBeforeTheFirstWholePointFailsNoPointAndUploadsNoRowAgain(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "", func(t *testing.T, seed uint64) {
+		p := pointsPlan(seed, 3, time.Minute, time.Hour)
+		storage := breakable{p.archive, "/points/", new(atomic.Bool)}
+		storage.broken.Store(true)
+		p.archive = storage
+		mustRecover(t, p, func(w *world) {
+			for range 15 {
+				w.startWaiters()
+			}
+			w.sleep(time.Minute)
+			loaded := w.filesOfPoints()
+			w.must(len(loaded) > 0 && len(w.points()) == 0, "the shards have written no parts, or a point is whole")
+
+			restart := w.stopAll(oneOf(w.rand, record.Kill, record.Reboot), w.nodes...)
+			storage.broken.Store(false)
+			restart()
+			w.awaitReady()
+			w.must(w.eventually(5*time.Second, func() bool { return len(w.points()) > 0 }), "the first point after the restart has failed")
+			w.mustHaveOnlyWholePoints()
+			w.mustEqualAFullBackup()
+			added := addedBytes(loaded, w.filesOfPoints())
+			all := addedBytes(nil, loaded)
+			w.must(added < all/10, "%d bytes were uploaded after the first %d", added, all)
+		})
+	})
 }
 
 func TestPointsBeginAnewWhenAFileIsGoneOrDamaged(t *testing.T) {
