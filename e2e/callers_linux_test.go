@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -57,9 +58,13 @@ func TestAStormOfTimersIsOnTimeBesideCallersThatNeverPause(t *testing.T) {
 	require.NoError(t, localcluster.PinSelf(cores[1:]))
 	defer func() { require.NoError(t, localcluster.PinSelf(cores)) }()
 
-	for name, flood := range map[string]request{
-		"refused starts": post(object{"processDefinitionId": "busy"}, "/v2/process-instances"),
-		"reads":          get("/v2/process-instances/12345"),
+	for name, flood := range map[string]struct {
+		request
+		// These are the statuses that must come, and the others that may.
+		required, allowed []int
+	}{
+		"refused starts": {post(object{"processDefinitionId": "busy"}, "/v2/process-instances"), []int{http.StatusOK, http.StatusServiceUnavailable}, []int{http.StatusGatewayTimeout}},
+		"reads":          {get("/v2/process-instances/12345"), []int{http.StatusNotFound}, []int{http.StatusServiceUnavailable}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := launch(t, localcluster.Config{Nodes: 1, CPUs: cores[:1], Flags: []string{"--memory", "4GiB"}}).endpoint(0)
@@ -80,7 +85,17 @@ func TestAStormOfTimersIsOnTimeBesideCallersThatNeverPause(t *testing.T) {
 			require.GreaterOrEqual(t, len(started), timers, "the test needs the whole storm")
 
 			time.Sleep(time.Until(due) - 8*time.Second)
-			d.repeat(*restlessCallers, flood, func(int, []byte) bool { return time.Since(due) < 20*time.Second })
+			answers := map[int]int{}
+			d.repeat(*restlessCallers, flood.request, func(status int, _ []byte) bool {
+				mu.Lock()
+				defer mu.Unlock()
+				answers[status]++
+				return time.Since(due) < 20*time.Second
+			})
+			t.Logf("the callers got these statuses, where 0 is no answer: %v", answers)
+			statuses := slices.Sorted(maps.Keys(answers))
+			require.Subset(t, statuses, flood.required)
+			require.Subset(t, slices.Concat(flood.required, flood.allowed), statuses)
 
 			var latest time.Duration
 			for _, body := range started[len(started)-500:] { // The youngest fire last.

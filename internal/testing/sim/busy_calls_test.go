@@ -37,9 +37,14 @@ func offerCalls(t *testing.T, caller string, callers, children int) (longest tim
 			for range perSecond * seconds {
 				w.meanwhile(seconds*time.Second, func() {
 					sent := w.now
-					if _, response := w.exchange(w.anyNode(), startOf(process)); response.Code == api.Code_RESOURCE_EXHAUSTED {
+					_, response := w.exchange(w.anyNode(), startOf(process))
+					if response.Code == api.Code_RESOURCE_EXHAUSTED {
 						refused[process]++
-					} else if process == caller {
+						return
+					}
+					timedOut := process == caller && response.Code == api.Code_UNKNOWN && w.now-sent >= router.Timeout
+					w.must(response.Code == api.Code_OK || timedOut, "a start of %s got %s after %s: %s", process, response.Code, w.now-sent, response.Detail)
+					if process == caller {
 						longest = max(longest, w.now-sent)
 					}
 				})
@@ -77,5 +82,6 @@ func TestAFloodOfGrandparentsIsRefusedAndThoseAcceptedGetTheirChildren(t *testin
 	require.Zero(t, refused["child"])
 	knownissue.Expect(t, "starts-outrun-their-calls", func(t testing.TB) {
 		require.Less(t, longest, router.Timeout, "an accepted start has timed out")
+		require.Positive(t, refused["grandparent"], "none of the flood was refused")
 	})
 }
