@@ -50,6 +50,10 @@ Counting references would need all kept points to be read, and a lock. Instead a
 between do. Then the oldest kept point alone says which older files are garbage, and any number of pruners may act on any stale
 view. A shard keeps that rule by itself until its disks are set back, so the publisher checks it.
 
+At first the publisher refused every older file while no point was whole, since it had no point to check against. So a change of the catalog's
+leader during the first point failed the next one too, and had all rows uploaded again. But nothing is pruned before the first point.
+That point may now use any file that the publisher finds in the storage. It has to look, since the nodes may have been given separate folders.
+
 The first draft also chained the catalog's files. Two publishers at once could break the rule there, since that chain is in
 no log. Those files are now named by their contents, and never pruned.
 
@@ -70,6 +74,24 @@ events near the point in their journals.
 themselves, and the copy of the memory at each barrier, were too small to show.
 
 That profile misled. With 2 million residents a node and 7,000 shipments a second, a point a minute cost 5.5% of the CPU time, but
-raised the p99 from 60 ms to 181 ms, because all of it came at once on every node. Two changes followed, and neither has been measured
-yet. A barrier now begins a checkpoint, whose frozen rows need no copy. And a busy node paces its uploads as it does its checkpoints.
-If that is not enough, only leaders need capture their rows for a point, at the price of a failed point at each change of leader.
+raised the p99 from 60 ms to 181 ms, because all of it came at once on every node. Two changes followed.
+A barrier now begins a checkpoint, whose frozen rows need no copy. And a busy node paces its uploads as it does its checkpoints.
+
+Both were measured together at `7c50cb9a`, on a quiet AMD EPYC with 32 cores. After one `scripts/bench-backups.sh DIR load`, each row
+is one `RATE=… scripts/bench-backups.sh DIR compare`, in this order. That restarts both clusters and runs them side by side. No answer was wrong.
+
+| Shipments a second | Limits, with and without backups | CPU time for a shipment | p99 |
+|---|---|---|---|
+| 8,000 | missed and missed | 529 and 432 µs | 2,144 and 3,400 ms |
+| 7,600 | kept and kept | 297 and 293 µs | 76 and 69 ms |
+| 7,300 | kept and kept | 314 and 304 µs | 82 and 79 ms |
+| 6,935 | kept and kept | 326 and 314 µs | 74 and 63 ms |
+| 7,800 | missed and kept | 298 and 286 µs | 121 and 82 ms |
+| 7,410 | missed and kept | 319 and 313 µs | 116 and 85 ms |
+
+The first run came straight after the loading, and overloaded both clusters. Each second run had 95% of the rate before it. The best
+rates are 2.6% apart, but the last run missed at 95% of a rate that had held, so the goal of 5% is not met reliably. Two idle points took 596 bytes.
+
+The CPU time does not explain the two p99s above 100 ms, and their cause has not been shown. One suspect is a barrier that meets a checkpoint
+which is still being written. It cannot begin another, so it still copies the rows in memory. Only leaders need capture their rows for a point, at the
+price of a failed point at each change of leader. That has not been tried.

@@ -124,6 +124,7 @@ as it would have on that release. The changelog's upgrade step now says so.
 
 **F10. Faults can leave the continuous backup without a point for a long time.** In seed 92253 an upgrade, a growth, the loss of a zone and a further outage came within a minute. The first point followed 80 s after the switch, where one
 was due every 12 s, and the logs named the failures. With the upgrade and the growth alone, in 92254, no point was late.
+The failure that the logs named has since been reproduced in the simulation, and [mended](../2027-01-08-continuous-backup.md#pruning). This seed has not been run again.
 
 ## Runs of the second check
 
