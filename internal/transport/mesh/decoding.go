@@ -38,8 +38,13 @@ func Handle[T any, P interface {
 	*T
 	Message
 }](m *Mesh, kind Kind, handle func(from uint64, msg P)) {
+	HandleFrom(m, kind, func() P { return new(T) }, handle)
+}
+
+// HandleFrom is Handle with a source of empty messages, which must be safe on any goroutine.
+func HandleFrom[P Message](m *Mesh, kind Kind, empty func() P, handle func(from uint64, msg P)) {
 	decode := func(payload []byte) any {
-		if msg := P(new(T)); msg.UnmarshalVT(payload) == nil {
+		if msg := empty(); msg.UnmarshalVT(payload) == nil {
 			return msg
 		}
 		return nil
@@ -53,15 +58,18 @@ type Decoded struct {
 	bytes    int64
 }
 
+// Messages returns them.
+func (d Decoded) Messages() []any { return d.messages }
+
 // Decode prepares a frame for Receive, to which the result must be passed. It is safe on any goroutine once all handlers are set.
 func (m *Mesh) Decode(frame []byte) (d Decoded) {
 	first, rest, ok := parsePreamble(frame)
 	if !ok || first.cluster != m.Cluster {
 		return d
 	}
-	const usualMessageBytes, mostExpected = 256, 256
 	room := maxDecodedBytes - m.decodedBytes.Load()
 	_, rest, ok = parseHeader(rest)
+	d.messages = make([]any, 0, countMessages(rest))
 	for ok {
 		kind, payload, next, whole := nextMessage(rest)
 		if !whole {
@@ -76,14 +84,23 @@ func (m *Mesh) Decode(frame []byte) (d Decoded) {
 			d.bytes += size
 			msg = m.handlers[kind].decode(payload)
 		}
-		if d.messages == nil {
-			d.messages = make([]any, 0, min(1+len(next)/usualMessageBytes, mostExpected))
-		}
 		d.messages = append(d.messages, msg)
 		rest = next
 	}
 	m.decodedBytes.Add(d.bytes)
 	return d
+}
+
+// countMessages stops at the most that can wait in decoded form.
+func countMessages(messages []byte) (count int) {
+	for ; count < maxDecodedBytes/decodedOverhead; count++ {
+		_, _, rest, whole := nextMessage(messages)
+		if !whole {
+			break
+		}
+		messages = rest
+	}
+	return count
 }
 
 // deliver hands a message to its handler. msg is nil unless it has been decoded already.

@@ -119,6 +119,7 @@ func (c Condition) Texts(values ...string) Verdict {
 		c.meter.Charge(costOfValue + time.Duration(len(text)/bytesPerNanosecond))
 	}
 	return c.verdict(slices.ContainsFunc(values, func(text string) bool {
+		text = api.Bare(text)
 		switch {
 		case text == "" || c.meter.Exceeded():
 			return false
@@ -215,7 +216,7 @@ func (c Condition) Truth(truth bool) Verdict {
 // InScope judges a condition on api.FieldScope.
 func (c Condition) InScope(inScope bool) Verdict {
 	s := c.Scope
-	c.meter.Charge(costOfValue * time.Duration(len(s.Processes)+len(s.TaskProcesses)+len(s.Groups)+len(s.Names)))
+	c.meter.Charge(costOfValue * time.Duration(len(s.Processes)+len(s.TaskProcesses)+len(s.Tenants)+len(s.Groups)+len(s.Names)))
 	return c.verdict(inScope)
 }
 
@@ -287,7 +288,7 @@ func OfDefinition(d *api.Definition) Facts {
 		case api.FieldDefinitionVersion:
 			return c.Number(int64(d.Version))
 		case api.FieldTenant:
-			return c.Texts(api.DefaultTenant)
+			return c.Texts(api.TenantOf(d.ProcessId))
 		case api.FieldScope:
 			// For a clerk it depends on the task.
 			if whole := c.Scope.HasProcess(d.ProcessId); whole || !c.Scope.MayHaveTasks(d.ProcessId) {
