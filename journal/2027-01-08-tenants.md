@@ -50,3 +50,5 @@ A light process of the crowded tenant is refused nothing. A request to a key tha
 - A shard answers a repeat before it looks at the scope. Two tenants with the same request ids would so have learned that a key exists. The tenant is now judged first.
 - Two exports for two tenants into one database would have shared cursors, and each passed the other's events. A target now keeps to its tenants.
 - The generated test found three requests without a rule for tenants: erasing, steering a batch operation, and searching DMN files. All three were refused, and none leaked.
+- To find places that compare a qualified name with a bare one, a throwaway patch put every request into one tenant, and the end-to-end tests of
+  features ran on that. They found one: a tenant's decision instances lacked their inputs and rules.

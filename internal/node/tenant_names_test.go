@@ -187,3 +187,10 @@ func TestGaugesNameTheirTenant(t *testing.T) {
 	require.Equal(t, [2]bool{true, false}, has(tenants[0].tokens["monitor"]))
 	require.Equal(t, [2]bool{false, true}, has(tenants[1].tokens["monitor"]))
 }
+
+func TestATenantsDecisionInstanceIsExplained(t *testing.T) {
+	acme := startCompany(t, nil).in("acme")
+	const search = `{"search":{"kind":"DECISION_INSTANCES","explain":true,"conditions":[{"field":"processInstanceKey","operands":[{"number":%s}]}]}}`
+	explanation := acme.must("reader", search, acme.unit("retail")["instance"]).GetFound().Items[0].Explanation
+	require.Equal(t, "retail-fee", explanation.GetDecision().GetId())
+}

@@ -99,7 +99,7 @@ type dmnFile struct {
 
 // Deployed returns the version of one of the file's decisions, or nil.
 func (f *dmnFile) Deployed(id string) *api.Decision {
-	if at := slices.IndexFunc(f.versions, func(d *api.Decision) bool { return d.Id == id }); at >= 0 {
+	if at := slices.IndexFunc(f.versions, func(d *api.Decision) bool { return api.Bare(d.Id) == api.Bare(id) }); at >= 0 {
 		return f.versions[at]
 	}
 	return nil
