@@ -194,3 +194,21 @@ func TestATenantsDecisionInstanceIsExplained(t *testing.T) {
 	explanation := acme.must("reader", search, acme.unit("retail")["instance"]).GetFound().Items[0].Explanation
 	require.Equal(t, "retail-fee", explanation.GetDecision().GetId())
 }
+
+// The inbox has a use of its own for the byte that marks a tenant.
+func TestAnEarlyMessageLeavesTheSameJournalInEveryTenant(t *testing.T) {
+	_, tenants := startTenants(t, nil)
+	journals := map[string][]string{}
+	for _, c := range tenants[:2] {
+		c.deployProcess("early", "first: receiveTask; message first =1\nsecond: receiveTask; message second =1\nstart -> first -> second -> end")
+		key := c.must("writer", `{"start":{"processId":"early"}}`).Key
+		for _, name := range []string{"second", "first"} {
+			c.must("writer", `{"sendMessage":{"instanceKey":%d,"name":%q}}`, key, name)
+		}
+		for _, e := range c.must("reader", `{"getJournal":{"instanceKey":%d}}`, key).GetJournal().Events {
+			journals[c.tenant] = append(journals[c.tenant], e.Type+" "+e.Name)
+		}
+	}
+	require.Contains(t, journals["acme"], "MESSAGE_CONSUMED second")
+	require.Equal(t, journals[api.DefaultTenant], journals["acme"])
+}

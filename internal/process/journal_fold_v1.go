@@ -6,6 +6,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // This file is frozen. It folds what only cluster version 1 wrote, and drain_v1.go finishes what that left undone.
@@ -73,10 +74,10 @@ func (i *interruption) inboxName() string {
 	return i.name
 }
 
-// publishedName is the name of a published message in the inbox. It is not valid UTF-8, so no sent message has it.
+// publishedName is the name of a published message in the inbox. Even bare it is not valid UTF-8, so no sent message has it.
 func publishedName(name, correlationKey string) string { return name + "\xff" + correlationKey }
 
-func isPublishedName(name string) bool { return !utf8.ValidString(name) }
+func isPublishedName(name string) bool { return !utf8.ValidString(api.Bare(name)) }
 
 // inboxName returns the name under which the message of an event is in the inbox.
 func inboxName(e *event) string {
