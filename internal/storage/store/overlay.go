@@ -98,8 +98,10 @@ type table struct {
 	rows  int
 	// tombstones counts those that may have a row on the disk.
 	tombstones int
-	lifespans  lifespans
 	order      *order // of the rows that have a value; nil unless Ordered
+	probes     int
+	cohorts    cohorts
+	lifespans  lifespans
 }
 
 type slot struct {
@@ -210,6 +212,7 @@ func (p *place) splice(key, head, rest []byte, flags byte) {
 			t.unlist(old)
 		}
 		t.slots[p.at].row, p.cell = arena.add(key, need+roomToGrow(need), old[flagsAt])
+		t.cohorts.set(old.arrival(), t.slots[p.at], p.cell)
 		p.cell.setNote(old.note())
 		p.cell.setBorn(old.born())
 		p.cell[lifespanAt] = old[lifespanAt]
@@ -234,6 +237,7 @@ func (p *place) fill(key []byte, need int, flags byte) {
 	t.slots[p.at].hash = p.hash
 	t.slots[p.at].row, p.cell = t.layer.arena.add(key, need, flags)
 	t.noteArrival(p.cell)
+	t.cohorts.add(t.slots[p.at], p.cell)
 	t.count(1)
 }
 

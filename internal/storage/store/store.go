@@ -119,6 +119,7 @@ type Store struct {
 	yield func()
 	uses  uint
 
+	round  uint8
 	strict bool
 	scans  int
 	seek   []byte
@@ -185,11 +186,14 @@ func (s *Store) Get(key []byte) []byte {
 // inMemory is Get for the layers in memory. It returns false if only the disk can tell.
 func (s *Store) inMemory(key []byte) (value []byte, ok bool) {
 	hash := hashKey(key)
-	c := s.active.find(key, hash)
-	if c == nil {
-		c = s.frozen.find(key, hash)
+	if t := s.active.tables[key[0]]; t != nil {
+		t.probes++
+		if _, c := t.probe(key, hash); c != nil {
+			t.noteUse(c, s.round)
+			return c.value(), true
+		}
 	}
-	return valueOf(c)
+	return valueOf(s.frozen.find(key, hash))
 }
 
 // valueAt is inMemory for a key whose place in the active layer is known.
@@ -313,6 +317,10 @@ func (s *Store) write(key, value []byte, flags byte) {
 	}
 	var p place
 	s.beginWrite(&p, key, hashKey(key))
+	p.table.probes++
+	if p.cell != nil && value == nil {
+		p.table.noteUse(p.cell, s.round)
+	}
 	if s.recorder.records(key) {
 		s.setRecorded(&p, key, value, flags)
 	} else {
