@@ -37,10 +37,9 @@ const (
 
 	// The header is the lengths of the cell, of the key and of the value, the number of a recorder's note, the time of
 	// the row's arrival, the class of its lifespan, and flags.
-	headerBytes = 4 + 4 + 4 + 4 + 4 + 2 + 1 + 1
+	headerBytes = 4 + 4 + 4 + 4 + 4 + 1 + 1
 	bornAt      = 16
-	arrivalAt   = bornAt + 4
-	lifespanAt  = arrivalAt + 2
+	lifespanAt  = bornAt + 4
 	flagsAt     = headerBytes - 1
 
 	tombstone = 1 << 0

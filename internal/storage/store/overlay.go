@@ -98,10 +98,8 @@ type table struct {
 	rows  int
 	// tombstones counts those that may have a row on the disk.
 	tombstones int
-	order      *order // of the rows that have a value; nil unless Ordered
-	probes     int
-	cohorts    cohorts
 	lifespans  lifespans
+	order      *order // of the rows that have a value; nil unless Ordered
 }
 
 type slot struct {
@@ -212,7 +210,6 @@ func (p *place) splice(key, head, rest []byte, flags byte) {
 			t.unlist(old)
 		}
 		t.slots[p.at].row, p.cell = arena.add(key, need+roomToGrow(need), old[flagsAt])
-		t.cohorts.set(old.arrival(), t.slots[p.at], p.cell)
 		p.cell.setNote(old.note())
 		p.cell.setBorn(old.born())
 		p.cell[lifespanAt] = old[lifespanAt]
@@ -237,7 +234,6 @@ func (p *place) fill(key []byte, need int, flags byte) {
 	t.slots[p.at].hash = p.hash
 	t.slots[p.at].row, p.cell = t.layer.arena.add(key, need, flags)
 	t.noteArrival(p.cell)
-	t.cohorts.add(t.slots[p.at], p.cell)
 	t.count(1)
 }
 

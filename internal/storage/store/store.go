@@ -119,7 +119,6 @@ type Store struct {
 	yield func()
 	uses  uint
 
-	round  uint8
 	strict bool
 	scans  int
 	seek   []byte
@@ -186,14 +185,11 @@ func (s *Store) Get(key []byte) []byte {
 // inMemory is Get for the layers in memory. It returns false if only the disk can tell.
 func (s *Store) inMemory(key []byte) (value []byte, ok bool) {
 	hash := hashKey(key)
-	if t := s.active.tables[key[0]]; t != nil {
-		t.probes++
-		if _, c := t.probe(key, hash); c != nil {
-			t.noteUse(c, s.round)
-			return c.value(), true
-		}
+	c := s.active.find(key, hash)
+	if c == nil {
+		c = s.frozen.find(key, hash)
 	}
-	return valueOf(s.frozen.find(key, hash))
+	return valueOf(c)
 }
 
 // valueAt is inMemory for a key whose place in the active layer is known.
@@ -317,10 +313,6 @@ func (s *Store) write(key, value []byte, flags byte) {
 	}
 	var p place
 	s.beginWrite(&p, key, hashKey(key))
-	p.table.probes++
-	if p.cell != nil && value == nil {
-		p.table.noteUse(p.cell, s.round)
-	}
 	if s.recorder.records(key) {
 		s.setRecorded(&p, key, value, flags)
 	} else {
