@@ -36,10 +36,11 @@ const (
 	maxChunks = 1<<(32-placeBits) - 1
 
 	// The header is the lengths of the cell, of the key and of the value, the number of a recorder's note, the time of
-	// the row's arrival, the class of its lifespan, and flags.
-	headerBytes = 4 + 4 + 4 + 4 + 4 + 1 + 1
+	// the row's arrival, its seat in its table's order, the class of its lifespan, and flags.
+	headerBytes = 4 + 4 + 4 + 4 + 4 + 4 + 1 + 1
 	bornAt      = 16
-	lifespanAt  = bornAt + 4
+	seatAt      = bornAt + 4
+	lifespanAt  = seatAt + 4
 	flagsAt     = headerBytes - 1
 
 	tombstone = 1 << 0

@@ -8,26 +8,20 @@ import (
 	"sort"
 )
 
-// pageRows is small enough that an insert moves at most a kilobyte and a half.
-const pageRows = 64
-
 // An order lists rows of a table by key. It is a B-tree of two levels, which
 // is enough for what fits between two checkpoints. Unlike the libraries' trees
-// it holds no pointer per row, and it has a cursor, which merging needs.
+// it holds no pointer per row, it has a cursor, which merging needs, and it removes a row without a search.
 type order struct {
 	table *table
-	pages []page // none is empty
+	// sorted has the pages that are in use. None of those is empty.
+	sorted []*page
+	// pages has all pages by their numbers, and spare has the unused ones.
+	pages, spare []*page
 	// waiting has the rows added since the order was last used, including some that have been
 	// deleted since. In a table that is seldom scanned, most rows never need to be inserted.
 	waiting []rowID
 	// finger is the page of the last search. A queue is used at the same place many times in a row.
 	finger int
-}
-
-type page struct {
-	// last repeats the last of the entries, so that a search visits only one page.
-	last    entry
-	entries []entry
 }
 
 // An entry has the start of its row's key, so few comparisons have to visit the row.
@@ -60,34 +54,29 @@ func (h *head) compare(other *head) int {
 	return 0
 }
 
-// locate returns the place of the first row at or after key. Past the last
-// row, page is len(o.pages).
-func (o *order) locate(key []byte) (page, at int) {
-	h := headOf(key)
-	page = o.finger
-	if page >= len(o.pages) || !o.reaches(&o.pages[page].last, &h, key) || page > 0 && o.reaches(&o.pages[page-1].last, &h, key) {
-		page = sort.Search(len(o.pages), func(p int) bool { return o.reaches(&o.pages[p].last, &h, key) })
+// pageFor returns the index of the last page that begins at or before key, or else zero. There must be a page.
+func (o *order) pageFor(key []byte) int {
+	beginsAfter := func(at int) bool {
+		return at >= len(o.sorted) || at > 0 && bytes.Compare(o.sorted[at].from, key) > 0
 	}
-	if page == len(o.pages) {
-		return page, 0
+	if beginsAfter(o.finger) || !beginsAfter(o.finger+1) {
+		o.finger = sort.Search(len(o.sorted), beginsAfter) - 1
 	}
-	o.finger = page
-	entries := o.pages[page].entries
-	if o.reaches(&entries[0], &h, key) {
-		return page, 0
-	}
-	return page, sort.Search(len(entries), func(i int) bool { return o.reaches(&entries[i], &h, key) })
+	return o.finger
 }
 
-// reaches reports whether an entry is at or after a key with the given head.
-func (o *order) reaches(e *entry, h *head, key []byte) bool {
-	if c := e.head.compare(h); c != 0 {
-		return c > 0
+// addPage inserts an empty page, for the keys from a given one on.
+func (o *order) addPage(at int, from []byte) *page {
+	if len(o.spare) == 0 {
+		o.pages = append(o.pages, &page{table: o.table, number: uint32(len(o.pages))})
+		o.spare = append(o.spare, o.pages[len(o.pages)-1])
 	}
-	return bytes.Compare(o.table.cell(e.row).key(), key) >= 0
+	p := o.spare[len(o.spare)-1]
+	o.spare = o.spare[:len(o.spare)-1]
+	p.begin(from)
+	o.sorted = slices.Insert(o.sorted, at, p)
+	return p
 }
-
-func pageOf(entries []entry) page { return page{entries[len(entries)-1], entries} }
 
 func (o *order) add(id rowID, c cell) {
 	c[flagsAt] |= unlisted
@@ -114,30 +103,21 @@ func (o *order) insertWaiting() {
 
 // insert does nothing if the row is listed already. A cell that was reused waits more than once.
 func (o *order) insert(id rowID, key []byte) {
-	e := entry{headOf(key), id}
-	at := len(o.pages)
-	place := 0
-	if at > 0 && o.reaches(&o.pages[at-1].last, &e.head, key) {
-		at, place = o.locate(key)
+	if len(o.sorted) == 0 {
+		o.addPage(0, key)
 	}
-	if at < len(o.pages) && o.pages[at].entries[place].row == id {
-		return
+	at := o.pageFor(key)
+	p := o.sorted[at]
+	switch rank := p.search(key); {
+	case rank < p.rows && p.at(rank).row == id:
+	case p.rows < pageRows:
+		p.insert(rank, id)
+	case rank == pageRows && at == len(o.sorted)-1:
+		o.addPage(at+1, key).insert(0, id) // A queue grows at its end, so full pages are not split there.
+	default:
+		p.moveUpperHalf(o.addPage(at+1, p.cell(pageRows/2).key()))
+		o.insert(id, key)
 	}
-	if at == len(o.pages) {
-		// A queue grows at its end, so full pages are not split there.
-		if at == 0 || len(o.pages[at-1].entries) == pageRows-1 {
-			o.pages = append(o.pages, pageOf(append(make([]entry, 0, pageRows), e)))
-			return
-		}
-		at--
-		place = len(o.pages[at].entries)
-	}
-	entries := slices.Insert(o.pages[at].entries, place, e)
-	if len(entries) == pageRows {
-		o.pages = slices.Insert(o.pages, at+1, pageOf(append(make([]entry, 0, pageRows), entries[pageRows/2:]...)))
-		entries = entries[:pageRows/2]
-	}
-	o.pages[at] = pageOf(entries)
 }
 
 func (o *order) remove(c cell) {
@@ -145,64 +125,90 @@ func (o *order) remove(c cell) {
 		c[flagsAt] &^= unlisted
 		return
 	}
-	at, place := o.locate(c.key())
-	switch entries := o.pages[at].entries; {
-	case len(entries) == 1:
-		o.pages = slices.Delete(o.pages, at, at+1)
-	case place == 0:
-		o.pages[at].entries = entries[1:]
-	default:
-		o.pages[at] = pageOf(slices.Delete(entries, place, place+1))
+	p := o.pages[c.seat()/pageRows]
+	p.remove(byte(c.seat() % pageRows))
+	if p.rows == 0 {
+		at := o.pageFor(c.key())
+		o.sorted = slices.Delete(o.sorted, at, at+1)
+		o.spare = append(o.spare, p)
 	}
 }
 
-// orderOf returns an order that has at least the table's rows in [from, to).
-func orderOf(t *table, from, to []byte) *order {
+// sourceOf returns a source that has at least the table's rows in [from, to).
+func sourceOf(t *table, from, to []byte) source {
 	if t == nil {
-		return &order{}
+		return noRows{}
 	}
 	if t.order != nil {
 		t.order.insertWaiting()
-		return t.order
+		return &orderCursor{order: t.order}
 	}
-	entries := t.sorted(func(_ rowID, c cell) bool {
+	return &listCursor{table: t, rows: t.sorted(func(_ rowID, c cell) bool {
 		return c.value() != nil && bytes.Compare(from, c.key()) <= 0 && bytes.Compare(c.key(), to) < 0
-	}, func() {})
-	if len(entries) == 0 {
-		return &order{}
-	}
-	return &order{table: t, pages: []page{pageOf(entries)}}
+	}, func() {})}
 }
 
-// An orderCursor is the source for a layer.
+// noRows is the source for a layer that lacks the table.
+type noRows struct{}
+
+func (noRows) seek([]byte) []byte { return nil }
+func (noRows) next() []byte       { return nil }
+func (noRows) value() []byte      { return nil }
+func (noRows) tombstones() int    { return 0 }
+
+// An orderCursor is the source for a layer's Ordered table.
 type orderCursor struct {
 	*order
-	page, at int
+	page, rank int
 }
 
 func (c *orderCursor) seek(key []byte) []byte {
-	c.page, c.at = c.locate(key)
-	return c.key()
+	if len(c.sorted) == 0 {
+		return nil
+	}
+	c.page = c.pageFor(key)
+	c.rank = c.sorted[c.page].search(key) - 1
+	c.sorted[c.page].fetch(c.rank+1, 2*fetchAhead)
+	return c.next()
 }
 
 func (c *orderCursor) next() []byte {
-	c.at++
-	if c.at == len(c.pages[c.page].entries) {
-		c.page = c.page + 1
-		c.at = 0
+	c.rank++
+	if c.rank == c.sorted[c.page].rows {
+		c.page++
+		c.rank = 0
+		if c.page == len(c.sorted) {
+			return nil
+		}
 	}
-	return c.key()
+	if c.rank%fetchAhead == 0 {
+		c.sorted[c.page].fetch(c.rank, 2*fetchAhead)
+	}
+	return c.sorted[c.page].cell(c.rank).key()
 }
 
-func (c *orderCursor) cell() cell { return c.table.cell(c.pages[c.page].entries[c.at].row) }
+func (c *orderCursor) value() []byte   { return c.sorted[c.page].cell(c.rank).value() }
+func (c *orderCursor) tombstones() int { return 0 }
 
-func (c *orderCursor) key() []byte {
-	if c.page == len(c.pages) {
+// A listCursor is the source for a layer's other tables.
+type listCursor struct {
+	table *table
+	rows  []entry
+	at    int
+}
+
+func (c *listCursor) seek(key []byte) []byte {
+	c.at = sort.Search(len(c.rows), func(i int) bool { return bytes.Compare(c.table.cell(c.rows[i].row).key(), key) >= 0 }) - 1
+	return c.next()
+}
+
+func (c *listCursor) next() []byte {
+	c.at++
+	if c.at == len(c.rows) {
 		return nil
 	}
-	return c.cell().key()
+	return c.table.cell(c.rows[c.at].row).key()
 }
 
-func (c *orderCursor) value() []byte { return c.cell().value() }
-
-func (c *orderCursor) tombstones() int { return 0 }
+func (c *listCursor) value() []byte   { return c.table.cell(c.rows[c.at].row).value() }
+func (c *listCursor) tombstones() int { return 0 }

@@ -1,0 +1,111 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+)
+
+// pageRows is the number of bits in page.taken.
+const pageRows = 64
+
+// A page lists some consecutive rows of an order.
+//
+// Few of its lines are in the processor's cache when it is used, so it is built to touch few. An entry keeps its
+// seat until the page is split, and its row's cell says which that is. Only the short list of seats is kept sorted.
+type page struct {
+	// seats has the seats of the rows, by key. A row's place in it is its rank.
+	seats [pageRows]byte
+	rows  int
+	taken uint64
+
+	table  *table
+	number uint32
+	// from is the key with which the page began. Only the first page can have lesser ones.
+	from []byte
+	// All the keys begin with the same skipped bytes after their table as from does. The heads leave those out.
+	skipped int
+	entries [pageRows]entry
+}
+
+// seat returns the row's seat, counted through all the pages of its order.
+func (c cell) seat() uint32 { return binary.LittleEndian.Uint32(c[seatAt:]) }
+
+func (p *page) begin(from []byte) {
+	p.from = append(p.from[:0], from...)
+	p.skipped = max(0, len(from)-1-headBytes)
+}
+
+func (p *page) at(rank int) *entry { return &p.entries[p.seats[rank]] }
+func (p *page) cell(rank int) cell { return p.table.cell(p.at(rank).row) }
+
+// fetch has the processor fetch the keys of some rows from a rank on.
+func (p *page) fetch(rank, rows int) {
+	for end := min(rank+rows, p.rows); rank < end; rank++ {
+		p.table.layer.arena.fetch(p.at(rank).row, len(p.from))
+	}
+}
+
+// search returns the rank of the first row at or after key.
+func (p *page) search(key []byte) int {
+	if common := p.from[:1+p.skipped]; !bytes.HasPrefix(key, common) {
+		return max(0, bytes.Compare(key, common)) * p.rows
+	}
+	h := headOf(key[p.skipped:])
+	low, high := 0, p.rows
+	// The last row is tried first, since a queue grows at its end.
+	for middle := high - 1; low < high; middle = (low + high) / 2 {
+		c := p.at(middle).head.compare(&h)
+		if c == 0 {
+			c = bytes.Compare(p.cell(middle).key(), key)
+		}
+		if c < 0 {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low
+}
+
+// insert needs a free seat. It does not write to the cells of a frozen layer, from which nothing is removed.
+func (p *page) insert(rank int, id rowID) {
+	c := p.table.cell(id)
+	if common := p.from[:1+p.skipped]; !bytes.HasPrefix(c.key(), common) {
+		p.skipOnly(sharedPrefix(c.key(), common) - 1)
+	}
+	seat := bits.TrailingZeros64(^p.taken)
+	p.taken |= 1 << seat
+	p.entries[seat] = entry{headOf(c.key()[p.skipped:]), id}
+	copy(p.seats[rank+1:], p.seats[rank:p.rows])
+	p.seats[rank] = byte(seat)
+	p.rows++
+	if !p.table.layer.frozen {
+		binary.LittleEndian.PutUint32(c[seatAt:], p.number*pageRows+uint32(seat))
+	}
+}
+
+func (p *page) skipOnly(skipped int) {
+	p.skipped = skipped
+	p.fetch(0, p.rows)
+	for rank := range p.rows {
+		p.at(rank).head = headOf(p.cell(rank).key()[skipped:])
+	}
+}
+
+func (p *page) remove(seat byte) {
+	rank := bytes.IndexByte(p.seats[:], seat)
+	copy(p.seats[rank:], p.seats[rank+1:])
+	p.rows--
+	p.taken &^= 1 << seat
+}
+
+// moveUpperHalf moves half of a full page to an empty one.
+func (p *page) moveUpperHalf(to *page) {
+	p.fetch(pageRows/2, pageRows/2)
+	p.rows = pageRows / 2
+	for _, seat := range p.seats[p.rows:] {
+		to.insert(to.rows, p.entries[seat].row)
+		p.taken &^= 1 << seat
+	}
+}
