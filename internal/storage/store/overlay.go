@@ -209,7 +209,7 @@ func (p *place) splice(key, head, rest []byte, flags byte) {
 		if old.value() != nil {
 			t.unlist(old)
 		}
-		t.slots[p.at].row, p.cell = arena.add(key, need+roomToGrow(need), old[flagsAt])
+		t.slots[p.at].row, p.cell = arena.add(key, need+roomToGrow(need, need-old.size()), old[flagsAt])
 		p.cell.setNote(old.note())
 		p.cell.setBorn(old.born())
 		p.cell[lifespanAt] = old[lifespanAt]
@@ -222,7 +222,7 @@ func (p *place) splice(key, head, rest []byte, flags byte) {
 }
 
 // roomToGrow is for a row that has outgrown its cell, as a journal would again at every step.
-func roomToGrow(need int) int { return min(need/2, 1<<10) }
+func roomToGrow(need, lacking int) int { return min(need/2, 3*lacking, 1<<10) }
 
 // fill gives an empty place a cell with a tombstone.
 func (p *place) fill(key []byte, need int, flags byte) {

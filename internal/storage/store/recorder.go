@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// minKept is the size of the smallest value that is worth comparing with its predecessor.
+	// minKept is the fewest bytes that cost more to send again than to check.
 	minKept = 64
 	// maxRecorded bounds a recorder's memory.
 	maxRecorded = 4 << 20
@@ -80,7 +80,9 @@ func (s *Store) setRecorded(p *place, key, value []byte, flags byte) {
 	if flags&fresh == 0 && len(value) >= minKept {
 		// A row that is only on the disk is sent whole, which saves the followers from reading it.
 		old, _ := s.valueAt(p, key)
-		kept = sharedPrefix(old, value)
+		if shared := sharedPrefix(old, value); shared >= minKept {
+			kept = shared
+		}
 	}
 	n := r.noteOf(p)
 	if n == nil {

@@ -6,6 +6,8 @@ import (
 	"hash/crc32"
 	"math/bits"
 	"slices"
+
+	"github.com/millrace-io/millrace/internal/platform/cpucache"
 )
 
 // A write set is the net effect of some writes. A follower whose store has the rows that the
@@ -15,8 +17,8 @@ import (
 //	| action: 1 | kept: uvarint | checksum: 4 | key | the value after its first kept bytes |
 //
 // where the last two are preceded by their lengths. A journal only grows, so its row is sent whole
-// once, and after that only its new end is sent. The checksum is that of the whole value, and is
-// present only if bytes are kept. It shows whether the other store's row began with the same bytes.
+// once, and after that only its new end is sent. The checksum is that of the kept bytes, and is
+// present only if there are any. It shows whether the other store's row began with the same bytes.
 const (
 	actionPut = iota
 	actionInsert
@@ -35,7 +37,7 @@ type rowWrite struct {
 func appendWrite(dst []byte, action byte, key []byte, kept int, value []byte) []byte {
 	dst = binary.AppendUvarint(append(dst, action), uint64(kept))
 	if kept > 0 {
-		dst = binary.LittleEndian.AppendUint32(dst, crc32.Checksum(value, castagnoli))
+		dst = binary.LittleEndian.AppendUint32(dst, crc32.Checksum(value[:kept], castagnoli))
 	}
 	return appendField(appendField(dst, key), value[kept:])
 }
@@ -68,19 +70,15 @@ func (row *rowWrite) decode(b []byte) (more []byte) {
 
 // produces reports whether the write leaves its row with a given value, or for nil without one.
 func (row *rowWrite) produces(value []byte) bool {
-	switch {
-	case row.action == actionDelete || value == nil:
+	if row.action == actionDelete || value == nil {
 		return row.action == actionDelete && value == nil
-	case row.kept == 0:
-		return bytes.Equal(value, row.rest)
-	default:
-		return len(value) == row.kept+len(row.rest) && crc32.Checksum(value, castagnoli) == row.checksum
 	}
+	return (row.kept == 0 || row.follows(value)) && bytes.Equal(value[row.kept:], row.rest)
 }
 
 // follows reports whether a write that keeps bytes was made to a row that began as old does.
 func (row *rowWrite) follows(old []byte) bool {
-	return len(old) >= row.kept && crc32.Update(crc32.Checksum(old[:row.kept], castagnoli), castagnoli, row.rest) == row.checksum
+	return len(old) >= row.kept && crc32.Checksum(old[:row.kept], castagnoli) == row.checksum
 }
 
 // ApplyWriteSet makes the writes in another store's write set. If a row does not come out as it did
@@ -102,7 +100,11 @@ func (s *Store) ApplyWriteSet(writeSet []byte) (differs []byte) {
 			return w.key
 		}
 		if len(writeSet) > 0 {
-			writeSet = w.decode(writeSet)
+			rest := w.decode(writeSet)
+			if len(rest) > maxFetched {
+				cpucache.FetchBytes(writeSet[maxFetched:][:len(writeSet)-len(rest)])
+			}
+			writeSet = rest
 			decoded++
 			w.hash = hashKey(w.key)
 			s.active.fetchSlot(w.key[0], w.hash)
