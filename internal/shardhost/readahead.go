@@ -41,6 +41,7 @@ type readAhead struct {
 	// near goes through all timers shortly before they are due, and early through those that the survey asks for.
 	near, early timerPass
 	survey      timerSurvey
+	sweeps      sweepReader
 	// fanouts has a cursor for each fan-out.
 	fanouts map[uint64][]byte
 	pending int
@@ -61,7 +62,7 @@ type timerPass struct {
 }
 
 func newReadAhead(l *leaderState) *readAhead {
-	r := &readAhead{leader: l, survey: timerSurvey{leader: l}}
+	r := &readAhead{leader: l, survey: timerSurvey{leader: l}, sweeps: sweepReader{leaderState: l}}
 	r.alarm = loop.NewAlarm(l.Runtime, l.loop, func() {
 		if !l.ended {
 			r.poll()
@@ -73,12 +74,14 @@ func newReadAhead(l *leaderState) *readAhead {
 func (r *readAhead) tick() {
 	r.survey.advance()
 	r.poll()
+	r.sweeps.poll()
 }
 
 // committed is told what each commit has done. It looks for fan-outs at once, because a signal gives no notice.
 func (r *readAhead) committed(done *shard.Tally) {
 	r.earned = min(r.earned+done.DueWork(), maxPendingReads*rowsPerRead)
 	r.pollFanouts()
+	r.sweeps.committed()
 }
 
 // poll runs at each tick, and at each step while rows are left.

@@ -146,6 +146,8 @@ func (r *rig) ReadAhead(keys [][]byte, done func()) bool {
 	return true
 }
 
+func (r *rig) ReadAheadHere(keys [][]byte, done func()) bool { return r.ReadAhead(keys, done) }
+
 func (r *rig) Post(f func()) { r.clock.Post(f) }
 
 func (r *rig) After(d time.Duration, f func()) {

@@ -70,9 +70,11 @@ type Env interface {
 	// ReportBurst says that the machine is working off a storm or a fan-out, so that the node's
 	// followers should give way to it.
 	ReportBurst()
-	// ReadAhead has all replicas fetch some rows of one table from their disks. It returns false if this one has
+	// ReadAhead has all replicas fetch some rows from their disks. It returns false if this one has
 	// them in memory. Otherwise done runs on Loop once this one has read them.
 	ReadAhead(keys [][]byte, done func()) bool
+	// ReadAheadHere is ReadAhead for this replica alone.
+	ReadAheadHere(keys [][]byte, done func()) bool
 	// ReportLateness says how far the machine's own work has fallen behind.
 	ReportLateness(time.Duration)
 	// CountReplies says how many replies a commit has made, and how many of them wait for another commit.

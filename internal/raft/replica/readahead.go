@@ -46,8 +46,8 @@ func newReaders(runtime loop.Runtime) *readers {
 
 func (p *readPool) post(f func()) { p.loops[p.turn.Add(1)%uint32(len(p.loops))].Post(f) }
 
-// ReadAhead implements Env.
-func (a *applier) ReadAhead(keys [][]byte, done func()) bool {
+// ReadAheadHere implements Env.
+func (a *applier) ReadAheadHere(keys [][]byte, done func()) bool {
 	read := a.store.ReadAhead(keys)
 	if read == nil {
 		return false
@@ -56,6 +56,14 @@ func (a *applier) ReadAhead(keys [][]byte, done func()) bool {
 		read()
 		a.Post(done)
 	})
+	return true
+}
+
+// ReadAhead implements Env.
+func (a *applier) ReadAhead(keys [][]byte, done func()) bool {
+	if !a.ReadAheadHere(keys, done) {
+		return false
+	}
 	hint := binary.AppendUvarint(nil, a.replica.ID)
 	for _, key := range keys {
 		hint = append(binary.AppendUvarint(hint, uint64(len(key))), key...)

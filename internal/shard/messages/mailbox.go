@@ -87,13 +87,10 @@ type mailbox struct {
 func (mb *Mailboxes) Load(slot uint32, name, correlationKey, messageID string) *mailbox {
 	b := mb.boxes.Zero(mb.Turn)
 	b.Consumers = b.consumerRoom[:0]
-	b.key = append(rows.Key(b.keyRoom[:0]), rows.TableMailbox).Slot(slot).Text(name).Text(correlationKey)
+	b.key = appendMailboxKey(b.keyRoom[:0], slot, name, correlationKey, messageID)
 	b.memory = &mb.Scratch
 	b.name = name
 	b.correlationKey = correlationKey
-	if correlationKey == "" && messageID != "" {
-		b.key = b.key.Text(messageID)
-	}
 	row := mb.Rows.Get(b.key)
 	rows.Check(mb.DecodeMailbox(row, &b.Mailbox))
 	if only := b.Newest; only != nil && b.Last == 0 { // This undoes encodeMailbox, except for the message's id; see newestID.
@@ -503,4 +500,18 @@ func (mb *Mailboxes) recordDelivery(consumer *record.Consumer, key, instance uin
 	}
 	mb.Encoded = append(append(mb.Encoded[:0], stored...), delivery...)
 	mb.Rows.Put(row, mb.Encoded)
+}
+
+func appendMailboxKey(dst rows.Key, slot uint32, name, correlationKey, messageID string) rows.Key {
+	key := append(dst, rows.TableMailbox).Slot(slot).Text(name).Text(correlationKey)
+	if correlationKey == "" && messageID != "" {
+		return key.Text(messageID)
+	}
+	return key
+}
+
+// MailboxRow returns the key of the mailbox that a stored message was sent to.
+func (mb *Mailboxes) MailboxRow(message uint64) rows.Key {
+	msg := mb.Message(message)
+	return appendMailboxKey(nil, keys.Slot(message), msg.Name, msg.CorrelationKey, msg.MessageId)
 }

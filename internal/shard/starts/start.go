@@ -182,6 +182,14 @@ func (st *Table) ForgetStart(instance uint64, row rows.Key) {
 	}
 }
 
+// LikelyRow returns the row that ForgetStart reads first.
+func (st *Table) LikelyRow(row rows.Key) rows.Key {
+	if row[startKindAt] == startEarlier {
+		_, row = businessKeys(row)
+	}
+	return bytes.Clone(row)
+}
+
 // forgetBusinessStart deletes a start that has a business id. own is the key that it has while it is not the latest.
 func (st *Table) forgetBusinessStart(instance uint64, own rows.Key) {
 	earlier, latestKey := businessKeys(own)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -147,7 +148,23 @@ func (s *Store) IsCold(key []byte) bool {
 // CanKeep reports whether there is memory for more rows that are read ahead. Without it, they only pass through the caches.
 func (s *Store) CanKeep() bool { return s.kept.budget.Load() > 0 }
 
-// ReadAhead returns a function that brings some rows of one table from the disk into memory, so that Get need
+// Kept returns the value of a row that has been read ahead, or nil.
+func (s *Store) Kept(key []byte) []byte {
+	row, _ := s.kept.find(key)
+	if row.value == nil || s.confined.hides(bytes.Clone(key), row.value) {
+		return nil
+	}
+	return row.value
+}
+
+// Release frees the memory of rows that have been read ahead, and are no longer needed.
+func (s *Store) Release(keys [][]byte) {
+	for _, key := range keys {
+		s.kept.forget(key)
+	}
+}
+
+// ReadAhead returns a function that brings some rows from the disk into memory, so that Get need
 // not wait for them. It is safe on any goroutine, and changes no result. It is nil if there is nothing to read.
 func (s *Store) ReadAhead(keys [][]byte) func() {
 	var cold [][]byte
@@ -169,7 +186,10 @@ func (s *Store) ReadAhead(keys [][]byte) func() {
 			if err != nil {
 				return nil
 			}
-			for _, key := range cold {
+			for i, key := range cold {
+				if i > 0 && key[0] != cold[i-1][0] {
+					it.SetOptions(tableBounds(key[0]))
+				}
 				if !it.SeekPrefixGE(key) {
 					continue
 				}

@@ -123,7 +123,8 @@ type Store struct {
 	scans  int
 	seek   []byte
 
-	filters *filterCache
+	diskReads int
+	filters   *filterCache
 	// readers serve Get. Each table has its own because an iterator is only
 	// cheap to reuse while it stays in the same files.
 	readers    [tableCount]*pebble.Iterator
@@ -210,11 +211,8 @@ func valueOf(c cell) (value []byte, ok bool) {
 // read reads a row from the disk. It uses an iterator, because Pebble's Get skips the filters of
 // the bottom level.
 func (s *Store) read(key []byte) []byte {
-	if row, _ := s.kept.find(key); row.value != nil {
-		if s.confined.hides(bytes.Clone(key), row.value) {
-			return nil
-		}
-		return row.value
+	if value := s.Kept(key); value != nil {
+		return value
 	}
 	if !s.filters.mayHave(key) {
 		return nil
@@ -231,6 +229,7 @@ func (s *Store) read(key []byte) []byte {
 	// The key is copied because it escapes in Pebble, which would move every caller's key to the
 	// heap.
 	s.seek = append(s.seek[:0], key...)
+	s.diskReads++
 	if !it.SeekPrefixGE(s.seek) {
 		s.check(it.Error())
 		s.filters.missed(key)
@@ -344,6 +343,9 @@ func present(value []byte) []byte {
 	}
 	return value
 }
+
+// DiskReads counts the calls of Get that had to read the files.
+func (s *Store) DiskReads() int { return s.diskReads }
 
 // Durable returns the position of the last finished checkpoint.
 func (s *Store) Durable() Position { return s.durable }

@@ -1,0 +1,84 @@
+package shardhost
+
+import (
+	"bytes"
+	"slices"
+)
+
+const (
+	// sweepGroupsAhead groups of sweeps last for some batches, and their rows take a few megabytes.
+	sweepGroupsAhead = 8 * sweepsPerBatch / rowsPerRead
+	// maxFollowedBytes is the size of the largest row that is decoded only to find the next.
+	maxFollowedBytes = 16 << 10
+)
+
+// A sweepReader has the rows that are about to expire read from the disk beforehand.
+//
+// Whatever is stored expires, so a shard that has run for longer than the retention sweeps as fast as it starts
+// instances. Those rows are in no cache, and the start of each instance and the mailbox of each message lie at
+// a random place. Without this, all requests would wait for those reads, one after another.
+//
+// It stays a fixed number of sweeps ahead, so it needs no pace of its own.
+type sweepReader struct {
+	*leaderState
+	// groups have been read, or are being read, and have not been swept.
+	groups []*sweepGroup
+	cursor []byte
+}
+
+// A sweepGroup is the sweeps up to a cursor, with the rows that were read for them.
+type sweepGroup struct {
+	cursor []byte
+	rows   [][]byte
+}
+
+// committed lets go of the rows that the sweeps have passed but left as they were, and reads on.
+func (r *sweepReader) committed() {
+	before := len(r.groups)
+	for len(r.groups) > 0 && r.shard.IsSwept(r.groups[0].cursor) {
+		r.env.Store().Release(r.groups[0].rows)
+		r.groups[0].rows = nil
+		r.groups = r.groups[1:]
+	}
+	if len(r.groups) < before {
+		r.poll()
+	}
+}
+
+func (r *sweepReader) poll() {
+	horizon := r.env.Now() + readAheadBy.Milliseconds()
+	for len(r.groups) < sweepGroupsAhead && r.env.Store().CanKeep() {
+		first, cursor := r.shard.UpcomingSweeps(r.cursor, horizon, rowsPerRead)
+		if cursor == nil {
+			return
+		}
+		g := &sweepGroup{cursor, first}
+		r.groups = append(r.groups, g)
+		r.cursor = cursor
+		r.read(first, func() { r.readFurther(g) })
+	}
+}
+
+// readFurther reads the rows that a group's first rows lead to.
+func (r *sweepReader) readFurther(g *sweepGroup) {
+	if r.ended {
+		return
+	}
+	var further [][]byte
+	for _, row := range g.rows {
+		if size := len(r.env.Store().Kept(row)); size == 0 || size > maxFollowedBytes {
+			continue
+		}
+		if next := r.shard.SweptWith(row); next != nil {
+			further = append(further, next)
+		}
+	}
+	g.rows = append(g.rows, further...)
+	r.read(further, func() {})
+}
+
+// read leaves the followers out, since they delete a row without reading it.
+func (r *sweepReader) read(rows [][]byte, done func()) {
+	slices.SortFunc(rows, bytes.Compare)
+	r.env.ReadAheadHere(rows, done)
+}

@@ -1,0 +1,57 @@
+package shardhost
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+)
+
+func (r *rig) keysIn(tables ...byte) (found [][]byte) {
+	for _, table := range tables {
+		r.rows.Scan(rows.In(table), nil, func(key, _ []byte) bool {
+			found = append(found, append([]byte(nil), key...))
+			return true
+		})
+	}
+	return found
+}
+
+func TestExpiryFindsItsRowsInMemoryAndLeavesNoneThere(t *testing.T) {
+	const parcels = 3 * sweepGroupsAhead * rowsPerRead
+	for _, dedupWindow := range []time.Duration{time.Minute, 20 * time.Minute} {
+		r := newRig(t)
+		r.log(&record.Command{Settings: &record.Settings{Retention: (16 * time.Minute).Milliseconds(), DedupWindow: dedupWindow.Milliseconds()}})
+		brief := r.deploy("brief", "start -> end")
+		for i := range parcels {
+			id := fmt.Sprint(i)
+			start := &api.Start{Variables: []byte("{}")}
+			if i%2 == 0 {
+				start.BusinessId = id
+			}
+			r.log(&record.Command{Request: &api.Request{RequestId: id, Op: &api.Request_Start{Start: start}}, Fingerprint: 1, Definitions: []uint64{brief}})
+			message := &api.Publish{Name: "scanned", CorrelationKey: id, TimeToLive: 1000, Variables: []byte("{}")}
+			r.log(&record.Command{Request: &api.Request{RequestId: id, Op: &api.Request_Publish{Publish: message}}, Fingerprint: 1})
+		}
+		r.clock.Advance(time.Second)
+		r.evict()
+		tables := []byte{rows.TableInstance, rows.TableStart, rows.TableMessage, rows.TableMailbox}
+		stored := r.keysIn(tables...)
+		require.Len(t, stored, 4*parcels)
+		before := r.rows.DiskReads()
+
+		r.clock.Advance(17 * time.Minute)
+		require.Empty(t, r.keysIn(rows.TableInstance))
+		for _, key := range stored {
+			require.Nil(t, r.rows.Kept(key), "row %q", key)
+		}
+		r.clock.Advance(5 * time.Minute)
+		require.Empty(t, r.keysIn(tables...))
+		require.Less(t, r.rows.DiskReads()-before, len(stored)/50, "only the rows of the queue and of the view are left to read")
+	}
+}
