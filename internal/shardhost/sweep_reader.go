@@ -6,8 +6,10 @@ import (
 )
 
 const (
-	// sweepGroupsAhead groups of sweeps last for some batches, and their rows take a few megabytes.
-	sweepGroupsAhead = 8 * sweepsPerBatch / rowsPerRead
+	// sweepGroupsAhead groups of sweeps last for all the batches that can be on their way. Their rows take about 10 MB.
+	sweepGroupsAhead = backlogBatches * sweepsPerBatch / rowsPerRead
+	// maxSweepReads keeps the readers busy, without a long queue for the timers' reads to wait in.
+	maxSweepReads = 16
 	// maxFollowedBytes is the size of the largest row that is decoded only to find the next.
 	maxFollowedBytes = 16 << 10
 )
@@ -22,8 +24,9 @@ const (
 type sweepReader struct {
 	*leaderState
 	// groups have been read, or are being read, and have not been swept.
-	groups []*sweepGroup
-	cursor []byte
+	groups  []*sweepGroup
+	cursor  []byte
+	pending int
 }
 
 // A sweepGroup is the sweeps up to a cursor, with the rows that were read for them.
@@ -47,7 +50,7 @@ func (r *sweepReader) committed() {
 
 func (r *sweepReader) poll() {
 	horizon := r.env.Now() + readAheadBy.Milliseconds()
-	for len(r.groups) < sweepGroupsAhead && r.env.Store().CanKeep() {
+	for room := maxSweepReads - r.pending; room > 0 && len(r.groups) < sweepGroupsAhead && r.env.Store().CanKeep(); room-- {
 		first, cursor := r.shard.UpcomingSweeps(r.cursor, horizon, rowsPerRead)
 		if cursor == nil {
 			return
@@ -61,9 +64,6 @@ func (r *sweepReader) poll() {
 
 // readFurther reads the rows that a group's first rows lead to.
 func (r *sweepReader) readFurther(g *sweepGroup) {
-	if r.ended {
-		return
-	}
 	var further [][]byte
 	for _, row := range g.rows {
 		if size := len(r.env.Store().Kept(row)); size == 0 || size > maxFollowedBytes {
@@ -80,5 +80,14 @@ func (r *sweepReader) readFurther(g *sweepGroup) {
 // read leaves the followers out, since they delete a row without reading it.
 func (r *sweepReader) read(rows [][]byte, done func()) {
 	slices.SortFunc(rows, bytes.Compare)
-	r.env.ReadAheadHere(rows, done)
+	reading := r.env.ReadAheadHere(rows, func() {
+		r.pending--
+		if !r.ended {
+			done()
+			r.poll()
+		}
+	})
+	if reading {
+		r.pending++
+	}
 }

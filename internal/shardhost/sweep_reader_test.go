@@ -23,7 +23,7 @@ func (r *rig) keysIn(tables ...byte) (found [][]byte) {
 }
 
 func TestExpiryFindsItsRowsInMemoryAndLeavesNoneThere(t *testing.T) {
-	const parcels = 3 * sweepGroupsAhead * rowsPerRead
+	const parcels = 2 * sweepGroupsAhead * rowsPerRead
 	for _, dedupWindow := range []time.Duration{time.Minute, 20 * time.Minute} {
 		r := newRig(t)
 		r.log(&record.Command{Settings: &record.Settings{Retention: (16 * time.Minute).Milliseconds(), DedupWindow: dedupWindow.Milliseconds()}})
