@@ -44,6 +44,10 @@ var samples = map[string]sample{
 	"GET /api/v1/caller":  {everybody, "", ""},
 	"GET /api/v1/cluster": {everybody, "", ""},
 
+	"GET /v2/tenants/{tenantId}": {everybody, "{tenant}", ""},
+	"POST /v2/tenants/search":    {everybody, "", ""},
+	"get_tenants":                {everybody, "", `{"scope":{"tenants":["*"]}}`},
+
 	"GET /metrics":                      {"monitor", "", ""},
 	"GET /api/v1/shards/{id}/view":      {"monitor", "{shard}", ""},
 	"GET /api/v1/shards/{id}/replica":   {"monitor", "{shard}", ""},
@@ -233,7 +237,7 @@ func TestEachLesserRoleGetsOnlyWhatItIsGranted(t *testing.T) {
 		case strings.HasPrefix(d.name, "GET /console/"):
 			s.who = everybody
 		case !has:
-			t.Errorf("%s has no rule: decide in gateway/guard.go which grants allow it, and add a sample", d.name)
+			t.Errorf("%s has no rule: decide in gateway/rules.go which grants allow it, and add a sample", d.name)
 			continue
 		}
 		t.Run(d.name, func(t *testing.T) {

@@ -146,6 +146,7 @@ func (h *Host) Apply(at replica.Stamp, commands [][]byte, replies []replica.Repl
 	if len(replies) > len(commands) {
 		panic(fmt.Sprintf("shard %d: an entry has %d commands but %d replies", h.ID, len(commands), len(replies)))
 	}
+	began := h.Runtime.Now()
 	h.shard.Begin(at.Earliest, at.Latest)
 	h.results = h.results[:0]
 	for _, command := range commands {
@@ -163,6 +164,7 @@ func (h *Host) Apply(at replica.Stamp, commands [][]byte, replies []replica.Repl
 	h.jobsChanged(effects.Jobs)
 	if h.leader != nil {
 		h.leader.committed(at, h.results, replies, effects)
+		h.leader.reads.large.GiveWay(began)
 	}
 	h.scheduleView()
 }
@@ -214,17 +216,14 @@ func (h *Host) Costs() ([]flow.Work, []flow.Usage) {
 
 // Query implements replica.StateMachine. The replica calls it on the leader only.
 func (h *Host) Query(call *wire.Call, reply replica.Reply) {
-	var req api.Request
 	var lease wire.Lease
 	switch {
 	case call.Kind == wire.Call_LEASE && lease.UnmarshalVT(call.Body) == nil:
 		reply(h.leader.jobs.lease(&lease))
 	case call.Kind == wire.Call_FIRST_ANSWER:
 		reply(h.firstAnswer(call.Body))
-	case req.UnmarshalVT(call.Body) != nil:
-		reply(&wire.Reply{Response: api.Failure(api.Code_INVALID_ARGUMENT, "unreadable query")})
 	default:
-		h.leader.reads.ask(&req, reply)
+		h.leader.reads.askEncoded(call.Body, reply)
 	}
 }
 
