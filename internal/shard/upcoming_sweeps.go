@@ -4,6 +4,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/shard/instances"
+	"github.com/millrace-io/millrace/internal/shard/messages"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
@@ -18,7 +19,7 @@ func (s *Shard) UpcomingSweeps(cursor []byte, before int64, limit int) (first []
 		case state.SweepIDs:
 			first = append(first, s.starts.LikelyRow(argument[8:]))
 		case state.SweepMessage:
-			first = append(first, rows.In(rows.TableMessage).Key(rows.Number(argument)))
+			first = append(first, messages.RowKey(rows.Number(argument)))
 		case state.SweepKeptID, state.SweepCall, state.SweepReferral, state.SweepEvaluation:
 			first = append(first, append([]byte(nil), argument...))
 		}
@@ -29,9 +30,9 @@ func (s *Shard) UpcomingSweeps(cursor []byte, before int64, limit int) (first []
 // SweptWith returns the row that a sweep will read after one of those, or nil. It has to read that one to tell.
 func (s *Shard) SweptWith(first []byte) []byte {
 	switch first[0] {
-	case rows.TableMessage:
+	case messages.RowKey(0)[0]:
 		return s.mailboxes.MailboxRow(keys.FromAge(first[1:]))
-	case rows.TableInstance:
+	case instances.RowKey(0)[0]:
 		defer s.instances.Release()
 		read := &api.GetInstance{InstanceKey: keys.FromAge(first[1:])}
 		if s.instances.IsSmallRead(&api.Request{Op: &api.Request_GetInstance{GetInstance: read}}) {

@@ -510,6 +510,9 @@ func appendMailboxKey(dst rows.Key, slot uint32, name, correlationKey, messageID
 	return key
 }
 
+// RowKey returns the key of a message's row.
+func RowKey(message uint64) rows.Key { return rows.In(rows.TableMessage).Key(message) }
+
 // MailboxRow returns the key of the mailbox that a stored message was sent to.
 func (mb *Mailboxes) MailboxRow(message uint64) rows.Key {
 	msg := mb.Message(message)

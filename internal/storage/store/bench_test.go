@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
 	"syscall"
 	"testing"
@@ -38,6 +39,7 @@ const (
 type shipments struct {
 	*Store
 	gap         int // shipments between one's steps
+	retained    int // shipments between one's end and its expiry
 	random      *rand.ChaCha8
 	key, buffer []byte
 }
@@ -97,6 +99,15 @@ func (s *shipments) step(n int) {
 	}
 	s.Delete(s.byAge(timers, n))
 	s.extend(n, 100)
+
+	n -= s.retained
+	if n < residents {
+		return
+	}
+	s.Delete(s.byHash(starts, n))
+	s.Delete(s.byHash(mailboxes, n))
+	s.Delete(s.byAge(messages, n))
+	s.Delete(s.byAge(journals, n))
 }
 
 func (s *shipments) extend(n, bytes int) {
@@ -124,17 +135,18 @@ func cpuMicroseconds(b *testing.B) float64 {
 
 // BenchmarkShipment wants many checkpoints: run it with -benchtime 2000000x.
 func BenchmarkShipment(b *testing.B) {
-	b.Run("hot", func(b *testing.B) { benchmarkShipments(b, 12_000) })
-	b.Run("cold", func(b *testing.B) { benchmarkShipments(b, 100_000) })
+	b.Run("hot", func(b *testing.B) { benchmarkShipments(b, 12_000, math.MaxInt32) })
+	b.Run("cold", func(b *testing.B) { benchmarkShipments(b, 100_000, math.MaxInt32) })
+	b.Run("expiring", func(b *testing.B) { benchmarkShipments(b, 12_000, 500_000) })
 }
 
-func benchmarkShipments(b *testing.B, gap int) {
+func benchmarkShipments(b *testing.B, gap, retained int) {
 	cache := NewCache(128 << 20)
 	defer cache.Close()
 	store, err := Open(b.TempDir(), Options{Cache: cache})
 	require.NoError(b, err)
 	defer store.Close()
-	s := shipments{Store: store, gap: gap, random: rand.NewChaCha8([32]byte{})}
+	s := shipments{Store: store, gap: gap, retained: retained, random: rand.NewChaCha8([32]byte{})}
 	b.ReportAllocs()
 	cpu := cpuMicroseconds(b)
 	for n := 1; b.Loop(); n++ {

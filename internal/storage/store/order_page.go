@@ -52,7 +52,8 @@ func (p *page) search(key []byte) int {
 		return max(0, bytes.Compare(key, common)) * p.rows
 	}
 	h := headOf(key[p.skipped:])
-	low, high := 0, p.rows
+	low := 0
+	high := p.rows
 	// The last row is tried first, since a queue grows at its end.
 	for middle := high - 1; low < high; middle = (low + high) / 2 {
 		c := p.at(middle).head.compare(&h)
