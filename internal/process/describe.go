@@ -25,7 +25,9 @@ func (inst *Instance) Job(jobKey uint64, fetch []string) *api.Job {
 		t = &token{parent: t}
 		t.variables.set(t.parent.held)
 	}
-	inst.root.variables.countScans(scansOfJob)
+	if !inst.root.variables.canJoin() {
+		inst.root.variables.countScans(scansOfJob)
+	}
 	described.Variables = t.fetch(fetch)
 	if t.isLayer(described.Variables) {
 		described.Variables = bytes.Clone(described.Variables)

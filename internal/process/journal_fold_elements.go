@@ -107,7 +107,7 @@ func (inst *Instance) beginItem(t *token) {
 	l.begun++
 	t.item = int32(l.begun)
 
-	var doc []byte
+	doc := make([]byte, 0, len(item)+64)
 	declare := func(name string, value []byte) {
 		if name != "" && variables.Get(doc, name) == nil {
 			doc = variables.Append(doc, []byte(name), value)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"strings"
 
 	"github.com/millrace-io/millrace/internal/model/variables"
 )
@@ -33,6 +34,8 @@ type store struct {
 	// bound is at least the size, and equal to it with an index.
 	bound int
 	scans int
+	// joinable is how many layers are known to be so; see canJoin.
+	joinable int
 }
 
 type index struct {
@@ -63,7 +66,7 @@ func (x *index) load(name string) []byte {
 	e := x.entries[name]
 	if e.value == nil {
 		e.value = e.blob.load()
-		x.entries[name] = e
+		x.entries[strings.Clone(name)] = e // The copy keeps the callers' names off the heap.
 	}
 	return e.value
 }
@@ -230,8 +233,8 @@ func (s *store) document() []byte {
 	if s.empty() {
 		return nil
 	}
-	if s.isOneDocument() {
-		return s.layers[0]
+	if s.canJoin() {
+		return s.joined()
 	}
 	doc := make([]byte, 0, s.bound+1)
 	for name, value := range s.all() {
@@ -240,9 +243,38 @@ func (s *store) document() []byte {
 	return doc
 }
 
-// isOneDocument reports whether the only layer is just what an index would make of it, which writes names with the fewest escapes.
-func (s *store) isOneDocument() bool {
-	return len(s.layers) == 1 && len(s.layers[0]) > len("{}") && bytes.IndexByte(s.layers[0], '\\') < 0
+// canJoin reports whether the layers, one after another, are just what an index would make of them: none replaces
+// a variable of another, and no name could be written with fewer escapes. It may say no if finding out would take long.
+func (s *store) canJoin() bool {
+	var room [64]byte
+	for searched := 0; s.joinable < len(s.layers); s.joinable++ {
+		layer := s.layers[s.joinable]
+		if len(layer) <= len("{}") || bytes.IndexByte(layer, '\\') >= 0 {
+			return false
+		}
+		for _, below := range s.layers[:s.joinable] {
+			for name := range variables.All(layer) {
+				searched += len(below) + len(room)
+				if searched > 4*maxLayerBytes || bytes.Contains(below, append(append(room[:0], name...), `":`...)) {
+					return false
+				}
+			}
+		}
+	}
+	return len(s.layers) > 0
+}
+
+func (s *store) joined() []byte {
+	if len(s.layers) == 1 {
+		return s.layers[0]
+	}
+	var room [maxLayers][]byte
+	parts := append(room[:0], s.layers...)
+	for n := 1; n < len(parts); n++ {
+		parts[n-1] = parts[n-1][:len(parts[n-1])-len("}")]
+		parts[n] = parts[n][len("{"):]
+	}
+	return bytes.Join(parts, []byte(","))
 }
 
 // copyForFold returns a copy of the document. It charges nothing for blobs, because a replay calls it too.
@@ -260,8 +292,8 @@ func (s *store) size() int {
 	if len(s.layers) == 0 {
 		return s.bound
 	}
-	if s.isOneDocument() {
-		return len(s.layers[0]) - len("{")
+	if s.canJoin() {
+		return s.bound - len(s.layers)*len("{")
 	}
 	return s.layeredSize()
 }

@@ -22,6 +22,7 @@ package shard
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/millrace-io/millrace/internal/model/parsed"
 	"github.com/millrace-io/millrace/internal/process"
@@ -148,9 +149,9 @@ func (s *Shard) Apply(cmd *record.Command) Result {
 	return s.applyOne(cmd)
 }
 
-// applyBundle runs the envelopes of a bundle like so many commands. The result has their receipts, and their cost together.
+// applyBundle runs the envelopes of a bundle like so many commands. The result has their receipts unless all are nil, and their cost together.
 func (s *Shard) applyBundle(cmd *record.Command) Result {
-	all := Result{Receipt: &record.Receipt{Each: make([]*record.Receipt, len(cmd.Bundle))}}
+	all := Result{Receipt: new(record.Receipt), Bundled: len(cmd.Bundle)}
 	for n, m := range cmd.Bundle {
 		result := Result{Provisional: true}
 		if s.Slots.Contains(m.Slot) {
@@ -158,9 +159,12 @@ func (s *Shard) applyBundle(cmd *record.Command) Result {
 			result = s.applyOne(cmd)
 		}
 		all.Cost = all.Cost.Plus(result.Cost)
-		all.Receipt.Each[n] = result.Receipt
 		if result.Provisional {
-			all.Receipt.Each[n] = &record.Receipt{Unbundle: true}
+			result.Receipt = &record.Receipt{Unbundle: true}
+		}
+		if result.Receipt != nil {
+			all.Receipt.Each = slices.Grow(all.Receipt.Each[:0], len(cmd.Bundle))[:len(cmd.Bundle)]
+			all.Receipt.Each[n] = result.Receipt
 		}
 	}
 	return all

@@ -137,7 +137,7 @@ func (l *leaderState) committed(at replica.Stamp, results []shard.Result, replie
 	now := l.Runtime.Now()
 	for i, reply := range replies {
 		r := results[i]
-		answered += max(1, len(r.Receipt.GetEach()))
+		answered += max(1, r.Bundled)
 		switch {
 		case r.PutOff && l.env.BackedUp():
 			// The command ran out of its budget of writes. Its repeat may write as much again, so the reply is delayed

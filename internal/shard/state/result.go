@@ -42,6 +42,8 @@ type Result struct {
 	// NeedsModel, if set, is a definition that the command needs and the shard has not logged. Nothing
 	// was done.
 	NeedsModel uint64
+	// Bundled is the number of envelopes in a bundle.
+	Bundled int
 	// Receipt goes back to the sender of the command.
 	Receipt *record.Receipt
 }
