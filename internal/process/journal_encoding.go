@@ -3,6 +3,7 @@ package process
 import (
 	"encoding/binary"
 	"errors"
+	"strings"
 )
 
 // formatVersion is stored in every step and snapshot.
@@ -34,6 +35,8 @@ type reader struct {
 	data   []byte
 	at     int
 	failed bool
+	// texts, if set, has room that short texts share.
+	texts *strings.Builder
 }
 
 func (r *reader) fail() {
@@ -86,4 +89,16 @@ func (r *reader) take(n uint64) []byte {
 
 func (r *reader) bytes() []byte { return r.take(r.uint()) }
 
-func (r *reader) string() string { return string(r.bytes()) }
+func (r *reader) string() string {
+	const room = 512
+	text := r.bytes()
+	if r.texts == nil || len(text) > room/4 {
+		return string(text)
+	}
+	if r.texts.Len()+len(text) > r.texts.Cap() {
+		r.texts.Reset()
+		r.texts.Grow(room)
+	}
+	r.texts.Write(text)
+	return r.texts.String()[r.texts.Len()-len(text):]
+}

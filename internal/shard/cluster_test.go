@@ -113,7 +113,7 @@ func envelopesOf(effects *Effects) (envelopes []*record.Envelope) {
 }
 
 func confirmationOf(m *record.Envelope, receipt *record.Receipt) *record.Confirmation {
-	return Confirmation(new(OutgoingOf(m)), receipt)
+	return new(OutgoingOf(m)).Confirmation(receipt)
 }
 
 func (r *replica) outbox() (envelopes []*record.Envelope) {

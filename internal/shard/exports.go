@@ -46,7 +46,6 @@ var (
 	OutboxKey      = outbox.Key
 	OutgoingOf     = outbox.Outgoing
 	IsSettled      = outbox.IsSettled
-	Confirmation   = outbox.Confirmation
 	ProbableBorder = signals.ProbableBorder
 	Referred       = messages.Referred
 )

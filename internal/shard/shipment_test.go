@@ -119,7 +119,7 @@ func (d *depot) react(r *replica, effects *Effects) {
 	for _, m := range effects.Envelopes {
 		to := d.owner(m.Slot)
 		d.queued[to] = append(d.queued[to], protowire.AppendBytes(protowire.AppendTag(nil, record.CommandEnvelope, protowire.BytesType), m.Encoded))
-		confirming.Confirmations = append(confirming.Confirmations, Confirmation(&m, nil))
+		confirming.Confirmations = append(confirming.Confirmations, m.Confirmation(nil))
 	}
 	d.queue(r, confirming)
 	d.envelopes += uint64(len(effects.Envelopes))

@@ -88,12 +88,12 @@ func (s *outboxSender) confirm(sent *inFlightEnvelope, receipt *record.Receipt) 
 		case isAll && len(held) == 1 && held[0].awaits == sent.Serial:
 			s.replies.release(hold)
 		default:
-			s.unlogged[hold] = append(s.unlogged[hold], shard.Confirmation(&sent.Outgoing, receipt))
+			s.unlogged[hold] = append(s.unlogged[hold], sent.Confirmation(receipt))
 			s.answeredHolds = append(s.answeredHolds, hold)
 		}
 	}
 	s.confirming = append(s.confirming, sent)
-	s.confirmations = appendConfirmation(s.confirmations, shard.Confirmation(&sent.Outgoing, receipt))
+	s.confirmations = appendConfirmation(s.confirmations, sent.Confirmation(receipt))
 }
 
 // appendConfirmation adds a confirmation to an encoded command.

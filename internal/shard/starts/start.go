@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/model/variables"
+	"github.com/millrace-io/millrace/internal/platform/reuse"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
@@ -37,6 +38,10 @@ type Table struct {
 	*state.State
 	Models    *instances.Models
 	Instances *instances.Table
+
+	// key is the memory of what findStart returns, and answers that of the rows of new starts.
+	key     rows.Key
+	answers reuse.Values[record.Answer]
 }
 
 // The kinds of row in the start table, with the rest of each key. A business id's row stands for its
@@ -87,7 +92,7 @@ func (st *Table) Start(cmd *record.Command, op *api.Start) state.Result {
 		st.Instances.Evict(inst.Key)
 		return state.Result{Code: refusal.Code, Detail: refusal.Detail}
 	}
-	answer := &record.Answer{Key: inst.Key, Fingerprint: cmd.Fingerprint, Definition: m.Definition.Key, Awaited: op.Await != nil}
+	answer := st.answers.New(st.Turn, record.Answer{Key: inst.Key, Fingerprint: cmd.Fingerprint, Definition: m.Definition.Key, Awaited: op.Await != nil})
 	if op.BusinessId != "" { // Otherwise the key has it.
 		answer.RequestId = requestID
 	}
@@ -104,10 +109,12 @@ func (st *Table) Start(cmd *record.Command, op *api.Start) state.Result {
 // findStart returns the key of a start's row in the start table, the start that is in that row
 // now, and the one that was made under the request id. Either start may be nil.
 func (st *Table) findStart(slot uint32, processID, businessID, requestID string) (key rows.Key, latest, first *record.Answer) {
-	key = startKey(slot, startByRequestID, processID, requestID)
-	if businessID != "" {
-		key = startKey(slot, startByBusinessID, processID, businessID)
+	kind, id := byte(startByBusinessID), businessID
+	if businessID == "" {
+		kind, id = startByRequestID, requestID
 	}
+	st.key = append(st.key[:0], startKey(slot, kind, processID, id)...)
+	key = st.key
 	latest = rows.Load[record.Answer](st.Rows, key)
 	if latest == nil || businessID == "" || latest.RequestId == requestID {
 		return key, latest, latest

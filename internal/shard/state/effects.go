@@ -46,6 +46,16 @@ type Outgoing struct {
 	IsOffer, Asks bool
 }
 
+// Confirmation returns what the sender is to log once the receiver has committed the envelope.
+func (sent *Outgoing) Confirmation(receipt *record.Receipt) *record.Confirmation {
+	c := &record.Confirmation{OutboxKey: sent.Key, Serial: sent.Serial, Receipt: receipt}
+	if sent.Other == nil && !sent.Asks && receipt.GetUnsettled() == 0 {
+		c.Plain = true
+		c.Holds = sent.Holds
+	}
+	return c
+}
+
 // OutcomeOf returns the latest outcome for a provisional result, or else that result.
 func (e *Effects) OutcomeOf(result Result) Result {
 	for n := len(e.Outcomes) - 1; n >= 0 && result.Provisional; n-- {
