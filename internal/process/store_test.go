@@ -37,6 +37,20 @@ func TestAStoreSaysTheSameInEitherFormHoweverItIsRead(t *testing.T) {
 	}
 }
 
+func TestLayersAreJoinedOnlyIfNoneReplacesAVariable(t *testing.T) {
+	for later, joins := range map[string]bool{`{"c":3,"d":{"a":1}}`: true, `{"c":3,"a":2}`: false, `{"\u0061":2}`: false, `{}`: false} {
+		var layered store
+		indexed := store{index: &index{entries: map[string]entry{}}}
+		for _, doc := range []string{`{"a":1}`, `{"b":"}"}`, later, `{"e":[]}`} {
+			layered.set([]byte(doc))
+			indexed.set([]byte(doc))
+			require.Equal(t, indexed.size(), layered.size(), later)
+			require.Equal(t, string(indexed.document()), string(layered.document()))
+		}
+		require.Equal(t, joins, layered.canJoin(), later)
+	}
+}
+
 func TestOneDocumentIsTheSameInEitherFormHoweverItsNamesAreEscaped(t *testing.T) {
 	for _, doc := range []string{`{"a":1}`, `{"a":[1,{"b":"}"}],"é":""}`, `{"\u0061":"\n","\"":2}`} {
 		var layered store

@@ -140,7 +140,10 @@ func RowKey(instance uint64) rows.Key { return rows.In(rows.TableInstance).Key(i
 func (i *Instance) IsChunked() bool { return i.Head.Chunked > 0 }
 
 // Begin and end enclose a log entry.
-func (it *Table) Begin() { it.cache.pinned = true }
+func (it *Table) Begin() {
+	it.Release()
+	it.cache.pinned = true
+}
 
 func (it *Table) End() { it.cache.unpin() }
 

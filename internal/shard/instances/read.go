@@ -86,7 +86,9 @@ func (it *Table) InstancesAfter(key uint64, limit int) (instances []uint64, more
 
 // Job describes a queued job for a worker. It returns nil if the instance has been set aside.
 func (it *Table) Job(instance, job uint64, fetch []string) *api.Job {
-	defer it.Release()
+	if instance != it.LastUsed { // The jobs of a multi-instance come one after another, and share one load.
+		it.Release()
+	}
 	i := it.Get(instance)
 	if i == nil {
 		return nil
