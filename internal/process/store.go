@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/millrace-io/millrace/internal/model/variables"
 )
 
@@ -36,6 +38,8 @@ type store struct {
 	scans int
 	// joinable is how many layers are known to be so; see canJoin.
 	joinable int
+	// firstNames has the hashes of the names in a large first layer, once canJoin has needed them.
+	firstNames []uint64
 }
 
 type index struct {
@@ -246,22 +250,34 @@ func (s *store) document() []byte {
 // canJoin reports whether the layers, one after another, are just what an index would make of them: none replaces
 // a variable of another, and no name could be written with fewer escapes. It may say no if finding out would take long.
 func (s *store) canJoin() bool {
-	var room [64]byte
 	for searched := 0; s.joinable < len(s.layers); s.joinable++ {
 		layer := s.layers[s.joinable]
 		if len(layer) <= len("{}") || bytes.IndexByte(layer, '\\') >= 0 {
 			return false
 		}
-		for _, below := range s.layers[:s.joinable] {
-			for name := range variables.All(layer) {
-				searched += len(below) + len(room)
-				if searched > 4*maxLayerBytes || bytes.Contains(below, append(append(room[:0], name...), `":`...)) {
-					return false
-				}
+		if s.joinable == 0 {
+			continue
+		}
+		for name := range variables.All(layer) {
+			searched += s.bound - len(s.layers[0]) + len(s.firstNames) + smallBytes
+			if searched > maxLayerBytes || s.mayBeInFirst(name) || newest(s.layers[1:s.joinable], string(name)) != nil {
+				return false
 			}
 		}
 	}
 	return len(s.layers) > 0
+}
+
+func (s *store) mayBeInFirst(name []byte) bool {
+	if len(s.layers[0]) <= smallBytes {
+		return variables.Get(s.layers[0], string(name)) != nil
+	}
+	if s.firstNames == nil {
+		for first := range variables.All(s.layers[0]) {
+			s.firstNames = append(s.firstNames, xxhash.Sum64(first))
+		}
+	}
+	return slices.Contains(s.firstNames, xxhash.Sum64(name))
 }
 
 func (s *store) joined() []byte {
