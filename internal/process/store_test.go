@@ -41,7 +41,7 @@ func TestLayersAreJoinedOnlyIfNoneReplacesAVariable(t *testing.T) {
 	for later, joins := range map[string]bool{`{"c":3,"d":{"a":1}}`: true, `{"c":3,"a":2}`: false, `{"\u0061":2}`: false, `{}`: false} {
 		var layered store
 		indexed := store{index: &index{entries: map[string]entry{}}}
-		for _, doc := range []string{`{"a":1}`, `{"b":"}"}`, later, `{"e":[]}`} {
+		for _, doc := range []string{`{"a":` + strings.Repeat("1", smallBytes) + `}`, `{"b":"}"}`, later, `{"e":[]}`} {
 			layered.set([]byte(doc))
 			indexed.set([]byte(doc))
 			require.Equal(t, indexed.size(), layered.size(), later)

@@ -3,6 +3,7 @@ package starts
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 
@@ -109,11 +110,11 @@ func (st *Table) Start(cmd *record.Command, op *api.Start) state.Result {
 // findStart returns the key of a start's row in the start table, the start that is in that row
 // now, and the one that was made under the request id. Either start may be nil.
 func (st *Table) findStart(slot uint32, processID, businessID, requestID string) (key rows.Key, latest, first *record.Answer) {
-	kind, id := byte(startByBusinessID), businessID
+	kind := byte(startByBusinessID)
 	if businessID == "" {
-		kind, id = startByRequestID, requestID
+		kind = startByRequestID
 	}
-	st.key = append(st.key[:0], startKey(slot, kind, processID, id)...)
+	st.key = append(st.key[:0], startKey(slot, kind, processID, cmp.Or(businessID, requestID))...)
 	key = st.key
 	latest = rows.Load[record.Answer](st.Rows, key)
 	if latest == nil || businessID == "" || latest.RequestId == requestID {
