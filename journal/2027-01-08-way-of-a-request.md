@@ -33,6 +33,7 @@ For most comparisons, each of three nodes ran another build under one load, twic
 |---|---|
 | **Recycled requests, calls and replies,** with one task of the control loop for all of an entry's replies, and their requests fetched ahead together (`dd5321f6`) | These parts fell from 0.70 and 0.66 units to 0.63 and 0.68, which is under 1% of a node. Their allocating fell from 2.7% of the profile to 1.9%, and the router's misses from 0.9% to 0.5%. They make about 3.5 KB less garbage a shipment, of 43. |
 | **A small instance's view is answered at once,** without a task and its three closures (`829bbc8e`) | Reads and leases fell from 0.24 and 0.23 units to 0.21 and 0.20, which is 0.6% of a node on the stream. |
+| A view of the default tenant is not searched for qualified names | 0.4% of a node, all of it on the control loop. |
 
 Recycling gains less than the allocator's share suggests. Only memory that is used again within the same batch is still in the cache, as a decoded request is. A call or a reply that has lain in a pool for one round is missed
 just as a new one is, so decoding frames became no cheaper.

@@ -10,6 +10,9 @@ import (
 //
 // The parts of a response may be shared with the engine, so those that change are copied.
 func Unqualified(response *Response, tenant string) *Response {
+	if view := response.GetView(); view != nil && tenant == "" && response.Code == Code_OK && view.Definition != nil && !IsQualified(view.Definition.ProcessId) {
+		return response // This is the commonest read, and all that is in an instance's view belongs to its process's tenant.
+	}
 	if bare := bareMessage(reflect.ValueOf(response), tenant); bare.IsValid() {
 		return bare.Interface().(*Response)
 	}
