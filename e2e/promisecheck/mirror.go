@@ -23,6 +23,9 @@ type sketch struct {
 	ids   int
 	timed bool
 
+	// echoes is set on a path that each signal begins anew, until it waits for a message. A throw there would never end.
+	echoes bool
+
 	// If set, these draw in place of the decision and of the timer.
 	step  func(depth int) (e el, outline string)
 	rival func() (definition, outline string)
@@ -56,6 +59,7 @@ func (k *sketch) after(e el, depth int) (xml, outline string) {
 }
 
 func (k *sketch) path(from el, depth int) (xml, outline string) {
+	defer func(before bool) { k.echoes = before }(k.echoes)
 	then := func(all ...el) { xml, from = xml+row(append([]el{from}, all...)...), ref(all[len(all)-1].id) }
 	for range k.r.IntN(2) + min(depth, 2) {
 		names := k.r.Perm(len(mirrorNames))
@@ -70,7 +74,7 @@ func (k *sketch) path(from el, depth int) (xml, outline string) {
 			outline += " D"
 		case choice < 4 || depth == 0:
 			then(receive(k.id("wait"), first), k.note())
-			outline += " " + first
+			outline, k.echoes = outline+" "+first, false
 		case choice < 7:
 			then(tag("parallelGateway", k.id("fork"), "", ""))
 			left, leftOutline := k.path(from, depth-1)
@@ -92,7 +96,10 @@ func (k *sketch) path(from el, depth int) (xml, outline string) {
 			then(host, k.note())
 			definition, rival := k.event(second)
 			interrupting := k.r.IntN(3) > 0
+			before := k.echoes
+			k.echoes = before || !interrupting && definition == onSignal
 			side, sideOutline := k.after(boundary(k.id("edge"), host.id, interrupting, definition), depth-1)
+			k.echoes = before
 			xml, outline = xml+side, outline+" "+hostOutline+map[bool]string{true: "!", false: "?"}[interrupting]+"{"+rival+sideOutline+" }"
 		}
 	}

@@ -28,7 +28,7 @@ func tripletModels() string {
 			switch choice := r.IntN(2 + i%4); {
 			case choice == 0:
 				return job(k.id("work"), "xnobody"), "J"
-			case choice == 1 || depth == 0:
+			case choice == 1 || depth == 0 || choice == 3 && k.echoes:
 				return catch(k.id("listen"), onSignal), "S"
 			case choice == 3:
 				return tag("intermediateThrowEvent", k.id("throw"), "", onSignal), "^"
