@@ -204,8 +204,7 @@ func (c *Checkpoint) addRows(parts *ingestWriter, t *table, rows []entry) error 
 // needOwnFile reports whether the rows add up to ownFileBytes.
 func (t *table) needOwnFile(rows []entry) bool {
 	size := 0
-	for _, e := range rows {
-		c := t.cell(e.row)
+	for _, c := range t.layer.arena.cells(rows, false) {
 		size += len(c.key()) + len(c.value())
 		if size >= ownFileBytes {
 			return true

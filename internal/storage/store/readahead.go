@@ -94,7 +94,7 @@ func (k *keptRows) fill(key, value []byte, read uint64) {
 	}
 }
 
-// forget must be called for each write.
+// forget must be called for each row that comes into the active layer.
 func (k *keptRows) forget(key []byte) {
 	if !k.tables[key[0]] {
 		return

@@ -65,8 +65,8 @@ func (r *reclaimer) findGarbage(found []garbageRange, t *table, rows []entry) []
 		return found
 	}
 	var run [][]byte
-	for _, e := range rows {
-		if c := t.cell(e.row); c.value() == nil {
+	for _, c := range t.layer.arena.cells(rows, false) {
+		if c.value() == nil {
 			run = append(run, c.key())
 		}
 		if len(run) == tombstonesPerRun {

@@ -328,12 +328,14 @@ func (s *Store) beginWrite(p *place, key []byte, hash uint32) {
 	if s.digester != nil {
 		s.digester.beforeWrite(key)
 	}
-	s.kept.forget(key)
 	t := s.active.tables[key[0]]
 	if t == nil {
 		t = s.active.newTable(key[0], s.lastRows[key[0]])
 	}
 	p.find(t, key, hash)
+	if p.cell == nil { // No row that is in memory is read ahead.
+		s.kept.forget(key)
+	}
 }
 
 // present turns nil into an empty value, because nil stands for no row.
