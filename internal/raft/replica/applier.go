@@ -297,7 +297,7 @@ func (a *applier) applyEntry(e committedEntry) error {
 			panic(fmt.Sprintf("replica: entry %d of group %d has %d commands and %d callers", e.GetIndex(), a.replica.ID, len(commands), len(e.replies)))
 		}
 		began := a.host.Runtime.Now()
-		a.store.Batch(func() { a.machine.Apply(at, commands, e.replies) })
+		a.machine.Apply(at, commands, e.replies)
 		took := a.host.Runtime.Now() - began
 		a.checkpointer.replayTime += took
 		a.recorder.took += took

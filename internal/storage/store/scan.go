@@ -14,7 +14,6 @@ import (
 func (s *Store) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	s.check(nil)
 	table := from[0]
-	s.catchUp(table)
 	if to == nil || to[0] > table {
 		to = []byte{table + 1}
 	}

@@ -130,8 +130,6 @@ type Store struct {
 	readers    [tableCount]*pebble.Iterator
 	diskGaps   map[byte]*gaps
 	frozenGaps map[byte]*gaps
-
-	batch batch
 }
 
 // Open opens the store in dir, or creates it. It drops any unfinished Import.
@@ -187,8 +185,6 @@ func (s *Store) Get(key []byte) []byte {
 
 // inMemory is Get for the layers in memory. It returns false if only the disk can tell.
 func (s *Store) inMemory(key []byte) (value []byte, ok bool) {
-	s.batch.uses[key[0]]++
-	s.catchUp(key[0])
 	hash := hashKey(key)
 	c := s.active.find(key, hash)
 	if c == nil {
@@ -314,16 +310,8 @@ func (s *Store) write(key, value []byte, flags byte) {
 	if s.strict {
 		s.confined.mustKeep(bytes.Clone(key), bytes.Clone(value))
 	}
-	s.batch.uses[key[0]]++
-	if hash := hashKey(key); !s.delay(key, value, flags, hash) {
-		s.catchUp(key[0])
-		s.writeNow(key, value, flags, hash)
-	}
-}
-
-func (s *Store) writeNow(key, value []byte, flags byte, hash uint32) {
 	var p place
-	s.beginWrite(&p, key, hash)
+	s.beginWrite(&p, key, hashKey(key))
 	if s.recorder.records(key) {
 		s.setRecorded(&p, key, value, flags)
 	} else {
