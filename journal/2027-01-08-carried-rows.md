@@ -98,7 +98,7 @@ At 6% a merge took nearly as long as the next one's checkpoints took to gather, 
 **Both goals for the disk are missed,** at 10.0 KB and 1.14 KB. Each replica writes 1.4 KB of log, 1.15 of tables, 0.55 of carried rows and 0.2 in merges. Reaching 7 KB needs Zstandard for all four, which would cost over 40 µs.
 **No hold of ten minutes was made,** and 16,800 a second is beyond these machines at this cost. The merges grow with the store, and only two rounds of them were seen.
 
-Expiry still reads an instance, its start, its message and its mailbox on the apply loop, without reading ahead. That of instances alone was a quarter of the time for applying entries on a node with a retention of two minutes, with all files in memory.
+Expiry still reads an instance, its start, its message and its mailbox on the apply loop, without reading ahead. That of instances alone was a quarter of the time for applying entries on a node with a retention of two minutes, with all files in memory. It [reads ahead now](2027-01-08-rows-and-the-cache.md#expiry).
 
 ## Whether the disk levels off
 

@@ -6,8 +6,10 @@ import (
 )
 
 const (
-	// sweepGroupsAhead groups of sweeps last for all the batches that can be on their way. Their rows take about 10 MB.
+	// sweepGroupsAhead groups of sweeps last for all the batches that can be on their way.
 	sweepGroupsAhead = backlogBatches * sweepsPerBatch / rowsPerRead
+	// maxSweepBytes leaves most of the memory for such rows to the timers.
+	maxSweepBytes = 16 << 20
 	// maxSweepReads keeps the readers busy, without a long queue for the timers' reads to wait in.
 	maxSweepReads = 16
 	// maxFollowedBytes is the size of the largest row that is decoded only to find the next.
@@ -27,12 +29,14 @@ type sweepReader struct {
 	groups  []*sweepGroup
 	cursor  []byte
 	pending int
+	bytes   int
 }
 
 // A sweepGroup is the sweeps up to a cursor, with the rows that were read for them.
 type sweepGroup struct {
 	cursor []byte
 	rows   [][]byte
+	bytes  int
 }
 
 // committed lets go of the rows that the sweeps have passed but left as they were, and reads on.
@@ -41,6 +45,7 @@ func (r *sweepReader) committed() {
 	for len(r.groups) > 0 && r.shard.IsSwept(r.groups[0].cursor) {
 		r.env.Store().Release(r.groups[0].rows)
 		r.groups[0].rows = nil
+		r.bytes -= r.groups[0].bytes
 		r.groups = r.groups[1:]
 	}
 	if len(r.groups) < before {
@@ -50,7 +55,7 @@ func (r *sweepReader) committed() {
 
 func (r *sweepReader) poll() {
 	horizon := r.env.Now() + readAheadBy.Milliseconds()
-	for room := maxSweepReads - r.pending; room > 0 && len(r.groups) < sweepGroupsAhead && r.env.Store().CanKeep(); room-- {
+	for room := maxSweepReads - r.pending; room > 0 && r.hasRoom(); room-- {
 		first, cursor := r.shard.UpcomingSweeps(r.cursor, horizon, rowsPerRead)
 		if cursor == nil {
 			return
@@ -62,11 +67,18 @@ func (r *sweepReader) poll() {
 	}
 }
 
+func (r *sweepReader) hasRoom() bool {
+	return len(r.groups) < sweepGroupsAhead && r.bytes < maxSweepBytes && r.env.Store().CanKeep()
+}
+
 // readFurther reads the rows that a group's first rows lead to.
 func (r *sweepReader) readFurther(g *sweepGroup) {
 	var further [][]byte
 	for _, row := range g.rows {
-		if size := len(r.env.Store().Kept(row)); size == 0 || size > maxFollowedBytes {
+		size := len(r.env.Store().Kept(row))
+		g.bytes += size
+		r.bytes += size
+		if size == 0 || size > maxFollowedBytes {
 			continue
 		}
 		if next := r.shard.SweptWith(row); next != nil {
