@@ -60,7 +60,7 @@ func (r *sweepReader) poll() {
 		if cursor == nil {
 			return
 		}
-		g := &sweepGroup{cursor, first}
+		g := &sweepGroup{cursor: cursor, rows: first}
 		r.groups = append(r.groups, g)
 		r.cursor = cursor
 		r.read(first, func() { r.readFurther(g) })
