@@ -2,7 +2,6 @@ package store
 
 import (
 	"encoding/binary"
-	"math"
 	"math/rand/v2"
 	"syscall"
 	"testing"
@@ -39,7 +38,7 @@ const (
 type shipments struct {
 	*Store
 	gap         int // shipments between one's steps
-	retained    int // shipments between one's end and its expiry
+	retained    int // shipments between one's end and its expiry, or zero for never
 	random      *rand.ChaCha8
 	key, buffer []byte
 }
@@ -101,7 +100,7 @@ func (s *shipments) step(n int) {
 	s.extend(n, 100)
 
 	n -= s.retained
-	if n < residents {
+	if s.retained == 0 || n < residents {
 		return
 	}
 	s.Delete(s.byHash(starts, n))
@@ -135,8 +134,8 @@ func cpuMicroseconds(b *testing.B) float64 {
 
 // BenchmarkShipment wants many checkpoints: run it with -benchtime 2000000x.
 func BenchmarkShipment(b *testing.B) {
-	b.Run("hot", func(b *testing.B) { benchmarkShipments(b, 12_000, math.MaxInt32) })
-	b.Run("cold", func(b *testing.B) { benchmarkShipments(b, 100_000, math.MaxInt32) })
+	b.Run("hot", func(b *testing.B) { benchmarkShipments(b, 12_000, 0) })
+	b.Run("cold", func(b *testing.B) { benchmarkShipments(b, 100_000, 0) })
 	b.Run("expiring", func(b *testing.B) { benchmarkShipments(b, 12_000, 500_000) })
 }
 
