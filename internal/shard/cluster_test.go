@@ -63,7 +63,8 @@ type replica struct {
 	dir        string
 	successors int
 	// skew is the error of its clock.
-	skew int64
+	skew    int64
+	awaited []awaited
 }
 
 func newReplica(t testing.TB, slots keys.Range, cacheBytes int) *replica {
@@ -74,6 +75,7 @@ func newReplica(t testing.TB, slots keys.Range, cacheBytes int) *replica {
 }
 
 func (r *replica) open(config Config) {
+	r.awaited = nil
 	var err error
 	r.store, err = store.Open(r.dir, store.Options{FS: r.fs, Strict: true, Pacer: &brake})
 	require.NoError(r.t, err)
@@ -178,6 +180,7 @@ func (c *cluster) commit(r *replica, commands ...*record.Command) []Result {
 		c.committing(r)
 	}
 	results, effects := r.apply(e)
+	r.checkAwaits(results, effects)
 	if c.committed != nil {
 		c.committed(r, e, results, effects)
 	}

@@ -277,6 +277,7 @@ func (mb *Mailboxes) publishAgain(cmd *record.Command, b *mailbox, known *record
 // awaitAnswer has the publication of a message repeated once a consumer's offer has been answered.
 func (mb *Mailboxes) awaitAnswer(b *mailbox, consumer *record.Consumer, key uint64) state.Result {
 	consumer.OfferAwaited = true
+	mb.Effects.Changed = append(mb.Effects.Changed, consumer.OfferedMessage)
 	mb.Save(b)
 	return state.Result{Key: key, Hold: consumer.OfferedMessage, Provisional: true}
 }

@@ -18,7 +18,7 @@ type Effects struct {
 	Jobs []JobChange
 	// Released has the holds that may have ended.
 	Released []uint64
-	// Changed has the holds that still stand, but whose parts have changed.
+	// Changed has the holds that still stand, but may wait for something else than before.
 	Changed []uint64
 	// Outcomes has the results of the requests that have had their turn in a queue. Each replaces
 	// the provisional result with the same hold.

@@ -1,0 +1,36 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+)
+
+// An awaited is a hold for which a result has named the one envelope, with the receipt that would settle that.
+type awaited struct {
+	hold         uint64
+	confirmation *record.Confirmation
+}
+
+// checkAwaits runs after every commit of every test. A leader releases a reply on the strength of Result.Awaits
+// alone, so the rows must say the same for as long as no effect names the hold.
+func (r *replica) checkAwaits(results []Result, effects *Effects) {
+	const checked = 4
+	for _, result := range results[max(0, len(results)-checked):] {
+		if result.Awaits != 0 {
+			sent := effects.Envelopes[slices.IndexFunc(effects.Envelopes, func(sent Outgoing) bool { return sent.Serial == result.Awaits })]
+			position := rows.Parse[record.Envelope](sent.Encoded).Offer.GetPosition()
+			r.awaited = append(r.awaited, awaited{result.Hold, sent.Confirmation(&record.Receipt{TookThrough: position})})
+		}
+	}
+	r.awaited = slices.DeleteFunc(r.awaited[max(0, len(r.awaited)-checked):], func(a awaited) bool {
+		return slices.Contains(effects.Changed, a.hold) || slices.Contains(effects.Released, a.hold)
+	})
+	for _, a := range r.awaited {
+		require.True(r.t, r.HoldStands(a.hold), "the hold %#x has ended unannounced", a.hold)
+		require.False(r.t, r.HoldStands(a.hold, a.confirmation), "the hold %#x waits for more than its one envelope", a.hold)
+	}
+}
