@@ -85,3 +85,23 @@ func TestAMailboxIsDecodedIntoScratchMemory(t *testing.T) {
 		require.True(t, proto.Equal(want, got), "%v became %v", want, got)
 	}
 }
+
+func TestEncodingsOneAfterTheOtherAreMergedAsUsual(t *testing.T) {
+	var d CommandDecoder
+	for _, first := range sampleCommands() {
+		for _, second := range sampleCommands() {
+			encoded, _ := first.MarshalVT()
+			encoded, _ = proto.MarshalOptions{}.MarshalAppend(encoded, second)
+			want := new(Command)
+			require.NoError(t, want.UnmarshalVT(encoded))
+			got, err := d.Decode(encoded)
+			require.NoError(t, err)
+			require.True(t, proto.Equal(want, got), "%v became %v", want, got)
+		}
+	}
+	encoded, _ := (&Mailbox{Newest: &BufferedMessage{Message: 1}}).MarshalVT()
+	encoded, _ = proto.MarshalOptions{}.MarshalAppend(encoded, &Mailbox{Newest: &BufferedMessage{SegmentLife: 2}})
+	var got Mailbox
+	require.NoError(t, new(Scratch).DecodeMailbox(encoded, &got))
+	require.True(t, proto.Equal(&BufferedMessage{Message: 1, SegmentLife: 2}, got.Newest), "%v", got.Newest)
+}
