@@ -44,8 +44,10 @@ type Health struct {
 	LogBytes int64
 	replica.LogWrites
 	Relayed uint64
-	Timings router.Timings
-	Links   []mesh.Link
+	// Shortcuts counts the requests that a second shard has answered.
+	Shortcuts uint64
+	Timings   router.Timings
+	Links     []mesh.Link
 	replica.Scrubbed
 	// These count how often other nodes have asked this one who leads a group, asked it for a report, and
 	// told it of jobs.
@@ -70,7 +72,7 @@ func (e *Engine) Health(done func(Health)) {
 		}
 		done(Health{
 			Trouble: trouble, Replicas: replicas, LogBytes: e.log.Bytes(), LogWrites: e.host.LogWrites(),
-			Relayed: e.mesh.Relayed(), Timings: e.router.Timings(), Links: e.mesh.Links(), Scrubbed: e.host.Scrubbed(),
+			Relayed: e.mesh.Relayed(), Shortcuts: e.router.Shortcuts(), Timings: e.router.Timings(), Links: e.mesh.Links(), Scrubbed: e.host.Scrubbed(),
 			Pings: e.router.PingsReceived(), Reports: e.surveyor.ReportsSent, JobHints: e.dispatcher.HintsReceived(),
 			Workers:    e.dispatcher.Workers(dispatch.RememberedFor),
 			BackedUpAt: max(e.Catalog().BackupTime(e.Catalog().LastWholeBackup), int64(e.mesh.Points().WholeAt)),

@@ -121,6 +121,7 @@ func (r *caller) begin(c *call, to router.Address, kind wire.Call_Kind, body []b
 	c.weight = weigh(len(body))
 	c.Request = router.Request{To: to, Kind: kind, Body: body, Deadline: deadline, Impatient: !c.isEnvelope, Done: c.onReply}
 	c.HearsNotYet = c.Impatient && c.isWrite()
+	c.TakesShortcut = c.HearsNotYet && to.IsSlot()
 	if load := c.counter().Add(c.weight); load > maxLoad || kind == wire.Call_READ && load > maxReadLoad || kind == wire.Call_START && load > maxLoadForStarts {
 		c.finish(tooManyRequests(c.isWrite()))
 		return

@@ -40,6 +40,14 @@ func (n *shardNode) Deliver(slot uint32, binding *record.Binding, command []byte
 	n.Loop.Post(func() { n.Router.Send(req) })
 }
 
+func (n *shardNode) Answer(shortcuts []*record.Shortcut) {
+	n.Loop.Post(func() {
+		for _, s := range shortcuts {
+			n.Router.Answer(s.To, s.Response)
+		}
+	})
+}
+
 // A boundEnvelope starts instances on another shard: it is a spread call, a thrown signal or a message without a key. A shard cannot read
 // the catalog, so the sender's node resolves the name and adds the definition's key.
 type boundEnvelope struct {

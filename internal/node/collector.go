@@ -66,6 +66,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	frames, bytes, peers := c.network.Stats()
 	s.counter("frames_sent_total", "Frames sent to other nodes.", float64(frames))
 	s.counter("frame_bytes_sent_total", "Bytes sent to other nodes.", float64(bytes))
+	s.counter("shortcuts_total", "Requests that the second shard on their way has answered, which saves a crossing of the mesh.", float64(h.Shortcuts))
 	s.counter("frames_relayed_total", "Frames passed on for other nodes, inside its own.", float64(h.Relayed))
 	s.counter("leader_pings_total", "Questions from other nodes about who leads a group. Like reports and job hints, they should not grow with the cluster.", float64(h.Pings))
 	s.counter("survey_reports_total", "Reports sent to nodes that describe the cluster.", float64(h.Reports))

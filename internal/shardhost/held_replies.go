@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/raft/replica"
+	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 )
 
@@ -31,6 +32,8 @@ type heldReply struct {
 	reply replica.Reply
 	with  *wire.Reply
 	since time.Duration
+	// attempt is set if the caller takes a shortcut.
+	attempt *record.Attempt
 }
 
 func (r *heldReplies) add(hold uint64, h heldReply) {
@@ -39,6 +42,14 @@ func (r *heldReplies) add(hold uint64, h heldReply) {
 }
 
 func (r *heldReplies) waitFor(hold uint64) bool { return r.held[hold] != nil }
+
+// latest returns the last reply that waits for a hold, or an empty one.
+func (r *heldReplies) latest(hold uint64) (h heldReply) {
+	if held := r.held[hold]; len(held) > 0 {
+		h = held[len(held)-1]
+	}
+	return h
+}
 
 // decide gives the provisional replies that wait for a hold the outcome of their request.
 func (r *heldReplies) decide(hold uint64, outcome func() *wire.Reply) {

@@ -33,6 +33,8 @@ type Node interface {
 	// Deliver asks the owner of a slot to log a command. If there is a binding, the node first resolves it in
 	// the catalog and adds the result to the command. done may run on any loop.
 	Deliver(slot uint32, binding *record.Binding, command []byte, done func(*record.Receipt, Outcome))
+	// Answer sends the responses of some shortcuts to the nodes that wait for them.
+	Answer(shortcuts []*record.Shortcut)
 	// Schedules returns the node's version of the catalog. If that differs from known, it also returns the
 	// timer start events that belong to the slots.
 	Schedules(slots keys.Range, known uint64) (schedules []*record.Schedule, version uint64)
@@ -155,6 +157,9 @@ func (h *Host) Apply(at replica.Stamp, commands [][]byte, replies []replica.Repl
 			h.results = append(h.results, shard.Result{Code: api.Code_INVALID_ARGUMENT, Detail: fmt.Sprint("unreadable command: ", err)})
 		} else {
 			h.results = append(h.results, h.apply(&cmd))
+		}
+		if h.leader != nil {
+			h.leader.shortcuts.applied(&cmd, &h.results[len(h.results)-1])
 		}
 	}
 	effects := h.shard.Commit()

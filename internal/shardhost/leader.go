@@ -26,6 +26,7 @@ type leaderState struct {
 	proposingLosses bool
 
 	replies        heldReplies
+	shortcuts      shortcutTaker
 	timers         *timerScheduler
 	admission      *timerAdmission
 	schedules      *scheduleSync
@@ -48,6 +49,7 @@ type leaderState struct {
 
 func newLeaderState(s *Host) *leaderState {
 	l := &leaderState{Host: s, replies: heldReplies{held: map[uint64][]heldReply{}}}
+	l.shortcuts.leaderState = l
 	l.schedules = &scheduleSync{leader: l}
 	l.timers = newTimerScheduler(l)
 	l.parses = &parseQueue{leaderState: l, awaited: map[flow.ID]*awaitedModel{}, taken: map[flow.ID]int{}}
@@ -145,11 +147,12 @@ func (l *leaderState) committed(at replica.Stamp, results []shard.Result, replie
 		case r.CannotWait:
 			reply(replyTo(shard.Result{Receipt: &record.Receipt{AskAgain: true}}))
 		default:
-			l.replies.add(r.Hold, heldReply{reply, replyTo(r), l.Runtime.Now()})
+			l.replies.add(r.Hold, heldReply{reply, replyTo(r), l.Runtime.Now(), l.shortcuts.attempts[i]})
 			held++
 		}
 	}
 	l.env.CountReplies(answered, held)
+	l.shortcuts.committed()
 	for _, outcome := range effects.Outcomes {
 		l.replies.decide(outcome.Hold, func() *wire.Reply { return replyTo(outcome) })
 	}

@@ -253,7 +253,7 @@ func (s *outboxSender) dispatch(dest *destination, envelope *record.Envelope) {
 func (s *outboxSender) transmit(all []inFlightEnvelope) {
 	first := all[0]
 	dest := first.destination
-	cmd := &record.Command{CannotWait: first.envelope.Settle != nil && first.waiting == 0}
+	cmd := &record.Command{CannotWait: first.envelope.Settle != nil && first.waiting == 0, Shortcuts: s.shortcutsFor(all)}
 	if len(all) == 1 {
 		cmd.Envelope = first.envelope
 	} else {

@@ -61,6 +61,8 @@ type rig struct {
 	alarms int
 	// lookUps counts the calls of ProcessID.
 	lookUps int
+	// answered has the shortcuts that were taken.
+	answered []*record.Shortcut
 }
 
 func newRig(t *testing.T) *rig {
@@ -172,6 +174,8 @@ func (*rig) Owner(uint32) keys.Range { return keys.Range{Last: keys.Slots - 1} }
 func (r *rig) Deliver(uint32, *record.Binding, []byte, func(*record.Receipt, Outcome)) {
 	r.t.Error("a shard that has every slot has sent an envelope")
 }
+
+func (r *rig) Answer(shortcuts []*record.Shortcut) { r.answered = append(r.answered, shortcuts...) }
 
 func (r *rig) Schedules(_ keys.Range, known uint64) (schedules []*record.Schedule, version uint64) {
 	version = uint64(len(r.schedules))

@@ -456,6 +456,8 @@ type Reply struct {
 	Model        uint64               `protobuf:"varint,10,opt,name=model,proto3" json:"model,omitempty"`
 	ControlState *record.ControlEntry `protobuf:"bytes,80,opt,name=control_state,json=controlState,proto3" json:"control_state,omitempty"`
 	Receipt      *record.Receipt      `protobuf:"bytes,11,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// The reply comes from another shard than was called.
+	Shortcut bool `protobuf:"varint,240,opt,name=shortcut,proto3" json:"shortcut,omitempty"`
 	// Set for a sample of the writes.
 	Timing        *Timing `protobuf:"bytes,14,opt,name=timing,proto3" json:"timing,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -588,6 +590,13 @@ func (x *Reply) GetReceipt() *record.Receipt {
 		return x.Receipt
 	}
 	return nil
+}
+
+func (x *Reply) GetShortcut() bool {
+	if x != nil {
+		return x.Shortcut
+	}
+	return false
 }
 
 func (x *Reply) GetTiming() *Timing {
@@ -2117,7 +2126,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\rCONTROL_STATE\x10P\x12\x10\n" +
 	"\fFIRST_ANSWER\x10Z\x12\r\n" +
 	"\bOVERRIDE\x10\x8c\x01\x12\v\n" +
-	"\x06GATHER\x10\x8d\x01\"\xe5\x04\n" +
+	"\x06GATHER\x10\x8d\x01\"\x82\x05\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1e.millrace.wire.v1.Reply.StatusR\x06status\x121\n" +
@@ -2133,7 +2142,8 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x05model\x18\n" +
 	" \x01(\x04R\x05model\x12E\n" +
 	"\rcontrol_state\x18P \x01(\v2 .millrace.record.v1.ControlEntryR\fcontrolState\x125\n" +
-	"\areceipt\x18\v \x01(\v2\x1b.millrace.record.v1.ReceiptR\areceipt\x120\n" +
+	"\areceipt\x18\v \x01(\v2\x1b.millrace.record.v1.ReceiptR\areceipt\x12\x1b\n" +
+	"\bshortcut\x18\xf0\x01 \x01(\bR\bshortcut\x120\n" +
 	"\x06timing\x18\x0e \x01(\v2\x18.millrace.wire.v1.TimingR\x06timing\"i\n" +
 	"\x06Status\x12\b\n" +
 	"\x04DONE\x10\x00\x12\x0e\n" +

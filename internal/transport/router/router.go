@@ -60,6 +60,8 @@ type Request struct {
 	Impatient bool
 	// HearsNotYet says that Done is also given a reply of NOT_YET, and decides whether to ask again.
 	HearsNotYet bool
+	// TakesShortcut says that the body is a client's command to a shard, which another shard may answer.
+	TakesShortcut bool
 
 	// These describe the latest attempt: its route and id, the node that it was sent to, the term that it
 	// named, and whether that node was to forward it.
@@ -91,6 +93,8 @@ type Transport interface {
 	LostSince(node uint64, t time.Duration) bool
 	// RoundTrip returns the time to a node and back, if that has lately been measured.
 	RoundTrip(node uint64) (shortest time.Duration, known bool)
+	// Relays reports whether messages go through the overlay.
+	Relays() bool
 }
 
 // Replicas is what a Router needs of this node's replicas.
@@ -142,6 +146,7 @@ type Router struct {
 
 	timings       Timings
 	pingsReceived uint64
+	shortcuts     uint64
 }
 
 // A route is what the router knows of where a group's leader is.
@@ -222,7 +227,7 @@ func (r *Router) transmit(req *Request, now time.Duration) {
 		// It may be stored already, so admission control could no longer refuse it truthfully.
 		kind = wire.Call_WRITE
 	}
-	r.call(req.via, &wire.Call{Id: req.id, Group: req.route.group, Kind: kind, Body: req.Body, Forward: req.forwarded, Term: req.term, Caller: r.pingID})
+	r.call(req.via, &wire.Call{Id: req.id, Group: req.route.group, Kind: kind, Body: r.bodyOf(req), Forward: req.forwarded, Term: req.term, Caller: r.pingID})
 }
 
 func (r *Router) route(group uint64) *route {
@@ -265,6 +270,12 @@ func (r *Router) ReceiveReply(from uint64, reply *wire.Reply) {
 		return // The attempt was given up, and its request has been in doubt since.
 	}
 	req := r.attempts[at]
+	if reply.Shortcut {
+		if r.Runtime.Now()-req.sentAt > ShortcutLife {
+			return
+		}
+		r.shortcuts++
+	}
 	r.attempts[at] = nil
 	req.inFlight = false
 	req.silent = false

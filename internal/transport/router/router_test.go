@@ -38,6 +38,7 @@ type rig struct {
 	roundTrips map[uint64]time.Duration
 
 	nodeCount int
+	relays    bool
 	// localLeader is whom the local replicas take for the leader.
 	localLeader uint64
 
@@ -95,6 +96,8 @@ func (r *rig) RoundTrip(node uint64) (time.Duration, bool) {
 	roundTrip, known := r.roundTrips[node]
 	return roundTrip, known
 }
+
+func (r *rig) Relays() bool { return r.relays }
 
 func (r *rig) Owner(slot uint32) *record.Placement {
 	switch {

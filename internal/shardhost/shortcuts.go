@@ -1,0 +1,127 @@
+package shardhost
+
+import (
+	"time"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/transport/router"
+)
+
+// Shortcuts.
+//
+// The problem: the reply to a publication waits until an offer is taken, and that to a request which opens a wait until the
+// mailbox has answered. So the request, the envelope, its receipt and the reply each cross the mesh, which takes longer the larger the cluster is.
+//
+// The invariant: a shortcut answers a request only once its consequences are in place. The first shard learns of that later than
+// the client does, as it also would if its leader died between sending the reply and logging the receipt.
+//
+// The steps:
+//
+//  1. The caller's router names its attempt in the command.
+//  2. If the plain receipt of one envelope would end the hold, the first leader sends the response along with that envelope.
+//  3. If that is the receipt which the second leader gives, it also sends the response to the caller's node.
+//  4. The first leader replies as usual, and the caller takes whichever comes first. So a shortcut may be left out at any step.
+//
+// An offer that is taken and settled stays so. But a late copy of an update can find nothing owed because its wait has meanwhile taken
+// the message, whose run has joined the hold. So step 3 is left out if the instance may have answered an offer since the attempt was made.
+
+// answersKeptFor leaves room for clocks that run at very different rates.
+const answersKeptFor = 4 * router.ShortcutLife
+
+// plainReceipt returns the receipt which says that an offer is taken, or that a wait is owed nothing, and that nothing more follows.
+func plainReceipt(m *record.Envelope) *record.Receipt {
+	return &record.Receipt{TookThrough: m.Offer.GetPosition()}
+}
+
+// isPlain compares a receipt with that, apart from the receiver's time.
+func isPlain(m *record.Envelope, receipt *record.Receipt) bool {
+	plain := plainReceipt(m)
+	plain.Earliest = receipt.GetEarliest()
+	plain.Latest = receipt.GetLatest()
+	return receipt.GetTookThrough() == plain.TookThrough && receipt.SizeVT() == plain.SizeVT()
+}
+
+// shortcutsFor is step 2.
+func (s *outboxSender) shortcutsFor(all []inFlightEnvelope) (shortcuts []*record.Shortcut) {
+	for n, sent := range all {
+		m := sent.envelope
+		if m.Offer == nil && m.Wait == nil || s.shard.Slots.Contains(m.Slot) {
+			continue
+		}
+		for _, hold := range m.Cause.GetHolds() {
+			h := s.replies.latest(hold)
+			if h.attempt != nil && isSuccess(h.with) && !s.shard.HoldStands(hold, shard.Confirmation(m, plainReceipt(m))) {
+				shortcuts = append(shortcuts, &record.Shortcut{To: h.attempt, Response: h.with.Response, Envelope: uint32(n)})
+			}
+		}
+	}
+	return shortcuts
+}
+
+func isSuccess(reply *wire.Reply) bool {
+	return reply.Status == wire.Reply_DONE && reply.Response.Code == api.Code_OK && reply.Receipt == nil
+}
+
+// A shortcutTaker keeps what the commands of an entry say about shortcuts until that is committed.
+type shortcutTaker struct {
+	*leaderState
+	// attempts has one for each command, which may be nil.
+	attempts []*record.Attempt
+	taken    []*record.Shortcut
+	// newer has the instances that have answered an offer since newerSince, and older those of answersKeptFor or more before that.
+	// They are noted only once the leader has been sent a shortcut, so both are nil at first.
+	newer, older map[uint64]bool
+	newerSince   time.Duration
+}
+
+// applied decides step 3 for a command.
+func (t *shortcutTaker) applied(cmd *record.Command, result *shard.Result) {
+	t.attempts = append(t.attempts, cmd.Attempt)
+	if cmd.SentAt == 0 || t.newer == nil && len(cmd.Shortcuts) == 0 {
+		return
+	}
+	envelopes := cmd.Bundle
+	receipts := result.Receipt.GetEach()
+	if len(envelopes) == 0 {
+		envelopes = []*record.Envelope{cmd.Envelope}
+		receipts = []*record.Receipt{result.Receipt}
+	}
+	t.noteAnswers(envelopes)
+	if result.Provisional {
+		return
+	}
+	for _, s := range cmd.Shortcuts {
+		m := envelopes[s.Envelope]
+		if isPlain(m, receipts[s.Envelope]) && (m.Wait == nil || !t.mayHaveAnswered(m.Wait.Subscription.Instance)) {
+			t.taken = append(t.taken, s)
+		}
+	}
+}
+
+func (t *shortcutTaker) noteAnswers(envelopes []*record.Envelope) {
+	if now := t.Runtime.Now(); t.newer == nil || now-t.newerSince >= answersKeptFor {
+		t.older = t.newer
+		t.newer = make(map[uint64]bool, len(t.older))
+		t.newerSince = now
+	}
+	for _, m := range envelopes {
+		if m.Wait != nil && (m.Wait.Closed || m.Wait.Took != 0 || len(m.Before) > 0) {
+			t.newer[m.Wait.Subscription.Instance] = true
+		}
+	}
+}
+
+func (t *shortcutTaker) mayHaveAnswered(instance uint64) bool {
+	return t.older == nil || t.newer[instance] || t.older[instance]
+}
+
+func (t *shortcutTaker) committed() {
+	if len(t.taken) > 0 {
+		t.Node.Answer(t.taken)
+	}
+	t.taken = nil
+	t.attempts = t.attempts[:0]
+}

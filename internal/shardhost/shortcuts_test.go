@@ -1,0 +1,115 @@
+package shardhost
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/flow"
+	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+)
+
+// twoShards has one for the instances and one for the mailboxes. The test carries the commands between them.
+type twoShards struct{ instances, mailboxes *farMailbox }
+
+var theAttempt = &record.Attempt{Node: 7, Id: 1}
+
+const waitsOnce = "paid: receiveTask; message paid vessel\nstart -> paid"
+
+// newTwoShards returns a pair whose mailboxes have been sent shortcuts for long enough to take them.
+func newTwoShards(t *testing.T) twoShards {
+	s := twoShards{newFarMailbox(t), &farMailbox{rig: newRig(t)}}
+	s.mailboxes.host.Node = s.mailboxes
+	s.mailboxes.host.shard.Slots = keys.Range{First: 1, Last: keys.Slots - 1}
+	s.mailboxes.receive(s.start("first", "other: receiveTask; message other k\nstart -> other"))
+	require.Empty(t, s.mailboxes.answered, "a new leader cannot know which offers were answered")
+	s.mailboxes.clock.Advance(answersKeptFor)
+	return s
+}
+
+// start returns the last command that the start of a new process has sent.
+func (s twoShards) start(id, sketch string) *record.Command {
+	key := uint64(10 + s.instances.requests)
+	s.instances.log(&record.Command{Model: &record.Model{Definition: &api.Definition{Key: key, ProcessId: id, Version: 1}, Xml: bpmntest.Sketch(id, sketch)}})
+	s.instances.ask(&record.Command{Request: &api.Request{Op: &api.Request_Start{Start: &api.Start{}}}, Definitions: []uint64{key}, Attempt: theAttempt})
+	return s.instances.lastSent()
+}
+
+func (s twoShards) publish(update *record.Command) {
+	message := &api.Publish{Name: "paid", CorrelationKey: "vessel", TimeToLive: time.Hour.Milliseconds()}
+	s.mailboxes.ask(&record.Command{Request: &api.Request{Op: &api.Request_Publish{Publish: message}}, Slot: update.Envelope.Slot, Attempt: theAttempt})
+}
+
+func (f *farMailbox) lastSent() *record.Command { return f.sent[len(f.sent)-1] }
+
+func (f *farMailbox) receive(cmd *record.Command) {
+	f.clock.Advance(time.Duration(max(0, cmd.SentAt-f.Now())) * time.Millisecond)
+	cmd.ClockOffset = new(int64)
+	cmd.ClockUnchecked = false
+	f.Propose(flow.Ticket{}, wire.Marshal(cmd), func(*wire.Reply) {})
+	f.clock.Advance(2 * roundTrip)
+}
+
+func TestTheSecondShardAnswersAStartAndAPublication(t *testing.T) {
+	s := newTwoShards(t)
+	update := s.start("p", waitsOnce)
+	s.mailboxes.receive(update)
+	require.Len(t, s.mailboxes.answered, 1)
+	require.Equal(t, update.Envelope.Wait.Subscription.Instance, s.mailboxes.answered[0].Response.Key)
+
+	s.publish(update)
+	offer := s.mailboxes.lastSent()
+	s.instances.receive(offer)
+	require.Len(t, s.instances.answered, 1)
+	require.Equal(t, offer.Envelope.Offer.Message, s.instances.answered[0].Response.Key)
+	require.Equal(t, theAttempt.Node, s.instances.answered[0].To.Node)
+}
+
+func TestARequestThatOpensTwoWaitsTakesNoShortcut(t *testing.T) {
+	s := newTwoShards(t)
+	updates := s.start("p", waitsOnce+"\nsent: receiveTask; message sent vessel\nstart -> sent")
+	require.Len(t, updates.Bundle, 2)
+	require.Empty(t, updates.Shortcuts)
+}
+
+func TestAMessageForTwoProcessesTakesNoShortcut(t *testing.T) {
+	s := newTwoShards(t)
+	update := s.start("p", waitsOnce)
+	s.mailboxes.receive(update)
+	s.mailboxes.receive(s.start("q", waitsOnce))
+	s.publish(update)
+	require.Len(t, s.mailboxes.sent, 2)
+	for _, offer := range s.mailboxes.sent {
+		require.Empty(t, offer.Shortcuts)
+	}
+}
+
+func TestAMessageWhoseRunIsNotSettledTakesNoShortcut(t *testing.T) {
+	s := newTwoShards(t)
+	update := s.start("p", waitsOnce+" -> sent\nsent: receiveTask; message sent vessel")
+	s.mailboxes.receive(update)
+	s.publish(update)
+	require.Len(t, s.mailboxes.lastSent().Shortcuts, 1)
+	s.instances.receive(s.mailboxes.lastSent())
+	require.Empty(t, s.instances.answered)
+}
+
+func TestAWaitThatIsOwedAMessageTakesNoShortcutEvenByALateCopy(t *testing.T) {
+	s := newTwoShards(t)
+	update := s.start("p", waitsOnce+" -> sent\nsent: receiveTask; message sent vessel")
+	require.Len(t, update.Shortcuts, 1)
+	s.publish(update)
+	s.mailboxes.receive(update)
+	s.instances.receive(s.mailboxes.lastSent())
+	answer := s.instances.lastSent()
+	require.True(t, answer.Bundle[0].Wait.Closed)
+	answer.Bundle = answer.Bundle[:1] // The second wait is not in place.
+	s.mailboxes.receive(answer)
+	s.mailboxes.receive(update)
+	require.Empty(t, s.mailboxes.answered)
+}

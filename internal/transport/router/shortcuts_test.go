@@ -1,0 +1,31 @@
+package router
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+)
+
+func TestAShortcutAnswersOnlyAYoungAttempt(t *testing.T) {
+	const byShortcut, byLeader = 1, 2
+	for age, want := range map[time.Duration]uint64{ShortcutLife: byShortcut, ShortcutLife + tick: byLeader} {
+		r := newRig(t)
+		r.relays = true
+		var answers []uint64
+		r.router.Send(&Request{To: Slot(0), TakesShortcut: true, Done: func(reply *wire.Reply) { answers = append(answers, reply.Response.Key) }})
+		r.answerPing(2, shard, 2, 1)
+		call := r.takeAttempt(2).call
+		var cmd record.Command
+		require.NoError(t, cmd.UnmarshalVT(call.Body))
+
+		r.clock.Advance(age)
+		r.router.Answer(cmd.Attempt, &api.Response{Key: byShortcut})
+		r.router.ReceiveReply(2, &wire.Reply{Id: call.Id, Response: &api.Response{Key: byLeader}})
+		require.Equal(t, []uint64{want}, answers)
+	}
+}
