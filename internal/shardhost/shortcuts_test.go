@@ -107,8 +107,9 @@ func TestAWaitThatIsOwedAMessageTakesNoShortcutEvenByALateCopy(t *testing.T) {
 	s.mailboxes.receive(update)
 	s.instances.receive(s.mailboxes.lastSent())
 	answer := s.instances.lastSent()
+	answer.Bundle = answer.Bundle[1:] // The second wait is not in place.
+	answer.Shortcuts = nil
 	require.True(t, answer.Bundle[0].Wait.Closed)
-	answer.Bundle = answer.Bundle[:1] // The second wait is not in place.
 	s.mailboxes.receive(answer)
 	s.mailboxes.receive(update)
 	require.Empty(t, s.mailboxes.answered)
