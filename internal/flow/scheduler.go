@@ -41,7 +41,9 @@ type Scheduler[T any] struct {
 	// liveOffered is the work of the requests to running instances that have come since then, and liveDemand its average.
 	liveOffered Work
 	liveDemand  float64
-	admission   admission
+	// crowdedOutUntil is a while after due work last got more than requests that would fit without it.
+	crowdedOutUntil time.Duration
+	admission       admission
 }
 
 type queue[T any] struct {
@@ -139,7 +141,7 @@ func (s *Scheduler[T]) judge(q *queue[T], ticket Ticket, now time.Duration) Refu
 	switch {
 	case !class.refusable():
 		return ""
-	case backlog > maxWait/2 || q.bytes > maxFlowBytes || s.bytes > maxBytes:
+	case backlog > maxWait/2 && !s.waitsForDueWork(class, now) || q.bytes > maxFlowBytes || s.bytes > maxBytes:
 		return QueueFull
 	case class != Start || ticket.InDoubt:
 		return ""
@@ -148,6 +150,12 @@ func (s *Scheduler[T]) judge(q *queue[T], ticket Ticket, now time.Duration) Refu
 	default:
 		return s.admission.admit(ticket, s.speed.perTick(), s.delay(now), now)
 	}
+}
+
+// waitsForDueWork reports whether the queues of a class are long only because timers and deliveries have gone first.
+// They then shrink by themselves once that work is done, so closing them would only make their requests come again.
+func (s *Scheduler[T]) waitsForDueWork(class Class, now time.Duration) bool {
+	return class == Live && now < s.crowdedOutUntil
 }
 
 // backlog returns the age of a queue, as far as work is the reason for it. A leader also holds its queues
@@ -362,6 +370,7 @@ func (s *Scheduler[T]) Tick(now, fixedDelay time.Duration, refuse func(T)) {
 		s.promptAt = now
 	}
 	var mostServed Work
+	var served [classes]Work
 	var backlogs [classes]int
 	s.liveBehind = s.putLiveFirst(now)
 	for _, q := range s.all {
@@ -372,6 +381,7 @@ func (s *Scheduler[T]) Tick(now, fixedDelay time.Duration, refuse func(T)) {
 		if q.age(now) > window && q.id != Deliveries {
 			backlogs[q.id.Class]++
 		}
+		served[q.id.Class] += q.served
 		q.served = 0
 		for s.hasWaitedTooLong(q, now) {
 			refuse(s.pop(q).value)
@@ -389,7 +399,11 @@ func (s *Scheduler[T]) Tick(now, fixedDelay time.Duration, refuse func(T)) {
 	s.speed.decay()
 	s.liveDemand += (float64(s.liveOffered) - s.liveDemand) / 4
 	s.liveOffered = 0
-	s.admission.tick(pressure{s.Saturated(now), s.liveBehind, s.liveBehind && s.liveHasWaited(atRiskAfter, now), mostServed, s.liveDemand}, s.speed.perTick(), now)
+	p := pressure{s.Saturated(now), s.liveBehind, s.liveBehind && s.liveHasWaited(atRiskAfter, now), mostServed, s.liveDemand}
+	if served[Due] > served[Live] && !p.isFlood(s.speed.perTick()) {
+		s.crowdedOutUntil = now + maxWait
+	}
+	s.admission.tick(p, s.speed.perTick(), now)
 }
 
 // hasWaitedTooLong reports whether the oldest command of a queue is to be refused.
