@@ -117,7 +117,7 @@ func (a *admission) admit(ticket Ticket, speed float64, delay, now time.Duration
 			return OverShare
 		case ticket.DiskBehind && payer.rate+payer.charged > lightLevel*speed:
 			return DiskBehind
-		case !isCall && now < payer.owesCallsUntil:
+		case !isCall && !ticket.Owed && now < payer.owesCallsUntil:
 			return CallsWaiting
 		}
 	}
@@ -161,6 +161,9 @@ func (a *admission) observe(usage Usage, now time.Duration) {
 	c.turns += float64(usage.Turns)
 	if usage.Occurrences > 0 {
 		c.cycles.add(usage.Occurrences, usage.Periods/time.Duration(usage.Occurrences))
+	}
+	if usage.OwesCalls {
+		a.notePostponed(usage.Process, now)
 	}
 	switch {
 	case usage.Throttled:

@@ -84,6 +84,8 @@ type Ticket struct {
 	AlsoStarts []uint64
 	// Caller, if set, is the process of the running instance whose call this start is. That one is charged for it.
 	Caller uint64
+	// Owed says that the start comes from another shard. Refusing it would only postpone it.
+	Owed bool
 	// Cost is the command's cost if the sender knows it. Otherwise it is zero, and the cost is estimated.
 	Cost Work
 	// InDoubt says that the command repeats a start that may be stored already. Shedding it would refuse nothing.
@@ -116,6 +118,8 @@ type Usage struct {
 	CycleLag time.Duration
 	// Throttled says that an instance was slowed, because the signals that it throws are not taken in time.
 	Throttled bool
+	// OwesCalls says that another shard was too busy for a call from the family of an instance.
+	OwesCalls bool
 	// Pause is the longest that an instance waited for its next step, after it had used up the budget of one.
 	Pause time.Duration
 }
@@ -142,7 +146,8 @@ const (
 	TimersCrowded Refusal = "this process sets timers for a time at which more are due than the shard can fire within 5 s: spread their due times, or add nodes"
 	CyclesFull    Refusal = "the timer cycles of this process take all the time that the shard has for cycles: make them rarer or cheaper, or add nodes"
 	Throttled     Refusal = "the instances of this process throw signals faster than they can be delivered"
-	CallsWaiting  Refusal = "the calls that this process has already made are waiting for room"
+	CallsWaiting  Refusal = "the instances that this process has already called, or started by signals, are waiting for room"
 	DiskBehind    Refusal = "its disk is not keeping up"
+	DiskFull      Refusal = "its disk is nearly full"
 	OverShare     Refusal = "this process brings more work than the shard can do in time"
 )

@@ -2,9 +2,11 @@ package frontend
 
 import (
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -100,6 +102,8 @@ func (m *boundEnvelope) deliver(definitions ...uint64) {
 			m.done(nil, shardhost.Unconfirmed)
 		case m.binding.Kind == record.Binding_SIGNAL_STARTS && kind == wire.Call_START:
 			m.deliverWithoutStarts()
+		case strings.Contains(response.Detail, string(flow.DiskFull)):
+			m.done(nil, shardhost.NoRoom)
 		default:
 			m.done(nil, shardhost.Postponed)
 		}

@@ -141,6 +141,17 @@ func (s *Shard) Unconfirmed(key []byte, serial uint64) *record.Envelope {
 // HoldsBack reports whether an envelope of the outbox has to wait for another one.
 func (s *Shard) HoldsBack(m *record.Envelope) bool { return s.signalWaits.HoldsBack(m) }
 
+// RootDefinition returns the definition that the first instance of a family was started with, or zero if the member is gone.
+func (s *Shard) RootDefinition(member uint64) uint64 {
+	defer s.instances.Release()
+	if i := s.instances.Get(member); i != nil {
+		if root := s.instances.Get(i.Family()); root != nil {
+			return root.FirstDefinition()
+		}
+	}
+	return 0
+}
+
 // withVariables completes an envelope from the outbox, or nil. Its message or signal is swept only once the envelope has had its effect.
 func (s *Shard) withVariables(m *record.Envelope) *record.Envelope {
 	if m.GetOffer() != nil {

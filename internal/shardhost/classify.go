@@ -43,6 +43,7 @@ func Classify(command []byte) flow.Ticket {
 		case commandDefinitions:
 			start := classifyStart(value)
 			start.NeedsRoom = ticket.NeedsRoom
+			start.Owed = envelope != nil
 			start.Caller = callerOf(envelope)
 			return start
 		case commandRequest:

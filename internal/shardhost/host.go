@@ -65,6 +65,8 @@ const (
 	Logged
 	// Postponed says that the receiver refuses such envelopes for now: the calls of that process, or the signals of that name.
 	Postponed
+	// NoRoom is Postponed for a disk that is nearly full. Less load would not help.
+	NoRoom
 	// StartsPostponed says that a thrown signal goes to its subscribers, and that only its starts were refused.
 	StartsPostponed
 )
@@ -207,6 +209,9 @@ func (h *Host) Costs() ([]flow.Work, []flow.Usage) {
 		costs[i] = flow.Work(result.Cost.Work)
 	}
 	usage := slices.Clone(h.usage)
+	if h.leader != nil {
+		usage = h.leader.owedCalls.report(usage)
+	}
 	for i := range usage {
 		usage[i].Process = h.processOf(usage[i].Process)
 		if h.leader != nil && usage[i].CycleLag > 0 {

@@ -27,6 +27,7 @@ type leaderState struct {
 
 	replies        heldReplies
 	shortcuts      shortcutTaker
+	owedCalls      owedCalls
 	timers         *timerScheduler
 	admission      *timerAdmission
 	schedules      *scheduleSync
@@ -50,6 +51,7 @@ type leaderState struct {
 func newLeaderState(s *Host) *leaderState {
 	l := &leaderState{Host: s, replies: heldReplies{held: map[uint64][]heldReply{}}}
 	l.shortcuts.leaderState = l
+	l.owedCalls.leaderState = l
 	l.schedules = &scheduleSync{leader: l}
 	l.timers = newTimerScheduler(l)
 	l.parses = &parseQueue{leaderState: l, awaited: map[flow.ID]*awaitedModel{}, taken: map[flow.ID]int{}}

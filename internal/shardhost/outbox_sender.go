@@ -298,9 +298,15 @@ func (s *outboxSender) onReply(cmd *record.Command, sent inFlightEnvelope, recei
 		delete(s.pauses, sent.serial)
 		dest.retries.Accepted(sent.weight)
 		s.onStored(sent, receipt)
-	case outcome == Postponed && sent.topic != topic{}:
+	case (outcome == Postponed || outcome == NoRoom) && sent.topic != topic{}:
+		if outcome == Postponed && sent.topic.kind == callTopic {
+			s.owedCalls.postponed(sent.envelope.Call.Caller.Instance)
+		}
 		s.postpone(sent)
 	case outcome == StartsPostponed:
+		if dest.resting >= manyThrows {
+			s.owedCalls.postponed(sent.envelope.BroadcastRequest.Thrower)
+		}
 		// Later signals of the name must go on, since running instances may be waiting for them.
 		s.retryLater(sent, askAgainAfter)
 	default:

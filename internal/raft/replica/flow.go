@@ -125,7 +125,7 @@ func (rn *raftNode) admit(call *wire.Call, reply Reply) {
 	case isLarge && r.vitals.backedUp:
 		refuse(reply, flow.DiskBehind)
 	case isStart && disk >= diskNearlyFull, isLarge && disk >= diskCritical, ticket.NeedsRoom && disk >= diskExhausted:
-		refuse(reply, "its disk is nearly full")
+		refuse(reply, flow.DiskFull)
 	case isStart && ticket.Crowded:
 		refuse(reply, flow.TimersCrowded)
 	default:

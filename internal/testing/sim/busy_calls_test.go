@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/transport/router"
 )
 
@@ -75,7 +74,27 @@ func TestAFloodOfGrandparentsIsRefusedAndThoseAcceptedGetTheirChildren(t *testin
 	t.Parallel()
 	longest, refused := offerCalls(t, "grandparent", 100, 4)
 	require.Zero(t, refused["child"])
-	knownissue.Expect(t, "starts-outrun-their-calls", func(t testing.TB) {
-		require.Less(t, longest, router.Timeout, "an accepted start has timed out")
+	require.Less(t, longest, router.Timeout, "an accepted start has timed out")
+}
+
+func TestAFloodOfThrowersIsRefusedAndThoseAcceptedStartTheirInstances(t *testing.T) {
+	t.Parallel()
+	answers := map[api.Code]int{}
+	w := simulate(t, slowPlan(), logs(), func(w *world) {
+		w.awaitReady()
+		w.deploy(sketched("started", "start: startEvent; signal go\n"+scriptOf10ms+"start -> work -> end"))
+		w.deploy(sketched("thrower", "throw: intermediateThrowEvent; signal go\nstart -> throw -> end"))
+		for range 4000 {
+			w.meanwhile(10*time.Second, func() {
+				_, response := w.exchange(w.anyNode(), startOf("thrower"))
+				answers[response.Code]++
+			})
+		}
+		w.must(w.eventually(time.Minute, w.storyTasks.idle), "the load does not end")
 	})
+	t.Log(answers)
+	require.Empty(t, w.failures)
+	require.Positive(t, answers[api.Code_OK])
+	require.Positive(t, answers[api.Code_RESOURCE_EXHAUSTED], "the flood was no overload")
+	require.Zero(t, answers[api.Code_UNKNOWN], "an accepted start has timed out")
 }
