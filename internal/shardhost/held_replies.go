@@ -34,6 +34,8 @@ type heldReply struct {
 	since time.Duration
 	// attempt is set if the caller takes a shortcut.
 	attempt *record.Attempt
+	// awaits is shard.Result.Awaits while that holds. The receipt then releases the reply without a look at any row.
+	awaits uint64
 }
 
 func (r *heldReplies) add(hold uint64, h heldReply) {
@@ -49,6 +51,15 @@ func (r *heldReplies) latest(hold uint64) (h heldReply) {
 		h = held[len(held)-1]
 	}
 	return h
+}
+
+// changed notes that the parts of a hold have changed, and reports whether any reply waits for it.
+func (r *heldReplies) changed(hold uint64) bool {
+	held := r.held[hold]
+	for n := range held {
+		held[n].awaits = 0
+	}
+	return held != nil
 }
 
 // decide gives the provisional replies that wait for a hold the outcome of their request.

@@ -31,29 +31,18 @@ import (
 // answersKeptFor leaves room for clocks that run at very different rates.
 const answersKeptFor = 4 * router.ShortcutLife
 
-// plainReceipt returns the receipt which says that an offer is taken, or that a wait is owed nothing, and that nothing more follows.
-func plainReceipt(m *record.Envelope) *record.Receipt {
-	return &record.Receipt{TookThrough: m.Offer.GetPosition()}
-}
-
-// isPlain compares a receipt with that, apart from the receiver's time.
+// isPlain reports whether a receipt says only that an offer is taken, or that a wait is owed nothing.
 func isPlain(m *record.Envelope, receipt *record.Receipt) bool {
-	plain := plainReceipt(m)
-	plain.Earliest = receipt.GetEarliest()
-	plain.Latest = receipt.GetLatest()
+	plain := record.Receipt{TookThrough: m.Offer.GetPosition(), Earliest: receipt.GetEarliest(), Latest: receipt.GetLatest()}
 	return receipt.GetTookThrough() == plain.TookThrough && receipt.SizeVT() == plain.SizeVT()
 }
 
 // shortcutsFor is step 2.
 func (s *outboxSender) shortcutsFor(all []inFlightEnvelope) (shortcuts []*record.Shortcut) {
-	for n, sent := range all {
-		m := sent.envelope
-		if m.Offer == nil && m.Wait == nil || s.shard.Slots.Contains(m.Slot) {
-			continue
-		}
-		for _, hold := range m.Cause.GetHolds() {
-			h := s.replies.latest(hold)
-			if h.attempt != nil && isSuccess(h.with) && !s.shard.HoldStands(hold, shard.Confirmation(m, plainReceipt(m))) {
+	for n := range all {
+		sent := &all[n]
+		for _, hold := range sent.Holds {
+			if h := s.replies.latest(hold); h.attempt != nil && sent.Other == nil && h.awaits == sent.Serial && isSuccess(h.with) {
 				shortcuts = append(shortcuts, &record.Shortcut{To: h.attempt, Response: h.with.Response, Envelope: uint32(n)})
 			}
 		}

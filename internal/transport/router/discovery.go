@@ -149,7 +149,11 @@ func (r *Router) ping(route *route) {
 		others := r.Neighbours()
 		lastChance := r.awaitsVerdict(route) && r.lacksMajority(route.group, r.isSilent)
 		if len(others) > 0 && !lastChance {
-			others = others[route.search.rounds%len(others):][:1]
+			turn := route.search.rounds
+			if route.search.down {
+				turn = int(now / downPingInterval)
+			}
+			others = others[turn%len(others):][:1]
 		}
 		r.pingAll(route, others)
 	}
