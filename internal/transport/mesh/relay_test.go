@@ -352,3 +352,23 @@ func TestAFrameIsNotPassedBackAndForthInFrontOfSlowRelays(t *testing.T) {
 	r.Advance(tick)
 	require.Equal(t, []string{"first", "second"}, r.nodes[6].got)
 }
+
+func TestADistantProcessThatHasLongBeenDeadIsPingedLessOften(t *testing.T) {
+	const rounds = 5
+	r, from, _, to := relayingRig()
+	r.count(from, to, time.Second)
+	to.deaf = true
+	to.mute = true
+	from.say(to.Self, Batched, "hello")
+	r.Advance(tick)
+	from.Refused("3")
+	r.Advance(longDead)
+	before := from.peers[to.Self].framesSent
+	r.Advance(rounds * pingDeadEvery)
+	require.EqualValues(t, rounds, from.peers[to.Self].framesSent-before)
+
+	require.True(t, from.Suspect(to.Self))
+	r.boot(to.Self)
+	r.Advance(pingDeadEvery + 3*tick)
+	require.False(t, from.Suspect(to.Self))
+}
