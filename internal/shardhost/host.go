@@ -153,7 +153,9 @@ func (h *Host) Apply(at replica.Stamp, commands [][]byte, replies []replica.Repl
 	h.shard.Begin(at.Earliest, at.Latest)
 	h.results = h.results[:0]
 	for _, command := range commands {
-		if cmd, err := h.shard.Decode(command); err != nil {
+		cmd, err := h.shard.Decode(command)
+		if err != nil {
+			cmd = new(record.Command)
 			h.results = append(h.results, shard.Result{Code: api.Code_INVALID_ARGUMENT, Detail: fmt.Sprint("unreadable command: ", err)})
 		} else {
 			h.results = append(h.results, h.apply(cmd))
