@@ -30,9 +30,6 @@ const (
 func LongestBatchInterval(hops, commits float64) time.Duration {
 	hops = min(max(1, hops), mostBudgetedHops)
 	intervals := 2*lingerShare + commits*(2*hops*hopShare+1)
-	if Design() == 2 {
-		intervals *= 1.4
-	}
 	return time.Duration(float64(waitBudget) / intervals).Round(100 * time.Microsecond)
 }
 
@@ -43,8 +40,5 @@ func Linger(interval time.Duration) time.Duration {
 
 // HopInterval returns the time between two flushes of a node whose frames are relayed.
 func HopInterval(interval time.Duration) time.Duration {
-	if Design() == 3 {
-		interval /= 2
-	}
 	return time.Duration(float64(interval) * hopShare)
 }

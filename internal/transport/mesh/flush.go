@@ -111,5 +111,5 @@ func (m *Mesh) flush() {
 // makes only one hop, so it can wait for a whole interval. Bypasses are common under overload, when their packets cost the most.
 func (m *Mesh) sitsOut(p *peer) bool {
 	interval := m.BatchInterval()
-	return m.lastFlush-p.lastImmediate < interval && loop.Design() != 4 || m.lastFlush-p.lastSent < interval && !m.isLink(p.id)
+	return m.lastFlush-p.lastImmediate < interval || m.lastFlush-p.lastSent < interval && !m.isLink(p.id)
 }

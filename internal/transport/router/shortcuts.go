@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
@@ -19,7 +18,7 @@ const ShortcutLife = 500 * time.Millisecond
 // bodyOf returns the body of a request's latest attempt. Only a node that relays asks for shortcuts. They cost
 // processor time, and save little where a crossing of the mesh is one hop.
 func (r *Router) bodyOf(req *Request) []byte {
-	if !req.TakesShortcut || req.via == r.Self || loop.Design() == 0 {
+	if !req.TakesShortcut || req.via == r.Self || !r.Transport.Relays() {
 		return req.Body
 	}
 	// Two encoded messages, one after the other, decode as one.
