@@ -203,12 +203,7 @@ func replyTo(r shard.Result) *wire.Reply {
 	if r.Provisional {
 		return &wire.Reply{Status: wire.Reply_NOT_YET}
 	}
-	both := &struct {
-		reply    wire.Reply
-		response api.Response
-	}{wire.Reply{Receipt: r.Receipt}, api.Response{Code: r.Code, Detail: r.Detail, Key: r.Key}}
-	response := &both.response
-	both.reply.Response = response
+	response := &api.Response{Code: r.Code, Detail: r.Detail, Key: r.Key}
 	if r.Definition != nil {
 		response.Result = &api.Response_Definition{Definition: r.Definition}
 	} else if r.Started != nil {
@@ -216,5 +211,5 @@ func replyTo(r shard.Result) *wire.Reply {
 	} else if r.Ended != nil {
 		response.Result = &api.Response_Instance{Instance: r.Ended}
 	}
-	return &both.reply
+	return wire.Done(response, r.Receipt)
 }

@@ -15,10 +15,12 @@ import (
 // ShortcutLife is how long after its sending an attempt can be answered by a shortcut.
 const ShortcutLife = 500 * time.Millisecond
 
-// bodyOf returns the body of a request's latest attempt. Only a node that relays asks for shortcuts. They cost
-// processor time, and save little where a crossing of the mesh is one hop.
+// A cluster of up to largestCell nodes takes no shortcuts. They cost processor time, and its frames go along with those of Raft.
+const largestCell = 5
+
+// bodyOf returns the body of a request's latest attempt.
 func (r *Router) bodyOf(req *Request) []byte {
-	if !req.TakesShortcut || req.via == r.Self || !r.Transport.Relays() {
+	if !req.TakesShortcut || req.via == r.Self || r.ShardMap().NodeCount() <= largestCell {
 		return req.Body
 	}
 	// Two encoded messages, one after the other, decode as one.

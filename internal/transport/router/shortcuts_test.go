@@ -15,7 +15,6 @@ func TestAShortcutAnswersOnlyAYoungAttempt(t *testing.T) {
 	const byShortcut, byLeader = 1, 2
 	for age, want := range map[time.Duration]uint64{ShortcutLife: byShortcut, ShortcutLife + tick: byLeader} {
 		r := newRig(t)
-		r.relays = true
 		var answers []uint64
 		r.router.Send(&Request{To: Slot(0), TakesShortcut: true, Done: func(reply *wire.Reply) { answers = append(answers, reply.Response.Key) }})
 		r.answerPing(2, shard, 2, 1)
