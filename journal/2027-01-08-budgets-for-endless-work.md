@@ -64,7 +64,7 @@ Three one-core nodes on a quiet AMD EPYC were overloaded for 15 s, with 1,000 re
 | `overload-mixed --rate 27000` | 42, 15, 16 | 0.9 |
 
 In the last row of each, the load that follows is itself at the score or above it, so those do not show a slow recovery. Nor does a run at 100,000, which never came within the limits and was cut off before its check.
-During the overload of `mixed` at 12,000, the p99 of starts was 6 to 13 s, while refusals took under 0.5 s. Those were parents that waited for their spread children, which is [mended in part](bugs/2027-01-08-starts-outrun-their-calls.md).
+During the overload of `mixed` at 12,000, the p99 of starts was 6 to 13 s, while refusals took under 0.5 s. Those were parents that waited for their spread children, which is [mended](bugs/2027-01-08-starts-outrun-their-calls.md).
 
 ## What was left
 

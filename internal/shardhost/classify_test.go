@@ -51,7 +51,7 @@ func TestCommandsOfOneKindShareAFlowWithNoOthers(t *testing.T) {
 func TestACommandThatNamesADefinitionIsAStart(t *testing.T) {
 	call := encoded(&record.Command{Envelope: &record.Envelope{Call: &record.Call{}}})
 	bound := encoded(&record.Command{Definitions: []uint64{300, 7}})
-	require.Equal(t, flow.Ticket{Flow: flow.ID{Class: flow.Start, Source: 300}, AlsoStarts: []uint64{7}}, Classify(slices.Concat(call, bound)))
+	require.Equal(t, flow.Ticket{Flow: flow.ID{Class: flow.Start, Source: 300}, AlsoStarts: []uint64{7}, Owed: true}, Classify(slices.Concat(call, bound)))
 	require.Equal(t, flow.ID{Class: flow.Live}, Classify([]byte{0xFF, 0xFF}).Flow)
 }
 

@@ -26,6 +26,16 @@ The starts that are accepted fill the rest of the core, as before. Keeping the l
 **Still open** (`timers-crowd-out-requests`). Timers go before requests, and what they cost shows only as they fire. So a second of starts that was accepted too freely gets requests refused afterwards, when starts have already stopped. That is the first row, and the onset of every such overload.
 `TestTheTimersOfASuddenOverloadGetNoRequestRefused` is expected to fail.
 
+Since 2027-01-08, a queue that only due work has made long stays open. The table has the model's refusals, of 12,000 publications, beside a flood of one process.
+
+| The publications' share of the core | 40% | 50% | 60% | 70% | 80% |
+|---|---|---|---|---|---|
+| The queue closes at an age of 1 s | 290 | 1,510 | 1,810 | 2,057 | 2,168 |
+| **It stays open** | 0 | 0 | 76 | 663 | 1,818 |
+
+The rest have waited for 2 s. They cannot stay longer, because a router sends a second attempt after 2.5 s. The model leaves out that a node repeats such a request for 7 s before its client hears of a refusal.
+In five such floods of a simulated cluster no client was refused, even before this change. In the worst, 5 of 6,000 publications timed out before it, and none after it, when the slowest took 5.7 s.
+
 **Test.** `TestNoRequestToALiveInstanceIsRefusedWhileStartsAreAccepted`, `TestStartsYieldToRequestsThatNeedMostOfTheCore`, `TestNoStartOfAnOverloadIsAcceptedWhileARequestThatWouldFitIsRefused` and `TestManyProcessesTakeOnNoMoreThanTheirTimersCanFire` in `internal/flow/scheduler_test.go` fail without the fix. The reproduction had 1,071 publications refused just before the fix, and none in three runs after it, with timers at most 1.6 s late.
 
 **Cost.** Beside one process's backlog of timers, the starts of all others share a fifth of the leader, where each had a share before. Once starts have had to yield, their limit rises by about 16% a second for as long as any are refused.

@@ -26,16 +26,20 @@ Neither came back within its limits there, and the runs were cut off after 45 s,
 | Before | 14.3 and 16.2 s | 2,108 and 1,899 | 64,000 and 48,000 |
 | **The fix** | 1.0 and 0.9 s | none | 77,000 and 92,000 |
 
-One earlier pair, at 21,000 a second and with a first version of the fix, went the other way in goodput (5,800 a second before, 4,500 after) and in recovery (5 s and 20 s). Other work on the machine varied, so a quiet one must still show whether the recovery has changed.
+One earlier pair, at 21,000 a second and with a first version of the fix, went the other way in goodput (5,800 a second before, 4,500 after) and in recovery (5 s and 20 s). Other work on the machine varied.
 
-**Still open.** The refusal is local to the shard that postpones, and falls on the model that has the multi-instance.
+**The second fix.** That refusal was local to the shard that postpones, and fell on the model that has the multi-instance. So a process that called such a model was never refused, shards with room went on accepting parents,
+and a thrower paid nothing for the instances that its signals start. The missing rule is that **the shard on which owed starts pile up refuses the process at the root of their family** (`shardhost/owed_calls.go`).
+A call counts from its first postponement, unless that is for a full disk, which would get the process refused on every shard for good. Thrown signals count once 16 are waiting, because a flood of the started process can postpone a few.
 
-- If that model is itself called, the process that clients start is not refused, and its starts time out as before.
-- Shards with room go on accepting parents whose children wait for a shard without.
-- The instances that a thrown signal starts are still charged to their own process, and the thrower's starts are not refused for them.
+| Six seeds | Before | After |
+|---|---|---|
+| Longest wait in a flood of parents | 1.7 to 5.7 s | 1.2 to 2.1 s |
+| The same for grandparents | Starts timed out. | 1.5 to 2.4 s |
+| Throwers that timed out, at 400 a second | 244 of 874, in one seed | none of about 610 |
 
-The sender's shard knows the root of the family, and could refuse its starts whenever a call is postponed. We did not build that, because one shard with a full disk would then get the process refused on every shard. It needs a bound on the backlog instead of a single refusal.
+On a quiet machine, `overload-mixed --rate 12000` then recovered in 2.0, 2.0 and 3.1 s.
 
-**Test.** `busy_calls_test.go` in `internal/testing/sim` has a test for each column. `TestAFloodOfGrandparentsIsRefusedAndThoseAcceptedGetTheirChildren` is expected to fail.
+**Test.** `busy_calls_test.go` in `internal/testing/sim` has a test for each of these loads.
 
-**Cost.** Each call's binding is decoded once more on the leader's control loop.
+**Cost.** Each call's binding is decoded once more on the leader's control loop. One overloaded shard now gets a caller refused on every shard that has a call waiting for it.

@@ -12,7 +12,6 @@ func TestMostRequestsThatWaitForASecondShardTakeAShortcut(t *testing.T) {
 	t.Parallel()
 	const payees = 200
 	p := reliablePlan(1, 12)
-	p.sizes.DirectPeers = 0
 	var shortcuts uint64
 	runScript(t, p, func(w *world) {
 		w.deploy(sketched("payee", "wait: receiveTask; message paid =box\nstart -> wait"))
