@@ -148,3 +148,11 @@ func (s *outboxSender) onLogged(batch []*inFlightEnvelope, holds []uint64, ok bo
 		}
 	}
 }
+
+// receiptOf returns the part of a command's receipt that answers one of its envelopes.
+func receiptOf(envelope int, whole *record.Receipt) *record.Receipt {
+	if envelope < len(whole.GetEach()) {
+		return whole.Each[envelope]
+	}
+	return whole
+}

@@ -274,10 +274,7 @@ func (s *outboxSender) transmit(all []inFlightEnvelope) {
 		s.after(0, func() {
 			measured := s.measureClock(dest, cmd.SentAt, receipt)
 			for n := range all {
-				own := receipt
-				if n < len(receipt.GetEach()) {
-					own = receipt.Each[n]
-				}
+				own := receiptOf(n, receipt)
 				if measured {
 					own = dest.clock.convert(own)
 				}

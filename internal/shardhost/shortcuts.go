@@ -73,10 +73,8 @@ func (t *shortcutTaker) applied(cmd *record.Command, result *shard.Result) {
 		return
 	}
 	envelopes := cmd.Bundle
-	receipts := result.Receipt.GetEach()
 	if len(envelopes) == 0 {
 		envelopes = []*record.Envelope{cmd.Envelope}
-		receipts = []*record.Receipt{result.Receipt}
 	}
 	t.noteAnswers(envelopes)
 	if result.Provisional {
@@ -84,7 +82,7 @@ func (t *shortcutTaker) applied(cmd *record.Command, result *shard.Result) {
 	}
 	for _, s := range cmd.Shortcuts {
 		m := envelopes[s.Envelope]
-		if isPlain(m, receipts[s.Envelope]) && (m.Wait == nil || !t.mayHaveAnswered(m.Wait.Subscription.Instance)) {
+		if isPlain(m, receiptOf(int(s.Envelope), result.Receipt)) && (m.Wait == nil || !t.mayHaveAnswered(m.Wait.Subscription.Instance)) {
 			t.taken = append(t.taken, s)
 		}
 	}
