@@ -120,6 +120,9 @@ func ruleOf(req *api.Request, caller *api.Caller) rule {
 	case *api.Request_Search:
 		return ruleOfSearch(op.Search, caller)
 	case *api.Request_Count:
+		if query := op.Count.Statistics; query != nil { // It can show the values of variables, so it is not for monitors.
+			return rule{actions: seeing, name: &query.ProcessId, scope: &op.Count.Scope}
+		}
 		if caller.Has(api.MayMonitor) || op.Count.TimerHours > 0 { // Timers are not counted by process.
 			return rule{actions: api.MayMonitor}
 		}
