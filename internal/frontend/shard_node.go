@@ -2,9 +2,11 @@ package frontend
 
 import (
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -39,6 +41,14 @@ func (n *shardNode) Deliver(slot uint32, binding *record.Binding, command []byte
 		}
 	}}
 	n.Loop.Post(func() { n.Router.Send(req) })
+}
+
+func (n *shardNode) Answer(shortcuts []*record.Shortcut) {
+	n.Loop.Post(func() {
+		for _, s := range shortcuts {
+			n.Router.Answer(s.To, s.Response)
+		}
+	})
 }
 
 // A boundEnvelope starts instances on another shard: it is a spread call, a thrown signal or a message without a key. A shard cannot read
@@ -93,6 +103,8 @@ func (m *boundEnvelope) deliver(definitions ...uint64) {
 			m.done(nil, shardhost.Unconfirmed)
 		case m.binding.Kind == record.Binding_SIGNAL_STARTS && kind == wire.Call_START:
 			m.deliverWithoutStarts()
+		case strings.Contains(response.Detail, string(flow.DiskFull)):
+			m.done(nil, shardhost.NoRoom)
 		default:
 			m.done(nil, shardhost.Postponed)
 		}

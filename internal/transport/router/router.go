@@ -60,6 +60,8 @@ type Request struct {
 	Impatient bool
 	// HearsNotYet says that Done is also given a reply of NOT_YET, and decides whether to ask again.
 	HearsNotYet bool
+	// TakesShortcut says that the body is a client's command to a shard, which another shard may answer.
+	TakesShortcut bool
 
 	// These describe the latest attempt: its route and id, the node that it was sent to, the term that it
 	// named, and whether that node was to forward it.
@@ -145,6 +147,7 @@ type Router struct {
 
 	timings       Timings
 	pingsReceived uint64
+	shortcuts     uint64
 }
 
 // A route is what the router knows of where a group's leader is.
@@ -226,7 +229,7 @@ func (r *Router) transmit(req *Request, now time.Duration) {
 		kind = wire.Call_WRITE
 	}
 	call := wire.NewCall()
-	*call = wire.Call{Id: req.id, Group: req.route.group, Kind: kind, Body: req.Body, Forward: req.forwarded, Term: req.term, Caller: r.pingID}
+	*call = wire.Call{Id: req.id, Group: req.route.group, Kind: kind, Body: r.bodyOf(req), Forward: req.forwarded, Term: req.term, Caller: r.pingID}
 	r.call(req.via, call)
 	call.Recycle()
 }
@@ -271,6 +274,12 @@ func (r *Router) ReceiveReply(from uint64, reply *wire.Reply) {
 	req := r.attempt(reply.Id)
 	if req == nil {
 		return // The attempt was given up, and its request has been in doubt since.
+	}
+	if reply.Shortcut {
+		if r.Runtime.Now()-req.sentAt > ShortcutLife {
+			return
+		}
+		r.shortcuts++
 	}
 	r.attempts[reply.Id-r.firstID] = nil
 	req.inFlight = false
