@@ -40,6 +40,16 @@ func issueTokens() {
 	os.Setenv("MILLRACE_TOKEN", tokens["admin"]) // for the operator's commands
 }
 
+// clusterRoutes are those that -tenant leaves alone.
+var clusterRoutes = regexp.MustCompile(`^/(readyz|metrics|v2/tenants|api/v1/(cluster|shards|nodes|backups))`)
+
+func (c *cluster) createTenant() {
+	body := fmt.Sprintf(`{"tenantId": %q, "name": %[1]q}`, *tenant)
+	if status, reply, _ := c.call(0, "POST", "/v2/tenants", "", body, patience); status/100 != 2 {
+		must(fmt.Errorf("the tenant was not created: %d %s", status, reply))
+	}
+}
+
 // knock sends one request on a new connection, and gives its status.
 func (c *cluster) knock(node int, method, path, token string, limit time.Duration) int {
 	req, _ := http.NewRequest(method, "http://"+c.addr(node, 0)+path, nil)

@@ -28,6 +28,7 @@ var (
 	python       = flag.String("python", "", "a Python that has pyzeebe, which then carries much of the steady load over gRPC")
 	nodeSDK      = flag.String("node-sdk", "", "a folder in which npm has installed @camunda8/sdk, which then takes the part of pyzeebe")
 	withTokens   = flag.Bool("tokens", false, "make the nodes require tokens; not with -python or -node-sdk")
+	tenant       = flag.String("tenant", "", "create this tenant, and play everything in it; not with -upgrade, -python or -node-sdk")
 	seed         = flag.Uint64("seed", 1, "draws the faults; the threads' timing is not replayed")
 	duration     = flag.Duration("duration", 2*time.Minute, "of load and faults")
 	founders     = flag.Int("nodes", 7, "nodes at the start")
@@ -152,6 +153,9 @@ func run() *Record {
 	}
 	if why := await(60*time.Second, c.unsettled); why != "" {
 		must(fmt.Errorf("no cluster: %s", why))
+	}
+	if *tenant != "" {
+		c.createTenant()
 	}
 	go c.watch()
 	go sample(c)
