@@ -58,8 +58,6 @@ func (e *openingEngine) Submit(ctx context.Context, req *api.Request, done func(
 	submit := func() { e.submit(ctx, req, time.Since(began), done) }
 	switch opened, full := e.enqueue(submit, heldOverhead+req.SizeVT()); {
 	case opened:
-		// This keeps a stream's requests in order, and deployments from being parsed side by side.
-		<-e.released
 		submit()
 	case full:
 		done(gateway.NoMemory())
@@ -78,14 +76,24 @@ func (e *openingEngine) enqueue(submit func(), bytes int) (opened, full bool) {
 	return e.opened, full
 }
 
+// release submits the queue, and what joins it meanwhile. That keeps a stream's requests in order, and deployments from being
+// parsed side by side. No caller waits for it, since the answer to one request may submit the next.
 func (e *openingEngine) release() {
-	e.mu.Lock()
-	e.opened = true
-	queue := e.queue
-	e.queue = nil
-	e.mu.Unlock()
-	for _, submit := range queue {
-		submit()
+	for queue := e.takeOrOpen(); len(queue) > 0; queue = e.takeOrOpen() {
+		for _, submit := range queue {
+			submit()
+		}
 	}
 	close(e.released)
+}
+
+// takeOrOpen empties the queue, and ends the queueing if it was empty already.
+func (e *openingEngine) takeOrOpen() []func() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	queue := e.queue
+	e.queue = nil
+	e.bytes = 0
+	e.opened = len(queue) == 0
+	return queue
 }

@@ -91,3 +91,20 @@ func TestEachStreamKeepsItsOrderWhileTheQueueIsReleased(t *testing.T) {
 		require.IsIncreasing(t, tags)
 	}
 }
+
+// The guard asks whether a tenant exists, and submits the request itself when it has the answer.
+func TestTheAnswerToAHeldRequestCanSubmitAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		opening, opened := context.WithCancel(t.Context())
+		e := holdUntil(opening, func(_ context.Context, _ *api.Request, _ time.Duration, done func(*api.Response)) {
+			done(new(api.Response))
+		})
+		answered := false
+		e.Submit(t.Context(), new(api.Request), func(*api.Response) {
+			e.Submit(t.Context(), new(api.Request), func(*api.Response) { answered = true })
+		})
+		opened()
+		<-e.released
+		require.True(t, answered)
+	})
+}
