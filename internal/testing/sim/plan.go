@@ -64,6 +64,8 @@ type plan struct {
 	keepsNotes bool
 	// trustsNotes lets that vouch for their disks.
 	trustsNotes bool
+	// clockShift is how far all the wall clocks have been stepped together. Scripts change it.
+	clockShift time.Duration
 }
 
 // writeSetSeeds is the first of the seeds whose followers apply their leaders' write sets. Below it

@@ -366,8 +366,8 @@ func TestARestoredClusterRestartsWithTheFolderThatItBacksUpTo(t *testing.T) {
 	p := pointsPlan(1, 3, time.Second, 0)
 	var keys []record.Key
 	for life := range uint64(3) {
+		p.clockShift = time.Duration(life) * time.Hour
 		inLife(t, p, life, "", func(w *world) {
-			w.clockShift = time.Duration(life) * time.Hour
 			if life == 0 {
 				w.open()
 			}

@@ -33,8 +33,6 @@ type world struct {
 	scheduler
 	plan
 	logger *slog.Logger
-	// clockShift is how far all the wall clocks have been stepped together.
-	clockShift time.Duration
 
 	nodes     []*node
 	byAddress map[string]*node
