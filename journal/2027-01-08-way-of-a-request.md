@@ -6,21 +6,29 @@ Status: current. It continues [the whole node](2027-01-08-whole-node.md), [unary
 ## Waits of ten seconds through Zeebe's protocol
 
 [Two runs](runs/2027-01-08-throughput.md#the-hold-and-what-ran-beside-it) had a p99 of over 10 s while their nodes were 60% busy. Their host withheld a third of all CPU time, also the generator's.
-We first suspected the turns that connections take while timers are late, but no timer was late enough in any of the runs below. Each ran once, for 15 or 22 s, on a busy machine.
+Each row below ran once, for 12 to 22 s, on a busy machine. For the last three that was very busy, and they were interrupted 5 s after their load ended.
 
-| What is short of CPU time | Calls on a connection | Starts refused | Start, p50, p99 and longest, ms |
-|---|---|---|---|
-| One node, beside a busy loop, at 3,500 a second | 2,048 | 30% | 86, 431, 952 |
-| The same | 65,536 | 14% | 83, 229, 265 |
-| The generator, with two cores for three nodes at 5,900 | 2,048 | none | 454, 3,306, 7,189 |
-| The same | 65,536 | 2% | 628, 1,853, 2,710 |
+| What is short of CPU time | Calls on a connection | Nodes busy | Starts refused | Start, p50, p99 and longest, ms |
+|---|---|---|---|---|
+| One node, beside a busy loop, at 3,500 a second | 2,048 | 68% | 30% | 86, 431, 952 |
+| The same | 65,536 | 68% | 14% | 83, 229, 265 |
+| The generator, with two cores for three nodes at 5,900 | 2,048 | 73% | none | 454, 3,306, 7,189 |
+| The same | 65,536 | 75% | 2% | 628, 1,853, 2,710 |
+| One node that could do about 1,000 of the 7,000 offered | 2,048 | **65%** | **none** | 5,296, **15,532**, 17,039 |
+| The same | 16,384 | 91% | 58% | 1,108, 6,455, 7,451 |
+| The same, on the stream | | 86% | 86% | 239, 596, 1,362 |
 
-A node that is short of time sheds starts, as it should. Only the third row looks like those two runs, with nodes 73% busy, few refusals, and a p99 of seven times the median. It has two causes.
+The fifth row looks just like those two runs, and the third is a milder form.
 
-- **The generator was the limit.** With grpc-go and net/http, it takes 320 µs for a shipment, against 65 on the stream. It did not say so. A report that misses a limit now names a generator that sent over 5 ms behind its plan.
+- **Calls beyond 2,048 waited in the client,** in no fair order. The node's own queues stayed short, so it shed nothing. A connection may now have 16,384 (`5712d506`), for which its memory account pays.
+  We stopped short of 65,536, because the check of deadlines visits every call.
+- **A generator that was the limit did not say so.** With grpc-go and net/http, it takes 320 µs for a shipment, against 65 on the stream. A report that misses a limit now names a generator that sent over 5 ms behind its plan.
   Its share of CPU time would not do, because a host can withhold the rest.
-- **Calls beyond 2,048 waited in the client,** in no fair order, and where the node could not shed starts. A connection may now have 16,384 (`5712d506`), for which its memory account pays. We stopped short of 65,536, because
-  the check of deadlines visits every call.
+
+**At seven times what a node can do, unary calls still wait for seconds.** Reading and answering them took 39% of the node, and applying the log 8%. Megabytes also lay in the sockets, most of them answers that the client had yet to read.
+Through REST, a node that was stopped for 60% of the time and offered 5,000 a second let 39% of the starts time out. In all these runs no journal that was read showed a timer over 1.3 s late, but the interrupted ones read none.
+Two guesses were wrong. Giving gRPC connections turns of their own, instead of behind the HTTP connections, left the worst p99 over 11 s on that stopped node. Not pacing gRPC's refusals left it at 7 s in the sixth row's run.
+Rendering each refusal's status anew is 8% of the node, and would be the next thing to remove.
 
 ## From the socket to the log
 

@@ -71,4 +71,4 @@ much of that is the engine's. There was no time to repeat them. The hold was int
 | `mixed` | 5,600 | 0 | 472 | 244 | 63/224 | 100/244 |
 | `mixed` | 4,500 | 0 | 520 | 168 | 43/148 | 65/168 |
 
-The waits of over 10 s through Zeebe's protocol, with nodes only 60% busy, were [later traced](../2027-01-08-way-of-a-request.md) to the generator and to the limit on calls. After the hold, one node's stores had 5,246 MiB for 5.13 million instances, which is 1.07 KB each, and 9.0 KB had been written for a shipment.
+The waits of over 10 s through Zeebe's protocol, with nodes only 60% busy, were [later traced](../2027-01-08-way-of-a-request.md) to the limit on a connection's calls. After the hold, one node's stores had 5,246 MiB for 5.13 million instances, which is 1.07 KB each, and 9.0 KB had been written for a shipment.
