@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/storage/store"
 	"github.com/millrace-io/millrace/internal/view/hourly"
 )
@@ -212,4 +214,49 @@ func TestARunCountsForTheDefinitionInWhichItEnded(t *testing.T) {
 		f.Rebuild()
 		f.settle()
 	}
+}
+
+// BenchmarkAWeekOfStatistics reads a shard that has had 200 values of a variable in each hour of a week. The
+// estimate is what the reads are charged, and they get a quarter of the shard's time.
+func BenchmarkAWeekOfStatistics(b *testing.B) {
+	const hours, values = 7 * 24, 200
+	f := newFixture(b)
+	f.commit(&record.Command{Settings: &record.Settings{Retention: hours * hour}})
+	f.setIndex(1, true)
+	var started []uint64
+	for n := range hours * values * 3 {
+		f.now += hour / values / 3
+		started = append(started, f.start(order, fmt.Sprint(n), fmt.Sprintf(`{"size":%d}`, n%values)))
+		if jobs := f.jobs(started[max(0, n-n*n%997)]); len(jobs) > 0 {
+			f.complete(jobs[0])
+		}
+		if n%values == 0 {
+			f.Advance()
+		}
+	}
+	f.settle()
+	f.checkpoint()
+	f.checkpoint()
+	for name, q := range map[string]*api.StatisticsQuery{
+		"by element": {}, "of one value": {Variable: "size", Value: "7"},
+		"by value": {ElementId: "pack", Variable: "size", GroupBy: api.StatisticsQuery_VALUE},
+	} {
+		b.Run(name, func(b *testing.B) {
+			var cost time.Duration
+			for b.Loop() {
+				read := f.ReadStatistics(&api.Count{Statistics: q}, f.now)
+				for done := false; !done; cost += read.Cost() {
+					done = read.Step() != nil
+				}
+			}
+			b.ReportMetric(float64(cost)/float64(b.N), "estimated-ns/op")
+		})
+	}
+	b.Run("recount", func(b *testing.B) {
+		for b.Loop() {
+			f.statistics.beginRecount()
+			f.settle()
+		}
+		b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(started)), "ns/instance")
+	})
 }
