@@ -93,7 +93,9 @@ func (s *Scratch) DecodeMailbox(encoded []byte, b *Mailbox) (err error) {
 		number, size, content := firstField(encoded)
 		switch number {
 		case mailboxNewest:
-			b.Newest = s.Buffered.Zero(s.Turn)
+			if b.Newest == nil { // A row from an early backup has this field in two parts.
+				b.Newest = s.Buffered.Zero(s.Turn)
+			}
 			err = b.Newest.UnmarshalVT(content)
 		case mailboxConsumers:
 			consumer := s.consumerWith(fieldsOf(content))
