@@ -1,7 +1,7 @@
 # Saying why an instance waits
 
 Date: 2027-01-08
-Status: current
+Status: current, except that waits are now compared with the [statistics](2027-01-08-statistics.md)
 
 **The problem.** In a trial of the product, 60 returns were stuck on an incident in a child, and looked healthy. The facts were all there, but in five places.
 

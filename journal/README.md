@@ -153,6 +153,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [testing-models](2027-01-01-testing-models.md) | Testing a model with a clock that moves, in Go and through `millrace dev` |
 | [permissions](2027-01-08-permissions.md) | Roles for named things, judged where the key is known, without another round trip |
 | [tenants](2027-01-08-tenants.md) | Tenants kept apart by a prefix of each name that no client can write |
+| [statistics](2027-01-08-statistics.md) | Counting each step once without subtracting, and finding instances by their ends |
 | [why](2027-01-08-why.md) | Explaining a wait from ordinary reads, and telling whether it is unusual without histograms |
 | [security](security.md) | Secure defaults, and what TLS costs |
 | [metrics](metrics.md) | Keeping metrics and traces cheap |
