@@ -33,6 +33,8 @@ type Node interface {
 	// Deliver asks the owner of a slot to log a command. If there is a binding, the node first resolves it in
 	// the catalog and adds the result to the command. done may run on any loop.
 	Deliver(slot uint32, binding *record.Binding, command []byte, done func(*record.Receipt, Outcome))
+	// Answer sends the responses of some shortcuts to the nodes that wait for them.
+	Answer(shortcuts []*record.Shortcut)
 	// Schedules returns the node's version of the catalog. If that differs from known, it also returns the
 	// timer start events that belong to the slots.
 	Schedules(slots keys.Range, known uint64) (schedules []*record.Schedule, version uint64)
@@ -63,6 +65,8 @@ const (
 	Logged
 	// Postponed says that the receiver refuses such envelopes for now: the calls of that process, or the signals of that name.
 	Postponed
+	// NoRoom is Postponed for a disk that is nearly full. Less load would not help.
+	NoRoom
 	// StartsPostponed says that a thrown signal goes to its subscribers, and that only its starts were refused.
 	StartsPostponed
 )
@@ -150,10 +154,15 @@ func (h *Host) Apply(at replica.Stamp, commands [][]byte, replies []replica.Repl
 	h.shard.Begin(at.Earliest, at.Latest)
 	h.results = h.results[:0]
 	for _, command := range commands {
-		if cmd, err := h.shard.Decode(command); err != nil {
+		cmd, err := h.shard.Decode(command)
+		if err != nil {
+			cmd = new(record.Command)
 			h.results = append(h.results, shard.Result{Code: api.Code_INVALID_ARGUMENT, Detail: fmt.Sprint("unreadable command: ", err)})
 		} else {
 			h.results = append(h.results, h.apply(cmd))
+		}
+		if h.leader != nil {
+			h.leader.shortcuts.applied(cmd, &h.results[len(h.results)-1])
 		}
 	}
 	effects := h.shard.Commit()
@@ -202,6 +211,9 @@ func (h *Host) Costs() ([]flow.Work, []flow.Usage) {
 		costs[i] = flow.Work(result.Cost.Work)
 	}
 	usage := slices.Clone(h.usage)
+	if h.leader != nil {
+		usage = h.leader.owedCalls.report(usage)
+	}
 	for i := range usage {
 		usage[i].Process = h.processOf(usage[i].Process)
 		if h.leader != nil && usage[i].CycleLag > 0 {

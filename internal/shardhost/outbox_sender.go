@@ -265,6 +265,7 @@ func (s *outboxSender) transmit(all []inFlightEnvelope) {
 	dest := first.destination
 	cmd := &record.Command{CannotWait: first.Other.GetSettle() != nil && first.waiting == 0}
 	if !s.shard.Slots.Contains(first.Slot) {
+		cmd.Shortcuts = s.shortcutsFor(all)
 		cmd.SentAt, _ = s.shardTime()
 		cmd.ClockOffset = dest.clock.outward()
 		cmd.ClockUnchecked = s.Runtime.Now() >= dest.clockCheckedUntil
@@ -273,10 +274,7 @@ func (s *outboxSender) transmit(all []inFlightEnvelope) {
 		s.after(0, func() {
 			measured := s.measureClock(dest, cmd.SentAt, receipt)
 			for n := range all {
-				own := receipt
-				if n < len(receipt.GetEach()) {
-					own = receipt.Each[n]
-				}
+				own := receiptOf(n, receipt)
 				if measured {
 					own = dest.clock.convert(own)
 				}
@@ -302,9 +300,15 @@ func (s *outboxSender) onReply(cmd *record.Command, sent *inFlightEnvelope, rece
 		delete(s.pauses, sent.Serial)
 		dest.retries.Accepted(sent.weight)
 		s.onStored(sent, receipt)
-	case outcome == Postponed && sent.topic != topic{}:
+	case (outcome == Postponed || outcome == NoRoom) && sent.topic != topic{}:
+		if outcome == Postponed && sent.topic.kind == callTopic {
+			s.owedCalls.postponed(sent.Other.Call.Caller.Instance)
+		}
 		s.postpone(*sent)
 	case outcome == StartsPostponed:
+		if dest.resting >= manyThrows {
+			s.owedCalls.postponed(sent.Other.BroadcastRequest.Thrower)
+		}
 		// Later signals of the name must go on, since running instances may be waiting for them.
 		s.retryLater(*sent, askAgainAfter)
 	default:
