@@ -93,7 +93,7 @@ func (s *Scratch) DecodeMailbox(encoded []byte, b *Mailbox) (err error) {
 		number, size, content := firstField(encoded)
 		switch number {
 		case mailboxNewest:
-			if b.Newest == nil { // A row from an early backup has this field in two parts.
+			if b.Newest == nil { // A converted row has the field twice.
 				b.Newest = s.Buffered.Zero(s.Turn)
 			}
 			err = b.Newest.UnmarshalVT(content)
