@@ -388,12 +388,17 @@ func (n *node) vouchForDisk(matches func(replica.Status) bool) {
 	n.endWaits(func(r replica.Status) bool { return r.Wait.Answered && matches(r) })
 }
 
+// diskIsToReturn reports whether the node has yet to start on a disk that is put back. An order would give it up, and it must not return then.
+func (n *node) diskIsToReturn() bool {
+	return n.awaitsDisk || n.hasDiskBack && n.spoiled && n.process == nil
+}
+
 // endWaits has some of a node's replicas accept a loss, unless a disk is about to be put back.
 // The operator knows that the catalog has lost no change, and so lets it go on without any member that does not answer.
 func (n *node) endWaits(matches func(replica.Status) bool) {
 	p := n.process
 	health, _ := n.health()
-	if p != n.process || slices.ContainsFunc(n.world.nodes, func(other *node) bool { return other.awaitsDisk }) {
+	if p != n.process || slices.ContainsFunc(n.world.nodes, (*node).diskIsToReturn) {
 		return
 	}
 	var members []uint64
