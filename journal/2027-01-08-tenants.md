@@ -51,5 +51,6 @@ A light process of the crowded tenant is refused nothing. A request to a key tha
 - Two exports for two tenants into one database would have shared cursors, and each passed the other's events. A target now keeps to its tenants.
 - The generated test found three requests without a rule for tenants: erasing, steering a batch operation, and searching DMN files. All three were refused, and none leaked.
 - To find places that compare a qualified name with a bare one, a throwaway patch put every request into one tenant, and the end-to-end tests of
-  features and `millrace verify` ran on that. They found two. A tenant's decision instances lacked their inputs and rules. And an instance's inbox already used
-  the same byte, for the published messages of version 1, so a tenant's early message was journalled as one of those.
+  features and `millrace verify` ran on that. They found three. A tenant's decision instances lacked their inputs and rules. And an instance's inbox already used
+  the same byte, for the published messages of version 1, so a tenant's early message was journalled as one of those. Worst, a wait took its process's id from the root
+  element, where it is bare. A mailbox then knew one process under two ids, and let a message expire during a migration.

@@ -212,3 +212,12 @@ func TestAnEarlyMessageLeavesTheSameJournalInEveryTenant(t *testing.T) {
 	require.Contains(t, journals["acme"], "MESSAGE_CONSUMED second")
 	require.Equal(t, journals[api.DefaultTenant], journals["acme"])
 }
+
+func TestATenantsMessageStartsNoInstanceOfAProcessThatWaitsForIt(t *testing.T) {
+	acme := startCompany(t, nil).in("acme")
+	acme.deployProcess("both", "first: startEvent; message scan\nagain: receiveTask; message scan =1\nfirst -> again\nstart -> again -> end")
+	key := acme.must("writer", `{"start":{"processId":"both"}}`).Key
+	acme.must("writer", `{"publish":{"name":"scan","correlationKey":"1"}}`)
+	require.Equal(t, api.State_COMPLETED, acme.instance(key).Summary.State)
+	require.Len(t, acme.instancesWith(api.FieldProcessID, "both"), 1)
+}
