@@ -95,5 +95,5 @@ func TestPostgresKeepsToTheTenantsThatItBeganWith(t *testing.T) {
 	await(t, "the tenant's instance is exported", func() bool { return db.number("SELECT count(*) FROM millrace_instances WHERE tenant_id = 'acme'") == 1 })
 	exporter.stop(syscall.SIGTERM)
 	require.Equal(t, 1, db.number("SELECT count(*) FROM millrace_instances"))
-	require.Contains(t, d.refuses("export", "postgres", "--database", db.url()), "has the events of acme, and this copy reads those of all tenants")
+	require.Contains(t, d.refuses("export", "postgres", "--database", db.url()), "has the events of acme, and this copy reads those of no named tenant")
 }

@@ -44,8 +44,8 @@ A light process of the crowded tenant is refused nothing. A request to a key tha
 
 ## Wrong guesses
 
-- A token with `read` or `write` was first to get only the default tenant. But it would then have lost the batch operations, timers and
-  metrics that it has today, and an export would have left tenants out in silence. Those roles remain roles for the whole cluster.
+- `read` and `write` first reached every tenant, as roles for the whole cluster. That would have opened each new tenant to every existing program.
+  They now carry the default tenant's scope always. Doing so only once a tenant exists would be free, but a node with an old cache of the catalog would leak.
 - The guard first remembered ids and tenants for good. A sandbox's purge gives keys out again, so it now asks the node's cache of the catalog each time.
 - A shard answers a repeat before it looks at the scope. Two tenants with the same request ids would so have learned that a key exists. The tenant is now judged first.
 - Two exports for two tenants into one database would have shared cursors, and each passed the other's events. A target now keeps to its tenants.

@@ -72,8 +72,8 @@ The roles read, write and admin apply to the whole cluster. The others allow les
 
 A name that ends with * stands for all that begin like it.
 
-tenant:TENANT limits all the token's roles to that tenant, and may be repeated. Without it, read,
-write, admin and monitor reach every tenant, and the others the default one. tenant:* is for all.`,
+tenant:TENANT limits all the token's roles to that tenant, and may be repeated. Without it,
+admin and monitor reach every tenant, and the others the default one. tenant:* is for all.`,
 		Example: `  millrace token ops --role admin
   millrace token labels --role worker:print-label,worker:book-carrier
   millrace token ada --role 'clerk:retail-*,group:returns'

@@ -48,7 +48,7 @@ func createTenantCommand() *cobra.Command {
 			return err
 		}
 		return r.report(created, func(w io.Writer) {
-			fmt.Fprintf(w, "Created tenant %s\nGive its tokens the role tenant:%[1]s. One with read, write or admin that names no tenant reaches them all.\n", created.TenantID)
+			fmt.Fprintf(w, "Created tenant %s\nGive its tokens the role tenant:%[1]s.\n", created.TenantID)
 		})
 	})
 }

@@ -156,6 +156,9 @@ func (c batchCoordinator) create(cmd *record.Command, deadline time.Duration, do
 		done(refuseWhereEndedInstancesWere())
 		return
 	}
+	if len(c.calls.Catalog.Map().Tenants()) > 1 && !slices.ContainsFunc(plan.Conditions, (*api.Condition).IsScope) {
+		plan.Conditions = append(plan.Conditions, api.ScopeOfTenants(api.AllTenants).Condition()) // This hides it from each single tenant.
+	}
 	key := idHash(cmd.Request.RequestId)
 	c.read(key, nil, done, func(found *api.Batches) {
 		b := &api.Batch{Key: key, Plan: plan, Fingerprint: cmd.Fingerprint, Actor: cmd.Actor}

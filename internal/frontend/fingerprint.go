@@ -110,16 +110,16 @@ func fingerprint(req *api.Request) uint64 {
 	return xxhash.Sum64(f.texts(req.Scope.GetTenants())) | 1
 }
 
-// timeless returns a plan without the dates that its client has worked out from an age, and that a repeat works out anew.
+// timeless returns a plan without the dates that its client has worked out from an age, and that a repeat works out anew. The
+// scope is left out too, since the request id already belongs to a caller or its tenants.
 func timeless(plan *api.BatchPlan) *api.BatchPlan {
 	if key := plan.ForInstance; key != 0 {
 		return &api.BatchPlan{Type: plan.Type, Conditions: []*api.Condition{{Field: api.FieldInstanceKey, Operands: []*api.Operand{{Number: int64(key)}}}}}
 	}
-	if plan.EndedAgo == nil {
-		return plan
-	}
 	plan = proto.CloneOf(plan)
-	plan.Conditions = slices.DeleteFunc(plan.Conditions, (*api.Condition).IsLatestEndDate)
+	plan.Conditions = slices.DeleteFunc(plan.Conditions, func(c *api.Condition) bool {
+		return plan.EndedAgo != nil && c.IsLatestEndDate() || c.IsScope()
+	})
 	return plan
 }
 

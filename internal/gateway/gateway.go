@@ -19,7 +19,7 @@ import (
 //   - keys are positive and fit 63 bits;
 //   - variables are normalized, within their limit, and free of RequestIDVariable;
 //   - the actor is the caller's name if the request is audited, and otherwise empty;
-//   - a scope is the caller's own, and is set only where the caller lacks the request's role or names a tenant;
+//   - a scope is the caller's own, and is set only where the caller lacks the request's role or is limited to tenants;
 //   - names are qualified by their tenant, and those in the response are bare again;
 //   - durations and counts are within the bounds below, so sums of them cannot overflow.
 //
@@ -117,7 +117,7 @@ func (b checked) Submit(ctx context.Context, req *api.Request, done func(*api.Re
 		done(c.refusal)
 		return
 	}
-	if lacksRole || req.Tenant != "" || len(req.GetActivateJobs().GetTenants()) > 0 {
+	if lacksRole || caller != nil && !caller.ReachesAllTenants() || req.Tenant != "" || len(req.GetActivateJobs().GetTenants()) > 0 {
 		b.guard.submit(ctx, caller, req, done)
 		return
 	}

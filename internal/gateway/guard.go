@@ -102,12 +102,10 @@ func (g *guard) proceed(p passage) {
 	g.engine.Submit(p.ctx, req, done)
 }
 
-var everything = []string{"*"}
-
 // reach returns the scope of the request.
 func (p *passage) reach() *api.Scope {
 	if p.hasRole {
-		return &api.Scope{Tenants: p.tenants, Processes: everything, Names: everything}
+		return api.ScopeOfTenants(p.tenants...)
 	}
 	scope := p.caller.Scope(p.actions)
 	scope.Tenants = p.tenants
@@ -145,7 +143,7 @@ func (g *guard) proceedIfGranted(p passage, key uint64) {
 		switch id := response.GetResource().GetId(); {
 		case id != "":
 			judge(id)
-		case p.caller.Role >= p.req.Role():
+		case p.seesAll():
 			g.proceed(p) // Nothing is hidden from this caller, so the engine may say what is wrong.
 		case response.Code == api.Code_NOT_FOUND:
 			judge("")

@@ -58,7 +58,7 @@ func only(tenant string) []string {
 // chooseTenants settles which tenants the request reaches, or returns its refusal.
 func (p *passage) chooseTenants() *api.Response {
 	own := p.caller.Tenants
-	if p.caller.Role >= p.req.Role() || p.actions&api.MayMonitor != 0 && p.caller.Has(api.MayMonitor) {
+	if p.seesAll() || p.actions&api.MayMonitor != 0 && p.caller.Has(api.MayMonitor) {
 		own = allTenants
 	}
 	poll := p.req.GetActivateJobs()
@@ -93,6 +93,10 @@ func (p *passage) chooseTenants() *api.Response {
 		p.named = p.tenants
 	}
 	return nil
+}
+
+func (p *passage) seesAll() bool {
+	return p.caller.Role >= p.req.Role() && p.caller.ReachesAllTenants()
 }
 
 // actIn limits the request to one tenant.

@@ -44,8 +44,8 @@ func (s *scraper) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", string(expfmt.NewFormat(expfmt.TypeTextPlain)))
-	if caller := api.CallerOf(r.Context()); caller.Forbids(r.Context(), api.RoleRead, api.MayMonitor) != nil {
-		shared.(*exposition).writeOnly(w, caller.Tenants)
+	if caller := api.CallerOf(r.Context()); shared.(*exposition).hasMoreThanFor(caller) {
+		shared.(*exposition).writeFor(w, caller)
 		return
 	}
 	body := shared.(*exposition).plain.Bytes()
@@ -58,8 +58,16 @@ func (s *scraper) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 const tenantLabel = "tenant"
 
-// writeOnly writes the series that are about a process or a job type of some tenants.
-func (e *exposition) writeOnly(w io.Writer, tenants []string) {
+// hasMoreThanFor reports whether some series must be kept from a caller, which may be nil.
+func (e *exposition) hasMoreThanFor(caller *api.Caller) bool {
+	if caller == nil || caller.ReachesAllTenants() || caller.Has(api.MayMonitor) {
+		return false
+	}
+	return caller.Role < api.RoleRead || bytes.Contains(e.plain.Bytes(), []byte(tenantLabel+`="`))
+}
+
+// writeFor writes the series that are about a process or a job type of a caller's tenants, and the node's own if it may read those.
+func (e *exposition) writeFor(w io.Writer, caller *api.Caller) {
 	for _, family := range e.families {
 		own := &dto.MetricFamily{Name: family.Name, Help: family.Help, Type: family.Type}
 		for _, series := range family.Metric {
@@ -67,7 +75,8 @@ func (e *exposition) writeOnly(w io.Writer, tenants []string) {
 			for _, label := range series.Label {
 				labels[label.GetName()] = label.GetValue()
 			}
-			if labels["process"]+labels["job_type"] != "" && api.ListsTenant(tenants, api.TenantID(labels[tenantLabel])) {
+			mayRead := caller.Role >= api.RoleRead || labels["process"]+labels["job_type"] != ""
+			if mayRead && api.ListsTenant(caller.Tenants, api.TenantID(labels[tenantLabel])) {
 				own.Metric = append(own.Metric, series)
 			}
 		}

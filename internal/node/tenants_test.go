@@ -16,8 +16,8 @@ import (
 	"github.com/millrace-io/millrace/internal/security/auth"
 )
 
-// tenantRoles are those that allow as much in a tenant as they otherwise do in the cluster.
-var tenantRoles = map[string]api.Role{"reader": api.RoleRead, "writer": api.RoleWrite, "admin": api.RoleAdmin}
+// tenantRoles are those that allow as much in a tenant as they otherwise do in the cluster. The old ones name no tenant, and so have the default one.
+var tenantRoles = map[string]api.Role{"reader": api.RoleRead, "writer": api.RoleWrite, "admin": api.RoleAdmin, "old-reader": api.RoleRead, "old-writer": api.RoleWrite}
 
 // ofTheCluster has the doors that no token of a tenant opens.
 var ofTheCluster = []string{
@@ -60,11 +60,17 @@ func (c *company) in(tenant string) *company {
 	}
 	roles := maps.Clone(lesserRoles)
 	maps.Copy(roles, map[string]string{"reader": "read", "writer": "write", "admin": "admin", "retail-boss": "write:retail*", "cargo-boss": "write"})
+	for name, list := range roles {
+		roles[name] = list + ",tenant:" + tenant
+	}
+	if tenant == api.DefaultTenant {
+		maps.Copy(roles, map[string]string{"old-reader": "read", "old-writer": "write"})
+	}
 	own := *c
 	own.tenant = tenant
 	own.tokens = map[string]string{}
 	for name, list := range roles {
-		parsed, err := auth.ParseRoles(list + ",tenant:" + tenant)
+		parsed, err := auth.ParseRoles(list)
 		require.NoError(c.t, err)
 		own.tokens[name], err = auth.AddToken(c.tokensFile, name, parsed, time.Time{})
 		require.NoError(c.t, err)
@@ -111,12 +117,12 @@ func TestNoRoleOfOneTenantReachesAnother(t *testing.T) {
 		t.Run(pair[0]+" against "+pair[1], func(t *testing.T) {
 			t.Parallel()
 			c := startCompany(t, nil)
-			tryAllDoors(t, c.in(pair[0]), c.in(pair[1]))
+			tryAllDoors(t, c.deployed["retail"], c.in(pair[0]), c.in(pair[1]))
 		})
 	}
 }
 
-func tryAllDoors(t *testing.T, own, other *company) {
+func tryAllDoors(t *testing.T, cluster unit, own, other *company) {
 	foreign := []unit{other.unit("retail")}
 	other.deployed["cargo"] = other.deploy("cargo")
 	foreign = append(foreign, other.unit("cargo"))
@@ -137,6 +143,14 @@ func tryAllDoors(t *testing.T, own, other *company) {
 		t.Run(d.name, func(t *testing.T) {
 			var mine unit
 			for _, role := range slices.Concat(slices.Collect(maps.Keys(lesserRoles)), slices.Collect(maps.Keys(tenantRoles))) {
+				if own.tokens[role] == "" {
+					continue
+				}
+				if strings.HasPrefix(role, "old-") && isOfTheCluster(d.name) && tenantRoles[role] >= d.role {
+					code, reply := d.try(own.tokens[role], cluster.fill(s))
+					require.Equal(t, api.Code_OK, code, "%s: %s", role, reply)
+					continue
+				}
 				if !isOfTheCluster(d.name) && (tenantRoles[role] >= d.role || slices.Contains(strings.Fields(s.who), role)) {
 					if mine == nil || d.role > api.RoleRead {
 						mine = own.unit("retail")
@@ -145,7 +159,7 @@ func tryAllDoors(t *testing.T, own, other *company) {
 					own.tryForeign(t, d, s, role, other.unitFor(s, foreign[0]), other.unitFor(s, foreign[1]))
 					continue
 				}
-				code, reply := d.try(own.tokens[role], unit{"shard": "1", "backup": "1"}.fill(other.unitFor(s, foreign[0]).fill(s)))
+				code, reply := d.try(own.tokens[role], cluster.fill(other.unitFor(s, foreign[0]).fill(s)))
 				require.Equal(t, api.Code_PERMISSION_DENIED, code, "%s: %s", role, reply)
 			}
 		})

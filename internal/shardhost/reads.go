@@ -74,6 +74,9 @@ func (r *readScheduler) askEncoded(body []byte, reply replica.Reply) {
 		if !r.shard.IsSmallRead(req) {
 			return 0, false
 		}
+		if hidden := r.shard.Hides(req, r.shard.Now()); hidden != nil {
+			return sendAnswer(reply, hidden), true
+		}
 		response := r.versionWaiters.read(req, reply)
 		if response != nil {
 			req.Recycle()
@@ -82,7 +85,7 @@ func (r *readScheduler) askEncoded(body []byte, reply replica.Reply) {
 	}
 	if err != nil {
 		sendAnswer(reply, api.Failure(api.Code_INVALID_ARGUMENT, "unreadable query"))
-	} else if req.GetGetView() == nil || req.Scope != nil || !r.small.TryNow(viewAtOnce) {
+	} else if req.GetGetView() == nil || !r.small.TryNow(viewAtOnce) {
 		r.ask(req, reply)
 	}
 }

@@ -101,6 +101,12 @@ func CallerOf(ctx context.Context) *Caller {
 	return caller
 }
 
+// ReachesAllTenants reports whether the caller's Role applies to the data of every tenant. Otherwise it applies to the
+// default tenant's, and to what is about the cluster itself.
+func (c *Caller) ReachesAllTenants() bool {
+	return c.Role == RoleAdmin || len(c.Tenants) == 1 && c.Tenants[0] == AllTenants
+}
+
 // Keeps reports whether a caller may still do all that it could when its call began.
 func (c Caller) Keeps(earlier Caller) bool {
 	return c.Role >= earlier.Role && c.Includes(earlier.Grants)

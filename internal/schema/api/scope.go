@@ -61,11 +61,29 @@ func (s *Scope) HasTask(processID string, task *UserTask) bool {
 		slices.ContainsFunc(task.CandidateGroups, func(group string) bool { return slices.Contains(s.Groups, group) })
 }
 
-// HasBatch reports whether a batch operation was made under a scope that reaches no further than this one.
+var (
+	everything   = []string{"*"}
+	wholeDefault = &Scope{Processes: everything, Names: everything}
+)
+
+// ScopeOfTenants returns a scope with all that some tenants have. It must not be changed.
+func ScopeOfTenants(tenants ...string) *Scope {
+	if len(tenants) == 0 {
+		return wholeDefault
+	}
+	return &Scope{Tenants: tenants, Processes: everything, Names: everything}
+}
+
+// IsScope reports whether the node has added the condition.
+func (c *Condition) IsScope() bool { return c.Field == FieldScope }
+
+// HasBatch reports whether a batch operation was made under a scope that reaches no further than this one. An operation
+// without a scope was made while there was only the default tenant.
 func (s *Scope) HasBatch(plan *BatchPlan) bool {
-	return s == nil || slices.ContainsFunc(plan.Conditions, func(c *Condition) bool {
-		// An entry has * only at its end, so one that stands for another stands for all that one's names too.
-		return c.Field == FieldScope && includesTenants(s.Tenants, c.Scope.Tenants) &&
-			!slices.ContainsFunc(c.Scope.Processes, func(entry string) bool { return !lists(s.Processes, entry) })
-	})
+	made := wholeDefault
+	if at := slices.IndexFunc(plan.Conditions, (*Condition).IsScope); at >= 0 {
+		made = plan.Conditions[at].Scope
+	}
+	// An entry has * only at its end, so one that stands for another stands for all that one's names too.
+	return s == nil || includesTenants(s.Tenants, made.Tenants) && !slices.ContainsFunc(made.Processes, func(entry string) bool { return !lists(s.Processes, entry) })
 }

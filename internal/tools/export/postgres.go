@@ -114,8 +114,8 @@ func (e *exporter) prepare(ctx context.Context, tx pgx.Tx) error {
 }
 
 func (e *exporter) otherTenants(has, target string) error {
-	const all = "all tenants"
-	return fmt.Errorf("the target has the events of %s, and this copy reads those of %s: use another %s", cmp.Or(has, all), cmp.Or(e.Tenants, all), target)
+	const none = "no named tenant"
+	return fmt.Errorf("the target has the events of %s, and this copy reads those of %s: use another %s", cmp.Or(has, none), cmp.Or(e.Tenants, none), target)
 }
 
 // addCursor puts a cursor at the head of the queue. Each new one tells of the next, so at the back they would be
