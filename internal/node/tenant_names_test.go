@@ -221,3 +221,18 @@ func TestATenantsMessageStartsNoInstanceOfAProcessThatWaitsForIt(t *testing.T) {
 	require.Equal(t, api.State_COMPLETED, acme.instance(key).Summary.State)
 	require.Len(t, acme.instancesWith(api.FieldProcessID, "both"), 1)
 }
+
+func TestATokenWithoutTenantsKeepsTheBatchOperationsFromBeforeThem(t *testing.T) {
+	c := startCompany(t, map[string]string{"old": "read", "all": "read,tenant:*"})
+	create := func() uint64 {
+		const batch = `{"createBatch":{"type":"CANCEL_PROCESS_INSTANCE","conditions":[{"field":"businessId","operands":[{"text":"none"}]}]}}`
+		return c.must("admin", batch).GetBatches().Batches[0].Key
+	}
+	before := create()
+	c.in("acme")
+	after := create()
+	const read = `{"getBatches":{"batchKey":%d}}`
+	c.must("old", read, before)
+	c.must("all", read, after)
+	require.Equal(t, api.Code_NOT_FOUND, c.ask("old", read, after).Code)
+}
