@@ -25,7 +25,8 @@ const (
 	suspectAfter = 600 * time.Millisecond
 	// A peer that owes an echo is pinged every pingEvery. That ends once pingFor has passed both
 	// since the wait began and since anybody last called Suspect for it.
-	pingEvery, pingFor = 250 * time.Millisecond, 10 * time.Second
+	pingEvery, pingFor      = 250 * time.Millisecond, 10 * time.Second
+	longDead, pingDeadEvery = 4 * time.Second, time.Second
 	// staleAfter is how late a frame that was overtaken may be and still be delivered. A trickle of
 	// old heartbeats would keep followers from replacing a dead leader.
 	staleAfter = 500 * time.Millisecond
@@ -250,4 +251,13 @@ func (p *peer) overdue(now, limit time.Duration) bool {
 // echoed, so a peer is pinged before it is suspected.
 func (p *peer) needsPings(now time.Duration) bool {
 	return p.awaited > p.echoed && (now-p.waitingSince < pingFor || now-p.queriedAt < pingFor)
+}
+
+// pingInterval is longer for a distant process that has been dead for a while, because each ping and the news of
+// its failure pass several relays. Any frame from its next run ends that.
+func (m *Mesh) pingInterval(p *peer, now time.Duration) time.Duration {
+	if p.refused && now-p.waitingSince > longDead && m.usesRelays && !m.isLink(p.id) {
+		return pingDeadEvery
+	}
+	return pingEvery
 }

@@ -13,7 +13,9 @@ type heldPings struct {
 	group uint64
 	// leader is the node that they were last passed to, or zero.
 	leader uint64
-	// pings are in order of their expiry.
+	// alone says that this replica has told some of their senders so.
+	alone bool
+	// pings has the oldest first.
 	pings []heldPing
 }
 
@@ -98,6 +100,10 @@ func (r *Router) hold(from uint64, ping *wire.Call, leader uint64) {
 		r.held = append(r.held, &heldPings{group: ping.Group, leader: leader})
 	}
 	h := r.held[at]
+	if r.isAlone(ping.Group) {
+		h.alone = true
+		holdTime += downPingInterval
+	}
 	h.pings = append(h.pings, heldPing{from, ping.Id, r.Runtime.Now() + holdTime})
 	r.keepTicking()
 }
@@ -111,6 +117,12 @@ func (r *Router) reviewHeldPings() {
 		}
 		if len(h.pings) == 0 {
 			return true
+		}
+		if h.alone && !r.isAlone(h.group) {
+			h.alone = false
+			for _, ping := range h.pings {
+				r.Transport.Send(ping.from, mesh.Reply, mesh.Batched, &wire.Reply{Id: ping.id, Group: h.group, Status: wire.Reply_NOT_LEADER})
+			}
 		}
 		switch leader := r.knownLeader(h.group); leader {
 		case r.Self:
