@@ -6,7 +6,7 @@
 set -euo pipefail
 
 work=$(mktemp -d)
-trap 'kill -INT $(jobs -p) 2>/dev/null; wait; rm -rf "$work"' EXIT
+trap 'kill -INT $(jobs -p) 2>/dev/null || true; wait; rm -rf "$work"' EXIT
 go build -trimpath -o "$work/millrace" ./cmd/millrace
 
 profile() {
