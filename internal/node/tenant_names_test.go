@@ -212,3 +212,27 @@ func TestAnEarlyMessageLeavesTheSameJournalInEveryTenant(t *testing.T) {
 	require.Contains(t, journals["acme"], "MESSAGE_CONSUMED second")
 	require.Equal(t, journals[api.DefaultTenant], journals["acme"])
 }
+
+func TestATenantsMessageStartsNoInstanceOfAProcessThatWaitsForIt(t *testing.T) {
+	acme := startCompany(t, nil).in("acme")
+	acme.deployProcess("both", "first: startEvent; message scan\nagain: receiveTask; message scan =1\nfirst -> again\nstart -> again -> end")
+	key := acme.must("writer", `{"start":{"processId":"both"}}`).Key
+	acme.must("writer", `{"publish":{"name":"scan","correlationKey":"1"}}`)
+	require.Equal(t, api.State_COMPLETED, acme.instance(key).Summary.State)
+	require.Len(t, acme.instancesWith(api.FieldProcessID, "both"), 1)
+}
+
+func TestATokenWithoutTenantsKeepsTheBatchOperationsFromBeforeThem(t *testing.T) {
+	c := startCompany(t, map[string]string{"old": "read", "all": "read,tenant:*"})
+	create := func() uint64 {
+		const batch = `{"createBatch":{"type":"CANCEL_PROCESS_INSTANCE","conditions":[{"field":"businessId","operands":[{"text":"none"}]}]}}`
+		return c.must("admin", batch).GetBatches().Batches[0].Key
+	}
+	before := create()
+	c.in("acme")
+	after := create()
+	const read = `{"getBatches":{"batchKey":%d}}`
+	c.must("old", read, before)
+	c.must("all", read, after)
+	require.Equal(t, api.Code_NOT_FOUND, c.ask("old", read, after).Code)
+}
