@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"github.com/millrace-io/millrace/internal/platform/exp"
+	"github.com/millrace-io/millrace/internal/platform/machine"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -72,6 +74,14 @@ func steerHeap(ctx context.Context, base uintptr) {
 	const goDefault = 100
 	defer debug.SetGCPercent(goDefault)
 	collections := watchCollections(ctx)
+	go func() {
+		for was := machine.CPUTime(); ; {
+			time.Sleep(200 * time.Millisecond)
+			now := machine.CPUTime()
+			exp.Event("cpu", now-was)
+			was = now
+		}
+	}()
 	var policy heapGoalPolicy
 	var touched, reach int
 	var canTouch bool
@@ -81,6 +91,7 @@ func steerHeap(ctx context.Context, base uintptr) {
 			canTouch = touch(base+uintptr(touched), touchStep)
 			if canTouch {
 				touched += touchStep
+				exp.Event("touch", time.Since(began))
 				pause = time.After(pausePerTouch * time.Since(began))
 			}
 		}
@@ -90,6 +101,7 @@ func steerHeap(ctx context.Context, base uintptr) {
 		case <-pause:
 			pause = nil
 		case <-collections:
+			exp.Event("gc", 30*time.Millisecond)
 			live := readGauge("/gc/heap/live:bytes")
 			goal := policy.next(live, readGauge("/gc/scan/total:bytes"), time.Now())
 			reach = int(min(int64(goal+goal/fragmentationDivisor), debug.SetMemoryLimit(-1)))

@@ -1,6 +1,9 @@
 package loop
 
-import "time"
+import (
+	"github.com/millrace-io/millrace/internal/platform/exp"
+	"time"
+)
 
 // The latency budget.
 //
@@ -25,12 +28,14 @@ const (
 	mostBudgetedHops = 3
 )
 
+var scale = exp.F("BUDGET", 1)
+
 // LongestBatchInterval returns the interval at which a request uses the whole budget, if it waits for so many
 // commits in a row, and makes so many hops each way for each.
 func LongestBatchInterval(hops, commits float64) time.Duration {
 	hops = min(max(1, hops), mostBudgetedHops)
 	intervals := 2*lingerShare + commits*(2*hops*hopShare+1)
-	return time.Duration(float64(waitBudget) / intervals).Round(100 * time.Microsecond)
+	return time.Duration(float64(waitBudget) * scale / intervals).Round(100 * time.Microsecond)
 }
 
 // Linger returns how long each end of a client's stream waits between two batches.

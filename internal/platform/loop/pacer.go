@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"github.com/millrace-io/millrace/internal/platform/exp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,6 +47,11 @@ func (p *Pacer) Begin() (pace func()) {
 		if slice < shortestSlice || p.system.stopped.Load() {
 			return
 		}
+		if p.baseShare == CompactionShare {
+			exp.Event("merge", slice)
+		} else {
+			exp.Event("slice", slice)
+		}
 		time.Sleep(p.pauseAfter(min(slice, longestSlice), now))
 		p.YieldToLoops()
 		began.Store(int64(p.system.Now()))
@@ -58,6 +64,9 @@ func (p *Pacer) pauseAfter(slice, now time.Duration) time.Duration {
 	share := p.baseShare
 	if now-p.pressedAt < pressureLife {
 		share += p.pressure * (1 - p.baseShare)
+		if p.pressure > 0.3 {
+			exp.Event("press", slice)
+		}
 	}
 	p.pausedUntil = max(p.pausedUntil, now-slice) + time.Duration(float64(slice)/(share*p.cores))
 	return p.pausedUntil - now

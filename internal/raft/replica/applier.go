@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"github.com/millrace-io/millrace/internal/platform/exp"
 	"sync/atomic"
 	"time"
 
@@ -300,6 +301,11 @@ func (a *applier) applyEntry(e committedEntry) error {
 		a.machine.Apply(at, commands, e.replies)
 		took := a.host.Runtime.Now() - began
 		a.checkpointer.replayTime += took
+		if a.leading {
+			exp.Event("apply", took)
+		} else {
+			exp.Event("rerun", took)
+		}
 		a.recorder.took += took
 		a.scratch = commands
 	}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"github.com/millrace-io/millrace/internal/platform/exp"
 	"sync/atomic"
 	"time"
 
@@ -103,6 +104,7 @@ func (c *checkpointer) postpone() { c.dueAt = c.applier.host.Runtime.Now() + c.i
 func (c *checkpointer) write(frozen *store.Checkpoint, at store.Position) {
 	a := c.applier
 	a.host.checkpoints.post(func() {
+		defer func(t time.Time) { exp.Event("ckpt", time.Since(t)) }(time.Now())
 		if err := frozen.Write(); err != nil {
 			a.host.measureRoom()
 			if a.host.disk.nearlyFull.Load() {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/millrace-io/millrace/internal/platform/exp"
 	"slices"
 	"time"
 
@@ -84,6 +85,7 @@ func (w *logWriter) writeBatch(batch *wal.Batch) {
 	w.unreceipted = append(w.unreceipted, w.lastBegan)
 	w.persist(h.syncLoop, batch.Write, func(took time.Duration) {
 		h.logged(batch.Bytes())
+		exp.Event("sync", took)
 		h.Loop.Post(func() {
 			h.Log.Finish(batch)
 			w.batchTime = took
