@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"github.com/millrace-io/millrace/internal/platform/exp"
 	"math"
 	"runtime"
 	"sync"
@@ -110,6 +111,12 @@ func (s *System) BatchInterval() time.Duration {
 // keep its core until the next tick, 4 ms or so later. A request would wait that long at each of its hand-offs,
 // and a sync or a read from the disk at each of its own.
 func (*System) Yield() {
+	if exp.One {
+		yieldCore()
+		pollYield()
+		runtime.Gosched()
+		return
+	}
 	runtime.Gosched()
 	yieldCore()
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/millrace-io/millrace/internal/platform/exp"
 	"slices"
 	"time"
 
@@ -69,7 +70,7 @@ var earlyContext = []byte{1}
 
 // worthwhileShare is the part of the batch interval that the receipts must take for an early acknowledgement to be
 // worth its frame.
-const worthwhileShare = 0.125
+var worthwhileShare = exp.F("EARLY", 0.125)
 
 // acknowledgesEarly is false for trusted disks, which vote after a reboot without asking their peers. Nor could a log-only
 // replica lead if it were left with the only copy.

@@ -121,11 +121,13 @@ func (c *checkpointer) write(frozen *store.Checkpoint, at store.Position) {
 	})
 }
 
+var carryPause = time.Duration(exp.F("CARRY", 0) * 1e6)
+
 // finish works in steps, between which the log is applied.
 func (c *checkpointer) finish(frozen *store.Checkpoint, at store.Position) {
 	a := c.applier
 	if a.store.Carry(frozen) {
-		a.Post(func() { c.finish(frozen, at) })
+		a.After(carryPause, func() { c.finish(frozen, at) })
 		return
 	}
 	a.store.Finish(frozen)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/millrace-io/millrace/internal/platform/exp"
 	"sync/atomic"
 	"time"
 
@@ -24,7 +25,7 @@ const (
 
 // An apply loop yields after each turn. A request changes threads a dozen times, and on a full core it waits for
 // the end of a turn each time. Turns are short only in a burst, because they make all other batches smaller, and so dearer.
-const burstTurn, usualTurn = 300 * time.Microsecond, 2 * time.Millisecond
+var burstTurn, usualTurn = 300 * time.Microsecond, time.Duration(exp.F("TURN", 2) * 1e6)
 
 // On a full core, a leader with short turns would get only what all other threads leave. So in a burst its turn
 // is as long as it has waited for it, up to longestTurn.

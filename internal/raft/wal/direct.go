@@ -2,7 +2,9 @@ package wal
 
 import (
 	"errors"
+	"github.com/millrace-io/millrace/internal/platform/exp"
 	"syscall"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -22,6 +24,7 @@ const (
 type syncedFile struct {
 	file   vfs.File
 	direct bool
+	v      syscall.Iovec
 	// buffer is aligned to a block. It begins with the part of the last block that lies before end.
 	buffer []byte
 	end    int64
@@ -61,7 +64,7 @@ func (f *syncedFile) write(data []byte, offset int64, zeros int) error {
 	if !f.direct {
 		_, err = f.file.WriteAt(append(data, make([]byte, zeros)...), offset)
 	}
-	if err == nil {
+	if err == nil && !(exp.One && f.direct) {
 		err = f.file.SyncData()
 	}
 	if err == nil {
@@ -83,7 +86,13 @@ func (f *syncedFile) writeBlocks(data []byte, offset int64, zeros int) error {
 		piece := buffer[blockBytes:][:min(left, directBufferBytes)]
 		taken := copy(piece[head:], data)
 		clear(piece[head+taken:])
-		if _, err := f.file.WriteAt(piece, offset); err != nil {
+		if exp.One {
+			f.v = syscall.Iovec{Base: &piece[0], Len: uint64(len(piece))}
+			const pwritev2, dsync = 328, 2
+			if n, errno := exp.Block(pwritev2, f.file.Fd(), uintptr(unsafe.Pointer(&f.v)), 1, uintptr(offset), 0, dsync); int(n) != len(piece) {
+				return errno
+			}
+		} else if _, err := f.file.WriteAt(piece, offset); err != nil {
 			return err
 		}
 		data = data[taken:]
