@@ -2,7 +2,6 @@ package loop
 
 import (
 	"math"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -106,18 +105,11 @@ func (s *System) BatchInterval() time.Duration {
 	return shortestBatchInterval + time.Duration(max(s.working.extraInterval.Load(), s.controlling.extraInterval.Load()))
 }
 
-// Yield implements Runtime. Go would let a goroutine keep its thread for 10 ms, and Linux would let that thread
-// keep its core until the next tick, 4 ms or so later. A request would wait that long at each of its hand-offs,
-// and a sync or a read from the disk at each of its own.
-func (*System) Yield() {
-	runtime.Gosched()
-	yieldCore()
-}
-
 // YieldToLoops is for bulk work to call every millisecond or so. It waits a little while
 // the loops need every core. The kernel would give such work an equal share, and a
 // fifth of a second of that shows in every request's latency.
 func (s *System) YieldToLoops() {
+	s.Yield()
 	for step := 0; step < yieldSteps && int(s.working.busy.Load()) >= s.cores; step++ {
 		time.Sleep(yieldStep)
 	}

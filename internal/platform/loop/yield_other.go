@@ -3,3 +3,4 @@
 package loop
 
 func yieldCore() {}
+func awaitPoll() {}

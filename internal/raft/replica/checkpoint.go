@@ -119,11 +119,14 @@ func (c *checkpointer) write(frozen *store.Checkpoint, at store.Position) {
 	})
 }
 
+// carryPause lets the node turn to its requests between two steps of finish.
+const carryPause = 200 * time.Microsecond
+
 // finish works in steps, between which the log is applied.
 func (c *checkpointer) finish(frozen *store.Checkpoint, at store.Position) {
 	a := c.applier
 	if a.store.Carry(frozen) {
-		a.Post(func() { c.finish(frozen, at) })
+		a.After(carryPause, func() { c.finish(frozen, at) })
 		return
 	}
 	a.store.Finish(frozen)

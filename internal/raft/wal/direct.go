@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/millrace-io/millrace/internal/platform/aside"
 	"github.com/millrace-io/millrace/internal/storage/direct"
 )
 
@@ -59,10 +60,7 @@ func (f *syncedFile) write(data []byte, offset int64, zeros int) error {
 		f.direct = !errors.Is(err, syscall.EINVAL) || !direct.Set(f.file, false)
 	}
 	if !f.direct {
-		_, err = f.file.WriteAt(append(data, make([]byte, zeros)...), offset)
-	}
-	if err == nil {
-		err = f.file.SyncData()
+		err = aside.WriteAtAndSync(f.file, append(data, make([]byte, zeros)...), offset)
 	}
 	if err == nil {
 		f.advance(data, offset)
@@ -70,7 +68,7 @@ func (f *syncedFile) write(data []byte, offset int64, zeros int) error {
 	return err
 }
 
-// writeBlocks leaves the start of the buffer as it is, in case the write must be repeated.
+// writeBlocks writes and syncs. It leaves the start of the buffer as it is, in case the write must be repeated.
 func (f *syncedFile) writeBlocks(data []byte, offset int64, zeros int) error {
 	if offset != 0 && offset != f.end {
 		panic("wal: a direct write does not follow the last")
@@ -79,10 +77,13 @@ func (f *syncedFile) writeBlocks(data []byte, offset int64, zeros int) error {
 	left := (head + len(data) + zeros + blockBytes - 1) &^ (blockBytes - 1)
 	buffer := f.aligned(blockBytes + min(left, directBufferBytes))
 	copy(buffer[blockBytes:], buffer[:head])
-	for offset -= int64(head); left > 0; head = 0 {
+	for offset -= int64(head); ; head = 0 {
 		piece := buffer[blockBytes:][:min(left, directBufferBytes)]
 		taken := copy(piece[head:], data)
 		clear(piece[head+taken:])
+		if len(piece) == left {
+			return aside.WriteAtAndSync(f.file, piece, offset)
+		}
 		if _, err := f.file.WriteAt(piece, offset); err != nil {
 			return err
 		}
@@ -90,7 +91,6 @@ func (f *syncedFile) writeBlocks(data []byte, offset int64, zeros int) error {
 		offset += int64(len(piece))
 		left -= len(piece)
 	}
-	return nil
 }
 
 func (f *syncedFile) advance(data []byte, offset int64) {

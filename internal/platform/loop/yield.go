@@ -1,0 +1,41 @@
+package loop
+
+import (
+	"runtime"
+	"runtime/debug"
+	"time"
+)
+
+// One thread.
+//
+// A node with a single core runs one goroutine at a time. With several, the kernel would choose among them, and it shares a core
+// equally between a request and a collection. But no thread is then left to wait for the network, so whatever runs for long must see
+// to it that Go polls. Package aside does the like for the disk.
+
+// OneThread reports whether Go runs one goroutine at a time.
+func OneThread() bool { return runtime.GOMAXPROCS(0) == 1 }
+
+// Yield implements Runtime. Go would let a goroutine keep its thread for 10 ms, and Linux would let that thread
+// keep its core until the next tick, 4 ms or so later. A request would wait that long at each of its hand-offs,
+// and a sync or a read from the disk at each of its own.
+func (*System) Yield() {
+	yieldCore()
+	if OneThread() {
+		awaitPoll()
+	}
+	runtime.Gosched()
+}
+
+// A sweep is over within sweepLasts on a node that has a tenth of its time to spare.
+const sweepLasts, pollInSweepEvery = 150 * time.Millisecond, 300 * time.Microsecond
+
+// PollDuringSweep is to be called after each collection, and returns a while later. Go's sweeper gives way to any
+// goroutine that can run, but not to one that the network would wake. Go does poll after it has stopped the world, which with
+// one thread takes a few microseconds, and asking for the memory limit is the cheapest way to have it do that.
+func PollDuringSweep() {
+	for began := time.Now(); OneThread() && time.Since(began) < sweepLasts; {
+		yieldCore()
+		debug.SetMemoryLimit(-1)
+		time.Sleep(pollInSweepEvery)
+	}
+}
