@@ -5,6 +5,9 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/millrace-io/millrace/internal/model/variables"
 )
@@ -33,6 +36,10 @@ type store struct {
 	// bound is at least the size, and equal to it with an index.
 	bound int
 	scans int
+	// joinable is how many layers are known to be so; see canJoin.
+	joinable int
+	// firstNames has the hashes of the names in a large first layer, once canJoin has needed them.
+	firstNames []uint64
 }
 
 type index struct {
@@ -63,7 +70,7 @@ func (x *index) load(name string) []byte {
 	e := x.entries[name]
 	if e.value == nil {
 		e.value = e.blob.load()
-		x.entries[name] = e
+		x.entries[strings.Clone(name)] = e // The copy keeps the callers' names off the heap.
 	}
 	return e.value
 }
@@ -230,8 +237,8 @@ func (s *store) document() []byte {
 	if s.empty() {
 		return nil
 	}
-	if s.isOneDocument() {
-		return s.layers[0]
+	if s.canJoin() {
+		return s.joined()
 	}
 	doc := make([]byte, 0, s.bound+1)
 	for name, value := range s.all() {
@@ -240,9 +247,50 @@ func (s *store) document() []byte {
 	return doc
 }
 
-// isOneDocument reports whether the only layer is just what an index would make of it, which writes names with the fewest escapes.
-func (s *store) isOneDocument() bool {
-	return len(s.layers) == 1 && len(s.layers[0]) > len("{}") && bytes.IndexByte(s.layers[0], '\\') < 0
+// canJoin reports whether the layers, one after another, are just what an index would make of them: none replaces
+// a variable of another, and no name could be written with fewer escapes. It may say no if finding out would take long.
+func (s *store) canJoin() bool {
+	for searched := 0; s.joinable < len(s.layers); s.joinable++ {
+		layer := s.layers[s.joinable]
+		if len(layer) <= len("{}") || bytes.IndexByte(layer, '\\') >= 0 {
+			return false
+		}
+		if s.joinable == 0 {
+			continue
+		}
+		for name := range variables.All(layer) {
+			searched += s.bound - len(s.layers[0]) + len(s.firstNames) + smallBytes
+			if searched > maxLayerBytes || s.mayBeInFirst(name) || newest(s.layers[1:s.joinable], string(name)) != nil {
+				return false
+			}
+		}
+	}
+	return len(s.layers) > 0
+}
+
+func (s *store) mayBeInFirst(name []byte) bool {
+	if len(s.layers[0]) <= smallBytes {
+		return variables.Get(s.layers[0], string(name)) != nil
+	}
+	if s.firstNames == nil {
+		for first := range variables.All(s.layers[0]) {
+			s.firstNames = append(s.firstNames, xxhash.Sum64(first))
+		}
+	}
+	return slices.Contains(s.firstNames, xxhash.Sum64(name))
+}
+
+func (s *store) joined() []byte {
+	if len(s.layers) == 1 {
+		return s.layers[0]
+	}
+	var room [maxLayers][]byte
+	parts := append(room[:0], s.layers...)
+	for n := 1; n < len(parts); n++ {
+		parts[n-1] = parts[n-1][:len(parts[n-1])-len("}")]
+		parts[n] = parts[n][len("{"):]
+	}
+	return bytes.Join(parts, []byte(","))
 }
 
 // copyForFold returns a copy of the document. It charges nothing for blobs, because a replay calls it too.
@@ -260,8 +308,8 @@ func (s *store) size() int {
 	if len(s.layers) == 0 {
 		return s.bound
 	}
-	if s.isOneDocument() {
-		return len(s.layers[0]) - len("{")
+	if s.canJoin() {
+		return s.bound - len(s.layers)*len("{")
 	}
 	return s.layeredSize()
 }

@@ -121,7 +121,8 @@ func (c *checkpointer) write(frozen *store.Checkpoint, at store.Position) {
 	})
 }
 
-var carryPause = time.Duration(exp.F("CARRY", 0) * 1e6)
+// carryPause lets the node turn to its requests between two steps of finish.
+const carryPause = 200 * time.Microsecond
 
 // finish works in steps, between which the log is applied.
 func (c *checkpointer) finish(frozen *store.Checkpoint, at store.Position) {
