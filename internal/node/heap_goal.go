@@ -128,17 +128,6 @@ func heapBase() uintptr {
 // watchCollections returns a channel that receives after each collection.
 func watchCollections(ctx context.Context) <-chan struct{} {
 	collections := make(chan struct{}, 1)
-	go func() {
-		for seen := 0; ; time.Sleep(20 * time.Millisecond) {
-			if n := readGauge("/gc/cycles/total:gc-cycles"); n != seen {
-				seen = n
-				collections <- struct{}{}
-			}
-		}
-	}()
-	if true {
-		return collections
-	}
 	var await func(struct{})
 	await = func(struct{}) {
 		select {

@@ -1,7 +1,6 @@
 package loop
 
 import (
-	"github.com/millrace-io/millrace/internal/platform/exp"
 	"math"
 	"sync"
 	"sync/atomic"

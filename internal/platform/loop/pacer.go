@@ -17,6 +17,8 @@ const (
 	pressureLife                = 1500 * time.Millisecond
 )
 
+var ckShare = exp.F("SHARE", CheckpointShare)
+
 // A Pacer spreads a node's checkpoints and compactions evenly over time. They are a tenth of its
 // work, but several come at once. Unpaced, they would take all that a busy core has to spare for
 // seconds, and every request in those seconds would be slow.
@@ -62,6 +64,9 @@ func (p *Pacer) pauseAfter(slice, now time.Duration) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	share := p.baseShare
+	if share == CheckpointShare {
+		share = ckShare
+	}
 	if now-p.pressedAt < pressureLife {
 		share += p.pressure * (1 - p.baseShare)
 		if p.pressure > 0.3 {

@@ -31,6 +31,8 @@ var burstTurn, usualTurn = 300 * time.Microsecond, time.Duration(exp.F("TURN", 2
 // is as long as it has waited for it, up to longestTurn.
 const longestTurn = 20 * time.Millisecond
 
+var alwaysLow = exp.F("LOW", 0) == 1
+
 // An applyPriority says whether a replica's apply loop goes before the node's others in a burst, or after.
 type applyPriority = int32
 
@@ -89,7 +91,7 @@ func (s *applyScheduler) run(handedAt time.Duration, f func()) {
 	}
 	runtime := s.load.runtime
 	switch priority := s.priority.Load(); {
-	case priority == normalPriority || !s.load.bursting():
+	case priority == normalPriority || !alwaysLow && !s.load.bursting():
 		inTurns(runtime.Yield)
 	case priority == highPriority:
 		runtime.RunHigh(func() { inTurns(runtime.Yield) })
@@ -116,6 +118,8 @@ func (s *applyScheduler) beginTurn(waited time.Duration) {
 		s.load.reportCrowded()
 	}
 	switch {
+	case alwaysLow && s.priority.Load() == lowPriority && !s.load.bursting():
+		s.turnEnds = now + usualTurn/4
 	case !s.load.bursting():
 		s.turnEnds = now + usualTurn
 	case s.priority.Load() == highPriority:

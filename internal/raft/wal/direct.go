@@ -2,9 +2,7 @@ package wal
 
 import (
 	"errors"
-	"github.com/millrace-io/millrace/internal/platform/exp"
 	"syscall"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -25,7 +23,6 @@ const (
 type syncedFile struct {
 	file   vfs.File
 	direct bool
-	v      syscall.Iovec
 	// buffer is aligned to a block. It begins with the part of the last block that lies before end.
 	buffer []byte
 	end    int64
