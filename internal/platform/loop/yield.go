@@ -2,7 +2,6 @@ package loop
 
 import (
 	"runtime"
-	"runtime/debug"
 	"time"
 )
 
@@ -31,11 +30,12 @@ const sweepLasts, pollInSweepEvery = 150 * time.Millisecond, 300 * time.Microsec
 
 // PollDuringSweep is to be called after each collection, and returns a while later. Go's sweeper gives way to any
 // goroutine that can run, but not to one that the network would wake. Go does poll after it has stopped the world, which with
-// one thread takes a few microseconds, and asking for the memory limit is the cheapest way to have it do that.
+// one thread takes a few microseconds, and asking for a profile that does not fit is the cheapest way to have it do that.
 func PollDuringSweep() {
+	tooShort := make([]runtime.StackRecord, 1)
 	for began := time.Now(); OneThread() && time.Since(began) < sweepLasts; {
 		yieldCore()
-		debug.SetMemoryLimit(-1)
+		runtime.GoroutineProfile(tooShort)
 		time.Sleep(pollInSweepEvery)
 	}
 }
