@@ -9,8 +9,6 @@ import (
 	"slices"
 	"time"
 	"unsafe"
-
-	"github.com/millrace-io/millrace/internal/platform/loop"
 )
 
 const (
@@ -92,7 +90,6 @@ func steerHeap(ctx context.Context, base uintptr) {
 		case <-pause:
 			pause = nil
 		case <-collections:
-			go loop.PollDuringSweep()
 			live := readGauge("/gc/heap/live:bytes")
 			goal := policy.next(live, readGauge("/gc/scan/total:bytes"), time.Now())
 			reach = int(min(int64(goal+goal/fragmentationDivisor), debug.SetMemoryLimit(-1)))

@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"context"
 	"runtime"
 	"time"
 )
@@ -25,17 +26,29 @@ func (*System) Yield() {
 	runtime.Gosched()
 }
 
-// A sweep is over within sweepLasts on a node that has a tenth of its time to spare.
-const sweepLasts, pollInSweepEvery = 150 * time.Millisecond, 300 * time.Microsecond
+const pollInSweepEvery = 200 * time.Microsecond
 
-// PollDuringSweep is to be called after each collection, and returns a while later. Go's sweeper gives way to any
-// goroutine that can run, but not to one that the network would wake. Go does poll after it has stopped the world, which with
-// one thread takes a few microseconds, and asking for a profile that does not fit is the cheapest way to have it do that.
-func PollDuringSweep() {
+// PollDuringSweeps lasts until ctx ends. Go's sweeper gives way to any goroutine that can run, but not to one that the
+// network would wake. Go does poll after it has stopped the world, which with one thread takes a few microseconds. Asking for
+// a profile that does not fit is the cheapest way to have it do that.
+func PollDuringSweeps(ctx context.Context) {
 	tooShort := make([]runtime.StackRecord, 1)
-	for began := time.Now(); OneThread() && time.Since(began) < sweepLasts; {
-		yieldCore()
-		runtime.GoroutineProfile(tooShort)
-		time.Sleep(pollInSweepEvery)
+	for OneThread() {
+		// The finalizer of so small an object runs early in a sweep, and a cleanup at its end.
+		begun := make(chan struct{})
+		sweep, end := context.WithCancel(ctx)
+		runtime.SetFinalizer(new(*byte), func(**byte) { close(begun) })
+		runtime.AddCleanup(new(*byte), func(end context.CancelFunc) { end() }, end)
+		select {
+		case <-begun:
+		case <-sweep.Done():
+		}
+		for ; sweep.Err() == nil; time.Sleep(pollInSweepEvery) {
+			yieldCore()
+			runtime.GoroutineProfile(tooShort)
+		}
+		if ctx.Err() != nil {
+			return
+		}
 	}
 }
