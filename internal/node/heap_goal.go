@@ -11,8 +11,6 @@ import (
 	"slices"
 	"time"
 	"unsafe"
-
-	"github.com/millrace-io/millrace/internal/platform/loop"
 )
 
 const (
@@ -103,7 +101,6 @@ func steerHeap(ctx context.Context, base uintptr) {
 		case <-pause:
 			pause = nil
 		case <-collections:
-			go loop.PollDuringSweep()
 			live := readGauge("/gc/heap/live:bytes")
 			goal := policy.next(live, readGauge("/gc/scan/total:bytes"), time.Now())
 			reach = int(min(int64(goal+goal/fragmentationDivisor), debug.SetMemoryLimit(-1)))
