@@ -101,6 +101,7 @@ func steerHeap(ctx context.Context, base uintptr) {
 		case <-pause:
 			pause = nil
 		case <-collections:
+			exp.Event("gc", 30*time.Millisecond)
 			live := readGauge("/gc/heap/live:bytes")
 			goal := policy.next(live, readGauge("/gc/scan/total:bytes"), time.Now())
 			reach = int(min(int64(goal+goal/fragmentationDivisor), debug.SetMemoryLimit(-1)))
