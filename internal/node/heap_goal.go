@@ -114,17 +114,17 @@ func heapBase() uintptr {
 // watchCollections returns a channel that receives after each collection.
 func watchCollections(ctx context.Context) <-chan struct{} {
 	collections := make(chan struct{}, 1)
-	var await func(struct{})
-	await = func(struct{}) {
+	var await func(**byte)
+	await = func(**byte) {
 		select {
 		case collections <- struct{}{}:
 		default:
 		}
 		if ctx.Err() == nil {
-			runtime.AddCleanup(new(*byte), await, struct{}{})
+			runtime.SetFinalizer(new(*byte), await) // A cleanup would wait for the end of the sweep.
 		}
 	}
-	await(struct{}{})
+	await(nil)
 	return collections
 }
 

@@ -3,6 +3,7 @@
 package aside
 
 import (
+	"errors"
 	"io"
 	"os"
 	"syscall"
@@ -89,7 +90,9 @@ func (f *file) do(operation string, c call) (int, error) {
 // transfer repeats a call until it has read or written all of p. It returns atEnd if one makes no progress.
 func (f *file) transfer(operation string, c call, p []byte, offset int64, atEnd error) (done int, _ error) {
 	for {
-		c.data, c.third, c.fourth = unsafe.SliceData(p[done:]), uintptr(len(p)-done), uintptr(offset)+uintptr(done)
+		c.data = unsafe.SliceData(p[done:])
+		c.third = uintptr(len(p) - done)
+		c.fourth = uintptr(offset) + uintptr(done)
 		n, err := f.do(operation, c)
 		done += n
 		if err != nil || done == len(p) {
@@ -106,7 +109,8 @@ func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 	if offset >= 0 { // To this call, -1 is the file's own position.
 		_ = f.raw.Control(func(fd uintptr) { cached, _ = unix.Preadv2(int(fd), [][]byte{p}, offset, unix.RWF_NOWAIT) })
 	}
-	if cached = max(0, cached); cached == len(p) {
+	cached = max(0, cached)
+	if cached == len(p) {
 		return cached, nil
 	}
 	n, err := f.transfer("read", call{trap: unix.SYS_PREAD64}, p[cached:], offset+int64(cached), io.EOF)
@@ -140,5 +144,8 @@ func (f *file) SyncData() error {
 func (f *file) SyncTo(length int64) (fullSync bool, _ error) {
 	const how = unix.SYNC_FILE_RANGE_WAIT_BEFORE | unix.SYNC_FILE_RANGE_WRITE
 	_, err := f.do("sync", call{trap: unix.SYS_SYNC_FILE_RANGE, third: uintptr(length), fourth: how})
+	if errors.Is(err, errors.ErrUnsupported) {
+		return f.osFile.SyncTo(length)
+	}
 	return false, err
 }
