@@ -49,8 +49,11 @@ func (c *checkpointer) beginIfFull() {
 	dirty := c.applier.store.DirtyBytes()
 	c.reportUnwritten(dirty)
 	full := int(h.checkpointBytes.Load())
+	if behind := min(1, (float64(dirty)/float64(full)-1.5)/0.6); smooth && behind > 0 {
+		h.Store.Pacer.Press(behind * behind)
+	}
 	switch {
-	case dirty > full*urgentPercent/100:
+	case !smooth && dirty > full*urgentPercent/100:
 		c.beginUrgently()
 	case dirty > full*putOffPercent/100, dirty > full && h.checkpoints.anyIdle():
 		c.begin()
@@ -123,6 +126,8 @@ func (c *checkpointer) write(frozen *store.Checkpoint, at store.Position) {
 
 // carryPause lets the node turn to its requests between two steps of finish.
 const carryPause = 200 * time.Microsecond
+
+var smooth = exp.F("SMOOTH", 0) == 1
 
 // finish works in steps, between which the log is applied.
 func (c *checkpointer) finish(frozen *store.Checkpoint, at store.Position) {

@@ -9,6 +9,7 @@
 package store
 
 import (
+	"github.com/millrace-io/millrace/internal/platform/exp"
 	"bytes"
 	"errors"
 	"fmt"
@@ -390,7 +391,9 @@ func (s *Store) Health() Health {
 	s.disk.compactions.resume(s.gathering.goesOn(sublevels) && !s.disk.reclaimer.isRunning())
 	s.disk.large.Store(m.DiskSpaceUsage() >= largeBytes)
 	s.disk.compactionPacer.Press(compactionPressure(sublevels))
-	s.disk.pacer.Press(s.checkpointPressure())
+	if exp.F("SMOOTH", 0) == 0 {
+		s.disk.pacer.Press(s.checkpointPressure())
+	}
 	return Health{
 		L0Sublevels:    sublevels,
 		CompactionDebt: m.Compact.EstimatedDebt,
