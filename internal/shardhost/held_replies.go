@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/raft/replica"
+	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 )
 
@@ -31,6 +32,8 @@ type heldReply struct {
 	reply replica.Reply
 	with  *wire.Reply
 	since time.Duration
+	// attempt is set if the caller takes a shortcut.
+	attempt *record.Attempt
 	// awaits is shard.Result.Awaits while that holds. The receipt then releases the reply without a look at any row.
 	awaits uint64
 }
@@ -41,6 +44,14 @@ func (r *heldReplies) add(hold uint64, h heldReply) {
 }
 
 func (r *heldReplies) waitFor(hold uint64) bool { return r.held[hold] != nil }
+
+// latest returns the last reply that waits for a hold, or an empty one.
+func (r *heldReplies) latest(hold uint64) (h heldReply) {
+	if held := r.held[hold]; len(held) > 0 {
+		h = held[len(held)-1]
+	}
+	return h
+}
 
 // changed notes that the parts of a hold have changed, and reports whether any reply waits for it.
 func (r *heldReplies) changed(hold uint64) bool {

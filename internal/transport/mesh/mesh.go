@@ -315,7 +315,7 @@ func (m *Mesh) tick() {
 	m.pingSilentLinks(now)
 	for _, p := range m.active {
 		quiet := now - p.lastSent
-		if p.needsPings(now) && quiet >= pingEvery {
+		if p.needsPings(now) && quiet >= m.pingInterval(p, now) {
 			m.SendBytes(p.id, ping, Piggyback, func(frame []byte) []byte { return frame })
 		}
 		due := p.frame != nil && !p.awaitsFlush || p.frame == nil && p.owedEcho && quiet >= tick

@@ -24,7 +24,9 @@ import (
 //  4. The search goes on in the background, so the verdict ends when a replica returns, and before the election.
 //  5. The other shards of the same nodes are searched too, so that their first calls need not wait for a verdict.
 //  6. Groups that are down on the same nodes will return together. So only one of them is pinged at the usual
-//     interval, and the end of its verdict ends theirs.
+//     interval, and the end of its verdict ends theirs. Their own rounds coincide, and so share their frames.
+//  7. In a large cluster, a replica that is alone holds a ping until the next round, and answers it again when that
+//     changes (serve.go). No ping goes out in between.
 //
 // A search's age is counted in ticks, which stop while the process does.
 const (
@@ -148,12 +150,23 @@ func (r *Router) pingIfDue(rt *route) {
 	switch cell := r.cellOf(rt); {
 	case now <= s.quietUntil:
 	case !s.down || now >= s.nextRound:
-		s.nextRound = now + downPingInterval
+		s.nextRound = now.Truncate(downPingInterval) + downPingInterval
 		r.ping(rt)
+	case r.holdTime() > 0 && s.hasWatchman(now):
 	case now > r.cellsQuietUntil[cell]:
 		r.cellsQuietUntil[cell] = now + r.pingInterval() - tick
 		r.pingReplicas(rt)
 	}
+}
+
+// hasWatchman reports whether a replica has lately said that it is alone; see step 7.
+func (o *outage) hasWatchman(now time.Duration) bool {
+	for _, until := range o.aloneUntil {
+		if now < until {
+			return true
+		}
+	}
+	return false
 }
 
 // endVerdict is step 6, for a group that may have been down.
