@@ -9,7 +9,7 @@ import (
 const (
 	// These are the shares of the cores that bulk work gets while none of it is behind. Each is a
 	// little more than the work needs on a node at its limit.
-	CheckpointShare, CompactionShare = 0.15, 0.1
+	CheckpointShare, CompactionShare = 0.2, 0.1
 	// Bulk work runs in time slices with pauses between them. A slice that lasts longer than
 	// longestSlice has mostly waited for the disk or for a core, and counts as no longer than that.
 	shortestSlice, longestSlice = time.Millisecond, 3 * time.Millisecond

@@ -67,10 +67,6 @@ func (a *entryAges) isNew(index uint64, now time.Duration) bool {
 // earlyContext marks an early acknowledgement. Raft's own have no context.
 var earlyContext = []byte{1}
 
-// worthwhileShare is the part of the batch interval that the receipts must take for an early acknowledgement to be
-// worth its frame.
-const worthwhileShare = 0.125
-
 // acknowledgesEarly is false for trusted disks, which vote after a reboot without asking their peers. Nor could a log-only
 // replica lead if it were left with the only copy.
 func (rn *raftNode) acknowledgesEarly() bool {
@@ -90,7 +86,7 @@ func (rn *raftNode) respondEarly(m *raftpb.Message) {
 		case !isAck(response) || len(m.Entries) == 0 || !rn.acknowledgesEarly():
 		case response.GetTo() == h.Self:
 			rn.countStored(response)
-		case float64(h.writer.receiptTime) > worthwhileShare*float64(h.Mesh.BatchInterval()):
+		default:
 			rn.send(&raftpb.Message{
 				Type: response.Type, From: response.From, To: response.To, Term: response.Term, Index: response.Index, Context: earlyContext,
 			}, mesh.Immediate)

@@ -33,7 +33,15 @@ const maxReplayTime, costlyTimePerByte = time.Second, 500 * time.Nanosecond
 
 // These are shares of a checkpoint's size. They say how much may gather in a store's memory before a checkpoint is no longer
 // put off, before it is hurried, and before starts are refused. One that is under way counts too.
-const putOffPercent, urgentPercent, backedUpPercent = 115, 180, 215
+const putOffPercent, hurriedPercent, backedUpPercent = 115, 150, 215
+
+// checkpointPressure rises slowly at first, because a few percent more of a core are mostly enough. It reaches 1 just before
+// starts would be refused.
+func checkpointPressure(dirty, full int) float64 {
+	behind := (100*float64(dirty)/float64(max(1, full)) - hurriedPercent) / (backedUpPercent - 5 - hurriedPercent)
+	behind = min(1, max(0, behind))
+	return behind * behind
+}
 
 // intervalWhenNearlyFull is short, because deleted rows give their space back only after a checkpoint.
 const intervalWhenNearlyFull = 2 * time.Second
@@ -48,9 +56,8 @@ func (c *checkpointer) beginIfFull() {
 	dirty := c.applier.store.DirtyBytes()
 	c.reportUnwritten(dirty)
 	full := int(h.checkpointBytes.Load())
+	c.press(checkpointPressure(dirty, full))
 	switch {
-	case dirty > full*urgentPercent/100:
-		c.beginUrgently()
 	case dirty > full*putOffPercent/100, dirty > full && h.checkpoints.anyIdle():
 		c.begin()
 	case c.replayTime > max(maxReplayTime, costlyTimePerByte*time.Duration(dirty)):
@@ -60,7 +67,9 @@ func (c *checkpointer) beginIfFull() {
 
 func (c *checkpointer) beginIfDue() {
 	h := c.applier.host
-	c.reportUnwritten(c.applier.store.DirtyBytes())
+	dirty := c.applier.store.DirtyBytes()
+	c.reportUnwritten(dirty)
+	c.press(checkpointPressure(dirty, int(h.checkpointBytes.Load())))
 	late := h.Runtime.Now() - c.dueAt
 	if c.applier.host.disk.nearlyFull.Load() && c.applier.store.HasDeletions() {
 		late += max(0, c.interval-intervalWhenNearlyFull)
@@ -70,13 +79,16 @@ func (c *checkpointer) beginIfDue() {
 	}
 }
 
-// beginUrgently also speeds the writing up. It is for when starts would soon be refused, and for a
-// move, whose fork must write all that gathers meanwhile.
+// beginUrgently also speeds the writing up. It is for a move, whose fork must write all that gathers meanwhile.
 func (c *checkpointer) beginUrgently() {
-	if pacer := c.applier.host.Store.Pacer; pacer != nil {
-		pacer.Press(1)
-	}
+	c.press(1)
 	c.begin()
+}
+
+func (c *checkpointer) press(pressure float64) {
+	if pacer := c.applier.host.Store.Pacer; pacer != nil && pressure > 0 {
+		pacer.Press(pressure)
+	}
 }
 
 func (c *checkpointer) begin() {

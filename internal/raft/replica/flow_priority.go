@@ -7,11 +7,13 @@ import (
 	"github.com/millrace-io/millrace/internal/platform/loop"
 )
 
-// Only a leader's apply loop has callers waiting for it, and only its timers count as fired. So while
-// one of a node's leaders works off a burst, its followers give way, and catch up afterwards.
+// Only a leader's apply loop has callers waiting for it, and only its timers count as fired. So a node's
+// followers give way to its leaders: briefly at any time, and for longer while a leader works off a burst.
 
 const (
-	// spareDelay is how far a follower lets itself fall behind for that.
+	// usualPatience is for how long an entry gives way outside a burst.
+	usualPatience = 25 * time.Millisecond
+	// spareDelay is how far a follower lets itself fall behind in a burst.
 	spareDelay = 1500 * time.Millisecond
 	// spareSilence is the ticks without a leader after which it had better get ready to lead.
 	spareSilence = 2
@@ -23,14 +25,14 @@ const (
 )
 
 // An apply loop yields after each turn. A request changes threads a dozen times, and on a full core it waits for
-// the end of a turn each time. Turns are short only in a burst, because they make all other batches smaller, and so dearer.
-const burstTurn, usualTurn = 300 * time.Microsecond, 2 * time.Millisecond
+// the end of a turn each time. A leader's turns are short only in a burst, because they make all other batches smaller, and so dearer.
+const shortTurn, usualTurn = 300 * time.Microsecond, time.Millisecond
 
 // On a full core, a leader with short turns would get only what all other threads leave. So in a burst its turn
 // is as long as it has waited for it, up to longestTurn.
 const longestTurn = 20 * time.Millisecond
 
-// An applyPriority says whether a replica's apply loop goes before the node's others in a burst, or after.
+// An applyPriority says whether a replica's apply loop goes before the node's others, or after.
 type applyPriority = int32
 
 const (
@@ -88,13 +90,25 @@ func (s *applyScheduler) run(handedAt time.Duration, f func()) {
 	}
 	runtime := s.load.runtime
 	switch priority := s.priority.Load(); {
-	case priority == normalPriority || !s.load.bursting():
-		inTurns(runtime.Yield)
 	case priority == highPriority:
 		runtime.RunHigh(func() { inTurns(runtime.Yield) })
+	case priority == normalPriority || !s.isPatient():
+		inTurns(runtime.Yield)
 	default:
-		runtime.RunLow(inTurns)
+		runtime.RunLow(func(giveWay func()) {
+			inTurns(func() {
+				if s.isPatient() {
+					giveWay()
+				} else {
+					runtime.Yield()
+				}
+			})
+		})
 	}
+}
+
+func (s *applyScheduler) isPatient() bool {
+	return s.load.bursting() || s.load.runtime.Now()-s.handedAt < usualPatience
 }
 
 // yieldIfDue is called by the store, many times in a turn.
@@ -114,13 +128,13 @@ func (s *applyScheduler) beginTurn(waited time.Duration) {
 	if now-s.handedAt > crowdedDelay {
 		s.load.reportCrowded()
 	}
-	switch {
-	case !s.load.bursting():
+	switch priority := s.priority.Load(); {
+	case priority != lowPriority && !s.load.bursting():
 		s.turnEnds = now + usualTurn
-	case s.priority.Load() == highPriority:
-		s.turnEnds = now + min(max(burstTurn, waited), longestTurn)
+	case priority == highPriority:
+		s.turnEnds = now + min(max(shortTurn, waited), longestTurn)
 	default:
-		s.turnEnds = now + burstTurn
+		s.turnEnds = now + shortTurn
 	}
 }
 

@@ -22,8 +22,6 @@ type logWriter struct {
 	lastBegan   time.Duration
 	// batchTime is how long the latest batch took in the first stage.
 	batchTime time.Duration
-	// receiptTime is about the least that the second stage has taken lately, which leaves out the waits for a core.
-	receiptTime time.Duration
 }
 
 type writeStage struct {
@@ -100,7 +98,6 @@ func (w *logWriter) writeReceipts(receipts *wal.Receipts) {
 	w.receipts.begun = w.batches.done
 	w.persist(w.receiptLoop, receipts.Write, func(took time.Duration) {
 		h.Loop.Post(func() {
-			w.receiptTime = min(took, w.receiptTime+took/32)
 			h.disk.recent.add(w.batchTime + took)
 			h.disk.SyncTime += took
 			w.unreceipted = slices.Delete(w.unreceipted, 0, int(w.receipts.begun-w.receipts.done))

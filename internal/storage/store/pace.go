@@ -30,22 +30,11 @@ const (
 	stepsPerPace = 1 << 11
 	writeBytes   = 192 << 10
 
-	// A checkpoint is behind once the writes made after it have reached this share of its size. Up to
-	// half of it may be written again, or be carried.
-	easyRefill, fullRefill = 0.55, 0.9
-	// A checkpoint of up to smallCheckpointBytes is soon written at any pace.
+	// A checkpoint of up to smallCheckpointBytes is no sign of a busy store.
 	smallCheckpointBytes = 16 << 20
 	// Compaction is behind once level 0 has grown by more than it does during a paced merge.
 	easySublevels, fullSublevels = gatheredSublevels + 14, MaxSublevels - 4
 )
-
-func (s *Store) checkpointPressure() float64 {
-	if s.checkpoint == nil {
-		return 0
-	}
-	refill := float64(s.active.bytes()) / float64(max(s.frozen.bytes(), smallCheckpointBytes))
-	return min(1, max(0, (refill-easyRefill)/(fullRefill-easyRefill)))
-}
 
 // compactionPressure rises slowly at first, because a few percent more of a core are mostly enough.
 func compactionPressure(sublevels int) float64 {

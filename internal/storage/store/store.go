@@ -390,7 +390,6 @@ func (s *Store) Health() Health {
 	s.disk.compactions.resume(s.gathering.goesOn(sublevels) && !s.disk.reclaimer.isRunning())
 	s.disk.large.Store(m.DiskSpaceUsage() >= largeBytes)
 	s.disk.compactionPacer.Press(compactionPressure(sublevels))
-	s.disk.pacer.Press(s.checkpointPressure())
 	return Health{
 		L0Sublevels:    sublevels,
 		CompactionDebt: m.Compact.EstimatedDebt,
