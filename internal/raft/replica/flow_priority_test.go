@@ -35,5 +35,27 @@ func TestInABurstALeaderGetsHalfOfAFullCore(t *testing.T) {
 	}
 	require.InEpsilon(t, 2*work, timeFor(highPriority, 3*time.Millisecond), 0.05)
 	require.Greater(t, timeFor(lowPriority, 3*time.Millisecond), 10*work, "a follower gives way")
-	require.InEpsilon(t, work+work/burstTurn*step, timeFor(highPriority, step), 0.05, "turns stay short while others take little")
+	require.InEpsilon(t, work+work/shortTurn*step, timeFor(highPriority, step), 0.05, "turns stay short while others take little")
+}
+
+// A busyLeader has the core for a while whenever low-priority work gives way.
+type busyLeader struct {
+	looptest.Manual
+	takes time.Duration
+}
+
+func (l *busyLeader) RunLow(f func(yield func())) { f(func() { l.Advance(l.takes) }) }
+
+func TestOutsideABurstAFollowerGivesWayOnlyBriefly(t *testing.T) {
+	const work, step = 100 * time.Millisecond, 100 * time.Microsecond
+	core := &busyLeader{takes: 5 * time.Millisecond}
+	s := &applyScheduler{load: &nodeLoad{runtime: core}}
+	s.priority.Store(lowPriority)
+	s.run(0, func() {
+		for range work / step {
+			core.Advance(step)
+			s.yieldIfDue()
+		}
+	})
+	require.InDelta(t, work+usualPatience, core.Now(), float64(core.takes))
 }
