@@ -131,6 +131,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [three crossings](2027-01-08-three-crossings.md) | The second shard of a request answers the caller, and why a crossing of the mesh cannot be much quicker |
 | [commit path](2027-01-08-commit-path.md) | One sync for a reply, direct I/O, and a batch interval that follows the spare time |
 | [the whole node](2027-01-08-whole-node.md) | Less garbage, write sets for larger rows, what is in the tail, and the distance to the floor |
+| [one thread](2027-01-08-one-thread.md) | One goroutine at a time on one core, and what gives way to requests |
 | [turns](turns.md) | What a wake-up and a packet cost, and how batching saves them |
 | [stalls-on-one-core](2027-01-01-stalls-on-one-core.md) | Comparisons, page faults and collections in the p99, and the bytes that a shipment allocates and sends |
 | [signal-floods](2027-01-01-signal-floods.md) | Refusing signals that could not be delivered in time, and keeping a backlog cheap |
