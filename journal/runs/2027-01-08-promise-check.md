@@ -179,3 +179,64 @@ and times the instance's end instead of its timer. It is narrower in these ways:
 **The change to the simulated operator weakens no check of safety.** With two bad disks P8 lets a shard wait, and asks that the shard says why, not that a particular replica does. What was acknowledged is still judged afterwards.
 It costs a little: the disk may come back sooner, which leaves less time for a wrong recovery, and a needless call for an operator by any replica now ends the episode instead of failing it. Only the diff was read, so this assumes
 that the operator acts only once both disks are spoiled.
+
+# The third check: recycled memory, tenants and statistics
+
+A language model made this check too, without reading the engine. It had five shared cores that were over 90% busy, so **it says little about bounds on time.** No checker's rule was changed.
+The recorder has a new flag, `-tenant`. Its story `triplets` no longer throws a signal on a path that the same signal begins anew, unless a message wait comes first. A pattern for such models matched 58 of 45,000 outlines before, and none after.
+
+The script *twins* deploys one model in three tenants, and uses the same request ids, business ids, correlation keys and signal names in each. Every attempt draws a node and one of REST, the stream and the Zeebe gateway.
+Some are abandoned after milliseconds, sent twice at once, or repeated with other content. The variables, of up to 250 KB, and their names are a function of the tenant and the request. Its faults are kills of one, two or all nodes,
+pauses, stutters, reboots and wiped disks. It plants four violations in the journals, and caught all four in each run that got so far.
+
+| Promise | What *twins* requires |
+|---|---|
+| P1, P4 | Each answer, job, awaited result and event has the variables and the key of its own request, once. What was read does not change. |
+| An acknowledgement means that the consequences are in place | A read just afterwards shows them, and a signal or a message with no time to live finds the next wait. |
+| Tenants | No key, job, call, search, statistic, batch, metric, feed or export of one reaches another. |
+| P6, statistics, ended instances | Counts, totals, quantiles, `endDate`, `hadIncident`, `signalKey` and the feed equal the journals. Under faults, a statistic neither falls nor lags an acknowledgement. |
+| P8 | The replicas' digests are equal. |
+| Continuous backups | A point that is restored on three nodes, with a kill, has all before its `TIME` and nothing after its `UNTIL`. Its views and repeats are judged again. |
+
+## Findings of the third check
+
+**F11. A node that got a tenant's request while it opened answered nothing ever after, yet reported itself ready. Fixed in `43ec283b`.** It happened in all three runs that restarted every node under such requests.
+
+**F12. The statistics of whole instances always had 0 incidents.** Those of elements were right. Fixed in `7616335d`.
+
+**F13. After a split, a shard of a few hundred instances could stay in `missingShards` for good,** for statistics and for searches by `signalKey`. Its recount never ended, on any replica, even after a restart. Fixed in `2aac9a25`.
+
+**F14. In a tenant, a request id that is reused with other content for an erased instance gets 404, where the contract says 422.** Nothing is stored, and a true repeat still gets its first answer. The manual of tenants now says so.
+
+**F15. One event is unexplained.** In seed 93252, after an upgrade, an event had a message's or a signal's request id and the right variables, but no `key`. The script failed there without printing it, and deleted the data.
+`INPUT_QUEUED` and `INPUT_LAPSED` look like that, but nothing was suspended. Four further upgrades had no such event.
+
+## Runs of the third check
+
+**No run that was judged lost or doubled an acknowledged write under the new rules, or showed one request's or tenant's data to another.** Runs have six nodes unless they say otherwise.
+
+| Seed | Commit | Run | Verdict |
+|---|---|---|---|
+| 93101 | `89870788` | Recorder: `-faults plain -power` | **Void:** its cores were starved, and 2,930 writes were still being tried when the judging began. It reported late timers, held-up workers, three unfinished instances, two erasures and 25 statuses. The status and the erasure that were traced belonged to work that was still under way. Its plants were cut short. |
+| 93151, 93152 | `89870788` | *twins* | **F11**, so neither was judged |
+| 93153 | `89870788` | *twins* | **Void:** the nodes of 93152 still had its ports. |
+| 93154 | `89870788` | *twins*, avoiding nodes that open, as in all its runs on `94d7d689` | **F12**. The longest gap between points, due every 4 s, was 13.6 s, with a kill of all nodes. |
+| 93155 | `94d7d689` | *twins*: an upgrade and growth | The journals held. It timed out in a search by signal, which fits F13. |
+| 93156 | `94d7d689` | *twins*: nine faults | F12. The longest gap was 7.2 s. |
+| 93157, 93158 | `94d7d689` | *twins*, three nodes: an upgrade; growth | F12 |
+| 93103 | `94d7d689` | Recorder: `-tenant` | F11, so it was not judged |
+| 93104 | `ae5a3dab` | Recorder: `-tenant -faults kill,pause,isolate,resets` | **F14**. One timer of 6,588 was 5.6 s late, with the cores 96% busy. |
+| 93105 | `ae5a3dab` | Recorder: `-tenant -stories mirror,triplets,relay,circle,queue,belated,migrate,begun` | Held. One node was ended by a SIGHUP whose sender is unknown. |
+| 93159 | `ae5a3dab` | *twins*: an upgrade with a kill, and growth | The journals held. **F13** |
+| 93160, 93161, 93162 | `ae5a3dab` | *twins*: growth, with an upgrade in the first and the last | F12. The longest gap in the last was 7.2 s. |
+| 93163 | `ae5a3dab` | *twins*: three nodes grow to four | F13, so it was not judged |
+| 93164 | `ae5a3dab` | A split of 1,500 instances without variables | F13 did not show. |
+| 93165 | `ae5a3dab` | *twins*: bursts of 180 awaited starts on a stream, and an export | F12. A `write` token without a tenant reached all, as that build's manual said. The script already expected the later default. |
+| 93106 | `ae5a3dab` | Recorder, three nodes: an upgrade, with pyzeebe | Before the switch, the release showed its own faults. After it, two timers were up to 5.2 s late, with the cores 98% busy, and repeats of earlier deployments differed as in the first check. |
+| 93201 | `29a1dc8b` | Recorder: `-tenant -faults plain -power`, and a restore | F14. The rest held, timers included. 44 of 44 plants were caught. |
+| 93251 | `29a1dc8b` | *twins*: growth | F13, so its journals were not judged |
+| 93202 | `2ab787d0` | Recorder: `-faults all -power`, and a restore | **Void for timing:** beside two other clusters, with the cores 96% busy, 233 timers were up to 18.9 s late. The rest held. |
+| 93252 | `2ab787d0` | *twins*: an upgrade with a kill, and growth | **Void: F15** |
+| 93253 | `2ab787d0` | *twins*: growth, an export and a restore | Held. The longest gap was 8.7 s. |
+| 93254, 93257 | `2ab787d0` | *twins*: an upgrade with a kill, growth, and kills of two | Held. The first restored a point. |
+| 93255, 93256 | `2ab787d0` | *twins*, three nodes: growth; an upgrade | Held |
