@@ -182,7 +182,7 @@ that the operator acts only once both disks are spoiled.
 
 # The third check: recycled memory, tenants and statistics
 
-A language model made this check too, without reading the engine. It had five shared cores that were over 90% busy, so **it says little about bounds on time.** No checker's rule was changed.
+A language model made this check too, without reading the engine. It had five shared cores that were 85 to 96% busy, so **it says little about bounds on time.** No checker's rule was changed.
 The recorder has a new flag, `-tenant`. Its story `triplets` no longer throws a signal on a path that the same signal begins anew, unless a message wait comes first. A pattern for such models matched 58 of 45,000 outlines before, and none after.
 
 The script *twins* deploys one model in three tenants, and uses the same request ids, business ids, correlation keys and signal names in each. Every attempt draws a node and one of REST, the stream and the Zeebe gateway.
@@ -209,7 +209,7 @@ pauses, stutters, reboots and wiped disks. It plants four violations in the jour
 **F14. In a tenant, a request id that is reused with other content for an erased instance gets 404, where the contract says 422.** Nothing is stored, and a true repeat still gets its first answer. The manual of tenants now says so.
 
 **F15. One event is unexplained.** In seed 93252, after an upgrade, an event had a message's or a signal's request id and the right variables, but no `key`. The script failed there without printing it, and deleted the data.
-`INPUT_QUEUED` and `INPUT_LAPSED` look like that, but nothing was suspended. Four further upgrades had no such event.
+`INPUT_QUEUED` and `INPUT_LAPSED` look like that, but nothing was suspended. Five further upgrades had no such event.
 
 ## Runs of the third check
 
@@ -238,5 +238,9 @@ pauses, stutters, reboots and wiped disks. It plants four violations in the jour
 | 93202 | `2ab787d0` | Recorder: `-faults all -power`, and a restore | **Void for timing:** beside two other clusters, with the cores 96% busy, 233 timers were up to 18.9 s late. The rest held. |
 | 93252 | `2ab787d0` | *twins*: an upgrade with a kill, and growth | **Void: F15** |
 | 93253 | `2ab787d0` | *twins*: growth, an export and a restore | Held. The longest gap was 8.7 s. |
-| 93254, 93257 | `2ab787d0` | *twins*: an upgrade with a kill, growth, and kills of two | Held. The first restored a point. |
+| 93254, 93257, 93258 | `2ab787d0` | *twins*: an upgrade with a kill, growth, and kills of two | Held. The first restored a point. |
 | 93255, 93256 | `2ab787d0` | *twins*, three nodes: growth; an upgrade | Held |
+| 93203 | `2ab787d0` | Recorder: as 93202 | **Void for timing,** for the same reason: 217 timers were up to 23.5 s late, and two workers' messages waited for 6 and 7 s. The rest held. |
+| 93204 | `2ab787d0` | Recorder, with no other cluster beside it: `-faults wipe,stale,rebootall,killall,kill -power` | Held. With a live majority, no timer was more than 1.3 s late. |
+
+Not checked: more than about 100 writes a second; more than seven nodes, and so relays; how often the shorter way of answering was taken; the Go client; Kafka; TLS and OIDC; the tenants' shares under overload; `verify`.
