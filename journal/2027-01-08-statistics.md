@@ -57,3 +57,16 @@ Sorting at the gateway promises that an item comes once even if its values chang
 for an instance that ends meanwhile. So a filter that admits live instances is still sorted at the gateway while it has at most 5,000 matches.
 
 The random test found one fault: a search that was cut short just after its last ended instance gave a cursor before those that it had returned.
+
+## Cost
+
+`5d4ad3f5` and `f627deb0` ran at the same time on one quiet machine, and changed cores after each pair. The command was
+`millrace bench shipments --rate 7000 --duration 15s --residents 20000 --nodes 3`. The two parts were not measured apart, and a shipment has no indexed variable.
+
+| | before | after |
+|---|---|---|
+| CPU µs a shipment | 392, 380, 389, 370, 386, 361 | 398, 381, 392, 371, 386, 370 |
+| p99, ms | 70, 59, 67, 43, 61, 38 | 73, 53, 66, 41, 58, 41 |
+| KB written a shipment | 8.4, 9.0, 8.8, 9.9, 8.5, 10.0 | 8.7, 9.2, 8.7, 10.0, 8.6, 9.5 |
+
+With four million instances on twelve nodes (`BenchmarkHistory`), no node's memory passed 958 MiB.

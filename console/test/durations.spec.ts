@@ -21,7 +21,7 @@ test("the diagram shows counts and durations, also over time and for one port", 
   await expect(shape(page, "book-carrier")).toHaveClass(/heat-5/);
   await expect(badge(page, "book-carrier")).toHaveText(/^[\d.]+ (ms|s|min)$/);
   await expect(shape(page, "await-customs")).not.toHaveClass(/hot/);
-  await expect(card(page, "Over time")).toContainText("No run has ended");
+  await expect(card(page, "Over time")).toContainText("Whole instances");
 
   await page.getByLabel("Show").selectOption("Completed");
   await expect(badge(page, "created")).toHaveText("4");

@@ -53,7 +53,9 @@ func (f *fixture) runsIn(instances ...uint64) (runs []run) {
 			case e.Type == "ELEMENT_ACTIVATED":
 				began[e.ElementId] = append(began[e.ElementId], e.Time)
 			case e.Type == "INCIDENT_RAISED":
-				runs = append(runs, r)
+				ofInstance := r
+				ofInstance.element = ""
+				runs = append(runs, r, ofInstance)
 			case (subject == "ELEMENT" || subject == "INSTANCE") && (outcome == "COMPLETED" || outcome == "TERMINATED"):
 				r.took = e.Time - began[e.ElementId][0]
 				began[e.ElementId] = began[e.ElementId][1:]

@@ -70,7 +70,7 @@ type RunGroup struct {
 type Runs struct {
 	Completed  uint64   `json:"completed"`
 	Terminated uint64   `json:"terminated"`
-	Incidents  uint64   `json:"incidents" doc:"Those that were raised at the element. Whole instances have none."`
+	Incidents  uint64   `json:"incidents" doc:"Those that were raised at the element, or for whole instances at any."`
 	TotalMs    uint64   `json:"totalMs"`
 	MeanMs     uint64   `json:"meanMs"`
 	P50Ms      int64    `json:"p50Ms" doc:"The percentiles and the maximum are within 1.6%."`

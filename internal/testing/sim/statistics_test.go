@@ -74,6 +74,7 @@ func (w *world) compareStatistics() {
 	}
 	for _, item := range w.allPages(&api.Search{Kind: api.Search_INCIDENTS}) {
 		count(item.Instance, item.Element.ElementId, &api.Runs{Incidents: 1})
+		count(item.Instance, "", &api.Runs{Incidents: 1})
 	}
 	ended := w.allPages(&api.Search{ByEnd: true, NewestFirst: true, Limit: 17, Conditions: []*api.Condition{{Field: api.FieldEndDate, Operator: api.Condition_PRESENT}}})
 	for n, item := range ended {

@@ -81,6 +81,11 @@ func (t *Table) Add(instance uint64, note Note, timeOfEvent func(instance, versi
 			if ended := r.number(); began != 0 {
 				s.count(process.Completed, number, ended-began)
 			}
+		case uint64(process.IncidentRaised):
+			s.count(process.IncidentRaised, number, r.number())
+			if number != 0 {
+				s.count(process.IncidentRaised, 0, 0) // It counts for whole instances too.
+			}
 		default:
 			s.count(process.MilestoneKind(tag), number, r.number())
 		}
