@@ -70,3 +70,8 @@ The random test found one fault: a search that was cut short just after its last
 | KB written a shipment | 8.4, 9.0, 8.8, 9.9, 8.5, 10.0 | 8.7, 9.2, 8.7, 10.0, 8.6, 9.5 |
 
 With four million instances on twelve nodes (`BenchmarkHistory`), no node's memory passed 958 MiB.
+
+## A recount that never ended
+
+An independent check found shards that stayed missing from statistics after a split. A slice's budget of bytes began before it listed its next 256
+instances, and that scan is charged for their rows. With journals of over 1 KB, the budget was gone before the first was counted. All the tests had had smaller ones.

@@ -106,8 +106,8 @@ func (st *statistics) recount() {
 		st.recountInstance()
 		return
 	}
-	isSpent := st.sliceBudget()
 	instances, more := st.shard.InstancesAfter(r.After, foldsPerSlice)
+	isSpent := st.sliceBudget() // It begins only here, because listing them can read as much as it allows.
 	for _, key := range instances {
 		if r.Version != 0 || isSpent() {
 			return

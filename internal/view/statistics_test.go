@@ -262,3 +262,17 @@ func BenchmarkAWeekOfStatistics(b *testing.B) {
 		b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(started)), "ns/instance")
 	})
 }
+
+func TestARecountGoesOnWhereListingTheInstancesTakesAWholeSlice(t *testing.T) {
+	const instances = 300
+	f := newFixture(t)
+	for n := range instances {
+		f.start(order, fmt.Sprint(n), fmt.Sprintf(`{"ballast":"%s"}`, strings.Repeat("x", 3000)))
+	}
+	f.Rebuild()
+	for slices := 0; f.Rebuilding(); slices++ {
+		require.Less(t, slices, 50)
+		f.Advance()
+	}
+	require.EqualValues(t, instances, f.readStatistics(&api.StatisticsQuery{ElementId: "start"}).Total.Completed)
+}
