@@ -129,8 +129,10 @@ func (f *Frontend) Submit(ctx context.Context, req *api.Request, held time.Durat
 	case *api.Request_ListInstances:
 		if id := op.ListInstances.Shard; m.HoldsCatalog(id) || m.Placement(id) == nil {
 			done(noSuchShard(id))
+		} else if req.Scope != nil && len(m.Tenants()) > 1 {
+			done(api.Failure(api.Code_PERMISSION_DENIED, "a shard has the instances of every tenant: search for instances, or use a token with the role tenant:*"))
 		} else {
-			f.calls.send(router.Shard(id), wire.Call_READ, wire.Marshal(req), deadline, done)
+			f.calls.send(router.Shard(id), wire.Call_READ, wire.Marshal(&api.Request{Op: op}), deadline, done)
 		}
 	case *api.Request_ListMessages:
 		f.calls.send(router.Slot(keys.SlotOf(m.Salt, op.ListMessages.CorrelationKey)), wire.Call_READ, wire.Marshal(req), deadline, done)

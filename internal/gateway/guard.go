@@ -98,6 +98,9 @@ func (g *guard) proceed(p passage) {
 	if req.GetGetCluster() != nil {
 		done = p.showingOnlyOwnWork(done)
 	}
+	if req.GetListInstances() != nil && !p.seesAll() {
+		req.Scope = p.reach()
+	}
 	p.qualifyID()
 	g.engine.Submit(p.ctx, req, done)
 }

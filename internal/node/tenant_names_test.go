@@ -236,3 +236,12 @@ func TestATokenWithoutTenantsKeepsTheBatchOperationsFromBeforeThem(t *testing.T)
 	c.must("all", read, after)
 	require.Equal(t, api.Code_NOT_FOUND, c.ask("old", read, after).Code)
 }
+
+func TestAShardsKeysAreListedOnlyForATokenThatHasAllTheTenants(t *testing.T) {
+	c := startCompany(t, map[string]string{"old": "read", "all": "read,tenant:*"})
+	const list = `{"listInstances":{"shard":1}}`
+	c.must("old", list)
+	c.in("acme")
+	c.must("all", list)
+	require.Equal(t, api.Code_PERMISSION_DENIED, c.ask("old", list).Code)
+}
