@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -31,19 +32,23 @@ func (c *check) tenant(t *api.Tenant) {
 
 // tenantsOfPoll makes the tenants, which are a set, distinct.
 func (c *check) tenantsOfPoll(poll *api.ActivateJobs) {
-	c.count("tenant id", len(poll.Tenants))
-	if len(poll.Tenants) == 0 || c.refusal != nil {
+	if len(poll.Tenants) == 0 {
 		return
 	}
-	tenants := make([]string, len(poll.Tenants))
-	for i, id := range poll.Tenants {
-		tenants[i] = api.TenantID(id)
-		if id != api.AllTenants {
-			c.tenantID(tenants[i])
+	distinct := map[string]bool{}
+	for _, id := range poll.Tenants {
+		id = api.TenantID(id)
+		distinct[id] = true
+		if len(distinct) > maxList {
+			c.count("tenant id", len(poll.Tenants))
+		} else if id != api.AllTenants {
+			c.tenantID(id)
+		}
+		if c.refusal != nil {
+			return
 		}
 	}
-	slices.Sort(tenants)
-	poll.Tenants = slices.Compact(tenants)
+	poll.Tenants = slices.Sorted(maps.Keys(distinct))
 }
 
 var allTenants, onlyDefault = []string{api.AllTenants}, []string{api.DefaultTenant}
