@@ -34,3 +34,22 @@ func (r *replica) checkAwaits(results []Result, effects *Effects) {
 		require.False(r.t, r.HoldStands(a.hold, a.confirmation), "the hold %#x waits for more than its one envelope", a.hold)
 	}
 }
+
+func TestAPublicationThatAMigrationGivesASecondTakerAwaitsMoreThanItsOffer(t *testing.T) {
+	c := newDayLongCluster(t)
+	for _, id := range []string{"p", "q"} {
+		c.deploy(id, "wait: receiveTask; message item k2\nstart -> wait")
+	}
+	c.must("first", "k1", start("p", "", nil))
+	second := c.must("second", "k1", start("p", "", nil))
+	c.settle()
+	c.publishMany("m", 1, hour)
+	mailbox := c.shards[1]
+	require.Len(t, mailbox.awaited, 1)
+	offer := mailbox.awaited[0]
+
+	c.must("migrate", "", c.migrationTo("q", second, "wait"))
+	c.deliver(c.shards[0].outbox()[0])
+	require.True(t, mailbox.HoldStands(offer.hold, offer.confirmation))
+	require.Empty(t, mailbox.awaited)
+}
