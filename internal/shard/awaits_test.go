@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"testing"
 
 	"github.com/stretchr/testify/require"
 
