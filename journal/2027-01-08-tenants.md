@@ -42,6 +42,22 @@ contenders in its tenant, which is one while there is a single tenant. In the mo
 
 A light process of the crowded tenant is refused nothing. A request to a key that the leader has not seen lately counts as the default tenant's.
 
+## What it costs
+
+`BenchmarkTheChecksOfAShipment` takes seven requests through all the gateway's checks, with an engine that answers at once. Each poll gets one job, which
+is the worst case. The last column is the share of the guard, the scopes and the qualifying in a 38 s profile of the main job, at 800 shipments a second. That ran on
+one node without TLS, so followers and encryption would lower it. The machine was busy throughout.
+
+| token | µs a shipment, in two or three runs | share of the node |
+|---|---|---|
+| `admin`, before permissions (ae02345e) | 2.9 to 3.0 | |
+| `admin` | 3.4 to 3.7 | 0.7% |
+| `write` in the default tenant | 5.3 to 6.7 | 2.8% |
+| `write` in another tenant | 24 to 27 | not measured |
+
+A whole shipment takes about 250 µs, so another tenant's costs up to a tenth more. Most of that is copying requests and responses.
+Copying only the changed parts of a response gained nothing that could be measured. The stream's requests are no longer copied, which the benchmark does not show.
+
 ## Wrong guesses
 
 - `read` and `write` first reached every tenant, as roles for the whole cluster. That would have opened each new tenant to every existing program.
