@@ -66,6 +66,9 @@ Three one-core nodes on a quiet AMD EPYC were overloaded for 15 s, with 1,000 re
 In the last row of each, the load that follows is itself at the score or above it, so those do not show a slow recovery. Nor does a run at 100,000, which never came within the limits and was cut off before its check.
 During the overload of `mixed` at 12,000, the p99 of starts was 6 to 13 s, while refusals took under 0.5 s. Those were parents that waited for their spread children, which is [mended](bugs/2027-01-08-starts-outrun-their-calls.md).
 
+At `33a9cd8b`, with every kind of request judged, `overload-mixed --rate 12000` recovered in 2.0, 2.0 and 3.1 s, and `overload --rate 27000` in 5.0 s. The third run was cut off before its check.
+That build is quicker and had 14 to 44% of the starts refused, so these rates are no longer three times its score.
+
 ## What was left
 
 The tests of `steps-after-timers-late` and `unfit-signals-accepted` owe more than 5 s of work that was accepted before its cost could be known, so no budget helps them.

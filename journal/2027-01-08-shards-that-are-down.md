@@ -29,6 +29,13 @@ With one cell of 16 down on 48 real nodes, eight threads' starts stayed at 156 t
 
 Four readers of the feed kept 68 to 74% of their rate in three runs, where a run without any fault kept 95%. No reader was held, but a healthy page took 17 ms instead of 12.
 Twelve nodes each pinged for six dead shards ten times a second, which was more traffic than the load itself. Now one shard of a cell is pinged that often, and the others once a second.
-The readers then kept 74 and 78%, so they still miss the goal of 90%. All nodes use about an eighth more CPU time meanwhile. We take the remaining pings for the cause, but have not shown that.
+The readers then kept 74 and 78%, so they still miss the goal of 90%. All nodes use about an eighth more CPU time meanwhile. We took the remaining pings for the cause.
+
+At a light load, that cell added 3,550 frames a second to the cluster's 3,830. Three changes together cut that to about 500. The rounds of a cell's shards coincide, and so share their frames. A replica that is alone holds
+each ping until the next round, and answers again when that changes, so nobody has to ask it in between. And the mesh pings a distant process once a second, once its machine has refused connections for 4 s.
+If the whole cell was killed, a distant node can therefore notice its return up to 0.75 s later.
+
+The readers then kept 85% in one run, which still misses the goal. They ask as fast as they are answered, and a page took 14.7 ms instead of 12.4. The two dead nodes were relays too, but we have not shown that to be the rest of the cause.
+At a tenth of that rate they kept 94%, which is the share of the shards that are up.
 
 The silence that counts was first 3 s. It is 3.5 s, so that calls still ride out an outage of three seconds.

@@ -12,6 +12,9 @@ So it applies only where the model waits for the message once.
 
 **Still open.** Messages that were acknowledged before their waits opened go one at a time. If the first of two were not taken, the second would have passed it. So do those of a model that can wait again.
 
+No design serves those in parallel across shards without giving something up. The first instance may leave for a timer without asking anybody (P5), and its message must then pass to the next in line (P2). So the second cannot know its message until the first has committed.
+Offering both anyway would let the older message expire although it had a taker. One offer could serve several instances of one shard in order. That was not built, because it gains less the more shards there are.
+
 **Test.** `TestInstancesThatShareAKeyAreServedInParallel` in `internal/testing/sim` fails without the fix, and `TestInstancesThatShareAKeyTakeItsBufferedMessagesInParallel` is expected to fail.
 `FuzzInstancesThatWaitOnceShareAKey` in `internal/shard` checks such offers under faults. The new timing made one storm open a wait for a result that had queued for 5 s. The storms' rule about expired messages now counts such a wait from the result's arrival, as the engine does.
 
