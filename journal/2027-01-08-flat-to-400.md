@@ -1,7 +1,7 @@
 # Flatness and the peak night on the new core
 
 Date: 2027-01-08
-Status: current. The night keeps its 5 s on 400 machines. **The score is still not flat.** The [reports](runs/results/README.md) are `two-cores-*`.
+Status: continued in [three crossings](2027-01-08-three-crossings.md). The night keeps its 5 s on 400 machines. **The score is still not flat.** The [reports](runs/results/README.md) are `two-cores-*`.
 
 ## The questions for separate machines
 

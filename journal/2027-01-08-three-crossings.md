@@ -1,7 +1,7 @@
 # Three crossings of the mesh instead of four
 
 Date: 2027-01-08
-Status: current. It continues [flat to 400](2027-01-08-flat-to-400.md). The [reports](runs/results/README.md) are `crossings-*`.
+Status: current. **The score is still not flat.** It continues [flat to 400](2027-01-08-flat-to-400.md). The [reports](runs/results/README.md) are `crossings-*`.
 
 ## The problem
 
@@ -42,6 +42,18 @@ Clusters of 12 and 48 two-core machines changed their design every 30 s (`bbf057
 
 At 1,300 a second, the median on 48 fell from 67 and 71 ms to 56 and 60, and on 12 from 49 and 52 to 42 and 44. More packets gained nothing on 48, since the network of these machines runs on their own cores.
 We had meant the shortcut only for nodes that relay, which would have flattered the flatness. It gains on 12 too, so every cluster of more than five nodes takes it. It has not been measured on three.
+
+## The scores
+
+`a2e60707` ran on 60 other machines, with 200,000 residents each and holds of two minutes. Both searches ran at once, and 350 more machines were starting during their holds.
+**Twelve scored 813, where they had scored 299. But 48 scored 257, as they had before,** so the flatness fell from 85% to 32%. The earlier figure was high only because twelve were then near the limit at any rate too.
+
+The p99 of 48 was 88 to 120 ms from 515 to 780 shipments a second a node, and 112 and 163 ms at 900. It hardly follows the rate. Over five seconds at about 570, twelve of the 48 lost a tenth or more of their time to their hosts.
+The worst two lost 35 and 44%, had 5 to 7% of it idle, **and still led their two shards each.** The worst of the twelve lost 16%. Leads did move elsewhere, so the next step is to find out why the measure of delay kept those.
+Moving replicas between cells by speed is still not built.
+
+On 400 machines, a publication's median at 500 a second a node fell from 71 to 62 ms, and the p99 from 142 to 121 ms. At 1,000 the p99 fell from 222 to 172 ms. These were other machines, and the build has other gains too.
+One night kept every limit, with timers 4.7 s late, against 4.5 and 3.8 s before. Nothing here was aimed at its goal of 2.5 s. A node was lost by SIGSTOP, and `verify` did not run beside it.
 
 ## One machine
 
