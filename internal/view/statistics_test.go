@@ -53,7 +53,9 @@ func (f *fixture) runsIn(instances ...uint64) (runs []run) {
 			case e.Type == "ELEMENT_ACTIVATED":
 				began[e.ElementId] = append(began[e.ElementId], e.Time)
 			case e.Type == "INCIDENT_RAISED":
-				runs = append(runs, r)
+				ofInstance := r
+				ofInstance.element = ""
+				runs = append(runs, r, ofInstance)
 			case (subject == "ELEMENT" || subject == "INSTANCE") && (outcome == "COMPLETED" || outcome == "TERMINATED"):
 				r.took = e.Time - began[e.ElementId][0]
 				began[e.ElementId] = began[e.ElementId][1:]
@@ -259,4 +261,18 @@ func BenchmarkAWeekOfStatistics(b *testing.B) {
 		}
 		b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(started)), "ns/instance")
 	})
+}
+
+func TestARecountGoesOnWhereListingTheInstancesTakesAWholeSlice(t *testing.T) {
+	const instances = 300
+	f := newFixture(t)
+	for n := range instances {
+		f.start(order, fmt.Sprint(n), fmt.Sprintf(`{"ballast":"%s"}`, strings.Repeat("x", 3000)))
+	}
+	f.Rebuild()
+	for slices := 0; f.Rebuilding(); slices++ {
+		require.Less(t, slices, 50)
+		f.Advance()
+	}
+	require.EqualValues(t, instances, f.readStatistics(&api.StatisticsQuery{ElementId: "start"}).Total.Completed)
 }
