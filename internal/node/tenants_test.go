@@ -25,6 +25,9 @@ var ofTheCluster = []string{
 	"POST /api/v1/backups", "GET /api/v1/backups/{id}", "begin_backup", "get_backup", "POST /api/v1/nodes/{id}/drain", "drain", "list_instances",
 }
 
+// listingAllKeys has those of them that a token without tenants does not open either.
+var listingAllKeys = []string{"list_instances", "GET /api/v1/shards/{id}/instances"}
+
 func isOfTheCluster(door string) bool {
 	return slices.Contains(ofTheCluster, door) || strings.Contains(door, "/api/v1/shards/") || strings.Contains(door, "/api/v1/cluster/") || strings.Contains(door, "/debug/")
 }
@@ -146,7 +149,7 @@ func tryAllDoors(t *testing.T, cluster unit, own, other *company) {
 				if own.tokens[role] == "" {
 					continue
 				}
-				if strings.HasPrefix(role, "old-") && isOfTheCluster(d.name) && tenantRoles[role] >= d.role {
+				if strings.HasPrefix(role, "old-") && isOfTheCluster(d.name) && !slices.Contains(listingAllKeys, d.name) && tenantRoles[role] >= d.role {
 					code, reply := d.try(own.tokens[role], cluster.fill(s))
 					require.Equal(t, api.Code_OK, code, "%s: %s", role, reply)
 					continue
