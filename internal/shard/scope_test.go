@@ -9,6 +9,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 func TestAClerksQueuedRequestIsJudgedAgainInItsTurn(t *testing.T) {
@@ -34,4 +35,23 @@ fork -> wait`)
 	c.settle()
 	read := c.read(&api.Request{Op: &api.Request_GetUserTask{GetUserTask: &api.GetUserTask{UserTaskKey: task}}})
 	require.Equal(t, "ada", read.GetUserTask().Assignee)
+}
+
+func TestAnIDThatIsReusedForAnErasedInstanceIsCalledThatInATenant(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "review: userTask; with userTask\nstart -> review")
+	key := c.must("s", "home", &api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: "p"}}})
+	set := func(variables string) *api.Request {
+		return &api.Request{Op: &api.Request_SetVariables{SetVariables: &api.SetVariables{ScopeKey: key, Variables: []byte(variables)}}}
+	}
+	c.must("set", "", set(`{"n":1}`))
+	c.must("cancel", "", &api.Request{Op: &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: key}}})
+	c.must("erase", "", &api.Request{Op: &api.Request_Erase{Erase: &api.Erase{InstanceKey: key}}})
+	c.settle()
+	unlimited := c.submit(c.command("set", "", set(`{"n":2}`))).Code
+	require.NotContains(t, []api.Code{api.Code_OK, api.Code_NOT_FOUND}, unlimited)
+	reuse := c.command("set", "", set(`{"n":2}`))
+	reuse.Scope = api.ScopeOfTenants()
+	limited := c.submit(reuse).Code
+	knownissue.Expect(t, "reused-id-of-erased-instance", func(t testing.TB) { require.Equal(t, unlimited, limited) })
 }
