@@ -68,6 +68,12 @@ func isHeld(consumer *record.Consumer, position uint64) bool {
 	return consumer.GetHeldFrom() != 0 && position >= consumer.HeldFrom
 }
 
+// isUnacknowledged reports whether a consumer has held a message ever since it was stored. One that a migration has
+// handed over may have been acknowledged before that, because another instance of the former process took it.
+func isUnacknowledged(consumer *record.Consumer, position uint64) bool {
+	return isHeld(consumer, position) && position > consumer.HandedThrough
+}
+
 // hasTaken reports whether the receipt of a consumer's offer says that the message at a position was taken.
 func hasTaken(consumer *record.Consumer, position uint64, confirmations []*record.Confirmation) bool {
 	return slices.ContainsFunc(confirmations, func(c *record.Confirmation) bool {
@@ -86,7 +92,7 @@ func mayOweAcknowledged(consumer *record.Consumer) bool {
 	if consumer.OfferedTo == nil {
 		return consumer.Searching
 	}
-	return !isHeld(consumer, consumer.OfferedPosition) || !SameWait(consumer.OfferedTo, consumer.First) || consumer.Cursor < consumer.SkippedThrough
+	return !isUnacknowledged(consumer, consumer.OfferedPosition) || !SameWait(consumer.OfferedTo, consumer.First) || consumer.Cursor < consumer.SkippedThrough
 }
 
 // receiptFor answers an update that asks what its wait is owed. It returns nil if that is nothing.
@@ -102,7 +108,7 @@ func (mb *Mailboxes) receiptFor(b *mailbox, update *record.SubscriptionUpdate) *
 	c := mb.claimOf(b, consumer, t)
 	cursor, _ := rewound(consumer, claimedSince(t))
 	oldest, _ := mb.Walk(b, max(cursor, mb.lastTaken(b, consumer, t)), c, c.wants, func(uint64, int64) {})
-	if oldest == nil || isHeld(consumer, oldest.Position) {
+	if oldest == nil || isUnacknowledged(consumer, oldest.Position) {
 		return nil
 	}
 	return &record.Receipt{Owed: &record.Owed{StoredAt: storedAt(oldest), Message: oldest.Message}}

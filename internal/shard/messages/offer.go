@@ -58,7 +58,8 @@ func (mb *Mailboxes) offerEnvelope(b *mailbox, consumer *record.Consumer, next m
 	offer := mb.Offers.New(mb.Turn, record.Offer{
 		Name: b.name, CorrelationKey: b.correlationKey, ProcessId: consumer.ProcessId, Subscription: next.subscription,
 		Message: next.buffered.Message, MessageId: next.message.MessageId, Position: next.buffered.Position, StoredAt: storedAt(next.buffered),
-		Serial: serial, HeldFrom: consumer.HeldFrom, NothingOwed: !mayOweAcknowledged(consumer), AfterLoss: mb.LatestLoss(),
+		Serial: serial, HeldFrom: consumer.HeldFrom, HandedThrough: consumer.HandedThrough,
+		NothingOwed: !mayOweAcknowledged(consumer), AfterLoss: mb.LatestLoss(),
 	})
 	return mb.Envelopes.New(mb.Turn, record.Envelope{Slot: keys.Slot(next.subscription.Instance), Variables: next.message.Variables, Offer: offer})
 }
