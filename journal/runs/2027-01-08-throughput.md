@@ -35,7 +35,7 @@ These are probes of 15 s with 20,000 residents a node, two clusters at a time, a
 
 Restate 1.7.12 had three nodes on the first three cores. At 400, 550, 700 and 850 a second for 30 s, its worst p99 was 72, 306, 1,392 and 4,007 ms, and a shipment took 7.2, 5.7, 5.2 and 5.3 ms of CPU time.
 
-## The final engine
+## After the second round of speed work
 
 The one-core runs lasted two minutes, in pairs as above. Each round's rate went up or down by whether the last had kept the limits. The six-core runs had the machine to themselves, for 30 s with 20,000 residents a node.
 
@@ -72,3 +72,49 @@ much of that is the engine's. There was no time to repeat them. The hold was int
 | `mixed` | 4,500 | 0 | 520 | 168 | 43/148 | 65/168 |
 
 The waits of over 10 s through Zeebe's protocol, with nodes only 60% busy, were [later traced](../2027-01-08-way-of-a-request.md) to the limit on a connection's calls. After the hold, one node's stores had 5,246 MiB for 5.13 million instances, which is 1.07 KB each, and 9.0 KB had been written for a shipment.
+
+## After the third round of speed work
+
+The build was `b052afc`. There were two machines, whose memory was touched beforehand, and whose hosts withheld under 0.4% of the CPU time. An earlier rehearsal, on a host that withheld about half, missed every limit and is left out.
+
+On the first machine, the two builds ran side by side for two minutes, and changed cores from round to round. The third round was dearer for both.
+
+| Round | Build | Offered a second | Limits | Starts refused | µs a shipment | Worst p99 | Start | Publication | Nodes busy | KB written a shipment |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | `b052afc` | 11,800 | missed | 0 | 213 | 131 | 23/72 | 33/131 | 82% | 9.1 |
+| 1 | `5c48dae` | 10,800 | missed | 3,828 | 222 | 104 | 41/104 | 41/100 | 78% | 15.6 |
+| 2 | `b052afc` | 10,700 | missed | 1,433 | 225 | 71 | 19/42 | 27/71 | 78% | 9.1 |
+| 2 | `5c48dae` | 9,800 | kept | 0 | 223 | 70 | 37/70 | 37/70 | 71% | 16.3 |
+| 3 | `b052afc` | 10,100 | missed | 786 | 248 | 110 | 21/60 | 31/110 | 81% | 9.0 |
+| 3 | `5c48dae` | 10,200 | missed | 8,673 | 241 | 113 | 41/113 | 41/110 | 80% | 16.0 |
+
+**The two builds are now about level, where the goal was a factor of two.** The later one kept the limits in none of these rounds, whose first rate was too high. Why it refused 0.11% of the starts in the second was not found out.
+
+On the second machine, the hold ran beside the next five rows in turn, whose generator had nine cores. The six-core runs had the machine to themselves. Runs of 30 s had 20,000 residents a node.
+Only one rate was tried for each of the first six rows, so they are lower bounds.
+
+| Run | Offered a second | Limits | µs | Worst p99 | Start | Publication | Nodes busy | KB written |
+|---|---|---|---|---|---|---|---|---|
+| The hold of ten minutes | 9,000 | kept | 254 | 63 | 16/39 | 23/63 | 76% | 9.7 |
+| Two minutes | 9,800 | kept | 240 | 53 | 17/34 | 24/53 | 76% | 9.0 |
+| Zeebe, two minutes | 6,900 | kept | 378 | 98 | 21/58 | 31/98 | 85% | 9.1 |
+| REST, two minutes | 5,300 | kept | 482 | 81 | 15/48 | 25/81 | 83% | 9.3 |
+| Half the score, 30 s | 4,900 | kept | 438 | 31 | 9/21 | 13/31 | 64% | 13.0 |
+| `early`, 30 s | 7,900 | kept | 312 | 55 | 15/31 | 17/44 | 74% | 8.9 |
+| Six cores, 30 s | 50,000 | kept | 260 | 79 | 24/48 | 41/79 | 67% | 7.9 |
+| Six cores, 30 s | 55,000 | missed | 249 | 102 | 29/60 | 51/102 | 71% | 8.0 |
+
+None of these refused a start. Against 9,800, `early` has 81% by what was offered, and 78% by the 7,670 a second that it completed. Six-core nodes have 85% for each core. Both compare a short run with a longer one, which flatters them.
+
+These are probes of 7 s with 1,000 residents a node, as rate and worst p99. Each search was cut short, and its first probe and its interrupted one are left out. Those of `55b86ba7` ran on the second machine, and the others on the first.
+
+| Build and workload | Probes |
+|---|---|
+| `b052afc`, Zeebe | 8,400: 532; 7,304: 48; 7,852: 99 |
+| `b052afc`, REST | 6,500: 336; 5,652: 72; 6,076: 79 |
+| `b052afc`, `chain` | 3,600: 244; 3,130: 30; 3,365: 69; 3,483: 71 |
+| `55b86ba7`, `chain` | 2,000: 70; 2,300: 120; 2,150: 83; 2,225: 84, and 115 in its interrupted repeat |
+| `b052afc`, `mixed` | 6,500: 150; 5,652: 48; 6,076: 98 |
+| `55b86ba7`, `mixed` | 3,000: 101; 2,609: 143; 2,268: 78; 2,439: 137 |
+
+So `chain` has 1.6 times its first release's rate, and `mixed` 2.7 times.
