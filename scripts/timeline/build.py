@@ -7,6 +7,7 @@ A = lambda at, new: (at, at + '\n' + new)
 edits = {
  'raft/replica/checkpoint.go': [
   B('frozen := a.store.Freeze(', 'probe.Event("freeze", a.replica.ID, a.store.DirtyBytes()>>20, a.leading)'),
+  ('if c.carrying {', 'if c.carrying && probe.Fix {'),
   B('if err := frozen.Write()', 'probe.Event("write", a.replica.ID); defer probe.Event("written", a.replica.ID)'),
   B('a.store.Finish(frozen)', 'probe.Event("finish", a.replica.ID, a.store.DirtyBytes()>>20, a.leading)')],
  'raft/replica/proposals.go': [A('func refuse(reply Reply, reason flow.Refusal) {', 'probe.Count("refused:"+string(reason[:8]), 1)')],
@@ -18,6 +19,8 @@ edits = {
  'storage/store/store.go': [A('s.diskReads++', 'probe.Count("reads", 1)'), A('func (s *Store) Health() Health {', 'defer probe.Slow("health")()')],
  'storage/store/failure.go': [A('o.EventListener = &pebble.EventListener{', '''CompactionBegin: func(pebble.CompactionInfo) { probe.Event("merge", d.dir[len(d.dir)-1:]) },
   CompactionEnd: func(i pebble.CompactionInfo) { probe.Event("merged", d.dir[len(d.dir)-1:]); for _, t := range i.Output.Tables { probe.Event("output", i.Reason, t.Smallest.UserKey[0], i.Input[0].Level, i.Output.Level, t.Size) } },''')],
+ 'node/memory.go': [B('return memoryShares{', 'engine.DefaultSizes.CheckpointBytes = probe.Env("X_CP", engine.DefaultSizes.CheckpointBytes>>20) << 20')],
+ 'storage/store/checkpoint.go': [B('c.lister.write(parts)', 'probe.Event("room", c.rows.bytes()>>20, c.carriage.room>>20)'), A('c.lister.add(number, t, rows)', 'probe.Event("rows", number, len(rows))')],
  'tools/bench/meter.go': [B('if k != kindActivate && k != kindBurst {', 'if k == kindPublish { probe.Latency(planned) }')],
 }
 overlay = {os.path.abspath('internal/platform/probe/probe.go'): os.path.abspath('scripts/timeline/probe.go.txt')}

@@ -18,7 +18,7 @@ def pct(ts, q=.99):
     return 0
 nodes = [read(f) for f in sorted(glob.glob(d + '/node*'))]
 ends = dict(written='write', merged='merge', scrubbed='scrub', compared='compare', released='barrier')
-on = C.defaultdict(set); sec = C.defaultdict(C.Counter); out = C.Counter(); cps = []; slow = C.defaultdict(list); ref = C.Counter()
+on = C.defaultdict(set); sec = C.defaultdict(C.Counter); out = C.Counter(); cps = []; room = []; rows = C.Counter(); slow = C.defaultdict(list); ref = C.Counter()
 for n, ev in enumerate(nodes):
     at = {}; last = None
     for t, k, w in ev:
@@ -31,6 +31,8 @@ for n, ev in enumerate(nodes):
         if k == 'finish' and int(w[1]) > 5:
             cps.append((at['write', g] - at['freeze', g], at['written', g] - at['write', g], t - at['written', g], int(w[1])))
             if w[2] == 'true': on['carry'] |= set(range(at['written', g] // 100, t // 100 + 1)); on['fin'] |= {t // 100, t // 100 + 1}; s['dirty'] = max(s['dirty'], int(w[1]))
+        if k == 'room' and int(g) > 5: room.append((int(g), int(w[1])))
+        if k == 'rows': rows[g] += int(w[1])
         if k == 'sec':
             v = list(map(int, w))
             if last:
@@ -51,6 +53,7 @@ for i in range(len(T) // (10 * step)):
           sum(t in on['merge', n] for t in ts for n in range(3)) * 100 // 3 // len(ts), *([k for k in ('scrub', 'compare', 'barrier') if on[k] & set(ts)] if full else []))
 print('share/p99:', *['%s %d/%d' % (k, 100 * len(v & set(T)) / len(T), pct(v & set(T))) for k, v in on.items() if isinstance(k, str)], 'all', pct(T))
 print('wait,write,carry,MB p50/max:', *['%d/%d' % (sorted(c)[len(c) // 2], max(c)) for c in zip(*cps)])
+print('frozen,room:', len(room), *['%d/%d/%d' % (min(c), sorted(c)[len(c) // 2], max(c)) for c in zip(*room)], 'krows', *['%s=%d' % (k, v // 3000) for k, v in rows.most_common(10)])
 print('slow:', *['%s %dx max %d' % (k, len(v), max(v)) for k, v in slow.items()], 'refused:', *['%d:%s:%d' % (*k, v) for k, v in sorted(ref.items())[:5]])
 print('merged MB:', *['%s=%d' % (k, v >> 20) for k, v in out.most_common(14 if full else 7)])
 print('worst:', *['%d:%d:%s' % ((t - t0) // 10, pct([t]), ''.join(k[:2] for k, v in on.items() if isinstance(k, str) and t in v)) for t in sorted([max(T[i:i + 20], key=lambda t: pct([t])) for i in range(0, len(T), 20)], key=lambda t: -pct([t]))[:6]])

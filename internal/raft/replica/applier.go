@@ -98,7 +98,7 @@ func (a *applier) ReportLateness(d time.Duration) { a.lateness.Store(int64(d)) }
 func (a *applier) CountReplies(replies, chained int) { a.host.Mesh.CountReplies(replies, chained) }
 
 func (a *applier) BackedUp() bool {
-	return a.store.DirtyBytes() > int(a.host.checkpointBytes.Load())*backedUpPercent/100
+	return a.checkpointer.backlog() > int(a.host.checkpointBytes.Load())*backedUpPercent/100
 }
 
 func (a *applier) NearlyFull() bool { return a.replica.shortage() >= diskNearlyFull }

@@ -18,7 +18,8 @@ type checkpointer struct {
 	applier  *applier
 	interval time.Duration
 	dueAt    time.Duration
-	writing  bool
+	// writing says that a checkpoint is under way, and carrying that it is on the disk already.
+	writing, carrying bool
 	// requested is set by the control loop when a checkpoint would let the log free some space.
 	requested atomic.Bool
 	// unwritten is this store's share of diskWatch.unwritten.
@@ -51,12 +52,21 @@ func (c *checkpointer) reportUnwritten(bytes int) {
 	c.unwritten = bytes
 }
 
+// backlog returns the size of the rows that wait for the disk. While rows are being carried they are in memory twice,
+// which lasts for a moment and says nothing about the disk.
+func (c *checkpointer) backlog() int {
+	if c.carrying {
+		return c.applier.store.ActiveBytes()
+	}
+	return c.applier.store.DirtyBytes()
+}
+
 func (c *checkpointer) beginIfFull() {
 	h := c.applier.host
 	dirty := c.applier.store.DirtyBytes()
 	c.reportUnwritten(dirty)
 	full := int(h.checkpointBytes.Load())
-	c.press(checkpointPressure(dirty, full))
+	c.press(checkpointPressure(c.backlog(), full))
 	switch {
 	case dirty > full*putOffPercent/100, dirty > full && h.checkpoints.anyIdle():
 		c.begin()
@@ -67,9 +77,8 @@ func (c *checkpointer) beginIfFull() {
 
 func (c *checkpointer) beginIfDue() {
 	h := c.applier.host
-	dirty := c.applier.store.DirtyBytes()
-	c.reportUnwritten(dirty)
-	c.press(checkpointPressure(dirty, int(h.checkpointBytes.Load())))
+	c.reportUnwritten(c.applier.store.DirtyBytes())
+	c.press(checkpointPressure(c.backlog(), int(h.checkpointBytes.Load())))
 	late := h.Runtime.Now() - c.dueAt
 	if c.applier.host.disk.nearlyFull.Load() && c.applier.store.HasDeletions() {
 		late += max(0, c.interval-intervalWhenNearlyFull)
@@ -137,7 +146,8 @@ const carryPause = 200 * time.Microsecond
 // finish works in steps, between which the log is applied.
 func (c *checkpointer) finish(frozen *store.Checkpoint, at store.Position) {
 	a := c.applier
-	if a.store.Carry(frozen) {
+	c.carrying = a.store.Carry(frozen)
+	if c.carrying {
 		a.After(carryPause, func() { c.finish(frozen, at) })
 		return
 	}

@@ -355,6 +355,9 @@ func (s *Store) Durable() Position { return s.durable }
 // DirtyBytes estimates the memory held by rows that await a checkpoint.
 func (s *Store) DirtyBytes() int { return s.active.bytes() + s.frozen.bytes() }
 
+// ActiveBytes is the part of DirtyBytes that no checkpoint has frozen.
+func (s *Store) ActiveBytes() int { return s.active.bytes() }
+
 // Idle releases the files that Get holds open, so that those which a compaction has replaced can be
 // deleted. Call it about once a second.
 func (s *Store) Idle() {
