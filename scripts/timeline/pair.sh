@@ -1,5 +1,5 @@
 #!/bin/bash
-# pair.sh NAME SECONDS 'RATE VAR=VALUE...' 'RATE VAR=VALUE...' runs two clusters side by side, and profiles the second.
+# pair.sh NAME SECONDS 'RATE VAR=VALUE...' 'RATE VAR=VALUE...' runs two clusters side by side.
 one() {
 	local d=/tmp/$1 cores=$2 seconds=$3 rate=$4
 	shift 4
@@ -8,6 +8,5 @@ one() {
 }
 one $1a 0-7 $2 $3 &
 one $1b 16-23 $2 $4 &
-sleep $(($2 - 15))
-perf record -q -C 16-18 -F 299 -g -o /tmp/$1.perf sleep 40
 wait
+for side in a b; do { cat /tmp/$1$side/row; scripts/timeline/show.py /tmp/$1$side $(($2 / 5 - 1)); } | head -c 995; done

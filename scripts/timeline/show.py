@@ -40,20 +40,20 @@ for n, ev in enumerate(nodes):
                 s['n'] += 1
             s['mem'] = max(s['mem'], v[5]); last = v
         if k == 'count':
-            if w[1] == 'reads': s['reads'] += int(w[0])
+            if w[1] in ('reads', 'cp', 'mg'): s[w[1]] += int(w[0])
             else: ref[(t // 100 - t0) // 10, w[-1]] += int(w[0]); s['ref'] += int(w[0])
         if k == 'slow':
             slow[g].append(int(w[1])); s[g] = max(s[g], int(w[1]))
             if int(w[1]) > 30: on['slow' + g] |= {t // 100, t // 100 + 1}
         if k == 'output' and g != 'move': out['t%s:%s>%s' % tuple(w[-4:-1])] += int(w[-1])
-print('sec p50 p99 user sys gc flt reads mem dirty sync ref mrg%')
+if full: print('sec p50 p99 user sys gc flt reads mem dirty sync cp mg mrg%')
 for i in range(len(T) // (10 * step)):
     ts = T[i * 10 * step:(i + 1) * 10 * step]; s = sec[i]; n = max(1, s['n'])
-    print(i * step, pct(ts, .5), pct(ts), s['user'] // n // 10, s['sys'] // n // 10, s['gc'], s['flt'] // n, s['reads'] // n, s['mem'], s['dirty'], s['sync'], s['ref'],
+    print(i * step, pct(ts, .5), pct(ts), s['user'] // n // 10, s['sys'] // n // 10, s['gc'], s['flt'] // n, s['reads'] // n, s['mem'], s['dirty'], s['sync'], s['cp'] // n // 10**7, s['mg'] // n // 10**7,
           sum(t in on['merge', n] for t in ts for n in range(3)) * 100 // 3 // len(ts), *([k for k in ('scrub', 'compare', 'barrier') if on[k] & set(ts)] if full else []))
-print('share/p99:', *['%s %d/%d' % (k, 100 * len(v & set(T)) / len(T), pct(v & set(T))) for k, v in on.items() if isinstance(k, str)], 'all', pct(T))
-print('wait,write,carry,MB p50/max:', *['%d/%d' % (sorted(c)[len(c) // 2], max(c)) for c in zip(*cps)])
-print('frozen,room:', len(room), *['%d/%d/%d' % (min(c), sorted(c)[len(c) // 2], max(c)) for c in zip(*room)], 'krows', *['%s=%d' % (k, v // 3000) for k, v in rows.most_common(10)])
+print('share/p99:', *['%s %d/%d' % (k[:5], 100 * len(v & set(T)) / len(T), pct(v & set(T))) for k, v in on.items() if isinstance(k, str)], 'all', pct(T))
+print('wait,write,carry,MB:', *['%d/%d' % (sorted(c)[len(c) // 2], max(c)) for c in zip(*cps)])
+print('frozen,room:', len(room), *['%d/%d/%d' % (min(c), sorted(c)[len(c) // 2], max(c)) for c in zip(*room)], 'krows', *['%s=%d' % (k, v // 3000) for k, v in rows.most_common(12 if full else 7)])
 print('slow:', *['%s %dx max %d' % (k, len(v), max(v)) for k, v in slow.items()], 'refused:', *['%d:%s:%d' % (*k, v) for k, v in sorted(ref.items())[:5]])
 print('merged MB:', *['%s=%d' % (k, v >> 20) for k, v in out.most_common(14 if full else 7)])
-print('worst:', *['%d:%d:%s' % ((t - t0) // 10, pct([t]), ''.join(k[:2] for k, v in on.items() if isinstance(k, str) and t in v)) for t in sorted([max(T[i:i + 20], key=lambda t: pct([t])) for i in range(0, len(T), 20)], key=lambda t: -pct([t]))[:6]])
+print('worst:', *['%d:%d:%s' % ((t - t0) // 10, pct([t]), ''.join(k[:2] for k, v in on.items() if isinstance(k, str) and t in v)) for t in sorted([max(T[i:i + 20], key=lambda t: pct([t])) for i in range(0, len(T), 20)], key=lambda t: -pct([t]))[:5]])
