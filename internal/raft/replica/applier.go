@@ -57,6 +57,8 @@ type applier struct {
 	knownOverrides []override
 	// storeBytes is the size of the store's files at the last look.
 	storeBytes uint64
+	// passing says that the next step of the store's pass is due.
+	passing bool
 	// digesting says that a span is being hashed for a comparison.
 	digesting bool
 	// loggedOffset is how far the time is at least ahead of the monotonic clock, by the log; see Now.
@@ -253,7 +255,6 @@ func (a *applier) applyCommitted(e committedEntry) {
 	if e.GetIndex() != a.applied.Index+1 {
 		panic(fmt.Sprintf("replica: group %d applies entry %d after entry %d", a.replica.ID, e.GetIndex(), a.applied.Index))
 	}
-	a.checkpointBeforeBarrier(e.Data)
 	a.applyingIndex = e.GetIndex()
 	a.runOverridesBefore(e.GetIndex())
 	err := a.applyEntry(e)

@@ -58,22 +58,10 @@ func (w *backupWriter) apply(entry *record.ControlEntry) *record.ControlEntry {
 	}
 }
 
-// checkpointBeforeBarrier is called before each entry. A capture must copy the rows in memory, unless a checkpoint has frozen
-// them. Copying many would hold up every replica of the cluster at the same moment.
-func (a *applier) checkpointBeforeBarrier(data []byte) {
-	const copiedShare = 16
-	if len(data) == 0 || data[0] != controlFormat || a.store.DirtyBytes() < int(a.host.checkpointBytes.Load())/copiedShare {
-		return
-	}
-	if entry, err := decodeControlEntry(data[1:]); err == nil && (entry.Backup != 0 && !entry.Ended || entry.Point != nil && !entry.Point.Ended) {
-		a.checkpointer.begin()
-	}
-}
-
 func (w *backupWriter) begin(id uint64) {
 	a := w.applier
 	w.release()
-	rows, err := a.store.Capture(a.applied, forBackup)
+	rows, err := a.store.BeginCapture(a.applied, forBackup)
 	if err == nil { // Otherwise the store has failed, as its next use will show.
 		chunk := min(chunkBytes/4, int(a.host.checkpointBytes.Load()))
 		w.capture = &capture{backup: id, takenAt: a.host.Runtime.Now()}
@@ -83,6 +71,23 @@ func (w *backupWriter) begin(id uint64) {
 		a.store.Mark(id)
 	}
 	a.postToControl(func(r *Replica) { r.backups[w.series].barrierAt = r.host.Runtime.Now() })
+	if !a.passing {
+		a.pass()
+	}
+}
+
+const (
+	// A step of a pass takes one row for so many bytes of a checkpoint, which by default is a third of a millisecond.
+	checkpointBytesPerPassedRow, minPassedRows = 128 << 10, 32
+	passPause                                  = time.Millisecond
+)
+
+// pass copies and marks the rows in memory in steps, between which the log is applied.
+func (a *applier) pass() {
+	a.passing = a.store.Pass(max(minPassedRows, int(a.host.checkpointBytes.Load())/checkpointBytesPerPassedRow))
+	if a.passing {
+		a.After(passPause, a.pass)
+	}
 }
 
 // forBackup filters a row for a backup. It leaves out what has a meaning only in this cluster.
@@ -139,7 +144,10 @@ func (w *backupWriter) beginPart(id, nonce uint64) {
 	case state.GetBackup() != id || state.Ended:
 	case c == nil:
 		w.endPart(id, nil, errNoCapture)
-	case !c.begun:
+	case c.begun:
+	case w.applier.store.IsPassing():
+		w.applier.After(passPause, func() { w.beginPart(id, nonce) })
+	default:
 		c.begun = true
 		order := PartOrder{Series: w.series, Backup: id, Rows: c.rows, After: state.Chain, Nonce: nonce}
 		w.archive().Post(func() { w.createPart(c, order) })

@@ -68,6 +68,7 @@ func (c *checkpointer) beginIfFull() {
 	full := int(h.checkpointBytes.Load())
 	c.press(checkpointPressure(c.backlog(), full))
 	switch {
+	case c.awaitsPass():
 	case dirty > full*putOffPercent/100, dirty > full && h.checkpoints.anyIdle():
 		c.begin()
 	case c.replayTime > max(maxReplayTime, costlyTimePerByte*time.Duration(dirty)):
@@ -79,6 +80,9 @@ func (c *checkpointer) beginIfDue() {
 	h := c.applier.host
 	c.reportUnwritten(c.applier.store.DirtyBytes())
 	c.press(checkpointPressure(c.backlog(), int(h.checkpointBytes.Load())))
+	if c.awaitsPass() {
+		return
+	}
 	late := h.Runtime.Now() - c.dueAt
 	if c.applier.host.disk.nearlyFull.Load() && c.applier.store.HasDeletions() {
 		late += max(0, c.interval-intervalWhenNearlyFull)
@@ -86,6 +90,11 @@ func (c *checkpointer) beginIfDue() {
 	if c.requested.Swap(false) || late >= c.interval/4 || late >= 0 && h.checkpoints.anyIdle() {
 		c.begin()
 	}
+}
+
+// awaitsPass reports whether a checkpoint is put off because it would have to end the store's pass at once.
+func (c *checkpointer) awaitsPass() bool {
+	return c.applier.store.IsPassing() && c.backlog() < int(c.applier.host.checkpointBytes.Load())*hurriedPercent/100
 }
 
 // beginUrgently also speeds the writing up. It is for a move, whose fork must write all that gathers meanwhile.

@@ -5,8 +5,11 @@ import (
 	"context"
 	"crypto/md5"
 	"encoding/base64"
+	"hash"
+	"io"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 
@@ -22,13 +25,15 @@ type upload struct {
 	place
 	key    string
 	buffer []byte
+	// sum is that of the buffer. Hashing a whole part at once would hold up the requests of a node with one core.
+	sum hash.Hash
 	// id is empty until the first part is sent. A file that fits in one is sent in a single request.
 	id    string
 	parts []minio.CompletePart
 }
 
 func (p place) Create(name string, _ uint64) (backup.Upload, error) {
-	return &upload{place: p, key: p.key(name)}, nil
+	return &upload{place: p, key: p.key(name), sum: md5.New()}, nil
 }
 
 func (u *upload) Write(data []byte) (int, error) {
@@ -36,6 +41,7 @@ func (u *upload) Write(data []byte) (int, error) {
 		u.buffer = slices.Grow(u.buffer, len(u.buffer)+len(data)) // Doubling copies less than append would.
 	}
 	u.buffer = append(u.buffer, data...)
+	u.sum.Write(data)
 	if len(u.buffer) < firstPartBytes*(1+len(u.parts)/partsPerSize) {
 		return len(data), nil
 	}
@@ -50,19 +56,40 @@ func (u *upload) sendPart(ctx context.Context) (err error) {
 		}
 	}
 	number := len(u.parts) + 1
-	part, err := u.client.PutObjectPart(ctx, u.bucket, u.key, u.id, number, bytes.NewReader(u.buffer), int64(len(u.buffer)), minio.PutObjectPartOptions{Md5Base64: u.checksum()})
+	part, err := u.client.PutObjectPart(ctx, u.bucket, u.key, u.id, number, u.body(), int64(len(u.buffer)), minio.PutObjectPartOptions{Md5Base64: u.checksum()})
 	if err != nil {
 		return err
 	}
 	u.parts = append(u.parts, minio.CompletePart{PartNumber: number, ETag: part.ETag})
 	u.buffer = u.buffer[:0]
+	u.sum.Reset()
 	return nil
 }
 
 // checksum returns the buffer's Content-MD5, without which a bucket with Object Lock refuses it.
 func (u *upload) checksum() string {
-	sum := md5.Sum(u.buffer)
-	return base64.StdEncoding.EncodeToString(sum[:])
+	return base64.StdEncoding.EncodeToString(u.sum.Sum(nil))
+}
+
+func (u *upload) body() io.Reader { return &pausingReader{ReadSeeker: bytes.NewReader(u.buffer)} }
+
+// Signing and sending bytesPerPause takes about half a millisecond.
+const bytesPerPause, sendingPause = 256 << 10, time.Millisecond
+
+// A pausingReader lets the node turn to its requests while a part is sent. A fast network would never make the sender wait.
+type pausingReader struct {
+	io.ReadSeeker
+	sincePause int
+}
+
+func (r *pausingReader) Read(into []byte) (int, error) {
+	if r.sincePause >= bytesPerPause {
+		r.sincePause = 0
+		time.Sleep(sendingPause)
+	}
+	n, err := r.ReadSeeker.Read(into)
+	r.sincePause += n
+	return n, err
 }
 
 // Commit first looks for the object, because some storage ignores the condition on a write.
@@ -107,7 +134,7 @@ func (u *upload) complete(ctx context.Context) error {
 
 func (u *upload) put(ctx context.Context, options minio.PutObjectOptions) (err error) {
 	if u.id == "" {
-		_, err = u.client.PutObject(ctx, u.bucket, u.key, bytes.NewReader(u.buffer), int64(len(u.buffer)), u.checksum(), "", options)
+		_, err = u.client.PutObject(ctx, u.bucket, u.key, u.body(), int64(len(u.buffer)), u.checksum(), "", options)
 	} else {
 		_, err = u.client.CompleteMultipartUpload(ctx, u.bucket, u.key, u.id, u.parts, options)
 	}

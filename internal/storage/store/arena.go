@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"iter"
 	"math/bits"
-	"slices"
 
 	"github.com/millrace-io/millrace/internal/platform/cpucache"
 )
@@ -52,6 +51,8 @@ const (
 	vacant = 1 << 3
 	// older says that the row has not been written since the store's latest mark, and purged that Purge has deleted it.
 	older, purged = 1 << 4, 1 << 5
+	// passed says whether a pass has visited the cell, by being equal to the layer's.
+	passed = 1 << 6
 	// unwritten says that the row has been carried, and that its table on the disk does not have it. Unlike a fresh row it
 	// may be in the layer below, so deleting it leaves a tombstone. But no checkpoint writes that.
 	unwritten = 1 << 7
@@ -189,11 +190,18 @@ func (a *arena) release(id rowID) {
 	a.free[class] = append(a.free[class], id)
 }
 
-// clone returns a read-only copy, which later writes do not affect.
-func (a *arena) clone() arena {
-	chunks := make([][]byte, len(a.chunks))
-	for i, chunk := range a.chunks {
-		chunks[i] = slices.Clone(chunk)
+// A cellWalk has the parts of an arena's chunks that it has yet to reach.
+type cellWalk [][]byte
+
+// next returns the next cell, which may be vacant.
+func (w *cellWalk) next() cell {
+	chunks := *w
+	c := cell(chunks[0])
+	chunks[0] = c[c.size():]
+	if len(chunks[0]) > maxFetched {
+		cpucache.FetchBytes(c[maxFetched:][:min(c.size(), maxFetched)])
+	} else if len(chunks[0]) == 0 {
+		*w = chunks[1:]
 	}
-	return arena{chunks: chunks}
+	return c
 }

@@ -11,14 +11,18 @@ import (
 // edit is called with each row, on the export's goroutine. It returns the value to export, or nil
 // to leave the row out. It must not change its arguments.
 func (s *Store) Capture(at Position, edit func(key, value []byte) []byte) (*Export, error) {
+	defer s.endPass()
+	return s.BeginCapture(at, edit)
+}
+
+// BeginCapture is Capture without the wait. The export must not be read until Pass has made the copy.
+func (s *Store) BeginCapture(at Position, edit func(key, value []byte) []byte) (*Export, error) {
 	v, err := s.disk.snapshot()
 	if err != nil {
 		return nil, err
 	}
 	v.it.First()
-	active := s.active.clone(Local)
-	active.marks = s.marks
-	rows := &merger{disk: v, layers: []*layer{active, s.frozen}, confined: s.confined, edit: edit}
+	rows := &merger{disk: v, layers: []*layer{s.beginCopy(), s.frozen}, confined: s.confined, edit: edit}
 	return &Export{snapshot: v, rows: rows, at: at}, nil
 }
 

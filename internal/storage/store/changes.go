@@ -60,18 +60,20 @@ func (m marks) of(c cell) uint64 {
 }
 
 // Mark names the present moment, with a number above all earlier ones, so that Export.NarrowToChanges can refer to it.
+// It leaves work for Pass, which does it together with that of a capture that has just begun.
 func (s *Store) Mark(mark uint64) {
+	if s.pass == nil || s.pass.begun {
+		s.beginPass(nil)
+	}
+	s.pass.marks = true
 	s.marks.earlier = s.marks.latest
 	s.marks.latest = mark
-	for _, t := range s.active.tables[:Local] {
-		if t != nil {
-			for _, c := range t.all() {
-				c[flagsAt] |= older
-				if c[flagsAt]&tombstone == 0 {
-					c[flagsAt] &^= fresh | unwritten // A backup may have the row now, so its deletion must reach a list.
-				}
-			}
-		}
+}
+
+func (c cell) mark() {
+	c[flagsAt] |= older
+	if c[flagsAt]&tombstone == 0 {
+		c[flagsAt] &^= fresh | unwritten // A backup may have the row now, so its deletion must reach a list.
 	}
 }
 

@@ -26,8 +26,9 @@ func (e *Export) NarrowToChanges(since uint64, ignoredTable byte) (ok bool, err 
 				sources = append(sources, e.snapshot.readList(l))
 			}
 		}
+		pace := e.snapshot.disk.beginWork(e.snapshot.disk.pacer)
 		for i := range all.layers {
-			sources = append(sources, &layerChanges{layer: all.layers[len(all.layers)-1-i], since: since})
+			sources = append(sources, &layerChanges{layer: all.layers[len(all.layers)-1-i], since: since, pace: pace})
 		}
 		e.rows = &capturedChanges{latest: latest{unread: sources}, disk: e.snapshot, edit: all.edit, ignoredTable: ignoredTable}
 		return nil
@@ -54,6 +55,7 @@ func (v *diskSnapshot) readList(l list) sequence {
 type layerChanges struct {
 	layer *layer
 	since uint64
+	pace  func()
 
 	sortedTables int
 	rows         []entry
@@ -66,7 +68,7 @@ func (l *layerChanges) row() (key, field []byte, err error) {
 			return nil, nil, nil
 		}
 		if t := l.layer.tables[l.sortedTables]; t != nil {
-			l.rows = t.sorted(func(_ rowID, c cell) bool { return c[flagsAt]&purged == 0 && l.layer.marks.of(c) >= l.since }, func() {})
+			l.rows = t.sorted(func(_ rowID, c cell) bool { return c[flagsAt]&purged == 0 && l.layer.marks.of(c) >= l.since }, l.pace)
 		}
 	}
 	if len(l.rows) > fetchAhead {

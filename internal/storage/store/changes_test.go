@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -92,7 +93,10 @@ func TestAFirstExportAndItsChangesAddUpToTheRows(t *testing.T) {
 			}
 			// written has the keys that were written since each mark.
 			written := map[uint64]map[string]bool{mark: {}}
+			// backUp reads the latest capture, which other writes may have followed.
+			backUp := func() {}
 			for range 3000 {
+				s.Pass(rng.IntN(3))
 				key := fmt.Sprintf("%c%d", []byte{plain, queue}[rng.IntN(2)], rng.IntN(10<<(seed%5)))
 				_, exists := model[key]
 				switch n := rng.IntN(100); {
@@ -119,6 +123,7 @@ func TestAFirstExportAndItsChangesAddUpToTheRows(t *testing.T) {
 						s.Carry(outstanding)
 					}
 				case n < 95:
+					backUp()
 					finish()
 					checkpoint(t, s)
 					require.NoError(t, s.Close())
@@ -131,7 +136,9 @@ func TestAFirstExportAndItsChangesAddUpToTheRows(t *testing.T) {
 						}
 					}
 				case n >= 97:
-					e := capture(t, s)
+					backUp()
+					e, err := s.BeginCapture(Position{}, unedited)
+					require.NoError(t, err)
 					mark++
 					s.Mark(mark)
 					written[mark] = map[string]bool{}
@@ -139,18 +146,23 @@ func TestAFirstExportAndItsChangesAddUpToTheRows(t *testing.T) {
 						e.Close()
 						continue
 					}
-					changes := changesSince(t, e, last)
-					if last == mark-1 {
-						require.Subset(t, written[last], keysOf(rowsIn(t, changes)), "it has rows that have not changed")
-					}
-					chain = append(chain, changes)
-					if len(chain) > 6 {
-						chain = append(chain[:2], drain(t, MergeChanges(replaying(chain[2:]...))))
-					}
-					require.Equal(t, model, rowsIn(t, drain(t, Merge(replaying(chain[0])[0], replaying(chain[1:]...), keepsAll))))
-					maps.DeleteFunc(written, func(m uint64, _ map[string]bool) bool { return m < mark })
-					last = mark
-					s.ForgetChangesBefore(last)
+					want := maps.Clone(model)
+					changed := maps.Clone(written[last])
+					backUp = sync.OnceFunc(func() {
+						s.endPass()
+						changes := changesSince(t, e, last)
+						if last == mark-1 {
+							require.Subset(t, changed, keysOf(rowsIn(t, changes)), "it has rows that have not changed")
+						}
+						chain = append(chain, changes)
+						if len(chain) > 6 {
+							chain = append(chain[:2], drain(t, MergeChanges(replaying(chain[2:]...))))
+						}
+						require.Equal(t, want, rowsIn(t, drain(t, Merge(replaying(chain[0])[0], replaying(chain[1:]...), keepsAll))))
+						maps.DeleteFunc(written, func(m uint64, _ map[string]bool) bool { return m < mark })
+						last = mark
+						s.ForgetChangesBefore(last)
+					})
 				}
 			}
 		})

@@ -62,6 +62,7 @@ func (s *Store) Freeze(at Position) *Checkpoint {
 	if s.scans > 0 {
 		panic(fmt.Sprintf("store: freezing at %v during %d scans", at, s.scans))
 	}
+	s.endPass()
 	s.recorder.settle(&s.active.arena)
 	s.checkpoint = &Checkpoint{disk: s.disk, rows: s.active, at: at, muchAsked: s.filters.takeMuchAsked()}
 	s.frozen = s.active

@@ -11,7 +11,8 @@ import (
 // them on any goroutine. Until that is called, the files of this moment are kept on the disk. Equal
 // rows give equal digests, no matter when the checkpoints were taken.
 func (s *Store) Digest() func() (uint64, error) {
-	layers := []*layer{s.active.clone(Local), s.frozen}
+	layers := []*layer{s.beginCopy(), s.frozen}
+	s.endPass()
 	confined := s.confined
 	v, err := s.disk.snapshot()
 	return sync.OnceValues(func() (uint64, error) {

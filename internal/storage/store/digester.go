@@ -29,8 +29,7 @@ type Digester struct {
 
 	active, frozen *layer
 	disk           *diskSnapshot
-	// unvisited has the parts of the active layer's chunks that the walk has yet to reach.
-	unvisited [][]byte
+	unvisited      cellWalk
 	// added has the keys of the active layer that have been added, which hide the same keys below it.
 	// later has the keys that the layer did not have at first.
 	added, later keySet
@@ -57,13 +56,9 @@ func (s *Store) BeginDigest(span Span) *Digester {
 // Step does a fraction of a millisecond of work on the store's goroutine, and reports whether more is left.
 func (d *Digester) Step() (more bool) {
 	for rows := 0; rows < rowsPerStep && len(d.unvisited) > 0; rows++ {
-		c := cell(d.unvisited[0])
+		c := d.unvisited.next()
 		if c[flagsAt]&vacant == 0 && d.awaits(c.key()) {
 			d.addActive(c)
-		}
-		d.unvisited[0] = c[c.size():]
-		if len(d.unvisited[0]) == 0 {
-			d.unvisited = d.unvisited[1:]
 		}
 	}
 	if len(d.unvisited) == 0 && d.store.digester == d {

@@ -148,6 +148,8 @@ func (w *walk) step() {
 		w.write()
 	case n < 1300:
 		w.delete(w.key())
+	case n < 1320:
+		w.store.Pass(w.rng.IntN(20))
 	case n < 1850:
 		w.get(w.key())
 	case n < 1970:
@@ -269,7 +271,7 @@ func (w *walk) capture() {
 	dropped := string(w.key())
 	want := maps.Clone(w.model)
 	maps.DeleteFunc(want, func(key, _ string) bool { return key[0]&Local != 0 || key == dropped })
-	e, err := w.store.Capture(Position{1, 1}, func(key, value []byte) []byte {
+	e, err := w.store.BeginCapture(Position{1, 1}, func(key, value []byte) []byte {
 		if string(key) == dropped {
 			return nil
 		}
@@ -297,6 +299,7 @@ func (w *walk) expect(e *Export, want rows) {
 }
 
 func (w *walk) runDeferred() {
+	w.store.endPass()
 	for _, check := range w.deferred {
 		check()
 	}

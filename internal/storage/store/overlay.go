@@ -6,7 +6,6 @@ import (
 	"hash/maphash"
 	"iter"
 	"math/bits"
-	"slices"
 
 	"github.com/millrace-io/millrace/internal/platform/cpucache"
 )
@@ -22,6 +21,8 @@ type layer struct {
 	frozen bool
 	// marks are set once the rows no longer change.
 	marks marks
+	// passed is the flag of that name in the cells that need no visit.
+	passed byte
 }
 
 // slotBytes is a row's share of its table's slots.
@@ -60,17 +61,6 @@ func (l *layer) fetchCell(table byte, hash uint32, bytes int) bool {
 		}
 	}
 	return false
-}
-
-// clone returns a copy of the tables below end, without their order. Later writes do not affect it.
-func (l *layer) clone(end int) *layer {
-	copied := &layer{arena: l.arena.clone()}
-	for number, t := range l.tables[:end] {
-		if t != nil {
-			copied.tables[number] = &table{layer: copied, slots: slices.Clone(t.slots)}
-		}
-	}
-	return copied
 }
 
 // hides reports whether any of the layers has a row or a tombstone for key.
@@ -232,7 +222,7 @@ func (p *place) fill(key []byte, need int, flags byte) {
 		p.at, _ = t.probe(key, p.hash)
 	}
 	t.slots[p.at].hash = p.hash
-	t.slots[p.at].row, p.cell = t.layer.arena.add(key, need, flags)
+	t.slots[p.at].row, p.cell = t.layer.arena.add(key, need, flags|t.layer.passed)
 	t.noteArrival(p.cell)
 	t.count(1)
 }

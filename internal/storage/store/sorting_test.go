@@ -42,12 +42,12 @@ func TestAFrozenTableIsOrderedOnlyWhenScannedAndItsCellsStayAsTheyAre(t *testing
 	s.Freeze(Position{1, 1})
 	require.Empty(t, s.frozen.tables[queue].order.pages)
 
-	before := s.frozen.arena.clone()
+	before := slices.Concat(s.frozen.arena.chunks...)
 	var values []string
 	s.Scan([]byte{queue}, nil, func(_, value []byte) bool {
 		values = append(values, string(value))
 		return true
 	})
 	require.Equal(t, []string{"first", "last"}, values)
-	require.Equal(t, before, s.frozen.arena.clone())
+	require.Equal(t, before, slices.Concat(s.frozen.arena.chunks...))
 }

@@ -114,6 +114,8 @@ type Store struct {
 	recorder *recorder
 	// digester is nil unless one is still reading the active layer.
 	digester *Digester
+	// pass is nil unless one has cells left to visit.
+	pass *pass
 
 	// yield is nil unless SetYield has been called. uses counts the rows that were read or written.
 	yield func()
@@ -333,6 +335,9 @@ func (s *Store) beginWrite(p *place, key []byte, hash uint32) {
 		t = s.active.newTable(key[0], s.lastRows[key[0]])
 	}
 	p.find(t, key, hash)
+	if s.pass != nil {
+		s.pass.visit(p.cell, s.active)
+	}
 	if p.cell == nil { // No row that is in memory is read ahead.
 		s.kept.forget(key)
 	}
@@ -408,6 +413,7 @@ func (s *Store) Close() error {
 	s.closeReaders()
 	s.filters.empty()
 	s.kept.dropUpTo(s.kept.reads)
+	s.pass = nil
 	s.active = new(layer)
 	s.frozen = new(layer)
 	return s.disk.close()
