@@ -54,7 +54,7 @@ const (
 	// passed says whether a pass has visited the cell, by being equal to the layer's.
 	passed = 1 << 6
 	// unwritten says that the row has been carried, and that its table on the disk does not have it. Unlike a fresh row it
-	// may be in the layer below, so deleting it leaves a tombstone. But no checkpoint writes that.
+	// may be in the layer below, so deleting it leaves a tombstone while there is one. But no checkpoint writes that.
 	unwritten = 1 << 7
 )
 

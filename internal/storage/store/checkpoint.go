@@ -100,6 +100,7 @@ func (s *Store) Finish(c *Checkpoint) {
 	clear(s.diskGaps)
 	s.durable = c.at
 	s.frozen = new(layer)
+	s.active.cancelled = unwritten
 	s.checkpoint = nil
 	c.rows = nil
 }

@@ -23,6 +23,8 @@ type layer struct {
 	marks marks
 	// passed is the flag of that name in the cells that need no visit.
 	passed byte
+	// cancelled is the flag unwritten once no frozen layer lies below this one. Such a row then needs no tombstone.
+	cancelled byte
 }
 
 // slotBytes is a row's share of its table's slots.
@@ -240,7 +242,7 @@ func (p *place) delete(key []byte) {
 	}
 	t.noteWrite(p.cell)
 	t.unlist(p.cell)
-	if p.cell[flagsAt]&fresh == 0 {
+	if p.cell[flagsAt]&(fresh|t.layer.cancelled) == 0 {
 		p.cell[flagsAt] = p.cell[flagsAt]&^older | tombstone
 		if p.cell.deletesFromDisk() {
 			t.tombstones++
