@@ -1,16 +1,98 @@
 package replica
 
 import (
+	"encoding/binary"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/platform/loop/looptest"
+	"github.com/millrace-io/millrace/internal/storage/store"
 )
 
+// A checkpointRig is an applier whose checkpoints are written only when writer is advanced. It is its own pacer.
+type checkpointRig struct {
+	*applier
+	applying, writer looptest.Manual
+	rows             uint64
+	pressure         float64
+}
+
+const rigCheckpointBytes = 2 << 20
+
+func (*checkpointRig) Begin() func()            { return func() {} }
+func (*checkpointRig) YieldToLoops()            {}
+func (r *checkpointRig) Press(pressure float64) { r.pressure = pressure }
+
+func newCheckpointRig(t *testing.T) *checkpointRig {
+	r := new(checkpointRig)
+	h := &Host{Config: Config{Runtime: &r.applying, Loop: new(looptest.Manual), Store: store.Options{FS: vfs.NewMem(), Pacer: r}}}
+	h.checkpoints = newCheckpointWriters(&r.writer, 1)
+	h.checkpointBytes.Store(rigCheckpointBytes)
+	rows, err := store.Open("data/store", h.Store)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, rows.Close()) })
+	r.applier = &applier{host: h, replica: &Replica{applyLoop: &r.applying}, store: rows}
+	r.checkpointer.applier = r.applier
+	return r
+}
+
+// pressureAt applies entries until the rows in memory are that share of a checkpoint's size. Each row is
+// written twice, which makes the young ones worth carrying.
+func (r *checkpointRig) pressureAt(percent int) float64 {
+	const lifespan = 3000
+	key := func(row uint64) []byte { return binary.BigEndian.AppendUint64([]byte{1}, row) }
+	for r.pressure = 0; ; r.rows++ {
+		r.store.Put(key(r.rows+lifespan), make([]byte, 200))
+		r.store.Put(key(r.rows), make([]byte, 200))
+		r.applied.Index++
+		r.checkpointer.beginIfFull()
+		if r.store.DirtyBytes() >= rigCheckpointBytes*percent/100 {
+			return r.pressure
+		}
+	}
+}
+
 func TestPressureRisesAsRowsGatherBehindACheckpoint(t *testing.T) {
-	const full = 100
-	require.Zero(t, checkpointPressure(0, full))
-	require.Zero(t, checkpointPressure(hurriedPercent, full))
-	require.InDelta(t, 0.25, checkpointPressure(180, full), 0.1)
-	require.EqualValues(t, 1, checkpointPressure(backedUpPercent-1, full), "all of the core is given before starts are refused")
-	require.EqualValues(t, 1, checkpointPressure(10*full, full))
+	r := newCheckpointRig(t)
+	require.Zero(t, r.pressureAt(145))
+	require.InDelta(t, 0.25, r.pressureAt(180), 0.1)
+	require.EqualValues(t, 1, r.pressureAt(backedUpPercent-1))
+	require.False(t, r.BackedUp(), "all of the core is given before starts are refused")
+	require.EqualValues(t, 1, r.pressureAt(backedUpPercent+1))
+	require.True(t, r.BackedUp())
+
+	r.writer.Advance(0)
+	r.applying.Advance(time.Second)
+	require.Zero(t, r.pressureAt(0))
+	require.False(t, r.BackedUp())
+}
+
+func TestRowsThatAreBeingCarriedAreNoBacklog(t *testing.T) {
+	r := newCheckpointRig(t)
+	r.pressureAt(120)
+	r.writer.Advance(0)
+	most := 0
+	for r.store.Durable().Index == 0 {
+		r.applying.Advance(carryPause)
+		require.Zero(t, r.pressureAt(0))
+		most = max(most, r.store.DirtyBytes())
+	}
+	require.Greater(t, most, rigCheckpointBytes*hurriedPercent/100)
+}
+
+func TestABackupBarrierCopiesInStepsAndBeginsNoCheckpoint(t *testing.T) {
+	r := newCheckpointRig(t)
+	r.pressureAt(95)
+	(&backupWriter{applier: r.applier, series: Points}).begin(1)
+	r.pressureAt(120)
+	require.True(t, r.store.IsPassing())
+	require.True(t, r.host.checkpoints.anyIdle())
+
+	r.applying.Advance(time.Second)
+	r.pressureAt(0)
+	require.False(t, r.store.IsPassing())
+	require.False(t, r.host.checkpoints.anyIdle())
 }
