@@ -14,12 +14,17 @@ import (
 const (
 	// headroomPerScannedByte keeps marking to about 1% of the work that fills the headroom.
 	headroomPerScannedByte = 32
+	// An ample headroom lasts for ampleFor, but is at most ampleFactor times the needed one. With it, the heap
+	// takes at most amplePercent of its limit, beyond which Go would give back what has just been touched.
+	ampleFor                  = 10 * time.Second
+	ampleFactor, amplePercent = 4, 85
 	// holdGoalFor is how long a goal outlasts the need for it. It covers two checkpoints of each store.
 	holdGoalFor = 30 * time.Second
 	// Stacks and gaps between objects make the heap reach one part in fragmentationDivisor beyond its goal.
 	fragmentationDivisor = 12
-	// pausePerTouch is how many times as long as a touch took the next one waits.
-	pausePerTouch = 15
+	// pausePerTouch is how many times as long as a touch took the next one waits. Memory that is
+	// merely ample gets about the time that the collections take which it is to save.
+	pausePerTouch, pausePerAmpleTouch = 15, 150
 	// Until the memory has been touched, the heap gets one part in untouchedDivisor of its headroom.
 	untouchedDivisor = 4
 	// touchStep is a huge page.
@@ -34,33 +39,54 @@ const (
 // kernel each time, only to fault it in again. Under a hypervisor that stalls a core for tens of milliseconds.
 //
 // So the headroom follows the part of the heap that has pointers, and the goal is the most that was
-// needed lately. It should not be much more, because the sweep after a collection takes the core for
-// longer when there is more garbage.
+// needed lately. Marking holds up every request that is under way, so a busy node also takes what
+// its budget has to spare, which makes collections several times rarer.
 type heapGoalPolicy struct {
-	// peaks has each need of the last holdGoalFor that no later one has reached, so it descends.
-	peaks []heapNeed
+	needed, ample recentPeak
+	last          collection
 }
 
-type heapNeed struct {
+// A collection has left live bytes, and scanned some of them. allocated counts from the start of the process.
+type collection struct {
+	live, scanned, allocated int
+	at                       time.Time
+}
+
+// next returns the goal that the heap needs after a collection, and one that is ample.
+func (p *heapGoalPolicy) next(c collection, limit int) (needed, ample int) {
+	headroom := min(c.live, headroomPerScannedByte*c.scanned)
+	lasting := float64(c.allocated-p.last.allocated) * float64(ampleFor) / float64(max(time.Millisecond, c.at.Sub(p.last.at)))
+	p.last = c
+	needed = p.needed.add(c.live+headroom, c.at)
+	ample = p.ample.add(c.live+min(int(lasting), ampleFactor*headroom), c.at)
+	if os.Getenv("X_HEAP") == "0" {
+		return needed, needed
+	}
+	return needed, max(needed, min(ample, limit/100*amplePercent))
+}
+
+// A recentPeak has each size of the last holdGoalFor that no later one has reached, so it descends.
+type recentPeak []heapSize
+
+type heapSize struct {
 	bytes int
 	at    time.Time
 }
 
-// next returns the goal after a collection that left live bytes, and scanned some of them.
-func (p *heapGoalPolicy) next(live, scanned int, now time.Time) int {
-	need := live + min(live, headroomPerScannedByte*scanned)
-	p.peaks = slices.DeleteFunc(p.peaks, func(peak heapNeed) bool {
-		return peak.bytes <= need || now.Sub(peak.at) > holdGoalFor
+// add returns the greatest of them.
+func (p *recentPeak) add(bytes int, now time.Time) int {
+	*p = slices.DeleteFunc(*p, func(peak heapSize) bool {
+		return peak.bytes <= bytes || now.Sub(peak.at) > holdGoalFor
 	})
-	p.peaks = append(p.peaks, heapNeed{need, now})
-	return p.peaks[0].bytes
+	*p = append(*p, heapSize{bytes, now})
+	return (*p)[0].bytes
 }
 
 // withinTouched lowers a goal to the memory that has been touched. Under a hypervisor a first touch
 // can cost ten times as much as collecting the same amount, so a heap that has to grow does better to collect more often meanwhile.
-func withinTouched(goal, live, touched int) int {
+func withinTouched(needed, ample, live, touched int) int {
 	usable := touched - touched/(fragmentationDivisor+1)
-	return min(goal, max(usable, live+(goal-live)/untouchedDivisor))
+	return min(ample, max(usable, live+(needed-live)/untouchedDivisor))
 }
 
 // steerHeap applies a heapGoalPolicy after each collection until ctx ends, unless GOGC is set. When the
@@ -73,7 +99,7 @@ func steerHeap(ctx context.Context, base uintptr) {
 	defer debug.SetGCPercent(goDefault)
 	collections := watchCollections(ctx)
 	var policy heapGoalPolicy
-	var touched, reach int
+	var touched, neededReach, reach int
 	var canTouch bool
 	var pause <-chan time.Time
 	for {
@@ -81,7 +107,11 @@ func steerHeap(ctx context.Context, base uintptr) {
 			canTouch = touch(base+uintptr(touched), touchStep)
 			if canTouch {
 				touched += touchStep
-				pause = time.After(pausePerTouch * time.Since(began))
+				factor := time.Duration(pausePerTouch)
+				if touched > neededReach {
+					factor = pausePerAmpleTouch
+				}
+				pause = time.After(factor * time.Since(began))
 			}
 		}
 		select {
@@ -91,10 +121,12 @@ func steerHeap(ctx context.Context, base uintptr) {
 			pause = nil
 		case <-collections:
 			live := readGauge("/gc/heap/live:bytes")
-			goal := policy.next(live, readGauge("/gc/scan/total:bytes"), time.Now())
-			reach = int(min(int64(goal+goal/fragmentationDivisor), debug.SetMemoryLimit(-1)))
+			limit := int(debug.SetMemoryLimit(-1))
+			goal, ample := policy.next(collection{live, readGauge("/gc/scan/total:bytes"), readGauge("/gc/heap/allocs:bytes"), time.Now()}, limit)
+			neededReach = min(goal+goal/fragmentationDivisor, limit)
+			reach = min(ample+ample/fragmentationDivisor, limit)
 			if canTouch {
-				goal = withinTouched(goal, live, touched)
+				goal = withinTouched(goal, ample, live, touched)
 			}
 			debug.SetGCPercent(max(1, 100*(goal-live)/max(1, live)))
 			touched = min(touched, reach&^(touchStep-1))

@@ -24,6 +24,7 @@ import (
 //  1. When a batch is durable, a follower sends an early acknowledgement. The leader does not show that to Raft.
 //  2. Once all three replicas have acknowledged an entry in any way, the leader tells Raft so.
 //  3. When the receipts are written, each replica acknowledges as Raft intends. Two of those commit the entry too.
+//     While step 2 does all the committing, this one is done for several batches at once (deferral.go).
 //
 // Step 2 is only for an entry that is newer than a reboot takes. Otherwise a replica could have lost it since, and have
 // heard from the third before that had it, so that its floor would lack it.
@@ -95,7 +96,7 @@ func (rn *raftNode) respondEarly(m *raftpb.Message) {
 }
 
 // respond is called when that batch has its receipts too.
-func (rn *raftNode) respond(m *raftpb.Message) {
+func (rn *raftNode) respond(m *raftpb.Message, deferred bool) {
 	rn.receipted.term = max(rn.receipted.term, m.GetTerm())
 	if n := len(m.Entries); n > 0 {
 		rn.receipted.last = store.Position{Index: m.Entries[n-1].GetIndex(), Term: m.Entries[n-1].GetTerm()}
@@ -107,6 +108,8 @@ func (rn *raftNode) respond(m *raftpb.Message) {
 			rn.awaitsOwnPreVote = rn.awaitsOwnPreVote && response.GetType() != raftpb.MsgPreVoteResp
 			rn.step(response)
 			rn.countEarlyVote()
+		case deferred:
+			rn.deferredAck = response
 		case isAck(response) && len(m.Entries) == 0:
 			rn.send(response, mesh.Piggyback)
 		default:
@@ -133,8 +136,14 @@ func (rn *raftNode) countStored(ack *raftpb.Message) {
 	stored := rn.leadership.stored[:]
 	at := slices.Index(rn.replica.Replicas, ack.GetFrom())
 	stored[at] = max(stored[at], ack.GetIndex())
+	now := rn.host.Runtime.Now()
+	rn.leadership.third.onStored(rn.leadership.stored, now+rn.patienceWithThird())
 	index := slices.Min(stored)
-	if index <= rn.raft.BasicStatus().GetCommit() || !rn.leadership.ages.isNew(index, rn.host.Runtime.Now()) {
+	if index <= rn.raft.BasicStatus().GetCommit() {
+		return
+	}
+	if !rn.leadership.ages.isNew(index, now) {
+		rn.demandReceipts()
 		return
 	}
 	for _, id := range rn.replica.Replicas {

@@ -226,5 +226,5 @@ func (h *Host) unfinishedSyncTime() time.Duration {
 	if h.writer.isIdle() {
 		return 0
 	}
-	return h.Runtime.Now() - h.writer.unreceipted[0] - tick
+	return h.Runtime.Now() - h.writer.unreceipted[0].at - tick
 }

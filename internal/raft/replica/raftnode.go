@@ -59,6 +59,10 @@ type raftNode struct {
 
 	// entriesReceivedAt is when it last took entries from a leader.
 	entriesReceivedAt time.Duration
+	// leaderDefers says that the leader's latest entries came with deferContext.
+	leaderDefers bool
+	// deferredAck is the last of the acknowledgements whose deferred receipts have just been written, or nil.
+	deferredAck *raftpb.Message
 
 	// held has the messages in which Raft has committed entries that are not in the backlog yet.
 	held []*raftpb.Message
@@ -112,6 +116,7 @@ func (rn *raftNode) stop() {
 
 // drain does all that Raft asks for now.
 func (rn *raftNode) drain() {
+	rn.tendDeferral()
 	rn.passOnCommitted()
 	// Raft panics if it is to apply an entry that the log has lost. The node is stopping then.
 	for rn.log.Err() == nil && rn.raft.HasReady() {
@@ -225,8 +230,10 @@ func (rn *raftNode) append(m *raftpb.Message) {
 		rn.log.SetHardState(m.GetTerm(), m.GetVote(), m.GetCommit())
 	}
 	if len(m.Responses) > 0 || m.GetTerm() > rn.receipted.term {
-		rn.host.writer.await(&rn.host.writer.batches, func() { rn.respondEarly(m) })
-		rn.host.afterSync(func() { rn.respond(m) })
+		w := &rn.host.writer
+		patient := rn.mayDeferReceipts(m)
+		w.await(&w.batches, false, func() { rn.respondEarly(m) })
+		w.await(&w.receipts, patient, func() { rn.respond(m, patient) })
 	}
 }
 
@@ -279,6 +286,9 @@ func priorityOf(m *raftpb.Message, withEntries bool) mesh.Priority {
 func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
 	if rn.replica.recovery.Fences(m.GetTo()) || !rn.reviewVote(m) {
 		return
+	}
+	if m.GetType() == raftpb.MsgApp && rn.defersReceipts() {
+		m.Context = deferContext
 	}
 	if m.GetType() == raftpb.MsgSnap {
 		rn.replica.sender.onOffered(m.GetTo(), rn.host.Runtime.Now())
