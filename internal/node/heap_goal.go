@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"github.com/millrace-io/millrace/internal/platform/exp"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -107,6 +108,7 @@ func steerHeap(ctx context.Context, base uintptr) {
 			canTouch = touch(base+uintptr(touched), touchStep)
 			if canTouch {
 				touched += touchStep
+				exp.Event("touch", time.Since(began))
 				factor := time.Duration(pausePerTouch)
 				if touched > neededReach {
 					factor = pausePerAmpleTouch
@@ -128,6 +130,7 @@ func steerHeap(ctx context.Context, base uintptr) {
 			if canTouch {
 				goal = withinTouched(goal, ample, live, touched)
 			}
+			exp.Event("gc", time.Duration(live>>20)*1000)
 			debug.SetGCPercent(max(1, 100*(goal-live)/max(1, live)))
 			touched = min(touched, reach&^(touchStep-1))
 		}
