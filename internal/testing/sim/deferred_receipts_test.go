@@ -1,0 +1,95 @@
+package sim
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/tools/verify/record"
+)
+
+// whileBusy runs a script once the batch interval is 5 ms, and starts come so often that every round has to wait.
+// It returns how long each start took.
+func (w *world) whileBusy(script func()) (took map[record.Key]time.Duration) {
+	took = map[record.Key]time.Duration{}
+	w.startWaiters()
+	w.sleep(10 * time.Second)
+	for w.nodes[0].process.BatchInterval() != 5*time.Millisecond {
+		w.sleep(10 * time.Millisecond)
+	}
+	callers := taskGroup{scheduler: &w.scheduler}
+	done := false
+	callers.spawn(func() {
+		for ; !done; w.sleep(w.about(700 * time.Microsecond)) {
+			callers.spawn(func() {
+				began := w.now
+				c := w.call(w.anyNode(), w.waiter())
+				w.must(c.OK(), "a start got %s", c.Exchange)
+				took[c.Key] = w.now - began
+			})
+		}
+	})
+	w.sleep(100 * time.Millisecond)
+	script()
+	done = true
+	w.must(w.eventually(time.Minute, callers.idle), "a start never ended")
+	return took
+}
+
+func (w *world) receiptsWithin(d time.Duration, n *node) (count int) {
+	receipt := n.process.files.root.logDir().entries["receipt"]
+	for end := w.now + d; w.now < end; {
+		before := bytes.Clone(receipt.data)
+		w.sleep(time.Millisecond)
+		if !bytes.Equal(before, receipt.data) {
+			count++
+		}
+	}
+	return count
+}
+
+func quickDisksPlan(seed uint64) plan {
+	p := reliablePlan(seed, 3)
+	p.syncLatency = time.Millisecond
+	return p
+}
+
+// Half a second has about a hundred rounds.
+func TestBusyNodesDeferReceiptsUnlessTheirDisksAreTrusted(t *testing.T) {
+	t.Parallel()
+	for name, trusted := range map[string]bool{"doubted": false, "trusted": true} {
+		eachSeed(t, name, func(t *testing.T, seed uint64) {
+			p := quickDisksPlan(seed)
+			p.trustDisks = trusted
+			mustHold(t, p, func(w *world) {
+				w.whileBusy(func() {
+					count := w.receiptsWithin(500*time.Millisecond, w.anyNode())
+					w.must(count >= 4 && (count > 30) == trusted, "a node wrote %d receipts", count)
+				})
+			})
+		})
+	}
+}
+
+// The disk stops just after the others' receipts, so their next would come a tenth of a second later.
+func TestNoStartWaitsForDeferredReceiptsWhenOneDiskStops(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		mustHold(t, quickDisksPlan(seed), func(w *world) {
+			took := w.whileBusy(func() {
+				for w.receiptsWithin(time.Millisecond, w.nodes[0]) == 0 {
+				}
+				w.slowSyncs(w.nodes[1], time.Hour, 150*time.Millisecond)
+				w.sleep(200 * time.Millisecond)
+			})
+			var longest time.Duration
+			for key, d := range took {
+				if w.shardOf(key).nodes[0] != w.nodes[1] { // A leader applies nothing that it has not stored.
+					longest = max(longest, d)
+				}
+			}
+			t.Log(longest)
+			w.must(0 < longest && longest < 50*time.Millisecond, "a start took %s", longest)
+		})
+	})
+}
