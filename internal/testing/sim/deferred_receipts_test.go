@@ -12,7 +12,10 @@ import (
 // It returns how long each start took.
 func (w *world) whileBusy(script func()) (took map[record.Key]time.Duration) {
 	took = map[record.Key]time.Duration{}
-	w.startWaiters()
+	w.revise(w.nodes[0], 1)
+	for range 20 {
+		w.startRevised(w.nodes[0])
+	}
 	w.sleep(10 * time.Second)
 	for w.nodes[0].process.BatchInterval() != 5*time.Millisecond {
 		w.sleep(10 * time.Millisecond)
@@ -23,7 +26,7 @@ func (w *world) whileBusy(script func()) (took map[record.Key]time.Duration) {
 		for ; !done; w.sleep(w.about(700 * time.Microsecond)) {
 			callers.spawn(func() {
 				began := w.now
-				c := w.call(w.anyNode(), w.waiter())
+				c := w.call(w.anyNode(), w.identify(record.Request{Op: record.Start, Process: revised}))
 				w.must(c.OK(), "a start got %s", c.Exchange)
 				took[c.Key] = w.now - began
 			})
