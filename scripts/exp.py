@@ -1,4 +1,4 @@
-import sys,glob,collections,bisect,time
+import os,sys,glob,collections,bisect,time
 d,secs=sys.argv[1],int(sys.argv[2])
 off=time.time()-time.monotonic()
 kinds=[('idle',['do_idle']),('fresh',['post_alloc_hook','folio_zero_user','async_pf']),('mark',['gcDrain','gcBgMark','gcAssist','gcStart']),('sweep',['bgsweep','PollDuringSweeps']),
@@ -34,7 +34,7 @@ for t,l in pub:
     if episodes and t-l<episodes[-1][2]: e=episodes[-1]; e[0]+=1; e[1]=min(e[1],t-l); e[2]=t; e[3]=max(e[3],l)
     else: episodes.append([1,t-l,t,l])
 total=sum(e[0] for e in episodes)
-for n,a,b,l in sorted(episodes,reverse=True)[:5]:
+for n,a,b,l in sorted(episodes,reverse=True)[:int(os.environ.get("EPISODES",4))]:
     busiest=min((collections.Counter(win(k,a,b)) for k in cpu),key=lambda c:c['idle'])
     busiest['gone']=max(0,(b-a)//5000-sum(busiest.values())); m=sum(busiest.values())
-    print('%d%% @%.0f for %d max %d sync %.0f:'%(100*n/total,(a-t0)/1e6,(b-a)/1000,l/1000,q(win('sync',a,b),1)),*['%s%d'%(k,100*v/m) for k,v in busiest.most_common(5) if v])
+    print('%d%% @%.0f for %d max %d sync %.0f:'%(100*n/total,(a-t0)/1e6,(b-a)/1000,l/1000,q(win('sync',a,b),1)),*['%s%d'%(k,100*v/m) for k,v in busiest.most_common(4) if v])

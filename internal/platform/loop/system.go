@@ -97,10 +97,14 @@ func (l *goroutine) After(d time.Duration, f func()) {
 		time.AfterFunc(d, func() { l.Post(f) })
 		return
 	}
-	s := l.system
+	l.system.Punctually(d, func() { l.Post(f) })
+}
+
+// Punctually is time.AfterFunc, without its delay of up to a millisecond.
+func (s *System) Punctually(d time.Duration, f func()) {
 	time.AfterFunc(d, func() {
 		s.waker.onTimer(s.Now())
-		l.Post(f)
+		f()
 	})
 	s.waker.add(s.Now(), d)
 }

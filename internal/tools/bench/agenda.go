@@ -5,7 +5,24 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"github.com/millrace-io/millrace/internal/platform/loop"
 )
+
+// A wait of less than leastPunctualWait ends up to a millisecond late, so that a busy generator sends many requests for each time that it wakes.
+const leastPunctualWait = 3 * time.Millisecond
+
+var punctualClock = sync.OnceValue(func() *loop.System { return loop.NewSystem(1) })
+
+// onTime is like time.After, whose lateness would count as the latency of an idle cluster.
+func onTime(wait time.Duration) <-chan time.Time {
+	if wait < leastPunctualWait {
+		return time.After(wait)
+	}
+	due := make(chan time.Time)
+	punctualClock().Punctually(wait, func() { close(due) })
+	return due
+}
 
 // lanes is how many goroutines share work that one might not keep up with.
 func lanes() int { return (runtime.GOMAXPROCS(0) + 1) / 2 }
@@ -49,7 +66,9 @@ func (a *agenda) after(wait time.Duration, do func(planned time.Time)) {
 func (q *agendaQueue) run() {
 	for taken := q.take(); len(taken) > 0; taken = q.take() {
 		for i, e := range taken {
-			time.Sleep(time.Until(e.planned))
+			if wait := time.Until(e.planned); wait > 0 {
+				<-onTime(wait)
+			}
 			e.do(e.planned)
 			taken[i].do = nil
 		}

@@ -313,7 +313,7 @@ func (r *run) sound() bool {
 func (r *run) sleepUntil(t time.Time) bool {
 	if wait := time.Until(t); wait > 0 {
 		select {
-		case <-time.After(wait):
+		case <-onTime(wait):
 		case <-r.ctx.Done():
 		}
 	}
