@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/millrace-io/millrace/internal/platform/buffers"
 	"github.com/millrace-io/millrace/internal/raft/leadership"
 	"github.com/millrace-io/millrace/internal/raft/recovery"
 	"github.com/millrace-io/millrace/internal/raft/wal"
@@ -305,7 +306,7 @@ func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
 		frame = binary.AppendUvarint(frame, uint64(own.Pace))
 		frame = binary.AppendUvarint(frame, uint64(own.Backlog/time.Millisecond))
 		frame = append(frame, byte(rn.ownTraits(m.GetTo())))
-		frame, _ = proto.MarshalOptions{}.MarshalAppend(frame, m)
+		frame, _ = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(buffers.Grow(frame, proto.Size(m)), m)
 		return frame
 	})
 }
