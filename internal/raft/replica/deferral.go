@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/millrace-io/millrace/internal/platform/exp"
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
 
@@ -61,7 +62,11 @@ func (w *thirdWatch) onStored(stored [3]uint64, dueAt time.Duration) {
 }
 
 // patienceWithThird is the most that a commit loses when a replica stops, apart from a round trip.
-func (rn *raftNode) patienceWithThird() time.Duration { return rn.host.Mesh.BatchInterval() / 2 }
+func (rn *raftNode) patienceWithThird() time.Duration {
+	return time.Duration(float64(rn.host.Mesh.BatchInterval()) * patKnob)
+}
+
+var patKnob = exp.F("PAT", 0.5)
 
 // defersReceipts is step 1.
 func (rn *raftNode) defersReceipts() bool {
