@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"github.com/millrace-io/millrace/internal/platform/exp"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -60,9 +59,6 @@ func (p *heapGoalPolicy) next(c collection, limit int) (needed, ample int) {
 	p.last = c
 	needed = p.needed.add(c.live+headroom, c.at)
 	ample = p.ample.add(c.live+min(int(lasting), ampleFactor*headroom), c.at)
-	if os.Getenv("X_HEAP") == "0" {
-		return needed, needed
-	}
 	return needed, max(needed, min(ample, limit/100*amplePercent))
 }
 
@@ -108,7 +104,6 @@ func steerHeap(ctx context.Context, base uintptr) {
 			canTouch = touch(base+uintptr(touched), touchStep)
 			if canTouch {
 				touched += touchStep
-				exp.Event("touch", time.Since(began))
 				factor := time.Duration(pausePerTouch)
 				if touched > neededReach {
 					factor = pausePerAmpleTouch
@@ -130,7 +125,6 @@ func steerHeap(ctx context.Context, base uintptr) {
 			if canTouch {
 				goal = withinTouched(goal, ample, live, touched)
 			}
-			exp.Event("gc", time.Duration(live>>20)*1000)
 			debug.SetGCPercent(max(1, 100*(goal-live)/max(1, live)))
 			touched = min(touched, reach&^(touchStep-1))
 		}

@@ -1,13 +1,11 @@
 package replica
 
 import (
-	"os"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/millrace-io/millrace/internal/platform/exp"
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
 
@@ -31,8 +29,6 @@ var deferContext = []byte{1}
 
 // promptRounds is how many times in a row the third replica must have been prompt.
 const promptRounds = 4
-
-var lazyKnob = os.Getenv("X_LAZY")
 
 // A thirdWatch follows one entry at a time, from when two replicas have stored it until the third has.
 type thirdWatch struct {
@@ -62,16 +58,12 @@ func (w *thirdWatch) onStored(stored [3]uint64, dueAt time.Duration) {
 }
 
 // patienceWithThird is the most that a commit loses when a replica stops, apart from a round trip.
-func (rn *raftNode) patienceWithThird() time.Duration {
-	return time.Duration(float64(rn.host.Mesh.BatchInterval()) * patKnob)
-}
-
-var patKnob = exp.F("PAT", 0.5)
+func (rn *raftNode) patienceWithThird() time.Duration { return rn.host.Mesh.BatchInterval() / 2 }
 
 // defersReceipts is step 1.
 func (rn *raftNode) defersReceipts() bool {
 	w := &rn.leadership.third
-	defers := lazyKnob != "0" && w.prompt >= promptRounds && (lazyKnob == "2" || rn.host.batches.isBusy())
+	defers := w.prompt >= promptRounds && rn.host.batches.isBusy()
 	w.deferred = w.deferred || defers
 	return defers
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"github.com/millrace-io/millrace/internal/platform/exp"
 	"slices"
 	"time"
 
@@ -127,8 +126,6 @@ func (w *logWriter) writeBatch(batch *wal.Batch) {
 	w.lastBegan = h.Runtime.Now()
 	w.unreceipted = append(w.unreceipted, begunBatch{w.batches.begun, w.lastBegan})
 	w.persist(h.syncLoop, batch.Write, func(took time.Duration) {
-		exp.Event("sync", took)
-		exp.Event("bytes", time.Duration(batch.Bytes())*1000)
 		h.logged(batch.Bytes())
 		h.Loop.Post(func() {
 			h.Log.Finish(batch)
@@ -145,7 +142,6 @@ func (w *logWriter) writeReceipts(receipts *wal.Receipts) {
 	h := w.host
 	w.receipts.begun = w.batches.done
 	w.persist(w.receiptLoop, receipts.Write, func(took time.Duration) {
-		exp.Event("receipt", took)
 		h.Loop.Post(func() {
 			h.disk.recent.add(w.batchTime + took)
 			h.disk.SyncTime += took

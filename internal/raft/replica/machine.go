@@ -81,25 +81,23 @@ type Env interface {
 	CountReplies(replies, chained int)
 }
 
-// entryFormat is the first byte of an entry, and names its rules. The stamp and the packed commands follow.
+// entryFormat is the first byte of an entry, and names its rules. The stamp and the commands follow.
 const entryFormat = record.ClusterVersion
 
 func encodeEntry(at Stamp, commands [][]byte, size int) []byte {
-	plain := buffers.Get(size + 4*len(commands))[:0]
-	for _, command := range commands {
-		plain = append(binary.AppendUvarint(plain, uint64(len(command))), command...)
-	}
-	defer buffers.Put(plain)
-	data := append(buffers.Get(32 + len(plain))[:0], entryFormat)
+	data := append(buffers.Get(32 + size + 4*len(commands))[:0], entryFormat)
 	data = binary.AppendVarint(binary.AppendVarint(data, at.Earliest), at.Latest-at.Earliest)
-	return appendPacked(data, plain)
+	for _, command := range commands {
+		data = append(binary.AppendUvarint(data, uint64(len(command))), command...)
+	}
+	return data
 }
 
 // decodeEntry appends the commands of an entry, which has passed its checksum.
 func decodeEntry(data []byte, commands [][]byte) (Stamp, [][]byte) {
 	earliest, n := binary.Varint(data[1:])
 	uncertainty, m := binary.Varint(data[1+n:])
-	for data = unpack(data[1+n+m:]); len(data) > 0; {
+	for data = data[1+n+m:]; len(data) > 0; {
 		length, n := binary.Uvarint(data)
 		commands = append(commands, data[n:][:length])
 		data = data[n+int(length):]

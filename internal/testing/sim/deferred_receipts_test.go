@@ -91,7 +91,6 @@ func TestNoStartWaitsForDeferredReceiptsWhenOneDiskStops(t *testing.T) {
 					longest = max(longest, d)
 				}
 			}
-			t.Log(longest)
 			w.must(0 < longest && longest < 50*time.Millisecond, "a start took %s", longest)
 		})
 	})

@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"fmt"
-	"github.com/millrace-io/millrace/internal/platform/exp"
 	"math/rand/v2"
 	"time"
 
@@ -186,9 +185,6 @@ func (m *meter) answered(k kind, planned time.Time) {
 // answeredAtOnce is firstAttempt and answered in one update.
 func (m *meter) answeredAtOnce(k kind, planned time.Time) {
 	latency := time.Since(planned)
-	if k == "publish" && latency/1000%4 == 0 {
-		exp.Event("pub", latency)
-	}
 	m.tallyPlanned(k, planned, func(t *tally) {
 		t.Sent++
 		t.Latency.record(latency)
