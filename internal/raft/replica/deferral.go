@@ -42,17 +42,17 @@ type thirdWatch struct {
 	deferred bool
 }
 
-func (w *thirdWatch) onStored(stored [3]uint64, dueAt time.Duration) {
+func (w *thirdWatch) onStored(stored [3]uint64, now, patience time.Duration) {
 	slices.Sort(stored[:])
 	if w.index != 0 && stored[0] >= w.index {
-		if !w.late {
+		if now < w.dueAt {
 			w.prompt++
 		}
 		w.index = 0
 	}
 	if w.index == 0 && stored[1] > stored[0] {
 		w.index = stored[1]
-		w.dueAt = dueAt
+		w.dueAt = now + patience
 		w.late = false
 	}
 }
