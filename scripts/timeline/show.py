@@ -7,7 +7,7 @@ lat = {t // 100: list(map(int, w)) for f in glob.glob(d + '/bench*') for t, k, w
 busy = sorted(t for t, h in lat.items() if sum(h) > 50)
 t0 = t1 = busy[0]
 for t in busy:
-    if t - t1 < 20: t1 = t
+    if t - t1 < 20 or t - t0 < 300: t1 = t
 T = range(t0, t1 - 10)
 def pct(ts, q=.99):
     h = [sum(x) for x in zip(*[lat[t] for t in ts if t in lat])]

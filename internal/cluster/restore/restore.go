@@ -2,6 +2,7 @@
 package restore
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"time"
@@ -41,7 +42,7 @@ func Open(place backup.Place, at time.Time, limit uint32, refuse func(error)) (*
 // Refound makes the first change of a new cluster's catalog that of a restored one. It waits for the backup's storage
 // and for backups, which may be nil, because it records the restore in both.
 func (o *Origin) Refound(first *record.Change, cluster uint64, logger *slog.Logger, backups backup.Place) error {
-	if err := o.FindFiles(); err != nil {
+	if err := cmp.Or(o.Doubt, o.FindFiles()); err != nil {
 		return fmt.Errorf("--restore: %w", err)
 	}
 	logger.Info("restoring", "backup", o.Name, "time", time.UnixMilli(o.Began).UTC())

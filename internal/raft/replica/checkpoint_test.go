@@ -72,11 +72,11 @@ func TestPressureRisesAsRowsGatherBehindACheckpoint(t *testing.T) {
 
 func TestRowsThatAreBeingCarriedAreNoBacklog(t *testing.T) {
 	r := newCheckpointRig(t)
-	r.pressureAt(120)
+	r.pressureAt(145)
 	r.writer.Advance(0)
 	most := 0
 	for r.store.Durable().Index == 0 {
-		r.applying.Advance(carryPause)
+		r.applying.Advance(carryPause / 2)
 		require.Zero(t, r.pressureAt(0))
 		most = max(most, r.store.DirtyBytes())
 	}

@@ -90,6 +90,9 @@ func (f Folder) OpenPart(slots keys.Range) (*Reader, error) {
 
 // A Backup is a full backup that is known to have all its files, or a point.
 type Backup struct {
+	// Doubt is set by Choose if the backup may be of another cluster than was meant. No cluster is then founded from it.
+	Doubt error
+
 	Folder
 	Times
 	Changes []*record.Change

@@ -105,7 +105,11 @@ func Choose(place Place, at time.Time) (*Backup, error) {
 		func(l Listed) bool { return l.Point == 0 && l.Began <= at.UnixMilli() },
 	} {
 		if i := slices.IndexFunc(whole, fits); i >= 0 {
-			return whole[i].Open()
+			b, err := whole[i].Open()
+			if err == nil {
+				b.Doubt = checkSuccessive(whole[i:])
+			}
+			return b, err
 		}
 	}
 	return nil, fmt.Errorf("%s has no backup from before %s: `millrace backup list` shows the times that it has", place, at.UTC().Format(time.RFC3339Nano))
@@ -130,6 +134,18 @@ func checkRelated(all []Listed) error {
 		if b.salt() != first.salt() {
 			return fmt.Errorf("%s and %s are of unrelated clusters: name the folder of one", first.Place, b.Place)
 		}
+	}
+	return nil
+}
+
+// checkSuccessive refuses the backups of clusters that ran at the same time, as a restored copy does beside its original.
+func checkSuccessive(byTime []Listed) error {
+	seen := map[uint64]bool{}
+	for i, l := range byTime {
+		if seen[l.cluster] && byTime[i-1].cluster != l.cluster {
+			return fmt.Errorf("%s and %s are of clusters that ran side by side: name the folder of one", l.Folder, byTime[i-1].Folder)
+		}
+		seen[l.cluster] = true
 	}
 	return nil
 }
