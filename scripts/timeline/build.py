@@ -19,7 +19,7 @@ edits = {
  'storage/store/store.go': [A('s.diskReads++', 'probe.Count("reads", 1)'), A('func (s *Store) Health() Health {', 'defer probe.Slow("health")()')],
  'storage/store/failure.go': [A('o.EventListener = &pebble.EventListener{', '''CompactionBegin: func(pebble.CompactionInfo) { probe.Event("merge", d.dir[len(d.dir)-1:]) },
   CompactionEnd: func(i pebble.CompactionInfo) { probe.Event("merged", d.dir[len(d.dir)-1:]); for _, t := range i.Output.Tables { probe.Event("output", i.Reason, t.Smallest.UserKey[0], i.Input[0].Level, i.Output.Level, t.Size) } },''')],
- 'platform/loop/pacer.go': [B('share := p.baseShare', 'if p.baseShare == CheckpointShare { probe.Count("cp", int(slice)) } else { probe.Count("mg", int(slice)) }')],
+ 'platform/loop/pacer.go': [(', baseShare: baseShare', ', baseShare: baseShare'), B('share := p.baseShare', 'if p.baseShare == CheckpointShare { probe.Count("cp", int(slice)) } else { probe.Count("mg", int(slice)) }')],
  'node/memory.go': [B('return memoryShares{', 'engine.DefaultSizes.CheckpointBytes = probe.Env("X_CP", engine.DefaultSizes.CheckpointBytes>>20) << 20')],
  'storage/store/checkpoint.go': [('s.active.cancelled = unwritten', 'if probe.Fix { s.active.cancelled = unwritten }'), B('c.lister.write(parts)', 'probe.Event("room", c.rows.bytes()>>20, c.carriage.room>>20)'), A('c.lister.add(number, t, rows)', 'probe.Event("rows", number, len(rows))')],
  'tools/bench/meter.go': [B('if k != kindActivate && k != kindBurst {', 'if k == kindPublish { probe.Latency(planned) }')],

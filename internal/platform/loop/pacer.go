@@ -7,13 +7,14 @@ import (
 )
 
 const (
-	// These are the shares of the cores that bulk work gets while none of it is behind. Each is a
-	// little more than the work needs on a node at its limit.
-	CheckpointShare, CompactionShare = 0.2, 0.1
-	// Bulk work runs in time slices with pauses between them. A slice that lasts longer than
-	// longestSlice has mostly waited for the disk or for a core, and counts as no longer than that.
-	shortestSlice, longestSlice = time.Millisecond, 3 * time.Millisecond
-	pressureLife                = 1500 * time.Millisecond
+	// These are the shares of the cores that bulk work gets while none of it is behind. Each is
+	// about twice what the work needs on a node at its limit.
+	CheckpointShare, CompactionShare = 0.14, 0.06
+	// Bulk work runs in time slices with pauses between them.
+	shortestSlice = time.Millisecond
+	// Up to maxCredit of waiting for the disk or for a core counts towards those pauses.
+	maxCredit    = 30 * time.Millisecond
+	pressureLife = 1500 * time.Millisecond
 )
 
 // A Pacer spreads a node's checkpoints and compactions evenly over time. They are a tenth of its
@@ -35,20 +36,27 @@ func NewPacer(s *System, baseShare float64) *Pacer {
 	return &Pacer{system: s, cores: float64(s.cores), baseShare: baseShare}
 }
 
-// Begin returns the function for one piece of work to call many times a millisecond. It is safe
+// Begin returns the function for one piece of work to call after each step. It is safe
 // on any goroutine, since Pebble writes a file's blocks on one of its own.
-func (p *Pacer) Begin() (pace func()) {
-	var began atomic.Int64
-	began.Store(int64(p.system.Now()))
+//
+// A step that lasts longer than longestStep has mostly waited, and counts as no longer than that. On
+// a busy core each write to a file is followed by a wait of several times its work.
+func (p *Pacer) Begin(longestStep time.Duration) (pace func()) {
+	var stepBegan, worked atomic.Int64
+	stepBegan.Store(int64(p.system.Now()))
 	return func() {
 		now := p.system.Now()
-		slice := now - time.Duration(began.Load())
-		if slice < shortestSlice || p.system.stopped.Load() {
+		step := now - time.Duration(stepBegan.Swap(int64(now)))
+		if time.Duration(worked.Add(int64(min(step, longestStep)))) < shortestSlice || p.system.stopped.Load() {
 			return
 		}
-		time.Sleep(p.pauseAfter(min(slice, longestSlice), now))
-		p.YieldToLoops()
-		began.Store(int64(p.system.Now()))
+		if pause := p.pauseAfter(time.Duration(worked.Swap(0)), now); pause > 0 {
+			time.Sleep(pause)
+			p.YieldToLoops()
+		} else {
+			p.system.Yield()
+		}
+		stepBegan.Store(int64(p.system.Now()))
 	}
 }
 
@@ -59,7 +67,7 @@ func (p *Pacer) pauseAfter(slice, now time.Duration) time.Duration {
 	if now-p.pressedAt < pressureLife {
 		share += p.pressure * (1 - p.baseShare)
 	}
-	p.pausedUntil = max(p.pausedUntil, now-slice) + time.Duration(float64(slice)/(share*p.cores))
+	p.pausedUntil = max(p.pausedUntil, now-maxCredit) + time.Duration(float64(slice)/(share*p.cores))
 	return p.pausedUntil - now
 }
 

@@ -170,32 +170,35 @@ func (w *backupWriter) createPart(c *capture, order PartOrder) {
 	case err != nil:
 		w.endCopy(c, err)
 	default:
-		w.writePart(c)
+		w.writePart(c, w.applier.host.beginPacedWork(longestChunk))
 	}
 }
+
+// longestChunk is about the most CPU time that a chunk takes.
+const longestChunk = 3 * time.Millisecond
 
 // A node with this batch interval is about two thirds busy. Its backups then take a share of the core, as its checkpoints do.
 const pacedFromInterval = 5 * time.Millisecond
 
 // writePart runs on the archive loop, a chunk at a time.
-func (w *backupWriter) writePart(c *capture) {
+func (w *backupWriter) writePart(c *capture, pace func()) {
 	a := w.applier
 	if c.released.Load() {
 		return
 	}
-	pace := a.host.beginPacedWork()
 	if ended, err := c.copy.Step(); ended {
 		w.endCopy(c, err)
 		return
 	}
 	a.postToControl(func(r *Replica) { r.backups[w.series].wroteAt = r.host.Runtime.Now() })
 	if pacer := a.host.Store.Pacer; pacer != nil {
-		pacer.YieldToLoops()
 		if a.host.Runtime.BatchInterval() >= pacedFromInterval {
 			pace()
+		} else {
+			pacer.YieldToLoops()
 		}
 	}
-	w.archive().Post(func() { w.writePart(c) })
+	w.archive().Post(func() { w.writePart(c, pace) })
 }
 
 func (w *backupWriter) endCopy(c *capture, err error) {

@@ -22,9 +22,9 @@ type checkpointRig struct {
 
 const rigCheckpointBytes = 2 << 20
 
-func (*checkpointRig) Begin() func()            { return func() {} }
-func (*checkpointRig) YieldToLoops()            {}
-func (r *checkpointRig) Press(pressure float64) { r.pressure = pressure }
+func (*checkpointRig) Begin(time.Duration) func() { return func() {} }
+func (*checkpointRig) YieldToLoops()              {}
+func (r *checkpointRig) Press(pressure float64)   { r.pressure = pressure }
 
 func newCheckpointRig(t *testing.T) *checkpointRig {
 	r := new(checkpointRig)

@@ -188,7 +188,7 @@ func (a *applier) digest(digester *store.Digester, span store.Span, e *raftpb.En
 		return
 	}
 	a.host.verifying.Post(func() {
-		digest, err := digester.Finish(a.host.beginPacedWork())
+		digest, err := digester.Finish(a.host.beginPacedWork(store.LongestStep))
 		a.Post(func() { a.digesting = false })
 		if err != nil {
 			return // The store has failed or is closed, and the replica is reopened.

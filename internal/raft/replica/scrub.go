@@ -176,15 +176,15 @@ func (s *scrubber) pace() func() {
 	if s.startingUp() {
 		return s.host.Runtime.Yield
 	}
-	return s.host.beginPacedWork()
+	return s.host.beginPacedWork(store.LongestStep)
 }
 
 // beginPacedWork returns the function for a piece of background work to call as it goes.
-func (h *Host) beginPacedWork() (pace func()) {
+func (h *Host) beginPacedWork(longestStep time.Duration) (pace func()) {
 	if h.Store.Pacer == nil {
 		return func() {}
 	}
-	return h.Store.Pacer.Begin()
+	return h.Store.Pacer.Begin(longestStep)
 }
 
 // afterReading calls next on the control loop, after a pause that keeps the pass to its speed.

@@ -4,15 +4,16 @@ import (
 	"bufio"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // A Pacer keeps the checkpoints and compactions of a node's stores out of the way of requests.
 type Pacer interface {
-	// Begin returns the function that one piece of work calls as it goes, on any goroutine. The
-	// function may sleep.
-	Begin() (pace func())
+	// Begin returns the function that one piece of work calls after each step, on any goroutine. The
+	// function may sleep. What a step takes beyond longestStep is taken for waiting.
+	Begin(longestStep time.Duration) (pace func())
 	// Press says how far a store is behind, from 0 to 1.
 	Press(pressure float64)
 	// YieldToLoops may wait for more urgent work. It is for work that needs no pauses.
@@ -22,11 +23,14 @@ type Pacer interface {
 // unpaced is the Pacer that never waits.
 type unpaced struct{}
 
-func (unpaced) Begin() func() { return func() {} }
-func (unpaced) Press(float64) {}
-func (unpaced) YieldToLoops() {}
+func (unpaced) Begin(time.Duration) func() { return func() {} }
+func (unpaced) Press(float64)              {}
+func (unpaced) YieldToLoops()              {}
 
 const (
+	// LongestStep is about the most CPU time that the store's bulk work takes between two calls of its pacing function.
+	LongestStep = 300 * time.Microsecond
+
 	stepsPerPace = 1 << 11
 	writeBytes   = 192 << 10
 
@@ -45,7 +49,7 @@ func compactionPressure(sublevels int) float64 {
 // beginWork returns the pacing function for one piece of work. It stops pacing once somebody waits
 // for this store.
 func (d *disk) beginWork(pacer Pacer) func() {
-	pace := pacer.Begin()
+	pace := pacer.Begin(LongestStep)
 	return func() {
 		if !d.urgent.Load() && d.failure() == nil {
 			pace()
