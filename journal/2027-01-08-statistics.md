@@ -53,8 +53,11 @@ So there is a row for each page and each tick in which one of its instances ende
 
 The heap was the wrong suspect. A read is paced by its estimated cost, and a second's ends lay on about 2,000 pages.
 
-Sorting at the gateway promises that an item comes once even if its values change between pages. A cursor in the order of ends cannot,
+Sorting at the gateway promises that an item comes once even if its values change between pages. A bare place in the order of ends cannot,
 for an instance that ends meanwhile. So a filter that admits live instances is still sorted at the gateway while it has at most 5,000 matches.
+Above that, such an instance was at first missed, and the manual only warned of it. The cursor now has the position of each shard's first answer, and an instance that
+ends later keeps its place among the live ones. One time for all shards would be smaller, but a lagging view or clock would put an end behind it. Answering every page as of that
+position would cost more with each page, and would break the promise that no answer reflects less than an earlier one.
 
 The random test found one fault: a search that was cut short just after its last ended instance gave a cursor before those that it had returned.
 

@@ -9,6 +9,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/transport/router"
+	"github.com/millrace-io/millrace/internal/view/search"
 )
 
 // gatherTimeout covers an election, and is how long a dead shard delays the answer.
@@ -22,9 +23,9 @@ const gatherTimeout = 4 * time.Second
 // (gather_nodes.go and gather_own.go). Only the shards that this leaves out are asked one by one.
 type gathering struct {
 	caller *caller
-	// req belongs to the gathering, which sends each shard only its own part of minPosition.
-	req         *api.Request
-	minPosition []*api.Progress
+	// req belongs to the gathering, which sends each shard only its own part of each of positions.
+	req       *api.Request
+	positions []dividedPosition
 	// body is req as it is sent to every shard, or nil if that differs.
 	body     []byte
 	deadline time.Duration
@@ -52,10 +53,13 @@ func (r *caller) gather(req *api.Request, slots keys.Range, g *gathering) {
 	g.questions = new([]*nodeQuestion)
 	g.deadline = r.Runtime.Now() + gatherTimeout
 	g.weight = weigh(req.SizeVT())
-	if position := minPositionOf(req); position != nil && len(*position) > 1 && isInOrder(*position) {
-		g.minPosition = *position
-		*position = nil
-	} else {
+	for _, field := range positionsOf(req) {
+		if len(*field) > 1 && isInOrder(*field) {
+			g.positions = append(g.positions, dividedPosition{field, *field})
+			*field = nil
+		}
+	}
+	if g.positions == nil {
 		g.body = wire.Marshal(req)
 	}
 	if slots == allSlots {
@@ -77,15 +81,24 @@ func (r *caller) gather(req *api.Request, slots keys.Range, g *gathering) {
 	})
 }
 
-// minPositionOf returns nil unless a request is a search or a count.
-func minPositionOf(req *api.Request) *[]*api.Progress {
+// A dividedPosition has been taken out of a field of a request.
+type dividedPosition struct {
+	field *[]*api.Progress
+	whole []*api.Progress
+}
+
+// positionsOf returns the fields of a request that have something for each shard.
+func positionsOf(req *api.Request) (fields []*[]*api.Progress) {
 	switch op := req.Op.(type) {
 	case *api.Request_Search:
-		return &op.Search.MinPosition
+		fields = append(fields, &op.Search.MinPosition)
+		if op.Search.From != nil {
+			fields = append(fields, &op.Search.From.FirstPosition)
+		}
 	case *api.Request_Count:
-		return &op.Count.MinPosition
+		fields = append(fields, &op.Count.MinPosition)
 	}
-	return nil
+	return fields
 }
 
 // isInOrder holds for any position that an answer has given.
@@ -100,17 +113,12 @@ func isInOrder(position []*api.Progress) bool {
 
 // requestFor returns the request for the owners of some slots. It is valid until the next call.
 func (g *gathering) requestFor(parts ...keys.Range) *api.Request {
-	if g.minPosition == nil {
-		return g.req
-	}
-	var own []*api.Progress
-	for _, part := range parts {
-		at, _ := slices.BinarySearchFunc(g.minPosition, part.First, func(p *api.Progress, slot uint32) int { return cmp.Compare(p.LastSlot, slot) })
-		for ; at < len(g.minPosition) && g.minPosition[at].FirstSlot <= part.Last; at++ {
-			own = append(own, g.minPosition[at])
+	for _, p := range g.positions {
+		*p.field = nil
+		for _, part := range parts {
+			*p.field = append(*p.field, search.ProgressIn(p.whole, part)...)
 		}
 	}
-	*minPositionOf(g.req) = own
 	return g.req
 }
 

@@ -53,11 +53,21 @@ func (o *endOrder) Pop() any {
 
 func (s *Search) beginByEnd() {
 	if s.req.From != nil && s.req.From.EndedAt == 0 {
-		s.requireEnd(api.Condition_ABSENT)
+		s.leaveEnded()
 		return
 	}
 	s.requireEnd(api.Condition_PRESENT)
 	s.ended = &endOrder{req: s.req, unlisted: s.pages, named: s.instances, ticks: s.endTicks()}
+}
+
+// leaveEnded goes on to the instances that had not ended when the shard first answered.
+func (s *Search) leaveEnded() {
+	s.ended = nil
+	if s.later.from == 0 {
+		s.requireEnd(api.Condition_ABSENT)
+	} else {
+		s.prepareFilter()
+	}
 }
 
 // requireEnd makes the filter that of the request, for the instances that have an end or for those that have none.
@@ -90,8 +100,7 @@ func (s *Search) stepThroughEnded(clauses []clause) {
 				s.pushNextOf(index.PageOf(top.Key), top, clauses)
 			}
 		case o.hasAll():
-			s.ended = nil
-			s.requireEnd(api.Condition_ABSENT)
+			s.leaveEnded()
 			return
 		case o.unread <= 1+o.taken/endsPerPage:
 			at := slices.Index(o.isRead, false)
@@ -133,8 +142,8 @@ func (s *Search) placeNamed() {
 	o := s.ended
 	s.view.shard.Visit(o.named[0], func(kept shard.Kept) {
 		s.chargeLoad(kept.Size())
-		if kept.EndedAt != 0 {
-			heap.Push(o, s.placeOf(kept.Key, kept.StartedAt, kept.EndedAt))
+		if place := s.placeOf(kept.Key, kept.StartedAt, kept.EndedAt); place.EndedAt != 0 {
+			heap.Push(o, place)
 		}
 	})
 	o.named = o.named[1:]
@@ -154,7 +163,7 @@ func (s *Search) pushNextOf(page uint64, after *api.Place, clauses []clause) {
 	var next *api.Place
 	for key, entry := range s.view.serving.Page(page).Entries() {
 		startedAt, endedAt := entry.Times()
-		if endedAt == 0 || endedAt < from || endedAt > to {
+		if endedAt == 0 || endedAt < from || endedAt > to || s.later.has(key, endedAt) {
 			continue
 		}
 		place := &api.Place{EndedAt: endedAt, StartedAt: startedAt, Key: key}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/view/search"
 )
 
 func TestASearchByEndReadsLittleOfALargeShard(t *testing.T) {
@@ -63,5 +64,47 @@ func TestAnInstanceThatEndsDuringASearchByEndComesOnce(t *testing.T) {
 		for !s.Step() {
 		}
 		require.Equal(t, started, instancesOf(s.Found().Items))
+	}
+}
+
+func TestAnInstanceThatEndsBetweenThePagesOfASearchByEndComesOnce(t *testing.T) {
+	for seed := range uint64(40) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		f := newFixture(t)
+		started := f.startOrders(150)
+		f.settle()
+		live := random.Perm(len(started))
+		endSome := func() {
+			for range min(random.IntN(8), len(live)) {
+				f.now += []int64{0, 0, 1, 500}[random.IntN(4)]
+				f.cancel(started[live[0]])
+				live = live[1:]
+			}
+			f.settle()
+		}
+		for range seed % 10 {
+			endSome()
+		}
+		req := &api.Search{ByEnd: true, NewestFirst: seed%2 == 0, Limit: 7}
+		if seed%3 == 0 {
+			named := &api.Condition{Field: api.FieldInstanceKey}
+			for _, key := range started {
+				named.Operands = append(named.Operands, &api.Operand{Number: int64(key)})
+			}
+			req.Conditions = []*api.Condition{named}
+		}
+		var got []uint64
+		for more := true; more; more = req.From != nil {
+			s := f.Search(req)
+			for !s.Step() {
+				if random.IntN(4) == 0 {
+					endSome()
+				}
+			}
+			got = append(got, instancesOf(s.Found().Items)...)
+			req.From = search.NextCursor(req, s.Found(), nil)
+			endSome()
+		}
+		require.ElementsMatch(t, started, got, "seed %d", seed)
 	}
 }

@@ -27,7 +27,7 @@ func (s *Search) items(kept shard.Kept) iter.Seq[*api.Item] {
 			item.Place = s.placeOf(kept.Key, kept.StartedAt, kept.EndedAt)
 			item.Place.Rank = rank
 			item.Place.Name = name
-			if search.Skips(s.req, item.Place) {
+			if s.hasPassed(item.Place) {
 				return true
 			}
 			if summary == nil {

@@ -55,6 +55,7 @@ type Search struct {
 	narrowing narrowing
 	// ended is set while a search by end goes through the instances that have ended. Those above come afterwards.
 	ended *endOrder
+	later laterEnds
 
 	// loadedAt is what the step had cost when the current instance was loaded, and paused says that the step
 	// has ended inside that instance.
@@ -78,6 +79,7 @@ type Search struct {
 func (v *View) Search(req *api.Search) *Search {
 	s := &Search{view: v, req: proto.CloneOf(req), firstPage: req.From == nil, tallied: map[string]*api.ElementCount{}}
 	s.req.From = search.FromIn(req, v.shard.Slots)
+	s.later.begin(search.ProgressIn(req.From.GetFirstPosition(), v.shard.Slots))
 	s.prepareFilter()
 	s.past = wantsPast(req.Kind, search.NewFilter(req.Conditions))
 	s.lookUp = s.findNamed()
@@ -146,7 +148,7 @@ func (s *Search) NeedsIndex() bool { return !s.lookUp }
 func (s *Search) Step() (done bool) {
 	s.beginStep()
 	s.watchParsing(s.view.shard)
-	if !s.findSignal() || s.Begun() && !s.trackChanges() {
+	if !s.findSignal() || !s.Begun() && !s.findLaterEnds() || s.Begun() && !s.trackChanges() {
 		return false
 	}
 	if s.lookUp {
@@ -418,7 +420,7 @@ func (s *Search) candidates(page index.Page, clauses []clause) (candidates []uin
 
 func (s *Search) isCandidate(key uint64, entry index.Entry, clauses []clause) bool {
 	changed := s.versions[key] != 0
-	return (changed || s.roots[key] || s.promising(entry, clauses)) && !s.isBeforeCursor(key, entry)
+	return (changed || s.roots[key] || s.promising(entry, clauses)) && s.isAhead(key, entry)
 }
 
 // examineInstances works through the listed instances, and reports whether the step may go on.
@@ -444,19 +446,25 @@ func (s *Search) promising(entry index.Entry, clauses []clause) bool {
 	return s.req.Kind != api.Search_INSTANCES || s.filter.Judge(ofTimes(entry.Times())) != search.Fails
 }
 
-func (s *Search) isBeforeCursor(key uint64, entry index.Entry) bool {
+// isAhead reports whether an instance may have a place that the search has yet to reach.
+func (s *Search) isAhead(key uint64, entry index.Entry) bool {
 	startedAt, endedAt := entry.Times()
 	if s.versions[key] != 0 && s.ended == nil {
 		endedAt = 0 // It may have ended after the answer's position.
 	}
 	place := s.placeOf(key, startedAt, endedAt)
 	place.Rank = math.MaxUint64
-	return search.Skips(s.req, place)
+	return !s.hasPassed(place)
+}
+
+// hasPassed reports whether a place belongs to an earlier page, or to the ends when the search is beyond those.
+func (s *Search) hasPassed(place *api.Place) bool {
+	return place.EndedAt != 0 && s.ended == nil || search.Skips(s.req, place)
 }
 
 // placeOf returns the place of an instance.
 func (s *Search) placeOf(key uint64, startedAt, endedAt int64) *api.Place {
-	if !s.req.ByEnd {
+	if !s.req.ByEnd || s.later.has(key, endedAt) {
 		endedAt = 0
 	}
 	return &api.Place{StartedAt: startedAt, Key: key, ByEnd: s.req.ByEnd, EndedAt: endedAt}

@@ -679,8 +679,11 @@ type Place struct {
 	SortFields uint32   `protobuf:"varint,6,opt,name=sort_fields,json=sortFields,proto3" json:"sort_fields,omitempty"`
 	Returned   []uint64 `protobuf:"fixed64,7,rep,packed,name=returned,proto3" json:"returned,omitempty"`
 	// Only with Search.by_end, where ended_at decides first.
-	ByEnd         bool  `protobuf:"varint,8,opt,name=by_end,json=byEnd,proto3" json:"by_end,omitempty"`
-	EndedAt       int64 `protobuf:"varint,9,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
+	ByEnd   bool  `protobuf:"varint,8,opt,name=by_end,json=byEnd,proto3" json:"by_end,omitempty"`
+	EndedAt int64 `protobuf:"varint,9,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
+	// Only in the cursor of such a search, if it admits instances that have not ended: the position of each shard's
+	// first answer, in order. An instance that has ended since then keeps its place among those that have not.
+	FirstPosition []*Progress `protobuf:"bytes,10,rep,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -776,6 +779,13 @@ func (x *Place) GetEndedAt() int64 {
 		return x.EndedAt
 	}
 	return 0
+}
+
+func (x *Place) GetFirstPosition() []*Progress {
+	if x != nil {
+		return x.FirstPosition
+	}
+	return nil
 }
 
 // Gap says where a search goes on in some slots.
@@ -2213,7 +2223,7 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"conditions\"5\n" +
 	"\aOperand\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x03R\x06number\"\xf5\x01\n" +
+	"\x06number\x18\x02 \x01(\x03R\x06number\"\xb3\x02\n" +
 	"\x05Place\x12\x1d\n" +
 	"\n" +
 	"started_at\x18\x01 \x01(\x03R\tstartedAt\x12\x10\n" +
@@ -2225,7 +2235,9 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"sortFields\x12\x1a\n" +
 	"\breturned\x18\a \x03(\x06R\breturned\x12\x15\n" +
 	"\x06by_end\x18\b \x01(\bR\x05byEnd\x12\x19\n" +
-	"\bended_at\x18\t \x01(\x03R\aendedAt\"i\n" +
+	"\bended_at\x18\t \x01(\x03R\aendedAt\x12<\n" +
+	"\x0efirst_position\x18\n" +
+	" \x03(\v2\x15.millrace.v1.ProgressR\rfirstPosition\"i\n" +
 	"\x03Gap\x12\x1d\n" +
 	"\n" +
 	"first_slot\x18\x01 \x01(\rR\tfirstSlot\x12\x1b\n" +
@@ -2407,25 +2419,26 @@ var file_millrace_v1_views_proto_depIdxs = []int32{
 	5,  // 7: millrace.v1.Condition.scope:type_name -> millrace.v1.Scope
 	4,  // 8: millrace.v1.Alternative.conditions:type_name -> millrace.v1.Condition
 	9,  // 9: millrace.v1.Place.gaps:type_name -> millrace.v1.Gap
-	8,  // 10: millrace.v1.Gap.from:type_name -> millrace.v1.Place
-	10, // 11: millrace.v1.Coverage.position:type_name -> millrace.v1.Progress
-	13, // 12: millrace.v1.ElementInstance.incident:type_name -> millrace.v1.Incident
-	10, // 13: millrace.v1.Count.min_position:type_name -> millrace.v1.Progress
-	18, // 14: millrace.v1.Count.statistics:type_name -> millrace.v1.StatisticsQuery
-	5,  // 15: millrace.v1.Count.scope:type_name -> millrace.v1.Scope
-	2,  // 16: millrace.v1.StatisticsQuery.group_by:type_name -> millrace.v1.StatisticsQuery.Grouping
-	20, // 17: millrace.v1.Statistics.groups:type_name -> millrace.v1.StatisticsGroup
-	21, // 18: millrace.v1.Statistics.total:type_name -> millrace.v1.Runs
-	2,  // 19: millrace.v1.Statistics.group_by:type_name -> millrace.v1.StatisticsQuery.Grouping
-	21, // 20: millrace.v1.StatisticsGroup.runs:type_name -> millrace.v1.Runs
-	26, // 21: millrace.v1.ReadFeed.cursor:type_name -> millrace.v1.FeedCursor
-	5,  // 22: millrace.v1.ReadFeed.scope:type_name -> millrace.v1.Scope
-	10, // 23: millrace.v1.FeedCursor.progress:type_name -> millrace.v1.Progress
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	10, // 10: millrace.v1.Place.first_position:type_name -> millrace.v1.Progress
+	8,  // 11: millrace.v1.Gap.from:type_name -> millrace.v1.Place
+	10, // 12: millrace.v1.Coverage.position:type_name -> millrace.v1.Progress
+	13, // 13: millrace.v1.ElementInstance.incident:type_name -> millrace.v1.Incident
+	10, // 14: millrace.v1.Count.min_position:type_name -> millrace.v1.Progress
+	18, // 15: millrace.v1.Count.statistics:type_name -> millrace.v1.StatisticsQuery
+	5,  // 16: millrace.v1.Count.scope:type_name -> millrace.v1.Scope
+	2,  // 17: millrace.v1.StatisticsQuery.group_by:type_name -> millrace.v1.StatisticsQuery.Grouping
+	20, // 18: millrace.v1.Statistics.groups:type_name -> millrace.v1.StatisticsGroup
+	21, // 19: millrace.v1.Statistics.total:type_name -> millrace.v1.Runs
+	2,  // 20: millrace.v1.Statistics.group_by:type_name -> millrace.v1.StatisticsQuery.Grouping
+	21, // 21: millrace.v1.StatisticsGroup.runs:type_name -> millrace.v1.Runs
+	26, // 22: millrace.v1.ReadFeed.cursor:type_name -> millrace.v1.FeedCursor
+	5,  // 23: millrace.v1.ReadFeed.scope:type_name -> millrace.v1.Scope
+	10, // 24: millrace.v1.FeedCursor.progress:type_name -> millrace.v1.Progress
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_millrace_v1_views_proto_init() }

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -46,6 +47,36 @@ func OnlyMissingRemain(s *api.Search, page *api.Found) bool {
 
 // NextCursor returns the cursor that follows a merged page, or nil if the search is over. missing has the slots that did not answer.
 func NextCursor(s *api.Search, page *api.Found, missing []keys.Range) *api.Place {
+	next := nextPlace(s, page, missing)
+	if next != nil && s.ByEnd && !AdmitsOnlyEnded(NewFilter(s.Conditions)) {
+		next.FirstPosition = firstPosition(s.From.GetFirstPosition(), page.Coverage.GetPosition())
+	}
+	return next
+}
+
+// firstPosition adds to a cursor's first position the shards that have now answered for the first time.
+func firstPosition(known, answered []*api.Progress) []*api.Progress {
+	all := slices.Clone(known)
+	for _, p := range answered {
+		if len(ProgressIn(known, keys.Range{First: p.FirstSlot, Last: p.LastSlot})) == 0 {
+			all = append(all, p)
+		}
+	}
+	slices.SortFunc(all, func(a, b *api.Progress) int { return cmp.Compare(a.FirstSlot, b.FirstSlot) })
+	return all
+}
+
+// ProgressIn returns the part of a position, which is in order, that is about some slots.
+func ProgressIn(position []*api.Progress, slots keys.Range) []*api.Progress {
+	first, _ := slices.BinarySearchFunc(position, slots.First, func(p *api.Progress, slot uint32) int { return cmp.Compare(p.LastSlot, slot) })
+	end := first
+	for end < len(position) && position[end].FirstSlot <= slots.Last {
+		end++
+	}
+	return position[first:end]
+}
+
+func nextPlace(s *api.Search, page *api.Found, missing []keys.Range) *api.Place {
 	if len(missing) == 0 && (len(s.From.GetGaps()) == 0 || page.Next == nil && len(page.Items) == 0) {
 		return page.Next
 	}
@@ -100,6 +131,7 @@ func appendGap(gaps []*api.Gap, slots keys.Range, from *api.Place) []*api.Gap {
 // CursorAt returns a cursor for a place that lies before another cursor, which may be nil. It keeps the gaps that are still open there.
 func CursorAt(s *api.Search, place, later *api.Place) *api.Place {
 	cursor := withoutGaps(place)
+	cursor.FirstPosition = cmp.Or(later, s.From).GetFirstPosition()
 	for _, gap := range later.GetGaps() {
 		if gap.From == nil || Compare(s, gap.From, place) < 0 {
 			cursor.Gaps = append(cursor.Gaps, gap)
