@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
@@ -47,7 +49,7 @@ func (p *process) submit(req *api.Request) *api.Response {
 	response, inTime := await(&p.scheduler, clientTimeout, func(give func(*api.Response)) {
 		p.onExit = append(p.onExit, func() { give(nil) })
 		p.listener.Post(func() {
-			p.backend.Submit(context.Background(), req, func(response *api.Response) {
+			p.backend.Submit(context.Background(), asOnTheStream(req), func(response *api.Response) {
 				if answered {
 					p.failf("%s answered %v twice", p.node, req)
 				}
@@ -59,6 +61,16 @@ func (p *process) submit(req *api.Request) *api.Response {
 	pausedMeanwhile := p.pauses > 0 || p.resumedAt > began
 	p.must(inTime || pausedMeanwhile, "%s did not answer %v in %s", p.node, req, clientTimeout)
 	return response
+}
+
+// asOnTheStream returns a copy of a write that the engine may recycle.
+func asOnTheStream(req *api.Request) *api.Request {
+	if req.RequestId == "" {
+		return req
+	}
+	tagged := proto.CloneOf(req)
+	tagged.Tag = 1
+	return tagged
 }
 
 // ask sends a read through one node after another until the answer is conclusive.
