@@ -33,7 +33,8 @@ func (l *laterEnds) has(key uint64, endedAt int64) bool {
 
 // findLaterEnds reports whether the step may go on.
 func (s *Search) findLaterEnds() (goOn bool) {
-	l, v := &s.later, s.view
+	l := &s.later
+	v := s.view
 	for l.next != 0 && l.next <= v.shard.LastChange() {
 		if s.stepIsOver() {
 			return false
