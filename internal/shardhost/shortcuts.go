@@ -1,13 +1,10 @@
 package shardhost
 
 import (
-	"time"
-
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/shard"
-	"github.com/millrace-io/millrace/internal/transport/router"
 )
 
 // Shortcuts.
@@ -26,14 +23,11 @@ import (
 //  4. The first leader replies as usual, and the caller takes whichever comes first. So a shortcut may be left out at any step.
 //
 // An offer that is taken and settled stays so. But a late copy of an update can find nothing owed because its wait has meanwhile taken
-// the message, whose run has joined the hold. So step 3 is left out if the instance may have answered an offer since the attempt was made.
-
-// answersKeptFor leaves room for clocks that run at very different rates.
-const answersKeptFor = 4 * router.ShortcutLife
+// the message, whose run has joined the hold. So step 3 is left out unless the mailbox finds the subscription fresh.
 
 // isPlain reports whether a receipt says only that an offer is taken, or that a wait is owed nothing.
 func isPlain(m *record.Envelope, receipt *record.Receipt) bool {
-	plain := record.Receipt{TookThrough: m.Offer.GetPosition(), Earliest: receipt.GetEarliest(), Latest: receipt.GetLatest()}
+	plain := record.Receipt{TookThrough: m.Offer.GetPosition(), Closed: receipt.GetClosed(), LeftAt: receipt.GetLeftAt(), Earliest: receipt.GetEarliest(), Latest: receipt.GetLatest()}
 	return receipt.GetTookThrough() == plain.TookThrough && receipt.SizeVT() == plain.SizeVT()
 }
 
@@ -60,49 +54,24 @@ type shortcutTaker struct {
 	// attempts has one for each command, which may be nil.
 	attempts []*record.Attempt
 	taken    []*record.Shortcut
-	// newer has the instances that have answered an offer since newerSince, and older those of answersKeptFor or more before that.
-	// They are noted only once the leader has been sent a shortcut, so both are nil at first.
-	newer, older map[uint64]bool
-	newerSince   time.Duration
 }
 
 // applied decides step 3 for a command.
 func (t *shortcutTaker) applied(cmd *record.Command, result *shard.Result) {
 	t.attempts = append(t.attempts, cmd.Attempt)
-	if cmd.SentAt == 0 || t.newer == nil && len(cmd.Shortcuts) == 0 {
+	if len(cmd.Shortcuts) == 0 || result.Provisional {
 		return
 	}
 	envelopes := cmd.Bundle
 	if len(envelopes) == 0 {
 		envelopes = []*record.Envelope{cmd.Envelope}
 	}
-	t.noteAnswers(envelopes)
-	if result.Provisional {
-		return
-	}
 	for _, s := range cmd.Shortcuts {
 		m := envelopes[s.Envelope]
-		if isPlain(m, receiptOf(int(s.Envelope), result.Receipt)) && (m.Wait == nil || !t.mayHaveAnswered(m.Wait.Subscription.Instance)) {
+		if isPlain(m, receiptOf(int(s.Envelope), result.Receipt)) && (m.Wait == nil || m.Wait.Subscription.Fresh) {
 			t.taken = append(t.taken, s)
 		}
 	}
-}
-
-func (t *shortcutTaker) noteAnswers(envelopes []*record.Envelope) {
-	if now := t.Runtime.Now(); t.newer == nil || now-t.newerSince >= answersKeptFor {
-		t.older = t.newer
-		t.newer = make(map[uint64]bool, len(t.older))
-		t.newerSince = now
-	}
-	for _, m := range envelopes {
-		if m.Wait != nil && (m.Wait.Closed || m.Wait.Took != 0 || len(m.Before) > 0) {
-			t.newer[m.Wait.Subscription.Instance] = true
-		}
-	}
-}
-
-func (t *shortcutTaker) mayHaveAnswered(instance uint64) bool {
-	return t.older == nil || t.newer[instance] || t.older[instance]
 }
 
 func (t *shortcutTaker) committed() {

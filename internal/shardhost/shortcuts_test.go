@@ -21,14 +21,10 @@ var theAttempt = &record.Attempt{Node: 7, Id: 1}
 
 const waitsOnce = "paid: receiveTask; message paid vessel\nstart -> paid"
 
-// newTwoShards returns a pair whose mailboxes have been sent shortcuts for long enough to take them.
 func newTwoShards(t *testing.T) twoShards {
 	s := twoShards{newFarMailbox(t), &farMailbox{rig: newRig(t)}}
 	s.mailboxes.host.Node = s.mailboxes
 	s.mailboxes.host.shard.Slots = keys.Range{First: 1, Last: keys.Slots - 1}
-	s.mailboxes.receive(s.start("first", "other: receiveTask; message other k\nstart -> other"))
-	require.Empty(t, s.mailboxes.answered, "a new leader cannot know which offers were answered")
-	s.mailboxes.clock.Advance(answersKeptFor)
 	return s
 }
 

@@ -115,6 +115,8 @@ func readHead(row []byte) (h head, end int) {
 	return h, end
 }
 
+func endOfTail(row []byte) int { return len(row) - 1 - int(row[len(row)-1]) }
+
 func (i *Instance) wide() bool { return max(i.Breadth(), i.PagedTokens()) > WideBreadth }
 
 // migratedOften reports whether the instance needs a snapshot, so that loading it does not parse one model after another.
@@ -185,10 +187,9 @@ func (it *Table) load(key uint64) *Instance {
 		return nil
 	}
 	i := it.cache.blank()
-	last := len(row) - 1
-	tailEnd := last - int(row[last])
+	tailEnd := endOfTail(row)
 	i.row = append(slices.Grow(i.row, len(row)+stepRoom), row[:tailEnd]...)
-	i.bookmark = append(i.bookmark, row[tailEnd:last]...)
+	i.bookmark = append(i.bookmark, row[tailEnd:len(row)-1]...)
 	i.Head, i.tailAt = readHead(row)
 	it.replay(i, key)
 	if i.Head.Snapshot > i.Head.Chunked || i.Head.Chunked > i.Version {
@@ -403,6 +404,27 @@ func (it *Table) SetAside(key uint64) bool {
 	it.Rows.Insert(rows.Annex(key, rows.AnnexSetAside), bytes.Clone(row))
 	it.Remove(key)
 	return true
+}
+
+// IsSetAside reports whether SetAside has moved the row of an instance.
+func (it *Table) IsSetAside(key uint64) bool {
+	return it.Rows.Get(rows.Annex(key, rows.AnnexSetAside)) != nil
+}
+
+// TookEarly reports whether an instance, which may have been set aside, took a message before its journal had any chunk.
+func (it *Table) TookEarly(key, message uint64) bool {
+	var steps []byte
+	for _, at := range []rows.Key{RowKey(key), rows.Annex(key, rows.AnnexSetAside)} {
+		if row := it.Rows.Get(at); row != nil {
+			_, tailAt := readHead(row)
+			steps = row[tailAt:endOfTail(row)]
+		}
+	}
+	it.Chunks(key, 1, func(_ uint64, first []byte) bool {
+		steps = first
+		return false
+	})
+	return slices.Contains(slices.Collect(process.Messages(key, steps)), message)
 }
 
 // RowsFrom returns the keys of the next rows of instances.

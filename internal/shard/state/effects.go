@@ -49,7 +49,7 @@ type Outgoing struct {
 // Confirmation returns what the sender is to log once the receiver has committed the envelope.
 func (sent *Outgoing) Confirmation(receipt *record.Receipt) *record.Confirmation {
 	c := &record.Confirmation{OutboxKey: sent.Key, Serial: sent.Serial, Receipt: receipt}
-	if sent.Other == nil && !sent.Asks && receipt.GetUnsettled() == 0 {
+	if sent.Other == nil && !sent.Asks && receipt.GetUnsettled() == 0 && !receipt.GetClosed() {
 		c.Plain = true
 		c.Holds = sent.Holds
 	}
