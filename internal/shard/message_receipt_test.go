@@ -10,6 +10,9 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
+// A message with these variables is answered by an update.
+var tooLargeForAReceipt = []byte(`{"note":"` + strings.Repeat("n", 5000) + `"}`)
+
 // A queueOfTwo has two instances that wait at one mailbox on another shard.
 type queueOfTwo struct {
 	*losingCluster
@@ -73,7 +76,7 @@ func TestAMessageWhoseReceiptIsLostReachesNoSecondInstance(t *testing.T) {
 		},
 		"grown long, and set aside": func(q *queueOfTwo) {
 			for n := range 9 {
-				q.must(fmt.Sprint(n), "", set(q.first, []byte(`{"note":"`+strings.Repeat("n", 3000)+`"}`)))
+				q.must(fmt.Sprint(n), "", set(q.first, tooLargeForAReceipt))
 			}
 			q.setFirstAside()
 		},
@@ -90,7 +93,9 @@ func TestAMessageWhoseReceiptIsLostReachesNoSecondInstance(t *testing.T) {
 
 func TestAReviewThatOvertakesAReceiptDoesNotPassTheMessageOn(t *testing.T) {
 	q := newQueueOfTwo(t)
-	q.deliver(q.opening)
+	q.must("leave", "", cancel(q.begin("third")))
+	q.settle()
+	q.deliver(q.opening) // After a later wait's closing, this repeat is suspect.
 	offer := q.offer()
 	q.deliver(offer)
 	q.now += 2 * minute

@@ -435,14 +435,15 @@ func (mb *Mailboxes) placeSubscription(b *mailbox, consumer *record.Consumer, up
 
 // endOffer records which messages of an offer were taken, if any.
 func (mb *Mailboxes) endOffer(b *mailbox, consumer *record.Consumer, o *record.OpenOffer, answer *record.SubscriptionUpdate) {
-	if mb.saysTaken(answer, o) {
+	mb.completeGone(answer, o)
+	if answer.Took == o.Message {
 		mb.markTaken(consumer, o.Position, o.Message, answer.Subscription.Instance)
 		for _, key := range answer.TookFollowing {
 			mb.recordDelivery(consumer, key, answer.Subscription.Instance)
 		}
 		mb.Effects.Released = append(mb.Effects.Released, answer.TookFollowing...)
 		consumer.LastFollowing = uint32(len(answer.TookFollowing))
-		mb.noteTaken(b, consumer, answer.Subscription.Instance, max(answer.TookThrough, o.Position))
+		mb.noteTaken(b, consumer, answer.Subscription.Instance, answer.TookThrough)
 	} else if consumer.BesideThrough != 0 {
 		consumer.LeftBehind = true
 	}

@@ -45,7 +45,12 @@ func (mb *Mailboxes) OnOfferConfirmed(o *record.Offer, receipt *record.Receipt) 
 	mb.Save(b)
 }
 
-// saysTaken reports whether the answer to an offer says that its message was taken, or implies that.
-func (mb *Mailboxes) saysTaken(answer *record.SubscriptionUpdate, o *record.OpenOffer) bool {
-	return answer.Took == o.Message || answer.Gone && o.To.Fresh && !mb.HasLostSince(claimedSince(o.To))
+// completeGone adds to the answer for a wait that is gone what the lost receipt of its offer has said, if there was one.
+// The messages behind that offer are unacknowledged until now, so this is also when they are extended.
+func (mb *Mailboxes) completeGone(answer *record.SubscriptionUpdate, o *record.OpenOffer) {
+	if answer.Gone && o.To.Fresh && !mb.HasLostSince(claimedSince(o.To)) {
+		answer.Took = o.Message
+		answer.TookThrough = o.Position
+		answer.LeftAt = mb.Meta.Now
+	}
 }
