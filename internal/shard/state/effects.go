@@ -40,20 +40,15 @@ type Outgoing struct {
 	Key, Encoded []byte
 	Holds        []uint64
 	// Other is the envelope itself, unless that is an update or an offer. The remaining fields describe one of those.
-	Other         *record.Envelope
-	ProcessID     string
-	OpenedAt      int64
-	IsOffer, Asks bool
+	Other     *record.Envelope
+	ProcessID string
+	OpenedAt  int64
+	IsOffer   bool
 }
 
 // Confirmation returns what the sender is to log once the receiver has committed the envelope.
 func (sent *Outgoing) Confirmation(receipt *record.Receipt) *record.Confirmation {
-	c := &record.Confirmation{OutboxKey: sent.Key, Serial: sent.Serial, Receipt: receipt}
-	if sent.Other == nil && !sent.Asks && receipt.GetUnsettled() == 0 && !receipt.GetClosed() {
-		c.Plain = true
-		c.Holds = sent.Holds
-	}
-	return c
+	return &record.Confirmation{OutboxKey: sent.Key, Serial: sent.Serial, Receipt: receipt}
 }
 
 // OutcomeOf returns the latest outcome for a provisional result, or else that result.
