@@ -12,6 +12,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/shard"
 )
 
 // twoShards has one for the instances and one for the mailboxes. The test carries the commands between them.
@@ -21,14 +22,10 @@ var theAttempt = &record.Attempt{Node: 7, Id: 1}
 
 const waitsOnce = "paid: receiveTask; message paid vessel\nstart -> paid"
 
-// newTwoShards returns a pair whose mailboxes have been sent shortcuts for long enough to take them.
 func newTwoShards(t *testing.T) twoShards {
 	s := twoShards{newFarMailbox(t), &farMailbox{rig: newRig(t)}}
 	s.mailboxes.host.Node = s.mailboxes
 	s.mailboxes.host.shard.Slots = keys.Range{First: 1, Last: keys.Slots - 1}
-	s.mailboxes.receive(s.start("first", "other: receiveTask; message other k\nstart -> other"))
-	require.Empty(t, s.mailboxes.answered, "a new leader cannot know which offers were answered")
-	s.mailboxes.clock.Advance(answersKeptFor)
 	return s
 }
 
@@ -105,12 +102,11 @@ func TestAWaitThatIsOwedAMessageTakesNoShortcutEvenByALateCopy(t *testing.T) {
 	require.Len(t, update.Shortcuts, 1)
 	s.publish(update)
 	s.mailboxes.receive(update)
-	s.instances.receive(s.mailboxes.lastSent())
-	answer := s.instances.lastSent()
-	answer.Bundle = answer.Bundle[1:] // The second wait is not in place.
-	answer.Shortcuts = nil
-	require.True(t, answer.Bundle[0].Wait.Closed)
-	s.mailboxes.receive(answer)
+	offer := s.mailboxes.lastSent()
+	s.instances.receive(offer)
+	require.Equal(t, "sent", s.instances.lastSent().Envelope.Wait.Name, "the second wait is not in place")
+	taken := new(shard.OutgoingOf(offer.Envelope)).Confirmation(&record.Receipt{TookThrough: 1, Closed: true})
+	s.mailboxes.log(&record.Command{Confirmations: []*record.Confirmation{taken}})
 	s.mailboxes.receive(update)
 	require.Empty(t, s.mailboxes.answered)
 }
