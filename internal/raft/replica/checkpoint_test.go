@@ -42,7 +42,7 @@ func newCheckpointRig(t *testing.T) *checkpointRig {
 // pressureAt applies entries until the rows in memory are that share of a checkpoint's size. Each row is
 // written twice, which makes the young ones worth carrying.
 func (r *checkpointRig) pressureAt(percent int) float64 {
-	const lifespan = 3000
+	const lifespan = 2000
 	key := func(row uint64) []byte { return binary.BigEndian.AppendUint64([]byte{1}, row) }
 	for r.pressure = 0; ; r.rows++ {
 		r.store.Put(key(r.rows+lifespan), make([]byte, 200))
