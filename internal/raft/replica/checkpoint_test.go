@@ -72,7 +72,7 @@ func TestPressureRisesAsRowsGatherBehindACheckpoint(t *testing.T) {
 
 func TestRowsThatAreBeingCarriedAreNoBacklog(t *testing.T) {
 	r := newCheckpointRig(t)
-	r.pressureAt(145)
+	r.pressureAt(hurriedPercent - 1)
 	r.writer.Advance(0)
 	most := 0
 	for r.store.Durable().Index == 0 {
