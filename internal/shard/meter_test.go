@@ -42,7 +42,7 @@ type compactionBrake struct{ on atomic.Bool }
 var brake compactionBrake
 
 func (b *compactionBrake) Begin(time.Duration) func() { return b.YieldToLoops }
-func (b *compactionBrake) Press(float64) {}
+func (b *compactionBrake) Press(float64)              {}
 
 func (b *compactionBrake) YieldToLoops() {
 	for b.on.Load() {
