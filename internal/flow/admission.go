@@ -26,6 +26,8 @@ type admission struct {
 	shutUntil time.Duration
 	// speed is the machine's at the last tick.
 	speed float64
+	// leftForTimers is what requests to running instances then left of it, or zero if they were a flood.
+	leftForTimers float64
 }
 
 // An account is what a shard has learned about one process. Its sums fade with time.
@@ -47,7 +49,11 @@ type account struct {
 
 	starts, work, timersAdded     float64
 	timerWork, timersFired, turns float64
+	foreseen                      float64
 	cycles                        cycleRate
+	// foreseenCycles is in work a tick, and holds until foreseenUntil.
+	foreseenCycles float64
+	foreseenUntil  time.Duration
 
 	// All its starts are refused until suspendedUntil, with the reason suspension.
 	suspension     Refusal
@@ -70,15 +76,26 @@ func (a *admission) account(process uint64, now time.Duration) *account {
 }
 
 // costOfStart is the work that has been done for each start, and that the timers still to fire will take.
+// It also returns the part that falls to timers.
 //
 // The work may be for instances that were started long ago, as in a storm. So one start is never
 // charged more than a limit, and a process is always allowed a few.
-func (c *account) costOfStart(limit float64) float64 {
-	promised := 0.0
+func (c *account) costOfStart(limit float64) (cost, ofTimers float64) {
+	timers := c.timerWork
 	if c.timersFired > 0 {
-		promised = max(0, c.timersAdded) * c.timerWork / c.timersFired
+		timers += max(0, c.timersAdded) * c.timerWork / c.timersFired
 	}
-	return min(float64(commandWork)+(c.work+promised)/(c.starts+1), limit)
+	timers = max(timers, c.foreseen)
+	return min(float64(commandWork)+(c.work-c.timerWork+timers)/(c.starts+1), limit), min(timers/(c.starts+1), limit)
+}
+
+// surcharge is what a bucket pays for timers beyond their cost. They go before requests, and by the time that those
+// fall behind, the starts have been accepted. So they are held beforehand to what the requests leave.
+func (a *admission) surcharge(ofTimers, level float64) float64 {
+	if a.leftForTimers == 0 {
+		return 0
+	}
+	return ofTimers * max(0, level/a.leftForTimers-1)
 }
 
 func (a *admission) currentLevel(speed float64) float64 {
@@ -128,8 +145,8 @@ func (a *admission) admit(ticket Ticket, speed float64, delay, now time.Duration
 	for _, process := range processes {
 		started := a.account(process, now)
 		payer := a.account(cmp.Or(ticket.Caller, process), now)
-		cost := started.costOfStart(maxCharge(level, speed))
-		payer.spent += cost * payer.crowd
+		cost, ofTimers := started.costOfStart(maxCharge(level, speed))
+		payer.spent += (cost + a.surcharge(ofTimers, level)) * payer.crowd
 		payer.charged += cost
 		started.starts++
 		if isCall {
@@ -163,6 +180,8 @@ func (a *admission) observe(usage Usage, now time.Duration) {
 	c.timerWork += float64(usage.TimerWork)
 	c.timersFired += float64(usage.TimersFired)
 	c.turns += float64(usage.Turns)
+	c.foreseen += float64(usage.Foreseen)
+	c.foreseeCycles(usage.ForeseenCycles, now)
 	if usage.Occurrences > 0 {
 		c.cycles.add(usage.Occurrences, usage.Periods/time.Duration(usage.Occurrences))
 	}
@@ -228,6 +247,10 @@ func (a *admission) tick(p pressure, speed float64, now time.Duration) {
 	}
 	if p.liveAtRisk && !p.isFlood(speed) {
 		a.shutUntil = now + 2*Tick
+	}
+	a.leftForTimers = 0
+	if !p.isFlood(speed) {
+		a.leftForTimers = max(maxYieldedShare*speed-p.liveDemand, leastForTimers*speed)
 	}
 	a.limitCycles(speed, now)
 	unlimited := a.level == 0
@@ -303,4 +326,5 @@ func (c *account) fade(level, speed float64) {
 	c.timerWork *= memory
 	c.timersFired *= memory
 	c.turns *= memory
+	c.foreseen *= memory
 }

@@ -38,13 +38,22 @@ func (r *cycleRate) tick() {
 
 // cycleWork is what the process's cycles take in a tick, with the steps that follow them.
 func (c *account) cycleWork() float64 {
-	return c.cycles.perTick * c.timerWork / max(1, c.timersFired-c.turns)
+	return max(c.foreseenCycles, c.cycles.perTick*c.timerWork/max(1, c.timersFired-c.turns))
+}
+
+// foreseeCycles keeps the highest forecast for a while, since a commit reports only on the cycles that it has touched.
+func (c *account) foreseeCycles(perSecond Work, now time.Duration) {
+	if perTick := float64(perSecond) * Tick.Seconds(); perTick >= c.foreseenCycles || now > c.foreseenUntil {
+		c.foreseenCycles = perTick
+		c.foreseenUntil = now + 2*shortestPeriod
+	}
 }
 
 // limitCycles refuses the starts of the processes that have a real part in the cycles, if those exceed their budget.
 func (a *admission) limitCycles(speed float64, now time.Duration) {
 	var total, processes float64
 	for _, c := range a.all {
+		c.foreseeCycles(0, now)
 		if work := c.cycleWork(); work >= 1 {
 			total += work
 			processes++

@@ -49,6 +49,8 @@ const (
 	// While requests to running instances are behind, the level is cut by yieldingCut in each tick,
 	// until all processes together take on the share yieldingLevel, or what those requests leave of maxYieldedShare.
 	yieldingLevel, yieldingCut, maxYieldedShare = 0.33, 0.3, 0.9
+	// The timers of one process's starts may take what those requests leave of maxYieldedShare, and at least leastForTimers.
+	leastForTimers = 0.1
 	// A process that takes on less than this share is not why a disk falls behind, and is not refused for that.
 	lightLevel = 0.02
 	// Cycles may take cycleShare of the machine's speed. That leaves room for a second shard's after a failover, and for catching up.

@@ -346,11 +346,12 @@ func (s *Scheduler[T]) Applied(report Report, now time.Duration) {
 			e.commands[i].flow.learn(cost + commandWork)
 		}
 	}
-	s.speed.observe(total, report.Took)
-	s.usual.observe(report)
 	for _, usage := range report.Usage {
+		total += usage.Rehearsed
 		s.admission.observe(usage, now)
 	}
+	s.speed.observe(total, report.Took)
+	s.usual.observe(report)
 	if now-e.queuedAt < targetDelay+s.fixedDelay {
 		s.promptAt = now
 	}

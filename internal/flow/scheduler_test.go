@@ -20,6 +20,8 @@ type job struct {
 	queuedAt time.Duration
 	// later is the cost of a timer that it sets, which is due at dueAt, or else a second later.
 	later, dueAt time.Duration
+	// rehearsed says that the leader knows that cost when the timer is set.
+	rehearsed bool
 }
 
 // A leader is a Scheduler in front of a log with a fixed commit delay and one core that applies it.
@@ -105,6 +107,9 @@ func (l *leader) finish(e loggedEntry) {
 		if j.later > 0 {
 			usage.TimersAdded = 1
 			l.timers = append(l.timers, job{flow: ID{Due, j.flow.Source}, tenant: j.tenant, cost: j.later, queuedAt: cmp.Or(j.dueAt, l.now+time.Second)})
+		}
+		if j.rehearsed {
+			usage.Foreseen = Work(j.later / 10)
 		}
 		if j.flow.Class == Due {
 			usage.TimersAdded = -1
@@ -473,6 +478,10 @@ func TestStartsOfVeryManyProcessesYieldToRequestsThatNeedMostOfTheCore(t *testin
 
 // overload offers far more starts than fit, beside publications that need some share of the core. It calls each after every tick.
 func overload(processes uint64, percent time.Duration, each func(accepted, refusedPublications int)) {
+	overloadWith(job{cost: 50 * time.Microsecond, later: 500 * time.Microsecond}, processes, percent, each)
+}
+
+func overloadWith(start job, processes uint64, percent time.Duration, each func(accepted, refusedPublications int)) {
 	publications := ID{Live, 10_000}
 	l := newLeader()
 	for range 12 * time.Second / Tick {
@@ -480,7 +489,7 @@ func overload(processes uint64, percent time.Duration, each func(accepted, refus
 		offered := 0
 		l.run(Tick, func() {
 			for range max(1, 40/processes) {
-				l.offerMany(processes, job{cost: 50 * time.Microsecond, later: 500 * time.Microsecond})
+				l.offerMany(processes, start)
 				offered += int(processes)
 			}
 			l.offer(10, job{flow: publications, cost: percent * 10 * time.Microsecond})
@@ -502,11 +511,27 @@ func TestNoStartOfAnOverloadIsAcceptedWhileARequestThatWouldFitIsRefused(t *test
 	}
 }
 
-// What a start costs shows only when the first timer fires, and by then a second of starts has been accepted.
+func refusedBeside(start job, percent time.Duration) (total int) {
+	overloadWith(start, 1, percent, func(_, refused int) { total += refused })
+	return total
+}
+
 func TestTheTimersOfASuddenOverloadGetNoRequestRefused(t *testing.T) {
-	total := 0
-	overload(1, 60, func(_, refused int) { total += refused })
-	knownissue.Expect(t, "timers-crowd-out-requests", func(t testing.TB) { require.Zero(t, total) })
+	require.Zero(t, refusedBeside(job{cost: 50 * time.Microsecond, later: 500 * time.Microsecond}, 60))
+}
+
+func TestRehearsedTimersGetNoRequestRefusedWhateverTheyCost(t *testing.T) {
+	for _, later := range []time.Duration{500 * time.Microsecond, 5 * ms} {
+		for _, percent := range []time.Duration{40, 60, 80} {
+			require.Zero(t, refusedBeside(job{cost: 50 * time.Microsecond, later: later, rehearsed: true}, percent), "%s, %d%%", later, percent)
+		}
+	}
+}
+
+// Most deadlines never fire, so their cost shows only when the first does. By then a second of starts has been accepted.
+func TestTheCostlyDeadlinesOfASuddenOverloadGetNoRequestRefused(t *testing.T) {
+	refused := refusedBeside(job{cost: 50 * time.Microsecond, later: 5 * ms}, 60)
+	knownissue.Expect(t, "timers-crowd-out-requests", func(t testing.TB) { require.Zero(t, refused) })
 }
 
 func TestCallsOverdrawTheirCallersShareAndGoBeforeItsNewStarts(t *testing.T) {

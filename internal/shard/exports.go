@@ -18,25 +18,28 @@ import (
 
 // These are the parts' own, and are named here so that the shard's callers need no other package.
 type (
-	Result     = state.Result
-	Effects    = state.Effects
-	Outgoing   = state.Outgoing
-	Cost       = rows.Cost
-	Tally      = state.Tally
-	JobPlace   = state.JobPlace
-	JobChange  = state.JobChange
-	Booking    = state.Booking
-	Change     = instances.Change
-	Kept       = instances.Kept
-	TimerQueue = timers.TimerQueue
-	Judge      = batches.Judge
-	Judgement  = batches.Judgement
+	Result         = state.Result
+	Effects        = state.Effects
+	Outgoing       = state.Outgoing
+	Cost           = rows.Cost
+	Tally          = state.Tally
+	JobPlace       = state.JobPlace
+	JobChange      = state.JobChange
+	Booking        = state.Booking
+	TimerSite      = state.TimerSite
+	ExpectedTimers = state.ExpectedTimers
+	Change         = instances.Change
+	Kept           = instances.Kept
+	TimerQueue     = timers.TimerQueue
+	Judge          = batches.Judge
+	Judgement      = batches.Judgement
 )
 
 // So are these.
 const (
-	Never          = state.Never
-	SliceParseWork = instances.SliceParseWork
+	Never            = state.Never
+	TimersPerBooking = timers.PerBooking
+	SliceParseWork   = instances.SliceParseWork
 )
 
 // And these.
@@ -128,6 +131,7 @@ type (
 		NextTimer(process uint64) int64
 		TimerQueues() []timers.TimerQueue
 		VisitBookings(from, before int64, visit func(Booking))
+		Rehearse(instance, wait uint64, goOn func(work int) bool)
 		FirstTimer() int64
 		UpcomingTimers(process uint64, cursor []byte, before int64, limit int) (instances [][]byte, next []byte)
 		VisitTimers(process uint64, cursor []byte, from, before int64, limit int, visit func(due int64, instance []byte)) (next []byte)

@@ -28,6 +28,7 @@ type leaderState struct {
 	replies        heldReplies
 	shortcuts      shortcutTaker
 	owedCalls      owedCalls
+	foresight      foresight
 	timers         *timerScheduler
 	admission      *timerAdmission
 	schedules      *scheduleSync
@@ -52,6 +53,7 @@ func newLeaderState(s *Host) *leaderState {
 	l := &leaderState{Host: s, replies: heldReplies{held: map[uint64][]heldReply{}}}
 	l.shortcuts.leaderState = l
 	l.owedCalls.leaderState = l
+	l.foresight.leader = l
 	l.schedules = &scheduleSync{leader: l}
 	l.timers = newTimerScheduler(l)
 	l.parses = &parseQueue{leaderState: l, awaited: map[flow.ID]*awaitedModel{}, taken: map[flow.ID]int{}}
@@ -181,6 +183,7 @@ func (l *leaderState) committed(at replica.Stamp, results []shard.Result, replie
 	l.startEvents.poll()
 	l.bindings.poll()
 	l.timers.committed()
+	l.foresight.committed(effects)
 	l.admission.committed(effects.Booked)
 	l.readAhead.committed(&effects.Tally)
 }

@@ -46,7 +46,7 @@ func crowdedGates(t *testing.T, shards int, sketches ...string) (*countingClock,
 		require.NoError(t, err)
 		models = append(models, model)
 		for _, g := range gates {
-			g.add(&crowd{process: uint64(n + 1), first: crowdedTime, last: crowdedTime, cause: shard.Booking{Definition: uint64(n + 1)}}, model)
+			g.add(&crowd{process: uint64(n + 1), first: crowdedTime, last: crowdedTime, cause: shard.Booking{TimerSite: shard.TimerSite{Definition: uint64(n + 1)}}}, model)
 		}
 	}
 	return clock, gates, models

@@ -20,6 +20,8 @@ const (
 	// A process is no cause of a crowd unless it has minBookings in it, and one part in minShare of an equal share of
 	// what fits. Its few timers fire on time, because each process has its own flow.
 	minBookings, minShare = 2, 8
+	// However costly their steps are, it takes more than fewestInCrowd bookings to make a crowd. Fewer can meet by chance.
+	fewestInCrowd = 5
 	// A timer that is due up to crowdMargin before or after a crowd counts as part of it.
 	crowdMargin = time.Second
 	// One crowd is reviewed again in each recheckEvery, since its timers may have been cancelled.
@@ -35,7 +37,7 @@ const (
 //
 // The steps:
 //
-//  1. A firing has a fixed cost, and the shard keeps a sample of its timers as bookings.
+//  1. A firing has a fixed cost, and the shard keeps a sample of its timers as bookings. The foresight adds the steps that follow.
 //  2. As bookings are added, the leader reviews the seconds around the latest one. It works out how far behind the
 //     shard would fall there, on a node that has taken over as many shards again.
 //  3. If that is too far, and the booking's process has a real part in it, those seconds are a crowd for that process.
@@ -76,7 +78,7 @@ func (a *timerAdmission) committed(booked []shard.Booking) {
 	var latest *shard.Booking
 	for n, b := range booked {
 		if !a.leader.gate.booked(a.leader.processOf(b.Definition), b, a.leader.shard.CachedModel) {
-			a.unreviewed += b.Work
+			a.unreviewed += b.Work + a.stepsAfter(b, a.speedAt(b.Due))
 			latest = &booked[n]
 		}
 	}
@@ -98,6 +100,12 @@ func (a *timerAdmission) speedAt(due int64) int64 {
 		return max(1, int64(pace.Assured)/coldSlowdown)
 	}
 	return int64(pace.Assured)
+}
+
+// stepsAfter returns the work that, at some speed, takes as long as the steps after a booking's timers. Cold stores do not slow those.
+func (a *timerAdmission) stepsAfter(b shard.Booking, speed int64) int64 {
+	steps := float64(a.leader.foresight.stepsAfter(b)) * float64(speed) / float64(a.leader.env.Pace().Assured)
+	return min(int64(steps), workIn(fireWithin, speed)/fewestInCrowd)
 }
 
 func workIn(span time.Duration, speed int64) int64 { return speed * span.Milliseconds() / 1000 }
@@ -146,6 +154,9 @@ func (a *timerAdmission) review(cause shard.Booking, speed int64) *crowd {
 		if period.bookings == nil || b.Due > period.doneAt(speed) {
 			endPeriod()
 			period = busyPeriod{first: b.Due, bookings: map[uint64]booked{}}
+		}
+		if steps := a.stepsAfter(b, speed); steps > 0 && a.leader.processOf(b.Definition) == process {
+			b.Work += steps // Those of other processes can be postponed.
 		}
 		period.add(b, speed)
 	})

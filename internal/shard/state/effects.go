@@ -25,7 +25,9 @@ type Effects struct {
 	Outcomes []Result
 	// Booked has the bookings of the timers that were set.
 	Booked []Booking
-	Tally  Tally
+	// Expected has the timers that were set or removed, as far as they are bound to fire.
+	Expected []ExpectedTimers
+	Tally    Tally
 	// Usage says what each process's instances did.
 	Usage []flow.Usage
 	// Cost is what the whole entry took.
@@ -90,10 +92,26 @@ type JobChange struct {
 	Lease *int64
 }
 
-// A Booking stands for some timers of one definition that are due at about the same time.
-type Booking struct {
+// A TimerSite is a timer event of a definition. Element is its index, or zero if its timers may well not fire.
+type TimerSite struct {
 	Definition uint64
-	Due        int64
+	Element    int
+}
+
+// ExpectedTimers counts what one commit has done to the timers of one site.
+type ExpectedTimers struct {
+	TimerSite
+	Prospect     process.Prospect
+	Set, Removed int
+	// Instance and Wait name the last that was set, which is due after Span milliseconds.
+	Instance, Wait uint64
+	Span           int64
+}
+
+// A Booking stands for some timers of one site that are due at about the same time.
+type Booking struct {
+	TimerSite
+	Due int64
 	// Work is what it takes to fire them.
 	Work int64
 }

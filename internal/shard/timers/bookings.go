@@ -22,6 +22,8 @@ import (
 // No command reads the bookings. Only the leader does, before it logs a start; see shardhost/timer_admission.go.
 const (
 	bookingBits = 5
+	// PerBooking is how many timers a booking stands for.
+	PerBooking = 1 << bookingBits
 	// firingWork is the fixed cost of a timer, with what the meter does not see of it, such as the followers' part.
 	firingWork = 850
 	// Loading an instance takes one more unit for each weightPerWork of its weight.
@@ -44,8 +46,13 @@ func (tq *Queues) book(inst *process.Instance, w *process.Wait) {
 	}
 	// The timers of a wide instance load only their own pages.
 	work := firingWork + inst.Weight()/weightPerWork/max(1, inst.Count(process.TimerWait))
-	b := state.Booking{Definition: inst.FirstDefinition(), Due: queuedFor(inst, w), Work: int64(work*tq.occurrences(w)) << bookingBits}
-	tq.Rows.Insert(bookingKey(inst, w), binary.BigEndian.AppendUint64(rows.NumberValue(b.Definition), uint64(b.Work)))
+	b := state.Booking{TimerSite: state.TimerSite{Definition: inst.FirstDefinition()}, Due: queuedFor(inst, w), Work: int64(work*tq.occurrences(w)) * PerBooking}
+	value := binary.BigEndian.AppendUint64(rows.NumberValue(b.Definition), uint64(b.Work))
+	if prospect, element := inst.ProspectOf(w); prospect == process.AtDate || prospect == process.AfterDuration {
+		b.Element = element
+		value = binary.AppendUvarint(value, uint64(element))
+	}
+	tq.Rows.Insert(bookingKey(inst, w), value)
 	tq.Effects.Booked = append(tq.Effects.Booked, b)
 }
 
@@ -80,7 +87,9 @@ func (tq *Queues) VisitBookings(from, before int64, visit func(state.Booking)) {
 		return
 	}
 	tq.Rows.Unmetered.Scan(rows.In(rows.TableBooking).Time(from), rows.In(rows.TableBooking).Time(before), func(key, value []byte) bool {
-		visit(state.Booking{Definition: rows.Number(value), Due: int64(rows.Number(key[1:])), Work: int64(rows.Number(value[8:]))})
+		element, _ := binary.Uvarint(value[16:])
+		site := state.TimerSite{Definition: rows.Number(value), Element: int(element)}
+		visit(state.Booking{TimerSite: site, Due: int64(rows.Number(key[1:])), Work: int64(rows.Number(value[8:]))})
 		return true
 	})
 }

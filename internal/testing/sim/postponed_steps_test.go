@@ -8,10 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 const startsBehindSteps = 40
+
+// workAfterDeadline leads to an element called work. No leader foresees its cost, since most deadlines never fire.
+const workAfterDeadline = "hold: serviceTask; job nobody\ndoze: boundaryEvent; on hold; duration =duration(span)\nstart -> hold\ndoze -> work -> end"
 
 // refusedBehindSteps lets a storm of timers lead to scripts over so many items, which take the shards over 30 s. While those are behind,
 // it sends startsBehindSteps starts to that process and to a light one, and counts the refusals. Their own timers are an hour away.
@@ -20,7 +22,7 @@ func refusedBehindSteps(t *testing.T, seed uint64, instances, items int) (own, o
 	w := simulate(t, withSeed(slowPlan(), seed), logs(), func(w *world) {
 		w.awaitReady()
 		script := fmt.Sprintf("work: scriptTask; script n =count(for i in 1..%d return i)\n", items)
-		w.deploy(sketched("nap", dozeSketch+script+"start -> doze -> work -> end"), sketched("light", dozeSketch+"start -> doze -> end"))
+		w.deploy(sketched("nap", script+workAfterDeadline), sketched("light", dozeSketch+"start -> doze -> end"))
 		due := w.now + 11*time.Second
 		for range instances {
 			w.meanwhile(10*time.Second, func() { w.startDozer("nap", due) })
@@ -107,12 +109,52 @@ func TestCostlyCyclesAreRefusedWhileThoseThatRunAreStillOnTime(t *testing.T) {
 	}
 }
 
-// A shard learns what the cycles cost only from their first occurrences. In about half of the seeds, one is full by then.
+// In about half of the seeds, a shard would be full before the first occurrences had shown what they cost.
 func TestCostlyCyclesThatFillAShardWithinTwoPeriodsAreOnTime(t *testing.T) {
 	t.Parallel()
-	var delays []string
-	for seed := uint64(1); seed <= 10 && len(delays) == 0; seed++ {
-		delays = costlyCycles(t, seed, 250*time.Millisecond)
+	for seed := uint64(1); seed <= 10; seed++ {
+		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
+			t.Parallel()
+			require.Empty(t, costlyCycles(t, seed, 250*time.Millisecond))
+		})
 	}
-	knownissue.Expect(t, "steps-after-timers-late", func(t testing.TB) { require.Empty(t, delays) })
+}
+
+// The starts are cheap, and all come before the first of their timers is due. The scripts of all would take each shard 12 s.
+func TestStartsAreRefusedBeforeTheStepsAfterTheirTimersWouldBeLate(t *testing.T) {
+	t.Parallel()
+	const loading, starts = 3 * time.Second, 4500
+	for name, timer := range map[string]string{"at a date": "date =due", "after a duration": "duration PT4S"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var naps []uint64
+			var latest time.Duration
+			p := withSeed(slowPlan(), 1)
+			p.timePerWork = 10 * time.Nanosecond
+			w := simulate(t, p, logs(), func(w *world) {
+				w.awaitReady()
+				const script = "\nwork: scriptTask; script n =count(for i in 1..15000 return i)\n"
+				w.deploy(sketched("nap", "doze: intermediateCatchEvent; "+timer+script+"start -> doze -> work -> end"), sketched("clock", "start -> end"))
+				date := w.eventsOf(w.command(startOf("clock")).Key, "INSTANCE_STARTED")[0].Time.Add(loading + time.Second)
+				for range starts {
+					w.meanwhile(loading, func() {
+						start := startOf("nap")
+						start.GetStart().Variables = fmt.Appendf(nil, `{"due":%q}`, date.UTC().Format(time.RFC3339Nano))
+						if _, response := w.exchange(w.anyNode(), start); response.GetCode() != api.Code_RESOURCE_EXHAUSTED {
+							w.must(response.GetCode() == api.Code_OK, "a start got %v", response)
+							naps = append(naps, response.Key)
+						}
+					})
+				}
+				w.sleep(time.Minute)
+				for _, key := range naps {
+					latest = max(latest, w.eventsOf(key, "INSTANCE_COMPLETED")[0].Time.Sub(w.eventsOf(key, "TIMER_FIRED")[0].DueAt))
+				}
+			})
+			require.Empty(t, w.failures)
+			t.Logf("%d starts were accepted, and the last instance moved on %s late", len(naps), latest)
+			require.LessOrEqual(t, latest, promisedDelay)
+			require.Greater(t, len(naps), 300)
+		})
+	}
 }

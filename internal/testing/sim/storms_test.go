@@ -177,7 +177,7 @@ func TestTheTimersOfAcceptedStartsFireInTimeHoweverCostlyTheirSteps(t *testing.T
 			var completed int
 			w := simulate(t, withSeed(slowPlan(), 1), logs(), func(w *world) {
 				w.awaitReady()
-				w.deploy(sketched("nap", dozeSketch+"work: scriptTask; script n =count(for i in 1..15000 return i)\nstart -> doze -> work -> end"))
+				w.deploy(sketched("nap", "work: scriptTask; script n =count(for i in 1..15000 return i)\n"+workAfterDeadline))
 				began := w.now
 				for range starts {
 					w.meanwhile(hold, func() { naps = append(naps, w.startDozer("nap", dueAt(began, w.now))) })

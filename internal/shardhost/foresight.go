@@ -1,0 +1,146 @@
+package shardhost
+
+import (
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/flow"
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/shard"
+)
+
+const (
+	// An estimate goes by the last keptRehearsals. After the firstRehearsals, there is one in each rehearseEvery.
+	keptRehearsals, firstRehearsals, rehearseEvery = 7, 3, time.Second
+	// A rehearsal makes no further step after longestRehearsal.
+	longestRehearsal = 10 * time.Millisecond
+	// A unit of a rehearsal's work is paid for by a rest of rehearsalRest, which keeps rehearsals to a hundredth of the
+	// apply loop. They may be rehearsalBurst ahead of that rest, and then take one part in burstSpacing.
+	rehearsalRest, rehearsalBurst, burstSpacing = time.Microsecond, 3 * time.Second, 3
+	// rehearsalWork is for loading an instance, and one more unit for each previewBytesPerWork of it.
+	rehearsalWork = 1000
+	// So much of a step's work is part of a timer's fixed cost already.
+	ordinaryStep = 2000
+	// A cycle with a longer period is like a deadline, in that its activity often ends first.
+	longestForeseenPeriod = time.Minute
+	// maxForecasts bounds their memory. They are all made anew when it is reached.
+	maxForecasts = 4096
+)
+
+// A foresight learns what the steps after a timer cost, before any such timer has fired.
+//
+// The problem: those steps can cost a thousand times as much as the start. By the time that the first of them shows
+// it, far more starts have been accepted than the shard can serve, and none can be taken back.
+//
+// The steps:
+//
+//  1. When a timer is set that is bound to fire, the leader now and then fires it in a copy of the instance.
+//  2. After a duration, timers fire at the rate at which they are set. So their process's starts are charged for the steps.
+//  3. Cycles count towards their budget from when they are set.
+//  4. The timerAdmission adds the steps to the bookings, which finds the timers that are due together.
+//
+// All this is the leader's own opinion, and decides only what is logged.
+type foresight struct {
+	leader    *leaderState
+	forecasts map[shard.TimerSite]*forecast
+	// restedAt is when all rehearsals so far have been paid for, and nextAt when another may begin.
+	restedAt, nextAt time.Duration
+}
+
+// A forecast is what is known of the timers at one element.
+type forecast struct {
+	// work is what the steps after one of them cost beyond ordinaryStep.
+	work       int64
+	samples    [keptRehearsals]int64
+	rehearsals int
+	nextAt     time.Duration
+	// open counts the occurrences of cycles that have been set in this term, and are still to fire. It is
+	// checked at recountAt against those that were set since the last time, because a migration removes some unseen.
+	open, setLately int
+	recountAt       time.Duration
+}
+
+// committed learns from the timers that a commit has set, and adds what they will cost to its usage.
+func (f *foresight) committed(effects *shard.Effects) {
+	for _, timers := range effects.Expected {
+		forecast := f.forecastFor(timers.TimerSite)
+		usage := &effects.Usage[slices.IndexFunc(effects.Usage, func(u flow.Usage) bool { return u.Process == timers.Definition })]
+		usage.Rehearsed += f.rehearse(forecast, timers)
+		switch period := time.Duration(timers.Span) * time.Millisecond; {
+		case timers.Prospect == process.AfterDuration:
+			usage.Foreseen += flow.Work(forecast.work) * flow.Work(timers.Set)
+		case timers.Prospect == process.Recurring:
+			forecast.countOpen(timers, f.leader.Runtime.Now())
+			if period > 0 && period <= longestForeseenPeriod {
+				usage.ForeseenCycles += flow.Work(float64(forecast.work) * float64(forecast.open) / max(period, time.Second).Seconds())
+			}
+		}
+	}
+}
+
+func (f *foresight) forecastFor(site shard.TimerSite) *forecast {
+	found := f.forecasts[site]
+	if found == nil {
+		if f.forecasts == nil || len(f.forecasts) == maxForecasts {
+			f.forecasts = map[shard.TimerSite]*forecast{}
+		}
+		found = new(forecast)
+		f.forecasts[site] = found
+	}
+	return found
+}
+
+// rehearse tries the latest of some timers, if it is time for that, and returns what that has cost.
+func (f *foresight) rehearse(forecast *forecast, timers shard.ExpectedTimers) flow.Work {
+	s := f.leader.shard
+	now := f.leader.Runtime.Now()
+	if timers.Set == 0 || now < max(forecast.nextAt, f.nextAt) {
+		return 0
+	}
+	before := s.LoadedBytes()
+	work := 0
+	s.Rehearse(timers.Instance, timers.Wait, func(step int) bool {
+		if f.leader.OnWork != nil {
+			f.leader.OnWork(flow.Work(step))
+		}
+		work += step
+		return work < process.BatchWork && f.leader.Runtime.Now()-now < longestRehearsal
+	})
+	f.restedAt = max(f.restedAt, now) + time.Duration(work+rehearsalWork+(s.LoadedBytes()-before)/previewBytesPerWork)*rehearsalRest
+	f.nextAt = max(f.restedAt-rehearsalBurst, now+burstSpacing*(f.leader.Runtime.Now()-now))
+	if work > 0 {
+		forecast.learn(int64(work))
+	}
+	if forecast.rehearsals >= firstRehearsals {
+		forecast.nextAt = now + rehearseEvery
+	}
+	return flow.Work(work)
+}
+
+// learn takes the lower median of at least two samples, so that no odd instance gets starts refused.
+func (f *forecast) learn(work int64) {
+	f.samples[f.rehearsals%keptRehearsals] = work
+	f.rehearsals++
+	if count := min(f.rehearsals, keptRehearsals); count > 1 {
+		sorted := slices.Sorted(slices.Values(f.samples[:count]))
+		f.work = max(0, sorted[(count-1)/2]-ordinaryStep)
+	}
+}
+
+func (f *forecast) countOpen(timers shard.ExpectedTimers, now time.Duration) {
+	f.open = max(0, f.open-timers.Removed) + timers.Set
+	f.setLately += timers.Set
+	if now >= f.recountAt {
+		f.open = min(f.open, f.setLately)
+		f.setLately = 0
+		f.recountAt = now + longestForeseenPeriod
+	}
+}
+
+// stepsAfter returns what the steps after a booking's timers cost, as far as that is known.
+func (f *foresight) stepsAfter(b shard.Booking) int64 {
+	if forecast := f.forecasts[b.TimerSite]; forecast != nil {
+		return forecast.work * shard.TimersPerBooking
+	}
+	return 0
+}
