@@ -2,7 +2,7 @@
 // so no node keeps a history, and the console's begins when it is opened.
 import { useRef } from "preact/hooks";
 import { get } from "./api";
-import { plural, sum } from "./format";
+import { count, plural, sum } from "./format";
 import { often, useRead } from "./hooks";
 import type { Activity, Cluster } from "./replies";
 
@@ -22,6 +22,8 @@ export interface Pulse {
 
 /** keptSamples make about two minutes. */
 const keptSamples = 60;
+/** A survey has 150 bytes for each shard, so a large cluster is asked less often. This is in milliseconds. */
+const pausePerShard = 1;
 
 function sampleBetween(earlier: Cluster, later: Cluster, previous: Sample | undefined): Sample {
   const reported = new Map(earlier.nodes.map((node) => [node.id, node.activity]));
@@ -56,7 +58,8 @@ export function usePulse(wanted: boolean) {
       : [];
     return (last.current = { cluster, samples: samples.slice(-keptSamples) });
   }
-  return useRead(wanted ? survey : () => new Promise<never>(() => {}), [wanted], often);
+  const pause = Math.max(often, pausePerShard * (last.current?.cluster.shards.length ?? 0));
+  return useRead(wanted ? survey : () => new Promise<never>(() => {}), [wanted, pause], pause);
 }
 
 /** promisedLateness is the contract's bound on a timer, in milliseconds. */
@@ -70,7 +73,7 @@ export function verdict({ nodes, shards, queues = [] }: Cluster): {
 } {
   const leaderless = shards.filter((shard) => shard.leader === null).length;
   const unready = nodes.filter((node) => node.state !== "READY").length;
-  if (leaderless > 0) return { tone: "bad", text: `${leaderless} of ${shards.length} shards without a leader` };
+  if (leaderless > 0) return { tone: "bad", text: `${count(leaderless)} of ${count(shards.length)} shards without a leader` };
   if (shards.some((shard) => shard.timerLateness > promisedLateness)) return { tone: "bad", text: "Timers are late" };
   if (unready > 0) return { tone: "warn", text: `${unready} of ${nodes.length} nodes not ready` };
   const unserved = queues.filter((queue) => queue.unserved).length;

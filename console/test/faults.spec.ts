@@ -37,6 +37,19 @@ test("what was last seen stays while the node is out of reach", async ({ page, c
   await expect(page.getByRole("alert")).toBeHidden();
 });
 
+test("among 400 nodes and 6,400 shards, those in trouble come first", async ({ page, request }) => {
+  const real = await (await request.get("/api/v1/cluster")).json();
+  const ids = (length: number) => Array.from({ length }, (_, n) => n + 1);
+  const nodes = ids(400).map((id) => ({ ...real.nodes[0], id, state: id === 377 ? "UNREACHABLE" : "READY" }));
+  const shards = ids(6400).map((id) => ({ ...real.shards[0], id, leader: id === 6021 ? null : Math.ceil(id / 16) }));
+  await page.route("**/api/v1/cluster", (route) => route.fulfill({ json: { ...real, nodes, shards } }));
+  await page.goto("/");
+  await expect(page.getByText("1 of 6,400 shards without a leader")).toBeVisible();
+  await expect(rows(page, "Nodes").first()).toContainText(/^377Unreachable/);
+  await expect(rows(page, "Shards").first()).toContainText(/^6021No leader/);
+  await expect(rows(page, "Shards")).toHaveCount(200);
+});
+
 test("one dead node is named, and with two every answer says what it lacks", async ({ page, request }) => {
   await page.goto("/");
   process.kill(cluster.nodes[2].pid, "SIGKILL");

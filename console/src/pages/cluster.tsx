@@ -1,5 +1,5 @@
 import { get } from "../api";
-import { brief, duration, plural, rate, sum, words } from "../format";
+import { brief, count, duration, plural, rate, sum, words } from "../format";
 import { often, useRead, type Reading } from "../hooks";
 import { Card, Page, Table, Tile, type Column, type Tone } from "../parts/layout";
 import { atLeast, isWhole, Loaded, MissingShards, Notice } from "../parts/states";
@@ -98,6 +98,11 @@ function Sparkline({ series }: { series: number[] }) {
 
 const nodeTones = { READY: "good", RECOVERING: "warn", UNREACHABLE: "bad" } as const;
 
+/** Among more nodes than this, one that is in trouble would be hard to find. */
+const fewNodes = 12;
+
+const isWell = (node: Node) => Number(node.state === "READY" && !node.draining);
+
 function Nodes({ cluster, sample }: { cluster: Cluster; sample?: Sample }) {
   const rateColumn = (name: string, counter: Counter): Column<Node> => ({
     name,
@@ -116,10 +121,11 @@ function Nodes({ cluster, sample }: { cluster: Cluster; sample?: Sample }) {
   );
   const led = tally(cluster.shards.map((shard) => shard.leader));
   const held = tally(cluster.shards.flatMap((shard) => shard.replicas));
+  const many = cluster.nodes.length > fewNodes;
   return (
-    <Card title="Nodes">
+    <Card title="Nodes" aside={many && <span class="muted">Those in trouble first</span>}>
       <Table
-        rows={cluster.nodes}
+        rows={many ? [...cluster.nodes].sort((a, b) => isWell(a) - isWell(b)) : cluster.nodes}
         id={(node) => node.id}
         columns={[
           { name: "Node", cell: (node) => <strong>{node.id}</strong> },
@@ -184,7 +190,10 @@ function Shards({ shards }: { shards: Shard[] }) {
   }
   const cut = shards.length > shownShards;
   return (
-    <Card title="Shards" aside={cut && <span class="muted">{`${shownShards} of ${shards.length}, those in trouble first`}</span>}>
+    <Card
+      title="Shards"
+      aside={cut && <span class="muted">{`${shownShards} of ${count(shards.length)}, those in trouble first`}</span>}
+    >
       <Table
         rows={cut ? [...shards].sort((a, b) => trouble(b) - trouble(a)).slice(0, shownShards) : shards}
         id={(shard) => shard.id}
