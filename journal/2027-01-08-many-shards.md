@@ -46,5 +46,12 @@ could miss a write that was acknowledged meanwhile. They wait for at most 200 ms
 
 On 66 real nodes with 1,056 shards, which shared five cores, a search took 27 ms and a count 38 ms, or 58 ms at a position of
 6,400 entries. A hundred identical counts at once took 0.19 s, and 320 jobs took 12 polls. The export had all shards after
-8.6 s. With a cell down, none of 100 different searches was refused. This is one run. The console was not opened at this size:
-it now draws at most 200 shards, but still fetches the description of all of them every 2 s.
+8.6 s. With a cell down, none of 100 different searches was refused. This is one run.
+
+## The console on 1,056 shards
+
+A second run had the same 66 nodes on four cores, which they filled even when idle. Twelve pages of the console were opened in Chromium, and all but one again with a cell down. Each loaded, no read took over 2.3 s, and
+every list said that 48 shards were missing. A search paged through all 3,800 instances at a position of 16 KB, each of 14 polls for 32 jobs got at least 26, and the export to PostgreSQL had every instance after 47 s.
+
+Two things were mended. A node in trouble was hard to find among 66 rows, so such nodes now come first. And every page fetched 153 KB about the cluster every 2 s, which would be 930 KB at 6,400 shards, so the pause now grows with the shards.
+On these starved cores, nodes sometimes missed the survey's 600 ms, and the console then called their shards leaderless although they answered searches.

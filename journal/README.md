@@ -73,6 +73,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [shards-that-are-down](2027-01-08-shards-that-are-down.md) | Refusing calls to a shard without a quorum at once, and moving starts that need no particular shard |
 | [job-hints](2027-01-08-job-hints.md) | Bringing a job to a worker that moves, and filling a poll from many shards |
 | [many-shards](2027-01-08-many-shards.md) | Searches, positions and the export on thousands of shards |
+| [rehearsals](2027-01-08-rehearsals.md) | Knowing what a timer will cost before it fires |
 | [other-workloads](2027-01-08-other-workloads.md) | The scenarios `early`, `chain` and `mixed`, what they showed, and a generator that keeps up |
 | [bindings](2027-01-08-bindings.md) | Finding a called process, a decision or a form without the catalog |
 | [runaway-calls](2027-01-01-runaway-calls.md) | Letting a cancellation overtake a tree of calls |

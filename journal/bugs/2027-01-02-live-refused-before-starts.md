@@ -23,8 +23,10 @@ It counts the publications refused in 40 s of a steady overload, of 40,000, and 
 
 The starts that are accepted fill the rest of the core, as before. Keeping the level from rising while the shard is saturated gained nothing. Requests that need over nine tenths of the core are a flood, and leave starts their third.
 
-**Still open** (`timers-crowd-out-requests`). Timers go before requests, and what they cost shows only as they fire. So a second of starts that was accepted too freely gets requests refused afterwards, when starts have already stopped. That is the first row, and the onset of every such overload.
-`TestTheTimersOfASuddenOverloadGetNoRequestRefused` is expected to fail.
+Timers go before requests, and what they cost showed only as they fired. So a second of starts that was accepted too freely got requests refused afterwards, when starts had already stopped. That is the first row.
+Timers are now [rehearsed, and held to what requests leave](../2027-01-08-rehearsals.md), and `TestTheTimersOfASuddenOverloadGetNoRequestRefused` passes.
+
+**Still open** (`timers-crowd-out-requests`). Deadlines are not rehearsed, and many processes each have a burst of their own. `TestTheCostlyDeadlinesOfASuddenOverloadGetNoRequestRefused` is expected to fail.
 
 Since 2027-01-08, a queue that only due work has made long stays open. The table has the model's refusals, of 12,000 publications, beside a flood of one process.
 

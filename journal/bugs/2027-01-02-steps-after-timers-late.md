@@ -6,9 +6,10 @@ P5 asks that the instance has moved on. Such an instance has only left the event
 **Cause.** The steps are more work than the shard can do in 5 s. Postponing them keeps the other timers and deliveries on time, but does not make them less work.
 
 **Fix.** Only in part. The backlog of postponed steps refuses its process's starts, and [the gauge and the alert show it](2027-01-02-postponed-lateness-unseen.md).
+Since 2027-01-08, a leader also [rehearses the steps](../2027-01-08-rehearsals.md) after timers that are bound to fire, and refuses starts before there are too many. That covers this flood, and cycles.
 
-**Still open.** The starts that were accepted before the first timer fired can already be too many. In that flood, nearly all came in the first 5 s. No general fix exists: the cost of a step can depend on variables that arrive after the timer was set, and an accepted instance may not be dropped.
-To run the later steps of a few starts on trial would catch a flood like this one. That was not built.
+**Still open.** Nothing is foreseen of deadlines, of signals, or of what a called process or a decision costs. Nor does a refusal help if running instances set the timers, or if 200 timers are already too many.
+No general fix exists: whether a deadline fires, and what its steps cost, can depend on what comes after it was set, and an accepted instance may not be dropped.
 A deadline around postponed steps fires only after them. To cut them off would change the outcome, which the order of promises puts above the 5 s. The steps after a signal are late in the same way.
 If each step is very costly, the starts of other processes are refused too, although a process should be slowed alone. On simulated nodes with a twentieth of the usual speed, scripts over 30,000 items got 33 of a light process's 40 starts refused, and scripts over 15,000 got up to 14 refused, in 9 timings of 24.
 A step cannot be divided. In those runs one took 163 ms, and up to 489 ms where three shards shared a core. A start waited behind it, and the next start of its process was refused, because none might join a queue that was over 200 ms old.
@@ -16,9 +17,10 @@ That rule now applies only while the queued starts would fill the log's window, 
 
 **Test.** `TestTheCostlyStepsAfterAStormOfTimersRunInTime` and `TestADeadlineAroundPostponedStepsFiresInTime` in `internal/shard/known_issues_test.go` are expected to fail.
 `TestVeryCostlyPostponedStepsGetNoStartOfAnotherProcessRefused` in `internal/testing/sim/postponed_steps_test.go` was too, until the changes to admission of 2027-01-08. It now passes with all five of its seeds. `TestPostponedStepsGetTheStartsOfTheirProcessRefused` there fails without the refusal.
+`TestStartsAreRefusedBeforeTheStepsAfterTheirTimersWouldBeLate` checks the rehearsals. The tests that need a backlog of postponed steps now get it from deadlines, with the same load and limits.
 
 **Cycles, since the new core.** An instance now takes one input at a time, so a cycle's next occurrence waits for the script of the one before, and cycles that fill a shard never catch up.
-They now have [a budget](../2027-01-08-budgets-for-endless-work.md). It cannot stop the starts that come before the first occurrence has shown its cost.
+They now have [a budget](../2027-01-08-budgets-for-endless-work.md). A rehearsal shows their cost before the first occurrence, so `TestCostlyCyclesThatFillAShardWithinTwoPeriodsAreOnTime` is now an ordinary test.
 
 **Cost.** None.
 
