@@ -9,7 +9,7 @@ import (
 const (
 	// These are the shares of the cores that bulk work gets while none of it is behind. Each is
 	// about twice what the work needs on a node at its limit.
-	CheckpointShare, CompactionShare = 0.14, 0.06
+	CheckpointShare, CompactionShare = 0.14, 0.08
 	// Bulk work runs in time slices with pauses between them.
 	shortestSlice = time.Millisecond
 	// Up to maxCredit of waiting for the disk or for a core counts towards those pauses.

@@ -38,11 +38,14 @@ type reclaimer struct {
 const (
 	tombstonesPerRun, samplesPerRun = 256, 4
 	// A run that covers less than minRunBytes is not sampled, so small rows cost no reads.
-	minRunBytes  = 256 << 10
-	reclaimBytes = 16 << 20
+	minRunBytes = 32 << 10
+	// A run with less garbage than largeRunBytes is not halved, and only one part in smallRunDiscount of it counts. Such runs come
+	// steadily while rows expire, and each compaction also rewrites the file at their end.
+	largeRunBytes, smallRunDiscount = 256 << 10, 8
+	reclaimBytes                    = 16 << 20
 )
 
-// A garbageRange is the keys from first to last, inclusive, and the bytes that they take on the disk.
+// A garbageRange is the keys from first to last, inclusive, and the bytes for which they count.
 type garbageRange struct {
 	first, last []byte
 	bytes       uint64
@@ -94,7 +97,13 @@ func (r *reclaimer) examine(found []garbageRange, run [][]byte) []garbageRange {
 	case garbage < minRunBytes:
 		return found
 	case 2*garbage >= covered || len(run) == 1:
-		return append(found, garbageRange{bytes.Clone(first), bytes.Clone(last), min(garbage, covered)})
+		counted := min(garbage, covered)
+		if counted < largeRunBytes {
+			counted /= smallRunDiscount
+		}
+		return append(found, garbageRange{bytes.Clone(first), bytes.Clone(last), counted})
+	case garbage < largeRunBytes:
+		return found
 	default:
 		return r.examine(r.examine(found, run[:len(run)/2]), run[len(run)/2:])
 	}

@@ -44,3 +44,27 @@ func TestDeletedRowsGiveTheirSpaceBackWithoutFurtherWrites(t *testing.T) {
 		})
 	}
 }
+
+func TestRowsThatExpireInOrderGiveTheirSpaceBackInLargeSteps(t *testing.T) {
+	const rowBytes, rowsPerCheckpoint, checkpoints = 1000, 20_000, 8
+	synctest.Test(t, func(t *testing.T) {
+		s := open(t, vfs.NewMem())
+		sizeAfter := func(round int, write func(key []byte)) int64 {
+			for n := range rowsPerCheckpoint {
+				write(numbered(plain, round*rowsPerCheckpoint+n))
+			}
+			checkpoint(t, s)
+			synctest.Wait()
+			return s.disk.db.Metrics().Total().TablesSize
+		}
+		var full, left int64
+		for round := range checkpoints {
+			full = sizeAfter(round, func(key []byte) { s.Insert(key, noise(rowBytes)) })
+		}
+		require.GreaterOrEqual(t, sizeAfter(0, s.Delete), full)
+		for round := 1; round < checkpoints; round++ {
+			left = sizeAfter(round, s.Delete)
+		}
+		require.Less(t, left, full/4)
+	})
+}

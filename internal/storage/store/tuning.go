@@ -64,9 +64,8 @@ func tuning() *pebble.Options {
 		// long shallow chain that never reaches that depth. Their number must trigger the
 		// compaction, or deleted rows would keep their space for 500 files.
 		L0CompactionFileThreshold: 32,
-		// This is about what level 0 holds when it is compacted, which rewrites the whole base
-		// level.
-		LBaseMaxBytes:       64 << 20,
+		// This is twice what level 0 holds when it is compacted, so that is not pushed on at once.
+		LBaseMaxBytes:       256 << 20,
 		MaxManifestFileSize: 4 << 20,
 	}
 	o.TargetFileSizes = [...]int64{4 << 20, 4 << 20, 8 << 20, maxPartBytes, maxPartBytes, maxPartBytes, maxPartBytes}
@@ -81,6 +80,8 @@ func tuning() *pebble.Options {
 	// Without a log, an ingestion that is queued like a memtable returns before
 	// it is durable.
 	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// Most bytes go straight to the last level. With the usual 10, too few levels would be left for the random keys.
+	o.Experimental.LevelMultiplier = 4
 	o.Experimental.ReadSamplingMultiplier = -1 // Reads trigger no compactions.
 	o.Experimental.FileCacheShards = openFileShards
 	return o
