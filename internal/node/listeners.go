@@ -72,7 +72,8 @@ func (l *listeners) open(e *engine.Engine, meter *metrics, tracer *tracing.Trace
 
 // serve starts the batching stream on backend, Zeebe's gateway on unary, and the HTTP server on handler.
 func (l *listeners) serve(backend, unary api.Backend, batchInterval func() time.Duration, handler http.Handler, rules serve.Rules, stop func(error)) {
-	l.grpc = rules.GRPC(callRoles, func() time.Duration { return loop.Linger(batchInterval()) })
+	rules.Linger = func() time.Duration { return loop.Linger(batchInterval()) }
+	l.grpc = rules.GRPC(callRoles, rules.Linger)
 	l.endWaits = []func(){stream.Register(l.grpc, backend, batchInterval), zeebe.Register(l.grpc, unary)}
 	l.http = rules.HTTP(handler)
 	go func() { stop(l.grpc.Serve(l.grpcListener)) }()

@@ -87,14 +87,15 @@ func (m *measured) Submit(ctx context.Context, req *api.Request, done func(*api.
 
 type identifier = func(ctx context.Context, authorization string) api.Caller
 
-// countRejections counts rejected tokens. It ignores calls without a token, such as every readiness probe.
+// countRejections counts rejected tokens. It ignores calls without a token, such as every readiness probe,
+// and a check that was given no time, which is made again.
 func (m *metrics) countRejections(identify identifier) identifier {
 	if identify == nil {
 		return nil
 	}
 	return func(ctx context.Context, authorization string) api.Caller {
 		caller := identify(ctx, authorization)
-		if caller.Doubt != nil && authorization != "" {
+		if caller.Doubt != nil && authorization != "" && ctx.Err() == nil {
 			m.rejections.Inc()
 		}
 		return caller

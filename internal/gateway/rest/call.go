@@ -31,6 +31,8 @@ type call struct {
 	problem *Problem
 	// arrangement is nil unless the call is a search that this gateway has to sort or to skip in.
 	arrangement *arrangement
+	// response is kept here until the server comes back to a prompt call.
+	response *api.Response
 }
 
 func (c *call) fail(code api.Code, format string, args ...any) {

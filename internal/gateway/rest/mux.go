@@ -44,8 +44,10 @@ func (m *Mux) Handle(method, path string, role api.Role, serve http.HandlerFunc)
 // HandleGranted is Handle for a route that is also served to the callers with a grant of one of some actions.
 func (m *Mux) HandleGranted(method, path string, role api.Role, actions api.Actions, serve http.HandlerFunc) {
 	m.handle(method, path, role, actions, func(w http.ResponseWriter, r *http.Request) {
-		watchClient(w)
-		serve(w, r)
+		aside(w, func() {
+			watchClient(w)
+			serve(w, r)
+		})
 	})
 }
 
@@ -56,7 +58,22 @@ func watchClient(w http.ResponseWriter) {
 	}
 }
 
-// handle is HandleGranted for a route that calls watchClient itself, where it may wait.
+// A sharedWriter is that of the node's server, which may call a handler on a goroutine that serves other clients too.
+type sharedWriter interface {
+	Aside(rest func())
+	Later(finish func()) (ready func())
+}
+
+// aside ends a handler with something that may wait.
+func aside(w http.ResponseWriter, rest func()) {
+	if server, ok := w.(sharedWriter); ok {
+		server.Aside(rest)
+	} else {
+		rest()
+	}
+}
+
+// handle is HandleGranted for a route that calls aside and watchClient itself, where it may wait.
 func (m *Mux) handle(method, path string, role api.Role, actions api.Actions, serve http.HandlerFunc) {
 	if m.methods[path] == nil {
 		m.methods[path] = methods{}

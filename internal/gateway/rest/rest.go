@@ -9,6 +9,7 @@ import (
 	"errors"
 	"net/http"
 	"reflect"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -39,38 +40,78 @@ func New(backend api.Backend) *Mux {
 		write(w, http.StatusOK, jsonType, document())
 	})
 	for _, route := range routes {
+		serve := func(w http.ResponseWriter, r *http.Request) { aside(w, func() { route.serve(backend, w, r) }) }
+		if slices.Contains(promptPaths, route.path) {
+			serve = func(w http.ResponseWriter, r *http.Request) { route.servePromptly(backend, w, r) }
+		}
 		// Grants are judged with each request that the route makes.
-		mux.handle(route.method, route.path, route.role, api.AnyAction, func(w http.ResponseWriter, r *http.Request) { route.serve(backend, w, r) })
+		mux.handle(route.method, route.path, route.role, api.AnyAction, serve)
 	}
 	return mux
 }
 
-func (route route) serve(backend api.Backend, w http.ResponseWriter, r *http.Request) {
+// promptPaths are the frequent routes. Each makes one request, which the backend takes without waiting, and has a small reply.
+var promptPaths = []string{
+	"/v2/process-instances", "/v2/process-instances/{key}", "/v2/messages/publication", "/v2/signals/broadcast",
+	"/v2/jobs/{key}/completion", "/v2/jobs/{key}/failure", "/v2/jobs/{key}/error",
+}
+
+// servePromptly needs no goroutine while the engine works.
+func (route *route) servePromptly(backend api.Backend, w http.ResponseWriter, r *http.Request) {
+	c := &call{w: w, r: r, backend: backend}
+	req := route.parse(c)
+	switch server, shared := w.(sharedWriter); {
+	case req == nil:
+	case !shared || req.Awaits():
+		aside(w, func() { route.await(c, req) })
+	default:
+		ready := server.Later(func() { route.respond(c, req, c.receive(c.response)) })
+		c.begin(req, func(resp *api.Response) {
+			c.response = resp
+			ready()
+		})
+	}
+}
+
+func (route *route) serve(backend api.Backend, w http.ResponseWriter, r *http.Request) {
 	c := &call{w: w, r: r, backend: backend}
 	if route.request.compose != nil {
 		watchClient(w)
 		c.sendComposed(route.request.compose(c))
-		return
+	} else if req := route.parse(c); req != nil {
+		route.await(c, req)
 	}
+}
+
+// parse returns nil if it has refused the call.
+func (route *route) parse(c *call) *api.Request {
 	req := route.request.parse(c)
 	// The token may have lapsed while the body was arriving.
-	if refusal := api.CallerOf(r.Context()).Forbids(r.Context(), route.role, api.AnyAction); refusal != nil {
+	if refusal := api.CallerOf(c.r.Context()).Forbids(c.r.Context(), route.role, api.AnyAction); refusal != nil {
 		c.problem = problemOf(refusal)
 	}
 	if c.problem != nil {
-		refuse(w, r, c.problem)
-		return
+		refuse(c.w, c.r, c.problem)
+		return nil
 	}
 	if req.RequestId == "" {
-		req.RequestId = r.Header.Get(RequestIDHeader)
+		req.RequestId = c.r.Header.Get(RequestIDHeader)
 	}
+	return req
+}
+
+func (route *route) await(c *call, req *api.Request) {
 	if req.GetActivateJobs() != nil || req.Awaits() || c.arrangement != nil {
-		watchClient(w)
+		watchClient(c.w)
 	}
-	resp := c.answer(req)
+	route.respond(c, req, c.answer(req))
+}
+
+func (route *route) respond(c *call, req *api.Request, resp *api.Response) {
+	w := c.w
 	switch {
 	case resp.Code != api.Code_OK:
-		refuse(w, r, problemOf(resp))
+		refuse(w, c.r, problemOf(resp))
 	case route.reply.render == nil:
 		w.WriteHeader(http.StatusNoContent)
 	case route.reply.body == reflect.TypeFor[xmlDocument]():
@@ -82,15 +123,24 @@ func (route route) serve(backend api.Backend, w http.ResponseWriter, r *http.Req
 
 // submit waits for the answer to a request.
 func (c *call) submit(req *api.Request) *api.Response {
+	answered := make(chan *api.Response, 1)
+	c.begin(req, func(resp *api.Response) { answered <- resp })
+	return c.receive(<-answered)
+}
+
+// begin submits a request, whose response must go through receive.
+func (c *call) begin(req *api.Request, done func(*api.Response)) {
 	if named := c.r.Header[api.TenantHeader]; len(named) > 0 && named[0] != "" {
 		if req.Tenant != "" && req.Tenant != named[0] {
-			return api.Failure(api.Code_INVALID_ARGUMENT, "tenantId and the header %s differ: give one of them", api.TenantHeader)
+			done(api.Failure(api.Code_INVALID_ARGUMENT, "tenantId and the header %s differ: give one of them", api.TenantHeader))
+			return
 		}
 		req.Tenant = named[0]
 	}
-	answered := make(chan *api.Response, 1)
-	c.backend.Submit(c.r.Context(), req, func(resp *api.Response) { answered <- resp })
-	resp := <-answered
+	c.backend.Submit(c.r.Context(), req, done)
+}
+
+func (c *call) receive(resp *api.Response) *api.Response {
 	if errors.Is(context.Cause(c.r.Context()), api.ErrCredentialLapsed) {
 		// The answer is withheld. A status of 401 would claim that nothing was stored.
 		resp = api.Failure(api.Code_UNKNOWN, "%v, and a write may have taken effect: repeat it with a valid token and the same request id", api.ErrCredentialLapsed)

@@ -22,7 +22,7 @@ func (r Rules) GRPC(roles map[string]api.Role, linger func() time.Duration) *rpc
 	}
 	if r.Identify != nil {
 		config.Admit = func(ctx context.Context, method, authorization string, end context.CancelCauseFunc) (context.Context, func(), *api.Response) {
-			ctx, release := r.authenticate(ctx, authorization, end)
+			ctx, release := r.authenticate(ctx, ctx, authorization, end)
 			return ctx, release, api.Refuses(ctx, method, roles[method], api.AnyAction)
 		}
 	}

@@ -2,6 +2,7 @@ package serve
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync"
@@ -15,11 +16,12 @@ import (
 // and a client that does not read shows as a blocked write.
 //
 // It takes the place of net/http's server, which spends more on a small request than a shard does, and cannot bound the memory
-// of headers (journal/2027-01-08-unary-calls.md). Handlers see three differences:
+// of headers (journal/2027-01-08-unary-calls.md). Handlers see four differences:
 //
 //   - They must not keep a request's headers, whose map the next request uses.
 //   - A request's context ends with the client's leaving only after WatchClient, a method of the http.ResponseWriter.
 //   - They cannot flush, hijack, or send trailers or interim responses.
+//   - A handler that ever calls Later, another such method, may wait only within Aside; see hall.
 type HTTP struct {
 	rules   Rules
 	handler http.Handler
@@ -46,10 +48,14 @@ func (h *HTTP) Serve(listener net.Listener) error {
 	h.mu.Lock()
 	h.listener = listener
 	h.mu.Unlock()
+	halls := openHalls(&h.rules, listener.(*boundedListener).places.Turns)
+	for _, hall := range halls {
+		defer hall.poller.close()
+	}
 	for !h.stopping.Load() {
 		socket, err := listener.Accept()
 		if err == nil {
-			h.open(socket.(*countedConn))
+			h.open(socket.(*countedConn), halls)
 		} else if !h.stopping.Load() {
 			return err
 		}
@@ -57,21 +63,26 @@ func (h *HTTP) Serve(listener net.Listener) error {
 	return http.ErrServerClosed
 }
 
-func (h *HTTP) open(socket *countedConn) {
+func (h *HTTP) open(socket *countedConn, halls []*hall) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.stopping.Load() {
 		_ = socket.Close()
 		return
 	}
-	c := newHTTPConn(h, socket)
+	var itsHall *hall
+	if len(halls) > 0 {
+		itsHall = halls[rand.N(len(halls))]
+	}
+	c := newHTTPConn(h, socket, itsHall)
 	h.conns[c] = struct{}{}
-	go func() {
-		c.serve()
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		delete(h.conns, c)
-	}()
+	go c.serve()
+}
+
+func (h *HTTP) forget(c *httpConn) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(h.conns, c)
 }
 
 // Shutdown stops accepting connections, and waits until each has answered its request or ctx ends.

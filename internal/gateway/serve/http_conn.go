@@ -38,7 +38,7 @@ const (
 	closed
 )
 
-// An httpConn serves one client's requests, one after the other. All but its state belongs to its goroutine.
+// An httpConn serves one client's requests, one after the other. All but its state belongs to its goroutine, or to its hall while it is a member.
 type httpConn struct {
 	*HTTP
 	socket *countedConn
@@ -64,10 +64,24 @@ type httpConn struct {
 	wantsWatch bool
 	// watched is set while another goroutine waits for the input that follows the request, and then has its result.
 	watched chan error
+	// release ends the checks of the request's credential.
+	release func()
+	// aside and later are what the handler has left to do; see the methods of those names. ready says that later is due.
+	aside, later func()
+	ready        chan struct{}
+
+	// hall may be nil. suitsHall says that the latest request could have been served there.
+	hall      *hall
+	seat      seat
+	suitsHall bool
+	// These say that later is due, to a member and to any other connection.
+	tellHall, tellGoroutine func()
 }
 
-func newHTTPConn(h *HTTP, socket *countedConn) *httpConn {
-	c := &httpConn{HTTP: h, socket: socket, opened: time.Now()}
+func newHTTPConn(h *HTTP, socket *countedConn, hall *hall) *httpConn {
+	c := &httpConn{HTTP: h, socket: socket, opened: time.Now(), hall: hall, ready: make(chan struct{}, 1)}
+	c.tellHall = func() { hall.ready(c) }
+	c.tellGoroutine = func() { notify(c.ready) }
 	c.account = h.rules.Memory.Open(func() { go c.abort() })
 	c.asStranger = h.rules.Strangers.Open(func() { go c.abort() })
 	c.base = memory.WithAccount(context.Background(), c.account)
@@ -79,28 +93,61 @@ func newHTTPConn(h *HTTP, socket *countedConn) *httpConn {
 func (c *httpConn) abort() { _ = c.socket.Close() }
 
 func (c *httpConn) closeIfIdle() {
+	if hasInput(c.socket.socket) {
+		return
+	}
 	if c.state.CompareAndSwap(idle, closed) || time.Since(c.opened) > firstRequestPatience && c.state.CompareAndSwap(unused, closed) {
 		c.abort()
 	}
 }
 
-func (c *httpConn) serve() {
-	defer c.abort()
-	defer c.account.Close()
-	defer c.asStranger.Close()
+func (c *httpConn) serve() { c.run(func() bool { return c.greet() && c.serveRequest() }) }
+
+// run is the connection's goroutine, until the connection ends or joins its hall. first ends a request, and reports whether another may follow.
+func (c *httpConn) run(first func() bool) {
+	joined := false
 	defer func() {
-		if failure := recover(); failure != nil && failure != http.ErrAbortHandler {
-			c.rules.Logger.Error("an HTTP handler panicked", "error", failure, "stack", string(debug.Stack()))
+		if failure := recover(); failure != nil {
+			c.logPanic(failure)
+		}
+		if !joined {
+			c.close()
 		}
 	}()
-	if !c.greet() {
-		return
+	for goOn := first(); goOn; goOn = c.resume() {
+		c.rest()
+		joined = c.suitsHall && c.hall != nil && c.known && c.watched == nil && c.hall.admit(c)
+		if joined {
+			return
+		}
+		c.socket.sendRest(c.rules.Timeout) // TLS may have answered something while the hall looked for input.
 	}
-	for c.serveRequest() {
-		c.account.Reset()
-		c.state.Store(idle)
-		c.link.allowToRead(idleTimeoutFactor*c.rules.Timeout, c.watched != nil)
+}
+
+func (c *httpConn) logPanic(failure any) {
+	if failure != http.ErrAbortHandler {
+		c.rules.Logger.Error("an HTTP handler panicked", "error", failure, "stack", string(debug.Stack()))
 	}
+}
+
+func (c *httpConn) close() {
+	c.endRequest()
+	c.asStranger.Close()
+	c.account.Close()
+	c.abort()
+	c.forget(c)
+}
+
+// rest follows an answer that has been sent.
+func (c *httpConn) rest() {
+	c.account.Reset()
+	c.state.Store(idle)
+}
+
+// resume is serveRequest for any request but the first.
+func (c *httpConn) resume() bool {
+	c.link.allowToRead(idleTimeoutFactor*c.rules.Timeout, c.watched != nil)
+	return c.serveRequest()
 }
 
 // greet reports whether the connection is ready for a request.
@@ -144,20 +191,63 @@ func (c *httpConn) serveRequest() bool {
 		c.link.allowToRead(c.rules.greeting(), false)
 		err = c.request.read()
 	}
+	if err != nil {
+		return c.refuse(err)
+	}
+	return c.respond()
+}
+
+// refuse ends a connection whose request cannot be read, and returns false.
+func (c *httpConn) refuse(err error) bool {
 	if refusal, ok := errors.AsType[*malformed](err); ok {
 		refusal.writeTo(c.link)
 		return c.part()
-	} else if err != nil {
-		return c.socket.isDisplaced() && c.turnAway()
 	}
+	return c.socket.isDisplaced() && c.turnAway()
+}
+
+// respond serves a request whose head has been read, and reports whether another may follow.
+func (c *httpConn) respond() bool {
 	c.link.allowToRead(c.rules.Timeout, false)
-	c.response.begin()
-	if !c.handle(&c.request.Request) {
+	if !c.handle() {
 		return c.turnAway()
 	}
+	return c.awaitAndConclude()
+}
+
+func (c *httpConn) awaitAndConclude() bool {
+	if aside := c.aside; aside != nil {
+		c.aside = nil
+		aside()
+	}
+	if c.later != nil {
+		<-c.ready
+	}
+	return c.conclude() || c.part()
+}
+
+// conclude sends the answer, and reports whether another request may follow.
+func (c *httpConn) conclude() bool {
+	if later := c.later; later != nil {
+		c.later = nil
+		later()
+	} else {
+		c.suitsHall = false
+	}
+	c.endRequest()
 	goOn := c.response.finish()
 	c.request.forget()
-	return goOn || c.part()
+	return goOn
+}
+
+func (c *httpConn) endRequest() {
+	if c.release != nil {
+		c.release()
+		c.end(nil)
+	}
+	c.release = nil
+	c.end = nil
+	c.wantsWatch = false
 }
 
 func (c *httpConn) awaitInput() (err error) {
@@ -171,8 +261,11 @@ func (c *httpConn) awaitInput() (err error) {
 }
 
 // handle applies the rules and runs the handler. It reports false if the connection has lost its place, so that
-// nobody could be told the outcome.
-func (c *httpConn) handle(req *http.Request) bool {
+// nobody could be told the outcome. In a hall, it does so if the caller could not be identified at once.
+func (c *httpConn) handle() bool {
+	req := &c.request.Request
+	c.response.begin()
+	c.suitsHall = c.hasSmallBody()
 	if req.Host != c.allowedHost {
 		if !c.rules.Hosts.allow(req.Host) {
 			refuseHost(&c.response)
@@ -180,19 +273,10 @@ func (c *httpConn) handle(req *http.Request) bool {
 		}
 		c.allowedHost = strings.Clone(req.Host)
 	}
-	ctx, end := context.WithCancelCause(c.base)
-	defer end(nil)
-	c.end = end
-	defer func() { c.wantsWatch = false }()
-	if c.rules.Identify != nil {
-		authorization := req.Header.Get("Authorization")
-		if authorization == "" && c.rules.Session != nil {
-			c.response.Header().Set(api.SignInHeader, "sign-in")
-			authorization = c.rules.Session(req)
-		}
-		var release func()
-		ctx, release = c.rules.authenticate(ctx, authorization, end)
-		defer release()
+	ctx := c.authenticate(req)
+	if c.inHall() && !api.Known(ctx) {
+		c.endRequest()
+		return false
 	}
 	if api.Known(ctx) {
 		c.known = c.known || c.socket.keepPlace()
@@ -203,6 +287,27 @@ func (c *httpConn) handle(req *http.Request) bool {
 	}
 	c.handler.ServeHTTP(&c.response, req.WithContext(ctx))
 	return true
+}
+
+func (c *httpConn) inHall() bool { return c.socket.hasty.on }
+
+// authenticate returns the context of a request, which lasts until endRequest.
+func (c *httpConn) authenticate(req *http.Request) (ctx context.Context) {
+	var authorization string
+	if c.rules.Identify != nil {
+		authorization = req.Header.Get("Authorization")
+		if authorization == "" && c.rules.Session != nil {
+			c.response.Header().Set(api.SignInHeader, "sign-in")
+			authorization = c.rules.Session(req)
+		}
+	}
+	ctx, c.end = context.WithCancelCause(c.base)
+	patience := ctx
+	if c.inHall() {
+		patience = noPatience
+	}
+	ctx, c.release = c.rules.authenticate(ctx, patience, authorization, c.end)
+	return ctx
 }
 
 // watchIfWanted has the request end if its client leaves. That can be seen only once the body has been read.

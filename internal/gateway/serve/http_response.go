@@ -42,6 +42,25 @@ func (w *response) WatchClient() {
 	w.conn.watchIfWanted()
 }
 
+// Aside runs the rest of a handler where it may wait, and may write much. The handler must do nothing after it.
+func (w *response) Aside(rest func()) {
+	if w.conn.inHall() {
+		w.conn.aside = rest
+	} else {
+		rest()
+	}
+}
+
+// Later lets a handler return without an answer. finish writes a small one without waiting, once ready has been
+// called. That must happen once, on any goroutine.
+func (w *response) Later(finish func()) (ready func()) {
+	w.conn.later = finish
+	if w.conn.inHall() {
+		return w.conn.tellHall
+	}
+	return w.conn.tellGoroutine
+}
+
 func (w *response) Header() http.Header {
 	if w.header == nil {
 		w.header = http.Header{}

@@ -213,12 +213,7 @@ func (l *boundedListener) stopWaiting(c *countedConn) {
 	l.heard.Remove(c.inLine)
 }
 
-func (l *boundedListener) notify() {
-	select {
-	case l.changed <- struct{}{}:
-	default:
-	}
-}
+func (l *boundedListener) notify() { notify(l.changed) }
 
 // next returns a connection that has been given a place, or else when to look again.
 func (l *boundedListener) next() (*countedConn, time.Duration) {
@@ -299,6 +294,7 @@ type countedConn struct {
 	leave    sync.Once
 	// hasTurn says that nothing has been written since it last took one of the Turns.
 	hasTurn atomic.Bool
+	hasty   hastySocket
 	// The listener's mutex guards the rest. since is when the connection arrived, and then when it got its place.
 	since                         time.Time
 	asWaiting, inLine, asStranger *list.Element

@@ -26,7 +26,7 @@ const (
 type Rules struct {
 	// TLS is nil for plain text.
 	TLS *tls.Config
-	// Identify authenticates an Authorization header. If it is nil, anybody may do anything.
+	// Identify authenticates an Authorization header. If it is nil, anybody may do anything. It must not wait once ctx has ended.
 	Identify func(ctx context.Context, authorization string) api.Caller
 	// Session returns the Authorization header that a browser's cookies stand for. It is nil if people cannot sign in.
 	Session func(*http.Request) string
@@ -39,7 +39,9 @@ type Rules struct {
 	// Timeout is how long a client may take to send a request, or leave an answer unread. A third of
 	// it is allowed for the handshake and the headers.
 	Timeout time.Duration
-	Logger  *slog.Logger
+	// Linger returns how long a busy HTTP server lets requests gather. It may be nil.
+	Linger func() time.Duration
+	Logger *slog.Logger
 }
 
 // greeting is how long a client may take for its handshake and its headers.

@@ -21,9 +21,11 @@ type rationedConn struct {
 	halfCloser
 	// allowance belongs to the goroutine that reads.
 	allowance int
+	// unfinished says that the last read found too little in a hall, so that the next goes on with its allowance.
+	unfinished bool
 }
 
-func ration(socket halfCloser) *rationedConn { return &rationedConn{socket, handshakeAllowance} }
+func ration(socket halfCloser) *rationedConn { return &rationedConn{halfCloser: socket, allowance: handshakeAllowance} }
 
 func (c *rationedConn) Read(p []byte) (int, error) {
 	if c.allowance == 0 {
@@ -41,8 +43,12 @@ type plainTextConn struct {
 }
 
 func (c plainTextConn) Read(p []byte) (int, error) {
-	c.below.allowance = recordAllowance
-	return c.Conn.Read(p)
+	if !c.below.unfinished {
+		c.below.allowance = recordAllowance
+	}
+	n, err := c.Conn.Read(p)
+	c.below.unfinished = n == 0 && err == errWouldWait
+	return n, err
 }
 
 func (c plainTextConn) CloseWrite() error { return c.Conn.(halfCloser).CloseWrite() }

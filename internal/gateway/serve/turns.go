@@ -9,6 +9,9 @@ import (
 // turnsPerCore is how many small requests in a second take about a third of a core, each on a connection of its own.
 const turnsPerCore = 6000
 
+// requestsPerTurn is how many requests a hall serves in the time of one of those.
+const requestsPerTurn = 2
+
 // Turns bound the processor time that clients get while the node needs it for work that has a deadline.
 //
 // Go gives each connection the same share as a shard, whatever it asks for, and so before any admission can judge it. A
@@ -27,21 +30,27 @@ func NewTurns(cores int) *Turns {
 }
 
 // await takes no longer than one turn for each open connection.
-func (t *Turns) await() {
+func (t *Turns) await(turns int) {
 	if t != nil && t.Scarce != nil && t.Scarce() {
-		time.Sleep(t.limiter.Reserve().Delay())
+		time.Sleep(t.limiter.ReserveN(time.Now(), turns).Delay())
 	}
 }
 
 func (c *countedConn) Read(p []byte) (int, error) {
+	if c.hasty.on {
+		return c.hasty.Read(p)
+	}
 	n, err := c.halfCloser.Read(p)
 	if n > 0 && !c.hasTurn.Swap(true) {
-		c.listener.places.Turns.await()
+		c.listener.places.Turns.await(1)
 	}
 	return n, err
 }
 
 func (c *countedConn) Write(p []byte) (int, error) {
+	if c.hasty.on {
+		return c.hasty.Write(p)
+	}
 	c.hasTurn.Store(false)
 	return c.halfCloser.Write(p)
 }

@@ -1,0 +1,273 @@
+package serve
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"runtime"
+	"sync"
+	"time"
+)
+
+const (
+	// hallBatch is how many requests a hall reads before others get the thread, which is after about a millisecond.
+	hallBatch = 128
+	// lingerFrom is how many requests must be awaited for a hall to linger. With fewer, it would add to their time and save little.
+	lingerFrom = 32
+)
+
+// A hall serves many HTTP connections with two goroutines, of which one reads requests and the other writes answers.
+//
+// The problem: with a goroutine of its own, a connection costs two wake-ups and a read that finds nothing for each request.
+// Each collection scans its stack and shrinks it, and the next request grows it again (journal/2027-01-08-halls.md).
+//
+// The invariant: nothing in a hall waits for a client, or for anything else.
+//
+// A connection joins after a small request whose handler has called Later, and its goroutine ends. As soon as anything might
+// wait, it leaves, and a new goroutine goes on from that very point. So does one that has been silent for a while, and all
+// timeouts are left to those goroutines.
+type hall struct {
+	poller *poller
+	rules  *Rules
+	turns  *Turns
+
+	// mu is held by whoever works on a member.
+	mu sync.Mutex
+	// members has each connection at its seat, and vacant lists the seats that are nil.
+	members []*httpConn
+	vacant  []int32
+	// awaited counts the members that wait for an answer.
+	awaited int
+	closed  bool
+
+	answers struct {
+		sync.Mutex
+		ready []*httpConn
+	}
+	wake chan struct{}
+}
+
+// A seat is what a hall knows of a member.
+type seat struct {
+	number int32
+	// spoke says that it has had a request answered since the last sweep.
+	spoke, awaited bool
+	// unwatched says that the poller no longer reports it, so that it must leave after its answer.
+	unwatched bool
+}
+
+// openHalls returns none on a system that has no poller. HTTP takes less than half of a node's time.
+func openHalls(rules *Rules, turns *Turns) (halls []*hall) {
+	for range (runtime.GOMAXPROCS(0) + 1) / 2 {
+		p, err := newPoller()
+		if err != nil {
+			break
+		}
+		h := &hall{poller: p, rules: rules, turns: turns, wake: make(chan struct{}, 1)}
+		halls = append(halls, h)
+		go h.read()
+		go h.write()
+	}
+	return halls
+}
+
+// admit takes over a connection that is between two requests, unless it reports false.
+func (h *hall) admit(c *httpConn) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(h.vacant) == 0 {
+		h.vacant = append(h.vacant, int32(len(h.members)))
+		h.members = append(h.members, nil)
+	}
+	number := h.vacant[len(h.vacant)-1]
+	c.socket.hasty.begin(c.socket.socket)
+	if h.closed || !c.isDrained() || h.poller.watch(c.socket.hasty.raw, number) != nil {
+		c.socket.hasty.on = false
+		return false
+	}
+	h.vacant = h.vacant[:len(h.vacant)-1]
+	h.members[number] = c
+	c.seat = seat{number: number, spoke: true}
+	return true
+}
+
+// dismiss gives a member a goroutine, which begins with next.
+func (h *hall) dismiss(c *httpConn, next func() (goOn bool)) {
+	h.unwatch(c)
+	h.members[c.seat.number] = nil
+	h.vacant = append(h.vacant, c.seat.number)
+	c.socket.hasty.on = false
+	go c.run(func() bool {
+		c.socket.sendRest(h.rules.Timeout)
+		return next()
+	})
+}
+
+func (h *hall) unwatch(c *httpConn) {
+	if !c.seat.unwatched {
+		c.seat.unwatched = true
+		h.poller.unwatch(c.socket.hasty.raw)
+	}
+}
+
+// read lasts until the poller is closed.
+func (h *hall) read() {
+	sweepEvery := h.rules.greeting()
+	h.poller.setDeadline(time.Now().Add(sweepEvery))
+	for {
+		switch seats, err := h.poller.await(); {
+		case err == nil:
+			h.turns.await((len(seats) + requestsPerTurn - 1) / requestsPerTurn)
+			if awaited := h.readAll(seats); awaited >= lingerFrom && len(seats) < hallBatch && h.rules.Linger != nil {
+				time.Sleep(h.rules.Linger())
+			} else {
+				runtime.Gosched()
+			}
+		case errors.Is(err, os.ErrDeadlineExceeded):
+			h.sweep(false)
+			h.poller.setDeadline(time.Now().Add(sweepEvery))
+		default:
+			h.sweep(true)
+			notify(h.wake)
+			return
+		}
+	}
+}
+
+func (h *hall) readAll(seats []int32) (awaited int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, number := range seats {
+		switch c := h.members[number]; {
+		case c == nil:
+		case c.seat.awaited:
+			h.unwatch(c) // It has hung up, or sent its next request early.
+		default:
+			h.readRequest(c)
+		}
+	}
+	return h.awaited
+}
+
+func (h *hall) readRequest(c *httpConn) {
+	defer h.survive(c)
+	if err := c.fill(1); err == errWouldWait && len(c.socket.hasty.unsent) == 0 {
+		return
+	} else if err != nil || !c.hasWholeHead() || !c.state.CompareAndSwap(idle, active) {
+		h.dismiss(c, c.resume)
+	} else if err := c.request.read(); err != nil {
+		h.dismiss(c, func() bool { return c.refuse(err) })
+	} else if !c.hasSmallBody() || c.fill(int(c.request.ContentLength)) != nil || !c.handle() {
+		h.dismiss(c, c.respond)
+	} else if c.aside != nil {
+		h.dismiss(c, c.awaitAndConclude)
+	} else if c.later != nil {
+		c.seat.awaited = true
+		h.awaited++
+	} else {
+		h.conclude(c)
+	}
+}
+
+// survive keeps a handler's panic to its own connection.
+func (h *hall) survive(c *httpConn) {
+	if failure := recover(); failure != nil {
+		c.logPanic(failure)
+		h.dismiss(c, func() bool { return false })
+	}
+}
+
+// ready says that a member's answer can be written. It is safe on any goroutine.
+func (h *hall) ready(c *httpConn) {
+	h.answers.Lock()
+	defer h.answers.Unlock()
+	h.answers.ready = append(h.answers.ready, c)
+	if len(h.answers.ready) == 1 {
+		notify(h.wake)
+	}
+}
+
+// write lasts until the hall is closed and empty.
+func (h *hall) write() {
+	var ready []*httpConn
+	for done := false; !done; {
+		<-h.wake
+		h.answers.Lock()
+		ready, h.answers.ready = h.answers.ready, ready[:0]
+		h.answers.Unlock()
+		h.mu.Lock()
+		for _, c := range ready {
+			h.writeAnswer(c)
+		}
+		done = h.closed && h.awaited == 0
+		h.mu.Unlock()
+		clear(ready)
+	}
+}
+
+func (h *hall) writeAnswer(c *httpConn) {
+	if !c.seat.awaited {
+		return // Its handler has panicked after it called Later.
+	}
+	defer h.survive(c)
+	c.seat.awaited = false
+	h.awaited--
+	h.conclude(c)
+}
+
+func (h *hall) conclude(c *httpConn) {
+	if !c.conclude() {
+		h.dismiss(c, c.part)
+	} else if h.closed || c.seat.unwatched || !c.isDrained() {
+		h.dismiss(c, func() bool { return true })
+	} else {
+		c.seat.spoke = true
+		c.rest()
+	}
+}
+
+// sweep dismisses the members that have been silent since the last time, or all that can leave if the hall is closing.
+func (h *hall) sweep(closing bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.closed = closing
+	for _, c := range h.members {
+		switch {
+		case c == nil || c.seat.awaited:
+		case c.seat.spoke && !closing:
+			c.seat.spoke = false
+		default:
+			h.dismiss(c, c.resume)
+		}
+	}
+}
+
+// fill reads the socket at most once, to have so many bytes buffered.
+func (c *httpConn) fill(bytes int) error {
+	c.socket.hasty.mayRead = true
+	_, err := c.in.Peek(bytes)
+	c.socket.hasty.mayRead = false
+	return err
+}
+
+// isDrained reports that no buffer above the socket holds anything, of which a poller would know nothing.
+func (c *httpConn) isDrained() bool {
+	_, err := c.in.Peek(1)
+	return err == errWouldWait && len(c.socket.hasty.unsent) == 0
+}
+
+func (c *httpConn) hasWholeHead() bool {
+	buffered, _ := c.in.Peek(c.in.Buffered())
+	return buffered[0] > ' ' && bytes.Contains(buffered, []byte("\r\n\r\n"))
+}
+
+func (c *httpConn) hasSmallBody() bool {
+	return c.request.ContentLength >= 0 && c.request.ContentLength <= int64(c.in.Size()) && !c.request.body.awaitsInvitation
+}
+
+func notify(wake chan struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}
