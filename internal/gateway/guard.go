@@ -70,7 +70,7 @@ func (g *guard) proceed(p passage) {
 	for len(p.named) > 0 {
 		id := p.named[0]
 		p.named = p.named[1:]
-		if id != api.DefaultTenant && id != api.AllTenants {
+		if !g.knows(id) {
 			g.proceedIfTenantExists(p, id)
 			return
 		}

@@ -26,12 +26,12 @@ func (e instant) Submit(_ context.Context, req *api.Request, done func(*api.Resp
 // checkShipments takes a start, two polls with their results, a message and a read through all the checks.
 func checkShipments(b *testing.B, caller api.Caller, processID string) {
 	d := &api.Definition{Key: 1, ProcessId: processID, Version: 1, ResourceName: "shipment.bpmn"}
-	backend := Checked(instant{
+	backend := Checked(KnowingTenants(instant{
 		started: &api.Response{Key: 1, Result: &api.Response_Definition{Definition: d}},
 		jobs:    &api.Response{Result: &api.Response_Jobs{Jobs: &api.Jobs{Jobs: []*api.Job{{Key: 2, Type: processID, Definition: d, Variables: make([]byte, 300)}}}}},
 		view:    &api.Response{Result: &api.Response_View{View: &api.View{InstanceKey: 1, Definition: d}}},
 		done:    new(api.Response),
-	})
+	}, func(string) bool { return true }))
 	ctx := api.WithCaller(b.Context(), caller)
 	variables := []byte(`{"trackingNumber":"KP-1","port":"Rotterdam"}`)
 	done := func(response *api.Response) {

@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// refusalsPerCore is how many refusals in a second take about a tenth of a core, over REST. One second's worth can be saved up.
-	refusalsPerCore = 2500
+	// refusalsPerCore is how many refusals in a second take about a third of a core over REST, and a tenth over gRPC. That is seven
+	// times the starts that a core can take. One second's worth can be saved up.
+	refusalsPerCore = 20_000
 	// longestHold is no longer than a request may wait in a leader's queue.
 	longestHold = 2 * time.Second
 )

@@ -115,6 +115,21 @@ func (p *passage) actIn(tenant string) {
 	}
 }
 
+// KnowingTenants returns an engine for [Checked] that need not be asked whether a tenant exists, if exists says so.
+func KnowingTenants(engine api.Backend, exists func(id string) bool) api.Backend {
+	return knowingTenants{engine, exists}
+}
+
+type knowingTenants struct {
+	api.Backend
+	exists func(id string) bool
+}
+
+func (g *guard) knows(tenant string) bool {
+	engine, knowing := g.engine.(knowingTenants)
+	return tenant == api.DefaultTenant || tenant == api.AllTenants || knowing && engine.exists(tenant)
+}
+
 // proceedIfTenantExists keeps a message to a mistyped tenant from being stored for nobody, and a worker from waiting there for ever.
 func (g *guard) proceedIfTenantExists(p passage, id string) {
 	g.engine.Submit(p.ctx, &api.Request{Op: &api.Request_GetTenants{GetTenants: &api.GetTenants{Id: id, Cached: true}}}, func(response *api.Response) {
@@ -130,8 +145,9 @@ func (g *guard) proceedIfTenantExists(p passage, id string) {
 }
 
 // qualifyName goes on with a copy of a request that it or qualifyID changes, because a gateway may use one without a tag again.
+// None does so with a start or a message.
 func (p *passage) qualifyName() {
-	if len(p.tenants) > 0 && (p.hasName() || p.sharesID) && p.req.Tag == 0 {
+	if len(p.tenants) > 0 && (p.hasName() || p.sharesID) && p.req.Tag == 0 && p.req.GetStart() == nil && p.req.GetPublish() == nil {
 		p.req = proto.CloneOf(p.req)
 		p.rule = ruleOf(p.req, p.caller)
 	}

@@ -61,7 +61,8 @@ func (c *Config) listen(rules serve.Rules) (l *listeners, err error) {
 // open begins to serve e. It calls stop if a server fails.
 func (l *listeners) open(e *engine.Engine, meter *metrics, tracer *tracing.Tracer, rules clientRules, maxVariables, cores int, stop func(error)) {
 	awaiting, endAwaits := gateway.EndingAwaits(holdWhileOpening(e))
-	backend := gateway.Watched(gateway.OneDeploymentAtATime(awaiting), maxVariables, func(next api.Backend) api.Backend { return tracer.Backend(meter.measure(next)) })
+	knowing := gateway.KnowingTenants(gateway.OneDeploymentAtATime(awaiting), func(id string) bool { return e.Joined() && e.Catalog().HasTenant(id) })
+	backend := gateway.Watched(knowing, maxVariables, func(next api.Backend) api.Backend { return tracer.Backend(meter.measure(next)) })
 	rules.Identify = meter.countRejections(rules.Identify)
 	l.turns.Scarce = e.TimersAreLate
 	unary := gateway.Paced(backend, cores)

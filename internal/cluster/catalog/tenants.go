@@ -18,6 +18,9 @@ func (m *Map) Tenants() []*api.Tenant {
 	return m.tenants
 }
 
+// HasTenant reports whether a tenant exists.
+func (m *Map) HasTenant(id string) bool { return m.tenantAt(id) >= 0 }
+
 func (m *Map) tenantAt(id string) int {
 	return slices.IndexFunc(m.Tenants(), func(t *api.Tenant) bool { return t.Id == id })
 }

@@ -5,11 +5,10 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"golang.org/x/net/http2"
-	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/gateway/exchange"
 )
@@ -128,17 +127,12 @@ func (c *conn) appendTrailers(frames []byte, stream uint32, httpStatus int, resu
 }
 
 func appendStatus(block []byte, err error) []byte {
-	s, ok := status.FromError(err)
-	if !ok {
-		s = status.FromContextError(err)
-	}
-	block = appendField(block, "grpc-status", strconv.Itoa(int(s.Code())))
-	block = appendField(block, "grpc-message", escape(s.Message()))
-	if detailed := s.Proto(); len(detailed.GetDetails()) > 0 {
-		// That fails for a message that is not UTF-8, and the code must then be enough.
-		if encoded, err := proto.Marshal(detailed); err == nil {
-			block = appendField(block, "grpc-status-details-bin", base64.RawStdEncoding.EncodeToString(encoded))
-		}
+	code, message, encoded := describe(err)
+	block = slices.Grow(block, 64+len(message)+base64.RawStdEncoding.EncodedLen(len(encoded)))
+	block = appendField(block, "grpc-status", strconv.Itoa(int(code)))
+	block = appendField(block, "grpc-message", escape(message))
+	if encoded != nil {
+		block = appendField(block, "grpc-status-details-bin", base64.RawStdEncoding.EncodeToString(encoded))
 	}
 	return block
 }

@@ -15,7 +15,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/millrace-io/millrace/internal/gateway"
-	"github.com/millrace-io/millrace/internal/platform/memory"
 )
 
 // RequestIDMetadata carries the request id of a write.
@@ -112,7 +111,7 @@ func (r *reader) readHeaders(fragment []byte, last bool) error {
 // open admits or refuses the call whose headers have just been read.
 func (r *reader) open(h *header) {
 	c := &call{conn: r.conn, id: h.stream, method: r.methods[h.path], requestID: h.requestID, gzipped: h.encoding == gzip.Name}
-	c.Context, c.cancel = context.WithCancelCause(memory.WithAccount(context.Background(), r.account))
+	c.Context, c.cancel = context.WithCancelCause(r.base)
 	httpStatus, refusal := h.check()
 	if refusal == nil {
 		refusal = r.admit(c, h)

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -30,6 +31,8 @@ var errNotHTTP2 = errors.New("the client does not speak HTTP/2")
 // A reader is the state of the goroutine that reads a connection.
 type reader struct {
 	*conn
+	// base is the context that those of the calls are made from.
+	base    context.Context
 	in      *bufio.Reader
 	frames  *http2.Framer
 	decoder *hpack.Decoder
@@ -50,6 +53,7 @@ type reader struct {
 
 func newReader(c *conn, link net.Conn) *reader {
 	r := &reader{conn: c, in: bufio.NewReaderSize(link, strangersBufferBytes), paysForHeaders: c.asStranger}
+	r.base = memory.WithAccount(context.Background(), c.account)
 	r.frames = http2.NewFramer(nil, r)
 	r.frames.SetMaxReadFrameSize(maxFrameBytes)
 	r.frames.SetReuseFrames()

@@ -2,10 +2,15 @@ package rpc
 
 import (
 	"strconv"
+	"unicode/utf8"
 
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
+	spb "google.golang.org/genproto/googleapis/rpc/status"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/anypb"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -34,16 +39,58 @@ func StatusOf(resp *api.Response) error {
 	if resp.Code == api.Code_OK {
 		return nil
 	}
-	code, known := grpcCodes[resp.Code]
-	if !known { // A newer node answered, and its code may not be a refusal.
-		code = codes.Aborted
+	return failure{resp}
+}
+
+// A failure is the status of a response. A node under overload sends more of these than of anything else, so it encodes them without reflection.
+type failure struct{ resp *api.Response }
+
+func (f failure) Error() string { return f.GRPCStatus().String() }
+
+func (f failure) code() codes.Code {
+	if code, known := grpcCodes[f.resp.Code]; known {
+		return code
 	}
-	info := &errdetails.ErrorInfo{Domain: "millrace", Reason: resp.Code.String()}
-	if key := resp.InstanceOfFailure(); key != 0 {
+	return codes.Aborted // A newer node answered, and its code may not be a refusal.
+}
+
+// GRPCStatus is how package status recognizes its errors.
+func (f failure) GRPCStatus() *status.Status {
+	return status.FromProto(&spb.Status{Code: int32(f.code()), Message: f.resp.Detail, Details: f.details()})
+}
+
+func (f failure) details() []*anypb.Any {
+	info := &errdetails.ErrorInfo{Domain: "millrace", Reason: f.resp.Code.String()}
+	if key := f.resp.InstanceOfFailure(); key != 0 {
 		info.Metadata = map[string]string{"processInstanceKey": strconv.FormatUint(key, 10)}
 	}
-	detailed, _ := status.New(code, resp.Detail).WithDetails(info) // It fails only for the code OK.
-	return detailed.Err()
+	detail, _ := anypb.New(info) // Its texts are ASCII.
+	return []*anypb.Any{detail}
+}
+
+// overloadDetails is a status with nothing but the details of a refusal for overload.
+var overloadDetails, _ = proto.Marshal(&spb.Status{Details: failure{&api.Response{Code: api.Code_RESOURCE_EXHAUSTED}}.details()})
+
+// describe returns the parts of a status as they are sent. encoded is the whole of it, or nil if it has no details.
+func describe(err error) (code codes.Code, message string, encoded []byte) {
+	const codeField, messageField = 1, 2
+	if f, ok := err.(failure); ok && f.resp.Code == api.Code_RESOURCE_EXHAUSTED && f.resp.Key == 0 && utf8.ValidString(f.resp.Detail) {
+		encoded = make([]byte, 0, 16+len(f.resp.Detail)+len(overloadDetails))
+		encoded = protowire.AppendVarint(protowire.AppendTag(encoded, codeField, protowire.VarintType), uint64(f.code()))
+		encoded = protowire.AppendString(protowire.AppendTag(encoded, messageField, protowire.BytesType), f.resp.Detail)
+		return f.code(), f.resp.Detail, append(encoded, overloadDetails...)
+	}
+	s, ok := status.FromError(err)
+	if !ok {
+		s = status.FromContextError(err)
+	}
+	if detailed := s.Proto(); len(detailed.GetDetails()) > 0 {
+		// That fails for a message that is not UTF-8, and the code must then be enough.
+		if whole, err := proto.Marshal(detailed); err == nil {
+			encoded = whole
+		}
+	}
+	return s.Code(), s.Message(), encoded
 }
 
 // NotImplemented is the status of a method or a field that Millrace lacks.

@@ -25,7 +25,9 @@ type rationedConn struct {
 	unfinished bool
 }
 
-func ration(socket halfCloser) *rationedConn { return &rationedConn{halfCloser: socket, allowance: handshakeAllowance} }
+func ration(socket halfCloser) *rationedConn {
+	return &rationedConn{halfCloser: socket, allowance: handshakeAllowance}
+}
 
 func (c *rationedConn) Read(p []byte) (int, error) {
 	if c.allowance == 0 {

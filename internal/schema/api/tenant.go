@@ -31,10 +31,11 @@ const (
 	TenantIDForm = DefaultTenant + ", or 1 to 31 letters, digits, dots, hyphens and underscores"
 )
 
-var tenantID = regexp.MustCompile(`^[\w.-]{1,31}$`)
-
 // IsTenantID reports whether a tenant could have an id.
-func IsTenantID(id string) bool { return id == DefaultTenant || tenantID.MatchString(id) }
+func IsTenantID(id string) bool {
+	const allowed = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789_.-"
+	return id == DefaultTenant || id != "" && len(id) <= 31 && !strings.ContainsFunc(id, func(r rune) bool { return !strings.ContainsRune(allowed, r) })
+}
 
 // TenantID returns the id of the tenant in a field of a request or a response, where empty means the default one.
 func TenantID(field string) string { return cmp.Or(field, DefaultTenant) }

@@ -2,6 +2,8 @@ package api
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"reflect"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -54,4 +56,54 @@ func TestNoFieldOfAResponseKeepsItsQualifier(t *testing.T) {
 		require.True(t, proto.Equal(before, response), "what the engine may share has been changed")
 	}
 	require.Equal(t, `no "job" here`, Unqualified(&Response{Detail: fmt.Sprintf("no %q here", Qualify("a.b", "job"))}, "").Detail)
+}
+
+// fillSome gives some fields of a message, and of those in it, a value that is not zero.
+func fillSome(m protoreflect.Message, random *rand.Rand) {
+	for i := range m.Descriptor().Fields().Len() {
+		field := m.Descriptor().Fields().Get(i)
+		if field.ContainingOneof() != nil || random.IntN(3) > 0 {
+			continue
+		}
+		value := m.NewField(field)
+		if field.IsList() {
+			value = value.List().NewElement()
+		}
+		switch zero := value.Interface().(type) {
+		case protoreflect.Message:
+			fillSome(zero, random)
+		case string:
+			value = protoreflect.ValueOf(Qualify([]string{"", "acme"}[random.IntN(2)], string(field.Name())))
+		case []byte:
+			value = protoreflect.ValueOf([]byte(field.Name()))
+		case bool:
+			value = protoreflect.ValueOf(true)
+		default:
+			value = protoreflect.ValueOf(reflect.ValueOf(i + 1).Convert(reflect.TypeOf(zero)).Interface())
+		}
+		if field.IsList() {
+			m.Mutable(field).List().Append(value)
+		} else {
+			m.Set(field, value)
+		}
+	}
+}
+
+func TestTheFrequentAnswersAreUnqualifiedAsByReflection(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, kind := range []protoreflect.Name{"definition", "view", "jobs"} {
+		compared := 0
+		for range 3000 {
+			response := new(Response)
+			m := response.ProtoReflect()
+			fillSome(m, random)
+			fillSome(m.Mutable(m.Descriptor().Fields().ByName(kind)).Message(), random)
+			if got := bareUsual(response, "acme"); got != nil {
+				want := bareMessage(reflect.ValueOf(response), "acme").Interface().(*Response)
+				require.True(t, proto.Equal(want, got), "want %v, got %v", want, got)
+				compared++
+			}
+		}
+		require.Greater(t, compared, 300, kind)
+	}
 }

@@ -13,6 +13,11 @@ func Unqualified(response *Response, tenant string) *Response {
 	if view := response.GetView(); view != nil && tenant == "" && response.Code == Code_OK && view.Definition != nil && !IsQualified(view.Definition.ProcessId) {
 		return response // This is the commonest read, and all that is in an instance's view belongs to its process's tenant.
 	}
+	if tenant == "" && response.Result == nil && response.Detail == "" {
+		return response
+	} else if bare := bareUsual(response, tenant); bare != nil {
+		return bare
+	}
 	if bare := bareMessage(reflect.ValueOf(response), tenant); bare.IsValid() {
 		return bare.Interface().(*Response)
 	}
