@@ -62,10 +62,12 @@ func (c *Config) listen(rules serve.Rules) (l *listeners, err error) {
 func (l *listeners) open(e *engine.Engine, meter *metrics, tracer *tracing.Tracer, rules clientRules, maxVariables, cores int, stop func(error)) {
 	awaiting, endAwaits := gateway.EndingAwaits(holdWhileOpening(e))
 	knowing := gateway.KnowingTenants(gateway.OneDeploymentAtATime(awaiting), func(id string) bool { return e.Joined() && e.Catalog().HasTenant(id) })
-	backend := gateway.Watched(knowing, maxVariables, func(next api.Backend) api.Backend { return tracer.Backend(meter.measure(next)) })
+	watch := func(next api.Backend) api.Backend { return tracer.Backend(meter.measure(next)) }
+	backend := gateway.Watched(knowing, maxVariables, watch)
 	rules.Identify = meter.countRejections(rules.Identify)
 	l.turns.Scarce = e.TimersAreLate
-	unary := gateway.Paced(backend, cores)
+	busy := func() bool { return e.Runtime.BatchInterval() >= loop.LongestBatchInterval(1, 1)/2 }
+	unary := gateway.Paced(gateway.Watched(knowing, maxVariables, func(next api.Backend) api.Backend { return watch(gateway.WithDoor(next, cores, busy)) }), cores)
 	l.routes = routes(e, unary, meter, rules.signIn, rules.Logger)
 	l.serve(backend, unary, e.BatchInterval, tracer.Handler(l.routes), rules.Rules, stop)
 	l.endWaits = append(l.endWaits, e.EndPolls, endAwaits)

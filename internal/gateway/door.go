@@ -1,0 +1,118 @@
+package gateway
+
+import (
+	"context"
+	"hash/maphash"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+const (
+	// The door has room for the requests that the node has lately answered in doorWindow, within these bounds. The second is for each core.
+	doorWindow          = 100 * time.Millisecond
+	leastRoom, mostRoom = 64, 1000
+	// heldBackFor is how long the starts of a source are held back after a refusal.
+	heldBackFor = time.Second
+)
+
+// A door keeps starts from taking the connections and calls that running instances need.
+//
+// The problem: a REST client has only so many connections, and a gRPC connection only so many calls. A shard lets a backlog
+// of seconds form before it has found its level. That takes them all, and every further request then waits in the
+// client, where the node can neither refuse it nor prefer it.
+//
+// The rule: once a caller's starts of a process have been refused for overload, they pass only while the node has few requests
+// open. The others are refused before any check or look-up. That lasts for as long as it keeps the node busy.
+type door struct {
+	next  api.Backend
+	cores int64
+	busy  func() bool
+	// taken and answered count the requests that do not wait on purpose.
+	taken, answered atomic.Int64
+	seed            maphash.Seed
+	opened          time.Time
+
+	mu sync.Mutex
+	// heldBack is by a hash of the source. One that loses its place to another is let through, until it is refused again.
+	heldBack [256]heldSource
+	// room was measured at measuredAt, when so many had been answered.
+	room, answeredThen int64
+	measuredAt         time.Duration
+}
+
+type heldSource struct {
+	hash  uint64
+	until time.Duration
+}
+
+// A source is a caller's starts of one process, as the caller names it.
+type source struct {
+	caller, tenant, process string
+	definition              uint64
+}
+
+var crowded = api.RefuseForNow(api.Code_RESOURCE_EXHAUSTED, "this process is over its share, and this node keeps its time for the instances that are running")
+
+// WithDoor returns a backend for the protocols that make one call for each request. busy says whether the node is short of CPU time.
+func WithDoor(next api.Backend, cores int, busy func() bool) api.Backend {
+	return &door{next: next, cores: int64(cores), busy: busy, seed: maphash.MakeSeed(), opened: time.Now(), room: leastRoom}
+}
+
+func (d *door) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
+	if req.GetActivateJobs() != nil || req.Awaits() {
+		d.next.Submit(ctx, req, done)
+		return
+	}
+	var hash uint64
+	if start := req.GetStart(); start != nil {
+		hash = maphash.Comparable(d.seed, source{api.Actor(ctx), req.Tenant, start.ProcessId, start.DefinitionKey})
+		if d.turnsAway(hash) {
+			done(crowded)
+			return
+		}
+	}
+	d.taken.Add(1)
+	d.next.Submit(ctx, req, func(response *api.Response) {
+		if response.Code != api.Code_RESOURCE_EXHAUSTED {
+			d.answered.Add(1)
+		} else {
+			d.refused(hash)
+		}
+		done(response)
+	})
+}
+
+// refused is given zero for a request that is no start.
+func (d *door) refused(hash uint64) {
+	d.taken.Add(-1)
+	if hash != 0 {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		*d.placeOf(hash) = heldSource{hash, time.Since(d.opened) + heldBackFor}
+	}
+}
+
+func (d *door) placeOf(hash uint64) *heldSource { return &d.heldBack[hash%uint64(len(d.heldBack))] }
+
+func (d *door) turnsAway(hash uint64) bool {
+	now := time.Since(d.opened)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	answered := d.answered.Load()
+	if elapsed := now - d.measuredAt; elapsed >= doorWindow {
+		d.room = min(max((answered-d.answeredThen)*int64(doorWindow)/int64(elapsed), leastRoom), mostRoom*d.cores)
+		d.answeredThen = answered
+		d.measuredAt = now
+	}
+	held := d.placeOf(hash)
+	if held.hash != hash || now >= held.until || d.taken.Load()-answered < d.room {
+		return false
+	}
+	if d.busy() {
+		held.until = now + heldBackFor
+	}
+	return true
+}

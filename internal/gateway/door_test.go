@@ -1,0 +1,116 @@
+package gateway
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+// A backlog refuses starts while it is told to, and keeps all other requests waiting.
+type backlog struct {
+	refusing, busy bool
+	waiting        []func(*api.Response)
+	door           api.Backend
+}
+
+func newBacklog() *backlog {
+	b := &backlog{busy: true}
+	b.door = WithDoor(b, 1, func() bool { return b.busy })
+	return b
+}
+
+func (b *backlog) Submit(_ context.Context, req *api.Request, done func(*api.Response)) {
+	switch {
+	case req.GetStart() == nil:
+		b.waiting = append(b.waiting, done)
+	case b.refusing:
+		done(api.RefuseForNow(api.Code_RESOURCE_EXHAUSTED, "the shard is full"))
+	default:
+		done(new(api.Response))
+	}
+}
+
+func (b *backlog) add(count int, req *api.Request) {
+	for range count {
+		b.door.Submit(context.Background(), req, func(*api.Response) {})
+	}
+}
+
+func (b *backlog) answerAll() {
+	for _, done := range b.waiting {
+		done(new(api.Response))
+	}
+	b.waiting = nil
+}
+
+// turnsAway reports whether the door itself refuses a start.
+func (b *backlog) turnsAway(from source) (turned bool) {
+	req := &api.Request{Tenant: from.tenant, Op: &api.Request_Start{Start: &api.Start{ProcessId: from.process}}}
+	b.door.Submit(api.WithCaller(context.Background(), api.Caller{Name: from.caller}), req, func(r *api.Response) { turned = r == crowded })
+	return turned
+}
+
+var (
+	flooding = source{caller: "shop", process: "order"}
+	message  = &api.Request{Op: &api.Request_Publish{Publish: new(api.Publish)}}
+)
+
+func TestOnlyStartsThatWereRefusedGiveWayToABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBacklog()
+		b.add(mostRoom, message)
+		require.False(t, b.turnsAway(flooding), "a stalled shard is no overload")
+		b.refusing = true
+		require.False(t, b.turnsAway(flooding))
+		b.refusing = false
+		require.True(t, b.turnsAway(flooding))
+		for _, other := range []source{{caller: "shop", process: "refund"}, {caller: "app", process: "order"}, {caller: "shop", tenant: "acme", process: "order"}} {
+			require.False(t, b.turnsAway(other), other)
+		}
+		b.add(1, message)
+		require.Len(t, b.waiting, mostRoom+1)
+
+		b.answerAll()
+		b.add(mostRoom, &api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: new(api.ActivateJobs)}})
+		require.False(t, b.turnsAway(flooding), "polls are no backlog")
+	})
+}
+
+func TestStartsAreHeldBackOnlyWhileTheNodeIsBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBacklog()
+		b.add(mostRoom, message)
+		b.refusing = true
+		b.turnsAway(flooding)
+		b.refusing = false
+		for range 10 {
+			time.Sleep(heldBackFor / 2)
+			require.True(t, b.turnsAway(flooding))
+		}
+		b.busy = false
+		time.Sleep(heldBackFor / 2)
+		require.True(t, b.turnsAway(flooding))
+		time.Sleep(heldBackFor / 2)
+		require.False(t, b.turnsAway(flooding))
+	})
+}
+
+func TestSevenTimesWhatACoreCanStartIsRefusedWithoutAWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const perSecond = 7 * 2800
+		b := newBacklog()
+		b.door = Paced(b.door, 1)
+		b.add(mostRoom, message)
+		b.refusing = true
+		b.turnsAway(flooding)
+		for range 3 * perSecond {
+			time.Sleep(time.Second / perSecond)
+			require.True(t, b.turnsAway(flooding))
+		}
+	})
+}

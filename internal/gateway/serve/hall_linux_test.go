@@ -1,0 +1,218 @@
+package serve
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/platform/memory"
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+// A hallRig echoes bodies, and says in a header whether it did so in a hall. Requests for /wait put what answers them into waiting.
+type hallRig struct {
+	t       *testing.T
+	server  *HTTP
+	plain   func(string) *client
+	trust   *tls.Config
+	waiting chan func()
+}
+
+func newHallRig(t *testing.T, rules Rules, secure bool) *hallRig {
+	r := &hallRig{t: t, waiting: make(chan func(), 1)}
+	if secure {
+		donor := httptest.NewTLSServer(nil)
+		donor.Close()
+		rules.TLS = donor.TLS
+		r.trust = &tls.Config{RootCAs: donor.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs, ServerName: "example.com"}
+	}
+	rules.Memory = memory.NewPool(1<<30, 1)
+	r.server, r.plain = serveWith(t, rules, r.handle)
+	return r
+}
+
+const plentyBytes = 16 << 20
+
+func (r *hallRig) handle(w http.ResponseWriter, req *http.Request) {
+	server := w.(*response)
+	w.Header().Set("In-Hall", fmt.Sprint(server.conn.inHall()))
+	memory.AccountOf(req.Context()).Hold(100)
+	body, err := io.ReadAll(req.Body)
+	write := func() { _, _ = w.Write(body) }
+	switch path := req.URL.Path; {
+	case err != nil:
+		w.WriteHeader(http.StatusBadRequest)
+	case path == "/wait":
+		r.waiting <- server.Later(write)
+	case path == "/aside":
+		server.Aside(write)
+	case path == "/now":
+		write()
+	case path == "/plenty":
+		_, _ = w.Write(counting(plentyBytes))
+	case path == "/panic":
+		server.Later(write)()
+		panic(http.ErrAbortHandler)
+	case path == "/panic-later":
+		server.Later(func() { panic(http.ErrAbortHandler) })()
+	default:
+		go server.Later(write)()
+	}
+}
+
+func posting(path, body string) string {
+	return fmt.Sprintf("POST %s HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s", path, len(body), body)
+}
+
+// join returns a connection whose last request was served in a hall.
+func (r *hallRig) join() *client {
+	c := r.plain("")
+	if r.trust != nil {
+		c.Conn = tls.Client(c.Conn, r.trust)
+		c.in = bufio.NewReader(c.Conn)
+	}
+	for {
+		fmt.Fprint(c, next)
+		if resp, _ := c.answer("POST"); resp.Header.Get("In-Hall") == "true" {
+			return c
+		}
+	}
+}
+
+func (r *hallRig) requireNothingLeft() {
+	require.Eventually(r.t, func() bool {
+		r.server.mu.Lock()
+		defer r.server.mu.Unlock()
+		used, _ := r.server.rules.Memory.Stats()
+		return len(r.server.conns) == 0 && used == 0
+	}, patience, time.Millisecond)
+}
+
+func TestRequestsInAnyPiecesAreAnsweredInOrderInAndOutOfAHall(t *testing.T) {
+	for _, secure := range []bool{false, true} {
+		r := newHallRig(t, patient(), secure)
+		random := rand.New(rand.NewPCG(1, 2))
+		clients := []*client{r.join(), r.join(), r.join()}
+		for range 100 {
+			var sending sync.WaitGroup
+			bodies := make([][]string, len(clients))
+			for i, c := range clients {
+				text := ""
+				for range 1 + random.IntN(2)*random.IntN(3) {
+					body := fmt.Sprint(random.Int(), string(counting(random.IntN(3)*random.IntN(3000))))
+					bodies[i] = append(bodies[i], body)
+					text += []string{
+						posting("/", body), posting("/", body), posting("/", body), posting("/aside", body), posting("/now", body), "\r\n\r\n" + posting("/", body),
+						fmt.Sprintf("%s%x\r\n%s\r\n0\r\n\r\n", chunked, len(body), body),
+					}[random.IntN(7)]
+				}
+				cut := random.IntN(2) * random.IntN(len(text))
+				sending.Go(func() {
+					fmt.Fprint(c, text[:cut])
+					time.Sleep(time.Millisecond)
+					fmt.Fprint(c, text[cut:])
+				})
+			}
+			for i, c := range clients {
+				for _, want := range bodies[i] {
+					_, got := c.answer("POST")
+					require.Equal(t, want, got)
+				}
+			}
+			sending.Wait()
+		}
+		for _, c := range clients {
+			require.NoError(t, c.Close())
+		}
+		r.requireNothingLeft()
+	}
+}
+
+func TestAnAmbiguousRequestEndsAConnectionInAHall(t *testing.T) {
+	r := newHallRig(t, patient(), false)
+	for request, status := range ambiguousRequests {
+		c := r.join()
+		fmt.Fprint(c, request+next)
+		resp, _ := c.answer("POST")
+		require.Equal(t, status, resp.StatusCode, "%.200q", request)
+		c.requireEnd()
+		require.NoError(t, c.Close())
+	}
+	r.requireNothingLeft()
+}
+
+func TestNoMemberHoldsUpAHall(t *testing.T) {
+	asked, provider := make(chan struct{}), make(chan struct{})
+	noteAsked := sync.OnceFunc(func() { close(asked) })
+	rules := patient()
+	rules.Identify = func(ctx context.Context, authorization string) api.Caller {
+		if authorization == "new" && ctx.Err() != nil {
+			return api.Caller{Doubt: api.Failure(api.Code_UNAVAILABLE, "no time")}
+		} else if authorization == "new" {
+			noteAsked()
+			<-provider
+		}
+		return api.Caller{Role: api.RoleAdmin}
+	}
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2)) // The server then has one hall.
+	r := newHallRig(t, rules, false)
+	unread, unknown, gone := r.join(), r.join(), r.join()
+	fmt.Fprint(unread, posting("/plenty", ""))
+	_, err := unread.in.Peek(1)
+	require.NoError(t, err)
+	fmt.Fprint(unknown, post+"Authorization: new\r\nContent-Length: 2\r\n\r\nok")
+	<-asked
+	fmt.Fprint(gone, posting("/wait", ""))
+	answer := <-r.waiting
+	require.NoError(t, gone.Close())
+	for _, path := range []string{"/panic", "/panic-later"} {
+		c := r.join()
+		fmt.Fprint(c, posting(path, ""))
+		c.requireEnd()
+	}
+	require.NoError(t, r.join().Close())
+
+	answer()
+	close(provider)
+	_, body := unknown.answer("POST")
+	require.Equal(t, "ok", body)
+	_, body = unread.answer("POST")
+	require.True(t, body == string(counting(plentyBytes)))
+	require.NoError(t, unread.Close())
+	require.NoError(t, unknown.Close())
+	r.requireNothingLeft()
+}
+
+func TestAShutdownAnswersWhatAHallHasTaken(t *testing.T) {
+	r := newHallRig(t, patient(), false)
+	idle, busy := r.join(), r.join()
+	fmt.Fprint(busy, posting("/wait", "late"))
+	answer := <-r.waiting
+	go r.server.Shutdown(t.Context())
+	idle.requireEnd()
+	answer()
+	resp, body := busy.answer("POST")
+	require.True(t, resp.Close && body == "late")
+	r.requireNothingLeft()
+}
+
+func TestASilentMemberOfAHallIsClosed(t *testing.T) {
+	t.Parallel()
+	r := newHallRig(t, Rules{Timeout: 600 * time.Millisecond}, false)
+	c := r.plain(next)
+	c.answer("POST")
+	c.requireEnd()
+	r.requireNothingLeft()
+}
