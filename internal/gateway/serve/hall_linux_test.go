@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"runtime"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -102,7 +101,7 @@ func (r *hallRig) requireNothingLeft() {
 
 func TestRequestsInAnyPiecesAreAnsweredInOrderInAndOutOfAHall(t *testing.T) {
 	for _, secure := range []bool{false, true} {
-		r := newHallRig(t, patient(), secure)
+		r := newHallRig(t, Rules{Timeout: time.Hour}, secure)
 		random := rand.New(rand.NewPCG(1, 2))
 		clients := []*client{r.join(), r.join(), r.join()}
 		for range 100 {
@@ -141,7 +140,7 @@ func TestRequestsInAnyPiecesAreAnsweredInOrderInAndOutOfAHall(t *testing.T) {
 }
 
 func TestAnAmbiguousRequestEndsAConnectionInAHall(t *testing.T) {
-	r := newHallRig(t, patient(), false)
+	r := newHallRig(t, Rules{Timeout: time.Hour}, false)
 	for request, status := range ambiguousRequests {
 		c := r.join()
 		fmt.Fprint(c, request+next)
@@ -156,7 +155,7 @@ func TestAnAmbiguousRequestEndsAConnectionInAHall(t *testing.T) {
 func TestNoMemberHoldsUpAHall(t *testing.T) {
 	asked, provider := make(chan struct{}), make(chan struct{})
 	noteAsked := sync.OnceFunc(func() { close(asked) })
-	rules := patient()
+	rules := Rules{Timeout: time.Hour}
 	rules.Identify = func(ctx context.Context, authorization string) api.Caller {
 		if authorization == "new" && ctx.Err() != nil {
 			return api.Caller{Doubt: api.Failure(api.Code_UNAVAILABLE, "no time")}
@@ -196,7 +195,7 @@ func TestNoMemberHoldsUpAHall(t *testing.T) {
 }
 
 func TestAShutdownAnswersWhatAHallHasTaken(t *testing.T) {
-	r := newHallRig(t, patient(), false)
+	r := newHallRig(t, Rules{Timeout: time.Hour}, false)
 	idle, busy := r.join(), r.join()
 	fmt.Fprint(busy, posting("/wait", "late"))
 	answer := <-r.waiting
@@ -210,8 +209,9 @@ func TestAShutdownAnswersWhatAHallHasTaken(t *testing.T) {
 
 func TestASilentMemberOfAHallIsClosed(t *testing.T) {
 	t.Parallel()
-	r := newHallRig(t, Rules{Timeout: 600 * time.Millisecond}, false)
+	r := newHallRig(t, Rules{Timeout: time.Second}, false)
 	c := r.plain(next)
+	require.NoError(t, c.SetDeadline(time.Now().Add(5*patience)))
 	c.answer("POST")
 	c.requireEnd()
 	r.requireNothingLeft()

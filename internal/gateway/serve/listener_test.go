@@ -146,7 +146,7 @@ func TestAClientThatIsDisplacedBeforeItsRequestIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	say(t, listener, "")
 	go listener.Accept()
-	go newHTTPConn(patient().HTTP(nil), accepted.(*countedConn)).serve()
+	go newHTTPConn(patient().HTTP(nil), accepted.(*countedConn), nil).serve()
 	requireTurnedAway(t, late)
 }
 
