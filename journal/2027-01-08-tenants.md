@@ -26,7 +26,7 @@ A scope's `*` never crosses a tenant. A token's `admin` becomes a role within it
 a name, a key or a scope. So a route that nobody has thought about is closed to tenants.
 
 On the way out, one function visits every text of a response by reflection, and takes the prefixes off. A list of
-fields would be faster, but the next feature would forget one. Starts, messages, signals and polls of the default tenant, and all completions of jobs, skip it.
+fields would be faster, but the next feature would forget one. So only the frequent answers have such a list, and a test compares the two. Starts, messages, signals and polls of the default tenant, and all completions of jobs, skip it.
 
 ## Fair shares
 
@@ -44,6 +44,16 @@ A light process of the crowded tenant is refused nothing. A request to a key tha
 
 ## What it costs
 
+The limit was 3% of the main job with `--secure`. So that no other gain could hide the cost, each feature was compared with the build just before it. Two clusters of three one-core nodes ran side by side on a quiet
+EPYC machine, and changed cores after each of six rounds. They had 5,000 residents a node, were 67 to 76% busy, and always kept the limits.
+
+| What is added | Builds | Load | µs a shipment before | After | Mean, and range of the pairs |
+|---|---|---|---|---|---|
+| Permissions | `174bd62c`, `9fc7d118` | 7,000 a second for 15 s | 379, 379, 376, 388, 371, 368 | 377, 383, 382, 386, 367, 373 | **+0.3%**, -1.1 to +1.6 |
+| Tenants | `b7202775`, `f1995db0` | 8,500 for 20 s | 287, 298, 298, 307, 310, 298 | 287, 299, 302, 311, 309, 302 | **+0.7%**, -0.3 to +1.3 |
+| Both, their later fixes, and all other work | `ae02345e`, `d22fe3dc` | 7,000 for 15 s | 364, 374, 364, 379, 372, 376 | 356, 369, 362, 370, 367, 367 | -1.7%, -2.4 to -0.5 |
+
+That job has an `admin` token. Narrower ones cost more.
 `BenchmarkTheChecksOfAShipment` takes seven requests through all the gateway's checks, with an engine that answers at once. Each poll gets one job, which
 is the worst case. The last column is the share of the guard, the scopes and the qualifying in a 38 s profile of the main job, at 800 shipments a second. That ran on
 one node without TLS, so followers and encryption would lower it. The machine was busy throughout.
@@ -55,8 +65,10 @@ one node without TLS, so followers and encryption would lower it. The machine wa
 | `write` in the default tenant | 5.3 to 6.7 | 2.8% |
 | `write` in another tenant | 24 to 27 | not measured |
 
-A whole shipment takes about 250 µs, so another tenant's costs up to a tenth more. Most of that is copying requests and responses.
-Copying only the changed parts of a response gained nothing that could be measured. The stream's requests are no longer copied, which the benchmark does not show.
+So another tenant's shipment cost up to a tenth more. Most of that was copying requests and responses by reflection. Copying only the changed parts of a response gained nothing that could be measured.
+
+Now the frequent answers are copied without reflection, the frequent requests are qualified in place, and a tenant that the node knows takes no request to look up. That request had also copied the list of all tenants.
+
 
 ## Wrong guesses
 

@@ -146,6 +146,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [unary calls](2027-01-08-unary-calls.md) | Servers of our own for gRPC and HTTP, cheaper JSON, and what fills the control loop |
 | [timing the features](2027-01-08-timing-the-features.md) | Every feature through every interface, the gaps that showed, and which are left |
 | [the way of a request](2027-01-08-way-of-a-request.md) | Waits of ten seconds through gRPC, what recycling requests gains, and long reads on an idle node |
+| [halls](2027-01-08-halls.md) | HTTP without a goroutine for each connection, and refusing starts at the door |
 | [stock-clients](stock-clients.md) | Serving Camunda's clients, which we cannot change |
 | [views](views.md) | The search index and the change feed |
 | [bounded-reads](2027-01-01-bounded-reads.md) | Keeping searches and large reads from delaying writes |

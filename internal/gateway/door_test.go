@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // A backlog refuses starts while it is told to, and keeps all other requests waiting.
@@ -113,4 +114,37 @@ func TestSevenTimesWhatACoreCanStartIsRefusedWithoutAWait(t *testing.T) {
 			require.True(t, b.turnsAway(flooding))
 		}
 	})
+}
+
+func TestStartsAreRefusedWhileTheyTakeAllOfAClientsConnections(t *testing.T) {
+	const connections = 2048
+	refused := 0
+	synctest.Test(t, func(*testing.T) {
+		door := WithDoor(keepingUp{}, 1, func() bool { return true })
+		answers := make(chan api.Code, connections)
+		start := func() {
+			door.Submit(context.Background(), &api.Request{Op: &api.Request_Start{Start: new(api.Start)}}, func(r *api.Response) { answers <- r.Code })
+		}
+		for range connections {
+			start()
+		}
+		for queued := 100 * connections; queued > -connections; queued-- {
+			if <-answers != api.Code_OK {
+				refused++
+			}
+			if queued > 0 {
+				start()
+			}
+		}
+	})
+	knownissue.Expect(t, "client-queue-hides-overload", func(t testing.TB) {
+		require.Positive(t, refused, "a message behind these starts waits for 7 s in the client")
+	})
+}
+
+// keepingUp is a full node that still answers all that it is sent within the limits.
+type keepingUp struct{}
+
+func (keepingUp) Submit(_ context.Context, _ *api.Request, done func(*api.Response)) {
+	time.AfterFunc(70*time.Millisecond, func() { done(new(api.Response)) })
 }

@@ -145,9 +145,9 @@ func (g *guard) proceedIfTenantExists(p passage, id string) {
 }
 
 // qualifyName goes on with a copy of a request that it or qualifyID changes, because a gateway may use one without a tag again.
-// None does so with a start or a message.
+// None does so with a start, a message or a poll.
 func (p *passage) qualifyName() {
-	if len(p.tenants) > 0 && (p.hasName() || p.sharesID) && p.req.Tag == 0 && p.req.GetStart() == nil && p.req.GetPublish() == nil {
+	if len(p.tenants) > 0 && (p.hasName() || p.sharesID) && p.req.Tag == 0 && p.req.GetStart() == nil && p.req.GetPublish() == nil && p.req.GetActivateJobs() == nil {
 		p.req = proto.CloneOf(p.req)
 		p.rule = ruleOf(p.req, p.caller)
 	}
