@@ -68,7 +68,7 @@ one node without TLS, so followers and encryption would lower it. The machine wa
 So another tenant's shipment cost up to a tenth more. Most of that was copying requests and responses by reflection. Copying only the changed parts of a response gained nothing that could be measured.
 
 Now the frequent answers are copied without reflection, the frequent requests are qualified in place, and a tenant that the node knows takes no request to look up. That request had also copied the list of all tenants.
-
+In three alternating runs on a quieter day, that row fell from between 15 and 25 µs to between 7 and 9, beside 3.3 to 5.9 for the default tenant. So another tenant now costs under 2% of a shipment more.
 
 ## Wrong guesses
 

@@ -153,7 +153,8 @@ func TestAnAmbiguousRequestEndsAConnectionInAHall(t *testing.T) {
 }
 
 func TestNoMemberHoldsUpAHall(t *testing.T) {
-	asked, provider := make(chan struct{}), make(chan struct{})
+	asked := make(chan struct{})
+	provider := make(chan struct{})
 	noteAsked := sync.OnceFunc(func() { close(asked) })
 	rules := Rules{Timeout: time.Hour}
 	rules.Identify = func(ctx context.Context, authorization string) api.Caller {
@@ -167,7 +168,9 @@ func TestNoMemberHoldsUpAHall(t *testing.T) {
 	}
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2)) // The server then has one hall.
 	r := newHallRig(t, rules, false)
-	unread, unknown, gone := r.join(), r.join(), r.join()
+	unread := r.join()
+	unknown := r.join()
+	gone := r.join()
 	fmt.Fprint(unread, posting("/plenty", ""))
 	_, err := unread.in.Peek(1)
 	require.NoError(t, err)
@@ -196,7 +199,8 @@ func TestNoMemberHoldsUpAHall(t *testing.T) {
 
 func TestAShutdownAnswersWhatAHallHasTaken(t *testing.T) {
 	r := newHallRig(t, Rules{Timeout: time.Hour}, false)
-	idle, busy := r.join(), r.join()
+	idle := r.join()
+	busy := r.join()
 	fmt.Fprint(busy, posting("/wait", "late"))
 	answer := <-r.waiting
 	go r.server.Shutdown(t.Context())
