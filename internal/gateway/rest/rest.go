@@ -73,7 +73,7 @@ func (route *route) servePromptly(backend api.Backend, w http.ResponseWriter, r 
 	}
 }
 
-func (route *route) serve(backend api.Backend, w http.ResponseWriter, r *http.Request) {
+func (route route) serve(backend api.Backend, w http.ResponseWriter, r *http.Request) {
 	c := &call{w: w, r: r, backend: backend}
 	if route.request.compose != nil {
 		watchClient(w)
