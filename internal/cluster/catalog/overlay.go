@@ -1,5 +1,7 @@
 package catalog
 
+import "github.com/millrace-io/millrace/internal/platform/knob"
+
 import (
 	"cmp"
 	"encoding/binary"
@@ -29,8 +31,10 @@ const rings = 2
 type Overlay struct {
 	members []*record.Member
 	// links is indexed by node id. It is built on first use, because a small cluster never needs it.
-	links [][]uint64
-	once  sync.Once
+	links  [][]uint64
+	once   sync.Once
+	rings  int
+	others [9]*Overlay
 }
 
 // Links returns a node's neighbours in the graph. A node that is gone has none.
@@ -40,6 +44,17 @@ func (o *Overlay) Links(node uint64) []uint64 {
 		return nil
 	}
 	return o.links[node]
+}
+
+func (o *Overlay) Variant() *Overlay {
+	n := knob.D().Rings
+	if n == 0 {
+		return o
+	}
+	if o.others[n] == nil {
+		o.others[n] = &Overlay{members: o.members, rings: n}
+	}
+	return o.others[n]
 }
 
 func (o *Overlay) build() {
@@ -55,7 +70,7 @@ func (o *Overlay) build() {
 		}
 		machines[node.Machine] = append(machines[node.Machine], node)
 	}
-	for ring := range rings {
+	for ring := range cmp.Or(o.rings, rings) {
 		order := shuffled(present, ring)
 		for i, node := range order {
 			o.link(node, order[(i+1)%len(order)])

@@ -1,5 +1,7 @@
 package replica
 
+import "github.com/millrace-io/millrace/internal/platform/knob"
+
 import (
 	"slices"
 	"time"
@@ -86,6 +88,7 @@ func (rn *raftNode) respondEarly(m *raftpb.Message) {
 		case !isAck(response) || len(m.Entries) == 0 || !rn.acknowledgesEarly():
 		case response.GetTo() == h.Self:
 			rn.countStored(response)
+		case knob.D().Acks == 1:
 		default:
 			rn.send(&raftpb.Message{
 				Type: response.Type, From: response.From, To: response.To, Term: response.Term, Index: response.Index, Context: earlyContext,
@@ -107,7 +110,7 @@ func (rn *raftNode) respond(m *raftpb.Message) {
 			rn.awaitsOwnPreVote = rn.awaitsOwnPreVote && response.GetType() != raftpb.MsgPreVoteResp
 			rn.step(response)
 			rn.countEarlyVote()
-		case isAck(response) && len(m.Entries) == 0:
+		case isAck(response) && (len(m.Entries) == 0 || knob.D().Acks == 2):
 			rn.send(response, mesh.Piggyback)
 		default:
 			rn.send(response, mesh.Immediate)

@@ -1,5 +1,7 @@
 package bench
 
+import "github.com/millrace-io/millrace/internal/platform/knob"
+
 import (
 	"context"
 	"fmt"
@@ -185,6 +187,9 @@ func (m *meter) answered(k kind, planned time.Time) {
 // answeredAtOnce is firstAttempt and answered in one update.
 func (m *meter) answeredAtOnce(k kind, planned time.Time) {
 	latency := time.Since(planned)
+	if k == kindPublish && rand.N(16) == 0 {
+		knob.Note(5, latency.Microseconds())
+	}
 	m.tallyPlanned(k, planned, func(t *tally) {
 		t.Sent++
 		t.Latency.record(latency)

@@ -1,5 +1,7 @@
 package mesh
 
+import "github.com/millrace-io/millrace/internal/platform/knob"
+
 import (
 	"sync/atomic"
 	"time"
@@ -42,7 +44,10 @@ func (m *Mesh) CountReplies(replies, chained int) {
 func (m *Mesh) BudgetedInterval() time.Duration {
 	longest := time.Duration(m.budget.longest.Load())
 	needed := m.Runtime.BatchInterval()
-	if m.budget.yields.Load() {
+	if v := knob.D().Batch; v > 0 {
+		return knob.Ms(v)
+	}
+	if m.budget.yields.Load() && !knob.D().NoYield {
 		longest = max(longest, needed)
 	}
 	if m.budget.isSpent.Load() {
@@ -64,5 +69,7 @@ func (m *Mesh) reviewBudget() {
 	}
 	b.longest.Store(int64(loop.LongestBatchInterval(hops, commits)))
 	b.isSpent.Store(relays)
+	knob.Self.Store(int64(m.Self))
+	knob.Interval.Store(int64(m.BatchInterval()))
 	b.yields.Store(relays || m.peersPerFlush > 2*fewestPeers)
 }

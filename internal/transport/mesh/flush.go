@@ -1,5 +1,7 @@
 package mesh
 
+import "github.com/millrace-io/millrace/internal/platform/knob"
+
 import (
 	"slices"
 	"time"
@@ -39,7 +41,7 @@ func (m *Mesh) BatchInterval() time.Duration {
 func (m *Mesh) FlushHint() {
 	now := m.Runtime.Now()
 	interval := m.BatchInterval()
-	justFlushed := m.usesRelays && now-m.lastFlush < loop.HopInterval(interval)/2
+	justFlushed := knob.D().Hint == 0 && m.usesRelays && now-m.lastFlush < loop.HopInterval(interval)/2
 	if now-m.lastHint >= interval/2 && !justFlushed {
 		m.lastHint = now
 		m.flush()
@@ -57,7 +59,11 @@ func (m *Mesh) scheduleFlush() {
 		return
 	}
 	m.flushScheduled = true
+	due := m.Runtime.Now() + max(0, m.untilFlush())
 	m.Loop.After(m.untilFlush(), func() {
+		if late := m.Runtime.Now() - due; late > 4*time.Millisecond {
+			knob.Note(3, late.Microseconds())
+		}
 		m.flushScheduled = false
 		if m.untilFlush() <= 0 {
 			m.flush()
@@ -111,5 +117,5 @@ func (m *Mesh) flush() {
 // makes only one hop, so it can wait for a whole interval. Bypasses are common under overload, when their packets cost the most.
 func (m *Mesh) sitsOut(p *peer) bool {
 	interval := m.BatchInterval()
-	return m.lastFlush-p.lastImmediate < interval || m.lastFlush-p.lastSent < interval && !m.isLink(p.id)
+	return !knob.D().NoSit && m.lastFlush-p.lastImmediate < interval || m.lastFlush-p.lastSent < interval && !m.isLink(p.id)
 }

@@ -9,6 +9,8 @@
 // must retry.
 package mesh
 
+import "github.com/millrace-io/millrace/internal/platform/knob"
+
 import (
 	"encoding/binary"
 	"log/slog"
@@ -187,6 +189,7 @@ func (m *Mesh) sendFrame(p *peer) {
 	now := m.Runtime.Now()
 	first := preamble{cluster: m.Cluster, wall: time.Duration(m.Runtime.Wall().UnixNano()), backup: m.backup, points: m.points}
 	frame := first.append(buffers.Get(maxHeaderSize + len(p.frame))[:0])
+	knob.Frames.Add(1)
 	m.Network.Send(m.Address(p.id), m.finishFrame(frame, p, now))
 }
 
@@ -327,7 +330,8 @@ func (m *Mesh) tick() {
 		p.active = p.frame != nil || p.owedEcho || p.needsPings(now) || now-p.lastSent < activeFor
 		return !p.active
 	})
-	if len(m.active) < m.DirectPeers*3/4 {
+	m.usesRelays = m.usesRelays || len(m.active) > m.DirectPeers
+	if len(m.active) < m.DirectPeers*3/4 || knob.D().Direct {
 		m.usesRelays = false
 	}
 	m.reviewBudget()

@@ -1,5 +1,7 @@
 package mesh
 
+import "github.com/millrace-io/millrace/internal/platform/knob"
+
 import (
 	"encoding/binary"
 	"time"
@@ -82,7 +84,7 @@ func (m *Mesh) relay(p *peer) bool {
 	}
 	m.finished = m.finishFrame(m.finished[:0], p, now)
 	m.enclose(paths.first, 0, m.finished)
-	if paths.second != nil && len(m.finished) <= largestCopied {
+	if paths.second != nil && knob.D().Copies != 1 && len(m.finished) <= largestCopied {
 		m.enclose(paths.second, 0, m.finished)
 	}
 	return true
