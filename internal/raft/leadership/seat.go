@@ -47,6 +47,8 @@ type Condition struct {
 	Pace time.Duration
 	// Backlog is the longest that those shards have lately had.
 	Backlog time.Duration
+	// HeldUp is the share of its time for which its node has lately been held up.
+	HeldUp float64
 }
 
 // A Peer is another replica of the group.
@@ -79,7 +81,9 @@ type Facts struct {
 	Backlog time.Duration
 	// Bursting says that its node is working off a burst, which a new leader would begin again with cold caches.
 	Bursting bool
-	Peers    []Peer
+	// HeldUp is as in Condition.
+	HeldUp float64
+	Peers  []Peer
 }
 
 func (f *Facts) peer(id uint64) (_ Peer, found bool) {
@@ -114,8 +118,9 @@ type Seat struct {
 	members []uint64
 	intN    func(n int) int
 
-	// able is as of the last tick.
-	able bool
+	// These are as of the last tick.
+	able   bool
+	heldUp float64
 
 	election
 	gauge
@@ -151,12 +156,16 @@ func (s *Seat) Able() bool { return s.able }
 
 // Condition returns what the replica is to say about itself.
 func (s *Seat) Condition(sync time.Duration) Condition {
-	return Condition{Sync: sync, Delay: max(s.worst, diskDelay(sync), s.rest.delay), Work: s.machine.work, Pace: s.machine.pace, Backlog: s.machine.backlog}
+	return Condition{
+		Sync: sync, Delay: max(s.worst, diskDelay(sync), s.rest.delay),
+		Work: s.machine.work, Pace: s.machine.pace, Backlog: s.machine.backlog, HeldUp: s.heldUp,
+	}
 }
 
 // Tick takes the facts of the moment.
 func (s *Seat) Tick(f Facts) (d Decision) {
 	s.able = f.Handicap == ""
+	s.heldUp = f.HeldUp
 	now := s.measure(&f)
 	if f.Leading {
 		s.election.onLeading()

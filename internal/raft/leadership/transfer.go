@@ -1,5 +1,7 @@
 package leadership
 
+import "github.com/millrace-io/millrace/internal/platform/knob"
+
 import "time"
 
 // Passing the lead on, and taking it back.
@@ -48,6 +50,8 @@ type office struct {
 	rest    rest
 	// uneven counts the ticks in a row at which the second in line had less to do.
 	uneven int
+	// strained counts those at which its node was held up far more than a follower's.
+	strained int
 	// trial counts the ticks of the present one, and trialExcess sums their excess.
 	trial       int
 	trialExcess float64
@@ -84,6 +88,9 @@ func (s *Seat) tickOffice(f *Facts, own delay, d *Decision) {
 		s.slowTicks = 0
 		s.slow = false
 	}
+	if s.reliefs != m.reliefs {
+		s.strained = 0
+	}
 	s.reliefs = m.reliefs
 
 	rival, found := s.successor(f, func(p Peer) bool { return p.Streamed })
@@ -100,6 +107,7 @@ func (s *Seat) tickOffice(f *Facts, own delay, d *Decision) {
 	s.judge(excess)
 
 	evensOut := s.evensOut(f)
+	steadier, isStrained := s.steadierPeer(f)
 	switch {
 	case s.GivingUp():
 		d.PassTo = s.heir // The order may have been lost.
@@ -110,8 +118,11 @@ func (s *Seat) tickOffice(f *Facts, own delay, d *Decision) {
 			s.pass(d, heir.ID, f.Handicap, false)
 		}
 	case s.slow && excess > 0:
-		s.beginRest(own)
+		s.beginRest(own, own.rest > own.disk && (m.isLoaded() || s.excess < excessLimit))
 		s.pass(d, rival.ID, "it is much slower than that replica", rival.Link > farLink)
+	case isStrained:
+		s.beginRest(delay{}, true)
+		s.pass(d, steadier.ID, "its node is held up far more than that one", false)
 	case evensOut:
 		s.pass(d, s.members[1], "that node has less to do", false)
 	}
@@ -136,7 +147,7 @@ func (s *Seat) evensOut(f *Facts) bool {
 	}
 	second, found := f.peer(s.members[1])
 	// Over a long link, the election would cost more than it gains.
-	isQuick := second.Link <= farLink && second.Delay <= s.worst+margin
+	isQuick := second.Link <= farLink && second.Delay <= s.worst+margin && second.HeldUp <= f.HeldUp+heldUpMargin/4
 	if !found || !second.Able || !second.Streamed || !isQuick || f.Bursting || !s.hasBusierNeighbours(second) {
 		s.uneven = 0
 	}
@@ -154,11 +165,12 @@ func (s *Seat) pass(d *Decision, to uint64, reason string, abruptly bool) {
 	d.Abruptly = abruptly
 }
 
-func (s *Seat) beginRest(own delay) {
+// beginRest is told whether the slowness is one that a trial would not show.
+func (s *Seat) beginRest(own delay, hidden bool) {
 	if s.passedAt == 0 {
 		s.rest.length = min(max(shortestRest, 4*s.rest.length), longestRest)
 	}
-	if own.rest > own.disk && (s.machine.isLoaded() || s.excess < excessLimit) {
+	if hidden {
 		s.rest.length = max(s.rest.length, loadedRest)
 	}
 	s.rest.until = s.machine.now + s.rest.length
@@ -176,6 +188,7 @@ func (s *Seat) tickOutOfOffice(f *Facts, own delay, d *Decision) {
 	m := s.machine
 	s.ledTicks = 0
 	s.uneven = 0
+	s.strained = 0
 	s.passedAt = 0
 	s.heir = 0
 	if m.now >= s.rest.until {
@@ -202,7 +215,7 @@ func (s *Seat) tickOutOfOffice(f *Facts, own delay, d *Decision) {
 	case !s.able || !f.Ready || !isNear || s.trialExcess > trialSlack:
 		s.endTrial()
 	case s.trial < trialTicks:
-	case s.trialExcess <= 0 && m.now >= s.rest.until:
+	case s.trialExcess <= 0 && m.now >= s.rest.until && f.isAsSteadyAs(leader), knob.D().Y == 1:
 		d.PassTo = s.self
 		fallthrough
 	default:

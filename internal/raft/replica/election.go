@@ -79,7 +79,7 @@ func (rn *raftNode) tickSeat() {
 		Leading: rn.leading, Leader: rn.leader,
 		MayLead: rn.mayLead(), Handicap: rn.handicap(), Ready: rn.replica.whyNotReady() == "" && !rn.lacksRoomBeside(rn.leader),
 		StoringVote: rn.receipted.term < rn.term,
-		BestSync:    h.provenSyncTime(), UsualSync: h.reportedSyncTime(), Bursting: h.load.bursting(),
+		BestSync:    h.provenSyncTime(), UsualSync: h.reportedSyncTime(), Bursting: h.load.bursting(), HeldUp: h.Mesh.HeldUp(),
 	}
 	if rn.leading {
 		knob.Leads.Add(1)

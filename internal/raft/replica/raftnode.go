@@ -294,6 +294,7 @@ func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
 		frame = binary.AppendUvarint(frame, own.Work)
 		frame = binary.AppendUvarint(frame, uint64(own.Pace))
 		frame = binary.AppendUvarint(frame, uint64(own.Backlog/time.Millisecond))
+		frame = binary.AppendUvarint(frame, uint64(own.HeldUp*1000))
 		frame = append(frame, byte(rn.ownTraits(m.GetTo())))
 		frame, _ = proto.MarshalOptions{}.MarshalAppend(frame, m)
 		return frame
@@ -302,7 +303,7 @@ func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
 
 // A raftArrival is a Raft message with what its sender says beside it.
 type raftArrival struct {
-	group, committed, replicated, common, incarnation, syncMillis, delayMicros, work, pace, backlogMillis uint64
+	group, committed, replicated, common, incarnation, syncMillis, delayMicros, work, pace, backlogMillis, heldUpPerMille uint64
 
 	traits  traits
 	message raftpb.Message
@@ -311,7 +312,7 @@ type raftArrival struct {
 // decodeRaft returns a *raftArrival, or nil. It is safe on any goroutine.
 func decodeRaft(payload []byte) any {
 	in := new(raftArrival)
-	for _, field := range [...]*uint64{&in.group, &in.committed, &in.replicated, &in.common, &in.incarnation, &in.syncMillis, &in.delayMicros, &in.work, &in.pace, &in.backlogMillis} {
+	for _, field := range [...]*uint64{&in.group, &in.committed, &in.replicated, &in.common, &in.incarnation, &in.syncMillis, &in.delayMicros, &in.work, &in.pace, &in.backlogMillis, &in.heldUpPerMille} {
 		value, n := binary.Uvarint(payload)
 		if n <= 0 || n == len(payload) {
 			return nil
@@ -344,6 +345,7 @@ func (h *Host) receiveRaft(from uint64, whole []byte, decoded any) {
 	rn.peerConditions[from] = leadership.Condition{
 		Sync: time.Duration(in.syncMillis) * time.Millisecond, Delay: time.Duration(in.delayMicros) * time.Microsecond,
 		Work: in.work, Pace: time.Duration(in.pace), Backlog: time.Duration(in.backlogMillis) * time.Millisecond,
+		HeldUp: float64(in.heldUpPerMille) / 1000,
 	}
 	if from == rn.leader && msg.GetType() == raftpb.MsgHeartbeat {
 		rn.replica.replicated = in.replicated

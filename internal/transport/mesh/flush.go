@@ -23,6 +23,7 @@ type flushSchedule struct {
 	// peersPerFlush is a moving average of how many peers a flush goes to.
 	peersPerFlush  float64
 	flushScheduled bool
+	holdUps        holdUps
 }
 
 // BatchInterval returns how long work should gather before it is sent or proposed. When direct flushes
@@ -65,6 +66,9 @@ func (m *Mesh) scheduleFlush() {
 			knob.Note(3, late.Microseconds())
 		}
 		m.flushScheduled = false
+		if m.budget.yields.Load() {
+			m.holdUps.note(m.Runtime.Now()-due, m.flushInterval())
+		}
 		if m.untilFlush() <= 0 {
 			m.flush()
 		}

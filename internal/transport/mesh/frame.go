@@ -67,12 +67,15 @@ type header struct {
 	asksDirect bool
 	// crowded asks the receiver to begin no bypass to the sender; see crowd.go.
 	crowded bool
+	// heldUp asks the receiver to relay through other nodes than the sender; see holdups.go.
+	heldUp bool
 }
 
 // The flags of a header.
 const (
 	asksDirectFlag = 1 << iota
 	crowdedFlag
+	heldUpFlag
 )
 
 const (
@@ -113,6 +116,9 @@ func (h *header) append(b []byte) []byte {
 	if h.crowded {
 		flags |= crowdedFlag
 	}
+	if h.heldUp {
+		flags |= heldUpFlag
+	}
 	return append(b, flags)
 }
 
@@ -130,6 +136,7 @@ func parseHeader(frame []byte) (h header, rest []byte, ok bool) {
 	flags := in.byte()
 	h.asksDirect = flags&asksDirectFlag != 0
 	h.crowded = flags&crowdedFlag != 0
+	h.heldUp = flags&heldUpFlag != 0
 	return h, in.rest, !in.failed
 }
 

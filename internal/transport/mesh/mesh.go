@@ -201,6 +201,7 @@ func (m *Mesh) finishFrame(frame []byte, p *peer, now time.Duration) []byte {
 		from: m.Self, to: p.id, boot: m.Boot, sent: now,
 		echoBoot: p.boot, echo: p.sent, held: now - p.heardAt,
 		number: p.framesSent, gaps: p.gaps, asksDirect: now < p.directUntil, crowded: now < m.crowdedUntil,
+		heldUp: knob.D().X > 0 && m.HeldUp() > float64(knob.D().X)/100,
 	}
 	frame = append(h.append(frame), p.frame...)
 	if p.frame != nil {
@@ -310,6 +311,7 @@ func (m *Mesh) activate(p *peer) {
 func (m *Mesh) tick() {
 	now := m.Runtime.Now()
 	m.readOwnClock(now)
+	m.holdUps.tick()
 	m.reviewLag(now)
 	for _, p := range m.active {
 		m.reviewState(p, now)

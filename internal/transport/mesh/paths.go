@@ -29,6 +29,9 @@ const (
 
 const lateAfter, silentAfter = 250 * time.Millisecond, 2 * time.Second
 
+// stalePathsFor bounds how often the paths are found again for distant nodes, of which there may be hundreds.
+const stalePathsFor = time.Second
+
 // A pathTable has up to two paths from this node to each other. The first is a shortest one, and the second
 // shares no relay with it. The table is rebuilt when the overlay or the state of a link changes.
 type pathTable struct {
@@ -39,6 +42,9 @@ type pathTable struct {
 	meanHops float64
 	// usedAt is when a path was last asked for.
 	usedAt time.Duration
+	// isStale says that a distant node has become slow since foundAt, or has ceased to be.
+	isStale bool
+	foundAt time.Duration
 }
 
 // A path has the nodes that a frame visits, the last of which is its destination.
@@ -73,18 +79,32 @@ func (m *Mesh) pathsTo(node uint64) pathPair {
 func (m *Mesh) findPaths() {
 	t := &m.paths
 	t.to = map[uint64]pathPair{}
+	t.foundAt = m.Runtime.Now()
+	t.isStale = false
 	byState := map[peerState][]path{}
 	for _, link := range t.overlay.Links(m.Self) {
 		direct := path{link}
 		t.to[link] = pathPair{first: direct}
 		byState[m.stateOf(link)] = append(byState[m.stateOf(link)], direct)
 	}
-	reached := append(m.extend(byState[answering]), byState[slow]...)
-	for len(reached) > 0 {
-		reached = m.extend(reached)
-	}
-	for reached = byState[late]; len(reached) > 0; {
-		reached = m.extend(reached)
+	m.search(append(byState[answering], byState[slow]...))
+	m.search(byState[late])
+}
+
+// search extends some paths as far as they go. One that has reached a slow node misses a turn.
+func (m *Mesh) search(reached []path) {
+	var waiting []path
+	for len(reached)+len(waiting) > 0 {
+		var ready, slowed []path
+		for _, way := range reached {
+			if m.stateOf(way.destination()) == slow {
+				slowed = append(slowed, way)
+			} else {
+				ready = append(ready, way)
+			}
+		}
+		reached = m.extend(append(ready, waiting...))
+		waiting = slowed
 	}
 }
 
@@ -144,8 +164,10 @@ func (m *Mesh) reviewState(p *peer, now time.Duration) {
 	default:
 		p.state = answering
 	}
-	if p.state != before && m.isLink(p.id) {
-		m.paths.to = nil
+	t := &m.paths
+	t.isStale = t.isStale || (p.state == slow) != (before == slow)
+	if p.state != before && m.isLink(p.id) || t.isStale && now-t.foundAt >= stalePathsFor {
+		t.to = nil
 	}
 }
 

@@ -145,6 +145,9 @@ func (m *Mesh) acceptHeader(p *peer, h *header, first *preamble) bool {
 	if h.asksDirect {
 		p.asksDirectUntil = now + directFor/2
 	}
+	if h.heldUp {
+		p.slowUntil = now + avoidFor/4
+	}
 	p.boot = h.boot
 	p.received.add(h.number)
 	p.sent = h.sent

@@ -110,6 +110,7 @@ func (m *Mesh) bypass(p *peer, now time.Duration) {
 		return
 	}
 	p.directUntil = now + directFor
+	knob.Note(6, int64(p.id), int64(now-p.lossAt)/1e6)
 	m.bypassesEnd[m.nextBypass] = p.directUntil
 	m.nextBypass = (m.nextBypass + 1) % maxBypasses
 }
