@@ -19,7 +19,7 @@ import (
 type Design struct {
 	Batch, Hop, Linger, Gather                   float64
 	Rings, Copies, Acks, Procs, Hint, Lead, X, Y int
-	Direct, NoYield, NoSit                       bool
+	Disorder, Direct, NoYield, NoSit             bool
 	NoLead                                       []uint64
 }
 

@@ -71,7 +71,9 @@ type Mesh struct {
 	handlers [kinds]handler
 	// decodedBytes is what Decode has made and Receive has not yet taken.
 	decodedBytes atomic.Int64
-	peers        map[uint64]*peer
+	// earlyBytes is the size of all the peers' early frames.
+	earlyBytes int
+	peers      map[uint64]*peer
 	// gone is told of each node that has refused a connection.
 	gone func(node uint64)
 	// active has the peers with which there is something to do, or lately was.
@@ -190,6 +192,9 @@ func (m *Mesh) sendFrame(p *peer) {
 	first := preamble{cluster: m.Cluster, wall: time.Duration(m.Runtime.Wall().UnixNano()), backup: m.backup, points: m.points}
 	frame := first.append(buffers.Get(maxHeaderSize + len(p.frame))[:0])
 	knob.Frames.Add(1)
+	if p.framesSent%16 == 0 && !m.isLink(p.id) {
+		knob.Note(7, int64(p.id))
+	}
 	m.Network.Send(m.Address(p.id), m.finishFrame(frame, p, now))
 }
 
@@ -258,8 +263,21 @@ func (m *Mesh) receiveFrame(frame []byte, first *preamble, decoded []any) {
 	if first == nil && h.boot == p.boot && p.received.has(h.number) {
 		return // It has already come by its other path.
 	}
+	if first == nil {
+		p.relayedUntil = m.Runtime.Now() + activeFor
+	}
+	if !knob.D().Disorder && m.isEarly(p, &h) {
+		m.keepEarly(p, h.number, frame, first)
+		return
+	}
+	m.deliverFrame(p, &h, rest, first, decoded)
+	m.takeEarly(p, 0)
+}
+
+// deliverFrame hands the messages that follow a header to their handlers.
+func (m *Mesh) deliverFrame(p *peer, h *header, rest []byte, first *preamble, decoded []any) {
 	m.activate(p)
-	if !m.acceptHeader(p, &h, first) {
+	if !m.acceptHeader(p, h, first) {
 		return
 	}
 	for {

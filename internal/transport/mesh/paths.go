@@ -1,5 +1,7 @@
 package mesh
 
+import "github.com/millrace-io/millrace/internal/platform/knob"
+
 import (
 	"cmp"
 	"slices"
@@ -81,6 +83,7 @@ func (m *Mesh) findPaths() {
 	t.to = map[uint64]pathPair{}
 	t.foundAt = m.Runtime.Now()
 	t.isStale = false
+	knob.Note(9)
 	byState := map[peerState][]path{}
 	for _, link := range t.overlay.Links(m.Self) {
 		direct := path{link}

@@ -60,6 +60,9 @@ type peer struct {
 	sent, heardAt time.Duration
 	owedEcho      bool
 	received      frameWindow
+	// early has the frames that wait for their turn, in order. One may do so until relayedUntil; see order.go.
+	early        []earlyFrame
+	relayedUntil time.Duration
 	// gaps counts the losses that we have noticed in the peer's frames, and remoteGaps those that
 	// it has noticed in ours. lossAt is when the latest loss or restart was noticed.
 	gaps, remoteGaps uint64

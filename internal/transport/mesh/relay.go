@@ -83,8 +83,11 @@ func (m *Mesh) relay(p *peer) bool {
 		return false
 	}
 	m.finished = m.finishFrame(m.finished[:0], p, now)
+	if len(m.finished) > largestCopied {
+		knob.Note(8, int64(len(m.finished)))
+	}
 	m.enclose(paths.first, 0, m.finished)
-	if paths.second != nil && knob.D().Copies != 1 && len(m.finished) <= largestCopied {
+	if paths.second != nil && knob.D().Copies != 1 && (len(m.finished) <= largestCopied || knob.D().Copies == 2) {
 		m.enclose(paths.second, 0, m.finished)
 	}
 	return true
