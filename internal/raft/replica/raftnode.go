@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/millrace-io/millrace/internal/platform/buffers"
 	"github.com/millrace-io/millrace/internal/raft/leadership"
 	"github.com/millrace-io/millrace/internal/raft/recovery"
 	"github.com/millrace-io/millrace/internal/raft/wal"
@@ -59,6 +60,10 @@ type raftNode struct {
 
 	// entriesReceivedAt is when it last took entries from a leader.
 	entriesReceivedAt time.Duration
+	// leaderDefers says that the leader's latest entries came with deferContext.
+	leaderDefers bool
+	// deferredAck is the last of the acknowledgements whose deferred receipts have just been written, or nil.
+	deferredAck *raftpb.Message
 
 	// held has the messages in which Raft has committed entries that are not in the backlog yet.
 	held []*raftpb.Message
@@ -112,6 +117,7 @@ func (rn *raftNode) stop() {
 
 // drain does all that Raft asks for now.
 func (rn *raftNode) drain() {
+	rn.tendDeferral()
 	rn.passOnCommitted()
 	// Raft panics if it is to apply an entry that the log has lost. The node is stopping then.
 	for rn.log.Err() == nil && rn.raft.HasReady() {
@@ -225,8 +231,10 @@ func (rn *raftNode) append(m *raftpb.Message) {
 		rn.log.SetHardState(m.GetTerm(), m.GetVote(), m.GetCommit())
 	}
 	if len(m.Responses) > 0 || m.GetTerm() > rn.receipted.term {
-		rn.host.writer.await(&rn.host.writer.batches, func() { rn.respondEarly(m) })
-		rn.host.afterSync(func() { rn.respond(m) })
+		w := &rn.host.writer
+		patient := rn.mayDeferReceipts(m)
+		w.await(&w.batches, false, func() { rn.respondEarly(m) })
+		w.await(&w.receipts, patient, func() { rn.respond(m, patient) })
 	}
 }
 
@@ -280,6 +288,9 @@ func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
 	if rn.replica.recovery.Fences(m.GetTo()) || !rn.reviewVote(m) {
 		return
 	}
+	if m.GetType() == raftpb.MsgApp && rn.defersReceipts() {
+		m.Context = deferContext
+	}
 	if m.GetType() == raftpb.MsgSnap {
 		rn.replica.sender.onOffered(m.GetTo(), rn.host.Runtime.Now())
 	}
@@ -296,7 +307,7 @@ func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
 		frame = binary.AppendUvarint(frame, uint64(own.Backlog/time.Millisecond))
 		frame = binary.AppendUvarint(frame, uint64(own.HeldUp*1000))
 		frame = append(frame, byte(rn.ownTraits(m.GetTo())))
-		frame, _ = proto.MarshalOptions{}.MarshalAppend(frame, m)
+		frame, _ = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(buffers.Grow(frame, proto.Size(m)), m)
 		return frame
 	})
 }
