@@ -17,9 +17,9 @@ import (
 
 // A Design has zero for whatever stays as it is. Times are in milliseconds.
 type Design struct {
-	Batch, Hop, Linger, Gather                   float64
+	Curve, Batch, Hop, Linger, Gather            float64
 	Rings, Copies, Acks, Procs, Hint, Lead, X, Y int
-	Disorder, Direct, NoYield, NoSit             bool
+	NoAhead, Disorder, Direct, NoYield, NoSit    bool
 	NoLead                                       []uint64
 }
 
