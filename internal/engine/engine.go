@@ -394,7 +394,7 @@ func (e *Engine) join(m *catalog.Map) error {
 		Runtime: e.Runtime, Loop: e.loop, Network: e.Network, Logger: e.Logger,
 		Cluster: m.Cluster, Self: e.self, Boot: e.rand.Uint64(),
 		Address: func(node uint64) string { return e.catalog.Map().Member(node).GetPeerAddress() },
-		Overlay: func() mesh.Overlay { return e.catalog.Map().Overlay.Variant() }, DirectPeers: e.Sizes.DirectPeers,
+		Overlay: func() mesh.Overlay { return e.catalog.Map().Overlay }, DirectPeers: e.Sizes.DirectPeers,
 		ClocksAreMoved: e.ClocksAreMoved,
 	})
 	e.host, err = replica.NewHost(replica.Config{

@@ -1,7 +1,5 @@
 package shardhost
 
-import "github.com/millrace-io/millrace/internal/platform/knob"
-
 import (
 	"slices"
 	"time"
@@ -20,7 +18,7 @@ const (
 // readMailboxes has the mailboxes read in parallel whose waits an entry closes. A wide signal ends the waits of cold
 // instances, whose mailboxes are as cold. The readers begin at the entry's end, and the apply loop at its start.
 func (r *readAhead) readMailboxes(commands [][]byte) {
-	if r.leader.Runtime.Now() >= r.closingsUntil || knob.D().NoAhead {
+	if r.leader.Runtime.Now() >= r.closingsUntil {
 		return
 	}
 	var mailboxes [][]byte

@@ -1,7 +1,5 @@
 package catalog
 
-import "github.com/millrace-io/millrace/internal/platform/knob"
-
 import (
 	"cmp"
 	"encoding/binary"
@@ -17,7 +15,7 @@ import (
 const machineGroup = 8
 
 // rings is how many random rings the overlay has. Each gives a node two links.
-const rings = 2
+const rings = 3
 
 // An Overlay is the graph through which nodes relay each other's frames. A node has the same few
 // links in a cluster of any size:
@@ -31,10 +29,8 @@ const rings = 2
 type Overlay struct {
 	members []*record.Member
 	// links is indexed by node id. It is built on first use, because a small cluster never needs it.
-	links  [][]uint64
-	once   sync.Once
-	rings  int
-	others [9]*Overlay
+	links [][]uint64
+	once  sync.Once
 }
 
 // Links returns a node's neighbours in the graph. A node that is gone has none.
@@ -44,17 +40,6 @@ func (o *Overlay) Links(node uint64) []uint64 {
 		return nil
 	}
 	return o.links[node]
-}
-
-func (o *Overlay) Variant() *Overlay {
-	n := knob.D().Rings
-	if n == 0 {
-		return o
-	}
-	if o.others[n] == nil {
-		o.others[n] = &Overlay{members: o.members, rings: n}
-	}
-	return o.others[n]
 }
 
 func (o *Overlay) build() {
@@ -70,7 +55,7 @@ func (o *Overlay) build() {
 		}
 		machines[node.Machine] = append(machines[node.Machine], node)
 	}
-	for ring := range cmp.Or(o.rings, rings) {
+	for ring := range rings {
 		order := shuffled(present, ring)
 		for i, node := range order {
 			o.link(node, order[(i+1)%len(order)])

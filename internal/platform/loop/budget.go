@@ -1,7 +1,5 @@
 package loop
 
-import "github.com/millrace-io/millrace/internal/platform/knob"
-
 import "time"
 
 // The latency budget.
@@ -37,16 +35,10 @@ func LongestBatchInterval(hops, commits float64) time.Duration {
 
 // Linger returns how long each end of a client's stream waits between two batches.
 func Linger(interval time.Duration) time.Duration {
-	if v := knob.D().Linger; v > 0 {
-		return knob.Ms(v)
-	}
 	return time.Duration(float64(interval) * lingerShare)
 }
 
 // HopInterval returns the time between two flushes of a node whose frames are relayed.
 func HopInterval(interval time.Duration) time.Duration {
-	if v := knob.D().Hop; v > 0 {
-		return knob.Ms(v)
-	}
 	return time.Duration(float64(interval) * hopShare)
 }

@@ -1,7 +1,5 @@
 package loop
 
-import "github.com/millrace-io/millrace/internal/platform/knob"
-
 import (
 	"math"
 	"sync"
@@ -74,7 +72,7 @@ func (g *gauge) end(now time.Duration) {
 // whatever it carries, so rounds take a part of the idle time, and an ever smaller part as that runs out.
 func intervalAt(busy float64) time.Duration {
 	idle := max(0, 1-busy)
-	return time.Duration(min((1+knob.D().Curve)*float64(shortestBatchInterval)/(idle*math.Sqrt(idle)), float64(LongestBatchInterval(1, 1))))
+	return time.Duration(min(float64(shortestBatchInterval)/(idle*math.Sqrt(idle)), float64(LongestBatchInterval(1, 1))))
 }
 
 // gauges returns the gauges that count the work of a kind of loop. On a node with many cores, the control loop can be

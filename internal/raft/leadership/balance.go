@@ -1,7 +1,5 @@
 package leadership
 
-import "github.com/millrace-io/millrace/internal/platform/knob"
-
 import "time"
 
 // Balance.
@@ -20,9 +18,11 @@ import "time"
 //     asks for it after its rest, once its node is held up no more than the leader's.
 const (
 	// heldUpMargin is a difference between two shares that is not worth an election.
-	heldUpMargin = 0.04
+	heldUpMargin = 0.03
 	// strainedTicks is how many ticks in a row it takes.
 	strainedTicks = 20
+	// settledTicks is how long a replica leads at least. Each change of leader ends the leases of the jobs.
+	settledTicks = 100
 	// mostBusy is the most of each core's tick that a node's leaders may need, with the new one.
 	mostBusy = Tick / 3
 )
@@ -39,11 +39,11 @@ func (s *Seat) steadierPeer(f *Facts) (best Peer, due bool) {
 		}
 	}
 	s.strained++
-	if !found || f.Bursting || knob.D().Lead == 0 || f.HeldUp <= 2*best.HeldUp+float64(knob.D().Lead)/100 {
+	if !found || f.Bursting || f.HeldUp <= 2*best.HeldUp+heldUpMargin {
 		s.strained = 0
 	}
-	return best, s.strained >= strainedTicks
+	return best, s.strained >= strainedTicks && s.ledTicks >= settledTicks
 }
 
-// isAsSteadyAs is the condition of step 3.
-func (f *Facts) isAsSteadyAs(p Peer) bool { return f.HeldUp <= p.HeldUp+heldUpMargin/4 }
+// isAsSteady is the condition of step 3, for two shares.
+func isAsSteady(heldUp, other float64) bool { return heldUp <= other+heldUpMargin/10 }

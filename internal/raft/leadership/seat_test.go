@@ -166,7 +166,7 @@ func TestANodeGivesUpOneShardAtATimeForASmallDelay(t *testing.T) {
 	for r.now < alone/2 {
 		r.tick()
 	}
-	r.neighbour.beginRest(delay{})
+	r.neighbour.beginRest(delay{}, false)
 	require.Equal(t, alone, r.until(passes))
 }
 

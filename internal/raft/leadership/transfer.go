@@ -1,7 +1,5 @@
 package leadership
 
-import "github.com/millrace-io/millrace/internal/platform/knob"
-
 import "time"
 
 // Passing the lead on, and taking it back.
@@ -147,7 +145,7 @@ func (s *Seat) evensOut(f *Facts) bool {
 	}
 	second, found := f.peer(s.members[1])
 	// Over a long link, the election would cost more than it gains.
-	isQuick := second.Link <= farLink && second.Delay <= s.worst+margin && second.HeldUp <= f.HeldUp+heldUpMargin/4
+	isQuick := second.Link <= farLink && second.Delay <= s.worst+margin && isAsSteady(2*second.HeldUp, f.HeldUp)
 	if !found || !second.Able || !second.Streamed || !isQuick || f.Bursting || !s.hasBusierNeighbours(second) {
 		s.uneven = 0
 	}
@@ -215,7 +213,7 @@ func (s *Seat) tickOutOfOffice(f *Facts, own delay, d *Decision) {
 	case !s.able || !f.Ready || !isNear || s.trialExcess > trialSlack:
 		s.endTrial()
 	case s.trial < trialTicks:
-	case s.trialExcess <= 0 && m.now >= s.rest.until && f.isAsSteadyAs(leader), knob.D().Y == 1:
+	case s.trialExcess <= 0 && m.now >= s.rest.until && isAsSteady(f.HeldUp, leader.HeldUp):
 		d.PassTo = s.self
 		fallthrough
 	default:

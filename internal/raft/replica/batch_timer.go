@@ -1,7 +1,5 @@
 package replica
 
-import "github.com/millrace-io/millrace/internal/platform/knob"
-
 import (
 	"slices"
 	"time"
@@ -51,9 +49,6 @@ func (t *batchTimer) flushIfDue() {
 		t.lastRoundBegan = t.roundBegan
 		t.roundBegan = now - interval/2
 		t.gatherUntil = now + time.Duration(gatherShare*float64(interval))
-		if v := knob.D().Gather; v > 0 {
-			t.gatherUntil = now + knob.Ms(v)
-		}
 	}
 	for _, r := range h.replicas {
 		if r.hasBatch() {

@@ -1,7 +1,5 @@
 package replica
 
-import "github.com/millrace-io/millrace/internal/platform/knob"
-
 import (
 	"slices"
 	"time"
@@ -60,14 +58,12 @@ func (w *thirdWatch) onStored(stored [3]uint64, now, patience time.Duration) {
 }
 
 // patienceWithThird is the most that a commit loses when a replica stops, apart from a round trip.
-func (rn *raftNode) patienceWithThird() time.Duration {
-	return rn.host.Mesh.BatchInterval() / time.Duration(max(2, knob.D().Acks))
-}
+func (rn *raftNode) patienceWithThird() time.Duration { return rn.host.Mesh.BatchInterval() / 2 }
 
-// defersReceipts is step 1.
+// defersReceipts is step 1. Where frames are relayed, the tail matters more than the syncs, and each demand lengthens it.
 func (rn *raftNode) defersReceipts() bool {
 	w := &rn.leadership.third
-	defers := w.prompt >= promptRounds && knob.D().Acks != 1 && rn.host.batches.isBusy()
+	defers := w.prompt >= promptRounds && rn.host.batches.isBusy() && !rn.host.Mesh.Relays()
 	w.deferred = w.deferred || defers
 	return defers
 }

@@ -1,10 +1,7 @@
 package replica
 
-import "github.com/millrace-io/millrace/internal/platform/knob"
-
 import (
 	"math"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -82,7 +79,6 @@ func (rn *raftNode) tickSeat() {
 		BestSync:    h.provenSyncTime(), UsualSync: h.reportedSyncTime(), Bursting: h.load.bursting(), HeldUp: h.Mesh.HeldUp(),
 	}
 	if rn.leading {
-		knob.Leads.Add(1)
 		facts.Backlog = rn.leadership.proposals.scheduler.Waiting(h.Runtime.Now())
 	}
 	stored := rn.replica.last().Index
@@ -169,7 +165,7 @@ func (rn *raftNode) handicap() string {
 		return "it is receiving a snapshot"
 	case rn.replica.breaker.stopped():
 		return "it has stopped after a panic"
-	case rn.host.resigned, slices.Contains(knob.D().NoLead, rn.host.Self):
+	case rn.host.resigned:
 		return "its node is stopping"
 	case rn.applyLoop.hung():
 		return "it has stopped applying the log"

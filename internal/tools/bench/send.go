@@ -1,7 +1,5 @@
 package bench
 
-import "github.com/millrace-io/millrace/internal/platform/knob"
-
 import (
 	"context"
 	"fmt"
@@ -187,9 +185,6 @@ func (m *meter) answered(k kind, planned time.Time) {
 // answeredAtOnce is firstAttempt and answered in one update.
 func (m *meter) answeredAtOnce(k kind, planned time.Time) {
 	latency := time.Since(planned)
-	if k == kindPublish && rand.N(16) == 0 {
-		knob.Note(5, latency.Microseconds())
-	}
 	m.tallyPlanned(k, planned, func(t *tally) {
 		t.Sent++
 		t.Latency.record(latency)

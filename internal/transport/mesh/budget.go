@@ -1,7 +1,5 @@
 package mesh
 
-import "github.com/millrace-io/millrace/internal/platform/knob"
-
 import (
 	"sync/atomic"
 	"time"
@@ -16,6 +14,8 @@ const (
 	fewestReplies = 60
 	// At each tick, the counts of replies so far are multiplied by replyDecay.
 	replyDecay = 0.7
+	// relayedRoundCost is how much more a round costs a node that relays, by its packets.
+	relayedRoundCost = 1.4
 )
 
 // A budget fits the latency budget of package loop to the hops and the commits that requests need at present.
@@ -44,10 +44,10 @@ func (m *Mesh) CountReplies(replies, chained int) {
 func (m *Mesh) BudgetedInterval() time.Duration {
 	longest := time.Duration(m.budget.longest.Load())
 	needed := m.Runtime.BatchInterval()
-	if v := knob.D().Batch; v > 0 {
-		return knob.Ms(v)
+	if m.budget.isSpent.Load() {
+		needed = min(time.Duration(float64(needed)*relayedRoundCost), loop.LongestBatchInterval(1, 1))
 	}
-	if m.budget.yields.Load() && !knob.D().NoYield {
+	if m.budget.yields.Load() {
 		longest = max(longest, needed)
 	}
 	if m.budget.isSpent.Load() {
@@ -69,7 +69,5 @@ func (m *Mesh) reviewBudget() {
 	}
 	b.longest.Store(int64(loop.LongestBatchInterval(hops, commits)))
 	b.isSpent.Store(relays)
-	knob.Self.Store(int64(m.Self))
-	knob.Interval.Store(int64(m.BatchInterval()))
 	b.yields.Store(relays || m.peersPerFlush > 2*fewestPeers)
 }

@@ -25,7 +25,7 @@ func TestTheIntervalShrinksWhileManyRepliesWaitForASecondCommit(t *testing.T) {
 }
 
 func TestOnlyANodeWithManyPacketsInAFlushExceedsTheBudgetWhenItHasNoTimeToSpare(t *testing.T) {
-	const needed = 19 * time.Millisecond
+	const needed = 14 * time.Millisecond
 	intervalOf := func(r *rig, peers ...uint64) time.Duration {
 		busy := r.nodes[1]
 		busy.neededInterval = needed
@@ -39,7 +39,7 @@ func TestOnlyANodeWithManyPacketsInAFlushExceedsTheBudgetWhenItHasNoTimeToSpare(
 		return busy.Mesh.BatchInterval()
 	}
 	relaying, _, _, _ := relayingRig()
-	require.Equal(t, needed, intervalOf(relaying, 3))
+	require.InEpsilon(t, relayedRoundCost*float64(needed), float64(intervalOf(relaying, 3)), 1e-6)
 	require.Equal(t, needed, intervalOf(rigOf(8, time.Millisecond), 2, 3, 4, 5, 6, 7, 8))
 	require.Equal(t, loop.LongestBatchInterval(1, 2), intervalOf(newRig(time.Millisecond), 2, 3))
 }

@@ -1,7 +1,5 @@
 package mesh
 
-import "github.com/millrace-io/millrace/internal/platform/knob"
-
 import (
 	"slices"
 	"time"
@@ -41,9 +39,7 @@ func (m *Mesh) BatchInterval() time.Duration {
 // each batch interval, and a flush on its own schedule would delay them.
 func (m *Mesh) FlushHint() {
 	now := m.Runtime.Now()
-	interval := m.BatchInterval()
-	justFlushed := knob.D().Hint == 0 && m.usesRelays && now-m.lastFlush < loop.HopInterval(interval)/2
-	if now-m.lastHint >= interval/2 && !justFlushed {
+	if now-m.lastHint >= m.BatchInterval()/2 {
 		m.lastHint = now
 		m.flush()
 	}
@@ -60,11 +56,9 @@ func (m *Mesh) scheduleFlush() {
 		return
 	}
 	m.flushScheduled = true
-	due := m.Runtime.Now() + max(0, m.untilFlush())
-	m.Loop.After(m.untilFlush(), func() {
-		if late := m.Runtime.Now() - due; late > 4*time.Millisecond {
-			knob.Note(3, late.Microseconds())
-		}
+	wait := max(0, m.untilFlush())
+	due := m.Runtime.Now() + wait
+	m.Loop.After(wait, func() {
 		m.flushScheduled = false
 		if m.budget.yields.Load() {
 			m.holdUps.note(m.Runtime.Now()-due, m.flushInterval())
@@ -121,5 +115,5 @@ func (m *Mesh) flush() {
 // makes only one hop, so it can wait for a whole interval. Bypasses are common under overload, when their packets cost the most.
 func (m *Mesh) sitsOut(p *peer) bool {
 	interval := m.BatchInterval()
-	return !knob.D().NoSit && m.lastFlush-p.lastImmediate < interval || m.lastFlush-p.lastSent < interval && !m.isLink(p.id)
+	return m.lastFlush-p.lastImmediate < interval || m.lastFlush-p.lastSent < interval && !m.isLink(p.id)
 }

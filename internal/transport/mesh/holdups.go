@@ -14,9 +14,9 @@ const (
 	// A flush is late after shortestHoldUp. None counts for more than longestHoldUp, so that one pause means nothing.
 	shortestHoldUp, longestHoldUp = 4 * time.Millisecond, 60 * time.Millisecond
 	// The share is an average over about holdUpTicks.
-	holdUpTicks = 20
+	holdUpTicks = 30
 	// A node that is held up for more than relayLimit of its time is a slow relay.
-	relayLimit = 0.07
+	relayLimit = 0.06
 )
 
 type holdUps struct {

@@ -1,15 +1,13 @@
 // Package mesh carries messages between nodes. It has three jobs:
 //
 //   - It packs messages into few frames, because a packet costs far more than the bytes in it. See
-//     flush.go, and relay.go for large clusters.
-//   - It detects peers that do not answer or are slow. See peer.go and lag.go.
+//     flush.go, and relay.go and order.go for large clusters.
+//   - It detects peers that do not answer or are slow. See peer.go, lag.go and holdups.go.
 //   - It puts bounds on the peers' clocks. See clock.go.
 //
 // Delivery is best effort: a message may be lost, late or repeated. A caller that needs an answer
 // must retry.
 package mesh
-
-import "github.com/millrace-io/millrace/internal/platform/knob"
 
 import (
 	"encoding/binary"
@@ -191,10 +189,6 @@ func (m *Mesh) sendFrame(p *peer) {
 	now := m.Runtime.Now()
 	first := preamble{cluster: m.Cluster, wall: time.Duration(m.Runtime.Wall().UnixNano()), backup: m.backup, points: m.points}
 	frame := first.append(buffers.Get(maxHeaderSize + len(p.frame))[:0])
-	knob.Frames.Add(1)
-	if p.framesSent%16 == 0 && !m.isLink(p.id) {
-		knob.Note(7, int64(p.id))
-	}
 	m.Network.Send(m.Address(p.id), m.finishFrame(frame, p, now))
 }
 
@@ -206,7 +200,7 @@ func (m *Mesh) finishFrame(frame []byte, p *peer, now time.Duration) []byte {
 		from: m.Self, to: p.id, boot: m.Boot, sent: now,
 		echoBoot: p.boot, echo: p.sent, held: now - p.heardAt,
 		number: p.framesSent, gaps: p.gaps, asksDirect: now < p.directUntil, crowded: now < m.crowdedUntil,
-		heldUp: knob.D().X > 0 && m.HeldUp() > float64(knob.D().X)/100,
+		heldUp: m.HeldUp() > relayLimit,
 	}
 	frame = append(h.append(frame), p.frame...)
 	if p.frame != nil {
@@ -266,7 +260,7 @@ func (m *Mesh) receiveFrame(frame []byte, first *preamble, decoded []any) {
 	if first == nil {
 		p.relayedUntil = m.Runtime.Now() + activeFor
 	}
-	if !knob.D().Disorder && m.isEarly(p, &h) {
+	if m.isEarly(p, &h) {
 		m.keepEarly(p, h.number, frame, first)
 		return
 	}
@@ -350,8 +344,7 @@ func (m *Mesh) tick() {
 		p.active = p.frame != nil || p.owedEcho || p.needsPings(now) || now-p.lastSent < activeFor
 		return !p.active
 	})
-	m.usesRelays = m.usesRelays || len(m.active) > m.DirectPeers
-	if len(m.active) < m.DirectPeers*3/4 || knob.D().Direct {
+	if len(m.active) < m.DirectPeers*3/4 {
 		m.usesRelays = false
 	}
 	m.reviewBudget()

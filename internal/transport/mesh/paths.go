@@ -1,7 +1,5 @@
 package mesh
 
-import "github.com/millrace-io/millrace/internal/platform/knob"
-
 import (
 	"cmp"
 	"slices"
@@ -83,7 +81,6 @@ func (m *Mesh) findPaths() {
 	t.to = map[uint64]pathPair{}
 	t.foundAt = m.Runtime.Now()
 	t.isStale = false
-	knob.Note(9)
 	byState := map[peerState][]path{}
 	for _, link := range t.overlay.Links(m.Self) {
 		direct := path{link}

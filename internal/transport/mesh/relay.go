@@ -1,7 +1,5 @@
 package mesh
 
-import "github.com/millrace-io/millrace/internal/platform/knob"
-
 import (
 	"encoding/binary"
 	"time"
@@ -60,6 +58,9 @@ type relaying struct {
 	finished []byte
 }
 
+// Relays reports whether the node now sends through the overlay.
+func (m *Mesh) Relays() bool { return m.usesRelays }
+
 // Relayed counts the frames that this node has passed on for others.
 func (m *Mesh) Relayed() uint64 { return m.passedOn }
 
@@ -83,11 +84,8 @@ func (m *Mesh) relay(p *peer) bool {
 		return false
 	}
 	m.finished = m.finishFrame(m.finished[:0], p, now)
-	if len(m.finished) > largestCopied {
-		knob.Note(8, int64(len(m.finished)))
-	}
 	m.enclose(paths.first, 0, m.finished)
-	if paths.second != nil && knob.D().Copies != 1 && (len(m.finished) <= largestCopied || knob.D().Copies == 2) {
+	if paths.second != nil && len(m.finished) <= largestCopied {
 		m.enclose(paths.second, 0, m.finished)
 	}
 	return true
@@ -113,7 +111,6 @@ func (m *Mesh) bypass(p *peer, now time.Duration) {
 		return
 	}
 	p.directUntil = now + directFor
-	knob.Note(6, int64(p.id), int64(now-p.lossAt)/1e6)
 	m.bypassesEnd[m.nextBypass] = p.directUntil
 	m.nextBypass = (m.nextBypass + 1) % maxBypasses
 }

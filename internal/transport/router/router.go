@@ -122,7 +122,6 @@ type Config struct {
 
 // A Router belongs to its loop.
 type Router struct {
-	by int64
 	Config
 	routes map[uint64]*route
 	// searching has the routes that have calls parked or are watched, or were at the last tick.
@@ -310,10 +309,6 @@ func (r *Router) ReceiveReply(from uint64, reply *wire.Reply) {
 		req.WasInDoubt = req.InDoubt
 		req.InDoubt = false // See step 5 in the package's comment.
 		req.route.servedAt = req.sentAt
-		r.by = 0
-		if reply.Shortcut {
-			r.by = int64(from)
-		}
 		r.recordTiming(req, reply.Timing)
 		req.Done(reply)
 	default:

@@ -1,7 +1,5 @@
 package router
 
-import "github.com/millrace-io/millrace/internal/platform/knob"
-
 import (
 	"iter"
 	"time"
@@ -45,14 +43,10 @@ func (t *StageTimes) add(took time.Duration, timing *wire.Timing) {
 func (r *Router) Timings() Timings { return r.timings }
 
 func (r *Router) recordTiming(req *Request, timing *wire.Timing) {
-	if req.TakesShortcut && req.id%16 == 0 {
-		knob.Note(4, int64(req.via), (r.Runtime.Now() - req.sentAt).Microseconds(), r.by)
-	}
 	if timing == nil || req.via == r.Self {
 		return
 	}
 	took := r.Runtime.Now() - req.sentAt
-	knob.Note(2, int64(req.via), took.Microseconds(), int64(timing.Total), int64(timing.Commit), int64(timing.Apply))
 	r.timings.All.add(took, timing)
 	if took > slowAfter {
 		r.timings.Slow.add(took, timing)

@@ -1,0 +1,50 @@
+package mesh
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A tardyLoop runs each of its timers late.
+type tardyLoop struct {
+	*rig
+	late time.Duration
+}
+
+func (l *tardyLoop) After(d time.Duration, f func()) { l.rig.After(d+l.late, f) }
+
+func TestADistantNodeRelaysOnlySecondCopiesWhileItIsHeldUp(t *testing.T) {
+	r := ringRig(6)
+	from := r.nodes[1]
+	relay := r.nodes[3]
+	tardy := &tardyLoop{rig: r, late: shortestHoldUp}
+	relay.Loop = tardy
+	r.count(from, relay, 5*time.Second)
+	require.Zero(t, relay.HeldUp())
+	require.Equal(t, pathPair{path{2, 3, 4}, path{6, 5, 4}}, from.pathsTo(4))
+
+	tardy.late = 10 * time.Millisecond
+	r.count(from, relay, 2*time.Second)
+	require.Greater(t, relay.HeldUp(), relayLimit)
+	require.Equal(t, pathPair{path{6, 5, 4}, path{2, 3, 4}}, from.pathsTo(4))
+
+	tardy.late = 0
+	r.count(from, relay, 15*time.Second)
+	require.Equal(t, path{2, 3, 4}, from.pathsTo(4).first)
+}
+
+func TestOnePauseDoesNotMakeASlowRelay(t *testing.T) {
+	var h holdUps
+	h.note(time.Minute, tick)
+	h.tick()
+	require.Less(t, h.share, relayLimit/2)
+}
+
+func TestANodeOfASingleCellDoesNotMeasureItsHoldUps(t *testing.T) {
+	r := newRig(time.Millisecond)
+	r.nodes[1].Loop = &tardyLoop{rig: r, late: 10 * time.Millisecond}
+	r.count(r.nodes[1], r.nodes[2], time.Second)
+	require.Zero(t, r.nodes[1].HeldUp())
+}
