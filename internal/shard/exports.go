@@ -141,6 +141,3 @@ type (
 		InstancesOfSlot(slot uint32, from []byte, limit int) (instances []uint64, next []byte)
 	}
 )
-
-// MailboxOf returns the key of the row that an envelope with a wait's update changes.
-func MailboxOf(m *record.Envelope) []byte { return messages.MailboxOf(m) }

@@ -151,9 +151,6 @@ func (h *Host) Apply(at replica.Stamp, commands [][]byte, replies []replica.Repl
 		panic(fmt.Sprintf("shard %d: an entry has %d commands but %d replies", h.ID, len(commands), len(replies)))
 	}
 	began := h.Runtime.Now()
-	if h.leader != nil {
-		h.leader.readAhead.readMailboxes(commands)
-	}
 	h.shard.Begin(at.Earliest, at.Latest)
 	h.results = h.results[:0]
 	for _, command := range commands {

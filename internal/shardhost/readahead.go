@@ -44,9 +44,7 @@ type readAhead struct {
 	sweeps      sweepReader
 	// fanouts has a cursor for each fan-out.
 	fanouts map[uint64][]byte
-	// Until closingsUntil, mailboxes are read ahead too.
-	closingsUntil time.Duration
-	pending       int
+	pending int
 	// paced is how many more rows may be read until stepEnds, and earned how many for the due work that was done.
 	paced, earned int
 	stepEnds      time.Duration
@@ -152,7 +150,6 @@ func (r *readAhead) pollFanouts() {
 		r.fanouts = nil
 		return
 	}
-	r.closingsUntil = r.leader.Runtime.Now() + closingsFollowFor
 	cursors := map[uint64][]byte{}
 	for i, serial := range serials {
 		instances, next := s.UpcomingSubscribers(serial, r.fanouts[serial], r.room()/(len(serials)-i))

@@ -511,11 +511,6 @@ func appendMailboxKey(dst rows.Key, slot uint32, name, correlationKey, messageID
 	return key
 }
 
-// MailboxOf returns the key of the mailbox that a wait's update is for.
-func MailboxOf(m *record.Envelope) rows.Key {
-	return appendMailboxKey(nil, m.Slot, m.Wait.Name, m.Wait.CorrelationKey, "")
-}
-
 // RowKey returns the key of a message's row.
 func RowKey(message uint64) rows.Key { return rows.In(rows.TableMessage).Key(message) }
 
