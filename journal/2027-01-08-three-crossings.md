@@ -1,7 +1,7 @@
 # Three crossings of the mesh instead of four
 
 Date: 2027-01-08
-Status: current. **The score is still not flat.** It continues [flat to 400](2027-01-08-flat-to-400.md). The [reports](runs/results/README.md) are `crossings-*`.
+Status: continued in [the tail at scale](2027-01-08-the-tail-at-scale.md). It continues [flat to 400](2027-01-08-flat-to-400.md). The [reports](runs/results/README.md) are `crossings-*`.
 
 ## The problem
 
