@@ -58,22 +58,10 @@ func (w *backupWriter) apply(entry *record.ControlEntry) *record.ControlEntry {
 	}
 }
 
-// checkpointBeforeBarrier is called before each entry. A capture must copy the rows in memory, unless a checkpoint has frozen
-// them. Copying many would hold up every replica of the cluster at the same moment.
-func (a *applier) checkpointBeforeBarrier(data []byte) {
-	const copiedShare = 16
-	if len(data) == 0 || data[0] != controlFormat || a.store.DirtyBytes() < int(a.host.checkpointBytes.Load())/copiedShare {
-		return
-	}
-	if entry, err := decodeControlEntry(data[1:]); err == nil && (entry.Backup != 0 && !entry.Ended || entry.Point != nil && !entry.Point.Ended) {
-		a.checkpointer.begin()
-	}
-}
-
 func (w *backupWriter) begin(id uint64) {
 	a := w.applier
 	w.release()
-	rows, err := a.store.Capture(a.applied, forBackup)
+	rows, err := a.store.BeginCapture(a.applied, forBackup)
 	if err == nil { // Otherwise the store has failed, as its next use will show.
 		chunk := min(chunkBytes/4, int(a.host.checkpointBytes.Load()))
 		w.capture = &capture{backup: id, takenAt: a.host.Runtime.Now()}
@@ -83,6 +71,23 @@ func (w *backupWriter) begin(id uint64) {
 		a.store.Mark(id)
 	}
 	a.postToControl(func(r *Replica) { r.backups[w.series].barrierAt = r.host.Runtime.Now() })
+	if !a.passing {
+		a.pass()
+	}
+}
+
+const (
+	// A step of a pass takes one row for so many bytes of a checkpoint, which by default is a third of a millisecond.
+	checkpointBytesPerPassedRow, minPassedRows = 128 << 10, 32
+	passPause                                  = time.Millisecond
+)
+
+// pass copies and marks the rows in memory in steps, between which the log is applied.
+func (a *applier) pass() {
+	a.passing = a.store.Pass(max(minPassedRows, int(a.host.checkpointBytes.Load())/checkpointBytesPerPassedRow))
+	if a.passing {
+		a.After(passPause, a.pass)
+	}
 }
 
 // forBackup filters a row for a backup. It leaves out what has a meaning only in this cluster.
@@ -139,7 +144,10 @@ func (w *backupWriter) beginPart(id, nonce uint64) {
 	case state.GetBackup() != id || state.Ended:
 	case c == nil:
 		w.endPart(id, nil, errNoCapture)
-	case !c.begun:
+	case c.begun:
+	case w.applier.store.IsPassing():
+		w.applier.After(passPause, func() { w.beginPart(id, nonce) })
+	default:
 		c.begun = true
 		order := PartOrder{Series: w.series, Backup: id, Rows: c.rows, After: state.Chain, Nonce: nonce}
 		w.archive().Post(func() { w.createPart(c, order) })
@@ -162,32 +170,35 @@ func (w *backupWriter) createPart(c *capture, order PartOrder) {
 	case err != nil:
 		w.endCopy(c, err)
 	default:
-		w.writePart(c)
+		w.writePart(c, w.applier.host.beginPacedWork(longestChunk))
 	}
 }
+
+// longestChunk is about the most CPU time that a chunk takes.
+const longestChunk = 3 * time.Millisecond
 
 // A node with this batch interval is about two thirds busy. Its backups then take a share of the core, as its checkpoints do.
 const pacedFromInterval = 5 * time.Millisecond
 
 // writePart runs on the archive loop, a chunk at a time.
-func (w *backupWriter) writePart(c *capture) {
+func (w *backupWriter) writePart(c *capture, pace func()) {
 	a := w.applier
 	if c.released.Load() {
 		return
 	}
-	pace := a.host.beginPacedWork()
 	if ended, err := c.copy.Step(); ended {
 		w.endCopy(c, err)
 		return
 	}
 	a.postToControl(func(r *Replica) { r.backups[w.series].wroteAt = r.host.Runtime.Now() })
 	if pacer := a.host.Store.Pacer; pacer != nil {
-		pacer.YieldToLoops()
 		if a.host.Runtime.BatchInterval() >= pacedFromInterval {
 			pace()
+		} else {
+			pacer.YieldToLoops()
 		}
 	}
-	w.archive().Post(func() { w.writePart(c) })
+	w.archive().Post(func() { w.writePart(c, pace) })
 }
 
 func (w *backupWriter) endCopy(c *capture, err error) {
