@@ -14,6 +14,8 @@ const (
 	fewestReplies = 60
 	// At each tick, the counts of replies so far are multiplied by replyDecay.
 	replyDecay = 0.7
+	// relayedRoundCost is how much more a round costs a node that relays, by its packets.
+	relayedRoundCost = 1.4
 )
 
 // A budget fits the latency budget of package loop to the hops and the commits that requests need at present.
@@ -42,6 +44,9 @@ func (m *Mesh) CountReplies(replies, chained int) {
 func (m *Mesh) BudgetedInterval() time.Duration {
 	longest := time.Duration(m.budget.longest.Load())
 	needed := m.Runtime.BatchInterval()
+	if m.budget.isSpent.Load() {
+		needed = min(time.Duration(float64(needed)*relayedRoundCost), loop.LongestBatchInterval(1, 1))
+	}
 	if m.budget.yields.Load() {
 		longest = max(longest, needed)
 	}

@@ -21,6 +21,7 @@ type flushSchedule struct {
 	// peersPerFlush is a moving average of how many peers a flush goes to.
 	peersPerFlush  float64
 	flushScheduled bool
+	holdUps        holdUps
 }
 
 // BatchInterval returns how long work should gather before it is sent or proposed. When direct flushes
@@ -38,9 +39,7 @@ func (m *Mesh) BatchInterval() time.Duration {
 // each batch interval, and a flush on its own schedule would delay them.
 func (m *Mesh) FlushHint() {
 	now := m.Runtime.Now()
-	interval := m.BatchInterval()
-	justFlushed := m.usesRelays && now-m.lastFlush < loop.HopInterval(interval)/2
-	if now-m.lastHint >= interval/2 && !justFlushed {
+	if now-m.lastHint >= m.BatchInterval()/2 {
 		m.lastHint = now
 		m.flush()
 	}
@@ -57,8 +56,13 @@ func (m *Mesh) scheduleFlush() {
 		return
 	}
 	m.flushScheduled = true
-	m.Loop.After(m.untilFlush(), func() {
+	wait := max(0, m.untilFlush())
+	due := m.Runtime.Now() + wait
+	m.Loop.After(wait, func() {
 		m.flushScheduled = false
+		if m.budget.yields.Load() {
+			m.holdUps.note(m.Runtime.Now()-due, m.flushInterval())
+		}
 		if m.untilFlush() <= 0 {
 			m.flush()
 		}
