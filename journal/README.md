@@ -130,6 +130,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [slow-requests](slow-requests.md) | The causes of slow requests |
 | [flat to 400](2027-01-08-flat-to-400.md) | Scaling and the peak night on up to 400 machines: lost time as load, turns in a burst, and crowds of bypasses |
 | [three crossings](2027-01-08-three-crossings.md) | The second shard of a request answers the caller, and why a crossing of the mesh cannot be much quicker |
+| [the tail at scale](2027-01-08-the-tail-at-scale.md) | Where the slowest requests of 48 machines wait, leads and paths that avoid held-up nodes, and frames that keep their order |
 | [commit path](2027-01-08-commit-path.md) | One sync for a reply, direct I/O, and a batch interval that follows the spare time |
 | [the memory of a command](2027-01-08-memory-of-a-command.md) | A shipment's rows by table, reused memory, envelopes that are encoded once, and replies that need no read |
 | [the whole node](2027-01-08-whole-node.md) | Less garbage, write sets for larger rows, what is in the tail, and the distance to the floor |
@@ -147,6 +148,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [unary calls](2027-01-08-unary-calls.md) | Servers of our own for gRPC and HTTP, cheaper JSON, and what fills the control loop |
 | [timing the features](2027-01-08-timing-the-features.md) | Every feature through every interface, the gaps that showed, and which are left |
 | [the way of a request](2027-01-08-way-of-a-request.md) | Waits of ten seconds through gRPC, what recycling requests gains, and long reads on an idle node |
+| [halls](2027-01-08-halls.md) | HTTP without a goroutine for each connection, and refusing starts at the door |
 | [stock-clients](stock-clients.md) | Serving Camunda's clients, which we cannot change |
 | [views](views.md) | The search index and the change feed |
 | [bounded-reads](2027-01-01-bounded-reads.md) | Keeping searches and large reads from delaying writes |

@@ -15,7 +15,7 @@ import (
 const machineGroup = 8
 
 // rings is how many random rings the overlay has. Each gives a node two links.
-const rings = 2
+const rings = 3
 
 // An Overlay is the graph through which nodes relay each other's frames. A node has the same few
 // links in a cluster of any size:
