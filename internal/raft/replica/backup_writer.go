@@ -79,7 +79,7 @@ func (w *backupWriter) begin(id uint64) {
 const (
 	// A step of a pass takes one row for so many bytes of a checkpoint, which by default is a third of a millisecond.
 	checkpointBytesPerPassedRow, minPassedRows = 128 << 10, 32
-	passPause                                  = time.Millisecond
+	passPause                                  = 3 * time.Millisecond
 )
 
 // pass copies and marks the rows in memory in steps, between which the log is applied.

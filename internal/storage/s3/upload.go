@@ -74,7 +74,7 @@ func (u *upload) checksum() string {
 func (u *upload) body() io.Reader { return &pausingReader{ReadSeeker: bytes.NewReader(u.buffer)} }
 
 // Signing and sending bytesPerPause takes about half a millisecond.
-const bytesPerPause, sendingPause = 256 << 10, time.Millisecond
+const bytesPerPause, sendingPause = 256 << 10, 2 * time.Millisecond
 
 // A pausingReader lets the node turn to its requests while a part is sent. A fast network would never make the sender wait.
 type pausingReader struct {

@@ -173,11 +173,17 @@ func (d *disk) newLister(m marks) (*lister, error) {
 }
 
 // add takes the sorted rows of each table in turn.
-func (l *lister) add(number byte, t *table, rows []entry) {
+func (l *lister) add(number byte, t *table, rows []entry, pace func()) {
 	if l == nil || number >= Local || l.marks.latest < l.index.from {
 		return
 	}
-	for _, c := range t.layer.arena.cells(rows, false) {
+	for i, c := range t.layer.arena.cells(rows, false) {
+		if i%rowsPerPace == 0 {
+			pace()
+		}
+		if next := i + fetchAhead; next < len(rows) {
+			t.layer.arena.fetch(rows[next].row, len(c.key())+maxListedValue)
+		}
 		switch {
 		case c[flagsAt]&purged != 0 || l.marks.of(c) < l.index.from:
 		case c[flagsAt]&older != 0:

@@ -169,7 +169,7 @@ func (c *Checkpoint) fill(parts *ingestWriter) (err error) {
 // bottom level and has no reason to rewrite it.
 func (c *Checkpoint) fillTable(parts *ingestWriter, number byte, t *table) error {
 	rows := c.carriage.sort(t, parts.pace)
-	c.lister.add(number, t, rows)
+	c.lister.add(number, t, rows, parts.pace)
 	c.garbage = c.disk.reclaimer.findGarbage(c.garbage, t, rows)
 	if !t.needOwnFile(rows) {
 		return c.addRows(parts, t, rows)

@@ -67,7 +67,7 @@ func (t *table) leadingDead(it *pebble.Iterator, run []entry, pace func()) (dead
 			}
 			valid = it.Next()
 		}
-		if i%stepsPerPace == 0 {
+		if i%rowsPerPace == 0 {
 			pace()
 		}
 	}

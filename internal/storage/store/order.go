@@ -83,6 +83,8 @@ func (o *order) add(id rowID, c cell) {
 	o.waiting = append(o.waiting, id)
 }
 
+func (o *order) wasScanned() bool { return len(o.pages) > 0 }
+
 // insertWaiting inserts the waiting rows in their places. It leaves the cells of a frozen layer as they
 // are, because other goroutines read them.
 func (o *order) insertWaiting() {

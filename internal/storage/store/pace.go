@@ -31,8 +31,8 @@ const (
 	// LongestStep is about the most CPU time that the store's bulk work takes between two calls of its pacing function.
 	LongestStep = 300 * time.Microsecond
 
-	stepsPerPace = 1 << 11
-	writeBytes   = 192 << 10
+	stepsPerPace, rowsPerPace = 1 << 11, 1 << 8
+	writeBytes                = 192 << 10
 
 	// A checkpoint of up to smallCheckpointBytes is no sign of a busy store.
 	smallCheckpointBytes = 16 << 20

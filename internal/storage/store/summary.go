@@ -30,7 +30,7 @@ func (d *disk) summarize(tables []byte, pace func()) (summaries []summary) {
 		var keys filterWriter
 		for it.First(); it.Valid(); it.Next() {
 			keys.AddKey(it.Key())
-			if len(keys.prints)%stepsPerPace == 0 {
+			if len(keys.prints)%rowsPerPace == 0 {
 				pace()
 			}
 		}
