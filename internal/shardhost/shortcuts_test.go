@@ -110,3 +110,20 @@ func TestAWaitThatIsOwedAMessageTakesNoShortcutEvenByALateCopy(t *testing.T) {
 	s.mailboxes.receive(update)
 	require.Empty(t, s.mailboxes.answered)
 }
+
+func TestALateCopyTakesNoShortcutAfterAnUpdateHasAnsweredTheOffer(t *testing.T) {
+	s := newTwoShards(t)
+	update := s.start("p", waitsOnce+" -> sent\nsent: receiveTask; message sent vessel")
+	require.Len(t, update.Shortcuts, 1)
+	s.publish(update)
+	s.publish(update) // With a message behind the offer, the receipt is no answer.
+	s.mailboxes.receive(update)
+	s.instances.receive(s.mailboxes.lastSent())
+	answer := s.instances.lastSent()
+	answer.Bundle = answer.Bundle[1:] // The second wait is not in place.
+	answer.Shortcuts = nil
+	require.True(t, answer.Bundle[0].Wait.Closed)
+	s.mailboxes.receive(answer)
+	s.mailboxes.receive(update)
+	require.Empty(t, s.mailboxes.answered)
+}
