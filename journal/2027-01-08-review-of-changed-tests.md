@@ -33,3 +33,16 @@ They no longer compiled. Each passes with the new names, and the project already
 | signal-twice-after-split | `broadcastRow` is `BroadcastRow`. | `TestASignalPassesOverTheInstanceThatItStartsOnASplitShard` tries three splits instead of one. |
 | barrier-second-message | `HasBarrier(result.Barrier)` is `HoldStands(result.Hold)`. | `TestAStartWaitsForTheSignalWaitsOfAllItsBufferedMessages` has 40 messages in 20 orders, instead of three in one. |
 | one-timer-a-batch | `instances.get` is `instances.Get`, and `instances.cache.release` is `instances.Release`. | `TestDueWorkCostsLittleMoreInASmallSlice` has the same slices and limit. |
+
+## The changes since `d22fe3dc`
+
+| Change | Verdict |
+|---|---|
+| The test of a late copy's shortcut answers the offer by a receipt. | It **no longer covered** an answer by an update. That case is back as a test of its own. |
+| The test of instances that share a key lets a refusal extend a message. | That is the documented rule. With eight seeds for each model, only two rounds had a refusal, so all others are judged as before. |
+| The tests of costly steps use a deadline instead of a catch event. | The old model's starts are now refused, as intended, and a new test holds the accepted ones to the same 5 s. The limits are unchanged. |
+| Two tests of losses publish a large message, and the scripts have one envelope less. | The first keeps their answer an update. No event in the scripts has changed. |
+| The tests of rehearsed cycles and timers became ordinary ones. | They keep their workloads. The expected failure now uses deadlines that cost ten times as much. |
+| The store's model tests read a capture after further writes, and the pressure is tested on a real store. | They check more. |
+
+The shard's tests also passed with a rehearsal after every commit that sets a timer. Reading the changes found [one bug](bugs/2027-01-08-erased-taker-after-loss.md).

@@ -6,8 +6,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // A message with these variables is answered by an update.
@@ -92,19 +94,57 @@ func TestAMessageWhoseReceiptIsLostReachesNoSecondInstance(t *testing.T) {
 }
 
 func TestAReviewThatOvertakesAReceiptDoesNotPassTheMessageOn(t *testing.T) {
+	for name, meanwhile := range map[string]func(*queueOfTwo){
+		"nothing":               func(*queueOfTwo) {},
+		"set aside":             (*queueOfTwo).setFirstAside,
+		"a loss at the taker":   func(q *queueOfTwo) { q.lose(1, func() {}) },
+		"a loss at the mailbox": func(q *queueOfTwo) { q.lose(2, func() {}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			q := newQueueOfTwo(t)
+			q.must("leave", "", cancel(q.begin("third")))
+			q.settle()
+			q.deliver(q.opening) // After a later wait's closing, this repeat is suspect.
+			offer := q.offer()
+			q.deliver(offer)
+			meanwhile(q)
+			q.now += 2 * minute
+			q.workOff()
+			for _, review := range q.shards[1].outbox() {
+				if review.Offer.Message == 0 {
+					q.deliverWithAnswer(review)
+				}
+			}
+			q.mustEndWith(offer, q.first)
+		})
+	}
+}
+
+func (q *queueOfTwo) deliverWithAnswer(offer *record.Envelope) {
+	q.deliver(offer)
+	for _, m := range q.shards[0].outbox() {
+		q.deliver(m)
+	}
+}
+
+func TestAnotherOfferThatOvertakesAReceiptDoesNotPassTheMessageOn(t *testing.T) {
 	q := newQueueOfTwo(t)
-	q.must("leave", "", cancel(q.begin("third")))
-	q.settle()
-	q.deliver(q.opening) // After a later wait's closing, this repeat is suspect.
 	offer := q.offer()
 	q.deliver(offer)
-	q.now += 2 * minute
-	q.workOff()
-	review := q.shards[1].outbox()[1]
-	require.Zero(t, review.Offer.Message)
-	q.deliver(review)
-	q.deliver(q.shards[0].outbox()[0])
+	other := proto.CloneOf(offer)
+	other.Offer.Message--
+	q.deliverWithAnswer(other)
 	q.mustEndWith(offer, q.first)
+}
+
+func TestAMessageWhoseTakerIsErasedReachesNoSecondInstanceAfterALoss(t *testing.T) {
+	q := newQueueOfTwo(t)
+	q.deliver(q.offer())
+	q.eraseFirst()
+	q.lose(1, func() {})
+	q.settle()
+	taken := q.messagesTakenBy(q.second)
+	knownissue.Expect(t, "erased-taker-after-loss", func(t testing.TB) { require.Empty(t, taken) })
 }
 
 func TestAWaitThatHasGoneWithoutItsMailboxKnowingDoesNotSwallowAMessage(t *testing.T) {

@@ -116,9 +116,10 @@ func TestALateCopyTakesNoShortcutAfterAnUpdateHasAnsweredTheOffer(t *testing.T) 
 	update := s.start("p", waitsOnce+" -> sent\nsent: receiveTask; message sent vessel")
 	require.Len(t, update.Shortcuts, 1)
 	s.publish(update)
-	s.publish(update) // With a message behind the offer, the receipt is no answer.
 	s.mailboxes.receive(update)
-	s.instances.receive(s.mailboxes.lastSent())
+	offer := s.mailboxes.lastSent()
+	offer.Envelope.Offer.IsLast = false // So its receipt cannot be the answer.
+	s.instances.receive(offer)
 	answer := s.instances.lastSent()
 	answer.Bundle = answer.Bundle[1:] // The second wait is not in place.
 	answer.Shortcuts = nil
