@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/gateway"
 	"github.com/millrace-io/millrace/internal/gateway/exchange"
+	"github.com/millrace-io/millrace/internal/platform/buffers"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -211,6 +213,11 @@ func (c *session) write(w *exchange.Writer, answers []answer) error {
 		if err := w.Add(a.tag, a.resp); err != nil {
 			return err
 		}
+		for _, job := range a.resp.GetJobs().GetJobs() {
+			if recyclesJobs {
+				buffers.Put(job.Variables)
+			}
+		}
 		bytes += a.bytes
 		held += a.held
 		if !a.untaken {
@@ -231,3 +238,5 @@ func (c *session) write(w *exchange.Writer, answers []answer) error {
 	}
 	return nil
 }
+
+var recyclesJobs = os.Getenv("EXPERIMENT") == "recycled-jobs"
