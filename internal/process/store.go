@@ -4,14 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"iter"
-	"os"
 	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/millrace-io/millrace/internal/model/variables"
-	"github.com/millrace-io/millrace/internal/platform/buffers"
 )
 
 // Beyond these, scanning a store's documents costs more than indexing them.
@@ -292,13 +290,6 @@ func (s *store) joined() []byte {
 		parts[n-1] = parts[n-1][:len(parts[n-1])-len("}")]
 		parts[n] = parts[n][len("{"):]
 	}
-	if RecyclesJobs && s.bound > smallBytes {
-		doc := append(buffers.Get(s.bound)[:0], parts[0]...)
-		for _, part := range parts[1:] {
-			doc = append(append(doc, ','), part...)
-		}
-		return doc
-	}
 	return bytes.Join(parts, []byte(","))
 }
 
@@ -345,5 +336,3 @@ func (s *store) growthBy(name, value []byte) int {
 	}
 	return variables.Size(name, value)
 }
-
-var RecyclesJobs = os.Getenv("EXPERIMENT") == "recycled-jobs"

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"math"
-	"os"
 	"sync/atomic"
 	"time"
 
@@ -17,7 +16,6 @@ import (
 
 	"github.com/millrace-io/millrace/internal/gateway"
 	"github.com/millrace-io/millrace/internal/gateway/exchange"
-	"github.com/millrace-io/millrace/internal/platform/buffers"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -213,11 +211,6 @@ func (c *session) write(w *exchange.Writer, answers []answer) error {
 		if err := w.Add(a.tag, a.resp); err != nil {
 			return err
 		}
-		for _, job := range a.resp.GetJobs().GetJobs() {
-			if recyclesJobs {
-				buffers.Put(job.Variables)
-			}
-		}
 		bytes += a.bytes
 		held += a.held
 		if !a.untaken {
@@ -238,5 +231,3 @@ func (c *session) write(w *exchange.Writer, answers []answer) error {
 	}
 	return nil
 }
-
-var recyclesJobs = os.Getenv("EXPERIMENT") == "recycled-jobs"

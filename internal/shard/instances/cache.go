@@ -2,7 +2,6 @@ package instances
 
 import (
 	"fmt"
-	"os"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/process"
@@ -84,7 +83,7 @@ func (c *instanceCache) add(i *Instance) { c.inUse = append(c.inUse, i) }
 // even by a slice of its variables.
 func (c *instanceCache) release() {
 	for _, i := range c.inUse {
-		if i.long() || readyForm && !i.State.Ended() || i.IsChunked() && i.Awaits(process.JobWait) {
+		if i.long() || i.IsChunked() && i.Awaits(process.JobWait) {
 			c.keep(i)
 		} else if len(c.spare) < maxSpare {
 			c.spare = append(c.spare, i)
@@ -127,5 +126,3 @@ func (c *instanceCache) drop(key uint64) {
 	c.take(key)
 	c.inUse = slices.DeleteFunc(c.inUse, func(i *Instance) bool { return i.Key == key })
 }
-
-var readyForm = os.Getenv("EXPERIMENT") == "ready-form"

@@ -53,7 +53,7 @@ func (mb *Mailboxes) Delays(key uint64, unlogged []*record.Confirmation) bool {
 	// This is asked several times for each message, so the memory of the variables is used again.
 	msg := &mb.delayed
 	*msg = record.Message{Variables: msg.Variables[:0]}
-	row := mb.messageRow(key)
+	row := mb.Rows.Get(rows.In(rows.TableMessage).Key(key))
 	rows.Decode(row, msg)
 	return row != nil && slices.ContainsFunc(mb.loadFor(key, msg).Consumers, func(consumer *record.Consumer) bool {
 		if consumer.OfferAwaited && consumer.OfferedMessage == key {

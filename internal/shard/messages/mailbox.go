@@ -55,9 +55,6 @@ type Mailboxes struct {
 	StartEvents *starts.Events
 	Outbox      *outbox.Outbox
 
-	body, whole []byte
-	recent      *[4096][]byte
-
 	boxes     reuse.Values[mailbox]
 	published reuse.Values[record.Message]
 	// short and shortNewest are the memory of encodeMailbox.
@@ -94,8 +91,7 @@ func (mb *Mailboxes) Load(slot uint32, name, correlationKey, messageID string) *
 	b.memory = &mb.Scratch
 	b.name = name
 	b.correlationKey = correlationKey
-	body, row := splitRow(mb.Rows.Get(b.key))
-	mb.body = append(mb.body[:0], body...)
+	row := mb.Rows.Get(b.key)
 	rows.Check(mb.DecodeMailbox(row, &b.Mailbox))
 	if only := b.Newest; only != nil && b.Last == 0 { // This undoes encodeMailbox, except for the message's id; see newestID.
 		b.Newest = nil
@@ -123,9 +119,9 @@ func (mb *Mailboxes) Save(b *mailbox) {
 	}
 	switch empty := b.Newest == nil && b.OlderCount == 0 && len(b.Consumers) == 0; {
 	case !empty && b.stored:
-		mb.Rows.Put(b.key, mb.withBody(mb.body, mb.encodeMailbox(b)))
+		mb.Rows.Put(b.key, mb.encodeMailbox(b))
 	case !empty:
-		mb.Rows.Insert(b.key, mb.withBody(mb.body, mb.encodeMailbox(b)))
+		mb.Rows.Insert(b.key, mb.encodeMailbox(b))
 	case b.stored:
 		mb.Rows.Delete(b.key)
 	}
@@ -158,7 +154,7 @@ func (b *mailbox) Consumer(processID string) *record.Consumer {
 
 // Message returns a stored message, or nil.
 func (mb *Mailboxes) Message(key uint64) *record.Message {
-	return rows.Parse[record.Message](mb.messageRow(key))
+	return rows.Load[record.Message](mb.Rows, rows.In(rows.TableMessage).Key(key))
 }
 
 func (mb *Mailboxes) messageOf(b *mailbox, buffered *record.BufferedMessage) *record.Message {
@@ -219,7 +215,8 @@ func (mb *Mailboxes) Publish(cmd *record.Command, op *api.Publish) state.Result 
 	})
 	msg.NeedsReceiver = op.NeedsReceiver
 	msg.Momentary = mb.ClockMayStand && op.TimeToLive == 0
-	mb.Sweeps.At(msg.ExpiresAt+mb.Meta.Settings.DedupWindow, state.SweepMessage, mb.insertMessage(b, key, mb.Encode(msg)))
+	mb.Rows.Insert(rows.In(rows.TableMessage).Key(key), mb.Encode(msg))
+	mb.Sweeps.At(msg.ExpiresAt+mb.Meta.Settings.DedupWindow, state.SweepMessage, rows.NumberValue(key))
 	mb.enqueue(b, mb.Buffered.New(mb.Turn, record.BufferedMessage{Message: key, Fingerprint: cmd.Fingerprint, MessageId: id}), msg, op.TimeToLive)
 	return mb.publicationResult(b, key)
 }
@@ -315,7 +312,7 @@ func (mb *Mailboxes) renew(cmd *record.Command, b *mailbox, known *record.Buffer
 	timeToLive := cmd.Request.GetPublish().TimeToLive
 	msg.ExpiresAt = mb.Meta.Now + timeToLive
 	msg.Starts = cmd.Definitions
-	mb.putMessage(known.Message, mb.Encode(msg))
+	mb.Rows.Put(rows.In(rows.TableMessage).Key(known.Message), mb.Encode(msg))
 	mb.enqueue(b, &record.BufferedMessage{Message: known.Message, Fingerprint: known.Fingerprint, MessageId: msg.MessageId, Renewal: true}, msg, timeToLive)
 }
 
@@ -498,12 +495,13 @@ func (mb *Mailboxes) recordDelivery(consumer *record.Consumer, key, instance uin
 	// Two encoded messages, one after the other, decode as one.
 	delivery, err := (&record.Message{Deliveries: []*api.Delivery{{ProcessId: consumer.ProcessId, InstanceKey: instance}}}).MarshalVT()
 	rows.Check(err)
-	stored := mb.messageRow(key)
+	row := rows.In(rows.TableMessage).Key(key)
+	stored := mb.Rows.Get(row)
 	if stored == nil && mb.LatestLoss() != 0 {
 		return // The answer is to a run that this shard has lost.
 	}
 	mb.Encoded = append(append(mb.Encoded[:0], stored...), delivery...)
-	mb.putMessage(key, mb.Encoded)
+	mb.Rows.Put(row, mb.Encoded)
 }
 
 func appendMailboxKey(dst rows.Key, slot uint32, name, correlationKey, messageID string) rows.Key {
