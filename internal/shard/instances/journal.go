@@ -115,8 +115,6 @@ func readHead(row []byte) (h head, end int) {
 	return h, end
 }
 
-func endOfTail(row []byte) int { return len(row) - 1 - int(row[len(row)-1]) }
-
 func (i *Instance) wide() bool { return max(i.Breadth(), i.PagedTokens()) > WideBreadth }
 
 // migratedOften reports whether the instance needs a snapshot, so that loading it does not parse one model after another.
@@ -187,9 +185,10 @@ func (it *Table) load(key uint64) *Instance {
 		return nil
 	}
 	i := it.cache.blank()
-	tailEnd := endOfTail(row)
+	last := len(row) - 1
+	tailEnd := last - int(row[last])
 	i.row = append(slices.Grow(i.row, len(row)+stepRoom), row[:tailEnd]...)
-	i.bookmark = append(i.bookmark, row[tailEnd:len(row)-1]...)
+	i.bookmark = append(i.bookmark, row[tailEnd:last]...)
 	i.Head, i.tailAt = readHead(row)
 	it.replay(i, key)
 	if i.Head.Snapshot > i.Head.Chunked || i.Head.Chunked > i.Version {
@@ -416,8 +415,7 @@ func (it *Table) TookEarly(key, message uint64) bool {
 	var steps []byte
 	for _, at := range []rows.Key{RowKey(key), rows.Annex(key, rows.AnnexSetAside)} {
 		if row := it.Rows.Get(at); row != nil {
-			_, tailAt := readHead(row)
-			steps = row[tailAt:endOfTail(row)]
+			_, steps, _ = rows.JournalTail(row) // One that was set aside may be unreadable.
 		}
 	}
 	it.Chunks(key, 1, func(_ uint64, first []byte) bool {
