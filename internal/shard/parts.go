@@ -58,7 +58,7 @@ func (s *Shard) connectParts() {
 	s.families = families.Table{State: all, Instances: &s.instances, Holds: &s.holds, Bindings: &s.bindings, Taker: dispatcher{s}, Alarms: &s.timers}
 	s.bindings = families.Bindings{State: all, Models: s.models, Families: &s.families}
 	s.jobs = jobs.Queues{State: all}
-	s.starts = starts.Table{State: all, Models: s.models, Instances: &s.instances}
+	s.starts = starts.Table{State: all, Models: s.models, Instances: &s.instances, Holds: &s.holds}
 	s.startEvents = starts.Events{State: all, Models: s.models}
 	s.conditionals = starts.Conditionals{State: all, Models: s.models, Instances: &s.instances, Starts: &s.starts}
 	s.eraser = erasure.Eraser{State: all, Instances: &s.instances, Starts: &s.starts, Outbox: &s.outbox, Holds: &s.holds}

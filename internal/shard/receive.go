@@ -195,7 +195,7 @@ func (ib *receiver) confirmLocal(m *record.Envelope, result Result) {
 		return
 	}
 	ib.onConfirmed(m, result.Receipt)
-	if result.Hold != 0 || result.Receipt.GetOwed() != nil {
+	if result.Hold != 0 && ib.HoldStands(result.Hold) || result.Receipt.GetOwed() != nil {
 		ib.unsettled = append(ib.unsettled, unsettledEnvelope{m, result.Hold})
 	} else {
 		ib.holds.Remove(m.Cause.GetHolds())

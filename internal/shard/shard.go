@@ -122,6 +122,7 @@ func (s *Shard) Begin(earliest, latest int64) {
 	s.Applying = true
 	s.Meter.BeginEntry()
 	s.instances.Begin()
+	s.holds.Begin(0)
 	s.Meta.Passed = max(s.Meta.Passed, earliest)
 	s.Meta.Now = max(s.Meta.Now, latest)
 	s.Effects = Effects{Envelopes: s.Effects.Envelopes[:0], Jobs: s.Effects.Jobs[:0], Released: s.Effects.Released[:0], Changed: s.Effects.Changed[:0], Booked: s.Effects.Booked[:0], Usage: s.Effects.Usage[:0]}
@@ -295,6 +296,9 @@ func (s *Shard) completed(cmd *record.Command, result Result, serial uint64) Res
 		return s.Effects.OutcomeOf(result)
 	case !result.Provisional && (result.OneTaker || !outbox.IsOfDelivery(result.Hold)):
 		result.Awaits = s.holds.Awaits(result.Hold, serial)
+		if result.Awaits == 0 && !s.HoldStands(result.Hold) { // Its rows are still in the processor's cache.
+			result.Hold = 0
+		}
 	}
 	return result
 }

@@ -209,6 +209,7 @@ func (mb *Mailboxes) Publish(cmd *record.Command, op *api.Publish) state.Result 
 
 	mb.noteAcceptance(b)
 	key := mb.NewKey(cmd.Slot)
+	mb.Outbox.Holds.Begin(key)
 	msg := mb.published.New(mb.Turn, record.Message{
 		Name: op.Name, CorrelationKey: op.CorrelationKey, MessageId: id, Variables: op.Variables,
 		PublishedAt: mb.Meta.Now, ExpiresAt: mb.Meta.Now + op.TimeToLive, Position: b.Last + 1, Starts: cmd.Definitions, Referred: cmd.Referred,

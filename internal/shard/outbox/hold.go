@@ -40,6 +40,8 @@ type Holds struct {
 	loaded reuse.Table[hold]
 	// sole is the last hold that Save has stored with one envelope as its only part.
 	sole struct{ name, envelope uint64 }
+	// rowless is a hold that the running commit knows to have no row. Most commands concern only one.
+	rowless uint64
 	// stored is what Read has last decoded.
 	stored record.Hold
 }
@@ -84,13 +86,26 @@ func SlotOfHold(name uint64) uint32 { return keys.Slot(name &^ madeUp) }
 
 func holdKey(name uint64) rows.Key { return rows.In(rows.TableHold).Number(name) }
 
+// Begin says that a hold is named by a new key, and so has no row. A commit calls it with zero.
+func (ht *Holds) Begin(name uint64) { ht.rowless = name }
+
+func (ht *Holds) row(name uint64) (row []byte) {
+	if name != ht.rowless {
+		row = ht.Rows.Get(holdKey(name))
+	}
+	if row == nil {
+		ht.rowless = name
+	}
+	return row
+}
+
 // Read returns a hold without loading it for a change. The result is valid until the next call.
 func (ht *Holds) Read(name uint64) *record.Hold {
 	if h := ht.loaded.Get(name); h != nil {
 		return &h.Hold
 	}
 	ht.stored = record.Hold{}
-	rows.Decode(ht.Rows.Get(holdKey(name)), &ht.stored)
+	rows.Decode(ht.row(name), &ht.stored)
 	return &ht.stored
 }
 
@@ -100,7 +115,7 @@ func (ht *Holds) Change(name uint64) *record.Hold { return &ht.change(name).Hold
 func (ht *Holds) change(name uint64) *hold {
 	h := ht.loaded.Get(name)
 	if h == nil {
-		row := ht.Rows.Get(holdKey(name))
+		row := ht.row(name)
 		h = ht.loaded.Add(name)
 		h.name = name
 		h.stored = row != nil
@@ -177,6 +192,7 @@ func (ht *Holds) Save() {
 			ht.Effects.Changed = append(ht.Effects.Changed, h.name)
 		case h.Parts > 0:
 			ht.Rows.Insert(holdKey(h.name), ht.Encode(h))
+			ht.rowless = 0
 		case h.stored:
 			ht.Rows.Delete(holdKey(h.name))
 		}

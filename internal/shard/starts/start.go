@@ -39,6 +39,7 @@ type Table struct {
 	*state.State
 	Models    *instances.Models
 	Instances *instances.Table
+	Holds     *outbox.Holds
 
 	// key is the memory of what findStart returns, and answers that of the rows of new starts.
 	key     rows.Key
@@ -87,6 +88,7 @@ func (st *Table) Start(cmd *record.Command, op *api.Start) state.Result {
 	}
 
 	inst := st.Instances.Blank(cmd.Slot, m)
+	st.Holds.Begin(outbox.HoldOfStart(inst.Key))
 	st.Cause = st.HeldBy(outbox.HoldOfStart(inst.Key))
 	step, refusal := st.Runner.Start(inst.Instance, m.Definition.Key, process.Cause{Time: st.Meta.Now, RequestID: requestID}, op)
 	if refusal != nil {
