@@ -61,10 +61,13 @@ func (c *Config) listen(rules serve.Rules) (l *listeners, err error) {
 // open begins to serve e. It calls stop if a server fails.
 func (l *listeners) open(e *engine.Engine, meter *metrics, tracer *tracing.Tracer, rules clientRules, maxVariables, cores int, stop func(error)) {
 	awaiting, endAwaits := gateway.EndingAwaits(holdWhileOpening(e))
-	backend := gateway.Watched(gateway.OneDeploymentAtATime(awaiting), maxVariables, func(next api.Backend) api.Backend { return tracer.Backend(meter.measure(next)) })
+	knowing := gateway.KnowingTenants(gateway.OneDeploymentAtATime(awaiting), func(id string) bool { return e.Joined() && e.Catalog().HasTenant(id) })
+	watch := func(next api.Backend) api.Backend { return tracer.Backend(meter.measure(next)) }
+	backend := gateway.Watched(knowing, maxVariables, watch)
 	rules.Identify = meter.countRejections(rules.Identify)
 	l.turns.Scarce = e.TimersAreLate
-	unary := gateway.Paced(backend, cores)
+	busy := func() bool { return e.Runtime.BatchInterval() >= loop.LongestBatchInterval(1, 1)/2 }
+	unary := gateway.Paced(gateway.Watched(knowing, maxVariables, func(next api.Backend) api.Backend { return watch(gateway.WithDoor(next, cores, busy)) }), cores)
 	l.routes = routes(e, unary, meter, rules.signIn, rules.Logger)
 	l.serve(backend, unary, e.BatchInterval, tracer.Handler(l.routes), rules.Rules, stop)
 	l.endWaits = append(l.endWaits, e.EndPolls, endAwaits)
@@ -72,7 +75,8 @@ func (l *listeners) open(e *engine.Engine, meter *metrics, tracer *tracing.Trace
 
 // serve starts the batching stream on backend, Zeebe's gateway on unary, and the HTTP server on handler.
 func (l *listeners) serve(backend, unary api.Backend, batchInterval func() time.Duration, handler http.Handler, rules serve.Rules, stop func(error)) {
-	l.grpc = rules.GRPC(callRoles, func() time.Duration { return loop.Linger(batchInterval()) })
+	rules.Linger = func() time.Duration { return loop.Linger(batchInterval()) }
+	l.grpc = rules.GRPC(callRoles, rules.Linger)
 	l.endWaits = []func(){stream.Register(l.grpc, backend, batchInterval), zeebe.Register(l.grpc, unary)}
 	l.http = rules.HTTP(handler)
 	go func() { stop(l.grpc.Serve(l.grpcListener)) }()
