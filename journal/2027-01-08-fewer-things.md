@@ -14,7 +14,7 @@ about 2% cheaper,** where the goal needs 30%. The core grew by about 140 lines, 
 | Envelopes | 2.0 | 1.3 |
 | Bytes of commands | 1,273 | 1,183 |
 | Rows written | 28 | 26 |
-| Reads that find nothing | 19 | 14 |
+| Reads that find nothing | 18 | 14 |
 
 A third of the mailboxes are local there. In a large cluster none is, and each envelope is a call of its own. The gain there was not measured.
 
