@@ -137,7 +137,7 @@ func (rn *raftNode) countStored(ack *raftpb.Message) {
 	at := slices.Index(rn.replica.Replicas, ack.GetFrom())
 	stored[at] = max(stored[at], ack.GetIndex())
 	now := rn.host.Runtime.Now()
-	rn.leadership.third.onStored(rn.leadership.stored, now, rn.patienceWithThird())
+	rn.leadership.third.onStored(rn.leadership.stored, now, rn.host.Mesh.BatchInterval())
 	index := slices.Min(stored)
 	if index <= rn.raft.BasicStatus().GetCommit() {
 		return

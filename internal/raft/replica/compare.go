@@ -47,8 +47,11 @@ const (
 	// recheckEvery and recheckedBytesPerSecond space the comparisons of a span that is in dispute.
 	recheckEvery            = 2 * time.Second
 	recheckedBytesPerSecond = 4 << 20
-	// digestPause lies between two steps of hashing the rows that are in memory. A node may hash for several replicas at once.
-	digestPause = 10 * time.Millisecond
+	// The pause after a step of hashing the rows that are in memory is digestPauseFactor times as long as the step, within bounds.
+	digestPauseFactor                       = 40
+	shortestDigestPause, longestDigestPause = 10 * time.Millisecond, 40 * time.Millisecond
+	// The first spans of a cell's groups lie sweepStagger apart, so that each leader finds the one before at work.
+	sweepStagger = 2 * tick
 	// keptReports bounds the digests that wait for a replica which is behind the others.
 	keptReports = 32
 )
@@ -126,13 +129,24 @@ func (c *comparer) tick() {
 		}
 	}
 	if c.sweepAt == 0 {
-		c.sweepAt = now + r.host.CompareEvery
+		c.sweepAt = now + r.host.CompareEvery + time.Duration(r.ID%uint64(len(r.Replicas)))*sweepStagger
 	}
 	// A burst needs the whole core, and a full disk has no room for the checkpoint that follows an entry.
-	if r.node.serving && r.host.CompareEvery > 0 && now >= c.sweepAt && !r.host.load.bursting() && !r.host.disk.nearlyFull.Load() {
+	if r.node.serving && r.host.CompareEvery > 0 && now >= c.sweepAt && !r.host.load.bursting() && !r.host.disk.nearlyFull.Load() && r.host.hasCoreToDigest() {
 		c.sweepAt = now + r.host.CompareEvery
 		r.applier.Post(r.applier.chooseSpan)
 	}
+}
+
+// hasCoreToDigest reports whether fewer replicas than cores are hashing rows in memory, which also makes their writes dearer.
+func (h *Host) hasCoreToDigest() bool {
+	free := max(1, h.Cores)
+	for _, r := range h.replicas {
+		if h.Runtime.Now() < time.Duration(r.applier.digestsUntil.Load()) {
+			free--
+		}
+	}
+	return free > 0
 }
 
 // chooseSpan runs on the leader's apply loop.
@@ -183,8 +197,12 @@ func (a *applier) applyComparison(e *raftpb.Entry) {
 
 // digest takes the digester's steps in turns with the apply loop's other work, and then reports the result.
 func (a *applier) digest(digester *store.Digester, span store.Span, e *raftpb.Entry) {
+	began := a.host.Runtime.Now()
 	if digester.Step() {
-		a.After(digestPause, func() { a.digest(digester, span, e) })
+		now := a.host.Runtime.Now()
+		pause := min(max(shortestDigestPause, digestPauseFactor*(now-began)), longestDigestPause)
+		a.digestsUntil.Store(int64(now + pause + sweepStagger))
+		a.After(pause, func() { a.digest(digester, span, e) })
 		return
 	}
 	a.host.verifying.Post(func() {

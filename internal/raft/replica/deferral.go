@@ -27,43 +27,48 @@ const receiptDemand = raftpb.MsgSnapStatus
 // deferContext is the mark of step 1.
 var deferContext = []byte{1}
 
-// promptRounds is how many times in a row the third replica must have been prompt.
-const promptRounds = 4
+const (
+	// The third replica is prompt up to promptIntervals after the second, and late from lateIntervals. That
+	// is the most that a commit loses when a replica stops, apart from a round trip.
+	promptIntervals, lateIntervals = 0.5, 1.5
+	// Receipts are deferred from a credit of leastCredit.
+	leastCredit, mostCredit = 4, 8
+)
 
 // A thirdWatch follows one entry at a time, from when two replicas have stored it until the third has.
 type thirdWatch struct {
 	// index is zero while there is none.
-	index uint64
-	dueAt time.Duration
-	late  bool
-	// prompt counts the entries since the last that was late.
-	prompt int
+	index               uint64
+	promptUntil, lateAt time.Duration
+	late                bool
+	// credit rises with each entry that was prompt, and falls with each other. A late one takes all of it.
+	credit int
 	// deferred says that receipts may have been deferred since they were last demanded.
 	deferred bool
 }
 
-func (w *thirdWatch) onStored(stored [3]uint64, now, patience time.Duration) {
+func (w *thirdWatch) onStored(stored [3]uint64, now, interval time.Duration) {
 	slices.Sort(stored[:])
 	if w.index != 0 && stored[0] >= w.index {
-		if now < w.dueAt {
-			w.prompt++
+		if now < w.promptUntil {
+			w.credit = min(w.credit+1, mostCredit)
+		} else {
+			w.credit = max(w.credit-1, 0)
 		}
 		w.index = 0
 	}
 	if w.index == 0 && stored[1] > stored[0] {
 		w.index = stored[1]
-		w.dueAt = now + patience
+		w.promptUntil = now + time.Duration(promptIntervals*float64(interval))
+		w.lateAt = now + time.Duration(lateIntervals*float64(interval))
 		w.late = false
 	}
 }
 
-// patienceWithThird is the most that a commit loses when a replica stops, apart from a round trip.
-func (rn *raftNode) patienceWithThird() time.Duration { return rn.host.Mesh.BatchInterval() / 2 }
-
 // defersReceipts is step 1. Where frames are relayed, the tail matters more than the syncs, and each demand lengthens it.
 func (rn *raftNode) defersReceipts() bool {
 	w := &rn.leadership.third
-	defers := w.prompt >= promptRounds && rn.host.batches.isBusy() && !rn.host.Mesh.Relays()
+	defers := w.credit >= leastCredit && rn.host.batches.isBusy() && !rn.host.Mesh.Relays()
 	w.deferred = w.deferred || defers
 	return defers
 }
@@ -92,7 +97,7 @@ func (rn *raftNode) tendDeferral() {
 	if w.index == 0 || w.late {
 		return
 	}
-	if wait := w.dueAt - rn.host.Runtime.Now(); wait <= 0 {
+	if wait := w.lateAt - rn.host.Runtime.Now(); wait <= 0 {
 		w.late = true
 		rn.demandReceipts()
 	} else if w.deferred {
@@ -102,7 +107,7 @@ func (rn *raftNode) tendDeferral() {
 
 func (rn *raftNode) demandReceipts() {
 	w := &rn.leadership.third
-	w.prompt = 0
+	w.credit = 0
 	if !w.deferred {
 		return
 	}
