@@ -55,7 +55,7 @@ type Config struct {
 	// Fatal stops the node. It may be called on any loop, and more than once.
 	Fatal func(error)
 
-	// Pacer, if set, paces checkpoints and backups, and CompactionPacer compactions.
+	// Pacer, if set, paces checkpoints and backups, and CompactionPacer compactions and comparisons.
 	Pacer, CompactionPacer store.Pacer
 
 	// OnWork, if set, is told on an apply loop what each log entry has cost, before its callers are answered.

@@ -170,7 +170,7 @@ func (w *backupWriter) createPart(c *capture, order PartOrder) {
 	case err != nil:
 		w.endCopy(c, err)
 	default:
-		w.writePart(c, w.applier.host.beginPacedWork(longestChunk))
+		w.writePart(c, beginPacedWork(w.applier.host.Store.Pacer, longestChunk))
 	}
 }
 

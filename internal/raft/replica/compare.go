@@ -51,7 +51,7 @@ const (
 	digestPauseFactor                       = 40
 	shortestDigestPause, longestDigestPause = 10 * time.Millisecond, 40 * time.Millisecond
 	// The first spans of a cell's groups lie sweepStagger apart, so that each leader finds the one before at work.
-	sweepStagger = 2 * tick
+	sweepStagger = 5 * tick
 	// keptReports bounds the digests that wait for a replica which is behind the others.
 	keptReports = 32
 )
@@ -138,7 +138,7 @@ func (c *comparer) tick() {
 	}
 }
 
-// hasCoreToDigest reports whether fewer replicas than cores are hashing rows in memory, which also makes their writes dearer.
+// hasCoreToDigest reports whether fewer replicas than cores are hashing many rows.
 func (h *Host) hasCoreToDigest() bool {
 	free := max(1, h.Cores)
 	for _, r := range h.replicas {
@@ -199,14 +199,17 @@ func (a *applier) applyComparison(e *raftpb.Entry) {
 func (a *applier) digest(digester *store.Digester, span store.Span, e *raftpb.Entry) {
 	began := a.host.Runtime.Now()
 	if digester.Step() {
-		now := a.host.Runtime.Now()
-		pause := min(max(shortestDigestPause, digestPauseFactor*(now-began)), longestDigestPause)
-		a.digestsUntil.Store(int64(now + pause + sweepStagger))
+		a.noteDigesting()
+		pause := min(max(shortestDigestPause, digestPauseFactor*(a.host.Runtime.Now()-began)), longestDigestPause)
 		a.After(pause, func() { a.digest(digester, span, e) })
 		return
 	}
 	a.host.verifying.Post(func() {
-		digest, err := digester.Finish(a.host.beginPacedWork(store.LongestStep))
+		pace := beginPacedWork(a.host.Store.CompactionPacer, store.LongestStep)
+		digest, err := digester.Finish(func() {
+			a.noteDigesting()
+			pace()
+		})
 		a.Post(func() { a.digesting = false })
 		if err != nil {
 			return // The store has failed or is closed, and the replica is reopened.
@@ -218,6 +221,8 @@ func (a *applier) digest(digester *store.Digester, span store.Span, e *raftpb.En
 		})
 	})
 }
+
+func (a *applier) noteDigesting() { a.digestsUntil.Store(int64(a.host.Runtime.Now() + sweepStagger)) }
 
 // rest puts off the next span. Followers keep the schedule too, since any of them may come to lead.
 func (c *comparer) rest(span store.Span, size uint64) {

@@ -36,7 +36,7 @@ func (r *Replica) tickSalvage() {
 	s.busy = true
 	a := r.applier
 	h.verifying.Post(func() {
-		at, sound := store.ExamineUnreadable(r.dir, h.Store, h.beginPacedWork(store.LongestStep))
+		at, sound := store.ExamineUnreadable(r.dir, h.Store, beginPacedWork(h.Store.Pacer, store.LongestStep))
 		a.postToControl(func(r *Replica) { r.onExamined(at, sound) })
 	})
 }

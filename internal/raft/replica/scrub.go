@@ -176,15 +176,15 @@ func (s *scrubber) pace() func() {
 	if s.startingUp() {
 		return s.host.Runtime.Yield
 	}
-	return s.host.beginPacedWork(store.LongestStep)
+	return beginPacedWork(s.host.Store.Pacer, store.LongestStep)
 }
 
 // beginPacedWork returns the function for a piece of background work to call as it goes.
-func (h *Host) beginPacedWork(longestStep time.Duration) (pace func()) {
-	if h.Store.Pacer == nil {
+func beginPacedWork(pacer store.Pacer, longestStep time.Duration) (pace func()) {
+	if pacer == nil {
 		return func() {}
 	}
-	return h.Store.Pacer.Begin(longestStep)
+	return pacer.Begin(longestStep)
 }
 
 // afterReading calls next on the control loop, after a pause that keeps the pass to its speed.
