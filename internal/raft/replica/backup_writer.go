@@ -170,14 +170,15 @@ func (w *backupWriter) createPart(c *capture, order PartOrder) {
 	case err != nil:
 		w.endCopy(c, err)
 	default:
-		w.writePart(c, beginPacedWork(w.applier.host.Store.Pacer, longestChunk))
+		w.writePart(c, beginPacedWork(w.applier.host.Store.CompactionPacer, longestChunk))
 	}
 }
 
 // longestChunk is about the most CPU time that a chunk takes.
 const longestChunk = 3 * time.Millisecond
 
-// A node with this batch interval is about two thirds busy. Its backups then take a share of the core, as its checkpoints do.
+// A node with this batch interval is about two thirds busy. Its backups then share the time of its compactions, which can wait
+// for longer than its checkpoints.
 const pacedFromInterval = 5 * time.Millisecond
 
 // writePart runs on the archive loop, a chunk at a time.

@@ -125,9 +125,6 @@ func (s *Store) carry(old cell, hash uint32) {
 		}
 		if t.order != nil {
 			t.order.add(p.row(), p.cell)
-			if s.frozen.tables[old.key()[0]].order.wasScanned() && len(t.order.waiting) >= rowsPerCarry {
-				t.order.insertWaiting() // The next scan would insert all the carried rows at once.
-			}
 		}
 		t.setLifespan(p.cell, uint32(shortestOf(int(old[lifespanAt]))))
 	} else {

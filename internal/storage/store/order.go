@@ -83,12 +83,11 @@ func (o *order) add(id rowID, c cell) {
 	o.waiting = append(o.waiting, id)
 }
 
-func (o *order) wasScanned() bool { return len(o.pages) > 0 }
-
 // insertWaiting inserts the waiting rows in their places. It leaves the cells of a frozen layer as they
-// are, because other goroutines read them.
-func (o *order) insertWaiting() {
+// are, because other goroutines read them. A follower that audits may find thousands waiting, so it calls used for each.
+func (o *order) insertWaiting(used func()) {
 	for i, id := range o.waiting {
+		used()
 		if i+fetchAhead < len(o.waiting) {
 			o.table.layer.arena.fetch(o.waiting[i+fetchAhead], 1+headBytes)
 		}
@@ -137,12 +136,12 @@ func (o *order) remove(c cell) {
 }
 
 // sourceOf returns a source that has at least the table's rows in [from, to).
-func sourceOf(t *table, from, to []byte) source {
+func sourceOf(t *table, from, to []byte, used func()) source {
 	if t == nil {
 		return noRows{}
 	}
 	if t.order != nil {
-		t.order.insertWaiting()
+		t.order.insertWaiting(used)
 		return &orderCursor{order: t.order}
 	}
 	return &listCursor{table: t, rows: t.sorted(func(_ rowID, c cell) bool {

@@ -31,8 +31,8 @@ func (s *Store) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	}()
 	upper := []*layer{s.active, s.frozen}
 	runs := [...]run{
-		{source: sourceOf(s.active.tables[table], from, to)},
-		{source: sourceOf(s.frozen.tables[table], from, to), above: upper[:1]},
+		{source: sourceOf(s.active.tables[table], from, to, s.countUse)},
+		{source: sourceOf(s.frozen.tables[table], from, to, s.countUse), above: upper[:1]},
 		{source: onDisk, above: upper, gaps: gapsOf(s.diskGaps, table)},
 	}
 	if table&Ordered != 0 {
