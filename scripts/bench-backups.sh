@@ -5,11 +5,12 @@
 #   bench-backups.sh DIR compare   runs shipments on all clusters at once; the first of each pair backs up to S3 every minute
 #   bench-backups.sh DIR restore   kills the first cluster under load, restores it, and checks its residents
 #
+# A cluster with backups gets PERCENT of the RATE. If its p99 is no worse at 95, they cost at most 5% of the score.
 # Each cluster takes CORES cores from FIRST_CORE on: one for each node, and the rest for its generator and the S3 server.
 set -euo pipefail
 
 dir=$1
-: "${RESIDENTS:=2000000}" "${RATE:=4000}" "${DURATION:=125s}" "${PAIRS:=1}" "${CORES:=8}" "${FIRST_CORE:=0}" "${PORT:=13000}"
+: "${RESIDENTS:=2000000}" "${RATE:=4000}" "${PERCENT:=100}" "${DURATION:=125s}" "${PAIRS:=1}" "${CORES:=8}" "${FIRST_CORE:=0}" "${PORT:=13000}"
 millrace=${MILLRACE:-bin/millrace}
 clusters=$(seq 0 $((2 * PAIRS - 1)))
 export AWS_ENDPOINT_URL=http://127.0.0.1:$PORT AWS_REGION=us-east-1 AWS_ACCESS_KEY_ID=bench AWS_SECRET_ACCESS_KEY=bench-secret
@@ -65,6 +66,8 @@ ship() {
 		'"\($name): \(.rate)/s, limits kept \(.withinLimits), wrong \(.wrong), \(.costMicroseconds) µs, p99 \(.p99Ms) ms, \(.residentsChecked) residents checked"'
 }
 
+compare() { ship "$1" --rate $(($1 % 2 ? RATE : RATE * PERCENT / 100)) --duration "$DURATION"; }
+
 # on_all FUNCTION WORD... runs it for all clusters at once.
 on_all() {
 	local running=()
@@ -98,7 +101,7 @@ load)
 compare)
 	start_all 1m
 	before=$(stored 0)
-	on_all ship --rate "$RATE" --duration "$DURATION" | sort
+	on_all compare | sort
 	echo "the points took $(($(stored 0) - before)) bytes"
 	;;
 restore)
