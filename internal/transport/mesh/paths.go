@@ -29,9 +29,6 @@ const (
 
 const lateAfter, silentAfter = 250 * time.Millisecond, 2 * time.Second
 
-// shunFor is how long a report of a dead relay is believed. The next frame that is sent its way brings another.
-const shunFor = 10 * time.Second
-
 // A pathTable has up to two paths from this node to each other. The first is a shortest one, and the second
 // shares no relay with it. The table is rebuilt when the overlay or the state of a link changes.
 type pathTable struct {
@@ -42,10 +39,6 @@ type pathTable struct {
 	meanHops float64
 	// usedAt is when a path was last asked for.
 	usedAt time.Duration
-	// shunned has the distant nodes that relays have reported as dead, and until when that is believed.
-	shunned map[uint64]time.Duration
-	// held has the paths that findPaths has followed as far as one of those.
-	held []path
 }
 
 // A path has the nodes that a frame visits, the last of which is its destination.
@@ -90,50 +83,13 @@ func (m *Mesh) findPaths() {
 	for len(reached) > 0 {
 		reached = m.extend(reached)
 	}
-	for reached = append(byState[late], t.held...); len(reached) > 0; {
-		reached = m.extendAll(reached)
-	}
-	t.held = nil
-}
-
-// shun has a node avoided as a relay for a while, where there is another way. A wrong report can only make paths longer.
-func (m *Mesh) shun(node uint64) {
-	t := &m.paths
-	if m.isLink(node) {
-		return
-	}
-	if t.shunned == nil {
-		t.shunned = map[uint64]time.Duration{}
-	}
-	if t.shunned[node] == 0 {
-		t.to = nil
-	}
-	t.shunned[node] = m.Runtime.Now() + shunFor
-}
-
-func (m *Mesh) reviewShunned(now time.Duration) {
-	for node, until := range m.paths.shunned {
-		if now >= until {
-			delete(m.paths.shunned, node)
-			m.paths.to = nil
-		}
+	for reached = byState[late]; len(reached) > 0; {
+		reached = m.extend(reached)
 	}
 }
 
-// extend is extendAll for those of some paths that do not end at a shunned node.
-func (m *Mesh) extend(from []path) []path {
-	t := &m.paths
-	return m.extendAll(slices.DeleteFunc(from, func(p path) bool {
-		isShunned := t.shunned[p.destination()] != 0
-		if isShunned {
-			t.held = append(t.held, p)
-		}
-		return isShunned
-	}))
-}
-
-// extendAll makes some paths one hop longer, and returns the results that the table has a use for.
-func (m *Mesh) extendAll(from []path) (added []path) {
+// extend makes some paths one hop longer, and returns the results that the table has a use for.
+func (m *Mesh) extend(from []path) (added []path) {
 	t := &m.paths
 	for _, relays := range from {
 		if len(relays) == maxHops {
