@@ -41,8 +41,8 @@ type compactionBrake struct{ on atomic.Bool }
 
 var brake compactionBrake
 
-func (b *compactionBrake) Begin() func() { return b.YieldToLoops }
-func (b *compactionBrake) Press(float64) {}
+func (b *compactionBrake) Begin(time.Duration) func() { return b.YieldToLoops }
+func (b *compactionBrake) Press(float64)              {}
 
 func (b *compactionBrake) YieldToLoops() {
 	for b.on.Load() {
