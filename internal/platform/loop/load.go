@@ -75,6 +75,12 @@ func intervalAt(busy float64) time.Duration {
 	return time.Duration(min(float64(shortestBatchInterval)/(idle*math.Sqrt(idle)), float64(LongestBatchInterval(1, 1))))
 }
 
+// QuietShare returns how much of its budget a relaying node spends, if its load calls for some interval. That is
+// half while it is idle, and all once it is busy for a quarter of the time.
+func QuietShare(needed time.Duration) float64 {
+	return min(max(float64(needed)/float64(shortestBatchInterval)-0.5, 0.5), 1)
+}
+
 // gauges returns the gauges that count the work of a kind of loop. On a node with many cores, the control loop can be
 // full while the others are not.
 func (s *System) gauges(kind Kind) []*gauge {

@@ -38,7 +38,7 @@ func (m *Mesh) CountReplies(replies, chained int) {
 }
 
 // BudgetedInterval returns the batch interval that the node's load calls for, as far as the budget allows.
-// A relaying node always spends its whole budget, because even a light load gives it something to
+// A relaying node spends most of its budget at any load, because even a light load gives it something to
 // send on every link in every flush. A node with many packets in each flush exceeds the budget once it has hardly any time to
 // spare, because requests would then wait longer for its core than for its batches. This method is safe on any goroutine.
 func (m *Mesh) BudgetedInterval() time.Duration {
@@ -51,7 +51,7 @@ func (m *Mesh) BudgetedInterval() time.Duration {
 		longest = max(longest, needed)
 	}
 	if m.budget.isSpent.Load() {
-		return longest
+		return time.Duration(float64(longest) * loop.QuietShare(m.Runtime.BatchInterval()))
 	}
 	return min(longest, needed)
 }

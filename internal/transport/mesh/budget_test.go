@@ -43,3 +43,15 @@ func TestOnlyANodeWithManyPacketsInAFlushExceedsTheBudgetWhenItHasNoTimeToSpare(
 	require.Equal(t, needed, intervalOf(rigOf(8, time.Millisecond), 2, 3, 4, 5, 6, 7, 8))
 	require.Equal(t, loop.LongestBatchInterval(1, 2), intervalOf(newRig(time.Millisecond), 2, 3))
 }
+
+func TestARelayingNodeWithMuchTimeToSpareWaitsLess(t *testing.T) {
+	r, from, _, to := relayingRig()
+	r.count(from, to, time.Second)
+	intervalAt := func(needed time.Duration) time.Duration {
+		from.neededInterval = needed
+		return from.BudgetedInterval()
+	}
+	whole := intervalAt(4 * time.Millisecond)
+	require.Equal(t, whole, intervalAt(1500*time.Microsecond))
+	require.Equal(t, whole/2, intervalAt(time.Millisecond))
+}

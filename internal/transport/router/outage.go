@@ -154,7 +154,7 @@ func (r *Router) pingIfDue(rt *route) {
 		r.ping(rt)
 	case r.holdTime() > 0 && s.hasWatchman(now):
 	case now > r.cellsQuietUntil[cell]:
-		r.cellsQuietUntil[cell] = now + r.pingInterval() - tick
+		r.cellsQuietUntil[cell] = now + r.pingInterval() - tick/2 // The clock moves on between the groups of one tick.
 		r.pingReplicas(rt)
 	}
 }

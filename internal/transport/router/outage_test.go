@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/platform/loop"
+	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 )
 
@@ -56,4 +58,30 @@ func TestAReplicaSaysUnaskedThatItIsNoLongerAlone(t *testing.T) {
 	require.EqualValues(t, neighbour, r.sent[0].to)
 	require.EqualValues(t, shard, r.sent[0].reply.Group)
 	require.False(t, r.sent[0].reply.Alone)
+}
+
+// A runningClock moves on between two readings, as a real one does.
+type runningClock struct {
+	loop.Runtime
+	readings time.Duration
+}
+
+func (c *runningClock) Now() time.Duration {
+	c.readings++
+	return c.Runtime.Now() + c.readings
+}
+
+func TestInASmallClusterOnlyOneShardOfADeadCellIsPingedAtEachTick(t *testing.T) {
+	const shards, ticks = 48, int(downPingInterval / tick)
+	r := newRig(t)
+	r.router.Runtime = &runningClock{Runtime: r.clock}
+	r.suspects = map[uint64]bool{3: true, 4: true}
+	for id := uint64(100); id < 100+shards; id++ {
+		r.groups[id] = &record.Placement{Id: id, Replicas: []uint64{2, 3, 4}}
+		r.router.Send(&Request{To: Group(id), Kind: wire.Call_READ, Impatient: true, Done: func(*wire.Reply) {}})
+	}
+	r.clock.Advance(2 * Timeout)
+	r.sent = nil
+	r.clock.Advance(downPingInterval)
+	require.InDelta(t, 2*shards+ticks, len(r.sent), 2, "each shard's round goes to the survivor and a neighbour")
 }
