@@ -16,6 +16,7 @@ The figures come from different builds, rates and busy machines, so they cannot 
 | The same with Zstandard | none | **not built into the store** | On real rows it would keep 0.86 KB instead of 1.14, for about 20 µs. | [carried rows](2027-01-08-carried-rows.md#what-lost-or-was-not-built) |
 | Commits that do not wait while CPU time is spare | `375acf25` | kept | A publication's median fell from 31 to 14 ms at 3,500 a second, and from 4.2 to 3.4 when idle. At that rate it costs 592 → 877 µs. | [commit path](2027-01-08-commit-path.md#the-interval) |
 | A single sync before the reply | `3eb7510c` | kept | An idle start takes 2.6 ms instead of 3.6, and a publication 4.2 instead of 5.7. It costs 3% of the CPU time at 7,500 a second. | [commit path](2027-01-08-commit-path.md#one-sync) |
+| A single sync a round, by deferring the receipts | `418f17ff` | kept | The log takes 2.6% of a full core instead of 4.2%, in one pair. | [one sync a round](2027-01-08-single-sync.md) |
 | A ready form of active instances | `1d8e6774`, `8ca6d5ec` | lost | It costs 3% more on a node. It is kept for large instances with a job (`e5f57a6c`), where `chain` gained 2%. | [fewer things](2027-01-08-fewer-things.md#each-change), [shard](2027-01-08-cost-of-the-shard.md#what-lost) |
 | One row for a message | `8ca6d5ec` | lost | It saves 0.3 to 2.6% before any merge. Compactions then copy three times as much, and each replica's store takes 10% more. Two rows instead of three were kept (`cc459981`). | [fewer things](2027-01-08-fewer-things.md#each-change) |
 | Envelopes in batches | `ed6dbed2` | kept | 299 → 296, 368 → 340 and 307 → 303 µs. | [shard](2027-01-08-cost-of-the-shard.md#what-was-kept) |
@@ -27,8 +28,10 @@ The figures come from different builds, rates and busy machines, so they cannot 
 | Routing on several cores | `eec53514` | **only the decoding was moved** | A router for each core would move 1.7% of a node's time, and was not built. With recycled calls, receiving, routing and answering fell from 9.0 to 6.8%. | [unary calls](2027-01-08-unary-calls.md#the-control-loop) |
 | Followers that ingest the leader's files | `e86ca17e` | lost | It saves 20 µs, or 10%, and adds 0.35 to 1.0 s to a failover. | [storage](2027-01-08-cost-of-storage.md#what-lost) |
 | The tail: slow syncs, by acknowledging every durable batch early | `45b2a91d` | kept | A publication's p99 fell from 150 to 120 ms, in one pair. | [one thread](2027-01-08-one-thread.md#results) |
+| The tail: slow syncs, by letting them interrupt other threads | `418f17ff` | lost | A sync's p99 fell from 12.5 to 7.5 ms, but not a publication's, and idle requests were slower. | [one sync a round](2027-01-08-single-sync.md) |
 | The tail: collections, by a smaller heap | `8a4c72c9` | lost | The p99 did not fall, and the CPU time rose by 2 to 10%. | [commit path](2027-01-08-commit-path.md#the-tail) |
-| The tail: collections, by one thread that polls during a sweep | `95c25562` | kept | The p99 fell from 186 to 115 ms, in runs in turn on a busy machine. **It has no clean pair.** | [one thread](2027-01-08-one-thread.md#results) |
+| The tail: collections, by one thread that polls during a sweep | `95c25562` | kept | The p99 fell from 186 to 115 ms, in runs in turn on a busy machine. [Side by side](2027-01-08-single-sync.md) on a quiet one, it fell from 234 to 110 ms. | [one thread](2027-01-08-one-thread.md#results) |
+| The tail: collections, by a larger heap | `418f17ff` | kept | There were a fifth fewer in 33 s, and over a third fewer in 80 s. By itself it did not lower the p99. | [one sync a round](2027-01-08-single-sync.md) |
 | The tail: first touches of memory, by pacing them | `8134323e` | kept | Other work took 17.5 ms instead of 19.5 in the worst stretches of 50 ms, in one pair. | [whole node](2027-01-08-whole-node.md#what-was-kept) |
 
 [The whole node](2027-01-08-whole-node.md#where-the-rest-goes) says where the distance to the floor of 65 µs goes, and [fewer things](2027-01-08-fewer-things.md#what-was-not-built) divides the shard's part further.

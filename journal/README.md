@@ -137,6 +137,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [speed designs](2027-01-08-speed-designs.md) | One table of every design for speed, with its commit and what it gained by itself |
 | [the whole node](2027-01-08-whole-node.md) | Less garbage, write sets for larger rows, what is in the tail, and the distance to the floor |
 | [one thread](2027-01-08-one-thread.md) | One goroutine at a time on one core, and what gives way to requests |
+| [one sync a round](2027-01-08-single-sync.md) | Deferred receipts, ample headroom for the heap, and comparisons as the cause of the worst stalls |
 | [turns](turns.md) | What a wake-up and a packet cost, and how batching saves them |
 | [stalls-on-one-core](2027-01-01-stalls-on-one-core.md) | Comparisons, page faults and collections in the p99, and the bytes that a shipment allocates and sends |
 | [signal-floods](2027-01-01-signal-floods.md) | Refusing signals that could not be delivered in time, and keeping a backlog cheap |

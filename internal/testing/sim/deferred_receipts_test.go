@@ -77,21 +77,23 @@ func TestBusyNodesDeferReceiptsUnlessTheirDisksAreTrusted(t *testing.T) {
 // The disk stops just after the others' receipts, so their next would come a tenth of a second later.
 func TestNoStartWaitsForDeferredReceiptsWhenOneDiskStops(t *testing.T) {
 	t.Parallel()
-	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
-		mustHold(t, quickDisksPlan(seed), func(w *world) {
-			took := w.whileBusy(func() {
-				for w.receiptsWithin(time.Millisecond, w.nodes[0]) == 0 {
+	for name, loadGoesOn := range map[string]time.Duration{"load-goes-on": 200 * time.Millisecond, "load-ends": 0} {
+		eachSeed(t, name, func(t *testing.T, seed uint64) {
+			mustHold(t, quickDisksPlan(seed), func(w *world) {
+				took := w.whileBusy(func() {
+					for w.receiptsWithin(time.Millisecond, w.nodes[0]) == 0 {
+					}
+					w.slowSyncs(w.nodes[1], time.Hour, 150*time.Millisecond)
+					w.sleep(loadGoesOn)
+				})
+				var longest time.Duration
+				for key, d := range took {
+					if w.shardOf(key).nodes[0] != w.nodes[1] { // A leader applies nothing that it has not stored.
+						longest = max(longest, d)
+					}
 				}
-				w.slowSyncs(w.nodes[1], time.Hour, 150*time.Millisecond)
-				w.sleep(200 * time.Millisecond)
+				w.must(0 < longest && longest < 50*time.Millisecond, "a start took %s", longest)
 			})
-			var longest time.Duration
-			for key, d := range took {
-				if w.shardOf(key).nodes[0] != w.nodes[1] { // A leader applies nothing that it has not stored.
-					longest = max(longest, d)
-				}
-			}
-			w.must(0 < longest && longest < 50*time.Millisecond, "a start took %s", longest)
 		})
-	})
+	}
 }
