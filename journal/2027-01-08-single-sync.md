@@ -54,6 +54,7 @@ most entries reach it within half an interval. That rule was added after these r
 ### Ample headroom
 
 A busy node now takes up to four times the headroom, within 85% of its heap's limit. It touches that memory in under 1% of its time, so on a host with slow first touches it needs minutes to get it.
+At a steady 6,000 shipments a second, a node then collected every 10 s, and had 1.15 GB resident. Before, it collected every 1.5 to 2 s in these runs.
 
 We had planned to recycle entries and the stores' arenas instead. In one profile of an overloaded node they were 9% and 16% of the garbage, so that would have made collections only a quarter rarer,
 and needs to know when the last reader has finished. It was not built. Large Raft messages are now marshalled into recycled memory, which was 3%.
