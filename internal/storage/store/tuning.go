@@ -76,7 +76,7 @@ func tuning() *pebble.Options {
 		o.Levels[i].BlockSize = blockBytes
 		// This takes no longer than writing the bytes that it saves. Zstandard would save another sixth. But it
 		// takes four times as long, and a storm of timers would wait for its reads.
-		o.Levels[i].Compression = func() *sstable.CompressionProfile { return sstable.ZstdCompression }
+		o.Levels[i].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
 	}
 	// Without a log, an ingestion that is queued like a memtable returns before
 	// it is durable.
