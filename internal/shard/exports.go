@@ -103,6 +103,7 @@ type (
 	}
 	messageReads interface {
 		IsOnOffer(key uint64) bool
+		MayHaveAnswered(t *record.Subscription) bool
 	}
 	modelReads interface {
 		Decision(fileKey uint64, id string) (_ *api.Decision, logic string)

@@ -85,7 +85,6 @@ func (s *Shard) noteLoss(loss *record.Loss) {
 	if loss.FirstSlot <= s.Slots.Last && loss.LastSlot >= s.Slots.First {
 		s.Meta.Block += state.LossBlockGap
 		s.Meta.Serial += state.LossSerialGap
-		s.NoteOwnLoss()
 		s.noteSetback()
 		// Its waits may have closed in the time that it has forgotten, and then no mailbox has them.
 		concerned = &record.Span{Last: keys.Slots - 1}

@@ -172,7 +172,7 @@ func TestAMailboxDoesNotWaitForAnAnswerThatIsLost(t *testing.T) {
 	var message uint64
 	c.lose(1, func() {
 		c.begin("lost")
-		message = c.must("message", "", publish("item", "k2", hour, tooLargeForAReceipt))
+		message = c.must("message", "", publish("item", "k2", hour, nil))
 		c.commit(c.shards[1], c.deliver(c.shards[1].outbox()[0]))
 	})
 	require.Equal(t, []uint64{message}, c.messagesTakenBy(c.begin("after")))
@@ -731,7 +731,7 @@ func TestAMessageWhoseOfferIsLostPassesToAWaitThatIsOpenAlready(t *testing.T) {
 		c.now += state.Second
 		next = c.must("next", "k3", start("p", "", nil))
 		c.settle()
-		message = c.must("message", "", publish("item", "k2", hour, tooLargeForAReceipt))
+		message = c.must("message", "", publish("item", "k2", hour, nil))
 		c.commit(c.shards[1], c.deliver(c.shards[1].outbox()[0]))
 	})
 	c.settle()

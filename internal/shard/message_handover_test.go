@@ -32,14 +32,10 @@ func TestAMigratedInstanceTakesAMessageThatWasAcknowledgedBeforeItsHandOver(t *t
 			receipt := c.deliver(mailbox.outbox()[0])
 			require.False(t, mailbox.HoldStands(sent[0], receipt.Confirmations...), "the publication is acknowledged")
 
-			updates := []*record.Envelope{closing: c.home(moves).outbox()[0], opening: c.home(moves).outbox()[1]}
+			updates := []*record.Envelope{closing: c.home(moves).outbox()[0], opening: c.home(moves).outbox()[1], answer: c.home(stays).outbox()[0]}
 			require.Equal(t, "q", updates[closing].Wait.SuccessorProcessId)
 			for _, n := range order {
-				if n == answer {
-					c.commit(mailbox, receipt)
-				} else {
-					c.commit(c.home(moves), c.deliver(updates[n]))
-				}
+				c.commit(c.home(updates[n].Wait.Subscription.Instance), c.deliver(updates[n]))
 			}
 			c.now++
 			c.must("cancel", "", cancel(moves))

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
@@ -117,24 +115,6 @@ func (c *cluster) shareAKeyAtRandom(random *rand.Rand, round int) (instances []u
 	return instances, sent
 }
 
-// withRefusals adds to an instance's stays the longest time for which each refused message can keep its line alive.
-func withRefusals(own []stay, sent []sentMessage) []stay {
-	all := slices.Clone(own)
-	for n, m := range sent {
-		refusal := stay{opened: m.expiresAt - m.timeToLive, closed: Never / 2}
-		for _, retry := range slices.Backward(sent[n:]) {
-			if at := retry.expiresAt - retry.timeToLive; retry.key != 0 && at >= refusal.opened+api.RetryAfter.Milliseconds() {
-				refusal.closed = at
-			}
-		}
-		if m.key == 0 && len(own) > 0 {
-			all = append(all, refusal)
-		}
-	}
-	slices.SortFunc(all, func(a, b stay) int { return cmp.Compare(a.opened, b.opened) })
-	return all
-}
-
 func (c *cluster) mustHaveTakenWhatWasOwed(instances []uint64, sent []sentMessage, round int) {
 	var all []stay
 	for _, instance := range instances {
@@ -156,7 +136,7 @@ func (c *cluster) mustHaveTakenWhatWasOwed(instances []uint64, sent []sentMessag
 				m := sent[took]
 				require.Greater(c.t, took, last, "round %d: an instance took messages out of order", round)
 				require.False(c.t, slices.ContainsFunc(sent[:took], lost), "round %d: a message was passed over", round)
-				require.True(c.t, m.held || expiryAfter(withRefusals(own[:n], sent), m.expiresAt, m.timeToLive) >= s.opened, "round %d: an expired message was taken", round)
+				require.True(c.t, m.held || expiryAfter(own[:n], m.expiresAt, m.timeToLive) >= s.opened, "round %d: an expired message was taken", round)
 				last = took
 			}
 		}

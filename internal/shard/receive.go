@@ -113,8 +113,6 @@ func (ib *receiver) onConfirmed(m *record.Envelope, receipt *record.Receipt) {
 	switch {
 	case m.Wait.GetAskingFamily() != 0:
 		ib.messageWaits.OnAnswer(m.Wait, receipt)
-	case m.Offer != nil:
-		ib.mailboxes.OnOfferConfirmed(m.Offer, receipt)
 	case m.BroadcastRequest != nil:
 		ib.directory.ConfirmThrow(m)
 	case m.InstanceQuery != nil && erasure.HasAsked(m.InstanceQuery):

@@ -58,7 +58,6 @@ func (s *Shard) answerSetAside(cmd *record.Command) (_ Result, isSetAside bool) 
 	case len(s.Meta.SetAside) == 0 || !slices.Contains(s.Meta.SetAside, identity(cmd)):
 		return Result{}, false
 	case cmd.Envelope != nil:
-		s.NoteOwnLoss()
 		return Result{}, true
 	default:
 		return state.Refuse(api.Code_INVALID_STATE, "an operator has set this request aside, because it stopped its shard: do not send it again"), true

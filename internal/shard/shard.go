@@ -246,10 +246,6 @@ func (s *Shard) execute(cmd *record.Command) Result {
 				break
 			}
 			s.outbox.Confirm(c, s.receiver.onConfirmed)
-			if c.Receipt.GetClosed() { // It stands for an envelope, and ends as that would.
-				s.finishCommand()
-				s.Turn++
-			}
 		}
 	}
 	s.finishCommand()

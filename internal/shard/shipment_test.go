@@ -23,24 +23,16 @@ type depot struct {
 	// queued has each shard's next entry, and booked the references of each batch's bookings.
 	queued map[*replica][][]byte
 	booked [][]string
-	// posted has the envelopes in queued, by their places there.
-	posted map[*replica][]posting
 	ids    int
 
 	applying                           time.Duration
 	commands, bytes, envelopes, timers uint64
 }
 
-type posting struct {
-	Outgoing
-	from  *replica
-	place int
-}
-
 const shipmentsPerBatch, batch = 60, 10
 
 func newDepot(b *testing.B) *depot {
-	d := &depot{cluster: newCluster(b), queued: map[*replica][][]byte{}, posted: map[*replica][]posting{}}
+	d := &depot{cluster: newCluster(b), queued: map[*replica][][]byte{}}
 	for _, r := range d.shards {
 		require.NoError(b, r.store.Close())
 		var err error
@@ -95,7 +87,6 @@ func (d *depot) batch() {
 		results, effects := r.apply(e)
 		r.serve(results, effects)
 		d.applying += time.Since(began)
-		d.confirm(r, results)
 		d.react(r, effects)
 	}
 }
@@ -114,22 +105,6 @@ func (r *replica) serve(results []Result, effects *Effects) {
 	}
 }
 
-// confirm returns the receipts of an entry to their senders.
-func (d *depot) confirm(r *replica, results []Result) {
-	for _, from := range d.shards {
-		confirming := new(record.Command)
-		for _, p := range d.posted[r] {
-			if p.from == from {
-				confirming.Confirmations = append(confirming.Confirmations, p.Confirmation(results[p.place].Receipt))
-			}
-		}
-		if from != r {
-			d.queue(from, confirming)
-		}
-	}
-	d.posted[r] = d.posted[r][:0]
-}
-
 // react does what the workers and the delivery of envelopes would do.
 func (d *depot) react(r *replica, effects *Effects) {
 	for _, job := range effects.Jobs {
@@ -140,11 +115,13 @@ func (d *depot) react(r *replica, effects *Effects) {
 			d.send("", complete(job.Place.Key, []byte(`{"customsRef":"`+reference+`"}`)))
 		}
 	}
+	confirming := new(record.Command)
 	for _, m := range effects.Envelopes {
 		to := d.owner(m.Slot)
-		d.posted[to] = append(d.posted[to], posting{m, r, len(d.queued[to])})
 		d.queued[to] = append(d.queued[to], protowire.AppendBytes(protowire.AppendTag(nil, record.CommandEnvelope, protowire.BytesType), m.Encoded))
+		confirming.Confirmations = append(confirming.Confirmations, m.Confirmation(nil))
 	}
+	d.queue(r, confirming)
 	d.envelopes += uint64(len(effects.Envelopes))
 	for _, fired := range effects.Tally.Timers {
 		d.timers += fired

@@ -98,6 +98,9 @@ func (s *outboxSender) confirm(sent *inFlightEnvelope, receipt *record.Receipt) 
 
 // appendConfirmation adds a confirmation to an encoded command.
 func appendConfirmation(command []byte, c *record.Confirmation) []byte {
+	if c.Plain {
+		c.Receipt = nil
+	}
 	size := c.SizeVT()
 	command = protowire.AppendVarint(protowire.AppendTag(command, record.CommandConfirmations, protowire.BytesType), uint64(size))
 	command = append(command, make([]byte, size)...)

@@ -23,11 +23,11 @@ import (
 //  4. The first leader replies as usual, and the caller takes whichever comes first. So a shortcut may be left out at any step.
 //
 // An offer that is taken and settled stays so. But a late copy of an update can find nothing owed because its wait has meanwhile taken
-// the message, whose run has joined the hold. So step 3 is left out unless the mailbox finds the subscription fresh.
+// the message, whose run has joined the hold. So step 3 is left out if the wait may have answered an offer.
 
 // isPlain reports whether a receipt says only that an offer is taken, or that a wait is owed nothing.
 func isPlain(m *record.Envelope, receipt *record.Receipt) bool {
-	plain := record.Receipt{TookThrough: m.Offer.GetPosition(), Closed: receipt.GetClosed(), LeftAt: receipt.GetLeftAt(), Earliest: receipt.GetEarliest(), Latest: receipt.GetLatest()}
+	plain := record.Receipt{TookThrough: m.Offer.GetPosition(), Earliest: receipt.GetEarliest(), Latest: receipt.GetLatest()}
 	return receipt.GetTookThrough() == plain.TookThrough && receipt.SizeVT() == plain.SizeVT()
 }
 
@@ -68,7 +68,7 @@ func (t *shortcutTaker) applied(cmd *record.Command, result *shard.Result) {
 	}
 	for _, s := range cmd.Shortcuts {
 		m := envelopes[s.Envelope]
-		if isPlain(m, receiptOf(int(s.Envelope), result.Receipt)) && (m.Wait == nil || m.Wait.Subscription.Fresh) {
+		if isPlain(m, receiptOf(int(s.Envelope), result.Receipt)) && (m.Wait == nil || !t.shard.MayHaveAnswered(m.Wait.Subscription)) {
 			t.taken = append(t.taken, s)
 		}
 	}

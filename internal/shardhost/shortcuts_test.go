@@ -102,24 +102,7 @@ func TestAWaitThatIsOwedAMessageTakesNoShortcutEvenByALateCopy(t *testing.T) {
 	require.Len(t, update.Shortcuts, 1)
 	s.publish(update)
 	s.mailboxes.receive(update)
-	offer := s.mailboxes.lastSent()
-	s.instances.receive(offer)
-	require.Equal(t, "sent", s.instances.lastSent().Envelope.Wait.Name, "the second wait is not in place")
-	taken := new(shard.OutgoingOf(offer.Envelope)).Confirmation(&record.Receipt{TookThrough: 1, Closed: true})
-	s.mailboxes.log(&record.Command{Confirmations: []*record.Confirmation{taken}})
-	s.mailboxes.receive(update)
-	require.Empty(t, s.mailboxes.answered)
-}
-
-func TestALateCopyTakesNoShortcutAfterAnUpdateHasAnsweredTheOffer(t *testing.T) {
-	s := newTwoShards(t)
-	update := s.start("p", waitsOnce+" -> sent\nsent: receiveTask; message sent vessel")
-	require.Len(t, update.Shortcuts, 1)
-	s.publish(update)
-	s.mailboxes.receive(update)
-	offer := s.mailboxes.lastSent()
-	offer.Envelope.Offer.IsLast = false // So its receipt cannot be the answer.
-	s.instances.receive(offer)
+	s.instances.receive(s.mailboxes.lastSent())
 	answer := s.instances.lastSent()
 	answer.Bundle = answer.Bundle[1:] // The second wait is not in place.
 	answer.Shortcuts = nil

@@ -9,12 +9,11 @@ import (
 const smallVariables = 1024
 
 // A CommandDecoder decodes one command after another into the same memory. That goes for the command itself, its
-// request, updates, offers, confirmations and their receipts, and for a start, a publication or a job's completion with its variables. All other
+// request, updates, offers and confirmations, and for a start, a publication or a job's completion with its variables. All other
 // parts, and all texts, may be kept. The zero value is ready for use.
 type CommandDecoder struct {
 	parts         Scratch
 	confirmations reuse.Values[roomyConfirmation]
-	receipts      reuse.Values[Receipt]
 	command       Command
 	request       api.Request
 	variables     []byte
@@ -57,9 +56,6 @@ func (d *CommandDecoder) Decode(encoded []byte) (_ *Command, err error) {
 		case CommandConfirmations:
 			c := d.confirmations.Zero(d.parts.Turn)
 			c.OutboxKey = c.key[:0]
-			if fieldsOf(content).has(confirmationReceipt) {
-				c.Receipt = d.receipts.Zero(d.parts.Turn)
-			}
 			cmd.Confirmations = append(cmd.Confirmations, &c.Confirmation)
 			err = c.UnmarshalVT(content)
 		default:

@@ -22,7 +22,7 @@ func sampleCommands() []*Command {
 		{Envelope: wait},
 		{Envelope: offer, SentAt: 7},
 		{Bundle: []*Envelope{wait, offer, wait}, SentAt: 8},
-		{Confirmations: []*Confirmation{{Serial: 9, Receipt: &Receipt{Closed: true}}, {Serial: 10}}},
+		{Confirmations: []*Confirmation{{Serial: 9, Plain: true}, {Serial: 10}}},
 	}
 }
 
@@ -39,7 +39,7 @@ func TestACommandHasNothingOfTheOnesBeforeIt(t *testing.T) {
 		&Command{Request: &api.Request{RequestId: "r", Op: &api.Request_Start{Start: &api.Start{Variables: bytes.Repeat([]byte("x"), 2*smallVariables)}}}},
 		&Command{Request: &api.Request{Op: &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: 1}}}},
 		&Command{Envelope: &Envelope{Settle: &Settle{Hold: 1}}, Definitions: []uint64{1}},
-		&Command{Confirmations: []*Confirmation{{OutboxKey: []byte("key"), Serial: 3, Receipt: &Receipt{Rest: 1}}}},
+		&Command{Confirmations: []*Confirmation{{OutboxKey: []byte("key"), Holds: []uint64{1, 2}, Receipt: &Receipt{Rest: 1}}}},
 		&Command{Work: &Work{Timers: 1}})
 	var d CommandDecoder
 	random := rand.New(rand.NewPCG(1, 1))

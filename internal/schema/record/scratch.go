@@ -31,7 +31,6 @@ const (
 	envelopeWait, envelopeOffer, envelopeCause       = 4, 5, 14
 	mailboxNewest, mailboxConsumers                  = 2, 4
 	consumerFirst, consumerOfferedTo                 = 2, 6
-	confirmationReceipt                              = 3
 )
 
 // firstField returns the number and the size of the field at the beginning of an encoded message, and its content.

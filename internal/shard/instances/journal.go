@@ -405,26 +405,6 @@ func (it *Table) SetAside(key uint64) bool {
 	return true
 }
 
-// IsSetAside reports whether SetAside has moved the row of an instance.
-func (it *Table) IsSetAside(key uint64) bool {
-	return it.Rows.Get(rows.Annex(key, rows.AnnexSetAside)) != nil
-}
-
-// TookEarly reports whether an instance, which may have been set aside, took a message before its journal had any chunk.
-func (it *Table) TookEarly(key, message uint64) bool {
-	var steps []byte
-	for _, at := range []rows.Key{RowKey(key), rows.Annex(key, rows.AnnexSetAside)} {
-		if row := it.Rows.Get(at); row != nil {
-			_, steps, _ = rows.JournalTail(row) // One that was set aside may be unreadable.
-		}
-	}
-	it.Chunks(key, 1, func(_ uint64, first []byte) bool {
-		steps = first
-		return false
-	})
-	return slices.Contains(slices.Collect(process.Messages(key, steps)), message)
-}
-
 // RowsFrom returns the keys of the next rows of instances.
 func (it *Table) RowsFrom(from rows.Key) []rows.Key {
 	return it.Rows.FirstKeys(from, rows.In(rows.TableInstance).End(), state.RowsPerItem)

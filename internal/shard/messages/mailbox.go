@@ -40,7 +40,7 @@ import (
 //  3. When a consumer has both a message and a subscription, advance sends an offer
 //     (offer.go).
 //  4. The instance takes the message in its turn, if its wait is still open. Either way it answers with another
-//     SubscriptionUpdate or in the receipt (receipt.go), and the consumer goes on to its next offer.
+//     SubscriptionUpdate, and the consumer goes on to its next offer.
 //  5. A consumer with nothing to offer lets a message start an instance, if the process has a start
 //     event for it and the instance that it last started has ended.
 //
@@ -436,7 +436,6 @@ func (mb *Mailboxes) placeSubscription(b *mailbox, consumer *record.Consumer, up
 
 // endOffer records which messages of an offer were taken, if any.
 func (mb *Mailboxes) endOffer(b *mailbox, consumer *record.Consumer, o *record.OpenOffer, answer *record.SubscriptionUpdate) {
-	mb.completeGone(answer, o)
 	if answer.Took == o.Message {
 		mb.markTaken(consumer, o.Position, o.Message, answer.Subscription.Instance)
 		for _, key := range answer.TookFollowing {

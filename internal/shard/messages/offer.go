@@ -59,7 +59,7 @@ func (mb *Mailboxes) offerEnvelope(b *mailbox, consumer *record.Consumer, next m
 		Name: b.name, CorrelationKey: b.correlationKey, ProcessId: consumer.ProcessId, Subscription: next.subscription,
 		Message: next.buffered.Message, MessageId: next.message.MessageId, Position: next.buffered.Position, StoredAt: storedAt(next.buffered),
 		Serial: serial, HeldFrom: consumer.HeldFrom, HandedThrough: consumer.HandedThrough,
-		NothingOwed: !mayOweAcknowledged(consumer), IsLast: next.buffered.Position == b.Last, AfterLoss: mb.LatestLoss(),
+		NothingOwed: !mayOweAcknowledged(consumer), AfterLoss: mb.LatestLoss(),
 	})
 	return mb.Envelopes.New(mb.Turn, record.Envelope{Slot: keys.Slot(next.subscription.Instance), Variables: next.message.Variables, Offer: offer})
 }

@@ -42,15 +42,20 @@ type Outgoing struct {
 	Key, Encoded []byte
 	Holds        []uint64
 	// Other is the envelope itself, unless that is an update or an offer. The remaining fields describe one of those.
-	Other     *record.Envelope
-	ProcessID string
-	OpenedAt  int64
-	IsOffer   bool
+	Other         *record.Envelope
+	ProcessID     string
+	OpenedAt      int64
+	IsOffer, Asks bool
 }
 
 // Confirmation returns what the sender is to log once the receiver has committed the envelope.
 func (sent *Outgoing) Confirmation(receipt *record.Receipt) *record.Confirmation {
-	return &record.Confirmation{OutboxKey: sent.Key, Serial: sent.Serial, Receipt: receipt}
+	c := &record.Confirmation{OutboxKey: sent.Key, Serial: sent.Serial, Receipt: receipt}
+	if sent.Other == nil && !sent.Asks && receipt.GetUnsettled() == 0 {
+		c.Plain = true
+		c.Holds = sent.Holds
+	}
+	return c
 }
 
 // OutcomeOf returns the latest outcome for a provisional result, or else that result.

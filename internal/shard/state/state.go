@@ -98,16 +98,6 @@ func (s *State) Microseconds() int64 { return s.Meta.Now * 1000 }
 // LatestLoss returns the version of the last loss that the shard knows of, or zero.
 func (s *State) LatestLoss() uint64 { return s.Meta.Losses.GetLatest() }
 
-// NoteOwnLoss records that the shard may lack the effect of any command so far.
-func (s *State) NoteOwnLoss() {
-	s.Meta.Losses = cmp.Or(s.Meta.Losses, new(record.LossRepair))
-	s.Meta.Losses.OwnAt = s.Meta.Now
-	s.Meta.ClosedThrough = max(s.Meta.ClosedThrough, s.Meta.Now)
-}
-
-// HasLostSince reports whether that goes for a command at or after some time.
-func (s *State) HasLostSince(t int64) bool { return t <= s.Meta.Losses.GetOwnAt() }
-
 // DirectoriesInDoubt reports whether a signal's directory may lack a shard that has subscribers.
 func (s *State) DirectoriesInDoubt() bool { return s.LatestLoss() > s.Meta.Losses.GetRepaired() }
 
