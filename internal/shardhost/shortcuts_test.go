@@ -12,7 +12,6 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
-	"github.com/millrace-io/millrace/internal/shard"
 )
 
 // twoShards has one for the instances and one for the mailboxes. The test carries the commands between them.
