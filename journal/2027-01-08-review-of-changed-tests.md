@@ -45,4 +45,4 @@ They no longer compiled. Each passes with the new names, and the project already
 | The tests of rehearsed cycles and timers became ordinary ones. | They keep their workloads. The expected failure now uses deadlines that cost ten times as much. |
 | The store's model tests read a capture after further writes, and the pressure is tested on a real store. | They check more. |
 
-The shard's tests also passed with a rehearsal after every commit that sets a timer. Reading the changes found [one bug](bugs/2027-01-08-erased-taker-after-loss.md).
+The shard's tests also passed with a rehearsal after every commit that sets a timer. Reading the changes found one bug, for which answers in receipts were [taken back](2027-01-08-fewer-things.md). So were the changes in the first, second and fourth rows.

@@ -26,7 +26,7 @@ If a reply waits for nothing but one envelope, the first leader sends the respon
 
 Two earlier forms were wrong on paper. A late copy of a wait's update can find nothing owed because the wait has taken its message meanwhile, and would then answer before that run had settled.
 Sending the response only with the first copy does not help, since a new leader's copy can overtake that. Nor does remembering the offers that were lately made, since an offer can be old and still on its way.
-The mailbox's leader now remembers for 2 s which instances have *answered* one, and a caller takes a shortcut only for 0.5 s. That assumes that the caller's monotonic clock does not stand still for seconds at just that moment. A mark on the subscription [has since replaced](2027-01-08-fewer-things.md) that memory.
+The mailbox's leader now remembers for 2 s which instances have *answered* one, and a caller takes a shortcut only for 0.5 s. That assumes that the caller's monotonic clock does not stand still for seconds at just that moment. One number in the shard's rows [has since replaced](2027-01-08-fewer-things.md) that memory.
 
 ## The designs
 
