@@ -7,6 +7,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"github.com/millrace-io/millrace/internal/platform/cpucache"
 )
 
 const (
@@ -52,6 +54,8 @@ type seat struct {
 	number int32
 	// spoke says that it has had a request answered since the last sweep.
 	spoke, awaited bool
+	// heard says that it is about to be read. A poller may name a seat twice, while a child process holds an earlier member's socket.
+	heard bool
 	// unwatched says that the poller no longer reports it, so that it must leave after its answer.
 	unwatched bool
 }
@@ -137,14 +141,19 @@ func (h *hall) read() {
 func (h *hall) readAll(seats []int32) (awaited int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	heard := make([]*httpConn, 0, hallBatch)
 	for _, number := range seats {
-		switch c := h.members[number]; {
-		case c == nil:
-		case c.seat.awaited:
+		if c := h.members[number]; c != nil && c.seat.awaited {
 			h.unwatch(c) // It has hung up, or sent its next request early.
-		default:
-			h.readRequest(c)
+		} else if c != nil && !c.seat.heard {
+			c.seat.heard = true
+			heard = append(heard, c)
 		}
+	}
+	for i, c := range heard {
+		fetchAhead(heard[i+1:])
+		c.seat.heard = false
+		h.readRequest(c)
 	}
 	return h.awaited
 }
@@ -162,6 +171,7 @@ func (h *hall) readRequest(c *httpConn) {
 	} else if c.aside != nil {
 		h.dismiss(c, c.awaitAndConclude)
 	} else if c.later != nil {
+		recycle(&c.request.Header)
 		c.seat.awaited = true
 		h.awaited++
 	} else {
@@ -196,7 +206,8 @@ func (h *hall) write() {
 		ready, h.answers.ready = h.answers.ready, ready[:0]
 		h.answers.Unlock()
 		h.mu.Lock()
-		for _, c := range ready {
+		for i, c := range ready {
+			fetchAhead(ready[i+1:])
 			h.writeAnswer(c)
 		}
 		done = h.closed && h.awaited == 0
@@ -239,6 +250,20 @@ func (h *hall) sweep(closing bool) {
 		default:
 			h.dismiss(c, c.resume)
 		}
+	}
+}
+
+// fetchAhead is given the members that are served next, whose memory has left the processor's cache.
+func fetchAhead(next []*httpConn) {
+	if len(next) > 1 {
+		cpucache.Fetch(next[1])
+	}
+	if len(next) > 0 {
+		c := next[0]
+		cpucache.Fetch(c.socket)
+		cpucache.Fetch(c.link)
+		cpucache.Fetch(c.in)
+		cpucache.Fetch(c.account)
 	}
 }
 

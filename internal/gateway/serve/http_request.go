@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync"
 
 	"golang.org/x/net/http/httpguts"
 )
@@ -19,7 +20,7 @@ const (
 	maxHeaderLines = 200
 	// fieldBytes is about what a parsed header takes beside its text.
 	fieldBytes = 100
-	// Headers of up to usualHeadBytes in usualFields lines are paid for by the connection's place, and it keeps the memory for them.
+	// Headers of up to usualHeadBytes in usualFields lines are paid for by the connection's place.
 	usualHeadBytes, usualFields = 1 << 10, 16
 )
 
@@ -51,8 +52,7 @@ type requestReader struct {
 	body          body
 	// held is what the headers hold in the strangers' pool.
 	held int
-	// head and values are memory for a usual request's text, and for the values in its Header.
-	head   [usualHeadBytes]byte
+	// values is memory for those in a usual request's Header.
 	values [usualFields]string
 }
 
@@ -66,9 +66,7 @@ func (r *requestReader) read() error {
 	if err := r.parseRequestLine(line); err != nil {
 		return err
 	}
-	if r.Header == nil {
-		r.Header = http.Header{}
-	}
+	r.Header = spareHeaders.Get().(http.Header)
 	values := r.values[:0]
 	for line, head = cutLine(head); line != ""; line, head = cutLine(head) {
 		name, value, hasColon := strings.Cut(line, ":")
@@ -95,7 +93,7 @@ func (r *requestReader) read() error {
 
 // readHead returns the text up to the first empty line. It passes over empty lines before the request.
 func (r *requestReader) readHead() (string, error) {
-	head := r.head[:0]
+	head := make([]byte, 0, usualHeadBytes)
 	lineStart := 0
 	for lines := 0; lines <= maxHeaderLines; {
 		part, err := r.conn.in.ReadSlice('\n')
@@ -205,17 +203,21 @@ func (r *requestReader) refund() {
 // forget lets go of the request, so that an idle connection holds nothing of it.
 func (r *requestReader) forget() {
 	r.refund()
-	r.Request = http.Request{Header: emptied(r.Header)}
+	recycle(&r.Header)
+	r.Request = http.Request{}
 	clear(r.values[:])
 }
 
-// emptied returns a map of headers for use again, or nil if it has grown too large to keep.
-func emptied(header http.Header) http.Header {
-	if len(header) > usualFields {
-		return nil
+// spareHeaders are shared by all connections, because one's own would have left the processor's cache by its next request.
+var spareHeaders = sync.Pool{New: func() any { return http.Header{} }}
+
+// recycle takes away a map of headers, and keeps it unless it has grown large.
+func recycle(header *http.Header) {
+	if *header != nil && len(*header) <= usualFields {
+		clear(*header)
+		spareHeaders.Put(*header)
 	}
-	clear(header)
-	return header
+	*header = nil
 }
 
 // A body reads a request's body, and no further.

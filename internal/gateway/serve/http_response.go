@@ -34,7 +34,7 @@ type response struct {
 	err  error
 }
 
-func (w *response) begin() { *w = response{conn: w.conn, header: w.header} }
+func (w *response) begin() { *w = response{conn: w.conn} }
 
 // WatchClient has the request's context end if the client leaves. That costs a goroutine, so it is for requests that may wait.
 func (w *response) WatchClient() {
@@ -52,7 +52,7 @@ func (w *response) Aside(rest func()) {
 }
 
 // Later lets a handler return without an answer. finish writes a small one without waiting, once ready has been
-// called. That must happen once, on any goroutine.
+// called. That must happen once, on any goroutine. The request's headers are gone by then.
 func (w *response) Later(finish func()) (ready func()) {
 	w.conn.later = finish
 	if w.conn.inHall() {
@@ -63,7 +63,7 @@ func (w *response) Later(finish func()) (ready func()) {
 
 func (w *response) Header() http.Header {
 	if w.header == nil {
-		w.header = http.Header{}
+		w.header = spareHeaders.Get().(http.Header)
 	}
 	return w.header
 }
@@ -103,7 +103,7 @@ func (w *response) Write(p []byte) (int, error) {
 func (w *response) finish() bool {
 	w.WriteHeader(http.StatusOK)
 	w.flush(nil, true)
-	w.header = emptied(w.header)
+	recycle(&w.header)
 	return !w.last && w.err == nil && (w.announced < 0 || w.announced == w.length || w.conn.request.Method == http.MethodHead)
 }
 
