@@ -186,7 +186,6 @@ type core struct {
 	// These are set when the node joins.
 	self     uint64
 	router   *router.Router
-	lanes    []*router.Router
 	gossip   *catalog.Gossip
 	mesh     *mesh.Mesh
 	host     *replica.Host
@@ -423,8 +422,7 @@ func (e *Engine) join(m *catalog.Map) error {
 		e.router.ReceiveCall(from, call)
 		call.Recycle()
 	})
-	e.openLanes()
-	mesh.HandleFrom(e.mesh, mesh.Reply, wire.NewReply, e.receiveReply)
+	mesh.HandleFrom(e.mesh, mesh.Reply, wire.NewReply, e.router.ReceiveReply)
 	e.gossip = catalog.NewGossip(catalog.GossipConfig{
 		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Router: e.router, Cache: e.catalog, Bootstrap: e.bootstrap, Forked: e.stopOnFork,
 		RecognizedBy: e.host.RecognizedBy, TermStartChanged: func() { e.holdings.arrange() },
@@ -473,7 +471,7 @@ func (e *Engine) makeParts() {
 	})
 	e.frontend = frontend.New(frontend.Config{
 		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Background: e.background, Logger: e.Logger, Rand: e.rand, Catalog: e.catalog, Gossip: e.gossip,
-		Mesh: e.mesh, Router: e.router, Lanes: e.lanes, Host: e.host, Dispatcher: e.dispatcher, Backups: e.Backups, Survey: e.surveyor.Survey, IDPrefix: e.idPrefix,
+		Mesh: e.mesh, Router: e.router, Host: e.host, Dispatcher: e.dispatcher, Backups: e.Backups, Survey: e.surveyor.Survey, IDPrefix: e.idPrefix,
 	})
 	e.holdings = &holdings{
 		core: &e.core, config: &e.Config, counters: &e.Counters,

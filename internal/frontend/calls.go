@@ -1,7 +1,6 @@
 package frontend
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -60,7 +59,6 @@ type call struct {
 	caller     *caller
 	weight     int64
 	isEnvelope bool
-	lane       *router.Router
 	// receipt is what the shard answered beside the response, if anything.
 	receipt *record.Receipt
 	done    func(*api.Response)
@@ -133,12 +131,6 @@ func (r *caller) begin(c *call, to router.Address, kind wire.Call_Kind, body []b
 		c.finish(tooManyRequests(c.isWrite()))
 		return
 	}
-	if len(r.Lanes) > 0 && to.IsSlot() && !c.isEnvelope {
-		c.TakesShortcut = false
-		c.lane = r.Lanes[to.Lane(len(r.Lanes))]
-		c.lane.Loop.Post(c.onAttempt)
-		return
-	}
 	r.Loop.Post(c.onAttempt)
 }
 
@@ -167,7 +159,7 @@ func (c *call) counter() *atomic.Int64 {
 	return &c.caller.load
 }
 
-func (c *call) attempt() { cmp.Or(c.lane, c.caller.Router).Send(&c.Request) }
+func (c *call) attempt() { c.caller.Router.Send(&c.Request) }
 
 func (c *call) finish(response *api.Response) {
 	if load := c.counter().Add(-c.weight); load < 0 {
@@ -179,11 +171,6 @@ func (c *call) finish(response *api.Response) {
 // replied turns the router's outcome into one of the three that a write can have: done, refused with no
 // effect, or UNKNOWN. A write that is in doubt is never refused, whatever its last attempt was told.
 func (c *call) replied(reply *wire.Reply) {
-	if c.lane != nil && (reply.GetResponse() == nil || reply.Status != wire.Reply_DONE) {
-		c.lane = nil
-		c.caller.Loop.Post(func() { c.replied(reply) })
-		return
-	}
 	if reply.GetStatus() == wire.Reply_NOT_YET && !c.isInTheWay() {
 		c.attempt()
 		return

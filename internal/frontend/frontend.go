@@ -47,7 +47,6 @@ type Config struct {
 	Gossip           *catalog.Gossip
 	Mesh             *mesh.Mesh
 	Router           *router.Router
-	Lanes            []*router.Router
 	Host             *replica.Host
 	Dispatcher       *dispatch.Dispatcher
 	// Backups is nil if the node has no place for them.

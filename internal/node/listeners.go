@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"os"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/engine"
@@ -65,9 +64,6 @@ func (l *listeners) open(e *engine.Engine, meter *metrics, tracer *tracing.Trace
 	knowing := gateway.KnowingTenants(gateway.OneDeploymentAtATime(awaiting), func(id string) bool { return e.Joined() && e.Catalog().HasTenant(id) })
 	watch := func(next api.Backend) api.Backend { return tracer.Backend(meter.measure(next)) }
 	backend := gateway.Watched(knowing, maxVariables, watch)
-	if os.Getenv("MILLRACE_BARE") != "" {
-		backend = gateway.Checked(e)
-	}
 	rules.Identify = meter.countRejections(rules.Identify)
 	l.turns.Scarce = e.TimersAreLate
 	busy := func() bool { return e.Runtime.BatchInterval() >= loop.LongestBatchInterval(1, 1)/2 }

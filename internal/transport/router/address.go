@@ -25,9 +25,6 @@ func Slot(slot uint32) Address { return Address{slot: slot} }
 // Shard returns the address of one shard. If that has ended, the reply is MOVED.
 func Shard(id uint64) Address { return Address{shard: id} }
 
-// Lane chooses one of so many routers.
-func (a Address) Lane(count int) int { return int(a.slot) % count }
-
 // IsSlot reports whether Slot has made the address.
 func (a Address) IsSlot() bool { return a == Slot(a.slot) }
 

@@ -107,12 +107,12 @@ type Replicas interface {
 
 // Config is what a Router is handed.
 type Config struct {
-	Self, Lane uint64
-	Runtime    loop.Runtime
-	Loop       loop.Loop
-	Transport  Transport
-	Replicas   Replicas
-	Rand       *rand.Rand
+	Self      uint64
+	Runtime   loop.Runtime
+	Loop      loop.Loop
+	Transport Transport
+	Replicas  Replicas
+	Rand      *rand.Rand
 	// ShardMap returns the latest catalog that this node has, and AskForCatalog asks another node for a later one.
 	ShardMap      func() ShardMap
 	AskForCatalog func(node uint64)
@@ -174,7 +174,7 @@ type route struct {
 // New returns a router. Its owner must pass it the mesh's calls and replies: see ReceiveCall and
 // ReceiveReply.
 func New(config Config) *Router {
-	r := &Router{Config: config, routes: map[uint64]*route{}, cellsQuietUntil: map[uint64]time.Duration{}, pingID: config.Rand.Uint64()>>24 | config.Lane<<48}
+	r := &Router{Config: config, routes: map[uint64]*route{}, cellsQuietUntil: map[uint64]time.Duration{}, pingID: config.Rand.Uint64() >> 24}
 	r.firstID = r.pingID + 1
 	r.startedAt = r.Runtime.Now()
 	return r
