@@ -20,6 +20,39 @@ because each collection shrinks the stack of an idle connection.
 
 Only the last was built (`serve/hall.go`). It runs the same parser, handlers and TLS, so there is no second server. Seven routes use it. Other systems than Linux keep their goroutines.
 
+Each of three one-core nodes ran one of two builds under one load, in two runs between which the builds changed places. The machine was busy, and the generator was the limit, so the nodes were 63 to 73% busy.
+
+| Change | Load | The node's CPU time | HTTP's own |
+|---|---|---|---|
+| Halls | REST, 4,000 a second | -5.9% and -6.1% | -18% and -17% |
+| Halls | Zeebe, 4,500 | -0.9% and -6.7% | -14% and -17% |
+| Shared maps of headers, and fetching the next connection ahead | REST, 3,300 | -1.1% and -5.4% | -10% and -8% |
+
+**So the earlier estimate of 8% was about right, and our hope for a fifth was not.** Over two fifths of what is left is the kernel's one read and one write, and no part of ours has over 2% of a node.
+A request took 45 µs in those runs and under 20 on a saturated node, probably because a small batch finds the code and the sockets out of the cache. The hall's lingering was not measured by itself.
+
+## The stream
+
+The gateway, the frontend and the router are 15 to 17% of a node, against an assumed floor of 5%. **No step among them is large, and they are unchanged.** These are shares of 53 s of profiles at 9,000 shipments a second.
+
+| Step | Share of a node |
+|---|---|
+| The client's socket, nearly all in the kernel | 2.5% |
+| Decoding a request; checking it | 0.6%; 1.4% |
+| The frontend, with the fingerprint and the encoding of the command | 2.6% |
+| Sending a call, and receiving it into the leader's queue | 2.5% |
+| Delivering a reply; encoding the response | about 3.5%; 1.1% |
+| The router's tick | under 0.2% |
+
+Two more designs were built as experiments (`56aa7375`), and measured side by side in the same way.
+
+| Design | Result |
+|---|---|
+| The stream goes from the checks straight to the engine | It saved 1.2% and 1.9% of a node. The profile puts 1% in the metrics, which we keep, and under 0.2% in the three other wrappers together. |
+| Two more routers, each on its own loop, take clients' calls | The control loop fell from between 20 and 27% of a node to between 16 and 21%, but the new loops took 5%, and the node 1% and 6% more. Each call still has to reach the mesh or its Raft group. |
+
+The second ran with `--cores 2` on unpinned nodes, and its routers know nothing of failures. It was not run on six-core nodes, where a fifth less on the control loop might be worth its cost.
+
 ## Overload
 
 Three nodes shared one core of a busy machine, and were offered 15,000 shipments a second for 15 s, from a standing start. That is nine times what they accepted on the stream. Each row is one run, interrupted 4 s after its load.

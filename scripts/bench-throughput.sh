@@ -42,6 +42,6 @@ hold)
 		"${cores[1]} chain --rate $(share 0.27) $short" \
 		"${cores[1]} shipments --rate 30 --duration 10s --residents 0"
 	jq '{completed, residentsPerNode}' -c "$all/hold/1.json"
-	du -sm "$all"/data/node-1/*/
+	du -sm "$all"/data/node-1/*/groups
 	;;
 esac
