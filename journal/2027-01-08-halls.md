@@ -69,4 +69,15 @@ Three nodes shared one core of a busy machine, and were offered 15,000 shipments
 The starts then wait in the client, the node forgets that it was shedding, and they come back as a burst. So the door (`gateway/door.go`) refuses the starts that a shard has lately refused, while more requests are open than the node answers in 100 ms.
 
 It decodes a start first, because it must know the process to spare the others. It skips the checks, the fingerprint, the encoding and the look-up of an earlier attempt.
+
+These runs compare the whole change with the build before it, in the same way. The later build has other work too.
+
+| Protocol and rate | Build | Starts timed out | Refusals, p99 in ms | Publications, p50 and p99 | Publications refused or timed out | Latest timer, s |
+|---|---|---|---|---|---|---|
+| Zeebe, 12,000 | `d22fe3dc` | 0 | 2,869 | 1,990, 11,305 | 1,172 | 7.6 |
+| The same | after | 0 | 426 | 497, 2,742 | 0 | 2.9 |
+| REST, 10,000 | `d22fe3dc` | 36,276 | 9,667 | 7,135, 9,871 | 2,089 | 5.0 |
+| The same | after | 0 | 1,368 | 824, 5,022 | 0 | 2.8 |
+
+Calls that the interruption cut off count as timed out. Publications still wait for seconds at p99, as on the stream. We take that for the first seconds of the flood, but did not time those apart.
 [What remains](bugs/2027-01-08-client-queue-hides-overload.md) is a known issue.
