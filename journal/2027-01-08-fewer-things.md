@@ -6,7 +6,7 @@ Status: current. It continues [the shard's cost](2027-01-08-cost-of-the-shard.md
 ## The problem
 
 The shard's code had been tuned twice, so the aim was to remove whole envelopes and rows. **Nearly all of that lost, and a shipment became about 0.5% cheaper,** where the goal needs 30%.
-The core grew by about 40 lines, and its host lost 31.
+The core grew by about 30 lines, and its host lost 31.
 
 | For a shipment on three shards, in `BenchmarkShipment` | Before | Now | Without the third envelope too |
 |---|---|---|---|

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -72,4 +73,28 @@ func TestAWriteThatAConditionWatchesIsQueuedOnlyBehindEarlierInputs(t *testing.T
 	require.Contains(t, c.openJobs(), "rest")
 	require.JSONEq(t, `{"n":1}`, string(c.describe(key).Variables))
 	c.mustLeaveNothing()
+}
+
+// After the resumption, each item is told that it is owed the first message. That is out of date once one has taken it.
+func TestAMessageForOneItemDoesNotPassAnEarlierInputOfTheBacklog(t *testing.T) {
+	for seed := range uint64(30) {
+		c := newDayLongCluster(t)
+		c.deploy("p", "take: receiveTask; message item k2; each n =[1,2,3]\nstart -> take")
+		key := c.must("r", "k1", start("p", "", nil))
+		c.must("suspend", "", suspension(key, false))
+		for n, req := range []*api.Request{publish("item", "k2", hour, nil), send(key, "item", nil), publish("item", "k2", hour, nil), suspension(key, true)} {
+			c.settle()
+			c.now++
+			c.must(fmt.Sprint(n), "", req)
+		}
+		c.carryAtRandom(rand.New(rand.NewPCG(seed, 0)), 100)
+		c.settle()
+		var taken []string
+		for _, e := range c.journal(key, 1) {
+			if e.Type == "MESSAGE_RECEIVED" {
+				taken = append(taken, e.RequestId)
+			}
+		}
+		require.Equal(t, []string{"0", "1", "2"}, taken, "seed %d", seed)
+	}
 }
