@@ -38,11 +38,11 @@ They no longer compiled. Each passes with the new names, and the project already
 
 | Change | Verdict |
 |---|---|
-| The test of a late copy's shortcut answers the offer by a receipt. | It **no longer covered** an answer by an update. That case is back as a test of its own. |
-| The test of instances that share a key lets a refusal extend a message. | That is the documented rule. With eight seeds for each model, only two rounds had a refusal, so all others are judged as before. |
 | The tests of costly steps use a deadline instead of a catch event. | The old model's starts are now refused, as intended, and a new test holds the accepted ones to the same 5 s. The limits are unchanged. |
-| Two tests of losses publish a large message, and the scripts have one envelope less. | The first keeps their answer an update. No event in the scripts has changed. |
 | The tests of rehearsed cycles and timers became ordinary ones. | They keep their workloads. The expected failure now uses deadlines that cost ten times as much. |
+| The tests of shortcuts no longer expect a new leader to take none. | What it needs to know is now in the rows. The test of a late copy is unchanged. |
 | The store's model tests read a capture after further writes, and the pressure is tested on a real store. | They check more. |
+| The tests of the heap's goal and of a relaying node's interval expect new values. | They follow the new rules, and are still exact. |
 
-The shard's tests also passed with a rehearsal after every commit that sets a timer. Reading the changes found one bug, for which answers in receipts were [taken back](2027-01-08-fewer-things.md). So were the changes in the first, second and fourth rows.
+The shard's tests also passed with a rehearsal after every commit that sets a timer which is bound to fire. Reading the changes found one bug: after a lost receipt and an accepted loss or
+an order to set something aside, a message could reach two instances. Answers in receipts were [taken back](2027-01-08-fewer-things.md) for that, together with their changes to the tests.

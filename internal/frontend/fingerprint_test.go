@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 func TestARepeatedBatchOperationIsKnownByItsAgeAndNotByItsDate(t *testing.T) {
@@ -33,4 +34,13 @@ func TestAnAgeDoesNotStandForTheEarliestEndDateOfABatchOperation(t *testing.T) {
 		}}}})
 	}
 	require.NotEqual(t, erasure(1), erasure(2))
+}
+
+func TestARepeatIsKnownWhetherOrNotItNamesItsTenant(t *testing.T) {
+	cancellation := func(scope *api.Scope) uint64 {
+		return fingerprint(&api.Request{Scope: scope, Op: &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: 1}}})
+	}
+	knownissue.Expect(t, "repeat-names-other-tenants", func(t testing.TB) {
+		require.Equal(t, cancellation(nil), cancellation(api.ScopeOfTenants("acme")))
+	})
 }

@@ -55,3 +55,22 @@ func TestAnIDThatIsReusedForAnErasedInstanceIsCalledThatInATenant(t *testing.T) 
 	limited := c.submit(reuse).Code
 	knownissue.Expect(t, "reused-id-of-erased-instance", func(t testing.TB) { require.Equal(t, unlimited, limited) })
 }
+
+func TestAnIDThatAWorkerReusesForAnEndedJobIsCalledThat(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "pack: serviceTask; job pack\nstart -> pack")
+	job := c.latestJob(c.must("s", "home", start("p", "", nil)))
+	result := func(variables string, scope *api.Scope) api.Code {
+		cmd := c.command("done", "", complete(job, []byte(variables)))
+		cmd.Scope = scope
+		return c.submit(cmd).Code
+	}
+	worker := &api.Scope{User: "packer", JobTypes: []string{"pack"}}
+	for range 2 {
+		require.Equal(t, api.Code_OK, result(`{"n":1}`, worker))
+	}
+	unlimited := result(`{"n":2}`, nil)
+	require.NotContains(t, []api.Code{api.Code_OK, api.Code_NOT_FOUND}, unlimited)
+	limited := result(`{"n":2}`, worker)
+	knownissue.Expect(t, "reused-id-of-ended-job", func(t testing.TB) { require.Equal(t, unlimited, limited) })
+}
