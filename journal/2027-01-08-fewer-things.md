@@ -87,4 +87,4 @@ Together that is a tenth of a node, so no further removal within the shard can r
 contract holds the reply until buffered messages have had their effect.
 
 **`chain` has no large part either.** In one profile at 1,500 a second, joining the jobs' documents took 2.9%, checking that they can be joined 2.2%, the three copies in the gateway 3.3%, and the socket's writes 5.9%.
-Its goal needs 20% less in all.
+Its goal needs 20% less in all. Writes of 256 KiB instead of 32 gained nothing: 1,765 → 1,744 and 1,757 → 1,772 µs.
