@@ -26,11 +26,11 @@ These are at 12,000 a second for 33 s, with 30,000 residents a node. The unchang
 | Receipts are deferred until the third replica is half an interval late | replaced | 93 → 61 receipts a second. The log took 4.3 → 3.3% of the core. | 12.6 → 11.6 | 42 / 125 → 50 / 207, with 0.4% of the starts refused |
 | **The same, until it is one and a half intervals late** | kept | 103 → 18 receipts a second, and 4.2 → 2.6%. | 15.6 → 16.7 | 37 / 100 → 39 / 150 |
 | **Ample headroom for the heap** | kept | 0.67 → 0.54 collections a second, while the heap was still growing. | 12.6 → 12.2 | 42 / 125 → 43 / 133 |
-| A thread that syncs interrupts the node's others | lost | A sync took 1.6 → 1.3 ms, and 12.5 → 7.5 ms at p99. An idle publication took about 0.3 ms longer. | 15.5 → 13.0 | 40 / 110 → 40 / 162, with 0.5% refused |
+| A thread that syncs interrupts the node's others | kept for large writes | A sync took 1.6 → 1.3 ms, and 12.5 → 7.5 ms at p99. An idle publication took about 0.3 ms longer. | 15.5 → 13.0 | 40 / 110 → 40 / 162, with 0.5% refused |
 | Entries are compressed with S2 and a Huffman code | lost | 8.4 → 7.6 KB were written for a shipment. | 15.6 → 13.6 | 37 / 100 → 40 / 218 |
 | Three threads instead of one | lost | This is the clean pair that one thread lacked. | 15.5 → 12.1 | 40 / 110 → 43 / 234, with 1.4% refused |
 
-None lowered the p99 by itself. The two that were kept did so together, at 11,500 a second for 80 s with 100,000 residents.
+None of the new ones lowered the p99 by itself there. Those that were kept did so together, at 11,500 a second for 80 s with 100,000 residents.
 
 | | Idle, % | Collections a second | Refused | Publication, p50 / p99 in ms |
 |---|---|---|---|---|
@@ -38,7 +38,8 @@ None lowered the p99 by itself. The two that were kept did so together, at 11,50
 | **Deferred receipts and ample headroom** | 20.9 | 0.29 | 0 | 34 / 79 |
 | Those, and the sync that interrupts | 22.1 | 0.31 | 0 | 31 / 70 |
 
-The last row speaks for the sync that interrupts, and its run alone against it. It was left out for its cost on an idle cluster, and deserves more pairs.
+The last row speaks for the sync that interrupts, and its run alone against it. So two single nodes ran side by side six times, at 4,500 a second on a busy machine.
+It lowered a publication's p99 each time, by 3 to 26%, and took up to 3% more of the core. It is kept for writes of 16 KiB or more, which an idle node hardly makes.
 
 At 5,000 a second, all three together took the log from 7.2% of the core to 4.0%, and a publication's p99 from 28 ms to 27. On an idle cluster, deferring
 changed a start's 1.9 ms not at all, and a publication's 3.1 ms by 0.1. So only a busy leader defers.

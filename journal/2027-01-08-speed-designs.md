@@ -28,7 +28,7 @@ The figures come from different builds, rates and busy machines, so they cannot 
 | Routing on several cores | `56aa7375` | lost | With two more routers, the control loop took 16 to 21% of a two-core node instead of 20 to 27%, but the node took 1 to 6% more. It was not run on six cores. Decoding off that loop was kept (`eec53514`). | [halls](2027-01-08-halls.md#the-stream), [unary calls](2027-01-08-unary-calls.md#the-control-loop) |
 | Followers that ingest the leader's files | `e86ca17e` | lost | It saves 20 µs, or 10%, and adds 0.35 to 1.0 s to a failover. | [storage](2027-01-08-cost-of-storage.md#what-lost) |
 | The tail: slow syncs, by acknowledging every durable batch early | `45b2a91d` | kept | A publication's p99 fell from 150 to 120 ms, in one pair. | [one thread](2027-01-08-one-thread.md#results) |
-| The tail: slow syncs, by letting them interrupt other threads | `418f17ff` | lost | A sync's p99 fell from 12.5 to 7.5 ms, but not a publication's, and idle requests were slower. | [one sync a round](2027-01-08-single-sync.md) |
+| The tail: slow syncs, by letting them interrupt other threads | `418f17ff` | kept | A sync's p99 fell from 12.5 to 7.5 ms. A publication's fell in seven of eight pairs, by 3 to 26%. | [one sync a round](2027-01-08-single-sync.md) |
 | The tail: collections, by a smaller heap | `8a4c72c9` | lost | The p99 did not fall, and the CPU time rose by 2 to 10%. | [commit path](2027-01-08-commit-path.md#the-tail) |
 | The tail: collections, by one thread that polls during a sweep | `95c25562` | kept | The p99 fell from 186 to 115 ms, in runs in turn on a busy machine. [Side by side](2027-01-08-single-sync.md) on a quiet one, it fell from 234 to 110 ms. | [one thread](2027-01-08-one-thread.md#results) |
 | The tail: collections, by a larger heap | `418f17ff` | kept | There were a fifth fewer in 33 s, and over a third fewer in 80 s. By itself it did not lower the p99. | [one sync a round](2027-01-08-single-sync.md) |
