@@ -13,6 +13,8 @@ import "time"
 const (
 	// A flush is late after shortestHoldUp. None counts for more than longestHoldUp, so that one pause means nothing.
 	shortestHoldUp, longestHoldUp = 4 * time.Millisecond, 60 * time.Millisecond
+	// A longer stop than longestPause is an outage, for which the node has already lost its leads.
+	longestPause = 400 * time.Millisecond
 	// The share is an average over about holdUpTicks.
 	holdUpTicks = 30
 	// A node that is held up for more than relayLimit of its time is a slow relay.
@@ -27,7 +29,7 @@ type holdUps struct {
 
 // note takes the lateness of a flush. On average, a hold-up has begun half an interval before that was due.
 func (h *holdUps) note(late, interval time.Duration) {
-	if late > shortestHoldUp {
+	if shortestHoldUp < late && late < longestPause {
 		h.recent += min(late+interval/2, longestHoldUp)
 	}
 }
