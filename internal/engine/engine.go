@@ -498,7 +498,9 @@ func (e *Engine) noteMembership() {
 // A replica that must wait asks again at its next tick.
 func (e *Engine) pollMembers() (unsure []uint64, mustWait bool) {
 	unsure, mustWait = e.gossip.PollMembers()
-	if !mustWait && e.bootstrap.HoldsCatalogAlone() && !e.past.MayServeAlone() {
+	// If only a damaged cache says so, no catalog could list the run, and the cluster would take it for a split brain.
+	holdsCatalog := e.bootstrap.HoldsCatalogAlone() && !e.host.MayHaveEnded(e.catalog.Map().Catalog.Id)
+	if !mustWait && holdsCatalog && !e.past.MayServeAlone() {
 		return nil, true
 	}
 	return unsure, mustWait

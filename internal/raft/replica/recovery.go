@@ -446,6 +446,12 @@ func (h *Host) Verified(id uint64) bool {
 	return r != nil && r.verified() && !r.decision.Sealed
 }
 
+// MayHaveEnded reports whether a group that the node held alone may have ended, by a change that its cache has lost.
+func (h *Host) MayHaveEnded(id uint64) bool {
+	r := h.byID[id]
+	return r != nil && r.mayHaveEnded()
+}
+
 // RecognizedBy returns the peers that have said, since the node started, that they know no later incarnation of its
 // replica of a group. It returns none unless the replica is verified, which takes all peers to store that incarnation.
 func (h *Host) RecognizedBy(id uint64) []uint64 {

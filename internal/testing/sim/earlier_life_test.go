@@ -247,3 +247,27 @@ func TestSeedsOfALoneFounderWithDamage(t *testing.T) {
 		})
 	}
 }
+
+// Its cache says that it holds the catalog alone, and its shard has no other replica yet.
+func TestAFounderWhoseCatalogIsCutShortWhileItsClusterGrowsIsNoSplitBrain(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "reboot", func(t *testing.T, seed uint64) {
+		mustHold(t, movingPlan(seed, 1), func(w *world) {
+			w.onLoopback = true
+			founder := w.nodes[0]
+			starts := w.startWaiters()
+			newcomer := w.addNode(founder.join, w.size)
+			w.must(w.eventually(time.Minute, func() bool { return len(founder.process.engine.Catalog().Catalog.Replicas) > 1 }), "the catalog has not moved")
+			w.sleep(time.Second)
+			w.must(len(founder.process.engine.Catalog().Shards[0].Replicas) == 1, "the shard has moved too")
+			end := w.logFault(record.Partition, "", []*node{founder}, []*node{newcomer})
+			heal := w.sever([]*node{founder}, []*node{newcomer})
+			w.damageCatalog(record.Reboot, founder, false, named("00000002"))
+			w.sleep(5 * time.Second)
+			heal()
+			w.awaitReady()
+			end()
+			w.mustKeep(starts)
+		})
+	})
+}
