@@ -38,4 +38,23 @@ If the whole cell was killed, a distant node can therefore notice its return up 
 The readers then kept 85% in one run, which still misses the goal. They ask as fast as they are answered, and a page took 14.7 ms instead of 12.4. The two dead nodes were relays too, but we have not shown that to be the rest of the cause.
 At a tenth of that rate they kept 94%, which is the share of the shards that are up.
 
+## Why the readers lost more than their share
+
+Six more runs on a quiet machine kept 80 to 88%. The simulation of the same 48 nodes gives the same 12 ms for a page, so it was used to try one change at a time. Each row has four seeds, with the batch interval of an idle node.
+
+| Change | Pages a second before the fault | Kept |
+|---|---|---|
+| None | 356 to 377 | 85 to 90% |
+| Without the eight threads that start instances | 468 | 94 to 95% |
+| Senders avoid a dead relay that is not their neighbour (`ee819d7d`, taken back) | the same as with none | 88 to 92% |
+| A tenth of the pings for dead shards and nodes, which would delay their return | the same | 88 to 94% |
+| **Relaying nodes wait three quarters as long between flushes** | 458 to 464 | 92 to 93% |
+
+A page's time is mostly waits for a flush, at each hop. This load is just where nodes run out of the credit that lets them flush at once, so longer paths and a few pings each add waits, although the cores are nine tenths idle.
+A relaying node therefore now spends half of its latency budget while it is idle, and all of it once it is a quarter busy. That costs a quiet cluster more packets. The readers are then near the most that their own pauses allow, which flatters the share that they keep.
+**The rule has not been measured on 48 real nodes with enough cores.**
+
+Counting the calls of 30 real nodes found one more fault. In a cluster of up to 32, every shard of a dead cell was pinged at every tick, 1,312 times a second beside 240 other calls. The rule that one stands for all compared two
+readings of the clock, which are equal only in the simulation. With that mended, those 30 nodes kept 76% instead of 69%, in single runs with a tenth of the shards down and too few cores.
+
 The silence that counts was first 3 s. It is 3.5 s, so that calls still ride out an outage of three seconds.

@@ -14,6 +14,15 @@ Signals that outran one instance waited in its family's queue for over 9 s. The 
 It counts for at most 100 ms for each input that is still queued, or a single signal that an outage had held up would get its name refused.
 Thrown signals do not count. When they did, a circle within one instance had its own throws refused, and its request was not answered in 30 s.
 
+The bottleneck is that each subscriber's journal gets its own copy, at about 32 MB a second for a shard. Four ways to close the rest were weighed on 2027-01-08, and none was built.
+
+| Design | Why not |
+|---|---|
+| An incident at the throw, judged by the subscribers on the thrower's own shard | Every process's subscribers would get nothing until an operator acts, where now only the heavy one's are late. |
+| Refusing a signal for the number of its subscribers | No repeat could succeed, so those instances could never be reached. |
+| Refusing the starts that would add subscribers to a full name | It would cap a healthy population for a signal that may never come, and running instances open waits too. |
+| One copy for each shard, to which the journals refer | It would cure large variables. But replay, splits, erasure and backups all take a journal to be whole by itself. |
+
 **Test.** `TestASignalArrivesInTimeWhateverTheStepsAfterItCost` and `TestCopyingALargeSignalToOneProcessDoesNotDelayAnother` in `internal/shard/step_allowance_test.go` fail without the fix, and so does
 `TestAWideSignalIsRefusedWhileOtherNamesOweTooMuch`. The other process now has the first signal after 1.7 s, and the second after 0.1 s by its journals. The start that throws it gets 504, because it waits for all the copies.
 `TestAThrownSignalWithLargeVariablesArrivesInTime` in `internal/shard/known_issues_test.go` is expected to fail.

@@ -15,6 +15,11 @@ So it applies only where the model waits for the message once.
 No design serves those in parallel across shards without giving something up. The first instance may leave for a timer without asking anybody (P5), and its message must then pass to the next in line (P2). So the second cannot know its message until the first has committed.
 Offering both anyway would let the older message expire although it had a taker. One offer could serve several instances of one shard in order. That was not built, because it gains less the more shards there are.
 
+That argument was checked against P2's words. Its rule of order is no obstacle where an instance takes only one message. The obstacle is that a message whose taker has left passes to the next.
+Parallel offers only to instances without any other wait would not avoid it, because a cancellation passes an unconfirmed wait after a second, and a repeated update can queue a wait that is gone.
+`FuzzInstancesThatWaitOnceShareAKey` demands that no acknowledged message is passed over, and speed comes last among the promises, so this part stays. Unacknowledged messages for models
+that can wait again, and for called processes, are different: P2 allows those in parallel, and what is missing is a record of the messages that each instance has passed.
+
 **Test.** `TestInstancesThatShareAKeyAreServedInParallel` in `internal/testing/sim` fails without the fix, and `TestInstancesThatShareAKeyTakeItsBufferedMessagesInParallel` is expected to fail.
 `FuzzInstancesThatWaitOnceShareAKey` in `internal/shard` checks such offers under faults. The new timing made one storm open a wait for a result that had queued for 5 s. The storms' rule about expired messages now counts such a wait from the result's arrival, as the engine does.
 
