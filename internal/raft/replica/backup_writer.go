@@ -79,7 +79,7 @@ func (w *backupWriter) begin(id uint64) {
 const (
 	// A step of a pass takes one row for so many bytes of a checkpoint, which by default is a third of a millisecond.
 	checkpointBytesPerPassedRow, minPassedRows = 128 << 10, 32
-	passPause                                  = time.Millisecond
+	passPause                                  = 3 * time.Millisecond
 )
 
 // pass copies and marks the rows in memory in steps, between which the log is applied.
@@ -170,14 +170,15 @@ func (w *backupWriter) createPart(c *capture, order PartOrder) {
 	case err != nil:
 		w.endCopy(c, err)
 	default:
-		w.writePart(c, beginPacedWork(w.applier.host.Store.Pacer, longestChunk))
+		w.writePart(c, beginPacedWork(w.applier.host.Store.CompactionPacer, longestChunk))
 	}
 }
 
 // longestChunk is about the most CPU time that a chunk takes.
 const longestChunk = 3 * time.Millisecond
 
-// A node with this batch interval is about two thirds busy. Its backups then take a share of the core, as its checkpoints do.
+// A node with this batch interval is about two thirds busy. Its backups then share the time of its compactions, which can wait
+// for longer than its checkpoints.
 const pacedFromInterval = 5 * time.Millisecond
 
 // writePart runs on the archive loop, a chunk at a time.
