@@ -42,7 +42,9 @@ In the simulation, three shards were offered 4,500 starts in 3 s, each with a sc
 | One date | 474 | 1.3 s |
 | A duration | 948 | 2.1 s |
 
-Cycles that would fill a shard within two periods were at most 0.7 s late in ten seeds. Before, about half of the seeds fell behind for good.
+Cycles that would fill a shard within two periods were at most 0.6 s late in ten seeds. Before, about half of the seeds fell behind for good.
+
+On three real one-core nodes, with a script over 19,000 items, 371 of 6,000 starts for one date were accepted, and 3,372 of 16,000 with a duration. No timer was over 0.7 s late. These are single runs on a busy machine.
 
 This table has the model's refusals of 12,000 publications, beside a sudden flood of one process's starts. Each row includes those above it.
 
@@ -56,8 +58,10 @@ With timers of 5 ms, it refused 0, 1,654, 2,851, 3,711 and 4,356 without rehears
 
 ## What failed
 
-- The first version rehearsed seven timers in a row, each to its end. On simulated nodes with a twentieth of the usual speed, that made a bystander miss its 250 ms, and in one seed cycles fell 20 s behind. A rehearsal now makes no further step after 10 ms, and
+- The first version rehearsed seven timers in a row, each to its end. On simulated nodes with a twentieth of the usual speed, that made a bystander miss its 250 ms. A rehearsal now makes no further step after 10 ms, and
   leaves twice its own time to other work.
+- Cycles were first charged by their work. A quiet leader overrates its speed, so those nodes took four or five where the budget has room for three, and about one seed in ten fell up to 20 s behind.
+  They are now charged by the time that their rehearsals took, and every seed accepts three a shard.
 - On such slow nodes, a storm with 20 s of scripts was still accepted whole. A leader that has applied only small entries takes its speed to be the usual one.
 - Floods of many processes at once still get requests refused, because each process has a burst of its own. With timers of 5 ms and publications at 70%, four processes got 953 refused, and 400 got 4,675.
 - One timer in 32 is booked, and a crowd needs six bookings, or chance would make crowds. So about 200 timers for one date always get through on each shard, which is too many if each leads to over 20 ms of work.

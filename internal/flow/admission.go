@@ -51,7 +51,7 @@ type account struct {
 	timerWork, timersFired, turns float64
 	foreseen                      float64
 	cycles                        cycleRate
-	// foreseenCycles is in work a tick, and holds until foreseenUntil.
+	// foreseenCycles is a share of the time, and holds until foreseenUntil.
 	foreseenCycles float64
 	foreseenUntil  time.Duration
 

@@ -37,14 +37,14 @@ func (r *cycleRate) tick() {
 }
 
 // cycleWork is what the process's cycles take in a tick, with the steps that follow them.
-func (c *account) cycleWork() float64 {
-	return max(c.foreseenCycles, c.cycles.perTick*c.timerWork/max(1, c.timersFired-c.turns))
+func (c *account) cycleWork(speed float64) float64 {
+	return max(c.foreseenCycles*speed, c.cycles.perTick*c.timerWork/max(1, c.timersFired-c.turns))
 }
 
 // foreseeCycles keeps the highest forecast for a while, since a commit reports only on the cycles that it has touched.
-func (c *account) foreseeCycles(perSecond Work, now time.Duration) {
-	if perTick := float64(perSecond) * Tick.Seconds(); perTick >= c.foreseenCycles || now > c.foreseenUntil {
-		c.foreseenCycles = perTick
+func (c *account) foreseeCycles(share float64, now time.Duration) {
+	if share >= c.foreseenCycles || now > c.foreseenUntil {
+		c.foreseenCycles = share
 		c.foreseenUntil = now + 2*shortestPeriod
 	}
 }
@@ -54,14 +54,14 @@ func (a *admission) limitCycles(speed float64, now time.Duration) {
 	var total, processes float64
 	for _, c := range a.all {
 		c.foreseeCycles(0, now)
-		if work := c.cycleWork(); work >= 1 {
+		if work := c.cycleWork(speed); work >= 1 {
 			total += work
 			processes++
 		}
 	}
 	budget := cycleShare * speed
 	for _, c := range a.all {
-		if total > budget && c.cycleWork() > minCyclePart*budget/processes {
+		if total > budget && c.cycleWork(speed) > minCyclePart*budget/processes {
 			a.suspend(c.process, CyclesFull, now)
 		}
 		c.cycles.tick()

@@ -116,9 +116,10 @@ type Usage struct {
 	Periods     time.Duration
 	// TimersAdded is the timers that were set, less those that fired or were cancelled.
 	TimersAdded int
-	// Foreseen is what rehearsals say that the steps after the timers that were set will take. ForeseenCycles
-	// is the same for each second of all the process's cycles, or zero.
-	Foreseen, ForeseenCycles Work
+	// Foreseen is what rehearsals say that the steps after the timers that were set will take.
+	Foreseen Work
+	// ForeseenCycles is the share of the leader's time that they say all the process's cycles take, or zero.
+	ForeseenCycles float64
 	// Rehearsed is what those rehearsals took. It is no part of Work, but shows how fast the machine does such steps.
 	Rehearsed Work
 	// CycleLag is the furthest that a cycle was still behind after it had fired.

@@ -1,6 +1,7 @@
 package shardhost
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	rehearsalWork = 1000
 	// So much of a step's work is part of a timer's fixed cost already.
 	ordinaryStep = 2000
+	// Steps take usualTimePerWork, or up to maxSlowdown times that if their rehearsals did. coldStart is left out of those.
+	usualTimePerWork, maxSlowdown, coldStart = 10 * time.Nanosecond, 32, 2 * time.Millisecond
 	// A cycle with a longer period is like a deadline, in that its activity often ends first.
 	longestForeseenPeriod = time.Minute
 	// maxForecasts bounds their memory. They are all made anew when it is reached.
@@ -49,9 +52,11 @@ type foresight struct {
 
 // A forecast is what is known of the timers at one element.
 type forecast struct {
-	// work is what the steps after one of them cost beyond ordinaryStep.
+	// work is what the steps after one of them cost beyond ordinaryStep, and takes is the time for that.
 	work       int64
+	takes      time.Duration
 	samples    [keptRehearsals]int64
+	times      [keptRehearsals]time.Duration
 	rehearsals int
 	nextAt     time.Duration
 	// open counts the occurrences of cycles that have been set in this term, and are still to fire. It is
@@ -72,7 +77,7 @@ func (f *foresight) committed(effects *shard.Effects) {
 		case timers.Prospect == process.Recurring:
 			forecast.countOpen(timers, f.leader.Runtime.Now())
 			if period > 0 && period <= longestForeseenPeriod {
-				usage.ForeseenCycles += flow.Work(float64(forecast.work) * float64(forecast.open) / max(period, time.Second).Seconds())
+				usage.ForeseenCycles += forecast.takes.Seconds() * float64(forecast.open) / max(period, time.Second).Seconds()
 			}
 		}
 	}
@@ -107,9 +112,10 @@ func (f *foresight) rehearse(forecast *forecast, timers shard.ExpectedTimers) fl
 		return work < process.BatchWork && f.leader.Runtime.Now()-now < longestRehearsal
 	})
 	f.restedAt = max(f.restedAt, now) + time.Duration(work+rehearsalWork+(s.LoadedBytes()-before)/previewBytesPerWork)*rehearsalRest
-	f.nextAt = max(f.restedAt-rehearsalBurst, now+burstSpacing*(f.leader.Runtime.Now()-now))
+	took := f.leader.Runtime.Now() - now
+	f.nextAt = max(f.restedAt-rehearsalBurst, now+burstSpacing*took)
 	if work > 0 {
-		forecast.learn(int64(work))
+		forecast.learn(int64(work), took)
 	}
 	if forecast.rehearsals >= firstRehearsals {
 		forecast.nextAt = now + rehearseEvery
@@ -118,13 +124,19 @@ func (f *foresight) rehearse(forecast *forecast, timers shard.ExpectedTimers) fl
 }
 
 // learn takes the lower median of at least two samples, so that no odd instance gets starts refused.
-func (f *forecast) learn(work int64) {
+func (f *forecast) learn(work int64, took time.Duration) {
+	f.times[f.rehearsals%keptRehearsals] = took
 	f.samples[f.rehearsals%keptRehearsals] = work
 	f.rehearsals++
 	if count := min(f.rehearsals, keptRehearsals); count > 1 {
-		sorted := slices.Sorted(slices.Values(f.samples[:count]))
-		f.work = max(0, sorted[(count-1)/2]-ordinaryStep)
+		f.work = max(0, lowerMedian(f.samples[:count])-ordinaryStep)
+		usual := time.Duration(f.work) * usualTimePerWork
+		f.takes = min(max(usual, lowerMedian(f.times[:count])-coldStart), maxSlowdown*usual)
 	}
+}
+
+func lowerMedian[T cmp.Ordered](samples []T) T {
+	return slices.Sorted(slices.Values(samples))[(len(samples)-1)/2]
 }
 
 func (f *forecast) countOpen(timers shard.ExpectedTimers, now time.Duration) {

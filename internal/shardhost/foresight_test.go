@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -65,8 +64,9 @@ func TestCostlyStepsThatFitGetNoStartRefused(t *testing.T) {
 func TestAFewCostlyInstancesDoNotSetAForecast(t *testing.T) {
 	var f forecast
 	for n := range 30 {
-		f.learn([]int64{1_000_000, 100, 100, 100}[n%4])
+		f.learn([]int64{1_000_000, 100, 100, 100}[n%4], time.Second)
 		require.Zero(t, f.work)
+		require.Zero(t, f.takes)
 	}
 }
 
@@ -108,7 +108,7 @@ func TestRehearsalsTakeASmallShareOfTheLeader(t *testing.T) {
 }
 
 func TestCyclesThatEndBeforeTheirFirstOccurrenceAreNotCounted(t *testing.T) {
-	foreseen := func(lasts string) (most flow.Work) {
+	foreseen := func(lasts string) (most float64) {
 		r, _ := newPricedRig(t)
 		definition := r.deploy("p", price+"hold: serviceTask; job hold\ntick: boundaryEvent; on hold; non-interrupting; cycle R/PT30S\n"+
 			"stop: boundaryEvent; on hold; duration "+lasts+"\nstart -> hold\ntick -> price\nstop -> end")

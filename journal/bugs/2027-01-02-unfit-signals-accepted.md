@@ -30,3 +30,4 @@ The bottleneck is that each subscriber's journal gets its own copy, at about 32 
 **Cost.** A postponed instance is loaded and written once more, and its journal shows the pause. A subscription has four more bytes.
 
 **Review.** A second person ran both reproductions. The one with the thrown signal still reports 7.3 s, because it looks at the subscribers only after the start has had its 504. With the start sent in the background, the other process had the signal after 0.8 s.
+On 2027-01-08 both reproductions got that 504 first, and reported 7.3 and 8.9 s.
