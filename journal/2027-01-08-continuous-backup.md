@@ -95,3 +95,27 @@ rates are 2.6% apart, but the last run missed at 95% of a rate that had held, so
 The CPU time does not explain the two p99s above 100 ms, and their cause has not been shown. One suspect is a barrier that meets a checkpoint
 which is still being written. It cannot begin another, so it still copies the rows in memory. Only leaders need capture their rows for a point, at the
 price of a failed point at each change of leader. That has not been tried.
+
+## The stalls
+
+We then sampled one core every millisecond, on a shared machine at 8,000 shipments a second, and read the code for work without pauses.
+
+| Cause | Held the core for | Now |
+|---|---|---|
+| Each checkpoint made its lists of changes without a pause | 10 to 13 ms, every few seconds | It is paced. A checkpoint's longest stretch was then 5 ms. |
+| An upload hashed, signed and sent 8 MiB at once | about 30 ms by calculation, 20 times a point | It hashes as it goes, and pauses for 2 ms after each 256 KiB. That limits one upload to 125 MiB a second. |
+| A barrier flagged every row in memory, and copied them all or began a checkpoint of every store | tens of ms by calculation, on all replicas at once | One pass copies and flags them in steps. A write first visits its own row. |
+| Uploads shared the checkpoints' pace | A checkpoint waited up to 6.8 s for its writer | They share the pace of compactions, which can wait. |
+
+Only the third had been suspected. The lists had been too small to show in a profile, but they came in one piece. [The pacer changed too](2027-01-08-long-runs.md), and the changes were not timed apart.
+
+These ran on `71a46517` with `PERCENT=95`, in this order. No answer was wrong in those that ended.
+
+| Shipments a second, with and without backups | Limits | CPU time for a shipment | p99 | The host kept the cores waiting for |
+|---|---|---|---|---|
+| 8,550 and 9,000 | kept and kept | 246 and 230 µs | 45 and 41 ms | 0.4 s |
+| 9,690 and 10,200 | neither ended within 250 s | | | 695 s |
+| 9,120 and 9,600 | missed and missed | 440 and 398 µs | 943 and 864 ms | 491 s |
+
+Only the first pair says anything about the engine. At 95% of the rate, the cluster with backups used 1.6% more CPU time than the other. **So the spikes did not recur, but the cost is near 5% and may be
+a little above.** Neither cluster's score was found.

@@ -88,6 +88,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [cost of storage](2027-01-08-cost-of-storage.md) | Cheaper write sets, fewer merges, compression, and why followers still write their own files |
 | [carried rows](2027-01-08-carried-rows.md) | Writing each row to its table once, and what still separates the disk from its goals |
 | [rows and the cache](2027-01-08-rows-and-the-cache.md) | Cheaper queues and write sets, reading ahead of expiry, and why longer write sets and a compressed log lost |
+| [long runs](2027-01-08-long-runs.md) | Why checkpoints fell behind on a busy core, and levels that merge less |
 | [growing-stores](growing-stores.md) | Keeping a large store fast |
 | [followers](followers.md) | Letting followers apply write sets instead of running commands |
 | [disk-recovery](2027-01-01-disk-recovery.md) | Recovering from an empty, older or damaged disk. It supersedes [lost-disks](lost-disks.md). |
