@@ -6,6 +6,6 @@ The founder then rebooted with a damaged file in its cache of the catalog. When 
 **Cause.** The cache ended before the catalog's move, and so said that the node held the catalog alone. The shard's replica therefore recorded a new lone run before it served.
 The catalog's old group had been deleted, so nothing could ever list that run.
 
-**Fix.** No lone run is recorded while the catalog's replica is empty and the cache is cut short. Such a node serves no client until it has caught up.
+**Fix.** No lone run is recorded while the catalog's replica is empty and the cache is cut short. Its shard can still acknowledge writes meanwhile, as the only replica.
 
 **Test.** `TestAFounderWhoseCatalogIsCutShortWhileItsClusterGrowsIsNoSplitBrain` in `internal/testing/sim/earlier_life_test.go`.
