@@ -498,9 +498,8 @@ func (e *Engine) noteMembership() {
 // A replica that must wait asks again at its next tick.
 func (e *Engine) pollMembers() (unsure []uint64, mustWait bool) {
 	unsure, mustWait = e.gossip.PollMembers()
-	// If only a damaged cache says so, no catalog could list the run, and the cluster would take it for a split brain.
-	holdsCatalog := e.bootstrap.HoldsCatalogAlone() && !e.host.MayHaveEnded(e.catalog.Map().Catalog.Id)
-	if !mustWait && holdsCatalog && !e.past.MayServeAlone() {
+	// A catalog that may have ended has moved to members that a damaged cache no longer names.
+	if !mustWait && e.bootstrap.HoldsCatalogAlone() && (e.host.MayHaveEnded(e.catalog.Map().Catalog.Id) || !e.past.MayServeAlone()) {
 		return nil, true
 	}
 	return unsure, mustWait

@@ -6,6 +6,7 @@ The founder then rebooted with a damaged file in its cache of the catalog. When 
 **Cause.** The cache ended before the catalog's move, and so said that the node held the catalog alone. The shard's replica therefore recorded a new lone run before it served.
 The catalog's old group had been deleted, so nothing could ever list that run.
 
-**Fix.** No lone run is recorded while the catalog's replica is empty and the cache is cut short. Its shard can still acknowledge writes meanwhile, as the only replica.
+**Fix.** While the catalog's replica is empty and the cache is cut short, no sole replica of a rebooted node runs until another member has answered. A first fix only left the lone run
+out, and so would not have reported a true split brain.
 
 **Test.** `TestAFounderWhoseCatalogIsCutShortWhileItsClusterGrowsIsNoSplitBrain` in `internal/testing/sim/earlier_life_test.go`.

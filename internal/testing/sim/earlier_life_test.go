@@ -264,6 +264,7 @@ func TestAFounderWhoseCatalogIsCutShortWhileItsClusterGrowsIsNoSplitBrain(t *tes
 			heal := w.sever([]*node{founder}, []*node{newcomer})
 			w.damageCatalog(record.Reboot, founder, false, named("00000002"))
 			w.sleep(5 * time.Second)
+			w.must(!founder.leadsAnyGroup(), "it goes on without hearing from the other member")
 			heal()
 			w.awaitReady()
 			end()
