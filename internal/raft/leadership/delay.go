@@ -77,8 +77,9 @@ func (s *Seat) measure(f *Facts) delay {
 			link = p.Link
 		}
 	}
-	// A write that came while the node was held up has waited for half of that, on average.
-	now := delay{disk: diskDelay(f.BestSync), rest: max(link, m.lateness()/2)}
+	// A write that came while the node was held up has waited for half of that, on average. A sync that
+	// was under way seems longer by all of it, which is not the disk's doing.
+	now := delay{disk: diskDelay(f.BestSync - max(0, m.lateness())), rest: max(link, m.lateness()/2)}
 	s.worst = max(s.worst-s.worst/worstTicks, min(diskDelay(f.UsualSync)+now.rest, longestDelay))
 
 	share := float64(Tick) / float64(m.elapsed) / float64(m.cores)
