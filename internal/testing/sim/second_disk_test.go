@@ -153,12 +153,20 @@ func TestAReplicaThatOnlySkippedATermDoesNotOutdateItsFormerDisk(t *testing.T) {
 			for shard := w.groups()[1]; a.replica(shard.id).Term == 0; {
 				w.sleep(100 * time.Microsecond)
 			}
+			allHaveHeard := true
+			for _, g := range w.groups() {
+				allHaveHeard = allHaveHeard && a.replica(g.id).Term != 0
+			}
 			restartA = w.stop(record.Kill, a)
 			restartB := w.stop(record.Wipe, b)
 			b.disk.replace(dataDir, nil)
 			restartA()
 			restartB()
-			w.mustSay(a, "has lost its data, and so have nodes")
+			if allHaveHeard {
+				w.awaitReady() // Each of A's replicas has kept its floor, and so is a witness.
+			} else {
+				w.mustSay(a, "has lost its data, and so have nodes")
+			}
 			w.putBack(a, sound)
 			w.awaitReady()
 			w.mustKeep(starts)
