@@ -32,7 +32,7 @@ type arrangement struct {
 	// byValue says that one of the fields is the value of a variable, which must not be cut before it is sorted.
 	byValue bool
 	// mayGoByEnd says that the shards can serve the order if there are too many matches. That comes second, because
-	// an instance that ends between two pages would move to the other side of their cursor.
+	// an instance that ends between two pages keeps its place among the live ones there.
 	mayGoByEnd bool
 }
 
