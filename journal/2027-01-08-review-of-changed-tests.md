@@ -33,3 +33,16 @@ They no longer compiled. Each passes with the new names, and the project already
 | signal-twice-after-split | `broadcastRow` is `BroadcastRow`. | `TestASignalPassesOverTheInstanceThatItStartsOnASplitShard` tries three splits instead of one. |
 | barrier-second-message | `HasBarrier(result.Barrier)` is `HoldStands(result.Hold)`. | `TestAStartWaitsForTheSignalWaitsOfAllItsBufferedMessages` has 40 messages in 20 orders, instead of three in one. |
 | one-timer-a-batch | `instances.get` is `instances.Get`, and `instances.cache.release` is `instances.Release`. | `TestDueWorkCostsLittleMoreInASmallSlice` has the same slices and limit. |
+
+## The changes since `d22fe3dc`
+
+| Change | Verdict |
+|---|---|
+| The tests of costly steps use a deadline instead of a catch event. | The old model's starts are now refused, as intended, and a new test holds the accepted ones to the same 5 s. The limits are unchanged. |
+| The tests of rehearsed cycles and timers became ordinary ones. | They keep their workloads. The expected failure now uses deadlines that cost ten times as much. |
+| The tests of shortcuts no longer expect a new leader to take none. | What it needs to know is now in the rows. The test of a late copy is unchanged. |
+| The store's model tests read a capture after further writes, and the pressure is tested on a real store. | They check more. |
+| The tests of the heap's goal and of a relaying node's interval expect new values. | They follow the new rules, and are still exact. |
+
+The shard's tests also passed with a rehearsal after every commit that sets a timer which is bound to fire. Reading the changes found one bug: after a lost receipt and an accepted loss or
+an order to set something aside, a message could reach two instances. Answers in receipts were [taken back](2027-01-08-fewer-things.md) for that, together with their changes to the tests.

@@ -73,6 +73,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [shards-that-are-down](2027-01-08-shards-that-are-down.md) | Refusing calls to a shard without a quorum at once, and moving starts that need no particular shard |
 | [job-hints](2027-01-08-job-hints.md) | Bringing a job to a worker that moves, and filling a poll from many shards |
 | [many-shards](2027-01-08-many-shards.md) | Searches, positions and the export on thousands of shards |
+| [rehearsals](2027-01-08-rehearsals.md) | Knowing what a timer will cost before it fires |
 | [other-workloads](2027-01-08-other-workloads.md) | The scenarios `early`, `chain` and `mixed`, what they showed, and a generator that keeps up |
 | [bindings](2027-01-08-bindings.md) | Finding a called process, a decision or a form without the catalog |
 | [runaway-calls](2027-01-01-runaway-calls.md) | Letting a cancellation overtake a tree of calls |
@@ -129,10 +130,14 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [slow-requests](slow-requests.md) | The causes of slow requests |
 | [flat to 400](2027-01-08-flat-to-400.md) | Scaling and the peak night on up to 400 machines: lost time as load, turns in a burst, and crowds of bypasses |
 | [three crossings](2027-01-08-three-crossings.md) | The second shard of a request answers the caller, and why a crossing of the mesh cannot be much quicker |
+| [the tail at scale](2027-01-08-the-tail-at-scale.md) | Where the slowest requests of 48 machines wait, leads and paths that avoid held-up nodes, and frames that keep their order |
 | [commit path](2027-01-08-commit-path.md) | One sync for a reply, direct I/O, and a batch interval that follows the spare time |
 | [the memory of a command](2027-01-08-memory-of-a-command.md) | A shipment's rows by table, reused memory, envelopes that are encoded once, and replies that need no read |
+| [fewer things](2027-01-08-fewer-things.md) | Why the answer to an offer in its receipt was taken back, and why removing more rows would gain little |
+| [speed designs](2027-01-08-speed-designs.md) | One table of every design for speed, with its commit and what it gained by itself |
 | [the whole node](2027-01-08-whole-node.md) | Less garbage, write sets for larger rows, what is in the tail, and the distance to the floor |
 | [one thread](2027-01-08-one-thread.md) | One goroutine at a time on one core, and what gives way to requests |
+| [one sync a round](2027-01-08-single-sync.md) | Deferred receipts, ample headroom for the heap, and comparisons as the cause of the worst stalls |
 | [turns](turns.md) | What a wake-up and a packet cost, and how batching saves them |
 | [stalls-on-one-core](2027-01-01-stalls-on-one-core.md) | Comparisons, page faults and collections in the p99, and the bytes that a shipment allocates and sends |
 | [signal-floods](2027-01-01-signal-floods.md) | Refusing signals that could not be delivered in time, and keeping a backlog cheap |
@@ -146,6 +151,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [unary calls](2027-01-08-unary-calls.md) | Servers of our own for gRPC and HTTP, cheaper JSON, and what fills the control loop |
 | [timing the features](2027-01-08-timing-the-features.md) | Every feature through every interface, the gaps that showed, and which are left |
 | [the way of a request](2027-01-08-way-of-a-request.md) | Waits of ten seconds through gRPC, what recycling requests gains, and long reads on an idle node |
+| [halls](2027-01-08-halls.md) | HTTP without a goroutine for each connection, and refusing starts at the door |
 | [stock-clients](stock-clients.md) | Serving Camunda's clients, which we cannot change |
 | [views](views.md) | The search index and the change feed |
 | [bounded-reads](2027-01-01-bounded-reads.md) | Keeping searches and large reads from delaying writes |

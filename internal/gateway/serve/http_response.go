@@ -34,7 +34,7 @@ type response struct {
 	err  error
 }
 
-func (w *response) begin() { *w = response{conn: w.conn, header: w.header} }
+func (w *response) begin() { *w = response{conn: w.conn} }
 
 // WatchClient has the request's context end if the client leaves. That costs a goroutine, so it is for requests that may wait.
 func (w *response) WatchClient() {
@@ -42,9 +42,28 @@ func (w *response) WatchClient() {
 	w.conn.watchIfWanted()
 }
 
+// Aside runs the rest of a handler where it may wait, and may write much. The handler must do nothing after it.
+func (w *response) Aside(rest func()) {
+	if w.conn.inHall() {
+		w.conn.aside = rest
+	} else {
+		rest()
+	}
+}
+
+// Later lets a handler return without an answer. finish writes a small one without waiting, once ready has been
+// called. That must happen once, on any goroutine. The request's headers are gone by then.
+func (w *response) Later(finish func()) (ready func()) {
+	w.conn.later = finish
+	if w.conn.inHall() {
+		return w.conn.tellHall
+	}
+	return w.conn.tellGoroutine
+}
+
 func (w *response) Header() http.Header {
 	if w.header == nil {
-		w.header = http.Header{}
+		w.header = spareHeaders.Get().(http.Header)
 	}
 	return w.header
 }
@@ -84,7 +103,7 @@ func (w *response) Write(p []byte) (int, error) {
 func (w *response) finish() bool {
 	w.WriteHeader(http.StatusOK)
 	w.flush(nil, true)
-	w.header = emptied(w.header)
+	recycle(&w.header)
 	return !w.last && w.err == nil && (w.announced < 0 || w.announced == w.length || w.conn.request.Method == http.MethodHead)
 }
 

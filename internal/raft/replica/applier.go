@@ -57,6 +57,8 @@ type applier struct {
 	knownOverrides []override
 	// storeBytes is the size of the store's files at the last look.
 	storeBytes uint64
+	// passing says that the next step of the store's pass is due.
+	passing bool
 	// digesting says that a span is being hashed for a comparison.
 	digesting bool
 	// loggedOffset is how far the time is at least ahead of the monotonic clock, by the log; see Now.
@@ -67,6 +69,8 @@ type applier struct {
 	lateness        atomic.Int64
 	pace            atomic.Pointer[flow.Pace]
 	writeSetEntries atomic.Uint64
+	// digestsUntil lies a little ahead for as long as a comparison has steps left.
+	digestsUntil atomic.Int64
 	// lastRun is the last entry whose commands were run. The control loop hears of that only after a whole batch.
 	lastRun atomic.Uint64
 }
@@ -98,7 +102,7 @@ func (a *applier) ReportLateness(d time.Duration) { a.lateness.Store(int64(d)) }
 func (a *applier) CountReplies(replies, chained int) { a.host.Mesh.CountReplies(replies, chained) }
 
 func (a *applier) BackedUp() bool {
-	return a.store.DirtyBytes() > int(a.host.checkpointBytes.Load())*backedUpPercent/100
+	return a.checkpointer.backlog() > int(a.host.checkpointBytes.Load())*backedUpPercent/100
 }
 
 func (a *applier) NearlyFull() bool { return a.replica.shortage() >= diskNearlyFull }
@@ -253,7 +257,6 @@ func (a *applier) applyCommitted(e committedEntry) {
 	if e.GetIndex() != a.applied.Index+1 {
 		panic(fmt.Sprintf("replica: group %d applies entry %d after entry %d", a.replica.ID, e.GetIndex(), a.applied.Index))
 	}
-	a.checkpointBeforeBarrier(e.Data)
 	a.applyingIndex = e.GetIndex()
 	a.runOverridesBefore(e.GetIndex())
 	err := a.applyEntry(e)

@@ -60,18 +60,20 @@ func (m marks) of(c cell) uint64 {
 }
 
 // Mark names the present moment, with a number above all earlier ones, so that Export.NarrowToChanges can refer to it.
+// It leaves work for Pass, which does it together with that of a capture that has just begun.
 func (s *Store) Mark(mark uint64) {
+	if s.pass == nil || s.pass.begun {
+		s.beginPass(nil)
+	}
+	s.pass.marks = true
 	s.marks.earlier = s.marks.latest
 	s.marks.latest = mark
-	for _, t := range s.active.tables[:Local] {
-		if t != nil {
-			for _, c := range t.all() {
-				c[flagsAt] |= older
-				if c[flagsAt]&tombstone == 0 {
-					c[flagsAt] &^= fresh | unwritten // A backup may have the row now, so its deletion must reach a list.
-				}
-			}
-		}
+}
+
+func (c cell) mark() {
+	c[flagsAt] |= older
+	if c[flagsAt]&tombstone == 0 {
+		c[flagsAt] &^= fresh | unwritten // A backup may have the row now, so its deletion must reach a list.
 	}
 }
 
@@ -171,11 +173,17 @@ func (d *disk) newLister(m marks) (*lister, error) {
 }
 
 // add takes the sorted rows of each table in turn.
-func (l *lister) add(number byte, t *table, rows []entry) {
+func (l *lister) add(number byte, t *table, rows []entry, pace func()) {
 	if l == nil || number >= Local || l.marks.latest < l.index.from {
 		return
 	}
-	for _, c := range t.layer.arena.cells(rows, false) {
+	for i, c := range t.layer.arena.cells(rows, false) {
+		if i%rowsPerPace == 0 {
+			pace()
+		}
+		if next := i + fetchAhead; next < len(rows) {
+			t.layer.arena.fetch(rows[next].row, len(c.key())+maxListedValue)
+		}
 		switch {
 		case c[flagsAt]&purged != 0 || l.marks.of(c) < l.index.from:
 		case c[flagsAt]&older != 0:

@@ -62,6 +62,7 @@ func (s *Store) Freeze(at Position) *Checkpoint {
 	if s.scans > 0 {
 		panic(fmt.Sprintf("store: freezing at %v during %d scans", at, s.scans))
 	}
+	s.endPass()
 	s.recorder.settle(&s.active.arena)
 	s.checkpoint = &Checkpoint{disk: s.disk, rows: s.active, at: at, muchAsked: s.filters.takeMuchAsked()}
 	s.frozen = s.active
@@ -99,6 +100,7 @@ func (s *Store) Finish(c *Checkpoint) {
 	clear(s.diskGaps)
 	s.durable = c.at
 	s.frozen = new(layer)
+	s.active.cancelled = unwritten
 	s.checkpoint = nil
 	c.rows = nil
 }
@@ -167,7 +169,7 @@ func (c *Checkpoint) fill(parts *ingestWriter) (err error) {
 // bottom level and has no reason to rewrite it.
 func (c *Checkpoint) fillTable(parts *ingestWriter, number byte, t *table) error {
 	rows := c.carriage.sort(t, parts.pace)
-	c.lister.add(number, t, rows)
+	c.lister.add(number, t, rows, parts.pace)
 	c.garbage = c.disk.reclaimer.findGarbage(c.garbage, t, rows)
 	if !t.needOwnFile(rows) {
 		return c.addRows(parts, t, rows)

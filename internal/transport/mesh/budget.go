@@ -14,6 +14,8 @@ const (
 	fewestReplies = 60
 	// At each tick, the counts of replies so far are multiplied by replyDecay.
 	replyDecay = 0.7
+	// relayedRoundCost is how much more a round costs a node that relays, by its packets.
+	relayedRoundCost = 1.4
 )
 
 // A budget fits the latency budget of package loop to the hops and the commits that requests need at present.
@@ -36,17 +38,20 @@ func (m *Mesh) CountReplies(replies, chained int) {
 }
 
 // BudgetedInterval returns the batch interval that the node's load calls for, as far as the budget allows.
-// A relaying node always spends its whole budget, because even a light load gives it something to
+// A relaying node spends most of its budget at any load, because even a light load gives it something to
 // send on every link in every flush. A node with many packets in each flush exceeds the budget once it has hardly any time to
 // spare, because requests would then wait longer for its core than for its batches. This method is safe on any goroutine.
 func (m *Mesh) BudgetedInterval() time.Duration {
 	longest := time.Duration(m.budget.longest.Load())
 	needed := m.Runtime.BatchInterval()
+	if m.budget.isSpent.Load() {
+		needed = min(time.Duration(float64(needed)*relayedRoundCost), loop.LongestBatchInterval(1, 1))
+	}
 	if m.budget.yields.Load() {
 		longest = max(longest, needed)
 	}
 	if m.budget.isSpent.Load() {
-		return longest
+		return time.Duration(float64(longest) * loop.QuietShare(m.Runtime.BatchInterval()))
 	}
 	return min(longest, needed)
 }

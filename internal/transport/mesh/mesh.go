@@ -1,8 +1,8 @@
 // Package mesh carries messages between nodes. It has three jobs:
 //
 //   - It packs messages into few frames, because a packet costs far more than the bytes in it. See
-//     flush.go, and relay.go for large clusters.
-//   - It detects peers that do not answer or are slow. See peer.go and lag.go.
+//     flush.go, and relay.go and order.go for large clusters.
+//   - It detects peers that do not answer or are slow. See peer.go, lag.go and holdups.go.
 //   - It puts bounds on the peers' clocks. See clock.go.
 //
 // Delivery is best effort: a message may be lost, late or repeated. A caller that needs an answer
@@ -69,7 +69,9 @@ type Mesh struct {
 	handlers [kinds]handler
 	// decodedBytes is what Decode has made and Receive has not yet taken.
 	decodedBytes atomic.Int64
-	peers        map[uint64]*peer
+	// earlyBytes is the size of all the peers' early frames.
+	earlyBytes int
+	peers      map[uint64]*peer
 	// gone is told of each node that has refused a connection.
 	gone func(node uint64)
 	// active has the peers with which there is something to do, or lately was.
@@ -198,6 +200,7 @@ func (m *Mesh) finishFrame(frame []byte, p *peer, now time.Duration) []byte {
 		from: m.Self, to: p.id, boot: m.Boot, sent: now,
 		echoBoot: p.boot, echo: p.sent, held: now - p.heardAt,
 		number: p.framesSent, gaps: p.gaps, asksDirect: now < p.directUntil, crowded: now < m.crowdedUntil,
+		heldUp: m.HeldUp() > relayLimit,
 	}
 	frame = append(h.append(frame), p.frame...)
 	if p.frame != nil {
@@ -254,8 +257,21 @@ func (m *Mesh) receiveFrame(frame []byte, first *preamble, decoded []any) {
 	if first == nil && h.boot == p.boot && p.received.has(h.number) {
 		return // It has already come by its other path.
 	}
+	if first == nil {
+		p.relayedUntil = m.Runtime.Now() + activeFor
+	}
+	if m.isEarly(p, &h) {
+		m.keepEarly(p, h.number, frame, first)
+		return
+	}
+	m.deliverFrame(p, &h, rest, first, decoded)
+	m.takeEarly(p, 0)
+}
+
+// deliverFrame hands the messages that follow a header to their handlers.
+func (m *Mesh) deliverFrame(p *peer, h *header, rest []byte, first *preamble, decoded []any) {
 	m.activate(p)
-	if !m.acceptHeader(p, &h, first) {
+	if !m.acceptHeader(p, h, first) {
 		return
 	}
 	for {
@@ -307,6 +323,7 @@ func (m *Mesh) activate(p *peer) {
 func (m *Mesh) tick() {
 	now := m.Runtime.Now()
 	m.readOwnClock(now)
+	m.holdUps.tick()
 	m.reviewLag(now)
 	for _, p := range m.active {
 		m.reviewState(p, now)

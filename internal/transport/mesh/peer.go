@@ -60,6 +60,9 @@ type peer struct {
 	sent, heardAt time.Duration
 	owedEcho      bool
 	received      frameWindow
+	// early has the frames that wait for their turn, in order. One may do so until relayedUntil; see order.go.
+	early        []earlyFrame
+	relayedUntil time.Duration
 	// gaps counts the losses that we have noticed in the peer's frames, and remoteGaps those that
 	// it has noticed in ours. lossAt is when the latest loss or restart was noticed.
 	gaps, remoteGaps uint64
@@ -144,6 +147,9 @@ func (m *Mesh) acceptHeader(p *peer, h *header, first *preamble) bool {
 	}
 	if h.asksDirect {
 		p.asksDirectUntil = now + directFor/2
+	}
+	if h.heldUp {
+		p.slowUntil = now + avoidFor/4
 	}
 	p.boot = h.boot
 	p.received.add(h.number)
