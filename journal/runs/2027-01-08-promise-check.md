@@ -244,3 +244,75 @@ pauses, stutters, reboots and wiped disks. It plants four violations in the jour
 | 93204 | `2ab787d0` | Recorder, with no other cluster beside it: `-faults wipe,stale,rebootall,killall,kill -power` | Held. With a live majority, no timer was more than 1.3 s late. |
 
 Not checked: more than about 100 writes a second; more than seven nodes, and so relays; how often the shorter way of answering was taken; the Go client; Kafka; TLS and OIDC; the tenants' shares under overload; `verify`.
+
+# The fourth check: high rates, real clients and relays
+
+A language model made this check without reading the engine, on four cores and with one cluster at a time. No rule of the recorder was changed. It can now pin each node to one core.
+In the first runs the host withheld up to 57% of the cores' time, so those say little about bounds on time. The table gives that share as *steal*.
+
+The script *torrent* runs an instance through a job, one or two messages beside a signal, a timer and a script, on nodes that are pinned to one core each. Each attempt draws a node and a client: the Go client, REST, the Zeebe protocol,
+or Camunda's clients for Java and Node.js and pyzeebe. Some attempts are abandoned, sent twice at once, or repeated later. The variables, of up to 300 KB, are a function of the tenant and the request.
+Its faults are kills, stops, pauses, stutters, losses of power that drop unsynced writes, wiped and older disks, and two logs whose ends are damaged in a loss of power.
+
+| Promise | What *torrent* requires |
+|---|---|
+| Outcomes, P1, P4 | Every journal has each acknowledged write once, with its own bytes, key and stamp, and no refused one. No job is handed out after its completion. Repeats get the first answer. A node answers within 12 s. |
+| P2 | Two messages keep their order, one without a time to live finds the next wait, and a status names the taker. A later instance gets no message again. |
+| P3, P5 | A signal reaches each wait that was open throughout, once, and no later wait. A timer fires once, never early, and within 5 s. |
+| P6, P8 | Reads, views and searches show what was acknowledged. The counts equal the journals, the replicas' digests are equal, and nodes become ready by themselves. |
+| TLS, OIDC, tenants | With narrow tokens that expire every 30 s, no tenant reads another's instance, and no role does more than it may. |
+| Connectors and exports | Each Kafka record and webhook call takes effect once, and both exports equal the journals, while their processes are killed and paused. |
+| Continuous backups | A restored point has all before its `TIME` and nothing after its `UNTIL`. |
+| HTTP | Pipelined, fragmented, chunked and half-closed requests get their own answers, beside others that are cut off. |
+
+## Findings of the fourth check
+
+**F15 is explained, and comes from the first release.** `55b86ba7` writes `SIGNAL_RECEIVED` without a `key` if it delivers a signal while another shard is down. With two of four nodes paused, it did so in 108 of 288 deliveries,
+and the new build in none. Seed 94152 had 612 such events, and those that were traced came before the switch. A search by `signalKey` cannot find them, and the manual now says so. The data of 93252 is gone, so that run is explained only by its likeness.
+
+**F16. A restore could silently take a copy's backup for the cluster's. Fixed.** The runbook restores a copy with the usual flags, so that copy added its own points to the same `--backup-dir`. A later `--restore` of that folder took the newest point of any cluster.
+A folder whose clusters ran side by side is now refused, as seen on `2c44db3f`, and the runbook gives the copy a folder of its own.
+
+**F17. The first release's exporter files every tenant's events under `<default>`.** In seed 94160 it ran on for 11 s after the switch, and misfiled 3,077 events. The changelog now has the upgrade step and the repair.
+
+**F18. Two answers to a used request id differ from the contract's.** A true repeat of a request to a key gets 422 if only one attempt names the tenant. A `worker:` token that sends other content gets 404. Both are now [known issues](../bugs/2027-01-08-request-ids-and-scopes.md).
+Later runs of *torrent* avoid the first and only count the second.
+
+**F19. The changelog lacked three changes,** which showed when about 100 requests and 13 commands were sent to both releases. A definition's `name` is no longer its id, an unknown tenant gets 404, and two routes have a new `operationId`.
+
+**F20. A wiped node took 56 s to be ready, of the 60 s that P8 allows.** That was in seed 94162, on one busy core with 512 MiB. The next longest was 36 s.
+
+The README's tour, with and without its third node, the guide's commands with its Python and Java tests, and all four runbooks worked on `d22fe3dc`, apart from F16.
+
+## Runs of the fourth check
+
+**No run that was judged lost or doubled an acknowledged write, or mixed the data of two requests.** Runs have three nodes unless they say otherwise, and a rate is in instances a second, each with about 3.3 writes.
+*torrent* caught 8 of 8 plants in every judged run but 94152 and 94165, which had no journal that suited them.
+
+| Seed | Commit | Run | Writes | Steal | Verdict |
+|---|---|---|---|---|---|
+| 94101 | `2ab787d0` | Recorder: 24 nodes | 0 | about 50% | **Void:** its nodes were starved, and it could not deploy. |
+| 94151 | `2ab787d0` | Rate 1,000, and a restore | 34,926 | about 50% | Held |
+| 94152 | `2ab787d0` | An upgrade, with many signals | 36,345 | 57% | **F15.** The rest held. |
+| 94153 | `2ab787d0` | TLS, OIDC, tenants, the stock clients and a restore | 7,389 | 51% | F18. The rest held. |
+| 94154 | `2ab787d0` | An upgrade with TLS, Kafka and PostgreSQL | 16,802 | 55% | F18. **Void for connectors and exports:** the script misnamed a column. |
+| 94155 to 94157 | `2ab787d0`, `d22fe3dc` | | 0 | | **Void:** an earlier run's nodes still had their ports. |
+| 94158 | `d22fe3dc` | Four nodes grow to six, on three cores, with many signals | 32,748 | 38% | **F18,** after which the script left 16 instances waiting. 12 timers were late, by up to 5.4 s in the four that were traced, as a shard split beside a dead node. That is void for timing. |
+| 94159 | `d22fe3dc` | 24 nodes | 7,742 | 37% | Held |
+| 94160 | `d22fe3dc` | As 94154 | 5,811 | 35% | **F17.** Before the switch, the starved nodes of the first release took up to 15 s to answer, and fired one timer late. |
+| 94161 | `d22fe3dc` | Rate 1,500, with bursts | 399,575 | 6% | **Void:** the script did not sync an older copy, so the last loss of power destroyed it, and the shards waited: lost-disk-beside-reboot. Earlier, the nodes and the script's own unmounting stalled for about 25 s, with late timers and answers. The host's disk is the likely cause, and was measured only from the next run on. |
+| 94162 | `d22fe3dc` | As 94161 | 636,863 | 2% | Held. F20 |
+| 94163, 94164 | `d22fe3dc` | Rates 2,500 and 3,200, with twelve wipes | 2,937,004 | 2% | Held |
+| 94165 | `d22fe3dc` | A wiped or older disk beside a replica that lags and one that is down, and a restore | 141,831 | 16% | Held |
+| 94102 | `262b3a7d` | Recorder: 24 nodes, `-faults plain`, 496,512 relayed frames | 6,570 | 16% | Held |
+| 94251 | `262b3a7d` | Rate 3,000, with bursts and losses of power | 732,065 | 4% | Held |
+| 94201 | `262b3a7d` | Recorder: `-faults all -power` | 34,902 | 9% | Held. 44 of 44 plants were caught. |
+| 94252, 94254 | `262b3a7d` | Two damaged logs in each of ten losses of power | 433,755 | 6% | Held. The shards waited seven times until the disks were put back, and went on three times. 94252 hit a small file beside the log instead of its end. |
+| 94253 | `262b3a7d` | As 94153, with Kafka and PostgreSQL | 29,856 | 2% | Held, with seven false alarms. The script took jobs from Java's stream for answers to a later poll. The four that were traced had been handed out twice at a change of leader. |
+| 94202 | `262b3a7d` | Recorder: growth, and the stories that are played only by name | | 10% | Held |
+| 94255, 94256 | `4747a75c` | Mostly REST and Zeebe's protocol, with unusual HTTP, without and with TLS | 182,282 | 9% | Held |
+| 94257 | `4747a75c` | Rate 3,000 with bursts of 15,000, wide signals and a restore | 728,941 | 8% | Held. A refusal took at most 2.0 s, a signal 1.5 s, and a timer was at most 1.0 s late. |
+| 94258 | `4747a75c` | As 94154 in one tenant, with growth and a restore | 80,246 | 11% | Held |
+| 94259 | `4747a75c` | 27 nodes, with TLS and tenants | 29,485 | 5% | Held |
+| 94203 | `2e2963f5` | Recorder: `-faults harsh -power -aim -tokens`, six nodes, 37 moves | | 12% | Eight timers were over 5 s late, and at most 5.8 s: slow-pair-late. The rest held. |
+| 94204 | `2e2963f5` | `verify --schedule floods --duration 1m --nodes 3 --rate 15` | 22,203 | 11% | Held |
