@@ -164,6 +164,7 @@ func TestAReplicaThatOnlySkippedATermDoesNotOutdateItsFormerDisk(t *testing.T) {
 			restartB()
 			if allHaveHeard {
 				w.awaitReady() // Each of A's replicas has kept its floor, and so is a witness.
+				w.mustKeep(starts)
 			} else {
 				w.mustSay(a, "has lost its data, and so have nodes")
 			}
