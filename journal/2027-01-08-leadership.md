@@ -59,3 +59,11 @@ replica won again, and the two went round for a minute in one seed of 120. The h
 - That a shard moves away from a busy neighbour is shown only by a unit test.
 - While no quorum of clocks agrees, [the lead goes round](bugs/2027-01-08-clockless-leaders-rotate.md).
 - Only the lead moves. A busy key's shard stays as busy, and a slow machine still serves its own clients.
+
+## A pause that counted twice
+
+`TestABusyHostCausesNoElection` failed on one of 120 seeds after other changes had shifted its timing. We first blamed the comparison with the better of two followers at each tick, and kept to one follower
+for as long as the sum was above zero. That did not help, and was dropped. The trace showed that a sync which spanned a pause of 308 ms counted as 297 ms of the disk, beside 163 ms for the pause itself.
+A replica now takes its lateness off its own sync. What it reports to others still has both, which errs towards fewer elections.
+
+The share of time for which a node is held up now ignores stops of 400 ms or more. One such pause had kept a node from taking its leads back for several more seconds. Repeated ones are left to the measure of delay.

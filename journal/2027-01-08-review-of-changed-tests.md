@@ -46,3 +46,8 @@ They no longer compiled. Each passes with the new names, and the project already
 
 The shard's tests also passed with a rehearsal after every commit that sets a timer which is bound to fire. Reading the changes found one bug: after a lost receipt and an accepted loss or
 an order to set something aside, a message could reach two instances. Answers in receipts were [taken back](2027-01-08-fewer-things.md) for that, together with their changes to the tests.
+
+## A wiped node that has heard from both peers
+
+`TestAReplicaThatOnlySkippedATermDoesNotOutdateItsFormerDisk` failed on 1 to 2% of seeds, on `d22fe3dc` too. It expected the node to wait, which is right only if one of its replicas has not yet heard from both peers.
+In those seeds all had, and so were witnesses. The test now demands there that the cluster goes on with every instance, and elsewhere what it did before. A second reader checked that on 300 seeds, and had the instances read before the former disk returns.
