@@ -1,7 +1,7 @@
 # The tail on many machines
 
 Date: 2027-01-08
-Status: current. It continues [three crossings](2027-01-08-three-crossings.md).
+Status: current. The night's timers meet their goal, and 400 machines have a score. **It is still not flat.** This continues [three crossings](2027-01-08-three-crossings.md). The [reports](runs/results/README.md) are `tail-*`.
 
 ## The questions for separate machines
 
@@ -53,7 +53,7 @@ A single cell does not measure its hold-ups. One lead may be a third of its work
 - **A frame that overtakes another waits for it,** for up to 80 ms (`mesh/order.go`). At 1,200 a second, bypasses fell from 334 packets a second to 10, machines were 3 points less busy, the median fell from 54 to 51 and a window's p99 from 98 to 85.
 - **A leader's replies and envelopes always leave at once.** They used to wait if the overlay had just been flushed. A write's time in the mesh fell from 18.0 to 16.6, for 9% more packets.
 - **Three rings,** and an interval under load that is 1.4 times as long. At 1,450 a second with residents, a window's p99 was 111 with neither, 106 with the rings, 104 with 1.5 times the interval, and 101 with both. The rings cut the time in the mesh from 19.0 to 16.2.
-- **A node that relays defers no receipts.** In that run deferring saved nothing, since one of a node's six groups nearly always has a late replica. It made a commit 7.5 instead of 6.9, and a window's p99 111 instead of 104.
+- **A node that relays defers no receipts.** In that run deferring saved nothing, probably since one of a node's six groups nearly always has a late replica. It made a commit 7.5 instead of 6.9, and a window's p99 111 instead of 104.
 
 ## What lost
 
@@ -72,3 +72,45 @@ The intervals are near a flat optimum. Whatever shortens a wait adds load, and t
 | Reading ahead the mailboxes whose waits a signal closes (`c0bd5139`) | Half of 48 nodes had it, by turns, in four nights. A node's summed lateness had medians of 197, 426, 250 and 144 s with it, and 234, 224, 193 and 223 without. |
 
 Moving slots between cells was not built. Most slow spells lasted a minute or two, and other machines were the worst in each run, so a move would mostly come too late.
+
+## The scores
+
+These have 200,000 residents a node, and holds of two minutes. The machines' memory was touched beforehand, and chrony kept their clocks.
+
+**The first attempt, on `40cebd14`, gave no score, and we broke it off.** The p99 of 48 was 177 to 395 ms from 670 to 1,350 a second a node, and that of 12 was 117 to 677 ms from 750 to 2,000. Over six seconds, thirteen of the 60 machines
+lost 26 to 52% of their time to their hosts, and one generator lost 30%. Moving the lead does not cure that, because such a machine still serves its share of the clients.
+
+The second ran `97b937ac` on other machines. Its generators were the 18 least disturbed of 21, and the servers were not chosen. Both small clusters searched at the same time, beside the nights of the 400.
+Their later holds also overlapped the search of the 400, which may have shared their hosts.
+
+| Nodes | Score | Share of 12 | Best probe, for a core | Holds that missed, with their p99 | Frames a second, and peers | The score of `a2e60707` |
+|---|---|---|---|---|---|---|
+| 12 | 1,155 | | 1,438 | 1,438 (128), 1,338 (102) | 1,630 and 11 | 813 |
+| 48 | 934 | 81% | 1,006 | 1,006 (109) | 2,010 and 8.5 | 257 |
+| 400 | 499 | 43% | 500 | none | 2,420 and 10 | none |
+
+**Those shares are on the kind side.** Twelve missed 1,338 by 2 ms, and the search then stepped down by 14%. By the best probes, the shares are 70% and 35%. The earlier build ran on other machines, so the last column does not isolate these changes.
+
+## The night
+
+Two nights on the 400 had their latest timers 1.9 and 1.6 s late, against 4.7 s before. The last deliveries took 1.5 and 2.8 s, and we did not find out why the second took longer. Nothing that was kept is aimed at a burst, so we take the gain to come from the
+slowest machines' passing their leads on beforehand. That was not measured by itself. Four rehearsals on 48 other machines gave 1.5 to 1.8 s.
+A node was lost by SIGSTOP, and `verify` did not run beside it. The nodes were restarted only before the first night, and the page caches were dropped before both. After the first a node had 82 peers on average, and after the second 19, which we have not explained.
+
+## What is in the way
+
+**The hops.** At their scores, the nodes of all three sizes use about 0.8 of a core, and a publication's median is 47, 54 and 60 ms. On 400 its p99 is only 1.6 times that, so little of the tail is left to remove.
+Three crossings of three hops each wait nine times for a flush and a link, and quicker flushes cost the time that they gain. A client that knows the shards would save most of two crossings. Nodes that only relay would save a hop in each.
+Machines with more cores should also be flatter, since the rounds cost the same on any node. None of these has been tried here.
+
+## One machine
+
+These are one-core nodes with 3,000 residents each, at `30296522`. Each rate of 12 s had a fresh cluster, and the best was then held for two minutes at 5% less.
+**The runs on 12 are void,** because the machine's cores waited 1,360 s for their host in 330 s. All of them missed, down to 1,760 a core. The probes of `shipments` on 24 were disturbed too, which made its hold too easy.
+
+| A second for each core, with the p99 in ms | Probes within the limits | Beyond them | The hold |
+|---|---|---|---|
+| `shipments` on 24 | 1,498 (87), 1,542 (76) | 1,594 (113), 1,772 (232) | 1,464 (46) |
+| `early` on 24 | 1,702 (88), 1,759 (100), 1,811 (99) | 1,872 (102) | 1,720 (81) |
+
+Against [an earlier build's](2027-01-08-three-crossings.md#one-machine) best probe on 12, which was warm, that of `early` is 82%.
