@@ -280,7 +280,7 @@ Later runs of *torrent* avoid the first and only count the second.
 
 **F19. The changelog lacked three changes,** which showed when about 100 requests and 13 commands were sent to both releases. A definition's `name` is no longer its id, an unknown tenant gets 404, and two routes have a new `operationId`.
 
-**F20. A wiped node took 56 s to be ready, of the 60 s that P8 allows.** That was in seed 94162, on one busy core with 512 MiB. The next longest was 36 s.
+**F20. A wiped node took 56 s to be ready, of the 60 s that P8 allows.** That was in seed 94162, on one busy core with 512 MiB. The next longest was 40 s.
 
 The README's tour, with and without its third node, the guide's commands with its Python and Java tests, and all four runbooks worked on `d22fe3dc`, apart from F16.
 
@@ -309,10 +309,21 @@ The README's tour, with and without its third node, the guide's commands with it
 | 94201 | `262b3a7d` | Recorder: `-faults all -power` | 34,902 | 9% | Held. 44 of 44 plants were caught. |
 | 94252, 94254 | `262b3a7d` | Two damaged logs in each of ten losses of power | 433,755 | 6% | Held. The shards waited seven times until the disks were put back, and went on three times. 94252 hit a small file beside the log instead of its end. |
 | 94253 | `262b3a7d` | As 94153, with Kafka and PostgreSQL | 29,856 | 2% | Held, with seven false alarms. The script took jobs from Java's stream for answers to a later poll. The four that were traced had been handed out twice at a change of leader. |
-| 94202 | `262b3a7d` | Recorder: growth, and the stories that are played only by name | | 10% | Held |
+| 94202 | `262b3a7d` | Recorder: growth, and the stories that are played only by name | 21,673 | 10% | Held |
 | 94255, 94256 | `4747a75c` | Mostly REST and Zeebe's protocol, with unusual HTTP, without and with TLS | 182,282 | 9% | Held |
 | 94257 | `4747a75c` | Rate 3,000 with bursts of 15,000, wide signals and a restore | 728,941 | 8% | Held. A refusal took at most 2.0 s, a signal 1.5 s, and a timer was at most 1.0 s late. |
 | 94258 | `4747a75c` | As 94154 in one tenant, with growth and a restore | 80,246 | 11% | Held |
 | 94259 | `4747a75c` | 27 nodes, with TLS and tenants | 29,485 | 5% | Held |
-| 94203 | `2e2963f5` | Recorder: `-faults harsh -power -aim -tokens`, six nodes, 37 moves | | 12% | Eight timers were over 5 s late, and at most 5.8 s: slow-pair-late. The rest held. |
+| 94203 | `2e2963f5` | Recorder: `-faults harsh -power -aim -tokens`, six nodes, 37 moves | 31,560 | 12% | Eight timers were over 5 s late, and at most 5.8 s: slow-pair-late. The rest held. |
 | 94204 | `2e2963f5` | `verify --schedule floods --duration 1m --nodes 3 --rate 15` | 22,203 | 11% | Held |
+| 94205 | `2c44db3f` | Recorder: `-scenario elections -power`, with `--trust-state-dir` | 15,475 | 47% | Held |
+| 94260 | `2c44db3f` | Rate 2,000, with `--trust-state-dir`, tenants and growth | 77,855 | 51% | Held. Its starved nodes took up to 8.8 s to refuse, and refused results and messages too. |
+| 94206 | `2c44db3f` | Recorder: `-mixed 3000` | 29,181 starts | 41% | Held |
+| 94261 | `97b937ac` | Rate 1,500 in 256 MiB, with bad disks and damaged logs | 210,243 | 2% | Held |
+| 94207 | `97b937ac` | `verify --schedule aimed --duration 1m --rate 10` | 89,315 | 15% | Held |
+| 94301 | `4caec26b` | Recorder: `-faults all -power` | 21,507 | 15% | Held. 44 of 44 plants were caught. |
+| 94351 | `4caec26b` | Rate 2,500, with bursts, losses of power, a wipe and damaged logs | 459,743 | 9% | Held |
+| 94352 | `4caec26b` | As 94253 | 19,607 | 3% | Held |
+| 94353 | `4caec26b` | An upgrade, with tenants, growth and a restore | 114,744 | 11% | Held |
+| 94302 | `08785087` | Recorder: 24 nodes, `-faults plain`, 398,705 relayed frames | 5,799 | 15% | Held |
+| 94354 | `08785087` | As 94255 | 119,993 | 17% | Held |
