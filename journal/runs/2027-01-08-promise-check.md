@@ -282,7 +282,7 @@ Later runs of *torrent* avoid the first and only count the second.
 
 **F20. A wiped node took 56 s to be ready, of the 60 s that P8 allows.** That was in seed 94162, on one busy core with 512 MiB. The next longest was 40 s.
 
-The README's tour, with and without its third node, the guide's commands with its Python and Java tests, and all four runbooks worked on `d22fe3dc`, apart from F16.
+The README's tour, with and without its third node, the guide's commands with its Python and Java tests, and all four runbooks worked on `d22fe3dc`, apart from F16. They were repeated on `08785087`, which refused the mixed folder.
 
 ## Runs of the fourth check
 
@@ -327,3 +327,7 @@ The README's tour, with and without its third node, the guide's commands with it
 | 94353 | `4caec26b` | An upgrade, with tenants, growth and a restore | 114,744 | 11% | Held |
 | 94302 | `08785087` | Recorder: 24 nodes, `-faults plain`, 398,705 relayed frames | 5,799 | 15% | Held |
 | 94354 | `08785087` | As 94255 | 119,993 | 17% | Held |
+| 94303 | `08785087` | As 94301 | 13,940 | 16% | Held. 44 of 44 plants were caught. |
+| 94355 | `08785087` | Rate 2,500, with bursts, losses of power, an older disk and damaged logs | 292,478 | 6% | Held |
+
+Not checked: separate machines; S3; an export after a restore; the tenants' shares under overload; the guide's Go and TypeScript tests; an hour of `verify`; the simulation; `make test`, `make demo` and the packages.
