@@ -331,3 +331,15 @@ The README's tour, with and without its third node, the guide's commands with it
 | 94355 | `08785087` | Rate 2,500, with bursts, losses of power, an older disk and damaged logs | 292,478 | 6% | Held |
 
 Not checked: separate machines; S3; an export after a restore; the tenants' shares under overload; the guide's Go and TypeScript tests; an hour of `verify`; the simulation; `make test`, `make demo` and the packages.
+
+## The reproductions of earlier bugs
+
+They ran on `125ca92c`, on twelve cores of a busy machine. All 26 bugs that were found at `55b86ba7` and have a script stayed mended. Of the 121 found at `5c48dae` that have one, 112 held.
+
+| The other nine | Verdict |
+|---|---|
+| fence-blocks-majority, unfit-signals-accepted, reboot-beside-dead | They stand, as at `55b86ba7`, and are known issues. |
+| model-parsing-unmetered | A signal took 5.8 s. Side by side on quieter cores, it took 3.8 s on `08785087` and 5.5 s on `55b86ba7`. |
+| outbox-window-stalls | **It stands, and held at `55b86ba7`,** also in that comparison. The last of 150 large messages was acknowledged after 5 s instead of 8, but 15 attempts [got 504](../bugs/2027-01-02-outbox-window-stalls.md). |
+| signal-twice-after-split, barrier-second-message, one-timer-a-batch | Their scripts use names that the core no longer has. The tests that their entries name are in `make test`. |
+| alert-no-replica-left | It did not run, for lack of Prometheus. |
