@@ -31,6 +31,8 @@ Each of three one-core nodes ran one of two builds under one load, in two runs b
 **So the earlier estimate of 8% was about right, and our hope for a fifth was not.** Over two fifths of what is left is the kernel's one read and one write, and no part of ours has over 2% of a node.
 A request took 45 µs in those runs and under 20 on a saturated node, probably because a small batch finds the code and the sockets out of the cache. The hall's lingering was not measured by itself.
 
+**The goal of 2,800 a core is missed.** In [the published runs](runs/2027-01-08-throughput.md#after-the-fourth-round-of-speed-work), Zeebe's protocol missed the limits at 2,570 with 346 µs, and REST at 2,300 with 439.
+
 ## The stream
 
 The gateway, the frontend and the router are 15 to 17% of a node, against an assumed floor of 5%. **No step among them is large, and they are unchanged.** These are shares of 53 s of profiles at 9,000 shipments a second.

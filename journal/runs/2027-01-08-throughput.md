@@ -118,3 +118,38 @@ These are probes of 7 s with 1,000 residents a node, as rate and worst p99. Each
 | `55b86ba7`, `mixed` | 3,000: 101; 2,609: 143; 2,268: 78; 2,439: 137 |
 
 So `chain` has 1.6 times its first release's rate, and `mixed` 2.7 times.
+
+## After the fourth round of speed work
+
+The build was `eb20d62`, with a new profile. `scripts/bench-throughput.sh` made all these runs on one machine, whose memory was touched beforehand. The generators had 9 and 17 cores.
+In the three rounds the builds ran side by side for two minutes, and changed cores each time. The host withheld next to nothing.
+
+| Round | Build | Offered a second | Limits | Starts refused | µs a shipment | Worst p99 | Start | Publication | Nodes busy | KB written a shipment |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | `eb20d62` | 11,500 | missed | 0 | 209 | 105 | 20/56 | 29/105 | 78% | 9.0 |
+| 1 | `5c48dae` | 10,000 | kept | 0 | 219 | 67 | 36/67 | 36/67 | 71% | 15.9 |
+| 2 | `eb20d62` | 10,100 | kept | 0 | 225 | 61 | 16/37 | 23/61 | 74% | 8.7 |
+| 2 | `5c48dae` | 10,600 | kept | 0 | 213 | 73 | 37/73 | 37/73 | 74% | 15.5 |
+| 3 | `eb20d62` | 10,800 | missed | 62,573 | 223 | 630 | 18/349 | 28/630 | 75% | 8.6 |
+| 3 | `5c48dae` | 11,200 | missed | 44,675 | 208 | 413 | 39/280 | 39/413 | 74% | 15.4 |
+
+**The best rate that was kept is 95% of `5c48dae`'s, where the goal was twice that.** Both clusters stalled in the third round, with their usual medians. That suggests their shared disk, but the cause was not found out.
+
+The hold ran beside the other rows in turn, while the host withheld 0.6% of the CPU time. Runs of 30 s had 20,000 residents a node.
+
+| Run | Offered a second | Limits | Starts refused | µs | Worst p99 | Start | Publication | Nodes busy | KB written |
+|---|---|---|---|---|---|---|---|---|---|
+| The hold of ten minutes | 9,600 | kept | 0 | 241 | 93 | 18/53 | 26/93 | 77% | 9.4 |
+| Zeebe, two minutes | 7,700 | missed | 245 | 346 | 145 | 25/76 | 38/142 | 87% | 9.0 |
+| REST, two minutes | 6,900 | missed | 57,483 | 439 | 507 | 37/157 | 63/358 | 92% | 8.3 |
+| Half the score, 30 s | 5,100 | kept | 0 | 389 | 26 | 8/17 | 12/26 | 59% | 12.1 |
+| `early`, 30 s | 8,300 | kept | 0 | 273 | 47 | 13/27 | 15/38 | 69% | 9.1 |
+| `mixed`, 30 s | 5,100 | kept | 0 | 428 | 64 | 15/53 | 20/64 | 70% | 13.5 |
+| `chain`, 30 s | 2,700 | kept | 0 | 850 | 51 | 21/51 | | 77% | 50 |
+| Nearly idle, 10 s | 30 | kept | 0 | | 5 | 1.7/3.4 | 2.8/4.8 | 15% | |
+
+After the hold, one node's stores had 6,556 MiB for 5,758,896 shipments and 600,000 residents, or 1.08 KB each. Against 10,100, `early` has 82% by what was offered, and just under 80% by the 8,068 that it completed.
+That compares a short run with a longer one, which flatters it. Six-core nodes were not run again.
+
+The last runs are void, because the host withheld over a third of the CPU time. Restate, on the hold's cores, had a p99 of 361 ms at 400 a second and of 2,504 ms at 550, with 6.4 ms of CPU time a shipment.
+Beside it, Zeebe's protocol and REST were overloaded at 8,400.
