@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
@@ -108,7 +109,9 @@ func (p *producer) run(ctx context.Context) error {
 	if err != nil {
 		return finalError{err}
 	}
-	defer p.kafka.Close()
+	closeClient := sync.OnceFunc(p.kafka.Close)
+	defer closeClient()
+	defer context.AfterFunc(ctx, closeClient)() // Nothing else ends the wait for records that a cancelled client still has.
 	cursors, err := p.resume(ctx)
 	if err != nil {
 		return err
