@@ -119,3 +119,16 @@ These ran on `71a46517` with `PERCENT=95`, in this order. No answer was wrong in
 
 Only the first pair says anything about the engine. At 95% of the rate, the cluster with backups used 1.6% more CPU time than the other. **So the spikes did not recur, but the cost is near 5% and may be
 a little above.** Neither cluster's score was found.
+
+Six more pairs ran on `49d04d0c`, in this order and on the same growing data. The host withheld next to nothing, and no answer was wrong.
+
+| Shipments a second, with and without backups | Limits | CPU time for a shipment | p99 |
+|---|---|---|---|
+| 9,500 and 10,000 | kept and kept | 249 and 235 µs | 83 and 75 ms |
+| 9,975 and 10,500 | kept and missed | 242 and 227 µs | 95 and 106 ms |
+| 9,595 and 10,100 | missed and missed | 248 and 235 µs | 126 and 120 ms |
+| 9,215 and 9,700 | missed and missed | 258 and 243 µs | 225 and 234 ms |
+| 8,835 and 9,300 | missed and missed | 310 and 278 µs | 304 and 267 ms |
+| 8,455 and 8,900 | missed and missed | 1,313 and 1,120 µs | 81 and 341 ms |
+
+Only the second pair brackets a score, and it narrowly supports a cost of at most 5%. Both clusters then got worse at falling rates. The logs were not kept, and the cause is unknown.
