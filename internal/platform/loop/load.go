@@ -1,9 +1,7 @@
 package loop
 
 import (
-	"cmp"
 	"math"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -110,10 +108,8 @@ func (s *System) SetLostShare(share float64) { s.working.lostPerMille.Store(int3
 
 // BatchInterval implements Runtime.
 func (s *System) BatchInterval() time.Duration {
-	return min(intervalCap, shortestBatchInterval+time.Duration(max(s.working.extraInterval.Load(), s.controlling.extraInterval.Load())))
+	return shortestBatchInterval + time.Duration(max(s.working.extraInterval.Load(), s.controlling.extraInterval.Load()))
 }
-
-var intervalCap, _ = time.ParseDuration(cmp.Or(os.Getenv("EXPERIMENT_INTERVAL"), "1s"))
 
 // YieldToLoops is for bulk work to call every millisecond or so. It waits a little while
 // the loops need every core. The kernel would give such work an equal share, and a
