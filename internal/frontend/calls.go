@@ -20,11 +20,12 @@ import (
 // a part of it, so that running instances can go on when that part is full.
 const maxLoad, maxLoadForStarts = 100_000, 40_000
 
-// Beyond maxLoadForHeld, a write whose shard has kept it waiting for longestHold is answered UNKNOWN. Such writes usually
-// wait for another shard that is down, and would otherwise take the room of the requests that do not need that one.
-const maxLoadForHeld, longestHold = maxLoadForStarts / 2, time.Second
+// A write that its shard has kept waiting for heldAfter may need another shard that is down. Up to maxHeldLoad, such
+// writes are counted apart, so that they cannot crowd out those that do not need it. That is room until their deadlines
+// for as many as can come without filling maxLoadForStarts in their first two seconds.
+const maxHeldLoad, heldAfter = 100_000, time.Second
 
-// maxReadLoad bounds the reads in the same way. They are counted apart, so that they cannot crowd out writes.
+// maxReadLoad bounds the reads. They too are counted apart, so that they cannot crowd out writes.
 const maxReadLoad = 40_000
 
 // A caller sends requests through the router, bounds how many the node holds, and turns what the
@@ -35,6 +36,8 @@ type caller struct {
 	load atomic.Int64
 	// readLoad is the same for reads, which load leaves out.
 	readLoad atomic.Int64
+	// heldLoad is the same for the writes that stepAside has taken out of load. It changes only on the loop.
+	heldLoad atomic.Int64
 	// gatherings weighs the reads of many shards, from before their calls are made.
 	gatherings load
 	shedder    flow.Shedder
@@ -59,6 +62,7 @@ type call struct {
 	caller     *caller
 	weight     int64
 	isEnvelope bool
+	isHeld     bool
 	// receipt is what the shard answered beside the response, if anything.
 	receipt *record.Receipt
 	done    func(*api.Response)
@@ -155,6 +159,8 @@ func (c *call) isWrite() bool { return c.Kind == wire.Call_WRITE || c.Kind == wi
 func (c *call) counter() *atomic.Int64 {
 	if c.Kind == wire.Call_READ {
 		return &c.caller.readLoad
+	} else if c.isHeld {
+		return &c.caller.heldLoad
 	}
 	return &c.caller.load
 }
@@ -171,7 +177,8 @@ func (c *call) finish(response *api.Response) {
 // replied turns the router's outcome into one of the three that a write can have: done, refused with no
 // effect, or UNKNOWN. A write that is in doubt is never refused, whatever its last attempt was told.
 func (c *call) replied(reply *wire.Reply) {
-	if reply.GetStatus() == wire.Reply_NOT_YET && !c.isInTheWay() {
+	if reply.GetStatus() == wire.Reply_NOT_YET {
+		c.stepAside()
 		c.attempt()
 		return
 	}
@@ -212,9 +219,14 @@ func (c *call) replied(reply *wire.Reply) {
 	}
 }
 
-// isInTheWay reports whether a write has waited long, and the node needs its room.
-func (c *call) isInTheWay() bool {
-	return c.caller.load.Load() > maxLoadForHeld && c.Deadline-c.caller.Runtime.Now() < router.Timeout-longestHold
+// stepAside moves a write that has waited long to heldLoad. One that does not fit there stays in load, and so has new requests refused.
+func (c *call) stepAside() {
+	r := c.caller
+	if !c.isHeld && c.Deadline-r.Runtime.Now() < router.Timeout-heldAfter && r.heldLoad.Load()+c.weight <= maxHeldLoad {
+		c.isHeld = true
+		r.heldLoad.Add(c.weight)
+		r.load.Add(-c.weight)
+	}
 }
 
 // finishUnlessInDoubt answers UNKNOWN in place of the response if an earlier attempt may take effect.

@@ -399,3 +399,30 @@ func TestRequestsThatWaitForADeadShardCrowdOutNoOtherRequest(t *testing.T) {
 	})
 	require.Equal(t, api.Code_OK, started.GetCode(), started.GetDetail())
 }
+
+func TestAFullNodeAcknowledgesTheWritesWhoseHoldsEndInTime(t *testing.T) {
+	t.Parallel()
+	large := fmt.Appendf(nil, `{"note":%q}`, strings.Repeat("x", 1_000_000))
+	withSleepers(t, 1, func(w *world) {
+		paused := w.groups()[1].nodes[:2]
+		sleepers := make([]sleeper, 30)
+		for n := range sleepers {
+			box := w.boxOutside(paused)
+			start := startAt("sleeper", w.boxWhere(func(g group) bool { return g.needs(paused) }), box)
+			sleepers[n] = sleeper{w.command(start).Key, box}
+		}
+		all(w, sleepers, func(s sleeper) { w.mustHaveEvent(record.Key(s.key), record.MessageWaitOpened) })
+		w.sleep(time.Second) // The mailboxes hear of the waits.
+		faults := taskGroup{scheduler: &w.scheduler}
+		faults.spawn(func() { all(w, paused, func(n *node) { w.pause(n, 3*time.Second) }) })
+		began := w.now
+		all(w, sleepers, func(s sleeper) {
+			req := publication("paid", s.box, time.Hour)
+			req.GetPublish().Variables = large
+			_, response := w.exchange(w.others(paused...)[0], req)
+			w.must(response != nil && response.Code == api.Code_OK, "after %v, a publication got %v", w.now-began, response)
+			w.must(w.now-began >= 3*time.Second, "a publication has not had to wait")
+		})
+		w.must(w.eventually(time.Minute, faults.idle), "the fault never ended")
+	})
+}
