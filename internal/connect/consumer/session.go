@@ -80,7 +80,7 @@ func (s *session) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer s.side.Close()
+	defer broker.CloseWith(clients, s.side)()
 	s.topicID, s.partitionCount, err = s.lookUpTopic(ctx)
 	if err != nil {
 		return err

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
@@ -18,6 +17,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/millrace-io/millrace/internal/connect/broker"
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 )
@@ -109,9 +109,7 @@ func (p *producer) run(ctx context.Context) error {
 	if err != nil {
 		return finalError{err}
 	}
-	closeClient := sync.OnceFunc(p.kafka.Close)
-	defer closeClient()
-	defer context.AfterFunc(ctx, closeClient)() // Nothing else ends the wait for records that a cancelled client still has.
+	defer broker.CloseWith(ctx, p.kafka)()
 	cursors, err := p.resume(ctx)
 	if err != nil {
 		return err

@@ -1,0 +1,52 @@
+//go:build kafka
+
+package e2e
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/tools/export"
+	"github.com/millrace-io/millrace/internal/tools/localcluster"
+)
+
+// onBuffered is called for each record that a producer takes.
+type onBuffered func(*kgo.Record)
+
+func (f onBuffered) OnProduceRecordBuffered(record *kgo.Record) { f(record) }
+
+func TestAKafkaExportEndsIfItIsStoppedWithUnsentRecords(t *testing.T) {
+	t.Parallel()
+	k := newKafka(t, launch(t, localcluster.Config{Nodes: 1}).Nodes[0].Host).start()
+	config := export.Config{Cluster: "c", Workers: 1, Logger: slog.New(slog.DiscardHandler)}
+	config.Read = func(_ context.Context, cursor string, _ bool) (rest.Feed, error) {
+		return rest.Feed{Cursor: cursor + "1", Events: make([]rest.FeedEvent, 10)}, nil
+	}
+	// The producer does not know the topic's partitions during the first page, and knows them during the second.
+	for _, events := range []int{5, 15} {
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		hook := onBuffered(func(record *kgo.Record) {
+			if record.Topic == "events" {
+				events--
+			}
+			if events == 0 {
+				stop()
+			}
+		})
+		topic := export.Topic{Name: "events", Part: 1, Parts: 1, Options: []kgo.Opt{kgo.SeedBrokers(k.Address), kgo.WithHooks(hook)}}
+		ended := make(chan error, 1)
+		go func() { ended <- export.Kafka(ctx, config, topic) }()
+		select {
+		case err := <-ended:
+			require.NoError(t, err)
+		case <-boundedContext(t).Done():
+			require.Fail(t, "the export has not ended")
+		}
+	}
+}
