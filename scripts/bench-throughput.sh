@@ -7,11 +7,12 @@
 # Each argument is some cores, and the rows that run on them in turn. More than two clusters at a time disturb each other.
 # With `old-` in front, a row's nodes run the program $OLD. Unless a rate follows `=`, each run of a row moves towards
 # that row's limit. The folder $REPORTS carries the runs from one call to the next.
+# With `-short` at its end, a row has a tenth of the residents, and lasts for $SHORT or a minute.
 set -euo pipefail
 shopt -s nullglob
 
 all=${REPORTS:?name a folder for the reports}
-short="--duration 1m --residents 20000"
+short="--duration ${SHORT:-1m} --residents 20000"
 idle="--duration 10s --residents 0"
 
 # share gives a part of the best rate that `score` has kept.
@@ -31,12 +32,12 @@ rate() {
 	local row=${1#old-}
 	case ${row%-short} in
 	score) next "$1" 10800 ;;
-	zeebe) next "$1" 7000 ;;
-	rest) next "$1" 6000 ;;
+	zeebe) next "$1" 7400 ;;
+	rest) next "$1" 5800 ;;
 	six) next "$1" 52000 ;;
-	early) next "$1" 9000 ;;
+	early) next "$1" 9300 ;;
 	mixed) next "$1" 5400 ;;
-	chain) next "$1" 3100 ;;
+	chain) next "$1" 3200 ;;
 	hold) share 0.95 ;;
 	half) share 0.5 ;;
 	idle) echo 30 ;;
