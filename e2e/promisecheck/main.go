@@ -63,7 +63,7 @@ var (
 	keep         = flag.Bool("keep", false, "keep the nodes' data")
 	recheck      = flag.String("check", "", "only check this record")
 	plant        = flag.Bool("plant", false, "also plant violations in the record, and fail unless each is caught")
-	strict       = flag.Bool("strict", false, "fail on the notes too: what the contract excuses but the brief does not")
+	strict       = flag.Bool("strict", false, "fail on the notes too: what the guarantees excuse but their strictest reading does not")
 	timed        = flag.Bool("latencies", false, "also print how long each kind of write took to be acknowledged")
 	examples     = flag.Int("examples", 3, "how many violations of each rule to print")
 	show         = flag.String("show", "", "with -check: print this request, or this instance's journal")
