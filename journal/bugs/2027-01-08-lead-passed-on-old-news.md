@@ -1,0 +1,15 @@
+# A leader passes the lead to a follower whose links have just become slower than its own
+
+**How it showed.** In seed 1007000505 of `TestSeedsWithSlowLinks` at `7a2c4e48`, one follower's links took 324 ms each way, and 13 s later the other's began to take 746 ms. Three timers were up to 6.0 s late.
+
+**Cause.** The leader's [delay](../2027-01-08-leadership.md) rose to 660 ms. The second follower's last report had left just as its links slowed down, and said 114 ms.
+So the leader passed the lead to the slowest replica, which passed it back. That took two elections over slow links.
+
+**Fix.** A distant rival can be quick only if it is near the third replica. So the leader no longer believes that while the third reports a long delay which its disk does not explain.
+
+**Still open.** If the links of both followers slow down at once, both reports are old. Until newer ones come, that looks just as if the leader's own links had slowed down.
+At 500 ms and 1 s each way, timers were then over 8 s late. Waiting for newer reports would delay the replacement of every leader behind slow links, which takes only one fault, so it was not tried.
+
+**Test.** `internal/testing/sim/slow_followers_test.go`. Its first test fails without the fix, and its second is expected to fail.
+
+**Cost.** A leader behind slow links keeps the lead for longer if one follower has had a long delay in the last second or two.
