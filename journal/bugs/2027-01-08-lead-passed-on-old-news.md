@@ -8,7 +8,10 @@ So the leader passed the lead to the slowest replica, which passed it back. That
 **Fix.** A distant rival can be quick only if it is near the third replica. So the leader no longer believes that while the third reports a long delay which its disk does not explain.
 
 **Still open.** If the links of both followers slow down at once, both reports are old. Until newer ones come, that looks just as if the leader's own links had slowed down.
-At 500 ms and 1 s each way, timers were then over 8 s late. Waiting for newer reports would delay the replacement of every leader behind slow links, which takes only one fault, so it was not tried.
+Waiting for newer reports would delay the replacement of every leader behind slow links, which takes only one fault, so it was not tried.
+The slowest node can also win an election, and then be replaced. At 500 ms and 1 s each way, that made a timer 14.8 s late, in a fault that lasted 15 s.
+
+Even with 6 s between the two faults, the latest timer of six runs was 4.4 to 6.2 s late. The quick node keeps its leads, but the second slow node must be replaced in its own shards by a [distant pair](2027-01-02-slow-pair-late.md), which took 4.2 s in the worst run.
 
 **Test.** `internal/testing/sim/slow_followers_test.go`. Its first test fails without the fix, and its second is expected to fail.
 

@@ -16,7 +16,7 @@ const slowLag, slowerLag = 500 * time.Millisecond, time.Second
 func TestALeaderStaysWhenItsFollowersLinksSlowDownInTurn(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
-		latest := timersThrough(t, seed, func(w *world) {
+		timersThrough(t, seed, func(w *world) {
 			quick := w.nodes[0]
 			defer w.slowLinks(w.nodes[1], slowLag)()
 			w.sleep(6 * time.Second)
@@ -27,17 +27,17 @@ func TestALeaderStaysWhenItsFollowersLinksSlowDownInTurn(t *testing.T) {
 			gaveUp := w.eventually(10*time.Second, func() bool { return slices.ContainsFunc(led, isLedElsewhere) })
 			w.must(!gaveUp, "the quickest node gave up a lead")
 		})
-		require.LessOrEqual(t, latest, promisedDelay)
 	})
 }
 
-func TestTimersAreOnTimeWhenBothFollowersLinksSlowDownAtOnce(t *testing.T) {
+func TestTimersAreOnTimeWhenTheLinksOfTwoNodesSlowDown(t *testing.T) {
 	t.Parallel()
 	var latest time.Duration
-	for seed := range uint64(4) {
-		latest = max(latest, timersThrough(t, seed+1, func(w *world) {
+	const ms = time.Millisecond
+	for i, gap := range []time.Duration{0, 50 * ms, 100 * ms, 100 * ms, 150 * ms, 6 * time.Second, 6 * time.Second} {
+		latest = max(latest, timersThrough(t, uint64(i+1), func(w *world) {
 			defer w.slowLinks(w.nodes[1], slowLag)()
-			w.sleep(time.Duration(seed) * 50 * time.Millisecond)
+			w.sleep(gap)
 			defer w.slowLinks(w.nodes[2], slowerLag)()
 			w.sleep(15 * time.Second)
 		}))
