@@ -153,3 +153,23 @@ That compares a short run with a longer one, which flatters it. Six-core nodes w
 
 The last runs are void, because the host withheld over a third of the CPU time. Restate, on the hold's cores, had a p99 of 361 ms at 400 a second and of 2,504 ms at 550, with 6.4 ms of CPU time a shipment.
 Beside it, Zeebe's protocol and REST were overloaded at 8,400.
+
+## Finding the rates, with Restate
+
+These ran on one machine, whose host withheld under 0.1% of the CPU time. Two clusters ran at a time, for a minute each with 20,000 residents a node. `11ca5104` has the engine of `84509c72`.
+
+| Build | Run | Offered a second | Limits | Starts refused | µs | Worst p99 | Start | Publication | Nodes busy |
+|---|---|---|---|---|---|---|---|---|---|
+| `55b86ba7` | `chain` | 1,800 | kept | 0 | 1,344 | 83 | 42/82 | | 81% |
+| `55b86ba7` | `chain` | 1,900 | missed | 0 | 1,311 | just over 100 | 45/100 | | 83% |
+| `55b86ba7` | `mixed` | 2,300 | kept | 0 | 597 | 80 | 19/40 | 35/80 | 45% |
+| `55b86ba7` | `mixed` | 2,400 | missed | 0 | 662 | 103 | 21/51 | 41/103 | 52% |
+| `11ca5104` | Zeebe | 7,300 | kept | 0 | 355 | 68 | 19/40 | 29/68 | 82% |
+| `11ca5104` | REST | 6,200 | missed | 1,921 | 440 | 202 | 25/104 | 38/202 | 86% |
+| `11ca5104` | `early` | 9,300 | kept | 0 | 246 | 59 | 15/33 | 17/46 | 73% |
+| `11ca5104` | `chain` | 3,100 | kept | 0 | 777 | 77 | 27/76 | | 81% |
+| `11ca5104` | Nearly idle, 10 s | 30 | kept | 0 | | 5.1 | 1.8/3.0 | 2.9/4.3 | 16% |
+| `11ca5104` | The same | 30 | kept | 0 | | 6.2 | 2.0/3.4 | 3.1/6.2 | 17% |
+
+A run of `mixed` on `11ca5104` was cut off without figures. Restate 1.7.12 had three nodes on the first three cores, and its service and driver 13 more. At 400, 500 and then 450 a second for 30 s, its worst p99 was 69, 241 and 66 ms.
+A shipment took its nodes 7.3, 6.4 and 6.7 ms of CPU time, and its service 2.3 to 2.7 more.
