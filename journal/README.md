@@ -225,5 +225,5 @@ The [glossary](../docs/glossary.md) defines the new terms. Where an old word had
 | machine (of a group) | state machine | turn | handling Raft's `Ready` |
 | unborn | uninitialized | | |
 
-The packages have been grouped into folders, which [architecture](../docs/architecture.md#packages) lists. Three were also renamed:
+The packages have been grouped into folders, which [the code's README](../internal/README.md#packages) lists. Three were also renamed:
 `steward` is now `shardhost`, `raftlog` is `raft/wal`, and `link` is `transport/tcp`.
