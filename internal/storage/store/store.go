@@ -371,7 +371,6 @@ func (s *Store) Idle() {
 }
 
 func (s *Store) closeReaders() {
-	s.filters.closeFiles()
 	if s.fetched.rows > 0 {
 		s.fetched = new(layer)
 	}
