@@ -131,4 +131,37 @@ Six more pairs ran on `49d04d0c`, in this order and on the same growing data. Th
 | 8,835 and 9,300 | missed and missed | 310 and 278 µs | 304 and 267 ms |
 | 8,455 and 8,900 | missed and missed | 1,313 and 1,120 µs | 81 and 341 ms |
 
-Only the second pair brackets a score, and it narrowly supports a cost of at most 5%. Both clusters then got worse at falling rates. The logs were not kept, and the cause is unknown.
+Only the second pair brackets a score, and it narrowly supports a cost of at most 5%. Both clusters then got worse at falling rates. The logs were not kept.
+
+## Why those runs got worse
+
+**The last two most likely filled the disk.** That is inferred from sizes. A fresh machine of the same kind had 83 GB free, of which two loaded clusters and the first point take 34.
+Each pair adds about 9 GB, so the fifth leaves under 4. Below 8 GiB, stores stop gathering checkpoints, and so merge more. A third of the way into the sixth, the nodes reach their reserve and refuse starts.
+That fits its low p99, and its high CPU time for each shipment that was completed.
+
+**The rising p99 of the third and fourth pairs is still unexplained.** These single one-core nodes of `7a2c4e48` did not get worse with time, but their shared machine was too noisy to compare latencies.
+
+| Suspect | Run | CPU time for a shipment |
+|---|---|---|
+| A growing store | Seven overloaded runs with a restart before each, from 6 to 11.8 million shipments | 170, 151, 146, 150, 147, 125 and 123 µs |
+| Merges and collections | Ten overloaded minutes with `--memory 512MiB` | 186 to 214 µs after the first 90 s, without a trend |
+| Expiry | 15 minutes at 4,000 a second, with `--retention 2m --dedup-window 2m` | About 172 µs before anything expired, 207 to 219 just after, and 200 to 232 in the last minutes |
+
+The last run refused 3% of its starts, and its messages did not expire. Its answers could not be checked, because the journals had.
+The search also found that [filters outgrow their memory](bugs/2027-01-08-filters-outgrow-memory.md), at a size just beyond that of the sixth pair.
+
+## Where the CPU time goes
+
+These are the ranges of three profiles of one node in three, at `7a2c4e48`. They lasted 15 s each, at 4,500 shipments a second with a point every 30 s. So they show the proportions, and not the average cost.
+None of these parts has been made cheaper yet.
+
+| Part | Share of the profile |
+|---|---|
+| Reading, compressing and hashing the changes | 2.5 to 4.1% |
+| of which S2 | 1.1 to 1.4% |
+| of which MD5 | 0.3 to 1.0% |
+| Signing and sending | 0.8 to 1.4% |
+| The barrier's pass over the rows in memory | 0.3 to 1.5% |
+| The checkpoints' lists | 0.4 to 0.8% |
+
+Over plain HTTP, as here, the client also hashes each part with SHA-256. Over TLS it does not.
