@@ -132,6 +132,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [flat to 400](2027-01-08-flat-to-400.md) | Scaling and the peak night on up to 400 machines: lost time as load, turns in a burst, and crowds of bypasses |
 | [three crossings](2027-01-08-three-crossings.md) | The second shard of a request answers the caller, and why a crossing of the mesh cannot be much quicker |
 | [the tail at scale](2027-01-08-the-tail-at-scale.md) | Where the slowest requests of 48 machines wait, leads and paths that avoid held-up nodes, and frames that keep their order |
+| [flatness, measured again](2027-01-08-flatness-repeated.md) | Scores on busy hosts, how often leads move, and why a restarted node is slow to be ready |
 | [commit path](2027-01-08-commit-path.md) | One sync for a reply, direct I/O, and a batch interval that follows the spare time |
 | [the memory of a command](2027-01-08-memory-of-a-command.md) | A shipment's rows by table, reused memory, envelopes that are encoded once, and replies that need no read |
 | [fewer things](2027-01-08-fewer-things.md) | Why the answer to an offer in its receipt was taken back, and why removing more rows would gain little |
