@@ -29,17 +29,33 @@ A client that avoids a slow node would help with the first, and has not been tri
 
 Between the two scenarios we replaced 17 disturbed servers and dropped a generator. That failed: within five minutes, others were as bad.
 
+## Both scenarios at one rate
+
+A fresh set of machines was just as disturbed, and we compared costs there instead. Both sizes ran the two scenarios by turns, three times for 40 s, at 1,700 a second a node. Each run loaded another 30,000 residents a node.
+**Every run missed the limits,** with refusals of up to 3.3% of the shipments offered. No answer was wrong, and no timer was more than 1.2 s late.
+
+| | CPU time for a shipment, in µs | Log entries for a message | A job result's median, in ms | The worst p99 |
+|---|---|---|---|---|
+| `shipments` on 12 | 551, 534, 609 | 0.12 | 62, 53, 64 | 154, 155, 844 |
+| `shipments` on 48 | 601, 598, 648 | 0.12 to 0.13 | 97, 95, 110 | 274, 690, 408 |
+| `early` on 12 | 548, 598, 586 | 0.11 | 69, 73, 69 | 153, 262, 273 |
+| `early` on 48 | 625, 618, 674 | 0.11 to 0.12 | 127, 116, 144 | 391, 377, 561 |
+
+By the medians, four times the shards cost `early` 7% more CPU time, and `shipments` 9%. **So an early message's work does not grow with the number of shards.** Its latency does grow, and that is what sets a score.
+
 ## How often leads move
 
-| Search | Seconds | Shards | Changes of leader | Passed on for hold-ups, for less work, and for slowness | The most of one shard |
+| Run | Seconds | Shards | Changes of leader | Passed on for hold-ups, for less work, and for slowness | The most of one shard |
 |---|---|---|---|---|---|
 | `early` on 12 | 735 | 24 | 83 | 61, 5, 1 | 10 |
 | `early` on 48 | 716 | 96 | 496 | 340, 71, 1 | 20 |
 | `shipments` on 12 | 395 | 24 | 58 | 42, 7, 0 | 7 |
 | `shipments` on 48 | 956 | 96 | 583 | 351, 88, 1 | 15 |
+| Both at one rate on 12 | 462 | 24 | 64 | 43, 7, 1 | 8 |
+| Both at one rate on 48 | 469 | 96 | 404 | 289, 42, 23 | 12 |
 
-**On such hosts a shard changes its leader every two to four minutes, so the goal that a busy host causes no needless elections is not shown to hold.** On 48 that is 0.6 to 0.7 a second, against 1.8 before the damping, on other machines and under more load.
-The new leader took office a median of 11 to 16 ms after the decision, and within 40 ms in 19 of 20 cases. Each change ends the shard's leases, so a job that takes minutes would often be handed out twice. The alert `LeadersChange` would fire too.
+**On such hosts a shard changes its leader every two to four minutes, so the goal that a busy host causes no needless elections is not shown to hold.** On 48 that is 0.6 to 0.9 a second, against 1.8 before the damping, on other machines and under more load.
+The new leader took office a median of 10 to 16 ms after the decision, and within 60 ms in 19 of 20 cases. Each change ends the shard's leases, so a job that takes minutes would often be handed out twice. The alert `LeadersChange` would fire too.
 Leases that outlive a planned change of leader would remove that cost. They are not built.
 
 ## One machine
