@@ -16,8 +16,8 @@ The upgrade took three nodes of `55b86ba7` through the documented steps, while t
 | The README's tour, and again with a node killed | `19c722c8` | Each step printed what the README shows. |
 | The guide, with the Go test in a module of its own, and the TypeScript worker and test | `7a2c4e48` | They passed. The Go module needed a `replace` that the guide did not mention, and now does. |
 
-At `7a2c4e48`, `make release` also built linux-arm64 and darwin-amd64, and was then stopped for lack of time. The program compiled for Windows at `351d6a8d`.
-None of those was run, and darwin-arm64 was not built. The npm packages were installed from lock files, without their scripts, under Node.js 20.
+At `7a2c4e48`, `make release` also built linux-arm64 and darwin-amd64, and was then stopped for lack of time. The program compiled for Windows at `351d6a8d`, and for darwin-arm64 with the code of `19c722c8`.
+None of those was run. The npm packages were installed from lock files, without their scripts, under Node.js 20.
 
 ## Users' files
 
