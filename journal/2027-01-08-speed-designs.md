@@ -34,4 +34,4 @@ The figures come from different builds, rates and busy machines, so they cannot 
 | The tail: collections, by a larger heap | `418f17ff` | kept | There were a fifth fewer in 33 s, and over a third fewer in 80 s. By itself it did not lower the p99. | [one sync a round](2027-01-08-single-sync.md) |
 | The tail: first touches of memory, by pacing them | `8134323e` | kept | Other work took 17.5 ms instead of 19.5 in the worst stretches of 50 ms, in one pair. | [whole node](2027-01-08-whole-node.md#what-was-kept) |
 
-[The whole node](2027-01-08-whole-node.md#where-the-rest-goes) says where the distance to the floor of 65 µs goes, and [fewer things](2027-01-08-fewer-things.md#what-was-not-built) divides the shard's part further.
+[The goals for speed](2027-01-08-speed-goals.md#the-distance-to-the-floor) says where the distance to the floor of 65 µs goes, and [fewer things](2027-01-08-fewer-things.md#what-was-not-built) divides the shard's part further.

@@ -136,6 +136,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [commit path](2027-01-08-commit-path.md) | One sync for a reply, direct I/O, and a batch interval that follows the spare time |
 | [the memory of a command](2027-01-08-memory-of-a-command.md) | A shipment's rows by table, reused memory, envelopes that are encoded once, and replies that need no read |
 | [fewer things](2027-01-08-fewer-things.md) | Why the answer to an offer in its receipt was taken back, and why removing more rows would gain little |
+| [speed goals](2027-01-08-speed-goals.md) | Each goal for speed, why it is missed, the distance to the floor, and threads on six-core nodes |
 | [speed designs](2027-01-08-speed-designs.md) | One table of every design for speed, with its commit and what it gained by itself |
 | [the whole node](2027-01-08-whole-node.md) | Less garbage, write sets for larger rows, what is in the tail, and the distance to the floor |
 | [one thread](2027-01-08-one-thread.md) | One goroutine at a time on one core, and what gives way to requests |

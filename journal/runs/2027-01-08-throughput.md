@@ -173,3 +173,48 @@ These ran on one machine, whose host withheld under 0.1% of the CPU time. Two cl
 
 A run of `mixed` on `11ca5104` was cut off without figures. Restate 1.7.12 had three nodes on the first three cores, and its service and driver 13 more. At 400, 500 and then 450 a second for 30 s, its worst p99 was 69, 241 and 66 ms.
 A shipment took its nodes 7.3, 6.4 and 6.7 ms of CPU time, and its service 2.3 to 2.7 more.
+
+## Every row on one build
+
+The build was `19c722c8`, on another machine of the same kind. Until the last two runs, its host withheld under 0.3% of the CPU time. In the three rounds the builds ran side by side for two minutes, and changed cores each time.
+
+| Round | Build | Offered a second | Limits | Starts refused | µs a shipment | Worst p99 | Start | Publication | Nodes busy | KB written a shipment |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | `19c722c8` | 10,800 | missed | 585 | 224 | 102 | 20/56 | 30/102 | 79% | 8.7 |
+| 1 | `5c48dae` | 10,600 | kept | 0 | 221 | 81 | 39/81 | 39/81 | 76% | 15.6 |
+| 2 | `19c722c8` | 10,000 | missed | 833 | 254 | 120 | 24/63 | 37/120 | 83% | 8.7 |
+| 2 | `5c48dae` | 11,200 | missed | 20,296 | 243 | 140 | 49/138 | 50/140 | 87% | 14.1 |
+| 3 | `19c722c8` | 9,300 | kept | 0 | 257 | 75 | 19/44 | 28/75 | 77% | 8.5 |
+| 3 | `5c48dae` | 10,900 | missed | 4,780 | 232 | 96 | 43/93 | 43/96 | 82% | 15.3 |
+
+**The best rate that was kept is 88% of `5c48dae`'s, where the goal was twice that.** The later rounds were dearer for both builds, and `5c48dae` kept its rate in the first.
+
+The hold ran beside the next five rows in turn. Runs of a minute or 30 s had 20,000 residents a node. One node was profiled for a minute of the hold, and for 30 s of Zeebe's shorter run.
+
+| Run | Offered a second | Completed | Limits | µs | Worst p99 | Start | Publication | Nodes busy | KB written |
+|---|---|---|---|---|---|---|---|---|---|
+| The hold of ten minutes | 8,600 | 8,599 | kept | 257 | 62 | 16/38 | 23/62 | 73% | 9.2 |
+| Zeebe, two minutes | 7,300 | 7,303 | kept | 345 | 88 | 19/51 | 29/88 | 82% | 8.7 |
+| REST, two minutes | 5,700 | 5,700 | missed | 444 | 115 | 20/66 | 31/115 | 83% | 9.0 |
+| Zeebe, a minute | 8,100 | 8,088 | kept | 320 | 83 | 20/47 | 30/83 | 83% | 8.4 |
+| REST, two minutes | 5,300 | 5,298 | kept | 460 | 72 | 17/43 | 26/72 | 79% | 8.8 |
+| Half the score, a minute | 4,700 | 4,695 | kept | 408 | 25 | 9/17 | 13/25 | 60% | 11.0 |
+| Six cores, a minute | 47,500 | 47,444 | kept | 261 | 84 | 23/50 | 39/84 | 66% | 8.6 |
+| Nearly idle, 10 s | 30 | 29 | kept | | 5.9 | 1.8/4.0 | 2.8/4.3 | 16% | |
+| `chain`, 30 s | 2,900 | 2,908 | kept | 855 | 86 | 34/86 | | 83% | 49 |
+| Six cores, 30 s | 50,400 | 27,533 | void | 379 | 2,531 | 1,325/2,531 | 641/2,241 | 44% | |
+
+During the last two runs together, the host withheld 613 s while they ran for 1,013. `chain` kept the limits regardless. Only the void run refused starts.
+After the hold, each node's stores had 5,921 to 5,928 MiB for 5,160,219 shipments and 600,000 residents, or 1.08 KB each. Ten tasks on an idle cluster took 17.1 ms with the Go client's worker, and 22 ms through Zeebe's protocol.
+
+### Against the previous landing
+
+`84509c72` ran beside `19c722c8`, once for each workload, with 20,000 residents a node. All six runs kept the limits, and **the costs agree within about 1%.** Each cell has the earlier build first.
+
+| Run | Offered a second | µs | Worst p99 | KB written |
+|---|---|---|---|---|
+| `shipments`, 20 s | 10,000 | 273, 273 | 91, 81 | 7.5, 7.1 |
+| `early`, a minute | 7,900 | 287, 290 | 55, 58 | 8.6, 9.2 |
+| `mixed`, a minute | 5,400 | 417, 416 | 69, 68 | 12.2, 12.2 |
+
+Both builds completed 7,786 a second of `early`, and about 5,220 of `mixed`.
