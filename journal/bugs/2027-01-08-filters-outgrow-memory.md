@@ -24,7 +24,7 @@ CPU times drift by 30% there, so the shares of the profile say more.
 
 A larger share for filters would only move the limit. Mapping the files would save the system calls, but a read would then bypass the checksums, and a page fault would stop a node's only thread. Neither was built.
 
-**Test.** `TestMissesSeldomReachPebbleOnceFiltersOutgrowTheirBudget`, in that commit.
+**Test.** `TestMissesSeldomReachPebbleOnceFiltersOutgrowTheirBudget` in `internal/storage/store`. It is expected to fail.
 
 **Cost.** With the fix, a look-up makes one system call for each level whose filter is paged. The checksums take a 256th of those filters' size, beyond the budget, and a store holds up to 512 more files open.
 Rows that exist are still read through Pebble and its whole filters. Expiry reads many such rows, and has not been measured on a store of this size.

@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 const filteredRows = 20_000
@@ -74,6 +76,17 @@ func TestFiltersKeepToTheirBudgetAndGiveItBack(t *testing.T) {
 		require.NoError(t, s.Close())
 		require.EqualValues(t, 1, cache.filterBudget.Load())
 	})
+}
+
+func TestMissesSeldomReachPebbleOnceFiltersOutgrowTheirBudget(t *testing.T) {
+	var asked int
+	synctest.Test(t, func(t *testing.T) {
+		s := open(t, vfs.NewMem())
+		s.filters.budget.Store(1)
+		interleaved(t, s, 4)
+		asked = readAll(t, s)
+	})
+	knownissue.Expect(t, "filters-outgrow-memory", func(t testing.TB) { require.Less(t, asked, filteredRows/100) })
 }
 
 // A release that read them differently would miss rows that are there.
