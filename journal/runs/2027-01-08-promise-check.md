@@ -343,3 +343,66 @@ They ran on `125ca92c`, on twelve cores of a busy machine. All 26 bugs that were
 | outbox-window-stalls | **It stands, and held at `55b86ba7`,** also in that comparison. The last of 150 large messages was acknowledged after 5 s instead of 8, but 15 attempts [got 504](../bugs/2027-01-02-outbox-window-stalls.md). |
 | signal-twice-after-split, barrier-second-message, one-timer-a-batch | Their scripts use names that the core no longer has. The tests that their entries name are in `make test`. |
 | alert-no-replica-left | It did not run, for lack of Prometheus. |
+
+# The fifth check: expiry, long outages and stopping
+
+A language model made this check without reading the engine, on four shared cores, mostly with two clusters at a time. No checker's rule was changed. `7a2c4e48` has the engine of `84509c72`.
+Only the recorder and *torrent* judge bounds on time. The other scripts run nodes of 256 MiB, and their reboots do not drop unsynced writes.
+
+| Script | Promises | What it does and requires |
+|---|---|---|
+| *seasons* | P1 to P4, P6, P8, P11, calls, suspension, batches, user tasks, tenants, roles and backups | The retention is 25 s and the dedup window 60 s, while nodes are killed, paused, wiped, added and drained, and S3 is killed. Ids last as long as their instances, and messages as long as they are owed. A journal is whole or gone, and equals the feed. Expiry frees no other instance's business id or key. A restored point has all before its `TIME` and nothing after its `UNTIL`. |
+| *winter* | P1, P2, calls | Three of six nodes stop with work in flight between shards, for 100 s, which outlasts both periods. No message, signal or child is doubled, each acknowledged message has one taker, and each parent gets its results. The feed of one to three shards expires meanwhile, so a double there could be missed. |
+| *stops* | Connectors and exports | `connect` and both exports get SIGTERM or SIGINT, also beside a frozen Kafka, database or cluster. Each record takes effect once, and the exports equal the feed. The database does so after a restore too. |
+| *quits* | Stopping | `up`, `dev`, `bench`, `verify` and `demo` get SIGTERM under load, and leave no node behind. |
+| *held* | Three outcomes, P7 | One node is filled with large writes that wait for dead shards. Each outcome is true, and the node has room again afterwards. |
+| *beans* | P1 | Camunda's Java client uses REST, gRPC and job streams, with a tenant and narrow roles, under faults. |
+
+## Findings of the fifth check
+
+**F21. A candidate made replicas differ.** `4e2e4427` had fixes for request ids and clocks. When it opened the crashed data of `7a2c4e48`, true repeats got 422, the replicas reported different rows, and one shard then had no leader for over 90 s.
+`19c722c8` does not have those changes.
+
+**F22. The first release forgets a signal's id after the dedup window, although an instance that it reached is kept.** A later repeat is then delivered again. That stays so for signals from before an upgrade, and the changelog now says it.
+
+**F23. reused-id-of-erased-instance also applies once the retention has removed an instance within the dedup window.** For an erased instance, a true repeat gets 404 if only the repeat names the tenant.
+Once an instance is gone, the same caller can also get its first answer while naming another of its tenants.
+
+**F24. Two commands are slow to stop while what they talk to is silent.** `connect` took up to 30 s while no node answered. With a frozen database, `export postgres` took 15 s once, and had not ended after 40 s another time, while closing its connections.
+Nothing was lost or doubled, and the manual now says this. A command that is stopped just as it starts can exit with an error.
+
+**The stall of 94161 did not come back** in two runs with its rate, bursts, pauses and losses of power. It remains unexplained. In 95001 a rebooted node took up to 12.2 s to be ready, where P8 counts it live after 10 s.
+
+## Runs of the fifth check
+
+**No judged run lost or doubled an acknowledged write under the new rules.** *seasons* caught 4 of 4 plants in each run that was judged, and *torrent* 8 of 8 in those on `7a2c4e48` and in 95152 and 95153. The other scripts plant none.
+*Known ids* stands for repeat-names-other-tenants, reused-id-of-ended-job and reused-id-of-erased-instance, which the runs from 95111 on no longer excused.
+
+| Seed | Commit | Run | Verdict |
+|---|---|---|---|
+| 95001, 95002 | `7a2c4e48` | *torrent*, like 94161: 709,654 writes | Held. No timer was over 0.9 s late. |
+| 95010 | `7a2c4e48` | *seasons*, 20 s | F23. The rest held. |
+| 95011, 95012 | `7a2c4e48` | *seasons*, beside *stops* | F23. **Void:** the script woke all its stories at once at the end, requests took over 30 s, and journals and the feed expired unread. That did not recur once it limited its requests. |
+| 95013, 95014, 95041 | `7a2c4e48` | *seasons*; beside 115,555 further instances; with a retention of 100 s | Held |
+| 95020 | `7a2c4e48` | *stops* | F24. The rest held. |
+| 95021, 95022, 95050 | `7a2c4e48` | *quits*; *beans*; *held* | Held |
+| 95030 to 95035 | `7a2c4e48` | *winter*, with kills or pauses | Held |
+| 95040 | `7a2c4e48` | *seasons*, upgraded from `55b86ba7` | **F22.** Otherwise **void:** the script asked the first release for later features and rules, and counted suspended instances twice. |
+| 95042 | `55b86ba7` | *seasons*, late repeats only | F22. The script then failed on statistics, which that release lacks. |
+| 95043 | `7a2c4e48` | *seasons*, families that expire after that upgrade | Held |
+| 95101 | `19c722c8` | Recorder: wrong clocks and slow links, in a tenant | reused-id-of-erased-instance. The rest held. |
+| 95102 | `19c722c8` | Recorder: `-faults all -power`, the Node.js client and a restore | Waited for an operator, so six timers were late: lost-disk-beside-reboot. Nothing was lost. 44 of 44 plants were caught. |
+| 95103 | `19c722c8` | Recorder: an upgrade from `55b86ba7` with pyzeebe, without stories | Held |
+| 95111, 95113 | `19c722c8` | *seasons* on data of `7a2c4e48`, after a crash and by a rolling restart, with 3,184 repeats of its ids | Known ids. The rest held, and every old id got its first answer. |
+| 95112 | `19c722c8` | *seasons* | Known ids. The rest held. |
+| 95120 | `19c722c8` | *stops* | F24. The rest held. |
+| 95122, 95130, 95150 | `19c722c8` | *beans*; *winter*; *held* | Held |
+| 95151 | `19c722c8` | *torrent* on data of `7a2c4e48`, with tenants, a loss of power and a restore: 113,174 writes | Held. It planted nothing. |
+| 95152 | `19c722c8` | *torrent*: an upgrade from `55b86ba7`, growth and a restore: 47,863 writes | Held |
+| 95153 | `19c722c8` | *torrent*: TLS, OIDC, tenants and unusual HTTP: 13,278 writes | Held |
+| 95211 | `4e2e4427` | As 95111 | **F21.** It was stopped, and its journals were not judged. |
+| 95212 | `414a4ed3` | As 95111 | Known ids. The rest held. |
+| 95213 | `414a4ed3` | As 95112 | Known ids. The rest held. |
+| 95252 | `414a4ed3` | *torrent*: an upgrade from `55b86ba7` | Held |
+
+Not checked: more than six nodes; separate machines; runs of over six minutes, or a store that outgrows its memory; a case aimed at slow-link-hides-clock; the tenants' shares under overload; `verify`; the simulation.
