@@ -4,8 +4,8 @@
 
 **Cause.** A delivery ran the whole step that follows it, and deliveries went by the instances' age, whatever their process.
 
-**Fix.** A delivery that is half a second behind has a fixed cost on average: costly steps after it are postponed to their process's queue of pauses (`shard/step_allowance.go`). The acknowledgement waits for them as for any pause, and
-they count towards the backlog for which further signals of that name are refused. A process whose deliveries are costly by their bytes is passed over after a quota, and served in later passes (`shard/signal_fanout_passes.go`).
+**Fix.** A delivery that is half a second behind has a fixed cost on average: costly steps after it are postponed to their process's queue of pauses (`shard/state/budget.go`). The acknowledgement waits for them as for any pause, and
+they count towards the backlog for which further signals of that name are refused. A process whose deliveries are costly by their bytes is passed over after a quota, and served in later passes (`shard/signals/fanout.go`).
 A wide signal is refused while the deliveries that other names owe on its name's shard would keep it past 4 s.
 
 **Still open.** The copying itself can take over 5 s, and then makes that process's own deliveries late. A client gets 413 for such variables, but a thrower has moved on before the name's shard has counted the subscribers.
@@ -31,3 +31,5 @@ The bottleneck is that each subscriber's journal gets its own copy, at about 32 
 
 **Review.** A second person ran both reproductions. The one with the thrown signal still reports 7.3 s, because it looks at the subscribers only after the start has had its 504. With the start sent in the background, the other process had the signal after 0.8 s.
 On 2027-01-08 both reproductions got that 504 first, and reported 7.3 and 8.9 s.
+One more run of each on busy cores was judged by the journals instead, those of the other process and a sample of the heavy one's that included the youngest. With costly steps, the other process had the signal after 0.15 s and the heavy one
+after 0.64 s, so only the acknowledgement waits there. With the thrown 100 KB, it was 0.05 s and 9.9 s, which is the part that is still open.
