@@ -6,9 +6,13 @@ Each row is one call of `scripts/sweep-simulation.sh KIND FIRST_SEED MINUTES`, a
 |---|---|---|---|---|
 | `7a2c4e48` | random | 7000000 | 16,290 | 1 |
 | `7a2c4e48` | scripts | 7500000 | 5,588 | 1 |
+| `19c722c8` | random | 21000000 | 4,130 | 0 |
+| `19c722c8` | random | 22000000 | 9,820 | 0 |
 
 The first sweep had 6,000 runs of `TestSeeds`, 1,800 with moves, 1,200 with fences, 1,160 with start events, 600 each with relays and repairs, 580 with slow links and 290 with slow relays.
 It also had 2,610 runs of families, 870 of random models, and 290 each of decisions and backups. Seeds from 7000000 on had been used before, but only for scripts.
+
+The 13,950 runs at `19c722c8` had the same mix, with 5,200 of `TestSeeds`. The scripts were not swept at that commit.
 
 ## The failures
 
