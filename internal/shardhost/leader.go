@@ -27,6 +27,7 @@ type leaderState struct {
 
 	replies        heldReplies
 	shortcuts      shortcutTaker
+	sightings      sightings
 	owedCalls      owedCalls
 	foresight      foresight
 	timers         *timerScheduler
@@ -52,6 +53,7 @@ type leaderState struct {
 func newLeaderState(s *Host) *leaderState {
 	l := &leaderState{Host: s, replies: heldReplies{held: map[uint64][]heldReply{}}}
 	l.shortcuts.leaderState = l
+	l.sightings = sightings{leaderState: l, forgotten: s.shard.Now()}
 	l.owedCalls.leaderState = l
 	l.foresight.leader = l
 	l.schedules = &scheduleSync{leader: l}
@@ -174,6 +176,7 @@ func (l *leaderState) committed(at replica.Stamp, results []shard.Result, replie
 	}
 	l.Counters.add(&effects.Tally)
 	l.versionWaiters.committed()
+	l.sightings.noteSent(effects.Envelopes)
 	l.outbox.send(effects.Envelopes...)
 	l.endWaiters.committed()
 	l.statusWaiters.review()

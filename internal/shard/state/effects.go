@@ -46,6 +46,10 @@ type Outgoing struct {
 	ProcessID     string
 	OpenedAt      int64
 	IsOffer, Asks bool
+	// Backdated is the leader's; see shardhost/sightings.go.
+	Backdated bool
+	// Taker is the instance of an update which says that a message was taken.
+	Taker uint64
 }
 
 // Confirmation returns what the sender is to log once the receiver has committed the envelope.
