@@ -53,7 +53,7 @@ type leaderState struct {
 func newLeaderState(s *Host) *leaderState {
 	l := &leaderState{Host: s, replies: heldReplies{held: map[uint64][]heldReply{}}}
 	l.shortcuts.leaderState = l
-	l.sightings = sightings{leaderState: l, forgotten: s.shard.Now()}
+	l.sightings = sightings{leaderState: l, forgotten: s.shard.Now(), unanswered: map[uint64]int64{}}
 	l.owedCalls.leaderState = l
 	l.foresight.leader = l
 	l.schedules = &scheduleSync{leader: l}
@@ -128,6 +128,7 @@ func (l *leaderState) tick() {
 	l.admission.tick(now)
 	l.readAhead.tick()
 	l.outbox.tick()
+	l.sightings.tick()
 	l.jobs.expire(now)
 	l.jobs.reviewTypes(now)
 	l.versionWaiters.expire(now)

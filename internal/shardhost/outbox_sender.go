@@ -291,6 +291,7 @@ func (s *outboxSender) transmit(all []inFlightEnvelope) {
 // onReply takes the outcome of an envelope that was sent in some command.
 func (s *outboxSender) onReply(cmd *record.Command, sent *inFlightEnvelope, receipt *record.Receipt, outcome Outcome) {
 	dest := sent.destination
+	s.sightings.answered(&sent.Outgoing)
 	switch {
 	case receipt.GetUnbundle():
 		s.transmit([]inFlightEnvelope{*sent})

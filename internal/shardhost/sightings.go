@@ -1,8 +1,10 @@
 package shardhost
 
 import (
+	"maps"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -18,7 +20,8 @@ import (
 // than a round trip can show, the message seems to have expired before the wait opened.
 //
 // The invariant: a wait counts as open from no later than the earliest time that the mailbox's clock can have shown when the wait
-// was first seen. One that nobody has seen goes by the clocks, so it takes no message that had expired. No read waits for this.
+// was first seen. One that nobody has seen goes by the clocks, so it takes no message that had expired.
+// A read of one instance waits briefly for the mailbox, so that watching an instance does not change what it takes.
 //
 // The steps:
 //
@@ -30,6 +33,9 @@ type sightings struct {
 	// recent is in order of time. All that had happened by forgotten may have been seen at once.
 	recent    []sighting
 	forgotten int64
+	// unanswered has the time of each instance's latest wait, until the mailbox has replied or maxReadHold has passed.
+	unanswered map[uint64]int64
+	heldReads  int
 }
 
 // A sighting says that at some time, a slot was shown as it stood at the log's time through.
@@ -41,6 +47,9 @@ type sighting struct {
 const (
 	maxSightings = 4096
 	everySlot    = keys.Slots
+
+	// maxReadHold is in milliseconds from the opening of the wait.
+	maxReadHold, maxHeldReads = 500, 64
 )
 
 func (s *sightings) note(slot uint32) {
@@ -54,21 +63,52 @@ func (s *sightings) note(slot uint32) {
 
 // noting returns a reply that notes what a read shows.
 func (s *sightings) noting(req *api.Request, reply replica.Reply) replica.Reply {
-	slot := uint32(everySlot)
-	if key, _ := req.Target(); key != 0 && req.GetGetMessage() == nil && req.GetGetSignal() == nil {
-		slot = keys.Slot(key)
+	key, _ := req.Target()
+	slot := keys.Slot(key)
+	if key == 0 || req.GetGetMessage() != nil || req.GetGetSignal() != nil {
+		slot = everySlot
 	}
-	return func(r *wire.Reply) {
+	return func(r *wire.Reply) { s.show(slot, key, s.unanswered[key], reply, r) }
+}
+
+// show sends the reply to a read once an instance's wait of some time is no longer unanswered.
+func (s *sightings) show(slot uint32, instance uint64, opened int64, reply replica.Reply, r *wire.Reply) {
+	if opened == 0 || s.unanswered[instance] != opened || s.isOld(opened) || s.heldReads == maxHeldReads || s.ended {
 		s.note(slot)
 		reply(r)
+		return
 	}
+	s.heldReads++
+	s.loop.After(time.Millisecond, func() {
+		s.heldReads--
+		s.show(slot, instance, opened, reply, r)
+	})
+}
+
+func (s *sightings) isOld(opened int64) bool {
+	age := s.env.Now() - opened
+	return age >= maxReadHold || age <= -maxReadHold // The clocks may have been set back.
+}
+
+func (s *sightings) answered(sent *shard.Outgoing) {
+	if sent.Asks && s.unanswered[sent.Instance] == sent.OpenedAt {
+		delete(s.unanswered, sent.Instance)
+	}
+}
+
+func (s *sightings) tick() {
+	maps.DeleteFunc(s.unanswered, func(_ uint64, opened int64) bool { return s.isOld(opened) })
 }
 
 // noteSent notes what other shards can show once they have the envelopes of a commit.
 func (s *sightings) noteSent(envelopes []shard.Outgoing) {
 	for n := range envelopes {
-		if sent := &envelopes[n]; sent.Taker != 0 {
-			s.note(keys.Slot(sent.Taker))
+		sent := &envelopes[n]
+		if sent.Asks {
+			s.unanswered[sent.Instance] = sent.OpenedAt
+		}
+		if sent.Took {
+			s.note(keys.Slot(sent.Instance))
 		} else if sent.Other != nil && sent.Other.Settle == nil {
 			s.note(everySlot)
 		}

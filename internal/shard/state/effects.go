@@ -48,8 +48,9 @@ type Outgoing struct {
 	IsOffer, Asks bool
 	// Backdated is the leader's; see shardhost/sightings.go.
 	Backdated bool
-	// Taker is the instance of an update which says that a message was taken.
-	Taker uint64
+	// Instance is that of an update, and Took says that it has taken a message.
+	Instance uint64
+	Took     bool
 }
 
 // Confirmation returns what the sender is to log once the receiver has committed the envelope.
