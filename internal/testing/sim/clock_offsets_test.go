@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
@@ -240,6 +241,28 @@ func TestReadsOfOtherInstancesDoNotLetAWaitTakeAMessageThatHasExpired(t *testing
 		reading = false
 		d.sleep(time.Second)
 	})
+}
+
+// The shards see the same here as when a lasting delay hides that the mailbox's clock is behind.
+func TestAWaitThatAListingHasShownTakesNoMessageThatHasExpired(t *testing.T) {
+	t.Parallel()
+	taken := 0
+	eachWayToWait(t, 300*time.Millisecond, 0, func(d distantSites) {
+		listing := true
+		d.spawn(func() {
+			for listing {
+				d.instanceKeys()
+				d.sleep(20 * time.Millisecond)
+			}
+		})
+		d.must(!d.takesOneThatExpired(d.lag+25*time.Millisecond), "the message was taken after more than the link's delay")
+		if d.takesOneThatExpired(2 * time.Millisecond) {
+			taken++
+		}
+		listing = false
+		d.sleep(time.Second)
+	})
+	knownissue.Expect(t, "seen-wait-takes-expired", func(t testing.TB) { require.Zero(t, taken) })
 }
 
 // Inputs from different shards are put in order by their times, which are in whole milliseconds.
