@@ -141,3 +141,22 @@ func TestARequestIDThatAnEarlierBuildKeptWithoutItsTenantAnswersOnlyItsRepeat(t 
 	require.Equal(t, api.Code_NOT_FOUND, answer("acme", plain, inZeta, api.ScopeOfTenants("zeta")))
 	require.Equal(t, api.Code_NOT_FOUND, answer("acme", plain, 0, api.ScopeOfTenants()))
 }
+
+// Such a request is in the log's tail or in a queue when the build changes.
+func TestARepeatIsKnownIfAnEarlierBuildLoggedTheFirstAttempt(t *testing.T) {
+	c := newDayLongCluster(t)
+	process := api.Qualify("acme", "p")
+	c.deploy(process, "pack: serviceTask; job pack\nstart -> pack")
+	job := c.latestJob(c.must("s", "home", start(process, "", nil)))
+	answer := func(user string, fingerprint, former uint64) api.Code {
+		cmd := c.command("done", "", complete(job, nil))
+		cmd.Fingerprint = fingerprint
+		cmd.FormerFingerprint = former
+		cmd.Scope = &api.Scope{User: user, JobTypes: []string{"pack"}, Tenants: []string{"acme"}}
+		return c.submit(cmd).Code
+	}
+	const plain, inAcme = 11, 13
+	require.Equal(t, api.Code_OK, answer("ada", inAcme, 0))
+	require.Equal(t, api.Code_OK, answer("ada", plain, inAcme))
+	require.Equal(t, api.Code_NOT_FOUND, answer("bob", plain, inAcme))
+}

@@ -270,7 +270,7 @@ func (s *outboxSender) transmit(all []inFlightEnvelope) {
 		cmd.SentAt, _ = s.shardTime()
 		cmd.ClockOffset = dest.clock.outward()
 		cmd.ClockUnchecked = s.Runtime.Now() >= dest.clockCheckedUntil
-		if first.Other == nil && !first.IsOffer && slices.ContainsFunc(all, func(sent inFlightEnvelope) bool { return !sent.Backdated }) {
+		if first.Other == nil && !first.IsOffer && slices.ContainsFunc(all, func(sent inFlightEnvelope) bool { return cmd.ClockUnchecked || !sent.Backdated }) {
 			cmd.ClockDoubt = dest.clock.unnoticed() + maxUnnoticedJump
 		}
 	}

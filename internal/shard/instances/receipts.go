@@ -24,11 +24,13 @@ import (
 const callerBits = (1<<20 - 1) << 44
 
 // FingerprintOf returns the fingerprint for the receipt of a request. It is odd.
-func FingerprintOf(cmd *record.Command) uint64 {
-	if user := cmd.Scope.GetUser(); user != "" {
-		return cmd.Fingerprint&^callerBits | xxhash.Sum64String(user)&callerBits
+func FingerprintOf(cmd *record.Command) uint64 { return withCaller(cmd.Fingerprint, cmd.Scope) }
+
+func withCaller(fingerprint uint64, scope *api.Scope) uint64 {
+	if user := scope.GetUser(); user != "" {
+		return fingerprint&^callerBits | xxhash.Sum64String(user)&callerBits
 	}
-	return cmd.Fingerprint
+	return fingerprint
 }
 
 // FileReceipts gives the request ids in some steps rows of their own, so that they are found once
@@ -89,7 +91,7 @@ func (it *Table) Admit(cmd *record.Command, i *Instance, key, queued uint64) (is
 	case first == cmp.Or(cmd.FormerFingerprint, cmd.Fingerprint):
 		return true, refusal
 	case tenant == "" && scope != nil:
-	case first == own:
+	case first == own, cmd.FormerFingerprint != 0 && first == withCaller(cmd.FormerFingerprint, scope):
 		return true, refusal
 	case first == 0:
 		if i != nil && it.InScope(scope, i, target) {

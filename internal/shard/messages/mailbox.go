@@ -379,9 +379,12 @@ func (mb *Mailboxes) mayHaveExpiredFor(b *mailbox, consumer *record.Consumer) bo
 // clocksMayMislead reports whether a message that seems to have expired before one of an envelope's waits may have been sent on sight of that.
 func (mb *Mailboxes) clocksMayMislead(b *mailbox, m *record.Envelope, cmd *record.Command) (may bool) {
 	const maxRead = 16
+	if cmd.GetClockDoubt() == 0 {
+		return cmd.GetClockUnchecked() && opens(m.Wait) // Only earlier builds logged an unchecked clock without a doubt.
+	}
 	for t := range Openings(m) {
-		if cmd.GetClockUnchecked() || cmd.GetClockDoubt() == 0 {
-			return cmd.GetClockUnchecked()
+		if cmd.ClockUnchecked {
+			return true
 		}
 		earliest := t.OpenedAt - t.Lateness + m.ClockOffset - cmd.ClockDoubt
 		unread := b.Last - min(b.Last, maxRead)
