@@ -32,7 +32,7 @@ It put instances and mailboxes in two cells, with links of 0, 40 and 300 ms betw
 | **The same, but a reading that is over a second old decides no expiry.** | It is lost only when the clock is behind by less than a lasting delay. | It is not taken with good clocks, and otherwise only within a round trip. |
 
 Under the last rule, a mailbox asks for a wait's opening again only if it may hold an expired message that the process has not taken. So the main job pays nothing.
-The loss that remained was the model's planted bug `job-ignored`, and [a later rule](bugs/2027-01-08-slow-link-hides-clock.md) has ended it. The earliest bound would end it, but would give wrong answers to clusters with good clocks, which are far more common.
+The loss that remains is [a known issue](bugs/2027-01-08-slow-link-hides-clock.md), and is the model's planted bug `job-ignored`. The earliest bound would end it, but would give wrong answers to clusters with good clocks, which are far more common.
 
 ## Tests and rules that changed
 

@@ -51,3 +51,17 @@ an order to set something aside, a message could reach two instances. Answers in
 
 `TestAReplicaThatOnlySkippedATermDoesNotOutdateItsFormerDisk` failed on 1 to 2% of seeds, on `d22fe3dc` too. It expected the node to wait, which is right only if one of its replicas has not yet heard from both peers.
 In those seeds all had, and so were witnesses. The test now demands there that the cluster goes on with every instance, and elsewhere what it did before. A second reader checked that on 300 seeds, and had the instances read before the former disk returns.
+
+## The changes since `84509c72`
+
+| Change | Verdict |
+|---|---|
+| Three expected failures about request ids became ordinary tests. | They keep their assertions. The test of fingerprints now also fixes the values that earlier builds stored. |
+| The shard tests' `deploy` takes a tenant's process id. | Nothing changes for the default tenant. |
+| The tests of held writes and of a stopped Kafka export are new. | They replace none. |
+
+Reading found one bug in the new receipts, which is fixed. If `84509c72` had logged a named caller's request in a tenant and this build applied it, a true repeat got 422.
+
+A fix for [slow-link-hides-clock](bugs/2027-01-08-slow-link-hides-clock.md) was taken back, and is in `464569ad`. It backdated a wait that a client may have seen by the delay of the latest receipt.
+But a new leader counts every older wait as seen, and a receipt's delay includes a slow commit. In seed 17 of `TestSeeds`, a round trip 12 s after a wait had opened
+backdated it by 325 ms, on links of 10 ms. The wait then took a message that had expired at least 160 ms before it opened. That was one of about 100 runs.

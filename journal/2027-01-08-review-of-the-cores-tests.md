@@ -25,7 +25,7 @@ The expected failures of the issues that the design calls fixed are now ordinary
 ## The model's planted bugs
 
 Each was planted in `d5de7b60`, as the nearest change to the engine, and the table names one test that then failed. A name in lower case is a script of `TestScripts`.
-The model has 46. One, `job-ignored`, was how the engine behaved, until the fix of [slow-link-hides-clock](bugs/2027-01-08-slow-link-hides-clock.md). Of the other 45, the tests caught 44.
+The model has 46. One, `job-ignored`, is how the engine behaves, and is the known issue [slow-link-hides-clock](bugs/2027-01-08-slow-link-hides-clock.md). Of the other 45, the tests caught 44.
 
 | Bug | Caught by |
 |---|---|

@@ -48,7 +48,6 @@ var (
 	LatenessBounds = state.LatenessBounds
 	OutboxKey      = outbox.Key
 	OutgoingOf     = outbox.Outgoing
-	Openings       = messages.Openings
 	IsSettled      = outbox.IsSettled
 	ProbableBorder = signals.ProbableBorder
 	Referred       = messages.Referred

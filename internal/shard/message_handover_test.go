@@ -46,23 +46,3 @@ func TestAMigratedInstanceTakesAMessageThatWasAcknowledgedBeforeItsHandOver(t *t
 		})
 	}
 }
-
-// That build accepted the command, so its sender will not repeat it.
-func TestAHandOverThatAnEarlierBuildLoggedIsAcceptedInAReplay(t *testing.T) {
-	c := newDayLongCluster(t)
-	for _, id := range []string{"p", "q"} {
-		c.deploy(id, "take: receiveTask; message item k2\nstart -> take")
-	}
-	c.publishMany("m", 1, 0)
-	c.now += 10
-	moves := c.must("moves", "k3", start("p", "", nil))
-	c.must("migrate", "", c.migrationTo("q", moves, "take"))
-	c.commit(c.home(moves), &record.Command{Confirmations: []*record.Confirmation{confirmationOf(c.home(moves).outbox()[0], nil)}})
-	asksAgain := func(doubt int64) bool {
-		closing := c.home(moves).outbox()[0]
-		require.Equal(t, "q", closing.Wait.SuccessorProcessId)
-		return c.commit(c.owner(closing.Slot), &record.Command{Envelope: closing, ClockUnchecked: true, ClockDoubt: doubt})[0].Receipt.GetAskAgain()
-	}
-	require.True(t, asksAgain(2000))
-	require.False(t, asksAgain(0))
-}

@@ -47,7 +47,7 @@ func (ib *receiver) passOn(m *record.Envelope, cmd *record.Command) (result Resu
 		for _, earlier := range m.Before {
 			ib.mailboxes.SuspectStale(earlier)
 		}
-		result = ib.mailboxes.OnSubscriptionUpdate(m, cmd)
+		result = ib.mailboxes.OnSubscriptionUpdate(m, cmd.GetClockUnchecked())
 	case m.Offer != nil:
 		result = ib.messageWaits.OnOffer(m)
 	case m.StartedInstanceEnded != nil:

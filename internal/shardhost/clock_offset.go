@@ -5,9 +5,6 @@ import "time"
 // clockCheckLasts is how long a receipt vouches for a clockOffset. Either clock may be set at any time.
 const clockCheckLasts = time.Second
 
-// maxUnnoticedJump is how far a shard's clocks can jump ahead within that time, in milliseconds. After a longer jump it pauses.
-const maxUnnoticedJump = 2000
-
 // A clockOffset bounds how far another shard's clock is ahead of this one's, in milliseconds.
 //
 // The problem: a mailbox compares a message's expiry with the time of a wait on another shard. If their clocks differ, a message
@@ -19,20 +16,15 @@ const maxUnnoticedJump = 2000
 type clockOffset struct {
 	low, high int64
 	known     bool
-	// lastLow is the lower bound of the latest round trip alone, which began at lastSentAt.
-	lastLow, lastSentAt int64
 }
 
 // measure adds the bounds of one round trip. If they contradict those so far, a clock has drifted or jumped, and they replace them.
 func (c *clockOffset) measure(low, high int64) {
-	c.lastLow = low
 	if c.known && low <= c.high && c.low <= high {
 		low = max(low, c.low)
 		high = min(high, c.high)
 	}
-	c.low = low
-	c.high = high
-	c.known = true
+	*c = clockOffset{low, high, true}
 }
 
 func (c clockOffset) clocksMayAgree() bool { return c.low <= 0 && 0 <= c.high }
@@ -47,15 +39,6 @@ func (c clockOffset) outward() *int64 {
 	default:
 		return &c.low
 	}
-}
-
-// unnoticed returns by how much a time that outward has converted may be later than the other shard's stamp for that
-// moment. It relies on no earlier round trip, because a link that has become slow hides a drift.
-func (c clockOffset) unnoticed() int64 {
-	if c.clocksMayAgree() {
-		return max(0, -c.lastLow-1) // Stamps are rounded up.
-	}
-	return c.low - c.lastLow
 }
 
 // inward returns what this shard is to take from the other's times, and by how much that may be too little.

@@ -181,9 +181,6 @@ func (h *Host) Apply(at replica.Stamp, commands [][]byte, replies []replica.Repl
 // apply runs one command. The leader learns from the result what its own batches cost, and which process a key belongs to.
 func (h *Host) apply(cmd *record.Command) shard.Result {
 	result := h.shard.Apply(cmd)
-	if h.leader != nil && result.Code != api.Code_OK {
-		h.leader.sightings.note(cmd.Slot) // A refusal waits for no hold, and can tell how far an instance has come.
-	}
 	switch {
 	case h.leader == nil:
 	case cmd.SentAt != 0:
@@ -248,7 +245,6 @@ func (h *Host) firstAnswer(body []byte) *wire.Reply {
 	if cmd.UnmarshalVT(body) != nil || cmd.Request.GetStart() == nil && cmd.Request.GetPublish().GetCorrelationKey() == "" {
 		return &wire.Reply{Response: api.Failure(api.Code_INVALID_ARGUMENT, "unreadable query")}
 	}
-	h.leader.sightings.note(cmd.Slot)
 	return replyTo(h.shard.FirstAnswer(&cmd))
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/shard"
 )
@@ -209,7 +208,6 @@ func (j *jobLeaser) activate(req *wire.Lease) (found []*api.Job, tooLarge bool) 
 		// The factor keeps a job type that is named after its process from cancelling out.
 		j.sources.note(place.Key, withTenantOf(ask.Type, 3*j.processOf(job.Definition.Key)^xxhash.Sum64String(ask.Type)))
 		found = append(found, job)
-		j.sightings.note(keys.Slot(place.Key))
 		j.leases.put(lease{ask.Type, place, until, ask.Worker, ask.Holder, req.Fetch})
 		j.nextExpiry = min(j.nextExpiry, until)
 	}

@@ -27,7 +27,6 @@ type leaderState struct {
 
 	replies        heldReplies
 	shortcuts      shortcutTaker
-	sightings      sightings
 	owedCalls      owedCalls
 	foresight      foresight
 	timers         *timerScheduler
@@ -53,7 +52,6 @@ type leaderState struct {
 func newLeaderState(s *Host) *leaderState {
 	l := &leaderState{Host: s, replies: heldReplies{held: map[uint64][]heldReply{}}}
 	l.shortcuts.leaderState = l
-	l.sightings = sightings{leaderState: l, forgotten: s.shard.Now(), unanswered: map[uint64]int64{}}
 	l.owedCalls.leaderState = l
 	l.foresight.leader = l
 	l.schedules = &scheduleSync{leader: l}
@@ -128,7 +126,6 @@ func (l *leaderState) tick() {
 	l.admission.tick(now)
 	l.readAhead.tick()
 	l.outbox.tick()
-	l.sightings.tick()
 	l.jobs.expire(now)
 	l.jobs.reviewTypes(now)
 	l.versionWaiters.expire(now)
@@ -177,7 +174,6 @@ func (l *leaderState) committed(at replica.Stamp, results []shard.Result, replie
 	}
 	l.Counters.add(&effects.Tally)
 	l.versionWaiters.committed()
-	l.sightings.noteSent(effects.Envelopes)
 	l.outbox.send(effects.Envelopes...)
 	l.endWaiters.committed()
 	l.statusWaiters.review()

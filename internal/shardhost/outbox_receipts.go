@@ -32,7 +32,6 @@ func (s *outboxSender) measureClock(dest *destination, sentAt int64, receipt *re
 	_, now := s.shardTime()
 	// Each of the times has been cut to a whole millisecond.
 	dest.clock.measure(receipt.Earliest-now-1, receipt.Latest-sentAt)
-	dest.clock.lastSentAt = sentAt
 	dest.clockCheckedUntil = s.Runtime.Now() + clockCheckLasts
 	receipt.Earliest = 0
 	receipt.Latest = 0

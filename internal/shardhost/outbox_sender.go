@@ -2,7 +2,6 @@ package shardhost
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -270,9 +269,6 @@ func (s *outboxSender) transmit(all []inFlightEnvelope) {
 		cmd.SentAt, _ = s.shardTime()
 		cmd.ClockOffset = dest.clock.outward()
 		cmd.ClockUnchecked = s.Runtime.Now() >= dest.clockCheckedUntil
-		if first.Other == nil && !first.IsOffer && slices.ContainsFunc(all, func(sent inFlightEnvelope) bool { return cmd.ClockUnchecked || !sent.Backdated }) {
-			cmd.ClockDoubt = dest.clock.unnoticed() + maxUnnoticedJump
-		}
 	}
 	s.Node.Deliver(first.Slot, first.Other.GetBinding(), commandWith(all, cmd), func(receipt *record.Receipt, outcome Outcome) {
 		s.after(0, func() {
@@ -291,11 +287,10 @@ func (s *outboxSender) transmit(all []inFlightEnvelope) {
 // onReply takes the outcome of an envelope that was sent in some command.
 func (s *outboxSender) onReply(cmd *record.Command, sent *inFlightEnvelope, receipt *record.Receipt, outcome Outcome) {
 	dest := sent.destination
-	s.sightings.answered(&sent.Outgoing)
 	switch {
 	case receipt.GetUnbundle():
 		s.transmit([]inFlightEnvelope{*sent})
-	case receipt.GetAskAgain() && cmd.SentAt != 0 && (cmd.ClockUnchecked || cmd.ClockDoubt != 0 || *cmd.ClockOffset != *dest.clock.outward()):
+	case receipt.GetAskAgain() && cmd.SentAt != 0 && (cmd.ClockUnchecked || *cmd.ClockOffset != *dest.clock.outward()):
 		s.retryLater(*sent, askAgainSoon)
 	case receipt.GetAskAgain() && sent.Other.GetSettle() != nil:
 		s.retrySoon(*sent)
@@ -356,7 +351,7 @@ func (s *outboxSender) retryLater(sent inFlightEnvelope, pause time.Duration) {
 		sent.destination.resting--
 		s.release(sent)
 		if envelope := s.shard.Unconfirmed(sent.Key, sent.Serial); envelope != nil {
-			s.send(s.sightings.backdated(envelope, s.destination(envelope.Slot).clock))
+			s.send(shard.OutgoingOf(envelope))
 		}
 	})
 	s.after(pause*time.Duration(1+sent.destination.resting/window), func() {
@@ -417,7 +412,7 @@ func (s *outboxSender) catchUp(dest *destination) {
 	dest.scanning = false
 	s.shard.Backlog(dest.slots, dest.cursor, s.inFlight, func(envelope *record.Envelope) bool {
 		if _, sent := s.inFlight[envelope.Serial]; !sent && !dest.postponed[topicOf(envelope)] {
-			s.dispatch(dest, new(s.sightings.backdated(envelope, dest.clock)))
+			s.dispatch(dest, new(shard.OutgoingOf(envelope)))
 		} else if !sent || envelope.BroadcastRequest != nil {
 			// Those in flight are few, except for the thrown signals whose starts are postponed.
 			dest.passedOver++

@@ -70,11 +70,6 @@ func (r *readScheduler) end() {
 // askEncoded is ask for the body of a call. The commonest read, that of a small instance's view, is usually answered at once.
 func (r *readScheduler) askEncoded(body []byte, reply replica.Reply) {
 	req, err := api.DecodeRequest(body)
-	if err != nil {
-		sendAnswer(reply, api.Failure(api.Code_INVALID_ARGUMENT, "unreadable query"))
-		return
-	}
-	reply = r.sightings.noting(req, reply)
 	viewAtOnce := func() (time.Duration, bool) {
 		if !r.shard.IsSmallRead(req) {
 			return 0, false
@@ -88,7 +83,9 @@ func (r *readScheduler) askEncoded(body []byte, reply replica.Reply) {
 		}
 		return sendAnswer(reply, response), true
 	}
-	if req.GetGetView() == nil || !r.small.TryNow(viewAtOnce) {
+	if err != nil {
+		sendAnswer(reply, api.Failure(api.Code_INVALID_ARGUMENT, "unreadable query"))
+	} else if req.GetGetView() == nil || !r.small.TryNow(viewAtOnce) {
 		r.ask(req, reply)
 	}
 }

@@ -339,12 +339,12 @@ func (mb *Mailboxes) enqueue(b *mailbox, buffered *record.BufferedMessage, msg *
 }
 
 // OnSubscriptionUpdate applies what an instance says about one of its waits, which may be the answer
-// to an offer. The updates of earlier waits that were sent along with it go first. cmd is nil for a local envelope.
-func (mb *Mailboxes) OnSubscriptionUpdate(m *record.Envelope, cmd *record.Command) state.Result {
+// to an offer. The updates of earlier waits that were sent along with it go first.
+func (mb *Mailboxes) OnSubscriptionUpdate(m *record.Envelope, clockUnchecked bool) state.Result {
 	update := onOwnClock(m.Wait, m.ClockOffset)
 	b := mb.Load(m.Slot, update.Name, update.CorrelationKey, "")
 	consumer := b.Consumer(update.ProcessId)
-	if mb.mayHaveExpiredFor(b, consumer) && mb.clocksMayMislead(b, m, cmd) {
+	if clockUnchecked && opens(update) && mb.mayHaveExpiredFor(b, consumer) {
 		return state.Result{Receipt: &record.Receipt{AskAgain: true}}
 	}
 	for _, earlier := range m.Before {
@@ -374,30 +374,6 @@ func (mb *Mailboxes) mayHaveExpiredFor(b *mailbox, consumer *record.Consumer) bo
 	default:
 		return b.Newest.GetPosition() != next || b.Newest.ExpiresAt < mb.Meta.Now
 	}
-}
-
-// clocksMayMislead reports whether a message that seems to have expired before one of an envelope's waits may have been sent on sight of that.
-func (mb *Mailboxes) clocksMayMislead(b *mailbox, m *record.Envelope, cmd *record.Command) (may bool) {
-	const maxRead = 16
-	if cmd.GetClockDoubt() == 0 {
-		return cmd.GetClockUnchecked() && opens(m.Wait) // Only earlier builds logged an unchecked clock without a doubt.
-	}
-	for t := range Openings(m) {
-		if cmd.ClockUnchecked {
-			return true
-		}
-		earliest := t.OpenedAt - t.Lateness + m.ClockOffset - cmd.ClockDoubt
-		unread := b.Last - min(b.Last, maxRead)
-		mb.ScanBuffer(b, unread, func(buffered *record.BufferedMessage) bool {
-			may = storedAt(buffered) >= earliest && (unread > 0 || buffered.ExpiresAt < t.OpenedAt+m.ClockOffset)
-			unread = 0 // They are older still.
-			return !may
-		})
-		if may {
-			break
-		}
-	}
-	return may
 }
 
 // onOwnClock converts the times of an update from another shard. That of a wait's opening also names the wait, so its leeway changes instead.

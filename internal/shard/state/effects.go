@@ -46,11 +46,6 @@ type Outgoing struct {
 	ProcessID     string
 	OpenedAt      int64
 	IsOffer, Asks bool
-	// Backdated is the leader's; see shardhost/sightings.go.
-	Backdated bool
-	// Instance is that of an update, and Took says that it has taken a message.
-	Instance uint64
-	Took     bool
 }
 
 // Confirmation returns what the sender is to log once the receiver has committed the envelope.
