@@ -54,14 +54,12 @@ In those seeds all had, and so were witnesses. The test now demands there that t
 
 ## The changes since `84509c72`
 
-| Change | Verdict |
-|---|---|
-| Three expected failures about request ids became ordinary tests. | They keep their assertions. The test of fingerprints now also fixes the values that earlier builds stored. |
-| The shard tests' `deploy` takes a tenant's process id. | Nothing changes for the default tenant. |
-| The tests of held writes and of a stopped Kafka export are new. | They replace none. |
+The tests of held writes and of a stopped Kafka export are new, and replace none. Two fixes were taken back with their tests, so their known issues stand.
 
-Reading found one bug in the new receipts, which is fixed. If `84509c72` had logged a named caller's request in a tenant and this build applied it, a true repeat got 422.
+**Backdating a wait that a client may have seen** (`464569ad`) was to fix [slow-link-hides-clock](bugs/2027-01-08-slow-link-hides-clock.md). It went by the delay of the latest receipt,
+and a new leader counted every older wait as seen. In seed 17 of `TestSeeds`, one slow receipt 12 s after a wait had opened backdated it by 325 ms.
+The wait then took a message that had expired at least 160 ms before it opened. That was one of about 100 runs.
 
-A fix for [slow-link-hides-clock](bugs/2027-01-08-slow-link-hides-clock.md) was taken back, and is in `464569ad`. It backdated a wait that a client may have seen by the delay of the latest receipt.
-But a new leader counts every older wait as seen, and a receipt's delay includes a slow commit. In seed 17 of `TestSeeds`, a round trip 12 s after a wait had opened
-backdated it by 325 ms, on links of 10 ms. The wait then took a message that had expired at least 160 ms before it opened. That was one of about 100 runs.
+**Receipts that name their tenant and caller** (`eea95b89`) were to fix [the answers to used request ids](bugs/2027-01-08-request-ids-and-scopes.md). They give other rows for the same log, under the same cluster version.
+After a crash of the build before and a start with both fixes, replicas reported different rows, and a shard had no leader for over 90 s. The likely cause is that each replica replays from its own checkpoint.
+A later attempt should write the new form only for commands that ask for it.

@@ -275,7 +275,7 @@ A folder whose clusters ran side by side is now refused, as seen on `2c44db3f`, 
 
 **F17. The first release's exporter files every tenant's events under `<default>`.** In seed 94160 it ran on for 11 s after the switch, and misfiled 3,077 events. The changelog now has the upgrade step and the repair.
 
-**F18. Two answers to a used request id differ from the contract's.** A true repeat of a request to a key gets 422 if only one attempt names the tenant. A `worker:` token that sends other content gets 404. Both have been [fixed](../bugs/2027-01-08-request-ids-and-scopes.md).
+**F18. Two answers to a used request id differ from the contract's.** A true repeat of a request to a key gets 422 if only one attempt names the tenant. A `worker:` token that sends other content gets 404. Both are now [known issues](../bugs/2027-01-08-request-ids-and-scopes.md).
 Later runs of *torrent* avoid the first and only count the second.
 
 **F19. The changelog lacked three changes,** which showed when about 100 requests and 13 commands were sent to both releases. A definition's `name` is no longer its id, an unknown tenant gets 404, and two routes have a new `operationId`.
