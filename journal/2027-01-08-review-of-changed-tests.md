@@ -51,3 +51,15 @@ an order to set something aside, a message could reach two instances. Answers in
 
 `TestAReplicaThatOnlySkippedATermDoesNotOutdateItsFormerDisk` failed on 1 to 2% of seeds, on `d22fe3dc` too. It expected the node to wait, which is right only if one of its replicas has not yet heard from both peers.
 In those seeds all had, and so were witnesses. The test now demands there that the cluster goes on with every instance, and elsewhere what it did before. A second reader checked that on 300 seeds, and had the instances read before the former disk returns.
+
+## The changes since `84509c72`
+
+The tests of held writes and of a stopped Kafka export are new, and replace none. Two fixes were taken back with their tests, so their known issues stand.
+
+**Backdating a wait that a client may have seen** (`464569ad`) was to fix [slow-link-hides-clock](bugs/2027-01-08-slow-link-hides-clock.md). It went by the delay of the latest receipt,
+and a new leader counted every older wait as seen. In seed 17 of `TestSeeds`, one slow receipt 12 s after a wait had opened backdated it by 325 ms.
+The wait then took a message that had expired at least 160 ms before it opened. That was one of about 100 runs.
+
+**Receipts that name their tenant and caller** (`eea95b89`) were to fix [the answers to used request ids](bugs/2027-01-08-request-ids-and-scopes.md). They give other rows for the same log, under the same cluster version.
+After a crash of the build before and a start with both fixes, replicas reported different rows, and a shard had no leader for over 90 s. The likely cause is that each replica replays from its own checkpoint.
+A later attempt should write the new form only for commands that ask for it.
