@@ -406,3 +406,12 @@ Nothing was lost or doubled, and the manual now says this. A command that is sto
 | 95252 | `414a4ed3` | *torrent*: an upgrade from `55b86ba7` | Held |
 
 Not checked: more than six nodes; separate machines; runs of over six minutes, or a store that outgrows its memory; a case aimed at slow-link-hides-clock; the tenants' shares under overload; `verify`; the simulation.
+
+## Findings without a test
+
+**`verify --nodes 5 --duration 20m --schedule aimed --seed 96001` failed on `7a2c4e48`,** on a busy machine. It broke `answer-within-7s` in 68 of 521,973 cases, and every other rule held.
+The five cases that it printed went to one node that had just been started on an older disk, and took 8.0 to 8.3 s. They were sent after the node had bound its port, and up to 0.23 s before it served that.
+That wait is not counted against a request's time, but it explains only part of the excess. The rest is unexplained. Ten minutes of floods held on the same build (seed 96002).
+
+The slow reboot and the export that does not stop are described above, and the changes of leader in [the repeated runs on separate machines](../2027-01-08-flatness-repeated.md).
+All four are listed among the known issues. None has an expected failure yet.
