@@ -52,7 +52,8 @@ Six more runs on a quiet machine kept 80 to 88%. The simulation of the same 48 n
 
 A page's time is mostly waits for a flush, at each hop. This load is just where nodes run out of the credit that lets them flush at once, so longer paths and a few pings each add waits, although the cores are nine tenths idle.
 A relaying node therefore now spends half of its latency budget while it is idle, and all of it once it is a quarter busy. That costs a quiet cluster more packets. The readers are then near the most that their own pauses allow, which flatters the share that they keep.
-**The rule has not been measured on 48 real nodes with enough cores.**
+On 48 real nodes of `19c722c8`, the readers went from 267, 289 and 275 pages a second to 253, 258 and 252, so they kept 95, 89 and 92%. Starts stayed at 154 or 155 a second.
+Each run counted 10 s before the fault, and 18 s from 8 s after it. **The nodes shared twelve cores of a busy machine, and no older build ran beside them,** so these runs do not show what the rule gains.
 
 Counting the calls of 30 real nodes found one more fault. In a cluster of up to 32, every shard of a dead cell was pinged at every tick, 1,312 times a second beside 240 other calls. The rule that one stands for all compared two
 readings of the clock, which are equal only in the simulation. With that mended, those 30 nodes kept 76% instead of 69%, in single runs with a tenth of the shards down and too few cores.

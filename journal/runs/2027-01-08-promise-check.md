@@ -344,6 +344,15 @@ They ran on `125ca92c`, on twelve cores of a busy machine. All 26 bugs that were
 | signal-twice-after-split, barrier-second-message, one-timer-a-batch | Their scripts use names that the core no longer has. The tests that their entries name are in `make test`. |
 | alert-no-replica-left | It did not run, for lack of Prometheus. |
 
+They all ran again on `19c722c8`, on twelve cores of a busy machine. Of the 26, 25 held, and of the 121, 114. Those include outbox-window-stalls, which has been [mended](../bugs/2027-01-08-held-requests-crowd-out-starts.md), and alert-no-replica-left.
+
+| The other eight | Verdict |
+|---|---|
+| slow-failover, of the 26 | It stood, with stalls of 2.14 s after a kill and 1.75 s after a pause, but p99 was 1.5 to 2.5 s before any fault. A second run held, with 0.25 and 0.71 s. |
+| fence-blocks-majority, unfit-signals-accepted, reboot-beside-dead | They stand, as at `55b86ba7`, and are known issues. |
+| signal-twice-after-split, barrier-second-message, one-timer-a-batch | Their scripts do not compile. Their equivalents in `internal/shard` passed: `TestASignalPassesOverTheInstanceThatItStartsOnASplitShard`, `TestAStartWaitsForTheSignalWaitsOfAllItsBufferedMessages` and `TestDueWorkCostsLittleMoreInASmallSlice`. |
+| versions-share | It had no verdict in two runs, because loading its instances took too long. |
+
 # The fifth check: expiry, long outages and stopping
 
 A language model made this check without reading the engine, on four shared cores, mostly with two clusters at a time. No checker's rule was changed. `7a2c4e48` has the engine of `84509c72`.
