@@ -351,7 +351,7 @@ They all ran again on `19c722c8`, on twelve cores of a busy machine. Of the 26, 
 | slow-failover, of the 26 | It stood, with stalls of 2.14 s after a kill and 1.75 s after a pause, but p99 was 1.5 to 2.5 s before any fault. A second run held, with 0.25 and 0.71 s. |
 | fence-blocks-majority, unfit-signals-accepted, reboot-beside-dead | They stand, as at `55b86ba7`, and are known issues. |
 | signal-twice-after-split, barrier-second-message, one-timer-a-batch | Their scripts do not compile. Their equivalents in `internal/shard` passed: `TestASignalPassesOverTheInstanceThatItStartsOnASplitShard`, `TestAStartWaitsForTheSignalWaitsOfAllItsBufferedMessages` and `TestDueWorkCostsLittleMoreInASmallSlice`. |
-| versions-share | It had no verdict in two runs, because loading its instances took too long. |
+| versions-share | It had no verdict in three runs, because loading its instances took too long. The same happened to `55b86ba7` and `125ca92c` beside the third. `TestTheVersionsOfAProcessHaveOneShare` passed. |
 
 # The fifth check: expiry, long outages and stopping
 
