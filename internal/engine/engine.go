@@ -238,6 +238,10 @@ func Start(config Config) (*Engine, error) {
 				e.member.Store(false)
 				e.Fatal(e.RecordSplitBrain(member))
 			},
+			GivenUp: func() {
+				e.member.Store(false)
+				e.Fatal(e.RecordGivenUp())
+			},
 		})
 		e.catalog.Watch(e.joinIfMember)
 		e.joinIfMember()
@@ -395,7 +399,7 @@ func (e *Engine) join(m *catalog.Map) error {
 		Cluster: m.Cluster, Self: e.self, Boot: e.rand.Uint64(),
 		Address: func(node uint64) string { return e.catalog.Map().Member(node).GetPeerAddress() },
 		Overlay: func() mesh.Overlay { return e.catalog.Map().Overlay }, DirectPeers: e.Sizes.DirectPeers,
-		ClocksAreMoved: e.ClocksAreMoved,
+		ClocksAreMoved: e.ClocksAreMoved, Order: e.catalog.Order, Hears: e.bootstrap.Hears,
 	})
 	e.host, err = replica.NewHost(replica.Config{
 		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Rand: e.rand, Logger: e.Logger, Fatal: e.Fatal,

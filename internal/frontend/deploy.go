@@ -46,7 +46,7 @@ func (f *Frontend) changeResources(cmd *record.Command, change *record.CatalogCo
 				done(response)
 			}
 		}
-		f.Gossip.Announce(deployed.Key, deployed.UnreachedNodes, func(unreached []uint64) {
+		f.Gossip.Announce(response.Key, deployed.UnreachedNodes, func(unreached []uint64) {
 			deployed.UnreachedNodes = unreached
 			finishOne()
 		})

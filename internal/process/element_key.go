@@ -47,3 +47,18 @@ func (inst *Instance) needsKeyAtActivation(e *bpmn.Element) bool {
 func (r *Runner) keepsComputedKey(t *token) bool {
 	return (t.finished || t.waits != nil) && waitsWithoutKey(t.element) && keys.PackedElement(r.inst.Key, t.id) != 0
 }
+
+// replacesComputedKey does for a catch event what scopeKey does for other elements after a setback. Only folding e shows whether
+// it begins such a token, so this follows that, and reports whether it has changed e.
+func (r *Runner) replacesComputedKey(e *event) bool {
+	inst := r.inst
+	if len(inst.tokens) == 0 {
+		return false
+	}
+	t := inst.newestToken()
+	if t.id != inst.Version || t.key != 0 || !r.host.PredatesSetback(inst.Key) {
+		return false
+	}
+	inst.takeOwnKey(t, r.withOwnKey(t, e))
+	return true
+}

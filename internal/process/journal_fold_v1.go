@@ -226,10 +226,10 @@ func (inst *Instance) applyInterruption(e *event) bool {
 	}
 	inst.backlog.remove(1)
 	if e.kind != messageConsumed && e.kind != publicationConsumed {
-		return inst.applyCatch(t, e.element, e.destination, e.variables)
+		return inst.applyCatch(t, e.element, e, e.variables)
 	}
 	m, ok := inst.takeFromInbox(inboxName(e))
-	return ok && inst.applyCatch(t, e.element, e.destination, m.variables)
+	return ok && inst.applyCatch(t, e.element, e, m.variables)
 }
 
 // notePostponedMessage is called when e has given a wait the message that arrived at some version.

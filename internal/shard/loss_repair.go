@@ -53,7 +53,10 @@ func (s *Shard) SetbacksSharedWith(cluster uint64) (shared uint32, isEarlier boo
 	return s.Meta.SetbacksBeforeRestore, s.Meta.Generation > 0 && cluster != 0 && cluster != s.Config.Cluster
 }
 
-func (s *Shard) noteSetback() {
+// noteSetback begins a new history, which leaves some more blocks of keys to the lost one, and also what is left of all earlier blocks.
+func (s *Shard) noteSetback(lostBlocks uint64) {
+	s.Meta.Block += lostBlocks
+	s.Meta.SkippedBlock = s.Meta.Block
 	s.Meta.Losses = cmp.Or(s.Meta.Losses, new(record.LossRepair))
 	s.Meta.Losses.Setbacks = append(s.Meta.Losses.Setbacks, s.Meta.LastChange)
 }
@@ -83,9 +86,8 @@ func (s *Shard) noteLoss(loss *record.Loss) {
 	repair.Latest = loss.Version
 	concerned := &record.Span{First: loss.FirstSlot, Last: loss.LastSlot}
 	if loss.FirstSlot <= s.Slots.Last && loss.LastSlot >= s.Slots.First {
-		s.Meta.Block += state.LossBlockGap
 		s.Meta.Serial += state.LossSerialGap
-		s.noteSetback()
+		s.noteSetback(state.LossBlockGap)
 		// Its waits may have closed in the time that it has forgotten, and then no mailbox has them.
 		concerned = &record.Span{Last: keys.Slots - 1}
 	}

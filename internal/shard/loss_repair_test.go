@@ -38,8 +38,8 @@ func newLosingCluster(t *testing.T, model string) *losingCluster {
 	return c
 }
 
-// lose has a shard, counted from 1, forget all that it logs during f. Every shard then hears of the loss.
-func (c *losingCluster) lose(shard int, f func()) {
+// forget has a shard, counted from 1, forget all that it logs during f.
+func (c *losingCluster) forget(shard int, f func()) *replica {
 	old := c.shards[shard-1]
 	kept := len(c.logs[old])
 	f()
@@ -49,6 +49,12 @@ func (c *losingCluster) lose(shard int, f func()) {
 	}
 	c.logs[r] = c.logs[old][:kept:kept]
 	c.shards[shard-1] = r
+	return r
+}
+
+// lose is forget, after which every shard hears of the loss.
+func (c *losingCluster) lose(shard int, f func()) {
+	r := c.forget(shard, f)
 	c.losses.Accepted = append(c.losses.Accepted, &record.Loss{FirstSlot: r.Slots.First, LastSlot: r.Slots.Last, Version: uint64(len(c.losses.Accepted) + 1)})
 	c.everywhere(&record.Command{Losses: &c.losses})
 }

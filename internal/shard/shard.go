@@ -105,10 +105,10 @@ func (s *Shard) Reload() {
 	}
 	if s.Meta.Generation != config.Generation {
 		// The rows may be from a cluster that was restored itself, and backed up before it had stored its own gap.
-		s.Meta.Block += uint64(config.Generation-s.Meta.Generation)*restoreGap + config.Cluster%(restoreGap/2)
+		gap := uint64(config.Generation-s.Meta.Generation)*restoreGap + config.Cluster%(restoreGap/2)
 		s.Meta.Generation = config.Generation
 		s.Meta.SetbacksBeforeRestore = uint32(len(s.Setbacks()))
-		s.noteSetback()
+		s.noteSetback(gap)
 	}
 	s.Runner = process.NewRunner(&processHost{s, &s.instances, s.instances.Disk, &s.families, &s.calls, &s.directory})
 	s.Meter = rows.NewMeter(s.Runner, Budget)

@@ -67,6 +67,8 @@ type BootstrapConfig struct {
 	// SplitBrain stops a node that has served alone, now that a member of its true cluster has
 	// reached it.
 	SplitBrain func(member string)
+	// GivenUp stops a node whose cluster has gone on without its disk, by an operator's order.
+	GivenUp func()
 }
 
 // A Bootstrap brings a node into its cluster, and later welcomes other nodes.
@@ -106,6 +108,8 @@ type Bootstrap struct {
 	// rollCalled says that an only member has heard from all the nodes that its flags name; see roll_call.go.
 	rollCalled   bool
 	nextRollCall time.Duration
+	// nextChallenge is when each node whose frames are dropped may be invited again; see given_up.go.
+	nextChallenge map[uint64]time.Duration
 }
 
 type sighting struct {
@@ -117,7 +121,9 @@ type sighting struct {
 
 // NewBootstrap returns a Bootstrap that sends HELLO until the node is a member.
 func NewBootstrap(config BootstrapConfig) *Bootstrap {
-	b := &Bootstrap{BootstrapConfig: config, met: map[string]sighting{}, answered: map[string]sighting{}}
+	b := &Bootstrap{BootstrapConfig: config, met: map[string]sighting{}, answered: map[string]sighting{}, nextChallenge: map[uint64]time.Duration{}}
+	b.Cache.owner.address = b.Self.PeerAddress
+	b.Cache.owner.stop = b.GivenUp
 	b.Join = slices.Compact(slices.Sorted(slices.Values(b.Join)))
 	if len(b.Join) == 0 {
 		b.Join = []string{b.Self.PeerAddress}
@@ -155,15 +161,19 @@ func (b *Bootstrap) send(to string, kind wire.Greeting_Kind, dialed string, goss
 	}
 }
 
+func (b *Bootstrap) greet(address string) {
+	m := b.Cache.Map()
+	b.send(address, wire.Greeting_HELLO, address, &wire.Gossip{Version: m.Version(), Cluster: m.Cluster, ChangeId: m.changeID(m.Version()), Order: b.Cache.Order()})
+}
+
 func (b *Bootstrap) sayHello() {
 	if b.isMember() {
 		return
 	}
 	maps.DeleteFunc(b.met, func(_ string, s sighting) bool { return !b.recent(s) })
-	m := b.Cache.Map()
 	for _, address := range slices.Concat(b.Join, b.Former, []string{b.host}) {
 		if address != "" {
-			b.send(address, wire.Greeting_HELLO, address, &wire.Gossip{Version: m.Version(), Cluster: m.Cluster})
+			b.greet(address)
 		}
 	}
 	if now := b.Runtime.Now(); now >= b.nextLog {
@@ -177,7 +187,7 @@ func (b *Bootstrap) sayHello() {
 // wiped, and have only its own address to join.
 func (b *Bootstrap) Invite(address string) {
 	m := b.Cache.Map()
-	b.send(address, wire.Greeting_WELCOME, "", &wire.Gossip{Cluster: m.Cluster, Catalog: m.Catalog.GetId(), FoundedAt: m.Changes[0].FoundedAt})
+	b.send(address, wire.Greeting_WELCOME, "", &wire.Gossip{Cluster: m.Cluster, Catalog: m.Catalog.GetId(), FoundedAt: m.Changes[0].FoundedAt, Order: b.Cache.Order()})
 }
 
 // Order passes on an operator's word that there is no cluster yet. It may be given to any of the
@@ -232,7 +242,7 @@ func (b *Bootstrap) Receive(frame []byte) {
 	if ours == 0 && len(b.DataOf) > 0 && !slices.Contains(b.DataOf, gossip.GetCluster()) {
 		return
 	}
-	if !b.mayAccept(from.PeerAddress, gossip) {
+	if b.settlesByOrder(&greeting) || !b.mayAccept(from.PeerAddress, gossip) {
 		return
 	}
 	seen := sighting{from, b.Runtime.Now(), greeting.NeedsOrder, greeting.HasOrder}
@@ -245,6 +255,7 @@ func (b *Bootstrap) Receive(frame []byte) {
 	case b.isMember() || b.founding:
 	case greeting.Kind == wire.Greeting_WELCOME:
 		b.host = from.PeerAddress
+		b.Cache.joinAfter(gossip.GetOrder())
 		b.Cache.addGossip(gossip)
 	case b.host != "" || ours != 0 || len(b.DataOf) > 0 || gossip.GetVersion() > 0:
 		// A cluster exists, so this node is not blank, but it cannot welcome others yet.
@@ -274,7 +285,7 @@ func (b *Bootstrap) noteAnswer(dialed string, seen sighting) {
 // that all the nodes it knows have left, and the mesh drops frames from unknown nodes.
 func (b *Bootstrap) catchUp(host string, gossip *wire.Gossip) {
 	if m := b.Cache.Map(); gossip.GetVersion() == 0 {
-		b.send(host, wire.Greeting_HELLO, host, &wire.Gossip{Version: m.Version(), Cluster: m.Cluster})
+		b.greet(host)
 	} else if gossip.Cluster == m.Cluster {
 		b.Cache.addGossip(gossip)
 	}

@@ -101,6 +101,7 @@ func NewGossip(config GossipConfig) *Gossip {
 
 func (g *Gossip) send(node uint64, priority mesh.Priority, gossip *wire.Gossip) {
 	gossip.Unrecognized = !g.recognized()
+	gossip.Order = g.Cache.Order()
 	g.Mesh.Send(node, mesh.Gossip, priority, gossip)
 }
 

@@ -46,6 +46,14 @@ type LocalCache struct {
 	current atomic.Pointer[Map]
 	// accepted summarizes the catalog as it will be once all pending writes are durable.
 	accepted summary
+	// unpublished has the changes of those writes.
+	unpublished []*record.Change
+	// joinedAfter changes only while the cache is empty, and owner is the node that stops if it is given up; see given_up.go.
+	joinedAfter uint64
+	owner       struct {
+		address string
+		stop    func()
+	}
 	watchers []func()
 	marks    marks
 	loss     lossNews
@@ -92,6 +100,7 @@ func OpenLocalCache(fs vfs.FS, dir string, fileBytes int, control loop.Loop, run
 		return nil, err
 	}
 	c.lastFile = lastVersionNamed(names, "")
+	c.joinedAfter = lastVersionNamed(names, joinedFilePrefix)
 	// This saves the news again, since the node may have stopped before it had synced the file.
 	c.expectLoss(lastVersionNamed(names, lossFilePrefix))
 	return c, nil
@@ -149,15 +158,20 @@ func (c *LocalCache) Add(after uint64, changes []*record.Change) {
 		return
 	}
 	changes = changes[has-after:]
+	accepted := c.accepted
 	for _, change := range changes {
-		next, err := c.accepted.with(change)
+		next, err := accepted.with(change)
 		if err != nil {
-			c.logger.Error("refusing a malformed change of the catalog", "version", c.accepted.version+1, "error", err)
+			c.logger.Error("refusing a malformed change of the catalog", "version", accepted.version+1, "error", err)
 			break
 		}
-		c.accepted = next
+		accepted = next
 	}
-	if valid := changes[:c.accepted.version-has]; len(valid) > 0 {
+	if valid := changes[:accepted.version-has]; c.givesUp(valid) {
+		c.owner.stop()
+	} else if len(valid) > 0 {
+		c.accepted = accepted
+		c.unpublished = append(c.unpublished, valid...)
 		c.disk.Post(func() { c.save(has, valid) })
 	}
 }
@@ -180,6 +194,11 @@ func (c *LocalCache) writeAll(after uint64, changes []*record.Change) error {
 	if after == 0 {
 		c.spared = foundingLength(changes[0])
 	}
+	if after == 0 && c.joinedAfter != 0 {
+		if err := c.writeEmptyFile(joinedFilePrefix, c.joinedAfter); err != nil {
+			return err
+		}
+	}
 	for i, change := range changes {
 		if err := c.write(after+uint64(i)+1, change); err != nil {
 			return err
@@ -199,6 +218,7 @@ func (c *LocalCache) publish(after uint64, changes []*record.Change) {
 		return
 	}
 	c.current.Store(c.Map().With(changes...))
+	c.unpublished = slices.Delete(c.unpublished, 0, len(changes))
 	for _, change := range changes {
 		if change.Deleted != 0 {
 			c.reader.Post(func() { c.forget(change.Deleted) })
@@ -212,7 +232,7 @@ func (c *LocalCache) publish(after uint64, changes []*record.Change) {
 // versionMessage returns gossip that states the cache's version and has no changes.
 func (c *LocalCache) versionMessage() *wire.Gossip {
 	m := c.Map()
-	gossip := &wire.Gossip{Version: m.Version(), Catalog: m.Catalog.GetId(), ChangeId: m.changeID(m.Version())}
+	gossip := &wire.Gossip{Version: m.Version(), Catalog: m.Catalog.GetId(), ChangeId: m.changeID(m.Version()), Order: c.Order()}
 	if c.loss.after >= m.lastSkip {
 		gossip.LostAfter = c.loss.after
 	}

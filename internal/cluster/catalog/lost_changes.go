@@ -69,14 +69,19 @@ func (c *LocalCache) expectLoss(version uint64) {
 	}
 }
 
+// writeEmptyFile saves a number in the name of a file. It runs on the disk loop.
+func (c *LocalCache) writeEmptyFile(prefix string, number uint64) error {
+	// Create would first remove the file of an earlier run, and a crash just then would lose the news.
+	file, err := c.fs.OpenReadWrite(c.fs.PathJoin(c.dir, fmt.Sprint(prefix, number)), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close(), folder.Sync(c.fs, c.dir))
+}
+
 // saveLoss retries until it succeeds. It runs on the disk loop.
 func (c *LocalCache) saveLoss(version uint64) {
-	// Create would first remove the file of an earlier run, and a crash just then would lose the news.
-	file, err := c.fs.OpenReadWrite(c.fs.PathJoin(c.dir, fmt.Sprint(lossFilePrefix, version)), vfs.WriteCategoryUnspecified)
-	if err == nil {
-		err = errors.Join(file.Sync(), file.Close(), folder.Sync(c.fs, c.dir))
-	}
-	if err != nil {
+	if err := c.writeEmptyFile(lossFilePrefix, version); err != nil {
 		c.logger.Error("cannot save that the catalog is being recovered; trying again", "error", err)
 		c.disk.After(time.Second, func() { c.saveLoss(version) })
 		return
@@ -166,13 +171,22 @@ func (r *rebalancer) proposeLostChange() bool {
 	return true
 }
 
+// contradicts reports whether some gossip names another change than m has under the same version.
+func (m *Map) contradicts(gossip *wire.Gossip) bool {
+	return gossip.ChangeId != 0 && gossip.Version <= m.Version() && gossip.ChangeId != m.changeID(gossip.Version)
+}
+
 // agrees reports whether some gossip is from the same history as this node's cache, as far as that can be told.
-// If it is not, both nodes ask the catalog.
+// If it is not, both nodes ask the catalog, unless an operator's order decides between them (given_up.go).
 func (g *Gossip) agrees(from uint64, gossip *wire.Gossip) bool {
 	m := g.Cache.Map()
-	differs := gossip.ChangeId != 0 && gossip.Version <= m.Version() && gossip.ChangeId != m.changeID(gossip.Version)
-	if !differs && !gossip.Differs {
+	isBehindOrder := gossip.Order < m.latestOrder()
+	if !m.contradicts(gossip) && !gossip.Differs && !(isBehindOrder && gossip.Version > m.Version()) {
 		return true
+	}
+	if isBehindOrder {
+		g.Bootstrap.Invite(m.Member(from).GetPeerAddress())
+		return false
 	}
 	if !gossip.Differs {
 		answer := g.Cache.versionMessage()

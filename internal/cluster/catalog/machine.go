@@ -187,6 +187,9 @@ func (m *StateMachine) changeResources(cmd *record.CatalogCommand, now int64) *a
 			return refusal
 		}
 		answer.Fingerprint = cmd.Fingerprint
+		if len(cmd.Deploy) > 0 {
+			answer.SkippedKeys = m.current.skippedKeys()
+		}
 		row, _ = answer.MarshalVT()
 		m.rows.Insert(answerKey(cmd.RequestId), row)
 	}
@@ -194,7 +197,9 @@ func (m *StateMachine) changeResources(cmd *record.CatalogCommand, now int64) *a
 	for _, member := range m.current.Members {
 		answer.Deployment.UnreachedNodes = append(answer.Deployment.UnreachedNodes, member.Id)
 	}
-	return &api.Response{Key: answer.Deployment.Key, Result: &api.Response_Deployment{Deployment: answer.Deployment}}
+	version := answer.Deployment.Key
+	answer.Deployment.Key += answer.SkippedKeys
+	return &api.Response{Key: version, Result: &api.Response_Deployment{Deployment: answer.Deployment}}
 }
 
 // carryOut does what a client has asked for, or returns a refusal. change says who asked, and when.

@@ -12,6 +12,7 @@
 //   - verification.go: how a restarted node comes to trust its local cache.
 //   - split_brain.go: how a node that has served alone by mistake is stopped.
 //   - lost_changes.go: how the catalog's group gets back what it has lost with its disks.
+//   - survivors.go and given_up.go: how a group goes on with one replica, and keeps out the others.
 //   - plan.go, rebalancer.go and liveness.go: how shards are moved and split.
 package catalog
 
@@ -80,6 +81,8 @@ type Map struct {
 	era uint32
 	// unreachedEra is the era's first stamp until all shards are known to have logged it, and then zero.
 	unreachedEra uint64
+	// orders are those that have left groups to their survivors, oldest first; see given_up.go.
+	orders []order
 	// loaded says that all shards have their rows from the backup; see IsLoading.
 	loaded bool
 }

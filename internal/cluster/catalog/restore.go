@@ -10,8 +10,8 @@ import (
 
 // A restored cluster is a new one, with its own id and members, so that a surviving node of the old
 // cluster cannot disturb it. It keeps the salt and the shards' slots, because those determine where
-// each row is. It also has one change for each change of the old catalog, because a deployment's
-// key is the version that it made.
+// each row is. It also has one change for each change of the old catalog, because the shards' rows refer to
+// its versions.
 
 // Refound turns the first change of a new cluster into that of a cluster restored from a backup.
 // old is the backup's catalog. Each part of the backup becomes a shard, and the shards are spread
@@ -72,7 +72,7 @@ func (m *StateMachine) recordLoaded() *api.Response {
 // keysPerGeneration is far more definitions, or other resources, than a catalog can hold.
 const keysPerGeneration = 1 << 23
 
-// skippedKeys returns how many keys of definitions, and of other resources, are not for this cluster to hand out. Lost
+// skippedKeys returns how many keys of deployments, of definitions, and of other resources, are not for this cluster to hand out. Lost
 // changes may have used them, or the cluster that it was restored from. The cluster's id keeps apart two restores that could not claim a generation.
 func (m *Map) skippedKeys() uint64 {
 	if m.Restored() == nil {

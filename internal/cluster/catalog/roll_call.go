@@ -29,7 +29,7 @@ func (b *Bootstrap) CallRoll() string {
 	if now := b.Runtime.Now(); now >= b.nextRollCall {
 		b.nextRollCall = now + helloEvery
 		for _, address := range b.Join {
-			b.send(address, wire.Greeting_HELLO, address, &wire.Gossip{Version: m.Version(), Cluster: m.Cluster})
+			b.greet(address)
 		}
 	}
 	b.met[b.Self.PeerAddress] = sighting{member: b.Self, at: b.Runtime.Now()}

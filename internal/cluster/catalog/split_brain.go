@@ -49,6 +49,9 @@ func (b *Bootstrap) invitedElsewhere(from string, gossip *wire.Gossip) bool {
 // serving from a catalog group which the cluster has replaced.
 func (b *Bootstrap) mayAccept(from string, gossip *wire.Gossip) bool {
 	m := b.Cache.Map()
+	if gossip.GetOrder() < m.latestOrder() {
+		return true // Any later group that it names is of a history that an operator has given up.
+	}
 	b.latestCatalog = max(b.latestCatalog, gossip.GetCatalog())
 	if !b.HoldsCatalogAlone() || gossip.GetCatalog() <= m.Catalog.Id {
 		return true
@@ -60,7 +63,7 @@ func (b *Bootstrap) mayAccept(from string, gossip *wire.Gossip) bool {
 	case run == 0:
 		return true
 	case gossip.LoneRun != run:
-		b.send(from, wire.Greeting_HELLO, from, &wire.Gossip{Version: m.Version(), Cluster: m.Cluster})
+		b.greet(from)
 	case gossip.LoneRunListed:
 		return true
 	default:

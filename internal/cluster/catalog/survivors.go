@@ -22,6 +22,7 @@ import (
 //     own, that node first canvasses the members as for any loss there, and then lets its replica run alone.
 //  2. The replica opens again without peers, and so leads.
 //  3. The group is short of replicas, like that of a cluster of one that others have joined. So it is moved.
+//  4. The other replicas' disks never rejoin the cluster; see given_up.go.
 
 // canSurvive reports whether a group has that replica and others. s may be nil.
 func (m *Map) canSurvive(s *record.Survivor) bool {
@@ -31,6 +32,7 @@ func (m *Map) canSurvive(s *record.Survivor) bool {
 
 // leaveToSurvivor replaces a placement wherever m refers to it.
 func (m *Map) leaveToSurvivor(s *record.Survivor) {
+	m.orders = append(slices.Clip(m.orders), order{s.Order, m.givenUpBy(s), uint64(len(m.Members))})
 	old := m.groups[s.Group]
 	left := proto.CloneOf(old)
 	left.Replicas = []uint64{s.Node}
@@ -56,6 +58,7 @@ func (m *StateMachine) recordSurvivor(cmd *record.CatalogCommand) *api.Response 
 		if cmd.Loss != nil {
 			cmd.Loss.Version = m.current.Stamp() + 1
 		}
+		cmd.Survivor.Order = max(m.current.latestOrder()+1, uint64(max(0, m.now)))
 		m.commit(&record.Change{Survivor: cmd.Survivor, Loss: cmd.Loss})
 		for _, node := range cmd.GivenUp {
 			m.updateMember(node, func(member *record.Member) { member.Gone = true })

@@ -23,10 +23,29 @@ func (d *Disks) RecordSplitBrain(member string) error {
 	)
 }
 
+// givenUpFile does the same for a node that has returned after an operator let its cluster go on without it.
+const givenUpFile = "GIVEN_UP"
+
+// ErrGivenUp is why such a node stops.
+var ErrGivenUp = errors.New("its cluster has gone on without this node's data, by an operator's millrace recover --gone")
+
+func givenUpError(dir string) error {
+	return fmt.Errorf("%w. Keep %s, which may have the only copy of writes that this node has acknowledged. "+
+		"To rejoin, start the node on an empty data folder", ErrGivenUp, dir)
+}
+
+// RecordGivenUp is RecordSplitBrain for such a node.
+func (d *Disks) RecordGivenUp() error {
+	return errors.Join(givenUpError(d.Dir), replaceFile(d.FS, d.FS.PathJoin(d.Dir, givenUpFile), ""))
+}
+
 // CheckNoSplitBrain returns an error if an earlier run has recorded one.
 func (d *Disks) CheckNoSplitBrain() error {
 	if _, err := d.FS.Stat(d.FS.PathJoin(d.Dir, splitBrainFile)); err == nil {
 		return splitBrainError(d.Dir)
+	}
+	if _, err := d.FS.Stat(d.FS.PathJoin(d.Dir, givenUpFile)); err == nil {
+		return givenUpError(d.Dir)
 	}
 	return nil
 }

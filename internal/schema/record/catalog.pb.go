@@ -333,9 +333,11 @@ func (x *Change) GetTenant() *api.Tenant {
 }
 
 type Survivor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Node          uint64                 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Node  uint64                 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
+	// Numbers the operator's order, by its time; see catalog/given_up.go. It is zero in the changes of cluster version 2.
+	Order         uint64 `protobuf:"varint,3,opt,name=order,proto3" json:"order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -380,6 +382,13 @@ func (x *Survivor) GetGroup() uint64 {
 func (x *Survivor) GetNode() uint64 {
 	if x != nil {
 		return x.Node
+	}
+	return 0
+}
+
+func (x *Survivor) GetOrder() uint64 {
+	if x != nil {
+		return x.Order
 	}
 	return 0
 }
@@ -1455,9 +1464,11 @@ func (x *MoveOutcome) GetAbandoned() bool {
 
 // DeployAnswer is what a deployment's request id was first answered with.
 type DeployAnswer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Fingerprint   uint64                 `protobuf:"fixed64,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	Deployment    *api.Deployment        `protobuf:"bytes,2,opt,name=deployment,proto3" json:"deployment,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Fingerprint uint64                 `protobuf:"fixed64,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// Its key is the version of the catalog. Clients get that plus skipped_keys.
+	Deployment    *api.Deployment `protobuf:"bytes,2,opt,name=deployment,proto3" json:"deployment,omitempty"`
+	SkippedKeys   uint64          `protobuf:"varint,3,opt,name=skipped_keys,json=skippedKeys,proto3" json:"skipped_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1506,6 +1517,13 @@ func (x *DeployAnswer) GetDeployment() *api.Deployment {
 	return nil
 }
 
+func (x *DeployAnswer) GetSkippedKeys() uint64 {
+	if x != nil {
+		return x.SkippedKeys
+	}
+	return 0
+}
+
 var File_millrace_record_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_catalog_proto_rawDesc = "" +
@@ -1545,10 +1563,11 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x03era\x18[ \x01(\rR\x03era\x12\x1f\n" +
 	"\vera_reached\x18\\ \x01(\x04R\n" +
 	"eraReached\x12,\n" +
-	"\x06tenant\x18\xfc\x01 \x01(\v2\x13.millrace.v1.TenantR\x06tenant\"4\n" +
+	"\x06tenant\x18\xfc\x01 \x01(\v2\x13.millrace.v1.TenantR\x06tenant\"J\n" +
 	"\bSurvivor\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
-	"\x04node\x18\x02 \x01(\x04R\x04node\">\n" +
+	"\x04node\x18\x02 \x01(\x04R\x04node\x12\x14\n" +
+	"\x05order\x18\x03 \x01(\x04R\x05order\">\n" +
 	"\aCatcher\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x12\x14\n" +
@@ -1654,12 +1673,13 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"lost_after\x18\x02 \x01(\x04R\tlostAfter\"?\n" +
 	"\vMoveOutcome\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x1c\n" +
-	"\tabandoned\x18\x02 \x01(\bR\tabandoned\"i\n" +
+	"\tabandoned\x18\x02 \x01(\bR\tabandoned\"\x8c\x01\n" +
 	"\fDeployAnswer\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x127\n" +
 	"\n" +
 	"deployment\x18\x02 \x01(\v2\x17.millrace.v1.DeploymentR\n" +
-	"deploymentB8Z6github.com/millrace-io/millrace/internal/schema/recordb\x06proto3"
+	"deployment\x12!\n" +
+	"\fskipped_keys\x18\x03 \x01(\x04R\vskippedKeysB8Z6github.com/millrace-io/millrace/internal/schema/recordb\x06proto3"
 
 var (
 	file_millrace_record_v1_catalog_proto_rawDescOnce sync.Once

@@ -285,6 +285,8 @@ const (
 	Greeting_BLANK Greeting_Kind = 1
 	// From a member.
 	Greeting_WELCOME Greeting_Kind = 2
+	// Answers a hello, from a member of a cluster that has gone on without the node's disk.
+	Greeting_GIVEN_UP Greeting_Kind = 3
 )
 
 // Enum value maps for Greeting_Kind.
@@ -293,11 +295,13 @@ var (
 		0: "HELLO",
 		1: "BLANK",
 		2: "WELCOME",
+		3: "GIVEN_UP",
 	}
 	Greeting_Kind_value = map[string]int32{
-		"HELLO":   0,
-		"BLANK":   1,
-		"WELCOME": 2,
+		"HELLO":    0,
+		"BLANK":    1,
+		"WELCOME":  2,
+		"GIVEN_UP": 3,
 	}
 )
 
@@ -1506,8 +1510,10 @@ type Gossip struct {
 	LostAfter uint64 `protobuf:"varint,96,opt,name=lost_after,json=lostAfter,proto3" json:"lost_after,omitempty"`
 	// Only with an echo: the highest lost_after that the sender has on disk.
 	SavedLostAfter uint64 `protobuf:"varint,97,opt,name=saved_lost_after,json=savedLostAfter,proto3" json:"saved_lost_after,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The latest order to give up nodes that the sender follows; see catalog/given_up.go.
+	Order         uint64 `protobuf:"varint,98,opt,name=order,proto3" json:"order,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Gossip) Reset() {
@@ -1662,6 +1668,13 @@ func (x *Gossip) GetLostAfter() uint64 {
 func (x *Gossip) GetSavedLostAfter() uint64 {
 	if x != nil {
 		return x.SavedLostAfter
+	}
+	return 0
+}
+
+func (x *Gossip) GetOrder() uint64 {
+	if x != nil {
+		return x.Order
 	}
 	return 0
 }
@@ -2244,7 +2257,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\fR\x02to\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\x06R\x06digest\"\xa7\x04\n" +
+	"\x06digest\x18\x06 \x01(\x06R\x06digest\"\xbd\x04\n" +
 	"\x06Gossip\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -2267,7 +2280,8 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\funrecognized\x18_ \x01(\bR\funrecognized\x12\x1d\n" +
 	"\n" +
 	"lost_after\x18` \x01(\x04R\tlostAfter\x12(\n" +
-	"\x10saved_lost_after\x18a \x01(\x04R\x0esavedLostAfter\"\xcb\x02\n" +
+	"\x10saved_lost_after\x18a \x01(\x04R\x0esavedLostAfter\x12\x14\n" +
+	"\x05order\x18b \x01(\x04R\x05order\"\xd9\x02\n" +
 	"\bGreeting\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.millrace.wire.v1.Greeting.KindR\x04kind\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.millrace.record.v1.MemberR\x04from\x12\x16\n" +
@@ -2276,11 +2290,12 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\vneeds_order\x18\x05 \x01(\bR\n" +
 	"needsOrder\x12\x1b\n" +
 	"\thas_order\x18\x06 \x01(\bR\bhasOrder\x12'\n" +
-	"\x0fcluster_version\x18P \x01(\rR\x0eclusterVersion\")\n" +
+	"\x0fcluster_version\x18P \x01(\rR\x0eclusterVersion\"7\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05HELLO\x10\x00\x12\t\n" +
 	"\x05BLANK\x10\x01\x12\v\n" +
-	"\aWELCOME\x10\x02\"=\n" +
+	"\aWELCOME\x10\x02\x12\f\n" +
+	"\bGIVEN_UP\x10\x03\"=\n" +
 	"\x06Demand\x123\n" +
 	"\aworkers\x18\x01 \x03(\v2\x19.millrace.wire.v1.WorkersR\aworkers\"T\n" +
 	"\aWorkers\x12\x19\n" +

@@ -1035,6 +1035,13 @@ func (m *Gossip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Order != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Order))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.SavedLostAfter != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedLostAfter))
 		i--
@@ -2038,6 +2045,9 @@ func (m *Gossip) SizeVT() (n int) {
 	}
 	if m.SavedLostAfter != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SavedLostAfter))
+	}
+	if m.Order != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Order))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5062,6 +5072,25 @@ func (m *Gossip) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SavedLostAfter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 98:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Order", wireType)
+			}
+			m.Order = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Order |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -12,10 +12,10 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
-// NextKey implements process.Host. An instance that has used up its block of keys gets another, and
-// an alias row leads from that block back to the instance.
+// NextKey implements process.Host. An instance that has used up its block of keys, or may have done so
+// in a lost history, gets another. An alias row leads from that block back to the instance.
 func (it *Table) NextKey(instance, last uint64) uint64 {
-	if next, ok := keys.Next(last); ok {
+	if next, ok := keys.Next(last); ok && !it.PredatesSetback(last) {
 		return next
 	}
 	block := it.NewKey(keys.Slot(instance))
@@ -23,6 +23,9 @@ func (it *Table) NextKey(instance, last uint64) uint64 {
 	it.Rows.Insert(rows.Annex(instance, rows.AnnexAlias).Key(block), []byte{})
 	return block
 }
+
+// PredatesSetback implements process.Host.
+func (it *Table) PredatesSetback(key uint64) bool { return keys.Block(key) <= it.Meta.SkippedBlock }
 
 // AnnexRows returns the keys of the first rows in an instance's annex, and reports whether more may be left. Unless all is set,
 // it leaves out the kinds that outlast the journal. Chunks can be large, so it also stops when the meter is exhausted.

@@ -72,6 +72,9 @@ type node struct {
 	// keepsMark spares the log's mark when the power is lost, so that the node can notice an older disk.
 	// That is for the one loss which the contract excepts: two older copies that both come with a reboot.
 	keepsMark bool
+	// mayStop lets the node stop itself without failing the run, and stoppedBy is why it last did.
+	mayStop   bool
+	stoppedBy error
 }
 
 // nodeUsage counts the frames that a node has sent and received, and the functions that its loops have run.
@@ -110,7 +113,7 @@ func (n *node) boot() {
 	n.disk = nil
 	config := engine.Config{
 		Runtime: p, Network: p, OnWork: p.work, Logger: w.logger.With("at", n.address),
-		Fatal:   func(err error) { w.failf("%s stopped: %v", n, err) },
+		Fatal:   n.stopsItself,
 		Disks:   identity.Disks{FS: p.files, Dir: dataDir, MarkFS: p.files, MarkDir: markDir, BootID: n.bootID, TrustDisks: w.trustDisks},
 		Self:    &record.Member{PeerAddress: n.address, HttpAddress: n.address, Machine: n.address, Zone: w.zones[n.address], Cores: w.cores, ClusterVersion: record.ClusterVersion},
 		Backups: backup.OnDisk(w.archive, backupDir), Restore: w.restorePlace(), RestoreAt: w.restoreAt, Schedule: w.schedule,
@@ -128,12 +131,21 @@ func (n *node) boot() {
 	var err error
 	p.engine, err = engine.Start(config)
 	if err != nil {
-		w.failf("%s does not start: %v", n, err)
+		n.stopsItself(fmt.Errorf("at its start: %w", err))
 		return
 	}
 	p.backend = gateway.Checked(p.engine)
 	p.listener = p.NewLoop(loop.Control)
 	n.orderFounding()
+}
+
+func (n *node) stopsItself(err error) {
+	if !n.mayStop {
+		n.world.failf("%s stopped: %v", n, err)
+	} else if n.stoppedBy == nil {
+		n.stoppedBy = err
+		n.world.spawn(n.kill)
+	}
 }
 
 // listFolder looks at another node's disk, as nodes that share a machine can.

@@ -32,6 +32,7 @@ func TestARestoredClusterUsesNoKeyThatWasHandedOutAfterTheBackup(t *testing.T) {
 		p := reliablePlan(seed, 1)
 		blocks := map[uint64]bool{}
 		definitions := map[uint64]bool{}
+		deployments := map[uint64]bool{}
 		backups := []string{""}
 		for life, from := range []int{0, 1, 2, 1} {
 			inLife(t, p, uint64(life), backups[from], func(w *world) {
@@ -43,6 +44,9 @@ func TestARestoredClusterUsesNoKeyThatWasHandedOutAfterTheBackup(t *testing.T) {
 				definition := w.catalog().Process(revised, 0).Definition.Key
 				w.must(!definitions[definition], "the definition key %d is used again", definition)
 				definitions[definition] = true
+				deployed := w.deploy(sketched(fmt.Sprint("of-life-", life), "start -> end")).Key
+				w.must(!deployments[deployed], "the deployment key %d is used again", deployed)
+				deployments[deployed] = true
 				block := keys.Block(uint64(w.mustStart(record.Request{Process: revised})))
 				w.must(!blocks[block], "the block %d is used again", block)
 				blocks[block] = true

@@ -63,6 +63,8 @@ type header struct {
 	// number counts the sender's frames to the receiver in this boot, from one. It shows a frame that is
 	// lost or repeated. gaps counts the losses that the sender has noticed in the other direction.
 	number, gaps uint64
+	// order is the sender's Config.Order.
+	order uint64
 	// asksDirect asks the receiver not to relay its frames to the sender for a while.
 	asksDirect bool
 	// crowded asks the receiver to begin no bypass to the sender; see crowd.go.
@@ -80,7 +82,7 @@ const (
 
 const (
 	// maxHeaderSize is the most that a preamble and a header take together.
-	maxHeaderSize = 2 + 4*8 + 10*binary.MaxVarintLen64
+	maxHeaderSize = 2 + 4*8 + 11*binary.MaxVarintLen64
 	prefixSize    = 1 + 4
 )
 
@@ -106,7 +108,7 @@ func parsePreamble(frame []byte) (p preamble, rest []byte, ok bool) {
 func (h *header) append(b []byte) []byte {
 	b = binary.LittleEndian.AppendUint64(b, h.boot)
 	b = binary.LittleEndian.AppendUint64(b, h.echoBoot)
-	for _, field := range [...]uint64{h.from, h.to, uint64(h.sent), uint64(h.echo), uint64(h.held), h.number, h.gaps} {
+	for _, field := range [...]uint64{h.from, h.to, uint64(h.sent), uint64(h.echo), uint64(h.held), h.number, h.gaps, h.order} {
 		b = binary.AppendUvarint(b, field)
 	}
 	var flags byte
@@ -133,6 +135,7 @@ func parseHeader(frame []byte) (h header, rest []byte, ok bool) {
 	h.held = time.Duration(in.uvarint())
 	h.number = in.uvarint()
 	h.gaps = in.uvarint()
+	h.order = in.uvarint()
 	flags := in.byte()
 	h.asksDirect = flags&asksDirectFlag != 0
 	h.crowded = flags&crowdedFlag != 0

@@ -61,6 +61,10 @@ type Config struct {
 	DirectPeers int
 	// ClocksAreMoved, if set, reports whether the wall clocks are moved on purpose, so that a jump is believed at once.
 	ClocksAreMoved func() bool
+	// Order, if set, is sent with each frame. Hears, if set, judges a sender by that before anything of its frame is used.
+	// They keep out nodes that an operator has given up.
+	Order func() uint64
+	Hears func(node, order uint64) bool
 }
 
 // A Mesh is one node's end of the mesh. It must be used only on Config.Loop.
@@ -202,6 +206,9 @@ func (m *Mesh) finishFrame(frame []byte, p *peer, now time.Duration) []byte {
 		number: p.framesSent, gaps: p.gaps, asksDirect: now < p.directUntil, crowded: now < m.crowdedUntil,
 		heldUp: m.HeldUp() > relayLimit,
 	}
+	if m.Order != nil {
+		h.order = m.Order()
+	}
 	frame = append(h.append(frame), p.frame...)
 	if p.frame != nil {
 		if p.awaited <= p.echoed {
@@ -235,16 +242,18 @@ func (m *Mesh) Receive(frame []byte, decoded Decoded) {
 		m.warn("refusing a node of another cluster", "its cluster", first.cluster)
 		return
 	}
-	m.HearOfBackup(first.backup)
-	m.HearOfPoints(first.points)
 	m.receiveFrame(rest, &first, decoded.messages)
 }
 
 // receiveFrame takes a frame from its header on. The preamble is nil if it was relayed.
 func (m *Mesh) receiveFrame(frame []byte, first *preamble, decoded []any) {
 	h, rest, ok := parseHeader(frame)
-	if !ok {
+	if !ok || m.Hears != nil && !m.Hears(h.from, h.order) {
 		return
+	}
+	if first != nil {
+		m.HearOfBackup(first.backup)
+		m.HearOfPoints(first.points)
 	}
 	if h.to != m.Self || h.from == m.Self {
 		m.warn("refusing a frame that is meant for another node", "from", h.from, "to", h.to)

@@ -1,0 +1,81 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/cluster/identity"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/tools/verify/record"
+)
+
+func (w *world) deployVia(via *node, id string) {
+	deploy := &api.Deploy{Resources: []*api.Resource{sketched(id, "work: serviceTask; job work\nstart -> work")}}
+	w.must(w.commandVia(via, &api.Request{Op: &api.Request_Deploy{Deploy: deploy}}).Code == api.Code_OK, "%s takes no deployment", via)
+}
+
+// Except in the first case, the two go on by themselves while the survivor is down.
+func TestGivenUpNodesStopWhenTheyMeetTheSurvivor(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(*world){
+		"the survivor is up": nil,
+		"they serve":         func(w *world) { w.startWaitersVia(w.nodes[:2]...) },
+		"they deploy": func(w *world) {
+			for n := range 20 {
+				w.deployVia(w.nodes[0], fmt.Sprint("theirs-", n))
+			}
+		},
+		"a node joins them": func(w *world) {
+			w.addNode(w.nodes[0].join, w.size).mayStop = true
+			w.must(w.eventually(time.Minute, func() bool { return w.nodes[0].process.engine.Catalog().Catalog.Id != 0 }), "their catalog does not move")
+		},
+	} {
+		for _, seed := range seeds(2) {
+			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
+				t.Parallel()
+				p := reliablePlan(seed, 3)
+				p.replaceAfter = time.Hour
+				mustRecover(t, p, func(w *world) { w.meetGivenUpNodes(meanwhile) })
+			})
+		}
+	}
+}
+
+func (w *world) meetGivenUpNodes(meanwhile func(*world)) {
+	pair := slices.Clone(w.nodes[:2])
+	survivor := w.nodes[2]
+	for _, n := range pair {
+		n.mayStop = true
+	}
+	restartPair := w.stopAll(record.Kill, pair...)
+	w.sleep(5 * time.Second)
+	w.leaveToSurvivors(pair)
+	w.deployVia(survivor, "ours")
+	starts := w.startWaitersVia(survivor)
+	if meanwhile == nil {
+		restartPair()
+	} else {
+		restartSurvivor := w.stop(record.Kill, survivor)
+		restartPair()
+		meanwhile(w)
+		restartSurvivor()
+	}
+
+	w.sleep(5 * time.Second)
+	for _, n := range w.others(survivor) {
+		w.must(errors.Is(n.stoppedBy, identity.ErrGivenUp), "%s has met the survivor, and has stopped for %v", n, n.stoppedBy)
+		if n.process != nil {
+			return
+		}
+		n.mayStop = false
+		n.disk.replace(dataDir, nil)
+		n.revive()
+	}
+	w.awaitReady()
+	w.mustKeep(starts)
+	w.stopAll(record.Kill, w.nodes...)()
+	w.awaitReady()
+}
