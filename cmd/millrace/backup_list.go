@@ -57,12 +57,8 @@ func listedBackupOf(b backup.Listed) listedBackup {
 		}
 		return time.UnixMilli(at).UTC().Format("2006-01-02T15:04:05.000Z")
 	}
-	listed := listedBackup{Time: format(b.Began), Until: format(b.Until), Kind: "point", Folder: b.Folder.String()}
-	if b.Point == 0 {
-		listed.Kind = "full"
-	}
+	listed := listedBackup{Time: format(b.Began), Until: format(b.Until), Kind: b.Kind(), Folder: b.Folder.String()}
 	if b.Trouble != nil {
-		listed.Kind = "incomplete"
 		listed.Trouble = b.Trouble.Error()
 	}
 	return listed

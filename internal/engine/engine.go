@@ -177,7 +177,7 @@ type core struct {
 	rand             *rand.Rand
 	catalog          *catalog.LocalCache
 	past             *identity.Past
-	// origin is nil without Config.Restore.
+	// origin is nil without Config.Restore, and may be once the cluster is loaded.
 	origin *restore.Origin
 	// settled says that the cache has been checked against other nodes since this one started, so
 	// that it can be trusted for starts.
@@ -208,17 +208,21 @@ func Start(config Config) (*Engine, error) {
 		return nil, err
 	}
 	e.marked = stored == record.ClusterVersion
-	var restores string
-	if e.Restore != nil {
-		e.origin, err = restore.Open(e.Restore, e.RestoreAt, e.Self.ClusterVersion, e.Fatal)
-		if err != nil {
-			return nil, err
-		}
-		restores = e.origin.Name
-	}
 	e.catalog, err = catalog.OpenLocalCache(e.FS, e.FS.PathJoin(e.Dir, "catalog"), e.Sizes.FileCache, e.loop, e.Runtime, e.Logger, e.CatalogMarks(e.Self.PeerAddress)...)
 	if err != nil {
 		return nil, err
+	}
+	if e.Restore != nil {
+		e.origin, err = restore.Open(restore.Config{
+			Place: e.Restore, At: e.RestoreAt, Limit: e.Self.ClusterVersion, Logger: e.Logger, Refuse: e.Fatal, Loop: e.loop, Background: e.background,
+		}, e.catalog.Map())
+		if err != nil {
+			return nil, err
+		}
+	}
+	var restores string
+	if e.origin != nil {
+		restores = e.origin.Name
 	}
 	e.past, err = identity.Open(identity.Config{
 		Disks: e.Disks, Loop: e.loop, Background: e.background, Rand: e.rand, Logger: e.Logger, Catalog: e.catalog, Self: e.Self, Restores: restores,
@@ -257,7 +261,7 @@ func (e *Engine) foundCluster(cluster uint64, founders []*record.Member, done fu
 		return
 	}
 	e.background.Post(func() {
-		if err := e.origin.Refound(first, cluster, e.Logger, e.Backups); err != nil {
+		if err := e.origin.Refound(first, cluster, e.Backups); err != nil {
 			e.Fatal(err)
 			return
 		}
@@ -339,8 +343,10 @@ func (e *Engine) Close() error {
 // node.
 func (e *Engine) joinIfMember() {
 	m := e.catalog.Map()
-	if err := e.origin.Fill(e.catalog); err != nil {
+	if mustWait, err := e.origin.Fill(e.catalog, e.joinIfMember); err != nil {
 		e.Fatal(err)
+		return
+	} else if mustWait {
 		return
 	}
 	if m.ClusterVersion > e.Self.ClusterVersion {

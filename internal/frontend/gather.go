@@ -134,9 +134,14 @@ func (g *gathering) askShards(slots keys.Range, take func(keys.Range, *api.Respo
 	}, g.answered)
 }
 
+// refusesWholeRead reports whether a shard's answer, which may be nil, is one that asking again would not change.
+func refusesWholeRead(response *api.Response) bool {
+	return response.GetCode() == api.Code_TOO_LARGE || response.GetCode() == api.Code_INVALID_STATE
+}
+
 // take notes a shard's answer, and returns the first slot that is still to be asked for.
 func (g *gathering) take(part keys.Range, response *api.Response) uint32 {
-	if response.Code == api.Code_TOO_LARGE {
+	if refusesWholeRead(response) {
 		g.refusal = response
 	}
 	if response.Code != api.Code_OK {

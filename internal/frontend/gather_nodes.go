@@ -82,7 +82,7 @@ func (g *gathering) askNode(shards []*record.Placement) {
 func (q *nodeQuestion) takeMerged(reply *wire.Reply) {
 	q.ended = true
 	response := reply.GetResponse()
-	if response.GetCode() == api.Code_TOO_LARGE {
+	if refusesWholeRead(response) {
 		q.refusal = response
 		return
 	}

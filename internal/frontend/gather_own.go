@@ -89,7 +89,7 @@ func (g *ownGathering) take(shard uint64, answer *wire.Reply, asked *api.Search)
 	}
 	g.open--
 	switch response := answer.Response; {
-	case response.GetCode() == api.Code_TOO_LARGE:
+	case refusesWholeRead(response):
 		g.merged = response
 		g.open = 0
 	case response != nil && response.Code == api.Code_OK:

@@ -3,8 +3,10 @@ package shard
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/calls"
@@ -48,9 +50,29 @@ func (s *Shard) LacksLosses(losses *record.Losses) bool {
 // after that have been used again. The caller must not change the list.
 func (s *Shard) Setbacks() []uint64 { return s.Meta.Losses.GetSetbacks() }
 
-// SetbacksSharedWith reports whether a cluster is the one that this was restored from, and how many setbacks its backup had.
-func (s *Shard) SetbacksSharedWith(cluster uint64) (shared uint32, isEarlier bool) {
-	return s.Meta.SetbacksBeforeRestore, s.Meta.Generation > 0 && cluster != 0 && cluster != s.Config.Cluster
+// Progress returns the shard's entry in a position.
+func (s *Shard) Progress(change uint64) *api.Progress {
+	p := &api.Progress{FirstSlot: s.Slots.First, LastSlot: s.Slots.Last, Change: change, Setbacks: uint32(len(s.Setbacks()))}
+	if p.Setbacks > 0 {
+		p.Cluster = s.Config.Cluster
+	}
+	return p
+}
+
+// TookBack reports whether a cursor has passed commits that the shard has since lost, and the last one before those.
+// A cursor that names no cluster is from before any setback.
+func (s *Shard) TookBack(cursor *api.FeedCursor) (kept uint64, tookBack bool) {
+	all := s.Setbacks()
+	isOfEarlierCluster := s.Meta.Generation > 0 && cursor.Cluster != 0 && cursor.Cluster != s.Config.Cluster
+	if shared := s.Meta.SetbacksBeforeRestore; isOfEarlierCluster && cursor.Setbacks > shared {
+		// That cluster lost commits after its backup, so the cursor's number may mean another commit than it does here.
+		return min(slices.Min(all[shared:]), cursor.Progress.Change), true
+	}
+	if int(cursor.Setbacks) >= len(all) {
+		return 0, false
+	}
+	kept = slices.Min(all[cursor.Setbacks:])
+	return kept, cursor.Progress.Change > kept || cursor.Progress.Change == kept && (cursor.Steps > 0 || cursor.Events > 0)
 }
 
 // noteSetback begins a new history, which leaves some more blocks of keys to the lost one, and also what is left of all earlier blocks.

@@ -212,10 +212,25 @@ type indexRead struct {
 	behind bool
 }
 
+// refusesPosition answers a read that must reflect commits which the shard has lost, and reports whether it has.
+func (r *readScheduler) refusesPosition(minPosition []*api.Progress, reply replica.Reply) bool {
+	for _, p := range minPosition {
+		if _, tookBack := r.shard.TookBack(p.Cursor()); tookBack && r.concerns(p) {
+			reply(wire.Done(api.Failure(api.Code_INVALID_STATE, "minPosition reflects writes that a restore or an accepted loss has taken back: ask again without it"), nil))
+			return true
+		}
+	}
+	return false
+}
+
+func (r *readScheduler) concerns(p *api.Progress) bool {
+	return p.FirstSlot <= r.shard.Slots.Last && r.shard.Slots.First <= p.LastSlot
+}
+
 func (r *readScheduler) newIndexRead(minPosition []*api.Progress, reply replica.Reply) indexRead {
 	read := indexRead{readScheduler: r, reply: reply, change: r.shard.LastChange()}
 	for _, p := range minPosition {
-		if p.FirstSlot <= r.shard.Slots.Last && r.shard.Slots.First <= p.LastSlot {
+		if r.concerns(p) {
 			read.change = max(read.change, p.Change)
 		}
 	}
@@ -247,6 +262,9 @@ func (r *indexRead) drop(why fair.Reason) {
 }
 
 func (r *readScheduler) count(req *api.Count, reply replica.Reply) {
+	if r.refusesPosition(req.MinPosition, reply) {
+		return
+	}
 	read := r.newIndexRead(req.MinPosition, reply)
 	slice := func() (time.Duration, bool) {
 		read.behind = !read.indexIsReady() || !r.view.Countable()
@@ -264,6 +282,9 @@ func (r *readScheduler) count(req *api.Count, reply replica.Reply) {
 }
 
 func (r *readScheduler) readStatistics(req *api.Count, reply replica.Reply) {
+	if r.refusesPosition(req.MinPosition, reply) {
+		return
+	}
 	read := r.newIndexRead(req.MinPosition, reply)
 	statistics := r.view.ReadStatistics(req, r.env.Now())
 	slice := func() (time.Duration, bool) {
@@ -288,6 +309,9 @@ type searchRead struct {
 
 // search takes the view.Search.BlockLimit.
 func (r *readScheduler) search(req *api.Search, blockLimit uint64, reply replica.Reply) {
+	if r.refusesPosition(req.MinPosition, reply) {
+		return
+	}
 	read := &searchRead{indexRead: r.newIndexRead(req.MinPosition, reply), req: req, blockLimit: blockLimit}
 	r.large.Add(firstSearchFlow+flowOfSearch(req), &fair.Task{Bytes: req.SizeVT(), Slice: read.slice, Drop: read.drop})
 }

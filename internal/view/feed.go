@@ -1,7 +1,6 @@
 package view
 
 import (
-	"slices"
 	"strings"
 	"time"
 
@@ -51,21 +50,7 @@ func (r *FeedRead) Step() *api.Response {
 	return nil
 }
 
-// setback reports whether the cursor has passed commits that the shard has since lost, and the last one before those.
-// A cursor that the client has made does not say when it dates from.
-func (r *FeedRead) setback() (kept uint64, wentBack bool) {
-	cursor := r.req.Cursor
-	all := r.view.shard.Setbacks()
-	if shared, isEarlier := r.view.shard.SetbacksSharedWith(cursor.Cluster); isEarlier && cursor.Setbacks > shared {
-		// That cluster lost commits after its backup, so the cursor's number may mean another commit than it does here.
-		return min(slices.Min(all[shared:]), cursor.Progress.Change), true
-	}
-	if cursor.Cluster == 0 || int(cursor.Setbacks) >= len(all) {
-		return 0, false
-	}
-	kept = slices.Min(all[cursor.Setbacks:])
-	return kept, cursor.Progress.Change > kept || cursor.Progress.Change == kept && (cursor.Steps > 0 || cursor.Events > 0)
-}
+func (r *FeedRead) setback() (kept uint64, wentBack bool) { return r.view.shard.TookBack(r.req.Cursor) }
 
 // Begun reports whether the read has a page, even if an empty one.
 func (r *FeedRead) Begun() bool { return r.page != nil }

@@ -239,5 +239,5 @@ func (v *View) apply(b *batch) {
 }
 
 func (v *View) coverage(change uint64) *api.Coverage {
-	return &api.Coverage{Position: []*api.Progress{{FirstSlot: v.shard.Slots.First, LastSlot: v.shard.Slots.Last, Change: change}}}
+	return &api.Coverage{Position: []*api.Progress{v.shard.Progress(change)}}
 }

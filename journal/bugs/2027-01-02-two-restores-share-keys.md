@@ -11,3 +11,5 @@
 **Test.** `TestOnlyChanceKeepsApartTwoRestoresThatCanWriteNowhere` in `internal/cluster/catalog/restore_test.go` shows the limit.
 
 **Cost.** Two small files for each restore.
+
+**A failure is no refusal** (2027-01-09). A restore also went on without its claim if the storage merely failed just then. It now stops, unless the backup's place is read-only, full or forbids the write. `TestOnlyABackupThatRefusesWritesIsRestoredWithoutAClaim` in `internal/cluster/restore` shows it. Those restores are not refused too, since restoring from a read-only backup is ordinary, and a writable copy of it would share no claim either.

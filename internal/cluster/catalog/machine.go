@@ -14,10 +14,11 @@ import (
 )
 
 const (
-	tableAnswer  = 1                 // keyed by request id
-	tableAwaited = 2                 // one row; see lost_changes.go
-	tableSkipDue = 3                 // one row, likewise
-	tableChange  = store.Ordered | 1 // keyed by version
+	tableAnswer     = 1                 // keyed by request id
+	tableAwaited    = 2                 // one row; see lost_changes.go
+	tableSkipDue    = 3                 // one row, likewise
+	tableUnrecorded = 4                 // one row; see answers.go
+	tableChange     = store.Ordered | 1 // keyed by version
 )
 
 // StateMachine is the catalog's replicated state. The Key of each of its responses is the version
@@ -162,6 +163,7 @@ func (m *StateMachine) Seal() {}
 // commit makes a new change.
 func (m *StateMachine) commit(change *record.Change) {
 	m.identify(change)
+	m.attachAnswers(change)
 	m.add(change)
 }
 
@@ -172,45 +174,14 @@ func (m *StateMachine) add(change *record.Change) {
 	m.announce()
 }
 
-// changeResources serves a client's request, such as a deployment. It is idempotent by request id.
-func (m *StateMachine) changeResources(cmd *record.CatalogCommand, now int64) *api.Response {
-	answer := new(record.DeployAnswer)
-	if row := m.rows.Get(answerKey(cmd.RequestId)); row != nil {
-		decode(row, answer)
-		if answer.Fingerprint != cmd.Fingerprint {
-			return api.Failure(api.Code_REQUEST_ID_REUSED, "request id %q was used before for another deployment, deletion, suspension, index or backup: give this one a new id", cmd.RequestId)
-		}
-	} else {
-		var refusal *api.Response
-		answer.Deployment, refusal = m.carryOut(cmd, &record.Change{LoggedAt: now, Actor: cmd.Actor})
-		if refusal != nil {
-			return refusal
-		}
-		answer.Fingerprint = cmd.Fingerprint
-		if len(cmd.Deploy) > 0 {
-			answer.SkippedKeys = m.current.skippedKeys()
-		}
-		row, _ = answer.MarshalVT()
-		m.rows.Insert(answerKey(cmd.RequestId), row)
-	}
-	// The node that announces the change may have a cache too old to list all members.
-	for _, member := range m.current.Members {
-		answer.Deployment.UnreachedNodes = append(answer.Deployment.UnreachedNodes, member.Id)
-	}
-	version := answer.Deployment.Key
-	answer.Deployment.Key += answer.SkippedKeys
-	return &api.Response{Key: version, Result: &api.Response_Deployment{Deployment: answer.Deployment}}
-}
-
-// carryOut does what a client has asked for, or returns a refusal. change says who asked, and when.
+// carryOut adds what a client has asked for to a change, or returns a refusal. The answer has no key yet.
 func (m *StateMachine) carryOut(cmd *record.CatalogCommand, change *record.Change) (*api.Deployment, *api.Response) {
 	switch {
 	case cmd.Backup:
 		m.goBeyond(cmd.BackupAfter)
 		change.Backup = true
 		change.BackupNonce = cmd.BackupNonce
-		m.commit(change)
-		return &api.Deployment{Key: m.current.Version()}, nil
+		return new(api.Deployment), nil
 	case cmd.Delete != 0:
 		return m.delete(cmd.Delete, change)
 	case cmd.Suspend != nil:
@@ -238,8 +209,7 @@ func (m *StateMachine) delete(key uint64, change *record.Change) (*api.Deploymen
 		return nil, api.Failure(api.Code_NOT_FOUND, "there is no process definition, DMN file or form with key %d: it was never deployed, or is already deleted", key)
 	}
 	change.Deleted = key
-	m.commit(change)
-	return &api.Deployment{Key: m.current.Version()}, nil
+	return new(api.Deployment), nil
 }
 
 // addVersions gives everything in a deployment a new version, unless none of it differs from its
@@ -264,9 +234,7 @@ func (m *StateMachine) addVersions(sources []*record.Source, change *record.Chan
 	m.current.addResources(deployment, sources, changed)
 	if changed {
 		change.Sources = sources
-		m.commit(change)
 	}
-	deployment.Key = m.current.Version()
 	return deployment
 }
 

@@ -74,7 +74,7 @@ func (m *Map) selected(op *api.SuspendProcess) []*Definition {
 	return []*Definition{d}
 }
 
-// suspend suspends or resumes definitions. change says who asked, and when.
+// suspend suspends or resumes definitions, by adding to change.
 func (m *StateMachine) suspend(op *api.SuspendProcess, change *record.Change) (*api.Deployment, *api.Response) {
 	answer := new(api.Deployment)
 	var changed []uint64
@@ -96,14 +96,10 @@ func (m *StateMachine) suspend(op *api.SuspendProcess, change *record.Change) (*
 	default:
 		change.Suspended = changed
 	}
-	if len(changed) > 0 {
-		m.commit(change)
-	}
-	answer.Key = m.current.Version()
 	return answer, nil
 }
 
-// index declares or drops the index of a variable. change says who asked, and when.
+// index declares or drops the index of a variable, by adding to change.
 func (m *StateMachine) index(op *api.IndexVariable, change *record.Change) (*api.Deployment, *api.Response) {
 	indexes := m.current.processSettings.GetIndexes()
 	exists := slices.ContainsFunc(indexes, isIndex(op))
@@ -116,7 +112,6 @@ func (m *StateMachine) index(op *api.IndexVariable, change *record.Change) (*api
 		return nil, api.Failure(api.Code_TOO_LARGE, "operators can declare at most %d indexes: drop one, or declare this one in the model", maxIndexes)
 	case op.Drop || !exists:
 		change.Index = op
-		m.commit(change)
 	}
-	return &api.Deployment{Key: m.current.Version()}, nil
+	return new(api.Deployment), nil
 }

@@ -47,7 +47,7 @@ func noSuchTenant(id string) *api.Response {
 	return api.Failure(api.Code_NOT_FOUND, "there is no tenant %q: create it first, or check the spelling", id)
 }
 
-// saveTenant creates or changes a tenant. change says who asked, and when.
+// saveTenant creates or changes a tenant, by adding to change.
 func (m *StateMachine) saveTenant(op *api.SaveTenant, change *record.Change) (*api.Deployment, *api.Response) {
 	id := op.Tenant.GetId()
 	switch exists := m.current.tenantAt(id) >= 0; {
@@ -59,8 +59,7 @@ func (m *StateMachine) saveTenant(op *api.SaveTenant, change *record.Change) (*a
 		return nil, api.Failure(api.Code_TOO_LARGE, "a cluster can have at most %d tenants", api.MaxTenants)
 	}
 	change.Tenant = op.Tenant
-	m.commit(change)
-	return &api.Deployment{Key: m.current.Version()}, nil
+	return new(api.Deployment), nil
 }
 
 // Identify answers a GetResource request of the kind ANY.

@@ -110,7 +110,9 @@ func (k *keeper) review() {
 	k.onStorage(func() func() {
 		last, err := k.ledger.Review()
 		return func() {
-			k.Mesh.HearOfPoints(mesh.Points{WholeAt: uint64(last.Began)})
+			if !last.Incomplete {
+				k.Mesh.HearOfPoints(mesh.Points{WholeAt: uint64(last.Began)})
+			}
 			now, known := k.Host.Time()
 			wait := k.Every - time.Duration(now-last.Began)*time.Millisecond
 			switch {
@@ -167,6 +169,9 @@ func (k *keeper) onEnded(r *round, point backup.Point, err error) {
 	if err != nil {
 		k.Logger.Error("a point of the backup has failed", "point", r.number, "error", err)
 		k.beginAt = k.Runtime.Now() + min(k.Every, retryAfter)
+		if errors.Is(err, backup.ErrIncomplete) && backup.BreaksChain(err) { // The next is written in full, and is likely to fare no better.
+			k.beginAt = max(k.beginAt, r.begunAt+k.Every)
+		}
 		return
 	}
 	k.Logger.Debug("a point of the backup is whole", "point", r.number, "took", k.Runtime.Now()-r.begunAt)

@@ -22,7 +22,7 @@ func Verify(b *backup.Backup) error {
 	if all != nil {
 		return all
 	}
-	o := &Origin{Backup: b, catalog: new(catalog.Map).With(b.Changes...), refuse: func(error) {}}
+	o := &Origin{Backup: b, catalog: new(catalog.Map).With(b.Changes...), config: Config{Refuse: func(error) {}}}
 	for _, slots := range b.Parts {
 		part, err := o.openCheckedPart(slots)
 		if err == nil {
@@ -33,7 +33,7 @@ func Verify(b *backup.Backup) error {
 	return all
 }
 
-// openCheckedPart opens a part that fails at the first row which this build cannot read, and then calls refuse.
+// openCheckedPart opens a part that fails at the first row which this build cannot read, and then calls Refuse.
 func (o *Origin) openCheckedPart(slots keys.Range) (*backup.Rows, error) {
 	part, err := o.openPart(slots)
 	if err != nil {
@@ -51,7 +51,7 @@ func (o *Origin) openCheckedPart(slots keys.Range) (*backup.Rows, error) {
 		}
 		if unreadable != nil {
 			err = fmt.Errorf("this build cannot read the slots from %d to %d of backup %s: %w", slots.First, slots.Last, o.Name, unreadable)
-			o.refuse(err)
+			o.config.Refuse(err)
 		}
 		return chunk, err
 	}

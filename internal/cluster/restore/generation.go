@@ -2,8 +2,6 @@ package restore
 
 import (
 	"fmt"
-	"log/slog"
-	"slices"
 
 	"github.com/millrace-io/millrace/internal/storage/backup"
 )
@@ -15,29 +13,38 @@ import (
 //
 // So the founder claims its generation with a file that only one can create. It does that in the backup, which
 // other restores of that backup see, and in --backup-dir, which restores of the cluster's other backups see.
-// Where it can do neither, only a random offset in the range keeps the keys apart.
+// Where it may do neither, only a random offset in the range keeps the keys apart. A mere failure of the backup's storage stops the restore.
 
 // maxClaimedGeneration leaves half of the ranges to clusters that are restored from each other in a row.
 const maxClaimedGeneration = 128
 
-// claimGeneration returns the generation of the cluster that is being restored.
-func (o *Origin) claimGeneration(cluster uint64, logger *slog.Logger, places []backup.Place) uint32 {
-	old := o.catalog
-	next := old.Restored().GetGeneration() + 1
-	places = slices.DeleteFunc(places, func(p backup.Place) bool { return p == nil })
+// claimGeneration returns the generation of the cluster that is being restored. backups may be nil.
+func (o *Origin) claimGeneration(cluster uint64, backups backup.Place) (uint32, error) {
+	next := o.catalog.Restored().GetGeneration() + 1
 	for generation := next; generation <= maxClaimedGeneration; generation++ {
-		name := fmt.Sprintf(".restored-%016x-%03d", uint64(old.Salt), generation)
-		taken := slices.ContainsFunc(places, func(place backup.Place) bool {
-			ours, err := backup.Claim(place, name, cluster)
-			if err != nil {
-				logger.Warn("cannot record this restore, so another one may by rare chance hand out the same keys", "place", place.String(), "error", err)
-			}
-			return err == nil && !ours
-		})
-		if !taken {
-			return generation
+		if taken, err := o.claim(generation, cluster, backups); !taken {
+			return generation, err
 		}
 	}
-	logger.Warn("earlier restores have claimed every range of keys, so one of them may by rare chance have handed out the same keys as this one")
-	return next
+	o.config.Logger.Warn("earlier restores have claimed every range of keys, so one of them may by rare chance have handed out the same keys as this one")
+	return next, nil
+}
+
+// claim reports whether another restore has a generation. It does not depend on backups, whose storage may have been lost with the cluster.
+func (o *Origin) claim(generation uint32, cluster uint64, backups backup.Place) (taken bool, err error) {
+	name := fmt.Sprintf(".restored-%016x-%03d", uint64(o.catalog.Salt), generation)
+	for i, place := range []backup.Place{o.Place, backups} {
+		if place == nil {
+			continue
+		}
+		switch ours, err := backup.Claim(place, name, cluster); {
+		case err != nil && i == 0 && !backup.RefusesWrites(err):
+			return false, fmt.Errorf("cannot record this restore in %s, which keeps its keys apart from those of others: check that storage, and start again: %w", place, err)
+		case err != nil:
+			o.config.Logger.Warn("cannot record this restore, so another one may by rare chance hand out the same keys", "place", place.String(), "error", err)
+		case !ours:
+			return true, nil
+		}
+	}
+	return false, nil
 }

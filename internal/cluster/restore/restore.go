@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
+	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -15,56 +16,134 @@ import (
 	"github.com/millrace-io/millrace/internal/storage/backup"
 )
 
-// An Origin is the backup that a node was told its cluster begins from.
-type Origin struct {
-	*backup.Backup
-	catalog *catalog.Map
-	// refuse stops the node, because it cannot read the backup.
-	refuse func(error)
-	// isLatest says that the node was told of a folder with many backups and of no time. Once the restored cluster has
-	// backed itself up there, that means another backup.
-	isLatest bool
+// Config is what a node was told of the backup that its cluster begins from.
+type Config struct {
+	// Place and At choose it, as for backup.Choose.
+	Place backup.Place
+	At    time.Time
+	// Limit is the cluster version as far as which the node goes.
+	Limit  uint32
+	Logger *slog.Logger
+	// Refuse stops the node, because it cannot read the backup.
+	Refuse func(error)
+	// Loop is the control loop, and Background waits for the storage.
+	Loop, Background loop.Loop
 }
 
-// Open opens a backup, as backup.Choose does, for a node that goes as far as a cluster version. refuse is called if it later proves unreadable.
-func Open(place backup.Place, at time.Time, limit uint32, refuse func(error)) (*Origin, error) {
-	b, err := backup.Choose(place, at)
+// An Origin is that backup. The founder chooses it, and every other node takes the one that the catalog then names.
+type Origin struct {
+	*backup.Backup
+	config  Config
+	catalog *catalog.Map
+	// following says that the node is opening the founder's choice in place of its own.
+	following bool
+}
+
+// checkFlagsWithin is how long a node that does not need the backup waits for its storage.
+const checkFlagsWithin = 2 * time.Second
+
+// Open opens the backup for a node that has some catalog. Once the cluster is loaded, that only serves to notice
+// flags that ask for another restore. So it then returns nil if the storage does not answer, or no longer has the backup.
+func Open(config Config, m *catalog.Map) (*Origin, error) {
+	if m.Restored() == nil || m.Founding() == nil || m.IsLoading() {
+		return open(config, config.At)
+	}
+	opened := make(chan *Origin, 1)
+	go func() {
+		o, _ := open(config, config.At)
+		opened <- o
+	}()
+	select {
+	case o := <-opened:
+		return o, nil
+	case <-time.After(checkFlagsWithin):
+		return nil, nil
+	}
+}
+
+func open(config Config, at time.Time) (*Origin, error) {
+	b, err := backup.Choose(config.Place, at)
 	if err == nil {
-		err = readCatalog(b, limit)
+		err = readCatalog(b, config.Limit)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("--restore: %w", err)
 	}
-	isLatest := at.IsZero() && (b.Until != 0 || b.Place.String() != place.String())
-	return &Origin{b, new(catalog.Map).With(b.Changes...), refuse, isLatest}, nil
+	return &Origin{Backup: b, config: config, catalog: new(catalog.Map).With(b.Changes...)}, nil
 }
 
 // Refound makes the first change of a new cluster's catalog that of a restored one. It waits for the backup's storage
 // and for backups, which may be nil, because it records the restore in both.
-func (o *Origin) Refound(first *record.Change, cluster uint64, logger *slog.Logger, backups backup.Place) error {
+func (o *Origin) Refound(first *record.Change, cluster uint64, backups backup.Place) error {
 	if err := cmp.Or(o.Doubt, o.FindFiles()); err != nil {
 		return fmt.Errorf("--restore: %w", err)
 	}
-	logger.Info("restoring", "backup", o.Name, "time", time.UnixMilli(o.Began).UTC())
-	catalog.Refound(first, o.Name, o.catalog, o.Parts, o.claimGeneration(cluster, logger, []backup.Place{o.Place, backups}))
+	generation, err := o.claimGeneration(cluster, backups)
+	if err != nil {
+		return fmt.Errorf("--restore: %w", err)
+	}
+	o.config.Logger.Info("restoring", "backup", o.Name, "time", time.UnixMilli(o.Began).UTC())
+	catalog.Refound(first, o.Name, o.catalog, o.Parts, generation)
 	first.Restored.Began = o.Began
 	first.Restored.Until = o.Until
+	first.Restored.AskedFor = max(0, o.config.At.UnixMilli())
 	first.ClusterVersion = max(first.ClusterVersion, o.catalog.ClusterVersion)
 	return nil
 }
 
-// Fill adds the backup's contents to a restored catalog that lacks them, as it may again after a crash.
-// It returns an error if the catalog is that of another cluster. o may be nil.
-func (o *Origin) Fill(cache *catalog.LocalCache) error {
+// Fill adds the backup's contents to a restored catalog that lacks them, as it may again after a crash. It returns an error if the
+// catalog is that of another cluster. If it must first open the founder's backup, it reports so, and calls again after that. o may be nil.
+func (o *Origin) Fill(cache *catalog.LocalCache, again func()) (mustWait bool, err error) {
 	switch m := cache.Map(); {
 	case o == nil || m.Version() == 0:
-	case m.Restored().GetBackup() != o.Name && o.isLatest && m.Restored() != nil && m.Salt == o.catalog.Salt:
-	case m.Restored().GetBackup() != o.Name:
-		return fmt.Errorf("cluster %s did not begin from backup %s: leave --restore out, or start all nodes with it on empty --data folders", m.ClusterName(), o.Name)
-	case m.Founding() == nil:
-		cache.Add(1, o.catalog.ResourceChanges())
+	case m.Restored().GetBackup() == o.Name:
+		if m.Founding() == nil {
+			cache.Add(1, o.catalog.ResourceChanges())
+		}
+	case !o.mayHaveMeant(m.Restored()):
+		return false, anotherBackup(m, o.Name)
+	case m.IsLoading():
+		o.follow(m, again)
+		return true, nil
 	}
-	return nil
+	return false, nil
+}
+
+func anotherBackup(m *catalog.Map, name string) error {
+	return fmt.Errorf("cluster %s did not begin from backup %s: leave --restore out, or start all nodes with it on empty --data folders", m.ClusterName(), name)
+}
+
+// mayHaveMeant reports whether the node's flags may have chosen another backup, before points were added or pruned. r may be nil.
+func (o *Origin) mayHaveMeant(r *record.Restoration) bool {
+	namesOne := o.Until == 0 && o.Place.String() == o.config.Place.String()
+	if r == nil || namesOne || keys.Salt(r.Salt) != o.catalog.Salt {
+		return false
+	}
+	at := o.config.At
+	return at.IsZero() || at.UnixMilli() == r.AskedFor || o.Began < r.Began && r.Began <= at.UnixMilli()
+}
+
+// follow replaces the node's own choice with the founder's.
+func (o *Origin) follow(m *catalog.Map, done func()) {
+	if o.following {
+		return
+	}
+	o.following = true
+	config := o.config
+	config.Background.Post(func() {
+		founders, err := open(config, time.UnixMilli(m.Restored().Began))
+		if err == nil && founders.Name != m.Restored().Backup {
+			err = anotherBackup(m, founders.Name)
+		}
+		if err != nil {
+			config.Refuse(fmt.Errorf("the cluster is being restored from backup %s, which this node cannot open: %w", m.Restored().Backup, err))
+			return
+		}
+		config.Loop.Post(func() {
+			*o = *founders
+			done()
+		})
+	})
 }
 
 // Describe says where the rows of a group that the cluster began with come from. o may be nil.

@@ -82,6 +82,8 @@ func findOnly[Reply any](c *call, op *api.Search, what string, convert func(*api
 	switch {
 	case kind == api.Search_VARIABLES && len(found.GetItems()) > 1:
 		c.fail(api.Code_INVALID_STATE, "two variables have this key by chance: search by scopeKey and name instead")
+	case len(found.GetItems()) > 1 && found.Items[0].Instance.GetInstanceKey() != found.Items[1].Instance.GetInstanceKey():
+		c.fail(api.Code_INVALID_STATE, "two instances have something with this key by chance: search by processInstanceKey as well")
 	case len(found.GetItems()) > 0:
 		return new(convert(found.Items[0]))
 	case len(found.GetCoverage().GetMissingShards()) > 0 || found.GetNext() != nil:

@@ -21,13 +21,18 @@ type Coverage struct {
 const progressFormat = "%d-%d:%d"
 
 func progressOf(p *api.Progress) string {
-	return fmt.Sprintf(progressFormat, p.FirstSlot, p.LastSlot, p.Change)
+	text := fmt.Sprintf(progressFormat, p.FirstSlot, p.LastSlot, p.Change)
+	if p.Setbacks != 0 {
+		text += fmt.Sprintf("_%016x_%d", p.Cluster, p.Setbacks)
+	}
+	return text
 }
 
 func parseProgress(text string) (p *api.Progress, ok bool) {
 	p = new(api.Progress)
-	_, err := fmt.Sscanf(text, progressFormat, &p.FirstSlot, &p.LastSlot, &p.Change)
-	return p, err == nil && progressOf(p) == text
+	// The last two may be missing, so the comparison judges the text.
+	_, _ = fmt.Sscanf(text, progressFormat+"_%16x_%d", &p.FirstSlot, &p.LastSlot, &p.Change, &p.Cluster, &p.Setbacks)
+	return p, progressOf(p) == text
 }
 
 // catalogPrefix begins the position of an answer that comes from the catalog and not from shards.

@@ -25,7 +25,7 @@ func (c *call) feedCursor() *api.FeedCursor {
 		if !ok || text != "" {
 			c.invalid("position is %.40q: send one entry of the position of a search or count, and no cursor", position)
 		}
-		return &api.FeedCursor{Progress: progress}
+		return progress.Cursor()
 	}
 	if text == "" {
 		return nil

@@ -852,10 +852,13 @@ func (x *Gap) GetFrom() *Place {
 
 // Progress says how many of the commits that changed some slots' journals an answer reflects.
 type Progress struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FirstSlot     uint32                 `protobuf:"varint,1,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
-	LastSlot      uint32                 `protobuf:"varint,2,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
-	Change        uint64                 `protobuf:"varint,3,opt,name=change,proto3" json:"change,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	FirstSlot uint32                 `protobuf:"varint,1,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
+	LastSlot  uint32                 `protobuf:"varint,2,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
+	Change    uint64                 `protobuf:"varint,3,opt,name=change,proto3" json:"change,omitempty"`
+	// Set in the position of a shard that has been set back, whose numbers have therefore been used before. They are as in FeedCursor.
+	Cluster       uint64 `protobuf:"fixed64,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Setbacks      uint32 `protobuf:"varint,5,opt,name=setbacks,proto3" json:"setbacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -907,6 +910,20 @@ func (x *Progress) GetLastSlot() uint32 {
 func (x *Progress) GetChange() uint64 {
 	if x != nil {
 		return x.Change
+	}
+	return 0
+}
+
+func (x *Progress) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
+}
+
+func (x *Progress) GetSetbacks() uint32 {
+	if x != nil {
+		return x.Setbacks
 	}
 	return 0
 }
@@ -2242,12 +2259,14 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\n" +
 	"first_slot\x18\x01 \x01(\rR\tfirstSlot\x12\x1b\n" +
 	"\tlast_slot\x18\x02 \x01(\rR\blastSlot\x12&\n" +
-	"\x04from\x18\x03 \x01(\v2\x12.millrace.v1.PlaceR\x04from\"^\n" +
+	"\x04from\x18\x03 \x01(\v2\x12.millrace.v1.PlaceR\x04from\"\x94\x01\n" +
 	"\bProgress\x12\x1d\n" +
 	"\n" +
 	"first_slot\x18\x01 \x01(\rR\tfirstSlot\x12\x1b\n" +
 	"\tlast_slot\x18\x02 \x01(\rR\blastSlot\x12\x16\n" +
-	"\x06change\x18\x03 \x01(\x04R\x06change\"d\n" +
+	"\x06change\x18\x03 \x01(\x04R\x06change\x12\x18\n" +
+	"\acluster\x18\x04 \x01(\x06R\acluster\x12\x1a\n" +
+	"\bsetbacks\x18\x05 \x01(\rR\bsetbacks\"d\n" +
 	"\bCoverage\x121\n" +
 	"\bposition\x18\x01 \x03(\v2\x15.millrace.v1.ProgressR\bposition\x12%\n" +
 	"\x0emissing_shards\x18\x02 \x03(\x04R\rmissingShards\"\xd9\x01\n" +

@@ -80,7 +80,9 @@ type Change struct {
 	// All shards have logged the start events of this stamp, which is the first of the present era.
 	EraReached uint64 `protobuf:"varint,92,opt,name=era_reached,json=eraReached,proto3" json:"era_reached,omitempty"`
 	// A tenant is created, or replaces the one with the same id.
-	Tenant        *api.Tenant `protobuf:"bytes,252,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Tenant *api.Tenant `protobuf:"bytes,252,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// The answers that clients have got since the last change, this one's included. See catalog/answers.go.
+	Answered      []*Answered `protobuf:"bytes,178,rep,name=answered,proto3" json:"answered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +334,13 @@ func (x *Change) GetTenant() *api.Tenant {
 	return nil
 }
 
+func (x *Change) GetAnswered() []*Answered {
+	if x != nil {
+		return x.Answered
+	}
+	return nil
+}
+
 type Survivor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -458,8 +467,10 @@ type Restoration struct {
 	// The id of the cluster that was backed up. It is zero if a build of cluster version 1 has restored it.
 	Cluster uint64 `protobuf:"fixed64,5,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// The backup has every write that was acknowledged before began, and none that was sent after until, unless that is zero.
-	Began         int64 `protobuf:"varint,6,opt,name=began,proto3" json:"began,omitempty"`
-	Until         int64 `protobuf:"varint,7,opt,name=until,proto3" json:"until,omitempty"`
+	Began int64 `protobuf:"varint,6,opt,name=began,proto3" json:"began,omitempty"`
+	Until int64 `protobuf:"varint,7,opt,name=until,proto3" json:"until,omitempty"`
+	// The founder's --restore-at, or zero.
+	AskedFor      int64 `protobuf:"varint,8,opt,name=asked_for,json=askedFor,proto3" json:"asked_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -539,6 +550,13 @@ func (x *Restoration) GetBegan() int64 {
 func (x *Restoration) GetUntil() int64 {
 	if x != nil {
 		return x.Until
+	}
+	return 0
+}
+
+func (x *Restoration) GetAskedFor() int64 {
+	if x != nil {
+		return x.AskedFor
 	}
 	return 0
 }
@@ -1524,11 +1542,64 @@ func (x *DeployAnswer) GetSkippedKeys() uint64 {
 	return 0
 }
 
+// Answered has the ids of some equal requests that got the same answer.
+type Answered struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestIds    []string               `protobuf:"bytes,1,rep,name=request_ids,json=requestIds,proto3" json:"request_ids,omitempty"`
+	Answer        *DeployAnswer          `protobuf:"bytes,2,opt,name=answer,proto3" json:"answer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Answered) Reset() {
+	*x = Answered{}
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Answered) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Answered) ProtoMessage() {}
+
+func (x *Answered) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Answered.ProtoReflect.Descriptor instead.
+func (*Answered) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Answered) GetRequestIds() []string {
+	if x != nil {
+		return x.RequestIds
+	}
+	return nil
+}
+
+func (x *Answered) GetAnswer() *DeployAnswer {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
 var File_millrace_record_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\x89\t\n" +
+	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\xc4\t\n" +
 	"\x06Change\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.millrace.record.v1.MemberR\amembers\x125\n" +
@@ -1563,7 +1634,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x03era\x18[ \x01(\rR\x03era\x12\x1f\n" +
 	"\vera_reached\x18\\ \x01(\x04R\n" +
 	"eraReached\x12,\n" +
-	"\x06tenant\x18\xfc\x01 \x01(\v2\x13.millrace.v1.TenantR\x06tenant\"J\n" +
+	"\x06tenant\x18\xfc\x01 \x01(\v2\x13.millrace.v1.TenantR\x06tenant\x129\n" +
+	"\banswered\x18\xb2\x01 \x03(\v2\x1c.millrace.record.v1.AnsweredR\banswered\"J\n" +
 	"\bSurvivor\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\x04R\x04node\x12\x14\n" +
@@ -1571,7 +1643,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\aCatcher\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xb9\x01\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xd6\x01\n" +
 	"\vRestoration\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\tR\x06backup\x12\x12\n" +
 	"\x04salt\x18\x02 \x01(\x06R\x04salt\x12\x18\n" +
@@ -1581,7 +1653,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"generation\x12\x18\n" +
 	"\acluster\x18\x05 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05began\x18\x06 \x01(\x03R\x05began\x12\x14\n" +
-	"\x05until\x18\a \x01(\x03R\x05until\"\x90\x03\n" +
+	"\x05until\x18\a \x01(\x03R\x05until\x12\x1b\n" +
+	"\tasked_for\x18\b \x01(\x03R\baskedFor\"\x90\x03\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12!\n" +
@@ -1679,7 +1752,11 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"deployment\x18\x02 \x01(\v2\x17.millrace.v1.DeploymentR\n" +
 	"deployment\x12!\n" +
-	"\fskipped_keys\x18\x03 \x01(\x04R\vskippedKeysB8Z6github.com/millrace-io/millrace/internal/schema/recordb\x06proto3"
+	"\fskipped_keys\x18\x03 \x01(\x04R\vskippedKeys\"e\n" +
+	"\bAnswered\x12\x1f\n" +
+	"\vrequest_ids\x18\x01 \x03(\tR\n" +
+	"requestIds\x128\n" +
+	"\x06answer\x18\x02 \x01(\v2 .millrace.record.v1.DeployAnswerR\x06answerB8Z6github.com/millrace-io/millrace/internal/schema/recordb\x06proto3"
 
 var (
 	file_millrace_record_v1_catalog_proto_rawDescOnce sync.Once
@@ -1693,7 +1770,7 @@ func file_millrace_record_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_millrace_record_v1_catalog_proto_rawDescData
 }
 
-var file_millrace_record_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_millrace_record_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_millrace_record_v1_catalog_proto_goTypes = []any{
 	(*Change)(nil),             // 0: millrace.record.v1.Change
 	(*Survivor)(nil),           // 1: millrace.record.v1.Survivor
@@ -1709,17 +1786,18 @@ var file_millrace_record_v1_catalog_proto_goTypes = []any{
 	(*TermStart)(nil),          // 11: millrace.record.v1.TermStart
 	(*MoveOutcome)(nil),        // 12: millrace.record.v1.MoveOutcome
 	(*DeployAnswer)(nil),       // 13: millrace.record.v1.DeployAnswer
-	(*api.IndexVariable)(nil),  // 14: millrace.v1.IndexVariable
-	(*Loss)(nil),               // 15: millrace.record.v1.Loss
-	(*api.Tenant)(nil),         // 16: millrace.v1.Tenant
-	(*api.Requirements)(nil),   // 17: millrace.v1.Requirements
-	(*api.Decision)(nil),       // 18: millrace.v1.Decision
-	(*api.Form)(nil),           // 19: millrace.v1.Form
-	(*api.Definition)(nil),     // 20: millrace.v1.Definition
-	(*api.SuspendProcess)(nil), // 21: millrace.v1.SuspendProcess
-	(*api.Drain)(nil),          // 22: millrace.v1.Drain
-	(*api.SaveTenant)(nil),     // 23: millrace.v1.SaveTenant
-	(*api.Deployment)(nil),     // 24: millrace.v1.Deployment
+	(*Answered)(nil),           // 14: millrace.record.v1.Answered
+	(*api.IndexVariable)(nil),  // 15: millrace.v1.IndexVariable
+	(*Loss)(nil),               // 16: millrace.record.v1.Loss
+	(*api.Tenant)(nil),         // 17: millrace.v1.Tenant
+	(*api.Requirements)(nil),   // 18: millrace.v1.Requirements
+	(*api.Decision)(nil),       // 19: millrace.v1.Decision
+	(*api.Form)(nil),           // 20: millrace.v1.Form
+	(*api.Definition)(nil),     // 21: millrace.v1.Definition
+	(*api.SuspendProcess)(nil), // 22: millrace.v1.SuspendProcess
+	(*api.Drain)(nil),          // 23: millrace.v1.Drain
+	(*api.SaveTenant)(nil),     // 24: millrace.v1.SaveTenant
+	(*api.Deployment)(nil),     // 25: millrace.v1.Deployment
 }
 var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
 	4,  // 0: millrace.record.v1.Change.members:type_name -> millrace.record.v1.Member
@@ -1727,37 +1805,39 @@ var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
 	5,  // 2: millrace.record.v1.Change.catalog:type_name -> millrace.record.v1.Placement
 	7,  // 3: millrace.record.v1.Change.sources:type_name -> millrace.record.v1.Source
 	6,  // 4: millrace.record.v1.Change.moves:type_name -> millrace.record.v1.Move
-	14, // 5: millrace.record.v1.Change.index:type_name -> millrace.v1.IndexVariable
+	15, // 5: millrace.record.v1.Change.index:type_name -> millrace.v1.IndexVariable
 	3,  // 6: millrace.record.v1.Change.restored:type_name -> millrace.record.v1.Restoration
 	1,  // 7: millrace.record.v1.Change.survivor:type_name -> millrace.record.v1.Survivor
-	15, // 8: millrace.record.v1.Change.loss:type_name -> millrace.record.v1.Loss
+	16, // 8: millrace.record.v1.Change.loss:type_name -> millrace.record.v1.Loss
 	2,  // 9: millrace.record.v1.Change.catchers:type_name -> millrace.record.v1.Catcher
-	16, // 10: millrace.record.v1.Change.tenant:type_name -> millrace.v1.Tenant
-	5,  // 11: millrace.record.v1.Move.to:type_name -> millrace.record.v1.Placement
-	8,  // 12: millrace.record.v1.Source.processes:type_name -> millrace.record.v1.Deployed
-	17, // 13: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
-	18, // 14: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
-	19, // 15: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
-	20, // 16: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
-	4,  // 17: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
-	7,  // 18: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
-	21, // 19: millrace.record.v1.CatalogCommand.suspend:type_name -> millrace.v1.SuspendProcess
-	14, // 20: millrace.record.v1.CatalogCommand.index:type_name -> millrace.v1.IndexVariable
-	10, // 21: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
-	12, // 22: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
-	22, // 23: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
-	11, // 24: millrace.record.v1.CatalogCommand.term_start:type_name -> millrace.record.v1.TermStart
-	10, // 25: millrace.record.v1.CatalogCommand.relog:type_name -> millrace.record.v1.Arrangement
-	1,  // 26: millrace.record.v1.CatalogCommand.survivor:type_name -> millrace.record.v1.Survivor
-	15, // 27: millrace.record.v1.CatalogCommand.loss:type_name -> millrace.record.v1.Loss
-	23, // 28: millrace.record.v1.CatalogCommand.tenant:type_name -> millrace.v1.SaveTenant
-	0,  // 29: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
-	24, // 30: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	17, // 10: millrace.record.v1.Change.tenant:type_name -> millrace.v1.Tenant
+	14, // 11: millrace.record.v1.Change.answered:type_name -> millrace.record.v1.Answered
+	5,  // 12: millrace.record.v1.Move.to:type_name -> millrace.record.v1.Placement
+	8,  // 13: millrace.record.v1.Source.processes:type_name -> millrace.record.v1.Deployed
+	18, // 14: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
+	19, // 15: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
+	20, // 16: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
+	21, // 17: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
+	4,  // 18: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
+	7,  // 19: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
+	22, // 20: millrace.record.v1.CatalogCommand.suspend:type_name -> millrace.v1.SuspendProcess
+	15, // 21: millrace.record.v1.CatalogCommand.index:type_name -> millrace.v1.IndexVariable
+	10, // 22: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
+	12, // 23: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
+	23, // 24: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
+	11, // 25: millrace.record.v1.CatalogCommand.term_start:type_name -> millrace.record.v1.TermStart
+	10, // 26: millrace.record.v1.CatalogCommand.relog:type_name -> millrace.record.v1.Arrangement
+	1,  // 27: millrace.record.v1.CatalogCommand.survivor:type_name -> millrace.record.v1.Survivor
+	16, // 28: millrace.record.v1.CatalogCommand.loss:type_name -> millrace.record.v1.Loss
+	24, // 29: millrace.record.v1.CatalogCommand.tenant:type_name -> millrace.v1.SaveTenant
+	0,  // 30: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
+	25, // 31: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
+	13, // 32: millrace.record.v1.Answered.answer:type_name -> millrace.record.v1.DeployAnswer
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_catalog_proto_init() }
@@ -1772,7 +1852,7 @@ func file_millrace_record_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_catalog_proto_rawDesc), len(file_millrace_record_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

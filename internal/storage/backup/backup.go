@@ -12,6 +12,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"math"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/schema/keys"
@@ -38,6 +40,25 @@ func In(root Place, cluster, number, nonce uint64) Folder {
 	name := fmt.Sprintf(folderLayout, cluster, number, nonce)
 	return Folder{root.Sub(name), name}
 }
+
+// A folderName is the name of a full backup, taken apart. fields counts the parts that it has.
+type folderName struct {
+	cluster, number, nonce uint64
+	fields                 int
+}
+
+func parseFolder(name string) (f folderName) {
+	f.fields, _ = fmt.Sscanf(name, "%16x-%d-%16x", &f.cluster, &f.number, &f.nonce)
+	return f
+}
+
+// version returns that of the backup's catalog, whose stamp the number is.
+func (f folderName) version() uint64 { return f.number & math.MaxUint32 }
+
+// An unfinished is the error for a full backup that lacks a file.
+type unfinished struct{ error }
+
+const whyUnfinished = "the backup has not finished, or that file is lost or still in another node's --backup-dir"
 
 func partName(slots keys.Range) string { return fmt.Sprintf(partLayout, slots.First, slots.Last) }
 
@@ -111,23 +132,36 @@ type Times struct{ Began, Until int64 }
 // Open reads the catalog of a full backup, and makes sure that no part is missing.
 func Open(place Place) (*Backup, error) {
 	r, name, err := open(place, catalogName)
-	if err != nil {
-		return nil, fmt.Errorf("%s is no whole backup: %w", place, err)
-	}
-	b := &Backup{Folder: Folder{place, name}}
-	if err := r.each(b.addChange); err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, unfinished{fmt.Errorf("%s is no whole backup, since it has no catalog: %s", place, whyUnfinished)}
+	} else if err != nil {
 		return nil, err
 	}
-	if len(b.Changes) == 0 {
-		return nil, r.damaged(errors.New("it has no changes"))
+	b := &Backup{Folder: Folder{place, name}}
+	if err := b.readChanges(r, parseFolder(name).version()); err != nil {
+		return nil, err
 	}
 	b.Began = b.Changes[len(b.Changes)-1].LoggedAt
 	return b, b.findParts()
 }
 
-func (b *Backup) addChange(data []byte) error {
-	b.Changes = append(b.Changes, new(record.Change))
-	return b.Changes[len(b.Changes)-1].UnmarshalVT(data)
+// readChanges adds the changes of a file, which must go on from the earlier ones up to some version.
+func (b *Backup) readChanges(r *Reader, last uint64) error {
+	err := r.each(func(data []byte) error {
+		change := new(record.Change)
+		if err := change.UnmarshalVT(data); err != nil {
+			return r.damaged(err)
+		}
+		if n := len(b.Changes); change.Follows != 0 && (n == 0 || change.Follows != b.Changes[n-1].Id) {
+			return r.damaged(fmt.Errorf("change %d is missing", n+1))
+		}
+		b.Changes = append(b.Changes, change)
+		return nil
+	})
+	if err == nil && (last == 0 || uint64(len(b.Changes)) != last) {
+		return r.damaged(fmt.Errorf("its changes end at %d, not at %d", len(b.Changes), last))
+	}
+	return err
 }
 
 func (b *Backup) findParts() error {
@@ -145,7 +179,7 @@ func (b *Backup) findParts() error {
 		}
 	}
 	if next != keys.Slots {
-		return fmt.Errorf("%s has no part that begins with slot %d: the backup failed, or that file is still in another node's --backup-dir", b.Place, next)
+		return unfinished{fmt.Errorf("%s has no part that begins with slot %d: %s", b.Place, next, whyUnfinished)}
 	}
 	return nil
 }
@@ -163,7 +197,7 @@ func (b *Backup) OpenRows(slots keys.Range, keeps func(key, value []byte) bool) 
 		if err != nil {
 			return nil, err
 		}
-		return &Rows{r.Next, []*Reader{r}}, nil
+		return &Rows{r.chunks(), []*Reader{r}}, nil
 	}
 	at := slices.Index(b.Parts, slots)
 	if at < 0 {
@@ -202,6 +236,24 @@ func (b *Backup) Verify() error {
 		all = errors.Join(all, err)
 	}
 	return all
+}
+
+// chunks returns the records of a file of rows. Each has a checksum of its own, so only their numbers show that one is missing.
+func (r *Reader) chunks() store.Chunks {
+	var order store.ChunkOrder
+	return func() ([]byte, error) {
+		chunk, err := r.Next()
+		var disorder error
+		if err == nil {
+			disorder = order.Add(chunk)
+		} else if err == io.EOF {
+			disorder = order.End()
+		}
+		if disorder != nil {
+			return nil, r.damaged(disorder)
+		}
+		return chunk, err
+	}
 }
 
 // each visits the remaining records, and closes the file.

@@ -11,18 +11,21 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/storage/store"
 )
 
 var halves = []keys.Range{{Last: 99}, {First: 100, Last: keys.Slots - 1}}
 
-func write(t *testing.T, id uint64) Folder {
-	f := In(OnDisk(vfs.Default, t.TempDir()), 7, id, 9)
+func write(t *testing.T, nonce uint64) Folder {
+	f := In(OnDisk(vfs.Default, t.TempDir()), 7, 2, nonce)
+	noRows, err := store.MergeChanges(nil).Chunks(1)()
+	require.NoError(t, err)
 	changes := []*record.Change{{Cluster: 7}, {}}
 	require.NoError(t, f.WriteCatalog(2, func(version uint64) (*record.Change, error) { return changes[version-1], nil }, 1))
 	for _, slots := range halves {
 		w, err := f.CreatePart(slots, 1)
 		require.NoError(t, err)
-		require.NoError(t, w.Add([]byte("rows")))
+		require.NoError(t, w.Add(noRows))
 		require.NoError(t, w.Finish())
 	}
 	return f

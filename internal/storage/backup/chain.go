@@ -114,7 +114,7 @@ func (p Points) openFiles(files []*record.ChainFile) (readers []*Reader, chunks 
 			return nil, nil, nameIfMissing(p.rows(), fileName(file), err)
 		}
 		readers = append(readers, r)
-		chunks = append(chunks, r.Next)
+		chunks = append(chunks, r.chunks())
 	}
 	return readers, chunks, nil
 }

@@ -2,52 +2,76 @@ package backup
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
+	"sync"
 	"time"
+
+	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
 // A Listed is a full backup or a point that was found in a place.
 type Listed struct {
 	// Folder is what to restore it from.
 	Folder Place
-	Times
-	// Point is zero for a full backup.
-	Point uint64
-	// Trouble says why a full backup is not whole.
+	// Point has the number zero for a full backup.
+	Point
+	// Trouble says why it is not whole.
 	Trouble error
 	// cluster is zero unless a whole --backup-dir was listed.
 	cluster uint64
+	// undated is set for a full backup whose time is not known. It is later than the other backups of its cluster.
+	undated *folderName
+}
+
+// Kind returns "point" or "full", or else what is wrong with it.
+func (l Listed) Kind() string {
+	_, isUnfinished := errors.AsType[unfinished](l.Trouble)
+	switch {
+	case isUnfinished:
+		return "incomplete"
+	case BreaksChain(l.Trouble):
+		return "damaged"
+	case l.Trouble != nil:
+		return "unreadable"
+	case l.Number == 0:
+		return "full"
+	}
+	return "point"
 }
 
 // Open opens it.
 func (l Listed) Open() (*Backup, error) {
-	if l.Point == 0 {
+	if l.Number == 0 {
 		return Open(l.Folder)
 	}
-	return Points{l.Folder}.Open(Point{l.Point, l.Times})
+	return Points{l.Folder}.Open(l.Point)
 }
 
 // List returns the backups in a place, oldest first. That is a --backup-dir, or one of the folders in it.
 func List(place Place) ([]Listed, error) {
 	names, err := place.List("")
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s is no whole backup: %w", place, err)
+	} else if err != nil {
+		return nil, fmt.Errorf("cannot read %s: %w", place, err)
 	}
 	if slices.Contains(names, "rows") || slices.Contains(names, "points") {
 		return listPoints(Points{place})
 	} else if slices.Contains(names, catalogName) {
-		return []Listed{listFull(place)}, nil
+		return []Listed{listFull(place, folderName{})}, nil
 	}
 	var all []Listed
 	for _, name := range names {
-		var cluster, number, nonce uint64
 		found := len(all)
-		switch n, _ := fmt.Sscanf(name, folderLayout, &cluster, &number, &nonce); {
-		case n == 3:
-			all = append(all, listFull(place.Sub(name)))
-		case name == fmt.Sprintf(clusterLayout, cluster):
+		folder := parseFolder(name)
+		switch {
+		case folder.fields == 3:
+			all = append(all, listFull(place.Sub(name), folder))
+		case name == fmt.Sprintf(clusterLayout, folder.cluster):
 			points, err := listPoints(Points{place.Sub(name)})
 			if err != nil {
 				return nil, err
@@ -55,72 +79,153 @@ func List(place Place) ([]Listed, error) {
 			all = append(all, points...)
 		}
 		for i := range all[found:] {
-			all[found+i].cluster = cluster
+			all[found+i].cluster = folder.cluster
 		}
 	}
-	slices.SortFunc(all, func(a, b Listed) int {
-		return cmp.Or(cmp.Compare(a.Began, b.Began), cmp.Compare(a.Folder.String(), b.Folder.String()), cmp.Compare(a.Point, b.Point))
-	})
+	sortByTime(all)
+	dateByLaterCatalogs(all)
+	sortByTime(all)
 	return all, nil
+}
+
+func sortByTime(all []Listed) {
+	slices.SortFunc(all, func(a, b Listed) int {
+		return cmp.Or(cmp.Compare(a.Began, b.Began), cmp.Compare(a.Folder.String(), b.Folder.String()), cmp.Compare(a.Number, b.Number))
+	})
 }
 
 func listPoints(p Points) (all []Listed, err error) {
 	points, err := p.List()
 	for _, point := range points {
-		all = append(all, Listed{Folder: p.Place, Times: point.Times, Point: point.Number})
+		l := Listed{Folder: p.Place, Point: point}
+		if point.Incomplete {
+			l.Trouble = unfinished{errors.New("some of its files were not found here, and may be in another node's --backup-dir")}
+		}
+		all = append(all, l)
 	}
 	return all, err
 }
 
-func listFull(place Place) Listed {
+func listFull(place Place, name folderName) Listed {
 	b, err := Open(place)
 	if b == nil {
-		return Listed{Folder: place, Trouble: err}
+		return Listed{Folder: place, Trouble: err, undated: &name}
 	}
-	return Listed{Folder: place, Times: b.Times, Trouble: err}
+	return Listed{Folder: place, Point: Point{Times: b.Times}, Trouble: err}
+}
+
+// lastOfEachCluster leaves out the full backups that cannot be opened.
+func lastOfEachCluster(byTime []Listed) map[uint64]Listed {
+	last := map[uint64]Listed{}
+	for _, l := range byTime {
+		if l.Number != 0 || l.Trouble == nil {
+			last[l.cluster] = l
+		}
+	}
+	return last
+}
+
+// dateByLaterCatalogs finds the times of full backups whose own catalogs cannot be read.
+func dateByLaterCatalogs(byTime []Listed) {
+	for cluster, last := range lastOfEachCluster(byTime) {
+		open := sync.OnceValues(last.Open)
+		for i, l := range byTime {
+			if l.undated == nil || l.cluster != cluster {
+				continue
+			}
+			// If the later backup cannot be read either, this one stays undated, and so is never passed over.
+			if later, err := open(); err == nil && l.undated.version()-1 < uint64(len(later.Changes)) {
+				if change := later.Changes[l.undated.version()-1]; change.BackupNonce == l.undated.nonce {
+					byTime[i].Began = change.LoggedAt
+					byTime[i].undated = nil
+				} else if later.hasEraAfter(l.undated.number) { // The catalog has lost that backup, and gone on.
+					byTime[i].undated = nil
+				}
+			}
+		}
+	}
+}
+
+// hasEraAfter reports whether the backup's catalog has been recovered from a loss since it had some stamp.
+func (b *Backup) hasEraAfter(stamp uint64) bool {
+	return slices.ContainsFunc(b.Changes, func(c *record.Change) bool { return uint64(c.Era)<<32 > stamp })
 }
 
 // Choose opens the backup in a place that a restore to a time takes, or the last for the zero time. A backup's own
 // time, Began, names it. Any other time gets the last one that has no write from after that time.
 //
 // A full backup does not know where its writes end, so it is taken for another time only if no point will do.
+//
+// The choice does not depend on which backups are sound. If the one that is meant is not, or may not be, that is an error.
 func Choose(place Place, at time.Time) (*Backup, error) {
 	all, err := List(place)
 	if err != nil {
 		return nil, err
-	}
-	whole := slices.DeleteFunc(slices.Clone(all), func(l Listed) bool { return l.Trouble != nil })
-	if len(whole) == 0 && len(all) > 0 {
-		return nil, all[len(all)-1].Trouble
-	} else if len(whole) == 0 {
+	} else if len(all) == 0 {
 		return nil, fmt.Errorf("%s is no whole backup, and has none in it", place)
 	}
-	if err := checkRelated(whole); err != nil {
+	if err := checkRelated(all); err != nil {
 		return nil, err
 	}
-	slices.Reverse(whole)
-	for _, fits := range []func(Listed) bool{
-		func(l Listed) bool { return at.IsZero() || l.Began == at.UnixMilli() },
-		func(l Listed) bool { return l.Point != 0 && l.Until <= at.UnixMilli() },
-		func(l Listed) bool { return l.Point == 0 && l.Began <= at.UnixMilli() },
-	} {
-		if i := slices.IndexFunc(whole, fits); i >= 0 {
-			b, err := whole[i].Open()
-			if err == nil {
-				b.Doubt = checkSuccessive(whole[i:])
-			}
-			return b, err
+	dated := slices.DeleteFunc(slices.Clone(all), func(l Listed) bool { return l.undated != nil })
+	slices.Reverse(dated)
+	var b *Backup
+	if i := indexFor(at, dated); i >= 0 {
+		b, err = dated[i].Open()
+		if err != nil {
+			return nil, refuseOlder(err, all)
+		}
+		b.Doubt = checkSuccessive(dated[i:])
+	}
+	last := lastOfEachCluster(all)
+	for _, l := range all {
+		if l.undated != nil && l.mayBeMeant(at, last[l.cluster].Began, b) {
+			return nil, refuseOlder(l.Trouble, all)
 		}
 	}
-	return nil, fmt.Errorf("%s has no backup from before %s: `millrace backup list` shows the times that it has", place, at.UTC().Format(time.RFC3339Nano))
+	if b == nil {
+		return nil, fmt.Errorf("%s has no backup from before %s: `millrace backup list` shows the times that it has", place, at.UTC().Format(time.RFC3339Nano))
+	}
+	return b, nil
+}
+
+// indexFor returns the backup for a time among some that are newest first, or -1.
+func indexFor(at time.Time, all []Listed) int {
+	for _, fits := range []func(Listed) bool{
+		func(l Listed) bool { return at.IsZero() || l.Began == at.UnixMilli() },
+		func(l Listed) bool { return l.Number != 0 && l.Until <= at.UnixMilli() },
+		func(l Listed) bool { return l.Number == 0 && l.Began <= at.UnixMilli() },
+	} {
+		if i := slices.IndexFunc(all, fits); i >= 0 {
+			return i
+		}
+	}
+	return -1
+}
+
+// mayBeMeant reports whether a time may ask for an undated backup, which began after another time, in place of one that may be nil.
+func (l Listed) mayBeMeant(at time.Time, after int64, chosen *Backup) bool {
+	switch {
+	case !at.IsZero() && at.UnixMilli() < after:
+		return false
+	case chosen == nil:
+		return true
+	}
+	first := chosen.Changes[0]
+	isOfSuccessor := first.Restored != nil && first.Cluster != l.cluster && chosen.Began > after && (after != 0 || first.Restored.Cluster == l.cluster)
+	return !isOfSuccessor && chosen.Began != at.UnixMilli()
+}
+
+func refuseOlder(trouble error, all []Listed) error {
+	if len(all) == 1 {
+		return trouble
+	}
+	return fmt.Errorf("%w. No older backup is taken in its place: to use one, name its TIME from `millrace backup list`", trouble)
 }
 
 // checkRelated refuses the backups of clusters that were not restored from each other, since the time cannot choose among those.
 func checkRelated(all []Listed) error {
-	last := map[uint64]Listed{}
-	for _, l := range all {
-		last[l.cluster] = l
-	}
+	last := lastOfEachCluster(all)
 	if len(last) == 1 {
 		return nil
 	}

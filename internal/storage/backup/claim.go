@@ -1,9 +1,18 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"slices"
+	"syscall"
 )
+
+// RefusesWrites reports whether an error says that a place takes no files, and not that it has failed.
+func RefusesWrites(err error) bool {
+	return slices.ContainsFunc([]error{fs.ErrPermission, errors.ErrUnsupported, syscall.EROFS, syscall.ENOSPC, syscall.EDQUOT}, func(cause error) bool { return errors.Is(err, cause) })
+}
 
 // Claim creates a file that names its owner, unless the place has one under that name. It reports whether the file is this owner's.
 func Claim(place Place, name string, owner uint64) (ours bool, err error) {

@@ -24,8 +24,8 @@ const (
 	trailer = "\x00\x00\x00\x00end\n"
 
 	recordHeaderBytes = 8
-	// maxRecord keeps a damaged length from claiming all memory.
-	maxRecord = 64 << 20
+	// maxRecord keeps a damaged length from claiming all memory. It is far more than any row.
+	maxRecord = 1 << 30
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -57,6 +57,9 @@ func (w *Writer) Add(data []byte) error {
 	w.buffer = slices.Grow(w.buffer[:0], recordHeaderBytes+s2.MaxEncodedLen(len(data)))
 	//lint:ignore SA1019 S2 is part of the format of backups.
 	packed := s2.Encode(w.buffer[recordHeaderBytes:cap(w.buffer)], data)
+	if len(packed) > maxRecord {
+		return fmt.Errorf("a record has %d bytes, and a restore reads at most %d", len(packed), maxRecord)
+	}
 	header := binary.BigEndian.AppendUint32(w.buffer, uint32(len(packed)))
 	header = binary.BigEndian.AppendUint32(header, crc32.Checksum(packed, castagnoli))
 	return w.write(header[:recordHeaderBytes+len(packed)])
@@ -90,12 +93,15 @@ func open(place Place, name string) (r *Reader, label string, err error) {
 	r = &Reader{path: place.Sub(name).String()}
 	r.file, err = place.Open(name)
 	if err != nil {
-		return nil, "", err
+		return nil, "", fmt.Errorf("cannot read %s: %w", r.path, err)
 	}
 	var first []byte
 	err = r.checkFormat()
 	if err == nil {
 		first, err = r.Next()
+	}
+	if err == io.EOF {
+		err = r.damaged(errors.New("it has no label"))
 	}
 	if err != nil {
 		r.Close()

@@ -21,9 +21,10 @@ import (
 //  1. A shard's chain only gains files that are later than its last point, so it keeps the invariant by itself, unless its
 //     disks are set back. Publish checks that against the last point, and else has every shard begin a new chain.
 //     Before the first point nothing is pruned, so that one may use any file that is there, whoever had it written.
-//  2. Pruning picks the oldest point to keep, and removes the points before it. It then removes the files that are no later
-//     than that point, and which that point does not use. No later point uses those, whoever publishes it and when.
-//  3. The catalog's files are small, and are never removed.
+//  2. A point is whole only if its publisher has found each of its files, since a node may have written to other storage.
+//  3. Pruning picks the last point that is old enough and still has all its files, and removes the points before it. It then removes the
+//     files that are no later than that point, and which that point does not use. No later point uses those, whoever publishes it and when.
+//  4. The catalog's files are small, and are never removed.
 
 // auditedFiles is how many files of the last point are looked for before the next.
 const auditedFiles = 32
@@ -36,6 +37,8 @@ type Ledger struct {
 	// last is zero, and contents nil, until a point is known.
 	last     Point
 	contents *record.Point
+	// found says that this node has found all the files of contents, and has missed none since.
+	found bool
 	// Files of the points from firstNew on are too late to have been pruned. It is zero until the node begins a point.
 	firstNew uint64
 	// anew says that the next point is to begin anew, and hasBegunAnew that one has.
@@ -43,21 +46,33 @@ type Ledger struct {
 	audits             int
 }
 
-// Review returns the last whole point, which is zero if none is known. It looks for some of its files, and
-// returns an error that names those which are missing. The next point then begins anew.
+// Review returns the last point, which is zero if none is known. It is Incomplete unless this node has found its files. Review looks
+// for some of them again, and returns an error that names those which are missing. The next point then begins anew.
 func (l *Ledger) Review() (Point, error) {
 	l.loadLast()
 	if l.contents == nil {
-		return l.last, nil
+		return l.reviewed(), nil
 	}
 	rows := fileNames(l.contents.Shards)
-	batches := slices.Collect(slices.Chunk(rows, auditedFiles))
-	l.audits++
-	if err := l.find(batches[l.audits%len(batches)], l.contents.Catalog); BreaksChain(err) {
-		l.anew = true
-		return l.last, err
+	if l.found {
+		batches := slices.Collect(slices.Chunk(rows, auditedFiles))
+		l.audits++
+		rows = batches[l.audits%len(batches)]
 	}
-	return l.last, nil
+	err := l.find(rows, l.contents.Catalog)
+	if BreaksChain(err) {
+		l.anew = true
+		l.found = false
+		return l.reviewed(), err
+	}
+	l.found = l.found || err == nil
+	return l.reviewed(), nil
+}
+
+func (l *Ledger) reviewed() Point {
+	last := l.last
+	last.Incomplete = last.Incomplete || !l.found
+	return last
 }
 
 // loadLast reports whether it has seen that no point exists. It ignores errors, since a node may not be allowed to list.
@@ -92,6 +107,9 @@ func (l *Ledger) Begin(latest uint64, now int64) uint64 {
 	return number
 }
 
+// ErrIncomplete says that a point is published, but is not whole.
+var ErrIncomplete = errors.New("this node has not found all its files in --backup-dir: give all nodes the same storage, and let them read it")
+
 // Publish makes a point whole, once all its chains are written. changes are the catalog's, perhaps without their files.
 func (l *Ledger) Publish(point Point, chains []*record.Chain, changes []*record.Change, changeAt ChangeAt) error {
 	if !coverAllSlots(chains) {
@@ -107,13 +125,37 @@ func (l *Ledger) Publish(point Point, chains []*record.Chain, changes []*record.
 	if err != nil {
 		return err
 	}
+	notFound := l.findNew(contents)
+	point.Incomplete = notFound != nil
+	l.anew = BreaksChain(notFound)
 	if err := l.write(point, contents); err != nil {
 		return err
 	}
 	l.last = point
 	l.contents = contents
+	l.found = !point.Incomplete
 	l.firstNew = point.Number + 1
+	if point.Incomplete {
+		return fmt.Errorf("%w: %w", ErrIncomplete, notFound)
+	}
 	return nil
+}
+
+// findNew looks for those files of a point that the node has not found before.
+func (l *Ledger) findNew(contents *record.Point) error {
+	rows := fileNames(contents.Shards)
+	if !l.found {
+		return l.find(rows, contents.Catalog)
+	}
+	return l.find(without(rows, fileNames(l.contents.GetShards())), without(slices.Clone(contents.Catalog), l.contents.GetCatalog()))
+}
+
+// without deletes some names, which must be in order, from others.
+func without(names, sorted []string) []string {
+	return slices.DeleteFunc(names, func(name string) bool {
+		_, found := slices.BinarySearch(sorted, name)
+		return found
+	})
 }
 
 // mayUse reports whether the chains' files are safe from pruning.
@@ -127,12 +169,8 @@ func (l *Ledger) mayUse(chains []*record.Chain) bool {
 }
 
 func (l *Ledger) unknownFiles(chains []*record.Chain) []string {
-	known := fileNames(l.contents.GetShards())
 	firstNew := fmt.Sprintf(numberLayout, l.firstNew)
-	return slices.DeleteFunc(fileNames(chains), func(name string) bool {
-		_, found := slices.BinarySearch(known, name)
-		return found || name >= firstNew
-	})
+	return slices.DeleteFunc(without(fileNames(chains), fileNames(l.contents.GetShards())), func(name string) bool { return name >= firstNew })
 }
 
 // writeCatalog has a file for each bit of the catalog's version. So a catalog takes few files, most of them the same as last time.
@@ -175,20 +213,31 @@ func (l *Ledger) write(point Point, contents *record.Point) error {
 	return w.Finish()
 }
 
-// Prune returns the removals that leave what a restore to any time from oldest on needs. They must be made in order,
-// and none after one has failed. It always keeps the last point.
-func (p Points) Prune(oldest int64) (removals []func() error, err error) {
+// lastWhole returns the last point that ended by some time and has all its files. contents is nil if there is none.
+func (p Points) lastWhole(by int64) (point Point, contents *record.Point, err error) {
 	points, err := p.List()
-	if len(points) == 0 {
-		return nil, err
+	for _, point := range slices.Backward(points) {
+		if point.Until > by || point.Incomplete {
+			continue
+		}
+		contents, err := p.read(point)
+		if err == nil {
+			err = p.find(fileNames(contents.Shards), contents.Catalog)
+		}
+		if err == nil {
+			return point, contents, nil
+		} else if !BreaksChain(err) {
+			return Point{}, nil, err
+		}
 	}
-	first := 0
-	for first+1 < len(points) && points[first+1].Until <= oldest {
-		first++
-	}
-	kept := points[first]
-	contents, err := p.read(kept)
-	if err != nil {
+	return Point{}, nil, err
+}
+
+// Prune returns the removals that leave what a restore to any time from oldest on needs. They must be made in order,
+// and none after one has failed. It always keeps the last whole point.
+func (p Points) Prune(oldest int64) (removals []func() error, err error) {
+	kept, contents, err := p.lastWhole(oldest)
+	if contents == nil {
 		return nil, err
 	}
 	used := fileNames(contents.Shards)

@@ -36,7 +36,7 @@ func (h *history) writePart() {
 	_, err := h.ledger.Review()
 	require.NoError(h, err)
 	now := h.last.Began + 1000
-	h.last = Point{h.ledger.Begin(h.last.Number, now), Times{now, now + 100}}
+	h.last = Point{Number: h.ledger.Begin(h.last.Number, now), Times: Times{now, now + 100}}
 	h.store.Put([]byte{1}, fmt.Append(nil, now))
 	rows, err := h.store.Capture(store.Position{}, func(_, value []byte) []byte { return value })
 	require.NoError(h, err)

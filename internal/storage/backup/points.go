@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,7 +16,8 @@ import (
 
 // Points is the folder of one cluster's continuous backup. No file in it is ever changed.
 //
-//	points/NUMBER-BEGAN-UNTIL   a record.Point, which is written last and so says that the point is whole
+//	points/NUMBER-BEGAN-UNTIL   a record.Point, which is written last and so says that the point is whole, unless
+//	                            the name ends with -incomplete
 //	rows/NUMBER-NONCE           a file of a shard's chain; see chain.go
 //	catalog/FIRST-LAST-ID       some changes of the catalog, and the id of the last
 type Points struct{ Place Place }
@@ -53,28 +55,41 @@ func NextPoint(latest uint64, now int64, anew bool) uint64 {
 // BeginsAnew reports whether a point must use no earlier file.
 func BeginsAnew(number uint64) bool { return number&1 != 0 }
 
-// A Point is one whole backup in Points.
+// A Point is one backup in Points.
 type Point struct {
 	Number uint64
 	Times
+	// Incomplete says that all shards have written their files, but that some were not found beside the point. It can be
+	// restored only once the nodes' folders have been copied into one.
+	Incomplete bool
 }
 
-func (p Point) name() string { return fmt.Sprintf(pointLayout, p.Number, p.Began, p.Until) }
+const incompleteSuffix = "-incomplete"
 
-// List returns the whole points, oldest first.
+func (p Point) name() string {
+	name := fmt.Sprintf(pointLayout, p.Number, p.Began, p.Until)
+	if p.Incomplete {
+		return name + incompleteSuffix
+	}
+	return name
+}
+
+// List returns the points, oldest first.
 func (p Points) List() (points []Point, err error) {
 	names, err := p.points().List("")
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
 	slices.Sort(names)
 	for _, name := range names {
-		var point Point
+		point := Point{Incomplete: strings.HasSuffix(name, incompleteSuffix)}
 		if _, err := fmt.Sscanf(name, pointLayout, &point.Number, &point.Began, &point.Until); err == nil && name == point.name() {
 			points = append(points, point)
 		}
 	}
-	return points, err
+	return points, nil
 }
 
 func (p Points) read(point Point) (*record.Point, error) {
@@ -113,7 +128,9 @@ func (p Points) Open(point Point) (*Backup, error) {
 	for _, name := range contents.Catalog {
 		r, err := openLabelled(p.catalog(), name, name)
 		if err == nil {
-			err = r.each(b.addChange)
+			var first, last uint64
+			_, _ = fmt.Sscanf(name, "%d-%d", &first, &last) // The label has confirmed the name.
+			err = b.readChanges(r, last)
 		}
 		if err != nil {
 			return nil, nameIfMissing(p.catalog(), name, err)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"net/url"
 	"os"
 	"path"
@@ -67,6 +68,9 @@ func (p place) request(key string, send func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
 	if err := send(ctx); err != nil {
+		if status := minio.ToErrorResponse(err).StatusCode; status == http.StatusForbidden || status == http.StatusMethodNotAllowed {
+			err = fmt.Errorf("%w: %w", fs.ErrPermission, err)
+		}
 		return fmt.Errorf("%s%s/%s: %w", Scheme, p.bucket, key, err)
 	}
 	return nil

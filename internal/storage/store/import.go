@@ -72,8 +72,8 @@ func (i *Import) Add(chunk []byte) error {
 		if err != nil {
 			return err
 		}
-		if h.number != i.chunks || i.chunks > 0 && h.at != i.at {
-			return fmt.Errorf("got chunk %d of %v, not chunk %d of %v", h.number, h.at, i.chunks, i.at)
+		if err := h.checkPlace(i.chunks, i.at); err != nil {
+			return err
 		}
 		if _, err := eachRow(rows, i.lastKey, func(_, _ []byte) {}); err != nil {
 			return err

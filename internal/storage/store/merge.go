@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"container/heap"
 	"errors"
+	"fmt"
 	"io"
 )
 
@@ -19,6 +20,39 @@ func (e *Export) Chunks(maxBytes int) Chunks {
 		chunk, _, err := e.Next(maxBytes)
 		return chunk, err
 	}
+}
+
+// A ChunkOrder checks that some chunks are all those of one export, in order.
+type ChunkOrder struct {
+	count uint32
+	last  chunkHeader
+}
+
+// Add takes the next chunk.
+func (o *ChunkOrder) Add(chunk []byte) error {
+	h, _, err := openChunk(chunk)
+	if err == nil {
+		err = h.checkPlace(o.count, o.last.at)
+	}
+	o.count++
+	o.last = h
+	return err
+}
+
+// End returns an error unless the last chunk has come.
+func (o *ChunkOrder) End() error {
+	if !o.last.last {
+		return fmt.Errorf("chunk %d is missing", o.count)
+	}
+	return nil
+}
+
+// checkPlace returns an error unless a chunk follows so many others, of the export at some position.
+func (h chunkHeader) checkPlace(count uint32, at Position) error {
+	if h.number != count || count > 0 && h.at != at {
+		return fmt.Errorf("got chunk %d of %v, not chunk %d of %v", h.number, h.at, count, at)
+	}
+	return nil
 }
 
 // HasRows reports whether a chunk has any. Only the chunk of an empty export has none.

@@ -2,12 +2,15 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/storage/backup"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
@@ -104,4 +107,109 @@ func TestARestoredClusterGoesOnWithTheOldCursorsOfTheFeed(t *testing.T) {
 			w.must(read(w, ofSibling, true).Code == api.Code_INVALID_ARGUMENT, "the cursor of another restore is taken")
 		})
 	})
+}
+
+func TestAPositionFromALostHistoryIsRefused(t *testing.T) {
+	t.Parallel()
+	count := func(w *world, position ...*api.Progress) *api.Response {
+		return w.sendUntilAnswered(&api.Request{Op: &api.Request_Count{Count: &api.Count{MinPosition: position}}}, w.nodes...)
+	}
+	advance := func(w *world) *api.Progress {
+		w.startWaiters()
+		return count(w).GetCounts().Coverage.Position[0]
+	}
+	mustGet := func(w *world, want api.Code, position *api.Progress) {
+		_, fed := w.ask(&api.Request{Op: &api.Request_ReadFeed{ReadFeed: &api.ReadFeed{Cursor: position.Cursor()}}})
+		counted := count(w, position)
+		w.must(fed.Code == want && counted.Code == want, "%v gets %v from the feed and %v from a count, not %v", position, fed.Code, counted.Code, want)
+	}
+	p := reliablePlan(1, 1)
+	var name string
+	var before, lost *api.Progress
+	inLife(t, p, 0, "", func(w *world) {
+		w.open()
+		before = advance(w)
+		name = w.awaitBackup(w.beginBackup()).Name
+		lost = advance(w)
+	})
+	inLife(t, p, 1, name, func(w *world) {
+		advance(w)
+		mustGet(w, api.Code_OK, advance(w))
+		mustGet(w, api.Code_OK, before)
+		mustGet(w, api.Code_INVALID_STATE, lost)
+	})
+}
+
+// The second and the fifth request change nothing when they are first sent.
+func TestARestoredCatalogRecognizesRepeats(t *testing.T) {
+	t.Parallel()
+	deploying := func(sketch string) *api.Request {
+		return &api.Request{Op: &api.Request_Deploy{Deploy: &api.Deploy{Resources: []*api.Resource{sketched("p", sketch)}}}}
+	}
+	sendAll := func(w *world) (answers []string) {
+		resuming := suspending("p")
+		resuming.GetSuspendProcess().Resume = true
+		for n, req := range []*api.Request{deploying("start -> end"), deploying("start -> end"), deploying("a: task\nstart -> a"), suspending("p"), suspending("p"), resuming} {
+			req.RequestId = fmt.Sprint("change-", n)
+			response := w.sendUntilAnswered(req, w.nodes...)
+			w.must(response.Code == api.Code_OK, "request %d gets %v", n, response)
+			answers = append(answers, response.GetDeployment().String())
+		}
+		return answers
+	}
+	p := reliablePlan(1, 1)
+	var name string
+	var first, again []string
+	inLife(t, p, 0, "", func(w *world) {
+		first = sendAll(w)
+		name = w.awaitBackup(w.beginBackup()).Name
+	})
+	inLife(t, p, 1, name, func(w *world) { again = sendAll(w) })
+	require.Equal(t, first, again)
+}
+
+// Each node finds another point to be the latest. In the end they all restart without the storage.
+func TestAllNodesRestoreTheFoundersPointAndThenNeedItNoMore(t *testing.T) {
+	t.Parallel()
+	for _, seed := range seeds(3) {
+		p := pointsPlan(seed, 3, time.Second, 0)
+		var starts []*record.Call
+		var folder string
+		require.Empty(t, simulate(t, p, logs(), func(w *world) {
+			w.open()
+			starts = w.startWaiters()
+			for range 7 {
+				w.awaitPoint()
+			}
+			folder = w.pointsFolder().Place.Sub("points").String()
+		}).failures)
+		names, err := backup.OnDisk(p.archive, folder).List("")
+		require.NoError(t, err)
+		slices.Sort(names)
+		names = names[len(names)-6:]
+		for _, name := range names {
+			require.NoError(t, p.archive.Rename(folder+"/"+name, folder+"/."+name))
+		}
+
+		again := reliablePlan(^seed, 6)
+		again.archive = p.archive
+		again.restore = backupDir
+		require.Empty(t, simulate(t, again, logs(), func(w *world) {
+			for _, n := range w.nodes {
+				n.kill()
+			}
+			for i, at := range w.rand.Perm(len(w.nodes)) {
+				w.must(p.archive.Rename(folder+"/."+names[i], folder+"/"+names[i]) == nil, "cannot publish a point")
+				w.nodes[at].revive()
+			}
+			w.awaitReady()
+			w.must(p.archive.RemoveAll(backupDir) == nil, "cannot remove the backups")
+			w.stopAll(record.Kill, w.nodes...)()
+			w.awaitReady()
+			for _, start := range starts {
+				_, events := w.journal(start.Key)
+				w.must(len(events) > 0, "instance %d is gone", start.Key)
+			}
+		}).failures)
+	}
 }

@@ -1,0 +1,33 @@
+package restore
+
+import (
+	"io/fs"
+	"log/slog"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/cluster/catalog"
+	"github.com/millrace-io/millrace/internal/storage/backup"
+)
+
+type unwritable struct {
+	backup.Place
+	why error
+}
+
+func (p unwritable) Create(string, uint64) (backup.Upload, error) { return nil, p.why }
+
+func TestOnlyABackupThatRefusesWritesIsRestoredWithoutAClaim(t *testing.T) {
+	claim := func(why error) error {
+		place := unwritable{backup.OnDisk(vfs.NewMem(), "backup"), why}
+		o := &Origin{Backup: &backup.Backup{Folder: backup.Folder{Place: place}}, catalog: new(catalog.Map), config: Config{Logger: slog.New(slog.DiscardHandler)}}
+		_, err := o.claimGeneration(7, nil)
+		return err
+	}
+	require.ErrorIs(t, claim(syscall.EIO), syscall.EIO)
+	require.NoError(t, claim(syscall.EROFS))
+	require.NoError(t, claim(fs.ErrPermission))
+}
