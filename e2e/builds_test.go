@@ -17,7 +17,7 @@ import (
 )
 
 // lastRelease is the commit that users upgrade from.
-const lastRelease = "55b86ba7"
+const lastRelease = "41c8fb7b"
 
 var errNoHistory = errors.New("the earlier builds need git's history")
 

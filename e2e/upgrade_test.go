@@ -174,7 +174,7 @@ func TestAnUpgradeWithoutTheEarlierBinaryChangesNothing(t *testing.T) {
 
 	n.Binary = filepath.Join(t.TempDir(), "millrace")
 	require.NoError(t, os.Link(binary, n.Binary))
-	require.Regexp(t, `takes the program \S+millrace-v1; no data was changed: .*make build`, c.refusesToRun(n))
+	require.Regexp(t, `takes the program \S+millrace-v2; no data was changed: .*make build`, c.refusesToRun(n))
 	require.Equal(t, before, contentsOf(t, n.DataDir))
 
 	n.Binary = released

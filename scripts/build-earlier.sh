@@ -1,19 +1,23 @@
 #!/bin/sh
-# Builds millrace-v1 into a folder. That is the binary of cluster version 1, which a node runs until its
-# data has been handed over; see docs/upgrades.md. Its source is in git's history.
+# Builds millrace-v1 and millrace-v2 into a folder. Those are the binaries of the earlier cluster versions, which a
+# node runs until its data has been handed over; see docs/upgrades.md. Their sources are in git's history.
 #
 # Usage: build-earlier.sh FOLDER [COMMIT NAME]
 #
 # Without that history this exits with 3. GOOS, GOARCH and GOFLAGS have their usual meaning.
 set -eu
-commit=${2:-b3bf8c92a583739d184d47985873a47dbdf56bf0}
-name=${3:-millrace-v1}
+if [ $# = 1 ]; then
+	"$0" "$1" b3bf8c92a583739d184d47985873a47dbdf56bf0 millrace-v1
+	exec "$0" "$1" 41c8fb7b86473beb3ff6a0d2f1fee7a962cec6dd millrace-v2
+fi
+commit=$2
+name=$3
 
 mkdir -p "$1"
 target=$(cd "$1" && pwd)/$name$(go env GOEXE)
 cd "$(dirname "$0")/.."
 if ! git cat-file -e "$commit^{tree}" 2>/dev/null; then
-	echo "$name is not built, because git's history is not at hand. Only an upgrade from cluster version 1 needs it." >&2
+	echo "$name is not built, because git's history is not at hand. Only an upgrade from an earlier cluster version needs it." >&2
 	exit 3
 fi
 source=$(mktemp -d)
