@@ -145,18 +145,27 @@ func TestPointsInSeparateFoldersAreReportedAndRestoreOnceCopiedTogether(t *testi
 	root := t.TempDir()
 	c := launch(t, localcluster.Config{Nodes: 3, Prepare: func(n *localcluster.Node) error {
 		n.Flags = []string{"--backup-dir", filepath.Join(root, n.Name), "--backup-every", "300ms"}
-		return nil
+		return os.MkdirAll(filepath.Join(root, n.Name), 0o700)
 	}})
 	d := c.endpoint(0)
 	d.must(deployment(orderModel))
 	orders := d.startOrders()
-	now := float64(time.Now().UnixMilli()) / 1000
-	await(t, "a later point is whole", func() bool { return d.series()["millrace_backup_timestamp_seconds"] > now })
+	now := time.Now()
+	var incomplete listedBackup
+	await(t, "a later point is written", func() bool {
+		return slices.ContainsFunc(c.Nodes, func(n *localcluster.Node) bool {
+			return slices.ContainsFunc(d.backups(filepath.Join(root, n.Name)), func(b listedBackup) bool {
+				incomplete = b
+				return b.Time.After(now) && b.Kind == "incomplete"
+			})
+		})
+	})
 	await(t, "a node says what is wrong", func() bool {
 		return slices.ContainsFunc(c.Nodes, func(n *localcluster.Node) bool {
 			return bytes.Contains(c.log(n), []byte("give all nodes the same storage"))
 		})
 	})
+	require.NotEqual(t, float64(incomplete.Time.UnixMilli())/1000, d.series()["millrace_backup_timestamp_seconds"])
 	c.killAll()
 	together := t.TempDir()
 	for _, n := range c.Nodes {
@@ -169,6 +178,7 @@ func TestPointsInSeparateFoldersAreReportedAndRestoreOnceCopiedTogether(t *testi
 // A listedBackup is a line of `millrace backup list`.
 type listedBackup struct {
 	Time   time.Time
+	Kind   string
 	Folder string
 }
 

@@ -28,3 +28,16 @@ func TestACursorKeepsItsSetbacks(t *testing.T) {
 	c := &call{r: httptest.NewRequest("GET", feedPath+"?cursor="+feedCursorOf(cursor), nil)}
 	require.Equal(t, cursor.String(), c.feedCursor().String())
 }
+
+func TestAPositionNamesItsHistoryOnlyAfterASetback(t *testing.T) {
+	for text, setbacks := range map[string]uint32{"0-99:12": 0, "0-99:12_0000000000000abc_2": 2} {
+		p, ok := parseProgress(text)
+		require.True(t, ok, text)
+		require.EqualValues(t, 12, p.Change)
+		require.Equal(t, setbacks, p.Cursor().Setbacks)
+	}
+	for _, text := range []string{"", "0-99", "0-99:12_", "0-99:12_0000000000000abc", "0-99:12_0000000000000abc_0"} {
+		_, ok := parseProgress(text)
+		require.False(t, ok, text)
+	}
+}

@@ -181,3 +181,13 @@ func TestTheEngineLearnsThatTheClientOfALongWaitHasLeft(t *testing.T) {
 		require.ErrorIs(t, learned, context.Canceled, target)
 	}
 }
+
+func TestAKeyThatTwoInstancesShareIsRefused(t *testing.T) {
+	engine := gatewaytest.Func(func(_ context.Context, req *api.Request, done func(*api.Response)) {
+		response := gatewaytest.Sample(req)
+		found := response.GetFound()
+		found.Items = append(found.Items[:1], &api.Item{Instance: &api.View{InstanceKey: 8}})
+		done(response)
+	})
+	require.Equal(t, 409, answer(New(engine), newRequest("GET", "/v2/element-instances/7", "")).Code)
+}

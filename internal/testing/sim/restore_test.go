@@ -112,7 +112,8 @@ func TestARestoredClusterGoesOnWithTheOldCursorsOfTheFeed(t *testing.T) {
 func TestAPositionFromALostHistoryIsRefused(t *testing.T) {
 	t.Parallel()
 	count := func(w *world, position ...*api.Progress) *api.Response {
-		return w.sendUntilAnswered(&api.Request{Op: &api.Request_Count{Count: &api.Count{MinPosition: position}}}, w.nodes...)
+		_, response := w.ask(&api.Request{Op: &api.Request_Count{Count: &api.Count{MinPosition: position}}})
+		return response
 	}
 	advance := func(w *world) *api.Progress {
 		w.startWaiters()
