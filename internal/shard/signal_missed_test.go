@@ -44,7 +44,9 @@ func (c *cluster) carryMeasured(doubt int64) {
 
 // tell has a request take its full effect, a second after the one before.
 func (c *cluster) tell(id string, req *api.Request) uint64 {
-	c.now += state.Second
+	if !c.shards[0].ClockMayStand {
+		c.now += state.Second
+	}
 	key := c.must(id, "k1", req)
 	c.carryMeasured(0)
 	return key
@@ -320,16 +322,36 @@ func TestSignalsAreRetainedForAnHour(t *testing.T) {
 	})
 }
 
-func TestTheOldestSignalsMakeRoomForNewOnes(t *testing.T) {
-	const size = 512 << 10
+func TestAFloodOfSignalsDisplacesNoneThatIsRetained(t *testing.T) {
 	c := newDayLongCluster(t)
 	key := c.fallBehind("hear: intermediateCatchEvent; signal s2\nwork -> hear")
-	for n := range signals.MaxRetainedBytes/size + 10 {
-		c.tell(fmt.Sprint(n), broadcast("s2", padded("notice", size)))
-		require.LessOrEqual(t, c.shards[1].Meta.RetainedBytes, int64(signals.MaxRetainedBytes))
+	for n := range 140 {
+		c.tell(fmt.Sprint(n), broadcast("s2", padded("notice", 512<<10)))
 	}
 	c.tell("resume", suspension(key, true))
-	require.Equal(t, []string{"11"}, c.signalsReceivedBy(key))
+	require.Equal(t, []string{"0"}, c.signalsReceivedBy(key))
+	c.mustLeaveNothing()
+}
+
+func TestANameThatFloodsANearlyFullDiskIsRefusedAlone(t *testing.T) {
+	const size = 512 << 10
+	c := newDayLongCluster(t)
+	answer := func(id, name string, size int) api.Code {
+		cmd := c.command(id, "", broadcast(name, padded("notice", size)))
+		cmd.Slot = keys.SlotOf(testSalt, "s2")
+		return c.submit(cmd).Code
+	}
+	for n := range signals.MaxRetainedOfNameWhileFull/size + 1 {
+		require.Equal(t, api.Code_OK, answer(fmt.Sprint(n), "s2", size))
+	}
+	c.reportDisk(true)
+	require.Equal(t, api.Code_RESOURCE_EXHAUSTED, answer("more", "s2", size))
+	require.Equal(t, api.Code_OK, answer("0", "s2", size), "a repeat")
+	require.Equal(t, api.Code_OK, answer("small", "s2", 100))
+	require.Equal(t, api.Code_OK, answer("more", "another", size))
+	c.now += hour + minute
+	c.settle()
+	require.Equal(t, api.Code_OK, answer("more", "s2", size))
 	c.mustLeaveNothing()
 }
 

@@ -134,7 +134,7 @@ func (mb *Mailboxes) encodeMailbox(b *mailbox) []byte {
 	if b.Last != 1 || only == nil || only.Message != b.FirstMessage {
 		return mb.Encode(b)
 	}
-	mb.shortNewest = record.BufferedMessage{Message: only.Message, Fingerprint: only.Fingerprint, ExpiresAt: only.ExpiresAt, TimeToLive: only.TimeToLive}
+	mb.shortNewest = record.BufferedMessage{Message: only.Message, Fingerprint: only.Fingerprint, ExpiresAt: only.ExpiresAt, TimeToLive: only.TimeToLive, StoredSerial: only.StoredSerial}
 	mb.short = record.Mailbox{Newest: &mb.shortNewest, Consumers: b.Consumers, StartsDue: b.StartsDue}
 	return mb.Encode(&mb.short)
 }
@@ -321,6 +321,9 @@ func (mb *Mailboxes) renew(cmd *record.Command, b *mailbox, known *record.Buffer
 func (mb *Mailboxes) enqueue(b *mailbox, buffered *record.BufferedMessage, msg *record.Message, timeToLive int64) {
 	buffered.ExpiresAt = msg.ExpiresAt
 	buffered.TimeToLive = timeToLive
+	if mb.ClockMayStand {
+		buffered.StoredSerial = mb.NextSerial()
+	}
 	mb.addBuffered(b, buffered)
 	b.published = msg
 	for _, definition := range msg.Starts {
@@ -424,7 +427,7 @@ func (mb *Mailboxes) placeSubscription(b *mailbox, consumer *record.Consumer, up
 	case known != nil && known.Epoch >= t.Epoch:
 	case update.Parked:
 		mb.removeSubscription(b, consumer, t)
-		parked := cmp.Or(known, mb.received(b, t))
+		parked := cmp.Or(known, mb.received(t))
 		parked.Epoch = t.Epoch
 		mb.park(b, consumer, parked)
 	default:

@@ -58,6 +58,7 @@ func (mb *Mailboxes) offerEnvelope(b *mailbox, consumer *record.Consumer, next m
 	offer := mb.Offers.New(mb.Turn, record.Offer{
 		Name: b.name, CorrelationKey: b.correlationKey, ProcessId: consumer.ProcessId, Subscription: next.subscription,
 		Message: next.buffered.Message, MessageId: next.message.MessageId, Position: next.buffered.Position, StoredAt: storedAt(next.buffered),
+		HasTimeToLive: next.buffered.TimeToLive > 0, StoredSerial: next.buffered.StoredSerial,
 		Serial: serial, HeldFrom: consumer.HeldFrom, HandedThrough: consumer.HandedThrough,
 		NothingOwed: !mayOweAcknowledged(consumer), AfterLoss: mb.LatestLoss(),
 	})
@@ -106,6 +107,7 @@ func (mb *Mailboxes) addFollowing(b *mailbox, consumer *record.Consumer, m *reco
 		}
 		o.Following = append(o.Following, &record.FollowingMessage{
 			Message: buffered.Message, MessageId: msg.MessageId, Position: buffered.Position, StoredAt: storedAt(buffered),
+			HasTimeToLive: buffered.TimeToLive > 0, StoredSerial: buffered.StoredSerial,
 		})
 		m.FollowingVariables = append(m.FollowingVariables, msg.Variables)
 		return len(o.Following) < limit
@@ -210,7 +212,7 @@ func (mb *Mailboxes) skippedMatch(b *mailbox, consumer *record.Consumer, t *reco
 		return match{}
 	}
 	c := mb.claimOf(b, consumer, t)
-	if len(c.Stays) == 0 && after >= searchedAfter {
+	if len(c.Stays) == 0 && after >= searchedAfter && len(consumer.First.CausedBy) == 0 {
 		return match{} // The first subscription may take all that t may.
 	}
 	buffered, msg := mb.Walk(b, after, c, c.wants, func(uint64, int64) {})

@@ -191,6 +191,9 @@ func (sf *Fanouts) rivalsOf(name string, own int64) (wait int64) {
 // yet, the Result is provisional. It is empty if the signal is accepted.
 func (sd *Directory) refusal(op *record.BroadcastRequest, directory []*record.InterestUpdate) state.Result {
 	name := op.Name
+	if len(op.Variables) > smallSignal && sd.Retained.isFlooded(name) {
+		return refuseSignal("the large signals named %q of the last hour take all the room that one name has", name)
+	}
 	now := sd.Microseconds()
 	wait := sd.Fanouts.waitFor(name)
 	awaitsReceipt := false

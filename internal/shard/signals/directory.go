@@ -155,7 +155,7 @@ func (sd *Directory) Send(slot uint32, op *record.BroadcastRequest, cmd *record.
 	b.Shards = uint32(len(b.Delivering))
 	divide(b, sd.Slots.First) // After a split too, this shard must get its own envelope before the starts.
 	signal := &record.Signal{Key: key, Name: op.Name, RequestId: id, Fingerprint: op.Fingerprint, Costly: b.Charged}
-	sd.Retained.add(retainedAtOrigin, &record.SignalInput{Signal: signal, Variables: op.Variables, At: b.At, Serial: sd.NextSerial(), From: b.Cause.From, Held: len(b.Cause.Holds) > 0})
+	sd.Retained.add(retainedAtOrigin, retainedSignal(signal, op.Variables, state.Moment{At: b.At, Serial: sd.NextSerial()}, sd.Cause))
 	sd.sendToSpans(b, signal, keys.Range{Last: keys.Slots - 1})
 	sd.Rows.Insert(SignalIDKey(op.Name, id), sd.Encode(&record.Answer{Key: key, Fingerprint: op.Fingerprint}))
 	sd.saveBroadcast(key, b)

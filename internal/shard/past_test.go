@@ -1,0 +1,146 @@
+package shard
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/keys"
+)
+
+// newSandboxCluster returns one shard whose clock stands still.
+func newSandboxCluster(t testing.TB) *cluster {
+	c := newCluster(t)
+	c.shards = []*replica{newReplica(t, keys.Range{Last: keys.Slots - 1}, 64<<20)}
+	c.shards[0].Config.ClockMayStand = true
+	c.shards[0].Reload()
+	c.configure(24*time.Hour, 24*time.Hour)
+	return c
+}
+
+// withEitherClock runs a story on three shards, and on one whose clock stands still.
+func withEitherClock(t *testing.T, story func(t *testing.T, c *cluster)) {
+	t.Run("running", func(t *testing.T) { story(t, newDayLongCluster(t)) })
+	t.Run("standing", func(t *testing.T) { story(t, newSandboxCluster(t)) })
+}
+
+func (c *cluster) countAllEvents(eventType string) (count int) {
+	for _, key := range c.allInstances() {
+		count += c.countEvents(key, eventType)
+	}
+	return count
+}
+
+func TestTheSignalThatStartsAnInstanceDoesNotReachItsLaterWait(t *testing.T) {
+	withEitherClock(t, func(t *testing.T, c *cluster) {
+		c.deploy("p", "on: startEvent; signal s2\ntake: receiveTask; message m k3\nhear: intermediateCatchEvent; signal s2\non -> take -> hear")
+		c.tell("m", publish("m", "k3", hour, nil))
+		c.tell("g", broadcast("s2", nil))
+		require.Equal(t, 1, c.countAllEvents("SIGNAL_WAIT_OPENED"))
+		require.Equal(t, 1, c.countAllEvents("SIGNAL_RECEIVED"))
+	})
+}
+
+func TestEachSignalEndsOneCallOfALoop(t *testing.T) {
+	const hears, takes = "hear: intermediateCatchEvent; signal s2\nstart -> hear", "\ntake: receiveTask; message m k3\nhear -> take"
+	for name, child := range map[string]string{"at once": hears, "after a buffered message": hears + takes} {
+		for _, call := range []string{"", "; each x =[1]"} {
+			for _, sent := range []int{1, 40} {
+				t.Run(fmt.Sprint(name, call, " ", sent), func(t *testing.T) {
+					withEitherClock(t, func(t *testing.T, c *cluster) {
+						c.deploy("q", child)
+						c.deploy("thrower", "take: receiveTask; message m k3\nthrow: intermediateThrowEvent; signal s2\nstart -> take"+strings.Repeat("\ntake -> throw", sent))
+						for n := range 100 {
+							c.must(fmt.Sprint(n), "", publish("m", "k3", hour, nil))
+						}
+						key := c.fallBehind("legs: subProcess; each n =for i in 1..90 return i; sequential\n  leg: callActivity; call q" + call + "\n  leg-start -> leg\nwork -> legs")
+						for n := range sent {
+							c.tell(fmt.Sprint(n), broadcast("s2", nil))
+						}
+						c.tell("resume", suspension(key, true))
+						require.Equal(t, sent, c.countEvents(key, "CHILD_COMPLETED"))
+						c.tell("thrower", start("thrower", "", nil))
+						require.LessOrEqual(t, c.countEvents(key, "CHILD_COMPLETED"), 2*sent) // Signals of one step have no order.
+						require.Greater(t, c.countEvents(key, "CHILD_COMPLETED"), sent)
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestAMessageWithoutAKeyBothStartsAProcessAndReachesAnother(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("waiter", "take: receiveTask; message m =\"\"\nstart -> take")
+	c.deploy("started", "on: startEvent; message m\non -> end")
+	for n := range 10 {
+		key := c.tell(fmt.Sprint("r", n), start("waiter", "", nil))
+		c.tell(fmt.Sprint("m", n), publish("m", "", minute, nil))
+		require.Equal(t, 1, c.countEvents(key, "MESSAGE_RECEIVED"))
+	}
+	require.Len(t, c.allInstances(), 20)
+}
+
+func TestAMessageThatEndsTheInstanceOfItsKeyStartsNoOther(t *testing.T) {
+	withEitherClock(t, func(t *testing.T, c *cluster) {
+		c.deploy("q", "take: receiveTask; message m k2\nstart -> take")
+		c.deploy("p", "on: startEvent; message m\nleg: callActivity; call q\non -> leg")
+		c.tell("first", publish("m", "k2", 0, nil))
+		c.tell("second", publish("m", "k2", 0, nil))
+		require.Equal(t, 2, c.countAllEvents("INSTANCE_COMPLETED"))
+		require.Len(t, c.allInstances(), 2)
+	})
+}
+
+func TestABufferedMessageDoesNotHideTheMessageThatCausedAWait(t *testing.T) {
+	withEitherClock(t, func(t *testing.T, c *cluster) {
+		c.deploy("q", "take: receiveTask; message m k2\nstart -> take")
+		c.deploy("p", "take: receiveTask; message m k2\nmore: receiveTask; message b k3\nleg: callActivity; call q\nstart -> take -> more -> leg")
+		c.tell("r", start("p", "", nil))
+		c.tell("b", publish("b", "k3", hour, nil))
+		c.tell("m", publish("m", "k2", 0, nil))
+		require.Equal(t, 3, c.countAllEvents("MESSAGE_WAIT_OPENED"))
+		require.Equal(t, 2, c.countAllEvents("MESSAGE_RECEIVED"))
+	})
+}
+
+func TestAWaitBehindABufferedMessageGetsNoSignalFromBeforeItsCauses(t *testing.T) {
+	withEitherClock(t, func(t *testing.T, c *cluster) {
+		c.deploy("p", "take: receiveTask; message m k3\nhear: intermediateCatchEvent; signal s2\nstart -> take -> hear")
+		suspended := c.tell("early", start("p", "", nil))
+		c.tell("suspend", suspension(suspended, false))
+		c.tell("m1", publish("m", "k3", hour, nil))
+		c.tell("g", broadcast("s2", nil))
+		c.tell("late", start("p", "", nil))
+		c.tell("m2", publish("m", "k3", hour, nil))
+		c.tell("resume", suspension(suspended, true))
+		require.Equal(t, 2, c.countAllEvents("SIGNAL_WAIT_OPENED"))
+		require.Zero(t, c.countAllEvents("SIGNAL_RECEIVED"))
+	})
+}
+
+func TestAWaitBehindAQueuedResultGetsOnlyTheMessagesSinceThat(t *testing.T) {
+	withEitherClock(t, func(t *testing.T, c *cluster) {
+		c.tell("before", publish("m", "k2", 0, nil))
+		key := c.fallBehind("take: receiveTask; message m k2\nwork -> take")
+		since := c.tell("since", publish("m", "k2", 0, nil))
+		c.tell("resume", suspension(key, true))
+		require.Equal(t, []uint64{since}, c.messagesTakenBy(key))
+	})
+}
+
+func TestTheSpreadChildrenOfAResumedParentGetASignalThatATimerHasThrown(t *testing.T) {
+	withEitherClock(t, func(t *testing.T, c *cluster) {
+		c.deploy("q", "hear: intermediateCatchEvent; signal s2\nstart -> hear")
+		c.deploy("thrower", "nap: intermediateCatchEvent; duration PT1S\nthrow: intermediateThrowEvent; signal s2\nstart -> nap -> throw")
+		key := c.fallBehind("legs: callActivity; call q; each x =[1,2,3,4,5,6]\nwork -> legs")
+		c.tell("thrower", start("thrower", "", nil))
+		c.now += minute
+		c.settle()
+		c.tell("resume", suspension(key, true))
+		require.Equal(t, 6, c.countEvents(key, "CHILD_COMPLETED"))
+	})
+}
