@@ -20,7 +20,9 @@ func (c *cluster) carryMeasured(doubt int64) {
 		require.Less(c.t, rounds, 10_000)
 		for _, from := range c.shards {
 			for _, m := range from.outbox() {
-				c.now++
+				if !from.ClockMayStand {
+					c.now++
+				}
 				to := c.owner(m.Slot)
 				cmd := c.bound(m)
 				low := to.skew - from.skew - doubt
@@ -337,9 +339,11 @@ func TestANameThatFloodsANearlyFullDiskIsRefusedAlone(t *testing.T) {
 	const size = 512 << 10
 	c := newDayLongCluster(t)
 	answer := func(id, name string, size int) api.Code {
-		cmd := c.command(id, "", broadcast(name, padded("notice", size)))
-		cmd.Slot = keys.SlotOf(testSalt, "s2")
-		return c.submit(cmd).Code
+		return c.submit(c.command(id, "", broadcast(name, padded("notice", size)))).Code
+	}
+	neighbour := "n"
+	for c.owner(keys.SlotOf(testSalt, neighbour)) != c.shards[1] {
+		neighbour += "n"
 	}
 	for n := range signals.MaxRetainedOfNameWhileFull/size + 1 {
 		require.Equal(t, api.Code_OK, answer(fmt.Sprint(n), "s2", size))
@@ -348,7 +352,7 @@ func TestANameThatFloodsANearlyFullDiskIsRefusedAlone(t *testing.T) {
 	require.Equal(t, api.Code_RESOURCE_EXHAUSTED, answer("more", "s2", size))
 	require.Equal(t, api.Code_OK, answer("0", "s2", size), "a repeat")
 	require.Equal(t, api.Code_OK, answer("small", "s2", 100))
-	require.Equal(t, api.Code_OK, answer("more", "another", size))
+	require.Equal(t, api.Code_OK, answer("more", neighbour, size))
 	c.now += hour + minute
 	c.settle()
 	require.Equal(t, api.Code_OK, answer("more", "s2", size))

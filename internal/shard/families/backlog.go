@@ -27,7 +27,7 @@ func AwaitsResumption(i *instances.Instance, in *record.Input) bool {
 	}
 	if req := in.Request.GetRequest(); req != nil {
 		target, _ := req.Target()
-		return req.GetSendMessage() != nil || IsJobResult(req) && i.JobWait(target) != nil
+		return req.GetSendMessage() != nil || IsJobResult(req) && i.AcceptsResult(target)
 	}
 	return in.Signal != nil || in.Envelope.GetChild() != nil || in.Envelope.GetThrow() != nil
 }
@@ -92,7 +92,11 @@ func (ft *Table) Collect(inst *process.Instance, in *record.Input) {
 	if in.Path == nil {
 		in.Path = []byte(inst.Caller.Path)
 	}
-	ft.Rows.Insert(backlogOf(inst).Time(in.At).Number(in.Serial), ft.Encode(in))
+	key := backlogOf(inst).Time(in.At).Number(in.Serial)
+	if in.WrittenAt != 0 { // Several steps can write at one place.
+		key = key.Number(in.WrittenAt)
+	}
+	ft.Rows.Insert(key, ft.Encode(in))
 	ft.resizeBacklog(inst.Key, in.SizeVT())
 	if !inst.Suspended() {
 		ft.openBacklog(inst)
@@ -161,7 +165,9 @@ func (ft *Table) Resume(i *instances.Instance) {
 		c := state.CauseOf(cmp.Or(b.Run, ft.Unheld().Record()))
 		c.Holds = ft.Cause.Holds
 		ft.CausedBy(c, func() { ft.beginRunOf(i) })
-		ft.change(i.Instance).Work += b.Work
+		f := ft.change(i.Instance)
+		f.Work += b.Work
+		f.Resumed = i.Key
 	}
 	if b.Bytes > 0 {
 		ft.openBacklog(i.Instance)

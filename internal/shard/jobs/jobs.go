@@ -64,8 +64,11 @@ func queuedResultKey(inst *process.Instance, job uint64) rows.Key {
 
 // Reserve withholds a job because its result is queued, unless it has an earlier one.
 func (jq *Queues) Reserve(inst *process.Instance, job uint64, requestID string) {
-	if w := inst.JobWait(job); w != nil && jq.Rows.Get(queuedResultKey(inst, job)) == nil {
-		jq.Rows.Insert(queuedResultKey(inst, job), []byte(requestID))
+	if !inst.AcceptsResult(job) || jq.Rows.Get(queuedResultKey(inst, job)) != nil {
+		return
+	}
+	jq.Rows.Insert(queuedResultKey(inst, job), []byte(requestID))
+	if w := inst.JobWait(job); w != nil {
 		jq.Withhold(w)
 	}
 }

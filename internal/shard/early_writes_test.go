@@ -1,0 +1,125 @@
+package shard
+
+import (
+	"encoding/json"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+func activation(instance uint64, element, doc string) *api.Request {
+	activate := &api.Activation{ElementId: element}
+	if doc != "" {
+		activate.Variables = []*api.ScopedVariables{{Variables: []byte(doc)}}
+	}
+	return &api.Request{Op: &api.Request_Modify{Modify: &api.Modify{InstanceKey: instance, Activate: []*api.Activation{activate}}}}
+}
+
+func (c *cluster) variable(instance uint64, name string) string {
+	var all map[string]json.RawMessage
+	require.NoError(c.t, json.Unmarshal(c.describe(instance).Variables, &all))
+	return string(all[name])
+}
+
+// Each story is told with and without a suspension around it.
+func TestAVariableEndsWithTheWriteThatWasAcknowledgedLast(t *testing.T) {
+	const model = `
+a: serviceTask; job a
+b: serviceTask; job b
+rest: serviceTask; job rest
+take: receiveTask; message m k2
+fee: scriptTask; script n =assert(n, n != null) + 5
+toll: scriptTask; script n =n + 1
+start -> a -> rest
+start -> b
+start -> fee -> toll
+rest -> take`
+	for story, want := range map[string]string{
+		"esm": "300", "esr": "106", "am": "300", "at": "200", "sb": "2", "asb": "2", "asbm": "300", "esrb": "2", "wps": "100", "wsp": "3", "esbs": "100",
+	} {
+		for _, suspends := range []bool{false, true} {
+			t.Run(fmt.Sprint(story, " ", suspends), func(t *testing.T) {
+				withEitherClock(t, func(t *testing.T, c *cluster) {
+					c.deploy("p", model)
+					key := c.tell("start", start("p", "", nil))
+					jobs := c.openJobs()
+					task := c.home(key).instances.Get(key).Job(jobs["a"], nil).ElementInstanceKey
+					if suspends {
+						c.tell("suspend", suspension(key, false))
+					} else {
+						task = key
+					}
+					for n, step := range story {
+						c.tell(fmt.Sprint(n), map[rune]*api.Request{
+							'e': complete(jobs["a"], nil), 'a': complete(jobs["a"], numbered(1)), 'b': complete(jobs["b"], numbered(2)),
+							'p': publish("m", "k2", hour, numbered(3)), 's': set(key, numbered(100)), 't': set(task, numbered(200)),
+							'm': activation(key, "rest", `{"n":300}`), 'w': activation(key, "take", ""),
+							'r': resolve(append(c.incidentsOfType(key, "EXTRACT_VALUE_ERROR"), 0)[0]),
+						}[step])
+					}
+					if suspends {
+						c.tell("resume", suspension(key, true))
+					}
+					require.Equal(t, want, c.variable(key, "n"))
+					c.mustLeaveNothing()
+				})
+			})
+		}
+	}
+}
+
+func TestAResumptionDoesNotWriteWhatNoEarlierInputHasChanged(t *testing.T) {
+	c := newDayLongCluster(t)
+	key := c.fallBehind("rest: serviceTask; job rest\nwork -> rest")
+	c.tell("first", set(key, numbered(1)))
+	c.tell("second", set(key, numbered(2)))
+	before := c.version(key)
+	c.tell("resume", suspension(key, true))
+	for _, e := range c.journal(key, before+1) {
+		require.Empty(t, e.Variables, e.Type)
+	}
+}
+
+func TestAQueuedResultThatDoesNotFitIsRefusedOrKept(t *testing.T) {
+	const size = 900_000
+	c := newDayLongCluster(t)
+	c.deploy("p", "a: serviceTask; job a\nb: serviceTask; job b\nc: serviceTask; job c\nstart -> a\nstart -> b\nstart -> c")
+	key := c.tell("r", start("p", "", nil))
+	jobs := c.openJobs()
+	for n := range 3 {
+		c.tell(fmt.Sprint(n), set(key, padded(fmt.Sprint("page", n), size)))
+	}
+	c.tell("suspend", suspension(key, false))
+	c.tell("a", complete(jobs["a"], padded("a", size)))
+	c.tell("b", complete(jobs["b"], padded("b", size)))
+	c.tell("resume", suspension(key, true))
+	require.Zero(t, c.countEvents(key, "INPUT_LAPSED"))
+	require.NotContains(t, c.openJobs(), "b")
+
+	c.tell("too soon", resolve(c.incidentsOfType(key, "VARIABLES_TOO_LARGE")[0]))
+	c.tell("suspend again", suspension(key, false))
+	require.Equal(t, api.Code_TOO_LARGE, c.submit(c.command("c", "", complete(jobs["c"], padded("c", size)))).Code)
+	c.tell("room", set(key, []byte(`{"page0":null}`)))
+	c.tell("resolve", resolve(c.incidentsOfType(key, "VARIABLES_TOO_LARGE")[0]))
+	c.tell("resume again", suspension(key, true))
+	require.Greater(t, len(c.variable(key, "b")), size/2)
+	require.Equal(t, 2, c.countEvents(key, "JOB_COMPLETED"))
+	c.mustLeaveNothing()
+}
+
+func TestASuspendedInstanceQueuesTheResultOfAJobInBackOff(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "a: serviceTask; job a\nb: serviceTask; job b\nstart -> a\nstart -> b")
+	key := c.tell("r", start("p", "", nil))
+	jobs := c.openJobs()
+	c.tell("fail", failJob(jobs["b"], 1, 3500))
+	c.tell("suspend", suspension(key, false))
+	c.tell("a", complete(jobs["a"], nil))
+	c.tell("b", complete(jobs["b"], nil))
+	require.Equal(t, api.Code_NOT_FOUND, c.submit(c.command("another", "", complete(jobs["b"], nil))).Code)
+	c.tell("resume", suspension(key, true))
+	require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State)
+}

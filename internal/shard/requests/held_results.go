@@ -1,0 +1,55 @@
+package requests
+
+import (
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/families"
+	"github.com/millrace-io/millrace/internal/shard/instances"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/shard/state"
+)
+
+// This file owns the annex rows of the kind rows.AnnexHeldResult.
+//
+// The invariant: a job's result that a suspended instance has acknowledged lapses only if its job has gone. What the
+// job would refuse already is not acknowledged. What it refuses only in its turn is kept by an incident, whose resolution tries it again.
+
+// checkResult returns the answer that a job's result would get now.
+func (ir *Handler) checkResult(i *instances.Instance, req *api.Request) state.Result {
+	if _, refusal := ir.Run(i.Instance, req, process.Cause{Time: ir.Meta.Now, OnlyCheck: true}); refusal != nil {
+		return state.Result{Code: refusal.Code, Detail: refusal.Detail}
+	}
+	return state.Result{}
+}
+
+func heldResultKey(instance, incident uint64) rows.Key {
+	return rows.Annex(instance, rows.AnnexHeldResult).Number(incident)
+}
+
+// HoldIfRefused is called after the turn of an acknowledged input, and reports whether an incident now keeps that. i may be nil.
+func (ir *Handler) HoldIfRefused(i *instances.Instance, in *record.Input, result state.Result) bool {
+	req := in.Request.GetRequest()
+	if i == nil || result.Code == api.Code_OK || !families.IsJobResult(req) {
+		return false
+	}
+	job, _ := req.Target()
+	if !i.AcceptsResult(job) {
+		return false
+	}
+	step, incident := ir.Runner.HoldResult(i.Instance, process.Cause{Time: ir.Meta.Now}, job, process.Refusal{Code: result.Code, Detail: result.Detail})
+	ir.Rows.Insert(heldResultKey(i.Key, incident), ir.Encode(in))
+	ir.Instances.Record(i, step)
+	return true
+}
+
+// retryHeldResult makes the result that a resolved incident has kept, if any, a task of the resolution's run.
+func (ir *Handler) retryHeldResult(i *instances.Instance, incident uint64) {
+	held := rows.Load[record.Input](ir.Rows, heldResultKey(i.Key, incident))
+	if held == nil {
+		return
+	}
+	ir.Rows.Delete(heldResultKey(i.Key, incident))
+	ir.WithholdJob(i, held)
+	ir.Families.AddTask(i.Instance, 0, &record.Input{Instance: i.Key, Request: held.Request, Path: held.Path, Block: ir.Meta.Block, Journalled: true})
+}
