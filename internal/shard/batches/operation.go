@@ -180,9 +180,9 @@ func (bo *Operations) saveProgress(part *record.BatchPart) {
 
 func queuedTurns(operation uint64) rows.Key { return rows.In(rows.TableBatchTurn).Number(operation) }
 
-// queue leaves an instance's turn to its family.
+// queue leaves a turn to the family of an instance.
 func (bo *Operations) queue(i *instances.Instance, in *record.Input) {
-	bo.Rows.Put(queuedTurns(in.Batch.Batch).Key(i.Key), []byte{})
+	bo.Rows.Put(queuedTurns(in.Batch.Batch).Key(in.Instance), []byte{})
 	bo.Families.Enqueue(i.Instance, in)
 }
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -111,6 +112,9 @@ func (r *sliceRun) takeTurn(target *record.BatchTarget) bool {
 
 // change does to an instance what the plan says. It returns false if that needs another turn.
 func (r *sliceRun) change(i *instances.Instance, turn *record.BatchTurn) bool {
+	if turn.WithCaller {
+		r.bringChildrenForward(i)
+	}
 	if turn.Incidents == nil && i.Version != turn.Version && !r.stillMatches(i) {
 		return true
 	}
@@ -133,6 +137,9 @@ func (r *sliceRun) change(i *instances.Instance, turn *record.BatchTurn) bool {
 		if r.plan.FollowsDefinition && r.DefinitionSuspended(i.DefinitionKey) == resume {
 			return true // A later request has changed the definition back.
 		}
+		if resume && !turn.WithCaller {
+			r.bringChildrenForward(i)
+		}
 		req.Op = &api.Request_Suspend{Suspend: &api.Suspend{InstanceKey: i.Key, Resume: resume}}
 	case api.BatchPlan_RESOLVE_INCIDENT:
 		turn.Incidents = cmp.Or(turn.Incidents, &record.IncidentCursor{Instance: i.Key, Through: i.Version})
@@ -147,6 +154,20 @@ func (r *sliceRun) change(i *instances.Instance, turn *record.BatchTurn) bool {
 	}
 	r.count(i.Key, r.send(i, &req))
 	return true
+}
+
+// bringChildrenForward gives the children in an instance's family their turns ahead of all its inputs. So the members that one
+// operation resumes take their inputs in one order, and no deadline passes the result that a child has queued.
+func (r *sliceRun) bringChildrenForward(i *instances.Instance) {
+	if !i.Awaits(process.ChildWait) {
+		return
+	}
+	const beforeAll = 1
+	for w := range i.Waits() {
+		if w.InFamily && w.Child != 0 && keys.Block(w.Child) <= r.part.LastBlock {
+			r.queue(i, &record.Input{Instance: w.Child, At: beforeAll, Batch: &record.BatchTurn{Batch: r.part.Batch.Key, WithCaller: true}})
+		}
+	}
 }
 
 // stillMatches counts the instance as failed if the filter is too costly to try on it.

@@ -271,18 +271,12 @@ func (ct *Table) OnIncidentReport(u *record.ChildUpdate) {
 
 // ReportOldIncidents walks on through the calls from a row, and reports the incidents that format 2 has left.
 func (ct *Table) ReportOldIncidents(from rows.Key) (visited int) {
-	found := ct.Rows.FirstKeys(from, rows.In(rows.TableCall).End(), state.RowsPerItem)
-	for n, key := range found {
+	return ct.Sweeps.Walk(state.SweepOldIncidents, from, func(key rows.Key) {
 		if child := ct.Instances.Get(rows.Number(ct.Rows.Get(key))); child != nil && child.HasIncident() {
 			ct.ReportIncidents(child)
 		}
 		ct.Instances.Release()
-		if n+1 == state.RowsPerItem || ct.Meter.Exhausted() {
-			ct.Sweeps.Soon(state.SweepOldIncidents, rows.After(key))
-			return n + 1
-		}
-	}
-	return len(found)
+	})
 }
 
 // awaitsChild reports whether a wait, which may be nil, is a call that can have a child. Zero stands for any.

@@ -111,6 +111,7 @@ func replaceFirstOffer(consumer *record.Consumer) {
 		}
 	} else {
 		consumer.BesideThrough = 0
+		consumer.OfferedAt = 0
 	}
 	consumer.OfferedTo = next.GetTo()
 	consumer.OfferedMessage = next.GetMessage()
@@ -119,4 +120,5 @@ func replaceFirstOffer(consumer *record.Consumer) {
 	consumer.OfferSerial = next.GetSerial()
 	consumer.OfferedAfterLoss = next.GetAfterLoss()
 	consumer.OfferAwaited = false
+	consumer.OfferWithheld = false
 }

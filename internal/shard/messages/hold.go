@@ -7,6 +7,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/families"
 	"github.com/millrace-io/millrace/internal/shard/outbox"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 	"github.com/millrace-io/millrace/internal/shard/state"
@@ -111,7 +112,10 @@ func (mb *Mailboxes) receiptFor(b *mailbox, update *record.SubscriptionUpdate) *
 	if oldest == nil || isUnacknowledged(consumer, oldest.Position) {
 		return nil
 	}
-	return &record.Receipt{Owed: &record.Owed{StoredAt: storedAt(oldest), Message: oldest.Message}}
+	return &record.Receipt{Owed: &record.Owed{
+		StoredAt: storedAt(oldest), Message: oldest.Message, Consumer: families.ConsumerHash(b.name, b.correlationKey, consumer.ProcessId), OfferSerial: consumer.OfferSerial,
+		Stalled: consumer.OfferedTo != nil && mb.Meta.Passed > consumer.OfferedAt+families.Patience,
+	}}
 }
 
 // storedAt returns when a message was published or renewed.

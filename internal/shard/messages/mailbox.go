@@ -112,6 +112,7 @@ func (mb *Mailboxes) loadFor(key uint64, msg *record.Message) *mailbox {
 
 // Save writes a mailbox's row, or deletes it if the mailbox has nothing left to remember.
 func (mb *Mailboxes) Save(b *mailbox) {
+	mb.sendWithheld(b)
 	if b.Newest == nil && b.OlderCount == 0 {
 		b.Consumers = slices.DeleteFunc(b.Consumers, func(consumer *record.Consumer) bool {
 			return consumer.First == nil && consumer.Started == 0 && consumer.Parked == 0

@@ -44,6 +44,21 @@ func (mb *Mailboxes) offer(b *mailbox, consumer *record.Consumer, next match) {
 	consumer.OfferedThrough = buffered.Position
 	consumer.OfferSerial = mb.NextSerial()
 	consumer.OfferedAfterLoss = mb.LatestLoss()
+	consumer.OfferedAt = mb.Meta.Now
+	consumer.OfferWithheld = b.mayHaveElder(t)
+	if !consumer.OfferWithheld {
+		mb.sendFirstOffer(b, consumer, next)
+	}
+}
+
+// offered returns what a consumer's first offer, which must exist, was made of.
+func (mb *Mailboxes) offered(b *mailbox, consumer *record.Consumer) match {
+	return match{consumer.OfferedTo, mb.bufferedAfter(b, consumer.OfferedPosition-1), mb.Message(consumer.OfferedMessage)}
+}
+
+func (mb *Mailboxes) sendFirstOffer(b *mailbox, consumer *record.Consumer, next match) {
+	t := next.subscription
+	consumer.OfferWithheld = false
 	m := mb.offerEnvelope(b, consumer, next, consumer.OfferSerial)
 	if (t.Returns || t.StaysOpen) && !t.Once {
 		mb.addFollowing(b, consumer, m)

@@ -1,0 +1,65 @@
+package families
+
+import (
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/state"
+)
+
+// When an impatient input passes an unconfirmed wait.
+//
+// The problem: a timer must not wait for a shard that is down. But a mailbox that is up may owe any number of
+// acknowledged messages, as after a suspension, and a deadline must come after them all.
+//
+// The invariant: only silence is passed. Both the input and each wait that blocks it have waited for Patience, the wait
+// since its question or its mailbox's last answer.
+
+const (
+	// Patience is how long an impatient input waits for a shard that says nothing.
+	Patience = state.Second
+	// maxSilences keeps the silences of one wait after another from adding up. Once a family has waited out so
+	// many for its impatient inputs, a further question gets no time of its own.
+	maxSilences = 2
+)
+
+// endOfPatience counts the time that an impatient input has spent behind others, so that their waits do not add up.
+func (f *family) endOfPatience(in queued) int64 {
+	return max(in.At-in.Overdue, f.ImpatientSince) + Patience
+}
+
+// askedAt returns Unconfirmed.heard_at for a new question. wasPassed says that an earlier wait at its mailbox has been passed.
+func (ft *Table) askedAt(f *family, wasPassed bool) int64 {
+	if ft.Cause.Hurried && (wasPassed || f.Silences >= maxSilences) {
+		return 0
+	}
+	return ft.Meta.Now
+}
+
+// mayPass reports whether an input is to pass the waits that block it, for the sake of an impatient one. If not, the family is woken when that may have changed.
+func (ft *Table) mayPass(f *family, in *record.Input, impatient queued) bool {
+	var heardAt int64
+	visited := 0
+	ft.visitBlockers(f, in, func(u *unconfirmed) bool {
+		heardAt = max(heardAt, u.HeardAt)
+		visited++
+		return visited < maxNotes
+	})
+	halfWay := heardAt + Patience/2
+	if heardAt > f.ImpatientSince && f.Silences == 0 {
+		// The answers may have stopped because this shard was down itself. So it looks half-way, and the second half counts from that.
+		if !ft.giveUpAt(f, halfWay) {
+			return false
+		}
+		if f.SilenceSeenAt < halfWay {
+			f.SilenceSeenAt = ft.Meta.Passed
+		}
+		halfWay = f.SilenceSeenAt
+	}
+	if !ft.giveUpAt(f, max(halfWay+Patience/2, f.endOfPatience(impatient))) {
+		return false
+	}
+	if heardAt > f.SilencePassed {
+		f.SilencePassed = heardAt
+		f.Silences++
+	}
+	return true
+}

@@ -1,0 +1,175 @@
+package shard
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/batches"
+	"github.com/millrace-io/millrace/internal/shard/instances"
+	"github.com/millrace-io/millrace/internal/shard/state"
+)
+
+// carrySlowly lets some time pass, in which each envelope takes 100 ms. A shard, which may be nil, is away.
+func (c *cluster) carrySlowly(span int64, away *replica) {
+	for end := c.now + span; c.now < end; c.now += 100 {
+		c.workOff()
+		for _, r := range c.shards {
+			for _, m := range r.outbox() {
+				if r == away || c.owner(m.Slot) == away {
+					continue
+				}
+				if confirmation := c.deliver(m); confirmation != nil {
+					c.commit(r, confirmation)
+				}
+			}
+		}
+	}
+}
+
+const underDeadline = "overdue: eventSubProcess\n  overdue-on: startEvent; duration PT1H\n"
+
+func TestADeadlineDoesNotPassAMailboxThatAnswers(t *testing.T) {
+	for _, fault := range []string{"none", "an outage of its own shard"} {
+		t.Run(fault, func(t *testing.T) {
+			c := newDayLongCluster(t)
+			c.deploy("p", underDeadline+"a: receiveTask; message a k2\nb: receiveTask; message b k3\nstart -> a -> b -> a")
+			key := c.tell("r", start("p", "", nil))
+			c.tell("suspend", suspension(key, false))
+			for n := range 40 {
+				c.tell(fmt.Sprint("a", n), publish("a", "k2", 0, nil))
+				c.tell(fmt.Sprint("b", n), publish("b", "k3", 0, nil))
+			}
+			c.now += hour
+			c.must("resume", "", suspension(key, true))
+			c.carrySlowly(2*state.Second, nil)
+			if fault != "none" {
+				c.now += 3 * state.Second
+			}
+			c.carrySlowly(minute, nil)
+			require.Equal(t, 80, c.countEvents(key, "MESSAGE_RECEIVED"))
+			require.Equal(t, 1, c.countEvents(key, "TIMER_FIRED"))
+			require.Zero(t, c.countEvents(key, "MESSAGE_MAY_HAVE_BEEN_MISSED"))
+		})
+	}
+}
+
+func TestADeadlinePassesAMailboxThatWaitsForASilentShard(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "a: receiveTask; message a k2\nlate: boundaryEvent; on a; duration PT1S\nstart -> a")
+	c.tell("m", publish("a", "k2", hour, nil))
+	c.must("first", "k3", start("p", "", nil))
+	c.deliver(c.shards[2].outbox()[0])
+	key := c.must("second", "k1", start("p", "", nil))
+	c.carrySlowly(4*state.Second, c.shards[2])
+	require.Equal(t, 1, c.countEvents(key, "TIMER_FIRED"))
+}
+
+func TestTwoWaitsForOneMessageTakeABacklogWithoutAskingAgain(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "rest: serviceTask; job rest\na: boundaryEvent; on rest; message m k2; non-interrupting\n"+
+		"b: eventSubProcess\n  b-on: startEvent; message m k2; non-interrupting\nstart -> rest")
+	key := c.must("r", "k1", start("p", "", nil))
+	c.tell("suspend", suspension(key, false))
+	for n := range 30 {
+		c.tell(fmt.Sprint(n), publish("m", "k2", hour, nil))
+	}
+	c.must("resume", "", suspension(key, true))
+	carried := map[[2]uint64]bool{}
+	for range 100 {
+		for n, r := range c.shards {
+			for _, m := range r.outbox() {
+				if id := [2]uint64{uint64(n), m.Serial}; !carried[id] && m.Settle == nil {
+					carried[id] = true
+					c.commit(r, c.deliver(m))
+				}
+			}
+		}
+	}
+	require.Equal(t, 30, c.countEvents(key, "MESSAGE_RECEIVED"))
+}
+
+func TestADeadlineDoesNotPassAnEarlierTimerOfItsChild(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "leg: callActivity; call q\nlate: boundaryEvent; on leg; duration PT2M\nstart -> leg")
+	c.deploy("q", "nap: intermediateCatchEvent; duration PT1M\nstart -> nap")
+	key := c.tell("r", start("p", "", nil))
+	c.now += hour
+	c.commit(c.home(key), &record.Command{Work: &record.Work{Timers: 10, Process: c.definitions["p"]}})
+	c.settle()
+	require.Equal(t, 1, c.countEvents(key, "CHILD_COMPLETED"))
+	c.mustLeaveNothing()
+}
+
+func TestABatchResumesTheMembersOfAFamilyTogether(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("leaf", "form: serviceTask; job form\nstart -> form")
+	c.deploy("q", "leg: callActivity; call leaf\nstart -> leg")
+	c.deploy("p", underDeadline+"leg: callActivity; call q\nstart -> leg")
+	key := c.tell("r", start("p", "", nil))
+	job := c.openJobs()["form"]
+	members := []uint64{key, c.instanceWith("form")}
+	for _, member := range members {
+		c.tell("suspend", suspension(member, false))
+	}
+	c.tell("j", complete(job, nil))
+	c.now += hour
+	r := c.home(key)
+	r.JudgeWith(func([]*api.Condition) batches.Judge {
+		return func(i instances.Kept) batches.Judgement {
+			return batches.Judgement{Matches: i.ShownState() == api.State_SUSPENDED}
+		}
+	})
+	c.commit(r, &record.Command{Batch: &api.Batch{Key: 1, Plan: &api.BatchPlan{Type: api.BatchPlan_RESUME_PROCESS_INSTANCE}}})
+	for n, member := range members {
+		c.commit(r, &record.Command{BatchSlice: &record.BatchSlice{
+			BatchKey: 1, Number: uint64(n), Targets: []*record.BatchTarget{{Instance: member}}, Next: []*api.Place{{Key: members[1]}, nil}[n],
+		}})
+		c.settle()
+	}
+	require.Equal(t, 1, c.countEvents(key, "CHILD_COMPLETED"))
+	done := r.batches.Read(1, nil).Batches[0]
+	require.Equal(t, api.Batch_COMPLETED, done.State)
+	require.EqualValues(t, 2, done.Completed)
+	require.Zero(t, done.Failed)
+}
+
+func TestAParentTakesAMessageBeforeItsChild(t *testing.T) {
+	for seed := range uint64(40) {
+		c := newDayLongCluster(t)
+		c.deploy("q", "take: receiveTask; message m k2\nstart -> take")
+		c.deploy("p", "leg: callActivity; call q\nstop: boundaryEvent; on leg; message m k2\nstart -> leg")
+		story := []*api.Request{start("p", "", nil), publish("m", "k2", hour, nil)}
+		c.tell("first", story[seed%2])
+		c.must("second", "k1", story[1-seed%2])
+		c.carryAtRandom(rand.New(rand.NewPCG(seed, 0)), 100)
+		c.settle()
+		require.Equal(t, 1, c.countAllEvents("MESSAGE_RECEIVED"), "seed %d", seed)
+		require.Equal(t, 1, c.countAllEvents("INSTANCE_TERMINATED"), "seed %d", seed)
+	}
+}
+
+func TestAPassedWaitLeavesOnlyItsMessagesToTheNextWaitOfItsProcess(t *testing.T) {
+	for _, isOwed := range []bool{true, false} {
+		c := newDayLongCluster(t)
+		c.deploy("q", "mail: serviceTask; job mail\nheard: boundaryEvent; on mail; message m k2; non-interrupting\nstart -> mail")
+		c.deploy("p", "first: receiveTask; message m k2\nlate: boundaryEvent; on first; duration PT1S\nleg: callActivity; call q\n"+
+			"second: receiveTask; message m k2\nhear: intermediateCatchEvent; signal s3\nstart -> first\nlate -> leg -> second -> hear")
+		if isOwed {
+			c.tell("m", publish("m", "k2", state.Second, nil))
+		}
+		key := c.must("r", "k1", start("p", "", nil))
+		c.carrySlowly(5*state.Second, c.shards[1])
+		if !isOwed {
+			c.tell("m", publish("m", "k2", hour, nil))
+		}
+		c.tell("g", broadcast("s3", nil))
+		c.tell("j", complete(c.openJobs()["mail"], nil))
+		require.Equal(t, 1, c.countEvents(key, "MESSAGE_RECEIVED"))
+		require.Empty(t, c.signalsReceivedBy(key))
+	}
+}

@@ -1,0 +1,86 @@
+package timers
+
+import (
+	"bytes"
+
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/shard/state"
+)
+
+// The annex rows of the kind rows.AnnexFamilyTimer keep the timers of a family in order.
+//
+// The problem: each process has a queue of its own. After an outage or in a storm, a parent's queue can be served before
+// its child's, and a deadline would then cancel a timer that was due before it.
+//
+// The invariant: a family that can have several members lists the timers that are in those queues. A timer becomes an
+// input only after all that are listed before it.
+
+func isListed(inst *process.Instance, w *process.Wait) bool {
+	return !w.Resumes() && (inst.Caller.Family != 0 || inst.Model.HasCalls)
+}
+
+func familyTimerKey(inst *process.Instance, w *process.Wait) rows.Key {
+	return rows.Annex(inst.Family(), rows.AnnexFamilyTimer).Time(queuedFor(inst, w)).Time(max(0, w.DueAt)).Key(inst.Key).Number(w.ID)
+}
+
+func (tq *Queues) list(inst *process.Instance, w *process.Wait) {
+	if isListed(inst, w) {
+		tq.Rows.Put(familyTimerKey(inst, w), TimerKey(rows.In(rows.TableTimer), inst, w))
+	}
+}
+
+func (tq *Queues) unlist(inst *process.Instance, w *process.Wait) {
+	if isListed(inst, w) {
+		tq.Rows.Delete(familyTimerKey(inst, w))
+	}
+}
+
+// ListAgain is called after a migration, which may have given an instance its first call activity.
+func (tq *Queues) ListAgain(inst *process.Instance) {
+	if !inst.Model.HasCalls || inst.Suspended() {
+		return
+	}
+	for w := range inst.Waits() {
+		if w.Kind == process.TimerWait {
+			tq.list(inst, w)
+		}
+	}
+}
+
+// fireEarlierOfFamily fires the timers that are listed before one, and reports false if the slice ends before it has.
+func (tq *Queues) fireEarlierOfFamily(inst *process.Instance, w *process.Wait, since int) bool {
+	if inst.Caller.Family == 0 && !inst.Awaits(process.ChildWait) {
+		return true
+	}
+	own := familyTimerKey(inst, w)
+	for {
+		first := tq.Rows.FirstKeys(rows.Annex(inst.Family(), rows.AnnexFamilyTimer), own, 1)
+		if len(first) == 0 {
+			return true
+		}
+		row := bytes.Clone(tq.Rows.Get(first[0]))
+		if tq.Rows.Get(row) == nil { // Its instance has been set aside or migrated.
+			tq.Rows.Delete(first[0])
+		} else if !tq.fire(row, since, false) {
+			return false
+		}
+		if tq.SliceSpent(since) || tq.Meter.Reading().Work >= tq.SliceEnd {
+			return false
+		}
+	}
+}
+
+// ListOld walks on through the timers from a row, and lists those that format 3 has left.
+func (tq *Queues) ListOld(from rows.Key) (visited int) {
+	return tq.Sweeps.Walk(state.SweepOldTimers, from, func(row rows.Key) {
+		key, waitID := rows.InstanceAndWait(row)
+		if isScheduleTimer(key) || waitID == 0 {
+			return
+		}
+		if i := tq.Instances.Get(key); i != nil && i.Wait(waitID) != nil {
+			tq.list(i.Instance, i.Wait(waitID))
+		}
+		tq.Instances.Release()
+	})
+}
