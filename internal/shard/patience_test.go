@@ -12,6 +12,7 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/batches"
 	"github.com/millrace-io/millrace/internal/shard/instances"
 	"github.com/millrace-io/millrace/internal/shard/state"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // carrySlowly lets some time pass, in which each envelope takes 100 ms. A shard, which may be nil, is away.
@@ -33,19 +34,36 @@ func (c *cluster) carrySlowly(span int64, away *replica) {
 
 const underDeadline = "overdue: eventSubProcess\n  overdue-on: startEvent; duration PT1H\n"
 
+// resumeWithBacklog resumes an instance that is owed some messages, and whose deadline is overdue.
+func (c *cluster) resumeWithBacklog(messages int) uint64 {
+	c.deploy("p", underDeadline+"a: receiveTask; message a k2\nb: receiveTask; message b k3\nstart -> a -> b -> a")
+	key := c.tell("r", start("p", "", nil))
+	c.tell("suspend", suspension(key, false))
+	for n := range messages / 2 {
+		c.tell(fmt.Sprint("a", n), publish("a", "k2", 0, nil))
+		c.tell(fmt.Sprint("b", n), publish("b", "k3", 0, nil))
+	}
+	c.now += hour
+	c.must("resume", "", suspension(key, true))
+	return key
+}
+
+func TestADeadlineBehindALongBacklogIsOnTime(t *testing.T) {
+	c := newDayLongCluster(t)
+	key := c.resumeWithBacklog(200)
+	c.carrySlowly(5*state.Second, nil)
+	fired := c.countEvents(key, "TIMER_FIRED")
+	c.carrySlowly(minute, nil)
+	require.Equal(t, 200, c.countEvents(key, "MESSAGE_RECEIVED"))
+	require.Equal(t, 1, c.countEvents(key, "TIMER_FIRED"))
+	knownissue.Expect(t, "backlog-delays-timer", func(t testing.TB) { require.Equal(t, 1, fired) })
+}
+
 func TestADeadlineDoesNotPassAMailboxThatAnswers(t *testing.T) {
 	for _, fault := range []string{"none", "an outage of its own shard"} {
 		t.Run(fault, func(t *testing.T) {
 			c := newDayLongCluster(t)
-			c.deploy("p", underDeadline+"a: receiveTask; message a k2\nb: receiveTask; message b k3\nstart -> a -> b -> a")
-			key := c.tell("r", start("p", "", nil))
-			c.tell("suspend", suspension(key, false))
-			for n := range 40 {
-				c.tell(fmt.Sprint("a", n), publish("a", "k2", 0, nil))
-				c.tell(fmt.Sprint("b", n), publish("b", "k3", 0, nil))
-			}
-			c.now += hour
-			c.must("resume", "", suspension(key, true))
+			key := c.resumeWithBacklog(80)
 			c.carrySlowly(2*state.Second, nil)
 			if fault != "none" {
 				c.now += 3 * state.Second

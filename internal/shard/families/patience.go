@@ -26,9 +26,9 @@ func (f *family) endOfPatience(in queued) int64 {
 	return max(in.At-in.Overdue, f.ImpatientSince) + Patience
 }
 
-// askedAt returns Unconfirmed.heard_at for a new question. wasPassed says that an earlier wait at its mailbox has been passed.
-func (ft *Table) askedAt(f *family, wasPassed bool) int64 {
-	if ft.Cause.Hurried && (wasPassed || f.Silences >= maxSilences) {
+// askedAt returns Unconfirmed.heard_at for a new question to a slot. One that has just been passed gets no more time.
+func (ft *Table) askedAt(f *family, slot uint32) int64 {
+	if ft.Cause.Hurried && (slot == f.SilentSlot || f.Silences >= maxSilences) {
 		return 0
 	}
 	return ft.Meta.Now
@@ -37,9 +37,13 @@ func (ft *Table) askedAt(f *family, wasPassed bool) int64 {
 // mayPass reports whether an input is to pass the waits that block it, for the sake of an impatient one. If not, the family is woken when that may have changed.
 func (ft *Table) mayPass(f *family, in *record.Input, impatient queued) bool {
 	var heardAt int64
+	var slot uint32
 	visited := 0
 	ft.visitBlockers(f, in, func(u *unconfirmed) bool {
-		heardAt = max(heardAt, u.HeardAt)
+		if u.HeardAt >= heardAt {
+			heardAt = u.HeardAt
+			slot = u.Slot
+		}
 		visited++
 		return visited < maxNotes
 	})
@@ -57,6 +61,7 @@ func (ft *Table) mayPass(f *family, in *record.Input, impatient queued) bool {
 	if !ft.giveUpAt(f, max(halfWay+Patience/2, f.endOfPatience(impatient))) {
 		return false
 	}
+	f.SilentSlot = slot
 	if heardAt > f.SilencePassed {
 		f.SilencePassed = heardAt
 		f.Silences++

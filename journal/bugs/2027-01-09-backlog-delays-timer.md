@@ -1,0 +1,7 @@
+# A long backlog of messages delays a timer by more than 5 s
+
+**How it showed.** An instance is resumed with thousands of acknowledged messages and an overdue deadline. The deadline fires once it has taken them all.
+
+**Still open.** No design keeps both promises; see [the proof](../2027-01-09-only-silence-is-passed.md#the-conflict-with-the-5-s-of-a-timer).
+
+**Test.** `TestADeadlineBehindALongBacklogIsOnTime` in `internal/shard/patience_test.go` is expected to fail.
