@@ -67,7 +67,9 @@ type Config struct {
 	Backups, Restore backup.Place
 	// RestoreAt chooses among the backups in Restore; see backup.Choose.
 	RestoreAt time.Time
-	Schedule  points.Schedule
+	// LimitRestoreWait must be set if Restore is; see restore.Config.
+	LimitRestoreWait func(time.Duration) (inTime func() bool)
+	Schedule         points.Schedule
 
 	// Version names the build, for the cluster's status.
 	Version string
@@ -214,7 +216,8 @@ func Start(config Config) (*Engine, error) {
 	}
 	if e.Restore != nil {
 		e.origin, err = restore.Open(restore.Config{
-			Place: e.Restore, At: e.RestoreAt, Limit: e.Self.ClusterVersion, Logger: e.Logger, Refuse: e.Fatal, Loop: e.loop, Background: e.background,
+			Place: e.Restore, At: e.RestoreAt, LimitWait: e.LimitRestoreWait,
+			Limit: e.Self.ClusterVersion, Logger: e.Logger, Refuse: e.Fatal, Loop: e.loop, Background: e.background,
 		}, e.catalog.Map())
 		if err != nil {
 			return nil, err

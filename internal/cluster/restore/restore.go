@@ -21,6 +21,8 @@ type Config struct {
 	// Place and At choose it, as for backup.Choose.
 	Place backup.Place
 	At    time.Time
+	// LimitWait makes Place fail after some time, unless inTime has been called by then.
+	LimitWait func(time.Duration) (inTime func() bool)
 	// Limit is the cluster version as far as which the node goes.
 	Limit  uint32
 	Logger *slog.Logger
@@ -48,17 +50,12 @@ func Open(config Config, m *catalog.Map) (*Origin, error) {
 	if m.Restored() == nil || m.Founding() == nil || m.IsLoading() {
 		return open(config, config.At)
 	}
-	opened := make(chan *Origin, 1)
-	go func() {
-		o, _ := open(config, config.At)
-		opened <- o
-	}()
-	select {
-	case o := <-opened:
-		return o, nil
-	case <-time.After(checkFlagsWithin):
+	inTime := config.LimitWait(checkFlagsWithin)
+	o, _ := open(config, config.At)
+	if !inTime() {
 		return nil, nil
 	}
+	return o, nil
 }
 
 func open(config Config, at time.Time) (*Origin, error) {

@@ -117,7 +117,8 @@ func (n *node) boot() {
 		Disks:   identity.Disks{FS: p.files, Dir: dataDir, MarkFS: p.files, MarkDir: markDir, BootID: n.bootID, TrustDisks: w.trustDisks},
 		Self:    &record.Member{PeerAddress: n.address, HttpAddress: n.address, Machine: n.address, Zone: w.zones[n.address], Cores: w.cores, ClusterVersion: record.ClusterVersion},
 		Backups: backup.OnDisk(w.archive, backupDir), Restore: w.restorePlace(), RestoreAt: w.restoreAt, Schedule: w.schedule,
-		Join: n.join, Expect: n.expect, NeedsOrder: !w.onLoopback,
+		LimitRestoreWait: func(time.Duration) func() bool { return func() bool { return true } },
+		Join:             n.join, Expect: n.expect, NeedsOrder: !w.onLoopback,
 		DedupWindow: dedupWindow, Retention: retention, ReplaceAfter: w.replaceAfter, FenceAfter: w.fenceAfter, Sizes: w.sizes, Strict: true,
 		ClocksAreMoved: func() bool { return w.clockShift != 0 },
 	}
