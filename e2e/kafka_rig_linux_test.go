@@ -12,10 +12,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/millrace-io/millrace/internal/model/connector"
 	ct "github.com/millrace-io/millrace/internal/model/connector/connectortest"
@@ -68,8 +70,25 @@ func (k *kafka) dial(options ...kgo.Opt) *kgo.Client {
 }
 
 func (k *kafka) makeTopic(name string, partitions int32) {
-	_, err := k.admin.CreateTopic(k.t.Context(), partitions, 1, nil, name)
+	made, err := k.admin.CreateTopic(k.t.Context(), partitions, 1, nil, name)
 	require.NoError(k.t, err)
+	k.awaitPartitions(name, made.ID, partitions)
+}
+
+func (k *kafka) growTopic(name string, partitions int32) {
+	_, err := k.admin.UpdatePartitions(k.t.Context(), int(partitions), name)
+	require.NoError(k.t, err)
+	k.awaitPartitions(name, kadm.TopicID{}, partitions)
+}
+
+// awaitPartitions waits until the broker's metadata shows what the controller has acknowledged. The id may be zero for any.
+func (k *kafka) awaitPartitions(name string, id kadm.TopicID, partitions int32) {
+	request := kmsg.NewPtrMetadataRequest()
+	request.Topics = []kmsg.MetadataRequestTopic{{Topic: &name}}
+	require.Eventually(k.t, func() bool {
+		metadata, err := request.RequestWith(k.t.Context(), k.client)
+		return err == nil && len(metadata.Topics[0].Partitions) == int(partitions) && (id == kadm.TopicID{} || id == metadata.Topics[0].TopicID)
+	}, time.Minute, 10*time.Millisecond, "the broker does not show %d partitions of %s", partitions, name)
 }
 
 // read returns the first records of a topic, once so many are committed.
