@@ -14,6 +14,53 @@ func (c *Client) LatestDefinitions(ctx context.Context) iter.Seq2[Definition, er
 	return search(ctx, c, q.Search, func(item *api.Item) Definition { return definitionOf(item.Instance.Definition) })
 }
 
+// An Inventory has every version of every process, as of one moment.
+type Inventory struct {
+	// Versions are in the order of their deployment.
+	Versions []DeployedVersion
+	// Digest changes whenever they do.
+	Digest uint64
+}
+
+// A DeployedVersion is an entry of an Inventory.
+type DeployedVersion struct {
+	Definition      Definition
+	Latest, Deleted bool
+	// FileDigest tells its file from another under the same key, which a restore or a purge gives out again.
+	FileDigest uint64
+}
+
+// Inventory returns one that reflects all deployments and deletions that were acknowledged before the call. If that is
+// the same as known, which may be empty, it takes one short request.
+func (c *Client) Inventory(ctx context.Context, known Inventory) (Inventory, error) {
+	var read Inventory
+	op := &api.Search{Kind: api.Search_DEFINITIONS, Inventory: true, Limit: 1}
+	for req := (&api.Request{Op: &api.Request_Search{Search: op}}); ; op.Limit = largestPage {
+		resp, err := c.call(ctx, req, 0)
+		page := resp.GetFound()
+		switch {
+		case err != nil:
+			return Inventory{}, err
+		case page.GetDigest() == 0:
+			return Inventory{}, newError(req, api.Failure(api.Code_UNAVAILABLE, "the node runs an earlier release, which has no inventory: finish the upgrade"), false, nil)
+		case page.Digest == known.Digest:
+			return known, nil
+		case op.From == nil:
+			read = Inventory{Digest: page.Digest}
+		case page.Digest != read.Digest:
+			op.From = nil
+			continue
+		}
+		for _, item := range page.Items {
+			read.Versions = append(read.Versions, DeployedVersion{definitionOf(item.Instance.Definition), item.Latest, item.Deleted, item.FileDigest})
+		}
+		op.From = page.Next
+		if op.From == nil {
+			return read, nil
+		}
+	}
+}
+
 // DefinitionsInUse returns the definitions that have active instances. It asks every shard, and whole is false if
 // some did not answer.
 func (c *Client) DefinitionsInUse(ctx context.Context) (definitions []Definition, whole bool, err error) {

@@ -113,11 +113,39 @@ type PublishRequest struct {
 	Variables  any
 	// RequestID is also the message's id.
 	RequestID string
+	// NoRenewal keeps a repeat from giving the message a new time to live if it has expired.
+	NoRenewal bool
+	// Receivers are the elements that get other variables, or do not get the message. With OnlyReceivers no other gets it.
+	Receivers     []Receiver
+	OnlyReceivers bool
 }
+
+// A Receiver says what a message is to one element, in one version of a process and the later ones up to the next
+// Receiver's. Connectors use it, because each element has a condition and variables of its own.
+type Receiver struct {
+	ProcessID   string
+	FromVersion int32
+	// ElementID is empty for the start event of the process.
+	ElementID string
+	Excluded  bool
+	// Variables, unless nil, are a JSON object that replaces the message's.
+	Variables []byte
+	// Alternatives has the [PublishRequest.Mark] of each message that brings the same news to another version. An
+	// instance that has taken one of those, and was then migrated, does not get this one. They must name it in turn.
+	Alternatives []uint64
+}
+
+// Mark stands for the message's name, correlation key and id.
+func (r PublishRequest) Mark() uint64 { return api.MessageMark(r.Name, r.CorrelationKey, r.RequestID) }
 
 // Publish publishes a message and returns its key, for [Client.MessageStatus].
 func (c *Client) Publish(ctx context.Context, r PublishRequest) (int64, error) {
-	op := &api.Publish{Name: r.Name, CorrelationKey: r.CorrelationKey, TimeToLive: r.TimeToLive.Milliseconds()}
+	op := &api.Publish{Name: r.Name, CorrelationKey: r.CorrelationKey, TimeToLive: r.TimeToLive.Milliseconds(), NoRenewal: r.NoRenewal, OnlyReceivers: r.OnlyReceivers}
+	for _, to := range r.Receivers {
+		op.Receivers = append(op.Receivers, &api.Receiver{
+			ProcessId: to.ProcessID, FromVersion: to.FromVersion, ElementId: to.ElementID, Excluded: to.Excluded, Variables: to.Variables, Alternatives: to.Alternatives,
+		})
+	}
 	resp, err := c.writeWith(ctx, r.RequestID, &api.Request{Op: &api.Request_Publish{Publish: op}}, &op.Variables, r.Variables)
 	return int64(resp.GetKey()), err
 }

@@ -40,6 +40,21 @@ type topicRig struct {
 	topic string
 }
 
+// subtests returns a function that runs one in parallel, on a new topic with two partitions.
+func (k *kafka) subtests(t *testing.T) func(name string, test func(*testing.T, topicRig)) {
+	topics := 0
+	return func(name string, test func(*testing.T, topicRig)) {
+		topics++
+		topic := fmt.Sprint("t-", topics)
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := topicRig{kafka: k.in(t), t: t, nodes: launch(t, localcluster.Config{Nodes: 1}), topic: topic}
+			c.makeTopic(topic, 2)
+			test(t, c)
+		})
+	}
+}
+
 // put writes to a partition. All records have one timestamp, so that only their topic's id tells them apart.
 func (c topicRig) put(partition int32, values ...string) {
 	producer := c.dial(kgo.RecordPartitioner(kgo.ManualPartitioner()))
@@ -102,18 +117,7 @@ func TestKafkaConnectors(t *testing.T) {
 	t.Parallel()
 	k := newKafka(t, launch(t, localcluster.Config{Nodes: 1}).Nodes[0].Host)
 	secureAddress, secrets := k.secure()
-	k.start()
-	topics := 0
-	run := func(name string, test func(*testing.T, topicRig)) {
-		topics++
-		topic := fmt.Sprint("t-", topics)
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := topicRig{kafka: k.in(t), t: t, nodes: launch(t, localcluster.Config{Nodes: 1}), topic: topic}
-			c.makeTopic(topic, 2)
-			test(t, c)
-		})
-	}
+	run := k.start().subtests(t)
 
 	run("a bad record stops its partition alone, until a deployment or a dead-letter topic takes it", func(t *testing.T, c topicRig) {
 		keyed := ct.Fields{"activationCondition": "=value.n > 0", "correlationKeyExpression": "=value.ref"}
@@ -149,9 +153,7 @@ func TestKafkaConnectors(t *testing.T) {
 		h := c.connectors(c.nodes.Cluster).start()
 		c.awaitStarted(1)
 		h.signal(syscall.SIGTERM)
-		offsets := kadm.Offsets{}
-		offsets.Add(kadm.Offset{Topic: c.topic, LeaderEpoch: -1})
-		await(t, "the offset is reset", func() bool { return c.admin.CommitAllOffsets(t.Context(), c.topic, offsets) == nil })
+		c.setOffset(c.topic, 0)
 		c.put(0, `{"n":2}`)
 		h.start()
 		await(t, "both are committed", func() bool { return c.committed(c.topic) == 2 })
@@ -181,8 +183,7 @@ func TestKafkaConnectors(t *testing.T) {
 		h := c.connectors(c.nodes.Cluster).start()
 		await(t, "the end is committed", func() bool { return c.committed(c.topic) == 1 })
 		h.signal(syscall.SIGTERM)
-		_, err := c.admin.UpdatePartitions(t.Context(), 3, c.topic)
-		require.NoError(t, err)
+		c.growTopic(c.topic, 3)
 		c.put(2, `{"n":1}`)
 		h.start()
 		c.awaitStarted(1)
@@ -190,8 +191,7 @@ func TestKafkaConnectors(t *testing.T) {
 
 	run("stopped partitions with long backlogs leave room for the others", func(t *testing.T, c topicRig) {
 		const stopped = 12
-		_, err := c.admin.UpdatePartitions(t.Context(), stopped+1, c.topic)
-		require.NoError(t, err)
+		c.growTopic(c.topic, stopped+1)
 		for partition := range int32(stopped) {
 			c.put(partition, slices.Repeat([]string{strings.Repeat("x", 900_000)}, 5)...)
 		}
@@ -269,7 +269,7 @@ func TestKafkaConnectors(t *testing.T) {
 	run("TLS, SASL and the producer", func(t *testing.T, c topicRig) {
 		_, err := c.admin.AlterUserSCRAMs(t.Context(), nil, []kadm.UpsertSCRAM{{User: "kestrel", Mechanism: kadm.ScramSha512, Iterations: 4096, Password: "s3cr3t-word"}})
 		require.NoError(t, err)
-		c.makeTopic("out", 1)
+		c.makeTopic("out", 1) // The broker applies changes in order, so it now has the user too.
 		login := ct.Fields{
 			"topic.bootstrapServers": secureAddress, "authentication.username": "kestrel", "authentication.password": "{{secrets.PASSWORD}}",
 			"additionalProperties": `={"ssl.truststore.certificates": "{{secrets.CA}}"}`,

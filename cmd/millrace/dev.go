@@ -14,7 +14,6 @@ import (
 func init() {
 	c := node.Config{Security: node.Security{MaxConnections: 10_000}}
 	var connectors connectFlags
-	connectors.Purged = true
 	cmd := &cobra.Command{
 		Use:   "dev",
 		Short: "Run one node for tests, with a clock that can be set",

@@ -3,8 +3,8 @@
 package connect
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"maps"
 	"net"
@@ -28,13 +28,12 @@ import (
 )
 
 const (
-	// The deployments and the secrets of inbound connectors are read every refreshEvery. On demand that comes sooner, but
-	// not within refreshGap of the last time.
-	refreshEvery, refreshGap = time.Second, 100 * time.Millisecond
+	// refreshEvery is how often the secrets of inbound connectors are read, and the deployments while no input asks for them.
+	refreshEvery = time.Second
+	// readGap lets the inputs or the jobs of a busy copy share a read of the cluster.
+	readGap = time.Millisecond
 	// readTimeout bounds one read of the cluster.
 	readTimeout = 10 * time.Second
-	// trustKeysFor is how long the file of a definition is not read again.
-	trustKeysFor = 10 * time.Minute
 
 	maxConnections = 4096
 	maxHeaders     = 64 << 10
@@ -57,44 +56,51 @@ type Config struct {
 	DeadLetterTopic string
 	DedupWindow     time.Duration
 	AcceptRepeats   bool
-	// Purged says that the cluster may be emptied at any time, as that of `millrace dev` is.
-	Purged bool
 }
 
+// A runtime keeps the inbound connectors as the deployments have them. An input is committed, or gets a final answer, only
+// by deployments that were read after it had arrived.
 type runtime struct {
 	board       *health.Board
 	deployments deployments
 	webhooks    *webhook.Server
 	consumers   *consumer.Consumers
+	ready       atomic.Bool
+
+	updating sync.Mutex
 	// problems are those of the routes, as last reported.
 	problems map[string]error
-	ready    atomic.Bool
-	// wanted takes a channel, which gets the outcome of the next refresh that begins.
-	wanted chan chan error
 }
 
 // Run serves until ctx ends, and then lets what is under way finish.
 func Run(ctx context.Context, c Config) error {
-	r := &runtime{board: health.New(c.Logger), wanted: make(chan chan error, maxConnections)}
-	known := &models{client: c.Client, trustFor: trustKeysFor, byKey: map[client.Definition]model{}}
-	if c.Purged {
-		known.trustFor = 0
-	}
-	r.deployments = deployments{models: known, seenAt: map[client.Definition]time.Time{}}
-	r.webhooks = webhook.New(webhook.Config{Client: c.Client, Board: r.board, Secrets: c.Secrets, MaxBody: c.MaxBody, Refresh: r.awaitRefresh})
+	servers, ctx := errgroup.WithContext(ctx)
+	r := &runtime{board: health.New(c.Logger)}
+	r.deployments = deployments{client: c.Client, events: map[file][]*connector.Event{}, usedAt: map[client.Definition]time.Time{}, deletedAt: map[file]time.Time{}}
+	refreshes := r.reads(ctx, "reading the deployments", readGap, r.refresh)
+	censuses := r.reads(ctx, "finding the versions that have instances", censusGap, r.takeCensus)
+	updates := r.reads(ctx, "updating", readGap, r.update)
+	r.webhooks = webhook.New(webhook.Config{Client: c.Client, Board: r.board, Secrets: c.Secrets, MaxBody: c.MaxBody, Refresh: refreshes.await, Census: censuses.await})
 	r.consumers = consumer.New(consumer.Config{
-		Client: c.Client, Board: r.board, Secrets: c.Secrets, Hosts: c.Hosts, Refresh: r.awaitRefresh,
+		Client: c.Client, Board: r.board, Secrets: c.Secrets, Hosts: c.Hosts, Refresh: refreshes.await, Census: censuses.await, UpdateSoon: func() { updates.join() },
 		DeadLetterTopic: c.DeadLetterTopic, DedupWindow: c.DedupWindow, AcceptRepeats: c.AcceptRepeats,
 	})
-	servers, ctx := errgroup.WithContext(ctx)
+	known := &models{client: c.Client, byKey: map[client.Definition]*rounds[connector.Set]{}}
 	servers.Go(func() error { return serve(ctx, c.Webhooks, r.webhooks) })
 	servers.Go(func() error { return serve(ctx, c.Status, r.board.Handler(r.ready.Load)) })
 	var workers sync.WaitGroup
 	workers.Go(func() {
 		outbound.Run(ctx, outbound.Config{Client: c.Client, Board: r.board, Connectors: known.connectors, Secrets: c.Secrets, Hosts: c.Hosts, Jobs: c.Jobs, MaxBody: c.MaxBody})
 	})
-	r.follow(ctx)
+	workers.Go(func() { refreshes.repeat(ctx, refreshEvery) })
+	workers.Go(func() {
+		_ = refreshes.await(ctx) // A census goes by the routes. A failure is reported.
+		censuses.repeat(ctx, censusEvery)
+	})
+	updates.repeat(ctx, refreshEvery)
+	r.updating.Lock()
 	r.consumers.Close()
+	r.updating.Unlock()
 	workers.Wait()
 	return servers.Wait()
 }
@@ -118,36 +124,38 @@ func serve(ctx context.Context, listener net.Listener, handler http.Handler) err
 	return nil
 }
 
-// follow keeps the inbound connectors as the deployments have them. While those cannot be read, all go on as they were.
-func (r *runtime) follow(ctx context.Context) {
-	var waiting []chan error
-	for ctx.Err() == nil {
-		for len(r.wanted) > 0 {
-			waiting = append(waiting, <-r.wanted)
+// reads returns the rounds of a task whose failure is a problem.
+func (r *runtime) reads(ctx context.Context, subject string, gap time.Duration, task func(context.Context) error) *rounds[struct{}] {
+	return &rounds[struct{}]{gap: gap, read: func() (struct{}, error) {
+		err := task(ctx)
+		if ctx.Err() == nil {
+			r.board.Report(subject, err)
 		}
-		err := r.refresh(ctx)
-		for _, waiter := range waiting {
-			waiter <- err
-		}
-		waiting = nil
-		time.Sleep(refreshGap)
-		select {
-		case waiter := <-r.wanted:
-			waiting = append(waiting, waiter)
-		case <-time.After(refreshEvery - refreshGap):
-		case <-ctx.Done():
-		}
-	}
+		return struct{}{}, err
+	}}
 }
 
 func (r *runtime) refresh(ctx context.Context) error {
-	routes, err := r.deployments.routes(ctx)
-	if ctx.Err() == nil {
-		r.board.Report("reading the deployments", err)
+	changed, err := r.deployments.read(ctx)
+	if !changed {
+		return cmp.Or(err, ctx.Err())
 	}
-	if err != nil {
-		return err
+	defer r.ready.Store(true)
+	return r.update(ctx)
+}
+
+func (r *runtime) takeCensus(ctx context.Context) error {
+	return cmp.Or(r.deployments.takeCensus(ctx), r.update(ctx))
+}
+
+// update gives the routes to the webhooks and the consumers, which read their secrets.
+func (r *runtime) update(ctx context.Context) error {
+	r.updating.Lock()
+	defer r.updating.Unlock()
+	if ctx.Err() != nil {
+		return ctx.Err()
 	}
+	routes := r.deployments.routes()
 	ofType := func(inboundType string) []inbound.Route {
 		return slices.DeleteFunc(slices.Clone(routes), func(route inbound.Route) bool { return route.Type != inboundType })
 	}
@@ -160,24 +168,5 @@ func (r *runtime) refresh(ctx context.Context) error {
 		r.board.Report(subject, problem)
 	}
 	r.problems = problems
-	r.ready.Store(true)
-	if !r.deployments.complete {
-		return errIncomplete
-	}
 	return nil
-}
-
-func (r *runtime) awaitRefresh(ctx context.Context) error {
-	outcome := make(chan error, 1)
-	select {
-	case r.wanted <- outcome:
-	default:
-		return errors.New("too many wait for the deployments")
-	}
-	select {
-	case err := <-outcome:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -39,12 +39,16 @@ type rig struct {
 	client           *client.Client
 	address          string
 	webhooks, status string
+	engine           *sandbox.Sandbox
+	// stop ends the connectors.
+	stop func()
 	// fault, if set, may answer a request in place of the engine.
 	fault atomic.Pointer[func(*api.Request) *api.Response]
 }
 
 func (r *rig) startEngine() {
 	engine := must(sandbox.Start(r.t.Context(), sandbox.Config{Logger: slog.New(slog.DiscardHandler)}))
+	r.engine = engine
 	faulty := gatewaytest.Func(func(ctx context.Context, req *api.Request, done func(*api.Response)) {
 		if fault := r.fault.Load(); fault != nil && (*fault)(req) != nil {
 			done((*fault)(req))
@@ -104,9 +108,12 @@ func (r *rig) startConnectors(allowed ...string) {
 	ctx, stop := context.WithCancel(context.Background())
 	ended := make(chan error)
 	go func() { ended <- connect.Run(ctx, config) }()
-	t.Cleanup(func() {
+	r.stop = sync.OnceFunc(func() {
 		stop()
 		require.NoError(t, <-ended)
+	})
+	t.Cleanup(func() {
+		r.stop()
 		everything := log.String()
 		for view, err := range r.client.Instances(context.Background(), client.InstanceFilter{}) {
 			require.NoError(t, err)

@@ -1,9 +1,7 @@
 package connect
 
 import (
-	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -11,148 +9,146 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/millrace-io/millrace/client"
 	"github.com/millrace-io/millrace/internal/connect/inbound"
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/model/connector"
 )
 
-// censusEvery is how often all shards are asked which older versions still have instances. A version stays in use for
-// two such periods after it was last seen, since a start may have been on its way.
-const censusEvery = 30 * time.Second
+const (
+	// All shards are asked every censusEvery which older versions have instances, and on demand, but not within censusGap.
+	censusEvery, censusGap = 5 * time.Second, 100 * time.Millisecond
+	// A version stays in use for lingerFor after it was last seen to be, since a start may have been on its way.
+	lingerFor   = time.Minute
+	filesAtOnce = 8
+)
 
-var errIncomplete = errors.New("it is not known yet which older versions have instances, because a shard does not answer")
+var errIncomplete = errors.New("it is not known which older versions have instances, because a shard does not answer")
 
-// models has the connectors of the definitions that are in use. It is safe for concurrent use.
-type models struct {
-	client *client.Client
-	// trustFor is how long a key is taken to name the same file. A restore or a purge gives keys out again.
-	trustFor time.Duration
-	mu       sync.Mutex
-	byKey    map[client.Definition]model
-}
-
-type model struct {
-	connector.Set
-	hash   [sha256.Size]byte
-	readAt time.Time
-}
-
-func (m *models) connectors(ctx context.Context, d client.Definition) (connector.Set, error) {
-	m.mu.Lock()
-	known, isKnown := m.byKey[d]
-	m.mu.Unlock()
-	if isKnown && time.Since(known.readAt) < m.trustFor {
-		return known.Set, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	xml, err := m.client.DefinitionXML(ctx, d.Key)
-	if err != nil {
-		return connector.Set{}, err
-	}
-	if hash := sha256.Sum256(xml); hash != known.hash {
-		known = model{hash: hash}
-		known.Set, err = bpmn.Connectors(d.ResourceName, d.ProcessID, xml)
-	}
-	if err != nil {
-		return connector.Set{}, err
-	}
-	known.readAt = time.Now()
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.byKey[d] = known
-	maps.DeleteFunc(m.byKey, func(_ client.Definition, old model) bool { return time.Since(old.readAt) > m.trustFor+time.Hour })
-	return known.Set, nil
-}
-
-// deployments finds the inbound connectors that are to be served.
+// deployments has the inbound connectors of every version that was ever deployed. No input is lost if it is wrong about
+// which have instances. It is safe for concurrent use, except that calls of read must not overlap.
 type deployments struct {
-	*models
-	// seenAt has when each version was last the latest, or had instances.
-	seenAt map[client.Definition]time.Time
-	// censusAt is when the last census began, or zero if that failed.
-	censusAt time.Time
-	// complete says that no older version can have instances unknown to seenAt, because all shards have answered once.
-	complete bool
+	client *client.Client
+
+	mu        sync.Mutex
+	inventory client.Inventory
+	events    map[file][]*connector.Event
+	// usedAt has when each version was last the latest, or had instances.
+	usedAt map[client.Definition]time.Time
+	// deletedAt has when each was first seen to be deleted, and countedAt is when the last whole census began.
+	deletedAt map[file]time.Time
+	countedAt time.Time
 }
 
-// routes returns those of each process's latest version, and then the waits of older ones that have instances.
-func (d *deployments) routes(ctx context.Context) (routes []inbound.Route, err error) {
-	latest, err := d.latest(ctx)
-	if err == nil {
-		err = d.takeCensus(ctx, latest)
-	}
-	if err != nil {
-		return nil, err
-	}
-	for definition := range d.seenAt {
-		set, err := d.connectors(ctx, definition)
-		if client.CodeOf(err) == client.CodeNotFound {
-			delete(d.seenAt, definition)
-		} else if err != nil {
-			return nil, fmt.Errorf("version %d of %s: %w", definition.Version, definition.ProcessID, err)
-		}
-		for _, event := range set.Events {
-			// An input must not be acknowledged while a version that waits for it may be unknown.
-			if !d.complete && definition.Version > 1 && !(event.Starts && event.Type == connector.Webhook) {
-				event = new(*event)
-				event.Problem = errIncomplete
-			}
-			if latest[definition] || !event.Starts {
-				routes = append(routes, inbound.Route{Event: event, Definition: definition, Superseded: !latest[definition]})
-			}
-		}
-	}
-	slices.SortStableFunc(routes, func(a, b inbound.Route) int {
-		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(b.Definition.Key, a.Definition.Key))
-	})
-	return routes, nil
+// A file is a definition and its content.
+type file struct {
+	client.Definition
+	digest uint64
 }
 
-func rank(r inbound.Route) int {
-	if r.Superseded {
-		return 1
-	}
-	return 0
-}
+func fileOf(v client.DeployedVersion) file { return file{v.Definition, v.FileDigest} }
 
-func (d *deployments) latest(ctx context.Context) (map[client.Definition]bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+// read takes up all deployments and deletions that were acknowledged before.
+func (d *deployments) read(ctx context.Context) (changed bool, err error) {
+	listing, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	latest := map[client.Definition]bool{}
-	for definition, err := range d.client.LatestDefinitions(ctx) {
-		if err != nil {
-			return nil, err
-		}
-		latest[definition] = true
+	inventory, err := d.client.Inventory(listing, d.inventory)
+	if err != nil || inventory.Digest == d.inventory.Digest {
+		return false, err
 	}
-	return latest, nil
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(filesAtOnce)
+	listed := map[file]bool{}
+	for _, v := range inventory.Versions {
+		listed[fileOf(v)] = true
+		reads.Go(func() error { return d.readFile(ctx, fileOf(v)) })
+	}
+	if err := reads.Wait(); err != nil {
+		return false, err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.inventory = inventory
+	maps.DeleteFunc(d.events, func(f file, _ []*connector.Event) bool { return !listed[f] })
+	maps.DeleteFunc(d.deletedAt, func(f file, _ time.Time) bool { return !listed[f] })
+	return true, nil
 }
 
-// takeCensus brings seenAt up to date. It asks the shards early if a version may have come and gone unseen.
-func (d *deployments) takeCensus(ctx context.Context, latest map[client.Definition]bool) error {
-	now := time.Now()
-	isDue := !d.complete || now.Sub(d.censusAt) > censusEvery
-	for definition := range latest {
-		isDue = isDue || definition.Version > 1 && d.seenAt[definition].IsZero()
-		d.seenAt[definition] = now
-	}
-	if !isDue {
+func (d *deployments) readFile(ctx context.Context, f file) error {
+	d.mu.Lock()
+	_, isKnown := d.events[f]
+	d.mu.Unlock()
+	if isKnown {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	d.censusAt = time.Time{}
+	var set connector.Set
+	xml, err := d.client.DefinitionXML(ctx, f.Key)
+	if err == nil {
+		set, err = bpmn.Connectors(f.ResourceName, f.ProcessID, xml)
+	}
+	if err != nil {
+		return fmt.Errorf("version %d of %s: %w", f.Version, f.ProcessID, err)
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.events[f] = set.Events
+	return nil
+}
+
+// routes returns all, by rank.
+func (d *deployments) routes() (routes []inbound.Route) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, v := range d.inventory.Versions {
+		for _, event := range d.events[fileOf(v)] {
+			routes = append(routes, inbound.Route{Event: event, Definition: v.Definition, Standing: d.standing(v)})
+		}
+	}
+	slices.SortStableFunc(routes, inbound.ByRank)
+	return routes
+}
+
+func (d *deployments) standing(v client.DeployedVersion) inbound.Standing {
+	if v.Deleted && d.deletedAt[fileOf(v)].IsZero() {
+		d.deletedAt[fileOf(v)] = time.Now()
+	}
+	switch {
+	case v.Latest:
+		d.usedAt[v.Definition] = time.Now()
+		return inbound.Latest
+	case !d.usedAt[v.Definition].IsZero():
+		return inbound.InUse
+	case v.Deleted && d.countedAt.Sub(d.deletedAt[fileOf(v)]) > lingerFor:
+		return inbound.Retired
+	}
+	return inbound.Dormant
+}
+
+// takeCensus asks the shards, if their answer could change what is served.
+func (d *deployments) takeCensus(ctx context.Context) error {
+	if !slices.ContainsFunc(d.routes(), func(r inbound.Route) bool { return r.Standing != inbound.Latest && !r.Starts }) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	now := time.Now()
 	inUse, whole, err := d.client.DefinitionsInUse(ctx)
 	if err != nil {
 		return err
 	}
-	d.censusAt = now
-	d.complete = d.complete || whole
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	for _, definition := range inUse {
-		d.seenAt[definition] = now
+		d.usedAt[definition] = now
 	}
-	maps.DeleteFunc(d.seenAt, func(_ client.Definition, at time.Time) bool { return whole && now.Sub(at) > 2*censusEvery })
+	if !whole {
+		return errIncomplete
+	}
+	d.countedAt = now
+	maps.DeleteFunc(d.usedAt, func(_ client.Definition, at time.Time) bool { return now.Sub(at) > lingerFor })
 	return nil
 }

@@ -1,11 +1,13 @@
 package connect_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -45,7 +47,7 @@ func newService(t *testing.T) *service {
 		case "/full":
 			http.Error(w, `{"why":"no room for `+r.Header.Get("Authorization")+`"}`, http.StatusConflict)
 		case "/redirect":
-			http.Redirect(w, r, r.URL.Query().Get("to"), http.StatusTemporaryRedirect)
+			http.Redirect(w, r, r.URL.Query().Get("to"), must(strconv.Atoi(cmp.Or(r.URL.Query().Get("status"), "307"))))
 		case "/large":
 			fmt.Fprint(w, strings.Repeat("x", maxBody+1))
 		case "/binary":

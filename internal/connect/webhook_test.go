@@ -188,7 +188,7 @@ func TestACallThatIsNotAcknowledgedSaysWhetherItMayTakeEffect(t *testing.T) {
 
 func TestACopyThatStartsWhileAShardIsDownMissesNoOlderVersion(t *testing.T) {
 	r := newEngine(t)
-	r.deploy(ct.Process("p", ct.Start("", nil), ct.Catch("paid-1", hook("paid"))))
+	r.deploy(ct.Process("p", ct.Start("", nil), ct.Catch("paid-1", hook("paid")), ct.Catch("old", hook("old"))))
 	key := r.start("p", map[string]string{"parcel": "a"})
 	r.deploy(ct.Process("p", ct.Start("", hook("new")), ct.Catch("paid-2", hook("paid"))))
 	r.fault.Store(new(func(req *api.Request) *api.Response {
@@ -198,13 +198,13 @@ func TestACopyThatStartsWhileAShardIsDownMissesNoOlderVersion(t *testing.T) {
 		return &api.Response{Result: &api.Response_Counts{Counts: &api.Counts{Coverage: &api.Coverage{MissingShards: []uint64{1}}}}}
 	}))
 	r.startConnectors()
-	r.expect(503, "unheard-of", "{}")
-	r.expect(503, "paid", `{"parcel":"a"}`)
+	r.expect(404, "unheard-of", "{}")
+	r.expect(503, "old", `{"parcel":"a"}`)
+	r.expect(200, "paid", `{"parcel":"a"}`)
 	r.expect(200, "new", `{"parcel":"b"}`)
 	require.Contains(t, r.problems(), "a shard does not answer")
 
 	r.fault.Store(nil)
-	r.refresh()
-	r.expect(200, "paid", `{"parcel":"a"}`)
+	r.expect(200, "old", `{"parcel":"a"}`)
 	require.Equal(t, client.Completed, must(r.client.Instance(t.Context(), key)).State)
 }

@@ -1,6 +1,8 @@
 package frontend
 
 import (
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
@@ -58,23 +60,34 @@ func (f *Frontend) matchingDefinitions(m *catalog.Map, op *api.Search) *api.Resp
 	meter := &search.Meter{Limit: maxDefinitionSearchCost}
 	filter := search.NewMeteredFilter(op.Conditions, meter)
 	matches := &api.Found{Exact: true}
+	var inventory fields
 	for _, deployed := range m.Definitions() {
 		d := deployed.Definition
 		key := d.Key
-		if m.Deleted(key) {
+		if m.Deleted(key) && !op.Inventory {
 			continue
 		}
 		described, err := f.describeDefinition(deployed)
 		if err != nil {
 			return unreadableFile(err)
 		}
-		if filter.Judge(search.OfDefinition(d), ofListing(described, m.Process(d.ProcessId, 0).Definition == d)) == search.Fails {
+		latest := m.Process(d.ProcessId, 0).Definition == d && !m.Deleted(key)
+		if filter.Judge(search.OfDefinition(d), ofListing(described, latest)) == search.Fails {
 			continue
+		}
+		item := &api.Item{Instance: described}
+		if op.Inventory {
+			item.Latest = latest
+			item.Deleted = m.Deleted(key)
+			item.FileDigest = deployed.File.Digest
+			inventory = inventory.number(key).encoding(&api.Item{Deleted: item.Deleted, FileDigest: item.FileDigest})
 		}
 		matches.Total++
 		// A definition's key is a counter, so it sorts like a block of keys in slot zero.
 		if place := (&api.Place{Key: keys.New(0, key)}); !search.Skips(op, place) {
-			matches.Items = append(matches.Items, &api.Item{Place: place, Instance: described, Status: m.Status(key)})
+			item.Place = place
+			item.Status = m.Status(key)
+			matches.Items = append(matches.Items, item)
 		}
 	}
 	if meter.Exceeded() {
@@ -82,6 +95,9 @@ func (f *Frontend) matchingDefinitions(m *catalog.Map, op *api.Search) *api.Resp
 	}
 	page := &api.Found{Exact: true}
 	search.MergeFound(op, page, matches)
+	if op.Inventory {
+		page.Digest = xxhash.Sum64(inventory) | 1
+	}
 	return found(page)
 }
 

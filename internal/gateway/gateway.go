@@ -133,6 +133,7 @@ func (c *check) op() {
 		c.optional("correlation key", op.Publish.CorrelationKey)
 		c.duration("time to live", &op.Publish.TimeToLive)
 		c.variables(&op.Publish.Variables)
+		c.receivers(op.Publish)
 	case *api.Request_Broadcast:
 		c.required("signal name", op.Broadcast.Name)
 		c.variables(&op.Broadcast.Variables)

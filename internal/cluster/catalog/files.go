@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
@@ -26,6 +27,12 @@ type File struct {
 	version uint64
 	// source is the index among that change's sources.
 	source int
+	// Digest tells it from a file with other content.
+	Digest uint64
+}
+
+func fileOf(version uint64, index int, source *record.Source) File {
+	return File{version, index, xxhash.Sum64(digestOf(source))}
 }
 
 // parsedDMNFactor is about how many times the size of its file a parsed DMN graph takes.

@@ -182,7 +182,7 @@ func (m *Map) apply(c *record.Change, version uint64) {
 	}
 	for i, source := range c.Sources {
 		for _, p := range source.Processes {
-			d := &Definition{p, File{version, i}, c}
+			d := &Definition{p, fileOf(version, i, source), c}
 			id := p.Definition.GetProcessId()
 			m.definitions = append(m.definitions, d)
 			m.versions[id] = append(slices.Clip(m.versions[id]), d)

@@ -49,7 +49,7 @@ func (r resources) with(c *record.Change, version uint64) resources {
 	maps.Copy(next.lineages, r.lineages)
 	for i, source := range c.Sources {
 		for _, p := range partsOf(source) {
-			added := &Resource{source, p.decision, File{version, i}, p.tag, c}
+			added := &Resource{source, p.decision, fileOf(version, i, source), p.tag, c}
 			next.byKey[*p.key] = added
 			next.lastKey = max(next.lastKey, *p.key)
 			next.lineages[p.lineage] = append(slices.Clip(next.lineages[p.lineage]), added)

@@ -2,46 +2,35 @@ package consumer
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/millrace-io/millrace/client"
-	"github.com/millrace-io/millrace/internal/connect/broker"
 	"github.com/millrace-io/millrace/internal/connect/inbound"
-	"github.com/millrace-io/millrace/internal/model/connector"
 )
 
-const (
-	// A batch ends at so many records, or so many bytes of variables.
-	batchRecords, batchBytes = 2048, 1 << 20
-	// attemptFor is how long a write is repeated before its partition reports a problem.
-	attemptFor = 10 * time.Second
-)
+// A batch ends at so many records, or so many bytes of variables.
+const batchRecords, batchBytes = 2048, 1 << 20
 
 // pass sends a batch from the head of the queue, as far as that goes, and removes what is done.
 func (p *partition) pass(head []*entry) error {
-	routes := *p.routes.Load()
 	p.next = head[0].Offset
 	p.closeNote(head)
-	batch, err := p.plan(head, routes)
+	batch, latest, stoppedBy := p.plan(head)
 	if len(batch) == 0 {
-		return cmp.Or(p.commit(p.waiting), err)
+		return cmp.Or(p.commit(p.waiting), stoppedBy)
 	}
 	if p.note.SendingUpTo == 0 {
-		for _, e := range batch { // Offsets go back where Kafka has lost records.
-			p.note.SendingUpTo = max(p.note.SendingUpTo, e.Offset+1)
-		}
-		p.note.Since = time.Now().UTC().Truncate(time.Millisecond)
-		p.note.Starts = startsOf(routes)
+		p.note.open(batch, latest)
 	}
-	err = p.commit(p.waiting)
+	began := time.Now()
+	err := p.commit(p.waiting)
 	for _, wave := range waves(batch) {
-		if err == nil && p.stopping.Err() == nil {
-			err = p.sendAll(wave, routes)
+		if time.Since(began) > p.trustedWindow()/2 {
+			p.committedNext = -1 // It has been frozen. The next commit shows whether the partition is still its own.
+		} else if err == nil && p.stopping.Err() == nil {
+			err = p.sendAll(wave, latest)
 		}
 	}
 	p.settle(head)
@@ -51,30 +40,71 @@ func (p *partition) pass(head []*entry) error {
 	return err
 }
 
-// plan returns the batch: the entries that one note is to cover, up to one that stops the partition.
-func (p *partition) plan(head []*entry, routes []inbound.Route) (batch []*entry, stoppedBy error) {
+// routesAfter returns the routes once a read of the cluster has brought them up to date.
+func (p *partition) routesAfter(failure error) (*inbound.Routes, error) {
+	if failure != nil {
+		return nil, fmt.Errorf("it waits until it is known who wants its records: %w", failure)
+	}
+	if routes := p.routes.Load(); routes != nil {
+		return routes, nil
+	}
+	<-p.stopping.Done()
+	return nil, p.stopping.Err()
+}
+
+// plan returns the batch: the entries that one note is to cover, up to one that stops the partition. It goes by
+// the deployments as of a moment after they were fetched.
+func (p *partition) plan(head []*entry) (batch []*entry, latest *inbound.Routes, stoppedBy error) {
+	latest, stoppedBy = p.routesAfter(p.Refresh(p.stopping))
+	if stoppedBy == nil {
+		batch, stoppedBy = p.planBy(latest, head, false)
+	}
+	if len(batch) == 0 && errors.Is(stoppedBy, inbound.ErrOnlyDormant) {
+		latest, stoppedBy = p.routesAfter(p.Census(p.stopping))
+		if stoppedBy == nil {
+			batch, stoppedBy = p.planBy(latest, head, true)
+		}
+	}
+	return batch, latest, stoppedBy
+}
+
+// planBy plans what a note covers as that says, whatever has been deployed since. So each attempt makes the same writes.
+func (p *partition) planBy(latest *inbound.Routes, head []*entry, afterCensus bool) (batch []*entry, stoppedBy error) {
 	var bytes int
-	starts := startsOf(routes)
+	noted := latest.AsOf(p.note.Edition)
+	starts := startsOf(noted)
 	startsHaveChanged := p.note.Starts != "" && starts != "" && p.note.Starts != starts
 	for i, e := range head {
 		if bytes > batchBytes || p.note.SendingUpTo != 0 && e.Offset >= p.note.SendingUpTo {
 			return head[:i], nil
 		}
-		// What may have been stored is repeated as it was, whatever has been deployed since.
 		if !e.done && (e.sentSince.IsZero() || e.writes == nil) {
 			if !e.sentSince.IsZero() && startsHaveChanged && !p.AcceptRepeats {
 				return head[:i], p.mayRepeat(e, "and a deployment has since changed what it starts")
 			}
-			e.writes, e.bad = inbound.Plan(routes, &recordInput{Record: e.Record}, requestID(p.topicID, e.Record))
+			p.planEntry(e, noted, latest)
 		}
-		if !e.done && e.bad != nil && p.DeadLetterTopic == "" {
+		if !e.done && e.bad != nil && (p.DeadLetterTopic == "" || !afterCensus && errors.Is(e.bad, inbound.ErrOnlyDormant)) {
 			return head[:i], stoppedAt(e, e.bad)
 		}
 		for _, w := range e.writes {
-			bytes += len(w.Variables)
+			bytes += w.Size()
 		}
 	}
 	return head, nil
+}
+
+// planEntry turns to the latest routes only where the noted ones cannot have given the record an effect.
+func (p *partition) planEntry(e *entry, noted, latest *inbound.Routes) {
+	e.edition = noted.Edition
+	e.writes, e.bad = p.writesOf(e, noted)
+	if noted != latest && (e.needsLatest || len(e.writes) == 0) {
+		p.planEntry(e, latest, latest)
+	}
+}
+
+func (p *partition) writesOf(e *entry, routes *inbound.Routes) ([]inbound.Write, error) {
+	return routes.Plan(&recordInput{Record: e.Record}, requestID(p.topicID, e.Record), nil)
 }
 
 func stoppedAt(e *entry, why error) error {
@@ -116,79 +146,6 @@ func waves(batch []*entry) (waves [][]*entry) {
 	return waves
 }
 
-// sendAll sends a wave at once, and returns the failure of its first entry that is not done.
-func (p *partition) sendAll(wave []*entry, routes []inbound.Route) error {
-	ctx, cancel := context.WithTimeout(p.waiting, attemptFor)
-	defer cancel()
-	// A refusal may be due to a version that was deployed a moment ago, and then the record is not to blame.
-	routesAreLatest := sync.OnceValue(func() bool { return p.Refresh(ctx) == nil && slices.Equal(routes, *p.routes.Load()) })
-	failures := make([]error, len(wave))
-	var sending sync.WaitGroup
-	for i, e := range wave {
-		p.writing <- struct{}{}
-		sending.Go(func() {
-			defer func() { <-p.writing }()
-			failures[i] = p.send(ctx, e, routesAreLatest)
-			e.done = failures[i] == nil
-		})
-	}
-	sending.Wait()
-	return cmp.Or(failures...)
-}
-
-func (p *partition) send(ctx context.Context, e *entry, routesAreLatest func() bool) error {
-	if e.bad != nil {
-		return p.bury(ctx, e, e.bad)
-	}
-	attempt := ctx
-	if !e.sentSince.IsZero() {
-		if time.Since(e.sentSince) > p.trustedWindow() && !p.AcceptRepeats {
-			return p.mayRepeat(e, "and the cluster may have forgotten its request id")
-		}
-		attempt = client.InDoubt(ctx)
-	}
-	began := time.Now()
-	for i, w := range e.writes {
-		_, err := w.Send(attempt, p.Client)
-		if err == nil {
-			continue
-		}
-		if e.sentSince.IsZero() && (i > 0 || client.OutcomeOf(err) == client.Unknown) {
-			e.sentSince = began
-		}
-		if refusal, ok := errors.AsType[*client.Error](err); ok && inbound.IsBad(err) {
-			e.writes = nil
-			why := fmt.Errorf("%s: %s", refusal.Code, refusal.Detail)
-			if p.DeadLetterTopic != "" && routesAreLatest() {
-				return p.bury(ctx, e, why)
-			}
-			return stoppedAt(e, why)
-		}
-		return fmt.Errorf("the cluster has not taken offset %d yet: %w", e.Offset, err)
-	}
-	if len(e.writes) == 0 {
-		p.unmatched.Inc()
-	} else {
-		p.taken.Inc()
-	}
-	return nil
-}
-
-// trustedWindow leaves room for an attempt, and for the clocks of two connectors and a shard to differ.
-func (p *partition) trustedWindow() time.Duration {
-	return p.DedupWindow - min(p.DedupWindow/2, 10*time.Minute)
-}
-
-func (p *partition) bury(ctx context.Context, e *entry, why error) error {
-	reason := p.secrets.MaskText(why.Error())
-	if err := broker.Produce(ctx, p.side, deadLetter(e.Record, p.DeadLetterTopic, reason)); err != nil {
-		return fmt.Errorf("offset %d is bad, and cannot be written to the dead-letter topic: %w", e.Offset, err)
-	}
-	p.Board.Warn("a bad record went to the dead-letter topic", "of", p.name(), "offset", e.Offset, "why", reason)
-	p.Board.Counter(connector.KafkaInbound, "dead letter").Inc()
-	return nil
-}
-
 // settle moves the offset past the entries at the head that are done.
 func (p *partition) settle(head []*entry) {
 	count := 0
@@ -205,6 +162,6 @@ func (p *partition) settle(head []*entry) {
 func (p *partition) closeNote(rest []*entry) {
 	isTouched := func(e *entry) bool { return e.done || !e.sentSince.IsZero() }
 	if p.next >= p.note.SendingUpTo || p.next >= p.inherited.SendingUpTo && !slices.ContainsFunc(rest, isTouched) {
-		p.note = note{Topic: p.note.Topic, Partitions: p.note.Partitions}
+		p.note = note{Topic: p.note.Topic, Partitions: p.note.Partitions, Tenant: p.note.Tenant}
 	}
 }

@@ -4,15 +4,16 @@
 // the same key is acknowledged. So any number of consumers may send the same records, as after a crash or during a
 // rebalance, and the cluster takes each once and in order. That rests on two things: the cluster must still remember
 // the ids, and the record must be sent to the same process or message. A note beside the committed offset lets the
-// next owner of a partition check both. See note.
+// next owner of a partition check the first, and see to the second. See note.
+//
+// A commit holds for the whole group. So a subscription runs only while it has every element that may want its records.
 package consumer
 
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,13 +44,19 @@ type Config struct {
 	AcceptRepeats bool
 	// Refresh returns once Update has been told of all deployments that were acknowledged before.
 	Refresh func(context.Context) error
+	// Census returns once Update has been told of all versions that had instances before.
+	Census func(context.Context) error
+	// UpdateSoon asks for a call of Update, and does not wait for it.
+	UpdateSoon func()
 }
 
 // Consumers has a subscription for each topic and group that the deployed models name.
 type Consumers struct {
 	Config
-	subscriptions map[string]*subscription
-	running       sync.WaitGroup
+	subscriptions map[identity]*subscription
+	// probes are by their connection.
+	probes  map[string]*probe
+	running sync.WaitGroup
 }
 
 // New returns consumers of nothing.
@@ -67,9 +74,12 @@ type subscription struct {
 	*Config
 	settings
 	topic, group string
-	secrets      *guard.Use
-	routes       atomic.Pointer[[]inbound.Route]
-	stop         context.CancelFunc
+	// formerGroup, if not empty, is the name that an earlier release gave the group.
+	formerGroup string
+	secrets     *guard.Use
+	// routes is nil once the subscription is to stop.
+	routes atomic.Pointer[inbound.Routes]
+	stop   context.CancelFunc
 	// missedTopic says that the topic has been seen not to exist, so all its records are newer than the subscription.
 	missedTopic      atomic.Bool
 	taken, unmatched prometheus.Counter
@@ -79,68 +89,118 @@ func (s *subscription) name() string {
 	return s.secrets.MaskText(fmt.Sprintf("the topic %s in the group %s", s.topic, s.group))
 }
 
-// Update runs the subscriptions of the routes, which come newest first, and returns the routes' problems. Calls must not overlap.
-func (c *Consumers) Update(routes []inbound.Route) (problems map[string]error) {
-	problems = map[string]error{}
-	wanted := map[string]*subscription{}
-	routesOf := map[string][]inbound.Route{}
-	var broken []inbound.Route
-	for _, route := range routes {
-		s, err := c.subscriptionOf(route)
-		if err != nil {
-			problems[route.String()] = err
-			broken = append(broken, route)
-			continue
-		}
-		identity := fmt.Sprintf("%q %q %q", s.Servers(), s.topic, s.group)
-		wanted[identity] = cmp.Or(wanted[identity], s)
-		routesOf[identity] = inbound.Join(routesOf[identity], route)
-	}
-	// The records for a broken element would be passed over by the others of its topic.
-	maps.DeleteFunc(wanted, func(identity string, _ *subscription) bool { return sharesTopic(routesOf[identity], broken) })
+// An identity is a subscription as Kafka knows it.
+type identity struct{ cluster, topic, group string }
 
-	for identity, running := range c.subscriptions {
-		if s := wanted[identity]; s != nil && s.Connection() == running.Connection() && s.AutoOffsetReset == running.AutoOffsetReset {
-			wanted[identity] = running
+// A source is a route and where its records come from, as far as that is known.
+type source struct {
+	inbound.Route
+	*subscription
+	cluster clusterID
+	problem error
+}
+
+// trouble returns why the source cannot be consumed.
+func (s *source) trouble() error { return cmp.Or(s.problem, s.cluster.err) }
+
+// Update runs the subscriptions of the routes, which come by rank, and returns the routes' problems. Calls must not overlap.
+func (c *Consumers) Update(routes []inbound.Route) (problems map[string]error) {
+	var sources []*source
+	for _, route := range routes {
+		sources = append(sources, c.sourceOf(route))
+	}
+	c.identify(sources)
+	problems = map[string]error{}
+	wanted := map[identity]*subscription{}
+	for _, s := range sources {
+		switch id := (identity{s.cluster.id, s.topic, s.group}); {
+		case !s.IsLive() || s.trouble() == errNotAskedYet:
+		case s.trouble() != nil:
+			problems[s.Route.String()] = s.secrets.MaskError(s.trouble())
+		default:
+			wanted[id] = cmp.Or(wanted[id], s.subscription)
+		}
+	}
+	for id, s := range wanted {
+		routes, missing := id.routesAmong(sources)
+		s.routes.Store(routes)
+		if missing != nil {
+			delete(wanted, id)
+		}
+		if missing != nil && missing.trouble() != errNotAskedYet {
+			problems["consuming "+s.name()] = fmt.Errorf("it waits until %s works, which may want the same records", missing.Route)
+		}
+	}
+	c.replace(wanted)
+	return problems
+}
+
+// routesAmong returns the routes of a subscription, or else a source without which it must not run.
+func (id identity) routesAmong(sources []*source) (_ *inbound.Routes, missing *source) {
+	var routes []inbound.Route
+	for _, s := range sources {
+		knowsTopic := s.topic != "" && guard.IsKnown(s.topic)
+		route := s.Route
+		route.Bystander = s.group != id.group && guard.IsKnown(s.group)
+		isPlaced := knowsTopic && guard.IsKnown(s.group) && s.trouble() != errNotAskedYet
+		switch {
+		case knowsTopic && s.topic != id.topic, s.cluster.id != "" && s.cluster.id != id.cluster:
+		case s.Problem != nil && s.Standing != inbound.Latest: // Nothing can mend it.
+		// An older version needs no connection of its own. Its brokers or its password may be gone for good.
+		case !route.Bystander && s.IsLive() && (!isPlaced || s.Standing == inbound.Latest && s.trouble() != nil):
+			return nil, s
+		case knowsTopic && s.Problem == nil:
+			routes = append(routes, route)
+		}
+	}
+	return inbound.Gather(routes), nil
+}
+
+// replace keeps the subscriptions that need only other routes, and stops or starts the rest.
+func (c *Consumers) replace(wanted map[identity]*subscription) {
+	for id, running := range c.subscriptions {
+		if s := wanted[id]; s != nil && s.Connection() == running.Connection() && s.AutoOffsetReset == running.AutoOffsetReset {
+			running.routes.Store(s.routes.Load())
+			wanted[id] = running
 		} else {
+			running.routes.Store(nil)
 			running.stop()
 		}
 	}
-	for identity, s := range wanted {
-		s.routes.Store(new(routesOf[identity]))
+	for _, s := range wanted {
 		if s.stop == nil {
+			s.taken = c.Board.Counter(connector.KafkaInbound, "taken")
+			s.unmatched = c.Board.Counter(connector.KafkaInbound, "unmatched")
 			var ctx context.Context
 			ctx, s.stop = context.WithCancel(context.Background())
 			c.running.Go(func() { s.run(ctx) })
 		}
 	}
 	c.subscriptions = wanted
-	return problems
 }
 
-func sharesTopic(routes, broken []inbound.Route) bool {
-	return slices.ContainsFunc(broken, func(b inbound.Route) bool {
-		return !b.Superseded && slices.ContainsFunc(routes, func(r inbound.Route) bool {
-			return r.Definition.ProcessID == b.Definition.ProcessID && r.Source["topic.topicName"].Source == b.Source["topic.topicName"].Source
-		})
-	})
-}
-
-func (c *Consumers) subscriptionOf(route inbound.Route) (*subscription, error) {
-	s := &subscription{Config: &c.Config, secrets: c.Secrets.Use()}
-	s.taken = c.Board.Counter(connector.KafkaInbound, "taken")
-	s.unmatched = c.Board.Counter(connector.KafkaInbound, "unmatched")
-	err := cmp.Or(route.Problem, s.secrets.Constants(route.Source, &s.settings))
-	if err == nil {
-		_, err = s.Options(c.Hosts.Check)
+func (c *Consumers) sourceOf(route inbound.Route) *source {
+	s := &source{Route: route, subscription: &subscription{Config: &c.Config, secrets: c.Secrets.Use()}}
+	s.problem = cmp.Or(route.Problem, s.secrets.Constants(route.Source, &s.settings))
+	if s.problem == nil && route.IsLive() {
+		_, s.problem = s.Options(c.Hosts.Check)
 	}
 	s.topic = string(s.Topic.TopicName)
-	s.group = s.Property("group.id", cmp.Or(s.GroupID, guard.Word("kafka-inbound-connector-"+route.Definition.ProcessID)))
-	if err == nil && s.topic == c.DeadLetterTopic {
+	if s.problem == nil && s.topic == "" {
+		s.problem = errors.New("the topic's name is empty: give one")
+	}
+	s.group = s.Property("group.id", s.GroupID)
+	if shared := "kafka-inbound-connector-" + route.Definition.ProcessID; s.group == "" {
+		s.group = c.ofTenant(shared)
+		if s.group != shared {
+			s.formerGroup = shared
+		}
+	}
+	if s.topic == c.DeadLetterTopic {
 		s.Config = new(c.Config)
 		s.DeadLetterTopic = "" // Its bad records would go round for ever.
 	}
-	return s, s.secrets.MaskError(err)
+	return s
 }
 
 // Close returns once all subscriptions have committed what they can and left their groups.

@@ -27,8 +27,26 @@ type note struct {
 	// The records from the committed offset on, and before SendingUpTo, may have been sent. None was before Since.
 	SendingUpTo int64     `json:"sendingUpTo,omitempty"`
 	Since       time.Time `json:"since,omitzero"`
-	// Starts is what startsOf gave for the routes of those records.
-	Starts string `json:"starts,omitempty"`
+	// Edition is that of the routes of those records. Starts is what startsOf gave for them, and stands in where the
+	// edition is missing or, after a restore, names other models.
+	Edition string `json:"edition,omitempty"`
+	Starts  string `json:"starts,omitempty"`
+	// Tenant is whose models consume the partition. Earlier releases wrote neither it nor Edition.
+	Tenant string `json:"tenant,omitempty"`
+}
+
+// longestEdition keeps a note within the 4 KiB that brokers allow by default.
+const longestEdition = 3 << 10
+
+func (n *note) open(batch []*entry, routes *inbound.Routes) {
+	for _, e := range batch { // Offsets go back where Kafka has lost records.
+		n.SendingUpTo = max(n.SendingUpTo, e.Offset+1)
+	}
+	n.Since = time.Now().UTC().Truncate(time.Millisecond)
+	n.Starts = startsOf(routes)
+	if len(routes.Edition) <= longestEdition {
+		n.Edition = routes.Edition
+	}
 }
 
 // noteOf takes metadata that is no note, such as that of another program, for an empty one.
@@ -41,10 +59,10 @@ func noteOf(metadata *string) (n note) {
 
 // startsOf sums up where routes start instances. The cluster scopes a request id by the process, or by the message's name
 // and key. So if those change, it does not recognise a repeat, and starts a second instance.
-func startsOf(routes []inbound.Route) string {
+func startsOf(routes *inbound.Routes) string {
 	var targets []string
-	for _, r := range routes {
-		if r.Starts {
+	for _, r := range routes.All {
+		if r.Starts && r.Standing == inbound.Latest && !r.Bystander {
 			targets = append(targets, fmt.Sprintf("%q %q %v %v", r.Definition.ProcessID, r.Message, r.CorrelationKey, r.MessageID))
 		}
 	}

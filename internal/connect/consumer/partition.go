@@ -29,7 +29,9 @@ type entry struct {
 	// writes are those that it was last planned to lead to, unless it is bad.
 	writes []inbound.Write
 	bad    error
-	done   bool
+	// edition is that of the routes by which it was planned. needsLatest says that what those made of it was refused.
+	edition           string
+	needsLatest, done bool
 	// sentSince, unless zero, is the earliest time at which it may have taken effect.
 	sentSince time.Time
 }
@@ -80,15 +82,16 @@ func (p *partition) name() string {
 	return fmt.Sprintf("partition %d of %s", p.number, p.session.name())
 }
 
-// startOver forgets an offset that belongs to an earlier topic of the same name.
-func (p *partition) startOver() {
-	p.next = -1
-	p.note = note{}
-	p.inherited = note{}
+// startFrom replaces what the group has committed.
+func (p *partition) startFrom(offset int64, n note) {
+	p.next = offset
+	p.note = n
+	p.inherited = n
 }
 
 func (p *partition) start() {
 	p.note.Topic = p.topicID.String()
+	p.note.Tenant = p.tenant()
 	p.note.Partitions = cmp.Or(p.note.Partitions, p.partitionCount)
 	p.fetchedTo = p.next
 	p.ended.Go(p.run)

@@ -1,7 +1,6 @@
 package consumer
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"regexp"
@@ -40,7 +39,7 @@ type recordInput struct {
 	*kgo.Record
 	value  []byte
 	isText bool
-	// unreadable is set once something has been read that no variable can hold.
+	// unreadable is set once an expression has read something that no variable can hold.
 	unreadable error
 }
 
@@ -50,6 +49,7 @@ var (
 )
 
 func (in *recordInput) Eval(e *feel.Expression) (feel.Value, error) {
+	in.unreadable = nil
 	result, _, err := e.Eval(in, time.Now())
 	if in.isText && readsMembers.MatchString(e.String()) { // All of them would be null, and nobody would notice.
 		return nil, errors.New("the record's value is not valid JSON")
@@ -57,12 +57,18 @@ func (in *recordInput) Eval(e *feel.Expression) (feel.Value, error) {
 	return result, errors.Join(err, in.unreadable)
 }
 
-func (in *recordInput) Whole() (doc []byte, err error) {
+func (in *recordInput) Whole() ([]byte, error) {
+	in.unreadable = nil
+	doc := in.document()
+	return doc, in.unreadable
+}
+
+func (in *recordInput) document() (doc []byte) {
 	for _, name := range recordNames {
 		value, _ := in.Variable(name)
 		doc = variables.Append(doc, []byte(name), value)
 	}
-	return doc, in.unreadable
+	return doc
 }
 
 func (in *recordInput) Variable(name string) ([]byte, bool) {
@@ -74,15 +80,13 @@ func (in *recordInput) Variable(name string) ([]byte, bool) {
 	case "value":
 		return in.parsedValue(), true
 	case "response":
-		doc, _ := in.Whole() // Its error is kept.
-		return doc, true
+		return in.document(), true
 	case "headers":
 		headers := map[string]string{}
 		for _, header := range in.Headers {
 			headers[header.Key] = strings.ToValidUTF8(string(header.Value), "\uFFFD")
 		}
-		doc, _ := json.Marshal(headers)
-		return doc, true
+		return inbound.JSON(headers), true
 	}
 	return nil, false
 }
@@ -91,7 +95,7 @@ func (in *recordInput) parsedValue() []byte {
 	switch {
 	case in.value != nil:
 	case in.Value == nil || !utf8.Valid(in.Value):
-		in.value = in.text("value", in.Value)
+		return in.text("value", in.Value)
 	default:
 		value, isJSON := inbound.JSONOrText(in.Value)
 		in.value = value

@@ -15,8 +15,10 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/millrace-io/millrace/internal/connect/broker"
+	"github.com/millrace-io/millrace/internal/connect/guard"
 )
 
 const (
@@ -47,6 +49,10 @@ type session struct {
 	member, side *kgo.Client
 	queued       atomic.Int64
 	writing      chan struct{}
+	burying      *semaphore.Weighted
+	ration       *ration
+	// end stops the polling.
+	end context.CancelCauseFunc
 
 	mu         sync.Mutex
 	partitions map[int32]*partition
@@ -55,7 +61,7 @@ type session struct {
 func (s *subscription) run(ctx context.Context) {
 	defer s.Board.Report(s.name(), nil)
 	for {
-		err := (&session{subscription: s, writing: make(chan struct{}, writesAtOnce), partitions: map[int32]*partition{}}).run(ctx)
+		err := (&session{subscription: s, writing: make(chan struct{}, writesAtOnce), burying: semaphore.NewWeighted(buryingBytes), partitions: map[int32]*partition{}}).run(ctx)
 		if ctx.Err() != nil {
 			return
 		}
@@ -75,16 +81,23 @@ func (s *session) run(ctx context.Context) error {
 	}
 	clients, abandon := context.WithCancel(context.Background())
 	defer abandon()
-	options = append(options, kgo.WithContext(clients))
-	s.side, err = kgo.NewClient(slices.Concat(options, broker.ProducerOptions())...)
+	options = append(options, kgo.WithContext(clients), kgo.MaxDecompressBatchBytes(unpackedBytes), kgo.ClientID(s.Property("client.id", guard.Word(s.ofTenant(defaultClientID)))))
+	s.side, err = kgo.NewClient(slices.Concat(options, broker.ProducerOptions(), []kgo.Opt{kgo.ProducerBatchMaxBytes(unpackedBytes + buryingBytes)})...)
 	if err != nil {
 		return err
 	}
 	defer broker.CloseWith(clients, s.side)()
 	s.topicID, s.partitionCount, err = s.lookUpTopic(ctx)
+	if err == nil {
+		err = s.checkGroupIsOurs(ctx)
+	}
 	if err != nil {
 		return err
 	}
+	polling, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	s.end = stop
+	s.ration = &ration{Decompressor: s.side.OptValue(kgo.WithDecompressor).(kgo.Decompressor), byPartition: map[int32]int{}}
 	s.mu.Lock() // The callbacks may come before NewClient has returned.
 	s.member, err = kgo.NewClient(slices.Concat(options, s.memberOptions())...)
 	s.mu.Unlock()
@@ -93,7 +106,6 @@ func (s *session) run(ctx context.Context) error {
 	}
 	s.Board.Info("consuming", "what", s.name())
 
-	polling, stop := context.WithCancelCause(ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() { stop(s.watchTopic(polling)) })
 	for polling.Err() == nil {
@@ -115,7 +127,7 @@ func (s *session) memberOptions() []kgo.Opt {
 	}
 	return []kgo.Opt{
 		kgo.ConsumerGroup(s.group), kgo.ConsumeTopics(s.topic), kgo.DisableAutoCommit(), kgo.BlockRebalanceOnPoll(), kgo.ConsumeStartOffset(start),
-		kgo.FetchMaxBytes(fetchBytes), kgo.FetchMaxPartitionBytes(partitionFetchBytes), kgo.MaxDecompressBatchBytes(unpackedBytes),
+		kgo.FetchMaxBytes(fetchBytes), kgo.FetchMaxPartitionBytes(partitionFetchBytes), kgo.WithDecompressor(s.ration), kgo.WithHooks(s.ration),
 		kgo.FetchMaxWait(fetchWait), kgo.MaxConcurrentFetches(8), kgo.MetadataMaxAge(30 * time.Second),
 		kgo.OnOffsetsFetched(s.readNotes), kgo.AdjustFetchOffsetsFn(s.begin),
 		kgo.OnPartitionsRevoked(func(_ context.Context, _ *kgo.Client, revoked map[string][]int32) {
@@ -175,6 +187,7 @@ func (s *session) poll(ctx context.Context) (err error) {
 	}
 	fetches := s.member.PollFetches(ctx)
 	defer s.member.AllowRebalance()
+	s.ration.renew()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	fetches.EachTopic(func(topic kgo.FetchTopic) {
@@ -186,6 +199,7 @@ func (s *session) poll(ctx context.Context) (err error) {
 		for _, fetched := range topic.Partitions {
 			p := s.partitions[fetched.Partition]
 			switch _, isLoss := errors.AsType[*kgo.ErrDataLoss](fetched.Err); {
+			case errors.Is(fetched.Err, errRationed):
 			case isLoss:
 				s.Board.Error("Kafka has lost records", "of", s.name(), "error", s.secrets.MaskError(fetched.Err))
 			case p != nil && topic.Topic != "":
@@ -218,16 +232,35 @@ func (s *session) readNotes(_ context.Context, _ *kgo.Client, committed *kmsg.Of
 
 // begin starts the partitions, and corrects where they are read from.
 func (s *session) begin(ctx context.Context, offsets map[string]map[int32]kgo.Offset) (map[string]map[int32]kgo.Offset, error) {
+	if err := s.checkGroupIsOurs(ctx); err != nil {
+		if ctx.Err() == nil { // Otherwise the group is only being rebalanced again.
+			s.end(err)
+		}
+		return nil, err
+	}
+	s.report(s.name(), nil)
+	former := sync.OnceValues(func() (map[int32]kadm.OffsetResponse, error) { return s.formerOffsets(ctx) })
 	latest := sync.OnceValues(func() (map[int32]int64, error) { return s.latestStarts(ctx) })
 	for number := range offsets[s.topic] {
 		s.mu.Lock()
 		p := s.partitions[number]
 		s.mu.Unlock()
-		switch {
-		case p == nil:
+		if p == nil {
 			return nil, fmt.Errorf("the broker gave no offset for partition %d", number)
+		}
+		if p.next < 0 {
+			left, err := former()
+			if err != nil {
+				return nil, err
+			}
+			if offset, found := left[number]; found {
+				p.startFrom(offset.At, noteOf(&offset.Metadata))
+				offsets[s.topic][number] = kgo.NewOffset().At(offset.At)
+			}
+		}
+		switch {
 		case p.note.Topic != "" && p.note.Topic != s.topicID.String():
-			p.startOver()
+			p.startFrom(-1, note{}) // The offset belongs to an earlier topic of the same name.
 			offsets[s.topic][number] = kgo.NewOffset().AtStart()
 		case p.next < 0 && s.offsetReset() == "latest" && !s.missedTopic.Load():
 			// The place is fixed and committed now. Otherwise the next owner would begin at a later end.

@@ -66,7 +66,7 @@ func TestMaskingKeepsJSONValidAndShortValuesAlone(t *testing.T) {
 	for _, secret := range []string{`pa"ss word`, "123456", "42"} {
 		u.Hide(secret)
 	}
-	require.Equal(t, `{"a":"x *** ***","***":[123456,"42"]}`, string(u.MaskJSON([]byte(`{"a":"x p\u0061\"ss word pa%22ss+word","123456":[123456,"42"]}`))))
+	require.Equal(t, `{"a":"x *** ***","***":["***","42"]}`, string(u.MaskJSON([]byte(`{"a":"x p\u0061\"ss word pa%22ss+word","123456":[123456,"42"]}`), connector.Result{})))
 	require.Equal(t, "*** ***", u.MaskText(`42 pa%22ss%20word`))
 }
 
@@ -99,7 +99,7 @@ func TestOnlyTheModelCanMentionASecret(t *testing.T) {
 		`"{{secrets." + half`:                `"{{secrets.A}}"`,
 		`"{{secrets.A}}" + missing`:          `null`,
 		`if yes then v else "{{secrets.A}}"`: `"{{secrets.A}}"`,
-		`if yes then {a: "{{secrets.A}}"} else {a: v}`:             `{"a":"opened"}`,
+		`if yes then {a: "{{secrets.A}}"} else {a: half}`:          `{"a":"opened"}`,
 		`{z: v, a: "{{secrets.A}}", l: [v, "{{secrets.A}}", 1]}`:   `{"z":"{{secrets.A}}","a":"opened","l":["{{secrets.A}}","opened",1]}`,
 		`{f: function(x) x, a: f(v) + "{{secrets.A}}" + f("!")}.a`: `"{{secrets.A}}{{secrets.A}}!"`,
 	} {
@@ -107,6 +107,8 @@ func TestOnlyTheModelCanMentionASecret(t *testing.T) {
 		require.NoError(t, err, source)
 		require.Equal(t, want, got, source)
 	}
+	_, err := filled(t, `if yes then {a: "{{secrets.A}}"} else {a: v}`, map[string]any{"v": "{{secrets.A}}", "yes": false}, data)
+	require.ErrorIs(t, err, errAmbiguous)
 }
 
 func TestDataComesThroughUnchangedWhateverItHolds(t *testing.T) {

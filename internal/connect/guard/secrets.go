@@ -21,12 +21,8 @@ import (
 const (
 	// environmentPrefix keeps a model from reading the rest of the environment, which has the cluster's token.
 	environmentPrefix = "SECRET_"
-	mask              = "***"
 	// blanks are dropped from the end of a secret, where editors and shells leave them.
 	blanks = " \t\r\n"
-	// shortestMasked is the least length of a secret that is looked for in variables. A shorter one, such as an account's
-	// number, would be found where it does not stand, and the mask would change data.
-	shortestMasked = 6
 )
 
 var secretName = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]*$`)
@@ -94,50 +90,6 @@ func (u *Use) piecesOf(written string) (pieces []Piece, err error) {
 		from = mark[1]
 	}
 	return append(pieces, Piece{written[from:], Written}), nil
-}
-
-func (u *Use) masked(text string, shortest int) string {
-	for _, secret := range u.hidden {
-		if len(secret) >= shortest {
-			text = strings.ReplaceAll(text, secret, mask)
-		}
-	}
-	return text
-}
-
-// MaskText masks the secrets in a message.
-func (u *Use) MaskText(text string) string { return u.masked(text, 1) }
-
-// MaskError returns an error that is fit for a log, and wraps nothing.
-func (u *Use) MaskError(err error) error {
-	if err == nil {
-		return nil
-	}
-	return errors.New(u.MaskText(err.Error()))
-}
-
-// MaskJSON masks the secrets in the strings of a document.
-func (u *Use) MaskJSON(doc []byte) []byte {
-	if !u.Any() {
-		return doc
-	}
-	masked, _ := mapStrings(doc, func(text string) (string, error) { return u.masked(text, shortestMasked), nil })
-	return masked
-}
-
-// mapStrings changes each string of valid JSON, names included.
-func mapStrings(doc []byte, change func(string) (string, error)) (out []byte, err error) {
-	for at := slices.Index(doc, '"'); at >= 0; at = slices.Index(doc, '"') {
-		end := variables.StringEnd(doc, at)
-		text, _ := Text(doc[at:end])
-		text, err = change(text)
-		if err != nil {
-			return nil, err
-		}
-		out = variables.AppendString(append(out, doc[:at]...), []byte(text))
-		doc = doc[end:]
-	}
-	return append(out, doc...), nil
 }
 
 // Text returns the string that a JSON value is. Any other value comes back as it is spelled, and null as "".

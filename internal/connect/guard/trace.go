@@ -1,9 +1,12 @@
 package guard
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/model/connector"
@@ -38,134 +41,210 @@ func join(pieces []Piece) string {
 }
 
 var (
-	errAmbiguous = errors.New("it cannot be told where its variables begin and end, since they have changed or are hidden by an input of the same name: " +
-		"compute each in an input of its own")
-	errForeign = errors.New("it mentions a secret but is not what the model makes of it, as after a migration: activate the element again")
+	errAmbiguous = errors.New("it cannot be told which of its parts came from variables, since those have changed or are hidden by an input of the same name: " +
+		"compute each in an input of its own, or activate the element again")
+	errForeign = errors.New("it is not what the model makes of it, as after a migration: activate the element again")
 )
 
-// Trace divides the text of an input by origin, and fills in the secrets of the written pieces alone.
-//
-// The engine has evaluated the input and kept only the result, in which a mark that a variable has brought in looks
-// like the model's own. So the result is laid over the expression's outline. Evaluating the expression again would
-// not do, because its variables may have changed since. They are only asked where the outline fits in several ways.
-func (u *Use) Trace(outline feel.Outline, text string, scope feel.Scope) ([]Piece, error) {
-	for _, otherBranches := range []bool{false, true} {
-		t := tracer{scope: scope, otherBranches: otherBranches, written: []string{""}}
-		t.flatten(outline)
-		data, err := t.cut(text)
-		if err != nil {
-			return nil, err
-		}
-		if data != nil {
-			return u.interleave(t.written, data)
-		}
-	}
-	if mentionsSecret(outline) && connector.SecretMark.MatchString(text) {
-		return nil, errForeign
-	}
-	return []Piece{{text, Data}}, nil // An operator has set the variable.
+// maxReadings bounds those of one text. Beyond it, only the branches that the variables lead to now are followed.
+const maxReadings = 256
+
+// A reading is one way in which the model may have made a value. It has one branch of each choice.
+type reading struct {
+	// parts are joined by +.
+	parts []part
+	// strays says that a condition now leads to another branch, and outdated that a computed part now gives another value.
+	strays, outdated bool
 }
 
-func (u *Use) interleave(written, data []string) (pieces []Piece, err error) {
-	for i, text := range written {
-		filled, err := u.piecesOf(text)
-		if err != nil {
-			return nil, err
+type part struct {
+	feel.Outline
+	// now returns the JSON that a computed part gives now, or nil if that says nothing of what it gave.
+	now func() []byte
+}
+
+// readingsOf returns the ways in which an outline continues some readings.
+func readingsOf(o feel.Outline, scope feel.Scope, begun []reading) []reading {
+	now := sync.OnceValue(func() []byte { return valueNow(o, scope) })
+	switch o.Form {
+	case feel.Sum:
+		for _, operand := range o.Parts {
+			begun = readingsOf(operand, scope, begun)
 		}
-		pieces = append(pieces, filled...)
-		if i < len(data) {
-			pieces = append(pieces, Piece{data[i], Data})
+		return begun
+	case feel.Choice:
+		var all []reading
+		for i, branch := range o.Parts {
+			strays := now() != nil && (string(now()) == "true") != (i == 0)
+			for _, r := range readingsOf(branch, scope, begun) {
+				r.strays = r.strays || strays
+				all = append(all, r)
+			}
+		}
+		if len(all) > maxReadings {
+			all = slices.DeleteFunc(all, func(r reading) bool { return r.strays })
+		}
+		if len(all) > maxReadings {
+			return nil
+		}
+		return all
+	}
+	continued := slices.Clone(begun)
+	for i := range continued {
+		continued[i].parts = append(slices.Clip(continued[i].parts), part{o, now})
+	}
+	return continued
+}
+
+func valueNow(o feel.Outline, scope feel.Scope) []byte {
+	if o.Alone == nil || o.Alone() == nil || len(o.Alone().Variables()) == 0 {
+		return nil
+	}
+	at := func(now time.Time) []byte {
+		value, _, _ := o.Alone().Eval(scope, now) // One that fails gives null.
+		doc, _ := feel.AppendJSON(nil, value)     // One that is no JSON is no help.
+		return doc
+	}
+	if value := at(time.Now()); bytes.Equal(value, at(time.Unix(0, 0))) {
+		return value
+	}
+	return nil
+}
+
+// Trace divides the text of an input by origin, fills in the secrets of the written pieces alone, and returns what
+// render makes of the pieces.
+//
+// The engine has evaluated the input and kept only the result, in which a mark that a variable has brought in looks
+// like the model's own. So the result is laid over the expression's outline, in each way that fits. If all of those
+// come to the same, the origin does not matter. Otherwise the present variables must account for the whole text, so that
+// the call is the one that the model would make of them, and must not account for it with fewer secrets too.
+func (u *Use) Trace(outline feel.Outline, text string, scope feel.Scope, render func([]Piece) (string, error)) (string, error) {
+	return u.trace(readingsOf(outline, scope, make([]reading, 1)), text, render)
+}
+
+func (u *Use) trace(readings []reading, text string, render func([]Piece) (string, error)) (string, error) {
+	possible := u.outcomes(readings, text, false, render)
+	if len(possible) == 0 {
+		return "", errForeign
+	}
+	if agree(possible) {
+		return possible[0].text, possible[0].err
+	}
+	accounted := u.outcomes(readings, text, true, render)
+	present := slices.DeleteFunc(slices.Clone(accounted), func(o outcome) bool { return o.strays })
+	if len(present) == 0 || !agree(present) || slices.ContainsFunc(accounted, func(o outcome) bool { return o.secrets < present[0].secrets }) {
+		return "", errAmbiguous
+	}
+	return present[0].text, present[0].err
+}
+
+// An outcome is what one division of a text comes to.
+type outcome struct {
+	text    string
+	err     error
+	secrets int
+	strays  bool
+}
+
+func agree(all []outcome) bool {
+	return !slices.ContainsFunc(all, func(o outcome) bool { return o.text != all[0].text || (o.err == nil) != (all[0].err == nil) })
+}
+
+// outcomes has two for each reading that fits: with its written parts as far left as they go, and as far right.
+func (u *Use) outcomes(readings []reading, text string, byVariables bool, render func([]Piece) (string, error)) (all []outcome) {
+	for _, r := range readings {
+		for _, fromLeft := range []bool{true, false} {
+			divided, fits := r.divide(text, byVariables, fromLeft)
+			if !fits || byVariables && r.outdated {
+				break
+			}
+			o := outcome{strays: r.strays}
+			var pieces []Piece
+			pieces, o.secrets, o.err = u.fillWritten(divided)
+			if o.err == nil {
+				o.text, o.err = render(pieces)
+			}
+			all = append(all, o)
 		}
 	}
-	return pieces, nil
+	return all
+}
+
+func (u *Use) fillWritten(divided []Piece) (pieces []Piece, marks int, failure error) {
+	for _, p := range divided {
+		if p.Origin != Written {
+			pieces = append(pieces, p)
+			continue
+		}
+		filled, err := u.piecesOf(p.Text)
+		pieces = append(pieces, filled...)
+		marks += len(connector.SecretMark.FindAllStringIndex(p.Text, -1))
+		failure = cmp.Or(failure, err)
+	}
+	return pieces, marks, failure
+}
+
+// divide cuts a text into the reading's parts. With byVariables, each computed part must be what it gives now, if that is known.
+func (r reading) divide(text string, byVariables, fromLeft bool) (pieces []Piece, fits bool) {
+	var open []int
+	between := []string{""}
+	for _, p := range r.parts {
+		piece := Piece{p.Text, Written}
+		isFixed := p.Form == feel.Written
+		if !isFixed {
+			piece.Origin = Data
+		}
+		if !isFixed && byVariables && p.now() != nil {
+			piece.Text, isFixed = Text(p.now())
+			if !isFixed {
+				return nil, false
+			}
+		}
+		between[len(between)-1] += piece.Text
+		if !isFixed {
+			open = append(open, len(pieces))
+			between = append(between, "")
+		}
+		if last := len(pieces) - 1; last >= 0 && pieces[last].Origin == Written && piece.Origin == Written {
+			pieces[last].Text += piece.Text
+		} else {
+			pieces = append(pieces, piece)
+		}
+	}
+	gaps, fits := gapsOf(text, between, fromLeft)
+	for i, gap := range gaps {
+		pieces[open[i]].Text = gap
+	}
+	return pieces, fits
+}
+
+// gapsOf returns what a text has apart from some fixed parts, of which it begins with the first and ends with the last.
+func gapsOf(text string, fixed []string, fromLeft bool) (gaps []string, fits bool) {
+	last := len(fixed) - 1
+	if last == 0 {
+		return nil, text == fixed[0]
+	}
+	rest, begins := strings.CutPrefix(text, fixed[0])
+	rest, fits = strings.CutSuffix(rest, fixed[last])
+	gaps = make([]string, last)
+	for i := 1; i < last && fits; i++ {
+		if fromLeft {
+			gaps[i-1], rest, fits = strings.Cut(rest, fixed[i])
+		} else if at := strings.LastIndex(rest, fixed[last-i]); at >= 0 {
+			gaps[last-i] = rest[at+len(fixed[last-i]):]
+			rest = rest[:at]
+		} else {
+			fits = false
+		}
+	}
+	if fromLeft {
+		gaps[last-1] = rest
+	} else {
+		gaps[0] = rest
+	}
+	return gaps, begins && fits
 }
 
 func mentionsSecret(o feel.Outline) bool {
 	return connector.SecretMark.MatchString(o.Text) || slices.ContainsFunc(o.Parts, mentionsSecret)
-}
-
-// A tracer has an expression as written[0] + computed[0] + written[1] + … + written[n].
-type tracer struct {
-	scope feel.Scope
-	// otherBranches has it take the branches that the variables no longer lead to.
-	otherBranches bool
-	written       []string
-	computed      []feel.Outline
-}
-
-func (t *tracer) flatten(o feel.Outline) {
-	switch o.Form {
-	case feel.Written:
-		t.written[len(t.written)-1] += o.Text
-	case feel.Sum:
-		t.flatten(o.Parts[0])
-		t.flatten(o.Parts[1])
-	case feel.Choice:
-		t.flatten(t.branch(o))
-	default:
-		t.computed = append(t.computed, o)
-		t.written = append(t.written, "")
-	}
-}
-
-func (t *tracer) branch(choice feel.Outline) feel.Outline {
-	if holds := t.valueNow(choice) == true; holds != t.otherBranches {
-		return choice.Parts[0]
-	}
-	return choice.Parts[1]
-}
-
-func (t *tracer) valueNow(o feel.Outline) feel.Value {
-	if o.Alone == nil || o.Alone() == nil {
-		return nil
-	}
-	value, _, _ := o.Alone().Eval(t.scope, time.Now()) // One that fails is no help, like one that has changed.
-	return value
-}
-
-// cut returns what each computed part has given, or nil if the text does not fit.
-func (t *tracer) cut(text string) ([]string, error) {
-	last := len(t.computed)
-	data := make([]string, last)
-	rest, begins := strings.CutPrefix(text, t.written[0])
-	if !begins || last == 0 && rest != "" {
-		return nil, nil
-	}
-	if last == 0 {
-		return data, nil
-	}
-	rest, ends := strings.CutSuffix(rest, t.written[last])
-	if !ends {
-		return nil, nil
-	}
-	for i := last - 1; i > 0; i-- {
-		at, err := t.find(i, rest)
-		if at < 0 {
-			return nil, err
-		}
-		data[i] = rest[at+len(t.written[i]):]
-		rest = rest[:at]
-	}
-	data[0] = rest
-	return data, nil
-}
-
-// find returns where written[i] stands in the text from computed[0] to computed[i], or -1.
-func (t *tracer) find(i int, text string) (int, error) {
-	between := t.written[i]
-	if first := strings.Index(text, between); first == strings.LastIndex(text, between) {
-		return first, nil
-	}
-	if after, ok := t.valueNow(t.computed[i]).(string); ok && strings.HasSuffix(text, between+after) {
-		return len(text) - len(between+after), nil
-	}
-	var before string
-	for j := range i {
-		value, _ := t.valueNow(t.computed[j]).(string)
-		before += value + t.written[j+1]
-	}
-	if strings.HasPrefix(text, before) {
-		return len(before) - len(between), nil
-	}
-	return -1, errAmbiguous
 }

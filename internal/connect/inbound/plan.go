@@ -1,13 +1,12 @@
 package inbound
 
 import (
-	"context"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
-	"github.com/millrace-io/millrace/client"
+	"github.com/millrace-io/millrace/internal/model/connector"
 	"github.com/millrace-io/millrace/internal/model/feel"
 )
 
@@ -19,45 +18,78 @@ type Input interface {
 	Whole() ([]byte, error)
 }
 
-// A Write is a start or, if it has a Message, a publication.
-type Write struct {
-	ProcessID, Message, CorrelationKey string
-	TimeToLive                         time.Duration
-	ID                                 string
-	Variables                          []byte
+var (
+	// ErrUnmatched says that an input meets no route's condition, and that not all of them allow that.
+	ErrUnmatched = errors.New("it meets no activation condition: change one, or turn on consumeUnmatchedEvents")
+	// ErrOnlyDormant goes with another error, which stands only if a census that is taken afterwards agrees.
+	ErrOnlyDormant = errors.New("only a version without instances takes it")
+)
+
+// A Mask hides the secrets in the variables that a connector has made.
+type Mask func(variables []byte, by connector.Result) []byte
+
+// A verdict is what one element makes of an input.
+type verdict struct {
+	*element
+	matches bool
+	write   Write
 }
 
-// ErrUnmatched says that an input meets no route's condition, and that not all of them allow that.
-var ErrUnmatched = errors.New("it meets no activation condition: change one, or turn on consumeUnmatchedEvents")
-
 // Plan returns the writes for an input: one for each process or message that the routes lead to. They have the given
-// request id, unless the model derives its own.
-func Plan(routes []Route, in Input, id string) (writes []Write, err error) {
+// request id, unless the model derives its own. mask may be nil.
+func (routes *Routes) Plan(in Input, id string, mask Mask) (writes []Write, err error) {
 	var ofOldVersion error
-	for _, r := range routes {
-		w, matches, err := r.plan(in, id)
+	verdicts := make([]verdict, len(routes.elements))
+	for i := range verdicts {
+		e := &routes.elements[i]
+		w, matches, err := e.plan(in, id)
+		if mask != nil {
+			w.Variables = mask(w.Variables, e.Result)
+		}
+		verdicts[i] = verdict{e, matches && err == nil, w}
 		switch {
-		case err != nil && r.Superseded:
-			ofOldVersion = fmt.Errorf("%s: %w", r, err) // The input may have a form that only later versions know.
-		case err != nil:
-			return nil, fmt.Errorf("%s: %w", r, err)
-		case matches && !slices.ContainsFunc(writes, w.hasTargetOf):
+		case e.Bystander:
+		case err != nil && e.Standing == Latest:
+			return nil, fmt.Errorf("%s: %w", e.Route, err)
+		case err != nil && e.Standing == InUse:
+			ofOldVersion = fmt.Errorf("%s: %w", e.Route, err) // The input may have a form that only later versions know.
+		case verdicts[i].matches && !slices.ContainsFunc(writes, w.isSameAs):
 			writes = append(writes, w)
 		}
 	}
-	switch {
+	switch refusal := cmp.Or(ofOldVersion, routes.refusalOfUnmatched()); {
+	case refusal == nil || IsWanted(writes):
 	case len(writes) > 0:
-		return writes, nil
-	case ofOldVersion != nil:
-		return nil, ofOldVersion
-	case routes[0].DropUnmatched && !slices.ContainsFunc(routes, func(r Route) bool { return !r.DropUnmatched && !r.Superseded }):
-		return nil, nil
+		return nil, fmt.Errorf("%w; %w", refusal, ErrOnlyDormant)
+	default:
+		return nil, refusal
 	}
-	return nil, ErrUnmatched
+	for i := range writes {
+		if !writes[i].Route.Plain {
+			writes[i].address(verdicts, writes[:i])
+		}
+	}
+	return writes, nil
 }
 
-func (w Write) hasTargetOf(other Write) bool {
-	return w.ProcessID == other.ProcessID && w.Message == other.Message && w.CorrelationKey == other.CorrelationKey
+// IsWanted reports whether a plan has more than writes for dormant versions.
+func IsWanted(writes []Write) bool {
+	return slices.ContainsFunc(writes, func(w Write) bool { return w.Route.IsLive() })
+}
+
+// refusalOfUnmatched goes by the latest versions, or else by the first element.
+func (routes *Routes) refusalOfUnmatched() error {
+	refusal := ErrUnmatched
+	for _, e := range routes.elements {
+		switch {
+		case e.Bystander || e.Standing != Latest && refusal == nil:
+		case e.DropUnmatched:
+			refusal = nil
+		default:
+			return ErrUnmatched
+		}
+	}
+	return refusal
 }
 
 func (r Route) plan(in Input, id string) (w Write, matches bool, err error) {
@@ -70,10 +102,8 @@ func (r Route) plan(in Input, id string) (w Write, matches bool, err error) {
 			return w, false, nil
 		}
 	}
-	w = Write{Message: r.Message, TimeToLive: r.TimeToLive, ID: id}
-	if r.Plain {
-		w.ProcessID = r.Definition.ProcessID
-	} else if r.CorrelationKey != nil {
+	w = Write{Route: r, ID: id}
+	if !r.Plain && r.CorrelationKey != nil {
 		w.CorrelationKey, err = name(in, "correlation key", r.CorrelationKey)
 	}
 	if err == nil && r.MessageID != nil {
@@ -98,28 +128,4 @@ func name(in Input, what string, e *feel.Expression) (string, error) {
 		return "", fmt.Errorf("the %s, %.100s, must be a number or a string that is not empty, and its type is %s", what, e, feel.TypeName(value))
 	}
 	return text, nil
-}
-
-// Send returns the key of the instance or the message, once the cluster has acknowledged it.
-//
-// The id stands for the input. So if the cluster knows it with other content, as after a new version or from an
-// expression that reads the clock, the input has taken effect already. The key is then zero.
-func (w Write) Send(ctx context.Context, c *client.Client) (key int64, err error) {
-	if w.Message != "" {
-		key, err = c.Publish(ctx, client.PublishRequest{Name: w.Message, CorrelationKey: w.CorrelationKey, TimeToLive: w.TimeToLive, Variables: w.Variables, RequestID: w.ID})
-	} else {
-		var started client.Started
-		started, err = c.Start(ctx, client.StartRequest{ProcessID: w.ProcessID, Variables: w.Variables, RequestID: w.ID})
-		key = started.InstanceKey
-	}
-	if client.CodeOf(err) == client.CodeRequestIDReused {
-		return 0, nil
-	}
-	return key, err
-}
-
-// IsBad reports whether the cluster has refused a write for what it contains.
-func IsBad(err error) bool {
-	code := client.CodeOf(err)
-	return code == client.CodeInvalidArgument || code == client.CodeTooLarge
 }

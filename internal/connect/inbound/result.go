@@ -1,6 +1,8 @@
 package inbound
 
 import (
+	"bytes"
+	"encoding/json"
 	"fmt"
 	"time"
 
@@ -58,4 +60,15 @@ func JSONOrText(content []byte) (value []byte, isJSON bool) {
 		return compact, true
 	}
 	return variables.AppendString(nil, content), false
+}
+
+// JSON encodes a value whose raw parts are valid. Unlike json.Marshal, it does not make six bytes of each <, > and &.
+func JSON(value any) []byte {
+	var doc bytes.Buffer
+	encoder := json.NewEncoder(&doc)
+	encoder.SetEscapeHTML(false)
+	if err := encoder.Encode(value); err != nil {
+		panic(err)
+	}
+	return bytes.TrimSpace(doc.Bytes())
 }

@@ -2,34 +2,128 @@
 package inbound
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/millrace-io/millrace/client"
 	"github.com/millrace-io/millrace/internal/model/connector"
+)
+
+// A Standing says what a version is served for.
+type Standing uint8
+
+// The standings.
+const (
+	// Latest is the only one whose start events count.
+	Latest Standing = iota
+	// InUse is that of another version with instances.
+	InUse
+	// Dormant is that of one that had none at the last census, and may have by now. Its waits get their messages, but
+	// nothing is consumed or accepted for its sake.
+	Dormant
+	// Retired is that of a deleted version without instances. It counts only for a record that was sent while it was the latest.
+	Retired
 )
 
 // A Route is an inbound connector of one version of a process.
 type Route struct {
 	*connector.Event
 	Definition client.Definition
-	// Superseded says that the version is not the latest, and is served only for the instances that still run on it.
-	Superseded bool
+	Standing   Standing
+	// Bystander says that it gets the same inputs through another consumer group. Whichever group comes first
+	// publishes a message that both have, so that must suit the elements of both.
+	Bystander bool
 }
 
 func (r Route) String() string {
 	return fmt.Sprintf("%s in version %d of %s", r.ElementID, r.Definition.Version, r.Definition.ProcessID)
 }
 
-// Join adds a route to those of one topic or endpoint, which must come newest first. It leaves the route out if a
-// later version has its message, because a message reaches the instances of all versions.
-func Join(routes []Route, r Route) []Route {
-	isCovered := slices.ContainsFunc(routes, func(newer Route) bool {
-		return newer.Definition.ProcessID == r.Definition.ProcessID && newer.Definition.Version > r.Definition.Version &&
-			newer.Message == r.Message && !newer.Starts
-	})
-	if isCovered {
+// IsLive reports whether its topic is to be consumed, or its endpoint to be served.
+func (r Route) IsLive() bool { return r.Standing == Latest || r.Standing == InUse && !r.Starts }
+
+// MayWant reports whether an input could be for it.
+func (r Route) MayWant() bool { return r.IsLive() || r.Standing == Dormant && !r.Starts }
+
+// ByRank puts the latest versions first, and otherwise the newest.
+func ByRank(a, b Route) int { return cmp.Or(cmp.Compare(a.Standing, b.Standing), newestFirst(a, b)) }
+
+func newestFirst(a, b Route) int { return cmp.Compare(b.Definition.Key, a.Definition.Key) }
+
+// Routes are those of one topic or endpoint. They never change.
+type Routes struct {
+	All []Route
+	// Edition says what is deployed of them, for AsOf. It has the newest definition's key, and then those of the latest versions.
+	Edition string
+	// elements are by rank.
+	elements []element
+}
+
+// An element stands for the routes of successive versions that treat each input alike.
+type element struct {
+	Route
+	firstVersion, lastVersion int32
+}
+
+// Gather prepares the routes of one topic or endpoint, of every standing.
+func Gather(all []Route) *Routes {
+	routes := &Routes{All: slices.SortedStableFunc(slices.Values(all), newestFirst)}
+	var edition []string
+	newer := map[[2]string]int{}
+	for i, r := range routes.All {
+		key := strconv.FormatInt(r.Definition.Key, 10)
+		if i == 0 {
+			edition = append(edition, key)
+		}
+		if r.Standing == Latest && !slices.Contains(edition[1:], key) {
+			edition = append(edition, key)
+		}
+		name := [2]string{r.Definition.ProcessID, r.ElementID}
+		switch at, hasNewer := newer[name]; {
+		case !r.MayWant():
+		case hasNewer && routes.elements[at].treatment() == r.treatment():
+			routes.elements[at].firstVersion = r.Definition.Version
+			if r.Standing < routes.elements[at].Standing {
+				routes.elements[at].Route = r
+			}
+		default:
+			newer[name] = len(routes.elements)
+			routes.elements = append(routes.elements, element{r, r.Definition.Version, r.Definition.Version})
+		}
+	}
+	routes.Edition = strings.Join(edition, " ")
+	slices.SortStableFunc(routes.elements, func(a, b element) int { return ByRank(a.Route, b.Route) })
+	return routes
+}
+
+func (r Route) treatment() string {
+	return fmt.Sprintf("%v\n%v\n%v\n%v\n%v\n%q\n%v\n%v", r.Place, r.Condition, r.CorrelationKey, r.MessageID, r.TimeToLive, r.Result.Variable, r.Result.Expression, r.Bystander)
+}
+
+// AsOf returns the routes as they were at an earlier Edition, or these for none.
+func (routes *Routes) AsOf(edition string) *Routes {
+	if edition == "" || edition == routes.Edition {
 		return routes
 	}
-	return append(routes, r)
+	keys := strings.Split(edition, " ")
+	newest, _ := strconv.ParseInt(keys[0], 10, 64) // Nothing was deployed at an edition that is none.
+	var then []Route
+	for _, r := range routes.All {
+		r.Standing = max(r.Standing, InUse)
+		if slices.Contains(keys[1:], strconv.FormatInt(r.Definition.Key, 10)) {
+			r.Standing = Latest
+		}
+		if r.Definition.Key <= newest {
+			then = append(then, r)
+		}
+	}
+	return Gather(then)
+}
+
+// Starting returns those that start one process.
+func (routes *Routes) Starting(processID string) *Routes {
+	return Gather(slices.DeleteFunc(slices.Clone(routes.All), func(r Route) bool { return !r.Starts || r.Definition.ProcessID != processID }))
 }

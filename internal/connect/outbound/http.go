@@ -8,10 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -36,24 +36,22 @@ const (
 
 // A web makes the calls of the HTTP connector.
 type web struct {
-	base      *http.Transport
+	base      *connections
 	transport http.RoundTripper
 	tokens    tokens
 	maxBody   int64
 }
 
-func newWeb(hosts guard.Hosts, maxBody int64, jobs int) *web {
-	w := &web{maxBody: maxBody, base: &http.Transport{
-		Proxy: http.ProxyFromEnvironment, DialContext: new(net.Dialer).DialContext, ForceAttemptHTTP2: true, TLSHandshakeTimeout: time.Minute,
-		MaxIdleConns: 4 * jobs, MaxIdleConnsPerHost: jobs, IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: maxHeaders,
-	}}
+func newWeb(hosts guard.Hosts, maxBody int64, base *connections) *web {
+	w := &web{maxBody: maxBody, base: base}
+	w.base.replace(nil)
 	w.transport = hosts.Transport(w.base)
 	w.tokens.client = &http.Client{Transport: w.transport, CheckRedirect: stayHere}
 	w.tokens.kept = map[authentication]*oauth2.Token{}
 	return w
 }
 
-func (w *web) close() { w.base.CloseIdleConnections() }
+func (w *web) close() { w.base.pool.Load().CloseIdleConnections() }
 
 func stayHere(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 
@@ -67,6 +65,15 @@ func (w *web) call(ctx context.Context, c *call) ([]byte, error) {
 		return nil, err
 	}
 	defer stop()
+	pool := w.base.pool.Load()
+	response, err := w.exchange(ctx, c, in)
+	if ctx.Err() != nil {
+		w.base.replace(pool)
+	}
+	return response, err
+}
+
+func (w *web) exchange(ctx context.Context, c *call, in *httpInputs) ([]byte, error) {
 	req, err := w.request(ctx, c, in)
 	if err == nil {
 		err = w.authenticate(req, in.Authentication, c.secrets)
@@ -80,7 +87,7 @@ func (w *web) call(ctx context.Context, c *call) ([]byte, error) {
 	}
 	resp, err := caller.Do(req)
 	if withURL, ok := errors.AsType[*url.Error](err); ok {
-		return nil, fmt.Errorf("%s %s: %w", req.Method, req.URL.Host, withURL.Err)
+		return nil, fmt.Errorf("%s %s: %w", req.Method, req.URL.Host, cmp.Or(context.Cause(ctx), withURL.Err))
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode == http.StatusUnauthorized {
@@ -88,7 +95,7 @@ func (w *web) call(ctx context.Context, c *call) ([]byte, error) {
 	}
 	body, err := io.ReadAll(io.LimitReader(resp.Body, w.maxBody+1))
 	switch {
-	case resp.StatusCode >= http.StatusBadRequest:
+	case resp.StatusCode >= http.StatusBadRequest, slices.Contains(moved, resp.StatusCode) && in.FollowRedirects != "false":
 		if err != nil || int64(len(body)) > min(maxKeptError, w.maxBody) {
 			body = nil
 		}
@@ -97,7 +104,7 @@ func (w *web) call(ctx context.Context, c *call) ([]byte, error) {
 			Variables: map[string]json.RawMessage{"response": responseOf(resp, body, in)},
 		}
 	case err != nil:
-		return nil, fmt.Errorf("cannot read the reply of %s: %w", req.URL.Host, err)
+		return nil, fmt.Errorf("cannot read the reply of %s: %w", req.URL.Host, cmp.Or(context.Cause(ctx), err))
 	case int64(len(body)) > w.maxBody:
 		return nil, fmt.Errorf("the reply of %s has more than %d bytes: ask for less, or raise --max-body", req.URL.Host, w.maxBody)
 	case !utf8.Valid(body) && c.Result != connector.Result{}:
@@ -146,19 +153,25 @@ func seconds(name string, value guard.Word) (time.Duration, error) {
 	return min(cmp.Or(time.Duration(n)*time.Second, longestWait), longestWait), nil
 }
 
-// checkRedirect keeps what was meant for one service from another, although both are allowed.
+// moved has the statuses which say that a request must be made elsewhere, and has not been carried out.
+var moved = []int{http.StatusMovedPermanently, http.StatusFound, http.StatusTemporaryRedirect, http.StatusPermanentRedirect}
+
+// checkRedirect keeps a write from becoming a read, and what was meant for one service from another, although both are allowed.
 func (c *call) checkRedirect(next *http.Request, earlier []*http.Request) error {
 	first := earlier[0].URL
 	switch {
 	case len(earlier) > maxRedirects:
 		return fmt.Errorf("it redirected more than %d times", maxRedirects)
+	case slices.Contains(moved, next.Response.StatusCode) && next.Method != earlier[len(earlier)-1].Method:
+		return fmt.Errorf("it answered %s, which would turn the request into a GET: use the URL that it redirects to, or turn off followRedirects", next.Response.Status)
 	case next.URL.Scheme == first.Scheme && next.URL.Host == first.Host:
 		return nil
 	case next.ContentLength > 0 && c.secrets.Any():
 		return fmt.Errorf("it redirected a request with a body and credentials to %s: call that host directly", next.URL.Host)
 	}
 	for name := range next.Header {
-		if name != "Accept" && name != "Content-Type" && name != idempotencyHeader {
+		describesBody := name == "Content-Type" && next.ContentLength > 0
+		if !describesBody && next.Header.Get(name) != c.idempotencyKey() {
 			next.Header.Del(name)
 		}
 	}
@@ -177,6 +190,5 @@ func responseOf(resp *http.Response, body []byte, in *httpInputs) []byte {
 	if len(body) > 0 {
 		content, _ = inbound.JSONOrText(bytes.ToValidUTF8(bytes.TrimPrefix(body, []byte("\uFEFF")), []byte("\uFFFD")))
 	}
-	doc, _ := json.Marshal(map[string]any{"status": resp.StatusCode, "reason": http.StatusText(resp.StatusCode), "headers": headers, "body": content})
-	return doc
+	return inbound.JSON(map[string]any{"status": resp.StatusCode, "reason": http.StatusText(resp.StatusCode), "headers": headers, "body": content})
 }

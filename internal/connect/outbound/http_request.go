@@ -19,7 +19,7 @@ import (
 
 // httpInputs are those of the REST connector's template.
 type httpInputs struct {
-	Method                                                                  guard.Word
+	Method, URL                                                             guard.Word
 	Headers, QueryParameters                                                map[string]json.RawMessage
 	Body                                                                    json.RawMessage
 	Authentication                                                          authentication
@@ -32,7 +32,7 @@ func (w *web) request(ctx context.Context, c *call, in *httpInputs) (*http.Reque
 	if in.StoreResponse == "true" {
 		return nil, errors.New("storeResponse is not supported: turn it off, since Millrace stores no documents")
 	}
-	target, err := targetOf(c, in.SkipEncoding == "true")
+	target, err := targetOf(c, in)
 	if err != nil {
 		return nil, fmt.Errorf("url: %w", err)
 	}
@@ -75,37 +75,57 @@ var (
 
 // targetOf returns the URL in which each variable is only text. One that begins the URL is the exception: it is an
 // address, and --allow-host judges it.
-func targetOf(c *call, skipEncoding bool) (*url.URL, error) {
+func targetOf(c *call, in *httpInputs) (*url.URL, error) {
 	text, isString := guard.Text(c.variables["url"])
 	if !isString {
 		return nil, errors.New("it is not a string: check that its variables are set, and wrap numbers in string()")
 	}
-	pieces, err := c.secrets.Trace(c.Inputs["url"].Outline, text, c.variables)
-	if err != nil {
-		return nil, err
+	if in.SkipEncoding == "true" {
+		text = string(in.URL)
+	} else {
+		var err error
+		text, err = c.secrets.Trace(c.Inputs["url"].Outline, text, c.variables, escaped)
+		if err != nil {
+			return nil, err
+		}
 	}
-	var built string
+	target, err := url.Parse(notInURL.ReplaceAllStringFunc(text, url.PathEscape))
+	if err != nil || target.Scheme != "http" && target.Scheme != "https" || target.Host == "" {
+		return nil, errors.New("it is not a URL: begin it with http:// or https:// and a host, and write a percent sign as %25")
+	}
+	return target, nil
+}
+
+// escaped joins the pieces of a URL.
+func escaped(pieces []guard.Piece) (built string, err error) {
+	changes := func(text string) error {
+		return fmt.Errorf("a variable's text, %q, would change the URL around it: write the slashes in the model, or set skipEncoding", text)
+	}
+	var inPath []int
 	for _, p := range pieces {
 		switch {
-		case skipEncoding || p.Origin == guard.Written || built == "":
+		case p.Origin == guard.Written || built == "":
 			built += p.Text
 		case strings.ContainsAny(built, "?#"):
 			built += url.QueryEscape(p.Text)
 		case p.Origin == guard.Secret:
 			built += p.Text
-		case pastHost.MatchString(built) && p.Text != "." && p.Text != "..":
+		case pastHost.MatchString(built):
+			inPath = append(inPath, len(built))
 			built += url.PathEscape(p.Text)
-		case !pastHost.MatchString(built) && partOfHost.MatchString(p.Text):
+		case partOfHost.MatchString(p.Text):
 			built += p.Text
 		default:
-			return nil, fmt.Errorf("a variable's text, %q, would change the URL around it: write the slashes in the model, or set skipEncoding", p.Text)
+			return "", changes(p.Text)
 		}
 	}
-	target, err := url.Parse(notInURL.ReplaceAllStringFunc(built, url.PathEscape))
-	if err != nil || target.Scheme != "http" && target.Scheme != "https" || target.Host == "" {
-		return nil, errors.New("it is not a URL: begin it with http:// or https:// and a host, and write a percent sign as %25")
+	for _, at := range inPath {
+		segment := built[strings.LastIndex(built[:at], "/")+1 : at+strings.IndexAny(built[at:]+"/", "/?#")]
+		if segment == "" || segment == "." || segment == ".." { // Each names what is above it.
+			return "", changes(segment)
+		}
 	}
-	return target, nil
+	return built, nil
 }
 
 func addQuery(target *url.URL, parameters url.Values) {

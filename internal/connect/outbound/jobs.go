@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/millrace-io/millrace/client"
@@ -21,6 +22,8 @@ const (
 	lease = 15 * time.Second
 	// grace is how long the jobs that are running may take once the process is to stop.
 	grace = 10 * time.Second
+	// reportWithin is how long the cluster then has to answer their results and the last polls. Otherwise the leases run out.
+	reportWithin = 3 * time.Second
 	// refusedPause comes after the cluster has refused to give jobs, as it does to a token that may not have them.
 	refusedPause = 2 * time.Second
 	// idempotencyHeader goes with each request and each record.
@@ -58,18 +61,43 @@ func Run(ctx context.Context, config Config) {
 	calls, abandon := context.WithCancel(context.WithoutCancel(ctx))
 	defer abandon()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(grace, abandon) })()
-	web := newWeb(config.Hosts, config.MaxBody, config.Jobs)
+	web := newWeb(config.Hosts, config.MaxBody, &connections{jobs: config.Jobs})
 	defer web.close()
 	producers := &producers{hosts: config.Hosts, open: map[string]*producer{}}
 	defer producers.close()
 
 	var workers sync.WaitGroup
+	var running atomic.Int64
 	for jobType, act := range map[string]action{connector.HTTP: web.call, connector.Kafka: producers.send} {
 		workers.Go(func() {
-			config.work(ctx, jobType, func(_ context.Context, job client.Job) (any, error) { return config.handle(calls, job, act) })
+			config.work(ctx, jobType, func(_ context.Context, job client.Job) (any, error) {
+				running.Add(1)
+				defer running.Add(-1)
+				return config.handle(calls, job, act)
+			})
 		})
 	}
-	workers.Wait()
+	<-ctx.Done()
+	awaitWorkers(&workers, &running)
+}
+
+// awaitWorkers gives up on them once no call has been running for reportWithin. Closing the client then ends them.
+func awaitWorkers(workers *sync.WaitGroup, running *atomic.Int64) {
+	ended := make(chan struct{})
+	go func() {
+		workers.Wait()
+		close(ended)
+	}()
+	for busyAt := time.Now(); time.Since(busyAt) < reportWithin; {
+		select {
+		case <-ended:
+			return
+		case <-time.After(reportWithin / 30):
+		}
+		if running.Load() > 0 {
+			busyAt = time.Now()
+		}
+	}
 }
 
 func (c Config) work(ctx context.Context, jobType string, handler client.Handler) {
@@ -102,11 +130,15 @@ func (c Config) handle(ctx context.Context, job client.Job, act action) (result 
 
 	attempt := &call{job: job, variables: variables.IndexOf(job.Variables), secrets: c.Secrets.Use()}
 	attempt.Task, err = c.taskOf(ctx, job)
+	var response []byte
 	if err == nil {
-		result, err = attempt.conclude(act(ctx, attempt))
+		response, err = act(ctx, attempt)
 	}
-	if err != nil && ctx.Err() != nil {
+	if err != nil && ctx.Err() != nil { // This says nothing of the call, so the error expression does not see it.
 		return nil, &client.JobError{Message: "millrace connect was stopped during the call", Retries: job.Retries}
+	}
+	if attempt.Task != nil {
+		result, err = attempt.conclude(response, err)
 	}
 	outcome := "completed"
 	if err != nil {
@@ -130,7 +162,10 @@ func (c Config) keepLease(ctx context.Context, jobKey int64) {
 
 func (c Config) taskOf(ctx context.Context, job client.Job) (*connector.Task, error) {
 	set, err := c.Connectors(ctx, job.Definition)
-	if err != nil {
+	switch code := client.CodeOf(err); {
+	case code == client.CodeUnavailable || code == client.CodeResourceExhausted:
+		return nil, &client.JobError{Message: "cannot read the model yet: " + err.Error(), Retries: job.Retries, RetryBackOff: refusedPause}
+	case err != nil:
 		return nil, fmt.Errorf("cannot read the model: %w", err)
 	}
 	task := set.Tasks[job.ElementID]

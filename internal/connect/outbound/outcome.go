@@ -40,8 +40,7 @@ func (c *call) conclude(response []byte, failure error) (any, error) {
 			described = &fault{Message: failure.Error()}
 		}
 		described.Message = c.secrets.MaskText(described.Message)
-		doc, _ := json.Marshal(described) // Its raw parts are valid.
-		result = variables.Append(nil, []byte("error"), doc)
+		result = variables.Append(nil, []byte("error"), inbound.JSON(described))
 	}
 	for name, value := range variables.All(result) {
 		names[string(name)] = value
@@ -61,10 +60,10 @@ func (c *call) conclude(response []byte, failure error) (any, error) {
 	case err != nil:
 		failure = errors.Join(fmt.Errorf("the error expression: %w", err), failure)
 	case failure == nil:
-		return c.secrets.MaskJSON(result), nil
+		return c.secrets.MaskJSON(result, c.Result), nil
 	}
 	return nil, &client.JobError{
-		Message: c.secrets.MaskText(failure.Error()), Retries: max(c.job.Retries-1, 0), RetryBackOff: c.RetryBackOff, Variables: c.secrets.MaskJSON(result),
+		Message: c.secrets.MaskText(failure.Error()), Retries: max(c.job.Retries-1, 0), RetryBackOff: c.RetryBackOff, Variables: c.secrets.MaskJSON(result, connector.Result{}),
 	}
 }
 
@@ -87,7 +86,7 @@ func (c *call) chosenError(names variables.Index) (chosen, err error) {
 		Variables                                                                json.RawMessage
 		Retries                                                                  int64
 	}
-	if err := json.Unmarshal(c.secrets.MaskJSON(doc), &asked); err != nil {
+	if err := json.Unmarshal(doc, &asked); err != nil {
 		return nil, errors.New("its retries must be a whole number")
 	}
 	switch text, _ := guard.Text(asked.Variables); {
@@ -96,8 +95,10 @@ func (c *call) chosenError(names variables.Index) (chosen, err error) {
 	case asked.Variables[0] != '{':
 		return nil, errors.New("its variables must be a context, as in {name: value}")
 	}
-	message := c.secrets.MaskText(string(cmp.Or(asked.Message, asked.ErrorMessage)))
-	switch code := string(cmp.Or(asked.Code, asked.ErrorCode)); {
+	by := connector.Result{Expression: c.OnError}
+	asked.Variables = c.secrets.MaskJSON(asked.Variables, by)
+	message := c.secrets.MaskMessage(string(cmp.Or(asked.Message, asked.ErrorMessage)), by)
+	switch code, _ := guard.Text(c.secrets.MaskJSON(inbound.JSON(cmp.Or(asked.Code, asked.ErrorCode)), by)); {
 	case asked.ErrorType == connector.BPMNError && code != "":
 		return &client.BPMNError{Code: code, Message: message, Variables: asked.Variables}, nil
 	case asked.ErrorType == connector.IgnoreError:

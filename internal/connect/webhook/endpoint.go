@@ -32,8 +32,10 @@ type settings struct {
 // message can reach the instances of the newer.
 type endpoint struct {
 	settings
-	routes  []inbound.Route
-	secrets *guard.Use
+	routes []inbound.Route
+	// gathered is made of the routes once all are there.
+	gathered *inbound.Routes
+	secrets  *guard.Use
 	// problem is why it answers no call, or nil.
 	problem error
 }
@@ -55,6 +57,9 @@ func newEndpoint(route inbound.Route, secrets guard.Secrets) *endpoint {
 
 // check goes by the values, which secrets and expressions may have left empty. What it cannot understand lets nobody in.
 func (e *endpoint) check() error {
+	if strings.Trim(string(e.Context), "/ ") == "" {
+		return errors.New("the webhook's id is empty: set it")
+	}
 	if e.isSigned() && (e.HMACSecret == "" || e.algorithm() == nil) {
 		return errors.New("the HMAC secret is empty, or its algorithm is unknown: set both")
 	}

@@ -2,6 +2,7 @@ package webhook
 
 import (
 	"bytes"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -26,7 +27,7 @@ func documentOf(r *http.Request, body []byte) (inbound.Document, *refusal) {
 		headers[strings.ToLower(name)] = strings.Join(values, ", ")
 	}
 	request := map[string]any{"body": content, "headers": headers, "params": firstOfEach(r.URL.Query())}
-	doc, _ := json.Marshal(map[string]any{"request": request, "connectorData": struct{}{}}) // Its raw part is valid.
+	doc := inbound.JSON(map[string]any{"request": request, "connectorData": struct{}{}})
 	return inbound.Document{Names: variables.IndexOf(doc), JSON: doc}, nil
 }
 
@@ -60,12 +61,12 @@ func firstOfEach(values url.Values) map[string]string {
 	return first
 }
 
-// requestID is the same for a repeat of a call that has an Idempotency-Key, and otherwise empty. It covers the content,
+// requestID is the same for a repeat of a call that has an Idempotency-Key, and otherwise new. It covers the content,
 // so that a sender who uses a key twice loses nothing.
 func requestID(r *http.Request, body []byte) string {
 	key := r.Header.Get("Idempotency-Key")
 	if key == "" {
-		return ""
+		return "webhook:" + rand.Text()
 	}
 	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %x", key, r.URL.RequestURI(), sha256.Sum256(body)))
 	return fmt.Sprintf("webhook:%x", sum[:16])

@@ -39,51 +39,79 @@ type Config struct {
 	MaxBody int64
 	// Refresh returns once Update has been told of all deployments that were acknowledged before.
 	Refresh func(context.Context) error
+	// Census returns once Update has been told of all versions that had instances before.
+	Census func(context.Context) error
 }
 
 // A Server is the http.Handler of all endpoints.
 type Server struct {
 	Config
 	room      *semaphore.Weighted
-	endpoints atomic.Pointer[map[string]*endpoint]
+	endpoints atomic.Pointer[directory]
+}
+
+// A directory has the endpoints of one update.
+type directory struct {
+	byID map[string]*endpoint
+	// unplaced has the live routes whose id cannot be worked out, as without its secret.
+	unplaced []inbound.Route
 }
 
 // New returns a server without endpoints.
 func New(config Config) *Server {
 	s := &Server{Config: config, room: semaphore.NewWeighted(heldBytes + config.MaxBody)}
-	s.endpoints.Store(&map[string]*endpoint{})
+	s.endpoints.Store(new(directory))
 	return s
 }
 
-// Update replaces the endpoints by those of the routes, which come newest first, and returns the routes' problems.
+// Update replaces the endpoints by those of the routes, which come by rank, and returns the routes' problems.
 func (s *Server) Update(routes []inbound.Route) (problems map[string]error) {
 	problems = map[string]error{}
-	endpoints := map[string]*endpoint{}
+	d := &directory{byID: map[string]*endpoint{}}
 	for _, route := range routes {
-		e := newEndpoint(route, s.Secrets)
-		id := strings.Trim(cmp.Or(string(e.Context), route.Source["inbound.context"].Source), "/ ")
-		switch first := endpoints[id]; {
-		case first == nil:
-			endpoints[id] = e
-		case first.routes[0].Definition.ProcessID != route.Definition.ProcessID:
-			// Whichever were given the calls, somebody's data would go to a process that it was not meant for.
-			e.problem = fmt.Errorf("%s has the same webhook id, so neither is served: change one", first.routes[0])
-			first.problem = e.problem
-		case route.Definition == first.routes[0].Definition:
-			first.routes = append(first.routes, route)
-			first.problem = cmp.Or(first.problem, e.problem)
-		default:
-			e.problem = route.Problem // Its own credentials are not used.
-			if e.problem == nil {
-				first.routes = inbound.Join(first.routes, route)
-			}
+		if !route.MayWant() {
+			continue
 		}
-		if e.problem != nil {
-			problems[route.String()] = e.problem
+		if err := d.add(route, newEndpoint(route, s.Secrets)); err != nil && route.IsLive() {
+			problems[route.String()] = err
 		}
 	}
-	s.endpoints.Store(&endpoints)
+	for _, e := range d.byID {
+		e.gathered = inbound.Gather(e.routes)
+		for _, newer := range d.unplaced {
+			if own := e.routes[0].Definition; own.ProcessID == newer.Definition.ProcessID && inbound.ByRank(newer, e.routes[0]) < 0 {
+				e.problem = problems[newer.String()] // It may have this id, and then it says who may call.
+			}
+		}
+	}
+	s.endpoints.Store(d)
 	return problems
+}
+
+// add files a route, for which alone e would be the endpoint, and returns its problem.
+func (d *directory) add(route inbound.Route, e *endpoint) error {
+	id := strings.Trim(string(e.Context), "/ ")
+	switch first := d.byID[id]; {
+	case !guard.IsKnown(id):
+		if route.IsLive() {
+			d.unplaced = append(d.unplaced, route)
+		}
+	case first == nil:
+		d.byID[id] = e
+	case first.routes[0].Definition.ProcessID != route.Definition.ProcessID:
+		if route.IsLive() {
+			// Whichever were given the calls, somebody's data would go to a process that it was not meant for.
+			first.problem = fmt.Errorf("%s has the same webhook id, so neither is served: change one", first.routes[0])
+		}
+		return first.problem
+	case route.Definition == first.routes[0].Definition:
+		first.routes = append(first.routes, route)
+		first.problem = cmp.Or(first.problem, e.problem)
+	case route.Problem == nil:
+		first.routes = append(first.routes, route)
+		return nil // Its own credentials are not used.
+	}
+	return e.problem
 }
 
 // A refusal is any answer other than that a call has taken effect.
@@ -151,20 +179,31 @@ func (s *Server) serve(ctx context.Context, r *http.Request) (*reply, *refusal) 
 	case int64(len(body)) > s.MaxBody:
 		return nil, tooLarge
 	default:
-		return s.take(ctx, e, r, body)
+		return s.take(ctx, e, r, body, false)
 	}
 }
 
-// find looks for a newer deployment before it says that there is no such endpoint, since a sender does not repeat a 404.
+var unreadable = &refusal{http.StatusServiceUnavailable, "the deployments cannot be read; nothing was stored, try again"}
+
+// find goes by what is deployed now, since a sender does not repeat a call that has had a final answer.
 func (s *Server) find(ctx context.Context, path string) (*endpoint, *refusal) {
+	notFound := &refusal{http.StatusNotFound, "no deployed model has this webhook"}
 	id, isWebhook := strings.CutPrefix(strings.TrimSuffix(path, "/"), "/inbound/")
-	if isWebhook && (*s.endpoints.Load())[id] == nil && s.Refresh(ctx) != nil {
-		return nil, &refusal{http.StatusServiceUnavailable, "the deployments cannot be read; nothing was stored, try again"}
+	if !isWebhook {
+		return nil, notFound
 	}
-	switch e := (*s.endpoints.Load())[id]; {
-	case e == nil || !isWebhook:
-		return nil, &refusal{http.StatusNotFound, "no deployed model has this webhook"}
-	case e.problem != nil:
+	if s.Refresh(ctx) != nil {
+		return nil, unreadable
+	}
+	if e := s.endpoints.Load().byID[id]; e != nil && !e.routes[0].IsLive() && s.Census(ctx) != nil {
+		return nil, unreadable
+	}
+	d := s.endpoints.Load()
+	e := d.byID[id]
+	switch isServed := e != nil && e.routes[0].IsLive(); {
+	case !isServed && len(d.unplaced) == 0:
+		return nil, notFound
+	case !isServed || e.problem != nil:
 		return nil, &refusal{http.StatusServiceUnavailable, "this webhook is not working, and the log of millrace connect says why; nothing was stored"}
 	default:
 		return e, nil
@@ -173,7 +212,7 @@ func (s *Server) find(ctx context.Context, path string) (*endpoint, *refusal) {
 
 var unauthorized = &refusal{http.StatusUnauthorized, "the signature or the credential is missing or wrong"}
 
-func (s *Server) take(ctx context.Context, e *endpoint, r *http.Request, body []byte) (*reply, *refusal) {
+func (s *Server) take(ctx context.Context, e *endpoint, r *http.Request, body []byte, afterCensus bool) (*reply, *refusal) {
 	if !e.admits(r, body) {
 		return nil, unauthorized
 	}
@@ -190,44 +229,48 @@ func (s *Server) take(ctx context.Context, e *endpoint, r *http.Request, body []
 	}
 	var writes []inbound.Write
 	if err == nil {
-		writes, err = inbound.Plan(e.routes, request, requestID(r, body))
+		writes, err = e.gathered.Plan(request, requestID(r, body), e.secrets.MaskJSON)
+	}
+	if errors.Is(err, inbound.ErrOnlyDormant) && !afterCensus {
+		return s.takeAfterCensus(ctx, r, body)
 	}
 	if err != nil {
 		return nil, &refusal{http.StatusUnprocessableEntity, "nothing was stored: " + e.secrets.MaskText(err.Error())}
-	}
-	if len(writes) == 0 {
-		return &reply{Body: []byte(`{"unmatched":true}`)}, nil
 	}
 	correlation, refused := s.send(ctx, e, writes)
 	if refused != nil {
 		return nil, refused
 	}
+	if !inbound.IsWanted(writes) {
+		return &reply{Body: []byte(`{"unmatched":true}`)}, nil
+	}
 	request.Names["correlation"] = correlation
-	answer, err = replyOf(request, e.responseFor(writes[0]))
+	answer, err = replyOf(request, writes[0].Route.Response)
 	if err != nil { // The call has taken effect, so an error would only have it sent again.
 		s.Board.Warn("a response expression has failed", "of", e.routes[0].String(), "error", e.secrets.MaskError(err))
 	}
 	return cmp.Or(answer, &reply{Body: correlation}), nil
 }
 
-func (e *endpoint) responseFor(w inbound.Write) *feel.Expression {
-	for _, route := range e.routes {
-		if route.Message == w.Message {
-			return route.Response
-		}
+func (s *Server) takeAfterCensus(ctx context.Context, r *http.Request, body []byte) (*reply, *refusal) {
+	if s.Census(ctx) != nil {
+		return nil, unreadable
 	}
-	return nil
+	e, refused := s.find(ctx, r.URL.Path)
+	if refused != nil {
+		return nil, refused
+	}
+	return s.take(ctx, e, r, body, true)
 }
 
 // send returns a JSON object with the keys that the writes have got.
 func (s *Server) send(ctx context.Context, e *endpoint, writes []inbound.Write) ([]byte, *refusal) {
 	correlation := map[string]any{"tenantId": cmp.Or(s.Client.Tenant(), client.DefaultTenant)}
 	for i, w := range writes {
-		w.Variables = e.secrets.MaskJSON(w.Variables)
 		key, err := w.Send(ctx, s.Client)
 		switch {
-		case err == nil && key == 0:
-		case err == nil && w.Message == "":
+		case err == nil && (key == 0 || !w.Route.IsLive()):
+		case err == nil && w.Route.Plain:
 			correlation["processInstanceKey"] = strconv.FormatInt(key, 10)
 		case err == nil:
 			correlation["messageKey"] = strconv.FormatInt(key, 10)

@@ -16,12 +16,15 @@ func (r *reader) joinInputs(settings map[string]Setting, order []string) {
 	type input struct {
 		Setting
 		name, variable string
+		place          int
 	}
 	var used []input
 	isRead := map[string]bool{}
 	seen := map[string]bool{}
-	for _, name := range slices.Backward(order) {
+	lastSet := map[string]int{}
+	for i, name := range slices.Backward(order) {
 		variable, _, _ := strings.Cut(name, ".")
+		lastSet[variable] = max(lastSet[variable], i+1)
 		s, isSetting := settings[name]
 		if seen[name] || !isSetting && (!isRead[variable] || r.fields[name] == "") {
 			continue
@@ -30,7 +33,7 @@ func (r *reader) joinInputs(settings map[string]Setting, order []string) {
 		if !isSetting {
 			s = r.setting(name)
 		}
-		used = append(used, input{s, name, variable})
+		used = append(used, input{s, name, variable, i + 1})
 		for _, read := range s.variables() {
 			isRead[read] = true
 		}
@@ -44,7 +47,7 @@ func (r *reader) joinInputs(settings map[string]Setting, order []string) {
 			r.note("a secret in %.100s is inside a call or a loop, where it is not replaced: join it to the rest with +", in.name)
 		}
 		j := joiner{earlier: earlier, hidden: map[string]int{}, joined: map[string]bool{}}
-		in.Outline = j.join(in.Outline)
+		in.Outline = j.join(in.Outline, func(variable string) bool { return lastSet[variable] >= in.place })
 		mentions := marks > 0
 		for _, read := range in.variables() {
 			mentions = mentions || hasSecret[read]
@@ -71,13 +74,23 @@ type joiner struct {
 	joined map[string]bool
 }
 
-func (j joiner) join(o feel.Outline) feel.Outline {
+// join also keeps a part from standing alone if it reads a name that a job's variables have in another meaning.
+func (j joiner) join(o feel.Outline, differs func(name string) bool) feel.Outline {
 	if known, ok := j.earlier[o.Variable]; ok && o.Variable != "" && j.hidden[o.Variable] == 0 {
 		j.joined[o.Variable] = true
 		return known
 	}
+	if alone := o.Alone; alone != nil {
+		o.Alone = func() *feel.Expression {
+			if alone() == nil || slices.ContainsFunc(alone().Variables(), differs) {
+				return nil
+			}
+			return alone()
+		}
+	}
 	for i := range o.Parts {
-		o.Parts[i] = j.join(o.Parts[i])
+		entries := o.Names[:min(i, len(o.Names))]
+		o.Parts[i] = j.join(o.Parts[i], func(name string) bool { return slices.Contains(entries, name) || differs(name) })
 		if o.Form == feel.ContextOf {
 			j.hidden[o.Names[i]]++
 		}

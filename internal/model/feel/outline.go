@@ -49,6 +49,13 @@ func (e *Expression) outlineOf(tree node) (o Outline) {
 		if n.operator == "+" {
 			return Outline{Form: Sum, Parts: []Outline{e.outlineOf(n.left), e.outlineOf(n.right)}}
 		}
+	case callNode:
+		for _, operand := range sumOfJoin(n) {
+			o.Parts = append(o.Parts, e.outlineOf(operand))
+		}
+		if o.Parts != nil {
+			return Outline{Form: Sum, Parts: o.Parts}
+		}
 	case ifNode:
 		return Outline{Form: Choice, Parts: []Outline{e.outlineOf(n.then), e.outlineOf(n.otherwise)}, Alone: e.alone(n.condition)}
 	case listNode:
@@ -66,6 +73,25 @@ func (e *Expression) outlineOf(tree node) (o Outline) {
 		return o
 	}
 	return Outline{Alone: e.alone(tree)}
+}
+
+// sumOfJoin returns the operands of the sum that stands for string join([a, b], "/"), or nil for any other call.
+func sumOfJoin(call callNode) (operands []node) {
+	if name, ok := call.callee.(nameNode); !ok || name.name != "string join" || len(call.arguments) == 0 || len(call.arguments) > 2 {
+		return nil
+	}
+	list, _ := call.arguments[0].value.(listNode)
+	for i, item := range list.items {
+		if i > 0 && len(call.arguments) == 2 {
+			delimiter, ok := call.arguments[1].value.(literalNode)
+			if !ok {
+				return nil
+			}
+			operands = append(operands, delimiter)
+		}
+		operands = append(operands, item)
+	}
+	return operands
 }
 
 func (e *Expression) alone(tree node) func() *Expression {

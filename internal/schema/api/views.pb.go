@@ -257,7 +257,9 @@ type Search struct {
 	// For instances: the answer has no items, but counts all the runs of their elements. It is whole only if it has no next.
 	Tally bool `protobuf:"varint,11,opt,name=tally,proto3" json:"tally,omitempty"`
 	// For instances: orders them by when they ended, and newest_first goes by that. Those that have not ended come last.
-	ByEnd         bool `protobuf:"varint,12,opt,name=by_end,json=byEnd,proto3" json:"by_end,omitempty"`
+	ByEnd bool `protobuf:"varint,12,opt,name=by_end,json=byEnd,proto3" json:"by_end,omitempty"`
+	// For definitions: the deleted ones are found too, and the answer has digests.
+	Inventory     bool `protobuf:"varint,56,opt,name=inventory,proto3" json:"inventory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +374,13 @@ func (x *Search) GetTally() bool {
 func (x *Search) GetByEnd() bool {
 	if x != nil {
 		return x.ByEnd
+	}
+	return false
+}
+
+func (x *Search) GetInventory() bool {
+	if x != nil {
+		return x.Inventory
 	}
 	return false
 }
@@ -2155,7 +2164,7 @@ var File_millrace_v1_views_proto protoreflect.FileDescriptor
 
 const file_millrace_v1_views_proto_rawDesc = "" +
 	"\n" +
-	"\x17millrace/v1/views.proto\x12\vmillrace.v1\"\xe2\x05\n" +
+	"\x17millrace/v1/views.proto\x12\vmillrace.v1\"\x80\x06\n" +
 	"\x06Search\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.millrace.v1.Search.KindR\x04kind\x126\n" +
 	"\n" +
@@ -2171,7 +2180,8 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\x10without_children\x18\n" +
 	" \x01(\bR\x0fwithoutChildren\x12\x14\n" +
 	"\x05tally\x18\v \x01(\bR\x05tally\x12\x15\n" +
-	"\x06by_end\x18\f \x01(\bR\x05byEnd\"\x98\x02\n" +
+	"\x06by_end\x18\f \x01(\bR\x05byEnd\x12\x1c\n" +
+	"\tinventory\x188 \x01(\bR\tinventory\"\x98\x02\n" +
 	"\x04Kind\x12\r\n" +
 	"\tINSTANCES\x10\x00\x12\r\n" +
 	"\tINCIDENTS\x10\x01\x12\f\n" +

@@ -49,6 +49,18 @@ func (m *Search) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Inventory {
+		i--
+		if m.Inventory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.ByEnd {
 		i--
 		if m.ByEnd {
@@ -1799,6 +1811,9 @@ func (m *Search) SizeVT() (n int) {
 	if m.ByEnd {
 		n += 2
 	}
+	if m.Inventory {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2759,6 +2774,26 @@ func (m *Search) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ByEnd = bool(v != 0)
+		case 56:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inventory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Inventory = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

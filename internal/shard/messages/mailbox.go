@@ -211,7 +211,7 @@ func (mb *Mailboxes) Publish(cmd *record.Command, op *api.Publish) state.Result 
 	key := mb.NewKey(cmd.Slot)
 	mb.Outbox.Holds.Begin(key)
 	msg := mb.published.New(mb.Turn, record.Message{
-		Name: op.Name, CorrelationKey: op.CorrelationKey, MessageId: id, Variables: op.Variables,
+		Name: op.Name, CorrelationKey: op.CorrelationKey, MessageId: id, Variables: op.Content(),
 		PublishedAt: mb.Meta.Now, ExpiresAt: mb.Meta.Now + op.TimeToLive, Position: b.Last + 1, Starts: cmd.Definitions, Referred: cmd.Referred,
 	})
 	msg.NeedsReceiver = op.NeedsReceiver
@@ -263,7 +263,7 @@ func (mb *Mailboxes) hasReceiver(b *mailbox, starts []uint64) bool {
 // publishAgain answers a repeat, which renews a message that has expired without being taken. Whether one that may be
 // on offer has been taken is not known until that offer is answered, so the repeat waits for that.
 func (mb *Mailboxes) publishAgain(cmd *record.Command, b *mailbox, known *record.BufferedMessage) state.Result {
-	if msg := mb.expiredUntaken(known); msg != nil {
+	if msg := mb.expiredUntaken(known); msg != nil && !cmd.Request.GetPublish().NoRenewal {
 		if consumer := b.offerer(msg); consumer != nil {
 			return mb.awaitAnswer(b, consumer, known.Message)
 		}
@@ -399,6 +399,7 @@ func onOwnClock(update *record.SubscriptionUpdate, offset int64) *record.Subscri
 
 // applyUpdate changes a consumer's offer, stays and queue. The consumer must be advanced afterwards.
 func (mb *Mailboxes) applyUpdate(b *mailbox, consumer *record.Consumer, update *record.SubscriptionUpdate) {
+	mb.notePassed(b, consumer, update)
 	answersOffer := mb.endAnsweredOffer(b, consumer, update)
 	mb.noteDeparture(b, consumer, update, answersOffer)
 	mb.placeSubscription(b, consumer, update)

@@ -144,7 +144,7 @@ func (st *Table) StartByMessage(slot uint32, m *instances.Model, key uint64, msg
 	inst := st.Instances.Blank(slot, m)
 	step := st.Runner.StartByMessage(inst.Instance, m.Definition.Key,
 		process.Cause{Time: st.Meta.Now, RequestID: msg.MessageId},
-		process.Message{Key: key, Name: msg.Name, CorrelationKey: msg.CorrelationKey, Variables: msg.Variables})
+		process.Message{Key: key, Name: msg.Name, CorrelationKey: msg.CorrelationKey, Variables: api.ReceiverOf(msg.Variables, m.Definition, "").Variables})
 	return st.CreateWithoutRequest(inst, step)
 }
 

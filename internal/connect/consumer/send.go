@@ -1,0 +1,132 @@
+package consumer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/millrace-io/millrace/client"
+	"github.com/millrace-io/millrace/internal/connect/broker"
+	"github.com/millrace-io/millrace/internal/connect/inbound"
+	"github.com/millrace-io/millrace/internal/model/connector"
+)
+
+const (
+	// attemptFor is how long a write is repeated before its partition reports a problem.
+	attemptFor = 10 * time.Second
+	// buryingBytes bounds the dead letters that are on their way together, unless there is only one. So the producer can
+	// allow any size, and still makes no batch that a topic refuses although it would take each record.
+	buryingBytes = 512 << 10
+)
+
+// sendAll sends a wave at once, and returns the failure of its first entry that is not done.
+func (p *partition) sendAll(wave []*entry, latest *inbound.Routes) error {
+	ctx, cancel := context.WithTimeout(p.waiting, attemptFor)
+	defer cancel()
+	failures := make([]error, len(wave))
+	var sending sync.WaitGroup
+	for i, e := range wave {
+		p.writing <- struct{}{}
+		sending.Go(func() {
+			defer func() { <-p.writing }()
+			failures[i] = p.send(ctx, e, latest)
+			e.done = failures[i] == nil
+		})
+	}
+	sending.Wait()
+	return cmp.Or(failures...)
+}
+
+func (p *partition) send(ctx context.Context, e *entry, latest *inbound.Routes) error {
+	if e.bad != nil {
+		return p.bury(ctx, e, e.bad)
+	}
+	attempt := ctx
+	if !e.sentSince.IsZero() {
+		if time.Since(e.sentSince) > p.trustedWindow() && !p.AcceptRepeats {
+			return p.mayRepeat(e, "and the cluster may have forgotten its request id")
+		}
+		attempt = client.InDoubt(ctx)
+	}
+	began := time.Now()
+	for i := 0; i < len(e.writes); {
+		_, err := e.writes[i].Send(attempt, p.Client)
+		if err == nil {
+			i++
+			continue
+		}
+		if e.sentSince.IsZero() && (i > 0 || client.OutcomeOf(err) == client.Unknown) {
+			e.sentSince = began
+		}
+		if !p.replaceStart(e, i, latest, err) {
+			return p.giveUp(ctx, e, latest, err)
+		}
+	}
+	if inbound.IsWanted(e.writes) {
+		p.taken.Inc()
+	} else {
+		p.unmatched.Inc()
+	}
+	return nil
+}
+
+// replaceStart turns a failed start of a version that is no longer the latest into what starts its process now, if
+// anything does. It reports false if that could start a second instance, or if the whole entry can be planned anew.
+func (p *partition) replaceStart(e *entry, i int, latest *inbound.Routes, failure error) bool {
+	old := e.writes[i]
+	isLatest := slices.ContainsFunc(latest.All, func(r inbound.Route) bool {
+		return r.Definition == old.Route.Definition && r.Standing == inbound.Latest
+	})
+	if !old.Route.Plain || isLatest || e.sentSince.IsZero() {
+		return false
+	}
+	instead, err := p.writesOf(e, latest.Starting(old.Route.Definition.ProcessID))
+	// A stored start gets its first answer even after a deletion. A request id holds for all versions of a process.
+	neverStored := client.CodeOf(failure) == client.CodeNotFound && (err == nil || errors.Is(err, inbound.ErrUnmatched))
+	if !neverStored && (len(instead) != 1 || !instead[0].Route.Plain || instead[0].ID != old.ID) {
+		return false
+	}
+	e.writes = slices.Replace(e.writes, i, i+1, instead...)
+	return true
+}
+
+// giveUp ends an attempt at an entry. The record is to blame only if the latest models have made the write that is refused.
+func (p *partition) giveUp(ctx context.Context, e *entry, latest *inbound.Routes, failure error) error {
+	refusal, ok := errors.AsType[*client.Error](failure)
+	if !ok || !inbound.IsBad(failure) {
+		e.needsLatest = e.needsLatest || e.sentSince.IsZero()
+		return fmt.Errorf("the cluster has not taken offset %d yet: %w", e.Offset, failure)
+	}
+	e.writes = nil
+	e.needsLatest = true
+	why := fmt.Errorf("%s: %s", refusal.Code, refusal.Detail)
+	if p.DeadLetterTopic != "" && e.edition == latest.Edition {
+		return p.bury(ctx, e, why)
+	}
+	return stoppedAt(e, why)
+}
+
+// trustedWindow leaves room for an attempt, and for the clocks of two connectors and a shard to differ.
+func (p *partition) trustedWindow() time.Duration {
+	return p.DedupWindow - min(p.DedupWindow/2, 10*time.Minute)
+}
+
+func (p *partition) bury(ctx context.Context, e *entry, why error) error {
+	reason := p.secrets.MaskText(why.Error())
+	weight := min(e.size()+int64(len(reason)), buryingBytes)
+	err := p.burying.Acquire(ctx, weight)
+	if err == nil {
+		defer p.burying.Release(weight)
+		err = broker.Produce(ctx, p.side, deadLetter(e.Record, p.DeadLetterTopic, reason))
+	}
+	if err != nil {
+		return fmt.Errorf("offset %d is bad, and cannot be written to the dead-letter topic: %w", e.Offset, err)
+	}
+	p.Board.Warn("a bad record went to the dead-letter topic", "of", p.name(), "offset", e.Offset, "why", reason)
+	p.Board.Counter(connector.KafkaInbound, "dead letter").Inc()
+	return nil
+}

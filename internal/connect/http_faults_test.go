@@ -1,0 +1,98 @@
+package connect_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/client"
+	"github.com/millrace-io/millrace/internal/model/connector"
+	ct "github.com/millrace-io/millrace/internal/model/connector/connectortest"
+)
+
+func TestARedirectDoesNotTurnAWriteIntoARead(t *testing.T) {
+	s := newService(t)
+	r := newRig(t, s.host())
+	for _, method := range []string{"POST", "PUT", "DELETE"} {
+		_, incident := r.call(ct.Fields{"method": method, "url": s.URL + "/redirect?status=302&to=/book"}, nil, nil)
+		require.Contains(t, incident, "would turn the request into a GET")
+	}
+	for method, status := range map[string]string{"GET": "301", "POST": "303", "PUT": "308"} {
+		_, incident := r.call(ct.Fields{"method": method, "url": s.URL + "/redirect?to=/book&status=" + status}, nil, nil)
+		require.Empty(t, incident)
+	}
+}
+
+func TestAStopIsNoErrorOfTheCall(t *testing.T) {
+	s := newService(t)
+	r := newRig(t, s.host())
+	r.deploy(ct.Process("p", ct.Start("", nil), ct.Task(connector.HTTP,
+		ct.Fields{"method": "GET", "url": s.URL + "/silent", "readTimeoutInSeconds": "0"}, ct.Fields{"errorExpression": "=ignoreError()"})))
+	key := r.start("p", nil)
+	r.await("the call is made", func() bool { return len(s.requests()) > 0 })
+	r.stop()
+	require.Equal(t, client.Active, must(r.client.Instance(t.Context(), key)).State)
+}
+
+func TestVariablesThatHaveChangedOpenNeitherAPathNorASecret(t *testing.T) {
+	s := newService(t)
+	r := newEngine(t)
+	const mark = "{{secrets.KEY}}"
+	type object = map[string]any
+	parcel := ct.Fields{"url": `=base + "/parcels/" + id`}
+	incidents := map[int64]string{}
+	for _, c := range []struct {
+		inputs        ct.Fields
+		before, after object
+		incident      string
+	}{
+		{parcel, object{"id": "../accounts/1?/parcels/7"}, object{"id": "7"}, "cannot be told"},
+		{parcel, object{"id": ""}, nil, "would change the URL"},
+		{ct.Fields{"url": `=base + "/parcels/." + id + "/label"`}, object{"id": "."}, nil, "would change the URL"},
+		{ct.Fields{"url": `=string join([base, "parcels", id], "/")`}, object{"id": ".."}, nil, "would change the URL"},
+		{ct.Fields{"body": `={pin: if own then "` + mark + `" else given}`}, object{"own": false, "given": mark}, object{"own": true}, "cannot be told"},
+		{ct.Fields{"body": `={pin: if body.note = null then "` + mark + `" else body.note}`}, object{"body": object{"note": mark}}, nil, "cannot be told"},
+	} {
+		r.deploy(ct.Process("p", ct.Start("", nil), ct.Task(connector.HTTP, ct.With(ct.Fields{"method": "PUT", "url": s.URL}, c.inputs), nil)))
+		c.before["base"] = s.URL
+		key := r.start("p", c.before)
+		if c.after != nil {
+			require.NoError(t, r.client.SetVariables(t.Context(), client.SetVariablesRequest{ScopeKey: key, Variables: c.after}))
+		}
+		incidents[key] = c.incident
+	}
+	r.startConnectors(s.host())
+	for key, want := range incidents {
+		_, incident := r.outcome(key)
+		require.Contains(t, incident, want)
+	}
+	require.Empty(t, s.requests())
+}
+
+func TestMaskingSparesWhatTheModelWroteAndFindsANumber(t *testing.T) {
+	s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, `{"carrier":"the carrier","pin":48151623,"xml":"<a>&</a>"}`)
+	}))
+	t.Cleanup(s.Close)
+	r := newRig(t, strings.TrimPrefix(s.URL, "http://"))
+	result, _ := r.call(ct.Fields{"url": s.URL, "authentication.type": "bearer", "authentication.token": "carrier", "authentication.password": "48151623"},
+		ct.Fields{"resultExpression": `={carrierRef: "R", heldBy: "a carrier of " + body.xml, reply: body}`}, nil)
+	require.JSONEq(t, `{"carrierRef":"R","heldBy":"a carrier of <a>&</a>","reply":{"***":"the ***","pin":"***","xml":"<a>&</a>"}}`, result)
+
+	result, _ = r.call(ct.Fields{"url": s.URL}, ct.Fields{"resultVariable": "all"}, nil)
+	require.Contains(t, result, `"<a>&</a>"`, "markup keeps its size")
+}
+
+func TestAJobGoesByTheModelThatHasItsKeyNow(t *testing.T) {
+	s := newService(t)
+	r := newRig(t, s.host())
+	for _, name := range []string{"net", "gross"} {
+		require.NoError(t, r.engine.Purge(t.Context()))
+		result, _ := r.call(ct.Fields{"url": s.URL}, ct.Fields{"resultExpression": "={" + name + ": 1}"}, nil)
+		require.JSONEq(t, `{"`+name+`":1}`, result)
+	}
+}

@@ -1,0 +1,71 @@
+package inbound
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/millrace-io/millrace/client"
+)
+
+// address says who gets a message, and with what. Its name and key alone would take it to every element that waits for
+// those, whatever that one's own connector makes of the input. earlier has the input's writes before it.
+func (w *Write) address(verdicts []verdict, earlier []Write) {
+	a := &w.audience
+	// Elements without a connector get one message of a name and key for an input.
+	a.OnlyReceivers = w.Route.Standing == Dormant || slices.ContainsFunc(earlier, func(other Write) bool {
+		return other.Route.Message == w.Route.Message && other.CorrelationKey == w.CorrelationKey
+	})
+	isSameForAll := !a.OnlyReceivers
+	for _, v := range verdicts {
+		if v.Message != w.Route.Message {
+			continue
+		}
+		r := client.Receiver{ProcessID: v.Definition.ProcessID, FromVersion: v.firstVersion, Excluded: !v.matches || !v.write.isSameAs(*w)}
+		if !v.Starts {
+			r.ElementID = v.ElementID
+		}
+		if !r.Excluded {
+			w.include(v, &r)
+			r.Alternatives = v.alternatives(verdicts)
+		}
+		isSameForAll = isSameForAll && !r.Excluded && r.Variables == nil && r.Alternatives == nil
+		a.Receivers = append(a.Receivers, r)
+	}
+	if isSameForAll {
+		a.Receivers = nil
+		w.dormant = nil
+	}
+}
+
+// include makes the message suit an element that gets it, and whose receiver is the next.
+func (w *Write) include(v verdict, r *client.Receiver) {
+	if !bytes.Equal(v.write.Variables, w.Variables) {
+		r.Variables = append([]byte{}, v.write.Variables...)
+	}
+	if v.Standing == Dormant && w.Route.Standing != Dormant {
+		w.dormant = append(w.dormant, len(w.audience.Receivers))
+	} else {
+		w.audience.TimeToLive = max(w.audience.TimeToLive, v.TimeToLive)
+	}
+}
+
+// alternatives returns the messages by which the input reaches this element in other versions. An element that has no
+// namesake among those which want the input is taken to have been renamed.
+func (v verdict) alternatives(verdicts []verdict) (marks []uint64) {
+	hasNamesake := func(one verdict) bool {
+		return slices.ContainsFunc(verdicts, func(other verdict) bool { return one.isRivalOf(other) && one.ElementID == other.ElementID })
+	}
+	for _, other := range verdicts {
+		if v.isRivalOf(other) && !v.write.isSameAs(other.write) && (v.ElementID == other.ElementID || !hasNamesake(v) && !hasNamesake(other)) {
+			marks = append(marks, other.write.publication().Mark())
+		}
+	}
+	slices.Sort(marks)
+	return slices.Compact(marks)
+}
+
+// isRivalOf reports whether the other is a wait that wants the input too, in other versions of the same process.
+func (v verdict) isRivalOf(other verdict) bool {
+	return other.matches && !v.Starts && !other.Starts && v.Definition.ProcessID == other.Definition.ProcessID &&
+		(v.lastVersion < other.firstVersion || other.lastVersion < v.firstVersion)
+}

@@ -1,0 +1,87 @@
+package inbound
+
+import (
+	"context"
+	"slices"
+
+	"github.com/millrace-io/millrace/client"
+)
+
+// A Write is a start or, if its route has a message, a publication.
+type Write struct {
+	// Route is the first by rank that has led to it.
+	Route              Route
+	CorrelationKey, ID string
+	Variables          []byte
+
+	// audience is the rest of a publication.
+	audience client.PublishRequest
+	// dormant has the indexes of the receivers that are for dormant versions.
+	dormant []int
+}
+
+func (w Write) isSameAs(other Write) bool {
+	return w.Route.Message == other.Route.Message && w.CorrelationKey == other.CorrelationKey && w.ID == other.ID && !w.Route.Plain
+}
+
+func (w Write) publication() client.PublishRequest {
+	r := w.audience
+	r.Name = w.Route.Message
+	r.CorrelationKey = w.CorrelationKey
+	r.RequestID = w.ID
+	r.Variables = w.Variables
+	r.NoRenewal = true // It would come behind the later inputs of its key.
+	return r
+}
+
+// Size returns the bytes of its variables.
+func (w Write) Size() int {
+	size := len(w.Variables)
+	for _, r := range w.audience.Receivers {
+		size += len(r.Variables)
+	}
+	return size
+}
+
+// Send returns the key of the instance or the message, once the cluster has acknowledged it. A start is of the version
+// that it was planned for, since the inputs that follow it may have been planned for no later one.
+//
+// The id stands for the input. So if the cluster knows it with other content, as after a new version or from an
+// expression that reads the clock, the input has taken effect already. The key is then zero.
+func (w Write) Send(ctx context.Context, c *client.Client) (key int64, err error) {
+	if d := w.Route.Definition; w.Route.Plain {
+		var started client.Started
+		started, err = c.Start(ctx, client.StartRequest{ProcessID: d.ProcessID, Version: d.Version, Variables: w.Variables, RequestID: w.ID})
+		key = started.InstanceKey
+	} else {
+		key, err = w.publish(ctx, c)
+	}
+	if client.CodeOf(err) == client.CodeRequestIDReused {
+		return 0, nil
+	}
+	return key, err
+}
+
+// publish lets nothing that is for a dormant version get an input refused.
+func (w Write) publish(ctx context.Context, c *client.Client) (int64, error) {
+	r := w.publication()
+	key, err := c.Publish(ctx, r)
+	switch {
+	case w.Route.Standing == Dormant && (IsBad(err) || client.CodeOf(err) == client.CodePermissionDenied):
+		return 0, nil
+	case IsBad(err) && len(w.dormant) > 0:
+		r.Receivers = slices.Clone(r.Receivers)
+		for _, i := range w.dormant {
+			r.Receivers[i].Excluded = true
+			r.Receivers[i].Variables = nil
+		}
+		return c.Publish(ctx, r)
+	}
+	return key, err
+}
+
+// IsBad reports whether the cluster has refused a write for what it contains.
+func IsBad(err error) bool {
+	code := client.CodeOf(err)
+	return code == client.CodeInvalidArgument || code == client.CodeTooLarge
+}

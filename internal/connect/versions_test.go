@@ -1,0 +1,133 @@
+package connect_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/client"
+	ct "github.com/millrace-io/millrace/internal/model/connector/connectortest"
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+// scanning deploys a version of p that takes any number of calls of the webhook scan.
+func (r *rig) scanning(message string, fields ct.Fields) client.Definition {
+	return r.deploy(ct.Process("p", ct.Start("", nil), ct.Hold(message, hook("scan", ct.Fields{"resultExpression": "={n: request.body.n}"}, fields))))
+}
+
+// received returns the variables of each message that an instance has taken.
+func (r *rig) received(key int64) (all string) {
+	for _, e := range must(r.client.Journal(r.t.Context(), key, 1, 0)).Events {
+		if e.Type == "MESSAGE_RECEIVED" {
+			all += string(e.Variables)
+		}
+	}
+	return all
+}
+
+func (r *rig) refuse(which func(*api.Request) bool, code api.Code) {
+	r.fault.Store(new(func(req *api.Request) *api.Response {
+		if !which(req) {
+			return nil
+		}
+		return api.Failure(code, "not now")
+	}))
+}
+
+var parcelA = map[string]string{"parcel": "a"}
+
+func TestEachVersionHasItsOwnKey(t *testing.T) {
+	r := newRig(t)
+	r.scanning("scan", nil)
+	old := r.start("p", parcelA)
+	r.scanning("scan", ct.Fields{"correlationKeyExpression": "=request.body.booking"})
+	booked := r.start("p", map[string]string{"parcel": "b"})
+	r.expect(200, "scan", `{"parcel":"a","booking":"b","n":1}`)
+	r.expect(200, "scan", `{"parcel":"b","booking":"a","n":2}`)
+	require.Equal(t, `{"n":1}`, r.received(old))
+	require.Equal(t, `{"n":1}`, r.received(booked))
+}
+
+func TestEachVersionHasItsOwnConditionAndVariables(t *testing.T) {
+	r := newRig(t)
+	r.scanning("scan", ct.Fields{"activationCondition": "=odd(request.body.n)"})
+	first := r.start("p", parcelA)
+	r.scanning("scan", ct.Fields{"activationCondition": "=request.body.n > 1", "resultExpression": "={n: -request.body.n}"})
+	second := r.start("p", parcelA)
+	for n := range 4 {
+		r.expect(200, "scan", fmt.Sprintf(`{"parcel":"a","n":%d}`, n+1))
+		r.expect(200, "scan", fmt.Sprintf(`{"parcel":"b","n":%d}`, n+1))
+	}
+	require.Equal(t, `{"n":1}{"n":3}`, r.received(first))
+	require.Equal(t, `{"n":-2}{"n":-4}`, r.received(second), "what the first wait passes over goes to the next")
+	late := must(r.client.Start(t.Context(), client.StartRequest{ProcessID: "p", Version: 1, Variables: map[string]string{"parcel": "b"}}))
+	require.Equal(t, `{"n":1}{"n":3}`, r.received(late.InstanceKey))
+}
+
+func TestAMigratedInstanceTakesEachCallOnce(t *testing.T) {
+	r := newRig(t)
+	r.scanning("scan", nil)
+	key := r.start("p", parcelA)
+	renamed := r.scanning("parcel-scan", nil)
+	r.expect(200, "scan", `{"parcel":"a","n":1}`)
+	r.expect(200, "scan", `{"parcel":"a","n":2}`)
+	require.NoError(t, r.client.Migrate(t.Context(), client.MigrateRequest{InstanceKey: key, DefinitionKey: renamed.Key, Mappings: map[string]string{"hold": "hold"}}))
+	r.expect(200, "scan", `{"parcel":"a","n":3}`)
+	require.Equal(t, `{"n":1}{"n":2}{"n":3}`, r.received(key))
+
+	// This migration keeps the wait, whose key is the parcel.
+	byBooking := r.deploy(bytes.ReplaceAll(must(r.client.DefinitionXML(t.Context(), renamed.Key)), []byte(`parcel"`), []byte(`booking"`)))
+	require.NoError(t, r.client.SetVariables(t.Context(), client.SetVariablesRequest{ScopeKey: key, Variables: map[string]string{"booking": "b"}}))
+	require.NoError(t, r.client.Migrate(t.Context(), client.MigrateRequest{InstanceKey: key, DefinitionKey: byBooking.Key, MapUnchanged: true}))
+	r.expect(200, "scan", `{"parcel":"a","booking":"b","n":4}`)
+	require.Equal(t, `{"n":1}{"n":2}{"n":3}{"n":4}`, r.received(key))
+}
+
+func TestAVersionThatGetsAnInstanceAgainIsServedAtOnce(t *testing.T) {
+	for name, later := range map[string]ct.Fields{
+		"another id":               {"inbound.context": "other"},
+		"another condition":        {"activationCondition": "=false"},
+		"it passes the calls over": {"activationCondition": "=false", "consumeUnmatchedEvents": "true"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newEngine(t)
+			r.scanning("scan", nil)
+			r.scanning("later", later)
+			r.startConnectors()
+			status, reply := r.post("scan", `{"parcel":"nobody's","n":0}`)
+			require.True(t, status == 404 || status == 422 || reply == `{"unmatched":true}`, reply)
+			revived := must(r.client.Start(t.Context(), client.StartRequest{ProcessID: "p", Version: 1, Variables: parcelA}))
+			r.expect(200, "scan", `{"parcel":"a","n":1}`)
+			require.Equal(t, `{"n":1}`, r.received(revived.InstanceKey))
+		})
+	}
+}
+
+func TestNoCallIsJudgedByModelsThatMayBeStale(t *testing.T) {
+	r := newRig(t)
+	r.scanning("scan", ct.Fields{"activationCondition": "=false", "consumeUnmatchedEvents": "true"})
+	r.expect(200, "scan", `{"parcel":"a"}`)
+	r.scanning("scan", ct.Fields{"activationCondition": "=false"})
+	r.expect(422, "scan", `{"parcel":"a"}`)
+	r.refuse(func(req *api.Request) bool { return req.GetSearch() != nil }, api.Code_PERMISSION_DENIED)
+	defer r.fault.Store(nil)
+	r.expect(503, "scan", `{"parcel":"a"}`)
+	require.Contains(t, r.problems(), "reading the deployments")
+}
+
+func TestAnOlderVersionLetsNobodyInWhileTheNewestLacksASecret(t *testing.T) {
+	r := newRig(t)
+	r.scanning("scan", ct.Fields{"inbound.context": "scan{{secrets.EMPTY}}"})
+	r.start("p", parcelA)
+	for _, broken := range []ct.Fields{
+		{"inbound.context": "scan{{secrets.EMPTY}}", "inbound.auth.type": "BASIC", "inbound.auth.username": "me", "inbound.auth.password": "{{secrets.MISSING}}"},
+		{"inbound.context": "{{secrets.MISSING}}"},
+	} {
+		r.scanning("scan", broken)
+		r.post("none", "{}")
+		r.expect(503, "scan", `{"parcel":"a"}`)
+	}
+	r.expect(503, "perhaps-the-missing-id", "{}")
+}
