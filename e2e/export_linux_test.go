@@ -110,14 +110,14 @@ type exporter struct {
 }
 
 func (c *cluster) export(db *database, flags ...string) *exporter {
-	var addresses []string
-	for _, n := range c.Nodes {
-		addresses = append(addresses, n.HTTP)
-	}
+	return exportThrough(c.t, db, c.HTTPAddresses(), flags...)
+}
+
+func exportThrough(t *testing.T, db *database, addresses []string, flags ...string) *exporter {
 	args := append([]string{"export", "postgres", "--database", db.url(), "--workers", "2", "--address", strings.Join(addresses, ",")}, flags...)
-	e := &exporter{Cmd: exec.CommandContext(c.t.Context(), binary, args...), t: c.t}
+	e := &exporter{Cmd: exec.CommandContext(t.Context(), binary, args...), t: t}
 	e.Stderr = &e.log
-	require.NoError(c.t, e.Start())
+	require.NoError(t, e.Start())
 	return e
 }
 
@@ -226,6 +226,14 @@ func TestPostgresGoesOnAfterARestore(t *testing.T) {
 
 	e = c.export(db, "--accept-loss")
 	await(t, "the lost events are set aside", func() bool { return db.number("SELECT count(*) FROM millrace_lost_events") > 0 })
+	c.requireExported(db)
+	e.stop(syscall.SIGINT)
+
+	// The latest point has events that the first restore has set aside.
+	c.killAll()
+	c = launch(t, localcluster.Config{Nodes: 3, Flags: []string{"--restore", backups}})
+	e = c.export(db, "--accept-loss")
+	db.awaitCluster(c)
 	c.requireExported(db)
 	e.stop(syscall.SIGINT)
 }

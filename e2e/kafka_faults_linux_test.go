@@ -23,14 +23,14 @@ import (
 
 // scan writes numbered records for parcels, of which a few are much busier than the rest, until it is told to stop.
 // It then returns how many each parcel has.
-func (k *kafka) scan(topic string) (stop func() map[string]int) {
+func (k *kafka) scan(topic string, perTick int) (stop func() map[string]int) {
 	counts := map[string]int{}
 	ctx, cancel := context.WithCancel(k.t.Context())
 	var writing sync.WaitGroup
 	writing.Go(func() {
 		parcels := rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.1, 20, 999)
 		for ticks := time.Tick(50 * time.Millisecond); ctx.Err() == nil; <-ticks {
-			for range 40 {
+			for range perTick {
 				parcel := fmt.Sprint("KP-", parcels.Uint64())
 				record := &kgo.Record{Topic: topic, Key: []byte(parcel), Value: fmt.Appendf(nil, `{"n":%d}`, counts[parcel])}
 				counts[parcel]++
@@ -65,7 +65,7 @@ func TestKafkaRecordsTakeEffectOnceAndInOrderWhateverIsKilled(t *testing.T) {
 	}
 	exporters := []*helper{exporting("1/2"), exporting("2/2")}
 
-	stop := k.scan("scans")
+	stop := k.scan("scans", 40)
 	advance := func() {
 		from := k.committed("scans")
 		await(t, "more records are committed", func() bool { return k.committed("scans") > from+600 })

@@ -3,9 +3,11 @@
 package e2e
 
 import (
+	"context"
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
+	"log/slog"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -22,6 +24,7 @@ import (
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 	"github.com/millrace-io/millrace/internal/model/connector"
 	ct "github.com/millrace-io/millrace/internal/model/connector/connectortest"
+	"github.com/millrace-io/millrace/internal/tools/export"
 	"github.com/millrace-io/millrace/internal/tools/localcluster"
 )
 
@@ -231,6 +234,17 @@ func TestKafkaConnectors(t *testing.T) {
 		h.signal(syscall.SIGTERM)
 		require.Contains(t, d.refuses(append(export, "--part", "2/2")...), "is written in 1 parts")
 		require.Contains(t, launch(t, localcluster.Config{Nodes: 1}).endpoint(0).refuses(export...), "use another --topic")
+	})
+
+	run("the export is refused beside a copy with other parts that has only begun", func(t *testing.T, c topicRig) {
+		config := export.Config{Cluster: "c", Workers: 1, Logger: slog.New(slog.DiscardHandler)}
+		config.Read = func(context.Context, string, bool) (rest.Feed, error) {
+			return rest.Feed{}, &rest.Problem{Status: 400, Detail: "it has begun"}
+		}
+		for parts, want := range []string{"it has begun", "is written in 1 parts", "it has begun"} {
+			topic := export.Topic{Name: "begun", Part: parts%2 + 1, Parts: parts%2 + 1, Options: []kgo.Opt{kgo.SeedBrokers(c.Address)}}
+			require.ErrorContains(t, export.Kafka(boundedContext(t), config, topic), want)
+		}
 	})
 
 	for name, note := range map[string]func(topicRig){

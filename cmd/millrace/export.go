@@ -116,11 +116,16 @@ func exportCommand(cmd *cobra.Command, config *export.Config, check func() error
 		}
 		var cluster rest.Cluster
 		if err := r.get(ctx, &cluster, "/api/v1/cluster"); err != nil {
-			return err
+			return unlessStopped(ctx, err)
 		}
 		var caller rest.Identity
 		if err := r.get(ctx, &caller, "/api/v1/caller"); err != nil {
-			return err
+			return unlessStopped(ctx, err)
+		}
+		config.AllTenants = func(ctx context.Context) ([]string, error) {
+			var now rest.Identity
+			err := r.get(ctx, &now, "/api/v1/caller")
+			return now.Tenants, err
 		}
 		config.Tenants = cmp.Or(r.tenant, namedTenants(caller.Roles))
 		config.Cluster = cluster.ID
@@ -131,13 +136,21 @@ func exportCommand(cmd *cobra.Command, config *export.Config, check func() error
 		}
 		config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 		config.Read = func(ctx context.Context, cursor string, acceptLoss bool) (page rest.Feed, err error) {
-			err = r.get(ctx, &page, "/api/v1/feed?cursor=%s&limit=%d&acceptLoss=%t", url.QueryEscape(cursor), eventsPerRead, acceptLoss)
+			err = r.get(ctx, &page, "/api/v1/feed?cursor=%s&limit=%d&acceptLoss=%t&provenance=true", url.QueryEscape(cursor), eventsPerRead, acceptLoss)
 			return page, err
 		}
-		err := run(ctx, *config)
+		err := unlessStopped(ctx, run(ctx, *config))
 		if errors.Is(err, export.ErrPassed) {
 			return fmt.Errorf("%w\nGive --accept-loss to go on from what is left. To keep it from happening again, raise the nodes' --retention", err)
 		}
 		return err
 	})
+}
+
+// unlessStopped drops the failure of something that was told to stop.
+func unlessStopped(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
 }

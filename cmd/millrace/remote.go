@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -39,6 +40,8 @@ type remote struct {
 	out         io.Writer
 	login       login.Login
 	web         *http.Client
+	// first is the index of the address at which a call begins. It moves on from a node that is silent.
+	first atomic.Int64
 }
 
 // remoteCommand gives cmd the flags that all client commands share, and runs it with them.
@@ -133,10 +136,16 @@ func (r *remote) do(ctx context.Context, call remoteCall, reply any) error {
 		failure          error
 		inDoubt, reached bool
 	)
+	first := int(r.first.Load())
 	for attempt := 0; ctx.Err() == nil; attempt++ {
-		err := r.attempt(ctx, r.addresses[attempt%len(r.addresses)], call, reply)
+		at := int64((first + attempt) % len(r.addresses))
+		err := r.attempt(ctx, r.addresses[at], call, reply)
 		if err == nil {
+			r.first.Store(at)
 			return nil
+		}
+		if _, answered := errors.AsType[*rest.Problem](err); !answered {
+			r.first.Store((at + 1) % int64(len(r.addresses)))
 		}
 		if failure == nil || ctx.Err() == nil { // The last real answer says more than the timeout does.
 			failure = err
@@ -188,13 +197,17 @@ func nextLook(began time.Time) <-chan time.Time {
 	return time.After(min(10*time.Millisecond+time.Since(began)/10, 500*time.Millisecond))
 }
 
-// explainLogin turns the failures that happen before a request is sent into final refusals.
+// explainLogin turns the failures that happen before a request is sent into refusals, which are final unless the token service is down.
 func explainLogin(err error) error {
 	if untrusted, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
 		return &rest.Problem{Title: "--ca", Detail: untrusted.Error() + ": give the cluster's ca.crt, and an address that is in the node's certificate"}
 	}
 	if refusal, ok := errors.AsType[*oauth2.RetrieveError](err); ok {
-		return &rest.Problem{Title: "--oauth-url", Detail: refusal.Error()}
+		problem := &rest.Problem{Title: "--oauth-url", Detail: refusal.Error()}
+		if status := refusal.Response.StatusCode; status >= http.StatusInternalServerError || status == http.StatusTooManyRequests || status == http.StatusRequestTimeout {
+			problem.Status = http.StatusServiceUnavailable
+		}
+		return problem
 	}
 	if errors.Is(err, http.ErrSchemeMismatch) {
 		return &rest.Problem{Title: "--address", Detail: "the node has no TLS: leave out --ca and --tls"}

@@ -30,7 +30,7 @@ func fingerprint(req *api.Request) uint64 {
 			f = f.number(1)
 		}
 		for _, r := range op.Publish.Receivers {
-			f = f.encoding(&api.Receiver{ProcessId: r.ProcessId, FromVersion: r.FromVersion, ElementId: r.ElementId, Excluded: r.Excluded}).variables(r.Variables)
+			f = f.encoding(&api.Receiver{ProcessId: r.ProcessId, FromVersion: r.FromVersion, ElementId: r.ElementId, Excluded: r.Excluded, Alternatives: r.Alternatives}).variables(r.Variables)
 		}
 	case *api.Request_Broadcast:
 		f = f.number(3).variables(op.Broadcast.Variables)

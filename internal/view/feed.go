@@ -105,10 +105,26 @@ func (r *FeedRead) begin() {
 	if kept, wentBack := r.setback(); wentBack {
 		r.resumeAfter(kept)
 	}
+	if r.req.Provenance {
+		r.page.Provenance = r.provenance()
+	}
 	if r.page.Next.Progress.Change < state.TrimmedChange() {
 		r.resumeAfter(state.TrimmedChange())
 	}
 	r.end = r.page.Next.Progress.Change + changesPerPage
+}
+
+func (r *FeedRead) provenance() *api.FeedProvenance {
+	p := &api.FeedProvenance{Scope: r.req.Scope}
+	if kept, wentBack := r.setback(); wentBack {
+		p.LastKept = &kept
+	}
+	meta := r.view.shard.Meta
+	if all := r.view.shard.Setbacks(); meta.Generation > 0 && int(meta.SetbacksBeforeRestore) < len(all) {
+		p.BackupCommit = new(slices.Min(all[meta.SetbacksBeforeRestore:]))
+		p.BackupSetbacks = meta.SetbacksBeforeRestore
+	}
+	return p
 }
 
 // resumeAfter moves a cursor whose events are gone.
@@ -172,6 +188,9 @@ func (r *FeedRead) take(c shard.Change, commit uint64) (left uint64) {
 	// The events of an erased instance are meant to be gone, and must not stop a reader.
 	if !v.shard.Visit(c.Instance, func(kept shard.Kept) { left = r.add(kept, c) }) && !v.shard.Erased(c.Instance) {
 		r.page.Lost = true
+	}
+	if p := r.page.Provenance; p != nil && len(p.Commits) < len(r.page.Steps) {
+		p.Commits = append(p.Commits, commit)
 	}
 	return left
 }

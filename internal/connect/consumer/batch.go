@@ -71,7 +71,7 @@ func (p *partition) plan(head []*entry) (batch []*entry, latest *inbound.Routes,
 // planBy plans what a note covers as that says, whatever has been deployed since. So each attempt makes the same writes.
 func (p *partition) planBy(latest *inbound.Routes, head []*entry, afterCensus bool) (batch []*entry, stoppedBy error) {
 	var bytes int
-	noted := latest.AsOf(p.note.Edition)
+	noted, widened := latest.AsOf(p.note.Edition)
 	starts := startsOf(noted)
 	startsHaveChanged := p.note.Starts != "" && starts != "" && p.note.Starts != starts
 	for i, e := range head {
@@ -82,7 +82,7 @@ func (p *partition) planBy(latest *inbound.Routes, head []*entry, afterCensus bo
 			if !e.sentSince.IsZero() && startsHaveChanged && !p.AcceptRepeats {
 				return head[:i], p.mayRepeat(e, "and a deployment has since changed what it starts")
 			}
-			p.planEntry(e, noted, latest)
+			p.planEntry(e, noted, widened, latest)
 		}
 		if !e.done && e.bad != nil && (p.DeadLetterTopic == "" || !afterCensus && errors.Is(e.bad, inbound.ErrOnlyDormant)) {
 			return head[:i], stoppedAt(e, e.bad)
@@ -94,12 +94,19 @@ func (p *partition) planBy(latest *inbound.Routes, head []*entry, afterCensus bo
 	return head, nil
 }
 
-// planEntry turns to the latest routes only where the noted ones cannot have given the record an effect.
-func (p *partition) planEntry(e *entry, noted, latest *inbound.Routes) {
+// planEntry turns to the latest routes only where the noted ones cannot have given the record an effect. Otherwise it
+// adds the waits of later versions, to which an instance may have been migrated.
+func (p *partition) planEntry(e *entry, noted, widened, latest *inbound.Routes) {
 	e.edition = noted.Edition
 	e.writes, e.bad = p.writesOf(e, noted)
-	if noted != latest && (e.needsLatest || len(e.writes) == 0) {
-		p.planEntry(e, latest, latest)
+	switch {
+	case noted == latest:
+	case e.needsLatest || len(e.writes) == 0:
+		p.planEntry(e, latest, latest, latest)
+	default:
+		if all, err := p.writesOf(e, widened); err == nil {
+			e.writes = inbound.Widen(e.writes, all)
+		}
 	}
 }
 

@@ -53,9 +53,11 @@ func (p *partition) send(ctx context.Context, e *entry, latest *inbound.Routes) 
 		attempt = client.InDoubt(ctx)
 	}
 	began := time.Now()
-	for i := 0; i < len(e.writes); {
-		_, err := e.writes[i].Send(attempt, p.Client)
+	var wasPublished bool
+	for i := 0; i < len(e.writes) && !(wasPublished && e.writes[i].Added); {
+		key, err := e.writes[i].Send(attempt, p.Client)
 		if err == nil {
+			wasPublished = wasPublished || key == 0 && !e.writes[i].Route.Starts
 			i++
 			continue
 		}
@@ -75,13 +77,13 @@ func (p *partition) send(ctx context.Context, e *entry, latest *inbound.Routes) 
 }
 
 // replaceStart turns a failed start of a version that is no longer the latest into what starts its process now, if
-// anything does. It reports false if that could start a second instance, or if the whole entry can be planned anew.
+// anything does. It reports false if that could start a second instance.
 func (p *partition) replaceStart(e *entry, i int, latest *inbound.Routes, failure error) bool {
 	old := e.writes[i]
 	isLatest := slices.ContainsFunc(latest.All, func(r inbound.Route) bool {
 		return r.Definition == old.Route.Definition && r.Standing == inbound.Latest
 	})
-	if !old.Route.Plain || isLatest || e.sentSince.IsZero() {
+	if !old.Route.Plain || isLatest {
 		return false
 	}
 	instead, err := p.writesOf(e, latest.Starting(old.Route.Definition.ProcessID))
@@ -98,7 +100,6 @@ func (p *partition) replaceStart(e *entry, i int, latest *inbound.Routes, failur
 func (p *partition) giveUp(ctx context.Context, e *entry, latest *inbound.Routes, failure error) error {
 	refusal, ok := errors.AsType[*client.Error](failure)
 	if !ok || !inbound.IsBad(failure) {
-		e.needsLatest = e.needsLatest || e.sentSince.IsZero()
 		return fmt.Errorf("the cluster has not taken offset %d yet: %w", e.Offset, failure)
 	}
 	e.writes = nil

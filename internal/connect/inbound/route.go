@@ -103,24 +103,25 @@ func (r Route) treatment() string {
 	return fmt.Sprintf("%v\n%v\n%v\n%v\n%v\n%q\n%v\n%v", r.Place, r.Condition, r.CorrelationKey, r.MessageID, r.TimeToLive, r.Result.Variable, r.Result.Expression, r.Bystander)
 }
 
-// AsOf returns the routes as they were at an earlier Edition, or these for none.
-func (routes *Routes) AsOf(edition string) *Routes {
+// AsOf returns the routes as they were at an earlier Edition, or these for none. The second result has the waits of later versions too.
+func (routes *Routes) AsOf(edition string) (_, widened *Routes) {
 	if edition == "" || edition == routes.Edition {
-		return routes
+		return routes, routes
 	}
 	keys := strings.Split(edition, " ")
 	newest, _ := strconv.ParseInt(keys[0], 10, 64) // Nothing was deployed at an edition that is none.
-	var then []Route
+	var then, all []Route
 	for _, r := range routes.All {
 		r.Standing = max(r.Standing, InUse)
 		if slices.Contains(keys[1:], strconv.FormatInt(r.Definition.Key, 10)) {
 			r.Standing = Latest
 		}
+		all = append(all, r)
 		if r.Definition.Key <= newest {
 			then = append(then, r)
 		}
 	}
-	return Gather(then)
+	return Gather(then), Gather(all)
 }
 
 // Starting returns those that start one process.

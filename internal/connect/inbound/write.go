@@ -13,6 +13,8 @@ type Write struct {
 	Route              Route
 	CorrelationKey, ID string
 	Variables          []byte
+	// Added says that it is for versions which an earlier attempt did not know. See Widen.
+	Added bool
 
 	// audience is the rest of a publication.
 	audience client.PublishRequest
@@ -32,6 +34,21 @@ func (w Write) publication() client.PublishRequest {
 	r.Variables = w.Variables
 	r.NoRenewal = true // It would come behind the later inputs of its key.
 	return r
+}
+
+// Widen puts first those of an input's writes that an earlier attempt may have made, and marks the others as Added. If one
+// of the former turns out to be stored with other content, the input has taken effect, and nothing must be added.
+func Widen(earlier, all []Write) (writes []Write) {
+	var added []Write
+	for _, w := range all {
+		w.Added = !w.Route.Plain && !slices.ContainsFunc(earlier, w.isSameAs)
+		if w.Added {
+			added = append(added, w)
+		} else {
+			writes = append(writes, w)
+		}
+	}
+	return append(writes, added...)
 }
 
 // Size returns the bytes of its variables.

@@ -3,6 +3,7 @@ package rest
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -14,7 +15,7 @@ const feedPath = "/api/v1/feed"
 func readFeed(c *call) *api.Request {
 	return &api.Request{Op: &api.Request_ReadFeed{ReadFeed: &api.ReadFeed{
 		Cursor: c.feedCursor(), Limit: uint32(min(c.query("limit"), math.MaxUint32)), AcceptLoss: c.flag("acceptLoss", false),
-		ProcessIdPrefix: c.r.URL.Query().Get("processIdPrefix"),
+		ProcessIdPrefix: c.r.URL.Query().Get("processIdPrefix"), Provenance: c.flag("provenance", false),
 	}}}
 }
 
@@ -30,6 +31,15 @@ func (c *call) feedCursor() *api.FeedCursor {
 	if text == "" {
 		return nil
 	}
+	cursor, ok := ParseFeedCursor(text)
+	if !ok {
+		c.invalid("cursor is %.40q: send one that the feed gave, or none for the beginning", text)
+	}
+	return cursor
+}
+
+// ParseFeedCursor undoes FeedCursorOf.
+func ParseFeedCursor(text string) (_ *api.FeedCursor, ok bool) {
 	place, name, named := strings.Cut(text, "_")
 	name, count, counted := strings.Cut(name, "_")
 	setbacks, badCount := strconv.ParseUint(count, 10, 32)
@@ -39,13 +49,12 @@ func (c *call) feedCursor() *api.FeedCursor {
 	whole, part, divided := strings.Cut(after, ".")
 	steps, err := strconv.ParseUint(whole, 10, 32)
 	events, badPart := strconv.ParseUint(part, 10, 32)
-	if !ok || err != nil || divided && badPart != nil || named && badName != nil || counted && badCount != nil {
-		c.invalid("cursor is %.40q: send one that the feed gave, or none for the beginning", text)
-	}
-	return &api.FeedCursor{Progress: progress, Steps: uint32(steps), Events: uint32(events), Cluster: cluster, Setbacks: uint32(setbacks)}
+	isBad := !ok || err != nil || divided && badPart != nil || named && badName != nil || counted && badCount != nil
+	return &api.FeedCursor{Progress: progress, Steps: uint32(steps), Events: uint32(events), Cluster: cluster, Setbacks: uint32(setbacks)}, !isBad
 }
 
-func feedCursorOf(cursor *api.FeedCursor) string {
+// FeedCursorOf returns a cursor as clients have it.
+func FeedCursorOf(cursor *api.FeedCursor) string {
 	if cursor == nil {
 		return ""
 	}
@@ -69,6 +78,55 @@ type Feed struct {
 	Rest     string      `json:"rest,omitempty" doc:"The cursor for those of the slots asked for that other shards hold. Follow it too."`
 	CaughtUp bool        `json:"caughtUp" doc:"The shard has no later events yet."`
 	Lost     bool        `json:"lost" doc:"Events were passed over, as acceptLoss allows."`
+
+	Provenance *FeedProvenance `json:"provenance,omitempty" doc:"Left out unless it was asked for."`
+}
+
+// A FeedProvenance says which events a page stands for.
+type FeedProvenance struct {
+	Commits  []uint64    `json:"commits" doc:"For each event, the number of its commit in its shard."`
+	LastKept *uint64     `json:"lastKept,omitempty" doc:"Set if the shard has lost commits that the cursor had passed: the last that it has kept."`
+	Backup   *FeedBackup `json:"backup,omitempty" doc:"Left out unless the cluster began from a backup."`
+	Scope    FeedScope   `json:"scope"`
+}
+
+// A FeedBackup is the place up to which a shard's history is that of the cluster that it was restored from.
+type FeedBackup struct {
+	Commit   uint64 `json:"commit"`
+	Setbacks uint32 `json:"setbacks" doc:"How many losses and restores the shard had had by then."`
+}
+
+// A FeedScope is what a reader may see. The cursor passes all other events.
+type FeedScope struct {
+	Tenants   []string `json:"tenants,omitempty" doc:"Left out for all."`
+	Processes []string `json:"processes,omitempty" doc:"Left out for all."`
+}
+
+func provenanceOf(f *api.Feed) *FeedProvenance {
+	from := f.GetProvenance()
+	if from == nil {
+		return nil
+	}
+	p := &FeedProvenance{Commits: []uint64{}, LastKept: from.LastKept}
+	for i, commit := range from.Commits {
+		p.Commits = append(p.Commits, slices.Repeat([]uint64{commit}, len(f.Steps[i].Events))...)
+	}
+	if from.BackupCommit != nil {
+		p.Backup = &FeedBackup{*from.BackupCommit, from.BackupSetbacks}
+	}
+	if scope := from.Scope; scope != nil {
+		p.Scope.Tenants = slices.Compact(slices.Sorted(slices.Values(list(scope.Tenants, api.TenantID))))
+		if len(scope.Tenants) == 0 {
+			p.Scope.Tenants = []string{api.DefaultTenant}
+		}
+		if slices.Contains(scope.Tenants, api.AllTenants) {
+			p.Scope.Tenants = nil
+		}
+		if !slices.Contains(scope.Processes, "*") {
+			p.Scope.Processes = slices.Compact(slices.Sorted(slices.Values(scope.Processes)))
+		}
+	}
+	return p
 }
 
 // A FeedEvent is an event and the instance whose journal it is in.
@@ -85,7 +143,7 @@ func feedOf(resp *api.Response) Feed {
 	for _, step := range f.GetSteps() {
 		events += len(step.Events)
 	}
-	feed := Feed{make([]FeedEvent, 0, events), feedCursorOf(f.GetNext()), feedCursorOf(f.GetRest()), f.GetCaughtUp(), f.GetLost()}
+	feed := Feed{make([]FeedEvent, 0, events), FeedCursorOf(f.GetNext()), FeedCursorOf(f.GetRest()), f.GetCaughtUp(), f.GetLost(), provenanceOf(f)}
 	for _, step := range f.GetSteps() {
 		for _, e := range step.Events {
 			feed.Events = append(feed.Events, FeedEvent{Key(step.InstanceKey), step.BusinessId, definitionOf(step.Definition), eventOf(e)})

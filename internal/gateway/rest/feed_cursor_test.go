@@ -12,19 +12,19 @@ import (
 
 func TestAFeedCursorKeepsItsCluster(t *testing.T) {
 	cursor := &api.FeedCursor{Progress: &api.Progress{FirstSlot: 1, LastSlot: 2}, Steps: 3, Cluster: 0xfedcba9876543211}
-	c := &call{r: httptest.NewRequest("GET", feedPath+"?cursor="+feedCursorOf(cursor), nil)}
+	c := &call{r: httptest.NewRequest("GET", feedPath+"?cursor="+FeedCursorOf(cursor), nil)}
 	require.True(t, proto.Equal(cursor, c.feedCursor()))
 	require.Nil(t, c.problem)
 }
 
 func TestACursorInsideAStepSurvivesAsText(t *testing.T) {
 	cursor := &api.FeedCursor{Progress: &api.Progress{LastSlot: 99, Change: 7}, Steps: 2, Events: 4000, Cluster: 0xabc}
-	c := &call{r: httptest.NewRequest("GET", "/api/v1/feed?cursor="+feedCursorOf(cursor), nil)}
+	c := &call{r: httptest.NewRequest("GET", "/api/v1/feed?cursor="+FeedCursorOf(cursor), nil)}
 	require.Equal(t, cursor.String(), c.feedCursor().String())
 }
 
 func TestACursorKeepsItsSetbacks(t *testing.T) {
 	cursor := &api.FeedCursor{Progress: &api.Progress{LastSlot: 99, Change: 7}, Cluster: 0xabc, Setbacks: 2}
-	c := &call{r: httptest.NewRequest("GET", feedPath+"?cursor="+feedCursorOf(cursor), nil)}
+	c := &call{r: httptest.NewRequest("GET", feedPath+"?cursor="+FeedCursorOf(cursor), nil)}
 	require.Equal(t, cursor.String(), c.feedCursor().String())
 }

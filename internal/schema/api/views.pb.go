@@ -2009,6 +2009,7 @@ type ReadFeed struct {
 	AcceptLoss bool `protobuf:"varint,3,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
 	// Leaves out the instances of processes whose id does not begin with this.
 	ProcessIdPrefix string `protobuf:"bytes,4,opt,name=process_id_prefix,json=processIdPrefix,proto3" json:"process_id_prefix,omitempty"`
+	Provenance      bool   `protobuf:"varint,56,opt,name=provenance,proto3" json:"provenance,omitempty"`
 	Scope           *Scope `protobuf:"bytes,250,opt,name=scope,proto3" json:"scope,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -2070,6 +2071,13 @@ func (x *ReadFeed) GetProcessIdPrefix() string {
 		return x.ProcessIdPrefix
 	}
 	return ""
+}
+
+func (x *ReadFeed) GetProvenance() bool {
+	if x != nil {
+		return x.Provenance
+	}
+	return false
 }
 
 func (x *ReadFeed) GetScope() *Scope {
@@ -2359,13 +2367,16 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\rGetDefinition\x12%\n" +
 	"\x0edefinition_key\x18\x01 \x01(\x04R\rdefinitionKey\x12\x1f\n" +
 	"\vwith_status\x18\x02 \x01(\bR\n" +
-	"withStatus\"\xc9\x01\n" +
+	"withStatus\"\xe9\x01\n" +
 	"\bReadFeed\x12/\n" +
 	"\x06cursor\x18\x01 \x01(\v2\x17.millrace.v1.FeedCursorR\x06cursor\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1f\n" +
 	"\vaccept_loss\x18\x03 \x01(\bR\n" +
 	"acceptLoss\x12*\n" +
-	"\x11process_id_prefix\x18\x04 \x01(\tR\x0fprocessIdPrefix\x12)\n" +
+	"\x11process_id_prefix\x18\x04 \x01(\tR\x0fprocessIdPrefix\x12\x1e\n" +
+	"\n" +
+	"provenance\x188 \x01(\bR\n" +
+	"provenance\x12)\n" +
 	"\x05scope\x18\xfa\x01 \x01(\v2\x12.millrace.v1.ScopeR\x05scope\"\xa3\x01\n" +
 	"\n" +
 	"FeedCursor\x121\n" +

@@ -1663,6 +1663,18 @@ func (m *ReadFeed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.Provenance {
+		i--
+		if m.Provenance {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.ProcessIdPrefix) > 0 {
 		i -= len(m.ProcessIdPrefix)
 		copy(dAtA[i:], m.ProcessIdPrefix)
@@ -2429,6 +2441,9 @@ func (m *ReadFeed) SizeVT() (n int) {
 	l = len(m.ProcessIdPrefix)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Provenance {
+		n += 3
 	}
 	if m.Scope != nil {
 		l = m.Scope.SizeVT()
@@ -6731,6 +6746,26 @@ func (m *ReadFeed) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ProcessIdPrefix = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 56:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Provenance", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Provenance = bool(v != 0)
 		case 250:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Scope", wireType)

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/millrace-io/millrace/internal/connect/broker"
+	"github.com/millrace-io/millrace/internal/connect/inbound"
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 )
@@ -47,18 +48,16 @@ type place struct {
 	Tenants string `json:"tenants,omitempty"`
 	Parts   int    `json:"parts"`
 	Cursor  string `json:"cursor,omitempty"`
+	// Scope is nil in the records of earlier releases.
+	Scope *rest.FeedScope `json:"scope,omitempty"`
 	// Start tells the record with which a copy begins from all earlier ones.
 	Start string `json:"start,omitempty"`
 }
-
-// A finalError is one that waiting will not mend.
-type finalError struct{ error }
 
 // Kafka exports until ctx ends, or until something is wrong that waiting will not mend.
 func Kafka(ctx context.Context, config Config, topic Topic) error {
 	for {
 		err := (&producer{exporter: &exporter{Config: config}, topic: topic}).run(ctx)
-		_, isFinal := errors.AsType[finalError](err)
 		switch refusal, _ := errors.AsType[*kerr.Error](err); {
 		case ctx.Err() != nil:
 			return nil
@@ -66,14 +65,11 @@ func Kafka(ctx context.Context, config Config, topic Topic) error {
 			err = fmt.Errorf("another copy exports the same part, or a transaction took over %s: %w", transactionFor, err)
 		case refusal == kerr.MessageTooLarge:
 			return fmt.Errorf("an event is larger than the topic allows: raise its max.message.bytes to %d: %w", largestRecord, err)
-		case isFinal || isPermanent(err) || slices.Contains(forbidden, refusal):
+		case isPermanent(err) || slices.Contains(forbidden, refusal):
 			return err
 		}
 		config.Logger.Warn("Kafka failed; trying again", "error", err)
-		select {
-		case <-time.After(retryAfter):
-		case <-ctx.Done():
-		}
+		sleep(ctx, retryAfter)
 	}
 }
 
@@ -87,6 +83,8 @@ type producer struct {
 	*exporter
 	topic Topic
 	kafka *kgo.Client
+	// scope is that of the part's pages, or nil if it has had none.
+	scope *rest.FeedScope
 }
 
 // A delivery is a page on its way from the reader of a cursor to the writer.
@@ -171,6 +169,8 @@ func (p *producer) resume(ctx context.Context) (map[int64]string, error) {
 	defer cancel()
 	share := func(part int) int { return part * keys.Slots / p.topic.Parts }
 	cursors := map[int64]string{0: fmt.Sprintf("%d-%d:0.0", share(p.topic.Part-1), share(p.topic.Part)-1)}
+	// Until a cursor is stored, the copy that began first decides what the topic is for.
+	var first *place
 	for {
 		fetches := p.kafka.PollFetches(ctx)
 		if err := fetches.Err(); err != nil {
@@ -178,30 +178,40 @@ func (p *producer) resume(ctx context.Context) (map[int64]string, error) {
 		}
 		for record := range fetches.RecordsAll() {
 			var at place
-			switch err := json.Unmarshal(record.Value, &at); {
-			case at.Start == start:
-				return cursors, nil
-			case at.Start != "":
-				continue
-			case err != nil || at.Cluster != p.Cluster:
-				return nil, finalError{fmt.Errorf("the topic has the events of cluster %s, and this is cluster %s: use another --topic", at.Cluster, p.Cluster)}
-			case at.Tenants != p.Tenants:
-				return nil, finalError{p.otherTenants(at.Tenants, "--topic")}
-			case at.Parts != p.topic.Parts:
-				return nil, finalError{fmt.Errorf("the topic is written in %d parts, which cannot change: give such a --part, or use another --topic", at.Parts)}
+			_ = json.Unmarshal(record.Value, &at) // What is no place is of no cluster.
+			if first == nil || at.Start == "" {
+				first = &at
+			}
+			if err := p.checkAgainst(*first); at.Start == start || at.Start == "" && err != nil {
+				return cursors, err
 			}
 			name, isOurs := strings.CutPrefix(string(record.Key), fmt.Sprint(p.topic.Part, "/"))
 			if id, err := strconv.ParseInt(name, 10, 64); isOurs && err == nil {
 				cursors[id] = at.Cursor
+				p.scope = cmp.Or(at.Scope, p.scope)
 			}
 		}
 	}
+}
+
+// checkAgainst fails unless this copy exports the same as the one that has written a record.
+func (p *producer) checkAgainst(at place) error {
+	switch {
+	case at.Cluster != p.Cluster:
+		return finalError{fmt.Errorf("the topic has the events of cluster %s, and this is cluster %s: use another --topic", at.Cluster, p.Cluster)}
+	case at.Tenants != p.Tenants:
+		return p.otherTenants(at.Tenants, "--topic")
+	case at.Parts != p.topic.Parts:
+		return finalError{fmt.Errorf("the topic is written in %d parts, which cannot change: give such a --part, or use another --topic", at.Parts)}
+	}
+	return nil
 }
 
 func (p *producer) placeRecord(name any, at place) *kgo.Record {
 	at.Cluster = p.Cluster
 	at.Tenants = p.Tenants
 	at.Parts = p.topic.Parts
+	at.Scope = p.scope
 	value, _ := json.Marshal(at)
 	return &kgo.Record{Topic: p.topic.cursors(), Key: fmt.Append(nil, p.topic.Part, "/", name), Value: value}
 }
@@ -225,7 +235,7 @@ func (p *producer) write(ctx context.Context, tasks *errgroup.Group, cursors map
 			pages = append(pages, <-ready)
 		}
 		known := int64(len(cursors))
-		records, err := p.recordsOf(pages, cursors)
+		records, err := p.recordsOf(ctx, pages, cursors)
 		if err == nil {
 			err = p.transact(ctx, records)
 		}
@@ -243,13 +253,16 @@ func (p *producer) write(ctx context.Context, tasks *errgroup.Group, cursors map
 }
 
 // recordsOf adds to cursors those that the pages tell of.
-func (p *producer) recordsOf(pages []delivery, cursors map[int64]string) (records []*kgo.Record, err error) {
+func (p *producer) recordsOf(ctx context.Context, pages []delivery, cursors map[int64]string) (records []*kgo.Record, err error) {
 	for _, page := range pages {
-		for i := range page.Events {
-			value, err := json.Marshal(&page.Events[i])
-			if err != nil {
-				return nil, finalError{err}
+		if from := page.Provenance; from != nil {
+			if err := p.admit(ctx, p.scope, &from.Scope, "--topic"); err != nil {
+				return nil, err
 			}
+			p.scope = &from.Scope
+		}
+		for i := range page.Events {
+			value := inbound.JSON(&page.Events[i])
 			records = append(records, &kgo.Record{Topic: p.topic.Name, Key: strconv.AppendUint(nil, uint64(page.Events[i].ProcessInstanceKey), 10), Value: value})
 		}
 		records = append(records, p.placeRecord(page.id, place{Cursor: page.Cursor}))
@@ -296,10 +309,7 @@ func (p *producer) follow(ctx context.Context, id int64, cursor string, readers 
 		if pause > restFor {
 			turn = readers.failing
 		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-		}
+		sleep(ctx, pause)
 	}
 }
 

@@ -1,235 +1,210 @@
-// Package export copies the change feed into PostgreSQL or Kafka.
-//
-// The target holds the cursors beside the events, and one transaction stores a page and moves
-// its cursor on. So each event is written once however a copy ends. In PostgreSQL that transaction
-// also locks the cursor, so that copies share the work without knowing of each other.
 package export
 
 import (
-	"cmp"
 	"context"
-	_ "embed"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
-	"net/http"
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgxpool"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/millrace-io/millrace/internal/connect/inbound"
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 )
 
-//go:embed schema.sql
-var schema string
-
-const (
-	// restFor is the pause before a cursor that has caught up is read again.
-	restFor = 200 * time.Millisecond
-	// The pause after a failure is retryAfter. It doubles up to longestRetry while a cursor keeps failing.
-	retryAfter, longestRetry = time.Second, 8 * time.Second
-	// A copy that freezes or is cut off loses its cursor to the others after lockFor.
-	// Reading the feed takes less.
-	lockFor, readFor = 30 * time.Second, 20 * time.Second
-)
-
-// ErrPassed says that retention has deleted events which were not exported, or that a shard has lost some that were.
-var ErrPassed = errors.New("retention has passed the export, or a restore or millrace recover has set a shard back, and some events are gone")
-
-// Config describes one copy of the export.
-type Config struct {
-	// URL is PostgreSQL's connection string. The tables go into its default schema. Kafka does not use it.
-	URL string
-	// Cluster is the id of the cluster that Read reads.
-	Cluster string
-	// Tenants lists those that Read is limited to, and is empty for all. Cursors pass the others' events, so a target keeps to one list.
-	Tenants string
-	// Read returns a page of the feed.
-	Read func(ctx context.Context, cursor string, acceptLoss bool) (rest.Feed, error)
-	// RestoredFrom is nil unless that cluster began from a backup. Journal then returns some of an instance's events.
-	RestoredFrom *rest.RestoredFrom
-	Journal      func(ctx context.Context, instance int64, from, limit int64) (rest.Journal, error)
-	// Workers is how many cursors this copy follows at a time.
-	Workers    int
-	AcceptLoss bool
-	Logger     *slog.Logger
-}
-
-type exporter struct {
-	Config
-	pool    *pgxpool.Pool
-	failing failures
-}
-
 // Postgres exports until ctx ends, or until something is wrong that waiting will not mend.
 func Postgres(ctx context.Context, config Config) error {
-	settings, err := pgxpool.ParseConfig(config.URL)
-	if err != nil {
-		return err
-	}
-	settings.MaxConns = int32(config.Workers)
-	settings.ConnConfig.RuntimeParams["client_encoding"] = "UTF8"
-	pool, err := pgxpool.NewWithConfig(ctx, settings)
+	pool, err := openDatabase(ctx, config.URL, config.Workers+1)
 	if err != nil {
 		return err
 	}
 	defer pool.Close()
 	e := &exporter{Config: config, pool: pool}
-	if err := pgx.BeginFunc(ctx, pool, func(tx pgx.Tx) error { return e.prepare(ctx, tx) }); err != nil {
+	err = pool.Ping(ctx) // At first, a wrong URL is likelier than an outage.
+	if err == nil {
+		err = e.persist(ctx, e.prepare)
+	}
+	if err == nil && e.RestoredFrom != nil {
+		err = e.persist(ctx, e.noteOrigin)
+	}
+	if err != nil {
 		return fmt.Errorf("cannot prepare the database: %w", err)
 	}
 	e.Logger.Info("exporting", "cluster", e.Cluster)
 	workers, working := errgroup.WithContext(ctx)
+	workers.Go(func() error { return e.persist(working, mend) })
 	for range e.Workers {
 		workers.Go(func() error { return e.work(working) })
 	}
 	return workers.Wait()
 }
 
-// prepare makes the tables and the first cursor, unless another copy has.
-func (e *exporter) prepare(ctx context.Context, tx pgx.Tx) error {
-	if err := checkEncoding(ctx, tx); err != nil {
-		return err
-	}
-	if _, err := tx.Exec(ctx, "SELECT pg_advisory_xact_lock(hashtext('millrace_cursors'));"+schema); err != nil {
-		return err
-	}
-	var cluster, tenants string
-	switch err := tx.QueryRow(ctx, "SELECT cluster, tenants FROM millrace_cursors LIMIT 1").Scan(&cluster, &tenants); {
-	case errors.Is(err, pgx.ErrNoRows):
-		return e.addCursor(ctx, tx, "")
-	case err == nil && tenants != e.Tenants:
-		return e.otherTenants(tenants, "database or schema")
-	case err == nil && e.RestoredFrom != nil && cluster == e.RestoredFrom.Cluster:
-		return e.followRestore(ctx, tx)
-	case err == nil && cluster != e.Cluster:
-		return fmt.Errorf("it has the events of cluster %s, and this is cluster %s: use another database or schema", cluster, e.Cluster)
-	default:
-		return err
-	}
-}
-
-func (e *exporter) otherTenants(has, target string) error {
-	const none = "no named tenant"
-	return fmt.Errorf("the target has the events of %s, and this copy reads those of %s: use another %s", cmp.Or(has, none), cmp.Or(e.Tenants, none), target)
-}
-
-// addCursor puts a cursor at the head of the queue. Each new one tells of the next, so at the back they would be
-// found one for each round of all the others.
-func (e *exporter) addCursor(ctx context.Context, tx pgx.Tx, cursor string) error {
-	_, err := tx.Exec(ctx, "INSERT INTO millrace_cursors (cluster, tenants, cursor, due_at) VALUES ($1, $2, $3, 'epoch')", e.Cluster, e.Tenants, cursor)
+func mend(ctx context.Context, tx pgx.Tx) error {
+	_, err := tx.Exec(ctx, mending)
 	return err
 }
 
-func (e *exporter) work(ctx context.Context) error {
+// persist repeats a transaction until it has succeeded, ctx has ended, or waiting will not help.
+func (e *exporter) persist(ctx context.Context, work func(context.Context, pgx.Tx) error) error {
+	return e.repeat(ctx, func() error { return e.transact(ctx, work) })
+}
+
+func (e *exporter) repeat(ctx context.Context, attempt func() error) error {
 	for {
-		var pause time.Duration
-		switch err := pgx.BeginFunc(ctx, e.pool, func(tx pgx.Tx) error { return e.advanceCursor(ctx, tx) }); {
-		case ctx.Err() != nil:
+		err := attempt()
+		if ctx.Err() != nil {
 			return nil
-		case err == nil:
-		case errors.Is(err, pgx.ErrNoRows):
-			pause = restFor / 2
-		case isPermanent(err):
+		}
+		if err == nil || isPermanent(err) {
 			return err
-		default:
-			e.Logger.Warn("the database failed; trying again", "error", err)
-			pause = retryAfter
 		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-		}
+		e.Logger.Warn("the database failed; trying again", "error", err)
+		sleep(ctx, retryAfter)
 	}
 }
 
-// isPermanent reports whether an error is in the request, the data or the tables.
-func isPermanent(err error) bool {
-	if problem, ok := errors.AsType[*rest.Problem](err); ok {
-		return problem.Status < http.StatusInternalServerError
+func (e *exporter) work(ctx context.Context) (err error) {
+	for err == nil && ctx.Err() == nil {
+		// A connection may have gone silent. But moving lost events can take long too, so each attempt may take longer.
+		var limit time.Duration
+		err = e.repeat(ctx, func() error {
+			attempt, cancel := context.WithTimeout(ctx, 2*lockFor+limit)
+			defer cancel()
+			began := time.Now()
+			err := e.transact(attempt, e.advanceNext)
+			limit = 2 * time.Since(began)
+			if errors.Is(err, pgx.ErrNoRows) {
+				sleep(ctx, restFor/2)
+				return nil
+			}
+			return err
+		})
 	}
-	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok {
-		const badData, brokenConstraint, badStatementOrRights = "22", "23", "42"
-		class := refusal.Code[:2]
-		return class == badData || class == brokenConstraint || class == badStatementOrRights
-	}
-	return errors.Is(err, ErrPassed) || errors.Is(err, errReplaced)
+	return err
 }
 
-// advanceCursor exports one page for the cursor that has waited longest, among those that no other
-// worker has locked.
-func (e *exporter) advanceCursor(ctx context.Context, tx pgx.Tx) error {
-	if _, err := tx.Exec(ctx, fmt.Sprint("SET LOCAL idle_in_transaction_session_timeout = ", lockFor.Milliseconds())); err != nil {
-		return err
-	}
-	var id int64
-	var cursor string
-	const take = "SELECT id, cursor FROM millrace_cursors WHERE due_at <= now() AND id <> ALL($1) AND cluster = $2 ORDER BY due_at LIMIT 1 FOR UPDATE SKIP LOCKED"
+// A cursor is a row of millrace_cursors.
+type cursor struct {
+	ID     int64
+	Cursor string
+	// HasLost says that it has been set back, or has passed over events.
+	HasLost bool
+	// These are as in rest.FeedBackup, and nil until a page has had one.
+	BackupCommit   *uint64
+	BackupSetbacks *uint32
+}
+
+const selectCursors = "SELECT id, cursor, lost_at IS NOT NULL, backup_commit, backup_setbacks FROM millrace_cursors"
+
+// advanceNext exports one page for the cursor that has waited longest, among those that no other worker has locked.
+func (e *exporter) advanceNext(ctx context.Context, tx pgx.Tx) error {
+	const take = selectCursors + " WHERE due_at <= now() AND id <> ALL($1) AND cluster = $2 ORDER BY due_at LIMIT 1 FOR UPDATE SKIP LOCKED"
 	turn := e.failing.begin()
 	defer turn.end()
-	if err := tx.QueryRow(ctx, take, turn.avoided, e.Cluster).Scan(&id, &cursor); err != nil {
+	rows, _ := tx.Query(ctx, take, turn.avoided, e.Cluster)
+	c, err := pgx.CollectOneRow(rows, pgx.RowToStructByPos[cursor])
+	if err != nil {
 		return err
 	}
-	turn.took(id)
-	page, pause, err := e.read(ctx, id, cursor)
-	if err == nil && len(page.Events) > 0 {
-		err = store(ctx, tx, page.Events)
+	turn.took(c.ID)
+	page, pause, err := e.read(ctx, c.ID, c.Cursor)
+	if err != nil {
+		return err
 	}
-	if err == nil && page.Rest != "" {
-		err = e.addCursor(ctx, tx, page.Rest)
-	}
-	if err == nil {
-		const move = "UPDATE millrace_cursors SET cursor = $2, due_at = clock_timestamp() + $3, lost_at = CASE WHEN $4 THEN now() ELSE lost_at END WHERE id = $1"
-		_, err = tx.Exec(ctx, move, id, page.Cursor, pause, page.Lost)
+	moved, err := e.advance(ctx, tx, c, page, pause)
+	if moved > 0 && err == nil {
+		e.Logger.Warn("moving the events that a shard has lost to millrace_lost_events", "cursor", c.Cursor, "events", moved)
 	}
 	return err
 }
 
-// read returns an empty page for a shard that is down, so that its cursor goes to the
-// back of the queue and the other shards are exported meanwhile.
-func (e *exporter) read(ctx context.Context, id int64, cursor string) (page rest.Feed, pause time.Duration, err error) {
-	reading, cancel := context.WithTimeout(ctx, readFor)
-	defer cancel()
-	page, err = e.Read(reading, cursor, e.AcceptLoss)
-	problem, _ := errors.AsType[*rest.Problem](err)
-	switch {
-	case err == nil && isOfAnotherCluster(page.Cursor, e.Cluster):
-		return page, 0, errReplaced
-	case problem != nil && problem.Status == http.StatusConflict:
-		return page, 0, ErrPassed
-	case err != nil && (isPermanent(err) || ctx.Err() != nil):
-		return page, 0, err
-	case err != nil:
-		e.Logger.Warn("cannot read the feed; trying again", "cursor", cursor, "error", err)
-		return rest.Feed{Cursor: cursor}, e.failing.note(id), nil
-	case page.Lost:
-		e.Logger.Warn("retention has passed the export, or a shard has been set back; going on without some events", "cursor", cursor)
+// advance stores the page that a cursor has given, and returns how many lost events it has moved away first.
+func (e *exporter) advance(ctx context.Context, tx pgx.Tx, c cursor, page rest.Feed, pause time.Duration) (moved int64, err error) {
+	if from := page.Provenance; from != nil {
+		err = e.keepScope(ctx, tx, &from.Scope)
+		if err == nil && from.LastKept != nil {
+			moved, err = moveAfter(ctx, tx, page.Cursor, *from.LastKept)
+		}
+		if from.Backup != nil {
+			c.BackupCommit = &from.Backup.Commit
+			c.BackupSetbacks = &from.Backup.Setbacks
+		}
 	}
-	e.failing.forget(id)
-	if page.CaughtUp {
-		pause = restFor
+	if err == nil && (c.HasLost || page.Lost) {
+		err = moveReplaced(ctx, tx, page.Events)
 	}
-	return page, pause, nil
+	if err == nil && len(page.Events) > 0 {
+		err = store(ctx, tx, page)
+	}
+	if err == nil {
+		const move = `UPDATE millrace_cursors SET cursor = $2, due_at = clock_timestamp() + $3, lost_at = CASE WHEN $4 THEN now() ELSE lost_at END,
+			backup_commit = $5, backup_setbacks = $6 WHERE id = $1`
+		_, err = tx.Exec(ctx, move, c.ID, page.Cursor, pause, page.Lost, c.BackupCommit, c.BackupSetbacks)
+	}
+	if err == nil && page.Rest != "" {
+		// It goes to the head of the queue. Each new one tells of the next, so at the back they would be found one for each round of all the others.
+		const add = `INSERT INTO millrace_cursors (cursor, due_at, cluster, tenants, backup_commit, backup_setbacks)
+			SELECT $2, 'epoch', cluster, tenants, backup_commit, backup_setbacks FROM millrace_cursors WHERE id = $1`
+		_, err = tx.Exec(ctx, add, c.ID, page.Rest)
+	}
+	return moved, err
 }
 
-var columns = []string{
-	"process_instance_key", "version", "type", "time", "process_definition_id", "process_definition_version", "business_id", "element_id", "actor", "event",
-	"tenant_id",
+// keepScope fails unless the database may have a page of some scope. It locks the row only to change it.
+func (e *exporter) keepScope(ctx context.Context, tx pgx.Tx, reads *rest.FeedScope) error {
+	var has *rest.FeedScope
+	for _, lock := range []string{"", " FOR UPDATE"} {
+		has = nil
+		if err := tx.QueryRow(ctx, "SELECT scope FROM millrace_export"+lock).Scan(&has); err != nil || isSameScope(has, reads) {
+			return err
+		}
+	}
+	if err := e.admit(ctx, has, reads, "database or schema"); err != nil {
+		return err
+	}
+	if has == nil && len(reads.Tenants)+len(reads.Processes) > 0 { // An earlier release kept no scope, so the events must tell.
+		rows, _ := tx.Query(ctx, "SELECT DISTINCT ARRAY[tenant_id, process_definition_id] FROM millrace_events")
+		processes, err := pgx.CollectRows(rows, pgx.RowTo[[]string])
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(processes, func(p []string) bool { return !covers(reads, p[0], p[1]) }) {
+			return finalError{fmt.Errorf("the target has other events than those of %s, which this copy reads: use the same roles, or another database or schema", describe(reads))}
+		}
+	}
+	_, err := tx.Exec(ctx, "UPDATE millrace_export SET scope = $1", string(inbound.JSON(reads)))
+	return err
 }
 
-func store(ctx context.Context, tx pgx.Tx, events []rest.FeedEvent) error {
-	_, err := tx.CopyFrom(ctx, pgx.Identifier{"millrace_events"}, columns, pgx.CopyFromSlice(len(events), func(i int) ([]any, error) {
-		e := &events[i]
-		at, badTime := time.Parse(time.RFC3339, string(e.Time))
-		whole, badEvent := json.Marshal(e)
-		return []any{
-			int64(e.ProcessInstanceKey), int64(e.Version), e.Type, at, text(e.ProcessDefinitionID), e.ProcessDefinitionVersion,
-			text(e.BusinessID), text(e.ElementID), text(e.Actor), queryable(whole), e.TenantID,
-		}, errors.Join(badTime, badEvent)
-	}))
+const columns = "process_instance_key, version, type, time, process_definition_id, process_definition_version, business_id, element_id, actor, event, tenant_id, commit_number"
+
+func store(ctx context.Context, tx pgx.Tx, page rest.Feed) error {
+	const insert = "INSERT INTO millrace_events (" + columns + `)
+		SELECT process_instance_key, version, type, time::timestamptz, process_definition_id, process_definition_version,
+			nullif(business_id, ''), nullif(element_id, ''), nullif(actor, ''), event::json, tenant_id, commit_number
+		FROM unnest($1::bigint[], $2::bigint[], $3::text[], $4::text[], $5::text[], $6::bigint[], $7::text[], $8::text[], $9::text[], $10::text[], $11::text[], $12::bigint[])
+			AS page (` + columns + ")"
+	var instances, versions, definitionVersions []int64
+	var types, times, processes, businessIDs, elements, actors, wholes, tenants []string
+	for i := range page.Events {
+		e := &page.Events[i]
+		instances = append(instances, int64(e.ProcessInstanceKey))
+		versions = append(versions, int64(e.Version))
+		types = append(types, string(e.Type))
+		times = append(times, string(e.Time))
+		processes = append(processes, text(e.ProcessDefinitionID))
+		definitionVersions = append(definitionVersions, int64(e.ProcessDefinitionVersion))
+		businessIDs = append(businessIDs, text(e.BusinessID))
+		elements = append(elements, text(e.ElementID))
+		actors = append(actors, text(e.Actor))
+		wholes = append(wholes, string(queryable(inbound.JSON(e))))
+		tenants = append(tenants, e.TenantID)
+	}
+	var commits []uint64
+	if page.Provenance != nil {
+		commits = page.Provenance.Commits
+	}
+	_, err := tx.Exec(ctx, insert, instances, versions, types, times, processes, definitionVersions, businessIDs, elements, actors, wholes, tenants, commits)
 	return err
 }

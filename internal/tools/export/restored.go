@@ -6,7 +6,8 @@ import (
 	"fmt"
 	"math"
 	"net/http"
-	"regexp"
+	"slices"
+	"strconv"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -20,20 +21,22 @@ import (
 // The problem: the database may have events from after the backup. The restored cluster has not, and gives their
 // versions to other events.
 //
-// So one transaction moves those to millrace_lost_events, and hands the cursors to the new cluster, which sets them
-// back to the backup. An event well after the backup's time is lost for certain. One near it is looked up in its journal.
+// So one transaction hands the cursors to the new cluster and reads a page of each, which sets it back to the backup and
+// moves the events after that to millrace_lost_events; see lost.go. The cursors of a cluster that was itself restored
+// from the same one are first set back to its own backup, where they mean the same in both.
+//
+// The rows of earlier releases have no commit. One well after the backup's time is lost for certain, and one near it is
+// looked up in its journal.
 
 // timeSlack is how far a shard's time can be from the clocks before its node reports that.
 const timeSlack = 5 * time.Second
 
 var errReplaced = errors.New("another cluster now answers at --address, as after a restore: start the export again")
 
-var cursorsCluster = regexp.MustCompile(`_([0-9a-f]{16})(_|$)`)
-
 // isOfAnotherCluster is for a cursor that the feed has just returned.
 func isOfAnotherCluster(cursor, cluster string) bool {
-	found := cursorsCluster.FindStringSubmatch(cursor)
-	return found != nil && found[1] != cluster
+	at, ok := rest.ParseFeedCursor(cursor)
+	return ok && at.Cluster != 0 && fmt.Sprintf("%016x", at.Cluster) != cluster
 }
 
 // A doubt is an instance's exported events from near the backup's time, in order.
@@ -51,67 +54,115 @@ func (e *exporter) followRestore(ctx context.Context, tx pgx.Tx) error {
 	if _, err := tx.Exec(ctx, "UPDATE millrace_cursors SET cluster = $1, due_at = now()", e.Cluster); err != nil {
 		return err
 	}
+	moved, err := e.moveByTime(ctx, tx)
+	var hasLost bool
+	for last := int64(0); err == nil; {
+		var c cursor
+		var count int64
+		c, count, err = e.followCursor(ctx, tx, last)
+		last = c.ID
+		moved += count
+		hasLost = hasLost || c.HasLost
+	}
+	switch {
+	case !errors.Is(err, pgx.ErrNoRows):
+		return err
+	case moved > 0 && !e.AcceptLoss:
+		return finalError{fmt.Errorf("it has %d events from after the backup that this cluster was restored from: "+
+			"give --accept-loss to move them to millrace_lost_events and go on", moved)}
+	case hasLost && !e.AcceptLoss:
+		return ErrPassed
+	}
+	e.Logger.Info("going on after a restore", "from cluster", e.RestoredFrom.Cluster, "events moved to millrace_lost_events", moved)
+	return e.noteOrigin(ctx, tx)
+}
+
+func (e *exporter) noteOrigin(ctx context.Context, tx pgx.Tx) error {
+	_, err := tx.Exec(ctx, "UPDATE millrace_export SET restored_from = $1 WHERE restored_from <> $1", e.RestoredFrom.Cluster)
+	return err
+}
+
+// followCursor exports a page of the first cursor after some id. Its HasLost then says whether that page met a loss.
+func (e *exporter) followCursor(ctx context.Context, tx pgx.Tx, after int64) (c cursor, moved int64, err error) {
+	rows, _ := tx.Query(ctx, selectCursors+" WHERE id > $1 ORDER BY id LIMIT 1", after)
+	c, err = pgx.CollectOneRow(rows, pgx.RowToStructByPos[cursor])
+	if err == nil && c.BackupCommit != nil && isOfAnotherCluster(c.Cursor, e.RestoredFrom.Cluster) && isOfAnotherCluster(c.Cursor, e.Cluster) {
+		at, _ := rest.ParseFeedCursor(c.Cursor) // The feed has given it.
+		at.Cluster, _ = strconv.ParseUint(e.RestoredFrom.Cluster, 16, 64)
+		at.Setbacks = min(at.Setbacks, *c.BackupSetbacks)
+		if at.Progress.Change >= *c.BackupCommit {
+			at.Progress.Change = *c.BackupCommit
+			at.Steps = 0
+			at.Events = 0
+		}
+		c.Cursor = rest.FeedCursorOf(at)
+		moved, err = moveAfter(ctx, tx, c.Cursor, *c.BackupCommit)
+	}
+	if err != nil {
+		return c, 0, err
+	}
+	reading, cancel := context.WithTimeout(ctx, readFor)
+	defer cancel()
+	page, err := e.Read(reading, c.Cursor, true)
+	if err != nil {
+		return c, 0, err
+	}
+	more, err := e.advance(ctx, tx, c, page, 0)
+	c.HasLost = page.Lost
+	return c, moved + more, err
+}
+
+// moveByTime moves the lost rows that have no commit.
+func (e *exporter) moveByTime(ctx context.Context, tx pgx.Tx) (int64, error) {
 	began, err := time.Parse(time.RFC3339, string(e.RestoredFrom.Time))
 	until := time.Now().AddDate(1000, 0, 0)
 	if err == nil && e.RestoredFrom.Until != "" {
 		until, err = time.Parse(time.RFC3339, string(e.RestoredFrom.Until))
 	}
 	if err != nil {
-		return err
+		return 0, err
 	}
-	began = began.Add(-timeSlack)
-	until = until.Add(timeSlack)
-	instances, firstLost, err := e.findLost(ctx, tx, began, until)
-	if err != nil {
-		return err
-	}
-	const create = "CREATE TABLE IF NOT EXISTS millrace_lost_events (LIKE millrace_events)"
-	const move = `
-		WITH late AS (DELETE FROM millrace_events WHERE time > $1 RETURNING *),
-		near AS (
-			DELETE FROM millrace_events USING unnest($2::bigint[], $3::bigint[]) AS lost (instance, first)
-			WHERE process_instance_key = lost.instance AND version >= lost.first AND time <= $1 RETURNING millrace_events.*
-		)
-		INSERT INTO millrace_lost_events SELECT * FROM late UNION ALL SELECT * FROM near`
-	if _, err := tx.Exec(ctx, create); err != nil {
-		return err
-	}
-	moved, err := tx.Exec(ctx, move, until, instances, firstLost)
-	if err == nil && moved.RowsAffected() > 0 && !e.AcceptLoss {
-		return fmt.Errorf("it has %d events from after the backup that this cluster was restored from: "+
-			"give --accept-loss to move them to millrace_lost_events and go on", moved.RowsAffected())
-	}
-	if err == nil {
-		e.Logger.Info("going on after a restore", "from cluster", e.RestoredFrom.Cluster, "events moved to millrace_lost_events", moved.RowsAffected())
-	}
-	return err
-}
-
-// findLost returns the instances that have events between two times, and for each the first of those that the cluster lacks.
-func (e *exporter) findLost(ctx context.Context, tx pgx.Tx, from, to time.Time) (instances, firstLost []int64, err error) {
 	const near = `SELECT process_instance_key, array_agg(version ORDER BY version), array_agg(time ORDER BY version)
-		FROM millrace_events WHERE time BETWEEN $1 AND $2 GROUP BY 1`
-	rows, _ := tx.Query(ctx, near, from, to)
+		FROM millrace_events WHERE time BETWEEN $1 AND $2 AND commit_number IS NULL GROUP BY 1`
+	rows, _ := tx.Query(ctx, near, began.Add(-timeSlack), until.Add(timeSlack))
 	doubts, err := pgx.CollectRows(rows, pgx.RowToStructByPos[doubt])
 	if err != nil {
-		return nil, nil, err
+		return 0, err
 	}
+	var moved int64
+	const doubtsPerStatement = 1000 // The database must hear from this copy within lockFor.
+	for some := range slices.Chunk(doubts, doubtsPerStatement) {
+		count, err := e.moveUnlessInJournals(ctx, tx, some, began)
+		if err != nil {
+			return 0, err
+		}
+		moved += count
+	}
+	late, err := moveLost(ctx, tx, "WHERE time > $1 AND commit_number IS NULL", until.Add(timeSlack))
+	return moved + late, err
+}
+
+func (e *exporter) moveUnlessInJournals(ctx context.Context, tx pgx.Tx, doubts []doubt, backedUp time.Time) (int64, error) {
 	const readsPerWorker = 8
-	firstLost = make([]int64, len(doubts))
-	reads, ctx := errgroup.WithContext(ctx)
+	var instances []int64
+	firstLost := make([]int64, len(doubts))
+	reads, reading := errgroup.WithContext(ctx)
 	reads.SetLimit(readsPerWorker * e.Workers)
 	for i, d := range doubts {
 		instances = append(instances, d.Instance)
 		reads.Go(func() (err error) {
-			firstLost[i], err = e.firstLost(ctx, d)
+			firstLost[i], err = e.firstLost(reading, d, backedUp)
 			return err
 		})
 	}
-	return instances, firstLost, reads.Wait()
+	if err := reads.Wait(); err != nil {
+		return 0, err
+	}
+	return moveFrom(ctx, tx, instances, firstLost)
 }
 
 // firstLost goes by the times, since the events of the restored cluster are later than those that it lacks.
-func (e *exporter) firstLost(ctx context.Context, d doubt) (version int64, err error) {
+func (e *exporter) firstLost(ctx context.Context, d doubt, backedUp time.Time) (version int64, err error) {
 	const eventsPerRead = 100
 	var unread []rest.Event
 	for i, version := range d.Versions {
@@ -119,6 +170,9 @@ func (e *exporter) firstLost(ctx context.Context, d doubt) (version int64, err e
 			page, err := e.Journal(ctx, d.Instance, version, eventsPerRead)
 			if problem, _ := errors.AsType[*rest.Problem](err); err != nil && (problem == nil || problem.Status != http.StatusNotFound) {
 				return 0, err
+			}
+			if err != nil && d.Times[i].Before(backedUp) { // The instance has expired since, or was erased.
+				continue
 			}
 			unread = page.Events
 		}

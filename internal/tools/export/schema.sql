@@ -79,30 +79,6 @@ DO $$ BEGIN
         LATERAL (SELECT * FROM millrace_events WHERE process_instance_key = first.process_instance_key ORDER BY version DESC LIMIT 1) AS last
         WHERE first.version = 1;
 
-        -- Events do not say which run of an element they belong to, so its nth end is paired with its nth activation.
-        CREATE OR REPLACE VIEW millrace_elements AS
-        SELECT process_instance_key, element_id, run,
-            (array_agg(process_definition_id ORDER BY version DESC))[1] AS process_definition_id,
-            (array_agg(process_definition_version ORDER BY version DESC))[1] AS process_definition_version,
-            min(business_id) AS business_id,
-            coalesce(min(substr(type, length('ELEMENT_') + 1)) FILTER (WHERE NOT begins), 'ACTIVE') AS state,
-            min(time) FILTER (WHERE begins) AS started_at,
-            min(time) FILTER (WHERE NOT begins) AS ended_at,
-            NOT bool_or(overlaps_others) AND NOT EXISTS (SELECT FROM millrace_events AS other
-                WHERE other.process_instance_key = judged.process_instance_key AND other.type = 'INSTANCE_MIGRATED') AS exact,
-            min(tenant_id) AS tenant_id
-        FROM (
-            SELECT *, max(open) OVER (PARTITION BY process_instance_key, element_id) > 1 AS overlaps_others
-            FROM (
-                SELECT process_instance_key, element_id, version, type, time, process_definition_id, process_definition_version, business_id, tenant_id,
-                    type = 'ELEMENT_ACTIVATED' AS begins,
-                    row_number() OVER (PARTITION BY process_instance_key, element_id, type = 'ELEMENT_ACTIVATED' ORDER BY version) AS run,
-                    sum(CASE type WHEN 'ELEMENT_ACTIVATED' THEN 1 ELSE -1 END) OVER (PARTITION BY process_instance_key, element_id ORDER BY version) AS open
-                FROM millrace_events WHERE type IN ('ELEMENT_ACTIVATED', 'ELEMENT_COMPLETED', 'ELEMENT_TERMINATED')
-            ) AS numbered
-        ) AS judged
-        GROUP BY process_instance_key, element_id, run;
-
         -- This folds the variables as docs/events.md says.
         CREATE OR REPLACE VIEW millrace_variables AS
         SELECT DISTINCT ON (e.process_instance_key, variable.key)
@@ -117,6 +93,55 @@ DO $$ BEGIN
         ) END) AS variable
         WHERE e.event->'local' IS NULL
         ORDER BY e.process_instance_key, variable.key, e.version DESC;
+    END IF;
+    IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'millrace_events'::regclass AND attname = 'commit_number') THEN
+        -- Where the backup ends that the cursor's shard was restored from, if it was.
+        ALTER TABLE millrace_cursors ADD backup_commit bigint, ADD backup_setbacks integer;
+        -- commit_number is the event's place in its shard's history, and NULL in the rows of earlier releases.
+        -- Without a default tenant, an exporter that knows of none is refused.
+        ALTER TABLE millrace_events ADD commit_number bigint, ALTER tenant_id DROP DEFAULT;
+
+        -- The events that a restore or an accepted loss has taken back.
+        CREATE TABLE IF NOT EXISTS millrace_lost_events (LIKE millrace_events);
+        ALTER TABLE millrace_lost_events ADD IF NOT EXISTS commit_number bigint;
+
+        -- It has one row.
+        CREATE TABLE IF NOT EXISTS millrace_export (
+            -- The tenants and processes whose events are exported, once a page has been.
+            scope         json,
+            -- The cluster that the cursors' cluster was restored from, if it was.
+            restored_from text    NOT NULL DEFAULT '',
+            mended        boolean NOT NULL
+        );
+        DELETE FROM millrace_export;
+        INSERT INTO millrace_export (mended) SELECT NOT EXISTS (SELECT FROM millrace_events);
+
+        -- Events do not say which run of an element they belong to, so its nth end is paired with its nth activation.
+        -- An end that no activation is left for, as of an event that its trigger activates, counts as both.
+        CREATE OR REPLACE VIEW millrace_elements AS
+        SELECT process_instance_key, element_id, run,
+            (array_agg(process_definition_id ORDER BY version DESC))[1] AS process_definition_id,
+            (array_agg(process_definition_version ORDER BY version DESC))[1] AS process_definition_version,
+            min(business_id) AS business_id,
+            coalesce(min(substr(type, length('ELEMENT_') + 1)) FILTER (WHERE NOT begins), 'ACTIVE') AS state,
+            min(time) FILTER (WHERE begins) AS started_at,
+            min(time) FILTER (WHERE NOT begins) AS ended_at,
+            NOT bool_or(overlaps_others) AND NOT EXISTS (SELECT FROM millrace_events AS other
+                WHERE other.process_instance_key = judged.process_instance_key AND other.type = 'INSTANCE_MIGRATED') AS exact,
+            min(tenant_id) AS tenant_id
+        FROM (
+            SELECT *, max(open) OVER element > 1 OR min(open) OVER element < 0 AND bool_or(begins) OVER element AS overlaps_others,
+                nth - CASE WHEN begins THEN least(0, min(open) OVER (element ORDER BY version)) ELSE 0 END AS run
+            FROM (
+                SELECT process_instance_key, element_id, version, type, time, process_definition_id, process_definition_version, business_id, tenant_id,
+                    type = 'ELEMENT_ACTIVATED' AS begins,
+                    row_number() OVER (PARTITION BY process_instance_key, element_id, type = 'ELEMENT_ACTIVATED' ORDER BY version) AS nth,
+                    sum(CASE type WHEN 'ELEMENT_ACTIVATED' THEN 1 ELSE -1 END) OVER (PARTITION BY process_instance_key, element_id ORDER BY version) AS open
+                FROM millrace_events WHERE type IN ('ELEMENT_ACTIVATED', 'ELEMENT_COMPLETED', 'ELEMENT_TERMINATED')
+            ) AS numbered
+            WINDOW element AS (PARTITION BY process_instance_key, element_id)
+        ) AS judged
+        GROUP BY process_instance_key, element_id, run;
     END IF;
     IF to_regclass('millrace_cursors_due_at') IS NULL THEN
         CREATE INDEX millrace_cursors_due_at ON millrace_cursors (due_at);

@@ -16,16 +16,11 @@ func checkEncoding(ctx context.Context, tx pgx.Tx) error {
 	if err := tx.QueryRow(ctx, "SHOW server_encoding").Scan(&encoding); err != nil || encoding == "UTF8" {
 		return err
 	}
-	return fmt.Errorf("its encoding is %s, which cannot hold all text: use a database that was created with ENCODING 'UTF8'", encoding)
+	return finalError{fmt.Errorf("its encoding is %s, which cannot hold all text: use a database that was created with ENCODING 'UTF8'", encoding)}
 }
 
-// text returns NULL for nothing, and replaces the one character that PostgreSQL cannot hold.
-func text(s string) any {
-	if s == "" {
-		return nil
-	}
-	return strings.ReplaceAll(s, "\x00", "\uFFFD")
-}
+// text replaces the one character that PostgreSQL cannot hold.
+func text(s string) string { return strings.ReplaceAll(s, "\x00", "\uFFFD") }
 
 // oddEscapes matches NUL and lone surrogates. It matches escaped backslashes and whole pairs first, so as to pass over them.
 var oddEscapes = regexp.MustCompile(`(?i)\\\\|\\ud[89ab]..\\ud[c-f]..|\\u0000|\\ud[89a-f]..`)
