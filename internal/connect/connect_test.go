@@ -42,6 +42,9 @@ type rig struct {
 	engine           *sandbox.Sandbox
 	// stop ends the connectors.
 	stop func()
+	// While silent is set, requests are only counted.
+	silent     atomic.Bool
+	unanswered atomic.Int64
 	// fault, if set, may answer a request in place of the engine.
 	fault atomic.Pointer[func(*api.Request) *api.Response]
 }
@@ -50,7 +53,9 @@ func (r *rig) startEngine() {
 	engine := must(sandbox.Start(r.t.Context(), sandbox.Config{Logger: slog.New(slog.DiscardHandler)}))
 	r.engine = engine
 	faulty := gatewaytest.Func(func(ctx context.Context, req *api.Request, done func(*api.Response)) {
-		if fault := r.fault.Load(); fault != nil && (*fault)(req) != nil {
+		if r.silent.Load() {
+			r.unanswered.Add(1)
+		} else if fault := r.fault.Load(); fault != nil && (*fault)(req) != nil {
 			done((*fault)(req))
 		} else {
 			engine.Submit(ctx, req, done)

@@ -96,3 +96,13 @@ func TestAJobGoesByTheModelThatHasItsKeyNow(t *testing.T) {
 		require.JSONEq(t, `{"`+name+`":1}`, result)
 	}
 }
+
+func TestConnectStopsWhileNoNodeAnswers(t *testing.T) {
+	r := newRig(t)
+	r.silent.Store(true)
+	defer r.silent.Store(false)
+	r.await("its polls are unanswered", func() bool { return r.unanswered.Load() >= 3 })
+	began := time.Now()
+	r.stop()
+	require.Less(t, time.Since(began), 25*time.Second, "a worker by itself waits 30 s for its last polls")
+}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // A cursor passes the events that its reader may not see. So a target keeps the scope of its first page, and takes no

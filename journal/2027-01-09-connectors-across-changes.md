@@ -1,0 +1,50 @@
+# Connectors and exports across changes
+
+2027-01-09. Status: stands.
+
+The independent check of 41c8fb7b showed that connectors and exports survived crashes, and failed at changes: new versions,
+migrations, tenants, tokens and restores. Each had guessed at something that it could not know.
+
+## An input is judged by all versions, as read after it arrived
+
+A batch of records or a webhook call waits for a read of the catalog that began after it. Those that wait together share a
+read, and a digest keeps that to one short request. It lists deleted versions too.
+
+The census of the shards used to decide which waits get messages. Two other ways were weighed, and neither was built:
+
+- A census for each input is exact only up to the lag of the views, and makes each record depend on every shard.
+- Serving every version for good keeps old topics consumed, and old webhook ids open with their laxer logins.
+
+So the census now decides only which topics and ids are served. Within those, a version without instances gets its messages
+anyway, and nobody else can take them. The costs are a round trip to the catalog for each batch or call, no intake while the
+catalog is down, and one more stored message for each old version whose message differs, until it is deleted. None was measured.
+
+## A message names its receivers
+
+A name and a key take a message to every element that waits for them. Merging the variables of all elements would have
+passed the reported case, and been wrong as soon as two versions map one name differently. A filter in the mailbox would have
+needed the element and the version in each subscription, and a migration changes both.
+
+So the receivers travel with the variables, and the instance decides. It declines a message that is not for its element, and the
+mailbox treats it as having overtaken that one. Where versions differ in name, key or id, each copy names the others, and an instance that
+takes one keeps a small row, so that it takes no other after a migration. A message for which all elements agree is stored as before.
+
+## A repeat is planned as its first attempt was
+
+The note beside an offset names the versions that were the latest. A repeat makes those writes first, and adds those for later
+versions only if the first attempt turns out not to have been stored. A start names its version, because the records
+behind it in the batch know no later one.
+
+## An export's row knows its commit
+
+Times and journals cannot tell a lost event from one whose instance has expired. The feed can, because a shard records the last
+commit that it kept. Each page also says which tenants and processes it covered.
+
+## What is left
+
+- Two groups on one topic share the id of a message that both have. The first to come decides for both, so a version that is
+  deployed between the two gets what the version before it would have.
+- A webhook call that is repeated after a 504 has no note. If a deployment changes its message's name, key or id in between, it can take effect twice.
+- A wait is not owed what was planned, under another name, before its version was deployed.
+- An export follows a restore of the cluster that it last read, or of that one's origin. It does not follow a longer chain.
+- A variable inside any function but `string join` at the beginning of a URL counts as the address, and is not escaped.
