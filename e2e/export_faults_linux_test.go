@@ -163,7 +163,7 @@ func TestPostgresRefusesACopyThatMaySeeOtherEvents(t *testing.T) {
 	c := launch(t, localcluster.Config{Nodes: 1, Secure: true})
 	d := c.endpoint(0)
 	db := startDatabase(t)
-	d.deploySketch("box", "start -> end")
+	d.run("deploy", "testdata/order.bpmn")
 	copies := 0
 	as := func(roles string) *exporter {
 		copies++
@@ -174,13 +174,13 @@ func TestPostgresRefusesACopyThatMaySeeOtherEvents(t *testing.T) {
 		})
 		return c.export(db, login...)
 	}
-	for _, roles := range []string{"read", "read,tenant:*"} { // With no other tenant yet, the second has missed nothing.
-		d.startAs("box", roles, nil)
+	for i, roles := range []string{"read", "read,tenant:*"} { // With no other tenant yet, the second has missed nothing.
+		d.run("start", "order")
 		e := as(roles)
-		c.requireExported(db)
+		await(t, "the instance is exported", func() bool { return db.number("SELECT count(*) FROM millrace_instances") == i+1 })
 		e.stop(syscall.SIGTERM)
 	}
-	for _, roles := range []string{"read", "read:box,tenant:*"} {
+	for _, roles := range []string{"read", "read:order,tenant:*"} {
 		e := as(roles)
 		defer context.AfterFunc(boundedContext(t), func() { _ = e.Process.Kill() })()
 		require.Error(t, e.Wait())

@@ -49,23 +49,15 @@ func (w *Write) include(v verdict, r *client.Receiver) {
 	}
 }
 
-// alternatives returns the messages by which the input reaches this element in other versions. An element that has no
-// namesake among those which want the input is taken to have been renamed.
+// alternatives returns the messages by which the input reaches this element in other versions. An element with another
+// id is taken to have been renamed, unless some version has both.
 func (v verdict) alternatives(verdicts []verdict) (marks []uint64) {
-	hasNamesake := func(one verdict) bool {
-		return slices.ContainsFunc(verdicts, func(other verdict) bool { return one.isRivalOf(other) && one.ElementID == other.ElementID })
-	}
 	for _, other := range verdicts {
-		if v.isRivalOf(other) && !v.write.isSameAs(other.write) && (v.ElementID == other.ElementID || !hasNamesake(v) && !hasNamesake(other)) {
+		isSameElement := other.Definition.ProcessID == v.Definition.ProcessID && (other.ElementID == v.ElementID || !v.beside[other.ElementID])
+		if isSameElement && other.matches && !v.Starts && !other.Starts && !v.write.isSameAs(other.write) {
 			marks = append(marks, other.write.publication().Mark())
 		}
 	}
 	slices.Sort(marks)
 	return slices.Compact(marks)
-}
-
-// isRivalOf reports whether the other is a wait that wants the input too, in other versions of the same process.
-func (v verdict) isRivalOf(other verdict) bool {
-	return other.matches && !v.Starts && !other.Starts && v.Definition.ProcessID == other.Definition.ProcessID &&
-		(v.lastVersion < other.firstVersion || other.lastVersion < v.firstVersion)
 }

@@ -65,13 +65,16 @@ type Routes struct {
 // An element stands for the routes of successive versions that treat each input alike.
 type element struct {
 	Route
-	firstVersion, lastVersion int32
+	firstVersion int32
+	// beside has the ids of the elements that are in any version together with one of this id.
+	beside map[string]bool
 }
 
 // Gather prepares the routes of one topic or endpoint, of every standing.
 func Gather(all []Route) *Routes {
 	routes := &Routes{All: slices.SortedStableFunc(slices.Values(all), newestFirst)}
 	var edition []string
+	beside := neighbours(all)
 	newer := map[[2]string]int{}
 	for i, r := range routes.All {
 		key := strconv.FormatInt(r.Definition.Key, 10)
@@ -91,12 +94,31 @@ func Gather(all []Route) *Routes {
 			}
 		default:
 			newer[name] = len(routes.elements)
-			routes.elements = append(routes.elements, element{r, r.Definition.Version, r.Definition.Version})
+			routes.elements = append(routes.elements, element{r, r.Definition.Version, beside[name]})
 		}
 	}
 	routes.Edition = strings.Join(edition, " ")
 	slices.SortStableFunc(routes.elements, func(a, b element) int { return ByRank(a.Route, b.Route) })
 	return routes
+}
+
+// neighbours returns element.beside, by process and element.
+func neighbours(all []Route) map[[2]string]map[string]bool {
+	ofVersion := map[int64][]string{}
+	for _, r := range all {
+		ofVersion[r.Definition.Key] = append(ofVersion[r.Definition.Key], r.ElementID)
+	}
+	beside := map[[2]string]map[string]bool{}
+	for _, r := range all {
+		name := [2]string{r.Definition.ProcessID, r.ElementID}
+		if beside[name] == nil {
+			beside[name] = map[string]bool{}
+		}
+		for _, id := range ofVersion[r.Definition.Key] {
+			beside[name][id] = true
+		}
+	}
+	return beside
 }
 
 func (r Route) treatment() string {

@@ -36,13 +36,18 @@ func ReceiverOf(content []byte, d *Definition, elementID string) Reception {
 		panic(fmt.Sprintf("api: the receivers of a message are damaged: %v", err))
 	}
 	var nearest *Receiver
+	var ofProcess []uint64 // An element that is not named may be one that a later version has renamed.
 	for _, r := range op.Receivers {
-		if r.ProcessId == Bare(d.ProcessId) && r.ElementId == elementID && r.FromVersion <= d.Version && r.FromVersion >= nearest.GetFromVersion() {
+		if r.ProcessId != Bare(d.ProcessId) {
+			continue
+		}
+		ofProcess = append(ofProcess, r.Alternatives...)
+		if r.ElementId == elementID && r.FromVersion <= d.Version && r.FromVersion >= nearest.GetFromVersion() {
 			nearest = r
 		}
 	}
 	if nearest == nil {
-		return Reception{Excluded: op.OnlyReceivers, Variables: op.Variables}
+		return Reception{Excluded: op.OnlyReceivers, Variables: op.Variables, Alternatives: ofProcess}
 	}
 	if nearest.Variables != nil {
 		op.Variables = nearest.Variables
