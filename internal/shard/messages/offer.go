@@ -44,6 +44,21 @@ func (mb *Mailboxes) offer(b *mailbox, consumer *record.Consumer, next match) {
 	consumer.OfferedThrough = buffered.Position
 	consumer.OfferSerial = mb.NextSerial()
 	consumer.OfferedAfterLoss = mb.LatestLoss()
+	consumer.OfferedAt = mb.Meta.Now
+	consumer.OfferWithheld = b.mayHaveElder(t)
+	if !consumer.OfferWithheld {
+		mb.sendFirstOffer(b, consumer, next)
+	}
+}
+
+// offered returns what a consumer's first offer, which must exist, was made of.
+func (mb *Mailboxes) offered(b *mailbox, consumer *record.Consumer) match {
+	return match{consumer.OfferedTo, mb.bufferedAfter(b, consumer.OfferedPosition-1), mb.Message(consumer.OfferedMessage)}
+}
+
+func (mb *Mailboxes) sendFirstOffer(b *mailbox, consumer *record.Consumer, next match) {
+	t := next.subscription
+	consumer.OfferWithheld = false
 	m := mb.offerEnvelope(b, consumer, next, consumer.OfferSerial)
 	if (t.Returns || t.StaysOpen) && !t.Once {
 		mb.addFollowing(b, consumer, m)
@@ -58,6 +73,7 @@ func (mb *Mailboxes) offerEnvelope(b *mailbox, consumer *record.Consumer, next m
 	offer := mb.Offers.New(mb.Turn, record.Offer{
 		Name: b.name, CorrelationKey: b.correlationKey, ProcessId: consumer.ProcessId, Subscription: next.subscription,
 		Message: next.buffered.Message, MessageId: next.message.MessageId, Position: next.buffered.Position, StoredAt: storedAt(next.buffered),
+		HasTimeToLive: next.buffered.TimeToLive > 0, StoredSerial: next.buffered.StoredSerial,
 		Serial: serial, HeldFrom: consumer.HeldFrom, HandedThrough: consumer.HandedThrough,
 		NothingOwed: !mayOweAcknowledged(consumer), AfterLoss: mb.LatestLoss(),
 	})
@@ -106,6 +122,7 @@ func (mb *Mailboxes) addFollowing(b *mailbox, consumer *record.Consumer, m *reco
 		}
 		o.Following = append(o.Following, &record.FollowingMessage{
 			Message: buffered.Message, MessageId: msg.MessageId, Position: buffered.Position, StoredAt: storedAt(buffered),
+			HasTimeToLive: buffered.TimeToLive > 0, StoredSerial: buffered.StoredSerial,
 		})
 		m.FollowingVariables = append(m.FollowingVariables, msg.Variables)
 		return len(o.Following) < limit
@@ -210,7 +227,7 @@ func (mb *Mailboxes) skippedMatch(b *mailbox, consumer *record.Consumer, t *reco
 		return match{}
 	}
 	c := mb.claimOf(b, consumer, t)
-	if len(c.Stays) == 0 && after >= searchedAfter {
+	if len(c.Stays) == 0 && after >= searchedAfter && len(consumer.First.CausedBy) == 0 {
 		return match{} // The first subscription may take all that t may.
 	}
 	buffered, msg := mb.Walk(b, after, c, c.wants, func(uint64, int64) {})
