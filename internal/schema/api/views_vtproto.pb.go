@@ -49,6 +49,18 @@ func (m *Search) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Inventory {
+		i--
+		if m.Inventory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.ByEnd {
 		i--
 		if m.ByEnd {
@@ -1662,6 +1674,18 @@ func (m *ReadFeed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.Provenance {
+		i--
+		if m.Provenance {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.ProcessIdPrefix) > 0 {
 		i -= len(m.ProcessIdPrefix)
 		copy(dAtA[i:], m.ProcessIdPrefix)
@@ -1809,6 +1833,9 @@ func (m *Search) SizeVT() (n int) {
 	}
 	if m.ByEnd {
 		n += 2
+	}
+	if m.Inventory {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2432,6 +2459,9 @@ func (m *ReadFeed) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Provenance {
+		n += 3
+	}
 	if m.Scope != nil {
 		l = m.Scope.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2776,6 +2806,26 @@ func (m *Search) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ByEnd = bool(v != 0)
+		case 56:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inventory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Inventory = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6742,6 +6792,26 @@ func (m *ReadFeed) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ProcessIdPrefix = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 56:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Provenance", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Provenance = bool(v != 0)
 		case 250:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Scope", wireType)
