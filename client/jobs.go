@@ -33,6 +33,9 @@ type Job struct {
 	TaskChange *TaskChange
 	// Tags are those of the job's instance.
 	Tags []string
+	// These are zero unless the instance has been migrated since the job was created. They name the element whose inputs it has.
+	OriginalDefinition Definition
+	OriginalElementID  string
 }
 
 // ActivateJobsRequest asks for leases on jobs of one type.
@@ -74,6 +77,7 @@ func jobOf(j *api.Job) Job {
 		CustomHeaders: object(j.CustomHeaders), Worker: j.Worker, Retries: j.Retries,
 		Deadline: timeOf(j.Deadline), Variables: object(j.Variables),
 		Kind: j.Kind.String(), ListenerEvent: j.ListenerEvent.Name(), TaskChange: taskChangeOf(j.TaskChange), Tags: j.Tags,
+		OriginalDefinition: definitionOf(j.OriginalDefinition), OriginalElementID: j.OriginalElementId,
 	}
 }
 

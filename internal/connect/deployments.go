@@ -71,6 +71,13 @@ func (d *deployments) read(ctx context.Context) (changed bool, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.inventory = inventory
+	for _, v := range inventory.Versions {
+		if !v.Deleted {
+			delete(d.deletedAt, fileOf(v))
+		} else if d.deletedAt[fileOf(v)].IsZero() {
+			d.deletedAt[fileOf(v)] = time.Now()
+		}
+	}
 	maps.DeleteFunc(d.events, func(f file, _ []*connector.Event) bool { return !listed[f] })
 	maps.DeleteFunc(d.deletedAt, func(f file, _ time.Time) bool { return !listed[f] })
 	return true, nil
@@ -105,17 +112,26 @@ func (d *deployments) routes() (routes []inbound.Route) {
 	defer d.mu.Unlock()
 	for _, v := range d.inventory.Versions {
 		for _, event := range d.events[fileOf(v)] {
-			routes = append(routes, inbound.Route{Event: event, Definition: v.Definition, Standing: d.standing(v)})
+			routes = append(routes, inbound.Route{Event: event, Definition: v.Definition, Deletion: d.deletion(v), Standing: d.standing(v)})
 		}
 	}
 	slices.SortStableFunc(routes, inbound.ByRank)
 	return routes
 }
 
-func (d *deployments) standing(v client.DeployedVersion) inbound.Standing {
-	if v.Deleted && d.deletedAt[fileOf(v)].IsZero() {
-		d.deletedAt[fileOf(v)] = time.Now()
+func (d *deployments) deletion(v client.DeployedVersion) inbound.Deletion {
+	switch {
+	case !v.Deleted:
+		return inbound.NotDeleted
+	case d.countedAt.Before(d.deletedAt[fileOf(v)]):
+		return inbound.Uncounted
+	case d.usedAt[v.Definition].Before(d.countedAt):
+		return inbound.Vacant
 	}
+	return inbound.Occupied
+}
+
+func (d *deployments) standing(v client.DeployedVersion) inbound.Standing {
 	switch {
 	case v.Latest:
 		d.usedAt[v.Definition] = time.Now()

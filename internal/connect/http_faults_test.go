@@ -107,3 +107,42 @@ func TestConnectStopsWhileNoNodeAnswers(t *testing.T) {
 	r.stop()
 	require.Less(t, time.Since(began), 25*time.Second, "a worker by itself waits 30 s for its last polls")
 }
+
+func TestAnIDStaysTextHoweverTheURLIsComputed(t *testing.T) {
+	s := newService(t)
+	r := newRig(t, s.host())
+	const sum = `base + "/parcels/" + id`
+	hostile := map[string]any{"base": s.URL, "id": "../a?b"}
+	for _, inputs := range []ct.Fields{
+		{"url": "=get or else(other, " + sum + ")"},
+		{"url": "=if url != null then url else " + sum},
+		{"carrier.target": "=" + sum, "url": "=carrier.target"},
+		{"carrier": "={target: " + sum + "}", "url": "=carrier.target"},
+		{"url": "=lower case(" + sum + ")"},
+		{"target": `=replace(base + "/parcels/ID", "ID", id)`, "url": "=target"},
+	} {
+		if _, incident := r.call(inputs, nil, hostile); incident == "" {
+			require.Equal(t, "/parcels/..%2Fa%3Fb", s.requests()[0].RequestURI, inputs)
+		}
+		require.Empty(t, s.requests(), inputs)
+		_, incident := r.call(inputs, nil, map[string]any{"base": s.URL, "id": "7"})
+		require.Empty(t, incident, inputs)
+		require.Equal(t, "/parcels/7", s.requests()[0].RequestURI)
+	}
+}
+
+func TestAMigratedJobMakesTheCallThatItsInputsWereFor(t *testing.T) {
+	s := newService(t)
+	r := newEngine(t)
+	version := func(input string) client.Definition {
+		return r.deploy(ct.Process("p", ct.Start("", nil), ct.Task(connector.HTTP, ct.Fields{"method": "POST", "url": s.URL + "/" + input, input: "={n: 1}"}, nil)))
+	}
+	version("queryParameters")
+	key := r.start("p", map[string]string{"body": "private"})
+	require.NoError(t, r.client.Migrate(t.Context(), client.MigrateRequest{InstanceKey: key, DefinitionKey: version("body").Key, MapUnchanged: true}))
+	r.startConnectors(s.host())
+	_, incident := r.outcome(key)
+	require.Empty(t, incident)
+	sent := s.requests()[0]
+	require.Equal(t, "/queryParameters?n=1", sent.RequestURI+sent.body)
+}

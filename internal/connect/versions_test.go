@@ -131,3 +131,36 @@ func TestAnOlderVersionLetsNobodyInWhileTheNewestLacksASecret(t *testing.T) {
 	}
 	r.expect(503, "perhaps-the-missing-id", "{}")
 }
+
+func keyed(key string) ct.Fields {
+	return ct.Fields{"inbound.auth.type": "APIKEY", "inbound.auth.apiKey": key, "inbound.auth.apiKeyLocator": "=request.params.key"}
+}
+
+func TestAKeyThatWasReplacedStaysSoUntilItsSuccessorIsGone(t *testing.T) {
+	r := newEngine(t)
+	r.scanning("scan", keyed("old"))
+	r.start("p", parcelA)
+	second := r.scanning("scan", keyed("new"))
+	third := r.scanning("scan", ct.Fields{"inbound.context": "renamed"})
+	r.startConnectors()
+	requireOnly := func(key, other string) {
+		r.expect(401, "scan?key="+other, `{"parcel":"a"}`)
+		r.expect(200, "scan?key="+key, `{"parcel":"a"}`)
+	}
+	requireOnly("new", "old")
+	must(r.client.DeleteResource(t.Context(), client.DeleteResourceRequest{ResourceKey: third.Key}))
+	r.start("p", parcelA)
+	must(r.client.DeleteResource(t.Context(), client.DeleteResourceRequest{ResourceKey: second.Key}))
+	requireOnly("new", "old")
+	mistake := r.scanning("scan", keyed("mistake"))
+	requireOnly("mistake", "new")
+	must(r.client.DeleteResource(t.Context(), client.DeleteResourceRequest{ResourceKey: mistake.Key}))
+	requireOnly("new", "mistake")
+}
+
+func TestTwoSpellingsOfOneIDMustHaveOneLogin(t *testing.T) {
+	r := newRig(t)
+	r.deploy(ct.Process("p", ct.Start("", hook("parcel")), ct.Catch("paid", hook("/parcel", keyed("k")))))
+	r.expect(503, "parcel", `{"parcel":"a"}`)
+	require.Contains(t, r.problems(), "another method or authentication")
+}

@@ -208,3 +208,13 @@ func TestACopyThatStartsWhileAShardIsDownMissesNoOlderVersion(t *testing.T) {
 	r.expect(200, "old", `{"parcel":"a"}`)
 	require.Equal(t, client.Completed, must(r.client.Instance(t.Context(), key)).State)
 }
+
+func TestNoFieldOfAFormOrAQueryIsDropped(t *testing.T) {
+	r := newRig(t)
+	r.deploy(ct.Process("p", ct.Start("", hook("a", ct.Fields{"resultExpression": "={form: request.body, query: request.params}"}))))
+	const form = "application/x-www-form-urlencoded"
+	r.expect(400, "a?rate=5%", "")
+	r.expect(415, "a", "town=K%F6ln", "Content-Type", form)
+	r.expect(200, "a?note=a;b&n=1&n=2", "parcel=1&parcel=2&to=Oslo", "Content-Type", form)
+	require.JSONEq(t, `{"form":{"parcel":["1","2"],"to":"Oslo"},"query":{"note":"a;b","n":["1","2"]}}`, string(r.instances("p")[0].Variables))
+}

@@ -35,6 +35,12 @@ func (inst *Instance) Job(jobKey uint64, fetch []string) *api.Job {
 	return described
 }
 
+// JobCreation returns the version of the event that created an open job.
+func (inst *Instance) JobCreation(jobKey uint64) uint64 {
+	t, _ := inst.jobToken(jobKey)
+	return t.job.created
+}
+
 // isLayer reports whether a document that t has fetched is one that it or a scope above it stores.
 func (t *token) isLayer(doc []byte) bool {
 	if t == nil || len(doc) == 0 {

@@ -8,6 +8,6 @@
 
 **Fix.** It names the versions that were deployed, and a repeat is planned by those. See [the decision](../2027-01-09-connectors-across-changes.md).
 
-**Test.** `TestKafkaGroups`.
+**Test.** `TestKafkaGroups`. The check's own script now has no verdict: it holds all replies back, so the read of the deployments that comes before a batch never ends, and no record is sent. The test keeps the record in doubt with a suspended process instead, and then does the same kill, deployment and restart.
 
 **Cost.** The note has the field `edition`. A webhook call has no note, and can still be doubled in this way.

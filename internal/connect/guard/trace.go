@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -30,6 +31,8 @@ const (
 	Secret
 	// Data was computed from variables, so anybody may have chosen it.
 	Data
+	// Mixed is data at the beginning, from a function that may have joined an address and other variables.
+	Mixed
 )
 
 func join(pieces []Piece) string {
@@ -60,7 +63,8 @@ type reading struct {
 type part struct {
 	feel.Outline
 	// now returns the JSON that a computed part gives now, or nil if that says nothing of what it gave.
-	now func() []byte
+	now   func() []byte
+	scope feel.Scope
 }
 
 // readingsOf returns the ways in which an outline continues some readings.
@@ -91,7 +95,7 @@ func readingsOf(o feel.Outline, scope feel.Scope, begun []reading) []reading {
 	}
 	continued := slices.Clone(begun)
 	for i := range continued {
-		continued[i].parts = append(slices.Clip(continued[i].parts), part{o, now})
+		continued[i].parts = append(slices.Clip(continued[i].parts), part{o, now, scope})
 	}
 	return continued
 }
@@ -215,8 +219,38 @@ func (r reading) divide(text string, byVariables, fromLeft bool) (pieces []Piece
 	for i, gap := range gaps {
 		pieces[open[i]].Text = gap
 	}
+	if fits && pieces[0].Origin == Data && r.parts[0].mayHaveMixed(pieces[0].Text) {
+		pieces[0].Origin = Mixed
+	}
 	return pieces, fits
 }
+
+// mayHaveMixed reports false if a computed part is one variable, or if it gives the same text now, and none of the
+// strings that it reads has brought the syntax of a URL into the middle of that.
+func (p part) mayHaveMixed(text string) (mixed bool) {
+	if p.Variable != "" || p.Alone == nil || p.Alone() != nil && len(p.Alone().Variables()) == 0 {
+		return false
+	}
+	if now, _ := Text(p.now()); now != text || text == "" {
+		return true
+	}
+	for _, name := range p.Alone().Variables() {
+		value, _ := p.scope.Variable(name)
+		mapScalars(value, func(scalar []byte, isName bool) []byte {
+			switch s, isString := Text(scalar); {
+			case !isString || isName:
+			case strings.Trim(s, ".") == "":
+				mixed = mixed || emptySegment.MatchString(text)
+			case strings.ContainsAny(s, `/\?#&%@`):
+				mixed = mixed || strings.Contains(strings.ToLower(text[1:]), strings.ToLower(strings.TrimSpace(s)))
+			}
+			return nil
+		})
+	}
+	return mixed
+}
+
+var emptySegment = regexp.MustCompile(`[^:]/\.*(/|\?|$)`)
 
 // gapsOf returns what a text has apart from some fixed parts, of which it begins with the first and ends with the last.
 func gapsOf(text string, fixed []string, fromLeft bool) (gaps []string, fits bool) {

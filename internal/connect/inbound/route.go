@@ -28,11 +28,23 @@ const (
 	Retired
 )
 
+// A Deletion says what is left of a version.
+type Deletion uint8
+
+// The deletions. No census has been taken since an Uncounted one. The last found instances of an Occupied version, and none of a Vacant one.
+const (
+	NotDeleted Deletion = iota
+	Uncounted
+	Occupied
+	Vacant
+)
+
 // A Route is an inbound connector of one version of a process.
 type Route struct {
 	*connector.Event
 	Definition client.Definition
 	Standing   Standing
+	Deletion   Deletion
 	// Bystander says that it gets the same inputs through another consumer group. Whichever group comes first
 	// publishes a message that both have, so that must suit the elements of both.
 	Bystander bool

@@ -104,6 +104,8 @@ func escaped(pieces []guard.Piece) (built string, err error) {
 	var inPath []int
 	for _, p := range pieces {
 		switch {
+		case p.Origin == guard.Mixed:
+			return "", errors.New("a function may have put a variable into it that needs escaping: join the URL with +, or set skipEncoding")
 		case p.Origin == guard.Written || built == "":
 			built += p.Text
 		case strings.ContainsAny(built, "?#"):

@@ -160,15 +160,30 @@ func (c Config) keepLease(ctx context.Context, jobKey int64) {
 	}
 }
 
+// taskOf returns a job's connector. A migration does not evaluate its inputs again, so those are of the version that created the job.
 func (c Config) taskOf(ctx context.Context, job client.Job) (*connector.Task, error) {
-	set, err := c.Connectors(ctx, job.Definition)
+	task, err := c.taskAt(ctx, job, job.Definition, job.ElementID)
+	if err != nil || job.OriginalElementID == "" {
+		return task, err
+	}
+	original, err := c.taskAt(ctx, job, job.OriginalDefinition, job.OriginalElementID)
+	if err != nil {
+		return nil, err
+	}
+	task = new(*task)
+	task.Inputs = original.Inputs
+	return task, nil
+}
+
+func (c Config) taskAt(ctx context.Context, job client.Job, d client.Definition, elementID string) (*connector.Task, error) {
+	set, err := c.Connectors(ctx, d)
 	switch code := client.CodeOf(err); {
 	case code == client.CodeUnavailable || code == client.CodeResourceExhausted:
 		return nil, &client.JobError{Message: "cannot read the model yet: " + err.Error(), Retries: job.Retries, RetryBackOff: refusedPause}
 	case err != nil:
 		return nil, fmt.Errorf("cannot read the model: %w", err)
 	}
-	task := set.Tasks[job.ElementID]
+	task := set.Tasks[elementID]
 	if task == nil || task.Type != job.Type || job.ListenerEvent != "" {
 		return nil, errors.New("a connector runs only as an element whose own job type is written out: apply its template to the element")
 	}

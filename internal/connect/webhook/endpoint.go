@@ -29,13 +29,15 @@ type settings struct {
 // An endpoint is one webhook id.
 //
 // The newest version that has the id says who may call it. An older one's laxer rule must not count, because its
-// message can reach the instances of the newer.
+// message can reach the instances of the newer, and a password that was replaced must stay so. Only a version that is deleted
+// and has no instances is as if it had never been.
 type endpoint struct {
 	settings
-	routes []inbound.Route
-	// gathered is made of the routes once all are there.
+	newest   inbound.Route
 	gathered *inbound.Routes
-	secrets  *guard.Use
+	// isLive says that any of its routes is.
+	isLive  bool
+	secrets *guard.Use
 	// problem is why it answers no call, or nil.
 	problem error
 }
@@ -43,7 +45,7 @@ type endpoint struct {
 var algorithms = map[string]func() hash.Hash{"sha_1": sha1.New, "sha_256": sha256.New, "sha_512": sha512.New}
 
 func newEndpoint(route inbound.Route, secrets guard.Secrets) *endpoint {
-	e := &endpoint{routes: []inbound.Route{route}, secrets: secrets.Use()}
+	e := &endpoint{newest: route, secrets: secrets.Use()}
 	unreadable := e.secrets.Constants(route.Source, &struct{ Inbound *settings }{&e.settings})
 	e.problem = e.secrets.MaskError(cmp.Or(route.Problem, unreadable, e.check()))
 	for _, credential := range []guard.Word{e.Auth.Password, e.Auth.APIKey, e.HMACSecret} {
@@ -70,7 +72,7 @@ func (e *endpoint) check() error {
 			return errors.New("the password is empty: set it")
 		}
 	case "APIKEY":
-		if e.Auth.APIKey == "" || e.routes[0].KeyLocator == nil {
+		if e.Auth.APIKey == "" || e.newest.KeyLocator == nil {
 			return errors.New("the API key or its locator is empty: set both")
 		}
 	default:
@@ -115,7 +117,7 @@ func (e *endpoint) findsKey(request inbound.Document) bool {
 	if e.authType() != "APIKEY" {
 		return true
 	}
-	found, _ := request.Eval(e.routes[0].KeyLocator) // One that fails has found none.
+	found, _ := request.Eval(e.newest.KeyLocator) // One that fails has found none.
 	if number, ok := found.(feel.Number); ok {
 		found = number.String()
 	}

@@ -22,11 +22,15 @@ func documentOf(r *http.Request, body []byte) (inbound.Document, *refusal) {
 	if refused != nil {
 		return inbound.Document{}, refused
 	}
+	params, refused := fieldsOf(r.URL.RawQuery, "the query")
+	if refused != nil {
+		return inbound.Document{}, refused
+	}
 	headers := map[string]string{"host": r.Host}
 	for name, values := range r.Header {
 		headers[strings.ToLower(name)] = strings.Join(values, ", ")
 	}
-	request := map[string]any{"body": content, "headers": headers, "params": firstOfEach(r.URL.Query())}
+	request := map[string]any{"body": content, "headers": headers, "params": params}
 	doc := inbound.JSON(map[string]any{"request": request, "connectorData": struct{}{}})
 	return inbound.Document{Names: variables.IndexOf(doc), JSON: doc}, nil
 }
@@ -43,22 +47,32 @@ func contentOf(contentType string, body []byte) (any, *refusal) {
 	case !isJSON && strings.HasSuffix(mediaType, "json"):
 		return nil, &refusal{http.StatusBadRequest, "the body is not valid JSON, or nests more than 100 levels deep"}
 	case !isJSON && mediaType == "application/x-www-form-urlencoded":
-		form, err := url.ParseQuery(string(body))
-		if err != nil || bytes.HasPrefix(body, []byte("{")) {
+		if bytes.HasPrefix(body, []byte("{")) {
 			return nil, &refusal{http.StatusBadRequest, "the body is neither a valid form nor valid JSON"}
 		}
-		return firstOfEach(form), nil
+		return fieldsOf(string(body), "the form")
 	default:
 		return json.RawMessage(value), nil
 	}
 }
 
-func firstOfEach(values url.Values) map[string]string {
-	first := map[string]string{}
-	for name := range values {
-		first[name] = values.Get(name)
+// fieldsOf gives a field that is repeated as a list. A semicolon is text.
+func fieldsOf(encoded, what string) (map[string]any, *refusal) {
+	parsed, err := url.ParseQuery(strings.ReplaceAll(encoded, ";", "%3B"))
+	if err != nil {
+		return nil, &refusal{http.StatusBadRequest, what + " is not valid: write a percent sign as %25"}
 	}
-	return first
+	fields := map[string]any{}
+	for name, values := range parsed {
+		if !utf8.ValidString(name + " " + strings.Join(values, " ")) {
+			return nil, &refusal{http.StatusUnsupportedMediaType, what + " must be in UTF-8"}
+		}
+		fields[name] = values
+		if len(values) == 1 {
+			fields[name] = values[0]
+		}
+	}
+	return fields, nil
 }
 
 // requestID is the same for a repeat of a call that has an Idempotency-Key, and otherwise new. It covers the content,

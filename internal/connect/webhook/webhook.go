@@ -50,13 +50,6 @@ type Server struct {
 	endpoints atomic.Pointer[directory]
 }
 
-// A directory has the endpoints of one update.
-type directory struct {
-	byID map[string]*endpoint
-	// unplaced has the live routes whose id cannot be worked out, as without its secret.
-	unplaced []inbound.Route
-}
-
 // New returns a server without endpoints.
 func New(config Config) *Server {
 	s := &Server{Config: config, room: semaphore.NewWeighted(heldBytes + config.MaxBody)}
@@ -65,53 +58,10 @@ func New(config Config) *Server {
 }
 
 // Update replaces the endpoints by those of the routes, which come by rank, and returns the routes' problems.
-func (s *Server) Update(routes []inbound.Route) (problems map[string]error) {
-	problems = map[string]error{}
-	d := &directory{byID: map[string]*endpoint{}}
-	for _, route := range routes {
-		if !route.MayWant() {
-			continue
-		}
-		if err := d.add(route, newEndpoint(route, s.Secrets)); err != nil && route.IsLive() {
-			problems[route.String()] = err
-		}
-	}
-	for _, e := range d.byID {
-		e.gathered = inbound.Gather(e.routes)
-		for _, newer := range d.unplaced {
-			if own := e.routes[0].Definition; own.ProcessID == newer.Definition.ProcessID && inbound.ByRank(newer, e.routes[0]) < 0 {
-				e.problem = problems[newer.String()] // It may have this id, and then it says who may call.
-			}
-		}
-	}
+func (s *Server) Update(routes []inbound.Route) map[string]error {
+	d, problems := newDirectory(routes, s.Secrets)
 	s.endpoints.Store(d)
 	return problems
-}
-
-// add files a route, for which alone e would be the endpoint, and returns its problem.
-func (d *directory) add(route inbound.Route, e *endpoint) error {
-	id := strings.Trim(string(e.Context), "/ ")
-	switch first := d.byID[id]; {
-	case !guard.IsKnown(id):
-		if route.IsLive() {
-			d.unplaced = append(d.unplaced, route)
-		}
-	case first == nil:
-		d.byID[id] = e
-	case first.routes[0].Definition.ProcessID != route.Definition.ProcessID:
-		if route.IsLive() {
-			// Whichever were given the calls, somebody's data would go to a process that it was not meant for.
-			first.problem = fmt.Errorf("%s has the same webhook id, so neither is served: change one", first.routes[0])
-		}
-		return first.problem
-	case route.Definition == first.routes[0].Definition:
-		first.routes = append(first.routes, route)
-		first.problem = cmp.Or(first.problem, e.problem)
-	case route.Problem == nil:
-		first.routes = append(first.routes, route)
-		return nil // Its own credentials are not used.
-	}
-	return e.problem
 }
 
 // A refusal is any answer other than that a call has taken effect.
@@ -195,12 +145,12 @@ func (s *Server) find(ctx context.Context, path string) (*endpoint, *refusal) {
 	if s.Refresh(ctx) != nil {
 		return nil, unreadable
 	}
-	if e := s.endpoints.Load().byID[id]; e != nil && !e.routes[0].IsLive() && s.Census(ctx) != nil {
+	if e := s.endpoints.Load().byID[id]; e != nil && (!e.isLive || e.newest.Deletion == inbound.Uncounted) && s.Census(ctx) != nil {
 		return nil, unreadable
 	}
 	d := s.endpoints.Load()
 	e := d.byID[id]
-	switch isServed := e != nil && e.routes[0].IsLive(); {
+	switch isServed := e != nil && e.isLive; {
 	case !isServed && len(d.unplaced) == 0:
 		return nil, notFound
 	case !isServed || e.problem != nil:
@@ -223,7 +173,7 @@ func (s *Server) take(ctx context.Context, e *endpoint, r *http.Request, body []
 	if !e.findsKey(request) {
 		return nil, unauthorized
 	}
-	answer, err := replyOf(request, e.routes[0].Verification)
+	answer, err := replyOf(request, e.newest.Verification)
 	if answer != nil {
 		return answer, nil
 	}
@@ -247,7 +197,7 @@ func (s *Server) take(ctx context.Context, e *endpoint, r *http.Request, body []
 	request.Names["correlation"] = correlation
 	answer, err = replyOf(request, writes[0].Route.Response)
 	if err != nil { // The call has taken effect, so an error would only have it sent again.
-		s.Board.Warn("a response expression has failed", "of", e.routes[0].String(), "error", e.secrets.MaskError(err))
+		s.Board.Warn("a response expression has failed", "of", e.newest.String(), "error", e.secrets.MaskError(err))
 	}
 	return cmp.Or(answer, &reply{Body: correlation}), nil
 }
@@ -282,7 +232,7 @@ func (s *Server) send(ctx context.Context, e *endpoint, writes []inbound.Write) 
 			return nil, &refusal{http.StatusUnprocessableEntity, e.secrets.MaskText(err.Error())}
 		default:
 			if code := client.CodeOf(err); code != client.CodeResourceExhausted && code != client.CodeUnavailable {
-				s.Board.Warn("the cluster has refused a webhook's call", "of", e.routes[0].String(), "error", e.secrets.MaskError(err))
+				s.Board.Warn("the cluster has refused a webhook's call", "of", e.newest.String(), "error", e.secrets.MaskError(err))
 			}
 			return nil, &refusal{http.StatusServiceUnavailable, fmt.Sprintf("the cluster answered %s; nothing was stored, try again", client.CodeOf(err))}
 		}

@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -39,7 +40,7 @@ func (r *reader) joinInputs(settings map[string]Setting, order []string) {
 		}
 	}
 
-	earlier := map[string]feel.Outline{}
+	earlier := outlines{}
 	hasSecret := map[string]bool{}
 	for _, in := range slices.Backward(used) {
 		marks := len(SecretMark.FindAllStringIndex(in.Source, -1))
@@ -47,7 +48,7 @@ func (r *reader) joinInputs(settings map[string]Setting, order []string) {
 			r.note("a secret in %.100s is inside a call or a loop, where it is not replaced: join it to the rest with +", in.name)
 		}
 		j := joiner{earlier: earlier, hidden: map[string]int{}, joined: map[string]bool{}}
-		in.Outline = j.join(in.Outline, func(variable string) bool { return lastSet[variable] >= in.place })
+		in.Outline = j.join(in.Outline, true, func(variable string) bool { return lastSet[variable] >= in.place })
 		mentions := marks > 0
 		for _, read := range in.variables() {
 			mentions = mentions || hasSecret[read]
@@ -58,26 +59,50 @@ func (r *reader) joinInputs(settings map[string]Setting, order []string) {
 		if _, isSetting := settings[in.name]; isSetting {
 			settings[in.name] = in.Setting
 		}
-		delete(earlier, in.variable)
-		if in.name == in.variable && in.Outline.Form != feel.Computed && sizeOf(in.Outline) <= largestOutline {
-			earlier[in.name] = in.Outline
-		}
+		earlier.set(in.variable, in.name, in.Outline)
 		hasSecret[in.variable] = hasSecret[in.variable] || mentions
+	}
+}
+
+// outlines has those of inputs and of their members, by variable and then by a name such as a or a.b.
+type outlines map[string]map[string]feel.Outline
+
+// set records an input, and forgets what that replaces or changes.
+func (all outlines) set(variable, name string, o feel.Outline) {
+	if all[variable] == nil {
+		all[variable] = map[string]feel.Outline{}
+	}
+	known := all[variable]
+	maps.DeleteFunc(known, func(other string, _ feel.Outline) bool {
+		return strings.HasPrefix(other+".", name+".") || strings.HasPrefix(name, other+".")
+	})
+	var add func(name string, o feel.Outline)
+	add = func(name string, o feel.Outline) {
+		known[name] = o
+		for i, member := range o.Names {
+			add(name+"."+member, o.Parts[i])
+		}
+	}
+	if len(known)+sizeOf(o) <= largestOutline {
+		add(name, o)
 	}
 }
 
 // A joiner puts the outlines of earlier inputs in the place of their names.
 type joiner struct {
-	earlier map[string]feel.Outline
+	earlier outlines
 	// hidden counts the entries of surrounding contexts, which go before an input of the same name.
 	hidden map[string]int
 	joined map[string]bool
 }
 
 // join also keeps a part from standing alone if it reads a name that a job's variables have in another meaning.
-func (j joiner) join(o feel.Outline, differs func(name string) bool) feel.Outline {
-	if known, ok := j.earlier[o.Variable]; ok && o.Variable != "" && j.hidden[o.Variable] == 0 {
-		j.joined[o.Variable] = true
+func (j joiner) join(o feel.Outline, begins bool, differs func(name string) bool) feel.Outline {
+	variable, _, _ := strings.Cut(o.Variable, ".")
+	known, ok := j.earlier[variable][o.Variable]
+	// The job has the value of a computed input. How that came about matters only if a function has made the beginning of a URL.
+	if ok && j.hidden[variable] == 0 && (known.Form != feel.Computed || begins && known.Variable == "") {
+		j.joined[variable] = j.joined[variable] || known.Form != feel.Computed
 		return known
 	}
 	if alone := o.Alone; alone != nil {
@@ -90,7 +115,7 @@ func (j joiner) join(o feel.Outline, differs func(name string) bool) feel.Outlin
 	}
 	for i := range o.Parts {
 		entries := o.Names[:min(i, len(o.Names))]
-		o.Parts[i] = j.join(o.Parts[i], func(name string) bool { return slices.Contains(entries, name) || differs(name) })
+		o.Parts[i] = j.join(o.Parts[i], begins && (i == 0 || o.Form != feel.Sum), func(name string) bool { return slices.Contains(entries, name) || differs(name) })
 		if o.Form == feel.ContextOf {
 			j.hidden[o.Names[i]]++
 		}

@@ -8,7 +8,7 @@ type Outline struct {
 	Form Form
 	// Text is that of a Written string.
 	Text string
-	// Variable is set for a Computed part that is only a name.
+	// Variable is set for a Computed part that is only a name, or a member of one as in a.b.
 	Variable string
 	// Parts are the operands of a Sum, the items of a ListOf, the values of a ContextOf, or the two branches of a Choice.
 	Parts []Outline
@@ -45,11 +45,19 @@ func (e *Expression) outlineOf(tree node) (o Outline) {
 		}
 	case nameNode:
 		return Outline{Variable: n.name, Alone: e.alone(tree)}
+	case pathNode:
+		if whole := e.outlineOf(n.target).Variable; whole != "" {
+			return Outline{Variable: whole + "." + n.name, Alone: e.alone(tree)}
+		}
 	case binaryNode:
 		if n.operator == "+" {
 			return Outline{Form: Sum, Parts: []Outline{e.outlineOf(n.left), e.outlineOf(n.right)}}
 		}
 	case callNode:
+		if n.callee == (nameNode{"get or else"}) && len(n.arguments) == 2 && n.arguments[0].name == "" {
+			isSet := binaryNode{"!=", n.arguments[0].value, literalNode{}}
+			return Outline{Form: Choice, Parts: []Outline{e.outlineOf(n.arguments[0].value), e.outlineOf(n.arguments[1].value)}, Alone: e.alone(isSet)}
+		}
 		for _, operand := range sumOfJoin(n) {
 			o.Parts = append(o.Parts, e.outlineOf(operand))
 		}

@@ -95,6 +95,11 @@ func (it *Table) Job(instance, job uint64, fetch []string) *api.Job {
 	}
 	described := i.Job(job, fetch)
 	described.Definition = it.Models.Definition(i.DefinitionKey)
+	created := i.JobCreation(job)
+	if former := i.DefinitionsSince(created); len(former) > 0 {
+		described.OriginalDefinition = it.Models.Definition(former[len(former)-1])
+		described.OriginalElementId = it.Events(i, created, 1)[0].ElementId
+	}
 	return described
 }
 
