@@ -34,3 +34,10 @@ func TestAFailedBackupIsToBeVerifiedBeforeItIsDeleted(t *testing.T) {
 	require.ErrorContains(t, err, "shard 2 was not written")
 	require.ErrorContains(t, err, "Delete the folder c1-5 unless `millrace backup verify` finds it whole")
 }
+
+func TestAnEmptyRestoreFlagFoundsNoBlankCluster(t *testing.T) {
+	require.ErrorContains(t, execute(t.Context(), []string{"node", "--restore", ""}), "--restore is empty")
+	cmd, _, err := root.Find([]string{"node"})
+	require.NoError(t, err)
+	cmd.Flags().Lookup("restore").Changed = false // Other tests share the command.
+}

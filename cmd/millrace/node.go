@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -29,6 +30,10 @@ Unless --peer-listen is on loopback, the founders wait until you have run millra
 		// A later build that runs this one has checked the flags, and may know more of them.
 		FParseErrWhitelist: cobra.FParseErrWhitelist{UnknownFlags: os.Getenv(upgrade.NextBinary) != ""},
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			// An empty variable is a common way to say "none", but an empty argument is a script's mistake.
+			if _, inEnvironment := os.LookupEnv("MILLRACE_RESTORE"); c.Restore == "" && cmd.Flags().Changed("restore") && !inEnvironment {
+				return errors.New("--restore is empty: name the backup, or leave the flag out to begin with no data")
+			}
 			node.ShareCores()
 			var log io.Writer = os.Stderr
 			if freezeFile != "" {

@@ -90,7 +90,7 @@ lost for good, and nothing here can tell whether there is one. At stake are
 %s
 
 To accept that, run this again with --accept-data-loss. Any of those nodes that is down
-must then be wiped before it is started again`, cluster.Self, shard, describeNodes(cluster, replica.WaitsFor), stake)
+must then be started on an empty data folder`, cluster.Self, shard, describeNodes(cluster, replica.WaitsFor), stake)
 }
 
 func describeNodes(cluster rest.Cluster, ids []uint64) string {
@@ -173,7 +173,9 @@ func acceptLoss(ctx context.Context, r *remote, shard uint64, gone []uint64) err
 	return r.report(accepted, func(w io.Writer) {
 		fmt.Fprintf(w, "This node's replica of shard %d no longer waits. Do the same on each other node that waits.\n%s", shard, catalogComesFirst)
 		if len(accepted.WipeBeforeRestart) > 0 {
-			fmt.Fprintf(w, "Empty the data folders of nodes %v before starting them again.\n", accepted.WipeBeforeRestart)
+			fmt.Fprintf(w, "Start nodes %v again only on empty data folders.\n"+keepOldFolders, accepted.WipeBeforeRestart)
 		}
 	})
 }
+
+const keepOldFolders = "Keep their old folders, which may have the only copy of acknowledged writes.\n"

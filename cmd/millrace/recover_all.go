@@ -82,7 +82,7 @@ func recoverAll(ctx context.Context, r *remote, accept bool, gone []uint64) erro
 
 If the missing nodes can be started with their data, do that: it loses nothing. To go on without them
 and accept the losses above, run this again with --accept-data-loss. Any node that is shown as down must
-then be wiped before it is started again`)
+then be started on an empty data folder`)
 	}
 	shards = slices.DeleteFunc(shards, func(s waitingShard) bool { return !s.Recoverable })
 	if len(shards) == 0 {
@@ -95,7 +95,7 @@ then be wiped before it is started again`)
 		return err
 	}
 	if !r.asJSON {
-		fmt.Fprintf(r.out, "%d shards no longer wait. Empty the data folder of each node that is shown as down before you start it again.\n%s", len(shards), catalogComesFirst)
+		fmt.Fprintf(r.out, "%d shards no longer wait. Start the nodes that are shown as down again only on empty data folders.\n%s", len(shards), keepOldFolders+catalogComesFirst)
 	}
 	return nil
 }

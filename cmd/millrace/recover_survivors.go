@@ -69,7 +69,7 @@ that they stay down, and run this again with --gone %s --accept-data-loss`, gone
 	}
 	if !r.asJSON {
 		fmt.Fprintf(r.out, "Those that have a replica go on, and are being copied to other nodes.\n"+
-			"Empty the data folders of nodes %v before you start them again.\n", gone)
+			"Start nodes %v again only on empty data folders.\n"+keepOldFolders, gone)
 	}
 	return nil
 }

@@ -106,6 +106,7 @@ func (f *Frontend) saveCatalog(m *catalog.Map, id uint64) *api.Response {
 
 // ConfirmBackup has the catalog note that a backup is whole. The caller must have seen that all its shards are done.
 // The node that began the backup may have failed to save its catalog, so this saves it again first.
+// The answer is NOT_FOUND if a part is not beside that.
 func (f *Frontend) ConfirmBackup(id uint64, done func(*api.Response)) {
 	if f.Backups == nil {
 		done(api.Failure(api.Code_INVALID_STATE, "node %d cannot confirm a backup, since %s", f.Self, noBackupDir))
@@ -114,6 +115,13 @@ func (f *Frontend) ConfirmBackup(id uint64, done func(*api.Response)) {
 	f.Host.Archive(func() {
 		if saved := f.saveCatalog(f.Catalog.Map(), id); saved.Code != api.Code_OK {
 			done(saved)
+			return
+		}
+		if _, err := backup.Open(f.folderOf(f.Catalog.Map(), id).Place); backup.LacksFile(err) {
+			done(api.Failure(api.Code_NOT_FOUND, "%v", err))
+			return
+		} else if err != nil {
+			done(api.Failure(api.Code_UNAVAILABLE, "%v", err))
 			return
 		}
 		f.calls.send(router.Catalog, wire.Call_WRITE, wire.Marshal(&record.CatalogCommand{WholeBackup: id}), f.Runtime.Now()+router.Timeout, done)

@@ -65,13 +65,17 @@ func (k *backupKeeper) follow(ctx context.Context, id uint64) {
 		k.failed = id
 		k.logger.Error("a backup has failed", "backup", b.Name, "reason", b.Failure)
 	case b.ShardsDone == b.Shards:
-		if k.ask(ctx, "confirm a backup", func(done func(*api.Response)) { k.engine.ConfirmBackup(id, done) }) != nil {
+		switch confirmed := k.ask(ctx, "confirm a backup", func(done func(*api.Response)) { k.engine.ConfirmBackup(id, done) }); {
+		case confirmed == nil:
+		case confirmed.Code == api.Code_OK:
 			k.logger.Info("a backup is whole", "backup", b.Name)
+		case confirmed.Code == api.Code_NOT_FOUND:
+			k.failed = id
 		}
 	}
 }
 
-// ask returns nil unless the answer is OK. The next check tries again.
+// ask logs an answer that is not OK, and returns nil if none came.
 func (k *backupKeeper) ask(ctx context.Context, what string, send func(done func(*api.Response))) *api.Response {
 	response, err := await(ctx, func(done func(*api.Response, error)) {
 		send(func(response *api.Response) { done(response, nil) })
@@ -81,7 +85,6 @@ func (k *backupKeeper) ask(ctx context.Context, what string, send func(done func
 	}
 	if response.Code != api.Code_OK {
 		k.logger.Warn("cannot "+what, "reason", response.Detail)
-		return nil
 	}
 	return response
 }

@@ -6,10 +6,10 @@
 
 **Cause.** The publisher took each shard's word that its file was written, and never looked for it.
 
-**Fix.** It looks for every file that it has not found before. If one is missing, the point's name ends with `-incomplete`, and neither the metric nor pruning counts it. It is still written, since it restores once separate folders are copied into one. Pruning looks for all files of the oldest point that it keeps, and goes back until one has them.
+**Fix.** It looks for every file that it has not found before. If one is missing, the point's name ends with `-incomplete`, and neither the metric nor pruning counts it. It is still written, since it restores once separate folders are copied into one. Pruning looks for all files of the oldest point that it keeps, and goes back until one has them. A full backup likewise counts only once its parts have been found.
 
-**Test.** `TestPointsWhoseFilesAreElsewhereAreNotWhole` and `TestPruningKeepsTheLastPointThatHasAllItsFiles` in `internal/storage/backup`.
+**Test.** `TestPointsWhoseFilesAreElsewhereAreNotWhole` and `TestPruningKeepsTheLastPointThatHasAllItsFiles` in `internal/storage/backup`, and `TestAFullBackupIsNotConfirmedWithoutAllItsParts` in the simulation.
 
 **Cost.** One more request for each new file. Nodes with separate folders may never prune, and the alert fires for them.
 
-**Left.** Pruning does not read the files, so only `verify` notices damage inside one. A full backup counts in the metric once all its parts are written, in whichever folders.
+**Left.** Pruning does not read the files, so only `verify` notices damage inside one.

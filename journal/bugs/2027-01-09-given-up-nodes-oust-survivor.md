@@ -6,7 +6,7 @@
 
 **Cause.** Both sides had a catalog with a quorum, and the nodes took the higher group or version for the true history. Nothing recorded which side the operator had chosen.
 
-**Fix.** The operator's latest order decides; see `cluster/catalog/given_up.go`. Every frame and greeting names the order that its sender follows. The cluster drops all frames from a disk that a later order has given up, and tells its node to stop. So it does with a node that has joined those. The node notes that in the file `GIVEN_UP`, and says to keep its folder. An empty disk at the same address joins as before.
+**Fix.** The operator's latest order decides; see `cluster/catalog/given_up.go`. Every frame and greeting names the order that its sender follows. The cluster drops all frames from a disk that a later order has given up, and tells its node to stop. So it does with a node that has joined those. The node notes that in the file `GIVEN_UP`, and says to keep its folder, as `recover` now does. An empty disk at the same address joins as before.
 
 **Test.** `TestGivenUpNodesStopWhenTheyMeetTheSurvivor` in `internal/testing/sim`.
 

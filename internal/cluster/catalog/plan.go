@@ -80,7 +80,7 @@ func (c Conditions) silent(node uint64) bool { return c.Silent[node] }
 func (m *Map) Plan(conditions Conditions) *record.Change {
 	active := m.active()
 	if len(active) < len(m.Catalog.Replicas) {
-		return nil // A replica that may come back is better than none.
+		return m.planWithFewNodes(active, conditions)
 	}
 	if givenUp := m.replaceSilent(conditions.Silent); conditions.ReplaceSilent && len(givenUp) > 0 {
 		// The new nodes get their cells in the same change, so that none replaces a second node.
@@ -94,6 +94,28 @@ func (m *Map) Plan(conditions Conditions) *record.Change {
 	p.eachShard(p.repair)
 	p.balance()
 	p.eachShard(p.realign)
+	return p.change()
+}
+
+// planWithFewNodes moves only the shards that gain replicas by it, as one that was left to its survivor does. For
+// the others, a replica that may come back is better than none.
+func (m *Map) planWithFewNodes(active []*record.Member, conditions Conditions) *record.Change {
+	short := slices.DeleteFunc(slices.Clone(m.Shards), func(shard *record.Placement) bool { return len(shard.Replicas) >= len(active) })
+	if len(short) == 0 {
+		return nil
+	}
+	if members := m.regroup(); len(members) > 0 {
+		return &record.Change{Members: members}
+	}
+	p := m.newPlanner(active, conditions)
+	for _, shard := range short {
+		p.repair(shard)
+	}
+	return p.change()
+}
+
+// change returns nil if no move has been planned.
+func (p *planner) change() *record.Change {
 	if len(p.planned) == 0 {
 		return nil
 	}

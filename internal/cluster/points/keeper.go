@@ -107,7 +107,11 @@ func (k *keeper) review() {
 	if k.ledger == nil {
 		k.ledger = &backup.Ledger{Points: backup.PointsOf(k.Backups, k.Catalog.Map().Cluster), Node: k.Host.Self}
 	}
+	order := k.Catalog.Order()
 	k.onStorage(func() func() {
+		if err := k.ledger.Fence(order); err != nil {
+			return func() { k.onEnded(new(round), backup.Point{}, err) }
+		}
 		last, err := k.ledger.Review()
 		return func() {
 			if !last.Incomplete {
@@ -157,7 +161,11 @@ func (k *keeper) onPolled(ended bool) {
 		return
 	}
 	point, chains, err := r.outcome(k.Catalog.Map())
+	order := k.Catalog.Order()
 	k.onStorage(func() func() {
+		if err == nil {
+			err = k.ledger.Fence(order)
+		}
 		if err == nil {
 			err = k.ledger.Publish(point, chains, r.catalog.Changes, k.Catalog.Change)
 		}

@@ -58,6 +58,12 @@ func (f folderName) version() uint64 { return f.number & math.MaxUint32 }
 // An unfinished is the error for a full backup that lacks a file.
 type unfinished struct{ error }
 
+// LacksFile reports whether an error of Open is one of those.
+func LacksFile(err error) bool {
+	_, is := errors.AsType[unfinished](err)
+	return is
+}
+
 const whyUnfinished = "the backup has not finished, or that file is lost or still in another node's --backup-dir"
 
 func partName(slots keys.Range) string { return fmt.Sprintf(partLayout, slots.First, slots.Last) }

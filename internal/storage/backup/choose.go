@@ -29,9 +29,8 @@ type Listed struct {
 
 // Kind returns "point" or "full", or else what is wrong with it.
 func (l Listed) Kind() string {
-	_, isUnfinished := errors.AsType[unfinished](l.Trouble)
 	switch {
-	case isUnfinished:
+	case LacksFile(l.Trouble):
 		return "incomplete"
 	case BreaksChain(l.Trouble):
 		return "damaged"

@@ -20,6 +20,7 @@ import (
 //	                            the name ends with -incomplete
 //	rows/NUMBER-NONCE           a file of a shard's chain; see chain.go
 //	catalog/FIRST-LAST-ID       some changes of the catalog, and the id of the last
+//	orders/NUMBER               keeps out the nodes that an operator has given up; see fence.go
 type Points struct{ Place Place }
 
 // Numbers are padded, so that names are in order of time.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/cluster/catalog"
 	"github.com/millrace-io/millrace/internal/cluster/identity"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
@@ -78,4 +79,58 @@ func (w *world) meetGivenUpNodes(meanwhile func(*world)) {
 	w.mustKeep(starts)
 	w.stopAll(record.Kill, w.nodes...)()
 	w.awaitReady()
+}
+
+// The catalog keeps its quorum in both cases. Of four nodes, too few are left for three replicas.
+func TestASurvivorIsCopiedAndItsFormerPeersStop(t *testing.T) {
+	t.Parallel()
+	for _, nodes := range []int{4, 6} {
+		mustRecover(t, reliablePlan(1, nodes), func(w *world) {
+			starts := w.startWaiters()
+			w.sleep(2 * time.Second)
+			keepers := w.groups()[0].nodes
+			outsider := w.others(keepers...)[0]
+			peers := slices.DeleteFunc(w.groupPeers(outsider), func(n *node) bool { return n == outsider })
+			pair := []*node{outsider, peers[max(0, slices.IndexFunc(peers, func(n *node) bool { return !slices.Contains(keepers, n) }))]}
+			restart := w.stopAll(record.Kill, pair...)
+			w.sleep(5 * time.Second)
+			w.leaveToSurvivors(pair)
+			w.must(w.eventually(time.Minute, func() bool {
+				return !slices.ContainsFunc(w.groups(), func(g group) bool { return len(g.nodes) == 1 })
+			}), "of %d nodes, a shard stays on one", nodes)
+
+			for _, n := range pair {
+				n.mayStop = true
+			}
+			restart()
+			w.sleep(5 * time.Second)
+			for _, n := range pair {
+				w.must(errors.Is(n.stoppedBy, identity.ErrGivenUp), "%s has stopped for %v", n, n.stoppedBy)
+			}
+			w.mustKeep(starts)
+		})
+	}
+}
+
+func TestGivenUpNodesThatAreCutOffAddNoPoints(t *testing.T) {
+	t.Parallel()
+	mustRecover(t, pointsPlan(1, 3, time.Second, 5*time.Second), func(w *world) {
+		pair := w.nodes[:2]
+		survivor := w.nodes[2]
+		w.sever(pair, []*node{survivor})
+		restart := w.stopAll(record.Kill, pair...)
+		w.sleep(5 * time.Second)
+		w.leaveToSurvivors(pair)
+		restart()
+		for range 20 {
+			w.startWaitersVia(pair...)
+			w.startWaitersVia(survivor)
+			w.sleep(time.Second)
+		}
+		w.mustHaveOnlyWholePoints()
+		w.must(len(w.points()) > 3, "the survivor has %d points", len(w.points()))
+		for _, p := range w.points() {
+			w.must(new(catalog.Map).With(w.openPoint(p).Changes...).Losses() != nil, "point %d is not the survivor's", p.Number)
+		}
+	})
 }

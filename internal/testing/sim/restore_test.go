@@ -214,3 +214,13 @@ func TestAllNodesRestoreTheFoundersPointAndThenNeedItNoMore(t *testing.T) {
 		}).failures)
 	}
 }
+
+func TestAFullBackupIsNotConfirmedWithoutAllItsParts(t *testing.T) {
+	t.Parallel()
+	inLife(t, reliablePlan(1, 1), 0, "", func(w *world) {
+		taken := w.awaitBackup(w.beginBackup())
+		w.must(w.archive.Remove(backupDir+"/"+taken.Name+"/slots-000000-262143") == nil, "cannot remove the part")
+		response, _ := await(&w.scheduler, 20*time.Second, func(give func(*api.Response)) { w.nodes[0].process.engine.ConfirmBackup(taken.Id, give) })
+		w.must(response.GetCode() == api.Code_NOT_FOUND && w.catalog().LastWholeBackup == 0, "the confirmation gets %v", response)
+	})
+}
