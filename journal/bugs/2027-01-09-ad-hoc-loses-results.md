@@ -6,7 +6,7 @@
 
 **Cause.** The collection is an ordinary local variable. Each child got a copy while it was empty, and its result wrote that back.
 
-**Fix.** A result or a listener's variables from inside the subprocess skip the collection (`sparingCollections`). Deliberate writes stay possible: an output mapping, a client's request, and the subprocess's own job, which is replaced whenever the list grows and so never has an old copy.
+**Fix.** A result or a listener's variables from inside the subprocess skip the collection (`sparingCollections`). Deliberate writes stay possible: an output mapping, a `resultVariable`, a client's request, and the subprocess's own job, which is replaced whenever the list grows and so never has an old copy.
 
 **Test.** `TestScenarios/ad_hoc_results` in `internal/process`.
 
