@@ -148,3 +148,19 @@ func TestWhyNamesAShardThatIsDown(t *testing.T) {
 		require.True(t, d.awaitCause(id, "SHARD_DOWN").Trouble)
 	}
 }
+
+func TestWhyBlamesAJoinThatCanNeverOpen(t *testing.T) {
+	t.Parallel()
+	d, _ := pinnedDev(t)
+	d.deploySketch("order", `
+choice: exclusiveGateway
+join: parallelGateway
+nap: intermediateCatchEvent; duration P3D
+start -> nap
+start -> choice
+choice -> join if =true
+choice -> join by default`)
+	key := d.startAs("order", "o1", nil)
+	require.True(t, d.awaitCause(key, "JOIN_STUCK").Trouble)
+	require.Equal(t, []rest.Join{{ElementID: "join", ScopeKey: key, Tokens: 1, CanOpen: new(false)}}, read[rest.Instance](d, "/api/v1/instances/%d", key).Joins)
+}

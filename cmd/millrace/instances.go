@@ -92,5 +92,8 @@ func (r *remote) showInstance(ctx context.Context, arg string) error {
 			}
 			tableRow(w, "Waits for", awaited)
 		}
+		for _, join := range i.Joins {
+			tableRow(w, "Waits for", "the other tokens at "+join.ElementID)
+		}
 	})
 }

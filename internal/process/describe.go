@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/model/variables"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -149,7 +150,7 @@ func (s Summary) View(key uint64) *api.View {
 // the incident. If any variables are named to fetch, the others are left out.
 func (inst *Instance) Describe(fetch ...string) *api.Instance {
 	inst.loadAll()
-	described := &api.Instance{Summary: inst.Summary().View(inst.Key), Variables: inst.Variables(fetch), Elements: inst.countElements()}
+	described := &api.Instance{Summary: inst.Summary().View(inst.Key), Variables: inst.Variables(fetch), Elements: inst.countElements(), Joins: inst.describeJoins()}
 	for _, w := range inst.waits {
 		if w.Pending {
 			continue // A reader would take it for open, and send a signal that it misses.
@@ -181,17 +182,23 @@ func (inst *Instance) Describe(fetch ...string) *api.Instance {
 }
 
 // countElements counts a multi-instance's items, and the body around them only if that has an incident or stands alone.
+// A gateway counts the tokens that wait at it too.
 func (inst *Instance) countElements() (counts []*api.ElementCount) {
 	byID := map[string]*api.ElementCount{}
-	for _, t := range inst.tokens {
-		count := byID[t.element.ID]
-		if count == nil {
-			count = &api.ElementCount{ElementId: t.element.ID}
-			byID[t.element.ID] = count
-			counts = append(counts, count)
+	countOf := func(e *bpmn.Element) *api.ElementCount {
+		if byID[e.ID] == nil {
+			byID[e.ID] = &api.ElementCount{ElementId: e.ID}
+			counts = append(counts, byID[e.ID])
 		}
+		return byID[e.ID]
+	}
+	for _, t := range inst.tokens {
+		count := countOf(t.element)
 		count.Active += bit(t.element.Loop == nil || t.incident != nil || !t.hasChildTokens())
 		count.Incidents += bit(t.incident != nil)
+	}
+	for j := range inst.Joins() {
+		countOf(j.Gateway).Active += uint64(j.Tokens)
 	}
 	return counts
 }

@@ -3,6 +3,8 @@ package process
 import (
 	"cmp"
 	"time"
+
+	"github.com/millrace-io/millrace/internal/model/bpmn"
 )
 
 // A Fact is something about an instance by which a search can find it. Facts can be counted without
@@ -22,13 +24,21 @@ const (
 	IncidentOpen
 	UserTaskOpen
 	TimerDue
+	TokenAtJoin
 )
+
+// maxCountedAtJoin bounds the facts of one flow into a gateway, because no limit of the instance does.
+const maxCountedAtJoin = 1000
+
+// joinsAreCounted is no fact of any instance. It marks the sums in a core that include TokenAtJoin, which those of
+// cluster version 2 do not.
+var joinsAreCounted = Fact{Kind: TokenAtJoin}
 
 // CountFacts calls add for the facts that hold, in no order. A fact holds as many times as its counts add up to.
 func (inst *Instance) CountFacts(add func(fact Fact, count int)) {
-	inst.root.facts(add)
+	inst.root.facts(inst.Model, add)
 	for _, t := range inst.tokens {
-		t.facts(add)
+		t.facts(inst.Model, add)
 	}
 	if inst.paging != nil {
 		for fact, count := range inst.paging.absentFacts {
@@ -37,13 +47,18 @@ func (inst *Instance) CountFacts(add func(fact Fact, count int)) {
 	}
 }
 
-func (t *token) facts(add func(Fact, int)) {
+func (t *token) facts(model *bpmn.Process, add func(Fact, int)) {
 	const hour = int64(time.Hour / time.Millisecond)
 	if t.id != 0 {
 		add(Fact{ElementActive, t.element.Index}, 1)
 	}
 	if t.incident != nil {
 		add(Fact{IncidentOpen, t.element.Index}, 1)
+	}
+	for flow, count := range t.joined {
+		for range min(count, maxCountedAtJoin) {
+			add(Fact{TokenAtJoin, model.Flows[flow].Target.Index}, 1)
+		}
 	}
 	for w := t.waits; w != nil; w = w.next {
 		switch w.Kind {

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"math"
 	"slices"
 	"strconv"
 
@@ -14,13 +15,25 @@ func (inst *Instance) applyJoin(scope *token, gateway *bpmn.Element) bool {
 	if gateway.Kind != bpmn.InclusiveGateway || gateway.Entry == nil || gateway.Scope != scope.element {
 		return false
 	}
-	for _, flow := range gateway.Incoming {
-		if scope.joined[flow.Index] > 0 {
-			scope.addJoined(flow.Index, -1)
-		}
-	}
+	scope.takeJoined(gateway, 1)
 	inst.addArrival(scope, gateway.Entry)
 	return true
+}
+
+// takeJoined removes up to some number of the tokens on each flow into a gateway.
+func (t *token) takeJoined(gateway *bpmn.Element, most int) {
+	for _, flow := range gateway.Incoming {
+		if count := t.joined[flow.Index]; count > 0 {
+			t.addJoined(flow.Index, -min(count, most))
+		}
+	}
+}
+
+func (inst *Instance) applyPlacement(scope *token, e *event) {
+	if e.number == takesJoined {
+		scope.takeJoined(e.element, 1)
+	}
+	inst.applyActivation(scope, e)
 }
 
 // holdUpLeaving is finish for a token that a listener or an incident keeps from leaving its element. A terminate end
@@ -32,8 +45,12 @@ func (inst *Instance) holdUpLeaving(t *token) {
 	}
 }
 
-// applyDiscard drops the tokens that are between elements.
-func (inst *Instance) applyDiscard(scope *token) {
+// applyDiscard drops the tokens that are between elements, or only those at one gateway if the event names that.
+func (inst *Instance) applyDiscard(scope *token, named *bpmn.Element) {
+	if named != scope.element {
+		scope.takeJoined(named, math.MaxInt)
+		return
+	}
 	inst.arrivals = slices.DeleteFunc(inst.arrivals, func(a arrival) bool {
 		inside := a.scope.within(scope)
 		if inside {

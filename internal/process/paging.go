@@ -3,6 +3,7 @@ package process
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -133,8 +134,10 @@ func Open(key uint64, model *bpmn.Process, core []byte, rows PageStore) (*Instan
 	r.repeat(func() {
 		fact := Fact{FactKind(r.uint()), int(r.uint())}
 		p.savedFacts[fact] = int(r.uint())
-		p.absentFacts[fact] = p.savedFacts[fact]
 	})
+	_, hasJoins := p.savedFacts[joinsAreCounted]
+	delete(p.savedFacts, joinsAreCounted)
+	maps.Copy(p.absentFacts, p.savedFacts)
 	counters := reader{data: r.bytes()}
 	r.instance()
 	inst.readCounters(&counters)
@@ -142,8 +145,24 @@ func Open(key uint64, model *bpmn.Process, core []byte, rows PageStore) (*Instan
 		return nil, fmt.Errorf("saved state of instance %d: %w", key, errCorrupt)
 	}
 	p.absentBytes += inst.root.variables.bound + inst.localBytes + inst.incidentBytes - len(core)
-	p.pages[0] = describePage(appendPageTokens(nil, &inst.root), 0)
+	p.pages[0] = inst.describePage(appendPageTokens(nil, &inst.root), 0)
+	if !hasJoins && p.savedTokens > 0 && slices.ContainsFunc(model.Elements, isInnerJoin) {
+		inst.recountFacts()
+	}
 	return inst, nil
+}
+
+func isInnerJoin(e *bpmn.Element) bool { return e.IsJoin() && e.Scope.Kind != bpmn.Root }
+
+// recountFacts replaces the core's sums with those of the pages.
+func (inst *Instance) recountFacts() {
+	p := inst.paging
+	inst.readAllPages()
+	clear(p.absentFacts)
+	clear(p.savedFacts)
+	for _, page := range p.pages {
+		countFacts(p.savedFacts, page.facts, 1)
+	}
 }
 
 // HasSnapshot reports whether reading the instance's tokens, waits or variables may be charged as a read of rows.
@@ -189,7 +208,7 @@ func appendPageTokens(tokens []*token, t *token) []*token {
 
 // describePage describes the row of some tokens, of which the first is the head. The root's page is always
 // in memory, so it has neither index rows nor facts.
-func describePage(tokens []*token, hash uint64) *page {
+func (inst *Instance) describePage(tokens []*token, hash uint64) *page {
 	described := &page{hash: hash}
 	for _, t := range tokens {
 		described.owns = t.variables.appendBlobs(described.owns)
@@ -198,7 +217,7 @@ func describePage(tokens []*token, hash uint64) *page {
 		if tokens[0].id == 0 {
 			continue
 		}
-		t.facts(func(fact Fact, _ int) { described.facts = append(described.facts, fact) })
+		t.facts(inst.Model, func(fact Fact, _ int) { described.facts = append(described.facts, fact) })
 		if t != tokens[0] {
 			described.owns = append(described.owns, PageKey{idIndexRow, 0, t.id})
 		}
@@ -330,7 +349,7 @@ func (inst *Instance) decodePage(headID uint64, row []byte) ([]*token, []*Wait) 
 		panic(fmt.Sprintf("instance %d: the page %d is unreadable", inst.Key, headID))
 	}
 
-	described := describePage(tokens, xxhash.Sum64(row))
+	described := inst.describePage(tokens, xxhash.Sum64(row))
 	p.pages[headID] = described
 	countFacts(p.absentFacts, described.facts, -1)
 	p.absentTokens -= len(tokens)

@@ -46,7 +46,7 @@ func (inst *Instance) Save(rows PageStore, limits PageLimits) (core []byte) {
 
 	tokens, waits := w.beginPage(&inst.root)
 	state := inst.appendState(nil, tokens[1:], waits, w)
-	w.replace(0, describePage(tokens, 0))
+	w.replace(0, w.inst.describePage(tokens, 0))
 	for n := 0; n < len(w.queue); n++ {
 		w.savePage(w.queue[n])
 	}
@@ -56,8 +56,12 @@ func (inst *Instance) Save(rows PageStore, limits PageLimits) (core []byte) {
 	p.savedAt = inst.Version
 	p.savedTokens = inst.tokenCount() - len(tokens[1:])
 
-	core = appendNumbers(core, p.savedAt, uint64(p.savedTokens), uint64(inst.waitCount()-len(waits)), uint64(len(p.savedFacts)))
-	for _, fact := range slices.SortedFunc(maps.Keys(p.savedFacts), compareFacts) {
+	facts := slices.SortedFunc(maps.Keys(p.savedFacts), compareFacts)
+	if p.savedTokens > 0 {
+		facts = append(facts, joinsAreCounted)
+	}
+	core = appendNumbers(core, p.savedAt, uint64(p.savedTokens), uint64(inst.waitCount()-len(waits)), uint64(len(facts)))
+	for _, fact := range facts {
 		core = appendNumbers(core, uint64(fact.Kind), uint64(fact.Value), uint64(p.savedFacts[fact]))
 	}
 	return append(appendBytes(core, inst.appendCounters(nil)), state...)
@@ -114,7 +118,7 @@ func (w *pageWriter) savePage(headID uint64) {
 	}
 	if hash := xxhash.Sum64(row); before == nil || before.hash != hash {
 		w.paging.rows.Put(key, row)
-		w.replace(headID, describePage(tokens, hash))
+		w.replace(headID, w.inst.describePage(tokens, hash))
 	}
 }
 

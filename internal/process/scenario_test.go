@@ -301,5 +301,8 @@ func showInstance(inst *api.Instance) string {
 	for _, w := range inst.Waits {
 		out += showLine(w.Kind, "", w.ElementId, "key=", w.Key, "name=", w.Name, "correlationKey=", w.CorrelationKey, "due=", showTime(w.DueAt), "retries=", w.Retries)
 	}
+	for _, j := range inst.Joins {
+		out += showLine("JOIN", "", j.ElementId, "tokens=", j.Tokens, "canOpen=", j.GetCanOpen())
+	}
 	return out
 }

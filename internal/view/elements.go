@@ -15,14 +15,17 @@ const elementCacheBytes, elementOverhead = 8 << 20, 200
 
 // An element is what the view needs of a bpmn.Element. Unlike that, it does not keep the whole model in memory.
 type element struct {
-	id, name, typeName               string
-	isBody, mayHaveJob, hasListeners bool
+	id, name, typeName                       string
+	isBody, isJoin, mayHaveJob, hasListeners bool
 	// processName and versionTag are set for the process itself.
 	processName, versionTag string
 }
 
 func summarize(e *bpmn.Element) element {
-	return element{id: e.ID, name: e.Name, typeName: e.Type, isBody: e.Kind == bpmn.MultiInstance, mayHaveJob: e.MayHaveJob(), hasListeners: e.Listeners != nil}
+	return element{
+		id: e.ID, name: e.Name, typeName: e.Type,
+		isBody: e.Kind == bpmn.MultiInstance, isJoin: e.IsJoin(), mayHaveJob: e.MayHaveJob(), hasListeners: e.Listeners != nil,
+	}
 }
 
 // withElements runs f, which may call element and affordableModel. If it reports false, some elements were not known and the slice has

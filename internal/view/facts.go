@@ -62,7 +62,11 @@ func ofInstance(inst *process.Instance) search.Facts {
 		case api.FieldParentElementKey:
 			return c.Optional(int64(inst.Caller.Element))
 		case api.FieldElementID:
-			return c.Texts(each(func(a process.ActiveElement) string { return a.Element().ID })...)
+			ids := each(func(a process.ActiveElement) string { return a.Element().ID })
+			for join := range inst.Joins() {
+				ids = append(ids, join.Gateway.ID)
+			}
+			return c.Texts(ids...)
 		case api.FieldErrorMessage:
 			return c.Texts(each(func(a process.ActiveElement) string { return a.Describe().Incident.GetMessage() })...)
 		case api.FieldVariables:

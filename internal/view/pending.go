@@ -157,7 +157,7 @@ func traitsOf(inst *process.Instance) (traits index.Traits) {
 func termFor(fact process.Fact, definition uint64) index.Term {
 	value := uint64(fact.Value)
 	switch fact.Kind {
-	case process.ElementActive:
+	case process.ElementActive, process.TokenAtJoin:
 		return index.NewTerm(index.Element, definition, value)
 	case process.IncidentOpen:
 		return index.NewTerm(index.Incident, definition, value)

@@ -28,7 +28,10 @@ func (v *View) clauses(kind api.Search_Kind, f search.Filter) []clause {
 		if f.Judge(withoutIncident) == search.Fails {
 			return []clause{v.clause(kind, index.Incident, f)}
 		}
-		return []clause{v.clause(kind, index.Element, f)}
+		// A token that waits at a join has the gateway's term, but is no element instance yet.
+		active := v.clause(kind, index.Element, f)
+		active.decisive = active.decisive && !slices.ContainsFunc(active.terms, func(term index.Term) bool { return v.element(term).isJoin })
+		return []clause{active}
 	case api.Search_VARIABLES:
 		all := v.clause(kind, index.State, f)
 		all.decisive = false

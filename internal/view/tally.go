@@ -24,11 +24,7 @@ func (s *Search) tally(kept shard.Kept) {
 		if e.Type == bpmn.BodyType && e.Incident == nil {
 			continue
 		}
-		count := s.tallied[e.ElementId]
-		if count == nil {
-			count = &api.ElementCount{ElementId: e.ElementId}
-			s.tallied[e.ElementId] = count
-		}
+		count := s.countOf(e.ElementId)
 		switch record.Item.State {
 		case "COMPLETED":
 			count.Completed++
@@ -41,6 +37,16 @@ func (s *Search) tally(kept shard.Kept) {
 			count.Incidents++
 		}
 	}
+	for join := range kept.Joins() {
+		s.countOf(join.Gateway.ID).Active += uint64(join.Tokens)
+	}
+}
+
+func (s *Search) countOf(elementID string) *api.ElementCount {
+	if s.tallied[elementID] == nil {
+		s.tallied[elementID] = &api.ElementCount{ElementId: elementID}
+	}
+	return s.tallied[elementID]
 }
 
 func (s *Search) sortedTally() (counts []*api.ElementCount) {

@@ -158,8 +158,19 @@ type Instance struct {
 	View
 	Variables json.RawMessage `json:"variables"`
 	Waits     []Wait          `json:"waits"`
-	Elements  []ElementCount  `json:"elements" doc:"Those that are active."`
+	Elements  []ElementCount  `json:"elements" doc:"Those that are active, and the gateways at which tokens wait."`
+	Joins     []Join          `json:"joins,omitempty" doc:"The first 1,000."`
 }
+
+// A Join is the tokens that wait at one gateway in one scope.
+type Join struct {
+	ElementID string `json:"elementId"`
+	ScopeKey  Key    `json:"scopeKey"`
+	Tokens    uint64 `json:"tokens"`
+	CanOpen   *bool  `json:"canOpen,omitempty" doc:"Whether the tokens that it lacks can still come. It is left out if the instance is too large to tell."`
+}
+
+func joinOf(j *api.Join) Join { return Join{j.ElementId, Key(j.ScopeKey), j.Tokens, j.CanOpen} }
 
 // A Wait is something that must happen before an instance can move on.
 type Wait struct {
@@ -191,7 +202,7 @@ func instanceOf(resp *api.Response) Instance {
 			list(w.ScopeKeys, func(key uint64) Key { return Key(key) }),
 			Subject{Key(w.Key), w.Name, w.CorrelationKey, optionalTime(w.DueAt), w.Retries, w.ErrorMessage},
 		}
-	}), list(i.GetElements(), elementCountOf)}
+	}), list(i.GetElements(), elementCountOf), list(i.GetJoins(), joinOf)}
 }
 
 func getJournal(c *call) *api.Request {

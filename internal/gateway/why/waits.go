@@ -29,9 +29,10 @@ func (q *inquiry) examine(instance *api.Instance) (children []uint64) {
 				view.Definition.ProcessId, span(instance.ReadAt-view.SuspendedAt)),
 			Advice: fmt.Sprintf("Its journal says who did that. Run `millrace resume %d`.", view.InstanceKey),
 		})
-	} else if len(instance.Waits) == 0 && !view.State.Ended() {
+	} else if len(instance.Waits)+len(instance.Joins) == 0 && !view.State.Ended() {
 		q.add(q.betweenSteps(view))
 	}
+	q.examineJoins(instance)
 	for _, one := range instance.Waits {
 		w := wait{one, instance}
 		switch {
@@ -229,7 +230,7 @@ func (q *inquiry) userTask(w wait) *Finding {
 }
 
 func (q *inquiry) betweenSteps(view *api.View) *Finding {
-	text := fmt.Sprintf("%q has no open wait. It is between two steps, or at a join that no token can reach any more.", view.Definition.ProcessId)
+	text := fmt.Sprintf("%q has no open wait. It is between two steps.", view.Definition.ProcessId)
 	advice := fmt.Sprintf("If that lasts, `millrace journal %d` shows its last step.", view.InstanceKey)
 	return q.unlessShardIsDown(&Finding{Cause: "NO_WAIT", Instance: view, Text: text, Advice: advice})
 }

@@ -293,3 +293,8 @@ func (e *Element) StaticName() string {
 	}
 	return ""
 }
+
+// IsJoin reports whether e is a gateway at which tokens can wait for others.
+func (e *Element) IsJoin() bool {
+	return (e.Kind == ParallelGateway || e.Kind == InclusiveGateway) && len(e.Incoming) > 1
+}

@@ -59,3 +59,6 @@ func (e ListenerEvent) Name() string {
 
 // Ended reports whether an instance in this state will change no more.
 func (s State) Ended() bool { return s == State_COMPLETED || s == State_TERMINATED }
+
+// MaxListedJoins bounds Instance.Joins.
+const MaxListedJoins = 1000

@@ -193,6 +193,9 @@ func (r *sliceRun) modification(i *instances.Instance) *api.Modify {
 			active[element.Element().ID]++
 		}
 	}
+	for join := range i.Joins() {
+		active[join.Gateway.ID] += join.Rounds
+	}
 	modify := &api.Modify{InstanceKey: i.Key}
 	for _, move := range r.plan.Mappings {
 		if active[move.SourceId] > 0 {

@@ -17,7 +17,7 @@ import (
 )
 
 // Format is the version of the rows.
-const Format = 8
+const Format = 9
 
 const table = store.Local | store.Ordered | 1
 
