@@ -38,6 +38,7 @@ import (
 //     (ApplySlice). An instance that has changed since the search is judged by the filter again. Slices
 //     are numbered, and one that was made for an earlier cursor is ignored.
 //  4. An instance that is not at rest gets its turn as an input, and the part is not complete until it has had that.
+//     Like a slice, a turn changes an instance only while the part is active; see turn.go.
 //
 // Both successors of a split keep the part, and go on from its cursor with their own instances.
 type Operations struct {
@@ -142,11 +143,21 @@ func (bo *Operations) Update(sent *api.Batch) state.Result {
 	return state.Result{Receipt: &record.Receipt{BatchSlotsEnd: bo.Slots.Last + 1}}
 }
 
-func (bo *Operations) Forget(operation uint64) {
+// Forget deletes some of the turns that a part has put by, and returns how many. Once there are none, it deletes the part.
+func (bo *Operations) Forget(operation uint64) (deleted int) {
+	all := turnsPutBy(operation)
+	for _, key := range bo.Rows.FirstKeys(all, all.End(), state.RowsPerItem) {
+		bo.Rows.Delete(key)
+		deleted++
+	}
+	if deleted > 0 {
+		return deleted
+	}
 	bo.Rows.Delete(batchAgeKey(bo.load(operation).Batch))
 	bo.Rows.Delete(batchKey(batchActive, operation))
 	bo.Rows.Delete(batchKey(batchSuspended, operation))
 	bo.Rows.Delete(batchKey(batchByKey, operation))
+	return 0
 }
 
 // ApplySlice gives the instances of a slice their turns, as far as the work allows, and moves the cursor.
@@ -166,47 +177,25 @@ func (bo *Operations) ApplySlice(slice *record.BatchSlice) {
 	}
 	part.Slices++
 	bo.slicing = part
-	newSliceRun(bo, part).walk(slice)
+	run := newSliceRun(bo, part)
+	run.giveTurnsPutBy()
+	run.walk(slice)
 	bo.slicing = nil
 	bo.saveProgress(part)
 }
 
 func (bo *Operations) saveProgress(part *record.BatchPart) {
-	if part.Walked && part.Batch.State == api.Batch_ACTIVE && !bo.Rows.Any(queuedTurns(part.Batch.Key)) {
+	if part.Walked && part.Batch.State == api.Batch_ACTIVE && !bo.hasTurnsLeft(part.Batch.Key) {
 		bo.setState(part.Batch, api.Batch_COMPLETED)
 	}
 	bo.save(part)
-}
-
-func queuedTurns(operation uint64) rows.Key { return rows.In(rows.TableBatchTurn).Number(operation) }
-
-// queue leaves an instance's turn to its family.
-func (bo *Operations) queue(i *instances.Instance, in *record.Input) {
-	bo.Rows.Put(queuedTurns(in.Batch.Batch).Key(i.Key), []byte{})
-	bo.Families.Enqueue(i.Instance, in)
-}
-
-// Take gives an instance, which may be nil, the turn that was queued for it.
-func (bo *Operations) Take(i *instances.Instance, in *record.Input) {
-	bo.Rows.Delete(queuedTurns(in.Batch.Batch).Key(in.Instance))
-	part := bo.slicing
-	if part.GetBatch().GetKey() != in.Batch.Batch {
-		part = bo.load(in.Batch.Batch)
-	}
-	if part == nil || part.Batch.Ended() {
-		return
-	}
-	if i != nil && !newSliceRun(bo, part).change(i, in.Batch) {
-		bo.queue(i, &record.Input{Instance: i.Key, Batch: in.Batch, At: bo.Meta.Now, Path: in.Path})
-	}
-	bo.saveProgress(part)
 }
 
 // NextBatch returns the part of the active operation that follows a key, or else of the first, so that
 // operations take turns. It leaves out those that only wait for queued turns, and returns nil if none is left.
 func (bo *Operations) NextBatch(after uint64) (next *record.BatchPart) {
 	bo.Rows.Scan(batchKey(batchActive, after+1), rows.In(rows.TableBatch).Kind(batchActive).End(), func(_, operation []byte) bool {
-		if part := bo.load(rows.Number(operation)); !part.Walked || !bo.Rows.Any(queuedTurns(part.Batch.Key)) {
+		if part := bo.load(rows.Number(operation)); !part.Walked || bo.Rows.Any(turnsPutBy(part.Batch.Key)) || !bo.Rows.Any(queuedTurns(part.Batch.Key)) {
 			next = part
 		}
 		return next == nil

@@ -73,7 +73,8 @@ func (r *sliceRun) walk(slice *record.BatchSlice) {
 		if r.spent() {
 			return
 		}
-		hadTurn := r.takeTurn(target)
+		turn := &record.BatchTurn{Batch: part.Batch.Key, Version: target.Version, Cancels: r.plan.Type == api.BatchPlan_CANCEL_PROCESS_INSTANCE}
+		hadTurn := r.giveTurn(target.Instance, turn)
 		r.endTurn()
 		if !hadTurn {
 			return
@@ -88,17 +89,16 @@ func (r *sliceRun) endTurn() {
 	r.Instances.Release()
 }
 
-// takeTurn changes an instance if it still meets the filter. It returns false if the instance is owed more
+// giveTurn changes an instance if it still meets the filter. It returns false if the instance is owed more
 // signals than this entry can deliver, and so must wait for the next slice.
-func (r *sliceRun) takeTurn(target *record.BatchTarget) bool {
-	i := r.Instances.Get(target.Instance)
+func (r *sliceRun) giveTurn(instance uint64, turn *record.BatchTurn) bool {
+	i := r.Instances.Get(instance)
 	if i == nil || !r.Slots.Contains(keys.Slot(i.Key)) {
 		return true
 	}
 	if !r.Fanouts.CatchUp(i) {
 		return false
 	}
-	turn := &record.BatchTurn{Batch: r.part.Batch.Key, Version: target.Version, Cancels: r.plan.Type == api.BatchPlan_CANCEL_PROCESS_INSTANCE}
 	in := &record.Input{Batch: turn}
 	if mayGo := r.Families.Admits(i, in) || r.plan.Type == api.BatchPlan_SUSPEND_PROCESS_INSTANCE; !mayGo || !r.change(i, turn) {
 		r.queue(i, in)
@@ -149,13 +149,18 @@ func (r *sliceRun) change(i *instances.Instance, turn *record.BatchTurn) bool {
 	return true
 }
 
-// stillMatches counts the instance as failed if the filter is too costly to try on it.
-func (r *sliceRun) stillMatches(i *instances.Instance) bool {
+func (r *sliceRun) judgeAgain(i *instances.Instance) Judgement {
 	if r.judge == nil {
 		r.judge = r.NewJudge(r.plan.Selection())
 	}
 	judgement := r.judge(r.Instances.ForReading(i))
 	r.Meter.ChargeWork(int(judgement.Cost / timePerWork))
+	return judgement
+}
+
+// stillMatches counts the instance as failed if the filter is too costly to try on it.
+func (r *sliceRun) stillMatches(i *instances.Instance) bool {
+	judgement := r.judgeAgain(i)
 	if refusal := judgement.Refusal; refusal != nil {
 		r.count(i.Key, state.Result{Code: refusal.Code, Detail: refusal.Detail})
 	}
