@@ -30,7 +30,7 @@ start -> each`))
 			sums = append(sums, kind, value, count)
 		}
 	}
-	old = append(appendNumbers(appendNumbers(old, uint64(len(sums)/3)), sums...), r.data...)
+	old = append(appendNumbers(appendNumbers(old, uint64(len(sums)/3)), sums...), r.data[r.at:]...)
 
 	inst, err := Open(testKey, h.model, old, rows)
 	require.NoError(t, err)

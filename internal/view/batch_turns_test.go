@@ -15,7 +15,7 @@ func queueTurnBehindRuns(t *testing.T, runs int, conditions ...*api.Condition) (
 	model := fmt.Sprintf(`
 each: subProcess; each n =for i in 1..%d return i
   book: serviceTask; job book
-  price: scriptTask; script r =count(for i in 1..5000 return i); each item =for i in 1..300 return i
+  price: scriptTask; script r =count(for i in 1..5000 return i); each item =for i in 1..70 return i
   deliver: serviceTask; job deliver
   inner-start -> book -> price -> deliver
 start -> each`, runs)
