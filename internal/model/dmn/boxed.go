@@ -150,19 +150,29 @@ func (p *parser) function(f functionElement, callable feel.Functions) string {
 	for _, parameter := range f.Parameters {
 		parameters = append(parameters, p.quoted(parameter, parameter.Name))
 		callable = p.withName(parameter, callable, parameter.Name)
+		if p.types.named(parameter.TypeRef) != nil {
+			callable = typed(callable)
+			p.functions = typed(p.functions)
+		}
 	}
 	head := "function(" + strings.Join(parameters, ",") + ") "
 	body := p.source(cmp.Or(f.element, p.owner), f.boxElement, callable)
 	arguments := slices.Clone(parameters)
 	for i, parameter := range f.Parameters {
-		if !p.converted[parameter.Name] {
-			arguments[i] = p.checked(parameter, parameters[i])
-		}
+		arguments[i] = p.checkedParameter(parameter, parameters[i])
 	}
 	if slices.Equal(arguments, parameters) {
 		return head + body
 	}
 	return fmt.Sprintf("%s{`#body`: %[1]s%s, `#result`: `#body`(%s)}.`#result`", head, body, strings.Join(arguments, ","))
+}
+
+// typed has the expressions that are compiled with some names expect declared types.
+func typed(names feel.Functions) feel.Functions {
+	if slices.Contains(names, feel.Typed) {
+		return names
+	}
+	return append(slices.Clip(names), feel.Typed)
 }
 
 // quoted returns a name as FEEL writes one that may have spaces.

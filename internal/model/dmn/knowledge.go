@@ -49,7 +49,7 @@ func (p *parser) knowledgeModels(elements []knowledgeElement) {
 // require returns the models that some arrows lead to, and lets the expressions that are compiled next call them.
 func (p *parser) require(arrows []referenceElement) (required []*knowledge) {
 	p.functions = nil
-	p.converted = map[string]bool{}
+	p.used = usage{}
 	for _, arrow := range arrows {
 		id, local := strings.CutPrefix(arrow.Href, "#")
 		if k := p.knowledge[id]; !local || k == nil {

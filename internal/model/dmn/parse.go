@@ -56,7 +56,7 @@ func parse(resourceName string, xml []byte) (_ *Graph, warnings []string, err er
 		return nil, nil, fmt.Errorf(`%s:%d: not a DMN file: its root must be <definitions xmlns="https://www.omg.org/spec/DMN/20191111/MODEL/">`,
 			resourceName, root.Line)
 	}
-	p := parser{owner: root.element, byID: map[string]*Decision{}, knowledge: map[string]*knowledge{}, converted: map[string]bool{}}
+	p := parser{owner: root.element, byID: map[string]*Decision{}, knowledge: map[string]*knowledge{}}
 	graph := p.graph(root)
 	warnings = p.warnings.lines(resourceName, "warnings")
 	if p.problems.count() > 0 {
@@ -81,8 +81,8 @@ type parser struct {
 	types typeTable
 	// typedInputs has input data by its id.
 	typedInputs map[string]*typedInput
-	// converted has the names that the owner's expressions convert from text themselves. Those are left as they are.
-	converted map[string]bool
+	// used says how the owner's expressions use each name, if any has a declared type.
+	used usage
 	// withoutChecks has a boxed expression written out without the checks of its types.
 	withoutChecks bool
 	// compiled counts the bytes of FEEL.
@@ -213,6 +213,10 @@ func (p *parser) decision(e decisionElement) *Decision {
 	p.byID[d.ID] = d
 	d.knowledge = p.require(e.Knowledge)
 	p.functions = append(p.functions, p.ambiguousNames(e)...)
+	inputs := p.inputsOf(e)
+	if len(inputs) > 0 {
+		p.functions = typed(p.functions)
+	}
 	switch {
 	case p.refuseUnsupported(e.Others):
 	case e.count() != 1:
@@ -224,7 +228,7 @@ func (p *parser) decision(e decisionElement) *Decision {
 	default:
 		d.literal = p.expression(e.element, func() string { return p.source(e.element, e.boxElement, p.functions) })
 	}
-	d.inputs = p.inputsOf(e)
+	d.inputs = p.sparingText(inputs)
 	d.result = p.resultType(e, d.table)
 	return d
 }
@@ -303,10 +307,11 @@ func (p *parser) compile(c cellElement, what string, compile func(string) (*feel
 		return nil
 	}
 	p.compiled += len(c.Text)
-	p.noteConversions(c.Text)
 	expression, err := compile(c.Text)
 	if err != nil {
 		p.refuse(c.element, "%s is not valid FEEL: %v", what, err)
+		return nil
 	}
+	p.used.add(expression)
 	return expression
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/millrace-io/millrace/internal/model/feel"
@@ -96,14 +97,40 @@ func (p *parser) inputData(elements []inputDataElement) {
 	}
 }
 
-// inputsOf returns the typed input data of the decision that has just been compiled.
+// inputsOf returns the typed input data of a decision.
 func (p *parser) inputsOf(e decisionElement) (inputs []*typedInput) {
 	for _, r := range e.Inputs {
-		if in := p.typedInputs[strings.TrimPrefix(r.Href, "#")]; in != nil && !p.converted[in.name] {
+		if in := p.typedInputs[strings.TrimPrefix(r.Href, "#")]; in != nil {
 			inputs = append(inputs, in)
 		}
 	}
 	return inputs
+}
+
+// sparingText returns what is to be converted of the inputs of the decision that has just been compiled.
+func (p *parser) sparingText(inputs []*typedInput) (converted []*typedInput) {
+	for _, in := range inputs {
+		if declared := in.declared.sparing(p.used.members[in.name]); declared == in.declared {
+			converted = append(converted, in) // Decisions share its value.
+		} else if declared != nil {
+			converted = append(converted, &typedInput{in.name, in.read, declared})
+		}
+	}
+	return converted
+}
+
+// checkedParameter is checked for a parameter of the function whose body has just been compiled.
+func (p *parser) checkedParameter(parameter element, source string) string {
+	declared := p.types.named(parameter.TypeRef)
+	switch spared := declared.sparing(p.used.members[parameter.Name]); spared {
+	case declared:
+	case nil:
+		return source
+	default:
+		parameter.TypeRef = fmt.Sprint("#", len(p.types))
+		p.types[parameter.TypeRef] = spared
+	}
+	return p.checked(parameter, source)
 }
 
 // resultType returns the type of a decision's result. If a table gives a list, the modeler may have declared its items' type.
@@ -119,18 +146,6 @@ func (p *parser) resultType(e decisionElement, t *table) *dataType {
 		return nil
 	}
 	return declared
-}
-
-// conversion finds the names that an expression converts itself, with a function that takes only text.
-var conversion = regexp.MustCompile("(?:number|duration|date and time)\\s*\\(\\s*(?:from\\s*:\\s*)?`?([^`().,\\[]+)")
-
-func (p *parser) noteConversions(source string) {
-	if !strings.Contains(source, "(") {
-		return
-	}
-	for _, call := range conversion.FindAllStringSubmatch(source, -1) {
-		p.converted[strings.TrimSpace(call[1])] = true
-	}
 }
 
 // literalPatterns match the cells that consist of literals of one type, in tests or alone.
@@ -154,7 +169,7 @@ func (p *parser) columnType(column element, what string, cells []cellElement) *d
 		return t
 	}
 	for _, c := range cells {
-		if written := writtenFor(strings.TrimSpace(c.Text)); written != "" && written != t.feelName {
+		if written := p.writtenFor(strings.TrimSpace(c.Text)); written != "" && written != t.feelName {
 			p.warn(c.element, "the type of %s is %s, but this cell is written for a %s, which can fail the evaluation: correct the cell or the type",
 				what, t.feelName, written)
 			return &dataType{feelName: t.feelName, keepsText: c.Tag == "inputEntry"}
@@ -164,16 +179,19 @@ func (p *parser) columnType(column element, what string, cells []cellElement) *d
 }
 
 // writtenFor returns the type that a cell evidently expects or gives, or "".
-func writtenFor(cell string) string {
+func (p *parser) writtenFor(cell string) string {
 	for _, literals := range literalPatterns {
 		if literals.MatchString(cell) {
 			return literals.feelName
 		}
 	}
-	for _, call := range conversion.FindAllStringSubmatch(cell, -1) {
-		if strings.TrimSpace(call[1]) == "?" {
-			return "string"
-		}
+	if !strings.Contains(cell, "?") {
+		return ""
+	}
+	p.compiled += len(cell)
+	tests, err := typed(p.functions).CompileTests(cell)
+	if err == nil && slices.ContainsFunc(tests.Uses(), func(u feel.Use) bool { return u.AsText && slices.Equal(u.Path, []string{"?"}) }) {
+		return "string"
 	}
 	return ""
 }

@@ -17,6 +17,8 @@ type dataType struct {
 	base         *dataType
 	components   map[string]*dataType
 	isCollection bool
+	// spared takes the place of some components; see usage.
+	spared map[string]*dataType
 }
 
 // conform returns a value as its declared type, or an error. Text is converted if it spells a value of that type, and nothing
@@ -74,7 +76,7 @@ func (e *evaluation) conformComponents(t *dataType, value feel.Value) (feel.Valu
 	var names []string
 	var values []feel.Value
 	for name, member := range context.All() {
-		member, err := e.conform(t.components[name], member)
+		member, err := e.conform(t.component(name), member)
 		if err != nil {
 			return nil, fmt.Errorf("%.60q: %w", name, err)
 		}

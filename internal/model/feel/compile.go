@@ -20,6 +20,9 @@ type compiler struct {
 	// readingNodes counts those of them that build nothing.
 	readingNodes int
 	height       int
+	// typed says that outside has Typed. Only then are the uses noted.
+	typed bool
+	uses  []Use
 }
 
 type local struct {
@@ -39,6 +42,9 @@ func (c *compiler) compile(n node) code {
 	}
 	outer := len(c.locals)
 	run := c.compileNode(n)
+	if c.typed {
+		c.noteUse(n)
+	}
 	c.locals = c.locals[:outer]
 	c.height--
 	return run
@@ -89,6 +95,8 @@ func (c *compiler) compileNode(n node) code {
 		return c.filter(n)
 	case functionNode:
 		return c.function(n)
+	case spelledNode:
+		return c.spelled(n)
 	case callNode:
 		return c.call(n)
 	}

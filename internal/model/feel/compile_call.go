@@ -46,6 +46,9 @@ func (c *compiler) builtinCall(n callNode, overloads []builtin) code {
 			if strings.HasPrefix(b.signature, "fromAi(") {
 				c.aiCalls = append(c.aiCalls, arguments)
 			}
+			if c.typed {
+				c.spellFor(n.callee.(nameNode).name, arguments)
+			}
 			return c.invokeBuiltin(b.run, arguments)
 		}
 		signatures = append(signatures, b.signature)

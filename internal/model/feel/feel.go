@@ -39,6 +39,7 @@ type Expression struct {
 	// aiCalls has the arguments of each call of fromAi.
 	aiCalls [][]node
 	prefix  string
+	uses    []Use
 }
 
 // Compile checks source, which has no leading "=". Its error names the column and a remedy.
@@ -84,12 +85,12 @@ func (f Functions) assemble(source string, read func() node) (e *Expression, err
 			panic(r)
 		}
 	}()
-	c := compiler{slots: map[string]int{}, outside: f}
+	c := compiler{slots: map[string]int{}, outside: f, typed: slices.Contains(f, Typed)}
 	tree := read()
 	run := c.compile(tree)
 	names := slices.Sorted(maps.Keys(c.slots))
 	reads := c.readingNodes + (c.nodes-c.readingNodes)*readsPerStep
-	return &Expression{source: source, run: run, variables: len(names), nodes: c.nodes, reads: reads, names: names, aiCalls: c.aiCalls, prefix: prefixOf(tree)}, nil
+	return &Expression{source: source, run: run, variables: len(names), nodes: c.nodes, reads: reads, names: names, aiCalls: c.aiCalls, prefix: prefixOf(tree), uses: c.uses}, nil
 }
 
 // Eval computes the expression; a nil scope has no variables. As in Camunda, a missing variable
