@@ -15,7 +15,7 @@ import (
 func (f *Frontend) deploy(cmd *record.Command, tenant string, op *api.Deploy, deadline time.Duration, done func(*api.Response)) {
 	sources, err := deployment.ParseFor(tenant, op.Resources)
 	if err != nil {
-		done(api.Failure(api.Code_INVALID_ARGUMENT, "%v", err))
+		done(api.Failure(deployment.CodeOf(err), "%v", err))
 		return
 	}
 	warnings := deployment.Warnings(op.Resources)

@@ -19,7 +19,7 @@ func (r *Runner) evaluateTask(model *bpmn.UserTask) (string, *failure) {
 		CandidateUsers: p.names("list of candidate users", model.CandidateUsers), CandidateGroups: p.names("list of candidate groups", model.CandidateGroups),
 		DueDate: p.date("due date", model.DueDate), FollowUpDate: p.date("follow-up date", model.FollowUpDate),
 		Priority: p.priority(model.Priority),
-		FormId:   p.text("form id", model.Form.ID), ExternalFormReference: p.text("form reference", model.ExternalForm),
+		FormId:   p.name("form id", model.Form.ID), ExternalFormReference: p.text("form reference", model.ExternalForm),
 		CreatedAt: r.now,
 	})
 	if p.failure == nil && !r.inst.hasRoom(len(task)) {
@@ -56,6 +56,16 @@ func (p *taskParts) text(what string, text bpmn.Text) string {
 		p.refuse(what, text, value, "a string")
 	}
 	return textOf(value)
+}
+
+// name is text for what waits and the keys of rows will copy.
+func (p *taskParts) name(what string, text bpmn.Text) string {
+	name := p.text(what, text)
+	if len(name) > api.MaxName {
+		p.refuse(what, text, name, "a string of up to 256 bytes")
+		return ""
+	}
+	return name
 }
 
 func (p *taskParts) names(what string, text bpmn.Text) (names []string) {

@@ -26,8 +26,8 @@ start -> each`))
 	old := appendNumbers(nil, r.uint(), r.uint(), r.uint())
 	var sums []uint64
 	for range r.uint() {
-		if kind, value, count := r.uint(), r.uint(), r.uint(); FactKind(kind) != TokenAtJoin {
-			sums = append(sums, kind, value, count)
+		if sum := []uint64{r.uint(), r.uint(), r.uint()}; FactKind(sum[0]) != TokenAtJoin {
+			sums = append(sums, sum...)
 		}
 	}
 	old = append(appendNumbers(appendNumbers(old, uint64(len(sums)/3)), sums...), r.data[r.at:]...)

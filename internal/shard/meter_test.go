@@ -319,6 +319,16 @@ var amplifiers = []string{
 	"adHocSubProcess; with adHoc activeElementsCollection =[\"inside\",\"inside\"] outputCollection all outputElement =big",
 }
 
+// namedAmplifiers multiply long names. They are drawn apart, so that each seed still gives the amplifiers that it always has.
+func (c *cluster) namedAmplifiers() []string {
+	return []string{
+		"userTask; with userTask; with formDefinition formId =big",
+		"receiveTask; message " + longName("item") + " " + c.keyElsewhere(),
+		"intermediateCatchEvent; signal " + longName("s"),
+		"serviceTask; job " + longName("work") + "; each m =[1]; collect all =" + longName("result"),
+	}
+}
+
 // amplifier draws the declaration of an element, which has an id and an indentation.
 func amplifier(random *rand.Rand, id, indent string) string {
 	drawn := amplifiers[random.IntN(len(amplifiers))]
@@ -328,8 +338,8 @@ func amplifier(random *rand.Rand, id, indent string) string {
 	return drawn
 }
 
-// FuzzEntryIsBounded combines amplifiers, wide models, large variables and packed entries at
-// random. The cluster checks the bounds on each entry.
+// FuzzEntryIsBounded combines amplifiers, wide models, large variables, long names, migrations and
+// packed entries at random. The cluster checks the bounds on each entry.
 func FuzzEntryIsBounded(f *testing.F) {
 	for seed := range uint64(12) {
 		f.Add(seed)
@@ -373,7 +383,29 @@ func FuzzEntryIsBounded(f *testing.F) {
 			c.now += state.Second
 		}
 		c.commit(r, c.command("last", "", cancel(key)))
+		multiplyNames(t, seed)
 	})
+}
+
+// multiplyNames runs a wide instance with long names, and migrates it to another process.
+func multiplyNames(t *testing.T, seed uint64) {
+	c := newBoundedCluster(t)
+	all := c.namedAmplifiers()
+	random := rand.New(rand.NewPCG(seed, 1))
+	for _, id := range []string{"source", "target"} {
+		c.deploy(longName(id), "each: subProcess; each n =items\n  a: "+all[seed%uint64(len(all))]+"\n  inner-start -> a\nstart -> each")
+	}
+	items := `{"items":[0` + strings.Repeat(",0", random.IntN(3000)) + "],"
+	key := c.must("r", "k1", start(longName("source"), "", append([]byte(items), padded("big", 50_000)[1:]...)))
+	for running := true; running; running = c.workOff() {
+		for w := range c.home(key).instances.Get(key).Waits() {
+			require.LessOrEqual(t, len(w.Name), api.MaxName, "no limit of the instance counts a wait's name")
+		}
+	}
+	c.settle()
+	c.submit(c.command("m", "", c.migrationUnchanged(key, longName("target"))))
+	c.settle()
+	c.submit(c.command("last", "", cancel(key)))
 }
 
 // deliverSome has each shard log some envelopes of each other shard, without confirming them.

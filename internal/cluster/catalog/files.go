@@ -3,6 +3,7 @@ package catalog
 import (
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -10,6 +11,7 @@ import (
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/model/dmn"
 	"github.com/millrace-io/millrace/internal/platform/lru"
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
@@ -40,6 +42,10 @@ func outline(change *record.Change) *record.Change {
 	for _, source := range short.Sources {
 		source.Digest = digestOf(source)
 		source.Xml = nil
+		for _, p := range source.Processes {
+			// No name begins with such a prefix, and cluster version 2 stored any number of them.
+			p.MessagePrefixes = slices.DeleteFunc(p.MessagePrefixes, func(prefix string) bool { return len(api.Bare(prefix)) > api.MaxName })
+		}
 	}
 	return short
 }

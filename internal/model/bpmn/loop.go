@@ -50,7 +50,12 @@ func (p *parser) outputCollection(settings *node) (string, *feel.Expression) {
 	if results == "" && result == "" {
 		return "", nil
 	}
-	return p.fixed(settings, "output collection", results), p.expression(settings, "output element", result)
+	name := p.fixed(settings, "output collection", results)
+	element := p.expression(settings, "output element", result)
+	if path := pathOf(element); path != nil && !p.stored { // Each item or path declares a variable of that name.
+		p.name(settings, "name of the output element", path[0])
+	}
+	return name, element
 }
 
 var plainPath = regexp.MustCompile(`^[\pL_][\pL\d_]*(\.[\pL_][\pL\d_]*)*$`)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
@@ -20,6 +21,14 @@ const maxDefined = 1000
 // maxStartableBytes bounds what a deployment makes a shard log. A shard may store nearly the whole
 // file for each process that a message, a signal or a timer can start.
 const maxStartableBytes = 64 << 20
+
+// maxListedBytes bounds the names of messages and signals that a deployment's processes list. The file has each once, but
+// every node keeps it in memory for each process that uses it.
+const maxListedBytes = 1 << 20
+
+// errTooLarge is among the problems of a deployment that lists more.
+var errTooLarge = fmt.Errorf("the names of the messages and signals that these processes start by or wait for come to more than %d MiB, "+
+	"counted once for each process: shorten them, or deploy fewer processes at once", maxListedBytes>>20)
 
 // maxParseWork bounds one process or one DMN file, which a shard may have to parse within a log entry. It is about half a
 // second. That allows for a file of the largest size, unless it is packed with FEEL or with bare elements.
@@ -58,7 +67,18 @@ func ParseFor(tenant string, resources []*api.Resource) ([]*record.Source, error
 		p.problems = append(p.problems, fmt.Errorf("each process with a message, signal or timer start event counts with its whole file, which comes to %d MiB here "+
 			"and may be at most %d: put these processes into smaller files", p.startableBytes>>20, maxStartableBytes>>20))
 	}
+	if p.listedBytes > maxListedBytes {
+		p.problems = append(p.problems, errTooLarge)
+	}
 	return sources, errors.Join(p.problems...)
+}
+
+// CodeOf returns the code with which an error of Parse is answered.
+func CodeOf(err error) api.Code {
+	if errors.Is(err, errTooLarge) {
+		return api.Code_TOO_LARGE
+	}
+	return api.Code_INVALID_ARGUMENT
 }
 
 // Warnings lists what a deployment of the files accepts and ignores, though it may be a mistake.
@@ -78,8 +98,8 @@ type parser struct {
 	problems  []error
 	needs     []need
 	usage     bpmn.Usage
-	// startableBytes is bounded by maxStartableBytes.
-	startableBytes int
+	// These are bounded by maxStartableBytes and maxListedBytes.
+	startableBytes, listedBytes int
 }
 
 type name struct{ kind, id string }
@@ -139,7 +159,7 @@ func (p *parser) processes(r *api.Resource, source *record.Source) error {
 			ParseWork:            int64(process.Excerpt.Work),
 			IndexedVariables:     process.IndexedVariables,
 		}
-		deployed.MessageCatches, deployed.MessagePrefixes = process.MessageCatches()
+		p.listNames(deployed, process)
 		if start := process.NoneStart; start != nil && start.StartForm != nil && start.StartForm.ID.Static != "" {
 			form := start.StartForm
 			deployed.Definition.StartForm = &api.StartForm{Id: p.qualified(form.ID.Static), Binding: int32(form.Type), VersionTag: form.Tag}
@@ -159,6 +179,16 @@ func (p *parser) processes(r *api.Resource, source *record.Source) error {
 		}
 	}
 	return err
+}
+
+func (p *parser) listNames(deployed *record.Deployed, process *bpmn.Process) {
+	if p.listedBytes > maxListedBytes {
+		return
+	}
+	deployed.MessageCatches, deployed.MessagePrefixes = process.MessageCatches()
+	for _, name := range slices.Concat(deployed.MessageStarts, deployed.SignalStarts, deployed.MessageCatches, deployed.MessagePrefixes) {
+		p.listedBytes += len(name)
+	}
 }
 
 func (p *parser) decisions(r *api.Resource, source *record.Source) error {
