@@ -31,7 +31,7 @@ func shipment(t testing.TB) *bpmn.Process {
 //	model | shipment            a sketch of a model, or the example
 //	target [process=]           a sketch of the model to migrate to
 //	start [message=] [before=] [anonymous] [tags=] [until=] [depth=] [condition=]    with a depth, it is a child
-//	assign task= [to=] [claim] | amend task= [groups=] [due=] [priority=] | task task=
+//	assign task= [to=] [claim] | amend task= [groups=] [due=] [priority=] | task|finish task=
 //	bind at= form=              the key of a user task's form arrives, or 0
 //	call at=                    what a call activity passes down
 //	rethrow at= error= [escalation]    a child's throw arrives
@@ -172,6 +172,8 @@ func (s *scenario) input(doc []byte) input {
 		return request((*Runner).SetVariables, &api.SetVariables{ScopeKey: arg[uint64](s, "scope"), Local: s.d.HasArg("local"), Variables: doc})
 	case "assign":
 		return request((*Runner).AssignUserTask, &api.AssignUserTask{UserTaskKey: arg[uint64](s, "task"), Assignee: arg[string](s, "to"), OnlyIfUnassigned: s.d.HasArg("claim")})
+	case "finish":
+		return request((*Runner).CompleteUserTask, &api.CompleteUserTask{UserTaskKey: arg[uint64](s, "task"), Variables: doc})
 	case "amend":
 		return request((*Runner).UpdateUserTask, s.amendment())
 	case "bind":
