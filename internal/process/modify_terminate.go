@@ -69,6 +69,41 @@ func (inst *Instance) requireActive(req *api.Modify, found terminations) *Refusa
 	return nil
 }
 
+// scopesAround returns the tokens inside which something is terminated.
+func (inst *Instance) scopesAround(found terminations) map[*token]bool {
+	around := map[*token]bool{}
+	add := func(scope *token) {
+		for ; scope != nil && !around[scope]; scope = scope.parent {
+			around[scope] = true
+		}
+	}
+	for _, id := range found.tokens {
+		add(inst.token(id).parent)
+	}
+	for _, j := range found.joins {
+		add(j.scope)
+	}
+	return around
+}
+
+// requireOwnedHandlers refuses a move from one compensation handler into a new one. No event would wait for that,
+// and the event that was waiting would be terminated, with all the steps after it.
+func (inst *Instance) requireOwnedHandlers(placed []uint64, vacated map[*token]bool) *Refusal {
+	if !slices.ContainsFunc(inst.tokens, func(t *token) bool { return t.element.Kind == bpmn.Compensate && vacated[t] }) {
+		return nil
+	}
+	handlers := handlersIn(inst.Model.Elements)
+	for _, id := range placed {
+		for t := inst.token(id); t.parent != nil; t = t.parent {
+			if handlers[t.element] && t.parent.element.Kind != bpmn.Compensate {
+				return refuse(api.Code_INVALID_ARGUMENT, "no compensation event would wait for a new run of the handler %q: "+
+					"move the token inside its own handler, or to the element after that event", t.element.ID)
+			}
+		}
+	}
+	return nil
+}
+
 // listenAgain opens the waits of a scope's event subprocesses, if a modification has terminated what kept them closed.
 // unopened says that it has terminated the scope's start event.
 func (r *Runner) listenAgain(scope *token, unopened bool) *Refusal {
