@@ -30,8 +30,13 @@ func (t *token) takeJoined(gateway *bpmn.Element, most int) {
 }
 
 func (inst *Instance) applyPlacement(scope *token, e *event) {
-	if e.number == takesJoined {
+	switch {
+	case e.number == takesJoined:
 		scope.takeJoined(e.element, 1)
+	case e.number == beforeAnyPath:
+		scope.unused = true
+	case e.element.Kind == bpmn.AdHocPath:
+		scope.unused = false
 	}
 	inst.applyActivation(scope, e)
 }

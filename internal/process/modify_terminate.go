@@ -160,10 +160,12 @@ func (r *Runner) terminateAll(found terminations, placed []uint64) *Refusal {
 			if t.isOpeningScope() {
 				unopened[scope.id] = true
 			}
+			// An ad-hoc subprocess waits on as it did before its event subprocess started, if anything can still activate a path.
+			waitsOn := t.element.Kind == bpmn.EventSubProcess && scope.awaitsActivations() && (scope.element.Job == nil || scope.job.key != 0)
 			r.terminate(t, nil)
 			r.resumeSpawning(scope)
 			t = scope
-			if !inst.hasOnlyTerminating(scope) {
+			if waitsOn || !inst.hasOnlyTerminating(scope) {
 				scopes = append(scopes, scope.id)
 				break
 			}

@@ -103,10 +103,10 @@ const (
 func (t *token) appendRest(b []byte, migrations []migration, pages *pageWriter) []byte {
 	b = t.appendUndoLog(b, pages)
 	leaving := t.incident != nil && t.incident.leaving
-	if !leaving && !t.interrupted && t.listeners.stage == noListeners && t.item == 0 && t.loop == nil && len(t.undo.counted)+len(migrations) == 0 && t.termination == (termination{}) {
+	if !leaving && !t.interrupted && !t.unused && t.listeners.stage == noListeners && t.item == 0 && t.loop == nil && len(t.undo.counted)+len(migrations) == 0 && t.termination == (termination{}) {
 		return b
 	}
-	b = appendNumbers(b, t.id, bit(leaving), bit(t.interrupted), uint64(t.listeners.stage), uint64(t.listeners.done))
+	b = appendNumbers(b, t.id, bit(leaving), bit(t.interrupted)|bit(t.unused)<<1, uint64(t.listeners.stage), uint64(t.listeners.done))
 	b = appendNumbers(b, bit(t.termination.begun), t.termination.sequel, uint64(t.termination.awaited))
 	b = appendNumbers(b, uint64(t.item), uint64(len(t.undo.counted)))
 	for _, u := range t.undo.counted {
@@ -309,7 +309,9 @@ func (r *restorer) rest(t *token) {
 	if r.uint() != 0 && t.incident != nil {
 		t.incident.leaving = true
 	}
-	t.interrupted = r.uint() != 0
+	flags := r.uint()
+	t.interrupted = flags&1 != 0
+	t.unused = flags&2 != 0
 	t.listeners = listenerProgress{stage(r.below(int(stageCount))), uint8(r.below(math.MaxUint8 + 1))}
 	t.termination = termination{begun: r.uint() != 0, sequel: r.uint(), awaited: int32(r.below(math.MaxInt32))}
 	t.item = int32(r.below(maxItems + 1))
