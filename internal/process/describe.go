@@ -21,6 +21,9 @@ func (inst *Instance) Job(jobKey uint64, fetch []string) *api.Job {
 	described.RootInstanceKey = inst.RootKey()
 	described.BusinessId = inst.BusinessID
 	described.Tags = inst.Tags()
+	if t.listeners.stage == endingProcess {
+		t = &inst.root
+	}
 	if t.held != nil {
 		// A listener also sees the result that is not written yet.
 		t = &token{parent: t}
