@@ -214,10 +214,10 @@ func (inst *Instance) beginHandler(handler *token) {
 // noteUndoable hands a completed activity, and all that completed inside it, to its scope for later
 // compensation.
 func (inst *Instance) noteUndoable(t *token, completion *event) {
-	if t.element.Kind == bpmn.EventSubProcess || t.parent.element.Kind == bpmn.Compensate {
+	if t.element.Kind == bpmn.EventSubProcess && completion.destination != handsOn || t.parent.element.Kind == bpmn.Compensate {
 		return
 	}
-	if completion.destination == keepsVariables && !t.variables.empty() {
+	if to := completion.destination; (to == keepsVariables || to == handsOn) && !t.variables.empty() {
 		inst.keepVariables(t)
 	}
 	inst.moveUndoable(&t.parent.undo, &t.undo, nil)
