@@ -68,12 +68,12 @@ func (r *Runner) FirstStart(start *bpmn.Element, deployedAt, since, now int64) (
 	case f != nil:
 		return 0, "", false
 	case c.BeginsBefore(deployedAt):
-		c, ok = c.WithoutStart()
+		c, ok = c.From(since)
 		return since, c.String(), ok
 	default:
 		due, ok = c.First(since, now)
 		r.work += c.SearchWork(since, due, ok)
-		return due, c.String(), ok
+		return due, c.ScheduledAt(now).String(), ok
 	}
 }
 

@@ -31,9 +31,9 @@ func (r *Runner) MoveTimer(inst *Instance, c Cause, req *api.MoveTimer) ([]byte,
 		return nil, refuse(api.Code_TOO_LARGE, "element %q has %d timers, and at most %d can be moved at once", req.ElementId, len(timers), maxMovedTimers)
 	}
 	r.begin(inst, &c)
+	dueAt := max(req.DueAt, c.Time) // A due time in the past would make a cycle catch up on occurrences that never were.
 	for i, w := range timers {
-		// A due time in the past would make a cycle catch up on occurrences that never were.
-		moved := event{kind: timerScheduled, element: w.element, subject: w.token.id, name: movedCycle(w.Name), dueAt: max(req.DueAt, c.Time)}
+		moved := event{kind: timerScheduled, element: w.element, subject: w.token.id, name: movedCycle(w.Name, dueAt), dueAt: dueAt}
 		if i == 0 {
 			moved.kind = timerMoved
 		}
@@ -44,11 +44,11 @@ func (r *Runner) MoveTimer(inst *Instance, c Cause, req *api.MoveTimer) ([]byte,
 }
 
 // movedCycle returns what remains of a timer's cycle, if it has one, so that its later occurrences count from the new time.
-func movedCycle(rest string) string {
+func movedCycle(rest string, dueAt int64) string {
 	if rest == "" {
 		return ""
 	}
 	c, _ := cycle.Parse(rest) // Cycle.String wrote this text, so it parses.
-	c, _ = c.WithoutStart()
+	c, _ = c.From(dueAt)
 	return c.String()
 }

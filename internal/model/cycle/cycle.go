@@ -112,15 +112,40 @@ func (c Cycle) BeginsBefore(at int64) bool {
 	return c.start != nil && c.start.Before(time.UnixMilli(at))
 }
 
-// WithoutStart returns an interval that counts from its first occurrence, whenever that is. ok is false if
+// From returns an interval whose occurrences count from a time, in the zone of its former start. ok is false if
 // it has no occurrence. A cron expression stays as it is.
-func (c Cycle) WithoutStart() (_ Cycle, ok bool) {
+func (c Cycle) From(origin int64) (_ Cycle, ok bool) {
 	if c.cron != nil {
 		return c, true
 	}
+	final := strings.LastIndexByte(c.text, '/')
+	at := time.UnixMilli(origin).UTC()
+	zone := ""
+	if c.start != nil {
+		at = at.In(c.start.Location())
+		if named := strings.IndexAny(c.text, "[@"); named >= 0 {
+			zone = "[" + strings.TrimSuffix(c.text[named+1:final], "]") + "]"
+		}
+	}
 	c.start = nil
-	c.text = c.text[strings.LastIndexByte(c.text, '/'):]
+	c.text = c.text[final:]
+	// Adding the period to the last due time is enough, unless its length varies.
+	if days, _, _ := strings.Cut(strings.ToUpper(c.text), "T"); zone != "" || strings.ContainsAny(days, "YM") {
+		fixed := c
+		fixed.text = "/" + at.Format(time.RFC3339Nano) + zone + c.text
+		if parsed, err := Parse(fixed.String()); err == nil { // The text may have become too long.
+			c = parsed
+		}
+	}
 	return c, c.repetitions != 0
+}
+
+// ScheduledAt returns what is to be stored of a cycle after First.
+func (c Cycle) ScheduledAt(now int64) Cycle {
+	if c.start == nil {
+		c, _ = c.From(now)
+	}
+	return c
 }
 
 // Next takes a cycle that has fired for a due time. It returns what remains of the cycle, and when
