@@ -78,10 +78,24 @@ func (a ActiveElement) LacksRetries() bool {
 func (a ActiveElement) HasIncident() bool { return a.token.incident != nil }
 
 // Variables yields the names and values of its own variables.
-func (a ActiveElement) Variables() iter.Seq2[[]byte, []byte] { return a.token.variables.all() }
+func (a ActiveElement) Variables() iter.Seq2[[]byte, []byte] {
+	if a.token.loop == nil {
+		return a.token.variables.all()
+	}
+	return func(yield func(name, value []byte) bool) {
+		for name, value := range a.token.variables.all() {
+			if a.token.collects(string(name)) {
+				value = a.token.own(string(name))
+			}
+			if !yield(name, value) {
+				return
+			}
+		}
+	}
+}
 
 // Variable returns the value of one of its own variables, or nil.
-func (a ActiveElement) Variable(name string) []byte { return a.token.variables.get(name) }
+func (a ActiveElement) Variable(name string) []byte { return a.token.own(name) }
 
 // scopeKey returns the key of the innermost scope around t. A compensation handler's parent is no scope.
 func (t *token) scopeKey() uint64 {

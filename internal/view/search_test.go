@@ -162,3 +162,14 @@ func TestATallyOfTooManyInstancesEndsAtOnceAndIsNotWhole(t *testing.T) {
 	require.True(t, s.Step())
 	require.NotNil(t, s.Found().Next)
 }
+
+func TestASearchShowsAnOutputCollectionAsItGrows(t *testing.T) {
+	f := newFixture(t)
+	f.deploy(3, "board", bpmntest.Sketch("board", "vote: serviceTask; job vote; each n =[1,2]; collect votes =n\nstart -> vote -> end"))
+	f.complete(f.jobs(f.start(3, "", "{}"))[0])
+	f.settle()
+	require.Equal(t, "[1,null]", string(f.find(api.Search_VARIABLES, is(api.FieldName, "votes"))[0].Variable.Value))
+	byValue := is(api.FieldVariables, "[1,null]")
+	byValue.Variable = "votes"
+	require.Len(t, f.find(api.Search_INSTANCES, byValue), 1)
+}
