@@ -173,9 +173,32 @@ func (c batchCoordinator) create(cmd *record.Command, deadline time.Duration, do
 		case cmd.Deleted:
 			done(api.Failure(api.Code_NOT_FOUND, "process definition %d has been deleted: deploy it again, or name another version", plan.DefinitionKey))
 		default:
-			c.spread(b, false, deadline, created, done)
+			c.decide(b, deadline, created, done)
 		}
 	})
+}
+
+// decide has one shard log a new operation before any other does. That shard keeps the first plan that it gets for a key,
+// and the others are sent only what it has kept. So attempts that overlap cannot leave them with different plans.
+func (c batchCoordinator) decide(b *api.Batch, deadline time.Duration, success *api.Response, done func(*api.Response)) {
+	slot := keys.Slot(b.Key)
+	c.spreadTo(keys.Range{First: slot, Last: slot}, b, false, deadline, success, func(first *api.Response) {
+		if first.Code != api.Code_OK {
+			done(first)
+			return
+		}
+		c.read(b.Key, nil, func(*api.Response) { done(partlyStored()) }, func(kept *api.Batches) {
+			if len(kept.Batches) == 0 {
+				done(partlyStored())
+			} else {
+				c.spread(kept.Batches[0], true, deadline, success, done)
+			}
+		})
+	})
+}
+
+func partlyStored() *api.Response {
+	return api.Failure(api.Code_UNKNOWN, "not every shard has confirmed this, and it takes effect on those that have logged it: repeat it with the same request id")
 }
 
 // steer answers a SteerBatch request.
@@ -216,6 +239,10 @@ func (c batchCoordinator) steer(ctx context.Context, req *api.Request, op *api.S
 // spread has every shard log an operation, and then answers with success. stored says that some shard has
 // logged this request already, so that it can no longer be refused. It runs on the control loop.
 func (c batchCoordinator) spread(b *api.Batch, stored bool, deadline time.Duration, success *api.Response, done func(*api.Response)) {
+	c.spreadTo(allSlots, b, stored, deadline, success, done)
+}
+
+func (c batchCoordinator) spreadTo(slots keys.Range, b *api.Batch, stored bool, deadline time.Duration, success *api.Response, done func(*api.Response)) {
 	cmd := &record.Command{
 		Batch: &api.Batch{Key: b.Key, Plan: b.Plan, Fingerprint: b.Fingerprint, Actor: b.Actor, CreatedAt: b.CreatedAt, Orders: b.Orders},
 	}
@@ -225,7 +252,7 @@ func (c batchCoordinator) spread(b *api.Batch, stored bool, deadline time.Durati
 		case failure == nil:
 			done(success)
 		case stored:
-			done(api.Failure(api.Code_UNKNOWN, "not every shard has confirmed this, and it takes effect on those that have logged it: repeat it with the same request id"))
+			done(partlyStored())
 		default:
 			done(failure)
 		}
@@ -239,7 +266,7 @@ func (c batchCoordinator) spread(b *api.Batch, stored bool, deadline time.Durati
 		}
 	}
 	body := wire.Marshal(cmd)
-	c.calls.askOwners(allSlots, func(part keys.Range, answered func(rest uint32)) {
+	c.calls.askOwners(slots, func(part keys.Range, answered func(rest uint32)) {
 		c.calls.sendForReceipt(router.Slot(part.First), wire.Call_WRITE, body, deadline, func(response *api.Response, receipt *record.Receipt) {
 			stored = stored || response.Code == api.Code_OK || response.Code == api.Code_UNKNOWN
 			if response.Code == api.Code_OK {

@@ -298,3 +298,27 @@ func TestABatchTotalLeavesOutTheInstancesThatStartLater(t *testing.T) {
 		w.must(b.Expected == 50, "the total is %d", b.Expected)
 	})
 }
+
+func TestOfTwoBatchOperationsUnderOneIDOnlyOneRuns(t *testing.T) {
+	t.Parallel()
+	runScript(t, reliablePlan(1, 3), func(w *world) {
+		processes := []string{"left", "right"}
+		var started [2][]uint64
+		for n, id := range processes {
+			w.deploy(sketched(id, "wait: serviceTask; job unserved\nstart -> wait -> end"))
+			started[n] = w.startMany(id, 20)
+		}
+		var answers [2]*api.Response
+		all(w, []int{0, 1}, func(n int) {
+			plan := planFor(api.BatchPlan_CANCEL_PROCESS_INSTANCE, processes[n])
+			_, answers[n] = w.exchange(w.nodes[n], &api.Request{RequestId: "clean-up", Op: &api.Request_CreateBatch{CreateBatch: plan}})
+		})
+		winner := 0
+		if answers[0].Code != api.Code_OK {
+			winner = 1
+		}
+		w.must(answers[winner].Code == api.Code_OK && answers[1-winner].Code == api.Code_REQUEST_ID_REUSED, "the answers are %v", answers)
+		w.mustComplete(answers[winner].GetBatches().Batches[0].Key, 20, 0)
+		w.mustEachHave(started[1-winner], "INSTANCE_TERMINATED", times(0))
+	})
+}
