@@ -112,6 +112,7 @@ func (mb *Mailboxes) loadFor(key uint64, msg *record.Message) *mailbox {
 
 // Save writes a mailbox's row, or deletes it if the mailbox has nothing left to remember.
 func (mb *Mailboxes) Save(b *mailbox) {
+	mb.sendWithheld(b)
 	if b.Newest == nil && b.OlderCount == 0 {
 		b.Consumers = slices.DeleteFunc(b.Consumers, func(consumer *record.Consumer) bool {
 			return consumer.First == nil && consumer.Started == 0 && consumer.Parked == 0
@@ -134,7 +135,7 @@ func (mb *Mailboxes) encodeMailbox(b *mailbox) []byte {
 	if b.Last != 1 || only == nil || only.Message != b.FirstMessage {
 		return mb.Encode(b)
 	}
-	mb.shortNewest = record.BufferedMessage{Message: only.Message, Fingerprint: only.Fingerprint, ExpiresAt: only.ExpiresAt, TimeToLive: only.TimeToLive}
+	mb.shortNewest = record.BufferedMessage{Message: only.Message, Fingerprint: only.Fingerprint, ExpiresAt: only.ExpiresAt, TimeToLive: only.TimeToLive, StoredSerial: only.StoredSerial}
 	mb.short = record.Mailbox{Newest: &mb.shortNewest, Consumers: b.Consumers, StartsDue: b.StartsDue}
 	return mb.Encode(&mb.short)
 }
@@ -211,7 +212,7 @@ func (mb *Mailboxes) Publish(cmd *record.Command, op *api.Publish) state.Result 
 	key := mb.NewKey(cmd.Slot)
 	mb.Outbox.Holds.Begin(key)
 	msg := mb.published.New(mb.Turn, record.Message{
-		Name: op.Name, CorrelationKey: op.CorrelationKey, MessageId: id, Variables: op.Variables,
+		Name: op.Name, CorrelationKey: op.CorrelationKey, MessageId: id, Variables: op.Content(),
 		PublishedAt: mb.Meta.Now, ExpiresAt: mb.Meta.Now + op.TimeToLive, Position: b.Last + 1, Starts: cmd.Definitions, Referred: cmd.Referred,
 	})
 	msg.NeedsReceiver = op.NeedsReceiver
@@ -263,7 +264,7 @@ func (mb *Mailboxes) hasReceiver(b *mailbox, starts []uint64) bool {
 // publishAgain answers a repeat, which renews a message that has expired without being taken. Whether one that may be
 // on offer has been taken is not known until that offer is answered, so the repeat waits for that.
 func (mb *Mailboxes) publishAgain(cmd *record.Command, b *mailbox, known *record.BufferedMessage) state.Result {
-	if msg := mb.expiredUntaken(known); msg != nil {
+	if msg := mb.expiredUntaken(known); msg != nil && !cmd.Request.GetPublish().NoRenewal {
 		if consumer := b.offerer(msg); consumer != nil {
 			return mb.awaitAnswer(b, consumer, known.Message)
 		}
@@ -321,6 +322,9 @@ func (mb *Mailboxes) renew(cmd *record.Command, b *mailbox, known *record.Buffer
 func (mb *Mailboxes) enqueue(b *mailbox, buffered *record.BufferedMessage, msg *record.Message, timeToLive int64) {
 	buffered.ExpiresAt = msg.ExpiresAt
 	buffered.TimeToLive = timeToLive
+	if mb.ClockMayStand {
+		buffered.StoredSerial = mb.NextSerial()
+	}
 	mb.addBuffered(b, buffered)
 	b.published = msg
 	for _, definition := range msg.Starts {
@@ -399,6 +403,7 @@ func onOwnClock(update *record.SubscriptionUpdate, offset int64) *record.Subscri
 
 // applyUpdate changes a consumer's offer, stays and queue. The consumer must be advanced afterwards.
 func (mb *Mailboxes) applyUpdate(b *mailbox, consumer *record.Consumer, update *record.SubscriptionUpdate) {
+	mb.notePassed(b, consumer, update)
 	answersOffer := mb.endAnsweredOffer(b, consumer, update)
 	mb.noteDeparture(b, consumer, update, answersOffer)
 	mb.placeSubscription(b, consumer, update)
@@ -424,7 +429,7 @@ func (mb *Mailboxes) placeSubscription(b *mailbox, consumer *record.Consumer, up
 	case known != nil && known.Epoch >= t.Epoch:
 	case update.Parked:
 		mb.removeSubscription(b, consumer, t)
-		parked := cmp.Or(known, mb.received(b, t))
+		parked := cmp.Or(known, mb.received(t))
 		parked.Epoch = t.Epoch
 		mb.park(b, consumer, parked)
 	default:
