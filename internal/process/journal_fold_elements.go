@@ -119,6 +119,34 @@ func (inst *Instance) applyLoopStart(t *token, doc []byte) bool {
 	return true
 }
 
+// collectionOf returns the name of an element's output collection, and the path that each result is read from, if it has those.
+func collectionOf(e *bpmn.Element) (name string, resultPath []string) {
+	switch {
+	case e.Loop != nil:
+		return e.Loop.Results, e.Loop.ResultPath
+	case e.AdHoc != nil:
+		return e.AdHoc.Results, e.AdHoc.ResultPath
+	}
+	return "", nil
+}
+
+// renameCollection gives the local variable of t's output collection the name that it has in the element that t is to become.
+func (inst *Instance) renameCollection(t *token, target *bpmn.Element) {
+	before, _ := collectionOf(t.element)
+	after, _ := collectionOf(target)
+	if before == after || t.element.Loop != nil && t.loop == nil {
+		return
+	}
+	value := null
+	if t.element.AdHoc != nil {
+		value = variables.Get(t.variables.copyForFold(), before)
+	}
+	inst.localBytes -= t.variables.remove([]byte(before))
+	if after != "" && value != nil {
+		inst.put(t, toLocals, variables.Append(nil, []byte(after), value))
+	}
+}
+
 // beginItem gives an instance of the activity its local variables.
 func (inst *Instance) beginItem(t *token) {
 	l := t.parent.loop

@@ -144,6 +144,11 @@ func (inst *Instance) applyMigration(e *event) bool {
 			return false
 		}
 	}
+	for _, t := range inst.tokens {
+		if target := p.element(t.element); target != nil && e.number == renamesCollections {
+			inst.renameCollection(t, target)
+		}
+	}
 	if !p.move(inst, &inst.root) || slices.ContainsFunc(inst.tokens, func(t *token) bool { return !p.move(inst, t) }) {
 		return false
 	}

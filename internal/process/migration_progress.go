@@ -7,23 +7,11 @@ import (
 // A token keeps what it has made of its old model: the variables that it has declared, and its position among its
 // listeners. The checks in this file refuse a migration after which those would mean something else.
 
-// collectionOf returns the name of an element's output collection, and the path that each result is read from, if it has those.
-func collectionOf(e *bpmn.Element) (name string, resultPath []string) {
-	switch {
-	case e.Loop != nil:
-		return e.Loop.Results, e.Loop.ResultPath
-	case e.AdHoc != nil:
-		return e.AdHoc.Results, e.AdHoc.ResultPath
-	}
-	return "", nil
-}
-
 func checkResults(t *token, target *bpmn.Element) *Refusal {
 	before, _ := collectionOf(t.element)
 	after, _ := collectionOf(target)
-	if before != after && (t.loop != nil || t.element.AdHoc != nil && (t.finished || t.listens())) {
-		return cannotMigrate("%q is running with the output collection %q, and %q has %q: keep the name, or try again when it has ended",
-			t.element.ID, before, target.ID, after)
+	if before == "" && after != "" && t.loop != nil && t.loop.completed > 0 {
+		return cannotMigrate("items of %q have completed without a result for the output collection %q: try again when it has ended", t.element.ID, after)
 	}
 	if t.item == 0 && t.element.Kind != bpmn.AdHocPath {
 		return nil
