@@ -3,8 +3,10 @@ package shard
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/calls"
@@ -48,12 +50,35 @@ func (s *Shard) LacksLosses(losses *record.Losses) bool {
 // after that have been used again. The caller must not change the list.
 func (s *Shard) Setbacks() []uint64 { return s.Meta.Losses.GetSetbacks() }
 
-// SetbacksSharedWith reports whether a cluster is the one that this was restored from, and how many setbacks its backup had.
-func (s *Shard) SetbacksSharedWith(cluster uint64) (shared uint32, isEarlier bool) {
-	return s.Meta.SetbacksBeforeRestore, s.Meta.Generation > 0 && cluster != 0 && cluster != s.Config.Cluster
+// Progress returns the shard's entry in a position.
+func (s *Shard) Progress(change uint64) *api.Progress {
+	p := &api.Progress{FirstSlot: s.Slots.First, LastSlot: s.Slots.Last, Change: change, Setbacks: uint32(len(s.Setbacks()))}
+	if p.Setbacks > 0 {
+		p.Cluster = s.Config.Cluster
+	}
+	return p
 }
 
-func (s *Shard) noteSetback() {
+// TookBack reports whether a cursor has passed commits that the shard has since lost, and the last one before those.
+// A cursor that names no cluster is from before any setback.
+func (s *Shard) TookBack(cursor *api.FeedCursor) (kept uint64, tookBack bool) {
+	all := s.Setbacks()
+	isOfEarlierCluster := s.Meta.Generation > 0 && cursor.Cluster != 0 && cursor.Cluster != s.Config.Cluster
+	if shared := s.Meta.SetbacksBeforeRestore; isOfEarlierCluster && cursor.Setbacks > shared {
+		// That cluster lost commits after its backup, so the cursor's number may mean another commit than it does here.
+		return min(slices.Min(all[shared:]), cursor.Progress.Change), true
+	}
+	if int(cursor.Setbacks) >= len(all) {
+		return 0, false
+	}
+	kept = slices.Min(all[cursor.Setbacks:])
+	return kept, cursor.Progress.Change > kept || cursor.Progress.Change == kept && (cursor.Steps > 0 || cursor.Events > 0)
+}
+
+// noteSetback begins a new history, which leaves some more blocks of keys to the lost one, and also what is left of all earlier blocks.
+func (s *Shard) noteSetback(lostBlocks uint64) {
+	s.Meta.Block += lostBlocks
+	s.Meta.SkippedBlock = s.Meta.Block
 	s.Meta.Losses = cmp.Or(s.Meta.Losses, new(record.LossRepair))
 	s.Meta.Losses.Setbacks = append(s.Meta.Losses.Setbacks, s.Meta.LastChange)
 }
@@ -83,9 +108,8 @@ func (s *Shard) noteLoss(loss *record.Loss) {
 	repair.Latest = loss.Version
 	concerned := &record.Span{First: loss.FirstSlot, Last: loss.LastSlot}
 	if loss.FirstSlot <= s.Slots.Last && loss.LastSlot >= s.Slots.First {
-		s.Meta.Block += state.LossBlockGap
 		s.Meta.Serial += state.LossSerialGap
-		s.noteSetback()
+		s.noteSetback(state.LossBlockGap)
 		// Its waits may have closed in the time that it has forgotten, and then no mailbox has them.
 		concerned = &record.Span{Last: keys.Slots - 1}
 	}
