@@ -1,6 +1,7 @@
 package process
 
 import (
+	"math"
 	"slices"
 	"strconv"
 
@@ -14,13 +15,30 @@ func (inst *Instance) applyJoin(scope *token, gateway *bpmn.Element) bool {
 	if gateway.Kind != bpmn.InclusiveGateway || gateway.Entry == nil || gateway.Scope != scope.element {
 		return false
 	}
-	for _, flow := range gateway.Incoming {
-		if scope.joined[flow.Index] > 0 {
-			scope.addJoined(flow.Index, -1)
-		}
-	}
+	scope.takeJoined(gateway, 1)
 	inst.addArrival(scope, gateway.Entry)
 	return true
+}
+
+// takeJoined removes up to some number of the tokens on each flow into a gateway.
+func (t *token) takeJoined(gateway *bpmn.Element, most int) {
+	for _, flow := range gateway.Incoming {
+		if count := t.joined[flow.Index]; count > 0 {
+			t.addJoined(flow.Index, -min(count, most))
+		}
+	}
+}
+
+func (inst *Instance) applyPlacement(scope *token, e *event) {
+	switch {
+	case e.number == takesJoined:
+		scope.takeJoined(e.element, 1)
+	case e.number == beforeAnyPath:
+		scope.unused = true
+	case e.element.Kind == bpmn.AdHocPath:
+		scope.unused = false
+	}
+	inst.applyActivation(scope, e)
 }
 
 // holdUpLeaving is finish for a token that a listener or an incident keeps from leaving its element. A terminate end
@@ -32,8 +50,12 @@ func (inst *Instance) holdUpLeaving(t *token) {
 	}
 }
 
-// applyDiscard drops the tokens that are between elements.
-func (inst *Instance) applyDiscard(scope *token) {
+// applyDiscard drops the tokens that are between elements, or only those at one gateway if the event names that.
+func (inst *Instance) applyDiscard(scope *token, named *bpmn.Element) {
+	if named != scope.element {
+		scope.takeJoined(named, math.MaxInt)
+		return
+	}
 	inst.arrivals = slices.DeleteFunc(inst.arrivals, func(a arrival) bool {
 		inside := a.scope.within(scope)
 		if inside {
@@ -95,6 +117,34 @@ func (inst *Instance) applyLoopStart(t *token, doc []byte) bool {
 	}
 	inst.queueChild(t)
 	return true
+}
+
+// collectionOf returns the name of an element's output collection, and the path that each result is read from, if it has those.
+func collectionOf(e *bpmn.Element) (name string, resultPath []string) {
+	switch {
+	case e.Loop != nil:
+		return e.Loop.Results, e.Loop.ResultPath
+	case e.AdHoc != nil:
+		return e.AdHoc.Results, e.AdHoc.ResultPath
+	}
+	return "", nil
+}
+
+// renameCollection gives the local variable of t's output collection the name that it has in the element that t is to become.
+func (inst *Instance) renameCollection(t *token, target *bpmn.Element) {
+	before, _ := collectionOf(t.element)
+	after, _ := collectionOf(target)
+	if before == after || t.element.Loop != nil && t.loop == nil {
+		return
+	}
+	value := null
+	if t.element.AdHoc != nil {
+		value = variables.Get(t.variables.copyForFold(), before)
+	}
+	inst.localBytes -= t.variables.remove([]byte(before))
+	if after != "" && value != nil {
+		inst.put(t, toLocals, variables.Append(nil, []byte(after), value))
+	}
 }
 
 // beginItem gives an instance of the activity its local variables.
@@ -192,10 +242,10 @@ func (inst *Instance) beginHandler(handler *token) {
 // noteUndoable hands a completed activity, and all that completed inside it, to its scope for later
 // compensation.
 func (inst *Instance) noteUndoable(t *token, completion *event) {
-	if t.element.Kind == bpmn.EventSubProcess || t.parent.element.Kind == bpmn.Compensate {
+	if t.element.Kind == bpmn.EventSubProcess && completion.destination != handsOn || t.parent.element.Kind == bpmn.Compensate {
 		return
 	}
-	if completion.destination == keepsVariables && !t.variables.empty() {
+	if to := completion.destination; (to == keepsVariables || to == handsOn) && !t.variables.empty() {
 		inst.keepVariables(t)
 	}
 	inst.moveUndoable(&t.parent.undo, &t.undo, nil)
