@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,11 +16,12 @@ ship: serviceTask; job ship
 wait: receiveTask; message item k2
 broken: scriptTask; script x =assert(1, false)
 late: boundaryEvent; on ship; duration PT1S; non-interrupting; output y =assert(1, false)
+passing: boundaryEvent; on ship; duration PT2S; non-interrupting
 start -> inspect -> fork -> ship
 fork -> wait
 fork -> broken`
 
-// keysAfterInspection returns the keys of all that an instance of that model then waits for, and of their elements.
+// keysAfterInspection returns the keys of all that an instance of that model then waits for, and of the elements since.
 func (c *cluster) keysAfterInspection(instance uint64) map[uint64]*api.Wait {
 	c.must("inspected", "", complete(c.jobsOf(instance)[0], nil))
 	c.settle()
@@ -31,8 +33,23 @@ func (c *cluster) keysAfterInspection(instance uint64) map[uint64]*api.Wait {
 		found[w.ElementInstanceKey] = w
 	}
 	delete(found, 0)
-	require.Len(c.t, found, 7, "a job, two incidents and four elements")
-	c.home(instance).mustFold(instance)
+
+	r := c.home(instance)
+	r.mustFold(instance)
+	var journal [][]byte
+	r.instances.Chunks(instance, 1, func(_ uint64, steps []byte) bool {
+		journal = append(journal, bytes.Clone(steps))
+		return true
+	})
+	stored := r.instances.Get(instance)
+	elements, err := stored.History(api.Search_ELEMENTS, append(journal, stored.Tail()))
+	require.NoError(c.t, err)
+	for _, e := range elements {
+		if run := e.Item.Element; run.ElementId == "fork" || run.ElementId == "passing" {
+			found[run.Key] = &api.Wait{ElementId: run.ElementId}
+		}
+	}
+	require.Len(c.t, found, 9, "a job, two incidents and six elements")
 	return found
 }
 
