@@ -18,6 +18,9 @@ import (
 
 const (
 	maintainEvery = time.Second
+	// leaseStaleAfter is how long a call for jobs may wait for the apply loop. Its sender may give up after twice
+	// as long, and would then only have to end the leases again.
+	leaseStaleAfter = 500 * time.Millisecond
 )
 
 // An applier is the half of a replica that belongs to its apply loop: the store and the state
@@ -329,6 +332,7 @@ func (a *applier) stopLeading() {
 }
 
 func (a *applier) query(queries []query) {
+	handedAt := a.host.Runtime.Now()
 	a.Post(func() {
 		call := new(wire.Call)
 		for _, q := range queries {
@@ -337,8 +341,10 @@ func (a *applier) query(queries []query) {
 				q.reply(&wire.Reply{Status: wire.Reply_MOVED})
 			case isSealedForUpgrade(a.controlState):
 				q.reply(&wire.Reply{Status: wire.Reply_NOT_LEADER})
-			case q.noCall, q.staleAt != 0 && a.host.Runtime.Now() > q.staleAt && !releasesLeases(q.body):
+			case q.noCall, q.kind == wire.Call_LEASE && a.host.Runtime.Now()-handedAt > leaseStaleAfter && !releasesLeases(q.body):
 				q.reply(new(wire.Reply))
+			case q.kind == wire.Call_CONTROL_STATE:
+				q.reply(&wire.Reply{ControlState: a.controlState})
 			default:
 				call.Kind = q.kind
 				call.Body = q.body

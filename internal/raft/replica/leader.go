@@ -10,10 +10,6 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/wire"
 )
 
-// leaseStaleAfter is how long a call for jobs may wait for the apply loop. Its sender may give up after twice
-// as long, and would then only have to end the leases again.
-const leaseStaleAfter = 500 * time.Millisecond
-
 // A tenure is all that a leader forgets at the end of its term.
 type tenure struct {
 	// preamble is the term's first command, until it has been proposed.
@@ -43,6 +39,8 @@ type tenure struct {
 	ticksWithoutTime int
 }
 
+// serve takes a call. Whatever is answered from the group's state is either logged or goes through the readQueue,
+// because the leader may have been deposed. The answer to a ping is only a hint.
 func (rn *raftNode) serve(call *wire.Call, reply Reply) {
 	if rn.replica.comparer.stopped() {
 		reply(&wire.Reply{Status: wire.Reply_NOT_LEADER})
@@ -51,13 +49,9 @@ func (rn *raftNode) serve(call *wire.Call, reply Reply) {
 	switch call.Kind {
 	case wire.Call_PING:
 		reply(&wire.Reply{Leader: rn.host.Self, Term: rn.term, Reach: wire.Microseconds(rn.commitLinkDelay())})
-	case wire.Call_CONTROL_STATE:
-		reply(&wire.Reply{ControlState: rn.replica.controlState})
 	case wire.Call_OVERRIDE:
 		rn.serveOverride(call.Body, reply)
-	case wire.Call_LEASE:
-		rn.replica.applier.query([]query{{kind: call.Kind, body: call.Body, reply: reply, staleAt: rn.host.Runtime.Now() + leaseStaleAfter}})
-	case wire.Call_READ:
+	case wire.Call_READ, wire.Call_LEASE, wire.Call_CONTROL_STATE:
 		rn.enqueueRead(call, reply)
 	case wire.Call_FIRST_ANSWER:
 		if rn.flow.admitsUrgentRead() {

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"encoding/binary"
-	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -32,8 +31,6 @@ type query struct {
 	kind   wire.Call_Kind
 	body   []byte
 	reply  Reply
-	// After staleAt, unless that is zero, the query gets an empty reply instead of being run.
-	staleAt time.Duration
 }
 
 type readBatch struct {
