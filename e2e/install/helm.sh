@@ -23,7 +23,9 @@ accepts backups.claim=shared,storage.className=fast 'claimName: shared'
 accepts tokensSecret=,oidc.issuer=https://id.example.com,oidc.audience=millrace,oidc.clientId=console,oidc.consoleUrl=https://example.com --console-url=
 accepts nodes=3 DoNotSchedule
 accepts nodes=6,zones.required=false ScheduleAnyway
-accepts storage.stateSize=10Gi --state-dir=/state/node
+accepts nodes=3 --state-dir=/state/node
+accepts nodes=3 'metadata: {name: state}'
+accepts storage.stateSize= --state-dir=$
 accepts backups.claim=shared,backups.every=1m,backups.keep=72h --backup-keep=72h
 accepts serviceMonitor.enabled=true,serviceMonitor.labels.release=prometheus 'serverName: millrace.millrace.svc'
 refuses nodes=2 'one zone could hold a quorum'

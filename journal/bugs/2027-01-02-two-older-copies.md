@@ -23,3 +23,6 @@ Putting the true disk back ends that wait, and so does `millrace recover`. One o
 **Review.** A second person checked the proof, and found that it did not cover [two damaged ends](2027-01-02-two-damaged-ends.md), nor one copy that is older than what C remembers. Both have been mended since.
 Another reviewer looked for a sound replica that the new evidence accuses, and found none: the index counts only what all three have synced, and no log is cut below it without counting as lost.
 The simulation's test fails without the rule. The [runs with blackouts](2027-01-02-damage-before-receipt.md) cover it too, and real nodes got over single older copies unaided.
+
+**The Helm chart, 2027-01-09.** The audit of 41c8fb7b pointed out that the chart left `--state-dir` off, so that its defaults were enough for this loss. Each pod now gets that volume unless `storage.stateSize` is emptied, which
+`e2e/install/helm.sh` checks. Kubernetes cannot add a volume to a StatefulSet, so an upgrade of one without it stops and says what to do. That costs 10 GiB a pod, and a sync there for each write. The steps have not been tried with running pods.

@@ -42,11 +42,10 @@ storage:
   size: 100Gi
   # Empty means the default class.
   className: ""
-  # Such as 10Gi. This gives each pod a second volume, for --state-dir, by which it notices a data volume that has been
-  # restored from a snapshot. Set it if you ever restore data volumes. It is off because each write is synced there
-  # too, small volumes are often slow, and Kubernetes cannot add one to a StatefulSet that exists.
-  # See journal/2027-01-08-evidence-outside-the-data-folder.md.
-  stateSize: ""
+  # Each pod has a second volume, for --state-dir, by which it notices a data volume that has been restored from a
+  # snapshot. Never restore this one. Each write is synced there too, so raise the size if small volumes are slow.
+  # With "" there is none, and two pods that come back on restored data volumes at once can lose writes.
+  stateSize: 10Gi
 
 zones:
   # There must be three nodes or more, and the first three run only in three different zones. With false, one zone may

@@ -39,6 +39,10 @@ app.kubernetes.io/instance: {{ .Release.Name }}
 {{- if and .Values.zones.required (gt (int .Values.nodes) 3) (not .Values.zones.podsAreLabelled) (semverCompare "<1.35.0-0" .Capabilities.KubeVersion.Version) }}
 {{- fail "before Kubernetes 1.35 pods do not learn their zones, so one zone could hold a quorum: copy the label topology.kubernetes.io/zone to the pods and set zones.podsAreLabelled, or set zones.required=false" }}
 {{- end }}
+{{- $claims := dig "spec" "volumeClaimTemplates" list (lookup "apps/v1" "StatefulSet" .Release.Namespace .Release.Name) }}
+{{- if and .Values.storage.stateSize (eq (len $claims) 1) }}
+{{- fail (printf "Kubernetes cannot add the volume for --state-dir to a StatefulSet that exists: run `kubectl -n %s delete statefulset %s --cascade=orphan`, upgrade again, and then delete the pods one at a time, each when all are ready" .Release.Namespace .Release.Name) }}
+{{- end }}
 {{- if and .Values.backups.s3 .Values.backups.claim }}{{ fail "give backups.s3 or backups.claim, and not both" }}{{ end }}
 {{- if and .Values.backups.every (not (or .Values.backups.s3 .Values.backups.claim)) }}{{ fail "backups.every needs backups.s3 or backups.claim" }}{{ end }}
 {{- if not (or .Values.insecure (and .Values.certsSecret (or .Values.tokensSecret .Values.oidc.issuer))) }}
