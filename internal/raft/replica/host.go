@@ -112,6 +112,7 @@ type Host struct {
 	replicas        []*Replica
 	byID            map[uint64]*Replica
 	holdings        holdings
+	paces           map[uint64]*transferPace
 	checkpointBytes atomic.Int64
 	load            nodeLoad
 	machine         leadership.Machine
@@ -144,6 +145,7 @@ func NewHost(config Config) (*Host, error) {
 		checkpoints: newCheckpointWriters(config.Runtime, max(1, config.CheckpointLoops)),
 		verifying:   config.Runtime.NewLoop(loop.Background),
 		byID:        map[uint64]*Replica{},
+		paces:       map[uint64]*transferPace{},
 	}
 	for range 1 + config.Cores/coresPerArchiveLoop {
 		h.archives = append(h.archives, config.Runtime.NewLoop(loop.Background))

@@ -23,8 +23,6 @@ import (
 // the last one that it has applied. It prefers the leader. But any replica that has applied the
 // seal can bring it to the end, even if the group has no leader and no quorum.
 const (
-	// logStreamBytes bounds the entries in one answer.
-	logStreamBytes = 1 << 20
 	// moveBytesPerSecond paces an observer's snapshot, which takes time from the sender's requests.
 	moveBytesPerSecond = 32 << 20
 	// pollEvery spaces the requests of an observer that has caught up. It adds to the pause at the seal.
@@ -68,7 +66,7 @@ func (o *observer) poll() {
 	o.asking = !r.decision.Sealed
 	o.askedAt = r.host.Runtime.Now()
 	if o.asking && !r.fetcher.active() {
-		r.host.Mesh.Send(o.source, mesh.LogStream, mesh.Immediate, &wire.LogStream{Group: r.ID, After: o.applied})
+		r.host.Mesh.Send(o.source, mesh.LogStream, mesh.Immediate, &wire.LogStream{Group: r.ID, After: o.applied, Length: r.host.pieceLength(o.source)})
 	}
 }
 
@@ -76,7 +74,7 @@ func (o *observer) tick() {
 	r := o.replica
 	now := r.host.Runtime.Now()
 	r.fetcher.tick(o.source)
-	if r.fetcher.active() && !r.host.Mesh.Suspect(o.source) {
+	if r.fetcher.active() && r.host.Mesh.Silence(o.source) < transferTimeout/2 {
 		o.askedAt = now
 	} else if o.asking && now-o.askedAt > logStreamTimeout {
 		o.nextSource()
@@ -105,6 +103,9 @@ func (o *observer) onAnswer(from uint64, m *wire.LogStream) {
 func (o *observer) apply(from uint64, m *wire.LogStream) {
 	r := o.replica
 	entries := make([]committedEntry, len(m.Entries))
+	if from == o.source {
+		r.host.paceOf(from).onPiece(m.SizeVT(), r.host.Runtime.Now()-o.askedAt)
+	}
 	for i, e := range m.Entries {
 		entries[i].Entry = &raftpb.Entry{Index: new(m.After + 1 + uint64(i)), Term: &e.Term, Data: e.Data}
 		r.searchForOverride(entries[i].Entry)
@@ -146,21 +147,25 @@ func (r *Replica) receiveLogStream(from uint64, m *wire.LogStream) {
 	if m.Answer {
 		r.observer.onAnswer(from, m)
 	} else if r.node != nil && !r.logOnly {
-		r.answerObserver(from, m.After)
+		r.answerObserver(r.observers.update(from, m, r.host.Runtime.Now()))
 	}
 }
 
-// answerObserver sends the committed entries after an index, or says that a snapshot is needed.
-func (r *Replica) answerObserver(to, after uint64) {
-	r.observers.update(to, after, r.host.Runtime.Now())
+// answerObserver sends the committed entries after an observer's cursor, or says that a snapshot is needed.
+func (r *Replica) answerObserver(c *observerCursor) {
+	if c.sentAt != 0 && r.host.Mesh.UnderWay(c.node, c.sentAt) {
+		return
+	}
+	c.waiting = false
+	after := c.after
 	answer := &wire.LogStream{Group: r.ID, After: after, Answer: true, Leader: r.node.leader}
 	if end := min(r.node.backlog.handed, r.last().Index); after < end {
 		// A snapshot is quicker than a long log. If the group is itself a successor, an empty observer needs one anyway.
 		wantsSnapshot := after == 0 && r.durable.Index > 0
-		entries, err := r.log.Entries(after+1, end+1, logStreamBytes)
+		entries, err := r.log.Entries(after+1, end+1, c.length)
 		answer.Released = err != nil || wantsSnapshot
 		if len(entries) == 0 && !answer.Released {
-			r.observers.markWaiting(to)
+			c.waiting = true
 			r.host.wake()
 			return
 		}
@@ -168,45 +173,50 @@ func (r *Replica) answerObserver(to, after uint64) {
 			answer.Entries = append(answer.Entries, &wire.Entry{Term: e.GetTerm(), Data: e.Data})
 		}
 		answer.More = after+uint64(len(entries)) < end
+		c.sentAt = r.host.Runtime.Now()
 	}
 	if answer.Released {
 		answer.Entries = nil
 	}
-	r.host.Mesh.Send(to, mesh.LogStream, mesh.Immediate, answer)
+	r.host.Mesh.Send(c.node, mesh.LogStream, mesh.Immediate, answer)
 }
 
 // answerWaitingObservers tries again to answer the observers whose entries had to be read from the disk.
 func (r *Replica) answerWaitingObservers() {
 	for _, c := range slices.Clone(r.observers.cursors) {
 		if c.waiting && r.node != nil && !r.logOnly {
-			r.answerObserver(c.node, c.after)
+			r.answerObserver(c)
 		}
 	}
 }
 
 // observerCursors is what a member knows of the observers that ask it. It keeps its log for them.
-type observerCursors struct{ cursors []observerCursor }
+type observerCursors struct{ cursors []*observerCursor }
 
 type observerCursor struct {
-	node, after uint64
-	askedAt     time.Duration
+	node, after, length uint64
+	// sentAt is when the entries after it were last sent, or zero.
+	askedAt, sentAt time.Duration
 	// waiting says that it has not been answered.
 	waiting bool
 }
 
-func (o *observerCursors) markWaiting(node uint64) {
-	o.cursors[slices.IndexFunc(o.cursors, func(c observerCursor) bool { return c.node == node })].waiting = true
-}
-
-func (o *observerCursors) update(node, after uint64, now time.Duration) {
-	o.cursors = slices.DeleteFunc(o.cursors, func(c observerCursor) bool { return c.node == node })
-	o.cursors = append(o.cursors, observerCursor{node: node, after: after, askedAt: now})
+func (o *observerCursors) update(node uint64, request *wire.LogStream, now time.Duration) *observerCursor {
+	next := &observerCursor{node: node, after: request.After, length: request.Length, askedAt: now}
+	o.cursors = slices.DeleteFunc(o.cursors, func(c *observerCursor) bool {
+		if c.node == node && c.after == next.after {
+			next.sentAt = c.sentAt
+		}
+		return c.node == node
+	})
+	o.cursors = append(o.cursors, next)
+	return next
 }
 
 // retain lowers the index up to which the log may be released to what the observers need. It
 // forgets those that have fallen silent.
 func (o *observerCursors) retain(index uint64, now time.Duration) uint64 {
-	o.cursors = slices.DeleteFunc(o.cursors, func(c observerCursor) bool { return now-c.askedAt > transferTimeout })
+	o.cursors = slices.DeleteFunc(o.cursors, func(c *observerCursor) bool { return now-c.askedAt > transferTimeout })
 	for _, c := range o.cursors {
 		index = min(index, c.after)
 	}

@@ -24,8 +24,8 @@ import (
 // The steps:
 //
 //  1. The leader's Raft offers a snapshot. The offer names a position and has no rows.
-//  2. The follower asks for the chunks of the leader's last checkpoint one at a time, which also
-//     paces the transfer, and stages them beside its store.
+//  2. The follower asks for the chunks of the leader's last checkpoint, and stages them beside its store. A chunk
+//     has whole rows, and may be of any size. It comes in pieces, one at a time; see transfer_pace.go.
 //  3. It installs them by being reopened. So its Raft never sees a snapshot: it starts again on a
 //     store and a log that are further on.
 //  4. It answers the next offer with its new position, and the leader goes on with entries.
@@ -39,10 +39,10 @@ const (
 
 func (r *Replica) receiveChunk(from uint64, c *wire.Chunk) {
 	switch {
-	case !c.Answer && r.node != nil:
+	case !c.Answer:
 		r.sender.onRequest(from, c)
 	case c.Answer && (r.node != nil || r.isObserver()):
-		r.fetcher.onChunk(c)
+		r.fetcher.onPiece(c)
 	}
 }
 
@@ -65,9 +65,12 @@ type upload struct {
 	askedAt time.Duration
 	// keepLogFrom is no later than the checkpoint that is being sent.
 	keepLogFrom uint64
-	// reading says that a chunk is being read. The one before it is latest, in case that was lost.
+	// reading says that a chunk is being read. The one before it is latest.
 	reading bool
 	latest  *wire.Chunk
+	// The last piece that was sent begins at sentOffset in latest.
+	sentOffset uint64
+	sentAt     time.Duration
 	// These belong to the background loop.
 	export  *store.Export
 	stopped bool
@@ -122,9 +125,11 @@ func (s *snapshotSender) onRequest(from uint64, request *wire.Chunk) {
 	h := s.replica.host
 	at := slices.IndexFunc(s.uploads, func(u *upload) bool { return u.id == request.Transfer })
 	if at < 0 {
-		if request.Number == 0 {
+		if request.Number == 0 && request.Offset == 0 && s.replica.node != nil {
 			s.stop(func(u *upload) bool { return u.to == from && !u.reading })
-			s.begin(&upload{id: request.Transfer, to: from, keepLogFrom: s.replica.durable.Index, reading: true})
+			s.begin(&upload{id: request.Transfer, to: from, keepLogFrom: s.replica.durable.Index, reading: true}, request)
+		} else {
+			h.Mesh.Send(from, mesh.Chunk, mesh.Immediate, &wire.Chunk{Group: request.Group, Transfer: request.Transfer, Answer: true, Ended: true})
 		}
 		return
 	}
@@ -133,15 +138,28 @@ func (s *snapshotSender) onRequest(from uint64, request *wire.Chunk) {
 	switch {
 	case u.reading:
 	case request.Number == u.latest.Number:
-		h.Mesh.Send(from, mesh.Chunk, mesh.Immediate, u.latest)
+		if request.Offset > u.sentOffset || request.Offset == u.sentOffset && !h.Mesh.UnderWay(from, u.sentAt) {
+			u.sendPiece(h, request)
+		}
 	case request.Number == u.latest.Number+1 && !u.latest.Last:
 		u.reading = true
 		a := s.replica.applier
-		h.background.Post(func() { u.readChunk(a, request.Number) })
+		h.background.Post(func() { u.readChunk(a, request) })
 	}
 }
 
-func (s *snapshotSender) begin(u *upload) {
+func (u *upload) sendPiece(h *Host, request *wire.Chunk) {
+	whole := u.latest
+	rest := whole.Data[min(request.Offset, whole.Length):]
+	u.sentOffset = request.Offset
+	u.sentAt = h.Runtime.Now()
+	h.Mesh.Send(u.to, mesh.Chunk, mesh.Immediate, &wire.Chunk{
+		Group: request.Group, Transfer: u.id, Answer: true, Number: whole.Number, Length: whole.Length, Last: whole.Last,
+		Index: whole.Index, Term: whole.Term, Offset: request.Offset, Data: rest[:min(request.Length, uint64(len(rest)))],
+	})
+}
+
+func (s *snapshotSender) begin(u *upload, request *wire.Chunk) {
 	s.uploads = append(s.uploads, u)
 	a := s.replica.applier
 	a.Post(func() {
@@ -155,14 +173,14 @@ func (s *snapshotSender) begin(u *upload) {
 			if u.stopped {
 				export.Close()
 			} else {
-				u.readChunk(a, 0)
+				u.readChunk(a, request)
 			}
 		})
 	})
 }
 
-// readChunk runs on the background loop, and sends the chunk from the control loop.
-func (u *upload) readChunk(a *applier, number uint64) {
+// readChunk runs on the background loop, and sends the first piece from the control loop.
+func (u *upload) readChunk(a *applier, request *wire.Chunk) {
 	data, last, err := u.export.Next(min(chunkBytes, int(a.host.checkpointBytes.Load())))
 	at := u.export.Position()
 	a.postToControl(func(r *Replica) {
@@ -172,10 +190,8 @@ func (u *upload) readChunk(a *applier, number uint64) {
 		}
 		u.reading = false
 		u.askedAt = r.host.Runtime.Now()
-		u.latest = &wire.Chunk{
-			Group: r.ID, Transfer: u.id, Number: number, Answer: true, Data: data, Last: last, Index: at.Index, Term: at.Term,
-		}
-		r.host.Mesh.Send(u.to, mesh.Chunk, mesh.Immediate, u.latest)
+		u.latest = &wire.Chunk{Number: request.Number, Data: data, Length: uint64(len(data)), Last: last, Index: at.Index, Term: at.Term}
+		u.sendPiece(r.host, request)
 	})
 }
 
@@ -194,6 +210,9 @@ type snapshotFetcher struct {
 type download struct {
 	id, from, nextChunk uint64
 	askedAt, answeredAt time.Duration
+	// index is that of the checkpoint, and received is what has come of the next chunk.
+	index    uint64
+	received []byte
 	// staging says that a chunk has come, and that the next one is not to be asked for yet.
 	staging bool
 	// staged belongs to the background loop.
@@ -203,6 +222,7 @@ type download struct {
 func (f *snapshotFetcher) active() bool { return f.download != nil }
 
 // tick repeats a request or gives up. It gives up sooner if source, the best node to ask now, is another one.
+// A replica that merely knows of no leader keeps what it has.
 func (f *snapshotFetcher) tick(source uint64) {
 	d := f.download
 	if d == nil || d.staging {
@@ -210,7 +230,7 @@ func (f *snapshotFetcher) tick(source uint64) {
 	}
 	now := f.replica.host.Runtime.Now()
 	silence := now - d.answeredAt
-	if silence > transferTimeout || source != d.from && silence > chunkTimeout {
+	if silence > transferTimeout || source != 0 && source != d.from && silence > chunkTimeout {
 		f.stop()
 	} else if now-d.askedAt > chunkTimeout {
 		f.request(d)
@@ -268,6 +288,7 @@ func (f *snapshotFetcher) fetch(from uint64) {
 func (f *snapshotFetcher) requestNext(d *download) {
 	d.staging = false
 	d.nextChunk++
+	d.received = nil
 	d.answeredAt = f.replica.host.Runtime.Now()
 	f.request(d)
 }
@@ -275,14 +296,36 @@ func (f *snapshotFetcher) requestNext(d *download) {
 func (f *snapshotFetcher) request(d *download) {
 	h := f.replica.host
 	d.askedAt = h.Runtime.Now()
-	h.Mesh.Send(d.from, mesh.Chunk, mesh.Immediate, &wire.Chunk{Group: f.replica.ID, Transfer: d.id, Number: d.nextChunk})
+	h.Mesh.Send(d.from, mesh.Chunk, mesh.Immediate, &wire.Chunk{
+		Group: f.replica.ID, Transfer: d.id, Number: d.nextChunk, Offset: uint64(len(d.received)), Length: h.pieceLength(d.from),
+	})
 }
 
-func (f *snapshotFetcher) onChunk(c *wire.Chunk) {
+func (f *snapshotFetcher) onPiece(c *wire.Chunk) {
 	d := f.download
-	if d == nil || d.staging || d.id != c.Transfer || d.nextChunk != c.Number {
+	if d == nil || d.staging || d.id != c.Transfer || !c.Ended && (d.nextChunk != c.Number || uint64(len(d.received)) != c.Offset) {
 		return
 	}
+	// A late copy of the first request can make the sender begin again, with a later checkpoint.
+	if c.Ended || c.Offset > 0 && c.Index != d.index {
+		f.stop()
+		return
+	}
+	h := f.replica.host
+	h.paceOf(d.from).onPiece(len(c.Data), h.Runtime.Now()-d.answeredAt)
+	d.answeredAt = h.Runtime.Now()
+	d.index = c.Index
+	d.received = append(d.received, c.Data...)
+	if uint64(len(d.received)) < c.Length {
+		f.request(d)
+		return
+	}
+	c.Data = d.received
+	f.stage(d, c)
+}
+
+// stage takes a whole chunk.
+func (f *snapshotFetcher) stage(d *download, c *wire.Chunk) {
 	d.staging = true
 	r := f.replica
 	a := r.applier

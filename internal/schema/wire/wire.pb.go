@@ -34,7 +34,7 @@ const (
 	Call_START Call_Kind = 1
 	// The body is a query, answered once leadership is confirmed.
 	Call_READ Call_Kind = 2
-	// A query for the leader's own memory, such as job leases.
+	// The body is a Lease. Like a READ, it is answered once leadership is confirmed.
 	Call_LEASE Call_Kind = 3
 	// Asks only who leads.
 	Call_PING Call_Kind = 4
@@ -1034,17 +1034,24 @@ func (x *Probe) GetThirdIncarnation() uint64 {
 	return 0
 }
 
-// Chunk asks for one piece of a snapshot, or carries it.
+// Chunk asks for one piece of a snapshot's chunk, or carries it.
 type Chunk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Transfer      uint64                 `protobuf:"fixed64,2,opt,name=transfer,proto3" json:"transfer,omitempty"`
-	Number        uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
-	Answer        bool                   `protobuf:"varint,4,opt,name=answer,proto3" json:"answer,omitempty"`
-	Data          []byte                 `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
-	Last          bool                   `protobuf:"varint,6,opt,name=last,proto3" json:"last,omitempty"`
-	Index         uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
-	Term          uint64                 `protobuf:"varint,8,opt,name=term,proto3" json:"term,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Group    uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Transfer uint64                 `protobuf:"fixed64,2,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	// number is the chunk's, and offset is where the piece begins in it.
+	Number uint64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	Offset uint64 `protobuf:"varint,9,opt,name=offset,proto3" json:"offset,omitempty"`
+	// In a request, the most that the piece may have. In an answer, what the whole chunk has.
+	Length uint64 `protobuf:"varint,10,opt,name=length,proto3" json:"length,omitempty"`
+	Answer bool   `protobuf:"varint,4,opt,name=answer,proto3" json:"answer,omitempty"`
+	Data   []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	// No chunk follows this one.
+	Last  bool   `protobuf:"varint,6,opt,name=last,proto3" json:"last,omitempty"`
+	Index uint64 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
+	Term  uint64 `protobuf:"varint,8,opt,name=term,proto3" json:"term,omitempty"`
+	// The sender no longer knows the transfer.
+	Ended         bool `protobuf:"varint,11,opt,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1100,6 +1107,20 @@ func (x *Chunk) GetNumber() uint64 {
 	return 0
 }
 
+func (x *Chunk) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Chunk) GetLength() uint64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
 func (x *Chunk) GetAnswer() bool {
 	if x != nil {
 		return x.Answer
@@ -1135,6 +1156,13 @@ func (x *Chunk) GetTerm() uint64 {
 	return 0
 }
 
+func (x *Chunk) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
+}
+
 // LogStream is an observer's request for committed entries, or the answer that carries them.
 type LogStream struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1144,8 +1172,10 @@ type LogStream struct {
 	Entries []*Entry               `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
 	More    bool                   `protobuf:"varint,5,opt,name=more,proto3" json:"more,omitempty"`
 	// The entries are no longer in the log, so the observer must fetch a snapshot instead.
-	Released      bool   `protobuf:"varint,6,opt,name=released,proto3" json:"released,omitempty"`
-	Leader        uint64 `protobuf:"varint,7,opt,name=leader,proto3" json:"leader,omitempty"`
+	Released bool   `protobuf:"varint,6,opt,name=released,proto3" json:"released,omitempty"`
+	Leader   uint64 `protobuf:"varint,7,opt,name=leader,proto3" json:"leader,omitempty"`
+	// In a request, the most bytes that the entries may have, unless there is only one.
+	Length        uint64 `protobuf:"varint,8,opt,name=length,proto3" json:"length,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1225,6 +1255,13 @@ func (x *LogStream) GetReleased() bool {
 func (x *LogStream) GetLeader() uint64 {
 	if x != nil {
 		return x.Leader
+	}
+	return 0
+}
+
+func (x *LogStream) GetLength() uint64 {
+	if x != nil {
+		return x.Length
 	}
 	return 0
 }
@@ -2202,16 +2239,20 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\aRECOVER\x10\x01\x12\x11\n" +
 	"\rREQUEST_FENCE\x10\x02\x12\x11\n" +
 	"\rRELEASE_FENCE\x10\x03\x12\x0f\n" +
-	"\vOFFER_FENCE\x10\x04\"\xbb\x01\n" +
+	"\vOFFER_FENCE\x10\x04\"\x81\x02\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1a\n" +
 	"\btransfer\x18\x02 \x01(\x06R\btransfer\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x16\n" +
+	"\x06offset\x18\t \x01(\x04R\x06offset\x12\x16\n" +
+	"\x06length\x18\n" +
+	" \x01(\x04R\x06length\x12\x16\n" +
 	"\x06answer\x18\x04 \x01(\bR\x06answer\x12\x12\n" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12\x12\n" +
 	"\x04last\x18\x06 \x01(\bR\x04last\x12\x14\n" +
 	"\x05index\x18\a \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\b \x01(\x04R\x04term\"\xca\x01\n" +
+	"\x04term\x18\b \x01(\x04R\x04term\x12\x14\n" +
+	"\x05ended\x18\v \x01(\bR\x05ended\"\xe2\x01\n" +
 	"\tLogStream\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x16\n" +
@@ -2219,7 +2260,8 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\aentries\x18\x04 \x03(\v2\x17.millrace.wire.v1.EntryR\aentries\x12\x12\n" +
 	"\x04more\x18\x05 \x01(\bR\x04more\x12\x1a\n" +
 	"\breleased\x18\x06 \x01(\bR\breleased\x12\x16\n" +
-	"\x06leader\x18\a \x01(\x04R\x06leader\"/\n" +
+	"\x06leader\x18\a \x01(\x04R\x06leader\x12\x16\n" +
+	"\x06length\x18\b \x01(\x04R\x06length\"/\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\xb4\x02\n" +

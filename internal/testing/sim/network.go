@@ -26,6 +26,26 @@ type linkQuality struct {
 	delay                   time.Duration
 }
 
+// longestBacklog is how long a frame may wait for a bottleneck, as in package tcp.
+const longestBacklog = 2 * time.Second
+
+// A bottleneck is shared by all the links to a node. With a rate of zero it takes no time.
+type bottleneck struct {
+	bytesPerSecond, carried int
+	busyUntil               time.Duration
+}
+
+func (b *bottleneck) backlog(now time.Duration) time.Duration { return max(0, b.busyUntil-now) }
+
+// carry returns how long it takes until a frame has passed.
+func (b *bottleneck) carry(now time.Duration, frame []byte) time.Duration {
+	if b.bytesPerSecond > 0 {
+		b.carried += len(frame)
+		b.busyUntil = max(now, b.busyUntil) + time.Duration(len(frame))*time.Second/time.Duration(b.bytesPerSecond)
+	}
+	return b.backlog(now)
+}
+
 func (w *world) link(from, to *node) *link {
 	l := from.links[to]
 	if l == nil {
@@ -50,7 +70,10 @@ func (w *world) transmit(from, to *node, frame []byte) {
 	if l.cuts > 0 || w.chance(odds.loss) {
 		return
 	}
-	l.lastArrival = max(l.lastArrival, w.now+l.lag+from.lag+to.lag+w.between(w.linkLatency/2, w.linkLatency))
+	if to.narrow.backlog(w.now) > longestBacklog {
+		return
+	}
+	l.lastArrival = max(l.lastArrival, w.now+to.narrow.carry(w.now, frame)+l.lag+from.lag+to.lag+w.between(w.linkLatency/2, w.linkLatency))
 	delay := l.lastArrival - w.now
 	if w.chance(odds.repeats) {
 		w.deliver(to, bytes.Clone(frame), delay+w.between(0, odds.delay))

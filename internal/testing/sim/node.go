@@ -46,7 +46,8 @@ type node struct {
 	outages int
 	trap    *trap
 
-	spent nodeUsage
+	spent  nodeUsage
+	narrow bottleneck
 
 	skew, clockError time.Duration
 	// crawl is how long a sync takes on a slow disk.

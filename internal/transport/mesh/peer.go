@@ -220,6 +220,12 @@ func (m *Mesh) Unanswered(node uint64) time.Duration {
 	return 0
 }
 
+// UnderWay reports whether a message that was sent to a node at time t may still be on its way. Otherwise it has arrived or is lost.
+func (m *Mesh) UnderWay(node uint64, t time.Duration) bool {
+	p := m.peers[node]
+	return p != nil && p.echoed < t
+}
+
 // EverHeard reports whether any frame has come from a node.
 func (m *Mesh) EverHeard(node uint64) bool {
 	p := m.peers[node]
