@@ -27,12 +27,20 @@ func (f *Frontend) deploy(cmd *record.Command, tenant string, op *api.Deploy, de
 	})
 }
 
+// maxChangeBytes bounds an entry of the catalog's log, which can be much larger than the files that it is made from.
+const maxChangeBytes = 32 << 20
+
 // changeResources has the catalog log a change. Before it answers, it announces the change to every node
 // and waits for its rollout, so that the client's next request finds the change in force.
 func (f *Frontend) changeResources(cmd *record.Command, change *record.CatalogCommand, deadline time.Duration, done func(*api.Response)) {
 	change.RequestId = cmd.Request.RequestId
 	change.Fingerprint = cmd.Fingerprint
 	change.Actor = cmd.Actor
+	if size := change.SizeVT(); size > maxChangeBytes {
+		done(api.Failure(api.Code_TOO_LARGE, "with the names of all that its processes wait for, this deployment takes %d bytes, "+
+			"and the limit is %d: deploy fewer processes at once", size, maxChangeBytes))
+		return
+	}
 	f.calls.sendForReceipt(router.Catalog, wire.Call_WRITE, wire.Marshal(change), deadline-catalog.AnnounceFor, func(response *api.Response, receipt *record.Receipt) {
 		deployed := response.GetDeployment()
 		if deployed == nil {

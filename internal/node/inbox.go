@@ -8,6 +8,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/engine"
 	"github.com/millrace-io/millrace/internal/platform/buffers"
+	"github.com/millrace-io/millrace/internal/transport/tcp"
 )
 
 // An inbox passes frames from the network to an engine, which is started later
@@ -30,7 +31,7 @@ func (in *inbox) open(e *engine.Engine) { in.engine.Store(e) }
 
 func (in *inbox) receive(frame []byte) {
 	e := in.engine.Load()
-	size := int64(cap(frame))
+	size := int64(tcp.Charge(frame))
 	if e != nil && in.room.Acquire(in.ctx, size) == nil {
 		e.Receive(frame, func() {
 			in.room.Release(size)

@@ -39,7 +39,7 @@ func divide(budget memory.Bytes) memoryShares {
 		decoders:    max(1, budget.Scale(standardDecoders)),
 		strangers:   budget.Scale(standardStrangers),
 		connections: budget.Scale(standardConnections),
-		inbox:       max(tcp.MaxFrameBytes, budget.Scale(standardInbox)),
+		inbox:       max(tcp.LargeFrameBytes, budget.Scale(standardInbox)),
 		engine:      engine.DefaultSizes.Scaled(budget.Scale),
 	}
 }

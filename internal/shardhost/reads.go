@@ -23,8 +23,7 @@ const (
 	costOfWaiting = 500 * time.Microsecond
 	// costOfReplyByte is what the nodes will spend to send a byte of a reply and to encode it for the client.
 	costOfReplyByte = 5 * time.Nanosecond
-	// maxReplyBytes lets an answer fit a frame of 16 MiB with what is packed beside it. It applies on the leader's
-	// own node too, so that all nodes answer alike.
+	// maxReplyBytes lets an answer fit a gRPC message of 16 MiB with what is packed beside it.
 	maxReplyBytes = 14 << 20
 )
 

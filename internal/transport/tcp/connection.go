@@ -33,6 +33,9 @@ type connection struct {
 	// preferred says that the end with the lower address dialed it.
 	preferred bool
 	used      atomic.Bool
+	// acceptor is what this end calls the end that accepted it, and introduced says that the far end agrees.
+	acceptor   name
+	introduced atomic.Bool
 
 	writing sync.Mutex
 	out     io.Writer
@@ -62,8 +65,8 @@ func guard(ctx context.Context, socket net.Conn) (context.Context, context.Cance
 	return ctx, fail
 }
 
-func newConnection(ctx context.Context, fail context.CancelCauseFunc, stream io.Writer) *connection {
-	c := &connection{ctx: ctx, fail: fail, out: stream}
+func newConnection(ctx context.Context, fail context.CancelCauseFunc, stream io.Writer, acceptor name) *connection {
+	c := &connection{ctx: ctx, fail: fail, out: stream, acceptor: acceptor}
 	c.used.Store(true)
 	c.watchdog = time.AfterFunc(ackTimeout, func() { fail(errSilent) })
 	c.watchdog.Stop()

@@ -13,9 +13,10 @@ import (
 // acceptPause follows a failed Accept, to let a shortage of file descriptors pass.
 const acceptPause = 100 * time.Millisecond
 
-// dial opens a connection to the node at address. With TLS, the far end's certificate must name its host.
-func (n *Network) dial(ctx context.Context, address string) (*connection, error) {
-	socket, err := n.dialer.DialContext(ctx, "tcp", address)
+// dial opens a connection to a node. With TLS, the far end's certificate must name its host.
+func (n *Network) dial(ctx context.Context, to *destination) (*connection, error) {
+	address := to.address
+	socket, err := to.connect(ctx, n)
 	if err != nil {
 		return nil, err
 	}
@@ -28,15 +29,16 @@ func (n *Network) dial(ctx context.Context, address string) (*connection, error)
 	}
 	self := n.advertised()
 	_ = socket.SetDeadline(time.Now().Add(ackTimeout)) // It fails only if the socket is closed.
-	if _, err := stream.Write(appendPreface(nil, self)); err != nil {
+	if _, err := stream.Write(appendIntroduction(appendPreface(nil, self), nameOf(address))); err != nil {
 		fail(err)
 		return nil, err
 	}
 	_ = socket.SetDeadline(time.Time{})
 	n.inbound.remember(hostOf(socket))
 
-	c := newConnection(open, fail, stream)
+	c := newConnection(open, fail, stream, nameOf(address))
 	c.preferred = self < address
+	c.failUnlessIntroduced()
 	n.register(address, c)
 	n.goroutines.Go(func() { n.readFrom(address, c, socket, stream) })
 	return c, nil
@@ -81,13 +83,17 @@ func (n *Network) accept(arrived *newcomer) error {
 		return errTooManyLinks
 	}
 	defer n.inbound.closeLink()
+	self := n.advertised()
+	if _, err := stream.Write(appendIntroduction(nil, nameOf(self))); err != nil {
+		return err
+	}
 	_ = socket.SetDeadline(time.Time{})
 
 	if !mayClaim(stream, address) {
 		address = anonymous
 	}
-	c := newConnection(open, fail, stream)
-	c.preferred = address < n.advertised()
+	c := newConnection(open, fail, stream, nameOf(self))
+	c.preferred = address < self
 	n.register(address, c)
 	n.readFrom(address, c, socket, stream)
 	return context.Cause(open)

@@ -17,6 +17,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"slices"
 	"sync"
@@ -27,8 +28,16 @@ import (
 	"github.com/millrace-io/millrace/internal/platform/nap"
 )
 
-// MaxFrameBytes is the size of the largest frame that Send accepts.
-const MaxFrameBytes = 16 << 20
+const (
+	// maxFrameBytes is the most that a protobuf message can have. Any lower bound would be one on what a node may store,
+	// and those belong where the input is accepted: a frame that was refused here would be sent again for ever.
+	maxFrameBytes = math.MaxInt32
+	// LargeFrameBytes is the most that one frame counts against a bound on memory, so that any frame can get through.
+	LargeFrameBytes = 16 << 20
+)
+
+// Charge returns what a frame counts against a bound on memory.
+func Charge(frame []byte) int { return min(cap(frame), LargeFrameBytes) }
 
 // unusedAfter is the interval at which links are closed that carried nothing during it.
 const unusedAfter = 2 * time.Minute
@@ -42,6 +51,7 @@ type Network struct {
 	inbound  *inbound
 	receive  func(frame []byte)
 	dialer   net.Dialer
+	lookUp   func(ctx context.Context, host string) ([]net.IPAddr, error)
 	mutual   func() *tls.Config
 	logger   *slog.Logger
 
@@ -77,6 +87,7 @@ func Listen(address string, mutual func() *tls.Config, receive func(frame []byte
 		receive:  receive,
 		mutual:   mutual,
 		dialer:   net.Dialer{Timeout: dialTimeout},
+		lookUp:   net.DefaultResolver.LookupIPAddr,
 		logger:   logger,
 		inbound:  newInbound(),
 		peers:    make(map[string]*peer),
@@ -141,12 +152,12 @@ func (n *Network) unregister(address string, c *connection) {
 	}
 }
 
-// connectionTo returns the newest of the preferred connections to an address, or else the newest of all, or nil.
+// connectionTo returns the best of the connections to an address, or nil.
 func (n *Network) connectionTo(address string) (best *connection) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, c := range n.connections[address] {
-		if address != anonymous && c.ctx.Err() == nil && (best == nil || c.preferred || !best.preferred) {
+		if address != anonymous && c.ctx.Err() == nil && (best == nil || c.rank() >= best.rank()) {
 			best = c
 		}
 	}
@@ -156,8 +167,8 @@ func (n *Network) connectionTo(address string) (best *connection) {
 // Send sends or queues a frame for the node at address, and never blocks. The caller must not
 // use the frame afterwards, because its memory is recycled.
 func (n *Network) Send(address string, frame []byte) {
-	if len(frame) > MaxFrameBytes {
-		n.logger.Error("dropped a frame that is too large", "peer", address, "bytes", len(frame), "limit", MaxFrameBytes)
+	if len(frame) > maxFrameBytes {
+		n.logger.Error("dropped a frame that is too large", "peer", address, "bytes", len(frame), "limit", maxFrameBytes)
 		return
 	}
 	if p := n.peerAt(address); p != nil {

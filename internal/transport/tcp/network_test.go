@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -79,13 +80,14 @@ type proxy struct {
 	count   atomic.Int64
 }
 
-// startProxy passes each read to meddle, with its connection's number from 1, and
-// forwards what meddle returns.
-func startProxy(t *testing.T, target string, meddle func(connection int64, data []byte) []byte) *proxy {
+// startProxy puts a node behind a proxy, whose address it then advertises. The proxy passes each read to meddle, with
+// its connection's number from 1, and forwards what meddle returns.
+func startProxy(t *testing.T, target node, meddle func(connection int64, data []byte) []byte) *proxy {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	r := &proxy{address: listener.Addr().String(), senders: make(chan netip.Addr, 1024)}
+	target.Advertise(r.address)
 	go func() {
 		for {
 			in, err := listener.Accept()
@@ -94,7 +96,7 @@ func startProxy(t *testing.T, target string, meddle func(connection int64, data 
 			}
 			number := r.count.Add(1)
 			r.senders <- in.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
-			go forward(in, target, func(data []byte) []byte { return meddle(number, data) })
+			go forward(in, target.Address(), func(data []byte) []byte { return meddle(number, data) })
 		}
 	}()
 	return r
@@ -122,8 +124,7 @@ func unchanged(_ int64, data []byte) []byte { return data }
 
 func TestFramesOfEverySizeArriveWhole(t *testing.T) {
 	from, to := pair(t)
-	from.Send(to.Address(), make([]byte, MaxFrameBytes+1))
-	sizes := []int{0, 1, 1000, bufferBytes - headerBytes, bufferBytes, 0, bufferBytes + 1, 2 * bufferBytes, MaxFrameBytes}
+	sizes := []int{0, 1, 1000, bufferBytes - headerBytes, bufferBytes, 0, bufferBytes + 1, 2 * bufferBytes, queueBytes + 1}
 	var total uint64
 	for _, size := range sizes {
 		from.Send(to.Address(), noise(size))
@@ -142,7 +143,7 @@ func TestFramesOfEverySizeArriveWhole(t *testing.T) {
 func TestFramesKeepTheirOrderWhenTheSocketFills(t *testing.T) {
 	from, to := pair(t)
 	sent := make(chan struct{})
-	r := startProxy(t, to.Address(), func(_ int64, data []byte) []byte {
+	r := startProxy(t, to, func(_ int64, data []byte) []byte {
 		if len(data) > 10_000 {
 			<-sent
 		}
@@ -167,7 +168,7 @@ func TestFramesKeepTheirOrderWhenTheSocketFills(t *testing.T) {
 func TestDialsFromTheListeningAddress(t *testing.T) {
 	from := listen(t, "127.0.0.7:0")
 	to := listen(t, "127.0.0.1:0")
-	r := startProxy(t, to.Address(), unchanged)
+	r := startProxy(t, to, unchanged)
 	from.Send(r.address, noise(1))
 	require.Equal(t, "127.0.0.7", next(t, r.senders).String())
 }
@@ -187,7 +188,7 @@ func TestReconnectsToARestartedPeer(t *testing.T) {
 func TestBlackHoleIsReplaced(t *testing.T) {
 	from, to := pair(t)
 	var deadUpTo atomic.Int64
-	r := startProxy(t, to.Address(), func(connection int64, data []byte) []byte {
+	r := startProxy(t, to, func(connection int64, data []byte) []byte {
 		if connection <= deadUpTo.Load() {
 			return nil
 		}
@@ -204,7 +205,7 @@ func TestBlackHoleIsReplaced(t *testing.T) {
 func TestABlackHoleIsReplacedWhileTheOtherDirectionIsBusy(t *testing.T) {
 	from, to := pair(t)
 	var dead atomic.Bool
-	r := startProxy(t, to.Address(), func(connection int64, data []byte) []byte {
+	r := startProxy(t, to, func(connection int64, data []byte) []byte {
 		if connection == 1 && dead.Load() {
 			return nil
 		}
@@ -223,7 +224,7 @@ func TestABlackHoleIsReplacedWhileTheOtherDirectionIsBusy(t *testing.T) {
 func TestFrameMayTakeLongerThanTheAckTimeout(t *testing.T) {
 	from, to := pair(t)
 	const size = 2 << 20
-	r := startProxy(t, to.Address(), func(_ int64, data []byte) []byte {
+	r := startProxy(t, to, func(_ int64, data []byte) []byte {
 		time.Sleep(ackTimeout * 3 / 2 * time.Duration(len(data)) / size)
 		return data
 	})
@@ -233,7 +234,7 @@ func TestFrameMayTakeLongerThanTheAckTimeout(t *testing.T) {
 
 func TestQuietLinkIsKept(t *testing.T) {
 	from, to := pair(t)
-	r := startProxy(t, to.Address(), unchanged)
+	r := startProxy(t, to, unchanged)
 	from.Send(r.address, noise(1))
 	next(t, to.inbox)
 	require.Never(t, func() bool {
@@ -244,7 +245,7 @@ func TestQuietLinkIsKept(t *testing.T) {
 
 func TestCorruptFrameIsNotDelivered(t *testing.T) {
 	from, to := pair(t)
-	r := startProxy(t, to.Address(), func(_ int64, data []byte) []byte {
+	r := startProxy(t, to, func(_ int64, data []byte) []byte {
 		return bytes.ReplaceAll(data, []byte("pay 100"), []byte("pay 900"))
 	})
 	from.Send(r.address, []byte("pay 100"))
@@ -253,7 +254,7 @@ func TestCorruptFrameIsNotDelivered(t *testing.T) {
 
 func TestUnusedLinkIsClosedAndReopened(t *testing.T) {
 	from, to := pair(t)
-	r := startProxy(t, to.Address(), unchanged)
+	r := startProxy(t, to, unchanged)
 	for range 3 {
 		from.Send(r.address, noise(1))
 		next(t, to.inbox)
@@ -273,7 +274,7 @@ func TestSendAndCloseDoNotWaitForAStuckPeer(t *testing.T) {
 	from, to := pair(t)
 	stuck := make(chan struct{})
 	defer close(stuck)
-	r := startProxy(t, to.Address(), func(_ int64, data []byte) []byte {
+	r := startProxy(t, to, func(_ int64, data []byte) []byte {
 		if len(data) > 10_000 {
 			<-stuck
 		}
@@ -324,8 +325,7 @@ func TestTheOldestHandshakeMakesRoomAndLinksAreBounded(t *testing.T) {
 
 func TestAnAnswerReturnsOnTheSameConnection(t *testing.T) {
 	from, to := pair(t)
-	front := startProxy(t, from.Address(), unchanged)
-	from.Advertise(front.address)
+	front := startProxy(t, from, unchanged)
 	from.Send(to.Address(), noise(1))
 	next(t, to.inbox)
 	to.Send(front.address, noise(2))
@@ -336,13 +336,13 @@ func TestAnAnswerReturnsOnTheSameConnection(t *testing.T) {
 func TestNodesThatDialedEachOtherKeepOneConnection(t *testing.T) {
 	a, b := pair(t)
 	for _, ends := range [][2]node{{a, b}, {b, a}} {
-		_, err := ends[0].dial(t.Context(), ends[1].Address())
+		_, err := ends[0].dial(t.Context(), &destination{address: ends[1].Address()})
 		require.NoError(t, err)
 	}
 	open := func(from, to node) int {
 		from.mu.Lock()
 		defer from.mu.Unlock()
-		return len(from.connections[to.Address()])
+		return len(slices.DeleteFunc(slices.Clone(from.connections[to.Address()]), func(c *connection) bool { return !c.introduced.Load() }))
 	}
 	require.Eventually(t, func() bool { return open(a, b) == 2 && open(b, a) == 2 }, hang, time.Millisecond)
 	kept := a.connectionTo(b.Address())
@@ -364,7 +364,7 @@ func TestASlowBacklogDoesNotBreakTheOtherDirection(t *testing.T) {
 	for name, size := range map[string]int{"one large frame": backlog, "many small frames": backlog / 32} {
 		t.Run(name, func(t *testing.T) {
 			from, to := pair(t)
-			r := startProxy(t, to.Address(), func(_ int64, data []byte) []byte {
+			r := startProxy(t, to, func(_ int64, data []byte) []byte {
 				time.Sleep(ackTimeout * 3 / 2 * time.Duration(len(data)) / backlog)
 				return data
 			})

@@ -12,9 +12,8 @@ import (
 )
 
 const (
-	dialTimeout = time.Second
-	minBackoff  = 10 * time.Millisecond
-	maxBackoff  = 250 * time.Millisecond
+	minBackoff = 10 * time.Millisecond
+	maxBackoff = 250 * time.Millisecond
 	// watchFor is how long after its last frame a peer is dialed again even if there is nothing to send.
 	watchFor = 500 * time.Millisecond
 )
@@ -22,9 +21,9 @@ const (
 // A peer is the goroutine that sends to one address, over one connection after another.
 type peer struct {
 	network *Network
-	address string
-	queue   *queue
-	stop    context.CancelFunc
+	destination
+	queue *queue
+	stop  context.CancelFunc
 	// used is guarded by the network's mutex.
 	used bool
 	// sentAt is when a connection last took a frame, as the time since started.
@@ -36,7 +35,7 @@ type peer struct {
 
 func (n *Network) startPeer(address string) *peer {
 	ctx, stop := context.WithCancel(n.ctx)
-	p := &peer{network: n, address: address, queue: newQueue(), stop: stop, started: time.Now()}
+	p := &peer{network: n, destination: destination{address: address}, queue: newQueue(), stop: stop, started: time.Now()}
 	p.sentAt.Store(int64(-watchFor))
 	n.goroutines.Go(func() { p.run(ctx) })
 	return p
@@ -71,7 +70,7 @@ func (p *peer) connectAndSend(ctx context.Context) (worked bool, err error) {
 	n := p.network
 	c := n.connectionTo(p.address)
 	if c == nil {
-		c, err = n.dial(ctx, p.address)
+		c, err = n.dial(ctx, &p.destination)
 		if errors.Is(err, syscall.ECONNREFUSED) {
 			n.reportRefused(p.address)
 		}

@@ -34,7 +34,7 @@ func newQueue() *queue { return &queue{pushed: make(chan struct{}, 1)} }
 func (q *queue) push(frame []byte, now time.Time) {
 	q.mu.Lock()
 	q.expire(now)
-	if bytes := q.bytes + cap(frame) + frameOverheadBytes; bytes <= queueBytes {
+	if bytes := q.bytes + Charge(frame) + frameOverheadBytes; bytes <= queueBytes {
 		q.frames = append(q.frames, queued{frame, now})
 		q.bytes = bytes
 	}
@@ -88,7 +88,7 @@ func (q *queue) removeFirst() []byte {
 	frame := q.frames[0].frame
 	q.frames[0] = queued{}
 	q.frames = q.frames[1:]
-	q.bytes -= cap(frame) + frameOverheadBytes
+	q.bytes -= Charge(frame) + frameOverheadBytes
 	return frame
 }
 

@@ -28,8 +28,8 @@ func TestFullQueueDropsWhatDoesNotFit(t *testing.T) {
 func TestOldFramesExpireAndMakeRoom(t *testing.T) {
 	q := newQueue()
 	start := time.Now()
-	q.push(make([]byte, MaxFrameBytes), start)
+	q.push(make([]byte, LargeFrameBytes), start)
 	q.push(make([]byte, 1), start.Add(time.Second))
-	q.push(make([]byte, MaxFrameBytes), start.Add(maxWait+1))
-	require.Equal(t, []int{MaxFrameBytes}, drain(q, start.Add(maxWait+2*time.Second)))
+	q.push(make([]byte, LargeFrameBytes), start.Add(maxWait+1))
+	require.Equal(t, []int{LargeFrameBytes}, drain(q, start.Add(maxWait+2*time.Second)))
 }

@@ -17,6 +17,8 @@ import (
 //   - Four bytes with the frame's weight, which is its length plus one, or zero if there is no frame.
 //   - Four bytes with its CRC-32C. TCP's own checksum is too weak for bytes that replicas will store.
 //   - Eight bytes with the acknowledgement, which is the weight that the sender has received in all.
+//
+// Each end's first record is an introduction, which is a header alone with a name in place of the checksum; see introduction.go.
 const (
 	preface     = "millrace link 2\n"
 	headerBytes = 16
@@ -68,10 +70,17 @@ func appendAcknowledgement(dst []byte, acknowledgement uint64) []byte {
 	return binary.LittleEndian.AppendUint64(dst, acknowledgement)
 }
 
+func appendIntroduction(dst []byte, acceptor name) []byte {
+	dst = binary.LittleEndian.AppendUint32(dst, 0)
+	dst = binary.LittleEndian.AppendUint32(dst, uint32(acceptor))
+	return binary.LittleEndian.AppendUint64(dst, 0)
+}
+
 // progress is told what arrives, even in the middle of a frame.
 type progress interface {
 	onAcknowledged(count uint64)
 	onReceived(weight uint64)
+	onIntroduced(acceptor name)
 }
 
 // readFrame reads records up to the end of the next frame. largest is the size of the largest that has come before.
@@ -84,9 +93,12 @@ func readFrame(r io.Reader, p progress, largest int) ([]byte, error) {
 		}
 		weight = binary.LittleEndian.Uint32(header[:])
 		p.onAcknowledged(binary.LittleEndian.Uint64(header[8:]))
+		if acceptor := name(binary.LittleEndian.Uint32(header[4:])); weight == 0 && acceptor != 0 {
+			p.onIntroduced(acceptor)
+		}
 	}
 	length := weight - 1
-	if length > MaxFrameBytes {
+	if length > maxFrameBytes {
 		return nil, fmt.Errorf("%w: a frame of %d bytes", errCorrupt, length)
 	}
 	uncounted := weight

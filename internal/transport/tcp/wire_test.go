@@ -10,6 +10,7 @@ import (
 type ignored struct{}
 
 func (ignored) onAcknowledged(uint64) {}
+func (ignored) onIntroduced(name)     {}
 func (ignored) onReceived(uint64)     {}
 
 func TestMalformedFramesAreRefused(t *testing.T) {

@@ -1,0 +1,73 @@
+package tcp
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/platform/nap"
+)
+
+// underName has a node advertise its port on a host's name, and returns that address.
+func underName(n node, host string) string {
+	_, port, _ := net.SplitHostPort(n.Address())
+	n.Advertise(net.JoinHostPort(host, port))
+	return n.advertised()
+}
+
+func TestAConnectionToTheWrongNodeIsReplaced(t *testing.T) {
+	t.Parallel()
+	from := listen(t, "127.0.0.1:0")
+	right := listen(t, "127.0.0.31:0")
+	address := underName(right, "right.test")
+	wrong := listen(t, "127.0.0.32"+address[len("right.test"):])
+	var lastByte atomic.Uint32
+	lastByte.Store(32)
+	from.lookUp = func(context.Context, string) ([]net.IPAddr, error) {
+		return []net.IPAddr{{IP: net.IPv4(127, 0, 0, byte(lastByte.Load()))}}, nil
+	}
+	sendUntilHeard(t, from, address, wrong, noise(1))
+	lastByte.Store(31)
+	sendUntilHeard(t, from, address, right, noise(2))
+}
+
+func TestAPeerIsReachedWhileNameServersAreSlowOrDown(t *testing.T) {
+	t.Parallel()
+	from := listen(t, "127.0.0.1:0")
+	to := listen(t, "127.0.0.33:0")
+	address := underName(to, "peer.test")
+	var down atomic.Bool
+	from.lookUp = func(ctx context.Context, _ string) ([]net.IPAddr, error) {
+		if down.Load() || !nap.For(ctx, 2*dialTimeout) {
+			return nil, errors.New("no name server answers")
+		}
+		return []net.IPAddr{{IP: net.IPv4(127, 0, 0, 33)}}, nil
+	}
+	sendUntilHeard(t, from, address, to, noise(1))
+
+	down.Store(true)
+	to.Close()
+	to = listen(t, to.Address())
+	sendUntilHeard(t, from, underName(to, "peer.test"), to, noise(2))
+}
+
+// That is how a node which has missed an upgrade learns of it.
+func TestANodeWithoutIntroductionsIsAnswered(t *testing.T) {
+	_, to := pair(t)
+	socket, err := net.Dial("tcp", to.Address())
+	require.NoError(t, err)
+	defer socket.Close()
+	self := socket.LocalAddr().String()
+	_, err = socket.Write(append(appendHeader(appendPreface(nil, self), noise(1), 0), noise(1)...))
+	require.NoError(t, err)
+	require.Equal(t, noise(1), next(t, to.inbox))
+	to.Send(self, noise(2))
+	answer, err := readFrame(bufio.NewReader(socket), ignored{}, 0)
+	require.NoError(t, err)
+	require.Equal(t, noise(2), answer)
+}

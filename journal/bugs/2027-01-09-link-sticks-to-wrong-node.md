@@ -1,0 +1,14 @@
+# A connection to the wrong node was kept for good
+
+**Found by** the independent check of replication and storage at 41c8fb7b.
+
+**How it showed.** Nodes restarted with each other's IP addresses while DNS was out of date for 3 s. Minutes later a node, or the whole cluster, still had no leader.
+
+**Cause.** Only the dialer said who it was. The wrong node acknowledged every frame and then dropped it, so the connection looked sound.
+
+**Fix.** Both ends name the acceptor: the dialer by the address that it dialed, and the acceptor by the one that it advertises. Until the names agree, any other connection is preferred, and after 2 s the dialer dials again.
+The name is in a field that earlier releases ignore, because a node that has missed an upgrade must still hear of it. Refusing such a connection at once would also have broken `--join` lists that name a seed by another name than it advertises.
+
+**Test.** `TestAConnectionToTheWrongNodeIsReplaced` in `internal/transport/tcp`. `TestANodeWithoutIntroductionsIsAnswered` guards the upgrade. The tests' nodes now advertise the proxies in front of them, as real ones must.
+
+**Cost.** A connection to a seed under another name, or to a node of an earlier release, is dialed anew every 2 s while it is in use. A node of another cluster that advertises the very same address is not told apart.
