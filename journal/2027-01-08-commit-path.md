@@ -1,7 +1,7 @@
 # The commit path
 
 Date: 2027-01-08
-Status: current. It supersedes the batch interval of [turns](turns.md).
+Status: current, except that [the single sync was taken back](bugs/2027-01-09-three-damaged-logs.md). It supersedes the batch interval of [turns](turns.md).
 
 ## The problem
 

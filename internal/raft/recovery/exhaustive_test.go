@@ -138,7 +138,8 @@ func TestEveryOrderOfFaultsKeepsWhatWasAcknowledged(t *testing.T) {
 		"a former machine and a wipe":    founded(budget{elections: 1, badDisks: 1, spares: 1}),
 		"a former machine and a restart": founded(budget{elections: 1, restarts: 1, spares: 1}),
 		"a blackout":                     founded(budget{restarts: 3}),
-		"two ends without receipts":      founded(budget{elections: 1, earlyTears: 2}),
+		"three ends without receipts":    founded(budget{elections: 1, earlyTears: 3}),
+		"no receipts and a late answer":  founded(budget{elections: 1, earlyTears: 2, delays: 1}),
 		"no receipt beside an old copy":  founded(budget{elections: 1, badDisks: 1, copies: 1, earlyTears: 1}),
 		"no receipt beside a fence":      founded(budget{elections: 1, fences: 1, earlyTears: 2}),
 		"two older copies":               copiedLongAgo(t, budget{elections: 1, badDisks: 1, tears: 1}),
@@ -150,7 +151,7 @@ func TestEveryOrderOfFaultsKeepsWhatWasAcknowledged(t *testing.T) {
 			"two leaders":                  founded(budget{elections: 2, restarts: 1, badDisks: 1, copies: 1}),
 			"no receipts in a blackout":    founded(budget{elections: 1, restarts: 1, earlyTears: 2}),
 			"no receipts":                  founded(budget{elections: 2, earlyTears: 2}),
-			"no receipts and other faults": founded(budget{elections: 1, badDisks: 1, copies: 1, earlyTears: 2}),
+			"no receipts and other faults": founded(budget{elections: 1, badDisks: 1, copies: 1, earlyTears: 2, delays: 1}),
 			"vouchers":                     founded(budget{elections: 1, restarts: 1, badDisks: 2, copies: 1}).with(keptVouchers),
 			"two wipes":                    founded(budget{elections: 2, badDisks: 2}),
 			"fences":                       founded(budget{elections: 2, badDisks: 1, copies: 1, delays: 1, fences: 1}),
@@ -178,6 +179,7 @@ func TestTheSearchCatchesABrokenRule(t *testing.T) {
 			}
 		}
 	}
+	commitEarly := func(w *world) { w.commitsEarly = true }
 	for name, broken := range map[string]struct {
 		start    world
 		sabotage func(*world)
@@ -213,13 +215,9 @@ func TestTheSearchCatchesABrokenRule(t *testing.T) {
 		"incarnations are forgotten": {founded(budget{elections: 2, spares: 1}), eachPeer(func(m *Machine, _ *peer) {
 			m.durable.Peers = [maxPeers]Incarnation{}
 		})},
-		"two replicas commit without receipts": {founded(budget{elections: 1, earlyTears: 2}), func(w *world) {
-			for i := range w.nodes {
-				w.nodes[i].storedBy = [replicas]bool{true, true, true}
-			}
-		}},
-		"a voucher is restored with its disk": {founded(budget{elections: 2, badDisks: 1, copies: 1}).with(restoredVouchers), nil},
-		"a voucher lags behind a commit":      {founded(budget{elections: 2, earlyTears: 2}).with(keptVouchers), nil},
+		"two replicas commit without receipts": {founded(budget{elections: 1, earlyTears: 2}), commitEarly},
+		"a voucher is restored with its disk":  {founded(budget{elections: 2, badDisks: 1, copies: 1}).with(restoredVouchers), nil},
+		"a voucher lags behind a commit":       {founded(budget{elections: 2, earlyTears: 2}).with(keptVouchers), commitEarly},
 		"a fence is lifted without its holder": {founded(budget{elections: 1, badDisks: 1, fences: 1}), eachPeer(func(m *Machine, _ *peer) {
 			if m.phase == Verified {
 				m.durable.Fenced = 0

@@ -50,8 +50,6 @@ type modelNode struct {
 	disk    modelDisk
 	machine Machine
 	leading bool
-	// storedBy says which followers have acknowledged a leader's whole log, with or without receipts.
-	storedBy [replicas]bool
 	// mark is the id of its high-water mark.
 	mark uint32
 	// harm is what the disk has suffered, and rebooted says that the mark was lost, since the replica was last verified.
@@ -68,8 +66,6 @@ const (
 	// exposed is an older copy that the mark shows to be one, and unnoticed one that comes with a reboot.
 	exposed
 	unnoticed
-	// endsEarly is a log whose last entry was damaged in a reboot before it had a receipt, and passes for torn.
-	endsEarly
 	// leftBehind is the disk of a former machine, which its mark there still matches.
 	leftBehind
 )
@@ -105,6 +101,8 @@ type world struct {
 	// a reboot. The group may then wait for an operator.
 	mayWait  bool
 	vouching vouching
+	// commitsEarly breaks the rule that acknowledgements wait for receipts.
+	commitsEarly bool
 }
 
 // vouching says whether lasting receipts vouch for a rebooted disk.
@@ -163,7 +161,6 @@ func (w *world) startWith(i int, mark markedState) {
 		}
 	}
 	n.leading = false
-	n.storedBy = [replicas]bool{}
 	n.disk.unreceipted = false
 	n.machine = New(Config{Peers: peers, Durable: n.disk.durable, Trusted: mark.proven, HasFloor: mark.hasFloor, Floor: mark.floor, Mark: n.mark})
 	// This stands for the new nonce, which no answer to an earlier run matches.
@@ -220,12 +217,6 @@ func (w *world) ask(i int, probe Probe, contact Contact, delay bool) {
 	j := int(probe.To - 1)
 	peer := &w.nodes[j]
 	peer.disk.unreceipted = false
-	// This stands for the leader's limit on the age of an entry, which has passed by the end of a reboot.
-	if probe.Purpose == Recover && w.nodes[i].rebooted {
-		for leader := range w.nodes {
-			w.nodes[leader].storedBy[i] = false
-		}
-	}
 	report := peer.machine.OnProbe(nodeID(i), probe, peer.describeLog(), always(contact))
 	peer.save()
 	if delay {
@@ -293,7 +284,6 @@ func (w *world) elect(i, j int) (bool, error) {
 		n.disk.voted = true
 		n.disk.unreceipted = false
 		n.leading = n == candidate
-		n.storedBy = [replicas]bool{}
 	}
 	if log := &candidate.disk.log; log.length < maxLog {
 		log.terms[log.length] = term
@@ -313,16 +303,15 @@ func (w *world) replicate(i, j int) (bool, error) {
 	return true, w.commit(i)
 }
 
-// replicateEarly copies a leader's log to a follower, which acknowledges it before either has written a receipt. That
-// commits it if the third replica has acknowledged it too, even if that one has been harmed since.
+// replicateEarly copies a leader's log to a follower, and stops before either has written a receipt.
 func (w *world) replicateEarly(i, j int) (bool, error) {
 	if w.left.earlyTears == 0 || !w.copyLog(i, j) {
 		return false, nil
 	}
-	if !w.nodes[i].storedBy[replicas-i-j] {
-		return true, nil
+	if w.commitsEarly {
+		return true, w.commit(i)
 	}
-	return true, w.commit(i)
+	return true, nil
 }
 
 func (w *world) copyLog(i, j int) bool {
@@ -339,7 +328,6 @@ func (w *world) copyLog(i, j int) bool {
 	follower.disk.unreceipted = follower.disk.unreceipted || follower.disk.log != leader.disk.log
 	follower.disk.log = leader.disk.log
 	follower.disk.commit = leader.disk.commit
-	leader.storedBy[j] = w.left.earlyTears > 0
 	w.advance(j)
 	return true
 }
@@ -367,7 +355,7 @@ func (w *world) spoil(i int, disk modelDisk, how harm) bool {
 	if how == unnoticed && (a == unnoticed || b == unnoticed) && !w.thirdExposesOne(i, disk) || min(a, b) != unharmed && max(a, b, how) != wiped {
 		return false
 	}
-	vouched := (how == unnoticed || how == endsEarly) && w.isVouchedFor(i, disk)
+	vouched := how == unnoticed && w.isVouchedFor(i, disk)
 	n.disk = disk
 	n.harm = how
 	if how == exposed {
@@ -381,7 +369,7 @@ func (w *world) spoil(i int, disk modelDisk, how harm) bool {
 	return true
 }
 
-// tear reboots a node without the last entry of its log.
+// tear reboots a node without the last entry of its log. If that had no receipt, it is no harm at all.
 func (w *world) tear(i int, how harm) bool {
 	disk := w.nodes[i].disk
 	if disk.log.length == 0 {
@@ -392,7 +380,13 @@ func (w *world) tear(i int, how harm) bool {
 	disk.commit = min(disk.commit, disk.log.length)
 	disk.common = min(disk.common, disk.log.length)
 	w.loseMark(i)
-	return w.spoil(i, disk, how)
+	if how != unharmed {
+		return w.spoil(i, disk, how)
+	}
+	vouched := w.isVouchedFor(i, disk)
+	w.nodes[i].disk = disk
+	w.start(i, vouched)
+	return true
 }
 
 // thirdExposesOne reports whether the sound node knows of an entry that one of two older copies has had and lacks.
@@ -470,7 +464,7 @@ func faultSteps(i int) []step {
 		fault("reboots from the copy", rollBack(unnoticed)),
 		fault("reboots without the end of its log", func(w *world) bool { return spend(&w.left.tears) && w.tear(i, unnoticed) }),
 		fault("reboots without an entry that has no receipt", func(w *world) bool {
-			return w.nodes[i].disk.unreceipted && spend(&w.left.earlyTears) && w.tear(i, endsEarly)
+			return w.nodes[i].disk.unreceipted && spend(&w.left.earlyTears) && w.tear(i, unharmed)
 		}),
 		fault("moves to a spare machine", func(w *world) bool {
 			n := &w.nodes[i]

@@ -28,9 +28,6 @@ type batchTimer struct {
 // gatherShare is the part of the batch interval for which the log waits for the entries of other nodes.
 const gatherShare = 0.25
 
-// A node is busy if two rounds have had to wait within busyIntervals.
-const busyIntervals = 6
-
 // flushIfDue flushes the batches now, or wakes the host when they are due. A node that has been quiet does not wait.
 func (t *batchTimer) flushIfDue() {
 	h := t.host
@@ -55,11 +52,6 @@ func (t *batchTimer) flushIfDue() {
 			r.node.flushBatch()
 		}
 	}
-}
-
-// isBusy reports whether the rounds follow each other without a pause.
-func (t *batchTimer) isBusy() bool {
-	return t.host.Runtime.Now()-t.lastRoundBegan < busyIntervals*t.host.Mesh.BatchInterval()
 }
 
 // onEntriesReceived is called when a follower has given its leader's entries to the log.

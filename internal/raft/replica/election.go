@@ -259,15 +259,9 @@ func (rn *raftNode) admitRaft(m *raftpb.Message, sender traits) bool {
 			rn.carryOut(rn.seat.OnBeacon(from, m.GetReject()))
 		}
 		return false
-	case receiptDemand:
-		rn.host.writer.hurryReceipts()
-		return false
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		if m.GetTerm() < rn.term {
 			break
-		}
-		if m.GetType() == raftpb.MsgApp {
-			rn.leaderDefers = len(m.Context) > 0
 		}
 		// A heartbeat commits only what this replica has acknowledged. If the log lacks that, the disk has lost writes.
 		if m.GetType() == raftpb.MsgHeartbeat && m.GetCommit() > rn.appended {

@@ -384,7 +384,7 @@ func (h *Host) finishRead(read *wal.Read) {
 func (h *Host) AfterSync(f func()) { h.afterSync(f) }
 
 // afterSync runs f once all that has been given to the log so far is durable, and has its receipts.
-func (h *Host) afterSync(f func()) { h.writer.await(&h.writer.receipts, false, f) }
+func (h *Host) afterSync(f func()) { h.writer.await(&h.writer.receipts, f) }
 
 // Close releases the node's files. The loops must have stopped.
 func (h *Host) Close() {

@@ -19,10 +19,6 @@ type tenure struct {
 	proposals proposalQueue
 	reads     readQueue
 	control   proposedControl
-	// stored has how much of this term's log each of three replicas has acknowledged, with or without receipts.
-	stored [3]uint64
-	ages   entryAges
-	third  thirdWatch
 	// keptWriteSets has those that each follower could not be sent yet.
 	keptWriteSets map[uint64]*writeSetQueue
 

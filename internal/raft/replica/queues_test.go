@@ -156,19 +156,3 @@ func TestAFollowerWaitsForTheWriteSetOfALeaderThatWasIdle(t *testing.T) {
 	require.Zero(t, b.due(time.Minute, false))
 	require.EqualValues(t, 6, b.due(time.Minute+writeSetTimeout, false))
 }
-
-func TestAnEntryCountsAsNewForAtMostItsTimeAndAtLeastHalfOfIt(t *testing.T) {
-	const apart = 7 * time.Millisecond
-	var ages entryAges
-	require.False(t, ages.isNew(1, 0))
-	for last := uint64(1); last < 100; last++ {
-		now := time.Duration(last) * apart
-		ages.onAppend(last, now)
-		for index := uint64(1); index <= last; index++ {
-			age := now - time.Duration(index)*apart
-			require.True(t, ages.isNew(index, now) || age >= newEntryFor/2)
-			require.False(t, ages.isNew(index, now) && age >= newEntryFor)
-			require.False(t, ages.isNew(index, now+newEntryFor))
-		}
-	}
-}

@@ -60,10 +60,6 @@ type raftNode struct {
 
 	// entriesReceivedAt is when it last took entries from a leader.
 	entriesReceivedAt time.Duration
-	// leaderDefers says that the leader's latest entries came with deferContext.
-	leaderDefers bool
-	// deferredAck is the last of the acknowledgements whose deferred receipts have just been written, or nil.
-	deferredAck *raftpb.Message
 
 	// held has the messages in which Raft has committed entries that are not in the backlog yet.
 	held []*raftpb.Message
@@ -117,7 +113,6 @@ func (rn *raftNode) stop() {
 
 // drain does all that Raft asks for now.
 func (rn *raftNode) drain() {
-	rn.tendDeferral()
 	rn.passOnCommitted()
 	// Raft panics if it is to apply an entry that the log has lost. The node is stopping then.
 	for rn.log.Err() == nil && rn.raft.HasReady() {
@@ -221,9 +216,7 @@ func (rn *raftNode) append(m *raftpb.Message) {
 	if n := len(m.Entries); n > 0 {
 		rn.log.Append(m.Entries)
 		rn.appended = m.Entries[n-1].GetIndex()
-		if rn.leading {
-			rn.leadership.ages.onAppend(m.Entries[0].GetIndex(), rn.host.Runtime.Now())
-		} else {
+		if !rn.leading {
 			rn.host.batches.onEntriesReceived(rn)
 		}
 	}
@@ -232,9 +225,8 @@ func (rn *raftNode) append(m *raftpb.Message) {
 	}
 	if len(m.Responses) > 0 || m.GetTerm() > rn.receipted.term {
 		w := &rn.host.writer
-		patient := rn.mayDeferReceipts(m)
-		w.await(&w.batches, false, func() { rn.respondEarly(m) })
-		w.await(&w.receipts, patient, func() { rn.respond(m, patient) })
+		w.await(&w.batches, func() { rn.onStored(m) })
+		w.await(&w.receipts, func() { rn.respond(m) })
 	}
 }
 
@@ -287,9 +279,6 @@ func priorityOf(m *raftpb.Message, withEntries bool) mesh.Priority {
 func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
 	if rn.replica.recovery.Fences(m.GetTo()) || !rn.reviewVote(m) {
 		return
-	}
-	if m.GetType() == raftpb.MsgApp && rn.defersReceipts() {
-		m.Context = deferContext
 	}
 	if m.GetType() == raftpb.MsgSnap {
 		rn.replica.sender.onOffered(m.GetTo(), rn.host.Runtime.Now())
@@ -363,7 +352,7 @@ func (h *Host) receiveRaft(from uint64, whole []byte, decoded any) {
 	}
 	if rn.admitsCommon(msg, in.common) && rn.admitRaft(msg, in.traits) {
 		rn.campaigning = msg.GetType() == raftpb.MsgTimeoutNow
-		rn.step(msg)
+		_ = rn.raft.Step(msg)
 		rn.campaigning = false
 	}
 	h.wake()

@@ -1,12 +1,14 @@
 package sim
 
 import (
-	"bytes"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
@@ -116,49 +118,66 @@ func TestDisksThatAreTrustedAfterTheRebootLoseNothingToDamage(t *testing.T) {
 	}
 }
 
-// The receipts of all three nodes hang, so that only the rule of three replicas can commit the start. The shard
-// goes on by itself, or waits for a true disk if the third replica knows that the start was committed.
-func TestAStartWithoutReceiptsSurvivesABlackoutThatDamagesTwoLogs(t *testing.T) {
+// The receipts of all three nodes are late, and the power fails as soon as the start is acknowledged. The shard goes on
+// by itself, or waits for its true disks.
+func TestAStartSurvivesABlackoutThatDamagesItOnTwoOrThreeDisks(t *testing.T) {
 	t.Parallel()
 	for name, damage := range logDamages {
-		eachSeed(t, name, func(t *testing.T, seed uint64) {
-			p := reliablePlan(seed, 3)
-			p.syncLatency = 5 * time.Millisecond
-			mustHold(t, p, func(w *world) {
-				w.revise(w.nodes[0], 1)
-				for range 20 {
-					w.startRevised(w.nodes[0])
-				}
-				w.sleep(5 * time.Second)
-				var before []*inode
-				for _, n := range w.nodes {
-					before = append(before, n.process.files.root.logDir().clone())
-					n.process.receiptLoop().stall(time.Hour)
-				}
-				starts := []*record.Call{w.insist(w.identify(record.Request{Op: record.Start, Process: revised}))}
-				restart := w.stopAll(record.Reboot, w.nodes...)
-				victims := w.others(w.nodes[seed%3])
-				var sound []*inode
-				for i, n := range w.nodes {
-					w.must(bytes.Equal(before[i].entries["receipt"].data, n.disk.logDir().entries["receipt"].data), "%s has written a receipt", n)
-					if slices.Contains(victims, n) {
-						sound = append(sound, n.backUp())
-						n.disk.logDir().damageSince(before[i], damage)
-					}
-				}
-				endDamage := w.logWait("two bad disks", victims)
-				restart()
-				w.sleep(5 * time.Second)
-				w.mustNotDeny(victims[0], starts)
-				if !w.eventually(10*time.Second, victims[0].ready) {
-					w.exchangeDisks(record.Kill, victims[:1], sound[:1])
-				}
-				endDamage()
-				w.awaitReady()
-				w.mustKeep(starts)
+		for _, spared := range []int{0, 1} {
+			eachSeed(t, fmt.Sprint(name, "-on-", 3-spared), func(t *testing.T, seed uint64) {
+				p := reliablePlan(seed, 3)
+				p.syncLatency = 5 * time.Millisecond
+				mustHold(t, p, func(w *world) { w.damageInBlackout(damage, w.others(w.nodes[seed%3:][:spared]...)) })
 			})
-		})
+		}
 	}
+}
+
+func (w *world) damageInBlackout(damage logDamage, victims []*node) {
+	w.revise(w.nodes[0], 1)
+	for range 20 {
+		w.startRevised(w.nodes[0])
+	}
+	w.sleep(5 * time.Second)
+	before := map[*node]*inode{}
+	for _, n := range w.nodes {
+		before[n] = n.process.files.root.logDir().clone()
+		n.process.receiptLoop().stall(150 * time.Millisecond)
+	}
+	starts := []*record.Call{w.insist(w.identify(record.Request{Op: record.Start, Process: revised}))}
+	restart := w.stopAll(record.Reboot, w.nodes...)
+	var sound []*inode
+	for _, n := range victims {
+		sound = append(sound, n.backUp())
+		n.disk.logDir().damageSince(before[n], damage)
+	}
+	endDamage := w.logWait("bad disks", victims)
+	restart()
+	w.sleep(5 * time.Second)
+	w.mustNotDeny(victims[0], starts)
+	if !w.eventually(10*time.Second, victims[0].ready) {
+		w.exchangeDisks(record.Kill, victims, sound)
+	}
+	endDamage()
+	w.awaitReady()
+	w.mustKeep(starts)
+}
+
+// A replica that reboots drops an entry without a receipt, so nothing may rest on one, however new it is.
+func TestNothingIsAcknowledgedWithoutReceipts(t *testing.T) {
+	t.Parallel()
+	w := simulate(t, reliablePlan(*firstSeed, 3), logs(), func(w *world) {
+		w.open()
+		w.awaitReady()
+		w.startWaiters()
+		w.sleep(time.Second)
+		for _, n := range w.nodes[1:] {
+			n.process.receiptLoop().stall(time.Hour)
+		}
+		c := w.call(w.nodes[0], w.waiter())
+		w.must(!c.OK(), "a start was acknowledged")
+	})
+	require.Empty(t, w.failures)
 }
 
 func (p *process) receiptLoop() *serial {

@@ -58,9 +58,6 @@ type relaying struct {
 	finished []byte
 }
 
-// Relays reports whether the node now sends through the overlay.
-func (m *Mesh) Relays() bool { return m.usesRelays }
-
 // Relayed counts the frames that this node has passed on for others.
 func (m *Mesh) Relayed() uint64 { return m.passedOn }
 

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"testing"
 	"time"
 
@@ -39,50 +38,18 @@ func (w *world) whileBusy(script func()) (took map[record.Key]time.Duration) {
 	return took
 }
 
-func (w *world) receiptsWithin(d time.Duration, n *node) (count int) {
-	receipt := n.process.files.root.logDir().entries["receipt"]
-	for end := w.now + d; w.now < end; {
-		before := bytes.Clone(receipt.data)
-		w.sleep(time.Millisecond)
-		if !bytes.Equal(before, receipt.data) {
-			count++
-		}
-	}
-	return count
-}
-
 func quickDisksPlan(seed uint64) plan {
 	p := reliablePlan(seed, 3)
 	p.syncLatency = time.Millisecond
 	return p
 }
 
-// Half a second has about a hundred rounds.
-func TestBusyNodesDeferReceiptsUnlessTheirDisksAreTrusted(t *testing.T) {
-	t.Parallel()
-	for name, trusted := range map[string]bool{"doubted": false, "trusted": true} {
-		eachSeed(t, name, func(t *testing.T, seed uint64) {
-			p := quickDisksPlan(seed)
-			p.trustDisks = trusted
-			mustHold(t, p, func(w *world) {
-				w.whileBusy(func() {
-					count := w.receiptsWithin(500*time.Millisecond, w.anyNode())
-					w.must(count >= 4 && (count > 30) == trusted, "a node wrote %d receipts", count)
-				})
-			})
-		})
-	}
-}
-
-// The disk stops just after the others' receipts, so their next would come a tenth of a second later.
-func TestNoStartWaitsForDeferredReceiptsWhenOneDiskStops(t *testing.T) {
+func TestNoStartWaitsForAFollowersDiskThatStops(t *testing.T) {
 	t.Parallel()
 	for name, loadGoesOn := range map[string]time.Duration{"load-goes-on": 200 * time.Millisecond, "load-ends": 0} {
 		eachSeed(t, name, func(t *testing.T, seed uint64) {
 			mustHold(t, quickDisksPlan(seed), func(w *world) {
 				took := w.whileBusy(func() {
-					for w.receiptsWithin(time.Millisecond, w.nodes[0]) == 0 {
-					}
 					w.slowSyncs(w.nodes[1], time.Hour, 150*time.Millisecond)
 					w.sleep(loadGoesOn)
 				})
