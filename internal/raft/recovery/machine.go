@@ -37,8 +37,8 @@
 // a replica keeps probing while there is no leader, and a later testimony may lower the floor. It
 // never does so below an entry that anyone has reported as committed.
 //
-// fence.go explains how a replica recovers while one of its peers has long been absent, and
-// incarnation.go how it learns that its node has run on another machine.
+// fence.go explains how a replica recovers while one of its peers has long been absent, incarnation.go how it
+// learns that its node has run on another machine, and testament.go how it does without witnesses.
 //
 // # What cannot be done
 //
@@ -62,6 +62,8 @@ type Config struct {
 	// HasFloor says that the mark shows the replica to have been CatchingUp on this disk, towards Floor.
 	HasFloor bool
 	Floor    Position
+	// Testament is what the state folder says of the replica.
+	Testament Testament
 	// AwaitsProof says that OnProof is going to tell whether the group is new.
 	AwaitsProof bool
 	// Mark is the id of the high-water mark, which differs between machines and after a reboot. It is not zero.
@@ -85,6 +87,8 @@ type Machine struct {
 	// It asks its peers anew, but stays a witness meanwhile.
 	hadFloor    bool
 	formerFloor Position
+	// testament is zero once the replica may have promised more.
+	testament Testament
 	// awaitsProof says that the replica has yet to be told whether its group is new.
 	awaitsProof bool
 
@@ -153,6 +157,9 @@ func New(config Config) Machine {
 	if m.proven && m.durable.Own != 0 {
 		m.phase = Verified
 	}
+	if !m.proven {
+		m.testament = config.Testament
+	}
 	if config.HasFloor && !m.proven {
 		m.hadFloor = true
 		m.formerFloor = config.Floor
@@ -212,7 +219,7 @@ func (m *Machine) KnownFloor() (floor Position, known bool) {
 // OnLogLoss starts the recovery again, for a log that has turned out to lack entries. The
 // caller must have stopped Raft, and must give a new nonce.
 func (m *Machine) OnLogLoss(nonce uint64) {
-	fresh := Machine{durable: m.durable, nonce: nonce, mark: m.mark, peerCount: m.peerCount}
+	fresh := Machine{durable: m.durable, nonce: nonce, mark: m.mark, testament: m.testament, peerCount: m.peerCount}
 	fresh.durable.Disk = Lost
 	for i, p := range m.allPeers() {
 		fresh.peers[i].id = p.id
@@ -354,6 +361,8 @@ func (m *Machine) testimonyIn(p *peer, report Report) (testimony Position, valid
 		return Position{}, false
 	case noLossKnown || m.proven || accepted || p.waived:
 		return report.Log.Last, true
+	case !report.Witness && report.Disk == Founded && m.testamentHolds():
+		return later(report.Log.Last, m.testament.Last), true
 	default:
 		return later(report.Log.Last, report.Floor), report.Witness
 	}
@@ -426,6 +435,7 @@ func (m *Machine) conclude(log Log) {
 	}
 	m.hadFloor = false
 	m.formerFloor = Position{}
+	m.testament = Testament{}
 	m.settleFence()
 }
 

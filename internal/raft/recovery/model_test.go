@@ -50,6 +50,9 @@ type modelNode struct {
 	disk    modelDisk
 	machine Machine
 	leading bool
+	// testament is what its state folder says, if it has one.
+	testament   Testament
+	hasStateDir bool
 	// mark is the id of its high-water mark.
 	mark uint32
 	// harm is what the disk has suffered, and rebooted says that the mark was lost, since the replica was last verified.
@@ -92,6 +95,8 @@ type world struct {
 	// oldCopy is a backup of the disk of node copyOf.
 	oldCopy modelDisk
 	copyOf  int8
+	// oldTestament is that node's from the same time.
+	oldTestament Testament
 	// formerMark, unless it is zero, says that oldCopy is on the node's former machine, and formerState is what that mark says.
 	formerMark  uint32
 	formerState markedState
@@ -162,7 +167,7 @@ func (w *world) startWith(i int, mark markedState) {
 	}
 	n.leading = false
 	n.disk.unreceipted = false
-	n.machine = New(Config{Peers: peers, Durable: n.disk.durable, Trusted: mark.proven, HasFloor: mark.hasFloor, Floor: mark.floor, Mark: n.mark})
+	n.machine = New(Config{Peers: peers, Durable: n.disk.durable, Trusted: mark.proven, HasFloor: mark.hasFloor, Floor: mark.floor, Mark: n.mark, Testament: n.testament})
 	// This stands for the new nonce, which no answer to an earlier run matches.
 	if int(w.delayed.to) == i {
 		w.delayed = delayedReport{from: noNode}
@@ -185,6 +190,12 @@ func (n *modelNode) save() {
 	if term := n.machine.TakeTerm(); term != 0 {
 		n.disk.term = uint8(term)
 		n.disk.voted = true
+	}
+	if n.machine.MayRun() {
+		n.testament = Testament{}
+	}
+	if n.hasStateDir && n.machine.Phase() == Verified {
+		n.testament = Testament{n.disk.durable.Own, n.disk.log.last()}
 	}
 	if n.harm == leftBehind && n.disk.durable.Disk == Lost {
 		n.harm = exposed
@@ -289,6 +300,7 @@ func (w *world) elect(i, j int) (bool, error) {
 		log.terms[log.length] = term
 		log.length++
 		candidate.disk.unreceipted = w.left.earlyTears > 0
+		candidate.save()
 	}
 	return true, nil
 }
@@ -452,6 +464,7 @@ func faultSteps(i int) []step {
 		return func(w *world) bool {
 			if how == unnoticed {
 				w.loseMark(i)
+				w.nodes[i].testament = w.oldTestament
 			}
 			return int(w.copyOf) == i && w.formerMark == 0 && spend(&w.left.badDisks) && w.spoil(i, w.oldCopy, how)
 		}
@@ -472,6 +485,8 @@ func faultSteps(i int) []step {
 				return false
 			}
 			w.oldCopy = n.disk
+			w.oldTestament = n.testament
+			n.testament = Testament{}
 			w.copyOf = int8(i)
 			w.formerMark = n.mark
 			w.formerState = n.marked()
@@ -484,10 +499,12 @@ func faultSteps(i int) []step {
 			}
 			w.copyOf = noNode
 			w.nodes[i].mark = w.formerMark
+			w.nodes[i].testament = w.oldTestament
 			return w.spoil(i, w.oldCopy, leftBehind)
 		}),
 		fault("is copied", func(w *world) bool {
 			w.oldCopy = w.nodes[i].disk
+			w.oldTestament = w.nodes[i].testament
 			w.copyOf = int8(i)
 			// The nodes are alike, so it is enough to copy the first.
 			return i == 0 && w.left.badDisks > 0 && spend(&w.left.copies)

@@ -46,6 +46,8 @@ func (r *Replica) newRecovery() recovery.Machine {
 	floor := r.log.Floor()
 	config.HasFloor = floor.Known
 	config.Floor = recovery.Position{Index: floor.Index, Term: floor.Term}
+	testament := r.log.Testament()
+	config.Testament = recovery.Testament{Own: recovery.Incarnation(testament.Incarnation), Last: recovery.Position{Index: testament.Index, Term: testament.Term}}
 	if !r.isObserver() {
 		config.Peers = r.others()
 	}

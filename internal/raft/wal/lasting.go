@@ -19,7 +19,7 @@ import (
 //  1. After a batch with new entries is durable, and before it counts towards a majority, the file is overwritten and synced.
 //  2. Open takes a group for rolled back if the log has neither that batch nor an entry that is as late.
 //
-// The file only ever speaks against a log, because it may have been restored too; for the exception, see voucher.go. So one
+// The file only ever speaks against a log, because it may have been restored too; for the exceptions, see voucher.go and testament.go. So one
 // that is stale, torn or missing does no more harm than having none. A replica that abstains leaves its receipt alone, so a true disk
 // that is put back is an older copy only for the groups that have gone on without it.
 
@@ -38,6 +38,8 @@ type lastingReceipt struct {
 	voucher, earned voucher
 	// reached says that Open has found the state that the voucher names.
 	reached bool
+	// incarnation is that of its testament, or zero.
+	incarnation uint64
 }
 
 func (r lastingReceipt) isFree() bool { return r.chain == 0 }
@@ -72,6 +74,10 @@ func (f *lastingFile) read() {
 		r := lastingReceipt{group: words.word(), last: entryID{words.word(), words.word()}, chain: words.word()}
 		isValid := words.word() == r.sum()
 		r.voucher = voucher{entryID{words.word(), words.word()}, words.word()}
+		if r.voucher == r.testamentWords(r.voucher.last.term) {
+			r.incarnation = r.voucher.last.term
+			r.voucher = voucher{}
+		}
 		if !isValid {
 			r = lastingReceipt{}
 		}
@@ -156,6 +162,9 @@ func (f *lastingFile) overwrite() error {
 	}
 	f.buffer = f.buffer[:0]
 	for _, r := range f.receipts {
+		if r.incarnation != 0 && r.voucher == (voucher{}) {
+			r.voucher = r.testamentWords(r.incarnation)
+		}
 		f.buffer = appendWords(f.buffer, r.group, r.last.index, r.last.term, r.chain, r.sum(), r.voucher.last.index, r.voucher.last.term, r.voucher.digest)
 	}
 	return f.file.write(f.buffer, 0, 0)

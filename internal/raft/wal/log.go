@@ -70,6 +70,7 @@ type Log struct {
 	damaged    bool
 	intact     bool
 	rolledBack bool
+	testaments map[uint64]Testament
 	// forgone is how much less than SpareBytes the log keeps for now.
 	forgone int64
 
@@ -273,6 +274,9 @@ func (l *Log) Finish(b *Batch) {
 	l.unreceipted = append(l.unreceipted, b)
 	for _, c := range b.changes {
 		l.Group(c.group).apply(c)
+		if c.promises || c.blanks() {
+			delete(l.testaments, c.group)
+		}
 	}
 	for _, g := range l.groups {
 		_, g.verified = slices.BinarySearch(b.verified, g.id)

@@ -116,10 +116,14 @@ func (d *displacedLog) covers(g *Group) bool {
 		!slices.ContainsFunc(d.atLeast, func(p progress) bool { return p.group == g.id && !g.progress().continues(p) })
 }
 
-// displace records that a log is no longer the one in use.
+// displace records that a log is no longer the one in use. To make room, it first forgets a log that had no verified
+// group, so that no number of wrong folders pushes the true one out.
 func (m *mark) displace(d displacedLog) {
+	if len(m.displaced) >= maxDisplaced {
+		at := max(0, slices.IndexFunc(m.displaced, func(d displacedLog) bool { return d.chain != unknownLog && len(d.verified) == 0 }))
+		m.displaced = slices.Delete(m.displaced, at, at+1)
+	}
 	m.displaced = append(m.displaced, d)
-	m.displaced = m.displaced[max(0, len(m.displaced)-maxDisplaced):]
 }
 
 // findDisplaced returns the displaced log that ended at one of two chain values, or else the unknown one, or nil.

@@ -41,6 +41,7 @@ func open(o Options) (*Log, error) {
 	}
 	l := &Log{options: o, mark: mark{fs: o.MarkFS, path: o.MarkPath, logger: o.Logger}, receipt: receiptFile{options: o}, lasting: lastingFile{options: o}}
 	l.lasting.read()
+	l.testaments = l.lasting.testaments()
 	r := replay{Log: l}
 	err := r.run()
 	if err == nil {

@@ -578,8 +578,8 @@ func TestADiskThatIsPutBackAfterManyWrongFoldersIsAccepted(t *testing.T) {
 		return ready
 	}
 	require.True(t, isReadyAfter(4))
-	ready := isReadyAfter(5)
-	knownissue.Expect(t, "lost-disk-beside-reboot", func(t testing.TB) { require.True(t, ready, "the shards wait, although all three disks are complete") })
+	require.True(t, isReadyAfter(5), "the shards wait, although all three disks are complete")
+	require.True(t, isReadyAfter(12))
 }
 
 // The true disk has long since deleted the segments that the older copy has.
