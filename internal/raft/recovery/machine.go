@@ -430,7 +430,7 @@ func (m *Machine) judge() Phase {
 // conclude ends the replica's silence.
 func (m *Machine) conclude(log Log) {
 	// In a group that has never had a term, nobody has voted. Nor has a replica that is only founding it.
-	if term := max(m.highestTerm, log.Term); term > 0 && !m.proven {
+	if term := max(m.highestTerm, log.Term, m.testament.Term); term > 0 && !m.proven {
 		m.newTerm = term + 1
 	}
 	m.hadFloor = false

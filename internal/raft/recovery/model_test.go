@@ -195,7 +195,7 @@ func (n *modelNode) save() {
 		n.testament = Testament{}
 	}
 	if n.hasStateDir && n.machine.Phase() == Verified {
-		n.testament = Testament{n.disk.durable.Own, n.disk.log.last()}
+		n.testament = Testament{n.disk.durable.Own, uint64(n.disk.term), n.disk.log.last()}
 	}
 	if n.harm == leftBehind && n.disk.durable.Disk == Lost {
 		n.harm = exposed
@@ -300,8 +300,9 @@ func (w *world) elect(i, j int) (bool, error) {
 		log.terms[log.length] = term
 		log.length++
 		candidate.disk.unreceipted = w.left.earlyTears > 0
-		candidate.save()
 	}
+	candidate.save()
+	voter.save()
 	return true, nil
 }
 

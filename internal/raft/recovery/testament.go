@@ -20,7 +20,9 @@ package recovery
 // A Testament says where a replica's log ended when the replica last promised anything, and that it was Verified then.
 // The zero Testament says nothing.
 type Testament struct {
-	Own  Incarnation
+	Own Incarnation
+	// Term is the latest in which it may have voted.
+	Term uint64
 	Last Position
 }
 

@@ -26,8 +26,8 @@ type Batch struct {
 	verified, stillVerified []uint64
 	floors, keptFloors      []groupFloor
 	revokes                 bool
-	// incarnations has that of each group in verified.
-	incarnations []uint64
+	// standings has that of each group in verified.
+	standings []standing
 
 	// These are set by Write.
 	written bool
@@ -38,7 +38,7 @@ type Batch struct {
 func (b *Batch) addVerification(g *Group) {
 	if g.staged.verified {
 		b.verified = append(b.verified, g.id)
-		b.incarnations = append(b.incarnations, g.staged.recovery[incarnationWord])
+		b.standings = append(b.standings, standing{g.staged.recovery[incarnationWord], g.staged.hard.term})
 	}
 	if g.verified && g.staged.verified {
 		b.stillVerified = append(b.stillVerified, g.id)

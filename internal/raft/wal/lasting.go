@@ -38,8 +38,7 @@ type lastingReceipt struct {
 	voucher, earned voucher
 	// reached says that Open has found the state that the voucher names.
 	reached bool
-	// incarnation is that of its testament, or zero.
-	incarnation uint64
+	standing
 }
 
 func (r lastingReceipt) isFree() bool { return r.chain == 0 }
@@ -74,10 +73,7 @@ func (f *lastingFile) read() {
 		r := lastingReceipt{group: words.word(), last: entryID{words.word(), words.word()}, chain: words.word()}
 		isValid := words.word() == r.sum()
 		r.voucher = voucher{entryID{words.word(), words.word()}, words.word()}
-		if r.voucher == r.testamentWords(r.voucher.last.term) {
-			r.incarnation = r.voucher.last.term
-			r.voucher = voucher{}
-		}
+		r.decodeTestament()
 		if !isValid {
 			r = lastingReceipt{}
 		}
@@ -163,7 +159,7 @@ func (f *lastingFile) overwrite() error {
 	f.buffer = f.buffer[:0]
 	for _, r := range f.receipts {
 		if r.incarnation != 0 && r.voucher == (voucher{}) {
-			r.voucher = r.testamentWords(r.incarnation)
+			r.voucher = r.testamentWords(r.standing)
 		}
 		f.buffer = appendWords(f.buffer, r.group, r.last.index, r.last.term, r.chain, r.sum(), r.voucher.last.index, r.voucher.last.term, r.voucher.digest)
 	}

@@ -10,10 +10,13 @@ import "slices"
 // The invariant: a receipt names an incarnation only if the group was verified under that, and has promised nothing
 // unverified since. Package recovery decides how far to believe it.
 //
-// A testament is stored in the place of a voucher, as a zero, the incarnation and a sum. Where vouchers are in use, nobody needs it.
+// A testament is stored in the place of a voucher, as the term of the last vote, the incarnation and a sum. Where vouchers are in use, nobody needs it.
 
 // A Testament says that a group's log held all that it had ever acknowledged, and where it ended.
-type Testament struct{ Incarnation, Index, Term uint64 }
+type Testament struct{ Incarnation, Term, LastIndex, LastTerm uint64 }
+
+// A standing is what a testament adds to a lasting receipt. It is zero if there is none.
+type standing struct{ incarnation, term uint64 }
 
 // incarnationWord is the place in a Recovery of the replica's own incarnation.
 const incarnationWord = 1
@@ -21,16 +24,24 @@ const incarnationWord = 1
 // Testament returns what Open found, until the group promises anything or is blanked. It is zero if there is none.
 func (g *Group) Testament() Testament { return g.log.testaments[g.id] }
 
-// testamentWords returns what is stored for a receipt that has a testament under some incarnation.
-func (r lastingReceipt) testamentWords(incarnation uint64) voucher {
-	return voucher{entryID{term: incarnation}, hashWords(r.sum(), incarnation)}
+// testamentWords returns what is stored for a receipt that has a testament.
+func (r lastingReceipt) testamentWords(s standing) voucher {
+	return voucher{entryID{s.term, s.incarnation}, hashWords(r.sum(), s.term, s.incarnation)}
+}
+
+// decodeTestament tells a testament from the voucher as which it has been read.
+func (r *lastingReceipt) decodeTestament() {
+	if s := (standing{incarnation: r.voucher.last.term, term: r.voucher.last.index}); r.voucher == r.testamentWords(s) {
+		r.standing = s
+		r.voucher = voucher{}
+	}
 }
 
 func (f *lastingFile) testaments() map[uint64]Testament {
 	all := map[uint64]Testament{}
 	for _, r := range f.receipts {
 		if r.incarnation != 0 {
-			all[r.group] = Testament{r.incarnation, r.last.index, r.last.term}
+			all[r.group] = Testament{r.incarnation, r.term, r.last.index, r.last.term}
 		}
 	}
 	return all
@@ -39,13 +50,13 @@ func (f *lastingFile) testaments() map[uint64]Testament {
 // recordTestaments follows recordBatch.
 func (f *lastingFile) recordTestaments(b *Batch) {
 	for i, r := range f.receipts {
-		incarnation := r.incarnation
+		next := r.standing
 		if at, verified := slices.BinarySearch(b.verified, r.group); verified && !r.isFree() && !f.options.LastingVouches {
-			incarnation = b.incarnations[at]
+			next = b.standings[at]
 		} else if slices.ContainsFunc(b.changes, func(c *change) bool { return c.group == r.group && c.promises }) {
-			incarnation = 0
+			next = standing{}
 		}
-		f.unsaved = f.unsaved || incarnation != r.incarnation
-		f.receipts[i].incarnation = incarnation
+		f.unsaved = f.unsaved || next != r.standing
+		f.receipts[i].standing = next
 	}
 }
