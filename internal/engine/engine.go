@@ -441,9 +441,13 @@ func (e *Engine) join(m *catalog.Map) error {
 	})
 	e.noteMembership()
 	e.catalog.Watch(e.noteMembership)
+	if e.Sizes.ScrubEvery > 0 {
+		loop.Every(e.loop, e.Sizes.ScrubEvery, e.catalog.ScrubNext)
+	}
 	loop.Every(e.loop, watchEvery, func() {
 		e.membership.watch()
 		e.losses.watch()
+		e.holdings.repairCatalogCache()
 		e.past.NoteGrowth(e.holdings.allVerified)
 	})
 	return nil
@@ -480,7 +484,7 @@ func (e *Engine) makeParts() {
 	}
 	e.membership = &membership{
 		core: &e.core, logger: e.Logger, description: e.Self, replaceAfter: e.ReplaceAfter,
-		neighbours: e.holdings.neighbours, inFlight: map[string]bool{},
+		neighbours: e.holdings.neighbours, inFlight: map[string]bool{}, givenUp: map[uint64]int{},
 	}
 	e.losses = &losses{membership: e.membership, holdings: e.holdings}
 	points.Start(points.Config{

@@ -137,6 +137,13 @@ func (h *holdings) openCatalog(env replica.Env) (replica.StateMachine, error) {
 	}), nil
 }
 
+// repairCatalogCache has the node's replica of the catalog, if there is one, supply a change that the cache cannot read.
+func (h *holdings) repairCatalogCache() {
+	if m := h.catalog.Map(); h.catalog.Intact() < m.Version() {
+		_ = h.host.Visit(m.Catalog.Id, func(machine replica.StateMachine) { machine.(*catalog.StateMachine).RepairCache() })
+	}
+}
+
 // neighbours returns the nodes that this one talks to anyway: on the ring, and in its cell.
 func (h *holdings) neighbours() []uint64 {
 	ring := &record.Placement{Replicas: h.catalog.Map().Neighbours(h.self)}

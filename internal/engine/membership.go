@@ -43,6 +43,8 @@ type membership struct {
 	inFlight map[string]bool
 	// silences counts how often in a row each node was found silent.
 	silences map[uint64]int
+	// givenUp counts how often this node has had each other one given up since it last heard from that.
+	givenUp map[uint64]int
 }
 
 // once runs a task, unless one on the same subject is in flight. The task must call done.
@@ -69,7 +71,7 @@ func (s *membership) correctListing() {
 	if s.withholdsVersion != nil && s.withholdsVersion() {
 		listing.ClusterVersion = max(m.Member(s.self).GetClusterVersion(), m.ClusterVersion)
 	}
-	if !proto.Equal(listing, m.Member(s.self)) {
+	if !proto.Equal(listing, m.Member(s.self)) && !s.mesh.Stuck(s.self) {
 		s.admit(listing)
 	}
 }
@@ -84,21 +86,36 @@ func (s *membership) watch() {
 	s.silences = map[uint64]int{}
 	leads := s.leads()
 	for _, node := range s.neighbours() {
-		if m.Member(node).Gone || !leads && !isEmptied(m, node) || !s.mesh.Suspect(node) {
+		if s.givenUp[node] > 0 && !m.Member(node).Gone && !s.mesh.Dead(node) {
+			delete(s.givenUp, node)
+		}
+		if m.Member(node).Gone || !leads && !isEmptied(m, node) || !s.mesh.Dead(node) {
 			continue
 		}
 		s.silences[node] = before[node] + 1
 		if s.silentForTooLong(m, node) {
-			s.once(fmt.Sprint("node ", node), func(done func()) {
-				s.logger.Warn("giving up on a silent node; its replicas will be made again elsewhere", "silent", node)
-				s.tell(&record.CatalogCommand{Gone: node}, done)
-			})
+			s.giveUp(node)
 		}
 	}
 }
 
+func (s *membership) giveUp(node uint64) {
+	s.once(fmt.Sprint("node ", node), func(done func()) {
+		s.logger.Warn("giving up on a silent node; its replicas will be made again elsewhere", "silent", node)
+		s.router.Send(&router.Request{To: router.Catalog, Body: wire.Marshal(&record.CatalogCommand{Gone: node}), Done: func(reply *wire.Reply) {
+			if reply != nil && reply.Status == wire.Reply_DONE {
+				s.givenUp[node]++
+				delete(s.silences, node)
+			}
+			done()
+		}})
+	})
+}
+
+// silentForTooLong is four times as patient each time that a node has joined again without becoming audible here.
+// Only the link between the two is broken then. If that node does die, its other neighbours give it up in the usual time.
 func (s *membership) silentForTooLong(m *catalog.Map, node uint64) bool {
-	silence := time.Duration(s.silences[node]) * watchEvery
+	silence := time.Duration(s.silences[node]) * watchEvery >> (2 * s.givenUp[node])
 	if s.replaceAfter != 0 && silence > s.replaceAfter {
 		return true
 	}
@@ -157,6 +174,6 @@ func (s *membership) resign(deadline time.Duration, done func()) {
 // leadsWithOthers reports whether the node leads a group that another could.
 func (s *membership) leadsWithOthers(m *catalog.Map) bool {
 	return slices.ContainsFunc(s.host.Status(), func(r replica.Status) bool {
-		return r.Leading && slices.ContainsFunc(m.Placement(r.Group).GetReplicas(), func(id uint64) bool { return id != s.self && !s.mesh.Suspect(id) })
+		return r.Leading && slices.ContainsFunc(m.Placement(r.Group).GetReplicas(), func(id uint64) bool { return id != s.self && !s.mesh.Dead(id) })
 	})
 }

@@ -19,7 +19,7 @@ import (
 // that were used last.
 //
 // A change may be found damaged long after it was saved. Whoever needs it then gets an error and
-// tries again later, while gossip fetches the change from a neighbour; see Gossip.tick.
+// tries again later, while the node gets the change from its replica of the catalog, or from a neighbour (Gossip.tick).
 
 // A File says where in the catalog a deployed file is.
 type File struct {
@@ -59,6 +59,8 @@ type fileCache struct {
 	// last is the change that was read last, whose other files are likely to be asked for next.
 	last        *record.Change
 	lastVersion uint64
+	// scrubbed is the version that ScrubNext read last. It belongs to the control loop.
+	scrubbed uint64
 }
 
 type cachedFile struct {
@@ -169,6 +171,22 @@ func (c *LocalCache) Intact() uint64 {
 	}
 	return c.Map().Version()
 }
+
+// ScrubNext reads the next few changes in turn, so that damage is found while sound copies are left.
+func (c *LocalCache) ScrubNext() {
+	const changesAtOnce = 8
+	latest := c.Map().Version()
+	for range min(changesAtOnce, latest) {
+		version := c.recent.scrubbed%latest + 1
+		c.recent.scrubbed = version
+		if len(c.Map().Changes[version-1].Sources) > 0 {
+			c.reader.Post(func() { _, _ = c.Change(version) }) // That notes any damage.
+		}
+	}
+}
+
+// RepairCache passes on again the changes from the first that the node's cache cannot read.
+func (m *StateMachine) RepairCache() { m.announce() }
 
 // repair saves the damaged change again, if it is among those that follow version after.
 func (c *LocalCache) repair(after uint64, changes []*record.Change) {

@@ -33,8 +33,10 @@ func (g *Gossip) CallRoll(nodes []uint64, done func(silent []uint64)) {
 	for _, node := range nodes {
 		delete(g.versions, node)
 	}
-	// Every member has the first version, so any gossip at all counts as an answer.
-	g.await(1, nodes, rollCallTimeout, done)
+	// Every member has the first version, so any gossip at all counts as an answer, unless its sender can store nothing.
+	g.await(1, slices.Clone(nodes), rollCallTimeout, func(silent []uint64) {
+		done(slices.DeleteFunc(slices.Clone(nodes), func(node uint64) bool { return !slices.Contains(silent, node) && !g.Mesh.Stuck(node) }))
+	})
 }
 
 // liveness is what one leader of the catalog has found out about which nodes are alive.

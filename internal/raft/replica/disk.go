@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"errors"
+	"fmt"
+	"io/fs"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -21,7 +24,7 @@ const (
 	measureAfterBytes = 1 << 20
 	// idleAfter is how long after its last write the log counts as idle.
 	idleAfter = 400 * time.Millisecond
-	// stuckAfter is how long a follower's sync may last before its disk counts as full or dead.
+	// stuckAfter is how long a sync may last before its disk counts as full or dead.
 	stuckAfter = 5 * time.Second
 )
 
@@ -58,7 +61,17 @@ func (h *Host) watchFreeSpace() {
 	h.disk.room.Store(math.MaxInt64)
 	h.disk.logWithRoom = h.Log.Bytes()
 	h.syncLoop.Post(h.measureRoom)
-	loop.Every(h.syncLoop, time.Second, h.measureRoom)
+	loop.Every(h.syncLoop, time.Second, func() {
+		h.stopIfFolderIsGone()
+		h.measureRoom()
+	})
+}
+
+// stopIfFolderIsGone runs on the sync loop. Writes to files that have been deleted go on succeeding.
+func (h *Host) stopIfFolderIsGone() {
+	if _, err := h.Store.FS.Stat(h.Dir); errors.Is(err, fs.ErrNotExist) {
+		h.Fatal(fmt.Errorf("the data folder has been emptied; a restart rebuilds this node from the others: %w", err))
+	}
 }
 
 // measureRoom may run on any loop that can wait for the disk.

@@ -117,9 +117,9 @@ type Host struct {
 	load            nodeLoad
 	machine         leadership.Machine
 	agreed          agreedClock
-	// resigned says that the node has been about to stop since resignedAt.
-	resigned   bool
-	resignedAt time.Duration
+	// resigned says that the node is about to stop; see parting.go.
+	resigned         bool
+	answeredFarewell map[uint64]bool
 	// sealing says that its leaders are to seal their groups for an upgrade.
 	sealing bool
 	// logWasReplaced says, until the first Arrangement, that the log is not the one that this node last wrote.
@@ -336,6 +336,7 @@ func (h *Host) tick() {
 			r.comparer.tick()
 		}
 	}
+	h.Mesh.SetStuck(h.writer.failing.Load() > 0 || h.unfinishedSyncTime() > stuckAfter)
 	h.disk.recent.endTick()
 	h.limitSpareLog()
 	h.scrubber.beginPassIfDue()

@@ -1,15 +1,24 @@
 package replica
 
 import (
+	"errors"
+	"fmt"
 	"slices"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/raft/wal"
 )
 
-// maxUnreceipted is how many batches the log may be ahead of its receipts.
-const maxUnreceipted = 4
+const (
+	// maxUnreceipted is how many batches the log may be ahead of its receipts.
+	maxUnreceipted = 4
+	// giveUpDiskAfter is how long a write may go on failing before the node stops. It waits for ever for a disk that is
+	// merely full, since it could not start on that one.
+	giveUpDiskAfter = time.Minute
+)
 
 // A logWriter takes the log's batches through two stages, each on a loop of its own. The first makes a batch durable, and
 // the second writes the receipts of all the batches that the first has done meanwhile. It belongs to the control loop.
@@ -22,6 +31,8 @@ type logWriter struct {
 	lastBegan   time.Duration
 	// batchTime is how long the latest batch took in the first stage.
 	batchTime time.Duration
+	// failing counts the stages whose last attempt has failed. It is shared with their loops.
+	failing atomic.Int32
 }
 
 type begunBatch struct {
@@ -115,14 +126,30 @@ func (w *logWriter) writeReceipts(receipts *wal.Receipts) {
 
 // persist runs write on a loop until it succeeds, and then tells done, on that loop, how long the last attempt took.
 func (w *logWriter) persist(l loop.Loop, write func() error, done func(took time.Duration)) {
+	l.Post(func() { w.attempt(l, write, done, 0) })
+}
+
+func (w *logWriter) attempt(l loop.Loop, write func() error, done func(took time.Duration), failedFor time.Duration) {
 	h := w.host
-	l.Post(func() {
-		began := h.Runtime.Now()
-		if err := write(); err != nil {
-			h.Logger.Error("cannot write the log; trying again", "error", err)
-			l.After(retryDiskAfter, func() { w.persist(l, write, done) })
-			return
+	began := h.Runtime.Now()
+	err := write()
+	if err == nil {
+		if failedFor > 0 {
+			w.failing.Add(-1)
 		}
 		done(h.Runtime.Now() - began)
-	})
+		return
+	}
+	if failedFor == 0 {
+		w.failing.Add(1)
+	}
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		failedFor = 0
+	}
+	if failedFor >= giveUpDiskAfter {
+		h.Fatal(fmt.Errorf("this node has stored nothing for %s, and stops: %w", failedFor, err))
+		return
+	}
+	h.Logger.Error("cannot write the log; trying again", "error", err)
+	l.After(retryDiskAfter, func() { w.attempt(l, write, done, failedFor+retryDiskAfter) })
 }

@@ -11,13 +11,16 @@ import (
 // A node that is told to stop first finds out which of its peers answer. Where one of a group's does and the other
 // does not, it leaves a fence with the first, so that it can return without its mark. See fence.go in package recovery.
 
+// farewell is the nonce of its probes. A peer writes to its log before it answers one, since a dead disk goes unnoticed on an idle node.
+const farewell = 1
+
 // Resign has the node pass on the lead of all its groups, take none again, and offer its fences.
 func (h *Host) Resign() {
 	if h.resigned {
 		return
 	}
 	h.resigned = true
-	h.resignedAt = h.Runtime.Now()
+	h.answeredFarewell = map[uint64]bool{}
 	for _, r := range h.replicas {
 		r.tendPartingFence()
 	}
@@ -30,16 +33,23 @@ func (h *Host) HasParted() bool { return !slices.ContainsFunc(h.replicas, (*Repl
 func (r *Replica) mayOweFence() bool {
 	h := r.host
 	present := slices.DeleteFunc(r.others(), h.missesFarewell)
-	unheard := slices.ContainsFunc(present, func(peer uint64) bool { return !h.heardSinceResigning(peer) })
+	unheard := slices.ContainsFunc(present, func(peer uint64) bool { return !h.answeredFarewell[peer] })
 	return r.mayOfferFence() && (len(present) == 1 || unheard)
 }
 
-func (h *Host) heardSinceResigning(peer uint64) bool {
-	return h.Mesh.Silence(peer) < h.Runtime.Now()-h.resignedAt
+// attendFarewell is both sides' part for a probe that may be a farewell.
+func (h *Host) attendFarewell(from uint64, probe *wire.Probe) {
+	switch {
+	case probe.Nonce != farewell:
+	case !probe.Answer:
+		h.Log.RequestBatch()
+	case h.resigned:
+		h.answeredFarewell[from] = true
+	}
 }
 
 func (h *Host) missesFarewell(peer uint64) bool {
-	return h.resigned && h.Mesh.Suspect(peer)
+	return h.resigned && h.Mesh.Dead(peer)
 }
 
 func (r *Replica) mayOfferFence() bool {
@@ -60,7 +70,7 @@ func (r *Replica) tendPartingFence() {
 		purpose = recovery.OfferFence
 	}
 	for _, peer := range r.others() {
-		h.Mesh.Send(peer, mesh.Probe, mesh.Immediate, &wire.Probe{Group: r.ID, Purpose: wire.Probe_Purpose(purpose)})
+		h.Mesh.Send(peer, mesh.Probe, mesh.Immediate, &wire.Probe{Group: r.ID, Purpose: wire.Probe_Purpose(purpose), Nonce: farewell})
 	}
 }
 

@@ -418,7 +418,7 @@ func (rn *raftNode) updateReplicated() {
 	common := rn.raft.BasicStatus().GetCommit()
 	rn.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		common = min(common, p.Match)
-		if !rn.host.Mesh.Suspect(id) {
+		if !rn.host.Mesh.Dead(id) {
 			rn.replica.replicated = min(rn.replica.replicated, p.Match)
 		}
 	})

@@ -268,7 +268,7 @@ func (h *Host) rebootsAlone() bool { return h.TrustDisks || h.TrustStateDir }
 
 func (r *Replica) contact(peer uint64) recovery.Contact {
 	h := r.host
-	switch silence := h.Mesh.Silence(peer); {
+	switch silence := h.Mesh.Absence(peer); {
 	case h.missesFarewell(peer):
 		return recovery.Absent
 	case silence < inTouchFor && h.Mesh.EverHeard(peer):
@@ -294,6 +294,7 @@ func (r *Replica) receiveProbe(from uint64, probe *wire.Probe) {
 	if !r.lifecycle.logReconciled() || r.isObserver() || probe.Disk > uint32(recovery.Lost) {
 		return
 	}
+	r.host.attendFarewell(from, probe)
 	if !probe.Answer {
 		r.answerProbe(from, probe)
 		r.takeOfferedFence(from, probe)

@@ -78,7 +78,11 @@ func (f *file) reserve(size int) (err error) {
 
 func (f *file) Sync() error {
 	return f.volume.change(syncing, f.name, func() error {
-		f.inode.cheated = f.volume.skipsSyncs && path.Base(path.Dir(f.name)) == "log"
+		ofLog := path.Base(path.Dir(f.name)) == "log"
+		if ofLog && f.volume.space.dead {
+			return syscall.EIO
+		}
+		f.inode.cheated = f.volume.skipsSyncs && ofLog
 		if !f.inode.cheated {
 			f.inode.sync()
 		}

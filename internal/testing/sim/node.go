@@ -42,6 +42,9 @@ type node struct {
 	oldBackup *inode
 	// refuses says that its process is dead while the machine is up, so that it refuses connections.
 	refuses bool
+	// mayStop says that a script expects its engine to give up, and stoppedFor is why that has.
+	mayStop    bool
+	stoppedFor error
 	// outages counts the faults that keep it down.
 	outages int
 	trap    *trap
@@ -111,7 +114,7 @@ func (n *node) boot() {
 	n.disk = nil
 	config := engine.Config{
 		Runtime: p, Network: p, OnWork: p.work, Logger: w.logger.With("at", n.address),
-		Fatal:   func(err error) { w.failf("%s stopped: %v", n, err) },
+		Fatal:   n.onFatal,
 		Disks:   identity.Disks{FS: p.files, Dir: dataDir, MarkFS: p.files, MarkDir: markDir, BootID: n.bootID, TrustDisks: w.trustDisks},
 		Self:    &record.Member{PeerAddress: n.address, HttpAddress: n.address, Machine: n.address, Zone: w.zones[n.address], Cores: w.cores, ClusterVersion: record.ClusterVersion},
 		Backups: backup.OnDisk(w.archive, backupDir), Restore: w.restorePlace(), RestoreAt: w.restoreAt, Schedule: w.schedule,
@@ -135,6 +138,13 @@ func (n *node) boot() {
 	p.backend = gateway.Checked(p.engine)
 	p.listener = p.NewLoop(loop.Control)
 	n.orderFounding()
+}
+
+func (n *node) onFatal(err error) {
+	n.stoppedFor = err
+	if !n.mayStop {
+		n.world.failf("%s stopped: %v", n, err)
+	}
 }
 
 // listFolder looks at another node's disk, as nodes that share a machine can.

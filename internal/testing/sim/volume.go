@@ -52,6 +52,8 @@ type space struct {
 	claims  int
 	// jammed is how many more folders cannot be renamed, for want of room in the one that lists them.
 	jammed int
+	// dead makes each sync of the Raft log fail.
+	dead bool
 }
 
 func (s *space) claim() error {

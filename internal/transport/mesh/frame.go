@@ -69,6 +69,8 @@ type header struct {
 	crowded bool
 	// heldUp asks the receiver to relay through other nodes than the sender; see holdups.go.
 	heldUp bool
+	// stuck says that the sender can store nothing; see Mesh.Dead.
+	stuck bool
 }
 
 // The flags of a header.
@@ -76,6 +78,7 @@ const (
 	asksDirectFlag = 1 << iota
 	crowdedFlag
 	heldUpFlag
+	stuckFlag
 )
 
 const (
@@ -119,6 +122,9 @@ func (h *header) append(b []byte) []byte {
 	if h.heldUp {
 		flags |= heldUpFlag
 	}
+	if h.stuck {
+		flags |= stuckFlag
+	}
 	return append(b, flags)
 }
 
@@ -137,6 +143,7 @@ func parseHeader(frame []byte) (h header, rest []byte, ok bool) {
 	h.asksDirect = flags&asksDirectFlag != 0
 	h.crowded = flags&crowdedFlag != 0
 	h.heldUp = flags&heldUpFlag != 0
+	h.stuck = flags&stuckFlag != 0
 	return h, in.rest, !in.failed
 }
 

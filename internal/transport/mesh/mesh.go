@@ -86,6 +86,7 @@ type Mesh struct {
 	buffers       [][]byte
 	sendImmediate func()
 	nextWarning   time.Duration
+	stuck         bool
 	backup        uint64
 	points        Points
 	startedAt     time.Duration
@@ -200,7 +201,7 @@ func (m *Mesh) finishFrame(frame []byte, p *peer, now time.Duration) []byte {
 		from: m.Self, to: p.id, boot: m.Boot, sent: now,
 		echoBoot: p.boot, echo: p.sent, held: now - p.heardAt,
 		number: p.framesSent, gaps: p.gaps, asksDirect: now < p.directUntil, crowded: now < m.crowdedUntil,
-		heldUp: m.HeldUp() > relayLimit,
+		heldUp: m.HeldUp() > relayLimit, stuck: m.stuck,
 	}
 	frame = append(h.append(frame), p.frame...)
 	if p.frame != nil {

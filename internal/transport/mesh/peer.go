@@ -76,7 +76,9 @@ type peer struct {
 	echoedBy uint64
 	// refused says that its machine has refused a connection since its latest frame.
 	refused bool
-	senders recentSenders
+	// stuckSince is when its frames began to say that it can store nothing, or zero.
+	stuckSince time.Duration
+	senders    recentSenders
 	// answeredAt is how recent its latest answer is; see Delay.
 	answeredAt time.Duration
 	losses     lossShare
@@ -156,6 +158,11 @@ func (m *Mesh) acceptHeader(p *peer, h *header, first *preamble) bool {
 	p.sent = h.sent
 	p.heardAt = now
 	p.refused = false
+	if !h.stuck {
+		p.stuckSince = 0
+	} else if p.stuckSince == 0 {
+		p.stuckSince = now
+	}
 	if h.echoBoot == m.Boot && h.echo <= p.lastSent {
 		p.answeredAt = max(p.answeredAt, h.echo+min(h.held, usualHold))
 		if first != nil {
@@ -185,6 +192,27 @@ func (m *Mesh) Suspect(node uint64) bool {
 		m.activate(p)
 	}
 	return p.overdue(p.queriedAt, suspectAfter)
+}
+
+// SetStuck has this node's frames say whether its disk has stopped taking writes.
+func (m *Mesh) SetStuck(stuck bool) { m.stuck = stuck }
+
+// Stuck reports whether a node, which may be this one, last said that it can store nothing.
+func (m *Mesh) Stuck(node uint64) bool {
+	p := m.peers[node]
+	return node == m.Self && m.stuck || p != nil && p.stuckSince != 0
+}
+
+// Dead reports whether a node is of no use as the holder of a replica, because it is suspect or stuck. One that is
+// only stuck still passes requests on, and reports its trouble.
+func (m *Mesh) Dead(node uint64) bool { return m.Suspect(node) || m.Stuck(node) }
+
+// Absence is like Silence, but also counts the time for which a node has been stuck.
+func (m *Mesh) Absence(node uint64) time.Duration {
+	if p := m.peers[node]; p != nil && p.stuckSince != 0 {
+		return m.Runtime.Now() - p.stuckSince
+	}
+	return m.Silence(node)
 }
 
 // Refused takes the news that nothing listens at an address.
