@@ -67,7 +67,9 @@ type Config struct {
 	Backups, Restore backup.Place
 	// RestoreAt chooses among the backups in Restore; see backup.Choose.
 	RestoreAt time.Time
-	Schedule  points.Schedule
+	// LimitRestoreWait must be set if Restore is; see restore.Config.
+	LimitRestoreWait func(time.Duration) (inTime func() bool)
+	Schedule         points.Schedule
 
 	// Version names the build, for the cluster's status.
 	Version string
@@ -177,7 +179,7 @@ type core struct {
 	rand             *rand.Rand
 	catalog          *catalog.LocalCache
 	past             *identity.Past
-	// origin is nil without Config.Restore.
+	// origin is nil without Config.Restore, and may be once the cluster is loaded.
 	origin *restore.Origin
 	// settled says that the cache has been checked against other nodes since this one started, so
 	// that it can be trusted for starts.
@@ -208,17 +210,22 @@ func Start(config Config) (*Engine, error) {
 		return nil, err
 	}
 	e.marked = stored == record.ClusterVersion
-	var restores string
-	if e.Restore != nil {
-		e.origin, err = restore.Open(e.Restore, e.RestoreAt, e.Self.ClusterVersion, e.Fatal)
-		if err != nil {
-			return nil, err
-		}
-		restores = e.origin.Name
-	}
 	e.catalog, err = catalog.OpenLocalCache(e.FS, e.FS.PathJoin(e.Dir, "catalog"), e.Sizes.FileCache, e.loop, e.Runtime, e.Logger, e.CatalogMarks(e.Self.PeerAddress)...)
 	if err != nil {
 		return nil, err
+	}
+	if e.Restore != nil {
+		e.origin, err = restore.Open(restore.Config{
+			Place: e.Restore, At: e.RestoreAt, LimitWait: e.LimitRestoreWait,
+			Limit: e.Self.ClusterVersion, Logger: e.Logger, Refuse: e.Fatal, Loop: e.loop, Background: e.background,
+		}, e.catalog.Map())
+		if err != nil {
+			return nil, err
+		}
+	}
+	var restores string
+	if e.origin != nil {
+		restores = e.origin.Name
 	}
 	e.past, err = identity.Open(identity.Config{
 		Disks: e.Disks, Loop: e.loop, Background: e.background, Rand: e.rand, Logger: e.Logger, Catalog: e.catalog, Self: e.Self, Restores: restores,
@@ -238,6 +245,10 @@ func Start(config Config) (*Engine, error) {
 				e.member.Store(false)
 				e.Fatal(e.RecordSplitBrain(member))
 			},
+			GivenUp: func() {
+				e.member.Store(false)
+				e.Fatal(e.RecordGivenUp())
+			},
 		})
 		e.catalog.Watch(e.joinIfMember)
 		e.joinIfMember()
@@ -253,7 +264,7 @@ func (e *Engine) foundCluster(cluster uint64, founders []*record.Member, done fu
 		return
 	}
 	e.background.Post(func() {
-		if err := e.origin.Refound(first, cluster, e.Logger, e.Backups); err != nil {
+		if err := e.origin.Refound(first, cluster, e.Backups); err != nil {
 			e.Fatal(err)
 			return
 		}
@@ -335,8 +346,10 @@ func (e *Engine) Close() error {
 // node.
 func (e *Engine) joinIfMember() {
 	m := e.catalog.Map()
-	if err := e.origin.Fill(e.catalog); err != nil {
+	if mustWait, err := e.origin.Fill(e.catalog, e.joinIfMember); err != nil {
 		e.Fatal(err)
+		return
+	} else if mustWait {
 		return
 	}
 	if m.ClusterVersion > e.Self.ClusterVersion {
@@ -395,7 +408,7 @@ func (e *Engine) join(m *catalog.Map) error {
 		Cluster: m.Cluster, Self: e.self, Boot: e.rand.Uint64(),
 		Address: func(node uint64) string { return e.catalog.Map().Member(node).GetPeerAddress() },
 		Overlay: func() mesh.Overlay { return e.catalog.Map().Overlay }, DirectPeers: e.Sizes.DirectPeers,
-		ClocksAreMoved: e.ClocksAreMoved,
+		ClocksAreMoved: e.ClocksAreMoved, Order: e.catalog.Order, Hears: e.bootstrap.Hears,
 	})
 	e.host, err = replica.NewHost(replica.Config{
 		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Rand: e.rand, Logger: e.Logger, Fatal: e.Fatal,

@@ -49,6 +49,18 @@ func (m *Search) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Inventory {
+		i--
+		if m.Inventory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.ByEnd {
 		i--
 		if m.ByEnd {
@@ -626,6 +638,17 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Setbacks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Setbacks))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.Cluster != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Cluster))
+		i--
+		dAtA[i] = 0x21
 	}
 	if m.Change != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Change))
@@ -1651,6 +1674,18 @@ func (m *ReadFeed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.Provenance {
+		i--
+		if m.Provenance {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.ProcessIdPrefix) > 0 {
 		i -= len(m.ProcessIdPrefix)
 		copy(dAtA[i:], m.ProcessIdPrefix)
@@ -1798,6 +1833,9 @@ func (m *Search) SizeVT() (n int) {
 	}
 	if m.ByEnd {
 		n += 2
+	}
+	if m.Inventory {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2004,6 +2042,12 @@ func (m *Progress) SizeVT() (n int) {
 	}
 	if m.Change != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Change))
+	}
+	if m.Cluster != 0 {
+		n += 9
+	}
+	if m.Setbacks != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Setbacks))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2415,6 +2459,9 @@ func (m *ReadFeed) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Provenance {
+		n += 3
+	}
 	if m.Scope != nil {
 		l = m.Scope.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2759,6 +2806,26 @@ func (m *Search) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ByEnd = bool(v != 0)
+		case 56:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inventory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Inventory = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3997,6 +4064,35 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Change |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cluster", wireType)
+			}
+			m.Cluster = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Cluster = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Setbacks", wireType)
+			}
+			m.Setbacks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Setbacks |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6696,6 +6792,26 @@ func (m *ReadFeed) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ProcessIdPrefix = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 56:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Provenance", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Provenance = bool(v != 0)
 		case 250:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Scope", wireType)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -56,7 +57,10 @@ func TestANodeWithADeadDiskIsReplaced(t *testing.T) {
 		dead := w.nodes[2]
 		w.killDisk(dead)
 		starts = append(starts, w.startWaiters()...)
-		w.must(w.eventually(50*time.Second, func() bool { return len(w.groupPeers(dead)) == 0 }), "%s keeps its replicas", dead)
+		isReplaced := func() bool {
+			return !slices.ContainsFunc(w.groups(), func(g group) bool { return slices.Contains(g.nodes, dead) })
+		}
+		w.must(w.eventually(50*time.Second, isReplaced), "%s keeps its replicas", dead)
 		w.mustKeep(starts)
 	})
 }
@@ -84,7 +88,6 @@ func TestANodeThatCanStoreNothingStops(t *testing.T) {
 
 // mustStop waits until a node that may stop has done so, and ends its process.
 func (w *world) mustStop(n *node, within time.Duration, reason string) {
-	w.eventually(within, func() bool { return n.stoppedFor != nil })
-	w.must(strings.Contains(fmt.Sprint(n.stoppedFor), reason), "%s has stopped for %v", n, n.stoppedFor)
-	n.kill()
+	w.eventually(within, func() bool { return n.process == nil })
+	w.must(strings.Contains(fmt.Sprint(n.stoppedBy), reason), "%s has stopped for %v", n, n.stoppedBy)
 }
