@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -133,9 +134,10 @@ type lossOrder struct {
 // dueOrders returns only the catalog's while that has any, since it records the others.
 func dueOrders(ctx context.Context, r *remote, cluster rest.Cluster, gone []uint64) (orders []lossOrder) {
 	stranded := withoutQuorum(cluster, gone)
+	up := nodesUp(ctx, r, cluster, gone)
 	for _, g := range stranded {
-		for _, n := range cluster.Nodes {
-			if slices.Contains(g.Left, n.ID) && n.State != "UNREACHABLE" {
+		for i, n := range cluster.Nodes {
+			if slices.Contains(g.Left, n.ID) && up[i] {
 				orders = append(orders, lossOrder{g.ID, n.Address})
 			}
 		}
@@ -151,4 +153,23 @@ func dueOrders(ctx context.Context, r *remote, cluster rest.Cluster, gone []uint
 		return ofCatalog
 	}
 	return orders
+}
+
+// nodesUp says which of the cluster's nodes can take an order. One that has been left behind
+// on the earlier build of an upgrade is silent to the others, but answers its clients.
+func nodesUp(ctx context.Context, r *remote, cluster rest.Cluster, gone []uint64) []bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*recheckAfter)
+	defer cancel()
+	up := make([]bool, len(cluster.Nodes))
+	groups := allGroups(cluster)
+	var asking sync.WaitGroup
+	for i, n := range cluster.Nodes {
+		up[i] = n.State != "UNREACHABLE"
+		held := slices.IndexFunc(groups, func(g rest.Shard) bool { return slices.Contains(g.Replicas, n.ID) })
+		if !up[i] && held >= 0 && !slices.Contains(gone, n.ID) {
+			asking.Go(func() { up[i] = askReplica(ctx, r, rest.Node{Address: n.Address}, groups[held].ID).Replica != nil })
+		}
+	}
+	asking.Wait()
+	return up
 }

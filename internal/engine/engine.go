@@ -166,6 +166,8 @@ type Engine struct {
 	losses     *losses
 	// upgrader is nil unless the next build is at hand.
 	upgrader *upgrader
+	// lagging says when each node was last heard to run an earlier build.
+	lagging map[uint64]time.Duration
 }
 
 // core is what the parts of an engine have in common: the loops, the node's past and its cache of the catalog,

@@ -32,8 +32,8 @@ type holdings struct {
 	// lastOldGroup is the last group that an earlier run of this node may have heard of. It is
 	// set once the cache of the catalog has settled.
 	lastOldGroup uint64
-	// survivor is set if an operator has left the catalog to this node. It counts before the catalog has recorded that.
-	survivor *record.Survivor
+	// alone has the groups that an operator has left to this node, and that go on before the catalog has recorded that.
+	alone []uint64
 }
 
 // arrange makes the node's replicas those that the latest catalog calls for.
@@ -64,6 +64,14 @@ func (h *holdings) arrange() {
 	h.mesh.HearOfBackup(m.LastBackupStamp)
 	h.host.Arrange(wanted)
 	h.router.ForgetEnded()
+}
+
+// runAlone opens the node's replica of a group again, without peers.
+func (h *holdings) runAlone(group uint64) {
+	if !slices.Contains(h.alone, group) {
+		h.alone = append(h.alone, group)
+		h.arrange()
+	}
 }
 
 // announceDeletions keeps one listener for each held group, and notifies them if m has a new deletion.
@@ -104,10 +112,10 @@ func (h *holdings) describeGroup(m *catalog.Map, p *record.Placement, cacheBytes
 		config.Successor = true
 		config.Inherits = h.handoffs[origin.From]
 	}
+	if slices.Contains(h.alone, p.Id) {
+		g.Replicas = []uint64{h.self}
+	}
 	if m.HoldsCatalog(p.Id) {
-		if h.survivor != nil && h.survivor.Group == p.Id {
-			g.Replicas = []uint64{h.self}
-		}
 		g.Open = h.openCatalog
 		g.Preamble = wire.Marshal(h.gossip.TermStart())
 		return g

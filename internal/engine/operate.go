@@ -147,6 +147,8 @@ func (e *Engine) AcceptLoss(group uint64, gone []uint64, done func(silent []uint
 	e.loop.Post(func() {
 		if e.losses == nil {
 			done(nil, errNoCluster)
+		} else if err := e.finishHandOver(group, gone); err != nil {
+			done(nil, err)
 		} else {
 			e.losses.accept(group, gone, done)
 		}

@@ -17,8 +17,22 @@ func (l *losses) isSurvivor(group *record.Placement, gone []uint64) bool {
 	return len(group.GetReplicas()) > 1 && slices.Equal(left, []uint64{l.self})
 }
 
+func (l *losses) peersIn(group *record.Placement) []uint64 {
+	return slices.DeleteFunc(slices.Clone(group.Replicas), func(node uint64) bool { return node == l.self })
+}
+
+func (l *losses) whyNotAlone(group *record.Placement) error {
+	if peers := l.peersIn(group); slices.ContainsFunc(peers, func(node uint64) bool { return !l.mesh.Suspect(node) }) {
+		return fmt.Errorf("of nodes %v, one still answers: stop it, or leave it out of --gone", peers)
+	}
+	if status := l.statusOf(group.Id); !status.Verified || !status.HasRows {
+		return fmt.Errorf("this replica cannot go on alone yet, since it %s: try again", status.Trouble)
+	}
+	return nil
+}
+
 func (l *losses) goOnAlone(group *record.Placement, gone []uint64, done func(silent []uint64, err error)) {
-	peers := slices.DeleteFunc(slices.Clone(group.Replicas), func(node uint64) bool { return node == l.self })
+	peers := l.peersIn(group)
 	cmd := &record.CatalogCommand{Survivor: &record.Survivor{Group: group.Id, Node: l.self}, GivenUp: gone}
 	tell := func() {
 		l.tell(cmd, func() {
@@ -31,11 +45,9 @@ func (l *losses) goOnAlone(group *record.Placement, gone []uint64, done func(sil
 			})
 		})
 	}
-	switch status := l.statusOf(group.Id); {
-	case slices.ContainsFunc(peers, func(node uint64) bool { return !l.mesh.Suspect(node) }):
-		done(nil, fmt.Errorf("of nodes %v, one still answers: stop it, or leave it out of --gone", peers))
-	case !status.Verified || !status.HasRows:
-		done(nil, fmt.Errorf("this replica cannot go on alone yet, since it %s: try again", status.Trouble))
+	switch err := l.whyNotAlone(group); {
+	case err != nil:
+		done(nil, err)
 	case !l.catalog.Map().HoldsCatalog(group.Id):
 		cmd.Loss = &record.Loss{Id: l.rand.Uint64(), FirstSlot: group.FirstSlot, LastSlot: group.LastSlot}
 		tell()
@@ -45,8 +57,7 @@ func (l *losses) goOnAlone(group *record.Placement, gone []uint64, done func(sil
 				done(nil, err)
 				return
 			}
-			l.holdings.survivor = cmd.Survivor
-			l.holdings.arrange()
+			l.holdings.runAlone(group.Id)
 			tell()
 		})
 	}

@@ -146,6 +146,7 @@ func (e *Engine) receiveUpgradeReport(frame []byte) {
 	switch {
 	case err != nil || !e.member.Load() || report.Cluster != m.Cluster || report.From == e.self || m.Member(report.From) == nil:
 	case report.Version < record.ClusterVersion:
+		e.noteLagging(report.From)
 		e.answerEarlierBuild(report)
 	case e.upgrader != nil:
 		e.upgrader.handOver.Hear(e.runtime.Now(), report)

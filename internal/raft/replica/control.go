@@ -32,11 +32,17 @@ func (rn *raftNode) proposeControlEntry(entry *record.ControlEntry) bool {
 	return true
 }
 
-func (rn *raftNode) tickControlEntries() {
+// proposeUpgradeSeal also runs as a term begins. A survivor that seals its log alone must take no command
+// before that, since its loss has not been recorded.
+func (rn *raftNode) proposeUpgradeSeal() {
 	proposed := &rn.leadership.control
 	if rn.host.sealing && !proposed.seal && !isSealedForUpgrade(rn.replica.controlState) {
 		proposed.seal = rn.proposeControlEntry(&record.ControlEntry{ClusterVersion: nextClusterVersion})
 	}
+}
+
+func (rn *raftNode) tickControlEntries() {
+	rn.proposeUpgradeSeal()
 	rn.proposeBackupBarriers()
 	rn.tickBackup(FullBackups)
 	rn.tickBackup(Points)

@@ -187,6 +187,7 @@ func (rn *raftNode) observe() {
 			preamble: rn.replica.Preamble, proposals: newProposalQueue(now),
 			inheritedCommitWaitEnds: now + (roundingUncertainty+overlappedUncertainty)*time.Millisecond,
 		}
+		rn.proposeUpgradeSeal()
 	}
 }
 
