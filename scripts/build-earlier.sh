@@ -7,8 +7,8 @@
 # Without that history this exits with 3. GOOS, GOARCH and GOFLAGS have their usual meaning.
 set -eu
 if [ $# = 1 ]; then
-	"$0" "$1" b3bf8c92a583739d184d47985873a47dbdf56bf0 millrace-v1
-	exec "$0" "$1" 41c8fb7b86473beb3ff6a0d2f1fee7a962cec6dd millrace-v2
+	"$0" "$1" 63f07a0297ccfce7887ba5bf4676c38faafede7f millrace-v1
+	exec "$0" "$1" 9177a5c37c80bc07c6f8d21cb90c6752f0eb2bed millrace-v2
 fi
 commit=$2
 name=$3
