@@ -10,6 +10,7 @@ import (
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/storage/folder"
+	"github.com/millrace-io/millrace/internal/transport/router"
 )
 
 // ErrHandedOver is what Config.Fatal is given once the data folder belongs to the build of the next cluster version.
@@ -19,6 +20,8 @@ const (
 	nextClusterVersion = record.ClusterVersion + 1
 	// A node reports at each upgradeTick during a hand-over, and once in idleReportEvery while it waits for one.
 	upgradeTick, idleReportEvery = 25 * time.Millisecond, 500 * time.Millisecond
+	// awaitSwitchFor is how long a node stays unready for a hand-over that has not begun, as while a shard is down.
+	awaitSwitchFor = 15 * time.Second
 )
 
 // An upgrader connects a node to package upgrade. It runs only if the next build is at hand.
@@ -26,6 +29,7 @@ type upgrader struct {
 	*Engine
 	handOver   upgrade.HandOver
 	reportedAt time.Duration
+	caughtUpAt time.Duration
 	// acted is the last phase that the replicas have been told of.
 	acted upgrade.Phase
 	// caughtUp says that all the replicas have been ready in this run, and announced that the node has said so.
@@ -48,10 +52,13 @@ func (u *upgrader) tick() {
 	m := u.catalog.Map()
 	if !u.caughtUp && u.surveyor.whyNotReady(u.host.Status()) == "" {
 		u.caughtUp = true
+		u.caughtUpAt = now
 		u.membership.correctListing()
 	}
-	if m.ClusterVersion == nextClusterVersion && len(m.Moves) == 0 {
+	if m.HandsOver() {
 		u.handOver.Begin(now)
+	} else if u.host.Leader(m.Catalog.Id) == u.self && m.Confirmation() != nil {
+		u.confirm(m.Confirmation())
 	}
 	if u.handOver.Phase() == upgrade.Preparing && u.acted == upgrade.Serving {
 		u.Logger.Info("every node has the next build; preparing to hand over")
@@ -74,6 +81,18 @@ func (u *upgrader) tick() {
 	if changeOver && !u.leaving {
 		u.leave()
 	}
+}
+
+// confirm logs a confirmation if every shard can commit an entry.
+func (u *upgrader) confirm(confirmation *record.CatalogCommand) {
+	u.membership.once("upgrade", func(done func()) {
+		u.frontend.awaitLossRepair(0, u.runtime.Now()+router.Timeout, func(down []uint64) {
+			if len(down) > 0 {
+				u.Logger.Warn("the switch to the next cluster version waits for shards that are down", "shards", down)
+			}
+			u.losses.tellUnlessBehind(confirmation, done)(down)
+		})
+	})
 }
 
 // leave marks the folder as the next build's, and stops the node.
@@ -102,7 +121,8 @@ func (u *upgrader) whyNotReady() string {
 		return other.Id != u.self && !other.Gone && other.ClusterVersion < nextClusterVersion
 	}
 	isLast := !u.announced && len(m.Moves) == 0 && !slices.ContainsFunc(m.Members, awaited)
-	if isLast || u.handOver.Phase() == upgrade.Sealing {
+	isNear := m.HandsOver() || !u.caughtUp || u.runtime.Now()-u.caughtUpAt < awaitSwitchFor
+	if isLast && isNear || u.handOver.Phase() == upgrade.Sealing {
 		return fmt.Sprintf("changing over to cluster version %d", nextClusterVersion)
 	}
 	if !u.announced && m.Member(u.self).ClusterVersion < nextClusterVersion {

@@ -39,6 +39,8 @@ type Map struct {
 	ClusterVersion  uint32
 	LastBackup      uint64
 	LastWholeBackup uint64
+	// confirmedVersion is the latest cluster version for which all shards were found fit; see hand_over.go.
+	confirmedVersion uint32
 	// LastBackupStamp is what the shards know LastBackup by; see eras.go.
 	LastBackupStamp uint64
 	// Members are in order of id, from 1, and Shards in order of slot.
@@ -146,6 +148,9 @@ func (m *Map) apply(c *record.Change, version uint64) {
 	}
 	if c.EraReached == m.unreachedEra {
 		m.unreachedEra = 0
+	}
+	if c.ClusterVersion == m.ClusterVersion {
+		m.confirmedVersion = c.ClusterVersion
 	}
 	m.ClusterVersion = max(m.ClusterVersion, c.ClusterVersion)
 	m.LastWholeBackup = max(m.LastWholeBackup, c.WholeBackup)

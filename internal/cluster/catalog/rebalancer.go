@@ -92,8 +92,7 @@ func (r *rebalancer) advance(asked []uint64) {
 // plan returns nil if nothing is to be changed now.
 func (r *rebalancer) plan() *record.Change {
 	membersChanging := r.tick-r.lastChange < quietTicks && r.tick-r.firstChange < maxWaitTicks
-	upgrading := r.current.ClusterVersion > record.ClusterVersion // The hand-over waits until no move is under way.
-	if membersChanging || upgrading || r.planned == r.current.Version() {
+	if membersChanging || r.current.HandsOver() || r.planned == r.current.Version() {
 		return nil
 	}
 	noneBackingOff := true

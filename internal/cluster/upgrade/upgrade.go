@@ -9,7 +9,7 @@
 // The steps:
 //
 //  1. The next build runs this one for as long as the folder needs it. This one tells the catalog that the node knows the
-//     next cluster version. The hand-over is due once all nodes do, and no move is under way.
+//     next cluster version. The hand-over is due once all nodes do, no move is under way, and every shard has just committed an entry.
 //  2. Each node checkpoints its replicas while they still serve, so that little is left for step 3.
 //  3. Each leader logs its seal. A replica applies nothing after that, and checkpoints again.
 //  4. Neighbours tell each other what they have stored, and each changes over when the invariant allows.
