@@ -1,0 +1,121 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/tools/localcluster"
+)
+
+// A doomedCell is three nodes of the last release, of which two are to be lost. If the cluster has another cell, that has the catalog.
+type doomedCell struct {
+	*cluster
+	orders   map[rest.Key]order
+	survivor *localcluster.Node
+	lost     []*localcluster.Node
+	lostIDs  []string
+	// operator is where commands go.
+	operator endpoint
+}
+
+func foundDoomedCell(t *testing.T, nodes int, flags ...string) *doomedCell {
+	c := &doomedCell{cluster: foundWith(t, earlierBuilds(t), nodes, append(flags, "--cores", "1")...)}
+	c.orders = c.endpoint(0).startOrders()
+	c.digests()
+	picture := c.endpoint(0).cluster()
+	for _, n := range c.Nodes {
+		switch id := c.endpoint(n.Index).cluster().Self; {
+		case nodes > 3 && slices.Contains(picture.CatalogReplicas, id):
+			c.operator = c.endpoint(n.Index)
+		case len(c.lost) < 2:
+			c.lost = append(c.lost, n)
+			c.lostIDs = append(c.lostIDs, fmt.Sprint(id))
+		default:
+			c.survivor = n
+		}
+	}
+	if nodes == 3 {
+		c.operator = c.endpoint(c.survivor.Index)
+	}
+	return c
+}
+
+func (c *doomedCell) upgradeAllBut(left ...*localcluster.Node) {
+	for _, n := range c.Nodes {
+		if !slices.Contains(left, n) {
+			c.replace(n, binary, n.Flags...)
+		}
+	}
+}
+
+func (c *doomedCell) lose() {
+	for _, n := range c.lost {
+		n.Pause()
+	}
+	for _, n := range c.lost {
+		n.Kill()
+	}
+}
+
+func (c *doomedCell) requireRecovery() {
+	await(c.t, "the lost nodes are missed", func() bool {
+		return !slices.ContainsFunc(c.operator.cluster().Nodes, func(n rest.Node) bool {
+			return n.State != "UNREACHABLE" && slices.Contains(c.lostIDs, fmt.Sprint(n.ID))
+		})
+	})
+	c.operator.run("recover", "--accept-data-loss", "--gone", strings.Join(c.lostIDs, ","), "--timeout", hangTimeout.String())
+	c.awaitVersion(record.ClusterVersion, c.survivor)
+	c.operator.finishOrders(c.orders)
+}
+
+func TestAnUpgradeDoesNotSwitchWhileAShardHasNoQuorum(t *testing.T) {
+	t.Parallel()
+	for _, nodes := range []int{3, 6} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			c := foundDoomedCell(t, nodes, "--replace-after", "4s")
+			c.upgradeAllBut(c.lost...)
+			c.lose()
+			if nodes > 3 {
+				await(t, "the catalog holds the switch back", func() bool { return c.anyLogHas("waits for shards that are down") })
+			}
+			require.False(t, c.anyLogHas("preparing to hand over"))
+			c.requireRecovery()
+		})
+	}
+}
+
+func TestASurvivorIsRecoveredInTheMiddleOfAnUpgradesSwitch(t *testing.T) {
+	t.Parallel()
+	for _, story := range []struct {
+		nodes   int
+		step    string
+		reboots bool
+	}{
+		{3, "preparing to hand over", false},
+		{3, "sealed for an upgrade", true},
+		{6, "preparing to hand over", true},
+	} {
+		t.Run(fmt.Sprintf("%+v", story), func(t *testing.T) {
+			c := foundDoomedCell(t, story.nodes)
+			c.upgradeAllBut(c.survivor)
+			require.NoError(t, c.survivor.Stop())
+			c.survivor.Binary = binary
+			require.NoError(t, c.survivor.Start())
+			await(t, "a node has logged: "+story.step, func() bool { return c.anyLogHas(story.step) })
+			c.lose()
+			if story.reboots {
+				c.survivor.Kill()
+				require.NoError(t, os.RemoveAll(c.survivor.MarkDir))
+				require.NoError(t, c.survivor.Start())
+			}
+			c.requireRecovery()
+		})
+	}
+}
