@@ -82,10 +82,10 @@ func holdStoredAddresses(t *testing.T) {
 	})
 }
 
-func TestStoredFoldersOfTheLastReleaseOpenWhole(t *testing.T) {
+func TestStoredFoldersOfEveryReleaseOpenWhole(t *testing.T) {
 	t.Parallel()
 	earlierBuilds(t)
-	for name, nodes := range map[string]int{"55b86ba7-killed": 3, "55b86ba7-stopped": 1} {
+	for name, nodes := range map[string]int{"41c8fb7b-killed": 3, "41c8fb7b-stopped": 1, "55b86ba7-killed": 3, "55b86ba7-stopped": 1} {
 		t.Run(name, func(t *testing.T) {
 			holdStoredAddresses(t)
 			dir, stored := unpack(t, name)
@@ -107,9 +107,9 @@ func TestStoredFoldersOfTheLastReleaseOpenWhole(t *testing.T) {
 
 func TestStoredBackupsOfEveryEarlierBuildRestoreWhole(t *testing.T) {
 	t.Parallel()
-	for _, build := range []string{"55b86ba7", "5c48dae", "d6824da"} {
-		t.Run(build, func(t *testing.T) {
-			dir, stored := unpack(t, build+"-backup")
+	for _, name := range []string{"41c8fb7b-point", "41c8fb7b-backup", "55b86ba7-backup", "5c48dae-backup", "d6824da-backup"} {
+		t.Run(name, func(t *testing.T) {
+			dir, stored := unpack(t, name)
 			backup := filepath.Join(dir, "backup")
 			c := launch(t, localcluster.Config{Nodes: 3, Flags: append(stored.clockFlags(t), "--cores", "1", "--restore", backup)})
 			require.Contains(t, c.endpoint(0).run("backup", "verify", backup), "is whole")

@@ -24,7 +24,7 @@ import (
 	"github.com/millrace-io/millrace/internal/tools/localcluster"
 )
 
-var writeStored = flag.String("write-stored", "", "a new fixture to write: COMMIT-backup, COMMIT-killed or COMMIT-stopped")
+var writeStored = flag.String("write-stored", "", "a new fixture to write: COMMIT-backup, COMMIT-point, COMMIT-killed or COMMIT-stopped")
 
 // storedModels are those that every build can run, and laterModels those that d6824da cannot.
 var (
@@ -114,6 +114,8 @@ type scribe struct {
 	endpoint
 	storedRecord
 	oldest bool
+	// early says that the build is from before cluster version 2.
+	early bool
 }
 
 func TestWriteStoredData(t *testing.T) {
@@ -126,19 +128,23 @@ func TestWriteStoredData(t *testing.T) {
 	dir := t.TempDir()
 	backups := t.TempDir()
 	clock := filepath.Join(t.TempDir(), "clock")
+	flags := []string{"--backup-dir", backups, "--test-clock-file", clock}
+	if form == "point" {
+		flags = append(flags, "--backup-every", "1s")
+	}
 	c := launch(t, localcluster.Config{
-		Nodes: map[string]int{"backup": 3, "killed": 3, "stopped": 1}[form], Binary: filepath.Join(filepath.Dir(binary), commit),
-		Flags: []string{"--backup-dir", backups, "--test-clock-file", clock}, Env: []string{"MILLRACE_CORES=1", "GOMAXPROCS=1"},
+		Nodes: map[string]int{"backup": 3, "point": 3, "killed": 3, "stopped": 1}[form], Binary: filepath.Join(filepath.Dir(binary), commit),
+		Flags: flags, Env: []string{"MILLRACE_CORES=1", "GOMAXPROCS=1"},
 		Prepare: func(n *localcluster.Node) error {
 			useStoredAddress(n)
 			return nil
 		},
 	})
-	s := &scribe{endpoint: c.endpoint(0), oldest: commit == "d6824da"}
+	s := &scribe{endpoint: c.endpoint(0), oldest: commit == "d6824da", early: slices.Contains([]string{"d6824da", "5c48dae", "55b86ba7"}, commit)}
 	s.deploy()
 	s.fill("first")
 	s.fillLarge()
-	if form != "backup" {
+	if form == "killed" || form == "stopped" {
 		time.Sleep(25 * time.Second) // So much is in checkpoints, and the rest only in the log.
 	}
 	if form == "killed" {
@@ -151,6 +157,9 @@ func TestWriteStoredData(t *testing.T) {
 		switch form {
 		case "backup":
 			s.must(post(object{}, "/api/v1/backups"))
+		case "point":
+			time.Sleep(1500 * time.Millisecond)
+			c.killAll()
 		case "killed":
 			c.killAll()
 		default:
@@ -158,9 +167,12 @@ func TestWriteStoredData(t *testing.T) {
 		}
 	})
 	s.WrittenAt = time.Now()
-	if form == "backup" {
+	switch form {
+	case "backup":
 		copyBackup(c, backups, filepath.Join(dir, "backup"))
-	} else {
+	case "point":
+		require.NoError(t, os.CopyFS(filepath.Join(dir, "backup"), os.DirFS(backups)))
+	default:
 		for _, n := range c.Nodes {
 			require.NoError(t, os.CopyFS(filepath.Join(dir, n.Name), os.DirFS(n.DataDir)))
 		}
@@ -196,6 +208,9 @@ func (s *scribe) deploy() {
 	s.must(deploymentOf(file{"customs-check.dmn", decisions}))
 	for _, id := range slices.Sorted(maps.Keys(sketches)) {
 		s.must(deployment(string(bpmntest.Sketch(id, sketches[id]))))
+	}
+	if !s.early {
+		s.deployForBacklogs()
 	}
 }
 
@@ -252,6 +267,9 @@ func (s *scribe) fill(name string) {
 		s.begin("listens", nil)
 		s.do(post(nil, "/v2/process-instances/%d/suspension", s.begin("waits", object{"ref": name + "-suspended"})))
 	}
+	if !s.early {
+		s.fillBacklogs(name)
+	}
 }
 
 // fillLarge leaves two instances whose journals are in chunks, with a snapshot and pages.
@@ -274,6 +292,12 @@ func (s *scribe) noteJournals() {
 func (s *scribe) duringBurst(take func()) {
 	ctx, stop := context.WithCancel(s.t.Context())
 	var senders sync.WaitGroup
+	senders.Go(func() {
+		for !s.early && ctx.Err() == nil { // Some of these batch operations are caught running.
+			s.try(batchedOperation("resumption"))
+			s.try(batchedOperation("suspension"))
+		}
+	})
 	for range 12 {
 		senders.Go(func() {
 			for ctx.Err() == nil {
