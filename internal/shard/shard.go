@@ -202,6 +202,7 @@ func (s *Shard) execute(cmd *record.Command) Result {
 		}
 	}
 	s.Turn++
+	s.NoteClockDoubt(cmd.ClockDoubt)
 	serial := s.Meta.Serial
 	var result Result
 	switch {

@@ -1,6 +1,10 @@
 package shardhost
 
-import "time"
+import (
+	"time"
+
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
 
 // clockCheckLasts is how long a receipt vouches for a clockOffset. Either clock may be set at any time.
 const clockCheckLasts = time.Second
@@ -16,6 +20,39 @@ const clockCheckLasts = time.Second
 type clockOffset struct {
 	low, high int64
 	known     bool
+	// The bounds above may be from before a link slowed down and a clock moved. These are the narrowest of the latest
+	// round trips, and of those before them. The latest began when one of the others ended, at turnedAt.
+	latest, earlier offsetBounds
+	turnedAt        int64
+}
+
+type offsetBounds struct{ low, high int64 }
+
+func (b offsetBounds) within(c offsetBounds) offsetBounds {
+	return offsetBounds{max(b.low, c.low), min(b.high, c.high)}
+}
+
+// turnAfter is for how many milliseconds round trips are taken together. So one slow moment causes no doubt.
+const turnAfter = 250
+
+// noteRecent is told of each round trip, with the times of its sending and of its reply.
+func (c *clockOffset) noteRecent(bounds offsetBounds, sentAt, now int64) {
+	if sentAt < c.turnedAt+turnAfter {
+		c.latest = c.latest.within(bounds)
+		return
+	}
+	c.earlier = c.latest
+	c.latest = bounds
+	c.turnedAt = now
+}
+
+// doubt returns by how much outward may be wrong, as far as the recent round trips show. It is zero until there have been two in a row.
+func (c clockOffset) doubt() int64 {
+	if c.earlier == (offsetBounds{}) {
+		return 0
+	}
+	recent := c.latest.within(c.earlier)
+	return max(0, *c.outward()-recent.low, recent.high-*c.outward())
 }
 
 // measure adds the bounds of one round trip. If they contradict those so far, a clock has drifted or jumped, and they replace them.
@@ -24,7 +61,9 @@ func (c *clockOffset) measure(low, high int64) {
 		low = max(low, c.low)
 		high = min(high, c.high)
 	}
-	*c = clockOffset{low, high, true}
+	c.low = low
+	c.high = high
+	c.known = true
 }
 
 func (c clockOffset) clocksMayAgree() bool { return c.low <= 0 && 0 <= c.high }
@@ -47,4 +86,18 @@ func (c clockOffset) inward() (offset, doubt int64) {
 		return 0, c.high
 	}
 	return c.high, 0
+}
+
+// slowLink is the round trip from which a link is worth an entry in the log of an idle shard.
+const slowLink = 10 * time.Millisecond
+
+// pollLinks logs the doubt that the node's slowest link leaves about the clocks, for the sake of shards that have sent nothing here yet.
+func (l *leaderState) pollLinks() {
+	if l.SlowestLink == nil || l.proposingDoubt {
+		return
+	}
+	if roundTrip := l.SlowestLink(); roundTrip >= slowLink && l.shard.LacksClockDoubt(roundTrip.Milliseconds()*3/4, l.env.Now()) {
+		l.proposingDoubt = true
+		l.propose(&record.Command{ClockDoubt: roundTrip.Milliseconds()}, func(bool) { l.proposingDoubt = false })
+	}
 }

@@ -14,6 +14,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/platform/loop"
@@ -86,6 +87,8 @@ type Config struct {
 	Deletions *DeletionListener
 	// OnWork, if set, is told what each entry has cost.
 	OnWork func(flow.Work)
+	// SlowestLink, if set, returns the round trip to the farthest node that this one talks to.
+	SlowestLink func() time.Duration
 	// Successor says that a move created the shard, so it began with its predecessor's rows.
 	Successor bool
 	// Inherits has the leases of the shard's predecessor, and is nil unless that was on this node. Leaves is

@@ -31,7 +31,9 @@ func (s *outboxSender) measureClock(dest *destination, sentAt int64, receipt *re
 	}
 	_, now := s.shardTime()
 	// Each of the times has been cut to a whole millisecond.
-	dest.clock.measure(receipt.Earliest-now-1, receipt.Latest-sentAt)
+	bounds := offsetBounds{receipt.Earliest - now - 1, receipt.Latest - sentAt}
+	dest.clock.measure(bounds.low, bounds.high)
+	dest.clock.noteRecent(bounds, sentAt, now)
 	dest.clockCheckedUntil = s.Runtime.Now() + clockCheckLasts
 	receipt.Earliest = 0
 	receipt.Latest = 0

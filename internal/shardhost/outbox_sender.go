@@ -268,6 +268,7 @@ func (s *outboxSender) transmit(all []inFlightEnvelope) {
 		cmd.Shortcuts = s.shortcutsFor(all)
 		cmd.SentAt, _ = s.shardTime()
 		cmd.ClockOffset = dest.clock.outward()
+		cmd.ClockDoubt = dest.clock.doubt()
 		cmd.ClockUnchecked = s.Runtime.Now() >= dest.clockCheckedUntil
 	}
 	s.Node.Deliver(first.Slot, first.Other.GetBinding(), commandWith(all, cmd), func(receipt *record.Receipt, outcome Outcome) {

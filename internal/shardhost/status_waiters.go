@@ -18,21 +18,31 @@ type statusWaiters struct {
 
 // read returns the answer, or else nil and replies later.
 func (r *statusWaiters) read(req *api.Request, reply replica.Reply) *api.Response {
-	if len(r.waiting) == maxStatusWaiters || !r.shard.IsOnOffer(req.GetGetMessage().MessageKey) {
+	if !r.shard.IsOnOffer(req.GetGetMessage().MessageKey) {
 		return r.shard.Read(req, r.env.Now())
+	}
+	if len(r.waiting) == maxStatusWaiters {
+		return statusUnknown()
 	}
 	r.waiting = append(r.waiting, versionWaiter{req, reply, r.Runtime.Now()})
 	return nil
 }
 
-// review schedules the reads whose offers have been answered, or that have waited for long enough.
+func statusUnknown() *api.Response {
+	return api.Failure(api.Code_UNAVAILABLE, "the message has been offered to an instance whose shard has not answered yet: try again")
+}
+
+// review schedules the reads whose offers have been answered, and refuses those that have waited for long enough.
 func (r *statusWaiters) review() {
 	waiting := r.waiting
 	r.waiting = nil
 	for _, one := range waiting {
-		if r.Runtime.Now()-one.since > readerWait || !r.shard.IsOnOffer(one.req.GetGetMessage().MessageKey) {
+		switch {
+		case !r.shard.IsOnOffer(one.req.GetGetMessage().MessageKey):
 			r.reads.readNow(one.req, one.reply)
-		} else {
+		case r.Runtime.Now()-one.since > readerWait:
+			one.reply(wire.Done(statusUnknown(), nil))
+		default:
 			r.waiting = append(r.waiting, one)
 		}
 	}

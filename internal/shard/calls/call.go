@@ -247,12 +247,13 @@ func (ct *Table) treeSampleKey(child uint64, top process.CallID) rows.Key {
 }
 
 // A caller shows that it has an incident while any instance below it has one. A child reports each change of
-// its HasIncident, and the parent journals a note, which may change its own. A report is no input: nothing
-// waits for it, and it waits for nothing. The parent keeps the serial of each call's latest, and ignores older ones.
+// its HasIncident, and the parent journals a note, which may change its own. A report is no input, and
+// waits for nothing. The reply to the request that caused it waits for it. The parent keeps the serial of each call's latest, and ignores older ones.
 
 func (ct *Table) ReportIncidents(child *instances.Instance) {
 	child.ReportedIncident = child.HasIncident()
-	ct.Outbox.Send(toParent(&record.ChildUpdate{Caller: ct.callOf(child), Child: child.Key, Report: ct.NextSerial(), HasIncident: child.HasIncident()}))
+	report := &record.ChildUpdate{Caller: ct.callOf(child), Child: child.Key, Report: ct.NextSerial(), HasIncident: child.HasIncident()}
+	ct.Outbox.SendFor(state.Cause{Holds: ct.Cause.Holds}, toParent(report))
 }
 
 func (ct *Table) OnIncidentReport(u *record.ChildUpdate) {

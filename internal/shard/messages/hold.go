@@ -38,12 +38,17 @@ import (
 const MaxDelayedAcks = 4 * (MaxFollowing + 1)
 
 // publicationResult returns the reply to a publication.
-func (mb *Mailboxes) publicationResult(b *mailbox, key uint64) state.Result {
+func (mb *Mailboxes) publicationResult(b *mailbox, buffered *record.BufferedMessage) state.Result {
+	key := buffered.Message
 	if b.StartsDue && !mb.ContinueMessageStarts(key) {
 		return state.PutOff
 	}
 	oneTaker := len(b.Consumers) == 1 && b.Consumers[0].OfferedMessage == key && !b.Consumers[0].OfferAwaited && !b.StartsDue
-	return state.Result{Key: key, Hold: key, OneTaker: oneTaker}
+	result := state.Result{Key: key, Hold: key, OneTaker: oneTaker}
+	if buffered.TimeToLive == 0 || buffered.Margin > 0 {
+		result.Linger = mb.Linger(storedAt(buffered), buffered.Margin)
+	}
+	return result
 }
 
 // Delays reports whether the publication of a message waits for some process to take it. unlogged is as in HoldStands.

@@ -135,7 +135,7 @@ func (mb *Mailboxes) encodeMailbox(b *mailbox) []byte {
 	if b.Last != 1 || only == nil || only.Message != b.FirstMessage {
 		return mb.Encode(b)
 	}
-	mb.shortNewest = record.BufferedMessage{Message: only.Message, Fingerprint: only.Fingerprint, ExpiresAt: only.ExpiresAt, TimeToLive: only.TimeToLive, StoredSerial: only.StoredSerial}
+	mb.shortNewest = record.BufferedMessage{Message: only.Message, Fingerprint: only.Fingerprint, ExpiresAt: only.ExpiresAt, TimeToLive: only.TimeToLive, StoredSerial: only.StoredSerial, Margin: only.Margin}
 	mb.short = record.Mailbox{Newest: &mb.shortNewest, Consumers: b.Consumers, StartsDue: b.StartsDue}
 	return mb.Encode(&mb.short)
 }
@@ -219,8 +219,9 @@ func (mb *Mailboxes) Publish(cmd *record.Command, op *api.Publish) state.Result 
 	msg.Momentary = mb.ClockMayStand && op.TimeToLive == 0
 	mb.Rows.Insert(rows.In(rows.TableMessage).Key(key), mb.Encode(msg))
 	mb.Sweeps.At(msg.ExpiresAt+mb.Meta.Settings.DedupWindow, state.SweepMessage, rows.NumberValue(key))
-	mb.enqueue(b, mb.Buffered.New(mb.Turn, record.BufferedMessage{Message: key, Fingerprint: cmd.Fingerprint, MessageId: id}), msg, op.TimeToLive)
-	return mb.publicationResult(b, key)
+	buffered := mb.Buffered.New(mb.Turn, record.BufferedMessage{Message: key, Fingerprint: cmd.Fingerprint, MessageId: id})
+	mb.enqueue(b, buffered, msg, op.TimeToLive)
+	return mb.publicationResult(b, buffered)
 }
 
 // keptAnswer returns the reply to the repeat of a message that has been deleted, and reports whether its id is still known.
@@ -271,9 +272,10 @@ func (mb *Mailboxes) publishAgain(cmd *record.Command, b *mailbox, known *record
 		// A message that a loop has extended has not expired, and keeps its one place in the line.
 		if isPast(msg, mb.expiryOf(b, msg, false), mb.Meta.Now) || !b.hasLoop() {
 			mb.renew(cmd, b, known, msg)
+			known = b.Newest
 		}
 	}
-	return mb.publicationResult(b, known.Message)
+	return mb.publicationResult(b, known)
 }
 
 // awaitAnswer has the publication of a message repeated once a consumer's offer has been answered.
@@ -322,6 +324,9 @@ func (mb *Mailboxes) renew(cmd *record.Command, b *mailbox, known *record.Buffer
 func (mb *Mailboxes) enqueue(b *mailbox, buffered *record.BufferedMessage, msg *record.Message, timeToLive int64) {
 	buffered.ExpiresAt = msg.ExpiresAt
 	buffered.TimeToLive = timeToLive
+	if margin := mb.Margin(); timeToLive < margin && !msg.NeedsReceiver {
+		buffered.Margin = margin
+	}
 	if mb.ClockMayStand {
 		buffered.StoredSerial = mb.NextSerial()
 	}

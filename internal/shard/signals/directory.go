@@ -20,7 +20,7 @@ import (
 )
 
 // Directory broadcasts the signals whose names hash to this shard's slots. It owns
-// rows.TableDirectory, rows.TableBroadcast and rows.TableSignalID.
+// rows.TableDirectory, rows.TableBroadcast, rows.TableSignalID and rows.TableCollector.
 //
 // The problem: a signal must reach every wait for its name, on any shard, but a broadcast must not
 // cost anything on the shards that have none. So the shard of a name keeps its directory: which
@@ -36,8 +36,7 @@ import (
 //  3. Each of those logs the signal and begins a fan-out to its own subscriptions (Fanouts).
 //     From then on the signal cannot be lost there, so the shard confirms the envelope.
 //  4. Each shard sends a FanoutResult when its fan-out and the runs that it caused have ended. The last of these ends the broadcast's hold,
-//     so nothing that is sent after the acknowledgement can overtake a delivery. If all fan-outs end as they begin, the
-//     leader need not wait for that; see delays.
+//     so nothing that is sent after the acknowledgement can overtake a delivery.
 //  5. After the dedup window, a sweep deletes the broadcast.
 //
 // directory.go deals with shards that have split since they registered. admission.go says when a signal is refused.
@@ -155,7 +154,12 @@ func (sd *Directory) Send(slot uint32, op *record.BroadcastRequest, cmd *record.
 	b.Shards = uint32(len(b.Delivering))
 	divide(b, sd.Slots.First) // After a split too, this shard must get its own envelope before the starts.
 	signal := &record.Signal{Key: key, Name: op.Name, RequestId: id, Fingerprint: op.Fingerprint, Costly: b.Charged}
-	sd.Retained.add(retainedAtOrigin, retainedSignal(signal, op.Variables, state.Moment{At: b.At, Serial: sd.NextSerial()}, sd.Cause))
+	if op.Thrower == 0 {
+		b.Margin = sd.Margin()
+	}
+	retained := retainedSignal(signal, op.Variables, state.Moment{At: b.At, Serial: sd.NextSerial()}, sd.Cause)
+	retained.Margin = b.Margin
+	sd.Retained.add(retainedAtOrigin, retained)
 	sd.sendToSpans(b, signal, keys.Range{Last: keys.Slots - 1})
 	sd.Rows.Insert(SignalIDKey(op.Name, id), sd.Encode(&record.Answer{Key: key, Fingerprint: op.Fingerprint}))
 	sd.saveBroadcast(key, b)
@@ -173,7 +177,7 @@ func (sd *Directory) broadcastResult(key uint64, b *record.Broadcast) state.Resu
 	if len(b.Delivering) > 0 {
 		sd.remindAfterLoss(key, b)
 	}
-	return state.Result{Key: key, Hold: key}
+	return state.Result{Key: key, Hold: key, Linger: sd.Linger(b.At, b.Margin)}
 }
 
 // causeOfBroadcast takes a broadcast of format 2, which has no cause, for a late one.
@@ -198,7 +202,7 @@ func (sd *Directory) saveBroadcast(key uint64, b *record.Broadcast) {
 // ForgetBroadcast deletes a signal and leaves its id to keptIDs, unless it has processes left to start.
 func (sd *Directory) ForgetBroadcast(key uint64) bool {
 	b := sd.BroadcastRow(key)
-	if len(b.Unstarted) > 0 {
+	if len(b.Unstarted) > 0 || !sd.forgetCollectors(key) {
 		return false
 	}
 	if !api.IsThrownSignalID(b.RequestId) { // A thrower has said that it will send no repeat.
@@ -275,24 +279,11 @@ func (sd *Directory) OnSignalConfirmed(m *record.Envelope, receipt *record.Recei
 	sd.saveBroadcast(m.Signal.Key, b)
 }
 
-// Delays reports whether a key is that of a signal with deliveries or starts left. Some confirmations that are
-// not in the log yet may show that all its fan-outs have ended.
-//
-// If so, the broadcast can be acknowledged at once. The signal is committed here, and its deliveries on every shard
-// that is owed it, and that is all that an acknowledgement promises. Should the confirmations be lost, the
-// next leader sends the envelopes again, and their receivers recognize them.
-func (sd *Directory) Delays(key uint64, unlogged []*record.Confirmation) bool {
+// Delays reports whether a key is that of a signal with deliveries or starts left. It goes by the row that the
+// signal's status is read from, so the status of an acknowledged signal is complete.
+func (sd *Directory) Delays(key uint64) bool {
 	b := sd.BroadcastRow(key)
-	left := len(b.GetDelivering())
-	if left == 0 || len(unlogged) < left {
-		return left+len(b.GetUnstarted()) > 0
-	}
-	for _, c := range unlogged {
-		if sd.Outbox.Unconfirmed(c.OutboxKey, c.Serial).GetSignal() != nil && outbox.IsSettled(c.Receipt) && !c.Receipt.GetUnfinished() && c.Receipt.GetLoad() == nil {
-			left--
-		}
-	}
-	return left+len(b.Unstarted) > 0
+	return len(b.GetDelivering())+len(b.GetUnstarted()) > 0
 }
 
 // countLogged counts one envelope of a broadcast as logged.

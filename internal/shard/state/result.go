@@ -21,6 +21,8 @@ type Result struct {
 	Unparsed uint64
 	// Hold, if set, must have ended before the result is passed on; see outbox.Holds.
 	Hold uint64
+	// Linger is how many milliseconds must pass before that too; see margin.go.
+	Linger int64
 	// Awaits, if set, is the serial of the one envelope that the hold waits for, until the hold is among Effects.Changed.
 	// If that is an offer, its message must also be taken.
 	Awaits uint64

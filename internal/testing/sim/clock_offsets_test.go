@@ -59,9 +59,12 @@ func (d distantSites) setClocks(ahead time.Duration) {
 	d.leap(time.Millisecond) // After a leap, the nodes put no clock on probation for a jump.
 }
 
+func (d distantSites) events(key uint64) []*api.Event {
+	return d.home.tell(&api.Request{Op: &api.Request_GetJournal{GetJournal: &api.GetJournal{InstanceKey: key}}}).GetJournal().GetEvents()
+}
+
 func (d distantSites) hasEvent(key uint64, eventType string) bool {
-	events := d.home.tell(&api.Request{Op: &api.Request_GetJournal{GetJournal: &api.GetJournal{InstanceKey: key}}}).GetJournal().GetEvents()
-	return slices.ContainsFunc(events, func(e *api.Event) bool { return e.Type == eventType })
+	return slices.ContainsFunc(d.events(key), func(e *api.Event) bool { return e.Type == eventType })
 }
 
 func (d distantSites) instanceKeys() []uint64 {
@@ -177,16 +180,71 @@ func TestAShardThatIsUnsureOfTheTimeDoesNotTakeThatForAnOffset(t *testing.T) {
 	})
 }
 
-// The two shards cannot tell this from good clocks and a message that expired just before its wait.
+// eachHiddenOffset runs a script with clocks that differ by less than the delay of a link, a little after that has slowed down.
+func eachHiddenOffset(t *testing.T, script func(d distantSites)) {
+	t.Parallel()
+	for _, ahead := range []time.Duration{-290 * time.Millisecond, -25 * time.Millisecond, 25 * time.Millisecond, 290 * time.Millisecond} {
+		eachWayToWait(t, ahead.Abs()+5*time.Millisecond, ahead, func(d distantSites) {
+			for range 3 {
+				d.home.tell(startAt("reader", d.boxOn(d.instances), d.boxOn(d.mailboxes)))
+				d.sleep(time.Second)
+			}
+			script(d)
+		})
+	}
+}
+
+func TestASenderWaitsOutAnOffsetThatASlowLinkHides(t *testing.T) {
+	eachHiddenOffset(t, func(d distantSites) {
+		d.must(d.takesOneSentOnSight(), "the message was lost")
+		d.must(!d.takesOneThatExpired(0), "the message was taken after its acknowledgement")
+	})
+}
+
+func TestALateWaitGetsJustTheSignalsSinceItsCauseAlthoughASlowLinkHidesAnOffset(t *testing.T) {
+	eachHiddenOffset(t, func(d distantSites) {
+		name := d.boxOn(d.mailboxes)
+		d.deploy(sketched("hearer", "go: receiveTask; message go =box\nrest: serviceTask; job rest\nhear: boundaryEvent; on rest; non-interrupting; signal "+name+"\nstart -> go -> rest"))
+		key := d.home.tell(startAt("hearer", d.boxOn(d.instances), d.boxOn(d.mailboxes))).Key
+		suspension := func(resume bool) *api.Request {
+			return &api.Request{Op: &api.Request_Suspend{Suspend: &api.Suspend{InstanceKey: key, Resume: resume}}}
+		}
+		broadcast := func() uint64 {
+			return d.post.tell(&api.Request{Op: &api.Request_Broadcast{Broadcast: &api.Broadcast{Name: name}}}).Key
+		}
+		d.home.tell(suspension(false))
+		broadcast()
+		d.home.tell(&api.Request{Op: &api.Request_SendMessage{SendMessage: &api.SendMessage{InstanceKey: key, Name: "go"}}})
+		since := broadcast()
+		d.home.tell(suspension(true))
+		heard := slices.DeleteFunc(d.events(key), func(e *api.Event) bool { return e.Type != record.SignalReceived })
+		d.must(len(heard) == 1 && heard[0].Key == since, "the wait has had %v, and not only signal %d", heard, since)
+	})
+}
+
 func TestALastingDelayDoesNotHideThatAMailboxsClockIsBehind(t *testing.T) {
 	t.Parallel()
-	lost := 0
 	eachWayToWait(t, 300*time.Millisecond, -200*time.Millisecond, func(d distantSites) {
+		d.must(d.takesOneSentOnSight(), "the message was lost at the shards' first contact")
+	})
+}
+
+// No round trip has shown the delay yet. So the two shards cannot tell this from good clocks and a message that expired just before its wait.
+func TestASuddenDelayDoesNotHideThatAMailboxsClockIsBehind(t *testing.T) {
+	t.Parallel()
+	lost := 0
+	eachWayToWait(t, 0, 0, func(d distantSites) {
+		d.must(d.takesOneSentOnSight(), "the message was lost before the fault")
+		d.lag = 300 * time.Millisecond
+		d.setClocks(-200 * time.Millisecond)
+		d.home.setLag(d.post, d.lag)
 		if !d.takesOneSentOnSight() {
 			lost++
 		}
+		d.sleep(2 * time.Second)
+		d.must(d.takesOneSentOnSight(), "the message was lost after the delay had lasted")
 	})
-	knownissue.Expect(t, "slow-link-hides-clock", func(t testing.TB) { require.Zero(t, lost) })
+	knownissue.Expect(t, "sudden-delay-hides-clock", func(t testing.TB) { require.Zero(t, lost) })
 }
 
 // Inputs from different shards are put in order by their times, which are in whole milliseconds.

@@ -36,6 +36,8 @@ type roundTrips struct {
 	average, averagedAt time.Duration
 	// shortest is the least since the last tick, and lastShortest the least in the tick before averagedAt.
 	shortest, lastShortest time.Duration
+	// lasting has the last few values of lastShortest.
+	lasting [lagTicks / 2]time.Duration
 }
 
 func (r *roundTrips) add(took time.Duration) {
@@ -59,6 +61,8 @@ func (r *roundTrips) tick(now time.Duration) {
 	r.average += (mean - r.average) / lagTicks
 	r.averagedAt = now
 	r.lastShortest = r.shortest
+	copy(r.lasting[1:], r.lasting[:])
+	r.lasting[0] = r.shortest
 	r.recentCount = 0
 	r.recentTotal = 0
 }
@@ -108,15 +112,21 @@ func (m *Mesh) RoundTrip(node uint64) (shortest time.Duration, known bool) {
 	return p.roundTrips.lastShortest, true
 }
 
+// SlowestLink returns the longest round trip that any active peer has kept up for half a second. It is safe on any loop.
+func (m *Mesh) SlowestLink() time.Duration { return time.Duration(m.slowestLink.Load()) }
+
 // reviewLag marks the peers that are slow.
 func (m *Mesh) reviewLag(now time.Duration) {
 	var averages []time.Duration
+	var slowest time.Duration
 	for _, p := range m.active {
 		p.roundTrips.tick(now)
 		if p.roundTrips.current(now) {
 			averages = append(averages, p.roundTrips.average)
+			slowest = max(slowest, slices.Min(p.roundTrips.lasting[:]))
 		}
 	}
+	m.slowestLink.Store(int64(slowest))
 	if len(averages) == 0 {
 		return
 	}

@@ -69,6 +69,8 @@ type Mesh struct {
 	handlers [kinds]handler
 	// decodedBytes is what Decode has made and Receive has not yet taken.
 	decodedBytes atomic.Int64
+	// slowestLink is what SlowestLink returns.
+	slowestLink atomic.Int64
 	// earlyBytes is the size of all the peers' early frames.
 	earlyBytes int
 	peers      map[uint64]*peer
