@@ -3,9 +3,11 @@
 package e2e
 
 import (
+	"context"
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
+	"log/slog"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -22,6 +24,7 @@ import (
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 	"github.com/millrace-io/millrace/internal/model/connector"
 	ct "github.com/millrace-io/millrace/internal/model/connector/connectortest"
+	"github.com/millrace-io/millrace/internal/tools/export"
 	"github.com/millrace-io/millrace/internal/tools/localcluster"
 )
 
@@ -38,6 +41,21 @@ type topicRig struct {
 	t     *testing.T
 	nodes *cluster
 	topic string
+}
+
+// subtests returns a function that runs one in parallel, on a new topic with two partitions.
+func (k *kafka) subtests(t *testing.T) func(name string, test func(*testing.T, topicRig)) {
+	topics := 0
+	return func(name string, test func(*testing.T, topicRig)) {
+		topics++
+		topic := fmt.Sprint("t-", topics)
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := topicRig{kafka: k.in(t), t: t, nodes: launch(t, localcluster.Config{Nodes: 1}), topic: topic}
+			c.makeTopic(topic, 2)
+			test(t, c)
+		})
+	}
 }
 
 // put writes to a partition. All records have one timestamp, so that only their topic's id tells them apart.
@@ -102,18 +120,7 @@ func TestKafkaConnectors(t *testing.T) {
 	t.Parallel()
 	k := newKafka(t, launch(t, localcluster.Config{Nodes: 1}).Nodes[0].Host)
 	secureAddress, secrets := k.secure()
-	k.start()
-	topics := 0
-	run := func(name string, test func(*testing.T, topicRig)) {
-		topics++
-		topic := fmt.Sprint("t-", topics)
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := topicRig{kafka: k.in(t), t: t, nodes: launch(t, localcluster.Config{Nodes: 1}), topic: topic}
-			c.makeTopic(topic, 2)
-			test(t, c)
-		})
-	}
+	run := k.start().subtests(t)
 
 	run("a bad record stops its partition alone, until a deployment or a dead-letter topic takes it", func(t *testing.T, c topicRig) {
 		keyed := ct.Fields{"activationCondition": "=value.n > 0", "correlationKeyExpression": "=value.ref"}
@@ -149,9 +156,7 @@ func TestKafkaConnectors(t *testing.T) {
 		h := c.connectors(c.nodes.Cluster).start()
 		c.awaitStarted(1)
 		h.signal(syscall.SIGTERM)
-		offsets := kadm.Offsets{}
-		offsets.Add(kadm.Offset{Topic: c.topic, LeaderEpoch: -1})
-		await(t, "the offset is reset", func() bool { return c.admin.CommitAllOffsets(t.Context(), c.topic, offsets) == nil })
+		c.setOffset(c.topic, 0)
 		c.put(0, `{"n":2}`)
 		h.start()
 		await(t, "both are committed", func() bool { return c.committed(c.topic) == 2 })
@@ -181,8 +186,7 @@ func TestKafkaConnectors(t *testing.T) {
 		h := c.connectors(c.nodes.Cluster).start()
 		await(t, "the end is committed", func() bool { return c.committed(c.topic) == 1 })
 		h.signal(syscall.SIGTERM)
-		_, err := c.admin.UpdatePartitions(t.Context(), 3, c.topic)
-		require.NoError(t, err)
+		c.growTopic(c.topic, 3)
 		c.put(2, `{"n":1}`)
 		h.start()
 		c.awaitStarted(1)
@@ -190,8 +194,7 @@ func TestKafkaConnectors(t *testing.T) {
 
 	run("stopped partitions with long backlogs leave room for the others", func(t *testing.T, c topicRig) {
 		const stopped = 12
-		_, err := c.admin.UpdatePartitions(t.Context(), stopped+1, c.topic)
-		require.NoError(t, err)
+		c.growTopic(c.topic, stopped+1)
 		for partition := range int32(stopped) {
 			c.put(partition, slices.Repeat([]string{strings.Repeat("x", 900_000)}, 5)...)
 		}
@@ -233,6 +236,17 @@ func TestKafkaConnectors(t *testing.T) {
 		require.Contains(t, launch(t, localcluster.Config{Nodes: 1}).endpoint(0).refuses(export...), "use another --topic")
 	})
 
+	run("the export is refused beside a copy with other parts that has only begun", func(t *testing.T, c topicRig) {
+		config := export.Config{Cluster: "c", Workers: 1, Logger: slog.New(slog.DiscardHandler)}
+		config.Read = func(context.Context, string, bool) (rest.Feed, error) {
+			return rest.Feed{}, &rest.Problem{Status: 400, Detail: "it has begun"}
+		}
+		for parts, want := range []string{"it has begun", "is written in 1 parts", "it has begun"} {
+			topic := export.Topic{Name: "begun", Part: parts%2 + 1, Parts: parts%2 + 1, Options: []kgo.Opt{kgo.SeedBrokers(c.Address)}}
+			require.ErrorContains(t, export.Kafka(boundedContext(t), config, topic), want)
+		}
+	})
+
 	for name, note := range map[string]func(topicRig){
 		"may have forgotten its request id": func(c topicRig) { c.leaveNote(time.Now().Add(-25*time.Hour), "") },
 		"has since changed what it starts":  func(c topicRig) { c.leaveNote(time.Now(), "another") },
@@ -269,7 +283,7 @@ func TestKafkaConnectors(t *testing.T) {
 	run("TLS, SASL and the producer", func(t *testing.T, c topicRig) {
 		_, err := c.admin.AlterUserSCRAMs(t.Context(), nil, []kadm.UpsertSCRAM{{User: "kestrel", Mechanism: kadm.ScramSha512, Iterations: 4096, Password: "s3cr3t-word"}})
 		require.NoError(t, err)
-		c.makeTopic("out", 1)
+		c.makeTopic("out", 1) // The broker applies changes in order, so it now has the user too.
 		login := ct.Fields{
 			"topic.bootstrapServers": secureAddress, "authentication.username": "kestrel", "authentication.password": "{{secrets.PASSWORD}}",
 			"additionalProperties": `={"ssl.truststore.certificates": "{{secrets.CA}}"}`,

@@ -51,21 +51,7 @@ func (r *FeedRead) Step() *api.Response {
 	return nil
 }
 
-// setback reports whether the cursor has passed commits that the shard has since lost, and the last one before those.
-// A cursor that the client has made does not say when it dates from.
-func (r *FeedRead) setback() (kept uint64, wentBack bool) {
-	cursor := r.req.Cursor
-	all := r.view.shard.Setbacks()
-	if shared, isEarlier := r.view.shard.SetbacksSharedWith(cursor.Cluster); isEarlier && cursor.Setbacks > shared {
-		// That cluster lost commits after its backup, so the cursor's number may mean another commit than it does here.
-		return min(slices.Min(all[shared:]), cursor.Progress.Change), true
-	}
-	if cursor.Cluster == 0 || int(cursor.Setbacks) >= len(all) {
-		return 0, false
-	}
-	kept = slices.Min(all[cursor.Setbacks:])
-	return kept, cursor.Progress.Change > kept || cursor.Progress.Change == kept && (cursor.Steps > 0 || cursor.Events > 0)
-}
+func (r *FeedRead) setback() (kept uint64, wentBack bool) { return r.view.shard.TookBack(r.req.Cursor) }
 
 // Begun reports whether the read has a page, even if an empty one.
 func (r *FeedRead) Begun() bool { return r.page != nil }
@@ -105,10 +91,26 @@ func (r *FeedRead) begin() {
 	if kept, wentBack := r.setback(); wentBack {
 		r.resumeAfter(kept)
 	}
+	if r.req.Provenance {
+		r.page.Provenance = r.provenance()
+	}
 	if r.page.Next.Progress.Change < state.TrimmedChange() {
 		r.resumeAfter(state.TrimmedChange())
 	}
 	r.end = r.page.Next.Progress.Change + changesPerPage
+}
+
+func (r *FeedRead) provenance() *api.FeedProvenance {
+	p := &api.FeedProvenance{Scope: r.req.Scope}
+	if kept, wentBack := r.setback(); wentBack {
+		p.LastKept = &kept
+	}
+	meta := r.view.shard.Meta
+	if all := r.view.shard.Setbacks(); meta.Generation > 0 && int(meta.SetbacksBeforeRestore) < len(all) {
+		p.BackupCommit = new(slices.Min(all[meta.SetbacksBeforeRestore:]))
+		p.BackupSetbacks = meta.SetbacksBeforeRestore
+	}
+	return p
 }
 
 // resumeAfter moves a cursor whose events are gone.
@@ -172,6 +174,9 @@ func (r *FeedRead) take(c shard.Change, commit uint64) (left uint64) {
 	// The events of an erased instance are meant to be gone, and must not stop a reader.
 	if !v.shard.Visit(c.Instance, func(kept shard.Kept) { left = r.add(kept, c) }) && !v.shard.Erased(c.Instance) {
 		r.page.Lost = true
+	}
+	if p := r.page.Provenance; p != nil && len(p.Commits) < len(r.page.Steps) {
+		p.Commits = append(p.Commits, commit)
 	}
 	return left
 }

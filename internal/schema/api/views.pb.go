@@ -257,7 +257,9 @@ type Search struct {
 	// For instances: the answer has no items, but counts all the runs of their elements. It is whole only if it has no next.
 	Tally bool `protobuf:"varint,11,opt,name=tally,proto3" json:"tally,omitempty"`
 	// For instances: orders them by when they ended, and newest_first goes by that. Those that have not ended come last.
-	ByEnd         bool `protobuf:"varint,12,opt,name=by_end,json=byEnd,proto3" json:"by_end,omitempty"`
+	ByEnd bool `protobuf:"varint,12,opt,name=by_end,json=byEnd,proto3" json:"by_end,omitempty"`
+	// For definitions: the deleted ones are found too, and the answer has digests.
+	Inventory     bool `protobuf:"varint,56,opt,name=inventory,proto3" json:"inventory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +374,13 @@ func (x *Search) GetTally() bool {
 func (x *Search) GetByEnd() bool {
 	if x != nil {
 		return x.ByEnd
+	}
+	return false
+}
+
+func (x *Search) GetInventory() bool {
+	if x != nil {
+		return x.Inventory
 	}
 	return false
 }
@@ -852,10 +861,13 @@ func (x *Gap) GetFrom() *Place {
 
 // Progress says how many of the commits that changed some slots' journals an answer reflects.
 type Progress struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FirstSlot     uint32                 `protobuf:"varint,1,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
-	LastSlot      uint32                 `protobuf:"varint,2,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
-	Change        uint64                 `protobuf:"varint,3,opt,name=change,proto3" json:"change,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	FirstSlot uint32                 `protobuf:"varint,1,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
+	LastSlot  uint32                 `protobuf:"varint,2,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
+	Change    uint64                 `protobuf:"varint,3,opt,name=change,proto3" json:"change,omitempty"`
+	// Set in the position of a shard that has been set back, whose numbers have therefore been used before. They are as in FeedCursor.
+	Cluster       uint64 `protobuf:"fixed64,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Setbacks      uint32 `protobuf:"varint,5,opt,name=setbacks,proto3" json:"setbacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -907,6 +919,20 @@ func (x *Progress) GetLastSlot() uint32 {
 func (x *Progress) GetChange() uint64 {
 	if x != nil {
 		return x.Change
+	}
+	return 0
+}
+
+func (x *Progress) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
+}
+
+func (x *Progress) GetSetbacks() uint32 {
+	if x != nil {
+		return x.Setbacks
 	}
 	return 0
 }
@@ -2000,6 +2026,7 @@ type ReadFeed struct {
 	AcceptLoss bool `protobuf:"varint,3,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
 	// Leaves out the instances of processes whose id does not begin with this.
 	ProcessIdPrefix string `protobuf:"bytes,4,opt,name=process_id_prefix,json=processIdPrefix,proto3" json:"process_id_prefix,omitempty"`
+	Provenance      bool   `protobuf:"varint,56,opt,name=provenance,proto3" json:"provenance,omitempty"`
 	Scope           *Scope `protobuf:"bytes,250,opt,name=scope,proto3" json:"scope,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -2061,6 +2088,13 @@ func (x *ReadFeed) GetProcessIdPrefix() string {
 		return x.ProcessIdPrefix
 	}
 	return ""
+}
+
+func (x *ReadFeed) GetProvenance() bool {
+	if x != nil {
+		return x.Provenance
+	}
+	return false
 }
 
 func (x *ReadFeed) GetScope() *Scope {
@@ -2155,7 +2189,7 @@ var File_millrace_v1_views_proto protoreflect.FileDescriptor
 
 const file_millrace_v1_views_proto_rawDesc = "" +
 	"\n" +
-	"\x17millrace/v1/views.proto\x12\vmillrace.v1\"\xe2\x05\n" +
+	"\x17millrace/v1/views.proto\x12\vmillrace.v1\"\x80\x06\n" +
 	"\x06Search\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.millrace.v1.Search.KindR\x04kind\x126\n" +
 	"\n" +
@@ -2171,7 +2205,8 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\x10without_children\x18\n" +
 	" \x01(\bR\x0fwithoutChildren\x12\x14\n" +
 	"\x05tally\x18\v \x01(\bR\x05tally\x12\x15\n" +
-	"\x06by_end\x18\f \x01(\bR\x05byEnd\"\x98\x02\n" +
+	"\x06by_end\x18\f \x01(\bR\x05byEnd\x12\x1c\n" +
+	"\tinventory\x188 \x01(\bR\tinventory\"\x98\x02\n" +
 	"\x04Kind\x12\r\n" +
 	"\tINSTANCES\x10\x00\x12\r\n" +
 	"\tINCIDENTS\x10\x01\x12\f\n" +
@@ -2242,12 +2277,14 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\n" +
 	"first_slot\x18\x01 \x01(\rR\tfirstSlot\x12\x1b\n" +
 	"\tlast_slot\x18\x02 \x01(\rR\blastSlot\x12&\n" +
-	"\x04from\x18\x03 \x01(\v2\x12.millrace.v1.PlaceR\x04from\"^\n" +
+	"\x04from\x18\x03 \x01(\v2\x12.millrace.v1.PlaceR\x04from\"\x94\x01\n" +
 	"\bProgress\x12\x1d\n" +
 	"\n" +
 	"first_slot\x18\x01 \x01(\rR\tfirstSlot\x12\x1b\n" +
 	"\tlast_slot\x18\x02 \x01(\rR\blastSlot\x12\x16\n" +
-	"\x06change\x18\x03 \x01(\x04R\x06change\"d\n" +
+	"\x06change\x18\x03 \x01(\x04R\x06change\x12\x18\n" +
+	"\acluster\x18\x04 \x01(\x06R\acluster\x12\x1a\n" +
+	"\bsetbacks\x18\x05 \x01(\rR\bsetbacks\"d\n" +
 	"\bCoverage\x121\n" +
 	"\bposition\x18\x01 \x03(\v2\x15.millrace.v1.ProgressR\bposition\x12%\n" +
 	"\x0emissing_shards\x18\x02 \x03(\x04R\rmissingShards\"\xd9\x01\n" +
@@ -2349,13 +2386,16 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\rGetDefinition\x12%\n" +
 	"\x0edefinition_key\x18\x01 \x01(\x04R\rdefinitionKey\x12\x1f\n" +
 	"\vwith_status\x18\x02 \x01(\bR\n" +
-	"withStatus\"\xc9\x01\n" +
+	"withStatus\"\xe9\x01\n" +
 	"\bReadFeed\x12/\n" +
 	"\x06cursor\x18\x01 \x01(\v2\x17.millrace.v1.FeedCursorR\x06cursor\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1f\n" +
 	"\vaccept_loss\x18\x03 \x01(\bR\n" +
 	"acceptLoss\x12*\n" +
-	"\x11process_id_prefix\x18\x04 \x01(\tR\x0fprocessIdPrefix\x12)\n" +
+	"\x11process_id_prefix\x18\x04 \x01(\tR\x0fprocessIdPrefix\x12\x1e\n" +
+	"\n" +
+	"provenance\x188 \x01(\bR\n" +
+	"provenance\x12)\n" +
 	"\x05scope\x18\xfa\x01 \x01(\v2\x12.millrace.v1.ScopeR\x05scope\"\xa3\x01\n" +
 	"\n" +
 	"FeedCursor\x121\n" +
