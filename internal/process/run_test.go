@@ -132,7 +132,7 @@ func TestUnservedInputsLapseJustBeforeTheEnd(t *testing.T) {
 		h, _ := started(t, "reply: receiveTask; message reply k\nstart -> reply", "")
 		h.must(suspend(false))
 		h.must(suspend(true))
-		h.unserved = []Unserved{{"first", "scan"}, {"second", "recall"}}
+		h.unserved = []Unserved{{RequestID: "first", What: "scan"}, {RequestID: "second", What: "recall"}}
 		events := h.must(ending)
 		require.Equal(t, "INPUT_LAPSED name=scan request=first\nINPUT_LAPSED name=recall request=second\n"+last, showEvents(events[len(events)-3:]))
 	}

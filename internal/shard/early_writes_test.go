@@ -123,3 +123,43 @@ func TestASuspendedInstanceQueuesTheResultOfAJobInBackOff(t *testing.T) {
 	c.tell("resume", suspension(key, true))
 	require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State)
 }
+
+func TestAChildThatAnEarlierResultEndsReturnsWhatWasSetSince(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("q", "look: serviceTask; job look\nstart -> look")
+	c.deploy("p", "leg: callActivity; call q\nrest: serviceTask; job rest\nstart -> leg -> rest")
+	key := c.tell("r", start("p", "", nil))
+	job := c.openJobs()["look"]
+	child := c.instanceWith("look")
+	c.tell("suspend", suspension(child, false))
+	c.tell("j", complete(job, numbered(1)))
+	c.tell("set", set(child, numbered(2)))
+	c.tell("resume", suspension(child, true))
+	require.Equal(t, "2", c.variable(key, "n"))
+}
+
+func TestAConditionIsCheckedForEachWriteOfASuspension(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "rest: serviceTask; job rest\nwarm: boundaryEvent; on rest; when =n > 8; non-interrupting\nstart -> rest")
+	key := c.tell("r", start("p", "", numbered(0)))
+	c.tell("suspend", suspension(key, false))
+	for _, n := range []int{9, 10, 4} {
+		c.tell(fmt.Sprint(n), set(key, numbered(n)))
+	}
+	c.tell("resume", suspension(key, true))
+	require.Equal(t, 2, c.countEvents(key, "CONDITION_MET"))
+}
+
+func TestEveryResultOfAWideInstanceIsShownAsLapsed(t *testing.T) {
+	const width = 4200
+	c := newDayLongCluster(t)
+	c.deploy("p", fmt.Sprintf("scan: serviceTask; job scan; each n =for i in 1..%d return i\nstart -> scan", width))
+	key := c.tell("r", start("p", "", nil))
+	jobs := c.jobsOf(key)
+	c.tell("suspend", suspension(key, false))
+	for _, job := range jobs {
+		c.must("j", "", complete(job, nil))
+	}
+	c.tell("cancel", cancel(key))
+	require.Equal(t, width, c.countEvents(key, "INPUT_LAPSED"))
+}

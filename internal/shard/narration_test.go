@@ -138,6 +138,8 @@ func (s *script) gist(m *record.Envelope) string {
 		return text + " waits"
 	case m.Settle != nil:
 		return "is that settled?"
+	case m.Pin != nil:
+		return "pin of " + m.Pin.Name
 	case m.Offer != nil && m.Offer.Message == 0:
 		return "does " + s.names[m.Offer.Subscription.Instance] + " still wait?"
 	case m.Offer != nil:

@@ -52,6 +52,10 @@ func (ib *receiver) passOn(m *record.Envelope, cmd *record.Command) (result Resu
 		result = ib.messageWaits.OnOffer(m)
 	case m.StartedInstanceEnded != nil:
 		ib.mailboxes.OnStartedInstanceEnded(m)
+	case m.Pin != nil:
+		ib.mailboxes.OnPin(m)
+	case messages.IsAboutReferral(m.InstanceQuery):
+		result.Receipt = ib.mailboxes.AnswerAboutReferral(m)
 	case m.InstanceQuery != nil:
 		result.Receipt = ib.instances.AnswerQuery(m.InstanceQuery)
 		if m.InstanceQuery.Reach == nil {
@@ -117,6 +121,8 @@ func (ib *receiver) onConfirmed(m *record.Envelope, receipt *record.Receipt) {
 		ib.directory.ConfirmThrow(m)
 	case m.InstanceQuery != nil && erasure.HasAsked(m.InstanceQuery):
 		ib.eraser.OnQueryConfirmed(m.InstanceQuery, receipt.GetKeptUntil())
+	case messages.IsAboutReferral(m.InstanceQuery):
+		ib.mailboxes.OnReferralReviewed(m.InstanceQuery.Row, receipt.GetKeptUntil())
 	case m.InstanceQuery != nil:
 		ib.keptIDs.OnQueryConfirmed(m.InstanceQuery, receipt)
 	case m.Interest != nil:

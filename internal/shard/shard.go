@@ -110,7 +110,7 @@ func (s *Shard) Reload() {
 		s.Meta.SetbacksBeforeRestore = uint32(len(s.Setbacks()))
 		s.noteSetback(gap)
 	}
-	s.Runner = process.NewRunner(&processHost{s, &s.instances, s.instances.Disk, &s.families, &s.calls, &s.directory})
+	s.Runner = process.NewRunner(&processHost{s, &s.instances, s.instances.Disk, &s.families, &s.directory})
 	s.Meter = rows.NewMeter(s.Runner, Budget)
 	s.Rows.Meter = s.Meter
 }

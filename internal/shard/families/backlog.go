@@ -17,8 +17,9 @@ import (
 // suspended, and the signals that a late wait has missed. It is a lane of the queue while the member is not suspended.
 // So a suspended member does not stop the others, and a resumption moves no row.
 
-// maxUnserved bounds the inputs that an instance's last step shows as lapsed.
-const maxUnserved = 4096
+// maxUnserved bounds the inputs that an instance's last step shows as lapsed one by one, and maxUnservedBytes what it reads for that.
+// That is more results than an instance can have jobs.
+const maxUnserved, maxUnservedBytes = 64 << 10, 256 << 20
 
 // AwaitsResumption reports whether an input goes into the backlog of an instance, which may be nil. An operator's requests do not.
 func AwaitsResumption(i *instances.Instance, in *record.Input) bool {
@@ -185,15 +186,40 @@ func (ft *Table) Unserved(inst *process.Instance) (inputs []process.Unserved) {
 	if ft.Backlog(inst.Key).Bytes == 0 {
 		return nil
 	}
+	size := 0
 	ft.Rows.Scan(backlogOf(inst), backlogOf(inst).End(), func(_, value []byte) bool {
+		size += len(value)
+		if len(inputs) == maxUnserved || size > maxUnservedBytes {
+			inputs = append(inputs, process.Unserved{What: "all later inputs"})
+			return false
+		}
 		if in := rows.Parse[record.Input](value); in.Journalled {
 			id, what, _ := DescribeInput(in)
 			inputs = append(inputs, process.Unserved{RequestID: id, What: what})
+		} else if writes := ft.writesOf(inst, in); writes != nil {
+			inputs = append(inputs, process.Unserved{Writes: writes})
 		}
-		return len(inputs) < maxUnserved
+		return true
 	})
 	ft.openBacklog(inst)
 	return inputs
+}
+
+// Outlook returns the earliest time from which the next waits of a suspended instance can count, and the variables of its first few queued inputs.
+func (ft *Table) Outlook(inst *process.Instance, limit int) (since int64, documents [][]byte) {
+	since = min(inst.SuspendedAt(), cmp.Or(ft.Backlog(inst.Key).Run.GetFrom(), state.Never))
+	size := 0
+	ft.Rows.Scan(backlogOf(inst), backlogOf(inst).End(), func(_, value []byte) bool {
+		in := rows.Parse[record.Input](value)
+		since = min(since, in.Cause.GetFrom())
+		if in.Journalled {
+			_, _, variables := DescribeInput(in)
+			documents = append(documents, variables)
+		}
+		size += len(value)
+		return len(documents) < limit && size < api.MaxInstanceVariables
+	})
+	return since, documents
 }
 
 func IsJobResult(req *api.Request) bool { return EndsJob(req) || req.GetFailJob() != nil }

@@ -122,6 +122,15 @@ func addWrite(in *record.Input, scope uint64, name, value []byte) {
 // IsEarlyWrite reports whether an input, which may be nil, is the turn of an early write.
 func IsEarlyWrite(in *record.Input) bool { return len(in.GetWrites()) > 0 || in.GetWritten() != nil }
 
+// writesOf returns nil unless an input is an early write.
+func (ft *Table) writesOf(inst *process.Instance, in *record.Input) []process.Write {
+	writes := ft.Runner.WritesOf(inst, in.Written)
+	for _, w := range in.Writes {
+		writes = append(writes, process.Write{Scope: w.Scope, Variables: w.Variables})
+	}
+	return writes
+}
+
 // TakeEarlyWrite gives an early write its turn. i may be nil.
 func (ft *Table) TakeEarlyWrite(i *instances.Instance, in *record.Input) {
 	if i == nil || i.State != api.State_ACTIVE {
@@ -138,15 +147,11 @@ func (ft *Table) TakeEarlyWrite(i *instances.Instance, in *record.Input) {
 			later[withValue] = true
 		}
 	}
-	writes := ft.Runner.WritesOf(i.Instance, in.Written)
-	for _, w := range in.Writes {
-		writes = append(writes, process.Write{Scope: w.Scope, Variables: w.Variables})
-	}
 	isLater := func(scope uint64, name, value []byte) bool {
 		_, withValue := hashesOf(scope, name, value)
 		return later[withValue]
 	}
-	if step := ft.Runner.RestoreVariables(i.Instance, process.Cause{Time: ft.Meta.Now}, writes, isLater); step != nil {
+	if step := ft.Runner.RestoreVariables(i.Instance, process.Cause{Time: ft.Meta.Now}, ft.writesOf(i.Instance, in), isLater); step != nil {
 		ft.Instances.Record(i, step)
 	}
 }

@@ -1,0 +1,120 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
+)
+
+// A child's result is queued first. Then come a signal and a message, and then the other thing that the token waits for.
+func TestAWaitCountsFromTheLastThingThatItsTokenHasWaitedFor(t *testing.T) {
+	const leg, job = "leg: callActivity; call q\n", "other: serviceTask; job other\n"
+	const waits = "hear: intermediateCatchEvent; signal s2\ntake: receiveTask; message m k3\n"
+	for name, before := range map[string]string{
+		"a parallel join":   leg + job + "on: parallelGateway\nstart -> leg -> on\nstart -> other -> on\n",
+		"an inclusive join": leg + job + "on: task\nor: inclusiveGateway\nstart -> leg -> or\nstart -> other -> or -> on\n",
+		"a subprocess":      "on: subProcess\n  " + leg + "  " + job + "  on-start -> leg\n  on-start -> other\nstart -> on\n",
+		"a child's end":     "on: callActivity; call both\nstart -> on\n",
+		"the inbox":         leg + "on: receiveTask; message go k1\nstart -> leg -> on\n",
+		"nothing":           job + "on: callActivity; call q\nstart -> on\nstart -> other\n",
+	} {
+		for way, behind := range map[string]string{"its own": waits + "on -> hear\non -> take", "a child's": "next: callActivity; call waits\non -> next"} {
+			for _, step := range []int{0, 1} {
+				t.Run(fmt.Sprint(way, " waits behind ", name, " ", step), func(t *testing.T) {
+					withEitherClock(t, func(t *testing.T, c *cluster) {
+						c.committing = func(r *replica) { r.Runner.Limits = process.Limits{Step: step} }
+						c.deploy("q", "form: serviceTask; job form\nstart -> form")
+						c.deploy("both", leg+job+"start -> leg\nstart -> other")
+						c.deploy("waits", waits+"start -> hear\nstart -> take")
+						c.deploy("p", before+behind)
+						key := c.tell("r", start("p", "", nil))
+						jobs := c.openJobs()
+						child := c.instanceWith("form")
+						c.tell("suspend", suspension(child, false))
+						c.tell("form", complete(jobs["form"], nil))
+						c.tell("g", broadcast("s2", nil))
+						c.tell("m", publish("m", "k3", 0, nil))
+						if name == "the inbox" {
+							c.tell("other", send(key, "go", nil))
+						} else {
+							c.tell("other", complete(jobs["other"], nil))
+						}
+						messages := c.countAllEvents("MESSAGE_RECEIVED")
+						c.tell("resume", suspension(child, true))
+						require.Equal(t, 1, c.countAllEvents("SIGNAL_WAIT_OPENED"))
+						require.Equal(t, name == "nothing", c.countAllEvents("SIGNAL_RECEIVED") > 0)
+						require.Equal(t, name == "nothing", c.countAllEvents("MESSAGE_RECEIVED") > messages)
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestEachRepairedTokenCountsFromItsOwnRepair(t *testing.T) {
+	withEitherClock(t, func(t *testing.T, c *cluster) {
+		c.deploy("p", "rest: serviceTask; job rest\non: task\nhear: intermediateCatchEvent; signal s2\nstart -> rest -> on -> hear")
+		key := c.tell("r", start("p", "", nil))
+		c.tell("suspend", suspension(key, false))
+		c.tell("first", activation(key, "on", ""))
+		c.tell("g", broadcast("s2", nil))
+		c.tell("second", activation(key, "on", ""))
+		c.tell("resume", suspension(key, true))
+		require.Equal(t, 2, c.countEvents(key, "SIGNAL_WAIT_OPENED"))
+		require.Equal(t, 1, c.countEvents(key, "SIGNAL_RECEIVED"))
+	})
+}
+
+func TestTheMessagesInLineForAnInstanceThatEndsStartTheNext(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "on: startEvent; message m\ntake: receiveTask; message m k1\nrecall: boundaryEvent; on take; message r k2\non -> take")
+	for n := range 8 {
+		c.now += 10
+		c.must(fmt.Sprint(n), "", publish("m", "k1", 0, nil))
+	}
+	c.now += 10
+	c.carryMeasured(0)
+	require.Equal(t, 4, c.countAllEvents("INSTANCE_COMPLETED"))
+}
+
+func TestASuspensionThatOutlastsTheDedupWindowLosesNoMessageUnseen(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "work: serviceTask; job work\na: receiveTask; message a =box\nb: receiveTask; message b k3\n"+
+		"make: scriptTask; script other =box\nc: receiveTask; message c =other\nstart -> work -> a -> b -> make -> c")
+	key := c.tell("r", start("p", "", nil))
+	job := c.latestJob(key)
+	c.tell("suspend", suspension(key, false))
+	c.tell("j", complete(job, []byte(`{"box":"k2"}`)))
+	c.tell("a", publish("a", "k2", 0, nil))
+	c.tell("b", publish("b", "k3", 0, nil))
+	c.tell("c", publish("c", "k2", 0, nil))
+	unrelated := c.tell("d", publish("a", "k3", 0, nil))
+	for range 24 * 10 {
+		c.now += hour
+		c.settle()
+	}
+	require.Nil(t, c.messageStatus(unrelated))
+	c.tell("resume", suspension(key, true))
+	took := c.countEvents(key, "MESSAGE_RECEIVED")
+	require.GreaterOrEqual(t, took, 2)
+	require.Equal(t, 3-took, c.countEvents(key, "MESSAGE_MAY_HAVE_BEEN_MISSED"))
+	c.mustLeaveNothing()
+	knownissue.Expect(t, "long-suspension-loses-message", func(t testing.TB) { require.Equal(t, 3, took) })
+}
+
+func TestTheIDOfAReferredMessageLastsAsLongAsItsInstance(t *testing.T) {
+	c := newDayLongCluster(t)
+	first := c.tell("m", publish("m", "", 0, nil))
+	c.deploy("p", "on: startEvent; message m\nrest: serviceTask; job rest\non -> rest")
+	for range 4 {
+		require.Equal(t, first, c.tell("m", publish("m", "", 0, nil)))
+		c.now += 50 * hour
+		c.settle()
+	}
+	require.Len(t, c.allInstances(), 1)
+	c.mustLeaveNothing()
+}
