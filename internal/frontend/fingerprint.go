@@ -16,6 +16,21 @@ import (
 // to tell a repeat from another request that reuses the id. It is stored, so it must stay the same from
 // release to release. It is never zero.
 func fingerprint(req *api.Request) uint64 {
+	if key, _ := req.Target(); key != 0 {
+		return fingerprintIn(nil, req) // A key is in one tenant, and its shard knows which.
+	}
+	return fingerprintIn(req.Scope.GetTenants(), req)
+}
+
+// formerFingerprint returns Command.former_fingerprint.
+func formerFingerprint(req *api.Request) uint64 {
+	if key, _ := req.Target(); key != 0 && len(req.Scope.GetTenants()) > 0 {
+		return fingerprintIn(req.Scope.Tenants, req)
+	}
+	return 0
+}
+
+func fingerprintIn(tenants []string, req *api.Request) uint64 {
 	f := make(fields, 0, 64)
 	switch op := req.Op.(type) {
 	case *api.Request_Start:
@@ -107,10 +122,10 @@ func fingerprint(req *api.Request) uint64 {
 			f = f.text(r.Name).number(xxhash.Sum64(r.Content))
 		}
 	}
-	if user := req.Scope.GetUser(); user != "" { // Only the same caller gets the first answer, and only in the same tenants.
+	if user := req.Scope.GetUser(); user != "" { // Only the same caller gets the first answer.
 		f = f.text(user)
 	}
-	return xxhash.Sum64(f.texts(req.Scope.GetTenants())) | 1
+	return xxhash.Sum64(f.texts(tenants)) | 1
 }
 
 // timeless returns a plan without the dates that its client has worked out from an age, and that a repeat works out anew. The

@@ -3,10 +3,11 @@ package frontend
 import (
 	"testing"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
+	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
 func TestARepeatedBatchOperationIsKnownByItsAgeAndNotByItsDate(t *testing.T) {
@@ -37,10 +38,15 @@ func TestAnAgeDoesNotStandForTheEarliestEndDateOfABatchOperation(t *testing.T) {
 }
 
 func TestARepeatIsKnownWhetherOrNotItNamesItsTenant(t *testing.T) {
-	cancellation := func(scope *api.Scope) uint64 {
-		return fingerprint(&api.Request{Scope: scope, Op: &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: 1}}})
+	cancellation := func(scope *api.Scope) *record.Command {
+		return commandOf(&api.Request{Scope: scope, Op: &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: 1}}})
 	}
-	knownissue.Expect(t, "repeat-names-other-tenants", func(t testing.TB) {
-		require.Equal(t, cancellation(nil), cancellation(api.ScopeOfTenants("acme")))
-	})
+	plain := cancellation(nil)
+	named := cancellation(api.ScopeOfTenants("acme"))
+	require.Equal(t, plain.Fingerprint, named.Fingerprint)
+
+	// Earlier builds have stored these.
+	require.Equal(t, xxhash.Sum64(fields{}.number(5))|1, plain.Fingerprint)
+	require.Equal(t, xxhash.Sum64(fields{}.number(5).text("acme"))|1, named.FormerFingerprint)
+	require.Zero(t, plain.FormerFingerprint)
 }

@@ -200,7 +200,7 @@ func (c *cluster) configure(dedupWindow, retention time.Duration) {
 
 func (c *cluster) deploy(processID, sketch string) {
 	c.deployments++
-	xml := bpmntest.Sketch(processID, sketch)
+	xml := bpmntest.Sketch(api.Bare(processID), sketch)
 	key := c.deployments
 	processes, err := bpmn.Parse("sketch.bpmn", xml)
 	require.NoError(c.t, err)

@@ -6,6 +6,6 @@ The answer was 404, where the contract says 422. Nothing was stored, and a true 
 **Cause.** Erasure keeps the request ids, but not the instance's process, and so not its tenant. A 422 could therefore tell another tenant that the key once existed.
 This applies to every token that does not reach all tenants.
 
-**Still open.** The kept ids would have to name their tenant.
+**Fix.** The kept ids [name their tenant](2027-01-08-request-ids-and-scopes.md). That also mends the same answer for an instance whose retention has ended within the dedup window.
 
-**Test.** `TestAnIDThatIsReusedForAnErasedInstanceIsCalledThatInATenant` in `internal/shard/scope_test.go` is expected to fail.
+**Test.** `TestAnIDThatIsReusedForAnErasedInstanceIsCalledThatInATenant` in `internal/shard/scope_test.go` failed before the fix.

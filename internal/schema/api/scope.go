@@ -34,6 +34,9 @@ func (s *Scope) HasTenant(id string) bool { return s == nil || ListsTenant(s.Ten
 // HasProcess reports whether the scope has all of a process.
 func (s *Scope) HasProcess(id string) bool { return s == nil || s.has(s.Processes, id) }
 
+// HasEveryProcess reports whether the scope has all the processes of its tenants.
+func (s *Scope) HasEveryProcess() bool { return s == nil || slices.Contains(s.Processes, "*") }
+
 // HasJobType reports whether the scope has the jobs of a type, whatever their process.
 func (s *Scope) HasJobType(jobType string) bool {
 	return s == nil || jobType != "" && s.has(s.JobTypes, jobType)

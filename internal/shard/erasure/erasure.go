@@ -44,23 +44,19 @@ func (e *Eraser) Erased(instance uint64) bool { return e.Rows.Get(erasedKey(inst
 
 // Apply answers an Erase request.
 func (e *Eraser) Apply(cmd *record.Command) state.Result {
-	key, noun := cmd.Request.Target()
+	key, _ := cmd.Request.Target()
 	id := cmd.Request.RequestId
 	i := e.Instances.Get(key)
 	hold := outbox.HoldFor(keys.Slot(key), key, id)
-	switch fingerprint := e.Instances.Receipt(i, key, key, id); {
-	case fingerprint == cmd.Fingerprint && !i.IsForeignTo(cmd.Scope):
+	switch isRepeat, refusal := e.Instances.Admit(cmd, i, key, 0); {
+	case isRepeat:
 		return state.Result{Hold: hold}
-	case !e.Instances.InScope(cmd.Scope, i, key):
-		return state.NotFound(noun, key)
-	case fingerprint != 0:
-		return state.Reused(id)
-	case i == nil:
-		return state.NotFound(noun, key)
+	case refusal.Code != api.Code_OK:
+		return refusal
 	case i.State == api.State_ACTIVE:
 		return state.Refuse(api.Code_INVALID_STATE, "instance %d is active: cancel it, and then erase it", key)
 	}
-	e.Instances.FileReceipt(key, id, process.Receipt{Target: key, Fingerprint: cmd.Fingerprint})
+	e.Instances.FileReceipt(i, id, process.Receipt{Target: key, Fingerprint: instances.FingerprintOf(cmd)})
 	e.CausedBy(e.HeldBy(hold), func() { e.Erase(i, e.Meta.Now+e.IdLife()) })
 	return state.Result{Hold: hold}
 }
@@ -89,7 +85,7 @@ func (e *Eraser) deleteJournal(i *instances.Instance, idsEnd int64) {
 		e.ClearAnnex(state.SweepIDs, ids)
 	} else {
 		e.Starts.KeepResult(i)
-		e.Instances.FileReceipts(key, i.Tail())
+		e.Instances.FileReceipts(i, i.Tail())
 		e.Sweeps.At(idsEnd, state.SweepIDs, ids)
 		if i.IsChunked() {
 			e.ClearAnnex(state.SweepAnnex, rows.NumberValue(key))

@@ -119,11 +119,6 @@ func (it *Table) UserTask(key uint64) *api.UserTask {
 	return task
 }
 
-// IsForeignTo reports whether an instance, which may be nil, belongs to a tenant outside a scope. Not even a repeat is then recognised.
-func (i *Instance) IsForeignTo(scope *api.Scope) bool {
-	return scope != nil && i != nil && !scope.HasTenant(api.TenantOf(i.Model.ID))
-}
-
 // InScope reports whether a scope reaches a key of an instance, which may be nil.
 func (it *Table) InScope(scope *api.Scope, i *Instance, key uint64) bool {
 	switch {

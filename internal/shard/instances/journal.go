@@ -295,7 +295,7 @@ func (i *Instance) moveBookmark(stepSize int) {
 func (it *Table) spill(i *Instance, step []byte) {
 	it.Encoded = append(append(binary.BigEndian.AppendUint64(it.Encoded[:0], i.Head.Chunked+1), i.Tail()...), step...)
 	it.Rows.Insert(rows.Annex(i.Key, rows.AnnexChunk).Number(i.Version), it.Encoded)
-	it.FileReceipts(i.Key, it.Encoded[8:])
+	it.FileReceipts(i, it.Encoded[8:])
 	it.Disk.addChunk(i.Key, len(i.Tail())+len(step))
 	i.Head.Chunked = i.Version
 	i.Head.ReplayBytes += uint64(len(i.Tail()) + len(step))
@@ -309,42 +309,6 @@ func (it *Table) spill(i *Instance, step []byte) {
 		i.Head.definition = i.DefinitionKey
 	}
 	i.beginRow(make([]byte, 0, stepRoom))
-}
-
-// FileReceipts gives the request ids in some steps rows of their own, so that they are found once
-// those steps have left the tail.
-func (it *Table) FileReceipts(instance uint64, steps []byte) {
-	for id, receipt := range process.Receipts(instance, steps) {
-		it.FileReceipt(instance, string(id), receipt)
-	}
-}
-
-// FileReceipt gives one request id a row.
-func (it *Table) FileReceipt(instance uint64, requestID string, receipt process.Receipt) {
-	it.Rows.Put(receiptKey(instance, receipt.Target, requestID), rows.NumberValue(receipt.Fingerprint))
-}
-
-func receiptKey(instance, target uint64, requestID string) rows.Key {
-	return rows.Annex(instance, rows.AnnexReceipt).Number(target).Text(requestID)
-}
-
-// Receipt returns the fingerprint of the request that was accepted under a request id, or zero. i is
-// nil if the instance is no longer kept: its request ids can outlast it.
-func (it *Table) Receipt(i *Instance, key, target uint64, requestID string) uint64 {
-	if i != nil {
-		for id, receipt := range process.Receipts(key, i.Tail()) {
-			if receipt.Target == target && string(id) == requestID {
-				return receipt.Fingerprint
-			}
-		}
-		if i.Head.Chunked == 0 {
-			return 0
-		}
-	}
-	if value := it.Rows.Get(receiptKey(key, target, requestID)); value != nil {
-		return rows.Number(value)
-	}
-	return 0
 }
 
 // OfMember returns the key of the instance that a job, element or incident belongs
