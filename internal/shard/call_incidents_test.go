@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -104,7 +105,7 @@ func TestTheConversionMarksTheCallersOfIncidentsThatWereNeverReported(t *testing
 	for _, leaf := range leaves {
 		if r := c.home(leaf); r != c.home(top) {
 			c.toggleIncident(leaf)
-			report := r.outbox()[0]
+			report := slices.DeleteFunc(r.outbox(), func(m *record.Envelope) bool { return m.Child == nil })[0]
 			r.Begin(c.now, c.now)
 			r.parts.outbox.Withdraw(outbox.Key(report))
 			r.Commit()

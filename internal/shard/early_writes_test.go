@@ -1,12 +1,12 @@
 package shard
 
 import (
-	"encoding/json"
 	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/model/variables"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -19,9 +19,7 @@ func activation(instance uint64, element, doc string) *api.Request {
 }
 
 func (c *cluster) variable(instance uint64, name string) string {
-	var all map[string]json.RawMessage
-	require.NoError(c.t, json.Unmarshal(c.describe(instance).Variables, &all))
-	return string(all[name])
+	return string(variables.Get(c.describe(instance).Variables, name))
 }
 
 // Each story is told with and without a suspension around it.

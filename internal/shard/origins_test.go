@@ -118,3 +118,17 @@ func TestTheIDOfAReferredMessageLastsAsLongAsItsInstance(t *testing.T) {
 	require.Len(t, c.allInstances(), 1)
 	c.mustLeaveNothing()
 }
+
+func TestAWaitOnAShardWhoseClockIsBehindDoesNotHideAnOlderClaim(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.shards[0].skew = minute
+	c.deploy("p", "take: receiveTask; message m k2\nstart -> take")
+	older := c.tell("older", start("p", "", nil))
+	c.tell("suspend", suspension(older, false))
+	c.tell("m", publish("m", "k2", 0, nil))
+	c.now += 10
+	c.must("newer", "k3", start("p", "", nil))
+	c.carryMeasured(0)
+	c.tell("resume", suspension(older, true))
+	require.Equal(t, 1, c.countEvents(older, "MESSAGE_RECEIVED"))
+}

@@ -23,20 +23,7 @@ func (c *cluster) carryMeasured(doubt int64) {
 				if !from.ClockMayStand {
 					c.now++
 				}
-				to := c.owner(m.Slot)
-				cmd := c.bound(m)
-				low := to.skew - from.skew - doubt
-				high := to.skew - from.skew + doubt
-				cmd.ClockOffset = &low
-				result := c.commit(to, cmd)[0]
-				if result.Receipt != nil {
-					result.Receipt.ClockOffset = high
-					if low <= 0 && 0 <= high {
-						result.Receipt.ClockOffset = 0
-						result.Receipt.ClockDoubt = high
-					}
-				}
-				if confirmation := to.confirmation(m, result); confirmation != nil {
+				if confirmation := c.deliverMeasured(from, m, doubt); confirmation != nil {
 					c.commit(from, confirmation)
 				}
 			}
@@ -411,4 +398,22 @@ func TestATimerPaysNothingForTheSignalsThatAreRetained(t *testing.T) {
 		return c.commit(c.shards[0], work(512, 0, 0))[0].Cost.Work
 	}
 	require.InEpsilon(t, cost(0), cost(50), 0.005)
+}
+
+// deliverMeasured is deliver for a sender that knows the offset of the clocks to within some doubt.
+func (c *cluster) deliverMeasured(from *replica, m *record.Envelope, doubt int64) *record.Command {
+	to := c.owner(m.Slot)
+	cmd := c.bound(m)
+	low := to.skew - from.skew - doubt
+	high := to.skew - from.skew + doubt
+	cmd.ClockOffset = &low
+	result := c.commit(to, cmd)[0]
+	if result.Receipt != nil {
+		result.Receipt.ClockOffset = high
+		if low <= 0 && 0 <= high {
+			result.Receipt.ClockOffset = 0
+			result.Receipt.ClockDoubt = high
+		}
+	}
+	return to.confirmation(m, result)
 }

@@ -227,7 +227,7 @@ func (mb *Mailboxes) skippedMatch(b *mailbox, consumer *record.Consumer, t *reco
 		return match{}
 	}
 	c := mb.claimOf(b, consumer, t)
-	if len(c.Stays) == 0 && after >= searchedAfter && len(consumer.First.CausedBy) == 0 {
+	if len(c.Stays) == 0 && after >= searchedAfter && len(consumer.First.CausedBy) == 0 && consumer.First.Away == nil && c.Since >= claimedSince(consumer.First) {
 		return match{} // The first subscription may take all that t may.
 	}
 	buffered, msg := mb.Walk(b, after, c, c.wants, func(uint64, int64) {})

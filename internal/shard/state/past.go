@@ -35,6 +35,14 @@ const pastMattersFor = 10 * Second
 // IsEmpty reports whether nothing is in the past.
 func (p Past) IsEmpty() bool { return len(p.Messages)+len(p.Signals) == 0 }
 
+// Record returns a cause that has nothing but the past, or nil if that is empty.
+func (p Past) Record() *record.Cause {
+	if p.IsEmpty() {
+		return nil
+	}
+	return Cause{Past: p}.Record()
+}
+
 // WithMessage adds a message that has no time to live.
 func (p Past) WithMessage(key uint64) Past { return p.Join(Past{Messages: []uint64{key}}) }
 

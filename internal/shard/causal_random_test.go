@@ -1,0 +1,176 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/shard/state"
+)
+
+// A drama has what a trial avoids: several roots and their children on a few shared names, start events, empty keys and thrown
+// signals. Any instance may be suspended and repaired, shards are cut off, and their clocks run and differ.
+//
+// Several outcomes are then allowed, so no plain engine can predict one. A critic follows the journals instead.
+type drama struct {
+	*weather
+	plots map[string]*plot
+	// sent has each request that was stored, by its id.
+	sent map[string]*cue
+	// hadOutage says that some shard has been cut off.
+	hadOutage bool
+}
+
+// A cue is a request or a thrown signal. It took effect at some time within its span.
+type cue struct {
+	*api.Request
+	span
+	input *outsideInput
+}
+
+func newDrama(t testing.TB, seed uint64) *drama {
+	d := &drama{weather: newWeather(t, seed), plots: map[string]*plot{}, sent: map[string]*cue{}}
+	d.runLimit = 0
+	for _, r := range d.shards {
+		r.skew = oneOf[int64](d.weather, 0, 0, 40, -3000)
+	}
+	d.configure(time.Hour, time.Hour)
+	for _, p := range []*plot{
+		randomPlot(d.weather, "leaf", ""), randomPlot(d.weather, "middle", "", "leaf"), randomPlot(d.weather, "root", "", "middle", "leaf"),
+		randomPlot(d.weather, "started", oneOf(d.weather, "signal", "message"), "leaf"),
+	} {
+		d.plots[p.id] = p
+		d.deploy(p.id, p.sketch())
+	}
+	d.perform(start("root", "", nil))
+	d.clockRuns = true
+	return d
+}
+
+// perform sends a request, and waits for its reply unless an outage keeps that back.
+func (d *drama) perform(req *api.Request) {
+	d.now += 2
+	c := &cue{Request: req, span: span{d.now, state.Never}}
+	c.input = d.send(req)
+	d.sent[req.RequestId] = c
+	if d.cutOff == nil {
+		d.awaitReplies()
+	}
+	for n := 0; n < 300 && !d.isAnswered(c.input); n++ {
+		d.blow()
+	}
+	if d.isAnswered(c.input) {
+		c.until = d.now
+	}
+}
+
+func (d *drama) inState(states ...api.State) []uint64 {
+	return slices.DeleteFunc(d.allInstances(), func(key uint64) bool { return !slices.Contains(states, d.describe(key).Summary.State) })
+}
+
+func (d *drama) act() {
+	active := d.inState(api.State_ACTIVE, api.State_SUSPENDED)
+	if len(active) == 0 {
+		d.perform(start("root", "", nil))
+		return
+	}
+	key := oneOf(d.weather, active...)
+	switch n := d.IntN(40); {
+	case n < 1:
+		d.perform(start("root", "", nil))
+	case n < 7:
+		d.perform(broadcast(oneOf(d.weather, plotSignals...), nil))
+	case n < 15:
+		m := oneOf(d.weather, plotMessages...)
+		d.perform(publish(m.name, m.key, oneOf[int64](d.weather, 0, 0, hour), nil))
+	case n < 27:
+		for _, n := range d.Perm(len(active)) {
+			if jobs := slices.DeleteFunc(d.describe(active[n]).Waits, func(w *api.Wait) bool { return w.Kind != "JOB" }); len(jobs) > 0 {
+				d.perform(complete(oneOf(d.weather, jobs...).Key, numbered(len(d.inputs))))
+				break
+			}
+		}
+	case n < 30:
+		d.perform(set(key, numbered(len(d.inputs))))
+	case n < 37:
+		d.perform(suspension(key, d.describe(key).Summary.State == api.State_SUSPENDED))
+	case d.cutOff != nil && n < 39:
+		d.endOutage()
+	case d.cutOff != nil:
+		d.now += 2 * state.Second
+	case n < 39:
+		d.awaitCalm()
+		d.now += state.Second
+	default:
+		d.cutOff = new(oneOf(d.weather, d.shards...).Slots)
+		d.hadOutage = true
+	}
+}
+
+func (d *drama) endOutage() {
+	d.cutOff = nil
+	d.awaitReplies()
+}
+
+func runDrama(t *testing.T, seed uint64) (seen map[string]bool) {
+	d := newDrama(t, seed)
+	defer d.explainFailure()
+	for range 40 {
+		d.act()
+	}
+	d.endOutage()
+	for _, key := range d.inState(api.State_SUSPENDED) {
+		d.perform(suspension(key, true))
+	}
+	d.awaitCalm()
+	seen = newCritic(d).judge()
+	d.committing = nil
+	d.mustLeaveNothing()
+	return seen
+}
+
+func (d *drama) explainFailure() {
+	if !d.t.Failed() {
+		return
+	}
+	for _, p := range d.plots {
+		d.t.Log("process", p.id, p.sketch())
+	}
+	for _, in := range d.inputs {
+		c := d.sent[in.cmd.Request.RequestId]
+		d.t.Log("input", c.span, c.Request, in.result.Code)
+	}
+	for _, key := range d.allInstances() {
+		for _, e := range d.journal(key, 1) {
+			d.t.Log("event", e.Time-d.home(key).skew-epoch, d.processOf(key), key, e.Version, e.Type, e.ElementId, e.Name, e.RequestId)
+		}
+	}
+}
+
+func TestEachInputReachesJustTheWaitsThatItsTimeAllows(t *testing.T) {
+	t.Parallel()
+	for n := range *trials {
+		t.Run(fmt.Sprint(*firstTrial+n), func(t *testing.T) {
+			t.Parallel()
+			runDrama(t, *firstTrial+n)
+		})
+	}
+}
+
+// TestDramasReachEverything keeps the generator honest.
+func TestDramasReachEverything(t *testing.T) {
+	t.Parallel()
+	unseen := []string{
+		"job", "message", "signal", "throw", "timer", "call", "spread", "fork", "subprocess", "started by signal", "started by message",
+		"a signal that came before its wait", "an expired message", "a thrown signal", "a restored write",
+	}
+	for seed := uint64(0); seed < 300 && len(unseen) > 0; seed++ {
+		seen := runDrama(t, seed)
+		unseen = slices.DeleteFunc(unseen, func(what string) bool { return seen[what] })
+	}
+	require.Empty(t, unseen)
+}
