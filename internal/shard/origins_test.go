@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
@@ -71,8 +72,8 @@ func TestEachRepairedTokenCountsFromItsOwnRepair(t *testing.T) {
 
 func TestTheMessagesInLineForAnInstanceThatEndsStartTheNext(t *testing.T) {
 	c := newDayLongCluster(t)
-	c.deploy("p", "on: startEvent; message m\ntake: receiveTask; message m k1\nrecall: boundaryEvent; on take; message r k2\non -> take")
-	for n := range 8 {
+	c.deploy("p", "on: startEvent; message m\ntake: receiveTask; message m k1\nrecall: boundaryEvent; on take; message r k2\nlast: receiveTask; message m k1\non -> take -> last")
+	for n := range 12 {
 		c.now += 10
 		c.must(fmt.Sprint(n), "", publish("m", "k1", 0, nil))
 	}
@@ -131,4 +132,23 @@ func TestAWaitOnAShardWhoseClockIsBehindDoesNotHideAnOlderClaim(t *testing.T) {
 	c.carryMeasured(0)
 	c.tell("resume", suspension(older, true))
 	require.Equal(t, 1, c.countEvents(older, "MESSAGE_RECEIVED"))
+}
+
+func TestALateResultKeepsItsTimeWhileItsCallIsUnconfirmed(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("q", "work: serviceTask; job work\nstart -> work")
+	c.deploy("p", "legs: callActivity; call q; each x =[1]\nhear: intermediateCatchEvent; signal s2\nstart -> legs -> hear")
+	key := c.must("r", "k1", start("p", "", nil))
+	c.deliver(c.home(key).outbox()[0])
+	job := c.openJobs()["work"]
+	child := c.instanceWith("work")
+	for n, req := range []*api.Request{suspension(child, false), complete(job, nil), broadcast("s2", nil), suspension(child, true)} {
+		c.now += 10
+		c.must(fmt.Sprint(n), "", req)
+	}
+	for _, m := range c.home(child).outbox() {
+		c.deliver(m)
+	}
+	c.settle()
+	require.Equal(t, 1, c.countEvents(key, "SIGNAL_RECEIVED"))
 }

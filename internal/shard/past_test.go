@@ -76,12 +76,13 @@ func TestAMessageWithoutAKeyBothStartsAProcessAndReachesAnother(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("waiter", "take: receiveTask; message m =\"\"\nstart -> take")
 	c.deploy("started", "on: startEvent; message m\non -> end")
+	c.tell("first", publish("m", "", 0, nil))
 	for n := range 10 {
 		key := c.tell(fmt.Sprint("r", n), start("waiter", "", nil))
 		c.tell(fmt.Sprint("m", n), publish("m", "", minute, nil))
 		require.Equal(t, 1, c.countEvents(key, "MESSAGE_RECEIVED"))
 	}
-	require.Len(t, c.allInstances(), 20)
+	require.Len(t, c.allInstances(), 21)
 }
 
 func TestAMessageThatEndsTheInstanceOfItsKeyStartsNoOther(t *testing.T) {
@@ -101,7 +102,8 @@ func TestABufferedMessageDoesNotHideTheMessageThatCausedAWait(t *testing.T) {
 		c.deploy("p", "take: receiveTask; message m k2\nmore: receiveTask; message b k3\nleg: callActivity; call q\nstart -> take -> more -> leg")
 		c.tell("r", start("p", "", nil))
 		c.tell("b", publish("b", "k3", hour, nil))
-		c.tell("m", publish("m", "k2", 0, nil))
+		c.must("m", "", publish("m", "k2", 0, nil))
+		c.settle()
 		require.Equal(t, 3, c.countAllEvents("MESSAGE_WAIT_OPENED"))
 		require.Equal(t, 2, c.countAllEvents("MESSAGE_RECEIVED"))
 	})

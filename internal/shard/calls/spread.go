@@ -129,10 +129,12 @@ func (ct *Table) quickResult(call *record.Call) *record.ChildUpdate {
 	return m.Child
 }
 
-// forCall runs some steps on the parent's shard under the holds of one of its calls. That has not got its reply, so its cause still stands.
-func (ct *Table) forCall(call *record.Envelope, steps func()) {
-	c := ct.Outbox.ArrivedWith(call)
+// forCall runs some steps on the parent's shard under the holds of one of its calls. That has not got its reply, so those still stand.
+// news is the envelope whose time and past the steps have.
+func (ct *Table) forCall(call, news *record.Envelope, steps func()) {
+	c := ct.Outbox.ArrivedWith(news)
 	c.Holds = call.Cause.Holds
+	c.Links = call.Cause.Links
 	ct.CausedBy(c, steps)
 }
 
@@ -154,7 +156,7 @@ func (ct *Table) OnCallConfirmed(m *record.Envelope, receipt *record.Receipt) {
 	case m.Call.Cancelled:
 		ct.Eraser.NoteChild(m.Call.Caller.Instance, child)
 	case receipt.Result != nil && len(m.Cause.GetHolds()) > 0:
-		ct.forCall(m, func() { ct.OnChildUpdate(toParent(receipt.Result)) })
+		ct.forCall(m, m, func() { ct.OnChildUpdate(toParent(receipt.Result)) })
 	default:
 		ct.openCaller(m.Call.Caller, child)
 	}
@@ -194,10 +196,13 @@ func (ct *Table) OnChildUpdate(m *record.Envelope) (result state.Result) {
 	}
 	submit := func() { result = ct.submit(parent, parent.Wait(c.Wait), m) }
 	call := ct.pendingCall(c)
-	if len(ct.Cause.Holds) == 0 && len(call.GetCause().GetHolds()) > 0 {
-		ct.forCall(call, submit)
-	} else {
+	switch {
+	case len(ct.Cause.Holds) > 0 || len(call.GetCause().GetHolds()) == 0:
 		submit()
+	case m.Cause == nil: // See quickResult.
+		ct.forCall(call, call, submit)
+	default:
+		ct.forCall(call, m, submit)
 	}
 	// The child's shard is going to forget the call, so that must never be sent again.
 	if call != nil {
