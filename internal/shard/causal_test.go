@@ -36,6 +36,8 @@ func (l lineage) and(other lineage) lineage {
 type critic struct {
 	*drama
 	journals map[uint64][]*api.Event
+	// causedUntil has the end of the span of what led to each thrown signal. A reply may be held for its consequences until then.
+	causedUntil map[string]int64
 	// waits are judged at the end, when the spans of the thrown signals are known.
 	waits []judgedWait
 	seen  map[string]bool
@@ -50,7 +52,7 @@ type judgedWait struct {
 }
 
 func newCritic(d *drama) *critic {
-	c := &critic{drama: d, journals: map[uint64][]*api.Event{}, seen: map[string]bool{}}
+	c := &critic{drama: d, journals: map[uint64][]*api.Event{}, causedUntil: map[string]int64{}, seen: map[string]bool{}}
 	for _, key := range d.allInstances() {
 		c.journals[key] = d.journal(key, 1)
 	}
@@ -105,24 +107,23 @@ func (c *critic) followStep(root, key uint64, s plotStep, before lineage) (l lin
 	switch {
 	case s.kind == "throw":
 		id := api.ThrownSignalID(key, end.Version)
-		c.thrown(id, s.name).from = l.from
+		c.sent[id] = &cue{Request: broadcast(s.name, nil), span: span{l.from, state.Never}, input: new(outsideInput)}
+		c.causedUntil[id] = l.until
 		return l, true
 	case end == nil:
 		return l, false
+	case s.kind == "job": // This and a timer are new inputs. What led to them can come again only while it is unacknowledged.
+		return c.after(lineage{span: l.span}, end.RequestId), true
 	case s.kind == "timer":
+		l.ids = nil
 		fired := end.Time - c.home(key).skew
 		return l.and(lineage{span: span{c.eventsAt(key, s, "TIMER_SCHEDULED")[0].DueAt - c.home(key).skew, fired}}), true
 	case api.IsThrownSignalID(end.RequestId):
 		// It counts from its own cause or from its arrival, depending on whether a reply was held for it.
 		c.seen["a thrown signal"] = true
-		return l.and(lineage{span{until: end.Time - c.home(key).skew}, []string{end.RequestId}}), true
+		return l.and(lineage{span{until: max(end.Time-c.home(key).skew, c.causedUntil[end.RequestId])}, []string{end.RequestId}}), true
 	}
 	return c.after(l, end.RequestId), true
-}
-
-func (c *critic) thrown(id, name string) *cue {
-	c.sent[id] = &cue{Request: broadcast(name, nil), span: span{until: state.Never}, input: new(outsideInput)}
-	return c.sent[id]
 }
 
 // cuesFor returns the ids of the stored inputs that a step is for.
@@ -207,7 +208,7 @@ func (c *critic) judgeVariable(key uint64) {
 }
 
 // judgeStarts follows the instances that events have started. A correlation key has one at a time, so each is like a wait behind the last.
-func (c *critic) judgeStarts(p *plot, started []uint64) {
+func (c *critic) judgeStarts(p *plot, started []uint64) (complaints []string) {
 	var free lineage
 	isFree := true
 	for _, key := range started {
@@ -225,23 +226,35 @@ func (c *critic) judgeStarts(p *plot, started []uint64) {
 	for _, id := range c.cuesFor(p.start) {
 		cue := c.sent[id]
 		isOwed := isFree && (free.isBefore(cue.span) || cue.GetPublish().GetTimeToLive() > 0)
-		require.False(c.t, isOwed && len(c.takersOf(id, p.id)) == 0, "%s has started nothing", id)
+		if isOwed && len(c.takersOf(id, p.id)) == 0 {
+			complaints = append(complaints, id+" has started nothing")
+		}
 	}
+	return complaints
 }
 
 // judge returns what has happened in the drama.
 func (c *critic) judge() map[string]bool {
-	var started []uint64
+	var roots, started []uint64
 	for _, key := range slices.SortedFunc(maps.Keys(c.journals), func(a, b uint64) int { return cmp.Compare(keys.Age(a), keys.Age(b)) }) {
 		switch c.processOf(key) {
 		case "root":
-			c.follow(key, key, c.plots["root"].steps, c.after(lineage{}, c.journals[key][0].RequestId))
+			roots = append(roots, key)
 		case "started":
 			started = append(started, key)
 		}
 		c.judgeVariable(key)
 	}
-	c.judgeStarts(c.plots["started"], started)
+	var complaints []string
+	for known := map[string]int64(nil); known == nil || !maps.Equal(known, c.causedUntil); { // A taker may be followed before its thrower.
+		known = maps.Clone(c.causedUntil)
+		c.waits = nil
+		for _, key := range roots {
+			c.follow(key, key, c.plots["root"].steps, c.after(lineage{}, c.journals[key][0].RequestId))
+		}
+		complaints = c.judgeStarts(c.plots["started"], started)
+	}
+	require.Empty(c.t, complaints)
 	for _, w := range c.waits {
 		c.judgeWait(w)
 	}

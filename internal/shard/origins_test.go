@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/process"
-	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
@@ -136,19 +135,22 @@ func TestAWaitOnAShardWhoseClockIsBehindDoesNotHideAnOlderClaim(t *testing.T) {
 
 func TestALateResultKeepsItsTimeWhileItsCallIsUnconfirmed(t *testing.T) {
 	c := newDayLongCluster(t)
-	c.deploy("q", "work: serviceTask; job work\nstart -> work")
+	c.deploy("q", "nap: intermediateCatchEvent; duration PT1S\nstart -> nap")
 	c.deploy("p", "legs: callActivity; call q; each x =[1]\nhear: intermediateCatchEvent; signal s2\nstart -> legs -> hear")
-	key := c.must("r", "k1", start("p", "", nil))
-	c.deliver(c.home(key).outbox()[0])
-	job := c.openJobs()["work"]
-	child := c.instanceWith("work")
-	for n, req := range []*api.Request{suspension(child, false), complete(job, nil), broadcast("s2", nil), suspension(child, true)} {
+	for n := range 6 {
+		key := c.must(fmt.Sprint(n), "k1", start("p", "", nil))
+		call := c.home(key).outbox()[0]
+		c.deliver(call)
+		c.now += minute
+		c.workOff()
 		c.now += 10
-		c.must(fmt.Sprint(n), "", req)
+		c.must(fmt.Sprint(n), "", broadcast("s2", nil))
+		c.settleWithout(c.owner(call.Slot))
+		c.now += 10
+		for _, m := range c.owner(call.Slot).outbox() {
+			c.deliver(m)
+		}
+		c.settle()
+		require.Equal(t, 1, c.countEvents(key, "SIGNAL_RECEIVED"))
 	}
-	for _, m := range c.home(child).outbox() {
-		c.deliver(m)
-	}
-	c.settle()
-	require.Equal(t, 1, c.countEvents(key, "SIGNAL_RECEIVED"))
 }

@@ -169,5 +169,10 @@ func (s *Shard) withVariables(m *record.Envelope) *record.Envelope {
 // unlogged has confirmations of the hold's envelopes that are on their way into the log. They count already,
 // since their receipts stay true, and that saves the reply a commit.
 func (s *Shard) HoldStands(name uint64, unlogged ...*record.Confirmation) bool {
-	return s.holds.Counts(name, unlogged...) || outbox.IsOfDelivery(name) && (s.mailboxes.Delays(name, unlogged) || s.directory.Delays(name))
+	return s.holds.Counts(name, unlogged...) || outbox.IsOfDelivery(name) && (s.mailboxes.Delays(name, unlogged) || s.directory.Delays(name, unlogged))
+}
+
+// SignalMayLag is signals.Directory.MayLag.
+func (s *Shard) SignalMayLag(key uint64, hasUnlogged bool) bool {
+	return s.directory.MayLag(key, hasUnlogged)
 }

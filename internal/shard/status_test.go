@@ -29,16 +29,6 @@ func TestASignalCountsEveryInstanceThatCollectsItOnce(t *testing.T) {
 	c.mustLeaveNothing()
 }
 
-func TestASignalIsNotAcknowledgedBeforeItsStatusIsComplete(t *testing.T) {
-	c := newDayLongCluster(t)
-	c.deploy("p", "hear: intermediateCatchEvent; signal s2\nstart -> hear")
-	c.tell("r", start("p", "", nil))
-	signal := c.must("g", "", broadcast("s2", nil))
-	unlogged := c.deliver(c.home(signal).outbox()[0]).Confirmations
-	require.False(t, c.signalStatus(signal).Complete)
-	require.True(t, c.home(signal).HoldStands(signal, unlogged...))
-}
-
 func TestAChildsIncidentIsAcknowledgedOnceItsParentShowsIt(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("q", "work: serviceTask; job work\nstart -> work")

@@ -65,7 +65,7 @@ func newLeaderState(s *Host) *leaderState {
 	l.versionWaiters = &versionWaiters{leaderState: l}
 	l.reads = newReadScheduler(l)
 	l.endWaiters = &endWaiters{leaderState: l, waiting: map[uint64][]endWaiter{}}
-	l.statusWaiters = &statusWaiters{leaderState: l}
+	l.statusWaiters = &statusWaiters{leaderState: l, inherited: l.shard.Meta.Block}
 	l.census = &queueCensus{leader: l, counts: map[string]*queueCount{}}
 	l.readAhead = newReadAhead(l)
 	l.batches = &batchRunner{leader: l}

@@ -105,7 +105,7 @@ func (r *readScheduler) ask(req *api.Request, reply replica.Reply) {
 		r.readFeed(op.ReadFeed, reply)
 	case *api.Request_GetView:
 		r.readObject(req, reply, func() *api.Response { return r.versionWaiters.read(req, reply) })
-	case *api.Request_GetMessage:
+	case *api.Request_GetMessage, *api.Request_GetSignal:
 		r.readObject(req, reply, func() *api.Response { return r.statusWaiters.read(req, reply) })
 	default:
 		if req.GetGetInstance().GetAwait() != nil {

@@ -3,6 +3,7 @@ package shardhost
 import (
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 )
 
@@ -11,14 +12,26 @@ const maxStatusWaiters = 1024
 
 // statusWaiters delays the read of a message's status while the message is on offer. A publication is acknowledged by the
 // taker's receipt, a commit before the mailbox records the delivery. Its sender must not read it as buffered then.
+// The same goes for a signal, which is acknowledged by the receipts of the shards that have delivered it.
 type statusWaiters struct {
 	*leaderState
 	waiting []versionWaiter
+	// inherited is the last block of keys from before this term.
+	inherited uint64
+}
+
+// mayLag reports whether the status that a request reads may be behind an acknowledgement.
+func (r *statusWaiters) mayLag(req *api.Request) bool {
+	key, _ := req.Target()
+	if req.GetGetSignal() == nil {
+		return r.shard.IsOnOffer(key)
+	}
+	return r.shard.SignalMayLag(key, len(r.outbox.unlogged[key]) > 0 || keys.Block(key) <= r.inherited)
 }
 
 // read returns the answer, or else nil and replies later.
 func (r *statusWaiters) read(req *api.Request, reply replica.Reply) *api.Response {
-	if !r.shard.IsOnOffer(req.GetGetMessage().MessageKey) {
+	if !r.mayLag(req) {
 		return r.shard.Read(req, r.env.Now())
 	}
 	if len(r.waiting) == maxStatusWaiters {
@@ -29,16 +42,16 @@ func (r *statusWaiters) read(req *api.Request, reply replica.Reply) *api.Respons
 }
 
 func statusUnknown() *api.Response {
-	return api.Failure(api.Code_UNAVAILABLE, "the message has been offered to an instance whose shard has not answered yet: try again")
+	return api.Failure(api.Code_UNAVAILABLE, "its status is not known until a shard to which it was sent has answered: try again")
 }
 
-// review schedules the reads whose offers have been answered, and refuses those that have waited for long enough.
+// review schedules the reads whose statuses are known, and refuses those that have waited for long enough.
 func (r *statusWaiters) review() {
 	waiting := r.waiting
 	r.waiting = nil
 	for _, one := range waiting {
 		switch {
-		case !r.shard.IsOnOffer(one.req.GetGetMessage().MessageKey):
+		case !r.mayLag(one.req):
 			r.reads.readNow(one.req, one.reply)
 		case r.Runtime.Now()-one.since > readerWait:
 			one.reply(wire.Done(statusUnknown(), nil))

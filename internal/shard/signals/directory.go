@@ -36,7 +36,8 @@ import (
 //  3. Each of those logs the signal and begins a fan-out to its own subscriptions (Fanouts).
 //     From then on the signal cannot be lost there, so the shard confirms the envelope.
 //  4. Each shard sends a FanoutResult when its fan-out and the runs that it caused have ended. The last of these ends the broadcast's hold,
-//     so nothing that is sent after the acknowledgement can overtake a delivery.
+//     so nothing that is sent after the acknowledgement can overtake a delivery. If all fan-outs end as they begin, the
+//     leader need not wait for that; see Delays.
 //  5. After the dedup window, a sweep deletes the broadcast.
 //
 // directory.go deals with shards that have split since they registered. admission.go says when a signal is refused.
@@ -267,6 +268,9 @@ func divide(b *record.Broadcast, slot uint32) {
 func (sd *Directory) OnSignalConfirmed(m *record.Envelope, receipt *record.Receipt) {
 	b := sd.BroadcastRow(m.Signal.Key)
 	sd.noteLoad(b, m.Slot, receipt)
+	for _, span := range b.Delivering {
+		span.HasEnded = span.HasEnded || span.First == m.Slot && hasEnded(receipt)
+	}
 	if rest := receipt.GetRest(); rest != 0 {
 		unreached := keys.Range{First: rest, Last: m.LastSlot}
 		if receipt.Unsent {
@@ -279,11 +283,38 @@ func (sd *Directory) OnSignalConfirmed(m *record.Envelope, receipt *record.Recei
 	sd.saveBroadcast(m.Signal.Key, b)
 }
 
-// Delays reports whether a key is that of a signal with deliveries or starts left. It goes by the row that the
-// signal's status is read from, so the status of an acknowledged signal is complete.
-func (sd *Directory) Delays(key uint64) bool {
+// Delays reports whether a key is that of a signal with deliveries or starts left. Some confirmations that are
+// not in the log yet may show that all its fan-outs have ended.
+//
+// If so, the broadcast can be acknowledged at once. The signal is committed here, and its deliveries on every shard
+// that is owed it, and that is all that an acknowledgement promises. Should the confirmations be lost, the
+// next leader sends the envelopes again, and their receivers recognize them.
+func (sd *Directory) Delays(key uint64, unlogged []*record.Confirmation) bool {
 	b := sd.BroadcastRow(key)
-	return len(b.GetDelivering())+len(b.GetUnstarted()) > 0
+	left := len(b.GetDelivering())
+	if left == 0 || len(unlogged) < left {
+		return left+len(b.GetUnstarted()) > 0
+	}
+	for _, c := range unlogged {
+		if sd.Outbox.Unconfirmed(c.OutboxKey, c.Serial).GetSignal() != nil && hasEnded(c.Receipt) {
+			left--
+		}
+	}
+	return left+len(b.Unstarted) > 0
+}
+
+// hasEnded reports whether a receipt, which may be nil, says that nothing is left of a signal's fan-out.
+func hasEnded(r *record.Receipt) bool {
+	return outbox.IsSettled(r) && !r.GetUnfinished() && r.GetLoad() == nil
+}
+
+// MayLag reports whether a signal may have been acknowledged although its row does not have all its results yet.
+// hasUnlogged says that some leader may have had receipts for it that are not in the log.
+func (sd *Directory) MayLag(key uint64, hasUnlogged bool) bool {
+	left := sd.BroadcastRow(key).GetDelivering()
+	return len(left) > 0 && !slices.ContainsFunc(left, func(span *record.Span) bool {
+		return !span.HasEnded && (!hasUnlogged || sd.Outbox.Pending(signalEnvelope(&record.Signal{Key: key}, span, nil)) == nil)
+	})
 }
 
 // countLogged counts one envelope of a broadcast as logged.

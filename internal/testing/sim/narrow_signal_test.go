@@ -84,3 +84,19 @@ func (w *world) startBeside(other record.Key, process string) record.Key {
 		}
 	}
 }
+
+func TestTheStatusOfAnAcknowledgedSignalIsComplete(t *testing.T) {
+	t.Parallel()
+	runScript(t, reliablePlan(*firstSeed, 6), func(w *world) {
+		w.deploy(sketched("listener", narrowListener))
+		named := w.shardOf(record.Key(keys.New(keys.SlotOf(w.catalog().Salt, "narrow"), 1)))
+		for range 20 {
+			w.startWhere(func(g group) bool { return g.id != named.id })
+			signal := broadcastOf("narrow", nil)
+			signal.RequestId = w.fresh("signal")
+			_, acknowledged := w.exchange(named.nodes[0], signal)
+			_, read := w.exchange(named.nodes[0], &api.Request{Op: &api.Request_GetSignal{GetSignal: &api.GetSignal{SignalKey: acknowledged.Key}}})
+			w.must(read.GetSignal().GetComplete() && read.GetSignal().Delivered > 0, "the acknowledged signal reads as %v", read)
+		}
+	})
+}
