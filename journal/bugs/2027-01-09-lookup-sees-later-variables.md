@@ -1,0 +1,13 @@
+# lookup-sees-later-variables: decisions and tasks with forms read later values
+
+**Found by.** The independent check of the core at `41c8fb7b`.
+
+**How it showed.** A loop that forked user tasks with a linked form for three people assigned all three to the last. A conditional boundary event could end a business rule task before its decision.
+
+**Cause.** These elements wait for the version of their decision or form, and are evaluated when it comes. The run took all other paths and conditions first.
+
+**Fix.** The answer is now the first piece of work of a run, so nothing happens between the entry and the evaluation. Copying the variables at the entry was rejected, because it would journal them for each task.
+
+**Test.** `TestScenarios/look_ups` in `internal/process`.
+
+**Cost.** While the version is not known, as when the catalog is down, the instance's other paths wait too.
