@@ -216,7 +216,7 @@ func (m *StateMachine) delete(key uint64, change *record.Change) (*api.Deploymen
 // latest version. What is deployed together can therefore be bound together.
 func (m *StateMachine) addVersions(sources []*record.Source, change *record.Change) *api.Deployment {
 	deployment := new(api.Deployment)
-	changed := slices.ContainsFunc(sources, m.current.differsFrom)
+	changed := slices.ContainsFunc(sources, m.current.differsFrom) || m.current.bindsOtherFiles(sources)
 	lastKey := max(m.current.lastDefinitionKey(), m.current.skippedKeys())
 	for _, source := range sources {
 		for _, p := range source.Processes {
@@ -236,6 +236,30 @@ func (m *StateMachine) addVersions(sources []*record.Source, change *record.Chan
 		change.Sources = sources
 	}
 	return deployment
+}
+
+// bindsOtherFiles reports whether some unchanged files have a process that is bound to a deployment which lacks one of them.
+func (m *Map) bindsOtherFiles(sources []*record.Source) bool {
+	var digests []string
+	bound := map[*record.Change]bool{}
+	for _, source := range sources {
+		digests = append(digests, string(digestOf(source)))
+		for _, p := range source.Processes {
+			if p.BindsDeployment {
+				bound[m.latest(p.Definition.ProcessId).deployment] = true
+			}
+		}
+	}
+	for deployment := range bound {
+		has := map[string]bool{}
+		for _, source := range deployment.Sources {
+			has[string(digestOf(source))] = true
+		}
+		if slices.ContainsFunc(digests, func(digest string) bool { return !has[digest] }) {
+			return true
+		}
+	}
+	return false
 }
 
 func (m *Map) differsFrom(source *record.Source) bool {

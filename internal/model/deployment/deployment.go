@@ -127,9 +127,10 @@ type need struct {
 	file, element string
 }
 
-func (p *parser) need(r *api.Resource, e *bpmn.Element, kind string, b bpmn.Binding) {
+func (p *parser) need(by *record.Deployed, e *bpmn.Element, kind string, b bpmn.Binding) {
+	by.BindsDeployment = by.BindsDeployment || b.Type == bpmn.SameDeployment
 	if b.Type == bpmn.SameDeployment && b.ID.Static != "" {
-		p.needs = append(p.needs, need{name{kind, b.ID.Static}, r.Name, e.ID})
+		p.needs = append(p.needs, need{name{kind, b.ID.Static}, by.Definition.ResourceName, e.ID})
 	}
 }
 
@@ -162,6 +163,7 @@ func (p *parser) processes(r *api.Resource, source *record.Source) error {
 		p.listNames(deployed, process)
 		if start := process.NoneStart; start != nil && start.StartForm != nil && start.StartForm.ID.Static != "" {
 			form := start.StartForm
+			deployed.BindsDeployment = form.Type == bpmn.SameDeployment
 			deployed.Definition.StartForm = &api.StartForm{Id: p.qualified(form.ID.Static), Binding: int32(form.Type), VersionTag: form.Tag}
 		}
 		source.Processes = append(source.Processes, deployed)
@@ -170,11 +172,11 @@ func (p *parser) processes(r *api.Resource, source *record.Source) error {
 		}
 		for _, e := range process.Elements {
 			if e.Call != nil {
-				p.need(r, e, "process", e.Call.Process)
+				p.need(deployed, e, "process", e.Call.Process)
 			} else if e.Decision != nil {
-				p.need(r, e, "decision", e.Decision.Binding)
+				p.need(deployed, e, "decision", e.Decision.Binding)
 			} else if e.UserTask != nil {
-				p.need(r, e, "form", e.UserTask.Form)
+				p.need(deployed, e, "form", e.UserTask.Form)
 			}
 		}
 	}

@@ -138,3 +138,13 @@ func TestTheFilesOfADeploymentShareTheLimitsOnConstants(t *testing.T) {
 		require.ErrorContains(t, err, problem)
 	}
 }
+
+func TestADescriptionSaysWhetherItsProcessIsBoundToItsDeployment(t *testing.T) {
+	sources, err := Parse([]*api.Resource{
+		file("parent.bpmn", bpmntest.Sketch("parent", "ask: callActivity; with calledElement processId =kind bindingType deployment\nstart -> ask")),
+		file("other.bpmn", bpmntest.Sketch("other", "ask: callActivity; call parent\nstart -> ask")),
+	})
+	require.NoError(t, err)
+	require.True(t, sources[0].Processes[0].BindsDeployment)
+	require.False(t, sources[1].Processes[0].BindsDeployment)
+}

@@ -954,10 +954,12 @@ type Deployed struct {
 	// The variables that its model declares as indexed.
 	IndexedVariables []string `protobuf:"bytes,170,rep,name=indexed_variables,json=indexedVariables,proto3" json:"indexed_variables,omitempty"`
 	// The offsets of the parts of the file that it needs, and the work of parsing those; see bpmn.Excerpt.
-	Excerpt       []uint32 `protobuf:"varint,190,rep,packed,name=excerpt,proto3" json:"excerpt,omitempty"`
-	ParseWork     int64    `protobuf:"varint,191,opt,name=parse_work,json=parseWork,proto3" json:"parse_work,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Excerpt   []uint32 `protobuf:"varint,190,rep,packed,name=excerpt,proto3" json:"excerpt,omitempty"`
+	ParseWork int64    `protobuf:"varint,191,opt,name=parse_work,json=parseWork,proto3" json:"parse_work,omitempty"`
+	// It calls a process or a decision, or shows a form, with the binding deployment.
+	BindsDeployment bool `protobuf:"varint,260,opt,name=binds_deployment,json=bindsDeployment,proto3" json:"binds_deployment,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Deployed) Reset() {
@@ -1072,6 +1074,13 @@ func (x *Deployed) GetParseWork() int64 {
 		return x.ParseWork
 	}
 	return 0
+}
+
+func (x *Deployed) GetBindsDeployment() bool {
+	if x != nil {
+		return x.BindsDeployment
+	}
+	return false
 }
 
 // CatalogCommand asks for a change. Ids, keys and versions are left for the
@@ -1690,7 +1699,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\x12%\n" +
 	"\x04form\x18\f \x01(\v2\x11.millrace.v1.FormR\x04form\x12\x1e\n" +
 	"\n" +
-	"parse_work\x18\xbe\x01 \x01(\x03R\tparseWork\"\x83\x04\n" +
+	"parse_work\x18\xbe\x01 \x01(\x03R\tparseWork\"\xaf\x04\n" +
 	"\bDeployed\x127\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
@@ -1707,7 +1716,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x11indexed_variables\x18\xaa\x01 \x03(\tR\x10indexedVariables\x12\x19\n" +
 	"\aexcerpt\x18\xbe\x01 \x03(\rR\aexcerpt\x12\x1e\n" +
 	"\n" +
-	"parse_work\x18\xbf\x01 \x01(\x03R\tparseWorkJ\x04\b!\x10\"J\x04\b\"\x10#J\x04\b$\x10%\"\x91\b\n" +
+	"parse_work\x18\xbf\x01 \x01(\x03R\tparseWork\x12*\n" +
+	"\x10binds_deployment\x18\x84\x02 \x01(\bR\x0fbindsDeploymentJ\x04\b!\x10\"J\x04\b\"\x10#J\x04\b$\x10%\"\x91\b\n" +
 	"\x0eCatalogCommand\x12.\n" +
 	"\x04join\x18\x01 \x01(\v2\x1a.millrace.record.v1.MemberR\x04join\x12\x1d\n" +
 	"\n" +

@@ -979,6 +979,18 @@ func (m *Deployed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BindsDeployment {
+		i--
+		if m.BindsDeployment {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.ProcessName) > 0 {
 		i -= len(m.ProcessName)
 		copy(dAtA[i:], m.ProcessName)
@@ -2084,6 +2096,9 @@ func (m *Deployed) SizeVT() (n int) {
 	l = len(m.ProcessName)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BindsDeployment {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5132,6 +5147,26 @@ func (m *Deployed) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ProcessName = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 260:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BindsDeployment", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BindsDeployment = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
