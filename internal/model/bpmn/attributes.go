@@ -1,6 +1,10 @@
 package bpmn
 
-import "strings"
+import (
+	"strings"
+
+	"github.com/millrace-io/millrace/internal/model/feel"
+)
 
 // The rest of the parser looks only for what it supports. checkAttributes finds what that would pass over in silence.
 
@@ -53,6 +57,9 @@ func (p *parser) checkAttributes(n *node) {
 			p.checkAttribute(n, a.Name.Local, value)
 		}
 	}
+	if !n.is("documentation") && !n.is("text") && !n.is("script") {
+		p.refuseClusterValues(n, n.content())
+	}
 	conditions := 0
 	for _, child := range n.children {
 		if child.Name.Space != bpmnSpace && child.Name.Space != zeebeSpace {
@@ -72,6 +79,7 @@ func (p *parser) checkAttribute(n *node, name, value string) {
 	if oneOf(name, booleans...) {
 		p.checkBoolean(n, name)
 	}
+	p.refuseClusterValues(n, value)
 	if n.Name.Space == bpmnSpace {
 		if only, ok := defaultsOnly[name]; ok && value != only.value {
 			p.refuse(n, "%s=%.40q is not supported: remove it, and %s", name, value, only.remedy)
@@ -84,5 +92,23 @@ func (p *parser) checkAttribute(n *node, name, value string) {
 func (p *parser) checkBoolean(n *node, name string) {
 	if value := strings.TrimSpace(n.attr(name)); !oneOf(value, "", "true", "false", "1", "0") {
 		p.refuse(n, "%s=%.40q is not a boolean: write true or false, in lower case", name, value)
+	}
+}
+
+// refuseClusterValues refuses an expression that reads what a Camunda cluster would provide. It would be null here.
+func (p *parser) refuseClusterValues(n *node, value string) {
+	source, isExpression := strings.CutPrefix(strings.TrimSpace(value), "=")
+	if !isExpression || !strings.Contains(source, "camunda") {
+		return
+	}
+	expression, err := feel.Functions{feel.Typed}.Compile(source)
+	if err != nil {
+		return
+	}
+	for _, use := range expression.Uses() {
+		if path := use.Path; len(path) > 1 && path[0] == "camunda" && oneOf(path[1], "vars", "secrets", "processInstance") {
+			p.refuse(n, "camunda.%s is not provided, and would be null: pass the value as a variable, or let the worker supply it", path[1])
+			return
+		}
 	}
 }

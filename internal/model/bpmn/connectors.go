@@ -40,7 +40,11 @@ func (p *parser) connectors(process *Process) (set connector.Set) {
 			set.AddTask(e.ID, jobType.attr("type"), inputs, order, headers)
 		}
 		if properties := fieldsOf(n.extension("properties"), "property", "name", "value"); properties[api.InboundTypeProperty] != "" {
+			known := len(set.Events)
 			set.AddEvent(e.ID, properties[api.InboundTypeProperty], placeOf(process, e), properties)
+			if len(set.Events) == known && !p.stored { // Its type is not supported.
+				p.refuse(n, "%s, without this connector", set.Findings[len(set.Findings)-1].Text)
+			}
 		}
 	}
 	return set

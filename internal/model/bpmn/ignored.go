@@ -2,7 +2,6 @@ package bpmn
 
 import (
 	"fmt"
-	"regexp"
 	"strings"
 )
 
@@ -15,12 +14,10 @@ func (p *parser) warnOfIgnored(n *node) {
 	if n.Name.Space != bpmnSpace && n.Name.Space != zeebeSpace || n.is("documentation") || n.is("textAnnotation") {
 		return
 	}
-	p.warnOfClusterValues(n, n.content())
 	for _, a := range n.Attr {
 		if engine := otherEngines[a.Name.Space]; engine != "" && !oneOf(a.Value, "", "false") {
 			p.warn(n, fmt.Sprintf("the attribute %.100s is %s's, and is ignored: convert the model for Camunda 8, or remove it", a.Name.Local, engine))
 		}
-		p.warnOfClusterValues(n, a.Value)
 	}
 	ignored := p.ignoredInBPMN
 	if n.Name.Space == zeebeSpace {
@@ -40,17 +37,6 @@ var otherEngines = map[string]string{
 	"http://operaton.org/schema/1.0/bpmn": "Operaton",
 	"http://flowable.org/bpmn":            "Flowable",
 	"http://activiti.org/bpmn":            "Activiti",
-}
-
-var clusterValue = regexp.MustCompile(`(?s)^\s*=(?:[^"]|"[^"]*")*?\b(camunda\.(?:vars|secrets|processInstance))\b`)
-
-func (p *parser) warnOfClusterValues(n *node, value string) {
-	if !strings.Contains(value, "camunda.") {
-		return
-	}
-	if match := clusterValue.FindStringSubmatch(value); match != nil {
-		p.warn(n, match[1]+" is not provided, and is null: pass the value as a variable, or let the worker supply it")
-	}
 }
 
 func (p *parser) ignoredInBPMN(n *node) string {

@@ -15,11 +15,9 @@ func TestWhatWillHaveNoEffectIsNamedAndStillParses(t *testing.T) {
 		return fmt.Sprintf(`<%s id="it"><extensionElements>%s</extensionElements></%[1]s>`, tag, extensions)
 	}
 	for elements, want := range map[string]string{
-		with("serviceTask", `<z:taskDefinition type="io.camunda:slack:1"/>`):                              "run a worker for that job type",
-		with("task", `<z:properties><z:property name="inbound.type" value="webhook"/></z:properties>`):    "nothing will trigger this",
-		with("task", `<z:properties><z:property name="millrace:index" value="a"/></z:properties>`):        "only a process has one",
-		with("task", `<z:ioMapping><z:input source="=camunda.vars.env.URL" target="url"/></z:ioMapping>`): "camunda.vars is not provided",
-		with("task", `<z:ioMapping><z:input source='="see camunda.vars"' target="url"/></z:ioMapping>`):   "",
+		with("serviceTask", `<z:taskDefinition type="io.camunda:slack:1"/>`):                            "run a worker for that job type",
+		with("task", `<z:properties><z:property name="millrace:index" value="a"/></z:properties>`):      "only a process has one",
+		with("task", `<z:ioMapping><z:input source='="see camunda.vars"' target="url"/></z:ioMapping>`): "",
 		with("task", `<c:inputOutput/>`):                                                                                             "<inputOutput> is Camunda 7's",
 		with("userTask", `<z:formDefinition formKey="camunda-forms:bpmn:f"/>`):                                                       "embedded form",
 		with("userTask", `<z:formDefinition formId="f"/>`):                                                                           "not looked up",
@@ -43,5 +41,24 @@ func TestWhatWillHaveNoEffectIsNamedAndStillParses(t *testing.T) {
 		}
 		require.Len(t, warnings, 1, elements)
 		require.Contains(t, warnings[0], want)
+	}
+}
+
+func TestWhatWouldRunWronglyIsRefusedButStillLoads(t *testing.T) {
+	const file = `<definitions xmlns="http://www.omg.org/spec/BPMN/20100524/MODEL" xmlns:z="http://camunda.org/schema/zeebe/1.0">
+		<process id="p" isExecutable="true"><startEvent id="start"><extensionElements>%s</extensionElements></startEvent></process></definitions>`
+	for extensions, want := range map[string]string{
+		`<z:properties><z:property name="inbound.type" value="io.camunda:aws-sqs:1"/></z:properties>`:         "nothing will trigger this",
+		`<z:ioMapping><z:output source="=camunda.vars.env.URL" target="url"/></z:ioMapping>`:                  "camunda.vars is not provided",
+		`<z:ioMapping><z:output source="=order.camunda.vars /* camunda.vars */" target="url"/></z:ioMapping>`: "",
+	} {
+		xml := fmt.Appendf(nil, file, extensions)
+		if _, err := Parse("m.bpmn", xml); want == "" {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, want)
+		}
+		_, err := ParseProcess("m.bpmn", "p", xml)
+		require.NoError(t, err)
 	}
 }

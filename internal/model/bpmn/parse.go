@@ -82,6 +82,9 @@ func (u *Usage) parse(resourceName string, xml []byte, wanted func(process *node
 	}
 	p.findAssociations(root)
 	processes = p.definitions(root, wanted)
+	for i := 0; i < len(processes) && len(p.problems) == 0 && !u.stored; i++ {
+		p.connectors(processes[i])
+	}
 	if len(p.problems) > 0 {
 		return nil, p, errors.New(strings.Join(describe(resourceName, p.problems, "problems"), "\n"))
 	}
