@@ -108,6 +108,9 @@ func formatDate(at time.Time) string { return at.UTC().Format("2006-01-02T15:04:
 
 func (p *taskParts) priority(text bpmn.Text) int32 {
 	value := p.value(text)
+	if value == nil {
+		return bpmn.DefaultPriority
+	}
 	priority, err := strconv.ParseUint(textOf(value), 10, 31)
 	if err != nil || priority > api.MaxPriority {
 		p.refuse("priority", text, value, "a whole number from 0 to 100")

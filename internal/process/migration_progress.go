@@ -64,3 +64,16 @@ func typeOf(job *bpmn.Job) string {
 	}
 	return job.Type.Static
 }
+
+// checkStartOptions refuses to lose a termination, which names its element by id. options may be nil.
+func (p *migrationPlan) checkStartOptions(options *startOptions) *Refusal {
+	if options == nil {
+		return nil
+	}
+	for _, id := range options.TerminateAfter {
+		if mapped := p.ids[id]; p.from.Element(id) != nil && (p.to.Element(id) == nil || mapped != "" && mapped != id) {
+			return cannotMigrate("the instance is to be terminated after %q: choose a target in which that element keeps its id", id)
+		}
+	}
+	return nil
+}

@@ -11,6 +11,9 @@ import (
 // userTaskJobType is the type of the job of a user task that is not Camunda's own.
 const userTaskJobType = "io.camunda.zeebe:userTask"
 
+// DefaultPriority is that of a user task which is given none.
+const DefaultPriority = 50
+
 // A UserTask describes the work that a task hands to a person. What the model leaves out is zero.
 type UserTask struct {
 	Name string
@@ -68,7 +71,7 @@ func (p *parser) taskDate(n *node, attr string) Text {
 }
 
 func (p *parser) priority(n *node) Text {
-	priority := cmp.Or(p.optional(n, "priority"), Text{Static: "50"})
+	priority := cmp.Or(p.optional(n, "priority"), Text{Static: strconv.Itoa(DefaultPriority)})
 	if value, err := strconv.ParseUint(priority.Static, 10, 31); priority.Static != "" && (err != nil || value > api.MaxPriority) {
 		p.refuse(n, "the priority %.40q is out of range: enter a whole number from 0 to %d", priority.Static, api.MaxPriority)
 	}

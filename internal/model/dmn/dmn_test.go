@@ -159,3 +159,11 @@ func BenchmarkCustomsCheck(b *testing.B) {
 		graph.Decisions[1].Evaluate(scope, testNow)
 	}
 }
+
+func TestARangeAmongTheOutputValuesGivesItsValuesTheirPriority(t *testing.T) {
+	graph, err := Parse("m.dmn", []byte(`<definitions xmlns="https://www.omg.org/spec/DMN/20191111/MODEL/" id="file"><decision id="d">
+<decisionTable hitPolicy="PRIORITY"><output><outputValues><text>[10..20], [0..9]</text></outputValues></output>
+<rule><outputEntry><text>5</text></outputEntry></rule><rule><outputEntry><text>15</text></outputEntry></rule></decisionTable></decision></definitions>`))
+	require.NoError(t, err)
+	require.Equal(t, "15", string(graph.Decisions[0].Evaluate(nil, testNow).Output))
+}

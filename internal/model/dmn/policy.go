@@ -33,8 +33,9 @@ var (
 	aggregations = map[string]*feel.Expression{
 		"SUM": builtIn("sum(?)"), "MIN": builtIn("min(?)"), "MAX": builtIn("max(?)"), "COUNT": builtIn("count(?)"),
 	}
-	null      = builtIn("null")
-	pairEqual = builtIn("?[1] = ?[2]")
+	null       = builtIn("null")
+	pairEqual  = builtIn("?[1] = ?[2]")
+	pairWithin = builtIn("includes(?[1], ?[2])")
 )
 
 func builtIn(source string) *feel.Expression {
@@ -102,11 +103,10 @@ func (e *evaluation) rank(t *table, matches []match) ([]match, error) {
 		if out.priorities == nil {
 			continue
 		}
-		priorities, err := e.evalAs(&dataType{base: out.declared, isCollection: true}, out.priorities)
+		listed, err := e.priorities(out)
 		if err != nil {
 			return nil, fmt.Errorf("the values of output %d: %w", column+1, err)
 		}
-		listed, _ := priorities.(feel.List)
 		for _, m := range matches {
 			rank, err := e.position(listed, m.values[column])
 			if err != nil {
@@ -120,10 +120,27 @@ func (e *evaluation) rank(t *table, matches []match) ([]match, error) {
 	}), nil
 }
 
+// priorities returns the values of an output as its type, and the ranges among them as they are.
+func (e *evaluation) priorities(out output) (feel.List, error) {
+	value, err := e.Eval(out.priorities)
+	listed, _ := value.(feel.List)
+	listed = slices.Clone(listed)
+	for i := 0; i < len(listed) && err == nil; i++ {
+		if _, isRange := listed[i].(feel.Range); !isRange {
+			listed[i], err = e.conform(out.declared, listed[i])
+		}
+	}
+	return listed, err
+}
+
 // position returns the length of the list for a value that is not in it.
 func (e *evaluation) position(list feel.List, value feel.Value) (int, error) {
 	for i, item := range list {
-		if same, err := e.Test(pairEqual, feel.List{item, value}); same || err != nil {
+		test := pairEqual
+		if _, isRange := item.(feel.Range); isRange {
+			test = pairWithin
+		}
+		if same, err := e.Test(test, feel.List{item, value}); same || err != nil {
 			return i, err
 		}
 	}
