@@ -6,8 +6,8 @@
 
 **Cause.** These elements wait for the version of their decision or form, and are evaluated when it comes. The run took all other paths and conditions first.
 
-**Fix.** The answer is now the first piece of work of a run, so nothing happens between the entry and the evaluation. Copying the variables at the entry was rejected, because it would journal them for each task.
+**Fix.** A run waits for the answer before it checks a condition, or enters an element that could write a variable or end another. Waiting before all other work was tried first, in "Answer a look-up before any other work of its run". A timer on a parallel path then waited for the catalog, which `TestABindingThatNoLeaderAnswersDoesNotHoldUpATimer` caught. Copying the variables at the entry was rejected, because it would journal them for each task.
 
 **Test.** `TestScenarios/look_ups` in `internal/process`.
 
-**Cost.** While the version is not known, as when the catalog is down, the instance's other paths wait too.
+**Cost.** While the version is not known, as when the catalog is down, the instance's other paths stop at the first such element.
