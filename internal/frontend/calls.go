@@ -25,6 +25,9 @@ const maxLoad, maxLoadForStarts = 100_000, 40_000
 // for as many as can come without filling maxLoadForStarts in their first two seconds.
 const maxHeldLoad, heldAfter = 100_000, time.Second
 
+// maxPatientWeight keeps the envelopes that wait for shards which are down from taking the room of requests.
+const maxPatientWeight = 4
+
 // maxReadLoad bounds the reads. They too are counted apart, so that they cannot crowd out writes.
 const maxReadLoad = 40_000
 
@@ -112,7 +115,8 @@ func (r *caller) sendForReceipt(to router.Address, kind wire.Call_Kind, body []b
 	r.begin(callForReceipt(done), to, kind, body, deadline)
 }
 
-// sendEnvelope is sendForReceipt for a shard's own command, which waits for a shard that is down.
+// sendEnvelope is sendForReceipt for a shard's own command. A small one waits for a shard that is down, and a
+// large one is left to its outbox.
 func (r *caller) sendEnvelope(slot uint32, kind wire.Call_Kind, body []byte, done func(*api.Response, *record.Receipt)) {
 	c := callForReceipt(done)
 	c.isEnvelope = true
@@ -128,8 +132,8 @@ func callForReceipt(done func(*api.Response, *record.Receipt)) *call {
 func (r *caller) begin(c *call, to router.Address, kind wire.Call_Kind, body []byte, deadline time.Duration) {
 	c.caller = r
 	c.weight = weigh(len(body))
-	c.Request = router.Request{To: to, Kind: kind, Body: body, Deadline: deadline, Impatient: !c.isEnvelope, Done: c.onReply}
-	c.HearsNotYet = c.Impatient && c.isWrite()
+	c.Request = router.Request{To: to, Kind: kind, Body: body, Deadline: deadline, Impatient: !c.isEnvelope || c.weight > maxPatientWeight, Done: c.onReply}
+	c.HearsNotYet = !c.isEnvelope && c.isWrite()
 	c.TakesShortcut = c.HearsNotYet && to.IsSlot()
 	if load := c.counter().Add(c.weight); load > maxLoad || kind == wire.Call_READ && load > maxReadLoad || kind == wire.Call_START && load > maxLoadForStarts {
 		c.finish(tooManyRequests(c.isWrite()))

@@ -45,3 +45,14 @@ func TestHeldWritesAreBoundedByRefusingNewOnes(t *testing.T) {
 	require.Zero(t, calls.load.Load())
 	require.Zero(t, calls.heldLoad.Load())
 }
+
+func TestOnlyASmallEnvelopeWaitsForAShardThatIsDown(t *testing.T) {
+	calls := newCaller(&core{Config: Config{Runtime: new(looptest.Manual), Loop: new(looptest.Manual)}})
+	for size, waits := range map[int]bool{1 << 10: true, 60 << 10: false} {
+		c := newCall(nil)
+		c.isEnvelope = true
+		calls.begin(c, router.Slot(0), wire.Call_START, make([]byte, size), router.Timeout)
+		require.Equal(t, waits, !c.Impatient)
+		require.False(t, c.HearsNotYet || c.TakesShortcut)
+	}
+}

@@ -154,3 +154,21 @@ func TestALateResultKeepsItsTimeWhileItsCallIsUnconfirmed(t *testing.T) {
 		require.Equal(t, 1, c.countEvents(key, "SIGNAL_RECEIVED"))
 	}
 }
+
+func TestAMigrationDuringALongSuspensionKeepsTheMessage(t *testing.T) {
+	c := newDayLongCluster(t)
+	for _, id := range []string{"p", "q"} {
+		c.deploy(id, "take: receiveTask; message m k2\nstart -> take")
+	}
+	key := c.tell("r", start("p", "", nil))
+	c.tell("suspend", suspension(key, false))
+	c.tell("m", publish("m", "k2", 100, nil))
+	c.tell("migrate", c.migrationTo("q", key, "take"))
+	for range 24 * 10 {
+		c.now += hour
+		c.settle()
+	}
+	c.tell("resume", suspension(key, true))
+	require.Equal(t, 1, c.countEvents(key, "MESSAGE_RECEIVED"))
+	c.mustLeaveNothing()
+}

@@ -189,11 +189,15 @@ func (mb *Mailboxes) addInstanceStays(b *mailbox, key rows.Key, added []*record.
 
 func (b *mailbox) longestLife() int64 { return max(b.LongestLife, b.Newest.GetTimeToLive()) }
 
-// ForgetStays deletes an instance's stays, unless later ones have been added since this sweep was scheduled.
+// ForgetStays deletes an instance's stays, unless later ones have been added since this sweep was scheduled, or
+// they ended while an instance that has pinned the mailbox was suspended.
 func (mb *Mailboxes) ForgetStays(key rows.Key) {
-	if keptUntil := rows.Load[record.InstanceStays](mb.Rows, key).GetKeptUntil(); keptUntil > mb.Meta.Passed {
-		mb.Sweeps.At(keptUntil, state.SweepStays, key)
-	} else {
+	switch stays := rows.Load[record.InstanceStays](mb.Rows, key); {
+	case stays.GetKeptUntil() > mb.Meta.Passed:
+		mb.Sweeps.At(stays.KeptUntil, state.SweepStays, key)
+	case mb.hasPinBefore(key, lastDeparture(stays.GetStays())):
+		mb.Sweeps.At(mb.Meta.Now+mb.IdLife(), state.SweepStays, key)
+	default:
 		mb.Rows.Delete(key)
 	}
 }

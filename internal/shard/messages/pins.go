@@ -116,3 +116,12 @@ func (mb *Mailboxes) isPinned(b *mailbox, msg *record.Message) (pinned bool) {
 	})
 	return pinned
 }
+
+// nameAt is where the name begins in the keys of a mailbox's rows.
+const nameAt = 4
+
+// hasPinBefore reports whether the mailbox that a row belongs to is pinned since before some time.
+func (mb *Mailboxes) hasPinBefore(row rows.Key, t int64) bool {
+	all := row[:rows.SkipText(row, rows.SkipText(row, nameAt))].Under(rows.TablePin)
+	return len(mb.Rows.FirstKeys(all, slices.Clone(all).Time(t+1), 1)) > 0
+}
