@@ -164,3 +164,16 @@ func TestTwoSpellingsOfOneIDMustHaveOneLogin(t *testing.T) {
 	r.expect(503, "parcel", `{"parcel":"a"}`)
 	require.Contains(t, r.problems(), "another method or authentication")
 }
+
+func TestTheMessageForAnOlderWaitStartsNoSecondInstance(t *testing.T) {
+	r := newRig(t)
+	r.scanning("scan", nil)
+	old := r.start("p", parcelA)
+	r.deploy(ct.Process("p", ct.Start("scan", hook("scan", ct.Fields{"correlationKeyExpression": "=request.body.booking"}))))
+	r.deploy(ct.Process("plain", ct.Start("scan", nil)))
+	r.expect(200, "scan", `{"parcel":"a","booking":"b","n":1}`)
+	require.Equal(t, `{"n":1}`, r.received(old))
+	r.expect(200, "scan", `{"parcel":"c","booking":"d"}`)
+	require.Len(t, r.instances("p"), 1+2)
+	require.Len(t, r.instances("plain"), 2)
+}

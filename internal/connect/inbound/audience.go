@@ -11,9 +11,9 @@ import (
 // those, whatever that one's own connector makes of the input. earlier has the input's writes before it.
 func (w *Write) address(verdicts []verdict, earlier []Write) {
 	a := &w.audience
-	// Elements without a connector get one message of a name and key for an input.
+	// Elements without a connector get one message of a name and key for an input, and none more for the sake of an older version.
 	a.OnlyReceivers = w.Route.Standing == Dormant || slices.ContainsFunc(earlier, func(other Write) bool {
-		return other.Route.Message == w.Route.Message && other.CorrelationKey == w.CorrelationKey
+		return other.Route.Message == w.Route.Message && (other.CorrelationKey == w.CorrelationKey || w.Route.Standing != Latest)
 	})
 	isSameForAll := !a.OnlyReceivers
 	for _, v := range verdicts {
