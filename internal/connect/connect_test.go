@@ -42,7 +42,7 @@ type rig struct {
 	engine           *sandbox.Sandbox
 	// stop ends the connectors.
 	stop func()
-	// While silent is set, requests are only counted.
+	// While silent is set, the results of jobs are only counted.
 	silent     atomic.Bool
 	unanswered atomic.Int64
 	// fault, if set, may answer a request in place of the engine.
@@ -53,7 +53,7 @@ func (r *rig) startEngine() {
 	engine := must(sandbox.Start(r.t.Context(), sandbox.Config{Logger: slog.New(slog.DiscardHandler)}))
 	r.engine = engine
 	faulty := gatewaytest.Func(func(ctx context.Context, req *api.Request, done func(*api.Response)) {
-		if r.silent.Load() {
+		if r.silent.Load() && req.GetCompleteJob() != nil {
 			r.unanswered.Add(1)
 		} else if fault := r.fault.Load(); fault != nil && (*fault)(req) != nil {
 			done((*fault)(req))

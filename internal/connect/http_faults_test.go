@@ -99,13 +99,15 @@ func TestAJobGoesByTheModelThatHasItsKeyNow(t *testing.T) {
 }
 
 func TestConnectStopsWhileNoNodeAnswers(t *testing.T) {
-	r := newRig(t)
+	s := newService(t)
+	r := newRig(t, s.host())
 	r.silent.Store(true)
-	defer r.silent.Store(false)
-	r.await("its polls are unanswered", func() bool { return r.unanswered.Load() >= 3 })
+	r.deploy(ct.Process("p", ct.Start("", nil), ct.Task(connector.HTTP, ct.Fields{"method": "GET", "url": s.URL}, nil)))
+	r.start("p", nil)
+	r.await("a result is unanswered", func() bool { return r.unanswered.Load() > 0 })
 	began := time.Now()
 	r.stop()
-	require.Less(t, time.Since(began), 25*time.Second, "a worker by itself waits 30 s for its last polls")
+	require.Less(t, time.Since(began), 25*time.Second, "a worker by itself waits 30 s for that answer")
 }
 
 func TestAnIDStaysTextHoweverTheURLIsComputed(t *testing.T) {
