@@ -112,13 +112,14 @@ type Host struct {
 	replicas        []*Replica
 	byID            map[uint64]*Replica
 	holdings        holdings
+	paces           map[uint64]*transferPace
 	checkpointBytes atomic.Int64
 	load            nodeLoad
 	machine         leadership.Machine
 	agreed          agreedClock
-	// resigned says that the node has been about to stop since resignedAt.
-	resigned   bool
-	resignedAt time.Duration
+	// resigned says that the node is about to stop; see parting.go.
+	resigned         bool
+	answeredFarewell map[uint64]bool
 	// sealing says that its leaders are to seal their groups for an upgrade.
 	sealing bool
 	// logWasReplaced says, until the first Arrangement, that the log is not the one that this node last wrote.
@@ -144,6 +145,7 @@ func NewHost(config Config) (*Host, error) {
 		checkpoints: newCheckpointWriters(config.Runtime, max(1, config.CheckpointLoops)),
 		verifying:   config.Runtime.NewLoop(loop.Background),
 		byID:        map[uint64]*Replica{},
+		paces:       map[uint64]*transferPace{},
 	}
 	for range 1 + config.Cores/coresPerArchiveLoop {
 		h.archives = append(h.archives, config.Runtime.NewLoop(loop.Background))
@@ -334,6 +336,7 @@ func (h *Host) tick() {
 			r.comparer.tick()
 		}
 	}
+	h.Mesh.SetStuck(h.writer.failing.Load() > 0 || h.unfinishedSyncTime() > stuckAfter)
 	h.disk.recent.endTick()
 	h.limitSpareLog()
 	h.scrubber.beginPassIfDue()
@@ -382,7 +385,7 @@ func (h *Host) finishRead(read *wal.Read) {
 func (h *Host) AfterSync(f func()) { h.afterSync(f) }
 
 // afterSync runs f once all that has been given to the log so far is durable, and has its receipts.
-func (h *Host) afterSync(f func()) { h.writer.await(&h.writer.receipts, false, f) }
+func (h *Host) afterSync(f func()) { h.writer.await(&h.writer.receipts, f) }
 
 // Close releases the node's files. The loops must have stopped.
 func (h *Host) Close() {
