@@ -17,7 +17,11 @@ The census of the shards used to decide which waits get messages. Two other ways
 
 So the census now decides only which topics and ids are served. Within those, a version without instances gets its messages
 anyway, and nobody else can take them. The costs are a round trip to the catalog for each batch or call, no intake while the
-catalog is down, and one more stored message for each old version whose message differs, until it is deleted. None was measured.
+catalog is down, and one more stored message for each old version whose message differs, until it is deleted.
+
+`BenchmarkKafkaConsumer` ran twice on each build in turn, with 200,000 records, on four cores of a busy machine. With distinct keys,
+41c8fb7b took 40,900 and 32,100 records a second, and d53d99f6 took 26,500 and 31,200. With uneven keys it was 18,300 and 22,400
+against 22,200 and 19,600. That is too noisy for a figure, and the engine changed in between too. Webhooks were not measured.
 
 ## A message names its receivers
 
