@@ -90,16 +90,19 @@ func (p *provider) VerifySignature(ctx context.Context, token string) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
-	if payload, ok := p.keys.Load().open(signed); ok {
-		return payload, nil
+	arrived := time.Now()
+	// Only a fetch that began after the token came proves that its key is not published.
+	for asked := (time.Time{}); ; {
+		if payload, ok := p.keys.Load().open(signed); ok {
+			return payload, nil
+		}
+		if !asked.Before(arrived) {
+			return nil, errors.New("no key of the issuer has signed it")
+		}
+		if asked, err = p.refreshKeys(ctx); err != nil {
+			return nil, errProviderSilent
+		}
 	}
-	if p.refreshKeys(ctx) != nil {
-		return nil, errProviderSilent
-	}
-	if payload, ok := p.keys.Load().open(signed); ok {
-		return payload, nil
-	}
-	return nil, errors.New("no key of the issuer has signed it")
 }
 
 // followKeys fetches the keys at intervals until ctx ends. A failure leaves the keys as they are.
@@ -113,23 +116,31 @@ func (p *provider) followKeys(ctx context.Context, interval time.Duration) {
 		if p.discovered.Load() == nil {
 			continue
 		}
-		if err := p.refreshKeys(ctx); err != nil && ctx.Err() == nil {
+		if _, err := p.refreshKeys(ctx); err != nil && ctx.Err() == nil {
 			p.logger.Warn("cannot fetch the OIDC provider's keys, so one that it has withdrawn stays valid here", "error", err)
 		}
 	}
 }
 
-// refreshKeys shares one fetch among all who wait for it.
-func (p *provider) refreshKeys(ctx context.Context) error {
+// refreshKeys shares one fetch among all who wait for it, and returns when that began.
+func (p *provider) refreshKeys(ctx context.Context) (began time.Time, err error) {
+	fetch := func() (any, error) {
+		time.Sleep(p.pace.Reserve().Delay())
+		return time.Now(), p.fetchKeys()
+	}
 	select {
-	case fetched := <-p.fetching.DoChan("", func() (any, error) { return nil, p.fetchKeys() }):
-		return fetched.Err
+	case fetched := <-p.fetching.DoChan("", fetch):
+		return fetched.Val.(time.Time), fetched.Err
 	case <-ctx.Done():
-		return ctx.Err()
+		return time.Time{}, ctx.Err()
 	}
 }
 
+// fetchKeys first asks where the keys are, since they may have moved. Without an answer it tries their last address.
 func (p *provider) fetchKeys() error {
+	if err := p.fetchAddresses(); p.discovered.Load() == nil {
+		return err
+	}
 	req, err := http.NewRequest(http.MethodGet, p.discovered.Load().keysURL, nil)
 	if err != nil {
 		return err

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/security/login"
 )
 
 const (
@@ -33,10 +34,9 @@ type provider struct {
 	Config
 	logger *slog.Logger
 	web    *http.Client
-	// pace limits the rate of requests to the issuer, since any forged token causes one.
+	// pace limits the rate of fetches from the issuer, since any forged token causes one.
 	pace *rate.Limiter
 
-	discovery  singleflight.Group
 	discovered atomic.Pointer[discovered]
 
 	fetching singleflight.Group
@@ -60,20 +60,12 @@ func newProvider(c Config, logger *slog.Logger) (*provider, error) {
 	}
 	p := &provider{Config: c, logger: logger, pace: rate.NewLimiter(1, 4)}
 	p.keys.Store(new(keySet))
-	p.web = &http.Client{Timeout: providerTimeout, Transport: p}
+	p.web = login.ProviderClient(providerTimeout)
 	return p, nil
 }
 
 // IsLoopback reports whether a host can only be this machine.
 func IsLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
-
-// RoundTrip carries the requests to the issuer.
-func (p *provider) RoundTrip(req *http.Request) (*http.Response, error) {
-	if err := p.pace.Wait(req.Context()); err != nil {
-		return nil, err
-	}
-	return http.DefaultTransport.RoundTrip(req)
-}
 
 func (p *provider) verify(ctx context.Context, token string) (grant, error) {
 	hash := digestOf(token)
@@ -92,7 +84,7 @@ func (p *provider) verify(ctx context.Context, token string) (grant, error) {
 }
 
 func (p *provider) check(ctx context.Context, token string) (grant, error) {
-	found, err := p.discover()
+	found, err := p.discover(ctx)
 	if err != nil {
 		return grant{}, errProviderSilent
 	}
@@ -139,33 +131,37 @@ func nameIn(claims map[string]any) string {
 	return ""
 }
 
-// discover asks the issuer where its keys are, until it has once answered.
-func (p *provider) discover() (*discovered, error) {
-	if known := p.discovered.Load(); known != nil {
-		return known, nil
-	}
-	_, err, _ := p.discovery.Do("", func() (any, error) {
-		found, err := oidc.NewProvider(oidc.ClientContext(context.Background(), p.web), p.Issuer)
-		var published struct {
-			KeysURL string `json:"jwks_uri"`
-		}
-		if err == nil {
-			err = found.Claims(&published)
-		}
-		if err != nil {
-			p.logger.Error("cannot reach the OIDC provider; check --oidc-issuer", "error", err)
+// discover returns what the issuer last said about itself, and asks it if it has never answered.
+func (p *provider) discover(ctx context.Context) (*discovered, error) {
+	if p.discovered.Load() == nil {
+		if _, err := p.refreshKeys(ctx); p.discovered.Load() == nil {
 			return nil, err
 		}
-		// The provider lists its algorithms for ID tokens only, and may sign access tokens with another.
-		var algorithms []string
-		for _, algorithm := range publicKeyAlgorithms {
-			algorithms = append(algorithms, string(algorithm))
-		}
-		verifier := oidc.NewVerifier(p.Issuer, p, &oidc.Config{ClientID: p.Audience, SupportedSigningAlgs: algorithms})
-		p.discovered.Store(&discovered{verifier, found.Endpoint(), published.KeysURL})
-		return nil, nil
-	})
-	return p.discovered.Load(), err
+	}
+	return p.discovered.Load(), nil
+}
+
+// fetchAddresses asks the issuer where its keys and endpoints are.
+func (p *provider) fetchAddresses() error {
+	found, err := oidc.NewProvider(oidc.ClientContext(context.Background(), p.web), p.Issuer)
+	var published struct {
+		KeysURL string `json:"jwks_uri"`
+	}
+	if err == nil {
+		err = found.Claims(&published)
+	}
+	if err != nil {
+		p.logger.Error("cannot reach the OIDC provider; check --oidc-issuer", "error", err)
+		return err
+	}
+	// The provider lists its algorithms for ID tokens only, and may sign access tokens with another.
+	var algorithms []string
+	for _, algorithm := range publicKeyAlgorithms {
+		algorithms = append(algorithms, string(algorithm))
+	}
+	verifier := oidc.NewVerifier(p.Issuer, p, &oidc.Config{ClientID: p.Audience, SupportedSigningAlgs: algorithms})
+	p.discovered.Store(&discovered{verifier, found.Endpoint(), published.KeysURL})
+	return nil
 }
 
 // claimAt prefers a claim of that very name, since some are URLs with dots in them.

@@ -21,7 +21,6 @@ import (
 type SignIn struct {
 	provider *provider
 	console  *url.URL
-	web      *http.Client
 	// pace limits the requests to the issuer, which anybody can cause.
 	pace *signInPace
 }
@@ -45,7 +44,7 @@ func newSignIn(p *provider) (*SignIn, error) {
 	if err != nil || console.Scheme != "https" && !(console.Scheme == "http" && IsLoopback(console.Hostname())) {
 		return nil, fmt.Errorf("--console-url is %q: --oidc-client-id needs the https:// URL at which browsers open the console", p.ConsoleURL)
 	}
-	return &SignIn{provider: p, console: console, web: &http.Client{Timeout: providerTimeout}, pace: new(signInPace)}, nil
+	return &SignIn{provider: p, console: console, pace: new(signInPace)}, nil
 }
 
 // Mount calls handle for each of the routes, which need no credential.
@@ -87,8 +86,8 @@ func (s *SignIn) setCookie(w http.ResponseWriter, name, value string) {
 	http.SetCookie(w, cookie)
 }
 
-func (s *SignIn) client() (*oauth2.Config, error) {
-	found, err := s.provider.discover()
+func (s *SignIn) client(ctx context.Context) (*oauth2.Config, error) {
+	found, err := s.provider.discover(ctx)
 	if err != nil {
 		return nil, errProviderSilent
 	}
@@ -107,7 +106,7 @@ func (s *SignIn) begin(w http.ResponseWriter, r *http.Request) {
 		http.Redirect(w, r, s.console.JoinPath("sign-in").String()+"?"+query.Encode(), http.StatusSeeOther)
 		return
 	}
-	client, err := s.client()
+	client, err := s.client(r.Context())
 	if err != nil {
 		failSignIn(w, err)
 		return
@@ -170,11 +169,11 @@ func (s *SignIn) redeem(w http.ResponseWriter, r *http.Request, ask func(context
 	if !s.pace.allow(s.askerOf(r), time.Now()) {
 		return errors.New("too many people are signing in at once")
 	}
-	client, err := s.client()
+	client, err := s.client(r.Context())
 	if err != nil {
 		return err
 	}
-	tokens, err := ask(context.WithValue(r.Context(), oauth2.HTTPClient, s.web), client)
+	tokens, err := ask(context.WithValue(r.Context(), oauth2.HTTPClient, s.provider.web), client)
 	if err != nil {
 		return fmt.Errorf("the provider gave no token: %w", err)
 	}

@@ -75,7 +75,7 @@ func (f Flags) Login() (l Login, err error) {
 		if f.Audience != "" {
 			flow.EndpointParams = url.Values{"audience": {f.Audience}}
 		}
-		l.tokens = flow.TokenSource(context.WithValue(context.Background(), oauth2.HTTPClient, &http.Client{Timeout: tokenTimeout}))
+		l.tokens = flow.TokenSource(context.WithValue(context.Background(), oauth2.HTTPClient, ProviderClient(tokenTimeout)))
 	}
 	return l, nil
 }
@@ -124,4 +124,10 @@ func (l Login) DialGRPC(address string, options ...grpc.DialOption) (*grpc.Clien
 		options = append(options, grpc.WithPerRPCCredentials(client.TokenCredentials(l.tokens)))
 	}
 	return grpc.NewClient("passthrough:///"+address, options...)
+}
+
+// ProviderClient returns a client for an identity provider. Each request has a connection of its own. Requests are rare,
+// and a kept HTTP/2 connection that has gone silent would fail every later one.
+func ProviderClient(timeout time.Duration) *http.Client {
+	return &http.Client{Timeout: timeout, Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}}
 }

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -36,6 +37,10 @@ type Provider struct {
 	Down atomic.Bool
 	// InMaintenance makes it answer every request with a web page and the status 200, as a proxy may.
 	InMaintenance atomic.Bool
+	// KeysMoved makes it publish its keys at another address, and none at the first.
+	KeysMoved atomic.Bool
+	// Served, if set, is called when a request for the keys has its answer, and before that is sent.
+	Served atomic.Pointer[func(*http.Request)]
 	// Granted counts the tokens that clients have fetched.
 	Granted atomic.Int64
 
@@ -60,10 +65,18 @@ func Start(t *testing.T, life time.Duration) *Provider {
 			p.redeem(w, r, life)
 		case r.URL.Path == TokenPath:
 			p.grant(w, r, life)
+		case p.KeysMoved.Load() && r.URL.Path == "/keys":
+			http.NotFound(w, r)
+		case p.KeysMoved.Load() && r.URL.Path != "/moved/keys":
+			_ = json.NewEncoder(w).Encode(map[string]string{"issuer": p.URL, "jwks_uri": p.URL + "/moved/keys"})
 		default:
+			r.URL.Path = strings.TrimPrefix(r.URL.Path, "/moved")
 			discovery := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: p.key.Load().Public(), KeyID: "1", Algorithm: oidc.RS256}}}
 			discovery.SetIssuer(p.URL)
 			discovery.ServeHTTP(w, r)
+			if served := p.Served.Load(); served != nil && r.URL.Path == "/keys" {
+				(*served)(r)
+			}
 		}
 	}))
 	t.Cleanup(server.Close)
