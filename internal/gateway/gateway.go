@@ -4,6 +4,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"regexp"
 	"slices"
@@ -117,7 +118,7 @@ func (b checked) Submit(ctx context.Context, req *api.Request, done func(*api.Re
 		done(c.refusal)
 		return
 	}
-	if lacksRole || caller != nil && !caller.ReachesAllTenants() || req.Tenant != "" || len(req.GetActivateJobs().GetTenants()) > 0 {
+	if lacksRole || needsTenants(cmp.Or(caller, unasked), req) {
 		b.guard.submit(ctx, caller, req, done)
 		return
 	}

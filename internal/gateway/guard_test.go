@@ -54,7 +54,7 @@ func checkShipments(b *testing.B, caller api.Caller, processID string) {
 func BenchmarkTheChecksOfAShipment(b *testing.B) {
 	b.Run("cluster", func(b *testing.B) { checkShipments(b, api.Caller{Role: api.RoleAdmin}, "shipment") })
 	for _, tenant := range []string{api.DefaultTenant, "acme"} {
-		caller := api.Caller{Role: api.RoleAnyone, Grants: api.Grants{TenantRole: api.RoleWrite, Tenants: []string{tenant}}}
+		caller := api.Caller{Role: api.RoleAnyone, Grants: api.Grants{TenantRole: api.RoleWrite, Tenants: api.TenantsNamed(tenant)}}
 		b.Run(tenant, func(b *testing.B) { checkShipments(b, caller, api.Qualify(tenant, "shipment")) })
 	}
 }

@@ -31,8 +31,9 @@ func (r rule) opensTo() api.Actions {
 func (r rule) hasName() bool { return r.name != nil && *r.name != "" }
 
 const (
-	seeing   = api.MayRead | api.MayWrite
-	starting = api.MayStart | api.MayWrite
+	seeing     = api.MayRead | api.MayWrite
+	monitoring = api.MayMonitor | api.MayMonitorTenants
+	starting   = api.MayStart | api.MayWrite
 )
 
 func deployed(one, other uint64) [2]uint64 { return [2]uint64{one, other} }
@@ -118,15 +119,15 @@ func ruleOf(req *api.Request, caller *api.Caller) rule {
 	case *api.Request_EvaluateExpression:
 		return rule{actions: api.WithinTenants} // It reads nothing that is stored.
 	case *api.Request_Search:
-		return ruleOfSearch(op.Search, caller)
+		return ruleOfSearch(op.Search, req.Tenant, caller)
 	case *api.Request_Count:
 		if query := op.Count.Statistics; query != nil { // It can show the values of variables, so it is not for monitors.
 			return rule{actions: seeing, name: &query.ProcessId, scope: &op.Count.Scope}
 		}
-		if caller.Has(api.MayMonitor) || op.Count.TimerHours > 0 { // Timers are not counted by process.
+		if caller.Has(api.MayMonitor) && req.Tenant == "" || op.Count.TimerHours > 0 { // Timers are not counted by process.
 			return rule{actions: api.MayMonitor}
 		}
-		return rule{actions: seeing | api.MayMonitorTenants, scope: &op.Count.Scope}
+		return rule{actions: seeing | monitoring, scope: &op.Count.Scope}
 	case *api.Request_GetBackup:
 		return rule{actions: api.MayMonitor}
 	case *api.Request_GetCluster:
@@ -135,14 +136,14 @@ func ruleOf(req *api.Request, caller *api.Caller) rule {
 	return rule{}
 }
 
-func ruleOfSearch(op *api.Search, caller *api.Caller) rule {
+func ruleOfSearch(op *api.Search, tenant string, caller *api.Caller) rule {
 	r := rule{actions: seeing, conditions: &op.Conditions}
 	switch op.Kind {
 	case api.Search_DEFINITIONS:
-		if caller.Has(api.MayMonitor) {
+		if caller.Has(api.MayMonitor) && tenant == "" {
 			return rule{actions: api.MayMonitor} // Counts name every process anyway.
 		}
-		r.actions |= api.MayStart | api.MayMonitorTenants
+		r.actions |= api.MayStart | monitoring
 	case api.Search_USER_TASKS, api.Search_TASK_VARIABLES, api.Search_EFFECTIVE_TASK_VARIABLES:
 		r.actions |= api.MayClerk
 	case api.Search_DECISIONS:

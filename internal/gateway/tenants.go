@@ -60,15 +60,24 @@ func only(tenant string) []string {
 	return []string{tenant}
 }
 
+// needsTenants reports whether the guard has to settle a request's tenants: because the caller or the request limits them,
+// or because they follow from the token or from a key.
+func needsTenants(caller *api.Caller, req *api.Request) bool {
+	if poll := req.GetActivateJobs(); poll != nil && (len(poll.Tenants) > 0 || caller.Tenants.IsNamed()) {
+		return true
+	}
+	return !caller.ReachesAllTenants() || req.Tenant != "" || req.GetEvaluateConditions().GetDefinitionKey() != 0
+}
+
 // chooseTenants settles which tenants the request reaches, or returns its refusal.
 func (p *passage) chooseTenants() *api.Response {
-	own := p.caller.Tenants
+	own := p.caller.Tenants.List()
 	if p.seesAll() || p.actions&api.MayMonitor != 0 && p.caller.Has(api.MayMonitor) {
 		own = allTenants
 	}
 	poll := p.req.GetActivateJobs()
 	named := poll.GetTenants()
-	if len(named) == 0 && p.req.Tenant != "" {
+	if p.req.Tenant != "" && (len(named) == 0 || slices.Contains(named, api.AllTenants)) {
 		named = only(p.req.Tenant)
 	}
 	for _, id := range named {

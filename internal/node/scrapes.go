@@ -76,7 +76,7 @@ func (e *exposition) writeFor(w io.Writer, caller *api.Caller) {
 				labels[label.GetName()] = label.GetValue()
 			}
 			mayRead := caller.Role >= api.RoleRead || labels["process"]+labels["job_type"] != ""
-			if mayRead && api.ListsTenant(caller.Tenants, api.TenantID(labels[tenantLabel])) {
+			if mayRead && caller.Tenants.Has(api.TenantID(labels[tenantLabel])) {
 				own.Metric = append(own.Metric, series)
 			}
 		}

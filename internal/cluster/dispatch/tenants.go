@@ -8,12 +8,13 @@ import (
 )
 
 // A job type is another type in each tenant, so a poll for several tenants stands in several lines. It leaves them all
-// when its turn comes in one, and so is never given more jobs than it has asked for. It counts as one poll for each.
+// when its turn comes in one, and so is never given more jobs than it has asked for.
 
 func (d *Dispatcher) activateInTenants(p *poll) {
 	tenants := p.ask.Tenants
 	if slices.Contains(tenants, api.AllTenants) {
 		tenants = nil
+		p.forAll = true
 		for _, tenant := range d.Map().Tenants() {
 			tenants = append(tenants, tenant.Id)
 		}
@@ -28,6 +29,7 @@ func (d *Dispatcher) activateInTenants(p *poll) {
 		p.lines = append(p.lines, t)
 	}
 	d.polls += len(p.lines)
+	d.further += len(p.lines) - 1
 	// The tenants take turns, so that one's backlog does not keep the worker from the others.
 	slices.SortStableFunc(p.lines, func(a, b *typeState) int { return cmp.Compare(a.drawnAt, b.drawnAt) })
 	d.matchAll(p.lines)
@@ -63,4 +65,9 @@ func (d *Dispatcher) rejoinOthers(p *poll, t *typeState) {
 	if len(p.lines) > 0 {
 		d.Loop.Post(func() { d.matchAll(p.lines) })
 	}
+}
+
+// missesATenant reports whether a tenant has been created since a poll for all began. Its worker's next poll has that one too.
+func (d *Dispatcher) missesATenant(p *poll) bool {
+	return p.forAll && len(p.lines) < len(d.Map().Tenants())
 }

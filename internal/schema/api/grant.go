@@ -42,8 +42,8 @@ type Grants struct {
 	Held []Grant
 	// Groups are those whose user tasks a clerk may take.
 	Groups []string
-	// Tenants are those in which the grants hold, as for ListsTenant.
-	Tenants []string
+	// Tenants are those in which the grants hold.
+	Tenants TenantSet
 	// TenantRole, if it is not zero, allows within those tenants what a Role allows in all.
 	TenantRole Role
 }
@@ -61,7 +61,7 @@ func (g Grants) Allows(actions Actions, name string) bool {
 // Includes reports whether g has all that other has.
 func (g Grants) Includes(other Grants) bool {
 	return isSubset(other.Held, g.Held) && isSubset(other.Groups, g.Groups) && g.TenantRole >= other.TenantRole &&
-		includesTenants(g.Tenants, other.Tenants)
+		g.Tenants.Includes(other.Tenants)
 }
 
 func isSubset[T comparable](some, all []T) bool {
@@ -73,7 +73,7 @@ func (c *Caller) Scope(actions Actions) *Scope {
 	s := &Scope{User: c.Name}
 	for _, held := range c.Held {
 		switch held.Action & actions {
-		case MayRead, MayStart, MayWrite, MayMonitorTenants:
+		case MayRead, MayStart, MayWrite, MayMonitor, MayMonitorTenants:
 			s.Processes = append(s.Processes, held.Name)
 		case MayWork:
 			s.JobTypes = append(s.JobTypes, held.Name)

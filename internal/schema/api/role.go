@@ -104,7 +104,7 @@ func CallerOf(ctx context.Context) *Caller {
 // ReachesAllTenants reports whether the caller's Role applies to the data of every tenant. Otherwise it applies to the
 // default tenant's, and to what is about the cluster itself.
 func (c *Caller) ReachesAllTenants() bool {
-	return c.Role == RoleAdmin || len(c.Tenants) == 1 && c.Tenants[0] == AllTenants
+	return c.Role == RoleAdmin || c.Tenants.IsAll()
 }
 
 // Keeps reports whether a caller may still do all that it could when its call began.

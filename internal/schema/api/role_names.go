@@ -49,7 +49,7 @@ func RoleNames(role Role, grants Grants) []string {
 	for _, group := range grants.Groups {
 		names = append(names, "group:"+EscapeName(group))
 	}
-	for _, tenant := range grants.Tenants {
+	for _, tenant := range grants.Tenants.List() {
 		names = append(names, "tenant:"+tenant)
 	}
 	return names

@@ -110,13 +110,13 @@ func (p *provider) check(ctx context.Context, token string) (grant, error) {
 }
 
 func (p *provider) rolesOf(claims map[string]any) Roles {
-	var tenants []string
-	if p.TenantsClaim != "" {
-		tenants = textsIn(claimAt(claims, p.TenantsClaim))
+	var tenants api.TenantSet
+	if ids := textsIn(claimAt(claims, p.TenantsClaim)); p.TenantsClaim != "" && len(ids) > 0 {
+		tenants = api.TenantsNamed(ids...)
 	}
-	roles := rolesIn(claimAt(claims, p.RolesClaim), claimAt(claims, p.GroupsClaim), tenants...)
-	if p.TenantsClaim != "" && len(roles.Tenants) == 0 { // Somebody whom the provider has given no tenant must not get them all.
-		roles.Tenants = []string{api.DefaultTenant}
+	roles := rolesIn(claimAt(claims, p.RolesClaim), claimAt(claims, p.GroupsClaim), tenants)
+	if p.TenantsClaim != "" && !roles.Tenants.IsNamed() { // Somebody whom the provider has given no tenant must not get them all.
+		roles.Tenants = api.TenantsNamed(api.DefaultTenant)
 	}
 	return roles.limitedToTenants()
 }

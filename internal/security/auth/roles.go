@@ -41,7 +41,7 @@ func ParseRoles(list string) (Roles, error) {
 		return roles, errors.New("a group counts only for a clerk: add the role clerk")
 	case roles.allowNothing():
 		return roles, errors.New("no role is given: give " + knownRoles)
-	case len(roles.Held)+len(roles.Groups)+len(roles.Tenants) > maxRoles:
+	case len(roles.Held)+len(roles.Groups)+len(roles.Tenants.List()) > maxRoles:
 		return roles, fmt.Errorf("there are more than %d roles: end a name with * to cover several", maxRoles)
 	}
 	return roles.limitedToTenants(), nil
@@ -50,14 +50,12 @@ func ParseRoles(list string) (Roles, error) {
 const knownRoles = "read, write or admin for the whole cluster, or else monitor, clerk, worker:JOBTYPE, read:PROCESS, start:PROCESS, write:PROCESS, " +
 	"clerk:PROCESS, group:GROUP, publish:MESSAGE, broadcast:SIGNAL or evaluate:DECISION, and tenant:TENANT to limit those to a tenant"
 
-// limitedToTenants takes away what is for the whole cluster from roles that name their tenants.
+// limitedToTenants takes away what is for the whole cluster from roles that name their tenants, and everything if none of those is valid.
 func (r Roles) limitedToTenants() Roles {
-	slices.Sort(r.Tenants)
-	r.Tenants = slices.Compact(r.Tenants)
-	if slices.Contains(r.Tenants, api.AllTenants) {
-		r.Tenants = []string{api.AllTenants}
+	if r.Tenants.IsNone() {
+		return Roles{Role: api.RoleAnyone, Grants: api.Grants{Tenants: r.Tenants}}
 	}
-	if len(r.Tenants) == 0 || r.Tenants[0] == api.AllTenants {
+	if !r.Tenants.IsNamed() || r.Tenants.IsAll() {
 		return r
 	}
 	if r.Role >= api.RoleRead {
@@ -73,8 +71,7 @@ func (r Roles) limitedToTenants() Roles {
 }
 
 func (r *Roles) addTenant(id string) error {
-	// A mistaken id is kept too. It names no tenant, and without it the token might be for all of them.
-	r.Tenants = append(r.Tenants, id)
+	r.Tenants = r.Tenants.With(id) // A mistaken id limits the token too, which might otherwise be for all tenants.
 	if !api.IsTenantID(id) && id != api.AllTenants {
 		return errors.New("needs a tenant's id, which is " + api.TenantIDForm + ", or * for all")
 	}
@@ -133,7 +130,7 @@ func (r *Roles) add(word, escaped string, named bool) error {
 }
 
 // rolesIn reads the claims of an OIDC token. It passes over whatever it does not know, which may be meant for a later release.
-func rolesIn(rolesClaim, groupsClaim any, tenants ...string) Roles {
+func rolesIn(rolesClaim, groupsClaim any, tenants api.TenantSet) Roles {
 	roles := Roles{Role: api.RoleAnyone, Grants: api.Grants{Tenants: tenants}}
 	for _, text := range textsIn(rolesClaim) {
 		for word := range strings.FieldsSeq(text) { // A scope has spaces between its names.

@@ -112,7 +112,10 @@ func TestTheClaimsOfAnOIDCTokenLimitItToTenants(t *testing.T) {
 		want         string
 	}{
 		{"", "millrace:admin millrace:tenant:acme", "zenith", "admin,tenant:acme"},
-		{"", "millrace:admin millrace:tenant:", nil, "admin,tenant:"},
+		{"", "millrace:admin millrace:tenant:", nil, ""},
+		{"org", "millrace:write", "", ""},
+		{"org", "millrace:worker:a", []string{"acme", "", "no id"}, "worker:a,tenant:acme"},
+		{"org", "millrace:worker:a", []string{"", "<default>"}, "worker:a,tenant:<default>"},
 		{"org", "millrace:write", []string{"zenith", "acme"}, "write,tenant:acme,tenant:zenith"},
 		{"org", "millrace:read millrace:monitor", nil, "read,monitor,tenant:<default>"},
 	} {

@@ -1,0 +1,47 @@
+package gateway_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/gateway"
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+// lastRequest is an engine in which every key is that of a process of acme.
+type lastRequest struct{ *api.Request }
+
+func (l *lastRequest) Submit(_ context.Context, req *api.Request, done func(*api.Response)) {
+	l.Request = req
+	response := new(api.Response)
+	if req.GetGetResource() != nil {
+		resource := response.ProtoReflect().Descriptor().Fields().ByName("resource")
+		response.ProtoReflect().Mutable(resource)
+		response.GetResource().Id = api.Qualify("acme", "p")
+	}
+	done(response)
+}
+
+func TestTheEngineIsToldTheTenantsOfAWideCaller(t *testing.T) {
+	pass := func(caller api.Caller, req *api.Request) *api.Request {
+		engine := new(lastRequest)
+		gateway.Checked(engine).Submit(api.WithCaller(t.Context(), caller), req, func(r *api.Response) { require.Equal(t, api.Code_OK, r.Code, r.Detail) })
+		return engine.Request
+	}
+	poll := func(tenants ...string) *api.Request_ActivateJobs {
+		return &api.Request_ActivateJobs{ActivateJobs: &api.ActivateJobs{Type: "a", Timeout: 1, MaxJobs: 1, Tenants: tenants}}
+	}
+	writer := api.Caller{Role: api.RoleWrite, Grants: api.Grants{Tenants: api.TenantsNamed(api.AllTenants)}}
+	require.Equal(t, []string{api.AllTenants}, pass(writer, &api.Request{Op: poll()}).GetActivateJobs().Tenants)
+	require.Equal(t, api.Qualify("acme", "a"), pass(writer, &api.Request{Tenant: "acme", Op: poll(api.AllTenants)}).GetActivateJobs().Type)
+
+	byKey := &api.Request_EvaluateConditions{EvaluateConditions: &api.EvaluateConditions{DefinitionKey: 7}}
+	require.Equal(t, api.Qualify("acme", "id"), pass(writer, &api.Request{RequestId: "id", Op: byKey}).RequestId)
+
+	monitor := api.Caller{Role: api.RoleAnyone, Grants: api.Grants{Held: []api.Grant{{Action: api.MayMonitor, Name: "*"}}}}
+	scope := pass(monitor, &api.Request{Tenant: "acme", Op: &api.Request_Count{Count: new(api.Count)}}).GetCount().Scope
+	require.True(t, scope.HasProcess(api.Qualify("acme", "p")))
+	require.False(t, scope.HasProcess("p"))
+}
