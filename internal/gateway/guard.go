@@ -147,6 +147,7 @@ func (g *guard) proceedIfGranted(p passage, key uint64) {
 		case id != "":
 			judge(id)
 		case p.seesAll():
+			p.actIn(api.TenantID(p.req.Tenant))
 			g.proceed(p) // Nothing is hidden from this caller, so the engine may say what is wrong.
 		case response.Code == api.Code_NOT_FOUND:
 			judge("")
