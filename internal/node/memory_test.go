@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -29,7 +30,7 @@ import (
 	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
 	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
+	"google.golang.org/grpc/connectivity"
 )
 
 const patience = 20 * time.Second
@@ -217,17 +218,25 @@ func TestStrangersConnectionsAreBoundedByTheBudget(t *testing.T) {
 
 func TestKnownCallersConnectionsAreBoundedByTheBudget(t *testing.T) {
 	l := startSmallNode(t)
-	served := 0
-	for ; served < tenthInConnections; served++ {
+	conns := make([]*grpc.ClientConn, tenthInConnections)
+	call := func(conn *grpc.ClientConn) {
+		_, err := grpc_health_v1.NewHealthClient(conn).Check(t.Context(), new(grpc_health_v1.HealthCheckRequest))
+		require.NoError(t, err)
+	}
+	for i := range conns {
 		conn, err := grpc.NewClient(l.grpcListener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = conn.Close() })
-		_, err = grpc_health_v1.NewHealthClient(conn).Check(t.Context(), new(grpc_health_v1.HealthCheckRequest))
-		if err != nil {
-			break
-		}
+		conns[i] = conn
+		call(conn)
 	}
-	knownissue.Expect(t, "known-connections", func(t testing.TB) { require.Less(t, served, tenthInConnections) })
+	require.Eventually(t, func() bool {
+		open := slices.DeleteFunc(slices.Clone(conns), func(conn *grpc.ClientConn) bool { return conn.GetState() != connectivity.Ready })
+		return len(open) < tenthInConnections/2
+	}, time.Minute, 50*time.Millisecond)
+	for _, conn := range conns {
+		call(conn)
+	}
 }
 
 func TestASmallNodeAnswersAsManyConnectionsAsItIsToldTo(t *testing.T) {

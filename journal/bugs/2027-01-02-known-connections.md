@@ -11,3 +11,12 @@ clients kept out other clients and health probes. An operator with a small node 
 **Test.** `TestKnownCallersConnectionsAreBoundedByTheBudget` in `internal/node/memory_test.go` is expected to fail.
 
 **Cost.** None.
+
+## 2027-01-09: idle connections are closed
+
+**Fix.** A port keeps as many known connections as fit the same share of the budget that strangers get. Beyond that it closes those that have been idle longest, after at least a second. Nobody is refused.
+
+**Test.** `TestKnownCallersConnectionsAreBoundedByTheBudget` demanded a refusal, which was the design that had failed. It now demands that all are served, and that fewer than half stay open.
+
+**Cost.** Beyond the share, clients reconnect. An HTTP request that crosses the closing of its connection fails without being read, as at any idle timeout.
+Connections that are all in use, or were all opened within a second, are still bounded only by `--max-connections`.

@@ -15,3 +15,15 @@ That is a node at a host that the others do not know, as after a restart of all,
 **Test.** `TestStrangersWhoSendAByteDoNotCrowdOutAClient` in `internal/gateway/serve/peek_unix_test.go` is expected to fail, and so is `TestANodeAtANewHostGetsPastStrangers` in `internal/transport/tcp/tls_test.go`.
 
 **Cost.** None.
+
+## 2027-01-09: a share for each address
+
+**Fix.** On all three ports, connections that have not authenticated are sorted into 256 lanes by address. The lanes take turns, and the fullest loses a connection first.
+On the clients' ports, only a whole greeting now counts as input, so a single byte gains a stranger nothing.
+
+**Test.** `TestStrangersWhoSendAByteDoNotCrowdOutAClient` now passes. `TestStrangersElsewhereDoNotCrowdOutAClient` and `TestAFloodFromOneAddressNeitherEvictsNorDelaysAnother` are new.
+
+**Still open.** Strangers who share the caller's address, or have hundreds of addresses, and who send whole greetings. Nothing tells them from a caller before a token or a certificate is checked.
+`TestStrangersAtItsOwnAddressDoNotCrowdOutAClient` and `TestANodeAtANewHostGetsPastStrangers`, whose strangers are at the node's address, are expected to fail.
+
+**Cost.** None.

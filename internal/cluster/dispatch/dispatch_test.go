@@ -47,3 +47,28 @@ func TestPollsForEverNewJobTypesLeaveABoundedNumberBehind(t *testing.T) {
 		require.Len(t, d.types["patient"].polls, 1)
 	}
 }
+
+func TestPollsForManyTenantsLeaveRoomForOthers(t *testing.T) {
+	d := newLoneDispatcher(new(looptest.Manual))
+	var tenants []string
+	for i := range api.MaxTenants {
+		tenants = append(tenants, fmt.Sprint("t", i))
+	}
+	waits := func(r *api.Response) { t.Errorf("a poll got %s", r.Code) }
+	for range maxPolls / api.MaxTenants {
+		d.Activate(t.Context(), &api.ActivateJobs{Type: "wide", Tenants: tenants}, waits)
+	}
+	d.Activate(t.Context(), &api.ActivateJobs{Type: "narrow"}, waits)
+}
+
+func TestAPollForAllTenantsEndsWhenItLacksOne(t *testing.T) {
+	l := new(looptest.Manual)
+	d := newLoneDispatcher(l)
+	ended := false
+	d.Activate(t.Context(), &api.ActivateJobs{Type: "a", Tenants: []string{api.AllTenants}}, func(*api.Response) { ended = true })
+	l.Advance(tick)
+	require.False(t, ended)
+	d.types["a"].polls[0].lines = nil // The catalog now has one tenant more than the poll.
+	l.Advance(tick)
+	require.True(t, ended)
+}

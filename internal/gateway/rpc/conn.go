@@ -56,6 +56,8 @@ type conn struct {
 	// calls has the calls whose streams are open, and lastStream is the latest that was not ignored.
 	calls      map[uint32]*call
 	lastStream uint32
+	// seenStream is lastStream as StayedIdle last saw it.
+	seenStream uint32
 	// tookCalls says that some call has reached its handler.
 	tookCalls, evicted bool
 	// awaited counts the translated calls that the backend has yet to answer.
@@ -132,6 +134,18 @@ func (c *conn) checkPulse() {
 		c.drain()
 	}
 }
+
+// StayedIdle implements Retirable.
+func (c *conn) StayedIdle() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	idle := len(c.calls) == 0 && c.seenStream == c.lastStream
+	c.seenStream = c.lastStream
+	return idle
+}
+
+// Retire implements Retirable.
+func (c *conn) Retire() { c.drain() }
 
 // drain ends the connection without failing a call. The first notice names no last stream, because calls may be on their way.
 func (c *conn) drain() {

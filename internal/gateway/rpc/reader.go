@@ -210,7 +210,7 @@ func (r *reader) readData(f *http2.DataFrame) {
 func (r *reader) recognize() bool {
 	if r.known {
 		return true
-	} else if r.config.KeepPlace != nil && !r.config.KeepPlace(r.socket) {
+	} else if r.config.KeepPlace != nil && !r.config.KeepPlace(r.socket, r.conn) {
 		return false
 	}
 	r.known = true

@@ -34,7 +34,7 @@ type Config struct {
 	// Admit authenticates a call before its request is read. It may call end until release has been called.
 	Admit func(ctx context.Context, method, authorization string, end context.CancelCauseFunc) (admitted context.Context, release func(), refusal *api.Response)
 	// KeepPlace is called when a connection has its first call admitted. It reports false if the connection is being closed.
-	KeepPlace func(socket net.Conn) bool
+	KeepPlace func(socket net.Conn, served Retirable) bool
 	// Memory bounds what calls occupy. Strangers does the same for the headers of clients that have had no call admitted.
 	Memory, Strangers *memory.Pool
 	// Greeting is how long a client may take for its handshake, Timeout how long it may leave an answer unread, and
@@ -42,6 +42,14 @@ type Config struct {
 	Greeting, Timeout, Idle time.Duration
 	// Linger returns how long a connection with many calls under way waits between two writes.
 	Linger func() time.Duration
+}
+
+// A Retirable is a connection that can be closed to save memory.
+type Retirable interface {
+	// StayedIdle reports whether it has had no call since it was last asked.
+	StayedIdle() bool
+	// Retire closes it without cutting off a call that it has taken.
+	Retire()
 }
 
 // A Server serves gRPC. All methods must be registered before Serve is called.

@@ -16,7 +16,7 @@ import (
 // opens the methods below admin, which must submit their requests through gateway.Checked. linger may be nil.
 func (r Rules) GRPC(roles map[string]api.Role, linger func() time.Duration) *rpc.Server {
 	config := rpc.Config{
-		KeepPlace: func(socket net.Conn) bool { return socket.(*countedConn).keepPlace() },
+		KeepPlace: func(socket net.Conn, served rpc.Retirable) bool { return socket.(*countedConn).keepPlace(served) },
 		Memory:    r.Memory, Strangers: r.Strangers, Linger: linger,
 		Greeting: r.greeting(), Timeout: r.Timeout, Idle: idleTimeoutFactor * r.Timeout,
 	}

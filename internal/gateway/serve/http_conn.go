@@ -43,6 +43,8 @@ type httpConn struct {
 	*HTTP
 	socket *countedConn
 	state  atomic.Int32
+	// used says that a request has ended since StayedIdle.
+	used   atomic.Bool
 	opened time.Time
 	// account pays for the request in the clients' pool, and asStranger for its headers until their sender is known.
 	account, asStranger *memory.Account
@@ -93,7 +95,7 @@ func newHTTPConn(h *HTTP, socket *countedConn, hall *hall) *httpConn {
 func (c *httpConn) abort() { _ = c.socket.Close() }
 
 func (c *httpConn) closeIfIdle() {
-	if hasInput(c.socket.socket) {
+	if peekInput(c.socket.socket, make([]byte, 1)) > 0 {
 		return
 	}
 	if c.state.CompareAndSwap(idle, closed) || time.Since(c.opened) > firstRequestPatience && c.state.CompareAndSwap(unused, closed) {
@@ -141,6 +143,7 @@ func (c *httpConn) close() {
 // rest follows an answer that has been sent.
 func (c *httpConn) rest() {
 	c.account.Reset()
+	c.used.Store(true)
 	c.state.Store(idle)
 }
 
@@ -279,7 +282,7 @@ func (c *httpConn) handle() bool {
 		return false
 	}
 	if api.Known(ctx) {
-		c.known = c.known || c.socket.keepPlace()
+		c.known = c.known || c.socket.keepPlace(c)
 		if !c.known {
 			return false
 		}

@@ -1,7 +1,6 @@
 package serve
 
 import (
-	"cmp"
 	"container/list"
 	"errors"
 	"net"
@@ -33,6 +32,8 @@ const (
 type Places struct {
 	// All is how many connections are served at once, and Strangers is how many of those may be strangers'.
 	All, Strangers int
+	// Kept, unless it is zero, is how many connections that have shown a token may stay open although some are idle.
+	Kept int
 	// Grace is how long a stranger keeps its place although another connection waits for it.
 	Grace time.Duration
 	// Wait is how long a connection waits for a place before it is turned away.
@@ -64,15 +65,15 @@ func (r Rules) places(all, strangersBytes, connectionBytes int) Places {
 	if r.TLS != nil {
 		connectionBytes += tlsBytes
 	}
-	return Places{All: all, Strangers: strangersBytes / connectionBytes, Grace: strangersGrace, Wait: longestWait}
+	fit := strangersBytes / connectionBytes
+	return Places{All: all, Strangers: fit, Kept: fit, Grace: strangersGrace, Wait: longestWait}
 }
 
 // Listen accepts TCP connections. One that finds no place waits as a bare socket, which costs next to nothing.
 // It does not wait in the kernel's backlog, since nobody there can be refused, or overtake the strangers ahead of it.
 //
-// Of those that wait, one that has sent something is served before any that is silent, and otherwise the newest comes first.
-// It takes the place of the oldest stranger whose grace is over.
-// No other connection is ever closed for another's sake.
+// Those that wait are served in the order that lanes gives. Each takes the place of the oldest stranger whose grace is over.
+// A connection that has shown a token is closed only if it is idle, and more than Places.Kept have shown one.
 func Listen(address string, places Places) (net.Listener, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
@@ -85,7 +86,7 @@ func Listen(address string, places Places) (net.Listener, error) {
 func Bounded(listener net.Listener, places Places) net.Listener {
 	closed := make(chan struct{})
 	return &boundedListener{
-		TCPListener: listener.(*net.TCPListener), places: places,
+		TCPListener: listener.(*net.TCPListener), places: places, known: map[*countedConn]*tenure{},
 		arrived: make(chan *net.TCPConn), failed: make(chan error), changed: make(chan struct{}, 1),
 		closed: closed, close: sync.OnceFunc(func() { close(closed) }),
 	}
@@ -107,9 +108,12 @@ type boundedListener struct {
 	mu sync.Mutex
 	// waiting has the connections that have no place, and strangers those whose place can be taken. The oldest come first.
 	waiting, strangers list.List
-	// Each connection that waits is also in heard, once it has been found to have input, or else in silent.
-	heard, silent list.List
-	peekedAt      time.Time
+	// Each connection that waits is also in a lane.
+	lanes lanes
+	// known has the connections that have shown a token, and shedding says that the idle ones are being looked for.
+	known    map[*countedConn]*tenure
+	shedding bool
+	peekedAt time.Time
 	// served counts the connections that have a place, and leaving those of them that have been displaced.
 	served, leaving int
 }
@@ -167,41 +171,16 @@ func (l *boundedListener) enqueue(socket *net.TCPConn) {
 	defer l.mu.Unlock()
 	c := &countedConn{halfCloser: socket, socket: socket, listener: l, since: time.Now()}
 	c.asWaiting = l.waiting.PushBack(c)
-	c.inLine = l.silent.PushBack(c)
+	l.lanes.add(c)
 	if l.served+l.waiting.Len() > l.places.All+spareSockets {
-		l.turnAway(l.leastPromising())
+		l.turnAway(l.lanes.leastPromising())
 	}
-}
-
-// leastPromising returns the oldest connection of the longer line. If it were always a silent one, then
-// strangers who send a byte would leave a newcomer no time to send its own.
-func (l *boundedListener) leastPromising() *countedConn {
-	for l.silent.Len() > l.heard.Len() {
-		if c := oldest(&l.silent); !l.peek(c) {
-			return c
-		}
-	}
-	return oldest(&l.heard)
-}
-
-// peek moves a silent connection to the other line if it has input, and reports whether it has.
-func (l *boundedListener) peek(c *countedConn) bool {
-	if !hasInput(c.socket) {
-		return false
-	}
-	l.silent.Remove(c.inLine)
-	c.inLine = l.heard.PushBack(c)
-	return true
 }
 
 // peekAtAll looks for input if that is due, and returns when it is due next. A goroutine for each socket would cost too much memory.
 func (l *boundedListener) peekAtAll() time.Duration {
 	if time.Since(l.peekedAt) >= peekEvery {
-		for e := l.silent.Front(); e != nil; {
-			c := e.Value.(*countedConn)
-			e = e.Next()
-			l.peek(c)
-		}
+		l.lanes.peekAtAll()
 		l.peekedAt = time.Now()
 	}
 	return peekEvery - time.Since(l.peekedAt)
@@ -209,8 +188,7 @@ func (l *boundedListener) peekAtAll() time.Duration {
 
 func (l *boundedListener) stopWaiting(c *countedConn) {
 	l.waiting.Remove(c.asWaiting)
-	l.silent.Remove(c.inLine) // A list ignores an element of another.
-	l.heard.Remove(c.inLine)
+	c.lane.remove(c)
 }
 
 func (l *boundedListener) notify() { notify(l.changed) }
@@ -226,7 +204,7 @@ func (l *boundedListener) next() (*countedConn, time.Duration) {
 		return nil, time.Hour
 	}
 	if l.served < l.places.All && l.strangers.Len()+l.leaving < l.places.Strangers {
-		c := cmp.Or(l.heard.Back(), l.silent.Back()).Value.(*countedConn)
+		c := l.lanes.next()
 		l.stopWaiting(c)
 		c.since = time.Now()
 		c.asStranger = l.strangers.PushBack(c)
@@ -298,16 +276,8 @@ type countedConn struct {
 	// The listener's mutex guards the rest. since is when the connection arrived, and then when it got its place.
 	since                         time.Time
 	asWaiting, inLine, asStranger *list.Element
-	displaced                     bool
-}
-
-// keepPlace makes sure that the connection is never closed for another's sake. It reports false if it is too late for that.
-func (c *countedConn) keepPlace() bool {
-	c.listener.mu.Lock()
-	defer c.listener.mu.Unlock()
-	c.listener.strangers.Remove(c.asStranger)
-	c.listener.notify()
-	return !c.displaced
+	lane                          *lane
+	displaced, gone               bool
 }
 
 func (c *countedConn) isDisplaced() bool {
@@ -326,6 +296,8 @@ func (c *countedConn) freePlace() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.strangers.Remove(c.asStranger)
+	delete(l.known, c)
+	c.gone = true
 	l.served--
 	if c.displaced {
 		l.leaving--

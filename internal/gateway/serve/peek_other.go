@@ -4,5 +4,5 @@ package serve
 
 import "net"
 
-// hasInput cannot tell on this system, so all the connections that wait count as silent.
-func hasInput(*net.TCPConn) bool { return false }
+// peekInput cannot tell on this system, so all the connections that wait count as silent.
+func peekInput(*net.TCPConn, []byte) int { return 0 }

@@ -7,13 +7,13 @@ import (
 	"syscall"
 )
 
-// hasInput reports whether a socket has bytes to read, and leaves them there. It does not block.
-func hasInput(socket *net.TCPConn) bool {
+// peekInput copies what a socket has to read, leaves it there, and returns its length. It does not block.
+func peekInput(socket *net.TCPConn, into []byte) int {
 	raw, err := socket.SyscallConn()
 	if err != nil {
-		return false
+		return 0
 	}
 	n := 0
-	_ = raw.Control(func(fd uintptr) { n, _, _ = syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK) }) // A socket that fails has no input.
-	return n > 0
+	_ = raw.Control(func(fd uintptr) { n, _, _ = syscall.Recvfrom(int(fd), into, syscall.MSG_PEEK) }) // A socket that fails has no input.
+	return max(n, 0)
 }

@@ -3,7 +3,10 @@
 package serve
 
 import (
+	"errors"
+	"net"
 	"net/http"
+	"syscall"
 	"testing"
 	"time"
 
@@ -25,11 +28,18 @@ func TestAClientIsNotOvertakenBySilentStrangers(t *testing.T) {
 }
 
 // statusBeforeACrowd has a client wait for the only place, followed by more strangers than may wait. Each of those sends the greeting.
-func statusBeforeACrowd(t *testing.T, greeting string) int {
+func statusBeforeACrowd(t *testing.T, from, greeting string) int {
 	listener := serveHTTP(t, patient(), Places{All: 1, Strangers: 1, Wait: time.Hour, Grace: time.Hour, Refusal: noPlace})
 	holder := say(t, listener, knownRequest)
 	answerOn(t, holder)
-	client := say(t, listener, knownRequest)
+	client, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(from)}}).Dial("tcp", listener.Addr().String())
+	if errors.Is(err, syscall.EADDRNOTAVAIL) {
+		t.Skip("This machine has only one loopback address.")
+	}
+	require.NoError(t, err)
+	defer client.Close()
+	_, err = client.Write([]byte(knownRequest))
+	require.NoError(t, err)
 	first := say(t, listener, greeting)
 	for range spareSockets {
 		say(t, listener, greeting)
@@ -40,10 +50,20 @@ func statusBeforeACrowd(t *testing.T, greeting string) int {
 }
 
 func TestSilentStrangersDoNotCrowdOutAClient(t *testing.T) {
-	require.Equal(t, http.StatusOK, statusBeforeACrowd(t, ""))
+	require.Equal(t, http.StatusOK, statusBeforeACrowd(t, "127.0.0.1", ""))
 }
 
 func TestStrangersWhoSendAByteDoNotCrowdOutAClient(t *testing.T) {
-	status := statusBeforeACrowd(t, "G")
+	require.Equal(t, http.StatusOK, statusBeforeACrowd(t, "127.0.0.1", "G"))
+}
+
+const strangersRequest = "GET / HTTP/1.1\nHost: a\nAuthorization: evil\n\n"
+
+func TestStrangersElsewhereDoNotCrowdOutAClient(t *testing.T) {
+	require.Equal(t, http.StatusOK, statusBeforeACrowd(t, "127.0.0.2", strangersRequest))
+}
+
+func TestStrangersAtItsOwnAddressDoNotCrowdOutAClient(t *testing.T) {
+	status := statusBeforeACrowd(t, "127.0.0.1", strangersRequest)
 	knownissue.Expect(t, "strangers-crowd-out-callers", func(t testing.TB) { require.Equal(t, http.StatusOK, status) })
 }

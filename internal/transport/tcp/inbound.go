@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+
+	"github.com/millrace-io/millrace/internal/platform/origin"
 )
 
 const (
@@ -73,7 +75,7 @@ func (in *inbound) closeLink() {
 // A room holds unfinished handshakes.
 //
 // Anybody can open a connection and stay silent. If new connections were refused at the bound, a
-// stranger could thereby keep nodes out. So the oldest unfinished handshake is closed instead. A
+// stranger could thereby keep nodes out. So the address with the most loses its oldest instead. A
 // node finishes its own within a few round trips, and its link is then out of a stranger's reach.
 type room struct {
 	// turns has an element for each handshake that is at work.
@@ -81,21 +83,39 @@ type room struct {
 
 	mu sync.Mutex
 	// handshakes are in order of arrival.
-	handshakes []net.Conn
+	handshakes []*newcomer
+	shares     [origin.Lanes]chan struct{}
 }
 
-func (r *room) beginHandshake(socket net.Conn) {
+// share returns the semaphore of the handshakes of one lane that have a turn or are in line for one. It keeps
+// that line so short that a handshake from elsewhere is soon at its head.
+func (r *room) share(lane int) chan struct{} {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.shares[lane] == nil {
+		r.shares[lane] = make(chan struct{}, cap(r.turns))
+	}
+	return r.shares[lane]
+}
+
+func (r *room) beginHandshake(arrived *newcomer) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if len(r.handshakes) == maxHandshakes {
-		_ = r.handshakes[0].Close()
-		r.handshakes = slices.Delete(r.handshakes, 0, 1)
+		var counts [origin.Lanes]int
+		for _, c := range r.handshakes {
+			counts[c.lane]++
+		}
+		most := slices.Max(counts[:])
+		at := slices.IndexFunc(r.handshakes, func(c *newcomer) bool { return counts[c.lane] == most })
+		_ = r.handshakes[at].Close()
+		r.handshakes = slices.Delete(r.handshakes, at, at+1)
 	}
-	r.handshakes = append(r.handshakes, socket)
+	r.handshakes = append(r.handshakes, arrived)
 }
 
-func (r *room) endHandshake(socket net.Conn) {
+func (r *room) endHandshake(arrived *newcomer) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.handshakes = slices.DeleteFunc(r.handshakes, func(other net.Conn) bool { return other == socket })
+	r.handshakes = slices.DeleteFunc(r.handshakes, func(other *newcomer) bool { return other == arrived })
 }

@@ -307,10 +307,10 @@ func TestSilentStrangersAreBoundedAndKeepNoNodeOut(t *testing.T) {
 func TestTheOldestHandshakeMakesRoomAndLinksAreBounded(t *testing.T) {
 	var in inbound
 	oldest, remote := net.Pipe()
-	in.strangers.beginHandshake(oldest)
+	in.strangers.beginHandshake(&newcomer{Conn: oldest, cancel: func() {}})
 	for range maxHandshakes {
 		socket, _ := net.Pipe()
-		in.strangers.beginHandshake(socket)
+		in.strangers.beginHandshake(&newcomer{Conn: socket, cancel: func() {}})
 	}
 	require.ErrorIs(t, remote.SetDeadline(time.Time{}), io.ErrClosedPipe)
 

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"net"
 	"runtime"
+
+	"github.com/millrace-io/millrace/internal/platform/origin"
 )
 
 // handshakeAllowance bounds what the far end may send until it has shown that it is a node. crypto/tls would
@@ -24,6 +26,7 @@ func newTurns() chan struct{} { return make(chan struct{}, max(1, runtime.GOMAXP
 type newcomer struct {
 	net.Conn
 	room *room
+	lane int
 	// handshake ends when the connection is closed or its time is up.
 	handshake context.Context
 	cancel    context.CancelFunc
@@ -34,7 +37,7 @@ type newcomer struct {
 }
 
 func (n *Network) welcome(socket net.Conn) *newcomer {
-	c := &newcomer{Conn: socket, room: n.inbound.roomFor(hostOf(socket)), allowance: handshakeAllowance}
+	c := &newcomer{Conn: socket, room: n.inbound.roomFor(hostOf(socket)), lane: origin.Lane(socket), allowance: handshakeAllowance}
 	c.handshake, c.cancel = context.WithTimeout(n.ctx, ackTimeout)
 	return c
 }
@@ -72,11 +75,18 @@ func (c *newcomer) Write(p []byte) (int, error) {
 }
 
 func (c *newcomer) takeTurn() error {
+	share := c.room.share(c.lane)
+	select {
+	case share <- struct{}{}:
+	case <-c.handshake.Done():
+		return c.handshake.Err()
+	}
 	select {
 	case c.room.turns <- struct{}{}:
 		c.hasTurn = true
 		return nil
 	case <-c.handshake.Done():
+		<-share
 		return c.handshake.Err()
 	}
 }
@@ -85,6 +95,7 @@ func (c *newcomer) endTurn() {
 	if c.hasTurn {
 		c.hasTurn = false
 		<-c.room.turns
+		<-c.room.share(c.lane)
 	}
 }
 

@@ -1,0 +1,70 @@
+package serve
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/gateway/rpc"
+)
+
+// While a port has more known connections than it keeps, it looks at them once in shedEvery. One that has been idle for
+// leastIdleLooks may be closed. One in steady use never is, since its client would only open another.
+const shedEvery, leastIdleLooks = 250 * time.Millisecond, 4
+
+// A tenure is the stay of a connection that has shown a token.
+type tenure struct {
+	rpc.Retirable
+	idleLooks int
+}
+
+// keepPlace makes sure that no stranger displaces the connection. It reports false if it is too late for that.
+func (c *countedConn) keepPlace(served rpc.Retirable) bool {
+	l := c.listener
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.strangers.Remove(c.asStranger)
+	l.notify()
+	if !c.displaced && !c.gone {
+		l.known[c] = &tenure{Retirable: served}
+		l.shedIfCrowded()
+	}
+	return !c.displaced
+}
+
+func (l *boundedListener) shedIfCrowded() {
+	if !l.shedding && l.places.Kept > 0 && len(l.known) > l.places.Kept {
+		l.shedding = true
+		time.AfterFunc(shedEvery, l.shed)
+	}
+}
+
+// shed closes the connections that have been idle longest. It asks them without the mutex, since they have their own.
+func (l *boundedListener) shed() {
+	l.mu.Lock()
+	all := slices.Collect(maps.Values(l.known))
+	l.mu.Unlock()
+	for _, t := range all {
+		t.idleLooks++
+		if !t.StayedIdle() {
+			t.idleLooks = 0
+		}
+	}
+	slices.SortFunc(all, func(a, b *tenure) int { return cmp.Compare(b.idleLooks, a.idleLooks) })
+	for _, t := range all[:max(0, len(all)-l.places.Kept)] {
+		if t.idleLooks >= leastIdleLooks {
+			t.Retire()
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.shedding = false
+	l.shedIfCrowded()
+}
+
+// StayedIdle implements rpc.Retirable.
+func (c *httpConn) StayedIdle() bool { return !c.used.Swap(false) && c.state.Load() >= idle }
+
+// Retire implements rpc.Retirable.
+func (c *httpConn) Retire() { c.closeIfIdle() }
