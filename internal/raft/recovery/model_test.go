@@ -50,8 +50,9 @@ type modelNode struct {
 	disk    modelDisk
 	machine Machine
 	leading bool
-	// storedBy says which followers have acknowledged a leader's whole log, with or without receipts.
-	storedBy [replicas]bool
+	// testament is what its state folder says, if it has one.
+	testament   Testament
+	hasStateDir bool
 	// mark is the id of its high-water mark.
 	mark uint32
 	// harm is what the disk has suffered, and rebooted says that the mark was lost, since the replica was last verified.
@@ -68,8 +69,6 @@ const (
 	// exposed is an older copy that the mark shows to be one, and unnoticed one that comes with a reboot.
 	exposed
 	unnoticed
-	// endsEarly is a log whose last entry was damaged in a reboot before it had a receipt, and passes for torn.
-	endsEarly
 	// leftBehind is the disk of a former machine, which its mark there still matches.
 	leftBehind
 )
@@ -96,6 +95,8 @@ type world struct {
 	// oldCopy is a backup of the disk of node copyOf.
 	oldCopy modelDisk
 	copyOf  int8
+	// oldTestament is that node's from the same time.
+	oldTestament Testament
 	// formerMark, unless it is zero, says that oldCopy is on the node's former machine, and formerState is what that mark says.
 	formerMark  uint32
 	formerState markedState
@@ -105,6 +106,8 @@ type world struct {
 	// a reboot. The group may then wait for an operator.
 	mayWait  bool
 	vouching vouching
+	// commitsEarly breaks the rule that acknowledgements wait for receipts.
+	commitsEarly bool
 }
 
 // vouching says whether lasting receipts vouch for a rebooted disk.
@@ -163,9 +166,8 @@ func (w *world) startWith(i int, mark markedState) {
 		}
 	}
 	n.leading = false
-	n.storedBy = [replicas]bool{}
 	n.disk.unreceipted = false
-	n.machine = New(Config{Peers: peers, Durable: n.disk.durable, Trusted: mark.proven, HasFloor: mark.hasFloor, Floor: mark.floor, Mark: n.mark})
+	n.machine = New(Config{Peers: peers, Durable: n.disk.durable, Trusted: mark.proven, HasFloor: mark.hasFloor, Floor: mark.floor, Mark: n.mark, Testament: n.testament})
 	// This stands for the new nonce, which no answer to an earlier run matches.
 	if int(w.delayed.to) == i {
 		w.delayed = delayedReport{from: noNode}
@@ -188,6 +190,12 @@ func (n *modelNode) save() {
 	if term := n.machine.TakeTerm(); term != 0 {
 		n.disk.term = uint8(term)
 		n.disk.voted = true
+	}
+	if n.machine.MayRun() {
+		n.testament = Testament{}
+	}
+	if n.hasStateDir && n.machine.Phase() == Verified {
+		n.testament = Testament{n.disk.durable.Own, uint64(n.disk.term), n.disk.log.last()}
 	}
 	if n.harm == leftBehind && n.disk.durable.Disk == Lost {
 		n.harm = exposed
@@ -220,12 +228,6 @@ func (w *world) ask(i int, probe Probe, contact Contact, delay bool) {
 	j := int(probe.To - 1)
 	peer := &w.nodes[j]
 	peer.disk.unreceipted = false
-	// This stands for the leader's limit on the age of an entry, which has passed by the end of a reboot.
-	if probe.Purpose == Recover && w.nodes[i].rebooted {
-		for leader := range w.nodes {
-			w.nodes[leader].storedBy[i] = false
-		}
-	}
 	report := peer.machine.OnProbe(nodeID(i), probe, peer.describeLog(), always(contact))
 	peer.save()
 	if delay {
@@ -293,13 +295,14 @@ func (w *world) elect(i, j int) (bool, error) {
 		n.disk.voted = true
 		n.disk.unreceipted = false
 		n.leading = n == candidate
-		n.storedBy = [replicas]bool{}
 	}
 	if log := &candidate.disk.log; log.length < maxLog {
 		log.terms[log.length] = term
 		log.length++
 		candidate.disk.unreceipted = w.left.earlyTears > 0
 	}
+	candidate.save()
+	voter.save()
 	return true, nil
 }
 
@@ -313,16 +316,15 @@ func (w *world) replicate(i, j int) (bool, error) {
 	return true, w.commit(i)
 }
 
-// replicateEarly copies a leader's log to a follower, which acknowledges it before either has written a receipt. That
-// commits it if the third replica has acknowledged it too, even if that one has been harmed since.
+// replicateEarly copies a leader's log to a follower, and stops before either has written a receipt.
 func (w *world) replicateEarly(i, j int) (bool, error) {
 	if w.left.earlyTears == 0 || !w.copyLog(i, j) {
 		return false, nil
 	}
-	if !w.nodes[i].storedBy[replicas-i-j] {
-		return true, nil
+	if w.commitsEarly {
+		return true, w.commit(i)
 	}
-	return true, w.commit(i)
+	return true, nil
 }
 
 func (w *world) copyLog(i, j int) bool {
@@ -339,7 +341,6 @@ func (w *world) copyLog(i, j int) bool {
 	follower.disk.unreceipted = follower.disk.unreceipted || follower.disk.log != leader.disk.log
 	follower.disk.log = leader.disk.log
 	follower.disk.commit = leader.disk.commit
-	leader.storedBy[j] = w.left.earlyTears > 0
 	w.advance(j)
 	return true
 }
@@ -367,7 +368,7 @@ func (w *world) spoil(i int, disk modelDisk, how harm) bool {
 	if how == unnoticed && (a == unnoticed || b == unnoticed) && !w.thirdExposesOne(i, disk) || min(a, b) != unharmed && max(a, b, how) != wiped {
 		return false
 	}
-	vouched := (how == unnoticed || how == endsEarly) && w.isVouchedFor(i, disk)
+	vouched := how == unnoticed && w.isVouchedFor(i, disk)
 	n.disk = disk
 	n.harm = how
 	if how == exposed {
@@ -381,7 +382,7 @@ func (w *world) spoil(i int, disk modelDisk, how harm) bool {
 	return true
 }
 
-// tear reboots a node without the last entry of its log.
+// tear reboots a node without the last entry of its log. If that had no receipt, it is no harm at all.
 func (w *world) tear(i int, how harm) bool {
 	disk := w.nodes[i].disk
 	if disk.log.length == 0 {
@@ -392,7 +393,13 @@ func (w *world) tear(i int, how harm) bool {
 	disk.commit = min(disk.commit, disk.log.length)
 	disk.common = min(disk.common, disk.log.length)
 	w.loseMark(i)
-	return w.spoil(i, disk, how)
+	if how != unharmed {
+		return w.spoil(i, disk, how)
+	}
+	vouched := w.isVouchedFor(i, disk)
+	w.nodes[i].disk = disk
+	w.start(i, vouched)
+	return true
 }
 
 // thirdExposesOne reports whether the sound node knows of an entry that one of two older copies has had and lacks.
@@ -458,6 +465,7 @@ func faultSteps(i int) []step {
 		return func(w *world) bool {
 			if how == unnoticed {
 				w.loseMark(i)
+				w.nodes[i].testament = w.oldTestament
 			}
 			return int(w.copyOf) == i && w.formerMark == 0 && spend(&w.left.badDisks) && w.spoil(i, w.oldCopy, how)
 		}
@@ -470,7 +478,7 @@ func faultSteps(i int) []step {
 		fault("reboots from the copy", rollBack(unnoticed)),
 		fault("reboots without the end of its log", func(w *world) bool { return spend(&w.left.tears) && w.tear(i, unnoticed) }),
 		fault("reboots without an entry that has no receipt", func(w *world) bool {
-			return w.nodes[i].disk.unreceipted && spend(&w.left.earlyTears) && w.tear(i, endsEarly)
+			return w.nodes[i].disk.unreceipted && spend(&w.left.earlyTears) && w.tear(i, unharmed)
 		}),
 		fault("moves to a spare machine", func(w *world) bool {
 			n := &w.nodes[i]
@@ -478,6 +486,8 @@ func faultSteps(i int) []step {
 				return false
 			}
 			w.oldCopy = n.disk
+			w.oldTestament = n.testament
+			n.testament = Testament{}
 			w.copyOf = int8(i)
 			w.formerMark = n.mark
 			w.formerState = n.marked()
@@ -490,10 +500,12 @@ func faultSteps(i int) []step {
 			}
 			w.copyOf = noNode
 			w.nodes[i].mark = w.formerMark
+			w.nodes[i].testament = w.oldTestament
 			return w.spoil(i, w.oldCopy, leftBehind)
 		}),
 		fault("is copied", func(w *world) bool {
 			w.oldCopy = w.nodes[i].disk
+			w.oldTestament = w.nodes[i].testament
 			w.copyOf = int8(i)
 			// The nodes are alike, so it is enough to copy the first.
 			return i == 0 && w.left.badDisks > 0 && spend(&w.left.copies)

@@ -46,6 +46,10 @@ func (r *Replica) newRecovery() recovery.Machine {
 	floor := r.log.Floor()
 	config.HasFloor = floor.Known
 	config.Floor = recovery.Position{Index: floor.Index, Term: floor.Term}
+	testament := r.log.Testament()
+	config.Testament = recovery.Testament{
+		Own: recovery.Incarnation(testament.Incarnation), Term: testament.Term, Last: recovery.Position{Index: testament.LastIndex, Term: testament.LastTerm},
+	}
 	if !r.isObserver() {
 		config.Peers = r.others()
 	}
@@ -264,7 +268,7 @@ func (h *Host) rebootsAlone() bool { return h.TrustDisks || h.TrustStateDir }
 
 func (r *Replica) contact(peer uint64) recovery.Contact {
 	h := r.host
-	switch silence := h.Mesh.Silence(peer); {
+	switch silence := h.Mesh.Absence(peer); {
 	case h.missesFarewell(peer):
 		return recovery.Absent
 	case silence < inTouchFor && h.Mesh.EverHeard(peer):
@@ -290,6 +294,7 @@ func (r *Replica) receiveProbe(from uint64, probe *wire.Probe) {
 	if !r.lifecycle.logReconciled() || r.isObserver() || probe.Disk > uint32(recovery.Lost) {
 		return
 	}
+	r.host.attendFarewell(from, probe)
 	if !probe.Answer {
 		r.answerProbe(from, probe)
 		r.takeOfferedFence(from, probe)
