@@ -27,6 +27,7 @@ func Lane(socket net.Conn) int {
 	if !network.IsValid() {
 		return 0
 	}
-	bytes, last := network.Addr().AsSlice(), network.Bits()/8-1
+	bytes := network.Addr().AsSlice()
+	last := network.Bits()/8 - 1
 	return int((maphash.Bytes(seed, bytes[:last]) + uint64(bytes[last])) % Lanes)
 }

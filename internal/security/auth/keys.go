@@ -99,7 +99,8 @@ func (p *provider) VerifySignature(ctx context.Context, token string) ([]byte, e
 		if !asked.Before(arrived) {
 			return nil, errors.New("no key of the issuer has signed it")
 		}
-		if asked, err = p.refreshKeys(ctx); err != nil {
+		asked, err = p.refreshKeys(ctx)
+		if err != nil {
 			return nil, errProviderSilent
 		}
 	}

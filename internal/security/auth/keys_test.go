@@ -54,7 +54,8 @@ func TestASilentConnectionKeepsNoKeyValid(t *testing.T) {
 func TestANewKeyIsNotJudgedByAnOlderFetch(t *testing.T) {
 	provider, judge, reader := judgeFor(t)
 	old := reader()
-	served, release := make(chan struct{}), make(chan struct{})
+	served := make(chan struct{})
+	release := make(chan struct{})
 	delay := sync.OnceFunc(func() {
 		close(served)
 		<-release

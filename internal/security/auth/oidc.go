@@ -18,7 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/security/login"
+	"github.com/millrace-io/millrace/internal/security/issuer"
 )
 
 const (
@@ -51,16 +51,16 @@ type discovered struct {
 }
 
 func newProvider(c Config, logger *slog.Logger) (*provider, error) {
-	issuer, err := url.Parse(c.Issuer)
+	address, err := url.Parse(c.Issuer)
 	switch {
-	case err != nil || issuer.Scheme != "https" && !(issuer.Scheme == "http" && IsLoopback(issuer.Hostname())):
+	case err != nil || address.Scheme != "https" && !(address.Scheme == "http" && IsLoopback(address.Hostname())):
 		return nil, fmt.Errorf("--oidc-issuer is %q: give an https:// URL", c.Issuer)
 	case c.Audience == "":
 		return nil, errors.New("--oidc-issuer needs --oidc-audience, or the tokens of every other application would be good here")
 	}
 	p := &provider{Config: c, logger: logger, pace: rate.NewLimiter(1, 4)}
 	p.keys.Store(new(keySet))
-	p.web = login.ProviderClient(providerTimeout)
+	p.web = issuer.Client(providerTimeout)
 	return p, nil
 }
 

@@ -21,6 +21,7 @@ import (
 
 	"github.com/millrace-io/millrace/client"
 	"github.com/millrace-io/millrace/internal/security/certs"
+	"github.com/millrace-io/millrace/internal/security/issuer"
 )
 
 // Flags say how to log in.
@@ -75,7 +76,7 @@ func (f Flags) Login() (l Login, err error) {
 		if f.Audience != "" {
 			flow.EndpointParams = url.Values{"audience": {f.Audience}}
 		}
-		l.tokens = flow.TokenSource(context.WithValue(context.Background(), oauth2.HTTPClient, ProviderClient(tokenTimeout)))
+		l.tokens = flow.TokenSource(context.WithValue(context.Background(), oauth2.HTTPClient, issuer.Client(tokenTimeout)))
 	}
 	return l, nil
 }
@@ -124,10 +125,4 @@ func (l Login) DialGRPC(address string, options ...grpc.DialOption) (*grpc.Clien
 		options = append(options, grpc.WithPerRPCCredentials(client.TokenCredentials(l.tokens)))
 	}
 	return grpc.NewClient("passthrough:///"+address, options...)
-}
-
-// ProviderClient returns a client for an identity provider. Each request has a connection of its own. Requests are rare,
-// and a kept HTTP/2 connection that has gone silent would fail every later one.
-func ProviderClient(timeout time.Duration) *http.Client {
-	return &http.Client{Timeout: timeout, Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}}
 }
