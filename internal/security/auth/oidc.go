@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/security/issuer"
 )
 
 const (
@@ -33,10 +34,9 @@ type provider struct {
 	Config
 	logger *slog.Logger
 	web    *http.Client
-	// pace limits the rate of requests to the issuer, since any forged token causes one.
+	// pace limits the rate of fetches from the issuer, since any forged token causes one.
 	pace *rate.Limiter
 
-	discovery  singleflight.Group
 	discovered atomic.Pointer[discovered]
 
 	fetching singleflight.Group
@@ -51,29 +51,21 @@ type discovered struct {
 }
 
 func newProvider(c Config, logger *slog.Logger) (*provider, error) {
-	issuer, err := url.Parse(c.Issuer)
+	address, err := url.Parse(c.Issuer)
 	switch {
-	case err != nil || issuer.Scheme != "https" && !(issuer.Scheme == "http" && IsLoopback(issuer.Hostname())):
+	case err != nil || address.Scheme != "https" && !(address.Scheme == "http" && IsLoopback(address.Hostname())):
 		return nil, fmt.Errorf("--oidc-issuer is %q: give an https:// URL", c.Issuer)
 	case c.Audience == "":
 		return nil, errors.New("--oidc-issuer needs --oidc-audience, or the tokens of every other application would be good here")
 	}
 	p := &provider{Config: c, logger: logger, pace: rate.NewLimiter(1, 4)}
 	p.keys.Store(new(keySet))
-	p.web = &http.Client{Timeout: providerTimeout, Transport: p}
+	p.web = issuer.Client(providerTimeout)
 	return p, nil
 }
 
 // IsLoopback reports whether a host can only be this machine.
 func IsLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
-
-// RoundTrip carries the requests to the issuer.
-func (p *provider) RoundTrip(req *http.Request) (*http.Response, error) {
-	if err := p.pace.Wait(req.Context()); err != nil {
-		return nil, err
-	}
-	return http.DefaultTransport.RoundTrip(req)
-}
 
 func (p *provider) verify(ctx context.Context, token string) (grant, error) {
 	hash := digestOf(token)
@@ -92,7 +84,7 @@ func (p *provider) verify(ctx context.Context, token string) (grant, error) {
 }
 
 func (p *provider) check(ctx context.Context, token string) (grant, error) {
-	found, err := p.discover()
+	found, err := p.discover(ctx)
 	if err != nil {
 		return grant{}, errProviderSilent
 	}
@@ -118,13 +110,13 @@ func (p *provider) check(ctx context.Context, token string) (grant, error) {
 }
 
 func (p *provider) rolesOf(claims map[string]any) Roles {
-	var tenants []string
-	if p.TenantsClaim != "" {
-		tenants = textsIn(claimAt(claims, p.TenantsClaim))
+	var tenants api.TenantSet
+	if ids := textsIn(claimAt(claims, p.TenantsClaim)); p.TenantsClaim != "" && len(ids) > 0 {
+		tenants = api.TenantsNamed(ids...)
 	}
-	roles := rolesIn(claimAt(claims, p.RolesClaim), claimAt(claims, p.GroupsClaim), tenants...)
-	if p.TenantsClaim != "" && len(roles.Tenants) == 0 { // Somebody whom the provider has given no tenant must not get them all.
-		roles.Tenants = []string{api.DefaultTenant}
+	roles := rolesIn(claimAt(claims, p.RolesClaim), claimAt(claims, p.GroupsClaim), tenants)
+	if p.TenantsClaim != "" && !roles.Tenants.IsNamed() { // Somebody whom the provider has given no tenant must not get them all.
+		roles.Tenants = api.TenantsNamed(api.DefaultTenant)
 	}
 	return roles.limitedToTenants()
 }
@@ -139,33 +131,37 @@ func nameIn(claims map[string]any) string {
 	return ""
 }
 
-// discover asks the issuer where its keys are, until it has once answered.
-func (p *provider) discover() (*discovered, error) {
-	if known := p.discovered.Load(); known != nil {
-		return known, nil
-	}
-	_, err, _ := p.discovery.Do("", func() (any, error) {
-		found, err := oidc.NewProvider(oidc.ClientContext(context.Background(), p.web), p.Issuer)
-		var published struct {
-			KeysURL string `json:"jwks_uri"`
-		}
-		if err == nil {
-			err = found.Claims(&published)
-		}
-		if err != nil {
-			p.logger.Error("cannot reach the OIDC provider; check --oidc-issuer", "error", err)
+// discover returns what the issuer last said about itself, and asks it if it has never answered.
+func (p *provider) discover(ctx context.Context) (*discovered, error) {
+	if p.discovered.Load() == nil {
+		if _, err := p.refreshKeys(ctx); p.discovered.Load() == nil {
 			return nil, err
 		}
-		// The provider lists its algorithms for ID tokens only, and may sign access tokens with another.
-		var algorithms []string
-		for _, algorithm := range publicKeyAlgorithms {
-			algorithms = append(algorithms, string(algorithm))
-		}
-		verifier := oidc.NewVerifier(p.Issuer, p, &oidc.Config{ClientID: p.Audience, SupportedSigningAlgs: algorithms})
-		p.discovered.Store(&discovered{verifier, found.Endpoint(), published.KeysURL})
-		return nil, nil
-	})
-	return p.discovered.Load(), err
+	}
+	return p.discovered.Load(), nil
+}
+
+// fetchAddresses asks the issuer where its keys and endpoints are.
+func (p *provider) fetchAddresses() error {
+	found, err := oidc.NewProvider(oidc.ClientContext(context.Background(), p.web), p.Issuer)
+	var published struct {
+		KeysURL string `json:"jwks_uri"`
+	}
+	if err == nil {
+		err = found.Claims(&published)
+	}
+	if err != nil {
+		p.logger.Error("cannot reach the OIDC provider; check --oidc-issuer", "error", err)
+		return err
+	}
+	// The provider lists its algorithms for ID tokens only, and may sign access tokens with another.
+	var algorithms []string
+	for _, algorithm := range publicKeyAlgorithms {
+		algorithms = append(algorithms, string(algorithm))
+	}
+	verifier := oidc.NewVerifier(p.Issuer, p, &oidc.Config{ClientID: p.Audience, SupportedSigningAlgs: algorithms})
+	p.discovered.Store(&discovered{verifier, found.Endpoint(), published.KeysURL})
+	return nil
 }
 
 // claimAt prefers a claim of that very name, since some are URLs with dots in them.
