@@ -72,7 +72,8 @@ func (c *critic) after(l lineage, id string) lineage {
 // follow returns the lineage of a token after some steps, and reports false if it has not got so far.
 func (c *critic) follow(root, key uint64, steps []plotStep, l lineage) (_ lineage, isDone bool) {
 	for _, s := range steps {
-		if l, isDone = c.followStep(root, key, s, l); !isDone {
+		l, isDone = c.followStep(root, key, s, l)
+		if !isDone {
 			return l, false
 		}
 		c.seen[s.kind] = true
