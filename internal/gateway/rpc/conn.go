@@ -58,6 +58,8 @@ type conn struct {
 	lastStream uint32
 	// seenStream is lastStream as StayedIdle last saw it.
 	seenStream uint32
+	// drainIsDue says that the connection is to drain as soon as it has been greeted.
+	drainIsDue bool
 	// tookCalls says that some call has reached its handler.
 	tookCalls, evicted bool
 	// awaited counts the translated calls that the backend has yet to answer.
@@ -110,6 +112,9 @@ func (c *conn) greeted() {
 		c.phase = serving
 		_ = c.socket.SetReadDeadline(time.Time{})
 		c.pulse = time.AfterFunc(c.config.Timeout, c.checkPulse)
+		if c.drainIsDue {
+			c.beginDrain()
+		}
 	}
 }
 
@@ -153,16 +158,30 @@ func (c *conn) drain() {
 	defer c.mu.Unlock()
 	switch c.phase {
 	case greeting:
-		go c.abort()
+		c.drainIsDue = true
+		time.AfterFunc(grace, c.abortIfUngreeted)
 	case serving:
-		c.phase = draining
-		c.goAway(lastPossibleStream, http2.ErrCodeNo)
-		c.ping(0, drainPing)
-		time.AfterFunc(drainPatience, func() {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			c.takeNoMoreCalls(http2.ErrCodeNo)
-		})
+		c.beginDrain()
+	}
+}
+
+func (c *conn) beginDrain() {
+	c.phase = draining
+	c.goAway(lastPossibleStream, http2.ErrCodeNo)
+	c.ping(0, drainPing)
+	time.AfterFunc(drainPatience, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.takeNoMoreCalls(http2.ErrCodeNo)
+	})
+}
+
+func (c *conn) abortIfUngreeted() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.phase == greeting {
+		c.phase = closing // No call may be taken before the socket is closed.
+		go c.abort()
 	}
 }
 

@@ -210,4 +210,8 @@ func parseTimeout(text string) (timeout time.Duration, ok bool) {
 //
 // A caller whose own deadline passes sees DEADLINE_EXCEEDED, on which stock clients retry without a
 // request id. So a write is given up a little earlier, and reported as unknown.
-func Margin(left time.Duration) time.Duration { return min(left/10, 250*time.Millisecond) }
+// gRPC's C core rounds a timeout up by as much as a hundredth, so the margin is always more than that.
+func Margin(left time.Duration) time.Duration { return max(Transit(left), left/80) }
+
+// Transit is the part of a caller's time that is allowed for one hop of an answer.
+func Transit(left time.Duration) time.Duration { return min(left/10, 250*time.Millisecond) }

@@ -3,6 +3,7 @@ package rpc
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 
@@ -18,8 +19,11 @@ import (
 
 var errNotOneMessage = status.Error(codes.Internal, "this method takes exactly one message")
 
+var errInflated = fmt.Errorf("the message is larger than %d bytes when decompressed", exchange.MaxMessage)
+
+// tooLarge is not RESOURCE_EXHAUSTED, on which stock clients send a call again.
 func tooLarge(size int) error {
-	return status.Errorf(codes.ResourceExhausted, "the message is %d bytes and the limit is %d", size-prefixBytes, exchange.MaxMessage)
+	return status.Errorf(codes.InvalidArgument, "the message is %d bytes and the limit is %d", size-prefixBytes, exchange.MaxMessage)
 }
 
 // decode unpacks a message that has its prefix, and keeps no part of it. It returns the memory that the result
@@ -48,8 +52,15 @@ func (c *call) decode(message []byte, into any) (footprint int, err error) {
 			err = exchange.Unmarshal(encoded, into)
 		}
 	})
-	if err != nil {
+	if errors.Is(err, errInflated) || errors.Is(err, exchange.ErrTooManyValues) {
+		return 0, status.Error(codes.InvalidArgument, err.Error())
+	} else if err != nil {
 		return 0, status.Errorf(codes.Internal, "cannot decode the request: %v", err)
+	}
+	if typed, ok := into.(proto.Message); ok && c.conn.Vet != nil {
+		if err := c.conn.Vet(encoded, typed.ProtoReflect().Descriptor()); err != nil {
+			return 0, err
+		}
 	}
 	return footprint, nil
 }
@@ -64,7 +75,7 @@ func decompress(compressed []byte) ([]byte, error) {
 	}
 	message, err := io.ReadAll(io.LimitReader(reader, exchange.MaxMessage+1))
 	if len(message) > exchange.MaxMessage {
-		return nil, fmt.Errorf("the message is larger than %d bytes when decompressed", exchange.MaxMessage)
+		return nil, errInflated
 	}
 	return message, err
 }

@@ -53,7 +53,7 @@ type reader struct {
 
 func newReader(c *conn, link net.Conn) *reader {
 	r := &reader{conn: c, in: bufio.NewReaderSize(link, strangersBufferBytes), paysForHeaders: c.asStranger}
-	r.base = memory.WithAccount(context.Background(), c.account)
+	r.base = memory.WithAccount(context.WithValue(context.Background(), patienceKey{}, new(patience)), c.account)
 	r.frames = http2.NewFramer(nil, r)
 	r.frames.SetMaxReadFrameSize(maxFrameBytes)
 	r.frames.SetReuseFrames()

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -54,6 +55,9 @@ type Retirable interface {
 
 // A Server serves gRPC. All methods must be registered before Serve is called.
 type Server struct {
+	// Vet, if set, sees each message that has been decoded, and may refuse it with a status.
+	Vet func(encoded []byte, message protoreflect.MessageDescriptor) error
+
 	config  Config
 	methods map[string]*method
 

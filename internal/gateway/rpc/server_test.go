@@ -138,7 +138,7 @@ func TestAMessageMayExceedTheWindowButNotTheLimit(t *testing.T) {
 			answer := new(text)
 			require.NoError(t, conn.Invoke(t.Context(), method, wrapperspb.Bytes(make([]byte, exchange.MaxMessage-5)), answer))
 			require.Equal(t, exchange.MaxMessage-5, len(answer.Value))
-			require.Equal(t, codes.ResourceExhausted, status.Code(conn.Invoke(t.Context(), method, wrapperspb.Bytes(make([]byte, exchange.MaxMessage)), answer)))
+			require.Equal(t, codes.InvalidArgument, status.Code(conn.Invoke(t.Context(), method, wrapperspb.Bytes(make([]byte, exchange.MaxMessage)), answer)))
 		}
 		r.requireNothingHeld(t)
 	})

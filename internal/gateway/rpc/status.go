@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"strconv"
+	"strings"
 	"unicode/utf8"
 
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
@@ -39,8 +40,15 @@ func StatusOf(resp *api.Response) error {
 	if resp.Code == api.Code_OK {
 		return nil
 	}
+	if len(resp.Detail) > maxDetail {
+		resp = proto.CloneOf(resp)
+		resp.Detail = strings.ToValidUTF8(resp.Detail[:maxDetail], "") + "... (the REST API gives the whole text)"
+	}
 	return failure{resp}
 }
+
+// maxDetail keeps the trailers within the 8 KiB that stock clients take. They have the text twice, escaped and in base64.
+const maxDetail = 1600
 
 // A failure is the status of a response. A node under overload sends more of these than of anything else, so it encodes them without reflection.
 type failure struct{ resp *api.Response }

@@ -22,8 +22,11 @@ func (r Rules) GRPC(roles map[string]api.Role, linger func() time.Duration) *rpc
 	}
 	if r.Identify != nil {
 		config.Admit = func(ctx context.Context, method, authorization string, end context.CancelCauseFunc) (context.Context, func(), *api.Response) {
-			ctx, release := r.authenticate(ctx, ctx, authorization, end)
-			return ctx, release, api.Refuses(ctx, method, roles[method], api.AnyAction)
+			admitted, release := r.authenticate(ctx, noPatience, authorization, end)
+			if api.CallerOf(admitted).Doubt.GetCode() == api.Code_UNAVAILABLE {
+				rpc.Patiently(ctx, func(patience context.Context) { admitted, release = r.authenticate(ctx, patience, authorization, end) })
+			}
+			return admitted, release, api.Refuses(admitted, method, roles[method], api.AnyAction)
 		}
 	}
 	if r.TLS != nil {

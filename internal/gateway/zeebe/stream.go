@@ -70,7 +70,7 @@ type sample struct {
 func (w *window) add(job *zeebepb.Job) {
 	w.sent++
 	if w.sent%streamBatch == 0 {
-		w.samples = append(w.samples, sample{job: job.Key, instance: job.InstanceKey, retries: job.Retries, leasedUntil: time.Now().Add(w.lease)})
+		w.samples = append(w.samples, sample{job: job.Key, instance: job.InstanceKey, retries: job.Retries, deadline: job.Deadline, leasedUntil: time.Now().Add(w.lease)})
 	}
 }
 
@@ -101,13 +101,14 @@ func (w *window) full(ctx context.Context) bool {
 // isOver reports whether a sampled job has ended or lost its lease. It is also true if the instance cannot be read,
 // so that a shard that is down does not keep the worker from the jobs of the others.
 func (w *window) isOver(ctx context.Context, s sample) bool {
-	if time.Now().After(s.leasedUntil) {
-		return true
-	}
 	ctx, cancel := context.WithTimeout(api.AsNode(ctx), lastPause) // A worker may not read instances.
 	defer cancel()
 	resp, _ := w.server.ask(ctx, &api.Request{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: s.instance}}})
+	if resp.GetInstance().GetSummary().GetState() == api.State_SUSPENDED {
+		return true // Its result may be queued, which leaves the wait open.
+	}
 	return !slices.ContainsFunc(resp.GetInstance().GetWaits(), func(wait *api.Wait) bool {
-		return wait.Key == s.job && wait.Retries == s.retries && wait.Holder == w.holder
+		extension := time.Duration(max(0, wait.LeasedUntil-s.deadline)) * time.Millisecond
+		return wait.Key == s.job && wait.Retries == s.retries && wait.Holder == w.holder && time.Since(s.leasedUntil) <= extension
 	})
 }

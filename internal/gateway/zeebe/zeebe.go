@@ -23,6 +23,7 @@ func Register(s *rpc.Server, backend api.Backend) (drain func()) {
 	backend = gateway.Checked(backend)
 	zeebepb.RegisterGatewayServer(s, &server{backend: backend, open: open})
 	registerTranslations(s, backend)
+	s.Vet = refuseUnknownFields
 	alive := health.NewServer()
 	// The Java client checks the service's health by name.
 	alive.SetServingStatus(zeebepb.Gateway_ServiceDesc.ServiceName, healthpb.HealthCheckResponse_SERVING)
@@ -100,7 +101,7 @@ func fit(ctx context.Context, wait int64) int64 {
 		wait = gateway.DefaultWait
 	}
 	left := time.Until(deadline)
-	return max(1, min(wait, (left-3*rpc.Margin(left)).Milliseconds()))
+	return max(1, min(wait, (left-rpc.Margin(left)-2*rpc.Transit(left)).Milliseconds()))
 }
 
 // keyOrNone takes -1, which Camunda's clients send, for no key.

@@ -73,8 +73,6 @@ func (p *provider) verify(ctx context.Context, token string) (grant, error) {
 	keys := p.keys.Load()
 	if g, known := keys.recall(hash); known {
 		return g, nil
-	} else if ctx.Err() != nil {
-		return grant{}, errProviderSilent // The check might have to ask the provider.
 	}
 	g, err := p.check(ctx, token)
 	if err == nil {
