@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -164,7 +165,7 @@ func (c batchCoordinator) create(cmd *record.Command, deadline time.Duration, do
 		b := &api.Batch{Key: key, Plan: plan, Fingerprint: cmd.Fingerprint, Actor: cmd.Actor}
 		created := batchesResponse(&api.Batches{Batches: []*api.Batch{b}})
 		switch {
-		case len(found.Batches) > 0 && found.Batches[0].Fingerprint != cmd.Fingerprint:
+		case len(found.Batches) > 0 && (found.Batches[0].Fingerprint != cmd.Fingerprint || tenantsDiffer(found.Batches[0].Plan, plan)):
 			done(api.Failure(api.Code_REQUEST_ID_REUSED, "request id %q was used before for another batch operation: give this one a new id", cmd.Request.RequestId))
 		case len(found.Batches) > 0:
 			c.spread(found.Batches[0], true, deadline, created, done)
@@ -176,6 +177,22 @@ func (c batchCoordinator) create(cmd *record.Command, deadline time.Duration, do
 			c.decide(b, deadline, created, done)
 		}
 	})
+}
+
+// tenantsDiffer tells a plan for the default tenant from one for all, whose request ids look alike. A plan without a scope
+// was made while there was only one tenant.
+func tenantsDiffer(a, b *api.BatchPlan) bool {
+	i := slices.IndexFunc(a.Conditions, (*api.Condition).IsScope)
+	j := slices.IndexFunc(b.Conditions, (*api.Condition).IsScope)
+	return i >= 0 && j >= 0 && a.Conditions[i].Scope.HasTenant(api.AllTenants) != b.Conditions[j].Scope.HasTenant(api.AllTenants)
+}
+
+// orderID keeps apart the request ids of callers with roles for one job.
+func orderID(req *api.Request) uint64 {
+	if user := req.Scope.GetUser(); user != "" {
+		return idHash(strconv.Quote(user) + req.RequestId)
+	}
+	return idHash(req.RequestId)
 }
 
 // decide has one shard log a new operation before any other does. That shard keeps the first plan that it gets for a key,
@@ -213,7 +230,7 @@ func (c batchCoordinator) steer(ctx context.Context, req *api.Request, op *api.S
 			done(refusal)
 			return
 		}
-		order := &api.BatchOrder{Id: idHash(req.RequestId), Revision: 1, State: op.State}
+		order := &api.BatchOrder{Id: orderID(req), Revision: 1, State: op.State}
 		if len(b.Orders) > 0 {
 			order.Revision = b.Orders[len(b.Orders)-1].Revision + 1
 		}

@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"cmp"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -76,6 +77,7 @@ func (f *Frontend) searchShards(op *api.Search, slots keys.Range, byShares bool,
 				f.searchShards(op, slots, false, done)
 				return
 			}
+			all.PartialInstances = slices.DeleteFunc(all.PartialInstances, func(key uint64) bool { return key == search.Unnamed })
 			if op.From == nil && len(all.Items) == 0 && all.Next == nil && len(all.PartialInstances) > 0 {
 				// Stock clients ignore the list of partial instances, and would believe an empty answer.
 				done(api.Failure(api.Code_TOO_LARGE, "the journal of instance %d is too long to search for what has ended: "+

@@ -83,6 +83,9 @@ func (c *check) duration(what string, millis *int64) {
 }
 
 func (c *check) variables(field *[]byte) {
+	if namesHalfACharacter(*field) {
+		c.invalid("the name of a variable has a lone surrogate: send whole characters")
+	}
 	doc, err := variables.Normalize(*field)
 	if err != nil {
 		c.invalid("%v", err)
@@ -93,9 +96,14 @@ func (c *check) variables(field *[]byte) {
 		c.refuse(api.Code_TOO_LARGE, "the variables are %d bytes and the limit is %d: store large data elsewhere and pass a reference", len(doc), c.maxVariables)
 	}
 	*field = doc
-	if id != nil && c.req.RequestId == "" && json.Unmarshal(id, &c.req.RequestId) != nil {
-		c.invalid("the variable %s must be a string", RequestIDVariable)
+	if id != nil && c.req.RequestId == "" && (variables.HasLoneSurrogate(id) || json.Unmarshal(id, &c.req.RequestId) != nil) {
+		c.invalid("the variable %s must be a string of whole characters", RequestIDVariable)
 	}
+}
+
+// namesHalfACharacter leaves the values alone, since they are stored as they came.
+func namesHalfACharacter(doc []byte) bool {
+	return variables.HasLoneSurrogate(doc) && variables.HasLoneSurrogateOutside(doc, func(string, byte) bool { return true })
 }
 
 // truncate makes any text short and valid enough to be stored. Refusing it would leave a failed job

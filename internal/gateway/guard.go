@@ -87,6 +87,7 @@ func (g *guard) proceed(p passage) {
 	done := unqualifying(req, p.done)
 	if p.ownsID && !p.hasRole {
 		req.Scope = &api.Scope{User: p.caller.Name}
+		done = withholdingHiddenResult(p.caller, done)
 	}
 	if p.scope != nil {
 		*p.scope = p.reach()
@@ -189,6 +190,31 @@ func (p *passage) showingOnlyOwnWork(done func(*api.Response)) func(*api.Respons
 					node.Activity = nil
 				}
 			}
+		}
+		done(response)
+	}
+}
+
+// AsWriter returns a context in which a caller who may change only some processes reads only those.
+func AsWriter(ctx context.Context) context.Context {
+	caller := *cmp.Or(api.CallerOf(ctx), unasked)
+	if max(caller.Role, caller.TenantRole) >= api.RoleWrite || !caller.Has(api.MayWrite) {
+		return ctx
+	}
+	caller.Role = api.RoleAnyone
+	caller.TenantRole = 0
+	caller.Held = slices.DeleteFunc(slices.Clone(caller.Held), func(g api.Grant) bool { return g.Action != api.MayWrite })
+	return api.WithCaller(ctx, caller)
+}
+
+// withholdingHiddenResult judges the result of a start by the process in which its instance has ended, since it may have been migrated.
+func withholdingHiddenResult(caller *api.Caller, done func(*api.Response)) func(*api.Response) {
+	return func(response *api.Response) {
+		ended := response.GetInstance().GetSummary().GetDefinition()
+		if ended != nil && max(caller.Role, caller.TenantRole) < api.RoleRead && !caller.Allows(starting|seeing, api.Bare(ended.ProcessId)) {
+			key := response.Key
+			response = api.Failure(api.Code_UNKNOWN, "instance %d was started, and has moved to a process whose result the token may not see", key)
+			response.Key = key
 		}
 		done(response)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/gateway"
+	"github.com/millrace-io/millrace/internal/gateway/gatewaytest"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -44,4 +45,18 @@ func TestTheEngineIsToldTheTenantsOfAWideCaller(t *testing.T) {
 	scope := pass(monitor, &api.Request{Tenant: "acme", Op: &api.Request_Count{Count: new(api.Count)}}).GetCount().Scope
 	require.True(t, scope.HasProcess(api.Qualify("acme", "p")))
 	require.False(t, scope.HasProcess("p"))
+}
+
+func TestAResultFromAnotherProcessIsWithheld(t *testing.T) {
+	caller := api.Caller{Role: api.RoleAnyone, Grants: api.Grants{Held: []api.Grant{{Action: api.MayStart, Name: "shipment"}}}}
+	for endedIn, want := range map[string]api.Code{"shipment": api.Code_OK, "fraud": api.Code_UNKNOWN} {
+		engine := gatewaytest.Func(func(_ context.Context, _ *api.Request, done func(*api.Response)) {
+			done(&api.Response{Key: 7, Result: &api.Response_Instance{Instance: &api.Instance{Summary: &api.View{Definition: &api.Definition{ProcessId: endedIn}}}}})
+		})
+		var got *api.Response
+		start := &api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: "shipment", Await: new(api.Await)}}}
+		gateway.Checked(engine).Submit(api.WithCaller(t.Context(), caller), start, func(r *api.Response) { got = r })
+		require.Equal(t, want, got.Code)
+		require.EqualValues(t, 7, got.Key)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/millrace-io/millrace/internal/gateway"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -152,6 +153,7 @@ func previewBatch(c *call, b *batchPreviewRequest) *api.Request {
 	}
 	plan.DefinitionKey = uint64(b.MigrationPlan.TargetProcessDefinitionKey)
 	plan.Mappings = mappingsOf(b.MoveInstructions)
+	c.r = c.r.WithContext(gateway.AsWriter(c.r.Context()))
 	return &api.Request{Op: &api.Request_Search{Search: &api.Search{Kind: api.Search_INSTANCES, Conditions: plan.Selection(), Limit: previewLimit}}}
 }
 

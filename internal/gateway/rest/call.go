@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"mime"
 	"net/http"
 	"reflect"
 	"strconv"
@@ -12,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/millrace-io/millrace/internal/gateway"
+	"github.com/millrace-io/millrace/internal/model/variables"
 	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -134,9 +136,16 @@ func (c *call) decode(body any) {
 		c.unreadable(err)
 	case !utf8.Valid(data): // encoding/json would turn two different bad ids into the same one.
 		c.invalid("the body is not valid UTF-8")
+	case variables.HasLoneSurrogate(data) && variables.HasLoneSurrogateOutside(data, isPayload):
+		c.invalid(`an id, a key or a name has a lone surrogate, such as \ud83d: send whole characters`)
 	case len(bytes.TrimSpace(data)) > 0 && c.admitValues(countValues(data)):
 		memory.AccountOf(c.r.Context()).Decode(len(data), func() { c.explain(unmarshal(data, body)) })
 	}
+}
+
+// isPayload reports whether a member identifies nothing. The variables of a filter, which do, are a list.
+func isPayload(name string, first byte) bool {
+	return name == "variables" && first == '{' || name == "errorMessage"
 }
 
 // readJSON takes the body's length on trust only if that is small.
@@ -180,10 +189,18 @@ func expected(t reflect.Type) string {
 
 // resources reads the files and the tenant of a multipart deployment.
 func (c *call) resources() (resources []*api.Resource, tenant string) {
-	c.r.Body = c.body(maxMultipartBody)
+	body, err := io.ReadAll(c.body(maxMultipartBody))
+	if err != nil {
+		c.unreadable(err)
+	}
+	c.r.Body = io.NopCloser(bytes.NewReader(body))
 	parts, err := c.r.MultipartReader()
 	if err != nil {
 		c.invalid("send the files as multipart/form-data parts named resources, as in curl -F resources=@order.bpmn")
+	}
+	// mime/multipart takes a body that ends in a part's headers for a whole one.
+	if _, form, _ := mime.ParseMediaType(c.r.Header.Get("Content-Type")); !bytes.Contains(body, []byte("--"+form["boundary"]+"--")) {
+		c.unreadable(io.ErrUnexpectedEOF)
 	}
 	for c.problem == nil {
 		part, err := parts.NextPart()

@@ -87,7 +87,7 @@ func (c *call) alternatives(kind api.Search_Kind, member json.RawMessage) *api.C
 	return &api.Condition{Field: api.FieldOr, Alternatives: list(filters, func(f filter) *api.Alternative {
 		if !unset(f[api.FieldOr]) {
 			c.invalid("an alternative of filter.$or has $or in turn: list all the alternatives in the outer one")
-			return nil
+			return new(api.Alternative)
 		}
 		return &api.Alternative{Conditions: c.conditions(kind, f)}
 	})}

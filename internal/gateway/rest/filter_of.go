@@ -33,8 +33,10 @@ func filterMembers(conditions []*api.Condition) dict {
 			members[c.Field] = list(c.Alternatives, func(a *api.Alternative) dict { return filterMembers(a.Conditions) })
 		case api.FiltersVariables(c.Field):
 			addTo(c.Field, dict{"name": c.Variable, "value": withComparison(nil, c, api.Text)})
-		case c.Field == api.FieldTags:
+		case c.Field == api.FieldTags && c.Operator == api.Condition_IN && len(c.Operands) == 1:
 			addTo(c.Field, c.Operands[0].Text)
+		case c.Field == api.FieldTags: // Only the stream can send this.
+			addTo(c.Field, withComparison(nil, c, api.Text))
 		default:
 			earlier, _ := members[c.Field].(dict)
 			members[c.Field] = withComparison(earlier, c, api.Fields[api.Search_INSTANCES][c.Field])

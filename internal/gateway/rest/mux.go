@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -86,10 +87,20 @@ func (m *Mux) handle(method, path string, role api.Role, actions api.Actions, se
 			refuse(w, r, problemOf(refusal))
 		} else if m.origins.Check(r) != nil {
 			refuse(w, r, problemOf(api.Failure(api.Code_PERMISSION_DENIED, "a page of another site may not send this")))
+		} else if err := checkQuery(r.URL.RawQuery); err != nil {
+			refuse(w, r, problemOf(api.Failure(api.Code_INVALID_ARGUMENT, "the query is malformed: %v", err)))
 		} else {
 			serve(w, r)
 		}
 	}
+}
+
+// checkQuery returns the error that URL.Query drops, together with the parameter that has it.
+func checkQuery(query string) (err error) {
+	if strings.ContainsAny(query, "&;%") {
+		_, err = url.ParseQuery(query)
+	}
+	return err
 }
 
 // Endpoints lists all that is served.

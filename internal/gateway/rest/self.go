@@ -2,6 +2,7 @@ package rest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"reflect"
@@ -128,7 +129,7 @@ func (route selfRoute) serve(self Self, w http.ResponseWriter, r *http.Request) 
 	} else if body, err := route.operate(self, c, shard); c.problem != nil {
 		refuse(w, r, c.problem)
 	} else if err != nil {
-		refuse(w, r, problemOf(api.Failure(api.Code_INVALID_STATE, "%v", err)))
+		refuse(w, r, problemOfOrder(err))
 	} else {
 		send(w, http.StatusOK, jsonType, body)
 	}
@@ -149,4 +150,12 @@ func (s schemas) selfOperation(r selfRoute) dict {
 			"409": s.problem("Refused: this node has no such replica, or not in a state for this."),
 		},
 	}
+}
+
+// problemOfOrder tells an order that was refused from one that is only waited for no longer.
+func problemOfOrder(err error) *Problem {
+	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
+		return problemOf(api.Failure(api.Code_UNKNOWN, "the request ended before its answer came, and it may still take effect"))
+	}
+	return problemOf(api.Failure(api.Code_INVALID_STATE, "%v", err))
 }

@@ -84,3 +84,22 @@ func escapeAt(text []byte) (r rune, length int) {
 	}
 	return r, 6
 }
+
+// HasLoneSurrogate reports whether JSON escapes half of a character. Decoders turn every such escape into U+FFFD.
+func HasLoneSurrogate(text []byte) bool {
+	for {
+		at := bytes.IndexByte(text, '\\')
+		if at < 0 {
+			return false
+		}
+		r, n := escapeAt(text[at:])
+		text = text[at+max(n, 1):]
+		if utf16.IsSurrogate(r) {
+			low, n := escapeAt(text)
+			if utf16.DecodeRune(r, low) == utf8.RuneError {
+				return true
+			}
+			text = text[n:]
+		}
+	}
+}

@@ -22,6 +22,9 @@ func AdmitsPast(kind api.Search_Kind, f Filter) bool {
 // maxPartial bounds the instances that an answer names as partial.
 const maxPartial = 10
 
+// Unnamed stands for a partial instance that the caller may not see. It makes the total inexact, and never leaves the engine.
+const Unnamed = 0
+
 // AddPartial adds instances to Found.PartialInstances, which stays sorted.
 func AddPartial(partial []uint64, instances ...uint64) []uint64 {
 	partial = append(partial, instances...)

@@ -1,0 +1,13 @@
+# A preview counted what its caller could not change
+
+**Found by** the independent check of permissions and tenants at 41c8fb7b.
+
+**How it showed.** `read,write:returns` got a preview of 23 for an operation that took 3.
+
+**Cause.** A preview is a search, and had the scope for reading.
+
+**Fix.** A caller with roles to write some processes previews under those alone. A migration's preview is not yet narrowed to its target's tenant.
+
+**Test.** `TestEachCallerGetsItsOwnAnswers` in `internal/node`.
+
+**Cost.** None.
