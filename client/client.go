@@ -14,8 +14,10 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
@@ -26,6 +28,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/millrace-io/millrace/internal/gateway/exchange"
+	"github.com/millrace-io/millrace/internal/model/variables"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -115,10 +118,27 @@ func (c *Client) Close() (err error) {
 
 func (c *Client) write(ctx context.Context, id string, req *api.Request) (*api.Response, error) {
 	if id == "" {
+		if given := requestIDVariable(req); given != nil && (variables.HasLoneSurrogate(given) || json.Unmarshal(given, &id) != nil) {
+			return nil, invalid(fmt.Errorf("the variable %s must be a string of whole characters", variables.RequestID))
+		}
+	}
+	if id == "" {
 		id = c.idPrefix + strconv.FormatUint(c.idCount.Add(1), 36)
 	}
 	req.RequestId = id
 	return c.call(ctx, req, 0)
+}
+
+// requestIDVariable returns the JSON of the request id in a write's variables, or nil.
+func requestIDVariable(req *api.Request) []byte {
+	message := req.ProtoReflect()
+	op := message.Get(message.WhichOneof(message.Descriptor().Oneofs().ByName("op"))).Message().Interface()
+	carrier, ok := op.(interface{ GetVariables() []byte })
+	if !ok || !bytes.Contains(carrier.GetVariables(), []byte(variables.RequestID)) {
+		return nil
+	}
+	doc, _ := variables.Normalize(carrier.GetVariables()) // The node explains what is wrong with them.
+	return variables.Get(doc, variables.RequestID)
 }
 
 // encodeRequest tells the node whether a start may be stored already.
@@ -137,6 +157,8 @@ func (c *Client) call(ctx context.Context, req *api.Request, wait time.Duration)
 type caller struct {
 	// attemptFailed is told of each failure that is worth another attempt.
 	attemptFailed func(error)
+	// stopped reports that no further attempt is to be made.
+	stopped func() bool
 	// node has answered the last call. The next goes there first if stays is set.
 	node  int
 	stays bool
@@ -182,6 +204,9 @@ func (c *Client) callAs(ctx context.Context, req *api.Request, wait time.Duratio
 			break
 		}
 		c.pause(ctx, backOff/2+mathrand.N(backOff/2))
+		if as != nil && as.stopped() {
+			break
+		}
 	}
 	return nil, newError(req, resp, inDoubt, c.interrupted(ctx))
 }

@@ -320,3 +320,48 @@ func TestVariablesAreEncodedOrPassedOn(t *testing.T) {
 		requireFailure(t, err, client.CodeInvalidArgument, client.Refused)
 	})
 }
+
+func TestTheRequestIDMayBeAVariable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ids := make(chan string, 1)
+		c := oneNode(t, gatewaytest.Func(func(_ context.Context, req *api.Request, done func(*api.Response)) {
+			ids <- req.RequestId
+			done(gatewaytest.Sample(req))
+		}))
+		_, err := c.Start(t.Context(), client.StartRequest{ProcessID: "p", Variables: map[string]any{"millraceRequestId": "order-17"}})
+		require.NoError(t, err)
+		require.Equal(t, "order-17", <-ids)
+	})
+}
+
+func TestAwaitOutlastsASuspension(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		states := make(chan api.State, 2)
+		states <- api.State_SUSPENDED
+		states <- api.State_COMPLETED
+		c := oneNode(t, gatewaytest.Func(func(_ context.Context, req *api.Request, done func(*api.Response)) {
+			response := gatewaytest.Sample(req)
+			response.GetInstance().Summary.State = <-states
+			done(response)
+		}))
+		instance, err := c.Await(t.Context(), 1)
+		require.NoError(t, err)
+		require.Equal(t, client.Completed, instance.State)
+	})
+}
+
+func TestAWorkerThatIsStoppingDoesNotPollAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		var polls atomic.Int64
+		c := oneNode(t, gatewaytest.Func(func(_ context.Context, req *api.Request, done func(*api.Response)) {
+			if req.GetActivateJobs() != nil {
+				polls.Add(1)
+			}
+			stop()
+			done(api.Failure(api.Code_UNAVAILABLE, "stopping"))
+		}))
+		require.NoError(t, c.Work(ctx, "a", nil, client.WorkOptions{Concurrency: 1, OnPollError: func(error) {}}))
+		require.EqualValues(t, 1, polls.Load())
+	})
+}

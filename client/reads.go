@@ -14,6 +14,7 @@ type State string
 // The states of an instance.
 const (
 	Active     State = "ACTIVE"
+	Suspended  State = "SUSPENDED"
 	Completed  State = "COMPLETED"
 	Terminated State = "TERMINATED"
 )
@@ -88,7 +89,7 @@ func (c *Client) Await(ctx context.Context, instanceKey int64, fetchVariables ..
 	const eachRead = 10 * time.Second
 	op := &api.GetInstance{InstanceKey: uint64(instanceKey), Await: &api.Await{Timeout: eachRead.Milliseconds(), FetchVariables: fetchVariables}}
 	for {
-		if i, err := c.instance(ctx, op); err != nil || i.State != Active {
+		if i, err := c.instance(ctx, op); err != nil || i.State == Completed || i.State == Terminated {
 			return i, err
 		}
 	}

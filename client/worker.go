@@ -73,6 +73,8 @@ const (
 	// reportTimeout bounds the retries of a result. The job is handed out again after that.
 	reportTimeout = 30 * time.Second
 	pollPause     = 100 * time.Millisecond
+	// A node holds a poll for at least shortestPoll, and its answer may come lateAnswer after the wait is over.
+	shortestPoll, lateAnswer = 300 * time.Millisecond, 500 * time.Millisecond
 	// pollErrorInterval is the least time between two calls of OnPollError.
 	pollErrorInterval = 10 * time.Second
 )
@@ -127,7 +129,7 @@ func (w *worker) poll(ctx context.Context) error {
 	defer context.AfterFunc(w.client.open, cancel)()
 	defer jobs.Wait()
 
-	poller := &caller{attemptFailed: w.pollFailed}
+	poller := &caller{attemptFailed: w.pollFailed, stopped: func() bool { return ctx.Err() != nil }}
 	for room := w.reserve(ctx); room > 0; room = w.reserve(ctx) {
 		batch, err := w.activate(ctx, room, poller)
 		// The shards tell a node of jobs for some time after a poll, so the next poll gets them soonest there.
@@ -157,7 +159,7 @@ func (w *worker) activate(ctx context.Context, room int, poller *caller) ([]Job,
 	poll, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	defer context.AfterFunc(ctx, func() {
-		w.client.pause(poll, w.PollWait+pollPause)
+		w.client.pause(poll, max(w.PollWait, shortestPoll)+lateAnswer)
 		cancel()
 	})()
 	request := ActivateJobsRequest{

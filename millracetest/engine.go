@@ -245,6 +245,9 @@ func (e *Engine) report(ctx context.Context, job client.Job, variables any, fail
 	if thrown, ok := errors.AsType[*client.BPMNError](failure); ok {
 		return e.client.ThrowError(ctx, client.ThrowErrorRequest{JobKey: job.Key, ErrorCode: thrown.Code, ErrorMessage: thrown.Message, Variables: thrown.Variables})
 	}
+	if own, ok := errors.AsType[*client.JobError](failure); ok {
+		return e.client.FailJob(ctx, client.FailJobRequest{JobKey: job.Key, Retries: own.Retries, ErrorMessage: own.Message, RetryBackOff: own.RetryBackOff, Variables: own.Variables})
+	}
 	if failure != nil {
 		return e.client.FailJob(ctx, client.FailJobRequest{JobKey: job.Key, Retries: job.Retries - 1, ErrorMessage: failure.Error()})
 	}

@@ -199,3 +199,15 @@ start -> agent -> end`))
 	claim.AssertCompleted()
 	claim.AssertVariable("answers", []int{42})
 }
+
+func TestAJobErrorSetsTheRetries(t *testing.T) {
+	engine := millracetest.New(t)
+	engine.Deploy(sketch("p", "pay: serviceTask; job pay\nstart -> pay -> end"))
+	attempts := 0
+	engine.Handle("pay", func(context.Context, client.Job) (any, error) {
+		attempts++
+		return nil, &client.JobError{Message: "declined"}
+	})
+	engine.Start("p", nil).AssertIncident("pay", "declined")
+	require.Equal(t, 1, attempts)
+}

@@ -1,9 +1,11 @@
 package millracetest
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
+	"math/big"
 	"reflect"
 	"slices"
 	"strings"
@@ -150,7 +152,30 @@ func (i *Instance) AssertVariable(name string, want any) {
 
 // decode takes valid JSON.
 func decode(text []byte) (value any) {
-	_ = json.Unmarshal(text, &value)
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.UseNumber()
+	_ = decoder.Decode(&value)
+	return withPlainNumbers(value)
+}
+
+// withPlainNumbers makes equal numbers look alike. Whole ones keep every digit, and fractions have the precision of a test's float64.
+func withPlainNumbers(value any) any {
+	switch v := value.(type) {
+	case []any:
+		for i := range v {
+			v[i] = withPlainNumbers(v[i])
+		}
+	case map[string]any:
+		for name := range v {
+			v[name] = withPlainNumbers(v[name])
+		}
+	case json.Number:
+		if exact, ok := new(big.Rat).SetString(v.String()); ok && exact.IsInt() {
+			return json.Number(exact.RatString())
+		} else if rounded, err := v.Float64(); err == nil {
+			return rounded
+		}
+	}
 	return value
 }
 

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"unicode/utf8"
 
+	"github.com/millrace-io/millrace/internal/model/variables"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -48,7 +49,7 @@ func Watched(engine api.Backend, maxVariables int, watch func(api.Backend) api.B
 type watched struct{ api.Backend }
 
 // RequestIDVariable carries the request id of a client that can set no header.
-const RequestIDVariable = "millraceRequestId"
+const RequestIDVariable = variables.RequestID
 
 // DefaultWait is how long a request waits for jobs, or for an instance's end, if it
 // does not say. It is in milliseconds.
