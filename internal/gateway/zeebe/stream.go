@@ -63,8 +63,10 @@ type window struct {
 type sample struct {
 	job, instance uint64
 	retries       int32
-	leasedUntil   time.Time
-	over          bool
+	// The first lease ends at leasedUntil by this node's clock, and at deadline by the shard's.
+	leasedUntil time.Time
+	deadline    int64
+	over        bool
 }
 
 func (w *window) add(job *zeebepb.Job) {
