@@ -8,6 +8,6 @@
 
 **Fix.** The text of a status is cut at 1,600 bytes.
 
-**Test.** `TestALongRefusalFitsTheTrailersOfStockClients` in `internal/gateway/rpc`.
+**Test.** `TestALongRefusalFitsTheTrailersOfStockClients` in `internal/gateway/rpc`. `TestAFailureKeepsItsText` used to expect all of a text of 40 KB, and now expects the exact cut.
 
 **Cost.** Only REST and the Go client show all of a long list of problems.

@@ -221,13 +221,18 @@ func TestAFailureKeepsItsText(t *testing.T) {
 	conn := newRig(t, func(_ context.Context, req *api.Request, done func(*api.Response)) {
 		done(api.Failure(api.Code_NOT_FOUND, "%s", req.Actor))
 	}).dial(t)
-	for _, detail := range []string{"", " 100% Öl\r\n ", strings.Repeat("x", 126), strings.Repeat("x", 127), strings.Repeat("ü", 20_000)} {
+	for _, detail := range []string{"", " 100% Öl\r\n ", strings.Repeat("x", 126), strings.Repeat("x", 127), strings.Repeat("ü", maxDetail/2)} {
 		_, err := ask(t.Context(), conn, []byte(detail))
 		s := status.Convert(err)
 		require.Equal(t, codes.NotFound, s.Code())
 		require.Equal(t, detail, s.Message())
 		require.Len(t, s.Details(), 1)
 	}
+	_, err := ask(t.Context(), conn, []byte("x"+strings.Repeat("ü", 20_000)))
+	cut := status.Convert(err)
+	require.Equal(t, codes.NotFound, cut.Code())
+	require.Equal(t, "x"+strings.Repeat("ü", maxDetail/2-1)+"... (the REST API gives the whole text)", cut.Message())
+	require.Len(t, cut.Details(), 1)
 }
 
 func TestEveryCodeHasAStatus(t *testing.T) {
