@@ -55,4 +55,5 @@ func TestOnlyWhatExpiresWithinTheMarginWaitsItOut(t *testing.T) {
 	require.EqualValues(t, 151, linger("brief", 99))
 	c.now += minute
 	require.EqualValues(t, 1, linger("later", 0))
+	require.EqualValues(t, 1, c.shards[1].Linger(c.now+hour, 0))
 }

@@ -58,5 +58,6 @@ func (s *State) Linger(loggedAt, margin int64) int64 {
 	}
 	// A wait counts from the earliest time at which its shard may have opened it, and all times are whole milliseconds.
 	leeway := s.Meta.Now - s.Meta.Passed + 1
+	loggedAt = min(loggedAt, s.Meta.Now) // The earliest builds stored no time to live, so such a message seems to be logged at its expiry.
 	return max(0, loggedAt+2*margin+leeway-s.Meta.Passed)
 }
