@@ -50,10 +50,10 @@ func (p *placer) sizeClasses(nodes []*record.Member) (classes [][]*record.Member
 	return append(classes, rest)
 }
 
-// canSpread reports whether some nodes are enough for a replica set that shares no failure domain.
+// canSpread reports whether some nodes are enough for a replica set that crowds no failure domain.
 func (p *placer) canSpread(nodes []*record.Member) bool {
 	among := newPlacer(nodes)
-	return len(nodes) >= replicasPerGroup && among.manyMachines == p.manyMachines && among.manyZones == p.manyZones
+	return len(nodes) >= replicasPerGroup && among.perMachine == p.perMachine && among.perZone == p.perZone
 }
 
 // dealCells assigns nodes to cells round-robin in order of failure domain, which puts nodes that

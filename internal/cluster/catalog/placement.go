@@ -66,9 +66,9 @@ func (t replicaSet) ids() (ids []uint64) {
 // A placer chooses replica sets that are spread over machines and zones.
 type placer struct {
 	nodes []*record.Member
-	// With fewer than three machines or zones, one of them holds a quorum wherever the replicas go.
-	// The placer then ignores them, and keeps the load even.
-	manyMachines, manyZones bool
+	// perMachine and perZone are how many of a set's replicas one machine or zone should hold: one if there are three or
+	// more of those. Of two, either holds a quorum wherever the replicas go, but the other can keep a copy.
+	perMachine, perZone int
 	// load counts the replica sets that each node is in, by node id.
 	load map[uint64]int
 }
@@ -80,24 +80,26 @@ func newPlacer(nodes []*record.Member) *placer {
 		machines[node.Machine] = true
 		zones[node.Zone] = true
 	}
-	return &placer{nodes, len(machines) >= replicasPerGroup, len(zones) >= replicasPerGroup, map[uint64]int{}}
+	share := func(domains int) int { return 1 + (replicasPerGroup-1)/max(1, domains) }
+	return &placer{nodes, share(len(machines)), share(len(zones)), map[uint64]int{}}
 }
 
-// overlap returns the cost of adding a node to a set. Being in it already costs most, then sharing
-// a machine with a member, then sharing a zone.
+// overlap returns the cost of adding a node to a set. Being in it already costs most, then giving
+// a machine more than its share, then a zone.
 func (p *placer) overlap(t replicaSet, node *record.Member) (cost int) {
-	for _, other := range t {
-		if other == node {
-			cost += 100
+	excess := func(domain func(*record.Member) string, share int) int {
+		held := 1
+		for _, other := range t {
+			if domain(other) == domain(node) && share < replicasPerGroup {
+				held++
+			}
 		}
-		if p.manyMachines && other.Machine == node.Machine {
-			cost += 10
-		}
-		if p.manyZones && other.Zone == node.Zone {
-			cost++
-		}
+		return max(0, held-share)
 	}
-	return cost
+	if slices.Contains(t, node) {
+		cost = 100
+	}
+	return cost + 10*excess((*record.Member).GetMachine, p.perMachine) + excess((*record.Member).GetZone, p.perZone)
 }
 
 func (p *placer) add(t replicaSet, node *record.Member) replicaSet {
@@ -105,7 +107,7 @@ func (p *placer) add(t replicaSet, node *record.Member) replicaSet {
 	return append(t, node)
 }
 
-// within begins a replica set with those of some nodes, in order, that share no failure domain.
+// within begins a replica set with those of some nodes, in order, that crowd no failure domain.
 func (p *placer) within(nodes []*record.Member) (t replicaSet) {
 	for _, node := range nodes {
 		if len(t) < replicasPerGroup && p.overlap(t, node) == 0 {

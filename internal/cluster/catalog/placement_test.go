@@ -31,6 +31,8 @@ var layouts = map[string]layout{
 	"no zones":          func(i, _ int) (int, int) { return 0, i },
 	"four to a machine": func(i, _ int) (int, int) { return 0, i / 4 },
 	"one huge machine":  func(i, n int) (int, int) { return 0, max(i, n/2) },
+	"two zones":         byShare(50, 100),
+	"two machines":      func(i, n int) (int, int) { return 0, 2 * i / n },
 	"three zones":       func(i, _ int) (int, int) { return i % 3, i },
 	"five zones":        func(i, _ int) (int, int) { return i % 5, i },
 	"zones of machines": func(i, _ int) (int, int) { return i / 2 % 3, i / 2 },
@@ -93,7 +95,7 @@ func domainSizes(m *Map, domain func(*record.Member) string) []int {
 }
 
 func requireApart(t *testing.T, m *Map, domain func(*record.Member) string) {
-	enough := len(domainSizes(m, domain)) >= 3
+	possible := min(3, len(domainSizes(m, domain)))
 	for _, p := range append(slices.Clip(m.Shards), m.Catalog) {
 		nodes := map[uint64]bool{}
 		domains := map[string]bool{}
@@ -102,21 +104,26 @@ func requireApart(t *testing.T, m *Map, domain func(*record.Member) string) {
 			domains[domain(m.Member(id))] = true
 		}
 		require.True(t, len(nodes) == len(p.Replicas) && len(nodes) == min(3, len(m.active())), "%d nodes: %v", len(m.Members), p)
-		require.True(t, !enough || len(domains) == 3, "%d nodes: %v shares a zone or a machine", len(m.Members), p)
+		require.True(t, len(domains) == possible, "%d nodes: %v shares a zone or a machine", len(m.Members), p)
 	}
 }
 
 // leastLoad is how many replicas some node must hold, however they are placed: each
-// shard has two outside the largest domain, and one outside the two largest.
-func leastLoad(m *Map) int {
+// shard has two outside the largest domain, and one outside the two largest. Of two domains,
+// it has one in each, which cells of four or five cannot always do evenly.
+func leastLoad(m *Map) (least int, even bool) {
 	n := len(m.Members)
-	least := 3
+	least = 3
+	even = true
 	for _, domain := range []func(*record.Member) string{(*record.Member).GetMachine, (*record.Member).GetZone} {
 		if sizes := domainSizes(m, domain); len(sizes) >= 3 {
 			least = max(least, (2*n-1)/(n-sizes[0])+1, (n-1)/(n-sizes[0]-sizes[1])+1)
+		} else if len(sizes) == 2 && n > 3 {
+			least = max(least, (n-1)/sizes[1]+1)
+			even = even && n%3 == 0
 		}
 	}
-	return least
+	return least, even && least == 3
 }
 
 func requireBalanced(t *testing.T, m *Map) {
@@ -130,13 +137,13 @@ func requireBalanced(t *testing.T, m *Map) {
 			peers[id] = append(peers[id], s.Replicas...)
 		}
 	}
-	least := leastLoad(m)
+	least, even := leastLoad(m)
 	n := len(m.Members)
 	for _, member := range m.Members {
 		id := member.Id
 		require.Equal(t, 1, leads[id], "node %d of %d", id, n)
 		others := len(slices.Compact(slices.Sorted(slices.Values(peers[id])))) - 1
-		if least == 3 {
+		if even {
 			require.Equal(t, min(3, n), holds[id], "replicas on node %d of %d", id, n)
 			require.LessOrEqual(t, others, 4, "peers of node %d of %d", id, n)
 		} else {
