@@ -40,6 +40,8 @@ type flowControl struct {
 	// sample is the entry that is being followed since sampledAt, or zero.
 	sample    uint64
 	sampledAt time.Duration
+	// appliedThen is the last entry that had been applied at that time.
+	appliedThen uint64
 	// caughtUp says that the replica has been level with its leader at some time.
 	caughtUp bool
 }
@@ -89,6 +91,7 @@ func (f *flowControl) measureDelay() {
 	}
 	f.sample = rn.committed
 	f.sampledAt = now
+	f.appliedThen = rn.applied
 	if rn.leading {
 		f.sample = rn.appended
 	}
@@ -103,6 +106,17 @@ func (f *flowControl) delay() time.Duration {
 		return 0
 	}
 	return f.node.host.Runtime.Now() - f.sampledAt
+}
+
+// timeLeft estimates how much longer the apply loop needs for the sampled entries that are in the log already.
+func (f *flowControl) timeLeft() time.Duration {
+	rn := f.node
+	reached := max(rn.applied, rn.replica.applier.lastRun.Load())
+	left := float64(min(f.sample, rn.appended)) - float64(reached)
+	if left <= 0 || reached == f.appliedThen || f.delay() < unfitDelay {
+		return 0
+	}
+	return time.Duration(min(float64(time.Hour), float64(f.delay())*left/float64(reached-f.appliedThen)))
 }
 
 func (f *flowControl) current() bool { return f.caughtUp && f.delay() < unfitDelay }

@@ -135,6 +135,7 @@ func (r *Replica) tick() {
 		r.node.tick()
 		r.sender.tick()
 		r.fetcher.tick(r.node.leader)
+		r.fetcher.raceTheLog()
 		r.tickLogOnly()
 		if r.releaseLog() && r.log.Pins() {
 			r.applier.checkpointer.requested.Store(true)

@@ -202,7 +202,7 @@ type snapshotFetcher struct {
 	download *download
 	// owesReport says that the log has jumped ahead, and that the leader has yet to be told.
 	owesReport bool
-	// retryAt spaces the attempts of a log-only replica.
+	// retryAt spaces the attempts that no leader has offered.
 	retryAt time.Duration
 }
 
@@ -215,6 +215,8 @@ type download struct {
 	received []byte
 	// staging says that a chunk has come, and that the next one is not to be asked for yet.
 	staging bool
+	// races says that the replica has the entries too, and is running them meanwhile.
+	races bool
 	// staged belongs to the background loop.
 	staged *store.Import
 }
@@ -259,6 +261,24 @@ func (f *snapshotFetcher) onOffer(offer *raftpb.Message) {
 	if !f.reportPosition(offer) && !f.active() && !f.replica.restorer.active() {
 		f.fetch(offer.GetFrom())
 	}
+}
+
+// raceTheLog fetches a snapshot for a replica that has come back to far more work than that takes, as after a flood of
+// costly entries whose write sets nobody has any more. Whichever gets there first is used.
+func (f *snapshotFetcher) raceTheLog() {
+	const clearGain = 4
+	r := f.replica
+	rn := r.node
+	now := r.host.Runtime.Now()
+	if rn.leading || rn.leader == 0 || rn.flow.caughtUp || f.active() || now < f.retryAt || rn.flow.timeLeft() < clearGain*r.snapshotTime() {
+		return
+	}
+	if !rn.applying() || r.breaker.stopped() || rn.forkedAt > 0 {
+		return
+	}
+	f.retryAt = now + transferTimeout
+	f.fetch(rn.leader)
+	f.download.races = true
 }
 
 // reportPosition answers the leader's first offer after a snapshot, which Raft would leave
@@ -352,6 +372,8 @@ func (f *snapshotFetcher) onStaged(d *download, c *wire.Chunk, err error) {
 		f.stop()
 	case r.logOnly && c.Index < r.leastStored():
 		f.stop() // This checkpoint would leave a gap before the log. A later one will not.
+	case d.races && (r.node.flow.caughtUp || c.Index <= max(r.node.applied, r.applier.lastRun.Load())):
+		f.stop()
 	case !c.Last && r.isObserver():
 		r.host.Loop.After(time.Duration(len(c.Data))*time.Second/moveBytesPerSecond, func() {
 			if f.download == d {
@@ -360,12 +382,12 @@ func (f *snapshotFetcher) onStaged(d *download, c *wire.Chunk, err error) {
 		})
 	case !c.Last:
 		f.requestNext(d)
-	case c.Index <= r.appliedIndex() || r.node != nil && !r.logOnly && c.Index <= r.node.raft.BasicStatus().GetCommit():
+	case c.Index <= r.appliedIndex() || r.node != nil && !r.logOnly && !d.races && c.Index <= r.node.raft.BasicStatus().GetCommit():
 		f.stop() // Another leader has sent the entries meanwhile.
 	default:
 		r.logger.Info("installing a snapshot", "index", c.Index)
 		f.download = nil
-		f.owesReport = true
+		f.owesReport = !d.races
 		r.install(d.staged)
 	}
 }

@@ -140,12 +140,22 @@ func (rn *raftNode) workOffBacklog() {
 	for !b.writeSets.empty() && rn.useWriteSet(b.writeSets.oldest()) {
 		b.writeSets.dropOldest()
 	}
-	rn.handThrough(b.due(rn.host.Runtime.Now(), rn.leading))
+	rn.handThrough(rn.withinReach(b.due(rn.host.Runtime.Now(), rn.leading)))
+}
+
+// withinReach keeps the apply loop's queue short while a follower is catching up, so that a snapshot which has won its
+// race against the log need not wait behind that.
+func (rn *raftNode) withinReach(index uint64) uint64 {
+	const entriesAhead = 16
+	if rn.leading || rn.flow.caughtUp {
+		return index
+	}
+	return min(index, rn.applied+entriesAhead)
 }
 
 // useWriteSet reports whether the follower is done with a write set.
 func (rn *raftNode) useWriteSet(ws *writeSet) bool {
-	rn.handThrough(ws.after)
+	rn.handThrough(rn.withinReach(ws.after))
 	switch match := rn.backlog.match(ws); {
 	case match == writeSetUseless:
 	case match == writeSetEarly:
@@ -187,6 +197,9 @@ func (rn *raftNode) takeFromBacklog(index uint64) (_ []committedEntry, done func
 		rn.flow.measureDelay()
 		for _, response := range responses {
 			_ = rn.raft.Step(response)
+		}
+		if !rn.flow.caughtUp && !rn.stopped {
+			rn.workOffBacklog()
 		}
 		rn.host.wake()
 	}

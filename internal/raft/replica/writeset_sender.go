@@ -106,7 +106,12 @@ func (l *tenure) keepWriteSet(follower uint64, ws *writeSet) *writeSetQueue {
 
 // preferSnapshot drops the entries before a follower's write sets, if running them would take longer than a snapshot.
 func (rn *raftNode) preferSnapshot(kept *writeSetQueue) {
-	if kept.overflow > shortestSnapshot+time.Duration(rn.replica.vitals.DiskBytes/moveBytesPerSecond)*time.Second {
+	if kept.overflow > rn.replica.snapshotTime() {
 		rn.log.DropReleased(kept.oldest().after)
 	}
+}
+
+// snapshotTime is about how long a snapshot of a store like this one takes.
+func (r *Replica) snapshotTime() time.Duration {
+	return shortestSnapshot + time.Duration(r.vitals.DiskBytes/moveBytesPerSecond)*time.Second
 }

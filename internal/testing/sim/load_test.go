@@ -298,7 +298,7 @@ func TestANodeThatWasAwayDuringALongFloodIsSoonReadyUnderNewLeaders(t *testing.T
 		w.stopAll(record.Kill, w.nodes[1:]...)()
 		w.sleep(10 * time.Second)
 	})
-	knownissue.Expect(t, "slow-to-count-again", func(t testing.TB) { require.True(t, ready, "the node runs all that it has missed") })
+	require.True(t, ready, "the node runs all that it has missed")
 }
 
 // withNoise gives a start a variable that cannot be compressed.
