@@ -146,11 +146,12 @@ func (rn *raftNode) workOffBacklog() {
 // withinReach keeps the apply loop's queue short while a follower is catching up, so that a snapshot which has won its
 // race against the log need not wait behind that.
 func (rn *raftNode) withinReach(index uint64) uint64 {
-	const entriesAhead = 16
+	const leastAhead, workAhead = 2, 500 * time.Millisecond
 	if rn.leading || rn.flow.caughtUp {
 		return index
 	}
-	return min(index, rn.applied+entriesAhead)
+	atItsPace := (rn.applied - rn.flow.appliedThen) * uint64(workAhead) / uint64(max(tick, rn.flow.delay()))
+	return min(index, rn.applied+max(leastAhead, atItsPace))
 }
 
 // useWriteSet reports whether the follower is done with a write set.
