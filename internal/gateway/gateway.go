@@ -4,11 +4,13 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"regexp"
 	"slices"
 	"unicode/utf8"
 
+	"github.com/millrace-io/millrace/internal/model/variables"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -47,7 +49,7 @@ func Watched(engine api.Backend, maxVariables int, watch func(api.Backend) api.B
 type watched struct{ api.Backend }
 
 // RequestIDVariable carries the request id of a client that can set no header.
-const RequestIDVariable = "millraceRequestId"
+const RequestIDVariable = variables.RequestID
 
 // DefaultWait is how long a request waits for jobs, or for an instance's end, if it
 // does not say. It is in milliseconds.
@@ -117,7 +119,7 @@ func (b checked) Submit(ctx context.Context, req *api.Request, done func(*api.Re
 		done(c.refusal)
 		return
 	}
-	if lacksRole || caller != nil && !caller.ReachesAllTenants() || req.Tenant != "" || len(req.GetActivateJobs().GetTenants()) > 0 {
+	if lacksRole || needsTenants(cmp.Or(caller, unasked), req) {
 		b.guard.submit(ctx, caller, req, done)
 		return
 	}

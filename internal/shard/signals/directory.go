@@ -20,7 +20,7 @@ import (
 )
 
 // Directory broadcasts the signals whose names hash to this shard's slots. It owns
-// rows.TableDirectory, rows.TableBroadcast and rows.TableSignalID.
+// rows.TableDirectory, rows.TableBroadcast, rows.TableSignalID and rows.TableCollector.
 //
 // The problem: a signal must reach every wait for its name, on any shard, but a broadcast must not
 // cost anything on the shards that have none. So the shard of a name keeps its directory: which
@@ -37,7 +37,7 @@ import (
 //     From then on the signal cannot be lost there, so the shard confirms the envelope.
 //  4. Each shard sends a FanoutResult when its fan-out and the runs that it caused have ended. The last of these ends the broadcast's hold,
 //     so nothing that is sent after the acknowledgement can overtake a delivery. If all fan-outs end as they begin, the
-//     leader need not wait for that; see delays.
+//     leader need not wait for that; see Delays.
 //  5. After the dedup window, a sweep deletes the broadcast.
 //
 // directory.go deals with shards that have split since they registered. admission.go says when a signal is refused.
@@ -155,7 +155,12 @@ func (sd *Directory) Send(slot uint32, op *record.BroadcastRequest, cmd *record.
 	b.Shards = uint32(len(b.Delivering))
 	divide(b, sd.Slots.First) // After a split too, this shard must get its own envelope before the starts.
 	signal := &record.Signal{Key: key, Name: op.Name, RequestId: id, Fingerprint: op.Fingerprint, Costly: b.Charged}
-	sd.Retained.add(retainedAtOrigin, retainedSignal(signal, op.Variables, state.Moment{At: b.At, Serial: sd.NextSerial()}, sd.Cause))
+	if op.Thrower == 0 {
+		b.Margin = sd.Margin()
+	}
+	retained := retainedSignal(signal, op.Variables, state.Moment{At: b.At, Serial: sd.NextSerial()}, sd.Cause)
+	retained.Margin = b.Margin
+	sd.Retained.add(retainedAtOrigin, retained)
 	sd.sendToSpans(b, signal, keys.Range{Last: keys.Slots - 1})
 	sd.Rows.Insert(SignalIDKey(op.Name, id), sd.Encode(&record.Answer{Key: key, Fingerprint: op.Fingerprint}))
 	sd.saveBroadcast(key, b)
@@ -173,7 +178,7 @@ func (sd *Directory) broadcastResult(key uint64, b *record.Broadcast) state.Resu
 	if len(b.Delivering) > 0 {
 		sd.remindAfterLoss(key, b)
 	}
-	return state.Result{Key: key, Hold: key}
+	return state.Result{Key: key, Hold: key, Linger: sd.Linger(b.At, b.Margin)}
 }
 
 // causeOfBroadcast takes a broadcast of format 2, which has no cause, for a late one.
@@ -198,7 +203,7 @@ func (sd *Directory) saveBroadcast(key uint64, b *record.Broadcast) {
 // ForgetBroadcast deletes a signal and leaves its id to keptIDs, unless it has processes left to start.
 func (sd *Directory) ForgetBroadcast(key uint64) bool {
 	b := sd.BroadcastRow(key)
-	if len(b.Unstarted) > 0 {
+	if len(b.Unstarted) > 0 || !sd.forgetCollectors(key) {
 		return false
 	}
 	if !api.IsThrownSignalID(b.RequestId) { // A thrower has said that it will send no repeat.
@@ -263,6 +268,9 @@ func divide(b *record.Broadcast, slot uint32) {
 func (sd *Directory) OnSignalConfirmed(m *record.Envelope, receipt *record.Receipt) {
 	b := sd.BroadcastRow(m.Signal.Key)
 	sd.noteLoad(b, m.Slot, receipt)
+	for _, span := range b.Delivering {
+		span.HasEnded = span.HasEnded || span.First == m.Slot && hasEnded(receipt)
+	}
 	if rest := receipt.GetRest(); rest != 0 {
 		unreached := keys.Range{First: rest, Last: m.LastSlot}
 		if receipt.Unsent {
@@ -288,11 +296,25 @@ func (sd *Directory) Delays(key uint64, unlogged []*record.Confirmation) bool {
 		return left+len(b.GetUnstarted()) > 0
 	}
 	for _, c := range unlogged {
-		if sd.Outbox.Unconfirmed(c.OutboxKey, c.Serial).GetSignal() != nil && outbox.IsSettled(c.Receipt) && !c.Receipt.GetUnfinished() && c.Receipt.GetLoad() == nil {
+		if sd.Outbox.Unconfirmed(c.OutboxKey, c.Serial).GetSignal() != nil && hasEnded(c.Receipt) {
 			left--
 		}
 	}
 	return left+len(b.Unstarted) > 0
+}
+
+// hasEnded reports whether a receipt, which may be nil, says that nothing is left of a signal's fan-out.
+func hasEnded(r *record.Receipt) bool {
+	return outbox.IsSettled(r) && !r.GetUnfinished() && r.GetLoad() == nil
+}
+
+// MayLag reports whether a signal may have been acknowledged although its row does not have all its results yet.
+// hasUnlogged says that some leader may have had receipts for it that are not in the log.
+func (sd *Directory) MayLag(key uint64, hasUnlogged bool) bool {
+	left := sd.BroadcastRow(key).GetDelivering()
+	return len(left) > 0 && !slices.ContainsFunc(left, func(span *record.Span) bool {
+		return !span.HasEnded && (!hasUnlogged || sd.Outbox.Pending(signalEnvelope(&record.Signal{Key: key}, span, nil)) == nil)
+	})
 }
 
 // countLogged counts one envelope of a broadcast as logged.
