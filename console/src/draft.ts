@@ -40,11 +40,29 @@ export const forFormJS = <T>(exact: T): T =>
       : value,
   );
 
+/** mapLeaves returns a copy of a value, in which all but the lists and objects have been replaced. */
+export function mapLeaves(value: unknown, replace: (leaf: unknown, path: Path) => unknown, path: Path = []): unknown {
+  if (!isContainer(value)) return replace(value, path);
+  if (Array.isArray(value)) return value.map((item, n) => mapLeaves(item, replace, [...path, n]));
+  return Object.fromEntries(Object.entries(value).map(([name, member]) => [name, mapLeaves(member, replace, [...path, name])]));
+}
+
+/** exactOptions undoes forFormJS for what was chosen from among the values of a source. */
+export function exactOptions(chosen: unknown, source: unknown) {
+  const offered = new Set<string>();
+  mapLeaves(source, (leaf) => offered.add(JSON.stringify(leaf)));
+  const wasNumber = (text: string) => /^-?\d{16,}$/.test(text) && offered.has(text) && !offered.has(`"${text}"`);
+  return mapLeaves(chosen, (leaf) => (typeof leaf === "string" && wasNumber(leaf) && JSON.rawJSON?.(leaf)) || leaf);
+}
+
 /**
  * A Draft tells what the user has changed in a form from what the form has made of its variables. A form converts, rounds
  * and drops values as it shows them. So the draft keeps each value twice: as it is stored, and as the form shows it.
  */
 export class Draft {
+  /** exact has the values that were entered, where the form may hold them less exactly. */
+  private exact: unknown = {};
+
   constructor(
     private stored: unknown,
     private shown: unknown,
@@ -63,9 +81,17 @@ export class Draft {
   }
 
   /** noteExact says what a value that the form shows stands for. */
-  noteExact(path: Path, shown: unknown, exact: unknown) {
-    this.noteShown(path, shown);
-    this.stored = withValue(this.stored, path, exact);
+  noteExact(path: Path, exact: unknown) {
+    this.exact = withValue(this.exact, path, exact);
+  }
+
+  /** exactAt returns the number that a float or a text of digits in the form stands for, and any other value as it is. */
+  exactAt(path: Path, shown: unknown) {
+    const standsFor = (exact: unknown) => {
+      const digits = typeof exact === "number" || JSON.isRawJSON?.(exact) ? JSON.stringify(exact) : undefined;
+      return digits && (shown === Number(digits) || shown === forFormJS(exact));
+    };
+    return [this.exact, this.stored].map((root) => valueAt(root, path)).find(standsFor) ?? shown;
   }
 
   /** spliceList follows a list that has lost an item or gained one, so that the other items keep their values. */
@@ -80,6 +106,7 @@ export class Draft {
     };
     this.stored = splice(this.stored);
     this.shown = splice(this.shown);
+    this.exact = splice(this.exact);
   }
 
   /**
@@ -87,18 +114,19 @@ export class Draft {
    * selections are those of the fields whose values are lists of options.
    */
   result(data: unknown, fields: Path[], selections: Path[]): Variables {
-    const changed = fields.filter((path) => !isSame(valueAt(data, path), valueAt(this.shown, path)));
-    const entered = (path: Path) => (selections.includes(path) ? this.selection(data, path) : valueAt(data, path));
+    const exactAt = (path: Path) => valueAt(this.exact, path) ?? valueAt(data, path);
+    const changed = fields.filter((path) => JSON.isRawJSON?.(exactAt(path)) || !isSame(exactAt(path), valueAt(this.shown, path)));
+    const entered = (path: Path) => (selections.includes(path) ? this.selection(exactAt(path), path) : exactAt(path));
     const lay = (root: unknown, path: Path) => withValue(root, path, entered(path));
     const edited = changed.reduce(lay, this.stored);
     return fields.filter((path) => isVacant(edited, path)).reduce(lay, edited) as Variables;
   }
 
   /** selection returns the options that are chosen, and the stored items that the form did not offer. */
-  private selection(data: unknown, path: Path) {
-    const [chosen, stored, shown] = [data, this.stored, this.shown].map((root) => valueAt(root, path));
+  private selection(chosen: unknown, path: Path) {
+    const [stored, shown] = [this.stored, this.shown].map((root) => valueAt(root, path));
     if (!Array.isArray(chosen) || !Array.isArray(stored) || !Array.isArray(shown)) return chosen;
-    const kept = stored.filter((item) => includes(chosen, forFormJS(item)) || !includes(shown, forFormJS(item)));
-    return [...kept, ...chosen.filter((item) => !includes(forFormJS(kept), item))];
+    const kept = stored.filter((item) => includes(forFormJS(chosen), forFormJS(item)) || !includes(shown, forFormJS(item)));
+    return [...kept, ...chosen.filter((item) => !includes(forFormJS(kept), forFormJS(item)))];
   }
 }

@@ -1,6 +1,8 @@
-// Only this module and strict-fields.ts know form-js. They are loaded with the first form.
+// Only this module, computed.ts and strict-fields.ts know form-js. They are loaded with the first form.
 import { Checklist, Form, Taglist } from "@bpmn-io/form-js-viewer";
-import { Draft, forFormJS, isSame, valueAt, type Path } from "./draft";
+import { parseJSON } from "./api";
+import { compute, IdleField } from "./computed";
+import { Draft, exactOptions, forFormJS, isSame, valueAt, type Path } from "./draft";
 import type { Variables } from "./replies";
 import { inputProblem, isUnreadable, momentProblems, newNumberField, noteTyping } from "./strict-fields";
 
@@ -16,6 +18,8 @@ interface Field {
   disabled?: boolean;
   readonly?: unknown;
   timeInterval?: number;
+  expression?: string;
+  computeOn?: string;
   valuesKey?: string;
   valuesExpression?: string;
 }
@@ -40,6 +44,7 @@ export class Filling {
   asksForFiles = false;
   private readonly form: Form;
   private given: Variables = {};
+  private computing?: number;
   private draft = new Draft({}, {});
   /** touched has the elements of the fields that the user has pressed or typed in. */
   private readonly touched = new Set<Element>();
@@ -55,7 +60,12 @@ export class Filling {
     // With its usual delay, form-js erases what has just been typed whenever it draws the form again. Its types lack the option.
     const options = { container, debounce: false };
     this.form = new Form(options);
-    this.form.get<{ register(type: string, field: object): void }>("formFields").register("number", newNumberField());
+    const kinds = this.form.get<{ register(type: string, field: object): void }>("formFields");
+    kinds.register(
+      "number",
+      newNumberField((path, shown) => this.draft.exactAt(path, shown)),
+    );
+    kinds.register("expression", IdleField);
     const validator = this.form.get<{ validateFieldInstance(instance: FieldInstance, value: unknown): string[] }>("validator");
     const validate = validator.validateFieldInstance.bind(validator);
     validator.validateFieldInstance = (instance, value) => {
@@ -66,16 +76,23 @@ export class Filling {
 
   async show(schema: string, variables: Variables) {
     this.given = variables;
+    const exactSchema = parseJSON(schema);
     const bus = this.form.get<{ on<E>(type: string, listener: (event: E) => void): void }>("eventBus");
     bus.on("import.done", () => void (this.draft = new Draft(variables, structuredClone(this.form._getState().data))));
     bus.on<{ fieldInstance: FieldInstance; value: unknown; exact?: unknown }>(
       "field.updated",
       ({ fieldInstance, value, exact }) => {
-        if (exact) this.draft.noteExact(fieldInstance.valuePath, value, exact);
-        else if (this.changesByItself(fieldInstance)) this.draft.noteShown(fieldInstance.valuePath, value);
+        const { type } = this.fieldOf(fieldInstance);
+        const byItself = exact === undefined && this.changesByItself(fieldInstance);
+        const isChosen = !byItself && (this.isSelection(fieldInstance) || type === "select" || type === "radio");
+        if (type !== "dynamiclist")
+          this.draft.noteExact(fieldInstance.valuePath, isChosen ? exactOptions(value, [variables, exactSchema]) : exact);
+        if (byItself) this.draft.noteShown(fieldInstance.valuePath, value);
         else if (this.isSelection(fieldInstance)) this.draft.noteChosen(fieldInstance.valuePath, value);
       },
     );
+    for (const type of ["changed", "formFieldInstance.added"])
+      bus.on(type, () => void (this.computing ??= window.setTimeout(() => this.compute(["change"]))));
     bus.on<ListChange>("repeatRenderManager.add", ({ dataPath, index }) => this.draft.spliceList(dataPath, index, 0, {}));
     bus.on<ListChange>("repeatRenderManager.remove", ({ dataPath, index }) => this.draft.spliceList(dataPath, index, 1));
     for (const type of ["pointerdown", "click", "keydown", "input", "change"]) {
@@ -86,7 +103,7 @@ export class Filling {
     }
     this.container.addEventListener("click", (click) => this.pressButton(click));
     this.drawings.observe(this.container, { childList: true, subtree: true });
-    await this.form.importSchema(JSON.parse(schema), forFormJS(variables));
+    await this.form.importSchema(forFormJS(exactSchema), forFormJS(variables));
     // A deployment refuses file pickers, but an earlier release may have stored one.
     for (const field of this.fields()
       .getAll()
@@ -101,6 +118,13 @@ export class Filling {
    */
   async entries(): Promise<Variables> {
     await this.redraw();
+    // A result may reveal further fields.
+    for (
+      const seen = new Set<string>();
+      seen.size < seen.add(JSON.stringify(pathsOf(this.instances()))).size;
+      await this.redraw()
+    )
+      this.compute(["change", "presubmit"]);
     const { data, errors, files } = this.form.submit();
     if (files.size > 0) throw new Error("Millrace stores no files: open the task again, and pick none");
     if (Object.keys(errors).length > 0) throw new Error("some fields are missing or not valid: correct those that are marked");
@@ -113,6 +137,21 @@ export class Filling {
   destroy() {
     this.drawings.disconnect();
     this.form.destroy();
+    clearTimeout(this.computing);
+  }
+
+  /** compute brings the expression fields up to date that are computed on some occasions. */
+  private compute(occasions: string[]) {
+    const fields = this.instances().flatMap((fieldInstance) => {
+      const { type, expression, computeOn = "", disabled } = this.fieldOf(fieldInstance);
+      return type === "expression" && expression && !disabled && occasions.includes(computeOn)
+        ? { fieldInstance, expression }
+        : [];
+    });
+    compute(this.form, this.draft, fields);
+    // Its own changes call for no further round.
+    clearTimeout(this.computing);
+    this.computing = undefined;
   }
 
   /**

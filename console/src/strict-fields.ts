@@ -1,6 +1,8 @@
 // form-js drops keys that do not fit a number, lets a date overflow into another year, and rounds a time down, all without
 // a word. Here such a field keeps what was typed, and either stores what that means or shows an error.
 import { Numberfield, Textfield } from "@bpmn-io/form-js-viewer";
+import { floatDigits } from "./decimals";
+import { isSame, type Path } from "./draft";
 import { readDate, readNumber, readTime, type Read } from "./typed";
 
 /** An Unreadable is the value of a number field whose text is no number. */
@@ -14,31 +16,34 @@ export const isUnreadable = (value: unknown): value is Unreadable =>
 
 interface NumberProps {
   domId: string;
+  fieldInstance: { valuePath: Path };
   field: { serializeToString?: boolean };
   value: unknown;
   onChange(update: { value: unknown; exact?: unknown }): void;
 }
 
-/** floatDigits is how many digits a float is sure to hold. */
-const floatDigits = 15;
-
-/** newNumberField returns the component for one form's numbers. An update has the exact number too, if a float may round it. */
-export function newNumberField() {
+/** newNumberField returns the component for one form's numbers. An update has the exact number too. */
+export function newNumberField(exactAt: (path: Path, shown: unknown) => unknown) {
   const spellings = new Map<string, { typed: string; value: unknown }>();
   function NumberField(props: NumberProps) {
     function onChange({ value: typed }: { value: string }) {
       const { value: digits, problem } = typed.trim() ? readNumber(typed) : {};
       const value = digits ? (props.field.serializeToString ? digits : Number(digits)) : problem ? { typed, problem } : null;
-      const rounded = typeof value === "number" && digits!.replace(/\D/g, "").length > floatDigits;
-      spellings.set(props.domId, { typed, value });
-      props.onChange({ value, exact: rounded ? JSON.rawJSON?.(digits!) : undefined });
+      const rounded =
+        typeof value === "number" && (digits!.replace(/\D/g, "").length > floatDigits || /e-0*[1-9]\d\d/i.test(digits!));
+      const exact = rounded ? JSON.rawJSON?.(digits!) : undefined;
+      spellings.set(props.domId, { typed, value: exact ?? value });
+      props.onChange({ value, exact: exact ?? value });
     }
     const last = spellings.get(props.domId);
+    const exact = exactAt(props.fieldInstance.valuePath, props.value);
     const text = isUnreadable(props.value)
       ? props.value.typed
-      : last && last.value === props.value
+      : last && isSame(last.value, exact)
         ? last.typed
-        : String(props.value ?? "");
+        : JSON.isRawJSON?.(exact)
+          ? JSON.stringify(exact)
+          : String(exact ?? "");
     // form-js has its own version of Preact, so its component is called and not rendered.
     return Textfield({ ...props, value: text, onChange });
   }

@@ -261,3 +261,111 @@ test("a list with computed options can be filled in although its variable is no 
   await page.getByLabel("visa", { exact: true }).check();
   expect(await complete(page, programs, key)).toEqual({ papers: '["visa"]', seals: '"tape"', ports: "null", berths: "7" });
 });
+
+const computed = (key: string, expression: string, computeOn = "change") => ({ type: "expression", key, expression, computeOn });
+
+for (const delay of [0, 10, 80])
+  test(`expressions that use each other follow keys that come ${delay} ms apart`, async ({ page, programs }) => {
+    const fields = [
+      { type: "number", key: "net", label: "Net" },
+      computed("due", "=last + 1", "presubmit"),
+      computed("last", "=gross", "presubmit"),
+      computed("gross", "=net+tax"),
+      computed("tax", "=net*0.25"),
+      { type: "text", text: "Gross {{gross}}" },
+    ];
+    const key = await openTask(page, programs, `invoice${delay}`, fields, "{}");
+    await page.getByLabel("Net").pressSequentially("1000", { delay });
+    if (delay > 10) await expect(page.getByText("Gross 1250")).toBeVisible();
+    expect(await complete(page, programs, key)).toEqual({ net: "1000", tax: "250", gross: "1250", last: "1250", due: "1251" });
+  });
+
+test("a form computes the numbers that the engine does", async ({ page, programs }) => {
+  const expressions = [
+    "price * 3",
+    "n",
+    "n + 2",
+    "-n",
+    "stored - 1",
+    "n > 9007199254740992",
+    "n = 9007199254740992",
+    "string(n)",
+    "0.1 + 0.2 = 0.3",
+    "price / 7",
+    "1 / 0",
+    "(price + 0.1) * /* twice */ -2",
+    "1.1 ** 2",
+    "sum([0.1, 0.2])",
+    "mean(0.1, 0.2)",
+    "decimal(price / 7, 2)",
+    "round half up(1.005, 2)",
+    "floor(-price)",
+    "modulo(price, 0.1)",
+    "for x in 1..3 return x * 0.1",
+    "{a: n, b: a + 1}",
+    'if price in (> 3) then "a" + "b" else null',
+    "[0.1, 0.7][item * 3 > 0.3]",
+    "[1, 2][-1]",
+    "absent + 1",
+    "unit price * 3",
+    'string(date("2027-01-31") + duration("P1D"))',
+    "sum(lines.total)",
+  ].map((text) => "=" + text);
+  const fields = [
+    { type: "number", key: "price", label: "Price" },
+    { type: "number", key: "n", label: "Long" },
+    { type: "dynamiclist", path: "lines", isRepeating: true, components: [computed("total", "=this.each * 3")] },
+    ...expressions.map((text, n) => computed(`e${n}`, text)),
+  ];
+  const key = await openTask(
+    page,
+    programs,
+    "decimals",
+    fields,
+    `{"stored": ${id}, "unit price": 1.1, "lines": [{"each": 0.1}, {"each": 0.7}]}`,
+  );
+  await page.getByLabel("Price").pressSequentially("19.95");
+  await page.getByLabel("Long").pressSequentially("9007199254740993");
+  const stored = await complete(page, programs, key);
+  expect(stored.lines).toBe('[{"each":0.1,"total":0.3},{"each":0.7,"total":2.1}]');
+  const variables = Object.entries(stored).map(([name, value]) => `"${name}": ${value}`);
+  for (const [n, text] of expressions.entries()) {
+    const data = Buffer.from(
+      `{"expression": ${JSON.stringify(text.replace("unit price", "`$&`"))}, "variables": {${variables}}}`,
+    );
+    const reply = await page.request.post("/v2/expression/evaluation", { data });
+    expect.soft(await reply.text()).toContain(`"result":${stored[`e${n}`]},`);
+  }
+});
+
+test("long numbers are shown, changed and chosen with all their digits", async ({ page, programs }) => {
+  const fields = [
+    { type: "number", key: "account", label: "Account" },
+    { type: "number", key: "tiny", label: "Tiny" },
+    { type: "radio", key: "chosen", label: "Chosen", valuesKey: "offered" },
+  ];
+  const key = await openTask(
+    page,
+    programs,
+    "long",
+    fields,
+    `{"account": ${id}, "offered": [{"label": "First", "value": ${id}}]}`,
+  );
+  await expect(page.getByLabel("Account")).toHaveValue(id);
+  for (const press of ["Home", "Delete", "2"]) await page.getByLabel("Account").press(press);
+  await page.getByLabel("Tiny").pressSequentially("1e-400");
+  await page.getByLabel("First").check();
+  expect(await complete(page, programs, key)).toMatchObject({ account: "2" + id.slice(1), tiny: "1e-400", chosen: id });
+});
+
+test("a long number in a field that has been hidden again is not stored", async ({ page, programs }) => {
+  const fields = [
+    { type: "checkbox", key: "pays", label: "Pays" },
+    { type: "number", key: "card", label: "Card", conditional: { hide: "=not(pays)" } },
+  ];
+  const key = await openTask(page, programs, "hidden", fields, "{}");
+  await page.getByLabel("Pays").check();
+  await page.getByLabel("Card").pressSequentially("4000123412341234");
+  await page.getByLabel("Pays").uncheck();
+  expect(await complete(page, programs, key)).toEqual({ pays: "false" });
+});
