@@ -27,7 +27,7 @@ func TestTheConsoleInABrowser(t *testing.T) {
 		"operate.spec.ts": {Nodes: 3}, "mend.spec.ts": {Nodes: 1}, "backlog.spec.ts": {Nodes: 3}, "sign-in.spec.ts": withSignIn(t),
 		"forms.spec.ts": {Nodes: 1}, "resend.spec.ts": {Nodes: 1}, "slips.spec.ts": {Nodes: 1},
 		"migrate.spec.ts": {Nodes: 1}, "tasks.spec.ts": {Nodes: 1}, "dialogs.spec.ts": {Nodes: 1}, "truth.spec.ts": {Nodes: 1},
-		"elections.spec.ts": {Nodes: 3}, "durations.spec.ts": {Nodes: 1},
+		"elections.spec.ts": {Nodes: 3}, "durations.spec.ts": {Nodes: 1}, "offers.spec.ts": {Nodes: 1}, "tenants.spec.ts": withSignIn(t),
 	}
 	specs, err := filepath.Glob("../console/test/*.spec.ts")
 	require.NoError(t, err)

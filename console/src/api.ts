@@ -33,7 +33,7 @@ export function parseJSON(text: string) {
   );
 }
 
-/** session announces "ended" when the user has to sign in, which only a node with an OIDC client asks for. */
+/** session announces "renewed", and "ended" when the user has to sign in, which only a node with an OIDC client asks for. */
 export const session = Object.assign(new EventTarget(), { offered: false });
 
 let renewal: Promise<boolean> | undefined;
@@ -54,20 +54,27 @@ async function call(method: string, path: string, body?: object, requestId?: str
     return await attempt(method, path, body, requestId);
   } catch (error) {
     if (!session.offered || (error as Problem).status !== 401) throw error;
-    if (await renew()) return attempt(method, path, body, requestId);
-    session.dispatchEvent(new Event("ended"));
+    const renewed = await renew();
+    session.dispatchEvent(new Event(renewed ? "renewed" : "ended"));
+    if (renewed) return attempt(method, path, body, requestId);
     throw error;
   }
 }
 
 let tenant: string | undefined;
 
+/** inAllTenants is the empty query of a search that is not limited to the chosen tenant. */
+export const inAllTenants = {};
+
+/** chosenTenant is undefined if the user has no choice. */
+export const chosenTenant = () => tenant;
+
 export const limitToTenant = (id?: string) => void (tenant = id);
 
 async function attempt(method: string, path: string, body?: object, requestId?: string): Promise<string> {
   const headers = new Headers(requestId ? { "Idempotency-Key": requestId } : {});
-  // A batch operation may span tenants, and must be within reach of whoever may stop it.
-  if (tenant && !path.startsWith("v2/batch-operations")) headers.set("Millrace-Tenant", tenant);
+  // A batch operation may span tenants, and must be within reach of whoever may stop it. Its page names them.
+  if (tenant && body !== inAllTenants && !/^v2\/batch-operations\/\d/.test(path)) headers.set("Millrace-Tenant", tenant);
   const isForm = body instanceof FormData;
   if (body && !isForm) headers.set("Content-Type", "application/json");
   // Paths are relative, so that the console also works under a proxy's prefix. The

@@ -10,7 +10,13 @@ export const useCaller = () => useContext(CallerContext);
 
 /** holds reports whether a caller may read everything, or has a grant of one of some actions. One that is not known may. */
 export const holds = (caller: Caller | undefined, ...actions: string[]) =>
-  !caller || caller.roles.some((role) => ["read", "write", "admin"].includes(role) || actions.includes(role.split(":")[0]!));
+  mayWrite(caller, ...actions) || caller!.roles.includes("read");
+
+/** mayWrite reports whether a caller may change every instance, or has a grant of one of some actions. */
+export const mayWrite = (caller: Caller | undefined, ...actions: string[]) =>
+  !caller || caller.roles.some((role) => ["write", "admin"].includes(role) || actions.includes(role.split(":")[0]!));
+
+export const useIsAdmin = () => !!useCaller()?.roles.includes("admin");
 
 export const useSeesInstances = () => holds(useCaller(), "read", "write");
 

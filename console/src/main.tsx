@@ -1,6 +1,6 @@
 import { render } from "preact";
 import { useEffect, useRef } from "preact/hooks";
-import { CallerContext, hasTenants, holds } from "./caller";
+import { CallerContext, hasTenants, holds, mayWrite } from "./caller";
 import { useRead, type Reading } from "./hooks";
 import { BatchesPage, BatchPage } from "./pages/batches";
 import { ClusterPage } from "./pages/cluster";
@@ -17,13 +17,13 @@ import { TasksPage } from "./pages/tasks";
 import { TimersPage } from "./pages/timers";
 import { LateFailures } from "./parts/late-failures";
 import { Page } from "./parts/layout";
-import { Empty } from "./parts/states";
+import { Empty, Loaded } from "./parts/states";
 import { go, isKey, link, usePlace, type Place } from "./place";
 import { usePulse, verdict, type Pulse } from "./pulse";
 import { get, search } from "./api";
 import type { Caller } from "./replies";
 import { Account, SessionEnded, SignedOut, useSessionEnded } from "./session";
-import { enterTenant, TenantChoice } from "./tenant";
+import { enterTenant, lacksTenant, NoSuchTenant, TenantChoice } from "./tenant";
 
 /** A section is shown to those who may read everything, and to those with a grant of one of its actions. */
 const sections = [
@@ -35,7 +35,7 @@ const sections = [
   { path: "batches", name: "Batches", actions: ["read", "write"] },
   { path: "queues", name: "Queues", actions: ["monitor"] },
   { path: "timers", name: "Timers", actions: ["monitor"], wholeCluster: true },
-  { path: "send", name: "Send", actions: ["publish", "broadcast"] },
+  { path: "send", name: "Send", actions: ["publish", "broadcast"], writes: true },
 ];
 
 /** homes has the sections of the pages that have none of their own. */
@@ -45,7 +45,16 @@ function App() {
   const { value: caller, error } = useRead(() => get<Caller>("api/v1/caller").then(enterTenant), []);
   const ended = useSessionEnded();
   if (ended && !caller) return <SignedOut />;
-  if (!caller && !error) return null;
+  // Without the caller it is not known which tenant a page would read and change.
+  if (!caller)
+    return (
+      error && (
+        <main>
+          <Loaded reading={{ error }}>{() => null}</Loaded>
+        </main>
+      )
+    );
+  if (lacksTenant(caller)) return <NoSuchTenant caller={caller} />;
   return (
     <CallerContext.Provider value={caller}>
       <Console caller={caller} ended={ended} />
@@ -55,7 +64,8 @@ function App() {
 
 function Console({ caller, ended }: { caller?: Caller; ended: boolean }) {
   const shown = sections.filter(
-    ({ actions, wholeCluster }) => holds(caller, ...actions) && !(wholeCluster && hasTenants(caller)),
+    ({ actions, wholeCluster, writes }) =>
+      (writes ? mayWrite : holds)(caller, ...actions) && !(wholeCluster && hasTenants(caller)),
   );
   const asked = usePlace();
   const place = { ...asked, section: asked.section || (shown[0]?.path ?? "") };

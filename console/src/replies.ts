@@ -129,7 +129,15 @@ export interface View extends OfInstance {
 export interface Instance extends View {
   variables: Variables;
   waits: Wait[];
+  joins?: Join[];
   elements: ElementCounts[];
+}
+
+export interface Join {
+  elementId: string;
+  tokens: number;
+  /** canOpen is left out if the node cannot tell. */
+  canOpen?: boolean;
 }
 
 export interface Subject {
@@ -202,7 +210,7 @@ export interface Deployment {
 }
 
 export interface MigrationProposal {
-  migrationPlan: object;
+  migrationPlan: { targetProcessDefinitionKey: Key };
   elements: ProposedMapping[];
   newEventIds: string[];
 }
@@ -237,6 +245,7 @@ export interface BatchOperation extends Gathered {
   operationsTotalCount: number;
   operationsCompletedCount: number;
   operationsFailedCount: number;
+  tenantIds?: string[];
   actorId?: string;
   filter?: object;
   failures: { processInstanceKey?: Key; errorMessage: string }[];

@@ -1,20 +1,23 @@
 import { useEffect, useState } from "preact/hooks";
-import { session } from "./api";
+import { chosenTenant, session } from "./api";
 import { Empty, Notice } from "./parts/states";
 import type { Caller } from "./replies";
+import { askedTenant } from "./tenant";
 
 export function useSessionEnded() {
   const [ended, setEnded] = useState(false);
   useEffect(() => {
-    const end = () => setEnded(true);
-    session.addEventListener("ended", end);
-    return () => session.removeEventListener("ended", end);
+    const listening = new AbortController();
+    for (const type of ["ended", "renewed"]) session.addEventListener(type, () => setEnded(type === "ended"), listening);
+    return () => listening.abort();
   }, []);
   return ended;
 }
 
-/** The node brings the user back to the same screen afterwards. */
-const SignInLink = () => <a href={`sign-in?${new URLSearchParams({ to: location.hash })}`}>Sign in</a>;
+/** The node brings the user back to the same tenant and screen afterwards. */
+const SignInLink = () => (
+  <a href={`sign-in?${new URLSearchParams({ to: location.hash, tenant: chosenTenant() ?? askedTenant() })}`}>Sign in</a>
+);
 
 export const SignedOut = () => (
   <main>
@@ -36,12 +39,18 @@ export const SessionEnded = () => (
 );
 
 export function Account({ caller }: { caller?: Caller }) {
+  const [failed, setFailed] = useState(false);
   if (!caller?.name) return null;
-  const signOut = () => fetch("sign-in", { method: "DELETE" }).then(() => location.reload());
+  const signOut = () =>
+    fetch("sign-in", { method: "DELETE" }).then(
+      (reply) => (reply.ok ? location.reload() : setFailed(true)),
+      () => setFailed(true),
+    );
   return (
     <span class="account">
       {caller.name}
       {session.offered && <button onClick={signOut}>Sign out</button>}
+      {failed && <span role="alert">That failed, so you are still signed in.</span>}
     </span>
   );
 }

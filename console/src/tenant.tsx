@@ -1,12 +1,25 @@
 // The console shows one tenant at a time, because its pages and its changes go by the ids of processes.
 import { limitToTenant } from "./api";
+import { Empty } from "./parts/states";
 import type { Caller } from "./replies";
 
+/** askedTenant is the one in the page's address, or empty. */
+export const askedTenant = () => new URLSearchParams(location.search).get("tenant") ?? "";
+
 /** chosen is the tenant in the page's address, or else the first. It is undefined if there is no choice. */
-function chosen({ tenants }: Caller) {
-  const asked = new URLSearchParams(location.search).get("tenant");
-  return tenants.length > 1 ? (tenants.find((id) => id === asked) ?? tenants[0]) : undefined;
-}
+const chosen = ({ tenants }: Caller) => askedTenant() || (tenants.length > 1 ? tenants[0] : undefined);
+
+export const lacksTenant = ({ tenants }: Caller) => askedTenant() !== "" && !tenants.includes(askedTenant());
+
+export const NoSuchTenant = ({ caller }: { caller: Caller }) => (
+  <main>
+    <div class="card">
+      <Empty title={`You have no tenant ${askedTenant()}`}>
+        Go to one of yours: {caller.tenants.map((tenant) => [" ", <a href={`?${new URLSearchParams({ tenant })}`}>{tenant}</a>])}
+      </Empty>
+    </div>
+  </main>
+);
 
 export function enterTenant(caller: Caller) {
   limitToTenant(chosen(caller));

@@ -119,3 +119,11 @@ export async function submit(page: Page, opener: string, fields: Record<string, 
   for (const [label, text] of Object.entries(fields)) await dialog.getByLabel(label, { exact: true }).fill(text);
   await dialog.getByRole("button", { name: verb, exact: true }).click();
 }
+
+export async function signIn(page: Page, name: string, role: string, group = "") {
+  await page.getByRole("link", { name: "Sign in" }).click();
+  await page.getByLabel("Name").fill(name);
+  await page.getByLabel("Role").fill(role);
+  await page.getByLabel("Group").fill(group);
+  await button(page, "Continue").click();
+}

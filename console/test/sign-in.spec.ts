@@ -1,14 +1,6 @@
-import { expect, type Page } from "@playwright/test";
-import { button, card, cluster, heading, order, rows, shipment, submit, test } from "./cluster";
+import { expect } from "@playwright/test";
+import { button, card, cluster, heading, order, rows, shipment, signIn, submit, test } from "./cluster";
 import { model, userTask } from "./models";
-
-async function signIn(page: Page, name: string, role: string, group = "") {
-  await page.getByRole("link", { name: "Sign in" }).click();
-  await page.getByLabel("Name").fill(name);
-  await page.getByLabel("Role").fill(role);
-  await page.getByLabel("Group").fill(group);
-  await button(page, "Continue").click();
-}
 
 test("a person signs in, comes back to the same screen, and is named in the journal", async ({ page, programs, context }) => {
   await programs.deploy(shipment);

@@ -27,7 +27,8 @@ export const actions: Record<BatchType, Action> = {
   CANCEL_PROCESS_INSTANCE: {
     verb: "Cancel instances",
     route: "cancellation",
-    effect: "will be cancelled, with their children. This cannot be undone.",
+    effect:
+      "will be cancelled, with their children. A called instance is not among them, and ends only with its caller. This cannot be undone.",
   },
   MIGRATE_PROCESS_INSTANCE: {
     verb: "Migrate instances",

@@ -1,15 +1,17 @@
 import { useState } from "preact/hooks";
 import { write } from "../api";
+import { useIsAdmin } from "../caller";
 import { Notice } from "../parts/states";
 import { ProcessLink } from "../parts/values";
 import type { Deployment } from "../replies";
 import { Dialog, Field, Form, type Entries } from "./form";
 
-export const Deploy = () => (
-  <Dialog button="Deploy" title="Deploy files" primary>
-    {() => <DeployForm />}
-  </Dialog>
-);
+export const Deploy = () =>
+  useIsAdmin() && (
+    <Dialog button="Deploy" title="Deploy files" primary>
+      {() => <DeployForm />}
+    </Dialog>
+  );
 
 /** readFiles takes copies. A browser fails to send a file that has changed since it was chosen, and that looks like a lost reply. */
 async function readFiles({ data }: Entries, forget: () => void) {

@@ -78,11 +78,15 @@ export class Entries {
   }
 
   variables(): Variables {
+    let variables;
     try {
-      return parseJSON(this.text("variables") ?? "{}");
+      variables = parseJSON(this.text("variables") ?? "{}");
     } catch (error) {
       throw new Error(`the variables are not JSON: ${(error as Error).message}`);
     }
+    if (!JSON.stringify(variables).startsWith("{"))
+      throw new Error('the variables must be a JSON object, as in {"name": "value"}');
+    return variables;
   }
 
   toString() {

@@ -2,7 +2,7 @@ import { useState } from "preact/hooks";
 import { write } from "../api";
 import { moment, plural } from "../format";
 import { useModel } from "../model";
-import type { Instance } from "../replies";
+import type { Instance, Wait } from "../replies";
 import { Action, Choice, Dialog, Field, Form, VariablesField, type Entries } from "./form";
 import { MigrateForm } from "./migrate";
 import { ModifyForm } from "./modify";
@@ -13,12 +13,14 @@ function thisMinute() {
   return new Date(now.getTime() - now.getTimezoneOffset() * 60_000).toISOString().slice(0, "2026-03-01T12:00".length);
 }
 
+/** isMovable is false for the back-off of a job, which is a timer with the job's key. */
+const isMovable = (wait: Wait) => wait.kind === "TIMER" && !!wait.elementId && !wait.key;
+
 /** InstanceActions are what can be done to an instance that has not ended. */
 export function InstanceActions({ of }: { of: Instance }) {
   const { processInstanceKey: key, businessId, waits } = of;
   const [verb, route] = of.state === "SUSPENDED" ? ["Resume", "resumption"] : ["Suspend", "suspension"];
-  const awaited = waits.find((wait) => wait.kind === "MESSAGE")?.name;
-  const timers = [...new Set(waits.filter((wait) => wait.kind === "TIMER" && wait.elementId).map((wait) => wait.elementId))];
+  const timers = [...new Set(waits.filter(isMovable).map((wait) => wait.elementId))];
   const called = waits.filter((wait) => wait.kind === "CHILD").length;
   function moveTimer(entries: Entries, requestId: string) {
     const due = entries.text("due");
@@ -55,13 +57,7 @@ export function InstanceActions({ of }: { of: Instance }) {
               )
             }
           >
-            <Field
-              label="Message name"
-              name="name"
-              defaultValue={awaited}
-              required
-              hint="If nothing waits for it yet, it is kept until something does."
-            />
+            <MessageField of={of} />
             <VariablesField />
           </Form>
         )}
@@ -86,37 +82,61 @@ export function InstanceActions({ of }: { of: Instance }) {
       <Dialog button="Migrate" title="Migrate this instance to another version">
         {(close) => <MigrateForm of={of} close={close} />}
       </Dialog>
-      <Dialog button="Cancel instance" title={`Cancel ${businessId ?? key}?`}>
-        {(close) => (
-          <Form
-            verb="Cancel it"
-            dangerous
-            submit={(e, id) =>
-              write(
-                "POST",
-                `v2/process-instances/${key}/cancellation`,
-                { skipListeners: e.text("listeners") === "skip" },
-                id,
-              ).then(close)
-            }
-          >
-            <p tabindex={-1} autofocus>
-              It ends at once, with its jobs, timers and waits
-              {called > 0 && `, and so ${called === 1 ? "does" : "do"} the ${plural(called, "instance")} that it has called`}. Its
-              journal is kept. This cannot be undone.
-            </p>
-            <ListenersField of={of} />
-          </Form>
-        )}
-      </Dialog>
+      {!of.parentProcessInstanceKey && (
+        <Dialog button="Cancel instance" title={`Cancel ${businessId ?? key}?`}>
+          {(close) => (
+            <Form
+              verb="Cancel it"
+              dangerous
+              submit={(e, id) =>
+                write(
+                  "POST",
+                  `v2/process-instances/${key}/cancellation`,
+                  { skipListeners: e.text("listeners") === "skip" },
+                  id,
+                ).then(close)
+              }
+            >
+              <p tabindex={-1} autofocus>
+                It ends at once, with its jobs, timers and waits
+                {called > 0 && `, and so ${called === 1 ? "does" : "do"} the ${plural(called, "instance")} that it has called`}.
+                Its journal is kept. This cannot be undone.
+              </p>
+              <ListenersField of={of} />
+            </Form>
+          )}
+        </Dialog>
+      )}
     </>
+  );
+}
+
+/** MessageField proposes only the one message at which the instance stands, because any other may interrupt it. */
+function MessageField({ of: { waits, elements } }: { of: Instance }) {
+  const messages = waits.filter((wait) => wait.kind === "MESSAGE");
+  const namesOf = (some: Wait[]) => [...new Set(some.map((wait) => wait.name))];
+  const awaited = namesOf(messages.filter((wait) => elements.some(({ elementId }) => elementId === wait.elementId)));
+  const others = namesOf(messages).filter((name) => !awaited.includes(name));
+  const hint = [
+    awaited.length > 0 && `It waits for ${awaited.join(", ")}.`,
+    others.length > 0 && `It would react to ${others.join(", ")}, which may interrupt it.`,
+    "If nothing waits for a message yet, it is kept until something does.",
+  ];
+  return (
+    <Field
+      label="Message name"
+      name="name"
+      defaultValue={awaited.length === 1 ? awaited[0] : ""}
+      required
+      hint={hint.filter(Boolean).join(" ")}
+    />
   );
 }
 
 function TimerFields({ of, timers }: { of: Instance; timers: string[] }) {
   const [now, setNow] = useState(false);
   function describe(id: string) {
-    const [first, ...others] = of.waits.filter((wait) => wait.kind === "TIMER" && wait.elementId === id);
+    const [first, ...others] = of.waits.filter((wait) => isMovable(wait) && wait.elementId === id);
     return [id, `${id}: ${others.length > 0 ? `all ${plural(others.length + 1, "timer")}` : `due ${moment(first!.dueAt!)}`}`];
   }
   const times = [

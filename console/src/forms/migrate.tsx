@@ -1,6 +1,6 @@
 import type { ComponentChildren as Children } from "preact";
 import { useState } from "preact/hooks";
-import { ask, definitions, latestDefinitions, write } from "../api";
+import { ask, definitions, get, latestDefinitions, write } from "../api";
 import { plural } from "../format";
 import { useRead } from "../hooks";
 import { labelOf, nameOf, useModel, type Model } from "../model";
@@ -13,7 +13,16 @@ interface Props {
   /** active has the elements at which the instance is. The user is asked about those even if their targets are obvious. */
   active?: string[];
   /** children makes the form around the fields. */
-  children: (fields: Children, plan: object) => Children;
+  children: (fields: Children, plan: MigrationProposal["migrationPlan"]) => Children;
+}
+
+/** checkVersion throws if an instance has been migrated since a dialog was opened, unless that was to the dialog's own target. */
+export async function checkVersion(of: Instance, targetKey?: string) {
+  const now = await get<Instance>(`api/v1/instances/${of.processInstanceKey}`);
+  if (![of.processDefinitionKey, targetKey].includes(now.processDefinitionKey))
+    throw new Error(
+      `the instance has been migrated to ${now.processDefinitionId} v${now.processDefinitionVersion} meanwhile: close this dialog, and look again`,
+    );
 }
 
 export const MigrateForm = ({ of, close }: { of: Instance; close: () => void }) => (
@@ -22,6 +31,7 @@ export const MigrateForm = ({ of, close }: { of: Instance; close: () => void }) 
       <Form
         verb="Migrate it"
         dangerous
+        check={() => checkVersion(of, plan.targetProcessDefinitionKey)}
         submit={(_, id) => write("POST", `v2/process-instances/${of.processInstanceKey}/migration`, plan, id).then(close)}
       >
         {fields}

@@ -4,8 +4,10 @@ import { moment } from "../format";
 import { useRead } from "../hooks";
 import { labelOf, nameOf, scopesOf, useModel, type Model } from "../model";
 import { Loaded, Notice } from "../parts/states";
-import type { ElementInstance, Instance } from "../replies";
+import type { ElementInstance, Instance, Variable } from "../replies";
+import { useWarnings } from "../warnings";
 import { Choice, Form, nothing, VariablesField, type Entries } from "./form";
+import { checkVersion } from "./migrate";
 
 interface Props {
   of: Instance;
@@ -30,6 +32,16 @@ function Modification({ of, model, close }: Props & { model: Model }) {
   const endsAll = to === nothing && innermost.every((id) => [id, ...scopesOf(model, id)].includes(from));
   const scope = scopesOf(model, to).find((id) => active.includes(id));
 
+  const warn = useWarnings();
+
+  async function check(entries: Entries) {
+    await checkVersion(of);
+    const hidden = await localCopies(of, scopesOf(model, to), Object.keys(entries.variables()));
+    const text = (name: string) =>
+      `A subprocess has its own ${name}, which ${nameOf(model, to)} reads instead. Edit that under "Local to".`;
+    warn(hidden.map((name) => ({ about: `${to} ${name}`, text: text(name) })));
+  }
+
   async function modify(entries: Entries, requestId: string) {
     if (to === nothing && entries.text("variables"))
       throw new Error("variables are set only with an element that is activated: choose one, or use Set variables");
@@ -46,7 +58,7 @@ function Modification({ of, model, close }: Props & { model: Model }) {
     close();
   }
   return (
-    <Form verb="Modify it" dangerous submit={modify}>
+    <Form verb="Modify it" dangerous check={check} submit={modify}>
       <p>Both changes are made together, or neither is.</p>
       <Choice label="Terminate" name="from" required chosen={from} options={options(active)} onChoose={setFrom} />
       <Choice label="Activate" name="to" required options={options(enterable.map(({ id }) => id))} onChoose={setTo} />
@@ -64,6 +76,16 @@ function Modification({ of, model, close }: Props & { model: Model }) {
 }
 
 const mostAncestors = 1000;
+
+/** localCopies returns those of some names that an active instance of some subprocesses has as its own variables. */
+async function localCopies({ processInstanceKey }: Instance, scopes: string[], names: string[]) {
+  if (scopes.length === 0 || names.length === 0) return [];
+  const active = { processInstanceKey, elementId: { $in: scopes }, state: "ACTIVE" };
+  const { items } = await searchUpTo<ElementInstance>("v2/element-instances/search", active, mostAncestors);
+  if (items.length === 0) return [];
+  const local = { processInstanceKey, name: { $in: names }, scopeKey: { $in: items.map((scope) => scope.elementInstanceKey) } };
+  return [...new Set((await searchUpTo<Variable>("v2/variables/search", local, mostAncestors)).items.map(({ name }) => name))];
+}
 
 /** Ancestor asks which instance of a scope is meant, if it has several. */
 function Ancestor({ of: { processInstanceKey }, elementId, name }: { of: Instance; elementId: string; name: string }) {

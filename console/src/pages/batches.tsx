@@ -1,4 +1,5 @@
-import { get, search, write } from "../api";
+import { useState } from "preact/hooks";
+import { chosenTenant, get, inAllTenants, search, write } from "../api";
 import { count, moment, words } from "../format";
 import { actions } from "../forms/batch";
 import { Action } from "../forms/form";
@@ -31,16 +32,32 @@ const columns: Column<BatchOperation>[] = [
   { name: "Of", numeric: true, cell: (b) => (b.state === "COMPLETED" ? count(b.operationsTotalCount) : <Nothing />) },
 ];
 
+const tenantsOf = ({ tenantIds = ["<default>"] }: BatchOperation) =>
+  tenantIds.includes("*") ? "all tenants" : tenantIds.join(", ");
+
+const tenantColumn: Column<BatchOperation> = { name: "Tenants", cell: tenantsOf };
+
 export function BatchesPage() {
-  const reading = useRead(() => search<BatchOperation>("batch-operations", {}), [], often);
+  const [ofAll, setOfAll] = useState(false);
+  const choice = chosenTenant() && (
+    <button onClick={() => setOfAll(!ofAll)}>{ofAll ? `Show only ${chosenTenant()}` : "Show all tenants"}</button>
+  );
+  const reading = useRead(() => search<BatchOperation>("batch-operations", ofAll ? inAllTenants : {}), [ofAll], often);
   return (
     <Page title="Batch operations" lead="Each changes all the instances that meet a filter. One that has not ended stays listed.">
       <MissingShards of={reading.value} />
-      <Card title="Newest operations">
+      {reading.value?.page.hasMoreTotalItems && (
+        <Notice tone="warn">Only {count(reading.value.items.length)} operations are listed, and there may be others.</Notice>
+      )}
+      <Card title="Newest operations" aside={choice}>
         <Loaded reading={reading}>
           {({ items: all }) =>
             all.length > 0 ? (
-              <Table rows={all} id={(b) => b.batchOperationKey} columns={columns} />
+              <Table
+                rows={all}
+                id={(b) => b.batchOperationKey}
+                columns={chosenTenant() ? columns.toSpliced(1, 0, tenantColumn) : columns}
+              />
             ) : (
               <NoneFound of={reading.value!}>
                 <Empty title="No batch operations">
@@ -67,7 +84,10 @@ const failureColumns: Column<BatchOperation["failures"][number]>[] = [
 export function BatchPage({ batchKey }: { batchKey: Key }) {
   const reading = useRead(() => get<BatchOperation>(`v2/batch-operations/${batchKey}`), [], often);
   const order = (label: string, route: string) => (
-    <Action label={label} send={(id) => write("POST", `v2/batch-operations/${batchKey}/${route}`, {}, id)} />
+    <Action
+      label={batch && chosenTenant() ? `${label} in ${tenantsOf(batch)}` : label}
+      send={(id) => write("POST", `v2/batch-operations/${batchKey}/${route}`, {}, id)}
+    />
   );
   const batch = reading.value;
   const orders = batch && !batch.endDate && (
@@ -96,6 +116,11 @@ function Progress({ of: batch }: { of: BatchOperation }) {
   const known = done || (sample?.page.hasMoreTotalItems === false && changed + failed < total);
   return (
     <>
+      {chosenTenant() && tenantsOf(batch) !== chosenTenant() && (
+        <Notice tone="warn">
+          You have chosen {chosenTenant()}, but this operation changes instances of {tenantsOf(batch)}.
+        </Notice>
+      )}
       <MissingShards of={batch} />
       {batch.state === "CREATED" && <Notice tone="warn">Some shards have not got this operation. Resuming it tells them.</Notice>}
       <div class="tiles">

@@ -143,7 +143,8 @@ function Incidents({ of, model }: { of: Instance; model?: Model }) {
         <div>
           {incidents.slice(0, mostIncidents).map((incident) => (
             <p>
-              <strong>{`${words(incident.errorType)} at ${nameOf(model, incident.elementId)}:`}</strong> {incident.errorMessage}
+              <strong>{`${words(incident.errorType)} at ${nameOf(incident.processDefinitionKey === of.processDefinitionKey ? model : undefined, incident.elementId)}:`}</strong>{" "}
+              {incident.errorMessage}
               {incident.processInstanceKey !== of.processInstanceKey && [
                 " (in the called instance ",
                 <InstanceLink to={incident} />,
@@ -170,12 +171,29 @@ function Incidents({ of, model }: { of: Instance; model?: Model }) {
 
 function Standing({ of, model, isPast }: { of: Instance; model?: Model; isPast: boolean }) {
   const asOf = isPast && <Pill tone="warn">As of version {of.journalVersion}</Pill>;
+  const joins = (of.joins ?? []).toSorted((a, b) => Number(a.canOpen ?? true) - Number(b.canOpen ?? true));
+  const unlisted = sum([joins, of.waits], (all) => Math.max(0, all.length - mostListed));
   return (
     <>
       <VariableCards of={of} model={model} asOf={asOf} />
       <Card title="Waits for" aside={asOf}>
-        {of.waits.length === 0 && <Empty title={of.endDate ? "Nothing: it has ended" : "Nothing at this moment"} />}
+        {of.waits.length + joins.length === 0 && (
+          <Empty title={of.endDate ? "Nothing: it has ended" : "Nothing at this moment"} />
+        )}
         <dl>
+          {joins.slice(0, mostListed).map(({ elementId, tokens, canOpen }) => (
+            <div>
+              <dt>
+                <Pill tone={canOpen === false ? "bad" : "live"}>Join</Pill>
+              </dt>
+              <dd>
+                {canOpen === false ? "A token that can no longer come" : "The other branches"}
+                <small>
+                  at {nameOf(model, elementId)}, which holds {plural(tokens, "token")}
+                </small>
+              </dd>
+            </div>
+          ))}
           {of.waits.slice(0, mostListed).map((wait) => (
             <div>
               <dt>
@@ -191,7 +209,7 @@ function Standing({ of, model, isPast }: { of: Instance; model?: Model; isPast: 
             </div>
           ))}
         </dl>
-        {of.waits.length > mostListed && <footer class="muted">And {plural(of.waits.length - mostListed, "other")}.</footer>}
+        {unlisted > 0 && <footer class="muted">And {plural(unlisted, "other")}.</footer>}
       </Card>
     </>
   );

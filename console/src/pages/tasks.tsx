@@ -44,7 +44,7 @@ const columns: Column<UserTask>[] = [
 
 function assigneeFilter(assigned?: string, me?: string) {
   if (assigned === "nobody") return { $exists: false };
-  return assigned === "me" ? me : undefined;
+  return assigned === "me" ? (me ?? { $in: [] }) : undefined;
 }
 
 export function TasksPage({ query: address }: { query: Query }) {
@@ -77,7 +77,11 @@ export function TasksPage({ query: address }: { query: Query }) {
           label="Assigned to"
           name="assigned"
           chosen={query.assigned}
-          options={[["", "Anybody or nobody"], ["nobody", "Nobody"], ...(me ? [["me", `Me (${me})`]] : [])]}
+          options={[
+            ["", "Anybody or nobody"],
+            ["nobody", "Nobody"],
+            ...(me || query.assigned === "me" ? [["me", `Me (${me ?? "no name yet"})`]] : []),
+          ]}
         />
         <Field label="Candidate group" name="group" defaultValue={query.group} placeholder="Any" />
         <Field

@@ -1,4 +1,4 @@
-import { get } from "../api";
+import { chosenTenant, get } from "../api";
 import { brief, count, dayAndHour, hour, plural, relative, sum } from "../format";
 import { seldom, useRead } from "../hooks";
 import { HourChart } from "../parts/hour-chart";
@@ -37,7 +37,7 @@ export function TimersPage() {
   return (
     <Page
       title="Timers"
-      lead={`Timers that are already scheduled and due in the next seven days, each cycle with its next time. Times are in ${Intl.DateTimeFormat().resolvedOptions().timeZone}.`}
+      lead={`Timers ${chosenTenant() ? "of all tenants " : ""}that are already scheduled and due in the next seven days, each cycle with its next time. Times are in ${Intl.DateTimeFormat().resolvedOptions().timeZone}.`}
     >
       <MissingShards of={timers.value} />
       <Loaded reading={timers}>

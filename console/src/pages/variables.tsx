@@ -99,7 +99,7 @@ function LocalVariables({ of, model }: { of: Instance; model?: Model }) {
 
 /** A VariableList lets each variable be edited in place, if it is given the key of their scope. */
 export function VariableList({ variables, scopeKey }: { variables: [string, unknown][]; scopeKey?: Key }) {
-  const [editing, edit] = useState<string>();
+  const [editing, edit] = useState<string[]>([]);
   return (
     <dl>
       {variables
@@ -108,13 +108,18 @@ export function VariableList({ variables, scopeKey }: { variables: [string, unkn
           <div key={name}>
             <dt>{name}</dt>
             <dd>
-              {scopeKey && editing === name ? (
-                <Editor scopeKey={scopeKey} name={name} value={value} close={() => edit(undefined)} />
+              {scopeKey && editing.includes(name) ? (
+                <Editor
+                  scopeKey={scopeKey}
+                  name={name}
+                  value={value}
+                  close={() => edit((names) => names.filter((other) => other !== name))}
+                />
               ) : (
                 <div class="row spread">
                   <Json value={value} />
                   {scopeKey && (
-                    <button class="quiet" aria-label={`Edit ${name}`} onClick={() => edit(name)}>
+                    <button class="quiet" aria-label={`Edit ${name}`} onClick={() => edit([...editing, name])}>
                       Edit
                     </button>
                   )}

@@ -1,6 +1,6 @@
 import { useState } from "preact/hooks";
 import { get } from "../api";
-import { count } from "../format";
+import { count, moment } from "../format";
 import { onRefresh, refresh, useRead } from "../hooks";
 import { Card } from "../parts/layout";
 import { Loaded } from "../parts/states";
@@ -10,13 +10,16 @@ import type { Explanation, Instance } from "../replies";
 /** withCommands shows as code what an advice has between backticks. */
 const withCommands = (advice: string) => advice.split("`").map((part, at) => (at % 2 ? <code>{part}</code> : part));
 
-/** Why reads nothing until it is asked to, because an explanation may search every shard. */
+/** Why reads nothing until it is asked to, because an explanation may search every shard. That goes when the instance moves on. */
 export function Why({ of }: { of: Instance }) {
-  const [asked, setAsked] = useState(false);
+  const [askedAt, setAskedAt] = useState<number>();
+  const asked = askedAt === of.journalVersion;
   return (
     <Card
       title="Why it waits"
-      aside={<button onClick={asked ? refresh : () => setAsked(true)}>{asked ? "Explain again" : "Explain"}</button>}
+      aside={
+        <button onClick={asked ? refresh : () => setAskedAt(of.journalVersion)}>{asked ? "Explain again" : "Explain"}</button>
+      }
     >
       {asked && <Findings of={of} />}
     </Card>
@@ -24,10 +27,14 @@ export function Why({ of }: { of: Instance }) {
 }
 
 function Findings({ of }: { of: Instance }) {
-  const reading = useRead(() => get<Explanation>(`api/v1/why?id=${of.processInstanceKey}`), [], onRefresh);
+  const reading = useRead(
+    async () => ({ ...(await get<Explanation>(`api/v1/why?id=${of.processInstanceKey}`)), time: new Date().toJSON() }),
+    [],
+    onRefresh,
+  );
   return (
     <Loaded reading={reading}>
-      {({ summary, findings, partial }) => (
+      {({ summary, findings, partial, time }) => (
         <>
           <dl>
             {findings.map((finding) => (
@@ -52,6 +59,7 @@ function Findings({ of }: { of: Instance }) {
           <footer class="muted">
             {summary}
             {partial && " Some instances or waits were not looked at."}
+            {` As of ${moment(time)}.`}
           </footer>
         </>
       )}

@@ -202,6 +202,7 @@ type BatchOperation struct {
 	OperationsFailedCount    uint64          `json:"operationsFailedCount"`
 	Failures                 []BatchFailure  `json:"failures" doc:"The first few. A list of operations leaves them out."`
 	Filter                   json.RawMessage `json:"filter,omitempty" doc:"As in a search of instances. A list of operations leaves it out."`
+	TenantIDs                []string        `json:"tenantIds,omitempty" doc:"The tenants that it may reach, with * for all. Left out if that is only the default tenant."`
 	Coverage
 
 	ActorType Null         `json:"actorType"`
@@ -237,6 +238,7 @@ func batchPageOf(resp *api.Response) BatchPage {
 			OperationsTotalCount: total, OperationsCompletedCount: b.Completed, OperationsFailedCount: b.Failed,
 			Failures: list(b.Failures, func(f *api.BatchFailure) BatchFailure { return BatchFailure{Key(f.InstanceKey), f.Detail} }),
 			Filter:   instanceFilterOf(b.Plan.Conditions), Coverage: coverageOf(all.Coverage), ActorID: NullableText(b.Actor), Errors: []Null{},
+			TenantIDs: b.Plan.Scope().GetTenants(),
 		}
 	})
 	return BatchPage{items, Paging{TotalItems: uint64(len(items)), HasMoreTotalItems: len(items) >= api.MaxListedBatches}, coverageOf(all.GetCoverage())}

@@ -77,13 +77,17 @@ func ScopeOfTenants(tenants ...string) *Scope {
 // IsScope reports whether the node has added the condition.
 func (c *Condition) IsScope() bool { return c.Field == FieldScope }
 
-// HasBatch reports whether a batch operation was made under a scope that reaches no further than this one. An operation
-// without a scope was made while there was only the default tenant.
+// HasBatch reports whether a batch operation was made under a scope that reaches no further than this one.
 func (s *Scope) HasBatch(plan *BatchPlan) bool {
-	made := wholeDefault
-	if at := slices.IndexFunc(plan.Conditions, (*Condition).IsScope); at >= 0 {
-		made = plan.Conditions[at].Scope
-	}
+	made := plan.Scope()
 	// An entry has * only at its end, so one that stands for another stands for all that one's names too.
 	return s == nil || includesTenants(s.Tenants, made.Tenants) && !slices.ContainsFunc(made.Processes, func(entry string) bool { return !lists(s.Processes, entry) })
+}
+
+// Scope returns that under which the operation was made. One without any was made while there was only the default tenant.
+func (p *BatchPlan) Scope() *Scope {
+	if at := slices.IndexFunc(p.Conditions, (*Condition).IsScope); at >= 0 {
+		return p.Conditions[at].Scope
+	}
+	return wholeDefault
 }

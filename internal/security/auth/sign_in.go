@@ -118,6 +118,9 @@ func (s *SignIn) begin(w http.ResponseWriter, r *http.Request) {
 	if screen := query.Get("to"); strings.HasPrefix(screen, "#") && len(screen) <= maxCookieValue/4 {
 		attempt.Set("to", screen)
 	}
+	if tenant := query.Get("tenant"); len(tenant) <= maxCookieValue/32 {
+		attempt.Set("tenant", tenant)
+	}
 	s.setCookie(w, attemptCookie, attempt.Encode())
 	// Some providers put an audience in the access token only if they are asked to.
 	audience := oauth2.SetAuthURLParam("audience", s.provider.Audience)
@@ -144,8 +147,12 @@ func (s *SignIn) finish(w http.ResponseWriter, r *http.Request) {
 		failSignIn(w, err)
 		return
 	}
-	// Only a fragment is added, so nobody can use this to send a browser elsewhere.
-	http.Redirect(w, r, s.console.String()+"#"+strings.TrimPrefix(attempt.Get("to"), "#"), http.StatusSeeOther)
+	// Only a tenant and a fragment are added, so nobody can use this to send a browser elsewhere.
+	page := s.console.String()
+	if tenant := attempt.Get("tenant"); tenant != "" {
+		page += "?tenant=" + url.QueryEscape(tenant)
+	}
+	http.Redirect(w, r, page+"#"+strings.TrimPrefix(attempt.Get("to"), "#"), http.StatusSeeOther)
 }
 
 // renew trades the refresh token for a new token.
