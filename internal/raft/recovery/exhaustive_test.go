@@ -103,6 +103,14 @@ func (w world) with(vouching vouching) world {
 	return w
 }
 
+func (w world) withTestaments() world {
+	for i := range w.nodes {
+		w.nodes[i].hasStateDir = true
+		w.nodes[i].save()
+	}
+	return w
+}
+
 // copiedLongAgo returns a group in which node 2 knows that all have had an entry which the backup of node 0 lacks.
 func copiedLongAgo(t *testing.T, left budget) world {
 	w := founded(left)
@@ -131,6 +139,10 @@ func TestEveryOrderOfFaultsKeepsWhatWasAcknowledged(t *testing.T) {
 		"vouchers and a former machine": founded(budget{elections: 1, restarts: 1, spares: 1}).with(keptVouchers),
 		"vouchers while founding":       newWorld(budget{restarts: 1, badDisks: 1}).with(keptVouchers),
 
+		"testaments and reboots":        founded(budget{elections: 1, restarts: 1, badDisks: 1}).withTestaments(),
+		"testaments and old copies":     founded(budget{elections: 1, badDisks: 2, copies: 1}).withTestaments(),
+		"testaments and a damaged tail": founded(budget{elections: 1, badDisks: 1, tears: 1}).withTestaments(),
+
 		"a restart while founding":       newWorld(budget{restarts: 1, badDisks: 1}),
 		"three blank disks":              founded(budget{elections: 1, badDisks: 3}),
 		"a damaged tail beside a wipe":   founded(budget{elections: 1, badDisks: 1, tears: 1}),
@@ -138,22 +150,26 @@ func TestEveryOrderOfFaultsKeepsWhatWasAcknowledged(t *testing.T) {
 		"a former machine and a wipe":    founded(budget{elections: 1, badDisks: 1, spares: 1}),
 		"a former machine and a restart": founded(budget{elections: 1, restarts: 1, spares: 1}),
 		"a blackout":                     founded(budget{restarts: 3}),
-		"two ends without receipts":      founded(budget{elections: 1, earlyTears: 2}),
+		"three ends without receipts":    founded(budget{elections: 1, earlyTears: 3}),
+		"no receipts and a late answer":  founded(budget{elections: 1, earlyTears: 2, delays: 1}),
 		"no receipt beside an old copy":  founded(budget{elections: 1, badDisks: 1, copies: 1, earlyTears: 1}),
 		"no receipt beside a fence":      founded(budget{elections: 1, fences: 1, earlyTears: 2}),
 		"two older copies":               copiedLongAgo(t, budget{elections: 1, badDisks: 1, tears: 1}),
 	}
 	if *deep {
 		searches = map[string]world{
-			"from founding":                newWorld(budget{elections: 1, restarts: 1, badDisks: 2}),
-			"three faults":                 founded(budget{elections: 1, restarts: 1, badDisks: 2, copies: 1}),
-			"two leaders":                  founded(budget{elections: 2, restarts: 1, badDisks: 1, copies: 1}),
-			"no receipts in a blackout":    founded(budget{elections: 1, restarts: 1, earlyTears: 2}),
-			"no receipts":                  founded(budget{elections: 2, earlyTears: 2}),
-			"no receipts and other faults": founded(budget{elections: 1, badDisks: 1, copies: 1, earlyTears: 2}),
-			"vouchers":                     founded(budget{elections: 1, restarts: 1, badDisks: 2, copies: 1}).with(keptVouchers),
-			"two wipes":                    founded(budget{elections: 2, badDisks: 2}),
-			"fences":                       founded(budget{elections: 2, badDisks: 1, copies: 1, delays: 1, fences: 1}),
+			"from founding":                   newWorld(budget{elections: 1, restarts: 1, badDisks: 2}),
+			"three faults":                    founded(budget{elections: 1, restarts: 1, badDisks: 2, copies: 1}),
+			"two leaders":                     founded(budget{elections: 2, restarts: 1, badDisks: 1, copies: 1}),
+			"no receipts in a blackout":       founded(budget{elections: 1, restarts: 1, earlyTears: 2}),
+			"no receipts":                     founded(budget{elections: 2, earlyTears: 2}),
+			"no receipts and other faults":    founded(budget{elections: 1, badDisks: 1, copies: 1, earlyTears: 2, delays: 1}),
+			"vouchers":                        founded(budget{elections: 1, restarts: 1, badDisks: 2, copies: 1}).with(keptVouchers),
+			"testaments":                      founded(budget{elections: 1, restarts: 1, badDisks: 2, copies: 1}).withTestaments(),
+			"testaments and a late answer":    founded(budget{elections: 1, badDisks: 2, copies: 1, delays: 1}).withTestaments(),
+			"testaments and a former machine": founded(budget{elections: 1, badDisks: 1, spares: 1, tears: 1}).withTestaments(),
+			"two wipes":                       founded(budget{elections: 2, badDisks: 2}),
+			"fences":                          founded(budget{elections: 2, badDisks: 1, copies: 1, delays: 1, fences: 1}),
 		}
 	}
 	for name, start := range searches {
@@ -178,6 +194,7 @@ func TestTheSearchCatchesABrokenRule(t *testing.T) {
 			}
 		}
 	}
+	commitEarly := func(w *world) { w.commitsEarly = true }
 	for name, broken := range map[string]struct {
 		start    world
 		sabotage func(*world)
@@ -213,13 +230,9 @@ func TestTheSearchCatchesABrokenRule(t *testing.T) {
 		"incarnations are forgotten": {founded(budget{elections: 2, spares: 1}), eachPeer(func(m *Machine, _ *peer) {
 			m.durable.Peers = [maxPeers]Incarnation{}
 		})},
-		"two replicas commit without receipts": {founded(budget{elections: 1, earlyTears: 2}), func(w *world) {
-			for i := range w.nodes {
-				w.nodes[i].storedBy = [replicas]bool{true, true, true}
-			}
-		}},
-		"a voucher is restored with its disk": {founded(budget{elections: 2, badDisks: 1, copies: 1}).with(restoredVouchers), nil},
-		"a voucher lags behind a commit":      {founded(budget{elections: 2, earlyTears: 2}).with(keptVouchers), nil},
+		"two replicas commit without receipts": {founded(budget{elections: 1, earlyTears: 2}), commitEarly},
+		"a voucher is restored with its disk":  {founded(budget{elections: 2, badDisks: 1, copies: 1}).with(restoredVouchers), nil},
+		"a voucher lags behind a commit":       {founded(budget{elections: 2, earlyTears: 2}).with(keptVouchers), commitEarly},
 		"a fence is lifted without its holder": {founded(budget{elections: 1, badDisks: 1, fences: 1}), eachPeer(func(m *Machine, _ *peer) {
 			if m.phase == Verified {
 				m.durable.Fenced = 0
@@ -267,6 +280,33 @@ func TestAVoucherLetsARebootedReplicaCountBesideADeadOrWipedOne(t *testing.T) {
 		healed, err = w.heal(0, 1, 2)
 		require.NoError(t, err)
 		require.Equal(t, vouching == keptVouchers, healed)
+	}
+}
+
+func TestATestamentLetsAWipedReplicaRecoverInABlackout(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*Testament)
+		heals  bool
+	}{
+		"as it was left":             {func(*Testament) {}, true},
+		"there is none":              {func(t *Testament) { *t = Testament{} }, false},
+		"of another incarnation":     {func(t *Testament) { t.Own++ }, false},
+		"from before a common entry": {func(t *Testament) { t.Last = Position{} }, false},
+		"beyond the others' logs":    {func(t *Testament) { t.Last.Index++ }, false},
+	} {
+		w := founded(budget{}).withTestaments()
+		led, err := w.leadAll([]int{0, 1, 2})
+		require.True(t, led && err == nil)
+		w.nodes[0].disk.common = 1
+		for i := range w.nodes {
+			w.loseMark(i)
+			w.start(i, false)
+		}
+		c.change(&w.nodes[2].testament)
+		w.spoil(2, modelDisk{}, wiped)
+		healed, err := w.heal(0, 1, 2)
+		require.NoError(t, err)
+		require.Equal(t, c.heals, healed, name)
 	}
 }
 
