@@ -164,3 +164,16 @@ choice -> join by default`)
 	require.True(t, d.awaitCause(key, "JOIN_STUCK").Trouble)
 	require.Equal(t, []rest.Join{{ElementID: "join", ScopeKey: key, Tokens: 1, CanOpen: new(false)}}, read[rest.Instance](d, "/api/v1/instances/%d", key).Joins)
 }
+
+func TestWhyFindsTheActiveInstanceBehindManyThatHaveEnded(t *testing.T) {
+	t.Parallel()
+	d, advance := pinnedDev(t)
+	d.deploySketch("slow", "pack: serviceTask; job pack\nstart -> pack -> end")
+	d.deploySketch("quick", "start -> end")
+	key := d.startAs("slow", "shared", nil)
+	for range 12 {
+		advance(time.Second)
+		d.startAs("quick", "shared", nil)
+	}
+	require.Contains(t, d.why("shared").Summary, fmt.Sprintf(`Instance %d of "slow"`, key))
+}

@@ -7,7 +7,7 @@ import type { Caller } from "./replies";
 export const askedTenant = () => new URLSearchParams(location.search).get("tenant") ?? "";
 
 /** chosen is the tenant in the page's address, or else the first. It is undefined if there is no choice. */
-const chosen = ({ tenants }: Caller) => askedTenant() || (tenants.length > 1 ? tenants[0] : undefined);
+const chosen = ({ tenants }: Caller) => (tenants.length > 1 ? askedTenant() || tenants[0] : undefined);
 
 export const lacksTenant = ({ tenants }: Caller) => askedTenant() !== "" && !tenants.includes(askedTenant());
 

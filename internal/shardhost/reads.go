@@ -55,10 +55,12 @@ var (
 type readScheduler struct {
 	*leaderState
 	small, large *fair.Queue
+	// minGeneration is the oldest of the statistics that this leader may show, or zero before its first read of them.
+	minGeneration uint64
 }
 
 func newReadScheduler(l *leaderState) *readScheduler {
-	return &readScheduler{l, fair.NewQueue(l.Runtime, l.loop, smallReadLimits), fair.NewQueue(l.Runtime, l.loop, largeReadLimits)}
+	return &readScheduler{leaderState: l, small: fair.NewQueue(l.Runtime, l.loop, smallReadLimits), large: fair.NewQueue(l.Runtime, l.loop, largeReadLimits)}
 }
 
 func (r *readScheduler) end() {
@@ -280,6 +282,13 @@ func (r *readScheduler) count(req *api.Count, reply replica.Reply) {
 	r.large.Add(countFlow, &fair.Task{Bytes: req.SizeVT(), Slice: slice, Drop: read.drop})
 }
 
+func (r *readScheduler) owesRecount() bool {
+	if r.minGeneration == 0 {
+		r.minGeneration = r.view.HurryRecount()
+	}
+	return r.view.StatisticsGeneration() < r.minGeneration
+}
+
 func (r *readScheduler) readStatistics(req *api.Count, reply replica.Reply) {
 	if r.refusesPosition(req.MinPosition, reply) {
 		return
@@ -287,7 +296,7 @@ func (r *readScheduler) readStatistics(req *api.Count, reply replica.Reply) {
 	read := r.newIndexRead(req.MinPosition, reply)
 	statistics := r.view.ReadStatistics(req, r.env.Now())
 	slice := func() (time.Duration, bool) {
-		read.behind = !read.statisticsAreReady() || statistics.AwaitsIndex()
+		read.behind = !read.statisticsAreReady() || r.owesRecount() || statistics.AwaitsIndex()
 		if read.behind {
 			return costOfWaiting, false
 		}

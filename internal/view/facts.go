@@ -272,7 +272,7 @@ func ofUserTask(task *api.UserTask) search.Facts {
 		case api.FieldElementID:
 			return c.Texts(task.ElementId)
 		case api.FieldName:
-			return c.Texts(task.Name)
+			return c.Texts(cmp.Or(task.Name, task.ElementId))
 		case api.FieldScope:
 			return c.InScope(c.Scope.HasTask(task.Definition.GetProcessId(), task))
 		case api.FieldAssignee:

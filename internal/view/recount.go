@@ -89,6 +89,24 @@ func (st *statistics) recountForNewIndexes() {
 	}
 }
 
+// HurryRecount is for a new leader, whose predecessor may have finished a recount that this replica has not. It returns
+// the first generation that cannot have erased instances which were no longer shown. The statistics must reflect the last change.
+func (v *View) HurryRecount() (generation uint64) {
+	st := v.statistics
+	if st.state.HasErased {
+		st.beginRecount()
+	}
+	if st.state.Recount == nil {
+		return v.StatisticsGeneration()
+	}
+	st.state.Recount.Leisurely = false
+	st.save()
+	return uint64(st.state.Recount.Generation)
+}
+
+// StatisticsGeneration grows with each finished recount. It is zero while there are no statistics.
+func (v *View) StatisticsGeneration() uint64 { return uint64(v.statistics.state.Serving) }
+
 func (st *statistics) recountsUrgently() bool {
 	return st.recounted != nil && !st.state.Recount.Leisurely
 }

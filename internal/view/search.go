@@ -473,7 +473,11 @@ func (s *Search) placeOf(key uint64, startedAt, endedAt int64) *api.Place {
 func (s *Search) examine(key uint64) {
 	s.paused = false
 	version, changed := s.versions[key]
-	if changed && version == 0 || s.isBeyondLimit(key) || !s.meetsSignal(key) {
+	if changed && version == 0 || s.isBeyondLimit(key) {
+		return
+	}
+	if !s.meetsSignal(key) {
+		s.found.MayHaveChildren = s.req.WithoutChildren // The signal may have reached one of those.
 		return
 	}
 	mayHaveChildren := true // They may outlast it.

@@ -201,6 +201,30 @@ func TestAnErasedInstanceLeavesTheStatistics(t *testing.T) {
 	}
 }
 
+func TestANewLeaderHurriesTheRecountThatItOwes(t *testing.T) {
+	f := newFixture(t)
+	f.setIndex(1, true)
+	key := f.start(order, "goes", `{"size":"private"}`)
+	f.cancel(key)
+	f.settle()
+	require.Equal(t, f.StatisticsGeneration(), f.HurryRecount())
+	f.must(f.command(&api.Request{Op: &api.Request_Erase{Erase: &api.Erase{InstanceKey: key}}}))
+	f.FollowStatistics()
+	owed := f.HurryRecount()
+	require.Less(t, f.StatisticsGeneration(), owed)
+	f.settle()
+	require.Equal(t, owed, f.StatisticsGeneration())
+	require.Empty(t, f.readStatistics(startsBySize).Groups)
+}
+
+func TestASearchBySignalGoesOnToTheChildrenOfARootThatItMissed(t *testing.T) {
+	f := newFixture(t)
+	f.start(order, "root", `{}`)
+	f.settle()
+	conditions := []*api.Condition{is(api.FieldBusinessID, "root"), is(api.FieldSignalKey, uint64(7))}
+	require.True(t, f.page(&api.Search{Conditions: conditions, WithoutChildren: true, Limit: 1}).MayHaveChildren)
+}
+
 func TestARunCountsForTheDefinitionInWhichItEnded(t *testing.T) {
 	f := newFixture(t)
 	const later = 3

@@ -11,3 +11,12 @@
 **Test.** `TestScenarios/joins`, `TestACoreOfVersion2GetsTheJoinsOfItsPagesCounted`, `TestTokensAtAJoinAreCountedFoundAndMoved` and `TestWhyBlamesAJoinThatCanNeverOpen`.
 
 **Cost.** The index has a new format, and is rebuilt once. The total of a search for active element instances is a lower bound while it may cover such a gateway.
+
+## The console's side
+
+- **Found by** the independent check of the console at 41c8fb7b.
+- **How it showed.** "Waits for" left out a token at a join.
+- **Cause.** It showed only waits.
+- **Fix.** It shows the instance's `joins` too, stuck ones first. Modify gets them from `elements`.
+- **Test.** "a token that is stuck at a join" in console/test/offers.spec.ts.
+- **Cost and limits.** None.

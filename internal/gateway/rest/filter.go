@@ -142,14 +142,14 @@ func (c *call) comparisons(field string, datatype api.Datatype, member json.RawM
 		case !known:
 			c.invalid("filter.%s has the operator %.40q, which is not supported", field, name)
 		case name == "$exists":
-			if c.operand(field+".$exists", api.Truth, values[0]).Number == 0 {
+			if c.operand(field+".$exists", operator, api.Truth, values[0]).Number == 0 {
 				condition.Operator = api.Condition_ABSENT
 			}
 			values = nil
 		case (name == "$in" || name == "$notIn") && json.Unmarshal(byOperator[name], &values) != nil:
 			c.invalid("filter.%s.%s must be a list", field, name)
 		}
-		condition.Operands = list(values, func(v json.RawMessage) *api.Operand { return c.operand(field, datatype, v) })
+		condition.Operands = list(values, func(v json.RawMessage) *api.Operand { return c.operand(field, operator, datatype, v) })
 		all = append(all, condition)
 	}
 	if len(all) == 0 && bytes.HasPrefix(byOperator["$in"], []byte("[")) {
@@ -169,7 +169,7 @@ var datatypes = map[api.Datatype]struct {
 	api.Truth:  {"true or false", dict{"type": "boolean"}},
 }
 
-func (c *call) operand(field string, datatype api.Datatype, value json.RawMessage) *api.Operand {
+func (c *call) operand(field string, operator api.Condition_Operator, datatype api.Datatype, value json.RawMessage) *api.Operand {
 	var operand api.Operand
 	var err error
 	switch datatype {
@@ -178,7 +178,7 @@ func (c *call) operand(field string, datatype api.Datatype, value json.RawMessag
 	case api.Time:
 		var t time.Time
 		err = json.Unmarshal(value, &t)
-		operand.Number = t.UnixMilli()
+		operand.Number = operator.Millis(t)
 	case api.Truth:
 		var truth bool
 		err = json.Unmarshal(value, &truth)

@@ -13,10 +13,11 @@ var operatorNames = map[api.Condition_Operator]string{
 
 // instanceFilterOf turns stored conditions back into the filter of a search. It returns nil if there are none.
 func instanceFilterOf(conditions []*api.Condition) json.RawMessage {
-	if len(conditions) == 0 {
+	members := filterMembers(conditions)
+	if len(members) == 0 {
 		return nil
 	}
-	encoded, _ := json.Marshal(filterMembers(conditions)) // Maps and lists of plain values can be encoded.
+	encoded, _ := json.Marshal(members) // Maps and lists of plain values can be encoded.
 	return encoded
 }
 

@@ -214,6 +214,8 @@ func (q *inquiry) userTask(w wait) *Finding {
 	candidates := slices.Concat(task.GetCandidateUsers(), task.GetCandidateGroups())
 	switch {
 	case task == nil:
+	case task.State >= api.UserTask_CREATING:
+		return w.finding("the listeners of the task %d, which is %s", w.Key, strings.ToLower(task.State.String()))
 	case task.Assignee != "":
 		f.say("It is assigned to %q.", task.Assignee)
 	case len(candidates) > 0:

@@ -102,16 +102,19 @@ func (q *inquiry) resolve(id string) ([]*api.Instance, *api.Response) {
 			return []*api.Instance{byKey.GetInstance()}, nil
 		}
 	}
-	byID := q.search(&api.Search{NewestFirst: true, Limit: maxRoots, Conditions: []*api.Condition{
-		textIs(api.FieldBusinessID, id), {Field: api.FieldParentKey, Operator: api.Condition_ABSENT},
-	}})
+	byID := q.searchRoots(id, maxRoots, &api.Condition{Field: api.FieldEndDate, Operator: api.Condition_ABSENT})
 	found := byID.GetFound()
+	isCut := found.GetNext() != nil || len(found.GetCoverage().GetMissingShards()) > 0
+	if byID.Code == api.Code_OK && len(found.Items) == 0 && !isCut {
+		byID = q.searchRoots(id, 1) // None is active.
+		found = byID.GetFound()
+	}
 	missing := found.GetCoverage().GetMissingShards()
 	switch {
 	case byID.Code != api.Code_OK:
 		return nil, byID
 	case len(found.Items) > 0:
-		q.Partial = found.Next != nil
+		q.Partial = isCut
 		return q.readRoots(found.Items), nil
 	case byKey.Code != api.Code_NOT_FOUND:
 		q.noteUnread(key, byKey)
@@ -125,13 +128,13 @@ func (q *inquiry) resolve(id string) ([]*api.Instance, *api.Response) {
 	return nil, nil
 }
 
-// readRoots reads those of a business id's instances that are active, or else the newest.
+func (q *inquiry) searchRoots(businessID string, limit uint32, conditions ...*api.Condition) *api.Response {
+	conditions = append(conditions, textIs(api.FieldBusinessID, businessID), &api.Condition{Field: api.FieldParentKey, Operator: api.Condition_ABSENT})
+	return q.search(&api.Search{NewestFirst: true, Limit: limit, Conditions: conditions})
+}
+
 func (q *inquiry) readRoots(items []*api.Item) (roots []*api.Instance) {
-	active := slices.DeleteFunc(slices.Clone(items), func(item *api.Item) bool { return item.Instance.State.Ended() })
-	if len(active) == 0 {
-		active = items[:1]
-	}
-	for _, item := range active {
+	for _, item := range items {
 		if root := q.readOrNote(item.Instance.InstanceKey); root != nil {
 			roots = append(roots, root)
 		}

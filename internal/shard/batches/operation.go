@@ -226,7 +226,8 @@ func (bo *Operations) Read(operation uint64, scope *api.Scope) *api.Batches {
 		if !scope.HasBatch(b.Plan) {
 			continue
 		}
-		b.Plan = &api.BatchPlan{Type: b.Plan.Type}
+		tenants := api.ScopeOfTenants(b.Plan.Scope().GetTenants()...)
+		b.Plan = &api.BatchPlan{Type: b.Plan.Type, Conditions: []*api.Condition{tenants.Condition()}}
 		b.Orders = nil
 		b.Failures = nil
 		answer.Batches = append(answer.Batches, b)
