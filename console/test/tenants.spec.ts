@@ -76,10 +76,11 @@ test("a session that could be renewed after all is not called ended", async ({ p
   await expect(page.getByText("Your session has ended")).toBeHidden();
 });
 
-test("a sign-out that fails says so", async ({ page }) => {
+test("a sign-out that fails says so", async ({ page, context }) => {
   await page.goto("/");
   await signIn(page, "ada", "read");
-  await page.route("**/sign-in", (route) => route.abort());
+  await expect(button(page, "Sign out")).toBeVisible();
+  await context.setOffline(true);
   await button(page, "Sign out").click();
   await expect(page.getByText("you are still signed in")).toBeVisible();
 });
