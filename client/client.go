@@ -159,6 +159,8 @@ type caller struct {
 	attemptFailed func(error)
 	// stopped reports that no further attempt is to be made.
 	stopped func() bool
+	// sentAt is when the last attempt began, and leasedAt is about when the leases of the last poll did.
+	sentAt, leasedAt time.Time
 	// node has answered the last call. The next goes there first if stays is set.
 	node  int
 	stays bool
@@ -182,6 +184,9 @@ func (c *Client) callAs(ctx context.Context, req *api.Request, wait time.Duratio
 	}
 	for backOff := firstBackOff; c.interrupted(ctx) == nil; backOff = min(2*backOff, lastBackOff) {
 		at = c.pick(at)
+		if as != nil {
+			as.sentAt = time.Now()
+		}
 		resp = c.nodes[at].attempt(ctx, body, c.attemptTimeout+wait)
 		if resp.Code == api.Code_OK {
 			if as != nil {

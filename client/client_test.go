@@ -365,3 +365,30 @@ func TestAWorkerThatIsStoppingDoesNotPollAgain(t *testing.T) {
 		require.EqualValues(t, 1, polls.Load())
 	})
 }
+
+func TestAHandlerGetsOnlyWhatIsLeftOfTheLease(t *testing.T) {
+	for lease, want := range map[time.Duration]time.Duration{3 * time.Second: time.Second, time.Second: -1} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, stop := context.WithCancel(t.Context())
+			c := oneNode(t, gatewaytest.Func(func(_ context.Context, req *api.Request, done func(*api.Response)) {
+				response := gatewaytest.Sample(req)
+				if response.GetJobs() == nil {
+					done(response)
+					return
+				}
+				response.GetJobs().Jobs = response.GetJobs().Jobs[:1]
+				response.GetJobs().Waited = 1
+				time.AfterFunc(2*time.Second, func() { done(response) })
+			}))
+			left := time.Duration(-1)
+			handler := func(ctx context.Context, _ client.Job) (any, error) {
+				end, _ := ctx.Deadline()
+				left = time.Until(end).Round(100 * time.Millisecond)
+				stop()
+				return nil, nil
+			}
+			require.NoError(t, c.Work(ctx, "a", handler, client.WorkOptions{Concurrency: 1, Lease: lease, OnError: func(client.Job, error) { stop() }}))
+			require.Equal(t, want, left)
+		})
+	}
+}

@@ -67,6 +67,10 @@ func (c *Client) activateJobs(ctx context.Context, r ActivateJobsRequest, as *ca
 		RequestTimeout: cmp.Or(wait.Milliseconds(), -1), FetchVariables: r.FetchVariables, Tenants: r.Tenants,
 	}
 	resp, err := c.callAs(ctx, &api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: op}}, max(wait, 0), as)
+	if as != nil {
+		waited := time.Duration(resp.GetJobs().GetWaited()) * time.Millisecond
+		as.leasedAt = as.sentAt.Add(cmp.Or(waited, time.Since(as.sentAt)))
+	}
 	return convert(resp.GetJobs().GetJobs(), jobOf), err
 }
 

@@ -57,7 +57,7 @@ type WorkOptions struct {
 	FetchVariables []string
 	// Tenants is as in [ActivateJobsRequest].
 	Tenants []string
-	// OnError is called for panics and for results that were not acknowledged, on any goroutine. The
+	// OnError is called for panics, jobs that came too late, and results that were not acknowledged, on any goroutine. The
 	// default logs them with log/slog.
 	OnError func(Job, error)
 	// OnPollError is called, on any goroutine, when an attempt to ask for jobs fails because a node cannot
@@ -136,9 +136,10 @@ func (w *worker) poll(ctx context.Context) error {
 		// A node that gives none may be cut off from them.
 		poller.stays = len(batch) > 0
 		w.release(room - len(batch))
+		leaseEnd := poller.leasedAt.Add(w.Lease) // Job.Deadline is by another machine's clock.
 		for _, job := range batch {
 			jobs.Go(func() {
-				w.do(detached, job)
+				w.do(detached, job, leaseEnd)
 				w.release(1)
 			})
 		}
@@ -203,8 +204,12 @@ func (w *worker) release(n int) {
 	}
 }
 
-func (w *worker) do(ctx context.Context, job Job) {
-	variables, err := w.handle(ctx, job)
+func (w *worker) do(ctx context.Context, job Job, leaseEnd time.Time) {
+	if !time.Now().Before(leaseEnd) {
+		w.OnError(job, errors.New("the job came after its lease had ended, and is left to the next poll"))
+		return
+	}
+	variables, err := w.handle(ctx, job, leaseEnd)
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	if err := w.report(ctx, job, variables, err); err != nil {
@@ -212,9 +217,8 @@ func (w *worker) do(ctx context.Context, job Job) {
 	}
 }
 
-func (w *worker) handle(ctx context.Context, job Job) (variables any, err error) {
-	// The lease is measured here, since Job.Deadline is by another machine's clock.
-	ctx, cancel := context.WithTimeout(ctx, w.Lease)
+func (w *worker) handle(ctx context.Context, job Job, leaseEnd time.Time) (variables any, err error) {
+	ctx, cancel := context.WithDeadline(ctx, leaseEnd)
 	defer cancel()
 	defer func() {
 		if cause := recover(); cause != nil {

@@ -19,7 +19,7 @@ func bareUsual(r *Response, tenant string) *Response {
 		for i, job := range result.Jobs.GetJobs() {
 			jobs[i] = c.job(job)
 		}
-		bare.Result = &Response_Jobs{Jobs: &Jobs{Jobs: jobs}}
+		bare.Result = &Response_Jobs{Jobs: &Jobs{Jobs: jobs, Waited: result.Jobs.Waited}}
 	default:
 		return nil
 	}
