@@ -47,7 +47,7 @@ func DescribeInput(in *record.Input) (requestID, what string, variables []byte) 
 	case req != nil:
 		return req.RequestId, fmt.Sprint("error of job ", req.GetThrowError().JobKey), req.GetThrowError().Variables
 	case in.Signal != nil:
-		return in.Signal.Signal.RequestId, "signal " + in.Signal.Signal.Name, in.Signal.Variables
+		return in.Signal.Signal.RequestId, "signal " + api.Bare(in.Signal.Signal.Name), in.Signal.Variables
 	case in.Envelope.Child != nil:
 		return "", fmt.Sprint("result of child ", in.Envelope.Child.Child), in.Envelope.Child.Variables
 	default:
