@@ -11,3 +11,5 @@
 **Test.** `TestADeposedLeaderHandsOutNoJobs` in `internal/testing/sim` fails without the fix.
 
 **Cost.** A fetch of jobs waits for the next batch and for one round trip to a follower. A leader without a majority hands out nothing.
+
+With the new timing, the jitter in `TestAFetchThatTheNetworkRepeatsIsServedOnce` made a leader pass the lead on in 2 of 60 runs, which ends its leases by contract. That test now allows a job to go to a second worker only if its shard's term has changed.

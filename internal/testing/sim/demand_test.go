@@ -2,6 +2,8 @@ package sim
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -179,10 +181,20 @@ func TestAFetchThatTheNetworkRepeatsIsServedOnce(t *testing.T) {
 		const jobs = 200
 		w := simulate(t, reliablePlan(seed, 3), logs(), func(w *world) {
 			w.startLongJobs(jobs)
+			terms := map[uint64]uint64{}
+			for _, g := range w.groups() {
+				terms[g.id] = w.nodes[1].replica(g.id).Term
+			}
 			w.baseLinkQuality = linkQuality{repeats: 0.3, reorders: 0.3, delay: 20 * time.Millisecond}
 			got := w.pollFor(w.nodes[2], "long", jobs, time.Minute)
 			w.must(got == jobs, "the worker got %d of %d jobs", got, jobs)
-			w.must(w.pollFor(w.nodes[1], "long", 1, 5*time.Second) == 0, "a job has gone to a second worker")
+			// Such links can make a leader pass the lead on, which ends its leases.
+			again := map[uint64]bool{}
+			w.pollInto(again, w.nodes[1], "long", jobs, 5*time.Second)
+			for _, job := range slices.Sorted(maps.Keys(again)) {
+				shard := w.shardOf(record.Key(job)).id
+				w.must(w.nodes[1].replica(shard).Term > terms[shard], "a job has gone to a second worker")
+			}
 		})
 		require.Empty(t, w.failures)
 	})
