@@ -172,3 +172,18 @@ func TestAMigrationDuringALongSuspensionKeepsTheMessage(t *testing.T) {
 	require.Equal(t, 1, c.countEvents(key, "MESSAGE_RECEIVED"))
 	c.mustLeaveNothing()
 }
+
+func TestAQueuedSignalReachesTheWaitBehindASpreadCall(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("q", "start -> end")
+	c.deploy("p", "a: intermediateCatchEvent; signal s2\nlegs: callActivity; call q; each x =[1,2]\nb: intermediateCatchEvent; signal s2\nstart -> a -> legs -> b")
+	key := c.tell("r", start("p", "", nil))
+	c.tell("suspend", suspension(key, false))
+	c.tell("first", broadcast("s2", nil))
+	c.tell("second", broadcast("s2", nil))
+	c.tell("resume", suspension(key, true))
+	took := c.countEvents(key, "SIGNAL_RECEIVED")
+	require.Equal(t, "first", c.signalsReceivedBy(key)[0])
+	require.Equal(t, 2, took+c.countEvents(key, "INPUT_LAPSED"))
+	knownissue.Expect(t, "queued-signal-lapses-behind-spread-call", func(t testing.TB) { require.Equal(t, 2, took) })
+}
