@@ -11,6 +11,7 @@ that it has had, and one of them reaches that end (`raft/recovery/testament.go`)
 A mark also no longer forgets the true log after five wrong folders, because it first forgets logs that were never verified.
 
 **Test.** `TestADataFolderThatIsLostInABlackoutNeedsNoOperator` and `TestADiskThatIsPutBackAfterManyWrongFoldersIsAccepted` in `internal/testing/sim` fail without the fix. `TestALostFolderBesideAnOlderMachineStillWaits` guards the other side, and the search has testaments beside wipes, older machines and damaged ends.
+Of its three deep forms, the one with a former machine passed its 1.3 million worlds. The other two have not been run to their end.
 
 **Cost.** Three unused words of the lasting receipt, and one more sync of it for a vote. A testament can be stale if its folder was set back or had stopped taking writes. If that goes unnoticed by the third replica, the data folder is lost, and a second machine is
 restored whole at that moment, the shard goes on as it does for [two older copies](2027-01-02-two-older-copies.md), where it used to wait.

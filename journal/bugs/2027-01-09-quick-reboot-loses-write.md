@@ -9,5 +9,6 @@
 **Fix.** [There are no early acknowledgements any more](2027-01-09-three-damaged-logs.md), so no rule has a clock. Questioning both peers twice would have mended this loss alone, and kept the other.
 
 **Test.** `TestNothingIsAcknowledgedWithoutReceipts` in `internal/testing/sim` fails without the fix. The search in `raft/recovery` has lost the assumption and regained its delayed answers. It now demands that three ends without receipts need no operator.
+Two such ends with a delayed answer pass in 131,287 worlds. The deep search, which adds an older copy, was stopped after 500 s, in which it found nothing.
 
 **Cost.** That of the other entry.

@@ -11,4 +11,4 @@ A replica that knows of no leader keeps what it has, and a sender says so if it 
 
 **Test.** `TestSnapshotsCrossANarrowLinkOnce` in `internal/testing/sim` has a wiped node and a new one behind 1 MiB/s. Without the fix neither finishes.
 
-**Cost.** A transfer begins with 64 KiB, and needs a few round trips to reach its full speed. It still begins again after 10 s without any answer, or after 1 s if another node has taken the lead. Catching up from the log is paced by Raft alone, as before.
+**Cost.** A transfer begins with 64 KiB, and needs a few round trips to reach its full speed. It still begins again after 10 s without any answer, or after 1 s if another node has taken the lead. Catching up from the log is paced by Raft alone, as before. With 24 shards behind 1 MiB/s in the simulation it finished, but held up heartbeats for 2.9 s.
