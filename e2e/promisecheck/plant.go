@@ -180,6 +180,7 @@ func planted(rec *Record, clean *verdict) bool {
 				for i, s := range r.Stories {
 					if s.Kind == "paths" && s.Ended != 0 {
 						spoiled, state := *s, *s.one("state")
+						spoiled.Variant = "planted" // a short run may have only the variants that another rule judges
 						state.Attempts = []Attempt{{Status: 200, Reply: `{"variables":{"xa":"xb","xb":"xb"}}`}}
 						spoiled.Calls = append([]*Call{&state}, s.Calls...)
 						r.Stories[i] = &spoiled
