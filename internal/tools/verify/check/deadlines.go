@@ -85,9 +85,14 @@ func onlyUnansweredWaitsMayMiss(h *history, t *tally) {
 
 // firstConnection finds 5 s between two times during which the cluster was connected.
 func (h *history) firstConnection(from, until record.Time) (record.Time, bool) {
+	return h.firstSpell(from, until, h.live.connected)
+}
+
+// firstSpell finds the first 5 s between two times during which something held.
+func (h *history) firstSpell(from, until record.Time, held func(from, until record.Time) bool) (record.Time, bool) {
 	const stride = 250 * time.Millisecond
 	for until = min(until, h.Audit.Ended); from.Add(deadline) <= until; from = from.Add(stride) {
-		if h.live.connected(from, from.Add(deadline)) {
+		if held(from, from.Add(deadline)) {
 			return from, true
 		}
 	}

@@ -25,6 +25,8 @@ type history struct {
 	published map[pair][]*request
 	// keyOfSignal has the key of one signal of each name.
 	keyOfSignal map[string]record.Key
+	// keyOfBox has the key of one message of each correlation key. Its shard answers the waits for that correlation key.
+	keyOfBox map[string]record.Key
 	// startedByName has, for the name of a message or signal, the deployments of processes that it starts.
 	startedByName map[string][]*request
 	// strays are the events that claim to be caused by a request nobody made.
@@ -133,9 +135,13 @@ func (h *history) groupCalls() {
 
 func (h *history) indexNames() {
 	h.keyOfSignal = map[string]record.Key{}
+	h.keyOfBox = map[string]record.Key{}
 	for _, c := range h.Calls {
 		if c.Op == record.Signal && c.Key != 0 {
 			h.keyOfSignal[c.Name] = c.Key
+		}
+		if c.Op == record.Publish && c.Key != 0 && c.Box != "" {
+			h.keyOfBox[c.Box] = c.Key
 		}
 	}
 	h.published = map[pair][]*request{}

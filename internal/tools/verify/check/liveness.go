@@ -335,6 +335,35 @@ func (l *liveness) reaches(n string, key record.Key, from, until record.Time) bo
 	return true
 }
 
+// inTouch reports whether, from one time to another, the shards of two keys had live majorities, and whoever
+// could lead one was linked with whoever could lead the other. A second key of zero is unknown, and stands for every shard.
+func (l *liveness) inTouch(key, other record.Key, from, until record.Time) bool {
+	near := l.groupsOf(key, from, until)
+	far := l.groupsOf(other, from, until)
+	if other == 0 {
+		far = l.groupsWhere(from, until, func(t *tenure) bool { return t.first <= t.last })
+	}
+	if !l.allUp(near, from, until) || !l.allUp(far, from, until) {
+		return false
+	}
+	for i := l.tickOf(from); i <= l.tickOf(until); i++ {
+		peers := l.mayLead(far, i)
+		for _, n := range l.mayLead(near, i) {
+			if slices.ContainsFunc(peers, func(peer string) bool { return !l.linkedWithin(l.majorityLag, n, peer, i) }) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (l *liveness) mayLead(groups []*group, i int) (nodes []string) {
+	for _, g := range groups {
+		nodes = append(nodes, l.quorate(g, i, l.majorityLag)...)
+	}
+	return nodes
+}
+
 // connected reports whether, from one time to another, every shard had a live majority and no link was cut or slow.
 func (l *liveness) connected(from, until record.Time) bool {
 	for _, cut := range l.cut {

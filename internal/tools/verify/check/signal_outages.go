@@ -83,24 +83,42 @@ func (h *history) deliveriesFromSending(t *tally, allLive bool) {
 			return
 		}
 		c := signal.calls[i]
-		limit := signal.calls[i].Sent.Add(deadline)
-		if h.live.everyUp(c.Sent, limit) != allLive || h.mayAwaitDeadShard(w.opened.in, c.Sent, limit) {
+		if h.live.everyUp(c.Sent, c.Sent.Add(deadline)) != allLive {
 			return
 		}
 		if received := w.triggerBy(signal); received != nil {
-			t.expect(h.committed(received) <= limit, c.Sent, "%s was taken on by %s, but took over %s to reach a live shard, as %s", signal, &c.Exchange, deadline, received)
-		} else if held := w.heldUntil(); limit < held && held <= signal.acked {
+			t.expect(!h.isOverdue(signal, w.opened.in, c.Sent, h.committed(received)), c.Sent, "%s was taken on by %s, but took over %s to reach a live shard, as %s", signal, &c.Exchange, deadline, received)
+		} else if held := w.heldUntil(); held <= signal.acked && h.isOverdue(signal, w.opened.in, c.Sent, held) {
 			// A wait that outlasted the acknowledgement is judged by signalsReachThoseOwed.
 			t.expect(false, c.Sent, "%s was taken on by %s, but never reached %s on a live shard, closed by %v", signal, &c.Exchange, w.opened, w.closed)
 		}
 	})
 }
 
-// mayAwaitDeadShard reports whether an instance had a message wait, between two times, that a shard which was down may not have
-// answered. Its inputs queue meanwhile.
-func (h *history) mayAwaitDeadShard(in *instance, from, until record.Time) bool {
-	return !h.live.everyUp(from, until) && slices.ContainsFunc(in.waitsOpenedBy(record.MessageWaitOpened), func(w *wait) bool {
-		return w.opened.after < until && (w.closed == nil || w.closed.by > from) && !h.wasAnswered(w, from)
+// isOverdue reports whether a signal, whose 5 s began at one time, should have reached an instance before another.
+// An instance's inputs queue behind a message wait that is unanswered. If the shard of that wait is out of touch,
+// the 5 s begin anew once it and the name's shard are in touch with the instance's. No other shard excuses anything.
+func (h *history) isOverdue(signal *request, in *instance, from, at record.Time) bool {
+	limit := from.Add(deadline)
+	if at <= limit {
+		return false
+	}
+	mailbox := h.keyOfBox[in.started().Box]
+	if !h.mayAwaitAnswer(signal, in, from, limit) || h.live.inTouch(in.Key, mailbox, from, limit) {
+		return true
+	}
+	_, hadTime := h.firstSpell(from, at, func(from, until record.Time) bool {
+		return h.live.inTouch(in.Key, mailbox, from, until) && h.live.inTouch(in.Key, h.keyOfSignal[signal.Name], from, until)
+	})
+	return hadTime
+}
+
+// mayAwaitAnswer reports whether, between two times and before it took a signal, an instance may have had an unanswered message wait.
+func (h *history) mayAwaitAnswer(signal *request, in *instance, from, until record.Time) bool {
+	received := in.first(func(s *step) bool { return s.Type == record.SignalReceived && s.cause == signal })
+	return slices.ContainsFunc(in.waitsOpenedBy(record.MessageWaitOpened), func(w *wait) bool {
+		isAhead := received == nil || w.opened.Version < received.Version
+		return isAhead && w.opened.after < until && (w.closed == nil || w.closed.by > from) && !h.wasAnswered(w, from)
 	})
 }
 
@@ -118,8 +136,8 @@ func (h *history) impostorSignals() map[*request]bool {
 }
 
 // liveShardsKeepPace needs no call to have been answered: a delivery anywhere shows
-// that the signal was taken on, and the 5 s run from there, as long as no further
-// fault could have stopped it.
+// that the signal was taken on, and the 5 s run from when the name's shard could pass it on,
+// as long as no further fault could have stopped it.
 func liveShardsKeepPace(h *history, t *tally) {
 	h.subscribers(func(signal *request, w *wait) {
 		received := w.triggerBy(signal)
@@ -127,12 +145,37 @@ func liveShardsKeepPace(h *history, t *tally) {
 			return
 		}
 		first := slices.MinFunc(signal.effects, func(a, b *step) int { return cmp.Compare(a.Time, b.Time) })
-		limit := max(first.Time, first.after).Add(deadline)
+		from := max(first.Time, first.after)
+		if h.committed(received) > from.Add(deadline) {
+			from = h.spreadsFrom(signal, w.opened.in, from)
+		}
+		limit := from.Add(deadline)
 		unsettled := slices.ContainsFunc(h.faultsBetween(signal.sent, limit), func(f *record.Fault) bool {
 			return !f.Kind.OfClients() && (record.At(f.From) > signal.sent || f.Kind.OfLinks())
 		})
-		if first != received && !unsettled && h.live.keyUp(w.opened.in.Key, signal.sent, limit) && !h.mayAwaitDeadShard(w.opened.in, signal.sent, limit) {
-			t.expect(h.committed(received) <= limit, signal.sent, "%s reached %s, but a live shard had to wait for a dead one until %s", signal, first, received)
+		if first != received && !unsettled && h.live.keyUp(w.opened.in.Key, signal.sent, limit) {
+			t.expect(!h.isOverdue(signal, w.opened.in, from, h.committed(received)), signal.sent,
+				"%s reached %s, but a live shard had to wait for a dead one until %s", signal, first, received)
 		}
 	})
+}
+
+// spreadsFrom is when the shard of a signal's name could pass it on to an instance's, given the stamp of its first delivery.
+// A leader without a majority stamps what it cannot commit, so the stamp alone proves nothing. A delivery that a client
+// has seen does, even while that shard's replicas are in their grace periods, if they go on running.
+func (h *history) spreadsFrom(signal *request, in *instance, stamp record.Time) record.Time {
+	name := h.keyOfSignal[signal.Name]
+	from, found := h.firstSpell(stamp, record.Never, func(from, until record.Time) bool { return h.live.inTouch(in.Key, name, from, until) })
+	if !found {
+		from = h.Audit.Ended
+	}
+	seen := slices.MinFunc(signal.effects, func(a, b *step) int { return cmp.Compare(a.by, b.by) }).by
+	if seen >= from || name == 0 {
+		return from
+	}
+	stops := func(g *group) bool { return slices.Contains(h.live.during(g.down, seen, seen.Add(deadline)), true) }
+	if slices.ContainsFunc(h.live.groupsOf(name, seen, seen.Add(deadline)), stops) {
+		return from
+	}
+	return max(stamp, seen)
 }

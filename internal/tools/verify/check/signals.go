@@ -103,7 +103,7 @@ func signalsArePrompt(h *history, t *tally) {
 	h.audiences(func(a audience) {
 		limit := a.signal.acked.Add(deadline)
 		if a.owed != nil && a.received != nil && h.live.everyUp(a.signal.acked, limit) {
-			t.expect(h.committed(a.received) <= limit, a.signal.acked, "%s was delivered more than %s later, as %s", a.signal, deadline, a.received)
+			t.expect(!h.isOverdue(a.signal, a.in, a.signal.acked, h.committed(a.received)), a.signal.acked, "%s was delivered more than %s later, as %s", a.signal, deadline, a.received)
 		}
 	})
 	h.deliveriesFromSending(t, true)
