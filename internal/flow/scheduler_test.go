@@ -531,6 +531,7 @@ func TestRehearsedTimersGetNoRequestRefusedWhateverTheyCost(t *testing.T) {
 // Most deadlines never fire, so their cost shows only when the first does. By then a second of starts has been accepted.
 func TestTheCostlyDeadlinesOfASuddenOverloadGetNoRequestRefused(t *testing.T) {
 	refused := refusedBeside(job{cost: 50 * time.Microsecond, later: 5 * ms}, 60)
+	require.Less(t, refused, 4000, knownissue.Worse)
 	knownissue.Expect(t, "timers-crowd-out-requests", func(t testing.TB) { require.Zero(t, refused) })
 }
 

@@ -119,7 +119,7 @@ func TestSevenTimesWhatACoreCanStartIsRefusedWithoutAWait(t *testing.T) {
 func TestStartsAreRefusedWhileTheyTakeAllOfAClientsConnections(t *testing.T) {
 	const connections = 2048
 	refused := 0
-	synctest.Test(t, func(*testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		door := WithDoor(keepingUp{}, 1, func() bool { return true })
 		answers := make(chan api.Code, connections)
 		start := func() {
@@ -129,7 +129,8 @@ func TestStartsAreRefusedWhileTheyTakeAllOfAClientsConnections(t *testing.T) {
 			start()
 		}
 		for queued := 100 * connections; queued > -connections; queued-- {
-			if <-answers != api.Code_OK {
+			if code := <-answers; code != api.Code_OK {
+				require.Equal(t, api.Code_RESOURCE_EXHAUSTED, code)
 				refused++
 			}
 			if queued > 0 {

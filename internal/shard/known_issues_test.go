@@ -23,12 +23,15 @@ func TestTheCostlyStepsAfterAStormOfTimersRunInTime(t *testing.T) {
 	due := c.now
 	c.workSlowly(&record.Work{Timers: 512, Process: c.definitions["p"]}, func() bool { return c.shards[0].FirstTimer() != Never })
 	late := c.lastEventAt(instances, "INSTANCE_COMPLETED") - due
+	require.LessOrEqual(t, late, int64(60*state.Second), knownissue.Worse)
 	knownissue.Expect(t, "steps-after-timers-late", func(t testing.TB) { require.LessOrEqual(t, late, int64(5*state.Second)) })
 }
 
 // The steps that were postponed inside a scope must run before its deadline may end it.
 func TestADeadlineAroundPostponedStepsFiresInTime(t *testing.T) {
 	lateness, _ := missDeadlines(t)
+	require.GreaterOrEqual(t, slices.Min(lateness), int64(0), "a timer has fired early")
+	require.LessOrEqual(t, slices.Max(lateness), int64(60*state.Second), knownissue.Worse)
 	knownissue.Expect(t, "steps-after-timers-late", func(t testing.TB) { require.LessOrEqual(t, slices.Max(lateness), int64(5*state.Second)) })
 }
 
@@ -36,6 +39,10 @@ func TestADeadlineAroundPostponedStepsFiresInTime(t *testing.T) {
 func TestAThrownSignalWithLargeVariablesArrivesInTime(t *testing.T) {
 	c, own, _, sent := throwLargeSignal(t)
 	took := c.lastEventAt(own, "SIGNAL_RECEIVED") - sent
+	for _, key := range own {
+		require.Len(t, c.signalsReceivedBy(key), 1)
+	}
+	require.LessOrEqual(t, took, int64(40*state.Second), knownissue.Worse)
 	knownissue.Expect(t, "unfit-signals-accepted", func(t testing.TB) { require.LessOrEqual(t, took, int64(5*state.Second)) })
 }
 
@@ -43,6 +50,7 @@ func TestAModificationCostsTheSameAtAnyWidth(t *testing.T) {
 	addJob := func(instance uint64) *api.Request { return activate(instance, "work", 1) }
 	narrow := costOnWideInstance(t, 1000, addJob)
 	wide := costOnWideInstance(t, 4000, addJob)
+	require.Less(t, wide, 5*narrow, knownissue.Worse)
 	knownissue.Expect(t, "unbounded-wide-reads", func(t testing.TB) { require.Less(t, wide, 2*narrow) })
 }
 
@@ -61,6 +69,7 @@ func TestALowDiskLetsALongMultiInstanceActivityEnd(t *testing.T) {
 	}
 	c.workFor(20)
 	require.Equal(t, api.State_COMPLETED, c.describe(instance).Summary.State)
+	require.LessOrEqual(t, len(incidents), 1, knownissue.Worse)
 	knownissue.Expect(t, "low-disk-stops-finite-work", func(t testing.TB) { require.Empty(t, incidents) })
 }
 
@@ -101,12 +110,16 @@ func TestTheSignalsThatQueueAtAnInstanceAreBounded(t *testing.T) {
 	c.deploy("p", listensInALoop)
 	key := c.tell("r", start("p", "", nil))
 	c.tell("suspend", suspension(key, false))
+	var accepted []string
 	for n := range signals {
 		c.now += 10
-		c.submit(c.command(fmt.Sprint(n), "", broadcast("s2", nil)))
+		if c.submit(c.command(fmt.Sprint(n), "", broadcast("s2", nil))).Code == api.Code_OK {
+			accepted = append(accepted, fmt.Sprint(n))
+		}
 		c.settle()
 	}
 	c.tell("resume", suspension(key, true))
+	require.Equal(t, accepted, c.signalsReceivedBy(key))
 	queued := len(c.signalsReceivedBy(key))
 	knownissue.Expect(t, "queued-signals-unbounded", func(t testing.TB) { require.LessOrEqual(t, queued, families.MaxQueued) })
 }

@@ -55,7 +55,15 @@ func TestAMessageWithoutAKeyNeedsOnlyTheShardOfItsID(t *testing.T) {
 	c := newDayLongCluster(t)
 	isReferred := func(id string) bool {
 		cmd := c.command(id, "", publish("item", "", 0, nil))
-		return c.commit(c.owner(cmd.Slot), cmd)[0].Receipt.GetReferred()
+		result := c.commit(c.owner(cmd.Slot), cmd)[0]
+		referred := result.Receipt.GetReferred()
+		if referred {
+			cmd = Referred(cmd, testSalt)
+			result = c.commit(c.owner(cmd.Slot), cmd)[0]
+		}
+		require.Equal(t, api.Code_OK, result.Code, result.Detail)
+		require.False(t, result.Receipt.GetReferred(), knownissue.Worse)
+		return referred
 	}
 	c.deploy("starter", "start: startEvent; message item\nstart -> end")
 	require.False(t, isReferred("first"))

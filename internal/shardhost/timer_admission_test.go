@@ -76,6 +76,8 @@ func TestAColdNodeAddsNoTimersToAFullStormJustBeforeIt(t *testing.T) {
 	require.Empty(t, r.offer(definition, 1000, at(due)))
 	r.clock.Advance(coldAfter + 5*recheckEvery)
 	added := len(r.offer(definition, 1000, at(due)))
+	r.clock.Advance(coldAfter + time.Minute)
+	require.False(t, r.timersLeft(), knownissue.Worse)
 	knownissue.Expect(t, "night-misses-5s", func(t testing.TB) { require.Zero(t, added) })
 }
 

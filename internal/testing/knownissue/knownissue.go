@@ -9,12 +9,16 @@ import (
 	"testing"
 )
 
+// Worse is the message of an assertion, outside Expect, that bounds how much harm a known bug does.
+const Worse = "a known issue has become worse"
+
 // Expect runs a check that states the promised behaviour, and that a known bug makes fail. The test is skipped
 // if the check fails, with the failure as the reason. It fails if the check passes, because the bug has then been
 // mended and the check must become an ordinary test. So the check must be deterministic.
 //
 // Prepare the case with the real t, and put only the assertions that the bug breaks into the check. A case that
-// cannot even be prepared is then a failure.
+// cannot even be prepared is then a failure. Expect accepts any failure, so assert before it what still has to hold:
+// that nothing is lost, that a refusal is a clear one, and that a delay stays within its present bound.
 func Expect(t testing.TB, name string, check func(t testing.TB)) {
 	t.Helper()
 	failures := run(t, check)

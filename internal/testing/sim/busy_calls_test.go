@@ -64,7 +64,7 @@ func TestCallsDoNotWaitBehindAFloodOfTheProcessThatTheyCall(t *testing.T) {
 	longest, refused := offerCalls(t, "parent", 2, 400)
 	require.Positive(t, refused["child"], "the flood was no overload")
 	require.Zero(t, refused["parent"])
-	require.Less(t, longest, 750*time.Millisecond)
+	require.Less(t, longest, 500*time.Millisecond)
 }
 
 func TestAFloodOfParentsIsRefusedAloneAndThoseAcceptedGetTheirChildren(t *testing.T) {
@@ -72,14 +72,14 @@ func TestAFloodOfParentsIsRefusedAloneAndThoseAcceptedGetTheirChildren(t *testin
 	longest, refused := offerCalls(t, "parent", 100, 4)
 	require.Positive(t, refused["parent"], "the flood was no overload")
 	require.Zero(t, refused["child"])
-	require.Less(t, longest, router.Timeout, "an accepted start has timed out")
+	require.Less(t, longest, promisedDelay)
 }
 
 func TestAFloodOfGrandparentsIsRefusedAndThoseAcceptedGetTheirChildren(t *testing.T) {
 	t.Parallel()
 	longest, refused := offerCalls(t, "grandparent", 100, 4)
 	require.Zero(t, refused["child"])
-	require.Less(t, longest, router.Timeout, "an accepted start has timed out")
+	require.Less(t, longest, promisedDelay)
 	require.Positive(t, refused["grandparent"], "none of the flood was refused")
 }
 

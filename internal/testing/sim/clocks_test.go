@@ -78,6 +78,8 @@ func TestALoneNodeThatBootedWithItsClockAhead(t *testing.T) {
 		health, _ := n.health()
 		w.must(strings.Contains(health.Trouble, "ahead of the clocks"), "the node's trouble is %q", health.Trouble)
 		onTime = w.napsOnTime()
+		w.sleep(time.Hour)
+		w.must(w.napsOnTime(), "timers are late even after the clock has caught up")
 	})
 	knownissue.Expect(t, "lasting-clock-jump", func(t testing.TB) { require.True(t, onTime, "new timers wait for an hour") })
 }

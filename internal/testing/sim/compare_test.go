@@ -155,6 +155,7 @@ func TestAShardWhoseReplicasAllDifferStopsUntilAnOperatorRemovesOne(t *testing.T
 			g := w.shardOf(start.Key)
 			end := w.logFault(record.Corrupt, "", w.nodes, nil)
 			restarts := []func(){w.plant(g.nodes[1], g.id, strayRow("one")), w.plant(g.nodes[2], g.id, strayRow("another"))}
+			w.sleep(5 * time.Second) // Digests from before the damage may be under way, and would form a quorum.
 			for _, restart := range restarts {
 				restart()
 			}

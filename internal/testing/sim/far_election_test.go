@@ -62,6 +62,7 @@ func TestADistantPairAnswersWritesThroughAnElection(t *testing.T) {
 				for n := range 40 {
 					w.meanwhile(0, func() {
 						if _, response := w.exchange(w.nodes[1+n%2], startNap()); response.Code != api.Code_OK {
+							w.must(response.Code == api.Code_UNKNOWN || statusOf[response.Code] == statusOf[api.Code_UNAVAILABLE], "a start got %v", response)
 							unanswered++
 						}
 					})

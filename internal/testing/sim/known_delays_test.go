@@ -54,11 +54,20 @@ func TestInstancesThatShareAKeyTakeItsBufferedMessagesInParallel(t *testing.T) {
 			}
 			all(w, boxes, func(box string) { w.command(publication("paid", box, time.Hour)) })
 			began := w.now
-			all(w, boxes, func(box string) { w.startWith("payee", fmt.Sprintf(`{"box":%q}`, box)) })
-			return w.now - began
+			var payees []uint64
+			all(w, boxes, func(box string) {
+				key := w.startWith("payee", fmt.Sprintf(`{"box":%q}`, box))
+				payees = append(payees, key)
+			})
+			took := w.now - began
+			for _, key := range payees {
+				w.must(len(w.eventsOf(key, "MESSAGE_RECEIVED")) == 1, "instance %d has not taken one message", key)
+			}
+			return took
 		}
 		apart = timeToCollect(func() string { return w.fresh("box") })
 		together = timeToCollect(func() string { return "vessel" })
 	})
+	require.LessOrEqual(t, together, promisedDelay, knownissue.Worse)
 	knownissue.Expect(t, "shared-key-serial", func(t testing.TB) { require.LessOrEqual(t, together, 3*apart) })
 }

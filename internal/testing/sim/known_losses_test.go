@@ -37,12 +37,13 @@ func TestTwoRebootsOnOlderCopiesLoseNothing(t *testing.T) {
 	script := func(w *world) []*record.Call {
 		pair := w.nodes[:2]
 		restartC := w.stop(record.Kill, w.nodes[2])
-		w.startWaiters()
+		copied := w.startWaiters()
 		older := []*inode{pair[0].backUp(), pair[1].backUp()}
 		starts := w.startWaiters()
 		w.exchangeDisks(record.Reboot, pair, older)
 		restartC()
 		w.sleep(5 * time.Second)
+		w.mustNotDeny(w.nodes[1], copied)
 		return starts
 	}
 	require.Zero(t, countDenials(t, true, script), "only the data folders are set back")

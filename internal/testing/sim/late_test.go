@@ -87,6 +87,7 @@ func TestTwoReplicasGoOnFiringTimersOverAVerySlowLink(t *testing.T) {
 func TestTwoReplicasFireTimersInTimeOverAVerySlowLink(t *testing.T) {
 	t.Parallel()
 	latest := timersThrough(t, 1, slowPair(860*time.Millisecond, 30*time.Second))
+	require.LessOrEqual(t, latest, 20*time.Second, knownissue.Worse)
 	knownissue.Expect(t, "slow-pair-late", func(t testing.TB) { require.LessOrEqual(t, latest, promisedDelay) })
 }
 
@@ -147,6 +148,7 @@ func TestTwoReplicasAnswerAnotherNodesWritesOverAVerySlowLink(t *testing.T) {
 func TestTwoReplicasAnswerWritesOverAnEvenSlowerLink(t *testing.T) {
 	t.Parallel()
 	codes := startsBesideSlowPair(t, 1, 1300*time.Millisecond, 20)
+	require.Subset(t, []api.Code{api.Code_OK, api.Code_UNKNOWN, api.Code_UNAVAILABLE, api.Code_RESOURCE_EXHAUSTED}, codes)
 	knownissue.Expect(t, "slow-pair-late", func(t testing.TB) { require.Equal(t, []api.Code{api.Code_OK}, slices.Compact(codes)) })
 }
 

@@ -400,5 +400,6 @@ func TestRequestsToTheInstancesOfManyCostlyModels(t *testing.T) {
 			})
 		}
 	})
+	require.LessOrEqual(t, refused, 40, knownissue.Worse)
 	knownissue.Expect(t, "models-outgrow-cache", func(t testing.TB) { require.Zero(t, refused, "the bystander's starts were refused") })
 }

@@ -306,7 +306,8 @@ func TestAWholeBackupIsKeptAlthoughAllDisksWereSetBackToItsBeginning(t *testing.
 // The parts from before the setback are kept, and the missing one is added from the older rows.
 func TestAPartialBackupHasNoEffectWithoutItsCauseAfterAllDisksWereSetBackToItsBeginning(t *testing.T) {
 	t.Parallel()
-	_, causeless := setBackToTheBeginningOfABackup(t, reliablePlan(1, 3), true)
+	delivered, causeless := setBackToTheBeginningOfABackup(t, reliablePlan(1, 3), true)
+	require.Less(t, causeless, delivered, "the parts that were kept have lost their messages too")
 	knownissue.Expect(t, "two-older-copies", func(t testing.TB) { require.Zero(t, causeless) })
 }
 

@@ -58,15 +58,20 @@ func TestAPlannedStopLeavesNoFenceBehind(t *testing.T) {
 				restartC = w.stop(record.Kill, w.nodes[2])
 			}
 			restartB := w.stopAsPlanned(record.Kill, w.nodes[1])
+			var restartA func()
 			if aDiesFirst {
-				w.stop(record.Kill, w.nodes[0])
+				restartA = w.stop(record.Kill, w.nodes[0])
 			}
 			restartB()
 			w.sleep(time.Second)
-			w.stop(record.Kill, w.nodes[0])
+			if !aDiesFirst {
+				restartA = w.stop(record.Kill, w.nodes[0])
+			}
 			restartC()
 			w.sleep(10 * time.Second)
 			ready = w.nodes[1].ready() && w.call(w.nodes[1], w.waiter()).OK()
+			restartA()
+			w.must(w.eventually(time.Minute, w.nodes[1].ready), "the shards wait even after A has returned")
 		})
 		require.Empty(t, w.failures)
 		return ready

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 const startsBehindSteps = 40
@@ -120,41 +121,64 @@ func TestCostlyCyclesThatFillAShardWithinTwoPeriodsAreOnTime(t *testing.T) {
 	}
 }
 
-// The starts are cheap, and all come before the first of their timers is due. The scripts of all would take each shard 12 s.
-func TestStartsAreRefusedBeforeTheStepsAfterTheirTimersWouldBeLate(t *testing.T) {
-	t.Parallel()
+var timersBeforeCostlySteps = map[string]string{"at a date": "date =due", "after a duration": "duration PT4S"}
+
+// stormOfCostlySteps offers cheap starts, which all come before the first of their timers is due. The scripts of all would
+// take each shard 12 s at the usual speed. It returns how many were accepted, and how late the last of those moved on.
+func stormOfCostlySteps(t *testing.T, p plan, timer string) (accepted int, latest time.Duration) {
 	const loading, starts = 3 * time.Second, 4500
-	for name, timer := range map[string]string{"at a date": "date =due", "after a duration": "duration PT4S"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			var naps []uint64
-			var latest time.Duration
-			p := withSeed(slowPlan(), 1)
-			p.timePerWork = 10 * time.Nanosecond
-			w := simulate(t, p, logs(), func(w *world) {
-				w.awaitReady()
-				const script = "\nwork: scriptTask; script n =count(for i in 1..15000 return i)\n"
-				w.deploy(sketched("nap", "doze: intermediateCatchEvent; "+timer+script+"start -> doze -> work -> end"), sketched("clock", "start -> end"))
-				date := w.eventsOf(w.command(startOf("clock")).Key, "INSTANCE_STARTED")[0].Time.Add(loading + time.Second)
-				for range starts {
-					w.meanwhile(loading, func() {
-						start := startOf("nap")
-						start.GetStart().Variables = fmt.Appendf(nil, `{"due":%q}`, date.UTC().Format(time.RFC3339Nano))
-						if _, response := w.exchange(w.anyNode(), start); response.GetCode() != api.Code_RESOURCE_EXHAUSTED {
-							w.must(response.GetCode() == api.Code_OK, "a start got %v", response)
-							naps = append(naps, response.Key)
-						}
-					})
-				}
-				w.sleep(time.Minute)
-				for _, key := range naps {
-					latest = max(latest, w.eventsOf(key, "INSTANCE_COMPLETED")[0].Time.Sub(w.eventsOf(key, "TIMER_FIRED")[0].DueAt))
+	var naps []uint64
+	w := simulate(t, p, logs(), func(w *world) {
+		w.awaitReady()
+		const script = "\nwork: scriptTask; script n =count(for i in 1..15000 return i)\n"
+		w.deploy(sketched("nap", "doze: intermediateCatchEvent; "+timer+script+"start -> doze -> work -> end"), sketched("clock", "start -> end"))
+		date := w.eventsOf(w.command(startOf("clock")).Key, "INSTANCE_STARTED")[0].Time.Add(loading + time.Second)
+		for range starts {
+			w.meanwhile(loading, func() {
+				start := startOf("nap")
+				start.GetStart().Variables = fmt.Appendf(nil, `{"due":%q}`, date.UTC().Format(time.RFC3339Nano))
+				if _, response := w.exchange(w.anyNode(), start); response.GetCode() != api.Code_RESOURCE_EXHAUSTED {
+					w.must(response.GetCode() == api.Code_OK, "a start got %v", response)
+					naps = append(naps, response.Key)
 				}
 			})
-			require.Empty(t, w.failures)
-			t.Logf("%d starts were accepted, and the last instance moved on %s late", len(naps), latest)
+		}
+		w.sleep(time.Minute)
+		for _, key := range naps {
+			for w.now < 10*time.Minute && len(w.eventsOf(key, "INSTANCE_COMPLETED")) == 0 {
+				w.sleep(10 * time.Second)
+			}
+			latest = max(latest, w.eventsOf(key, "INSTANCE_COMPLETED")[0].Time.Sub(w.eventsOf(key, "TIMER_FIRED")[0].DueAt))
+		}
+	})
+	require.Empty(t, w.failures)
+	t.Logf("%d starts were accepted, and the last instance moved on %s late", len(naps), latest)
+	return len(naps), latest
+}
+
+func TestStartsAreRefusedBeforeTheStepsAfterTheirTimersWouldBeLate(t *testing.T) {
+	t.Parallel()
+	for name, timer := range timersBeforeCostlySteps {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := withSeed(slowPlan(), 1)
+			p.timePerWork = 10 * time.Nanosecond
+			accepted, latest := stormOfCostlySteps(t, p, timer)
 			require.LessOrEqual(t, latest, promisedDelay)
-			require.Greater(t, len(naps), 300)
+			require.Greater(t, accepted, 300)
+		})
+	}
+}
+
+func TestSlowNodesRefuseStartsBeforeTheStepsAfterTheirTimersWouldBeLate(t *testing.T) {
+	t.Parallel()
+	for name, timer := range timersBeforeCostlySteps {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			accepted, latest := stormOfCostlySteps(t, withSeed(slowPlan(), 1), timer)
+			require.Positive(t, accepted)
+			require.LessOrEqual(t, latest, 5*time.Minute, knownissue.Worse)
+			knownissue.Expect(t, "slow-nodes-accept-storm", func(t testing.TB) { require.LessOrEqual(t, latest, promisedDelay) })
 		})
 	}
 }

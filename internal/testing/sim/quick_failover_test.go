@@ -131,5 +131,6 @@ func TestClocksThatAllDisagreeCauseFewElections(t *testing.T) {
 		w.sleep(30 * time.Second)
 		elections = len(w.elections) - before
 	})
+	require.LessOrEqual(t, elections, 150, knownissue.Worse)
 	knownissue.Expect(t, "clockless-leaders-rotate", func(t testing.TB) { require.LessOrEqual(t, elections, 9) })
 }

@@ -21,5 +21,6 @@ func TestTimersAreOnTimeWhenTheLinksOfTwoNodesSlowDown(t *testing.T) {
 			w.sleep(15 * time.Second)
 		}))
 	}
+	require.LessOrEqual(t, latest, 25*time.Second, knownissue.Worse)
 	knownissue.Expect(t, "lead-passed-on-old-news", func(t testing.TB) { require.LessOrEqual(t, latest, promisedDelay) })
 }

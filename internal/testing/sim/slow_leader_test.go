@@ -245,6 +245,7 @@ func TestASlowDiskOfTheLastMemberDoesNotSplitTheVote(t *testing.T) {
 	for seed := uint64(1); seed <= 40 && terms <= termsOfOneElection; seed++ {
 		terms = termsToElect(t, seed, 2)
 	}
+	require.LessOrEqual(t, terms, 4*termsOfOneElection, knownissue.Worse)
 	knownissue.Expect(t, "slow-disk-splits-vote", func(t testing.TB) { require.LessOrEqual(t, terms, termsOfOneElection) })
 }
 

@@ -302,14 +302,14 @@ func TestADeploymentOfStartEventsWaitsForAShardThatIsCutOff(t *testing.T) {
 				e, _ := w.exchange(o.keepers[0], &api.Request{RequestId: w.fresh("id"), Op: deployment(model)})
 				w.must(e.Status == statusOf[api.Code_UNKNOWN], "the deployment got %s", e)
 			}
-			acknowledged := 0
 			all(w, make([]int, 30), func(int) {
 				publish := &api.Publish{Name: "unrelated", CorrelationKey: w.fresh("key")}
-				if e, _ := w.exchange(o.cell[0], &api.Request{Op: &api.Request_Publish{Publish: publish}}); e.OK() {
-					acknowledged++
+				for !slices.Contains(w.shardOfBox(publish.CorrelationKey).nodes, o.cell[0]) {
+					publish.CorrelationKey = w.fresh("key")
 				}
+				e, _ := w.exchange(o.cell[0], &api.Request{Op: &api.Request_Publish{Publish: publish}})
+				w.must(e.OK(), "while the cell is cut off, a message for one of its shards got %s", e)
 			})
-			w.must(acknowledged > 0, "the cell takes no messages while it is cut off")
 
 			heal()
 			response := w.sendUntilAnswered(&api.Request{RequestId: w.fresh("id"), Op: deployment(model)}, o.keepers...)

@@ -94,6 +94,7 @@ func TestAStormOfTimersIsOnTimeOnNodesThatAreColdByThen(t *testing.T) {
 	t.Parallel()
 	accepted, latest := stormBesideALostMachine(t, withSeed(slowPlan(), 1))
 	require.Equal(t, 1500, accepted)
+	require.LessOrEqual(t, latest, 15*time.Second, knownissue.Worse)
 	knownissue.Expect(t, "night-misses-5s", func(t testing.TB) { require.LessOrEqual(t, latest, promisedDelay) })
 }
 
@@ -131,9 +132,12 @@ func TestAStormOfTimersThatRunningInstancesSetIsOnTime(t *testing.T) {
 			}
 		}
 		latest = w.awaitStorm(naps, due)
+		w.sleep(time.Minute)
+		latest = max(latest, w.latestTimerOf(naps))
 	})
 	require.Empty(t, w.failures)
 	t.Logf("the latest timer was %s late", latest)
+	require.LessOrEqual(t, latest, 45*time.Second, knownissue.Worse)
 	knownissue.Expect(t, "unfit-timers-accepted", func(t testing.TB) { require.LessOrEqual(t, latest, promisedDelay) })
 }
 
@@ -194,4 +198,29 @@ func TestTheTimersOfAcceptedStartsFireInTimeHoweverCostlyTheirSteps(t *testing.T
 			require.Equal(t, starts, completed)
 		})
 	}
+}
+
+// The simulation charges nothing for serving HTTP. Nodes that slow down after they have accepted a steady load stand in
+// for those whose callers or neighbours take most of their CPU time.
+func TestTimersAreOnTimeWhileOthersTakeMostOfTheCPUTime(t *testing.T) {
+	t.Parallel()
+	var latest time.Duration
+	w := simulate(t, withSeed(slowPlan(), 1), logs(), func(w *world) {
+		w.awaitReady()
+		w.deploy(sketched("nap", dozeSketch+"start -> doze -> end"))
+		const starts, spacing = 2000, time.Millisecond
+		first := w.now + 5*time.Minute
+		var naps []uint64
+		for n := range starts {
+			naps = append(naps, w.startDozers("nap", first+time.Duration(n)*spacing, 1)...)
+		}
+		w.must(len(naps) == starts, "only %d starts were accepted", len(naps))
+		w.sleep(first - w.now)
+		w.timePerWork = crawlingPlan().timePerWork
+		w.sleep(time.Minute)
+		latest = w.latestTimerOf(naps)
+	})
+	require.Empty(t, w.failures)
+	require.LessOrEqual(t, latest, 20*time.Second, knownissue.Worse)
+	knownissue.Expect(t, "starved-nodes-fire-late", func(t testing.TB) { require.LessOrEqual(t, latest, promisedDelay) })
 }

@@ -12,6 +12,14 @@ import (
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
+// mustOnlyWaitFor demands that B denies no acknowledged start while a node is down, and that all are there once it is back.
+func (w *world) mustOnlyWaitFor(restart func(), starts []*record.Call) {
+	w.mustNotDeny(w.nodes[1], starts)
+	restart()
+	w.awaitReady()
+	w.mustKeep(starts)
+}
+
 // mustNotDeny demands that no acknowledged start is said not to exist.
 func (w *world) mustNotDeny(via *node, starts []*record.Call) {
 	all(w, starts, func(c *record.Call) {
@@ -84,13 +92,16 @@ func TestOneLostDiskBesideARebootNeedsNoOperator(t *testing.T) {
 	w := simulate(t, plainPlan(1, 3), logs(), func(w *world) {
 		w.open()
 		w.awaitReady()
-		w.startWaiters()
+		starts := w.startWaiters()
 		restartB := w.stop(record.Reboot, w.nodes[1])
 		restartC := w.stop(record.Wipe, w.nodes[2])
 		w.nodes[2].disk.replace(dataDir, nil)
 		restartB()
 		restartC()
 		ready = w.eventually(time.Minute, w.nodes[2].ready)
+		for _, n := range w.nodes {
+			w.mustNotDeny(n, starts)
+		}
 	})
 	require.Empty(t, w.failures)
 	knownissue.Expect(t, "lost-disk-beside-reboot", func(t testing.TB) {
@@ -105,11 +116,12 @@ func TestARebootedReplicaCountsBesideADeadOne(t *testing.T) {
 	w := simulate(t, plainPlan(1, 3), logs(), func(w *world) {
 		w.open()
 		w.awaitReady()
-		w.startWaiters()
-		w.stop(record.Kill, w.nodes[2])
+		starts := w.startWaiters()
+		restartC := w.stop(record.Kill, w.nodes[2])
 		w.sleep(3 * time.Second)
 		w.stop(record.Reboot, w.nodes[1])()
 		ready = w.eventually(10*time.Second, w.nodes[1].ready)
+		w.mustOnlyWaitFor(restartC, starts)
 	})
 	require.Empty(t, w.failures)
 	knownissue.Expect(t, "reboot-beside-dead", func(t testing.TB) {
@@ -125,13 +137,14 @@ func TestAFencedReplicaCountsBesideADeadOne(t *testing.T) {
 			w.open()
 			w.awaitReady()
 			restartC := w.stop(record.Kill, w.nodes[2])
-			w.startWaiters()
+			starts := w.startWaiters()
 			w.sleep(fencingPlan(1).fenceAfter + time.Second)
-			w.stop(record.Kill, w.nodes[0])
+			restartA := w.stop(record.Kill, w.nodes[0])
 			restartC()
 			w.sleep(10 * time.Second)
 			w.call(w.nodes[1], w.waiter())
 			acknowledged = w.history.Calls[len(w.history.Calls)-1].OK() // This has the reply even if that was lost.
+			w.mustOnlyWaitFor(restartA, starts)
 		})
 		require.Empty(t, w.failures)
 		return acknowledged

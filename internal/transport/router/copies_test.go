@@ -59,6 +59,7 @@ func TestAFewLostFramesDoNotMultiplyTheBytesOnALink(t *testing.T) {
 	for _, m := range r.sent {
 		sentBytes += len(m.call.Body)
 	}
+	require.LessOrEqual(t, sentBytes, 3*calls*bodyBytes, knownissue.Worse)
 	knownissue.Expect(t, "copies-fill-link", func(t testing.TB) {
 		require.Less(t, sentBytes, 2*calls*bodyBytes, "two lost frames have doubled the traffic, or worse")
 	})

@@ -1,6 +1,7 @@
 package tcp
 
 import (
+	"context"
 	"crypto/tls"
 	"io"
 	"log/slog"
@@ -304,9 +305,10 @@ func TestANodeAtANewHostGetsPastStrangers(t *testing.T) {
 	n, flood := floodable(t, member)
 	flood()
 	// The node ends this handshake when its time is up.
-	conn, err := tls.Dial("tcp", n.Address(), member)
+	conn, err := tls.DialWithDialer(&net.Dialer{Timeout: time.Minute}, "tcp", n.Address(), member)
 	if err == nil {
 		defer conn.Close()
 	}
+	require.NotErrorIs(t, err, context.DeadlineExceeded, "the node neither serves the caller nor lets it go")
 	knownissue.Expect(t, "strangers-crowd-out-callers", func(t testing.TB) { require.NoError(t, err) })
 }
