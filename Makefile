@@ -18,6 +18,8 @@ PLATFORMS   ?= linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 FUZZ_TIME   ?= 2m
 BENCH_FLAGS ?= --nodes 3
 PROMISE_FLAGS ?= -nodes 3 -duration 20s -faults plain -ops index,backup -rate 10 -story-rate 15 -ballast 0 -plant
+PROMISE_RUNS  ?= plain disks clocks power tenants upgrade
+PROMISE_PORT  ?= 26100
 
 .PHONY: build program release demo demo-connectors test test-unit compile-nodes test-race test-cluster test-e2e test-promises test-disk test-clients test-openapi test-postgres test-s3 test-kafka test-console
 .PHONY: console lint lint-console generate renew-fixed-log soak test-feel test-mappings test-alerts test-helm test-kubernetes test-systemd test-image fuzz bench bench-kafka
@@ -76,10 +78,41 @@ test-cluster:
 test-e2e: tools
 	$(TEST_NODES) -tags clients,postgres,console,s3,kafka ./e2e
 
-# The second checker judges a short run under faults, and must then catch each violation that is planted in its record.
-test-promises: program
-	@if [ "$$(go env GOOS)" = linux ]; then set -x; dir=$$(mktemp -d) && go run ./e2e/promisecheck -bin bin/millrace -dir $$dir $(PROMISE_FLAGS) && rm -r $$dir; \
+# The second checker judges short runs under faults, as many at once as there are four cores for.
+# After the plain one it must also catch each violation that is planted in its record.
+test-promises: build
+	@if [ "$$(go env GOOS)" = linux ]; then set -x; go build -o bin/promisecheck ./e2e/promisecheck && \
+		$(MAKE) -k -O -j$$(( ($$(nproc) + 3) / 4 )) $(addprefix promises-,$(PROMISE_RUNS)); \
 	else echo "The second checker needs Linux."; fi
+
+# Each run has ports of its own, since those of a node that is down would look free to another.
+promise-check = dir=$$(mktemp -d) && $(3) bin/promisecheck -bin "$(CURDIR)/bin/millrace" -dir $$dir -port $$(($(PROMISE_PORT) + 50 * $(1))) $(2) && rm -r $$dir
+LIGHT_RUN     = -nodes 3 -procs 1 -node-flags '--cores 1 --memory 512MiB' -duration 25s -hold 0.4 -rate 3 -story-rate 5 -ballast 0 -ops none
+DISKS_RUN     = $(LIGHT_RUN) -seed 2 -faults wipe,stale,badlog,forgetful
+CLOCKS_RUN    = $(LIGHT_RUN) -seed 3 -faults clock,clock,drift
+POWER_RUN     = $(LIGHT_RUN) -seed 4 -faults reboot,reboot2,rebootall -power
+TENANTS_RUN   = $(LIGHT_RUN) -seed 5 -faults kill,pause,isolate -tenant acme -tokens
+UPGRADE_RUN   = $(LIGHT_RUN) -seed 6 -faults none -ops roll -bin bin/millrace-v2 -upgrade bin/millrace -upgrade-version 3
+
+promises-plain:
+	$(call promise-check,0,$(PROMISE_FLAGS))
+
+promises-disks:
+	$(call promise-check,1,$(DISKS_RUN))
+
+promises-clocks:
+	$(call promise-check,2,$(CLOCKS_RUN))
+
+promises-power:
+	@if e2e/promisecheck/can-mount.sh; then set -x; $(call promise-check,3,$(POWER_RUN),unshare -m); \
+	else echo "This machine does not let a test mount a disk image. The loss of unsynced writes has been tested in the simulation only."; fi
+
+promises-tenants:
+	$(call promise-check,4,$(TENANTS_RUN))
+
+promises-upgrade:
+	@if [ -x bin/millrace-v2 ]; then set -x; $(call promise-check,5,$(UPGRADE_RUN)); \
+	else echo "The upgrade has not been checked, because the earlier release could not be built without git's history."; fi
 
 # The mounts are made in a namespace that ends with the test, however that ends.
 test-disk:
