@@ -171,3 +171,8 @@ func (s *Shard) withVariables(m *record.Envelope) *record.Envelope {
 func (s *Shard) HoldStands(name uint64, unlogged ...*record.Confirmation) bool {
 	return s.holds.Counts(name, unlogged...) || outbox.IsOfDelivery(name) && (s.mailboxes.Delays(name, unlogged) || s.directory.Delays(name, unlogged))
 }
+
+// SignalMayLag is signals.Directory.MayLag.
+func (s *Shard) SignalMayLag(key uint64, hasUnlogged bool) bool {
+	return s.directory.MayLag(key, hasUnlogged)
+}
