@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"runtime/metrics"
@@ -329,6 +330,14 @@ func (c *cluster) namedAmplifiers() []string {
 	}
 }
 
+// mostItems is the width of the widest activity. The fuzzer's counters slow the code severalfold, and Go ends its inputs after 10 s.
+func mostItems() int {
+	if flag.Lookup("test.fuzz").Value.String() != "" {
+		return 500
+	}
+	return 3000
+}
+
 // amplifier draws the declaration of an element, which has an id and an indentation.
 func amplifier(random *rand.Rand, id, indent string) string {
 	drawn := amplifiers[random.IntN(len(amplifiers))]
@@ -357,7 +366,7 @@ func FuzzEntryIsBounded(f *testing.F) {
 		}
 		c.deploy("p", fmt.Sprintf("each: subProcess; each n =items\n  a: %s\n  inner-start -> a\nb: %s\nstart -> each\n%s",
 			amplifier(random, "a", "  "), amplifier(random, "b", ""), strings.Repeat("start -> b\n", anyOf(1, 200))))
-		items := `{"items":[0` + strings.Repeat(",0", anyOf(0, 300, 3000)) + "],"
+		items := `{"items":[0` + strings.Repeat(",0", anyOf(0, mostItems()/10, mostItems())) + "],"
 		newStart := func() *api.Request { return start("p", "", append([]byte(items), big()[1:]...)) }
 		key := c.must("first", "k1", newStart())
 
@@ -395,7 +404,7 @@ func multiplyNames(t *testing.T, seed uint64) {
 	for _, id := range []string{"source", "target"} {
 		c.deploy(longName(id), "each: subProcess; each n =items\n  a: "+all[seed%uint64(len(all))]+"\n  inner-start -> a\nstart -> each")
 	}
-	items := `{"items":[0` + strings.Repeat(",0", random.IntN(3000)) + "],"
+	items := `{"items":[0` + strings.Repeat(",0", random.IntN(mostItems())) + "],"
 	key := c.must("r", "k1", start(longName("source"), "", append([]byte(items), padded("big", 50_000)[1:]...)))
 	for running := true; running; running = c.workOff() {
 		for w := range c.home(key).instances.Get(key).Waits() {

@@ -124,6 +124,10 @@ func TestTheLeasesOfManyTypesLeaveRoomForOthers(t *testing.T) {
 		}
 	}
 	jobs := r.fetch(activation("release", 1))
+	if len(jobs) == 0 {
+		r.host.leases.clear()
+		require.Len(t, r.fetch(activation("release", 1)), 1, "the job is not handed out even after the other leases have ended")
+	}
 	knownissue.Expect(t, "many-types-use-up-leases", func(t testing.TB) { require.Len(t, jobs, 1) })
 }
 
