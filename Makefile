@@ -22,6 +22,7 @@ PROMISE_RUNS  ?= plain disks clocks power tenants upgrade
 PROMISE_PORT  ?= 26100
 
 .PHONY: build program release demo demo-connectors test test-unit compile-nodes test-race test-cluster test-e2e test-promises test-disk test-clients test-openapi test-postgres test-s3 test-kafka test-console
+.PHONY: $(addprefix promises-,$(PROMISE_RUNS))
 .PHONY: console lint lint-console generate renew-fixed-log soak test-feel test-mappings test-alerts test-helm test-kubernetes test-systemd test-image fuzz bench bench-kafka
 
 # An upgrade needs the earlier release's binary beside this one. It is left out where git's history is not at hand.
@@ -78,11 +79,11 @@ test-cluster:
 test-e2e: tools
 	$(TEST_NODES) -tags clients,postgres,console,s3,kafka ./e2e
 
-# The second checker judges short runs under faults, as many at once as there are four cores for.
+# The second checker judges short runs under faults, as many at once as there are cores.
 # After the plain one it must also catch each violation that is planted in its record.
 test-promises: build
 	@if [ "$$(go env GOOS)" = linux ]; then set -x; go build -o bin/promisecheck ./e2e/promisecheck && \
-		$(MAKE) -k -O -j$$(( ($$(nproc) + 3) / 4 )) $(addprefix promises-,$(PROMISE_RUNS)); \
+		$(MAKE) -k -O -j$$(nproc) $(addprefix promises-,$(PROMISE_RUNS)); \
 	else echo "The second checker needs Linux."; fi
 
 # Each run has ports of its own, since those of a node that is down would look free to another.
