@@ -23,7 +23,7 @@ None of the five scripts fails any more at the seed that was recorded for it.
 | `TestAShardWhoseReplicasAllDifferStopsUntilAnOperatorRemovesOne` | The damaged nodes stay down until earlier digests have drained. | 200 passed. |
 | `TestFollowersThatCampaignAtOnceDoNotSplitTheVote` | None. | 600 passed. |
 | `TestAPeerThatHearsNobodyDoesNotEndTheWaitForASlowVote` | None. | 300 passed. |
-| `TestTheShardsOfANodeThatLeavesAreSharedByTheOthers` | None. **It still fails at rare seeds**, which `make test` does not use. | Of 40 runs of `one-follower-behind`, seeds 13 and 1000000006 failed. |
+| `TestTheShardsOfANodeThatLeavesAreSharedByTheOthers` | None. **It still fails at rare seeds**, which `make test` does not use. | Of 40 runs of `one-follower-behind`, seeds 13, 15 and 1000000006 failed. |
 
 The last ends with 15 shards on one survivor and 9 on the other. With equal work that is beyond the engine's own threshold, so the test was not loosened.
 
