@@ -35,6 +35,7 @@ MODELS stands for `-stories none -audit 8 -audit-stories meaning,bindings,table,
 | 109007 | `-nodes 3 -grow 1 -power -duration 90s -faults all -rate 4 -story-rate 8 -audit 7 -plant -recover 40s`, under `unshare -m` | Failed by the usual three. The plant for `variables-mixed` was missed, because no story had the variant that it needs. It now makes one. |
 
 Seeds 109001 and 109003 to 109007 had 85 episodes of faults, 105 moves and 370 changes of leader.
+`-go-client` was removed after `78fe9de1`, because the recorder is independent only while it imports none of the project's code.
 
 ## Throwaway scripts
 
