@@ -113,9 +113,6 @@ func (w *writeThrottle) lastTurn(id flow.ID) uint64 {
 
 // admit reports whether a flow may have another batch now. If so, release must be called once that has been answered.
 func (w *writeThrottle) admit(id flow.ID, backedUp bool, now time.Duration) (release func(), ok bool) {
-	if backedUp {
-		clear(w.trial.light)
-	}
 	f := w.heavy[id]
 	if w.postponesTrial(id, backedUp, now) {
 		return nil, false

@@ -6,7 +6,7 @@
 
 **Cause.** These elements wait for the version of their decision or form, and are evaluated when it comes. The run took all other paths and conditions first.
 
-**Fix.** A run waits for the answer before it checks a condition, or enters an element that could write a variable or end another. Waiting before all other work was tried first, in "Answer a look-up before any other work of its run". A timer on a parallel path then waited for the catalog, which `TestABindingThatNoLeaderAnswersDoesNotHoldUpATimer` caught. Copying the variables at the entry was rejected, because it would journal them for each task.
+**Fix.** A run waits for the answer before it checks a condition, or enters an element that could write a variable or end another. Waiting before all other work was tried first, in `610075d9`. A timer on a parallel path then waited for the catalog, which `TestABindingThatNoLeaderAnswersDoesNotHoldUpATimer` caught. Copying the variables at the entry was rejected, because it would journal them for each task.
 
 **Test.** `TestScenarios/look_ups` in `internal/process`.
 

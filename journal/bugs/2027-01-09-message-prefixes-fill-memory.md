@@ -11,3 +11,5 @@
 **Test.** `TestAnOutlineKeepsNoPrefixThatIsLongerThanAnyName` and `FuzzDescriptionIsBounded`.
 
 **Cost.** None. The memory for outlines still grows with the number of deployments.
+
+**Stored data.** Three nodes with a budget of 2 GiB took 20 such deployments under `41c8fb7b`, and used 855 to 965 MB. After the upgrade and a restart they used 372 to 435 MB. Until the switch the old program runs, and needs what it did.

@@ -6,7 +6,7 @@
 
 **Cause.** Items and their body declare local variables from the model of their time, and a migration compared none of that.
 
-**Fix.** A migration renames or removes the collection's local variable. Refusing that too was tried first, in "Refuse migrations that would mix results or repeat a listener", but renaming has always been allowed. The migration is refused if completed items would lack their results, or if the new result variable is not local to a running item or path. Declaring it as null was rejected, because an item that has written it already would then lose its result. An operator who sets it locally can still mend a misspelt `outputElement`.
+**Fix.** A migration renames or removes the collection's local variable. Refusing that too was tried first, in `ebdd060a`, but renaming has always been allowed. The migration is refused if completed items would lack their results, or if the new result variable is not local to a running item or path. Declaring it as null was rejected, because an item that has written it already would then lose its result. An operator who sets it locally can still mend a misspelt `outputElement`.
 
 **Test.** `TestScenarios/migration_under_way` in `internal/process`.
 

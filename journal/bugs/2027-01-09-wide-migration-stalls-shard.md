@@ -11,3 +11,5 @@
 **Test.** `TestReplacingManyWaitsOfOneMailboxIsBounded` in `internal/shard`, where one entry allocated 24 GB before.
 
 **Cost.** A migration that reopens over 4 MiB of names and keys gets 413. That is about 4,000 waits with the longest names, and more than an instance can have with names of 20 bytes.
+
+**`set-aside` after a panic.** No request is known to panic any more, so this was tried on three nodes of a build that was patched to panic at one value of a variable. All three replicas halted. The `set-aside --command` that `status` named revived the shard within a second, and the instance could be cancelled.
