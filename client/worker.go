@@ -57,7 +57,7 @@ type WorkOptions struct {
 	FetchVariables []string
 	// Tenants is as in [ActivateJobsRequest].
 	Tenants []string
-	// OnError is called for panics and for results that were not acknowledged, on any goroutine. The
+	// OnError is called for panics, jobs that came too late, and results that were not acknowledged, on any goroutine. The
 	// default logs them with log/slog.
 	OnError func(Job, error)
 	// OnPollError is called, on any goroutine, when an attempt to ask for jobs fails because a node cannot
@@ -73,6 +73,8 @@ const (
 	// reportTimeout bounds the retries of a result. The job is handed out again after that.
 	reportTimeout = 30 * time.Second
 	pollPause     = 100 * time.Millisecond
+	// A node holds a poll for at least shortestPoll, and its answer may come lateAnswer after the wait is over.
+	shortestPoll, lateAnswer = 300 * time.Millisecond, 500 * time.Millisecond
 	// pollErrorInterval is the least time between two calls of OnPollError.
 	pollErrorInterval = 10 * time.Second
 )
@@ -127,16 +129,17 @@ func (w *worker) poll(ctx context.Context) error {
 	defer context.AfterFunc(w.client.open, cancel)()
 	defer jobs.Wait()
 
-	poller := &caller{attemptFailed: w.pollFailed}
+	poller := &caller{attemptFailed: w.pollFailed, stopped: func() bool { return ctx.Err() != nil }}
 	for room := w.reserve(ctx); room > 0; room = w.reserve(ctx) {
 		batch, err := w.activate(ctx, room, poller)
 		// The shards tell a node of jobs for some time after a poll, so the next poll gets them soonest there.
 		// A node that gives none may be cut off from them.
 		poller.stays = len(batch) > 0
 		w.release(room - len(batch))
+		leaseEnd := poller.leasedAt.Add(w.Lease) // Job.Deadline is by another machine's clock.
 		for _, job := range batch {
 			jobs.Go(func() {
-				w.do(detached, job)
+				w.do(detached, job, leaseEnd)
 				w.release(1)
 			})
 		}
@@ -157,7 +160,7 @@ func (w *worker) activate(ctx context.Context, room int, poller *caller) ([]Job,
 	poll, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	defer context.AfterFunc(ctx, func() {
-		w.client.pause(poll, w.PollWait+pollPause)
+		w.client.pause(poll, max(w.PollWait, shortestPoll)+lateAnswer)
 		cancel()
 	})()
 	request := ActivateJobsRequest{
@@ -201,8 +204,12 @@ func (w *worker) release(n int) {
 	}
 }
 
-func (w *worker) do(ctx context.Context, job Job) {
-	variables, err := w.handle(ctx, job)
+func (w *worker) do(ctx context.Context, job Job, leaseEnd time.Time) {
+	if !time.Now().Before(leaseEnd) {
+		w.OnError(job, errors.New("the job came after its lease had ended, and is left to the next poll"))
+		return
+	}
+	variables, err := w.handle(ctx, job, leaseEnd)
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	if err := w.report(ctx, job, variables, err); err != nil {
@@ -210,9 +217,8 @@ func (w *worker) do(ctx context.Context, job Job) {
 	}
 }
 
-func (w *worker) handle(ctx context.Context, job Job) (variables any, err error) {
-	// The lease is measured here, since Job.Deadline is by another machine's clock.
-	ctx, cancel := context.WithTimeout(ctx, w.Lease)
+func (w *worker) handle(ctx context.Context, job Job, leaseEnd time.Time) (variables any, err error) {
+	ctx, cancel := context.WithDeadline(ctx, leaseEnd)
 	defer cancel()
 	defer func() {
 		if cause := recover(); cause != nil {

@@ -56,6 +56,10 @@ type conn struct {
 	// calls has the calls whose streams are open, and lastStream is the latest that was not ignored.
 	calls      map[uint32]*call
 	lastStream uint32
+	// seenStream is lastStream as StayedIdle last saw it.
+	seenStream uint32
+	// drainIsDue says that the connection is to drain as soon as it has been greeted.
+	drainIsDue bool
 	// tookCalls says that some call has reached its handler.
 	tookCalls, evicted bool
 	// awaited counts the translated calls that the backend has yet to answer.
@@ -108,6 +112,9 @@ func (c *conn) greeted() {
 		c.phase = serving
 		_ = c.socket.SetReadDeadline(time.Time{})
 		c.pulse = time.AfterFunc(c.config.Timeout, c.checkPulse)
+		if c.drainIsDue {
+			c.beginDrain()
+		}
 	}
 }
 
@@ -133,22 +140,48 @@ func (c *conn) checkPulse() {
 	}
 }
 
+// StayedIdle implements Retirable.
+func (c *conn) StayedIdle() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	idle := len(c.calls) == 0 && c.seenStream == c.lastStream
+	c.seenStream = c.lastStream
+	return idle
+}
+
+// Retire implements Retirable.
+func (c *conn) Retire() { c.drain() }
+
 // drain ends the connection without failing a call. The first notice names no last stream, because calls may be on their way.
 func (c *conn) drain() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch c.phase {
 	case greeting:
-		go c.abort()
+		c.drainIsDue = true
+		time.AfterFunc(grace, c.abortIfUngreeted)
 	case serving:
-		c.phase = draining
-		c.goAway(lastPossibleStream, http2.ErrCodeNo)
-		c.ping(0, drainPing)
-		time.AfterFunc(drainPatience, func() {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			c.takeNoMoreCalls(http2.ErrCodeNo)
-		})
+		c.beginDrain()
+	}
+}
+
+func (c *conn) beginDrain() {
+	c.phase = draining
+	c.goAway(lastPossibleStream, http2.ErrCodeNo)
+	c.ping(0, drainPing)
+	time.AfterFunc(drainPatience, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.takeNoMoreCalls(http2.ErrCodeNo)
+	})
+}
+
+func (c *conn) abortIfUngreeted() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.phase == greeting {
+		c.phase = closing // No call may be taken before the socket is closed.
+		go c.abort()
 	}
 }
 

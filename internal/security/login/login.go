@@ -21,6 +21,7 @@ import (
 
 	"github.com/millrace-io/millrace/client"
 	"github.com/millrace-io/millrace/internal/security/certs"
+	"github.com/millrace-io/millrace/internal/security/issuer"
 )
 
 // Flags say how to log in.
@@ -75,7 +76,7 @@ func (f Flags) Login() (l Login, err error) {
 		if f.Audience != "" {
 			flow.EndpointParams = url.Values{"audience": {f.Audience}}
 		}
-		l.tokens = flow.TokenSource(context.WithValue(context.Background(), oauth2.HTTPClient, &http.Client{Timeout: tokenTimeout}))
+		l.tokens = flow.TokenSource(context.WithValue(context.Background(), oauth2.HTTPClient, issuer.Client(tokenTimeout)))
 	}
 	return l, nil
 }
