@@ -32,7 +32,7 @@ build: program
 program:
 	CGO_ENABLED=0 go build -trimpath -o bin/millrace ./cmd/millrace
 
-# Writes both binaries for each platform, and their checksums, to bin/release.
+# Writes all binaries for each platform, and their checksums, to bin/release.
 release:
 	rm -rf bin/release
 	for platform in $(PLATFORMS); do \
