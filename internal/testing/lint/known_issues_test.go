@@ -9,7 +9,7 @@ import (
 )
 
 var (
-	expectedFailure = regexp.MustCompile(`knownissue\.(?:Expect|Limit)\(t, "([^"]+)"`)
+	expectedFailure = regexp.MustCompile(`(?:knownissue\.(?:Expect|Limit)\(t, |\{openBug: )"([^"]+)"`)
 	listedIssue     = regexp.MustCompile(`(?m)^- .* \(\[([a-z0-9-]+)\]\((?:\.\./)?journal/[^)]*\)\)$`)
 )
 

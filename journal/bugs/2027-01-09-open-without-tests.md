@@ -1,0 +1,30 @@
+# Open bugs without a test
+
+**Found by** reading the documents and the journal, and as the remainders of fixes. None has a test that is expected to fail, and none was reproduced for this list.
+
+- **webhook-repeat-after-deployment.** A webhook call that is repeated after 504 can act twice if a deployment has changed its message meanwhile.
+- **recoded-variable-unescaped.** A variable evades the REST connector's escaping if a function recodes it inside a whole URL. See [the details](../bugs/2027-01-09-computed-url-unescaped.md).
+- **stale-state-dir-loses-writes.** Writes can be lost if a node with a stale `--state-dir` loses its data folder as a second machine is restored whole. See [the details](../bugs/2027-01-09-lost-disk-beside-reboot.md).
+- **given-up-nodes-serve-again.** Nodes that `millrace recover --gone` gave up can serve their own clients until they first reach the cluster, which never gets those writes. See [the details](../bugs/2027-01-09-given-up-nodes-oust-survivor.md).
+- **accepted-loss-delivers-again.** After `millrace recover --accept-data-loss`, a message that was delivered in the lost time can be delivered again. See [the details](../../docs/troubleshooting.md).
+- **console-overwrites-concurrent-change.** The console can miss another client's change or claim that is made just as it saves a variable or completes a task. See [the details](../../docs/console.md).
+- **console-calls-shards-leaderless.** The console shows shards as leaderless if their node takes over 600 ms to answer. See [the details](../2027-01-08-many-shards.md).
+- **explanation-misleads.** The console's explanation calls a misnamed message, expired leases and a back-off "Fine". See [the details](../bugs/2027-01-09-explanation-misleads.md).
+- **form-numbers-inexact.** Forms use floating-point numbers in conditions, text templates and some functions, such as roots and logarithms. See [the details](../bugs/2027-01-09-form-numbers-inexact.md).
+- **mapping-sibling-unseen.** A nested input mapping does not see an earlier sibling by its bare name, as it reportedly does in Camunda. See [the details](../2027-01-08-mappings-and-types.md).
+- **old-signal-id-delivered-again.** A signal that the first release accepted is delivered again if it is repeated after the dedup window. See [the details](../runs/2027-01-08-promise-check.md).
+- **signal-event-without-key.** A search by `signalKey` misses signals that the first release delivered during an outage. See [the details](../runs/2027-01-08-promise-check.md).
+- **old-backlog-ends-differently.** An instance with inputs that the first release queued can end differently, and a suspended one can miss a message. See [the details](../2027-01-08-one-input-at-a-time.md).
+- **old-instances-lack-data.** A subprocess that completed under the first release is compensated without its variables, and the export can show a wrong variable for its instance. See [the details](../2027-01-08-compensation-snapshots.md).
+- **throughput-not-flat.** Throughput does not grow linearly. Each of 400 machines did 43% as much as one of 12. See [the details](../2027-01-08-the-tail-at-scale.md).
+- **long-runs-get-slower.** With 2 million instances on each node, the p99 latency rose from 80 ms to over 300 ms in six successive runs. See [the details](../2027-01-08-continuous-backup.md).
+- **tenants-have-no-quotas.** Tenants have no quotas, so one can use up the disk, and the time for searches and signals. See [the details](../../docs/tenants.md).
+- **strangers-delay-sign-in.** A stranger who shares a person's address, or has ten addresses, can delay that person's first sign-in to the console. See [the details](../bugs/2027-01-02-sign-in-starved.md).
+- **slow-lookup-gives-incident.** An instance can get a needless incident if looking up a called model or a decision takes over a second while a timer is due. Resolve the incident. See [the details](../bugs/2027-01-08-outage-stops-short-run.md).
+- **held-writes-refuse-starts.** Starts on healthy shards can be refused if over 20 MB of writes a second wait for a shard that is down, or less on a small node. See [the details](../bugs/2027-01-08-held-requests-crowd-out-starts.md).
+- **outage-slows-feed.** With 6% of the shards down, readers of the feed keep only 75 to 95% of their rate. See [the details](../2027-01-08-shards-that-are-down.md).
+- **loop-falls-behind.** A worker that publishes twice to its own loop in each job lengthens that loop's queue without a bound. See [the details](../bugs/2027-01-02-loop-falls-behind.md).
+- **leaderless-shard-in-flood.** On an overloaded machine, a shard once had no leader during a flood. The cause is unknown. See [the details](../runs/tests.md).
+- **stall-of-94161.** All nodes on one host once stalled for about 25 s, probably because of its disk. See [the details](../runs/2027-01-08-promise-check.md).
+- **console-offers-what-cannot-work.** The console can offer an action that is then refused. See [the details](../bugs/2027-01-09-console-offers-what-cannot-work.md).
+- **console-small-faults.** In the console, leaving a task drops what was typed, the header can overlap at 1280 px, and a form is white in dark mode. See [the details](../bugs/2027-01-09-console-small-faults.md).
