@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"cmp"
 	"encoding/json"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -42,7 +43,7 @@ func userTaskReply(resp *api.Response) UserTask { return userTaskOf(resp.GetUser
 
 func userTaskOf(u *api.UserTask) UserTask {
 	return UserTask{
-		UserTaskKey: Key(u.GetKey()), State: u.GetState().String(), Name: u.GetName(), ProcessInstanceKey: Key(u.GetInstanceKey()),
+		UserTaskKey: Key(u.GetKey()), State: u.GetState().String(), Name: cmp.Or(u.GetName(), u.GetElementId()), ProcessInstanceKey: Key(u.GetInstanceKey()),
 		Definition: definitionOf(u.GetDefinition()), ElementID: u.GetElementId(), ElementInstanceKey: Key(u.GetElementInstanceKey()),
 		Assignee: NullableText(u.GetAssignee()), CandidateUsers: append([]string{}, u.GetCandidateUsers()...), CandidateGroups: append([]string{}, u.GetCandidateGroups()...),
 		DueDate: NullableText(u.GetDueDate()), FollowUpDate: NullableText(u.GetFollowUpDate()), Priority: u.GetPriority(),
