@@ -49,7 +49,7 @@ F12 is a case that the contract grants, or needs a fence. F14 concerns the timer
 
 ## Review
 
-A second person read every change to the rules, the faults and the stories. Two rules became looser, each only for the new stories: `message-order` compares messages of one name, as P2 does, and a timer that acts through a
+An independent review read every change to the rules, the faults and the stories. Two rules became looser, each only for the new stories: `message-order` compares messages of one name, as P2 does, and a timer that acts through a
 runtime instruction may admit a missed message in the same step. Five of the episodes, with seed 1 on three nodes, broke 17 rules of P1, P2, P3 and P5 at `5c48dae`. All the episodes held on the mended engine, on five nodes with seed 70101.
 
 The reviewer also read the new `spoilTwoDisks`, which had failed seed 11002015. It puts a disk back only once the first node has caught up or waits for an operator in each of its shards, and has more kinds of bad disk than before.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a second loss needs a second `millrace recover`.
 
-**Review.** A second person saw the test fail without the fix. With 24 timings and four delays, they also gave A an older copy in place of an empty disk, and restarted B after the order. Nothing was lost.
+**Review.** An independent review saw the test fail without the fix. With 24 timings and four delays, they also gave A an older copy in place of an empty disk, and restarted B after the order. Nothing was lost.

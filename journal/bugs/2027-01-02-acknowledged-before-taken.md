@@ -10,4 +10,4 @@
 
 **Cost.** See [the rule for acknowledgements](../2027-01-02-acknowledgements.md).
 
-**Review.** A second person reran the reproductions, and tried chains of signals, children and message starts. That found [thrown signals](2027-01-02-thrown-signal-chain.md) and [a freed key](2027-01-02-key-freed-late.md) that were not waited for. A steady load showed that [a busy instance held its replies](2027-01-02-busy-instance-barrier.md).
+**Review.** An independent review reran the reproductions, and tried chains of signals, children and message starts. That found [thrown signals](2027-01-02-thrown-signal-chain.md) and [a freed key](2027-01-02-key-freed-late.md) that were not waited for. A steady load showed that [a busy instance held its replies](2027-01-02-busy-instance-barrier.md).

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Review.** A second person read the scheduler and ran the reproduction again. Forty processes took 0.52 cores and one took 0.47.
+**Review.** An independent review read the scheduler and ran the reproduction again. Forty processes took 0.52 cores and one took 0.47.

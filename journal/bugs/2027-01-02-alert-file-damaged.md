@@ -10,7 +10,7 @@
 
 **Cost.** None.
 
-**Review.** A second person reran the reproduction, and ran the test with 30 timings. Nothing broke.
+**Review.** An independent review reran the reproduction, and ran the test with 30 timings. Nothing broke.
 A third fed the alert a node that finds damage at two starts in a row. Its count is 1 both times, so the second raised nothing. The rule now looks at the node's start time too, and its new test fails without that.
 A fourth read that rule, checked that a node registers the collector of its start time, and ran the tests of the rules.
 A fifth ran Prometheus beside three real nodes, with the rule's hour shortened to 30 s. The alert fired for a damaged log, table and manifest, and for a damaged log at two starts in a row, where the old rule was silent. It ended in time, and a clean start raised none.

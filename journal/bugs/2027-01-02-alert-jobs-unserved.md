@@ -10,5 +10,5 @@
 
 **Cost.** `millrace_jobs_idle_seconds` now counts from the last request, however young the jobs are. The new `millrace_jobs_unserved_seconds` has their wait. A new leader still delays the alert by up to two minutes.
 
-**Review.** A second person read the fix, ran the simulation's test with 20 seeds, and ran `make test-alerts`, in which a real Prometheus paged after 140 s.
+**Review.** An independent review read the fix, ran the simulation's test with 20 seeds, and ran `make test-alerts`, in which a real Prometheus paged after 140 s.
 A third let a worker empty one shard of real nodes, and the rule was met 97 s after that poll. That is [mended](2027-01-02-last-job-hides-worker.md): it is now met only after the two minutes.

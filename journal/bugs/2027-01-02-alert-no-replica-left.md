@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Review.** A second person ran a real Prometheus beside five nodes, killed four, and then wiped and restarted the fifth. The alert paged both times, and for all six groups in the end.
+**Review.** An independent review ran a real Prometheus beside five nodes, killed four, and then wiped and restarted the fifth. The alert paged both times, and for all six groups in the end.

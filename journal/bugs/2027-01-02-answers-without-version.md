@@ -10,5 +10,5 @@
 
 **Cost.** Those replies have one more member.
 
-**Review.** A second person read the fix and reran the original reproduction, which held. A position counts the commits that change journals, so an order to a batch operation does not move it; the read itself is never older than an earlier one.
+**Review.** An independent review read the fix and reran the original reproduction, which held. A position counts the commits that change journals, so an order to a batch operation does not move it; the read itself is never older than an earlier one.
 A third called the reads of the OpenAPI document on real nodes. Only those of the cluster, the caller, the audit log and a definition name no version or position, and none of them is a view.

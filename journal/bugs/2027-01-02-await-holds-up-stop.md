@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Review.** A second person read the fix, ran its tests repeatedly under the race detector on two cores, and ran the reproduction again. All passed.
+**Review.** An independent review read the fix, ran its tests repeatedly under the race detector on two cores, and ran the reproduction again. All passed.

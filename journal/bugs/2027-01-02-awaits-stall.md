@@ -10,4 +10,4 @@
 
 **Cost.** Waits beyond 30,000 on one node are refused, and those that start nothing beyond 25,000. One beyond a shard's 10,000 may learn of the end up to 3 s late.
 
-**Review.** A second person saw the test fail without the bound, and the reproduction holds. A reader could take all 30,000 places and so have every awaited start refused. The last 5,000 are now kept for starts (`TestReadersLeaveRoomForStartsThatAwaitTheirResult`).
+**Review.** An independent review saw the test fail without the bound, and the reproduction holds. A reader could take all 30,000 places and so have every awaited start refused. The last 5,000 are now kept for starts (`TestReadersLeaveRoomForStartsThatAwaitTheirResult`).

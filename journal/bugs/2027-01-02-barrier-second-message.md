@@ -10,4 +10,4 @@
 
 **Cost.** A request that opens a wait in front of a deep buffer is answered only when that buffer has been taken.
 
-**Review.** A second person reran the reproduction, and put buffered messages behind thrown signals and under a steady load. It held.
+**Review.** An independent review reran the reproduction, and put buffered messages behind thrown signals and under a steady load. It held.

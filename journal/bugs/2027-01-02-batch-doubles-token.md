@@ -10,5 +10,5 @@
 
 **Cost.** None.
 
-**Review.** A second person read the fix, and ran the original reproduction again, which holds.
+**Review.** An independent review read the fix, and ran the original reproduction again, which holds.
 A third moved a multi-instance subprocess that had one running and one terminating token, by a chain of two instructions. Only the running one moved (`TestABatchMovesOnlyTheRunningTokensOfAnElement`).

@@ -10,4 +10,4 @@
 
 **Cost.** The search for each slice reads up to 256 more pages of the index.
 
-**Review.** A second person ran twelve cancellations on real nodes beside six clients that kept starting instances. No total ever passed the number that was changed in the end.
+**Review.** An independent review ran twelve cancellations on real nodes beside six clients that kept starting instances. No total ever passed the number that was changed in the end.

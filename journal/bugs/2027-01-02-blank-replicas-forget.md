@@ -13,4 +13,4 @@ the random runs swap folders. The three reproductions now wait, and answer no 40
 
 **Cost.** A shard now waits if all its replicas are blank, and so does an only replica that reboots without its log. A blank node writes one more file.
 
-**Review.** A second person reran the reproductions, and saw the test fail without the proof. Wiping a successor while the catalog was down still lost starts, which is mended. Losses of power, crashes and reboots during the founding and during a move needed no operator in 60 timings each; see `internal/testing/sim/unaided_test.go`.
+**Review.** An independent review reran the reproductions, and saw the test fail without the proof. Wiping a successor while the catalog was down still lost starts, which is mended. Losses of power, crashes and reboots during the founding and during a move needed no operator in 60 timings each; see `internal/testing/sim/unaided_test.go`.

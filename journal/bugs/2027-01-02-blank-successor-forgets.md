@@ -10,4 +10,4 @@
 
 **Cost.** A move begins up to two ticks later, and its messages have one more field.
 
-**Review.** A second person broke the fix with a [deposed leader of the parent](2027-01-02-deposed-parent-vouches.md), and mended that. Its test passed at 40 seeds, and failed with the fix disabled.
+**Review.** An independent review broke the fix with a [deposed leader of the parent](2027-01-02-deposed-parent-vouches.md), and mended that. Its test passed at 40 seeds, and failed with the fix disabled.

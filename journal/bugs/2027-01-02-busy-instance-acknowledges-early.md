@@ -12,4 +12,4 @@ And throws are [followed for 64 pauses](2027-01-02-thrown-signal-chain.md), a co
 
 **Cost.** Such requests are acknowledged later.
 
-**Review.** A second person read the fix and ran 2,000 new seeds of the fuzz test, which held.
+**Review.** An independent review read the fix and ran 2,000 new seeds of the fuzz test, which held.

@@ -11,4 +11,4 @@ An instance that is always paused, or always has a decision to wait for, still h
 
 **Cost.** Envelopes and the barriers' rows have new fields.
 
-**Review.** A second person read the fix, and sent signals to an instance faster than its decisions were made. None was acknowledged while that lasted, which is [still open](2027-01-02-endless-work-holds-reply.md).
+**Review.** An independent review read the fix, and sent signals to an instance faster than its decisions were made. None was acknowledged while that lasted, which is [still open](2027-01-02-endless-work-holds-reply.md).

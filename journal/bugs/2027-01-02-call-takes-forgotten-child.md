@@ -10,4 +10,4 @@
 
 **Cost.** 8 bytes in a call's row and in its envelopes, and one more read of that row when the child ends. The forgotten child runs on to its end.
 
-**Review.** A second person read the fix, and checked that nothing changes the time at which a wait opened. Its test failed with the fix disabled. No new input was tried.
+**Review.** An independent review read the fix, and checked that nothing changes the time at which a wait opened. Its test failed with the fix disabled. No new input was tried.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Review.** A second person only read the fix. The crash did not recur in over 1,500 random simulations. A third person added an assertion for the occasion, that no checkpoint is ever ahead of what Raft takes for applied. It held in about 180 random simulations and under the scripted floods.
+**Review.** An independent review only read the fix. The crash did not recur in over 1,500 random simulations. Another independent review added an assertion for the occasion, that no checkpoint is ever ahead of what Raft takes for applied. It held in about 180 random simulations and under the scripted floods.

@@ -10,4 +10,4 @@
 
 **Cost.** The index has a new format. An entry may take one more byte, and a suspension changes all of an instance's terms.
 
-**Review.** A second person compared the previews of seven operations with what they then changed on real nodes, among child instances, suspended ones and incidents. Each was exact.
+**Review.** An independent review compared the previews of seven operations with what they then changed on real nodes, among child instances, suspended ones and incidents. Each was exact.

@@ -10,4 +10,4 @@
 
 **Cost.** The row of an ended task has another format.
 
-**Review.** A second person ran the reproduction again, and ran the test of an entry's bounds, which draws such tasks, for 110 seeds. It held.
+**Review.** An independent review ran the reproduction again, and ran the test of an entry's bounds, which draws such tasks, for 110 seeds. It held.

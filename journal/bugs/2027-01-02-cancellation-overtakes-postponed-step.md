@@ -10,5 +10,5 @@
 
 **Cost.** An instance that is in an endless loop runs one more step when it is cancelled.
 
-**Review.** A second person found that the fix had been lost in a merge, except for instances that wait for a condition, and that its test failed. That is mended.
+**Review.** An independent review found that the fix had been lost in a merge, except for instances that wait for a condition, and that its test failed. That is mended.
 A third saw the test fail without the mend, and read it for ways to hold up a cancellation. There is none: it runs at most one step, and none in an instance that is suspended or throttled.

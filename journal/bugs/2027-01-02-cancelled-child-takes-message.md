@@ -12,5 +12,5 @@ In a cluster where no call can lead straight to a wait, a child still runs on un
 **Cost.** A request that terminates a call takes two more commits for each level of calls below it, and is unknown while a descendant's shard is down.
 A request also waits for a decision or a pause that may lead to such a termination.
 
-**Review.** A second person ended the call in eleven more ways, with splits. Where a decision or a pause came before a terminate event or an interrupting condition, the request was still acknowledged too early,
+**Review.** An independent review ended the call in eleven more ways, with splits. Where a decision or a pause came before a terminate event or an interrupting condition, the request was still acknowledged too early,
 because only the start of a call counted as worth waiting for. Now its termination counts too, and those cases of `TestTheChildrenOfACallTakeNoLaterMessageHoweverItEnds` fail without that.

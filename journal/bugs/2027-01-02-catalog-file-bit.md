@@ -10,4 +10,4 @@
 
 **Cost.** One more file, or for a restored cluster a second copy of the backup's catalog. A cluster of one that loses both twins waits for good, and needs its backup.
 
-**Review.** A second person reran the reproduction, ran the tests with 30 timings and the random ones with new seeds, and saw a test fail when a short cache went unnoticed. Nothing broke.
+**Review.** An independent review reran the reproduction, ran the tests with 30 timings and the random ones with new seeds, and saw a test fail when a short cache went unnoticed. Nothing broke.

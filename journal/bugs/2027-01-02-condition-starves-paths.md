@@ -12,5 +12,5 @@ The count passes from step to step with the deferred checks (`internal/process/c
 
 **Cost.** A chain that would have ended after more than 1,000 turns now has other elements run in between. If each turn takes a whole step, they wait for 1,000 steps first. Snapshots have one more number for each condition.
 
-**Review.** A second person saw the test fail without the fix, and ran events that trigger themselves or each other, alone and beside a loop of flows, through suspensions.
+**Review.** An independent review saw the test fail without the fix, and ran events that trigger themselves or each other, alone and beside a loop of flows, through suspensions.
 A copy that was restored before each step took the same steps with the same work, and a replay of the journal gave the same snapshot. An event with an outgoing flow starts paths about 30 times as fast as they run, so they queue up until the instance is full.

@@ -10,4 +10,4 @@
 
 **Cost.** An evaluation that would store more than 1 GiB is refused, and its row has a new format. A request whose starts are waiting for room is answered as unknown until there is some.
 
-**Review.** A second person read the fix and ran the reproduction again, which held. The same attack by signals to live instances did fill the disks, which is small-writes-fill-disk.
+**Review.** An independent review read the fix and ran the reproduction again, which held. The same attack by signals to live instances did fill the disks, which is small-writes-fill-disk.

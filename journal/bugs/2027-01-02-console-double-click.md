@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Review.** A second person held the Enter key down instead, which resumed the instance that it had just suspended, and sent a dialog that it had just opened. The repeats of that key are now ignored outside a text area, and "a key that is held down…" fails without that.
+**Review.** An independent review held the Enter key down instead, which resumed the instance that it had just suspended, and sent a dialog that it had just opened. The repeats of that key are now ignored outside a text area, and "a key that is held down…" fails without that.

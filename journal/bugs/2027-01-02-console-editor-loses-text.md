@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Review.** A second person let the read of local variables fail, or answer without their shard, while the instance changed. That closed their editor and lost its text. The last answer now stays, and "the editor of a local variable keeps…" fails without that.
+**Review.** An independent review let the read of local variables fail, or answer without their shard, while the instance changed. That closed their editor and lost its text. The last answer now stays, and "the editor of a local variable keeps…" fails without that.
 A third read that mend, and checked in the source that the answer which stays cannot appear on another instance's page.
 A fourth kept two editors open in a browser through an incident, a suspension, a migration, a new scope, 300 new variables, a change of the edited values, and failures of three kinds of read. Both kept their text, and neither appeared on another instance's page.

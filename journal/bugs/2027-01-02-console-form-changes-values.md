@@ -12,8 +12,8 @@ A number field still shows a long number rounded, though it stores it exactly.
 
 **Cost.** A form's expressions see an integer above 2^53 as a text, unless a number field shows it. They saw it rounded before.
 
-**Review.** A second person tried some thirty fields with values that they cannot show: untouched, hidden, revealed and tabbed through. A field with computed options that appeared only after the user's first change still lost its value. That is mended, and "a field that appears later…" fails without the mend.
-A checklist or tag list that the user did change still dropped the items that it does not offer. A third person mended that, and "a list of options that the user changes…" fails without the mend.
+**Review.** An independent review tried some thirty fields with values that they cannot show: untouched, hidden, revealed and tabbed through. A field with computed options that appeared only after the user's first change still lost its value. That is mended, and "a field that appears later…" fails without the mend.
+A checklist or tag list that the user did change still dropped the items that it does not offer. Another independent review mended that, and "a list of options that the user changes…" fails without the mend.
 A fourth tried checklists in a browser with duplicates, numbers, objects, nested keys, rows of a list and options that change. A stored item that was offered only later could not be removed. That is mended, and "a stored item that a list of options offers only later…" fails without the mend.
 Such an item still appears without a tick. It is kept, like any value that the user has not touched, until the user ticks it and clears it again.
 The missing tick is misleading but breaks no promise, since the form still stores only what the user changes, and [the console's page](../../docs/console.md) warns of it.

@@ -10,5 +10,5 @@
 
 **Cost.** The console no longer says that a write which got 503 was certainly not stored.
 
-**Review.** A second person put a proxy before the node that dropped the connection of a start. Chromium repeated the request by itself, got a node's 503, and the form said "Refused" of a start that had taken effect. A page cannot see such a repeat, so every 503 now counts as unknown.
+**Review.** An independent review put a proxy before the node that dropped the connection of a start. Chromium repeated the request by itself, got a node's 503, and the form said "Refused" of a start that had taken effect. A page cannot see such a repeat, so every 503 now counts as unknown.
 "Retry these 3" also said only "Refused" when one of the three had taken effect, and now gives the count. Both have a browser test that fails without the mend.

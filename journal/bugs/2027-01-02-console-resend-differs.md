@@ -11,4 +11,4 @@ The engine [refuses a modification](2027-01-02-late-modification-doubles.md) of 
 
 **Cost.** None.
 
-**Review.** A second person found that the console's check before a modification left a gap, and moved it into the engine. The orders to a batch operation had been tested only against a stand-in, and now also lose their replies against a real node, with a check of the journals. Those tests fail if a repeat gets a new id, and the three reproductions still hold.
+**Review.** An independent review found that the console's check before a modification left a gap, and moved it into the engine. The orders to a batch operation had been tested only against a stand-in, and now also lose their replies against a real node, with a check of the journals. Those tests fail if a repeat gets a new id, and the three reproductions still hold.

@@ -10,4 +10,4 @@
 
 **Cost.** Two more members of a filter, which Camunda does not have.
 
-**Review.** A second person tried 20 filters in a browser, with wildcards, escapes, versions and empty fields, on 48 incidents of multi-instances and child instances. No incident was retried that its list did not have.
+**Review.** An independent review tried 20 filters in a browser, with wildcards, escapes, versions and empty fields, on 48 incidents of multi-instances and child instances. No incident was retried that its list did not have.

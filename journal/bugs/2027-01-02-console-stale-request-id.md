@@ -10,5 +10,5 @@
 
 **Cost.** None.
 
-**Review.** A second person found two more stale ids in a browser. After a lost reply, "Unassign" did nothing once somebody else had claimed the task; and a variable that was saved as 1, 2 and 1 again, with the first two replies lost, stayed 2.
+**Review.** An independent review found two more stale ids in a browser. After a lost reply, "Unassign" did nothing once somebody else had claimed the task; and a variable that was saved as 1, 2 and 1 again, with the first two replies lost, stayed 2.
 Both now get a new id, and have tests in `console/test/resend.spec.ts` that fail without the mend.

@@ -10,5 +10,5 @@
 
 **Cost.** One more member of a request, which Camunda does not have.
 
-**Review.** The first fix only asked the engine before it changed the job. A second person gave the job 10 retries between those two requests, in a browser, and saw them replaced. The single write is the mend for that.
+**Review.** The first fix only asked the engine before it changed the job. An independent review gave the job 10 retries between those two requests, in a browser, and saw them replaced. The single write is the mend for that.
 A third sent that write to real nodes: sixteen times at once, to a suspended instance, again under its id, and under that id with another body. The job got one retry each time. It also broke no invariant in 1,000 random models.

@@ -13,6 +13,6 @@ It now also waits for its tasks before it opens their list, which is read only o
 
 **Cost.** A form's expressions are evaluated after each key.
 
-**Review.** A second person ran all the browser tests seven times on three cores of a busy machine, mostly three files at a time, and for a while beside six busy loops. None failed. But a whole file was killed after two minutes, although some took over 70 s, so now only each test has a limit.
+**Review.** An independent review ran all the browser tests seven times on three cores of a busy machine, mostly three files at a time, and for a while beside six busy loops. None failed. But a whole file was killed after two minutes, although some took over 70 s, so now only each test has a limit.
 That left the test of a backlog with three minutes, and it now has two again. All others keep their 90 s.
-A third person ran `mend.spec.ts` 50 times in a row on two cores, with all later mends, and it passed each time.
+Another independent review ran `mend.spec.ts` 50 times in a row on two cores, with all later mends, and it passed each time.

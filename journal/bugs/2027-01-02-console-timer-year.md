@@ -10,4 +10,4 @@
 
 **Cost.** To fire a timer now, the field must be left empty.
 
-**Review.** A second person typed half-finished dates, 30 February, a year of two digits, a past year, the last minute of 9999 and an hour that summer time skips, in the zone of New York. None fired the timer.
+**Review.** An independent review typed half-finished dates, 30 February, a year of two digits, a past year, the last minute of 9999 and an hour that summer time skips, in the zone of New York. None fired the timer.

@@ -16,5 +16,5 @@ or a shard needs an operator whenever two replicas lose power in the middle of o
 **Cost.** Every commit takes one more fsync, and a slow disk counts as twice as slow. That exposed [a weakness of the router](2027-01-02-flapping-link-discards-replies.md), which is mended. The median time to write a batch of 4 kB rose from 0.51 to 0.80 ms on a solid-state disk. A receipt that is damaged while its machine is off
 counts as a bad disk, so a cluster of one then waits for `millrace recover`. The receipt's format changes.
 
-**Review.** A second person looked for a sound disk that now counts as lost, and found none. `TestNoChainOfFullDisksAndLossesOfPowerLooksLikeDamage` is new, and also interrupts the opening of the log.
+**Review.** An independent review looked for a sound disk that now counts as lost, and found none. `TestNoChainOfFullDisksAndLossesOfPowerLooksLikeDamage` is new, and also interrupts the opening of the log.
 120 new seeds of blackouts, kills and full disks held on one node and on three. So did real nodes, with reboots of all three and in the episodes with two bad disks. Real nodes lost only their marks, and not their page cache.

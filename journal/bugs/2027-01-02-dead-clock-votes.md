@@ -10,4 +10,4 @@
 
 **Cost.** While the third replica is down, writes wait for one fresh reading after a clock has jumped.
 
-**Review.** A second person ran the reproduction again, which held, and saw the test fail when stale readings were combined.
+**Review.** An independent review ran the reproduction again, which held, and saw the test fail when stale readings were combined.

@@ -16,8 +16,8 @@ In 24,000 random models, decisions in the place of plain tasks changed the outco
 
 **Cost.** Inserting a message moves the later entries of the backlog.
 
-**Review.** A second person gave 15,000 random models with decisions the same inputs twice: once with each decision answered before the next input, and once with all answered at the end. Parallel paths then pass a decision in both runs.
+**Review.** An independent review gave 15,000 random models with decisions the same inputs twice: once with each decision answered before the next input, and once with all answered at the end. Parallel paths then pass a decision in both runs.
 The outcomes of 1,630 differed before the fix and of 77 after it, none of them new. Of those 77, 39 differ only in the order of their paths. They were not examined further.
 Against plain tasks, two of 24,000 had become different. In one, the run with plain tasks was at fault, by [the case that is still open at a fork](2027-01-02-inbox-variables-at-fork.md). In the other, an interruption that had lapsed stayed at the front of the backlog, and
 the messages behind it were all taken before the first could meet a condition. Lapsed results are now dropped first (`TestAnInterruptionThatHasLapsedPostponesNoMessageFromTheInbox`).
-Another person found `TestADecisionDoesNotChangeTheOrderOfMessagesInTheInbox` stricter than before: it has the same case, and its expected failure must now pass.
+Another independent review found `TestADecisionDoesNotChangeTheOrderOfMessagesInTheInbox` stricter than before: it has the same case, and its expected failure must now pass.

@@ -13,4 +13,4 @@ An endless loop of decisions holds a result up for 32 of them at most.
 **Cost.** A result that arrives during such a wait is journalled twice, and its path waits for the decision or the form, which is normally one commit. Its acknowledgement
 may wait for that too, and a migration is refused meanwhile.
 
-**Review.** A second person read the fix, and left a decision unanswered. That also held up the timers on the other paths of its instance, which is [a bug of its own](2027-01-02-timer-waits-for-decision.md).
+**Review.** An independent review read the fix, and left a decision unanswered. That also held up the timers on the other paths of its instance, which is [a bug of its own](2027-01-02-timer-waits-for-decision.md).

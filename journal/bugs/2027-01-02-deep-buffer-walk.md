@@ -14,4 +14,4 @@ for a start, and fails without the fix. The original reproduction now passes.
 
 **Cost.** One more field in a buffered message's row.
 
-**Review.** A second person read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.
+**Review.** An independent review read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.

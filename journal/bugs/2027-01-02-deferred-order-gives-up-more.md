@@ -10,4 +10,4 @@
 
 **Cost.** After such a further failure, the operator has to put the disk back or give the order again.
 
-**Review.** A second person broke the first fix, which went by the state of the peers' disks, in two ways. A peer that rebooted on an older copy passed for sound, and the writes were lost. And an order lapsed when the other replica had obeyed its own first, so that the shard went on waiting and an end-to-end test failed now and then. The same review found [accepted-loss-grows](2027-01-02-accepted-loss-grows.md).
+**Review.** An independent review broke the first fix, which went by the state of the peers' disks, in two ways. A peer that rebooted on an older copy passed for sound, and the writes were lost. And an order lapsed when the other replica had obeyed its own first, so that the shard went on waiting and an end-to-end test failed now and then. The same review found [accepted-loss-grows](2027-01-02-accepted-loss-grows.md).

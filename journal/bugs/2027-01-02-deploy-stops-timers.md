@@ -10,4 +10,4 @@
 
 **Cost.** A deployment is refused if its processes with timer start events, times the size of their files, exceed 64 MiB.
 
-**Review.** A second person ran both reproductions again. The file is refused, and beside many schedules the bystander was 0.5 s late.
+**Review.** An independent review ran both reproductions again. The file is refused, and beside many schedules the bystander was 0.5 s late.

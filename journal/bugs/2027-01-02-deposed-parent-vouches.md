@@ -10,4 +10,4 @@
 
 **Cost.** A move begins one round trip later, and its messages have one more field.
 
-**Review.** A second person read the fix and ran its test at more seeds (`-script-seeds 15`), and found no fault. No new attack was scripted. A third person wiped a successor while the seal was proposed and not committed, and found that [the fix had opened that case](2027-01-02-proposed-seal-vouches.md), which is now mended.
+**Review.** An independent review read the fix and ran its test at more seeds (`-script-seeds 15`), and found no fault. No new attack was scripted. Another independent review wiped a successor while the seal was proposed and not committed, and found that [the fix had opened that case](2027-01-02-proposed-seal-vouches.md), which is now mended.

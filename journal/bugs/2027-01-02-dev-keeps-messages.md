@@ -10,4 +10,4 @@
 
 **Cost.** The rows of jobs have other keys. A sandbox's mailboxes have three more fields.
 
-**Review.** A second person sent 160 messages, with and without a time to live and from one and from eight publishers, to a loop, a loop with a job and three waits in a row. Each wait got a message, and none that had read as expired was delivered later. Splits find the slot of a job in its row's value, so the new keys do not affect them.
+**Review.** An independent review sent 160 messages, with and without a time to live and from one and from eight publishers, to a loop, a loop with a job and three waits in a row. Each wait got a message, and none that had read as expired was delivered later. Splits find the slot of a job in its row's value, so the new keys do not affect them.

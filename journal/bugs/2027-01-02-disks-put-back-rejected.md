@@ -11,5 +11,5 @@ A displaced log that the mark does know is as verified as it was before.
 
 **Cost.** None, but both disks must be back: one that has rebooted is [no witness](2027-01-02-two-bad-disks-forget.md) for one that is still empty.
 
-**Review.** A second person reran the reproduction, and ran the test with 30 timings. Nothing broke.
-A third person tried [rows of wrong folders](2027-01-02-true-disk-after-older-copy.md) before the true disks came back.
+**Review.** An independent review reran the reproduction, and ran the test with 30 timings. Nothing broke.
+Another independent review tried [rows of wrong folders](2027-01-02-true-disk-after-older-copy.md) before the true disks came back.

@@ -10,4 +10,4 @@
 
 **Cost.** None. The dead node's replicas are still not rebuilt on the draining one, until the drain is cancelled or a node is added.
 
-**Review.** A second person read the fix, reran the reproduction, and ran the test with 30 timings. Nothing broke.
+**Review.** An independent review read the fix, reran the reproduction, and ran the test with 30 timings. Nothing broke.

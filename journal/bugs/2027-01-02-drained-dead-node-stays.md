@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Review.** A second person ran the test with 30 timings. A third killed a real node after its drain, drained a paused one, brought both back, and killed one whose drain had been cancelled. The list was right each time. A fourth found that the node stayed if all its neighbours were drained too, because only a node that led a group could declare it dead. Any neighbour now may, and `TestADeadNodeLeavesTheListAlthoughItsNeighboursAreDrained` fails without that.
+**Review.** An independent review ran the test with 30 timings. A third killed a real node after its drain, drained a paused one, brought both back, and killed one whose drain had been cancelled. The list was right each time. A fourth found that the node stayed if all its neighbours were drained too, because only a node that led a group could declare it dead. Any neighbour now may, and `TestADeadNodeLeavesTheListAlthoughItsNeighboursAreDrained` fails without that.

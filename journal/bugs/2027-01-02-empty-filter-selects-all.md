@@ -13,5 +13,5 @@ In a search, a lone empty `$in` matches nothing, and a variable without a condit
 **Cost.** A client must leave out the members that it does not use. Camunda's Java client cannot, and [has an exception](2027-01-02-java-batch-refused.md) that leaves a part of this bug open for its callers.
 Searches still ignore `"$or": []`, and an empty `$in` beside another operator. That breaks no promise, since a search changes nothing and [the API](../../docs/searches.md) defines its filters.
 
-**Review.** A second person recorded what the real Java client sends for twenty filters, and mended its refusal, which this fix had caused. What searches ignore cannot widen an operation or a preview:
+**Review.** An independent review recorded what the real Java client sends for twenty filters, and mended its refusal, which this fix had caused. What searches ignore cannot widen an operation or a preview:
 both pass the same check before the filter is read, and the test tries those forms on all eight routes. Two neighbours are refused now too: the text `"null"` as a key, which counted as 0, and an empty argument of `backup verify`.

@@ -10,5 +10,5 @@
 
 **Cost.** One more optional member in the request and the stored plan.
 
-**Review.** A second person read the fix, saw the engine's test fail without it, and ran both reproductions again, which hold.
+**Review.** An independent review read the fix, saw the engine's test fail without it, and ran both reproductions again, which hold.
 A third found that the age stood for every bound of the end date, so that a repeat with another earliest date got the first answer instead of 422. It now stands only for the latest. `TestAnAgeDoesNotStandForTheEarliestEndDateOfABatchOperation` fails without that.

@@ -26,7 +26,7 @@ In `internal/shard/barrier_circle_test.go`, so are the demands for timely answer
 
 **Cost.** An instance's barrier row has two more fields, and is read and often written in each step of an instance that has work left.
 
-**Review.** A second person sent bursts of requests along random paths of decisions, calls, throws and kept messages. That found [two ways to an early acknowledgement](2027-01-02-busy-instance-acknowledges-early.md), which are mended.
+**Review.** An independent review sent bursts of requests along random paths of decisions, calls, throws and kept messages. That found [two ways to an early acknowledgement](2027-01-02-busy-instance-acknowledges-early.md), which are mended.
 
 **With families and holds.** The barrier is gone and a run is bounded, which ends all the cases above but one. A loop of throws is throttled, and so took minutes to reach that bound.
 A throw that had to wait for earlier ones now counts as a link, so the hold ends after six, which is about 850 throws or 5 s. The run goes on as a late one, and loses nothing.

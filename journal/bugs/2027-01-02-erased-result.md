@@ -12,5 +12,5 @@ Nothing is kept for a start that did not await its result, or for an instance th
 
 **Cost.** The final variables of such an instance stay on disk for up to one dedup window after its erasure, and no request removes them sooner.
 
-**Review.** A second person confirmed that the test fails without the fix. The result also outlasts the erasure of a long journal and a split (`TestTheResultOfAnErasedInstanceOutlastsItsLongJournalAndASplit`), and is deleted in the end.
+**Review.** An independent review confirmed that the test fails without the fix. The result also outlasts the erasure of a long journal and a split (`TestTheResultOfAnErasedInstanceOutlastsItsLongJournalAndASplit`), and is deleted in the end.
 On real nodes, 30 repeats got their first answers byte for byte after a batch operation had erased their instances. The documents are true. The console's dialog and the help of `millrace erase` did not mention the exception, and now do.

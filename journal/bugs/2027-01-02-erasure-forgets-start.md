@@ -12,4 +12,4 @@ without the fix. In both original reproductions the repeat now gets its first an
 
 **Cost.** One more field in the row of a business id that has been used twice.
 
-**Review.** A second person read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.
+**Review.** An independent review read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.

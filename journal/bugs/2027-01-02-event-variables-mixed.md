@@ -13,4 +13,4 @@
 **Review.** Paths through [a decision or a form](2027-01-02-decision-sees-later-variables.md) still saw later variables, and
 [start listeners and ad-hoc instructions](2027-01-02-listener-overtakes-result.md) overtook the backlog. Both are mended. The original reproductions hold, and so does the
 comparison with suspended copies for 12,000 random models.
-A step could resume a hundred results with half a megabyte each, and now ends after about 10 ms of that work. That fix had no test, so a third person wrote `TestAStepResumesOnlyAFewResultsWithLargeVariables`, which fails without it.
+A step could resume a hundred results with half a megabyte each, and now ends after about 10 ms of that work. That fix had no test, so another independent review wrote `TestAStepResumesOnlyAFewResultsWithLargeVariables`, which fails without it.

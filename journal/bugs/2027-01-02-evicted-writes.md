@@ -10,4 +10,4 @@
 
 **Cost.** An evicted connection's memory stays for up to 2 s longer. A client that reads nothing for those 2 s still sees a broken connection.
 
-**Review.** A second person read the order of an eviction for a call that could be taken and not answered, and found none but the admitted case. The test fails with the old eviction and passed 100 times under the race detector on two overloaded cores, and the reproduction passes.
+**Review.** An independent review read the order of an eviction for a call that could be taken and not answered, and found none but the admitted case. The test fails with the old eviction and passed 100 times under the race detector on two overloaded cores, and the reproduction passes.

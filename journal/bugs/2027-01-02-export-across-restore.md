@@ -10,4 +10,4 @@
 
 **Cost.** Cursors are 17 characters longer. A `position` of a search still names no cluster.
 
-**Review.** A second person read the fix, reran the reproduction, and ran the test with 30 timings. Nothing broke. A third person reran the reproduction, and found the same gap [after an accepted loss](2027-01-02-feed-across-loss.md).
+**Review.** An independent review read the fix, reran the reproduction, and ran the test with 30 timings. Nothing broke. Another independent review reran the reproduction, and found the same gap [after an accepted loss](2027-01-02-feed-across-loss.md).

@@ -12,4 +12,4 @@ In the original reproduction the message is now delivered.
 
 **Cost.** The search begins again whenever more messages are skipped, or skipped ones are extended.
 
-**Review.** A second person read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.
+**Review.** An independent review read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.

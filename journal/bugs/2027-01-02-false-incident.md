@@ -10,5 +10,5 @@
 
 **Cost.** Such a step may now spend about 100 ms on expressions, where it could spend 10 ms.
 
-**Review.** A second person read the fix and ran the reproduction again, which held.
+**Review.** An independent review read the fix and ran the reproduction again, which held.
 A third interrupted 10,000 user tasks in a suspended instance, at an event with a mapping and a listener. There was no incident.

@@ -10,4 +10,4 @@
 
 **Cost.** A field in a cursor and in a shard's rows. An exporter that has copied lost events stops. With `--accept-loss` it stops again if an instance reuses a version that it has stored, and then needs another database. A `position` of a search is taken to be from the present.
 
-**Review.** A second person saw the test fail without the fix, and followed five cursors across two losses and the splits after them, with 24 timings. Just those that had passed a lost event were refused, and none missed an instance.
+**Review.** An independent review saw the test fail without the fix, and followed five cursors across two losses and the splits after them, with 24 timings. Just those that had passed a lost event were refused, and none missed an instance.

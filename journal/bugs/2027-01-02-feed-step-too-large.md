@@ -10,4 +10,4 @@
 
 **Cost.** A cursor may have one more number, and a reader may get one step's events in several pages.
 
-**Review.** A second person cancelled 15,000 user tasks on real nodes, and read the feed with small and large limits, through any node, with a restart of all nodes inside the step. Every event came once and in order, and an erasure inside the step did not stop the reader.
+**Review.** An independent review cancelled 15,000 user tasks on real nodes, and read the feed with small and large limits, through any node, with a restart of all nodes inside the step. Every event came once and in order, and an erasure inside the step did not stop the reader.

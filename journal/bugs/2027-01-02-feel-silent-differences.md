@@ -10,4 +10,4 @@
 
 **Cost.** A decision that can read more than 32 names with a keyword in them is refused.
 
-**Review.** A second person tried some thirty expressions at the new bounds, ran the fuzz tests and the comparison with Camunda's library, and found no overflow. A declared name after a dot was still read as a test, and an input that a decision did not require turned `smoker or drinker` into a name that gave null; both are mended, with new examples. The TCK was not at hand, and was not run.
+**Review.** An independent review tried some thirty expressions at the new bounds, ran the fuzz tests and the comparison with Camunda's library, and found no overflow. A declared name after a dot was still read as a test, and an input that a decision did not require turned `smoker or drinker` into a name that gave null; both are mended, with new examples. The TCK was not at hand, and was not run.

@@ -22,5 +22,5 @@ A [planned stop beside a dead replica](../2027-01-08-planned-stop.md) also leave
 
 **Cost.** With the default flags, a replica that reboots or loses its disk now [waits](2027-01-02-reboot-beside-dead.md) for a dead third one, however long that has been dead.
 
-**Review.** A second person reran the reproduction with default flags, and the random runs with fences on new seeds. Those held, and the reproduction with `--fence-after` still waits. A third person wrote the proof out, and weighed two ways round it on paper.
+**Review.** An independent review reran the reproduction with default flags, and the random runs with fences on new seeds. Those held, and the reproduction with `--fence-after` still waits. Another independent review wrote the proof out, and weighed two ways round it on paper.
 A fence that lapses within 10 s escapes the proof, but helps only a machine that reboots in less than that, and rests on B's clock. A refused connection does not prove that A and its memory of the fence are gone, because a firewall refuses in the same way.

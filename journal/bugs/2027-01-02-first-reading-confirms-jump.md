@@ -10,4 +10,4 @@
 
 **Cost.** A node whose clock is put forward before it has read any peer's has no agreed time for up to a minute. The other replicas do, and lead meanwhile.
 
-**Review.** A second person read the fix, and tried no new fault against it. Its test failed with the fix disabled. A third person started each node in turn out of reach with a wrong clock, corrected it before its first reading of the others, and killed another node during the probation. No timer was 5 s late in 90 runs.
+**Review.** An independent review read the fix, and tried no new fault against it. Its test failed with the fix disabled. Another independent review started each node in turn out of reach with a wrong clock, corrected it before its first reading of the others, and killed another node during the probation. No timer was 5 s late in 90 runs.

@@ -11,6 +11,6 @@ A network may repeat and delay frames in the same way, so the rules for a refusa
 
 **Cost.** A node keeps up to 4,096 replies of at most 1 kB, and adds none while its links are sound. A copy that the leader does not remember costs one round trip more than a new attempt did.
 
-**Review.** A second person traced a copy through a restart, a new term, forwarding, eviction, a split and a refused start. The table only saves time: the leader's rule of one term and ascending ids keeps a copy out of the log, and
+**Review.** An independent review traced a copy through a restart, a new term, forwarding, eviction, a split and a refused start. The table only saves time: the leader's rule of one term and ascending ids keeps a copy out of the log, and
 a write is copied only when it is in doubt, so no refusal of a copy reaches its client as one. An operator's order to set something aside is outside that rule and may be logged twice, as before; it is safe to repeat.
 Both unit tests fail without the fix. Sixty new seeds of lost, repeated and late frames beside flaps, kills, floods and moves broke no rule. A read may now be served twice from 50 ms after a loss instead of 500 ms, for at most 16 requests in a tick.

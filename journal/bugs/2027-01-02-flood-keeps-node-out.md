@@ -12,7 +12,7 @@
 
 **Cost.** Strangers who are both at a node's host and elsewhere can hold twice as many handshakes, and as many turns as there are threads.
 
-**Review.** A second person read the fix and its tests, and found no fault.
+**Review.** An independent review read the fix and its tests, and found no fault.
 A third attacked three real nodes with TLS, each with up to 1,500 strangers who replayed a greeting, sent it byte by byte, reset their connections or stayed silent. Every start was acknowledged within 0.2 s, and the goroutines returned to their number after each flood.
 A node that was killed under a flood from another host was ready in 0.4 to 2.8 s. Greetings from its own host kept it out until they stopped, which is the case that is still open.
 The tests fail without each part of the fix, and pass with the race detector. The two changed tests in `network_test.go` are as strict as before. No test showed that a link gives up its place, which `TestALinkKeepsNeitherAPlaceNorATurnInARoom` now does.

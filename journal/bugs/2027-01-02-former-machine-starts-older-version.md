@@ -10,4 +10,4 @@
 
 **Cost.** With the catalog down, a restarted node answers starts with 503 if it has no shard with a majority. While a node recovers beside a dead peer, deployments name it, and the third replica, as not reached. Gossip has one more field.
 
-**Review.** A first fix asked only for a majority of one shard. A second person broke it with a replica that had been down during the whole visit to the spare machine, which led to the rule for incarnations. A third person saw the second test fail without that rule, and looked for nodes that it names needlessly. After growth, restarts and reboots, with 24 timings, a deployment named only the node that was dead.
+**Review.** A first fix asked only for a majority of one shard. An independent review broke it with a replica that had been down during the whole visit to the spare machine, which led to the rule for incarnations. Another independent review saw the second test fail without that rule, and looked for nodes that it names needlessly. After growth, restarts and reboots, with 24 timings, a deployment named only the node that was dead.

@@ -12,4 +12,4 @@ messages and the testimony of an earlier incarnation and tells the sender, which
 **Cost.** A recovery takes one more round trip and two more fsyncs. Each Raft message grows by 5 bytes, and each group's part of a batch of the log by 24. The formats of the log and the mark change. A node on its former disk now waits for both peers.
 A virtual machine that is restored together with its memory keeps its mark, and [is not noticed](2027-01-02-machine-restored-with-mark.md) by this. The node's cache of the catalog had [the same weakness](2027-01-02-former-machine-starts-older-version.md).
 
-**Review.** A second person reran the reproduction, and saw the test fail when old incarnations were admitted. Random runs found no forgotten write. They found that such a node could start an older version, and that it [could hold up a peer for good](2027-01-02-half-claimed-incarnation.md).
+**Review.** An independent review reran the reproduction, and saw the test fail when old incarnations were admitted. Random runs found no forgotten write. They found that such a node could start an older version, and that it [could hold up a peer for good](2027-01-02-half-claimed-incarnation.md).

@@ -10,4 +10,4 @@
 
 **Cost.** A deployment with more than 4 MiB of such arguments is refused. One subprocess could not have stored more than that as a variable.
 
-**Review.** A second person only ran the reproduction again, which held. A third spread the constants over 700 files of one deployment, each within the limit. The node stayed small, but parsed for 37 s and then answered 503. The files of a deployment now share that limit and the one on the expressions of start events, so it is refused in 0.3 s (`TestTheFilesOfADeploymentShareTheLimitsOnConstants` in `internal/model/deployment/deployment_test.go`). A fourth looked for sensible deployments that the shared limits refuse, and found none: 1,000 files with computed timers or message names are accepted, and so are 4 MiB of files that are full of described tools.
+**Review.** An independent review only ran the reproduction again, which held. A third spread the constants over 700 files of one deployment, each within the limit. The node stayed small, but parsed for 37 s and then answered 503. The files of a deployment now share that limit and the one on the expressions of start events, so it is refused in 0.3 s (`TestTheFilesOfADeploymentShareTheLimitsOnConstants` in `internal/model/deployment/deployment_test.go`). A fourth looked for sensible deployments that the shared limits refuse, and found none: 1,000 files with computed timers or message names are accepted, and so are 4 MiB of files that are full of described tools.

@@ -10,4 +10,4 @@
 
 **Cost.** Two small allocations for each call. A reply stays charged in full until its end is written.
 
-**Review.** A second person looked for other memory that outlives its charge. A decoded request was charged by its encoded length, so a job stream that named 60,000 empty tenants held eight times its charge for as long as it liked. The items of lists are now charged (`TestAnOpenCallIsChargedForTheItemsOfItsLists` in `internal/node/memory_test.go`). Long headers and frames of settings are mended under [strangers-connections](2027-01-02-strangers-connections.md). A third person read the charge for lists, and saw its test fail without it.
+**Review.** An independent review looked for other memory that outlives its charge. A decoded request was charged by its encoded length, so a job stream that named 60,000 empty tenants held eight times its charge for as long as it liked. The items of lists are now charged (`TestAnOpenCallIsChargedForTheItemsOfItsLists` in `internal/node/memory_test.go`). Long headers and frames of settings are mended under [strangers-connections](2027-01-02-strangers-connections.md). Another independent review read the charge for lists, and saw its test fail without it.

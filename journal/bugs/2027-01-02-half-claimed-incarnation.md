@@ -10,4 +10,4 @@
 
 **Cost.** One probe to each peer after a restart. If C has rebooted before B meets it, the shard [waits and says why](2027-01-02-two-bad-disks-forget.md), as for any bad disk beside a reboot.
 
-**Review.** A second person read the fix, and tried no new fault against it. Its test passed at 40 seeds, and failed with the fix disabled. A third person cut the link between B and C as B returned, let it flap, and restarted A or C, or rebooted A, meanwhile. B always recovered. With C wiped as well, the shard waits and says why, as it must for two bad disks.
+**Review.** An independent review read the fix, and tried no new fault against it. Its test passed at 40 seeds, and failed with the fix disabled. Another independent review cut the link between B and C as B returned, let it flap, and restarted A or C, or rebooted A, meanwhile. B always recovered. With C wiped as well, the shard waits and says why, as it must for two bad disks.

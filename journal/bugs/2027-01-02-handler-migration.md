@@ -10,5 +10,5 @@
 
 **Cost.** None.
 
-**Review.** A second person read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.
+**Review.** An independent review read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.
 A third tried to migrate a multi-instance handler to an ordinary multi-instance task, which is refused too.

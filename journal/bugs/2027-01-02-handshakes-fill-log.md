@@ -10,7 +10,7 @@
 
 **Cost.** During a flood, the log may not name a client whose certificates are wrong.
 
-**Review.** A second person saw the test fail without the limit, and read the gateways and the peers' port for other lines that a stranger can cause. There is none above the debug level that is not limited.
+**Review.** An independent review saw the test fail without the limit, and read the gateways and the peers' port for other lines that a stranger can cause. There is none above the debug level that is not limited.
 But a greeting with 4,000 cipher suites made a line of 20 KB, which is 1.7 GB a day. The error is now cut short, and `TestAFailedHandshakeIsLoggedInAShortLine` fails without that.
-A third person saw that test fail without the cut, and sent greetings with long lists of suites, versions and protocols, a long server name, and junk. The protocols' names held line breaks, binary bytes, wide characters and format verbs.
+Another independent review saw that test fail without the cut, and sent greetings with long lists of suites, versions and protocols, a long server name, and junk. The protocols' names held line breaks, binary bytes, wide characters and format verbs.
 Each made one line, of at most 725 bytes, as text and as JSON.

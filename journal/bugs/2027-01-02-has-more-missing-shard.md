@@ -10,5 +10,5 @@
 
 **Cost.** A cursor grows by some 30 bytes for each gap. A client that only follows `hasMore` goes on asking until the shard is back.
 
-**Review.** A second person read the arithmetic of the gaps and reran the original reproduction, which held.
+**Review.** An independent review read the arithmetic of the gaps and reran the original reproduction, which held.
 A third ran the random outages and splits for 3,000 seeds with many equal start times, and each item came once. The pages end only with one for which every shard answers, even if the missing ones have nothing left.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Review.** A second person saw the test fail with one large array, and ran both reproductions again. They held in over 1,500 starts.
+**Review.** An independent review saw the test fail with one large array, and ran both reproductions again. They held in over 1,500 starts.

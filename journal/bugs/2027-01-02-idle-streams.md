@@ -10,4 +10,4 @@
 
 **Cost.** With the default memory, a node has room for about 11,000 open calls on busy connections, and twice as many on quiet ones. A batching stream is one call.
 
-**Review.** A second person saw the test fail without the budget, and ran the reproduction again. It held, with a peak of 1.1 to 1.3 GB in a budget of 2 GiB.
+**Review.** An independent review saw the test fail without the budget, and ran the reproduction again. It held, with a peak of 1.1 to 1.3 GB in a budget of 2 GiB.

@@ -16,4 +16,4 @@ minute for which all ids are now kept, so it was also run with a pause of 75 s.
 **Cost.** A new table and a new kind of envelope. Each publication and signal reads one more row. Each message that was taken costs a small row
 for its instance's life, and about one envelope for each period of retention in that life.
 
-**Review.** A second person read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.
+**Review.** An independent review read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.

@@ -10,4 +10,4 @@
 
 **Cost.** Files that have such attributes no longer deploy.
 
-**Review.** A second person saw the test fail without the check, and compared its lists with a version of Camunda Modeler's public schema. Of the attributes there, only the obsolete `processIdExpression` is refused. No file was drawn in the Modeler itself.
+**Review.** An independent review saw the test fail without the check, and compared its lists with a version of Camunda Modeler's public schema. Of the attributes there, only the obsolete `processIdExpression` is refused. No file was drawn in the Modeler itself.

@@ -10,4 +10,4 @@
 
 **Cost.** A client that sets one of them now gets 400.
 
-**Review.** A second person ran the reproduction again, which held. The newer fields of the gRPC protocol remain unexamined, because a search of the public documents did not give their numbers.
+**Review.** An independent review ran the reproduction again, which held. The newer fields of the gRPC protocol remain unexamined, because a search of the public documents did not give their numbers.

@@ -16,6 +16,6 @@ The search is bounded. An inbox with more than 16 different names counts as befo
 
 **Cost.** Each step of a paused instance looks up the waits for at most 16 names, if its inbox has messages. No format changes.
 
-**Review.** A second person saw the first test fail without the fix, and looked for an early acknowledgement by reading. The old rule too counted only the goals of open waits, and a wait whose name is not in the inbox takes nothing from it.
+**Review.** An independent review saw the first test fail without the fix, and looked for an early acknowledgement by reading. The old rule too counted only the goals of open waits, and a wait whose name is not in the inbox takes nothing from it.
 `FuzzNoRequestIsAcknowledgedBeforeItsWaitIsOpen` held for 2,000 new seeds. No new case with an endless loop was scripted.
 A third saw the second test fail when the inbox never counts.

@@ -24,10 +24,10 @@ Postponing those too was tried, and undone. It mended this case, but a parallel 
 **Cost.** The journal has the new event `EXECUTION_CAUGHT_UP`, and the variables of such a message are journalled again in its turn. Its path begins later, as that of a message for an open wait does: beside an endless loop, after 3 s.
 A timer that comes after it waits for it: beside long work for one more step for each such message, and behind a decision for as long as the catalog is down.
 
-**Review.** A second person found that the fix could change the order of two messages of one name (P2). A large message for which the backlog had no room joined its end, and a small one then took its place ahead of it.
+**Review.** An independent review found that the fix could change the order of two messages of one name (P2). A large message for which the backlog had no room joined its end, and a small one then took its place ahead of it.
 Now all messages from the inbox follow one that has joined the end, until that has had its turn (`TestASmallMessageDoesNotPassALargeOneOfItsNameInAFullBacklog`).
 A message that stood behind an interrupting one of its name could also lose a race at an event-based gateway to a later message. The later one now waits for its turn (`TestALaterMessageDoesNotWinARaceAgainstOneBehindAnInterruption`).
 
 A timer can be later than before the fix, as the cost says. But it waits no longer than if the same message had met an open wait, and letting it pass would bring back the wrong variables or let it beat the message.
 That is [a known issue](2027-01-02-timer-waits-for-decision.md). On three real nodes, 29 of 602 suspended instances had ended otherwise than their twins. With the fix 1 of 646 did: its subprocess began only after the date of a non-interrupting timer, which then fired. After the mends, none of 622 did.
-Another person found `TestMessagesFromTheInboxKeepTheirVariablesAtAFork` stricter than before. Its old case must now pass, in both orders and in each kind of pause.
+Another independent review found `TestMessagesFromTheInboxKeepTheirVariablesAtAFork` stricter than before. Its old case must now pass, in both orders and in each kind of pause.

@@ -10,5 +10,5 @@
 
 **Cost.** A join that may have to wait walks the model twice.
 
-**Review.** A second person read the fix, saw a test fail with each of its two rules removed, and ran the original reproduction again, which holds.
+**Review.** An independent review read the fix, saw a test fail with each of its two rules removed, and ran the original reproduction again, which holds.
 A third ran 5,000 random models of nested forks, joins and loops, with their jobs in random order. Each task ran as often as it should. `TestNestedJoinsAndLoopsRunEachTaskAsOftenAsTheySay` keeps 300 of them.

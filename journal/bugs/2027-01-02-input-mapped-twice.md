@@ -10,5 +10,5 @@
 
 **Cost.** A new event, a new field in snapshots, and a few bytes in the journal for each input of these elements.
 
-**Review.** A second person read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.
+**Review.** An independent review read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.
 A third let calls, decisions and forms fail twice, with migrations that add or remove a start listener before and after the first failure. The inputs were always mapped once.

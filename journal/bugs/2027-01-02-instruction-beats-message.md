@@ -10,4 +10,4 @@
 
 **Cost.** None of its own.
 
-**Review.** A second person reran the reproduction and read the test, and tried nothing else.
+**Review.** An independent review reran the reproduction and read the test, and tried nothing else.

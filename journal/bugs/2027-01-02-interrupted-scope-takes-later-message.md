@@ -11,4 +11,4 @@ Of 1,364 sequences of messages, 682 had another outcome with decisions than with
 
 **Cost.** A look into the inbox for each postponed interruption, whenever a wait inside its scope is examined.
 
-**Review.** A second person saw both tests fail without the fix, and read the code for lapsed interruptions and for several of one name. That showed no harm.
+**Review.** An independent review saw both tests fail without the fix, and read the code for lapsed interruptions and for several of one name. That showed no harm.

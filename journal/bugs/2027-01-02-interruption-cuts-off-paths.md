@@ -33,9 +33,9 @@ A small rule was tried for each. Both mended their case, did more harm elsewhere
 **Cost.** The journal has the new event `INTERRUPTION_POSTPONED`, and an event for each wait that is closed early. Snapshots have new fields. An endless loop is interrupted only after those limits, and a modification of that scope is refused meanwhile. Only a timer or a cancellation stops a long multi-instance activity that never waits.
 A paused instance first runs a step, or its backlog, before it takes a published message for such an event.
 
-**Review.** A second person found three faults, which are mended. A lapsed message with no time to live interrupted a later turn of its loop, and now expires (`MESSAGE_EXPIRED`). A briefly paused instance kept a message from the next taker. Searches showed the subscription that took it as deleted.
+**Review.** An independent review found three faults, which are mended. A lapsed message with no time to live interrupted a later turn of its loop, and now expires (`MESSAGE_EXPIRED`). A briefly paused instance kept a message from the next taker. Searches showed the subscription that took it as deleted.
 The tests are in the `interruption_test.go` of `internal/shard` and of `internal/process`. The fuzz tests held for over 100,000 random models, also with decisions and with most steps cut short.
 A third found three more, also mended. A message expired although its wait had opened in time, if the instance was overfull (`TestAMessageInTheInboxDoesNotExpireWhileItsWaitLacksRoom`). A client's later write triggered a conditional event that the interruption
-was about to end (`TestALaterWriteTriggersNoConditionThatAnInterruptionWillEnd`). Loading an instance sorted the names in its inbox once for each of them. The third person also added the rule about loops.
+was about to end (`TestALaterWriteTriggersNoConditionThatAnInterruptionWillEnd`). Loading an instance sorted the names in its inbox once for each of them. The third review also added the rule about loops.
 `FuzzPlacementChangesNoHistory` held for 1,999 of 2,000 new seeds. In the other, 300542, one signal moves two instances of a process to wait for one buffered message, and either may take it.
 A fourth saw the tests of the rule about loops and of the overfull instance fail without their fixes, and [attacked that rule](2027-01-02-long-path-sees-later-variables.md).

@@ -13,5 +13,5 @@ The operation then takes all the instances that meet the rest of the filter. No 
 
 **Cost.** That remainder, and one rule that depends on a client's name.
 
-**Review.** A second person saw the test of the gateway fail without the exception, and sent 20 filters as that client, with repeated and escaped names, spaces, nested alternatives and placeholders as values.
+**Review.** An independent review saw the test of the gateway fail without the exception, and sent 20 filters as that client, with repeated and escaped names, spaces, nested alternatives and placeholders as values.
 Each was refused or kept all its conditions, apart from the open case. The real client was not run again.

@@ -10,5 +10,5 @@
 
 **Cost.** 32 bytes of memory for each token, and four more numbers for each job in an instance snapshot.
 
-**Review.** A second person read the fix, saw its test fail when a snapshot forgets the latest failure, and reran the original reproduction, which held.
+**Review.** An independent review read the fix, saw its test fail when a snapshot forgets the latest failure, and reran the original reproduction, which held.
 A third took six jobs through random failures, errors, back-offs and updates on real nodes. Each read the same in a journal of over 4 MiB as in its replay, also after a restart.

@@ -10,7 +10,7 @@
 
 **Cost.** A lease takes 8 more bytes, and a poll and a wait have one more field.
 
-**Review.** A second person found that the stream still stopped once another worker had got the failed jobs, and a third that going by the worker's name left the same stall among workers of one name.
+**Review.** An independent review found that the stream still stopped once another worker had got the failed jobs, and a third that going by the worker's name left the same stall among workers of one name.
 Each stream now puts a random number on its leases and counts only those. The test has a step for each case.
 On real nodes, a stream whose jobs had all gone to a namesake got no more before this, and goes on now.
 A fourth ran three stuck streams of one name on real nodes. Each stopped at 512 jobs, also after its leases were renewed and after a node was killed. Only the stream whose jobs had failed, or lost their leases, got more.

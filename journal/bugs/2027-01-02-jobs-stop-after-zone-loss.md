@@ -10,4 +10,4 @@
 
 **Cost.** The node after a row of dead ones sends demand to each of them until they are marked as gone. Finding the way round them takes a few seconds.
 
-**Review.** A second person ran both reproductions again, and the test for 30 seeds. All held, and the test failed with the old neighbours.
+**Review.** An independent review ran both reproductions again, and the test for 30 seeds. All held, and the test failed with the old neighbours.

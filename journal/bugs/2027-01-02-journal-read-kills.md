@@ -10,4 +10,4 @@
 
 **Cost.** On the batching stream, the task in an event no longer has `name` and `custom_headers`. REST and the Go client never showed them there.
 
-**Review.** A second person ran the reproduction again, and ran the test of a read's bounds for 110 seeds. It held.
+**Review.** An independent review ran the reproduction again, and ran the test of a read's bounds for 110 seeds. It held.

@@ -10,4 +10,4 @@
 
 **Cost.** One more pass over each body.
 
-**Review.** A second person saw the test fail without the count, and sent a start, a message, a signal and a completion with 1 MiB of variables in one list, which a real cluster accepted. Only the spelling `Variables`, which the decoder takes too, was wrongly counted, and no longer is.
+**Review.** An independent review saw the test fail without the count, and sent a start, a message, a signal and a completion with 1 MiB of variables in one list, which a real cluster accepted. Only the spelling `Variables`, which the decoder takes too, was wrongly counted, and no longer is.

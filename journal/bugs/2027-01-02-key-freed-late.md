@@ -10,4 +10,4 @@
 
 **Cost.** The message that starts such an instance is acknowledged only when the instance waits or has ended. It stays unknown if the instance loops for ever on a path that could end it.
 
-**Review.** A second person ended such instances through a grandchild, several decisions, the error of a child and a terminate event, with repeats and splits. The next message always started an instance.
+**Review.** An independent review ended such instances through a grandchild, several decisions, the error of a child and a terminate event, with repeats and splits. The next message always started an instance.

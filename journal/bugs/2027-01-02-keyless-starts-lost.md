@@ -14,4 +14,4 @@ with ones that need several entries. It fails without the fix. In the original r
 
 **Cost.** None.
 
-**Review.** A second person read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.
+**Review.** An independent review read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.

@@ -10,4 +10,4 @@
 
 **Cost.** A client that has raised its own limit must also fetch fewer variables for such a result.
 
-**Review.** A second person only read the fix, and found nothing wrong.
+**Review.** An independent review only read the fix, and found nothing wrong.

@@ -16,4 +16,4 @@ While that flow has to wait, it now gets *frugal* batches. Their steps pay for w
 
 **Cost.** That remainder.
 
-**Review.** A second person saw the test fail without the throttle. Spread over 300 processes, the same load made a bystander 14 s late, which is many-heavy-processes.
+**Review.** An independent review saw the test fail without the throttle. Spread over 300 processes, the same load made a bystander 14 s late, which is many-heavy-processes.

@@ -14,7 +14,7 @@ If it is full too, the node reports when it last fetched jobs of a type that it 
 
 **Cost.** A node's metrics have one more series for each job type that it has lately been polled for, which is up to 2,048. While more types than that are in use on one node, a type that has no worker may go unreported. `MillraceJobsOld` still warns of it.
 
-**Review.** A second person found that a node's metrics still came from its shards alone, so `MillraceJobsUnserved` could page beside such a worker. They now include the node's polls of the last 130 s, and `TestAPollIsReportedAlthoughNoShardHasJobsForIt` fails without that.
+**Review.** An independent review found that a node's metrics still came from its shards alone, so `MillraceJobsUnserved` could page beside such a worker. They now include the node's polls of the last 130 s, and `TestAPollIsReportedAlthoughNoShardHasJobsForIt` fails without that.
 A third found that a poll was still forgotten among 256 other workers, and left out of the metrics among 20 other types. A node now keeps the latest poll of each type, and reports each.
 `TestTheLatestPollOfATypeIsRememberedAmongAnyNumberOfWorkers` and `TestAPollIsReportedAmongMoreTypesThanTheMetricsName` fail without that.
 A fourth polled a real node for 5,000 types with names of 256 bytes, which had quotes and line breaks. Its series with a type stopped at 1,089, Prometheus still scraped its 414 kB, and the type that had jobs kept its name.

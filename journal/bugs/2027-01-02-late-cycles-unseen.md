@@ -15,4 +15,4 @@ A late occurrence [has a fixed cost](2027-01-02-unfit-timers-accepted.md), and a
 
 **Cost.** A process's starts are refused while its cycles catch up after an outage, if that takes [over a second](2027-01-02-refusals-after-outage.md).
 
-**Review.** A second person ran both reproductions again. The fast cycle was on time. The costly cycles were 23 s late and were counted. That was before a firing had a fixed cost.
+**Review.** An independent review ran both reproductions again. The fast cycle was on time. The costly cycles were 23 s late and were counted. That was before a firing had a fixed cost.

@@ -10,4 +10,4 @@
 
 **Cost.** A request can no longer list several elements in order to terminate whichever is active, and also activate one. It must name those that are active.
 
-**Review.** A second person moved a token whose result had been acknowledged but postponed, also in a multi-instance activity and with listeners. The target ran once each time.
+**Review.** An independent review moved a token whose result had been acknowledged but postponed, also in a multi-instance activity and with listeners. The target ran once each time.

@@ -13,6 +13,6 @@
 **Still open.** Workers that hold 400,000 jobs of one shard, over about 12,000 types or more, still stop the others (`many-types-use-up-leases`). Leases are kept in the leader's memory, which must be bounded, and none may be ended early.
 It took about 200 types before the last leases were kept back. No rule of sharing can end it, because a model can compute more types than any bound has leases. To keep leases on disk has not been tried.
 
-**Review.** A second person read the fix, saw its test fail without the share of each type, and reran the original reproduction, which held.
+**Review.** An independent review read the fix, saw its test fail without the share of each type, and reran the original reproduction, which held.
 A third filled the table with the shares of many types. `TestTheLeasesOfManyTypesLeaveRoomForOthers` shows that remainder, and is expected to fail.
 A fourth saw the test of the last leases fail without them, and took and ended leases at random over 300 to 12,400 types. The table stayed within its bound, and a new type always had room.

@@ -10,4 +10,4 @@
 
 **Cost.** The call for jobs has new fields. A poll can be answered up to 4 s after its own timeout. If the node dies before it has named a fetch, those leases last as they do when a worker dies. A leader that returns after another no longer knows its earlier leases.
 
-**Review.** A second person found three holes in the simulation and on a leader, and mended them. A frame that the network repeated was served twice, and left up to a fifth of the jobs with nobody (`TestAFetchThatTheNetworkRepeatsIsServedOnce`); a leader that came back still had the leases of a fetch that had been named to its successor (`TestALeaderThatReturnsHasNoLeasesOfFetchesThatWereGivenUp`); and giving a fetch up ended a lease that a worker had renewed. Lost replies during splits and moves held over 30 seeds.
+**Review.** An independent review found three holes in the simulation and on a leader, and mended them. A frame that the network repeated was served twice, and left up to a fifth of the jobs with nobody (`TestAFetchThatTheNetworkRepeatsIsServedOnce`); a leader that came back still had the leases of a fetch that had been named to its successor (`TestALeaderThatReturnsHasNoLeasesOfFetchesThatWereGivenUp`); and giving a fetch up ended a lease that a worker had renewed. Lost replies during splits and moves held over 30 seeds.

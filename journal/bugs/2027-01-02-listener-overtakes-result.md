@@ -12,4 +12,4 @@ the fix. `FuzzAPauseChangesNoOutcomeOfARandomModel` now draws start listeners to
 
 **Cost.** None beyond that of any postponed result.
 
-**Review.** A second person moved a token whose listener's result was postponed, fuzzed random repairs for two minutes, and saw the start listener's test fail without the fix. It held.
+**Review.** An independent review moved a token whose listener's result was postponed, fuzzed random repairs for two minutes, and saw the start listener's test fail without the fix. It held.

@@ -43,4 +43,4 @@ In five such floods of a simulated cluster no client was refused, even before th
 **Cost.** Beside one process's backlog of timers, the starts of all others share a fifth of the leader, where each had a share before. Once starts have had to yield, their limit rises by about 16% a second for as long as any are refused.
 A light process's starts are still accepted while a flood of one message name is refused, as P10 demands.
 
-**Review.** A second person read the fix, saw its tests fail without the yielding, and ran the mixed load three times: with the callers on another core, on the nodes' core, and there beside a busy loop. No message or job result was refused, and sampled timers were at most 1.2 s late. At 7,500 shipments a second on three nodes, no start was refused.
+**Review.** An independent review read the fix, saw its tests fail without the yielding, and ran the mixed load three times: with the callers on another core, on the nodes' core, and there beside a busy loop. No message or job result was refused, and sampled timers were at most 1.2 s late. At 7,500 shipments a second on three nodes, no start was refused.

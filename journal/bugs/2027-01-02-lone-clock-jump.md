@@ -12,4 +12,4 @@
 
 **Cost.** If all of a shard's clocks are rightly stepped ahead, as when a laptop wakes, it takes no writes and fires no timers for up to a minute.
 
-**Review.** A second person ran both reproductions again, and the simulation's test for 30 seeds. A peer that was first read after the jump got round the probation, which is first-reading-confirms-jump.
+**Review.** An independent review ran both reproductions again, and the simulation's test for 30 seeds. A peer that was first read after the jump got round the probation, which is first-reading-confirms-jump.

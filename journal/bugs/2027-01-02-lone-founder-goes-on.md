@@ -14,7 +14,7 @@ An only member whose `--join` or `--expect` names others also hears from them fi
 
 **Cost.** That of `millrace init` and of `--state-dir`.
 
-**Review.** A second person ran the tests of the empty disk with 30 timings, and checked the argument for the older copy, which holds. A third saw the test of the older copy fail without the note, and rebooted a real founder on an early copy. It waited, went on after `millrace recover`, and needed no order at the next reboot.
+**Review.** An independent review ran the tests of the empty disk with 30 timings, and checked the argument for the older copy, which holds. A third saw the test of the older copy fail without the note, and rebooted a real founder on an early copy. It waited, went on after `millrace recover`, and needed no order at the next reboot.
 A fourth found the proof sound. Kills and losses of power at random moments of the growth, with `--state-dir` kept, needed no operator.
 
 **What it acknowledged, 2027-01-09.** The audit of 41c8fb7b asked whether those writes are really lost. They stay in the data folders of the nodes that stop, and [the manual](../../docs/troubleshooting.md#when-a-node-went-on-alone) now says how to save them.

@@ -25,7 +25,7 @@ and so are `TestALongPathBesideAnEndlessLoopKeepsItsVariables` and `TestAPathTha
 **Cost.** Beside an endless loop, a result goes on after 3 s instead of 32 steps, and the results behind it one in 32 steps instead of one in each. That delays a timer's path behind them too.
 Beside a long path without a loop, results and [the timers behind them](2027-01-02-timer-waits-for-decision.md) wait for its end. Snapshots have three more numbers.
 
-**Review.** A second person saw that a change of leader of 3 s was enough to mix the variables of 40 decisions in a row, and added the rule about loops. In 12,000 random models with loops, of which 203 spun beside a postponed result, none starved it.
+**Review.** An independent review saw that a change of leader of 3 s was enough to mix the variables of 40 decisions in a row, and added the rule about loops. In 12,000 random models with loops, of which 203 spun beside a postponed result, none starved it.
 A third ran seven more kinds of endless loop, through gateways, terminate end events, escalations and conditions. Beside each, a timer moved the instance on after 3 s, or 3.4 s behind a signal, and a cancellation ended it at once.
 Beside nested multi-instance activities of nine million items, a timer and a cancellation did the same, but a timer behind a signal was still waiting after 15 s, which is [the recorded cost](2027-01-02-timer-waits-for-decision.md).
 The third also found that [a loop kept messages in the inbox](2027-01-02-loop-starves-inbox.md), which is an older bug.

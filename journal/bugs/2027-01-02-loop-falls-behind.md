@@ -18,4 +18,4 @@ beyond `Retry-After` lets the line expire. Nothing is refused before a loop's se
 
 **Review.** A worker that backed off for longer than `Retry-After` lost its loop's line, and a loop with turns longer than the time to live had its senders refused and took ever older messages. Both are mended
 (`TestALineOutlastsAnyBackOffOfItsLoopsWorker`, `TestALoopWhoseTurnsOutlastTheTimeToLiveHasNoSenderRefused`). `TestMessagesDoNotExpireWhileTheirLoopsWorkerIsRefused` had been weakened, and again allows only one retry.
-A third person read those two mends, compared that test with its first version, in which the retries and the bound are the same, and ran the tests of the package.
+Another independent review read those two mends, compared that test with its first version, in which the retries and the bound are the same, and ran the tests of the package.

@@ -16,4 +16,4 @@ messages alive or have senders refused, a consumer also keeps how far back each 
 **Cost.** A refusal writes the mailbox's row. An instance that leaves messages in line gets a row of stays, whatever its model. A wait that
 is served from its instance's inbox always sends an envelope. More messages can be taken after their own time to live.
 
-**Review.** A second person read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds. A refusal for overload never reaches the mailbox, so it counts as any other slow job does; that was only read.
+**Review.** An independent review read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds. A refusal for overload never reaches the mailbox, so it counts as any other slow job does; that was only read.

@@ -13,8 +13,8 @@ If anything besides that loop may be running, or a result is postponed, the mess
 So does the path of an earlier message that needs more than those 32 steps, which beside a condition that triggers itself are about 250 elements.
 A step of a looping instance with messages in its inbox looks through its waits once.
 
-**Review.** A second person saw the test fail without the fix, and ran seven kinds of endless loop, with and without an interrupting message and a suspension. A copy that was restored before each step took the same steps, with the same work.
-The fix had caused a new bug: it took a message in every step, so a path of eight elements could read the next message's variables. The second person added the backlog.
+**Review.** An independent review saw the test fail without the fix, and ran seven kinds of endless loop, with and without an interrupting message and a suspension. A copy that was restored before each step took the same steps, with the same work.
+The fix had caused a new bug: it took a message in every step, so a path of eight elements could read the next message's variables. The second review added the backlog.
 A third saw its test fail without it, and put loops, multi-instance activities and an interrupting message on the messages' paths, beside four kinds of endless loop and with a restore before each step.
 A short loop on a message's path passed for the endless one, and read the next message's variables after one step. That is mended, and `TestAnOverdueMessageDoesNotTakeAShortLoopForTheEndlessOne` fails without the mend.
 A fourth saw that test fail so, and put a loop, a sequential or a parallel multi-instance activity of 3, 40 or 300 turns on the messages' path, beside seven kinds of endless loop.

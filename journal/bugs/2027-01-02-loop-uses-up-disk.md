@@ -23,11 +23,11 @@ Such a node now passes its leads to replicas with room, and so refuses nothing. 
 
 **Cost.** Such instances get their incident up to 512 MiB earlier, even if they would have ended by themselves. Two records have a new field. Ordinary instances can still use up the margin. One low disk now stops such instances on all the shards of its node, and not only on those that it leads.
 
-**Review.** A second person made the disks low one after another in the simulation, with six seeds, while each node lost power in turn. The replicas' rows stayed equal, starts were accepted, and every loop was stopped. Each went on once there was room
+**Review.** An independent review made the disks low one after another in the simulation, with six seeds, while each node lost power in turn. The replicas' rows stayed equal, starts were accepted, and every loop was stopped. Each went on once there was room
 and its incident was resolved. The incident does not resolve itself. On low disks, a variable of 500 KB, a timer that loops each second for five minutes, and a sequential multi-instance of 1,000 items got no incident.
 One of 3,000 items was accepted and then **did get one**, although it would have ended. That is the cost above, and loses nothing, so the fix stays. The test fails without the fix. This review used no real disks.
 
-A third person attacked the watch on followers' disks in the simulation, saw its tests fail without it, and mended three faults. The five other tests in `followers_disks_test.go` fail without those changes.
+Another independent review attacked the watch on followers' disks in the simulation, saw its tests fail without it, and mended three faults. The five other tests in `followers_disks_test.go` fail without those changes.
 
 - A node that came back with a new disk stopped instances, because its last report counted again before its replica had sent another.
 - A dead disk went on stopping instances if it had been low, and otherwise counted as room for the quorum.

@@ -12,8 +12,8 @@
 
 **Cost.** A new flag, and one small file for each address and data folder that a node has used, which nothing deletes. It is written again when a node joins or a move begins. `up` and the other tools keep theirs in the cluster's folder.
 
-**Review.** A second person saw the test fail without the note, and ran real nodes with no home, with a home that cannot be written or read, and with a damaged note. All served, at most with a warning. Clusters that took turns on the same ports started, and a wiped seed waited while its peers' folders were there. One installation test wrote into the real home, and no longer does.
-A third person checked the proof, which holds as long as a first start on loopback needs no order.
+**Review.** An independent review saw the test fail without the note, and ran real nodes with no home, with a home that cannot be written or read, and with a damaged note. All served, at most with a warning. Clusters that took turns on the same ports started, and a wiped seed waited while its peers' folders were there. One installation test wrote into the real home, and no longer does.
+Another independent review checked the proof, which holds as long as a first start on loopback needs no order.
 
 **What it acknowledged, 2027-01-09.** The audit of 41c8fb7b asked whether those writes are really lost. They stay in the data folders of the nodes that stop, and [the manual](../../docs/troubleshooting.md#when-a-node-went-on-alone) now says how to save them.
 `TestWhatASplitBrainAcknowledgedCanBeBackedUpAndRestored` in `internal/testing/sim` follows those steps, and reads every acknowledged instance from the restored cluster. The engine did not change.

@@ -11,6 +11,6 @@ Until it had ended, or for good if it failed or the shards had split, the folder
 
 **Cost.** After a recovery of the catalog, the number in a folder's name has nineteen digits. Later backups still have higher numbers.
 
-**Review.** A second person saw the test fail at each seed without the fix. By reading, no name changes until the catalog is recovered, and nothing parses the number: verifying and restoring take the name from the catalog's file.
+**Review.** An independent review saw the test fail at each seed without the fix. By reading, no name changes until the catalog is recovered, and nothing parses the number: verifying and restoring take the name from the catalog's file.
 `TestARecoveredClusterCanBeRestoredAndBackedUpAgain` verifies and restores folders with the long names, over two generations. The command line and S3 were not run with such names.
 The name has since got a random part too, because a stamp is used twice if [all disks are set back](2027-01-02-setback-overwrites-backup.md).

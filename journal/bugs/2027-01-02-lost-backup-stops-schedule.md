@@ -11,5 +11,5 @@ If the catalog had not noted that it was whole, the schedule would never begin a
 
 **Cost.** That backup may read as failed although its folder is whole. The reason names the command that tells.
 
-**Review.** A second person saw the test fail at each seed without the fix, and found no fault. By reading, no stamp is of an earlier era until the catalog is recovered, so other clusters are not affected.
+**Review.** An independent review saw the test fail at each seed without the fix, and found no fault. By reading, no stamp is of an earlier era until the catalog is recovered, so other clusters are not affected.
 The test shows that the backup ends. That the schedule then goes on was checked only by reading.

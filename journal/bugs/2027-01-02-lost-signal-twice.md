@@ -10,4 +10,4 @@
 
 **Cost.** One more field in the row of a seen signal. The status of such a repeat does not count the instances of a fan-out that had ended, since that count was among the lost writes.
 
-**Review.** A second person had the same signal lost three times in a row, with and without a repair in between. Each catch took it once, and that script is now `TestTheRepeatOfASignalThatIsLostAgainReachesNoCatchTwice`.
+**Review.** An independent review had the same signal lost three times in a row, with and without a repair in between. Each catch took it once, and that script is now `TestTheRepeatOfASignalThatIsLostAgainReachesNoCatchTwice`.

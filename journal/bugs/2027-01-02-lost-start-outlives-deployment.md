@@ -14,7 +14,7 @@ They used to need an acknowledgement, and now also take the answer that the depl
 
 **Cost.** From a recovery of the catalog until every shard has been in reach once, a deployment is stored, but gets 504 while a shard is down. Changes and commands of the catalog have a new field.
 
-**Review.** A second person saw the test fail at each seed without the fix, and found no fault. By reading, the rule never applies until the catalog is recovered. Deployments are also acknowledged in a cluster that is restored from a recovered one.
+**Review.** An independent review saw the test fail at each seed without the fix, and found no fault. By reading, the rule never applies until the catalog is recovered. Deployments are also acknowledged in a cluster that is restored from a recovered one.
 
 They also checked the two changed tests, which still catch what they were written for. `TestARecoveredCatalogUsesNoKeyAgainWithAReplicaThatMissedTheOrder` fails in all 18 cases with a key that is used again, both if no keys are skipped and if a term begins without the news of the loss.
 `TestANodeWithAChangeThatTheCatalogHasReplacedStops` fails in all 12 cases because the node goes on, both if it ignores the catalog's answer and if gossip does not compare histories.

@@ -19,6 +19,6 @@ and then no shard outlives the failure of one node. The contract's faults leave 
 
 **Cost.** Each group's part of a batch of the log grows by 8 bytes, and each Raft message by one byte, or a heartbeat by a few. No fsync and no message is added. The log's format changes. A `--mark-dir` that outlives reboots gains two small files at each.
 
-**Review.** A second person checked the proof. It holds only for a snapshot that is no older than C's last news of B, and the fix above now takes the evidence against older ones. The rest leans on P8's 10 s for a restarted process,
+**Review.** An independent review checked the proof. It holds only for a snapshot that is no older than C's last news of B, and the fix above now takes the evidence against older ones. The rest leans on P8's 10 s for a restarted process,
 and the contract ranks that below safety. But making every restart wait would not end the loss either, since a snapshot with memory resumes a running process, which cannot tell that from a pause. Only waiting for all three replicas at every election would, and no shard would then outlive one failure.
 Another reviewer saw the boot id's test fail without it, and checked that the note of an earlier membership keeps its name across boots. No real machine was rebooted.

@@ -10,4 +10,4 @@
 
 **Cost.** With 5,000 queues on a shard, a timer is noticed up to 19 ms later. Each process still takes a command of its own.
 
-**Review.** A second person checked that a scan skips only ranges that are known to have no visible row, and that `TestStoreAgreesWithAMap` fails for a skip that goes one row too far or to the table's end. The reproduction held.
+**Review.** An independent review checked that a scan skips only ranges that are known to have no visible row, and that `TestStoreAgreesWithAMap` fails for a skip that goes one row too far or to the table's end. The reproduction held.

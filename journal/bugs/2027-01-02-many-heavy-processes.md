@@ -15,7 +15,7 @@ A mend needs a step that can stop before a large write. Making light flows wait 
 
 **Cost.** Beside many heavy processes, a light one that has had no timer for a minute takes the step after its timer only once the disk has caught up. When many idle processes are due, the last begins a few commits later. The `Work` command has a new field.
 
-**Review.** A second person read the fix, checked that a batch without steps leaves no state that a later command reads, and saw two of its tests fail without the trial. The reproduction was not run again.
+**Review.** An independent review read the fix, checked that a batch without steps leaves no state that a later command reads, and saw two of its tests fail without the trial. The reproduction was not run again.
 
 **A second attempt, 2027-01-09 (`f2783018`, undone).** While the disk was behind, the leader forgot which processes had been light. The 200 processes that turn heavy together then stayed under 32 MiB.
 But a light process beside them had not taken the step after its timer 5 s later, which `TestALightProcessGoesOnBesideManyThatTurnHeavy` now guards. A meter cannot tell the two apart before their steps have run.

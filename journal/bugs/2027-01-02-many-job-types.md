@@ -10,4 +10,4 @@
 
 **Cost.** On such a shard, the first job of a type reaches its worker about 0.1 s later, and the report of queues covers only the types that are offered.
 
-**Review.** A second person let a worker wait for a type that was left out through pauses of over a minute, deaths of leaders and splits, and it always got its jobs. A node whose shards offered 65,536 types in all still heard of no new worker, so offered types no longer count towards that bound (`TestANodeHearsOfWorkersHoweverManyTypesItsShardsOffer`).
+**Review.** An independent review let a worker wait for a type that was left out through pauses of over a minute, deaths of leaders and splits, and it always got its jobs. A node whose shards offered 65,536 types in all still heard of no new worker, so offered types no longer count towards that bound (`TestANodeHearsOfWorkersHoweverManyTypesItsShardsOffer`).

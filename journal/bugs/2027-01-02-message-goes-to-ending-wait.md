@@ -66,7 +66,7 @@ It checked the order and the counts of the backlog after every step, and the rep
 Nothing panicked, and no replay differed. It found no fault in this fix, and [an older one](2027-01-02-inbox-look-fills-step.md) beside it.
 A few messages never wrote their variables. In those that were read, the message's event held them until a listener or a termination was done, which does not depend on a pause.
 A result that has output mappings, or that is partly for an inner scope, is written when its element is left. These events were terminated before that, and the journal keeps their variables.
-Another person found `TestAnOpenWaitTakesNoMessageIfAPostponedResultWillEndIt` stricter than before. Its old case must now pass, in each kind of pause, and its history is checked.
+Another independent review found `TestAnOpenWaitTakesNoMessageIfAPostponedResultWillEndIt` stricter than before. Its old case must now pass, in each kind of pause, and its history is checked.
 
 A fourth review read the holding back of timers and signals, and saw the tests fail without each part of it. It found one fault, which is mended. A wait that had declined a published message gave the time of its real closing as its departure.
 That began the message's time to live again, so one that had expired an hour earlier was taken after the resumption. The shard now keeps the time of the first decline (`TestAWaitThatIsKeptForAReturningMessageRevivesNoExpiredOne`).

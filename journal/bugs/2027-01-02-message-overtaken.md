@@ -10,4 +10,4 @@
 
 **Cost.** Both requests take three commits instead of one, and are unknown while the other shard is down. The figures are with [the rule for acknowledgements](../2027-01-02-acknowledgements.md).
 
-**Review.** A second person reran both reproductions, and added loops, suspensions, migrations, modifications, small budgets and splits to the randomized test. That found one neighbour, [the child of an interrupted call](2027-01-02-cancelled-child-takes-message.md).
+**Review.** An independent review reran both reproductions, and added loops, suspensions, migrations, modifications, small budgets and splits to the randomized test. That found one neighbour, [the child of an interrupted call](2027-01-02-cancelled-child-takes-message.md).

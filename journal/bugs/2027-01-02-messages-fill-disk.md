@@ -10,4 +10,4 @@
 
 **Cost.** On a nearly full disk, a message that comes before its wait has opened is refused once that allowance is used up, and has to be sent again. The first fix had no allowance, and the simulation showed that it broke P7. A large job result is refused once half of the reserve is gone.
 
-**Review.** A second person ran the reproduction again, which held. Signals of 30 KB still filled the disks for good, which is small-writes-fill-disk.
+**Review.** An independent review ran the reproduction again, which held. Signals of 30 KB still filled the disks for good, which is small-writes-fill-disk.

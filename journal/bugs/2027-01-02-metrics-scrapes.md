@@ -10,4 +10,4 @@
 
 **Cost.** A scrape straight after another waits for up to 200 ms. Only the text format is served.
 
-**Review.** A second person read the fix and ran the reproduction again, which held. A third ran it against `/readyz`, where it held too. That sharing has no test.
+**Review.** An independent review read the fix and ran the reproduction again, which held. A third ran it against `/readyz`, where it held too. That sharing has no test.

@@ -10,5 +10,5 @@
 
 **Cost.** The index has a new format. A search for open jobs reads every active migrated instance that its other conditions allow, and the index cannot count migrated instances' user tasks by state.
 
-**Review.** A second person read the fix, saw both tests fail without the trait, and reran the original reproduction, which held.
+**Review.** An independent review read the fix, saw both tests fail without the trait, and reran the original reproduction, which held.
 A third migrated real instances away from six kinds of listener, suspended them and restarted the nodes. The index always agreed with a look-up by key.

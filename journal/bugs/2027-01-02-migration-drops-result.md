@@ -10,5 +10,5 @@
 
 **Cost.** A new destination in the journal, a new field in snapshots, and one more pass over the names of a result that has output mappings.
 
-**Review.** A second person read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.
+**Review.** An independent review read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.
 A third found two neighbours, which are mended. The results of an ad-hoc subprocess's worker were still dropped when a migration removed its output mappings, and a call that keeps its child's variables back propagated them all. `internal/process/repair_test.go` has a test for each.

@@ -12,4 +12,4 @@ Charging for every model in every entry was rejected, because a large model that
 
 **Cost.** The rows of a model and the catalog's record of a process have new formats. An entry reads one more row for each model that it uses. A replica with an empty cache may spend about a second in one entry on models that were paid for earlier. The history of an instance that has been migrated through more than about 20 MB of models is left out of searches, and reported as partial.
 
-**Review.** A second person compared every field of a process with what its excerpt gives, also for files with CDATA, prefixes, a DOCTYPE and shared messages, and under the fuzzer, and found no difference. The six reproductions held, the limit on a job activation has got a test, and that and the test of the refusal fail without their fixes. Twenty models near the limit still get a bystander's starts refused, which is models-outgrow-cache.
+**Review.** An independent review compared every field of a process with what its excerpt gives, also for files with CDATA, prefixes, a DOCTYPE and shared messages, and under the fuzzer, and found no difference. The six reproductions held, the limit on a job activation has got a test, and that and the test of the refusal fail without their fixes. Twenty models near the limit still get a bystander's starts refused, which is models-outgrow-cache.

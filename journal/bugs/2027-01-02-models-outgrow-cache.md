@@ -15,7 +15,7 @@ With twenty such processes on real nodes, none of the other process's starts is 
 
 **Cost.** One more commit for each such parse. On a shard that has a costly model, and has paid for a second of parsing, a delivery reads its instance's row twice. A replica that replays an entry can spend one more second on models. Two records have new fields.
 
-**Review.** A second person found that the fix could stop paused instances for good. A batch stopped at each of its versions, even one with no timer due, so with more costly versions than stay paid for it never reached the pauses. It now stops only before work that is due (`TestPausedInstancesOfManyCostlyVersionsGoOn`).
+**Review.** An independent review found that the fix could stop paused instances for good. A batch stopped at each of its versions, even one with no timer due, so with more costly versions than stay paid for it never reached the pauses. It now stops only before work that is due (`TestPausedInstancesOfManyCostlyVersionsGoOn`).
 A third ran 24 costly versions in the simulation, with timers, long paths and restarts. Paused instances still stood for minutes where the timers of other versions never caught up. A flow's count of batches began anew after
 each parse, so their turn did not come, and one turn would only have found their model unparsed. They now go first in two of every eight batches that bring a model (`TestPausedInstancesGoOnBesideTheTimersOfManyCostlyVersions`). They are slow, but move.
 A fourth put the paused instances into three versions, the oldest, a middle one and the newest, beside 16 ticking ones, and rebooted a node while they ran. All three had completed at the first look, 30 s after the reboot. That test fails without the turn.

@@ -10,5 +10,5 @@
 
 **Cost.** A process with event subprocesses cannot be moved back once its end listeners have begun.
 
-**Review.** A second person read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.
+**Review.** An independent review read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.
 A third moved a token out of an interrupting event subprocess, and the scope never listened again. Nor did a process that was moved back from its end listeners and then migrated to a model with an event subprocess. Both are mended by the new event `SCOPE_REOPENED`, with tests in `internal/process/repair_test.go`.

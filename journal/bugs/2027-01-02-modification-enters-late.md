@@ -10,5 +10,5 @@
 
 **Cost.** None.
 
-**Review.** A second person read the fix, and saw its test fail with the heart of the fix removed.
+**Review.** An independent review read the fix, and saw its test fail with the heart of the fix removed.
 A third ran 8,500 further seeds of `FuzzRandomRepairs`, and none of them failed.

@@ -10,5 +10,5 @@
 
 **Cost.** A new kind of event in the stored journal.
 
-**Review.** A second person read the fix, and saw its test fail with the heart of the fix removed.
+**Review.** An independent review read the fix, and saw its test fail with the heart of the fix removed.
 A third moved the timers of two items at once, 48 times. Each move showed its request's id on exactly one event.

@@ -10,5 +10,5 @@
 
 **Cost.** A new event.
 
-**Review.** A second person read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.
+**Review.** An independent review read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.
 A third ran 8,500 further seeds of `FuzzRandomRepairs`, which terminates items under small limits and looks for skipped ones. It found none.

@@ -10,4 +10,4 @@
 
 **Cost.** The first burst of a flow that has been idle for a minute gets two fewer commands into its first commit.
 
-**Review.** A second person read the fix, saw its test fail without it, and ran the simulation test with one more seed, which passed.
+**Review.** An independent review read the fix, saw its test fail without it, and ran the simulation test with one more seed, which passed.

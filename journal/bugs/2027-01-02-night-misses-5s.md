@@ -19,8 +19,8 @@ fails without the factor. `TestAStormOfTimersIsOnTimeOnNodesThatAreColdByThen` i
 
 **Cost.** Storms above the limit are refused, even if no machine would have been lost. The lower limit goes by the budget, so it also applies where the page cache holds the larger stores. A node with large stores also refuses starts that steadily set more than about 9,000 distant timers a second for each core.
 
-**Review.** A second person ran the nights, found the 48-core share accepted and late, and added the factor. The first test was once an expected failure in which all 1,500 starts were accepted.
+**Review.** An independent review ran the nights, found the 48-core share accepted and late, and added the factor. The first test was once an expected failure in which all 1,500 starts were accepted.
 It has the same nodes, starts and bound, and now allows the refusal that the contract allows. The expected failure still requires that all 1,500 are accepted.
-A third person attacked the factor on three one-core nodes. Of the 125,000 timers of the 48-core share, 68,204 were accepted. Further starts for that time got 503 with the reason within about 10 ms. Starts for another time and of another process were all accepted,
+Another independent review attacked the factor on three one-core nodes. Of the 125,000 timers of the 48-core share, 68,204 were accepted. Further starts for that time got 503 with the reason within about 10 ms. Starts for another time and of another process were all accepted,
 and so were 6,000 shipments a second, whose timers were 0.1 s late. That night was not run to its end. With stores that fit, 150,000 timers for each node were accepted and 1.3 s late.
 `TestAColdNodeAcceptsASteadyLoadOfDistantTimers` offers 5,000 a second, and none is refused.

@@ -11,4 +11,4 @@ neither to a new instance of a process that the later one had started, nor to an
 
 **Cost.** A small row lives longer in a mailbox that has several messages. A mailbox's row and that row's key each grow by about ten bytes.
 
-**Review.** A second person let two later messages be deleted, one after the other, and then split and restarted the shards. A new instance still got the older messages, and no row was left behind.
+**Review.** An independent review let two later messages be deleted, one after the other, and then split and restarted the shards. A new instance still got the older messages, and no row was left behind.

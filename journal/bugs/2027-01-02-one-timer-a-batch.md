@@ -10,4 +10,4 @@
 
 **Cost.** A full batch makes eight scans in place of one.
 
-**Review.** A second person read the fix and ran the reproduction again, which held.
+**Review.** An independent review read the fix and ran the reproduction again, which held.

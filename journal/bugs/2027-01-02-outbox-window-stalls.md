@@ -10,6 +10,6 @@
 
 **Cost.** An offer of over 512 KiB whose instance is not at rest at once is sent a second time, half a second later.
 
-**Review.** A second person reran the reproduction, and read which envelopes may wait at a barrier. It held.
+**Review.** An independent review reran the reproduction, and read which envelopes may wait at a barrier. It held.
 On 2027-01-08 it got 3 to 18 answers of 504 in four runs of ten on busy cores, two with each of two builds. Every message was acknowledged within 7 s, and in the runs that were traced the 504s came after 2 to 5 s, before any deadline.
 So that was not this stall, but the cost of [ending held requests early on a full node](2027-01-08-held-requests-crowd-out-starts.md), which nodes no longer do.

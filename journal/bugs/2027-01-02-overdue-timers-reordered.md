@@ -10,4 +10,4 @@
 
 **Cost.** One more row for each overdue timer, and a new field in the shard's meta row. While any are queued, a firing looks into its instance's annex if the instance has other timers. A deadline waits until the occurrences before it have fired.
 
-**Review.** A second person read the fix for ways to leave a row of the annex behind, by suspension, a move or a cycle, and found none. The three reproductions held, and the test failed when the annex was ignored.
+**Review.** An independent review read the fix for ways to leave a row of the annex behind, by suspension, a move or a cycle, and found none. The three reproductions held, and the test failed when the annex was ignored.

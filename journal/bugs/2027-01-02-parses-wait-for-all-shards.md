@@ -10,4 +10,4 @@
 
 **Cost.** As many models as the node has cores can be in the middle of a parse, each with its memory.
 
-**Review.** A second person read the fix and ran its tests. No new fault was tried.
+**Review.** An independent review read the fix and ran its tests. No new fault was tried.

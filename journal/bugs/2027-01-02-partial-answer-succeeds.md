@@ -12,4 +12,4 @@
 
 **Cost.** One more member in a reply. `index list --json` has the form of the other lists.
 
-**Review.** A second person ran 13 commands that read against real nodes, with two of three killed. Each of them failed and said what it lacked.
+**Review.** An independent review ran 13 commands that read against real nodes, with two of three killed. Each of them failed and said what it lacked.

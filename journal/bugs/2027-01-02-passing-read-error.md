@@ -12,4 +12,4 @@ The reproduction now serves all its instances again.
 
 **Cost.** A shard without another copy is back up to 15 s after the errors end, plus the time to read its store. A node whose log fails a read still exits, and has to be restarted. If all nodes of a cluster start on unreadable logs, the shards wait until an operator moves those back.
 
-**Review.** A second person read the fix, reran the reproduction, ran the test with 30 timings, and saw it fail without the salvage. Nothing broke. A third person let errors come and go on changing sets of a store's files, on one node and on all three, and killed the nodes in the middle of their writes. In 20 runs, every shard came back whole and unaided.
+**Review.** An independent review read the fix, reran the reproduction, ran the test with 30 timings, and saw it fail without the salvage. Nothing broke. Another independent review let errors come and go on changing sets of a store's files, on one node and on all three, and killed the nodes in the middle of their writes. In 20 runs, every shard came back whole and unaided.

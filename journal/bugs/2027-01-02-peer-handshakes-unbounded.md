@@ -12,4 +12,4 @@
 
 **Review.** It found a way around the turns. A handshake gave its turn back to write, and took one again only when it read. A stranger who sent two greetings at once was asked for the second, which TLS had already read, and so had the costly key exchange and the signature done without a turn. A write now takes its turn again, and `TestASecondGreetingThatCameWithTheFirstNeedsATurnToo` fails without that.
 A silent or slow stranger holds no turn while it waits. Twelve nodes with one thread each, restarted at once, were ready in 1.0 s, and in 1.1 s beside 100 silent and 100 slow strangers for each. A chain of 24 KiB connects. Two of the tests needed a first handshake to end within 2 s, and now repeat their frame as Raft would.
-A third person saw the test of the second greeting fail without that mend, and [attacked real nodes](2027-01-02-flood-keeps-node-out.md). They found no fault.
+Another independent review saw the test of the second greeting fail without that mend, and [attacked real nodes](2027-01-02-flood-keeps-node-out.md). They found no fault.

@@ -10,4 +10,4 @@
 
 **Cost.** A map entry and about ten uncontended locks for each call.
 
-**Review.** A second person saw the test fail without the refund, and the reproduction holds. Comparing the charges with the heap showed the opposite fault, which is mended as [grpc-buffers-undercharged](2027-01-02-grpc-buffers-undercharged.md).
+**Review.** An independent review saw the test fail without the refund, and the reproduction holds. Comparing the charges with the heap showed the opposite fault, which is mended as [grpc-buffers-undercharged](2027-01-02-grpc-buffers-undercharged.md).

@@ -10,4 +10,4 @@
 
 **Cost.** During such a flood, a worker that is between two polls may have to wait for the next hint of jobs.
 
-**Review.** A second person read the fix, and saw the test fail without it.
+**Review.** An independent review read the fix, and saw the test fail without it.

@@ -10,4 +10,4 @@
 
 **Cost.** A search of several steps reads the commit order, keeps an entry for each instance that changes meanwhile, and replays those of them that it passes.
 
-**Review.** A second person cancelled instances in the middle of searches, which then left out what had matched at their position. That is mended as described, and `TestWhatMatchedAtThePositionIsFoundAlthoughItStopsMatching` fails without it.
+**Review.** An independent review cancelled instances in the middle of searches, which then left out what had matched at their position. That is mended as described, and `TestWhatMatchedAtThePositionIsFoundAlthoughItStopsMatching` fails without it.

@@ -10,4 +10,4 @@
 
 **Cost.** The alert also fires if every `TIMER_FIRED` is on time, but the steps after them are over 5 s behind.
 
-**Review.** A second person read the fix, checked that the gauge feeds no decision of the engine, and ran its tests.
+**Review.** An independent review read the fix, checked that the gauge feeds no decision of the engine, and ran its tests.

@@ -11,4 +11,4 @@ With one shard, starts for other due times were refused as crowded as soon as th
 
 **Cost.** Under such a flood, a few starts for a crowded time can pass without a preview. They then hold their process's starts, as the timers of running instances do.
 
-**Review.** A second person read the fix, checked that only the control loop uses the budget, and ran its tests. No new fault was tried.
+**Review.** An independent review read the fix, checked that only the control loop uses the budget, and ran its tests. No new fault was tried.

@@ -12,6 +12,6 @@ through the seal, which rested on the consent that X had given before it lost it
 
 **Cost.** None.
 
-**Review.** A second person found by reading that X's last report from before the wipe could arrive late, at this leader or at the next, and be taken for a later one. A report of readiness now counts only if it answers a request
+**Review.** An independent review found by reading that X's last report from before the wipe could arrive late, at this leader or at the next, and be taken for a later one. A report of readiness now counts only if it answers a request
 that the leader has sent since its election and since any node last stalled. Two scripts in `internal/raft/handoff/testdata/coordinator` seal without that rule, which can put a seal off by one round trip. The loss itself was not reproduced.
-A third person wiped a newcomer twice at random moments of moves over links of 30 and 100 ms. Every move ended, and no start was lost.
+Another independent review wiped a newcomer twice at random moments of moves over links of 30 and 100 ms. Every move ended, and no start was lost.

@@ -10,5 +10,5 @@
 
 **Cost.** None.
 
-**Review.** A second person ran the reproduction again, which holds, and found [five more commands](2027-01-02-partial-answer-succeeds.md) of the same kind.
+**Review.** An independent review ran the reproduction again, which holds, and found [five more commands](2027-01-02-partial-answer-succeeds.md) of the same kind.
 A third ran it against real nodes with two of three killed, and it failed as it should.

@@ -11,4 +11,4 @@ Each replica keeps the rows until they are written. Followers' reads give way in
 
 **Cost.** Kept rows take up to a sixteenth of the memory budget. A leader scans up to 16,000 keys of timers a second in order to count them. One that is elected just before a large storm has read less of it by then.
 
-**Review.** A second person checked that every kind of write drops a kept row, including write sets and the purge after a split, and that the tests fail without the pace or without that. In two runs of the night that showed the bug, the p99 was at most 135 ms in each of the 13 seconds from 14 s before the storm.
+**Review.** An independent review checked that every kind of write drops a kept row, including write sets and the purge after a split, and that the tests fail without the pace or without that. In two runs of the night that showed the bug, the p99 was at most 135 ms in each of the 13 seconds from 14 s before the storm.

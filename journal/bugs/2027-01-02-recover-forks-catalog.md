@@ -10,4 +10,4 @@
 
 **Cost.** One more entry in each term of the catalog, 18 bytes in each change and 10 in each message of gossip. A node that `recover` has given up and that returns with a change that no other had must be wiped. The request ids of the changes that are logged again are forgotten.
 
-**Review.** A second person reran the reproduction, and saw the test fail when lost changes were not logged again. A recovery out of reach of several nodes [could cost their shards](2027-01-02-recover-strands-absent-nodes.md), which is mended too.
+**Review.** An independent review reran the reproduction, and saw the test fail when lost changes were not logged again. A recovery out of reach of several nodes [could cost their shards](2027-01-02-recover-strands-absent-nodes.md), which is mended too.

@@ -18,8 +18,8 @@ which may have stored more since it answered (`AbsentPeers` in `internal/raft/re
 
 **Cost.** An order that is given while such a node is briefly down is refused, and must be repeated once it is back.
 
-**Review.** A second person wiped, rebooted or restarted one or two nodes in 140 simulated runs, and killed the third 0 to 4 s after their return. Without the fix, 36 runs stayed down whatever was ordered.
+**Review.** An independent review wiped, rebooted or restarted one or two nodes in 140 simulated runs, and killed the third 0 to 4 s after their return. Without the fix, 36 runs stayed down whatever was ordered.
 With its first part, 18 of them still did, which led to the second. Now all 36 go on once `--gone` names the node. The 15 that needed an order without that flag, and the 87 that needed none, are as before. In two, neither node knew the cluster any longer.
 On three real nodes, the command without `--gone` is refused until its time is up, and with it a deployment and a start were acknowledged 2 s later. Each test fails without its part of the fix.
 The rewritten test is as strict as the one that was expected to fail: it asserts the same readiness, at more seeds, and a start too. It only drops the check that a restart helps.
-A third person saw the simulation's test of the second part fail without it, and found no fault. They also killed the last replica with a log after a shard's order: the next order was refused, and obeyed once `--gone` named that node. They did not run the test with real nodes.
+Another independent review saw the simulation's test of the second part fail without it, and found no fault. They also killed the last replica with a log after a shard's order: the next order was refused, and obeyed once `--gone` named that node. They did not run the test with real nodes.

@@ -23,5 +23,5 @@ Three real nodes recovered their catalog, and then took message and timer starts
 In those runs no shard was ahead of the catalog; only the simulation has shown that case.
 The review found four bugs nearby, which are fixed: a [lost start event outlived a deployment](2027-01-02-lost-start-outlives-deployment.md), a backup [shared a lost one's folder](2027-01-02-lost-backup-shares-folder.md),
 a lost backup [stopped the schedule](2027-01-02-lost-backup-stops-schedule.md), and `recover` [overwrote the latest backup](2027-01-02-recover-overwrites-backup.md).
-An era also left a row of empty process settings on every shard, which is no longer kept. A second person found no flaw in that, and added the test that it lacked:
+An era also left a row of empty process settings on every shard, which is no longer kept. An independent review found no flaw in that, and added the test that it lacked:
 `TestEmptyProcessSettingsKeepTheirVersionAndLeaveNoRow` in `internal/shard` fails without it, and shows that the version survives a restart.

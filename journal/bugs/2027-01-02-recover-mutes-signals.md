@@ -10,4 +10,4 @@
 
 **Cost.** After a loss, every shard reads all its instances once, in sweeps. Until all shards have registered again, a signal is unknown while any shard is down. A shard [waits for the catalog](2027-01-02-recover-without-catalog.md) before it goes on. New fields in the catalog, the commands and the rows.
 
-**Review.** A second person reran the reproduction, and saw the test fail without the repair. Signals still missed waits if the catalog was down, and [a call could take a forgotten child's result](2027-01-02-call-takes-forgotten-child.md). Both are mended.
+**Review.** An independent review reran the reproduction, and saw the test fail without the repair. Signals still missed waits if the catalog was down, and [a call could take a forgotten child's result](2027-01-02-call-takes-forgotten-child.md). Both are mended.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Review.** A second person read the fix, reran the reproduction, and ran the test with 30 timings. Nothing broke. A third person saw the reproduction fail again after a change of timing: the command took a replica whose order was waiting for the catalog to be done, and ended before that replica needed its second order. It now follows such orders to their end, and `TestOneRecoverRevivesShardsThatHaveMovedAndLostEveryCopy` in `e2e/crash_test.go` covers that. Signals and messages reach their waits on a shard that has begun again.
+**Review.** An independent review read the fix, reran the reproduction, and ran the test with 30 timings. Nothing broke. Another independent review saw the reproduction fail again after a change of timing: the command took a replica whose order was waiting for the catalog to be done, and ended before that replica needed its second order. It now follows such orders to their end, and `TestOneRecoverRevivesShardsThatHaveMovedAndLostEveryCopy` in `e2e/crash_test.go` covers that. Signals and messages reach their waits on a shard that has begun again.

@@ -14,7 +14,7 @@ The first attempt left a gap, because the replica that comes to lead may be on a
 **Cost.** A recovered shard goes on one exchange of gossip later, and not while a peer with a log cannot save the catalog. Its leader logs an error about the part that it does not write.
 A backup that the catalog had not noted as whole reads as failed after such a loss, and only `millrace backup verify` tells whether it is.
 
-**Review.** A second person saw the three tests fail without the check in `createPart`, and the last one without the wait for the peers. They mended two faults.
+**Review.** An independent review saw the three tests fail without the check in `createPart`, and the last one without the wait for the peers. They mended two faults.
 
 - A second guard never replaced a file on a disk, and so [could report a backup that it had not written](2027-01-02-setback-overwrites-backup.md). It was removed together with its test, and the three tests pass without it. Both came back once each backup had a folder of its own.
 - `millrace backup` advised deleting the folder of any failed backup, although that may now be whole and hold the lost writes. It now advises verifying it first. `TestAFailedBackupIsToBeVerifiedBeforeItIsDeleted` in `cmd/millrace` fails with the old wording.

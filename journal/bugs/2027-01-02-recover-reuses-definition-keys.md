@@ -15,7 +15,7 @@ A node that the order gives up may not have the file. It has to be wiped, and th
 
 **Cost.** New fields in gossip and in the catalog, and a new file. The order takes one more round of 200 ms. It is refused, and must be repeated, while a node that answers cannot sync the file within 2 s. If a second loss takes the skip too, the two ranges are [apart only by chance](2027-01-02-two-restores-share-keys.md).
 
-**Review.** A second person saw the test fail without the fix. With 24 timings, they restarted each pair of the three nodes between 0 and 600 ms after the order. No key was used again. That was before the news was kept on disk.
+**Review.** An independent review saw the test fail without the fix. With 24 timings, they restarted each pair of the three nodes between 0 and 600 ms after the order. No key was used again. That was before the news was kept on disk.
 Another reviewer saw 8 of the test's 28 cases fail if the file is not read. In 60 simulated runs, all nodes restarted twice, or lost power during the order, or restarted while one was wiped, or the whole loss happened twice. No key was used again.
 
 A further review looked for harm. With the whole change undone, every case of the slow disk fails too. The tests of `millrace recover` with real processes pass with the change.

@@ -10,4 +10,4 @@
 
 **Cost.** While any node outside the catalog's group is down, recovering the catalog needs `--gone`, a new flag and query parameter. The order takes a round of messages to all nodes, and up to 2 s.
 
-**Review.** A second person read the fix, saw the test fail without the demand that absent nodes be named, and restarted each pair of three nodes during the order. The catalog went on each time.
+**Review.** An independent review read the fix, saw the test fail without the demand that absent nodes be named, and restarted each pair of three nodes during the order. The catalog went on each time.

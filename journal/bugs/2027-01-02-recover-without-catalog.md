@@ -10,4 +10,4 @@
 
 **Cost.** `recover` cannot revive a shard while the catalog has no leader. A node that is restarted in that time needs the order again.
 
-**Review.** A second person restarted each node of the cell in turn between the order and the catalog's return. In 48 simulated runs no key was used again, and every signal and message reached its wait. The fix's test passed at 40 seeds, and failed with the fix disabled. A later review found [deferred-order-gives-up-more](2027-01-02-deferred-order-gives-up-more.md).
+**Review.** An independent review restarted each node of the cell in turn between the order and the catalog's return. In 48 simulated runs no key was used again, and every signal and message reached its wait. The fix's test passed at 40 seeds, and failed with the fix disabled. A later review found [deferred-order-gives-up-more](2027-01-02-deferred-order-gives-up-more.md).

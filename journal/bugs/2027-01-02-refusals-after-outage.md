@@ -11,7 +11,7 @@
 
 **Cost.** A process with a real backlog gets one more second of starts after an outage. On a shard whose commits are always over 2 s apart, only its queues refuse starts.
 
-**Review.** The first fix went by the leader's term alone. A second person found that a frozen leader keeps its term, and that cycles were left out, and mended both. In three freezes of 10 s on real nodes,
+**Review.** The first fix went by the leader's term alone. An independent review found that a frozen leader keeps its term, and that cycles were left out, and mended both. In three freezes of 10 s on real nodes,
 765 attempts had been refused for late timers, and now none was. Ten were refused as too much work, out of the burst that had waited through a freeze.
 A third found the same gap, and then attacked that mend in the simulation, with six seeds each: all nodes killed, all links cut, freezes of 3 to 60 s, and two freezes in a row. No start was refused.
 A fourth tried pairs of freezes of 1.9 to 10 s, of two nodes and of all three, and no start was refused. A real overload still is: in a flood of costly timers on three real nodes, 54,677 attempts were refused, each within 0.55 s,

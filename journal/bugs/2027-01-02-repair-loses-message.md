@@ -14,4 +14,4 @@ and unknown to its mailbox. All six cases fail without the fix. The original rep
 **Cost.** A message that an instance leaves in line reads `BUFFERED` for one more time to live, even if that instance never comes back.
 Subscription updates have new fields.
 
-**Review.** A second person read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.
+**Review.** An independent review read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.

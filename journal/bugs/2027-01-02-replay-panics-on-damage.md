@@ -10,5 +10,5 @@
 
 **Cost.** None.
 
-**Review.** A second person saw that input panic without the fix, and checked by reading that each of the four callers of `startedBy` either refuses the event or treats it as an ordinary one.
+**Review.** An independent review saw that input panic without the fix, and checked by reading that each of the four callers of `startedBy` either refuses the event or treats it as an ordinary one.
 `FuzzReplay` held for a minute, or 58,000 inputs. Nor did anything panic when each of the first 80 bytes of 16 journals was given every value in turn.

@@ -10,4 +10,4 @@
 
 **Cost.** The note can also appear when the earlier work was a request's, as it could already in a step that ends a pause.
 
-**Review.** A second person had sent messages, job results, suspensions and further timers run the rest of the path, with and without restarts and a conditional event. The note appeared in all 32 cases.
+**Review.** An independent review had sent messages, job results, suspensions and further timers run the rest of the path, with and without restarts and a conditional event. The note appeared in all 32 cases.

@@ -10,4 +10,4 @@
 
 **Cost.** A node that takes over 5 s to open its replicas refuses calls after that, so that their clients go elsewhere.
 
-**Review.** A second person read the fix, and saw the test fail without it. The wait blocks only the goroutine of the client that asks. A third person restarted real nodes 24 times, by signal, by kill and without the log's mark, while seven kinds of request were sent to the node concerned. All 10,000 answers were 200.
+**Review.** An independent review read the fix, and saw the test fail without it. The wait blocks only the goroutine of the client that asks. Another independent review restarted real nodes 24 times, by signal, by kill and without the log's mark, while seven kinds of request were sent to the node concerned. All 10,000 answers were 200.

@@ -10,5 +10,5 @@
 
 **Cost.** None beyond that of the other fix.
 
-**Review.** A second person read the fix, saw its test fail without it, and reran the original reproduction, which held.
+**Review.** An independent review read the fix, saw its test fail without it, and reran the original reproduction, which held.
 A third restored a cluster four times in a row, with and without starts in between, and found every instance, job and element in both orders.

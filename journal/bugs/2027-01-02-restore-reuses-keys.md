@@ -10,4 +10,4 @@
 
 **Cost.** A definition is found by a binary search. Keys last for about 170 restores in a row at the least, in place of 256.
 
-**Review.** A second person read the fix, reran both reproductions, and ran the test with 30 timings. Two restores of one backup know nothing of each other, so [chance is all](2027-01-02-two-restores-share-keys.md) that can keep their keys apart.
+**Review.** An independent review read the fix, reran both reproductions, and ran the test with 30 timings. Two restores of one backup know nothing of each other, so [chance is all](2027-01-02-two-restores-share-keys.md) that can keep their keys apart.

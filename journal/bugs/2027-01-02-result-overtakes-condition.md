@@ -34,7 +34,7 @@ and `TestASecondTaskListenerDoesNotOvertakeTheVariablesOfItsType`. `TestAResultD
 A preview costs a copy of the instance and up to ten steps. If an operator then changes the instance so that the task stays, the refused job is handed out again.
 A call activity can be terminated after its `CHILD_COMPLETED`.
 
-**Review.** A second person added the step before a result, because late timers and signals now leave instances paused for a moment. `TestAResultDoesNotOvertakeAConditionThatTheNextStepMakesTrue` in `internal/shard/interruption_test.go` fails without it.
+**Review.** An independent review added the step before a result, because late timers and signals now leave instances paused for a moment. `TestAResultDoesNotOvertakeAConditionThatTheNextStepMakesTrue` in `internal/shard/interruption_test.go` fails without it.
 A third added the waiting and the refusals. With three times as many conditional events as usual, 7,000 new seeds each of `FuzzRandomModels` and `FuzzRandomRepairs` held.
 Of 60,000 comparisons with paused copies, five differed: two in the order of local variables, one in a second listener's job type, one in an ad-hoc subprocess as [described](2027-01-02-interruption-cuts-off-paths.md), and one in a model that fills its instance.
 A fourth saw the third's tests fail without the fixes, and found that the refusal broke P1. A job's first result was refused whenever the model wrote a variable of the condition, even if the condition stayed false,

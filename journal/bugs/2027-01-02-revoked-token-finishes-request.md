@@ -12,4 +12,4 @@
 
 **Review.** Every caller of `api.Forbids` was read. Each refuses before its request has stored anything, and an HTTP route that has submitted something answers 504. A console's session takes the same way as a header.
 The fix had brought one fault. If a token lapsed while a batching stream was amid a batch, the rest could be answered with `UNAUTHENTICATED`. The Go client takes that as final, though it should repeat them with a new token. Such a stream now ends without sending them, and `TestAStreamWhoseTokenLapsesWithinABatchEndsWithoutRefusingTheRest` fails without that. The stock clients' login and the sign-in in a browser pass their tests.
-A third person read that mend, saw its test fail without it and pass with the race detector, and found no fault.
+Another independent review read that mend, saw its test fail without it and pass with the race detector, and found no fault.

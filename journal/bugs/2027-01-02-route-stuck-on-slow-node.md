@@ -13,5 +13,5 @@ So each attempt was given up before its refusal could name the new leader, and n
 
 **Cost.** Over a link with a round trip of more than 50 ms, a call whose frame really was lost is repeated up to one round trip later.
 
-**Review.** A second person found that the first half of the fix relies on the shortest round trip of the direct link. If that is unknown, or far below the usual one, the route stuck as before.
-The reviewer added the check of the route and its test. A third person read both halves, saw each test fail without its half, and found nothing in [random runs over lossy links](2027-01-02-flapping-link-discards-replies.md).
+**Review.** An independent review found that the first half of the fix relies on the shortest round trip of the direct link. If that is unknown, or far below the usual one, the route stuck as before.
+The reviewer added the check of the route and its test. Another independent review read both halves, saw each test fail without its half, and found nothing in [random runs over lossy links](2027-01-02-flapping-link-discards-replies.md).

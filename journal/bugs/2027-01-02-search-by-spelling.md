@@ -12,5 +12,5 @@ A pattern is matched against that spelling too. In an object of more than 60,000
 **Cost.** The index has format 4. A compared value that is not a plain string costs about 35 ns, and 8 to 50 ns a byte if it is long, which the meter is charged for. So comparing a list or an object of more than 2 MB with one of its own kind is refused as too costly.
 An indexed value of more than 4 KiB that is not a plain string makes every search by an indexed value read its instance.
 
-**Review.** A second person read the fix, saw its test in `internal/view` fail with the comparison undone, fuzzed the canonical form for 40 s and ran the reproduction again. It held.
+**Review.** An independent review read the fix, saw its test in `internal/view` fail with the comparison undone, fuzzed the canonical form for 40 s and ran the reproduction again. It held.
 A third ran 1,176 searches on real nodes, for 22 values in their spellings, with four operators, three routes, an escaped name, and with and without an index. All were right.

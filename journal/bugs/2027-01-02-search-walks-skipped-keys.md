@@ -10,4 +10,4 @@
 
 **Cost.** One more read for every 4,096 pages, on shards that have used over four million blocks of keys.
 
-**Review.** A second person made the same gaps on real nodes by four restores in a row, and paged through three kinds of search in both directions. Nothing was missed or repeated, and no page was wasted. `millrace recover` itself was not run for this.
+**Review.** An independent review made the same gaps on real nodes by four restores in a row, and paged through three kinds of search in both directions. Nothing was missed or repeated, and no page was wasted. `millrace recover` itself was not run for this.

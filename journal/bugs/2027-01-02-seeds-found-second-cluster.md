@@ -10,4 +10,4 @@
 
 **Cost.** A new command and route, which every installation off loopback must run once. A node on loopback whose folder is emptied on purpose needs it too. Greetings have new fields. On loopback, a reboot is [a case of its own](2027-01-02-loopback-seeds-found-again.md).
 
-**Review.** A second person reran both reproductions, saw the test fail without the order, and founded clusters of one and three off loopback with `millrace init`. `up` and `dev` need no order, also after their data is deleted. The Helm chart and the systemd unit were only read, and [the case on loopback](2027-01-02-loopback-seeds-found-again.md) now has a test that is expected to fail.
+**Review.** An independent review reran both reproductions, saw the test fail without the order, and founded clusters of one and three off loopback with `millrace init`. `up` and `dev` need no order, also after their data is deleted. The Helm chart and the systemd unit were only read, and [the case on loopback](2027-01-02-loopback-seeds-found-again.md) now has a test that is expected to fail.

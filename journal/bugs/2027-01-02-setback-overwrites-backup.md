@@ -38,7 +38,7 @@ But so did sound backups whose shards were merely down when they began (`TestABa
 **Cost.** Names are seventeen characters longer, and the catalog's change and command and a shard's control entry have a new field. Each file in S3 takes one more request. A backup that is taken while builds with and without the nonce run together is spread over two folders, and cannot be restored.
 A backup fails as stuck if a leader's node cannot save the catalog for a minute. After a setback, the numbers of folders no longer give their order.
 
-**Review.** A second person saw each test fail without its fix, added the guard, and mended two faults. Both need the catalog's disks to be set back, and a backup to begin while the nodes that know of a lost barrier are down.
+**Review.** An independent review saw each test fail without its fix, added the guard, and mended two faults. Both need the catalog's disks to be set back, and a backup to begin while the nodes that know of a lost barrier are down.
 
 - If the lost barrier had a higher stamp, the backup never ended, so the schedule would begin no other. It now fails, and the next one works (`TestABackupEndsIfAbsentShardsHaveALaterBarrierThatTheCatalogLostUnawares`).
 - If it had the same stamp, shards counted as done whose parts were in the lost backup's folder. The entry that ends a part now names its folder, and any other is a failure (`TestABackupDoesNotCountThePartsOfALostOneWithTheSameStamp`).
@@ -46,7 +46,7 @@ A backup fails as stuck if a leader's node cannot save the catalog for a minute.
 The tests of stray folders, of the highest folder in S3 and of a listing that hangs went with the listing, and rightly so. The test of an era keeps its checks, and now begins the era with a real loss.
 The guard would hide the faults that four tests of overwriting look for, so those now use storage that does not tell which parts it has.
 
-A third person reviewed the guard and the two mends, and changed no code of the engine.
+Another independent review reviewed the guard and the two mends, and changed no code of the engine.
 
 - The guard stays. Its harm needs copies from one short instant and a backup that was left partial. Without it, a shard that is set back to any earlier time spoils an unconfirmed backup, which may have the only copy of the lost writes.
 - Without a setback, the guard keeps nothing wrong, by reading. A file gets its name only after its sync, a second writer syncs the folder again, and a sealed shard applies no barrier, so it writes no part under its successor's name.

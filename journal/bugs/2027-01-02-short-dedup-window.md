@@ -12,4 +12,4 @@ original reproduction 24 calls now start 24 instances.
 
 **Cost.** None at a window of a minute or more.
 
-**Review.** A second person read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds. A fallback broadcast does not see the kept ids, but each receiving shard remembers a signal for at least an hour.
+**Review.** An independent review read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds. A fallback broadcast does not see the kept ids, but each receiving shard remembers a signal for at least an hour.

@@ -10,4 +10,4 @@
 
 **Cost.** The provider can get 200 requests a second from strangers through each node, instead of 20. A stranger who shares an address with a person, or has ten addresses, can still delay that person's first sign-in, since nothing tells the two apart. That breaks no promise, because the contract bounds no sign-in.
 
-**Review.** A second person read the fix and ran the reproduction again, which held.
+**Review.** An independent review read the fix and ran the reproduction again, which held.

@@ -16,6 +16,6 @@ original reproduction both repeats now get 409. `TestASignalIDThatIsReusedInAnOu
 
 **Cost.** None.
 
-**Review.** A second person read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.
+**Review.** An independent review read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.
 
 **Fixed on 8 January.** The fallback broadcast is gone, so only the name's shard accepts a content, and the other gets 422. `TestASignalIDThatIsReusedInAnOutageGets422` is now an ordinary test in `signal_ids_test.go`. See [retained signals](../2027-01-08-retained-signals.md).

@@ -13,4 +13,4 @@
 After an accepted loss a shard's result may be gone, so a repeated broadcast asks for it again. A first attempt acknowledged such a signal early instead, and `TestFamilies` showed that this lost the next one.
 `TestASignalFromBeforeALossIsAcknowledgedOnceItIsDelivered` covers both.
 
-**Review.** A second person reran the reproduction and the flood of signals, and split shards while signals were waiting. That found [one early acknowledgement](2027-01-02-signal-start-split-off.md), which is mended.
+**Review.** An independent review reran the reproduction and the flood of signals, and split shards while signals were waiting. That found [one early acknowledgement](2027-01-02-signal-start-split-off.md), which is mended.

@@ -11,4 +11,4 @@ A second way was still open. A thrown signal or a fallback broadcast is logged w
 
 **Cost.** None.
 
-**Review.** A second person read the fix, and repeated a lost signal that starts an instance. The repeat left one instance, which did not take the signal at its wait.
+**Review.** An independent review read the fix, and repeated a lost signal that starts an instance. The repeat left one instance, which did not take the signal at its wait.

@@ -10,4 +10,4 @@
 
 **Cost.** The first repeat of such a signal after a split takes two more commits. Broadcasts have a new field.
 
-**Review.** A second person split the shards while sent and thrown signals started instances whose waits lay behind a child, a decision, a pause or a further signal. The next message always found its wait.
+**Review.** An independent review split the shards while sent and thrown signals started instances whose waits lay behind a child, a decision, a pause or a further signal. The next message always found its wait.

@@ -13,4 +13,4 @@ original reproduction now passes.
 
 **Cost.** None.
 
-**Review.** A second person only ran the original reproduction again, which holds.
+**Review.** An independent review only ran the original reproduction again, which holds.

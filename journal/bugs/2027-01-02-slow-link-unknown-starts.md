@@ -10,4 +10,4 @@
 
 **Cost.** A leader whose nearest follower is that far away keeps more unapplied work in its log, and refuses starts later by one round trip.
 
-**Review.** A second person read the fix, and tried no new fault against it. Its test passed at 40 seeds, and failed with the fix disabled.
+**Review.** An independent review read the fix, and tried no new fault against it. Its test passed at 40 seeds, and failed with the fix disabled.

@@ -10,4 +10,4 @@
 
 **Cost.** A preferred replica no longer takes the lead back over a link of 500 ms or more there and back, where a transfer can fail. An election still takes three round trips, so over the slowest links timers can miss their 5 s. Links of 750 ms and more needed [another fix](2027-01-02-slow-pair-no-time.md).
 
-**Review.** A second person reran the reproduction, ran the test with 30 timings, and saw it fail without the allowance for a round trip. Up to 600 ms each way, nothing broke.
+**Review.** An independent review reran the reproduction, ran the test with 30 timings, and saw it fail without the allowance for a round trip. Up to 600 ms each way, nothing broke.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a leader now stores writes that it used to refuse, and their callers mostly get 504 in place of 503. An expression that is evaluated through a node behind such links can see a time that is behind by one way of the link.
 
-**Review.** A second person read the fix, and tried no new fault against it. The simulation test passed at 40 seeds, and both tests failed with the fix disabled.
+**Review.** An independent review read the fix, and tried no new fault against it. The simulation test passed at 40 seeds, and both tests failed with the fix disabled.

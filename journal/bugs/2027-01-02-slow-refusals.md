@@ -12,4 +12,4 @@ Twenty-four nodes on those cores did not recover in two minutes, but the load th
 
 **Cost.** A burst of a process whose cost is not yet known is cut off after 500 ms instead of 2 s. A node that is short of CPU time outside its apply loops can still be slow to pass a refusal on.
 
-**Review.** A second person read the fix, and saw its test fail without it. With three nodes, 3,000 callers and a busy loop on one core, the answers to starts took 1.9 s at p99 and up to 2.7 s, acceptances included.
+**Review.** An independent review read the fix, and saw its test fail without it. With three nodes, 3,000 callers and a busy loop on one core, the answers to starts took 1.9 s at p99 and up to 2.7 s, acceptances included.

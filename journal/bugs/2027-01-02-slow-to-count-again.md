@@ -17,7 +17,7 @@ in `load_test.go` beside it, fail without the fixes. `TestANodeThatWasAwayDuring
 **Cost.** While one replica is log-only and another is away, the leader's log grows, as the log-only replica's always did, and B counts only once it has received all of it. The leader gives those entries up if its disk is nearly full
 or its log is damaged, or once the shard has stood still while the node logged another 4 GiB. B then waits for a snapshot as before.
 
-**Review.** A second person killed and rebooted one node, each in turn, and all at once, just as B returned beside a log-only replica. No run needed an operator or lost a start. The second fix was only read.
+**Review.** An independent review killed and rebooted one node, each in turn, and all at once, just as B returned beside a log-only replica. No run needed an operator or lost a start. The second fix was only read.
 
 **The rest of (2), 2027-01-09.** The audit of 41c8fb7b named a fix that was left to try. A follower that is catching up now measures its own pace. If after 2 s the entries at hand would take four times as long as a snapshot, it fetches one as well, and uses whichever gets there first.
 `TestANodeThatWasAwayDuringALongFloodIsSoonReadyUnderNewLeaders` fails without that. A first version still failed it, because the snapshot waited behind 4 MiB of entries on the apply loop. So such a follower hands over only about half a second of work at a time.

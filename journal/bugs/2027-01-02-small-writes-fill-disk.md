@@ -14,4 +14,4 @@ No design keeps that promise on a finite disk: live instances can be sent any nu
 
 **Cost.** Live instances take no messages, signals or job results on the last quarter of the reserve. P7 gives way there to P10, because a full disk would stop them a moment later, and for good. Such a request is retried, so its refusal comes only after 7 s.
 
-**Review.** A second person suspended, cancelled and erased the instances by batch operations while the simulated disks refused signals. That worked. The case on real nodes was not run again.
+**Review.** An independent review suspended, cancelled and erased the instances by batch operations while the simulated disks refused signals. That worked. The case on real nodes was not run again.

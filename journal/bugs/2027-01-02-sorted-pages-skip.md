@@ -10,6 +10,6 @@
 
 **Cost.** Such a cursor takes 11 bytes for each item, and so up to 54 kB. A sort by a variable's value counts whole values towards the limit of 8 MiB.
 
-**Review.** A second person read the fix and reran the original reproduction, which held. An item that stops matching and then matches again between pages can come a second time.
+**Review.** An independent review read the fix and reran the original reproduction, which held. An item that stops matching and then matches again between pages can come a second time.
 That breaks no promise, because only an item that matches for the whole time is promised to come exactly once.
 A third paged through 123 orders of five kinds of item on real nodes, while variables, priorities, retries and versions changed. Each item came once.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Review.** A second person only read the fix. A third saw the test fail without it, and asked a real node for the statistics of a journal of 250 MB, once and then ten times at once. All were answered, the node stayed below 1 GB, and another process's timers were 0.2 s late.
+**Review.** An independent review only read the fix. A third saw the test fail without it, and asked a real node for the statistics of a journal of 250 MB, once and then ten times at once. All were answered, the node stayed below 1 GB, and another process's timers were 0.2 s late.

@@ -24,7 +24,7 @@ They now have [a budget](../2027-01-08-budgets-for-endless-work.md). A rehearsal
 
 **Cost.** None.
 
-**Review.** The gauge has [its own review](2027-01-02-postponed-lateness-unseen.md). A second person sent starts all through simulated storms with three sizes of script, and once restarted a node meanwhile, and wrote the last two tests.
+**Review.** The gauge has [its own review](2027-01-02-postponed-lateness-unseen.md). An independent review sent starts all through simulated storms with three sizes of script, and once restarted a node meanwhile, and wrote the last two tests.
 The refusals began within a second. A few starts got through after the restart, and between very costly steps. With the smallest script they were accepted again as the backlog ended.
 That person also found the refusal of other processes' starts. The fix has not caused it, for 32 of the 40 are refused without the fix.
 Someone who had not written it checked the change from one seed to five, and found it as strict. The load and the assertion are the same, seed 1 still comes first and gets 33 starts refused, and the issue counts as mended only if all five get none refused.

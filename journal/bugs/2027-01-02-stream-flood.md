@@ -10,4 +10,4 @@
 
 **Cost.** A node has at most 20,000 reads of shards under way for searches and counts, where it had 40,000 before shards went missing.
 
-**Review.** A second person read the other ways by which a request is posted to the control loop, and ran both reproductions again, which held. The job types that polls leave behind had no bound, which is mended as [polled-types-unbounded](2027-01-02-polled-types-unbounded.md).
+**Review.** An independent review read the other ways by which a request is posted to the control loop, and ran both reproductions again, which held. The job types that polls leave behind had no bound, which is mended as [polled-types-unbounded](2027-01-02-polled-types-unbounded.md).

@@ -10,4 +10,4 @@
 
 **Cost.** A backup's compressed data is copied once more. An abandoned write can leave a temporary file, as a crash does.
 
-**Review.** A second person read the fix and ran the reproduction again, which held.
+**Review.** An independent review read the fix and ran the reproduction again, which held.

@@ -10,4 +10,4 @@
 
 **Cost.** A node that is frozen again and again can lose its leads sooner.
 
-**Review.** A second person read the fix, and tried no new fault against it. Its test passed at 40 seeds, and failed with the fix disabled.
+**Review.** An independent review read the fix, and tried no new fault against it. Its test passed at 40 seeds, and failed with the fix disabled.

@@ -8,4 +8,4 @@
 
 **Test.** `TestALoopTakesNoMessageAtAWaitThatOpenedAfterItsTimeToLive` in `internal/shard/known_issues_test.go` is expected to fail.
 
-**Review.** A second person checked this argument against the extensions and the pacing of loops, and found no way round it. Both reproductions still show messages that are taken late.
+**Review.** An independent review checked this argument against the extensions and the pacing of loops, and found no way round it. Both reproductions still show messages that are taken late.

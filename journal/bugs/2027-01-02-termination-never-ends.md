@@ -10,5 +10,5 @@
 
 **Cost.** None.
 
-**Review.** A second person read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.
+**Review.** An independent review read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.
 A third ran 8,500 further seeds of `FuzzRandomRepairs`, which draws canceling listeners and joins and demands that no instance stands still. None did.

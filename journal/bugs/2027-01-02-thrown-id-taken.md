@@ -11,4 +11,4 @@ reproduction the client now gets 400, and the listener gets the thrown signal.
 
 **Cost.** One form of id is closed to clients' signals.
 
-**Review.** A second person read the fix, and ran the original reproduction again, which holds.
+**Review.** An independent review read the fix, and ran the original reproduction again, which holds.

@@ -49,10 +49,10 @@ It was 0.7 s with the rule for circles alone, and 0.08 s with neither rule. The 
 With the final rules and a minute at 50 a second, the median was 20 s instead of 0.3 s, and 7,887 attempts got 504. The rule is kept, because the contract puts safety before time.
 In a script, five or six endless circles through the decisions of one instance left its other requests unknown. While circles were given up at the sixth link, six did not, and 16 did.
 
-**Review.** A second person checked the part about pauses. Its test fails without it. Starts are still answered for endless loops that pause between their throws, spin beside them, or spin after one.
+**Review.** An independent review checked the part about pauses. Its test fails without it. Starts are still answered for endless loops that pause between their throws, spin beside them, or spin after one.
 An endless loop whose own instance catches each of its throws [leaves its start unknown](2027-01-02-endless-work-holds-reply.md), because each catch begins the count again. It did so before this change too.
 
-A third person attacked the rule about loops that can end, and the earlier one about names, and kept both. Their tests fail without them, and the changed tests are as strict as before.
+Another independent review attacked the rule about loops that can end, and the earlier one about names, and kept both. Their tests fail without them, and the changed tests are as strict as before.
 No barrier waited for itself in 150 random webs of chains that meet and part, with children that signal to their parents (`TestChainsThatMeetAreAllAcknowledged`). With splits and repeats, three webs of 100 were acknowledged too soon, because of the names of another chain.
 On three nodes, loops with a job or a timer and a throw in each turn were answered at once, and a tree of signals was followed to its end through a restart of all nodes.
 Beside a ring of 40 names that doubled at each link, other timers were at most 0.5 s late over two minutes, memory was about as before, and an operator stopped it in 6 s. The independent check lost none of 87 messages behind relays, where it had lost 18.

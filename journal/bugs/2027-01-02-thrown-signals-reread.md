@@ -10,4 +10,4 @@
 
 **Cost.** Instances that throw signals with more than 16 KiB of variables are throttled sooner.
 
-**Review.** A second person had wide instances and modifications throw up to 3,000 signals of 1 to 250 KB under 1 to 30 names. No entry cost more than 5.3 million units.
+**Review.** An independent review had wide instances and modifications throw up to 3,000 signals of 1 to 250 KB under 1 to 30 names. No entry cost more than 5.3 million units.

@@ -16,4 +16,4 @@ Every wait for a key on another shard writes and deletes one more row. Commands,
 **Review.** Three things broke, and are mended. The analysis missed a wait behind a buffered message for the process's own event subprocess. A node that had missed a deployment did not ask, so each shard now keeps those names with its start events and tells the node, for two more reads of a row (`TestANodeThatHasMissedADeploymentStillAsksEveryShard`).
 Publications that waited for one dead shard had starts refused on all the others, and now have a bound of their own (`TestPublicationsThatWaitForAShardCrowdOutNoOtherRequest`).
 Otherwise the analysis, which has since been deleted, held against what random models do, and rounds held across pages and splits, under a count of their queries, and with a standing clock. Restores were not tried.
-A third person read the mends for requests that could hang. Each wait for the horizon ends at its request's deadline, and a listed wait depends only on answers to offers, which no publication holds up.
+Another independent review read the mends for requests that could hang. Each wait for the horizon ends at its request's deadline, and a listed wait depends only on answers to offers, which no publication holds up.

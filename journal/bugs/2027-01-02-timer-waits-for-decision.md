@@ -18,7 +18,7 @@ Results, and the timers behind them, also wait for [a long path without a loop](
 
 **Cost.** A task that a timer passes journals its variables once more, in the new event `VARIABLES_KEPT`, and they count towards the instance's 4 MiB until it has its answer.
 
-**Review.** A second person read the fix, and ran the random models with decisions added, through repairs, snapshots and replay. Nothing broke. The way in which decisions were counted as steps [mixed variables](2027-01-02-long-path-sees-later-variables.md), which is an older bug.
+**Review.** An independent review read the fix, and ran the random models with decisions added, through repairs, snapshots and replay. Nothing broke. The way in which decisions were counted as steps [mixed variables](2027-01-02-long-path-sees-later-variables.md), which is an older bug.
 
 **Closed.** [Shards now resolve bindings from their own rows](../2027-01-08-bindings.md), so a decision is a part of its run, and the kept variables are gone. Both tests of `internal/shard` pass, in `decision_test.go`.
 Their shards now have a leader that answers a first use, as a real one does from its node's cache. `TestACellThatIsCutOffFromTheCatalogDecidesAndCalls` shows with whole nodes that this needs no catalog.

@@ -10,5 +10,5 @@
 
 **Cost.** None.
 
-**Review.** A second person read the fix and ran the reproduction again, which held.
+**Review.** An independent review read the fix and ran the reproduction again, which held.
 A third compared 513 spellings of a weekday's number, range and step with a plain enumeration, and moved four kinds of cycle before each of their occurrences, into the past and the future. Each fired as often as it should, and on time.

@@ -13,6 +13,6 @@ Raft's positions are compared, and not the chain of batches, because the true lo
 
 **Cost.** The mark has a new format, and 40 more bytes for each group until that group's first write after a reboot.
 
-**Review.** A second person gave B five wrong folders in a row, empty or of two ages, with reboots and without, and then put the true disks back. No start was denied in 40 runs.
+**Review.** An independent review gave B five wrong folders in a row, empty or of two ages, with reboots and without, and then put the true disks back. No start was denied in 40 runs.
 In the three with no reboot after the first, the shard still waited for `millrace recover`, because a mark remembers only four displaced logs.
 That is part of [lost-disk-beside-reboot](2027-01-02-two-bad-disks-forget.md), and `TestADiskThatIsPutBackAfterManyWrongFoldersIsAccepted` is expected to fail. A larger bound would only move the edge.

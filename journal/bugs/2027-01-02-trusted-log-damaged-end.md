@@ -12,5 +12,5 @@ causes no wait. A log that falls short of its receipt has lost data, and its rep
 
 **Cost.** Each batch takes two fsyncs, one after the other.
 
-**Review.** A second person removed the end of a log without a trace, and set the flag only after the reboot. That lost an acknowledged start, so every log now keeps a receipt, and a log without one is not trusted.
+**Review.** An independent review removed the end of a log without a trace, and set the flag only after the reboot. That lost an acknowledged start, so every log now keeps a receipt, and a log without one is not trusted.
 `TestDisksThatAreTrustedAfterTheRebootLoseNothingToDamage` in `internal/testing/sim/damaged_ends_test.go` shows it, and the [last window](2027-01-02-damage-before-receipt.md) has been closed since.

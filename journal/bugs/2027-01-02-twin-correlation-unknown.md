@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Review.** Read by a second person. The attempts stay bounded, and the message is published again only under its first id, so it cannot be taken twice.
+**Review.** Read by an independent review. The attempts stay bounded, and the message is published again only under its first id, so it cannot be taken twice.

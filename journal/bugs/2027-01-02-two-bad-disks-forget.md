@@ -17,4 +17,4 @@ The first wait breaks P8's "without an operator", as the contract foresees. No d
 no write and B had merely rebooted. The first cluster must wait, so the second does too. `TestOneLostDiskBesideARebootNeedsNoOperator` is expected to fail, as `lost-disk-beside-reboot`.
 Putting the disk back ends the wait, unless [five wrong folders](2027-01-02-true-disk-after-older-copy.md) came first.
 
-**Review.** A second person reran the four reproductions, saw the test fail without the witness rule, and ran over 1,500 random simulations. That showed [a false reason for a wait](2027-01-02-wait-names-wrong-cause.md), now mended. [Two older copies](2027-01-02-two-older-copies.md) still lose writes. [A damaged end under `--trust-disks`](2027-01-02-trusted-log-damaged-end.md) did too, and has been mended since.
+**Review.** An independent review reran the four reproductions, saw the test fail without the witness rule, and ran over 1,500 random simulations. That showed [a false reason for a wait](2027-01-02-wait-names-wrong-cause.md), now mended. [Two older copies](2027-01-02-two-older-copies.md) still lose writes. [A damaged end under `--trust-disks`](2027-01-02-trusted-log-damaged-end.md) did too, and has been mended since.

@@ -15,6 +15,6 @@ Two copies of a batch's trailer would not do, because a disk may store both and 
 **Cost.** Each batch takes [a second fsync](2027-01-02-damage-before-receipt.md). A damaged end now counts as a lost disk after a reboot too. So if another replica has rebooted with it, the shard [waits](2027-01-02-two-bad-disks-forget.md) where it used to go on.
 A receipt that named each group's last entry could spare that wait when another replica has the entry. This was begun and dropped: such a receipt outgrows a sector, and it changes the rules of testimony only to gain availability.
 
-**Review.** A second person cut the power at each step of a write, and of all nodes again and again under load, with small segments and full disks. No run needed an operator. Nor did one replica of three whose receipt was missing, empty, too long or garbled.
+**Review.** An independent review cut the power at each step of a write, and of all nodes again and again under load, with small segments and full disks. No run needed an operator. Nor did one replica of three whose receipt was missing, empty, too long or garbled.
 The receipt was at first synced 20 ms late, and an end could vanish unnoticed together with its receipt. Both are [mended](2027-01-02-damage-before-receipt.md).
 On real nodes, `millrace verify --schedule aimed` held for nine minutes.

@@ -20,7 +20,7 @@ every order of two such disks. `TestTwoRebootsOnOlderCopiesLoseNothing` in `know
 **Cost.** A field in a probe. One older copy that comes with a reboot now makes its shard [wait](2027-01-02-two-bad-disks-forget.md), as a wiped disk does, if another replica has rebooted too and has not yet proved its disk.
 Putting the true disk back ends that wait, and so does `millrace recover`. One older copy alone, or a loss of power alone, needs no operator.
 
-**Review.** A second person checked the proof, and found that it did not cover [two damaged ends](2027-01-02-two-damaged-ends.md), nor one copy that is older than what C remembers. Both have been mended since.
+**Review.** An independent review checked the proof, and found that it did not cover [two damaged ends](2027-01-02-two-damaged-ends.md), nor one copy that is older than what C remembers. Both have been mended since.
 Another reviewer looked for a sound replica that the new evidence accuses, and found none: the index counts only what all three have synced, and no log is cut below it without counting as lost.
 The simulation's test fails without the rule. The [runs with blackouts](2027-01-02-damage-before-receipt.md) cover it too, and real nodes got over single older copies unaided.
 

@@ -30,13 +30,13 @@ These figures come from three nodes on one machine, with one core each and a dis
 In the last case a new wait often queues behind an offer, and its update is then sent again only after 500 ms. Publications for that key wait as long. The slowest took 3.8 s, with the disk at its busiest.
 Deploying those 2,000 processes took 24 s instead of 10 s.
 
-**Review.** Of the first rule: a second person ran real nodes with early messages, streams of waits and messages on one key, workers that publish to their own or each other's instances, and three messages in order around a start.
+**Review.** Of the first rule: an independent review ran real nodes with early messages, streams of waits and messages on one key, workers that publish to their own or each other's instances, and three messages in order around a start.
 Most of that was repeated while the cluster grew from three nodes to six and drained one, with one of three nodes killed or paused, after a restore, and after `millrace recover`.
 No publication got 503 or 504 while every shard had a quorum, and in over 30,000 runs of three messages none was doubled or out of order. The two tests fail if the node does not ask.
 Leaked rows and deleted definitions were only looked for in the code. A deleted process stays a catcher, so every message of its name [asks every shard](2027-01-02-early-message-needs-all-shards.md) from then on.
 `verify` no longer excuses this bug. Without that excuse, 932 runs of `TestSeeds` and `TestSeedsWithMoves` passed.
 
-Of the announcement: a third person saw three of the test's four cases fail on every seed without it. The fourth, whose names are not new, guards the deployment's acknowledgement during the partition.
+Of the announcement: another independent review saw three of the test's four cases fail on every seed without it. The fourth, whose names are not new, guards the deployment's acknowledgement during the partition.
 The rewritten test is as strict about messages as the old one, since a reader that could start must take both. It gives up only the acknowledgement of new names during the partition, and demands 504 and no stored version in its place.
 
 - One node of three was killed, paused or cut off, before or during the deployment, in 270 simulated runs. Each deployment was acknowledged in about 3 s or less, and named the node if that had failed first. Real nodes took 2.1 to 3.3 s, and named it too.

@@ -29,7 +29,7 @@ The bottleneck is that each subscriber's journal gets its own copy, at about 32 
 
 **Cost.** A postponed instance is loaded and written once more, and its journal shows the pause. A subscription has four more bytes.
 
-**Review.** A second person ran both reproductions. The one with the thrown signal still reports 7.3 s, because it looks at the subscribers only after the start has had its 504. With the start sent in the background, the other process had the signal after 0.8 s.
+**Review.** An independent review ran both reproductions. The one with the thrown signal still reports 7.3 s, because it looks at the subscribers only after the start has had its 504. With the start sent in the background, the other process had the signal after 0.8 s.
 On 2027-01-08 both reproductions got that 504 first, and reported 7.3 and 8.9 s.
 One more run of each on busy cores was judged by the journals instead, those of the other process and a sample of the heavy one's that included the youngest. With costly steps, the other process had the signal after 0.15 s and the heavy one
 after 0.64 s, so only the acknowledgement waits there. With the thrown 100 KB, it was 0.05 s and 9.9 s, which is the part that is still open.

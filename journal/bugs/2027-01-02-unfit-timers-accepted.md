@@ -17,4 +17,4 @@ In both reproductions the latest `TIMER_FIRED` is now 0.6 s late. `TestAStormOfT
 
 **Cost.** A postponed instance is loaded and written once more. Storms of over about 170,000 timers for each core are refused, although up to twice as many are on time if no machine is lost. Previews can take a fifth of the control loop.
 
-**Review.** A second person found that [previews could fill the control loop](2027-01-02-previews-fill-control-loop.md), and that [the metrics hid postponed steps](2027-01-02-postponed-lateness-unseen.md). A third ran both reproductions, which held. On three one-core nodes, 150,000 timers for each were accepted and 1.7 s late, and a larger storm was refused at 176,000.
+**Review.** An independent review found that [previews could fill the control loop](2027-01-02-previews-fill-control-loop.md), and that [the metrics hid postponed steps](2027-01-02-postponed-lateness-unseen.md). A third ran both reproductions, which held. On three one-core nodes, 150,000 timers for each were accepted and 1.7 s late, and a larger storm was refused at 176,000.

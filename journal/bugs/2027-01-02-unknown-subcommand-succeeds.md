@@ -10,7 +10,7 @@
 
 **Cost.** None.
 
-**Review.** A second person saw the test fail without the fix, and a third gave stray words to eleven commands. Only `millrace help` still succeeded for an unknown command, which is mended and tested too.
+**Review.** An independent review saw the test fail without the fix, and a third gave stray words to eleven commands. Only `millrace help` still succeeded for an unknown command, which is mended and tested too.
 A fourth tried sixteen ways of asking for help. `millrace batch stop --help` still succeeded, which is mended too, and the test fails without that.
 A fifth tried 28 command lines. That mend made `millrace --help start` and `millrace variables KEY --help` fail as unknown commands. They succeed again, and `TestHelpSucceedsForACommandThatExists` fails without that.
 A sixth saw that, and tried 36 command lines with `-h`, `--help=false`, `--`, and keys in every place. No unknown command got its help with success, and no known one failed. `millrace --version` ignores the words after it.

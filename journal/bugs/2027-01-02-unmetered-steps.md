@@ -10,4 +10,4 @@
 
 **Cost.** Steps with large literals pause sooner, and a literal's nodes count towards its expression's 200,000 steps.
 
-**Review.** A second person compared the new cron search with the old one in 150,000 random cases, and found no difference. The three reproductions held. Fuzzing the bounds of an entry found thrown-signals-reread.
+**Review.** An independent review compared the new cron search with the old one in 150,000 random cases, and found no difference. The three reproductions held. Fuzzing the bounds of an entry found thrown-signals-reread.

@@ -10,5 +10,5 @@
 
 **Cost.** None.
 
-**Review.** A second person reran the reproduction, and ran the test with 30 timings. Nothing broke.
-A third person put a bad sector under the log's receipt on one node of three, with a reboot and without. It recovered unaided in all 40 runs.
+**Review.** An independent review reran the reproduction, and ran the test with 30 timings. Nothing broke.
+Another independent review put a bad sector under the log's receipt on one node of three, with a reboot and without. It recovered unaided in all 40 runs.

@@ -10,4 +10,4 @@
 
 **Cost.** The `Work` command has a new field. Late timers of an old version now refuse the starts of the new one too.
 
-**Review.** A second person read the fix and ran the reproduction again. The other process was 1.0 s late.
+**Review.** An independent review read the fix and ran the reproduction again. The other process was 1.0 s late.

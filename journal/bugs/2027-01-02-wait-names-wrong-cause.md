@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Review.** A second person read the fix, and tried a wait that it had not met: the only sound disk is wiped just after a loss was accepted. The replica pointed to the disks and to `millrace recover`, as it should.
+**Review.** An independent review read the fix, and tried a wait that it had not met: the only sound disk is wiped just after a loss was accepted. The replica pointed to the disks and to `millrace recover`, as it should.

@@ -10,4 +10,4 @@
 
 **Cost.** One request to the provider from each node each minute.
 
-**Review.** A second person saw the test fail with a cache that outlives its keys, and the reproduction holds. An answer of 200 without a list of keys, as a proxy may give, withdrew every key at the next fetch. It now counts as a failed fetch (`TestAnAnswerWithoutAListOfKeysWithdrawsNone`).
+**Review.** An independent review saw the test fail with a cache that outlives its keys, and the reproduction holds. An answer of 200 without a list of keys, as a proxy may give, withdrew every key at the next fetch. It now counts as a failed fetch (`TestAnAnswerWithoutAListOfKeysWithdrawsNone`).

@@ -10,5 +10,5 @@
 
 **Cost.** None.
 
-**Review.** A second person read the fix, saw the test fail without the check, and ran both reproductions again. They held.
+**Review.** An independent review read the fix, saw the test fail without the check, and ran both reproductions again. They held.
 A third gave a writer's three orders through each node to an erasure and to a model's suspension, and repeated the admin's request under its id. All got 403.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Review.** A second person read the fix and ran the reproduction again, which took one backup.
+**Review.** An independent review read the fix and ran the reproduction again, which took one backup.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Review.** A second person ran the reproduction again, and the test for 30 seeds. Both held.
+**Review.** An independent review ran the reproduction again, and the test for 30 seeds. Both held.

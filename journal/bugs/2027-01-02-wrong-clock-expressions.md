@@ -10,4 +10,4 @@
 
 **Cost.** A node refuses an evaluation with 503 until it has once seen a quorum of clocks agree.
 
-**Review.** A second person ran the reproduction again, and the test for 30 seeds. Both held.
+**Review.** An independent review ran the reproduction again, and the test for 30 seeds. Both held.

@@ -475,7 +475,7 @@ The check also aimed at the fixes between its two builds. The cases of the first
   The last build lost none of 268. On both builds, endless chains made no other timer late and could be stopped (runs 277, 345 and 361).
 - **M19 is mended** (recover-leaves-no-leader). After two wiped catalog nodes and the death of the third, `millrace recover` was accepted and had no effect (runs 274, 281, 337).
   The last build refuses that order and asks for `--gone`, so run 349 failed too. The scenario was then changed to add that flag once, and only after such a refusal. An order that is accepted must still work at the first try.
-  With the flag, a deployment and a start were acknowledged within seconds (runs 352, 354 and 367). A second person has read that change to the scenario, and found it as strict.
+  With the flag, a deployment and a start were acknowledged within seconds (runs 352, 354 and 367). An independent review has read that change to the scenario, and found it as strict.
 - **A suspension changes few outcomes now.** In random models, 274 of 4,106 suspended instances ended otherwise than their twins on `2fa2bd1`, and 53 of 9,878 on the last build.
   All but two of the latter are M20. Those two are a fair difference, where a timer was already due when a resumed instance set it.
 - **Distant replicas beside a one-way cut still fire timers late** (M13). The standstill that the last build mends did not show on either build, so these runs say nothing of that fix.
