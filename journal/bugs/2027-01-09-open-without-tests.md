@@ -28,3 +28,4 @@
 - **stall-of-94161.** All nodes on one host once stalled for about 25 s, probably because of its disk. See [the details](../runs/2027-01-08-promise-check.md).
 - **console-offers-what-cannot-work.** The console can offer an action that is then refused. See [the details](../bugs/2027-01-09-console-offers-what-cannot-work.md).
 - **console-small-faults.** In the console, leaving a task drops what was typed, the header can overlap at 1280 px, and a form is white in dark mode. See [the details](../bugs/2027-01-09-console-small-faults.md).
+- **known-connections.** Thousands of connections that are all in use can take a small node beyond its memory budget. Lower `--max-connections`. See [the details](2027-01-02-known-connections.md).
