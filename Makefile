@@ -21,7 +21,7 @@ PROMISE_FLAGS ?= -nodes 3 -duration 20s -faults plain -ops index,backup -rate 10
 PROMISE_RUNS  ?= plain disks clocks power tenants upgrade
 PROMISE_PORT  ?= 26100
 
-.PHONY: build program release demo demo-connectors test test-unit compile-nodes test-race test-cluster test-e2e test-promises test-disk test-clients test-openapi test-postgres test-s3 test-kafka test-console
+.PHONY: build program release demo demo-connectors test test-unit compile-nodes test-race test-cluster test-e2e test-promises test-disk test-open test-clients test-openapi test-postgres test-s3 test-kafka test-console
 .PHONY: $(addprefix promises-,$(PROMISE_RUNS))
 .PHONY: console lint lint-console generate renew-fixed-log soak test-feel test-mappings test-alerts test-helm test-kubernetes test-systemd test-image fuzz bench bench-kafka
 
@@ -53,7 +53,7 @@ demo-connectors: program $(KAFKA)
 # First, all at once, what does not mind waiting for a core. Then the real nodes, with the machine to themselves.
 test:
 	$(MAKE) -j test-unit lint lint-console tools compile-nodes
-	$(MAKE) -j1 test-race test-cluster test-e2e test-promises test-disk
+	$(MAKE) -j1 test-race test-cluster test-e2e test-promises test-disk test-open
 
 # On two cores the simulation outlasts the ten minutes that Go allows by default.
 # The bounds on memory are also tested as releases are built, since Pebble then allocates on Go's heap.
@@ -120,6 +120,11 @@ test-disk:
 	@if unshare -rm mount -t tmpfs tmpfs /tmp 2>/dev/null; then set -x; unshare -rm $(TEST_NODES) -tags mount -run FullDisk ./e2e; \
 	else echo "This machine does not let a test mount a small disk. Full disks have been tested by injected errors only."; fi
 
+# Each script shows an open bug on real nodes, in a network namespace of its own.
+test-open:
+	@if unshare -rn ip link set lo up 2>/dev/null; then set -x; $(TEST_NODES) -tags open -v -run OpenBugs ./e2e; \
+	else echo "This machine lacks ip, or does not let a test make a network namespace. The scripts of the open bugs have not been run."; fi
+
 # Six parts of test-e2e, each with only the tools that it needs.
 test-clients: $(CLIENTS)
 	$(TEST_NODES) -tags clients -run StockClients ./e2e
@@ -148,8 +153,8 @@ lint-console: console/node_modules
 
 lint:
 	@unformatted=$$("$$(go env GOROOT)/bin/gofmt" -l client cmd e2e examples internal millracetest) && [ -z "$$unformatted" ] || { echo "Run gofmt -w on:" $$unformatted; exit 1; }
-	go vet -tags mount,clients,postgres,console,s3,kafka,oracle ./...
-	$(STATICCHECK) -tags mount,clients,postgres,console,s3,kafka,oracle ./...
+	go vet -tags mount,clients,postgres,console,s3,kafka,oracle,open ./...
+	$(STATICCHECK) -tags mount,clients,postgres,console,s3,kafka,oracle,open ./...
 
 # Only for a cluster version that has not been released; see internal/README.md.
 renew-fixed-log:
