@@ -109,3 +109,15 @@ func TestAPartOnADiskIsNeverReplaced(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, names, 1)
 }
+
+func TestTheArchiveOfABackupIsNotListedAsADamagedOne(t *testing.T) {
+	files := vfs.NewMem()
+	root := OnDisk(files, "backups")
+	require.NoError(t, files.MkdirAll("backups", 0o700))
+	archive, err := files.Create("backups/"+In(root, 1, 2, 3).Name+".tar.gz", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	require.NoError(t, archive.Close())
+	listed, err := List(root)
+	require.NoError(t, err)
+	require.Empty(t, listed)
+}

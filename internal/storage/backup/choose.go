@@ -69,7 +69,11 @@ func List(place Place) ([]Listed, error) {
 		folder := parseFolder(name)
 		switch {
 		case folder.fields == 3:
-			all = append(all, listFull(place.Sub(name), folder))
+			// Something that only begins like a backup's name, such as its archive, counts only if it is a whole backup.
+			isOurs := name == fmt.Sprintf(folderLayout, folder.cluster, folder.number, folder.nonce)
+			if full := listFull(place.Sub(name), folder); isOurs || full.Trouble == nil {
+				all = append(all, full)
+			}
 		case name == fmt.Sprintf(clusterLayout, folder.cluster):
 			points, err := listPoints(Points{place.Sub(name)})
 			if err != nil {
