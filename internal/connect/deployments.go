@@ -23,6 +23,8 @@ const (
 	// A version stays in use for lingerFor after it was last seen to be, since a start may have been on its way.
 	lingerFor   = time.Minute
 	filesAtOnce = 8
+	// A listed file that was not found, as when the token may not read it, is asked for again after askAgainAfter.
+	askAgainAfter = 5 * time.Second
 )
 
 var errIncomplete = errors.New("it is not known which older versions have instances, because a shard does not answer")
@@ -31,6 +33,8 @@ var errIncomplete = errors.New("it is not known which older versions have instan
 // which have instances. It is safe for concurrent use, except that calls of read must not overlap.
 type deployments struct {
 	client *client.Client
+	// askedAt is when read last asked for files.
+	askedAt time.Time
 
 	mu        sync.Mutex
 	inventory client.Inventory
@@ -55,7 +59,9 @@ func (d *deployments) read(ctx context.Context) (changed bool, err error) {
 	listing, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	inventory, err := d.client.Inventory(listing, d.inventory)
-	if err != nil || inventory.Digest == d.inventory.Digest {
+	isNew, known := inventory.Digest != d.inventory.Digest, len(d.events)
+	isDue := known < len(inventory.Versions) && time.Since(d.askedAt) > askAgainAfter
+	if err != nil || !isNew && !isDue {
 		return false, err
 	}
 	reads, ctx := errgroup.WithContext(ctx)
@@ -65,12 +71,13 @@ func (d *deployments) read(ctx context.Context) (changed bool, err error) {
 		listed[fileOf(v)] = true
 		reads.Go(func() error { return d.readFile(ctx, fileOf(v)) })
 	}
-	if err := reads.Wait(); err != nil {
+	if err := reads.Wait(); err != nil && isNew {
 		return false, err
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.inventory = inventory
+	d.askedAt = time.Now()
 	for _, v := range inventory.Versions {
 		if !v.Deleted {
 			delete(d.deletedAt, fileOf(v))
@@ -80,7 +87,7 @@ func (d *deployments) read(ctx context.Context) (changed bool, err error) {
 	}
 	maps.DeleteFunc(d.events, func(f file, _ []*connector.Event) bool { return !listed[f] })
 	maps.DeleteFunc(d.deletedAt, func(f file, _ time.Time) bool { return !listed[f] })
-	return true, nil
+	return isNew || len(d.events) != known, nil
 }
 
 func (d *deployments) readFile(ctx context.Context, f file) error {
@@ -94,6 +101,9 @@ func (d *deployments) readFile(ctx context.Context, f file) error {
 	defer cancel()
 	var set connector.Set
 	xml, err := d.client.DefinitionXML(ctx, f.Key)
+	if client.CodeOf(err) == client.CodeNotFound {
+		return nil
+	}
 	if err == nil {
 		set, err = bpmn.Connectors(f.ResourceName, f.ProcessID, xml)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -176,4 +177,42 @@ func TestTheMessageForAnOlderWaitStartsNoSecondInstance(t *testing.T) {
 	r.expect(200, "scan", `{"parcel":"c","booking":"d"}`)
 	require.Len(t, r.instances("p"), 1+2)
 	require.Len(t, r.instances("plain"), 2)
+}
+
+func TestARepeatedStartGetsItsKeyAfterANewVersion(t *testing.T) {
+	r := newRig(t)
+	r.deploy(ct.Process("p", ct.Start("", hook("new"))))
+	first := r.expect(200, "new", `{"parcel":"a"}`, "Idempotency-Key", "k")
+	r.deploy(ct.Process("p", ct.Start("", hook("new")), ct.Catch("paid", hook("paid"))))
+	require.Equal(t, first, r.expect(200, "new", `{"parcel":"a"}`, "Idempotency-Key", "k"))
+}
+
+func TestARepeatedCallRenewsItsExpiredMessage(t *testing.T) {
+	r := newRig(t)
+	r.scanning("scan", ct.Fields{"messageIdExpression": "=request.body.id", "messageTtl": "PT1S"})
+	const body = `{"parcel":"a","id":"e","n":1}`
+	r.expect(200, "scan", body)
+	require.NoError(t, r.engine.Pin(t.Context(), r.engine.Now().Add(10*time.Second)))
+	must(r.engine.Settle(t.Context()))
+	key := r.start("p", parcelA)
+	must(r.engine.Settle(t.Context()))
+	require.Empty(t, r.received(key))
+	r.expect(200, "scan", body)
+	must(r.engine.Settle(t.Context()))
+	require.Equal(t, `{"n":1}`, r.received(key))
+}
+
+func TestAHiddenModelStopsNoOtherAndIsAskedForAgain(t *testing.T) {
+	r := newEngine(t)
+	r.scanning("scan", nil)
+	hidden := r.deploy(ct.Process("hidden", ct.Start("", hook("hidden"))))
+	r.refuse(func(req *api.Request) bool { return req.GetGetDefinition().GetDefinitionKey() == uint64(hidden.Key) }, api.Code_NOT_FOUND)
+	r.startConnectors()
+	r.expect(200, "scan", `{"parcel":"a"}`)
+	r.expect(404, "hidden", "{}")
+	r.fault.Store(nil)
+	r.await("the model is read", func() bool {
+		status, _ := r.post("hidden", "{}")
+		return status == 200
+	})
 }

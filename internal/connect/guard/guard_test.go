@@ -134,3 +134,27 @@ func TestDataComesThroughUnchangedWhateverItHolds(t *testing.T) {
 	}
 	require.Less(t, refused, 2000)
 }
+
+func TestTheVariablesSayWhereTheFirstOfTwoEndsInAURL(t *testing.T) {
+	bracket := func(pieces []Piece) (text string, _ error) {
+		for _, p := range pieces {
+			if text != "" && p.Text != "" {
+				p.Text = "<" + p.Text + ">"
+			}
+			text += p.Text
+		}
+		return text, nil
+	}
+	for _, source := range []string{`base + id`, `base + "" + id`} {
+		e, err := feel.Compile(source)
+		require.NoError(t, err)
+		trace := func(doc string) (string, error) {
+			return Secrets{}.Use().Trace(e.Outline(), "http://h/p/../a", variables.IndexOf([]byte(doc)), bracket)
+		}
+		got, err := trace(`{"base":"http://h/p/","id":"../a"}`)
+		require.NoError(t, err)
+		require.Equal(t, "http://h/p/<../a>", got)
+		_, err = trace(`{"base":"http://h/p/","id":"changed"}`)
+		require.ErrorIs(t, err, errAmbiguous)
+	}
+}

@@ -107,7 +107,7 @@ func (u *Use) fillValue(candidates []candidate, value []byte, scope feel.Scope) 
 	}
 	switch text, isString := Text(value); {
 	case isString && connector.SecretMark.MatchString(text):
-		filled, err := u.trace(readings, text, func(pieces []Piece) (string, error) { return join(pieces), nil })
+		filled, err := u.trace(readings, text, false, func(pieces []Piece) (string, error) { return join(pieces), nil })
 		return variables.AppendString(nil, []byte(filled)), err
 	case value[0] == '{':
 		return u.fillContext(wholes(readings, feel.ContextOf, value), value, scope)

@@ -60,6 +60,19 @@ type reading struct {
 	strays, outdated bool
 }
 
+// beginsBlurred reports whether two computed parts come before any written text.
+func (r reading) beginsBlurred() bool {
+	computed := 0
+	for _, p := range r.parts {
+		if p.Form != feel.Written {
+			computed++
+		} else if p.Text != "" {
+			break
+		}
+	}
+	return computed > 1
+}
+
 type part struct {
 	feel.Outline
 	// now returns the JSON that a computed part gives now, or nil if that says nothing of what it gave.
@@ -122,16 +135,17 @@ func valueNow(o feel.Outline, scope feel.Scope) []byte {
 // like the model's own. So the result is laid over the expression's outline, in each way that fits. If all of those
 // come to the same, the origin does not matter. Otherwise the present variables must account for the whole text, so that
 // the call is the one that the model would make of them, and must not account for it with fewer secrets too.
+// They must also if it begins with two computed parts, since a URL's first is not escaped, and nothing else shows its end.
 func (u *Use) Trace(outline feel.Outline, text string, scope feel.Scope, render func([]Piece) (string, error)) (string, error) {
-	return u.trace(readingsOf(outline, scope, make([]reading, 1)), text, render)
+	return u.trace(readingsOf(outline, scope, make([]reading, 1)), text, true, render)
 }
 
-func (u *Use) trace(readings []reading, text string, render func([]Piece) (string, error)) (string, error) {
+func (u *Use) trace(readings []reading, text string, isURL bool, render func([]Piece) (string, error)) (string, error) {
 	possible := u.outcomes(readings, text, false, render)
 	if len(possible) == 0 {
 		return "", errForeign
 	}
-	if agree(possible) {
+	if agree(possible) && (!isURL || !slices.ContainsFunc(possible, func(o outcome) bool { return o.blurred })) {
 		return possible[0].text, possible[0].err
 	}
 	accounted := u.outcomes(readings, text, true, render)
@@ -148,6 +162,7 @@ type outcome struct {
 	err     error
 	secrets int
 	strays  bool
+	blurred bool
 }
 
 func agree(all []outcome) bool {
@@ -162,7 +177,7 @@ func (u *Use) outcomes(readings []reading, text string, byVariables bool, render
 			if !fits || byVariables && r.outdated {
 				break
 			}
-			o := outcome{strays: r.strays}
+			o := outcome{strays: r.strays, blurred: r.beginsBlurred()}
 			var pieces []Piece
 			pieces, o.secrets, o.err = u.fillWritten(divided)
 			if o.err == nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/millrace-io/millrace/client"
+	"github.com/millrace-io/millrace/internal/model/connector"
 )
 
 // A Write is a start or, if its route has a message, a publication.
@@ -26,13 +27,16 @@ func (w Write) isSameAs(other Write) bool {
 	return w.Route.Message == other.Route.Message && w.CorrelationKey == other.CorrelationKey && w.ID == other.ID && !w.Route.Plain
 }
 
+// isOrdered reports whether its input has a place among others, as a record has and a call has not.
+func (w Write) isOrdered() bool { return w.Route.Type == connector.KafkaInbound }
+
 func (w Write) publication() client.PublishRequest {
 	r := w.audience
 	r.Name = w.Route.Message
 	r.CorrelationKey = w.CorrelationKey
 	r.RequestID = w.ID
 	r.Variables = w.Variables
-	r.NoRenewal = true // It would come behind the later inputs of its key.
+	r.NoRenewal = w.isOrdered() // It would come behind the later inputs of its key.
 	return r
 }
 
@@ -60,15 +64,19 @@ func (w Write) Size() int {
 	return size
 }
 
-// Send returns the key of the instance or the message, once the cluster has acknowledged it. A start is of the version
-// that it was planned for, since the inputs that follow it may have been planned for no later one.
+// Send returns the key of the instance or the message, once the cluster has acknowledged it. An ordered start is of the
+// version that it was planned for, since the inputs that follow it may have been planned for no later one.
 //
 // The id stands for the input. So if the cluster knows it with other content, as after a new version or from an
 // expression that reads the clock, the input has taken effect already. The key is then zero.
 func (w Write) Send(ctx context.Context, c *client.Client) (key int64, err error) {
 	if d := w.Route.Definition; w.Route.Plain {
+		r := client.StartRequest{ProcessID: d.ProcessID, Variables: w.Variables, RequestID: w.ID}
+		if w.isOrdered() {
+			r.Version = d.Version
+		}
 		var started client.Started
-		started, err = c.Start(ctx, client.StartRequest{ProcessID: d.ProcessID, Version: d.Version, Variables: w.Variables, RequestID: w.ID})
+		started, err = c.Start(ctx, r)
 		key = started.InstanceKey
 	} else {
 		key, err = w.publish(ctx, c)
