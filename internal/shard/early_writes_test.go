@@ -161,3 +161,41 @@ func TestEveryResultOfAWideInstanceIsShownAsLapsed(t *testing.T) {
 	c.tell("cancel", cancel(key))
 	require.Equal(t, width, c.countEvents(key, "INPUT_LAPSED"))
 }
+
+func TestAMovedTokenDoesNotUndoTheMessageThatItTakes(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "a: serviceTask; job a\non: exclusiveGateway\ninit: scriptTask; script n =0\ntake: receiveTask; message m k2\nrest: serviceTask; job rest\nstart -> a -> on -> init -> take -> rest")
+	key := c.tell("r", start("p", "", nil))
+	c.tell("suspend", suspension(key, false))
+	c.tell("m", &api.Request{Op: &api.Request_SendMessage{SendMessage: &api.SendMessage{InstanceKey: key, Name: "m", Variables: numbered(1)}}})
+	c.tell("move", activation(key, "on", ""))
+	c.tell("resume", suspension(key, true))
+	require.Equal(t, "1", c.variable(key, "n"))
+}
+
+func TestAResolvedScriptDoesNotUndoAQueuedResult(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "a: serviceTask; job a\ncard: scriptTask; script n =n + 70\nvoucher: scriptTask; script n =n + assert(credit, credit != null)\nrest: serviceTask; job rest\nstart -> a -> card -> rest\nstart -> voucher")
+	key := c.tell("r", start("p", "", numbered(0)))
+	job := c.openJobs()["a"]
+	c.tell("suspend", suspension(key, false))
+	c.tell("a", complete(job, nil))
+	c.tell("set", set(key, []byte(`{"credit":30}`)))
+	c.tell("resolve", resolve(c.incidentsOfType(key, "EXTRACT_VALUE_ERROR")[0]))
+	c.tell("resume", suspension(key, true))
+	require.Equal(t, "100", c.variable(key, "n"))
+}
+
+func TestAChildThatItsResumptionEndsReturnsWhatItHasComputed(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "leg: callActivity; call q\nrest: serviceTask; job rest\nstart -> leg -> rest")
+	c.deploy("q", "look: serviceTask; job look\ncheck: scriptTask; script ok =assert(n, n != null)\ntax: scriptTask; script n =n + 20\nstart -> look -> check -> tax")
+	key := c.tell("r", start("p", "", nil))
+	child := c.instanceWith("look")
+	c.tell("j", complete(c.openJobs()["look"], nil))
+	c.tell("suspend", suspension(child, false))
+	c.tell("set", set(child, numbered(100)))
+	c.tell("resolve", resolve(c.incidentsOfType(child, "EXTRACT_VALUE_ERROR")[0]))
+	c.tell("resume", suspension(child, true))
+	require.Equal(t, "120", c.variable(key, "n"))
+}

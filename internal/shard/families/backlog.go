@@ -196,7 +196,7 @@ func (ft *Table) Unserved(inst *process.Instance) (inputs []process.Unserved) {
 		if in := rows.Parse[record.Input](value); in.Journalled {
 			id, what, _ := DescribeInput(in)
 			inputs = append(inputs, process.Unserved{RequestID: id, What: what})
-		} else if writes := ft.writesOf(inst, in); writes != nil {
+		} else if writes := ft.writesOf(inst, in); writes != nil && !ft.isInResumedRun(inst) {
 			inputs = append(inputs, process.Unserved{Writes: writes})
 		}
 		return true

@@ -23,9 +23,9 @@ import (
 //
 // The steps:
 //
-//  1. Whatever a repair's step writes joins the backlog too, at the repair's place.
-//  2. So does what the unfinished run writes after the resumption, if a repair has moved its tokens or has written
-//     the same variable. The run has seen that repair, and so comes after it.
+//  1. The variables that a repair carries join the backlog too, at the repair's place.
+//  2. So does what a later repair or the unfinished run computes for one of those variables, having seen that repair.
+//     Nothing else that the model computes is kept, because a queued input may build on it.
 //  3. In its turn, such a write sets again the variables that have neither its value nor that of a later early write.
 //     Only an earlier input can have changed those.
 
@@ -50,13 +50,24 @@ func hashesOf(scope uint64, name, value []byte) (variable, withValue uint64) {
 }
 
 // KeepRepair is called after the step of a repair that a suspended instance has taken ahead of earlier work or inputs.
-func (ft *Table) KeepRepair(i *instances.Instance, movesTokens bool) {
+func (ft *Table) KeepRepair(i *instances.Instance, req *api.Request) {
 	early := ft.earlyWrites(i.Key)
 	place := &record.InputPlace{At: ft.Meta.Now, Serial: ft.NextSerial(), Block: ft.Meta.Block}
-	if movesTokens {
-		early.Moved = place
+	carried := map[string]bool{}
+	for _, activation := range req.GetModify().GetActivate() {
+		for _, scoped := range activation.Variables {
+			for name := range variables.All(scoped.Variables) {
+				carried[string(name)] = true
+			}
+		}
 	}
-	ft.keepWrites(i, early, func(uint64) *record.InputPlace { return place })
+	latest := ft.latestPlaces(early)
+	ft.keepWrites(i, early, func(variable uint64, name []byte) *record.InputPlace {
+		if req.GetSetVariables() != nil || carried[string(name)] || latest[variable] != nil {
+			return place
+		}
+		return nil
+	})
 }
 
 // keepWritesOfRun is called after each step of the run that an instance finishes after its resumption.
@@ -65,20 +76,26 @@ func (ft *Table) keepWritesOfRun(i *instances.Instance) {
 	if early.SizeVT() == 0 {
 		return
 	}
+	latest := ft.latestPlaces(early)
+	ft.keepWrites(i, early, func(variable uint64, _ []byte) *record.InputPlace { return latest[variable] })
+}
+
+// latestPlaces returns the place of each variable's latest early write.
+func (ft *Table) latestPlaces(early *record.EarlyWrites) map[uint64]*record.InputPlace {
 	latest := map[uint64]*record.InputPlace{}
 	for _, queued := range early.Queued {
 		ft.Meter.ChargeWork(len(queued.Variables))
 		for _, variable := range queued.Variables {
-			if queued.Place.Serial > cmp.Or(latest[variable], early.Moved).GetSerial() {
+			if queued.Place.Serial > latest[variable].GetSerial() {
 				latest[variable] = queued.Place
 			}
 		}
 	}
-	ft.keepWrites(i, early, func(variable uint64) *record.InputPlace { return cmp.Or(latest[variable], early.Moved) })
+	return latest
 }
 
 // keepWrites adds the writes of the latest step to the backlog, apart from those that have no place.
-func (ft *Table) keepWrites(i *instances.Instance, early *record.EarlyWrites, placeOf func(variable uint64) *record.InputPlace) {
+func (ft *Table) keepWrites(i *instances.Instance, early *record.EarlyWrites, placeOf func(variable uint64, name []byte) *record.InputPlace) {
 	if i.State != api.State_ACTIVE {
 		return
 	}
@@ -88,7 +105,7 @@ func (ft *Table) keepWrites(i *instances.Instance, early *record.EarlyWrites, pl
 	for _, w := range ft.Runner.Written() {
 		for name, value := range variables.All(w.Variables) {
 			variable, withValue := hashesOf(w.Scope, name, value)
-			place := placeOf(variable)
+			place := placeOf(variable, name)
 			if place == nil {
 				continue
 			}
@@ -131,6 +148,12 @@ func (ft *Table) writesOf(inst *process.Instance, in *record.Input) []process.Wr
 	return writes
 }
 
+// isInResumedRun reports whether an instance is finishing the run that its resumption has continued, which comes before its backlog.
+func (ft *Table) isInResumedRun(inst *process.Instance) bool {
+	f := ft.loaded.Get(inst.Family())
+	return f != nil && f.Run != nil && f.Resumed == inst.Key && !inst.Suspended()
+}
+
 // TakeEarlyWrite gives an early write its turn. i may be nil.
 func (ft *Table) TakeEarlyWrite(i *instances.Instance, in *record.Input) {
 	if i == nil || i.State != api.State_ACTIVE {
@@ -138,7 +161,6 @@ func (ft *Table) TakeEarlyWrite(i *instances.Instance, in *record.Input) {
 	}
 	early := ft.earlyWrites(i.Key)
 	early.Queued = slices.DeleteFunc(early.Queued, func(q *record.QueuedWrite) bool { return q.Place.Serial == in.Serial && q.Version == in.WrittenAt })
-	early.Moved = nil
 	ft.saveEarlyWrites(i.Key, early)
 	later := map[uint64]bool{}
 	for _, queued := range early.Queued {
