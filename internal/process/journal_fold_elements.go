@@ -267,6 +267,7 @@ func applyToCondition(w *Wait, e *event) bool {
 		return false
 	}
 	w.deferred = e.kind == conditionDeferred
+	w.held = w.deferred && e.text == conditionHeld
 	return true
 }
 

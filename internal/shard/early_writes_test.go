@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 
@@ -198,4 +199,69 @@ func TestAChildThatItsResumptionEndsReturnsWhatItHasComputed(t *testing.T) {
 	c.tell("resolve", resolve(c.incidentsOfType(child, "EXTRACT_VALUE_ERROR")[0]))
 	c.tell("resume", suspension(child, true))
 	require.Equal(t, "120", c.variable(key, "n"))
+}
+
+// Each story is told with and without a suspension around it. A digit sets n, and the rest are in the table of requests.
+func TestAWatchedVariableIsWrittenAtOnce(t *testing.T) {
+	const model = `
+a: serviceTask; job a
+b: serviceTask; job b
+rest: serviceTask; job rest
+warm: boundaryEvent; on rest; when =n > 7 and muted = null; non-interrupting
+hot: boundaryEvent; on b; when =n = 9
+net: scriptTask; script total =assert(n, n > 0)
+start -> a
+start -> b
+start -> rest
+start -> net -> end`
+	for story, want := range map[string]string{
+		"25r": "5 5 0 0", "e25r": "5 5 0 1", "28r4": "4 8 1 0", "e28r4": "4 8 1 1", "8284": "4  2 0", "a8": "8  1 1", "a84": "4  1 1",
+		"m8": "8  0 1", "m84": "4  0 1", "b9": "9  1 1", "e94": "4  2 1", "94r": "4 4 2 0",
+	} {
+		for _, suspends := range []bool{false, true} {
+			t.Run(fmt.Sprint(story, " ", suspends), func(t *testing.T) {
+				withEitherClock(t, func(t *testing.T, c *cluster) {
+					c.deploy("p", model)
+					key := c.tell("start", start("p", "", numbered(0)))
+					jobs := c.openJobs()
+					if suspends {
+						c.tell("suspend", suspension(key, false))
+					}
+					for n, step := range story {
+						req := map[rune]*api.Request{
+							'e': complete(jobs["a"], nil), 'a': complete(jobs["a"], numbered(1)), 'm': complete(jobs["a"], []byte(`{"muted":true}`)),
+							'b': complete(jobs["b"], nil), 'r': resolve(append(c.incidentsOfType(key, "EXTRACT_VALUE_ERROR"), 0)[0]),
+						}[step]
+						c.tell(fmt.Sprint(n), cmp.Or(req, set(key, numbered(int(step-'0')))))
+						if req == nil {
+							require.Equal(t, string(step), c.variable(key, "n"))
+						}
+					}
+					if suspends {
+						require.Zero(t, c.countEvents(key, "CONDITION_MET"))
+						c.tell("resume", suspension(key, true))
+					}
+					got := fmt.Sprint(c.variable(key, "n"), " ", c.variable(key, "total"), " ", c.countEvents(key, "CONDITION_MET"), c.countEvents(key, "JOB_COMPLETED"))
+					require.Equal(t, want, got)
+					c.mustLeaveNothing()
+				})
+			})
+		}
+	}
+}
+
+func TestWhatAMovedTokenComputesBehindAnEarlierMessageIsKept(t *testing.T) {
+	for _, tail := range []string{"", "\nrest: serviceTask; job rest\ntax -> rest"} {
+		withEitherClock(t, func(t *testing.T, c *cluster) {
+			c.deploy("p", "check: scriptTask; script ok =assert(n, n != null)\ntake: receiveTask; message m k2\ntax: scriptTask; script n =n + 20\nstart -> check -> take -> tax"+tail)
+			key := c.tell("r", start("p", "", nil))
+			c.tell("suspend", suspension(key, false))
+			c.tell("unrelated", send(key, "other", nil))
+			c.tell("m", publish("m", "k2", hour, nil))
+			c.tell("set", set(key, numbered(100)))
+			c.tell("resolve", resolve(c.incidentsOfType(key, "EXTRACT_VALUE_ERROR")[0]))
+			c.tell("resume", suspension(key, true))
+			require.Equal(t, "120", c.variable(key, "n"))
+		})
+	}
 }

@@ -193,3 +193,23 @@ func (c *cluster) isQuiet() bool {
 		return len(r.outbox()) > 0 || r.Pending().Delivering || r.Rows.Any(rows.In(rows.TableFamily))
 	})
 }
+
+func TestAnItemThatEndsLateLeavesNoClaimToASpareMessage(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWeather(t, seed)
+		w.deploy("p", "votes: receiveTask; message m k2; each x =[1,2,3]; until =numberOfCompletedInstances >= 2\n"+
+			"revise: serviceTask; job revise\nagain: receiveTask; message m k2\nstart -> votes -> revise -> again")
+		tell := func(req *api.Request) uint64 {
+			w.now += 100
+			in := w.send(req)
+			w.awaitReplies()
+			return in.result.Key
+		}
+		key := tell(start("p", "", nil))
+		for _, req := range []*api.Request{publish("m", "k2", 0, nil), suspension(key, false), publish("m", "k2", 0, nil), publish("m", "k2", 0, nil), suspension(key, true)} {
+			tell(req)
+		}
+		tell(complete(w.jobsOf(key)[0], nil))
+		require.Equal(t, 2, w.countEvents(key, "MESSAGE_RECEIVED"), "seed %d", seed)
+	}
+}

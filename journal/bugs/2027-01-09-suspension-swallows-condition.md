@@ -6,7 +6,7 @@
 
 **Cause.** The first write's check was put off until the resumption, and the second write was taken ahead of it.
 
-**Fix.** A watched write is queued behind a check that is owed, as it is behind an input. The variables of a modification are still written at once.
+**Fix.** Each write is checked at once, and only its event waits. Queueing the write itself was tried first, and let [later repairs pass it](2027-01-09-repair-passes-second-correction.md).
 
 **Test.** `TestAConditionIsCheckedForEachWriteOfASuspension` in `internal/shard/early_writes_test.go`.
 

@@ -72,9 +72,13 @@ func (ft *Table) saveBacklog(instance uint64, b *record.Backlog) {
 	}
 }
 
-func (ft *Table) resizeBacklog(instance uint64, bytes int) {
+func (ft *Table) resizeBacklog(in *record.Input, bytes int) {
+	instance := in.Instance
 	b := ft.Backlog(instance)
 	b.Bytes = max(0, b.Bytes+int64(bytes))
+	if len(in.Writes) > 0 {
+		b.EarlyBytes = max(0, b.EarlyBytes+int64(bytes))
+	}
 	ft.saveBacklog(instance, b)
 }
 
@@ -98,7 +102,7 @@ func (ft *Table) Collect(inst *process.Instance, in *record.Input) {
 		key = key.Number(in.WrittenAt)
 	}
 	ft.Rows.Insert(key, ft.Encode(in))
-	ft.resizeBacklog(inst.Key, in.SizeVT())
+	ft.resizeBacklog(in, in.SizeVT())
 	if !inst.Suspended() {
 		ft.openBacklog(inst)
 	}
@@ -138,7 +142,7 @@ func (ft *Table) firstOfBacklogs(f *family) (first queued) {
 // leaveBacklog deletes the row of an input, and returns the holds that wait for it.
 func (ft *Table) leaveBacklog(f *family, q queued) (holds []uint64) {
 	ft.Rows.Delete(q.key)
-	ft.resizeBacklog(q.Instance, -q.SizeVT())
+	ft.resizeBacklog(q.Input, -q.SizeVT())
 	return f.Backlogs[f.backlogIndex(q.Instance)].Holds
 }
 
@@ -196,11 +200,14 @@ func (ft *Table) Unserved(inst *process.Instance) (inputs []process.Unserved) {
 		if in := rows.Parse[record.Input](value); in.Journalled {
 			id, what, _ := DescribeInput(in)
 			inputs = append(inputs, process.Unserved{RequestID: id, What: what})
-		} else if writes := ft.writesOf(inst, in); writes != nil && !ft.isInResumedRun(inst) {
+		} else if writes := ft.writesOf(inst, in); writes != nil {
 			inputs = append(inputs, process.Unserved{Writes: writes})
 		}
 		return true
 	})
+	if writes := ft.Runner.Written(ft.buildsOn(inst, ft.latestPlaces(ft.earlyWrites(inst.Key)))); writes != nil {
+		inputs = append(inputs, process.Unserved{Writes: writes})
+	}
 	ft.openBacklog(inst)
 	return inputs
 }

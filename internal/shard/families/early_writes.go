@@ -19,14 +19,14 @@ import (
 //
 // The problem: a repair takes effect during a suspension, and the inputs that were acknowledged before it only afterwards.
 //
-// The invariant: a variable ends with the value of the write whose place is the latest, in whatever order the steps ran.
+// The invariant: a repair goes before those inputs, but they undo no variable that its request has set.
 //
 // The steps:
 //
-//  1. The variables that a repair carries join the backlog too, at the repair's place.
-//  2. So does what a later repair or the unfinished run computes for one of those variables, having seen that repair.
-//     Nothing else that the model computes is kept, because a queued input may build on it.
-//  3. In its turn, such a write sets again the variables that have neither its value nor that of a later early write.
+//  1. The variables that a request sets join the backlog too, at its place. So do the conditional events that they cause, if those must wait.
+//  2. What the model computes for such a variable, in a step that comes after the request, is kept at the same place.
+//     Nothing else that it computes is kept, because a queued input may build on it.
+//  3. In its turn, an early write sets again the variables that have neither its value nor that of a later one.
 //     Only an earlier input can have changed those.
 
 func earlyWritesKey(instance uint64) rows.Key { return rows.Annex(instance, rows.AnnexEarlyWrites) }
@@ -36,7 +36,7 @@ func (ft *Table) earlyWrites(instance uint64) *record.EarlyWrites {
 }
 
 func (ft *Table) saveEarlyWrites(instance uint64, early *record.EarlyWrites) {
-	if early.SizeVT() == 0 {
+	if len(early.Queued) == 0 {
 		ft.Rows.Delete(earlyWritesKey(instance))
 	} else {
 		ft.Rows.Put(earlyWritesKey(instance), ft.Encode(early))
@@ -49,7 +49,7 @@ func hashesOf(scope uint64, name, value []byte) (variable, withValue uint64) {
 	return variable, variable ^ xxhash.Sum64(value)
 }
 
-// KeepRepair is called after the step of a repair that a suspended instance has taken ahead of earlier work or inputs.
+// KeepRepair is called after the step of a request that a suspended instance has taken ahead of earlier work or inputs.
 func (ft *Table) KeepRepair(i *instances.Instance, req *api.Request) {
 	early := ft.earlyWrites(i.Key)
 	place := &record.InputPlace{At: ft.Meta.Now, Serial: ft.NextSerial(), Block: ft.Meta.Block}
@@ -61,23 +61,41 @@ func (ft *Table) KeepRepair(i *instances.Instance, req *api.Request) {
 			}
 		}
 	}
-	latest := ft.latestPlaces(early)
-	ft.keepWrites(i, early, func(variable uint64, name []byte) *record.InputPlace {
-		if req.GetSetVariables() != nil || carried[string(name)] || latest[variable] != nil {
-			return place
+	places := ft.latestPlaces(early)
+	ft.keepWrites(i, early, places, ft.Runner.Written(func(scope uint64, name []byte, _ process.Origin) bool {
+		variable, _ := hashesOf(scope, name, nil)
+		if req.GetSetVariables() != nil || carried[string(name)] {
+			places[variable] = place
 		}
-		return nil
-	})
+		return places[variable] != nil
+	}))
+	for _, e := range ft.Runner.QueuedEvents() {
+		event := &record.QueuedEvent{Wait: e.Wait, Variables: e.Variables}
+		ft.Collect(i.Instance, &record.Input{Event: event, At: place.At, Block: place.Block, Cause: ft.Unheld().Record()})
+	}
 }
 
-// keepWritesOfRun is called after each step of the run that an instance finishes after its resumption.
-func (ft *Table) keepWritesOfRun(i *instances.Instance) {
-	early := ft.earlyWrites(i.Key)
-	if early.SizeVT() == 0 {
+// keepComputed is called after each step of an instance that has been resumed.
+func (ft *Table) keepComputed(i *instances.Instance) {
+	if f := ft.loaded.Get(i.Family()); f == nil || f.backlogIndex(i.Key) < 0 {
 		return
 	}
-	latest := ft.latestPlaces(early)
-	ft.keepWrites(i, early, func(variable uint64, _ []byte) *record.InputPlace { return latest[variable] })
+	if early := ft.earlyWrites(i.Key); len(early.Queued) > 0 {
+		places := ft.latestPlaces(early)
+		ft.keepWrites(i, early, places, ft.Runner.Written(ft.buildsOn(i.Instance, places)))
+	}
+}
+
+// buildsOn returns a function that reports whether a write of the running step comes after the early write of its variable. All of the
+// run that a resumption continues does, and after that the effective time of the token decides.
+func (ft *Table) buildsOn(inst *process.Instance, places map[uint64]*record.InputPlace) func(uint64, []byte, process.Origin) bool {
+	f := ft.loaded.Get(inst.Family())
+	isAhead := inst.Suspended() || f != nil && f.Run != nil && f.Resumed == inst.Key
+	return func(scope uint64, name []byte, by process.Origin) bool {
+		variable, _ := hashesOf(scope, name, nil)
+		place := places[variable]
+		return place != nil && (isAhead || !ft.CauseWith(by).Since().Before(state.Moment{At: place.At, Serial: place.Serial}))
+	}
 }
 
 // latestPlaces returns the place of each variable's latest early write.
@@ -94,32 +112,32 @@ func (ft *Table) latestPlaces(early *record.EarlyWrites) map[uint64]*record.Inpu
 	return latest
 }
 
-// keepWrites adds the writes of the latest step to the backlog, apart from those that have no place.
-func (ft *Table) keepWrites(i *instances.Instance, early *record.EarlyWrites, placeOf func(variable uint64, name []byte) *record.InputPlace) {
+// keepWrites adds some writes of the latest step to the backlog, each at the place of its variable.
+func (ft *Table) keepWrites(i *instances.Instance, early *record.EarlyWrites, places map[uint64]*record.InputPlace, writes []process.Write) {
 	if i.State != api.State_ACTIVE {
 		return
 	}
 	var inputs []*record.Input
 	var added []*record.QueuedWrite
 	index := map[uint64]int{}
-	for _, w := range ft.Runner.Written() {
+	for _, w := range writes {
 		for name, value := range variables.All(w.Variables) {
 			variable, withValue := hashesOf(w.Scope, name, value)
-			place := placeOf(variable, name)
-			if place == nil {
-				continue
-			}
+			place := places[variable]
 			n, known := index[place.Serial]
 			if !known {
 				n = len(inputs)
 				index[place.Serial] = n
 				inputs = append(inputs, &record.Input{At: place.At, Serial: place.Serial, Block: place.Block, WrittenAt: i.Version, Cause: ft.Unheld().At(state.Moment{At: place.At, Serial: place.Serial}).Record()})
-				added = append(added, &record.QueuedWrite{Place: place, Version: i.Version})
+				added = append(added, &record.QueuedWrite{Place: place, Version: i.Version, Met: ft.Runner.MetConditions()})
 			}
 			addWrite(inputs[n], w.Scope, name, value)
 			added[n].Variables = append(added[n].Variables, variable)
 			added[n].Values = append(added[n].Values, withValue)
 		}
+	}
+	if inputs == nil {
+		return
 	}
 	for _, in := range inputs {
 		ft.Collect(i.Instance, in)
@@ -136,8 +154,10 @@ func addWrite(in *record.Input, scope uint64, name, value []byte) {
 	last.Variables = variables.Append(last.Variables, name, value)
 }
 
-// IsEarlyWrite reports whether an input, which may be nil, is the turn of an early write.
-func IsEarlyWrite(in *record.Input) bool { return len(in.GetWrites()) > 0 || in.GetWritten() != nil }
+// IsEarlyWrite reports whether an input, which may be nil, is the turn of an early write or of its event.
+func IsEarlyWrite(in *record.Input) bool {
+	return len(in.GetWrites()) > 0 || in.GetWritten() != nil || in.GetEvent() != nil
+}
 
 // writesOf returns nil unless an input is an early write.
 func (ft *Table) writesOf(inst *process.Instance, in *record.Input) []process.Write {
@@ -148,20 +168,18 @@ func (ft *Table) writesOf(inst *process.Instance, in *record.Input) []process.Wr
 	return writes
 }
 
-// isInResumedRun reports whether an instance is finishing the run that its resumption has continued, which comes before its backlog.
-func (ft *Table) isInResumedRun(inst *process.Instance) bool {
-	f := ft.loaded.Get(inst.Family())
-	return f != nil && f.Run != nil && f.Resumed == inst.Key && !inst.Suspended()
-}
-
 // TakeEarlyWrite gives an early write its turn. i may be nil.
 func (ft *Table) TakeEarlyWrite(i *instances.Instance, in *record.Input) {
 	if i == nil || i.State != api.State_ACTIVE {
 		return
 	}
 	early := ft.earlyWrites(i.Key)
-	early.Queued = slices.DeleteFunc(early.Queued, func(q *record.QueuedWrite) bool { return q.Place.Serial == in.Serial && q.Version == in.WrittenAt })
-	ft.saveEarlyWrites(i.Key, early)
+	var met []uint64
+	if n := slices.IndexFunc(early.Queued, func(q *record.QueuedWrite) bool { return q.Place.Serial == in.Serial && q.Version == in.WrittenAt }); n >= 0 {
+		met = early.Queued[n].Met
+		early.Queued = slices.Delete(early.Queued, n, n+1)
+		ft.saveEarlyWrites(i.Key, early)
+	}
 	later := map[uint64]bool{}
 	for _, queued := range early.Queued {
 		ft.Meter.ChargeWork(len(queued.Values))
@@ -173,7 +191,13 @@ func (ft *Table) TakeEarlyWrite(i *instances.Instance, in *record.Input) {
 		_, withValue := hashesOf(scope, name, value)
 		return later[withValue]
 	}
-	if step := ft.Runner.RestoreVariables(i.Instance, process.Cause{Time: ft.Meta.Now}, ft.writesOf(i.Instance, in), isLater); step != nil {
+	var step []byte
+	if c := (process.Cause{Time: ft.Meta.Now}); in.Event != nil {
+		step = ft.Runner.TakeEvent(i.Instance, c, process.QueuedEvent{Wait: in.Event.Wait, Variables: in.Event.Variables}, isLater)
+	} else {
+		step = ft.Runner.RestoreVariables(i.Instance, c, ft.writesOf(i.Instance, in), met, isLater)
+	}
+	if step != nil {
 		ft.Instances.Record(i, step)
 	}
 }
