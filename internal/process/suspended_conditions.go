@@ -11,8 +11,8 @@ import (
 // An event is a part of the unfinished run, like all that a repair leads to. But it must pass neither an earlier input, nor an
 // earlier event. Behind those, the host queues it like an input.
 
-// conditionHeld is the text of a conditionDeferred whose event is owed.
-const conditionHeld = "held"
+// conditionHeld is the number of a conditionDeferred whose event is owed.
+const conditionHeld = 1
 
 // A QueuedEvent is that of a ConditionWait, with the variables for which its condition was true.
 type QueuedEvent struct {
@@ -31,7 +31,7 @@ func (r *Runner) oweEvent(w *Wait) {
 	c.passesInputs = c.passesInputs || c.met == nil && r.inst.holdsEventFrom(w.ID)
 	c.met = append(c.met, w.ID)
 	if !c.passesInputs {
-		r.note(&event{kind: conditionDeferred, element: w.element, subject: w.ID, text: conditionHeld})
+		r.note(&event{kind: conditionDeferred, element: w.element, subject: w.ID, number: conditionHeld})
 		r.pause()
 		return
 	}
