@@ -56,7 +56,7 @@ func TestRequestsBesideAnEndlessLoopAreAcknowledgedOnceTheyHaveDrainedTheInbox(t
 	require.NotEmpty(t, c.shards[1].mailboxes.Load(keys.SlotOf(testSalt, "k2"), "d", "k2", "").Consumers)
 }
 
-func TestAWriteThatAConditionWatchesIsQueuedOnlyBehindEarlierInputs(t *testing.T) {
+func TestTheEventOfAWriteDoesNotPassEarlierInputs(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("p", "work: serviceTask; job work\nalarm: boundaryEvent; on work; when =n = 1\nrest: serviceTask; job rest\nstart -> work -> rest")
 	key := c.must("r", "k1", start("p", "", nil))
@@ -64,13 +64,14 @@ func TestAWriteThatAConditionWatchesIsQueuedOnlyBehindEarlierInputs(t *testing.T
 	c.must("at once", "", set(key, numbered(0)))
 	c.must("done", "", complete(c.jobsOf(key)[0], nil))
 	for range 2 {
-		require.True(t, c.acknowledged("queued", set(key, numbered(1))))
+		require.True(t, c.acknowledged("watched", set(key, numbered(1))))
 	}
-	require.JSONEq(t, `{"n":0}`, string(c.describe(key).Variables))
-	require.Equal(t, 2, c.countEvents(key, "INPUT_QUEUED"))
+	require.JSONEq(t, `{"n":1}`, string(c.describe(key).Variables))
+	require.Equal(t, 1, c.countEvents(key, "INPUT_QUEUED"))
 	c.must("resume", "", suspension(key, true))
 	c.settle()
 	require.Contains(t, c.openJobs(), "rest")
+	require.Zero(t, c.countEvents(key, "CONDITION_MET"))
 	require.JSONEq(t, `{"n":1}`, string(c.describe(key).Variables))
 	c.mustLeaveNothing()
 }
