@@ -267,7 +267,7 @@ func applyToCondition(w *Wait, e *event) bool {
 		return false
 	}
 	w.deferred = e.kind == conditionDeferred
-	w.held = w.deferred && e.number == conditionHeld
+	w.held = w.deferred && e.number != 0
 	return true
 }
 

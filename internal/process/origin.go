@@ -8,14 +8,15 @@ import "github.com/millrace-io/millrace/internal/model/bpmn"
 // that it leads to count from its own time. But a token that has passed a join on the way could not have got there so early.
 //
 // The invariant: a token's origin includes all that it has had to wait for. That is the other tokens at a join or at the end of a
-// scope, a message in the inbox, and the repair that moved it. Origins are no part of the journal, so the host keeps them between steps.
+// scope, a message in the inbox, the write that made its condition true, and the repair that moved it.
+// Origins are no part of the journal, so the host keeps them between steps.
 type Origin string
 
 // A Meeting is a place at which one token may have to wait for another.
 type Meeting struct {
-	// Scope is the version that began a scope, or that put a message in the inbox.
+	// Scope is the version that began a scope, put a message in the inbox or opened a ConditionWait.
 	Scope uint64
-	// Join is the index of a gateway, or zero.
+	// Join is the index of a gateway or of a conditional event, or zero.
 	Join int
 }
 
@@ -23,6 +24,8 @@ type Meeting struct {
 type Origins interface {
 	// Meet adds the origin of a token to a meeting, and returns that of all which have come. The last one ends the meeting.
 	Meet(inst *Instance, at Meeting, own Origin, isLast bool) Origin
+	// JoinOrigins returns the origin of a token that has had to wait for two others.
+	JoinOrigins(a, b Origin) Origin
 	// OriginOfStep adds the cause of the running step to an origin, if the rest of the run may have an earlier one.
 	OriginOfStep(inst *Instance, own Origin) Origin
 	// KeepOrigins stores those of the tokens that a step leaves on flows, in order. They are nil if all are empty.
@@ -60,6 +63,17 @@ func (r *Runner) originAt(a arrival) (origin Origin) {
 	r.withOrigin(a.origin, func() { origin = r.meet(a.scope.id, gateway, !a.mustJoin()) })
 	return origin
 }
+
+// originBehind returns the origin with which a token leaves a wait, whose event has an origin of its own.
+func (r *Runner) originBehind(w *Wait, event Origin) Origin {
+	if w.ID > r.closings.before {
+		return r.host.JoinOrigins(r.closings.origins[w.ID], event)
+	}
+	return r.host.JoinOrigins(r.host.OriginOfWait(r.inst, w), event)
+}
+
+// deferredCheck is where the origin of a write waits for the check that a later step makes.
+func (w *Wait) deferredCheck() Meeting { return Meeting{Scope: w.ID, Join: w.element.Index} }
 
 // endMatters reports whether anything follows from the end of the instance.
 func (inst *Instance) endMatters() bool {

@@ -75,7 +75,10 @@ func TestAStoppedWaitOpensAgainWithItsInputsMappedOnce(t *testing.T) {
 	for _, task := range []string{decideDepot, "userTask; with userTask; with formDefinition formId f", "callActivity; call q"} {
 		h, _ := started(t, "work: "+task+"; input n =n + 1\nstart -> work", `{"n":0}`)
 		w := *h.waitAt("work")
-		h.must(always(func(r *Runner, inst *Instance, c Cause) []byte { return r.StopWait(inst, c, w.ID) }))
+		h.must(always(func(r *Runner, inst *Instance, c Cause) []byte {
+			step, _ := r.StopWait(inst, c, w.ID, false)
+			return step
+		}))
 		require.Empty(t, h.open)
 		require.Equal(t, runTooLong, h.lastIncident().Name)
 		h.resolve()

@@ -11,9 +11,6 @@ import (
 // An event is a part of the unfinished run, like all that a repair leads to. But it must pass neither an earlier input, nor an
 // earlier event. Behind those, the host queues it like an input.
 
-// conditionHeld is the number of a conditionDeferred whose event is owed.
-const conditionHeld = 1
-
 // A QueuedEvent is that of a ConditionWait, with the variables for which its condition was true.
 type QueuedEvent struct {
 	Wait      uint64
@@ -31,7 +28,7 @@ func (r *Runner) oweEvent(w *Wait) {
 	c.passesInputs = c.passesInputs || c.met == nil && r.inst.holdsEventFrom(w.ID)
 	c.met = append(c.met, w.ID)
 	if !c.passesInputs {
-		r.note(&event{kind: conditionDeferred, element: w.element, subject: w.ID, number: conditionHeld})
+		r.deferCheck(w, true)
 		r.pause()
 		return
 	}
@@ -77,7 +74,7 @@ func (r *Runner) TakeEvent(inst *Instance, c Cause, e QueuedEvent, isLater IsLat
 	r.begin(inst, &c)
 	r.note(&event{kind: conditionResumed, element: w.element, subject: w.ID})
 	if r.holds(w, then) {
-		r.trigger(w, &event{kind: conditionMet}, nil, 0)
+		r.meetCondition(w, "")
 	}
 	return r.finish()
 }

@@ -89,8 +89,11 @@ func TestAllRunsThatWaitForABindingGoOnAfterARestartAndASplit(t *testing.T) {
 }
 
 func TestABindingThatNoLeaderAnswersDoesNotHoldUpATimer(t *testing.T) {
-	for _, element := range []string{decides, "rule: callActivity; call missing", "rule: userTask; with userTask; with formDefinition formId form"} {
+	for _, element := range []string{decides, "rule: callActivity; call child", "rule: userTask; with userTask; with formDefinition formId form"} {
 		c := newDayLongCluster(t)
+		c.deployDecisions("fee: =1")
+		c.deploy("child", "start -> end")
+		c.definitions["form"] = 1 << 40
 		c.deploy("p", element+"\nnap: intermediateCatchEvent; duration PT1S\nwork: serviceTask; job work\nstart -> rule\nstart -> nap -> work")
 		c.cannotResolve = true
 		key := c.must("r", "k1", start("p", "", nil))
@@ -99,8 +102,12 @@ func TestABindingThatNoLeaderAnswersDoesNotHoldUpATimer(t *testing.T) {
 			c.workOff()
 		}
 		require.True(t, c.hasEvent(key, "JOB_CREATED"), element)
-		require.True(t, c.describe(key).Summary.HasIncident)
+		require.Equal(t, 1, c.countEvents(key, "INCIDENT_RAISED"))
 		c.cannotResolve = false
+		c.everywhere(new(record.Command))
+		c.settle()
+		require.False(t, c.describe(key).Summary.HasIncident, element)
+		require.Equal(t, 1, c.countEvents(key, "DECISION_EVALUATED")+c.countEvents(key, "CHILD_COMPLETED")+c.countEvents(key, "USER_TASK_CREATED"))
 		c.mustLeaveNothing()
 	}
 }

@@ -15,12 +15,15 @@ func TestAWaitCountsFromTheLastThingThatItsTokenHasWaitedFor(t *testing.T) {
 	const leg, job = "leg: callActivity; call q\n", "other: serviceTask; job other\n"
 	const waits = "hear: intermediateCatchEvent; signal s2\ntake: receiveTask; message m k3\n"
 	for name, before := range map[string]string{
-		"a parallel join":   leg + job + "on: parallelGateway\nstart -> leg -> on\nstart -> other -> on\n",
-		"an inclusive join": leg + job + "on: task\nor: inclusiveGateway\nstart -> leg -> or\nstart -> other -> or -> on\n",
-		"a subprocess":      "on: subProcess\n  " + leg + "  " + job + "  on-start -> leg\n  on-start -> other\nstart -> on\n",
-		"a child's end":     "on: callActivity; call both\nstart -> on\n",
-		"the inbox":         leg + "on: receiveTask; message go k1\nstart -> leg -> on\n",
-		"nothing":           job + "on: callActivity; call q\nstart -> on\nstart -> other\n",
+		"a parallel join":       leg + job + "on: parallelGateway\nstart -> leg -> on\nstart -> other -> on\n",
+		"an inclusive join":     leg + job + "on: task\nor: inclusiveGateway\nstart -> leg -> or\nstart -> other -> or -> on\n",
+		"a subprocess":          "on: subProcess\n  " + leg + "  " + job + "  on-start -> leg\n  on-start -> other\nstart -> on\n",
+		"a child's end":         "on: callActivity; call both\nstart -> on\n",
+		"the inbox":             leg + "on: receiveTask; message go k1\nstart -> leg -> on\n",
+		"a condition's opening": leg + job + "mark: scriptTask; script ready =true\non: intermediateCatchEvent; when =ready\nstart -> leg -> mark\nstart -> other -> on\n",
+		"a condition's write":   leg + job + "and: parallelGateway\nmark: scriptTask; script ready =true\non: intermediateCatchEvent; when =ready\nstart -> leg -> and -> mark\nstart -> other -> and\nstart -> on\n",
+		"a true condition":      leg + job + "and: parallelGateway\non: intermediateCatchEvent; when =true\nstart -> leg -> and -> on\nstart -> other -> and\n",
+		"nothing":               job + "on: callActivity; call q\nstart -> on\nstart -> other\n",
 	} {
 		for way, behind := range map[string]string{"its own": waits + "on -> hear\non -> take", "a child's": "next: callActivity; call waits\non -> next"} {
 			for _, step := range []int{0, 1} {
@@ -66,6 +69,20 @@ func TestEachRepairedTokenCountsFromItsOwnRepair(t *testing.T) {
 		c.tell("resume", suspension(key, true))
 		require.Equal(t, 2, c.countEvents(key, "SIGNAL_WAIT_OPENED"))
 		require.Equal(t, 1, c.countEvents(key, "SIGNAL_RECEIVED"))
+	})
+}
+
+func TestAQueuedMessageDoesNotTakeARepairedTokenBackInTime(t *testing.T) {
+	withEitherClock(t, func(t *testing.T, c *cluster) {
+		c.deploy("p", "rest: serviceTask; job rest\non: receiveTask; message go k1\nhear: intermediateCatchEvent; signal s2\nstart -> rest -> on -> hear")
+		key := c.tell("r", start("p", "", nil))
+		c.tell("suspend", suspension(key, false))
+		c.tell("go", send(key, "go", nil))
+		c.tell("early", broadcast("s2", nil))
+		c.tell("move", activation(key, "on", ""))
+		c.tell("late", broadcast("s2", nil))
+		c.tell("resume", suspension(key, true))
+		require.Equal(t, []string{"late"}, c.signalsReceivedBy(key))
 	})
 }
 
@@ -176,14 +193,18 @@ func TestAMigrationDuringALongSuspensionKeepsTheMessage(t *testing.T) {
 func TestAQueuedSignalReachesTheWaitBehindASpreadCall(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("q", "start -> end")
-	c.deploy("p", "a: intermediateCatchEvent; signal s2\nlegs: callActivity; call q; each x =[1,2]\nb: intermediateCatchEvent; signal s2\nstart -> a -> legs -> b")
+	c.deploy("p", "a: intermediateCatchEvent; signal s2\nlegs: callActivity; call q; each x =[1,2]\nstart -> a -> legs -> a")
 	key := c.tell("r", start("p", "", nil))
 	c.tell("suspend", suspension(key, false))
-	c.tell("first", broadcast("s2", nil))
-	c.tell("second", broadcast("s2", nil))
+	ids := []string{"first", "second", "third"}
+	var signals []uint64
+	for _, id := range ids {
+		signals = append(signals, c.tell(id, broadcast("s2", nil)))
+	}
 	c.tell("resume", suspension(key, true))
-	took := c.countEvents(key, "SIGNAL_RECEIVED")
-	require.Equal(t, "first", c.signalsReceivedBy(key)[0])
-	require.Equal(t, 2, took+c.countEvents(key, "INPUT_LAPSED"))
-	knownissue.Expect(t, "queued-signal-lapses-behind-spread-call", func(t testing.TB) { require.Equal(t, 2, took) })
+	require.Equal(t, ids, c.signalsReceivedBy(key))
+	for _, signal := range signals {
+		require.EqualValues(t, 1, c.signalStatus(signal).Delivered)
+	}
+	c.mustLeaveNothing()
 }

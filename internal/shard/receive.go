@@ -131,6 +131,8 @@ func (ib *receiver) onConfirmed(m *record.Envelope, receipt *record.Receipt) {
 		ib.directory.OnSignalConfirmed(m, receipt)
 	case m.FanoutResult != nil && !m.FanoutResult.Collected:
 		ib.fanouts.OnResultConfirmed(m.FanoutResult)
+	case receipt.GetSilent():
+		ib.calls.ReportUnheld(m.Child)
 	case m.Child != nil:
 		ib.calls.OnChildUpdateConfirmed(m.Child)
 	case m.Call != nil:

@@ -75,6 +75,8 @@ type destination struct {
 	clock clockOffset
 	// clockCheckedUntil is on the runtime's clock.
 	clockCheckedUntil time.Duration
+	// isSilent says that it has logged nothing since a report ran out of reportPatience.
+	isSilent bool
 	// load is the weight in flight, and waiting the part of it that maxWaiting bounds.
 	load, waiting int
 	// resting counts the envelopes that are kept back before they are sent again; see retryLater.
@@ -222,6 +224,7 @@ func (s *outboxSender) send(envelopes ...shard.Outgoing) {
 	for n := range envelopes {
 		envelope := &envelopes[n]
 		dest := s.destination(envelope.Slot)
+		s.watchIfReport(dest, envelope)
 		switch t := topicOf(envelope.Other); {
 		case dest.postponed[t]:
 		case dest.hasRoomFor(t) || dest.hasRoomToCancel(envelope.Other):
@@ -298,6 +301,7 @@ func (s *outboxSender) onReply(cmd *record.Command, sent *inFlightEnvelope, rece
 	case receipt.GetAskAgain():
 		s.retryLater(*sent, askAgainAfter)
 	case outcome == Logged:
+		dest.isSilent = false
 		delete(s.pauses, sent.Serial)
 		dest.retries.Accepted(sent.weight)
 		s.onStored(sent, receipt)
@@ -413,7 +417,9 @@ func (s *outboxSender) catchUp(dest *destination) {
 	dest.scanning = false
 	s.shard.Backlog(dest.slots, dest.cursor, s.inFlight, func(envelope *record.Envelope) bool {
 		if _, sent := s.inFlight[envelope.Serial]; !sent && !dest.postponed[topicOf(envelope)] {
-			s.dispatch(dest, new(shard.OutgoingOf(envelope)))
+			outgoing := shard.OutgoingOf(envelope)
+			s.watchIfReport(dest, &outgoing)
+			s.dispatch(dest, &outgoing)
 		} else if !sent || envelope.BroadcastRequest != nil {
 			// Those in flight are few, except for the thrown signals whose starts are postponed.
 			dest.passedOver++

@@ -21,8 +21,50 @@ func after(c state.Cause, origin []byte) state.Cause {
 	return c.After(other, other.Arrival.At)
 }
 
-func (ft *Table) originOf(c state.Cause) process.Origin {
-	return process.Origin(ft.Encode(state.Cause{Past: c.Past, Arrival: ft.Moment()}.At(c.Since()).Record()))
+func (ft *Table) originOf(c state.Cause) process.Origin { return ft.OriginAt(c, ft.Moment()) }
+
+// OriginAt returns the origin of a token that a cause has brought somewhere at some moment.
+func (ft *Table) OriginAt(c state.Cause, came state.Moment) process.Origin {
+	return process.Origin(ft.Encode(state.Cause{Past: c.Past, Arrival: came}.At(c.Since()).Record()))
+}
+
+// beyondStep returns the origin of a token with some cause, which includes that of the running step.
+func (ft *Table) beyondStep(c state.Cause) process.Origin {
+	if !c.AddsTo(ft.Cause) {
+		return ""
+	}
+	return ft.originOf(c)
+}
+
+// JoinOrigins implements process.Host.
+func (ft *Table) JoinOrigins(a, b process.Origin) process.Origin {
+	return ft.beyondStep(after(ft.CauseWith(a), []byte(b)))
+}
+
+func meetingKey(inst *process.Instance, at process.Meeting) rows.Key {
+	return rows.Annex(inst.Key, rows.AnnexMeeting).Number(at.Scope).Number(uint64(at.Join))
+}
+
+// OpenCondition keeps the origin of a new ConditionWait, if that says more than the time of its opening.
+func (ft *Table) OpenCondition(inst *process.Instance, w *process.Wait) {
+	if c := ft.Cause; c.From < w.OpenedAt || !c.Past.IsEmpty() || ft.ClockMayStand {
+		ft.Rows.Insert(meetingKey(inst, process.Meeting{Scope: w.ID}), []byte(ft.originOf(c)))
+	}
+}
+
+// CloseCondition undoes OpenCondition.
+func (ft *Table) CloseCondition(inst *process.Instance, w *process.Wait) {
+	if key := meetingKey(inst, process.Meeting{Scope: w.ID}); ft.Rows.Get(key) != nil {
+		ft.Rows.Delete(key)
+	}
+}
+
+// OriginOfCondition returns that of a ConditionWait.
+func (ft *Table) OriginOfCondition(inst *process.Instance, w *process.Wait) process.Origin {
+	if row := ft.Rows.Get(meetingKey(inst, process.Meeting{Scope: w.ID})); row != nil {
+		return process.Origin(row)
+	}
+	return ft.OriginAt(state.Cause{From: w.OpenedAt}, state.Moment{At: w.OpenedAt})
 }
 
 // OriginOfStep implements process.Host.
@@ -45,7 +87,7 @@ func (ft *Table) ForToken(inst *process.Instance, origin process.Origin, act fun
 
 // Meet implements process.Host.
 func (ft *Table) Meet(inst *process.Instance, at process.Meeting, own process.Origin, isLast bool) process.Origin {
-	key := rows.Annex(inst.Key, rows.AnnexMeeting).Number(at.Scope).Number(uint64(at.Join))
+	key := meetingKey(inst, at)
 	row := ft.Rows.Get(key)
 	all := after(ft.CauseWith(own), row)
 	if !isLast {
@@ -53,10 +95,7 @@ func (ft *Table) Meet(inst *process.Instance, at process.Meeting, own process.Or
 	} else if row != nil {
 		ft.Rows.Delete(key)
 	}
-	if !all.AddsTo(ft.Cause) {
-		return ""
-	}
-	return ft.originOf(all)
+	return ft.beyondStep(all)
 }
 
 // KeepOrigins implements process.Host.

@@ -99,7 +99,7 @@ func (sw *Waits) claimGap(instance uint64, name string, within gap) (claimed gap
 	return claimed, true
 }
 
-// giveBack undoes the giving of a signal that has found no wait in its turn, and that no journal shows.
+// giveBack undoes the giving of a signal that has found no wait in its turn. A wait that counts from before it may yet open.
 func (sw *Waits) giveBack(instance uint64, in *record.SignalInput, at state.Moment) {
 	name := in.Signal.Name
 	g := gap{justBefore(at), at}

@@ -245,3 +245,32 @@ func TestAStartThatIsInDoubtStaysWithItsShard(t *testing.T) {
 		d.must(got <= 2*starts && got > starts+codes[api.Code_OK], "the later starts got %v, and there are %d instances", codes, got)
 	})
 }
+
+func TestAChildsIncidentDoesNotNeedTheShardOfItsParent(t *testing.T) {
+	t.Parallel()
+	withDoomedCell(t, "", func(d doomedCell) {
+		isDoomed := func(key uint64) bool { return slices.Contains(d.shards, d.shardOf(record.Key(key)).id) }
+		d.deploy(sketched("fleet", "legs: callActivity; call long; each x =for i in 1..12 return i\nstart -> legs"))
+		var parent uint64
+		var jobs []*api.Job
+		for parent == 0 || !isDoomed(parent) {
+			parent = d.startMany("fleet", 1)[0]
+			for jobs = nil; len(jobs) < 12; {
+				jobs = append(jobs, d.takeJobs("long")...)
+			}
+		}
+		mend := d.stopAll(record.Kill, d.cell[:2]...)
+		jobs = without(jobs, func(job *api.Job) bool { return isDoomed(job.Key) })
+		known := map[uint64]bool{}
+		for _, job := range jobs {
+			shard := d.shardOf(record.Key(job.Key)).id
+			limit := map[bool]time.Duration{false: 5 * time.Second, true: atOnce}[known[shard]]
+			d.mustAnswerWithin(limit, d.outsiders[0], &api.Request{Op: &api.Request_FailJob{FailJob: &api.FailJob{JobKey: job.Key}}}, api.Code_OK)
+			known[shard] = true
+		}
+		mend()
+		d.sleep(15 * time.Second)
+		shown := d.command(&api.Request{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: parent}}})
+		d.must(shown.GetInstance().Summary.HasIncident, "the parent of %d failed jobs shows no incident", len(jobs))
+	})
+}
