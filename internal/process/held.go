@@ -1,16 +1,18 @@
 package process
 
 import (
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/model/variables"
 )
 
-// A result that goes to several scopes is held until its element is left. If an incident prevents that, the result
+// A result that goes to several scopes is held until its element is left. If an incident or a listener puts that off, the result
 // must not come back days later, over values that are newer.
 
-// releaseHeld writes t's result, which leaving has failed to do, if nothing but that failure keeps it from being written.
-func (r *Runner) releaseHeld(t *token, why *failure) {
-	// A path for which there is no room keeps its variables, since the next would overwrite them.
-	if t.held == nil || len(t.element.Outputs) > 0 || t.resultNames != nil || why.kind == tooManyTokens {
+// releaseHeld writes the result of an element that cannot be left yet, if nothing else keeps it from being written.
+func (r *Runner) releaseHeld(t *token) {
+	if t.held == nil || len(t.element.Outputs) > 0 || t.resultNames != nil {
 		return
 	}
 	if writes, f := r.resultWrites(t); f == nil && r.inst.fits(writes, len(t.held)) {
@@ -19,9 +21,9 @@ func (r *Runner) releaseHeld(t *token, why *failure) {
 	}
 }
 
-// supersedeHeld is called after a client's writes. It takes those variables out of the results that incidents still hold.
+// supersedeHeld is called after a client's writes. It takes those variables out of the results that are still held.
 func (r *Runner) supersedeHeld(writes []write) {
-	if !r.inst.HasOwnIncident() {
+	if !r.inst.HasOwnIncident() && r.inst.leaving == 0 && !slices.ContainsFunc(r.inst.Model.Elements, mayHoldWhileTerminating) {
 		return
 	}
 	for _, w := range writes {
@@ -29,9 +31,14 @@ func (r *Runner) supersedeHeld(writes []write) {
 	}
 }
 
+// mayHoldWhileTerminating reports whether an element is a start event whose variables have to wait for input mappings, and those for a termination.
+func mayHoldWhileTerminating(e *bpmn.Element) bool {
+	return e.StartsEventSubProcess() && !e.NonInterrupting && len(e.Scope.Inputs) > 0
+}
+
 func (r *Runner) supersedeWithin(t, scope *token, written variables.Index) {
 	r.earlierWork++
-	if t.incident != nil && t.held != nil {
+	if t.held != nil && (t.incident != nil || t.termination.awaited > 0 || t.id == r.inst.leaving) {
 		r.earlierWork += len(t.held) / bytesPerWork
 		var rest []byte
 		superseded := false

@@ -31,6 +31,9 @@ func (p *migrationPlan) checkListeners(t *token) *Refusal {
 	if at == noListeners || !t.hasListenerJob() && t.incident == nil {
 		return nil
 	}
+	if at == endingProcess && len(p.element(t.element).Outgoing) > 0 {
+		return cannotMigrate("the process is running its end listeners after %q, which is not last in the target: let the instance end", t.element.ID)
+	}
 	begun := int(t.listeners.done) + int(bit(t.hasListenerJob()))
 	type change struct{ behind, ahead int }
 	changes := map[string]change{}

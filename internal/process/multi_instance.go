@@ -7,6 +7,7 @@ import (
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/model/feel"
 	"github.com/millrace-io/millrace/internal/model/variables"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 const (
@@ -131,6 +132,20 @@ func (l *loop) collection(item int32, result []byte) []byte {
 
 // collects reports whether t is a body whose output collection has this name.
 func (t *token) collects(name string) bool { return t.loop != nil && name == t.element.Loop.Results }
+
+// checkCollections refuses a client's writes if they would change an output collection, which only its items' results make up.
+func checkCollections(writes []write) *Refusal {
+	for _, w := range writes {
+		if w.scope.loop == nil {
+			continue
+		}
+		name := w.scope.element.Loop.Results
+		if value := variables.Get(w.doc, name); name != "" && value != nil && !isSameValue(value, w.scope.own(name)) {
+			return refuse(api.Code_INVALID_STATE, "%.256q is the output collection of %q, which is still running: set it once that has completed", name, w.scope.element.ID)
+		}
+	}
+	return nil
+}
 
 func (r *Runner) enterLoop(t *token) *failure {
 	model := t.element.Loop

@@ -162,3 +162,24 @@ func TestAResultMovesItsInstanceOnWhileAnotherPathWaitsForTheCatalog(t *testing.
 	require.NotZero(t, c.openJobs()["second"])
 	require.True(t, movedOn)
 }
+
+func TestEachDecisionsResultIsUsedBeforeTheNextOverwritesIt(t *testing.T) {
+	const items = "each: subProcess; each x =[9,4,3]; collect all =total\n  " + decides + "\n"
+	const alarm = "\nalarms: eventSubProcess\n  on: startEvent; when =fee > 8; non-interrupting"
+	c := newDayLongCluster(t)
+	c.deployDecisions("fee: =x")
+	c.definitions["form"] = 1 << 40
+	c.deploy("p", items+"  double: scriptTask; script total =fee * 2\n  each-start -> rule -> double\nstart -> each"+alarm)
+	key := c.tell("p", start("p", "", nil))
+	require.Equal(t, "[18,8,6]", c.variable(key, "all"))
+	require.Equal(t, 1, c.countEvents(key, "CONDITION_MET"))
+
+	c.deploy("q", items+"  check: userTask; with userTask; with formDefinition formId form; with assignmentDefinition assignee =string(fee)\n  each-start -> rule -> check\nstart -> each")
+	var assignees []string
+	for _, e := range c.journal(c.tell("q", start("q", "", nil)), 1) {
+		if e.Type == "USER_TASK_CREATED" {
+			assignees = append(assignees, e.UserTask.Assignee)
+		}
+	}
+	require.Equal(t, []string{"9", "4", "3"}, assignees)
+}

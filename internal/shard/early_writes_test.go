@@ -265,3 +265,34 @@ func TestWhatAMovedTokenComputesBehindAnEarlierMessageIsKept(t *testing.T) {
 		})
 	}
 }
+
+func TestAQueuedFailureUndoesNothingThatCameAfterIt(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "a: serviceTask; job a\nstart -> a")
+	key := c.tell("r", start("p", "", nil))
+	job := c.openJobs()["a"]
+	c.tell("suspend", suspension(key, false))
+	c.tell("fail", failJob(job, 0, 0))
+	require.Equal(t, api.Code_NOT_FOUND, c.submit(c.command("late", "", complete(job, nil))).Code)
+	c.tell("retries", updateJob(job, 5))
+	c.tell("resume", suspension(key, true))
+	c.tell("resolve", resolve(c.incidentsOfType(key, "JOB_NO_RETRIES")[0]))
+	require.EqualValues(t, 5, c.home(key).instances.Get(key).Job(c.openJobs()["a"], nil).Retries)
+	c.mustLeaveNothing()
+}
+
+func TestAChildsQueuedResultDoesNotUndoAWriteToItsParent(t *testing.T) {
+	withEitherClock(t, func(t *testing.T, c *cluster) {
+		c.deploy("q", "look: serviceTask; job look\nstart -> look")
+		c.deploy("p", "leg: callActivity; call q\nrest: serviceTask; job rest\nstart -> leg -> rest")
+		key := c.tell("r", start("p", "", nil))
+		job := c.openJobs()["look"]
+		child := c.instanceWith("look")
+		for n, req := range []*api.Request{
+			suspension(key, false), suspension(child, false), complete(job, numbered(1)), set(key, numbered(2)), suspension(child, true), suspension(key, true),
+		} {
+			c.tell(fmt.Sprint(n), req)
+		}
+		require.Equal(t, "2", c.variable(key, "n"))
+	})
+}

@@ -15,15 +15,16 @@ func TestAWaitCountsFromTheLastThingThatItsTokenHasWaitedFor(t *testing.T) {
 	const leg, job = "leg: callActivity; call q\n", "other: serviceTask; job other\n"
 	const waits = "hear: intermediateCatchEvent; signal s2\ntake: receiveTask; message m k3\n"
 	for name, before := range map[string]string{
-		"a parallel join":       leg + job + "on: parallelGateway\nstart -> leg -> on\nstart -> other -> on\n",
-		"an inclusive join":     leg + job + "on: task\nor: inclusiveGateway\nstart -> leg -> or\nstart -> other -> or -> on\n",
-		"a subprocess":          "on: subProcess\n  " + leg + "  " + job + "  on-start -> leg\n  on-start -> other\nstart -> on\n",
-		"a child's end":         "on: callActivity; call both\nstart -> on\n",
-		"the inbox":             leg + "on: receiveTask; message go k1\nstart -> leg -> on\n",
-		"a condition's opening": leg + job + "mark: scriptTask; script ready =true\non: intermediateCatchEvent; when =ready\nstart -> leg -> mark\nstart -> other -> on\n",
-		"a condition's write":   leg + job + "and: parallelGateway\nmark: scriptTask; script ready =true\non: intermediateCatchEvent; when =ready\nstart -> leg -> and -> mark\nstart -> other -> and\nstart -> on\n",
-		"a true condition":      leg + job + "and: parallelGateway\non: intermediateCatchEvent; when =true\nstart -> leg -> and -> on\nstart -> other -> and\n",
-		"nothing":               job + "on: callActivity; call q\nstart -> on\nstart -> other\n",
+		"a parallel join":          leg + job + "on: parallelGateway\nstart -> leg -> on\nstart -> other -> on\n",
+		"an inclusive join":        leg + job + "on: task\nor: inclusiveGateway\nstart -> leg -> or\nstart -> other -> or -> on\n",
+		"a subprocess":             "on: subProcess\n  " + leg + "  " + job + "  on-start -> leg\n  on-start -> other\nstart -> on\n",
+		"a child's end":            "on: callActivity; call both\nstart -> on\n",
+		"the inbox":                leg + "on: receiveTask; message go k1\nstart -> leg -> on\n",
+		"a condition's opening":    leg + job + "mark: scriptTask; script ready =true\non: intermediateCatchEvent; when =ready\nstart -> leg -> mark\nstart -> other -> on\n",
+		"a condition's write":      leg + job + "and: parallelGateway\nmark: scriptTask; script ready =true\non: intermediateCatchEvent; when =ready\nstart -> leg -> and -> mark\nstart -> other -> and\nstart -> on\n",
+		"a true condition":         leg + job + "and: parallelGateway\non: intermediateCatchEvent; when =true\nstart -> leg -> and -> on\nstart -> other -> and\n",
+		"a join that is passed by": leg + job + "on: task\nor: inclusiveGateway\nx: exclusiveGateway\nstart -> leg -> or -> on\nstart -> other -> x\nx -> or if =false\nx -> end by default\n",
+		"nothing":                  job + "on: callActivity; call q\nstart -> on\nstart -> other\n",
 	} {
 		for way, behind := range map[string]string{"its own": waits + "on -> hear\non -> take", "a child's": "next: callActivity; call waits\non -> next"} {
 			for _, step := range []int{0, 1} {

@@ -136,24 +136,58 @@ func TestABatchResumesTheMembersOfAFamilyTogether(t *testing.T) {
 	}
 	c.tell("j", complete(job, nil))
 	c.now += hour
-	r := c.home(key)
+	require.EqualValues(t, 2, c.resumeByBatch(members))
+	require.Equal(t, 1, c.countEvents(key, "CHILD_COMPLETED"))
+}
+
+// resumeByBatch has a batch operation find some instances of one shard, each in a slice of its own. It returns how many that has resumed.
+func (c *cluster) resumeByBatch(found []uint64, conditions ...*api.Condition) uint64 {
+	r := c.home(found[0])
 	r.JudgeWith(func([]*api.Condition) batches.Judge {
 		return func(i instances.Kept) batches.Judgement {
 			return batches.Judgement{Matches: i.ShownState() == api.State_SUSPENDED}
 		}
 	})
-	c.commit(r, &record.Command{Batch: &api.Batch{Key: 1, Plan: &api.BatchPlan{Type: api.BatchPlan_RESUME_PROCESS_INSTANCE}}})
-	for n, member := range members {
-		c.commit(r, &record.Command{BatchSlice: &record.BatchSlice{
-			BatchKey: 1, Number: uint64(n), Targets: []*record.BatchTarget{{Instance: member}}, Next: []*api.Place{{Key: members[1]}, nil}[n],
-		}})
+	c.commit(r, &record.Command{Batch: &api.Batch{Key: 1, Plan: &api.BatchPlan{Type: api.BatchPlan_RESUME_PROCESS_INSTANCE, Conditions: conditions}}})
+	for n, member := range found {
+		slice := &record.BatchSlice{BatchKey: 1, Number: uint64(n), Targets: []*record.BatchTarget{{Instance: member}}}
+		if n+1 < len(found) {
+			slice.Next = &api.Place{Key: found[n+1]}
+		}
+		c.commit(r, &record.Command{BatchSlice: slice})
 		c.settle()
 	}
-	require.Equal(t, 1, c.countEvents(key, "CHILD_COMPLETED"))
 	done := r.batches.Read(1, nil).Batches[0]
-	require.Equal(t, api.Batch_COMPLETED, done.State)
-	require.EqualValues(t, 2, done.Completed)
-	require.Zero(t, done.Failed)
+	require.Equal(c.t, api.Batch_COMPLETED, done.State)
+	require.Zero(c.t, done.Failed)
+	return done.Completed
+}
+
+func TestABatchResumesSiblingsTogether(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("a", "ask: serviceTask; job a\nstart -> ask")
+	c.deploy("b", "ask: serviceTask; job b\nstart -> ask")
+	c.deploy("p", "a: callActivity; call a\nb: callActivity; call b\nstart -> a\nstart -> b")
+	key := c.tell("r", start("p", "", nil))
+	jobs := c.openJobs()
+	children := []uint64{c.instanceWith("a"), c.instanceWith("b")}
+	for _, child := range children {
+		c.tell("suspend", suspension(child, false))
+	}
+	c.tell("b", complete(jobs["b"], numbered(1)))
+	c.tell("a", complete(jobs["a"], numbered(2)))
+	require.EqualValues(t, 2, c.resumeByBatch(children))
+	require.Equal(t, "2", c.variable(key, "n"))
+}
+
+func TestABatchForASignalResumesOnlyWhatItsSearchHasFound(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("q", "ask: serviceTask; job ask\nstart -> ask")
+	c.deploy("p", "leg: callActivity; call q\nstart -> leg")
+	key := c.tell("r", start("p", "", nil))
+	c.tell("suspend", suspension(c.instanceWith("ask"), false))
+	c.tell("suspend", suspension(key, false))
+	require.EqualValues(t, 1, c.resumeByBatch([]uint64{key}, &api.Condition{Field: api.FieldSignalKey}))
 }
 
 func TestAParentTakesAMessageBeforeItsChild(t *testing.T) {

@@ -98,6 +98,9 @@ func (g *graph) place(e *Element, n *node, scope *Element) {
 	if c := e.condition(); c != nil {
 		g.watch(c)
 	}
+	if e.Decision != nil {
+		g.noteDecision(e)
+	}
 	if e.Kind == AdHocSubProcess {
 		g.fillAdHoc(e, n)
 	} else if e.IsScope() {
@@ -106,6 +109,18 @@ func (g *graph) place(e *Element, n *node, scope *Element) {
 	if linkOf(n) != nil && n.is("intermediateCatchEvent") {
 		g.addLinkCatch(e, n)
 	}
+}
+
+func (g *graph) noteDecision(e *Element) {
+	shares := g.decisionResults[e.Decision.Result]
+	for scope := e.Scope; scope != nil; scope = scope.Scope {
+		shares = shares || scope.Loop != nil && !scope.Loop.Sequential
+	}
+	g.DecisionsShareResults = g.DecisionsShareResults || shares
+	if g.decisionResults == nil {
+		g.decisionResults = map[string]bool{}
+	}
+	g.decisionResults[e.Decision.Result] = true
 }
 
 func (g *graph) connect(n *node) {

@@ -113,7 +113,10 @@ func (r *sliceRun) giveTurn(instance uint64, turn *record.BatchTurn) bool {
 // change does to an instance what the plan says. It returns false if that needs another turn.
 func (r *sliceRun) change(i *instances.Instance, turn *record.BatchTurn) bool {
 	if turn.WithCaller {
-		r.bringChildrenForward(i)
+		r.bringChildrenForward(i, turn.BroughtBy)
+		if keys.Age(i.Key) <= keys.Age(turn.BroughtBy) {
+			return true
+		}
 	}
 	if turn.Incidents == nil && i.Version != turn.Version && !r.stillMatches(i) {
 		return true
@@ -138,7 +141,7 @@ func (r *sliceRun) change(i *instances.Instance, turn *record.BatchTurn) bool {
 			return true // A later request has changed the definition back.
 		}
 		if resume && !turn.WithCaller {
-			r.bringChildrenForward(i)
+			r.bringFamilyForward(i)
 		}
 		req.Op = &api.Request_Suspend{Suspend: &api.Suspend{InstanceKey: i.Key, Resume: resume}}
 	case api.BatchPlan_RESOLVE_INCIDENT:
@@ -156,18 +159,33 @@ func (r *sliceRun) change(i *instances.Instance, turn *record.BatchTurn) bool {
 	return true
 }
 
-// bringChildrenForward gives the children in an instance's family their turns ahead of all its inputs. So the members that one
-// operation resumes take their inputs in one order, and no deadline passes the result that a child has queued.
-func (r *sliceRun) bringChildrenForward(i *instances.Instance) {
+// bringFamilyForward gives the other members of an instance's family their turns ahead of all its inputs. So the members that one
+// operation resumes take their inputs in one order, and no deadline passes the result that another has queued.
+func (r *sliceRun) bringFamilyForward(i *instances.Instance) {
+	switch {
+	case slices.ContainsFunc(r.plan.Conditions, func(c *api.Condition) bool { return c.Field == api.FieldSignalKey }):
+		// Only a search can tell whom a signal has reached.
+	case i.Key == i.Family():
+		r.bringChildrenForward(i, i.Key)
+	default:
+		r.bringForward(i, i.Family(), i.Key)
+	}
+}
+
+func (r *sliceRun) bringChildrenForward(i *instances.Instance, by uint64) {
 	if !i.Awaits(process.ChildWait) {
 		return
 	}
-	const beforeAll = 1
 	for w := range i.Waits() {
 		if w.InFamily && w.Child != 0 && keys.Block(w.Child) <= r.part.LastBlock {
-			r.queue(i, &record.Input{Instance: w.Child, At: beforeAll, Batch: &record.BatchTurn{Batch: r.part.Batch.Key, WithCaller: true}})
+			r.bringForward(i, w.Child, by)
 		}
 	}
+}
+
+func (r *sliceRun) bringForward(i *instances.Instance, member, by uint64) {
+	const beforeAll = 1
+	r.queue(i, &record.Input{Instance: member, At: beforeAll, Batch: &record.BatchTurn{Batch: r.part.Batch.Key, WithCaller: true, BroughtBy: by}})
 }
 
 func (r *sliceRun) judgeAgain(i *instances.Instance) Judgement {

@@ -64,6 +64,12 @@ func (ft *Table) Backlog(instance uint64) *record.Backlog {
 	return cmp.Or(rows.Load[record.Backlog](ft.Rows, rows.Annex(instance, rows.AnnexBacklog)), new(record.Backlog))
 }
 
+// HasQueuedInputs reports whether a backlog has more than early writes.
+func (ft *Table) HasQueuedInputs(instance uint64) bool {
+	b := ft.Backlog(instance)
+	return b.Bytes > b.EarlyBytes
+}
+
 func (ft *Table) saveBacklog(instance uint64, b *record.Backlog) {
 	if b.SizeVT() == 0 {
 		ft.Rows.Delete(rows.Annex(instance, rows.AnnexBacklog))
@@ -231,5 +237,7 @@ func (ft *Table) Outlook(inst *process.Instance, limit int) (since int64, docume
 
 func IsJobResult(req *api.Request) bool { return EndsJob(req) || req.GetFailJob() != nil }
 
-// EndsJob reports whether a request, which may be nil, is the last result of a job.
-func EndsJob(req *api.Request) bool { return req.GetCompleteJob() != nil || req.GetThrowError() != nil }
+// EndsJob reports whether a request, which may be nil, is a result after which its job accepts no other.
+func EndsJob(req *api.Request) bool {
+	return req.GetCompleteJob() != nil || req.GetThrowError() != nil || req.GetFailJob() != nil && req.GetFailJob().Retries <= 0
+}

@@ -129,7 +129,11 @@ func (ft *Table) AskForForm(inst *process.Instance, w *process.Wait) {
 
 func (ft *Table) lookUp(inst *process.Instance, w *process.Wait, binding *record.Binding) {
 	m := &record.Envelope{Decide: &record.Decide{Instance: inst.Key, Wait: w.ID}, Binding: binding}
-	ft.AddTask(inst, w.ID, &record.Input{Instance: inst.Key, Envelope: m})
+	order := w.ID
+	if w.Kind == process.FormWait {
+		order = 0 // Its task must not see the result of a decision that is still open.
+	}
+	ft.AddTask(inst, order, &record.Input{Instance: inst.Key, Envelope: m})
 }
 
 // TakeLookUp ends such a wait, which is open. resource is the key of the DMN file or the form, or zero if none is deployed.

@@ -19,7 +19,7 @@ import (
 //
 // The problem: a repair takes effect during a suspension, and the inputs that were acknowledged before it only afterwards.
 //
-// The invariant: a repair goes before those inputs, but they undo no variable that its request has set.
+// The invariant: a repair goes before those inputs, but they undo no variable that its request has set, nor a job's retries.
 //
 // The steps:
 //
@@ -69,6 +69,10 @@ func (ft *Table) KeepRepair(i *instances.Instance, req *api.Request) {
 		}
 		return places[variable] != nil
 	}))
+	if update := req.GetUpdateJob(); update.GetRetries() > 0 && ft.HasQueuedInputs(i.Key) {
+		retries := &api.UpdateJob{JobKey: update.JobKey, Retries: update.Retries}
+		ft.Collect(i.Instance, &record.Input{Retries: retries, WrittenAt: i.Version, At: place.At, Block: place.Block, Cause: ft.Unheld().Record()})
+	}
 	for _, e := range ft.Runner.QueuedEvents() {
 		event := &record.QueuedEvent{Wait: e.Wait, Variables: e.Variables}
 		ft.Collect(i.Instance, &record.Input{Event: event, At: place.At, Block: place.Block, Cause: ft.Unheld().Record()})
@@ -156,7 +160,7 @@ func addWrite(in *record.Input, scope uint64, name, value []byte) {
 
 // IsEarlyWrite reports whether an input, which may be nil, is the turn of an early write or of its event.
 func IsEarlyWrite(in *record.Input) bool {
-	return len(in.GetWrites()) > 0 || in.GetWritten() != nil || in.GetEvent() != nil
+	return len(in.GetWrites()) > 0 || in.GetWritten() != nil || in.GetEvent() != nil || in.GetRetries() != nil
 }
 
 // writesOf returns nil unless an input is an early write.
@@ -192,9 +196,12 @@ func (ft *Table) TakeEarlyWrite(i *instances.Instance, in *record.Input) {
 		return later[withValue]
 	}
 	var step []byte
-	if c := (process.Cause{Time: ft.Meta.Now}); in.Event != nil {
+	switch c := (process.Cause{Time: ft.Meta.Now}); {
+	case in.Event != nil:
 		step = ft.Runner.TakeEvent(i.Instance, c, process.QueuedEvent{Wait: in.Event.Wait, Variables: in.Event.Variables}, isLater)
-	} else {
+	case in.Retries != nil:
+		step = ft.Runner.RestoreRetries(i.Instance, c, in.Retries, in.WrittenAt)
+	default:
 		step = ft.Runner.RestoreVariables(i.Instance, c, ft.writesOf(i.Instance, in), met, isLater)
 	}
 	if step != nil {

@@ -1,0 +1,77 @@
+package process
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+func (h *harness) jobTypes() (types []string) {
+	for _, w := range h.jobs() {
+		types = append(types, w.Name)
+	}
+	return types
+}
+
+func TestTheLastWriteInAScopeTriggersItsConditionalEvents(t *testing.T) {
+	const checks = "ship: serviceTask; job ship\nstart -> checks -> ship\nchecks: subProcess\n  inspect: serviceTask; job inspect\n  checks-start -> inspect\n"
+	const handler = "  damage: eventSubProcess\n    on: startEvent; when =damaged"
+	const claim = "\n    claim: serviceTask; job claim\n    on -> claim"
+	for event, want := range map[string][]string{
+		"on: boundaryEvent; on checks; when =damaged\nclaim: serviceTask; job claim\non -> claim":                   {"claim"},
+		"on: boundaryEvent; on checks; when =damaged; non-interrupting\nclaim: serviceTask; job claim\non -> claim": {"claim", "ship"},
+		handler + claim:                        {"claim"},
+		handler + "; non-interrupting" + claim: {"claim"},
+		handler + "; non-interrupting":         {"ship"},
+		handler:                                {"ship"},
+	} {
+		h, _ := started(t, checks+event, "")
+		h.must(end(h.waitAt("inspect"), []byte(`{"damaged":true}`)))
+		require.ElementsMatch(t, want, h.jobTypes(), event)
+		require.EqualValues(t, 1, h.runner.TakeTally()[conditionMet], event)
+	}
+}
+
+func TestOnlyAnItemsResultChangesAnOutputCollection(t *testing.T) {
+	h, _ := started(t, "each: subProcess; each x =[1,2]; sequential; collect all =x\n  a: serviceTask; job a\n  b: serviceTask; job b\n  each-start -> a -> b\n"+
+		"on: boundaryEvent; on each; when =all[1] = 1; non-interrupting\nalarm: serviceTask; job alarm\nstart -> each\non -> alarm", "")
+	h.must(end(h.waitAt("a"), nil))
+	h.must(end(h.waitAt("b"), nil))
+	h.must(end(h.waitAt("a"), []byte(`{"all":[1,null]}`)))
+	require.ElementsMatch(t, []string{"alarm", "b"}, h.jobTypes())
+
+	task := h.waitAt("b").token.shownKey()
+	h.must(request((*Runner).SetVariables, &api.SetVariables{ScopeKey: task, Variables: []byte(`{"all":[1,null]}`)}))
+	_, refusal := h.runner.SetVariables(h.live, Cause{Time: h.now}, &api.SetVariables{ScopeKey: task, Variables: []byte(`{"all":[7,null]}`)})
+	require.Equal(t, api.Code_INVALID_STATE, refusal.Code)
+}
+
+func TestAMessageThatWaitsForAListenerUndoesNoLaterWrite(t *testing.T) {
+	const task = "held: userTask; with userTask; listen canceling audit\n"
+	const label = "label: serviceTask; job label\n"
+	for _, model := range []string{
+		"deliver: subProcess; input attempt =1\n  " + task + "  on: boundaryEvent; on held; message m k\n  " + label + "  deliver-start -> held\n  on -> label\nstart -> deliver",
+		"change: eventSubProcess; input attempt =1\n  on: startEvent; message m k\n  " + label + "  on -> label\n" + task + "start -> held",
+		"change: eventSubProcess; input attempt =1; listen start audit\n  on: startEvent; message m k\n  " + label + "  on -> label\nrest: receiveTask; message never k\nstart -> rest",
+	} {
+		h, _ := started(t, model, "")
+		h.must(request((*Runner).Send, &api.SendMessage{Name: "m", Variables: []byte(`{"address":"old","attempt":2}`)}))
+		h.must(request((*Runner).SetVariables, &api.SetVariables{ScopeKey: h.live.Key, Variables: []byte(`{"address":"new"}`)}))
+		h.must(end(h.jobs()[0], nil))
+		require.Equal(t, []string{"label"}, h.jobTypes())
+		require.Equal(t, `"new"`, string(h.live.root.lookup("address")), model)
+	}
+}
+
+func TestAMigrationDoesNotProlongAProcessThatRunsItsEndListeners(t *testing.T) {
+	const model = "process: process; listen end audit\nship: serviceTask; job ship\nstart -> ship\n"
+	h, _ := started(t, model, "")
+	h.must(end(h.waitAt("ship"), nil))
+	h.targets = []*bpmn.Process{sketch(t, model+"ship -> end")}
+	_, refusal := h.runner.Migrate(h.live, Cause{Time: h.now}, &api.Migrate{DefinitionKey: 1, MapUnchanged: true})
+	require.Contains(t, refusal.Detail, "end listeners")
+	h.migrateTo(model, "ship")
+}
