@@ -296,3 +296,16 @@ func TestAChildsQueuedResultDoesNotUndoAWriteToItsParent(t *testing.T) {
 		require.Equal(t, "2", c.variable(key, "n"))
 	})
 }
+
+func TestALocalVariableOfARepairedElementStaysLocal(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "a: serviceTask; job a\nround: scriptTask; script rounded =n; input n =assert(fee, fee != null)\nrest: serviceTask; job rest\nstart -> a\nstart -> round -> rest")
+	key := c.tell("r", start("p", "", nil))
+	job := c.openJobs()["a"]
+	c.tell("suspend", suspension(key, false))
+	c.tell("a", complete(job, nil))
+	c.tell("set", set(key, []byte(`{"fee":2,"n":100}`)))
+	c.tell("resolve", resolve(c.incidentsOfType(key, "IO_MAPPING_ERROR")[0]))
+	c.tell("resume", suspension(key, true))
+	require.Equal(t, "100", c.variable(key, "n"))
+}

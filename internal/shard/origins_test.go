@@ -209,3 +209,20 @@ func TestAQueuedSignalReachesTheWaitBehindASpreadCall(t *testing.T) {
 	}
 	c.mustLeaveNothing()
 }
+
+func TestAMigratedTokenKeepsItsTime(t *testing.T) {
+	const model = "take: receiveTask; message m k2\nhear: intermediateCatchEvent; signal s2\nstart -> take -> hear"
+	withEitherClock(t, func(t *testing.T, c *cluster) {
+		c.deploy("p", model)
+		c.deploy("q", model)
+		key := c.tell("r", start("p", "", nil))
+		c.tell("suspend", suspension(key, false))
+		c.tell("early", broadcast("s2", nil))
+		c.tell("m", publish("m", "k2", hour, nil))
+		c.tell("late", broadcast("s2", nil))
+		c.tell("migrate", c.migrationTo("q", key, "take"))
+		c.tell("resume", suspension(key, true))
+		require.Equal(t, []string{"late"}, c.signalsReceivedBy(key))
+		c.mustLeaveNothing()
+	})
+}

@@ -103,10 +103,7 @@ func (ft *Table) Collect(inst *process.Instance, in *record.Input) {
 	if in.Path == nil {
 		in.Path = []byte(inst.Caller.Path)
 	}
-	key := backlogOf(inst).Time(in.At).Number(in.Serial)
-	if in.WrittenAt != 0 { // Several steps can write at one place.
-		key = key.Number(in.WrittenAt)
-	}
+	key := backlogOf(inst).Time(in.At).Number(in.Serial).Number(ft.NextSerial()) // Several inputs can have one place.
 	ft.Rows.Insert(key, ft.Encode(in))
 	ft.resizeBacklog(in, in.SizeVT())
 	if !inst.Suspended() {
