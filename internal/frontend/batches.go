@@ -165,7 +165,7 @@ func (c batchCoordinator) create(cmd *record.Command, deadline time.Duration, do
 		b := &api.Batch{Key: key, Plan: plan, Fingerprint: cmd.Fingerprint, Actor: cmd.Actor}
 		created := batchesResponse(&api.Batches{Batches: []*api.Batch{b}})
 		switch {
-		case len(found.Batches) > 0 && (found.Batches[0].Fingerprint != cmd.Fingerprint || tenantsDiffer(found.Batches[0].Plan, plan)):
+		case len(found.Batches) > 0 && (!cmd.Repeats(found.Batches[0].Fingerprint) || tenantsDiffer(found.Batches[0].Plan, plan)):
 			done(api.Failure(api.Code_REQUEST_ID_REUSED, "request id %q was used before for another batch operation: give this one a new id", cmd.Request.RequestId))
 		case len(found.Batches) > 0:
 			c.spread(found.Batches[0], true, deadline, created, done)
@@ -187,9 +187,9 @@ func tenantsDiffer(a, b *api.BatchPlan) bool {
 	return i >= 0 && j >= 0 && a.Conditions[i].Scope.HasTenant(api.AllTenants) != b.Conditions[j].Scope.HasTenant(api.AllTenants)
 }
 
-// orderID keeps apart the request ids of callers with roles for one job.
+// orderID keeps apart the request ids of different callers.
 func orderID(req *api.Request) uint64 {
-	if user := req.Scope.GetUser(); user != "" {
+	if user := ownerOfID(req); user != "" {
 		return idHash(strconv.Quote(user) + req.RequestId)
 	}
 	return idHash(req.RequestId)
@@ -234,7 +234,8 @@ func (c batchCoordinator) steer(ctx context.Context, req *api.Request, op *api.S
 		if len(b.Orders) > 0 {
 			order.Revision = b.Orders[len(b.Orders)-1].Revision + 1
 		}
-		earlier := slices.IndexFunc(b.Orders, func(o *api.BatchOrder) bool { return o.Id == order.Id })
+		formerID := orderID(&api.Request{RequestId: req.RequestId, Scope: req.Scope}) // As for Command.former_fingerprint.
+		earlier := slices.IndexFunc(b.Orders, func(o *api.BatchOrder) bool { return o.Id == order.Id || o.Id == formerID })
 		switch {
 		case earlier >= 0 && b.Orders[earlier].State != op.State:
 			done(api.Failure(api.Code_REQUEST_ID_REUSED, "request id %q was used before with other content: give this request a new id", req.RequestId))

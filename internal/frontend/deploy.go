@@ -35,6 +35,7 @@ const maxChangeBytes = 32 << 20
 func (f *Frontend) changeResources(cmd *record.Command, change *record.CatalogCommand, deadline time.Duration, done func(*api.Response)) {
 	change.RequestId = cmd.Request.RequestId
 	change.Fingerprint = cmd.Fingerprint
+	change.FormerFingerprint = cmd.FormerFingerprint
 	change.Actor = cmd.Actor
 	if size := change.SizeVT(); size > maxChangeBytes {
 		done(api.Failure(api.Code_TOO_LARGE, "with the names of all that its processes wait for, this deployment takes %d bytes, "+

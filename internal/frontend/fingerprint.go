@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -17,20 +18,31 @@ import (
 // release to release. It is never zero.
 func fingerprint(req *api.Request) uint64 {
 	if key, _ := req.Target(); key != 0 {
-		return fingerprintIn(nil, req) // A key is in one tenant, and its shard knows which.
+		return fingerprintFor(ownerOfID(req), nil, req) // A key is in one tenant, and its shard knows which.
 	}
-	return fingerprintIn(req.Scope.GetTenants(), req)
+	return fingerprintFor(ownerOfID(req), req.Scope.GetTenants(), req)
+}
+
+// ownerOfID returns the name of the only caller that may repeat a request, or nothing if any may.
+func ownerOfID(req *api.Request) string {
+	if req.GetPublish() != nil || req.GetBroadcast() != nil { // Two senders of one id are meant to meet.
+		return ""
+	}
+	return cmp.Or(req.Actor, req.Scope.GetUser())
 }
 
 // formerFingerprint returns Command.former_fingerprint.
 func formerFingerprint(req *api.Request) uint64 {
-	if key, _ := req.Target(); key != 0 && len(req.Scope.GetTenants()) > 0 {
-		return fingerprintIn(req.Scope.Tenants, req)
+	key, _ := req.Target()
+	user := req.Scope.GetUser()
+	tenants := req.Scope.GetTenants()
+	if key != 0 && len(tenants) > 0 || user != ownerOfID(req) {
+		return fingerprintFor(user, tenants, req)
 	}
 	return 0
 }
 
-func fingerprintIn(tenants []string, req *api.Request) uint64 {
+func fingerprintFor(owner string, tenants []string, req *api.Request) uint64 {
 	f := make(fields, 0, 64)
 	switch op := req.Op.(type) {
 	case *api.Request_Start:
@@ -122,8 +134,8 @@ func fingerprintIn(tenants []string, req *api.Request) uint64 {
 			f = f.text(r.Name).number(xxhash.Sum64(r.Content))
 		}
 	}
-	if user := req.Scope.GetUser(); user != "" { // Only the same caller gets the first answer.
-		f = f.text(user)
+	if owner != "" { // Only the same caller gets the first answer.
+		f = f.text(owner)
 	}
 	return xxhash.Sum64(f.texts(tenants)) | 1
 }

@@ -329,7 +329,10 @@ var spareCommands = sync.Pool{New: func() any { return &record.Command{Request: 
 func commandOf(req *api.Request) *record.Command {
 	cmd := spareCommands.Get().(*record.Command)
 	*cmd.Request = api.Request{RequestId: req.RequestId, Op: req.Op}
-	*cmd = record.Command{Request: cmd.Request, Fingerprint: fingerprint(req), FormerFingerprint: formerFingerprint(req), Actor: req.Actor, Scope: req.Scope}
+	*cmd = record.Command{Request: cmd.Request, Fingerprint: fingerprint(req), FormerFingerprint: formerFingerprint(req), Scope: req.Scope}
+	if req.Audited() {
+		cmd.Actor = req.Actor
+	}
 	return cmd
 }
 

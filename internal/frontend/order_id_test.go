@@ -13,3 +13,17 @@ func TestAnOrdersIDBelongsToItsCaller(t *testing.T) {
 	require.NotEqual(t, of("ada"), of("bob"))
 	require.Equal(t, idHash("id"), of(""), "stored orders keep their ids")
 }
+
+func TestARepeatIsRecognisedByWhatWasStoredWithoutItsCallersName(t *testing.T) {
+	for _, req := range []*api.Request{
+		{Op: &api.Request_Start{Start: new(api.Start)}},
+		{Op: &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: 1}}, Scope: api.ScopeOfTenants()},
+	} {
+		stored := fingerprint(req)
+		req.Actor = "ada"
+		adas := commandOf(req)
+		req.Actor = "bob"
+		require.True(t, adas.Repeats(stored))
+		require.False(t, commandOf(req).Repeats(adas.Fingerprint))
+	}
+}

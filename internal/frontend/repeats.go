@@ -110,7 +110,7 @@ func (p *possibleRepeat) answered(response *api.Response) {
 	lookUp := &router.Request{
 		To:       router.Slot(cmd.Slot),
 		Kind:     wire.Call_FIRST_ANSWER,
-		Body:     wire.Marshal(&record.Command{Slot: cmd.Slot, Fingerprint: cmd.Fingerprint, Request: p.question(cmd.Request)}),
+		Body:     wire.Marshal(&record.Command{Slot: cmd.Slot, Fingerprint: cmd.Fingerprint, FormerFingerprint: cmd.FormerFingerprint, Request: p.question(cmd.Request)}),
 		Deadline: f.Runtime.Now() + lookUpTimeout,
 		Done:     func(reply *wire.Reply) { p.lookedUp(cmd.Slot, response, reply.GetResponse()) },
 	}

@@ -20,7 +20,7 @@ import (
 //   - names and ids are valid UTF-8 of at most api.MaxName bytes;
 //   - keys are positive and fit 63 bits;
 //   - variables are normalized, within their limit, and free of RequestIDVariable;
-//   - the actor is the caller's name if the request is audited, and otherwise empty;
+//   - the actor is the caller's name if the request is a write, and otherwise empty;
 //   - a scope is the caller's own, and is set only where the caller lacks the request's role or is limited to tenants;
 //   - names are qualified by their tenant, and those in the response are bare again;
 //   - durations and counts are within the bounds below, so sums of them cannot overflow.
@@ -102,7 +102,7 @@ func (b checked) Submit(ctx context.Context, req *api.Request, done func(*api.Re
 	}
 	req.Scope = nil
 	req.Actor = ""
-	if req.Audited() {
+	if needed >= api.RoleWrite {
 		req.Actor = api.Actor(ctx)
 	}
 	c := check{req: req, maxVariables: b.maxVariables, payloadLimit: b.maxVariables}

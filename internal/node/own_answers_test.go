@@ -39,3 +39,23 @@ func TestEachCallerGetsItsOwnAnswers(t *testing.T) {
 		require.Empty(t, response.GetFound().PartialInstances)
 	})
 }
+
+func TestARequestIDBelongsToItsCallerWhateverItsRole(t *testing.T) {
+	c := startCompany(t, map[string]string{"ada": "write", "bob": "write", "root": "admin"})
+	key := c.unit("retail")["instance"]
+	for first, second := range map[string]string{"ada": "bob", "admin": "root"} {
+		for _, op := range []string{
+			`"start":{"processId":"retail"}`,
+			`"suspend":{"instanceKey":` + key + `}`,
+			`"suspend":{"instanceKey":` + key + `,"resume":true}`,
+			`"createBatch":{"type":"CANCEL_PROCESS_INSTANCE","conditions":[{"field":"businessId","operands":[{"text":"none"}]}]}`,
+		} {
+			request := fmt.Sprintf(`{"requestId":%q,%s}`, first+op, op)
+			require.Equal(t, c.must(first, "%s", request).Key, c.must(first, "%s", request).Key)
+			require.Equal(t, api.Code_REQUEST_ID_REUSED, c.ask(second, "%s", request).Code, request)
+		}
+	}
+	for _, op := range []string{`"publish":{"name":"m","timeToLive":60000}`, `"broadcast":{"name":"s"}`} {
+		require.Equal(t, c.must("ada", `{"requestId":"same",%s}`, op).Key, c.must("bob", `{"requestId":"same",%s}`, op).Key)
+	}
+}

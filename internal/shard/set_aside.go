@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -42,7 +43,7 @@ func identity(cmd *record.Command) uint64 {
 	var key rows.Key
 	switch {
 	case cmd.GetRequest() != nil:
-		key = key.Text(cmd.Request.RequestId).Number(cmd.Fingerprint)
+		key = key.Text(cmd.Request.RequestId).Number(cmp.Or(cmd.FormerFingerprint, cmd.Fingerprint))
 	case cmd.GetEnvelope() != nil:
 		key = outbox.AppendKey(key, cmd.Envelope).Number(cmd.Envelope.Serial)
 	default:

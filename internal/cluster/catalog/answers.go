@@ -30,7 +30,7 @@ func (m *StateMachine) changeResources(cmd *record.CatalogCommand, now int64) *a
 		if refusal != nil {
 			return refusal
 		}
-	} else if answer.Fingerprint != cmd.Fingerprint {
+	} else if !cmd.Repeats(answer.Fingerprint) {
 		return api.Failure(api.Code_REQUEST_ID_REUSED, "request id %q was used before for another deployment, deletion, suspension, index or backup: give this one a new id", cmd.RequestId)
 	}
 	deployment := proto.CloneOf(answer.Deployment)

@@ -1090,9 +1090,11 @@ type CatalogCommand struct {
 	Join        *Member                `protobuf:"bytes,1,opt,name=join,proto3" json:"join,omitempty"`
 	RequestId   string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Fingerprint uint64                 `protobuf:"fixed64,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	Deploy      []*Source              `protobuf:"bytes,4,rep,name=deploy,proto3" json:"deploy,omitempty"`
-	Delete      uint64                 `protobuf:"varint,30,opt,name=delete,proto3" json:"delete,omitempty"`
-	Backup      bool                   `protobuf:"varint,80,opt,name=backup,proto3" json:"backup,omitempty"`
+	// As in Command.
+	FormerFingerprint uint64    `protobuf:"fixed64,257,opt,name=former_fingerprint,json=formerFingerprint,proto3" json:"former_fingerprint,omitempty"`
+	Deploy            []*Source `protobuf:"bytes,4,rep,name=deploy,proto3" json:"deploy,omitempty"`
+	Delete            uint64    `protobuf:"varint,30,opt,name=delete,proto3" json:"delete,omitempty"`
+	Backup            bool      `protobuf:"varint,80,opt,name=backup,proto3" json:"backup,omitempty"`
 	// With backup: the highest stamp of a backup that the sender has heard of. The new backup gets a higher one.
 	BackupAfter uint64 `protobuf:"varint,181,opt,name=backup_after,json=backupAfter,proto3" json:"backup_after,omitempty"`
 	// With backup: see Change.
@@ -1171,6 +1173,13 @@ func (x *CatalogCommand) GetRequestId() string {
 func (x *CatalogCommand) GetFingerprint() uint64 {
 	if x != nil {
 		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *CatalogCommand) GetFormerFingerprint() uint64 {
+	if x != nil {
+		return x.FormerFingerprint
 	}
 	return 0
 }
@@ -1717,12 +1726,13 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\aexcerpt\x18\xbe\x01 \x03(\rR\aexcerpt\x12\x1e\n" +
 	"\n" +
 	"parse_work\x18\xbf\x01 \x01(\x03R\tparseWork\x12*\n" +
-	"\x10binds_deployment\x18\x84\x02 \x01(\bR\x0fbindsDeploymentJ\x04\b!\x10\"J\x04\b\"\x10#J\x04\b$\x10%\"\x91\b\n" +
+	"\x10binds_deployment\x18\x84\x02 \x01(\bR\x0fbindsDeploymentJ\x04\b!\x10\"J\x04\b\"\x10#J\x04\b$\x10%\"\xc1\b\n" +
 	"\x0eCatalogCommand\x12.\n" +
 	"\x04join\x18\x01 \x01(\v2\x1a.millrace.record.v1.MemberR\x04join\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12 \n" +
-	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprint\x122\n" +
+	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprint\x12.\n" +
+	"\x12former_fingerprint\x18\x81\x02 \x01(\x06R\x11formerFingerprint\x122\n" +
 	"\x06deploy\x18\x04 \x03(\v2\x1a.millrace.record.v1.SourceR\x06deploy\x12\x16\n" +
 	"\x06delete\x18\x1e \x01(\x04R\x06delete\x12\x16\n" +
 	"\x06backup\x18P \x01(\bR\x06backup\x12\"\n" +

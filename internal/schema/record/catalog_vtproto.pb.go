@@ -1158,6 +1158,14 @@ func (m *CatalogCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FormerFingerprint != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FormerFingerprint))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0x89
+	}
 	if m.Tenant != nil {
 		size, err := m.Tenant.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2204,6 +2212,9 @@ func (m *CatalogCommand) SizeVT() (n int) {
 	if m.Tenant != nil {
 		l = m.Tenant.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FormerFingerprint != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5962,6 +5973,16 @@ func (m *CatalogCommand) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 257:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerFingerprint", wireType)
+			}
+			m.FormerFingerprint = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerFingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

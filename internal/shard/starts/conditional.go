@@ -53,7 +53,7 @@ func (cs *Conditionals) Evaluate(cmd *record.Command, op *api.EvaluateConditions
 		if !cs.advance(row, e) {
 			cs.Sweeps.Soon(state.SweepConditionalStarts, row)
 		}
-	case e.Fingerprint != cmd.Fingerprint:
+	case !cmd.Repeats(e.Fingerprint):
 		return state.Reused(requestID)
 	case !isDone(e) && !cs.Meta.DiskNearlyFull:
 		cs.advance(row, e)

@@ -127,7 +127,7 @@ func (st *Table) findStart(slot uint32, processID, businessID, requestID string)
 
 // repeatStart answers a start whose request id is known.
 func (st *Table) repeatStart(cmd *record.Command, first *record.Answer) state.Result {
-	if first.Fingerprint != cmd.Fingerprint {
+	if !cmd.Repeats(first.Fingerprint) {
 		return state.Reused(cmd.Request.RequestId)
 	}
 	if await := cmd.Request.GetStart().GetAwait(); await != nil {
