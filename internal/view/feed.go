@@ -136,12 +136,12 @@ func (r *FeedRead) fill() (complete bool) {
 			given := uint64(at.Events)
 			at.Steps++
 			at.Events = 0
-			if c.Events <= given || !r.slots.Contains(keys.Slot(c.Instance)) {
+			if c.Events == 0 || !r.slots.Contains(keys.Slot(c.Instance)) {
 				continue
 			}
-			if left := r.take(shard.Change{Instance: c.Instance, Version: c.Version, Events: c.Events - given}, at.Progress.Change+1); left > 0 {
+			if cutAt := r.take(c, given, at.Progress.Change+1); cutAt > 0 {
 				at.Steps--
-				at.Events = uint32(c.Events - left)
+				at.Events = uint32(cutAt)
 				return true
 			}
 			if int(at.Steps) < len(v.changes) && r.stepIsOver() {
@@ -158,45 +158,65 @@ func (r *FeedRead) fill() (complete bool) {
 	return true
 }
 
-// take adds a step of a commit to the page, if it is wanted. It returns how many of its events did not fit.
-func (r *FeedRead) take(c shard.Change, commit uint64) (left uint64) {
+// take adds a step of a commit to the page, if it is wanted, without the events that were given before. If some do not
+// fit, it returns how many have now been given, and otherwise zero.
+func (r *FeedRead) take(c shard.Change, given, commit uint64) (cutAt uint64) {
 	v := r.view
 	// The index tells an instance's process for far less than its journal does.
 	if (r.req.ProcessIdPrefix != "" || r.req.Scope != nil) && v.Reflects(commit) {
 		r.Charge(costOfRow)
 		entry := v.serving.Page(index.PageOf(c.Instance)).Entry(c.Instance)
-		if entry != nil && !r.wants(v.shard.Definition(entry.Definition())) {
+		if entry != nil && !entry.Has(index.Migrated) && !r.wants(entry.Definition()) {
 			r.skips++
 			return 0
 		}
 	}
 	r.folds++
 	// The events of an erased instance are meant to be gone, and must not stop a reader.
-	if !v.shard.Visit(c.Instance, func(kept shard.Kept) { left = r.add(kept, c) }) && !v.shard.Erased(c.Instance) {
+	if !v.shard.Visit(c.Instance, func(kept shard.Kept) { cutAt = r.add(kept, c, given) }) && !v.shard.Erased(c.Instance) {
 		r.page.Lost = true
 	}
 	if p := r.page.Provenance; p != nil && len(p.Commits) < len(r.page.Steps) {
 		p.Commits = append(p.Commits, commit)
 	}
-	return left
+	return cutAt
 }
 
-func (r *FeedRead) wants(d *api.Definition) bool {
+func (r *FeedRead) wants(definition uint64) bool {
+	d := r.view.shard.Definition(definition)
 	return strings.HasPrefix(api.Bare(d.ProcessId), r.req.ProcessIdPrefix) && r.req.Scope.HasProcess(d.ProcessId)
 }
 
-func (r *FeedRead) add(kept shard.Kept, c shard.Change) (left uint64) {
+// reach returns the last version up to some version that an instance has had in a wanted process, and its definition then.
+func (r *FeedRead) reach(kept shard.Kept, upTo uint64) (version, definition uint64) {
+	for tenure := range kept.Definitions() {
+		if tenure.After < upTo && r.wants(tenure.Key) {
+			version, definition = min(tenure.Through, upTo), tenure.Key
+		}
+	}
+	return version, definition
+}
+
+// add gives the events by which a step has extended the reader's reach. That does not depend on when it is read. A migration
+// into a wanted process so brings along the events that were passed over, and a reader's copy of a journal has no gap.
+func (r *FeedRead) add(kept shard.Kept, c shard.Change, given uint64) (cutAt uint64) {
 	r.chargeLoad(kept.Size())
-	step := &api.FeedStep{InstanceKey: kept.Key, Definition: kept.Definition(), BusinessId: kept.BusinessID}
-	if !r.wants(step.Definition) {
+	had, _ := r.reach(kept, c.Version-c.Events)
+	has, _ := r.reach(kept, c.Version)
+	owed := has - had
+	if owed <= given {
 		return 0
 	}
-	for left = c.Events; left > 0 && (left == c.Events || step.SizeVT() < search.PageBytes); left = c.Events - uint64(len(step.Events)) {
-		step.Events = append(step.Events, kept.Events(c.Version-left+1, int(left))...)
+	_, definition := r.reach(kept, kept.Version)
+	step := &api.FeedStep{InstanceKey: kept.Key, Definition: r.view.shard.Definition(definition), BusinessId: kept.BusinessID}
+	for given < owed && (len(step.Events) == 0 || step.SizeVT() < search.PageBytes) {
+		events := kept.Events(had+given+1, int(owed-given))
+		step.Events = append(step.Events, events...)
+		given += uint64(len(events))
 	}
 	r.page.Steps = append(r.page.Steps, step)
 	r.events += len(step.Events)
 	r.bytes += step.SizeVT()
 	r.Charge(costOfEvent * time.Duration(len(step.Events)))
-	return left
+	return given % owed
 }

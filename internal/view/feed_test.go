@@ -207,3 +207,45 @@ func TestALossThatIsLoggedDuringAReadDoesNotSpoilItsCursor(t *testing.T) {
 	next := f.feed(&api.ReadFeed{Cursor: cursor, Limit: 100})
 	require.Equal(t, api.Code_OK, next.Code, next.Detail)
 }
+
+func TestAReaderOfOneProcessGetsAMigratedJournalWithoutGapsWheneverItReads(t *testing.T) {
+	f := newFixture(t)
+	type reader struct {
+		process string
+		cursor  *api.FeedCursor
+		last    uint64
+	}
+	follow := func(r *reader) uint64 {
+		for page := new(api.Feed); !page.CaughtUp; r.cursor = page.Next {
+			page = f.feed(&api.ReadFeed{Cursor: r.cursor, Limit: 1000, Scope: &api.Scope{Processes: []string{r.process}}}).GetFeed()
+			require.Less(t, page.SizeVT(), 4<<20)
+			for _, step := range page.Steps {
+				require.Equal(t, r.process, step.Definition.ProcessId)
+				for _, e := range step.Events {
+					r.last++
+					require.Equal(t, r.last, e.Version)
+				}
+			}
+		}
+		return r.last
+	}
+	key := f.start(order, "", "")
+	f.lengthen(key)
+	followers := map[uint64]*reader{order: {"order", beginning(), 0}, parcel: {"parcel", beginning(), 0}}
+	want := map[uint64]uint64{}
+	check := func(current uint64) {
+		f.settle()
+		want[current] = f.instance(key).Summary.JournalVersion
+		for definition, follower := range followers {
+			require.Equal(t, want[definition], follow(follower))
+			require.Equal(t, want[definition], follow(&reader{follower.process, beginning(), 0}))
+		}
+	}
+	check(order)
+	for _, target := range []uint64{parcel, order, parcel} {
+		require.Equal(t, api.Code_OK, f.migrate(key, target, "pack").Code)
+		check(target)
+		f.setVariables(key, `{"moved":true}`)
+		check(target)
+	}
+}

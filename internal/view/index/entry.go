@@ -133,6 +133,12 @@ func (e Entry) Definition() uint64 {
 	return e.take() >> traitBits
 }
 
+// Has reports whether the instance has a trait.
+func (e Entry) Has(trait Traits) bool {
+	e = Entry(e.shape())
+	return Traits(e.take())&trait != 0
+}
+
 // A shape is an entry without its times. Instances of one age mostly have the same few.
 type shape []byte
 
