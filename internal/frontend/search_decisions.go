@@ -44,7 +44,7 @@ func ofDecision(m *catalog.Map, d *api.Decision) search.Facts {
 		case api.FieldDecisionID:
 			return c.Texts(d.Id)
 		case api.FieldScope:
-			return c.InScope(c.Scope.HasName(d.Id))
+			return c.InScope(c.ScopeFor(d.Id).HasName(d.Id))
 		case api.FieldDecisionKey:
 			return c.Number(int64(d.Key))
 		case api.FieldName:
@@ -74,7 +74,7 @@ func ofRequirements(r *api.Requirements) search.Facts {
 		case api.FieldTenant:
 			return c.Texts(api.TenantOf(r.Id))
 		case api.FieldScope:
-			return c.InScope(c.Scope.HasName(r.Id))
+			return c.InScope(c.ScopeFor(r.Id).HasName(r.Id))
 		}
 		return search.Unknown
 	}

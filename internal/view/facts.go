@@ -274,7 +274,8 @@ func ofUserTask(task *api.UserTask) search.Facts {
 		case api.FieldName:
 			return c.Texts(cmp.Or(task.Name, task.ElementId))
 		case api.FieldScope:
-			return c.InScope(c.Scope.HasTask(task.Definition.GetProcessId(), task))
+			id := task.Definition.GetProcessId()
+			return c.InScope(c.ScopeFor(id, task.CandidateGroups...).HasTask(id, task))
 		case api.FieldAssignee:
 			return c.Texts(task.Assignee)
 		case api.FieldCandidateUser:

@@ -31,6 +31,7 @@ type textMatcher struct {
 	texts   map[string]bool
 	// initials has the first byte of each text.
 	initials [256]bool
+	scope    *scopeIndex
 }
 
 // NewFilter takes conditions that the gateway has checked. Nothing limits the filter's cost, so it is
@@ -213,13 +214,6 @@ func (c Condition) Truth(truth bool) Verdict {
 	return c.Number(0)
 }
 
-// InScope judges a condition on api.FieldScope.
-func (c Condition) InScope(inScope bool) Verdict {
-	s := c.Scope
-	c.meter.Charge(costOfValue * time.Duration(len(s.Processes)+len(s.TaskProcesses)+len(s.Tenants)+len(s.Groups)+len(s.Names)))
-	return c.verdict(inScope)
-}
-
 func (c Condition) existential() bool {
 	return c.Operator == api.Condition_PRESENT || c.Operator == api.Condition_ABSENT
 }
@@ -291,7 +285,8 @@ func OfDefinition(d *api.Definition) Facts {
 			return c.Texts(api.TenantOf(d.ProcessId))
 		case api.FieldScope:
 			// For a clerk it depends on the task.
-			if whole := c.Scope.HasProcess(d.ProcessId); whole || !c.Scope.MayHaveTasks(d.ProcessId) {
+			scope := c.ScopeFor(d.ProcessId)
+			if whole := scope.HasProcess(d.ProcessId); whole || !scope.MayHaveTasks(d.ProcessId) {
 				return c.InScope(whole)
 			}
 		}
