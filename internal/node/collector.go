@@ -120,10 +120,14 @@ func (s scrape) with(label, value string) scrape {
 	return scrape{s.out, prometheus.Labels{label: value}}
 }
 
-// withName is with for a qualified name. The default tenant's have no label for that.
+// withName is with for a qualified name.
 func (s scrape) withName(label, qualified string) scrape {
 	tenant, name := api.Split(qualified)
-	s = s.with(label, name)
+	return s.with(label, name).in(tenant)
+}
+
+// in adds a tenant to the result of with. The default tenant's series have no label for that.
+func (s scrape) in(tenant string) scrape {
 	if tenant != api.DefaultTenant {
 		s.labels[tenantLabel] = tenant
 	}
@@ -177,7 +181,7 @@ func (s scrape) replica(r replica.Status, viewLag uint64) {
 	s.gauge("replica_l0_sublevels", "Checkpoints that compaction has yet to merge.", float64(r.Store.L0Sublevels))
 }
 
-// maxLabelledQueues bounds the job types that a node names in its metrics, because models choose those names.
+// maxLabelledQueues bounds the job types of a tenant that a node names in its metrics, because models choose those names.
 const maxLabelledQueues = 20
 
 // queues names the types with the oldest jobs. The others are added up under the empty name. One that a worker has
@@ -190,23 +194,41 @@ func (s scrape) queues(all []*api.JobQueue) {
 	}
 	s.gauge("jobs_unlisted_idle_seconds", "How long ago a worker fetched jobs of a type that this node had no room to remember, beyond 2,048. That counts as a worker for every type. It is infinite if none has lately.", unlistedIdle)
 
-	others := new(api.JobQueue)
 	onlyHeld := func(q *api.JobQueue) bool { return q.Waiting == 0 && len(q.Workers) == 0 }
-	for n, q := range slices.DeleteFunc(listed, onlyHeld) {
-		fitsLabel := utf8.ValidString(api.Bare(q.Type))
-		if fitsLabel && n < maxLabelledQueues {
-			s.withName("job_type", q.Type).queue(q)
-			continue
-		}
-		if fitsLabel && len(q.Workers) > 0 {
+	named, rest := chooseLabels(slices.DeleteFunc(listed, onlyHeld), (*api.JobQueue).GetType, maxLabelledQueues)
+	for _, q := range named {
+		s.withName("job_type", q.Type).queue(q)
+	}
+	sums := map[string]*api.JobQueue{api.DefaultTenant: {}}
+	for _, q := range rest {
+		if fitsLabel(q.Type) && len(q.Workers) > 0 {
 			s.withName("job_type", q.Type).idleTime(q)
 		}
+		others := cmp.Or(sums[api.TenantOf(q.Type)], new(api.JobQueue))
 		others.Waiting += q.Waiting
 		others.OldestAge = max(others.OldestAge, q.OldestAge)
 		others.Idle = max(others.Idle, q.Idle)
 		others.Unasked = max(others.Unasked, q.Unasked)
+		sums[api.TenantOf(q.Type)] = others
 	}
-	s.with("job_type", "").queue(others)
+	for tenant, others := range sums {
+		s.with("job_type", "").in(tenant).queue(others)
+	}
+}
+
+func fitsLabel(qualified string) bool { return utf8.ValidString(api.Bare(qualified)) }
+
+// chooseLabels divides a list into the items that get series of their own, and the rest.
+func chooseLabels[T any](items []T, qualifiedName func(T) string, each int) (named, rest []T) {
+	first, rest := api.CutForEachTenant(items, qualifiedName, each)
+	for _, item := range first {
+		if fitsLabel(qualifiedName(item)) {
+			named = append(named, item)
+		} else {
+			rest = append(rest, item)
+		}
+	}
+	return named, rest
 }
 
 func (s scrape) queue(q *api.JobQueue) {
@@ -220,7 +242,7 @@ func (s scrape) idleTime(q *api.JobQueue) {
 	s.gauge("jobs_idle_seconds", "How long ago a worker last asked this node or its shards for these jobs, or else for how long none is known to have.", float64(q.Unasked)/1000)
 }
 
-// maxLabelledProcesses bounds the processes that a node names in its metrics.
+// maxLabelledProcesses bounds the processes of a tenant that a node names in its metrics.
 const maxLabelledProcesses = 50
 
 // processes names those with the most incidents, and then those with the most instances. The others are added up under the empty name.
@@ -228,15 +250,17 @@ func (s scrape) processes(totals map[string]view.Total) {
 	ids := slices.SortedFunc(maps.Keys(totals), func(a, b string) int {
 		return cmp.Or(cmp.Compare(totals[b].Incidents, totals[a].Incidents), cmp.Compare(totals[b].Instances, totals[a].Instances), cmp.Compare(a, b))
 	})
-	var others view.Total
-	for n, id := range ids {
-		if n < maxLabelledProcesses && utf8.ValidString(api.Bare(id)) {
-			s.withName("process", id).process(totals[id])
-		} else {
-			others = others.Plus(totals[id])
-		}
+	named, rest := chooseLabels(ids, func(id string) string { return id }, maxLabelledProcesses)
+	for _, id := range named {
+		s.withName("process", id).process(totals[id])
 	}
-	s.with("process", "").process(others)
+	sums := map[string]view.Total{api.DefaultTenant: {}}
+	for _, id := range rest {
+		sums[api.TenantOf(id)] = sums[api.TenantOf(id)].Plus(totals[id])
+	}
+	for tenant, others := range sums {
+		s.with("process", "").in(tenant).process(others)
+	}
 }
 
 func (s scrape) process(t view.Total) {

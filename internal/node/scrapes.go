@@ -75,7 +75,9 @@ func (e *exposition) writeFor(w io.Writer, caller *api.Caller) {
 			for _, label := range series.Label {
 				labels[label.GetName()] = label.GetValue()
 			}
-			mayRead := caller.Role >= api.RoleRead || labels["process"]+labels["job_type"] != ""
+			_, ofProcess := labels["process"]
+			_, ofJobs := labels["job_type"]
+			mayRead := caller.Role >= api.RoleRead || ofProcess || ofJobs
 			if mayRead && caller.Tenants.Has(api.TenantID(labels[tenantLabel])) {
 				own.Metric = append(own.Metric, series)
 			}

@@ -17,7 +17,7 @@ const (
 	rowsPerCensus, rowsPerTurn = 16384, 4096
 	// rowsPerSeek is what it costs to begin reading a queue.
 	rowsPerSeek = 64
-	// maxReportedQueues bounds a shard's report. It has the queues with the oldest jobs.
+	// maxReportedQueues bounds a tenant's part of a shard's report. It has the queues with the oldest jobs.
 	maxReportedQueues = 100
 )
 
@@ -121,5 +121,6 @@ func (c *queueCensus) report(now time.Duration) []*api.JobQueue {
 		report = append(report, &api.JobQueue{Type: jobType, Held: uint64(held[jobType])})
 	}
 	slices.SortStableFunc(report, func(a, b *api.JobQueue) int { return cmp.Compare(b.OldestAge, a.OldestAge) })
-	return report[:min(len(report), maxReportedQueues)]
+	report, _ = api.CutForEachTenant(report, (*api.JobQueue).GetType, maxReportedQueues)
+	return report
 }
