@@ -212,7 +212,7 @@ func (w *worker) do(ctx context.Context, job Job, leaseEnd time.Time) {
 	variables, err := w.handle(ctx, job, leaseEnd)
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	if err := w.report(ctx, job, variables, err); err != nil {
+	if err := w.client.Report(ctx, job, variables, err, w.RetryBackOff); err != nil {
 		w.OnError(job, err)
 	}
 }
@@ -229,27 +229,26 @@ func (w *worker) handle(ctx context.Context, job Job, leaseEnd time.Time) (varia
 	return w.handler(ctx, job)
 }
 
-// report sends a handler's result. One that can never be accepted fails the job
-// instead, so that it ends in an incident and does not come back for ever.
-func (w *worker) report(ctx context.Context, job Job, variables any, failure error) error {
+// Report sends what a [Handler] has returned for a job, as [Client.Work] does. A result that can never be accepted fails
+// the job instead, so that it ends in an incident and does not come back for ever. backOff is that of a plain failure.
+func (c *Client) Report(ctx context.Context, job Job, variables any, failure error, backOff time.Duration) error {
+	fail := func(failure error) error {
+		return c.FailJob(ctx, FailJobRequest{JobKey: job.Key, Retries: max(job.Retries-1, 0), ErrorMessage: failure.Error(), RetryBackOff: backOff})
+	}
 	var err error
-	if thrown, ok := errors.AsType[*BPMNError](failure); ok {
-		err = w.client.ThrowError(ctx, ThrowErrorRequest{JobKey: job.Key, ErrorCode: thrown.Code, ErrorMessage: thrown.Message, Variables: thrown.Variables})
+	if thrown, ok := errors.AsType[*BPMNError](failure); ok && job.ListenerEvent != "" {
+		return fail(fmt.Errorf("a listener cannot throw an error: %w", failure))
+	} else if ok {
+		err = c.ThrowError(ctx, ThrowErrorRequest{JobKey: job.Key, ErrorCode: thrown.Code, ErrorMessage: thrown.Message, Variables: thrown.Variables})
 	} else if own, ok := errors.AsType[*JobError](failure); ok {
-		err = w.client.FailJob(ctx, FailJobRequest{JobKey: job.Key, Retries: own.Retries, ErrorMessage: own.Message, RetryBackOff: own.RetryBackOff, Variables: own.Variables})
+		err = c.FailJob(ctx, FailJobRequest{JobKey: job.Key, Retries: own.Retries, ErrorMessage: own.Message, RetryBackOff: own.RetryBackOff, Variables: own.Variables})
 	} else if failure != nil {
-		return w.fail(ctx, job, failure)
+		return fail(failure)
 	} else {
-		err = w.client.CompleteJob(ctx, job.Completion(variables))
+		err = c.CompleteJob(ctx, job.Completion(variables))
 	}
 	if code := CodeOf(err); code == CodeInvalidArgument || code == CodeTooLarge {
-		return w.fail(ctx, job, fmt.Errorf("the handler's result was refused: %w", err))
+		return fail(fmt.Errorf("the handler's result was refused: %w", err))
 	}
 	return err
-}
-
-func (w *worker) fail(ctx context.Context, job Job, failure error) error {
-	return w.client.FailJob(ctx, FailJobRequest{
-		JobKey: job.Key, Retries: max(job.Retries-1, 0), ErrorMessage: failure.Error(), RetryBackOff: w.RetryBackOff,
-	})
 }

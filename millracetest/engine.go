@@ -19,7 +19,6 @@ package millracetest
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"net"
 	"os"
@@ -230,7 +229,7 @@ func (e *Engine) work(ctx context.Context, jobTypes []string) (worked bool, err 
 		for _, job := range jobs {
 			variables, failure := handler(ctx, job)
 			// An earlier job of the batch may have ended this one's element.
-			if err := e.report(ctx, job, variables, failure); err != nil && client.CodeOf(err) != client.CodeNotFound {
+			if err := e.client.Report(ctx, job, variables, failure, 0); err != nil && client.CodeOf(err) != client.CodeNotFound {
 				return false, err
 			}
 		}
@@ -239,19 +238,6 @@ func (e *Engine) work(ctx context.Context, jobTypes []string) (worked bool, err 
 		}
 	}
 	return false, nil
-}
-
-func (e *Engine) report(ctx context.Context, job client.Job, variables any, failure error) error {
-	if thrown, ok := errors.AsType[*client.BPMNError](failure); ok {
-		return e.client.ThrowError(ctx, client.ThrowErrorRequest{JobKey: job.Key, ErrorCode: thrown.Code, ErrorMessage: thrown.Message, Variables: thrown.Variables})
-	}
-	if own, ok := errors.AsType[*client.JobError](failure); ok {
-		return e.client.FailJob(ctx, client.FailJobRequest{JobKey: job.Key, Retries: own.Retries, ErrorMessage: own.Message, RetryBackOff: own.RetryBackOff, Variables: own.Variables})
-	}
-	if failure != nil {
-		return e.client.FailJob(ctx, client.FailJobRequest{JobKey: job.Key, Retries: job.Retries - 1, ErrorMessage: failure.Error()})
-	}
-	return e.client.CompleteJob(ctx, job.Completion(variables))
 }
 
 // act makes a change and lets the engine settle.

@@ -211,3 +211,15 @@ func TestAJobErrorSetsTheRetries(t *testing.T) {
 	engine.Start("p", nil).AssertIncident("pay", "declined")
 	require.Equal(t, 1, attempts)
 }
+
+func TestAListenersBPMNErrorEndsInAnIncident(t *testing.T) {
+	engine := millracetest.New(t)
+	engine.Deploy(sketch("p", "pay: task; listen start check\nstart -> pay -> end"))
+	attempts := 0
+	engine.Handle("check", func(context.Context, client.Job) (any, error) {
+		attempts++
+		return nil, &client.BPMNError{Code: "NO_ADDRESS"}
+	})
+	engine.Start("p", nil).AssertIncident("pay", "NO_ADDRESS")
+	require.Equal(t, 3, attempts)
+}
