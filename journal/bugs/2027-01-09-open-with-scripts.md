@@ -34,29 +34,11 @@ A sorted search with over 1,000 matches can reflect writes after its `position`,
 
 Beside writes, all of 20 answers did so. Searches in their own order did not.
 
-## scoped-feed-has-gaps
-
-A follower of the feed whose token reads only one process silently misses the earlier events of an instance that is migrated into it.
-
-A follower got versions 5 to 13 of 13. `view/feed.go` judges an event by its instance's process at the time of reading.
-
 ## why-misses-missing-worker
 
 `millrace why` overlooks a missing worker if 100 other job types have older jobs.
 
 `queueCensus.report` lists the 100 oldest queues, and `inquiry.job` takes an unlisted type as served.
-
-## own-queues-crowded-out
-
-If other tenants have 100 older job queues, a tenant's queues and their metrics look empty.
-
-The lists are cut for the whole cluster before they are filtered by tenant.
-
-## wide-tokens-share-request-ids
-
-Tokens with the plain role `write` or `admin` share request ids, so a second caller's identical request gets the first answer and has no effect. Use random ids.
-
-`gateway/guard.go` names the caller in a request's fingerprint only if it has no cluster-wide role.
 
 ## stop-resets-new-connections
 
@@ -70,23 +52,11 @@ Paging by `endDate` gets 413 on a later page if the matches grow past 5,000 mean
 
 `answerSortedOrByEnd` chooses the bounded sort on the first page, and its cursor has no way back.
 
-## listener-error-comes-back-for-ever
-
-If a Go handler returns a `BPMNError` for a listener's job, the job comes back after every lease, without an incident. Return a plain error there.
-
-The engine refuses with INVALID_STATE, and `worker.report` fails a job only for INVALID_ARGUMENT and TOO_LARGE.
-
 ## one-id-refused-for-other-instance
 
 A request id that has resolved one instance's incidents, or suspended one process, gets 422 for another. Use a new id.
 
 These requests are keyed by the id alone. Scoping them anew would make a repeat across the upgrade act twice.
-
-## many-roles-cannot-search
-
-A token that names about 200 tenants gets 413 for searches, and its batch operations fail, once about 4,000 definitions are in use. Name fewer tenants in a token.
-
-A search is charged for each entry of the scope times each term of the index, all in one step. Their product must stay under about 1.3 million.
 
 ## many-processes-take-more
 
