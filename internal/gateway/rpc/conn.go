@@ -20,8 +20,6 @@ const (
 	grace = 2 * time.Second
 	// drainPatience is how long a draining connection waits to hear that its client makes no more calls.
 	drainPatience = 5 * time.Second
-	// A silent client is pinged after pingAfter timeouts, and is taken for dead after one more.
-	pingAfter = 2
 )
 
 // The server's pings ask whether the client is alive, or whether it has read the notice that the connection is draining.
@@ -68,7 +66,7 @@ type conn struct {
 	// expiry fires at expiresAt, which is no later than any translated call must be given up. That is zero if none must.
 	expiry    *time.Timer
 	expiresAt time.Time
-	// pulse fires once in each timeout. It counts how long the client has sent nothing, and how long it has made no call.
+	// pulse fires several times in each timeout. It counts how long the client has sent nothing, and how long it has made no call.
 	pulse        *time.Timer
 	silentPulses int
 	idle         time.Duration
@@ -111,32 +109,10 @@ func (c *conn) greeted() {
 	if c.phase == greeting {
 		c.phase = serving
 		_ = c.socket.SetReadDeadline(time.Time{})
-		c.pulse = time.AfterFunc(c.config.Timeout, c.checkPulse)
+		c.pulse = time.AfterFunc(c.config.Timeout/pulsesPerTimeout, c.checkPulse)
 		if c.drainIsDue {
 			c.beginDrain()
 		}
-	}
-}
-
-func (c *conn) checkPulse() {
-	c.mu.Lock()
-	c.silentPulses++
-	if c.silentPulses == pingAfter {
-		c.ping(0, alivePing)
-	}
-	if len(c.calls) == 0 {
-		c.idle += c.config.Timeout
-	}
-	dead := c.silentPulses > pingAfter
-	idle := c.idle > c.config.Idle
-	if c.phase != over {
-		c.pulse.Reset(c.config.Timeout)
-	}
-	c.mu.Unlock()
-	if dead {
-		c.abort()
-	} else if idle {
-		c.drain()
 	}
 }
 

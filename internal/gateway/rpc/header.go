@@ -124,6 +124,7 @@ func (r *reader) open(h *header) {
 	case len(r.calls) >= maxCalls || r.evicted:
 		r.sendReset(c.id, http2.ErrCodeRefusedStream)
 	case refusal != nil:
+		r.sentSincePing = true
 		r.control = r.appendTrailers(r.control, c.id, httpStatus, refusal)
 		if !h.endsStream {
 			r.sendReset(c.id, http2.ErrCodeNo)

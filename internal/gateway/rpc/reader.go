@@ -39,6 +39,9 @@ type reader struct {
 	// header is that of the call whose headers are being read, and highestStream is the latest that the client has opened.
 	header        header
 	highestStream uint32
+	// inHeaders says that some have begun and not ended, and headersDue bounds the wait for their rest.
+	inHeaders  bool
+	headersDue *time.Timer
 	// known says that the client has had a call admitted.
 	known bool
 	// paysForHeaders is the account that pays for headers that span several frames, and holdsHeaders says that it does so now.
@@ -62,8 +65,33 @@ func newReader(c *conn, link net.Conn) *reader {
 	return r
 }
 
-// Read lets the buffer be replaced underneath the framer.
-func (r *reader) Read(p []byte) (int, error) { return r.in.Read(p) }
+// Read lets the buffer be replaced underneath the framer. It starts the clock for headers that have not come in one piece.
+func (r *reader) Read(p []byte) (int, error) {
+	if r.inHeaders && r.headersDue == nil && r.in.Buffered() == 0 {
+		r.headersDue = time.AfterFunc(r.config.Greeting, func() { r.dismiss(http2.ErrCodeEnhanceYourCalm) })
+	}
+	return r.in.Read(p)
+}
+
+func (r *reader) readFrame() (http2.Frame, error) {
+	head, err := r.frames.ReadFrameHeader()
+	if err != nil {
+		return nil, err
+	}
+	r.inHeaders = head.Type == http2.FrameHeaders || head.Type == http2.FrameContinuation
+	if r.inHeaders && head.Flags.Has(http2.FlagHeadersEndHeaders) {
+		defer r.leaveHeaders()
+	}
+	return r.frames.ReadFrameForHeader(head)
+}
+
+func (r *reader) leaveHeaders() {
+	r.inHeaders = false
+	if r.headersDue != nil {
+		r.headersDue.Stop()
+		r.headersDue = nil
+	}
+}
 
 // run returns an http2.ConnectionError if the client is to be told why the connection ends.
 func (r *reader) run() error {
@@ -71,8 +99,9 @@ func (r *reader) run() error {
 	if _, err := io.ReadFull(r, preface[:]); err != nil || string(preface[:]) != http2.ClientPreface {
 		return errNotHTTP2
 	}
+	defer r.leaveHeaders()
 	for first := true; ; first = false {
-		frame, err := r.frames.ReadFrame()
+		frame, err := r.readFrame()
 		if _, isSettings := frame.(*http2.SettingsFrame); first && !isSettings {
 			return errNotHTTP2
 		}

@@ -38,7 +38,7 @@ type Config struct {
 	KeepPlace func(socket net.Conn, served Retirable) bool
 	// Memory bounds what calls occupy. Strangers does the same for the headers of clients that have had no call admitted.
 	Memory, Strangers *memory.Pool
-	// Greeting is how long a client may take for its handshake, Timeout how long it may leave an answer unread, and
+	// Greeting is how long a client may take for its handshake or a call's headers, Timeout how long it may leave an answer unread, and
 	// Idle how long it may make no call.
 	Greeting, Timeout, Idle time.Duration
 	// Linger returns how long a connection with many calls under way waits between two writes.

@@ -3,7 +3,6 @@ package rpc
 import (
 	"context"
 	"io"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -17,10 +16,7 @@ import (
 // maxQueuedBytes is how much a stream may have unwritten before its sender waits.
 const maxQueuedBytes = 64 << 10
 
-var (
-	errNoMetadata = status.Error(codes.Internal, "this server sends no metadata")
-	errStalled    = status.Error(codes.Canceled, "the client does not read what it is sent")
-)
+var errNoMetadata = status.Error(codes.Internal, "this server sends no metadata")
 
 // A stream is a call as its handler's goroutines see it. It is a grpc.ServerStream, and its methods take the mutex themselves.
 type stream struct {
@@ -107,27 +103,20 @@ func (s *stream) SendHeader(header metadata.MD) error {
 	return nil
 }
 
-// SendMsg ends the call if the client leaves the earlier messages unread for too long.
+// SendMsg waits while the client leaves the earlier messages unread.
 func (s *stream) SendMsg(message any) error {
 	encoded, err := encode(message)
 	if err != nil {
 		return err
 	}
-	var stalled <-chan time.Time
 	for {
 		if sent, err := s.trySend(encoded); sent || err != nil {
 			return err
-		}
-		if stalled == nil {
-			stalled = time.After(s.call.conn.config.Timeout)
 		}
 		select {
 		case <-s.call.writable:
 		case <-s.ctx.Done():
 			return s.whyEnded()
-		case <-stalled:
-			s.call.cancel(nil)
-			return errStalled
 		}
 	}
 }

@@ -34,6 +34,8 @@ type output struct {
 	tableShrunk bool
 	// sentSincePing says that a call has sent something since the client's last ping.
 	sentSincePing, tooManyPings bool
+	// sentData says that a call has sent some since the last pulse.
+	sentData bool
 }
 
 // write sends what the connection has for its client, until it is over.
@@ -166,6 +168,8 @@ func (c *call) appendFrames(frames []byte) []byte {
 		}
 		frames = appendFrame(frames, http2.FrameData, 0, c.id, rest[:n])
 		conn.window -= n
+		conn.sentData = true
+		c.stalledPulses = 0
 		c.credit -= n
 		c.written += n
 		if n == len(rest) {
@@ -173,16 +177,22 @@ func (c *call) appendFrames(frames []byte) []byte {
 		}
 	}
 	if c.finished {
-		httpStatus := http.StatusOK
-		if c.sentHeaders {
-			httpStatus = 0
-		}
-		frames = conn.appendTrailers(frames, c.id, httpStatus, c.result)
-		if !c.inEnded {
-			frames = appendWords(frames, http2.FrameRSTStream, c.id, uint32(http2.ErrCodeNo))
-		}
-		c.close()
+		frames = c.appendEnd(frames, c.result)
 	}
+	return frames
+}
+
+// appendEnd appends the call's status, and closes its stream.
+func (c *call) appendEnd(frames []byte, result error) []byte {
+	httpStatus := http.StatusOK
+	if c.sentHeaders {
+		httpStatus = 0
+	}
+	frames = c.conn.appendTrailers(frames, c.id, httpStatus, result)
+	if !c.inEnded {
+		frames = appendWords(frames, http2.FrameRSTStream, c.id, uint32(http2.ErrCodeNo))
+	}
+	c.close()
 	return frames
 }
 
