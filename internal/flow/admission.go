@@ -14,6 +14,8 @@ import (
 type admission struct {
 	accounts map[uint64]*account
 	all      []*account
+	// tenantsSpent is account.spent for the bucket of each tenant; see lacksCredit.
+	tenantsSpent map[Tenant]float64
 	// level is in work a tick. It is zero while only the machine's speed limits it.
 	level float64
 	// floor is the rate below which no process is refused for the shard's sake.
@@ -62,7 +64,9 @@ type account struct {
 	usedAt time.Duration
 }
 
-func newAdmission() admission { return admission{accounts: map[uint64]*account{}} }
+func newAdmission() admission {
+	return admission{accounts: map[uint64]*account{}, tenantsSpent: map[Tenant]float64{}}
+}
 
 func (a *admission) account(process uint64, now time.Duration) *account {
 	found := a.accounts[process]
@@ -86,7 +90,8 @@ func (c *account) costOfStart(limit float64) (cost, ofTimers float64) {
 		timers += max(0, c.timersAdded) * c.timerWork / c.timersFired
 	}
 	timers = max(timers, c.foreseen)
-	return min(float64(commandWork)+(c.work-c.timerWork+timers)/(c.starts+1), limit), min(timers/(c.starts+1), limit)
+	starts := c.starts + 1/c.crowd // A whole start more for each process of a crowd would halve the cost of those that seldom start.
+	return min(float64(commandWork)+(c.work-c.timerWork+timers)/starts, limit), min(timers/starts, limit)
 }
 
 // surcharge is what a bucket pays for timers beyond their cost. They go before requests, and by the time that those
@@ -133,7 +138,8 @@ func (a *admission) admit(ticket Ticket, speed float64, delay, now time.Duration
 		case now < started.suspendedUntil:
 			a.noteRefusal(payer, now)
 			return started.suspension
-		case payer.spent >= depth, congested && (payer.rate+payer.charged)*payer.crowd > a.floor, now < min(a.shutUntil, payer.limitedUntil):
+		case payer.spent >= depth, a.lacksCredit(payer, started, depth, maxCharge(level, speed)),
+			congested && (payer.rate+payer.charged)*payer.crowd > a.floor, now < min(a.shutUntil, payer.limitedUntil):
 			a.noteRefusal(payer, now)
 			return OverShare
 		case ticket.DiskBehind && payer.rate+payer.charged > lightLevel*speed:
@@ -148,6 +154,9 @@ func (a *admission) admit(ticket Ticket, speed float64, delay, now time.Duration
 		cost, ofTimers := started.costOfStart(maxCharge(level, speed))
 		payer.spent += (cost + a.surcharge(ofTimers, level)) * payer.crowd
 		payer.charged += cost
+		if payer.crowd > 1 {
+			a.tenantsSpent[payer.tenant] += cost
+		}
 		started.starts++
 		if isCall {
 			payer.overdraft = overdraftTicks
@@ -238,12 +247,17 @@ func (a *admission) heaviestPart(now time.Duration) float64 {
 // tick moves the level, and lets the accounts fade.
 func (a *admission) tick(p pressure, speed float64, now time.Duration) {
 	a.weighTenants(now)
+	ofTenant := map[Tenant]float64{}
 	var heaviest, total float64
 	for _, c := range a.all {
 		c.rate += (c.charged - c.rate) / 4
 		c.charged = 0
-		heaviest = max(heaviest, c.rate*c.crowd)
 		total += c.rate
+		ofTenant[c.tenant] += c.rate
+	}
+	for _, c := range a.all {
+		// The rate of a process that has just had one of its rare starts would overstate its tenant's.
+		heaviest = max(heaviest, min(c.rate*c.crowd, ofTenant[c.tenant]))
 	}
 	if p.liveAtRisk && !p.isFlood(speed) {
 		a.shutUntil = now + 2*Tick
@@ -262,6 +276,7 @@ func (a *admission) tick(p pressure, speed float64, now time.Duration) {
 		}
 	}
 	level := a.currentLevel(speed)
+	a.refillTenants(level, speed)
 	a.all = slices.DeleteFunc(a.all, func(c *account) bool {
 		c.fade(level, speed)
 		idle := now-c.usedAt > forgetAfter

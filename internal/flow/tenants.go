@@ -6,8 +6,8 @@ import (
 
 // A Tenant groups flows and processes. Zero is the default tenant.
 //
-// Tenants share a shard equally, however many processes each has. Rather than keep a third level of queues and
-// buckets, a flow or a process is charged as many times the cost of its work as its tenant has contenders. While
+// Tenants share a shard equally, however many processes each has. Rather than keep a third level of queues,
+// a flow or a process is charged as many times the cost of its work as its tenant has contenders. While
 // there is only the default tenant, that factor is one.
 type Tenant uint16
 
@@ -64,5 +64,21 @@ func (a *admission) weighTenants(now time.Duration) {
 		if s, contends := sums[c.tenant]; contends && len(sums) > 1 {
 			c.crowd = s.total / s.heaviest
 		}
+	}
+}
+
+// lacksCredit reports whether a start would overdraw its process's bucket while its tenant's is empty too. In a large crowd one
+// start is worth many buckets, so the processes would otherwise all take theirs at once, and fill the shard for seconds.
+func (a *admission) lacksCredit(payer, started *account, depth, maxCharge float64) bool {
+	if payer.crowd == 1 || a.tenantsSpent[payer.tenant] < depth {
+		return false
+	}
+	cost, _ := started.costOfStart(maxCharge)
+	return payer.spent+cost*payer.crowd > depth
+}
+
+func (a *admission) refillTenants(level, speed float64) {
+	for tenant, spent := range a.tenantsSpent {
+		a.tenantsSpent[tenant] = max(0, min(spent, (burstTicks+overdraftTicks)*level+maxCharge(level, speed))-level)
 	}
 }

@@ -52,3 +52,38 @@ func TestTenantsShareAnOverloadedShardEquallyHoweverManyProcessesEachHas(t *test
 		}
 	}
 }
+
+func TestATenantGainsNothingBySpreadingItsStartsThinly(t *testing.T) {
+	for _, processes := range []uint64{100, 1000, 5000} {
+		t.Run(fmt.Sprint(processes), func(t *testing.T) {
+			l := newLeader()
+			var shedder Shedder
+			offer := func(process uint64, tenant Tenant) {
+				id := ID{Start, process}
+				if before := l.refused[id]; shedder.Judge(1, process, l.now) == "" {
+					l.offer(1, job{flow: id, tenant: tenant, cost: 2 * ms})
+					if l.refused[id] > before {
+						shedder.Refused(1, process, OverShare, l.now)
+					}
+				}
+			}
+			sent := uint64(0)
+			load := func() {
+				for range 30 {
+					sent++
+					offer(10+sent%processes, 1)
+					offer(heavyStarts.Source, 2)
+				}
+			}
+			l.run(15*time.Second, load)
+			l.forget()
+			l.run(60*time.Second, load)
+			all := 0
+			for _, done := range l.done {
+				all += done
+			}
+			require.Greater(t, time.Duration(all)*2*ms, 36*time.Second, "the core should stay busy")
+			require.InDelta(t, 0.5, float64(l.done[heavyStarts])/float64(all), 0.07)
+		})
+	}
+}
