@@ -31,11 +31,8 @@ var bugScripts = []bugScript{
 	{openBug: "search-ignores-empty-list", folder: "leads"},
 	{openBug: "sorted-search-ahead-of-position", folder: "views", byChance: true},
 	{openBug: "why-misses-missing-worker", folder: "views", byChance: true},
-	{openBug: "stop-resets-new-connections", folder: "protocols", byChance: true},
 	{openBug: "end-date-paging-refused", folder: "views"},
 	{openBug: "one-id-refused-for-other-instance", folder: "core"},
-	{openBug: "many-processes-take-more", folder: "access", byChance: true},
-	{openBug: "grpc-ignores-time-limits", folder: "protocols"},
 }
 
 func TestOpenBugs(t *testing.T) {

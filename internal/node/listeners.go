@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/engine"
@@ -88,6 +89,19 @@ const drainTimeout = router.Timeout + time.Second
 
 // handOverDrainTimeout is short, because the shards stall meanwhile, and the engine has given up on its requests.
 const handOverDrainTimeout = 250 * time.Millisecond
+
+// closePorts is drain for a node that leaves its sockets to nobody. It first takes the connections that have been opened already.
+func (l *listeners) closePorts() {
+	const longestRefusal = 500 * time.Millisecond
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(context.Background(), longestRefusal)
+	defer cancel()
+	var ports sync.WaitGroup
+	ports.Go(func() { serve.RefuseNew(ctx, l.httpListener) })
+	ports.Go(func() { serve.RefuseNew(ctx, l.grpcListener) })
+	ports.Wait()
+	l.drain(drainTimeout - time.Since(began))
+}
 
 // drain stops accepting requests, and waits until those in flight are answered.
 func (l *listeners) drain(timeout time.Duration) {

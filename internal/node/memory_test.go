@@ -223,17 +223,18 @@ func TestKnownCallersConnectionsAreBoundedByTheBudget(t *testing.T) {
 		_, err := grpc_health_v1.NewHealthClient(conn).Check(t.Context(), new(grpc_health_v1.HealthCheckRequest))
 		require.NoError(t, err)
 	}
+	open := func(conns []*grpc.ClientConn) int {
+		return len(slices.DeleteFunc(slices.Clone(conns), func(conn *grpc.ClientConn) bool { return conn.GetState() != connectivity.Ready }))
+	}
 	for i := range conns {
 		conn, err := grpc.NewClient(l.grpcListener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = conn.Close() })
 		conns[i] = conn
 		call(conn)
+		require.Less(t, open(conns[:i+1]), tenthInConnections)
 	}
-	require.Eventually(t, func() bool {
-		open := slices.DeleteFunc(slices.Clone(conns), func(conn *grpc.ClientConn) bool { return conn.GetState() != connectivity.Ready })
-		return len(open) < tenthInConnections/2
-	}, time.Minute, 50*time.Millisecond)
+	require.Eventually(t, func() bool { return open(conns) < tenthInConnections/2 }, time.Minute, 50*time.Millisecond)
 	for _, conn := range conns {
 		call(conn)
 	}

@@ -191,7 +191,8 @@ func (r *FeedRead) wants(definition uint64) bool {
 func (r *FeedRead) reach(kept shard.Kept, upTo uint64) (version, definition uint64) {
 	for tenure := range kept.Definitions() {
 		if tenure.After < upTo && r.wants(tenure.Key) {
-			version, definition = min(tenure.Through, upTo), tenure.Key
+			version = min(tenure.Through, upTo)
+			definition = tenure.Key
 		}
 	}
 	return version, definition

@@ -20,3 +20,10 @@ clients kept out other clients and health probes. An operator with a small node 
 
 **Cost.** Beyond the share, clients reconnect. An HTTP request that crosses the closing of its connection fails without being read, as at any idle timeout.
 Connections that are all in use, or were all opened within a second, are still bounded only by `--max-connections`.
+
+## 2027-01-09: bursts wait for the closing
+
+**Fix.** While a port has twice its share of connections that have not proved to be in steady use, new ones wait as bare sockets, for at most 2.5 s. So nobody is refused.
+Closing each connection after its answer was rejected. Clients in steady use would only shake hands again, just when the node is busiest.
+
+**Test.** `TestKnownCallersConnectionsAreBoundedByTheBudget` again demands that a tenth of the budget is never open at once, and still that all are served.

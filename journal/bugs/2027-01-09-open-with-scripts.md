@@ -40,12 +40,6 @@ Beside writes, all of 20 answers did so. Searches in their own order did not.
 
 `queueCensus.report` lists the 100 oldest queues, and `inquiry.job` takes an unlisted type as served.
 
-## stop-resets-new-connections
-
-A node that is stopped cuts off requests on connections that have just been opened, so a rolling restart behind a proxy can give 502. Repeat them under the same id.
-
-`boundedListener.Close` closes the port with connections in the kernel's backlog. Behind nginx, 2 of 7,690 requests failed, and neither was stored.
-
 ## end-date-paging-refused
 
 Paging by `endDate` gets 413 on a later page if the matches grow past 5,000 meanwhile. Begin the search again.
@@ -58,14 +52,3 @@ A request id that has resolved one instance's incidents, or suspended one proces
 
 These requests are keyed by the id alone. Scoping them anew would make a repeat across the upgrade act twice.
 
-## many-processes-take-more
-
-Under overload, a tenant with 1,000 processes gets three times as many starts as a tenant with one.
-
-The cause is not established. Each process has a bucket that admits a start before it is charged.
-
-## grpc-ignores-time-limits
-
-The gRPC port applies neither the 10 s limit on headers nor the 30 s limit on an unread answer, so a stalled client keeps its connection. Put a proxy in front of a public node.
-
-`conn.greeted` clears the read deadline at the first SETTINGS frame, and an answer that flow control holds back has no timeout.

@@ -16,7 +16,7 @@ const shedEvery, leastIdleLooks = 250 * time.Millisecond, 4
 // A tenure is the stay of a connection that has shown a token.
 type tenure struct {
 	rpc.Retirable
-	idleLooks int
+	looks, idleLooks int
 }
 
 // keepPlace makes sure that no stranger displaces the connection. It reports false if it is too late for that.
@@ -45,10 +45,15 @@ func (l *boundedListener) shed() {
 	l.mu.Lock()
 	all := slices.Collect(maps.Values(l.known))
 	l.mu.Unlock()
+	steady := 0
 	for _, t := range all {
+		t.looks++
 		t.idleLooks++
 		if !t.StayedIdle() {
 			t.idleLooks = 0
+		}
+		if t.looks > leastIdleLooks && t.idleLooks < leastIdleLooks {
+			steady++
 		}
 	}
 	slices.SortFunc(all, func(a, b *tenure) int { return cmp.Compare(b.idleLooks, a.idleLooks) })
@@ -61,6 +66,20 @@ func (l *boundedListener) shed() {
 	defer l.mu.Unlock()
 	l.shedding = false
 	l.shedIfCrowded()
+	l.steady = 0
+	if l.shedding {
+		l.steady = steady
+	}
+	l.notify()
+}
+
+// pauseForShedding keeps connections from being opened faster than the idle ones can be found. It returns how long those
+// that wait must go on doing so, which is never long enough to have one refused.
+func (l *boundedListener) pauseForShedding() time.Duration {
+	if l.places.Kept == 0 || len(l.known)-l.steady < 2*l.places.Kept {
+		return 0
+	}
+	return timeLeft(&l.waiting, l.places.Wait/2)
 }
 
 // StayedIdle implements rpc.Retirable.

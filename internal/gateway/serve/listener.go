@@ -3,6 +3,8 @@ package serve
 import (
 	"container/list"
 	"errors"
+	"io"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -26,6 +28,8 @@ const (
 	acceptPause = 50 * time.Millisecond
 	// peekEvery is how often the silent connections that wait are checked for input.
 	peekEvery = 100 * time.Millisecond
+	// untilArrival is the pause of a listener at which nobody waits.
+	untilArrival = time.Duration(math.MaxInt64)
 )
 
 // Places say which connections a port serves. A connection is a stranger's until it shows a valid token.
@@ -88,7 +92,7 @@ func Bounded(listener net.Listener, places Places) net.Listener {
 	return &boundedListener{
 		TCPListener: listener.(*net.TCPListener), places: places, known: map[*countedConn]*tenure{},
 		arrived: make(chan *net.TCPConn), failed: make(chan error), changed: make(chan struct{}, 1),
-		closed: closed, close: sync.OnceFunc(func() { close(closed) }),
+		emptied: make(chan struct{}, 1), closed: closed, close: sync.OnceFunc(func() { close(closed) }),
 	}
 }
 
@@ -102,8 +106,11 @@ type boundedListener struct {
 	failed  chan error
 	// changed says that a place may have become free.
 	changed chan struct{}
-	closed  chan struct{}
-	close   func()
+	// backlogTaken belongs to Accept. It says that no more connections come, and emptied that all have been handed to the server.
+	backlogTaken bool
+	emptied      chan struct{}
+	closed       chan struct{}
+	close        func()
 
 	mu sync.Mutex
 	// waiting has the connections that have no place, and strangers those whose place can be taken. The oldest come first.
@@ -113,6 +120,8 @@ type boundedListener struct {
 	// known has the connections that have shown a token, and shedding says that the idle ones are being looked for.
 	known    map[*countedConn]*tenure
 	shedding bool
+	// steady counts those of them that were in steady use at the last look.
+	steady   int
 	peekedAt time.Time
 	// served counts the connections that have a place, and leaving those of them that have been displaced.
 	served, leaving int
@@ -125,6 +134,8 @@ func (l *boundedListener) Accept() (net.Conn, error) {
 		conn, pause := l.next()
 		if conn != nil {
 			return conn, nil
+		} else if l.backlogTaken && pause == untilArrival {
+			notify(l.emptied)
 		}
 		select {
 		case socket := <-l.arrived:
@@ -134,8 +145,11 @@ func (l *boundedListener) Accept() (net.Conn, error) {
 		case err := <-l.failed:
 			if errors.Is(err, net.ErrClosed) {
 				return nil, err
+			} else if err == io.EOF {
+				l.backlogTaken = true
+			} else {
+				time.Sleep(acceptPause)
 			}
-			time.Sleep(acceptPause)
 		case <-l.closed:
 			l.turnAwayAll()
 			return nil, net.ErrClosed
@@ -146,7 +160,7 @@ func (l *boundedListener) Accept() (net.Conn, error) {
 // receive empties the kernel's backlog until the listener is closed.
 func (l *boundedListener) receive() {
 	for {
-		socket, err := l.AcceptTCP()
+		socket, err := l.acceptRemaining()
 		arrived := l.arrived
 		failed := l.failed
 		if err == nil {
@@ -157,6 +171,9 @@ func (l *boundedListener) receive() {
 		select {
 		case arrived <- socket:
 		case failed <- err:
+			if err == io.EOF {
+				return
+			}
 		case <-l.closed:
 			if err == nil {
 				_ = socket.Close()
@@ -201,7 +218,10 @@ func (l *boundedListener) next() (*countedConn, time.Duration) {
 		l.turnAway(oldest(&l.waiting))
 	}
 	if l.waiting.Len() == 0 {
-		return nil, time.Hour
+		return nil, untilArrival
+	}
+	if pause := l.pauseForShedding(); pause > 0 {
+		return nil, pause
 	}
 	if l.served < l.places.All && l.strangers.Len()+l.leaving < l.places.Strangers {
 		c := l.lanes.next()

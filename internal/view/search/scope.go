@@ -55,7 +55,8 @@ type scopeIndex struct {
 // ScopeFor returns a small part of the scope of a condition on api.FieldScope. That says the same as the whole about a qualified
 // name, and about a task of that process with some candidate groups. It is valid until the next call.
 func (c Condition) ScopeFor(qualified string, groups ...string) *api.Scope {
-	s, m := c.Scope, c.meter
+	s := c.Scope
+	m := c.meter
 	if c.matcher.scope == nil {
 		c.matcher.scope = &scopeIndex{
 			tenants: newEntrySet(s.Tenants, m), processes: newEntrySet(s.Processes, m), taskProcesses: newEntrySet(s.TaskProcesses, m),
