@@ -32,7 +32,6 @@ var bugScripts = []bugScript{
 	{openBug: "sorted-search-ahead-of-position", folder: "views", byChance: true},
 	{openBug: "why-misses-missing-worker", folder: "views", byChance: true},
 	{openBug: "end-date-paging-refused", folder: "views"},
-	{openBug: "one-id-refused-for-other-instance", folder: "core"},
 }
 
 func TestOpenBugs(t *testing.T) {

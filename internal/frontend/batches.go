@@ -150,8 +150,8 @@ func mergeParts(parts []*api.Batch, coverage *api.Coverage) *api.Batch {
 	return whole
 }
 
-// create answers a CreateBatch request, which the frontend has put in a command.
-func (c batchCoordinator) create(cmd *record.Command, deadline time.Duration, done func(*api.Response)) {
+// create answers a CreateBatch request, which the frontend has put in a command. address is the one process that its client has named, or "".
+func (c batchCoordinator) create(cmd *record.Command, address string, deadline time.Duration, done func(*api.Response)) {
 	plan := cmd.Request.GetCreateBatch()
 	if search.AsksWhereEndedInstancesWere(&api.Search{Conditions: plan.Selection()}) {
 		done(refuseWhereEndedInstancesWere())
@@ -160,8 +160,10 @@ func (c batchCoordinator) create(cmd *record.Command, deadline time.Duration, do
 	if len(c.calls.Catalog.Map().Tenants()) > 1 && !slices.ContainsFunc(plan.Conditions, (*api.Condition).IsScope) {
 		plan.Conditions = append(plan.Conditions, api.ScopeOfTenants(api.AllTenants).Condition()) // This hides it from each single tenant.
 	}
-	key := idHash(cmd.Request.RequestId)
-	c.read(key, nil, done, func(found *api.Batches) {
+	if plan.ForInstance != 0 {
+		address = strconv.FormatUint(plan.ForInstance, 10)
+	}
+	c.readEarlier(cmd, address, done, func(key uint64, found *api.Batches) {
 		b := &api.Batch{Key: key, Plan: plan, Fingerprint: cmd.Fingerprint, Actor: cmd.Actor}
 		created := batchesResponse(&api.Batches{Batches: []*api.Batch{b}})
 		switch {
@@ -176,6 +178,21 @@ func (c batchCoordinator) create(cmd *record.Command, deadline time.Duration, do
 		default:
 			c.decide(b, deadline, created, done)
 		}
+	})
+}
+
+// readEarlier finds the key of a request's operation, and what an earlier attempt has stored under that. An id is scoped by
+// the one instance or process that its request addresses, if there is one.
+func (c batchCoordinator) readEarlier(cmd *record.Command, address string, refused func(*api.Response), done func(uint64, *api.Batches)) {
+	unscoped := idHash(cmd.Request.RequestId)
+	c.read(unscoped, nil, refused, func(found *api.Batches) {
+		// Cluster version 2 scoped no id.
+		if address == "" || len(found.Batches) > 0 && cmd.Repeats(found.Batches[0].Fingerprint) {
+			done(unscoped, found)
+			return
+		}
+		key := idHash(api.ScopedID(cmd.Request.RequestId, address))
+		c.read(key, nil, refused, func(found *api.Batches) { done(key, found) })
 	})
 }
 

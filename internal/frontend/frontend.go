@@ -289,7 +289,7 @@ func (f *Frontend) write(req *api.Request, fresh bool, deadline time.Duration, d
 		if want := wantedDefinition(req); want != nil && !bindDefinition(cmd, m, want, fresh) {
 			f.parking.park(req, deadline, done)
 		} else {
-			batchCoordinator{f.calls}.create(cmd, deadline, done)
+			batchCoordinator{f.calls}.create(cmd, "", deadline, done)
 		}
 		return
 	case *api.Request_Publish:

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -12,7 +13,7 @@ type plot struct {
 	steps []plotStep
 }
 
-// A plotStep is an element, or a pair of branches that are joined again.
+// A plotStep is an element, or a pair of branches that are joined again. In a race, the second is an event that interrupts the first.
 type plotStep struct {
 	id, kind string
 	// name is that of a message, a signal or a called process.
@@ -35,13 +36,16 @@ func randomPlot(w *weather, id, startKind string, callees ...string) *plot {
 		s.kind = kind
 		if kind == "signal" || kind == "throw" {
 			s.name = oneOf(w, plotSignals...)
+		} else if s.isUnlocked() {
+			s.name = id + s.id
 		}
 		return s
 	}
 	var sequence func(length int, mayFork bool) []plotStep
 	sequence = func(length int, mayFork bool) (steps []plotStep) {
 		for len(steps) < length {
-			s := newStep(oneOf(w, "job", "job", "job", "message", "message", "message", "signal", "signal", "signal", "throw", "timer", "call", "call", "spread", "fork", "subprocess"))
+			s := newStep(oneOf(w, "job", "job", "job", "message", "message", "message", "signal", "signal", "signal", "throw", "timer", "call", "call", "spread", "fork", "subprocess",
+				"race", "race", "condition", "sent"))
 			switch s.kind {
 			case "call", "spread":
 				for range min(len(callees), 1) * (1 + w.IntN(3)) {
@@ -52,6 +56,11 @@ func randomPlot(w *weather, id, startKind string, callees ...string) *plot {
 			case "fork", "subprocess":
 				if mayFork {
 					s.branches = [][]plotStep{sequence(1+w.IntN(2), false), sequence(1, false)}
+					steps = append(steps, s)
+				}
+			case "race":
+				if mayFork {
+					s.branches = [][]plotStep{sequence(1+w.IntN(2), false), {newStep(oneOf(w, "message", "signal", "timer", "condition"))}}
 					steps = append(steps, s)
 				}
 			case "throw":
@@ -71,6 +80,16 @@ func randomPlot(w *weather, id, startKind string, callees ...string) *plot {
 	return p
 }
 
+// isUnlocked reports whether a step waits for a variable or a message that only it names, and that is sent to its instance.
+func (s plotStep) isUnlocked() bool { return s.kind == "condition" || s.kind == "sent" }
+
+func allSteps(steps []plotStep) (all []plotStep) {
+	for _, s := range steps {
+		all = slices.Concat(all, []plotStep{s}, allSteps(slices.Concat(s.branches...)))
+	}
+	return all
+}
+
 func (p *plot) sketch() string {
 	text, _ := sketchOf(p.start.id, p.steps)
 	return p.start.id + ": startEvent" + p.start.trigger() + "\n" + text
@@ -82,6 +101,10 @@ func (s plotStep) trigger() string {
 		return fmt.Sprintf("; message %s =%q", s.name, s.key)
 	case "signal", "throw":
 		return "; signal " + s.name
+	case "sent":
+		return "; message " + s.name + " k1"
+	case "condition":
+		return "; when =" + s.name
 	case "timer":
 		return "; duration PT0.3S"
 	}
@@ -95,7 +118,13 @@ func sketchOf(after string, steps []plotStep) (text, last string) {
 		after = s.id
 		switch s.kind {
 		case "job":
-			text += "serviceTask; job j\n"
+			after += "-on" // A modification skips the job by moving its token here.
+			text += "serviceTask; job j\n" + after + ": task\n" + s.id + " -> " + after + "\n"
+		case "race":
+			after += "-merge"
+			event := s.branches[1][0]
+			text += subProcessOf(s.id, s.branches[:1]) + event.id + ": boundaryEvent; on " + s.id + event.trigger() + "\n" +
+				after + ": exclusiveGateway\n" + s.id + " -> " + after + "\n" + event.id + " -> " + after + "\n"
 		case "throw":
 			text += "intermediateThrowEvent" + s.trigger() + "\n"
 		case "call":
@@ -110,16 +139,21 @@ func sketchOf(after string, steps []plotStep) (text, last string) {
 				text += lines + end + " -> " + after + "\n"
 			}
 		case "subprocess":
-			text += "subProcess\n"
-			for _, branch := range s.branches {
-				lines, _ := sketchOf(s.id+"-start", branch)
-				for line := range strings.Lines(lines) {
-					text += "  " + line
-				}
-			}
+			text += subProcessOf(s.id, s.branches)
 		default:
 			text += "intermediateCatchEvent" + s.trigger() + "\n"
 		}
 	}
 	return text, after
+}
+
+func subProcessOf(id string, branches [][]plotStep) string {
+	text := "subProcess\n"
+	for _, branch := range branches {
+		lines, _ := sketchOf(id+"-start", branch)
+		for line := range strings.Lines(lines) {
+			text += "  " + line
+		}
+	}
+	return text
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,11 +10,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/batches"
+	"github.com/millrace-io/millrace/internal/shard/instances"
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 // A drama has what a trial avoids: several roots and their children on a few shared names, start events, empty keys and thrown
-// signals. Any instance may be suspended and repaired, shards are cut off, and their clocks run and differ.
+// signals. Any instance may be suspended, repaired and migrated, alone or by a batch.
+// Shards are cut off, and their clocks run and differ.
 //
 // Several outcomes are then allowed, so no plain engine can predict one. A critic follows the journals instead.
 type drama struct {
@@ -21,6 +27,8 @@ type drama struct {
 	plots map[string]*plot
 	// sent has each request that was stored, by its id.
 	sent map[string]*cue
+	// versions has two definitions of each plot, which are alike.
+	versions map[string][]uint64
 	// hadOutage says that some shard has been cut off.
 	hadOutage bool
 }
@@ -33,7 +41,12 @@ type cue struct {
 }
 
 func newDrama(t testing.TB, seed uint64) *drama {
-	d := &drama{weather: newWeather(t, seed), plots: map[string]*plot{}, sent: map[string]*cue{}}
+	d := &drama{weather: newWeather(t, seed), plots: map[string]*plot{}, sent: map[string]*cue{}, versions: map[string][]uint64{}}
+	setLimits := d.committing
+	d.committing = func(r *replica) {
+		setLimits(r)
+		r.JudgeWith(judgeByStateAndProcess)
+	}
 	d.runLimit = 0
 	for _, r := range d.shards {
 		r.skew = oneOf[int64](d.weather, 0, 0, 40, -3000)
@@ -44,7 +57,10 @@ func newDrama(t testing.TB, seed uint64) *drama {
 		randomPlot(d.weather, "started", oneOf(d.weather, "signal", "message"), "leaf"),
 	} {
 		d.plots[p.id] = p
-		d.deploy(p.id, p.sketch())
+		for range 2 {
+			d.deploy(p.id, p.sketch())
+			d.versions[p.id] = append(d.versions[p.id], d.definitions[p.id])
+		}
 	}
 	d.perform(start("root", "", nil))
 	d.clockRuns = true
@@ -79,7 +95,11 @@ func (d *drama) act() {
 		return
 	}
 	key := oneOf(d.weather, active...)
-	switch n := d.IntN(40); {
+	switch n := d.IntN(52); {
+	case n >= 48:
+		d.runBatch(d.plots[d.processOf(key)])
+	case n >= 40:
+		d.steer(key)
 	case n < 1:
 		d.perform(start("root", "", nil))
 	case n < 7:
@@ -111,6 +131,70 @@ func (d *drama) act() {
 	}
 }
 
+// steer sends an instance what one of its steps waits for or will, moves a token past its job, or migrates it.
+func (d *drama) steer(key uint64) {
+	p := d.plots[d.processOf(key)]
+	choices := []*api.Request{{Op: &api.Request_Migrate{Migrate: &api.Migrate{InstanceKey: key, DefinitionKey: oneOf(d.weather, d.versions[p.id]...), MapUnchanged: true}}}}
+	for _, s := range allSteps(p.steps) {
+		switch {
+		case s.kind == "sent":
+			choices = append(choices, send(key, s.name, nil))
+		case s.kind == "condition":
+			choices = append(choices, set(key, fmt.Appendf(nil, `{%q:true}`, s.name)))
+		case slices.ContainsFunc(d.describe(key).Waits, func(w *api.Wait) bool { return w.Kind == "JOB" && w.ElementId == s.id }):
+			choices = append(choices, moveToken(key, s.id, s.id+"-on"))
+		}
+	}
+	d.perform(oneOf(d.weather, choices...))
+}
+
+// judgeByStateAndProcess stands in for a view. Any other condition passes.
+func judgeByStateAndProcess(conditions []*api.Condition) batches.Judge {
+	return func(i instances.Kept) batches.Judgement {
+		facts := map[string]string{api.FieldProcessID: i.Model.ID, api.FieldState: i.ShownState().String()}
+		return batches.Judgement{Matches: !slices.ContainsFunc(conditions, func(c *api.Condition) bool {
+			return facts[c.Field] != "" && !slices.ContainsFunc(c.Operands, func(o *api.Operand) bool { return o.Text == facts[c.Field] })
+		})}
+	}
+}
+
+// runBatch has every shard apply an operation to the instances of a process. It waits for that only sometimes.
+func (d *drama) runBatch(p *plot) {
+	d.now += 2
+	plan := &api.BatchPlan{
+		Type: oneOf(d.weather, api.BatchPlan_SUSPEND_PROCESS_INSTANCE, api.BatchPlan_RESUME_PROCESS_INSTANCE, api.BatchPlan_RESUME_PROCESS_INSTANCE,
+			api.BatchPlan_MIGRATE_PROCESS_INSTANCE, api.BatchPlan_MODIFY_PROCESS_INSTANCE),
+		Conditions: []*api.Condition{{Field: api.FieldProcessID, Operands: []*api.Operand{{Text: p.id}}}},
+	}
+	for _, s := range allSteps(p.steps) {
+		if s.kind == "job" && plan.Type == api.BatchPlan_MODIFY_PROCESS_INSTANCE {
+			plan.Mappings = append(plan.Mappings, &api.ElementMapping{SourceId: s.id, TargetId: s.id + "-on"})
+		}
+	}
+	if plan.Type == api.BatchPlan_MIGRATE_PROCESS_INSTANCE {
+		plan.DefinitionKey = oneOf(d.weather, d.versions[p.id]...)
+		plan.MapUnchanged = true
+	}
+	b := &api.Batch{Key: uint64(len(d.sent)), Plan: plan}
+	c := &cue{span: span{d.now, state.Never}, input: new(outsideInput)}
+	d.sent[fmt.Sprint("batch-", b.Key)] = c
+	d.t.Log("batch", b.Key, c.span, plan)
+	for _, r := range d.shards {
+		slice := &record.BatchSlice{BatchKey: b.Key}
+		for _, key := range slices.SortedFunc(slices.Values(r.listAll()), byAge) {
+			slice.Targets = append(slice.Targets, &record.BatchTarget{Instance: key}) // Without a version, each is judged in its turn.
+		}
+		d.commit(r, &record.Command{Batch: b})
+		d.commit(r, &record.Command{BatchSlice: slice})
+	}
+	if d.cutOff == nil && d.IntN(3) > 0 {
+		d.awaitCalm()
+		c.until = d.now
+	}
+}
+
+func byAge(a, b uint64) int { return cmp.Compare(keys.Age(a), keys.Age(b)) }
+
 func (d *drama) endOutage() {
 	d.cutOff = nil
 	d.awaitReplies()
@@ -119,7 +203,7 @@ func (d *drama) endOutage() {
 func runDrama(t *testing.T, seed uint64) (seen map[string]bool) {
 	d := newDrama(t, seed)
 	defer d.explainFailure()
-	for range 40 {
+	for range 50 {
 		d.act()
 	}
 	d.endOutage()
@@ -167,6 +251,8 @@ func TestDramasReachEverything(t *testing.T) {
 	unseen := []string{
 		"job", "message", "signal", "throw", "timer", "call", "spread", "fork", "subprocess", "started by signal", "started by message",
 		"a signal that came before its wait", "an expired message", "a thrown signal", "a restored write",
+		"race", "condition", "sent", "interrupted by message", "interrupted by signal", "interrupted by timer", "interrupted by condition",
+		"INSTANCE_MODIFIED", "INSTANCE_MIGRATED", "batch INSTANCE_MODIFIED", "batch INSTANCE_MIGRATED", "batch INSTANCE_SUSPENDED", "batch INSTANCE_RESUMED",
 	}
 	for seed := uint64(0); seed < 300 && len(unseen) > 0; seed++ {
 		seen := runDrama(t, seed)

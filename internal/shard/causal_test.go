@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
@@ -41,6 +41,8 @@ type critic struct {
 	// waits are judged at the end, when the spans of the thrown signals are known.
 	waits []judgedWait
 	seen  map[string]bool
+	// isInterrupted is set while it follows steps that an event has cut short.
+	isInterrupted bool
 }
 
 type judgedWait struct {
@@ -49,6 +51,8 @@ type judgedWait struct {
 	instance, root uint64
 	// took is the id of its input, if it has had one.
 	took string
+	// lost is the span of what has ended it instead, if anything has.
+	lost *span
 }
 
 func newCritic(d *drama) *critic {
@@ -61,6 +65,18 @@ func newCritic(d *drama) *critic {
 
 func (c *critic) eventsAt(key uint64, s plotStep, eventType string) []*api.Event {
 	return slices.DeleteFunc(slices.Clone(c.journals[key]), func(e *api.Event) bool { return e.ElementId != s.id || e.Type != eventType })
+}
+
+// childrenAt asks the children, because a parent that is interrupted may never show one.
+func (c *critic) childrenAt(key uint64, s plotStep) (children []uint64) {
+	for _, call := range c.eventsAt(key, s, "CHILD_REQUESTED") {
+		for child := range c.journals {
+			if caller := c.home(child).instances.Get(child).Caller; caller.Instance == key && caller.Wait == call.Version {
+				children = append(children, child)
+			}
+		}
+	}
+	return children
 }
 
 var eventThatEnds = map[string]string{"job": "JOB_COMPLETED", "message": "MESSAGE_RECEIVED", "signal": "SIGNAL_RECEIVED", "timer": "TIMER_FIRED", "throw": "SIGNAL_THROWN"}
@@ -81,7 +97,75 @@ func (c *critic) follow(root, key uint64, steps []plotStep, l lineage) (_ lineag
 	return l, true
 }
 
+// followRace lets the winner end the waits of the loser.
+func (c *critic) followRace(root, key uint64, s plotStep, before lineage) (l lineage, isDone bool) {
+	winner, loser := s.branches[0], s.branches[1]
+	outer := c.isInterrupted
+	if event := loser[0]; len(c.eventsAt(key, event, "ELEMENT_COMPLETED")) > 0 {
+		winner, loser = loser, winner
+		c.isInterrupted = true
+		c.seen["interrupted by "+event.kind] = true
+	}
+	l, isDone = c.follow(root, key, winner, before)
+	first := len(c.waits)
+	c.follow(root, key, loser, before)
+	c.isInterrupted = outer
+	for n := first; n < len(c.waits) && isDone; n++ {
+		w := &c.waits[n]
+		lost := l.span
+		if w.instance != key {
+			lost.from = 0 // The event rightly passes a child that is suspended, or is another family.
+		}
+		if w.lost != nil {
+			lost = span{min(lost.from, w.lost.from), max(lost.until, w.lost.until)}
+		}
+		w.lost = &lost
+	}
+	return l, isDone
+}
+
+// unlockerOf returns the id of the first request that has given an instance what a step waits for, or "", and whether the step had begun by then.
+func (c *critic) unlockerOf(key uint64, s plotStep) (id string, wasOpen bool) {
+	for _, e := range c.journals[key] {
+		wasOpen = wasOpen || e.ElementId == s.id
+		if e.Type == "MESSAGE_RECEIVED" && e.Name == s.name || e.Type == "VARIABLES_UPDATED" && strings.Contains(string(e.Variables), strconv.Quote(s.name)) {
+			return e.RequestId, wasOpen
+		}
+	}
+	return "", false
+}
+
+// skipOf returns the modification that has moved a token past a job, or nil.
+func (c *critic) skipOf(key uint64, s plotStep) (modified *api.Event) {
+	for _, e := range c.journals[key] {
+		if e.Type == "INSTANCE_MODIFIED" {
+			modified = e
+		} else if e.ElementId == s.id+"-on" {
+			return modified
+		}
+	}
+	return nil
+}
+
 func (c *critic) followStep(root, key uint64, s plotStep, before lineage) (l lineage, isDone bool) {
+	switch {
+	case c.isInterrupted && !slices.ContainsFunc(c.journals[key], func(e *api.Event) bool { return e.ElementId == s.id }):
+		return before, false
+	case s.kind == "race":
+		return c.followRace(root, key, s, before)
+	case s.isUnlocked():
+		w := judgedWait{plotStep: s, lineage: before, instance: key, root: root}
+		if len(c.eventsAt(key, s, "ELEMENT_COMPLETED")) > 0 {
+			id, wasOpen := c.unlockerOf(key, s)
+			l = c.after(before, id)
+			if s.kind == "condition" && !wasOpen {
+				l.from = before.from // A wait that opens late sees the variables as they are then.
+			}
+			return l, true
+		}
+		c.waits = append(c.waits, w)
+		return before, false
+	}
 	l = before
 	isDone = true
 	join := func(other lineage, otherIsDone bool) {
@@ -91,10 +175,13 @@ func (c *critic) followStep(root, key uint64, s plotStep, before lineage) (l lin
 	for _, branch := range s.branches {
 		join(c.follow(root, key, branch, before))
 	}
-	children := c.eventsAt(key, s, "CHILD_STARTED")
-	require.Len(c.t, children, map[string]int{"call": 1, "spread": 2}[s.kind], "the children of %s in %d", s.id, key)
+	children := c.childrenAt(key, s)
+	if due := map[string]int{"call": 1, "spread": 2}[s.kind]; len(children) != due {
+		require.True(c.t, c.isInterrupted && len(children) < due, "%s of %d has %d children", s.id, key, len(children))
+		isDone = false
+	}
 	for _, child := range children {
-		join(c.follow(root, child.Key, c.plots[s.name].steps, before))
+		join(c.follow(root, child, c.plots[s.name].steps, before))
 	}
 	if eventThatEnds[s.kind] == "" {
 		return l, isDone
@@ -103,7 +190,10 @@ func (c *critic) followStep(root, key uint64, s plotStep, before lineage) (l lin
 	require.LessOrEqual(c.t, len(ends), 1)
 	end := cmp.Or(ends...)
 	if s.kind == "message" || s.kind == "signal" {
-		c.waits = append(c.waits, judgedWait{s, l, key, root, end.GetRequestId()})
+		c.waits = append(c.waits, judgedWait{s, l, key, root, end.GetRequestId(), nil})
+	}
+	if s.kind == "job" {
+		end = cmp.Or(end, c.skipOf(key, s))
 	}
 	switch {
 	case s.kind == "throw":
@@ -150,19 +240,31 @@ func (c *critic) takersOf(id, processID string) (takers []uint64) {
 	return takers
 }
 
+// outlasts reports whether both a wait and an input came before whatever has ended that wait.
+func (w judgedWait) outlasts(input *cue) bool {
+	return w.took != "" || w.lost == nil || w.isBefore(*w.lost) && input.isBefore(*w.lost)
+}
+
 func (c *critic) judgeWait(w judgedWait) {
 	where := fmt.Sprintf("%s of %d, which counts from %v,", w.id, w.instance, w.span)
 	processID := c.processOf(w.instance)
 	took := c.sent[w.took]
+	if w.isUnlocked() {
+		id, _ := c.unlockerOf(w.instance, w.plotStep)
+		cue := c.sent[id]
+		require.False(c.t, cue != nil && w.outlasts(cue), "%s has missed what was sent to it", where)
+		return
+	}
 	for _, id := range c.cuesFor(w.plotStep) {
 		cue := c.sent[id]
 		takers := c.takersOf(id, processID)
 		isOwed := w.isBefore(cue.span) && !slices.Contains(takers, w.instance)
 		if w.kind == "message" {
 			require.LessOrEqual(c.t, len(takers), 1, "%s has reached %s twice", id, processID)
-			isOwed = len(takers) == 0 && (w.isBefore(cue.span) || cue.GetPublish().TimeToLive > 0) && !c.hasOvertaken(w.instance, cue)
+			isOwed = len(takers) == 0 && (w.isBefore(cue.span) || cue.GetPublish().TimeToLive > 0) && !c.hasOvertaken(w.instance, cue) &&
+				(w.lost == nil || len(c.eventsAt(w.instance, w.plotStep, "MESSAGE_MAY_HAVE_BEEN_MISSED")) == 0)
 		}
-		require.False(c.t, isOwed && (took == nil || cue.isBefore(took.span)), "%s has missed %s", where, id)
+		require.False(c.t, isOwed && w.outlasts(cue) && (took == nil || cue.isBefore(took.span)), "%s has missed %s", where, id)
 	}
 	if took == nil || took.GetPublish().GetTimeToLive() > 0 {
 		return
@@ -184,8 +286,24 @@ func (c *critic) hasOvertaken(key uint64, message *cue) bool {
 func (c *critic) mayBeExtended(w judgedWait) bool {
 	return w.kind == "message" && slices.ContainsFunc(c.waits, func(other judgedWait) bool {
 		isKin := other.root == w.root && c.processOf(other.instance) == c.processOf(w.instance)
-		return isKin && other.name == w.name && other.took != "" && other.took != w.took && !c.sent[w.took].isBefore(other.span)
+		return isKin && other.name == w.name && (other.took != "" || other.lost != nil) && other.took != w.took && !c.sent[w.took].isBefore(other.span)
 	})
+}
+
+// mayLapse reports whether an input's job or instance has ended. Signals are judged by their waits.
+func (c *critic) mayLapse(key uint64, lapse *api.Event) bool {
+	element := "none"
+	for _, e := range c.journals[key] {
+		switch {
+		case e.Type == "JOB_CREATED" && lapse.Name == fmt.Sprint("completion of job ", e.Key), e.Type == "CHILD_STARTED" && lapse.Name == fmt.Sprint("result of child ", e.Key):
+			element = e.ElementId
+		case e.Type == "ELEMENT_TERMINATED" && e.ElementId == element && e.Version < lapse.Version:
+			return true
+		case (e.Type == "INSTANCE_COMPLETED" || e.Type == "INSTANCE_TERMINATED") && strings.HasPrefix(lapse.Name, "message"):
+			return true
+		}
+	}
+	return strings.HasPrefix(lapse.Name, "signal")
 }
 
 // judgeVariable expects the value of a write that no other has come after.
@@ -194,8 +312,8 @@ func (c *critic) judgeVariable(key uint64) {
 	for _, e := range c.journals[key] {
 		require.NotEqual(c.t, "INCIDENT_RAISED", e.Type, e.ErrorMessage)
 		require.False(c.t, e.Type == "MESSAGE_MAY_HAVE_BEEN_MISSED" && !c.hadOutage, "%d has passed a wait without an outage", key)
-		require.False(c.t, e.Type == "INPUT_LAPSED" && !strings.HasPrefix(e.Name, "signal"), "%s has lapsed in %d", e.Name, key)
-		if e.Type == "JOB_COMPLETED" || e.Type == "VARIABLES_UPDATED" {
+		require.False(c.t, e.Type == "INPUT_LAPSED" && !c.mayLapse(key, e), "%s has lapsed in %d", e.Name, key)
+		if (e.Type == "JOB_COMPLETED" || e.Type == "VARIABLES_UPDATED") && strings.HasPrefix(string(e.Variables), `{"n"`) {
 			writes = append(writes, c.sent[e.RequestId])
 		}
 		if e.Type == "VARIABLES_SET" && strings.HasPrefix(string(e.Variables), `{"n"`) {
@@ -237,7 +355,7 @@ func (c *critic) judgeStarts(p *plot, started []uint64) (complaints []string) {
 // judge returns what has happened in the drama.
 func (c *critic) judge() map[string]bool {
 	var roots, started []uint64
-	for _, key := range slices.SortedFunc(maps.Keys(c.journals), func(a, b uint64) int { return cmp.Compare(keys.Age(a), keys.Age(b)) }) {
+	for _, key := range slices.SortedFunc(maps.Keys(c.journals), byAge) {
 		switch c.processOf(key) {
 		case "root":
 			roots = append(roots, key)

@@ -23,6 +23,8 @@ type walk struct {
 	rand *rand.Rand
 	// started is in order.
 	started []uint64
+	// failed has the jobs that have had their last failure. A suspended instance still shows them.
+	failed []uint64
 }
 
 func TestViewAgreesWithReadingEveryInstance(t *testing.T) {
@@ -65,8 +67,12 @@ func (w *walk) step() {
 	case len(jobs) == 0:
 	case luck == 0:
 		w.cancel(key)
+	case luck == 1 && slices.Contains(w.failed, jobs[0]):
+		again := &api.Request{Op: &api.Request_FailJob{FailJob: &api.FailJob{JobKey: jobs[0]}}}
+		require.Equal(w.t, api.Code_NOT_FOUND, w.commit(w.command(again)).Code)
 	case luck == 1:
 		w.fail(jobs[0], "broken")
+		w.failed = append(w.failed, jobs[0])
 	case luck == 2:
 		w.Advance()
 	case luck == 3:

@@ -23,7 +23,12 @@ const maxUnrecordedBytes = 64 << 10
 
 // changeResources serves a client's request, such as a deployment. It is idempotent by request id.
 func (m *StateMachine) changeResources(cmd *record.CatalogCommand, now int64) *api.Response {
-	answer := m.earlierAnswer(cmd.RequestId)
+	answer := m.earlierAnswer(scopedID(cmd))
+	if answer == nil && cmd.Suspend != nil {
+		if unscoped := m.earlierAnswer(cmd.RequestId); unscoped != nil && cmd.Repeats(unscoped.Fingerprint) { // Cluster version 2 stored it so.
+			answer = unscoped
+		}
+	}
 	if answer == nil {
 		var refusal *api.Response
 		answer, refusal = m.answerAnew(cmd, &record.Change{LoggedAt: now, Actor: cmd.Actor})
@@ -40,6 +45,14 @@ func (m *StateMachine) changeResources(cmd *record.CatalogCommand, now int64) *a
 		deployment.UnreachedNodes = append(deployment.UnreachedNodes, member.Id)
 	}
 	return &api.Response{Key: answer.Deployment.Key, Result: &api.Response_Deployment{Deployment: deployment}}
+}
+
+// scopedID returns a request's id together with the process that it suspends or resumes, if any.
+func scopedID(cmd *record.CatalogCommand) string {
+	if cmd.Suspend == nil {
+		return cmd.RequestId
+	}
+	return api.ScopedID(cmd.RequestId, cmd.Suspend.Address())
 }
 
 // earlierAnswer returns nil for a new request. The caller must not change the answer.
@@ -72,16 +85,16 @@ func (m *StateMachine) answerAnew(cmd *record.CatalogCommand, change *record.Cha
 		answer.SkippedKeys = m.current.skippedKeys()
 	}
 	if change.SizeVT() == emptySize {
-		m.keepForNextChange(cmd.RequestId, answer)
+		m.keepForNextChange(scopedID(cmd), answer)
 	} else {
 		deployment.Key++
 		if !cmd.Backup {
-			change.Answered = []*record.Answered{{RequestIds: []string{cmd.RequestId}, Answer: answer}}
+			change.Answered = []*record.Answered{{RequestIds: []string{scopedID(cmd)}, Answer: answer}}
 		}
 		m.commit(change)
 	}
 	row, _ := answer.MarshalVT()
-	m.rows.Insert(answerKey(cmd.RequestId), row)
+	m.rows.Insert(answerKey(scopedID(cmd)), row)
 	return answer, nil
 }
 

@@ -48,6 +48,10 @@ func withDoomedCell(t *testing.T, name string, script func(doomedCell)) {
 	})
 }
 
+func (d doomedCell) has(key uint64) bool {
+	return slices.Contains(d.shards, d.shardOf(record.Key(key)).id)
+}
+
 // eachOutage runs a script for each way in which the cell can lose its majority.
 func eachOutage(t *testing.T, script func(d doomedCell, strike func() (live []*node, mend func()))) {
 	for victims := 2; victims <= 3; victims++ {
@@ -90,7 +94,7 @@ const atOnce = 100 * time.Millisecond
 func TestAShardWithoutAMajorityIsRefusedAtOnceUntilItIsBack(t *testing.T) {
 	t.Parallel()
 	eachOutage(t, func(d doomedCell, strike func() ([]*node, func())) {
-		doomed := without(d.startMany("long", 60), func(key uint64) bool { return !slices.Contains(d.shards, d.shardOf(record.Key(key)).id) })
+		doomed := without(d.startMany("long", 60), func(key uint64) bool { return !d.has(key) })
 		live, mend := strike()
 		d.sleep(5 * time.Second)
 		// Without a survivor to ask, a node that has sent the cell nothing must wait for itself.
@@ -249,18 +253,17 @@ func TestAStartThatIsInDoubtStaysWithItsShard(t *testing.T) {
 func TestAChildsIncidentDoesNotNeedTheShardOfItsParent(t *testing.T) {
 	t.Parallel()
 	withDoomedCell(t, "", func(d doomedCell) {
-		isDoomed := func(key uint64) bool { return slices.Contains(d.shards, d.shardOf(record.Key(key)).id) }
 		d.deploy(sketched("fleet", "legs: callActivity; call long; each x =for i in 1..12 return i\nstart -> legs"))
 		var parent uint64
 		var jobs []*api.Job
-		for parent == 0 || !isDoomed(parent) {
+		for parent == 0 || !d.has(parent) {
 			parent = d.startMany("fleet", 1)[0]
 			for jobs = nil; len(jobs) < 12; {
 				jobs = append(jobs, d.takeJobs("long")...)
 			}
 		}
 		mend := d.stopAll(record.Kill, d.cell[:2]...)
-		jobs = without(jobs, func(job *api.Job) bool { return isDoomed(job.Key) })
+		jobs = without(jobs, func(job *api.Job) bool { return d.has(job.Key) })
 		known := map[uint64]bool{}
 		for _, job := range jobs {
 			shard := d.shardOf(record.Key(job.Key)).id
@@ -272,5 +275,23 @@ func TestAChildsIncidentDoesNotNeedTheShardOfItsParent(t *testing.T) {
 		d.sleep(15 * time.Second)
 		shown := d.command(&api.Request{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: parent}}})
 		d.must(shown.GetInstance().Summary.HasIncident, "the parent of %d failed jobs shows no incident", len(jobs))
+	})
+}
+
+func TestAMessageOnOfferToASilentShardDoesNotReadAsBuffered(t *testing.T) {
+	t.Parallel()
+	withDoomedCell(t, "", func(d doomedCell) {
+		d.deploy(sketched("taker", "take: receiveTask; message m =box\nstart -> take"))
+		var box string
+		var instance, previous uint64
+		for instance == 0 || !d.has(instance) || d.has(previous) {
+			box = d.fresh("box")
+			previous = d.command(publication("other", box, 0)).Key
+			instance = d.command(&api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: "taker", Variables: fmt.Appendf(nil, `{"box":%q}`, box)}}}).Key
+		}
+		defer d.stopAll(record.Kill, d.cell...)()
+		d.mustAnswerWithin(8*time.Second, d.outsiders[0], publication("m", box, time.Hour), api.Code_UNKNOWN)
+		message := keys.New(keys.Slot(previous), keys.Block(previous)+1)
+		d.mustAnswerWithin(5*time.Second, d.outsiders[0], &api.Request{Op: &api.Request_GetMessage{GetMessage: &api.GetMessage{MessageKey: message}}}, api.Code_UNAVAILABLE)
 	})
 }

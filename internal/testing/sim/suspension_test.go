@@ -146,3 +146,29 @@ fork -> nap -> nap`))
 		})
 	})
 }
+
+func TestAnIDIsScopedByTheProcessOrInstanceOfItsBatch(t *testing.T) {
+	t.Parallel()
+	runScript(t, reliablePlan(1, 3), func(w *world) {
+		seen := map[uint64]bool{}
+		for _, id := range []string{"a", "b"} {
+			w.deploy(sketched(id, "work: serviceTask; job work\nstart -> work"))
+			key := w.startMany(id, 1)[0]
+			suspend := func(resume bool) *api.Request {
+				return &api.Request{RequestId: "ticket", Op: &api.Request_SuspendProcess{SuspendProcess: &api.SuspendProcess{ProcessId: id, Resume: resume, IncludeInstances: true}}}
+			}
+			for range 2 {
+				own := &api.Condition{Field: api.FieldInstanceKey, Operands: []*api.Operand{{Number: int64(key)}}}
+				plan := &api.BatchPlan{Type: api.BatchPlan_RESOLVE_INCIDENT, Conditions: []*api.Condition{own}, ForInstance: key}
+				resolved := w.sendUntilAnswered(&api.Request{RequestId: "ticket", Op: &api.Request_CreateBatch{CreateBatch: plan}}, w.nodes...)
+				suspended := w.sendUntilAnswered(suspend(false), w.nodes...)
+				w.must(resolved.Code == api.Code_OK && suspended.Code == api.Code_OK, "%s got %v and %v", id, resolved, suspended)
+				seen[resolved.GetBatches().Batches[0].Key] = true
+				seen[suspended.GetDeployment().BatchKey] = true
+			}
+			_, other := w.exchange(w.nodes[0], suspend(true))
+			w.must(other.Code == api.Code_REQUEST_ID_REUSED, "other content for %s got %v", id, other)
+		}
+		w.must(len(seen) == 4, "four requests and their repeats have made %d operations", len(seen))
+	})
+}
