@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/families"
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
@@ -27,16 +28,7 @@ func (c *cluster) hasEvent(instance uint64, eventType string) bool {
 // settleWithout is like settle while one shard is cut off.
 func (c *cluster) settleWithout(away *replica) {
 	for range 20 {
-		for _, r := range c.shards {
-			for _, m := range r.outbox() {
-				if r == away || c.owner(m.Slot) == away {
-					continue
-				}
-				if confirmation := c.deliver(m); confirmation != nil {
-					c.commit(r, confirmation)
-				}
-			}
-		}
+		c.carryExcept(func(from *replica, m *record.Envelope) bool { return from == away || c.owner(m.Slot) == away })
 	}
 }
 

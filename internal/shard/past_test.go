@@ -9,6 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/state"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // newSandboxCluster returns one shard whose clock stands still.
@@ -145,4 +148,34 @@ func TestTheSpreadChildrenOfAResumedParentGetASignalThatATimerHasThrown(t *testi
 		c.tell("resume", suspension(key, true))
 		require.Equal(t, 6, c.countEvents(key, "CHILD_COMPLETED"))
 	})
+}
+
+// The signal's own envelope reaches the last shard only after all that it has led to.
+func TestASignalDoesNotReachAWaitAtTheEndOfItsOwnLongChain(t *testing.T) {
+	takersBehind := func(links int) int {
+		c := newDayLongCluster(t)
+		c.deploy("q", "hear: intermediateCatchEvent; signal s1\nstart -> hear")
+		c.deploy("p", fmt.Sprintf("first: intermediateCatchEvent; signal s1\nchain: subProcess; each n =for i in 1..%d return i; sequential\n", links)+
+			"  throw: intermediateThrowEvent; signal s2\n  catch: intermediateCatchEvent; signal s2\n  chain-start -> throw -> catch\n"+
+			"legs: callActivity; call q; each x =for i in 1..12 return i\nstart -> first -> chain -> legs")
+		c.deploy("other", "hear: intermediateCatchEvent; signal s2\nstart -> hear")
+		c.tell("other", start("other", "", nil))
+		c.must("listener", "k3", start("q", "", nil))
+		key := c.tell("r", start("p", "", nil))
+		c.now += 10
+		signal := c.must("g", "", broadcast("s1", nil))
+		for range 10 * links {
+			c.carryExcept(func(_ *replica, m *record.Envelope) bool {
+				return m.Signal.GetKey() == signal && c.owner(m.Slot) == c.shards[2]
+			})
+			c.now++
+			c.workOff()
+		}
+		require.Equal(t, 12, c.countEvents(key, "CHILD_STARTED"))
+		c.settle()
+		return c.countEvents(key, "CHILD_COMPLETED")
+	}
+	require.Zero(t, takersBehind(state.MaxListed-1))
+	takers := takersBehind(state.MaxListed)
+	knownissue.Expect(t, "long-chain-forgets-signal", func(t testing.TB) { require.Zero(t, takers) })
 }

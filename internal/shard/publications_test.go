@@ -11,6 +11,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/messages"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 	"github.com/millrace-io/millrace/internal/shard/state"
@@ -132,9 +133,14 @@ func (o *observer) checkDeadline(key uint64) {
 const loopingModel = "tick: receiveTask; message tick k2\nstart -> tick -> tick"
 
 // carryOnce delivers the envelopes that each shard has now, and none that these cause.
-func (c *cluster) carryOnce() {
+func (c *cluster) carryOnce() { c.carryExcept(func(*replica, *record.Envelope) bool { return false }) }
+
+func (c *cluster) carryExcept(isLost func(from *replica, m *record.Envelope) bool) {
 	for _, r := range c.shards {
 		for _, m := range r.outbox() {
+			if isLost(r, m) {
+				continue
+			}
 			if confirmation := c.deliver(m); confirmation != nil {
 				c.commit(r, confirmation)
 			}

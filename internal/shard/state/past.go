@@ -18,7 +18,7 @@ import (
 //
 // The invariant: neither a wait nor a start gets anything that is in its past.
 //
-// A chain can be longer than any list, so only the latest maxListed of each kind are named. A message needs no more, since
+// A chain can be longer than any list, so only the latest MaxListed of each kind are named. A message needs no more, since
 // it reaches each process only once. The earlier signals are summed up by a filter of their names and the last of their moments.
 type Past struct {
 	Messages []uint64
@@ -27,7 +27,8 @@ type Past struct {
 	Unlisted *record.PastSignal
 }
 
-const maxListed = 16
+// MaxListed bounds the lists of a Past.
+const MaxListed = 16
 
 // pastMattersFor is how long after a wait has opened its past is passed on. An input that is later still came after all of that by any clock.
 const pastMattersFor = 10 * Second
@@ -61,7 +62,7 @@ func (p Past) Join(q Past) Past {
 			p.Messages = append(slices.Clip(p.Messages), key)
 		}
 	}
-	p.Messages = p.Messages[max(0, len(p.Messages)-maxListed):]
+	p.Messages = p.Messages[max(0, len(p.Messages)-MaxListed):]
 	for _, signal := range q.Signals {
 		if !p.HasSignal(signal.Key) {
 			p.Signals = append(slices.Clip(p.Signals), signal)
@@ -70,7 +71,7 @@ func (p Past) Join(q Past) Past {
 	if q.Unlisted != nil {
 		p.unlist(NameSet(q.Unlisted.Key), momentOf(q.Unlisted))
 	}
-	for ; len(p.Signals) > maxListed; p.Signals = p.Signals[1:] {
+	for ; len(p.Signals) > MaxListed; p.Signals = p.Signals[1:] {
 		p.unlist(nameOf(p.Signals[0].Key), momentOf(p.Signals[0]))
 	}
 	return p
