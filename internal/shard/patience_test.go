@@ -136,12 +136,12 @@ func TestABatchResumesTheMembersOfAFamilyTogether(t *testing.T) {
 	}
 	c.tell("j", complete(job, nil))
 	c.now += hour
-	require.EqualValues(t, 2, c.resumeByBatch(members))
+	require.EqualValues(t, 2, c.resumeByBatch(members, c.settle))
 	require.Equal(t, 1, c.countEvents(key, "CHILD_COMPLETED"))
 }
 
 // resumeByBatch has a batch operation find some instances of one shard, each in a slice of its own. It returns how many that has resumed.
-func (c *cluster) resumeByBatch(found []uint64, conditions ...*api.Condition) uint64 {
+func (c *cluster) resumeByBatch(found []uint64, afterSlice func(), conditions ...*api.Condition) uint64 {
 	r := c.home(found[0])
 	r.JudgeWith(func([]*api.Condition) batches.Judge {
 		return func(i instances.Kept) batches.Judgement {
@@ -155,7 +155,7 @@ func (c *cluster) resumeByBatch(found []uint64, conditions ...*api.Condition) ui
 			slice.Next = &api.Place{Key: found[n+1]}
 		}
 		c.commit(r, &record.Command{BatchSlice: slice})
-		c.settle()
+		afterSlice()
 	}
 	done := r.batches.Read(1, nil).Batches[0]
 	require.Equal(c.t, api.Batch_COMPLETED, done.State)
@@ -176,18 +176,30 @@ func TestABatchResumesSiblingsTogether(t *testing.T) {
 	}
 	c.tell("b", complete(jobs["b"], numbered(1)))
 	c.tell("a", complete(jobs["a"], numbered(2)))
-	require.EqualValues(t, 2, c.resumeByBatch(children))
+	require.EqualValues(t, 2, c.resumeByBatch(children, c.settle))
 	require.Equal(t, "2", c.variable(key, "n"))
+}
+
+func TestABatchResumesAChildOnlyOnce(t *testing.T) {
+	c := newDayLongCluster(t)
+	members := c.suspendedWithChild()
+	c.resumeByBatch(members, func() { c.must("again", "", suspension(members[1], false)) })
+	require.Equal(t, 1, c.countEvents(members[1], "INSTANCE_RESUMED"))
 }
 
 func TestABatchForASignalResumesOnlyWhatItsSearchHasFound(t *testing.T) {
 	c := newDayLongCluster(t)
+	require.EqualValues(t, 1, c.resumeByBatch(c.suspendedWithChild()[:1], c.settle, &api.Condition{Field: api.FieldSignalKey}))
+}
+
+func (c *cluster) suspendedWithChild() (members []uint64) {
 	c.deploy("q", "ask: serviceTask; job ask\nstart -> ask")
 	c.deploy("p", "leg: callActivity; call q\nstart -> leg")
-	key := c.tell("r", start("p", "", nil))
-	c.tell("suspend", suspension(c.instanceWith("ask"), false))
-	c.tell("suspend", suspension(key, false))
-	require.EqualValues(t, 1, c.resumeByBatch([]uint64{key}, &api.Condition{Field: api.FieldSignalKey}))
+	members = []uint64{c.tell("r", start("p", "", nil)), c.instanceWith("ask")}
+	for _, member := range members {
+		c.tell("suspend", suspension(member, false))
+	}
+	return members
 }
 
 func TestAParentTakesAMessageBeforeItsChild(t *testing.T) {

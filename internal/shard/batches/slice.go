@@ -13,6 +13,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/instances"
 	"github.com/millrace-io/millrace/internal/shard/requests"
+	"github.com/millrace-io/millrace/internal/shard/rows"
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
@@ -140,7 +141,13 @@ func (r *sliceRun) change(i *instances.Instance, turn *record.BatchTurn) bool {
 		if r.plan.FollowsDefinition && r.DefinitionSuspended(i.DefinitionKey) == resume {
 			return true // A later request has changed the definition back.
 		}
-		if resume && !turn.WithCaller {
+		switch mark := rows.Annex(i.Key, rows.AnnexEarlyTurn).Number(turn.Batch); {
+		case !resume:
+		case r.Rows.Get(mark) != nil:
+			return true
+		case turn.WithCaller:
+			r.Rows.Insert(mark, []byte{1})
+		default:
 			r.bringFamilyForward(i)
 		}
 		req.Op = &api.Request_Suspend{Suspend: &api.Suspend{InstanceKey: i.Key, Resume: resume}}

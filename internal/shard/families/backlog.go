@@ -96,7 +96,7 @@ func (ft *Table) keepRunTime(instance uint64, c state.Cause) {
 	}
 }
 
-// Collect adds an input to an instance's backlog, at its own time and with its own cause, which has no holds.
+// Collect adds an input to an instance's backlog, at its own time and with its own cause.
 func (ft *Table) Collect(inst *process.Instance, in *record.Input) {
 	in.Instance = inst.Key
 	in.Serial = cmp.Or(in.Serial, ft.NextSerial())
@@ -109,6 +109,12 @@ func (ft *Table) Collect(inst *process.Instance, in *record.Input) {
 	if !inst.Suspended() {
 		ft.openBacklog(inst)
 	}
+}
+
+// KeepUnanswered moves a request from the queue to an instance's backlog. Its reply goes on waiting.
+func (ft *Table) KeepUnanswered(inst *process.Instance, in *record.Input) {
+	ft.Holds.Add(in.Cause.Holds)
+	ft.Collect(inst, in)
 }
 
 // openBacklog makes an instance's backlog a lane of the queue, and the present holds wait for it.

@@ -80,7 +80,10 @@ func (jq *Queues) HasOtherResult(inst *process.Instance, job uint64, requestID s
 }
 
 // Release undoes reserve. The job is still open only if its result was refused.
-func (jq *Queues) Release(inst *process.Instance, job uint64) {
+func (jq *Queues) Release(inst *process.Instance, job uint64, requestID string) {
+	if jq.HasOtherResult(inst, job, requestID) {
+		return
+	}
 	jq.Rows.Delete(queuedResultKey(inst, job))
 	if w := inst.JobWait(job); w != nil {
 		jq.Restore(inst, w)

@@ -53,3 +53,15 @@ func (ir *Handler) retryHeldResult(i *instances.Instance, incident uint64) {
 	ir.WithholdJob(i, held)
 	ir.Families.AddTask(i.Instance, 0, &record.Input{Instance: i.Key, Request: held.Request, Path: held.Path, Block: ir.Meta.Block, Journalled: true})
 }
+
+// TakeAcknowledgedMessage is Take for a message that a suspended instance, which may be nil, has queued. If that no longer
+// fits, its catch event keeps it with an incident, as it does a published one.
+func (ir *Handler) TakeAcknowledgedMessage(i *instances.Instance, cmd *record.Command) {
+	if i != nil {
+		cause := ir.CauseOfStep(cmd)
+		cause.Acknowledged = true
+		if step, refusal := ir.Run(i.Instance, cmd.Request, cause); refusal == nil {
+			ir.Instances.Record(i, step)
+		}
+	}
+}

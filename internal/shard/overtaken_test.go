@@ -1,0 +1,72 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+// overtakeBySuspension queues a request for an element behind a wait that has had no answer. It then suspends the instance, and resumes it.
+func overtakeBySuspension(t *testing.T, element string, request func(key uint64) *api.Request) (c *cluster, instance uint64) {
+	c = newDayLongCluster(t)
+	c.deploy("p", "first: serviceTask; job first\ntake: receiveTask; message m k2\nother: "+element+"\nstart -> first -> take\nstart -> other")
+	instance = c.tell("r", start("p", "", nil))
+	other := c.describe(instance).Waits[1].Key
+	c.must("first", "", complete(c.openJobs()["first"], nil))
+	require.True(t, c.submit(c.command("queued", "", request(other))).Provisional)
+	c.tell("suspend", suspension(instance, false))
+	c.tell("resume", suspension(instance, true))
+	return c, instance
+}
+
+func TestAJobIsOfferedAgainIfASuspendedInstanceRefusesItsQueuedResult(t *testing.T) {
+	c, _ := overtakeBySuspension(t, "task; listen start audit", throwError)
+	require.Contains(t, c.openJobs(), "audit")
+	c.mustLeaveNothing()
+}
+
+func TestAQueuedRequestKeepsItsPlaceThroughASuspension(t *testing.T) {
+	c, key := overtakeBySuspension(t, "userTask; with userTask", func(task uint64) *api.Request {
+		return &api.Request{Op: &api.Request_CompleteUserTask{CompleteUserTask: &api.CompleteUserTask{UserTaskKey: task}}}
+	})
+	require.Equal(t, 1, c.countEvents(key, "USER_TASK_COMPLETED"))
+	c.mustLeaveNothing()
+}
+
+func TestAQueuedMessageThatNoLongerFitsIsKept(t *testing.T) {
+	const size = 900_000
+	for _, path := range []string{"start -> take -> rest", "start -> rest -> take"} {
+		c := newDayLongCluster(t)
+		c.deploy("p", "take: receiveTask; message m k2\nrest: serviceTask; job rest\n"+path)
+		key := c.tell("r", start("p", "", nil))
+		for n := range 3 {
+			c.tell(fmt.Sprint(n), set(key, padded(fmt.Sprint("page", n), size)))
+		}
+		c.tell("suspend", suspension(key, false))
+		c.tell("m", send(key, "m", padded("manifest", size)))
+		c.tell("more", set(key, padded("more", size)))
+		c.tell("resume", suspension(key, true))
+		for _, job := range c.jobsOf(key) {
+			c.tell("j", complete(job, nil))
+		}
+		c.tell("room", set(key, []byte(`{"page0":null}`)))
+		c.tell("resolve", resolve(c.incidentsOfType(key, "VARIABLES_TOO_LARGE")[0]))
+		require.Greater(t, len(c.variable(key, "manifest")), size/2)
+	}
+}
+
+func TestAResumptionDoesNotProlongAMessageWithoutATimeToLive(t *testing.T) {
+	withEitherClock(t, func(t *testing.T, c *cluster) {
+		c.deploy("p", "load: serviceTask; job load\nearly: boundaryEvent; on load; message m k2\npack: serviceTask; job pack\n"+
+			"next: receiveTask; message m k2\nstart -> load\nstart -> pack -> next")
+		key := c.tell("r", start("p", "", nil))
+		jobs := c.openJobs()
+		for n, req := range []*api.Request{suspension(key, false), complete(jobs["load"], nil), publish("m", "k2", 0, nil), complete(jobs["pack"], nil), suspension(key, true)} {
+			c.tell(fmt.Sprint(n), req)
+		}
+		require.Zero(t, c.countEvents(key, "MESSAGE_RECEIVED"))
+	})
+}
