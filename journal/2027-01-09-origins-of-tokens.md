@@ -4,7 +4,7 @@
 could not have got there so early.
 
 **The rule.** A token's origin is the latest time, and the joined past, of all that it has waited for (`process/origin.go`). It meets the others at a join, at the end of a scope or of a child, and at a message in the
-inbox. A token that a repair moves has that repair's. Waits, throws, calls and a child's result go by the origin of their token, also across a pause.
+inbox. At a conditional event it meets the write that triggers it. A token that a repair moves has that repair's. Waits, throws, calls and a child's result go by the origin of their token, also across a pause.
 
 **Options.**
 
@@ -13,5 +13,5 @@ inbox. A token that a repair moves has that repair's. Waits, throws, calls and a
 
 **Cost.** One small row is written for each token that comes to a join or ends in a subprocess before the last, and for each message that waits in an inbox.
 
-**Not covered.** A conditional event that a late input triggers counts from that input, and not from when its own wait opened. A join with several tokens on one flow counts from the latest of them, and so does a
+**Not covered.** A join with several tokens on one flow counts from the latest of them, and so does a
 multi-instance that its completion condition ends.

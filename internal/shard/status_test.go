@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 func TestASignalCountsEveryInstanceThatCollectsItOnce(t *testing.T) {
@@ -40,6 +41,22 @@ func TestAChildsIncidentIsAcknowledgedOnceItsParentShowsIt(t *testing.T) {
 		}
 		require.True(t, c.isMarked(key))
 	}
+}
+
+func TestAParentThatWasCutOffShowsItsChildsAcknowledgedIncident(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("q", "work: serviceTask; job work\nstart -> work")
+	c.deploy("p", "legs: callActivity; call q; each x =for i in 1..12 return i\nstart -> legs")
+	key := c.tell("r", start("p", "", nil))
+	r := c.shards[1]
+	fail := failJob(c.jobsOf(r.listAll()[0])[0], 0, 0)
+	require.False(t, c.acknowledged("fail", fail))
+	c.commit(r, &record.Command{Confirmations: []*record.Confirmation{confirmationOf(r.outbox()[0], &record.Receipt{Silent: true})}})
+	require.True(t, c.acknowledged("fail", fail))
+	atOnce := c.isMarked(key)
+	c.settle()
+	require.True(t, c.isMarked(key))
+	knownissue.Expect(t, "parent-incident-lags-outage", func(t testing.TB) { require.True(t, atOnce) })
 }
 
 func TestOnlyWhatExpiresWithinTheMarginWaitsItOut(t *testing.T) {

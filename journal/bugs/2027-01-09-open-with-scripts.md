@@ -45,10 +45,3 @@ Beside writes, all of 20 answers did so. Searches in their own order did not.
 Paging by `endDate` gets 413 on a later page if the matches grow past 5,000 meanwhile. Begin the search again.
 
 `answerSortedOrByEnd` chooses the bounded sort on the first page, and its cursor has no way back.
-
-## one-id-refused-for-other-instance
-
-A request id that has resolved one instance's incidents, or suspended one process, gets 422 for another. Use a new id.
-
-These requests are keyed by the id alone. Scoping them anew would make a repeat across the upgrade act twice.
-

@@ -7,6 +7,8 @@ The second signal lapsed while the calls were under way, and that wait never got
 
 **Cause.** A signal that a journal has shown as queued counts as had, so the late wait does not collect it.
 
-**Still open.** No fix has been tried. `Fanouts.Take` could give such a signal back, as it does one that no journal shows. A journal would then show it as lapsed and later as received, and it must not be counted twice.
+**Fix.** Any signal that finds no wait in its turn is given back, so a late wait collects it. A mark keeps it from counting the instance twice. Holding the backlog until the calls are settled was rejected, because the instance would then stop with any of their shards.
 
-**Test.** `TestAQueuedSignalReachesTheWaitBehindASpreadCall` in `internal/shard/origins_test.go` is expected to fail.
+**Test.** `TestAQueuedSignalReachesTheWaitBehindASpreadCall` in `internal/shard/origins_test.go`.
+
+**Cost.** The journal shows such a signal as lapsed, and then as received. Like any that a late wait collects, it must be less than an hour old.
