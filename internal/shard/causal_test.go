@@ -99,10 +99,12 @@ func (c *critic) follow(root, key uint64, steps []plotStep, l lineage) (_ lineag
 
 // followRace lets the winner end the waits of the loser.
 func (c *critic) followRace(root, key uint64, s plotStep, before lineage) (l lineage, isDone bool) {
-	winner, loser := s.branches[0], s.branches[1]
+	winner := s.branches[0]
+	loser := s.branches[1]
 	outer := c.isInterrupted
 	if event := loser[0]; len(c.eventsAt(key, event, "ELEMENT_COMPLETED")) > 0 {
-		winner, loser = loser, winner
+		winner = s.branches[1]
+		loser = s.branches[0]
 		c.isInterrupted = true
 		c.seen["interrupted by "+event.kind] = true
 	}
