@@ -322,6 +322,11 @@ func (c *critic) mayLapse(key uint64, lapse *api.Event) bool {
 func (c *critic) judgeVariable(key uint64) {
 	var writes []*cue
 	for _, e := range c.journals[key] {
+		if strings.HasPrefix(e.RequestId, "batch-") {
+			c.seen["batch "+e.Type] = true
+		} else {
+			c.seen[e.Type] = true
+		}
 		require.NotEqual(c.t, "INCIDENT_RAISED", e.Type, e.ErrorMessage)
 		require.False(c.t, e.Type == "MESSAGE_MAY_HAVE_BEEN_MISSED" && !c.hadOutage, "%d has passed a wait without an outage", key)
 		require.False(c.t, e.Type == "INPUT_LAPSED" && !c.mayLapse(key, e), "%s has lapsed in %d", e.Name, key)

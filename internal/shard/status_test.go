@@ -49,10 +49,10 @@ func TestAParentThatWasCutOffShowsItsChildsAcknowledgedIncident(t *testing.T) {
 	c.deploy("p", "legs: callActivity; call q; each x =for i in 1..12 return i\nstart -> legs")
 	key := c.tell("r", start("p", "", nil))
 	r := c.shards[1]
-	fail := failJob(c.jobsOf(r.listAll()[0])[0], 0, 0)
-	require.False(t, c.acknowledged("fail", fail))
+	job := c.jobsOf(r.listAll()[0])[0]
+	require.False(t, c.acknowledged("fail", failJob(job, 0, 0)))
 	c.commit(r, &record.Command{Confirmations: []*record.Confirmation{confirmationOf(r.outbox()[0], &record.Receipt{Silent: true})}})
-	require.True(t, c.acknowledged("fail", fail))
+	require.True(t, c.acknowledged("fail", failJob(job, 0, 0)))
 	atOnce := c.isMarked(key)
 	c.settle()
 	require.True(t, c.isMarked(key))
