@@ -2,11 +2,14 @@ package rpc
 
 import (
 	"context"
+	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"golang.org/x/net/http/httpguts"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
@@ -35,6 +38,10 @@ type header struct {
 	encoded, decoded int
 	// ambiguous says that a header which may come only once has come twice.
 	ambiguous bool
+	// malformed says that a field breaks the rules of HTTP/2. barred has a bit for each of the pseudoHeaders that may no longer come.
+	malformed  bool
+	barred     uint8
+	hasTimeout bool
 
 	method, path, contentType, encoding, timeout      string
 	authorization, requestID, traceParent, traceState string
@@ -45,6 +52,7 @@ func (h *header) add(field hpack.HeaderField) {
 	if h.decoded > MaxHeaderBytes {
 		return
 	}
+	h.malformed = h.malformed || !h.accepts(field)
 	once := func(value *string) {
 		h.ambiguous = h.ambiguous || *value != "" && *value != field.Value
 		*value = field.Value
@@ -71,6 +79,7 @@ func (h *header) add(field hpack.HeaderField) {
 		once(&h.encoding)
 	case "grpc-timeout":
 		first(&h.timeout)
+		h.hasTimeout = true
 	case RequestIDMetadata:
 		first(&h.requestID)
 	case "traceparent":
@@ -80,6 +89,22 @@ func (h *header) add(field hpack.HeaderField) {
 	case "authorization":
 		join(&h.authorization)
 	}
+}
+
+var pseudoHeaders = [...]string{":method", ":scheme", ":path", ":authority"}
+
+// accepts reports whether RFC 9113 allows a field at this place.
+func (h *header) accepts(field hpack.HeaderField) bool {
+	ok := false
+	if at := slices.Index(pseudoHeaders[:], field.Name); at >= 0 {
+		ok = h.barred&(1<<at) == 0
+		h.barred |= 1 << at
+	} else {
+		ok = httpguts.ValidHeaderFieldName(field.Name) && field.Name == strings.ToLower(field.Name) && field.Name != "connection"
+		h.barred = math.MaxUint8
+	}
+	// A token is long, and is checked anyway.
+	return ok && (field.Name == "authorization" || httpguts.ValidHeaderFieldValue(field.Value))
 }
 
 // readHeaders decodes a part of a call's headers, and opens the call after the last.
@@ -148,6 +173,8 @@ func (h *header) check() (httpStatus int, refusal error) {
 		return http.StatusRequestHeaderFieldsTooLarge, status.Errorf(codes.InvalidArgument, "the metadata is over %d bytes: send less", MaxHeaderBytes)
 	case h.ambiguous:
 		return http.StatusBadRequest, status.Error(codes.Internal, "the call gives its method, path, content type or encoding twice")
+	case h.malformed:
+		return http.StatusBadRequest, status.Error(codes.Internal, "a header is malformed, or is out of place in HTTP/2")
 	case !isGRPC || subtype != "" && subtype[0] != '+' && subtype[0] != ';':
 		return http.StatusUnsupportedMediaType, status.Errorf(codes.InvalidArgument, "the content type is %.40q, and this port serves only %s", h.contentType, contentType)
 	case h.method != http.MethodPost:
@@ -160,10 +187,12 @@ func (h *header) check() (httpStatus int, refusal error) {
 
 // admit authenticates a call, and charges it for being open.
 func (r *reader) admit(c *call, h *header) error {
-	if h.timeout != "" {
+	if h.hasTimeout {
 		timeout, ok := parseTimeout(h.timeout)
 		if !ok {
 			return status.Errorf(codes.Internal, "the timeout %.40q is malformed", h.timeout)
+		} else if timeout == 0 {
+			return errNoRequest
 		}
 		c.deadline = time.Now().Add(timeout)
 		c.givenUpAt = c.deadline.Add(-Margin(timeout))
@@ -199,6 +228,9 @@ func parseTimeout(text string) (timeout time.Duration, ok bool) {
 	const maxDigits, longest = 8, 100 * 365 * 24 * time.Hour
 	units := [...]time.Duration{time.Hour, time.Minute, time.Second, time.Millisecond, time.Microsecond, time.Nanosecond}
 	digits := len(text) - 1
+	if digits < 0 {
+		return 0, false
+	}
 	unit := strings.IndexByte("HMSmun", text[digits])
 	count, err := strconv.ParseUint(text[:digits], 10, 32)
 	if unit < 0 || err != nil || digits > maxDigits {

@@ -35,7 +35,7 @@ func (c *call) decode(message []byte, into any) (footprint int, err error) {
 	encoded := message[prefixBytes:]
 	size := len(encoded)
 	if compressed {
-		if !c.gzipped {
+		if !c.gzipped || message[0] != 1 {
 			return 0, status.Error(codes.Internal, "the message is compressed, and the call does not say how")
 		}
 		const gzipRatio = 1032 // DEFLATE cannot do better.

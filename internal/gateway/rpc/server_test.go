@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -46,23 +47,24 @@ func repeat(_ context.Context, req *api.Request, done func(*api.Response)) {
 	go done(&api.Response{Detail: req.Actor})
 }
 
+func echo(_ any, stream grpc.ServerStream) (err error) {
+	for message := new(text); err == nil; {
+		err = stream.RecvMsg(message)
+		if err == io.EOF {
+			return nil
+		} else if err == nil {
+			err = stream.SendMsg(message)
+		}
+	}
+	return err
+}
+
 func newRig(t testing.TB, backend gatewaytest.Func) rig {
 	r := rig{listener: bufconn.Listen(64 << 10), pool: memory.NewPool(poolBytes, 1)}
 	r.Server = NewServer(Config{Memory: r.pool, Greeting: 10 * time.Second, Timeout: 30 * time.Second, Idle: 5 * time.Minute})
 	Translate(r.Server, askMethod, backend,
 		func(in *text) (*api.Request, error) { return &api.Request{Actor: string(in.Value)}, nil },
 		func(_ *text, resp *api.Response) *text { return wrapperspb.Bytes([]byte(resp.Detail)) })
-	echo := func(_ any, stream grpc.ServerStream) (err error) {
-		for message := new(text); err == nil; {
-			err = stream.RecvMsg(message)
-			if err == io.EOF {
-				return nil
-			} else if err == nil {
-				err = stream.SendMsg(message)
-			}
-		}
-		return err
-	}
 	r.RegisterService(&grpc.ServiceDesc{ServiceName: "Test", Streams: []grpc.StreamDesc{{StreamName: "Echo", Handler: echo}}}, nil)
 	go r.Serve(r.listener)
 	t.Cleanup(r.Stop)
@@ -258,14 +260,15 @@ func (r rig) greet(t testing.TB, settings ...http2.Setting) (*http2.Framer, net.
 // headersOf returns the headers of a call, with some changed or added.
 func headersOf(stream uint32, changes ...string) http2.HeadersFrameParam {
 	fields := []string{":method", "POST", ":path", askMethod, "content-type", contentType}
+	if len(changes) > 0 && slices.Contains(fields, changes[0]) {
+		at := slices.Index(fields, changes[0])
+		fields = slices.Replace(fields, at, at+2, changes...)
+	} else {
+		fields = append(fields, changes...)
+	}
 	var block []byte
 	for i := 0; i < len(fields); i += 2 {
-		if len(changes) == 0 || changes[0] != fields[i] {
-			block = appendField(block, fields[i], fields[i+1])
-		}
-	}
-	for i := 0; i < len(changes); i += 2 {
-		block = appendField(block, changes[i], changes[i+1])
+		block = appendField(block, fields[i], fields[i+1])
 	}
 	return http2.HeadersFrameParam{StreamID: stream, BlockFragment: block, EndHeaders: true}
 }

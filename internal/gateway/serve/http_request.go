@@ -69,8 +69,8 @@ func (r *requestReader) read() error {
 	r.Header = spareHeaders.Get().(http.Header)
 	values := r.values[:0]
 	for line, head = cutLine(head); line != ""; line, head = cutLine(head) {
-		name, value, hasColon := strings.Cut(line, ":")
-		if !hasColon || !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
+		name, value, ok := cutField(line)
+		if !ok {
 			return badRequest("a header is malformed")
 		}
 		name = textproto.CanonicalMIMEHeaderKey(name)
@@ -125,6 +125,11 @@ func (r *requestReader) readHead() (string, error) {
 func cutLine(text string) (line, rest string) {
 	line, rest, _ = strings.Cut(text, "\n")
 	return strings.TrimSuffix(line, "\r"), rest
+}
+
+func cutField(line string) (name, value string, ok bool) {
+	name, value, ok = strings.Cut(line, ":")
+	return name, value, ok && httpguts.ValidHeaderFieldName(name) && httpguts.ValidHeaderFieldValue(value)
 }
 
 func (r *requestReader) parseRequestLine(line string) (err error) {
@@ -270,7 +275,7 @@ func (b *body) skipTrailers() error {
 		if err != nil || string(line) == "\r\n" {
 			return err
 		}
-		if name, _, ok := strings.Cut(string(line), ":"); !ok || !httpguts.ValidHeaderFieldName(name) {
+		if _, _, ok := cutField(strings.TrimSuffix(string(line), "\r\n")); !ok {
 			break
 		}
 	}

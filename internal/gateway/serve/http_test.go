@@ -87,6 +87,8 @@ var ambiguousRequests = map[string]int{
 	post + "Expect: more\r\n\r\n":                                                     417,
 	post + "X: " + strings.Repeat("y", maxHeaderBytes) + "\r\n\r\n":                   431,
 	chunked + "1\nx\r\n0\r\n\r\n":                                                     400,
+	chunked + "0\r\nA: b\n\r\n":                                                       400,
+	chunked + "0\r\nA: b\r\r\n\r\n":                                                   400,
 	chunked + "0\r\n":                                                                 400,
 	"POST / HTTP/1.0\r\nConnection: keep-alive\r\nTransfer-Encoding: chunked\r\n\r\n": 400,
 	"GET / HTTP/1.1\r\n\r\n":                                                          400,
