@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -86,6 +87,7 @@ func TestOIDCTokens(t *testing.T) {
 		"without an expiry":  {provider.Sign(claims{"realm": admin, "exp": nil}), "UNAUTHENTICATED"},
 		"another audience":   {provider.Sign(claims{"realm": admin, "aud": "billing"}), "UNAUTHENTICATED"},
 		"another issuer":     {provider.Sign(claims{"realm": admin, "iss": impostor.URL}), "UNAUTHENTICATED"},
+		"a lookalike claim":  {provider.Sign(claims{"realm": admin, "iss": impostor.URL, "is\u017f": provider.URL}), "UNAUTHENTICATED"},
 		"signed by a forger": {impostor.Sign(claims{"realm": admin, "iss": provider.URL}), "UNAUTHENTICATED"},
 		"not signed":         {unsigned, "UNAUTHENTICATED"},
 	} {
@@ -122,6 +124,27 @@ func TestARevocationHoldsDespiteAMistakeInTheFile(t *testing.T) {
 
 	require.NoError(t, os.Remove(file))
 	require.Eventually(t, func() bool { return judge("Bearer "+stayer) == "UNAUTHENTICATED" }, 20*time.Second, 20*time.Millisecond)
+}
+
+func TestAFileThatIsCopiedInPlaceRefusesNobodyAndAnEmptyOneEverybody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		file := filepath.Join(t.TempDir(), "tokens")
+		token, err := AddToken(file, "ada", api.RoleRead, time.Time{})
+		require.NoError(t, err)
+		judge := newGuard(t, Config{Tokens: file})
+		text, err := os.ReadFile(file)
+		require.NoError(t, err)
+		for range 30 {
+			for _, written := range []int{0, len(text) / 2, len(text), len(text)} {
+				require.NoError(t, os.WriteFile(file, text[:written], 0o600))
+				time.Sleep(37 * time.Millisecond)
+				require.Equal(t, "read", judge("Bearer "+token))
+			}
+		}
+		require.NoError(t, os.Truncate(file, 0))
+		time.Sleep(time.Second)
+		require.Equal(t, "UNAUTHENTICATED", judge("Bearer "+token))
+	})
 }
 
 func TestATokenOfAWithdrawnKeyIsRefusedOnceTheKeysAreFetched(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"reflect"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -96,6 +97,9 @@ func (p *provider) check(ctx context.Context, token string) (grant, error) {
 	if err == nil {
 		err = genuine.Claims(&claims)
 	}
+	if err == nil {
+		err = refuseLookalikes(claims)
+	}
 	switch _, expired := errors.AsType[*oidc.TokenExpiredError](err); {
 	case expired:
 		return grant{}, errExpired
@@ -105,6 +109,18 @@ func (p *provider) check(ctx context.Context, token string) (grant, error) {
 		return grant{}, fmt.Errorf("the token is not one of %s for %s: %w", p.Issuer, p.Audience, err)
 	}
 	return grant{p.rolesOf(claims), nameIn(claims), genuine.Expiry}, nil
+}
+
+// refuseLookalikes refuses a claim such as AUD. The verifier matches names without regard to case, so it may have judged that in place of aud.
+func refuseLookalikes(claims map[string]any) error {
+	for name, value := range claims {
+		for _, checked := range []string{"iss", "aud", "exp", "nbf"} {
+			if strings.EqualFold(name, checked) && !reflect.DeepEqual(value, claims[checked]) {
+				return fmt.Errorf("its claim %q could be taken for %q", name, checked)
+			}
+		}
+	}
+	return nil
 }
 
 func (p *provider) rolesOf(claims map[string]any) Roles {

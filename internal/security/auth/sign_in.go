@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -180,7 +181,19 @@ func (s *SignIn) redeem(w http.ResponseWriter, r *http.Request, ask func(context
 	if err != nil {
 		return err
 	}
-	tokens, err := ask(context.WithValue(r.Context(), oauth2.HTTPClient, s.provider.web), client)
+	// A provider may know either way to authenticate a client. One that has judged the grant must not be sent it again, or it may take it for stolen.
+	var tokens *oauth2.Token
+	styles := []oauth2.AuthStyle{oauth2.AuthStyleInHeader, oauth2.AuthStyleInParams}
+	if client.ClientSecret == "" {
+		slices.Reverse(styles)
+	}
+	for _, style := range styles {
+		client.Endpoint.AuthStyle = style
+		tokens, err = ask(context.WithValue(r.Context(), oauth2.HTTPClient, s.provider.web), client)
+		if refusal, answered := errors.AsType[*oauth2.RetrieveError](err); !answered || refusal.ErrorCode == "invalid_grant" {
+			break
+		}
+	}
 	if err != nil {
 		return fmt.Errorf("the provider gave no token: %w", err)
 	}

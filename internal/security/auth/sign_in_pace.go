@@ -12,6 +12,8 @@ import (
 const (
 	signInsPerAsker    = 20
 	signInsOfStrangers = 200
+	// keptForFirsts is the part of those that only the first of an address can have, so that a few addresses cannot use up all.
+	keptForFirsts = 100
 )
 
 // An asker is whoever pays for a request to the issuer. It has a token, or else an address.
@@ -53,7 +55,8 @@ func (p *signInPace) allow(who asker, now time.Time) bool {
 		p.strangers = 0
 	}
 	isStranger := who.token == digest{}
-	if p.asked[who] == signInsPerAsker || isStranger && p.strangers == signInsOfStrangers {
+	room := signInsOfStrangers - min(p.asked[who], 1)*keptForFirsts
+	if p.asked[who] == signInsPerAsker || isStranger && p.strangers >= room {
 		return false
 	}
 	p.asked[who]++

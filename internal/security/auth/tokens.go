@@ -14,6 +14,8 @@ import (
 	"strings"
 	"time"
 	"unicode"
+
+	"github.com/millrace-io/millrace/internal/security/reload"
 )
 
 const (
@@ -90,12 +92,34 @@ type tokenFile struct {
 	logger *slog.Logger
 	// loaded says that the file has been read once, and faulty that the last reading found a mistake.
 	loaded, faulty bool
+	// latest is the result of the last reading.
+	latest map[digest]grant
+}
+
+// readSettled gives a file that lacks one of its tokens a moment to show it again, since one that is copied in place is empty at first.
+func (f *tokenFile) readSettled() (tokens map[digest]grant, err error) {
+	const readings = 10
+	lacksOne := func() bool {
+		for hash := range f.latest {
+			if _, ok := tokens[hash]; !ok {
+				return true
+			}
+		}
+		return false
+	}
+	tokens, err = readTokens(f.path)
+	for n := 0; n < readings && lacksOne(); n++ {
+		time.Sleep(reload.Patience / readings)
+		tokens, err = readTokens(f.path)
+	}
+	f.latest = tokens
+	return tokens, err
 }
 
 // load refuses a mistake only when the node starts. Later, a token is valid only while the file has
 // a valid line for it. Keeping the earlier contents would undo a revocation for the sake of a typo.
 func (f *tokenFile) load() (map[digest]grant, error) {
-	tokens, err := readTokens(f.path)
+	tokens, err := f.readSettled()
 	wasRead := tokens != nil || errors.Is(err, os.ErrNotExist)
 	if err != nil && (!f.loaded || !wasRead) {
 		return nil, err

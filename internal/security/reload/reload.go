@@ -9,10 +9,10 @@ import (
 	"time"
 )
 
-// Interval is how long a change may go unnoticed.
-const Interval = time.Second
+// Interval is how long a change may go unnoticed, if loading takes no longer than Patience.
+const Interval, Patience = time.Second, 300 * time.Millisecond
 
-// Every calls load at once and then at each Interval, until ctx ends. It returns a function that
+// Every calls load at once and then twice in each Interval, until ctx ends. It returns a function that
 // gives the latest value that loaded without an error, since a file may be read while it is half
 // written.
 func Every[T any](ctx context.Context, logger *slog.Logger, load func() (T, error)) (latest func() T, err error) {
@@ -23,7 +23,7 @@ func Every[T any](ctx context.Context, logger *slog.Logger, load func() (T, erro
 	var current atomic.Pointer[T]
 	current.Store(&first)
 	go func() {
-		for ticks, failing := time.Tick(Interval), false; ; {
+		for ticks, failing := time.Tick(Interval/2), false; ; {
 			select {
 			case <-ticks:
 			case <-ctx.Done():
