@@ -37,9 +37,11 @@ type listeners struct {
 
 func (c *Config) listen(rules serve.Rules) (l *listeners, err error) {
 	l = &listeners{turns: serve.NewTurns(max(1, c.Cores))}
-	share := divide(cmp.Or(c.Memory, memory.Standard)).connections
-	httpPlaces := rules.HTTPPlaces(c.MaxConnections, share)
-	grpcPlaces := rules.GRPCPlaces(c.MaxConnections, share)
+	budget := cmp.Or(c.Memory, memory.Standard)
+	share := divide(budget).connections
+	most := cmp.Or(c.MaxConnections, min(budget.Scale(standardMaxConnections), standardMaxConnections))
+	httpPlaces := rules.HTTPPlaces(most, share)
+	grpcPlaces := rules.GRPCPlaces(most, share)
 	httpPlaces.Turns = l.turns
 	grpcPlaces.Turns = l.turns
 	if sockets := inheritSockets(); sockets != nil {

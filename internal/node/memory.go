@@ -15,6 +15,8 @@ const (
 	standardInbox     = 64 << 20
 	// standardConnections is for the connections of strangers, on each of the two ports.
 	standardConnections = 192 << 20
+	// standardMaxConnections take about a quarter of the budget on the gRPC port, and a tenth on the other.
+	standardMaxConnections = 10_000
 	// standardDecoders is how many large messages may be decoded at once.
 	standardDecoders = 2
 )

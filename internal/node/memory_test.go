@@ -240,6 +240,26 @@ func TestKnownCallersConnectionsAreBoundedByTheBudget(t *testing.T) {
 	}
 }
 
+func TestConnectionsThatAreAllInUseAreBoundedByTheBudget(t *testing.T) {
+	c := loopback(t)
+	c.Memory = memory.Least
+	c.MaxConnections = 0
+	l := start(t, c)
+	served := 0
+	for ; served < 3*tenthInConnections; served++ {
+		watch, err := grpc_health_v1.NewHealthClient(dial(t, l)).Watch(t.Context(), new(grpc_health_v1.HealthCheckRequest))
+		if err == nil {
+			_, err = watch.Recv()
+		}
+		if err != nil {
+			break
+		}
+	}
+	require.Greater(t, served, 2*tenthInConnections)
+	require.Less(t, served, 3*tenthInConnections)
+	require.Equal(t, http.StatusOK, get(t, l, "localhost", "/healthz").StatusCode)
+}
+
 func TestASmallNodeAnswersAsManyConnectionsAsItIsToldTo(t *testing.T) {
 	l := startSmallNode(t)
 	conns := make([]net.Conn, 1500)

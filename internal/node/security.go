@@ -21,13 +21,13 @@ type Security struct {
 	Certs, PublicCerts string
 	Auth               auth.Config
 	Insecure           bool
-	// MaxConnections is for each of the two sockets that clients use.
+	// MaxConnections is for each of the two sockets that clients use. Zero stands for as many as suit the memory.
 	MaxConnections int
 }
 
 // checkExposure refuses to let other machines in without credentials, unless told to.
 func (c *Config) checkExposure() error {
-	if c.MaxConnections < 1 {
+	if c.MaxConnections < 0 {
 		return errors.New("--max-connections must be at least 1")
 	}
 	forClients := cmp.Or(c.PublicCerts, c.Certs) != "" && c.Auth.Guarded()

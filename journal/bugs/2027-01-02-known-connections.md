@@ -27,3 +27,13 @@ Connections that are all in use, or were all opened within a second, are still b
 Closing each connection after its answer was rejected. Clients in steady use would only shake hands again, just when the node is busiest.
 
 **Test.** `TestKnownCallersConnectionsAreBoundedByTheBudget` again demands that a tenth of the budget is never open at once, and still that all are served.
+
+## 2027-01-09: the default limit follows the memory
+
+**How it showed.** With a long poll on each gRPC connection, a node with `--memory 256MiB` took 197 MB at 2,000 connections, 275 MB at 6,000 and 416 MB at 8,000. Over HTTP, 8,000 took 182 MB.
+
+**Fix.** Unless it is given, `--max-connections` is 5,000 for each GiB, up to 10,000. The smallest node so has 1,250 places on each port, where the bound that failed left it as few as 118.
+
+**Test.** `TestConnectionsThatAreAllInUseAreBoundedByTheBudget`.
+
+**Cost.** A node with under 2 GiB refuses connections sooner. The limit does not allow for TLS, which nearly doubles a connection's memory.
