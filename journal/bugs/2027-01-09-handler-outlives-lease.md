@@ -10,4 +10,6 @@
 
 **Test.** `TestAHandlerGetsOnlyWhatIsLeftOfTheLease` in `client`.
 
-**Cost.** `Jobs` has the new field `waited`. A poll that stalls on its way to the node shortens the handler's time by as much. A pause of the node between the lease and its answer is still not seen.
+**Cost.** `Jobs` has the new field `waited`. A poll that stalls on its way to the node shortens the handler's time by as much.
+
+At first the node counted up to its answer, so a pause of the node still prolonged the handler. It now counts up to its fetch. `TestAPauseAfterAFetchDoesNotCountAsAWaitForJobs` shows that.

@@ -72,3 +72,16 @@ func TestAPollForAllTenantsEndsWhenItLacksOne(t *testing.T) {
 	l.Advance(tick)
 	require.True(t, ended)
 }
+
+func TestAPauseAfterAFetchDoesNotCountAsAWaitForJobs(t *testing.T) {
+	l := new(looptest.Manual)
+	d := newLoneDispatcher(l)
+	waited := int64(0)
+	d.Activate(t.Context(), &api.ActivateJobs{Type: "j", MaxJobs: 1}, func(r *api.Response) { waited = r.GetJobs().Waited })
+	l.Advance(time.Second)
+	line := d.types["j"]
+	w := &draw{t: line, p: line.polls[0], began: l.Now(), jobs: []*api.Job{{}}}
+	l.Advance(5 * time.Second)
+	d.conclude(w)
+	require.EqualValues(t, 1001, waited)
+}

@@ -44,7 +44,9 @@ func (s *source) depth() int { return max(1, s.given) }
 
 // A draw is one attempt to fill a poll, with a fetch from each of some shards.
 type draw struct {
-	t *typeState
+	// began is no later than any of its leases.
+	began time.Duration
+	t     *typeState
 	// p is nil once the poll has been answered, or waits again.
 	p *poll
 	// pending counts the fetches without an answer, and served has those that brought jobs.
@@ -140,7 +142,7 @@ func (d *Dispatcher) choose(t *typeState, wanted int) (chosen []*source) {
 
 // draw divides a poll among some sources. Each is asked for its depth and an equal part of what is left.
 func (d *Dispatcher) draw(t *typeState, p *poll, chosen []*source) {
-	w := &draw{t: t, p: p, pending: len(chosen)}
+	w := &draw{t: t, p: p, pending: len(chosen), began: d.Runtime.Now()}
 	d.workers.noteFetch(p.ask, d.Runtime.Now())
 	if len(chosen) == 1 {
 		d.fetch(w, chosen[0], &wire.Lease{Activate: p.ask})
@@ -228,7 +230,7 @@ func (d *Dispatcher) conclude(w *draw) {
 		if len(w.jobs) < int(p.ask.MaxJobs) {
 			d.announceDemand(w.t)
 		}
-		d.answer(p, &api.Jobs{Jobs: w.jobs})
+		d.answer(p, &api.Jobs{Jobs: w.jobs, Waited: (w.began - p.began).Milliseconds() + 1})
 	}
 	w.p = nil
 	w.jobs = nil

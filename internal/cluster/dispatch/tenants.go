@@ -57,8 +57,10 @@ func (p *poll) leaveOthers(t *typeState) {
 
 // rejoinOthers is for a poll that is back at the head of the line of t.
 func (d *Dispatcher) rejoinOthers(p *poll, t *typeState) {
-	for _, other := range p.lines {
+	for i, other := range p.lines {
 		if other != t {
+			other = d.typeState(other.jobType) // A tick may have dropped the line while it was empty.
+			p.lines[i] = other
 			other.polls = slices.Insert(other.polls, 0, p)
 		}
 	}

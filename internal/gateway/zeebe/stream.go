@@ -2,6 +2,7 @@ package zeebe
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -54,8 +55,10 @@ func (s *server) StreamActivatedJobs(in *zeebepb.Subscription, rpc grpc.ServerSt
 type window struct {
 	server *server
 	// holder is on each of the stream's leases, and on no other.
-	holder  uint64
-	lease   time.Duration
+	holder uint64
+	lease  time.Duration
+	// chosen stands for the jobs that have been sent since the last sample.
+	chosen  sample
 	sent    int
 	samples []sample
 }
@@ -70,9 +73,14 @@ type sample struct {
 }
 
 func (w *window) add(job *zeebepb.Job) {
+	// The chosen place moves by the golden ratio from batch to batch, so it falls into step with no regular pattern of slow jobs.
+	_, part := math.Modf(float64(w.sent/streamBatch) * math.Phi)
 	w.sent++
+	if w.sent%streamBatch == int(part*streamBatch) {
+		w.chosen = sample{job: job.Key, instance: job.InstanceKey, retries: job.Retries, deadline: job.Deadline, leasedUntil: time.Now().Add(w.lease)}
+	}
 	if w.sent%streamBatch == 0 {
-		w.samples = append(w.samples, sample{job: job.Key, instance: job.InstanceKey, retries: job.Retries, deadline: job.Deadline, leasedUntil: time.Now().Add(w.lease)})
+		w.samples = append(w.samples, w.chosen)
 	}
 }
 

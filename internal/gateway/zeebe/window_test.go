@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/gateway/gatewaytest"
+	"github.com/millrace-io/millrace/internal/gateway/zeebepb"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -23,4 +24,17 @@ func TestAWindowFollowsExtensionsAndSuspensions(t *testing.T) {
 	require.False(t, w.isOver(t.Context(), lapsed))
 	instance.Summary.State = api.State_SUSPENDED
 	require.True(t, w.isOver(t.Context(), lapsed))
+}
+
+func TestAWindowsSamplesFollowNoPatternOfJobs(t *testing.T) {
+	var w window
+	for key := range uint64(2000 * streamBatch) {
+		w.add(&zeebepb.Job{Key: key})
+	}
+	places := map[uint64]bool{}
+	for _, s := range w.samples {
+		places[s.job%streamBatch] = true
+	}
+	require.Len(t, w.samples, 2000)
+	require.Len(t, places, streamBatch)
 }
