@@ -36,7 +36,7 @@ func listIndexesCommand() *cobra.Command {
 		q := query{collection: "process-definitions", filter: map[string]any{"processDefinitionId": args[0]}}
 		q.sort = append(q.sort, sortBy("processDefinitionKey", "DESC"))
 		return reportSearch(ctx, r, q, "versions", []any{"VERSION", "INDEXED VARIABLES"}, func(d rest.ProcessDefinition) []any {
-			return []any{d.Version, strings.Join(d.IndexedVariables, ", ")}
+			return []any{inTenant(fmt.Sprint(d.Version), d.TenantID), strings.Join(d.IndexedVariables, ", ")}
 		})
 	})
 	return cmd

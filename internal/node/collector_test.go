@@ -57,7 +57,7 @@ func TestATenantsGaugesAreWholeWhateverOtherTenantsHave(t *testing.T) {
 		var text strings.Builder
 		caller := new(api.Caller)
 		caller.Tenants = api.TenantsNamed(fmt.Sprint("t", size))
-		(&exposition{families: families}).writeFor(&text, caller)
+		(&exposition{families: families}).writeFor(&text, caller, "")
 		for _, gauge := range []string{"instances_live", "jobs_waiting"} {
 			sum := 0
 			for _, series := range regexp.MustCompile(gauge+`{.*} (\d+)`).FindAllStringSubmatch(text.String(), -1) {

@@ -44,8 +44,9 @@ func (s *scraper) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", string(expfmt.NewFormat(expfmt.TypeTextPlain)))
-	if caller := api.CallerOf(r.Context()); shared.(*exposition).hasMoreThanFor(caller) {
-		shared.(*exposition).writeFor(w, caller)
+	named := r.Header.Get(api.TenantHeader)
+	if caller := api.CallerOf(r.Context()); named != "" || shared.(*exposition).hasMoreThanFor(caller) {
+		shared.(*exposition).writeFor(w, caller, named)
 		return
 	}
 	body := shared.(*exposition).plain.Bytes()
@@ -58,16 +59,21 @@ func (s *scraper) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 const tenantLabel = "tenant"
 
+func seesAllSeries(caller *api.Caller) bool {
+	return caller == nil || caller.ReachesAllTenants() || caller.Has(api.MayMonitor)
+}
+
 // hasMoreThanFor reports whether some series must be kept from a caller, which may be nil.
 func (e *exposition) hasMoreThanFor(caller *api.Caller) bool {
-	if caller == nil || caller.ReachesAllTenants() || caller.Has(api.MayMonitor) {
+	if seesAllSeries(caller) {
 		return false
 	}
 	return caller.Role < api.RoleRead || bytes.Contains(e.plain.Bytes(), []byte(tenantLabel+`="`))
 }
 
 // writeFor writes the series that are about a process or a job type of a caller's tenants, and the node's own if it may read those.
-func (e *exposition) writeFor(w io.Writer, caller *api.Caller) {
+// A tenant that the request has named narrows that.
+func (e *exposition) writeFor(w io.Writer, caller *api.Caller, named string) {
 	for _, family := range e.families {
 		own := &dto.MetricFamily{Name: family.Name, Help: family.Help, Type: family.Type}
 		for _, series := range family.Metric {
@@ -77,8 +83,9 @@ func (e *exposition) writeFor(w io.Writer, caller *api.Caller) {
 			}
 			_, ofProcess := labels["process"]
 			_, ofJobs := labels["job_type"]
-			mayRead := caller.Role >= api.RoleRead || ofProcess || ofJobs
-			if mayRead && caller.Tenants.Has(api.TenantID(labels[tenantLabel])) {
+			tenant := api.TenantID(labels[tenantLabel])
+			mayRead := seesAllSeries(caller) || caller.Tenants.Has(tenant) && (caller.Role >= api.RoleRead || ofProcess || ofJobs)
+			if mayRead && (named == "" || named == tenant) {
 				own.Metric = append(own.Metric, series)
 			}
 		}

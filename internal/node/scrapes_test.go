@@ -73,3 +73,15 @@ func TestAPollIsReportedAmongMoreTypesThanTheMetricsName(t *testing.T) {
 	}
 	require.NotEmpty(t, metric(t, l, fmt.Sprintf(`jobs_idle_seconds{job_type="book-%02d"}`, maxLabelledQueues)))
 }
+
+func TestAScrapeThatNamesATenantHasOnlyItsSeries(t *testing.T) {
+	live := prometheus.NewGaugeVec(prometheus.GaugeOpts{Name: "live"}, []string{"process", tenantLabel})
+	live.WithLabelValues("p", "acme").Set(1)
+	live.WithLabelValues("p", "globex").Set(1)
+	r := httptest.NewRequest("GET", "/metrics", nil)
+	r.Header.Set("Millrace-Tenant", "acme")
+	w := httptest.NewRecorder()
+	newMetrics(live, new(survey.Failures)).handler().ServeHTTP(w, r)
+	require.Contains(t, w.Body.String(), "acme")
+	require.NotContains(t, w.Body.String(), "globex")
+}

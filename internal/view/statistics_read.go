@@ -49,7 +49,7 @@ func (v *View) ReadStatistics(req *api.Count, now int64) *StatisticsRead {
 // AwaitsIndex reports whether the query's variable has a new index, by which the runs have yet to be counted.
 func (r *StatisticsRead) AwaitsIndex() bool {
 	for _, declared := range r.view.shard.ProcessSettings().GetIndexes() {
-		if declared.Variable == r.query.Variable && declared.Since > r.view.statistics.state.Settings {
+		if r.selectsProcess(declared.ProcessId) && declared.Variable == r.query.Variable && declared.Since > r.view.statistics.state.Settings {
 			return true
 		}
 	}
@@ -103,11 +103,15 @@ func (r *StatisticsRead) readHour(number uint32) (done bool) {
 	return true
 }
 
+func (r *StatisticsRead) selectsProcess(id string) bool {
+	return (r.query.ProcessId == "" || r.query.ProcessId == id) && r.req.Scope.HasProcess(id)
+}
+
 func (r *StatisticsRead) selectDefinition(key uint64) *selectedDefinition {
 	s := r.view.shard
 	q := r.query
 	d := s.Definition(key)
-	if q.ProcessId != "" && q.ProcessId != d.ProcessId || q.Version != 0 && q.Version != d.Version || !r.req.Scope.HasProcess(d.ProcessId) {
+	if !r.selectsProcess(d.ProcessId) || q.Version != 0 && q.Version != d.Version {
 		return nil
 	}
 	model := s.Model(key)

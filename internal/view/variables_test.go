@@ -131,3 +131,12 @@ func TestAValueIsFoundHoweverItIsSpelled(t *testing.T) {
 		require.Empty(t, matching(api.Search_INSTANCES, where(api.FieldVariables, api.Condition_LIKE, "*u00*")))
 	}
 }
+
+func TestStatisticsAwaitOnlyTheIndexOfTheirOwnProcess(t *testing.T) {
+	f := newFixture(t)
+	f.setIndex(1, true)
+	for process, awaits := range map[string]bool{"order": true, "parcel": false} {
+		read := f.ReadStatistics(&api.Count{Statistics: &api.StatisticsQuery{ProcessId: process, Variable: "size"}}, f.now)
+		require.Equal(t, awaits, read.AwaitsIndex())
+	}
+}

@@ -27,3 +27,8 @@ On the clients' ports, only a whole greeting now counts as input, so a single by
 `TestStrangersAtItsOwnAddressDoNotCrowdOutAClient` and `TestANodeAtANewHostGetsPastStrangers`, whose strangers are at the node's address, are expected to fail.
 
 **Cost.** None.
+
+## Why the rest stays open
+
+Under TLS a stranger at a caller's address sends the same greeting as the caller. Whatever order the node serves them in, it must pay for a handshake to tell them apart, so enough
+strangers fill any bounded room. Looking for a token in the waiting input would pass the first of the two tests, but only in plain text, which a public node does not use. It was not built.

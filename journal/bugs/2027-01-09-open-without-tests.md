@@ -18,8 +18,6 @@
 - **old-instances-lack-data.** A subprocess that completed under the first release is compensated without its variables, and the export can show a wrong variable for its instance. See [the details](../2027-01-08-compensation-snapshots.md).
 - **throughput-not-flat.** Throughput does not grow linearly. Each of 400 machines did 43% as much as one of 12. See [the details](../2027-01-08-the-tail-at-scale.md).
 - **long-runs-get-slower.** With 2 million instances on each node, the p99 latency rose from 80 ms to over 300 ms in six successive runs. See [the details](../2027-01-08-continuous-backup.md).
-- **tenants-have-no-quotas.** Tenants have no quotas, so one can use up the disk, and the time for searches and signals. See [the details](../../docs/tenants.md).
-- **strangers-delay-sign-in.** A stranger who shares a person's address, or has ten addresses, can delay that person's first sign-in to the console. See [the details](../bugs/2027-01-02-sign-in-starved.md).
 - **slow-lookup-gives-incident.** An instance can get a needless incident if looking up a called model or a decision takes over a second while a timer is due. Resolve the incident. See [the details](../bugs/2027-01-08-outage-stops-short-run.md).
 - **held-writes-refuse-starts.** Starts on healthy shards can be refused if over 20 MB of writes a second wait for a shard that is down, or less on a small node. See [the details](../bugs/2027-01-08-held-requests-crowd-out-starts.md).
 - **outage-slows-feed.** With 6% of the shards down, readers of the feed keep only 75 to 95% of their rate. See [the details](../2027-01-08-shards-that-are-down.md).
@@ -28,4 +26,3 @@
 - **stall-of-94161.** All nodes on one host once stalled for about 25 s, probably because of its disk. See [the details](../runs/2027-01-08-promise-check.md).
 - **console-offers-what-cannot-work.** The console can offer an action that is then refused. See [the details](../bugs/2027-01-09-console-offers-what-cannot-work.md).
 - **console-small-faults.** In the console, leaving a task drops what was typed, the header can overlap at 1280 px, and a form is white in dark mode. See [the details](../bugs/2027-01-09-console-small-faults.md).
-- **known-connections.** Thousands of connections that are all in use can take a small node beyond its memory budget. Lower `--max-connections`. See [the details](2027-01-02-known-connections.md).

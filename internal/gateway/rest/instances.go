@@ -32,6 +32,9 @@ type startRequest struct {
 	FetchVariables           []string             `json:"fetchVariables,omitempty" doc:"What to answer with after the completion. The default is all."`
 	RuntimeInstructions      []runtimeInstruction `json:"runtimeInstructions,omitempty"`
 	Tags                     []string             `json:"tags,omitempty" doc:"Up to 10 labels, which searches can filter by and which jobs and user tasks show."`
+
+	VersionTag                  unsupported `json:"versionTag"`
+	ProcessDefinitionVersionTag unsupported `json:"processDefinitionVersionTag"`
 }
 
 type runtimeInstruction struct {

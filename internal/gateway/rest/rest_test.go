@@ -138,6 +138,8 @@ func TestMembersThatAskForUniquenessOrFencingAreRefused(t *testing.T) {
 	const poll = `{"type":"j","timeout":1,"maxJobsToActivate":1,"withLease":%s}`
 	for _, c := range []struct{ method, path, body, used, unused string }{
 		{"POST", "/v2/messages/publication", `{"name":"m","businessId":%s}`, `"order-1"`, `null`},
+		{"POST", "/v2/process-instances", `{"processDefinitionId":"p","versionTag":%s}`, `"stable"`, `null`},
+		{"POST", "/v2/process-instances", `{"processDefinitionId":"p","processDefinitionVersionTag":%s}`, `"stable"`, `""`},
 		{"POST", "/v2/messages/correlation", `{"name":"m","businessId":%s}`, `"order-1"`, `""`},
 		{"POST", "/v2/jobs/activation", poll, `true`, `false`},
 		{"POST", "/v2/jobs/5/completion", `{"businessId":%s}`, `"order-1"`, `null`},

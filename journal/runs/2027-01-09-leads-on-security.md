@@ -1,0 +1,26 @@
+# The leads on security from the checks of 41c8fb7b
+
+Each lead about tokens, tenants or the protocols was tried on a real node, unless the table says otherwise.
+
+| lead | result |
+|---|---|
+| A file of tokens is read while it is being copied. | Shown and [mended](../bugs/2027-01-09-copied-token-file-refuses-all.md). |
+| Claims are matched without regard to case. | Shown and [mended](../bugs/2027-01-09-lookalike-claims-win.md). |
+| `nbf` may be ahead. | 240 s got 200, and 400 s got 401. That is the library's allowance for clocks, and the manual now states it. Expiry has none. |
+| A refused grant is sent twice. | [Mended](../bugs/2027-01-09-refused-grant-sent-twice.md). Tried only in a unit test. |
+| A tenant's token gets the shards from `/api/v1/cluster`. | It gets the topology, as the manual says that every role does, without activity or others' queues. A shard's instances, backups and timers got 403. No bug. |
+| `GetBatches` gives the creator's scope. | Only a caller who may read all its processes got it. It has the name that `actor` has too, and no groups or other roles. Three other tokens got NOT_FOUND. No bug. |
+| A plain `read` token sees no backups in the audit log. | Not tried. It reveals nothing. |
+| `/metrics` ignores a named tenant. | Shown for an admin, and mended. `/api/v1/timers` is not counted by tenant, and is refused to tenants' tokens. |
+| `millrace index list` mixes tenants. | Shown for an admin, and mended. |
+| One tenant can take all 100 indexes. | Shown. The manual says that limits are shared, and the refusal says to declare the index in the model. Left, as a missing quota. |
+| One tenant's new index holds up others' statistics. | Mended. Tried only in `TestStatisticsAwaitOnlyTheIndexOfTheirOwnProcess`. |
+| A tenant's internal prefix shows in a journal. | It fits [queued-input-shows-tenant-mark](../bugs/2027-01-09-queued-input-shows-tenant-mark.md), which is mended. The random requests were not run again. |
+| A poll for several tenants returns to a dropped line. | [Mended](../bugs/2027-01-09-poll-rejoins-dropped-line.md). Tried only in a unit test. |
+| A REST start ignores a version tag. | Shown and [mended](../bugs/2027-01-09-rest-version-tag-ignored.md). |
+| A refusal does not allow a ping, and a slow reader of a stream is cut off. | Both are mended. Tried only in `internal/gateway/rpc/pulse_test.go`. |
+| Behind HAProxy, a refusal arrives as CANCELLED. | Not tried. RFC 9113 allows the reset that follows a whole answer. |
+| The refusal of a compression lacks `grpc-accept-encoding`. | True by reading, and left. Its text names gzip. |
+
+These leads are not about security, and were not tried: a large poll on a slow link during a stop, a paused job stream that delays a stop within its limit,
+unsent jobs that stay leased until their lease ends, a late 504 without a quorum, and those about backups and the pinned clock.
