@@ -2,7 +2,10 @@ package shard
 
 import (
 	"bytes"
+	"fmt"
+	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,11 +17,13 @@ import (
 )
 
 // reopenAsFormat2 changes some rows to what format 2 had, and has the shard convert them.
-func (r *replica) reopenAsFormat2(change func()) {
+func (r *replica) reopenAsFormat2(change func()) { r.reopenInFormat(2, change) }
+
+func (r *replica) reopenInFormat(number uint32, change func()) {
 	r.index++
 	r.Begin(r.Meta.Passed, r.Meta.Now)
 	change()
-	r.Meta.Format = 2
+	r.Meta.Format = number
 	r.Commit()
 	r.restart()
 }
@@ -120,4 +125,63 @@ func TestAWaitThatWasPendingMissesNoSignalAfterTheConversion(t *testing.T) {
 	c.tell("g", broadcast("s2", nil))
 	require.Equal(t, []string{"g"}, c.signalsReceivedBy(key))
 	c.mustLeaveNothing()
+}
+
+// forgetSignalIDs has each shard convert rows without any trace of whom a signal has reached, as format 2 left them.
+func (c *cluster) forgetSignalIDs() {
+	for _, r := range c.shards {
+		r.reopenInFormat(3, func() {
+			for _, key := range r.Rows.FirstKeys(rows.In(rows.TableKeptID), rows.In(rows.TableKeptID).End(), math.MaxInt) {
+				r.Rows.Delete(key)
+			}
+			for _, key := range r.Rows.FirstKeys(rows.In(rows.TableBroadcast), rows.In(rows.TableBroadcast).End(), math.MaxInt) {
+				b := rows.Load[record.Broadcast](r.Rows, key)
+				b.Reaches = nil
+				r.Rows.Put(key, marshal(b))
+			}
+		})
+	}
+}
+
+func TestTheIDOfASignalOfTheFirstReleaseIsKeptWithItsInstances(t *testing.T) {
+	for name, beforeUpgrade := range map[string]int{"within the dedup window": 0, "after the dedup window": 20} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.configure(time.Hour, time.Hour)
+			c.deploy("p", listensInALoop)
+			pass := func(times int) {
+				for range times {
+					c.now += 2 * hour
+					c.settle()
+				}
+			}
+			var reached []uint64
+			for n := range 6 {
+				reached = append(reached, c.must("r", fmt.Sprint("place", n), start("p", "", nil)))
+			}
+			signal := func(n int) *api.Request { return broadcast("s2", fmt.Appendf(nil, `{"n":%d}`, n)) }
+			var sent []uint64
+			for n := range 1500 {
+				c.settle()
+				sent = append(sent, c.must(fmt.Sprint("id", n), "", signal(n)))
+			}
+			c.settle()
+			require.Greater(t, c.describe(reached[5]).Summary.JournalVersion, uint64(4096), "one item of the sweep must not read a whole journal")
+			pass(beforeUpgrade)
+			c.forgetSignalIDs()
+			c.splitAt(keys.Slot(reached[5]))
+			for _, instance := range reached[:5] {
+				c.must("cancel", "", cancel(instance))
+			}
+			pass(20)
+
+			for n, key := range sent {
+				require.Equal(t, key, c.must(fmt.Sprint("id", n), "", signal(n)))
+			}
+			require.Equal(t, api.Code_REQUEST_ID_REUSED, c.submit(c.command("id1", "", signal(2))).Code)
+			c.settle()
+			require.JSONEq(t, `{"n":1499}`, string(c.describe(reached[5]).Variables))
+			c.mustLeaveNothing()
+		})
+	}
 }

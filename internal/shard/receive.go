@@ -70,6 +70,8 @@ func (ib *receiver) passOn(m *record.Envelope, cmd *record.Command) (result Resu
 		result = ib.directory.OnBroadcastRequest(m, cmd)
 	case m.FanoutResult != nil:
 		ib.directory.OnFanoutResult(m.FanoutResult)
+	case m.RecalledSignal != nil:
+		ib.directory.OnRecalledSignal(m.Slot, m.RecalledSignal)
 	case m.Call != nil:
 		result = ib.calls.OnCall(m, cmd.GetDefinitions())
 	case m.Child.GetReport() != 0:

@@ -129,7 +129,7 @@ func (sd *Directory) Send(slot uint32, op *record.BroadcastRequest, cmd *record.
 		}
 		return sd.broadcastResult(first.Key, b)
 	}
-	if result, known := sd.KeptIDs.Answer(keptid.OfSignal(slot, op.Name, id), id, op.Fingerprint); known {
+	if result, known := sd.answerByKeptID(slot, op); known {
 		return result
 	}
 
