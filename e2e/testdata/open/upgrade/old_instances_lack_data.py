@@ -1,16 +1,28 @@
 """A subprocess with a local variable completes under the first release, and is compensated after the upgrade."""
 from lib import *
 
+
+def undone(activity):
+    return (f'<boundaryEvent id="b_{activity}" attachedToRef="{activity}"><compensateEventDefinition/></boundaryEvent>'
+            + element("serviceTask", f"undo_{activity}", extensions(f'<zeebe:taskDefinition type="undo_{activity}"/>'), 'isForCompensation="true"')[1]
+            + f'<association id="a_{activity}" sourceRef="b_{activity}" targetRef="undo_{activity}"/>')
+
+
+def complete(*kinds):
+    for kind in kinds:
+        c.must("POST", f"/v2/jobs/{c.job(kind)['jobKey']}/completion", {})
+
+
 booking = element("subProcess", "booking", extensions('<zeebe:ioMapping><zeebe:input source="=&quot;Ritz&quot;" target="hotel"/></zeebe:ioMapping>')
-                  + chain(start("s1"), job("book"), end("e1"))
-                  + '<boundaryEvent id="b" attachedToRef="book"><compensateEventDefinition/></boundaryEvent>'
-                  + element("serviceTask", "undo", extensions('<zeebe:taskDefinition type="undo"/>'), 'isForCompensation="true"')[1]
-                  + '<association id="a" sourceRef="b" targetRef="undo"/>')
+                  + chain(start("s1"), job("book"), end("e1")) + undone("book"))
 c = OldCluster()
-c.deploy(model(process("p", chain(start(), booking, job("pay"), element("intermediateThrowEvent", "t", "<compensateEventDefinition/>"), end()))))
+c.deploy(model(process("p", chain(start(), job("plan"), booking, job("pay"), element("intermediateThrowEvent", "t", "<compensateEventDefinition/>"), end()), undone("plan"))))
+compensated = c.start("p")
+complete("plan", "book", "pay", "undo_book", "undo_plan")
 c.start("p")
-c.must("POST", f"/v2/jobs/{c.job('book')['jobKey']}/completion", {})
+complete("plan", "book")
 c.upgrade()
-c.must("POST", f"/v2/jobs/{c.job('pay')['jobKey']}/completion", {})
-seen = c.job("undo")["variables"]
+assert c.must("GET", f"/api/v1/instances/{compensated}")["state"] == "COMPLETED"
+complete("pay")
+seen = c.job("undo_book")["variables"]
 verdict(seen.get("hotel") != "Ritz", f"the handler sees {seen}")
