@@ -245,7 +245,7 @@ func (inst *Instance) noteUndoable(t *token, completion *event) {
 	if t.element.Kind == bpmn.EventSubProcess && completion.destination != handsOn || t.parent.element.Kind == bpmn.Compensate {
 		return
 	}
-	if !t.undo.empty() && t.loop == nil && !t.variables.empty() {
+	if to := completion.destination; (to == keepsVariables || to == handsOn) && !t.variables.empty() {
 		inst.keepVariables(t)
 	}
 	inst.moveUndoable(&t.parent.undo, &t.undo, nil)
