@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 
@@ -160,4 +161,107 @@ func TestEveryResultOfAWideInstanceIsShownAsLapsed(t *testing.T) {
 	}
 	c.tell("cancel", cancel(key))
 	require.Equal(t, width, c.countEvents(key, "INPUT_LAPSED"))
+}
+
+func TestAMovedTokenDoesNotUndoTheMessageThatItTakes(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "a: serviceTask; job a\non: exclusiveGateway\ninit: scriptTask; script n =0\ntake: receiveTask; message m k2\nrest: serviceTask; job rest\nstart -> a -> on -> init -> take -> rest")
+	key := c.tell("r", start("p", "", nil))
+	c.tell("suspend", suspension(key, false))
+	c.tell("m", &api.Request{Op: &api.Request_SendMessage{SendMessage: &api.SendMessage{InstanceKey: key, Name: "m", Variables: numbered(1)}}})
+	c.tell("move", activation(key, "on", ""))
+	c.tell("resume", suspension(key, true))
+	require.Equal(t, "1", c.variable(key, "n"))
+}
+
+func TestAResolvedScriptDoesNotUndoAQueuedResult(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "a: serviceTask; job a\ncard: scriptTask; script n =n + 70\nvoucher: scriptTask; script n =n + assert(credit, credit != null)\nrest: serviceTask; job rest\nstart -> a -> card -> rest\nstart -> voucher")
+	key := c.tell("r", start("p", "", numbered(0)))
+	job := c.openJobs()["a"]
+	c.tell("suspend", suspension(key, false))
+	c.tell("a", complete(job, nil))
+	c.tell("set", set(key, []byte(`{"credit":30}`)))
+	c.tell("resolve", resolve(c.incidentsOfType(key, "EXTRACT_VALUE_ERROR")[0]))
+	c.tell("resume", suspension(key, true))
+	require.Equal(t, "100", c.variable(key, "n"))
+}
+
+func TestAChildThatItsResumptionEndsReturnsWhatItHasComputed(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "leg: callActivity; call q\nrest: serviceTask; job rest\nstart -> leg -> rest")
+	c.deploy("q", "look: serviceTask; job look\ncheck: scriptTask; script ok =assert(n, n != null)\ntax: scriptTask; script n =n + 20\nstart -> look -> check -> tax")
+	key := c.tell("r", start("p", "", nil))
+	child := c.instanceWith("look")
+	c.tell("j", complete(c.openJobs()["look"], nil))
+	c.tell("suspend", suspension(child, false))
+	c.tell("set", set(child, numbered(100)))
+	c.tell("resolve", resolve(c.incidentsOfType(child, "EXTRACT_VALUE_ERROR")[0]))
+	c.tell("resume", suspension(child, true))
+	require.Equal(t, "120", c.variable(key, "n"))
+}
+
+// Each story is told with and without a suspension around it. A digit sets n, and the rest are in the table of requests.
+func TestAWatchedVariableIsWrittenAtOnce(t *testing.T) {
+	const model = `
+a: serviceTask; job a
+b: serviceTask; job b
+rest: serviceTask; job rest
+warm: boundaryEvent; on rest; when =n > 7 and muted = null; non-interrupting
+hot: boundaryEvent; on b; when =n = 9
+net: scriptTask; script total =assert(n, n > 0)
+start -> a
+start -> b
+start -> rest
+start -> net -> end`
+	for story, want := range map[string]string{
+		"25r": "5 5 0 0", "e25r": "5 5 0 1", "28r4": "4 8 1 0", "e28r4": "4 8 1 1", "8284": "4  2 0", "a8": "8  1 1", "a84": "4  1 1",
+		"m8": "8  0 1", "m84": "4  0 1", "b9": "9  1 1", "e94": "4  2 1", "94r": "4 4 2 0",
+	} {
+		for _, suspends := range []bool{false, true} {
+			t.Run(fmt.Sprint(story, " ", suspends), func(t *testing.T) {
+				withEitherClock(t, func(t *testing.T, c *cluster) {
+					c.deploy("p", model)
+					key := c.tell("start", start("p", "", numbered(0)))
+					jobs := c.openJobs()
+					if suspends {
+						c.tell("suspend", suspension(key, false))
+					}
+					for n, step := range story {
+						req := map[rune]*api.Request{
+							'e': complete(jobs["a"], nil), 'a': complete(jobs["a"], numbered(1)), 'm': complete(jobs["a"], []byte(`{"muted":true}`)),
+							'b': complete(jobs["b"], nil), 'r': resolve(append(c.incidentsOfType(key, "EXTRACT_VALUE_ERROR"), 0)[0]),
+						}[step]
+						c.tell(fmt.Sprint(n), cmp.Or(req, set(key, numbered(int(step-'0')))))
+						if req == nil {
+							require.Equal(t, string(step), c.variable(key, "n"))
+						}
+					}
+					if suspends {
+						require.Zero(t, c.countEvents(key, "CONDITION_MET"))
+						c.tell("resume", suspension(key, true))
+					}
+					got := fmt.Sprint(c.variable(key, "n"), " ", c.variable(key, "total"), " ", c.countEvents(key, "CONDITION_MET"), c.countEvents(key, "JOB_COMPLETED"))
+					require.Equal(t, want, got)
+					c.mustLeaveNothing()
+				})
+			})
+		}
+	}
+}
+
+func TestWhatAMovedTokenComputesBehindAnEarlierMessageIsKept(t *testing.T) {
+	for _, tail := range []string{"", "\nrest: serviceTask; job rest\ntax -> rest"} {
+		withEitherClock(t, func(t *testing.T, c *cluster) {
+			c.deploy("p", "check: scriptTask; script ok =assert(n, n != null)\ntake: receiveTask; message m k2\ntax: scriptTask; script n =n + 20\nstart -> check -> take -> tax"+tail)
+			key := c.tell("r", start("p", "", nil))
+			c.tell("suspend", suspension(key, false))
+			c.tell("unrelated", send(key, "other", nil))
+			c.tell("m", publish("m", "k2", hour, nil))
+			c.tell("set", set(key, numbered(100)))
+			c.tell("resolve", resolve(c.incidentsOfType(key, "EXTRACT_VALUE_ERROR")[0]))
+			c.tell("resume", suspension(key, true))
+			require.Equal(t, "120", c.variable(key, "n"))
+		})
+	}
 }

@@ -12,10 +12,6 @@
 - **explanation-misleads.** The console's explanation calls a misnamed message, expired leases and a back-off "Fine". See [the details](../bugs/2027-01-09-explanation-misleads.md).
 - **form-numbers-inexact.** Forms use floating-point numbers in conditions, text templates and some functions, such as roots and logarithms. See [the details](../bugs/2027-01-09-form-numbers-inexact.md).
 - **mapping-sibling-unseen.** A nested input mapping does not see an earlier sibling by its bare name, as it reportedly does in Camunda. See [the details](../2027-01-08-mappings-and-types.md).
-- **old-signal-id-delivered-again.** A signal that the first release accepted is delivered again if it is repeated after the dedup window. See [the details](../runs/2027-01-08-promise-check.md).
-- **signal-event-without-key.** A search by `signalKey` misses signals that the first release delivered during an outage. See [the details](../runs/2027-01-08-promise-check.md).
-- **old-backlog-ends-differently.** An instance with inputs that the first release queued can end differently, and a suspended one can miss a message. See [the details](../2027-01-08-one-input-at-a-time.md).
-- **old-instances-lack-data.** A subprocess that completed under the first release is compensated without its variables, and the export can show a wrong variable for its instance. See [the details](../2027-01-08-compensation-snapshots.md).
 - **throughput-not-flat.** Throughput does not grow linearly. Each of 400 machines did 43% as much as one of 12. See [the details](../2027-01-08-the-tail-at-scale.md).
 - **long-runs-get-slower.** With 2 million instances on each node, the p99 latency rose from 80 ms to over 300 ms in six successive runs. See [the details](../2027-01-08-continuous-backup.md).
 - **tenants-have-no-quotas.** Tenants have no quotas, so one can use up the disk, and the time for searches and signals. See [the details](../../docs/tenants.md).
