@@ -47,7 +47,9 @@ func (sd *Directory) instanceAfter(key uint64) uint64 {
 
 // RecallOld reads on through the journals, and returns how many instances it has visited.
 func (sd *Directory) RecallOld(cursor []byte) (visited int) {
-	instance, version, lastBlock := rows.Number(cursor), rows.Number(cursor[8:]), rows.Number(cursor[16:])
+	instance := rows.Number(cursor)
+	version := rows.Number(cursor[8:])
+	lastBlock := rows.Number(cursor[16:])
 	found := recalled{slots: sd.Slots, byID: map[[2]string]*record.RecalledSignal{}}
 	for left := eventsPerRecall; instance != 0 && keys.Block(instance) <= lastBlock && left > 0; {
 		var events []*api.Event
@@ -59,7 +61,8 @@ func (sd *Directory) RecallOld(cursor []byte) (visited int) {
 		version += uint64(len(events))
 		left -= len(events)
 		if len(events) == 0 || version > i.Version {
-			instance, version = sd.instanceAfter(instance), 1
+			instance = sd.instanceAfter(instance)
+			version = 1
 			visited++
 			left--
 		}
