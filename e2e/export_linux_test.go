@@ -22,6 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
+	ct "github.com/millrace-io/millrace/internal/model/connector/connectortest"
 	"github.com/millrace-io/millrace/internal/tools/export"
 	"github.com/millrace-io/millrace/internal/tools/localcluster"
 )
@@ -236,6 +237,33 @@ func TestPostgresGoesOnAfterARestore(t *testing.T) {
 	db.awaitCluster(c)
 	c.requireExported(db)
 	e.stop(syscall.SIGINT)
+}
+
+func TestPostgresFollowsARestoreOfAnyClusterThatItHasRead(t *testing.T) {
+	t.Parallel()
+	db := startDatabase(t)
+	var backups []string
+	// The fourth cluster goes back two generations, and the fifth to the branch that the fourth has left.
+	for i, from := range []int{-1, 0, 1, 0, 2} {
+		backups = append(backups, t.TempDir())
+		flags := []string{"--backup-dir", backups[i]}
+		if from >= 0 {
+			flags = append(flags, "--restore", backups[from])
+		}
+		c := launch(t, localcluster.Config{Nodes: 1, Flags: flags})
+		d := c.endpoint(0)
+		d.must(deployment(string(ct.Process("p", ct.Start("", nil)))))
+		e := c.export(db, "--accept-loss")
+		d.run("start", "p")
+		d.run("backup")
+		d.run("start", "p")
+		if from >= 0 {
+			db.awaitCluster(c)
+		}
+		c.requireExported(db)
+		e.stop(syscall.SIGINT)
+		c.killAll()
+	}
 }
 
 func TestPostgresIsToldWhenRetentionHasPassedIt(t *testing.T) {

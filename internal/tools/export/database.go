@@ -67,7 +67,9 @@ func (e *exporter) prepare(ctx context.Context, tx pgx.Tx) error {
 		return err
 	}
 	var cluster, tenants, restoredFrom string
-	switch err := tx.QueryRow(ctx, "SELECT cluster, tenants, restored_from FROM millrace_cursors, millrace_export LIMIT 1").Scan(&cluster, &tenants, &restoredFrom); {
+	var earlier forks
+	const read = "SELECT cluster, tenants, restored_from, forks FROM millrace_cursors, millrace_export LIMIT 1"
+	switch err := tx.QueryRow(ctx, read).Scan(&cluster, &tenants, &restoredFrom, &earlier); {
 	case errors.Is(err, pgx.ErrNoRows):
 		_, err = tx.Exec(ctx, "WITH anew AS (UPDATE millrace_export SET scope = NULL, restored_from = '') "+
 			"INSERT INTO millrace_cursors (cluster, tenants, cursor) VALUES ($1, $2, '')", e.Cluster, e.Tenants)
@@ -78,7 +80,7 @@ func (e *exporter) prepare(ctx context.Context, tx pgx.Tx) error {
 		return e.otherTenants(tenants, "database or schema")
 	case cluster == e.Cluster:
 		return nil
-	case e.RestoredFrom != nil && (cluster == e.RestoredFrom.Cluster || restoredFrom == e.RestoredFrom.Cluster):
+	case e.RestoredFrom != nil && (cluster == e.RestoredFrom.Cluster || restoredFrom == e.RestoredFrom.Cluster || earlier.name(e.RestoredFrom.Cluster)):
 		return e.followRestore(ctx, tx)
 	}
 	return finalError{fmt.Errorf("it has the events of cluster %s, and this is cluster %s: use another database or schema", cluster, e.Cluster)}

@@ -145,8 +145,8 @@ func (e *exporter) advance(ctx context.Context, tx pgx.Tx, c cursor, page rest.F
 	}
 	if err == nil && page.Rest != "" {
 		// It goes to the head of the queue. Each new one tells of the next, so at the back they would be found one for each round of all the others.
-		const add = `INSERT INTO millrace_cursors (cursor, due_at, cluster, tenants, backup_commit, backup_setbacks)
-			SELECT $2, 'epoch', cluster, tenants, backup_commit, backup_setbacks FROM millrace_cursors WHERE id = $1`
+		const add = `INSERT INTO millrace_cursors (cursor, due_at, cluster, tenants, backup_commit, backup_setbacks, forks)
+			SELECT $2, 'epoch', cluster, tenants, backup_commit, backup_setbacks, forks FROM millrace_cursors WHERE id = $1`
 		_, err = tx.Exec(ctx, add, c.ID, page.Rest)
 	}
 	return moved, err

@@ -7,7 +7,6 @@ import (
 	"math"
 	"net/http"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -22,8 +21,8 @@ import (
 // versions to other events.
 //
 // So one transaction hands the cursors to the new cluster and reads a page of each, which sets it back to the backup and
-// moves the events after that to millrace_lost_events; see lost.go. The cursors of a cluster that was itself restored
-// from the same one are first set back to its own backup, where they mean the same in both.
+// moves the events after that to millrace_lost_events; see lost.go. If the backup is not of the cursors' own cluster,
+// they are first set back to the last commit that the two share, where they mean the same in both; see forks.go.
 //
 // The rows of earlier releases have no commit. One well after the backup's time is lost for certain, and one near it is
 // looked up in its journal.
@@ -51,7 +50,7 @@ func (e *exporter) followRestore(ctx context.Context, tx pgx.Tx) error {
 	if _, err := tx.Exec(ctx, "LOCK TABLE millrace_cursors"); err != nil {
 		return err
 	}
-	if _, err := tx.Exec(ctx, "UPDATE millrace_cursors SET cluster = $1, due_at = now()", e.Cluster); err != nil {
+	if _, err := tx.Exec(ctx, changeCluster, e.Cluster); err != nil {
 		return err
 	}
 	moved, err := e.moveByTime(ctx, tx)
@@ -86,17 +85,8 @@ func (e *exporter) noteOrigin(ctx context.Context, tx pgx.Tx) error {
 func (e *exporter) followCursor(ctx context.Context, tx pgx.Tx, after int64) (c cursor, moved int64, err error) {
 	rows, _ := tx.Query(ctx, selectCursors+" WHERE id > $1 ORDER BY id LIMIT 1", after)
 	c, err = pgx.CollectOneRow(rows, pgx.RowToStructByPos[cursor])
-	if err == nil && c.BackupCommit != nil && isOfAnotherCluster(c.Cursor, e.RestoredFrom.Cluster) && isOfAnotherCluster(c.Cursor, e.Cluster) {
-		at, _ := rest.ParseFeedCursor(c.Cursor) // The feed has given it.
-		at.Cluster, _ = strconv.ParseUint(e.RestoredFrom.Cluster, 16, 64)
-		at.Setbacks = min(at.Setbacks, *c.BackupSetbacks)
-		if at.Progress.Change >= *c.BackupCommit {
-			at.Progress.Change = *c.BackupCommit
-			at.Steps = 0
-			at.Events = 0
-		}
-		c.Cursor = rest.FeedCursorOf(at)
-		moved, err = moveAfter(ctx, tx, c.Cursor, *c.BackupCommit)
+	if err == nil && isOfAnotherCluster(c.Cursor, e.RestoredFrom.Cluster) && isOfAnotherCluster(c.Cursor, e.Cluster) {
+		moved, err = c.setBackTo(ctx, tx, e.RestoredFrom.Cluster)
 	}
 	if err != nil {
 		return c, 0, err

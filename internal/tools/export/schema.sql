@@ -143,6 +143,10 @@ DO $$ BEGIN
         ) AS judged
         GROUP BY process_instance_key, element_id, run;
     END IF;
+    IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'millrace_cursors'::regclass AND attname = 'forks') THEN
+        -- Where each restored cluster that the cursor has read before left the one that it was restored from.
+        ALTER TABLE millrace_cursors ADD forks jsonb NOT NULL DEFAULT '{}';
+    END IF;
     IF to_regclass('millrace_cursors_due_at') IS NULL THEN
         CREATE INDEX millrace_cursors_due_at ON millrace_cursors (due_at);
     END IF;
