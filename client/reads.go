@@ -84,6 +84,13 @@ func (c *Client) Instance(ctx context.Context, instanceKey int64) (Instance, err
 	return c.instance(ctx, &api.GetInstance{InstanceKey: uint64(instanceKey)})
 }
 
+// HiddenVariable returns an object with the variable that a job would have without its element's input of that name. It
+// is empty if there is none.
+func (c *Client) HiddenVariable(ctx context.Context, job Job, name string) (json.RawMessage, error) {
+	i, err := c.instance(ctx, &api.GetInstance{InstanceKey: uint64(job.InstanceKey), HiddenBy: uint64(job.ElementInstanceKey), Hidden: name})
+	return i.Variables, err
+}
+
 // Await returns an instance once it has ended, with the variables named or else with all.
 func (c *Client) Await(ctx context.Context, instanceKey int64, fetchVariables ...string) (Instance, error) {
 	const eachRead = 10 * time.Second

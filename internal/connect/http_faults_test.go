@@ -56,7 +56,7 @@ func TestVariablesThatHaveChangedOpenNeitherAPathNorASecret(t *testing.T) {
 		{ct.Fields{"url": `=base + "/parcels/." + id + "/label"`}, object{"id": "."}, nil, "would change the URL"},
 		{ct.Fields{"url": `=string join([base, "parcels", id], "/")`}, object{"id": ".."}, nil, "would change the URL"},
 		{ct.Fields{"body": `={pin: if own then "` + mark + `" else given}`}, object{"own": false, "given": mark}, object{"own": true}, "cannot be told"},
-		{ct.Fields{"body": `={pin: if body.note = null then "` + mark + `" else body.note}`}, object{"body": object{"note": mark}}, nil, "cannot be told"},
+		{ct.Fields{"body": `={pin: if body.note = null then "` + mark + `" else body.note}`}, object{"body": object{"note": mark}}, object{"body": object{"note": "x"}}, "cannot be told"},
 	} {
 		r.deploy(ct.Process("p", ct.Start("", nil), ct.Task(connector.HTTP, ct.With(ct.Fields{"method": "PUT", "url": s.URL}, c.inputs), nil)))
 		c.before["base"] = s.URL
@@ -130,6 +130,61 @@ func TestAnIDStaysTextHoweverTheURLIsComputed(t *testing.T) {
 		_, incident := r.call(inputs, nil, map[string]any{"base": s.URL, "id": "7"})
 		require.Empty(t, incident, inputs)
 		require.Equal(t, "/parcels/7", s.requests()[0].RequestURI)
+	}
+}
+
+func TestAFunctionCannotHideAVariablesSyntax(t *testing.T) {
+	s := newService(t)
+	r := newRig(t, s.host())
+	for source, ids := range map[string][]string{ // The first of each is harmless.
+		`=lower case(base + "/parcels/" + substring(id, 2))`:         {"x7", "x../a", "x7?force", "x..", "x%2e%2e"},
+		`=replace(base + "/parcels/" + id, " ", "")`:                 {" 7", ". ./a", " ", s.URL + "/parcels/" + s.URL + "/ .."},
+		`=replace(template, "ID", substring after(id, "-"))`:         {"KP-7", "KP-../a", "KP-7#", "KP-"},
+		`=lower case("` + s.URL + `/parcels/" + substring(id, 2))`:   {"x7", "x" + s.URL + "/parcels/.."},
+		`=lower case(base + "/parcels/" + from base64(id))`:          {"Nw==", "Li4vYQ=="},
+		`="{{secrets.EMPTY}}" + lower case(base + "/parcels/" + id)`: {"7", "../a"},
+	} {
+		for i, id := range ids {
+			_, incident := r.call(ct.Fields{"url": source}, nil, map[string]string{"base": s.URL, "template": s.URL + "/parcels/ID", "id": id})
+			if i == 0 {
+				require.Empty(t, incident, source)
+				require.Equal(t, "/parcels/7", s.requests()[0].RequestURI)
+			} else {
+				require.Contains(t, incident, "needs escaping", "%s with %q", source, id)
+			}
+		}
+	}
+}
+
+func TestNullItemsSelectionsAndHiddenVariablesMakeAURL(t *testing.T) {
+	s := newService(t)
+	r := newRig(t, s.host())
+	given := map[string]any{
+		"base": s.URL, "folder": s.URL + "/p/", "id": "a/b", "url": s.URL + "/u", "link": "<" + s.URL + "/p?n=2>; rel=a/b",
+		"items": []any{map[string]string{"href": s.URL + "/orders/7/", "path": "/orders/7", "nick": ""}},
+	}
+	for source, want := range map[string]string{
+		`=string join([base, "v1", none, "parcels", id], "/")`:      "/v1/parcels/a%2Fb",
+		`=string join([none, base, none, id], "/")`:                 "/a%2Fb",
+		`=base + "/s?tags=" + string join(["open", none, id], ",")`: "/s?tags=open,a%2Fb",
+		`=items[1].href`:                                     "/orders/7/",
+		`=items[1].href + id`:                                "/orders/7/a%2Fb",
+		`=replace(items[1].href, "orders", "bills")`:         "/bills/7/",
+		`=substring before(substring after(link, "<"), ">")`: "/p?n=2",
+		`=trim(url)`:                                         "/u",
+		`=url + "/" + id + "/" + string(1)`:                  "/u/a%2Fb/1",
+		`=folder + id`:                                       "/p/a%2Fb",
+		`="{{secrets.EMPTY}}" + folder + id`:                 "/p/a%2Fb",
+	} {
+		_, incident := r.call(ct.Fields{"url": source}, nil, given)
+		require.Empty(t, incident, source)
+		require.Equal(t, want, s.requests()[0].RequestURI, source)
+	}
+	inputs := ct.Fields{"url": s.URL, "body": `={k: if body.key = null then "{{secrets.KEY}}" else body.key}`}
+	for key, want := range map[any]string{nil: secret, "{{secrets.KEY}}": "{{secrets.KEY}}"} {
+		_, incident := r.call(inputs, nil, map[string]any{"body": map[string]any{"key": key}})
+		require.Empty(t, incident)
+		require.Equal(t, `{"k":"`+want+`"}`, s.requests()[0].body)
 	}
 }
 

@@ -83,6 +83,19 @@ func (t *token) fetch(fetch []string) (doc []byte) {
 	return doc
 }
 
+// HiddenBy returns a document with the variable that an active element would see without its input of that name, if there
+// is one. That is not known for a multi-instance item's own variables, which an input replaces.
+func (inst *Instance) HiddenBy(key uint64, name string) (doc []byte, isKnown bool) {
+	t := inst.tokenShownAs(key)
+	if t == nil || t.item != 0 && (name == t.parent.element.Loop.Item || name == loopCounter) {
+		return nil, false
+	}
+	if value := t.parent.lookup(name); value != nil {
+		doc = variables.Append(nil, []byte(name), value)
+	}
+	return doc, true
+}
+
 // visible returns all the variables that t sees.
 func (t *token) visible() []byte {
 	if t.parent == nil {

@@ -85,7 +85,7 @@ func filled(t *testing.T, source string, before, after map[string]any) (string, 
 	job["input"], err = feel.AppendJSON(nil, value)
 	require.NoError(t, err)
 	var got struct{ Input json.RawMessage }
-	err = Secrets{}.Use().Inputs(map[string]connector.Setting{"input": {Expression: e, Outline: e.Outline()}}, job, &got)
+	err = Secrets{}.Use().Inputs(map[string]connector.Setting{"input": {Expression: e, Outline: e.Outline()}}, Job{Variables: job}, &got)
 	return string(got.Input), err
 }
 
@@ -133,4 +133,28 @@ func TestDataComesThroughUnchangedWhateverItHolds(t *testing.T) {
 		require.Equal(t, 1, strings.Count(got, "opened"), got)
 	}
 	require.Less(t, refused, 2000)
+}
+
+func TestTheVariablesSayWhereTheFirstOfTwoEndsInAURL(t *testing.T) {
+	bracket := func(pieces []Piece) (text string, _ error) {
+		for _, p := range pieces {
+			if text != "" && p.Text != "" {
+				p.Text = "<" + p.Text + ">"
+			}
+			text += p.Text
+		}
+		return text, nil
+	}
+	for _, source := range []string{`base + id`, `base + "" + id`} {
+		e, err := feel.Compile(source)
+		require.NoError(t, err)
+		trace := func(doc string) (string, error) {
+			return Secrets{}.Use().Trace(e.Outline(), "http://h/p/../a", Job{Variables: variables.IndexOf([]byte(doc))}, bracket)
+		}
+		got, err := trace(`{"base":"http://h/p/","id":"../a"}`)
+		require.NoError(t, err)
+		require.Equal(t, "http://h/p/<../a>", got)
+		_, err = trace(`{"base":"http://h/p/","id":"changed"}`)
+		require.ErrorIs(t, err, errAmbiguous)
+	}
 }

@@ -86,10 +86,10 @@ func (u *Use) piecesOf(written string) (pieces []Piece, err error) {
 			return nil, err
 		}
 		u.Hide(value)
-		pieces = append(pieces, Piece{written[from:mark[0]], Written}, Piece{value, Secret})
+		pieces = append(pieces, Piece{Text: written[from:mark[0]]}, Piece{Text: value, Origin: Secret})
 		from = mark[1]
 	}
-	return append(pieces, Piece{written[from:], Written}), nil
+	return append(pieces, Piece{Text: written[from:]}), nil
 }
 
 // Text returns the string that a JSON value is. Any other value comes back as it is spelled, and null as "".

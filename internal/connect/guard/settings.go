@@ -59,9 +59,9 @@ func constant(s connector.Setting) ([]byte, error) {
 }
 
 // Inputs decodes a job's inputs into a struct, with the secrets that the model itself mentions. See Trace.
-func (u *Use) Inputs(settings map[string]connector.Setting, job variables.Index, into any) error {
+func (u *Use) Inputs(settings map[string]connector.Setting, job Job, into any) error {
 	return decode(settings, into, func(path []string, s connector.Setting) ([]byte, error) {
-		value := job[path[0]]
+		value := job.Variables[path[0]]
 		for _, member := range path[1:] {
 			if !bytes.HasPrefix(value, []byte("{")) {
 				return nil, nil
@@ -97,7 +97,7 @@ type candidate struct {
 	strays, outdated bool
 }
 
-func (u *Use) fillValue(candidates []candidate, value []byte, scope feel.Scope) ([]byte, error) {
+func (u *Use) fillValue(candidates []candidate, value []byte, scope Job) ([]byte, error) {
 	if len(value) == 0 || !slices.ContainsFunc(candidates, func(c candidate) bool { return mentionsSecret(c.Outline) }) {
 		return value, nil
 	}
@@ -107,7 +107,7 @@ func (u *Use) fillValue(candidates []candidate, value []byte, scope feel.Scope) 
 	}
 	switch text, isString := Text(value); {
 	case isString && connector.SecretMark.MatchString(text):
-		filled, err := u.trace(readings, text, func(pieces []Piece) (string, error) { return join(pieces), nil })
+		filled, err := u.trace(readings, text, false, func(pieces []Piece) (string, error) { return join(pieces), nil })
 		return variables.AppendString(nil, []byte(filled)), err
 	case value[0] == '{':
 		return u.fillContext(wholes(readings, feel.ContextOf, value), value, scope)
@@ -143,7 +143,7 @@ func members(candidates []candidate, indexIn func(feel.Outline) int) (found []ca
 	return found
 }
 
-func (u *Use) fillContext(candidates []candidate, context []byte, scope feel.Scope) ([]byte, error) {
+func (u *Use) fillContext(candidates []candidate, context []byte, scope Job) ([]byte, error) {
 	var names []string
 	for _, c := range candidates {
 		names = append(names, c.Names...)
@@ -169,7 +169,7 @@ func (u *Use) fillContext(candidates []candidate, context []byte, scope feel.Sco
 	return context, nil
 }
 
-func (u *Use) fillList(candidates []candidate, list []byte, scope feel.Scope) (_ []byte, err error) {
+func (u *Use) fillList(candidates []candidate, list []byte, scope Job) (_ []byte, err error) {
 	var items [][]byte
 	for rest := list[1 : len(list)-1]; len(rest) > 0; {
 		var item []byte

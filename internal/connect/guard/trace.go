@@ -1,14 +1,11 @@
 package guard
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/millrace-io/millrace/internal/model/connector"
 	"github.com/millrace-io/millrace/internal/model/feel"
@@ -18,6 +15,8 @@ import (
 type Piece struct {
 	Text   string
 	Origin Origin
+	// from is what has computed a piece of Data.
+	from part
 }
 
 // An Origin says who has chosen a piece.
@@ -31,8 +30,6 @@ const (
 	Secret
 	// Data was computed from variables, so anybody may have chosen it.
 	Data
-	// Mixed is data at the beginning, from a function that may have joined an address and other variables.
-	Mixed
 )
 
 func join(pieces []Piece) string {
@@ -44,7 +41,7 @@ func join(pieces []Piece) string {
 }
 
 var (
-	errAmbiguous = errors.New("it cannot be told which of its parts came from variables, since those have changed or are hidden by an input of the same name: " +
+	errAmbiguous = errors.New("it cannot be told which of its parts came from variables, since those have changed: " +
 		"compute each in an input of its own, or activate the element again")
 	errForeign = errors.New("it is not what the model makes of it, as after a migration: activate the element again")
 )
@@ -60,16 +57,29 @@ type reading struct {
 	strays, outdated bool
 }
 
+// beginsBlurred reports whether two computed pieces come before any other text.
+func beginsBlurred(pieces []Piece) bool {
+	computed := 0
+	for _, p := range pieces {
+		if p.Origin == Data {
+			computed++
+		} else if p.Text != "" {
+			break
+		}
+	}
+	return computed > 1
+}
+
 type part struct {
 	feel.Outline
 	// now returns the JSON that a computed part gives now, or nil if that says nothing of what it gave.
 	now   func() []byte
-	scope feel.Scope
+	scope Job
 }
 
 // readingsOf returns the ways in which an outline continues some readings.
-func readingsOf(o feel.Outline, scope feel.Scope, begun []reading) []reading {
-	now := sync.OnceValue(func() []byte { return valueNow(o, scope) })
+func readingsOf(o feel.Outline, scope Job, begun []reading) []reading {
+	now := sync.OnceValue(func() []byte { return valueIn(o, scope.readBy(o)) })
 	switch o.Form {
 	case feel.Sum:
 		for _, operand := range o.Parts {
@@ -100,21 +110,6 @@ func readingsOf(o feel.Outline, scope feel.Scope, begun []reading) []reading {
 	return continued
 }
 
-func valueNow(o feel.Outline, scope feel.Scope) []byte {
-	if o.Alone == nil || o.Alone() == nil || len(o.Alone().Variables()) == 0 {
-		return nil
-	}
-	at := func(now time.Time) []byte {
-		value, _, _ := o.Alone().Eval(scope, now) // One that fails gives null.
-		doc, _ := feel.AppendJSON(nil, value)     // One that is no JSON is no help.
-		return doc
-	}
-	if value := at(time.Now()); bytes.Equal(value, at(time.Unix(0, 0))) {
-		return value
-	}
-	return nil
-}
-
 // Trace divides the text of an input by origin, fills in the secrets of the written pieces alone, and returns what
 // render makes of the pieces.
 //
@@ -122,16 +117,17 @@ func valueNow(o feel.Outline, scope feel.Scope) []byte {
 // like the model's own. So the result is laid over the expression's outline, in each way that fits. If all of those
 // come to the same, the origin does not matter. Otherwise the present variables must account for the whole text, so that
 // the call is the one that the model would make of them, and must not account for it with fewer secrets too.
-func (u *Use) Trace(outline feel.Outline, text string, scope feel.Scope, render func([]Piece) (string, error)) (string, error) {
-	return u.trace(readingsOf(outline, scope, make([]reading, 1)), text, render)
+// They must also if it begins with two computed parts, since a URL's first is not escaped, and nothing else shows its end.
+func (u *Use) Trace(outline feel.Outline, text string, scope Job, render func([]Piece) (string, error)) (string, error) {
+	return u.trace(readingsOf(outline, scope, make([]reading, 1)), text, true, render)
 }
 
-func (u *Use) trace(readings []reading, text string, render func([]Piece) (string, error)) (string, error) {
+func (u *Use) trace(readings []reading, text string, isURL bool, render func([]Piece) (string, error)) (string, error) {
 	possible := u.outcomes(readings, text, false, render)
 	if len(possible) == 0 {
 		return "", errForeign
 	}
-	if agree(possible) {
+	if agree(possible) && (!isURL || !slices.ContainsFunc(possible, func(o outcome) bool { return o.blurred })) {
 		return possible[0].text, possible[0].err
 	}
 	accounted := u.outcomes(readings, text, true, render)
@@ -148,6 +144,7 @@ type outcome struct {
 	err     error
 	secrets int
 	strays  bool
+	blurred bool
 }
 
 func agree(all []outcome) bool {
@@ -165,6 +162,7 @@ func (u *Use) outcomes(readings []reading, text string, byVariables bool, render
 			o := outcome{strays: r.strays}
 			var pieces []Piece
 			pieces, o.secrets, o.err = u.fillWritten(divided)
+			o.blurred = beginsBlurred(pieces)
 			if o.err == nil {
 				o.text, o.err = render(pieces)
 			}
@@ -193,10 +191,10 @@ func (r reading) divide(text string, byVariables, fromLeft bool) (pieces []Piece
 	var open []int
 	between := []string{""}
 	for _, p := range r.parts {
-		piece := Piece{p.Text, Written}
+		piece := Piece{Text: p.Text}
 		isFixed := p.Form == feel.Written
 		if !isFixed {
-			piece.Origin = Data
+			piece = Piece{Origin: Data, from: p}
 		}
 		if !isFixed && byVariables && p.now() != nil {
 			piece.Text, isFixed = Text(p.now())
@@ -219,38 +217,8 @@ func (r reading) divide(text string, byVariables, fromLeft bool) (pieces []Piece
 	for i, gap := range gaps {
 		pieces[open[i]].Text = gap
 	}
-	if fits && pieces[0].Origin == Data && r.parts[0].mayHaveMixed(pieces[0].Text) {
-		pieces[0].Origin = Mixed
-	}
 	return pieces, fits
 }
-
-// mayHaveMixed reports false if a computed part is one variable, or if it gives the same text now, and none of the
-// strings that it reads has brought the syntax of a URL into the middle of that.
-func (p part) mayHaveMixed(text string) (mixed bool) {
-	if p.Variable != "" || p.Alone == nil || p.Alone() != nil && len(p.Alone().Variables()) == 0 {
-		return false
-	}
-	if now, _ := Text(p.now()); now != text || text == "" {
-		return true
-	}
-	for _, name := range p.Alone().Variables() {
-		value, _ := p.scope.Variable(name)
-		mapScalars(value, func(scalar []byte, isName bool) []byte {
-			switch s, isString := Text(scalar); {
-			case !isString || isName:
-			case strings.Trim(s, ".") == "":
-				mixed = mixed || emptySegment.MatchString(text)
-			case strings.ContainsAny(s, `/\?#&%@`):
-				mixed = mixed || strings.Contains(strings.ToLower(text[1:]), strings.ToLower(strings.TrimSpace(s)))
-			}
-			return nil
-		})
-	}
-	return mixed
-}
-
-var emptySegment = regexp.MustCompile(`[^:]/\.*(/|\?|$)`)
 
 // gapsOf returns what a text has apart from some fixed parts, of which it begins with the first and ends with the last.
 func gapsOf(text string, fixed []string, fromLeft bool) (gaps []string, fits bool) {

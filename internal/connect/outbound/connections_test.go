@@ -35,7 +35,7 @@ func TestAnAttemptDoesNotTakeTheConnectionOnWhichTheLastTimedOut(t *testing.T) {
 	attempt := func(seconds int) error {
 		inputs := map[string]any{"url": server.URL, "method": "GET", "readTimeoutInSeconds": seconds}
 		task := &connector.Task{Inputs: map[string]connector.Setting{"url": {}, "method": {}, "readTimeoutInSeconds": {}}}
-		_, err := w.call(t.Context(), &call{Task: task, variables: variables.IndexOf(inbound.JSON(inputs)), secrets: guard.Secrets{}.Use()})
+		_, err := w.call(t.Context(), &call{Task: task, scope: guard.Job{Variables: variables.IndexOf(inbound.JSON(inputs))}, secrets: guard.Secrets{}.Use()})
 		return err
 	}
 	require.ErrorContains(t, attempt(1), "no whole reply came within 1s")

@@ -57,7 +57,7 @@ func stayHere(*http.Request, []*http.Request) error { return http.ErrUseLastResp
 
 func (w *web) call(ctx context.Context, c *call) ([]byte, error) {
 	in := new(httpInputs)
-	if err := c.secrets.Inputs(c.Inputs, c.variables, in); err != nil {
+	if err := c.secrets.Inputs(c.Inputs, c.scope, in); err != nil {
 		return nil, err
 	}
 	ctx, stop, err := withTimeouts(ctx, in)

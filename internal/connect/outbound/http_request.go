@@ -76,7 +76,7 @@ var (
 // targetOf returns the URL in which each variable is only text. One that begins the URL is the exception: it is an
 // address, and --allow-host judges it.
 func targetOf(c *call, in *httpInputs) (*url.URL, error) {
-	text, isString := guard.Text(c.variables["url"])
+	text, isString := guard.Text(c.scope.Variables["url"])
 	if !isString {
 		return nil, errors.New("it is not a string: check that its variables are set, and wrap numbers in string()")
 	}
@@ -84,7 +84,7 @@ func targetOf(c *call, in *httpInputs) (*url.URL, error) {
 		text = string(in.URL)
 	} else {
 		var err error
-		text, err = c.secrets.Trace(c.Inputs["url"].Outline, text, c.variables, escaped)
+		text, err = c.secrets.Trace(c.Inputs["url"].Outline, text, c.scope, escaped)
 		if err != nil {
 			return nil, err
 		}
@@ -104,7 +104,7 @@ func escaped(pieces []guard.Piece) (built string, err error) {
 	var inPath []int
 	for _, p := range pieces {
 		switch {
-		case p.Origin == guard.Mixed:
+		case built == "" && p.MayBeMixed():
 			return "", errors.New("a function may have put a variable into it that needs escaping: join the URL with +, or set skipEncoding")
 		case p.Origin == guard.Written || built == "":
 			built += p.Text

@@ -4,6 +4,7 @@ package outbound
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"sync"
@@ -47,9 +48,9 @@ type Config struct {
 // A call is one attempt at a job.
 type call struct {
 	*connector.Task
-	job       client.Job
-	variables variables.Index
-	secrets   *guard.Use
+	job     client.Job
+	scope   guard.Job
+	secrets *guard.Use
 }
 
 // An action does a connector's work, and returns its response as a JSON object.
@@ -128,7 +129,7 @@ func (c Config) handle(ctx context.Context, job client.Job, act action) (result 
 	defer finish()
 	go c.keepLease(running, job.Key)
 
-	attempt := &call{job: job, variables: variables.IndexOf(job.Variables), secrets: c.Secrets.Use()}
+	attempt := &call{job: job, scope: c.scopeOf(ctx, job), secrets: c.Secrets.Use()}
 	attempt.Task, err = c.taskOf(ctx, job)
 	var response []byte
 	if err == nil {
@@ -146,6 +147,22 @@ func (c Config) handle(ctx context.Context, job client.Job, act action) (result 
 	}
 	c.Board.Counter(job.Type, outcome).Inc()
 	return result, err
+}
+
+// scopeOf asks the cluster for a hidden variable only once that is needed.
+func (c Config) scopeOf(ctx context.Context, job client.Job) guard.Job {
+	reads := map[string]func() (json.RawMessage, error){}
+	return guard.Job{Variables: variables.IndexOf(job.Variables), Hidden: func(name string) ([]byte, bool) {
+		if reads[name] == nil {
+			reads[name] = sync.OnceValues(func() (json.RawMessage, error) {
+				reading, cancel := context.WithTimeout(ctx, lease)
+				defer cancel()
+				return c.Client.HiddenVariable(reading, job, name)
+			})
+		}
+		doc, err := reads[name]()
+		return variables.IndexOf(doc)[name], err == nil
+	}}
 }
 
 func (c Config) keepLease(ctx context.Context, jobKey int64) {

@@ -39,7 +39,7 @@ func (p *producers) send(ctx context.Context, c *call) ([]byte, error) {
 		Headers map[string]guard.Word
 		Message struct{ Key, Value json.RawMessage }
 	}
-	if err := c.secrets.Inputs(c.Inputs, c.variables, &in); err != nil {
+	if err := c.secrets.Inputs(c.Inputs, c.scope, &in); err != nil {
 		return nil, err
 	}
 	record := &kgo.Record{Topic: string(in.Topic.TopicName), Key: bytesOf(in.Message.Key), Value: bytesOf(in.Message.Value)}

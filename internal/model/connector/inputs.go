@@ -22,10 +22,12 @@ func (r *reader) joinInputs(settings map[string]Setting, order []string) {
 	var used []input
 	isRead := map[string]bool{}
 	seen := map[string]bool{}
+	firstSet := map[string]int{}
 	lastSet := map[string]int{}
 	for i, name := range slices.Backward(order) {
 		variable, _, _ := strings.Cut(name, ".")
 		lastSet[variable] = max(lastSet[variable], i+1)
+		firstSet[variable] = i + 1
 		s, isSetting := settings[name]
 		if seen[name] || !isSetting && (!isRead[variable] || r.fields[name] == "") {
 			continue
@@ -48,7 +50,8 @@ func (r *reader) joinInputs(settings map[string]Setting, order []string) {
 			r.note("a secret in %.100s is inside a call or a loop, where it is not replaced: join it to the rest with +", in.name)
 		}
 		j := joiner{earlier: earlier, hidden: map[string]int{}, joined: map[string]bool{}}
-		in.Outline = j.join(in.Outline, true, func(variable string) bool { return lastSet[variable] >= in.place })
+		j.comesLater = func(variable string) bool { return firstSet[variable] >= in.place }
+		in.Outline = j.join(in.Outline, true, func(variable string) bool { return lastSet[variable] >= in.place && !j.comesLater(variable) })
 		mentions := marks > 0
 		for _, read := range in.variables() {
 			mentions = mentions || hasSecret[read]
@@ -94,6 +97,8 @@ type joiner struct {
 	// hidden counts the entries of surrounding contexts, which go before an input of the same name.
 	hidden map[string]int
 	joined map[string]bool
+	// comesLater reports whether this input, or one after it, is the first to set a variable.
+	comesLater func(variable string) bool
 }
 
 // join also keeps a part from standing alone if it reads a name that a job's variables have in another meaning.
@@ -106,6 +111,7 @@ func (j joiner) join(o feel.Outline, begins bool, differs func(name string) bool
 		return known
 	}
 	if alone := o.Alone; alone != nil {
+		o.Hidden = j.comesLater
 		o.Alone = func() *feel.Expression {
 			if alone() == nil || slices.ContainsFunc(alone().Variables(), differs) {
 				return nil

@@ -17,6 +17,8 @@ type Outline struct {
 	// Alone compiles a Computed part, or the condition of a Choice, without its surroundings. The names that
 	// those define are then read as variables. It returns nil for a part that cannot stand alone.
 	Alone func() *Expression
+	// Hidden, if set, reports whether a name that Alone reads has since been given to something else. Outline leaves it to its caller.
+	Hidden func(name string) bool
 }
 
 // A Form is the kind of an Outline.
@@ -58,11 +60,8 @@ func (e *Expression) outlineOf(tree node) (o Outline) {
 			isSet := binaryNode{"!=", n.arguments[0].value, literalNode{}}
 			return Outline{Form: Choice, Parts: []Outline{e.outlineOf(n.arguments[0].value), e.outlineOf(n.arguments[1].value)}, Alone: e.alone(isSet)}
 		}
-		for _, operand := range sumOfJoin(n) {
-			o.Parts = append(o.Parts, e.outlineOf(operand))
-		}
-		if o.Parts != nil {
-			return Outline{Form: Sum, Parts: o.Parts}
+		if items, delimiter := literalJoin(n); items != nil {
+			return e.outlineOfJoin(items, delimiter)
 		}
 	case ifNode:
 		return Outline{Form: Choice, Parts: []Outline{e.outlineOf(n.then), e.outlineOf(n.otherwise)}, Alone: e.alone(n.condition)}
@@ -83,23 +82,50 @@ func (e *Expression) outlineOf(tree node) (o Outline) {
 	return Outline{Alone: e.alone(tree)}
 }
 
-// sumOfJoin returns the operands of the sum that stands for string join([a, b], "/"), or nil for any other call.
-func sumOfJoin(call callNode) (operands []node) {
+// literalJoin returns the arguments of string join([a, b], "/"), or no items for any other call.
+func literalJoin(call callNode) (items []node, delimiter string) {
 	if name, ok := call.callee.(nameNode); !ok || name.name != "string join" || len(call.arguments) == 0 || len(call.arguments) > 2 {
-		return nil
+		return nil, ""
+	}
+	if len(call.arguments) == 2 {
+		literal, ok := call.arguments[1].value.(literalNode)
+		if !ok {
+			return nil, ""
+		}
+		delimiter, _ = literal.value.(string)
 	}
 	list, _ := call.arguments[0].value.(listNode)
-	for i, item := range list.items {
-		if i > 0 && len(call.arguments) == 2 {
-			delimiter, ok := call.arguments[1].value.(literalNode)
-			if !ok {
-				return nil
-			}
-			operands = append(operands, delimiter)
+	return list.items, delimiter
+}
+
+// outlineOfJoin has a choice for each item that may be null, since such a one is left out with its delimiter.
+func (e *Expression) outlineOfJoin(items []node, delimiter string) Outline {
+	// A condition that is nil always holds.
+	onlyIf := func(condition node, o Outline) Outline {
+		if condition == nil {
+			return o
 		}
-		operands = append(operands, item)
+		return Outline{Form: Choice, Parts: []Outline{o, {Form: Written}}, Alone: e.alone(condition)}
 	}
-	return operands
+	sum := Outline{Form: Sum}
+	var hasBegun node
+	for i, item := range items {
+		o := e.outlineOf(item)
+		var isSet node
+		if o.Form != Written {
+			isSet = binaryNode{"!=", item, literalNode{}}
+		}
+		if i > 0 && delimiter != "" {
+			o = Outline{Form: Sum, Parts: []Outline{onlyIf(hasBegun, Outline{Form: Written, Text: delimiter}), o}}
+		}
+		sum.Parts = append(sum.Parts, onlyIf(isSet, o))
+		if i == 0 || isSet == nil {
+			hasBegun = isSet
+		} else if hasBegun != nil {
+			hasBegun = binaryNode{"or", hasBegun, isSet}
+		}
+	}
+	return sum
 }
 
 func (e *Expression) alone(tree node) func() *Expression {

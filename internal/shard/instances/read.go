@@ -150,6 +150,13 @@ const EventBytesPerPage = 2 << 20
 // Describe answers a GetInstance request.
 func (it *Table) Describe(i *Instance, req *api.GetInstance) *api.Response {
 	inst := i.Instance
+	if req.HiddenBy != 0 {
+		hidden, isKnown := inst.HiddenBy(req.HiddenBy, req.Hidden)
+		if !isKnown {
+			return api.Failure(api.Code_NOT_FOUND, "element instance %d is not active, or its input has replaced the variable", req.HiddenBy)
+		}
+		return &api.Response{Result: &api.Response_Instance{Instance: &api.Instance{Variables: hidden}}}
+	}
 	if req.Version != 0 && req.Version != i.Version {
 		var refusal *api.Response
 		inst, refusal = it.past(i, req.Version)

@@ -1,0 +1,13 @@
+# A function could hide a variable's syntax in a URL
+
+**Found by** reading the first fixes of the connectors.
+
+**How it showed.** `=lower case(base + "/parcels/" + substring(id, 2))` sent `/parcels/../a`.
+
+**Cause.** The guard looked for each variable's text in the result.
+
+**Fix.** It evaluates the function again, once for each kind of syntax, with that taken out of all strings but the address. If the result then has less of it, a variable has brought it, and the job fails.
+
+**Test.** `TestAFunctionCannotHideAVariablesSyntax`.
+
+**Cost.** A few more evaluations for a URL that begins with a function. A job also fails if such a function both changes an address and selects it by comparing a text like `application/json` with a literal. The experiment does not see a segment that is empty because the function finds nothing in an id, as `substring after` does without its separator.
