@@ -86,6 +86,8 @@ type StartRequest struct {
 	// Tags are up to 10 labels, which searches can filter by.
 	Tags      []string
 	RequestID string
+	// OnlyRepeat has it refused with [CodeNotFound] unless a start is stored under RequestID.
+	OnlyRepeat bool
 }
 
 // Started is the result of Start.
@@ -98,7 +100,7 @@ type Started struct {
 func (c *Client) Start(ctx context.Context, r StartRequest) (Started, error) {
 	op := &api.Start{
 		ProcessId: r.ProcessID, Version: r.Version, DefinitionKey: uint64(r.DefinitionKey), BusinessId: r.BusinessID,
-		StartBefore: r.StartBefore, TerminateAfter: r.TerminateAfter, Tags: r.Tags,
+		StartBefore: r.StartBefore, TerminateAfter: r.TerminateAfter, Tags: r.Tags, OnlyRepeat: r.OnlyRepeat,
 	}
 	resp, err := c.writeWith(ctx, r.RequestID, &api.Request{Op: &api.Request_Start{Start: op}}, &op.Variables, r.Variables)
 	return Started{InstanceKey: int64(resp.GetKey()), Definition: definitionOf(resp.GetDefinition())}, err
@@ -118,6 +120,12 @@ type PublishRequest struct {
 	// Receivers are the elements that get other variables, or do not get the message. With OnlyReceivers no other gets it.
 	Receivers     []Receiver
 	OnlyReceivers bool
+	// Starts has the keys of definitions that it starts in the place of their processes' latest versions. If one has been
+	// deleted, it is refused with [CodeNotFound], unless it is a repeat. If the stored message did not know one's process,
+	// the repeat gets [CodeAlreadyExists] with that key.
+	Starts []int64
+	// OnlyRepeat has it refused with [CodeNotFound] unless a message is stored under RequestID.
+	OnlyRepeat bool
 }
 
 // A Receiver says what a message is to one element, in one version of a process and the later ones up to the next
@@ -140,7 +148,10 @@ func (r PublishRequest) Mark() uint64 { return api.MessageMark(r.Name, r.Correla
 
 // Publish publishes a message and returns its key, for [Client.MessageStatus].
 func (c *Client) Publish(ctx context.Context, r PublishRequest) (int64, error) {
-	op := &api.Publish{Name: r.Name, CorrelationKey: r.CorrelationKey, TimeToLive: r.TimeToLive.Milliseconds(), NoRenewal: r.NoRenewal, OnlyReceivers: r.OnlyReceivers}
+	op := &api.Publish{
+		Name: r.Name, CorrelationKey: r.CorrelationKey, TimeToLive: r.TimeToLive.Milliseconds(), NoRenewal: r.NoRenewal, OnlyReceivers: r.OnlyReceivers,
+		Starts: convert(r.Starts, func(key int64) uint64 { return uint64(key) }), OnlyRepeat: r.OnlyRepeat,
+	}
 	for _, to := range r.Receivers {
 		op.Receivers = append(op.Receivers, &api.Receiver{
 			ProcessId: to.ProcessID, FromVersion: to.FromVersion, ElementId: to.ElementID, Excluded: to.Excluded, Variables: to.Variables, Alternatives: to.Alternatives,

@@ -46,10 +46,6 @@ commit that it kept. Each page also says which tenants and processes it covered.
 
 ## What is left
 
-- Two groups on one topic share the id of a message that both have. The first to come decides for both, so a version that is
-  deployed between the two gets what the version before it would have.
-- A webhook call that is repeated after a 504 has no note. If a deployment changes its message's name, key or id in between, it can take effect twice.
+- Two groups on one topic share the id of a message that both have, and [the first to come decides](bugs/2027-01-09-later-element-takes-shared-message.md) for the waits of both.
 - A wait is not owed what was planned, under another name, before its version was deployed.
-- An export follows a restore of the cluster that it last read, or of that one's origin. It does not follow a longer chain.
-- A function that makes a whole URL is checked by looking for its variables in the result. One that first cuts or recodes a variable can hide that.
 - The first rule for renamed elements asked whether an element had a namesake in another version. The seeded test showed at once that this doubles a record with three versions.

@@ -76,7 +76,10 @@ type runtime struct {
 func Run(ctx context.Context, c Config) error {
 	servers, ctx := errgroup.WithContext(ctx)
 	r := &runtime{board: health.New(c.Logger)}
-	r.deployments = deployments{client: c.Client, events: map[file][]*connector.Event{}, usedAt: map[client.Definition]time.Time{}, deletedAt: map[file]time.Time{}}
+	r.deployments = deployments{
+		client: c.Client, dedupWindow: c.DedupWindow,
+		events: map[file][]*connector.Event{}, usedAt: map[client.Definition]time.Time{}, deletedAt: map[file]time.Time{},
+	}
 	refreshes := r.reads(ctx, "reading the deployments", readGap, r.refresh)
 	censuses := r.reads(ctx, "finding the versions that have instances", censusGap, r.takeCensus)
 	updates := r.reads(ctx, "updating", readGap, r.update)

@@ -30,7 +30,8 @@ var errIncomplete = errors.New("it is not known which older versions have instan
 // deployments has the inbound connectors of every version that was ever deployed. No input is lost if it is wrong about
 // which have instances. It is safe for concurrent use, except that calls of read must not overlap.
 type deployments struct {
-	client *client.Client
+	client      *client.Client
+	dedupWindow time.Duration
 
 	mu        sync.Mutex
 	inventory client.Inventory
@@ -112,6 +113,9 @@ func (d *deployments) routes() (routes []inbound.Route) {
 	defer d.mu.Unlock()
 	for _, v := range d.inventory.Versions {
 		for _, event := range d.events[fileOf(v)] {
+			if event.Type == connector.Webhook && d.standing(v) == inbound.Retired && time.Since(d.deletedAt[fileOf(v)]) > d.dedupWindow {
+				continue // No call of it can be repeated any more.
+			}
 			routes = append(routes, inbound.Route{Event: event, Definition: v.Definition, Deletion: d.deletion(v), Standing: d.standing(v)})
 		}
 	}

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/client"
 	ct "github.com/millrace-io/millrace/internal/model/connector/connectortest"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // scanning deploys a version of p that takes any number of calls of the webhook scan.
@@ -176,4 +178,37 @@ func TestTheMessageForAnOlderWaitStartsNoSecondInstance(t *testing.T) {
 	r.expect(200, "scan", `{"parcel":"c","booking":"d"}`)
 	require.Len(t, r.instances("p"), 1+2)
 	require.Len(t, r.instances("plain"), 2)
+}
+
+func TestARepeatedStartGetsItsKeyAfterANewVersion(t *testing.T) {
+	r := newRig(t)
+	r.deploy(ct.Process("p", ct.Start("", hook("new"))))
+	first := r.expect(200, "new", `{"parcel":"a"}`, "Idempotency-Key", "k")
+	r.deploy(ct.Process("p", ct.Start("", hook("new")), ct.Catch("paid", hook("paid"))))
+	require.Equal(t, first, r.expect(200, "new", `{"parcel":"a"}`, "Idempotency-Key", "k"))
+}
+
+func TestARepeatedCallRenewsItsExpiredMessage(t *testing.T) {
+	r := newRig(t)
+	r.scanning("scan", ct.Fields{"messageIdExpression": "=request.body.id", "messageTtl": "PT1S"})
+	const body = `{"parcel":"a","id":"e","n":1}`
+	r.expect(200, "scan", body)
+	require.NoError(t, r.engine.Pin(t.Context(), r.engine.Now().Add(10*time.Second)))
+	must(r.engine.Settle(t.Context()))
+	key := r.start("p", parcelA)
+	must(r.engine.Settle(t.Context()))
+	require.Empty(t, r.received(key))
+	r.expect(200, "scan", body)
+	must(r.engine.Settle(t.Context()))
+	require.Equal(t, `{"n":1}`, r.received(key))
+}
+
+func TestCallsAreTakenWhileTheCatalogIsDown(t *testing.T) {
+	r := newRig(t)
+	r.deploy(ct.Process("p", ct.Start("", hook("new"))))
+	r.expect(200, "new", "{}")
+	r.refuse(func(req *api.Request) bool { return req.GetSearch().GetInventory() }, api.Code_UNAVAILABLE)
+	status, _ := r.post("new", "{}")
+	require.Contains(t, []int{200, 503}, status, knownissue.Worse)
+	knownissue.Expect(t, "intake-needs-catalog", func(t testing.TB) { require.Equal(t, 200, status) })
 }

@@ -266,7 +266,9 @@ func (f *Frontend) write(req *api.Request, fresh bool, deadline time.Duration, d
 			f.parking.park(req, deadline, done)
 			return
 		}
-		kind = wire.Call_START
+		if !op.Start.OnlyRepeat {
+			kind = wire.Call_START
+		}
 		cmd.Slot = keys.SlotOf(m.Salt, cmp.Or(op.Start.BusinessId, req.RequestId))
 	case *api.Request_EvaluateConditions:
 		cmd.Definitions = m.StartedByConditions(api.TenantID(req.Tenant))
@@ -293,7 +295,11 @@ func (f *Frontend) write(req *api.Request, fresh bool, deadline time.Duration, d
 		}
 		return
 	case *api.Request_Publish:
-		f.publish(m, cmd, deadline, done)
+		if !fresh && !canStart(m, op.Publish) {
+			f.parking.park(req, deadline, done)
+		} else {
+			f.publish(m, cmd, deadline, done)
+		}
 		return
 	case *api.Request_Broadcast:
 		cmd.Slot = keys.SlotOf(m.Salt, op.Broadcast.Name)

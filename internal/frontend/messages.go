@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
@@ -21,8 +22,12 @@ func (f *Frontend) publish(m *catalog.Map, cmd *record.Command, deadline time.Du
 	kind := wire.Call_WRITE
 	// The shard decides what a message starts. This node's cache of the catalog only decides how it is admitted.
 	cmd.Definitions = m.StartedBy(op.Name)
+	cmd.Deleted = !canStart(m, op)
+	if len(op.Starts) > 0 && !cmd.Deleted {
+		cmd.Definitions = op.Starts
+	}
 	body := wire.Marshal(cmd)
-	if len(cmd.Definitions) > 0 {
+	if len(cmd.Definitions) > 0 && !op.OnlyRepeat {
 		kind = wire.Call_START
 		done = f.unlessCaught(m, op, body, deadline, done)
 		if refusal := f.shed(m, cmd); refusal != nil {
@@ -38,5 +43,14 @@ func (f *Frontend) publish(m *catalog.Map, cmd *record.Command, deadline time.Du
 		// The first shard refers a message without a correlation key to a second; see shard/messages/starts.go.
 		referred := shard.Referred(decodeOwn(body), m.Salt)
 		f.calls.send(router.Slot(referred.Slot), wire.Call_WRITE, wire.Marshal(referred), deadline, done)
+	})
+}
+
+// canStart reports whether each definition that a message names is deployed, and has a start event for it. The name
+// has the tenant in it.
+func canStart(m *catalog.Map, op *api.Publish) bool {
+	return !slices.ContainsFunc(op.Starts, func(key uint64) bool {
+		d := m.Definition(key)
+		return d == nil || m.Deleted(key) || !slices.Contains(d.MessageStarts, op.Name)
 	})
 }

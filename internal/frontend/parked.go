@@ -76,6 +76,9 @@ func (p *parked) write(fresh bool) {
 }
 
 func (p *parked) placeable(fresh bool) bool {
+	if publish := p.req.GetPublish(); publish != nil {
+		return fresh || canStart(p.parking.Catalog.Map(), publish)
+	}
 	want := wantedDefinition(p.req)
 	return want == nil || bindDefinition(new(record.Command), p.parking.Catalog.Map(), want, fresh)
 }
@@ -157,6 +160,8 @@ func definitionFor(m *catalog.Map, op *api.Start) *catalog.Definition {
 
 func describeProcess(op *api.Start) string {
 	switch {
+	case op == nil:
+		return "a process that the message is to start"
 	case op.DefinitionKey != 0:
 		return fmt.Sprint("process definition ", op.DefinitionKey)
 	case op.Version > 0:

@@ -6,6 +6,9 @@ import "github.com/millrace-io/millrace/internal/schema/api"
 const maxReceivers, maxAlternatives = 1024, 64
 
 func (c *check) receivers(op *api.Publish) {
+	if len(op.Starts) > maxReceivers {
+		c.invalid("the message names %d definitions to start and the limit is %d: use several messages", len(op.Starts), maxReceivers)
+	}
 	if len(op.Receivers) == 0 {
 		return
 	}

@@ -140,10 +140,14 @@ func ruleOfSearch(op *api.Search, tenant string, caller *api.Caller) rule {
 	r := rule{actions: seeing, conditions: &op.Conditions}
 	switch op.Kind {
 	case api.Search_DEFINITIONS:
+		r.actions |= api.MayStart
+		if op.Inventory {
+			break // It lists only what GetDefinition gives.
+		}
 		if caller.Has(api.MayMonitor) && tenant == "" {
 			return rule{actions: api.MayMonitor} // Counts name every process anyway.
 		}
-		r.actions |= api.MayStart | monitoring
+		r.actions |= monitoring
 	case api.Search_USER_TASKS, api.Search_TASK_VARIABLES, api.Search_EFFECTIVE_TASK_VARIABLES:
 		r.actions |= api.MayClerk
 	case api.Search_DECISIONS:

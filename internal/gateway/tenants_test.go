@@ -60,3 +60,16 @@ func TestAResultFromAnotherProcessIsWithheld(t *testing.T) {
 		require.EqualValues(t, 7, got.Key)
 	}
 }
+
+func TestAMonitorsInventoryHasOnlyWhatItMayRead(t *testing.T) {
+	caller := api.Caller{Role: api.RoleAnyone, Grants: api.Grants{Held: []api.Grant{{Action: api.MayRead, Name: "p"}}}}
+	conditions := func() string {
+		engine := new(lastRequest)
+		req := &api.Request{Op: &api.Request_Search{Search: &api.Search{Kind: api.Search_DEFINITIONS, Inventory: true}}}
+		gateway.Checked(engine).Submit(api.WithCaller(t.Context(), caller), req, func(r *api.Response) { require.Equal(t, api.Code_OK, r.Code, r.Detail) })
+		return engine.GetSearch().String()
+	}
+	ofReader := conditions()
+	caller.Held = append(caller.Held, api.Grant{Action: api.MayMonitor, Name: "*"})
+	require.Equal(t, ofReader, conditions())
+}

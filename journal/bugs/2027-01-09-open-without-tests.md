@@ -2,8 +2,6 @@
 
 **Found by** reading the documents and the journal, and as the remainders of fixes. None has a test that is expected to fail, and none was reproduced for this list.
 
-- **webhook-repeat-after-deployment.** A webhook call that is repeated after 504 can act twice if a deployment has changed its message meanwhile.
-- **recoded-variable-unescaped.** A variable evades the REST connector's escaping if a function recodes it inside a whole URL. See [the details](../bugs/2027-01-09-computed-url-unescaped.md).
 - **stale-state-dir-loses-writes.** Writes can be lost if a node with a stale `--state-dir` loses its data folder as a second machine is restored whole. See [the details](../bugs/2027-01-09-lost-disk-beside-reboot.md).
 - **given-up-nodes-serve-again.** Nodes that `millrace recover --gone` gave up can serve their own clients until they first reach the cluster, which never gets those writes. See [the details](../bugs/2027-01-09-given-up-nodes-oust-survivor.md).
 - **accepted-loss-delivers-again.** After `millrace recover --accept-data-loss`, a message that was delivered in the lost time can be delivered again. See [the details](../../docs/troubleshooting.md).

@@ -24,6 +24,7 @@ func (p *partition) pass(head []*entry) error {
 	if p.note.SendingUpTo == 0 {
 		p.note.open(batch, latest)
 	}
+	p.note.follow(latest)
 	began := time.Now()
 	err := p.commit(p.waiting)
 	for _, wave := range waves(batch) {
@@ -72,7 +73,7 @@ func (p *partition) plan(head []*entry) (batch []*entry, latest *inbound.Routes,
 func (p *partition) planBy(latest *inbound.Routes, head []*entry, afterCensus bool) (batch []*entry, stoppedBy error) {
 	var bytes int
 	noted, widened := latest.AsOf(p.note.Edition)
-	starts := startsOf(noted)
+	starts := startsOf(noted.All)
 	startsHaveChanged := p.note.Starts != "" && starts != "" && p.note.Starts != starts
 	for i, e := range head {
 		if bytes > batchBytes || p.note.SendingUpTo != 0 && e.Offset >= p.note.SendingUpTo {

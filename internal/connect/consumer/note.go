@@ -31,6 +31,8 @@ type note struct {
 	// edition is missing or, after a restore, names other models.
 	Edition string `json:"edition,omitempty"`
 	Starts  string `json:"starts,omitempty"`
+	// Instead is what startsOf gave for the successors of the deleted versions that those records were to start.
+	Instead string `json:"instead,omitempty"`
 	// Tenant is whose models consume the partition. Earlier releases wrote neither it nor Edition.
 	Tenant string `json:"tenant,omitempty"`
 }
@@ -43,9 +45,30 @@ func (n *note) open(batch []*entry, routes *inbound.Routes) {
 		n.SendingUpTo = max(n.SendingUpTo, e.Offset+1)
 	}
 	n.Since = time.Now().UTC().Truncate(time.Millisecond)
-	n.Starts = startsOf(routes)
+	n.Starts = startsOf(routes.All)
 	if len(routes.Edition) <= longestEdition {
 		n.Edition = routes.Edition
+	}
+}
+
+// several is note.Instead once that has changed. It is then not known what has been started in the deleted version's place.
+const several = "several"
+
+// follow is called before each attempt at the records.
+func (n *note) follow(latest *inbound.Routes) {
+	noted, _ := latest.AsOf(n.Edition)
+	isGone := map[string]bool{}
+	for _, r := range noted.All {
+		if r.Starts && r.Standing == inbound.Latest && r.Deletion != inbound.NotDeleted {
+			isGone[r.Definition.ProcessID] = true
+		}
+	}
+	successors := slices.DeleteFunc(slices.Clone(latest.All), func(r inbound.Route) bool { return !isGone[r.Definition.ProcessID] })
+	switch instead := startsOf(successors); {
+	case n.Instead == "":
+		n.Instead = instead
+	case instead != "" && instead != n.Instead:
+		n.Instead = several
 	}
 }
 
@@ -59,9 +82,9 @@ func noteOf(metadata *string) (n note) {
 
 // startsOf sums up where routes start instances. The cluster scopes a request id by the process, or by the message's name
 // and key. So if those change, it does not recognise a repeat, and starts a second instance.
-func startsOf(routes *inbound.Routes) string {
+func startsOf(routes []inbound.Route) string {
 	var targets []string
-	for _, r := range routes.All {
+	for _, r := range routes {
 		if r.Starts && r.Standing == inbound.Latest && !r.Bystander {
 			targets = append(targets, fmt.Sprintf("%q %q %v %v", r.Definition.ProcessID, r.Message, r.CorrelationKey, r.MessageID))
 		}

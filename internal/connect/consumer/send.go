@@ -64,7 +64,13 @@ func (p *partition) send(ctx context.Context, e *entry, latest *inbound.Routes) 
 		if e.sentSince.IsZero() && (i > 0 || client.OutcomeOf(err) == client.Unknown) {
 			e.sentSince = began
 		}
-		if !p.replaceStart(e, i, latest, err) {
+		instead, isSafe := p.insteadOf(e.writes[i], e, latest, err)
+		switch {
+		case isSafe:
+			e.writes = slices.Replace(e.writes, i, i+1, instead...)
+		case instead != nil:
+			return p.mayRepeat(e, "and deployments have since changed twice what it starts")
+		default:
 			return p.giveUp(ctx, e, latest, err)
 		}
 	}
@@ -76,24 +82,19 @@ func (p *partition) send(ctx context.Context, e *entry, latest *inbound.Routes) 
 	return nil
 }
 
-// replaceStart turns a failed start of a version that is no longer the latest into what starts its process now, if
-// anything does. It reports false if that could start a second instance.
-func (p *partition) replaceStart(e *entry, i int, latest *inbound.Routes, failure error) bool {
-	old := e.writes[i]
-	isLatest := slices.ContainsFunc(latest.All, func(r inbound.Route) bool {
-		return r.Definition == old.Route.Definition && r.Standing == inbound.Latest
-	})
-	if !old.Route.Plain || isLatest {
-		return false
+// insteadOf turns a failed start of a version that is no longer the latest into what starts its process now, if
+// anything does. It reports false if that could start a second instance, and returns nothing if the start may yet succeed.
+func (p *partition) insteadOf(old inbound.Write, e *entry, latest *inbound.Routes, failure error) (_ []inbound.Write, isSafe bool) {
+	if !latest.Supersede(old) {
+		return nil, false
 	}
-	instead, err := p.writesOf(e, latest.Starting(old.Route.Definition.ProcessID))
-	// A stored start gets its first answer even after a deletion. A request id holds for all versions of a process.
-	neverStored := client.CodeOf(failure) == client.CodeNotFound && (err == nil || errors.Is(err, inbound.ErrUnmatched))
-	if !neverStored && (len(instead) != 1 || !instead[0].Route.Plain || instead[0].ID != old.ID) {
-		return false
+	switch instead, err := latest.PlanInstead(old, &recordInput{Record: e.Record}, requestID(p.topicID, e.Record)); {
+	case len(instead) == 1 && instead[0].Repeats(old) && p.note.Instead != several:
+		return instead, true
+	case err == nil && client.CodeOf(failure) == client.CodeNotFound: // A stored start gets its first answer even after a deletion.
+		return instead, len(instead) == 0 || p.note.Instead != several || e.sentSince.IsZero() || p.AcceptRepeats
 	}
-	e.writes = slices.Replace(e.writes, i, i+1, instead...)
-	return true
+	return nil, false
 }
 
 // giveUp ends an attempt at an entry. The record is to blame only if the latest models have made the write that is refused.

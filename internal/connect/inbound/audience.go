@@ -39,6 +39,9 @@ func (w *Write) address(verdicts []verdict, earlier []Write) {
 
 // include makes the message suit an element that gets it, and whose receiver is the next.
 func (w *Write) include(v verdict, r *client.Receiver) {
+	if v.Starts {
+		w.starts = append(w.starts, start{v.Definition, v.write.Variables, v.Bystander})
+	}
 	if !bytes.Equal(v.write.Variables, w.Variables) {
 		r.Variables = append([]byte{}, v.write.Variables...)
 	}
@@ -49,12 +52,10 @@ func (w *Write) include(v verdict, r *client.Receiver) {
 	}
 }
 
-// alternatives returns the messages by which the input reaches this element in other versions. An element with another
-// id is taken to have been renamed, unless some version has both.
+// alternatives returns the messages by which the input reaches this element in other versions.
 func (v verdict) alternatives(verdicts []verdict) (marks []uint64) {
 	for _, other := range verdicts {
-		isSameElement := other.Definition.ProcessID == v.Definition.ProcessID && (other.ElementID == v.ElementID || !v.beside[other.ElementID])
-		if isSameElement && other.matches && !v.Starts && !other.Starts && !v.write.isSameAs(other.write) {
+		if v.isSameAs(other.Route) && other.matches && !v.Starts && !other.Starts && !v.write.isSameAs(other.write) {
 			marks = append(marks, other.write.publication().Mark())
 		}
 	}

@@ -103,6 +103,9 @@ func (r Route) plan(in Input, id string) (w Write, matches bool, err error) {
 		}
 	}
 	w = Write{Route: r, ID: id}
+	if r.Plain {
+		w.starts = []start{{Definition: r.Definition}}
+	}
 	if !r.Plain && r.CorrelationKey != nil {
 		w.CorrelationKey, err = name(in, "correlation key", r.CorrelationKey)
 	}

@@ -72,6 +72,8 @@ type Routes struct {
 	Edition string
 	// elements are by rank.
 	elements []element
+	// former has those of the versions that are not the latest, newest first, and one for each kind of write.
+	former []element
 }
 
 // An element stands for the routes of successive versions that treat each input alike.
@@ -82,12 +84,19 @@ type element struct {
 	beside map[string]bool
 }
 
+// isSameAs reports whether a route is this element's in some version. An element with another id is taken to have been
+// renamed, unless some version has both.
+func (e *element) isSameAs(other Route) bool {
+	return other.Definition.ProcessID == e.Definition.ProcessID && (other.ElementID == e.ElementID || !e.beside[other.ElementID])
+}
+
 // Gather prepares the routes of one topic or endpoint, of every standing.
 func Gather(all []Route) *Routes {
 	routes := &Routes{All: slices.SortedStableFunc(slices.Values(all), newestFirst)}
 	var edition []string
 	beside := neighbours(all)
 	newer := map[[2]string]int{}
+	isFormer := map[string]bool{}
 	for i, r := range routes.All {
 		key := strconv.FormatInt(r.Definition.Key, 10)
 		if i == 0 {
@@ -97,6 +106,12 @@ func Gather(all []Route) *Routes {
 			edition = append(edition, key)
 		}
 		name := [2]string{r.Definition.ProcessID, r.ElementID}
+		if r.Standing != Latest {
+			if kind := fmt.Sprintf("%q %q %v %v %v", name, r.Message, r.Condition, r.CorrelationKey, r.MessageID); !isFormer[kind] {
+				isFormer[kind] = true
+				routes.former = append(routes.former, element{r, r.Definition.Version, beside[name]})
+			}
+		}
 		switch at, hasNewer := newer[name]; {
 		case !r.MayWant():
 		case hasNewer && routes.elements[at].treatment() == r.treatment():
@@ -156,9 +171,4 @@ func (routes *Routes) AsOf(edition string) (_, widened *Routes) {
 		}
 	}
 	return Gather(then), Gather(all)
-}
-
-// Starting returns those that start one process.
-func (routes *Routes) Starting(processID string) *Routes {
-	return Gather(slices.DeleteFunc(slices.Clone(routes.All), func(r Route) bool { return !r.Starts || r.Definition.ProcessID != processID }))
 }

@@ -2,9 +2,13 @@ package inbound
 
 import (
 	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/millrace-io/millrace/client"
+	"github.com/millrace-io/millrace/internal/model/connector"
 )
 
 // A Write is a start or, if its route has a message, a publication.
@@ -16,15 +20,42 @@ type Write struct {
 	// Added says that it is for versions which an earlier attempt did not know. See Widen.
 	Added bool
 
+	starts []start
 	// audience is the rest of a publication.
 	audience client.PublishRequest
 	// dormant has the indexes of the receivers that are for dormant versions.
 	dormant []int
+	// onlyRepeat has it refused unless it is stored already.
+	onlyRepeat bool
+}
+
+// A start is a definition that a write starts.
+type start struct {
+	client.Definition
+	variables []byte
+	bystander bool
 }
 
 func (w Write) isSameAs(other Write) bool {
 	return w.Route.Message == other.Route.Message && w.CorrelationKey == other.CorrelationKey && w.ID == other.ID && !w.Route.Plain
 }
+
+// Repeats reports whether the cluster takes it for a repeat of another.
+func (w Write) Repeats(other Write) bool {
+	return w.isSameAs(other) || w.Route.Plain && other.Route.Plain && w.ID == other.ID && w.startsLike(other)
+}
+
+func (w Write) startsProcess(id string) bool {
+	return slices.ContainsFunc(w.starts, func(d start) bool { return d.ProcessID == id })
+}
+
+// startsLike reports whether there is a process that both start.
+func (w Write) startsLike(other Write) bool {
+	return slices.ContainsFunc(w.starts, func(d start) bool { return other.startsProcess(d.ProcessID) })
+}
+
+// isOrdered reports whether its input has a place among others, as a record has and a call has not.
+func (w Write) isOrdered() bool { return w.Route.Type == connector.KafkaInbound }
 
 func (w Write) publication() client.PublishRequest {
 	r := w.audience
@@ -32,7 +63,11 @@ func (w Write) publication() client.PublishRequest {
 	r.CorrelationKey = w.CorrelationKey
 	r.RequestID = w.ID
 	r.Variables = w.Variables
-	r.NoRenewal = true // It would come behind the later inputs of its key.
+	for _, s := range w.starts {
+		r.Starts = append(r.Starts, s.Key)
+	}
+	r.OnlyRepeat = w.onlyRepeat
+	r.NoRenewal = w.onlyRepeat || w.isOrdered() // It would come behind the later inputs of its key.
 	return r
 }
 
@@ -60,15 +95,20 @@ func (w Write) Size() int {
 	return size
 }
 
-// Send returns the key of the instance or the message, once the cluster has acknowledged it. A start is of the version
-// that it was planned for, since the inputs that follow it may have been planned for no later one.
+// Send returns the key of the instance or the message, once the cluster has acknowledged it. A message starts the
+// versions that it was planned for, since a later one may start on another. So does an ordered start, since the inputs that
+// follow it may have been planned for no later one.
 //
 // The id stands for the input. So if the cluster knows it with other content, as after a new version or from an
 // expression that reads the clock, the input has taken effect already. The key is then zero.
 func (w Write) Send(ctx context.Context, c *client.Client) (key int64, err error) {
 	if d := w.Route.Definition; w.Route.Plain {
+		r := client.StartRequest{ProcessID: d.ProcessID, Variables: w.Variables, RequestID: w.ID, OnlyRepeat: w.onlyRepeat}
+		if w.isOrdered() {
+			r.Version = d.Version
+		}
 		var started client.Started
-		started, err = c.Start(ctx, client.StartRequest{ProcessID: d.ProcessID, Version: d.Version, Variables: w.Variables, RequestID: w.ID})
+		started, err = c.Start(ctx, r)
 		key = started.InstanceKey
 	} else {
 		key, err = w.publish(ctx, c)
@@ -83,7 +123,10 @@ func (w Write) Send(ctx context.Context, c *client.Client) (key int64, err error
 func (w Write) publish(ctx context.Context, c *client.Client) (int64, error) {
 	r := w.publication()
 	key, err := c.Publish(ctx, r)
-	switch {
+	switch late, _ := errors.AsType[*client.Error](err); {
+	case client.CodeOf(err) == client.CodeAlreadyExists && slices.Contains(r.Starts, late.Key):
+		return w.publishApart(ctx, c, late.Key)
+	case w.onlyRepeat:
 	case w.Route.Standing == Dormant && (IsBad(err) || client.CodeOf(err) == client.CodePermissionDenied):
 		return 0, nil
 	case IsBad(err) && len(w.dormant) > 0:
@@ -95,6 +138,23 @@ func (w Write) publish(ctx context.Context, c *client.Client) (int64, error) {
 		return c.Publish(ctx, r)
 	}
 	return key, err
+}
+
+// publishApart gives a record a message of its own for a start event that was deployed after another consumer group had
+// published the shared one.
+func (w Write) publishApart(ctx context.Context, c *client.Client, definition int64) (int64, error) {
+	at := slices.IndexFunc(w.starts, func(s start) bool { return s.Key == definition })
+	if s := w.starts[at]; w.isOrdered() && !s.bystander {
+		if _, err := c.Publish(ctx, client.PublishRequest{
+			Name: w.Route.Message, CorrelationKey: w.CorrelationKey, TimeToLive: w.audience.TimeToLive, NoRenewal: true, Variables: s.variables,
+			RequestID: fmt.Sprintf("apart:%.16x", sha256.Sum256(fmt.Appendf(nil, "%q %q", w.ID, s.ProcessID))),
+			Starts:    []int64{s.Key}, Receivers: []client.Receiver{{ProcessID: s.ProcessID}}, OnlyReceivers: true,
+		}); err != nil && client.CodeOf(err) != client.CodeRequestIDReused {
+			return 0, err
+		}
+	}
+	w.starts = slices.Delete(slices.Clone(w.starts), at, at+1)
+	return w.publish(ctx, c)
 }
 
 // IsBad reports whether the cluster has refused a write for what it contains.

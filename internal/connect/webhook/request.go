@@ -78,7 +78,7 @@ func fieldsOf(encoded, what string) (map[string]any, *refusal) {
 // requestID is the same for a repeat of a call that has an Idempotency-Key, and otherwise new. It covers the content,
 // so that a sender who uses a key twice loses nothing.
 func requestID(r *http.Request, body []byte) string {
-	key := r.Header.Get("Idempotency-Key")
+	key := r.Header.Get(idempotencyHeader)
 	if key == "" {
 		return "webhook:" + rand.Text()
 	}

@@ -29,6 +29,8 @@ const (
 	Patience = 10 * time.Second
 	// The calls that are being served may have heldBytes together, and each counts callBytes besides its body.
 	heldBytes, callBytes = 64 << 20, 16 << 10
+
+	idempotencyHeader = "Idempotency-Key"
 )
 
 // Config describes a server.
@@ -178,14 +180,20 @@ func (s *Server) take(ctx context.Context, e *endpoint, r *http.Request, body []
 		return answer, nil
 	}
 	var writes []inbound.Write
+	id := requestID(r, body)
 	if err == nil {
-		writes, err = e.gathered.Plan(request, requestID(r, body), e.secrets.MaskJSON)
+		writes, err = e.gathered.Plan(request, id, e.secrets.MaskJSON)
 	}
 	if errors.Is(err, inbound.ErrOnlyDormant) && !afterCensus {
 		return s.takeAfterCensus(ctx, r, body)
 	}
 	if err != nil {
 		return nil, &refusal{http.StatusUnprocessableEntity, "nothing was stored: " + e.secrets.MaskText(err.Error())}
+	}
+	mayRepeat := func(w inbound.Write) bool { return w.ID != id || r.Header.Get(idempotencyHeader) != "" }
+	writes, err = e.gathered.Recall(ctx, s.Client, request, id, writes, mayRepeat)
+	if err != nil {
+		return nil, &refusal{http.StatusServiceUnavailable, "the cluster cannot say whether the call is a repeat; nothing was stored, try again"}
 	}
 	correlation, refused := s.send(ctx, e, writes)
 	if refused != nil {

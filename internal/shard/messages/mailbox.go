@@ -174,7 +174,11 @@ func (mb *Mailboxes) Publish(cmd *record.Command, op *api.Publish) state.Result 
 		boxID = ""
 	}
 	b := mb.Load(cmd.Slot, op.Name, op.CorrelationKey, boxID)
-	if first := mb.bufferedWithID(b, id); first != nil {
+	first := mb.bufferedWithID(b, id)
+	if refusal, isLate := mb.lateStart(cmd, op, first); isLate {
+		return refusal
+	}
+	if first != nil {
 		if first.Fingerprint != cmd.Fingerprint {
 			return state.Reused(id)
 		}
@@ -188,6 +192,12 @@ func (mb *Mailboxes) Publish(cmd *record.Command, op *api.Publish) state.Result 
 	}
 	if op.CorrelationKey == "" && !cmd.Referred && mb.refer(cmd, op, b) {
 		return state.Result{Receipt: &record.Receipt{Referred: true}}
+	}
+	if op.OnlyRepeat {
+		return state.NoRepeat
+	}
+	if cmd.Deleted {
+		return state.Refuse(api.Code_NOT_FOUND, "a process definition that the message is to start has been deleted, or has no start event for it: name another version")
 	}
 	if op.NeedsReceiver && !mb.hasReceiver(b, cmd.Definitions) {
 		return noReceiver

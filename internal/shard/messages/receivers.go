@@ -5,7 +5,9 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/keptid"
 	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 // A message can name receivers, as a connector's does. This file owns the annex rows of the kind rows.AnnexAlternative.
@@ -65,4 +67,41 @@ func (mb *Mailboxes) notePassed(b *mailbox, consumer *record.Consumer, update *r
 	if t != consumer.First {
 		mb.Rows.Put(messageSubscriptionKey(b, consumer, t), mb.Encode(t))
 	}
+}
+
+// lateStart refuses a repeat that is to start a process which had no such start event when the message was stored. The
+// first answer would say that it has been started. first is nil unless the message is still buffered.
+func (mb *Mailboxes) lateStart(cmd *record.Command, op *api.Publish, first *record.BufferedMessage) (refusal state.Result, isLate bool) {
+	var known []string
+	switch {
+	case len(op.Starts) == 0 || cmd.Deleted:
+		return refusal, false
+	case first != nil:
+		known = mb.processesOf(mb.Message(first.Message))
+	default:
+		known = rows.Load[record.KeptID](mb.Rows, keptid.OfMessage(cmd.Slot, op.Name, op.CorrelationKey, cmd.Request.RequestId)).GetProcesses()
+		if len(known) == 0 {
+			return refusal, false
+		}
+	}
+	for _, key := range op.Starts {
+		if !slices.Contains(known, mb.Models.Definition(key).ProcessId) {
+			refusal = state.Refuse(api.Code_ALREADY_EXISTS, "the message was stored before it could start process definition %d: publish it for that one under another id", key)
+			refusal.Key = key
+			return refusal, true
+		}
+	}
+	return refusal, false
+}
+
+// processesOf returns the processes that have taken a message, or that it could start.
+func (mb *Mailboxes) processesOf(msg *record.Message) (ids []string) {
+	for _, d := range msg.Deliveries {
+		ids = append(ids, d.ProcessId)
+	}
+	for _, key := range msg.Starts {
+		ids = append(ids, mb.Models.Definition(key).ProcessId)
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }

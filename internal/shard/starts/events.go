@@ -58,15 +58,19 @@ func (se *Events) Row(signal bool, name string) *record.StartEvent {
 	return rows.Load[record.StartEvent](se.Rows, StartEventKey(signal, name))
 }
 
-// Caught reports whether instances can wait for a message name that also starts a process.
-func (se *Events) Caught(name string) bool {
-	return rows.Load[record.StartEvent](se.Rows, StartEventKey(false, name)).GetCaught()
+// OnlyStarts reports whether a message name starts a process, and no instance can wait for it.
+func (se *Events) OnlyStarts(name string) bool {
+	row := se.Row(false, name)
+	return row != nil && !row.Caught
 }
 
 // Resolve returns the definitions that a command uses. For a message or a signal they come from
 // the table, and for anything else from the node that sent it.
 func (se *Events) Resolve(cmd *record.Command) []uint64 {
 	if publish := cmd.Request.GetPublish(); publish != nil {
+		if len(publish.Starts) > 0 && !cmd.Deleted {
+			return se.beside(publish.Starts, publish.Name)
+		}
 		return se.LookUp(false, publish.Name)
 	}
 	if broadcast := cmd.Request.GetBroadcast(); broadcast != nil {
@@ -82,6 +86,20 @@ func (se *Events) Resolve(cmd *record.Command) []uint64 {
 		return []uint64{start.Definition}
 	}
 	return cmd.Definitions
+}
+
+// beside returns the definitions that a message names, and what its name starts of other processes. A connector names
+// them, because it has made the message for those versions, and a later one may start on another.
+func (se *Events) beside(named []uint64, name string) []uint64 {
+	isNamed := map[string]bool{}
+	for _, key := range named {
+		if !se.Models.HasLogged(key) {
+			return named // The command comes again after the model.
+		}
+		isNamed[se.Models.Definition(key).ProcessId] = true
+	}
+	others := slices.DeleteFunc(slices.Clone(se.LookUp(false, name)), func(key uint64) bool { return isNamed[se.Models.Definition(key).ProcessId] })
+	return append(others, named...)
 }
 
 // StartEventsNewerThan returns the version of the catalog that an update of the start events must exceed.

@@ -72,6 +72,9 @@ func (st *Table) Start(cmd *record.Command, op *api.Start) state.Result {
 	if first != nil {
 		return st.repeatStart(cmd, first)
 	}
+	if op.OnlyRepeat {
+		return state.NoRepeat
+	}
 	if cmd.Deleted {
 		return state.Deleted(cmd)
 	}

@@ -67,6 +67,9 @@ func Deleted(cmd *record.Command) Result {
 	return Refuse(api.Code_NOT_FOUND, "process definition %d has been deleted: deploy it again, or name another version", cmd.Definitions[0])
 }
 
+// NoRepeat refuses a request that was to be answered only if its id is known.
+var NoRepeat = Refuse(api.Code_NOT_FOUND, "nothing is stored under this request id")
+
 func NotFound(noun string, key uint64) Result {
 	return Refuse(api.Code_NOT_FOUND, "there is no %s with key %d: it never existed, or is no longer kept", noun, key)
 }

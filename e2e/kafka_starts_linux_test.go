@@ -1,0 +1,126 @@
+//go:build kafka
+
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/millrace-io/millrace/client"
+	ct "github.com/millrace-io/millrace/internal/model/connector/connectortest"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
+	"github.com/millrace-io/millrace/internal/tools/localcluster"
+)
+
+// A halfSentBatch is one whose consumer has crashed after its first records had started instances of p.
+type halfSentBatch struct {
+	topicRig
+	m       modeler
+	h       *helper
+	first   client.Definition
+	numbers []int
+}
+
+func (c topicRig) crashInBatch(message string) *halfSentBatch {
+	b := &halfSentBatch{topicRig: c, m: c.nodes.modeler(c.t), h: c.connectors(c.nodes.Cluster)}
+	b.first = b.startOn(message)
+	var records []*kgo.Record
+	for n := range 100 { // They have one key, so each waits for the one before.
+		records = append(records, &kgo.Record{Topic: c.topic, Key: []byte("k"), Value: fmt.Appendf(nil, `{"n":%d}`, n)})
+		b.numbers = append(b.numbers, n)
+	}
+	require.NoError(c.t, c.dial().ProduceSync(c.t.Context(), records...).FirstErr())
+	b.goOnAndCrash()
+	return b
+}
+
+func (b *halfSentBatch) startOn(message string) client.Definition {
+	return b.m.deploy("p", ct.Start(message, b.consuming(b.topic, nil)))
+}
+
+func (b *halfSentBatch) goOnAndCrash() {
+	d := b.nodes.endpoint(0)
+	want := min(len(d.census())+2, len(b.numbers))
+	b.h.start()
+	await(b.t, "more records have started instances", func() bool { return len(d.census()) >= want })
+	b.h.signal(syscall.SIGKILL)
+}
+
+func (b *halfSentBatch) requireEachOnce() {
+	b.h.start()
+	b.awaitCommitted(len(b.numbers))
+	b.awaitStarted(b.numbers...)
+}
+
+func TestKafkaStartsAcrossDeployments(t *testing.T) {
+	t.Parallel()
+	run := newKafka(t, launch(t, localcluster.Config{Nodes: 1}).Nodes[0].Host).start().subtests(t)
+
+	for _, names := range [][2]string{{"one", "two"}, {"one", ""}, {"", "two"}} {
+		for _, deletes := range []bool{false, true} {
+			run(fmt.Sprintf("from %q to %q in a batch, with deletion %v", names[0], names[1], deletes), func(t *testing.T, c topicRig) {
+				b := c.crashInBatch(names[0])
+				b.startOn(names[1])
+				if deletes {
+					b.m.delete(b.first)
+				}
+				b.requireEachOnce()
+			})
+		}
+	}
+
+	run("a suspension in a batch loses nothing", func(t *testing.T, c topicRig) {
+		b := c.crashInBatch("one")
+		c.nodes.endpoint(0).must(post(object{"processDefinitionId": "p"}, "/v2/process-definitions/suspension"))
+		b.startOn("two")
+		b.requireEachOnce()
+	})
+
+	run("a second successor of a deleted version doubles nothing", func(t *testing.T, c topicRig) {
+		b := c.crashInBatch("one")
+		b.startOn("two")
+		b.m.delete(b.first)
+		b.goOnAndCrash()
+		b.startOn("three")
+		b.h.start()
+		await(t, "the batch is stopped or over", func() bool {
+			return c.committed(c.topic) == len(b.numbers) || strings.Contains(b.h.page("problems"), "changed twice what it starts")
+		})
+		require.LessOrEqual(t, len(c.nodes.endpoint(0).census()), len(b.numbers))
+	})
+
+	run("a later group starts its process by a message that another has published", func(t *testing.T, c topicRig) {
+		m := c.nodes.modeler(t)
+		m.deploy("early", ct.Start("order", c.consuming(c.topic, nil)))
+		c.put(0, `{"n":1}`, `{"n":2}`)
+		h := c.connectors(c.nodes.Cluster).start()
+		c.awaitCommitted(2)
+		m.deploy("late", ct.Start("order", c.consuming(c.topic, ct.Fields{"groupId": "late", "resultExpression": "={n: value.n * 10}"})))
+		c.put(0, `{"n":3}`)
+		for range 2 {
+			await(t, "both groups have committed", func() bool { return c.committed(c.topic)+c.committed("late") == 6 })
+			c.awaitStarted(1, 2, 3, 10, 20, 30)
+			h.signal(syscall.SIGTERM)
+			c.setOffset("late", 0)
+			h.start()
+		}
+	})
+
+	run("a later group's wait gets its own variables", func(t *testing.T, c topicRig) {
+		m := c.nodes.modeler(t)
+		m.deploy("early", ct.Start("", nil), ct.Hold("scan", c.taking("=true", nil)))
+		c.put(0, `{"n":1}`)
+		c.connectors(c.nodes.Cluster).start()
+		c.awaitCommitted(1)
+		m.deploy("late", ct.Start("", nil), ct.Hold("scan", c.taking("=true", ct.Fields{"groupId": "waits", "resultExpression": "={own: value.n}"})))
+		await(t, "the later group has committed", func() bool { return c.committed("waits") == 1 })
+		received := m.received(m.start("late"))
+		require.Equal(t, 1, strings.Count(received, "{"), knownissue.Worse)
+		knownissue.Expect(t, "later-element-takes-shared-message", func(t testing.TB) { require.Equal(t, `{"own":1}`, received) })
+	})
+}

@@ -1,0 +1,62 @@
+package inbound
+
+import (
+	"context"
+
+	"github.com/millrace-io/millrace/client"
+)
+
+// Recall corrects the plan of an input that may have come before a deployment, and has left no note of it.
+//
+// The cluster scopes an id by the process, or by the message's name and key. Where a deployment has changed those, it
+// cannot see that a write repeats another. So it is asked for the writes of the other versions, and one that
+// it has takes the place of its successors. An input whose versions all agree needs no question.
+func (routes *Routes) Recall(ctx context.Context, c *client.Client, in Input, id string, writes []Write, mayRepeat func(Write) bool) ([]Write, error) {
+	for _, e := range routes.former {
+		old, matches, err := e.plan(in, id)
+		if !matches || err != nil || !mayRepeat(old) {
+			continue
+		}
+		old.audience.TimeToLive = e.TimeToLive
+		old.Route.Standing = Latest // It was, if the write is stored.
+		old.onlyRepeat = true
+		// An attempt that knew both has sent them in this order. So only an earlier one can have stored the old write alone.
+		for i := 0; i < len(writes) && !writes[i].Repeats(old); i++ {
+			if !e.isSucceededBy(writes[i]) {
+				continue
+			}
+			switch alone, err := old.isStoredWithout(ctx, c, writes[i]); {
+			case err != nil:
+				return nil, err
+			case alone:
+				writes[i] = old
+			}
+		}
+	}
+	return writes, nil
+}
+
+// isSucceededBy reports whether a write does in another version what the element does in its own.
+func (e *element) isSucceededBy(w Write) bool {
+	if e.Starts {
+		return w.startsProcess(e.Definition.ProcessID)
+	}
+	return len(w.starts) == 0 && w.Route.Definition.Key > e.Definition.Key && e.isSameAs(w.Route)
+}
+
+func (w Write) isStoredWithout(ctx context.Context, c *client.Client, other Write) (bool, error) {
+	if isStored, err := w.isStored(ctx, c); !isStored {
+		return false, err
+	}
+	hasOther, err := other.isStored(ctx, c)
+	return !hasOther, err
+}
+
+func (w Write) isStored(ctx context.Context, c *client.Client) (bool, error) {
+	w.onlyRepeat = true
+	_, err := w.Send(ctx, c)
+	if code := client.CodeOf(err); code == client.CodeNotFound || code == client.CodePermissionDenied || IsBad(err) {
+		return false, nil
+	}
+	return err == nil, err
+}

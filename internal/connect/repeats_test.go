@@ -1,0 +1,66 @@
+package connect_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/client"
+	ct "github.com/millrace-io/millrace/internal/model/connector/connectortest"
+)
+
+func TestARepeatedCallStartsNoSecondInstanceWhateverIsDeployed(t *testing.T) {
+	r := newRig(t)
+	keyless := hook("new", ct.Fields{"correlationKeyExpression": ""})
+	starts := []ct.Element{
+		ct.Start("", keyless), ct.Start("one", keyless), ct.Start("two", keyless), ct.Start("two", hook("new")),
+		ct.Start("three", ct.With(keyless, ct.Fields{"messageIdExpression": "=request.body.parcel"})), ct.Start("", keyless),
+	}
+	replies := map[string]string{}
+	for i, start := range starts {
+		r.deploy(ct.Process("p", start))
+		body := `{"parcel":"` + string(rune('a'+i)) + `"}`
+		replies[body] = r.expect(200, "new", body, "Idempotency-Key", "k")
+		for body, first := range replies {
+			require.Equal(t, first, r.expect(200, "new", body, "Idempotency-Key", "k"))
+		}
+		require.Len(t, r.instances("p"), i+1)
+	}
+}
+
+func TestARepeatedCallIsNotTakenAgainUnderAnotherName(t *testing.T) {
+	r := newRig(t)
+	r.scanning("old", nil)
+	key := r.start("p", parcelA)
+	r.expect(200, "scan", `{"parcel":"a","n":1}`, "Idempotency-Key", "k")
+	renamed := r.scanning("new", nil)
+	require.NoError(t, r.client.Migrate(t.Context(), client.MigrateRequest{InstanceKey: key, DefinitionKey: renamed.Key, Mappings: map[string]string{"hold": "hold"}}))
+	for _, body := range []string{`{"parcel":"a","n":1}`, `{"parcel":"a","n":2}`, `{"parcel":"a","n":2}`} {
+		r.expect(200, "scan", body, "Idempotency-Key", "k")
+	}
+	require.Equal(t, `{"n":1}{"n":2}`, r.received(key))
+}
+
+func TestAMessageStartsTheVersionThatItNames(t *testing.T) {
+	r := newEngine(t)
+	publish := func(name, id string, d client.Definition) client.Code {
+		_, err := r.client.Publish(t.Context(), client.PublishRequest{Name: name, RequestID: id, Starts: []int64{d.Key}})
+		return client.CodeOf(err)
+	}
+	first := r.deploy(ct.Process("p", ct.Start("one", nil), ct.Catch("never", nil)))
+	second := r.deploy(ct.Process("p", ct.Start("two", nil)))
+	ok := client.CodeOf(nil)
+	require.Equal(t, ok, publish("one", "a", first))
+	require.Equal(t, client.CodeNotFound, publish("one", "b", second))
+	must(r.client.DeleteResource(t.Context(), client.DeleteResourceRequest{ResourceKey: first.Key}))
+	require.Equal(t, ok, publish("one", "a", first))
+	require.Equal(t, client.CodeNotFound, publish("one", "b", first))
+	require.Len(t, r.instances("p"), 1)
+
+	late := r.deploy(ct.Process("late", ct.Start("one", nil)))
+	require.Equal(t, client.CodeAlreadyExists, publish("one", "a", late))
+	require.NoError(t, r.engine.Pin(t.Context(), r.engine.Now().Add(50*time.Hour))) // Only its id is kept by then.
+	must(r.engine.Settle(t.Context()))
+	require.Equal(t, client.CodeAlreadyExists, publish("one", "a", late))
+}
