@@ -46,6 +46,15 @@ func (s *Shard) LacksLosses(losses *record.Losses) bool {
 	return len(accepted) > 0 && accepted[len(accepted)-1].Version > s.LatestLoss() || losses.GetRepaired() > s.Meta.Losses.GetRepaired()
 }
 
+// LacksSetback reports whether some losses, which may be nil, have one of the shard's own that it has not logged.
+func (s *Shard) LacksSetback(losses *record.Losses) bool {
+	return slices.ContainsFunc(losses.GetAccepted(), func(loss *record.Loss) bool { return loss.Version > s.LatestLoss() && s.hasSuffered(loss) })
+}
+
+func (s *Shard) hasSuffered(loss *record.Loss) bool {
+	return loss.FirstSlot <= s.Slots.Last && loss.LastSlot >= s.Slots.First
+}
+
 // Setbacks returns, for each loss of the shard's own and each restore, the last row of the change log that it kept. The numbers
 // after that have been used again. The caller must not change the list.
 func (s *Shard) Setbacks() []uint64 { return s.Meta.Losses.GetSetbacks() }
@@ -66,7 +75,9 @@ func (s *Shard) TookBack(cursor *api.FeedCursor) (kept uint64, tookBack bool) {
 	isOfEarlierCluster := s.Meta.Generation > 0 && cursor.Cluster != 0 && cursor.Cluster != s.Config.Cluster
 	if shared := s.Meta.SetbacksBeforeRestore; isOfEarlierCluster && cursor.Setbacks > shared {
 		// That cluster lost commits after its backup, so the cursor's number may mean another commit than it does here.
-		return min(slices.Min(all[shared:]), cursor.Progress.Change), true
+		// The histories part at the earliest commit that either went back to.
+		theirs := cursor.Kept[min(int(shared), len(cursor.Kept)):]
+		return min(slices.Min(slices.Concat(all[shared:], theirs)), cursor.Progress.Change), true
 	}
 	if int(cursor.Setbacks) >= len(all) {
 		return 0, false
@@ -107,7 +118,7 @@ func (s *Shard) noteLoss(loss *record.Loss) {
 	s.Meta.Losses = repair
 	repair.Latest = loss.Version
 	concerned := &record.Span{First: loss.FirstSlot, Last: loss.LastSlot}
-	if loss.FirstSlot <= s.Slots.Last && loss.LastSlot >= s.Slots.First {
+	if s.hasSuffered(loss) {
 		s.Meta.Serial += state.LossSerialGap
 		s.noteSetback(state.LossBlockGap)
 		// Its waits may have closed in the time that it has forgotten, and then no mailbox has them.

@@ -39,6 +39,7 @@ type rig struct {
 	commands [][]byte
 	replies  []replica.Reply
 	requests int
+	losses   *record.Losses
 
 	pace     flow.Pace
 	crowded  bool
@@ -191,7 +192,7 @@ func (r *rig) Schedules(_ keys.Range, known uint64) (schedules []*record.Schedul
 
 func (*rig) StartEvents(keys.Range, uint64, uint64) (*record.StartEvents, bool) { return nil, false }
 
-func (*rig) Losses() *record.Losses { return nil }
+func (r *rig) Losses() *record.Losses { return r.losses }
 
 func (r *rig) Model(definition uint64) *record.Model { return r.models[definition] }
 

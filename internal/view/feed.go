@@ -69,7 +69,7 @@ func (r *FeedRead) Answer() *api.Response {
 	}
 	if !wentBack || r.page.Lost {
 		// The shard may have logged a loss between two steps. All that the page has is from after the loss itself.
-		r.page.Next.Setbacks = uint32(len(r.view.shard.Setbacks()))
+		r.noteSetbacks()
 	}
 	r.page.CaughtUp = r.page.Next.Progress.Change == r.view.shard.LastChange()
 	return &api.Response{Result: &api.Response_Feed{Feed: r.page}}
@@ -83,10 +83,11 @@ func (r *FeedRead) begin() {
 	r.slots = keys.Range{First: from.FirstSlot, Last: min(from.LastSlot, state.Slots.Last)}
 	r.page = new(api.Feed)
 	r.page.Next = &api.FeedCursor{Progress: &api.Progress{FirstSlot: r.slots.First, LastSlot: r.slots.Last, Change: from.Change}, Steps: steps, Events: events}
-	r.page.Next.Setbacks = uint32(len(state.Setbacks()))
+	r.noteSetbacks()
 	if r.slots.Last < from.LastSlot {
 		r.page.Rest = &api.FeedCursor{Progress: &api.Progress{FirstSlot: r.slots.Last + 1, LastSlot: from.LastSlot, Change: from.Change}, Steps: steps, Events: events}
 		r.page.Rest.Setbacks = r.req.Cursor.Setbacks
+		r.page.Rest.Kept = r.req.Cursor.Kept
 	}
 	if kept, wentBack := r.setback(); wentBack {
 		r.resumeAfter(kept)
@@ -98,6 +99,11 @@ func (r *FeedRead) begin() {
 		r.resumeAfter(state.TrimmedChange())
 	}
 	r.end = r.page.Next.Progress.Change + changesPerPage
+}
+
+func (r *FeedRead) noteSetbacks() {
+	r.page.Next.Kept = slices.Clone(r.view.shard.Setbacks())
+	r.page.Next.Setbacks = uint32(len(r.page.Next.Kept))
 }
 
 func (r *FeedRead) provenance() *api.FeedProvenance {

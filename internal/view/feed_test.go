@@ -249,3 +249,20 @@ func TestAReaderOfOneProcessGetsAMigratedJournalWithoutGapsWheneverItReads(t *te
 		check(target)
 	}
 }
+
+func TestACursorKnowsWhereItsHistoryLeftThatOfABackup(t *testing.T) {
+	recovered := newFixture(t)
+	restored := newFixture(t)
+	recovered.startOrders(1)
+	kept := recovered.shard.LastChange()
+	recovered.commit(&record.Command{Losses: &record.Losses{Accepted: []*record.Loss{{Version: 1, LastSlot: keys.Slots - 1}}}})
+	for range 3 {
+		recovered.startOrders(1)
+		restored.startOrders(1)
+	}
+	restored.restore()
+	cursor := recovered.feed(&api.ReadFeed{Cursor: beginning(), Limit: 1000}).GetFeed().Next
+	cursor.Cluster = 1
+	page := restored.feed(&api.ReadFeed{Cursor: cursor, Limit: 1000, AcceptLoss: true, Provenance: true}).GetFeed()
+	require.Equal(t, kept, page.Provenance.GetLastKept())
+}

@@ -42,6 +42,15 @@ func (c *call) feedCursor() *api.FeedCursor {
 func ParseFeedCursor(text string) (_ *api.FeedCursor, ok bool) {
 	place, name, named := strings.Cut(text, "_")
 	name, count, counted := strings.Cut(name, "_")
+	count, commits, _ := strings.Cut(count, ".")
+	var kept []uint64
+	for _, commit := range strings.FieldsFunc(commits, func(c rune) bool { return c == '.' }) {
+		number, err := strconv.ParseUint(commit, 10, 64)
+		if err != nil {
+			return &api.FeedCursor{Progress: new(api.Progress)}, false
+		}
+		kept = append(kept, number)
+	}
 	setbacks, badCount := strconv.ParseUint(count, 10, 32)
 	cluster, badName := strconv.ParseUint(name, 16, 64)
 	before, after, _ := strings.Cut(place, ".")
@@ -50,7 +59,7 @@ func ParseFeedCursor(text string) (_ *api.FeedCursor, ok bool) {
 	steps, err := strconv.ParseUint(whole, 10, 32)
 	events, badPart := strconv.ParseUint(part, 10, 32)
 	isBad := !ok || err != nil || divided && badPart != nil || named && badName != nil || counted && badCount != nil
-	return &api.FeedCursor{Progress: progress, Steps: uint32(steps), Events: uint32(events), Cluster: cluster, Setbacks: uint32(setbacks)}, !isBad
+	return &api.FeedCursor{Progress: progress, Steps: uint32(steps), Events: uint32(events), Cluster: cluster, Setbacks: uint32(setbacks), Kept: kept}, !isBad
 }
 
 // FeedCursorOf returns a cursor as clients have it.
@@ -67,6 +76,9 @@ func FeedCursorOf(cursor *api.FeedCursor) string {
 	}
 	if cursor.Setbacks != 0 {
 		text += fmt.Sprintf("_%d", cursor.Setbacks)
+		for _, commit := range cursor.Kept {
+			text += fmt.Sprintf(".%d", commit)
+		}
 	}
 	return text
 }

@@ -24,7 +24,7 @@ func TestACursorInsideAStepSurvivesAsText(t *testing.T) {
 }
 
 func TestACursorKeepsItsSetbacks(t *testing.T) {
-	cursor := &api.FeedCursor{Progress: &api.Progress{LastSlot: 99, Change: 7}, Cluster: 0xabc, Setbacks: 2}
+	cursor := &api.FeedCursor{Progress: &api.Progress{LastSlot: 99, Change: 7}, Cluster: 0xabc, Setbacks: 2, Kept: []uint64{5, 0}}
 	c := &call{r: httptest.NewRequest("GET", feedPath+"?cursor="+FeedCursorOf(cursor), nil)}
 	require.Equal(t, cursor.String(), c.feedCursor().String())
 }

@@ -2115,7 +2115,9 @@ type FeedCursor struct {
 	// The id of the cluster that gave it, or zero if the client made it.
 	Cluster uint64 `protobuf:"fixed64,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// How many accepted losses the shard had had when it gave the cursor.
-	Setbacks      uint32 `protobuf:"varint,5,opt,name=setbacks,proto3" json:"setbacks,omitempty"`
+	Setbacks uint32 `protobuf:"varint,5,opt,name=setbacks,proto3" json:"setbacks,omitempty"`
+	// The last commit that each of those kept. A position does not have them, nor does a cursor of an earlier release.
+	Kept          []uint64 `protobuf:"varint,56,rep,packed,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2183,6 +2185,13 @@ func (x *FeedCursor) GetSetbacks() uint32 {
 		return x.Setbacks
 	}
 	return 0
+}
+
+func (x *FeedCursor) GetKept() []uint64 {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
 }
 
 var File_millrace_v1_views_proto protoreflect.FileDescriptor
@@ -2396,14 +2405,15 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\n" +
 	"provenance\x188 \x01(\bR\n" +
 	"provenance\x12)\n" +
-	"\x05scope\x18\xfa\x01 \x01(\v2\x12.millrace.v1.ScopeR\x05scope\"\xa3\x01\n" +
+	"\x05scope\x18\xfa\x01 \x01(\v2\x12.millrace.v1.ScopeR\x05scope\"\xb7\x01\n" +
 	"\n" +
 	"FeedCursor\x121\n" +
 	"\bprogress\x18\x01 \x01(\v2\x15.millrace.v1.ProgressR\bprogress\x12\x14\n" +
 	"\x05steps\x18\x02 \x01(\rR\x05steps\x12\x16\n" +
 	"\x06events\x18\x04 \x01(\rR\x06events\x12\x18\n" +
 	"\acluster\x18\x03 \x01(\x06R\acluster\x12\x1a\n" +
-	"\bsetbacks\x18\x05 \x01(\rR\bsetbacksB5Z3github.com/millrace-io/millrace/internal/schema/apib\x06proto3"
+	"\bsetbacks\x18\x05 \x01(\rR\bsetbacks\x12\x12\n" +
+	"\x04kept\x188 \x03(\x04R\x04keptB5Z3github.com/millrace-io/millrace/internal/schema/apib\x06proto3"
 
 var (
 	file_millrace_v1_views_proto_rawDescOnce sync.Once

@@ -70,6 +70,9 @@ func (c *cursor) setBackTo(ctx context.Context, tx pgx.Tx, cluster string) (move
 		shared = min(shared, f.Commit)
 		at.Setbacks = min(at.Setbacks, f.Setbacks)
 	}
+	common := min(int(at.Setbacks), len(at.Kept))
+	shared = slices.Min(append([]uint64{shared}, at.Kept[common:]...))
+	at.Kept = at.Kept[:common]
 	at.Cluster, _ = strconv.ParseUint(cluster, 16, 64)
 	if at.Progress.Change >= shared {
 		at.Progress.Change = shared

@@ -1,0 +1,13 @@
+# A restore after an accepted loss left the export with the wrong events
+
+**Found by** the independent check of the operator's tools at 4b37015e.
+
+**How it showed.** A recovery went back to before a backup, which was then restored. The export lacked 120 of 160 events, kept 120 that the cluster had not, and reported nothing.
+
+**Cause.** The histories part at the commit that the recovery kept, which the restored shard cannot know.
+
+**Fix.** A cursor carries the commit that each setback kept, and the feed goes back to the earliest that the two histories do not share.
+
+**Test.** `TestACursorKnowsWhereItsHistoryLeftThatOfABackup`.
+
+**Cost.** A cursor grows by a number for each setback. A search's position has no such numbers, so a reader that begins at one across both events is told of a loss, but with too late a `lastKept`.
