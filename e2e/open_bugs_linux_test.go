@@ -25,6 +25,10 @@ type bugScript struct {
 }
 
 var bugScripts = []bugScript{
+	{openBug: "old-backlog-ends-differently", folder: "upgrade"},
+	{openBug: "old-instances-lack-data", folder: "upgrade"},
+	{openBug: "signal-event-without-key", folder: "upgrade", byChance: true},
+
 	{openBug: "statistics-take-later-value", folder: "views"},
 	{openBug: "recount-loses-values", folder: "views", byChance: true},
 	{openBug: "counts-miss-idle-multi-instance", folder: "views"},
@@ -47,6 +51,9 @@ func TestOpenBugs(t *testing.T) {
 }
 
 func (s bugScript) expectFailure(t *testing.T, machine *sync.RWMutex) {
+	if s.folder == "upgrade" {
+		earlierBuilds(t)
+	}
 	shown, output, err := s.run(t, machine.RLocker(), 90*time.Second)
 	if !shown && s.byChance {
 		t.Skipf("The known issue did not show in this run (%v):\n%s", err, output)
