@@ -159,7 +159,7 @@ func (s Summary) View(key uint64) *api.View {
 // the incident. If any variables are named to fetch, the others are left out.
 func (inst *Instance) Describe(fetch ...string) *api.Instance {
 	inst.loadAll()
-	described := &api.Instance{Summary: inst.Summary().View(inst.Key), Variables: inst.Variables(fetch), Elements: inst.countElements(), Joins: inst.describeJoins()}
+	described := &api.Instance{Summary: inst.Summary().View(inst.Key), Variables: inst.Variables(fetch), Elements: inst.CountElements(), Joins: inst.describeJoins()}
 	for _, w := range inst.waits {
 		if w.Pending {
 			continue // A reader would take it for open, and send a signal that it misses.
@@ -190,9 +190,10 @@ func (inst *Instance) Describe(fetch ...string) *api.Instance {
 	return described
 }
 
-// countElements counts a multi-instance's items, and the body around them only if that has an incident or stands alone.
+// CountElements counts a multi-instance's items, and the body around them only if that has an incident or stands alone.
 // A gateway counts the tokens that wait at it too.
-func (inst *Instance) countElements() (counts []*api.ElementCount) {
+func (inst *Instance) CountElements() (counts []*api.ElementCount) {
+	inst.loadAll()
 	byID := map[string]*api.ElementCount{}
 	countOf := func(e *bpmn.Element) *api.ElementCount {
 		if byID[e.ID] == nil {
@@ -203,7 +204,7 @@ func (inst *Instance) countElements() (counts []*api.ElementCount) {
 	}
 	for _, t := range inst.tokens {
 		count := countOf(t.element)
-		count.Active += bit(t.element.Loop == nil || t.incident != nil || !t.hasChildTokens())
+		count.Active += bit(t.countsAsRun())
 		count.Incidents += bit(t.incident != nil)
 	}
 	for j := range inst.Joins() {

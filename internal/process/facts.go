@@ -25,14 +25,16 @@ const (
 	UserTaskOpen
 	TimerDue
 	TokenAtJoin
+	// BodyCounts is ElementActive for a multi-instance body that counts as a run of its activity.
+	BodyCounts
 )
 
 // maxCountedAtJoin bounds the facts of one flow into a gateway, because no limit of the instance does.
 const maxCountedAtJoin = 1000
 
-// joinsAreCounted is no fact of any instance. It marks the sums in a core that include TokenAtJoin, which those of
-// cluster version 2 do not.
-var joinsAreCounted = Fact{Kind: TokenAtJoin}
+// allAreCounted is no fact of any instance. It marks the sums in a core that include every kind of fact. Those of
+// cluster version 2 lack TokenAtJoin and BodyCounts.
+var allAreCounted = Fact{Kind: BodyCounts}
 
 // CountFacts calls add for the facts that hold, in no order. A fact holds as many times as its counts add up to.
 func (inst *Instance) CountFacts(add func(fact Fact, count int)) {
@@ -52,6 +54,9 @@ func (t *token) facts(model *bpmn.Process, add func(Fact, int)) {
 	if t.id != 0 {
 		add(Fact{ElementActive, t.element.Index}, 1)
 	}
+	if t.element.Loop != nil && t.countsAsRun() {
+		add(Fact{BodyCounts, t.element.Index}, 1)
+	}
 	if t.incident != nil {
 		add(Fact{IncidentOpen, t.element.Index}, 1)
 	}
@@ -70,6 +75,11 @@ func (t *token) facts(model *bpmn.Process, add func(Fact, int)) {
 			add(Fact{UserTaskOpen, t.element.Index}, 1)
 		}
 	}
+}
+
+// countsAsRun is false for a multi-instance body while its items, which have the same id, stand for it.
+func (t *token) countsAsRun() bool {
+	return t.element.Loop == nil || t.incident != nil || !t.hasChildTokens()
 }
 
 func countFacts(counts map[Fact]int, facts []Fact, change int) {

@@ -13,6 +13,8 @@ each: subProcess; each n =[1,2,3]
   join: parallelGateway
   inner-start -> work -> join
   inner-start -> join
+  stuck: serviceTask; job stuck; each m ="no list"
+  inner-start -> stuck
 start -> each`))
 	_, refusal := h.start(nil)
 	require.Nil(t, refusal)
@@ -26,7 +28,7 @@ start -> each`))
 	old := appendNumbers(nil, r.uint(), r.uint(), r.uint())
 	var sums []uint64
 	for range r.uint() {
-		if sum := []uint64{r.uint(), r.uint(), r.uint()}; FactKind(sum[0]) != TokenAtJoin {
+		if sum := []uint64{r.uint(), r.uint(), r.uint()}; FactKind(sum[0]) < TokenAtJoin {
 			sums = append(sums, sum...)
 		}
 	}

@@ -1,6 +1,12 @@
 package process
 
-import "github.com/millrace-io/millrace/internal/model/bpmn"
+import (
+	"iter"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/model/variables"
+)
 
 // A Milestone is an event that statistics count. The fold notes them, so a live step and its replay have the same.
 type Milestone struct {
@@ -22,10 +28,66 @@ const (
 	SignalReceived // its key
 )
 
+// A trail is what one step leaves for the statistics.
+type trail struct {
+	milestones []Milestone
+	// overwrites has, in order, the writes to the root scope that came after a milestone.
+	overwrites []overwrite
+	replaced   []replacedVariable
+}
+
+// An overwrite remembers what a write has replaced.
+type overwrite struct {
+	// after is how many milestones came before it.
+	after int
+	// If the store had an index, replaced has the variables of doc. Otherwise layers has all the earlier documents.
+	doc      []byte
+	layers   [][]byte
+	replaced []replacedVariable
+}
+
+type replacedVariable struct {
+	name []byte
+	entry
+}
+
+func (t *trail) reset() {
+	clear(t.overwrites)
+	clear(t.replaced)
+	*t = trail{t.milestones[:0], t.overwrites[:0], t.replaced[:0]}
+}
+
+// noteWrite is called just before a document is written to the root's store.
+func (t *trail) noteWrite(s *store, doc []byte) {
+	if t == nil || len(t.milestones) == 0 || len(doc) == 0 {
+		return
+	}
+	from := len(t.replaced)
+	if s.index != nil {
+		for name := range variables.All(doc) {
+			t.replaced = append(t.replaced, replacedVariable{name, s.index.entries[string(name)]})
+		}
+	}
+	t.overwrites = append(t.overwrites, overwrite{len(t.milestones), doc, s.layers, t.replaced[from:]})
+}
+
+// before reports false if the write left the variable alone.
+func (o *overwrite) before(name string) (_ entry, wrote bool) {
+	for _, v := range o.replaced {
+		if string(v.name) == name {
+			return v.entry, true
+		}
+	}
+	if len(o.replaced) > 0 || variables.Get(o.doc, name) == nil {
+		return entry{}, false
+	}
+	return entry{value: newest(o.layers, name)}, true
+}
+
 // pass leaves out the runs of a multi-instance body, whose items have the same id.
 func (inst *Instance) pass(kind MilestoneKind, e *bpmn.Element, number uint64) {
-	if inst.milestones != nil && (e.Kind != bpmn.MultiInstance || kind == IncidentRaised) {
-		*inst.milestones = append(*inst.milestones, Milestone{kind, uint32(e.Index), inst.DefinitionKey, number})
+	if inst.trail != nil && (e.Kind != bpmn.MultiInstance || kind == IncidentRaised) {
+		inst.trail.milestones = append(inst.trail.milestones, Milestone{kind, uint32(e.Index), inst.DefinitionKey, number})
 	}
 }
 
@@ -39,29 +101,52 @@ func (inst *Instance) passCompletion(t *token) {
 
 // Milestones returns the time and the milestones of the step that has just been run or replayed. They are
 // valid until the runner's next step.
-func (inst *Instance) Milestones() (time int64, _ []Milestone) { return inst.now, *inst.milestones }
+func (inst *Instance) Milestones() (time int64, _ []Milestone) {
+	return inst.now, inst.trail.milestones
+}
 
-// SmallVariable returns a variable of the root scope, which is null if there is none, or nil if it has more than
-// some bytes. The limit must be less than any blob, so that no row is read.
-func (inst *Instance) SmallVariable(name string, limit int) []byte {
-	s := &inst.root.variables
-	if s.index != nil && s.sizeOf(name) > limit {
+// SmallValues yields the values that a variable of the root scope had in that step, the latest first, each with the first
+// milestone that came after it was set. A value is null if there was none, and nil if it has more than some bytes. The
+// limit must be less than any blob, so that no row is read.
+func (inst *Instance) SmallValues(name string, limit int) iter.Seq2[int, []byte] {
+	return func(yield func(firstMilestone int, value []byte) bool) {
+		e := inst.root.variables.entry(name)
+		next := len(inst.trail.milestones)
+		for _, o := range slices.Backward(inst.trail.overwrites) {
+			if before, wrote := o.before(name); wrote {
+				if o.after < next && !yield(o.after, e.upTo(limit)) {
+					return
+				}
+				e = before
+				next = o.after
+			}
+		}
+		yield(0, e.upTo(limit))
+	}
+}
+
+func (s *store) entry(name string) entry {
+	s.countScans(1)
+	if s.index != nil {
+		return s.index.entries[name]
+	}
+	return entry{value: newest(s.layers, name)}
+}
+
+func (e entry) upTo(limit int) []byte {
+	switch {
+	case len(e.value) > limit || e.value == nil && e.blob != nil:
 		return nil
-	}
-	switch value := s.get(name); {
-	case value == nil:
+	case e.value == nil:
 		return null
-	case len(value) <= limit:
-		return value
 	}
-	return nil
+	return e.value
 }
 
 // ReplayEach is like Replay, but calls visit after each step, and stops if that returns false.
 func (inst *Instance) ReplayEach(steps []byte, visit func() bool) error {
-	var passed []Milestone
-	inst.milestones = &passed
-	for journal := (reader{data: steps}); journal.more(); passed = passed[:0] {
+	inst.trail = new(trail)
+	for journal := (reader{data: steps}); journal.more(); inst.trail.reset() {
 		from := journal.at
 		journal.bytes()
 		if err := inst.Replay(steps[from:journal.at]); err != nil || !visit() {

@@ -135,8 +135,8 @@ func Open(key uint64, model *bpmn.Process, core []byte, rows PageStore) (*Instan
 		fact := Fact{FactKind(r.uint()), int(r.uint())}
 		p.savedFacts[fact] = int(r.uint())
 	})
-	_, hasJoins := p.savedFacts[joinsAreCounted]
-	delete(p.savedFacts, joinsAreCounted)
+	_, hasAllFacts := p.savedFacts[allAreCounted]
+	maps.DeleteFunc(p.savedFacts, func(_ Fact, count int) bool { return count == 0 })
 	maps.Copy(p.absentFacts, p.savedFacts)
 	counters := reader{data: r.bytes()}
 	r.instance()
@@ -146,13 +146,15 @@ func Open(key uint64, model *bpmn.Process, core []byte, rows PageStore) (*Instan
 	}
 	p.absentBytes += inst.root.variables.bound + inst.localBytes + inst.incidentBytes - len(core)
 	p.pages[0] = inst.describePage(appendPageTokens(nil, &inst.root), 0)
-	if !hasJoins && p.savedTokens > 0 && slices.ContainsFunc(model.Elements, isInnerJoin) {
+	if !hasAllFacts && p.savedTokens > 0 && slices.ContainsFunc(model.Elements, p.mayLackFactsOf) {
 		inst.recountFacts()
 	}
 	return inst, nil
 }
 
-func isInnerJoin(e *bpmn.Element) bool { return e.IsJoin() && e.Scope.Kind != bpmn.Root }
+func (p *paging) mayLackFactsOf(e *bpmn.Element) bool {
+	return e.IsJoin() && e.Scope.Kind != bpmn.Root || e.Loop != nil && p.savedFacts[Fact{ElementActive, e.Index}] > 0
+}
 
 // recountFacts replaces the core's sums with those of the pages.
 func (inst *Instance) recountFacts() {

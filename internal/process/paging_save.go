@@ -58,7 +58,7 @@ func (inst *Instance) Save(rows PageStore, limits PageLimits) (core []byte) {
 
 	facts := slices.SortedFunc(maps.Keys(p.savedFacts), compareFacts)
 	if p.savedTokens > 0 {
-		facts = append(facts, joinsAreCounted)
+		facts = append(facts, allAreCounted)
 	}
 	core = appendNumbers(core, p.savedAt, uint64(p.savedTokens), uint64(inst.waitCount()-len(waits)), uint64(len(facts)))
 	for _, fact := range facts {

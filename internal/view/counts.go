@@ -42,8 +42,12 @@ func (v *View) describeCount(c index.Count) *api.DefinitionCount {
 	kind := c.Term.Kind()
 	state := api.State(c.Term.Value())
 	switch {
-	case kind == index.Element || kind == index.Incident:
-		d.Elements = countElement(v.element(c.Term), kind, times)
+	case kind == index.Incident:
+		d.Elements = []*api.ElementCount{{ElementId: v.element(c.Term).id, Incidents: times}}
+	case kind == index.Element || kind == index.Body:
+		if e := v.element(c.Term); e.isBody == (kind == index.Body) {
+			d.Elements = []*api.ElementCount{{ElementId: e.id, Active: times}}
+		}
 	case kind == index.HasIncident:
 		d.WithIncident = times
 	case state == api.State_ACTIVE:
@@ -60,18 +64,4 @@ func (v *View) describeCount(c index.Count) *api.DefinitionCount {
 		d.ProcessName = v.processOf(c.Term).processName
 	}
 	return d
-}
-
-// countElement counts the items of a multi-instance, and the body around them, which has
-// the same id, only if it has an incident.
-func countElement(e element, kind index.Kind, times uint64) []*api.ElementCount {
-	switch {
-	case kind == index.Element && e.isBody:
-		return nil
-	case kind == index.Element:
-		return []*api.ElementCount{{ElementId: e.id, Active: times}}
-	case e.isBody:
-		return []*api.ElementCount{{ElementId: e.id, Active: times, Incidents: times}}
-	}
-	return []*api.ElementCount{{ElementId: e.id, Incidents: times}}
 }

@@ -159,6 +159,8 @@ func termFor(fact process.Fact, definition uint64) index.Term {
 	switch fact.Kind {
 	case process.ElementActive, process.TokenAtJoin:
 		return index.NewTerm(index.Element, definition, value)
+	case process.BodyCounts:
+		return index.NewTerm(index.Body, definition, value)
 	case process.IncidentOpen:
 		return index.NewTerm(index.Incident, definition, value)
 	case process.UserTaskOpen:

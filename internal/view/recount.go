@@ -5,6 +5,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/view/hourly"
 )
 
 // This is the part of statistics that takes steps from journals, where it has no notes of them.
@@ -137,13 +138,24 @@ func (st *statistics) recount() {
 		r.After = key
 		st.recountInstance()
 	}
-	if !more && r.Version == 0 {
+	switch {
+	case more || r.Version != 0:
+	case r.Displaced: // Now that it is known which values came first, all their runs can be counted.
+		st.beginRecount()
+		st.state.Recount.Leisurely = r.Leisurely
+	default:
 		st.recounted.Flush()
 		st.state.Serving = r.Generation
 		st.state.Settings = r.Settings
 		st.state.Recount = nil
 		st.hasOldRows = true
 		st.openTables()
+	}
+}
+
+func (st *statistics) addToRecount(key uint64, note hourly.Note) {
+	if displaced := st.recounted.Add(key, note, st.shard.TimeOfEvent); displaced {
+		st.state.Recount.Displaced = true
 	}
 }
 
@@ -155,7 +167,7 @@ func (st *statistics) recountInstance() {
 	st.shard.Visit(r.After, func(kept shard.Kept) {
 		st.retraced = kept.Retrace(then, r.Version, kept.Version, func(then *process.Instance) {
 			if time, milestones := then.Milestones(); len(milestones) > 0 && time/hour >= int64(st.state.FirstHour) {
-				st.recounted.Add(r.After, st.noteOf(then), st.shard.TimeOfEvent)
+				st.addToRecount(r.After, st.noteOf(then))
 			}
 		})
 	})

@@ -51,7 +51,9 @@ type statistics struct {
 	// retraced is the instance that the recount has stopped in, or nil if that has to be replayed again.
 	retraced *process.Instance
 
-	note hourly.Note
+	// Scratch.
+	note   hourly.Note
+	values []hourly.Value
 }
 
 func openStatistics(s *shard.Shard, rows *store.Store) *statistics {
@@ -88,18 +90,27 @@ func (st *statistics) noteOf(inst *process.Instance) hourly.Note {
 	if len(milestones) == 0 {
 		return nil
 	}
-	st.note = st.note.Begin(time)
+	st.values = st.values[:0]
 	settings := st.shard.ProcessSettings()
 	for name := range indexedVariables(inst.Model, settings, settings.GetVersion()) {
-		if value := inst.SmallVariable(name, maxSpelledValue); value != nil && utf8.Valid(value) {
-			value = variables.Canonical(value)
-			if len(value) <= api.MaxGroupedValue {
-				st.note = st.note.WithValue(name, value)
-			}
+		for from, value := range inst.SmallValues(name, maxSpelledValue) {
+			st.values = append(st.values, hourly.Value{Variable: name, JSON: groupedValue(value), From: from})
 		}
 	}
-	st.note = st.note.WithMilestones(time, milestones)
+	st.note = hourly.AppendNote(st.note[:0], time, milestones, st.values)
+	clear(st.values)
 	return st.note
+}
+
+// groupedValue returns the canonical spelling of a value, or nil if it cannot be counted apart.
+func groupedValue(value []byte) []byte {
+	if value == nil || !utf8.Valid(value) {
+		return nil
+	}
+	if canonical := variables.Canonical(value); len(canonical) <= api.MaxGroupedValue {
+		return canonical
+	}
+	return nil
 }
 
 // maxSpelledValue is what a value of api.MaxGroupedValue bytes takes if each of them is escaped.
@@ -156,7 +167,6 @@ func firstKeptHour(s *shard.Shard, now int64) uint32 {
 
 // add counts some notes of steps that follow the cursor. The caller must move that, and save.
 func (st *statistics) add(notes []byte) {
-	timeOfEvent := st.shard.TimeOfEvent
 	for len(notes) > 0 {
 		key := binary.BigEndian.Uint64(notes)
 		var note []byte
@@ -166,10 +176,10 @@ func (st *statistics) add(notes []byte) {
 			continue
 		}
 		if st.serving != nil {
-			st.serving.Add(key, note, timeOfEvent)
+			st.serving.Add(key, note, st.shard.TimeOfEvent)
 		}
 		if st.recounted != nil && !st.awaitsRecount(key) {
-			st.recounted.Add(key, note, timeOfEvent)
+			st.addToRecount(key, note)
 		}
 	}
 }

@@ -13,32 +13,24 @@ import (
 // shows that more instances match, the shard does not begin.
 const maxTallied = 10_000
 
-// tally counts all the runs of a matching instance's elements. A multi-instance body counts as in countElement.
+// tally counts all the runs of a matching instance's elements. Those that have ended of a multi-instance are its items.
 func (s *Search) tally(kept shard.Kept) {
 	records, ok := s.historyOf(kept, api.Search_ELEMENTS)
 	if !ok {
 		s.notePartial(kept)
 	}
 	for _, record := range records {
-		e := record.Item.Element
-		if e.Type == bpmn.BodyType && e.Incident == nil {
-			continue
-		}
-		count := s.countOf(e.ElementId)
-		switch record.Item.State {
-		case "COMPLETED":
-			count.Completed++
-		case "TERMINATED":
-			count.Terminated++
-		default:
-			count.Active++
-		}
-		if e.Incident != nil {
-			count.Incidents++
+		switch e := record.Item.Element; {
+		case e.Type == bpmn.BodyType:
+		case record.Item.State == "COMPLETED":
+			s.countOf(e.ElementId).Completed++
+		case record.Item.State == "TERMINATED":
+			s.countOf(e.ElementId).Terminated++
 		}
 	}
-	for join := range kept.Joins() {
-		s.countOf(join.Gateway.ID).Active += uint64(join.Tokens)
+	for _, current := range kept.CountElements() {
+		s.countOf(current.ElementId).Active += current.Active
+		s.countOf(current.ElementId).Incidents += current.Incidents
 	}
 }
 

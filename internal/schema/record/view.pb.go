@@ -272,7 +272,9 @@ type Recount struct {
 	// If this is not zero, the instance named by after has been counted only through this version.
 	Version uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	// Nothing waits for it.
-	Leisurely     bool `protobuf:"varint,6,opt,name=leisurely,proto3" json:"leisurely,omitempty"`
+	Leisurely bool `protobuf:"varint,6,opt,name=leisurely,proto3" json:"leisurely,omitempty"`
+	// A value has taken the place of another among those that are counted apart, so a second recount must follow.
+	Displaced     bool `protobuf:"varint,7,opt,name=displaced,proto3" json:"displaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -349,6 +351,13 @@ func (x *Recount) GetLeisurely() bool {
 	return false
 }
 
+func (x *Recount) GetDisplaced() bool {
+	if x != nil {
+		return x.Displaced
+	}
+	return false
+}
+
 var File_millrace_record_v1_view_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_view_proto_rawDesc = "" +
@@ -381,7 +390,7 @@ const file_millrace_record_v1_view_proto_rawDesc = "" +
 	"first_hour\x18\a \x01(\rR\tfirstHour\x125\n" +
 	"\arecount\x18\b \x01(\v2\x1b.millrace.record.v1.RecountR\arecount\x12\x1d\n" +
 	"\n" +
-	"has_erased\x18\t \x01(\bR\thasErased\"\xad\x01\n" +
+	"has_erased\x18\t \x01(\bR\thasErased\"\xcb\x01\n" +
 	"\aRecount\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -390,7 +399,8 @@ const file_millrace_record_v1_view_proto_rawDesc = "" +
 	"\x05after\x18\x03 \x01(\x06R\x05after\x12\x18\n" +
 	"\athrough\x18\x04 \x01(\x06R\athrough\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x1c\n" +
-	"\tleisurely\x18\x06 \x01(\bR\tleisurelyB8Z6github.com/millrace-io/millrace/internal/schema/recordb\x06proto3"
+	"\tleisurely\x18\x06 \x01(\bR\tleisurely\x12\x1c\n" +
+	"\tdisplaced\x18\a \x01(\bR\tdisplacedB8Z6github.com/millrace-io/millrace/internal/schema/recordb\x06proto3"
 
 var (
 	file_millrace_record_v1_view_proto_rawDescOnce sync.Once

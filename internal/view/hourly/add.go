@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"sort"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -33,8 +32,7 @@ type sums struct {
 	reachedBy signalRow
 
 	// Scratch.
-	values  []value
-	targets []int
+	step    step
 	stored  api.Runs
 	encoded []byte
 }
@@ -45,6 +43,8 @@ type seriesID struct{ hour, definition, variable, valueHash uint64 }
 type series struct {
 	seriesID
 	value []byte
+	// since is the earliest time at which the value has been admitted.
+	since uint64
 }
 
 type sum struct {
@@ -58,55 +58,77 @@ type value struct {
 	json     []byte
 }
 
+// A step is what Add has read of a note so far.
+type step struct {
+	time, definition uint64
+	values           []value
+	// targets has the series that the next milestone counts in, or is empty if they have to be chosen anew.
+	targets   []int
+	displaced bool
+}
+
+func (s *step) hour() uint64 { return s.time / uint64(Hour) }
+
+func (s *step) setValue(v value) {
+	s.values = slices.DeleteFunc(s.values, func(old value) bool { return old.variable == v.variable })
+	if len(v.json) > 0 {
+		s.values = append(s.values, v)
+	}
+	s.targets = s.targets[:0]
+}
+
 type signalRow struct{ hour, signal, page uint64 }
 
 // Add counts one step of an instance. timeOfEvent returns zero if the journal is gone.
-func (t *Table) Add(instance uint64, note Note, timeOfEvent func(instance, version uint64) int64) {
+//
+// It reports whether a value has displaced another, which cannot happen if the steps come in the order of their times. This
+// generation then has wrong figures for both, but a later one that gets the same steps will not.
+func (t *Table) Add(instance uint64, note Note, timeOfEvent func(instance, version uint64) int64) (displaced bool) {
 	s := &t.sums
 	r := noteReader{note: note}
-	hour := r.number()
-	s.values = s.values[:0]
+	s.step = step{time: r.number(), values: s.step.values[:0], targets: s.step.targets[:0]}
 	for r.at < len(note) {
 		item := r.number()
 		number := item >> tagBits
 		switch tag := item & (1<<tagBits - 1); tag {
 		case tagValue:
-			s.values = append(s.values, value{binary.BigEndian.Uint64(r.bytes(8)), r.bytes(int(number))})
+			s.step.setValue(value{binary.BigEndian.Uint64(r.bytes(8)), r.bytes(int(number))})
 		case tagDefinition:
-			t.chooseTargets(hour, number)
+			s.step.definition = number
+			s.step.targets = s.step.targets[:0]
 		case uint64(process.SignalReceived):
-			t.addReached(signalRow{hour, r.number(), index.PageOf(instance)}, instance)
+			t.addReached(signalRow{s.step.hour(), r.number(), index.PageOf(instance)}, instance)
 		case uint64(process.CompletedSince):
-			began := uint64(timeOfEvent(instance, r.number()))
-			if ended := r.number(); began != 0 {
-				s.count(process.Completed, number, ended-began)
+			if began := uint64(timeOfEvent(instance, r.number())); began != 0 {
+				t.count(process.Completed, number, s.step.time-began)
 			}
 		case uint64(process.IncidentRaised):
-			s.count(process.IncidentRaised, number, r.number())
+			t.count(process.IncidentRaised, number, r.number())
 			if number != 0 {
-				s.count(process.IncidentRaised, 0, 0) // It counts for whole instances too.
+				t.count(process.IncidentRaised, 0, 0) // It counts for whole instances too.
 			}
 		default:
-			s.count(process.MilestoneKind(tag), number, r.number())
+			t.count(process.MilestoneKind(tag), number, r.number())
 		}
 	}
 	if len(s.rows)+len(s.series) >= maxSums {
 		t.Flush()
 	}
+	return s.step.displaced
 }
 
 // chooseTargets finds the series that the next milestones count in.
-func (t *Table) chooseTargets(hour, definition uint64) {
+func (t *Table) chooseTargets() {
 	s := &t.sums
-	if id := (seriesID{hour: hour, definition: definition}); s.recent == 0 || s.series[s.recent-1].seriesID != id {
-		at, _ := t.seriesOf(id, nil)
+	all := seriesID{hour: s.step.hour(), definition: s.step.definition}
+	if s.recent == 0 || s.series[s.recent-1].seriesID != all {
+		at, _ := t.seriesOf(all, nil)
 		s.recent = at + 1
 	}
-	s.targets = append(s.targets[:0], s.recent-1)
-	for _, v := range s.values {
-		// A model and an operator may both have declared the index.
-		if at, ok := t.seriesOf(seriesID{hour, definition, v.variable, xxhash.Sum64(v.json)}, v.json); ok && !slices.Contains(s.targets, at) {
-			s.targets = append(s.targets, at)
+	s.step.targets = append(s.step.targets, s.recent-1)
+	for _, v := range s.step.values {
+		if at, ok := t.seriesOf(seriesID{all.hour, all.definition, v.variable, xxhash.Sum64(v.json)}, v.json); ok {
+			s.step.targets = append(s.step.targets, at)
 		}
 	}
 }
@@ -115,33 +137,30 @@ func (t *Table) chooseTargets(hour, definition uint64) {
 func (t *Table) seriesOf(id seriesID, json []byte) (at int, ok bool) {
 	s := &t.sums
 	at, ok = s.seriesAt[id]
-	if ok || id.variable != 0 && !t.admit(id) {
-		return at, ok
+	switch {
+	case ok && s.series[at].since <= s.step.time:
+		return at, true
+	case id.variable != 0 && !t.admit(id):
+		return 0, false
+	case ok:
+		s.series[at].since = s.step.time
+		return at, true
 	}
 	if s.seriesAt == nil {
 		s.seriesAt = map[seriesID]int{}
 		s.rowAt = map[uint64]*sum{}
 	}
 	s.seriesAt[id] = len(s.series)
-	s.series = append(s.series, series{id, bytes.Clone(json)})
+	s.series = append(s.series, series{id, bytes.Clone(json), s.step.time})
 	return len(s.series) - 1, true
 }
 
-// admit reports whether a value is among the first MaxValues of its hour.
-func (t *Table) admit(id seriesID) bool {
-	key := t.key(uint32(id.hour), rowValues, id.definition, id.variable)
-	hashes := t.rows.Get(key)
-	hash := appendNumbers(make([]byte, 0, 8), []uint64{id.valueHash})
-	at, found := sort.Find(len(hashes)/8, func(n int) int { return bytes.Compare(hash, hashes[8*n:][:8]) })
-	if found || len(hashes) == 8*MaxValues {
-		return found
+func (t *Table) count(kind process.MilestoneKind, element, millis uint64) {
+	s := &t.sums
+	if len(s.step.targets) == 0 {
+		t.chooseTargets()
 	}
-	t.rows.Put(key, slices.Concat(hashes[:8*at], hash, hashes[8*at:]))
-	return true
-}
-
-func (s *sums) count(kind process.MilestoneKind, element, millis uint64) {
-	for _, target := range s.targets {
+	for _, target := range s.step.targets {
 		switch runs := &s.rowOf(target, element).runs; kind {
 		case process.Completed:
 			runs.AddCompleted(millis)

@@ -1,7 +1,9 @@
 package hourly
 
 import (
+	"cmp"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/process"
@@ -10,39 +12,41 @@ import (
 // Hour is in milliseconds.
 const Hour = int64(time.Hour / time.Millisecond)
 
-// A Note is all that a Table needs to know of one step, in about a dozen bytes. It is the step's hour, and then
-// items, each of which begins with a varint of a number and a tag. The values come first.
+// A Note is all that a Table needs to know of one step, in about 15 bytes. It is the step's time, and then
+// items, each of which begins with a varint of a number and a tag. A value holds for the milestones after it.
 type Note []byte
 
 // The other tags are the kinds of milestone, where the number is the element, and a varint of Milestone.Number
-// follows. After CompletedSince there is also the step's time.
+// follows.
 const (
 	tagDefinition = 6 // of the milestones that follow
 	tagValue      = 7 // its length; the variable's id and the value follow
 	tagBits       = 3
 )
 
-// Begin returns an empty note in the memory of n.
-func (n Note) Begin(time int64) Note { return binary.AppendUvarint(n[:0], uint64(time/Hour)) }
-
-// WithValue adds the value of an indexed variable, as canonical JSON.
-func (n Note) WithValue(variable string, value []byte) Note {
-	n = binary.AppendUvarint(n, uint64(len(value))<<tagBits|tagValue)
-	return append(binary.BigEndian.AppendUint64(n, variableID(variable)), value...)
+// A Value is that of an indexed variable, from one of a step's milestones on.
+type Value struct {
+	Variable string
+	// JSON is canonical, or empty if the value cannot be counted apart.
+	JSON []byte
+	From int
 }
 
-// WithMilestones completes a note.
-func (n Note) WithMilestones(time int64, milestones []process.Milestone) Note {
+// AppendNote encodes the note of a step. It sorts values.
+func AppendNote(n Note, time int64, milestones []process.Milestone, values []Value) Note {
+	slices.SortFunc(values, func(a, b Value) int { return cmp.Compare(a.From, b.From) })
+	n = binary.AppendUvarint(n, uint64(time))
 	definition := uint64(0)
-	for _, m := range milestones {
+	for i, m := range milestones {
+		for ; len(values) > 0 && values[0].From == i; values = values[1:] {
+			n = binary.AppendUvarint(n, uint64(len(values[0].JSON))<<tagBits|tagValue)
+			n = append(binary.BigEndian.AppendUint64(n, variableID(values[0].Variable)), values[0].JSON...)
+		}
 		if m.Definition != definition {
 			definition = m.Definition
 			n = binary.AppendUvarint(n, definition<<tagBits|tagDefinition)
 		}
 		n = binary.AppendUvarint(binary.AppendUvarint(n, uint64(m.Element)<<tagBits|uint64(m.Kind)), m.Number)
-		if m.Kind == process.CompletedSince {
-			n = binary.AppendUvarint(n, uint64(time))
-		}
 	}
 	return n
 }

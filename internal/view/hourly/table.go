@@ -6,7 +6,6 @@ package hourly
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -15,7 +14,7 @@ import (
 )
 
 // Format is the version of the rows.
-const Format = 1
+const Format = 2
 
 const table = store.Local | store.Ordered | 2
 
@@ -23,16 +22,13 @@ const table = store.Local | store.Ordered | 2
 // and old hours leave at its beginning.
 const (
 	rowRuns        = 1 // definition, element → api.Runs
-	rowValues      = 2 // definition, variable → the hashes of the values that have rows
+	rowValues      = 2 // definition, variable → valueList
 	rowRunsOfValue = 3 // definition, variable, element, value → api.Runs
 	rowSignal      = 4 // signal, page of the index → keys of instances
 
 	// hourAt and fieldsAt are where a key has its hour, and what follows its kind.
 	hourAt, fieldsAt = 5, 10
 )
-
-// MaxValues is how many values of a variable are counted apart, for one definition in one hour.
-const MaxValues = 256
 
 // A Table is one generation of rows. A store can hold several, so that one answers while the next is made.
 type Table struct {
@@ -47,7 +43,11 @@ func Open(rows *store.Store, generation uint32) *Table {
 }
 
 func (t *Table) key(hour uint32, row byte, numbers ...uint64) []byte {
-	key := binary.BigEndian.AppendUint32(append(make([]byte, 0, 64), table), t.generation)
+	return keyIn(t.generation, hour, row, numbers...)
+}
+
+func keyIn(generation, hour uint32, row byte, numbers ...uint64) []byte {
+	key := binary.BigEndian.AppendUint32(append(make([]byte, 0, 64), table), generation)
 	return appendNumbers(append(binary.BigEndian.AppendUint32(key, hour), row), numbers)
 }
 
@@ -114,8 +114,9 @@ func (t *Table) OfValue(c Cell, variable, value string) (runs []byte, known bool
 	if runs != nil {
 		return runs, true
 	}
-	hashes := t.rows.Get(t.key(c.Hour, rowValues, c.Definition, variableID(variable)))
-	return nil, len(hashes) < 8*MaxValues || slices.Contains(decodeNumbers(nil, hashes), xxhash.Sum64String(value))
+	list := valueList(t.rows.Get(valueListKey(c.Hour, c.Definition, variableID(variable))))
+	_, isListed := list.find(xxhash.Sum64String(value))
+	return nil, isListed || list.len() < MaxValues
 }
 
 // PagesReached returns the pages of the index that have instances which a signal reached in an hour.
@@ -134,5 +135,6 @@ func (t *Table) AppendReached(dst []uint64, hour uint32, signal, page uint64) []
 
 // DropBefore deletes some rows of earlier hours and of earlier generations, and reports whether more remain.
 func (t *Table) DropBefore(hour uint32, limit int) (more bool) {
-	return index.DropRows(t.rows, t.key(hour, 0), limit)
+	return index.DropRows(t.rows, []byte{table}, t.key(hour, 0), limit) ||
+		index.DropRows(t.rows, keyIn(allGenerations, 0, 0), keyIn(allGenerations, hour, 0), limit)
 }

@@ -17,6 +17,7 @@ const (
 	HasIncident             // 0 if the instance has an incident, or else 1 if one below it has
 	Element                 // an active element's index
 	Incident                // the index of an element with an incident
+	Body                    // the index of a multi-instance body that counts as a run of its activity
 	Task                    // the index of an element with an open user task
 	Timer                   // the hour in which a timer is due
 	Value                   // a hash of the name and the value of an indexed variable, of a child's root or business id, or of who may do a task
@@ -41,7 +42,7 @@ type Term uint64
 
 const (
 	kindShift, definitionShift = 56, 24
-	kindBits, traitBits        = 3, 3
+	kindBits, traitBits        = 4, 3
 	traitShift                 = definitionShift - traitBits
 )
 

@@ -17,7 +17,7 @@ import (
 )
 
 // Format is the version of the rows.
-const Format = 9
+const Format = 10
 
 const table = store.Local | store.Ordered | 1
 
@@ -182,12 +182,14 @@ func (x *Index) PagesWith(terms []Term, part PageRange) (numbers []uint64) {
 }
 
 // DropOlder deletes some rows of earlier generations, and reports whether more remain.
-func (x *Index) DropOlder(limit int) (more bool) { return DropRows(x.rows, x.key(0), limit) }
+func (x *Index) DropOlder(limit int) (more bool) {
+	return DropRows(x.rows, x.key(0)[:1], x.key(0), limit)
+}
 
-// DropRows deletes some of the rows that come before a key in its table, and reports whether more remain.
-func DropRows(rows *store.Store, before []byte, limit int) (more bool) {
+// DropRows deletes some of the rows between two keys, and reports whether more remain.
+func DropRows(rows *store.Store, from, before []byte, limit int) (more bool) {
 	var found [][]byte
-	rows.Scan(before[:1], before, func(key, _ []byte) bool {
+	rows.Scan(from, before, func(key, _ []byte) bool {
 		found = append(found, slices.Clone(key))
 		return len(found) < limit
 	})
