@@ -91,7 +91,7 @@ type dividedPosition struct {
 func positionsOf(req *api.Request) (fields []*[]*api.Progress) {
 	switch op := req.Op.(type) {
 	case *api.Request_Search:
-		fields = append(fields, &op.Search.MinPosition)
+		fields = append(fields, &op.Search.MinPosition, &op.Search.AsOf)
 		if op.Search.From != nil {
 			fields = append(fields, &op.Search.From.FirstPosition)
 		}

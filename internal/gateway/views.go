@@ -28,6 +28,7 @@ const (
 func (c *check) search(s *api.Search) {
 	s.Limit = min(cmp.Or(s.Limit, DefaultItems), MaxItems)
 	c.minPosition(s.MinPosition)
+	c.minPosition(s.AsOf)
 	c.gaps(s.From.GetGaps())
 	if api.Fields[s.Kind] == nil {
 		c.invalid("there is no search of kind %d", s.Kind)

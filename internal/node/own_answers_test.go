@@ -39,3 +39,20 @@ func TestEachCallerGetsItsOwnAnswers(t *testing.T) {
 		require.Empty(t, response.GetFound().PartialInstances)
 	})
 }
+
+func TestThePreviewOfAMigrationCountsOnlyTheTenantOfItsTarget(t *testing.T) {
+	all, tenants := startTenants(t, nil)
+	var targets []uint64
+	for n, c := range tenants {
+		c.deployProcess("parcel", "pack: serviceTask; job pack\nstart -> pack")
+		for range n + 1 {
+			c.must("admin", `{"start":{"processId":"parcel"}}`)
+		}
+		targets = append(targets, c.deployProcess("next", "pack: serviceTask; job pack\nstart -> pack"))
+	}
+	const body = `{"batchOperationType":"MIGRATE_PROCESS_INSTANCE","filter":{"processDefinitionId":"parcel"},"migrationPlan":{"targetProcessDefinitionKey":"%d"}}`
+	for n, target := range targets {
+		_, reply := all.send(all.tokens["admin"], "POST", "/api/v1/batch-operations/preview", fmt.Sprintf(body, target))
+		require.Contains(t, reply, fmt.Sprintf(`"totalItems":%d,`, n+1))
+	}
+}

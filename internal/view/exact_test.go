@@ -182,3 +182,60 @@ func TestATotalLeavesOutTheInstancesBeyondTheBlockLimit(t *testing.T) {
 		require.Equal(t, []any{true, 70}, []any{found.Exact, int(found.Total)})
 	}
 }
+
+func TestAFurtherPartOfAnAnswerIsAsOfTheFirst(t *testing.T) {
+	f := newFixture(t)
+	var started []any
+	for range 300 {
+		started = append(started, f.start(order, "", `{"size":1}`))
+	}
+	f.Follow()
+	active := is(api.FieldState, "ACTIVE")
+	want := map[*api.Search]*api.Found{}
+	for _, req := range []*api.Search{
+		{Conditions: []*api.Condition{active}},
+		{Conditions: []*api.Condition{active, is(api.FieldInstanceKey, started...)}},
+		{Kind: api.Search_JOBS, Conditions: []*api.Condition{is(api.FieldState, "CREATED")}},
+		{Kind: api.Search_VARIABLES, NewestFirst: true},
+	} {
+		req.Limit = 1000
+		want[req] = f.page(req)
+	}
+	for _, key := range started {
+		f.setVariables(key.(uint64), `{"size":2}`)
+		f.cancel(key.(uint64))
+	}
+	f.start(order, "", `{"size":1}`)
+	f.Follow()
+	for req, first := range want {
+		req.AsOf = first.Coverage.Position
+		again := f.page(req)
+		require.Equal(t, first.Coverage.String(), again.Coverage.String())
+		require.Equal(t, fmt.Sprint(first.Items), fmt.Sprint(again.Items))
+	}
+}
+
+func TestAMultiInstanceWithoutItemsIsCounted(t *testing.T) {
+	const nested = 3
+	// The bodies of the wider instance are in the pages of its snapshot.
+	for _, width := range []int{3, 300} {
+		f := newFixture(t)
+		f.deploy(nested, "pallet", bpmntest.Sketch("pallet", `
+each: subProcess; each n =for i in 1..width return i
+  box: serviceTask; job box; each m =if n = 1 then [1, 2] else parcels
+  inner-start -> box
+start -> each`))
+		key := f.start(nested, "", fmt.Sprintf(`{"width":%d}`, width))
+		f.pass(1)
+		f.must(f.command(&api.Request{Op: &api.Request_Suspend{Suspend: &api.Suspend{InstanceKey: key}}}))
+		f.setVariables(key, `{"parcels":[1]}`)
+		incident := f.find(api.Search_INCIDENTS)[0].Element.Incident.Key
+		f.must(f.command(&api.Request{Op: &api.Request_ResolveIncident{ResolveIncident: &api.ResolveIncident{IncidentKey: incident}}}))
+		f.reopen()
+		f.settle()
+
+		want := []*api.ElementCount{{ElementId: "box", Active: uint64(width + 1), Incidents: uint64(width - 2)}, {ElementId: "each", Active: uint64(width)}}
+		require.Equal(t, fmt.Sprint(want), fmt.Sprint(f.Count(new(api.Count), f.now).Definitions[0].Elements))
+		require.Equal(t, fmt.Sprint(want), fmt.Sprint(f.page(&api.Search{Tally: true}).Tally[:2]))
+	}
+}

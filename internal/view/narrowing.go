@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/shard"
 	"github.com/millrace-io/millrace/internal/view/index"
 )
 
@@ -75,6 +76,7 @@ func (s *Search) findSignal() (goOn bool) {
 	n := &s.narrowing
 	table := s.view.statistics.serving
 	for n.signal != nil && !n.isKnown {
+		s.latest = min(s.latest, s.view.statistics.state.Cursor) // An hour that has been read may gain further pages.
 		hour, ok := table.NextHour(max(n.nextHour, s.view.statistics.state.FirstHour))
 		if !ok {
 			n.finish()
@@ -109,6 +111,32 @@ func (s *Search) meetsSignal(key uint64) bool {
 		}
 	}
 	return slices.Contains(n.reached, key)
+}
+
+// eventsAroundPosition is how far signalCameAfter reads to either side.
+const eventsAroundPosition = 1000
+
+// signalCameAfter reports whether the filter's signal, if it has one, first reached an instance after a version.
+func (s *Search) signalCameAfter(kept shard.Kept, version uint64) bool {
+	if s.narrowing.signal == nil {
+		return false
+	}
+	return s.hasSignalIn(kept, version, min(kept.Version, version+eventsAroundPosition)) &&
+		!s.hasSignalIn(kept, version-min(version, eventsAroundPosition), version)
+}
+
+func (s *Search) hasSignalIn(kept shard.Kept, after, through uint64) (has bool) {
+	s.chargeReads(s.view.shard, func() {
+		for !has && after < through {
+			events := kept.Events(after+1, int(through-after))
+			s.chargeUndivided(costOfReplayedEvent * time.Duration(len(events)))
+			has = slices.ContainsFunc(events, func(e *api.Event) bool {
+				return e.Type == "SIGNAL_RECEIVED" && e.Key == uint64(s.narrowing.signal.Number)
+			})
+			after += uint64(max(1, len(events)))
+		}
+	})
+	return has
 }
 
 // findEnds narrows a search in the order of starts by its range of end times, and reports whether the step may go on.

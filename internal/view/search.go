@@ -62,6 +62,8 @@ type Search struct {
 	loadedAt time.Duration
 	paused   bool
 
+	// latest is the last change that the answer may reflect.
+	latest uint64
 	// versions has, for each instance that has changed after the answer's position and up to the change tracked,
 	// its version at that position. That is zero if it had not started.
 	versions map[uint64]uint64
@@ -80,6 +82,10 @@ func (v *View) Search(req *api.Search) *Search {
 	s := &Search{view: v, req: proto.CloneOf(req), firstPage: req.From == nil, tallied: map[string]*api.ElementCount{}}
 	s.req.From = search.FromIn(req, v.shard.Slots)
 	s.later.begin(search.ProgressIn(req.From.GetFirstPosition(), v.shard.Slots))
+	s.latest = math.MaxUint64
+	if asOf := search.ProgressIn(req.AsOf, v.shard.Slots); len(asOf) > 0 {
+		s.latest = asOf[0].Change
+	}
 	s.prepareFilter()
 	s.past = wantsPast(req.Kind, search.NewFilter(req.Conditions))
 	s.lookUp = s.findNamed()
@@ -165,8 +171,9 @@ func (s *Search) TooCostly() bool { return s.Exceeded() }
 // Begun reports whether the search has come far enough to have a page, even if an empty one.
 func (s *Search) Begun() bool { return s.found != nil }
 
-// beginAt begins an answer that reflects the commit order up to a change.
+// beginAt begins an answer that reflects the commit order up to a change, or as much of that as it may.
 func (s *Search) beginAt(change uint64) {
+	change = min(change, s.latest)
 	s.found = &api.Found{Coverage: s.view.coverage(change)}
 	s.versions = map[uint64]uint64{}
 	s.tracked = change
@@ -243,6 +250,9 @@ func (s *Search) stepThroughNamed() {
 		if s.req.ByEnd {
 			s.beginByEnd()
 		}
+	}
+	if !s.trackChanges() {
+		return
 	}
 	if s.ended != nil {
 		s.stepThroughEnded(nil)
@@ -328,7 +338,7 @@ func (s *Search) clauses() (clauses []clause) {
 
 func (s *Search) begin(clauses []clause) {
 	s.beginAt(s.view.state.Cursor)
-	if at := slices.IndexFunc(clauses, func(c clause) bool { return c.decisive }); at >= 0 && s.view.Countable() {
+	if at := slices.IndexFunc(clauses, func(c clause) bool { return c.decisive }); at >= 0 && s.view.Countable() && s.tracked == s.view.state.Cursor {
 		beyond, ok := s.countBeyondLimit(clauses[at])
 		s.found.Total = uint64(clauses[at].times - beyond)
 		s.counted = ok
@@ -476,15 +486,15 @@ func (s *Search) examine(key uint64) {
 	if changed && version == 0 || s.isBeyondLimit(key) {
 		return
 	}
-	if !s.meetsSignal(key) {
-		s.found.MayHaveChildren = s.req.WithoutChildren // The signal may have reached one of those.
+	isReached := s.meetsSignal(key)
+	if !isReached && !s.req.WithoutChildren {
 		return
 	}
 	mayHaveChildren := true // They may outlast it.
 	s.view.shard.Visit(key, func(kept shard.Kept) {
 		mayHaveChildren = kept.Summary().MayHaveChildren
 		s.chargeLoad(max(kept.Size(), kept.Weight())) // A search may read all its pages.
-		if changed && !s.rewind(&kept, version) {
+		if !isReached || changed && (s.signalCameAfter(kept, version) || !s.rewind(&kept, version)) {
 			return
 		}
 		s.loadedAt = s.Spent

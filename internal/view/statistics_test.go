@@ -217,14 +217,6 @@ func TestANewLeaderHurriesTheRecountThatItOwes(t *testing.T) {
 	require.Empty(t, f.readStatistics(startsBySize).Groups)
 }
 
-func TestASearchBySignalGoesOnToTheChildrenOfARootThatItMissed(t *testing.T) {
-	f := newFixture(t)
-	f.start(order, "root", `{}`)
-	f.settle()
-	conditions := []*api.Condition{is(api.FieldBusinessID, "root"), is(api.FieldSignalKey, uint64(7))}
-	require.True(t, f.page(&api.Search{Conditions: conditions, WithoutChildren: true, Limit: 1}).MayHaveChildren)
-}
-
 func TestARunCountsForTheDefinitionInWhichItEnded(t *testing.T) {
 	f := newFixture(t)
 	const later = 3

@@ -6,8 +6,8 @@
 
 **Cause.** A preview is a search, and had the scope for reading.
 
-**Fix.** A caller with roles to write some processes previews under those alone. A migration's preview is not yet narrowed to its target's tenant.
+**Fix.** A caller with roles to write some processes previews under those alone. A migration's preview is narrowed to its target's tenant, and gets 404 if there is no such target, as the operation does.
 
-**Test.** `TestEachCallerGetsItsOwnAnswers` in `internal/node`.
+**Test.** `TestEachCallerGetsItsOwnAnswers` and `TestThePreviewOfAMigrationCountsOnlyTheTenantOfItsTarget` in `internal/node`.
 
 **Cost.** None.

@@ -35,12 +35,12 @@ type batchModificationRequest struct {
 	MoveInstructions []mappingInstruction `json:"moveInstructions"`
 }
 
-// plan differs from a search in one way. A search passes over what is empty, because generated clients send that for the members
+// plan differs from a search in one way. A search passes over most of what is empty, because generated clients send that for the members
 // that they do not use. Here that would widen what is changed whenever a client's own list or value happens to be empty.
 func (b *batchRequest) plan(c *call, kind api.BatchPlan_Type) *api.BatchPlan {
 	f := maps.Clone(b.Filter)
 	var placeholders []string
-	if strings.HasPrefix(c.r.UserAgent(), javaClient) {
+	if c.isFromJavaClient() {
 		placeholders = javaInnerPlaceholders
 		maps.DeleteFunc(f, func(field string, member json.RawMessage) bool {
 			return slices.Contains(javaPlaceholders, field) && string(member) == "[]"
@@ -60,6 +60,8 @@ func (b *batchRequest) plan(c *call, kind api.BatchPlan_Type) *api.BatchPlan {
 // javaClient begins the User-Agent of Camunda's Java client. That client cannot leave out a list that its caller does not use,
 // and writes an empty one as a placeholder.
 const javaClient = "camunda-client-java/"
+
+func (c *call) isFromJavaClient() bool { return strings.HasPrefix(c.r.UserAgent(), javaClient) }
 
 // The Java client writes placeholders for these members of a filter, and for these inside an alternative or a comparison.
 var (
@@ -154,7 +156,18 @@ func previewBatch(c *call, b *batchPreviewRequest) *api.Request {
 	plan.DefinitionKey = uint64(b.MigrationPlan.TargetProcessDefinitionKey)
 	plan.Mappings = mappingsOf(b.MoveInstructions)
 	c.r = c.r.WithContext(gateway.AsWriter(c.r.Context()))
+	if plan.Type == api.BatchPlan_MIGRATE_PROCESS_INSTANCE && plan.DefinitionKey != 0 {
+		plan.Conditions = append(plan.Conditions, c.inTenantOf(plan.DefinitionKey))
+	}
 	return &api.Request{Op: &api.Request_Search{Search: &api.Search{Kind: api.Search_INSTANCES, Conditions: plan.Selection(), Limit: previewLimit}}}
+}
+
+// inTenantOf returns the condition that an instance has the tenant of a definition.
+func (c *call) inTenantOf(definition uint64) *api.Condition {
+	resp := c.ask(&api.Request{Op: &api.Request_GetDefinition{GetDefinition: &api.GetDefinition{DefinitionKey: definition}}})
+	return &api.Condition{Field: api.FieldTenant, Operands: list(resp.GetFound().GetItems(), func(item *api.Item) *api.Operand {
+		return &api.Operand{Text: api.TenantID(item.Instance.GetDefinition().GetTenant())}
+	})}
 }
 
 // A BatchPreview says how many instances a batch operation would select now.

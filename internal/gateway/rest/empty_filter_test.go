@@ -126,6 +126,20 @@ func TestASearchForOneOfNoValuesAsksForNothing(t *testing.T) {
 	require.Equal(t, http.StatusBadRequest, status)
 }
 
+func TestASearchPassesOverAnEmptyListOnlyForTheJavaClient(t *testing.T) {
+	for _, filter := range []string{
+		`{"$or": [ ]}`,
+		`{"businessId": {"$in": [], "$neq": "KP-0"}}`,
+		`{"$or": [{"variables": [{"name": "order", "value": {"$in": [], "$exists": true}}]}]}`,
+	} {
+		for agent, want := range map[string]int{javaAgent: http.StatusOK, "curl/8.5.0": http.StatusBadRequest} {
+			request := newRequest(http.MethodPost, "/v2/process-instances/search", `{"filter":`+filter+`}`)
+			request.Header.Set("User-Agent", agent)
+			require.Equal(t, want, answer(New(new(gatewaytest.Script)), request).Code, "%s %s", agent, filter)
+		}
+	}
+}
+
 func TestTheWordNullIsNoKey(t *testing.T) {
 	require.Empty(t, cancelAs("", `{"processDefinitionId":"s","processInstanceKey":{"$neq":"null"}}`))
 }

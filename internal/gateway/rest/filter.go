@@ -58,9 +58,18 @@ func unset(member json.RawMessage) bool {
 	return len(member) == 0 || string(member) == "null" || isEmpty(member)
 }
 
+// isOwnEmptyList reports whether a member is an empty list, and no placeholder of the Java client.
+func (c *call) isOwnEmptyList(member json.RawMessage) bool {
+	return isEmptyList(member) && !c.isFromJavaClient()
+}
+
+func isEmptyList(member json.RawMessage) bool { return isEmpty(member) && member[0] == '[' }
+
 func (c *call) conditions(kind api.Search_Kind, f filter) (all []*api.Condition) {
 	for _, field := range slices.Sorted(maps.Keys(f)) {
 		switch datatype := api.Fields[kind][field]; {
+		case field == api.FieldOr && c.isOwnEmptyList(f[field]):
+			c.invalid("filter.$or is empty, so nothing could match: give it an alternative, or leave it out")
 		case unset(f[field]):
 		case field == api.FieldOr && kind == api.Search_INSTANCES:
 			all = append(all, c.alternatives(kind, f[field]))
@@ -126,7 +135,7 @@ func (c *call) variableConditions(field string, member json.RawMessage) (all []*
 }
 
 // comparisons reads a member that is a value, or an object of operators. The Java client sends an empty $in beside every other
-// operator, so that one is passed over. If there is no other, the client has asked for one of no values.
+// operator, so that one is passed over for it. If there is no other, any client has asked for one of no values.
 func (c *call) comparisons(field string, datatype api.Datatype, member json.RawMessage) (all []*api.Condition) {
 	var byOperator filter
 	if json.Unmarshal(member, &byOperator) != nil {
@@ -152,8 +161,11 @@ func (c *call) comparisons(field string, datatype api.Datatype, member json.RawM
 		condition.Operands = list(values, func(v json.RawMessage) *api.Operand { return c.operand(field, operator, datatype, v) })
 		all = append(all, condition)
 	}
-	if len(all) == 0 && bytes.HasPrefix(byOperator["$in"], []byte("[")) {
+	switch {
+	case len(all) == 0 && isEmptyList(byOperator["$in"]):
 		return []*api.Condition{{Field: field, Operator: api.Condition_IN}}
+	case c.isOwnEmptyList(byOperator["$in"]):
+		c.invalid("filter.%s.$in is empty, so nothing could match the other operators: give it a value, or leave it out", field)
 	}
 	return all
 }

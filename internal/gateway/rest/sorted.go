@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/gateway"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -34,6 +33,8 @@ type arrangement struct {
 	// mayGoByEnd says that the shards can serve the order if there are too many matches. That comes second, because
 	// an instance that ends between two pages keeps its place among the live ones there.
 	mayGoByEnd bool
+	// passOver has the hashes of the items that pages had before the shards took over, and that those have yet to come to.
+	passOver []uint64
 }
 
 type sortField struct {
@@ -86,8 +87,9 @@ func (c *call) arrange(op *api.Search, sort []sorting, skip int) {
 	case byEnd && (op.From.GetByEnd() || op.From == nil && search.AdmitsOnlyEnded(search.NewFilter(op.Conditions))):
 		op.ByEnd = true
 		op.NewestFirst = c.isDescending(sort[0])
+		a.passOver = op.From.GetReturned()
 	default:
-		a.mayGoByEnd = byEnd && op.From == nil
+		a.mayGoByEnd = byEnd
 		for _, by := range sort {
 			a.fields = append(a.fields, sortField{c.sortMember(p, by.Field), c.isDescending(by)})
 			a.byValue = a.byValue || by.Field == api.FieldValue
@@ -96,7 +98,7 @@ func (c *call) arrange(op *api.Search, sort []sorting, skip int) {
 	if op.From != nil && int(op.From.SortFields) != len(a.fields) {
 		c.invalid("page.after is the cursor of a search in another order: send the same sort with each page")
 	}
-	if len(a.fields) > 0 || skip > 0 {
+	if len(a.fields) > 0 || skip > 0 || len(a.passOver) > 0 {
 		c.arrangement = &a
 	}
 }
@@ -127,31 +129,17 @@ func (c *call) answer(req *api.Request) *api.Response {
 		return c.submit(req)
 	}
 	limit := min(cmp.Or(int(op.Limit), gateway.DefaultItems), gateway.MaxItems)
-	if len(c.arrangement.fields) == 0 {
-		return c.answerAtOffset(op, limit)
-	}
-	if c.arrangement.mayGoByEnd {
+	switch a := c.arrangement; {
+	case a.mayGoByEnd:
 		return c.answerSortedOrByEnd(op, limit)
+	case len(a.fields) > 0:
+		return c.answerSorted(op, limit)
+	case a.skip > 0:
+		return c.answerAtOffset(op, limit)
+	case len(a.passOver) > 0:
+		return c.answerPassingOver(op, limit)
 	}
-	return c.answerSorted(op, limit)
-}
-
-func (c *call) answerSortedOrByEnd(op *api.Search, limit int) *api.Response {
-	byEnd := proto.CloneOf(op)
-	probe := proto.CloneOf(op)
-	probe.Limit = 1
-	if c.submit(&api.Request{Op: &api.Request_Search{Search: probe}}).GetFound().GetTotal() <= maxGatheredItems {
-		if resp := c.answerSorted(op, limit); resp.Code != api.Code_TOO_LARGE {
-			return resp
-		}
-	}
-	byEnd.ByEnd = true
-	byEnd.NewestFirst = c.arrangement.fields[0].descending
-	c.arrangement.fields = nil
-	if c.arrangement.skip == 0 {
-		c.arrangement = nil
-	}
-	return c.answer(&api.Request{Op: &api.Request_Search{Search: byEnd}})
+	return c.submit(req)
 }
 
 func (c *call) answerAtOffset(op *api.Search, limit int) *api.Response {
@@ -222,54 +210,6 @@ func separate(items []*api.Item, hashes []uint64) (rest []*api.Item, among []uin
 func hashOf(place *api.Place) uint64 {
 	encoded, _ := place.MarshalVT()
 	return xxhash.Sum64(encoded)
-}
-
-// gather reads a search from its beginning, until it has enough items or all that can be had. The answer has the position of its
-// first page, which the later ones reach too.
-func (c *call) gather(op *api.Search, enough int) (first *api.Response) {
-	op.From = nil
-	op.Limit = uint32(min(enough, gateway.MaxItems))
-	size := 0
-	for range maxGatheredPages {
-		resp := c.submit(&api.Request{Op: &api.Request_Search{Search: op}})
-		page := resp.GetFound()
-		if page == nil {
-			return resp
-		}
-		size += page.SizeVT()
-		if first == nil {
-			first = resp
-		} else {
-			appendPage(first.GetFound(), page)
-		}
-		gathered := len(first.GetFound().Items)
-		needsAll := enough > maxGatheredItems
-		if needsAll && max(uint64(gathered), page.Total) > maxGatheredItems || size > maxGatheredBytes {
-			break
-		}
-		if page.Next == nil || search.OnlyMissingRemain(op, page) {
-			all := first.GetFound()
-			all.Total = uint64(gathered)
-			all.Exact = len(all.Coverage.GetMissingShards())+len(all.PartialInstances) == 0
-			return first
-		}
-		if gathered >= enough {
-			return first
-		}
-		op.From = page.Next
-	}
-	return api.Failure(api.Code_TOO_LARGE, "this request needs all its matches at once, and they are too many (over %d, or %d MiB) or take too long to find: "+
-		"narrow the filter, or leave out sort and page.from", maxGatheredItems, maxGatheredBytes>>20)
-}
-
-func appendPage(all, page *api.Found) {
-	all.Items = append(all.Items, page.Items...)
-	all.Next = page.Next
-	all.Total = max(all.Total, uint64(len(all.Items)))
-	all.PartialInstances = search.AddPartial(all.PartialInstances, page.PartialInstances...)
-	if missing := page.Coverage.GetMissingShards(); len(missing) > 0 {
-		all.Coverage.MissingShards = slices.Compact(slices.Sorted(slices.Values(append(missing, all.Coverage.MissingShards...))))
-	}
 }
 
 // A sortValue is what an item is sorted by in one field.

@@ -258,6 +258,9 @@ type Search struct {
 	Tally bool `protobuf:"varint,11,opt,name=tally,proto3" json:"tally,omitempty"`
 	// For instances: orders them by when they ended, and newest_first goes by that. Those that have not ended come last.
 	ByEnd bool `protobuf:"varint,12,opt,name=by_end,json=byEnd,proto3" json:"by_end,omitempty"`
+	// For a further part of one answer: the position of the earlier parts, in order. The shards that it names answer as they
+	// would have then, and give no total.
+	AsOf []*Progress `protobuf:"bytes,13,rep,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	// For definitions: the deleted ones are found too, and the answer has digests.
 	Inventory     bool `protobuf:"varint,56,opt,name=inventory,proto3" json:"inventory,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -376,6 +379,13 @@ func (x *Search) GetByEnd() bool {
 		return x.ByEnd
 	}
 	return false
+}
+
+func (x *Search) GetAsOf() []*Progress {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
 }
 
 func (x *Search) GetInventory() bool {
@@ -2189,7 +2199,7 @@ var File_millrace_v1_views_proto protoreflect.FileDescriptor
 
 const file_millrace_v1_views_proto_rawDesc = "" +
 	"\n" +
-	"\x17millrace/v1/views.proto\x12\vmillrace.v1\"\x80\x06\n" +
+	"\x17millrace/v1/views.proto\x12\vmillrace.v1\"\xac\x06\n" +
 	"\x06Search\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.millrace.v1.Search.KindR\x04kind\x126\n" +
 	"\n" +
@@ -2205,7 +2215,8 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\x10without_children\x18\n" +
 	" \x01(\bR\x0fwithoutChildren\x12\x14\n" +
 	"\x05tally\x18\v \x01(\bR\x05tally\x12\x15\n" +
-	"\x06by_end\x18\f \x01(\bR\x05byEnd\x12\x1c\n" +
+	"\x06by_end\x18\f \x01(\bR\x05byEnd\x12*\n" +
+	"\x05as_of\x18\r \x03(\v2\x15.millrace.v1.ProgressR\x04asOf\x12\x1c\n" +
 	"\tinventory\x188 \x01(\bR\tinventory\"\x98\x02\n" +
 	"\x04Kind\x12\r\n" +
 	"\tINSTANCES\x10\x00\x12\r\n" +
@@ -2453,32 +2464,33 @@ var file_millrace_v1_views_proto_depIdxs = []int32{
 	4,  // 1: millrace.v1.Search.conditions:type_name -> millrace.v1.Condition
 	8,  // 2: millrace.v1.Search.from:type_name -> millrace.v1.Place
 	10, // 3: millrace.v1.Search.min_position:type_name -> millrace.v1.Progress
-	1,  // 4: millrace.v1.Condition.operator:type_name -> millrace.v1.Condition.Operator
-	7,  // 5: millrace.v1.Condition.operands:type_name -> millrace.v1.Operand
-	6,  // 6: millrace.v1.Condition.alternatives:type_name -> millrace.v1.Alternative
-	5,  // 7: millrace.v1.Condition.scope:type_name -> millrace.v1.Scope
-	4,  // 8: millrace.v1.Alternative.conditions:type_name -> millrace.v1.Condition
-	9,  // 9: millrace.v1.Place.gaps:type_name -> millrace.v1.Gap
-	10, // 10: millrace.v1.Place.first_position:type_name -> millrace.v1.Progress
-	8,  // 11: millrace.v1.Gap.from:type_name -> millrace.v1.Place
-	10, // 12: millrace.v1.Coverage.position:type_name -> millrace.v1.Progress
-	13, // 13: millrace.v1.ElementInstance.incident:type_name -> millrace.v1.Incident
-	10, // 14: millrace.v1.Count.min_position:type_name -> millrace.v1.Progress
-	18, // 15: millrace.v1.Count.statistics:type_name -> millrace.v1.StatisticsQuery
-	5,  // 16: millrace.v1.Count.scope:type_name -> millrace.v1.Scope
-	2,  // 17: millrace.v1.StatisticsQuery.group_by:type_name -> millrace.v1.StatisticsQuery.Grouping
-	20, // 18: millrace.v1.Statistics.groups:type_name -> millrace.v1.StatisticsGroup
-	21, // 19: millrace.v1.Statistics.total:type_name -> millrace.v1.Runs
-	2,  // 20: millrace.v1.Statistics.group_by:type_name -> millrace.v1.StatisticsQuery.Grouping
-	21, // 21: millrace.v1.StatisticsGroup.runs:type_name -> millrace.v1.Runs
-	26, // 22: millrace.v1.ReadFeed.cursor:type_name -> millrace.v1.FeedCursor
-	5,  // 23: millrace.v1.ReadFeed.scope:type_name -> millrace.v1.Scope
-	10, // 24: millrace.v1.FeedCursor.progress:type_name -> millrace.v1.Progress
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	10, // 4: millrace.v1.Search.as_of:type_name -> millrace.v1.Progress
+	1,  // 5: millrace.v1.Condition.operator:type_name -> millrace.v1.Condition.Operator
+	7,  // 6: millrace.v1.Condition.operands:type_name -> millrace.v1.Operand
+	6,  // 7: millrace.v1.Condition.alternatives:type_name -> millrace.v1.Alternative
+	5,  // 8: millrace.v1.Condition.scope:type_name -> millrace.v1.Scope
+	4,  // 9: millrace.v1.Alternative.conditions:type_name -> millrace.v1.Condition
+	9,  // 10: millrace.v1.Place.gaps:type_name -> millrace.v1.Gap
+	10, // 11: millrace.v1.Place.first_position:type_name -> millrace.v1.Progress
+	8,  // 12: millrace.v1.Gap.from:type_name -> millrace.v1.Place
+	10, // 13: millrace.v1.Coverage.position:type_name -> millrace.v1.Progress
+	13, // 14: millrace.v1.ElementInstance.incident:type_name -> millrace.v1.Incident
+	10, // 15: millrace.v1.Count.min_position:type_name -> millrace.v1.Progress
+	18, // 16: millrace.v1.Count.statistics:type_name -> millrace.v1.StatisticsQuery
+	5,  // 17: millrace.v1.Count.scope:type_name -> millrace.v1.Scope
+	2,  // 18: millrace.v1.StatisticsQuery.group_by:type_name -> millrace.v1.StatisticsQuery.Grouping
+	20, // 19: millrace.v1.Statistics.groups:type_name -> millrace.v1.StatisticsGroup
+	21, // 20: millrace.v1.Statistics.total:type_name -> millrace.v1.Runs
+	2,  // 21: millrace.v1.Statistics.group_by:type_name -> millrace.v1.StatisticsQuery.Grouping
+	21, // 22: millrace.v1.StatisticsGroup.runs:type_name -> millrace.v1.Runs
+	26, // 23: millrace.v1.ReadFeed.cursor:type_name -> millrace.v1.FeedCursor
+	5,  // 24: millrace.v1.ReadFeed.scope:type_name -> millrace.v1.Scope
+	10, // 25: millrace.v1.FeedCursor.progress:type_name -> millrace.v1.Progress
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_millrace_v1_views_proto_init() }

@@ -61,6 +61,18 @@ func (m *Search) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if len(m.AsOf) > 0 {
+		for iNdEx := len(m.AsOf) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.AsOf[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x6a
+		}
+	}
 	if m.ByEnd {
 		i--
 		if m.ByEnd {
@@ -1834,6 +1846,12 @@ func (m *Search) SizeVT() (n int) {
 	if m.ByEnd {
 		n += 2
 	}
+	if len(m.AsOf) > 0 {
+		for _, e := range m.AsOf {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.Inventory {
 		n += 3
 	}
@@ -2806,6 +2824,40 @@ func (m *Search) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ByEnd = bool(v != 0)
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsOf", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AsOf = append(m.AsOf, &Progress{})
+			if err := m.AsOf[len(m.AsOf)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 56:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Inventory", wireType)

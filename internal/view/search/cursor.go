@@ -49,13 +49,13 @@ func OnlyMissingRemain(s *api.Search, page *api.Found) bool {
 func NextCursor(s *api.Search, page *api.Found, missing []keys.Range) *api.Place {
 	next := nextPlace(s, page, missing)
 	if next != nil && s.ByEnd && !AdmitsOnlyEnded(NewFilter(s.Conditions)) {
-		next.FirstPosition = firstPosition(s.From.GetFirstPosition(), page.Coverage.GetPosition())
+		next.FirstPosition = FirstPosition(s.From.GetFirstPosition(), page.Coverage.GetPosition())
 	}
 	return next
 }
 
-// firstPosition adds to a cursor's first position the shards that have now answered for the first time.
-func firstPosition(known, answered []*api.Progress) []*api.Progress {
+// FirstPosition adds to the position of some first answers the shards that have now answered for the first time.
+func FirstPosition(known, answered []*api.Progress) []*api.Progress {
 	all := slices.Clone(known)
 	for _, p := range answered {
 		if len(ProgressIn(known, keys.Range{First: p.FirstSlot, Last: p.LastSlot})) == 0 {

@@ -1,0 +1,90 @@
+package e2e
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/gateway/rest"
+)
+
+func (d endpoint) startMany(process string, count int) {
+	var next atomic.Int64
+	var starters sync.WaitGroup
+	for range 16 {
+		starters.Go(func() {
+			for next.Add(1) <= int64(count) {
+				d.send(post(object{"processDefinitionId": process}, "/v2/process-instances"))
+			}
+		})
+	}
+	starters.Wait()
+}
+
+func TestPagingByEndGoesOnWhenTheMatchesOutgrowTheSort(t *testing.T) {
+	t.Parallel()
+	d, _, _ := launchDev(t)
+	d.deploySketch("brief", "start -> end")
+	d.deploySketch("open", "pack: serviceTask; job pack\nstart -> pack -> end")
+	d.startMany("brief", 4980)
+	d.startMany("open", 10)
+	type paging struct {
+		order string
+		after rest.NullableText
+		seen  map[rest.Key]bool
+	}
+	// It pages as stock clients do, until a page is empty.
+	next := func(p *paging, limit int) (found int) {
+		body := object{"sort": []object{{"field": "endDate", "order": p.order}}, "page": object{"limit": limit, "after": string(p.after)}}
+		page := answer[rest.InstancePage](d, post(body, "/v2/process-instances/search"))
+		require.LessOrEqual(t, len(page.Items), limit)
+		for _, item := range page.Items {
+			require.False(t, p.seen[item.ProcessInstanceKey])
+			p.seen[item.ProcessInstanceKey] = true
+		}
+		p.after = page.Page.EndCursor
+		return len(page.Items)
+	}
+	pagings := []*paging{{order: "ASC", seen: map[rest.Key]bool{}}, {order: "DESC", seen: map[rest.Key]bool{}}}
+	for _, p := range pagings {
+		require.Equal(t, 2000, next(p, 1000)+next(p, 1000))
+	}
+	d.startMany("brief", 20)
+	for _, p := range pagings {
+		require.Equal(t, 7, next(p, 7))
+		for next(p, 400) > 0 {
+		}
+		require.Equal(t, 5010, len(p.seen), p.order)
+	}
+}
+
+func TestASortedSearchReflectsNothingAfterItsPosition(t *testing.T) {
+	t.Parallel()
+	d, _, _ := launchDev(t)
+	d.deploySketch("open", "pack: serviceTask; job pack\nstart -> pack -> end")
+	d.startMany("open", 2100)
+	busy := d.startAs("open", "busy", nil)
+	var isOver atomic.Bool
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	defer isOver.Store(true)
+	writer.Go(func() {
+		for n := 0; !isOver.Load() && n < 20_000; n++ {
+			d.try(write("PUT", object{"variables": object{"n": n}}, "/v2/element-instances/%d/variables", busy))
+		}
+	})
+	// Each write is one commit and one event, so the position and the version differ by the same in every answer.
+	differences := map[uint64]bool{}
+	for range 10 {
+		page := answer[rest.InstancePage](d, post(object{"sort": []object{{"field": "businessId"}}}, "/v2/process-instances/search"))
+		require.Equal(t, busy, page.Items[0].ProcessInstanceKey)
+		var first, last, commits uint64
+		_, err := fmt.Sscanf(page.Position, "%d-%d:%d\n", &first, &last, &commits)
+		require.NoError(t, err, page.Position)
+		differences[commits-page.Items[0].JournalVersion] = true
+	}
+	require.Len(t, differences, 1)
+}
