@@ -177,3 +177,20 @@ func TestWhyFindsTheActiveInstanceBehindManyThatHaveEnded(t *testing.T) {
 	}
 	require.Contains(t, d.why("shared").Summary, fmt.Sprintf(`Instance %d of "slow"`, key))
 }
+
+func TestWhyFindsAMissingWorkerBehindManyOlderQueues(t *testing.T) {
+	t.Parallel()
+	d, advance := pinnedDev(t)
+	d.deploySketch("parcel", "book: serviceTask; job =carrier\nstart -> book -> end")
+	for n := range 110 {
+		d.startAs("parcel", "", object{"carrier": fmt.Sprint("carrier-", n)})
+	}
+	advance(time.Hour)
+	misspelt := d.startAs("parcel", "", object{"carrier": "misspelt"})
+	d.activate("served", -1)
+	served := d.startAs("parcel", "", object{"carrier": "served"})
+	advance(10 * time.Second)
+	await(t, "a full list of queues", func() bool { return len(d.cluster().Queues) >= 100 })
+	require.Equal(t, "NO_WORKER", d.why(misspelt).Findings[0].Cause)
+	require.False(t, d.why(served).Trouble)
+}

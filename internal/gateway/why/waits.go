@@ -161,18 +161,33 @@ func (q *inquiry) job(w wait) *Finding {
 		f.Advice = "If that worker has died, the job is offered again then."
 		return f
 	}
-	queues := q.readCluster().Queues
-	at := slices.IndexFunc(queues, func(queue *api.JobQueue) bool {
-		return queue.Type == w.Name && api.TenantID(queue.Tenant) == w.tenant()
-	})
-	if at >= 0 && (queues[at].Unserved() || len(queues[at].Workers) == 0 && queues[at].Held == 0) {
-		f.say("No worker has asked for such jobs for at least %s.", span(queues[at].Unasked))
+	if queue := q.queueOf(w); queue != nil && (queue.Unserved() || len(queue.Workers) == 0 && queue.Held == 0) {
+		f.say("No worker has asked for such jobs for at least %s.", span(queue.Unasked))
 		f.blame("NO_WORKER", "Start a worker for this type. `millrace queues` shows the types that workers ask for, in case it is misspelt.")
 		return f
 	}
 	f.say("No worker holds it at the moment.")
 	f.Advice = "`millrace queues` shows whether the workers keep up."
 	return f
+}
+
+// A new job is in the list of queues within jobListedAfter, and a worker stays there for over workerListedFor.
+const jobListedAfter, workerListedFor = 2 * time.Second, time.Minute
+
+// queueOf returns what is known of the workers for a job, or nil. The list leaves out all but the oldest
+// queues, but not those that a worker asks for. So a type that it lacks has no worker.
+func (q *inquiry) queueOf(w wait) *api.JobQueue {
+	cluster := q.readCluster()
+	for _, queue := range cluster.Queues {
+		if queue.Type == w.Name && api.TenantID(queue.Tenant) == w.tenant() {
+			return queue
+		}
+	}
+	age := w.instance.ReadAt - w.Since
+	if len(cluster.Nodes) == 0 || age < jobListedAfter.Milliseconds() {
+		return nil
+	}
+	return &api.JobQueue{Unasked: min(age, workerListedFor.Milliseconds())}
 }
 
 func (w wait) tenant() string { return api.TenantID(w.instance.Summary.Definition.GetTenant()) }

@@ -214,6 +214,7 @@ func (q *inquiry) readCluster() *api.Cluster {
 	if q.cluster == nil {
 		response := q.ask(api.AsNode(q.ctx), &api.Request{Op: &api.Request_GetCluster{GetCluster: new(api.GetCluster)}})
 		q.cluster = cmp.Or(response.GetCluster(), new(api.Cluster))
+		q.Partial = q.Partial || response.GetCluster() == nil
 	}
 	return q.cluster
 }
