@@ -25,17 +25,10 @@ type bugScript struct {
 }
 
 var bugScripts = []bugScript{
-	{openBug: "statistics-take-later-value", folder: "views"},
-	{openBug: "recount-loses-values", folder: "views", byChance: true},
-	{openBug: "counts-miss-idle-multi-instance", folder: "views"},
-	{openBug: "search-ignores-empty-list", folder: "leads"},
-	{openBug: "sorted-search-ahead-of-position", folder: "views", byChance: true},
 	{openBug: "scoped-feed-has-gaps", folder: "access"},
-	{openBug: "why-misses-missing-worker", folder: "views", byChance: true},
 	{openBug: "own-queues-crowded-out", folder: "access", byChance: true},
 	{openBug: "wide-tokens-share-request-ids", folder: "access"},
 	{openBug: "stop-resets-new-connections", folder: "protocols", byChance: true},
-	{openBug: "end-date-paging-refused", folder: "views"},
 	{openBug: "listener-error-comes-back-for-ever", folder: "connectors"},
 	{openBug: "one-id-refused-for-other-instance", folder: "core"},
 	{openBug: "many-roles-cannot-search", folder: "access"},

@@ -4,47 +4,11 @@
 
 **Test.** `TestOpenBugs` runs the script of the same name in `e2e/testdata/open`, whose first lines give the exact case.
 
-## statistics-take-later-value
-
-Statistics by value can count a run under a value that a later element of the same step set.
-
-Twenty runs that ended while `port` was Oslo counted under Bergen, which the next script set.
-
-## recount-loses-values
-
-With over 256 values of a variable in an hour on a shard, a recount can lower the statistics of some values.
-
-After a new index, 435 of 765 values lost their runs. `Table.admit` keeps the first 256 values, and a recount meets them in another order.
-
-## counts-miss-idle-multi-instance
-
-Counts leave out an active multi-instance activity that has no item yet.
-
-Its incident was resolved during a suspension. The instance and a search showed it as active, and the counts did not.
-
-## search-ignores-empty-list
-
-A search ignores an empty `$or`, and an empty `$in` beside another operator, so it finds too much.
-
-An empty `$or` found all five instances. The cause is in `gateway/rest/filter.go`.
-
-## sorted-search-ahead-of-position
-
-A sorted search with over 1,000 matches can reflect writes after its `position`, so the feed from there repeats them.
-
-Beside writes, all of 20 answers did so. Searches in their own order did not.
-
 ## scoped-feed-has-gaps
 
 A follower of the feed whose token reads only one process silently misses the earlier events of an instance that is migrated into it.
 
 A follower got versions 5 to 13 of 13. `view/feed.go` judges an event by its instance's process at the time of reading.
-
-## why-misses-missing-worker
-
-`millrace why` overlooks a missing worker if 100 other job types have older jobs.
-
-`queueCensus.report` lists the 100 oldest queues, and `inquiry.job` takes an unlisted type as served.
 
 ## own-queues-crowded-out
 
@@ -63,12 +27,6 @@ Tokens with the plain role `write` or `admin` share request ids, so a second cal
 A node that is stopped cuts off requests on connections that have just been opened, so a rolling restart behind a proxy can give 502. Repeat them under the same id.
 
 `boundedListener.Close` closes the port with connections in the kernel's backlog. Behind nginx, 2 of 7,690 requests failed, and neither was stored.
-
-## end-date-paging-refused
-
-Paging by `endDate` gets 413 on a later page if the matches grow past 5,000 meanwhile. Begin the search again.
-
-`answerSortedOrByEnd` chooses the bounded sort on the first page, and its cursor has no way back.
 
 ## listener-error-comes-back-for-ever
 

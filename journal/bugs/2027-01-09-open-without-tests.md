@@ -11,7 +11,6 @@
 - **console-calls-shards-leaderless.** The console shows shards as leaderless if their node takes over 600 ms to answer. See [the details](../2027-01-08-many-shards.md).
 - **explanation-misleads.** The console's explanation calls a misnamed message, expired leases and a back-off "Fine". See [the details](../bugs/2027-01-09-explanation-misleads.md).
 - **form-numbers-inexact.** Forms use floating-point numbers in conditions, text templates and some functions, such as roots and logarithms. See [the details](../bugs/2027-01-09-form-numbers-inexact.md).
-- **mapping-sibling-unseen.** A nested input mapping does not see an earlier sibling by its bare name, as it reportedly does in Camunda. See [the details](../2027-01-08-mappings-and-types.md).
 - **old-signal-id-delivered-again.** A signal that the first release accepted is delivered again if it is repeated after the dedup window. See [the details](../runs/2027-01-08-promise-check.md).
 - **signal-event-without-key.** A search by `signalKey` misses signals that the first release delivered during an outage. See [the details](../runs/2027-01-08-promise-check.md).
 - **old-backlog-ends-differently.** An instance with inputs that the first release queued can end differently, and a suspended one can miss a message. See [the details](../2027-01-08-one-input-at-a-time.md).
