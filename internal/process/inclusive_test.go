@@ -70,3 +70,16 @@ func TestNestedJoinsAndLoopsRunEachTaskAsOftenAsTheySay(t *testing.T) {
 		}
 	}
 }
+
+func TestAnInclusiveJoinOpensAgainWhileItsListenerRuns(t *testing.T) {
+	h, _ := started(t, `
+merge: exclusiveGateway
+work: serviceTask; job work
+join: inclusiveGateway; listen start audit
+start -> merge
+start -> merge
+start -> merge -> join
+start -> work -> join -> end`, "")
+	h.must(end(h.jobs()[0], nil))
+	require.Len(t, h.jobs(), 3)
+}
