@@ -53,7 +53,7 @@ func (p *parser) source(at element, b boxElement, callable feel.Functions) strin
 	case len(b.Invocations) == 1:
 		return p.invocation(b.Invocations[0], callable)
 	default:
-		return p.function(b.Functions[0], callable)
+		return p.function(b.Functions[0], element{}, callable)
 	}
 	return ""
 }
@@ -142,7 +142,8 @@ func (p *parser) invocation(call invocationElement, callable feel.Functions) str
 	return p.quoted(call.element, name) + "(" + strings.Join(arguments, ",") + ")"
 }
 
-func (p *parser) function(f functionElement, callable feel.Functions) string {
+// function has its result checked against the type that result declares.
+func (p *parser) function(f functionElement, result element, callable feel.Functions) string {
 	if f.Kind != "" && f.Kind != "FEEL" {
 		p.refuse(f.element, "the function's kind is %q: rewrite it in FEEL", f.Kind)
 	}
@@ -156,7 +157,7 @@ func (p *parser) function(f functionElement, callable feel.Functions) string {
 		}
 	}
 	head := "function(" + strings.Join(parameters, ",") + ") "
-	body := p.source(cmp.Or(f.element, p.owner), f.boxElement, callable)
+	body := p.checked(result, p.source(cmp.Or(f.element, p.owner), f.boxElement, callable))
 	arguments := slices.Clone(parameters)
 	for i, parameter := range f.Parameters {
 		arguments[i] = p.checkedParameter(parameter, parameters[i])

@@ -57,3 +57,23 @@ func TestACellCanComputeAnAgeFromItsDate(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "true", string(graph.Decisions[0].Evaluate(variables.Index{"a": []byte(`"2000-01-01"`)}, testNow).Output))
 }
+
+func TestAModelsResultAndAnInputWithANamespaceHaveTheirTypes(t *testing.T) {
+	for name, place := range map[string]string{
+		"result": `<businessKnowledgeModel id="f" name="f"><variable name="f" typeRef="number"/>
+<encapsulatedLogic><formalParameter name="x"/><literalExpression><text>x</text></literalExpression></encapsulatedLogic></businessKnowledgeModel>
+<decision id="d"><knowledgeRequirement><requiredKnowledge href="#f"/></knowledgeRequirement><literalExpression><text>f(a) > 1000 and number(f(a)) > 1000</text></literalExpression></decision>`,
+		"body": `<businessKnowledgeModel id="f" name="f"><variable name="f" typeRef="function"/>
+<encapsulatedLogic><formalParameter name="x"/><literalExpression typeRef="number"><text>x</text></literalExpression></encapsulatedLogic></businessKnowledgeModel>
+<decision id="d"><knowledgeRequirement><requiredKnowledge href="#f"/></knowledgeRequirement><literalExpression><text>f(a) > 1000 and number(f(a)) > 1000</text></literalExpression></decision>`,
+		"namespace": `<inputData id="a" name="a"><variable name="a" typeRef="number"/></inputData>
+<decision id="d"><informationRequirement><requiredInput href="urn:file#a"/></informationRequirement><literalExpression><text>a > 1000</text></literalExpression></decision>`,
+	} {
+		graph, err := Parse("m.dmn", fmt.Appendf(nil, typedFile, place))
+		require.NoError(t, err, name)
+		outcome := graph.Decisions[0].Evaluate(variables.Index{"a": []byte(`"50000"`)}, testNow)
+		require.NoError(t, outcome.Failure, name)
+		require.Equal(t, "true", string(outcome.Output), name)
+		require.ErrorContains(t, graph.Decisions[0].Evaluate(variables.Index{"a": []byte(`true`)}, testNow).Failure, "its type is number", name)
+	}
+}

@@ -14,6 +14,8 @@ type knowledge struct {
 	name       string
 	requires   []*knowledge
 	definition *feel.Expression
+	// result declares the type of its result.
+	result element
 }
 
 // knowledgeModels reads all of a file's models. Each may name any other, so they are first only listed.
@@ -26,6 +28,7 @@ func (p *parser) knowledgeModels(elements []knowledgeElement) {
 	for i, e := range elements {
 		p.owner = e.element
 		all[i] = &knowledge{name: p.short(e.element, "name", cmp.Or(e.Variable.Name, e.Name, e.ID))}
+		all[i].result = p.resultOf(e, all[i].name)
 		if p.knowledge[p.id(e.element)] != nil {
 			p.refuse(e.element, "another business knowledge model has this id: change one of them")
 		}
@@ -34,7 +37,7 @@ func (p *parser) knowledgeModels(elements []knowledgeElement) {
 	for i, e := range elements {
 		p.owner = e.element
 		all[i].requires = p.require(e.Knowledge)
-		all[i].definition = p.expression(e.element, func() string { return p.function(e.Logic, p.functions) })
+		all[i].definition = p.expression(e.element, func() string { return p.function(e.Logic, all[i].result, p.functions) })
 	}
 	acyclic := map[*knowledge]bool{}
 	for i, k := range all {
@@ -44,6 +47,17 @@ func (p *parser) knowledgeModels(elements []knowledgeElement) {
 			return
 		}
 	}
+}
+
+// resultOf returns what declares the type of a model's result: its variable, unless that has the type of a function, or else its body.
+func (p *parser) resultOf(e knowledgeElement, name string) (result element) {
+	if t := p.types.named(e.Variable.TypeRef).resolved(); t != nil && t.feelName != "function" {
+		result = e.Variable
+	} else if len(e.Logic.Literals) == 1 {
+		result = e.Logic.Literals[0].element
+	}
+	result.Name = name
+	return result
 }
 
 // require returns the models that some arrows lead to, and lets the expressions that are compiled next call them.
@@ -57,6 +71,9 @@ func (p *parser) require(arrows []referenceElement) (required []*knowledge) {
 		} else if !slices.Contains(required, k) {
 			required = append(required, k)
 			p.functions = append(p.functions, k.name)
+			if p.types.named(k.result.TypeRef) != nil {
+				p.functions = typed(p.functions)
+			}
 		}
 	}
 	return required

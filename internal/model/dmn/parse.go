@@ -184,7 +184,7 @@ const maxAmbiguousNames = 32
 // ambiguousNames returns the names with a keyword in them that a decision can read.
 func (p *parser) ambiguousNames(e decisionElement) (names []string) {
 	for _, r := range slices.Concat(e.Inputs, e.Requires) {
-		for _, name := range p.ambiguous[strings.TrimPrefix(r.Href, "#")] {
+		for _, name := range p.ambiguous[r.target()] {
 			if len(names) == maxAmbiguousNames {
 				p.refuse(r.element, "more than %d names have a keyword of FEEL in them, as %.64q has: rename some", maxAmbiguousNames, name)
 				return names

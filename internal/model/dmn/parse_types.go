@@ -100,7 +100,7 @@ func (p *parser) inputData(elements []inputDataElement) {
 // inputsOf returns the typed input data of a decision.
 func (p *parser) inputsOf(e decisionElement) (inputs []*typedInput) {
 	for _, r := range e.Inputs {
-		if in := p.typedInputs[strings.TrimPrefix(r.Href, "#")]; in != nil {
+		if in := p.typedInputs[r.target()]; in != nil {
 			inputs = append(inputs, in)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"strconv"
+	"strings"
 )
 
 const maxXMLDepth = 100
@@ -140,6 +141,9 @@ type (
 		Text     string `xml:"text"`
 	}
 )
+
+// target returns the id in a reference, which may have a namespace before it.
+func (r referenceElement) target() string { return r.Href[strings.IndexByte(r.Href, '#')+1:] }
 
 func (b boxElement) count() int {
 	return len(b.Tables) + len(b.Literals) + len(b.Contexts) + len(b.Lists) + len(b.Relations) + len(b.Invocations) + len(b.Functions)
