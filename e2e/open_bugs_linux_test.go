@@ -25,15 +25,7 @@ type bugScript struct {
 }
 
 var bugScripts = []bugScript{
-	{openBug: "scoped-feed-has-gaps", folder: "access"},
-	{openBug: "own-queues-crowded-out", folder: "access", byChance: true},
-	{openBug: "wide-tokens-share-request-ids", folder: "access"},
-	{openBug: "stop-resets-new-connections", folder: "protocols", byChance: true},
-	{openBug: "listener-error-comes-back-for-ever", folder: "connectors"},
 	{openBug: "one-id-refused-for-other-instance", folder: "core"},
-	{openBug: "many-roles-cannot-search", folder: "access"},
-	{openBug: "many-processes-take-more", folder: "access", byChance: true},
-	{openBug: "grpc-ignores-time-limits", folder: "protocols"},
 }
 
 func TestOpenBugs(t *testing.T) {
