@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -193,4 +194,9 @@ func TestWhyFindsAMissingWorkerBehindManyOlderQueues(t *testing.T) {
 	await(t, "a full list of queues", func() bool { return len(d.cluster().Queues) >= 100 })
 	require.Equal(t, "NO_WORKER", d.why(misspelt).Findings[0].Cause)
 	require.False(t, d.why(served).Trouble)
+
+	d.nextJob("served")
+	await(t, "a lease shows behind the older queues", func() bool {
+		return slices.ContainsFunc(d.cluster().Queues, func(q rest.JobQueue) bool { return q.Held == 1 })
+	})
 }

@@ -17,7 +17,8 @@ const (
 	rowsPerCensus, rowsPerTurn = 16384, 4096
 	// rowsPerSeek is what it costs to begin reading a queue.
 	rowsPerSeek = 64
-	// maxReportedQueues bounds a tenant's part of a shard's report. It has the queues with the oldest jobs.
+	// maxReportedQueues bounds a tenant's part of a shard's report. It has so many queues with the oldest jobs, and
+	// as many others of which workers hold jobs.
 	maxReportedQueues = 100
 )
 
@@ -121,6 +122,9 @@ func (c *queueCensus) report(now time.Duration) []*api.JobQueue {
 		report = append(report, &api.JobQueue{Type: jobType, Held: uint64(held[jobType])})
 	}
 	slices.SortStableFunc(report, func(a, b *api.JobQueue) int { return cmp.Compare(b.OldestAge, a.OldestAge) })
-	report, _ = api.CutForEachTenant(report, (*api.JobQueue).GetType, maxReportedQueues)
-	return report
+	oldest, rest := api.CutForEachTenant(report, (*api.JobQueue).GetType, maxReportedQueues)
+	// A worker that is busy with a long job shows only by its lease.
+	rest = slices.DeleteFunc(rest, func(q *api.JobQueue) bool { return q.Held == 0 })
+	busy, _ := api.CutForEachTenant(rest, (*api.JobQueue).GetType, maxReportedQueues)
+	return append(oldest, busy...)
 }
