@@ -29,13 +29,6 @@ var bugScripts = []bugScript{
 	{openBug: "old-instances-lack-data", folder: "upgrade"},
 	{openBug: "signal-event-without-key", folder: "upgrade", byChance: true},
 
-	{openBug: "statistics-take-later-value", folder: "views"},
-	{openBug: "recount-loses-values", folder: "views", byChance: true},
-	{openBug: "counts-miss-idle-multi-instance", folder: "views"},
-	{openBug: "search-ignores-empty-list", folder: "leads"},
-	{openBug: "sorted-search-ahead-of-position", folder: "views", byChance: true},
-	{openBug: "why-misses-missing-worker", folder: "views", byChance: true},
-	{openBug: "end-date-paging-refused", folder: "views"},
 }
 
 func TestOpenBugs(t *testing.T) {

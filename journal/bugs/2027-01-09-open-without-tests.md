@@ -9,7 +9,6 @@
 - **console-calls-shards-leaderless.** The console shows shards as leaderless if their node takes over 600 ms to answer. See [the details](../2027-01-08-many-shards.md).
 - **explanation-misleads.** The console's explanation calls a misnamed message, expired leases and a back-off "Fine". See [the details](../bugs/2027-01-09-explanation-misleads.md).
 - **form-numbers-inexact.** Forms use floating-point numbers in conditions, text templates and some functions, such as roots and logarithms. See [the details](../bugs/2027-01-09-form-numbers-inexact.md).
-- **mapping-sibling-unseen.** A nested input mapping does not see an earlier sibling by its bare name, as it reportedly does in Camunda. See [the details](../2027-01-08-mappings-and-types.md).
 - **throughput-not-flat.** Throughput does not grow linearly. Each of 400 machines did 43% as much as one of 12. See [the details](../2027-01-08-the-tail-at-scale.md).
 - **long-runs-get-slower.** With 2 million instances on each node, the p99 latency rose from 80 ms to over 300 ms in six successive runs. See [the details](../2027-01-08-continuous-backup.md).
 - **held-writes-refuse-starts.** Starts on healthy shards can be refused if over 20 MB of writes a second wait for a shard that is down, or less on a small node. See [the details](../bugs/2027-01-08-held-requests-crowd-out-starts.md).
