@@ -21,13 +21,14 @@ func (inst *Instance) Job(jobKey uint64, fetch []string) *api.Job {
 	described.RootInstanceKey = inst.RootKey()
 	described.BusinessId = inst.BusinessID
 	described.Tags = inst.Tags()
+	held := t.held
 	if t.listeners.stage == endingProcess {
 		t = &inst.root
 	}
-	if t.held != nil {
-		// A listener also sees the result that is not written yet.
+	if held != nil {
+		// A listener also sees the result that is not written yet, or what keepForEndListener has kept.
 		t = &token{parent: t}
-		t.variables.set(t.parent.held)
+		t.variables.set(held)
 	}
 	if !inst.root.variables.canJoin() {
 		inst.root.variables.countScans(scansOfJob)

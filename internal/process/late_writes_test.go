@@ -75,3 +75,14 @@ func TestAMigrationDoesNotProlongAProcessThatRunsItsEndListeners(t *testing.T) {
 	require.Contains(t, refusal.Detail, "end listeners")
 	h.migrateTo(model, "ship")
 }
+
+func TestAProcessesEndListenerSeesTheVariablesOfItsFailures(t *testing.T) {
+	h, _ := started(t, "process: process; listen end audit\nlast: task; input secret =1\nstart -> last", "")
+	job := h.jobs()[0].JobKey
+	for _, doc := range []string{`{"a":1}`, `{"b":2}`} {
+		h.must(request((*Runner).FailJob, &api.FailJob{JobKey: job, Retries: 1, Variables: []byte(doc)}))
+	}
+	require.JSONEq(t, `{"a":1,"b":2}`, string(h.live.Job(job, nil).Variables))
+	h.must(end(h.jobs()[0], nil))
+	require.Empty(t, h.live.Variables(nil))
+}

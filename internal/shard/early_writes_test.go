@@ -216,7 +216,7 @@ start -> rest
 start -> net -> end`
 	for story, want := range map[string]string{
 		"25r": "5 5 0 0", "e25r": "5 5 0 1", "28r4": "4 8 1 0", "e28r4": "4 8 1 1", "8284": "4  2 0", "a8": "8  1 1", "a84": "4  1 1",
-		"m8": "8  0 1", "m84": "4  0 1", "b9": "9  1 1", "e94": "4  2 1", "94r": "4 4 2 0",
+		"m8": "8  0 1", "m84": "4  0 1", "b9": "9  1 1", "e94": "4  2 1", "94r": "4 4 2 0", "8x": "4  1 0",
 	} {
 		for _, suspends := range []bool{false, true} {
 			t.Run(fmt.Sprint(story, " ", suspends), func(t *testing.T) {
@@ -230,7 +230,7 @@ start -> net -> end`
 					for n, step := range story {
 						req := map[rune]*api.Request{
 							'e': complete(jobs["a"], nil), 'a': complete(jobs["a"], numbered(1)), 'm': complete(jobs["a"], []byte(`{"muted":true}`)),
-							'b': complete(jobs["b"], nil), 'r': resolve(append(c.incidentsOfType(key, "EXTRACT_VALUE_ERROR"), 0)[0]),
+							'b': complete(jobs["b"], nil), 'x': activation(key, "a", `{"n":4}`), 'r': resolve(append(c.incidentsOfType(key, "EXTRACT_VALUE_ERROR"), 0)[0]),
 						}[step]
 						c.tell(fmt.Sprint(n), cmp.Or(req, set(key, numbered(int(step-'0')))))
 						if req == nil {

@@ -72,3 +72,16 @@ func TestAResumptionDoesNotProlongAMessageWithoutATimeToLive(t *testing.T) {
 	require.LessOrEqual(t, taken, 1, knownissue.Worse)
 	knownissue.Expect(t, "resumption-stretches-expired-message", func(t testing.TB) { require.Zero(t, taken) })
 }
+
+func TestAQueuedResultDoesNotPassTheSignalThatAnEarlierOneThrows(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "check: serviceTask; job check\nfailed: intermediateThrowEvent; signal s2\npay: serviceTask; job pay\n"+
+		"aborted: boundaryEvent; on pay; signal s2\nstart -> check -> failed\nstart -> pay")
+	key := c.tell("r", start("p", "", nil))
+	jobs := c.openJobs()
+	for n, req := range []*api.Request{suspension(key, false), complete(jobs["check"], nil), complete(jobs["pay"], nil), suspension(key, true)} {
+		c.tell(fmt.Sprint(n), req)
+	}
+	require.Equal(t, 1, c.countEvents(key, "SIGNAL_THROWN"))
+	knownissue.Expect(t, "queued-result-passes-thrown-signal", func(t testing.TB) { require.Equal(t, 1, c.countEvents(key, "SIGNAL_RECEIVED")) })
+}

@@ -163,6 +163,28 @@ func (c *cluster) resumeByBatch(found []uint64, afterSlice func(), conditions ..
 	return done.Completed
 }
 
+func TestTheOverdueTimersOfAFamilyFireInOrder(t *testing.T) {
+	const parent = "leg: callActivity; call q\nremind: boundaryEvent; on leg; duration PT3S; non-interrupting\nlate: boundaryEvent; on leg; duration PT41S\nstart -> leg"
+	for _, suspends := range []bool{false, true} {
+		c := newDayLongCluster(t)
+		c.deploy("q", "work: serviceTask; job work\nnudge: boundaryEvent; on work; cycle R/PT2S; non-interrupting\nstart -> work")
+		c.deploy("p", parent)
+		members := []uint64{c.tell("r", start("p", "", nil)), c.instanceWith("work")}
+		for _, member := range members {
+			if suspends {
+				c.tell("suspend", suspension(member, false))
+			}
+		}
+		c.now += minute
+		if suspends {
+			c.resumeByBatch(members, c.settle)
+		}
+		c.settle()
+		require.Equal(t, 20, c.countEvents(members[1], "TIMER_FIRED"))
+		c.mustLeaveNothing()
+	}
+}
+
 func TestABatchResumesSiblingsTogether(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("a", "ask: serviceTask; job a\nstart -> ask")

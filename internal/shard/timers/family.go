@@ -2,19 +2,22 @@ package timers
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/shard/instances"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
-// The annex rows of the kind rows.AnnexFamilyTimer keep the timers of a family in order.
+// The annex rows of the kinds rows.AnnexFamilyTimer and rows.AnnexFamilyOverdue keep the timers of a family in order.
 //
 // The problem: each process has a queue of its own. After an outage or in a storm, a parent's queue can be served before
 // its child's, and a deadline would then cancel a timer that was due before it.
 //
 // The invariant: a family that can have several members lists the timers that are in those queues. A timer becomes an
-// input only after all that are listed before it.
+// input only after all that are listed before it. An overdue timer has a later place in its queue, so it is also listed
+// by its rank, and fires in the turn of any member whose timer was due after it.
 
 func isListed(inst *process.Instance, w *process.Wait) bool {
 	return !w.Resumes() && (inst.Caller.Family != 0 || inst.Model.HasCalls)
@@ -69,6 +72,27 @@ func (tq *Queues) fireEarlierOfFamily(inst *process.Instance, w *process.Wait, s
 			return false
 		}
 	}
+}
+
+func familyOverdueKey(inst *process.Instance, w *process.Wait, rank int64) rows.Key {
+	return rows.Annex(inst.Family(), rows.AnnexFamilyOverdue).Time(rank).Key(inst.Key).Number(w.ID)
+}
+
+// firstOfFamily returns the timer that is to fire in a member's turn, and its instance: w, unless another member has an overdue one before that.
+func (tq *Queues) firstOfFamily(i *instances.Instance, w *process.Wait, turn int64) (*instances.Instance, *process.Wait) {
+	for tq.Meta.OverdueThrough >= turn && isListed(i.Instance, w) {
+		all := rows.Annex(i.Family(), rows.AnnexFamilyOverdue)
+		found := tq.Rows.FirstKeys(all, slices.Clone(all).Time(w.DueAt), 1)
+		if len(found) == 0 {
+			break
+		}
+		key, waitID := rows.InstanceAndWait(found[0])
+		if member := tq.Instances.Get(key); member != nil && member.Wait(waitID) != nil && !member.Suspended() && !member.Running() {
+			return member, member.Wait(waitID)
+		}
+		tq.Rows.Delete(found[0]) // Its instance has been set aside or migrated.
+	}
+	return i, w
 }
 
 // ListOld walks on through the timers from a row, and lists those that format 3 has left.
