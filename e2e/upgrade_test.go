@@ -131,9 +131,7 @@ func TestAnUpgradeWaitsForMovesAndANodeThatWasGivenUpFollows(t *testing.T) {
 	l := c.load()
 	gone := c.Nodes[3]
 	gone.Kill()
-	await(t, "the node is given up", func() bool {
-		return slices.ContainsFunc(c.endpoint(0).cluster().Nodes, func(n rest.Node) bool { return n.Gone })
-	})
+	c.awaitGivenUp()
 	added, err := c.Grow(2)
 	require.NoError(t, err)
 	present := slices.Concat(c.Nodes[:3], added)
