@@ -58,6 +58,9 @@ func (e *Engine) checkCatalog(m *catalog.Map) error {
 			e.catalog.Add(1, o.catalog.ResourceChanges())
 		}
 	}
+	if e.Self.ClusterVersion >= nextClusterVersion {
+		return nil // The node will hand over, and only the next build knows how far it can go.
+	}
 	return e.checkClusterVersion("the cluster", m)
 }
 

@@ -39,6 +39,9 @@ func Decode(frame []byte) (r Report, err error) {
 // Marker names the empty folder that says, in a member's folder, which cluster version that has reached. The first has none.
 func Marker(version uint32) string { return fmt.Sprint("cluster-version-", version) }
 
+// Hold is among the shared flags of a member whose operator keeps the cluster at a version.
+func Hold(version uint32) string { return fmt.Sprint("--max-cluster-version=", version) }
+
 // These environment variables pass between the two builds' processes.
 const (
 	// NextBinary is the path of the build that has run this one, and that is to be run again after the hand-over.
