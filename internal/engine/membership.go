@@ -36,8 +36,8 @@ type membership struct {
 	description  *record.Member
 	replaceAfter time.Duration
 	neighbours   func() []uint64
-	// withholdsVersion, if set, reports whether the node is not yet fit for the upgrade that its cluster version may set off.
-	withholdsVersion func() bool
+	// versionToList is set during an upgrade, when the node may list less than it knows, so that the switch waits.
+	versionToList func() uint32
 
 	// inFlight has the subjects of the calls that are under way, or have ended within resendAfter.
 	inFlight map[string]bool
@@ -66,8 +66,8 @@ func (s *membership) admit(node *record.Member) {
 func (s *membership) correctListing() {
 	m := s.catalog.Map()
 	listing := m.Listing(s.description)
-	if s.withholdsVersion != nil && s.withholdsVersion() {
-		listing.ClusterVersion = max(m.Member(s.self).GetClusterVersion(), m.ClusterVersion)
+	if s.versionToList != nil {
+		listing.ClusterVersion = s.versionToList()
 	}
 	if !proto.Equal(listing, m.Member(s.self)) {
 		s.admit(listing)

@@ -44,8 +44,29 @@ func (e *Engine) startUpgrader() {
 	}
 	u := &upgrader{Engine: e, handOver: upgrade.HandOver{Self: e.self}}
 	e.upgrader = u
-	e.membership.withholdsVersion = func() bool { return !u.caughtUp }
+	e.membership.versionToList = u.versionToList
 	loop.Every(e.loop, upgradeTick, u.tick)
+}
+
+// versionToList returns the cluster version that the catalog is to have for this node.
+func (u *upgrader) versionToList() uint32 {
+	switch m := u.catalog.Map(); {
+	case u.standsInForHolder():
+		return m.ClusterVersion
+	case !u.caughtUp:
+		return max(m.Member(u.self).GetClusterVersion(), m.ClusterVersion)
+	default:
+		return u.Self.ClusterVersion
+	}
+}
+
+// standsInForHolder reports whether a node that holds the switch back is silent. The catalog leaves out
+// a dead node's version, so the others must hold back theirs, until it returns or an operator drains it.
+func (u *upgrader) standsInForHolder() bool {
+	return slices.ContainsFunc(u.catalog.Map().Members, func(other *record.Member) bool {
+		isHolder := other.Id != u.self && !other.Draining && slices.Contains(other.SharedFlags, upgrade.Hold(record.ClusterVersion))
+		return isHolder && (other.Gone || u.mesh.Suspect(other.Id))
+	})
 }
 
 func (u *upgrader) tick() {
@@ -118,6 +139,9 @@ func (u *upgrader) whyNotReady() string {
 		return ""
 	}
 	m := u.catalog.Map()
+	if m.ClusterVersion < nextClusterVersion && u.standsInForHolder() {
+		return ""
+	}
 	awaited := func(other *record.Member) bool {
 		return other.Id != u.self && !other.Gone && other.ClusterVersion < nextClusterVersion
 	}

@@ -25,3 +25,11 @@ func (c *Config) clusterVersion() uint32 {
 	}
 	return min(known, cmp.Or(c.MaxClusterVersion, known))
 }
+
+// hold returns the shared flag of a node that keeps the cluster at this build's version, or nothing.
+func (c *Config) hold() []string {
+	if c.MaxClusterVersion != record.ClusterVersion {
+		return nil
+	}
+	return []string{upgrade.Hold(c.MaxClusterVersion)}
+}

@@ -52,6 +52,9 @@ func LatestMarked(names []string) (latest uint32) {
 	return latest
 }
 
+// Hold is among the shared flags of a member whose operator keeps the cluster at a version.
+func Hold(version uint32) string { return fmt.Sprint("--max-cluster-version=", version) }
+
 // These environment variables pass between the two builds' processes.
 const (
 	// NextBinary is the path of the build that has run this one, and that is to be run again after the hand-over.
