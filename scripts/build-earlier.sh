@@ -7,8 +7,8 @@
 # Without that history this exits with 3. GOOS, GOARCH and GOFLAGS have their usual meaning.
 set -eu
 if [ $# = 1 ]; then
-	"$0" "$1" 63f07a0297ccfce7887ba5bf4676c38faafede7f millrace-v1
-	exec "$0" "$1" 9177a5c37c80bc07c6f8d21cb90c6752f0eb2bed millrace-v2
+	"$0" "$1" 82dadb9dcaa7dc3ecd32d3251e4c7a05ef023751 millrace-v1
+	exec "$0" "$1" 278e8ad8958e7629de23ddf438bd4d014b519624 millrace-v2
 fi
 commit=$2
 name=$3
