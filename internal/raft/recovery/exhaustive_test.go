@@ -103,14 +103,6 @@ func (w world) with(vouching vouching) world {
 	return w
 }
 
-func (w world) withTestaments() world {
-	for i := range w.nodes {
-		w.nodes[i].hasStateDir = true
-		w.nodes[i].save()
-	}
-	return w
-}
-
 // copiedLongAgo returns a group in which node 2 knows that all have had an entry which the backup of node 0 lacks.
 func copiedLongAgo(t *testing.T, left budget) world {
 	w := founded(left)
@@ -139,10 +131,6 @@ func TestEveryOrderOfFaultsKeepsWhatWasAcknowledged(t *testing.T) {
 		"vouchers and a former machine": founded(budget{elections: 1, restarts: 1, spares: 1}).with(keptVouchers),
 		"vouchers while founding":       newWorld(budget{restarts: 1, badDisks: 1}).with(keptVouchers),
 
-		"testaments and reboots":        founded(budget{elections: 1, restarts: 1, badDisks: 1}).withTestaments(),
-		"testaments and old copies":     founded(budget{elections: 1, badDisks: 2, copies: 1}).withTestaments(),
-		"testaments and a damaged tail": founded(budget{elections: 1, badDisks: 1, tears: 1}).withTestaments(),
-
 		"a restart while founding":       newWorld(budget{restarts: 1, badDisks: 1}),
 		"three blank disks":              founded(budget{elections: 1, badDisks: 3}),
 		"a damaged tail beside a wipe":   founded(budget{elections: 1, badDisks: 1, tears: 1}),
@@ -165,9 +153,8 @@ func TestEveryOrderOfFaultsKeepsWhatWasAcknowledged(t *testing.T) {
 			"no receipts":                     founded(budget{elections: 2, earlyTears: 2}),
 			"no receipts and other faults":    founded(budget{elections: 1, badDisks: 1, copies: 1, earlyTears: 2, delays: 1}),
 			"vouchers":                        founded(budget{elections: 1, restarts: 1, badDisks: 2, copies: 1}).with(keptVouchers),
-			"testaments":                      founded(budget{elections: 1, restarts: 1, badDisks: 2, copies: 1}).withTestaments(),
-			"testaments and a late answer":    founded(budget{elections: 1, badDisks: 2, copies: 1, delays: 1}).withTestaments(),
-			"testaments and a former machine": founded(budget{elections: 1, badDisks: 1, spares: 1, tears: 1}).withTestaments(),
+			"testaments and a late answer":    founded(budget{elections: 1, badDisks: 2, copies: 1, delays: 1}),
+			"testaments and a former machine": founded(budget{elections: 1, badDisks: 1, spares: 1, tears: 1}),
 			"two wipes":                       founded(budget{elections: 2, badDisks: 2}),
 			"fences":                          founded(budget{elections: 2, badDisks: 1, copies: 1, delays: 1, fences: 1}),
 		}
@@ -276,6 +263,7 @@ func TestAVoucherLetsARebootedReplicaCountBesideADeadOrWipedOne(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, vouching == keptVouchers, healed)
 
+		w.loseMark(2)
 		w.spoil(2, modelDisk{}, wiped)
 		healed, err = w.heal(0, 1, 2)
 		require.NoError(t, err)
@@ -283,7 +271,7 @@ func TestAVoucherLetsARebootedReplicaCountBesideADeadOrWipedOne(t *testing.T) {
 	}
 }
 
-func TestATestamentLetsAWipedReplicaRecoverInABlackout(t *testing.T) {
+func TestATestamentLetsAWipedReplicaRecoverBesideRebootedOnes(t *testing.T) {
 	for name, c := range map[string]struct {
 		change func(*Testament)
 		heals  bool
@@ -294,11 +282,11 @@ func TestATestamentLetsAWipedReplicaRecoverInABlackout(t *testing.T) {
 		"from before a common entry": {func(t *Testament) { t.Last = Position{} }, false},
 		"beyond the others' logs":    {func(t *Testament) { t.Last.Index++ }, false},
 	} {
-		w := founded(budget{}).withTestaments()
+		w := founded(budget{})
 		led, err := w.leadAll([]int{0, 1, 2})
 		require.True(t, led && err == nil)
 		w.nodes[0].disk.common = 1
-		for i := range w.nodes {
+		for i := range 2 {
 			w.loseMark(i)
 			w.start(i, false)
 		}

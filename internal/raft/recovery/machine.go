@@ -62,7 +62,7 @@ type Config struct {
 	// HasFloor says that the mark shows the replica to have been CatchingUp on this disk, towards Floor.
 	HasFloor bool
 	Floor    Position
-	// Testament is what the state folder says of the replica.
+	// Testament is what the mark says of the replica.
 	Testament Testament
 	// AwaitsProof says that OnProof is going to tell whether the group is new.
 	AwaitsProof bool

@@ -50,9 +50,8 @@ type modelNode struct {
 	disk    modelDisk
 	machine Machine
 	leading bool
-	// testament is what its state folder says, if it has one.
-	testament   Testament
-	hasStateDir bool
+	// testament is what its mark says.
+	testament Testament
 	// mark is the id of its high-water mark.
 	mark uint32
 	// harm is what the disk has suffered, and rebooted says that the mark was lost, since the replica was last verified.
@@ -95,7 +94,7 @@ type world struct {
 	// oldCopy is a backup of the disk of node copyOf.
 	oldCopy modelDisk
 	copyOf  int8
-	// oldTestament is that node's from the same time.
+	// oldTestament is the one in the mark of its former machine.
 	oldTestament Testament
 	// formerMark, unless it is zero, says that oldCopy is on the node's former machine, and formerState is what that mark says.
 	formerMark  uint32
@@ -194,7 +193,7 @@ func (n *modelNode) save() {
 	if n.machine.MayRun() {
 		n.testament = Testament{}
 	}
-	if n.hasStateDir && n.machine.Phase() == Verified {
+	if n.machine.Phase() == Verified {
 		n.testament = Testament{n.disk.durable.Own, uint64(n.disk.term), n.disk.log.last()}
 	}
 	if n.harm == leftBehind && n.disk.durable.Disk == Lost {
@@ -210,6 +209,7 @@ func (n *modelNode) save() {
 func (w *world) loseMark(i int) {
 	w.nodes[i].mark = max(w.nodes[i].mark, w.formerMark) + 1
 	w.nodes[i].rebooted = true
+	w.nodes[i].testament = Testament{}
 }
 
 // noteOverlap sets mayWait.
@@ -465,7 +465,6 @@ func faultSteps(i int) []step {
 		return func(w *world) bool {
 			if how == unnoticed {
 				w.loseMark(i)
-				w.nodes[i].testament = w.oldTestament
 			}
 			return int(w.copyOf) == i && w.formerMark == 0 && spend(&w.left.badDisks) && w.spoil(i, w.oldCopy, how)
 		}
@@ -487,7 +486,6 @@ func faultSteps(i int) []step {
 			}
 			w.oldCopy = n.disk
 			w.oldTestament = n.testament
-			n.testament = Testament{}
 			w.copyOf = int8(i)
 			w.formerMark = n.mark
 			w.formerState = n.marked()
@@ -505,7 +503,6 @@ func faultSteps(i int) []step {
 		}),
 		fault("is copied", func(w *world) bool {
 			w.oldCopy = w.nodes[i].disk
-			w.oldTestament = w.nodes[i].testament
 			w.copyOf = int8(i)
 			// The nodes are alike, so it is enough to copy the first.
 			return i == 0 && w.left.badDisks > 0 && spend(&w.left.copies)

@@ -3,11 +3,11 @@ package recovery
 // # A lost disk beside rebooted replicas
 //
 // A replica that knows of a loss takes testimony from witnesses alone, because it cannot say what it has acknowledged.
-// So a loss of power that destroys one data folder would stop the group, since nobody is a witness then.
+// So a data folder that is lost while a peer reboots would stop the group, since that peer is no witness yet.
 //
-// But the node may still have its state folder, in which its log has left a testament. With that, the replica knows as
-// much of what it acknowledged as one that has merely rebooted, and may likewise take testimony from rebooted peers.
-// Their logs then count as reaching at least to the testament's end.
+// But unless it has rebooted too, the node still has its high-water mark, in which its log has left a testament.
+// With that, the replica knows as much of what it acknowledged as one that has merely rebooted, and may likewise take
+// testimony from rebooted peers. Their logs then count as reaching at least to the testament's end.
 //
 // The testament counts only if the peers' answers bear it out:
 //
@@ -15,7 +15,7 @@ package recovery
 //  2. They know of no later entry that all the replicas have had.
 //  3. One of their logs reaches the testament's end. Otherwise the replica stays as it is, and waits for its disk.
 //
-// A testament that has been set back is as undetectable as a whole machine that has, and does no more harm.
+// A testament must not come from a disk. If it were set back beside a restored peer, the group would forget.
 
 // A Testament says where a replica's log ended when the replica last promised anything, and that it was Verified then.
 // The zero Testament says nothing.

@@ -19,7 +19,7 @@ import (
 //  1. After a batch with new entries is durable, and before it counts towards a majority, the file is overwritten and synced.
 //  2. Open takes a group for rolled back if the log has neither that batch nor an entry that is as late.
 //
-// The file only ever speaks against a log, because it may have been restored too; for the exceptions, see voucher.go and testament.go. So one
+// The file only ever speaks against a log, because it may have been restored too; for the exception, see voucher.go. So one
 // that is stale, torn or missing does no more harm than having none. A replica that abstains leaves its receipt alone, so a true disk
 // that is put back is an older copy only for the groups that have gone on without it.
 
@@ -38,7 +38,6 @@ type lastingReceipt struct {
 	voucher, earned voucher
 	// reached says that Open has found the state that the voucher names.
 	reached bool
-	standing
 }
 
 func (r lastingReceipt) isFree() bool { return r.chain == 0 }
@@ -73,7 +72,6 @@ func (f *lastingFile) read() {
 		r := lastingReceipt{group: words.word(), last: entryID{words.word(), words.word()}, chain: words.word()}
 		isValid := words.word() == r.sum()
 		r.voucher = voucher{entryID{words.word(), words.word()}, words.word()}
-		r.decodeTestament()
 		if !isValid {
 			r = lastingReceipt{}
 		}
@@ -158,9 +156,6 @@ func (f *lastingFile) overwrite() error {
 	}
 	f.buffer = f.buffer[:0]
 	for _, r := range f.receipts {
-		if r.incarnation != 0 && r.voucher == (voucher{}) {
-			r.voucher = r.testamentWords(r.standing)
-		}
 		f.buffer = appendWords(f.buffer, r.group, r.last.index, r.last.term, r.chain, r.sum(), r.voucher.last.index, r.voucher.last.term, r.voucher.digest)
 	}
 	return f.file.write(f.buffer, 0, 0)

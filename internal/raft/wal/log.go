@@ -70,7 +70,7 @@ type Log struct {
 	damaged    bool
 	intact     bool
 	rolledBack bool
-	testaments map[uint64]Testament
+	testaments []groupTestament
 	// forgone is how much less than SpareBytes the log keeps for now.
 	forgone int64
 
@@ -162,7 +162,7 @@ func (l *Log) Take() *Batch {
 	if l.outstanding != nil {
 		panic(fmt.Sprintf("wal: Take called before the batch at position %d was finished", l.outstanding.start))
 	}
-	b := &Batch{log: l, previous: l.chain, start: l.end}
+	b := &Batch{log: l, previous: l.chain, start: l.end, testaments: make([]groupTestament, 0, len(l.testaments))}
 	if l.carryWaits {
 		l.carryForward()
 	}
@@ -177,6 +177,7 @@ func (l *Log) Take() *Batch {
 		}
 		b.addVerification(g)
 	}
+	b.keepTestaments()
 	b.dropped = l.dropReleased()
 	b.oldest = b.segment.number
 	if len(l.segments) > 0 {
@@ -270,13 +271,11 @@ func (l *Log) Finish(b *Batch) {
 	}
 	l.end = b.end
 	l.chain = b.chain
+	l.testaments = b.testaments
 	l.outstanding = nil
 	l.unreceipted = append(l.unreceipted, b)
 	for _, c := range b.changes {
 		l.Group(c.group).apply(c)
-		if c.promises || c.blanks() {
-			delete(l.testaments, c.group)
-		}
 	}
 	for _, g := range l.groups {
 		_, g.verified = slices.BinarySearch(b.verified, g.id)

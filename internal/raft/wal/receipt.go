@@ -85,7 +85,6 @@ func (r *Receipts) Write() error {
 	for _, b := range r.batches {
 		r.log.lasting.recordBatch(b)
 		r.log.lasting.recordVouchers(b)
-		r.log.lasting.recordTestaments(b)
 	}
 	return r.log.lasting.save()
 }

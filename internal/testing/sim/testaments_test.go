@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/cluster/identity"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
@@ -15,7 +18,7 @@ func notingPlan(seed uint64) plan {
 	return p
 }
 
-func TestADataFolderThatIsLostInABlackoutNeedsNoOperator(t *testing.T) {
+func TestADataFolderThatIsLostWhileTheOthersRebootNeedsNoOperator(t *testing.T) {
 	t.Parallel()
 	for name, harm := range map[string]func(n *node, older *inode){
 		"empty":       func(n *node, _ *inode) { n.disk.replace(dataDir, nil) },
@@ -23,14 +26,18 @@ func TestADataFolderThatIsLostInABlackoutNeedsNoOperator(t *testing.T) {
 		"damaged-log": func(n *node, _ *inode) { n.disk.logDir().damageSince(newDir(), nil) },
 	} {
 		eachSeed(t, name, func(t *testing.T, seed uint64) {
-			mustHold(t, notingPlan(seed), func(w *world) {
+			mustHold(t, reliablePlan(seed, 3), func(w *world) {
 				victim := w.nodes[seed%3]
 				older := victim.backUp()
 				starts := w.startWaiters()
-				restart := w.stopAll(record.Reboot, w.nodes...)
+				restartOthers := w.stopAll(record.Reboot, w.others(victim)...)
+				restartVictim := w.stop(record.Kill, victim)
 				endHarm := w.logFault(record.Wipe, "", []*node{victim}, nil)
 				harm(victim, older)
-				restart()
+				restartVictim()
+				w.sleep(2 * time.Second)
+				w.stop(record.Kill, victim)()
+				restartOthers()
 				endHarm()
 				w.awaitReady()
 				w.mustKeep(starts)
@@ -39,32 +46,51 @@ func TestADataFolderThatIsLostInABlackoutNeedsNoOperator(t *testing.T) {
 	}
 }
 
-// B's whole machine is set back, so only A's state folder knows of the starts.
+// backUpStateDir copies a node's lasting receipts, and returns the function that sets them back.
+func (w *world) backUpStateDir(n *node) (restore func()) {
+	m := w.catalog()
+	disks := identity.Disks{StateFS: w.archive, StateDir: stateDir}
+	path := disks.LastingReceiptsPath(identity.FolderName(m, m.MemberAt(n.address).Id))
+	w.must(vfs.Copy(w.archive, path, path+".copy") == nil, "cannot copy %s", path)
+	return func() { w.must(w.archive.Rename(path+".copy", path) == nil, "cannot restore %s", path) }
+}
+
+// A and B acknowledge starts without C, and reboot. A has lost its data folder, and B's whole machine is set back.
 func TestALostFolderBesideAnOlderMachineStillWaits(t *testing.T) {
 	t.Parallel()
-	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
-		w := simulate(t, notingPlan(seed), logs(), func(w *world) {
-			w.open()
-			w.awaitReady()
-			a := w.nodes[0]
-			b := w.nodes[1]
-			w.startWaiters()
-			restartC := w.stop(record.Kill, w.nodes[2])
-			w.sleep(5 * time.Second)
-			older := b.backUp()
-			starts := w.startWaiters()
-			restartA := w.stop(record.Reboot, a)
-			restartB := w.stop(record.Reboot, b)
-			a.disk.replace(dataDir, nil)
-			b.disk.replace(dataDir, older)
-			restartA()
-			restartC()
-			w.keepsNotes = false
-			restartB()
-			w.sleep(20 * time.Second)
-			w.mustNotDeny(b, starts)
-			w.mustSay(a, "has lost its data")
+	for _, c := range []struct {
+		stop  record.Kind
+		stale bool
+	}{{record.Reboot, false}, {record.Reboot, true}, {record.Kill, true}} {
+		eachSeed(t, fmt.Sprintf("%s-stale-state-dir-%t", c.stop, c.stale), func(t *testing.T, seed uint64) {
+			w := simulate(t, notingPlan(seed), logs(), func(w *world) {
+				w.open()
+				w.awaitReady()
+				a := w.nodes[0]
+				b := w.nodes[1]
+				w.startWaiters()
+				restartC := w.stop(record.Kill, w.nodes[2])
+				w.sleep(5 * time.Second)
+				older := b.backUp()
+				restoreStateOfA := w.backUpStateDir(a)
+				restoreStateOfB := w.backUpStateDir(b)
+				starts := w.startWaiters()
+				restartA := w.stop(c.stop, a)
+				restartB := w.stop(record.Reboot, b)
+				a.disk.replace(dataDir, nil)
+				if c.stale {
+					restoreStateOfA()
+				}
+				b.disk.replace(dataDir, older)
+				restoreStateOfB()
+				restartA()
+				restartC()
+				restartB()
+				w.sleep(20 * time.Second)
+				w.mustNotDeny(b, starts)
+				w.mustSay(a, "has lost its data")
+			})
+			require.Empty(t, w.failures)
 		})
-		require.Empty(t, w.failures)
-	})
+	}
 }

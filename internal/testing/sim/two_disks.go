@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -163,7 +164,15 @@ func (n *inode) nodeDir() string {
 }
 
 // damageEndOfLog flips a bit in the last record of the Raft log, which then looks like a torn write.
-func (n *node) damageEndOfLog() {
+func (n *node) damageEndOfLog() { n.damageRecordBefore(math.MaxInt) }
+
+// damageAcknowledgedEndOfLog does so to the last record that has a receipt.
+func (n *node) damageAcknowledgedEndOfLog() {
+	receipt := n.disk.find(n.ownDir(n.disk) + "/log/receipt").data
+	n.damageRecordBefore(int(binary.LittleEndian.Uint64(receipt[8:])))
+}
+
+func (n *node) damageRecordBefore(offset int) {
 	const segmentHeader, recordHeader, recordMagic = 24, 48, "\xf7rec"
 	log := n.disk.find(n.ownDir(n.disk) + "/log")
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(log.entries)), func(name string) bool { return !strings.HasSuffix(name, ".log") })
@@ -172,7 +181,7 @@ func (n *node) damageEndOfLog() {
 	}
 	segment := log.entries[names[len(names)-1]]
 	last := segmentHeader
-	for at := last; at+recordHeader <= len(segment.data) && string(segment.data[at:at+4]) == recordMagic; {
+	for at := last; at < offset && at+recordHeader <= len(segment.data) && string(segment.data[at:at+4]) == recordMagic; {
 		last = at
 		at += recordHeader + int(binary.LittleEndian.Uint32(segment.data[at+4:]))
 	}
