@@ -371,6 +371,10 @@ func (e *Engine) joinIfMember() {
 	e.Logger.Info("member of a cluster", "cluster", m.ClusterName(), "nodes", len(m.Members), "shards", len(m.Shards))
 	e.member.Store(true)
 	e.gossip.Settle(func() {
+		if err := e.origin.Lack(e.catalog.Map()); err != nil {
+			e.Fatal(err)
+			return
+		}
 		e.holdings.lastOldGroup = e.catalog.Map().LastGroup
 		e.settled = true
 		e.frontend.Settle()

@@ -13,7 +13,7 @@ import (
 //
 // So the founder claims its generation with a file that only one can create. It does that in the backup, which
 // other restores of that backup see, and in --backup-dir, which restores of the cluster's other backups see.
-// Where it may do neither, only a random offset in the range keeps the keys apart. A mere failure of the backup's storage stops the restore.
+// Where it may do neither, only a random offset in the range keeps the keys apart. A mere failure of the first place that takes writes stops the restore.
 
 // maxClaimedGeneration leaves half of the ranges to clusters that are restored from each other in a row.
 const maxClaimedGeneration = 128
@@ -30,20 +30,24 @@ func (o *Origin) claimGeneration(cluster uint64, backups backup.Place) (uint32, 
 	return next, nil
 }
 
-// claim reports whether another restore has a generation. It does not depend on backups, whose storage may have been lost with the cluster.
+// claim reports whether another restore has a generation. Once the backup has the claim, it does not depend on backups,
+// whose storage may have been lost with the cluster.
 func (o *Origin) claim(generation uint32, cluster uint64, backups backup.Place) (taken bool, err error) {
 	name := fmt.Sprintf(".restored-%016x-%03d", uint64(o.catalog.Salt), generation)
-	for i, place := range []backup.Place{o.Place, backups} {
+	recorded := false
+	for _, place := range []backup.Place{o.Place, backups} {
 		if place == nil {
 			continue
 		}
 		switch ours, err := backup.Claim(place, name, cluster); {
-		case err != nil && i == 0 && !backup.RefusesWrites(err):
+		case err != nil && !recorded && !backup.RefusesWrites(err):
 			return false, fmt.Errorf("cannot record this restore in %s, which keeps its keys apart from those of others: check that storage, and start again: %w", place, err)
 		case err != nil:
 			o.config.Logger.Warn("cannot record this restore, so another one may by rare chance hand out the same keys", "place", place.String(), "error", err)
 		case !ours:
 			return true, nil
+		default:
+			recorded = true
 		}
 	}
 	return false, nil

@@ -31,3 +31,14 @@ func TestOnlyABackupThatRefusesWritesIsRestoredWithoutAClaim(t *testing.T) {
 	require.NoError(t, claim(syscall.EROFS))
 	require.NoError(t, claim(fs.ErrPermission))
 }
+
+func TestAFailingBackupDirStopsOnlyARestoreThatHasNoOtherClaim(t *testing.T) {
+	claim := func(place backup.Place) error {
+		o := &Origin{Backup: &backup.Backup{Folder: backup.Folder{Place: place}}, catalog: new(catalog.Map), config: Config{Logger: slog.New(slog.DiscardHandler)}}
+		_, err := o.claimGeneration(7, unwritable{backup.OnDisk(vfs.NewMem(), "backups"), syscall.EIO})
+		return err
+	}
+	place := backup.OnDisk(vfs.NewMem(), "backup")
+	require.ErrorIs(t, claim(unwritable{place, syscall.EROFS}), syscall.EIO)
+	require.NoError(t, claim(place))
+}

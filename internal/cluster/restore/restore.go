@@ -39,6 +39,8 @@ type Origin struct {
 	catalog *catalog.Map
 	// following says that the node is opening the founder's choice in place of its own.
 	following bool
+	// missed says why that has failed.
+	missed error
 }
 
 // checkFlagsWithin is how long a node that does not need the backup waits for its storage.
@@ -99,7 +101,7 @@ func (o *Origin) Fill(cache *catalog.LocalCache, again func()) (mustWait bool, e
 		}
 	case !o.mayHaveMeant(m.Restored()):
 		return false, anotherBackup(m, o.Name)
-	case m.IsLoading():
+	case m.IsLoading() && o.missed == nil:
 		o.follow(m, again)
 		return true, nil
 	}
@@ -132,15 +134,25 @@ func (o *Origin) follow(m *catalog.Map, done func()) {
 		if err == nil && founders.Name != m.Restored().Backup {
 			err = anotherBackup(m, founders.Name)
 		}
-		if err != nil {
-			config.Refuse(fmt.Errorf("the cluster is being restored from backup %s, which this node cannot open: %w", m.Restored().Backup, err))
-			return
-		}
 		config.Loop.Post(func() {
-			*o = *founders
+			if err == nil {
+				*o = *founders
+			} else {
+				config.Logger.Warn("cannot open the backup that the cluster began from, which matters only if its restore is not over", "backup", m.Restored().Backup, "error", err)
+				o.missed = err
+			}
 			done()
 		})
 	})
+}
+
+// Lack returns an error if the cluster still needs a backup that this node could not open. m must be up to date, because
+// any earlier part of a restored catalog says that it is loading. o may be nil.
+func (o *Origin) Lack(m *catalog.Map) error {
+	if o == nil || o.missed == nil || !m.IsLoading() {
+		return nil
+	}
+	return fmt.Errorf("the cluster is being restored from backup %s, which this node cannot open: %w", m.Restored().Backup, o.missed)
 }
 
 // Describe says where the rows of a group that the cluster began with come from. o may be nil.

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -213,6 +214,30 @@ func TestAllNodesRestoreTheFoundersPointAndThenNeedItNoMore(t *testing.T) {
 			}
 		}).failures)
 	}
+}
+
+// The node fetches the catalog in pages, of which only the last says that the restore is over.
+func TestAWipedNodeOfARestoredClusterDoesNotNeedTheFirstBackup(t *testing.T) {
+	t.Parallel()
+	p := reliablePlan(1, 3)
+	var first string
+	inLife(t, p, 0, "", func(w *world) {
+		for i := range 4 {
+			model := sketched(fmt.Sprint("large-", i), "start -> end")
+			model.Content = fmt.Appendf(model.Content, "<!-- %s -->", strings.Repeat("x", 700_000))
+			w.deploy(model)
+		}
+		first = w.awaitBackup(w.beginBackup()).Name
+	})
+	p.restore = backupDir
+	inLife(t, p, 1, "", func(w *world) {
+		w.awaitBackup(w.beginBackup())
+		w.must(p.archive.RemoveAll(backupDir+"/"+first) == nil, "cannot remove the backup")
+		restart := w.stop(record.Wipe, w.nodes[2])
+		w.nodes[2].disk.replace(dataDir, nil)
+		restart()
+		w.awaitReady()
+	})
 }
 
 func TestAFullBackupIsNotConfirmedWithoutAllItsParts(t *testing.T) {
