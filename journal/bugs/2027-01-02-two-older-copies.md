@@ -15,7 +15,7 @@ The three disks can be the same in both, and no mark is left. The contract has t
 A shard that has forgotten a backup barrier in this way can also [write a part of that backup from its older rows](2027-01-02-setback-overwrites-backup.md), if its node sees none and the catalog has not noted the backup as whole.
 
 **Test.** `TestTwoOlderCopiesWaitIfTheThirdReplicaKnowsOneToBeOld` in `internal/testing/sim/witness_test.go` and `TestTheTestimonyOfAnOlderCopyDoesNotOutliveIt` in `internal/raft/recovery` fail without the fix. The exhaustive search tries
-every order of two such disks. `TestTwoRebootsOnOlderCopiesLoseNothing` in `known_losses_test.go` passes with `--state-dir`, and is expected to fail without.
+every order of two such disks. `TestTwoRebootsOnOlderCopiesLoseNothing` in `known_losses_test.go` passes with `--state-dir`, and shows the limit without.
 
 **Cost.** A field in a probe. One older copy that comes with a reboot now makes its shard [wait](2027-01-02-two-bad-disks-forget.md), as a wiped disk does, if another replica has rebooted too and has not yet proved its disk.
 Putting the true disk back ends that wait, and so does `millrace recover`. One older copy alone, or a loss of power alone, needs no operator.

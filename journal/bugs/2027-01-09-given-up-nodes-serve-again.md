@@ -7,3 +7,8 @@
 **Cause, fix and cost** are those of [given-up-nodes-oust-survivor](2027-01-09-given-up-nodes-oust-survivor.md).
 
 **Test.** `TestGivenUpNodesStopWhenTheyMeetTheSurvivor/they_serve` in `internal/testing/sim`.
+
+**The limit.** Until that contact they serve. Take one history in which C is dead and A and B restart, and another in which C is cut off from them, is recovered with `--gone`, and they restart. No message from C reaches them in either, and their disks are the same.
+A shard must outlive one dead node, so they serve in the first history, and therefore in the second. A lease would not help, because two of three must be able to renew it. Only the operator can keep them down, as the command demands.
+
+`TestGivenUpNodesThatAreCutOffServeAndKeepWhatTheyAcknowledged` shows the limit. It also shows that they stop at first contact, and that what they acknowledged can be backed up and restored.

@@ -4,9 +4,6 @@
 
 - **webhook-repeat-after-deployment.** A webhook call that is repeated after 504 can act twice if a deployment has changed its message meanwhile.
 - **recoded-variable-unescaped.** A variable evades the REST connector's escaping if a function recodes it inside a whole URL. See [the details](../bugs/2027-01-09-computed-url-unescaped.md).
-- **stale-state-dir-loses-writes.** Writes can be lost if a node with a stale `--state-dir` loses its data folder as a second machine is restored whole. See [the details](../bugs/2027-01-09-lost-disk-beside-reboot.md).
-- **given-up-nodes-serve-again.** Nodes that `millrace recover --gone` gave up can serve their own clients until they first reach the cluster, which never gets those writes. See [the details](../bugs/2027-01-09-given-up-nodes-oust-survivor.md).
-- **accepted-loss-delivers-again.** After `millrace recover --accept-data-loss`, a message that was delivered in the lost time can be delivered again. See [the details](../../docs/troubleshooting.md).
 - **console-overwrites-concurrent-change.** The console can miss another client's change or claim that is made just as it saves a variable or completes a task. See [the details](../../docs/console.md).
 - **console-calls-shards-leaderless.** The console shows shards as leaderless if their node takes over 600 ms to answer. See [the details](../2027-01-08-many-shards.md).
 - **explanation-misleads.** The console's explanation calls a misnamed message, expired leases and a back-off "Fine". See [the details](../bugs/2027-01-09-explanation-misleads.md).

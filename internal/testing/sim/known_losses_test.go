@@ -49,7 +49,7 @@ func TestTwoRebootsOnOlderCopiesLoseNothing(t *testing.T) {
 	require.Zero(t, countDenials(t, true, script), "only the data folders are set back")
 	t.Run("whole-machines", func(t *testing.T) {
 		denied := countDenials(t, false, script)
-		knownissue.Expect(t, "two-older-copies", func(t testing.TB) { require.Zero(t, denied) })
+		knownissue.Limit(t, "two-older-copies", func(t testing.TB) { require.Zero(t, denied) })
 	})
 }
 

@@ -1,0 +1,150 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
+	"github.com/millrace-io/millrace/internal/tools/verify/record"
+)
+
+// A and B acknowledge starts without C. A dies, and B reboots on a copy of its whole machine.
+func TestATrustedDiskThatIsSetBackGoesUnnoticed(t *testing.T) {
+	t.Parallel()
+	deniedWith := func(trust func(*world)) int {
+		return countDenials(t, true, func(w *world) []*record.Call {
+			trust(w)
+			w.stopAll(record.Kill, w.nodes...)()
+			w.awaitReady()
+			b := w.nodes[1]
+			restartC := w.stop(record.Kill, w.nodes[2])
+			w.startWaiters()
+			w.sleep(5 * time.Second)
+			older := b.backUp()
+			restoreState := w.backUpStateDir(b)
+			starts := w.startWaiters()
+			w.stop(record.Kill, w.nodes[0])
+			restartB := w.stop(record.Reboot, b)
+			b.disk.replace(dataDir, older)
+			restoreState()
+			restartB()
+			restartC()
+			w.sleep(5 * time.Second)
+			return starts
+		})
+	}
+	require.Zero(t, deniedWith(func(*world) {}), "by default")
+	for _, trust := range []func(*world){func(w *world) { w.trustDisks = true }, func(w *world) { w.trustsNotes = true }} {
+		denied := deniedWith(trust)
+		knownissue.Limit(t, "trusted-older-disk", func(t testing.TB) { require.Zero(t, denied) })
+	}
+}
+
+func TestMostClocksThatAreAheadFireTimersEarly(t *testing.T) {
+	var state api.State
+	withClocks(t, 3, func(w *world) {
+		w.deploy(sketched("rest", "doze: intermediateCatchEvent; duration PT30M\nstart -> doze -> end"))
+		key := w.command(&api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: "rest"}}}).Key
+		stateOnceAhead := func(n *node) api.State {
+			n.clockError = time.Hour
+			w.sleep(90 * time.Second)
+			return w.command(&api.Request{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: key}}}).GetInstance().GetSummary().GetState()
+		}
+		w.must(stateOnceAhead(w.nodes[0]) == api.State_ACTIVE, "one wrong clock fires the timer")
+		state = stateOnceAhead(w.nodes[1])
+	})
+	knownissue.Limit(t, "most-clocks-wrong", func(t testing.TB) { require.NotEqual(t, api.State_COMPLETED, state) })
+}
+
+// The two stop at their first contact, and what they acknowledged is saved by the steps in docs/troubleshooting.md.
+func TestGivenUpNodesThatAreCutOffServeAndKeepWhatTheyAcknowledged(t *testing.T) {
+	t.Parallel()
+	p := reliablePlan(1, 3)
+	p.replaceAfter = time.Hour
+	var starts []*record.Call
+	var saved string
+	mustRecover(t, p, func(w *world) {
+		pair := w.nodes[:2]
+		heal := w.sever(pair, w.nodes[2:])
+		restart := w.stopAll(record.Kill, pair...)
+		w.sleep(5 * time.Second)
+		w.leaveToSurvivors(pair)
+		restart()
+		starts = w.startWaitersVia(pair...)
+
+		for _, n := range pair {
+			n.mayStop = true
+		}
+		heal()
+		all(w, pair, func(n *node) { w.mustStop(n, 10*time.Second, "has gone on without this node") })
+		w.stop(record.Kill, w.nodes[2])
+		for _, n := range pair {
+			n.disk.find(dataDir).replace("GIVEN_UP", nil)
+			n.mayStop = false
+			n.revive()
+		}
+		saved = w.awaitBackup(w.beginBackup()).Name
+	})
+	inLife(t, p, 1, saved, func(w *world) { w.mustKeep(starts) })
+	knownissue.Limit(t, "given-up-nodes-serve-again", func(t testing.TB) { require.Empty(t, starts) })
+}
+
+func TestAMessageThatWasTakenInALostTimeIsDeliveredAgain(t *testing.T) {
+	t.Parallel()
+	takers := func(loses bool) (count int) {
+		mustRecover(t, reliablePlan(1, 3), func(w *world) {
+			box := w.fresh("box")
+			w.insist(w.identify(record.Request{Op: record.Publish, Name: mail, Box: box, TTL: lasting}))
+			w.sleep(time.Second)
+			take := func() {
+				key := w.mustStart(record.Request{Process: mailroom, Box: box, Delay: lasting})
+				w.sleep(5 * time.Second)
+				if _, events := w.journal(key); slices.ContainsFunc(events, func(e record.Event) bool { return e.Type == "MESSAGE_RECEIVED" }) {
+					count++
+				}
+			}
+			if loses {
+				w.loseWrites(w.nodes, take)
+				w.recoverGroups(anyGroup)
+			} else {
+				take()
+			}
+			take()
+		})
+		return count
+	}
+	require.Equal(t, 1, takers(false))
+	afterLoss := takers(true)
+	knownissue.Limit(t, "accepted-loss-delivers-again", func(t testing.TB) { require.LessOrEqual(t, afterLoss, 1) })
+}
+
+// The entry that rewrites the row is not among those that the followers run themselves.
+func TestALeaderPassesOnARowThatItsMemoryHasSpoiled(t *testing.T) {
+	t.Parallel()
+	p := plantingPlan(1)
+	p.sizes.WriteSetEvery = 100 * time.Millisecond
+	p.sizes.CompareEvery = 0
+	p.sizes.AuditOneIn = 0
+	var start *record.Call
+	var events []record.Event
+	mustRecover(t, p, func(w *world) {
+		start = w.insist(w.waiter())
+		w.sleep(2 * w.sizes.CheckpointEvery)
+		g := w.shardOf(start.Key)
+		leader := g.nodes[0]
+		w.plant(leader, g.id, w.alterJournal(start))()
+		w.must(w.eventually(time.Minute, func() bool { return leader.replica(g.id).Leading }), "%s does not lead again", leader)
+		w.startWaiters()
+		w.send(start.Key, false)
+		w.sleep(time.Second)
+		w.stop(record.Kill, leader)
+		_, events = w.journal(start.Key)
+	})
+	require.NotEmpty(t, events)
+	knownissue.Limit(t, "bad-memory-spreads", func(t testing.TB) { require.Equal(t, start.ID, events[0].RequestID) })
+	require.Equal(t, start.ID[1:], events[0].RequestID[1:], "only the spoiled byte differs")
+}

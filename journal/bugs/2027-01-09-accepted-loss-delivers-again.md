@@ -1,0 +1,14 @@
+# After an accepted loss, a message can be delivered again
+
+**Found by** the audit of the documents at 41c8fb7b.
+
+**How it shows.** A message is buffered on all three replicas. An instance takes it while C is down, and A and B then lose their disks. After `millrace recover --accept-data-loss`, the next instance takes it too.
+
+**The limit.** Let the taker's shard be on the same three nodes. In another history nobody takes the message while C is down. All that is left, which is C's disk, is the same in both.
+There the message is acknowledged, stored and owed to the next wait, so it is delivered, and so it is here. The only other choice is to drop every buffered message of such a shard, which loses writes that survived.
+That is why the shard waits until an operator accepts the loss, and why the command says that messages may come again.
+
+**What the proof leaves out.** If the taker is on a shard that lost nothing, and is still kept, its journal shows the delivery. The recovered shard could offer no message until all other shards had searched their journals for it.
+That is not built. It would narrow the limit without removing it, and would make that shard's messages wait for every shard.
+
+**Test.** `TestAMessageThatWasTakenInALostTimeIsDeliveredAgain` in `internal/testing/sim` shows the limit, and one delivery without the loss.
