@@ -36,6 +36,10 @@ type connection struct {
 	// acceptor is what this end calls the end that accepted it, and introduced says that the far end agrees.
 	acceptor   name
 	introduced atomic.Bool
+	// dialedAt is zero at the end that accepted it.
+	dialedAt time.Time
+	// midFrame says that a part of a frame has been read.
+	midFrame atomic.Bool
 
 	writing sync.Mutex
 	out     io.Writer
@@ -168,6 +172,7 @@ func (c *connection) onAcknowledged(count uint64) {
 // onReceived implements progress. The peer's acknowledgement may be stuck behind its own frames,
 // so their arrival counts as a sign of life. If only our direction is dead, the peer's watchdog notices.
 func (c *connection) onReceived(weight uint64) {
+	c.midFrame.Store(true)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.received == c.reported {
@@ -189,6 +194,7 @@ func (c *connection) readFrames(stream io.Reader, receive func(frame []byte)) {
 			c.fail(err)
 			return
 		}
+		c.midFrame.Store(false)
 		largest = max(largest, len(frame))
 		c.used.Store(true)
 		receive(frame)

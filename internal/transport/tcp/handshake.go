@@ -38,7 +38,7 @@ func (n *Network) dial(ctx context.Context, to *destination) (*connection, error
 
 	c := newConnection(open, fail, stream, nameOf(address))
 	c.preferred = self < address
-	c.failUnlessIntroduced()
+	c.dialedAt = time.Now()
 	n.register(address, c)
 	n.goroutines.Go(func() { n.readFrom(address, c, socket, stream) })
 	return c, nil

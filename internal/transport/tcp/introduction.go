@@ -4,6 +4,8 @@ import (
 	"errors"
 	"hash/crc32"
 	"time"
+
+	"github.com/millrace-io/millrace/internal/platform/nap"
 )
 
 // Introductions.
@@ -31,12 +33,20 @@ func nameOf(address string) name { return name(max(1, crc32.Checksum([]byte(addr
 // onIntroduced implements progress.
 func (c *connection) onIntroduced(acceptor name) { c.introduced.Store(acceptor == c.acceptor) }
 
-func (c *connection) failUnlessIntroduced() {
-	time.AfterFunc(introduceWithin, func() {
-		if !c.introduced.Load() {
+// isDoubtful reports whether this end is to replace the connection before it sends more. A frame that is arriving puts that off.
+func (c *connection) isDoubtful() bool {
+	return !c.introduced.Load() && !c.dialedAt.IsZero() && time.Since(c.dialedAt) > introduceWithin && !c.midFrame.Load()
+}
+
+// retire closes a doubtful connection once all that it has taken has arrived, and reports whether the connection has ended.
+func (c *connection) retire() bool {
+	for c.isDoubtful() {
+		if _, underWay := c.outcome(); !underWay || !nap.For(c.ctx, minBackoff) {
 			c.fail(errOtherNode)
+			return true
 		}
-	})
+	}
+	return false
 }
 
 // rank orders the connections to one address. Frames take the newest of the highest rank.

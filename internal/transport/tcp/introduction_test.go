@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -70,4 +72,26 @@ func TestANodeWithoutIntroductionsIsAnswered(t *testing.T) {
 	answer, err := readFrame(bufio.NewReader(socket), ignored{}, 0)
 	require.NoError(t, err)
 	require.Equal(t, noise(2), answer)
+}
+
+// That is how a seed under another name sends a joining node the catalog, while that node goes on greeting it.
+func TestAnAliasIsNotReplacedWhileAFrameArrives(t *testing.T) {
+	t.Parallel()
+	from := listen(t, "127.0.0.1:0")
+	seed, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer seed.Close()
+	from.Send(seed.Addr().String(), noise(1))
+	socket, err := seed.Accept()
+	require.NoError(t, err)
+	defer socket.Close()
+
+	const size, parts = 4 << 20, 16
+	for part := range slices.Chunk(append(appendHeader(nil, noise(size), weight(noise(1))), noise(size)...), size/parts) {
+		time.Sleep(introduceWithin * 3 / 2 / parts)
+		from.Send(seed.Addr().String(), noise(1))
+		_, err := socket.Write(part)
+		require.NoError(t, err)
+	}
+	require.Len(t, next(t, from.inbox), size)
 }

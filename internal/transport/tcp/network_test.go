@@ -83,11 +83,27 @@ type proxy struct {
 // startProxy puts a node behind a proxy, whose address it then advertises. The proxy passes each read to meddle, with
 // its connection's number from 1, and forwards what meddle returns.
 func startProxy(t *testing.T, target node, meddle func(connection int64, data []byte) []byte) *proxy {
+	r := startAlias(t, target, meddle)
+	target.Advertise(r.address)
+	return r
+}
+
+type proxyStarter func(*testing.T, node, func(connection int64, data []byte) []byte) *proxy
+
+// underEachName runs a test with a proxy that the node advertises, and with one that it does not.
+func underEachName(t *testing.T, test func(*testing.T, proxyStarter)) {
+	t.Parallel()
+	for name, start := range map[string]proxyStarter{"advertised": startProxy, "alias": startAlias} {
+		t.Run(name, func(t *testing.T) { test(t, start) })
+	}
+}
+
+// startAlias is startProxy for a node that goes on advertising its own address.
+func startAlias(t *testing.T, target node, meddle func(connection int64, data []byte) []byte) *proxy {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	r := &proxy{address: listener.Addr().String(), senders: make(chan netip.Addr, 1024)}
-	target.Advertise(r.address)
 	go func() {
 		for {
 			in, err := listener.Accept()
@@ -141,28 +157,30 @@ func TestFramesOfEverySizeArriveWhole(t *testing.T) {
 
 // The receiver reads nothing until all have been sent, so the socket fills in the middle of one that is written at once.
 func TestFramesKeepTheirOrderWhenTheSocketFills(t *testing.T) {
-	from, to := pair(t)
-	sent := make(chan struct{})
-	r := startProxy(t, to, func(_ int64, data []byte) []byte {
-		if len(data) > 10_000 {
-			<-sent
+	underEachName(t, func(t *testing.T, startProxy proxyStarter) {
+		from, to := pair(t)
+		sent := make(chan struct{})
+		r := startProxy(t, to, func(_ int64, data []byte) []byte {
+			if len(data) > 10_000 {
+				<-sent
+			}
+			return data
+		})
+		from.Send(r.address, noise(1))
+		next(t, to.inbox)
+		require.Eventually(t, func() bool { return from.peerAt(r.address).idleOn.Load() != nil }, hang, time.Millisecond)
+		var frames [][]byte
+		for i := range 300 {
+			frames = append(frames, noise(50_000+i))
 		}
-		return data
+		for _, frame := range frames {
+			from.Send(r.address, bytes.Clone(frame))
+		}
+		close(sent)
+		for i, frame := range frames {
+			require.True(t, bytes.Equal(frame, next(t, to.inbox)), "frame %d", i)
+		}
 	})
-	from.Send(r.address, noise(1))
-	next(t, to.inbox)
-	require.Eventually(t, func() bool { return from.peerAt(r.address).idleOn.Load() != nil }, hang, time.Millisecond)
-	var frames [][]byte
-	for i := range 300 {
-		frames = append(frames, noise(50_000+i))
-	}
-	for _, frame := range frames {
-		from.Send(r.address, bytes.Clone(frame))
-	}
-	close(sent)
-	for i, frame := range frames {
-		require.True(t, bytes.Equal(frame, next(t, to.inbox)), "frame %d", i)
-	}
 }
 
 func TestDialsFromTheListeningAddress(t *testing.T) {
@@ -186,61 +204,69 @@ func TestReconnectsToARestartedPeer(t *testing.T) {
 
 // Acknowledgements could still come back here; only the way there is dead.
 func TestBlackHoleIsReplaced(t *testing.T) {
-	from, to := pair(t)
-	var deadUpTo atomic.Int64
-	r := startProxy(t, to, func(connection int64, data []byte) []byte {
-		if connection <= deadUpTo.Load() {
-			return nil
-		}
-		return data
+	underEachName(t, func(t *testing.T, startProxy proxyStarter) {
+		from, to := pair(t)
+		var deadUpTo atomic.Int64
+		r := startProxy(t, to, func(connection int64, data []byte) []byte {
+			if connection <= deadUpTo.Load() {
+				return nil
+			}
+			return data
+		})
+		sendUntilHeard(t, from, r.address, to, noise(1))
+		// The second connection is dead from its handshake on.
+		deadUpTo.Store(2)
+		sendUntilHeard(t, from, r.address, to, noise(2))
+		require.EqualValues(t, 3, r.count.Load())
 	})
-	sendUntilHeard(t, from, r.address, to, noise(1))
-	// The second connection is dead from its handshake on.
-	deadUpTo.Store(2)
-	sendUntilHeard(t, from, r.address, to, noise(2))
-	require.EqualValues(t, 3, r.count.Load())
 }
 
 // Frames that keep arriving hold off the sender's watchdog, so it is the peer that has to notice.
 func TestABlackHoleIsReplacedWhileTheOtherDirectionIsBusy(t *testing.T) {
-	from, to := pair(t)
-	var dead atomic.Bool
-	r := startProxy(t, to, func(connection int64, data []byte) []byte {
-		if connection == 1 && dead.Load() {
-			return nil
-		}
-		return data
+	underEachName(t, func(t *testing.T, startProxy proxyStarter) {
+		from, to := pair(t)
+		var dead atomic.Bool
+		r := startProxy(t, to, func(connection int64, data []byte) []byte {
+			if connection == 1 && dead.Load() {
+				return nil
+			}
+			return data
+		})
+		sendUntilHeard(t, from, r.address, to, noise(1))
+		dead.Store(true)
+		require.Eventually(t, func() bool {
+			to.Send(from.Address(), noise(2))
+			from.Send(r.address, noise(3))
+			return len(to.inbox) > 0 && bytes.Equal(<-to.inbox, noise(3))
+		}, hang, 10*time.Millisecond)
+		require.NotEmpty(t, from.inbox)
 	})
-	sendUntilHeard(t, from, r.address, to, noise(1))
-	dead.Store(true)
-	require.Eventually(t, func() bool {
-		to.Send(from.Address(), noise(2))
-		from.Send(r.address, noise(3))
-		return len(to.inbox) > 0 && bytes.Equal(<-to.inbox, noise(3))
-	}, hang, 10*time.Millisecond)
-	require.NotEmpty(t, from.inbox)
 }
 
 func TestFrameMayTakeLongerThanTheAckTimeout(t *testing.T) {
-	from, to := pair(t)
-	const size = 2 << 20
-	r := startProxy(t, to, func(_ int64, data []byte) []byte {
-		time.Sleep(ackTimeout * 3 / 2 * time.Duration(len(data)) / size)
-		return data
+	underEachName(t, func(t *testing.T, startProxy proxyStarter) {
+		from, to := pair(t)
+		const size = 2 << 20
+		r := startProxy(t, to, func(_ int64, data []byte) []byte {
+			time.Sleep(ackTimeout * 3 / 2 * time.Duration(len(data)) / size)
+			return data
+		})
+		from.Send(r.address, noise(size))
+		require.Len(t, next(t, to.inbox), size)
 	})
-	from.Send(r.address, noise(size))
-	require.Len(t, next(t, to.inbox), size)
 }
 
 func TestQuietLinkIsKept(t *testing.T) {
-	from, to := pair(t)
-	r := startProxy(t, to, unchanged)
-	from.Send(r.address, noise(1))
-	next(t, to.inbox)
-	require.Never(t, func() bool {
-		_, _, peers := from.Stats()
-		return peers != 1
-	}, ackTimeout+2*acknowledgeAfter, 5*time.Millisecond)
+	underEachName(t, func(t *testing.T, startProxy proxyStarter) {
+		from, to := pair(t)
+		r := startProxy(t, to, unchanged)
+		from.Send(r.address, noise(1))
+		next(t, to.inbox)
+		require.Never(t, func() bool {
+			_, _, peers := from.Stats()
+			return peers != 1
+		}, ackTimeout+2*acknowledgeAfter, 5*time.Millisecond)
+	})
 }
 
 func TestCorruptFrameIsNotDelivered(t *testing.T) {
@@ -271,25 +297,27 @@ func TestUnusedLinkIsClosedAndReopened(t *testing.T) {
 }
 
 func TestSendAndCloseDoNotWaitForAStuckPeer(t *testing.T) {
-	from, to := pair(t)
-	stuck := make(chan struct{})
-	defer close(stuck)
-	r := startProxy(t, to, func(_ int64, data []byte) []byte {
-		if len(data) > 10_000 {
-			<-stuck
+	underEachName(t, func(t *testing.T, startProxy proxyStarter) {
+		from, to := pair(t)
+		stuck := make(chan struct{})
+		defer close(stuck)
+		r := startProxy(t, to, func(_ int64, data []byte) []byte {
+			if len(data) > 10_000 {
+				<-stuck
+			}
+			return data
+		})
+		frame := noise(1 << 20)
+		for range 200 {
+			from.Send(r.address, frame)
 		}
-		return data
-	})
-	frame := noise(1 << 20)
-	for range 200 {
+		next(t, r.senders)
+		from.Close()
 		from.Send(r.address, frame)
-	}
-	next(t, r.senders)
-	from.Close()
-	from.Send(r.address, frame)
-	frames, _, peers := from.Stats()
-	require.Less(t, frames, uint64(32))
-	require.Zero(t, peers)
+		frames, _, peers := from.Stats()
+		require.Less(t, frames, uint64(32))
+		require.Zero(t, peers)
+	})
 }
 
 func TestSilentStrangersAreBoundedAndKeepNoNodeOut(t *testing.T) {
@@ -342,7 +370,11 @@ func TestNodesThatDialedEachOtherKeepOneConnection(t *testing.T) {
 	open := func(from, to node) int {
 		from.mu.Lock()
 		defer from.mu.Unlock()
-		return len(slices.DeleteFunc(slices.Clone(from.connections[to.Address()]), func(c *connection) bool { return !c.introduced.Load() }))
+		all := from.connections[to.Address()]
+		if slices.ContainsFunc(all, func(c *connection) bool { return !c.introduced.Load() }) {
+			return -1
+		}
+		return len(all)
 	}
 	require.Eventually(t, func() bool { return open(a, b) == 2 && open(b, a) == 2 }, hang, time.Millisecond)
 	kept := a.connectionTo(b.Address())
@@ -359,28 +391,29 @@ func TestNodesThatDialedEachOtherKeepOneConnection(t *testing.T) {
 
 // The acknowledgement of the frame that goes back waits behind all that is on its way there.
 func TestASlowBacklogDoesNotBreakTheOtherDirection(t *testing.T) {
-	t.Parallel()
-	const backlog = 1 << 20
-	for name, size := range map[string]int{"one large frame": backlog, "many small frames": backlog / 32} {
-		t.Run(name, func(t *testing.T) {
-			from, to := pair(t)
-			r := startProxy(t, to, func(_ int64, data []byte) []byte {
-				time.Sleep(ackTimeout * 3 / 2 * time.Duration(len(data)) / backlog)
-				return data
+	underEachName(t, func(t *testing.T, startProxy proxyStarter) {
+		const backlog = 1 << 20
+		for name, size := range map[string]int{"one large frame": backlog, "many small frames": backlog / 32} {
+			t.Run(name, func(t *testing.T) {
+				from, to := pair(t)
+				r := startProxy(t, to, func(_ int64, data []byte) []byte {
+					time.Sleep(ackTimeout * 3 / 2 * time.Duration(len(data)) / backlog)
+					return data
+				})
+				from.Send(r.address, noise(1))
+				next(t, to.inbox)
+				for range backlog / size {
+					from.Send(r.address, noise(size))
+				}
+				require.Eventually(t, func() bool { frames, _, _ := from.Stats(); return frames > backlog/uint64(size) }, hang, time.Millisecond)
+				to.Send(from.Address(), noise(2))
+				for range backlog / size {
+					require.Len(t, next(t, to.inbox), size)
+				}
+				require.EqualValues(t, 1, r.count.Load())
 			})
-			from.Send(r.address, noise(1))
-			next(t, to.inbox)
-			for range backlog / size {
-				from.Send(r.address, noise(size))
-			}
-			require.Eventually(t, func() bool { frames, _, _ := from.Stats(); return frames > backlog/uint64(size) }, hang, time.Millisecond)
-			to.Send(from.Address(), noise(2))
-			for range backlog / size {
-				require.Len(t, next(t, to.inbox), size)
-			}
-			require.EqualValues(t, 1, r.count.Load())
-		})
-	}
+		}
+	})
 }
 
 func TestAPeerThatHasEndedIsReported(t *testing.T) {

@@ -80,6 +80,9 @@ func (p *peer) connectAndSend(ctx context.Context) (worked bool, err error) {
 	}
 	for p.awaitFrames(ctx, c) {
 		c = cmp.Or(n.connectionTo(p.address), c)
+		if c.retire() {
+			return true, context.Cause(c.ctx)
+		}
 		now := time.Now()
 		p.sentAt.Store(int64(now.Sub(p.started)))
 		if frame, ok := p.queue.pop(now); ok && c.send(frame) {
@@ -105,7 +108,7 @@ func (p *peer) send(frame []byte) {
 	// The goroutine stops being idle before it takes a frame, so these two must be read in this order.
 	if p.queue.empty(now) {
 		c := p.idleOn.Load()
-		if c != nil && c == p.network.connectionTo(p.address) && c.sendNow(frame, p.network.onSent) {
+		if c != nil && c == p.network.connectionTo(p.address) && !c.isDoubtful() && c.sendNow(frame, p.network.onSent) {
 			p.sentAt.Store(int64(now.Sub(p.started)))
 			return
 		}

@@ -8,7 +8,6 @@ import (
 	"os/exec"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/platform/nap"
@@ -32,8 +31,6 @@ const (
 	selfHealing = 12 * time.Second
 	// remedyTimeout is how long the operator waits for one remedy to work before trying the next.
 	remedyTimeout = 30 * time.Second
-	// recoverRepeats is how often the operator looks whether recover is needed once more.
-	recoverRepeats = 3
 )
 
 // A doomedDisk is the disk of a node and what is to happen to it.
@@ -196,33 +193,12 @@ func discardCopies(disks ...doomedDisk) {
 	}
 }
 
-// recoverAll has the engine's own command end every wait. The command misses a replica that a slow node has yet to
-// open, and refuses while a node does not answer. So the operator repeats it if a node goes on asking for it.
+// recoverAll has the engine's own command end every wait. A build whose command cannot
+// do that at once is asked for each replica, which fails harmlessly for those that do not wait.
 func (s *scene) recoverAll(lastResort bool) {
-	act := record.Intervention{At: record.Now(), Remedy: record.Recover, LastResort: lastResort, Nodes: addresses(s.unready())}
-	asks := func(n *localcluster.Node) bool {
-		return strings.Contains(s.clients.Readiness(s.ctx, n.HTTP).Detail, "millrace recover")
-	}
-	s.runRecover(&act)
-	for range recoverRepeats {
-		if s.becomesReady(selfHealing) {
-			break
-		}
-		if slices.ContainsFunc(s.nodes, asks) {
-			s.runRecover(&act)
-		}
-	}
-	s.log.Write(record.Entry{Intervention: &act})
-}
-
-func (s *scene) unready() nodes {
-	return slices.DeleteFunc(slices.Clone(s.nodes), func(n *localcluster.Node) bool { return s.clients.Readiness(s.ctx, n.HTTP).OK() })
-}
-
-// runRecover runs the command for the whole cluster. If that fails, it is run for each replica,
-// which fails harmlessly for those that do not wait.
-func (s *scene) runRecover(act *record.Intervention) {
-	waiting := s.unready()
+	act := record.Intervention{At: record.Now(), Remedy: record.Recover, LastResort: lastResort}
+	waiting := slices.DeleteFunc(slices.Clone(s.nodes), func(n *localcluster.Node) bool { return s.clients.Readiness(s.ctx, n.HTTP).OK() })
+	act.Nodes = addresses(waiting)
 	run := func(n *localcluster.Node, flags ...string) error {
 		flags = append([]string{"recover", "--accept-data-loss", "--timeout", "5s", "--address", n.HTTP}, flags...)
 		printed, err := exec.CommandContext(s.ctx, n.Binary, flags...).CombinedOutput()
@@ -239,6 +215,7 @@ func (s *scene) runRecover(act *record.Intervention) {
 			}
 		}
 	}
+	s.log.Write(record.Entry{Intervention: &act})
 }
 
 // becomesReady reports whether every node is ready within the given time. Unlike
