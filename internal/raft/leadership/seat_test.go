@@ -190,6 +190,21 @@ func TestOnlyALeaderOutOfTurnEvensOutTheLoad(t *testing.T) {
 	require.Equal(t, never, far.until(passes))
 }
 
+func TestADipInTheWorkDoesNotPutOffEveningOut(t *testing.T) {
+	r := newRig(3, 3)
+	r.load(1000, 1000, 0)
+	ticks := 0
+	took := r.until(func(d Decision) bool {
+		ticks++
+		r.neighbourWork = 3000
+		if ticks%20 == 0 {
+			r.neighbourWork = 1000
+		}
+		return passes(d)
+	})
+	require.InDelta(t, trialTicks*Tick, took, float64(time.Second))
+}
+
 // The node looks quick whenever it does not lead.
 func TestEachRestIsLongerUntilTheLeaderHasProvedItself(t *testing.T) {
 	r := newRig(1, 1)

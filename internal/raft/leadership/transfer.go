@@ -46,9 +46,9 @@ type office struct {
 	// reliefs is the Machine's, as far as the seat has taken them into account.
 	reliefs int
 	rest    rest
-	// uneven counts the ticks in a row at which the second in line had less to do.
+	// uneven counts the ticks at which the second in line had less to do, minus those at which it had not. Work varies too much to demand a run of them.
 	uneven int
-	// strained counts those at which its node was held up far more than a follower's.
+	// strained counts the ticks in a row at which its node was held up far more than a follower's.
 	strained int
 	// trial counts the ticks of the present one, and trialExcess sums their excess.
 	trial       int
@@ -139,15 +139,19 @@ func (s *Seat) successor(f *Facts, suitable func(Peer) bool) (best Peer, found b
 
 // evensOut reports whether the replica leads out of turn, and the second in line has long had much less to do.
 func (s *Seat) evensOut(f *Facts) bool {
-	s.uneven++
 	if s.place(s.self) < 2 {
 		return false
 	}
 	second, found := f.peer(s.members[1])
 	// Over a long link, the election would cost more than it gains.
 	isQuick := second.Link <= farLink && second.Delay <= s.worst+margin && isAsSteady(2*second.HeldUp, f.HeldUp)
-	if !found || !second.Able || !second.Streamed || !isQuick || f.Bursting || !s.hasBusierNeighbours(second) {
+	switch {
+	case !found || !second.Able || !second.Streamed || !isQuick || f.Bursting:
 		s.uneven = 0
+	case s.hasBusierNeighbours(second):
+		s.uneven = min(s.uneven+1, trialTicks)
+	default:
+		s.uneven = max(s.uneven-1, 0)
 	}
 	return s.uneven >= trialTicks
 }
