@@ -26,6 +26,7 @@ import (
 type listeners struct {
 	httpListener, grpcListener net.Listener
 	turns                      *serve.Turns
+	boundAt                    time.Time
 
 	routes *rest.Mux
 	http   *serve.HTTP
@@ -35,7 +36,7 @@ type listeners struct {
 }
 
 func (c *Config) listen(rules serve.Rules) (l *listeners, err error) {
-	l = &listeners{turns: serve.NewTurns(max(1, c.Cores))}
+	l = &listeners{turns: serve.NewTurns(max(1, c.Cores)), boundAt: time.Now()}
 	share := divide(cmp.Or(c.Memory, memory.Standard)).connections
 	httpPlaces := rules.HTTPPlaces(c.MaxConnections, share)
 	grpcPlaces := rules.GRPCPlaces(c.MaxConnections, share)
@@ -60,7 +61,7 @@ func (c *Config) listen(rules serve.Rules) (l *listeners, err error) {
 
 // open begins to serve e. It calls stop if a server fails.
 func (l *listeners) open(e *engine.Engine, meter *metrics, tracer *tracing.Tracer, rules clientRules, maxVariables, cores int, stop func(error)) {
-	awaiting, endAwaits := gateway.EndingAwaits(holdWhileOpening(e))
+	awaiting, endAwaits := gateway.EndingAwaits(holdWhileOpening(e, l.boundAt))
 	knowing := gateway.KnowingTenants(gateway.OneDeploymentAtATime(awaiting), func(id string) bool { return e.Joined() && e.Catalog().HasTenant(id) })
 	watch := func(next api.Backend) api.Backend { return tracer.Backend(meter.measure(next)) }
 	backend := gateway.Watched(knowing, maxVariables, watch)

@@ -10,16 +10,20 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// maxOpeningWait bounds how long after its start a node holds requests.
-const maxOpeningWait = 5 * time.Second
+const (
+	// maxOpeningWait bounds how long after binding its ports a node holds requests.
+	maxOpeningWait = 5 * time.Second
+	// backlogReadWithin is how long a node may take to read the requests that came before it served its ports.
+	backlogReadWithin = 2 * time.Second
+)
 
 // holdWhileOpening returns a backend that holds requests while the engine opens the replicas that are on its
-// disk. Until then the engine does not know that it is a member, and would refuse them.
-func holdWhileOpening(e *engine.Engine) api.Backend {
-	opening, opened := context.WithTimeout(context.Background(), maxOpeningWait)
+// disk. Until then the engine does not know that it is a member, and would refuse them. Clients have been able to send since boundAt.
+func holdWhileOpening(e *engine.Engine, boundAt time.Time) api.Backend {
+	opening, opened := context.WithDeadline(context.Background(), boundAt.Add(maxOpeningWait))
 	// The engine opens them in the first task of its control loop, which answers this afterwards.
 	e.Health(func(engine.Health) { opened() })
-	return holdUntil(opening, e.SubmitHeld)
+	return holdUntil(opening, boundAt, e.SubmitHeld)
 }
 
 // maxHeldBytes bounds the queue. The gateways' memory budget does not, because a caller that gives up has its memory
@@ -34,6 +38,9 @@ type openingEngine struct {
 	submit submitHeld
 	// released is closed once the whole queue has been submitted.
 	released chan struct{}
+	// A request that is read before backlogUntil may have lain in its socket for as long as the ports were unserved.
+	backlogUntil time.Time
+	unserved     time.Duration
 
 	mu     sync.Mutex
 	queue  []func()
@@ -41,20 +48,27 @@ type openingEngine struct {
 	opened bool
 }
 
-func holdUntil(opening context.Context, submit submitHeld) *openingEngine {
-	e := &openingEngine{submit: submit, released: make(chan struct{})}
+func holdUntil(opening context.Context, boundAt time.Time, submit submitHeld) *openingEngine {
+	e := &openingEngine{
+		submit: submit, released: make(chan struct{}),
+		backlogUntil: time.Now().Add(backlogReadWithin), unserved: min(time.Since(boundAt), maxOpeningWait),
+	}
 	context.AfterFunc(opening, e.release)
 	return e
 }
 
 func (e *openingEngine) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
+	var unread time.Duration
+	if time.Until(e.backlogUntil) > 0 {
+		unread = e.unserved
+	}
 	select {
 	case <-e.released:
-		e.submit(ctx, req, 0, done)
+		e.submit(ctx, req, unread, done)
 		return
 	default:
 	}
-	began := time.Now()
+	began := time.Now().Add(-unread)
 	submit := func() { e.submit(ctx, req, time.Since(began), done) }
 	switch opened, full := e.enqueue(submit, heldOverhead+req.SizeVT()); {
 	case opened:

@@ -17,7 +17,7 @@ func heldTimes(t *testing.T, caller func(submit func())) (times []time.Duration)
 	synctest.Test(t, func(t *testing.T) {
 		opening, opened := context.WithTimeout(t.Context(), 3*time.Second)
 		defer opened()
-		e := holdUntil(opening, func(_ context.Context, _ *api.Request, held time.Duration, _ func(*api.Response)) {
+		e := holdUntil(opening, time.Now(), func(_ context.Context, _ *api.Request, held time.Duration, _ func(*api.Response)) {
 			times = append(times, held)
 		})
 		caller(func() { e.Submit(t.Context(), new(api.Request), nil) })
@@ -33,6 +33,25 @@ func TestTheEngineLearnsHowLongARequestWasHeld(t *testing.T) {
 		time.Sleep(time.Minute)
 		submit()
 	}))
+}
+
+func TestTheEngineLearnsHowLongARequestMayHaveLainInItsSocket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var times []time.Duration
+		boundAt := time.Now()
+		time.Sleep(3 * time.Second)
+		opening, opened := context.WithTimeout(t.Context(), time.Second)
+		defer opened()
+		e := holdUntil(opening, boundAt, func(_ context.Context, _ *api.Request, held time.Duration, _ func(*api.Response)) {
+			times = append(times, held)
+		})
+		e.Submit(t.Context(), new(api.Request), nil)
+		<-e.released
+		e.Submit(t.Context(), new(api.Request), nil)
+		time.Sleep(backlogReadWithin)
+		e.Submit(t.Context(), new(api.Request), nil)
+		require.Equal(t, []time.Duration{4 * time.Second, 3 * time.Second, 0}, times)
+	})
 }
 
 // A stream submits the requests of one batch in turn, and then reads the next batch.
@@ -51,7 +70,7 @@ func TestRequestsBeyondTheBoundOfTheQueueAreRefused(t *testing.T) {
 	start := &api.Request{Op: &api.Request_Start{Start: &api.Start{Variables: make([]byte, size)}}}
 	answers := map[api.Code]int{}
 	opening, opened := context.WithCancel(t.Context())
-	e := holdUntil(opening, func(_ context.Context, _ *api.Request, _ time.Duration, done func(*api.Response)) {
+	e := holdUntil(opening, time.Now(), func(_ context.Context, _ *api.Request, _ time.Duration, done func(*api.Response)) {
 		done(new(api.Response))
 	})
 	submit := func() { e.Submit(t.Context(), start, func(r *api.Response) { answers[r.Code]++ }) }
@@ -70,7 +89,7 @@ func TestEachStreamKeepsItsOrderWhileTheQueueIsReleased(t *testing.T) {
 	var seen [streams][]uint64
 	opening, opened := context.WithCancel(t.Context())
 	defer opened()
-	e := holdUntil(opening, func(_ context.Context, req *api.Request, _ time.Duration, _ func(*api.Response)) {
+	e := holdUntil(opening, time.Now(), func(_ context.Context, req *api.Request, _ time.Duration, _ func(*api.Response)) {
 		seen[req.Tag%streams] = append(seen[req.Tag%streams], req.Tag)
 	})
 	var callers sync.WaitGroup
@@ -96,7 +115,7 @@ func TestEachStreamKeepsItsOrderWhileTheQueueIsReleased(t *testing.T) {
 func TestTheAnswerToAHeldRequestCanSubmitAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		opening, opened := context.WithCancel(t.Context())
-		e := holdUntil(opening, func(_ context.Context, _ *api.Request, _ time.Duration, done func(*api.Response)) {
+		e := holdUntil(opening, time.Now(), func(_ context.Context, _ *api.Request, _ time.Duration, done func(*api.Response)) {
 			done(new(api.Response))
 		})
 		answered := false
