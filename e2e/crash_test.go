@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -280,4 +281,31 @@ func TestOneRecoverRevivesShardsThatHaveMovedAndLostEveryCopy(t *testing.T) {
 	require.NoError(t, c.Nodes[0].WaitReady(boundedContext(t)))
 	o := order{ref: "o-1"}
 	d.finish(d.start(o), o)
+}
+
+// The wiped nodes get no processor time until the command has begun, so none of their replicas waits yet.
+func TestOneRecoverIsEnoughForNodesThatAreSlowToStart(t *testing.T) {
+	t.Parallel()
+	c := found(t, 3)
+	d := c.endpoint(2)
+	o := order{ref: "o-1"}
+	key := d.start(o)
+	c.digests()
+	c.killAll()
+	wiped := c.Nodes[:2]
+	for i, n := range wiped {
+		require.NoError(t, os.RemoveAll(n.DataDir))
+		require.NoError(t, n.Start())
+		await(t, "the node listens", func() bool { return c.endpoint(i).try(get("/healthz")).status == http.StatusOK })
+		n.Pause()
+	}
+	require.NoError(t, c.Nodes[2].Start())
+	await(t, "the third node listens", func() bool { return d.try(get("/healthz")).status == http.StatusOK })
+	for i, n := range wiped {
+		defer time.AfterFunc(time.Duration(3+2*i)*time.Second, n.Resume).Stop()
+	}
+
+	require.NotContains(t, d.run("recover", "--accept-data-loss", "--timeout", hangTimeout.String()), ") is down")
+	require.NoError(t, c.WaitReady(boundedContext(t)))
+	d.finish(key, o)
 }

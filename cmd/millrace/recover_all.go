@@ -60,8 +60,8 @@ func (e replicaEvidence) hasData() bool {
 
 // recoverAll explains what every waiting shard stands to lose, and accepts that if told to.
 func recoverAll(ctx context.Context, r *remote, accept bool, gone []uint64) error {
-	var cluster rest.Cluster
-	if err := r.get(ctx, &cluster, "/api/v1/cluster"); err != nil {
+	cluster, err := surveyRunningNodes(ctx, r, gone)
+	if err != nil {
 		return err
 	}
 	shards := findWaiting(ctx, r, cluster, allGroups(cluster), replicaEvidence.waits)

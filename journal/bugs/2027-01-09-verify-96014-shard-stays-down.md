@@ -1,8 +1,15 @@
-# A shard stayed down in one run of verify
+# One `millrace recover` was not enough beside a slow node
 
-- **Found by** a run of seed 96014 on an overloaded machine, whose record was not kept. It did not recur in six more, so **its cause is not proved**.
-- **Likely cause:** after two disks were wiped, the harness ran `millrace recover` once, 12 s after the restart. A starved node may not have opened its replicas by then, and those rightly wait for an operator for ever.
-- **The other lead:** `recover` once refused because of a node that was running, but starved. It cannot tell that from an absent node, and must not give up the catalog's changes unasked. So the refusal is right, and the harness was wrong to stop there.
-- **Change:** the harness looks three more times, 12 s apart, and repeats the command if a node's `/readyz` still asks for it. The record keeps the output of every attempt.
-- **Cost:** the limit for becoming ready begins up to 36 s later in those episodes, and a command that needs a second attempt no longer fails the run.
-- **Test:** none starves a node at that moment.
+**Found by** a run of `verify` with seed 96014 on an overloaded machine, in which a shard stayed down. Its record was not kept, so it is not proved that this was its cause.
+
+**How it showed.** Two wiped nodes had been started, and had had no processor time to rejoin. The command took them for dead, refused, and advised `--gone`. Their replicas then waited for an operator who had already acted.
+
+**Cause.** The command went by a single survey, which calls a node unreachable if it has not joined or misses 600 ms. A replica that was still opening its store counted as one that does not wait.
+
+**Fix.** The command first waits, for up to `--timeout`, until every node that takes connections has reported and has opened its replicas (`cmd/millrace/recover_survey.go`). So it also no longer gives up a node that is about to answer.
+
+**A wrong turn.** `2b865eb2` had `verify` repeat the command instead, which hid the fault. The harness is again as it was at 41c8fb7b.
+
+**Test.** `TestOneRecoverIsEnoughForNodesThatAreSlowToStart` in `e2e` fails without the fix.
+
+**Cost.** Beside a node that hangs or is cut off from its peers, the command takes `--timeout` longer, unless `--gone` names that node.

@@ -161,13 +161,16 @@ func (r *Replica) others() []uint64 {
 	return others
 }
 
+// OpeningItsStore is the trouble of a replica that does not know yet whether it has to wait for others.
+const OpeningItsStore = "opening its store"
+
 // whyNotReady completes a sentence about a replica that is not caught up and voting, or is empty.
 func (r *Replica) whyNotReady() string {
 	switch wait := r.wait(); {
 	case r.breaker.stopped():
 		return r.breaker.whyNotReady()
 	case !r.lifecycle.logReconciled():
-		return "opening its store"
+		return OpeningItsStore
 	case r.orderStands():
 		return "goes on once the catalog has recorded the loss that an operator has accepted"
 	case wait.Reason != "":
