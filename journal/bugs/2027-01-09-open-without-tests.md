@@ -21,8 +21,6 @@
 - **held-writes-refuse-starts.** Starts on healthy shards can be refused if over 20 MB of writes a second wait for a shard that is down, or less on a small node. See [the details](../bugs/2027-01-08-held-requests-crowd-out-starts.md).
 - **outage-slows-feed.** With 6% of the shards down, readers of the feed keep only 75 to 95% of their rate. See [the details](../2027-01-08-shards-that-are-down.md).
 - **loop-falls-behind.** A worker that publishes twice to its own loop in each job lengthens that loop's queue without a bound. See [the details](../bugs/2027-01-02-loop-falls-behind.md).
-- **leaderless-shard-in-flood.** On an overloaded machine, a shard once had no leader during a flood. The cause is unknown. See [the details](../runs/tests.md).
-- **stall-of-94161.** All nodes on one host once stalled for about 25 s, probably because of its disk. See [the details](../runs/2027-01-08-promise-check.md).
 - **console-offers-what-cannot-work.** The console can offer an action that is then refused. See [the details](../bugs/2027-01-09-console-offers-what-cannot-work.md).
 - **console-small-faults.** In the console, leaving a task drops what was typed, the header can overlap at 1280 px, and a form is white in dark mode. See [the details](../bugs/2027-01-09-console-small-faults.md).
 - **known-connections.** Thousands of connections that are all in use can take a small node beyond its memory budget. Lower `--max-connections`. See [the details](2027-01-02-known-connections.md).

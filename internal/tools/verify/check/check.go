@@ -106,6 +106,9 @@ func (r *Report) measure(h *history) {
 	r.countFaults(h, troubled, lost)
 	r.DiskStalls = h.stalls(record.DiskStall)
 	r.RecorderStalls = h.stalls(record.RecorderStall)
+	for _, syncs := range h.Syncs {
+		r.SlowestSyncsMs = max(r.SlowestSyncsMs, syncs.Mean().Seconds()*1000)
+	}
 	if shift := h.Audit.ClockShift; shift.Abs() > h.slack {
 		r.ClockShiftMs = shift.Milliseconds()
 	}

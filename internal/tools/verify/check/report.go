@@ -33,6 +33,8 @@ type Report struct {
 	// No replica counts as live during these.
 	DiskStalls     Stalls `json:"diskStalls"`
 	RecorderStalls Stalls `json:"recorderStalls"`
+	// SlowestSyncsMs is the highest mean time of a sync of that disk over a few seconds. It excuses nothing.
+	SlowestSyncsMs float64 `json:"slowestSyncsMs,omitempty"`
 	// ClockShiftMs is how far the machine's clock moved during the run, if that is more than the rules allow for. It excuses nothing.
 	ClockShiftMs int64 `json:"clockShiftMs,omitempty"`
 	// ExcusedByStalls counts, by rule, the violations that the run would have but for those stalls.
@@ -149,6 +151,9 @@ func (r *Report) String() string {
 	}
 	fmt.Fprintf(&text, "Faults that bit: %d of %d (%s)\n", bit, injected, strings.Join(kinds, ", "))
 	fmt.Fprintf(&text, "Measured stalls: of the disk %s, of the recorder %s\n", r.DiskStalls, r.RecorderStalls)
+	if r.SlowestSyncsMs > 0 {
+		fmt.Fprintf(&text, "While the disk was slowest, a sync took %.1f ms on average\n", r.SlowestSyncsMs)
+	}
 	for _, rule := range slices.Sorted(maps.Keys(r.ExcusedByStalls)) {
 		fmt.Fprintf(&text, "Excused only by these stalls: %d of %s\n", r.ExcusedByStalls[rule], rule)
 	}

@@ -20,21 +20,39 @@ const (
 	probeEvery = 100 * time.Millisecond
 	// leastStall is the shortest stall that is recorded. The nodes must keep their promises through shorter ones.
 	leastStall = time.Second
+	// sumSyncsOver is the time that one record.Syncs covers.
+	sumSyncsOver = 5 * time.Second
 	// probeFile lies beside the nodes' data folders.
 	probeFile = "disk-probe"
 )
 
-// WatchDisk records the stalls of the nodes' file system until ctx ends.
+// WatchDisk records the sync times and the stalls of the nodes' file system until ctx ends.
 func (in *Injector) WatchDisk(ctx context.Context) error {
 	file, err := os.Create(filepath.Join(in.Cluster.Dir, probeFile))
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	return in.watch(ctx, record.DiskStall, probeEvery, func() error {
+	return in.watch(ctx, record.DiskStall, probeEvery, in.timingSyncs(func() error {
 		_, err := file.WriteString(".")
 		return errors.Join(err, file.Sync())
-	})
+	}))
+}
+
+// timingSyncs records how long the calls of sync take, since a disk can hold all nodes up without a single stall.
+func (in *Injector) timingSyncs(sync func() error) func() error {
+	sum := record.Syncs{From: record.Now()}
+	return func() error {
+		began := time.Now()
+		err := sync()
+		took := time.Since(began)
+		sum = record.Syncs{From: sum.From, Until: record.Now(), Count: sum.Count + 1, Total: sum.Total + took, Longest: max(sum.Longest, took)}
+		if sum.Until.Sub(sum.From) >= sumSyncsOver {
+			in.log.Write(record.Entry{Syncs: &sum})
+			sum = record.Syncs{From: sum.Until}
+		}
+		return err
+	}
 }
 
 // WatchRecorder records the times at which this process did not run, until ctx ends. The nodes' links

@@ -35,3 +35,25 @@ func TestOnlyALongAttemptIsRecordedAsAStall(t *testing.T) {
 		require.Equal(t, 3*time.Second, only.Fault.Until.Sub(only.Fault.From))
 	})
 }
+
+func TestSlowSyncsAreRecordedAlthoughNoneIsAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var written bytes.Buffer
+		in := &Injector{log: record.NewWriter(&written)}
+		took := time.Duration(0)
+		sync := in.timingSyncs(func() error {
+			took += 95 * time.Millisecond
+			time.Sleep(took)
+			return nil
+		})
+		for range 10 {
+			require.NoError(t, sync())
+		}
+		require.NoError(t, in.log.Flush())
+
+		var only record.Entry
+		require.NoError(t, json.Unmarshal(written.Bytes(), &only))
+		require.Equal(t, 522500*time.Microsecond, only.Syncs.Mean())
+		require.Equal(t, 950*time.Millisecond, only.Syncs.Longest)
+	})
+}

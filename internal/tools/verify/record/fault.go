@@ -137,3 +137,13 @@ func (r *Record) validate(f *Fault) error {
 	}
 	return nil
 }
+
+// Syncs says how long the probe of the disk under a local cluster took, over a few seconds. It excuses nothing.
+type Syncs struct {
+	From, Until    Time
+	Count          int
+	Total, Longest time.Duration
+}
+
+// Mean returns the average time of a sync.
+func (s *Syncs) Mean() time.Duration { return s.Total / time.Duration(max(1, s.Count)) }

@@ -33,6 +33,7 @@ type Entry struct {
 	Probe        *Probe            `json:",omitempty"`
 	Definitions  *DefinitionSearch `json:",omitempty"`
 	Intervention *Intervention     `json:",omitempty"`
+	Syncs        *Syncs            `json:",omitempty"`
 }
 
 // A Writer appends entries to a record, from any goroutine.
@@ -84,6 +85,7 @@ type Record struct {
 	Probes        []*Probe
 	Definitions   []*DefinitionSearch
 	Interventions []*Intervention
+	Syncs         []*Syncs
 }
 
 const (
@@ -177,6 +179,8 @@ func (r *Record) add(e Entry) {
 		r.Definitions = append(r.Definitions, e.Definitions)
 	case e.Intervention != nil:
 		r.Interventions = append(r.Interventions, e.Intervention)
+	case e.Syncs != nil:
+		r.Syncs = append(r.Syncs, e.Syncs)
 	case e.Audit != nil:
 		r.Audit = *e.Audit
 	}

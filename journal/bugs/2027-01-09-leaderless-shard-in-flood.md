@@ -1,0 +1,5 @@
+# A shard once had no leader during a flood
+
+**Found by** an aimed run of `verify` with seed 13, on a machine with twice as much load as cores. It broke `ready-does-not-blink` once, which takes 2 s without a leader.
+
+**Still open.** Its record was not kept, and [fourteen floods](2027-01-02-slow-to-count-again.md) did not bring it back. It has no test.
