@@ -217,7 +217,7 @@ func (f *Frontend) read(req *api.Request, done func(*api.Response)) {
 func (f *Frontend) readFeed(req *api.Request, deadline time.Duration, done func(*api.Response)) {
 	m := f.Catalog.Map()
 	cursor := req.GetReadFeed().Cursor
-	if cursor.Cluster != 0 && cursor.Cluster != m.Cluster && cursor.Cluster != m.Restored().GetCluster() {
+	if m.IsUnrelatedTo(cursor.Cluster) {
 		done(api.Failure(api.Code_INVALID_ARGUMENT, "the cursor is from cluster %016x, and this is cluster %s, which was not restored from it: "+
 			"read the feed from its beginning, and export it into another database", cursor.Cluster, m.ClusterName()))
 		return

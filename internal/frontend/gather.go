@@ -54,6 +54,11 @@ func (r *caller) gather(req *api.Request, slots keys.Range, g *gathering) {
 	g.deadline = r.Runtime.Now() + gatherTimeout
 	g.weight = weigh(req.SizeVT())
 	for _, field := range positionsOf(req) {
+		if slices.ContainsFunc(*field, func(p *api.Progress) bool { return r.Catalog.Map().IsUnrelatedTo(p.Cluster) }) {
+			g.refusal = api.Failure(api.Code_INVALID_ARGUMENT, "the position is from a cluster that this one was not restored from: ask again without it")
+			g.done()
+			return
+		}
 		if len(*field) > 1 && isInOrder(*field) {
 			g.positions = append(g.positions, dividedPosition{field, *field})
 			*field = nil

@@ -12,4 +12,8 @@
 
 **Cost.** After a setback, an entry has a suffix. It has none before, because its form is documented and programs may parse it.
 
-**Left.** So the position of an unrelated cluster that was never set back is not recognized. Nor is `catalog:N`, from which nothing is resumed.
+A position that names an unrelated cluster gets 400 as `minPosition` too, as it did in the feed.
+
+**Still open.** The position of an unrelated cluster that was never set back is not recognized. While an entry has its documented form, no fix is possible: it is a range of slots and a count of commits, so two clusters give the very same text.
+A suffix on every entry would end that, and would break each program that parses the count, to guard against a mistake that no fault causes. The feed's cursors, which are what readers store, do name their cluster.
+The subtest `never_set_back` is expected to fail. Nothing is resumed from `catalog:N`.

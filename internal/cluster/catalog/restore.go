@@ -58,6 +58,11 @@ func (m *Map) Restored() *record.Restoration {
 	return m.Changes[0].Restored
 }
 
+// IsUnrelatedTo reports whether an id, unless it is zero, is neither this cluster's nor that of the one that it was restored from.
+func (m *Map) IsUnrelatedTo(cluster uint64) bool {
+	return cluster != 0 && cluster != m.Cluster && cluster != m.Restored().GetCluster()
+}
+
 // IsLoading reports whether the cluster began from a backup, and some shard may still lack its rows. It serves
 // nobody meanwhile, so that a damaged file never leaves it half restored.
 func (m *Map) IsLoading() bool { return m.Restored().GetCluster() != 0 && !m.loaded }

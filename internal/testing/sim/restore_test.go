@@ -12,6 +12,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/storage/backup"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
@@ -127,7 +128,7 @@ func TestAPositionFromALostHistoryIsRefused(t *testing.T) {
 	}
 	p := reliablePlan(1, 1)
 	var name string
-	var before, lost *api.Progress
+	var before, lost, restored *api.Progress
 	inLife(t, p, 0, "", func(w *world) {
 		w.open()
 		before = advance(w)
@@ -135,10 +136,22 @@ func TestAPositionFromALostHistoryIsRefused(t *testing.T) {
 		lost = advance(w)
 	})
 	inLife(t, p, 1, name, func(w *world) {
-		advance(w)
+		restored = advance(w)
 		mustGet(w, api.Code_OK, advance(w))
 		mustGet(w, api.Code_OK, before)
 		mustGet(w, api.Code_INVALID_STATE, lost)
+	})
+	var unnamed api.Code
+	inLife(t, p, 2, "", func(w *world) {
+		w.open()
+		for range 4 {
+			advance(w)
+		}
+		mustGet(w, api.Code_INVALID_ARGUMENT, restored)
+		unnamed = count(w, before).Code
+	})
+	t.Run("never set back", func(t *testing.T) {
+		knownissue.Expect(t, "position-names-no-cluster", func(t testing.TB) { require.NotEqual(t, api.Code_OK, unnamed) })
 	})
 }
 
