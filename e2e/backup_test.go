@@ -151,11 +151,9 @@ func TestPointsInSeparateFoldersAreReportedAndRestoreOnceCopiedTogether(t *testi
 	d.must(deployment(orderModel))
 	orders := d.startOrders()
 	now := time.Now()
-	var incomplete listedBackup
 	await(t, "a later point is written", func() bool {
 		return slices.ContainsFunc(c.Nodes, func(n *localcluster.Node) bool {
 			return slices.ContainsFunc(d.backups(filepath.Join(root, n.Name)), func(b listedBackup) bool {
-				incomplete = b
 				return b.Time.After(now) && b.Kind == "incomplete"
 			})
 		})
@@ -165,8 +163,21 @@ func TestPointsInSeparateFoldersAreReportedAndRestoreOnceCopiedTogether(t *testi
 			return bytes.Contains(c.log(n), []byte("give all nodes the same storage"))
 		})
 	})
-	require.NotEqual(t, float64(incomplete.Time.UnixMilli())/1000, d.series()["millrace_backup_timestamp_seconds"])
+	var calledWhole []float64
+	for i := range c.Nodes {
+		calledWhole = append(calledWhole, c.endpoint(i).series()["millrace_backup_timestamp_seconds"])
+	}
 	c.killAll()
+	// A point is whole in one folder if that node led all the groups.
+	whole := []float64{0}
+	for _, n := range c.Nodes {
+		for _, b := range d.backups(filepath.Join(root, n.Name)) {
+			if b.Kind != "incomplete" {
+				whole = append(whole, float64(b.Time.UnixMilli())/1000)
+			}
+		}
+	}
+	require.Subset(t, whole, calledWhole)
 	together := t.TempDir()
 	for _, n := range c.Nodes {
 		output, err := exec.Command("cp", "-R", filepath.Join(root, n.Name)+"/.", together).CombinedOutput()

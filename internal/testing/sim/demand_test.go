@@ -195,6 +195,7 @@ func TestAFetchThatTheNetworkRepeatsIsServedOnce(t *testing.T) {
 				shard := w.shardOf(record.Key(job)).id
 				w.must(w.nodes[1].replica(shard).Term > terms[shard], "a job has gone to a second worker")
 			}
+			w.must(slices.ContainsFunc(w.groups()[1:], func(g group) bool { return w.nodes[1].replica(g.id).Term == terms[g.id] }), "no shard has kept its term")
 		})
 		require.Empty(t, w.failures)
 	})
