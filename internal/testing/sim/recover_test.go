@@ -511,7 +511,7 @@ func TestAnOperatorCanEndAWaitBesideARebootOnceTheThirdReplicaIsNamedAsGone(t *t
 		mustRecover(t, reliablePlan(seed, 3), func(w *world) {
 			key := w.mustStart(record.Request{Process: lookout, Name: "storm", Box: "before"})
 			w.sleep(time.Second)
-			restartWiped := w.stop(record.Wipe, w.nodes[0])
+			restartWiped := w.stop(record.Reboot, w.nodes[0])
 			w.nodes[0].disk.replace(dataDir, nil)
 			w.stop(record.Reboot, w.nodes[1])()
 			restartWiped()
