@@ -46,13 +46,8 @@ func (b *backlog) add(e committedEntry, now time.Duration) {
 
 func (b *backlog) endBatch(response *raftpb.Message) { b.waiting[len(b.waiting)-1].response = response }
 
-// addWriteSet drops a write set that does not fit. If it made room, a follower that is far behind would never reach any.
 func (b *backlog) addWriteSet(ws *writeSet, now time.Duration) {
-	if b.writeSets.hasRoomFor(ws) {
-		b.writeSets.add(ws)
-	} else {
-		ws.recycle()
-	}
+	b.writeSets.add(ws)
 	b.covered = ws.index
 	b.expectWriteSet(now)
 }

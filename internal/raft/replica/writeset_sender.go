@@ -43,13 +43,9 @@ func (q *writeSetQueue) empty() bool { return q == nil || len(q.queued) == 0 }
 
 func (q *writeSetQueue) oldest() *writeSet { return q.queued[0].writeSet }
 
-func (q *writeSetQueue) hasRoomFor(ws *writeSet) bool {
-	return q.empty() || q.bytes+cap(ws.contents)+writeSetOverhead <= maxQueuedWriteSets
-}
-
 func (q *writeSetQueue) add(ws *writeSet) {
 	bytes := cap(ws.contents) + writeSetOverhead
-	for !q.hasRoomFor(ws) {
+	for !q.empty() && q.bytes+bytes > maxQueuedWriteSets {
 		q.overflow += time.Duration(q.oldest().took)
 		q.dropOldest()
 	}
