@@ -301,6 +301,32 @@ func TestANodeThatWasAwayDuringALongFloodIsSoonReadyUnderNewLeaders(t *testing.T
 	require.True(t, ready, "the node runs all that it has missed")
 }
 
+// Running the entries of all three shards takes most of the node's core, so it gains only slowly on their leaders.
+func TestANodeThatRebootsUnderSteadyHeavyLoadIsSoonReady(t *testing.T) {
+	t.Parallel()
+	const perSecond, lasting = 70, 15 * time.Second
+	p := slowPlan()
+	p.seed = 1
+	p.sizes.LogSpare = 256 << 20
+	p.sizes.CheckpointEvery = 15 * time.Second
+	var ready bool
+	w := simulate(t, p, logs(), func(w *world) {
+		w.awaitReady()
+		w.deploy(sketched("heavy", scriptOf10ms+"start -> work -> end"))
+		for range perSecond * int(lasting/time.Second) {
+			w.meanwhile(lasting, func() { w.exchange(w.nodes[1], w.withNoise(startOf("heavy"), 60<<10)) })
+		}
+		w.sleep(2 * time.Second)
+		restart := w.stop(record.Reboot, w.nodes[0])
+		w.sleep(3 * time.Second)
+		restart()
+		ready = w.eventually(10*time.Second, w.nodes[0].ready)
+		w.must(w.eventually(10*time.Second, w.nodes[0].ready), knownissue.Worse)
+	})
+	require.Empty(t, w.failures)
+	knownissue.Expect(t, "rebooted-node-ready-late", func(t testing.TB) { require.True(t, ready) })
+}
+
 // withNoise gives a start a variable that cannot be compressed.
 func (w *world) withNoise(start *api.Request, size int) *api.Request {
 	noise := make([]byte, size)
