@@ -216,7 +216,9 @@ func Start(config Config) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
+	var restores, restoreFlags string
 	if e.Restore != nil {
+		restoreFlags = fmt.Sprint(e.Restore, " at ", e.RestoreAt.UnixMilli())
 		e.origin, err = restore.Open(restore.Config{
 			Place: e.Restore, At: e.RestoreAt, LimitWait: e.LimitRestoreWait,
 			Limit: e.Self.ClusterVersion, Logger: e.Logger, Refuse: e.Fatal, Loop: e.loop, Background: e.background,
@@ -225,12 +227,11 @@ func Start(config Config) (*Engine, error) {
 			return nil, err
 		}
 	}
-	var restores string
 	if e.origin != nil {
 		restores = e.origin.Name
 	}
 	e.past, err = identity.Open(identity.Config{
-		Disks: e.Disks, Loop: e.loop, Background: e.background, Rand: e.rand, Logger: e.Logger, Catalog: e.catalog, Self: e.Self, Restores: restores,
+		Disks: e.Disks, Loop: e.loop, Background: e.background, Rand: e.rand, Logger: e.Logger, Catalog: e.catalog, Self: e.Self, Restores: restores, RestoreFlags: restoreFlags,
 	})
 	if err != nil {
 		return nil, err

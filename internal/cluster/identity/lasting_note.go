@@ -24,10 +24,10 @@ import (
 type lastingNote struct {
 	Cluster         uint64
 	Address, Folder string
-	// Backup names the one that the cluster began from, if any.
-	Backup    string
-	Members   int
-	LastGroup uint64
+	// These are as in a membershipNote.
+	Backup, RestoreFlags string
+	Members              int
+	LastGroup            uint64
 }
 
 // readLastingNote returns the zero note for a file that is missing or damaged.
@@ -45,7 +45,7 @@ func (p *Past) readLastingNote(name string) (note lastingNote) {
 // operator has let all the replicas go on with that.
 func (p *Past) NoteGrowth(allVerified func() bool) {
 	m := p.Catalog.Map()
-	note := lastingNote{m.Cluster, p.address, p.Dir, m.Restored().GetBackup(), len(m.Members), m.LastGroup}
+	note := lastingNote{m.Cluster, p.address, p.Dir, m.Restored().GetBackup(), p.RestoreFlags, len(m.Members), m.LastGroup}
 	if p.StateDir == "" || note == p.lasting || p.Verdict().Outgrown && !allVerified() {
 		return
 	}

@@ -15,8 +15,8 @@ const maxKnownPeers = 4
 type membershipNote struct {
 	// Peers are the addresses of a few other members.
 	Peers []string
-	// Backup names the one that the cluster began from, if any.
-	Backup string
+	// Backup names the one that the cluster began from, if any. RestoreFlags are the node's latest; see Config.
+	Backup, RestoreFlags string
 }
 
 const notePrefix = "membership-"
@@ -41,7 +41,7 @@ func (p *Past) readMembership() *membershipNote {
 // NoteMembership notes the first few other members, if they have changed.
 func (p *Past) NoteMembership() {
 	m := p.Catalog.Map()
-	note := &membershipNote{Backup: m.Restored().GetBackup()}
+	note := &membershipNote{Backup: m.Restored().GetBackup(), RestoreFlags: p.RestoreFlags}
 	for _, member := range m.Members {
 		if member.Id != p.node && !member.Gone && len(note.Peers) < maxKnownPeers {
 			note.Peers = append(note.Peers, member.PeerAddress)

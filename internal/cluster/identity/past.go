@@ -20,8 +20,8 @@ type Config struct {
 	Catalog          *catalog.LocalCache
 	// Self is the node's description of itself. The Past keeps its FirstDisk and its LoneRun.
 	Self *record.Member
-	// Restores names the backup that the cluster is to begin from, if any.
-	Restores string
+	// Restores names the backup that the cluster is to begin from, if any. RestoreFlags describes the flags that choose it.
+	Restores, RestoreFlags string
 }
 
 // A Past has the evidence of a node's earlier runs, and leaves that of this one. It belongs to the control loop.
@@ -35,7 +35,7 @@ type Past struct {
 
 // Open gathers the evidence, and logs what an operator should know of it.
 func Open(config Config) (*Past, error) {
-	p := &Past{Config: config, evidence: evidence{address: config.Self.PeerAddress, restores: config.Restores}}
+	p := &Past{Config: config, evidence: evidence{address: config.Self.PeerAddress, restores: config.Restores, restoreFlags: config.RestoreFlags}}
 	blank := p.Catalog.Map().Version() == 0
 	if err := p.loadLoneRun(blank); err != nil {
 		return nil, err

@@ -17,8 +17,8 @@ type evidence struct {
 	// address is the node's peer address, and node its id, which is zero until it has joined.
 	address string
 	node    uint64
-	// restores names the backup that the operator wants the cluster to begin from, if any.
-	restores string
+	// restores names the backup that the operator wants the cluster to begin from, if any, and restoreFlags how it was chosen.
+	restores, restoreFlags string
 
 	// catalog is the node's cache, and cacheCutShort says that the cache's own files or marks are ahead of it.
 	catalog       *catalog.Map
@@ -67,10 +67,9 @@ func judge(e evidence) Verdict {
 
 	former := e.membership
 	if former == nil && len(e.survivors) > 0 {
-		former = &membershipNote{Peers: e.survivors, Backup: note.Backup}
+		former = &membershipNote{Peers: e.survivors, Backup: note.Backup, RestoreFlags: note.RestoreFlags}
 	}
-	// A backup that the former cluster did not begin from is the operator's word that a new one is wanted.
-	if m.Version() == 0 && former != nil && (e.restores == "" || e.restores == former.Backup) {
+	if m.Version() == 0 && former != nil && !e.asksToReplace(former) {
 		v.Wiped = true
 		v.FormerPeers = former.Peers
 	}
@@ -83,4 +82,10 @@ func judge(e evidence) Verdict {
 		}
 	}
 	return v
+}
+
+// asksToReplace reports whether the operator has changed the flags so that they choose a backup which the former cluster
+// did not begin from. Unchanged flags choose another as soon as a later one is there.
+func (e evidence) asksToReplace(former *membershipNote) bool {
+	return e.restores != "" && e.restores != former.Backup && (former.RestoreFlags == "" || e.restoreFlags != former.RestoreFlags)
 }

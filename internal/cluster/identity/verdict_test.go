@@ -17,6 +17,7 @@ func TestVerdicts(t *testing.T) {
 	peers := []string{"b", "c"}
 	note := &membershipNote{Peers: peers}
 	restoredNote := &membershipNote{Peers: peers, Backup: "monday"}
+	latestNote := &membershipNote{Peers: peers, Backup: "monday", RestoreFlags: "latest"}
 	wiped := Verdict{Wiped: true, FormerPeers: peers}
 	grownTo := func(members int, lastGroup uint64) lastingNote {
 		return lastingNote{Cluster: cluster, Members: members, LastGroup: lastGroup}
@@ -37,11 +38,13 @@ func TestVerdicts(t *testing.T) {
 		"without its cache, but with its log":     {evidence{catalog: blank, address: "a", folders: own}, Verdict{DataOf: []uint64{cluster}}},
 		"with a note and a cache":                 {evidence{catalog: alone, membership: note}, Verdict{}},
 
-		"wiped, and told to restore":                      {evidence{catalog: blank, membership: note, restores: "monday"}, Verdict{}},
-		"wiped, and told to restore another backup":       {evidence{catalog: blank, membership: restoredNote, restores: "tuesday"}, Verdict{}},
-		"wiped, and still told to restore its origin":     {evidence{catalog: blank, membership: restoredNote, restores: "monday"}, wiped},
-		"wiped, and no longer told to restore its origin": {evidence{catalog: blank, membership: restoredNote}, wiped},
-		"rebooted too, and still told to restore":         {evidence{catalog: blank, lasting: lastingNote{Backup: "monday"}, survivors: peers, restores: "monday"}, wiped},
+		"wiped, and told to restore":                       {evidence{catalog: blank, membership: note, restores: "monday"}, Verdict{}},
+		"wiped, and told to restore another backup":        {evidence{catalog: blank, membership: restoredNote, restores: "tuesday"}, Verdict{}},
+		"wiped, and still told to restore its origin":      {evidence{catalog: blank, membership: restoredNote, restores: "monday"}, wiped},
+		"wiped, and no longer told to restore its origin":  {evidence{catalog: blank, membership: restoredNote}, wiped},
+		"wiped, with flags that choose a later backup now": {evidence{catalog: blank, membership: latestNote, restores: "tuesday", restoreFlags: "latest"}, wiped},
+		"wiped, with other flags":                          {evidence{catalog: blank, membership: latestNote, restores: "tuesday", restoreFlags: "noon"}, Verdict{}},
+		"rebooted too, and still told to restore":          {evidence{catalog: blank, lasting: lastingNote{Backup: "monday"}, survivors: peers, restores: "monday"}, wiped},
 
 		"on the founder's disk":          {evidence{catalog: alone, node: 1, firstDisk: disk}, Verdict{FirstDisk: true}},
 		"on another blank disk":          {evidence{catalog: alone, node: 1, firstDisk: disk + 1}, Verdict{}},

@@ -253,6 +253,29 @@ func TestAWipedNodeOfARestoredClusterDoesNotNeedTheFirstBackup(t *testing.T) {
 	})
 }
 
+// Its unchanged flags choose another backup by then, which is no operator's word to begin anew.
+func TestTheWipedFounderOfARestoredClusterDoesNotRestoreAgain(t *testing.T) {
+	t.Parallel()
+	for _, stop := range []record.Kind{record.Kill, record.Reboot} {
+		p := movingPlan(1, 1)
+		p.onLoopback = true
+		inLife(t, p, 0, "", func(w *world) { w.awaitBackup(w.beginBackup()) })
+		p.keepsNotes = true
+		p.restore = backupDir
+		inLife(t, p, 1, "", func(w *world) {
+			w.join(2)
+			w.settle(2 * time.Minute)
+			w.awaitBackup(w.beginBackup())
+			founder := w.nodes[0]
+			heal := w.sever(w.nodes[:1], w.others(founder))
+			w.exchangeDisks(stop, w.nodes[:1], []*inode{nil})
+			w.must(!w.eventually(20*time.Second, founder.ready), "the founder has restored a second cluster")
+			heal()
+			w.awaitReady()
+		})
+	}
+}
+
 func TestAFullBackupIsNotConfirmedWithoutAllItsParts(t *testing.T) {
 	t.Parallel()
 	inLife(t, reliablePlan(1, 1), 0, "", func(w *world) {
