@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/engine"
@@ -37,9 +38,11 @@ type listeners struct {
 
 func (c *Config) listen(rules serve.Rules) (l *listeners, err error) {
 	l = &listeners{turns: serve.NewTurns(max(1, c.Cores)), boundAt: time.Now()}
-	share := divide(cmp.Or(c.Memory, memory.Standard)).connections
-	httpPlaces := rules.HTTPPlaces(c.MaxConnections, share)
-	grpcPlaces := rules.GRPCPlaces(c.MaxConnections, share)
+	budget := cmp.Or(c.Memory, memory.Standard)
+	share := divide(budget).connections
+	most := cmp.Or(c.MaxConnections, min(budget.Scale(standardMaxConnections), standardMaxConnections))
+	httpPlaces := rules.HTTPPlaces(most, share)
+	grpcPlaces := rules.GRPCPlaces(most, share)
 	httpPlaces.Turns = l.turns
 	grpcPlaces.Turns = l.turns
 	if sockets := inheritSockets(); sockets != nil {
@@ -89,6 +92,19 @@ const drainTimeout = router.Timeout + time.Second
 
 // handOverDrainTimeout is short, because the shards stall meanwhile, and the engine has given up on its requests.
 const handOverDrainTimeout = 250 * time.Millisecond
+
+// closePorts is drain for a node that leaves its sockets to nobody. It first takes the connections that have been opened already.
+func (l *listeners) closePorts() {
+	const longestRefusal = 500 * time.Millisecond
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(context.Background(), longestRefusal)
+	defer cancel()
+	var ports sync.WaitGroup
+	ports.Go(func() { serve.RefuseNew(ctx, l.httpListener) })
+	ports.Go(func() { serve.RefuseNew(ctx, l.grpcListener) })
+	ports.Wait()
+	l.drain(drainTimeout - time.Since(began))
+}
 
 // drain stops accepting requests, and waits until those in flight are answered.
 func (l *listeners) drain(timeout time.Duration) {

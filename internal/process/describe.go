@@ -83,6 +83,19 @@ func (t *token) fetch(fetch []string) (doc []byte) {
 	return doc
 }
 
+// HiddenBy returns a document with the variable that an active element would see without its input of that name, if there
+// is one. That is not known for a multi-instance item's own variables, which an input replaces.
+func (inst *Instance) HiddenBy(key uint64, name string) (doc []byte, isKnown bool) {
+	t := inst.tokenShownAs(key)
+	if t == nil || t.item != 0 && (name == t.parent.element.Loop.Item || name == loopCounter) {
+		return nil, false
+	}
+	if value := t.parent.lookup(name); value != nil {
+		doc = variables.Append(nil, []byte(name), value)
+	}
+	return doc, true
+}
+
 // visible returns all the variables that t sees.
 func (t *token) visible() []byte {
 	if t.parent == nil {
@@ -159,7 +172,7 @@ func (s Summary) View(key uint64) *api.View {
 // the incident. If any variables are named to fetch, the others are left out.
 func (inst *Instance) Describe(fetch ...string) *api.Instance {
 	inst.loadAll()
-	described := &api.Instance{Summary: inst.Summary().View(inst.Key), Variables: inst.Variables(fetch), Elements: inst.countElements(), Joins: inst.describeJoins()}
+	described := &api.Instance{Summary: inst.Summary().View(inst.Key), Variables: inst.Variables(fetch), Elements: inst.CountElements(), Joins: inst.describeJoins()}
 	for _, w := range inst.waits {
 		if w.Pending {
 			continue // A reader would take it for open, and send a signal that it misses.
@@ -190,9 +203,10 @@ func (inst *Instance) Describe(fetch ...string) *api.Instance {
 	return described
 }
 
-// countElements counts a multi-instance's items, and the body around them only if that has an incident or stands alone.
+// CountElements counts a multi-instance's items, and the body around them only if that has an incident or stands alone.
 // A gateway counts the tokens that wait at it too.
-func (inst *Instance) countElements() (counts []*api.ElementCount) {
+func (inst *Instance) CountElements() (counts []*api.ElementCount) {
+	inst.loadAll()
 	byID := map[string]*api.ElementCount{}
 	countOf := func(e *bpmn.Element) *api.ElementCount {
 		if byID[e.ID] == nil {
@@ -203,7 +217,7 @@ func (inst *Instance) countElements() (counts []*api.ElementCount) {
 	}
 	for _, t := range inst.tokens {
 		count := countOf(t.element)
-		count.Active += bit(t.element.Loop == nil || t.incident != nil || !t.hasChildTokens())
+		count.Active += bit(t.countsAsRun())
 		count.Incidents += bit(t.incident != nil)
 	}
 	for j := range inst.Joins() {
