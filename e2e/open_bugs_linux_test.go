@@ -28,7 +28,6 @@ var bugScripts = []bugScript{
 	{openBug: "old-backlog-ends-differently", folder: "upgrade"},
 	{openBug: "old-instances-lack-data", folder: "upgrade"},
 	{openBug: "signal-event-without-key", folder: "upgrade", byChance: true},
-
 }
 
 func TestOpenBugs(t *testing.T) {
