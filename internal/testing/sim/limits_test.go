@@ -148,3 +148,35 @@ func TestALeaderPassesOnARowThatItsMemoryHasSpoiled(t *testing.T) {
 	knownissue.Limit(t, "bad-memory-spreads", func(t testing.TB) { require.Equal(t, start.ID, events[0].RequestID) })
 	require.Equal(t, start.ID[1:], events[0].RequestID[1:], "only the spoiled byte differs")
 }
+
+// One cell of two goes back to before the messages, which are then repeated under their ids.
+func TestAWaitThatALossHasReopenedGetsTheRepeatOfItsMessage(t *testing.T) {
+	t.Parallel()
+	missed := 0
+	mustRecover(t, reliablePlan(1, 6), func(w *world) {
+		cell := w.cellWithoutQuorumOfCatalog()
+		isLost := func(key record.Key) bool { return slices.Contains(cell, w.shardOf(key).nodes[0]) }
+		var waiters []record.Key
+		var messages []record.Request
+		for range 40 {
+			box := w.fresh("box")
+			waiters = append(waiters, w.mustStart(record.Request{Process: mailroom, Box: box, Delay: lasting}))
+			messages = append(messages, w.identify(record.Request{Op: record.Publish, Name: mail, Box: box, TTL: lasting}))
+		}
+		w.sleep(time.Second)
+		w.loseWrites(cell, func() { all(w, messages, func(r record.Request) { w.insist(r) }) })
+		w.recoverGroups(anyGroup)
+		w.must(w.eventually(30*time.Second, func() bool { return w.catalog().UnrepairedLoss() == 0 }), "the loss is never repaired")
+		for i, key := range waiters {
+			repeat := w.insist(messages[i])
+			w.sleep(time.Second)
+			if _, events := w.journal(key); !slices.ContainsFunc(events, func(e record.Event) bool { return e.Type == "MESSAGE_RECEIVED" }) {
+				missed++
+				w.must(isLost(key) && !isLost(repeat.Key), knownissue.Worse)
+				w.insist(w.identify(record.Request{Op: record.Publish, Name: mail, Box: messages[i].Box, TTL: lasting}))
+				w.mustHaveEvent(key, "MESSAGE_RECEIVED")
+			}
+		}
+	})
+	knownissue.Expect(t, "accepted-loss-drops-message", func(t testing.TB) { require.Zero(t, missed) })
+}
