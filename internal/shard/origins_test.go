@@ -102,14 +102,15 @@ func TestTheMessagesInLineForAnInstanceThatEndsStartTheNext(t *testing.T) {
 func TestASuspensionThatOutlastsTheDedupWindowLosesNoMessageUnseen(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("p", "work: serviceTask; job work\na: receiveTask; message a =box\nb: receiveTask; message b k3\n"+
-		"make: scriptTask; script other =box\nc: receiveTask; message c =other\nstart -> work -> a -> b -> make -> c")
+		"make: scriptTask; script other =box\nc: receiveTask; message c =other\nd: receiveTask; message d =told\nstart -> work -> a -> b -> make -> c -> d")
 	key := c.tell("r", start("p", "", nil))
 	job := c.latestJob(key)
 	c.tell("suspend", suspension(key, false))
 	c.tell("j", complete(job, []byte(`{"box":"k2"}`)))
 	c.tell("a", publish("a", "k2", 0, nil))
 	c.tell("b", publish("b", "k3", 0, nil))
-	c.tell("c", publish("c", "k2", 0, nil))
+	c.tell("c", publish("c", "k2", 0, []byte(`{"told":"k3"}`)))
+	c.tell("told", publish("d", "k3", 0, nil))
 	unrelated := c.tell("d", publish("a", "k3", 0, nil))
 	for range 24 * 10 {
 		c.now += hour
@@ -118,10 +119,10 @@ func TestASuspensionThatOutlastsTheDedupWindowLosesNoMessageUnseen(t *testing.T)
 	require.Nil(t, c.messageStatus(unrelated))
 	c.tell("resume", suspension(key, true))
 	took := c.countEvents(key, "MESSAGE_RECEIVED")
-	require.GreaterOrEqual(t, took, 2)
-	require.Equal(t, 3-took, c.countEvents(key, "MESSAGE_MAY_HAVE_BEEN_MISSED"))
+	require.GreaterOrEqual(t, took, 3)
+	require.Equal(t, 4-took, c.countEvents(key, "MESSAGE_MAY_HAVE_BEEN_MISSED"))
 	c.mustLeaveNothing()
-	knownissue.Expect(t, "long-suspension-loses-message", func(t testing.TB) { require.Equal(t, 3, took) })
+	knownissue.Expect(t, "long-suspension-loses-message", func(t testing.TB) { require.Equal(t, 4, took) })
 }
 
 func TestTheIDOfAReferredMessageLastsAsLongAsItsInstance(t *testing.T) {

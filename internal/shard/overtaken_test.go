@@ -85,3 +85,15 @@ func TestAQueuedResultDoesNotPassTheSignalThatAnEarlierOneThrows(t *testing.T) {
 	require.Equal(t, 1, c.countEvents(key, "SIGNAL_THROWN"))
 	knownissue.Expect(t, "queued-result-passes-thrown-signal", func(t testing.TB) { require.Equal(t, 1, c.countEvents(key, "SIGNAL_RECEIVED")) })
 }
+
+func TestAMessageInTheInboxDoesNotKeepASuspendedInstanceFromMigrating(t *testing.T) {
+	c := newDayLongCluster(t)
+	for _, id := range []string{"p", "q"} {
+		c.deploy(id, "take: receiveTask; message m k2\nstart -> take")
+	}
+	key := c.tell("r", start("p", "", nil))
+	for n, req := range []*api.Request{send(key, "other", nil), suspension(key, false), c.migrationTo("q", key, "take"), c.migrationTo("p", key, "take")} {
+		c.tell(fmt.Sprint(n), req)
+	}
+	require.Equal(t, 2, c.countEvents(key, "INSTANCE_MIGRATED"))
+}

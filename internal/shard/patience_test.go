@@ -11,6 +11,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/batches"
 	"github.com/millrace-io/millrace/internal/shard/instances"
+	"github.com/millrace-io/millrace/internal/shard/rows"
 	"github.com/millrace-io/millrace/internal/shard/state"
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
@@ -183,6 +184,25 @@ func TestTheOverdueTimersOfAFamilyFireInOrder(t *testing.T) {
 		require.Equal(t, 20, c.countEvents(members[1], "TIMER_FIRED"))
 		c.mustLeaveNothing()
 	}
+}
+
+func TestTheTimersOfAnOldFamilyFireInOrderBeforeTheyAreListed(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("q", "nap: intermediateCatchEvent; duration PT25S\nstart -> nap")
+	c.deploy("p", "leg: callActivity; call q\nlate: boundaryEvent; on leg; duration PT28S\nstart -> leg")
+	key := c.tell("r", start("p", "", nil))
+	r := c.home(key)
+	r.reopenInFormat(3, func() {
+		listed := rows.Annex(key, rows.AnnexFamilyTimer)
+		for _, row := range r.Rows.FirstKeys(listed, listed.End(), 2) {
+			r.Rows.Delete(row)
+		}
+	})
+	c.now += minute
+	c.commit(r, &record.Command{Work: &record.Work{Timers: 1, Process: c.definitions["p"]}})
+	c.settle()
+	require.Equal(t, 1, c.countEvents(key, "CHILD_COMPLETED"))
+	require.False(t, r.Meta.HasUnlistedTimers)
 }
 
 func TestABatchResumesSiblingsTogether(t *testing.T) {

@@ -2,7 +2,7 @@
 
 **Found by.** The independent check of the core at 4b37015e. 41c8fb7b has it too.
 
-**How it showed.** A suspended instance queued two results. The first led to a throw of the signal that interrupts the second one's task. The second was taken before that signal arrived.
+**How it showed.** A suspended instance queued two results. The first led to a throw of the signal that interrupts the second one's task. The second was taken before that signal arrived. Likewise, a wait that the second one opens gets the signal.
 
 **Cause.** Only the hold of a reply puts a thrown signal, or a spread call, before the next input. A queued input has had its reply.
 

@@ -221,8 +221,8 @@ func (ft *Table) Unserved(inst *process.Instance) (inputs []process.Unserved) {
 	return inputs
 }
 
-// Outlook returns the earliest time from which the next waits of a suspended instance can count, and the variables of its first few queued inputs.
-func (ft *Table) Outlook(inst *process.Instance, limit int) (since int64, documents [][]byte) {
+// Outlook returns the earliest time from which the next waits of a suspended instance can count, and its first few queued inputs.
+func (ft *Table) Outlook(inst *process.Instance, limit int) (since int64, inputs []process.QueuedInput) {
 	since = min(inst.SuspendedAt(), cmp.Or(ft.Backlog(inst.Key).Run.GetFrom(), state.Never))
 	size := 0
 	ft.Rows.Scan(backlogOf(inst), backlogOf(inst).End(), func(_, value []byte) bool {
@@ -230,12 +230,16 @@ func (ft *Table) Outlook(inst *process.Instance, limit int) (since int64, docume
 		since = min(since, in.Cause.GetFrom())
 		if in.Journalled {
 			_, _, variables := DescribeInput(in)
-			documents = append(documents, variables)
+			req := in.Request.GetRequest()
+			inputs = append(inputs, process.QueuedInput{
+				Variables: variables, Job: req.GetCompleteJob().GetJobKey(), ChildWait: in.Envelope.GetChild().GetCaller().GetWait(),
+				Message: req.GetSendMessage().GetName(), Signal: in.Signal.GetSignal().GetName(),
+			})
 		}
 		size += len(value)
-		return len(documents) < limit && size < api.MaxInstanceVariables
+		return len(inputs) < limit && size < api.MaxInstanceVariables
 	})
-	return since, documents
+	return since, inputs
 }
 
 func IsJobResult(req *api.Request) bool { return EndsJob(req) || req.GetFailJob() != nil }

@@ -27,7 +27,7 @@ import (
 //  2. It pins each of them for two windows. A pin only runs out, so its envelope is harmless twice and in any order.
 //  3. The mailbox deletes no message that was alive at the pin's time and that the process has not had.
 //
-// No other key is affected, and no sender is refused. A key that is only computed after the resumption cannot be foreseen.
+// No other key is affected, and no sender is refused. A key that comes from a published message, a decision or a child cannot be foreseen.
 
 // maxForeseen bounds the mailboxes of one instance, and the queued inputs that they are worked out from. maxPinsRead bounds the work of deleting a message.
 const maxForeseen, maxPinsRead = 64, 64

@@ -41,12 +41,35 @@ func (tq *Queues) unlist(inst *process.Instance, w *process.Wait) {
 
 // ListAgain is called after a migration, which may have given an instance its first call activity.
 func (tq *Queues) ListAgain(inst *process.Instance) {
-	if !inst.Model.HasCalls || inst.Suspended() {
+	if inst.Model.HasCalls {
+		tq.listAllOf(inst)
+	}
+}
+
+// listAllOf lists the timers of an instance, and returns its children in the family.
+func (tq *Queues) listAllOf(inst *process.Instance) (children []uint64) {
+	for w := range inst.Waits() {
+		if w.Kind == process.TimerWait && !inst.Suspended() {
+			tq.list(inst, w)
+		} else if w.InFamily && w.Child != 0 {
+			children = append(children, w.Child)
+		}
+	}
+	return children
+}
+
+// maxListedAhead bounds the members whose timers are listed ahead of the sweep.
+const maxListedAhead = 64
+
+// listBelow lists the timers that one of an instance could cancel, because the sweep may not have come to them.
+func (tq *Queues) listBelow(inst *process.Instance) {
+	if inst.Breadth() > instances.WideBreadth {
 		return
 	}
-	for w := range inst.Waits() {
-		if w.Kind == process.TimerWait {
-			tq.list(inst, w)
+	members := tq.listAllOf(inst)
+	for n := 0; n < min(len(members), maxListedAhead) && !tq.Meter.Exhausted(); n++ {
+		if i := tq.Instances.Get(members[n]); i != nil && i.Breadth() <= instances.WideBreadth {
+			members = append(members, tq.listAllOf(i.Instance)...)
 		}
 	}
 }
@@ -55,6 +78,9 @@ func (tq *Queues) ListAgain(inst *process.Instance) {
 func (tq *Queues) fireEarlierOfFamily(inst *process.Instance, w *process.Wait, since int) bool {
 	if inst.Caller.Family == 0 && !inst.Awaits(process.ChildWait) {
 		return true
+	}
+	if tq.Meta.HasUnlistedTimers {
+		tq.listBelow(inst)
 	}
 	own := familyTimerKey(inst, w)
 	for {
@@ -95,9 +121,19 @@ func (tq *Queues) firstOfFamily(i *instances.Instance, w *process.Wait, turn int
 	return i, w
 }
 
+// BeginToListOld is a part of the conversion from format 3.
+func (tq *Queues) BeginToListOld() {
+	tq.Meta.HasUnlistedTimers = true
+	tq.Sweeps.Soon(state.SweepOldTimers, rows.In(rows.TableTimer))
+}
+
 // ListOld walks on through the timers from a row, and lists those that format 3 has left.
 func (tq *Queues) ListOld(from rows.Key) (visited int) {
+	defer func() {
+		tq.Meta.HasUnlistedTimers = len(tq.Rows.FirstKeys(from, rows.In(rows.TableTimer).End(), 1)) > 0
+	}()
 	return tq.Sweeps.Walk(state.SweepOldTimers, from, func(row rows.Key) {
+		from = rows.After(row)
 		key, waitID := rows.InstanceAndWait(row)
 		if isScheduleTimer(key) || waitID == 0 {
 			return
