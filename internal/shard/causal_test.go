@@ -51,8 +51,8 @@ type judgedWait struct {
 	instance, root uint64
 	// took is the id of its input, if it has had one.
 	took string
-	// lost is the span of what has ended it instead, if anything has.
-	lost *span
+	// lost is what has ended it instead, if anything has.
+	lost *lineage
 }
 
 func newCritic(d *drama) *critic {
@@ -115,12 +115,14 @@ func (c *critic) followRace(root, key uint64, s plotStep, before lineage) (l lin
 	passesBacklog := slices.ContainsFunc(winner, func(s plotStep) bool { return c.wasSuspendedAt(key, c.skipOf(key, s).GetVersion()) })
 	for n := first; n < len(c.waits) && isDone; n++ {
 		w := &c.waits[n]
-		lost := l.span
+		lost := l
 		if w.instance != key || passesBacklog {
 			lost.from = 0 // An event rightly passes a child that is suspended or is another family, and a repair passes a backlog.
 		}
 		if w.lost != nil {
-			lost = span{min(lost.from, w.lost.from), max(lost.until, w.lost.until)}
+			from := min(lost.from, w.lost.from)
+			lost = lost.and(*w.lost)
+			lost.from = from
 		}
 		w.lost = &lost
 	}
@@ -251,8 +253,17 @@ func (c *critic) takersOf(id, processID string) (takers []uint64) {
 }
 
 // outlasts reports whether both a wait and an input came before whatever has ended that wait.
-func (w judgedWait) outlasts(input *cue) bool {
-	return w.took != "" || w.lost == nil || w.isBefore(*w.lost) && input.isBefore(*w.lost)
+// Messages of different keys are ordered by the clocks of their shards.
+func (c *critic) outlasts(w judgedWait, input *cue) bool {
+	if w.took != "" || w.lost == nil {
+		return true
+	}
+	seemsEarlier := func(id string) bool {
+		rival := c.sent[id]
+		return rival != nil && rival.GetPublish() != nil && input.GetPublish() != nil && !rival.isBefore(input.span) &&
+			rival.from+c.home(rival.input.result.Key).skew <= input.until+c.home(input.input.result.Key).skew
+	}
+	return w.isBefore(w.lost.span) && input.isBefore(w.lost.span) && !slices.ContainsFunc(w.lost.ids, seemsEarlier)
 }
 
 func (c *critic) judgeWait(w judgedWait) {
@@ -262,7 +273,7 @@ func (c *critic) judgeWait(w judgedWait) {
 	if w.isUnlocked() {
 		id, _ := c.unlockerOf(w.instance, w.plotStep)
 		cue := c.sent[id]
-		require.False(c.t, cue != nil && w.outlasts(cue), "%s has missed what was sent to it", where)
+		require.False(c.t, cue != nil && c.outlasts(w, cue), "%s has missed what was sent to it", where)
 		return
 	}
 	for _, id := range c.cuesFor(w.plotStep) {
@@ -274,7 +285,7 @@ func (c *critic) judgeWait(w judgedWait) {
 			isOwed = len(takers) == 0 && (w.isBefore(cue.span) || cue.GetPublish().TimeToLive > 0) && !c.hasOvertaken(w.instance, cue) &&
 				(w.lost == nil || len(c.eventsAt(w.instance, w.plotStep, "MESSAGE_MAY_HAVE_BEEN_MISSED")) == 0)
 		}
-		require.False(c.t, isOwed && w.outlasts(cue) && (took == nil || cue.isBefore(took.span)), "%s has missed %s", where, id)
+		require.False(c.t, isOwed && c.outlasts(w, cue) && (took == nil || cue.isBefore(took.span)), "%s has missed %s", where, id)
 	}
 	if took == nil || took.GetPublish().GetTimeToLive() > 0 {
 		return
