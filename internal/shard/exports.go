@@ -116,7 +116,7 @@ type (
 		Definition(key uint64) *api.Definition
 	}
 	scheduleReads interface {
-		Outdates(order *record.Schedule) bool
+		NextOrder(orders []*record.Schedule) (next *record.Schedule, isEarly bool)
 		EndUnlistedSchedules(listed []*record.Schedule, version uint64) (orders []*record.Schedule)
 		NextTimerStarts() (due []int64)
 	}

@@ -1,6 +1,7 @@
 package shardhost
 
 import (
+	"maps"
 	"math"
 	"slices"
 
@@ -20,7 +21,7 @@ var scheduleFlow = flow.ID{Class: flow.Due, Source: math.MaxUint64 - 1}
 // Nobody sends them to a shard: each leader looks for its own.
 //
 // All other work goes on meanwhile. Only the timer start events of the processes that are being changed
-// wait, so that none starts a version that this node knows to be replaced.
+// wait, so that none starts a version which this node knows to have been replaced by its due time.
 type scheduleSync struct {
 	leader *leaderState
 	// outdated has the schedules that the shard lacks as of a version of the catalog, by process id. queue has
@@ -28,6 +29,10 @@ type scheduleSync struct {
 	version  uint64
 	outdated map[string]*record.Schedule
 	queue    []*record.Schedule
+	// orders has all the catalog's schedules of those processes, and of the ones in owing. Those have yet to fire the
+	// occurrences of a replaced version.
+	orders map[string][]*record.Schedule
+	owing  []string
 	// busy says that a command is on its way.
 	busy bool
 }
@@ -41,18 +46,40 @@ func (s *scheduleSync) behind() bool {
 	return len(s.outdated) > 0
 }
 
-// refresh looks through the schedules if the catalog has changed.
+// refresh looks through all the schedules if the catalog has changed, and otherwise through those that owe occurrences.
 func (s *scheduleSync) refresh() {
 	all, version := s.leader.Node.Schedules(s.leader.shard.Slots, s.version)
-	if version == s.version {
-		return
+	processes := s.owing
+	s.owing = nil
+	if version != s.version {
+		s.version = version
+		s.outdated = map[string]*record.Schedule{}
+		s.queue = nil
+		s.orders = map[string][]*record.Schedule{}
+		for _, schedule := range append(all, s.leader.shard.EndUnlistedSchedules(all, version)...) {
+			s.orders[schedule.ProcessId] = append(s.orders[schedule.ProcessId], schedule)
+		}
+		processes = slices.Sorted(maps.Keys(s.orders))
 	}
-	s.version = version
-	all = append(all, s.leader.shard.EndUnlistedSchedules(all, version)...)
-	s.queue = slices.DeleteFunc(all, func(schedule *record.Schedule) bool { return !s.leader.shard.Outdates(schedule) })
-	s.outdated = map[string]*record.Schedule{}
-	for _, schedule := range s.queue {
-		s.outdated[schedule.ProcessId] = schedule
+	for _, id := range processes {
+		s.review(id)
+	}
+}
+
+// review finds out what the shard lacks of one process.
+func (s *scheduleSync) review(processID string) {
+	before := s.outdated[processID]
+	delete(s.outdated, processID)
+	switch next, isEarly := s.leader.shard.NextOrder(s.orders[processID]); {
+	case isEarly:
+		s.owing = append(s.owing, processID)
+	case next == nil:
+		delete(s.orders, processID)
+	default:
+		s.outdated[processID] = next
+		if next != before {
+			s.queue = append(s.queue, next)
+		}
 	}
 }
 
@@ -76,7 +103,7 @@ func (s *scheduleSync) poll() {
 
 // next returns the schedules for one command, with their models. It passes over one whose file the node cannot read.
 func (s *scheduleSync) next() (schedules []*record.Schedule) {
-	s.queue = slices.DeleteFunc(s.queue, func(schedule *record.Schedule) bool { return !s.changes(schedule.ProcessId) })
+	s.queue = slices.DeleteFunc(s.queue, func(schedule *record.Schedule) bool { return s.outdated[schedule.ProcessId] != schedule })
 	size := 0
 	for _, schedule := range s.queue {
 		if len(schedules) == maxSchedules || size >= maxScheduleBytes {
@@ -98,13 +125,11 @@ func (s *scheduleSync) next() (schedules []*record.Schedule) {
 // applied is told of a command's schedules, of which the shard may have had room for only some.
 func (s *scheduleSync) applied(schedules []*record.Schedule) {
 	for _, logged := range schedules {
-		if logged.CatalogVersion != s.version {
+		if logged.CatalogVersion != s.outdated[logged.ProcessId].GetCatalogVersion() {
 			// The catalog has changed meanwhile, and was compared with the shard as it was before this command.
 			s.version = 0
 			return
 		}
-		if wanted := s.outdated[logged.ProcessId]; wanted != nil && !s.leader.shard.Outdates(wanted) {
-			delete(s.outdated, logged.ProcessId)
-		}
+		s.review(logged.ProcessId)
 	}
 }

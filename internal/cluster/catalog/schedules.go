@@ -1,51 +1,81 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
-// Schedules returns the timer start events that are in force, for each process in some slots that
-// has ever had one. Only the latest version of a process has any in force. The schedules lack
-// their models.
+// Schedules returns the timer start events of each process in some slots that has ever had one. A process has a
+// schedule for each time in which an earlier version with such events was its latest, unless that is deleted, and
+// then one for the present. They are in order, and lack their models.
 func (m *Map) Schedules(slots keys.Range) (schedules []*record.Schedule) {
 	if len(m.timed) == 0 {
 		return nil
 	}
-	since := m.latestSince()
+	terms := m.termsAsLatest()
 	for _, id := range m.timed {
-		if !slots.Contains(keys.SlotOf(m.Salt, id)) {
+		slot := keys.SlotOf(m.Salt, id)
+		if !slots.Contains(slot) {
 			continue
 		}
-		schedule := &record.Schedule{ProcessId: id, CatalogVersion: m.Stamp(), LatestSince: since[id]}
-		if d := m.latest(id); d != nil && d.HasTimerStarts {
-			schedule.Definition = d.Definition.Key
+		for n, t := range terms[id] {
+			schedule := &record.Schedule{ProcessId: id, CatalogVersion: m.Stamp(), LatestSince: t.since}
+			if d := m.Definition(t.definition); d != nil && d.HasTimerStarts {
+				schedule.Definition = t.definition
+			}
+			if n+1 < len(terms[id]) {
+				next := terms[id][n+1]
+				schedule.Until = next.since
+				schedule.CatalogVersion = next.stamp - 1
+				// After a loss, the shard may have forgotten that it has fired them.
+				if schedule.Definition == 0 || m.deleted[t.definition] || next.since <= t.since || m.HasLostSince(next.stamp, keys.Range{First: slot, Last: slot}) {
+					continue
+				}
+			}
+			schedules = append(schedules, schedule)
 		}
-		schedules = append(schedules, schedule)
 	}
 	return schedules
 }
 
-// latestSince returns, by process id, when its latest version became the latest: by its own
-// deployment, or by the deletion of the last version after it.
-func (m *Map) latestSince() map[string]int64 {
-	since := map[string]int64{}
-	for _, change := range m.Changes {
+// A term begins when a definition becomes the latest of its process: by its own deployment, or by the deletion of the
+// last version after it. The definition is zero if none is left.
+type term struct {
+	definition, stamp uint64
+	since             int64
+}
+
+func (m *Map) termsAsLatest() map[string][]term {
+	terms := map[string][]term{}
+	undeleted := map[string][]uint64{}
+	era := uint32(0)
+	for n, change := range m.Changes {
+		era = cmp.Or(change.Era, era)
+		begin := func(id string, definition uint64) {
+			terms[id] = append(terms[id], term{definition, uint64(era)<<32 | uint64(n+1), change.LoggedAt})
+		}
 		for _, source := range change.Sources {
 			for _, p := range source.Processes {
-				since[p.Definition.GetProcessId()] = change.LoggedAt
+				id := p.Definition.GetProcessId()
+				undeleted[id] = append(undeleted[id], p.Definition.GetKey())
+				begin(id, p.Definition.GetKey())
 			}
 		}
 		if deleted := m.Definition(change.Deleted); deleted != nil {
 			id := deleted.Definition.GetProcessId()
-			if latest := m.latest(id); latest == nil || latest.Definition.GetKey() < change.Deleted {
-				since[id] = change.LoggedAt
+			left := slices.DeleteFunc(undeleted[id], func(key uint64) bool { return key == change.Deleted })
+			undeleted[id] = left
+			if len(left) == 0 {
+				begin(id, 0)
+			} else if latest := left[len(left)-1]; latest < change.Deleted {
+				begin(id, latest)
 			}
 		}
 	}
-	return since
+	return terms
 }
 
 func (m *Map) timedProcesses() (ids []string) {

@@ -48,11 +48,32 @@ func nextStart(schedule *record.Schedule) int64 { return max(schedule.Timers[0].
 
 func isScheduleTimer(key uint64) bool { return key == keys.New(keys.Slot(key), 0) }
 
-// Outdates reports whether a schedule from the catalog should replace the one that this shard has.
-// Nodes learn of deployments at different times, so a new leader may know less than the last.
-func (sc *Schedules) Outdates(order *record.Schedule) bool {
-	known := rows.Load[record.Schedule](sc.Rows, sc.scheduleKey(order.ProcessId))
-	return order.CatalogVersion > known.GetCatalogVersion() && order.Definition != known.GetDefinition()
+// NextOrder returns the first of a process's schedules from the catalog that this shard lacks, or nil. An occurrence
+// belongs to the version that was the latest at its due time. So it returns nil too, with isEarly, while the shard
+// has yet to fire those of a version that has been replaced.
+func (sc *Schedules) NextOrder(orders []*record.Schedule) (next *record.Schedule, isEarly bool) {
+	known := rows.Load[record.Schedule](sc.Rows, sc.scheduleKey(orders[0].ProcessId))
+	for _, order := range orders {
+		switch isOwed := leavesOwed(order, known); {
+		case isOwed && known.Until != 0:
+			return nil, true
+		case isOwed || outdates(order, known):
+			return order, false
+		}
+	}
+	return nil, false
+}
+
+// leavesOwed reports whether an order ends the time of a schedule that has yet to fire for some of it.
+func leavesOwed(order, known *record.Schedule) bool {
+	isSame := order.Definition == known.GetDefinition() && order.CatalogVersion >= known.GetCatalogVersion()
+	return isSame && order.Until != 0 && len(known.GetTimers()) > 0 && known.Timers[0].DueAt < order.Until
+}
+
+// outdates reports whether an order should replace a schedule. Nodes learn of deployments at different times, so a
+// new leader may know less than the last.
+func outdates(order, known *record.Schedule) bool {
+	return order.CatalogVersion > known.GetCatalogVersion() && (order.Definition != known.GetDefinition() || known.GetUntil() != 0)
 }
 
 // EndUnlistedSchedules returns an empty schedule for each of the shard's that a version of the catalog does not list.
@@ -73,15 +94,24 @@ func (sc *Schedules) EndUnlistedSchedules(listed []*record.Schedule, version uin
 	return orders
 }
 
-// Reschedule replaces a process's schedule with that of its latest definition, unless the order is
-// out of date.
+// Reschedule carries out the order that NextOrder would return, and ignores one that is out of date.
 func (sc *Schedules) Reschedule(order *record.Schedule) {
-	if !sc.Slots.Contains(keys.SlotOf(sc.Salt, order.ProcessId)) || !sc.Outdates(order) {
+	if !sc.Slots.Contains(keys.SlotOf(sc.Salt, order.ProcessId)) {
+		return
+	}
+	if next, _ := sc.NextOrder([]*record.Schedule{order}); next == nil {
 		return
 	}
 	replaced := rows.Load[record.Schedule](sc.Rows, sc.scheduleKey(order.ProcessId))
 	if timer := sc.scheduleTimer(replaced); timer != nil {
 		sc.Rows.Delete(timer)
+	}
+	order.Until = min(order.Until, sc.Meta.Now)
+	if !outdates(order, replaced) { // The order only says when the schedule ends.
+		replaced.Until = order.Until
+		replaced.CatalogVersion = order.CatalogVersion
+		sc.save(replaced, sc.Meta.Passed)
+		return
 	}
 	order.LastFired = replaced.GetLastFired()
 	if order.Model != nil {
@@ -114,6 +144,7 @@ func (sc *Schedules) deployedAt(order *record.Schedule) int64 {
 // save writes a schedule and the timer row of its next start, which is no earlier than notBefore.
 func (sc *Schedules) save(schedule *record.Schedule, notBefore int64) {
 	slices.SortStableFunc(schedule.Timers, func(a, b *record.StartTimer) int { return cmp.Compare(a.DueAt, b.DueAt) })
+	schedule.Timers = slices.DeleteFunc(schedule.Timers, func(t *record.StartTimer) bool { return schedule.Until != 0 && t.DueAt >= schedule.Until })
 	schedule.SetAt = notBefore
 	if timer := sc.scheduleTimer(schedule); timer != nil {
 		sc.Rows.Insert(timer, []byte{})
