@@ -28,8 +28,6 @@ var bugScripts = []bugScript{
 	{openBug: "old-backlog-ends-differently", folder: "upgrade"},
 	{openBug: "old-instances-lack-data", folder: "upgrade"},
 	{openBug: "signal-event-without-key", folder: "upgrade", byChance: true},
-
-	{openBug: "one-id-refused-for-other-instance", folder: "core"},
 }
 
 func TestOpenBugs(t *testing.T) {

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/storage/backup"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
@@ -126,7 +128,7 @@ func TestAPositionFromALostHistoryIsRefused(t *testing.T) {
 	}
 	p := reliablePlan(1, 1)
 	var name string
-	var before, lost *api.Progress
+	var before, lost, restored *api.Progress
 	inLife(t, p, 0, "", func(w *world) {
 		w.open()
 		before = advance(w)
@@ -134,10 +136,22 @@ func TestAPositionFromALostHistoryIsRefused(t *testing.T) {
 		lost = advance(w)
 	})
 	inLife(t, p, 1, name, func(w *world) {
-		advance(w)
+		restored = advance(w)
 		mustGet(w, api.Code_OK, advance(w))
 		mustGet(w, api.Code_OK, before)
 		mustGet(w, api.Code_INVALID_STATE, lost)
+	})
+	var unnamed api.Code
+	inLife(t, p, 2, "", func(w *world) {
+		w.open()
+		for range 4 {
+			advance(w)
+		}
+		mustGet(w, api.Code_INVALID_ARGUMENT, restored)
+		unnamed = count(w, before).Code
+	})
+	t.Run("never set back", func(t *testing.T) {
+		knownissue.Expect(t, "position-names-no-cluster", func(t testing.TB) { require.NotEqual(t, api.Code_OK, unnamed) })
 	})
 }
 
@@ -212,6 +226,53 @@ func TestAllNodesRestoreTheFoundersPointAndThenNeedItNoMore(t *testing.T) {
 				w.must(len(events) > 0, "instance %d is gone", start.Key)
 			}
 		}).failures)
+	}
+}
+
+// The node fetches the catalog in pages, of which only the last says that the restore is over.
+func TestAWipedNodeOfARestoredClusterDoesNotNeedTheFirstBackup(t *testing.T) {
+	t.Parallel()
+	p := reliablePlan(1, 3)
+	var first string
+	inLife(t, p, 0, "", func(w *world) {
+		for i := range 4 {
+			model := sketched(fmt.Sprint("large-", i), "start -> end")
+			model.Content = fmt.Appendf(model.Content, "<!-- %s -->", strings.Repeat("x", 700_000))
+			w.deploy(model)
+		}
+		first = w.awaitBackup(w.beginBackup()).Name
+	})
+	p.restore = backupDir
+	inLife(t, p, 1, "", func(w *world) {
+		w.awaitBackup(w.beginBackup())
+		w.must(p.archive.RemoveAll(backupDir+"/"+first) == nil, "cannot remove the backup")
+		restart := w.stop(record.Wipe, w.nodes[2])
+		w.nodes[2].disk.replace(dataDir, nil)
+		restart()
+		w.awaitReady()
+	})
+}
+
+// Its unchanged flags choose another backup by then, which is no operator's word to begin anew.
+func TestTheWipedFounderOfARestoredClusterDoesNotRestoreAgain(t *testing.T) {
+	t.Parallel()
+	for _, stop := range []record.Kind{record.Kill, record.Reboot} {
+		p := movingPlan(1, 1)
+		p.onLoopback = true
+		inLife(t, p, 0, "", func(w *world) { w.awaitBackup(w.beginBackup()) })
+		p.keepsNotes = true
+		p.restore = backupDir
+		inLife(t, p, 1, "", func(w *world) {
+			w.join(2)
+			w.settle(2 * time.Minute)
+			w.awaitBackup(w.beginBackup())
+			founder := w.nodes[0]
+			heal := w.sever(w.nodes[:1], w.others(founder))
+			w.exchangeDisks(stop, w.nodes[:1], []*inode{nil})
+			w.must(!w.eventually(20*time.Second, founder.ready), "the founder has restored a second cluster")
+			heal()
+			w.awaitReady()
+		})
 	}
 }
 
