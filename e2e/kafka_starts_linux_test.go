@@ -94,6 +94,21 @@ func TestKafkaStartsAcrossDeployments(t *testing.T) {
 		require.LessOrEqual(t, len(c.nodes.endpoint(0).census()), len(b.numbers))
 	})
 
+	run("a reset offset doubles nothing that an earlier version has started", func(t *testing.T, c topicRig) {
+		h := c.connectors(c.nodes.Cluster).start()
+		for i, message := range []string{"", "one", "two"} {
+			c.deploy(message, nil)
+			c.put(0, fmt.Sprintf(`{"n":%d}`, i))
+			c.awaitCommitted(i + 1)
+		}
+		h.signal(syscall.SIGTERM)
+		c.setOffset(c.topic, 0)
+		c.put(0, `{"n":3}`)
+		h.start()
+		c.awaitCommitted(4)
+		c.awaitStarted(0, 1, 2, 3)
+	})
+
 	run("a later group starts its process by a message that another has published", func(t *testing.T, c topicRig) {
 		m := c.nodes.modeler(t)
 		m.deploy("early", ct.Start("order", c.consuming(c.topic, nil)))

@@ -26,6 +26,8 @@ const (
 // An entry is a record that has been fetched, and whose offset cannot be committed yet.
 type entry struct {
 	*kgo.Record
+	// end is where its partition ended when it was fetched.
+	end int64
 	// writes are those that it was last planned to lead to, unless it is bad.
 	writes []inbound.Write
 	bad    error
@@ -90,6 +92,9 @@ func (p *partition) startFrom(offset int64, n note) {
 }
 
 func (p *partition) start() {
+	if p.note.Topic == "" {
+		p.note.UnnotedUpTo = endUnknown
+	}
 	p.note.Topic = p.topicID.String()
 	p.note.Tenant = p.tenant()
 	p.note.Partitions = cmp.Or(p.note.Partitions, p.partitionCount)
@@ -126,6 +131,7 @@ func (p *partition) enqueue(fetched kgo.FetchPartition) {
 	var bytes int64
 	for i, record := range fetched.Records {
 		entries[i].Record = record
+		entries[i].end = fetched.HighWatermark
 		if record.Offset < p.inherited.SendingUpTo {
 			entries[i].sentSince = p.inherited.Since
 		}

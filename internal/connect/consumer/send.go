@@ -52,6 +52,13 @@ func (p *partition) send(ctx context.Context, e *entry, latest *inbound.Routes) 
 		}
 		attempt = client.InDoubt(ctx)
 	}
+	if e.Offset < p.note.UnnotedUpTo {
+		recalled, err := latest.Recall(ctx, p.Client, &recordInput{Record: e.Record}, requestID(p.topicID, e.Record), e.writes, func(inbound.Write) bool { return true })
+		if err != nil {
+			return fmt.Errorf("the cluster has not said yet whether it has offset %d: %w", e.Offset, err)
+		}
+		e.writes = recalled
+	}
 	began := time.Now()
 	var wasPublished bool
 	for i := 0; i < len(e.writes) && !(wasPublished && e.writes[i].Added); {

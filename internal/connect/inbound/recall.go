@@ -1,6 +1,7 @@
 package inbound
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/millrace-io/millrace/client"
@@ -14,7 +15,7 @@ import (
 func (routes *Routes) Recall(ctx context.Context, c *client.Client, in Input, id string, writes []Write, mayRepeat func(Write) bool) ([]Write, error) {
 	for _, e := range routes.former {
 		old, matches, err := e.plan(in, id)
-		if !matches || err != nil || !mayRepeat(old) {
+		if !matches || err != nil || !mayRepeat(old) || routes.isShared[e.Message] {
 			continue
 		}
 		old.audience.TimeToLive = e.TimeToLive
@@ -22,7 +23,7 @@ func (routes *Routes) Recall(ctx context.Context, c *client.Client, in Input, id
 		old.onlyRepeat = true
 		// An attempt that knew both has sent them in this order. So only an earlier one can have stored the old write alone.
 		for i := 0; i < len(writes) && !writes[i].Repeats(old); i++ {
-			if !e.isSucceededBy(writes[i]) {
+			if !e.isSucceededBy(writes[i]) || routes.isShared[writes[i].Route.Message] {
 				continue
 			}
 			switch alone, err := old.isStoredWithout(ctx, c, writes[i]); {
@@ -34,6 +35,20 @@ func (routes *Routes) Recall(ctx context.Context, c *client.Client, in Input, id
 		}
 	}
 	return writes, nil
+}
+
+// sharedMessages returns those that several processes have, or that another consumer group publishes. That such a one
+// is stored, or is not, says nothing of one process.
+func sharedMessages(all []Route) map[string]bool {
+	shared := map[string]bool{}
+	owners := map[string]string{}
+	for _, r := range all {
+		owners[r.Message] = cmp.Or(owners[r.Message], r.Definition.ProcessID)
+		if !r.Plain && (owners[r.Message] != r.Definition.ProcessID || r.Bystander && r.MayWant()) {
+			shared[r.Message] = true
+		}
+	}
+	return shared
 }
 
 // isSucceededBy reports whether a write does in another version what the element does in its own.

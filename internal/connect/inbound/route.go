@@ -74,6 +74,8 @@ type Routes struct {
 	elements []element
 	// former has those of the versions that are not the latest, newest first, and one for each kind of write.
 	former []element
+	// isShared is by message.
+	isShared map[string]bool
 }
 
 // An element stands for the routes of successive versions that treat each input alike.
@@ -92,7 +94,7 @@ func (e *element) isSameAs(other Route) bool {
 
 // Gather prepares the routes of one topic or endpoint, of every standing.
 func Gather(all []Route) *Routes {
-	routes := &Routes{All: slices.SortedStableFunc(slices.Values(all), newestFirst)}
+	routes := &Routes{All: slices.SortedStableFunc(slices.Values(all), newestFirst), isShared: sharedMessages(all)}
 	var edition []string
 	beside := neighbours(all)
 	newer := map[[2]string]int{}
