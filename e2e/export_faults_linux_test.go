@@ -52,17 +52,24 @@ func pageOf(from int, types ...string) rest.Feed {
 	return page
 }
 
-// exportPage runs a copy whose feed has one page more than the database, until ctx ends or that page is stored.
-func exportPage(ctx context.Context, url string, page rest.Feed) error {
+// exportPage runs a copy whose feed has one page more than the database, until ctx ends or that page is stored. first, if
+// given, is the page at the beginning of the feed.
+func exportPage(ctx context.Context, url string, page rest.Feed, first ...rest.Feed) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	config := export.Config{URL: url, Cluster: "c", Workers: 1, Logger: slog.New(slog.DiscardHandler)}
 	config.AllTenants = func(context.Context) ([]string, error) { return []string{"<default>", "acme"}, nil }
 	config.Read = func(_ context.Context, cursor string, _ bool) (rest.Feed, error) {
+		if cursor == "0-9:0.0" {
+			return first[0], nil
+		}
 		if cursor == page.Cursor {
 			stop()
 		}
 		return page, ctx.Err()
+	}
+	config.Journal = func(context.Context, int64, int64, int64) (rest.Journal, error) {
+		return rest.Journal{Events: []rest.Event{first[0].Events[0].Event}}, nil
 	}
 	return export.Postgres(ctx, config)
 }
@@ -127,9 +134,21 @@ func TestPostgresSetsAsideWhatAShardHasLost(t *testing.T) {
 	again := pageOf(2, "NEW")
 	again.Lost = true
 	again.Provenance.LastKept = new(uint64(1))
-	require.NoError(t, exportPage(boundedContext(t), db.url(), again))
+	require.NoError(t, exportPage(boundedContext(t), db.url(), again, pageOf(1, "KEPT")))
 	require.ElementsMatch(t, []string{"1 KEPT", "2 NEW"}, db.rowsOf(1, "millrace_events", "version", "type"))
 	require.ElementsMatch(t, []string{"2 OLD", "3 LOST", "4 LOST"}, db.rowsOf(1, "millrace_lost_events", "version", "type"))
+}
+
+func TestPostgresSetsAsideTheLostRowsOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	db := startDatabase(t)
+	require.NoError(t, exportPage(boundedContext(t), db.url(), pageOf(1, "KEPT", "LOST")))
+	db.run("UPDATE millrace_events SET commit_number = NULL")
+	nothing := pageOf(2)
+	nothing.Lost = true
+	nothing.Provenance.LastKept = new(uint64(1))
+	require.NoError(t, exportPage(boundedContext(t), db.url(), nothing, pageOf(1, "KEPT")))
+	require.Equal(t, []string{"1 KEPT"}, db.rowsOf(1, "millrace_events", "version", "type"))
 }
 
 func TestPostgresKeepsAnErasedInstanceThroughARestore(t *testing.T) {

@@ -24,9 +24,7 @@ func moveLost(ctx context.Context, tx pgx.Tx, selection string, args ...any) (in
 
 // moveAfter moves the rows of a cursor's slots that come after a commit.
 func moveAfter(ctx context.Context, tx pgx.Tx, cursor string, kept uint64) (int64, error) {
-	at, _ := rest.ParseFeedCursor(cursor) // The feed has given it.
-	first := int64(keys.New(at.Progress.FirstSlot, 0))
-	last := int64(keys.New(at.Progress.LastSlot, 0) + keys.New(1, 0) - 1)
+	first, last := keysOf(cursor)
 	const ofSlots = "WHERE process_instance_key BETWEEN $1 AND $2 AND time >= $3 AND commit_number"
 	// No lost row is older than one that was kept. A recent one of those spares reading the whole table.
 	since := time.Unix(0, 0)
@@ -40,6 +38,65 @@ func moveAfter(ctx context.Context, tx pgx.Tx, cursor string, kept uint64) (int6
 		}
 	}
 	return moveLost(ctx, tx, ofSlots+" > $4", first, last, since.Add(-time.Hour), kept)
+}
+
+// moveUnnumberedAfter is moveAfter for the rows of an earlier release, which have no commit. A shard's time never goes
+// back, so it goes by the time of the last event that was kept.
+func (e *exporter) moveUnnumberedAfter(ctx context.Context, tx pgx.Tx, cursor string, kept uint64) (int64, error) {
+	first, last := keysOf(cursor)
+	const ofSlots = "WHERE process_instance_key BETWEEN $1 AND $2 AND commit_number IS NULL"
+	var hasAny bool
+	if err := tx.QueryRow(ctx, "SELECT EXISTS (SELECT FROM millrace_events "+ofSlots+")", first, last).Scan(&hasAny); err != nil || !hasAny {
+		return 0, err
+	}
+	at, isKnown, err := e.timeOfLastEvent(ctx, cursor, kept)
+	if !isKnown {
+		return 0, err
+	}
+	rows, _ := tx.Query(ctx, selectDoubts+ofSlots+" AND time = $3 GROUP BY 1", first, last, at)
+	doubts, err := pgx.CollectRows(rows, pgx.RowToStructByPos[doubt])
+	if err != nil {
+		return 0, err
+	}
+	moved, err := e.moveUnlessInJournals(ctx, tx, doubts, at)
+	if err != nil {
+		return 0, err
+	}
+	late, err := moveLost(ctx, tx, ofSlots+" AND time > $3", first, last, at)
+	return moved + late, err
+}
+
+// timeOfLastEvent reads ever further back from a commit. The time is not known if retention has passed that event.
+func (e *exporter) timeOfLastEvent(ctx context.Context, cursor string, commit uint64) (at time.Time, isKnown bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, readFor)
+	defer cancel()
+	from, _ := rest.ParseFeedCursor(cursor) // The feed has given it.
+	from.Steps = 0
+	from.Events = 0
+	for back := uint64(1); ; back *= 8 {
+		from.Progress.Change = commit - min(commit, back)
+		isTrimmed := false
+		for next := from; next.Progress.Change < commit; {
+			page, err := e.Read(ctx, rest.FeedCursorOf(next), true)
+			for i := 0; err == nil && i < len(page.Events) && page.Provenance.Commits[i] <= commit; i++ {
+				at, err = time.Parse(time.RFC3339, string(page.Events[i].Time))
+			}
+			if err != nil {
+				return at, false, err
+			}
+			isTrimmed = isTrimmed || page.Lost
+			next, _ = rest.ParseFeedCursor(page.Cursor)
+		}
+		if !at.IsZero() || isTrimmed || back >= commit {
+			return at, !at.IsZero() || !isTrimmed, nil
+		}
+	}
+}
+
+// keysOf returns the first and the last instance key of a cursor's slots.
+func keysOf(cursor string) (first, last int64) {
+	at, _ := rest.ParseFeedCursor(cursor) // The feed has given it.
+	return int64(keys.New(at.Progress.FirstSlot, 0)), int64(keys.New(at.Progress.LastSlot, 0) + keys.New(1, 0) - 1)
 }
 
 // moveReplaced moves the rows of an earlier release whose versions come again. Those have no commit by which to tell sooner.

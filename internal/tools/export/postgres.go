@@ -113,7 +113,15 @@ func (e *exporter) advanceNext(ctx context.Context, tx pgx.Tx) error {
 	if err != nil {
 		return err
 	}
+	var unnumbered int64
+	if from := page.Provenance; from != nil && from.LastKept != nil {
+		unnumbered, err = e.moveUnnumberedAfter(ctx, tx, page.Cursor, *from.LastKept)
+		if err != nil {
+			return err
+		}
+	}
 	moved, err := e.advance(ctx, tx, c, page, pause)
+	moved += unnumbered
 	if moved > 0 && err == nil {
 		e.Logger.Warn("moving the events that a shard has lost to millrace_lost_events", "cursor", c.Cursor, "events", moved)
 	}

@@ -45,6 +45,8 @@ type doubt struct {
 	Times    []time.Time
 }
 
+const selectDoubts = "SELECT process_instance_key, array_agg(version ORDER BY version), array_agg(time ORDER BY version) FROM millrace_events "
+
 func (e *exporter) followRestore(ctx context.Context, tx pgx.Tx) error {
 	// This also waits for the copies that still read the old cluster, and leaves them no cursor.
 	if _, err := tx.Exec(ctx, "LOCK TABLE millrace_cursors"); err != nil {
@@ -112,8 +114,7 @@ func (e *exporter) moveByTime(ctx context.Context, tx pgx.Tx) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	const near = `SELECT process_instance_key, array_agg(version ORDER BY version), array_agg(time ORDER BY version)
-		FROM millrace_events WHERE time BETWEEN $1 AND $2 AND commit_number IS NULL GROUP BY 1`
+	const near = selectDoubts + "WHERE time BETWEEN $1 AND $2 AND commit_number IS NULL GROUP BY 1"
 	rows, _ := tx.Query(ctx, near, began.Add(-timeSlack), until.Add(timeSlack))
 	doubts, err := pgx.CollectRows(rows, pgx.RowToStructByPos[doubt])
 	if err != nil {
