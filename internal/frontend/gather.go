@@ -54,6 +54,11 @@ func (r *caller) gather(req *api.Request, slots keys.Range, g *gathering) {
 	g.deadline = r.Runtime.Now() + gatherTimeout
 	g.weight = weigh(req.SizeVT())
 	for _, field := range positionsOf(req) {
+		if slices.ContainsFunc(*field, func(p *api.Progress) bool { return r.Catalog.Map().IsUnrelatedTo(p.Cluster) }) {
+			g.refusal = api.Failure(api.Code_INVALID_ARGUMENT, "the position is from a cluster that this one was not restored from: ask again without it")
+			g.done()
+			return
+		}
 		if len(*field) > 1 && isInOrder(*field) {
 			g.positions = append(g.positions, dividedPosition{field, *field})
 			*field = nil
@@ -91,7 +96,7 @@ type dividedPosition struct {
 func positionsOf(req *api.Request) (fields []*[]*api.Progress) {
 	switch op := req.Op.(type) {
 	case *api.Request_Search:
-		fields = append(fields, &op.Search.MinPosition)
+		fields = append(fields, &op.Search.MinPosition, &op.Search.AsOf)
 		if op.Search.From != nil {
 			fields = append(fields, &op.Search.From.FirstPosition)
 		}

@@ -70,6 +70,8 @@ func (ib *receiver) passOn(m *record.Envelope, cmd *record.Command) (result Resu
 		result = ib.directory.OnBroadcastRequest(m, cmd)
 	case m.FanoutResult != nil:
 		ib.directory.OnFanoutResult(m.FanoutResult)
+	case m.RecalledSignal != nil:
+		ib.directory.OnRecalledSignal(m.Slot, m.RecalledSignal)
 	case m.Call != nil:
 		result = ib.calls.OnCall(m, cmd.GetDefinitions())
 	case m.Child.GetReport() != 0:
@@ -131,6 +133,8 @@ func (ib *receiver) onConfirmed(m *record.Envelope, receipt *record.Receipt) {
 		ib.directory.OnSignalConfirmed(m, receipt)
 	case m.FanoutResult != nil && !m.FanoutResult.Collected:
 		ib.fanouts.OnResultConfirmed(m.FanoutResult)
+	case receipt.GetSilent():
+		ib.calls.ReportUnheld(m.Child)
 	case m.Child != nil:
 		ib.calls.OnChildUpdateConfirmed(m.Child)
 	case m.Call != nil:
