@@ -105,15 +105,24 @@ func (inst *Instance) requireOwnedHandlers(placed []uint64, vacated map[*token]b
 }
 
 // listenAgain opens the waits of a scope's event subprocesses, if a modification has terminated what kept them closed.
-// unopened says that it has terminated the scope's start event.
-func (r *Runner) listenAgain(scope *token, unopened bool) *Refusal {
+// unopened says that it has terminated the scope's start event. happened is that of the event subprocess that it has
+// terminated, or nil.
+func (r *Runner) listenAgain(scope *token, unopened bool, happened *bpmn.Element) *Refusal {
 	switch {
 	case !scope.interrupted && !unopened, scope.interrupted && r.inst.staysInterrupted(scope):
 		return nil
 	case scope.interrupted:
 		r.emitAbout(scope, &event{kind: scopeReopened})
 	}
-	return r.subscribe(scope, catchesOf(scope.element, true))
+	return r.subscribe(scope, slices.DeleteFunc(slices.Clone(catchesOf(scope.element, true)), func(catch *bpmn.Element) bool {
+		return catch == happened && r.isPastDate(scope, catch.Trigger)
+	}))
+}
+
+func (r *Runner) isPastDate(scope *token, trigger *bpmn.Trigger) bool {
+	var timer event
+	r.scope.reset(scope)
+	return trigger.Kind == bpmn.Date && r.awaitTime(&timer, trigger) == nil && timer.dueAt <= r.now
 }
 
 // staysInterrupted reports whether the reason why a scope starts no event subprocess still holds.
@@ -149,6 +158,7 @@ func (r *Runner) terminateAll(found terminations, placed []uint64) *Refusal {
 	}
 	// unopened has the scopes that lose their start event before that has opened their waits.
 	unopened := map[uint64]bool{}
+	happened := map[uint64]*bpmn.Element{}
 	for _, id := range toTerminate {
 		t := inst.token(id)
 		if t == &inst.root {
@@ -159,6 +169,9 @@ func (r *Runner) terminateAll(found terminations, placed []uint64) *Refusal {
 			scope := t.parent
 			if t.isOpeningScope() {
 				unopened[scope.id] = true
+			}
+			if t.hasTakenOver() {
+				happened[scope.id] = t.element.Start
 			}
 			// An ad-hoc subprocess waits on as it did before its event subprocess started, if anything can still activate a path.
 			waitsOn := t.element.Kind == bpmn.EventSubProcess && scope.awaitsActivations() && (scope.element.Job == nil || scope.job.key != 0)
@@ -187,7 +200,7 @@ func (r *Runner) terminateAll(found terminations, placed []uint64) *Refusal {
 		if scope == nil {
 			continue
 		}
-		if refusal := r.listenAgain(scope, unopened[id]); refusal != nil {
+		if refusal := r.listenAgain(scope, unopened[id], happened[id]); refusal != nil {
 			return refusal
 		}
 		r.openJoins(scope)

@@ -75,3 +75,31 @@ func TestAMigrationDoesNotPropagateTheVariablesThatACallKeepsBack(t *testing.T) 
 	require.Equal(t, api.State_COMPLETED, h.live.State)
 	require.Empty(t, h.live.Variables(nil))
 }
+
+func TestAMoveOutOfAnEventSubProcessDoesNotFireItsDateAgain(t *testing.T) {
+	for due, timers := range map[string]int{"2001-01-01T00:00:00Z": 0, "2999-01-01T00:00:00Z": 1} {
+		h, _ := started(t, `
+work: serviceTask; job work
+late: eventSubProcess
+  late-start: startEvent; date =due
+  remind: serviceTask; job remind
+  late-start -> remind
+start -> work`, `{"due":"2001-01-01T00:00:00Z"}`)
+		h.must(end(h.live.root.waitFor(TimerWait), nil))
+		h.must(request((*Runner).SetVariables, &api.SetVariables{ScopeKey: testKey, Variables: []byte(`{"due":"` + due + `"}`)}))
+		h.must(move("remind", "work"))
+		require.Len(t, h.live.waits, 1+timers, due)
+	}
+}
+
+func TestAnAdHocSubProcessThatAModificationCreatesHasItsVariables(t *testing.T) {
+	h, _ := started(t, `
+work: serviceTask; job work
+tasks: adHocSubProcess; with adHoc outputCollection bookings outputElement =booking
+  book: serviceTask; job book
+start -> work -> tasks`, "")
+	h.must(move("work", "book"))
+	book := h.jobs()[0].token
+	require.Equal(t, `[{"elementId":"book"}]`, string(book.lookup("adHocSubProcessElements")))
+	require.Equal(t, `[]`, string(book.lookup("bookings")))
+}
