@@ -1,87 +1,81 @@
 // The FEEL library of form-js computes with floats. Here it still runs an expression, but hands each operation on numbers
 // back to be done in decimals of 34 digits, as the engine does it.
-import { evaluate, parseExpression } from "@bpmn-io/feelin";
-import Big from "big.js";
-import { mapLeaves } from "./draft";
+import * as feelin from "@bpmn-io/feelin";
+import Decimal from "decimal.js";
+import { forFormJS, mapLeaves } from "./draft";
 
 /** floatDigits is how many digits a float is sure to hold. */
 export const floatDigits = 15;
 const precision = 34;
 const maxExponent = 6176;
 
-const Decimal = Big();
-const [down, halfUp, halfEven, up] = [0, 1, 2, 3];
-Decimal.RM = halfEven;
-
-function divide(a: Big, b: Big) {
-  Decimal.DP = Math.max(0, 2 * precision - a.e + b.e);
-  return b.eq(0) ? null : a.div(b);
-}
-
-function power(base: Big, exponent: number): Big | null | undefined {
-  if (!Number.isSafeInteger(exponent)) return undefined;
-  if (exponent === 0) return Decimal(1);
-  const root = power(base, Math.floor(Math.abs(exponent) / 2))!;
-  const whole = root
-    .times(root)
-    .times(exponent % 2 ? base : 1)
-    .prec(2 * precision);
-  return exponent < 0 ? (Math.abs(whole.e) > maxExponent ? null : divide(Decimal(1), whole)) : whole;
-}
+/** Wide has room for the steps of an operation, whose result is then rounded once. */
+const Wide = Decimal.clone({ precision: 3 * precision, rounding: Decimal.ROUND_HALF_EVEN, modulo: Decimal.ROUND_FLOOR });
 
 const rounding =
-  (mode: (n: Big, scale: number) => number) =>
-  (n: Big, scale = Decimal(0)) =>
-    n.round(scale.toNumber(), mode(n, scale.toNumber()));
-const isTie = (n: Big, scale: number) => n.round(scale, down).plus(n.round(scale, up)).eq(n.times(2));
-const sum = (...all: Big[]) => all.reduce((a, b) => a.plus(b));
+  (mode: Decimal.Rounding) =>
+  (n: Decimal, scale = new Wide(0)) =>
+    n.toNearest(`1e${scale.trunc().neg().toFixed()}`, mode);
+const mean = (...all: Decimal[]) => Wide.sum(...all).div(all.length);
 
 /** An Operation returns undefined to leave the work to the library. */
-type Operation = (...operands: Big[]) => Big | boolean | string | null | undefined;
+type Operation = (...operands: Decimal[]) => Decimal | boolean | string | undefined;
 
 const operators: Record<string, Operation> = {
-  "+": sum,
-  "-": (a, b) => (b ? a.minus(b) : a.times(-1)),
+  "+": (a, b) => a.plus(b ?? 0),
+  "-": (a, b) => (b ? a.minus(b) : a.neg()),
   "*": (a, b) => a.times(b),
-  "/": divide,
-  "**": (a, b) => power(a, b.toNumber()),
-  "<": (a, b) => a.cmp(b) < 0,
-  "<=": (a, b) => a.cmp(b) <= 0,
-  ">": (a, b) => a.cmp(b) > 0,
-  ">=": (a, b) => a.cmp(b) >= 0,
+  "/": (a, b) => a.div(b),
+  "**": (a, b) => a.pow(b),
+  "<": (a, b) => a.lt(b),
+  "<=": (a, b) => a.lte(b),
+  ">": (a, b) => a.gt(b),
+  ">=": (a, b) => a.gte(b),
 };
 
 /** aggregates also take their operands as one list. */
 const aggregates: Record<string, Operation> = {
-  sum,
-  product: (...all) => all.reduce((a, b) => a.times(b).prec(precision)),
-  mean: (...all) => divide(sum(...all), Decimal(all.length)),
-  median: (...all) =>
-    all
-      .sort((a, b) => a.cmp(b))
-      [all.length >> 1]!.plus(all[(all.length - 1) >> 1]!)
-      .times(0.5),
-  min: (...all) => all.reduce((a, b) => (a.cmp(b) < 0 ? a : b)),
-  max: (...all) => all.reduce((a, b) => (a.cmp(b) > 0 ? a : b)),
+  sum: (...all) => Wide.sum(...all),
+  product: (...all) => all.reduce((a, b) => a.times(b).toSD(precision)),
+  mean,
+  median: (...all) => mean(all.sort((a, b) => a.cmp(b))[all.length >> 1]!, all[(all.length - 1) >> 1]!),
+  stddev(...all) {
+    const middle = mean(...all);
+    return Wide.sum(...all.map((n) => n.minus(middle).pow(2)))
+      .div(all.length - 1)
+      .sqrt();
+  },
+  min: (...all) => Wide.min(...all),
+  max: (...all) => Wide.max(...all),
 };
 
 const functions: Record<string, Operation> = {
   ...aggregates,
   abs: (n) => n.abs(),
-  modulo: (a, b) => (b.eq(0) ? null : a.mod(b).plus(b).mod(b)),
-  decimal: rounding(() => halfEven),
-  floor: rounding((n) => (n.s < 0 ? up : down)),
-  ceiling: rounding((n) => (n.s < 0 ? down : up)),
-  "round up": rounding(() => up),
-  "round down": rounding(() => down),
-  "round half up": rounding(() => halfUp),
-  "round half down": rounding((n, scale) => (isTie(n, scale) ? down : halfUp)),
+  modulo: (a, b) => a.mod(b),
+  sqrt: (n) => n.sqrt(),
+  log: (n) => n.ln(),
+  exp: (n) => (n.abs().lt(3 * maxExponent) ? n.exp() : undefined),
+  odd: (n) => n.mod(2).eq(1),
+  even: (n) => n.mod(2).eq(0),
+  decimal: rounding(Decimal.ROUND_HALF_EVEN),
+  floor: rounding(Decimal.ROUND_FLOOR),
+  ceiling: rounding(Decimal.ROUND_CEIL),
+  "round up": rounding(Decimal.ROUND_UP),
+  "round down": rounding(Decimal.ROUND_DOWN),
+  "round half up": rounding(Decimal.ROUND_HALF_UP),
+  "round half down": rounding(Decimal.ROUND_HALF_DOWN),
   string: (n) => n.toFixed(),
   number: () => undefined,
   now: () => undefined,
 };
 
-type Syntax = ReturnType<typeof parseExpression>["topNode"];
+/** parameters has the names of those functions' parameters, with each before any that may follow it. */
+const parameters = ["list", "n", "number", "from", "dividend", "divisor", "scale"];
+
+export type Library = typeof feelin;
+
+type Syntax = ReturnType<Library["parseExpression"]>["topNode"];
 
 const hook = "millrace_exactly";
 
@@ -99,8 +93,13 @@ function withHooks(node: Syntax, source: string): string {
     // In a filter, the library would take a bare call for an index.
     if (node.name === "Comparison") return `(${call(symbol, operands)} and true)`;
   }
-  if (node.name === "FunctionInvocation" && Object.hasOwn(functions, textOf(parts[0]!)) && !node.getChild("NamedParameters"))
-    return call(textOf(parts[0]!), partsOf(node.getChild("PositionalParameters")));
+  if (node.name === "FunctionInvocation" && Object.hasOwn(functions, textOf(parts[0]!))) {
+    const named = partsOf(node.getChild("NamedParameters"));
+    const place = (parameter: Syntax) => parameters.indexOf(textOf(parameter.firstChild!));
+    const values = named.toSorted((a, b) => place(a) - place(b)).map((parameter) => partsOf(parameter).at(-1)!);
+    if (named.every((parameter) => place(parameter) >= 0))
+      return call(textOf(parts[0]!), [...values, ...partsOf(node.getChild("PositionalParameters"))]);
+  }
   const rewritten = parts.map((part, n) => source.slice(parts[n - 1]?.to ?? node.from, part.from) + withHooks(part, source));
   return rewritten.join("") + source.slice(parts.at(-1)?.to ?? node.from, node.to);
 }
@@ -111,55 +110,72 @@ function partsOf(node: Syntax | null) {
   return parts;
 }
 
-const isShort = (n: Big) => n.c.length <= floatDigits && Math.abs(n.e) < 300;
+const isShort = (n: Decimal) => n.sd() <= floatDigits && Math.abs(n.e) < 300;
 
 /** A Calculator evaluates expressions at one moment. In the library, each longer decimal has a float beside it for a stand-in. */
 export class Calculator {
-  private readonly decimals = new Map<number, Big>();
+  private readonly decimals = new Map<number, Decimal>();
   private readonly standIns = new Map<string, number>();
-  private readonly now = evaluate("now()").value;
+  private now: unknown;
+
+  constructor(private readonly library = feelin) {}
 
   /** evaluate takes and returns values as parseJSON gives them. An expression that fails gives null. */
   evaluate(expression: string, variables: object): unknown {
-    const context = {
-      ...(mapLeaves(variables, (value) =>
-        typeof value === "number" || JSON.isRawJSON?.(value) ? this.floatOf(Decimal(JSON.stringify(value))) : value,
-      ) as object),
-      [hook]: Object.assign((name: string, operands: unknown[]) => this.operate(name, operands), { $args: ["name", "operands"] }),
-    };
     try {
-      const { value } = evaluate(withHooks(parseExpression(expression, context, undefined).topNode, expression), context);
-      return mapLeaves(JSON.parse(JSON.stringify(value ?? null)), (leaf) => {
-        const digits = this.decimals.get(leaf as number)?.toString();
-        return (digits && JSON.rawJSON?.(digits)) ?? leaf;
-      });
+      return mapLeaves(JSON.parse(JSON.stringify(this.withStandIns(expression, variables, false) ?? null)), (leaf) =>
+        this.exactOf(leaf),
+      );
     } catch {
       return null;
     }
   }
 
+  /** run is like evaluate, but fails as the library does, and returns values as form-js has them. isTest is for unary tests. */
+  run(expression: string, variables: object, isTest: boolean) {
+    return mapLeaves(this.withStandIns(expression, variables, isTest), (leaf) =>
+      this.decimals.has(leaf as number) ? forFormJS(this.exactOf(leaf)) : leaf,
+    );
+  }
+
+  private withStandIns(expression: string, variables: object, isTest: boolean): unknown {
+    const context = {
+      ...(mapLeaves(variables, (value) =>
+        Number.isFinite(value) || JSON.isRawJSON?.(value) ? this.floatOf(new Wide(JSON.stringify(value))) : value,
+      ) as object),
+      [hook]: Object.assign((name: string, operands: unknown[]) => this.operate(name, operands), { $args: ["name", "operands"] }),
+    };
+    const { topNode } = this.library[isTest ? "parseUnaryTests" : "parseExpression"](expression, context, undefined);
+    return this.library[isTest ? "unaryTest" : "evaluate"](withHooks(topNode, expression), context).value;
+  }
+
+  private exactOf(leaf: unknown) {
+    const digits = this.decimals.get(leaf as number)?.toString();
+    return (digits && JSON.rawJSON?.(digits)) ?? leaf;
+  }
+
   private operate(name: string, operands: unknown[]): unknown {
     const [first] = operands;
     const isSingle = operands.length === 1;
-    if (name === "now") return this.now;
+    if (name === "now") return (this.now ??= this.library.evaluate("now()").value);
     if (name === "number" && isSingle && typeof first === "string" && /^-?\d*\.?\d+(e[-+]?\d+)?$/i.test(first))
-      return this.floatOf(Decimal(first));
+      return this.floatOf(new Wide(first));
     const numbers: number[] = name in aggregates && isSingle && Array.isArray(first) ? first : (operands as number[]);
     if (numbers.length > 0 && numbers.every(Number.isFinite)) {
-      const result = (operators[name] ?? functions[name]!)(...numbers.map((n) => this.decimals.get(n) ?? Decimal(n)));
-      if (result !== undefined) return result && typeof result === "object" ? this.floatOf(result.prec(precision)) : result;
+      const result = (operators[name] ?? functions[name]!)(...numbers.map((n) => this.decimals.get(n) ?? new Wide(n)));
+      if (result !== undefined) return result && typeof result === "object" ? this.floatOf(result.toSD(precision)) : result;
     }
     const names = operands.map((_, n) => `operand${n}`);
     const plain = name in functions ? `${name}(${names})` : isSingle ? name + names[0] : names.join(` ${name} `);
-    return evaluate(plain, Object.fromEntries(names.map((one, n) => [one, operands[n]]))).value;
+    return this.library.evaluate(plain, Object.fromEntries(names.map((one, n) => [one, operands[n]]))).value;
   }
 
-  private floatOf(n: Big): number | null {
-    let float = this.standIns.get(n.toString()) ?? n.toNumber();
+  private floatOf(n: Decimal): number | null {
+    let float = this.standIns.get(n.toString()) ?? n.toNumber() + 0; // There is no negative zero.
     if (!Number.isFinite(float) || Math.abs(n.e) > maxExponent) return null;
     if (isShort(n) || this.standIns.has(n.toString())) return float;
     const step = (n.cmp(this.decimals.get(float) ?? float) || 1) * Math.max(Math.abs(float) * Number.EPSILON, Number.MIN_VALUE);
-    while (this.decimals.has(float) || isShort(Decimal(float))) float += step;
+    while (this.decimals.has(float) || isShort(new Wide(float))) float += step;
     this.decimals.set(float, n);
     this.standIns.set(n.toString(), float);
     return float;

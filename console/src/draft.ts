@@ -42,8 +42,8 @@ export const forFormJS = <T>(exact: T): T =>
 
 /** mapLeaves returns a copy of a value, in which all but the lists and objects have been replaced. */
 export function mapLeaves(value: unknown, replace: (leaf: unknown, path: Path) => unknown, path: Path = []): unknown {
-  if (!isContainer(value)) return replace(value, path);
   if (Array.isArray(value)) return value.map((item, n) => mapLeaves(item, replace, [...path, n]));
+  if (!isContainer(value) || Object.getPrototypeOf(value) !== Object.prototype) return replace(value, path);
   return Object.fromEntries(Object.entries(value).map(([name, member]) => [name, mapLeaves(member, replace, [...path, name])]));
 }
 

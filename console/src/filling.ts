@@ -3,6 +3,7 @@ import { Checklist, Form, Taglist } from "@bpmn-io/form-js-viewer";
 import { parseJSON } from "./api";
 import { compute, IdleField } from "./computed";
 import { Draft, exactOptions, forFormJS, isSame, valueAt, type Path } from "./draft";
+import { shownForm } from "./exact-feel";
 import type { Variables } from "./replies";
 import { inputProblem, isUnreadable, momentProblems, newNumberField, noteTyping } from "./strict-fields";
 
@@ -76,6 +77,7 @@ export class Filling {
 
   async show(schema: string, variables: Variables) {
     this.given = variables;
+    this.attend();
     const exactSchema = parseJSON(schema);
     const bus = this.form.get<{ on<E>(type: string, listener: (event: E) => void): void }>("eventBus");
     bus.on("import.done", () => void (this.draft = new Draft(variables, structuredClone(this.form._getState().data))));
@@ -132,6 +134,13 @@ export class Filling {
     const selections = enabled.filter((instance) => this.isSelection(instance));
     const result = this.draft.result(data, pathsOf(enabled), pathsOf(selections));
     return Object.fromEntries(Object.entries(result).filter(([name, value]) => !isSame(value, valueAt(this.given, [name]))));
+  }
+
+  /** attend makes this the form whose long numbers conditions and templates see. */
+  attend() {
+    shownForm.exactAt = (path, shown) => this.draft.exactAt(path, shown);
+    shownForm.data = () => this.form._getState().data;
+    return this;
   }
 
   destroy() {

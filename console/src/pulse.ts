@@ -71,10 +71,12 @@ export function verdict({ nodes, shards, queues = [] }: Cluster): {
   text: string;
   section?: string;
 } {
-  const leaderless = shards.filter((shard) => shard.leader === null).length;
+  const leaderless = shards.filter((shard) => shard.leader === null && !shard.leaderUnknown).length;
+  const unknown = shards.filter((shard) => shard.leaderUnknown).length;
   const unready = nodes.filter((node) => node.state !== "READY").length;
   if (leaderless > 0) return { tone: "bad", text: `${count(leaderless)} of ${count(shards.length)} shards without a leader` };
   if (shards.some((shard) => shard.timerLateness > promisedLateness)) return { tone: "bad", text: "Timers are late" };
+  if (unknown > 0) return { tone: "warn", text: `No report on ${count(unknown)} of ${count(shards.length)} shards` };
   if (unready > 0) return { tone: "warn", text: `${unready} of ${nodes.length} nodes not ready` };
   const unserved = queues.filter((queue) => queue.unserved).length;
   if (unserved > 0) return { tone: "warn", text: `${plural(unserved, "job type")} without workers`, section: "queues" };

@@ -51,6 +51,7 @@ export interface Activity {
 export interface Shard {
   id: number;
   leader: number | null;
+  leaderUnknown?: boolean;
   replicas: number[];
   firstKey: Key;
   lastKey: Key;
@@ -66,6 +67,7 @@ export interface Move {
 /** An answer that was gathered from all shards. */
 export interface Gathered {
   missingShards: number[];
+  partialInstances?: Key[];
 }
 
 export interface Found<Item> extends Gathered {

@@ -1,4 +1,5 @@
 import { useState } from "preact/hooks";
+import { Problem } from "./api";
 import { isSame } from "./draft";
 
 /** A Warning stops a write before anything is sent. */
@@ -31,3 +32,23 @@ export function overwritten(name: string, before: unknown, now: unknown): Concer
     { about: `${name}=${value}`, text: `Since you began, ${name} has been changed to ${shown}, which this would overwrite.` },
   ];
 }
+
+/** largestExpected keeps what a write expects well within the size of a request. */
+const largestExpected = 300_000;
+
+/** expecting returns the expectedVariables of a write. An older browser rounds long numbers, so it cannot name what it has read. */
+export function expecting(values: [string, unknown][]) {
+  let size = 0;
+  const fitting = values
+    .map(([name, value]) => [name, value ?? null, JSON.stringify([name, value]).length] as const)
+    .sort((a, b) => a[2] - b[2])
+    .filter((entry) => (size += entry[2]) <= largestExpected);
+  return JSON.rawJSON && Object.fromEntries(fitting.map(([name, value]) => [name, value]));
+}
+
+/** orCheckAgain is for catch. If a write has found other values than it expected, its check can say which. */
+export const orCheckAgain = (check: () => Promise<void>) => async (error: unknown) => {
+  if (error instanceof Problem && error.status === 409)
+    await check().catch((found) => found instanceof Warning && Promise.reject(found));
+  throw error;
+};

@@ -310,6 +310,16 @@ test("a form computes the numbers that the engine does", async ({ page, programs
     "unit price * 3",
     'string(date("2027-01-31") + duration("P1D"))',
     "sum(lines.total)",
+    "sqrt(price)",
+    "log(price)",
+    "exp(1)",
+    "price ** 0.5",
+    "stddev(0.1, 0.2, 0.3)",
+    "odd(n)",
+    "round half up(scale: 2, n: 1.005)",
+    "modulo(dividend: -price, divisor: 0.1)",
+    "round half down(1250, -2)",
+    "sqrt(-1)",
   ].map((text) => "=" + text);
   const fields = [
     { type: "number", key: "price", label: "Price" },
@@ -368,4 +378,55 @@ test("a long number in a field that has been hidden again is not stored", async 
   await page.getByLabel("Card").pressSequentially("4000123412341234");
   await page.getByLabel("Pays").uncheck();
   expect(await complete(page, programs, key)).toEqual({ pays: "false" });
+});
+
+test("conditions and templates compute in decimals", async ({ page, programs }) => {
+  const shownIf = (text: string, condition: string) => ({ type: "text", text, conditional: { hide: `=not(${condition})` } });
+  const fields = [
+    { type: "number", key: "price", label: "Price" },
+    { type: "text", text: "Total {{price * 3}} for {{stored + 1}}{{#if price * 3 = 59.85}}, exactly{{/if}}" },
+    { type: "text", text: '{{#loop lines}}<{{each * 3}}>{{/loop}} {{#loop [date("2027-01-31")]}}{{_this_.year}}{{/loop}}' },
+    { type: "textfield", key: "reason", label: "Reason", conditional: { hide: "=price * 3 < 59.85" } },
+    shownIf("Next", `stored + 1 > ${id}`),
+    {
+      type: "dynamiclist",
+      path: "lines",
+      isRepeating: true,
+      components: [{ type: "number", key: "id" }, shownIf("Odd", "odd(this.id)")],
+    },
+  ];
+  const key = await openTask(page, programs, "conditions", fields.toSpliced(2, 1), `{"stored": ${id}, "lines": [{"id": ${id}}]}`);
+  await page.getByLabel("Price").pressSequentially("19.95");
+  for (const text of ["Total 59.85 for 1234567890123456790, exactly", "Next", "Odd"])
+    await expect(page.getByText(text, { exact: true })).toBeVisible();
+  await page.getByLabel("Reason").pressSequentially("limit");
+  expect(await complete(page, programs, key)).toMatchObject({ reason: '"limit"' });
+  await openTask(page, programs, "loops", [fields[2]!], '{"lines": [{"each": 0.1}, {"each": 0.7}]}');
+  await expect(page.locator(".filling")).toContainText("<0.3><2.1> 2027");
+});
+
+test("what was typed is still there after a look at the instance", async ({ page, programs }) => {
+  const fields = [
+    { type: "textfield", key: "reason", label: "Reason" },
+    { type: "button", label: "Send", action: "submit" },
+  ];
+  const key = await openTask(page, programs, "away", fields, '{"reason": ""}');
+  await page.getByLabel("Reason").pressSequentially("It was");
+  await heading(page).getByRole("link", { name: key }).click();
+  await expect(button(page, "Explain")).toBeVisible();
+  await programs.set(key, { reason: "other" });
+  await page.goBack();
+  await expect(page.getByLabel("Reason", { exact: true })).toHaveValue("It was");
+  await page.getByLabel("Reason").press("End");
+  await page.getByLabel("Reason").pressSequentially(" wet");
+  await page.locator(".filling").getByRole("button", { name: "Send" }).click();
+  await expect(page.getByText('reason has been changed to "other"')).toBeVisible();
+  expect(await complete(page, programs, key)).toEqual({ reason: '"It was wet"' });
+});
+
+test("a form is dark in dark mode", async ({ page, programs }) => {
+  await page.emulateMedia({ colorScheme: "dark" });
+  await openTask(page, programs, "dark", [{ type: "textfield", key: "reason", label: "Reason" }], "{}");
+  await expect(page.locator(".filling")).not.toHaveCSS("background-color", "rgb(255, 255, 255)");
+  await expect(page.getByLabel("Reason")).toHaveCSS("color", "rgb(226, 232, 238)");
 });

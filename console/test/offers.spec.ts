@@ -125,3 +125,28 @@ test("Modify says that a subprocess hides a variable that it gives", async ({ pa
   await button(page, "Modify it").click();
   await expect(page.getByRole("dialog")).toContainText("A subprocess has its own kg");
 });
+
+test("a very long process id or job type leaves the other columns in view", async ({ page, programs }) => {
+  await programs.deployText("wide.bpmn", model("P".repeat(200), [job("wait", "J".repeat(200))]));
+  await page.setViewportSize({ width: 1280, height: 3000 });
+  await programs.start("P".repeat(200), "wide", {});
+  for (const [list, text] of Object.entries({ processes: "PPPP", queues: "JJJJ" })) {
+    await page.goto(`/#/${list}`);
+    await expect(page.locator("tbody tr", { hasText: text }).first().locator("td").last()).toBeInViewport();
+  }
+});
+
+test("a batch cancellation says that it takes no called instance", async ({ page, programs }) => {
+  await programs.deployText("part.bpmn", model("part", [job("serve")]));
+  await programs.run("whole", [calls("part")]);
+  await page.goto("/#/instances?process=part");
+  await button(page, "Change all matching").click();
+  await page.getByLabel("Operation").selectOption({ label: "Cancel instances" });
+  await expect(page.getByRole("dialog")).toContainText("A called instance is not among them");
+});
+
+test("a list of batch operations that is cut says so", async ({ page, programs }) => {
+  for (let n = 0; n < 55; n++) await programs.call("/v2/process-instances/cancellation", { filter: { businessId: "none" } });
+  await page.goto("/#/batches");
+  await expect(page.getByText("operations are listed, and there may be others")).toBeVisible();
+});

@@ -1,5 +1,6 @@
 import { expect } from "@playwright/test";
 import { button, cluster, heading, Programs, rows, signIn, test } from "./cluster";
+import { model, userTask } from "./models";
 
 const both = "write millrace:tenant:acme millrace:tenant:globex";
 
@@ -83,4 +84,40 @@ test("a sign-out that fails says so", async ({ page, context }) => {
   await context.setOffline(true);
   await button(page, "Sign out").click();
   await expect(page.getByText("you are still signed in")).toBeVisible();
+});
+
+test("a link to a tenant's task outlasts the sign-in", async ({ page, request }) => {
+  const headers = { Authorization: `Bearer ${cluster.adminToken}`, "Millrace-Tenant": "globex" };
+  const post = async (path: string, options: object) => (await request.post(`/v2/${path}`, { headers, ...options })).json();
+  const resources = { name: "desk.bpmn", mimeType: "text/xml", buffer: Buffer.from(model("desk", [userTask("stamp")])) };
+  await post("deployments", { multipart: { resources } });
+  await post("process-instances", { data: { processDefinitionId: "desk" } });
+  const { items } = await post("user-tasks/search", { data: {} });
+  await page.goto(`/?tenant=globex#/tasks/${items[0].userTaskKey}`);
+  await signIn(page, "ada", both);
+  await expect(heading(page)).toContainText("stamp");
+});
+
+test("the parts of the header do not overlap", async ({ page }) => {
+  await page.goto("/");
+  await signIn(page, "ada.lovelace@kestrel.example", "admin");
+  await expect(page.getByLabel("Tenant")).toBeVisible();
+  for (let width = 1100; width <= 1500; width += 20) {
+    await page.setViewportSize({ width, height: 900 });
+    const overlaps = await page.locator(".top :is(a, input, select, .account)").evaluateAll((parts) =>
+      parts.flatMap((one, n) =>
+        parts.slice(0, n).flatMap((other) => {
+          const [a, b] = [one.getBoundingClientRect(), other.getBoundingClientRect()];
+          return a.left + 1 < b.right && b.left + 1 < a.right && a.top + 1 < b.bottom && b.top + 1 < a.bottom
+            ? one.outerHTML
+            : [];
+        }),
+      ),
+    );
+    expect(overlaps, `at ${width} px`).toEqual([]);
+  }
+  const textEnd = await page
+    .getByLabel("Find an instance")
+    .evaluate((input) => input.getBoundingClientRect().right - parseFloat(getComputedStyle(input).paddingRight));
+  expect(textEnd).toBeLessThanOrEqual((await page.locator(".top kbd").boundingBox())!.x);
 });

@@ -136,3 +136,18 @@ test("Back returns to the page of results that was left", async ({ page, program
   await page.goBack();
   await expect(rows(page, "Results")).toHaveCount(5);
 });
+
+test("a shard whose node is slow to report is not called leaderless", async ({ page }) => {
+  await alter(page, "**/api/v1/cluster", ({ shards }) => ({
+    shards: shards.map((s: object) => ({ ...s, leader: null, leaderUnknown: true })),
+  }));
+  await page.goto("/");
+  await expect(page.locator(".health")).toContainText("No report on");
+  await expect(page.getByText("No leader")).toBeHidden();
+});
+
+test("a list that leaves out a part of a long journal says so", async ({ page }) => {
+  await alter(page, "**/incidents/search", () => ({ partialInstances: ["7"] }));
+  await page.goto("/#/incidents");
+  await expect(page.getByText("very long journals, such as 7")).toBeVisible();
+});

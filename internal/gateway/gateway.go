@@ -171,6 +171,7 @@ func (c *check) op() {
 	case *api.Request_SetVariables:
 		c.key("scope key", op.SetVariables.ScopeKey)
 		c.variables(&op.SetVariables.Variables)
+		c.variables(&op.SetVariables.ExpectedVariables)
 	case *api.Request_Modify:
 		c.modify(op.Modify)
 	case *api.Request_Migrate:
@@ -208,6 +209,7 @@ func (c *check) op() {
 	case *api.Request_CompleteUserTask:
 		c.key("user task key", op.CompleteUserTask.UserTaskKey)
 		c.variables(&op.CompleteUserTask.Variables)
+		c.variables(&op.CompleteUserTask.ExpectedVariables)
 		c.optional("action", op.CompleteUserTask.Action)
 	case *api.Request_AssignUserTask:
 		c.key("user task key", op.AssignUserTask.UserTaskKey)

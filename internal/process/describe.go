@@ -189,8 +189,12 @@ func (inst *Instance) Describe(fetch ...string) *api.Instance {
 		case w.element == w.token.element:
 			shown.Key = w.token.job.key
 			shown.Retries = w.token.job.retries
+			shown.FailedVersion = w.token.job.failed * bit(w.Kind == TimerWait)
 		}
 		described.Waits = append(described.Waits, shown)
+	}
+	if len(described.Waits) > 0 {
+		described.UntakenMessages = inst.inbox.firstNames()
 	}
 	for _, t := range inst.tokens {
 		if i := t.incident; i != nil {

@@ -19,6 +19,8 @@ const (
 	maxJobs, maxJobBytes = 512, 2 << 20
 	// abandonedFor is longer than a call can be on its way.
 	abandonedFor = time.Minute
+	// mostLapsed bounds the jobs whose lapsed leases are counted.
+	mostLapsed = 1 << 14
 )
 
 // A jobLeaser leases a shard's queued jobs to workers. Leases are not logged, so a job is promised to one
@@ -32,6 +34,8 @@ type jobLeaser struct {
 	electedAt  time.Duration
 	// abandonedAt has the activations that their nodes have lately given up. One that arrives after that gets no jobs.
 	abandonedAt map[uint64]time.Duration
+	// lapsed counts the leases that have run out, by job.
+	lapsed map[uint64]uint32
 
 	// overfull says that queues may lack a type that is not in wantedAt; see job_types.go.
 	overfull   bool
@@ -55,6 +59,7 @@ type jobQueue struct {
 func newJobLeaser(l *leaderState) *jobLeaser {
 	j := &jobLeaser{leaderState: l, queues: map[string]*jobQueue{}, electedAt: l.Runtime.Now()}
 	j.abandonedAt = map[uint64]time.Duration{}
+	j.lapsed = map[uint64]uint32{}
 	j.wantedAt = map[string]time.Duration{}
 	j.listTypes()
 	return j
@@ -105,6 +110,9 @@ func (h *Host) jobsChanged(changes []shard.JobChange) {
 // endLease drops the lease of a job that has left a place in its queue. A lease for another place stays, because
 // a replica that has been reopened replays the failures that came before the leases that it holds.
 func (h *Host) endLease(place shard.JobPlace) {
+	if h.leader != nil {
+		delete(h.leader.jobs.lapsed, place.Key)
+	}
 	if h.leases.byJob[place.Key].place == place {
 		h.leases.remove(place.Key)
 	}
@@ -224,6 +232,7 @@ func (j *jobLeaser) activate(req *wire.Lease) (found []*api.Job, tooLarge bool) 
 func (j *jobLeaser) showHolders(waits ...*api.Wait) {
 	now := j.Runtime.Now()
 	for _, w := range waits {
+		w.LapsedLeases = j.lapsed[w.Key]
 		if l, leased := j.leases.byJob[w.Key]; leased && w.Kind == "JOB" && l.until > now {
 			w.Worker = l.worker
 			w.Holder = l.holder
@@ -253,6 +262,11 @@ func (j *jobLeaser) release(hasEnded func(lease) bool) {
 // expire ends the leases that have timed out.
 func (j *jobLeaser) expire(now time.Duration) {
 	if now >= j.nextExpiry {
-		j.release(func(l lease) bool { return l.until <= now })
+		j.release(func(l lease) bool {
+			if l.until <= now && (len(j.lapsed) < mostLapsed || j.lapsed[l.place.Key] > 0) {
+				j.lapsed[l.place.Key]++
+			}
+			return l.until <= now
+		})
 	}
 }

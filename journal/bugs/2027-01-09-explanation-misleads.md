@@ -4,5 +4,6 @@
 - **How it showed.** An explanation went stale, advised completing a cancelled task, and a child's incident had another element's name.
 - **Cause.** The explanation was tied to no version, the task's state was not read, and names came from the caller's model.
 - **Fix.** An explanation has a time and goes when the instance moves on. A task that waits for listeners says so. A child's element keeps its id.
-- **Test.** console/test/offers.spec.ts. The advice for listeners has no test.
-- **Cost and limits.** Still open: a misnamed message sent to the instance, expired leases and a back-off are called "Fine".
+- **Later fixes.** `why` did not look at attempts that had gone wrong. An instance now names its untaken messages, a back-off names its failure, and a leader counts the leases that run out.
+- **Test.** console/test/offers.spec.ts and console/test/explain.spec.ts.
+- **Cost and limits.** The count of leases begins anew under each leader, and covers 16,384 jobs of a shard. An untaken message whose name differs in more than case and punctuation is mentioned, but is no trouble, since it may be for a later step.

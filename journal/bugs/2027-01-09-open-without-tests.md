@@ -5,10 +5,6 @@
 - **stale-state-dir-loses-writes.** Writes can be lost if a node with a stale `--state-dir` loses its data folder as a second machine is restored whole. See [the details](../bugs/2027-01-09-lost-disk-beside-reboot.md).
 - **given-up-nodes-serve-again.** Nodes that `millrace recover --gone` gave up can serve their own clients until they first reach the cluster, which never gets those writes. See [the details](../bugs/2027-01-09-given-up-nodes-oust-survivor.md).
 - **accepted-loss-delivers-again.** After `millrace recover --accept-data-loss`, a message that was delivered in the lost time can be delivered again. See [the details](../../docs/troubleshooting.md).
-- **console-overwrites-concurrent-change.** The console can miss another client's change or claim that is made just as it saves a variable or completes a task. See [the details](../../docs/console.md).
-- **console-calls-shards-leaderless.** The console shows shards as leaderless if their node takes over 600 ms to answer. See [the details](../2027-01-08-many-shards.md).
-- **explanation-misleads.** The console's explanation calls a misnamed message, expired leases and a back-off "Fine". See [the details](../bugs/2027-01-09-explanation-misleads.md).
-- **form-numbers-inexact.** Forms use floating-point numbers in conditions, text templates and some functions, such as roots and logarithms. See [the details](../bugs/2027-01-09-form-numbers-inexact.md).
 - **mapping-sibling-unseen.** A nested input mapping does not see an earlier sibling by its bare name, as it reportedly does in Camunda. See [the details](../2027-01-08-mappings-and-types.md).
 - **old-signal-id-delivered-again.** A signal that the first release accepted is delivered again if it is repeated after the dedup window. See [the details](../runs/2027-01-08-promise-check.md).
 - **signal-event-without-key.** A search by `signalKey` misses signals that the first release delivered during an outage. See [the details](../runs/2027-01-08-promise-check.md).
@@ -24,6 +20,4 @@
 - **loop-falls-behind.** A worker that publishes twice to its own loop in each job lengthens that loop's queue without a bound. See [the details](../bugs/2027-01-02-loop-falls-behind.md).
 - **leaderless-shard-in-flood.** On an overloaded machine, a shard once had no leader during a flood. The cause is unknown. See [the details](../runs/tests.md).
 - **stall-of-94161.** All nodes on one host once stalled for about 25 s, probably because of its disk. See [the details](../runs/2027-01-08-promise-check.md).
-- **console-offers-what-cannot-work.** The console can offer an action that is then refused. See [the details](../bugs/2027-01-09-console-offers-what-cannot-work.md).
-- **console-small-faults.** In the console, leaving a task drops what was typed, the header can overlap at 1280 px, and a form is white in dark mode. See [the details](../bugs/2027-01-09-console-small-faults.md).
 - **known-connections.** Thousands of connections that are all in use can take a small node beyond its memory budget. Lower `--max-connections`. See [the details](2027-01-02-known-connections.md).

@@ -55,12 +55,12 @@ export function Choice({ label, name, options, chosen, required, onChoose }: Cho
   );
 }
 
-export function VariablesField({ required }: { required?: boolean }) {
+export function VariablesField(more: JSX.IntrinsicElements["textarea"]) {
   const id = useFieldId();
   return (
     <div class="field">
       <label for={id}>Variables</label>
-      <textarea id={id} name="variables" rows={4} spellcheck={false} required={required} placeholder={'{"name": "value"}'} />
+      <textarea id={id} name="variables" rows={4} spellcheck={false} placeholder={'{"name": "value"}'} {...more} />
     </div>
   );
 }

@@ -1,17 +1,20 @@
 import { useEffect, useRef, useState } from "preact/hooks";
 import { get, parseJSON, searchUpTo, unlessMissing, write } from "../api";
+import { valueAt } from "../draft";
 import type { Filling } from "../filling";
 import { useRead } from "../hooks";
 import { Loading, Notice, WriteFailure } from "../parts/states";
-import type { UserTask, Variable, Variables } from "../replies";
-import { overwritten, useWarnings } from "../warnings";
+import type { Key, UserTask, Variable, Variables } from "../replies";
+import { expecting, orCheckAgain, overwritten, useWarnings } from "../warnings";
 import { isRepeatedClick, useWriter } from "../writer";
 import { Form, VariablesField } from "./form";
 
 const pathOf = (task: UserTask) => `v2/user-tasks/${task.userTaskKey}`;
 
-async function readVariables(task: UserTask): Promise<Variables> {
-  const found = await searchUpTo<Variable>(`${pathOf(task)}/effective-variables/search?truncateValues=false`, {}, 1000);
+async function readVariables(task: UserTask, names?: string[]): Promise<Variables> {
+  if (names?.length === 0) return {};
+  const filter = names && names.length <= 1000 ? { name: { $in: names } } : {};
+  const found = await searchUpTo<Variable>(`${pathOf(task)}/effective-variables/search?truncateValues=false`, filter, 1000);
   // A form that lacked a variable would show its field empty, and overwrite it.
   if (task.formId && (found.more || found.missingShards.length > 0))
     throw new Error("not all of the task's variables could be read");
@@ -46,29 +49,59 @@ interface TaskFormProps extends Work {
   onAccepted: () => void;
 }
 
+/** A Desk has what the user has entered for a task. It outlasts the page, so that a look at another one loses nothing. */
+interface Desk {
+  /** variables are those that the user began with. */
+  variables: Variables;
+  /** text is the result of a task that has no form. */
+  text?: string;
+  container: HTMLElement;
+  buttons: Record<string, () => void>;
+  filling?: Promise<Filling>;
+}
+
+/** desks has those of the tasks that the user has begun to fill in. */
+const desks = new Map<Key, Desk>();
+
+const newDesk = (variables: Variables): Desk => ({ variables, container: document.createElement("div"), buttons: {} });
+
 export function TaskForm({ task, me, schema, variables, onAccepted }: TaskFormProps) {
   const warn = useWarnings();
-  const [resets, setResets] = useState(0);
+  const [desk, setDesk] = useState(() => desks.get(task.userTaskKey) ?? newDesk(variables));
+  const keep = () => void desks.set(task.userTaskKey, desk);
+  useEffect(
+    () => () => {
+      if (desks.get(task.userTaskKey) !== desk)
+        desk.filling?.then(
+          (filling) => filling.destroy(),
+          () => {},
+        );
+    },
+    [desk],
+  );
   const [failure, setFailure] = useState<Error>();
+  const expected = useRef(new Map<string, object>());
   const completion: Completion = {
     async check(result) {
-      const [{ assignee }, now] = await Promise.all([get<UserTask>(pathOf(task)), readVariables(task)]);
+      const [{ assignee }, now] = await Promise.all([get<UserTask>(pathOf(task)), readVariables(task, Object.keys(result))]);
+      const values = Object.keys(result).map((name): [string, unknown] => [name, valueAt(now, [name])]);
+      expected.current.set(JSON.stringify(result), { expectedAssignee: assignee ?? "", expectedVariables: expecting(values) });
       const claimed =
         assignee && assignee !== me ? [{ about: assignee, text: `This task has been claimed by ${assignee}.` }] : [];
-      warn([...claimed, ...Object.keys(result).flatMap((name) => overwritten(name, variables[name], now[name]))]);
+      warn([...claimed, ...values.flatMap(([name, value]) => overwritten(name, desk.variables[name], value))]);
     },
-    complete: (result, requestId) =>
-      write("POST", `${pathOf(task)}/completion`, { variables: result }, requestId).then(onAccepted),
+    async complete(result, requestId) {
+      const body = { variables: result, ...expected.current.get(JSON.stringify(result)) };
+      await write("POST", `${pathOf(task)}/completion`, body, requestId).catch(orCheckAgain(() => completion.check(result)));
+      desks.delete(task.userTaskKey);
+      onAccepted();
+    },
   };
-  if (schema && !failure)
-    return (
-      <DeployedForm
-        key={resets}
-        {...{ schema, variables, ...completion }}
-        reset={() => setResets(resets + 1)}
-        fail={setFailure}
-      />
-    );
+  function reset() {
+    desks.delete(task.userTaskKey);
+    setDesk(newDesk(variables));
+  }
+  if (schema && !failure) return <DeployedForm key={desk} {...{ schema, desk, keep, reset, ...completion }} fail={setFailure} />;
   return (
     <Form
       verb="Complete"
@@ -76,7 +109,13 @@ export function TaskForm({ task, me, schema, variables, onAccepted }: TaskFormPr
       submit={(entries, id) => completion.complete(entries.variables(), id)}
     >
       <p>{whyNoForm(task, failure)} You can give its result as variables.</p>
-      <VariablesField />
+      <VariablesField
+        defaultValue={desk.text}
+        onInput={(event) => {
+          desk.text = event.currentTarget.value;
+          keep();
+        }}
+      />
     </Form>
   );
 }
@@ -87,26 +126,29 @@ function whyNoForm({ formId, externalFormReference }: UserTask, failure?: Error)
   return externalFormReference ? `Its form is kept elsewhere, as ${externalFormReference}.` : "This task has no form.";
 }
 
-interface DeployedFormProps extends Completion, Required<Work> {
+interface DeployedFormProps extends Completion {
+  schema: string;
+  desk: Desk;
+  keep: () => void;
   reset: () => void;
   fail: (error: Error) => void;
 }
 
-function DeployedForm({ schema, variables, check, complete, reset, fail }: DeployedFormProps) {
+function DeployedForm({ schema, desk, check, complete, keep, reset, fail }: DeployedFormProps) {
   const container = useRef<HTMLDivElement>(null);
   const button = useRef<HTMLButtonElement>(null);
   const [filling, setFilling] = useState<Filling>();
   const [invalid, setInvalid] = useState<Error>();
   const writer = useWriter({ name: "Complete" });
   useEffect(() => {
-    const buttons = { submit: () => button.current?.click(), reset };
-    const made = import("../filling").then(({ Filling }) => new Filling(container.current!, buttons));
-    made.then((filling) => filling.show(schema, variables).then(() => setFilling(filling))).catch(fail);
-    return () =>
-      void made.then(
-        (filling) => filling.destroy(),
-        () => {},
-      );
+    Object.assign(desk.buttons, { submit: () => button.current?.click(), reset });
+    container.current!.append(desk.container);
+    desk.filling ??= import("../filling").then(async ({ Filling }) => {
+      const made = new Filling(desk.container, desk.buttons);
+      await made.show(schema, desk.variables);
+      return made;
+    });
+    desk.filling.then((made) => setFilling(made.attend()), fail);
   }, []);
   async function send() {
     try {
@@ -127,7 +169,7 @@ function DeployedForm({ schema, variables, check, complete, reset, fail }: Deplo
       {filling?.asksForFiles && (
         <Notice tone="warn">Millrace stores no files, so none can be picked. Change the form to ask for a link.</Notice>
       )}
-      <div class="filling" ref={container} />
+      <div class="filling" ref={container} onInputCapture={keep} onClickCapture={keep} onKeyDownCapture={keep} />
       {!filling && <Loading />}
       <WriteFailure of={invalid ? { doubt: writer.failure.doubt, refusal: invalid } : writer.failure} />
       <div class="row">

@@ -201,7 +201,14 @@ function Shards({ shards }: { shards: Shard[] }) {
           { name: "Shard", cell: (shard) => <strong>{shard.id}</strong> },
           {
             name: "Leader",
-            cell: (shard) => (shard.leader === null ? <Pill tone="bad">No leader</Pill> : `Node ${shard.leader}`),
+            cell: (shard) =>
+              shard.leaderUnknown ? (
+                <Pill tone="warn">No report</Pill>
+              ) : shard.leader === null ? (
+                <Pill tone="bad">No leader</Pill>
+              ) : (
+                `Node ${shard.leader}`
+              ),
           },
           { name: "Replicas on nodes", cell: (shard) => <Replicas of={shard} /> },
           { name: "Share of keys", cell: (shard) => <Keys of={shard} /> },

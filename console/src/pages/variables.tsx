@@ -9,7 +9,7 @@ import { Card } from "../parts/layout";
 import { Empty, Loaded } from "../parts/states";
 import { Json, Pill } from "../parts/values";
 import type { ElementInstance, Instance, Key, Variable } from "../replies";
-import { overwritten, useWarnings } from "../warnings";
+import { expecting, orCheckAgain, overwritten, useWarnings } from "../warnings";
 
 /** mostLocal keeps the items of a wide multi-instance from filling the page. */
 const mostLocal = 200;
@@ -139,9 +139,11 @@ function Editor({ scopeKey, name, value, close }: { scopeKey: Key; name: string;
   const warn = useWarnings();
   // A value whose reply was lost may have been stored, and is not another client's change.
   const [sent] = useState<unknown[]>([]);
+  const expected = useRef<object | undefined>(undefined);
   async function check() {
     const { items } = await readVariables({ scopeKey, name }, 1);
     const now = items[0] && parseJSON(items[0].value);
+    expected.current = items[0] && expecting([[name, now]]);
     if (!sent.some((own) => isSame(own, now))) warn(overwritten(name, before, now));
   }
   async function save(entries: Entries, requestId: string) {
@@ -152,7 +154,8 @@ function Editor({ scopeKey, name, value, close }: { scopeKey: Key; name: string;
       throw new Error('the value is not JSON: put a text in quotes, as in "Oslo"');
     }
     sent.push(changed);
-    await write("PUT", `v2/element-instances/${scopeKey}/variables`, { variables: { [name]: changed }, local: true }, requestId);
+    const body = { variables: { [name]: changed }, local: true, expectedVariables: expected.current };
+    await write("PUT", `v2/element-instances/${scopeKey}/variables`, body, requestId).catch(orCheckAgain(check));
     close();
   }
   return (

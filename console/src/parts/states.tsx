@@ -60,6 +60,13 @@ const mostNamed = 4;
 
 export function MissingShards({ of }: { of?: Gathered }) {
   const shards = of?.missingShards ?? [];
+  const partial = of?.partialInstances?.join(", ");
+  if (shards.length === 0 && partial)
+    return (
+      <Notice tone="warn">
+        This is incomplete: what has ended is left out for instances with very long journals, such as {partial}.
+      </Notice>
+    );
   if (shards.length === 0) return null;
   const which = shards.length > mostNamed ? plural(shards.length, "shard") : shards.map((id) => `shard ${id}`).join(", ");
   return <Notice tone="warn">This is incomplete: {which} did not answer. The instances there are left out.</Notice>;

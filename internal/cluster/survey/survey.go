@@ -253,6 +253,9 @@ func (s *Surveyor) describeCluster(m *catalog.Map) *api.Cluster {
 		})
 	}
 	describeShards(cluster, m, s.leaders(m))
+	for _, shard := range cluster.Shards {
+		shard.LeaderUnknown = shard.Leader == 0 && slices.ContainsFunc(shard.Replicas, func(node uint64) bool { return s.awaited[node] })
+	}
 	return cluster
 }
 

@@ -120,6 +120,7 @@ type Shard struct {
 	LastKey  Key      `json:"lastKey" doc:"Inclusive."`
 
 	TimerLateness int64 `json:"timerLateness" doc:"Milliseconds that its timers are behind. Zero while it has no leader."`
+	LeaderUnknown bool  `json:"leaderUnknown,omitempty" doc:"The leader is null, but may be a live node that has not reported in time."`
 }
 
 func clusterOf(resp *api.Response) Cluster {
@@ -136,7 +137,7 @@ func clusterOf(resp *api.Response) Cluster {
 }
 
 func shardOf(s *api.Shard) Shard {
-	shard := Shard{ID: s.Id, Replicas: ids(s.Replicas), FirstKey: Key(s.FirstKey), LastKey: Key(s.LastKey)}
+	shard := Shard{ID: s.Id, Replicas: ids(s.Replicas), FirstKey: Key(s.FirstKey), LastKey: Key(s.LastKey), LeaderUnknown: s.LeaderUnknown}
 	if s.Leader != 0 {
 		shard.Leader = &s.Leader
 		shard.TimerLateness = s.TimerLateness

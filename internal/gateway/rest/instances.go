@@ -102,6 +102,8 @@ func resolveIncident(c *call, b *resolutionRequest) *api.Request {
 type variablesRequest struct {
 	Variables json.RawMessage `json:"variables"`
 	Local     bool            `json:"local,omitempty" doc:"Keeps the variables in the element's own scope."`
+
+	ExpectedVariables json.RawMessage `json:"expectedVariables,omitempty" doc:"The request gets 409 unless the element sees each of these variables with this value. Null also stands for a variable that does not exist."`
 }
 
 func setVariables(c *call, b *variablesRequest) *api.Request {
@@ -109,7 +111,7 @@ func setVariables(c *call, b *variablesRequest) *api.Request {
 		c.invalid(`variables is missing: send {"variables": {"name": value}}`)
 	}
 	return &api.Request{Op: &api.Request_SetVariables{SetVariables: &api.SetVariables{
-		ScopeKey: c.path("key"), Variables: b.Variables, Local: b.Local,
+		ScopeKey: c.path("key"), Variables: b.Variables, Local: b.Local, ExpectedVariables: b.ExpectedVariables,
 	}}}
 }
 

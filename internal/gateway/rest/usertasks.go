@@ -56,11 +56,14 @@ func userTaskOf(u *api.UserTask) UserTask {
 type userTaskCompletionRequest struct {
 	Variables json.RawMessage `json:"variables,omitempty"`
 	Action    string          `json:"action,omitempty" doc:"A word of your choice, which the task's listeners are shown."`
+
+	ExpectedVariables json.RawMessage `json:"expectedVariables,omitempty" doc:"The request gets 409 unless the task sees each of these variables with this value. Null also stands for a variable that does not exist."`
+	ExpectedAssignee  *string         `json:"expectedAssignee,omitempty" doc:"The request gets 409 unless this is the task's assignee. An empty text stands for none."`
 }
 
 func completeUserTask(c *call, b *userTaskCompletionRequest) *api.Request {
 	return &api.Request{Op: &api.Request_CompleteUserTask{CompleteUserTask: &api.CompleteUserTask{
-		UserTaskKey: c.path("key"), Variables: b.Variables, Action: b.Action,
+		UserTaskKey: c.path("key"), Variables: b.Variables, Action: b.Action, ExpectedVariables: b.ExpectedVariables, ExpectedAssignee: b.ExpectedAssignee,
 	}}}
 }
 

@@ -17,7 +17,7 @@ type Explanation struct {
 
 // A Finding is one wait or one obstacle. Its sentences are for people, and may change from release to release.
 type Finding struct {
-	Cause              string `json:"cause" doc:"The kind of a wait, or JOIN_STUCK, SUSPENDED, NO_WORKER, MESSAGE_EXPIRED, MESSAGE_UNDER_OTHER_NAME, TIMER_LATE, TASK_OVERDUE, SHARD_DOWN, NO_WAIT or UNREADABLE."`
+	Cause              string `json:"cause" doc:"The kind of a wait, or JOIN_STUCK, SUSPENDED, NO_WORKER, JOB_FAILED, LEASES_RUN_OUT, MESSAGE_MISDIRECTED, MESSAGE_EXPIRED, MESSAGE_UNDER_OTHER_NAME, TIMER_LATE, TASK_OVERDUE, SHARD_DOWN, NO_WAIT or UNREADABLE."`
 	Trouble            bool   `json:"trouble" doc:"Something is wrong, or the wait is unusually long."`
 	Text               string `json:"text"`
 	Advice             string `json:"advice,omitempty"`

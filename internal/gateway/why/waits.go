@@ -32,6 +32,7 @@ func (q *inquiry) examine(instance *api.Instance) (children []uint64) {
 	} else if len(instance.Waits)+len(instance.Joins) == 0 && !view.State.Ended() {
 		q.add(q.betweenSteps(view))
 	}
+	q.noteUntaken(instance)
 	q.examineJoins(instance)
 	for _, one := range instance.Waits {
 		w := wait{one, instance}
@@ -100,16 +101,16 @@ func (f *Finding) blame(cause, advice string) {
 func (q *inquiry) diagnose(w wait) (f *Finding) {
 	switch w.Kind {
 	case "TIMER":
-		return timer(w)
+		return q.afterFailure(w, timer(w))
 	case "CHILD":
 		if w.Key != 0 {
 			return w.finding("the instance %d that it has called", w.Key)
 		}
 		return q.unlessShardIsDown(w.finding("the start of the process that it calls"))
 	case "JOB":
-		return q.job(w)
+		return afterLapses(w, q.job(w))
 	case "MESSAGE":
-		return q.message(w)
+		return q.besideUntaken(w, q.message(w))
 	case "USER_TASK":
 		return q.userTask(w)
 	case "SIGNAL":
@@ -200,10 +201,8 @@ func (q *inquiry) message(w wait) *Finding {
 		}
 	}
 	if len(otherNames) > 0 && !f.Trouble && w.holdsToken() {
-		// They may well be meant for later steps, so this is no trouble by itself.
 		f.say("Messages with that key have come under other names, and nobody has taken them: %q.", otherNames)
-		f.Cause = "MESSAGE_UNDER_OTHER_NAME"
-		f.Advice = "If one of those was meant for this step, publish it again under the name that the model has, and tell its sender."
+		f.underOtherName()
 	}
 	return f
 }
@@ -240,7 +239,7 @@ func (q *inquiry) betweenSteps(view *api.View) *Finding {
 // unlessShardIsDown adds to the finding of a wait for another shard that some have no leader.
 func (q *inquiry) unlessShardIsDown(f *Finding) *Finding {
 	shards := q.readCluster().Shards
-	at := slices.IndexFunc(shards, func(s *api.Shard) bool { return s.Leader == 0 })
+	at := slices.IndexFunc(shards, func(s *api.Shard) bool { return s.Leader == 0 && !s.LeaderUnknown })
 	if at < 0 {
 		return f
 	}

@@ -59,6 +59,8 @@ type inquiry struct {
 	// cluster is read at most once, and is empty if that has failed.
 	cluster            *api.Cluster
 	waits, comparisons int
+	// untaken has the messages that lie in the instances examined so far.
+	untaken []untaken
 }
 
 type likeness struct {
