@@ -25,13 +25,10 @@ type bugScript struct {
 }
 
 var bugScripts = []bugScript{
-	{openBug: "statistics-take-later-value", folder: "views"},
-	{openBug: "recount-loses-values", folder: "views", byChance: true},
-	{openBug: "counts-miss-idle-multi-instance", folder: "views"},
-	{openBug: "search-ignores-empty-list", folder: "leads"},
-	{openBug: "sorted-search-ahead-of-position", folder: "views", byChance: true},
-	{openBug: "why-misses-missing-worker", folder: "views", byChance: true},
-	{openBug: "end-date-paging-refused", folder: "views"},
+	{openBug: "old-backlog-ends-differently", folder: "upgrade"},
+	{openBug: "old-instances-lack-data", folder: "upgrade"},
+	{openBug: "signal-event-without-key", folder: "upgrade", byChance: true},
+
 	{openBug: "one-id-refused-for-other-instance", folder: "core"},
 }
 
@@ -48,6 +45,9 @@ func TestOpenBugs(t *testing.T) {
 }
 
 func (s bugScript) expectFailure(t *testing.T, machine *sync.RWMutex) {
+	if s.folder == "upgrade" {
+		earlierBuilds(t)
+	}
 	shown, output, err := s.run(t, machine.RLocker(), 90*time.Second)
 	if !shown && s.byChance {
 		t.Skipf("The known issue did not show in this run (%v):\n%s", err, output)
