@@ -121,9 +121,11 @@ type PublishRequest struct {
 	Receivers     []Receiver
 	OnlyReceivers bool
 	// Starts has the keys of definitions that it starts in the place of their processes' latest versions. If one has been
-	// deleted, it is refused with [CodeNotFound], unless it is a repeat. If the stored message did not know one's process,
-	// the repeat gets [CodeAlreadyExists] with that key.
+	// deleted, it is refused with [CodeNotFound], unless it is a repeat.
 	Starts []int64
+	// Processes has a repeat refused with [CodeAlreadyExists] if the stored message cannot reach one of them. The error's
+	// key is its place in the list, from 1.
+	Processes []string
 	// OnlyRepeat has it refused with [CodeNotFound] unless a message is stored under RequestID.
 	OnlyRepeat bool
 }
@@ -150,7 +152,7 @@ func (r PublishRequest) Mark() uint64 { return api.MessageMark(r.Name, r.Correla
 func (c *Client) Publish(ctx context.Context, r PublishRequest) (int64, error) {
 	op := &api.Publish{
 		Name: r.Name, CorrelationKey: r.CorrelationKey, TimeToLive: r.TimeToLive.Milliseconds(), NoRenewal: r.NoRenewal, OnlyReceivers: r.OnlyReceivers,
-		Starts: convert(r.Starts, func(key int64) uint64 { return uint64(key) }), OnlyRepeat: r.OnlyRepeat,
+		Starts: convert(r.Starts, func(key int64) uint64 { return uint64(key) }), OnlyRepeat: r.OnlyRepeat, Processes: r.Processes,
 	}
 	for _, to := range r.Receivers {
 		op.Receivers = append(op.Receivers, &api.Receiver{

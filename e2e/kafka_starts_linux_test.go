@@ -126,6 +126,36 @@ func TestKafkaStartsAcrossDeployments(t *testing.T) {
 		}
 	})
 
+	run("a later group's instance collects the records after its first", func(t *testing.T, c topicRig) {
+		m := c.nodes.modeler(t)
+		m.deploy("early", ct.Start("", nil), ct.Hold("scan", c.taking("=true", nil)))
+		c.put(0, `{"n":1}`, `{"n":2}`)
+		c.connectors(c.nodes.Cluster).start()
+		c.awaitCommitted(2)
+		own := c.taking("=true", ct.Fields{"groupId": "collects", "correlationRequired": "required"})
+		m.deploy("late", ct.Start("scan", own), ct.Hold("scan", own))
+		await(t, "the later group has committed", func() bool { return c.committed("collects") == 2 })
+		require.Equal(t, `{"parcel":"KP-1","n":1}{"parcel":"KP-1","n":2}`, m.received(int64(c.nodes.endpoint(0).census()[0])))
+	})
+
+	run("a mended group gets the records that another has published without it", func(t *testing.T, c topicRig) {
+		m := c.nodes.modeler(t)
+		m.deploy("other", ct.Start("", nil), ct.Hold("scan", c.taking("=true", nil)))
+		deploy := func(condition string) {
+			own := c.taking(condition, ct.Fields{"groupId": "mended", "consumeUnmatchedEvents": "false"})
+			m.deploy("waits", ct.Start("", nil), ct.Hold("scan", own))
+			m.deploy("starts", ct.Start("scan", ct.With(own, ct.Fields{"groupId": "mended-too"})))
+		}
+		deploy("=false")
+		c.put(0, `{"n":1}`)
+		c.connectors(c.nodes.Cluster).start()
+		c.awaitCommitted(1)
+		deploy("=true")
+		await(t, "the mended groups have committed", func() bool { return c.committed("mended")+c.committed("mended-too") == 2 })
+		c.awaitStarted(1)
+		require.Equal(t, `{"parcel":"KP-1","n":1}`, m.received(m.start("waits")))
+	})
+
 	run("a later group's wait gets its own variables", func(t *testing.T, c topicRig) {
 		m := c.nodes.modeler(t)
 		m.deploy("early", ct.Start("", nil), ct.Hold("scan", c.taking("=true", nil)))

@@ -8,14 +8,16 @@ import (
 
 	"github.com/millrace-io/millrace/client"
 	ct "github.com/millrace-io/millrace/internal/model/connector/connectortest"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 func TestARepeatedCallStartsNoSecondInstanceWhateverIsDeployed(t *testing.T) {
 	r := newRig(t)
 	keyless := hook("new", ct.Fields{"correlationKeyExpression": ""})
+	withID := ct.With(keyless, ct.Fields{"messageIdExpression": "=request.body.parcel"})
 	starts := []ct.Element{
 		ct.Start("", keyless), ct.Start("one", keyless), ct.Start("two", keyless), ct.Start("two", hook("new")),
-		ct.Start("three", ct.With(keyless, ct.Fields{"messageIdExpression": "=request.body.parcel"})), ct.Start("", keyless),
+		ct.Start("", keyless), ct.Start("three", withID), ct.Start("four", withID),
 	}
 	replies := map[string]string{}
 	for i, start := range starts {
@@ -45,7 +47,7 @@ func TestARepeatedCallIsNotTakenAgainUnderAnotherName(t *testing.T) {
 func TestAMessageStartsTheVersionThatItNames(t *testing.T) {
 	r := newEngine(t)
 	publish := func(name, id string, d client.Definition) client.Code {
-		_, err := r.client.Publish(t.Context(), client.PublishRequest{Name: name, RequestID: id, Starts: []int64{d.Key}})
+		_, err := r.client.Publish(t.Context(), client.PublishRequest{Name: name, RequestID: id, Starts: []int64{d.Key}, Processes: []string{d.ProcessID}})
 		return client.CodeOf(err)
 	}
 	first := r.deploy(ct.Process("p", ct.Start("one", nil), ct.Catch("never", nil)))
@@ -63,4 +65,23 @@ func TestAMessageStartsTheVersionThatItNames(t *testing.T) {
 	require.NoError(t, r.engine.Pin(t.Context(), r.engine.Now().Add(50*time.Hour))) // Only its id is kept by then.
 	must(r.engine.Settle(t.Context()))
 	require.Equal(t, client.CodeAlreadyExists, publish("one", "a", late))
+}
+
+func TestANewCallIsNoRepeatForSharingAnOldMessageID(t *testing.T) {
+	r := newRig(t)
+	r.scanning("scan", ct.Fields{"messageIdExpression": "=request.body.parcel"})
+	r.scanning("scan", ct.Fields{"messageIdExpression": "=request.body.n"})
+	key := r.start("p", parcelA)
+	r.expect(200, "scan", `{"parcel":"a","n":1}`)
+	r.expect(200, "scan", `{"parcel":"a","n":2}`)
+	require.Equal(t, `{"n":1}{"n":2}`, r.received(key))
+}
+
+func TestARepeatIsRecognisedAfterItsMessageIDHasChanged(t *testing.T) {
+	r := newRig(t)
+	for _, id := range []string{"=request.body.parcel", "=request.body.n"} {
+		r.deploy(ct.Process("p", ct.Start("", hook("new", ct.Fields{"messageIdExpression": id}))))
+		r.expect(200, "new", `{"parcel":"a","n":1}`)
+	}
+	knownissue.Expect(t, "changed-message-id-acts-again", func(t testing.TB) { require.Len(t, r.instances("p"), 1) })
 }

@@ -6,8 +6,8 @@ import "github.com/millrace-io/millrace/internal/schema/api"
 const maxReceivers, maxAlternatives = 1024, 64
 
 func (c *check) receivers(op *api.Publish) {
-	if len(op.Starts) > maxReceivers {
-		c.invalid("the message names %d definitions to start and the limit is %d: use several messages", len(op.Starts), maxReceivers)
+	if named := max(len(op.Starts), len(op.Processes)); named > maxReceivers {
+		c.invalid("the message names %d processes and the limit is %d: use several messages", named, maxReceivers)
 	}
 	if len(op.Receivers) == 0 {
 		return

@@ -31,6 +31,7 @@ func (w *Write) address(verdicts []verdict, earlier []Write) {
 		isSameForAll = isSameForAll && !r.Excluded && r.Variables == nil && r.Alternatives == nil
 		a.Receivers = append(a.Receivers, r)
 	}
+	w.receivers = a.Receivers
 	if isSameForAll {
 		a.Receivers = nil
 		w.dormant = nil
@@ -40,7 +41,10 @@ func (w *Write) address(verdicts []verdict, earlier []Write) {
 // include makes the message suit an element that gets it, and whose receiver is the next.
 func (w *Write) include(v verdict, r *client.Receiver) {
 	if v.Starts {
-		w.starts = append(w.starts, start{v.Definition, v.write.Variables, v.Bystander})
+		w.starts = append(w.starts, v.Definition)
+	}
+	if id := v.Definition.ProcessID; w.isOrdered() && v.IsLive() && !v.Bystander && !slices.Contains(w.audience.Processes, id) {
+		w.audience.Processes = append(w.audience.Processes, id)
 	}
 	if !bytes.Equal(v.write.Variables, w.Variables) {
 		r.Variables = append([]byte{}, v.write.Variables...)

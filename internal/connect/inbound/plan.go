@@ -104,7 +104,7 @@ func (r Route) plan(in Input, id string) (w Write, matches bool, err error) {
 	}
 	w = Write{Route: r, ID: id}
 	if r.Plain {
-		w.starts = []start{{Definition: r.Definition}}
+		w.starts = append(w.starts, r.Definition)
 	}
 	if !r.Plain && r.CorrelationKey != nil {
 		w.CorrelationKey, err = name(in, "correlation key", r.CorrelationKey)

@@ -26,7 +26,7 @@ func (routes *Routes) Recall(ctx context.Context, c *client.Client, in Input, id
 			if !e.isSucceededBy(writes[i]) || routes.isShared[writes[i].Route.Message] {
 				continue
 			}
-			switch alone, err := old.isStoredWithout(ctx, c, writes[i]); {
+			switch alone, err := old.isStoredWithout(ctx, c, writes[i], old.ID == id); {
 			case err != nil:
 				return nil, err
 			case alone:
@@ -59,19 +59,26 @@ func (e *element) isSucceededBy(w Write) bool {
 	return len(w.starts) == 0 && w.Route.Definition.Key > e.Definition.Key && e.isSameAs(w.Route)
 }
 
-func (w Write) isStoredWithout(ctx context.Context, c *client.Client, other Write) (bool, error) {
-	if isStored, err := w.isStored(ctx, c); !isStored {
+// isStoredWithout must not take another input's write for this one's. An id that the model derives may be that of many
+// inputs, so it counts only if both versions agree on it, and the content is the same too.
+func (w Write) isStoredWithout(ctx context.Context, c *client.Client, other Write, hasOwnID bool) (bool, error) {
+	if !hasOwnID && w.ID != other.ID {
+		return false, nil
+	}
+	if key, isStored, err := w.lookUp(ctx, c); !isStored || !hasOwnID && key == 0 {
 		return false, err
 	}
-	hasOther, err := other.isStored(ctx, c)
+	_, hasOther, err := other.lookUp(ctx, c)
 	return !hasOther, err
 }
 
-func (w Write) isStored(ctx context.Context, c *client.Client) (bool, error) {
+// lookUp returns what Send would for a repeat, and stores nothing.
+func (w Write) lookUp(ctx context.Context, c *client.Client) (key int64, isStored bool, err error) {
 	w.onlyRepeat = true
-	_, err := w.Send(ctx, c)
+	w.audience.Processes = nil
+	key, err = w.Send(ctx, c)
 	if code := client.CodeOf(err); code == client.CodeNotFound || code == client.CodePermissionDenied || IsBad(err) {
-		return false, nil
+		return 0, false, nil
 	}
-	return err == nil, err
+	return key, err == nil, err
 }

@@ -3,12 +3,14 @@ package inbound
 import (
 	"errors"
 	"slices"
+
+	"github.com/millrace-io/millrace/client"
 )
 
 // Supersede reports whether a write starts a version that is not the latest among the routes.
 func (routes *Routes) Supersede(w Write) bool {
-	return slices.ContainsFunc(w.starts, func(s start) bool {
-		return !slices.ContainsFunc(routes.All, func(r Route) bool { return r.Definition == s.Definition && r.Standing == Latest })
+	return slices.ContainsFunc(w.starts, func(d client.Definition) bool {
+		return !slices.ContainsFunc(routes.All, func(r Route) bool { return r.Definition == d && r.Standing == Latest })
 	})
 }
 

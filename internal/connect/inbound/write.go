@@ -20,20 +20,16 @@ type Write struct {
 	// Added says that it is for versions which an earlier attempt did not know. See Widen.
 	Added bool
 
-	starts []start
+	// starts has the definitions that it starts.
+	starts []client.Definition
+	// receivers has all, even where the audience needs none.
+	receivers []client.Receiver
 	// audience is the rest of a publication.
 	audience client.PublishRequest
 	// dormant has the indexes of the receivers that are for dormant versions.
 	dormant []int
 	// onlyRepeat has it refused unless it is stored already.
 	onlyRepeat bool
-}
-
-// A start is a definition that a write starts.
-type start struct {
-	client.Definition
-	variables []byte
-	bystander bool
 }
 
 func (w Write) isSameAs(other Write) bool {
@@ -46,12 +42,12 @@ func (w Write) Repeats(other Write) bool {
 }
 
 func (w Write) startsProcess(id string) bool {
-	return slices.ContainsFunc(w.starts, func(d start) bool { return d.ProcessID == id })
+	return slices.ContainsFunc(w.starts, func(d client.Definition) bool { return d.ProcessID == id })
 }
 
 // startsLike reports whether there is a process that both start.
 func (w Write) startsLike(other Write) bool {
-	return slices.ContainsFunc(w.starts, func(d start) bool { return other.startsProcess(d.ProcessID) })
+	return slices.ContainsFunc(w.starts, func(d client.Definition) bool { return other.startsProcess(d.ProcessID) })
 }
 
 // isOrdered reports whether its input has a place among others, as a record has and a call has not.
@@ -77,6 +73,9 @@ func Widen(earlier, all []Write) (writes []Write) {
 	var added []Write
 	for _, w := range all {
 		w.Added = !w.Route.Plain && !slices.ContainsFunc(earlier, w.isSameAs)
+		if at := slices.IndexFunc(earlier, w.isSameAs); at >= 0 {
+			w.audience.Processes = earlier[at].audience.Processes // A later version is owed no message of its own.
+		}
 		if w.Added {
 			added = append(added, w)
 		} else {
@@ -124,8 +123,8 @@ func (w Write) publish(ctx context.Context, c *client.Client) (int64, error) {
 	r := w.publication()
 	key, err := c.Publish(ctx, r)
 	switch late, _ := errors.AsType[*client.Error](err); {
-	case client.CodeOf(err) == client.CodeAlreadyExists && slices.Contains(r.Starts, late.Key):
-		return w.publishApart(ctx, c, late.Key)
+	case client.CodeOf(err) == client.CodeAlreadyExists && 0 < late.Key && late.Key <= int64(len(r.Processes)):
+		return w.publishApart(ctx, c, r.Processes[late.Key-1])
 	case w.onlyRepeat:
 	case w.Route.Standing == Dormant && (IsBad(err) || client.CodeOf(err) == client.CodePermissionDenied):
 		return 0, nil
@@ -140,20 +139,19 @@ func (w Write) publish(ctx context.Context, c *client.Client) (int64, error) {
 	return key, err
 }
 
-// publishApart gives a record a message of its own for a start event that was deployed after another consumer group had
-// published the shared one.
-func (w Write) publishApart(ctx context.Context, c *client.Client, definition int64) (int64, error) {
-	at := slices.IndexFunc(w.starts, func(s start) bool { return s.Key == definition })
-	if s := w.starts[at]; w.isOrdered() && !s.bystander {
-		if _, err := c.Publish(ctx, client.PublishRequest{
-			Name: w.Route.Message, CorrelationKey: w.CorrelationKey, TimeToLive: w.audience.TimeToLive, NoRenewal: true, Variables: s.variables,
-			RequestID: fmt.Sprintf("apart:%.16x", sha256.Sum256(fmt.Appendf(nil, "%q %q", w.ID, s.ProcessID))),
-			Starts:    []int64{s.Key}, Receivers: []client.Receiver{{ProcessID: s.ProcessID}}, OnlyReceivers: true,
-		}); err != nil && client.CodeOf(err) != client.CodeRequestIDReused {
-			return 0, err
-		}
+// publishApart gives a record a message of its own for a process that the shared one cannot reach, because another
+// consumer group has published that before the process's present version was deployed.
+func (w Write) publishApart(ctx context.Context, c *client.Client, processID string) (int64, error) {
+	own := w
+	own.ID = fmt.Sprintf("apart:%.16x", sha256.Sum256(fmt.Appendf(nil, "%q %q", w.ID, processID)))
+	own.starts = slices.DeleteFunc(slices.Clone(w.starts), func(d client.Definition) bool { return d.ProcessID != processID })
+	own.dormant = nil
+	own.audience = client.PublishRequest{TimeToLive: w.audience.TimeToLive, OnlyReceivers: true}
+	own.audience.Receivers = slices.DeleteFunc(slices.Clone(w.receivers), func(r client.Receiver) bool { return r.ProcessID != processID })
+	if _, err := own.Send(ctx, c); err != nil {
+		return 0, err
 	}
-	w.starts = slices.Delete(slices.Clone(w.starts), at, at+1)
+	w.audience.Processes = slices.DeleteFunc(slices.Clone(w.audience.Processes), func(id string) bool { return id == processID })
 	return w.publish(ctx, c)
 }
 

@@ -31,10 +31,7 @@ func ReceiverOf(content []byte, d *Definition, elementID string) Reception {
 	if !HasReceivers(content) {
 		return Reception{Variables: content}
 	}
-	op := new(Publish)
-	if err := op.UnmarshalVT(content[1:]); err != nil {
-		panic(fmt.Sprintf("api: the receivers of a message are damaged: %v", err))
-	}
+	op := decodeContent(content)
 	var nearest *Receiver
 	var ofProcess []uint64 // An element that is not named may be one that a later version has renamed.
 	for _, r := range op.Receivers {
@@ -53,6 +50,27 @@ func ReceiverOf(content []byte, d *Definition, elementID string) Reception {
 		op.Variables = nearest.Variables
 	}
 	return Reception{Named: true, Excluded: nearest.Excluded, Variables: op.Variables, Alternatives: nearest.Alternatives}
+}
+
+func decodeContent(content []byte) *Publish {
+	op := new(Publish)
+	if err := op.UnmarshalVT(content[1:]); err != nil {
+		panic(fmt.Sprintf("api: the receivers of a message are damaged: %v", err))
+	}
+	return op
+}
+
+// ShutOut has, for each process that the result of Content names, whether all its receivers are excluded.
+func ShutOut(content []byte) map[string]bool {
+	if !HasReceivers(content) {
+		return nil
+	}
+	all := map[string]bool{}
+	for _, r := range decodeContent(content).Receivers {
+		sofar, isKnown := all[r.ProcessId]
+		all[r.ProcessId] = r.Excluded && (sofar || !isKnown)
+	}
+	return all
 }
 
 // HasReceivers reports whether the result of Content is more than variables.

@@ -175,7 +175,7 @@ func (mb *Mailboxes) Publish(cmd *record.Command, op *api.Publish) state.Result 
 	}
 	b := mb.Load(cmd.Slot, op.Name, op.CorrelationKey, boxID)
 	first := mb.bufferedWithID(b, id)
-	if refusal, isLate := mb.lateStart(cmd, op, first); isLate {
+	if refusal, isRefused := mb.outOfReach(cmd, op, first); isRefused {
 		return refusal
 	}
 	if first != nil {

@@ -69,25 +69,32 @@ func (mb *Mailboxes) notePassed(b *mailbox, consumer *record.Consumer, update *r
 	}
 }
 
-// lateStart refuses a repeat that is to start a process which had no such start event when the message was stored. The
-// first answer would say that it has been started. first is nil unless the message is still buffered.
-func (mb *Mailboxes) lateStart(cmd *record.Command, op *api.Publish, first *record.BufferedMessage) (refusal state.Result, isLate bool) {
-	var known []string
+// outOfReach refuses a repeat that is for a process which the stored message cannot reach, or is to start one that it
+// cannot start. The first answer would say otherwise. first is nil unless the message is still buffered.
+func (mb *Mailboxes) outOfReach(cmd *record.Command, op *api.Publish, first *record.BufferedMessage) (refusal state.Result, isRefused bool) {
+	var reached []string
+	var shutOut map[string]bool
 	switch {
-	case len(op.Starts) == 0 || cmd.Deleted:
+	case len(op.Processes) == 0 || cmd.Deleted:
 		return refusal, false
 	case first != nil:
-		known = mb.processesOf(mb.Message(first.Message))
+		msg := mb.Message(first.Message)
+		reached = mb.processesOf(msg)
+		shutOut = api.ShutOut(msg.Variables)
 	default:
-		known = rows.Load[record.KeptID](mb.Rows, keptid.OfMessage(cmd.Slot, op.Name, op.CorrelationKey, cmd.Request.RequestId)).GetProcesses()
-		if len(known) == 0 {
+		reached = rows.Load[record.KeptID](mb.Rows, keptid.OfMessage(cmd.Slot, op.Name, op.CorrelationKey, cmd.Request.RequestId)).GetProcesses()
+		if len(reached) == 0 {
 			return refusal, false
 		}
 	}
+	isToStart := map[string]bool{}
 	for _, key := range op.Starts {
-		if !slices.Contains(known, mb.Models.Definition(key).ProcessId) {
-			refusal = state.Refuse(api.Code_ALREADY_EXISTS, "the message was stored before it could start process definition %d: publish it for that one under another id", key)
-			refusal.Key = key
+		isToStart[api.Bare(mb.Models.Definition(key).ProcessId)] = true
+	}
+	for i, id := range op.Processes {
+		if (first == nil || shutOut[id] || isToStart[id]) && !slices.ContainsFunc(reached, func(other string) bool { return api.Bare(other) == id }) {
+			refusal = state.Refuse(api.Code_ALREADY_EXISTS, "the message is stored already, and cannot reach process %.256q: publish it for that one under another id", id)
+			refusal.Key = uint64(i + 1)
 			return refusal, true
 		}
 	}
@@ -100,7 +107,9 @@ func (mb *Mailboxes) processesOf(msg *record.Message) (ids []string) {
 		ids = append(ids, d.ProcessId)
 	}
 	for _, key := range msg.Starts {
-		ids = append(ids, mb.Models.Definition(key).ProcessId)
+		if d := mb.Models.Definition(key); !api.ReceiverOf(msg.Variables, d, "").Excluded {
+			ids = append(ids, d.ProcessId)
+		}
 	}
 	slices.Sort(ids)
 	return slices.Compact(ids)

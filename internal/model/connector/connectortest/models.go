@@ -79,7 +79,7 @@ func Process(id string, elements ...Element) []byte {
 		if i > 0 {
 			fmt.Fprintf(&steps, `<sequenceFlow id="to-%s" sourceRef="%s" targetRef="%[1]s"/>`, e.id, elements[i-1].id)
 		}
-		if e.message != "" {
+		if e.message != "" && !slices.ContainsFunc(elements[:i], func(other Element) bool { return other.message == e.message }) {
 			fmt.Fprintf(&messages, `<message id="message-%s" name="%[1]s"><extensionElements><z:subscription correlationKey="=parcel"/></extensionElements></message>`, e.message)
 		}
 	}
