@@ -151,6 +151,20 @@ func TestPostgresSetsAsideTheLostRowsOfAnEarlierRelease(t *testing.T) {
 	require.Equal(t, []string{"1 KEPT"}, db.rowsOf(1, "millrace_events", "version", "type"))
 }
 
+func TestPostgresPassesOverWhatAMigrationBringsAgain(t *testing.T) {
+	t.Parallel()
+	db := startDatabase(t)
+	export := func(types ...string) error {
+		page := pageOf(1, types...)
+		page.Provenance.Scope.Processes = []string{"p"}
+		return exportPage(boundedContext(t), db.url(), page)
+	}
+	require.NoError(t, export("EARLY"))
+	require.NoError(t, export("EARLY", "MIGRATED"))
+	require.Equal(t, 2, db.events())
+	require.ErrorContains(t, export("OTHER", "MIGRATED", "LATE"), "duplicate key")
+}
+
 func TestPostgresKeepsAnErasedInstanceThroughARestore(t *testing.T) {
 	t.Parallel()
 	db := startDatabase(t)

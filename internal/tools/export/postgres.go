@@ -189,11 +189,16 @@ func (e *exporter) keepScope(ctx context.Context, tx pgx.Tx, reads *rest.FeedSco
 const columns = "process_instance_key, version, type, time, process_definition_id, process_definition_version, business_id, element_id, actor, event, tenant_id, commit_number"
 
 func store(ctx context.Context, tx pgx.Tx, page rest.Feed) error {
-	const insert = "INSERT INTO millrace_events (" + columns + `)
+	insert := "INSERT INTO millrace_events (" + columns + `)
 		SELECT process_instance_key, version, type, time::timestamptz, process_definition_id, process_definition_version,
 			nullif(business_id, ''), nullif(element_id, ''), nullif(actor, ''), event::json, tenant_id, commit_number
 		FROM unnest($1::bigint[], $2::bigint[], $3::text[], $4::text[], $5::text[], $6::bigint[], $7::text[], $8::text[], $9::text[], $10::text[], $11::text[], $12::bigint[])
 			AS page (` + columns + ")"
+	if page.Provenance != nil && len(page.Provenance.Scope.Processes) > 0 {
+		// A migration into the scope brings the instance's earlier events. An earlier release, or a migration that was lost, may have given those.
+		insert += ` WHERE NOT EXISTS (SELECT FROM millrace_events AS has
+			WHERE (has.process_instance_key, has.version, has.type, has.time) = (page.process_instance_key, page.version, page.type, page.time::timestamptz))`
+	}
 	var instances, versions, definitionVersions []int64
 	var types, times, processes, businessIDs, elements, actors, wholes, tenants []string
 	for i := range page.Events {
