@@ -123,6 +123,8 @@ type PublishRequest struct {
 	// Starts has the keys of definitions that it starts in the place of their processes' latest versions. If one has been
 	// deleted, it is refused with [CodeNotFound], unless it is a repeat.
 	Starts []int64
+	// Unstarted has processes that its name does not start from some version on. Unlike Receivers, they may differ in a repeat.
+	Unstarted []Receiver
 	// Processes has a repeat refused with [CodeAlreadyExists] if the stored message cannot reach one of them. The error's
 	// key is its place in the list, from 1.
 	Processes []string
@@ -154,6 +156,9 @@ func (c *Client) Publish(ctx context.Context, r PublishRequest) (int64, error) {
 		Name: r.Name, CorrelationKey: r.CorrelationKey, TimeToLive: r.TimeToLive.Milliseconds(), NoRenewal: r.NoRenewal, OnlyReceivers: r.OnlyReceivers,
 		Starts: convert(r.Starts, func(key int64) uint64 { return uint64(key) }), OnlyRepeat: r.OnlyRepeat, Processes: r.Processes,
 	}
+	op.Unstarted = convert(r.Unstarted, func(p Receiver) *api.Receiver {
+		return &api.Receiver{ProcessId: p.ProcessID, FromVersion: p.FromVersion}
+	})
 	for _, to := range r.Receivers {
 		op.Receivers = append(op.Receivers, &api.Receiver{
 			ProcessId: to.ProcessID, FromVersion: to.FromVersion, ElementId: to.ElementID, Excluded: to.Excluded, Variables: to.Variables, Alternatives: to.Alternatives,

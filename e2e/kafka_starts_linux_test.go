@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -92,6 +93,27 @@ func TestKafkaStartsAcrossDeployments(t *testing.T) {
 			return c.committed(c.topic) == len(b.numbers) || strings.Contains(b.h.page("problems"), "changed twice what it starts")
 		})
 		require.LessOrEqual(t, len(c.nodes.endpoint(0).census()), len(b.numbers))
+	})
+
+	run("a start that takes over another's message in a batch comes once", func(t *testing.T, c topicRig) {
+		c.nodes.modeler(t).deploy("other", ct.Start("order", c.consuming(c.topic, nil)))
+		b := c.crashInBatch("own")
+		b.startOn("order")
+		b.h.start()
+		c.awaitCommitted(len(b.numbers))
+		c.awaitStarted(slices.Repeat(b.numbers, 2)...)
+	})
+
+	run("a group that is behind starts its process once, although its message changes", func(t *testing.T, c topicRig) {
+		m := c.nodes.modeler(t)
+		m.deploy("ahead", ct.Start("order", c.consuming(c.topic, nil)))
+		m.deploy("behind", ct.Start("order", c.consuming(c.topic, ct.Fields{"groupId": "behind", "additionalProperties": `={"client.id": "{{secrets.NONE}}"}`})))
+		c.put(0, `{"n":1}`)
+		c.connectors(c.nodes.Cluster).start()
+		c.awaitCommitted(1)
+		m.deploy("behind", ct.Start("own", c.consuming(c.topic, ct.Fields{"groupId": "behind"})))
+		await(t, "the other group has committed", func() bool { return c.committed("behind") == 1 })
+		c.awaitStarted(1, 1)
 	})
 
 	run("a reset offset doubles nothing that an earlier version has started", func(t *testing.T, c topicRig) {

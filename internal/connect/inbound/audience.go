@@ -18,11 +18,16 @@ func (w *Write) address(verdicts []verdict, earlier []Write) {
 	isSameForAll := !a.OnlyReceivers
 	for _, v := range verdicts {
 		if v.Message != w.Route.Message {
+			if v.Starts { // Its next version may start on this message.
+				a.Unstarted = append(a.Unstarted, client.Receiver{ProcessID: v.Definition.ProcessID, FromVersion: v.Definition.Version + 1})
+			}
 			continue
 		}
 		r := client.Receiver{ProcessID: v.Definition.ProcessID, FromVersion: v.firstVersion, Excluded: !v.matches || !v.write.isSameAs(*w)}
 		if !v.Starts {
 			r.ElementID = v.ElementID
+		} else if v.Bystander && w.CorrelationKey == "" {
+			r.Excluded = true // Its own group may come to this input under another version. With a key, the start must keep its place among the messages.
 		}
 		if !r.Excluded {
 			w.include(v, &r)

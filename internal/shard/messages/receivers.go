@@ -75,7 +75,7 @@ func (mb *Mailboxes) outOfReach(cmd *record.Command, op *api.Publish, first *rec
 	var reached []string
 	var shutOut map[string]bool
 	switch {
-	case len(op.Processes) == 0 || cmd.Deleted:
+	case len(op.Processes) == 0:
 		return refusal, false
 	case first != nil:
 		msg := mb.Message(first.Message)
@@ -89,7 +89,9 @@ func (mb *Mailboxes) outOfReach(cmd *record.Command, op *api.Publish, first *rec
 	}
 	isToStart := map[string]bool{}
 	for _, key := range op.Starts {
-		isToStart[api.Bare(mb.Models.Definition(key).ProcessId)] = true
+		if mb.Models.HasLogged(key) { // A deleted one need not be.
+			isToStart[api.Bare(mb.Models.Definition(key).GetProcessId())] = true
+		}
 	}
 	for i, id := range op.Processes {
 		if (first == nil || shutOut[id] || isToStart[id]) && !slices.ContainsFunc(reached, func(other string) bool { return api.Bare(other) == id }) {

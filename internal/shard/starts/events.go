@@ -3,6 +3,7 @@ package starts
 import (
 	"slices"
 
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/instances"
@@ -68,8 +69,8 @@ func (se *Events) OnlyStarts(name string) bool {
 // the table, and for anything else from the node that sent it.
 func (se *Events) Resolve(cmd *record.Command) []uint64 {
 	if publish := cmd.Request.GetPublish(); publish != nil {
-		if len(publish.Starts) > 0 && !cmd.Deleted {
-			return se.beside(publish.Starts, publish.Name)
+		if len(publish.Starts)+len(publish.Unstarted) > 0 && !cmd.Deleted {
+			return se.asPlanned(publish)
 		}
 		return se.LookUp(false, publish.Name)
 	}
@@ -88,18 +89,25 @@ func (se *Events) Resolve(cmd *record.Command) []uint64 {
 	return cmd.Definitions
 }
 
-// beside returns the definitions that a message names, and what its name starts of other processes. A connector names
-// them, because it has made the message for those versions, and a later one may start on another.
-func (se *Events) beside(named []uint64, name string) []uint64 {
-	isNamed := map[string]bool{}
-	for _, key := range named {
-		if !se.Models.HasLogged(key) {
-			return named // The command comes again after the model.
-		}
-		isNamed[se.Models.Definition(key).ProcessId] = true
+// asPlanned returns the definitions that a message names, and what its name may start of other processes. A connector names
+// them, because it has made its messages for those versions, and a later one may start on another.
+func (se *Events) asPlanned(op *api.Publish) []uint64 {
+	unstartedFrom := map[string]int32{}
+	for _, p := range op.Unstarted {
+		unstartedFrom[p.ProcessId] = p.FromVersion
 	}
-	others := slices.DeleteFunc(slices.Clone(se.LookUp(false, name)), func(key uint64) bool { return isNamed[se.Models.Definition(key).ProcessId] })
-	return append(others, named...)
+	for _, key := range op.Starts {
+		if !se.Models.HasLogged(key) {
+			return op.Starts // The command comes again after the model.
+		}
+		unstartedFrom[api.Bare(se.Models.Definition(key).ProcessId)] = 0
+	}
+	others := slices.DeleteFunc(slices.Clone(se.LookUp(false, op.Name)), func(key uint64) bool {
+		d := se.Models.Definition(key)
+		from, isNamed := unstartedFrom[api.Bare(d.ProcessId)]
+		return isNamed && d.Version >= from
+	})
+	return append(others, op.Starts...)
 }
 
 // StartEventsNewerThan returns the version of the catalog that an update of the start events must exceed.
