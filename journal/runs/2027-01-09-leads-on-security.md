@@ -19,8 +19,12 @@ Each lead about tokens, tenants or the protocols was tried on a real node, unles
 | A poll for several tenants returns to a dropped line. | [Mended](../bugs/2027-01-09-poll-rejoins-dropped-line.md). Tried only in a unit test. |
 | A REST start ignores a version tag. | Shown and [mended](../bugs/2027-01-09-rest-version-tag-ignored.md). |
 | A refusal does not allow a ping, and a slow reader of a stream is cut off. | Both are mended. Tried only in `internal/gateway/rpc/pulse_test.go`. |
-| Behind HAProxy, a refusal arrives as CANCELLED. | Not tried. RFC 9113 allows the reset that follows a whole answer. |
+| Behind HAProxy, a refusal arrives as CANCELLED. | With HAProxy 2.6 and a bad token, none of 400 calls of up to 30 KB did, and 187 of 200 of 500 KB. With grpc-go, at 55b86ba7, 198 did. RFC 9113 allows the reset after a whole answer, so it is left. |
+| A read that waits is judged only as it begins. | Waits for a version and for the end both got NOT_FOUND after a migration out of the caller's process. No bug. |
 | The refusal of a compression lacks `grpc-accept-encoding`. | True by reading, and left. Its text names gzip. |
 
 These leads are not about security, and were not tried: a large poll on a slow link during a stop, a paused job stream that delays a stop within its limit,
 unsent jobs that stay leased until their lease ends, a late 504 without a quorum, and those about backups and the pinned clock.
+
+At d592930e, the reproductions of all 41 listed bugs of access, clients and protocols held. Their controls were not run. The four fuzz targets of the two servers each ran for
+45 or 60 s, and found nothing.
