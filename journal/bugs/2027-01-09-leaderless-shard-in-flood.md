@@ -2,4 +2,5 @@
 
 **Found by** an aimed run of `verify` with seed 13, on a machine with twice as much load as cores. It broke `ready-does-not-blink` once, which takes 2 s without a leader.
 
-**Still open.** Its record was not kept, and [fourteen floods](2027-01-02-slow-to-count-again.md) did not bring it back. It has no test.
+**Still open.** Its record was not kept, and [fourteen floods](2027-01-02-slow-to-count-again.md) did not bring it back.
+Nor did six more with that seed, on five nodes that shared three cores with six busy loops. It has no test.

@@ -10,6 +10,7 @@
 
 **A wrong turn.** `2b865eb2` had `verify` repeat the command instead, which hid the fault. The harness is again as it was at 41c8fb7b.
 
-**Test.** `TestOneRecoverIsEnoughForNodesThatAreSlowToStart` in `e2e` fails without the fix.
+**Test.** `TestOneRecoverIsEnoughForNodesThatAreSlowToStart` in `e2e` fails without the fix. The disks' episodes held with that seed on three nodes and on five.
+On five nodes that shared one core with three busy loops, one command was enough in both episodes of `disks-gone`. That run broke only `answer-within-7s`.
 
 **Cost.** Beside a node that hangs or is cut off from its peers, the command takes `--timeout` longer, unless `--gone` names that node.
