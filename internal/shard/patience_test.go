@@ -11,6 +11,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/batches"
 	"github.com/millrace-io/millrace/internal/shard/instances"
+	"github.com/millrace-io/millrace/internal/shard/rows"
 	"github.com/millrace-io/millrace/internal/shard/state"
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
@@ -136,24 +137,111 @@ func TestABatchResumesTheMembersOfAFamilyTogether(t *testing.T) {
 	}
 	c.tell("j", complete(job, nil))
 	c.now += hour
-	r := c.home(key)
+	require.EqualValues(t, 2, c.resumeByBatch(members, c.settle))
+	require.Equal(t, 1, c.countEvents(key, "CHILD_COMPLETED"))
+}
+
+// resumeByBatch has a batch operation find some instances of one shard, each in a slice of its own. It returns how many that has resumed.
+func (c *cluster) resumeByBatch(found []uint64, afterSlice func(), conditions ...*api.Condition) uint64 {
+	r := c.home(found[0])
 	r.JudgeWith(func([]*api.Condition) batches.Judge {
 		return func(i instances.Kept) batches.Judgement {
 			return batches.Judgement{Matches: i.ShownState() == api.State_SUSPENDED}
 		}
 	})
-	c.commit(r, &record.Command{Batch: &api.Batch{Key: 1, Plan: &api.BatchPlan{Type: api.BatchPlan_RESUME_PROCESS_INSTANCE}}})
-	for n, member := range members {
-		c.commit(r, &record.Command{BatchSlice: &record.BatchSlice{
-			BatchKey: 1, Number: uint64(n), Targets: []*record.BatchTarget{{Instance: member}}, Next: []*api.Place{{Key: members[1]}, nil}[n],
-		}})
-		c.settle()
+	c.commit(r, &record.Command{Batch: &api.Batch{Key: 1, Plan: &api.BatchPlan{Type: api.BatchPlan_RESUME_PROCESS_INSTANCE, Conditions: conditions}}})
+	for n, member := range found {
+		slice := &record.BatchSlice{BatchKey: 1, Number: uint64(n), Targets: []*record.BatchTarget{{Instance: member}}}
+		if n+1 < len(found) {
+			slice.Next = &api.Place{Key: found[n+1]}
+		}
+		c.commit(r, &record.Command{BatchSlice: slice})
+		afterSlice()
 	}
-	require.Equal(t, 1, c.countEvents(key, "CHILD_COMPLETED"))
 	done := r.batches.Read(1, nil).Batches[0]
-	require.Equal(t, api.Batch_COMPLETED, done.State)
-	require.EqualValues(t, 2, done.Completed)
-	require.Zero(t, done.Failed)
+	require.Equal(c.t, api.Batch_COMPLETED, done.State)
+	require.Zero(c.t, done.Failed)
+	return done.Completed
+}
+
+func TestTheOverdueTimersOfAFamilyFireInOrder(t *testing.T) {
+	const parent = "leg: callActivity; call q\nremind: boundaryEvent; on leg; duration PT3S; non-interrupting\nlate: boundaryEvent; on leg; duration PT41S\nstart -> leg"
+	for _, suspends := range []bool{false, true} {
+		c := newDayLongCluster(t)
+		c.deploy("q", "work: serviceTask; job work\nnudge: boundaryEvent; on work; cycle R/PT2S; non-interrupting\nstart -> work")
+		c.deploy("p", parent)
+		members := []uint64{c.tell("r", start("p", "", nil)), c.instanceWith("work")}
+		for _, member := range members {
+			if suspends {
+				c.tell("suspend", suspension(member, false))
+			}
+		}
+		c.now += minute
+		if suspends {
+			c.resumeByBatch(members, c.settle)
+		}
+		c.settle()
+		require.Equal(t, 20, c.countEvents(members[1], "TIMER_FIRED"))
+		c.mustLeaveNothing()
+	}
+}
+
+func TestTheTimersOfAnOldFamilyFireInOrderBeforeTheyAreListed(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("q", "nap: intermediateCatchEvent; duration PT25S\nstart -> nap")
+	c.deploy("p", "leg: callActivity; call q\nlate: boundaryEvent; on leg; duration PT28S\nstart -> leg")
+	key := c.tell("r", start("p", "", nil))
+	r := c.home(key)
+	r.reopenInFormat(3, func() {
+		listed := rows.Annex(key, rows.AnnexFamilyTimer)
+		for _, row := range r.Rows.FirstKeys(listed, listed.End(), 2) {
+			r.Rows.Delete(row)
+		}
+	})
+	c.now += minute
+	c.commit(r, &record.Command{Work: &record.Work{Timers: 1, Process: c.definitions["p"]}})
+	c.settle()
+	require.Equal(t, 1, c.countEvents(key, "CHILD_COMPLETED"))
+	require.False(t, r.Meta.HasUnlistedTimers)
+}
+
+func TestABatchResumesSiblingsTogether(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("a", "ask: serviceTask; job a\nstart -> ask")
+	c.deploy("b", "ask: serviceTask; job b\nstart -> ask")
+	c.deploy("p", "a: callActivity; call a\nb: callActivity; call b\nstart -> a\nstart -> b")
+	key := c.tell("r", start("p", "", nil))
+	jobs := c.openJobs()
+	children := []uint64{c.instanceWith("a"), c.instanceWith("b")}
+	for _, child := range children {
+		c.tell("suspend", suspension(child, false))
+	}
+	c.tell("b", complete(jobs["b"], numbered(1)))
+	c.tell("a", complete(jobs["a"], numbered(2)))
+	require.EqualValues(t, 2, c.resumeByBatch(children, c.settle))
+	require.Equal(t, "2", c.variable(key, "n"))
+}
+
+func TestABatchResumesAChildOnlyOnce(t *testing.T) {
+	c := newDayLongCluster(t)
+	members := c.suspendedWithChild()
+	c.resumeByBatch(members, func() { c.must("again", "", suspension(members[1], false)) })
+	require.Equal(t, 1, c.countEvents(members[1], "INSTANCE_RESUMED"))
+}
+
+func TestABatchForASignalResumesOnlyWhatItsSearchHasFound(t *testing.T) {
+	c := newDayLongCluster(t)
+	require.EqualValues(t, 1, c.resumeByBatch(c.suspendedWithChild()[:1], c.settle, &api.Condition{Field: api.FieldSignalKey}))
+}
+
+func (c *cluster) suspendedWithChild() (members []uint64) {
+	c.deploy("q", "ask: serviceTask; job ask\nstart -> ask")
+	c.deploy("p", "leg: callActivity; call q\nstart -> leg")
+	members = []uint64{c.tell("r", start("p", "", nil)), c.instanceWith("ask")}
+	for _, member := range members {
+		c.tell("suspend", suspension(member, false))
+	}
+	return members
 }
 
 func TestAParentTakesAMessageBeforeItsChild(t *testing.T) {
