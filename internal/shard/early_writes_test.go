@@ -216,7 +216,7 @@ start -> rest
 start -> net -> end`
 	for story, want := range map[string]string{
 		"25r": "5 5 0 0", "e25r": "5 5 0 1", "28r4": "4 8 1 0", "e28r4": "4 8 1 1", "8284": "4  2 0", "a8": "8  1 1", "a84": "4  1 1",
-		"m8": "8  0 1", "m84": "4  0 1", "b9": "9  1 1", "e94": "4  2 1", "94r": "4 4 2 0",
+		"m8": "8  0 1", "m84": "4  0 1", "b9": "9  1 1", "e94": "4  2 1", "94r": "4 4 2 0", "8x": "4  1 0",
 	} {
 		for _, suspends := range []bool{false, true} {
 			t.Run(fmt.Sprint(story, " ", suspends), func(t *testing.T) {
@@ -230,7 +230,7 @@ start -> net -> end`
 					for n, step := range story {
 						req := map[rune]*api.Request{
 							'e': complete(jobs["a"], nil), 'a': complete(jobs["a"], numbered(1)), 'm': complete(jobs["a"], []byte(`{"muted":true}`)),
-							'b': complete(jobs["b"], nil), 'r': resolve(append(c.incidentsOfType(key, "EXTRACT_VALUE_ERROR"), 0)[0]),
+							'b': complete(jobs["b"], nil), 'x': activation(key, "a", `{"n":4}`), 'r': resolve(append(c.incidentsOfType(key, "EXTRACT_VALUE_ERROR"), 0)[0]),
 						}[step]
 						c.tell(fmt.Sprint(n), cmp.Or(req, set(key, numbered(int(step-'0')))))
 						if req == nil {
@@ -264,4 +264,48 @@ func TestWhatAMovedTokenComputesBehindAnEarlierMessageIsKept(t *testing.T) {
 			require.Equal(t, "120", c.variable(key, "n"))
 		})
 	}
+}
+
+func TestAQueuedFailureUndoesNothingThatCameAfterIt(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "a: serviceTask; job a\nstart -> a")
+	key := c.tell("r", start("p", "", nil))
+	job := c.openJobs()["a"]
+	c.tell("suspend", suspension(key, false))
+	c.tell("fail", failJob(job, 0, 0))
+	require.Equal(t, api.Code_NOT_FOUND, c.submit(c.command("late", "", complete(job, nil))).Code)
+	c.tell("retries", updateJob(job, 5))
+	c.tell("resume", suspension(key, true))
+	c.tell("resolve", resolve(c.incidentsOfType(key, "JOB_NO_RETRIES")[0]))
+	require.EqualValues(t, 5, c.home(key).instances.Get(key).Job(c.openJobs()["a"], nil).Retries)
+	c.mustLeaveNothing()
+}
+
+func TestAChildsQueuedResultDoesNotUndoAWriteToItsParent(t *testing.T) {
+	withEitherClock(t, func(t *testing.T, c *cluster) {
+		c.deploy("q", "look: serviceTask; job look\nstart -> look")
+		c.deploy("p", "leg: callActivity; call q\nrest: serviceTask; job rest\nstart -> leg -> rest")
+		key := c.tell("r", start("p", "", nil))
+		job := c.openJobs()["look"]
+		child := c.instanceWith("look")
+		for n, req := range []*api.Request{
+			suspension(key, false), suspension(child, false), complete(job, numbered(1)), set(key, numbered(2)), suspension(child, true), suspension(key, true),
+		} {
+			c.tell(fmt.Sprint(n), req)
+		}
+		require.Equal(t, "2", c.variable(key, "n"))
+	})
+}
+
+func TestALocalVariableOfARepairedElementStaysLocal(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "a: serviceTask; job a\nround: scriptTask; script rounded =n; input n =assert(fee, fee != null)\nrest: serviceTask; job rest\nstart -> a\nstart -> round -> rest")
+	key := c.tell("r", start("p", "", nil))
+	job := c.openJobs()["a"]
+	c.tell("suspend", suspension(key, false))
+	c.tell("a", complete(job, nil))
+	c.tell("set", set(key, []byte(`{"fee":2,"n":100}`)))
+	c.tell("resolve", resolve(c.incidentsOfType(key, "IO_MAPPING_ERROR")[0]))
+	c.tell("resume", suspension(key, true))
+	require.Equal(t, "100", c.variable(key, "n"))
 }

@@ -1,6 +1,7 @@
 package inbound
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/millrace-io/millrace/client"
@@ -14,7 +15,7 @@ import (
 func (routes *Routes) Recall(ctx context.Context, c *client.Client, in Input, id string, writes []Write, mayRepeat func(Write) bool) ([]Write, error) {
 	for _, e := range routes.former {
 		old, matches, err := e.plan(in, id)
-		if !matches || err != nil || !mayRepeat(old) {
+		if !matches || err != nil || !mayRepeat(old) || routes.isShared[e.Message] {
 			continue
 		}
 		old.audience.TimeToLive = e.TimeToLive
@@ -22,10 +23,10 @@ func (routes *Routes) Recall(ctx context.Context, c *client.Client, in Input, id
 		old.onlyRepeat = true
 		// An attempt that knew both has sent them in this order. So only an earlier one can have stored the old write alone.
 		for i := 0; i < len(writes) && !writes[i].Repeats(old); i++ {
-			if !e.isSucceededBy(writes[i]) {
+			if !e.isSucceededBy(writes[i]) || routes.isShared[writes[i].Route.Message] {
 				continue
 			}
-			switch alone, err := old.isStoredWithout(ctx, c, writes[i]); {
+			switch alone, err := old.isStoredWithout(ctx, c, writes[i], old.ID == id); {
 			case err != nil:
 				return nil, err
 			case alone:
@@ -36,6 +37,20 @@ func (routes *Routes) Recall(ctx context.Context, c *client.Client, in Input, id
 	return writes, nil
 }
 
+// sharedMessages returns those that several processes have, or that another consumer group publishes. That such a one
+// is stored, or is not, says nothing of one process.
+func sharedMessages(all []Route) map[string]bool {
+	shared := map[string]bool{}
+	owners := map[string]string{}
+	for _, r := range all {
+		owners[r.Message] = cmp.Or(owners[r.Message], r.Definition.ProcessID)
+		if !r.Plain && (owners[r.Message] != r.Definition.ProcessID || r.Bystander && r.MayWant()) {
+			shared[r.Message] = true
+		}
+	}
+	return shared
+}
+
 // isSucceededBy reports whether a write does in another version what the element does in its own.
 func (e *element) isSucceededBy(w Write) bool {
 	if e.Starts {
@@ -44,19 +59,26 @@ func (e *element) isSucceededBy(w Write) bool {
 	return len(w.starts) == 0 && w.Route.Definition.Key > e.Definition.Key && e.isSameAs(w.Route)
 }
 
-func (w Write) isStoredWithout(ctx context.Context, c *client.Client, other Write) (bool, error) {
-	if isStored, err := w.isStored(ctx, c); !isStored {
+// isStoredWithout must not take another input's write for this one's. An id that the model derives may be that of many
+// inputs, so it counts only if both versions agree on it, and the content is the same too.
+func (w Write) isStoredWithout(ctx context.Context, c *client.Client, other Write, hasOwnID bool) (bool, error) {
+	if !hasOwnID && w.ID != other.ID {
+		return false, nil
+	}
+	if key, isStored, err := w.lookUp(ctx, c); !isStored || !hasOwnID && key == 0 {
 		return false, err
 	}
-	hasOther, err := other.isStored(ctx, c)
+	_, hasOther, err := other.lookUp(ctx, c)
 	return !hasOther, err
 }
 
-func (w Write) isStored(ctx context.Context, c *client.Client) (bool, error) {
+// lookUp returns what Send would for a repeat, and stores nothing.
+func (w Write) lookUp(ctx context.Context, c *client.Client) (key int64, isStored bool, err error) {
 	w.onlyRepeat = true
-	_, err := w.Send(ctx, c)
+	w.audience.Processes = nil
+	key, err = w.Send(ctx, c)
 	if code := client.CodeOf(err); code == client.CodeNotFound || code == client.CodePermissionDenied || IsBad(err) {
-		return false, nil
+		return 0, false, nil
 	}
-	return err == nil, err
+	return key, err == nil, err
 }

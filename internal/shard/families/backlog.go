@@ -64,6 +64,12 @@ func (ft *Table) Backlog(instance uint64) *record.Backlog {
 	return cmp.Or(rows.Load[record.Backlog](ft.Rows, rows.Annex(instance, rows.AnnexBacklog)), new(record.Backlog))
 }
 
+// HasQueuedInputs reports whether a backlog has more than early writes.
+func (ft *Table) HasQueuedInputs(instance uint64) bool {
+	b := ft.Backlog(instance)
+	return b.Bytes > b.EarlyBytes
+}
+
 func (ft *Table) saveBacklog(instance uint64, b *record.Backlog) {
 	if b.SizeVT() == 0 {
 		ft.Rows.Delete(rows.Annex(instance, rows.AnnexBacklog))
@@ -90,22 +96,25 @@ func (ft *Table) keepRunTime(instance uint64, c state.Cause) {
 	}
 }
 
-// Collect adds an input to an instance's backlog, at its own time and with its own cause, which has no holds.
+// Collect adds an input to an instance's backlog, at its own time and with its own cause.
 func (ft *Table) Collect(inst *process.Instance, in *record.Input) {
 	in.Instance = inst.Key
 	in.Serial = cmp.Or(in.Serial, ft.NextSerial())
 	if in.Path == nil {
 		in.Path = []byte(inst.Caller.Path)
 	}
-	key := backlogOf(inst).Time(in.At).Number(in.Serial)
-	if in.WrittenAt != 0 { // Several steps can write at one place.
-		key = key.Number(in.WrittenAt)
-	}
+	key := backlogOf(inst).Time(in.At).Number(in.Serial).Number(ft.NextSerial()) // Several inputs can have one place.
 	ft.Rows.Insert(key, ft.Encode(in))
 	ft.resizeBacklog(in, in.SizeVT())
 	if !inst.Suspended() {
 		ft.openBacklog(inst)
 	}
+}
+
+// KeepUnanswered moves a request from the queue to an instance's backlog. Its reply goes on waiting.
+func (ft *Table) KeepUnanswered(inst *process.Instance, in *record.Input) {
+	ft.Holds.Add(in.Cause.Holds)
+	ft.Collect(inst, in)
 }
 
 // openBacklog makes an instance's backlog a lane of the queue, and the present holds wait for it.
@@ -212,8 +221,8 @@ func (ft *Table) Unserved(inst *process.Instance) (inputs []process.Unserved) {
 	return inputs
 }
 
-// Outlook returns the earliest time from which the next waits of a suspended instance can count, and the variables of its first few queued inputs.
-func (ft *Table) Outlook(inst *process.Instance, limit int) (since int64, documents [][]byte) {
+// Outlook returns the earliest time from which the next waits of a suspended instance can count, and its first few queued inputs.
+func (ft *Table) Outlook(inst *process.Instance, limit int) (since int64, inputs []process.QueuedInput) {
 	since = min(inst.SuspendedAt(), cmp.Or(ft.Backlog(inst.Key).Run.GetFrom(), state.Never))
 	size := 0
 	ft.Rows.Scan(backlogOf(inst), backlogOf(inst).End(), func(_, value []byte) bool {
@@ -221,15 +230,21 @@ func (ft *Table) Outlook(inst *process.Instance, limit int) (since int64, docume
 		since = min(since, in.Cause.GetFrom())
 		if in.Journalled {
 			_, _, variables := DescribeInput(in)
-			documents = append(documents, variables)
+			req := in.Request.GetRequest()
+			inputs = append(inputs, process.QueuedInput{
+				Variables: variables, Job: req.GetCompleteJob().GetJobKey(), ChildWait: in.Envelope.GetChild().GetCaller().GetWait(),
+				Message: req.GetSendMessage().GetName(), Signal: in.Signal.GetSignal().GetName(),
+			})
 		}
 		size += len(value)
-		return len(documents) < limit && size < api.MaxInstanceVariables
+		return len(inputs) < limit && size < api.MaxInstanceVariables
 	})
-	return since, documents
+	return since, inputs
 }
 
 func IsJobResult(req *api.Request) bool { return EndsJob(req) || req.GetFailJob() != nil }
 
-// EndsJob reports whether a request, which may be nil, is the last result of a job.
-func EndsJob(req *api.Request) bool { return req.GetCompleteJob() != nil || req.GetThrowError() != nil }
+// EndsJob reports whether a request, which may be nil, is a result after which its job accepts no other.
+func EndsJob(req *api.Request) bool {
+	return req.GetCompleteJob() != nil || req.GetThrowError() != nil || req.GetFailJob() != nil && req.GetFailJob().Retries <= 0
+}

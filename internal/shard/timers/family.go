@@ -2,19 +2,22 @@ package timers
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/shard/instances"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
-// The annex rows of the kind rows.AnnexFamilyTimer keep the timers of a family in order.
+// The annex rows of the kinds rows.AnnexFamilyTimer and rows.AnnexFamilyOverdue keep the timers of a family in order.
 //
 // The problem: each process has a queue of its own. After an outage or in a storm, a parent's queue can be served before
 // its child's, and a deadline would then cancel a timer that was due before it.
 //
 // The invariant: a family that can have several members lists the timers that are in those queues. A timer becomes an
-// input only after all that are listed before it.
+// input only after all that are listed before it. An overdue timer has a later place in its queue, so it is also listed
+// by its rank, and fires in the turn of any member whose timer was due after it.
 
 func isListed(inst *process.Instance, w *process.Wait) bool {
 	return !w.Resumes() && (inst.Caller.Family != 0 || inst.Model.HasCalls)
@@ -38,12 +41,35 @@ func (tq *Queues) unlist(inst *process.Instance, w *process.Wait) {
 
 // ListAgain is called after a migration, which may have given an instance its first call activity.
 func (tq *Queues) ListAgain(inst *process.Instance) {
-	if !inst.Model.HasCalls || inst.Suspended() {
+	if inst.Model.HasCalls {
+		tq.listAllOf(inst)
+	}
+}
+
+// listAllOf lists the timers of an instance, and returns its children in the family.
+func (tq *Queues) listAllOf(inst *process.Instance) (children []uint64) {
+	for w := range inst.Waits() {
+		if w.Kind == process.TimerWait && !inst.Suspended() {
+			tq.list(inst, w)
+		} else if w.InFamily && w.Child != 0 {
+			children = append(children, w.Child)
+		}
+	}
+	return children
+}
+
+// maxListedAhead bounds the members whose timers are listed ahead of the sweep.
+const maxListedAhead = 64
+
+// listBelow lists the timers that one of an instance could cancel, because the sweep may not have come to them.
+func (tq *Queues) listBelow(inst *process.Instance) {
+	if inst.Breadth() > instances.WideBreadth {
 		return
 	}
-	for w := range inst.Waits() {
-		if w.Kind == process.TimerWait {
-			tq.list(inst, w)
+	members := tq.listAllOf(inst)
+	for n := 0; n < min(len(members), maxListedAhead) && !tq.Meter.Exhausted(); n++ {
+		if i := tq.Instances.Get(members[n]); i != nil && i.Breadth() <= instances.WideBreadth {
+			members = append(members, tq.listAllOf(i.Instance)...)
 		}
 	}
 }
@@ -52,6 +78,9 @@ func (tq *Queues) ListAgain(inst *process.Instance) {
 func (tq *Queues) fireEarlierOfFamily(inst *process.Instance, w *process.Wait, since int) bool {
 	if inst.Caller.Family == 0 && !inst.Awaits(process.ChildWait) {
 		return true
+	}
+	if tq.Meta.HasUnlistedTimers {
+		tq.listBelow(inst)
 	}
 	own := familyTimerKey(inst, w)
 	for {
@@ -71,9 +100,40 @@ func (tq *Queues) fireEarlierOfFamily(inst *process.Instance, w *process.Wait, s
 	}
 }
 
+func familyOverdueKey(inst *process.Instance, w *process.Wait, rank int64) rows.Key {
+	return rows.Annex(inst.Family(), rows.AnnexFamilyOverdue).Time(rank).Key(inst.Key).Number(w.ID)
+}
+
+// firstOfFamily returns the timer that is to fire in a member's turn, and its instance: w, unless another member has an overdue one before that.
+func (tq *Queues) firstOfFamily(i *instances.Instance, w *process.Wait, turn int64) (*instances.Instance, *process.Wait) {
+	for tq.Meta.OverdueThrough >= turn && isListed(i.Instance, w) {
+		all := rows.Annex(i.Family(), rows.AnnexFamilyOverdue)
+		found := tq.Rows.FirstKeys(all, slices.Clone(all).Time(w.DueAt), 1)
+		if len(found) == 0 {
+			break
+		}
+		key, waitID := rows.InstanceAndWait(found[0])
+		if member := tq.Instances.Get(key); member != nil && member.Wait(waitID) != nil && !member.Suspended() && !member.Running() {
+			return member, member.Wait(waitID)
+		}
+		tq.Rows.Delete(found[0]) // Its instance has been set aside or migrated.
+	}
+	return i, w
+}
+
+// BeginToListOld is a part of the conversion from format 3.
+func (tq *Queues) BeginToListOld() {
+	tq.Meta.HasUnlistedTimers = true
+	tq.Sweeps.Soon(state.SweepOldTimers, rows.In(rows.TableTimer))
+}
+
 // ListOld walks on through the timers from a row, and lists those that format 3 has left.
 func (tq *Queues) ListOld(from rows.Key) (visited int) {
+	defer func() {
+		tq.Meta.HasUnlistedTimers = len(tq.Rows.FirstKeys(from, rows.In(rows.TableTimer).End(), 1)) > 0
+	}()
 	return tq.Sweeps.Walk(state.SweepOldTimers, from, func(row rows.Key) {
+		from = rows.After(row)
 		key, waitID := rows.InstanceAndWait(row)
 		if isScheduleTimer(key) || waitID == 0 {
 			return
