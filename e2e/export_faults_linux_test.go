@@ -163,6 +163,13 @@ func TestPostgresPassesOverWhatAMigrationBringsAgain(t *testing.T) {
 	require.NoError(t, export("EARLY", "MIGRATED"))
 	require.Equal(t, 2, db.events())
 	require.ErrorContains(t, export("OTHER", "MIGRATED", "LATE"), "duplicate key")
+
+	db.run("UPDATE millrace_events SET time = now() - (version - 1) * interval '1 day'")
+	lost := pageOf(2)
+	lost.Lost = true
+	lost.Provenance = &rest.FeedProvenance{LastKept: new(uint64(1)), Scope: rest.FeedScope{Processes: []string{"p"}}}
+	require.NoError(t, exportPage(boundedContext(t), db.url(), lost))
+	require.Equal(t, 1, db.events(), "a lost commit may have brought old events")
 }
 
 func TestPostgresKeepsAnErasedInstanceThroughARestore(t *testing.T) {

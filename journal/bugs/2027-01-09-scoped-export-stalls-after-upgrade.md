@@ -6,7 +6,7 @@
 
 **Cause.** The old feed gave the early events of a migrated instance at their own commits, and the new one gives them at the migration.
 
-**Fix.** An export that is limited to some processes passes over an event that it has with the same type and time.
+**Fix.** An export that is limited to some processes passes over an event that it has with the same type and time. After a loss it looks at rows of any age.
 
 **Test.** `TestPostgresPassesOverWhatAMigrationBringsAgain`.
 

@@ -26,10 +26,12 @@ func moveLost(ctx context.Context, tx pgx.Tx, selection string, args ...any) (in
 func moveAfter(ctx context.Context, tx pgx.Tx, cursor string, kept uint64) (int64, error) {
 	first, last := keysOf(cursor)
 	const ofSlots = "WHERE process_instance_key BETWEEN $1 AND $2 AND time >= $3 AND commit_number"
-	// No lost row is older than one that was kept. A recent one of those spares reading the whole table.
+	// No lost row is older than one that was kept. A recent one of those spares reading the whole table. That does not hold
+	// for an export of some processes, to which a migration brings old events.
+	const ifWhole = " AND EXISTS (SELECT FROM millrace_export WHERE scope->'processes'->0 IS NULL)"
 	since := time.Unix(0, 0)
 	for _, back := range []time.Duration{time.Hour, 24 * time.Hour, 30 * 24 * time.Hour} {
-		err := tx.QueryRow(ctx, "SELECT time FROM millrace_events "+ofSlots+" <= $4 LIMIT 1", first, last, time.Now().Add(-back), kept).Scan(&since)
+		err := tx.QueryRow(ctx, "SELECT time FROM millrace_events "+ofSlots+" <= $4"+ifWhole+" LIMIT 1", first, last, time.Now().Add(-back), kept).Scan(&since)
 		if err == nil {
 			break
 		}
