@@ -19,6 +19,6 @@ that it has seen, so it still yields to an input that was acknowledged later. Th
 
 **Conditions.** A suspended instance checks them after each write (`process/suspended_conditions.go`). An event with nothing ahead of it is a part of the unfinished run, so that
 a repaired path cannot end the instance first. Any other joins the backlog. In its turn it is checked once more, with what the earlier inputs wrote and without the later writes.
-Restoring a value does not trigger the waits that it has triggered already.
+The checks that earlier inputs cause do not see a later write either, and are made again in its turn. Restoring a value does not trigger the waits that it has triggered already.
 
 **Cost.** A repair's writes are stored once more until the resumption, if the instance has earlier work or inputs. They count towards the 4 MiB that a backlog takes.

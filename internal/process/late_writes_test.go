@@ -86,3 +86,11 @@ func TestAProcessesEndListenerSeesTheVariablesOfItsFailures(t *testing.T) {
 	h.must(end(h.jobs()[0], nil))
 	require.Empty(t, h.live.Variables(nil))
 }
+
+func TestTheLastWriteInAScopeTriggersTheOuterEventFirst(t *testing.T) {
+	h, _ := started(t, "checks: subProcess\n  inspect: serviceTask; job inspect\n  checks-start -> inspect\nstart -> checks\n"+
+		"inner: boundaryEvent; on checks; when =damaged; output damaged =false\n"+
+		"damage: eventSubProcess\n  outer: startEvent; when =damaged\n  claim: serviceTask; job claim\n  outer -> claim", "")
+	h.must(end(h.waitAt("inspect"), []byte(`{"damaged":true}`)))
+	require.Equal(t, []string{"claim"}, h.jobTypes())
+}

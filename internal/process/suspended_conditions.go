@@ -1,6 +1,7 @@
 package process
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/model/variables"
@@ -9,39 +10,59 @@ import (
 // A suspended instance checks its conditions after each write like any other, and only their events wait for the resumption.
 //
 // An event is a part of the unfinished run, like all that a repair leads to. But it must pass neither an earlier input, nor an
-// earlier event. Behind those, the host queues it like an input.
+// earlier event. Behind those, the host queues it like an input. For the same reason, the checks that an earlier input causes
+// do not see the write, and are made again in its turn. Only the end of its scope brings a queued event forward.
 
-// A QueuedEvent is that of a ConditionWait, with the variables for which its condition was true.
-type QueuedEvent struct {
-	Wait      uint64
-	Variables []byte
+// QueuedEvents is the part of a Host that keeps them.
+type QueuedEvents interface {
+	// ValueBefore returns what a variable was before it got its value, if a write has done that ahead of a token with some origin.
+	// Otherwise it returns nil. Unless recheck is zero, it queues an event for that wait at the place of the write.
+	ValueBefore(inst *Instance, of Origin, v Variable, recheck uint64) []byte
+	// TakeQueuedEvent removes the first event of a wait if the running step is ahead of that, and reports whether it has.
+	TakeQueuedEvent(inst *Instance, wait uint64) bool
 }
 
-// QueuedEvents returns those that the latest step has left to the host.
-func (r *Runner) QueuedEvents() []QueuedEvent { return r.conditions.queued }
+// A Variable is one of a scope, with a value.
+type Variable struct {
+	Scope       uint64
+	Name, Value []byte
+}
 
-// MetConditions returns the waits whose conditions the latest step of a suspended instance has found true, in ascending order.
-func (r *Runner) MetConditions() []uint64 { return slices.Sorted(slices.Values(r.conditions.met)) }
+// MetConditions returns the waits whose conditions the latest step of a suspended instance has found true: those whose
+// events are a part of its run, and those that it has left to the host.
+func (r *Runner) MetConditions() (held, queued []uint64) {
+	return r.conditions.held, r.conditions.queued
+}
+
+// Replaced returns the watched variables that the latest step of a suspended instance has changed, with their former values.
+func (r *Runner) Replaced() []Variable { return r.conditions.replaced }
+
+// noteReplaced is called in a live step of a suspended instance, just before variables are set.
+func (inst *Instance) noteReplaced(scope *token, doc []byte) {
+	for name, value := range variables.All(doc) {
+		if !inst.Model.Watched[string(name)] {
+			continue
+		}
+		old := scope.variables.get(string(name))
+		if old == nil {
+			old = null
+		}
+		if !isSameValue(old, value) {
+			inst.conditions.replaced = append(inst.conditions.replaced, Variable{scope.id, bytes.Clone(name), bytes.Clone(old)})
+		}
+	}
+}
 
 func (r *Runner) oweEvent(w *Wait) {
 	c := &r.conditions
-	c.passesInputs = c.passesInputs || c.met == nil && r.inst.holdsEventFrom(w.ID)
-	c.met = append(c.met, w.ID)
-	if !c.passesInputs {
-		r.deferCheck(w, true)
-		r.pause()
+	c.passesInputs = c.passesInputs || c.held == nil && r.inst.holdsEventFrom(w.ID)
+	if c.passesInputs && (w.held || w.token.parent == nil || c.ending != w.token.id) {
+		c.queued = append(c.queued, w.ID)
 		return
 	}
-	var doc []byte
-	for _, name := range w.element.Trigger.Condition.Expression.Variables() {
-		value := w.token.lookup(name)
-		if value == nil {
-			value = null
-		}
-		doc = variables.Append(doc, []byte(name), value)
-	}
-	r.work += len(doc) / bytesPerWork
-	c.queued = append(c.queued, QueuedEvent{w.ID, doc})
+	c.held = append(c.held, w.ID)
+	r.deferCheck(w, true)
+	r.pause()
 }
 
 // holdsEventFrom reports whether a wait, or one that the run will check after it, is owed an event.
@@ -54,27 +75,53 @@ func (inst *Instance) holdsEventFrom(id uint64) bool {
 	return false
 }
 
-// TakeEvent gives a queued event its turn. Its condition is checked again with what the inputs before it have written,
-// and without the values that isLater reports. It returns nil if the wait has gone.
-func (r *Runner) TakeEvent(inst *Instance, c Cause, e QueuedEvent, isLater IsLater) []byte {
-	w := inst.Wait(e.Wait)
+// bringEventsForward is called for a scope that is about to end. It makes a queued event of each of its waits due, and reports whether there was any.
+func (r *Runner) bringEventsForward(scope *token) (found bool) {
+	for w := scope.waits; w != nil; w = w.next {
+		if w.Kind == ConditionWait && !w.held && r.host.TakeQueuedEvent(r.inst, w.ID) {
+			r.deferCheck(w, true)
+			found = true
+		}
+	}
+	if found && r.inst.Suspended() {
+		r.pause()
+	} else if found {
+		r.conditions.mayHaveDeferred = true
+	}
+	return found
+}
+
+// valuesAsOf returns the variables of a condition that a token with some origin must see with earlier values.
+func (r *Runner) valuesAsOf(w *Wait, origin Origin) (doc []byte) {
+	if r.inst.resumedAt == 0 || r.inst.Suspended() {
+		return nil
+	}
+	origin = r.originBehind(w, origin)
+	condition := w.element.Trigger.Condition
+	for _, name := range condition.Expression.Variables() {
+		scope := w.token.propagatesTo(name)
+		v := Variable{scope.id, []byte(name), scope.variables.get(name)}
+		before := r.host.ValueBefore(r.inst, origin, v, 0)
+		if before == nil {
+			continue
+		}
+		doc = variables.Append(doc, v.Name, before)
+		r.work += (len(before) + len(v.Value)) / bytesPerWork
+		if isAffected(condition, map[string]bool{name: bytes.Equal(before, null)}) {
+			r.host.ValueBefore(r.inst, origin, v, w.ID)
+		}
+	}
+	return doc
+}
+
+// TakeEvent gives a queued event its turn, in which its condition is checked again. It returns nil if the wait has gone.
+func (r *Runner) TakeEvent(inst *Instance, c Cause, waitID uint64) []byte {
+	w := inst.Wait(waitID)
 	if w == nil || w.Kind != ConditionWait {
 		return nil
 	}
-	var then []byte
-	for name, value := range variables.All(e.Variables) {
-		scope := w.token
-		for scope.parent != nil && scope.own(string(name)) == nil {
-			scope = scope.parent
-		}
-		if isLater(scope.id, name, scope.own(string(name))) {
-			then = variables.Append(then, name, value)
-		}
-	}
 	r.begin(inst, &c)
 	r.note(&event{kind: conditionResumed, element: w.element, subject: w.ID})
-	if r.holds(w, then) {
-		r.meetCondition(w, "")
-	}
+	r.checkCondition(w)
 	return r.finish()
 }

@@ -171,7 +171,7 @@ func (c *critic) followStep(root, key uint64, s plotStep, before lineage) (l lin
 			id, wasOpen := c.unlockerOf(key, s)
 			l = c.after(before, id)
 			if s.kind == "condition" && !wasOpen {
-				l.from = before.from // A wait that opens late sees the variables as they are then.
+				l.from = before.from // A wait that opens late may see the variables as they are then.
 			}
 			return l, true
 		}

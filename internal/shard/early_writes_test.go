@@ -3,6 +3,8 @@ package shard
 import (
 	"cmp"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -308,4 +310,64 @@ func TestALocalVariableOfARepairedElementStaysLocal(t *testing.T) {
 	c.tell("resolve", resolve(c.incidentsOfType(key, "IO_MAPPING_ERROR")[0]))
 	c.tell("resume", suspension(key, true))
 	require.Equal(t, "100", c.variable(key, "n"))
+}
+
+// Each story must end alike with and without a suspension around it. Its steps are a job and its result, a write, or a resolution.
+func TestASuspensionChangesNoConditionalEvent(t *testing.T) {
+	const jobs = "a: serviceTask; job a\nb: serviceTask; job b\npack: serviceTask; job pack\nstart -> a\nstart -> b\n"
+	const onPack, onCheck = "start -> pack\non: boundaryEvent; on pack; when ", "start -> check -> pack\non: boundaryEvent; on check; when =x > 1"
+	const check = "check: subProcess\n  net: scriptTask; script z =assert(x, x > 0)\n  check-start -> net\n"
+	for name, story := range map[string]struct{ model, steps string }{
+		"an earlier result is not interrupted": {jobs + onPack + "=x > y", `a{"y":2} pack {"x":5}`},
+		"one write causes one event":           {jobs + onPack + "=x > y; non-interrupting", `a{"y":2} {"x":5} {"x":6} {"x":0}`},
+		"two values never held together":       {jobs + onPack + "=x > 1 and y > 1", `a{"y":5} b{"y":0} {"x":5}`},
+		"a result and a write hold together":   {jobs + onPack + "=x > 1 and y > 1; non-interrupting", `a{"y":5} {"x":1} {"x":5} {"x":0}`},
+		"a result opens the wait":              {jobs + "a -> pack\non: boundaryEvent; on pack; when =x > 1; non-interrupting", `a {"x":5} {"x":6} {"x":0}`},
+		"a later repair ends the scope":        {jobs + check + onCheck, `a {"x":5} resolve`},
+		"it does so with nothing queued":       {jobs + check + onCheck + "; non-interrupting", `{"x":5} resolve`},
+		"a later repair ends the instance":     {"net: scriptTask; script z =assert(x, x > 0)\nstart -> net\nalarm: eventSubProcess\n  on: startEvent; when =x > 1; non-interrupting", `{"x":5} {"x":6} resolve`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var endings []string
+			for _, suspends := range []bool{false, true} {
+				withEitherClock(t, func(t *testing.T, c *cluster) {
+					c.deploy("p", story.model)
+					key := c.tell("r", start("p", "", []byte(`{"x":0,"y":0}`)))
+					open := c.openJobs()
+					if suspends {
+						c.tell("suspend", suspension(key, false))
+					}
+					for n, step := range strings.Fields(story.steps) {
+						job, _, _ := strings.Cut(step, "{")
+						req := complete(open[job], []byte(step[len(job):]))
+						if job == "" {
+							req = set(key, []byte(step))
+						} else if job == "resolve" {
+							incidents := c.incidentsOfType(key, "EXTRACT_VALUE_ERROR")
+							if len(incidents) == 0 {
+								continue // The event has ended its element.
+							}
+							req = resolve(incidents[0])
+						}
+						c.tell(fmt.Sprint(n), req)
+					}
+					if suspends {
+						require.Zero(t, c.countEvents(key, "CONDITION_MET"))
+						c.tell("resume", suspension(key, true))
+					}
+					endings = append(endings, fmt.Sprint(c.countEvents(key, "CONDITION_MET"), c.countEvents(key, "JOB_COMPLETED"), len(c.jobsOf(key)), c.describe(key).Summary.State))
+					c.mustLeaveNothing()
+				})
+			}
+			require.Len(t, slices.Compact(endings), 1)
+		})
+	}
+}
+
+func TestTheWritesToASuspendedCallerDoNotAddUp(t *testing.T) {
+	c := newDayLongCluster(t)
+	key := c.suspendedWithChild()[0]
+	for n := range 6 {
+		c.tell(fmt.Sprint(n), set(key, padded("page", 900_000+n)))
+	}
 }

@@ -51,6 +51,8 @@ func TestAParentThatWasCutOffShowsItsChildsAcknowledgedIncident(t *testing.T) {
 	r := c.shards[1]
 	job := c.jobsOf(r.listAll()[0])[0]
 	require.False(t, c.acknowledged("fail", failJob(job, 0, 0)))
+	r.reopenInFormat(format, func() { r.calls.ReportIncidents(r.instances.Get(r.listAll()[0])) }) // So does the repair after a loss.
+	require.NotEmpty(t, r.outbox()[0].Cause.GetHolds())
 	c.commit(r, &record.Command{Confirmations: []*record.Confirmation{confirmationOf(r.outbox()[0], &record.Receipt{Silent: true})}})
 	require.True(t, c.acknowledged("fail", failJob(job, 0, 0)))
 	atOnce := c.isMarked(key)

@@ -6,7 +6,7 @@
 
 **Cause.** A write was kept only if its own instance had earlier inputs.
 
-**Fix.** It is also kept if the instance has an open call.
+**Fix.** It is also kept if a child in its family has.
 
 **Test.** `TestAChildsQueuedResultDoesNotUndoAWriteToItsParent` in `internal/shard/early_writes_test.go`.
 

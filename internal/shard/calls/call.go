@@ -256,7 +256,11 @@ func (ct *Table) treeSampleKey(child uint64, top process.CallID) rows.Key {
 func (ct *Table) ReportIncidents(child *instances.Instance) {
 	child.ReportedIncident = child.HasIncident()
 	report := &record.ChildUpdate{Caller: ct.callOf(child), Child: child.Key, Report: ct.NextSerial(), HasIncident: child.HasIncident()}
-	ct.Outbox.SendFor(state.Cause{Holds: ct.Cause.Holds}, toParent(report))
+	holds := ct.Cause.Holds
+	if len(holds) == 0 { // It takes the place of any earlier report.
+		holds = ct.Outbox.Pending(toParent(report)).GetCause().GetHolds()
+	}
+	ct.Outbox.SendFor(state.Cause{Holds: holds}, toParent(report))
 }
 
 // ReportUnheld sends a report again, without the replies that have waited for it; see shardhost/silent_parents.go.

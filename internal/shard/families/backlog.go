@@ -97,7 +97,10 @@ func (ft *Table) keepRunTime(instance uint64, c state.Cause) {
 }
 
 // Collect adds an input to an instance's backlog, at its own time and with its own cause.
-func (ft *Table) Collect(inst *process.Instance, in *record.Input) {
+func (ft *Table) Collect(inst *process.Instance, in *record.Input) { ft.collect(inst, in) }
+
+// collect returns the key of the input's row.
+func (ft *Table) collect(inst *process.Instance, in *record.Input) rows.Key {
 	in.Instance = inst.Key
 	in.Serial = cmp.Or(in.Serial, ft.NextSerial())
 	if in.Path == nil {
@@ -109,6 +112,7 @@ func (ft *Table) Collect(inst *process.Instance, in *record.Input) {
 	if !inst.Suspended() {
 		ft.openBacklog(inst)
 	}
+	return key
 }
 
 // KeepUnanswered moves a request from the queue to an instance's backlog. Its reply goes on waiting.

@@ -12,7 +12,6 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/instances"
 	"github.com/millrace-io/millrace/internal/shard/rows"
-	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 // An early write is one that an instance makes ahead of its backlog. This file owns the annex rows of the kind rows.AnnexEarlyWrites.
@@ -36,6 +35,7 @@ func (ft *Table) earlyWrites(instance uint64) *record.EarlyWrites {
 }
 
 func (ft *Table) saveEarlyWrites(instance uint64, early *record.EarlyWrites) {
+	ft.pending = nil
 	if len(early.Queued) == 0 {
 		ft.Rows.Delete(earlyWritesKey(instance))
 	} else {
@@ -62,43 +62,67 @@ func (ft *Table) KeepRepair(i *instances.Instance, req *api.Request) {
 		}
 	}
 	places := ft.latestPlaces(early)
-	ft.keepWrites(i, early, places, ft.Runner.Written(func(scope uint64, name []byte, _ process.Origin) bool {
+	isCarried := func(name []byte) bool { return req.GetSetVariables() != nil || carried[string(name)] }
+	former := map[uint64][]byte{}
+	for _, v := range slices.Backward(ft.Runner.Replaced()) {
+		if variable, _ := hashesOf(v.Scope, v.Name, nil); isCarried(v.Name) {
+			former[variable] = v.Value
+		}
+	}
+	ft.keepWrites(i, early, places, former, ft.Runner.Written(func(scope uint64, name []byte, _ process.Origin) bool {
 		variable, _ := hashesOf(scope, name, nil)
-		if req.GetSetVariables() != nil || carried[string(name)] {
+		if isCarried(name) {
 			places[variable] = place
 		}
 		return places[variable] != nil
 	}))
 	if update := req.GetUpdateJob(); update.GetRetries() > 0 && ft.HasQueuedInputs(i.Key) {
-		retries := &api.UpdateJob{JobKey: update.JobKey, Retries: update.Retries}
-		ft.Collect(i.Instance, &record.Input{Retries: retries, WrittenAt: i.Version, At: place.At, Block: place.Block, Cause: ft.Unheld().Record()})
+		in := ft.inputAt(place)
+		in.Retries = &api.UpdateJob{JobKey: update.JobKey, Retries: update.Retries}
+		in.WrittenAt = i.Version
+		ft.Collect(i.Instance, in)
 	}
-	for _, e := range ft.Runner.QueuedEvents() {
-		event := &record.QueuedEvent{Wait: e.Wait, Variables: e.Variables}
-		ft.Collect(i.Instance, &record.Input{Event: event, At: place.At, Block: place.Block, Cause: ft.Unheld().Record()})
+	_, queued := ft.Runner.MetConditions()
+	for _, wait := range queued {
+		ft.queueEvent(i.Instance, wait, place)
 	}
+}
+
+func (ft *Table) inputAt(place *record.InputPlace) *record.Input {
+	return &record.Input{At: place.At, Serial: place.Serial, Block: place.Block, Cause: ft.Unheld().At(momentOf(place)).Record()}
+}
+
+// isCatchingUp reports whether an instance is taking its backlog, or is about to.
+func (ft *Table) isCatchingUp(inst *process.Instance) bool {
+	f := ft.loaded.Get(inst.Family())
+	return f != nil && f.backlogIndex(inst.Key) >= 0
+}
+
+// isAheadOfBacklog reports whether an instance is suspended, or in the run that its resumption has continued.
+func (ft *Table) isAheadOfBacklog(inst *process.Instance) bool {
+	f := ft.loaded.Get(inst.Family())
+	return inst.Suspended() || f != nil && f.Run != nil && f.Resumed == inst.Key
 }
 
 // keepComputed is called after each step of an instance that has been resumed.
 func (ft *Table) keepComputed(i *instances.Instance) {
-	if f := ft.loaded.Get(i.Family()); f == nil || f.backlogIndex(i.Key) < 0 {
+	if !ft.isCatchingUp(i.Instance) {
 		return
 	}
 	if early := ft.earlyWrites(i.Key); len(early.Queued) > 0 {
 		places := ft.latestPlaces(early)
-		ft.keepWrites(i, early, places, ft.Runner.Written(ft.buildsOn(i.Instance, places)))
+		ft.keepWrites(i, early, places, nil, ft.Runner.Written(ft.buildsOn(i.Instance, places)))
 	}
 }
 
 // buildsOn returns a function that reports whether a write of the running step comes after the early write of its variable. All of the
 // run that a resumption continues does, and after that the effective time of the token decides.
 func (ft *Table) buildsOn(inst *process.Instance, places map[uint64]*record.InputPlace) func(uint64, []byte, process.Origin) bool {
-	f := ft.loaded.Get(inst.Family())
-	isAhead := inst.Suspended() || f != nil && f.Run != nil && f.Resumed == inst.Key
+	isAhead := ft.isAheadOfBacklog(inst)
 	return func(scope uint64, name []byte, by process.Origin) bool {
 		variable, _ := hashesOf(scope, name, nil)
 		place := places[variable]
-		return place != nil && (isAhead || !ft.CauseWith(by).Since().Before(state.Moment{At: place.At, Serial: place.Serial}))
+		return place != nil && (isAhead || !ft.CauseWith(by).Since().Before(momentOf(place)))
 	}
 }
 
@@ -117,13 +141,15 @@ func (ft *Table) latestPlaces(early *record.EarlyWrites) map[uint64]*record.Inpu
 }
 
 // keepWrites adds some writes of the latest step to the backlog, each at the place of its variable.
-func (ft *Table) keepWrites(i *instances.Instance, early *record.EarlyWrites, places map[uint64]*record.InputPlace, writes []process.Write) {
+// former has the values that a request has replaced in watched variables.
+func (ft *Table) keepWrites(i *instances.Instance, early *record.EarlyWrites, places map[uint64]*record.InputPlace, former map[uint64][]byte, writes []process.Write) {
 	if i.State != api.State_ACTIVE {
 		return
 	}
 	var inputs []*record.Input
 	var added []*record.QueuedWrite
 	index := map[uint64]int{}
+	held, _ := ft.Runner.MetConditions()
 	for _, w := range writes {
 		for name, value := range variables.All(w.Variables) {
 			variable, withValue := hashesOf(w.Scope, name, value)
@@ -132,12 +158,17 @@ func (ft *Table) keepWrites(i *instances.Instance, early *record.EarlyWrites, pl
 			if !known {
 				n = len(inputs)
 				index[place.Serial] = n
-				inputs = append(inputs, &record.Input{At: place.At, Serial: place.Serial, Block: place.Block, WrittenAt: i.Version, Cause: ft.Unheld().At(state.Moment{At: place.At, Serial: place.Serial}).Record()})
-				added = append(added, &record.QueuedWrite{Place: place, Version: i.Version, Met: ft.Runner.MetConditions()})
+				inputs = append(inputs, ft.inputAt(place))
+				inputs[n].WrittenAt = i.Version
+				added = append(added, &record.QueuedWrite{Place: place, Version: i.Version, Met: slices.Sorted(slices.Values(held))})
 			}
 			addWrite(inputs[n], w.Scope, name, value)
 			added[n].Variables = append(added[n].Variables, variable)
 			added[n].Values = append(added[n].Values, withValue)
+			if former[variable] != nil {
+				added[n].Watched = append(added[n].Watched, variable)
+				added[n].FormerValues = append(added[n].FormerValues, former[variable])
+			}
 		}
 	}
 	if inputs == nil {
@@ -178,31 +209,22 @@ func (ft *Table) TakeEarlyWrite(i *instances.Instance, in *record.Input) {
 		return
 	}
 	early := ft.earlyWrites(i.Key)
-	var met []uint64
+	var own *record.QueuedWrite
 	if n := slices.IndexFunc(early.Queued, func(q *record.QueuedWrite) bool { return q.Place.Serial == in.Serial && q.Version == in.WrittenAt }); n >= 0 {
-		met = early.Queued[n].Met
+		own = early.Queued[n]
 		early.Queued = slices.Delete(early.Queued, n, n+1)
 		ft.saveEarlyWrites(i.Key, early)
-	}
-	later := map[uint64]bool{}
-	for _, queued := range early.Queued {
-		ft.Meter.ChargeWork(len(queued.Values))
-		for _, withValue := range queued.Values {
-			later[withValue] = true
-		}
-	}
-	isLater := func(scope uint64, name, value []byte) bool {
-		_, withValue := hashesOf(scope, name, value)
-		return later[withValue]
 	}
 	var step []byte
 	switch c := (process.Cause{Time: ft.Meta.Now}); {
 	case in.Event != nil:
-		step = ft.Runner.TakeEvent(i.Instance, c, process.QueuedEvent{Wait: in.Event.Wait, Variables: in.Event.Variables}, isLater)
+		ft.Rows.Delete(eventsOf(i.Key, in.Event.Wait).Number(in.Serial))
+		step = ft.Runner.TakeEvent(i.Instance, c, in.Event.Wait)
 	case in.Retries != nil:
 		step = ft.Runner.RestoreRetries(i.Instance, c, in.Retries, in.WrittenAt)
 	default:
-		step = ft.Runner.RestoreVariables(i.Instance, c, ft.writesOf(i.Instance, in), met, isLater)
+		hasEvent := func(wait uint64) bool { return ft.hasEvent(i.Key, own, wait) }
+		step = ft.Runner.RestoreVariables(i.Instance, c, ft.writesOf(i.Instance, in), hasEvent, ft.pendingOf(i.Key).has)
 	}
 	if step != nil {
 		ft.Instances.Record(i, step)
