@@ -2,7 +2,6 @@ package process
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/millrace-io/millrace/internal/model/variables"
 )
