@@ -267,7 +267,8 @@ func applyToCondition(w *Wait, e *event) bool {
 		return false
 	}
 	w.deferred = e.kind == conditionDeferred
-	w.held = w.deferred && e.number != 0
+	w.held = w.deferred && e.number&checkIsHeld != 0
+	w.endsScope = w.deferred && (w.endsScope || e.number&checkEndsScope != 0)
 	return true
 }
 

@@ -77,7 +77,7 @@ func appendTokensAndWaits(b []byte, tokens []*token, waits []*Wait, pages *pageW
 		b = appendNumbers(b, w.ID, w.token.id, uint64(w.element.Index), uint64(w.Kind), bit(w.Pending), uint64(w.OpenedAt), uint64(w.DueAt), w.JobKey)
 		b = appendBytes(appendBytes(b, w.Name), w.CorrelationKey)
 		if w.Kind == ConditionWait {
-			b = appendNumbers(b, bit(w.deferred)+bit(w.held), 0)
+			b = appendNumbers(b, bit(w.deferred)+bit(w.held)+4*bit(w.endsScope), 0)
 		}
 		if w.Kind == ChildWait {
 			b = appendNumbers(b, w.Child, callHasDeadline*bit(w.CallHasDeadline)|callInFamily*bit(w.InFamily)|callIsStuck*bit(w.ChildHasIncident))
@@ -347,7 +347,8 @@ func (r *restorer) wait() {
 	if w.Kind == ConditionWait {
 		owed := r.uint()
 		w.deferred = owed > 0
-		w.held = owed > 1
+		w.held = owed&2 != 0
+		w.endsScope = owed&4 != 0
 		r.skip(1)
 	}
 	if w.Kind == ChildWait {
