@@ -83,3 +83,17 @@ start -> work -> join -> end`, "")
 	h.must(end(h.jobs()[0], nil))
 	require.Len(t, h.jobs(), 3)
 }
+
+func TestOneRunPassesManyInclusiveJoins(t *testing.T) {
+	var model strings.Builder
+	last := "start"
+	for n := range 200 {
+		fmt.Fprintf(&model, "f%d: inclusiveGateway\nj%[1]d: inclusiveGateway\na%[1]d: task\nb%[1]d: task\n%s -> f%[1]d\n", n, last)
+		fmt.Fprintf(&model, "f%d -> a%[1]d if =true\nf%[1]d -> b%[1]d if =false\na%[1]d -> j%[1]d\nb%[1]d -> j%[1]d\n", n)
+		last = fmt.Sprint("j", n)
+	}
+	h, _ := started(t, model.String(), "")
+	h.hurry(func() {})
+	require.Equal(t, api.State_COMPLETED, h.live.State)
+	require.Less(t, h.runner.Work(), MaxRunWork/20)
+}

@@ -49,6 +49,9 @@ func (inst *Instance) appendState(b []byte, tokens []*token, waits []*Wait, page
 	if inst.stuckCalls != 0 {
 		b = appendNumbers(b, stuckCallsMark, inst.stuckCalls)
 	}
+	if inst.sharedResult != noSharedResult {
+		b = appendNumbers(b, sharedResultMark, inst.sharedResult)
+	}
 	if inst.notes != 0 {
 		b = appendNumbers(b, notesMark, inst.notes)
 	}
@@ -97,6 +100,7 @@ const (
 	familyMark
 	leavingMark
 	stuckCallsMark
+	sharedResultMark
 )
 
 // appendRest appends the rarely used parts of a token's state, or nothing if it has none.
@@ -221,6 +225,8 @@ func (r *restorer) rests() {
 			r.inst.leaving = r.uint()
 		case stuckCallsMark:
 			r.inst.stuckCalls = r.uint()
+		case sharedResultMark:
+			r.inst.sharedResult = r.uint()
 		case notesMark:
 			r.inst.notes = r.uint()
 		case resumingMark:

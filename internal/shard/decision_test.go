@@ -13,6 +13,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/state"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // deployDecisions logs nothing: a shard gets the file when it asks for it.
@@ -182,4 +183,42 @@ func TestEachDecisionsResultIsUsedBeforeTheNextOverwritesIt(t *testing.T) {
 		}
 	}
 	require.Equal(t, []string{"9", "4", "3"}, assignees)
+}
+
+func decidesAs(id, result string) string {
+	return fmt.Sprintf("%s: businessRuleTask; with calledDecision decisionId fee resultVariable %s", id, result)
+}
+
+func TestDecisionsThatMapToOneVariableDoNotMix(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deployDecisions("fee: =x")
+	for n, paths := range []string{"start -> a -> keep-a\nstart -> b -> keep-b", "start -> a -> one -> two -> keep-a\nstart -> write -> b -> keep-b"} {
+		unused := []string{"\nkeep-a -> one -> two -> write", ""}[n]
+		c.deploy("p", decidesAs("a", "ra")+"; input x =1; output fee =ra\n"+decidesAs("b", "rb")+`; input x =2; output fee =rb
+keep-a: scriptTask; script first =fee
+keep-b: scriptTask; script second =fee
+write: scriptTask; script other =1
+one: task
+two: task
+`+paths+unused)
+		key := c.tell(fmt.Sprint(n), start("p", "", nil))
+		require.Equal(t, "1 2", c.variable(key, "first")+" "+c.variable(key, "second"), paths)
+	}
+}
+
+// resultBesideAWrite returns what a decision makes of x, which a parallel path changes from 1 to 99.
+func resultBesideAWrite(t *testing.T, paths string) string {
+	c := newDayLongCluster(t)
+	c.deployDecisions("fee: =x")
+	c.deploy("p", decidesAs("a", "result")+"\n"+decidesAs("b", "result")+"\nwrite: scriptTask; script x =99\nwork: serviceTask; job work\n"+paths)
+	return c.variable(c.tell("p", start("p", "", []byte(`{"x":1}`))), "result")
+}
+
+func TestALaterDecisionWithTheSameResultChangesNothingForTheFirst(t *testing.T) {
+	require.Equal(t, "1", resultBesideAWrite(t, "start -> a -> work -> b\nstart -> write"))
+}
+
+func TestTheSecondOfTwoParallelDecisionsSeesTheVariablesOfItsEntry(t *testing.T) {
+	result := resultBesideAWrite(t, "start -> a -> work\nstart -> b\nstart -> write")
+	knownissue.Expect(t, "second-decision-changes-first", func(t testing.TB) { require.Equal(t, "1", result) })
 }

@@ -44,6 +44,7 @@ func (p *parser) process(n *node) *Process {
 	}
 	if len(p.problems) == 0 {
 		markReach(g.Process)
+		markJoinsAhead(g.Process)
 	}
 	g.Excerpt = p.excerpt()
 	return g.Process
@@ -112,15 +113,21 @@ func (g *graph) place(e *Element, n *node, scope *Element) {
 }
 
 func (g *graph) noteDecision(e *Element) {
-	shares := g.decisionResults[e.Decision.Result]
-	for scope := e.Scope; scope != nil; scope = scope.Scope {
-		shares = shares || scope.Loop != nil && !scope.Loop.Sequential
+	written := []string{e.Decision.Result}
+	if len(e.Outputs) > 0 {
+		written = nil // The result stays local.
 	}
-	g.DecisionsShareResults = g.DecisionsShareResults || shares
+	for _, m := range e.Outputs {
+		written = append(written, m.Target[0])
+	}
+	shares := slices.ContainsFunc(written, func(name string) bool { return g.decisionResults[name] })
+	g.DecisionsShareResults = g.DecisionsShareResults || shares || e.IsInParallelLoop()
 	if g.decisionResults == nil {
 		g.decisionResults = map[string]bool{}
 	}
-	g.decisionResults[e.Decision.Result] = true
+	for _, name := range written {
+		g.decisionResults[name] = true
+	}
 }
 
 func (g *graph) connect(n *node) {

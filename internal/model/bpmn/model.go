@@ -35,7 +35,7 @@ type Process struct {
 	IndexedVariables []string
 	// Watched has the names of the variables that its conditional events depend on.
 	Watched map[string]bool
-	// DecisionsShareResults says that two of its decisions may write one variable: two tasks name it, or one is in a parallel multi-instance.
+	// DecisionsShareResults says that two of its decisions may write one variable: two tasks name or map to it, or one is in a parallel multi-instance.
 	DecisionsShareResults bool
 	Excerpt               Excerpt
 
@@ -158,7 +158,9 @@ type Element struct {
 	Start *Element
 	// Joins are the inclusive gateways in this scope that have several incoming flows.
 	Joins []*Element
-	Loop  *Loop
+	// joinsAhead has a bit for each of its scope's Joins, or is nil; see LeadsToJoin.
+	joinsAhead *joinSet
+	Loop       *Loop
 	// Entry is a flow that is not drawn. It leads to an activity from its body, to a
 	// compensation handler from whatever invokes it, to one of Joins once it may go on, and to an
 	// element that an ad-hoc subprocess activates.
