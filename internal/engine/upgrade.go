@@ -65,7 +65,7 @@ func (u *upgrader) versionToList() uint32 {
 func (u *upgrader) standsInForHolder() bool {
 	return slices.ContainsFunc(u.catalog.Map().Members, func(other *record.Member) bool {
 		isHolder := other.Id != u.self && !other.Draining && slices.Contains(other.SharedFlags, upgrade.Hold(record.ClusterVersion))
-		return isHolder && (other.Gone || u.mesh.Suspect(other.Id))
+		return isHolder && (other.Gone || u.mesh.Dead(other.Id))
 	})
 }
 

@@ -12,3 +12,6 @@ The catalog's own rule cannot change, because a node that goes back to 41c8fb7b 
 **Cost.** Meanwhile `millrace status` does not mark the nodes that know the next version.
 
 **Test.** `TestANodeHoldsAnUpgradeBackEvenWhileItIsDead`.
+
+**What is left.** The independent check of this fix downgraded the holder itself to 41c8fb7b, and the others switched once it was dead. That release does not announce its flag,
+so it looks like any node that was never upgraded. The manual says to downgrade the holder last.
