@@ -10,7 +10,7 @@
 
 **Rejected.** Stopping the log while `--state-dir` fails would cover only one of the three causes. Comparing the times of the three nodes' last writes would not cover copies that were made as the third went down.
 
-**Test.** The stale cases of `TestALostFolderBesideAnOlderMachineStillWaits` in `internal/testing/sim` fail without the fix. `internal/raft/wal/testament_test.go` covers the mark, and every exhaustive search now has testaments.
+**Test.** The stale cases of `TestALostFolderBesideAnOlderMachineStillWaits` in `internal/testing/sim` fail without the fix. `internal/raft/wal/testament_test.go` covers the mark, and the exhaustive searches try wipes both with a testament and without.
 
 **Cost.** A node that reboots *and* loses its folder while a peer reboots has no testament, so that shard waits for an operator again, as at 41c8fb7b. `--trust-state-dir` avoids that.
 The mark grows by 40 bytes for each group, after the part that earlier builds read. A vote no longer needs a sync of `--state-dir`.

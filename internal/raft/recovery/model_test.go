@@ -105,6 +105,8 @@ type world struct {
 	// a reboot. The group may then wait for an operator.
 	mayWait  bool
 	vouching vouching
+	// noTestaments has every wipe leave the replica without one, as if its node had rebooted too.
+	noTestaments bool
 	// commitsEarly breaks the rule that acknowledgements wait for receipts.
 	commitsEarly bool
 }
@@ -166,6 +168,9 @@ func (w *world) startWith(i int, mark markedState) {
 	}
 	n.leading = false
 	n.disk.unreceipted = false
+	if w.noTestaments {
+		n.testament = Testament{}
+	}
 	n.machine = New(Config{Peers: peers, Durable: n.disk.durable, Trusted: mark.proven, HasFloor: mark.hasFloor, Floor: mark.floor, Mark: n.mark, Testament: n.testament})
 	// This stands for the new nonce, which no answer to an earlier run matches.
 	if int(w.delayed.to) == i {

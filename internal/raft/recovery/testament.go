@@ -11,7 +11,8 @@ package recovery
 //
 // The testament counts only if the peers' answers bear it out:
 //
-//  1. They know the replica by the testament's incarnation, so it has not run elsewhere since.
+//  1. They know the replica by the testament's incarnation, so it has not run elsewhere since. A peer may have yet
+//     to hear of the first, which a founder takes without asking.
 //  2. They know of no later entry that all the replicas have had.
 //  3. One of their logs reaches the testament's end. Otherwise the replica stays as it is, and waits for its disk.
 //
@@ -29,7 +30,7 @@ type Testament struct {
 // testamentHolds reports whether the peers' latest answers bear the testament out.
 func (m *Machine) testamentHolds() bool {
 	t := m.testament
-	doubters := m.peersWhere(func(p peer) bool { return !p.answered || p.knows != t.Own })
+	doubters := m.peersWhere(func(p peer) bool { return !p.answered || p.knows != t.Own && !(p.knows == 0 && t.Own.isFirst()) })
 	holders := m.peersWhere(func(p peer) bool { return p.disk == Founded && !p.last.Before(t.Last) })
 	return t.Own != 0 && len(doubters) == 0 && t.Last.Index >= m.common && len(holders) > 0
 }
