@@ -12,7 +12,8 @@
 
 **Cost.** Two small files for each restore.
 
-**A failure is no refusal** (2027-01-09). A restore also went on without its claim if the storage merely failed just then. It now stops, unless the backup's place is read-only, full or forbids the write. `TestOnlyABackupThatRefusesWritesIsRestoredWithoutAClaim` in `internal/cluster/restore` shows it. Those restores are not refused too, since restoring from a read-only backup is ordinary, and a writable copy of it would share no claim either.
+**A failure is no refusal** (2027-01-09). A restore also went on without its claim if the storage merely failed just then. It now stops, unless the backup's place is read-only or forbids the write. `TestOnlyABackupThatRefusesWritesIsRestoredWithoutAClaim` in `internal/cluster/restore` shows it. Those restores are not refused too, since restoring from a read-only backup is ordinary, and a writable copy of it would share no claim either.
 
 A read-only backup was still restored without any claim if `--backup-dir` merely failed. That stops the restore too now, as `TestAFailingBackupDirStopsOnlyARestoreThatHasNoOtherClaim` shows.
 Refusing every restore that has nowhere to write was weighed again. The operator would then name some new `--backup-dir`, which an earlier restore has not seen either, so it would delay a recovery and keep no keys apart.
+An independent review found two more cases that the proof did not cover: a full disk, and 128 claims. Both stop the restore now, and say what to do. `TestARestoreStopsOnceEveryRangeIsClaimed` shows the second.

@@ -26,7 +26,11 @@ func (o *Origin) claimGeneration(cluster uint64, backups backup.Place) (uint32, 
 			return generation, err
 		}
 	}
-	o.config.Logger.Warn("earlier restores have claimed every range of keys, so one of them may by rare chance have handed out the same keys as this one")
+	if next <= maxClaimedGeneration {
+		return 0, fmt.Errorf("earlier restores have claimed every range of keys: delete the .restored files of those whose keys no client has, "+
+			"such as drills, in %s and in --backup-dir, and start again", o.Place)
+	}
+	o.config.Logger.Warn("this cluster has been restored too often in a row to claim a range of keys, so another restore may by rare chance hand out the same keys")
 	return next, nil
 }
 

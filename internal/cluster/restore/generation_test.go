@@ -28,6 +28,7 @@ func TestOnlyABackupThatRefusesWritesIsRestoredWithoutAClaim(t *testing.T) {
 		return err
 	}
 	require.ErrorIs(t, claim(syscall.EIO), syscall.EIO)
+	require.ErrorIs(t, claim(syscall.ENOSPC), syscall.ENOSPC)
 	require.NoError(t, claim(syscall.EROFS))
 	require.NoError(t, claim(fs.ErrPermission))
 }
@@ -41,4 +42,12 @@ func TestAFailingBackupDirStopsOnlyARestoreThatHasNoOtherClaim(t *testing.T) {
 	place := backup.OnDisk(vfs.NewMem(), "backup")
 	require.ErrorIs(t, claim(unwritable{place, syscall.EROFS}), syscall.EIO)
 	require.NoError(t, claim(place))
+}
+
+func TestARestoreStopsOnceEveryRangeIsClaimed(t *testing.T) {
+	o := &Origin{Backup: &backup.Backup{Folder: backup.Folder{Place: backup.OnDisk(vfs.NewMem(), "backup")}}, catalog: new(catalog.Map), config: Config{Logger: slog.New(slog.DiscardHandler)}}
+	for cluster := range uint64(maxClaimedGeneration + 1) {
+		_, err := o.claimGeneration(cluster+1, nil)
+		require.Equal(t, cluster == maxClaimedGeneration, err != nil, "restore %d: %v", cluster+1, err)
+	}
 }

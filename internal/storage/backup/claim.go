@@ -9,9 +9,9 @@ import (
 	"syscall"
 )
 
-// RefusesWrites reports whether an error says that a place takes no files, and not that it has failed.
+// RefusesWrites reports whether an error says that a place takes no files, and not that it has failed or is full.
 func RefusesWrites(err error) bool {
-	return slices.ContainsFunc([]error{fs.ErrPermission, errors.ErrUnsupported, syscall.EROFS, syscall.ENOSPC, syscall.EDQUOT}, func(cause error) bool { return errors.Is(err, cause) })
+	return slices.ContainsFunc([]error{fs.ErrPermission, errors.ErrUnsupported, syscall.EROFS}, func(cause error) bool { return errors.Is(err, cause) })
 }
 
 // Claim creates a file that names its owner, unless the place has one under that name. It reports whether the file is this owner's.
