@@ -28,3 +28,4 @@ A fence that lapses within 10 s escapes the proof, but helps only a machine that
 **The planned stop, 2027-01-09.** The check of the clients' record showed this wait with the default flags: C is down, B is stopped, A dies, and B and C return. No design ends both that wait and the one that the fence avoids.
 Let B readmit C without A. In one history, C stays dead and B's machine reboots. In another, A is only cut off; B returns and acknowledges a write with C; C dies, and B reboots on a copy from its stop. A and B are the same in both, so they must wait in both.
 So a shard either waits after a planned reboot beside a dead node, or waits if the one remaining node fails during that stop. The first is what each replacement of a pod during an outage would meet. The second takes one more fault, and ends when A is up for a moment.
+An independent review found the argument valid, and that it proves a trade-off. The contract allows the first wait and not the second, so keeping the fence by default is a choice.

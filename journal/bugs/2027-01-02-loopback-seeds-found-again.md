@@ -17,3 +17,5 @@ Another independent review checked the proof, which holds as long as a first sta
 
 **What it acknowledged, 2027-01-09.** The audit of 41c8fb7b asked whether those writes are really lost. They stay in the data folders of the nodes that stop, and [the manual](../../docs/troubleshooting.md#when-a-node-went-on-alone) now says how to save them.
 `TestWhatASplitBrainAcknowledgedCanBeBackedUpAndRestored` in `internal/testing/sim` follows those steps, and reads every acknowledged instance from the restored cluster. The engine did not change.
+
+**With `--restore`.** A second cluster that was founded from a backup does not stop at first contact. In another history the operator has restored that backup on purpose, and a survivor of the lost cluster reaches it. Its flags, its files and the invitation are the same, and that cluster must go on.

@@ -8,7 +8,6 @@
 There the message is acknowledged, stored and owed to the next wait, so it is delivered, and so it is here. The only other choice is to drop every buffered message of such a shard, which loses writes that survived.
 That is why the shard waits until an operator accepts the loss, and why the command says that messages may come again.
 
-**What the proof leaves out.** If the taker is on a shard that lost nothing, and is still kept, its journal shows the delivery. The recovered shard could offer no message until all other shards had searched their journals for it.
-That is not built. It would narrow the limit without removing it, and would make that shard's messages wait for every shard.
+**What the proof leaves out.** If the taker is on a shard that lost nothing, and is still kept, its journal shows the delivery. That case is the open bug [accepted-loss-doubles-message](2027-01-09-accepted-loss-doubles-message.md).
 
 **Test.** `TestAMessageThatWasTakenInALostTimeIsDeliveredAgain` in `internal/testing/sim` shows the limit, and one delivery without the loss.

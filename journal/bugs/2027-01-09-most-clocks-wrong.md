@@ -5,7 +5,7 @@
 **How it shows.** Two of a shard's three clocks are an hour ahead for over a minute. A timer that is due in half an hour fires.
 
 **The limit.** In one history the clocks of A and B jump ahead by an hour, and C's is right. In another, all three machines are suspended for an hour, in which their monotonic clocks stand still. A and B then correct their clocks, and C does not.
-Every reading of a clock and every message is the same in both. The second has one wrong clock, so its overdue timers must fire, and so they fire in the first. Asking more clocks only moves the majority that has to be right.
+Every reading of a clock and every message is the same in both. The second has one wrong clock, so its overdue timers must fire, and so they fire in the first. A larger cluster could ask more clocks, but the guarantees define a shard's time by those of its replicas.
 The same goes for a cluster of one node, whose clock is its majority.
 
 **What the proof leaves out.** That timers wait after such clocks are corrected is [lasting-clock-jump](2027-01-02-lone-clock-jump.md), which stays an open bug.

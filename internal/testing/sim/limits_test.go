@@ -103,7 +103,7 @@ func TestAMessageThatWasTakenInALostTimeIsDeliveredAgain(t *testing.T) {
 			take := func() {
 				key := w.mustStart(record.Request{Process: mailroom, Box: box, Delay: lasting})
 				w.sleep(5 * time.Second)
-				if _, events := w.journal(key); slices.ContainsFunc(events, func(e record.Event) bool { return e.Type == "MESSAGE_RECEIVED" }) {
+				if w.messagesOf(key) > 0 {
 					count++
 				}
 			}
@@ -145,7 +145,7 @@ func TestALeaderPassesOnARowThatItsMemoryHasSpoiled(t *testing.T) {
 		_, events = w.journal(start.Key)
 	})
 	require.NotEmpty(t, events)
-	knownissue.Limit(t, "bad-memory-spreads", func(t testing.TB) { require.Equal(t, start.ID, events[0].RequestID) })
+	knownissue.Expect(t, "bad-memory-spreads", func(t testing.TB) { require.Equal(t, start.ID, events[0].RequestID) })
 	require.Equal(t, start.ID[1:], events[0].RequestID[1:], "only the spoiled byte differs")
 }
 
@@ -170,7 +170,7 @@ func TestAWaitThatALossHasReopenedGetsTheRepeatOfItsMessage(t *testing.T) {
 		for i, key := range waiters {
 			repeat := w.insist(messages[i])
 			w.sleep(time.Second)
-			if _, events := w.journal(key); !slices.ContainsFunc(events, func(e record.Event) bool { return e.Type == "MESSAGE_RECEIVED" }) {
+			if w.messagesOf(key) == 0 {
 				missed++
 				w.must(isLost(key) && !isLost(repeat.Key), knownissue.Worse)
 				w.insist(w.identify(record.Request{Op: record.Publish, Name: mail, Box: messages[i].Box, TTL: lasting}))
@@ -179,4 +179,39 @@ func TestAWaitThatALossHasReopenedGetsTheRepeatOfItsMessage(t *testing.T) {
 		}
 	})
 	knownissue.Expect(t, "accepted-loss-drops-message", func(t testing.TB) { require.Zero(t, missed) })
+}
+
+// One cell of two goes back to before some buffered messages were taken.
+func TestAMessageWhoseTakerLostNothingIsNotDeliveredAgain(t *testing.T) {
+	t.Parallel()
+	doubled := 0
+	mustRecover(t, reliablePlan(1, 6), func(w *world) {
+		var boxes []string
+		for range 40 {
+			box := w.fresh("box")
+			boxes = append(boxes, box)
+			w.insist(w.identify(record.Request{Op: record.Publish, Name: mail, Box: box, TTL: lasting}))
+		}
+		w.sleep(time.Second)
+		take := func() (takers []record.Key) {
+			for _, box := range boxes {
+				takers = append(takers, w.mustStart(record.Request{Process: mailroom, Box: box, Delay: lasting}))
+			}
+			w.sleep(5 * time.Second)
+			return takers
+		}
+		var first []record.Key
+		w.loseWrites(w.cellWithoutQuorumOfCatalog(), func() { first = take() })
+		w.recoverGroups(anyGroup)
+		for i, second := range take() {
+			if w.messagesOf(first[i])+w.messagesOf(second) > 1 {
+				doubled++
+			}
+		}
+	})
+	knownissue.Expect(t, "accepted-loss-doubles-message", func(t testing.TB) { require.Zero(t, doubled) })
+}
+
+func (w *world) messagesOf(key record.Key) int {
+	return len(w.eventsOf(uint64(key), "MESSAGE_RECEIVED"))
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/cluster/identity"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
@@ -93,4 +94,49 @@ func TestALostFolderBesideAnOlderMachineStillWaits(t *testing.T) {
 			require.Empty(t, w.failures)
 		})
 	}
+}
+
+// The damage may hit a batch without a receipt, and the shards then go on.
+func TestALostFolderBesideADamagedLastBatchLosesNothing(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		mustRecover(t, reliablePlan(seed, 3), func(w *world) {
+			starts, _ := w.loseFolderBesideReboot(func(b *node, _ *inode) { b.damageEndOfLog() })
+			w.mustNotDeny(w.nodes[0], starts)
+		})
+	})
+}
+
+// The catalog has lost nothing, and goes on with the wrong disks while the shards wait.
+func TestBothTrueDisksCanBePutBackAtOnce(t *testing.T) {
+	t.Parallel()
+	var ready bool
+	mustRecover(t, reliablePlan(1, 3), func(w *world) {
+		starts, sound := w.loseFolderBesideReboot(func(b *node, older *inode) { b.disk.replace(dataDir, older) })
+		w.exchangeDisks(record.Kill, w.nodes[:2], sound)
+		ready = w.eventually(time.Minute, w.nodes[0].ready)
+		w.mustKeep(starts)
+	})
+	knownissue.Expect(t, "true-disks-stop-catalog", func(t testing.TB) { require.True(t, ready) })
+}
+
+// loseFolderBesideReboot has A and B acknowledge starts without C. A then loses its folder, and B reboots with some harm.
+func (w *world) loseFolderBesideReboot(harm func(b *node, older *inode)) (starts []*record.Call, sound []*inode) {
+	a := w.nodes[0]
+	b := w.nodes[1]
+	restartC := w.stop(record.Kill, w.nodes[2])
+	w.startWaiters()
+	w.sleep(3 * time.Second)
+	older := b.backUp()
+	starts = w.startWaiters()
+	restartA := w.stop(record.Kill, a)
+	restartB := w.stop(record.Reboot, b)
+	sound = copiesOf(w.nodes[:2])
+	a.disk.replace(dataDir, nil)
+	harm(b, older)
+	restartA()
+	restartB()
+	restartC()
+	w.sleep(5 * time.Second)
+	return starts, sound
 }
