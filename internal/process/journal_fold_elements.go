@@ -267,7 +267,8 @@ func applyToCondition(w *Wait, e *event) bool {
 		return false
 	}
 	w.deferred = e.kind == conditionDeferred
-	w.held = w.deferred && e.number != 0
+	w.held = w.deferred && e.number&checkIsHeld != 0
+	w.endsScope = w.deferred && (w.endsScope || e.number&checkEndsScope != 0)
 	return true
 }
 
@@ -337,4 +338,25 @@ func (inst *Instance) applyWithdrawal(t *token) {
 		}
 	}
 	inst.setUnmapped(t, "")
+}
+
+// The stages of a result that another decision could overwrite. A decisionRequested has one as its number.
+const (
+	noSharedResult = iota
+	resultAwaited
+	// A result is in use until no other path has work left.
+	resultInUse
+)
+
+// applyToSharedResult is called before each event is folded.
+func (inst *Instance) applyToSharedResult(e *event) {
+	if inst.sharedResult != noSharedResult && len(inst.arrivals) == 0 && !inst.awaitsLookUp() {
+		inst.sharedResult = noSharedResult
+	}
+	switch {
+	case e.kind == decisionRequested:
+		inst.sharedResult = max(inst.sharedResult, e.number)
+	case inst.sharedResult == resultAwaited && (e.kind == decisionEvaluated || e.kind == decisionFailed):
+		inst.sharedResult = resultInUse
+	}
 }

@@ -49,6 +49,9 @@ func (inst *Instance) appendState(b []byte, tokens []*token, waits []*Wait, page
 	if inst.stuckCalls != 0 {
 		b = appendNumbers(b, stuckCallsMark, inst.stuckCalls)
 	}
+	if inst.sharedResult != noSharedResult {
+		b = appendNumbers(b, sharedResultMark, inst.sharedResult)
+	}
 	if inst.notes != 0 {
 		b = appendNumbers(b, notesMark, inst.notes)
 	}
@@ -77,7 +80,7 @@ func appendTokensAndWaits(b []byte, tokens []*token, waits []*Wait, pages *pageW
 		b = appendNumbers(b, w.ID, w.token.id, uint64(w.element.Index), uint64(w.Kind), bit(w.Pending), uint64(w.OpenedAt), uint64(w.DueAt), w.JobKey)
 		b = appendBytes(appendBytes(b, w.Name), w.CorrelationKey)
 		if w.Kind == ConditionWait {
-			b = appendNumbers(b, bit(w.deferred)+bit(w.held), 0)
+			b = appendNumbers(b, bit(w.deferred)+bit(w.held)+4*bit(w.endsScope), 0)
 		}
 		if w.Kind == ChildWait {
 			b = appendNumbers(b, w.Child, callHasDeadline*bit(w.CallHasDeadline)|callInFamily*bit(w.InFamily)|callIsStuck*bit(w.ChildHasIncident))
@@ -97,6 +100,7 @@ const (
 	familyMark
 	leavingMark
 	stuckCallsMark
+	sharedResultMark
 )
 
 // appendRest appends the rarely used parts of a token's state, or nothing if it has none.
@@ -221,6 +225,8 @@ func (r *restorer) rests() {
 			r.inst.leaving = r.uint()
 		case stuckCallsMark:
 			r.inst.stuckCalls = r.uint()
+		case sharedResultMark:
+			r.inst.sharedResult = r.uint()
 		case notesMark:
 			r.inst.notes = r.uint()
 		case resumingMark:
@@ -347,7 +353,8 @@ func (r *restorer) wait() {
 	if w.Kind == ConditionWait {
 		owed := r.uint()
 		w.deferred = owed > 0
-		w.held = owed > 1
+		w.held = owed&2 != 0
+		w.endsScope = owed&4 != 0
 		r.skip(1)
 	}
 	if w.Kind == ChildWait {
