@@ -43,9 +43,10 @@ func TestOnlyAnItemsResultChangesAnOutputCollection(t *testing.T) {
 	h.must(end(h.waitAt("a"), []byte(`{"all":[1,null]}`)))
 	require.ElementsMatch(t, []string{"alarm", "b"}, h.jobTypes())
 
-	task := h.waitAt("b").token.shownKey()
-	h.must(request((*Runner).SetVariables, &api.SetVariables{ScopeKey: task, Variables: []byte(`{"all":[1,null]}`)}))
-	_, refusal := h.runner.SetVariables(h.live, Cause{Time: h.now}, &api.SetVariables{ScopeKey: task, Variables: []byte(`{"all":[7,null]}`)})
+	task := h.waitAt("b").token
+	body := task.parent.parent.shownKey()
+	h.must(request((*Runner).SetVariables, &api.SetVariables{ScopeKey: task.shownKey(), Variables: []byte(`{"all":[null,null]}`)}))
+	_, refusal := h.runner.SetVariables(h.live, Cause{Time: h.now}, &api.SetVariables{ScopeKey: body, Variables: []byte(`{"all":[7,null]}`)})
 	require.Equal(t, api.Code_INVALID_STATE, refusal.Code)
 }
 

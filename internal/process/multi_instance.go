@@ -133,16 +133,15 @@ func (l *loop) collection(item int32, result []byte) []byte {
 // collects reports whether t is a body whose output collection has this name.
 func (t *token) collects(name string) bool { return t.loop != nil && name == t.element.Loop.Results }
 
-// checkCollections refuses a client's writes if they would change an output collection, which only its items' results make up.
-func checkCollections(writes []write) *Refusal {
-	for _, w := range writes {
-		if w.scope.loop == nil {
-			continue
-		}
-		name := w.scope.element.Loop.Results
-		if value := variables.Get(w.doc, name); name != "" && value != nil && !isSameValue(value, w.scope.own(name)) {
-			return refuse(api.Code_INVALID_STATE, "%.256q is the output collection of %q, which is still running: set it once that has completed", name, w.scope.element.ID)
-		}
+// checkCollection refuses variables that a client sets on a multi-instance body if they would change its output collection,
+// which only the results of its items make up. A copy that comes from inside an item is ignored, like a worker's.
+func (t *token) checkCollection(doc []byte) *Refusal {
+	if t.loop == nil {
+		return nil
+	}
+	name := t.element.Loop.Results
+	if value := variables.Get(doc, name); name != "" && value != nil && !isSameValue(value, t.own(name)) {
+		return refuse(api.Code_INVALID_STATE, "%.256q is the output collection of %q, which is still running: set it once that has completed", name, t.element.ID)
 	}
 	return nil
 }

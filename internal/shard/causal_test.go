@@ -112,12 +112,13 @@ func (c *critic) followRace(root, key uint64, s plotStep, before lineage) (l lin
 	first := len(c.waits)
 	c.follow(root, key, loser, before)
 	c.isInterrupted = outer
+	// This is the known issue repair-passes-queued-input.
 	passesBacklog := slices.ContainsFunc(winner, func(s plotStep) bool { return c.wasSuspendedAt(key, c.skipOf(key, s).GetVersion()) })
 	for n := first; n < len(c.waits) && isDone; n++ {
 		w := &c.waits[n]
 		lost := l
 		if w.instance != key || passesBacklog {
-			lost.from = 0 // An event rightly passes a child that is suspended or is another family, and a repair passes a backlog.
+			lost.from = 0 // An event rightly passes a child that is suspended or is another family.
 		}
 		if w.lost != nil {
 			from := min(lost.from, w.lost.from)
@@ -152,6 +153,15 @@ func (c *critic) skipOf(key uint64, s plotStep) (modified *api.Event) {
 	return nil
 }
 
+// hasPausedSuspended reports whether an instance has been resumed with a run to continue.
+func (c *critic) hasPausedSuspended(key uint64) bool {
+	isPaused := false
+	return slices.ContainsFunc(c.journals[key], func(e *api.Event) bool {
+		isPaused = e.Type == "EXECUTION_PAUSED" || isPaused && e.Type != "EXECUTION_RESUMED"
+		return isPaused && e.Type == "INSTANCE_RESUMED"
+	})
+}
+
 func (c *critic) wasSuspendedAt(key, version uint64) (suspended bool) {
 	for _, e := range c.journals[key][:version] {
 		suspended = e.Type == "INSTANCE_SUSPENDED" || suspended && e.Type != "INSTANCE_RESUMED"
@@ -170,8 +180,8 @@ func (c *critic) followStep(root, key uint64, s plotStep, before lineage) (l lin
 		if len(c.eventsAt(key, s, "ELEMENT_COMPLETED")) > 0 {
 			id, wasOpen := c.unlockerOf(key, s)
 			l = c.after(before, id)
-			if s.kind == "condition" && !wasOpen {
-				l.from = before.from // A wait that opens late may see the variables as they are then.
+			if s.kind == "condition" && !wasOpen && c.hasPausedSuspended(key) {
+				l.from = before.from // The run that a resumption continues sees the write early, which is the known issue repair-passes-queued-input.
 			}
 			return l, true
 		}
@@ -253,7 +263,7 @@ func (c *critic) takersOf(id, processID string) (takers []uint64) {
 }
 
 // outlasts reports whether both a wait and an input came before whatever has ended that wait.
-// Messages of different keys are ordered by the clocks of their shards.
+// Messages of different keys are ordered by the clocks of their shards, which is the known issue clocks-reorder-keys.
 func (c *critic) outlasts(w judgedWait, input *cue) bool {
 	if w.took != "" || w.lost == nil {
 		return true

@@ -97,3 +97,33 @@ func TestAMessageInTheInboxDoesNotKeepASuspendedInstanceFromMigrating(t *testing
 	}
 	require.Equal(t, 2, c.countEvents(key, "INSTANCE_MIGRATED"))
 }
+
+func TestAMovedTokenDoesNotPassAQueuedSignal(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "sub: subProcess\n  work: serviceTask; job work\n  on: task\n  sub-start -> work -> on\nstop: boundaryEvent; on sub; signal s2\nstart -> sub")
+	key := c.tell("r", start("p", "", nil))
+	for n, req := range []*api.Request{suspension(key, false), broadcast("s2", nil), moveToken(key, "work", "on"), suspension(key, true)} {
+		c.tell(fmt.Sprint(n), req)
+	}
+	taken := c.countEvents(key, "SIGNAL_RECEIVED")
+	require.Equal(t, 1, taken+c.countEvents(key, "INPUT_LAPSED"))
+	knownissue.Expect(t, "repair-passes-queued-input", func(t testing.TB) { require.Equal(t, 1, taken) })
+}
+
+func TestBufferedMessagesOfTwoKeysKeepTheirOrderDespiteTheClocks(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.shards[1].skew = minute
+	c.deploy("p", "a: receiveTask; message a k2\nb: receiveTask; message b k3\nstart -> a\nstart -> b")
+	var answers []uint64
+	for n := range 5 {
+		key := append(answers, 0)[0]
+		c.now += 10
+		answers = append(answers, c.must(fmt.Sprint(n), "k1", []*api.Request{
+			start("p", "", nil), suspension(key, false), publish("a", "k2", hour, nil), publish("b", "k3", hour, nil), suspension(key, true),
+		}[n]))
+		c.carryMeasured(0)
+	}
+	taken := c.messagesTakenBy(answers[0])
+	require.ElementsMatch(t, answers[2:4], taken)
+	knownissue.Expect(t, "clocks-reorder-keys", func(t testing.TB) { require.Equal(t, answers[2:4], taken) })
+}

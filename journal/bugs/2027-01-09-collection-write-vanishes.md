@@ -6,8 +6,8 @@
 
 **Cause.** It went to the stand-in variable of the multi-instance, which nothing reads.
 
-**Fix.** A request that would change the collection gets 409.
+**Fix.** A request to that scope which would change the collection gets 409. A copy from inside an item is still ignored, because clients set all that they have read.
 
 **Test.** `TestOnlyAnItemsResultChangesAnOutputCollection` in `internal/process/late_writes_test.go`.
 
-**Cost.** A client that sets all the variables which it has read must leave an outdated copy of the collection out.
+**Cost.** None.

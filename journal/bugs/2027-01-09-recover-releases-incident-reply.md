@@ -6,7 +6,7 @@
 
 **Cause.** The repair after a loss reported the incident again, which replaced the report that held the reply.
 
-**Fix.** A report without a hold takes over those of the one that it replaces.
+**Fix.** A report without a hold takes over those of the one that it replaces. The reply still [does not wait](2027-01-09-parent-incident-lags-outage.md) for a shard that has been silent for 4 s.
 
 **Test.** `TestAParentThatWasCutOffShowsItsChildsAcknowledgedIncident` in `internal/shard/status_test.go`.
 
