@@ -153,15 +153,6 @@ func (c *critic) skipOf(key uint64, s plotStep) (modified *api.Event) {
 	return nil
 }
 
-// hasPausedSuspended reports whether an instance has been resumed with a run to continue.
-func (c *critic) hasPausedSuspended(key uint64) bool {
-	isPaused := false
-	return slices.ContainsFunc(c.journals[key], func(e *api.Event) bool {
-		isPaused = e.Type == "EXECUTION_PAUSED" || isPaused && e.Type != "EXECUTION_RESUMED"
-		return isPaused && e.Type == "INSTANCE_RESUMED"
-	})
-}
-
 func (c *critic) wasSuspendedAt(key, version uint64) (suspended bool) {
 	for _, e := range c.journals[key][:version] {
 		suspended = e.Type == "INSTANCE_SUSPENDED" || suspended && e.Type != "INSTANCE_RESUMED"
@@ -180,8 +171,8 @@ func (c *critic) followStep(root, key uint64, s plotStep, before lineage) (l lin
 		if len(c.eventsAt(key, s, "ELEMENT_COMPLETED")) > 0 {
 			id, wasOpen := c.unlockerOf(key, s)
 			l = c.after(before, id)
-			if s.kind == "condition" && !wasOpen && c.hasPausedSuspended(key) {
-				l.from = before.from // The run that a resumption continues sees the write early, which is the known issue repair-passes-queued-input.
+			if s.kind == "condition" && !wasOpen {
+				l.from = before.from // This is the known issue late-condition-forgets-write.
 			}
 			return l, true
 		}

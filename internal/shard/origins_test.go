@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
@@ -226,4 +227,19 @@ func TestAMigratedTokenKeepsItsTime(t *testing.T) {
 		require.Equal(t, []string{"late"}, c.signalsReceivedBy(key))
 		c.mustLeaveNothing()
 	})
+}
+
+func TestAWaitBehindALateConditionCountsFromTheWriteThatMadeItTrue(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("q", "form: serviceTask; job form\nstart -> form")
+	c.deploy("p", "leg: callActivity; call q\non: intermediateCatchEvent; when =ready\nhear: intermediateCatchEvent; signal s2\nstart -> leg -> on -> hear")
+	key := c.tell("r", start("p", "", nil))
+	child := c.instanceWith("form")
+	for n, req := range []*api.Request{
+		suspension(child, false), complete(c.openJobs()["form"], nil), broadcast("s2", nil), set(key, []byte(`{"ready":true}`)), suspension(child, true),
+	} {
+		c.tell(fmt.Sprint(n), req)
+	}
+	require.Equal(t, 1, c.countEvents(key, "SIGNAL_WAIT_OPENED"))
+	knownissue.Expect(t, "late-condition-forgets-write", func(t testing.TB) { require.Empty(t, c.signalsReceivedBy(key)) })
 }
