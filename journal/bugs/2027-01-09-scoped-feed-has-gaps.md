@@ -12,4 +12,5 @@ events along, which the reader may read in the journal anyway. A reader of the s
 **Test.** `TestAReaderOfOneProcessGetsAMigratedJournalWithoutGapsWheneverItReads` in `internal/view`.
 
 **Cost.** A filtered feed loads every migrated instance, where the index let it skip some. A reader that lags across the upgrade
-between such an instance's start and its migration gets the first events twice.
+between such an instance's start and its migration gets the first events twice, which caused [scoped-export-stalls-after-upgrade](2027-01-09-scoped-export-stalls-after-upgrade.md).
+An old cursor does not say whether it passed those events before or after the migration, so the feed must either repeat them or leave a gap. It repeats them.
