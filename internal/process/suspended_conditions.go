@@ -17,6 +17,8 @@ type QueuedEvents interface {
 	// ValueBefore returns what a variable was before it got its value, if a write has done that ahead of a token with some origin.
 	// Otherwise it returns nil. Unless recheck is zero, it queues an event for that wait at the place of the write.
 	ValueBefore(inst *Instance, of Origin, v Variable, recheck uint64) []byte
+	// NoteValue is told of each value that a resumed instance gives a watched variable, since ValueBefore may have to return that.
+	NoteValue(inst *Instance, by Origin, v Variable)
 	// TakeQueuedEvent removes the first event of a wait if the running step is ahead of that, and reports whether it has.
 	TakeQueuedEvent(inst *Instance, wait uint64) bool
 }
@@ -33,12 +35,12 @@ func (r *Runner) MetConditions() (held, queued []uint64) {
 	return r.conditions.held, r.conditions.queued
 }
 
-// Replaced returns the watched variables that the latest step of a suspended instance has changed, with their former values.
+// Replaced returns the watched variables that the latest step of a suspended instance has set, with their former values.
 func (r *Runner) Replaced() []Variable { return r.conditions.replaced }
 
 // noteReplaced is called in a live step of a suspended instance, just before variables are set.
 func (inst *Instance) noteReplaced(scope *token, doc []byte) {
-	for name, value := range variables.All(doc) {
+	for name := range variables.All(doc) {
 		if !inst.Model.Watched[string(name)] {
 			continue
 		}
@@ -46,10 +48,30 @@ func (inst *Instance) noteReplaced(scope *token, doc []byte) {
 		if old == nil {
 			old = null
 		}
-		if !isSameValue(old, value) {
-			inst.conditions.replaced = append(inst.conditions.replaced, Variable{scope.id, bytes.Clone(name), bytes.Clone(old)})
+		inst.conditions.replaced = append(inst.conditions.replaced, Variable{scope.id, bytes.Clone(name), bytes.Clone(old)})
+	}
+}
+
+// noteValues is called in a live step of a resumed instance, just before variables are set.
+func (inst *Instance) noteValues(scope *token, doc []byte) {
+	for name, value := range variables.All(doc) {
+		if inst.Model.Watched[string(name)] {
+			inst.conditions.host.NoteValue(inst, inst.closings.origin, Variable{scope.id, name, value})
 		}
 	}
+}
+
+// valueAsOfWriter returns a scope's variable as the token that is about to write it would have found it without a suspension.
+func (inst *Instance) valueAsOfWriter(scope *token, name []byte) []byte {
+	value := scope.variables.get(string(name))
+	if host := inst.conditions.host; host != nil {
+		if before := host.ValueBefore(inst, inst.closings.origin, Variable{scope.id, name, value}, 0); bytes.Equal(before, null) {
+			return nil
+		} else if before != nil {
+			return before
+		}
+	}
+	return value
 }
 
 func (r *Runner) oweEvent(w *Wait) {
@@ -92,14 +114,13 @@ func (r *Runner) bringEventsForward(scope *token) (found bool) {
 
 // valuesAsOf returns the variables of a condition that a token with some origin must see with earlier values.
 func (r *Runner) valuesAsOf(w *Wait, origin Origin) (doc []byte) {
-	if r.inst.resumedAt == 0 || r.inst.Suspended() {
+	if r.conditions.host == nil {
 		return nil
 	}
 	origin = r.originBehind(w, origin)
 	condition := w.element.Trigger.Condition
 	for _, name := range condition.Expression.Variables() {
-		scope := w.token.propagatesTo(name)
-		v := Variable{scope.id, []byte(name), scope.variables.get(name)}
+		v := w.token.variable(name)
 		before := r.host.ValueBefore(r.inst, origin, v, 0)
 		if before == nil {
 			continue
@@ -113,14 +134,34 @@ func (r *Runner) valuesAsOf(w *Wait, origin Origin) (doc []byte) {
 	return doc
 }
 
+func (t *token) variable(name string) Variable {
+	scope := t.propagatesTo(name)
+	return Variable{scope.id, []byte(name), scope.variables.get(name)}
+}
+
+// WatchedBy returns the variables whose changes cause a check of a wait, which may have closed.
+func (inst *Instance) WatchedBy(waitID uint64) (watched []Variable) {
+	if w := inst.Wait(waitID); w != nil && w.Kind == ConditionWait {
+		for _, name := range w.element.Trigger.Condition.Variables {
+			watched = append(watched, w.token.variable(name))
+		}
+	}
+	return watched
+}
+
 // TakeEvent gives a queued event its turn, in which its condition is checked again. It returns nil if the wait has gone.
-func (r *Runner) TakeEvent(inst *Instance, c Cause, waitID uint64) []byte {
+// If its write has turned out to change nothing, it only passes the check on to the next write.
+func (r *Runner) TakeEvent(inst *Instance, c Cause, waitID uint64, unchanged bool) []byte {
 	w := inst.Wait(waitID)
 	if w == nil || w.Kind != ConditionWait {
 		return nil
 	}
 	r.begin(inst, &c)
 	r.note(&event{kind: conditionResumed, element: w.element, subject: w.ID})
-	r.checkCondition(w)
+	if unchanged {
+		r.valuesAsOf(w, "")
+	} else {
+		r.checkCondition(w)
+	}
 	return r.finish()
 }

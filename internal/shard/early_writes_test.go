@@ -322,6 +322,10 @@ func TestASuspensionChangesNoConditionalEvent(t *testing.T) {
 		"one write causes one event":           {jobs + onPack + "=x > y; non-interrupting", `a{"y":2} {"x":5} {"x":6} {"x":0}`},
 		"two values never held together":       {jobs + onPack + "=x > 1 and y > 1", `a{"y":5} b{"y":0} {"x":5}`},
 		"a result and a write hold together":   {jobs + onPack + "=x > 1 and y > 1; non-interrupting", `a{"y":5} {"x":1} {"x":5} {"x":0}`},
+		"a write repeats a result":             {jobs + onPack + "=x > 1", `a{"x":5} pack {"x":5}`},
+		"that causes no second event":          {jobs + onPack + "=x > 1; non-interrupting", `a{"x":5} {"x":5} {"x":0}`},
+		"a write goes back":                    {jobs + onPack + "=x < y; non-interrupting", `a{"x":2,"y":1} {"x":0} {"x":2}`},
+		"a write changes another variable":     {jobs + "a -> pack\non: boundaryEvent; on pack; when =x > 1; non-interrupting", `a{"x":5} {"x":5,"y":1} {"x":6}`},
 		"a result opens the wait":              {jobs + "a -> pack\non: boundaryEvent; on pack; when =x > 1; non-interrupting", `a {"x":5} {"x":6} {"x":0}`},
 		"a later repair ends the scope":        {jobs + check + onCheck, `a {"x":5} resolve`},
 		"it does so with nothing queued":       {jobs + check + onCheck + "; non-interrupting", `{"x":5} resolve`},
@@ -349,7 +353,9 @@ func TestASuspensionChangesNoConditionalEvent(t *testing.T) {
 							}
 							req = resolve(incidents[0])
 						}
-						c.tell(fmt.Sprint(n), req)
+						if req.GetCompleteJob() == nil || suspends || c.openJobs()[job] != 0 {
+							c.tell(fmt.Sprint(n), req)
+						}
 					}
 					if suspends {
 						require.Zero(t, c.countEvents(key, "CONDITION_MET"))

@@ -44,10 +44,12 @@ func (ft *Table) saveEarlyWrites(instance uint64, early *record.EarlyWrites) {
 }
 
 // hashesOf returns what stands for a variable, and for that with a value.
-func hashesOf(scope uint64, name, value []byte) (variable, withValue uint64) {
+func hashesOf(scope uint64, name, value []byte) (variable, both uint64) {
 	variable = xxhash.Sum64(append(rows.NumberValue(scope), name...))
-	return variable, variable ^ xxhash.Sum64(value)
+	return variable, withValue(variable, value)
 }
+
+func withValue(variable uint64, value []byte) uint64 { return variable ^ xxhash.Sum64(value) }
 
 // KeepRepair is called after the step of a request that a suspended instance has taken ahead of earlier work or inputs.
 func (ft *Table) KeepRepair(i *instances.Instance, req *api.Request) {
@@ -212,6 +214,7 @@ func (ft *Table) TakeEarlyWrite(i *instances.Instance, in *record.Input) {
 	var own *record.QueuedWrite
 	if n := slices.IndexFunc(early.Queued, func(q *record.QueuedWrite) bool { return q.Place.Serial == in.Serial && q.Version == in.WrittenAt }); n >= 0 {
 		own = early.Queued[n]
+		ft.markUnchanged(i.Instance, own)
 		early.Queued = slices.Delete(early.Queued, n, n+1)
 		ft.saveEarlyWrites(i.Key, early)
 	}
@@ -219,7 +222,7 @@ func (ft *Table) TakeEarlyWrite(i *instances.Instance, in *record.Input) {
 	switch c := (process.Cause{Time: ft.Meta.Now}); {
 	case in.Event != nil:
 		ft.Rows.Delete(eventsOf(i.Key, in.Event.Wait).Number(in.Serial))
-		step = ft.Runner.TakeEvent(i.Instance, c, in.Event.Wait)
+		step = ft.Runner.TakeEvent(i.Instance, c, in.Event.Wait, in.Event.Unchanged)
 	case in.Retries != nil:
 		step = ft.Runner.RestoreRetries(i.Instance, c, in.Retries, in.WrittenAt)
 	default:

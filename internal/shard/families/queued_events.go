@@ -1,6 +1,7 @@
 package families
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/process"
@@ -79,20 +80,72 @@ func (ft *Table) pendingOf(instance uint64) *pendingWrites {
 	return ft.pending
 }
 
-// ValueBefore implements process.Host.
-func (ft *Table) ValueBefore(inst *process.Instance, of process.Origin, v process.Variable, recheck uint64) []byte {
+// changeAfter returns the first early write that changes a variable after a token's time, if the variable has a value that any of those has given it.
+func (ft *Table) changeAfter(inst *process.Instance, of process.Origin, v process.Variable) (next pendingChange, found bool) {
 	if !ft.isCatchingUp(inst) || ft.isAheadOfBacklog(inst) {
-		return nil
+		return next, false
 	}
 	pending := ft.pendingOf(inst.Key)
 	variable, _ := hashesOf(v.Scope, v.Name, nil)
 	since := ft.CauseWith(of).Since()
 	n := slices.IndexFunc(pending.changes[variable], func(c pendingChange) bool { return since.Before(momentOf(c.Place)) })
 	if n < 0 || !pending.has(v.Scope, v.Name, v.Value) {
+		return next, false
+	}
+	return pending.changes[variable][n], true
+}
+
+// NoteValue implements process.Host. It keeps an earlier input's value from being taken for that of an early write.
+func (ft *Table) NoteValue(inst *process.Instance, by process.Origin, v process.Variable) {
+	next, found := ft.changeAfter(inst, by, v)
+	if !found || bytes.Equal(next.former, v.Value) {
+		return
+	}
+	early := ft.earlyWrites(inst.Key)
+	variable, _ := hashesOf(v.Scope, v.Name, nil)
+	for _, q := range early.Queued {
+		if n := slices.Index(q.Watched, variable); n >= 0 && q.Place.Serial == next.Place.Serial {
+			q.FormerValues[n] = v.Value
+		}
+	}
+	ft.saveEarlyWrites(inst.Key, early)
+}
+
+// markUnchanged is called as the turn of an early write begins. That causes no event at a wait for whose variables it is no change.
+func (ft *Table) markUnchanged(inst *process.Instance, q *record.QueuedWrite) {
+	place := backlogOf(inst).Time(q.Place.At).Number(q.Place.Serial)
+	for _, key := range ft.Rows.FirstKeys(place, place.End(), state.RowsPerItem) {
+		if in := rows.Load[record.Input](ft.Rows, key); in.Event != nil && !in.Event.Unchanged && !ft.Meter.Exhausted() && ft.onlyRepeats(inst, q, in.Event.Wait) {
+			before := in.SizeVT()
+			in.Event.Unchanged = true
+			ft.Rows.Put(key, ft.Encode(in))
+			ft.resizeBacklog(in, in.SizeVT()-before)
+		}
+	}
+}
+
+// onlyRepeats reports whether an early write sets some variables of a wait, and each to the value that it has as of then.
+func (ft *Table) onlyRepeats(inst *process.Instance, q *record.QueuedWrite, wait uint64) (repeats bool) {
+	for _, v := range inst.WatchedBy(wait) {
+		variable, _ := hashesOf(v.Scope, v.Name, nil)
+		ft.Meter.ChargeWork(len(q.Values))
+		if n := slices.Index(q.Watched, variable); n >= 0 {
+			repeats = ft.pendingOf(inst.Key).has(v.Scope, v.Name, v.Value) && slices.Contains(q.Values, withValue(variable, q.FormerValues[n]))
+			if !repeats {
+				break
+			}
+		}
+	}
+	return repeats
+}
+
+// ValueBefore implements process.Host.
+func (ft *Table) ValueBefore(inst *process.Instance, of process.Origin, v process.Variable, recheck uint64) []byte {
+	next, found := ft.changeAfter(inst, of, v)
+	if !found {
 		return nil
 	}
 	// The check in that write's turn does the same for the next.
-	next := pending.changes[variable][n]
 	if recheck != 0 && !ft.hasEvent(inst.Key, next.QueuedWrite, recheck) {
 		ft.queueEvent(inst, recheck, next.Place)
 	}
