@@ -23,7 +23,7 @@ func (r *Runner) releaseHeld(t *token) {
 
 // supersedeHeld is called after a client's writes. It takes those variables out of the results that are still held.
 func (r *Runner) supersedeHeld(writes []write) {
-	if !r.inst.HasOwnIncident() && r.inst.leaving == 0 && !slices.ContainsFunc(r.inst.Model.Elements, mayHoldWhileTerminating) {
+	if !r.inst.HasOwnIncident() && r.inst.leaving == 0 && !slices.ContainsFunc(r.inst.Model.Elements, mayHoldAtStart) {
 		return
 	}
 	for _, w := range writes {
@@ -31,14 +31,15 @@ func (r *Runner) supersedeHeld(writes []write) {
 	}
 }
 
-// mayHoldWhileTerminating reports whether an element is a start event whose variables have to wait for input mappings, and those for a termination.
-func mayHoldWhileTerminating(e *bpmn.Element) bool {
-	return e.StartsEventSubProcess() && !e.NonInterrupting && len(e.Scope.Inputs) > 0
+// mayHoldAtStart reports whether an element is a start event whose variables may have to wait for a listener, or for input
+// mappings that wait for a termination.
+func mayHoldAtStart(e *bpmn.Element) bool {
+	return e.StartsEventSubProcess() && (e.NonInterrupting && e.Scope.Listeners != nil || !e.NonInterrupting && len(e.Scope.Inputs) > 0)
 }
 
 func (r *Runner) supersedeWithin(t, scope *token, written variables.Index) {
 	r.earlierWork++
-	if t.held != nil && (t.incident != nil || t.termination.awaited > 0 || t.id == r.inst.leaving) {
+	if t.held != nil && (t.incident != nil || t.termination.awaited > 0 || t.id == r.inst.leaving || t.listeners.stage == startingScope) {
 		r.earlierWork += len(t.held) / bytesPerWork
 		var rest []byte
 		superseded := false

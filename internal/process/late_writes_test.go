@@ -86,3 +86,20 @@ func TestAProcessesEndListenerSeesTheVariablesOfItsFailures(t *testing.T) {
 	h.must(end(h.jobs()[0], nil))
 	require.Empty(t, h.live.Variables(nil))
 }
+
+func TestMessagesThatWaitForAStartListenerKeepTheirOwnVariables(t *testing.T) {
+	h, _ := started(t, `
+work: userTask; with userTask
+notes: eventSubProcess; input q =1; listen start audit
+  told: startEvent; message m ="k"; non-interrupting
+  note: scriptTask; script seen =append(seen, id)
+  told -> note
+start -> work`, `{"seen":[]}`)
+	for _, id := range []string{"1", "2", "3"} {
+		h.must(send("m", `{"id":`+id+`}`))
+	}
+	for range 3 {
+		h.must(end(h.jobs()[0], nil))
+	}
+	require.Equal(t, "[1,2,3]", string(h.live.root.lookup("seen")))
+}
