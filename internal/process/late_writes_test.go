@@ -87,6 +87,14 @@ func TestAProcessesEndListenerSeesTheVariablesOfItsFailures(t *testing.T) {
 	require.Empty(t, h.live.Variables(nil))
 }
 
+func TestTheLastWriteInAScopeTriggersTheOuterEventFirst(t *testing.T) {
+	h, _ := started(t, "checks: subProcess\n  inspect: serviceTask; job inspect\n  checks-start -> inspect\nstart -> checks\n"+
+		"inner: boundaryEvent; on checks; when =damaged; output damaged =false\n"+
+		"damage: eventSubProcess\n  outer: startEvent; when =damaged\n  claim: serviceTask; job claim\n  outer -> claim", "")
+	h.must(end(h.waitAt("inspect"), []byte(`{"damaged":true}`)))
+	require.Equal(t, []string{"claim"}, h.jobTypes())
+}
+
 func TestMessagesThatWaitForAStartListenerKeepTheirOwnVariables(t *testing.T) {
 	h, _ := started(t, `
 work: userTask; with userTask
