@@ -85,3 +85,12 @@ func TestARepeatIsRecognisedAfterItsMessageIDHasChanged(t *testing.T) {
 	}
 	knownissue.Expect(t, "changed-message-id-acts-again", func(t testing.TB) { require.Len(t, r.instances("p"), 1) })
 }
+
+func TestAMessageIDHoldsAcrossARenamingWhateverTheContent(t *testing.T) {
+	r := newRig(t)
+	for _, message := range []string{"one", "two"} {
+		r.deploy(ct.Process("p", ct.Start(message, hook("new", ct.Fields{"messageIdExpression": "=request.body.parcel"}))))
+		r.expect(200, "new", `{"parcel":"a","attempt":"`+message+`"}`)
+	}
+	require.Len(t, r.instances("p"), 1)
+}

@@ -2,7 +2,7 @@
 
 **Found by** mending new-call-taken-for-repeat.
 
-**How it showed.** A call is repeated after a deployment has changed `messageIdExpression`, and starts a second instance. A renamed message does the same if several processes or groups share it, or if it has a derived id and its content differs between the attempts or between elements.
+**How it showed.** A call is repeated after a deployment has changed `messageIdExpression`, and starts a second instance. A renamed message does the same if several processes or groups share it, or if it has a derived id, and both its content and its key or condition differ.
 
 **Cause.** The cluster has stored only the old id and the variables, which another input may have too.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The old version's id was the parcel, so another call had stored the old write.
 
-**Fix.** An id that a model derives proves a repeat only if both versions give the same one, and the content is equal too.
+**Fix.** An id that a model derives proves a repeat only if both versions give the same one, and the content, or else the key and the condition, are equal too.
 
 **Test.** `TestANewCallIsNoRepeatForSharingAnOldMessageID`.
 

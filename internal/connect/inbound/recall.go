@@ -3,6 +3,7 @@ package inbound
 import (
 	"cmp"
 	"context"
+	"fmt"
 
 	"github.com/millrace-io/millrace/client"
 )
@@ -60,12 +61,13 @@ func (e *element) isSucceededBy(w Write) bool {
 }
 
 // isStoredWithout must not take another input's write for this one's. An id that the model derives may be that of many
-// inputs, so it counts only if both versions agree on it, and the content is the same too.
+// inputs, so it counts only if both versions agree on it, and on the content or else on the key and the condition.
 func (w Write) isStoredWithout(ctx context.Context, c *client.Client, other Write, hasOwnID bool) (bool, error) {
 	if !hasOwnID && w.ID != other.ID {
 		return false, nil
 	}
-	if key, isStored, err := w.lookUp(ctx, c); !isStored || !hasOwnID && key == 0 {
+	isRenamed := w.CorrelationKey == other.CorrelationKey && fmt.Sprint(w.Route.Condition) == fmt.Sprint(other.Route.Condition)
+	if key, isStored, err := w.lookUp(ctx, c); !isStored || !hasOwnID && !isRenamed && key == 0 {
 		return false, err
 	}
 	_, hasOther, err := other.lookUp(ctx, c)
