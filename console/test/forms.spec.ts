@@ -414,14 +414,25 @@ test("what was typed is still there after a look at the instance", async ({ page
   await page.getByLabel("Reason").pressSequentially("It was");
   await heading(page).getByRole("link", { name: key }).click();
   await expect(button(page, "Explain")).toBeVisible();
-  await programs.set(key, { reason: "other" });
   await page.goBack();
   await expect(page.getByLabel("Reason", { exact: true })).toHaveValue("It was");
   await page.getByLabel("Reason").press("End");
   await page.getByLabel("Reason").pressSequentially(" wet");
   await page.locator(".filling").getByRole("button", { name: "Send" }).click();
-  await expect(page.getByText('reason has been changed to "other"')).toBeVisible();
-  expect(await complete(page, programs, key)).toEqual({ reason: '"It was wet"' });
+  expect(await completed(page, programs, key)).toEqual({ reason: '"It was wet"' });
+});
+
+test("a form that is opened again has the present variables", async ({ page, programs }) => {
+  const fields = [{ type: "text", text: "Pay {{amount}}" }, computed("total", "=amount * 2")];
+  const key = await openTask(page, programs, "again", fields, '{"amount": 1}');
+  await page.getByText("Pay 1").click();
+  await heading(page).getByRole("link", { name: key }).click();
+  await expect(button(page, "Explain")).toBeVisible();
+  await programs.set(key, { amount: 9 });
+  await page.goBack();
+  await expect(page.getByText("the form has begun anew")).toBeVisible();
+  await expect(page.getByText("Pay 9")).toBeVisible();
+  expect(await complete(page, programs, key)).toEqual({ amount: "9", total: "18" });
 });
 
 test("a form is dark in dark mode", async ({ page, programs }) => {

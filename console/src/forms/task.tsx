@@ -1,6 +1,6 @@
 import { useEffect, useRef, useState } from "preact/hooks";
 import { get, parseJSON, searchUpTo, unlessMissing, write } from "../api";
-import { valueAt } from "../draft";
+import { isSame, valueAt } from "../draft";
 import type { Filling } from "../filling";
 import { useRead } from "../hooks";
 import { Loading, Notice, WriteFailure } from "../parts/states";
@@ -58,6 +58,7 @@ interface Desk {
   container: HTMLElement;
   buttons: Record<string, () => void>;
   filling?: Promise<Filling>;
+  replacesAnother?: boolean;
 }
 
 /** desks has those of the tasks that the user has begun to fill in. */
@@ -65,17 +66,28 @@ const desks = new Map<Key, Desk>();
 
 const newDesk = (variables: Variables): Desk => ({ variables, container: document.createElement("div"), buttons: {} });
 
+const clear = (desk: Desk) =>
+  void desk.filling?.then(
+    (filling) => filling.destroy(),
+    () => {},
+  );
+
+/** deskFor gives up a form whose variables have changed, because it would show the old ones and compute with them. */
+function deskFor(taskKey: Key, variables: Variables): Desk {
+  const kept = desks.get(taskKey);
+  if (!kept?.filling || isSame(kept.variables, variables)) return kept ?? newDesk(variables);
+  desks.delete(taskKey);
+  clear(kept);
+  return { ...newDesk(variables), replacesAnother: true };
+}
+
 export function TaskForm({ task, me, schema, variables, onAccepted }: TaskFormProps) {
   const warn = useWarnings();
-  const [desk, setDesk] = useState(() => desks.get(task.userTaskKey) ?? newDesk(variables));
+  const [desk, setDesk] = useState(() => deskFor(task.userTaskKey, variables));
   const keep = () => void desks.set(task.userTaskKey, desk);
   useEffect(
     () => () => {
-      if (desks.get(task.userTaskKey) !== desk)
-        desk.filling?.then(
-          (filling) => filling.destroy(),
-          () => {},
-        );
+      if (desks.get(task.userTaskKey) !== desk) clear(desk);
     },
     [desk],
   );
@@ -166,6 +178,9 @@ function DeployedForm({ schema, desk, check, complete, keep, reset, fail }: Depl
   return (
     <div class="form">
       <link rel="stylesheet" href="console/filling.css" />
+      {desk.replacesAnother && (
+        <Notice tone="warn">The variables have changed since your last visit, so the form has begun anew.</Notice>
+      )}
       {filling?.asksForFiles && (
         <Notice tone="warn">Millrace stores no files, so none can be picked. Change the form to ask for a link.</Notice>
       )}
