@@ -151,6 +151,27 @@ func TestPostgresSetsAsideTheLostRowsOfAnEarlierRelease(t *testing.T) {
 	require.Equal(t, []string{"1 KEPT"}, db.rowsOf(1, "millrace_events", "version", "type"))
 }
 
+func TestPostgresPassesOverWhatAMigrationBringsAgain(t *testing.T) {
+	t.Parallel()
+	db := startDatabase(t)
+	export := func(types ...string) error {
+		page := pageOf(1, types...)
+		page.Provenance.Scope.Processes = []string{"p"}
+		return exportPage(boundedContext(t), db.url(), page)
+	}
+	require.NoError(t, export("EARLY"))
+	require.NoError(t, export("EARLY", "MIGRATED"))
+	require.Equal(t, 2, db.events())
+	require.ErrorContains(t, export("OTHER", "MIGRATED", "LATE"), "duplicate key")
+
+	db.run("UPDATE millrace_events SET time = now() - (version - 1) * interval '1 day'")
+	lost := pageOf(2)
+	lost.Lost = true
+	lost.Provenance = &rest.FeedProvenance{LastKept: new(uint64(1)), Scope: rest.FeedScope{Processes: []string{"p"}}}
+	require.NoError(t, exportPage(boundedContext(t), db.url(), lost))
+	require.Equal(t, 1, db.events(), "a lost commit may have brought old events")
+}
+
 func TestPostgresKeepsAnErasedInstanceThroughARestore(t *testing.T) {
 	t.Parallel()
 	db := startDatabase(t)

@@ -112,12 +112,13 @@ func (c *critic) followRace(root, key uint64, s plotStep, before lineage) (l lin
 	first := len(c.waits)
 	c.follow(root, key, loser, before)
 	c.isInterrupted = outer
+	// This is the known issue repair-passes-queued-input.
 	passesBacklog := slices.ContainsFunc(winner, func(s plotStep) bool { return c.wasSuspendedAt(key, c.skipOf(key, s).GetVersion()) })
 	for n := first; n < len(c.waits) && isDone; n++ {
 		w := &c.waits[n]
 		lost := l
 		if w.instance != key || passesBacklog {
-			lost.from = 0 // An event rightly passes a child that is suspended or is another family, and a repair passes a backlog.
+			lost.from = 0 // An event rightly passes a child that is suspended or is another family.
 		}
 		if w.lost != nil {
 			from := min(lost.from, w.lost.from)
@@ -171,7 +172,7 @@ func (c *critic) followStep(root, key uint64, s plotStep, before lineage) (l lin
 			id, wasOpen := c.unlockerOf(key, s)
 			l = c.after(before, id)
 			if s.kind == "condition" && !wasOpen {
-				l.from = before.from // A wait that opens late may see the variables as they are then.
+				l.from = before.from // This is the known issue late-condition-forgets-write.
 			}
 			return l, true
 		}
@@ -253,7 +254,7 @@ func (c *critic) takersOf(id, processID string) (takers []uint64) {
 }
 
 // outlasts reports whether both a wait and an input came before whatever has ended that wait.
-// Messages of different keys are ordered by the clocks of their shards.
+// Messages of different keys are ordered by the clocks of their shards, which is the known issue clocks-reorder-keys.
 func (c *critic) outlasts(w judgedWait, input *cue) bool {
 	if w.took != "" || w.lost == nil {
 		return true
