@@ -112,3 +112,11 @@ start -> work`, `{"seen":[]}`)
 	}
 	require.Equal(t, "[1,2,3]", string(h.live.root.lookup("seen")))
 }
+
+func TestTheLastWriteInAScopeTriggersAnOlderEventBesideItFirst(t *testing.T) {
+	h, _ := started(t, "watch: intermediateCatchEvent; when =damaged\nclaim: serviceTask; job claim\nstart -> watch -> claim\n"+
+		"checks: subProcess\n  inspect: serviceTask; job inspect\n  checks-start -> inspect\nstart -> checks\n"+
+		"inner: boundaryEvent; on checks; when =damaged; output damaged =false", "")
+	h.must(end(h.waitAt("inspect"), []byte(`{"damaged":true}`)))
+	require.Equal(t, []string{"claim"}, h.jobTypes())
+}

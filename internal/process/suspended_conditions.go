@@ -20,7 +20,8 @@ type QueuedEvents interface {
 	// NoteValue is told of each value that a resumed instance gives a watched variable, since ValueBefore may have to return that.
 	NoteValue(inst *Instance, by Origin, v Variable)
 	// TakeQueuedEvent removes the first event of a wait if the running step is ahead of that, and reports whether it has.
-	TakeQueuedEvent(inst *Instance, wait uint64) bool
+	// earlier has the variables of the inputs and writes before it, in order, unless those are too many.
+	TakeQueuedEvent(inst *Instance, wait uint64) (earlier [][]byte, found bool)
 }
 
 // A Variable is one of a scope, with a value.
@@ -99,9 +100,20 @@ func (inst *Instance) holdsEventFrom(id uint64) bool {
 // bringEventsForward is called for a scope that is about to end. It makes a queued event of each of its waits due, and reports whether there was any.
 func (r *Runner) bringEventsForward(scope *token) (found bool) {
 	for w := scope.waits; w != nil; w = w.next {
-		if w.Kind == ConditionWait && !w.held && r.host.TakeQueuedEvent(r.inst, w.ID) {
-			r.deferCheck(w, true)
-			found = true
+		for w.Kind == ConditionWait && !w.held && r.work < maxWork {
+			earlier, isQueued := r.host.TakeQueuedEvent(r.inst, w.ID)
+			if !isQueued {
+				break
+			}
+			var then store
+			for _, doc := range earlier {
+				then.set(doc)
+				r.work += len(doc) / bytesPerWork
+			}
+			if earlier == nil || r.holds(w, then.document()) {
+				r.deferCheck(w, true)
+				found = true
+			}
 		}
 	}
 	if found && r.inst.Suspended() {

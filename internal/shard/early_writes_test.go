@@ -11,6 +11,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/model/variables"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 func activation(instance uint64, element, doc string) *api.Request {
@@ -326,6 +327,8 @@ func TestASuspensionChangesNoConditionalEvent(t *testing.T) {
 		"that causes no second event":          {jobs + onPack + "=x > 1; non-interrupting", `a{"x":5} {"x":5} {"x":0}`},
 		"a write goes back":                    {jobs + onPack + "=x < y; non-interrupting", `a{"x":2,"y":1} {"x":0} {"x":2}`},
 		"a write changes another variable":     {jobs + "a -> pack\non: boundaryEvent; on pack; when =x > 1; non-interrupting", `a{"x":5} {"x":5,"y":1} {"x":6}`},
+		"an earlier result keeps it false":     {jobs + check + onCheck + " and y = 0", `a{"y":9} {"x":5} resolve`},
+		"every write counts before the end":    {jobs + check + onCheck + "; non-interrupting", `a {"x":5} {"x":6} {"x":7} {"x":8} resolve`},
 		"a result opens the wait":              {jobs + "a -> pack\non: boundaryEvent; on pack; when =x > 1; non-interrupting", `a {"x":5} {"x":6} {"x":0}`},
 		"a later repair ends the scope":        {jobs + check + onCheck, `a {"x":5} resolve`},
 		"it does so with nothing queued":       {jobs + check + onCheck + "; non-interrupting", `{"x":5} resolve`},
@@ -376,4 +379,21 @@ func TestTheWritesToASuspendedCallerDoNotAddUp(t *testing.T) {
 	for n := range 6 {
 		c.tell(fmt.Sprint(n), set(key, padded("page", 900_000+n)))
 	}
+}
+
+func TestAResumptionIsLinearInTheEarlyWrites(t *testing.T) {
+	cost := func(writes int) int {
+		c := newDayLongCluster(t)
+		key := c.fallBehind("rest: serviceTask; job rest\nwork -> rest")
+		for n := range writes {
+			c.tell(fmt.Sprint(n), set(key, numbered(n)))
+		}
+		before := c.home(key).Meter.Reading().Work
+		c.tell("resume", suspension(key, true))
+		return c.home(key).Meter.Reading().Work - before
+	}
+	few := cost(100)
+	many := cost(800)
+	require.Less(t, many, 100*few, knownissue.Worse)
+	knownissue.Expect(t, "many-writes-slow-resumption", func(t testing.TB) { require.Less(t, many, 12*few) })
 }

@@ -29,19 +29,44 @@ func (ft *Table) queueEvent(inst *process.Instance, wait uint64, place *record.I
 }
 
 // TakeQueuedEvent implements process.Host.
-func (ft *Table) TakeQueuedEvent(inst *process.Instance, wait uint64) bool {
+func (ft *Table) TakeQueuedEvent(inst *process.Instance, wait uint64) (earlier [][]byte, found bool) {
 	if !ft.isAheadOfBacklog(inst) {
-		return false
+		return nil, false
 	}
-	found := ft.Rows.FirstKeys(eventsOf(inst.Key, wait), eventsOf(inst.Key, wait).End(), 1)
-	for _, row := range found {
-		key := slices.Clone(ft.Rows.Get(row))
-		in := rows.Load[record.Input](ft.Rows, key)
-		ft.resizeBacklog(in, -in.SizeVT())
-		ft.Rows.Delete(key)
-		ft.Rows.Delete(row)
+	first := ft.Rows.FirstKeys(eventsOf(inst.Key, wait), eventsOf(inst.Key, wait).End(), 1)
+	if len(first) == 0 {
+		return nil, false
 	}
-	return len(found) > 0
+	key := slices.Clone(ft.Rows.Get(first[0]))
+	in := rows.Load[record.Input](ft.Rows, key)
+	ft.resizeBacklog(in, -in.SizeVT())
+	ft.Rows.Delete(key)
+	ft.Rows.Delete(first[0])
+	return ft.variablesBefore(inst, key), true
+}
+
+// variablesBefore returns those of the inputs before a row of the backlog, or nil if they exceed these bounds.
+func (ft *Table) variablesBefore(inst *process.Instance, row rows.Key) (documents [][]byte) {
+	const maxInputs, maxBytes = 256, api.MaxRequestVariables
+	var count, size int
+	ft.Rows.Scan(backlogOf(inst), row, func(_, value []byte) bool {
+		count++
+		size += len(value)
+		if count > maxInputs || size > maxBytes {
+			documents = nil
+			return false
+		}
+		in := rows.Parse[record.Input](bytes.Clone(value))
+		if in.Journalled {
+			_, _, variables := DescribeInput(in)
+			documents = append(documents, variables)
+		}
+		for _, w := range in.Writes {
+			documents = append(documents, w.Variables)
+		}
+		return true
+	})
+	return documents
 }
 
 // pendingWrites is an index of one instance's early writes.
