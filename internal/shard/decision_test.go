@@ -206,6 +206,19 @@ two: task
 	}
 }
 
+func TestDecisionsWhoseSubProcessesMapToOneVariableDoNotMix(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deployDecisions("fee: =x")
+	model := ""
+	for n, id := range []string{"a", "b"} {
+		model += fmt.Sprintf("%s-sub: subProcess; output fee =%[1]s\n  %s; input x =%d\n  %[1]s-start -> %[1]s\n", id, decidesAs(id, id), n+1) +
+			fmt.Sprintf("%s-keep: scriptTask; script kept_%[1]s =fee\nstart -> %[1]s-sub -> %[1]s-keep\n", id)
+	}
+	c.deploy("p", model)
+	key := c.tell("p", start("p", "", nil))
+	require.Equal(t, "1 2", c.variable(key, "kept_a")+" "+c.variable(key, "kept_b"))
+}
+
 // resultBesideAWrite returns what a decision makes of x, which a parallel path changes from 1 to 99.
 func resultBesideAWrite(t *testing.T, paths string) string {
 	c := newDayLongCluster(t)

@@ -112,22 +112,26 @@ func (g *graph) place(e *Element, n *node, scope *Element) {
 	}
 }
 
+// noteDecision notes the variables that a decision's result may be written to, by its task or by the scopes around that.
 func (g *graph) noteDecision(e *Element) {
-	written := []string{e.Decision.Result}
-	if len(e.Outputs) > 0 {
-		written = nil // The result stays local.
-	}
-	for _, m := range e.Outputs {
-		written = append(written, m.Target[0])
-	}
-	shares := slices.ContainsFunc(written, func(name string) bool { return g.decisionResults[name] })
-	g.DecisionsShareResults = g.DecisionsShareResults || shares || e.IsInParallelLoop()
 	if g.decisionResults == nil {
-		g.decisionResults = map[string]bool{}
+		g.decisionResults = map[string]*Element{}
 	}
-	for _, name := range written {
-		g.decisionResults[name] = true
+	shares := e.IsInParallelLoop()
+	note := func(name string, writer *Element) {
+		other := g.decisionResults[name]
+		shares = shares || other != nil && other != writer
+		g.decisionResults[name] = writer
 	}
+	if len(e.Outputs) == 0 { // Otherwise the result stays local.
+		note(e.Decision.Result, e)
+	}
+	for writer := e; writer != nil; writer = writer.Scope {
+		for _, m := range writer.Outputs {
+			note(m.Target[0], writer)
+		}
+	}
+	g.DecisionsShareResults = g.DecisionsShareResults || shares
 }
 
 func (g *graph) connect(n *node) {

@@ -41,7 +41,7 @@ type Process struct {
 
 	namedStarts     map[namedStart]*Element
 	elements        map[string]*Element
-	decisionResults map[string]bool
+	decisionResults map[string]*Element
 }
 
 // Element returns the element with an id, or nil. Of a multi-instance activity it
