@@ -104,6 +104,22 @@ func TestKafkaStartsAcrossDeployments(t *testing.T) {
 		c.awaitStarted(slices.Repeat(b.numbers, 2)...)
 	})
 
+	for _, deletesBoth := range []bool{false, true} {
+		run(fmt.Sprint("a deleted version's successor starts no neighbour again, with both deleted ", deletesBoth), func(t *testing.T, c topicRig) {
+			other := c.nodes.modeler(t).deploy("other", ct.Start("", c.consuming(c.topic, nil)))
+			b := c.crashInBatch("own")
+			b.startOn("order")
+			b.m.deploy("other", ct.Start("order", c.consuming(c.topic, nil)))
+			b.m.delete(b.first)
+			if deletesBoth {
+				b.m.delete(other)
+			}
+			b.h.start()
+			c.awaitCommitted(len(b.numbers))
+			c.awaitStarted(slices.Repeat(b.numbers, 2)...)
+		})
+	}
+
 	run("a group that is behind starts its process once, although its message changes", func(t *testing.T, c topicRig) {
 		m := c.nodes.modeler(t)
 		m.deploy("ahead", ct.Start("order", c.consuming(c.topic, nil)))
