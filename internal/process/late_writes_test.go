@@ -7,6 +7,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 func (h *harness) jobTypes() (types []string) {
@@ -97,9 +98,19 @@ func TestTheLastWriteInAScopeTriggersTheOuterEventFirst(t *testing.T) {
 }
 
 func TestMessagesThatWaitForAStartListenerKeepTheirOwnVariables(t *testing.T) {
+	require.Equal(t, "[1,2,3]", seenBehindAStartListener(t, "; input q =1"))
+}
+
+func TestMessagesKeepTheirOwnVariablesWithoutAnInputMappingToo(t *testing.T) {
+	seen := seenBehindAStartListener(t, "")
+	knownissue.Expect(t, "start-listener-mixes-messages", func(t testing.TB) { require.Equal(t, "[1,2,3]", seen) })
+}
+
+// seenBehindAStartListener returns what the paths of three messages read, which all wait for their listeners at once.
+func seenBehindAStartListener(t *testing.T, mapping string) string {
 	h, _ := started(t, `
 work: userTask; with userTask
-notes: eventSubProcess; input q =1; listen start audit
+notes: eventSubProcess; listen start audit`+mapping+`
   told: startEvent; message m ="k"; non-interrupting
   note: scriptTask; script seen =append(seen, id)
   told -> note
@@ -110,5 +121,5 @@ start -> work`, `{"seen":[]}`)
 	for range 3 {
 		h.must(end(h.jobs()[0], nil))
 	}
-	require.Equal(t, "[1,2,3]", string(h.live.root.lookup("seen")))
+	return string(h.live.root.lookup("seen"))
 }

@@ -5,4 +5,4 @@
 - **Cause.** The fix of [held-message-beats-later-write](2027-01-09-held-message-beats-later-write.md) wrote each message out before its listener had run.
 - **Fix.** A non-interrupting event keeps its variables until it is left, as before, and a client's later write replaces its part of them.
 - **Test.** `TestMessagesThatWaitForAStartListenerKeepTheirOwnVariables`.
-- **Cost and limits.** A write looks at all the tokens of such a model. A job's result that comes while the listener runs is overwritten by the message, as it was before that fix. Without an input mapping, the messages go straight to the instance and still mix.
+- **Cost and limits.** A write looks at all the tokens of such a model. A job's result that comes while the listener runs is overwritten by the message, as it was before that fix. **Still open:** without an input mapping, the messages go straight to the instance and mix, as in all earlier builds. `TestMessagesKeepTheirOwnVariablesWithoutAnInputMappingToo` is expected to fail.
