@@ -12,6 +12,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/shard/messages"
 	"github.com/millrace-io/millrace/internal/shard/state"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 func (c *cluster) latestJob(instance uint64) uint64 {
@@ -587,4 +588,37 @@ func TestALoopThatItsOwnWorkerOutrunsLosesNoMessage(t *testing.T) {
 		c.finishTurn(instance, turn)
 	}
 	require.Len(t, c.messagesTakenBy(instance), accepted)
+}
+
+// The worker completes each job only when its two messages have been acknowledged.
+func TestALoopKeepsUpWithItsOwnWorker(t *testing.T) {
+	const timeToLive, turn, turns = state.Second, 100, 200
+	c := newDayLongCluster(t)
+	c.deploy("p", workingLoop)
+	instance := c.must("r", "k1", start("p", "", nil))
+	c.settle()
+	accepted := 0
+	var behind []int
+	for range turns {
+		for until, refused := accepted+2, 0; accepted < until; {
+			if c.submit(c.command(fmt.Sprint(accepted), "", publish("item", "k2", timeToLive, nil))).Code == api.Code_OK {
+				accepted++
+				continue
+			}
+			refused++
+			require.Less(t, refused, 10, "the worker is refused for good")
+			c.now += api.RetryAfter.Milliseconds()
+		}
+		c.settle()
+		c.finishTurn(instance, turn)
+		behind = append(behind, accepted-len(c.messagesTakenBy(instance)))
+	}
+	for range accepted {
+		c.finishTurn(instance, turn)
+	}
+	require.Len(t, c.messagesTakenBy(instance), accepted)
+	require.LessOrEqual(t, slices.Max(behind), turns, knownissue.Worse)
+	knownissue.Expect(t, "loop-falls-behind", func(t testing.TB) {
+		require.LessOrEqual(t, slices.Max(behind[turns/2:]), slices.Max(behind[:turns/2]), "the line keeps growing")
+	})
 }

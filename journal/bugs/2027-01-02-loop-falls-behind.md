@@ -8,7 +8,12 @@
 double for each half of that time for which the loop is away. Nothing is refused for a loop that stays away for all of that time, now or as a rule, so a worker that publishes to its own instance is never refused for good.
 
 **Still open.** A worker that publishes two messages to its own loop in each job, and completes only once they are acknowledged, lengthens the line by one in each turn. Any bound on
-the line would refuse it for good, and its instance would never move again. So it is only slowed. `TestALoopKeepsUpWithItsOwnWorker` in `internal/shard/known_issues_test.go` is expected to fail.
+the line would refuse it for good, and its instance would never move again. So it is only slowed. `TestALoopKeepsUpWithItsOwnWorker` in `internal/shard/message_loops_test.go` is expected to fail.
+It also asserts that the worker is never refused for good, and that the loop takes as many messages as were acknowledged.
+
+**The conflict.** After n turns, the loop has taken at most n + 1 messages, and 2n have been acknowledged. To keep the line within a bound, the engine must
+therefore drop an acknowledged message, or refuse one until the loop takes another. The loop takes none before its job is completed, and the worker does not complete it while it is refused.
+So a bounded queue, no loss of acknowledged messages and the instance's progress cannot all hold.
 
 **Test.** `TestALoopKeepsUpWithItsSenderOrTheSenderIsRefused` and `TestALoopWithLongTurnsDoesNotFallEverFurtherBehind` in `internal/shard/message_loops_test.go` fail without the fix. The original reproduction now holds.
 
