@@ -8,6 +8,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // The worker's node gives up on the shard after a second. A lease that the shard granted later would hide the job for an hour.
@@ -30,4 +31,37 @@ func TestAJobIsNotLeasedToAFetchThatWasGivenUp(t *testing.T) {
 		w.must(len(response.GetJobs().GetJobs()) == 1, "the poll got %v", response)
 	})
 	require.Empty(t, w.failures)
+}
+
+// Each freeze is too short for the followers to campaign, so it is the leader that passes the lead on.
+func TestALeaseOutlivesAPlannedChangeOfLeader(t *testing.T) {
+	t.Parallel()
+	again := 0
+	runScript(t, reliablePlan(1, 3), func(w *world) {
+		w.deploy(sketched("long", "work: serviceTask; job long\nstart -> work -> end"))
+		w.sleep(10 * time.Second)
+		shard := w.groups()[1]
+		busy, via := shard.nodes[0], shard.nodes[1]
+		box := w.boxWhere(func(g group) bool { return g.id == shard.id })
+		w.command(startAt("long", box, box))
+		poll := func() []*api.Job {
+			_, response := w.exchange(via, &api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: &api.ActivateJobs{
+				Type: "long", MaxJobs: 2, Timeout: time.Hour.Milliseconds(), RequestTimeout: 2000,
+			}}})
+			return response.GetJobs().GetJobs()
+		}
+		leased := poll()
+		w.must(len(leased) == 1 && len(poll()) == 0, "the job was not handed out once")
+		w.must(busy.leads(shard.id), "%s does not lead its shard", busy)
+		w.meanwhile(0, func() { w.stutter(busy, 250*time.Millisecond, 750*time.Millisecond, 36*time.Second) })
+		w.startThrough(shard.nodes[1:], 36*time.Second)
+		w.must(!busy.leads(shard.id), "%s still leads", busy)
+		for _, job := range poll() {
+			w.must(job.Key == leased[0].Key, "there is a second job")
+			again++
+		}
+		_, response := w.exchange(via, &api.Request{Op: &api.Request_CompleteJob{CompleteJob: &api.CompleteJob{JobKey: leased[0].Key}}})
+		w.must(response != nil && response.Code == api.Code_OK, "the first worker's result got %v", response)
+	})
+	knownissue.Expect(t, "busy-hosts-rotate-leaders", func(t testing.TB) { require.Zero(t, again, "the job was handed out again") })
 }

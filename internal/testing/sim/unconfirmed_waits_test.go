@@ -13,6 +13,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
@@ -368,6 +369,21 @@ func TestEarlyPublicationsBesideADeadShardCrowdOutNoOtherRequest(t *testing.T) {
 // Each request queues at an instance of its own, whose wait gets no answer.
 func TestRequestsThatWaitForADeadShardCrowdOutNoOtherRequest(t *testing.T) {
 	t.Parallel()
+	started := startBesideHeldWrites(t, 100*time.Millisecond)
+	require.Equal(t, api.Code_OK, started.GetCode(), started.GetDetail())
+}
+
+func TestAFloodOfWritesForADeadShardCrowdsOutNoStart(t *testing.T) {
+	t.Parallel()
+	started := startBesideHeldWrites(t, 25*time.Millisecond)
+	require.NotNil(t, started)
+	require.Contains(t, []api.Code{api.Code_OK, api.Code_RESOURCE_EXHAUSTED}, started.Code, knownissue.Worse)
+	knownissue.Expect(t, "held-writes-refuse-starts", func(t testing.TB) { require.Equal(t, api.Code_OK, started.Code, started.Detail) })
+}
+
+// startBesideHeldWrites sends one node 45 publications of 1 MB that wait for a dead shard. It returns that node's
+// answer to a start on a live shard.
+func startBesideHeldWrites(t *testing.T, interval time.Duration) *api.Response {
 	large := fmt.Appendf(nil, `{"note":%q}`, strings.Repeat("x", 1_000_000))
 	var started *api.Response
 	withSleepers(t, 1, func(w *world) {
@@ -391,13 +407,15 @@ func TestRequestsThatWaitForADeadShardCrowdOutNoOtherRequest(t *testing.T) {
 					_, response := w.exchange(via, req)
 					w.must(response.GetCode() != api.Code_OK, "a publication has not had to wait")
 				})
-				w.sleep(100 * time.Millisecond)
+				w.sleep(interval)
 			}
 			_, started = w.exchange(via, startAt("sleeper", liveBox(), liveBox()))
 			w.must(w.eventually(time.Minute, senders.idle), "a publication was never answered")
+			_, later := w.exchange(via, startAt("sleeper", liveBox(), liveBox()))
+			w.must(later != nil && later.Code == api.Code_OK, "after the publications had ended, a start got %v", later)
 		})
 	})
-	require.Equal(t, api.Code_OK, started.GetCode(), started.GetDetail())
+	return started
 }
 
 func TestAFullNodeAcknowledgesTheWritesWhoseHoldsEndInTime(t *testing.T) {
