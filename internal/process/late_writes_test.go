@@ -7,6 +7,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 func (h *harness) jobTypes() (types []string) {
@@ -92,6 +93,41 @@ func TestTheLastWriteInAScopeTriggersTheOuterEventFirst(t *testing.T) {
 	h, _ := started(t, "checks: subProcess\n  inspect: serviceTask; job inspect\n  checks-start -> inspect\nstart -> checks\n"+
 		"inner: boundaryEvent; on checks; when =damaged; output damaged =false\n"+
 		"damage: eventSubProcess\n  outer: startEvent; when =damaged\n  claim: serviceTask; job claim\n  outer -> claim", "")
+	h.must(end(h.waitAt("inspect"), []byte(`{"damaged":true}`)))
+	require.Equal(t, []string{"claim"}, h.jobTypes())
+}
+
+func TestMessagesThatWaitForAStartListenerKeepTheirOwnVariables(t *testing.T) {
+	require.Equal(t, "[1,2,3]", seenBehindAStartListener(t, "; input q =1"))
+}
+
+func TestMessagesKeepTheirOwnVariablesWithoutAnInputMappingToo(t *testing.T) {
+	seen := seenBehindAStartListener(t, "")
+	knownissue.Expect(t, "start-listener-mixes-messages", func(t testing.TB) { require.Equal(t, "[1,2,3]", seen) })
+}
+
+// seenBehindAStartListener returns what the paths of three messages read, which all wait for their listeners at once.
+func seenBehindAStartListener(t *testing.T, mapping string) string {
+	h, _ := started(t, `
+work: userTask; with userTask
+notes: eventSubProcess; listen start audit`+mapping+`
+  told: startEvent; message m ="k"; non-interrupting
+  note: scriptTask; script seen =append(seen, id)
+  told -> note
+start -> work`, `{"seen":[]}`)
+	for _, id := range []string{"1", "2", "3"} {
+		h.must(send("m", `{"id":`+id+`}`))
+	}
+	for range 3 {
+		h.must(end(h.jobs()[0], nil))
+	}
+	return string(h.live.root.lookup("seen"))
+}
+
+func TestTheLastWriteInAScopeTriggersAnOlderEventBesideItFirst(t *testing.T) {
+	h, _ := started(t, "watch: intermediateCatchEvent; when =damaged\nclaim: serviceTask; job claim\nstart -> watch -> claim\n"+
+		"checks: subProcess\n  inspect: serviceTask; job inspect\n  checks-start -> inspect\nstart -> checks\n"+
+		"inner: boundaryEvent; on checks; when =damaged; output damaged =false", "")
 	h.must(end(h.waitAt("inspect"), []byte(`{"damaged":true}`)))
 	require.Equal(t, []string{"claim"}, h.jobTypes())
 }

@@ -1,9 +1,11 @@
 package families
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 	"github.com/millrace-io/millrace/internal/shard/state"
@@ -28,19 +30,44 @@ func (ft *Table) queueEvent(inst *process.Instance, wait uint64, place *record.I
 }
 
 // TakeQueuedEvent implements process.Host.
-func (ft *Table) TakeQueuedEvent(inst *process.Instance, wait uint64) bool {
+func (ft *Table) TakeQueuedEvent(inst *process.Instance, wait uint64) (earlier [][]byte, found bool) {
 	if !ft.isAheadOfBacklog(inst) {
-		return false
+		return nil, false
 	}
-	found := ft.Rows.FirstKeys(eventsOf(inst.Key, wait), eventsOf(inst.Key, wait).End(), 1)
-	for _, row := range found {
-		key := slices.Clone(ft.Rows.Get(row))
-		in := rows.Load[record.Input](ft.Rows, key)
-		ft.resizeBacklog(in, -in.SizeVT())
-		ft.Rows.Delete(key)
-		ft.Rows.Delete(row)
+	first := ft.Rows.FirstKeys(eventsOf(inst.Key, wait), eventsOf(inst.Key, wait).End(), 1)
+	if len(first) == 0 {
+		return nil, false
 	}
-	return len(found) > 0
+	key := slices.Clone(ft.Rows.Get(first[0]))
+	in := rows.Load[record.Input](ft.Rows, key)
+	ft.resizeBacklog(in, -in.SizeVT())
+	ft.Rows.Delete(key)
+	ft.Rows.Delete(first[0])
+	return ft.variablesBefore(inst, key), true
+}
+
+// variablesBefore returns those of the inputs before a row of the backlog, or nil if they exceed these bounds.
+func (ft *Table) variablesBefore(inst *process.Instance, row rows.Key) (documents [][]byte) {
+	const maxInputs, maxBytes = 256, api.MaxRequestVariables
+	var count, size int
+	ft.Rows.Scan(backlogOf(inst), row, func(_, value []byte) bool {
+		count++
+		size += len(value)
+		if count > maxInputs || size > maxBytes {
+			documents = nil
+			return false
+		}
+		in := rows.Parse[record.Input](bytes.Clone(value))
+		if in.Journalled {
+			_, _, variables := DescribeInput(in)
+			documents = append(documents, variables)
+		}
+		for _, w := range in.Writes {
+			documents = append(documents, w.Variables)
+		}
+		return true
+	})
+	return documents
 }
 
 // pendingWrites is an index of one instance's early writes.
@@ -79,20 +106,72 @@ func (ft *Table) pendingOf(instance uint64) *pendingWrites {
 	return ft.pending
 }
 
-// ValueBefore implements process.Host.
-func (ft *Table) ValueBefore(inst *process.Instance, of process.Origin, v process.Variable, recheck uint64) []byte {
+// changeAfter returns the first early write that changes a variable after a token's time, if the variable has a value that any of those has given it.
+func (ft *Table) changeAfter(inst *process.Instance, of process.Origin, v process.Variable) (next pendingChange, found bool) {
 	if !ft.isCatchingUp(inst) || ft.isAheadOfBacklog(inst) {
-		return nil
+		return next, false
 	}
 	pending := ft.pendingOf(inst.Key)
 	variable, _ := hashesOf(v.Scope, v.Name, nil)
 	since := ft.CauseWith(of).Since()
 	n := slices.IndexFunc(pending.changes[variable], func(c pendingChange) bool { return since.Before(momentOf(c.Place)) })
 	if n < 0 || !pending.has(v.Scope, v.Name, v.Value) {
+		return next, false
+	}
+	return pending.changes[variable][n], true
+}
+
+// NoteValue implements process.Host. It keeps an earlier input's value from being taken for that of an early write.
+func (ft *Table) NoteValue(inst *process.Instance, by process.Origin, v process.Variable) {
+	next, found := ft.changeAfter(inst, by, v)
+	if !found || bytes.Equal(next.former, v.Value) {
+		return
+	}
+	early := ft.earlyWrites(inst.Key)
+	variable, _ := hashesOf(v.Scope, v.Name, nil)
+	for _, q := range early.Queued {
+		if n := slices.Index(q.Watched, variable); n >= 0 && q.Place.Serial == next.Place.Serial {
+			q.FormerValues[n] = v.Value
+		}
+	}
+	ft.saveEarlyWrites(inst.Key, early)
+}
+
+// markUnchanged is called as the turn of an early write begins. That causes no event at a wait for whose variables it is no change.
+func (ft *Table) markUnchanged(inst *process.Instance, q *record.QueuedWrite) {
+	place := backlogOf(inst).Time(q.Place.At).Number(q.Place.Serial)
+	for _, key := range ft.Rows.FirstKeys(place, place.End(), state.RowsPerItem) {
+		if in := rows.Load[record.Input](ft.Rows, key); in.Event != nil && !in.Event.Unchanged && !ft.Meter.Exhausted() && ft.onlyRepeats(inst, q, in.Event.Wait) {
+			before := in.SizeVT()
+			in.Event.Unchanged = true
+			ft.Rows.Put(key, ft.Encode(in))
+			ft.resizeBacklog(in, in.SizeVT()-before)
+		}
+	}
+}
+
+// onlyRepeats reports whether an early write sets some variables of a wait, and each to the value that it has as of then.
+func (ft *Table) onlyRepeats(inst *process.Instance, q *record.QueuedWrite, wait uint64) (repeats bool) {
+	for _, v := range inst.WatchedBy(wait) {
+		variable, _ := hashesOf(v.Scope, v.Name, nil)
+		ft.Meter.ChargeWork(len(q.Values))
+		if n := slices.Index(q.Watched, variable); n >= 0 {
+			repeats = ft.pendingOf(inst.Key).has(v.Scope, v.Name, v.Value) && slices.Contains(q.Values, withValue(variable, q.FormerValues[n]))
+			if !repeats {
+				break
+			}
+		}
+	}
+	return repeats
+}
+
+// ValueBefore implements process.Host.
+func (ft *Table) ValueBefore(inst *process.Instance, of process.Origin, v process.Variable, recheck uint64) []byte {
+	next, found := ft.changeAfter(inst, of, v)
+	if !found {
 		return nil
 	}
 	// The check in that write's turn does the same for the next.
-	next := pending.changes[variable][n]
 	if recheck != 0 && !ft.hasEvent(inst.Key, next.QueuedWrite, recheck) {
 		ft.queueEvent(inst, recheck, next.Place)
 	}
