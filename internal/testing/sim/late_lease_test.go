@@ -41,7 +41,8 @@ func TestALeaseOutlivesAPlannedChangeOfLeader(t *testing.T) {
 		w.deploy(sketched("long", "work: serviceTask; job long\nstart -> work -> end"))
 		w.sleep(10 * time.Second)
 		shard := w.groups()[1]
-		busy, via := shard.nodes[0], shard.nodes[1]
+		busy := shard.nodes[0]
+		via := shard.nodes[1]
 		box := w.boxWhere(func(g group) bool { return g.id == shard.id })
 		w.command(startAt("long", box, box))
 		poll := func() []*api.Job {
