@@ -21,3 +21,6 @@ It [lost writes](2027-01-09-stale-state-dir-loses-writes.md) if that folder was 
 Every file and all memory are the same in both. The second has two bad disks, so the shard must wait, and so it does in the first. `--trust-state-dir` is the operator's word that the second cannot happen.
 A testament that reaches beyond both logs does not help either. It may name just such a write, which looks the same as an entry that only C had stored.
 `TestOneLostDiskBesideARebootNeedsNoOperator` has the first history, and is still expected to fail. So does the check's own case.
+
+**Withdrawn.** The testament in the mark [lost writes too](2027-01-09-stale-testament-on-former-machine.md), so testaments and their test are gone. They are whole at 4cd49d6c.
+Only the fix for many wrong folders stays, and `TestOneLostDiskBesideARebootNeedsNoOperator` has its first form again.

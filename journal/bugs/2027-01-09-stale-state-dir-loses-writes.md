@@ -14,3 +14,5 @@
 
 **Cost.** A node that reboots *and* loses its folder while a peer reboots has no testament, so that shard waits for an operator again, as at 41c8fb7b. `--trust-state-dir` avoids that.
 The mark grows by 40 bytes for each group, after the part that earlier builds read. A vote no longer needs a sync of `--state-dir`.
+
+**Later,** [testaments were removed](2027-01-09-stale-testament-on-former-machine.md).

@@ -11,3 +11,5 @@
 **Test.** `TestATestamentHoldsBesideAPeerThatKnowsNoIncarnationYet` in `internal/raft/recovery`. Two exhaustive searches begin with such peers.
 
 **Cost.** None.
+
+**Later,** [testaments were removed](2027-01-09-stale-testament-on-former-machine.md).

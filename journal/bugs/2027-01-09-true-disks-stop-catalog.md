@@ -10,3 +10,5 @@
 Putting the disks back one at a time works, as the manual says.
 
 **Test.** `TestBothTrueDisksCanBePutBackAtOnce` in `internal/testing/sim` is expected to fail.
+
+**Later,** [testaments were removed](2027-01-09-stale-testament-on-former-machine.md). That ended this bug, and its test now passes.

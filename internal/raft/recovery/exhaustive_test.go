@@ -5,7 +5,6 @@ import (
 	"flag"
 	"fmt"
 	"hash/maphash"
-	"maps"
 	"strings"
 	"testing"
 
@@ -104,16 +103,6 @@ func (w world) with(vouching vouching) world {
 	return w
 }
 
-// withStrangers has two replicas know nothing of each other's incarnations, as after a founding.
-func (w world) withStrangers(i, j int) world {
-	for from, of := range map[int]int{i: j, j: i} {
-		m := &w.nodes[from].machine
-		m.durable.Peers[m.indexOf(nodeID(of))] = 0
-		w.nodes[from].save()
-	}
-	return w
-}
-
 // copiedLongAgo returns a group in which node 2 knows that all have had an entry which the backup of node 0 lacks.
 func copiedLongAgo(t *testing.T, left budget) world {
 	w := founded(left)
@@ -142,8 +131,6 @@ func TestEveryOrderOfFaultsKeepsWhatWasAcknowledged(t *testing.T) {
 		"vouchers and a former machine": founded(budget{elections: 1, restarts: 1, spares: 1}).with(keptVouchers),
 		"vouchers while founding":       newWorld(budget{restarts: 1, badDisks: 1}).with(keptVouchers),
 
-		"strangers and a reboot":         founded(budget{elections: 1, restarts: 1, badDisks: 1}).withStrangers(1, 2),
-		"strangers and a damaged tail":   founded(budget{elections: 1, badDisks: 1, tears: 1}).withStrangers(1, 2),
 		"a restart while founding":       newWorld(budget{restarts: 1, badDisks: 1}),
 		"three blank disks":              founded(budget{elections: 1, badDisks: 3}),
 		"a damaged tail beside a wipe":   founded(budget{elections: 1, badDisks: 1, tears: 1}),
@@ -159,23 +146,15 @@ func TestEveryOrderOfFaultsKeepsWhatWasAcknowledged(t *testing.T) {
 	}
 	if *deep {
 		searches = map[string]world{
-			"from founding":                   newWorld(budget{elections: 1, restarts: 1, badDisks: 2}),
-			"three faults":                    founded(budget{elections: 1, restarts: 1, badDisks: 2, copies: 1}),
-			"two leaders":                     founded(budget{elections: 2, restarts: 1, badDisks: 1, copies: 1}),
-			"no receipts in a blackout":       founded(budget{elections: 1, restarts: 1, earlyTears: 2}),
-			"no receipts":                     founded(budget{elections: 2, earlyTears: 2}),
-			"no receipts and other faults":    founded(budget{elections: 1, badDisks: 1, copies: 1, earlyTears: 2, delays: 1}),
-			"vouchers":                        founded(budget{elections: 1, restarts: 1, badDisks: 2, copies: 1}).with(keptVouchers),
-			"testaments and a late answer":    founded(budget{elections: 1, badDisks: 2, copies: 1, delays: 1}),
-			"testaments and a former machine": founded(budget{elections: 1, badDisks: 1, spares: 1, tears: 1}),
-			"two wipes":                       founded(budget{elections: 2, badDisks: 2}),
-			"fences":                          founded(budget{elections: 2, badDisks: 1, copies: 1, delays: 1, fences: 1}),
-		}
-	}
-	for name, start := range maps.Clone(searches) {
-		if start.left.badDisks > 0 {
-			start.noTestaments = true
-			searches[name+" without testaments"] = start
+			"from founding":                newWorld(budget{elections: 1, restarts: 1, badDisks: 2}),
+			"three faults":                 founded(budget{elections: 1, restarts: 1, badDisks: 2, copies: 1}),
+			"two leaders":                  founded(budget{elections: 2, restarts: 1, badDisks: 1, copies: 1}),
+			"no receipts in a blackout":    founded(budget{elections: 1, restarts: 1, earlyTears: 2}),
+			"no receipts":                  founded(budget{elections: 2, earlyTears: 2}),
+			"no receipts and other faults": founded(budget{elections: 1, badDisks: 1, copies: 1, earlyTears: 2, delays: 1}),
+			"vouchers":                     founded(budget{elections: 1, restarts: 1, badDisks: 2, copies: 1}).with(keptVouchers),
+			"two wipes":                    founded(budget{elections: 2, badDisks: 2}),
+			"fences":                       founded(budget{elections: 2, badDisks: 1, copies: 1, delays: 1, fences: 1}),
 		}
 	}
 	for name, start := range searches {
@@ -282,56 +261,11 @@ func TestAVoucherLetsARebootedReplicaCountBesideADeadOrWipedOne(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, vouching == keptVouchers, healed)
 
-		w.loseMark(2)
 		w.spoil(2, modelDisk{}, wiped)
 		healed, err = w.heal(0, 1, 2)
 		require.NoError(t, err)
 		require.Equal(t, vouching == keptVouchers, healed)
 	}
-}
-
-func TestATestamentLetsAWipedReplicaRecoverBesideRebootedOnes(t *testing.T) {
-	for name, c := range map[string]struct {
-		change func(*Testament)
-		heals  bool
-	}{
-		"as it was left":             {func(*Testament) {}, true},
-		"there is none":              {func(t *Testament) { *t = Testament{} }, false},
-		"of another incarnation":     {func(t *Testament) { t.Own++ }, false},
-		"from before a common entry": {func(t *Testament) { t.Last = Position{} }, false},
-		"beyond the others' logs":    {func(t *Testament) { t.Last.Index++ }, false},
-	} {
-		w := founded(budget{})
-		led, err := w.leadAll([]int{0, 1, 2})
-		require.True(t, led && err == nil)
-		w.nodes[0].disk.common = 1
-		for i := range 2 {
-			w.loseMark(i)
-			w.start(i, false)
-		}
-		c.change(&w.nodes[2].testament)
-		w.spoil(2, modelDisk{}, wiped)
-		healed, err := w.heal(0, 1, 2)
-		require.NoError(t, err)
-		require.Equal(t, c.heals, healed, name)
-	}
-}
-
-// Two followers may not have exchanged a message since the founding.
-func TestATestamentHoldsBesideAPeerThatKnowsNoIncarnationYet(t *testing.T) {
-	phase := func(own Incarnation) Phase {
-		end := Position{Index: 5, Term: 1}
-		m := New(Config{Peers: []uint64{2, 3}, Mark: 1, Testament: Testament{Own: own, Term: 1, Last: end}})
-		for range 3 {
-			for i, knows := range []Incarnation{own, 0} {
-				report := Report{Purpose: Recover, Disk: Founded, Log: Log{Term: 1, Last: end}, Yours: max(knows, m.Durable().Own)}
-				m.OnReport(uint64(2+i), report, Log{})
-			}
-		}
-		return m.Phase()
-	}
-	require.Equal(t, CatchingUp, phase(1))
-	require.Equal(t, Blocked, phase(Incarnation(2).next(1)), "a later one was stored by both")
 }
 
 func TestAnOldAnswerIsNoCauseForAlarm(t *testing.T) {

@@ -22,8 +22,6 @@ type Incarnation uint64
 
 func (i Incarnation) mark() uint32 { return uint32(i) }
 
-func (i Incarnation) isFirst() bool { return i>>32 == 0 }
-
 func (i Incarnation) next(mark uint32) Incarnation { return (i>>32+1)<<32 | Incarnation(mark) }
 
 // Admits notes the incarnation from which a peer has sent something, and reports whether no later one is known.

@@ -37,8 +37,8 @@
 // a replica keeps probing while there is no leader, and a later testimony may lower the floor. It
 // never does so below an entry that anyone has reported as committed.
 //
-// fence.go explains how a replica recovers while one of its peers has long been absent, incarnation.go how it
-// learns that its node has run on another machine, and testament.go how it does without witnesses.
+// fence.go explains how a replica recovers while one of its peers has long been absent, and
+// incarnation.go how it learns that its node has run on another machine.
 //
 // # What cannot be done
 //
@@ -62,8 +62,6 @@ type Config struct {
 	// HasFloor says that the mark shows the replica to have been CatchingUp on this disk, towards Floor.
 	HasFloor bool
 	Floor    Position
-	// Testament is what the mark says of the replica.
-	Testament Testament
 	// AwaitsProof says that OnProof is going to tell whether the group is new.
 	AwaitsProof bool
 	// Mark is the id of the high-water mark, which differs between machines and after a reboot. It is not zero.
@@ -87,8 +85,6 @@ type Machine struct {
 	// It asks its peers anew, but stays a witness meanwhile.
 	hadFloor    bool
 	formerFloor Position
-	// testament is zero once the replica may have promised more.
-	testament Testament
 	// awaitsProof says that the replica has yet to be told whether its group is new.
 	awaitsProof bool
 
@@ -157,9 +153,6 @@ func New(config Config) Machine {
 	if m.proven && m.durable.Own != 0 {
 		m.phase = Verified
 	}
-	if !m.proven {
-		m.testament = config.Testament
-	}
 	if config.HasFloor && !m.proven {
 		m.hadFloor = true
 		m.formerFloor = config.Floor
@@ -219,7 +212,7 @@ func (m *Machine) KnownFloor() (floor Position, known bool) {
 // OnLogLoss starts the recovery again, for a log that has turned out to lack entries. The
 // caller must have stopped Raft, and must give a new nonce.
 func (m *Machine) OnLogLoss(nonce uint64) {
-	fresh := Machine{durable: m.durable, nonce: nonce, mark: m.mark, testament: m.testament, peerCount: m.peerCount}
+	fresh := Machine{durable: m.durable, nonce: nonce, mark: m.mark, peerCount: m.peerCount}
 	fresh.durable.Disk = Lost
 	for i, p := range m.allPeers() {
 		fresh.peers[i].id = p.id
@@ -361,8 +354,6 @@ func (m *Machine) testimonyIn(p *peer, report Report) (testimony Position, valid
 		return Position{}, false
 	case noLossKnown || m.proven || accepted || p.waived:
 		return report.Log.Last, true
-	case !report.Witness && report.Disk == Founded && m.testamentHolds():
-		return later(report.Log.Last, m.testament.Last), true
 	default:
 		return later(report.Log.Last, report.Floor), report.Witness
 	}
@@ -430,12 +421,11 @@ func (m *Machine) judge() Phase {
 // conclude ends the replica's silence.
 func (m *Machine) conclude(log Log) {
 	// In a group that has never had a term, nobody has voted. Nor has a replica that is only founding it.
-	if term := max(m.highestTerm, log.Term, m.testament.Term); term > 0 && !m.proven {
+	if term := max(m.highestTerm, log.Term); term > 0 && !m.proven {
 		m.newTerm = term + 1
 	}
 	m.hadFloor = false
 	m.formerFloor = Position{}
-	m.testament = Testament{}
 	m.settleFence()
 }
 

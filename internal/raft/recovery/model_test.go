@@ -50,8 +50,6 @@ type modelNode struct {
 	disk    modelDisk
 	machine Machine
 	leading bool
-	// testament is what its mark says.
-	testament Testament
 	// mark is the id of its high-water mark.
 	mark uint32
 	// harm is what the disk has suffered, and rebooted says that the mark was lost, since the replica was last verified.
@@ -94,8 +92,6 @@ type world struct {
 	// oldCopy is a backup of the disk of node copyOf.
 	oldCopy modelDisk
 	copyOf  int8
-	// oldTestament is the one in the mark of its former machine.
-	oldTestament Testament
 	// formerMark, unless it is zero, says that oldCopy is on the node's former machine, and formerState is what that mark says.
 	formerMark  uint32
 	formerState markedState
@@ -105,8 +101,6 @@ type world struct {
 	// a reboot. The group may then wait for an operator.
 	mayWait  bool
 	vouching vouching
-	// noTestaments has every wipe leave the replica without one, as if its node had rebooted too.
-	noTestaments bool
 	// commitsEarly breaks the rule that acknowledgements wait for receipts.
 	commitsEarly bool
 }
@@ -168,10 +162,7 @@ func (w *world) startWith(i int, mark markedState) {
 	}
 	n.leading = false
 	n.disk.unreceipted = false
-	if w.noTestaments {
-		n.testament = Testament{}
-	}
-	n.machine = New(Config{Peers: peers, Durable: n.disk.durable, Trusted: mark.proven, HasFloor: mark.hasFloor, Floor: mark.floor, Mark: n.mark, Testament: n.testament})
+	n.machine = New(Config{Peers: peers, Durable: n.disk.durable, Trusted: mark.proven, HasFloor: mark.hasFloor, Floor: mark.floor, Mark: n.mark})
 	// This stands for the new nonce, which no answer to an earlier run matches.
 	if int(w.delayed.to) == i {
 		w.delayed = delayedReport{from: noNode}
@@ -195,12 +186,6 @@ func (n *modelNode) save() {
 		n.disk.term = uint8(term)
 		n.disk.voted = true
 	}
-	if n.machine.MayRun() {
-		n.testament = Testament{}
-	}
-	if n.machine.Phase() == Verified {
-		n.testament = Testament{n.disk.durable.Own, uint64(n.disk.term), n.disk.log.last()}
-	}
 	if n.harm == leftBehind && n.disk.durable.Disk == Lost {
 		n.harm = exposed
 	}
@@ -214,7 +199,6 @@ func (n *modelNode) save() {
 func (w *world) loseMark(i int) {
 	w.nodes[i].mark = max(w.nodes[i].mark, w.formerMark) + 1
 	w.nodes[i].rebooted = true
-	w.nodes[i].testament = Testament{}
 }
 
 // noteOverlap sets mayWait.
@@ -306,8 +290,6 @@ func (w *world) elect(i, j int) (bool, error) {
 		log.length++
 		candidate.disk.unreceipted = w.left.earlyTears > 0
 	}
-	candidate.save()
-	voter.save()
 	return true, nil
 }
 
@@ -490,7 +472,6 @@ func faultSteps(i int) []step {
 				return false
 			}
 			w.oldCopy = n.disk
-			w.oldTestament = n.testament
 			w.copyOf = int8(i)
 			w.formerMark = n.mark
 			w.formerState = n.marked()
@@ -503,7 +484,6 @@ func faultSteps(i int) []step {
 			}
 			w.copyOf = noNode
 			w.nodes[i].mark = w.formerMark
-			w.nodes[i].testament = w.oldTestament
 			return w.spoil(i, w.oldCopy, leftBehind)
 		}),
 		fault("is copied", func(w *world) bool {

@@ -46,10 +46,6 @@ func (r *Replica) newRecovery() recovery.Machine {
 	floor := r.log.Floor()
 	config.HasFloor = floor.Known
 	config.Floor = recovery.Position{Index: floor.Index, Term: floor.Term}
-	testament := r.log.Testament()
-	config.Testament = recovery.Testament{
-		Own: recovery.Incarnation(testament.Incarnation), Term: testament.Term, Last: recovery.Position{Index: testament.LastIndex, Term: testament.LastTerm},
-	}
 	if !r.isObserver() {
 		config.Peers = r.others()
 	}

@@ -26,8 +26,6 @@ type Batch struct {
 	verified, stillVerified []uint64
 	floors, keptFloors      []groupFloor
 	revokes                 bool
-	// testaments are those that hold after the batch.
-	testaments []groupTestament
 
 	// These are set by Write.
 	written bool
@@ -38,7 +36,6 @@ type Batch struct {
 func (b *Batch) addVerification(g *Group) {
 	if g.staged.verified {
 		b.verified = append(b.verified, g.id)
-		b.addTestament(g)
 	}
 	if g.verified && g.staged.verified {
 		b.stillVerified = append(b.stillVerified, g.id)
@@ -60,7 +57,7 @@ func (b *Batch) Write() error {
 	// The old mark keeps matching the log until the new one is written. So a group whose entries
 	// this batch may erase must be taken out of it first.
 	if b.revokes {
-		if err := b.log.mark.write(marked{chain: b.previous, verified: b.stillVerified, floors: b.keptFloors}); err != nil {
+		if err := b.log.mark.write(b.previous, b.stillVerified, b.keptFloors); err != nil {
 			return err
 		}
 	}
@@ -72,7 +69,7 @@ func (b *Batch) Write() error {
 			b.log.mark.recordMovedOn(c.group)
 		}
 	}
-	if err := b.log.mark.write(marked{b.chain, b.verified, b.floors, b.testaments}); err != nil {
+	if err := b.log.mark.write(b.chain, b.verified, b.floors); err != nil {
 		return err
 	}
 	for _, s := range b.dropped {

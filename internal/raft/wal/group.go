@@ -38,7 +38,7 @@ type Group struct {
 	staged staged
 }
 
-// Recovery is the state of the caller's disk recovery. The log looks at only one word of it; see testament.go.
+// Recovery is the state of the caller's disk recovery. The log only stores it.
 type Recovery = [4]uint64
 
 type hardState struct{ term, vote, commit uint64 }

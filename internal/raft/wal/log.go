@@ -70,7 +70,6 @@ type Log struct {
 	damaged    bool
 	intact     bool
 	rolledBack bool
-	testaments []groupTestament
 	// forgone is how much less than SpareBytes the log keeps for now.
 	forgone int64
 
@@ -162,7 +161,7 @@ func (l *Log) Take() *Batch {
 	if l.outstanding != nil {
 		panic(fmt.Sprintf("wal: Take called before the batch at position %d was finished", l.outstanding.start))
 	}
-	b := &Batch{log: l, previous: l.chain, start: l.end, testaments: make([]groupTestament, 0, len(l.testaments))}
+	b := &Batch{log: l, previous: l.chain, start: l.end}
 	if l.carryWaits {
 		l.carryForward()
 	}
@@ -177,7 +176,6 @@ func (l *Log) Take() *Batch {
 		}
 		b.addVerification(g)
 	}
-	b.keepTestaments()
 	b.dropped = l.dropReleased()
 	b.oldest = b.segment.number
 	if len(l.segments) > 0 {
@@ -271,7 +269,6 @@ func (l *Log) Finish(b *Batch) {
 	}
 	l.end = b.end
 	l.chain = b.chain
-	l.testaments = b.testaments
 	l.outstanding = nil
 	l.unreceipted = append(l.unreceipted, b)
 	for _, c := range b.changes {

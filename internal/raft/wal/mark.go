@@ -13,11 +13,10 @@ import (
 )
 
 // The mark's file has the following layout, followed by whatever is left of a longer mark. The last
-// byte of the magic is the version. Each sum covers all that is before it, and a mark may end after any.
+// byte of the magic is the version. Each sum covers all that is before it, and a mark may end after the first.
 //
-//	mark       magic:8 id:8 chain:8 groups count:8 displaced... sum:8 count:8 floor... sum:8 count:8 testament... sum:8
+//	mark       magic:8 id:8 chain:8 groups count:8 displaced... sum:8 count:8 floor... sum:8
 //	floor      group:8 index:8 term:8
-//	testament  group:8 incarnation:8 term:8 lastIndex:8 lastTerm:8
 //	displaced  chain:8 groups groups count:8 progress...
 //	groups     count:8 group:8...
 //	progress   group:8 term:8 vote:8 lastIndex:8 lastTerm:8
@@ -62,14 +61,6 @@ type mark struct {
 	abandoned bool
 	// displaced has the latest logs that were replaced by another, oldest first.
 	displaced []displacedLog
-}
-
-// marked is what a mark says of the log in use.
-type marked struct {
-	chain      uint64
-	verified   []uint64
-	floors     []groupFloor
-	testaments []groupTestament
 }
 
 // A groupFloor is kept in the mark under the same rules as a verification.
@@ -157,19 +148,19 @@ func (m *mark) recordMovedOn(group uint64) {
 }
 
 // read loads the mark. It returns a zero chain value if there is no valid one.
-func (m *mark) read() (log marked) {
+func (m *mark) read() (chain uint64, verified []uint64, floors []groupFloor) {
 	file, err := m.fs.Open(m.path)
 	if err != nil {
-		return marked{}
+		return 0, nil, nil
 	}
 	defer file.Close()
 	data, err := readWhole(file, nil)
 	if err != nil {
-		return marked{}
+		return 0, nil, nil
 	}
-	m.id, log, m.displaced = decodeMark(data)
-	m.exists = log.chain != 0
-	return log
+	m.id, chain, verified, floors, m.displaced = decodeMark(data)
+	m.exists = chain != 0
+	return chain, verified, floors
 }
 
 func appendGroups(data []byte, groups []uint64) []byte {
@@ -214,31 +205,25 @@ func (r *wordReader) progress() (all []progress) {
 	return all
 }
 
-func decodeMark(data []byte) (id uint32, log marked, displaced []displacedLog) {
+func decodeMark(data []byte) (id uint32, chain uint64, verified []uint64, floors []groupFloor, displaced []displacedLog) {
 	body, ok := bytes.CutPrefix(data, []byte(markMagic))
 	r := wordReader{rest: body, short: !ok}
 	id = uint32(r.word())
-	log.chain = r.word()
-	log.verified = r.groups()
+	chain = r.word()
+	verified = r.groups()
 	for left := r.word(); left > 0 && !r.short; left-- {
 		displaced = append(displaced, displacedLog{r.word(), r.groups(), r.groups(), r.progress()})
 	}
 	if !r.checkSum(data) {
-		return 0, marked{}, nil
+		return 0, 0, nil, nil, nil
 	}
 	for left := r.word(); left > 0 && !r.short; left-- {
-		log.floors = append(log.floors, groupFloor{r.word(), Floor{r.word(), r.word(), true}})
+		floors = append(floors, groupFloor{r.word(), Floor{r.word(), r.word(), true}})
 	}
 	if !r.checkSum(data) {
-		log.floors = nil
+		floors = nil
 	}
-	for left := r.word(); left > 0 && !r.short; left-- {
-		log.testaments = append(log.testaments, groupTestament{r.word(), Testament{r.word(), r.word(), r.word(), r.word()}})
-	}
-	if !r.checkSum(data) {
-		log.testaments = nil
-	}
-	return id, log, displaced
+	return id, chain, verified, floors, displaced
 }
 
 // checkSum reads a word, and reports whether it is the sum of all that has been read of data.
@@ -249,25 +234,21 @@ func (r *wordReader) checkSum(data []byte) bool {
 
 // write replaces the mark. If it cannot, it removes the mark and keeps none from then on. It fails
 // only if the old mark can be neither replaced nor removed.
-func (m *mark) write(log marked) error {
+func (m *mark) write(chain uint64, verified []uint64, floors []groupFloor) error {
 	if m.abandoned {
 		return nil
 	}
-	m.buffer = appendWords(append(m.buffer[:0], markMagic...), uint64(m.id), log.chain)
-	m.buffer = appendGroups(m.buffer, log.verified)
+	m.buffer = appendWords(append(m.buffer[:0], markMagic...), uint64(m.id), chain)
+	m.buffer = appendGroups(m.buffer, verified)
 	m.buffer = appendWords(m.buffer, uint64(len(m.displaced)))
 	for _, d := range m.displaced {
 		m.buffer = appendGroups(appendGroups(appendWords(m.buffer, d.chain), d.verified), d.movedOn)
 		m.buffer = appendProgress(m.buffer, d.atLeast)
 	}
 	m.buffer = appendWords(m.buffer, xxhash.Sum64(m.buffer))
-	m.buffer = appendWords(m.buffer, uint64(len(log.floors)))
-	for _, f := range log.floors {
+	m.buffer = appendWords(m.buffer, uint64(len(floors)))
+	for _, f := range floors {
 		m.buffer = appendWords(m.buffer, f.group, f.Index, f.Term)
-	}
-	m.buffer = appendWords(m.buffer, xxhash.Sum64(m.buffer), uint64(len(log.testaments)))
-	for _, t := range log.testaments {
-		m.buffer = appendWords(m.buffer, t.group, t.Incarnation, t.Term, t.LastIndex, t.LastTerm)
 	}
 	m.buffer = appendWords(m.buffer, xxhash.Sum64(m.buffer))
 	if err := m.overwrite(m.buffer); err != nil {

@@ -84,34 +84,26 @@ func startOver(o Options, damage error) (*Log, error) {
 // last, because the process may have died between a batch's fsync and its mark. Nobody was told of
 // such a batch.
 func (l *Log) checkMark(previous uint64) error {
-	found := l.mark.read()
-	l.testaments = slices.DeleteFunc(slices.Clone(found.testaments), l.outruns)
-	if len(l.testaments) < len(found.testaments) {
-		found.testaments = l.testaments
-		if err := l.mark.write(found); err != nil {
-			return err
-		}
-	}
+	chain, verified, floors := l.mark.read()
 	if l.mark.id == 0 {
 		l.mark.id = max(1, uint32(hashWords(l.options.Nonce)))
 		l.mark.displace(displacedLog{chain: unknownLog, atLeast: l.progress()})
 	}
-	l.intact = found.chain != 0 && (found.chain == l.chain || found.chain == previous)
-	l.rolledBack = found.chain != 0 && !l.intact
+	l.intact = chain != 0 && (chain == l.chain || chain == previous)
+	l.rolledBack = chain != 0 && !l.intact
 	if l.rolledBack {
 		l.findRolledBack(previous)
-		l.mark.displace(displacedLog{chain: found.chain, verified: found.verified})
+		l.mark.displace(displacedLog{chain: chain, verified: verified})
 		// The old mark stays until the first batch, in which the caller records the rollback.
 		return nil
 	}
-	for _, id := range found.verified {
+	for _, id := range verified {
 		l.Group(id).verified = true
 	}
-	for _, f := range found.floors {
+	for _, f := range floors {
 		l.Group(f.group).floor = f.Floor
 	}
-	found.chain = l.chain
-	return l.mark.write(found)
+	return l.mark.write(l.chain, verified, floors)
 }
 
 // progress describes the groups that have had an entry.

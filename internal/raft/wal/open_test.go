@@ -37,7 +37,7 @@ func TestEveryBadByteIsNoticed(t *testing.T) {
 			r.disk = sound
 			r.disk = r.backup()
 			r.flip(r.disk, path, offset)
-			require.NoError(t, r.mark.write(marked{chain: chain, verified: []uint64{1}}))
+			require.NoError(t, r.mark.write(chain, []uint64{1}, nil))
 			r.restart()
 			require.False(t, r.Group(1).Verified())
 			if s.start+offset < lastBatch {

@@ -85,7 +85,7 @@ func TestAReplicaThatIsCatchingUpIsAWitness(t *testing.T) {
 	})
 }
 
-// The only disk that is bad is C's, which is lost as B and C reboot.
+// The only disk that is bad is C's, and B's machine happens to reboot at the same time.
 func TestOneLostDiskBesideARebootNeedsNoOperator(t *testing.T) {
 	t.Parallel()
 	var ready bool
@@ -94,7 +94,7 @@ func TestOneLostDiskBesideARebootNeedsNoOperator(t *testing.T) {
 		w.awaitReady()
 		starts := w.startWaiters()
 		restartB := w.stop(record.Reboot, w.nodes[1])
-		restartC := w.stop(record.Reboot, w.nodes[2])
+		restartC := w.stop(record.Wipe, w.nodes[2])
 		w.nodes[2].disk.replace(dataDir, nil)
 		restartB()
 		restartC()

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/cluster/identity"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
@@ -17,34 +16,6 @@ func notingPlan(seed uint64) plan {
 	p := reliablePlan(seed, 3)
 	p.keepsNotes = true
 	return p
-}
-
-func TestADataFolderThatIsLostWhileTheOthersRebootNeedsNoOperator(t *testing.T) {
-	t.Parallel()
-	for name, harm := range map[string]func(n *node, older *inode){
-		"empty":       func(n *node, _ *inode) { n.disk.replace(dataDir, nil) },
-		"older":       func(n *node, older *inode) { n.disk.replace(dataDir, older) },
-		"damaged-log": func(n *node, _ *inode) { n.disk.logDir().damageSince(newDir(), nil) },
-	} {
-		eachSeed(t, name, func(t *testing.T, seed uint64) {
-			mustHold(t, reliablePlan(seed, 3), func(w *world) {
-				victim := w.nodes[seed%3]
-				older := victim.backUp()
-				starts := w.startWaiters()
-				restartOthers := w.stopAll(record.Reboot, w.others(victim)...)
-				restartVictim := w.stop(record.Kill, victim)
-				endHarm := w.logFault(record.Wipe, "", []*node{victim}, nil)
-				harm(victim, older)
-				restartVictim()
-				w.sleep(2 * time.Second)
-				w.stop(record.Kill, victim)()
-				restartOthers()
-				endHarm()
-				w.awaitReady()
-				w.mustKeep(starts)
-			})
-		})
-	}
 }
 
 // backUpStateDir copies a node's lasting receipts, and returns the function that sets them back.
@@ -107,7 +78,7 @@ func TestALostFolderBesideADamagedLastBatchLosesNothing(t *testing.T) {
 	})
 }
 
-// The catalog has lost nothing, and goes on with the wrong disks while the shards wait.
+// The catalog has lost nothing, but must not go on with the wrong disks while the shards wait.
 func TestBothTrueDisksCanBePutBackAtOnce(t *testing.T) {
 	t.Parallel()
 	var ready bool
@@ -117,7 +88,7 @@ func TestBothTrueDisksCanBePutBackAtOnce(t *testing.T) {
 		ready = w.eventually(time.Minute, w.nodes[0].ready)
 		w.mustKeep(starts)
 	})
-	knownissue.Expect(t, "true-disks-stop-catalog", func(t testing.TB) { require.True(t, ready) })
+	require.True(t, ready)
 }
 
 // loseFolderBesideReboot has A and B acknowledge starts without C. A then loses its folder, and B reboots with some harm.
