@@ -11,4 +11,4 @@ B is restored from an older copy of its data and state folders, and C returns. A
 
 **Cost.** All of lost-disk-beside-reboot is open again.
 
-**Test.** The check's script on three real nodes, which now waits. The simulation has its neighbour, `TestALostFolderBesideAnOlderMachineStillWaits`, but not the move to a spare machine.
+**Test.** `TestALostFolderOnAFormerMachineStillWaits` in the simulation, which loses writes at 4cd49d6c. The check's script on three real nodes now waits too.

@@ -17,7 +17,7 @@ that several processes share gave new bugs in each check, and the last fixes to 
 | Those of earlier releases' bugs | 5fbaf270 | 140 held. The same three stand as at 41c8fb7b, and three no longer compile. slow-failover stood on the busy machine. Alone, fade67e3 and 41c8fb7b both stall 0.10 s after a kill. |
 | The simulation, several times on three to five cores | various | Void: it ran out of time without a failure. On the whole machine it passed. |
 
-The reproductions of crashes and timing did not run, nor did the exhaustive searches with `-deep`.
+All these runs came before [testaments were removed](../bugs/2027-01-09-stale-testament-on-former-machine.md). The reproductions of crashes and timing did not run, nor did the exhaustive searches with `-deep`.
 
 ## Gaps
 

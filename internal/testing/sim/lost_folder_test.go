@@ -111,3 +111,40 @@ func (w *world) loseFolderBesideReboot(harm func(b *node, older *inode)) (starts
 	w.sleep(5 * time.Second)
 	return starts, sound
 }
+
+// C hears nothing of A's time on a spare machine, and B's older copy knows nothing of it.
+func TestALostFolderOnAFormerMachineStillWaits(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		w := simulate(t, unfencedPlan(seed), logs(), func(w *world) {
+			w.open()
+			w.awaitReady()
+			a := w.nodes[0]
+			b := w.nodes[1]
+			w.startWaiters()
+			restartC := w.stop(record.Kill, w.nodes[2])
+			w.sleep(3 * time.Second)
+			restartA := w.stopAsPlanned(record.Kill, a)
+			older := b.backUp()
+			former := a.disk
+			folder := a.backUp()
+			a.disk = newDir()
+			a.disk.replace(dataDir, folder)
+			restartA()
+			w.must(w.eventually(time.Minute, a.ready), "A does not serve on the spare machine")
+			starts := w.startWaiters()
+			restartA = w.stop(record.Kill, a)
+			restartB := w.stop(record.Reboot, b)
+			a.disk = former
+			a.disk.replace(dataDir, nil)
+			b.disk.replace(dataDir, older)
+			restartA()
+			restartB()
+			restartC()
+			w.sleep(20 * time.Second)
+			w.mustNotDeny(b, starts)
+			w.mustSay(a, "has lost its data")
+		})
+		require.Empty(t, w.failures)
+	})
+}
