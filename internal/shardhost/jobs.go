@@ -121,9 +121,10 @@ func (h *Host) endLease(place shard.JobPlace) {
 // renew sets a lease's timeout as its worker has asked. It also restores a lease that was lost with an
 // earlier leader.
 func (j *jobLeaser) renew(c shard.JobChange) {
-	if earlier, leased := j.leases.byJob[c.Place.Key]; leased || j.leases.roomFor(c.Type) > 0 {
+	process := j.processOf(c.Definition)
+	if earlier, leased := j.leases.byJob[c.Place.Key]; leased || j.leases.admits(c.Type, process) {
 		until := j.Runtime.Now() + time.Duration(*c.Lease)*time.Millisecond
-		j.leases.put(lease{c.Type, c.Place, until, earlier.worker, earlier.holder, 0}) // Somebody has the job, whatever became of its fetch.
+		j.leases.put(lease{c.Type, c.Place, until, earlier.worker, earlier.holder, 0, process}) // Somebody has the job, whatever became of its fetch.
 		j.nextExpiry = min(j.nextExpiry, until)
 	}
 }
@@ -173,7 +174,7 @@ func (j *jobLeaser) activate(req *wire.Lease) (found []*api.Job, tooLarge bool) 
 	until := j.Runtime.Now() + time.Duration(ask.Timeout)*time.Millisecond
 	q.askedAt = j.Runtime.Now()
 	deadline := j.env.Now() + ask.Timeout
-	limit := min(int(ask.MaxJobs), j.allowance(q), j.leases.roomFor(ask.Type))
+	limit := min(int(ask.MaxJobs), j.allowance(q), max(j.leases.roomFor(ask.Type), processShare))
 
 	var instances []uint64
 	var places []shard.JobPlace
@@ -204,6 +205,12 @@ func (j *jobLeaser) activate(req *wire.Lease) (found []*api.Job, tooLarge bool) 
 		if job == nil {
 			continue
 		}
+		process := j.processOf(job.Definition.Key)
+		if !j.leases.admits(ask.Type, process) {
+			drained = false
+			q.from = place
+			break
+		}
 		job.Worker = ask.Worker
 		job.Deadline = deadline
 		size += job.SizeVT()
@@ -214,9 +221,9 @@ func (j *jobLeaser) activate(req *wire.Lease) (found []*api.Job, tooLarge bool) 
 			break
 		}
 		// The factor keeps a job type that is named after its process from cancelling out.
-		j.sources.note(place.Key, withTenantOf(ask.Type, 3*j.processOf(job.Definition.Key)^xxhash.Sum64String(ask.Type)))
+		j.sources.note(place.Key, withTenantOf(ask.Type, 3*process^xxhash.Sum64String(ask.Type)))
 		found = append(found, job)
-		j.leases.put(lease{ask.Type, place, until, ask.Worker, ask.Holder, req.Fetch})
+		j.leases.put(lease{ask.Type, place, until, ask.Worker, ask.Holder, req.Fetch, process})
 		j.nextExpiry = min(j.nextExpiry, until)
 	}
 	if drained {

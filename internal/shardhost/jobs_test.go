@@ -14,7 +14,6 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/shard"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // A replica whose store is rebuilt keeps its leases, and replays the entries from before it granted them.
@@ -123,12 +122,27 @@ func TestTheLeasesOfManyTypesLeaveRoomForOthers(t *testing.T) {
 			r.host.leases.put(lease{jobType: jobType, place: shard.JobPlace{Key: 1<<62 + uint64(len(r.host.leases.byJob))}, until: 1000 * time.Hour})
 		}
 	}
-	jobs := r.fetch(activation("release", 1))
-	if len(jobs) == 0 {
-		r.host.leases.clear()
-		require.Len(t, r.fetch(activation("release", 1)), 1, "the job is not handed out even after the other leases have ended")
+	require.Len(t, r.fetch(activation("release", 1)), 1)
+}
+
+func TestAProcessGetsOnlyItsShareOnceTheLeasesAreUsedUp(t *testing.T) {
+	r := newRig(t)
+	r.store(3 * processShare)
+	r.clock.Advance(midnight + time.Second)
+	for n := range uint64(2 * maxLeases) {
+		r.host.leases.put(lease{jobType: "export", place: shard.JobPlace{Key: 1<<62 + n}, until: 1000 * time.Hour})
 	}
-	knownissue.Expect(t, "many-types-use-up-leases", func(t testing.TB) { require.Len(t, jobs, 1) })
+	fetch := func() []uint64 {
+		ask := activation("release", 1)
+		ask.Activate.MaxJobs = maxJobs
+		return r.fetch(ask)
+	}
+	first := fetch()
+	require.Len(t, first, processShare)
+	require.Empty(t, fetch())
+	r.log(&record.Command{Request: &api.Request{RequestId: "c", Op: &api.Request_CompleteJob{CompleteJob: &api.CompleteJob{JobKey: first[0]}}}, Fingerprint: 1})
+	r.clock.Advance(roundTrip)
+	require.Len(t, fetch(), 1)
 }
 
 func TestALeaderKeepsTrackOfOnlySoManyJobTypes(t *testing.T) {

@@ -12,6 +12,8 @@ const (
 	maxLeases, typeShare = 200_000, 2 * maxJobs
 	// The last of those are kept for the types that have fewer than lastShare, so that it takes very many to use them up.
 	lastLeases, lastShare = maxLeases / 4, 4
+	// A model can compute any number of types, but each process has to be deployed. So each can be assured of processShare.
+	processShare = 64
 )
 
 // A lease reserves a job for one worker until a time on the runtime's clock.
@@ -25,17 +27,20 @@ type lease struct {
 	holder uint64
 	// fetch names the activation, until the lease is renewed.
 	fetch uint64
+	// process is the job's; see Host.processOf.
+	process uint64
 }
 
 // A leaseTable has the leased jobs of a shard.
 type leaseTable struct {
 	byJob map[uint64]lease
-	// ofType counts them.
-	ofType map[string]int
+	// ofType and ofProcess count them.
+	ofType    map[string]int
+	ofProcess map[uint64]int
 }
 
 func newLeaseTable() *leaseTable {
-	return &leaseTable{byJob: map[uint64]lease{}, ofType: map[string]int{}}
+	return &leaseTable{byJob: map[uint64]lease{}, ofType: map[string]int{}, ofProcess: map[uint64]int{}}
 }
 
 // put adds a lease, or replaces that of the same job.
@@ -43,6 +48,7 @@ func (t *leaseTable) put(l lease) {
 	t.remove(l.place.Key)
 	t.byJob[l.place.Key] = l
 	t.ofType[l.jobType]++
+	t.ofProcess[l.process]++
 }
 
 func (t *leaseTable) remove(job uint64) {
@@ -51,18 +57,30 @@ func (t *leaseTable) remove(job uint64) {
 		return
 	}
 	delete(t.byJob, job)
-	t.ofType[l.jobType]--
-	if t.ofType[l.jobType] == 0 {
-		delete(t.ofType, l.jobType)
+	countDown(t.ofType, l.jobType)
+	countDown(t.ofProcess, l.process)
+}
+
+// countDown keeps no count that is not positive.
+func countDown[K comparable](counts map[K]int, key K) {
+	counts[key]--
+	if counts[key] <= 0 {
+		delete(counts, key)
 	}
 }
 
 func (t *leaseTable) clear() {
 	clear(t.byJob)
 	clear(t.ofType)
+	clear(t.ofProcess)
 }
 
-// roomFor returns how many more jobs of a type may be leased.
+// admits reports whether one more job may be leased.
+func (t *leaseTable) admits(jobType string, process uint64) bool {
+	return t.roomFor(jobType) > 0 || t.ofProcess[process] < processShare
+}
+
+// roomFor returns how many more jobs of a type may be leased, whatever their processes.
 func (t *leaseTable) roomFor(jobType string) int {
 	own := t.ofType[jobType]
 	free := 2*maxLeases - len(t.byJob)

@@ -11,8 +11,8 @@ const (
 	// A timer fits if the shard, at its assured speed, is no more than fireWithin behind when it has fired.
 	// The rest of the 5 s is for a change of leader.
 	fireWithin = 3 * time.Second
-	// If the stores do not fit in memory, timers that are due more than coldAfter from now take coldSlowdown times as long.
-	coldAfter, coldSlowdown = 30 * time.Second, 8
+	// If the stores do not fit in memory, timers that were set long before they are due take coldSlowdown times as long.
+	coldSlowdown = 8
 	// A review looks so far before and after a due time.
 	reviewSpan = 8 * time.Second
 	// There is a review whenever one part in reviewsPerStorm of the largest storm that fits has been booked.
@@ -72,20 +72,18 @@ func newTimerAdmission(l *leaderState) *timerAdmission {
 
 // committed is given the bookings of each commit.
 func (a *timerAdmission) committed(booked []shard.Booking) {
-	if a.leader.env.Pace().Assured == 0 {
+	speed := a.speed()
+	if speed == 0 {
 		return
 	}
 	var latest *shard.Booking
 	for n, b := range booked {
 		if !a.leader.gate.booked(a.leader.processOf(b.Definition), b, a.leader.shard.CachedModel) {
-			a.unreviewed += b.Work + a.stepsAfter(b, a.speedAt(b.Due))
+			a.unreviewed += a.firing(b) + a.stepsAfter(b, speed)
 			latest = &booked[n]
 		}
 	}
-	if latest == nil {
-		return
-	}
-	if speed := a.speedAt(latest.Due); a.unreviewed >= workIn(fireWithin, speed)/reviewsPerStorm {
+	if latest != nil && a.unreviewed >= workIn(fireWithin, speed)/reviewsPerStorm {
 		a.unreviewed = 0
 		if c := a.review(*latest, speed); c != nil {
 			a.add(c)
@@ -93,19 +91,20 @@ func (a *timerAdmission) committed(booked []shard.Booking) {
 	}
 }
 
-// speedAt returns the work in a second that the shard can count on for the timers that are set now for a due time.
-func (a *timerAdmission) speedAt(due int64) int64 {
-	pace := a.leader.env.Pace()
-	if pace.Cold && due-a.leader.env.Now() > coldAfter.Milliseconds() {
-		return max(1, int64(pace.Assured)/coldSlowdown)
+// speed returns the work in a second that the shard can count on.
+func (a *timerAdmission) speed() int64 { return int64(a.leader.env.Pace().Assured) }
+
+// firing returns what it takes to fire a booking's timers.
+func (a *timerAdmission) firing(b shard.Booking) int64 {
+	if a.leader.env.Pace().Cold && !b.Soon {
+		return b.Work * coldSlowdown
 	}
-	return int64(pace.Assured)
+	return b.Work
 }
 
-// stepsAfter returns the work that, at some speed, takes as long as the steps after a booking's timers. Cold stores do not slow those.
+// stepsAfter returns the work of the steps after them, which cold stores do not slow.
 func (a *timerAdmission) stepsAfter(b shard.Booking, speed int64) int64 {
-	steps := float64(a.leader.foresight.stepsAfter(b)) * float64(speed) / float64(a.leader.env.Pace().Assured)
-	return min(int64(steps), workIn(fireWithin, speed)/fewestInCrowd)
+	return min(a.leader.foresight.stepsAfter(b), workIn(fireWithin, speed)/fewestInCrowd)
 }
 
 func workIn(span time.Duration, speed int64) int64 { return speed * span.Milliseconds() / 1000 }
@@ -127,7 +126,7 @@ func (a *timerAdmission) tick(now time.Duration) {
 	a.recheckAt = now + recheckEvery
 	oldest := a.crowds[0]
 	a.crowds = append(a.crowds[1:], oldest)
-	thinned := a.review(oldest.cause, a.speedAt(oldest.cause.Due)) == nil
+	thinned := a.review(oldest.cause, a.speed()) == nil
 	passed := a.leader.env.Now()
 	a.crowds = slices.DeleteFunc(a.crowds, func(c *crowd) bool {
 		gone := c.last < passed || c == oldest && thinned
@@ -155,6 +154,7 @@ func (a *timerAdmission) review(cause shard.Booking, speed int64) *crowd {
 			endPeriod()
 			period = busyPeriod{first: b.Due, bookings: map[uint64]booked{}}
 		}
+		b.Work = a.firing(b)
 		if steps := a.stepsAfter(b, speed); steps > 0 && a.leader.processOf(b.Definition) == process {
 			b.Work += steps // Those of other processes can be postponed.
 		}

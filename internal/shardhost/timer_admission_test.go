@@ -11,12 +11,13 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 const (
 	// usualAssured is the speed of a one-core node that leads one shard, and slowAssured has room for about 2,000 timers.
 	usualAssured, slowAssured flow.Work = 50_000_000, 600_000
+
+	coldAfter = 30 * time.Second
 
 	alarmClock = "ring: intermediateCatchEvent; date =due\nstart -> ring -> end"
 )
@@ -77,8 +78,22 @@ func TestAColdNodeAddsNoTimersToAFullStormJustBeforeIt(t *testing.T) {
 	r.clock.Advance(coldAfter + 5*recheckEvery)
 	added := len(r.offer(definition, 1000, at(due)))
 	r.clock.Advance(coldAfter + time.Minute)
-	require.False(t, r.timersLeft(), knownissue.Worse)
-	knownissue.Expect(t, "night-misses-5s", func(t testing.TB) { require.Zero(t, added) })
+	require.False(t, r.timersLeft())
+	require.Zero(t, added)
+}
+
+func TestANewLeaderKnowsWhichTimersOfAStormAreCold(t *testing.T) {
+	r, _ := newSlowRig(t)
+	r.pace.Assured = coldSlowdown * slowAssured
+	r.pace.Cold = true
+	definition := r.deploy("p", alarmClock)
+	due := r.Now() + 2*coldAfter.Milliseconds()
+	r.offer(definition, 3000, at(due))
+	r.clock.Advance(coldAfter + 5*recheckEvery)
+	r.host.Follow()
+	r.open()
+	require.LessOrEqual(t, len(r.offer(definition, 1000, at(due))), 100)
+	require.Len(t, r.offer(r.deploy("other", alarmClock), 300, at(due)), 300)
 }
 
 func TestTimersThatAreFarApartAreNotRefused(t *testing.T) {

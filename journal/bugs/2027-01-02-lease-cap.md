@@ -10,9 +10,10 @@
 
 **Cost.** A leader may keep twice as many leases. Beyond 350,000, a type gets only 4 jobs of that shard at a time.
 
-**Still open.** Workers that hold 400,000 jobs of one shard, over about 12,000 types or more, still stop the others (`many-types-use-up-leases`). Leases are kept in the leader's memory, which must be bounded, and none may be ended early.
-It took about 200 types before the last leases were kept back. No rule of sharing can end it, because a model can compute more types than any bound has leases. To keep leases on disk has not been tried.
+**Very many types** (`many-types-use-up-leases`). Workers that held 400,000 jobs of one shard, over about 12,000 types or more, still stopped all others. No rule of sharing among types can end that, because a model can compute more types than any bound has leases.
+But a process has to be deployed, and every node already keeps something in memory for each. So since 2027-01-09 a process may always have 64 leases, whatever the others hold. That costs up to about 10 KB for each process, and a lease has 8 more bytes.
+Jobs of one type still leave in their order, so those of two processes that share a type wait for each other. `TestAProcessGetsOnlyItsShareOnceTheLeasesAreUsedUp` checks the bound.
 
 **Review.** An independent review read the fix, saw its test fail without the share of each type, and reran the original reproduction, which held.
-A third filled the table with the shares of many types. `TestTheLeasesOfManyTypesLeaveRoomForOthers` shows that remainder, and is expected to fail.
+A third filled the table with the shares of many types. `TestTheLeasesOfManyTypesLeaveRoomForOthers` shows that case, and fails without the share of each process.
 A fourth saw the test of the last leases fail without them, and took and ended leases at random over 300 to 12,400 types. The table stayed within its bound, and a new type always had room.

@@ -9,12 +9,15 @@ one was killed, 200,000 timers for each were 6.0 s late, so the limit is 170,000
 That alone accepted the share of the night on 48 cores, which is 42,000 cold timers for each node, and they were 7.5 and 10.0 s late. So a node whose stores are larger than its memory budget counts a timer eight times
 if it is due in over 30 s. Its limit is about 22,000 for each core. The factor is from this one machine, where 20,000 were 2.9 s late.
 
+In the last 30 s, all the timers of a storm were judged as warm, so refused starts that were repeated then got in. Since 2027-01-09 each booking says whether it was set that late, and only those count as warm.
+`TestAColdNodeAddsNoTimersToAFullStormJustBeforeIt` and `TestANewLeaderKnowsWhichTimersOfAStormAreCold` each let 1,000 more in without that. A booking has up to two more bytes.
+
 **Still open.** Stores that fit in memory can be cold all the same, as after a reboot. To count those as cold would refuse the storms of 150,000 for each node that keep their 5 s. A store can also outgrow its memory after
-the timers were accepted, or lie on a slower disk. Refused starts that are repeated in the last 30 s are judged as warm, and so are the cold timers ahead of them. Fan-outs are not booked. The peak night itself [now keeps its 5 s](../2027-01-08-the-tail-at-scale.md#the-night) on 400 machines of two cores, with 1.9 and 1.6 s.
+the timers were accepted, or lie on a slower disk. Fan-outs are not booked. The peak night itself [now keeps its 5 s](../2027-01-08-the-tail-at-scale.md#the-night) on 400 machines of two cores, with 1.9 and 1.6 s.
 That is 2,500 timers for each core, and far larger storms are accepted. With one core for each node, it has been run only on 12 machines, with 3.4 and 4.8 s.
 
 **Test.** `TestAStormOfTimersIsOnTimeWhenAMachineIsLost` in `internal/testing/sim/storms_test.go` fails without the fix, where its 1,500 timers are 10 s late. `TestAColdNodeAcceptsFewerTimersUnlessTheyAreDueSoon` in `internal/shardhost`
-fails without the factor. `TestAStormOfTimersIsOnTimeOnNodesThatAreColdByThen` is expected to fail, and stands for stores that are cold or slow for any of those reasons. `TestAColdNodeAddsNoTimersToAFullStormJustBeforeIt` is expected to fail too.
+fails without the factor. `TestAStormOfTimersIsOnTimeOnNodesThatAreColdByThen` is expected to fail, and stands for stores that are cold or slow for any of those reasons.
 [Performance](../runs/performance.md#storms-and-overload-after-the-fixes) has the runs on real nodes.
 
 **Cost.** Storms above the limit are refused, even if no machine would have been lost. The lower limit goes by the budget, so it also applies where the page cache holds the larger stores. A node with large stores also refuses starts that steadily set more than about 9,000 distant timers a second for each core.

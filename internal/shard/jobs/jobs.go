@@ -95,7 +95,7 @@ func (jq *Queues) Release(inst *process.Instance, job uint64, requestID string) 
 func (jq *Queues) Update(inst *process.Instance, cause process.Cause, op *api.UpdateJob) ([]byte, *process.Refusal) {
 	step, refusal := jq.Runner.UpdateJob(inst, cause, op)
 	if w := inst.JobWait(op.JobKey); refusal == nil && op.Timeout != nil && w != nil {
-		jq.Effects.Jobs = append(jq.Effects.Jobs, state.JobChange{Type: w.Name, Place: placeOf(w), Lease: op.Timeout})
+		jq.Effects.Jobs = append(jq.Effects.Jobs, state.JobChange{Type: w.Name, Place: placeOf(w), Lease: op.Timeout, Definition: inst.DefinitionKey})
 	}
 	return step, refusal
 }

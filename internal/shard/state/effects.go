@@ -88,8 +88,9 @@ type JobChange struct {
 	Batch *record.Work
 	// Withheld says that the job left its queue because its instance was suspended. Its lease goes on.
 	Withheld bool
-	// Lease, if set, says instead that the job's lease is to end in so many milliseconds.
-	Lease *int64
+	// Lease, if set, says instead that the job's lease is to end in so many milliseconds. Definition is then the job's.
+	Lease      *int64
+	Definition uint64
 }
 
 // A TimerSite is a timer event of a definition. Element is its index, or zero if its timers may well not fire.
@@ -114,6 +115,8 @@ type Booking struct {
 	Due int64
 	// Work is what it takes to fire them.
 	Work int64
+	// Soon says that they were set so shortly before their due time that their instances will still be in memory.
+	Soon bool
 }
 
 // LatenessBounds are the upper bounds of Tally.Timers, in milliseconds. The contract's is 5 s.

@@ -30,6 +30,8 @@ const (
 	weightPerWork = 16
 	// A cycle is booked for its occurrences within cycleSpan milliseconds, but for no more than maxBookedOccurrences.
 	cycleSpan, maxBookedOccurrences = 6 * state.Second, 64
+	// SoonWithin is in milliseconds; see state.Booking.
+	SoonWithin = 30 * state.Second
 )
 
 func isBooked(inst *process.Instance, w *process.Wait) bool {
@@ -50,7 +52,11 @@ func (tq *Queues) book(inst *process.Instance, w *process.Wait) {
 	value := binary.BigEndian.AppendUint64(rows.NumberValue(b.Definition), uint64(b.Work))
 	if prospect, element := inst.ProspectOf(w); prospect == process.AtDate || prospect == process.AfterDuration {
 		b.Element = element
-		value = binary.AppendUvarint(value, uint64(element))
+	}
+	value = binary.AppendUvarint(value, uint64(b.Element))
+	b.Soon = b.Due-tq.Meta.Now <= SoonWithin
+	if b.Soon {
+		value = append(value, 1)
 	}
 	tq.Rows.Insert(bookingKey(inst, w), value)
 	tq.Effects.Booked = append(tq.Effects.Booked, b)
@@ -87,9 +93,9 @@ func (tq *Queues) VisitBookings(from, before int64, visit func(state.Booking)) {
 		return
 	}
 	tq.Rows.Unmetered.Scan(rows.In(rows.TableBooking).Time(from), rows.In(rows.TableBooking).Time(before), func(key, value []byte) bool {
-		element, _ := binary.Uvarint(value[16:])
+		element, size := binary.Uvarint(value[16:])
 		site := state.TimerSite{Definition: rows.Number(value), Element: int(element)}
-		visit(state.Booking{TimerSite: site, Due: int64(rows.Number(key[1:])), Work: int64(rows.Number(value[8:]))})
+		visit(state.Booking{TimerSite: site, Due: int64(rows.Number(key[1:])), Work: int64(rows.Number(value[8:])), Soon: len(value) > 16+size})
 		return true
 	})
 }
