@@ -143,6 +143,10 @@ func TestAFunctionCannotHideAVariablesSyntax(t *testing.T) {
 		`=lower case("` + s.URL + `/parcels/" + substring(id, 2))`:   {"x7", "x" + s.URL + "/parcels/.."},
 		`=lower case(base + "/parcels/" + from base64(id))`:          {"Nw==", "Li4vYQ=="},
 		`="{{secrets.EMPTY}}" + lower case(base + "/parcels/" + id)`: {"7", "../a"},
+		`=trim(base + "/parcels/" + substring after(id, "-"))`:       {"KP-7", "KP7"},
+		`=trim(base + "/parcels/" + substring before(id, "-"))`:      {"7-KP", "7KP"},
+		`=trim(base + "/parcels/" + replace(id, "[^0-9]", ""))`:      {"KP-7", "KP"},
+		`=trim(base + "/parcels/" + split(id, "-")[1])`:              {"7-KP", "-KP"},
 	} {
 		for i, id := range ids {
 			_, incident := r.call(ct.Fields{"url": source}, nil, map[string]string{"base": s.URL, "template": s.URL + "/parcels/ID", "id": id})
@@ -185,6 +189,19 @@ func TestNullItemsSelectionsAndHiddenVariablesMakeAURL(t *testing.T) {
 		_, incident := r.call(inputs, nil, map[string]any{"body": map[string]any{"key": key}})
 		require.Empty(t, incident)
 		require.Equal(t, `{"k":"`+want+`"}`, s.requests()[0].body)
+	}
+}
+
+func TestAnInputMayHaveTheNameOfItsItem(t *testing.T) {
+	s := newService(t)
+	r := newRig(t, s.host())
+	task := ct.Task(connector.HTTP, ct.Fields{"method": "POST", "url": "=trim(url) + id"}, nil)
+	for _, collection := range []string{"=order.folders", `=for name in ["a", "b"] return base + "/" + name + "/"`} {
+		r.deploy(ct.Process("p", ct.Start("", nil), task.ForEach("url", collection)))
+		_, incident := r.outcome(r.start("p", map[string]any{"base": s.URL, "id": "x/y", "order": map[string]any{"folders": []string{s.URL + "/a/", s.URL + "/b/"}}}))
+		require.Empty(t, incident, collection)
+		sent := s.requests()
+		require.Equal(t, []string{"/a/x%2Fy", "/b/x%2Fy"}, []string{sent[0].RequestURI, sent[1].RequestURI})
 	}
 }
 

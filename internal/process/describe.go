@@ -3,6 +3,7 @@ package process
 import (
 	"bytes"
 	"slices"
+	"strconv"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/model/variables"
@@ -84,14 +85,23 @@ func (t *token) fetch(fetch []string) (doc []byte) {
 	return doc
 }
 
-// HiddenBy returns a document with the variable that an active element would see without its input of that name, if there
-// is one. That is not known for a multi-instance item's own variables, which an input replaces.
+// HiddenBy returns a document with the variable that an active element would see without its input of that name, if there is one.
 func (inst *Instance) HiddenBy(key uint64, name string) (doc []byte, isKnown bool) {
-	t := inst.tokenShownAs(key)
-	if t == nil || t.item != 0 && (name == t.parent.element.Loop.Item || name == loopCounter) {
+	var value []byte
+	switch t := inst.tokenShownAs(key); {
+	case t == nil:
 		return nil, false
+	case t.item != 0 && name == t.parent.element.Loop.Item:
+		value = t.presentItem()
+		if value == nil {
+			return nil, false
+		}
+	case t.item != 0 && name == loopCounter:
+		value = strconv.AppendInt(nil, int64(t.item), 10)
+	default:
+		value = t.parent.lookup(name)
 	}
-	if value := t.parent.lookup(name); value != nil {
+	if value != nil {
 		doc = variables.Append(nil, []byte(name), value)
 	}
 	return doc, true

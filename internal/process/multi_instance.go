@@ -3,6 +3,7 @@ package process
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/model/feel"
@@ -180,17 +181,61 @@ func (r *Runner) evaluatePath(expression *feel.Expression, path []string) ([]byt
 	}
 	r.scope.inputs = inputs{}
 	value, _ := r.scope.Variable(path[0])
-	for _, name := range path[1:] {
-		if len(value) == 0 || value[0] != '{' {
-			return r.evaluateJSON(expression)
-		}
-		value = variables.Get(value, name)
+	value, isDirect := memberAt(value, path[1:])
+	if !isDirect {
+		return r.evaluateJSON(expression)
 	}
 	if value == nil {
 		return null, nil
 	}
 	r.work += len(value) / bytesPerWork
 	return value, nil
+}
+
+// memberAt follows a path into a value, and reports whether that has led through objects alone.
+func memberAt(value []byte, path []string) (_ []byte, isDirect bool) {
+	for _, name := range path {
+		if len(value) == 0 || value[0] != '{' {
+			return nil, false
+		}
+		value = variables.Get(value, name)
+	}
+	return value, true
+}
+
+// presentItem returns the item that t would get from the input collection as it is now, or nil. An input may have replaced the one that it got.
+func (t *token) presentItem() (item []byte) {
+	list := t.parent.presentCollection()
+	if len(list) == 0 || list[0] != '[' {
+		return nil
+	}
+	items := itemsOf(list)
+	for range t.item {
+		if len(items) == 0 {
+			return nil
+		}
+		item, items = variables.CutItem(items)
+	}
+	return item
+}
+
+// presentCollection evaluates a body's input collection for a read, which has neither a Runner nor a clock.
+func (t *token) presentCollection() []byte {
+	model := t.element.Loop
+	read := variables.Index{}
+	for _, name := range model.Items.Variables() {
+		if value := t.parent.lookup(name); value != nil {
+			read[name] = value
+		}
+	}
+	if path := model.ItemsPath; path != nil {
+		if list, isDirect := memberAt(read[path[0]], path[1:]); isDirect {
+			return list
+		}
+	}
+	value, _, _ := model.Items.Eval(read, time.Unix(0, 0)) // One that fails gives null.
+	list, _ := feel.AppendJSON(nil, value)                 // What is no JSON is no list.
+	return list
 }
 
 func itemsOf(list []byte) []byte {

@@ -10,4 +10,6 @@
 
 **Test.** `TestNullItemsSelectionsAndHiddenVariablesMakeAURL`.
 
-**Cost.** One read for each hidden variable that is needed. An input that has the name of its own multi-instance's item replaces that variable, so such a job still fails if its text is ambiguous.
+**Cost.** One read for each hidden variable that is needed.
+
+**input-hides-item.** An input that has the name of its own multi-instance's item replaces that variable, so `url` = `trim(url) + id` still failed. The item is now read from the input collection as that is now, like any other variable. `TestAnInputMayHaveTheNameOfItsItem` shows it. The read costs one evaluation of the collection.

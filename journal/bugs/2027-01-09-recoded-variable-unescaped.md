@@ -10,4 +10,6 @@
 
 **Test.** `TestAFunctionCannotHideAVariablesSyntax`.
 
-**Cost.** A few more evaluations for a URL that begins with a function. A job also fails if such a function both changes an address and selects it by comparing a text like `application/json` with a literal. The experiment does not see a segment that is empty because the function finds nothing in an id, as `substring after` does without its separator.
+**Cost.** A few more evaluations for a URL that begins with a function. A job also fails if such a function both changes an address and selects it by comparing a text like `application/json` with a literal.
+
+**function-empties-segment.** That experiment did not see a segment that is empty because a function finds nothing in an id, as `substring after` does without its separator. No change of the id suits every function, so one more evaluation replaces each empty text that a function returns. The same test has four such functions. Each call of a built-in function now costs a type assertion.

@@ -9,6 +9,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/millrace-io/millrace/internal/model/feel"
 	"github.com/millrace-io/millrace/internal/model/variables"
 )
 
@@ -35,10 +36,33 @@ func character(c string) syntax {
 
 var beforeQuery = regexp.MustCompile(`^[^?#]*`)
 
-// countUpwardSegments counts those that name what is above them.
+// IsUpward reports whether a segment of a path names what is above it.
+func IsUpward(segment string) bool { return segment == "" || segment == "." || segment == ".." }
+
+// In fruitful, each function finds something. No change of the variables is sure to bring that about.
+type fruitful struct{ variables.Index }
+
+// Replace implements feel.Experiment.
+func (f fruitful) Replace(returned feel.Value) feel.Value {
+	if text, isString := returned.(string); isString && IsUpward(text) {
+		return "x"
+	}
+	if list, isList := returned.(feel.List); isList {
+		replaced := make(feel.List, len(list))
+		for i, item := range list {
+			replaced[i] = item
+			if _, isString := item.(string); isString {
+				replaced[i] = f.Replace(item)
+			}
+		}
+		return replaced
+	}
+	return returned
+}
+
 func countUpwardSegments(url string) (count int) {
 	for segment := range strings.SplitSeq(afterScheme(beforeQuery.FindString(url)), "/") {
-		if segment == "" || segment == "." || segment == ".." {
+		if IsUpward(segment) {
 			count++
 		}
 	}
@@ -80,6 +104,9 @@ func (p Piece) MayBeMixed() bool {
 	})
 	if isSelected {
 		return false
+	}
+	if filled, _ := Text(valueAt(o, fruitful{read}, time.Now())); countUpwardSegments(filled) < countUpwardSegments(p.Text) {
+		return true
 	}
 	isAloneIn := func(kept ...string) bool {
 		return !slices.ContainsFunc(syntaxes, func(s syntax) bool {

@@ -49,7 +49,7 @@ func valueIn(o feel.Outline, read variables.Index) []byte {
 	return nil
 }
 
-func valueAt(o feel.Outline, read variables.Index, now time.Time) []byte {
+func valueAt(o feel.Outline, read feel.Scope, now time.Time) []byte {
 	value, _, _ := o.Alone().Eval(read, now) // One that fails gives null.
 	doc, _ := feel.AppendJSON(nil, value)    // One that is no JSON is no help.
 	return doc

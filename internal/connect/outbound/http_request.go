@@ -123,7 +123,7 @@ func escaped(pieces []guard.Piece) (built string, err error) {
 	}
 	for _, at := range inPath {
 		segment := built[strings.LastIndex(built[:at], "/")+1 : at+strings.IndexAny(built[at:]+"/", "/?#")]
-		if segment == "" || segment == "." || segment == ".." { // Each names what is above it.
+		if guard.IsUpward(segment) {
 			return "", changes(segment)
 		}
 	}

@@ -71,6 +71,9 @@ func (c *compiler) invokeBuiltin(run implementation, nodes []node) code {
 		}
 		result := run(m, m.arguments[base:])
 		m.dropArguments(base)
+		if experiment, ok := m.scope.(Experiment); ok {
+			return experiment.Replace(result)
+		}
 		return result
 	}
 }

@@ -25,6 +25,11 @@ type Scope interface {
 	Variable(name string) (json []byte, ok bool)
 }
 
+// An Experiment is a Scope that finds out what a result owes to the results of built-in functions, by replacing those.
+type Experiment interface {
+	Replace(returned Value) Value
+}
+
 // Expression is compiled FEEL. It is immutable, so goroutines may share it.
 type Expression struct {
 	source    string

@@ -71,6 +71,14 @@ func Task(jobType string, inputs, headers Fields) Element {
 		jobType, list("ioMapping", "input", "target", "source", inputs), list("taskHeaders", "header", "key", "value", headers))}
 }
 
+// ForEach makes a Task run for one item after the other.
+func (e Element) ForEach(item, collection string) Element {
+	loop := fmt.Sprintf(`<multiInstanceLoopCharacteristics isSequential="true"><extensionElements>`+
+		`<z:loopCharacteristics inputElement="%s" inputCollection="%s"/></extensionElements></multiInstanceLoopCharacteristics>`, item, html.EscapeString(collection))
+	e.xml = strings.Replace(e.xml, "</serviceTask>", loop+"</serviceTask>", 1)
+	return e
+}
+
 // Process returns a file in which the elements follow each other.
 func Process(id string, elements ...Element) []byte {
 	var steps, messages strings.Builder
