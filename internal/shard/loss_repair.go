@@ -64,6 +64,7 @@ func (s *Shard) Progress(change uint64) *api.Progress {
 	p := &api.Progress{FirstSlot: s.Slots.First, LastSlot: s.Slots.Last, Change: change, Setbacks: uint32(len(s.Setbacks()))}
 	if p.Setbacks > 0 {
 		p.Cluster = s.Config.Cluster
+		p.Kept = slices.Clone(s.Setbacks())
 	}
 	return p
 }

@@ -51,7 +51,9 @@ func (s *Shard) Read(req *api.Request, now int64) *api.Response {
 			}}
 		}
 	case *api.Request_GetBatches:
-		res.Result = &api.Response_Batches{Batches: s.batches.Read(op.GetBatches.BatchKey, op.GetBatches.Scope)}
+		listed := s.batches.Read(op.GetBatches.BatchKey, op.GetBatches.Scope)
+		listed.Coverage = &api.Coverage{Position: []*api.Progress{s.Progress(s.LastChange())}}
+		res.Result = &api.Response_Batches{Batches: listed}
 	case *api.Request_ListInstances:
 		limit := min(cmp.Or(int(op.ListInstances.Limit), keysPerPage), keysPerPage)
 		res.Result = &api.Response_Keys{Keys: &api.Keys{Keys: s.starts.List(op.ListInstances.After, limit)}}

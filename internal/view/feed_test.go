@@ -262,7 +262,9 @@ func TestACursorKnowsWhereItsHistoryLeftThatOfABackup(t *testing.T) {
 	}
 	restored.restore()
 	cursor := recovered.feed(&api.ReadFeed{Cursor: beginning(), Limit: 1000}).GetFeed().Next
-	cursor.Cluster = 1
-	page := restored.feed(&api.ReadFeed{Cursor: cursor, Limit: 1000, AcceptLoss: true, Provenance: true}).GetFeed()
-	require.Equal(t, kept, page.Provenance.GetLastKept())
+	for _, from := range []*api.FeedCursor{cursor, recovered.shard.Progress(recovered.shard.LastChange()).Cursor()} {
+		from.Cluster = 1
+		page := restored.feed(&api.ReadFeed{Cursor: from, Limit: 1000, AcceptLoss: true, Provenance: true}).GetFeed()
+		require.Equal(t, kept, page.Provenance.GetLastKept())
+	}
 }

@@ -10,4 +10,6 @@
 
 **Test.** `TestACursorKnowsWhereItsHistoryLeftThatOfABackup`.
 
-**Cost.** A cursor grows by a number for each setback. A search's position has no such numbers, so a reader that begins at one across both events is told of a loss, but with too late a `lastKept`.
+**Cost.** A cursor grows by a number for each setback.
+
+**last-kept-too-late.** A search's position had no such numbers, so a reader that began at one was told of a loss, but with too late a `lastKept`. A position now ends as a cursor does, and the test tries both.

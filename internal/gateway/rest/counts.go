@@ -23,15 +23,15 @@ const progressFormat = "%d-%d:%d"
 func progressOf(p *api.Progress) string {
 	text := fmt.Sprintf(progressFormat, p.FirstSlot, p.LastSlot, p.Change)
 	if p.Setbacks != 0 {
-		text += fmt.Sprintf("_%016x_%d", p.Cluster, p.Setbacks)
+		text += historySuffix(p.Cursor())
 	}
 	return text
 }
 
 func parseProgress(text string) (p *api.Progress, ok bool) {
-	p = new(api.Progress)
-	// The last two may be missing, so the comparison judges the text.
-	_, _ = fmt.Sscanf(text, progressFormat+"_%16x_%d", &p.FirstSlot, &p.LastSlot, &p.Change, &p.Cluster, &p.Setbacks)
+	place, history, _ := cutHistory(text) // The comparison judges the text.
+	p = &api.Progress{Cluster: history.Cluster, Setbacks: history.Setbacks, Kept: history.Kept}
+	_, _ = fmt.Sscanf(place, progressFormat, &p.FirstSlot, &p.LastSlot, &p.Change)
 	return p, progressOf(p) == text
 }
 

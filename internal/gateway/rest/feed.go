@@ -40,26 +40,15 @@ func (c *call) feedCursor() *api.FeedCursor {
 
 // ParseFeedCursor undoes FeedCursorOf.
 func ParseFeedCursor(text string) (_ *api.FeedCursor, ok bool) {
-	place, name, named := strings.Cut(text, "_")
-	name, count, counted := strings.Cut(name, "_")
-	count, commits, _ := strings.Cut(count, ".")
-	var kept []uint64
-	for _, commit := range strings.FieldsFunc(commits, func(c rune) bool { return c == '.' }) {
-		number, err := strconv.ParseUint(commit, 10, 64)
-		if err != nil {
-			return &api.FeedCursor{Progress: new(api.Progress)}, false
-		}
-		kept = append(kept, number)
-	}
-	setbacks, badCount := strconv.ParseUint(count, 10, 32)
-	cluster, badName := strconv.ParseUint(name, 16, 64)
+	place, cursor, endsWell := cutHistory(text)
 	before, after, _ := strings.Cut(place, ".")
-	progress, ok := parseProgress(before)
+	cursor.Progress, ok = parseProgress(before)
 	whole, part, divided := strings.Cut(after, ".")
 	steps, err := strconv.ParseUint(whole, 10, 32)
 	events, badPart := strconv.ParseUint(part, 10, 32)
-	isBad := !ok || err != nil || divided && badPart != nil || named && badName != nil || counted && badCount != nil
-	return &api.FeedCursor{Progress: progress, Steps: uint32(steps), Events: uint32(events), Cluster: cluster, Setbacks: uint32(setbacks), Kept: kept}, !isBad
+	cursor.Steps = uint32(steps)
+	cursor.Events = uint32(events)
+	return cursor, ok && endsWell && err == nil && (!divided || badPart == nil)
 }
 
 // FeedCursorOf returns a cursor as clients have it.
@@ -71,16 +60,40 @@ func FeedCursorOf(cursor *api.FeedCursor) string {
 	if cursor.Events != 0 {
 		text += fmt.Sprintf(".%d", cursor.Events)
 	}
+	return text + historySuffix(cursor)
+}
+
+// historySuffix returns the end of a cursor or a position, which says in which history its numbers count.
+func historySuffix(cursor *api.FeedCursor) string {
+	var text []byte
 	if cursor.Cluster != 0 {
-		text += fmt.Sprintf("_%016x", cursor.Cluster)
+		text = fmt.Appendf(text, "_%016x", cursor.Cluster)
 	}
 	if cursor.Setbacks != 0 {
-		text += fmt.Sprintf("_%d", cursor.Setbacks)
+		text = fmt.Appendf(text, "_%d", cursor.Setbacks)
 		for _, commit := range cursor.Kept {
-			text += fmt.Sprintf(".%d", commit)
+			text = fmt.Appendf(text, ".%d", commit)
 		}
 	}
-	return text
+	return string(text)
+}
+
+// cutHistory undoes historySuffix, whose result may be empty.
+func cutHistory(text string) (place string, history *api.FeedCursor, ok bool) {
+	place, name, named := strings.Cut(text, "_")
+	name, count, counted := strings.Cut(name, "_")
+	count, commits, _ := strings.Cut(count, ".")
+	setbacks, badCount := strconv.ParseUint(count, 10, 32)
+	cluster, badName := strconv.ParseUint(name, 16, 64)
+	history = &api.FeedCursor{Cluster: cluster, Setbacks: uint32(setbacks)}
+	for commit := range strings.FieldsFuncSeq(commits, func(c rune) bool { return c == '.' }) {
+		number, err := strconv.ParseUint(commit, 10, 64)
+		if err != nil {
+			return place, history, false
+		}
+		history.Kept = append(history.Kept, number)
+	}
+	return place, history, (!named || badName == nil) && (!counted || badCount == nil)
 }
 
 // A Feed is a page of the events of one shard.

@@ -36,6 +36,9 @@ func TestAPositionNamesItsHistoryOnlyAfterASetback(t *testing.T) {
 		require.EqualValues(t, 12, p.Change)
 		require.Equal(t, setbacks, p.Cursor().Setbacks)
 	}
+	p, ok := parseProgress("0-99:12_0000000000000abc_2.5.0")
+	require.True(t, ok)
+	require.Equal(t, []uint64{5, 0}, p.Cursor().Kept)
 	for _, text := range []string{"", "0-99", "0-99:12_", "0-99:12_0000000000000abc", "0-99:12_0000000000000abc_0"} {
 		_, ok := parseProgress(text)
 		require.False(t, ok, text)

@@ -2,5 +2,5 @@ package api
 
 // Cursor returns the cursor of the feed that follows an entry of a position.
 func (p *Progress) Cursor() *FeedCursor {
-	return &FeedCursor{Progress: &Progress{FirstSlot: p.FirstSlot, LastSlot: p.LastSlot, Change: p.Change}, Cluster: p.Cluster, Setbacks: p.Setbacks}
+	return &FeedCursor{Progress: &Progress{FirstSlot: p.FirstSlot, LastSlot: p.LastSlot, Change: p.Change}, Cluster: p.Cluster, Setbacks: p.Setbacks, Kept: p.Kept}
 }

@@ -876,8 +876,9 @@ type Progress struct {
 	LastSlot  uint32                 `protobuf:"varint,2,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
 	Change    uint64                 `protobuf:"varint,3,opt,name=change,proto3" json:"change,omitempty"`
 	// Set in the position of a shard that has been set back, whose numbers have therefore been used before. They are as in FeedCursor.
-	Cluster       uint64 `protobuf:"fixed64,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Setbacks      uint32 `protobuf:"varint,5,opt,name=setbacks,proto3" json:"setbacks,omitempty"`
+	Cluster       uint64   `protobuf:"fixed64,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Setbacks      uint32   `protobuf:"varint,5,opt,name=setbacks,proto3" json:"setbacks,omitempty"`
+	Kept          []uint64 `protobuf:"varint,56,rep,packed,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -945,6 +946,13 @@ func (x *Progress) GetSetbacks() uint32 {
 		return x.Setbacks
 	}
 	return 0
+}
+
+func (x *Progress) GetKept() []uint64 {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
 }
 
 // Coverage says what an answer reflects.
@@ -2126,7 +2134,7 @@ type FeedCursor struct {
 	Cluster uint64 `protobuf:"fixed64,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// How many accepted losses the shard had had when it gave the cursor.
 	Setbacks uint32 `protobuf:"varint,5,opt,name=setbacks,proto3" json:"setbacks,omitempty"`
-	// The last commit that each of those kept. A position does not have them, nor does a cursor of an earlier release.
+	// The last commit that each of those kept. A cursor of an earlier release does not have them.
 	Kept          []uint64 `protobuf:"varint,56,rep,packed,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2297,14 +2305,15 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\n" +
 	"first_slot\x18\x01 \x01(\rR\tfirstSlot\x12\x1b\n" +
 	"\tlast_slot\x18\x02 \x01(\rR\blastSlot\x12&\n" +
-	"\x04from\x18\x03 \x01(\v2\x12.millrace.v1.PlaceR\x04from\"\x94\x01\n" +
+	"\x04from\x18\x03 \x01(\v2\x12.millrace.v1.PlaceR\x04from\"\xa8\x01\n" +
 	"\bProgress\x12\x1d\n" +
 	"\n" +
 	"first_slot\x18\x01 \x01(\rR\tfirstSlot\x12\x1b\n" +
 	"\tlast_slot\x18\x02 \x01(\rR\blastSlot\x12\x16\n" +
 	"\x06change\x18\x03 \x01(\x04R\x06change\x12\x18\n" +
 	"\acluster\x18\x04 \x01(\x06R\acluster\x12\x1a\n" +
-	"\bsetbacks\x18\x05 \x01(\rR\bsetbacks\"d\n" +
+	"\bsetbacks\x18\x05 \x01(\rR\bsetbacks\x12\x12\n" +
+	"\x04kept\x188 \x03(\x04R\x04kept\"d\n" +
 	"\bCoverage\x121\n" +
 	"\bposition\x18\x01 \x03(\v2\x15.millrace.v1.ProgressR\bposition\x12%\n" +
 	"\x0emissing_shards\x18\x02 \x03(\x04R\rmissingShards\"\xd9\x01\n" +

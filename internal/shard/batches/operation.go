@@ -206,11 +206,10 @@ func (bo *Operations) NextBatch(after uint64) (next *record.BatchPart) {
 	return next
 }
 
-// Read answers a GetBatches request. It lists more operations than a client gets, because shards may
+// Read answers a GetBatches request, but for the coverage. It lists more operations than a client gets, because shards may
 // have logged them in different orders.
 func (bo *Operations) Read(operation uint64, scope *api.Scope) *api.Batches {
-	position := &api.Progress{FirstSlot: bo.Slots.First, LastSlot: bo.Slots.Last, Change: bo.Meta.LastChange}
-	answer := &api.Batches{Coverage: &api.Coverage{Position: []*api.Progress{position}}}
+	answer := new(api.Batches)
 	if operation != 0 {
 		if part := bo.load(operation); part != nil && scope.HasBatch(part.Batch.Plan) {
 			answer.Batches = []*api.Batch{part.Batch}

@@ -138,6 +138,8 @@ func TestAPositionFromALostHistoryIsRefused(t *testing.T) {
 	inLife(t, p, 1, name, func(w *world) {
 		restored = advance(w)
 		mustGet(w, api.Code_OK, advance(w))
+		_, listed := w.ask(&api.Request{Op: &api.Request_GetBatches{GetBatches: new(api.GetBatches)}})
+		mustGet(w, api.Code_OK, listed.GetBatches().Coverage.Position[0])
 		mustGet(w, api.Code_OK, before)
 		mustGet(w, api.Code_INVALID_STATE, lost)
 	})
