@@ -340,23 +340,10 @@ func (inst *Instance) applyWithdrawal(t *token) {
 	inst.setUnmapped(t, "")
 }
 
-// The stages of a result that another decision could overwrite. A decisionRequested has one as its number.
-const (
-	noSharedResult = iota
-	resultAwaited
-	// A result is in use until no other path has work left.
-	resultInUse
-)
-
-// applyToSharedResult is called before each event is folded.
-func (inst *Instance) applyToSharedResult(e *event) {
-	if inst.sharedResult != noSharedResult && len(inst.arrivals) == 0 && !inst.awaitsLookUp() {
-		inst.sharedResult = noSharedResult
+// applyQueuedDecision has a business rule task wait for its turn, with its result or instead of being evaluated.
+func (inst *Instance) applyQueuedDecision(t *token, e *event, now int64) {
+	if w := t.waitFor(DecisionWait); w != nil {
+		inst.closeWait(w)
 	}
-	switch {
-	case e.kind == decisionRequested:
-		inst.sharedResult = max(inst.sharedResult, e.number)
-	case inst.sharedResult == resultAwaited && (e.kind == decisionEvaluated || e.kind == decisionFailed):
-		inst.sharedResult = resultInUse
-	}
+	inst.openWait(t, TurnWait, e, now)
 }

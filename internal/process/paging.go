@@ -178,9 +178,10 @@ func (inst *Instance) PagedTokens() int {
 	return inst.paging.savedTokens
 }
 
+// appendCounters leaves out the counts that are younger than its format. Each of those has a mark in the snapshot.
 func (inst *Instance) appendCounters(b []byte) []byte {
 	b = appendNumbers(b, uint64(inst.localBytes), uint64(inst.incidents), uint64(inst.incidentBytes), uint64(inst.pending))
-	for _, count := range inst.waiting {
+	for _, count := range inst.waiting[:TurnWait] {
 		b = appendNumbers(b, uint64(count))
 	}
 	return b
@@ -192,7 +193,7 @@ func (inst *Instance) readCounters(r *reader) {
 	inst.incidents = int(r.uint())
 	inst.incidentBytes = int(r.uint())
 	inst.pending = int(r.uint())
-	for kind := range inst.waiting {
+	for kind := range inst.waiting[:TurnWait] {
 		inst.waiting[kind] = int(r.uint())
 	}
 }

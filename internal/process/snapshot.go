@@ -49,8 +49,8 @@ func (inst *Instance) appendState(b []byte, tokens []*token, waits []*Wait, page
 	if inst.stuckCalls != 0 {
 		b = appendNumbers(b, stuckCallsMark, inst.stuckCalls)
 	}
-	if inst.sharedResult != noSharedResult {
-		b = appendNumbers(b, sharedResultMark, inst.sharedResult)
+	if inst.Awaits(TurnWait) {
+		b = appendNumbers(b, turnsMark, uint64(inst.Count(TurnWait)))
 	}
 	if inst.notes != 0 {
 		b = appendNumbers(b, notesMark, inst.notes)
@@ -100,7 +100,7 @@ const (
 	familyMark
 	leavingMark
 	stuckCallsMark
-	sharedResultMark
+	turnsMark
 )
 
 // appendRest appends the rarely used parts of a token's state, or nothing if it has none.
@@ -225,8 +225,8 @@ func (r *restorer) rests() {
 			r.inst.leaving = r.uint()
 		case stuckCallsMark:
 			r.inst.stuckCalls = r.uint()
-		case sharedResultMark:
-			r.inst.sharedResult = r.uint()
+		case turnsMark:
+			r.inst.waiting[TurnWait] = int(r.uint())
 		case notesMark:
 			r.inst.notes = r.uint()
 		case resumingMark:

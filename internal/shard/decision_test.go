@@ -13,7 +13,6 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/state"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // deployDecisions logs nothing: a shard gets the file when it asks for it.
@@ -232,6 +231,38 @@ func TestALaterDecisionWithTheSameResultChangesNothingForTheFirst(t *testing.T) 
 }
 
 func TestTheSecondOfTwoParallelDecisionsSeesTheVariablesOfItsEntry(t *testing.T) {
-	result := resultBesideAWrite(t, "start -> a -> work\nstart -> b\nstart -> write")
-	knownissue.Expect(t, "second-decision-changes-first", func(t testing.TB) { require.Equal(t, "1", result) })
+	require.Equal(t, "1", resultBesideAWrite(t, "start -> a -> work\nstart -> b\nstart -> write"))
+}
+
+func TestADecisionsResultIsWrittenAfterThatOfAParallelScript(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deployDecisions("fee: =x")
+	c.deploy("p", decidesAs("a", "fee")+"\nwrite: scriptTask; script fee =99\nkeep: scriptTask; script kept =fee\nstart -> a -> keep\nstart -> write")
+	key := c.tell("p", start("p", "", []byte(`{"x":1}`)))
+	require.Equal(t, "1 1", c.variable(key, "fee")+" "+c.variable(key, "kept"))
+}
+
+func TestTheDecisionsOfParallelItemsSeeTheVariablesOfTheirEntry(t *testing.T) {
+	for _, items := range []int{3, 2000} {
+		c := newDayLongCluster(t)
+		c.deployDecisions("fee: =fee + 1")
+		c.deploy("p", "each: subProcess; each x =for i in 1..n return i; collect all =mine\n  "+decidesAs("a", "fee")+
+			"\n  keep: scriptTask; script mine =fee\n  each-start -> a -> keep\nsum: scriptTask; script sum =sum(all)\nstart -> each -> sum")
+		key := c.must("p", "k1", start("p", "", fmt.Appendf(nil, `{"fee":0,"n":%d}`, items)))
+		for range 20 {
+			c.commit(c.home(key), work(512, 0, 0))
+			c.home(key).restart()
+		}
+		c.settle()
+		require.Equal(t, fmt.Sprint(items), c.variable(key, "sum"))
+	}
+}
+
+func TestResultsThatCannotAllWaitInAnInstanceDoNotMix(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deployDecisions("fee: ={amount: x, terms: terms}")
+	c.deploy("p", "each: subProcess; each x =for i in 1..100 return i; collect all =mine\n  "+decidesAs("a", "fee")+
+		"\n  pass: task\n  keep: scriptTask; script mine =fee.amount = x\n  each-start -> a -> pass -> keep\nsum: scriptTask; script right =all(all)\nstart -> each -> sum")
+	key := c.tell("p", start("p", "", fmt.Appendf(nil, `{"terms":"%0100000d"}`, 0)))
+	require.Equal(t, "true", c.variable(key, "right"))
 }

@@ -10,4 +10,4 @@
 
 **Test.** `TestEachDecisionsResultIsUsedBeforeTheNextOverwritesIt` in `internal/shard/decision_test.go`.
 
-**Cost.** In such a model, a decision sees what parallel paths have written since its task was entered. An input mapping keeps the earlier value.
+**Cost.** In such a model, a decision saw what parallel paths had written since its task was entered. The fix of [second-decision-changes-first](2027-01-09-second-decision-changes-first.md) has replaced this one.

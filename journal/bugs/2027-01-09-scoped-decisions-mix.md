@@ -5,4 +5,4 @@
 - **Cause.** The fix of [mapped-decisions-mix](2027-01-09-mapped-decisions-mix.md) looked only at a task's own output mappings.
 - **Fix.** Those of the scopes around it count too.
 - **Test.** `TestDecisionsWhoseSubProcessesMapToOneVariableDoNotMix`.
-- **Cost and limits.** A rule task and a parallel script that write one variable still race, and in another order than at 41c8fb7b. That has no test.
+- **Cost and limits.** A rule task and a parallel script that write one variable still raced; see [decision-races-script](2027-01-09-decision-races-script.md), whose fix has replaced this one.

@@ -3,6 +3,7 @@
 - **Found by** the independent check of the fixes to the core at 4bac5c8d.
 - **How it showed.** A decision read a value that a parallel path wrote after its task was entered, only because a later task had the same result variable.
 - **Cause.** In a model with such tasks, every decision waited for all other paths.
-- **Fix.** A decision waits only while another's result may be in use: from that result until no other path has work left, and always in a parallel multi-instance. The request's event says so, and older journals fold as before.
-- **Test.** `TestALaterDecisionWithTheSameResultChangesNothingForTheFirst`.
-- **Cost and limits.** One more mark in snapshots. **Still open:** a decision that does wait sees what the other paths write meanwhile. To keep both, it would have to be evaluated at once and its result be held. An input mapping keeps the earlier value. `TestTheSecondOfTwoParallelDecisionsSeesTheVariablesOfItsEntry` is expected to fail.
+- **First fix.** A decision waited only while another's result might be in use. One that did wait still saw later writes.
+- **Fix.** Every decision is evaluated at once, and its task keeps the result until the other paths have gone as far as they can. That is the moment at which 41c8fb7b wrote it. The analysis of which decisions share a variable is gone. Copying the variables at the entry was rejected, because its size has no bound.
+- **Tests.** `TestTheSecondOfTwoParallelDecisionsSeesTheVariablesOfItsEntry`, `TestTheDecisionsOfParallelItemsSeeTheVariablesOfTheirEntry` and `TestALaterDecisionWithTheSameResultChangesNothingForTheFirst`.
+- **Cost and limits.** A decision beside a moving path takes one more step and event, and its result is journalled twice. Once waiting results take half of an instance's room, further decisions are evaluated in their turn, as all were at 41c8fb7b. `TestResultsThatCannotAllWaitInAnInstanceDoNotMix` covers that.

@@ -99,9 +99,6 @@ func (g *graph) place(e *Element, n *node, scope *Element) {
 	if c := e.condition(); c != nil {
 		g.watch(c)
 	}
-	if e.Decision != nil {
-		g.noteDecision(e)
-	}
 	if e.Kind == AdHocSubProcess {
 		g.fillAdHoc(e, n)
 	} else if e.IsScope() {
@@ -110,28 +107,6 @@ func (g *graph) place(e *Element, n *node, scope *Element) {
 	if linkOf(n) != nil && n.is("intermediateCatchEvent") {
 		g.addLinkCatch(e, n)
 	}
-}
-
-// noteDecision notes the variables that a decision's result may be written to, by its task or by the scopes around that.
-func (g *graph) noteDecision(e *Element) {
-	if g.decisionResults == nil {
-		g.decisionResults = map[string]*Element{}
-	}
-	shares := e.IsInParallelLoop()
-	note := func(name string, writer *Element) {
-		other := g.decisionResults[name]
-		shares = shares || other != nil && other != writer
-		g.decisionResults[name] = writer
-	}
-	if len(e.Outputs) == 0 { // Otherwise the result stays local.
-		note(e.Decision.Result, e)
-	}
-	for writer := e; writer != nil; writer = writer.Scope {
-		for _, m := range writer.Outputs {
-			note(m.Target[0], writer)
-		}
-	}
-	g.DecisionsShareResults = g.DecisionsShareResults || shares
 }
 
 func (g *graph) connect(n *node) {

@@ -71,8 +71,3 @@ func pathOf(expression *feel.Expression) []string {
 	}
 	return strings.Split(source, ".")
 }
-
-// IsInParallelLoop reports whether e is inside the body of a parallel multi-instance.
-func (e *Element) IsInParallelLoop() bool {
-	return e.Scope != nil && (e.Scope.Loop != nil && !e.Scope.Loop.Sequential || e.Scope.IsInParallelLoop())
-}

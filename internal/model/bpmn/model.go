@@ -35,13 +35,10 @@ type Process struct {
 	IndexedVariables []string
 	// Watched has the names of the variables that its conditional events depend on.
 	Watched map[string]bool
-	// DecisionsShareResults says that two of its decisions may write one variable: two tasks name or map to it, or one is in a parallel multi-instance.
-	DecisionsShareResults bool
-	Excerpt               Excerpt
+	Excerpt Excerpt
 
-	namedStarts     map[namedStart]*Element
-	elements        map[string]*Element
-	decisionResults map[string]*Element
+	namedStarts map[namedStart]*Element
+	elements    map[string]*Element
 }
 
 // Element returns the element with an id, or nil. Of a multi-instance activity it

@@ -127,11 +127,20 @@ func (ft *Table) AskForForm(inst *process.Instance, w *process.Wait) {
 	ft.lookUp(inst, w, BindingOf(inst, record.Binding_FORM, w.Name, w.FormBinding()))
 }
 
+// afterLookUps is above the ID of any wait.
+const afterLookUps = 1 << 62
+
 func (ft *Table) lookUp(inst *process.Instance, w *process.Wait, binding *record.Binding) {
 	m := &record.Envelope{Decide: &record.Decide{Instance: inst.Key, Wait: w.ID}, Binding: binding}
 	order := w.ID
-	if w.Kind == process.FormWait {
+	switch w.Kind {
+	case process.FormWait:
 		order = 0 // Its task must not see the result of a decision that is still open.
+	case process.TurnWait:
+		order += afterLookUps
+	}
+	if w.IsDecided() {
+		m.Binding = nil
 	}
 	ft.AddTask(inst, order, &record.Input{Instance: inst.Key, Envelope: m})
 }
@@ -139,7 +148,7 @@ func (ft *Table) lookUp(inst *process.Instance, w *process.Wait, binding *record
 // TakeLookUp ends such a wait, which is open. resource is the key of the DMN file or the form, or zero if none is deployed.
 func (ft *Table) TakeLookUp(i *instances.Instance, m *record.Envelope, resource uint64) {
 	cause := process.Cause{Time: ft.Meta.Now}
-	if m.Binding.Kind == record.Binding_FORM {
+	if m.Binding.GetKind() == record.Binding_FORM {
 		ft.Instances.Record(i, ft.Runner.BindForm(i.Instance, cause, m.Decide.Wait, resource))
 		return
 	}
@@ -171,12 +180,12 @@ func (ft *Table) waitOf(task *record.Envelope) (*instances.Instance, *process.Wa
 
 // repeatLookUps adds a task for each decision and form that an instance waits for.
 func (ft *Table) repeatLookUps(i *instances.Instance) {
-	if !i.Awaits(process.DecisionWait) && !i.Awaits(process.FormWait) {
+	if !i.Awaits(process.DecisionWait) && !i.Awaits(process.FormWait) && !i.Awaits(process.TurnWait) {
 		return
 	}
 	for w := range i.Waits() {
 		switch w.Kind {
-		case process.DecisionWait:
+		case process.DecisionWait, process.TurnWait:
 			ft.AskForDecision(i.Instance, w)
 		case process.FormWait:
 			ft.AskForForm(i.Instance, w)
