@@ -21,6 +21,19 @@ func (r *Runner) releaseHeld(t *token) {
 	}
 }
 
+// holdCopy has a start event keep the variables that it has just given to the instance, if the next event could overwrite them
+// before its path begins.
+func (r *Runner) holdCopy(t *token, written destination, doc []byte) {
+	if written == toInstance && len(doc) > 0 && mayBeOvertaken(t.element) {
+		r.emitAbout(t, &event{kind: variablesSet, variables: doc, destination: toHeld})
+	}
+}
+
+// mayBeOvertaken reports whether an element is a start event that can happen again while it waits for its scope's listeners.
+func mayBeOvertaken(e *bpmn.Element) bool {
+	return e.NonInterrupting && e.StartsEventSubProcess() && len(e.Scope.Listeners.On(startingScope.event())) > 0
+}
+
 // supersedeHeld is called after a client's writes. It takes those variables out of the results that are still held.
 func (r *Runner) supersedeHeld(writes []write) {
 	if !r.inst.HasOwnIncident() && r.inst.leaving == 0 && !slices.ContainsFunc(r.inst.Model.Elements, mayHoldAtStart) {
@@ -34,7 +47,7 @@ func (r *Runner) supersedeHeld(writes []write) {
 // mayHoldAtStart reports whether an element is a start event whose variables may have to wait for a listener, or for input
 // mappings that wait for a termination.
 func mayHoldAtStart(e *bpmn.Element) bool {
-	return e.StartsEventSubProcess() && (e.NonInterrupting && e.Scope.Listeners != nil || !e.NonInterrupting && len(e.Scope.Inputs) > 0)
+	return mayBeOvertaken(e) || e.StartsEventSubProcess() && !e.NonInterrupting && len(e.Scope.Inputs) > 0
 }
 
 func (r *Runner) supersedeWithin(t, scope *token, written variables.Index) {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 func (h *harness) jobTypes() (types []string) {
@@ -102,8 +101,16 @@ func TestMessagesThatWaitForAStartListenerKeepTheirOwnVariables(t *testing.T) {
 }
 
 func TestMessagesKeepTheirOwnVariablesWithoutAnInputMappingToo(t *testing.T) {
-	seen := seenBehindAStartListener(t, "")
-	knownissue.Expect(t, "start-listener-mixes-messages", func(t testing.TB) { require.Equal(t, "[1,2,3]", seen) })
+	require.Equal(t, "[1,2,3]", seenBehindAStartListener(t, ""))
+}
+
+func TestAStartListenersVariablesHideThoseOfItsMessage(t *testing.T) {
+	h, _ := started(t, "notes: eventSubProcess; listen start audit\n  told: startEvent; message m k; non-interrupting\n"+
+		"  note: scriptTask; script seen =id\n  told -> note\nwork: userTask; with userTask\nstart -> work", "")
+	h.must(send("m", `{"id":1}`))
+	require.Equal(t, "1", string(h.live.root.lookup("id")))
+	h.must(end(h.jobs()[0], []byte(`{"id":2}`)))
+	require.JSONEq(t, `{"id":1,"seen":2}`, string(h.live.Variables(nil)))
 }
 
 // seenBehindAStartListener returns what the paths of three messages read, which all wait for their listeners at once.
