@@ -115,7 +115,7 @@ func (r *Runner) listenAgain(scope *token, unopened bool, happened *bpmn.Element
 		r.emitAbout(scope, &event{kind: scopeReopened})
 	}
 	return r.subscribe(scope, slices.DeleteFunc(slices.Clone(catchesOf(scope.element, true)), func(catch *bpmn.Element) bool {
-		return catch == happened && r.isPastDate(scope, catch.Trigger)
+		return (catch == happened || slices.Contains(scope.firedDates, catch.ID)) && r.isPastDate(scope, catch.Trigger)
 	}))
 }
 

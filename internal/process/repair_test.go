@@ -92,6 +92,27 @@ start -> work`, `{"due":"2001-01-01T00:00:00Z"}`)
 	}
 }
 
+func TestAMoveOutOfAnEventSubProcessFiresOnlyTheDatesThatAreStillOwed(t *testing.T) {
+	h, _ := started(t, `
+sub: subProcess
+  work: serviceTask; job work
+  first: eventSubProcess
+    reminder: startEvent; date 2001-01-01T00:00:00Z; non-interrupting
+  second: eventSubProcess
+    deadline: startEvent; date 2002-01-01T00:00:00Z; non-interrupting
+  hold: eventSubProcess
+    told: startEvent; message m k
+    check: serviceTask; job check
+    told -> check
+  sub-start -> work
+start -> sub`, "")
+	h.must(end(h.waitAt("reminder"), nil))
+	h.must(send("m", "{}"))
+	h.must(move("check", "work"))
+	require.Equal(t, 1, h.live.Count(TimerWait))
+	require.NotNil(t, h.waitAt("deadline"))
+}
+
 func TestAnAdHocSubProcessThatAModificationCreatesHasItsVariables(t *testing.T) {
 	h, _ := started(t, `
 work: serviceTask; job work

@@ -101,11 +101,15 @@ const (
 	leavingMark
 	stuckCallsMark
 	turnsMark
+	firedDateMark
 )
 
 // appendRest appends the rarely used parts of a token's state, or nothing if it has none.
 func (t *token) appendRest(b []byte, migrations []migration, pages *pageWriter) []byte {
 	b = t.appendUndoLog(b, pages)
+	for _, id := range t.firedDates {
+		b = appendBytes(appendNumbers(b, firedDateMark, t.id), id)
+	}
 	leaving := t.incident != nil && t.incident.leaving
 	if !leaving && !t.interrupted && !t.unused && t.listeners.stage == noListeners && t.item == 0 && t.loop == nil && len(t.undo.counted)+len(migrations) == 0 && t.termination == (termination{}) {
 		return b
@@ -214,6 +218,9 @@ func (r *restorer) rests() {
 		switch id := r.uint(); id {
 		case undoLogMark:
 			r.undoLog()
+		case firedDateMark:
+			t := r.tokenWithID(r.uint())
+			t.firedDates = append(t.firedDates, r.string())
 		case suspensionMark:
 			r.inst.suspendedAt = int64(r.uint())
 			r.inst.resumedAt = int64(r.uint())

@@ -3,6 +3,6 @@
 - **Found by** the independent check of modifications at 4b37015e, as a lead.
 - **How it showed.** A token was moved out of an interrupting event subprocess that a date had started. The date fired again at once, and undid the move.
 - **Cause.** The scope listens again, and set all its timers anew.
-- **Fix.** The start event of the terminated event subprocess is left out if its date has passed.
-- **Test.** `TestAMoveOutOfAnEventSubProcessDoesNotFireItsDateAgain`.
-- **Cost and limits.** The past dates of the scope's other event subprocesses still fire, even if they had before. The instance does not know whether they had, and leaving them out could lose a deadline.
+- **Fix.** A start event is left out if its date has passed, and it has fired in that scope or is that of the terminated event subprocess. At first only the latter was, which left the bug move-refires-other-dates.
+- **Tests.** `TestAMoveOutOfAnEventSubProcessDoesNotFireItsDateAgain` and `TestAMoveOutOfAnEventSubProcessFiresOnlyTheDatesThatAreStillOwed`.
+- **Cost and limits.** A scope keeps the ids of those events, and an instance whose top scope has any gets no further bookmarks. A date that fired before the switch to cluster version 3 is not among them, because the snapshots of that time lack it.
