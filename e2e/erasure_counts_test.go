@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 func TestAnErasureCountsTheChildrenThatItsPreviewCounted(t *testing.T) {
@@ -25,5 +24,5 @@ func TestAnErasureCountsTheChildrenThatItsPreviewCounted(t *testing.T) {
 		operation = read[rest.BatchOperation](d, "/v2/batch-operations/%d", key)
 		return operation.State == "COMPLETED"
 	})
-	knownissue.Expect(t, "erasure-counts-miss-children", func(t testing.TB) { require.Equal(t, preview.TotalItems, operation.OperationsCompletedCount) })
+	require.Equal(t, preview.TotalItems, operation.OperationsCompletedCount)
 }

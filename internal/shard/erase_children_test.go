@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
@@ -117,4 +118,47 @@ func TestALoopOfCallsIsStoppedOnAFullDiskAndGivesItsSpaceBack(t *testing.T) {
 	c.settle()
 	require.Empty(t, c.allInstances())
 	c.mustLeaveNothing()
+}
+
+func TestAnErasureCountsChildrenWhicheverShardLogsItFirst(t *testing.T) {
+	for _, logged := range []string{"before", "after", "never"} {
+		t.Run(logged, func(t *testing.T) {
+			forEachTree(t, func(t *testing.T, c *cluster, parent uint64) { mustCountErasure(t, c, parent, logged) })
+		})
+	}
+}
+
+// mustCountErasure erases a tree by a filter that all but its leaves meet. logged says when the other shards hear of that.
+func mustCountErasure(t *testing.T, c *cluster, parent uint64, logged string) {
+	c.must("stop", "", cancel(parent))
+	matches := 1 + len(c.allInstances())/2
+	operation := &record.Command{Batch: &api.Batch{Key: 1, Plan: &api.BatchPlan{Type: api.BatchPlan_DELETE_PROCESS_INSTANCE}}}
+	for _, r := range c.shards {
+		r.JudgeWith(func([]*api.Condition) Judge {
+			return func(i Kept) Judgement { return Judgement{Matches: i.Model.ID != "leaf"} }
+		})
+		if logged == "before" || r == c.home(parent) {
+			c.commit(r, operation)
+		}
+	}
+	c.commit(c.home(parent), &record.Command{BatchSlice: &record.BatchSlice{BatchKey: 1, Targets: []*record.BatchTarget{{Instance: parent}}, Next: new(api.Place)}})
+	c.settle()
+	if logged == "never" {
+		c.now += minute
+		c.settle()
+	} else {
+		c.everywhere(operation)
+		for range 20 {
+			for _, r := range c.shards {
+				c.commit(r, &record.Command{BatchSlice: &record.BatchSlice{BatchKey: 1, Number: r.NextBatch(0).Slices, Next: new(api.Place)}})
+			}
+			c.settle()
+		}
+		for _, r := range c.shards {
+			matches -= int(r.batches.Read(1, nil).Batches[0].Completed)
+		}
+		require.Zero(t, matches)
+	}
+	require.Empty(t, c.allInstances())
+	c.now += 32 * 24 * hour
 }

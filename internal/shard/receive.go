@@ -80,6 +80,8 @@ func (ib *receiver) passOn(m *record.Envelope, cmd *record.Command) (result Resu
 		result = ib.calls.OnChildUpdate(m)
 	case m.Throw != nil:
 		result = ib.calls.OnThrow(m)
+	case m.Erasure.GetBatch() != 0:
+		ib.batches.OnErasure(m.Erasure)
 	case m.Erasure != nil:
 		ib.eraser.OnErasure(m.Erasure)
 	case m.MessageStart != nil:

@@ -11,11 +11,16 @@ import (
 func (v *View) NewJudge(conditions []*api.Condition) shard.Judge {
 	s := &Search{view: v, req: &api.Search{Kind: api.Search_INSTANCES, Conditions: conditions}}
 	s.prepareFilter()
+	s.prepareNarrowing()
 	return func(kept shard.Kept) shard.Judgement {
 		s.beginStep()
 		matches := false
 		for range s.items(kept) {
 			matches = true
+		}
+		// A search has found any other instance, but not one that is erased with its parent.
+		if matches && s.narrowing.signal != nil && kept.State.Ended() {
+			matches = s.hasSignalIn(kept, 0, kept.Version)
 		}
 		var incidents []uint64
 		if matches && len(s.ofIncidents) > 0 {

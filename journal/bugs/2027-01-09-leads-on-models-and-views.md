@@ -12,9 +12,9 @@
 | A search by `signalKey` could reflect more or less than its position. | See [sorted-search-ahead-of-position](2027-01-09-sorted-search-ahead-of-position.md). | `TestASearchBySignalReflectsItsPosition` covers the first. |
 | A null priority, ranges under `PRIORITY`, and a lost instruction to terminate. | See [interpreter-small-faults](2027-01-09-interpreter-small-faults.md). | |
 
-## Open
+## Mended later
 
-- An erasure's counts leave out children. See [erasure-counts-miss-children](2027-01-09-erasure-counts-miss-children.md).
+- An erasure's counts left out children. See [erasure-counts-miss-children](2027-01-09-erasure-counts-miss-children.md).
 
 ## Tried on three nodes, and as documented
 

@@ -98,6 +98,14 @@ func (bo *Operations) load(operation uint64) *record.BatchPart {
 	return part
 }
 
+// current is load, except that it returns the part whose slice is being applied as it is by now.
+func (bo *Operations) current(operation uint64) *record.BatchPart {
+	if bo.slicing.GetBatch().GetKey() == operation {
+		return bo.slicing
+	}
+	return bo.load(operation)
+}
+
 func (bo *Operations) save(part *record.BatchPart) {
 	bo.Rows.Put(batchKey(batchByKey, part.Batch.Key), bo.Encode(part))
 }

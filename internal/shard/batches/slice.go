@@ -113,6 +113,10 @@ func (r *sliceRun) giveTurn(instance uint64, turn *record.BatchTurn) bool {
 
 // change does to an instance what the plan says. It returns false if that needs another turn.
 func (r *sliceRun) change(i *instances.Instance, turn *record.BatchTurn) bool {
+	if turn.FollowsParent {
+		r.eraseChild(i)
+		return true
+	}
 	if turn.WithCaller {
 		r.bringChildrenForward(i, turn.BroughtBy)
 		if keys.Age(i.Key) <= keys.Age(turn.BroughtBy) {
@@ -158,7 +162,7 @@ func (r *sliceRun) change(i *instances.Instance, turn *record.BatchTurn) bool {
 		if i.State == api.State_ACTIVE {
 			panic(fmt.Sprintf("shard: batch operation %d would erase instance %d, which is active at version %d", r.part.Batch.Key, i.Key, i.Version))
 		}
-		r.Eraser.Erase(i, i.EndedAt+r.IdLife())
+		r.Eraser.Erase(i, i.EndedAt+r.IdLife(), r.part.Batch.Key)
 		r.part.Batch.Completed++
 		return true
 	}

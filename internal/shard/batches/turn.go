@@ -25,10 +25,7 @@ func (bo *Operations) queue(i *instances.Instance, in *record.Input) {
 // Take gives an instance, which may be nil, the turn that was queued for it.
 func (bo *Operations) Take(i *instances.Instance, in *record.Input) {
 	bo.Rows.Delete(queuedTurns(in.Batch.Batch).Key(in.Instance))
-	part := bo.slicing
-	if part.GetBatch().GetKey() != in.Batch.Batch {
-		part = bo.load(in.Batch.Batch)
-	}
+	part := bo.current(in.Batch.Batch)
 	if part == nil || part.Batch.Ended() {
 		return
 	}

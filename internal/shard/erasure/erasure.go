@@ -39,6 +39,16 @@ type Eraser struct {
 
 func erasedKey(instance uint64) rows.Key { return rows.In(rows.TableErased).Key(instance) }
 
+// byBatch begins a row of rows.TableErased that has the key of an operation before its cause. Any other begins with 1.
+const byBatch = 2
+
+func splitErased(row []byte) (batch uint64, cause []byte) {
+	if len(row) > 0 && row[0] == byBatch {
+		return rows.Number(row[1:]), row[9:]
+	}
+	return 0, row[min(1, len(row)):]
+}
+
 // Erased reports whether an instance has been erased, and would otherwise still be kept.
 func (e *Eraser) Erased(instance uint64) bool { return e.Rows.Get(erasedKey(instance)) != nil }
 
@@ -57,17 +67,21 @@ func (e *Eraser) Apply(cmd *record.Command) state.Result {
 		return state.Refuse(api.Code_INVALID_STATE, "instance %d is active: cancel it, and then erase it", key)
 	}
 	e.Instances.FileReceipt(i, id, process.Receipt{Target: key, Fingerprint: instances.FingerprintOf(cmd)})
-	e.CausedBy(e.HeldBy(hold), func() { e.Erase(i, e.Meta.Now+e.IdLife()) })
+	e.CausedBy(e.HeldBy(hold), func() { e.Erase(i, e.Meta.Now+e.IdLife(), 0) })
 	return state.Result{Hold: hold}
 }
 
-// Erase deletes an ended instance, and keeps its request ids until idsEnd. Its row in rows.TableErased has the present cause
-// until all the chunks are deleted, because those may show further children.
-func (e *Eraser) Erase(i *instances.Instance, idsEnd int64) {
+// Erase deletes an ended instance, and keeps its request ids until idsEnd. Its row in rows.TableErased has the present cause and
+// the batch operation, which may be zero, until all the chunks are deleted, because those may show further children.
+func (e *Eraser) Erase(i *instances.Instance, idsEnd int64, batch uint64) {
 	key := i.Key
 	swept := i.IsChunked()
 	e.Holds.Add(e.Cause.Holds)
-	e.Rows.Put(erasedKey(key), append([]byte{1}, e.Encode(e.Cause.Record())...))
+	head := rows.Key{1}
+	if batch != 0 {
+		head = rows.Key{byBatch}.Number(batch)
+	}
+	e.Rows.Put(erasedKey(key), append(head, e.Encode(e.Cause.Record())...))
 	e.deleteJournal(i, idsEnd)
 	if !swept {
 		e.ClearAnnex(state.SweepAnnex, rows.NumberValue(key)) // Even a short journal can have left user tasks there.
@@ -101,8 +115,8 @@ func (e *Eraser) ClearAnnex(kind byte, argument []byte) (deleted int) {
 	found, more := e.Instances.AnnexRows(instance, kind == state.SweepIDs)
 	c := e.Unheld()
 	row := e.Rows.Get(erasedKey(instance))
-	if len(row) > 1 {
-		c = state.CauseOf(rows.Parse[record.Cause](row[1:]))
+	if _, cause := splitErased(row); len(cause) > 0 {
+		c = state.CauseOf(rows.Parse[record.Cause](cause))
 	}
 	e.CausedBy(c, func() {
 		for _, key := range found {
@@ -138,8 +152,9 @@ func (e *Eraser) forget(instance uint64) bool {
 }
 
 func (e *Eraser) eraseChild(parent, child uint64) {
-	expired := e.Rows.Get(erasedKey(parent)) == nil
-	e.Outbox.Follow(&record.Envelope{Slot: keys.Slot(child), Erasure: &record.Erasure{Parent: parent, Child: child, Expired: expired}})
+	row := e.Rows.Get(erasedKey(parent))
+	batch, _ := splitErased(row)
+	e.Outbox.Follow(&record.Envelope{Slot: keys.Slot(child), Erasure: &record.Erasure{Parent: parent, Child: child, Expired: row == nil, Batch: batch}})
 }
 
 // NoteChild remembers the child of a cancelled spread call, which the parent's journal may not show.
@@ -159,7 +174,7 @@ func (e *Eraser) OnErasure(m *record.Erasure) {
 			e.deleteJournal(i, i.EndedAt+e.IdLife())
 		}
 	case i.State.Ended():
-		e.Erase(i, i.EndedAt+e.IdLife())
+		e.Erase(i, i.EndedAt+e.IdLife(), m.Batch)
 	default:
 		e.Rows.Put(rows.Annex(i.Key, rows.AnnexParentGone), []byte{1})
 	}
