@@ -245,3 +245,39 @@ func TestANearlyFullDiskRefusesVariablesWithoutEndForOneInstance(t *testing.T) {
 	c.must("0", "", set(key, padded("v0", 10_000)))
 	c.must("cancel", "", cancel(key))
 }
+
+func incidentsOfLongMultiInstance(t *testing.T, disk *record.DiskState) []uint64 {
+	c := newDayLongCluster(t)
+	c.deploy("p", "each: scriptTask; script n =item; each item =for i in 1..3000 return i; sequential\nstart -> each -> end")
+	c.everywhere(&record.Command{Disk: disk})
+	instance := c.must("r", "k1", start("p", "", nil))
+	c.workFor(20)
+	incidents := c.diskIncidents(instance)
+
+	c.reportDisk(false)
+	for _, incident := range incidents {
+		c.must(fmt.Sprint(incident), "", resolve(incident))
+	}
+	c.workFor(20)
+	require.Equal(t, api.State_COMPLETED, c.describe(instance).Summary.State)
+	return incidents
+}
+
+// The activity would end by itself, and takes far less than the room that is left before starts are refused.
+func TestALowDiskLetsALongMultiInstanceActivityEnd(t *testing.T) {
+	require.Empty(t, incidentsOfLongMultiInstance(t, &record.DiskState{Low: true}))
+}
+
+func TestALowDiskStopsALoopAroundAMultiInstanceActivityAfterItsAllowance(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "copy: scriptTask; script copy =document; each item =[1]; sequential\nstart -> copy -> copy")
+	c.everywhere(&record.Command{Disk: &record.DiskState{Low: true}})
+	key := c.must("r", "k1", start("p", "", largeDocument))
+	c.workFor(20)
+	require.Len(t, c.diskIncidents(key), 1)
+	written := 0
+	for _, e := range c.journal(key, 1) {
+		written += len(e.Variables)
+	}
+	require.InDelta(t, instances.ItemsAllowance, written, instances.ItemsAllowance/2)
+}

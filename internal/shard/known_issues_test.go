@@ -54,21 +54,9 @@ func TestAModificationCostsTheSameAtAnyWidth(t *testing.T) {
 	knownissue.Expect(t, "unbounded-wide-reads", func(t testing.TB) { require.Less(t, wide, 2*narrow) })
 }
 
-// The activity would end by itself, and takes far less than the room that is left before starts are refused.
-func TestALowDiskLetsALongMultiInstanceActivityEnd(t *testing.T) {
-	c := newDayLongCluster(t)
-	c.deploy("p", "each: scriptTask; script n =item; each item =for i in 1..3000 return i; sequential\nstart -> each -> end")
-	c.everywhere(&record.Command{Disk: &record.DiskState{Low: true}})
-	instance := c.must("r", "k1", start("p", "", nil))
-	c.workFor(20)
-	incidents := c.diskIncidents(instance)
-
-	c.reportDisk(false)
-	for _, incident := range incidents {
-		c.must(fmt.Sprint(incident), "", resolve(incident))
-	}
-	c.workFor(20)
-	require.Equal(t, api.State_COMPLETED, c.describe(instance).Summary.State)
+// The activity would end by itself, and takes far less than the disk's reserve.
+func TestANearlyFullDiskLetsALongMultiInstanceActivityEnd(t *testing.T) {
+	incidents := incidentsOfLongMultiInstance(t, &record.DiskState{NearlyFull: true})
 	require.LessOrEqual(t, len(incidents), 1, knownissue.Worse)
 	knownissue.Expect(t, "low-disk-stops-finite-work", func(t testing.TB) { require.Empty(t, incidents) })
 }

@@ -11,8 +11,7 @@ A leader also knew only its own disk, so a loop could fill those of its follower
 The leader stops such instances if any follower in reach is low, and refuses starts if all of them are nearly full. It does not refuse them for one follower alone, because one disk would then stop all starts of a small cluster.
 The refusals of large and other writes near the end of the reserve go by the same rule. A report counts for a second, and a follower whose sync has lasted 5 s neither stops instances nor counts as having room.
 
-**Still open.** Work that would have ended is stopped too, although accepted work is promised to finish (`low-disk-stops-finite-work`). The rule goes by how fast a journal grows, which says nothing of how much is to come.
-To spare all work without a loop would not be safe, because nested multi-instance activities can have millions of items. `TestALowDiskLetsALongMultiInstanceActivityEnd` in `internal/shard/known_issues_test.go` is expected to fail.
+Work that would have ended is stopped too, which is [low-disk-stops-finite-work](2027-01-09-low-disk-stops-finite-work.md).
 
 One disk that was nearly full refused only the starts of the shards that its node led. The others went on storing starts there, so it came to refuse writes for live instances while starts were accepted, against P7 (`starts-fill-one-disk`).
 Such a node now passes its leads to replicas with room, and so refuses nothing. If its disk fills, that is the failure of one replica. Refusing all starts that it stores would keep the third copy, but would let one disk stop all starts of a small cluster.
@@ -35,4 +34,4 @@ Another independent review attacked the watch on followers' disks in the simulat
 
 A follower's full disk still stops instances that grow quickly for as long as its log can be written. Stopping that node ends that.
 
-A fourth person saw those five tests fail without the three changes, and found no fault by reading them. While no disk is short of room, nothing is refused or stopped, and a report that is missing or old refuses nothing. They used no real disks.
+Another independent review saw those five tests fail without the three changes, and found no fault by reading them. While no disk is short of room, nothing is refused or stopped, and a report that is missing or old refuses nothing. It used no real disks.

@@ -18,7 +18,7 @@ The hour of `verify` that had shown it held when it was repeated with its seed.
 **Review.** An independent review restarted one of three real nodes alone, and stretched its opening to 0.5, 1, 3 and 4.7 s. A publication got its 503 after 7.6 to 11.8 s without the fix, and after 7.0 to 7.1 s with it.
 With the other nodes up, publications and deployments that were held for up to 4.95 s succeeded. By reading, they found that streams and reads were left out.
 Another independent review checked the change to `internal/engine/admission_test.go`: its calls pass a held time of zero, which gives the same deadline as before, and no assertion has changed, so the tests are as strict as they were.
-A fourth person attacked the queue. Nothing bounded it, because a gRPC call that is past its deadline gives its memory back while its request is still queued. It now has a bound of its own, without which `TestRequestsBeyondTheBoundOfTheQueueAreRefused` fails.
+Another independent review attacked the queue. Nothing bounded it, because a gRPC call that is past its deadline gives its memory back while its request is still queued. It now has a bound of its own, without which `TestRequestsBeyondTheBoundOfTheQueueAreRefused` fails.
 `TestEachStreamKeepsItsOrderWhileTheQueueIsReleased` passes under the race detector. By reading, each request is answered once, only reads are given up with 503, and a node that stops in good order opens first.
 The two rewritten tests in `opening_test.go` assert the same times as before and further ones, so they are as strict. The moment before the port is served breaks no promise, since the 7 s are those for which a running node tries.
-A fifth person saw the bound's test fail without it, and found no fault by reading: a refused request never reaches the engine, and none is refused once the node has opened.
+Another independent review saw the bound's test fail without it, and found no fault by reading: a refused request never reaches the engine, and none is refused once the node has opened.

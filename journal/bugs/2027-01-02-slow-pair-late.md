@@ -41,7 +41,7 @@ So is the test of writes in `internal/testing/sim/far_election_test.go`. Two oth
 **Review.** An independent review sent the starts through a node without a replica that is near the leader, and they still got 504 at 700 ms. A leader's answer to a ping now says how far its nearest follower is, and
 `TestTwoReplicasAnswerAnotherNodesWritesOverAVerySlowLink` fails without that. A route through a silent neighbour was never given up once an attempt could last as long as its request, which `TestASilentNeighbourIsGivenUpHoweverSlowTheLeaderWas` now rules out.
 Another independent review healed the link and then killed either replica, in case the old distance held up the next write. That write was acknowledged within 4 s each time.
-A fourth person checked the last change to `internal/testing/verify/check/liveness.go`: it rewords the comment on `slowPairLag`, whose 600 ms and whose use are unchanged, so the checker is as strict as it was.
-A fifth person ran the cuts in one direction with the rule about old echoes and without it. The latest timer was the same at 1, 50, 300 and 1,200 ms each way, and at 700 ms it was 9.7 s late instead of 27.5 s.
+Another independent review checked the last change to `internal/testing/verify/check/liveness.go`: it rewords the comment on `slowPairLag`, whose 600 ms and whose use are unchanged, so the checker is as strict as it was.
+Another independent review ran the cuts in one direction with the rule about old echoes and without it. The latest timer was the same at 1, 50, 300 and 1,200 ms each way, and at 700 ms it was 9.7 s late instead of 27.5 s.
 The tests of failover and of slow links pass with the rule, and its own test fails without it. They found no fault.
 A sixth person found `TestADistantPairKeepsALeaderThroughOneWayCuts` stricter than before: it has the same faults and the same limit, and must now pass.

@@ -58,9 +58,9 @@ On three nodes, loops with a job or a timer and a throw in each turn were answer
 Beside a ring of 40 names that doubled at each link, other timers were at most 0.5 s late over two minutes, memory was about as before, and an operator stopped it in 6 s. The independent check lost none of 87 messages behind relays, where it had lost 18.
 `FuzzEntryIsBounded` passes on seed 42, in about 20 s before the change and after it. With `-fuzz`, Go ends any input after 10 s, so such a seed can fail `make fuzz`, but not `make test`.
 The attack also found that [a burst of circles stands still](2027-01-02-throttled-circle-stalls.md), as it did before.
-A fourth person checked the change to `barrier_rounds_test.go`. Its network now holds a reply at its depth, as a leader does. No assertion, load or seed has changed, so its tests are as strict as before.
+Another independent review checked the change to `barrier_rounds_test.go`. Its network now holds a reply at its depth, as a leader does. No assertion, load or seed has changed, so its tests are as strict as before.
 
-A fifth person attacked the longer circles. Their first bound was 1,024 links of each name, but only 512 envelopes may wait at one shard's barriers. So beside 40 endless circles through children, another process's calls took up to 1.6 s instead of 0.1 s, and none of the 40 starts was answered in 20 s.
+Another independent review attacked the longer circles. Their first bound was 1,024 links of each name, but only 512 envelopes may wait at one shard's barriers. So beside 40 endless circles through children, another process's calls took up to 1.6 s instead of 0.1 s, and none of the 40 starts was answered in 20 s.
 The bound now covers the whole outbox. Other processes' starts, calls, publications, broadcasts and short chains are about as fast as before beside 300 such circles, and beside 30 that double. The same review measured the cost of the rule for busy instances, and withdrew it.
 Two limits in older tests follow from the longer circles. `TestAnEndlessChainHoldsNeitherItsStartNorAnyEnvelope` allows a depth of 64, and 384 envelopes for the circle through a child, which holds 315.
 Two circles in `TestEveryStartIsAcknowledged` get 200,000 random steps instead of 20,000, because they took about 34,000 and 159,000. `TestARequestFollowsChainsThatMeet` used to stop at its first failure, and now must pass every seed that it reached then.

@@ -127,7 +127,7 @@ func (ct *Table) startMember(call *record.Call, definition uint64) {
 	parent := ct.Instances.Get(c.Instance)
 	run := ct.Families.Running(parent.Instance)
 	before := run.Work
-	ct.Instances.Disk.AddChild(c.Family, call.SizeVT())
+	ct.Instances.Disk.AddChild(parent.Instance, call.SizeVT())
 	child, failure := ct.startChild(keys.Slot(c.Instance), call, definition)
 	if len(c.Path) > 0 && parent.Caller.Path == "" {
 		// An outermost item would have a run of its own if it were spread. So that staying here does not bring

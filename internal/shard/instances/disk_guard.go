@@ -1,6 +1,9 @@
 package instances
 
 import (
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -23,7 +26,8 @@ import (
 //  1. Each chunk that a journal gains is added to a leaky bucket of its instance.
 //  2. The leader logs a DiskState whenever the shard's disks become low, become nearly full, or have room again.
 //  3. From when the disk is low, a step of an instance with a full bucket raises an incident
-//     instead of entering the next element. So a loop stops before it has all starts refused.
+//     instead of entering the next element. So a loop stops before it has all starts refused. A multi-instance
+//     activity grows as quickly but ends, so its instance may first write ItemsAllowance, unless the disk is nearly full.
 //  4. An operator makes room and resolves the incident, or cancels the instance and erases it.
 //
 // Whatever else could go on filling the disk waits or is refused: variables for such an instance, and on a nearly full
@@ -38,32 +42,50 @@ const (
 	// A bucket holds at most maxGrowth, and loses growthLeak bytes a second. So an instance that has been
 	// quiet for ten minutes is not stopped.
 	maxGrowth, growthLeak = 2 * StopGrowth, 128
+	// ItemsAllowance is as much as one start may store, so stopping an instance for less would save nothing while starts are accepted.
+	ItemsAllowance = 4 << 20
 )
 
-// growth returns what an instance's bucket holds now. Its row has the level and the time of the last chunk.
-func (g *DiskGuard) growth(instance uint64) int64 {
+// growth returns what an instance's bucket holds now, and what is left of its allowance. Its row has the level,
+// the time of the last chunk and, unless that is zero, the allowance.
+func (g *DiskGuard) growth(instance uint64) (level, allowance int64) {
 	row := g.Rows.Get(rows.Annex(instance, rows.AnnexGrowth))
 	if row == nil {
-		return 0
+		return 0, 0
+	}
+	if len(row) > 16 {
+		allowance = int64(rows.Number(row[16:]))
 	}
 	seconds := (g.Meta.Now - int64(rows.Number(row[8:]))) / state.Second
-	return max(0, int64(rows.Number(row))-seconds*growthLeak)
+	return max(0, int64(rows.Number(row))-seconds*growthLeak), allowance
 }
 
-func (g *DiskGuard) addChunk(instance uint64, bytes int) {
-	level := min(maxGrowth, g.growth(instance)+int64(min(bytes, maxChunkGrowth)))
-	g.Rows.Put(rows.Annex(instance, rows.AnnexGrowth), rows.Key(nil).Number(uint64(level)).Number(uint64(g.Meta.Now)))
+// addChunk adds what a model has written to an instance's bucket.
+func (g *DiskGuard) addChunk(instance uint64, model *bpmn.Process, bytes int) {
+	level, allowance := g.growth(instance)
+	if level == 0 && slices.ContainsFunc(model.Elements, func(e *bpmn.Element) bool { return e.Kind == bpmn.MultiInstance }) {
+		allowance = ItemsAllowance
+	}
+	row := rows.Key(nil).Number(uint64(min(maxGrowth, level+int64(min(bytes, maxChunkGrowth))))).Number(uint64(g.Meta.Now))
+	if left := allowance - int64(bytes); left > 0 {
+		row = row.Number(uint64(left))
+	}
+	g.Rows.Put(rows.Annex(instance, rows.AnnexGrowth), row)
 }
 
 // AddChild counts a child like a chunk of the instance at the top of its family, because no admission holds it back.
-func (g *DiskGuard) AddChild(family uint64, bytes int) {
+func (g *DiskGuard) AddChild(parent *process.Instance, bytes int) {
 	if g.Meta.DiskLow || g.Meta.DiskNearlyFull {
-		g.addChunk(family, bytes)
+		g.addChunk(parent.Family(), parent.Model, bytes)
 	}
 }
 
 func (g *DiskGuard) isFilling(instance uint64) bool {
-	return (g.Meta.DiskLow || g.Meta.DiskNearlyFull) && g.growth(instance) > StopGrowth
+	if !g.Meta.DiskLow && !g.Meta.DiskNearlyFull {
+		return false
+	}
+	level, allowance := g.growth(instance)
+	return level > StopGrowth && (allowance == 0 || g.Meta.DiskNearlyFull)
 }
 
 // MustStop implements process.Host.

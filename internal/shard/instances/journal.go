@@ -296,7 +296,7 @@ func (it *Table) spill(i *Instance, step []byte) {
 	it.Encoded = append(append(binary.BigEndian.AppendUint64(it.Encoded[:0], i.Head.Chunked+1), i.Tail()...), step...)
 	it.Rows.Insert(rows.Annex(i.Key, rows.AnnexChunk).Number(i.Version), it.Encoded)
 	it.FileReceipts(i, it.Encoded[8:])
-	it.Disk.addChunk(i.Key, len(i.Tail())+len(step))
+	it.Disk.addChunk(i.Key, i.Model, len(i.Tail())+len(step))
 	i.Head.Chunked = i.Version
 	i.Head.ReplayBytes += uint64(len(i.Tail()) + len(step))
 	outgrown := i.Head.ReplayBytes > uint64(i.coreBytes) && (i.Head.ReplayBytes >= MinReplayBytes || i.wide())
