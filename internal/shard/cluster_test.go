@@ -185,6 +185,12 @@ func (c *cluster) commit(r *replica, commands ...*record.Command) []Result {
 		c.committed(r, e, results, effects)
 	}
 	c.resolveBindings(r)
+	for n, cmd := range commands {
+		if results[n].Unparsed != 0 && cmd.Work == nil { // A leader logs it again.
+			cmd.Parsed = results[n].Unparsed
+			results[n] = c.commit(r, cmd)[0]
+		}
+	}
 	return results
 }
 

@@ -100,6 +100,7 @@ type (
 		InstancesAfter(key uint64, limit int) (instances []uint64, more bool)
 		Active(key uint64) bool
 		IsSmallRead(req *api.Request) bool
+		UnparsedModelOf(req *api.Request) uint64
 	}
 	messageReads interface {
 		IsOnOffer(key uint64) bool

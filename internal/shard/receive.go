@@ -96,24 +96,29 @@ func (ib *receiver) addresseeIsCaughtUp(m *record.Envelope) bool {
 	if !ib.fanouts.Delivering() {
 		return true
 	}
-	var key uint64
-	switch {
-	case m.Offer != nil:
-		key = m.Offer.Subscription.Instance
-	case m.Child != nil:
-		key = m.Child.Caller.Instance
-	case m.Throw.GetTo() != nil:
-		key = m.Throw.To.Instance
-	case m.Throw != nil:
-		key = cmp.Or(m.Throw.Orphan, m.Throw.Thrower)
-	case m.Call.GetCancelled():
-		key = ib.calls.ChildOf(m)
-	}
+	key := ib.addressee(m)
 	if key == 0 {
 		return true
 	}
 	i := ib.instances.Get(key)
 	return i == nil || ib.fanouts.CatchUp(i)
+}
+
+// addressee returns the instance that an envelope may move, or zero.
+func (ib *receiver) addressee(m *record.Envelope) uint64 {
+	switch {
+	case m.Offer != nil:
+		return m.Offer.Subscription.Instance
+	case m.Child != nil:
+		return m.Child.Caller.Instance
+	case m.Throw.GetTo() != nil:
+		return m.Throw.To.Instance
+	case m.Throw != nil:
+		return cmp.Or(m.Throw.Orphan, m.Throw.Thrower)
+	case m.Call.GetCancelled():
+		return ib.calls.ChildOf(m)
+	}
+	return 0
 }
 
 // onConfirmed tells the part that sent an envelope that the receiver has committed it.

@@ -201,6 +201,9 @@ func (s *Shard) execute(cmd *record.Command) Result {
 			return Result{NeedsModel: key}
 		}
 	}
+	if unparsed := s.unparsedModelOf(cmd); unparsed != 0 {
+		return Result{Provisional: true, Unparsed: unparsed}
+	}
 	s.Turn++
 	s.NoteClockDoubt(cmd.ClockDoubt)
 	serial := s.Meta.Serial
@@ -251,6 +254,25 @@ func (s *Shard) execute(cmd *record.Command) Result {
 	}
 	s.finishCommand()
 	return s.completed(cmd, result, serial)
+}
+
+// unparsedModelOf returns a costly model that a command is to wait for, or zero. A command waits only once, so
+// other models cannot keep it from its turn.
+func (s *Shard) unparsedModelOf(cmd *record.Command) uint64 {
+	if cmd.Parsed != 0 {
+		s.models.Prepay(cmd.Parsed)
+		return 0
+	}
+	return s.models.LeavingParsing(true, func() {
+		switch {
+		case !s.Ahead.Leaves || slices.ContainsFunc(cmd.Definitions, s.models.StopsAt):
+		case cmd.Request != nil:
+			target, _ := cmd.Request.Target()
+			s.models.StopsAtInstance(keys.Head(target))
+		case cmd.Envelope != nil:
+			s.models.StopsAtInstance(s.receiver.addressee(cmd.Envelope))
+		}
+	})
 }
 
 // receive applies an envelope from another shard.

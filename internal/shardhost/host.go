@@ -79,7 +79,7 @@ type Config struct {
 	Node     Node
 	Runtime  loop.Runtime
 	Counters *Counters
-	// Parsers, if set, are where the leader parses costly models for its timers and deliveries.
+	// Parsers, if set, are where the leader parses costly models.
 	Parsers *Parsers
 	// Previews, if set, is shared with the node's other shards.
 	Previews *PreviewBudget
@@ -156,7 +156,7 @@ func (h *Host) Apply(at replica.Stamp, commands [][]byte, replies []replica.Repl
 	began := h.Runtime.Now()
 	h.shard.Begin(at.Earliest, at.Latest)
 	h.results = h.results[:0]
-	for _, command := range commands {
+	for n, command := range commands {
 		cmd, err := h.shard.Decode(command)
 		if err != nil {
 			cmd = new(record.Command)
@@ -165,7 +165,10 @@ func (h *Host) Apply(at replica.Stamp, commands [][]byte, replies []replica.Repl
 			h.results = append(h.results, h.apply(cmd))
 		}
 		if h.leader != nil {
-			h.leader.shortcuts.applied(cmd, &h.results[len(h.results)-1])
+			h.leader.shortcuts.applied(cmd, &h.results[n])
+			if model := h.results[n].Unparsed; model != 0 && cmd.Work == nil && n < len(replies) {
+				replies[n] = h.leader.parses.loggingAgain(model, command, replies[n])
+			}
 		}
 	}
 	effects := h.shard.Commit()

@@ -86,6 +86,7 @@ func (l *leaderState) end() {
 	l.Counters.setTotals(l.ID, nil)
 	l.versionWaiters.end()
 	l.reads.end()
+	l.parses.end()
 	l.endWaiters.end()
 	l.statusWaiters.end()
 }

@@ -17,7 +17,7 @@ const (
 	keepParsedFor = 2 * time.Second
 )
 
-// A parseQueue parses the models at which the leader's batches have stopped, one at a time and off the
+// A parseQueue parses the models at which the leader's batches, commands and reads have stopped, one at a time and off the
 // apply loop. shard/instances/model.go has the protocol.
 type parseQueue struct {
 	*leaderState
@@ -28,6 +28,9 @@ type parseQueue struct {
 	running bool
 	// taken counts the models that each flow's batches have taken along.
 	taken map[flow.ID]int
+	// forCalls has the models that commands and reads wait for, and waitingBytes is what those hold; see parse_waiters.go.
+	forCalls     []*awaitedModel
+	waitingBytes int
 }
 
 type awaitedModel struct {
@@ -36,6 +39,7 @@ type awaitedModel struct {
 	turn       time.Duration
 	done       bool
 	model      parsed.Model
+	waiters    []modelWaiter
 }
 
 // request is told that a batch of a flow has stopped at a definition.
@@ -43,10 +47,16 @@ func (q *parseQueue) request(id flow.ID, definition uint64) {
 	if q.awaited[id] != nil {
 		return
 	}
+	q.awaited[id] = q.enqueue(definition)
+	q.awaited[id].flow = id
+}
+
+func (q *parseQueue) enqueue(definition uint64) *awaitedModel {
 	turn := q.Runtime.Now() + time.Duration(q.shard.CostOfParse(definition))*patiencePerWork
-	q.awaited[id] = &awaitedModel{flow: id, definition: definition, turn: turn}
-	q.queued = append(q.queued, q.awaited[id])
+	awaited := &awaitedModel{definition: definition, turn: turn}
+	q.queued = append(q.queued, awaited)
 	q.after(0, q.runNext) // An entry is being applied.
+	return awaited
 }
 
 func (q *parseQueue) runNext() {
@@ -77,6 +87,7 @@ func (q *parseQueue) finish(awaited *awaitedModel, model parsed.Model) {
 	awaited.done = true
 	q.running = false
 	q.runNext()
+	q.wake(awaited)
 	q.timers.poll()
 	// The flow may have nothing left to do.
 	q.after(keepParsedFor, func() {
@@ -97,8 +108,10 @@ func (q *parseQueue) take(id flow.ID) (definition uint64, release func()) {
 	}
 	delete(q.awaited, id)
 	q.taken[id]++
-	return awaited.definition, func() { runtime.KeepAlive(awaited.model) }
+	return awaited.definition, awaited.release
 }
+
+func (a *awaitedModel) release() { runtime.KeepAlive(a.model) }
 
 // isTurnOfPauses reports whether the batch that has just taken a model should serve its paused instances first. They need
 // two such batches in a row: one that stops at their model, and one that brings it.

@@ -152,10 +152,31 @@ func (r *readScheduler) readObject(req *api.Request, reply replica.Reply, answer
 		if r.shard.IsSmallRead(req) {
 			return slice()
 		}
-		r.loop.Post(func() { r.large.Add(firstInstanceFlow+flow, &fair.Task{Bytes: req.SizeVT(), Slice: slice, Drop: drop}) })
+		task := &fair.Task{Bytes: req.SizeVT(), Slice: slice, Drop: drop}
+		r.loop.Post(func() { r.addOnceParsed(r.shard.UnparsedModelOf(req), firstInstanceFlow+flow, task) })
 		return 0, true
 	}
 	r.small.Add(flow, &fair.Task{Bytes: req.SizeVT(), Slice: smallSlice, Drop: drop})
+}
+
+// addOnceParsed schedules a large read that needs a model, or none.
+func (r *readScheduler) addOnceParsed(model uint64, flow int, task *fair.Task) {
+	if model == 0 {
+		r.large.Add(flow, task)
+		return
+	}
+	r.parses.await(model, modelWaiter{
+		bytes: task.Bytes,
+		drop:  task.Drop,
+		goOn: func(release func()) {
+			slice := task.Slice
+			task.Slice = func() (time.Duration, bool) {
+				defer release()
+				return slice()
+			}
+			r.large.Add(flow, task)
+		},
+	})
 }
 
 // sendAnswer replies, unless the response is nil, and returns the cost of the reply.

@@ -6,9 +6,14 @@
 
 **Fix.** A batch of timers or deliveries stops before a costly model that is not paid for. The leader parses it on a loop of its own, and says so in the next batch, which is then not charged (`internal/shard/model_ahead.go`, `internal/shardhost/parse_queue.go`). Where a batch stops follows from the rows alone.
 
-**Still open.** A request or an envelope for such an instance still parses on the apply loop, as do a read of it and a step that starts or calls such a process. Putting it off until the model is parsed
-was not built: other models can displace the payment before the repeat comes. Deliveries still go by instance, so a signal to models that do not fit in the cache is late, and holds up other signals on its shard.
-`TestRequestsToTheInstancesOfManyCostlyModels` in `internal/testing/sim/load_test.go` is expected to fail.
+**Second fix.** A request or an envelope stops likewise, before it has done anything, at the model that it starts or that its instance has. Leaving the repeat to the sender could fail for ever, because other models
+can displace the payment first. So the leader keeps the command, parses the model, and logs the command again with the model's key. Such a command does not stop again. A read waits for the same parser (`internal/shardhost/parse_waiters.go`).
+In the simulation, a bystander had 20 starts refused beside requests to 60 costly models, 44 beside their starts, and 4 beside one message for them all. It now has none in each case
+(`TestRequestsToTheInstancesOfManyCostlyModels` and the two tests like it, and `TestAReadLeavesItsCostlyModelToTheParser`). Such a command costs one more commit. A leader keeps about 2 MiB of them, and has further ones repeated.
+
+**Still open.** Only the first model of a command is known beforehand. A step that calls a costly process or decision still parses it on the apply loop, as does one that moves another member of its family or a migrated instance.
+A step cannot be undone, so that needs a pause before each use of a model. Deliveries still go by instance, so a signal to models that do not fit in the cache is late, and holds up other signals on its shard.
+`TestCallsOfManyCostlyModels` in `internal/testing/sim/load_test.go` has 12 starts refused, and is expected to fail.
 
 **Test.** `TestASignalToTheInstancesOfManyCostlyModels` in the same file, and `TestBatchesLeaveCostlyModelsToTheLeaderWhateverIsCached` in `internal/shard/model_test.go`, fail without the fix.
 With twenty such processes on real nodes, none of the other process's starts is refused any more, and the signal reached its 142 instances within 10 s.

@@ -268,7 +268,7 @@ func NewModels(s *state.State) *Models {
 	return mt
 }
 
-// This is the part of Models that keeps timers and deliveries from parsing on the apply loop.
+// This is the part of Models that keeps commands from parsing on the apply loop.
 //
 // The problem: a parse cannot be divided, and can take half a second. Where more models are in use than
 // stay paid for, each batch would hold up all other requests for so long.
@@ -281,6 +281,9 @@ func NewModels(s *state.State) *Models {
 //  2. The leader parses it on another loop, and meanwhile proposes no batches for that flow.
 //  3. The next batch has the model in Work.parsed, which pays for it without a charge. An entry does that for at
 //     most MaxPaidWork, because a replica that replays it has to parse after all.
+//
+// A request or an envelope stops likewise, before it has done anything, at the model that it starts or that its
+// instance has. The leader logs it again with Command.parsed.
 
 // CostlyParse is the work from which a model is parsed off the apply loop.
 const CostlyParse = process.BatchWork
@@ -299,7 +302,7 @@ func (mt *Models) LeavingParsing(leaves bool, f func()) (unparsed uint64) {
 // StopsAt reports whether the running batch must end before it uses a definition. SliceSpent then says so too.
 // Ask only where there is work for that definition, or batches could take turns at parsing and never reach any.
 func (mt *Models) StopsAt(definition uint64) bool {
-	if !mt.Ahead.Leaves || mt.Head(definition).GetParseWork() < CostlyParse || mt.used[definition].paid || mt.isLatelyPaid(definition) {
+	if !mt.Ahead.Leaves || !mt.isCostly(definition) || mt.used[definition].paid || mt.isLatelyPaid(definition) {
 		return false
 	}
 	mt.Ahead.StoppedAt = definition
@@ -308,12 +311,16 @@ func (mt *Models) StopsAt(definition uint64) bool {
 
 // StopsAtInstance is StopsAt for the definition with which an instance's replay begins. It does not load the instance.
 func (mt *Models) StopsAtInstance(key uint64) bool {
-	if !mt.Ahead.Leaves {
-		return false
-	}
-	definition, _ := binary.Uvarint(mt.Rows.Get(RowKey(key)))
-	return mt.StopsAt(definition)
+	return mt.Ahead.Leaves && mt.StopsAt(mt.definitionOf(key))
 }
+
+// definitionOf returns zero if the key is not that of an instance.
+func (mt *Models) definitionOf(key uint64) uint64 {
+	definition, _ := binary.Uvarint(mt.Rows.Get(RowKey(key)))
+	return definition
+}
+
+func (mt *Models) isCostly(key uint64) bool { return mt.Head(key).GetParseWork() >= CostlyParse }
 
 // Prepay pays for a model that the leader has parsed.
 func (mt *Models) Prepay(definition uint64) {

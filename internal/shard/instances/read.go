@@ -144,6 +144,18 @@ func (it *Table) IsSmallRead(req *api.Request) bool {
 	return h.Snapshot == 0 && (it.Models.Head(h.definition).ParseWork < SliceParseWork || it.Models.CachedModel(h.definition) != nil)
 }
 
+// UnparsedModelOf returns the costly model that a read of one object would have to parse, or zero.
+func (it *Table) UnparsedModelOf(req *api.Request) uint64 {
+	if !it.Meta.HasCostlyModel {
+		return 0
+	}
+	key, _ := req.Target()
+	if d := it.Models.definitionOf(keys.Head(key)); it.Models.isCostly(d) && it.Models.CachedModel(d) == nil {
+		return d
+	}
+	return 0
+}
+
 // EventBytesPerPage bounds a page of a journal.
 const EventBytesPerPage = 2 << 20
 

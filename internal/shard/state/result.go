@@ -17,7 +17,7 @@ type Result struct {
 	Started *api.StartedInstances
 	// Ended answers the repeat of an awaited start whose instance has been erased or has passed its retention.
 	Ended *api.Instance
-	// Unparsed is the definition at which a batch has stopped, for the leader to parse.
+	// Unparsed is the definition at which a batch or a command has stopped, for the leader to parse.
 	Unparsed uint64
 	// Hold, if set, must have ended before the result is passed on; see outbox.Holds.
 	Hold uint64

@@ -356,7 +356,7 @@ start -> nap -> work -> work`))
 
 // refusalsBesideCostlyModels returns how many of a bystander's starts are refused while load moves the instances of
 // many models. Each takes a slow node almost half a second to parse, and together they are more than stays paid for.
-func refusalsBesideCostlyModels(t *testing.T, wait string, load func(w *world, instances []uint64)) (refused int) {
+func refusalsBesideCostlyModels(t *testing.T, wait string, start func(w *world, model string) uint64, load func(w *world, instances []uint64)) (refused int) {
 	const processes, instancesEach = 60, 12
 	w := simulate(t, slowPlan(), logs(), func(w *world) {
 		w.awaitReady()
@@ -370,7 +370,7 @@ func refusalsBesideCostlyModels(t *testing.T, wait string, load func(w *world, i
 		}
 		var instances []uint64
 		for n := range processes * instancesEach {
-			instances = append(instances, w.command(startOf(fmt.Sprint("p", n%processes))).Key)
+			instances = append(instances, start(w, fmt.Sprint("p", n%processes)))
 		}
 		w.sleep(10 * time.Second)
 		w.repeatedly(20, func() {
@@ -385,9 +385,11 @@ func refusalsBesideCostlyModels(t *testing.T, wait string, load func(w *world, i
 	return refused
 }
 
+func startDirectly(w *world, model string) uint64 { return w.command(startOf(model)).Key }
+
 func TestASignalToTheInstancesOfManyCostlyModels(t *testing.T) {
 	t.Parallel()
-	refused := refusalsBesideCostlyModels(t, "signal go", func(w *world, _ []uint64) { w.exchange(w.anyNode(), broadcastOf("go", nil)) })
+	refused := refusalsBesideCostlyModels(t, "signal go", startDirectly, func(w *world, _ []uint64) { w.exchange(w.anyNode(), broadcastOf("go", nil)) })
 	require.Zero(t, refused, "the bystander's starts were refused")
 }
 
@@ -417,15 +419,54 @@ func TestPausedInstancesGoOnBesideTheTimersOfManyCostlyVersions(t *testing.T) {
 	require.Empty(t, w.failures)
 }
 
-func TestRequestsToTheInstancesOfManyCostlyModels(t *testing.T) {
-	t.Parallel()
-	refused := refusalsBesideCostlyModels(t, "message go k", func(w *world, instances []uint64) {
+// sendToTheFirst sends a message to one instance of each model.
+func sendToTheFirst(name string) func(*world, []uint64) {
+	return func(w *world, instances []uint64) {
 		for _, key := range instances[:60] {
 			w.meanwhile(time.Second, func() {
-				w.exchange(w.anyNode(), &api.Request{Op: &api.Request_SendMessage{SendMessage: &api.SendMessage{InstanceKey: key, Name: "go"}}})
+				w.exchange(w.anyNode(), &api.Request{Op: &api.Request_SendMessage{SendMessage: &api.SendMessage{InstanceKey: key, Name: name}}})
 			})
 		}
+	}
+}
+
+func TestRequestsToTheInstancesOfManyCostlyModels(t *testing.T) {
+	t.Parallel()
+	refused := refusalsBesideCostlyModels(t, "message go k", startDirectly, sendToTheFirst("go"))
+	require.Zero(t, refused, "the bystander's starts were refused")
+}
+
+func TestStartsOfManyCostlyModels(t *testing.T) {
+	t.Parallel()
+	refused := refusalsBesideCostlyModels(t, "message go k", startDirectly, func(w *world, _ []uint64) {
+		for n := range 60 {
+			w.meanwhile(time.Second, func() { startDirectly(w, fmt.Sprint("p", n)) })
+		}
 	})
+	require.Zero(t, refused, "the bystander's starts were refused")
+}
+
+// Each instance has called its model once, so that its shard needs no look-up for the second call.
+func TestCallsOfManyCostlyModels(t *testing.T) {
+	t.Parallel()
+	startCaller := func(w *world, model string) uint64 {
+		if model == "p0" {
+			w.deploy(sketched("caller", "first: callActivity; call =called\nagain: callActivity; call =called\n"+
+				"wait: receiveTask; message again k\nstart -> first\nstart -> wait -> again"))
+		}
+		start := startOf("caller")
+		start.GetStart().Variables = fmt.Appendf(nil, `{"called":%q}`, model)
+		return w.command(start).Key
+	}
+	refused := refusalsBesideCostlyModels(t, "message go k", startCaller, sendToTheFirst("again"))
 	require.LessOrEqual(t, refused, 40, knownissue.Worse)
 	knownissue.Expect(t, "models-outgrow-cache", func(t testing.TB) { require.Zero(t, refused, "the bystander's starts were refused") })
+}
+
+func TestAMessageForManyCostlyModels(t *testing.T) {
+	t.Parallel()
+	refused := refusalsBesideCostlyModels(t, "message go k", startDirectly, func(w *world, _ []uint64) {
+		w.command(&api.Request{Op: &api.Request_Publish{Publish: &api.Publish{Name: "go", CorrelationKey: "k"}}})
+	})
+	require.Zero(t, refused, "the bystander's starts were refused")
 }
