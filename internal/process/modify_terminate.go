@@ -1,6 +1,7 @@
 package process
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
@@ -15,6 +16,7 @@ type terminations struct {
 
 func (inst *Instance) terminations(req *api.Modify) (found terminations, refusal *Refusal) {
 	elements := map[*bpmn.Element]bool{}
+	namesJoin := false
 	for _, instruction := range req.Terminate {
 		key := instruction.ElementInstanceKey
 		id := instruction.ElementId
@@ -23,6 +25,7 @@ func (inst *Instance) terminations(req *api.Modify) (found terminations, refusal
 		switch {
 		case e != nil:
 			elements[e] = true
+			namesJoin = namesJoin || e.IsJoin()
 		case id != "":
 			return found, refuse(api.Code_INVALID_ARGUMENT, "%q cannot be terminated: process %q has no activity, event or gateway with that id", id, inst.Model.ID)
 		case t == nil:
@@ -31,15 +34,14 @@ func (inst *Instance) terminations(req *api.Modify) (found terminations, refusal
 			found.tokens = append(found.tokens, t.id)
 		}
 	}
+	inst.loadTokensAt(maps.Keys(elements))
 	for _, t := range inst.tokens {
 		if elements[t.element] {
 			found.tokens = append(found.tokens, t.id)
 		}
 	}
-	for j := range inst.Joins() {
-		if elements[j.Gateway] {
-			found.joins = append(found.joins, j)
-		}
+	if namesJoin {
+		found.joins = slices.DeleteFunc(slices.Collect(inst.Joins()), func(j Join) bool { return !elements[j.Gateway] })
 	}
 	return found, inst.requireActive(req, found)
 }

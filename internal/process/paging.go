@@ -3,6 +3,7 @@ package process
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 
@@ -75,6 +76,8 @@ type PageStore interface {
 	// Charge is called whenever a step needs many rows or a large one, whether or not they are in memory
 	// already. The key names what is needed. A replay never calls it.
 	Charge(key PageKey, rows, bytes int)
+	// Reopen returns a second copy of the instance as of its latest step, which reads the same rows. It charges for that.
+	Reopen() *Instance
 }
 
 // A PageKey names a row in a PageStore.
@@ -365,6 +368,17 @@ func (inst *Instance) decodePage(headID uint64, row []byte) ([]*token, []*Wait) 
 func (inst *Instance) loadChildren(t *token) {
 	if t.crowded {
 		inst.loadAll()
+	}
+}
+
+// loadTokensAt must be called before a walk over the tokens that looks only for those of some elements.
+// A migration has loaded them all, if there has been one since the last Save.
+func (inst *Instance) loadTokensAt(elements iter.Seq[*bpmn.Element]) {
+	for e := range elements {
+		if inst.paging != nil && inst.paging.savedFacts[Fact{ElementActive, e.Index}] > 0 {
+			inst.loadAll()
+			return
+		}
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 type memoryPages struct {
 	rows    map[PageKey]string
 	charged int
+	reopen  func() *Instance
 }
 
 func (m *memoryPages) Get(key PageKey) []byte {
@@ -37,6 +38,7 @@ func (m *memoryPages) Scan(from PageKey, visit func(uint64, []byte) bool) {
 	}
 }
 
+func (m *memoryPages) Reopen() *Instance                 { return m.reopen() }
 func (m *memoryPages) Put(key PageKey, value []byte)     { m.rows[key] = string(value) }
 func (m *memoryPages) Delete(key PageKey)                { delete(m.rows, key) }
 func (m *memoryPages) Charge(_ PageKey, rows, bytes int) { m.charged += 1 + rows + bytes }
@@ -53,11 +55,13 @@ type pagedReplicas struct {
 	followed int
 }
 
-func (p *pagedReplicas) openCold(h *harness) *Instance {
+func (p *pagedReplicas) openCold(h *harness) *Instance { return p.open(h, &p.coldRows) }
+
+func (p *pagedReplicas) open(h *harness, rows *memoryPages) *Instance {
 	inst := h.blank()
 	if p.core != nil {
 		var err error
-		inst, err = Open(testKey, p.saved.Model, p.core, &p.coldRows)
+		inst, err = Open(testKey, p.saved.Model, p.core, rows)
 		require.NoError(h.t, err)
 		h.configured(inst)
 	}
@@ -69,8 +73,10 @@ func (p *pagedReplicas) openCold(h *harness) *Instance {
 func (p *pagedReplicas) catchUp(h *harness) {
 	if p.warm == nil {
 		p.warm = h.blank()
-		p.warmRows.rows = map[PageKey]string{}
-		p.coldRows.rows = map[PageKey]string{}
+		for _, rows := range []*memoryPages{&p.warmRows, &p.coldRows} {
+			rows.rows = map[PageKey]string{}
+			rows.reopen = func() *Instance { return p.open(h, rows) }
+		}
 	}
 	steps := bytes.Clone(h.journal[p.followed:])
 	require.NoError(h.t, p.warm.Replay(steps))

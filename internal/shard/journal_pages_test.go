@@ -164,6 +164,17 @@ func TestAMessageToAnInstancesKeyCostsTheSameAtAnyWidth(t *testing.T) {
 	}
 }
 
+func TestAModificationCostsTheSameAtAnyWidth(t *testing.T) {
+	for _, terminate := range [][]*api.Termination{nil, {{ElementId: "next"}}} {
+		addJob := func(instance uint64) *api.Request {
+			req := activate(instance, "work", 1)
+			req.GetModify().Terminate = terminate
+			return req
+		}
+		require.Less(t, costOnWideInstance(t, 4000, addJob), 2*costOnWideInstance(t, 1000, addJob), terminate)
+	}
+}
+
 // Every third wait is closed by a publication instead, and the messages come before, between and after the snapshots.
 func TestMessagesToAWideInstancesKeyGoToItsOldestWaits(t *testing.T) {
 	const items = 600

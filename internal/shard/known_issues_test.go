@@ -46,10 +46,10 @@ func TestAThrownSignalWithLargeVariablesArrivesInTime(t *testing.T) {
 	knownissue.Expect(t, "unfit-signals-accepted", func(t testing.TB) { require.LessOrEqual(t, took, int64(5*state.Second)) })
 }
 
-func TestAModificationCostsTheSameAtAnyWidth(t *testing.T) {
-	addJob := func(instance uint64) *api.Request { return activate(instance, "work", 1) }
-	narrow := costOnWideInstance(t, 1000, addJob)
-	wide := costOnWideInstance(t, 4000, addJob)
+func TestASuspensionCostsTheSameAtAnyWidth(t *testing.T) {
+	suspend := func(instance uint64) *api.Request { return suspension(instance, false) }
+	narrow := costOnWideInstance(t, 1000, suspend)
+	wide := costOnWideInstance(t, 4000, suspend)
 	require.Less(t, wide, 5*narrow, knownissue.Worse)
 	knownissue.Expect(t, "unbounded-wide-reads", func(t testing.TB) { require.Less(t, wide, 2*narrow) })
 }

@@ -6,16 +6,19 @@
 
 **Fix.** The pages have an index of their message waits by name (`internal/process/paging_names.go`). A message to an instance's key, and one that is taken from its inbox, read one page.
 
+**Second fix.** A modification copied the whole instance for its dry run. It now opens the stored instance a second time, and reads the pages only if they hold a token of an element that it names or that lies around one.
+`TestAModificationCostsTheSameAtAnyWidth` was expected to fail, and now passes, for a move too. The random repairs compare each step of a paged instance with that of a whole one.
+
 **Still open.** These read every page. The limit of 50,000 elements and waits bounds that, and the meter is charged for it, but it does not shrink with the memory budget.
 
 - A read of the instance, and a search of its elements, jobs, incidents or variables.
-- A modification, which copies the instance in order to undo a refusal, and a migration, which rewrites every token.
+- A modification inside the wide activity or of a join, and a migration, which rewrites every token.
 - A suspension, a resumption, a cancellation, a move of its timers, and a batch operation that looks at its elements.
 - A signal for it, and any request to it while it waits for a signal and its shard is delivering one.
 - A step that ends or examines a crowded scope: an interruption, an inclusive join, or a change that a condition may see.
 - A message in the inbox of an instance that is overfull, has postponed an interruption, or whose inbox has more names than a hundredth of its waits.
 
-Queues to other nodes, and one log entry, also have bounds that do not shrink with the budget. `TestAModificationCostsTheSameAtAnyWidth` in `internal/shard/known_issues_test.go` is expected to fail.
+Queues to other nodes, and one log entry, also have bounds that do not shrink with the budget. `TestASuspensionCostsTheSameAtAnyWidth` in `internal/shard/known_issues_test.go` is expected to fail.
 
 **Test.** `TestAMessageToAnInstancesKeyCostsTheSameAtAnyWidth` in `internal/shard/journal_pages_test.go` fails without the fix. `TestMessagesToAWideInstancesKeyGoToItsOldestWaits` checks the order.
 
@@ -23,4 +26,4 @@ Queues to other nodes, and one log entry, also have bounds that do not shrink wi
 
 **Review.** Each wait that the index chose was compared with a search of all waits, over the random models and the tests of postponed interruptions. They never differed.
 Another reviewer read the index against paging and migration, and migrated instances of 5 and of 400 items to models with changed or swapped message names, with and without their boundary events.
-Messages to their keys were taken alike at both widths, with the instance in memory or not. Nothing further was tried for the reads that remain.
+Messages to their keys were taken alike at both widths, with the instance in memory or not. Most of the requests that remain change or show every element, so they would have to be divided over entries, and that was not tried.

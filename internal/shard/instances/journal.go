@@ -335,11 +335,16 @@ func (it *Table) charge(i *Instance) {
 	for _, earlier := range i.DefinitionsSince(i.Head.Snapshot) {
 		it.Models.Pay(earlier)
 	}
+	if !i.long() || it.Meter.FirstUse(i.Key) {
+		it.chargeReplay(i)
+	}
+}
+
+func (it *Table) chargeReplay(i *Instance) {
 	replayed := len(i.row) + int(i.Head.ReplayBytes)
 	switch {
 	case !i.long():
 		it.Meter.ChargeLoad(replayed)
-	case !it.Meter.FirstUse(i.Key):
 	case i.Head.Snapshot == 0:
 		it.Meter.ChargeLoad(replayed + i.Weight())
 	case i.wide():

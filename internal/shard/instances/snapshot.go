@@ -54,6 +54,14 @@ func (p pageRows) Charge(key process.PageKey, count, size int) {
 	}
 }
 
+func (p pageRows) Reopen() *process.Instance {
+	i := p.table.cache.get(p.instance)
+	second := Instance{Head: i.Head, row: bytes.Clone(i.row), tailAt: i.tailAt, bookmark: i.bookmark}
+	p.table.replay(&second, p.instance)
+	p.table.chargeReplay(i)
+	return second.Instance
+}
+
 // openSnapshot returns an instance as of its latest snapshot, and the size of that snapshot's core.
 func (it *Table) openSnapshot(key, definition uint64) (*process.Instance, int) {
 	core := bytes.Clone(it.Rows.Unmetered.Get(rows.Annex(key, rows.AnnexSnapshot)))
