@@ -14,6 +14,8 @@ const (
 	// answerOrderWithin is how long the answer to an operator waits for the catalog, which may be recovering too.
 	answerOrderWithin = 3 * time.Second
 	pollLossEvery     = 20 * time.Millisecond
+	// recallWait is explained in shard/messages/lost_deliveries.go.
+	recallWait = 30 * time.Second
 )
 
 // losses has the catalog record each loss that an operator accepts on this node, so that all shards
@@ -67,6 +69,7 @@ func (l *losses) accept(group uint64, gone []uint64, done func(silent []uint64, 
 		l.waitUntil = l.runtime.Now() + answerOrderWithin
 	}
 	loss := &record.Loss{Id: l.rand.Uint64(), FirstSlot: m.Placement(group).FirstSlot, LastSlot: m.Placement(group).LastSlot}
+	loss.RecallWait = recallWait.Milliseconds()
 	l.unrecorded = append(l.unrecorded, loss)
 	l.host.AcceptLossWhen(group, func(kept []uint64) bool { return l.gossip.AllKnowOfLoss(loss.Id, kept) })
 	l.awaitRecord(loss, func() { done(append(slices.Clip(wait.GivenUp()), absent...), nil) })

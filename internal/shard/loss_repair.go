@@ -35,6 +35,7 @@ import (
 //     One that is told no may be cancelled by its own key, since no parent is going to end it.
 //  6. A broadcast from before the loss asks again for its shards' results when it is repeated, since those may be gone.
 //  7. The repeat of a broadcast that is gone gets a new key. The shards that had the first do not deliver it again.
+//  8. The journals say which messages have been delivered; see messages/lost_deliveries.go.
 //
 // An instance that has gone back gives the ids of its forgotten waits to new ones. So an envelope reaches a wait only
 // if that is of the right kind, and an offer only if it opened at the right time; see awaitsOffer and awaitsChild.
@@ -111,7 +112,11 @@ func (s *Shard) applyLosses(losses *record.Losses) Result {
 		s.Sweeps.Soon(state.SweepLostWaits, s.LossCursor(0, instances.FirstRow()))
 		s.mailboxes.BeginRepair()
 	}
-	return Result{Receipt: &record.Receipt{LossRepair: &record.StartEventsProgress{CatalogVersion: s.Meta.Losses.GetRegistered(), LastSlot: s.Slots.Last}}}
+	progress := &record.StartEventsProgress{LastSlot: s.Slots.Last}
+	if !s.Meta.Losses.GetRecalling() {
+		progress.CatalogVersion = s.Meta.Losses.GetRegistered()
+	}
+	return Result{Receipt: &record.Receipt{LossRepair: progress}}
 }
 
 func (s *Shard) noteLoss(loss *record.Loss) {
@@ -119,9 +124,12 @@ func (s *Shard) noteLoss(loss *record.Loss) {
 	s.Meta.Losses = repair
 	repair.Latest = loss.Version
 	concerned := &record.Span{First: loss.FirstSlot, Last: loss.LastSlot}
+	repair.Lost = append(repair.Lost, concerned)
 	if s.hasSuffered(loss) {
 		s.Meta.Serial += state.LossSerialGap
+		repair.KeptBlocks = append(repair.KeptBlocks, s.Meta.Block)
 		s.noteSetback(state.LossBlockGap)
+		repair.RecallUntil = s.Meta.Passed + loss.RecallWait
 		// Its waits may have closed in the time that it has forgotten, and then no mailbox has them.
 		concerned = &record.Span{Last: keys.Slots - 1}
 	}

@@ -28,6 +28,8 @@ type losingCluster struct {
 	*cluster
 	logs   map[*replica][]entry
 	losses record.Losses
+	// recallWait is zero unless a test sets it, so that messages race the repair.
+	recallWait int64
 }
 
 func newLosingCluster(t *testing.T, model string) *losingCluster {
@@ -55,7 +57,7 @@ func (c *losingCluster) forget(shard int, f func()) *replica {
 // lose is forget, after which every shard hears of the loss.
 func (c *losingCluster) lose(shard int, f func()) {
 	r := c.forget(shard, f)
-	c.losses.Accepted = append(c.losses.Accepted, &record.Loss{FirstSlot: r.Slots.First, LastSlot: r.Slots.Last, Version: uint64(len(c.losses.Accepted) + 1)})
+	c.losses.Accepted = append(c.losses.Accepted, &record.Loss{FirstSlot: r.Slots.First, LastSlot: r.Slots.Last, Version: uint64(len(c.losses.Accepted) + 1), RecallWait: c.recallWait})
 	c.everywhere(&record.Command{Losses: &c.losses})
 }
 

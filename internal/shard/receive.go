@@ -52,6 +52,10 @@ func (ib *receiver) passOn(m *record.Envelope, cmd *record.Command) (result Resu
 		result = ib.messageWaits.OnOffer(m)
 	case m.StartedInstanceEnded != nil:
 		ib.mailboxes.OnStartedInstanceEnded(m)
+	case m.Takings != nil:
+		result.Receipt = ib.mailboxes.OnTakings(m.Takings)
+	case m.Doubted != nil:
+		result.Receipt = ib.mailboxes.OnDoubted(m.Doubted)
 	case m.Pin != nil:
 		ib.mailboxes.OnPin(m)
 	case messages.IsAboutReferral(m.InstanceQuery):
@@ -126,6 +130,10 @@ func (ib *receiver) onConfirmed(m *record.Envelope, receipt *record.Receipt) {
 	switch {
 	case m.Wait.GetAskingFamily() != 0:
 		ib.messageWaits.OnAnswer(m.Wait, receipt)
+	case m.Takings != nil:
+		ib.mailboxes.OnTakingsConfirmed(m.Takings, receipt)
+	case m.Doubted != nil:
+		ib.mailboxes.OnDoubtAnswered(m, receipt)
 	case m.BroadcastRequest != nil:
 		ib.directory.ConfirmThrow(m)
 	case m.InstanceQuery != nil && erasure.HasAsked(m.InstanceQuery):

@@ -8,6 +8,7 @@
 There the message is acknowledged, stored and owed to the next wait, so it is delivered, and so it is here. The only other choice is to drop every buffered message of such a shard, which loses writes that survived.
 That is why the shard waits until an operator accepts the loss, and why the command says that messages may come again.
 
-**What the proof leaves out.** If the taker is on a shard that lost nothing, and is still kept, its journal shows the delivery. That case is the open bug [accepted-loss-doubles-message](2027-01-09-accepted-loss-doubles-message.md).
+**What the proof leaves out.** If the taker is on a shard that lost nothing, and is still kept, its journal shows the delivery. That case was the bug [accepted-loss-doubles-message](2027-01-09-accepted-loss-doubles-message.md).
+A shard that is down cannot show its journals. Waiting for it without a bound would let one shard stop the messages of another, so the losing shard goes on after 30 s.
 
 **Test.** `TestAMessageThatWasTakenInALostTimeIsDeliveredAgain` in `internal/testing/sim` shows the limit, and one delivery without the loss.

@@ -4,6 +4,9 @@
 
 **Cause.** The shard of the correlation key has lost the delivery, and offers the message again. Only the taker's journal, on another shard, still shows it. The command names this risk.
 
-**Still open.** The recovered shard could offer no message from before the loss until all other shards had searched their journals for it. That was not tried.
+**Fix.** After a loss, every shard reads its journals, and tells the losing shard which of its messages they have. If that has lost the message too, it keeps the id with its takers, and publishes a repeat only for the other processes.
+Until all shards have reported, it holds back publications, and waits that could take a buffered message.
 
-**Test.** `TestAMessageWhoseTakerLostNothingIsNotDeliveredAgain` in `internal/testing/sim` is expected to fail.
+**Tests.** `TestAMessageWhoseTakerLostNothingIsNotDeliveredAgain` in `internal/testing/sim`, and `internal/shard/lost_deliveries_test.go`.
+
+**Cost and limits.** Each loss has the journals of all instances with messages read once. The losing shard's messages wait for that, which takes a few seconds in the simulation. They wait for at most 30 s; see [accepted-loss-delivers-again](2027-01-09-accepted-loss-delivers-again.md).

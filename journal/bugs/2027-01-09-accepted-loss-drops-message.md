@@ -7,7 +7,9 @@ In the simulation that hit 8 of 40 instances. Each had its correlation key on a 
 
 **Cause.** That shard still has the message as delivered, so it gives the first answer. The command does name this loss, but the manual's remedy did not cover it.
 
-**Still open.** The manual now says to use a new id. No fix was built. Offering the message again whenever its taker waits would double it for an instance that has lost nothing, such as a loop.
-A delivery would have to record its taker's commit. A repeat could then ask that shard whether it has taken the commit back (`Shard.TookBack`), and renew the message if so. That takes a new kind of envelope, and some bytes in every delivery.
+**Fix.** After a loss, the taker's journal decides. The first repeat asks each taker in a lost slot whether its journal has the message, and renews the message if not. A taker that is gone has lost it only if its key is from the lost time.
+Recording the taker's commit in every delivery was rejected. It costs bytes without any loss, and would not cover older messages.
 
-**Test.** `TestAWaitThatALossHasReopenedGetsTheRepeatOfItsMessage` in `internal/testing/sim` is expected to fail. It also checks that a new id reaches each such instance.
+**Tests.** `TestAWaitThatALossHasReopenedGetsTheRepeatOfItsMessage` in `internal/testing/sim`, and `internal/shard/lost_deliveries_test.go`.
+
+**Cost and limits.** That repeat waits for the taker's shard, as the first attempt did. Only a message that is still stored is asked about, so the repeat must come within the dedup window after its expiry.

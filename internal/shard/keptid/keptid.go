@@ -76,7 +76,7 @@ func (ki *Table) Keep(row rows.Key, id *record.KeptID, storedAt int64) {
 // Answer returns the reply to a request whose id is kept in a row, and reports whether there is such a row.
 func (ki *Table) Answer(row rows.Key, requestID string, fingerprint uint64) (_ state.Result, known bool) {
 	switch id := rows.Load[record.KeptID](ki.Rows, row); {
-	case id == nil:
+	case id == nil || len(id.Survivors) > 0:
 		return state.Result{}, false
 	case id.Fingerprint != fingerprint:
 		return state.Reused(requestID), true

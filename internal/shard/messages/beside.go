@@ -28,6 +28,9 @@ const MaxBeside = 32
 
 // offerBeside makes the offers that a consumer with an unanswered one can add.
 func (mb *Mailboxes) offerBeside(b *mailbox, consumer *record.Consumer) {
+	if consumer.OfferedTo == nil {
+		return
+	}
 	last := max(consumer.OfferedThrough, consumer.BesideThrough)
 	room := min(b.Last-last, uint64(MaxBeside-len(consumer.Beside)))
 	isPlain := consumer.OfferedPosition == consumer.Cursor+1 && consumer.OfferedThrough == consumer.OfferedPosition && consumer.OfferedTo.Once

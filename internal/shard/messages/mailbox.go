@@ -168,6 +168,9 @@ func (mb *Mailboxes) messageOf(b *mailbox, buffered *record.BufferedMessage) *re
 // Publish applies a Publish request. The request id is the message's id, so a repeat finds the first
 // message.
 func (mb *Mailboxes) Publish(cmd *record.Command, op *api.Publish) state.Result {
+	if mb.awaitsRecall() {
+		return untilRecalled
+	}
 	id := cmd.Request.RequestId
 	boxID := id
 	if cmd.Referred {
@@ -181,6 +184,9 @@ func (mb *Mailboxes) Publish(cmd *record.Command, op *api.Publish) state.Result 
 	if first != nil {
 		if first.Fingerprint != cmd.Fingerprint {
 			return state.Reused(id)
+		}
+		if mb.doubtsTakers(first.Message) {
+			return state.Result{Key: first.Message, Hold: first.Message, Provisional: true}
 		}
 		if op.NeedsReceiver && !mb.hasReceiver(b, cmd.Definitions) && mb.withdraw(b, first.Message) {
 			return noReceiver
@@ -199,7 +205,8 @@ func (mb *Mailboxes) Publish(cmd *record.Command, op *api.Publish) state.Result 
 	if cmd.Deleted {
 		return state.Refuse(api.Code_NOT_FOUND, "a process definition that the message is to start has been deleted, or has no start event for it: name another version")
 	}
-	if op.NeedsReceiver && !mb.hasReceiver(b, cmd.Definitions) {
+	survivors := mb.survivorsOf(cmd, op)
+	if op.NeedsReceiver && survivors == nil && !mb.hasReceiver(b, cmd.Definitions) {
 		return noReceiver
 	}
 	if mb.Meta.DiskNearlyFull && !mb.hasReceiver(b, cmd.Definitions) && !mb.reserveForMessage(op) {
@@ -225,6 +232,8 @@ func (mb *Mailboxes) Publish(cmd *record.Command, op *api.Publish) state.Result 
 		Name: op.Name, CorrelationKey: op.CorrelationKey, MessageId: id, Variables: op.Content(),
 		PublishedAt: mb.Meta.Now, ExpiresAt: mb.Meta.Now + op.TimeToLive, Position: b.Last + 1, Starts: cmd.Definitions, Referred: cmd.Referred,
 	})
+	msg.Deliveries = survivors
+	msg.DoubtedAfterLoss = mb.LatestLoss()
 	msg.NeedsReceiver = op.NeedsReceiver
 	msg.Momentary = mb.ClockMayStand && op.TimeToLive == 0
 	mb.Rows.Insert(rows.In(rows.TableMessage).Key(key), mb.Encode(msg))
@@ -275,12 +284,12 @@ func (mb *Mailboxes) hasReceiver(b *mailbox, starts []uint64) bool {
 // publishAgain answers a repeat, which renews a message that has expired without being taken. Whether one that may be
 // on offer has been taken is not known until that offer is answered, so the repeat waits for that.
 func (mb *Mailboxes) publishAgain(cmd *record.Command, b *mailbox, known *record.BufferedMessage) state.Result {
-	if msg := mb.expiredUntaken(known); msg != nil && !cmd.Request.GetPublish().NoRenewal {
+	if msg := mb.toRenew(known); msg != nil && (msg.LostByTaker || !cmd.Request.GetPublish().NoRenewal) {
 		if consumer := b.offerer(msg); consumer != nil {
 			return mb.awaitAnswer(b, consumer, known.Message)
 		}
 		// A message that a loop has extended has not expired, and keeps its one place in the line.
-		if isPast(msg, mb.expiryOf(b, msg, false), mb.Meta.Now) || !b.hasLoop() {
+		if msg.LostByTaker || isPast(msg, mb.expiryOf(b, msg, false), mb.Meta.Now) || !b.hasLoop() {
 			mb.renew(cmd, b, known, msg)
 			known = b.Newest
 		}
@@ -296,12 +305,12 @@ func (mb *Mailboxes) awaitAnswer(b *mailbox, consumer *record.Consumer, key uint
 	return state.Result{Key: key, Hold: consumer.OfferedMessage, Provisional: true}
 }
 
-// expiredUntaken returns a buffered message if its own time to live is over and no delivery of it is known, or else nil.
-func (mb *Mailboxes) expiredUntaken(known *record.BufferedMessage) *record.Message {
-	if known.ExpiresAt >= mb.Meta.Now && !mb.ClockMayStand {
+// toRenew returns a buffered message if a taker has lost it, or if its own time to live is over and no delivery of it is known. Otherwise it returns nil.
+func (mb *Mailboxes) toRenew(known *record.BufferedMessage) *record.Message {
+	if known.ExpiresAt >= mb.Meta.Now && !mb.ClockMayStand && mb.LatestLoss() == 0 {
 		return nil
 	}
-	if msg := mb.Message(known.Message); isPast(msg, msg.ExpiresAt, mb.Meta.Now) && len(msg.Deliveries) == 0 {
+	if msg := mb.Message(known.Message); msg.LostByTaker || isPast(msg, msg.ExpiresAt, mb.Meta.Now) && len(msg.Deliveries) == 0 {
 		return msg
 	}
 	return nil
@@ -326,6 +335,7 @@ func (mb *Mailboxes) renew(cmd *record.Command, b *mailbox, known *record.Buffer
 	timeToLive := cmd.Request.GetPublish().TimeToLive
 	msg.ExpiresAt = mb.Meta.Now + timeToLive
 	msg.Starts = cmd.Definitions
+	msg.LostByTaker = false
 	mb.Rows.Put(rows.In(rows.TableMessage).Key(known.Message), mb.Encode(msg))
 	mb.enqueue(b, &record.BufferedMessage{Message: known.Message, Fingerprint: known.Fingerprint, MessageId: msg.MessageId, Renewal: true}, msg, timeToLive)
 }
@@ -363,6 +373,9 @@ func (mb *Mailboxes) OnSubscriptionUpdate(m *record.Envelope, clockUnchecked boo
 	update := onOwnClock(m.Wait, m.ClockOffset)
 	b := mb.Load(m.Slot, update.Name, update.CorrelationKey, "")
 	consumer := b.Consumer(update.ProcessId)
+	if mb.mayLackDelivery(b, consumer) {
+		return untilRecalled
+	}
 	if clockUnchecked && opens(update) && mb.mayHaveExpiredFor(b, consumer) {
 		return state.Result{Receipt: &record.Receipt{AskAgain: true}}
 	}
@@ -459,7 +472,7 @@ func (mb *Mailboxes) endOffer(b *mailbox, consumer *record.Consumer, o *record.O
 	if answer.Took == o.Message {
 		mb.markTaken(consumer, o.Position, o.Message, answer.Subscription.Instance)
 		for _, key := range answer.TookFollowing {
-			mb.recordDelivery(consumer, key, answer.Subscription.Instance)
+			mb.recordDelivery(consumer.ProcessId, key, answer.Subscription.Instance)
 		}
 		mb.Effects.Released = append(mb.Effects.Released, answer.TookFollowing...)
 		consumer.LastFollowing = uint32(len(answer.TookFollowing))
@@ -504,21 +517,21 @@ func (mb *Mailboxes) advance(b *mailbox, consumer *record.Consumer) {
 
 // markTaken records a delivery, and moves the consumer's cursor if the message was the next after it.
 func (mb *Mailboxes) markTaken(consumer *record.Consumer, position, key, instance uint64) {
-	mb.recordDelivery(consumer, key, instance)
+	mb.recordDelivery(consumer.ProcessId, key, instance)
 	if position == consumer.Cursor+1 {
 		consumer.Cursor = position
 	}
 }
 
 // recordDelivery adds a delivery to a message's row without decoding the row.
-func (mb *Mailboxes) recordDelivery(consumer *record.Consumer, key, instance uint64) {
+func (mb *Mailboxes) recordDelivery(processID string, key, instance uint64) {
 	// Two encoded messages, one after the other, decode as one.
-	delivery, err := (&record.Message{Deliveries: []*api.Delivery{{ProcessId: consumer.ProcessId, InstanceKey: instance}}}).MarshalVT()
+	delivery, err := (&record.Message{Deliveries: []*api.Delivery{{ProcessId: processID, InstanceKey: instance}}}).MarshalVT()
 	rows.Check(err)
 	row := rows.In(rows.TableMessage).Key(key)
 	stored := mb.Rows.Get(row)
-	if stored == nil && mb.LatestLoss() != 0 {
-		return // The answer is to a run that this shard has lost.
+	if mb.LatestLoss() != 0 && (stored == nil || takenBy(rows.Parse[record.Message](stored), processID)) {
+		return // The answer is to a run that this shard has lost, or the delivery has been recalled.
 	}
 	mb.Encoded = append(append(mb.Encoded[:0], stored...), delivery...)
 	mb.Rows.Put(row, mb.Encoded)

@@ -101,6 +101,12 @@ func (s *State) LatestLoss() uint64 { return s.Meta.Losses.GetLatest() }
 // DirectoriesInDoubt reports whether a signal's directory may lack a shard that has subscribers.
 func (s *State) DirectoriesInDoubt() bool { return s.LatestLoss() > s.Meta.Losses.GetRepaired() }
 
+// HasLostKey reports whether a key of this shard's was handed out in a time that it has lost.
+func (s *State) HasLostKey(key uint64) bool {
+	block := keys.Block(key)
+	return slices.ContainsFunc(s.Meta.Losses.GetKeptBlocks(), func(kept uint64) bool { return kept < block && block <= kept+LossBlockGap })
+}
+
 // LossCursor returns the argument of a sweep that goes on at a row, and within an instance after a wait.
 func (s *State) LossCursor(afterWait uint64, row rows.Key) []byte {
 	return slices.Concat(rows.NumberValue(s.LatestLoss()), rows.NumberValue(afterWait), []byte(row))

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -155,7 +154,6 @@ func TestAWaitThatALossHasReopenedGetsTheRepeatOfItsMessage(t *testing.T) {
 	missed := 0
 	mustRecover(t, reliablePlan(1, 6), func(w *world) {
 		cell := w.cellWithoutQuorumOfCatalog()
-		isLost := func(key record.Key) bool { return slices.Contains(cell, w.shardOf(key).nodes[0]) }
 		var waiters []record.Key
 		var messages []record.Request
 		for range 40 {
@@ -168,17 +166,14 @@ func TestAWaitThatALossHasReopenedGetsTheRepeatOfItsMessage(t *testing.T) {
 		w.recoverGroups(anyGroup)
 		w.must(w.eventually(30*time.Second, func() bool { return w.catalog().UnrepairedLoss() == 0 }), "the loss is never repaired")
 		for i, key := range waiters {
-			repeat := w.insist(messages[i])
+			w.insist(messages[i])
 			w.sleep(time.Second)
 			if w.messagesOf(key) == 0 {
 				missed++
-				w.must(isLost(key) && !isLost(repeat.Key), knownissue.Worse)
-				w.insist(w.identify(record.Request{Op: record.Publish, Name: mail, Box: messages[i].Box, TTL: lasting}))
-				w.mustHaveEvent(key, "MESSAGE_RECEIVED")
 			}
 		}
 	})
-	knownissue.Expect(t, "accepted-loss-drops-message", func(t testing.TB) { require.Zero(t, missed) })
+	require.Zero(t, missed)
 }
 
 // One cell of two goes back to before some buffered messages were taken.
@@ -209,7 +204,7 @@ func TestAMessageWhoseTakerLostNothingIsNotDeliveredAgain(t *testing.T) {
 			}
 		}
 	})
-	knownissue.Expect(t, "accepted-loss-doubles-message", func(t testing.TB) { require.Zero(t, doubled) })
+	require.Zero(t, doubled)
 }
 
 func (w *world) messagesOf(key record.Key) int {

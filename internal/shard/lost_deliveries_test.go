@@ -1,0 +1,92 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (c *losingCluster) postMany(count int) {
+	for n := range count {
+		c.post(fmt.Sprint("m", n))
+	}
+}
+
+func TestRepeatsAfterALossLeaveEachMessageInItsJournalOnce(t *testing.T) {
+	const loop = "wait: receiveTask; message item k2\nstart -> wait -> wait"
+	for _, model := range []string{takesNotes, loop} {
+		for _, count := range []int{3, 2500} {
+			for shard := 1; shard <= 2; shard++ {
+				c := newLosingCluster(t, model)
+				key := c.begin("r")
+				c.postMany(count - 2)
+				c.lose(shard, func() { c.postMany(count) })
+				c.repair()
+				for _, n := range []int{0, count - 3, count - 2, count - 1, count - 1} {
+					c.repeatPost(fmt.Sprint("m", n))
+				}
+				var ids []string
+				for version := uint64(1); version <= c.version(key); version++ {
+					if e := c.home(key).instances.Events(c.home(key).instances.Get(key), version, 1)[0]; e.Type == "MESSAGE_RECEIVED" {
+						require.Equal(t, fmt.Sprint("m", len(ids)), e.RequestId)
+						ids = append(ids, e.RequestId)
+					}
+				}
+				require.Len(t, ids, count, "shard %d has lost writes", shard)
+			}
+		}
+	}
+}
+
+// repeatPost sends a message until its answer is final.
+func (c *losingCluster) repeatPost(id string) {
+	for turn := 0; c.submit(c.command(id, "", publish("item", "k2", hour, nil))).Provisional; turn++ {
+		require.Less(c.t, turn, 3)
+		c.settle()
+	}
+	c.settle()
+}
+
+func TestTheRepeatOfAMessageWhoseTakerIsLostReachesAnother(t *testing.T) {
+	c := newLosingCluster(t, awaitsMessage)
+	c.post("m")
+	c.lose(1, func() { c.begin("r") })
+	c.repair()
+	key := c.begin("r")
+	c.repeatPost("m")
+	require.Equal(t, 1, c.countEvents(key, "MESSAGE_RECEIVED"))
+}
+
+func TestTheRepeatOfAMessageWhoseTakerWasErasedBeforeALossReachesNoOther(t *testing.T) {
+	c := newLosingCluster(t, awaitsMessage)
+	c.post("m")
+	c.must("erase", "", erase(c.begin("first")))
+	c.lose(1, func() {})
+	c.repair()
+	key := c.begin("second")
+	c.repeatPost("m")
+	require.Zero(t, c.countEvents(key, "MESSAGE_RECEIVED"))
+}
+
+func TestTheRepeatOfALostMessageReachesOnlyTheProcessThatLacksIt(t *testing.T) {
+	c := newLosingCluster(t, takesNotes)
+	c.deploy("q", takesNotes)
+	kept := c.begin("r")
+	beside := c.must("beside", "k2", start("q", "", nil))
+	c.lose(2, func() { c.post("m") })
+	c.repair()
+	c.repeatPost("m")
+	require.Equal(t, []int{1, 1}, []int{c.countEvents(kept, "MESSAGE_RECEIVED"), c.countEvents(beside, "MESSAGE_RECEIVED")})
+}
+
+func TestAShardThatHasLostWritesWaitsForTheOthersOnlyForAWhile(t *testing.T) {
+	c := newLosingCluster(t, awaitsMessage)
+	key := c.begin("r")
+	c.recallWait = minute
+	c.lose(2, func() {})
+	require.True(t, c.submit(c.command("m", "", publish("item", "k2", hour, nil))).Provisional)
+	c.now += minute
+	c.repeatPost("m")
+	require.Equal(t, 1, c.countEvents(key, "MESSAGE_RECEIVED"))
+}

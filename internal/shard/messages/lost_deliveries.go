@@ -1,0 +1,231 @@
+package messages
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/instances"
+	"github.com/millrace-io/millrace/internal/shard/keptid"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/shard/state"
+)
+
+// The problem: a delivery is recorded twice, in its message's row and in its taker's journal. An accepted loss can take either away.
+//
+// The rule: after a loss, the journal decides.
+//
+// The steps:
+//
+//  1. Each shard reads its journals, and tells the lost slots which of their messages it has (Recall). The loss
+//     counts as repaired only after that.
+//  2. Meanwhile the losing shard matches no message that may have been taken. It waits for at most Loss.recall_wait, because another shard may be down.
+//  3. The repeat of a message asks each taker in a lost slot whether its journal still has the message. If not, the repeat renews it.
+
+// eventsPerRead bounds the events that one item of a sweep or one envelope reads, and takingsPerEnvelope what is then sent.
+const eventsPerRead, takingsPerEnvelope = 16 * state.RowsPerItem, state.RowsPerItem / 2
+
+// untilRecalled answers a command that has to wait for step 2.
+var untilRecalled = state.Result{Provisional: true}
+
+func (mb *Mailboxes) awaitsRecall() bool {
+	return mb.DirectoriesInDoubt() && mb.Meta.Passed < mb.Meta.Losses.RecallUntil
+}
+
+// mayLackDelivery reports whether a consumer could be offered a message whose taking is yet to be recalled.
+func (mb *Mailboxes) mayLackDelivery(b *mailbox, consumer *record.Consumer) bool {
+	return mb.awaitsRecall() && (consumer.Cursor < b.Last || len(consumer.Skips) > 0)
+}
+
+// takingsAfter returns the published messages in some of a journal's events, and the last version that it has read.
+func (mb *Mailboxes) takingsAfter(i *instances.Instance, version uint64) (found []*record.Taking, through uint64) {
+	if version >= i.Version || !i.HasLeftMessageWait() && !i.Awaits(process.MessageWait) && i.StartMessage == "" {
+		return nil, i.Version
+	}
+	events := mb.Instances.Events(i, version+1, state.RowsPerItem)
+	for _, e := range events {
+		if e.Type == "MESSAGE_RECEIVED" && e.Key != 0 {
+			found = append(found, &record.Taking{
+				Message: e.Key, Name: e.Name, CorrelationKey: e.CorrelationKey, MessageId: e.RequestId,
+				Delivery: &api.Delivery{ProcessId: i.ModelAt(e.Version).ID, InstanceKey: i.Key},
+			})
+		}
+	}
+	return found, version + uint64(len(events))
+}
+
+func (mb *Mailboxes) recallCursor(instance, readThrough uint64) []byte {
+	return mb.LossCursor(readThrough, rows.NumberValue(instance))
+}
+
+// cursorAfter returns the cursor at the next instance. After the last, it names none.
+func (mb *Mailboxes) cursorAfter(instance uint64) []byte {
+	next, _ := mb.Instances.InstancesAfter(instance, 1)
+	return mb.recallCursor(append(next, 0)[0], 0)
+}
+
+// Recall is the sweep of step 1. It goes on once what it has sent is confirmed, and returns how many instances it has visited.
+func (mb *Mailboxes) Recall(cursor []byte) (visited int) {
+	if _, _, current := mb.ReadLossCursor(cursor); !current {
+		return 0
+	}
+	takings := &record.Takings{Cursor: slices.Clone(cursor)}
+	for left := eventsPerRead; left > 0 && len(takings.List) < takingsPerEnvelope && (visited == 0 || !mb.Meter.Exhausted()); visited++ {
+		version, instance, _ := mb.ReadLossCursor(takings.Cursor)
+		if rows.Number(instance) == 0 {
+			mb.Meta.Losses.Recalling = len(takings.List) > 0
+			break
+		}
+		left -= 1 + mb.recallSome(takings, rows.Number(instance), version)
+	}
+	slices.SortStableFunc(takings.List, func(a, b *record.Taking) int { return cmp.Compare(keys.Slot(a.Message), keys.Slot(b.Message)) })
+	mb.sendTakings(takings)
+	return visited
+}
+
+// recallSome reads on in one journal, moves the cursor, and returns how many events it may have read.
+func (mb *Mailboxes) recallSome(takings *record.Takings, key, version uint64) int {
+	defer mb.Instances.Release()
+	takings.Cursor = mb.cursorAfter(key)
+	i := mb.Instances.Get(key)
+	if i == nil || i.Version <= version {
+		return 0
+	}
+	found, through := mb.takingsAfter(i, version)
+	takings.List = append(takings.List, slices.DeleteFunc(found, func(t *record.Taking) bool { return !mb.isLostElsewhere(t.Message) })...)
+	if through < i.Version {
+		takings.Cursor = mb.recallCursor(key, through)
+	}
+	return int(min(through-version, state.RowsPerItem))
+}
+
+// isLostElsewhere reports whether a key belongs to another shard that has lost writes.
+func (mb *Mailboxes) isLostElsewhere(key uint64) bool {
+	slot := keys.Slot(key)
+	return !mb.Slots.Contains(slot) && slices.ContainsFunc(mb.Meta.Losses.GetLost(), func(s *record.Span) bool { return s.First <= slot && slot <= s.Last })
+}
+
+func (mb *Mailboxes) sendTakings(takings *record.Takings) {
+	if len(takings.List) > 0 {
+		mb.Outbox.Send(&record.Envelope{Slot: keys.Slot(takings.List[0].Message), Takings: takings})
+	} else if mb.Meta.Losses.GetRecalling() {
+		mb.Sweeps.Soon(state.SweepLostTakings, takings.Cursor)
+	}
+}
+
+// OnTakings records those that are for this shard. The receipt says where the others begin.
+func (mb *Mailboxes) OnTakings(takings *record.Takings) *record.Receipt {
+	for _, t := range takings.List {
+		if mb.Slots.Contains(keys.Slot(t.Message)) {
+			mb.restoreDelivery(t)
+		}
+	}
+	return &record.Receipt{LossRepair: &record.StartEventsProgress{LastSlot: mb.Slots.Last}}
+}
+
+// OnTakingsConfirmed sends on what the receiver has left to other shards.
+func (mb *Mailboxes) OnTakingsConfirmed(takings *record.Takings, receipt *record.Receipt) {
+	last := max(receipt.GetLossRepair().GetLastSlot(), keys.Slot(takings.List[0].Message))
+	rest := slices.DeleteFunc(slices.Clone(takings.List), func(t *record.Taking) bool { return keys.Slot(t.Message) <= last })
+	mb.sendTakings(&record.Takings{List: rest, Cursor: takings.Cursor})
+}
+
+// restoreDelivery is harmless twice.
+func (mb *Mailboxes) restoreDelivery(t *record.Taking) {
+	slot := keys.Slot(t.Message)
+	isLost := mb.HasLostKey(t.Message)
+	if stored := mb.bufferedWithID(mb.Load(slot, t.Name, t.CorrelationKey, ""), t.MessageId); stored != nil {
+		if isLost || stored.Message == t.Message {
+			mb.recordDelivery(t.Delivery.ProcessId, stored.Message, t.Delivery.InstanceKey)
+		}
+		return
+	}
+	if !isLost {
+		return
+	}
+	row := keptid.OfMessage(slot, t.Name, t.CorrelationKey, t.MessageId)
+	switch id := rows.Load[record.KeptID](mb.Rows, row); {
+	case id == nil:
+		mb.KeptIDs.Keep(row, &record.KeptID{Instances: []uint64{t.Delivery.InstanceKey}, Survivors: []*api.Delivery{t.Delivery}}, mb.Meta.Now)
+	case len(id.Survivors) > 0 && !takenBy(&record.Message{Deliveries: id.Survivors}, t.Delivery.ProcessId):
+		id.Instances = append(id.Instances, t.Delivery.InstanceKey)
+		id.Survivors = append(id.Survivors, t.Delivery)
+		mb.Rows.Put(row, mb.Encode(id))
+	}
+}
+
+// survivorsOf returns the deliveries of a message that the shard has lost.
+func (mb *Mailboxes) survivorsOf(cmd *record.Command, op *api.Publish) []*api.Delivery {
+	if mb.LatestLoss() == 0 {
+		return nil
+	}
+	return rows.Load[record.KeptID](mb.Rows, keptid.OfMessage(cmd.Slot, op.Name, op.CorrelationKey, cmd.Request.RequestId)).GetSurvivors()
+}
+
+// doubtsTakers takes step 3 for a message once after each loss, and reports whether an answer is still to come.
+func (mb *Mailboxes) doubtsTakers(key uint64) (waits bool) {
+	if mb.LatestLoss() == 0 {
+		return false
+	}
+	msg := mb.Message(key)
+	for _, d := range msg.Deliveries {
+		question := &record.Envelope{Slot: keys.Slot(d.InstanceKey), Doubted: &record.Taking{
+			Message: key, Delivery: d, Name: msg.Name, CorrelationKey: msg.CorrelationKey, MessageId: msg.MessageId,
+		}}
+		if msg.DoubtedAfterLoss != mb.LatestLoss() && !isStarting(d) && mb.isLostElsewhere(d.InstanceKey) {
+			mb.Outbox.SendFor(mb.HeldBy(key), question)
+		}
+		waits = waits || mb.Outbox.Pending(question) != nil
+	}
+	if waits {
+		msg.DoubtedAfterLoss = mb.LatestLoss()
+		mb.Rows.Put(RowKey(key), mb.Encode(msg))
+	}
+	return waits
+}
+
+// OnDoubted answers that question, and changes nothing.
+func (mb *Mailboxes) OnDoubted(doubted *record.Taking) *record.Receipt {
+	i := mb.Instances.Get(doubted.Delivery.InstanceKey)
+	if i == nil {
+		return &record.Receipt{TakingLost: mb.HasLostKey(doubted.Delivery.InstanceKey)}
+	}
+	for version := doubted.ReadThrough; ; {
+		found, through := mb.takingsAfter(i, version)
+		switch {
+		case slices.ContainsFunc(found, func(t *record.Taking) bool { return isSameMessage(t, doubted) }):
+			return nil
+		case through >= i.Version:
+			return &record.Receipt{TakingLost: true}
+		case through >= doubted.ReadThrough+eventsPerRead || mb.Meter.Exhausted():
+			return &record.Receipt{ReadThrough: through}
+		}
+		version = through
+	}
+}
+
+// isSameMessage also knows the repeat of a lost message, which has another key.
+func isSameMessage(a, b *record.Taking) bool {
+	return a.Message == b.Message || a.MessageId == b.MessageId && a.Name == b.Name && a.CorrelationKey == b.CorrelationKey
+}
+
+// OnDoubtAnswered takes the answer.
+func (mb *Mailboxes) OnDoubtAnswered(question *record.Envelope, receipt *record.Receipt) {
+	doubted := question.Doubted
+	switch msg := mb.Message(doubted.Message); {
+	case msg == nil:
+	case receipt.GetReadThrough() != 0:
+		further := proto.CloneOf(doubted)
+		further.ReadThrough = receipt.ReadThrough
+		mb.Outbox.SendFor(mb.HeldBy(doubted.Message), &record.Envelope{Slot: question.Slot, Doubted: further})
+	case receipt.GetTakingLost():
+		msg.Deliveries = slices.DeleteFunc(msg.Deliveries, func(d *api.Delivery) bool { return d.InstanceKey == doubted.Delivery.InstanceKey })
+		msg.LostByTaker = true
+		mb.Rows.Put(RowKey(doubted.Message), mb.Encode(msg))
+	}
+}
