@@ -112,12 +112,10 @@ func (c *critic) followRace(root, key uint64, s plotStep, before lineage) (l lin
 	first := len(c.waits)
 	c.follow(root, key, loser, before)
 	c.isInterrupted = outer
-	// This is the known issue repair-passes-queued-input.
-	passesBacklog := slices.ContainsFunc(winner, func(s plotStep) bool { return c.wasSuspendedAt(key, c.skipOf(key, s).GetVersion()) })
 	for n := first; n < len(c.waits) && isDone; n++ {
 		w := &c.waits[n]
 		lost := l
-		if w.instance != key || passesBacklog {
+		if w.instance != key {
 			lost.from = 0 // An event rightly passes a child that is suspended or is another family.
 		}
 		if w.lost != nil {
@@ -151,13 +149,6 @@ func (c *critic) skipOf(key uint64, s plotStep) (modified *api.Event) {
 		}
 	}
 	return nil
-}
-
-func (c *critic) wasSuspendedAt(key, version uint64) (suspended bool) {
-	for _, e := range c.journals[key][:version] {
-		suspended = e.Type == "INSTANCE_SUSPENDED" || suspended && e.Type != "INSTANCE_RESUMED"
-	}
-	return suspended
 }
 
 func (c *critic) followStep(root, key uint64, s plotStep, before lineage) (l lineage, isDone bool) {

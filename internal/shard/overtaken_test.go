@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -107,7 +108,59 @@ func TestAMovedTokenDoesNotPassAQueuedSignal(t *testing.T) {
 	}
 	taken := c.countEvents(key, "SIGNAL_RECEIVED")
 	require.Equal(t, 1, taken+c.countEvents(key, "INPUT_LAPSED"))
-	knownissue.Expect(t, "repair-passes-queued-input", func(t testing.TB) { require.Equal(t, 1, taken) })
+	require.Equal(t, 1, taken)
+}
+
+// Each story must end alike with and without a suspension around it.
+func TestARepairedPathEndsNoWaitOfAnEarlierInput(t *testing.T) {
+	const path = "work: serviceTask; job work\non: task\nstart -> work -> on\n"
+	const pay = "pay: serviceTask; job pay\nstart -> pay\n"
+	const sub = "start -> sub\nsub: subProcess\n  work: serviceTask; job work\n  on: task\n  sub-start -> work -> on\n"
+	for name, story := range map[string]struct{ model, steps string }{
+		"a subprocess ends later": {sub + "  last: task\n  on -> last\nstop: boundaryEvent; on sub; signal s2", "gm"},
+		"a published message":     {sub + "stop: boundaryEvent; on sub; message m k2", "pm"},
+		"a later message is late": {sub + "  last: task\n  on -> last\nnote: boundaryEvent; on sub; signal s2; non-interrupting\nstop: boundaryEvent; on sub; message m k2", "gmp"},
+		"a later signal is late":  {sub + "note: boundaryEvent; on sub; signal s2; non-interrupting", "ggmg"},
+		"a path comes and goes":   {sub + "  note: eventSubProcess\n    heard: startEvent; signal s2; non-interrupting", "ggmg"},
+		"the instance ends":       {path + "note: eventSubProcess\n  heard: startEvent; signal s2; non-interrupting", "ggmg"},
+		"a terminate end event":   {path + pay + "stop: endEvent; terminate\non -> stop", "cm"},
+		"an error":                {path + pay + "stop: endEvent; error e\non -> stop\nfailed: eventSubProcess\n  caught: startEvent; error e", "cm"},
+		"a child's error":         {path + pay + "leg: callActivity; call q\non -> leg\nfailed: eventSubProcess\n  caught: startEvent; error e", "cm"},
+		"a conditional event":     {path + pay + "flag: scriptTask; script x =2\non -> flag\nstop: boundaryEvent; on pay; when =x > 1", "cm"},
+		"that still happens":      {path + pay + "flag: scriptTask; script x =2\non -> flag\nstop: boundaryEvent; on pay; when =x > 1\nnote: boundaryEvent; on pay; signal s2; non-interrupting", "gmg"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var endings []string
+			for _, suspends := range []bool{false, true} {
+				withEitherClock(t, func(t *testing.T, c *cluster) {
+					c.deploy("q", "stop: endEvent; error e\nstart -> stop")
+					c.deploy("p", story.model)
+					key := c.tell("r", start("p", "", nil))
+					job := c.openJobs()["pay"]
+					steps := story.steps
+					if suspends {
+						steps = "(" + steps + ")"
+					}
+					for n, step := range steps {
+						if step == 'm' && c.describe(key).Summary.State == api.State_COMPLETED {
+							continue
+						}
+						c.tell(fmt.Sprint(n), map[rune]*api.Request{
+							'(': suspension(key, false), ')': suspension(key, true), 'm': moveToken(key, "work", "on"),
+							'g': broadcast("s2", nil), 'p': publish("m", "k2", hour, nil), 'c': complete(job, nil),
+						}[step])
+					}
+					ending := c.describe(key).Summary.State.String()
+					for _, event := range []string{"SIGNAL_RECEIVED", "MESSAGE_RECEIVED", "JOB_COMPLETED", "CONDITION_MET", "ELEMENT_TERMINATED"} {
+						ending += fmt.Sprint(" ", c.countEvents(key, event))
+					}
+					endings = append(endings, ending)
+					c.mustLeaveNothing()
+				})
+			}
+			require.Len(t, slices.Compact(endings), 1)
+		})
+	}
 }
 
 func TestBufferedMessagesOfTwoKeysKeepTheirOrderDespiteTheClocks(t *testing.T) {

@@ -106,7 +106,11 @@ func (ft *Table) collect(inst *process.Instance, in *record.Input) rows.Key {
 	if in.Path == nil {
 		in.Path = []byte(inst.Caller.Path)
 	}
-	key := backlogOf(inst).Time(in.At).Number(in.Serial).Number(ft.NextSerial()) // Several inputs can have one place.
+	order := ft.NextSerial() // Several inputs can have one place, and tokens go last there.
+	if in.Token != nil {
+		order |= 1 << 63
+	}
+	key := backlogOf(inst).Time(in.At).Number(in.Serial).Number(order)
 	ft.Rows.Insert(key, ft.Encode(in))
 	ft.resizeBacklog(in, in.SizeVT())
 	if !inst.Suspended() {

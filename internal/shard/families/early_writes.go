@@ -52,9 +52,8 @@ func hashesOf(scope uint64, name, value []byte) (variable, both uint64) {
 func withValue(variable uint64, value []byte) uint64 { return variable ^ xxhash.Sum64(value) }
 
 // KeepRepair is called after the step of a request that a suspended instance has taken ahead of earlier work or inputs.
-func (ft *Table) KeepRepair(i *instances.Instance, req *api.Request) {
+func (ft *Table) KeepRepair(i *instances.Instance, req *api.Request, place *record.InputPlace) {
 	early := ft.earlyWrites(i.Key)
-	place := &record.InputPlace{At: ft.Meta.Now, Serial: ft.NextSerial(), Block: ft.Meta.Block}
 	carried := map[string]bool{}
 	for _, activation := range req.GetModify().GetActivate() {
 		for _, scoped := range activation.Variables {
@@ -191,9 +190,9 @@ func addWrite(in *record.Input, scope uint64, name, value []byte) {
 	last.Variables = variables.Append(last.Variables, name, value)
 }
 
-// IsEarlyWrite reports whether an input, which may be nil, is the turn of an early write or of its event.
+// IsEarlyWrite reports whether an input, which may be nil, is the turn of an early write, of its event or of a repaired token.
 func IsEarlyWrite(in *record.Input) bool {
-	return len(in.GetWrites()) > 0 || in.GetWritten() != nil || in.GetEvent() != nil || in.GetRetries() != nil
+	return len(in.GetWrites()) > 0 || in.GetWritten() != nil || in.GetEvent() != nil || in.GetRetries() != nil || in.GetToken() != nil
 }
 
 // writesOf returns nil unless an input is an early write.
@@ -223,6 +222,8 @@ func (ft *Table) TakeEarlyWrite(i *instances.Instance, in *record.Input) {
 	case in.Event != nil:
 		ft.Rows.Delete(eventsOf(i.Key, in.Event.Wait).Number(in.Serial))
 		step = ft.Runner.TakeEvent(i.Instance, c, in.Event.Wait, in.Event.Unchanged)
+	case in.Token != nil:
+		step = ft.takeTokenTurn(i.Instance, in)
 	case in.Retries != nil:
 		step = ft.Runner.RestoreRetries(i.Instance, c, in.Retries, in.WrittenAt)
 	default:

@@ -1,0 +1,125 @@
+package process
+
+import "github.com/millrace-io/millrace/internal/model/bpmn"
+
+// A token that a repair has moved during a suspension goes on ahead of the inputs that the instance has queued.
+//
+// The problem: it may go on to end the wait of such an input, which was acknowledged before the repair.
+//
+// The invariant: it ends no other element and no scope ahead of those inputs. It stops in its element instead,
+// and the host queues its turn at the place of the repair.
+
+// TokenTurns is the part of a Host that keeps those turns.
+type TokenTurns interface {
+	// RepairedAt returns zero, unless a resumed instance is moving a token with some origin ahead of earlier inputs.
+	// It then returns a version through which the waits of those inputs had opened.
+	RepairedAt(inst *Instance, of Origin) uint64
+	// QueueToken has Runner.TakeTurn called once the inputs before an origin have been taken.
+	QueueToken(inst *Instance, of Origin, token uint64, move Move)
+	// HasTurnQueued reports whether a token waits for that.
+	HasTurnQueued(inst *Instance, token uint64) bool
+	// QueueEvent is QueueToken for Runner.TakeEvent.
+	QueueEvent(inst *Instance, of Origin, wait uint64)
+}
+
+// A Move is what a token does in its turn. Its values are stored.
+type Move uint32
+
+const (
+	enterElement Move = iota
+	leaveElement
+	endScope
+)
+
+func (r *Runner) repairedAt(of Origin) uint64 {
+	switch inst := r.inst; {
+	case inst.Suspended() && r.conditions.passesInputs:
+		return r.closings.before
+	case inst.Suspended() || inst.resumedAt == 0:
+		return 0
+	}
+	return r.host.RepairedAt(r.inst, of)
+}
+
+// awaitsTurn reports whether a move must be left to the token's turn.
+func (r *Runner) awaitsTurn(t *token, move Move) bool {
+	if r.inst.resumedAt == 0 && !r.inst.Suspended() || r.loan.catch != nil {
+		return false
+	}
+	if version := r.repairedAt(r.Origin()); version != 0 && r.inst.mayEndWaits(t, move, version) {
+		r.host.QueueToken(r.inst, r.Origin(), t.id, move)
+		return true
+	}
+	return move == endScope && r.host.HasTurnQueued(r.inst, t.id) // An earlier input has begun a path in it, which has ended.
+}
+
+// endAwaitsTurn is awaitsTurn for an empty scope, whose tokens have met with some origin.
+func (r *Runner) endAwaitsTurn(scope *token, origin Origin) (awaits bool) {
+	r.withOrigin(origin, func() { awaits = r.awaitsTurn(scope, endScope) })
+	if awaits {
+		r.host.Meet(r.inst, Meeting{Scope: scope.id}, origin, false)
+	}
+	return awaits
+}
+
+// mayEndWaits reports whether a move may end a wait that had opened by some version, and for which an input can be queued.
+func (inst *Instance) mayEndWaits(t *token, move Move, version uint64) bool {
+	scope := t.parent
+	if move == enterElement {
+		kind := t.element.Kind
+		return kind == bpmn.Throw || kind == bpmn.TerminateEnd || kind == bpmn.CallActivity && !inst.Suspended() && inst.mayCatchAround(scope)
+	}
+	completion := t.completion()
+	switch around := scope.element; {
+	case t.hearsSince(version), inst.options != nil && inst.options.terminatesAfter(&completion):
+		return true
+	case t.item > 0:
+		return around.Loop.Until != nil && scope.id <= version
+	case around.AdHoc != nil:
+		return (around.AdHoc.Until != nil || around.Job != nil) && scope.id <= version
+	}
+	return scope.parent == nil && scope.children == 1 && len(t.element.Outgoing) == 0 && scope.hearsSince(version)
+}
+
+// mayCatchAround reports whether an error or an escalation can be caught by a scope, or further out.
+func (inst *Instance) mayCatchAround(scope *token) bool {
+	for scope != nil && len(scope.element.Handlers) == 0 {
+		scope = scope.parent
+	}
+	return scope != nil || inst.Caller.Instance != 0
+}
+
+// hearsSince reports whether t has a wait for a message or a signal that had opened by some version.
+func (t *token) hearsSince(version uint64) bool {
+	for w := t.waits; w != nil; w = w.next {
+		if w.ID <= version && (w.Kind == MessageWait || w.Kind == SignalWait) {
+			return true
+		}
+	}
+	return false
+}
+
+// TakeTurn makes the move that a token has queued. It returns nil if an earlier input or a later repair has dealt with the token.
+func (r *Runner) TakeTurn(inst *Instance, c Cause, id uint64, move Move) []byte {
+	t := inst.running(id)
+	if t == nil || t.children > 0 || t.incident != nil || t.job.key != 0 {
+		return nil
+	}
+	r.begin(inst, &c)
+	switch move {
+	case enterElement:
+		for t.waits != nil { // A migration has taken it for entered.
+			r.emit(t.waits.closed())
+		}
+		r.enter(t)
+	case leaveElement:
+		r.depart(t)
+	case endScope:
+		r.settle(t)
+	}
+	if inst.Version == r.closings.before {
+		r.reportWaits()
+		return nil
+	}
+	return r.finish()
+}
