@@ -89,10 +89,10 @@ func (inst *Instance) mayCatchAround(scope *token) bool {
 	return scope != nil || inst.Caller.Instance != 0
 }
 
-// hearsSince reports whether t has a wait for a message or a signal that had opened by some version.
+// hearsSince reports whether t has a wait for a message, a signal or a condition that had opened by some version.
 func (t *token) hearsSince(version uint64) bool {
 	for w := t.waits; w != nil; w = w.next {
-		if w.ID <= version && (w.Kind == MessageWait || w.Kind == SignalWait) {
+		if w.ID <= version && (w.Kind == MessageWait || w.Kind == SignalWait || w.Kind == ConditionWait) {
 			return true
 		}
 	}

@@ -19,9 +19,9 @@ type QueuedEvents interface {
 	ValueBefore(inst *Instance, of Origin, v Variable, recheck uint64) []byte
 	// NoteValue is told of each value that a resumed instance gives a watched variable, since ValueBefore may have to return that.
 	NoteValue(inst *Instance, by Origin, v Variable)
-	// TakeQueuedEvent removes the first event of a wait if the running step is ahead of that, and reports whether it has.
+	// TakeQueuedEvent removes the first event of a wait if the running step is ahead of that, and returns the origin of its write, or "".
 	// earlier has the variables of the inputs and writes before it, in order, unless those are too many.
-	TakeQueuedEvent(inst *Instance, wait uint64) (earlier [][]byte, found bool)
+	TakeQueuedEvent(inst *Instance, wait uint64) (earlier [][]byte, write Origin)
 }
 
 // A Variable is one of a scope, with a value.
@@ -101,8 +101,8 @@ func (inst *Instance) holdsEventFrom(id uint64) bool {
 func (r *Runner) bringEventsForward(scope *token) (found bool) {
 	for w := scope.waits; w != nil; w = w.next {
 		for w.Kind == ConditionWait && !w.held && r.work < maxWork {
-			earlier, isQueued := r.host.TakeQueuedEvent(r.inst, w.ID)
-			if !isQueued {
+			earlier, write := r.host.TakeQueuedEvent(r.inst, w.ID)
+			if write == "" {
 				break
 			}
 			var then store
@@ -112,6 +112,7 @@ func (r *Runner) bringEventsForward(scope *token) (found bool) {
 			}
 			if earlier == nil || r.holds(w, then.document()) {
 				r.deferCheck(w, true)
+				r.host.Meet(r.inst, w.deferredCheck(), write, false)
 				found = true
 			}
 		}

@@ -243,3 +243,17 @@ func TestAWaitBehindALateConditionCountsFromTheWriteThatMadeItTrue(t *testing.T)
 	require.Equal(t, 1, c.countEvents(key, "SIGNAL_WAIT_OPENED"))
 	knownissue.Expect(t, "late-condition-forgets-write", func(t testing.TB) { require.Empty(t, c.signalsReceivedBy(key)) })
 }
+
+func TestAnEventThatTheEndOfItsScopeBringsForwardCountsFromItsWrite(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "sub: subProcess\n  on: intermediateCatchEvent; when =ready\n  sub-start -> on\nstop: boundaryEvent; on sub; when =late\n"+
+		"hear: intermediateCatchEvent; signal s2\nstart -> sub\nstop -> hear")
+	key := c.tell("r", start("p", "", nil))
+	for n, req := range []*api.Request{
+		suspension(key, false), set(key, []byte(`{"ready":true}`)), broadcast("s2", nil), set(key, []byte(`{"late":true}`)), suspension(key, true),
+	} {
+		c.tell(fmt.Sprint(n), req)
+	}
+	require.Equal(t, 1, c.countEvents(key, "SIGNAL_WAIT_OPENED"))
+	require.Empty(t, c.signalsReceivedBy(key))
+}

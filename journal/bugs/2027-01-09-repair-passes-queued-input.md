@@ -6,7 +6,7 @@
 
 **Cause.** Repairs, and the run that a resumption continues, go before the backlog. That run also sees every variable that has been set meanwhile.
 
-**Fix.** A repaired token still goes on first, but it stops before it ends anything else: a scope or an activity with an older wait for a message or a signal, the instance, or other paths by a throw, a terminate end event, a completion condition or an interrupting conditional event.
+**Fix.** A repaired token still goes on first, but it stops before it ends anything else: a scope or an activity with an older wait for a message, a signal or a condition, the instance, or other paths by a throw, a terminate end event, a completion condition or an interrupting conditional event.
 Its turn joins the backlog at the place of the repair (`process/repaired_tokens.go`). The token waits inside its element, so the journal needs no new event.
 
 To stop every repaired token would be simpler. But the manual says that its path computes from the variables that were set last, and a queued result would then have overwritten those.

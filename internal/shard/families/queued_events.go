@@ -30,20 +30,20 @@ func (ft *Table) queueEvent(inst *process.Instance, wait uint64, place *record.I
 }
 
 // TakeQueuedEvent implements process.Host.
-func (ft *Table) TakeQueuedEvent(inst *process.Instance, wait uint64) (earlier [][]byte, found bool) {
+func (ft *Table) TakeQueuedEvent(inst *process.Instance, wait uint64) (earlier [][]byte, write process.Origin) {
 	if !ft.isAheadOfBacklog(inst) {
-		return nil, false
+		return nil, ""
 	}
 	first := ft.Rows.FirstKeys(eventsOf(inst.Key, wait), eventsOf(inst.Key, wait).End(), 1)
 	if len(first) == 0 {
-		return nil, false
+		return nil, ""
 	}
 	key := slices.Clone(ft.Rows.Get(first[0]))
 	in := rows.Load[record.Input](ft.Rows, key)
 	ft.resizeBacklog(in, -in.SizeVT())
 	ft.Rows.Delete(key)
 	ft.Rows.Delete(first[0])
-	return ft.variablesBefore(inst, key), true
+	return ft.variablesBefore(inst, key), ft.originOf(state.CauseOf(in.Cause))
 }
 
 // variablesBefore returns those of the inputs before a row of the backlog, or nil if they exceed these bounds.
