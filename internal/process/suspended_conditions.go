@@ -39,24 +39,32 @@ func (r *Runner) MetConditions() (held, queued []uint64) {
 // Replaced returns the watched variables that the latest step of a suspended instance has set, with their former values.
 func (r *Runner) Replaced() []Variable { return r.conditions.replaced }
 
-// noteReplaced is called in a live step of a suspended instance, just before variables are set.
+// noteReplaced is called in a live step, just before variables are set.
 func (inst *Instance) noteReplaced(scope *token, doc []byte) {
+	var former []Variable
 	for name := range variables.All(doc) {
-		if !inst.Model.Watched[string(name)] {
+		if inst.Model.Watched[string(name)] == nil {
 			continue
 		}
 		old := scope.variables.get(string(name))
 		if old == nil {
 			old = null
 		}
-		inst.conditions.replaced = append(inst.conditions.replaced, Variable{scope.id, bytes.Clone(name), bytes.Clone(old)})
+		former = append(former, Variable{scope.id, bytes.Clone(name), bytes.Clone(old)})
+	}
+	c := inst.conditions
+	if former != nil {
+		c.unjudged = append(c.unjudged, watchedWrite{scope.id, inst.closings.origin, former})
+	}
+	if inst.Suspended() {
+		c.replaced = append(c.replaced, former...)
 	}
 }
 
 // noteValues is called in a live step of a resumed instance, just before variables are set.
 func (inst *Instance) noteValues(scope *token, doc []byte) {
 	for name, value := range variables.All(doc) {
-		if inst.Model.Watched[string(name)] {
+		if inst.Model.Watched[string(name)] != nil {
 			inst.conditions.host.NoteValue(inst, inst.closings.origin, Variable{scope.id, name, value})
 		}
 	}

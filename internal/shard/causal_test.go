@@ -128,15 +128,14 @@ func (c *critic) followRace(root, key uint64, s plotStep, before lineage) (l lin
 	return l, isDone
 }
 
-// unlockerOf returns the id of the first request that has given an instance what a step waits for, or "", and whether the step had begun by then.
-func (c *critic) unlockerOf(key uint64, s plotStep) (id string, wasOpen bool) {
+// unlockerOf returns the id of the first request that has given an instance what a step waits for, or "".
+func (c *critic) unlockerOf(key uint64, s plotStep) string {
 	for _, e := range c.journals[key] {
-		wasOpen = wasOpen || e.ElementId == s.id
 		if e.Type == "MESSAGE_RECEIVED" && e.Name == s.name || e.Type == "VARIABLES_UPDATED" && strings.Contains(string(e.Variables), strconv.Quote(s.name)) {
-			return e.RequestId, wasOpen
+			return e.RequestId
 		}
 	}
-	return "", false
+	return ""
 }
 
 // skipOf returns the modification that has moved a token past a job, or nil.
@@ -160,12 +159,7 @@ func (c *critic) followStep(root, key uint64, s plotStep, before lineage) (l lin
 	case s.isUnlocked():
 		w := judgedWait{plotStep: s, lineage: before, instance: key, root: root}
 		if len(c.eventsAt(key, s, "ELEMENT_COMPLETED")) > 0 {
-			id, wasOpen := c.unlockerOf(key, s)
-			l = c.after(before, id)
-			if s.kind == "condition" && !wasOpen {
-				l.from = before.from // This is the known issue late-condition-forgets-write.
-			}
-			return l, true
+			return c.after(before, c.unlockerOf(key, s)), true
 		}
 		c.waits = append(c.waits, w)
 		return before, false
@@ -263,8 +257,7 @@ func (c *critic) judgeWait(w judgedWait) {
 	processID := c.processOf(w.instance)
 	took := c.sent[w.took]
 	if w.isUnlocked() {
-		id, _ := c.unlockerOf(w.instance, w.plotStep)
-		cue := c.sent[id]
+		cue := c.sent[c.unlockerOf(w.instance, w.plotStep)]
 		require.False(c.t, cue != nil && c.outlasts(w, cue), "%s has missed what was sent to it", where)
 		return
 	}

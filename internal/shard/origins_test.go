@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 
@@ -241,7 +242,29 @@ func TestAWaitBehindALateConditionCountsFromTheWriteThatMadeItTrue(t *testing.T)
 		c.tell(fmt.Sprint(n), req)
 	}
 	require.Equal(t, 1, c.countEvents(key, "SIGNAL_WAIT_OPENED"))
-	knownissue.Expect(t, "late-condition-forgets-write", func(t testing.TB) { require.Empty(t, c.signalsReceivedBy(key)) })
+	require.Empty(t, c.signalsReceivedBy(key))
+}
+
+// In each story, a digit sets n, "g" is the signal, and the child's job ends at "e", or at "f" with n = 7.
+func TestALateTokenPassesAConditionWhenThatFirstHeld(t *testing.T) {
+	for story, want := range map[string]int{"e6g7": 1, "6eg7": 1, "e6g07": 1, "60eg7": 0, "e1g7": 0, "fg8": 1, "fg7": 1, "6eg07": 1} {
+		t.Run(story, func(t *testing.T) {
+			withEitherClock(t, func(t *testing.T, c *cluster) {
+				c.deploy("q", "form: serviceTask; job form\nstart -> form")
+				c.deploy("p", "leg: callActivity; call q\non: intermediateCatchEvent; when =n > 5\nhear: intermediateCatchEvent; signal s2\nstart -> leg -> on -> hear")
+				key := c.tell("r", start("p", "", nil))
+				child := c.instanceWith("form")
+				job := c.openJobs()["form"]
+				for n, step := range "(" + story + ")" {
+					c.tell(fmt.Sprint(n), cmp.Or(map[rune]*api.Request{
+						'(': suspension(child, false), ')': suspension(child, true), 'e': complete(job, nil), 'f': complete(job, numbered(7)), 'g': broadcast("s2", nil),
+					}[step], set(key, numbered(int(step-'0')))))
+				}
+				require.Equal(t, 1, c.countEvents(key, "SIGNAL_WAIT_OPENED"))
+				require.Len(t, c.signalsReceivedBy(key), want)
+			})
+		})
+	}
 }
 
 func TestAnEventThatTheEndOfItsScopeBringsForwardCountsFromItsWrite(t *testing.T) {

@@ -1,11 +1,15 @@
 # A late token passes a condition before the write that made it true
 
-**Found by.** `TestEachInputReachesJustTheWaitsThatItsTimeAllows`, which excuses this case. Without the excuse, one of 10,000 seeds fails.
+**Found by.** `TestEachInputReachesJustTheWaitsThatItsTimeAllows`, in one of 10,000 seeds.
 
 **How it showed.** A token was late, as behind a suspended child. A signal was sent, and then a variable was set. The token found its condition true at once, and the wait behind that took the signal.
 
 **Cause.** A variable does not say when it was written, unless that was an [early write](../2027-01-09-early-writes.md). So the token keeps its own, earlier time.
 
-**Still open.** No fix has been tried. Every write of a watched variable would have to store its time.
+**Fix.** Each write of a watched variable is judged for the conditions that watch it, and the shard keeps the spans in which each has held (`process/condition_spans.go`). A token counts from the write that began the first span that it was in time for.
+The time of the variable's last write would not do: with `n > 5`, writes of 6 and 7 would lose a signal that came between them.
 
-**Test.** `TestAWaitBehindALateConditionCountsFromTheWriteThatMadeItTrue` in `internal/shard/origins_test.go` is expected to fail.
+**Test.** `TestAWaitBehindALateConditionCountsFromTheWriteThatMadeItTrue` and `TestALateTokenPassesAConditionWhenThatFirstHeld` in `internal/shard/origins_test.go`. The random test no longer excuses the case.
+
+**Cost.** Two evaluations for each condition that watches a write, and one small row when its truth changes. Models without conditional events pay nothing. A condition that needs a local variable of an element that has yet to begin counts from the last write.
+A token keeps its own time if the write came before the upgrade, and spans before the last eight count as one.

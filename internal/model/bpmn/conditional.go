@@ -65,11 +65,11 @@ func (e *Element) condition() *Condition {
 }
 
 // watch adds the variables of a conditional event to Watched.
-func (g *graph) watch(c *Condition) {
+func (g *graph) watch(e *Element, c *Condition) {
 	if g.Watched == nil {
-		g.Watched = map[string]bool{}
+		g.Watched = map[string][]*Element{}
 	}
 	for _, name := range c.Variables {
-		g.Watched[name] = true
+		g.Watched[name] = append(g.Watched[name], e)
 	}
 }

@@ -97,7 +97,7 @@ func (g *graph) place(e *Element, n *node, scope *Element) {
 		g.listeners(e, n)
 	}
 	if c := e.condition(); c != nil {
-		g.watch(c)
+		g.watch(e, c)
 	}
 	if e.Kind == AdHocSubProcess {
 		g.fillAdHoc(e, n)

@@ -33,8 +33,8 @@ type Process struct {
 	VersionTag                     string
 	// IndexedVariables are those by whose values a search can find an instance quickly.
 	IndexedVariables []string
-	// Watched has the names of the variables that its conditional events depend on.
-	Watched map[string]bool
+	// Watched has its conditional events, by the names of the variables that they depend on.
+	Watched map[string][]*Element
 	Excerpt Excerpt
 
 	namedStarts map[namedStart]*Element
