@@ -3,11 +3,13 @@ package shard
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/shard/state"
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
@@ -84,7 +86,65 @@ func TestAQueuedResultDoesNotPassTheSignalThatAnEarlierOneThrows(t *testing.T) {
 		c.tell(fmt.Sprint(n), req)
 	}
 	require.Equal(t, 1, c.countEvents(key, "SIGNAL_THROWN"))
-	knownissue.Expect(t, "queued-result-passes-thrown-signal", func(t testing.TB) { require.Equal(t, 1, c.countEvents(key, "SIGNAL_RECEIVED")) })
+	require.Equal(t, 1, c.countEvents(key, "SIGNAL_RECEIVED"))
+}
+
+// The jobs "check" and "pay" end in that order, and then comes a message. A suspension around that must change nothing.
+func TestAResumedFamilyTakesItsOwnSignalAtThePlaceOfItsCause(t *testing.T) {
+	const check = "check: serviceTask; job check\nfailed: intermediateThrowEvent; signal NAME\nstart -> check -> failed\nrest: serviceTask; job rest\nstart -> rest\n"
+	const pay = "pay: serviceTask; job pay\nstart -> pay\n"
+	const aborted = "aborted: boundaryEvent; on pay; signal NAME"
+	for story, model := range map[string]string{
+		"a later wait":  check + pay + "hear: intermediateCatchEvent; signal NAME\npay -> hear",
+		"a child":       check + "leg: callActivity; call q\nstart -> leg",
+		"a message":     check + pay + "take: receiveTask; message m k2\nstart -> take\naborted: boundaryEvent; on take; signal NAME",
+		"a chain":       check + pay + "hear: intermediateCatchEvent; signal NAME\nnext: intermediateThrowEvent; signal s4\nfailed -> hear -> next\naborted: boundaryEvent; on pay; signal s4",
+		"a wide signal": check + pay + aborted,
+	} {
+		for _, name := range []string{"s1", "s2"} {
+			t.Run(story+" "+name, func(t *testing.T) {
+				var endings []string
+				for _, suspends := range []bool{false, true} {
+					withEitherClock(t, func(t *testing.T, c *cluster) {
+						c.deploy("other", "hear: intermediateCatchEvent; signal "+name+"\nstart -> hear")
+						for n := 0; n == 0 || story == "a wide signal" && n < 100; n++ {
+							c.tell(fmt.Sprint("other", n), start("other", "", nil))
+						}
+						c.deploy("q", strings.ReplaceAll(pay+aborted, "NAME", name))
+						c.deploy("p", strings.ReplaceAll(model, "NAME", name))
+						members := slices.Compact([]uint64{c.tell("r", start("p", "", nil)), c.instanceWith("pay")})
+						jobs := c.openJobs()
+						for n := 0; suspends && n < len(members); n++ {
+							c.tell("suspend", suspension(members[n], false))
+						}
+						c.must("check", "", complete(jobs["check"], nil))
+						c.settle()
+						if suspends || c.openJobs()["pay"] != 0 {
+							c.tell("pay", complete(jobs["pay"], nil))
+						}
+						c.tell("m", publish("m", "k2", hour, nil))
+						if suspends {
+							c.resumeByBatch(members, c.settle)
+						}
+						last := members[len(members)-1]
+						endings = append(endings, fmt.Sprint(c.countEvents(last, "SIGNAL_RECEIVED"), c.countEvents(last, "JOB_COMPLETED"), c.countEvents(last, "MESSAGE_RECEIVED")))
+						c.mustLeaveNothing()
+					})
+				}
+				require.Len(t, slices.Compact(endings), 1)
+			})
+		}
+	}
+}
+
+func TestAnEndlessLoopOfOwnSignalsLetsTheQueuedInputsPass(t *testing.T) {
+	c := newDayLongCluster(t)
+	key := c.fallBehind("again: exclusiveGateway\nthrow: intermediateThrowEvent; signal s2\nhear: intermediateCatchEvent; signal s2\nwork -> again -> throw -> hear -> again\n" +
+		"take: receiveTask; message m k2\nstop: endEvent; terminate\nwork -> take -> stop")
+	c.tell("m", send(key, "m", nil))
+	c.tell("resume", suspension(key, true))
+	require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State)
+	require.Equal(t, state.MaxLinks, c.countEvents(key, "SIGNAL_RECEIVED"))
 }
 
 func TestAMessageInTheInboxDoesNotKeepASuspendedInstanceFromMigrating(t *testing.T) {

@@ -135,7 +135,7 @@ func (ib *receiver) onConfirmed(m *record.Envelope, receipt *record.Receipt) {
 	case m.Doubted != nil:
 		ib.mailboxes.OnDoubtAnswered(m, receipt)
 	case m.BroadcastRequest != nil:
-		ib.directory.ConfirmThrow(m)
+		ib.directory.ConfirmThrow(m, receipt)
 	case m.InstanceQuery != nil && erasure.HasAsked(m.InstanceQuery):
 		ib.eraser.OnQueryConfirmed(m.InstanceQuery, receipt.GetKeptUntil())
 	case messages.IsAboutReferral(m.InstanceQuery):

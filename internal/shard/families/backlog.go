@@ -194,6 +194,9 @@ func (ft *Table) Resume(i *instances.Instance) {
 	if b.Bytes > 0 {
 		ft.openBacklog(i.Instance)
 	}
+	if ft.peek(i.Family()) != nil {
+		ft.change(i.Instance).ResumedAt = ft.Meta.Now
+	}
 	if b.Run != nil {
 		b.Run = nil
 		b.Work = 0

@@ -154,7 +154,7 @@ func (sd *Directory) Send(slot uint32, op *record.BroadcastRequest, cmd *record.
 	}
 	b.Shards = uint32(len(b.Delivering))
 	divide(b, sd.Slots.First) // After a split too, this shard must get its own envelope before the starts.
-	signal := &record.Signal{Key: key, Name: op.Name, RequestId: id, Fingerprint: op.Fingerprint, Costly: b.Charged}
+	signal := signalOf(key, op, b)
 	if op.Thrower == 0 {
 		b.Margin = sd.Margin()
 	}
@@ -168,6 +168,10 @@ func (sd *Directory) Send(slot uint32, op *record.BroadcastRequest, cmd *record.
 		b = sd.startBySignal(key, op, definitions)
 	}
 	return sd.broadcastResult(key, b)
+}
+
+func signalOf(key uint64, op *record.BroadcastRequest, b *record.Broadcast) *record.Signal {
+	return &record.Signal{Key: key, Name: op.Name, RequestId: op.RequestId, Fingerprint: op.Fingerprint, Costly: b.Charged, Own: op.Own}
 }
 
 // broadcastResult returns the reply to a broadcast as it stands now.
