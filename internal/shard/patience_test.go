@@ -234,6 +234,25 @@ func TestABatchForASignalResumesOnlyWhatItsSearchHasFound(t *testing.T) {
 	require.EqualValues(t, 1, c.resumeByBatch(c.suspendedWithChild()[:1], c.settle, &api.Condition{Field: api.FieldSignalKey}))
 }
 
+func TestABatchForASignalResumesAFamilyTogether(t *testing.T) {
+	for _, items := range []int{1, 20_000} {
+		c := newDayLongCluster(t)
+		c.deploy("q", fmt.Sprintf("busy: task; each n =for i in 1..%d return i; sequential\n", items)+
+			"hear: intermediateCatchEvent; signal s2\nask: serviceTask; job ask\nstart -> busy -> hear -> ask")
+		c.deploy("p", "leg: callActivity; call q\nlate: boundaryEvent; on leg; duration PT1H\nhear: intermediateCatchEvent; signal s2\nstart -> leg\nstart -> hear")
+		key := c.must("r", "", start("p", "", nil))
+		c.settle()
+		signal := c.tell("g", broadcast("s2", nil))
+		members := []uint64{key, c.instanceWith("ask")}
+		for n, req := range []*api.Request{suspension(members[0], false), suspension(members[1], false), complete(c.openJobs()["ask"], nil)} {
+			c.tell(fmt.Sprint(n), req)
+		}
+		c.now += 2 * hour
+		require.EqualValues(t, 2, c.resumeByBatch(members, c.settle, &api.Condition{Field: api.FieldSignalKey, Operands: []*api.Operand{{Number: int64(signal)}}}))
+		require.Equal(t, 1, c.countEvents(key, "CHILD_COMPLETED"))
+	}
+}
+
 func (c *cluster) suspendedWithChild() (members []uint64) {
 	c.deploy("q", "ask: serviceTask; job ask\nstart -> ask")
 	c.deploy("p", "leg: callActivity; call q\nstart -> leg")

@@ -6,8 +6,8 @@
 
 **Cause.** A turn that is brought forward is judged from the instance alone, which does not say what signals have reached it.
 
-**Fix.** With that filter, no turn is brought forward.
+**Fix.** Such a turn looks for the signal in the member's journal, a slice at a time. The first fix brought no turn forward with that filter, so a parent's deadline could pass the result that its child had queued.
 
-**Test.** `TestABatchForASignalResumesOnlyWhatItsSearchHasFound` in `internal/shard/patience_test.go`.
+**Test.** `TestABatchForASignalResumesOnlyWhatItsSearchHasFound` and `TestABatchForASignalResumesAFamilyTogether` in `internal/shard/patience_test.go`.
 
-**Cost.** Such a batch resumes the members of a family one by one.
+**Cost.** The family waits while those journals are read.

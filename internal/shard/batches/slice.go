@@ -118,9 +118,14 @@ func (r *sliceRun) change(i *instances.Instance, turn *record.BatchTurn) bool {
 		return true
 	}
 	if turn.WithCaller {
-		r.bringChildrenForward(i, turn.BroughtBy)
+		if turn.SearchedThrough == 0 {
+			r.bringChildrenForward(i, turn.BroughtBy)
+		}
 		if keys.Age(i.Key) <= keys.Age(turn.BroughtBy) {
 			return true
+		}
+		if !r.findsSignal(i, turn) {
+			return turn.SearchedThrough >= i.Version
 		}
 	}
 	if turn.Incidents == nil && i.Version != turn.Version && !r.stillMatches(i) {
@@ -173,14 +178,32 @@ func (r *sliceRun) change(i *instances.Instance, turn *record.BatchTurn) bool {
 // bringFamilyForward gives the other members of an instance's family their turns ahead of all its inputs. So the members that one
 // operation resumes take their inputs in one order, and no deadline passes the result that another has queued.
 func (r *sliceRun) bringFamilyForward(i *instances.Instance) {
-	switch {
-	case slices.ContainsFunc(r.plan.Conditions, func(c *api.Condition) bool { return c.Field == api.FieldSignalKey }):
-		// Only a search can tell whom a signal has reached.
-	case i.Key == i.Family():
+	if i.Key == i.Family() {
 		r.bringChildrenForward(i, i.Key)
-	default:
+	} else {
 		r.bringForward(i, i.Family(), i.Key)
 	}
+}
+
+// findsSignal reports whether the filter names no signal, or one that has reached an instance. A judge leaves that to the search,
+// which has not come to a turn that is brought forward. So this reads the journal, for as long as the slice lasts.
+func (r *sliceRun) findsSignal(i *instances.Instance, turn *record.BatchTurn) bool {
+	const eventsPerPage, workPerEvent = 1000, 50
+	at := slices.IndexFunc(r.plan.Conditions, func(c *api.Condition) bool { return c.Field == api.FieldSignalKey })
+	if at < 0 {
+		return true
+	}
+	for more := true; more; more = turn.SearchedThrough < i.Version && !r.spent() {
+		events := r.Instances.Events(i, turn.SearchedThrough+1, eventsPerPage)
+		r.Meter.ChargeWork(len(events) * workPerEvent)
+		turn.SearchedThrough += uint64(max(1, len(events)))
+		if slices.ContainsFunc(events, func(e *api.Event) bool {
+			return e.Type == "SIGNAL_RECEIVED" && e.Key == uint64(r.plan.Conditions[at].Operands[0].Number)
+		}) {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *sliceRun) bringChildrenForward(i *instances.Instance, by uint64) {
