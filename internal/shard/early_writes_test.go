@@ -11,7 +11,6 @@ import (
 
 	"github.com/millrace-io/millrace/internal/model/variables"
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 func activation(instance uint64, element, doc string) *api.Request {
@@ -394,6 +393,5 @@ func TestAResumptionIsLinearInTheEarlyWrites(t *testing.T) {
 	}
 	few := cost(100)
 	many := cost(800)
-	require.Less(t, many, 100*few, knownissue.Worse)
-	knownissue.Expect(t, "many-writes-slow-resumption", func(t testing.TB) { require.Less(t, many, 12*few) })
+	require.Less(t, many, 12*few)
 }

@@ -6,6 +6,8 @@
 
 **Cause.** The turn of each [early write](../2027-01-09-early-writes.md) reads and writes the one row that lists them all.
 
-**Still open.** No fix has been tried. Each write would need a row of its own, and an index by value.
+**Fix.** The hashes of the variables and their values are counted in 256 buckets, and each change of a watched variable has a row of its own (`families/pending_writes.go`). A row for each hash would let one request write 200,000 rows.
 
-**Test.** `TestAResumptionIsLinearInTheEarlyWrites` in `internal/shard/early_writes_test.go` is expected to fail.
+**Test.** `TestAResumptionIsLinearInTheEarlyWrites` in `internal/shard/early_writes_test.go`.
+
+**Cost.** A bucket still grows by one entry for every 256 distinct values, up to the 4 MiB that a backlog takes.

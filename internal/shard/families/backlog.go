@@ -225,7 +225,7 @@ func (ft *Table) Unserved(inst *process.Instance) (inputs []process.Unserved) {
 		}
 		return true
 	})
-	if writes := ft.Runner.Written(ft.buildsOn(inst, ft.latestPlaces(ft.earlyWrites(inst.Key)))); writes != nil {
+	if writes := ft.Runner.Written(ft.buildsOn(inst)); writes != nil {
 		inputs = append(inputs, process.Unserved{Writes: writes})
 	}
 	ft.openBacklog(inst)

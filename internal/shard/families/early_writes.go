@@ -1,7 +1,6 @@
 package families
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -12,9 +11,10 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/instances"
 	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
-// An early write is one that an instance makes ahead of its backlog. This file owns the annex rows of the kind rows.AnnexEarlyWrites.
+// An early write is one that an instance makes ahead of its backlog.
 //
 // The problem: a repair takes effect during a suspension, and the inputs that were acknowledged before it only afterwards.
 //
@@ -28,21 +28,6 @@ import (
 //  3. In its turn, an early write sets again the variables that have neither its value nor that of a later one.
 //     Only an earlier input can have changed those.
 
-func earlyWritesKey(instance uint64) rows.Key { return rows.Annex(instance, rows.AnnexEarlyWrites) }
-
-func (ft *Table) earlyWrites(instance uint64) *record.EarlyWrites {
-	return cmp.Or(rows.Load[record.EarlyWrites](ft.Rows, earlyWritesKey(instance)), new(record.EarlyWrites))
-}
-
-func (ft *Table) saveEarlyWrites(instance uint64, early *record.EarlyWrites) {
-	ft.pending = nil
-	if len(early.Queued) == 0 {
-		ft.Rows.Delete(earlyWritesKey(instance))
-	} else {
-		ft.Rows.Put(earlyWritesKey(instance), ft.Encode(early))
-	}
-}
-
 // hashesOf returns what stands for a variable, and for that with a value.
 func hashesOf(scope uint64, name, value []byte) (variable, both uint64) {
 	variable = xxhash.Sum64(append(rows.NumberValue(scope), name...))
@@ -53,7 +38,6 @@ func withValue(variable uint64, value []byte) uint64 { return variable ^ xxhash.
 
 // KeepRepair is called after the step of a request that a suspended instance has taken ahead of earlier work or inputs.
 func (ft *Table) KeepRepair(i *instances.Instance, req *api.Request, place *record.InputPlace) {
-	early := ft.earlyWrites(i.Key)
 	carried := map[string]bool{}
 	for _, activation := range req.GetModify().GetActivate() {
 		for _, scoped := range activation.Variables {
@@ -62,7 +46,6 @@ func (ft *Table) KeepRepair(i *instances.Instance, req *api.Request, place *reco
 			}
 		}
 	}
-	places := ft.latestPlaces(early)
 	isCarried := func(name []byte) bool { return req.GetSetVariables() != nil || carried[string(name)] }
 	former := map[uint64][]byte{}
 	for _, v := range slices.Backward(ft.Runner.Replaced()) {
@@ -70,13 +53,13 @@ func (ft *Table) KeepRepair(i *instances.Instance, req *api.Request, place *reco
 			former[variable] = v.Value
 		}
 	}
-	ft.keepWrites(i, early, places, former, ft.Runner.Written(func(scope uint64, name []byte, _ process.Origin) bool {
-		variable, _ := hashesOf(scope, name, nil)
+	placeOf := func(scope uint64, name []byte) *record.InputPlace {
 		if isCarried(name) {
-			places[variable] = place
+			return place
 		}
-		return places[variable] != nil
-	}))
+		return ft.pendingOf(i.Key).latestPlace(scope, name)
+	}
+	ft.keepWrites(i, placeOf, former, ft.Runner.Written(func(scope uint64, name []byte, _ process.Origin) bool { return placeOf(scope, name) != nil }))
 	if update := req.GetUpdateJob(); update.GetRetries() > 0 && ft.HasQueuedInputs(i.Key) {
 		in := ft.inputAt(place)
 		in.Retries = &api.UpdateJob{JobKey: update.JobKey, Retries: update.Retries}
@@ -107,79 +90,54 @@ func (ft *Table) isAheadOfBacklog(inst *process.Instance) bool {
 
 // keepComputed is called after each step of an instance that has been resumed.
 func (ft *Table) keepComputed(i *instances.Instance) {
-	if !ft.isCatchingUp(i.Instance) {
-		return
-	}
-	if early := ft.earlyWrites(i.Key); len(early.Queued) > 0 {
-		places := ft.latestPlaces(early)
-		ft.keepWrites(i, early, places, nil, ft.Runner.Written(ft.buildsOn(i.Instance, places)))
+	if ft.isCatchingUp(i.Instance) && ft.Backlog(i.Key).EarlyBytes > 0 {
+		ft.keepWrites(i, ft.pendingOf(i.Key).latestPlace, nil, ft.Runner.Written(ft.buildsOn(i.Instance)))
 	}
 }
 
 // buildsOn returns a function that reports whether a write of the running step comes after the early write of its variable. All of the
 // run that a resumption continues does, and after that the effective time of the token decides.
-func (ft *Table) buildsOn(inst *process.Instance, places map[uint64]*record.InputPlace) func(uint64, []byte, process.Origin) bool {
+func (ft *Table) buildsOn(inst *process.Instance) func(uint64, []byte, process.Origin) bool {
 	isAhead := ft.isAheadOfBacklog(inst)
 	return func(scope uint64, name []byte, by process.Origin) bool {
-		variable, _ := hashesOf(scope, name, nil)
-		place := places[variable]
+		place := ft.pendingOf(inst.Key).latestPlace(scope, name)
 		return place != nil && (isAhead || !ft.CauseWith(by).Since().Before(momentOf(place)))
 	}
 }
 
-// latestPlaces returns the place of each variable's latest early write.
-func (ft *Table) latestPlaces(early *record.EarlyWrites) map[uint64]*record.InputPlace {
-	latest := map[uint64]*record.InputPlace{}
-	for _, queued := range early.Queued {
-		ft.Meter.ChargeWork(len(queued.Variables))
-		for _, variable := range queued.Variables {
-			if queued.Place.Serial > latest[variable].GetSerial() {
-				latest[variable] = queued.Place
-			}
-		}
-	}
-	return latest
-}
-
 // keepWrites adds some writes of the latest step to the backlog, each at the place of its variable.
 // former has the values that a request has replaced in watched variables.
-func (ft *Table) keepWrites(i *instances.Instance, early *record.EarlyWrites, places map[uint64]*record.InputPlace, former map[uint64][]byte, writes []process.Write) {
+func (ft *Table) keepWrites(i *instances.Instance, placeOf func(scope uint64, name []byte) *record.InputPlace, former map[uint64][]byte, writes []process.Write) {
 	if i.State != api.State_ACTIVE {
 		return
 	}
 	var inputs []*record.Input
-	var added []*record.QueuedWrite
-	index := map[uint64]int{}
-	held, _ := ft.Runner.MetConditions()
+	bySerial := map[uint64]*record.Input{}
 	for _, w := range writes {
 		for name, value := range variables.All(w.Variables) {
-			variable, withValue := hashesOf(w.Scope, name, value)
-			place := places[variable]
-			n, known := index[place.Serial]
-			if !known {
-				n = len(inputs)
-				index[place.Serial] = n
-				inputs = append(inputs, ft.inputAt(place))
-				inputs[n].WrittenAt = i.Version
-				added = append(added, &record.QueuedWrite{Place: place, Version: i.Version, Met: slices.Sorted(slices.Values(held))})
+			place := placeOf(w.Scope, name)
+			in := bySerial[place.Serial]
+			if in == nil {
+				in = ft.inputAt(place)
+				in.WrittenAt = i.Version
+				bySerial[place.Serial] = in
+				inputs = append(inputs, in)
 			}
-			addWrite(inputs[n], w.Scope, name, value)
-			added[n].Variables = append(added[n].Variables, variable)
-			added[n].Values = append(added[n].Values, withValue)
-			if former[variable] != nil {
-				added[n].Watched = append(added[n].Watched, variable)
-				added[n].FormerValues = append(added[n].FormerValues, former[variable])
+			addWrite(in, w.Scope, name, value)
+			if variable, _ := hashesOf(w.Scope, name, nil); former[variable] != nil {
+				in.Watched = append(in.Watched, variable)
+				ft.Rows.Put(changeKey(i.Key, variable, momentOf(place)), ft.Encode(&record.PendingChange{Place: place, Version: i.Version, FormerValue: former[variable]}))
 			}
 		}
 	}
-	if inputs == nil {
-		return
-	}
+	held, _ := ft.Runner.MetConditions()
 	for _, in := range inputs {
 		ft.Collect(i.Instance, in)
+		ft.pendingOf(i.Key).count(in, 1)
+		if len(held) > 0 {
+			ft.Rows.Put(metKey(i.Key, in.Serial, in.WrittenAt), ft.Encode(&record.MetConditions{Waits: slices.Sorted(slices.Values(held))}))
+		}
 	}
-	early.Queued = append(early.Queued, added...)
-	ft.saveEarlyWrites(i.Key, early)
 }
 
 func addWrite(in *record.Input, scope uint64, name, value []byte) {
@@ -209,14 +167,6 @@ func (ft *Table) TakeEarlyWrite(i *instances.Instance, in *record.Input) {
 	if i == nil || i.State != api.State_ACTIVE {
 		return
 	}
-	early := ft.earlyWrites(i.Key)
-	var own *record.QueuedWrite
-	if n := slices.IndexFunc(early.Queued, func(q *record.QueuedWrite) bool { return q.Place.Serial == in.Serial && q.Version == in.WrittenAt }); n >= 0 {
-		own = early.Queued[n]
-		ft.markUnchanged(i.Instance, own)
-		early.Queued = slices.Delete(early.Queued, n, n+1)
-		ft.saveEarlyWrites(i.Key, early)
-	}
 	var step []byte
 	switch c := (process.Cause{Time: ft.Meta.Now}); {
 	case in.Event != nil:
@@ -227,10 +177,24 @@ func (ft *Table) TakeEarlyWrite(i *instances.Instance, in *record.Input) {
 	case in.Retries != nil:
 		step = ft.Runner.RestoreRetries(i.Instance, c, in.Retries, in.WrittenAt)
 	default:
-		hasEvent := func(wait uint64) bool { return ft.hasEvent(i.Key, own, wait) }
-		step = ft.Runner.RestoreVariables(i.Instance, c, ft.writesOf(i.Instance, in), hasEvent, ft.pendingOf(i.Key).has)
+		step = ft.restore(i.Instance, in)
 	}
 	if step != nil {
 		ft.Instances.Record(i, step)
 	}
+}
+
+// restore is the turn of some variables.
+func (ft *Table) restore(inst *process.Instance, in *record.Input) (step []byte) {
+	ft.markUnchanged(inst, in)
+	ft.pendingOf(inst.Key).count(in, -1)
+	for _, variable := range in.Watched {
+		ft.Rows.Delete(changeKey(inst.Key, variable, state.Moment{At: in.At, Serial: in.Serial}))
+	}
+	met := rows.Load[record.MetConditions](ft.Rows, metKey(inst.Key, in.Serial, in.WrittenAt))
+	if met != nil {
+		ft.Rows.Delete(metKey(inst.Key, in.Serial, in.WrittenAt))
+	}
+	hasEvent := func(wait uint64) bool { return ft.hasEvent(inst.Key, in.Serial, met, wait) }
+	return ft.Runner.RestoreVariables(inst, process.Cause{Time: ft.Meta.Now}, ft.writesOf(inst, in), hasEvent, ft.pendingOf(inst.Key).has)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/millrace-io/millrace/internal/model/variables"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -18,9 +19,9 @@ func eventsOf(instance, wait uint64) rows.Key {
 }
 
 // hasEvent reports whether an early write has had its event at a wait, or has queued it.
-func (ft *Table) hasEvent(instance uint64, q *record.QueuedWrite, wait uint64) bool {
-	_, isInRun := slices.BinarySearch(q.GetMet(), wait)
-	return isInRun || ft.Rows.Get(eventsOf(instance, wait).Number(q.GetPlace().GetSerial())) != nil
+func (ft *Table) hasEvent(instance, serial uint64, met *record.MetConditions, wait uint64) bool {
+	_, isInRun := slices.BinarySearch(met.GetWaits(), wait)
+	return isInRun || ft.Rows.Get(eventsOf(instance, wait).Number(serial)) != nil
 }
 
 func (ft *Table) queueEvent(inst *process.Instance, wait uint64, place *record.InputPlace) {
@@ -70,78 +71,45 @@ func (ft *Table) variablesBefore(inst *process.Instance, row rows.Key) (document
 	return documents
 }
 
-// pendingWrites is an index of one instance's early writes.
-type pendingWrites struct {
-	instance uint64
-	// values has the hash of each variable with each of its values, and changes those of each watched variable, in order.
-	values  map[uint64]bool
-	changes map[uint64][]pendingChange
-}
-
-type pendingChange struct {
-	*record.QueuedWrite
-	former []byte
-}
-
-func (p *pendingWrites) has(scope uint64, name, value []byte) bool {
-	_, withValue := hashesOf(scope, name, value)
-	return p.values[withValue]
-}
-
-// pendingOf returns an index that is valid until the command ends or those writes change.
-func (ft *Table) pendingOf(instance uint64) *pendingWrites {
-	if ft.pending != nil && ft.pending.instance == instance {
-		return ft.pending
+// changeAfter returns the first early write that changes a variable after a token's time, and the key of its row.
+// It returns nil unless the variable has a value that an early write has given it.
+func (ft *Table) changeAfter(inst *process.Instance, of process.Origin, v process.Variable) (next *record.PendingChange, row rows.Key) {
+	if !ft.isCatchingUp(inst) || ft.isAheadOfBacklog(inst) || !ft.pendingOf(inst.Key).has(v.Scope, v.Name, v.Value) {
+		return nil, nil
 	}
-	ft.pending = &pendingWrites{instance, map[uint64]bool{}, map[uint64][]pendingChange{}}
-	for _, q := range ft.earlyWrites(instance).Queued {
-		ft.Meter.ChargeWork(len(q.Values))
-		for _, withValue := range q.Values {
-			ft.pending.values[withValue] = true
-		}
-		for n, variable := range q.Watched {
-			ft.pending.changes[variable] = append(ft.pending.changes[variable], pendingChange{q, slices.Clone(q.FormerValues[n])})
-		}
-	}
-	return ft.pending
-}
-
-// changeAfter returns the first early write that changes a variable after a token's time, if the variable has a value that any of those has given it.
-func (ft *Table) changeAfter(inst *process.Instance, of process.Origin, v process.Variable) (next pendingChange, found bool) {
-	if !ft.isCatchingUp(inst) || ft.isAheadOfBacklog(inst) {
-		return next, false
-	}
-	pending := ft.pendingOf(inst.Key)
 	variable, _ := hashesOf(v.Scope, v.Name, nil)
-	since := ft.CauseWith(of).Since()
-	n := slices.IndexFunc(pending.changes[variable], func(c pendingChange) bool { return since.Before(momentOf(c.Place)) })
-	if n < 0 || !pending.has(v.Scope, v.Name, v.Value) {
-		return next, false
-	}
-	return pending.changes[variable][n], true
+	ft.Rows.Scan(rows.After(changeKey(inst.Key, variable, ft.CauseWith(of).Since())), changesOf(inst.Key, variable).End(), func(key, value []byte) bool {
+		next = rows.Parse[record.PendingChange](bytes.Clone(value))
+		row = bytes.Clone(key)
+		return false
+	})
+	return next, row
 }
 
 // NoteValue implements process.Host. It keeps an earlier input's value from being taken for that of an early write.
 func (ft *Table) NoteValue(inst *process.Instance, by process.Origin, v process.Variable) {
-	next, found := ft.changeAfter(inst, by, v)
-	if !found || bytes.Equal(next.former, v.Value) {
-		return
+	if next, row := ft.changeAfter(inst, by, v); next != nil && !bytes.Equal(next.FormerValue, v.Value) {
+		next.FormerValue = v.Value
+		ft.Rows.Put(row, ft.Encode(next))
 	}
-	early := ft.earlyWrites(inst.Key)
-	variable, _ := hashesOf(v.Scope, v.Name, nil)
-	for _, q := range early.Queued {
-		if n := slices.Index(q.Watched, variable); n >= 0 && q.Place.Serial == next.Place.Serial {
-			q.FormerValues[n] = v.Value
-		}
-	}
-	ft.saveEarlyWrites(inst.Key, early)
 }
 
 // markUnchanged is called as the turn of an early write begins. That causes no event at a wait for whose variables it is no change.
-func (ft *Table) markUnchanged(inst *process.Instance, q *record.QueuedWrite) {
-	place := backlogOf(inst).Time(q.Place.At).Number(q.Place.Serial)
+func (ft *Table) markUnchanged(inst *process.Instance, write *record.Input) {
+	if len(write.Watched) == 0 {
+		return
+	}
+	values := map[uint64]bool{}
+	for _, w := range write.Writes {
+		for name, value := range variables.All(w.Variables) {
+			_, both := hashesOf(w.Scope, name, value)
+			values[both] = true
+		}
+	}
+	at := state.Moment{At: write.At, Serial: write.Serial}
+	place := backlogOf(inst).Time(at.At).Number(at.Serial)
 	for _, key := range ft.Rows.FirstKeys(place, place.End(), state.RowsPerItem) {
-		if in := rows.Load[record.Input](ft.Rows, key); in.Event != nil && !in.Event.Unchanged && !ft.Meter.Exhausted() && ft.onlyRepeats(inst, q, in.Event.Wait) {
+		if in := rows.Load[record.Input](ft.Rows, key); in.Event != nil && !in.Event.Unchanged && !ft.Meter.Exhausted() && ft.onlyRepeats(inst, at, values, in.Event.Wait) {
 			before := in.SizeVT()
 			in.Event.Unchanged = true
 			ft.Rows.Put(key, ft.Encode(in))
@@ -150,13 +118,12 @@ func (ft *Table) markUnchanged(inst *process.Instance, q *record.QueuedWrite) {
 	}
 }
 
-// onlyRepeats reports whether an early write sets some variables of a wait, and each to the value that it has as of then.
-func (ft *Table) onlyRepeats(inst *process.Instance, q *record.QueuedWrite, wait uint64) (repeats bool) {
+// onlyRepeats reports whether the early write at some place sets some variables of a wait, and each to the value that it has as of then.
+func (ft *Table) onlyRepeats(inst *process.Instance, at state.Moment, values map[uint64]bool, wait uint64) (repeats bool) {
 	for _, v := range inst.WatchedBy(wait) {
 		variable, _ := hashesOf(v.Scope, v.Name, nil)
-		ft.Meter.ChargeWork(len(q.Values))
-		if n := slices.Index(q.Watched, variable); n >= 0 {
-			repeats = ft.pendingOf(inst.Key).has(v.Scope, v.Name, v.Value) && slices.Contains(q.Values, withValue(variable, q.FormerValues[n]))
+		if change := rows.Load[record.PendingChange](ft.Rows, changeKey(inst.Key, variable, at)); change != nil {
+			repeats = ft.pendingOf(inst.Key).has(v.Scope, v.Name, v.Value) && values[withValue(variable, change.FormerValue)]
 			if !repeats {
 				break
 			}
@@ -167,15 +134,14 @@ func (ft *Table) onlyRepeats(inst *process.Instance, q *record.QueuedWrite, wait
 
 // ValueBefore implements process.Host.
 func (ft *Table) ValueBefore(inst *process.Instance, of process.Origin, v process.Variable, recheck uint64) []byte {
-	next, found := ft.changeAfter(inst, of, v)
-	if !found {
-		return nil
+	next, _ := ft.changeAfter(inst, of, v)
+	if next != nil && recheck != 0 { // The check in that write's turn does the same for the next.
+		met := rows.Load[record.MetConditions](ft.Rows, metKey(inst.Key, next.Place.Serial, next.Version))
+		if !ft.hasEvent(inst.Key, next.Place.Serial, met, recheck) {
+			ft.queueEvent(inst, recheck, next.Place)
+		}
 	}
-	// The check in that write's turn does the same for the next.
-	if recheck != 0 && !ft.hasEvent(inst.Key, next.QueuedWrite, recheck) {
-		ft.queueEvent(inst, recheck, next.Place)
-	}
-	return next.former
+	return next.GetFormerValue()
 }
 
 func momentOf(p *record.InputPlace) state.Moment { return state.Moment{At: p.At, Serial: p.Serial} }

@@ -67,7 +67,7 @@ func (ft *Table) HasTurnQueued(inst *process.Instance, token uint64) bool {
 
 // QueueEvent implements process.Host.
 func (ft *Table) QueueEvent(inst *process.Instance, of process.Origin, wait uint64) {
-	if place := ft.placeOfToken(inst, of); !ft.hasEvent(inst.Key, &record.QueuedWrite{Place: place}, wait) {
+	if place := ft.placeOfToken(inst, of); !ft.hasEvent(inst.Key, place.Serial, nil, wait) {
 		ft.queueEvent(inst, wait, place)
 	}
 }
