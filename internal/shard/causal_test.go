@@ -239,17 +239,8 @@ func (c *critic) takersOf(id, processID string) (takers []uint64) {
 }
 
 // outlasts reports whether both a wait and an input came before whatever has ended that wait.
-// Messages of different keys are ordered by the clocks of their shards, which is the known issue clocks-reorder-keys.
 func (c *critic) outlasts(w judgedWait, input *cue) bool {
-	if w.took != "" || w.lost == nil {
-		return true
-	}
-	seemsEarlier := func(id string) bool {
-		rival := c.sent[id]
-		return rival != nil && rival.GetPublish() != nil && input.GetPublish() != nil && !rival.isBefore(input.span) &&
-			rival.from+c.home(rival.input.result.Key).skew <= input.until+c.home(input.input.result.Key).skew
-	}
-	return w.isBefore(w.lost.span) && input.isBefore(w.lost.span) && !slices.ContainsFunc(w.lost.ids, seemsEarlier)
+	return w.took != "" || w.lost == nil || w.isBefore(w.lost.span) && input.isBefore(w.lost.span)
 }
 
 func (c *critic) judgeWait(w judgedWait) {

@@ -224,19 +224,30 @@ func TestARepairedPathEndsNoWaitOfAnEarlierInput(t *testing.T) {
 }
 
 func TestBufferedMessagesOfTwoKeysKeepTheirOrderDespiteTheClocks(t *testing.T) {
-	c := newDayLongCluster(t)
-	c.shards[1].skew = minute
-	c.deploy("p", "a: receiveTask; message a k2\nb: receiveTask; message b k3\nstart -> a\nstart -> b")
-	var answers []uint64
-	for n := range 5 {
-		key := append(answers, 0)[0]
-		c.now += 10
-		answers = append(answers, c.must(fmt.Sprint(n), "k1", []*api.Request{
-			start("p", "", nil), suspension(key, false), publish("a", "k2", hour, nil), publish("b", "k3", hour, nil), suspension(key, true),
-		}[n]))
-		c.carryMeasured(0)
+	// One shard's clock is ahead, and each round trip leaves some doubt about that.
+	isInOrder := func(shard int, skew, doubt int64) bool {
+		c := newDayLongCluster(t)
+		c.shards[shard].skew = skew
+		c.deploy("p", "a: receiveTask; message a k2\nb: receiveTask; message b k3\nstart -> a\nstart -> b")
+		var answers []uint64
+		for n := range 5 {
+			key := append(answers, 0)[0]
+			c.now += 10
+			answers = append(answers, c.must(fmt.Sprint(n), "k1", []*api.Request{
+				start("p", "", nil), suspension(key, false), publish("a", "k2", hour, nil), publish("b", "k3", hour, nil), suspension(key, true),
+			}[n]))
+			c.carryMeasured(doubt)
+		}
+		taken := c.messagesTakenBy(answers[0])
+		require.ElementsMatch(t, answers[2:4], taken)
+		return slices.Equal(answers[2:4], taken)
 	}
-	taken := c.messagesTakenBy(answers[0])
-	require.ElementsMatch(t, answers[2:4], taken)
-	knownissue.Expect(t, "clocks-reorder-keys", func(t testing.TB) { require.Equal(t, answers[2:4], taken) })
+	for shard := range 3 {
+		require.True(t, isInOrder(shard, minute, 0))
+		require.True(t, isInOrder(shard, minute, 2))
+	}
+	require.True(t, isInOrder(0, 0, 100))
+	require.True(t, isInOrder(0, minute, 100))
+	hidden := isInOrder(1, 90, 100)
+	knownissue.Expect(t, "clocks-reorder-keys", func(t testing.TB) { require.True(t, hidden) })
 }

@@ -410,6 +410,7 @@ func (c *cluster) deliverMeasured(from *replica, m *record.Envelope, doubt int64
 	result := c.commit(to, cmd)[0]
 	if result.Receipt != nil {
 		result.Receipt.ClockOffset = high
+		result.Receipt.ClockSpread = high - low
 		if low <= 0 && 0 <= high {
 			result.Receipt.ClockOffset = 0
 			result.Receipt.ClockDoubt = high

@@ -46,6 +46,9 @@ func (c clockOffset) convert(receipt *record.Receipt) *record.Receipt {
 		return nil
 	}
 	receipt.ClockOffset, receipt.ClockDoubt = c.inward()
+	if receipt.Owed != nil {
+		receipt.ClockSpread = c.high - c.low
+	}
 	return receipt
 }
 

@@ -1,11 +1,16 @@
 # Differing clocks reorder the buffered messages of two keys
 
-**Found by.** `TestEachInputReachesJustTheWaitsThatItsTimeAllows`, which excuses this case.
+**Found by.** `TestEachInputReachesJustTheWaitsThatItsTimeAllows`.
 
 **How it showed.** A suspended instance was owed two messages with different correlation keys, and took the later one first. The clocks of their shards differed by more than the time between them.
 
 **Cause.** A family compares the times at which the two shards stored them.
 
-**Still open.** No fix has been tried. Converting both to its own clock would help with large offsets. But the error of that is a round trip, so it would reorder messages that good clocks order rightly.
+**Fix.** A family corrects those times by as much as the round trips prove, and gives clocks that may agree the same offset (`families/clocks.go`). Converting each time to its own clock would be wrong by up to a round trip, and so reorder messages that good clocks order rightly. The random test no longer excuses the case.
 
-**Test.** `TestBufferedMessagesOfTwoKeysKeepTheirOrderDespiteTheClocks` in `internal/shard/overtaken_test.go` is expected to fail.
+**Still open.** The part of an offset that the two round trips hide. Take two runs in which a client publishes to A and then to B, or to B and then to A. Shift the clock of A, and the delays of its links by as much in opposite directions. Every node then
+logs the same entries with the same times in both runs, as long as the shift is less than those delays. So one of the two is ordered wrongly, unless the first reply is held for that long. Messages with an ordinary time to live are not to pay that, and it would not help while a link slows down.
+
+**Test.** `TestBufferedMessagesOfTwoKeysKeepTheirOrderDespiteTheClocks` in `internal/shard/overtaken_test.go`. Its last case is expected to fail.
+
+**Cost.** A few bytes in the row of a family that is owed a message. The offset is that of the delivery, so a message that was stored before its shard's clock jumped is corrected too.
