@@ -16,7 +16,7 @@ import (
 // waited for that write. The last write of the variable will not do, since the condition may have held before that.
 //
 // So each write is judged for all the conditions that watch it, whether or not a token waits there, and the host keeps the
-// spans in which they held. That counts against no budget of the run, because it changes only origins.
+// spans in which they held. Beyond StepWork for one element, a token keeps its own time.
 
 // ConditionSpans is the part of a Host that keeps them, for each scope that is written and each expression.
 type ConditionSpans interface {
@@ -36,16 +36,12 @@ type watchedWrite struct {
 // judgeWrites tells the host what the writes since its last call have done to the conditions.
 func (r *Runner) judgeWrites() {
 	writes := r.conditions.unjudged
-	if len(writes) == 0 {
+	if len(writes) == 0 || r.inst.State != api.State_ACTIVE {
 		return
 	}
 	r.conditions.unjudged = nil
-	if r.inst.State != api.State_ACTIVE {
-		return
-	}
-	defer r.excuse(r.Work())
-	judge := Runner{inst: r.inst, now: r.now, host: r.host, work: r.conditions.judgingWork}
-	for len(writes) > 0 && judge.work < maxWork {
+	judge := Runner{inst: r.inst, now: r.now, host: r.host} // It leaves the random numbers of the step alone.
+	for len(writes) > 0 && judge.work < StepWork {
 		first := writes[0]
 		var former []Variable
 		for ; len(writes) > 0 && writes[0].scope == first.scope && writes[0].by == first.by; writes = writes[1:] {
@@ -55,8 +51,7 @@ func (r *Runner) judgeWrites() {
 			judge.judgeWrite(scope, first.by, former)
 		}
 	}
-	r.earlierWork += judge.work - r.conditions.judgingWork
-	r.conditions.judgingWork = judge.work
+	r.work += judge.work
 }
 
 func (r *Runner) judgeWrite(scope *token, by Origin, former []Variable) {
@@ -71,7 +66,7 @@ func (r *Runner) judgeWrite(scope *token, by Origin, former []Variable) {
 		}
 	}
 	for _, e := range slices.SortedFunc(maps.Keys(watchers), func(a, b *bpmn.Element) int { return cmp.Compare(a.Index, b.Index) }) {
-		if r.work >= maxWork {
+		if r.work >= StepWork {
 			return
 		}
 		expression := e.Trigger.Condition.Expression
