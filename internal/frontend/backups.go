@@ -3,6 +3,7 @@ package frontend
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
@@ -105,7 +106,7 @@ func (f *Frontend) saveCatalog(m *catalog.Map, id uint64) *api.Response {
 }
 
 // ConfirmBackup has the catalog note that a backup is whole. The caller must have seen that all its shards are done.
-// The node that began the backup may have failed to save its catalog, so this saves it again first.
+// The node that began the backup may have failed to save its catalog, so this saves it again first, unless the backup is gone.
 // The answer is NOT_FOUND if a part is not beside that.
 func (f *Frontend) ConfirmBackup(id uint64, done func(*api.Response)) {
 	if f.Backups == nil {
@@ -113,11 +114,19 @@ func (f *Frontend) ConfirmBackup(id uint64, done func(*api.Response)) {
 		return
 	}
 	f.Host.Archive(func() {
+		folder := f.folderOf(f.Catalog.Map(), id).Place
+		if names, err := folder.List(""); errors.Is(err, fs.ErrNotExist) || err == nil && len(names) == 0 {
+			done(api.Failure(api.Code_NOT_FOUND, "%s has been deleted, or is in other nodes' --backup-dir", folder))
+			return
+		} else if err != nil {
+			done(api.Failure(api.Code_UNAVAILABLE, "%v", err))
+			return
+		}
 		if saved := f.saveCatalog(f.Catalog.Map(), id); saved.Code != api.Code_OK {
 			done(saved)
 			return
 		}
-		if _, err := backup.Open(f.folderOf(f.Catalog.Map(), id).Place); backup.LacksFile(err) {
+		if _, err := backup.Open(folder); backup.LacksFile(err) {
 			done(api.Failure(api.Code_NOT_FOUND, "%v", err))
 			return
 		} else if err != nil {

@@ -2,7 +2,9 @@ package restore
 
 import (
 	"fmt"
+	"time"
 
+	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/storage/backup"
 )
 
@@ -39,13 +41,17 @@ func (o *Origin) claimGeneration(cluster uint64, backups backup.Place) (uint32, 
 func (o *Origin) claim(generation uint32, cluster uint64, backups backup.Place) (taken bool, err error) {
 	name := fmt.Sprintf(".restored-%016x-%03d", uint64(o.catalog.Salt), generation)
 	recorded := false
-	for _, place := range []backup.Place{o.Place, backups} {
+	for n, place := range []backup.Place{o.Place, backups} {
 		if place == nil {
 			continue
 		}
 		switch ours, err := backup.Claim(place, name, cluster); {
+		case n > 0 && backup.IsFull(err): // It has shown the claims of earlier restores.
+			o.config.Logger.Warn("--backup-dir is full, so this restore will be recorded there once it has room", "error", err)
+			claimLater(o.config.Background, place, name, cluster)
 		case err != nil && !recorded && !backup.RefusesWrites(err):
-			return false, fmt.Errorf("cannot record this restore in %s, which keeps its keys apart from those of others: check that storage, and start again: %w", place, err)
+			return false, fmt.Errorf("cannot record this restore in %s, which keeps its keys apart from those of others: "+
+				"mend that storage, or name another --backup-dir if it is lost, and start again: %w", place, err)
 		case err != nil:
 			o.config.Logger.Warn("cannot record this restore, so another one may by rare chance hand out the same keys", "place", place.String(), "error", err)
 		case !ours:
@@ -55,4 +61,14 @@ func (o *Origin) claim(generation uint32, cluster uint64, backups backup.Place) 
 		}
 	}
 	return false, nil
+}
+
+const claimAgainAfter = 10 * time.Second
+
+func claimLater(background loop.Loop, place backup.Place, name string, cluster uint64) {
+	background.After(claimAgainAfter, func() {
+		if _, err := backup.Claim(place, name, cluster); err != nil {
+			claimLater(background, place, name, cluster)
+		}
+	})
 }

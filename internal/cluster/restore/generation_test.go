@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -50,4 +51,31 @@ func TestARestoreStopsOnceEveryRangeIsClaimed(t *testing.T) {
 		_, err := o.claimGeneration(cluster+1, nil)
 		require.Equal(t, cluster == maxClaimedGeneration, err != nil, "restore %d: %v", cluster+1, err)
 	}
+}
+
+// A manualLoop runs nothing by itself.
+type manualLoop struct{ next func() }
+
+func (l *manualLoop) Post(f func())                   { l.next = f }
+func (l *manualLoop) After(_ time.Duration, f func()) { l.next = f }
+
+func TestAReadOnlyBackupIsRestoredBesideAFullBackupDirAndClaimedOnceThatHasRoom(t *testing.T) {
+	background := new(manualLoop)
+	readOnly := unwritable{backup.OnDisk(vfs.NewMem(), "backup"), syscall.EROFS}
+	config := Config{Logger: slog.New(slog.DiscardHandler), Background: background}
+	o := &Origin{Backup: &backup.Backup{Folder: backup.Folder{Place: readOnly}}, catalog: new(catalog.Map), config: config}
+	disk := backup.OnDisk(vfs.NewMem(), "backups")
+	backups := &struct{ backup.Place }{disk}
+	restore := func(cluster uint64) {
+		generation, err := o.claimGeneration(cluster, backups)
+		require.NoError(t, err)
+		require.EqualValues(t, cluster, generation)
+	}
+	restore(1)
+	backups.Place = unwritable{disk, syscall.ENOSPC}
+	restore(2)
+	background.next()
+	backups.Place = disk
+	background.next()
+	restore(3)
 }

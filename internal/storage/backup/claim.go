@@ -14,6 +14,9 @@ func RefusesWrites(err error) bool {
 	return slices.ContainsFunc([]error{fs.ErrPermission, errors.ErrUnsupported, syscall.EROFS}, func(cause error) bool { return errors.Is(err, cause) })
 }
 
+// IsFull reports whether an error says that a place has no room.
+func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
 // Claim creates a file that names its owner, unless the place has one under that name. It reports whether the file is this owner's.
 func Claim(place Place, name string, owner uint64) (ours bool, err error) {
 	text := fmt.Sprintf("%016x\n", owner)

@@ -287,3 +287,16 @@ func TestAFullBackupIsNotConfirmedWithoutAllItsParts(t *testing.T) {
 		w.must(response.GetCode() == api.Code_NOT_FOUND && w.catalog().LastWholeBackup == 0, "the confirmation gets %v", response)
 	})
 }
+
+func TestTheConfirmationOfADeletedBackupDoesNotBringItBack(t *testing.T) {
+	t.Parallel()
+	inLife(t, reliablePlan(1, 1), 0, "", func(w *world) {
+		kept := w.awaitBackup(w.beginBackup())
+		deleted := w.awaitBackup(w.beginBackup())
+		w.must(w.archive.RemoveAll(backupDir+"/"+deleted.Name) == nil, "cannot remove the backup")
+		response, _ := await(&w.scheduler, 20*time.Second, func(give func(*api.Response)) { w.nodes[0].process.engine.ConfirmBackup(deleted.Id, give) })
+		w.must(response.GetCode() == api.Code_NOT_FOUND, "the confirmation gets %v", response)
+		chosen, err := backup.Choose(backup.OnDisk(w.archive, backupDir), time.Time{})
+		w.must(err == nil && chosen.Name == kept.Name, "a restore does not take the backup that is left: %v", err)
+	})
+}
