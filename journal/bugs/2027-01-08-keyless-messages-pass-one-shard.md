@@ -10,7 +10,11 @@ The busiest shard now gets 6% throughout. The mailbox starts an instance itself 
 We did not let the slot of the id start the instance before the referral. A process that both starts by a name and waits for it would then get a second instance instead of the message, and a refusal by the second shard would no longer mean that nothing was stored.
 
 **Still open.** A referred message takes a commit on the shard of the empty key, and fails while that is down, even if no instance waits there. That breaks P9. Models from before cluster version 2 have no stored prefix, so their expressions count for every name.
-Referring only while some instance waits would make that wait hear from every shard, and collect the messages that each has buffered.
+
+**Why no design mends that.** A message that is acknowledged must reach a wait that opened before it, and one that opens within its time to live. So the shards that the message touches and those that the opening of the wait touches
+must have one in common, for every such pair. The wait cannot know the message's id. If each message touched only the shard of its id, each wait for the empty key would therefore have to touch every shard, and would stand still while any is down.
+P9 forbids that too, and more plainly. Any design in between makes both need several shards. A flag that says "nobody waits" is no way out, because the first wait would have to clear it on every shard.
+So the empty key is one correlation key among others, with one shard, for the names that a model can catch.
 
 **Test.** `internal/shard/message_keyless_test.go`, whose last test is expected to fail, and `TestANameThatIsAnExpressionCatchesOnlyWhatBeginsLikeIt` in `internal/cluster/catalog`.
 
