@@ -140,6 +140,8 @@ type Pace struct {
 	Deliveries Work
 	// Assured is how much work the shard can count on in a second, at any time to come.
 	Assured Work
+	// Rivals is for how many other shards' leaders on its core that allows.
+	Rivals float64
 	// Cold says that the node's stores do not fit in memory, so that work on idle instances is far slower than that.
 	Cold bool
 }

@@ -254,6 +254,13 @@ func (s *Scheduler[T]) Take() T {
 	return next.value
 }
 
+// Skip removes the command that is next in turn, because it is refused after all.
+func (s *Scheduler[T]) Skip() {
+	q := s.turns.next()
+	s.pop(q)
+	s.turns.served(q, commandWork)
+}
+
 func (s *Scheduler[T]) pop(q *queue[T]) item[T] {
 	next := q.items[q.head]
 	q.items[q.head] = item[T]{}

@@ -27,6 +27,7 @@ type (
 	JobChange      = state.JobChange
 	Booking        = state.Booking
 	TimerSite      = state.TimerSite
+	TimerChange    = state.TimerChange
 	ExpectedTimers = state.ExpectedTimers
 	Change         = instances.Change
 	Kept           = instances.Kept

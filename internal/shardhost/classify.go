@@ -161,6 +161,9 @@ func (h *Host) Classify(command []byte) flow.Ticket {
 	return ticket
 }
 
+// Reserve implements replica.Classifier.
+func (h *Host) Reserve(start []byte) (release func(), ok bool) { return h.ledger.reserve(start) }
+
 // processOf returns the number by which package flow knows a definition's process, so that all versions of
 // a process have one share between them. It is safe on any loop.
 func (h *Host) processOf(definition uint64) uint64 {

@@ -2,6 +2,7 @@ package shardhost
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -40,7 +41,7 @@ const (
 //  1. When a timer is set that is bound to fire, the leader now and then fires it in a copy of the instance.
 //  2. After a duration, timers fire at the rate at which they are set. So their process's starts are charged for the steps.
 //  3. Cycles count towards their budget from when they are set.
-//  4. The timerAdmission adds the steps to the bookings, which finds the timers that are due together.
+//  4. The timerAdmission adds the steps to the bookings, which finds the timers that are due together. Where those are too coarse, the stepLedger does.
 //
 // All this is the leader's own opinion, and decides only what is logged.
 type foresight struct {
@@ -50,15 +51,24 @@ type foresight struct {
 	restedAt, nextAt time.Duration
 }
 
+// An estimate has what the steps after one timer cost beyond ordinaryStep, and the time for that.
+type estimate struct {
+	work  int64
+	takes time.Duration
+}
+
 // A forecast is what is known of the timers at one element.
 type forecast struct {
-	// work is what the steps after one of them cost beyond ordinaryStep, and takes is the time for that.
-	work       int64
-	takes      time.Duration
+	estimate
+	// early is the same, except that it does not wait for a second rehearsal.
+	early      estimate
 	samples    [keptRehearsals]int64
 	times      [keptRehearsals]time.Duration
 	rehearsals int
 	nextAt     time.Duration
+	// latest has the last timer that was set, and counted says that the site is in the stepLedger.
+	latest  shard.ExpectedTimers
+	counted bool
 	// open counts the occurrences of cycles that have been set in this term, and are still to fire. It is
 	// checked at recountAt against those that were set since the last time, because a migration removes some unseen.
 	open, setLately int
@@ -70,7 +80,11 @@ func (f *foresight) committed(effects *shard.Effects) {
 	for _, timers := range effects.Expected {
 		forecast := f.forecastFor(timers.TimerSite)
 		usage := &effects.Usage[slices.IndexFunc(effects.Usage, func(u flow.Usage) bool { return u.Process == timers.Definition })]
-		usage.Rehearsed += f.rehearse(forecast, timers)
+		if timers.Set > 0 {
+			forecast.latest = timers
+			usage.Rehearsed += f.rehearse(forecast)
+			f.countIfMisjudged(forecast, effects.Timers)
+		}
 		switch period := time.Duration(timers.Span) * time.Millisecond; {
 		case timers.Prospect == process.AfterDuration:
 			usage.Foreseen += flow.Work(forecast.work) * flow.Work(timers.Set)
@@ -88,6 +102,7 @@ func (f *foresight) forecastFor(site shard.TimerSite) *forecast {
 	if found == nil {
 		if f.forecasts == nil || len(f.forecasts) == maxForecasts {
 			f.forecasts = map[shard.TimerSite]*forecast{}
+			f.leader.ledger.clear()
 		}
 		found = new(forecast)
 		f.forecasts[site] = found
@@ -95,16 +110,61 @@ func (f *foresight) forecastFor(site shard.TimerSite) *forecast {
 	return found
 }
 
-// rehearse tries the latest of some timers, if it is time for that, and returns what that has cost.
-func (f *foresight) rehearse(forecast *forecast, timers shard.ExpectedTimers) flow.Work {
+// countIfMisjudged enters a site in the stepLedger if its steps take so long that a storm which is booked for 3 s needs 5.
+func (f *foresight) countIfMisjudged(forecast *forecast, changes []shard.TimerChange) {
+	if forecast.counted || forecast.early.work == 0 || forecast.latest.Prospect == process.Recurring {
+		return
+	}
+	at := forecast.latest.TimerSite
+	each, booked := f.timeFor(forecast.early)
+	if model := f.leader.shard.CachedModel(at.Definition); model != nil && each > booked*5/3 {
+		forecast.counted = f.leader.ledger.open(at, &countedSite{process: f.leader.processOf(at.Definition), model: model, each: each}, changes)
+	}
+}
+
+// timeFor returns how much time is to be allowed for the steps after one timer, and how much the bookings allow.
+func (f *foresight) timeFor(steps estimate) (each, booked time.Duration) {
+	metered := time.Duration(steps.work) * usualTimePerWork
+	pace := f.leader.env.Pace()
+	if pace.Assured > 0 {
+		metered = time.Duration(steps.work) * time.Second / time.Duration(pace.Assured)
+	}
+	measured := time.Duration(float64(steps.takes) * (1 + pace.Rivals))
+	return max(metered, measured), min(metered, fireWithin/fewestInCrowd/shard.TimersPerBooking)
+}
+
+// tick keeps the stepLedger up to date. A site that gets starts refused is rehearsed again, in case it has only met a hiccup.
+func (f *foresight) tick(now time.Duration) {
+	var doubted []*forecast
+	passed := slotOf(f.leader.env.Now()) - slotsAround
+	f.leader.ledger.review(func(at shard.TimerSite, site *countedSite) bool {
+		forecast := f.forecasts[at]
+		maps.DeleteFunc(site.timers, func(slot int64, _ int) bool { return slot < passed })
+		each, booked := f.timeFor(forecast.early)
+		site.each = each
+		forecast.counted = each > booked && len(site.timers) > 0
+		if now < site.doubtedUntil {
+			doubted = append(doubted, forecast)
+		}
+		return forecast.counted
+	})
+	if len(doubted) > 0 {
+		f.rehearse(slices.MinFunc(doubted, func(a, b *forecast) int {
+			return cmp.Or(cmp.Compare(a.nextAt, b.nextAt), cmp.Compare(a.latest.Instance, b.latest.Instance), cmp.Compare(a.latest.Wait, b.latest.Wait))
+		}))
+	}
+}
+
+// rehearse tries a site's latest timer, if it is time for that, and returns what that has cost.
+func (f *foresight) rehearse(forecast *forecast) flow.Work {
 	s := f.leader.shard
 	now := f.leader.Runtime.Now()
-	if timers.Set == 0 || now < max(forecast.nextAt, f.nextAt) {
+	if now < max(forecast.nextAt, f.nextAt) {
 		return 0
 	}
 	before := s.LoadedBytes()
 	work := 0
-	s.Rehearse(timers.Instance, timers.Wait, func(step int) bool {
+	s.Rehearse(forecast.latest.Instance, forecast.latest.Wait, func(step int) bool {
 		if f.leader.OnWork != nil {
 			f.leader.OnWork(flow.Work(step))
 		}
@@ -128,10 +188,12 @@ func (f *forecast) learn(work int64, took time.Duration) {
 	f.times[f.rehearsals%keptRehearsals] = took
 	f.samples[f.rehearsals%keptRehearsals] = work
 	f.rehearsals++
-	if count := min(f.rehearsals, keptRehearsals); count > 1 {
-		f.work = max(0, lowerMedian(f.samples[:count])-ordinaryStep)
-		usual := time.Duration(f.work) * usualTimePerWork
-		f.takes = min(max(usual, lowerMedian(f.times[:count])-coldStart), maxSlowdown*usual)
+	count := min(f.rehearsals, keptRehearsals)
+	f.early.work = max(0, lowerMedian(f.samples[:count])-ordinaryStep)
+	usual := time.Duration(f.early.work) * usualTimePerWork
+	f.early.takes = min(max(usual, lowerMedian(f.times[:count])-coldStart), maxSlowdown*usual)
+	if count > 1 {
+		f.estimate = f.early
 	}
 }
 

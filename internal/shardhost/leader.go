@@ -80,6 +80,7 @@ func newLeaderState(s *Host) *leaderState {
 func (l *leaderState) end() {
 	l.ended = true
 	l.gate.clear()
+	l.ledger.clear()
 	l.replies.dropAll()
 	l.jobs.end()
 	l.Counters.setQueues(l.ID, nil)
@@ -127,6 +128,7 @@ func (l *leaderState) tick() {
 	l.bindings.poll()
 	l.timers.writes.expire(now)
 	l.timers.poll()
+	l.foresight.tick(now)
 	l.admission.tick(now)
 	l.readAhead.tick()
 	l.outbox.tick()
@@ -143,6 +145,7 @@ func (l *leaderState) tick() {
 
 // committed answers the callers of one applied entry, and acts on the entry's effects.
 func (l *leaderState) committed(at replica.Stamp, results []shard.Result, replies []replica.Reply, effects *shard.Effects) {
+	l.ledger.committed(effects.Timers)
 	var answered, held int
 	now := l.Runtime.Now()
 	for i, reply := range replies {

@@ -56,6 +56,8 @@ func (p *gatedProcess) crowdAt(due int64) *crowd {
 	return nil
 }
 
+func (p *gatedProcess) crowdsOut(t process.PreviewedTimer) bool { return p.crowdAt(t.Due) != nil }
+
 // add takes a new crowd, and the model of its cause if that is at hand.
 func (g *startGate) add(c *crowd, model *bpmn.Process) {
 	g.mu.Lock()
@@ -137,22 +139,22 @@ func (g *startGate) refuses(process, definition uint64, command []byte) bool {
 	case !g.budget.allows(process, now):
 		return now < p.suspectUntil
 	}
-	due, work := preview(p.models[definition], command, g.runtime.Wall().UnixMilli())
+	timers, work := preview(p.models[definition], command, g.runtime.Wall().UnixMilli())
 	g.budget.charge(process, work, now)
-	crowded := slices.ContainsFunc(due, func(at int64) bool { return p.crowdAt(at) != nil })
+	crowded := slices.ContainsFunc(timers, p.crowdsOut)
 	if crowded {
 		p.suspectUntil = now + suspectFor
 	}
 	return crowded
 }
 
-// preview returns the due times of a start's first timers, and what it has cost to find them.
-func preview(model *bpmn.Process, command []byte, wall int64) (due []int64, work int) {
+// preview returns a start's first timers, and what it has cost to find them.
+func preview(model *bpmn.Process, command []byte, wall int64) (timers []process.PreviewedTimer, work int) {
 	// A start that panics is left to the apply loop, which halts only its shard and says what to do.
 	defer func() { _ = recover() }()
 	var cmd record.Command
 	if cmd.UnmarshalVT(command) == nil && cmd.Request.GetStart() != nil {
-		due, work = process.PreviewStart(model, wall, cmd.Request.GetStart())
+		timers, work = process.PreviewStart(model, wall, cmd.Request.GetStart())
 	}
-	return due, work + previewWork + len(command)/previewBytesPerWork
+	return timers, work + previewWork + len(command)/previewBytesPerWork
 }

@@ -53,7 +53,8 @@ func (f *flowControl) tick() {
 	f.measureDelay()
 	if f.node.leading {
 		pace := f.node.leadership.proposals.scheduler.Pace()
-		pace.Assured = flow.Work(float64(pace.Assured) / f.node.host.leadersPerCore())
+		pace.Rivals = f.node.host.leadersPerCore() - 1
+		pace.Assured = flow.Work(float64(pace.Assured) / (1 + pace.Rivals))
 		pace.Cold = f.node.host.storesOutgrowMemory()
 		f.node.replica.applier.pace.Store(&pace)
 	}
@@ -153,6 +154,9 @@ func (rn *raftNode) admit(call *wire.Call, reply Reply) {
 type Classifier interface {
 	// Classify describes a caller's command. Unlike the machine's other methods, it runs on the control loop.
 	Classify(command []byte) flow.Ticket
+	// Reserve has the last word on a start that is about to be logged, and runs there too. release, if set, is called on any loop
+	// once the start has been answered.
+	Reserve(start []byte) (release func(), ok bool)
 }
 
 // Metered is for a StateMachine that counts what its commands cost.

@@ -46,6 +46,27 @@ type proposalQueue struct {
 type queuedCommand struct {
 	command []byte
 	reply   Reply
+	// judge is set for a start that may still be refused.
+	judge Classifier
+}
+
+// reserve returns the reply to log the command with, or nil if it is to be refused.
+func (c queuedCommand) reserve() Reply {
+	if c.judge == nil {
+		return c.reply
+	}
+	reply := c.reply
+	switch release, ok := c.judge.Reserve(c.command); {
+	case !ok:
+		return nil
+	case release == nil:
+		return reply
+	default:
+		return func(r *wire.Reply) {
+			release()
+			reply(r)
+		}
+	}
 }
 
 // A batchedEntry has one reply for each command, and bytes is the commands' total size.
@@ -73,9 +94,9 @@ type proposal struct {
 func (q *proposalQueue) ready() bool { return len(q.batch) > 0 || q.scheduler.HasRoom() }
 
 // add queues a command, or says why not.
-func (q *proposalQueue) add(ticket flow.Ticket, command []byte, reply Reply, now time.Duration) flow.Refusal {
-	ticket.Bytes = len(command)
-	return q.scheduler.Add(ticket, queuedCommand{command, reply}, now)
+func (q *proposalQueue) add(ticket flow.Ticket, c queuedCommand, now time.Duration) flow.Refusal {
+	ticket.Bytes = len(c.command)
+	return q.scheduler.Add(ticket, c, now)
 }
 
 // stampBatch forms a batch of the commands whose turn it is, unless one is waiting already. Given the bounds
@@ -83,7 +104,9 @@ func (q *proposalQueue) add(ticket flow.Ticket, command []byte, reply Reply, now
 func (q *proposalQueue) stampBatch(now Stamp, monotonic time.Duration) (_ Stamp, uncertainty int64) {
 	if len(q.batch) == 0 || now.Latest < q.sentBy {
 		for q.scheduler.HasRoom() {
-			q.batch = append(q.batch, q.takeEntry(monotonic))
+			if e := q.takeEntry(monotonic); len(e.commands) > 0 {
+				q.batch = append(q.batch, e)
+			}
 		}
 		q.sentBy = now.Latest
 		q.clockWait = time.Duration(max(0, now.Latest-now.Earliest-roundingUncertainty)) * time.Millisecond
@@ -91,17 +114,30 @@ func (q *proposalQueue) stampBatch(now Stamp, monotonic time.Duration) (_ Stamp,
 	return Stamp{Earliest: now.Earliest, Latest: max(now.Earliest, q.sentBy)}, q.sentBy - now.Earliest
 }
 
+// takeEntry returns an empty entry if all the commands that were next have been refused.
 func (q *proposalQueue) takeEntry(now time.Duration) batchedEntry {
 	s := q.scheduler
 	likely := min(s.Len(), 1024)
 	e := batchedEntry{commands: make([][]byte, 0, likely), replies: make([]Reply, 0, likely)}
-	for len(e.commands) == 0 || s.HasRoom() && !s.EntryIsFull() && e.bytes+len(s.Next().command) <= maxEntryBytes {
-		next := s.Take()
+	for s.HasRoom() {
+		next := s.Next()
+		if len(e.commands) > 0 && (s.EntryIsFull() || e.bytes+len(next.command) > maxEntryBytes) {
+			break
+		}
+		reply := next.reserve()
+		if reply == nil {
+			s.Skip()
+			refuse(next.reply, flow.TimersCrowded)
+			continue
+		}
+		s.Take()
 		e.commands = append(e.commands, next.command)
-		e.replies = append(e.replies, next.reply)
+		e.replies = append(e.replies, reply)
 		e.bytes += len(next.command)
 	}
-	s.Logged(now)
+	if len(e.commands) > 0 {
+		s.Logged(now)
+	}
 	return e
 }
 

@@ -27,6 +27,8 @@ type Effects struct {
 	Booked []Booking
 	// Expected has the timers that were set or removed, as far as they are bound to fire.
 	Expected []ExpectedTimers
+	// Timers has the same one by one.
+	Timers []TimerChange
 	Tally    Tally
 	// Usage says what each process's instances did.
 	Usage []flow.Usage
@@ -97,6 +99,13 @@ type JobChange struct {
 type TimerSite struct {
 	Definition uint64
 	Element    int
+}
+
+// A TimerChange says that a timer has been set, or removed.
+type TimerChange struct {
+	TimerSite
+	Due     int64
+	Removed bool
 }
 
 // ExpectedTimers counts what one commit has done to the timers of one site.

@@ -30,12 +30,14 @@ func (tq *Queues) expect(inst *process.Instance, w *process.Wait) {
 		e.Instance = inst.Key
 		e.Wait = w.ID
 		e.Span = w.DueAt - w.OpenedAt
+		tq.Effects.Timers = append(tq.Effects.Timers, state.TimerChange{TimerSite: e.TimerSite, Due: queuedFor(inst, w)})
 	}
 }
 
 func (tq *Queues) unexpect(inst *process.Instance, w *process.Wait) {
 	if e := tq.expected(inst, w); e != nil {
 		e.Removed++
+		tq.Effects.Timers = append(tq.Effects.Timers, state.TimerChange{TimerSite: e.TimerSite, Due: queuedFor(inst, w), Removed: true})
 	}
 }
 

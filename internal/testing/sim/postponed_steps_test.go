@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 const startsBehindSteps = 40
@@ -177,8 +176,7 @@ func TestSlowNodesRefuseStartsBeforeTheStepsAfterTheirTimersWouldBeLate(t *testi
 			t.Parallel()
 			accepted, latest := stormOfCostlySteps(t, withSeed(slowPlan(), 1), timer)
 			require.Positive(t, accepted)
-			require.LessOrEqual(t, latest, 5*time.Minute, knownissue.Worse)
-			knownissue.Expect(t, "slow-nodes-accept-storm", func(t testing.TB) { require.LessOrEqual(t, latest, promisedDelay) })
+			require.LessOrEqual(t, latest, promisedDelay)
 		})
 	}
 }
