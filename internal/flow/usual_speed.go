@@ -8,6 +8,8 @@ import (
 const (
 	// nominalNanoseconds is the time for a unit of work that the meter is calibrated to.
 	nominalNanoseconds = 10
+	// NominalSpeed is the work in a second that follows from it.
+	NominalSpeed = float64(time.Second / nominalNanoseconds)
 	// usualEntries is how many log entries a usualSpeed goes by.
 	usualEntries = 64
 	// entryOverhead is left out of each entry's time. A small entry on an idle machine takes many times as

@@ -30,13 +30,25 @@ func (r *rig) offer(definition uint64, starts int, due func(n int) int64) (admit
 		start := &api.Request{RequestId: fmt.Sprint(r.requests), Op: &api.Request_Start{Start: &api.Start{Variables: variables}}}
 		command, _ := (&record.Command{Request: start, Fingerprint: 1, Definitions: []uint64{definition}}).MarshalVT()
 		if ticket := r.host.Classify(command); !ticket.Crowded {
-			r.Propose(ticket, command, func(reply *wire.Reply) { admitted = append(admitted, reply.Response.Key) })
+			r.proposeStart(ticket, command, func(reply *wire.Reply) { admitted = append(admitted, reply.Response.Key) })
 		}
 		if n%100 == 99 || n == starts-1 {
 			r.clock.Advance(r.latency)
 		}
 	}
 	return admitted
+}
+
+// proposeStart gives the host the last word, as a replica does.
+func (r *rig) proposeStart(ticket flow.Ticket, command []byte, done func(*wire.Reply)) {
+	if release, ok := r.host.Reserve(command); ok {
+		r.Propose(ticket, command, func(reply *wire.Reply) {
+			if release != nil {
+				release()
+			}
+			done(reply)
+		})
+	}
 }
 
 func at(due int64) func(int) int64 { return func(int) int64 { return due } }

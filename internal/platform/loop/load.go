@@ -106,6 +106,12 @@ func (s *System) CountCPUTime(used func() time.Duration) {
 // longer batches give a quiet node nothing back from a busy neighbour.
 func (s *System) SetLostShare(share float64) { s.working.lostPerMille.Store(int32(share * 1000)) }
 
+// SetCoreShare says what CoreShare is to return.
+func (s *System) SetCoreShare(share float64) { s.withheldPerMille.Store(int32((1 - share) * 1000)) }
+
+// CoreShare implements Runtime.
+func (s *System) CoreShare() float64 { return 1 - float64(s.withheldPerMille.Load())/1000 }
+
 // BatchInterval implements Runtime.
 func (s *System) BatchInterval() time.Duration {
 	return shortestBatchInterval + time.Duration(max(s.working.extraInterval.Load(), s.controlling.extraInterval.Load()))

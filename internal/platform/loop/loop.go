@@ -17,6 +17,8 @@ type Runtime interface {
 	// BatchInterval is how long work should gather before it is sent or proposed. It grows with the
 	// load.
 	BatchInterval() time.Duration
+	// CoreShare is the part of a core that a loop gets if it is always busy.
+	CoreShare() float64
 	// Yield is for a long function to call every millisecond or so, to let other loops and threads run.
 	Yield()
 	// RunHigh runs f at high priority. It is for work that a client is waiting for.

@@ -19,6 +19,8 @@ type System struct {
 	waker                waker
 	gate                 priorityGate
 	working, controlling gauge
+	// withheldPerMille is what CoreShare lacks of a whole core.
+	withheldPerMille atomic.Int32
 }
 
 // NewSystem returns a Runtime on goroutines and the machine's clocks, for a node with so many cores.

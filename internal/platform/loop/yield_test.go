@@ -49,7 +49,7 @@ func TestPollingDuringSweepsEndsWithItsContext(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	ended := make(chan error)
 	go func() {
-		PollDuringSweeps(ctx)
+		new(System).PollDuringSweeps(ctx)
 		ended <- ctx.Err()
 	}()
 	for range 3 {

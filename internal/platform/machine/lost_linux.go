@@ -3,6 +3,7 @@ package machine
 import (
 	"context"
 	"os"
+	"runtime"
 	"strconv"
 	"strings"
 	"time"
@@ -63,4 +64,24 @@ func takenTime(stat string, counts func(core int) bool) (taken time.Duration) {
 		}
 	}
 	return taken
+}
+
+// tryCore keeps a thread busy, and returns the part of a core that it got. What the process's other threads took is not held against that.
+func tryCore(cores int) float64 {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	began := time.Now()
+	process := CPUTime()
+	thread := threadTime()
+	for {
+		if used := max(threadTime()-thread, (CPUTime()-process)/time.Duration(cores)); used >= trialTime {
+			return min(1, float64(used)/float64(time.Since(began)))
+		}
+	}
+}
+
+func threadTime() time.Duration {
+	var used unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used) // It fails only for bad arguments.
+	return time.Duration(used.Nano())
 }

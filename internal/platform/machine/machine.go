@@ -95,6 +95,13 @@ func (f files) controlGroups() (folders []string) {
 
 // quota returns a control group's limit on CPU time, in whole cores, or zero if it has none.
 func (f files) quota(group string) int {
+	if cores := f.exactQuota(group); cores > 0 {
+		return max(1, int(math.Round(cores)))
+	}
+	return 0
+}
+
+func (f files) exactQuota(group string) float64 {
 	limit, period, version2 := strings.Cut(f.read(group, "cpu.max"), " ")
 	if !version2 {
 		limit = f.read(group, "cpu.cfs_quota_us")
@@ -105,7 +112,7 @@ func (f files) quota(group string) int {
 	if allowed <= 0 || every <= 0 {
 		return 0
 	}
-	return max(1, int(math.Round(allowed/every)))
+	return allowed / every
 }
 
 // countCores counts a list such as 0-7,12.

@@ -66,11 +66,7 @@ func (rn *raftNode) enqueueRead(call *wire.Call, reply Reply) {
 }
 
 func (rn *raftNode) enqueue(ticket flow.Ticket, command []byte, reply Reply) {
-	queued := queuedCommand{command: command, reply: reply}
-	if ticket.Flow.Class == flow.Start && !ticket.InDoubt {
-		queued.judge = rn.replica.classifier
-	}
-	switch reason := rn.leadership.proposals.add(ticket, queued, rn.host.Runtime.Now()); {
+	switch reason := rn.leadership.proposals.add(ticket, command, reply, rn.host.Runtime.Now()); {
 	case reason == "":
 		rn.host.wake()
 	case rn.seat.GivingUp():

@@ -30,6 +30,8 @@ const (
 type proposalQueue struct {
 	// scheduler is nil on a follower.
 	scheduler *flow.Scheduler[queuedCommand]
+	// classifier is nil in a group that has no starts.
+	classifier Classifier
 	// batch has the entries that are about to be proposed. Their commands had all been sent by the time
 	// sentBy, in milliseconds.
 	batch  []batchedEntry
@@ -46,27 +48,24 @@ type proposalQueue struct {
 type queuedCommand struct {
 	command []byte
 	reply   Reply
-	// judge is set for a start that may still be refused.
-	judge Classifier
+	// isNewStart says that it may still be refused in its turn.
+	isNewStart bool
 }
 
-// reserve returns the reply to log the command with, or nil if it is to be refused.
-func (c queuedCommand) reserve() Reply {
-	if c.judge == nil {
-		return c.reply
+// reserve returns the reply to log a command with, or false if it is to be refused.
+func (q *proposalQueue) reserve(c queuedCommand) (Reply, bool) {
+	if !c.isNewStart {
+		return c.reply, true
 	}
 	reply := c.reply
-	switch release, ok := c.judge.Reserve(c.command); {
-	case !ok:
-		return nil
-	case release == nil:
-		return reply
-	default:
-		return func(r *wire.Reply) {
-			release()
-			reply(r)
-		}
+	release, ok := q.classifier.Reserve(c.command)
+	if release == nil {
+		return reply, ok
 	}
+	return func(r *wire.Reply) {
+		release()
+		reply(r)
+	}, true
 }
 
 // A batchedEntry has one reply for each command, and bytes is the commands' total size.
@@ -76,8 +75,8 @@ type batchedEntry struct {
 	bytes    int
 }
 
-func newProposalQueue(now time.Duration) proposalQueue {
-	return proposalQueue{scheduler: flow.NewScheduler[queuedCommand](now)}
+func newProposalQueue(classifier Classifier, now time.Duration) proposalQueue {
+	return proposalQueue{scheduler: flow.NewScheduler[queuedCommand](now), classifier: classifier}
 }
 
 // A proposal is an entry of this leader's, with the callers that wait for its commands.
@@ -94,9 +93,9 @@ type proposal struct {
 func (q *proposalQueue) ready() bool { return len(q.batch) > 0 || q.scheduler.HasRoom() }
 
 // add queues a command, or says why not.
-func (q *proposalQueue) add(ticket flow.Ticket, c queuedCommand, now time.Duration) flow.Refusal {
-	ticket.Bytes = len(c.command)
-	return q.scheduler.Add(ticket, c, now)
+func (q *proposalQueue) add(ticket flow.Ticket, command []byte, reply Reply, now time.Duration) flow.Refusal {
+	ticket.Bytes = len(command)
+	return q.scheduler.Add(ticket, queuedCommand{command, reply, ticket.Flow.Class == flow.Start && !ticket.InDoubt}, now)
 }
 
 // stampBatch forms a batch of the commands whose turn it is, unless one is waiting already. Given the bounds
@@ -124,8 +123,8 @@ func (q *proposalQueue) takeEntry(now time.Duration) batchedEntry {
 		if len(e.commands) > 0 && (s.EntryIsFull() || e.bytes+len(next.command) > maxEntryBytes) {
 			break
 		}
-		reply := next.reserve()
-		if reply == nil {
+		reply, ok := q.reserve(next)
+		if !ok {
 			s.Skip()
 			refuse(next.reply, flow.TimersCrowded)
 			continue

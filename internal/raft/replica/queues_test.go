@@ -29,7 +29,7 @@ var cheap = flow.Ticket{Flow: flow.Own, Cost: 1}
 
 func TestOnlyProposedCommandsAreInDoubtWhenTheLeadIsLost(t *testing.T) {
 	got := answers{}
-	q := newProposalQueue(0)
+	q := newProposalQueue(nil, 0)
 	q.add(cheap, []byte("a"), got.of("proposed"), 0)
 	q.stampBatch(Stamp{100, 100}, 0)
 	proposeNext(&q, 7)
@@ -40,7 +40,7 @@ func TestOnlyProposedCommandsAreInDoubtWhenTheLeadIsLost(t *testing.T) {
 
 func TestStuckCommandsAreRefusedAndThoseInFlightAreKept(t *testing.T) {
 	got := answers{}
-	q := newProposalQueue(0)
+	q := newProposalQueue(nil, 0)
 	q.add(cheap, []byte("a"), got.of("proposed"), 0)
 	q.stampBatch(Stamp{100, 100}, 0)
 	proposeNext(&q, 7)
@@ -56,7 +56,7 @@ func TestStuckCommandsAreRefusedAndThoseInFlightAreKept(t *testing.T) {
 }
 
 func TestACommandThatArrivesDuringTheClockWaitGetsALaterStamp(t *testing.T) {
-	q := newProposalQueue(0)
+	q := newProposalQueue(nil, 0)
 	q.add(cheap, []byte("early"), nil, 0)
 	_, uncertainty := q.stampBatch(Stamp{100, 120}, 0)
 	require.EqualValues(t, 20, uncertainty)
@@ -73,7 +73,7 @@ func TestACommandThatArrivesDuringTheClockWaitGetsALaterStamp(t *testing.T) {
 
 func TestAnEntryIsPresentOnceItsUncertaintyAndThatOfAllBeforeItHasPassed(t *testing.T) {
 	const ms = time.Millisecond
-	q := newProposalQueue(0)
+	q := newProposalQueue(nil, 0)
 	for i, at := range []Stamp{{100, 101}, {101, 106}, {102, 104}} {
 		q.add(cheap, []byte("a"), nil, 0)
 		q.stampBatch(at, 0)
@@ -86,7 +86,7 @@ func TestAnEntryIsPresentOnceItsUncertaintyAndThatOfAllBeforeItHasPassed(t *test
 }
 
 func TestALargeBatchBecomesSeveralEntries(t *testing.T) {
-	q := newProposalQueue(0)
+	q := newProposalQueue(nil, 0)
 	for _, size := range []int{maxEntryBytes / 2, maxEntryBytes / 2, maxEntryBytes + 1, 1} {
 		q.add(cheap, make([]byte, size), nil, 0)
 	}

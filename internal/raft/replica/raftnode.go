@@ -179,7 +179,7 @@ func (rn *raftNode) observe() {
 		rn.leading = true
 		now := rn.host.Runtime.Now()
 		rn.leadership = tenure{
-			preamble: rn.replica.Preamble, proposals: newProposalQueue(now),
+			preamble: rn.replica.Preamble, proposals: newProposalQueue(rn.replica.classifier, now),
 			inheritedCommitWaitEnds: now + (roundingUncertainty+overlappedUncertainty)*time.Millisecond,
 		}
 		rn.proposeUpgradeSeal()

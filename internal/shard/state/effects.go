@@ -29,7 +29,7 @@ type Effects struct {
 	Expected []ExpectedTimers
 	// Timers has the same one by one.
 	Timers []TimerChange
-	Tally    Tally
+	Tally  Tally
 	// Usage says what each process's instances did.
 	Usage []flow.Usage
 	// Cost is what the whole entry took.

@@ -25,6 +25,8 @@ type plan struct {
 	cores    uint32
 	// timePerWork is how long a node takes for one unit of the meter's work.
 	timePerWork time.Duration
+	// neighbours is how many busy programs share each node's core.
+	neighbours int
 	sizes       engine.Sizes
 	trustDisks  bool
 	// reshapes says that shards will split and move.

@@ -59,8 +59,10 @@ func (p *process) work(work flow.Work) {
 			sharing++
 		}
 	}
-	l.workingUntil = p.now + p.worked() + time.Duration(work)*p.timePerWork*time.Duration(sharing*max(1, p.node.slowdown))
+	l.workingUntil = p.now + p.worked() + time.Duration(work)*p.timePerWork*time.Duration(sharing*(1+p.neighbours)*max(1, p.node.slowdown))
 }
+
+func (p *process) CoreShare() float64 { return 1 / float64(1+p.neighbours) }
 
 // worked returns how far the running function is ahead of the world's clock.
 func (p *process) worked() time.Duration {

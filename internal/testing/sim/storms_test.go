@@ -224,3 +224,25 @@ func TestTimersAreOnTimeWhileOthersTakeMostOfTheCPUTime(t *testing.T) {
 	require.LessOrEqual(t, latest, 20*time.Second, knownissue.Worse)
 	knownissue.Expect(t, "starved-nodes-fire-late", func(t testing.TB) { require.LessOrEqual(t, latest, promisedDelay) })
 }
+
+// Each start is too small to show that the nodes are slow.
+func TestNodesWithBusyNeighboursAcceptOnlyAStormThatTheyCanFire(t *testing.T) {
+	t.Parallel()
+	p := withSeed(slowPlan(), 1)
+	p.timePerWork = 10 * time.Nanosecond
+	p.neighbours = 299
+	var naps []uint64
+	var latest time.Duration
+	w := simulate(t, p, logs(), func(w *world) {
+		w.awaitReady()
+		w.deploy(sketched("nap", dozeSketch+"start -> doze -> end"))
+		due := w.now + 10*time.Minute
+		naps = w.startDozers("nap", due, 12_000)
+		w.sleep(due + time.Minute - w.now)
+		latest = w.latestTimerOf(naps)
+	})
+	require.Empty(t, w.failures)
+	t.Logf("%d starts were accepted, and the latest timer was %s late", len(naps), latest)
+	require.LessOrEqual(t, latest, promisedDelay)
+	require.Greater(t, len(naps), 1000)
+}

@@ -57,6 +57,9 @@ func (m *Manual) Advance(d time.Duration) {
 	m.now = until
 }
 
+// CoreShare implements loop.Runtime.
+func (*Manual) CoreShare() float64 { return 1 }
+
 // Yield implements loop.Runtime.
 func (*Manual) Yield() {}
 
