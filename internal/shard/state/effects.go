@@ -27,7 +27,7 @@ type Effects struct {
 	Booked []Booking
 	// Expected has the timers that were set or removed, as far as they are bound to fire.
 	Expected []ExpectedTimers
-	// Timers has the same one by one.
+	// Timers has those that were set one by one, and all that were removed before their time.
 	Timers []TimerChange
 	Tally  Tally
 	// Usage says what each process's instances did.

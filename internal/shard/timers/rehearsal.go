@@ -37,7 +37,10 @@ func (tq *Queues) expect(inst *process.Instance, w *process.Wait) {
 func (tq *Queues) unexpect(inst *process.Instance, w *process.Wait) {
 	if e := tq.expected(inst, w); e != nil {
 		e.Removed++
-		tq.Effects.Timers = append(tq.Effects.Timers, state.TimerChange{TimerSite: e.TimerSite, Due: queuedFor(inst, w), Removed: true})
+	}
+	if due := queuedFor(inst, w); due > tq.Meta.Passed {
+		site := state.TimerSite{Definition: inst.FirstDefinition(), Element: w.ElementIndex()}
+		tq.Effects.Timers = append(tq.Effects.Timers, state.TimerChange{TimerSite: site, Due: due, Removed: true})
 	}
 }
 
