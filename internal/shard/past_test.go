@@ -179,3 +179,16 @@ func TestASignalDoesNotReachAWaitAtTheEndOfItsOwnLongChain(t *testing.T) {
 	takers := takersBehind(state.MaxListed)
 	knownissue.Expect(t, "long-chain-forgets-signal", func(t testing.TB) { require.Zero(t, takers) })
 }
+
+func TestAMigratedWaitDoesNotTakeTheMessageThatCausedIt(t *testing.T) {
+	c := newImpatientClient(newDayLongCluster(t), 1)
+	const parent = "call: callActivity; call child\nwork: serviceTask; job work\nstop: boundaryEvent; on work; message m k2\nstart -> call -> work"
+	c.deploy("child", "take: receiveTask; message m k2\nstart -> take")
+	c.deploy("p", parent)
+	c.deploy("q", parent)
+	instance := c.then("r", start("p", "", nil))
+	c.then("m", publish("m", "k2", 0, nil))
+	c.then("migrate", c.migrationUnchanged(instance, "q"))
+	c.settle()
+	require.False(t, c.hasEvent(instance, "MESSAGE_RECEIVED"))
+}

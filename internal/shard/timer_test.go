@@ -95,6 +95,14 @@ middle: intermediateCatchEvent; duration PT3S
 start -> gate -> last
 gate -> first
 gate -> middle`, []int64{2 * state.Second}},
+		"dates on both sides of their cause": {fmt.Sprintf(`
+first: intermediateCatchEvent; date %s
+hold: intermediateCatchEvent; date %s
+work: serviceTask; job work
+later: boundaryEvent; on work; date %s
+earlier: boundaryEvent; on work; date %s
+start -> first -> hold -> work`, dateAfter(state.Second), dateAfter(3*state.Second), dateAfter(4*state.Second), dateAfter(2*state.Second)),
+			[]int64{state.Second, 3 * state.Second, 2 * state.Second}},
 		"dates in a row": {fmt.Sprintf(`
 fork: parallelGateway
 one: intermediateCatchEvent; date %s

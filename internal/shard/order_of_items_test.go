@@ -1,0 +1,75 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
+)
+
+// All deadlines are overdue at the resumption, and the first item's turn can come while the others' waits are unconfirmed.
+func TestOneItemsTurnFiresNoDeadlineAheadOfAnotherItemsMessage(t *testing.T) {
+	inManyOrders(t, func(t *testing.T, c *impatientClient) {
+		c.deploy("p", `each: subProcess; each key =["k1","k2","k3"]
+  race: eventBasedGateway
+  take: intermediateCatchEvent; message cleared =key
+  late: intermediateCatchEvent; duration PT1M
+  begin: startEvent
+  begin -> race -> take
+  race -> late
+start -> each`)
+		instance := c.then("r", start("p", "", nil))
+		c.then("suspend", suspension(instance, false))
+		var messages []uint64
+		for _, key := range []string{"k2", "k3"} {
+			messages = append(messages, c.then(fmt.Sprint("m", key), publish("cleared", key, hour, nil)))
+		}
+		c.settle()
+		c.now += hour / 2
+		c.then("resume", suspension(instance, true))
+		c.settle()
+		for _, message := range messages {
+			require.Equal(t, api.MessageStatus_DELIVERED, c.messageStatus(message).State)
+		}
+		require.Equal(t, api.State_COMPLETED, c.describe(instance).Summary.State)
+	})
+}
+
+// messageOfTheLastItem sends a suspended instance the message of its last item, the first one's result, and then the messages
+// of some others. The first item to end wins. It returns what became of the first message.
+func messageOfTheLastItem(t *testing.T, items, laterMessages int) api.MessageStatus_State {
+	c := newImpatientClient(newDayLongCluster(t), 1)
+	c.deploy("p", fmt.Sprintf(`each: subProcess; each n =for i in 1..%d return i; until =true
+  begin: startEvent
+  work: serviceTask; job work
+  take: boundaryEvent; on work; message ="cleared"+string(n) =if n = %[1]d then %q else "k1"
+  begin -> work
+start -> each`, items, c.keyElsewhere()))
+	instance := c.then("r", start("p", "", nil))
+	c.settle()
+	job := c.openJobs()["work"]
+	c.then("suspend", suspension(instance, false))
+	message := c.then("m", publish(fmt.Sprint("cleared", items), c.keyElsewhere(), hour, nil))
+	c.then("j", complete(job, nil))
+	for n := range laterMessages {
+		c.then("m", publish(fmt.Sprint("cleared", n+2), "k1", hour, nil))
+	}
+	c.then("resume", suspension(instance, true))
+	c.settle()
+	require.Equal(t, api.State_COMPLETED, c.describe(instance).Summary.State)
+	return c.messageStatus(message).State
+}
+
+func TestOneItemsQueuedResultDoesNotPassAnothersMessage(t *testing.T) {
+	require.Equal(t, api.MessageStatus_DELIVERED, messageOfTheLastItem(t, 2, 0))
+	require.Equal(t, api.MessageStatus_DELIVERED, messageOfTheLastItem(t, 500, 50))
+}
+
+func TestAQueuedResultPassesNoMessageOfVeryManyItems(t *testing.T) {
+	outcome := messageOfTheLastItem(t, 500, 100)
+	require.NotEqual(t, api.MessageStatus_EXPIRED, outcome, knownissue.Worse)
+	knownissue.Expect(t, "items-result-passes-message", func(t testing.TB) { require.Equal(t, api.MessageStatus_DELIVERED, outcome) })
+}
