@@ -145,7 +145,7 @@ func (c *call) decode(body any) {
 
 // isPayload reports whether a member identifies nothing. The variables of a filter, which do, are a list.
 func isPayload(name string, first byte) bool {
-	return name == "variables" && first == '{' || name == "errorMessage"
+	return (name == "variables" || name == "expectedVariables") && first == '{' || name == "errorMessage"
 }
 
 // readJSON takes the body's length on trust only if that is small.

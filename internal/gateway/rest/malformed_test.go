@@ -31,6 +31,13 @@ func TestWhatWouldBeMisreadIsRefused(t *testing.T) {
 	require.Equal(t, http.StatusOK, answer(New(new(gatewaytest.Script)), whole).Code)
 }
 
+func TestAValueThatCanBeStoredCanBeExpected(t *testing.T) {
+	const body = `{"variables":{"note":"thanks"},"expectedVariables":{"note":"thanks \ud83d"}}`
+	for _, r := range []*http.Request{newRequest("PUT", "/v2/element-instances/1/variables", body), newRequest("POST", "/v2/user-tasks/1/completion", body)} {
+		require.Equal(t, http.StatusNoContent, answer(New(new(gatewaytest.Script)), r).Code, r.URL)
+	}
+}
+
 func TestAnyConditionOnTagsCanBeShown(t *testing.T) {
 	shown := instanceFilterOf([]*api.Condition{{Field: api.FieldTags, Operator: api.Condition_PRESENT}})
 	require.JSONEq(t, `{"tags":[{"$exists":true}]}`, string(shown))
