@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -219,4 +220,22 @@ func TestAMigratedJobMakesTheCallThatItsInputsWereFor(t *testing.T) {
 	require.Empty(t, incident)
 	sent := s.requests()[0]
 	require.Equal(t, "/queryParameters?n=1", sent.RequestURI+sent.body)
+}
+
+func TestAFailedAttemptTakesNothingFromTheResultOfTheNext(t *testing.T) {
+	for name, firstStatus := range map[string]int{"the service fails": http.StatusServiceUnavailable, "the error expression fails": http.StatusAccepted} {
+		t.Run(name, func(t *testing.T) {
+			var first sync.Once
+			s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				first.Do(func() { w.WriteHeader(firstStatus) })
+				fmt.Fprint(w, `{"error":"card declined","id":7}`)
+			}))
+			defer s.Close()
+			result, incident := newRig(t, s.Listener.Addr().String()).call(ct.Fields{"url": s.URL}, ct.Fields{
+				"resultExpression": "=response.body", "errorExpression": `=if response.status = 202 then {errorType: "none such"} else null`,
+			}, nil)
+			require.Empty(t, incident)
+			require.JSONEq(t, `{"error":"card declined","id":7}`, result)
+		})
+	}
 }

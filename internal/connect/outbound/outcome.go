@@ -25,11 +25,15 @@ type fault struct {
 
 func (f *fault) Error() string { return f.Message }
 
+// faultVariable is all that a failed attempt leaves, unless the model asks for more. It is local to the task, and would keep
+// a result of the same name from the process.
+const faultVariable = "millraceError"
+
 // conclude turns what an action has returned into the job's result. All that goes to the cluster passes through here,
 // and is masked.
 func (c *call) conclude(response []byte, failure error) (any, error) {
 	names := variables.IndexOf(response)
-	var result []byte
+	var result, trace []byte
 	if failure == nil {
 		names["response"] = response
 		result, failure = inbound.Variables(c.Result, inbound.Document{Names: names, JSON: response})
@@ -41,6 +45,7 @@ func (c *call) conclude(response []byte, failure error) (any, error) {
 		}
 		described.Message = c.secrets.MaskText(described.Message)
 		result = variables.Append(nil, []byte("error"), inbound.JSON(described))
+		trace = variables.Append(nil, []byte(faultVariable), inbound.JSON(described))
 	}
 	for name, value := range variables.All(result) {
 		names[string(name)] = value
@@ -63,7 +68,7 @@ func (c *call) conclude(response []byte, failure error) (any, error) {
 		return c.secrets.MaskJSON(result, c.Result), nil
 	}
 	return nil, &client.JobError{
-		Message: c.secrets.MaskText(failure.Error()), Retries: max(c.job.Retries-1, 0), RetryBackOff: c.RetryBackOff, Variables: c.secrets.MaskJSON(result, connector.Result{}),
+		Message: c.secrets.MaskText(failure.Error()), Retries: max(c.job.Retries-1, 0), RetryBackOff: c.RetryBackOff, Variables: c.secrets.MaskJSON(trace, connector.Result{}),
 	}
 }
 
