@@ -451,6 +451,27 @@ test("a value is stored although it was sent before, if another may have replace
   expect((await waver(variables, "Set", '{"ref": 3}', '{"ref": 4}')).variables).toEqual({ ref: 3 });
 });
 
+test("a value is sent again as it was, although another has been refused in between", async ({ page, programs }) => {
+  await open(page, programs, "reconsidered", [job("check")]);
+  await button(page, "Edit ref").click();
+  const field = page.getByLabel("Value of ref");
+  const save = button(page, "Save");
+  for (const [text, shown] of [
+    ["1", doubt(page)],
+    ["Oslo", page.getByText("the value is not JSON")],
+  ] as const) {
+    network.losing = true;
+    await field.fill(text);
+    await save.click();
+    await expect(shown).toBeVisible();
+  }
+  network.losing = false;
+  await field.fill("1");
+  await save.click();
+  await expect(field).toBeHidden();
+  expect(sent(network.writes[1]!)).toEqual(sent(network.writes[0]!));
+});
+
 test("a start is not shown as refused when the browser has repeated it by itself", async ({ browser, programs }) => {
   const { deployments } = await programs.deployText("repeated.bpmn", model("repeated", [job("check")]));
   // The proxy passes the first start on and drops its connection. The next meets a node whose shard has no leader.

@@ -100,12 +100,14 @@ func fingerprintFor(owner string, tenants []string, req *api.Request) uint64 {
 		if op.SetVariables.Local {
 			f = f.number(1)
 		}
+		f = f.expectation(op.SetVariables.ExpectedVariables, nil)
 	case *api.Request_Modify:
 		f = f.number(13).modification(op.Modify)
 	case *api.Request_Migrate:
 		f = f.number(14).encoding(op.Migrate)
 	case *api.Request_CompleteUserTask:
 		f = f.number(15).variables(op.CompleteUserTask.Variables).text(op.CompleteUserTask.Action)
+		f = f.expectation(op.CompleteUserTask.ExpectedVariables, op.CompleteUserTask.ExpectedAssignee)
 	case *api.Request_AssignUserTask:
 		f = f.number(16).encoding(op.AssignUserTask)
 	case *api.Request_UpdateUserTask:
@@ -164,6 +166,14 @@ func (f fields) texts(list []string) fields {
 		f = f.text(s)
 	}
 	return f
+}
+
+// expectation adds nothing for a write that expects nothing.
+func (f fields) expectation(values []byte, assignee *string) fields {
+	if assignee == nil && variables.Fingerprint(values) == variables.Fingerprint(nil) {
+		return f
+	}
+	return f.variables(values).encoding(&api.CompleteUserTask{ExpectedAssignee: assignee})
 }
 
 // encoding hashes a whole message. That must have no variables, since their order must not count.

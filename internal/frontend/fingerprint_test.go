@@ -50,3 +50,28 @@ func TestARepeatIsKnownWhetherOrNotItNamesItsTenant(t *testing.T) {
 	require.Equal(t, xxhash.Sum64(fields{}.number(5).text("acme"))|1, named.FormerFingerprint)
 	require.Zero(t, plain.FormerFingerprint)
 }
+
+func TestWhatAWriteExpectsIsPartOfItsContent(t *testing.T) {
+	setting := func(expected string) uint64 {
+		return fingerprint(&api.Request{Op: &api.Request_SetVariables{SetVariables: &api.SetVariables{ScopeKey: 1, ExpectedVariables: []byte(expected)}}})
+	}
+	completion := func(op *api.CompleteUserTask) uint64 {
+		return fingerprint(&api.Request{Op: &api.Request_CompleteUserTask{CompleteUserTask: op}})
+	}
+	completing := func(expected string) uint64 {
+		return completion(&api.CompleteUserTask{ExpectedVariables: []byte(expected)})
+	}
+	for _, expecting := range []func(string) uint64{setting, completing} {
+		require.NotEqual(t, expecting(`{"a":1}`), expecting(`{"a":2}`))
+		require.NotEqual(t, expecting(`{"a":null}`), expecting(""))
+		require.Equal(t, expecting(`{"a":1,"b":2}`), expecting(`{"b":2,"a":1}`))
+		require.Equal(t, expecting("{}"), expecting(""))
+	}
+	unassigned := completion(&api.CompleteUserTask{ExpectedAssignee: new("")})
+	require.NotEqual(t, unassigned, completing(""))
+	require.NotEqual(t, unassigned, completion(&api.CompleteUserTask{ExpectedAssignee: new("ada")}))
+
+	// Earlier builds have stored these.
+	require.Equal(t, xxhash.Sum64(fields{}.number(11).variables(nil))|1, setting(""))
+	require.Equal(t, xxhash.Sum64(fields{}.number(15).variables(nil).text(""))|1, completing(""))
+}

@@ -139,11 +139,12 @@ function Editor({ scopeKey, name, value, close }: { scopeKey: Key; name: string;
   const warn = useWarnings();
   // A value whose reply was lost may have been stored, and is not another client's change.
   const [sent] = useState<unknown[]>([]);
-  const expected = useRef<object | undefined>(undefined);
-  async function check() {
+  // A value that is sent again must expect what it did at first.
+  const expected = useRef(new Map<string, object | undefined>());
+  async function check(entries: Entries) {
     const { items } = await readVariables({ scopeKey, name }, 1);
     const now = items[0] && parseJSON(items[0].value);
-    expected.current = items[0] && expecting([[name, now]]);
+    expected.current.set(String(entries), items[0] && expecting([[name, now]]));
     if (!sent.some((own) => isSame(own, now))) warn(overwritten(name, before, now));
   }
   async function save(entries: Entries, requestId: string) {
@@ -154,8 +155,8 @@ function Editor({ scopeKey, name, value, close }: { scopeKey: Key; name: string;
       throw new Error('the value is not JSON: put a text in quotes, as in "Oslo"');
     }
     sent.push(changed);
-    const body = { variables: { [name]: changed }, local: true, expectedVariables: expected.current };
-    await write("PUT", `v2/element-instances/${scopeKey}/variables`, body, requestId).catch(orCheckAgain(check));
+    const body = { variables: { [name]: changed }, local: true, expectedVariables: expected.current.get(String(entries)) };
+    await write("PUT", `v2/element-instances/${scopeKey}/variables`, body, requestId).catch(orCheckAgain(() => check(entries)));
     close();
   }
   return (
