@@ -79,6 +79,9 @@ type Syntax = ReturnType<Library["parseExpression"]>["topNode"];
 
 const hook = "millrace_exactly";
 
+/** untyped are the filters that the library takes for an index, although they may be a condition. */
+const untyped = ["FunctionInvocation", "VariableName", "PathExpression", "ParenthesizedExpression", "IfExpression"];
+
 /** withHooks returns the text of a part of an expression, in which each operation on numbers is a call of the hook. */
 function withHooks(node: Syntax, source: string): string {
   const textOf = ({ from, to }: Syntax) => source.slice(from, to);
@@ -93,7 +96,15 @@ function withHooks(node: Syntax, source: string): string {
     // In a filter, the library would take a bare call for an index.
     if (node.name === "Comparison") return `(${call(symbol, operands)} and true)`;
   }
-  if (node.name === "FunctionInvocation" && Object.hasOwn(functions, textOf(parts[0]!))) {
+  if (node.name === "InstanceOfExpression") {
+    const type = textOf(parts.at(-1)!).split("<")[0]!.trim().replace(/\s+/g, " ");
+    return `(${call("type", [parts[0]!])} ${type === "Any" ? '!= "null"' : `= "${type}"`})`;
+  }
+  if (node.name === "FilterExpression" && untyped.includes(parts[2]!.name)) {
+    const [list, filter] = [parts[0]!, parts[2]!].map((part) => withHooks(part, source));
+    return `(if ${hook}("type", [${filter}]) = "number" then ${list}[${filter}] else ${list}[(${filter}) and true])`;
+  }
+  if (node.name === "FunctionInvocation" && Object.hasOwn(functions, textOf(parts[0]!)) && !isRedefined(parts[0]!, textOf)) {
     const named = partsOf(node.getChild("NamedParameters"));
     const place = (parameter: Syntax) => parameters.indexOf(textOf(parameter.firstChild!));
     const values = named.toSorted((a, b) => place(a) - place(b)).map((parameter) => partsOf(parameter).at(-1)!);
@@ -104,11 +115,31 @@ function withHooks(node: Syntax, source: string): string {
   return rewritten.join("") + source.slice(parts.at(-1)?.to ?? node.from, node.to);
 }
 
+/** isRedefined tells whether a built-in function is hidden. As in the engine, only a function that a context defines hides one. */
+function isRedefined(callee: Syntax, textOf: (node: Syntax) => string) {
+  const isNamesake = (entry: Syntax) =>
+    entry.from < callee.from && textOf(entry.firstChild!).replace(/["`]/g, "") === textOf(callee);
+  for (let around = callee.parent; around; around = around.parent) {
+    const entry = around.getChildren("ContextEntry").findLast(isNamesake);
+    if (entry) return entry.getChild("FunctionDefinition") !== null;
+  }
+  return false;
+}
+
 function partsOf(node: Syntax | null) {
   const parts: Syntax[] = [];
   for (let part = node?.firstChild; part; part = part.nextSibling) if (!/Comment$|^,$/.test(part.name)) parts.push(part);
   return parts;
 }
+
+/** temporalTypes tells by their texts the types that share a class in the library. The first match counts. */
+const temporalTypes = [
+  [/^-?P[^DT]*$/, "years and months duration"],
+  [/^-?P/, "days and time duration"],
+  [/\dT/, "date and time"],
+  [/:/, "time"],
+  [/-/, "date"],
+] as const;
 
 const isShort = (n: Decimal) => n.sd() <= floatDigits && Math.abs(n.e) < 300;
 
@@ -157,6 +188,7 @@ export class Calculator {
   private operate(name: string, operands: unknown[]): unknown {
     const [first] = operands;
     const isSingle = operands.length === 1;
+    if (name === "type") return this.typeOf(first);
     if (name === "now") return (this.now ??= this.library.evaluate("now()").value);
     if (name === "number" && isSingle && typeof first === "string" && /^-?\d*\.?\d+(e[-+]?\d+)?$/i.test(first))
       return this.floatOf(new Wide(first));
@@ -168,6 +200,18 @@ export class Calculator {
     const names = operands.map((_, n) => `operand${n}`);
     const plain = name in functions ? `${name}(${names})` : isSingle ? name + names[0] : names.join(` ${name} `);
     return this.library.evaluate(plain, Object.fromEntries(names.map((one, n) => [one, operands[n]]))).value;
+  }
+
+  private typeOf(value: unknown) {
+    if (value === null || value === undefined) return "null";
+    if (typeof value !== "object") return typeof value;
+    if (Array.isArray(value)) return "list";
+    if ("isLuxonDateTime" in value || "isLuxonDuration" in value) {
+      const text = String(this.library.evaluate("string(value)", { value }).value);
+      return temporalTypes.find(([form]) => form.test(text))?.[1];
+    }
+    const { invoke, includes } = value as Record<string, unknown>;
+    return typeof invoke === "function" ? "function" : typeof includes === "function" ? "range" : "context";
   }
 
   private floatOf(n: Decimal): number | null {
