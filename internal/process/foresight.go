@@ -17,6 +17,15 @@ type QueuedInput struct {
 	Message, Signal string
 }
 
+// AsResultOf returns what a caller's ChildWait may get of its child's queued inputs.
+func AsResultOf(wait uint64, inputs []QueuedInput) []QueuedInput {
+	var all store
+	for _, in := range inputs {
+		all.set(in.Variables)
+	}
+	return []QueuedInput{{Variables: all.document(), ChildWait: wait}}
+}
+
 // Only an instance within these bounds is copied for a rehearsal.
 const maxRehearsedLoad, maxRehearsedBytes, maxRehearsalWork = 256, 256 << 10, 3 * StepWork
 

@@ -18,7 +18,7 @@ type TokenTurns interface {
 	QueueToken(inst *Instance, of Origin, token uint64, move Move)
 	// HasTurnQueued reports whether a token waits for that.
 	HasTurnQueued(inst *Instance, token uint64) bool
-	// QueueEvent is QueueToken for Runner.TakeEvent.
+	// QueueEvent is QueueToken for the check of a condition.
 	QueueEvent(inst *Instance, of Origin, wait uint64)
 }
 
@@ -78,7 +78,7 @@ func (inst *Instance) mayEndWaits(t *token, move Move, version uint64) bool {
 	case around.AdHoc != nil:
 		return (around.AdHoc.Until != nil || around.Job != nil) && scope.id <= version
 	}
-	return scope.parent == nil && scope.children == 1 && len(t.element.Outgoing) == 0 && scope.hearsSince(version)
+	return scope.parent == nil && scope.children == 1 && len(t.element.Outgoing) == 0 && (scope.hearsSince(version) || inst.Key != inst.Family())
 }
 
 // mayCatchAround reports whether an error or an escalation can be caught by a scope, or further out.

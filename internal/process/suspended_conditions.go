@@ -14,6 +14,8 @@ import (
 
 // QueuedEvents is the part of a Host that keeps them.
 type QueuedEvents interface {
+	// IsAheadOfBacklog reports whether an instance is suspended, or in the run that its resumption has continued.
+	IsAheadOfBacklog(inst *Instance) bool
 	// ValueBefore returns what a variable was before it got its value, if a write has done that ahead of a token with some origin.
 	// Otherwise it returns nil. Unless recheck is zero, it queues an event for that wait at the place of the write.
 	ValueBefore(inst *Instance, of Origin, v Variable, recheck uint64) []byte
@@ -73,7 +75,7 @@ func (inst *Instance) noteValues(scope *token, doc []byte) {
 // valueAsOfWriter returns a scope's variable as the token that is about to write it would have found it without a suspension.
 func (inst *Instance) valueAsOfWriter(scope *token, name []byte) []byte {
 	value := scope.variables.get(string(name))
-	if host := inst.conditions.host; host != nil {
+	if host := inst.conditions.host; host != nil && !host.IsAheadOfBacklog(inst) {
 		if before := host.ValueBefore(inst, inst.closings.origin, Variable{scope.id, name, value}, 0); bytes.Equal(before, null) {
 			return nil
 		} else if before != nil {
@@ -133,6 +135,19 @@ func (r *Runner) bringEventsForward(scope *token) (found bool) {
 	return found
 }
 
+// holdsFor reports whether a check with some origin finds its condition true. The run that a resumption continues sees all the writes.
+// But it leaves an event that can happen again to the write that causes it, whose turn would repeat it.
+func (r *Runner) holdsFor(w *Wait, origin Origin) bool {
+	if host := r.conditions.host; host != nil && host.IsAheadOfBacklog(r.inst) {
+		if holds := r.holds(w, nil); !holds || !w.element.NonInterrupting {
+			return holds
+		}
+		earlier := r.valuesAsOf(w, origin)
+		return earlier == nil || r.holds(w, earlier)
+	}
+	return r.holds(w, r.valuesAsOf(w, origin))
+}
+
 // valuesAsOf returns the variables of a condition that a token with some origin must see with earlier values.
 func (r *Runner) valuesAsOf(w *Wait, origin Origin) (doc []byte) {
 	if r.conditions.host == nil {
@@ -168,21 +183,4 @@ func (inst *Instance) WatchedBy(waitID uint64) (watched []Variable) {
 		}
 	}
 	return watched
-}
-
-// TakeEvent gives a queued event its turn, in which its condition is checked again. It returns nil if the wait has gone.
-// If its write has turned out to change nothing, it only passes the check on to the next write.
-func (r *Runner) TakeEvent(inst *Instance, c Cause, waitID uint64, unchanged bool) []byte {
-	w := inst.Wait(waitID)
-	if w == nil || w.Kind != ConditionWait {
-		return nil
-	}
-	r.begin(inst, &c)
-	r.note(&event{kind: conditionResumed, element: w.element, subject: w.ID})
-	if unchanged {
-		r.valuesAsOf(w, "")
-	} else {
-		r.checkCondition(w)
-	}
-	return r.finish()
 }

@@ -245,6 +245,8 @@ func TestEachInputReachesJustTheWaitsThatItsTimeAllows(t *testing.T) {
 	}
 }
 
+func TestTwoCopiesOfAResultThatASuspensionOvertakesAreQueuedOnce(t *testing.T) { runDrama(t, 8020) }
+
 // TestDramasReachEverything keeps the generator honest.
 func TestDramasReachEverything(t *testing.T) {
 	t.Parallel()

@@ -395,3 +395,16 @@ func TestAResumptionIsLinearInTheEarlyWrites(t *testing.T) {
 	many := cost(800)
 	require.Less(t, many, 12*few)
 }
+
+func TestTheVariablesOfAQueuedFailureDoNotHideALaterWrite(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "a: serviceTask; job a\nstart -> a")
+	key := c.tell("r", start("p", "", nil))
+	job := c.home(key).instances.Get(key).Job(c.openJobs()["a"], nil)
+	failure := failJob(c.openJobs()["a"], 2, 0)
+	failure.GetFailJob().Variables = numbered(1)
+	for n, req := range []*api.Request{suspension(key, false), failure, set(job.ElementInstanceKey, numbered(2)), set(job.ElementInstanceKey, numbered(3)), suspension(key, true)} {
+		c.tell(fmt.Sprint(n), req)
+	}
+	require.Equal(t, numbered(3), c.home(key).instances.Get(key).Job(c.openJobs()["a"], nil).Variables)
+}

@@ -127,6 +127,27 @@ func TestASuspensionThatOutlastsTheDedupWindowLosesNoMessageUnseen(t *testing.T)
 	knownissue.Expect(t, "long-suspension-loses-message", func(t testing.TB) { require.Equal(t, 4, took) })
 }
 
+func TestALongSuspensionOfAChildKeepsTheMessagesOfItsParent(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("q", "form: serviceTask; job form\nstart -> form")
+	c.deploy("p", "leg: callActivity; call q\na: receiveTask; message a k2\nb: receiveTask; message b =box\nstart -> leg -> a -> b")
+	key := c.tell("r", start("p", "", nil))
+	child := c.instanceWith("form")
+	for n, req := range []*api.Request{
+		suspension(child, false), complete(c.openJobs()["form"], []byte(`{"box":"k3"}`)), publish("a", "k2", minute, nil), publish("b", "k3", minute, nil),
+	} {
+		c.tell(fmt.Sprint(n), req)
+	}
+	for range 24 * 4 {
+		c.now += hour
+		c.settle()
+	}
+	c.tell("resume", suspension(child, true))
+	require.Equal(t, 2, c.countEvents(key, "MESSAGE_RECEIVED"))
+	require.Zero(t, c.countEvents(key, "MESSAGE_MAY_HAVE_BEEN_MISSED"))
+	c.mustLeaveNothing()
+}
+
 func TestTheIDOfAReferredMessageLastsAsLongAsItsInstance(t *testing.T) {
 	c := newDayLongCluster(t)
 	first := c.tell("m", publish("m", "", 0, nil))

@@ -7,7 +7,6 @@ import (
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
-	"github.com/millrace-io/millrace/internal/shard/families"
 	"github.com/millrace-io/millrace/internal/shard/instances"
 	"github.com/millrace-io/millrace/internal/shard/outbox"
 	"github.com/millrace-io/millrace/internal/shard/rows"
@@ -63,7 +62,7 @@ func callOpenedAt(row []byte) int64 { return int64(rows.Number(row[8:])) }
 
 // submit makes an envelope from another family an input of an instance. w is the wait that it is for, or nil.
 func (ct *Table) submit(i *instances.Instance, w *process.Wait, m *record.Envelope) state.Result {
-	in := &record.Input{Envelope: m}
+	in := &record.Input{Envelope: m, Repeatable: true}
 	if w != nil {
 		in.Path = []byte(i.PathOf(w))
 	}
@@ -71,15 +70,21 @@ func (ct *Table) submit(i *instances.Instance, w *process.Wait, m *record.Envelo
 	if m.SizeVT() > SmallEnvelope && !ct.Families.HasRoom(i.Instance) {
 		return state.Result{Receipt: &record.Receipt{AskAgain: true}}
 	}
-	if families.AwaitsResumption(i, in) {
-		seen := rows.Annex(i.Key, rows.AnnexParked).Text(string(outbox.Key(m))).Number(m.Throw.GetAfterLoss())
-		if ct.Rows.Get(seen) != nil {
-			return state.Result{}
-		}
-		ct.Rows.Insert(seen, []byte{1})
-	}
 	ct.Families.Submit(i, in)
 	return state.Result{}
+}
+
+// NoteParked is told that a suspended instance is about to queue an input, and reports whether it has queued a copy of that.
+func (ct *Table) NoteParked(i *instances.Instance, in *record.Input) (isRepeat bool) {
+	if !in.Repeatable {
+		return false
+	}
+	seen := rows.Annex(i.Key, rows.AnnexParked).Text(string(outbox.Key(in.Envelope))).Number(in.Envelope.Throw.GetAfterLoss())
+	if ct.Rows.Get(seen) != nil {
+		return true
+	}
+	ct.Rows.Insert(seen, []byte{1})
+	return false
 }
 
 // OnCall starts or terminates the child of a spread call. definitions holds the definition to start, and is

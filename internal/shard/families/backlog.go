@@ -99,6 +99,19 @@ func (ft *Table) keepRunTime(instance uint64, c state.Cause) {
 // Collect adds an input to an instance's backlog, at its own time and with its own cause.
 func (ft *Table) Collect(inst *process.Instance, in *record.Input) { ft.collect(inst, in) }
 
+// Several inputs can have one place, and go by these ranks there.
+const rankOfOthers, rankOfEvents, rankOfTokens = 0, 1, 2
+
+func rankOf(in *record.Input) byte {
+	switch {
+	case in.Event != nil:
+		return rankOfEvents
+	case in.Token != nil:
+		return rankOfTokens
+	}
+	return rankOfOthers
+}
+
 // collect returns the key of the input's row.
 func (ft *Table) collect(inst *process.Instance, in *record.Input) rows.Key {
 	in.Instance = inst.Key
@@ -106,11 +119,7 @@ func (ft *Table) collect(inst *process.Instance, in *record.Input) rows.Key {
 	if in.Path == nil {
 		in.Path = []byte(inst.Caller.Path)
 	}
-	order := ft.NextSerial() // Several inputs can have one place, and tokens go last there.
-	if in.Token != nil {
-		order |= 1 << 63
-	}
-	key := backlogOf(inst).Time(in.At).Number(in.Serial).Number(order)
+	key := backlogOf(inst).Time(in.At).Number(in.Serial).Kind(rankOf(in)).Number(ft.NextSerial())
 	ft.Rows.Insert(key, ft.Encode(in))
 	ft.resizeBacklog(in, in.SizeVT())
 	if !inst.Suspended() {

@@ -59,7 +59,11 @@ func (ft *Table) KeepRepair(i *instances.Instance, req *api.Request, place *reco
 		}
 		return ft.pendingOf(i.Key).latestPlace(scope, name)
 	}
-	ft.keepWrites(i, placeOf, former, ft.Runner.Written(func(scope uint64, name []byte, _ process.Origin) bool { return placeOf(scope, name) != nil }))
+	var from uint64
+	if set := req.GetSetVariables(); !set.GetLocal() && set.GetScopeKey() != i.Key {
+		from = set.GetScopeKey()
+	}
+	ft.keepWrites(i, placeOf, from, former, ft.Runner.Written(func(scope uint64, name []byte, _ process.Origin) bool { return placeOf(scope, name) != nil }))
 	if update := req.GetUpdateJob(); update.GetRetries() > 0 && ft.HasQueuedInputs(i.Key) {
 		in := ft.inputAt(place)
 		in.Retries = &api.UpdateJob{JobKey: update.JobKey, Retries: update.Retries}
@@ -82,8 +86,8 @@ func (ft *Table) isCatchingUp(inst *process.Instance) bool {
 	return f != nil && f.backlogIndex(inst.Key) >= 0
 }
 
-// isAheadOfBacklog reports whether an instance is suspended, or in the run that its resumption has continued.
-func (ft *Table) isAheadOfBacklog(inst *process.Instance) bool {
+// IsAheadOfBacklog reports whether an instance is suspended, or in the run that its resumption has continued.
+func (ft *Table) IsAheadOfBacklog(inst *process.Instance) bool {
 	f := ft.loaded.Get(inst.Family())
 	return inst.Suspended() || f != nil && f.Run != nil && f.Resumed == inst.Key
 }
@@ -91,14 +95,14 @@ func (ft *Table) isAheadOfBacklog(inst *process.Instance) bool {
 // keepComputed is called after each step of an instance that has been resumed.
 func (ft *Table) keepComputed(i *instances.Instance) {
 	if ft.isCatchingUp(i.Instance) && ft.Backlog(i.Key).EarlyBytes > 0 {
-		ft.keepWrites(i, ft.pendingOf(i.Key).latestPlace, nil, ft.Runner.Written(ft.buildsOn(i.Instance)))
+		ft.keepWrites(i, ft.pendingOf(i.Key).latestPlace, 0, nil, ft.Runner.Written(ft.buildsOn(i.Instance)))
 	}
 }
 
 // buildsOn returns a function that reports whether a write of the running step comes after the early write of its variable. All of the
 // run that a resumption continues does, and after that the effective time of the token decides.
 func (ft *Table) buildsOn(inst *process.Instance) func(uint64, []byte, process.Origin) bool {
-	isAhead := ft.isAheadOfBacklog(inst)
+	isAhead := ft.IsAheadOfBacklog(inst)
 	return func(scope uint64, name []byte, by process.Origin) bool {
 		place := ft.pendingOf(inst.Key).latestPlace(scope, name)
 		return place != nil && (isAhead || !ft.CauseWith(by).Since().Before(momentOf(place)))
@@ -106,8 +110,8 @@ func (ft *Table) buildsOn(inst *process.Instance) func(uint64, []byte, process.O
 }
 
 // keepWrites adds some writes of the latest step to the backlog, each at the place of its variable.
-// former has the values that a request has replaced in watched variables.
-func (ft *Table) keepWrites(i *instances.Instance, placeOf func(scope uint64, name []byte) *record.InputPlace, former map[uint64][]byte, writes []process.Write) {
+// from is Input.written_from, and former has the values that a request has replaced in watched variables.
+func (ft *Table) keepWrites(i *instances.Instance, placeOf func(scope uint64, name []byte) *record.InputPlace, from uint64, former map[uint64][]byte, writes []process.Write) {
 	if i.State != api.State_ACTIVE {
 		return
 	}
@@ -120,6 +124,7 @@ func (ft *Table) keepWrites(i *instances.Instance, placeOf func(scope uint64, na
 			if in == nil {
 				in = ft.inputAt(place)
 				in.WrittenAt = i.Version
+				in.WrittenFrom = from
 				bySerial[place.Serial] = in
 				inputs = append(inputs, in)
 			}
@@ -158,6 +163,10 @@ func (ft *Table) writesOf(inst *process.Instance, in *record.Input) []process.Wr
 	writes := ft.Runner.WritesOf(inst, in.Written)
 	for _, w := range in.Writes {
 		writes = append(writes, process.Write{Scope: w.Scope, Variables: w.Variables})
+		if in.WrittenFrom != 0 { // An earlier input may have created a variable further in.
+			now := ft.Runner.WritesOf(inst, &api.SetVariables{ScopeKey: in.WrittenFrom, Variables: w.Variables})
+			writes = append(writes, slices.DeleteFunc(now, func(inner process.Write) bool { return inner.Scope <= w.Scope })...)
+		}
 	}
 	return writes
 }
@@ -169,9 +178,6 @@ func (ft *Table) TakeEarlyWrite(i *instances.Instance, in *record.Input) {
 	}
 	var step []byte
 	switch c := (process.Cause{Time: ft.Meta.Now}); {
-	case in.Event != nil:
-		ft.Rows.Delete(eventsOf(i.Key, in.Event.Wait).Number(in.Serial))
-		step = ft.Runner.TakeEvent(i.Instance, c, in.Event.Wait, in.Event.Unchanged)
 	case in.Token != nil:
 		step = ft.takeTokenTurn(i.Instance, in)
 	case in.Retries != nil:
@@ -184,9 +190,9 @@ func (ft *Table) TakeEarlyWrite(i *instances.Instance, in *record.Input) {
 	}
 }
 
-// restore is the turn of some variables.
+// restore is the turn of some variables, and of their events.
 func (ft *Table) restore(inst *process.Instance, in *record.Input) (step []byte) {
-	ft.markUnchanged(inst, in)
+	checks := ft.takeChecks(inst, in)
 	ft.pendingOf(inst.Key).count(in, -1)
 	for _, variable := range in.Watched {
 		ft.Rows.Delete(changeKey(inst.Key, variable, state.Moment{At: in.At, Serial: in.Serial}))
@@ -196,5 +202,5 @@ func (ft *Table) restore(inst *process.Instance, in *record.Input) (step []byte)
 		ft.Rows.Delete(metKey(inst.Key, in.Serial, in.WrittenAt))
 	}
 	hasEvent := func(wait uint64) bool { return ft.hasEvent(inst.Key, in.Serial, met, wait) }
-	return ft.Runner.RestoreVariables(inst, process.Cause{Time: ft.Meta.Now}, ft.writesOf(inst, in), hasEvent, ft.pendingOf(inst.Key).has)
+	return ft.Runner.RestoreVariables(inst, process.Cause{Time: ft.Meta.Now}, ft.writesOf(inst, in), checks, hasEvent, ft.pendingOf(inst.Key).has)
 }

@@ -22,7 +22,7 @@ func (ft *Table) NoteThrow(inst *process.Instance, m *record.Envelope) {
 	}
 	f.OwnSignals++
 	a := m.BroadcastRequest
-	a.Own = &record.OwnSignal{Family: f.key, Thrower: inst.Key, Version: inst.Version, At: ft.Cause.From, Serial: ft.Cause.Serial}
+	a.Own = &record.OwnSignal{Family: f.key, Thrower: inst.Key, Version: inst.Version, At: ft.Cause.From, Serial: ft.Cause.Serial, ThrownAt: ft.Meta.Now}
 	ft.AddTask(inst, math.MaxUint64, &record.Input{Instance: inst.Key, Envelope: &record.Envelope{
 		Slot: m.Slot, BroadcastRequest: &record.BroadcastRequest{Name: a.Name, RequestId: a.RequestId, Own: a.Own},
 	}})
@@ -41,8 +41,8 @@ func (ft *Table) AwaitThrow(inst *process.Instance, own *record.OwnSignal, slot 
 // maxMembersAround bounds the instances that MembersAround loads.
 const maxMembersAround = 64
 
-// MembersAround returns an instance and the nearest other members of its family.
-func (ft *Table) MembersAround(instance uint64) (members []*instances.Instance) {
+// MembersAround returns an instance and the nearest other members of its family, and whether there may be more.
+func (ft *Table) MembersAround(instance uint64) (members []*instances.Instance, more bool) {
 	found := []uint64{instance}
 	add := func(key uint64) {
 		if key != 0 && len(found) < maxMembersAround && !slices.Contains(found, key) {
@@ -68,5 +68,5 @@ func (ft *Table) MembersAround(instance uint64) (members []*instances.Instance) 
 			}
 		}
 	}
-	return members
+	return members, len(members) < len(found) || len(found) == maxMembersAround
 }

@@ -32,7 +32,7 @@ func (ft *Table) queueEvent(inst *process.Instance, wait uint64, place *record.I
 
 // TakeQueuedEvent implements process.Host.
 func (ft *Table) TakeQueuedEvent(inst *process.Instance, wait uint64) (earlier [][]byte, write process.Origin) {
-	if !ft.isAheadOfBacklog(inst) {
+	if !ft.IsAheadOfBacklog(inst) {
 		return nil, ""
 	}
 	first := ft.Rows.FirstKeys(eventsOf(inst.Key, wait), eventsOf(inst.Key, wait).End(), 1)
@@ -74,7 +74,7 @@ func (ft *Table) variablesBefore(inst *process.Instance, row rows.Key) (document
 // changeAfter returns the first early write that changes a variable after a token's time, and the key of its row.
 // It returns nil unless the variable has a value that an early write has given it.
 func (ft *Table) changeAfter(inst *process.Instance, of process.Origin, v process.Variable) (next *record.PendingChange, row rows.Key) {
-	if !ft.isCatchingUp(inst) || ft.isAheadOfBacklog(inst) || !ft.pendingOf(inst.Key).has(v.Scope, v.Name, v.Value) {
+	if !ft.isCatchingUp(inst) || !ft.pendingOf(inst.Key).has(v.Scope, v.Name, v.Value) {
 		return nil, nil
 	}
 	variable, _ := hashesOf(v.Scope, v.Name, nil)
@@ -88,34 +88,41 @@ func (ft *Table) changeAfter(inst *process.Instance, of process.Origin, v proces
 
 // NoteValue implements process.Host. It keeps an earlier input's value from being taken for that of an early write.
 func (ft *Table) NoteValue(inst *process.Instance, by process.Origin, v process.Variable) {
-	if next, row := ft.changeAfter(inst, by, v); next != nil && !bytes.Equal(next.FormerValue, v.Value) {
+	if next, row := ft.changeAfter(inst, by, v); next != nil && !ft.IsAheadOfBacklog(inst) && !bytes.Equal(next.FormerValue, v.Value) {
 		next.FormerValue = v.Value
 		ft.Rows.Put(row, ft.Encode(next))
 	}
 }
 
-// markUnchanged is called as the turn of an early write begins. That causes no event at a wait for whose variables it is no change.
-func (ft *Table) markUnchanged(inst *process.Instance, write *record.Input) {
-	if len(write.Watched) == 0 {
-		return
-	}
+// maxChecksOfTurn bounds the events that one turn takes. The rest have turns of their own.
+const maxChecksOfTurn = 1024
+
+// takeChecks is called as the turn of an early write or of an event begins. It removes the other events of that place from the
+// backlog, because all the checks of one write come before any of their paths.
+func (ft *Table) takeChecks(inst *process.Instance, first *record.Input) (checks []process.QueuedCheck) {
 	values := map[uint64]bool{}
-	for _, w := range write.Writes {
-		for name, value := range variables.All(w.Variables) {
-			_, both := hashesOf(w.Scope, name, value)
+	for n := 0; n < len(first.Writes) && len(first.Watched) > 0; n++ {
+		for name, value := range variables.All(first.Writes[n].Variables) {
+			_, both := hashesOf(first.Writes[n].Scope, name, value)
 			values[both] = true
 		}
 	}
-	at := state.Moment{At: write.At, Serial: write.Serial}
-	place := backlogOf(inst).Time(at.At).Number(at.Serial)
-	for _, key := range ft.Rows.FirstKeys(place, place.End(), state.RowsPerItem) {
-		if in := rows.Load[record.Input](ft.Rows, key); in.Event != nil && !in.Event.Unchanged && !ft.Meter.Exhausted() && ft.onlyRepeats(inst, at, values, in.Event.Wait) {
-			before := in.SizeVT()
-			in.Event.Unchanged = true
-			ft.Rows.Put(key, ft.Encode(in))
-			ft.resizeBacklog(in, in.SizeVT()-before)
-		}
+	at := state.Moment{At: first.At, Serial: first.Serial}
+	take := func(wait uint64) {
+		ft.Rows.Delete(eventsOf(inst.Key, wait).Number(at.Serial))
+		checks = append(checks, process.QueuedCheck{Wait: wait, Unchanged: len(values) > 0 && ft.onlyRepeats(inst, at, values, wait)})
 	}
+	if first.Event != nil {
+		take(first.Event.Wait)
+	}
+	events := backlogOf(inst).Time(at.At).Number(at.Serial).Kind(rankOfEvents)
+	for _, key := range ft.Rows.FirstKeys(events, events.End(), maxChecksOfTurn) {
+		in := rows.Load[record.Input](ft.Rows, key)
+		ft.Rows.Delete(key)
+		ft.resizeBacklog(in, -in.SizeVT())
+		take(in.Event.Wait)
+	}
+	return checks
 }
 
 // onlyRepeats reports whether the early write at some place sets some variables of a wait, and each to the value that it has as of then.

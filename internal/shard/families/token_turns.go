@@ -39,7 +39,7 @@ func (ft *Table) repairOf(inst *process.Instance, of process.Origin) *record.Pas
 
 // RepairedAt implements process.Host.
 func (ft *Table) RepairedAt(inst *process.Instance, of process.Origin) uint64 {
-	if !ft.isAheadOfBacklog(inst) {
+	if !ft.IsAheadOfBacklog(inst) {
 		return 0
 	}
 	return ft.repairOf(inst, of).GetVersion()

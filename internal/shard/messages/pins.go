@@ -23,7 +23,7 @@ import (
 // The steps:
 //
 //  1. Twice in each window, a suspended instance works out the mailboxes of all its model's message waits, from its variables and from those
-//     of its queued inputs. So a short suspension sends nothing.
+//     of its queued inputs, and does the same for its callers in the family. So a short suspension sends nothing.
 //  2. It pins each of them for two windows. A pin only runs out, so its envelope is harmless twice and in any order.
 //  3. The mailbox deletes no message that was alive at the pin's time and that the process has not had.
 //
@@ -46,8 +46,25 @@ func (mw *Waits) Pin(argument []byte) int {
 	if i == nil || i.ShownState() != api.State_SUSPENDED || i.SuspendedAt() != int64(rows.Number(argument[8:])) {
 		return 0
 	}
-	since, documents := mw.Families.Outlook(i.Instance, maxForeseen)
-	foreseen := mw.Runner.ForeseeMailboxes(i.Instance, mw.Meta.Now, documents, maxForeseen)
+	mw.PinLater(i.Key, i.SuspendedAt())
+	since, inputs := mw.Families.Outlook(i.Instance, maxForeseen)
+	sent := mw.pinFor(i, since, inputs)
+	for n := 0; n < maxCallersPinned && i.Key != i.Family() && !mw.Meter.Exhausted(); n++ {
+		inputs = process.AsResultOf(i.Caller.Wait, inputs)
+		i = mw.Instances.Get(i.Caller.Instance)
+		if i == nil || i.State != api.State_ACTIVE {
+			break
+		}
+		sent += mw.pinFor(i, since, inputs)
+	}
+	return sent
+}
+
+// maxCallersPinned bounds the instances above a suspended one whose next waits it foresees too.
+const maxCallersPinned = 8
+
+func (mw *Waits) pinFor(i *instances.Instance, since int64, inputs []process.QueuedInput) int {
+	foreseen := mw.Runner.ForeseeMailboxes(i.Instance, mw.Meta.Now, inputs, maxForeseen)
 	var pinned rows.Key
 	for _, box := range foreseen {
 		pinned = pinned.Number(families.ConsumerHash(box.Name, box.CorrelationKey, ""))
@@ -58,7 +75,6 @@ func (mw *Waits) Pin(argument []byte) int {
 	if pinned != nil {
 		mw.Rows.Put(rows.Annex(i.Key, rows.AnnexPinned), pinned)
 	}
-	mw.PinLater(i.Key, i.SuspendedAt())
 	return len(foreseen)
 }
 

@@ -38,7 +38,8 @@ func (sd *Directory) AwaitOwn(i *instances.Instance, thrown *record.Envelope) {
 }
 
 func (sd *Directory) listenersOf(a *record.BroadcastRequest) []*instances.Instance {
-	return slices.DeleteFunc(sd.Families.MembersAround(a.Own.Thrower), func(i *instances.Instance) bool {
+	members, _ := sd.Families.MembersAround(a.Own.Thrower)
+	return slices.DeleteFunc(members, func(i *instances.Instance) bool {
 		return !i.Awaits(process.SignalWait) || !sd.Rows.Any(subscriptionsOf(a.Name, i.Key))
 	})
 }
@@ -91,8 +92,10 @@ func placeIfOwn(inst *process.Instance, in *record.Input, c state.Cause) state.C
 	return c.At(placeOf(own))
 }
 
-// followsOwn reports whether an input that was queued behind a throw has led the thrower to a wait.
-func followsOwn(signal *record.Signal, instance, wait uint64, c state.Cause) bool {
-	own := signal.Own
-	return own.GetThrower() == instance && wait > own.Version && placeOf(own).Before(c.Since())
+// followsOwn reports whether an input that was queued behind a throw has led its family to a wait with some cause.
+func followsOwn(own *record.OwnSignal, inst *process.Instance, w *process.Wait, c state.Cause) bool {
+	if own.GetFamily() != inst.Family() || own.Thrower == inst.Key && w.ID < own.Version {
+		return false
+	}
+	return c.Late && w.OpenedAt >= own.ThrownAt && placeOf(own).Before(c.Since())
 }
