@@ -23,6 +23,8 @@ const (
 	costOfWaiting = 500 * time.Microsecond
 	// costOfReplyByte is what the nodes will spend to send a byte of a reply and to encode it for the client.
 	costOfReplyByte = 5 * time.Nanosecond
+	// costOfReplyEvent is what they will spend on each event of a journal beyond the first fewEvents, however small it is.
+	costOfReplyEvent, fewEvents = 5 * time.Microsecond, 100
 	// maxReplyBytes lets an answer fit a gRPC message of 16 MiB with what is packed beside it.
 	maxReplyBytes = 14 << 20
 )
@@ -189,7 +191,8 @@ func sendAnswer(reply replica.Reply, response *api.Response) time.Duration {
 		response = api.Failure(api.Code_TOO_LARGE, "the answer is %d bytes and the limit is %d: search for the instance's jobs, elements and variables, which come in pages", size, maxReplyBytes)
 	}
 	reply(wire.Done(response, nil))
-	return costOfReplyByte * time.Duration(size)
+	events := max(0, len(response.GetJournal().GetEvents())-fewEvents)
+	return costOfReplyByte*time.Duration(size) + costOfReplyEvent*time.Duration(events)
 }
 
 func replyToDropped(why fair.Reason) *wire.Reply {

@@ -90,3 +90,21 @@ func TestAFloodOfLargeReadsIsPacedAndRefusedAlone(t *testing.T) {
 		})
 	}
 }
+
+func TestReadsOfALongJournalArePacedByTheirEvents(t *testing.T) {
+	r := newRig(t)
+	key := r.startWithText(1)
+	for n := range 10_000 {
+		set := &api.SetVariables{ScopeKey: key, Variables: fmt.Appendf(nil, `{"n":%d}`, n)}
+		r.log(&record.Command{Fingerprint: 1, Request: &api.Request{RequestId: fmt.Sprint("set", n), Op: &api.Request_SetVariables{SetVariables: set}}})
+		if n%100 == 99 {
+			r.clock.Advance(roundTrip)
+		}
+	}
+	var greedy reader
+	for range 200 {
+		greedy.ask(r, &api.Request{Op: &api.Request_GetJournal{GetJournal: &api.GetJournal{InstanceKey: key, Limit: 10_000}}})
+	}
+	r.clock.Advance(time.Second)
+	require.InDelta(t, 15, greedy.answered, 10)
+}
