@@ -17,6 +17,8 @@ const (
 	maxGatherLoad = 20_000
 	// maxQueuedPolls bounds the polls that the control loop has not come to yet.
 	maxQueuedPolls = 10_000
+	// maxDeploying bounds the bytes of the deployments that are under way. Those up to smallDeployment have as much room again.
+	maxDeploying, smallDeployment = 4 << 20, 64 << 10
 )
 
 // A load is the weight of some kind of request that a node has under way. It is safe on any goroutine.
@@ -36,15 +38,28 @@ func (l *load) release(weight int64) { l.weight.Add(-weight) }
 // admitUntilDone admits a request until the function that it returns is called in place of done. If there is
 // no room, it refuses the request and returns nil.
 func (l *load) admitUntilDone(req *api.Request, limit int64, done func(*api.Response)) func(*api.Response) {
-	weight := weigh(req.SizeVT() - len(req.GetStart().GetVariables()))
+	return l.holdUntilDone(weigh(req.SizeVT()-len(req.GetStart().GetVariables())), limit, req.Role() != api.RoleRead, done)
+}
+
+func (l *load) holdUntilDone(weight, limit int64, isWrite bool, done func(*api.Response)) func(*api.Response) {
 	if !l.admit(weight, limit) {
-		done(tooManyRequests(req.Role() != api.RoleRead))
+		done(tooManyRequests(isWrite))
 		return nil
 	}
 	return func(response *api.Response) {
 		l.release(weight)
 		done(response)
 	}
+}
+
+// admitDeployment is like admitUntilDone. It comes before the parsing, which no queue orders and no deadline ends.
+func (f *Frontend) admitDeployment(op *api.Deploy, done func(*api.Response)) func(*api.Response) {
+	limit := int64(maxDeploying)
+	size := int64(op.SizeVT())
+	if size <= smallDeployment {
+		limit *= 2
+	}
+	return f.deployments.holdUntilDone(size, limit, true, done)
 }
 
 // admitLocalRead is like admitUntilDone for a read that needs no shard. It counts among the node's other reads.

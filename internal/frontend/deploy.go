@@ -13,6 +13,10 @@ import (
 
 // deploy parses the files on this node, so that the catalog logs only valid ones.
 func (f *Frontend) deploy(cmd *record.Command, tenant string, op *api.Deploy, deadline time.Duration, done func(*api.Response)) {
+	done = f.admitDeployment(op, done)
+	if done == nil {
+		return
+	}
 	sources, err := deployment.ParseFor(tenant, op.Resources)
 	if err != nil {
 		done(api.Failure(deployment.CodeOf(err), "%v", err))

@@ -77,7 +77,7 @@ type Frontend struct {
 	lastID  atomic.Uint64
 	lookUps lookUpBudgets
 
-	awaits, queuedPolls load
+	awaits, queuedPolls, deployments load
 }
 
 // New returns a Frontend that parks starts until Settle is called.
