@@ -9,7 +9,7 @@ These are the records of measurements and checks, as they stood at the first rel
 | [promises](promises.md) | Seven independent checks of each promise |
 | [promise check](2027-01-08-promise-check.md) | The independent check of the second release |
 | [promise check of `41c8fb7b`](2027-01-09-promise-check.md) | Models, operations and access under faults |
-| [promise check of `4b37015e`](2027-01-09-promise-check-of-4b37015e.md) | A verdict on each promise |
+| promise checks of [`4b37015e`](2027-01-09-promise-check-of-4b37015e.md) and [`7f921593`](2027-01-09-promise-check-of-7f921593.md) | A verdict on each promise |
 | [cost of the fixes](2027-01-09-cost-of-the-fixes.md) | Cluster version 3 against version 2 |
 | [first](2027-01-09-first-landing.md) and [second landing](2027-01-09-second-landing.md) | The checks of the fixes under cluster version 3 |
 | [sweeps](2027-01-08-sweeps.md) | The simulation of the second release on new seeds, and its determinism |
