@@ -30,6 +30,7 @@ type admission struct {
 	speed float64
 	// leftForTimers is what requests to running instances then left of it, or zero if they were a flood.
 	leftForTimers float64
+	foreseen      foreseenSteps
 }
 
 // An account is what a shard has learned about one process. Its sums fade with time.
@@ -48,6 +49,8 @@ type account struct {
 	limitedUntil time.Duration
 	// owesCallsUntil is a while after one of the calls that it makes was last refused.
 	owesCallsUntil time.Duration
+	// unforeseenUntil is a while after it last set timers that await their rehearsal.
+	unforeseenUntil time.Duration
 
 	starts, work, timersAdded     float64
 	timerWork, timersFired, turns float64
@@ -139,7 +142,7 @@ func (a *admission) admit(ticket Ticket, speed float64, delay, now time.Duration
 			a.noteRefusal(payer, now)
 			return started.suspension
 		case payer.spent >= depth, a.lacksCredit(payer, started, depth, maxCharge(level, speed)),
-			congested && (payer.rate+payer.charged)*payer.crowd > a.floor, now < min(a.shutUntil, payer.limitedUntil):
+			congested && (payer.rate+payer.charged)*payer.crowd > a.floor, now < min(a.shutUntil, payer.limitedUntil), a.foreseen.refuse(started, speed, now):
 			a.noteRefusal(payer, now)
 			return OverShare
 		case ticket.DiskBehind && payer.rate+payer.charged > lightLevel*speed:
@@ -190,6 +193,10 @@ func (a *admission) observe(usage Usage, now time.Duration) {
 	c.timersFired += float64(usage.TimersFired)
 	c.turns += float64(usage.Turns)
 	c.foreseen += float64(usage.Foreseen)
+	a.foreseen.surplus += float64(usage.Foreseen)
+	if usage.Unforeseen {
+		c.unforeseenUntil = now + shedFor
+	}
 	c.foreseeCycles(usage.ForeseenCycles, now)
 	if usage.Occurrences > 0 {
 		c.cycles.add(usage.Occurrences, usage.Periods/time.Duration(usage.Occurrences))
@@ -267,6 +274,7 @@ func (a *admission) tick(p pressure, speed float64, now time.Duration) {
 		a.leftForTimers = max(maxYieldedShare*speed-p.liveDemand, leastForTimers*speed)
 	}
 	a.limitCycles(speed, now)
+	a.foreseen.tick(a.all, speed)
 	unlimited := a.level == 0
 	a.moveLevel(p, speed, heaviest, total, now)
 	if unlimited && (p.saturated || p.liveBehind) {

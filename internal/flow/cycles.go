@@ -61,7 +61,7 @@ func (a *admission) limitCycles(speed float64, now time.Duration) {
 	}
 	budget := cycleShare * speed
 	for _, c := range a.all {
-		if total > budget && c.cycleWork(speed) > minCyclePart*budget/processes {
+		if total > budget && c.cycleWork(speed) > minPart*budget/processes {
 			a.suspend(c.process, CyclesFull, now)
 		}
 		c.cycles.tick()

@@ -50,13 +50,18 @@ const (
 	Due
 	// Background is for sweeps and other upkeep. It is never refused either.
 	Background
+	// Overdue is for steps that have missed their deadline, while they give way to requests.
+	Overdue
 
 	classes
 )
 
-func (c Class) weight() Work {
-	return [...]Work{Live: 2, Start: 1, Due: 4, Background: 1}[c]
+func (c Class) weight() float64 {
+	return [...]float64{Live: 2, Start: 1, Due: 4, Background: 1, Overdue: 0.25}[c]
 }
+
+// turnFor returns the virtual time that some work takes in the class.
+func (c Class) turnFor(cost Work) Work { return Work(float64(cost) / c.weight()) }
 
 func (c Class) refusable() bool { return c == Live || c == Start }
 
@@ -118,6 +123,8 @@ type Usage struct {
 	TimersAdded int
 	// Foreseen is what rehearsals say that the steps after the timers that were set will take.
 	Foreseen Work
+	// Unforeseen says that many timers have been set which still await their rehearsal.
+	Unforeseen bool
 	// ForeseenCycles is the share of the leader's time that they say all the process's cycles take, or zero.
 	ForeseenCycles float64
 	// Rehearsed is what those rehearsals took. It is no part of Work, but shows how fast the machine does such steps.
@@ -144,6 +151,8 @@ type Pace struct {
 	Rivals float64
 	// Cold says that the node's stores do not fit in memory, so that work on idle instances is far slower than that.
 	Cold bool
+	// RequestsBehind says that requests to running instances have lately had to wait long, although they would fit by themselves.
+	RequestsBehind bool
 }
 
 // A Refusal says why a command is not taken. It completes a sentence about the shard, and is empty if it is taken.

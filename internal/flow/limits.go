@@ -20,6 +20,8 @@ const (
 	commandWork Work = 300
 	// unknownWork is taken for a command's cost until one of its flow has been applied; see queue.nextClaim.
 	unknownWork Work = 30_000
+	// A request of unknown cost also claims one part in unknownGrowth of what all such have claimed. So about a hundred are logged at a time.
+	unknownGrowth = 32
 
 	// A request that has been queued for maxWait is refused, and none joins a queue that is half as old.
 	maxWait = 2 * time.Second
@@ -51,11 +53,13 @@ const (
 	yieldingLevel, yieldingCut, maxYieldedShare = 0.33, 0.3, 0.9
 	// The timers of one process's starts may take what those requests leave of maxYieldedShare, and at least leastForTimers.
 	leastForTimers = 0.1
+	// The steps that are foreseen for all processes may be so many ticks more than the machine does meanwhile, at maxLevel.
+	maxForeseenTicks = 15
 	// A process that takes on less than this share is not why a disk falls behind, and is not refused for that.
 	lightLevel = 0.02
 	// Cycles may take cycleShare of the machine's speed. That leaves room for a second shard's after a failover, and for catching up.
-	// A process is not refused for them unless its own take minCyclePart of an equal share of that.
-	cycleShare, minCyclePart = 0.33, 0.25
+	// A process is not refused for them, or for foreseen steps, unless its own take minPart of an equal share.
+	cycleShare, minPart = 0.33, 0.25
 	// The occurrences of a cycle are averaged over its period, within these bounds.
 	shortestPeriod, longestPeriod = time.Second, time.Minute
 	// burstTicks is how much of its level a process can save up, and overdraftTicks how much more its calls may take.

@@ -25,6 +25,8 @@ type Scheduler[T any] struct {
 	taking    entry[T]
 	logged    []entry[T]
 	unapplied Work
+	// guessed is the part of that which requests of unknown cost have claimed.
+	guessed Work
 
 	speed speed
 	usual usualSpeed
@@ -36,8 +38,9 @@ type Scheduler[T any] struct {
 	rivals float64
 	// promptAt is when a request last came through within the target, or none was under way.
 	promptAt time.Duration
-	// liveBehind is what putLiveFirst found at the last tick.
-	liveBehind bool
+	// liveBehind is what putLiveFirst found at the last tick, and behindLately counts the ticks for which that is remembered.
+	liveBehind   bool
+	behindLately int
 	// liveOffered is the work of the requests to running instances that have come since then, and liveDemand its average.
 	liveOffered Work
 	liveDemand  float64
@@ -92,6 +95,7 @@ type entry[T any] struct {
 type taken[T any] struct {
 	flow     *queue[T]
 	estimate Work
+	isGuess  bool
 }
 
 // NewScheduler returns the scheduler for a term of leadership that begins now.
@@ -240,13 +244,18 @@ func (s *Scheduler[T]) Take() T {
 	q := s.turns.next()
 	cost := q.nextCost()
 	claim := q.nextClaim()
+	isGuess := q.id.Class == Live && !q.knowsNextCost()
+	if isGuess {
+		claim += s.guessed / unknownGrowth
+		s.guessed += claim
+	}
 	next := s.pop(q)
 	s.turns.served(q, cost)
 	q.served += cost
 	s.unapplied += claim
 	s.taking.estimate += claim
 	q.unapplied += claim
-	s.taking.commands = append(s.taking.commands, taken[T]{q, claim})
+	s.taking.commands = append(s.taking.commands, taken[T]{q, claim, isGuess})
 	if q.id.Class.refusable() && (!s.taking.hasRequest || next.queuedAt < s.taking.queuedAt) {
 		s.taking.hasRequest = true
 		s.taking.queuedAt = next.queuedAt
@@ -321,6 +330,9 @@ func (s *Scheduler[T]) release(e entry[T]) {
 	s.unapplied -= e.estimate
 	for _, c := range e.commands {
 		c.flow.unapplied -= c.estimate
+		if c.isGuess {
+			s.guessed -= c.estimate
+		}
 	}
 }
 
@@ -413,6 +425,10 @@ func (s *Scheduler[T]) Tick(now, fixedDelay time.Duration, refuse func(T)) {
 	if served[Due] > served[Live] && !p.isFlood(s.speed.perTick()) {
 		s.crowdedOutUntil = now + maxWait
 	}
+	s.behindLately = max(0, s.behindLately-1)
+	if s.liveBehind && !p.isFlood(s.speed.perTick()) {
+		s.behindLately = int(maxWait / Tick)
+	}
 	s.admission.tick(p, s.speed.perTick(), now)
 }
 
@@ -447,7 +463,7 @@ func rivalsOfDeliveries(backlogs [classes]int) float64 {
 			weights += class.weight()
 		}
 	}
-	return float64(weights)/float64(Due.weight())*float64(1+backlogs[Due]) - 1
+	return weights/Due.weight()*float64(1+backlogs[Due]) - 1
 }
 
 // Pace returns how the shard's own work is to be sized. A batch takes one entry. Deliveries never count
@@ -455,9 +471,10 @@ func rivalsOfDeliveries(backlogs [classes]int) float64 {
 func (s *Scheduler[T]) Pace() Pace {
 	share := 1 / (1 + max(1, s.rivals))
 	return Pace{
-		Assured:    s.usual.perSecond(),
-		Slice:      max(1, Work(float64(window/entriesPerWindow)/s.speed.nanosecondsPerUnit(windowPrior))),
-		Deliveries: max(1, Work(share*s.speed.perTick()/float64(Tick.Milliseconds()))),
+		RequestsBehind: s.behindLately > 0,
+		Assured:        s.usual.perSecond(),
+		Slice:          max(1, Work(float64(window/entriesPerWindow)/s.speed.nanosecondsPerUnit(windowPrior))),
+		Deliveries:     max(1, Work(share*s.speed.perTick()/float64(Tick.Milliseconds()))),
 	}
 }
 
@@ -484,10 +501,12 @@ func (s *Scheduler[T]) Drain(take func(T)) {
 
 func (q *queue[T]) nextCost() Work { return cmp.Or(q.items[q.head].cost, q.estimate) }
 
+func (q *queue[T]) knowsNextCost() bool { return q.learned || q.items[q.head].cost != 0 }
+
 // nextClaim returns how much of the window the next command takes. While the flow's cost is unknown, each
 // claims four times as much as the one before. So only a few are logged until the first has shown what they cost.
 func (q *queue[T]) nextClaim() Work {
-	if q.learned || q.items[q.head].cost != 0 {
+	if q.knowsNextCost() {
 		return q.nextCost()
 	}
 	return unknownWork + 3*q.unapplied

@@ -558,3 +558,14 @@ func TestCallsOverdrawTheirCallersShareAndGoBeforeItsNewStarts(t *testing.T) {
 	require.Equal(t, CallsWaiting, start(caller, shedFor-ms))
 	require.Empty(t, start(caller, shedFor))
 }
+
+func TestManyNewFlowsOfRequestsDoNotFillTheLogBeforeTheirCostIsKnown(t *testing.T) {
+	l := newLeader()
+	load := func() { l.offer(1, light) }
+	l.run(2*time.Second, load)
+	for name := range uint64(256) {
+		l.offer(10, job{flow: ID{Live, 100 + name}, cost: 8 * ms})
+	}
+	l.run(6*time.Second, load)
+	require.Less(t, l.longestWait[lightTimers], time.Second)
+}

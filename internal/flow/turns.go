@@ -48,7 +48,7 @@ func (t *turns[T]) next() (next *queue[T]) {
 			continue
 		}
 		q := c.first()
-		if ends := c.servedUntil + q.nextCost()/q.id.Class.weight(); next == nil || ends < earliest {
+		if ends := c.servedUntil + q.id.Class.turnFor(q.nextCost()); next == nil || ends < earliest {
 			next = q
 			earliest = ends
 		}
@@ -72,7 +72,7 @@ func (c *classTurns[T]) first() *queue[T] {
 // served charges for a command that has been taken from the flow that was next.
 func (t *turns[T]) served(q *queue[T], cost Work) {
 	c := &t.classes[q.id.Class]
-	c.servedUntil += cost / q.id.Class.weight()
+	c.servedUntil += q.id.Class.turnFor(cost)
 	t.virtualTime = max(t.virtualTime, c.servedUntil)
 	c.virtualTime = max(c.virtualTime, q.nextServed)
 	q.nextServed += cost * c.crowd(q)

@@ -19,10 +19,14 @@ const (
 	// A unit of a rehearsal's work is paid for by a rest of rehearsalRest, which keeps rehearsals to a hundredth of the
 	// apply loop. They may be rehearsalBurst ahead of that rest, and then take one part in burstSpacing.
 	rehearsalRest, rehearsalBurst, burstSpacing = time.Microsecond, 3 * time.Second, 3
+	// A site that has set overdueAfter timers need not wait for that rest to get an estimate. Its own steps will take several times as long.
+	overdueAfter = 8
 	// rehearsalWork is for loading an instance, and one more unit for each previewBytesPerWork of it.
 	rehearsalWork = 1000
 	// So much of a step's work is part of a timer's fixed cost already.
 	ordinaryStep = 2000
+	// costlyStep is a millisecond. The few timers that each process may always set add up, if many have such steps.
+	costlyStep = 100_000
 	// Steps take usualTimePerWork, or up to maxSlowdown times that if their rehearsals did. coldStart is left out of those.
 	usualTimePerWork, maxSlowdown, coldStart = 10 * time.Nanosecond, 32, 2 * time.Millisecond
 	// A cycle with a longer period is like a deadline, in that its activity often ends first.
@@ -47,6 +51,8 @@ const (
 type foresight struct {
 	leader    *leaderState
 	forecasts map[shard.TimerSite]*forecast
+	// costlySites counts those whose work is costlyStep or more.
+	costlySites int
 	// restedAt is when all rehearsals so far have been paid for, and nextAt when another may begin.
 	restedAt, nextAt time.Duration
 }
@@ -69,6 +75,8 @@ type forecast struct {
 	// latest has the last timer that was set, and counted says that the site is in the stepLedger.
 	latest  shard.ExpectedTimers
 	counted bool
+	// set counts the timers, charged those whose steps have been reported, and attempts the rehearsals that were begun.
+	set, charged, attempts int
 	// open counts the occurrences of cycles that have been set in this term, and are still to fire. It is
 	// checked at recountAt against those that were set since the last time, because a migration removes some unseen.
 	open, setLately int
@@ -82,12 +90,14 @@ func (f *foresight) committed(effects *shard.Effects) {
 		usage := &effects.Usage[slices.IndexFunc(effects.Usage, func(u flow.Usage) bool { return u.Process == timers.Definition })]
 		if timers.Set > 0 {
 			forecast.latest = timers
+			forecast.set += timers.Set
 			usage.Rehearsed += f.rehearse(forecast)
+			usage.Unforeseen = usage.Unforeseen || forecast.isOverdue()
 			f.countIfMisjudged(forecast, effects.Timers)
 		}
 		switch period := time.Duration(timers.Span) * time.Millisecond; {
 		case timers.Prospect == process.AfterDuration:
-			usage.Foreseen += flow.Work(forecast.work) * flow.Work(timers.Set)
+			usage.Foreseen += forecast.charge()
 		case timers.Prospect == process.Recurring:
 			forecast.countOpen(timers, f.leader.Runtime.Now())
 			if period > 0 && period <= longestForeseenPeriod {
@@ -102,6 +112,7 @@ func (f *foresight) forecastFor(site shard.TimerSite) *forecast {
 	if found == nil {
 		if f.forecasts == nil || len(f.forecasts) == maxForecasts {
 			f.forecasts = map[shard.TimerSite]*forecast{}
+			f.costlySites = 0
 			f.leader.ledger.clear()
 		}
 		found = new(forecast)
@@ -130,7 +141,8 @@ func (f *foresight) timeFor(steps estimate) (each, booked time.Duration) {
 		metered = time.Duration(steps.work) * time.Second / time.Duration(pace.Assured)
 	}
 	measured := time.Duration(float64(steps.takes) * (1 + pace.Rivals))
-	return max(metered, measured), min(metered, fireWithin/fewestInCrowd/shard.TimersPerBooking)
+	alwaysAccepted := max(fewestInCrowd, minBookings*f.costlySites) * shard.TimersPerBooking
+	return max(metered, measured), min(metered, fireWithin/time.Duration(alwaysAccepted))
 }
 
 // tick keeps the stepLedger up to date. A site that gets starts refused is rehearsed again, in case it has only met a hiccup.
@@ -159,9 +171,10 @@ func (f *foresight) tick(now time.Duration) {
 func (f *foresight) rehearse(forecast *forecast) flow.Work {
 	s := f.leader.shard
 	now := f.leader.Runtime.Now()
-	if now < max(forecast.nextAt, f.nextAt) {
+	if now < max(forecast.nextAt, f.nextAt) || now < f.restedAt-rehearsalBurst && !forecast.isOverdue() {
 		return 0
 	}
+	forecast.attempts++
 	before := s.LoadedBytes()
 	work := 0
 	s.Rehearse(forecast.latest.Instance, forecast.latest.Wait, func(step int) bool {
@@ -171,11 +184,18 @@ func (f *foresight) rehearse(forecast *forecast) flow.Work {
 		work += step
 		return work < process.BatchWork && f.leader.Runtime.Now()-now < longestRehearsal
 	})
-	f.restedAt = max(f.restedAt, now) + time.Duration(work+rehearsalWork+(s.LoadedBytes()-before)/previewBytesPerWork)*rehearsalRest
+	rest := time.Duration(work+rehearsalWork+(s.LoadedBytes()-before)/previewBytesPerWork) * rehearsalRest
+	f.restedAt = min(max(f.restedAt, now), now+rehearsalBurst) + rest
 	took := f.leader.Runtime.Now() - now
-	f.nextAt = max(f.restedAt-rehearsalBurst, now+burstSpacing*took)
+	f.nextAt = now + burstSpacing*took
 	if work > 0 {
+		if forecast.early.work >= costlyStep {
+			f.costlySites--
+		}
 		forecast.learn(int64(work), took)
+		if forecast.early.work >= costlyStep {
+			f.costlySites++
+		}
 	}
 	if forecast.rehearsals >= firstRehearsals {
 		forecast.nextAt = now + rehearseEvery
@@ -195,6 +215,18 @@ func (f *forecast) learn(work int64, took time.Duration) {
 	if count > 1 {
 		f.estimate = f.early
 	}
+}
+
+func (f *forecast) isOverdue() bool { return f.set >= overdueAfter && f.attempts < 2 }
+
+// charge returns the work after the timers that have not been reported yet, which include those that came before the estimate.
+func (f *forecast) charge() flow.Work {
+	if f.attempts < 2 {
+		return 0
+	}
+	timers := f.set - f.charged
+	f.charged = f.set
+	return flow.Work(f.work) * flow.Work(timers)
 }
 
 func lowerMedian[T cmp.Ordered](samples []T) T {

@@ -17,7 +17,7 @@ const (
 	// stepsPerSlot is the part of a slot that the steps can count on.
 	stepsPerSlot = slotLength * 4 / 5
 	// These bound a ledger's memory, and the time that it takes to judge a start.
-	maxCountedSites, maxSlots, maxJudgedTimers = 32, 4096, 16
+	maxCountedSites, maxSlots, maxJudgedTimers = 64, 4096, 16
 )
 
 // A stepLedger refuses the starts whose timers lead to more steps than the shard can run in time.

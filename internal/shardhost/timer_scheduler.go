@@ -23,6 +23,8 @@ const (
 	// A leader has catchUpTime for the timers that an outage has made late, before those get starts refused.
 	// A term may outlast an outage, so a pause of minOutage between two commits counts as one too.
 	catchUpTime, minOutage = time.Second, 2 * time.Second
+	// Steps that were postponed givesWayAfter ago have missed their 5 s. They no longer go before requests that can still be in time.
+	givesWayAfter = 4500 * time.Millisecond
 	// A poll looks at every queue of timers. With more than fewQueues, commits therefore prompt one only after
 	// pausePerQueue for each, which keeps polling to a small share of the loop.
 	fewQueues, pausePerQueue = 256, 4 * time.Microsecond
@@ -182,6 +184,9 @@ func (t *timerScheduler) batchFor(work dueWork, now int64) (flow.Ticket, *record
 	slices.SortStableFunc(work.queues, byUrgency)
 	first := work.queues[0]
 	ticket.Late = !first.OfPauses() && now-max(first.Next, t.jumps.landedAt) > flow.MaxLateness.Milliseconds() && t.hadTimeToCatchUp()
+	if pace.RequestsBehind && first.OfPauses() && now-first.Next > givesWayAfter.Milliseconds() {
+		ticket.Flow.Class = flow.Overdue
+	}
 	batch.Timers = timersPerBatch
 	batch.Process = first.Definition()
 	batch.TimersFrom = t.shard.Passed()

@@ -26,7 +26,11 @@ The starts that are accepted fill the rest of the core, as before. Keeping the l
 Timers go before requests, and what they cost showed only as they fired. So a second of starts that was accepted too freely got requests refused afterwards, when starts had already stopped. That is the first row.
 Timers are now [rehearsed, and held to what requests leave](../2027-01-08-rehearsals.md), and `TestTheTimersOfASuddenOverloadGetNoRequestRefused` passes.
 
-**Still open** (`timers-crowd-out-requests`). Deadlines are not rehearsed, and many processes each have a burst of their own. `TestTheCostlyDeadlinesOfASuddenOverloadGetNoRequestRefused` is expected to fail.
+Deadlines are not rehearsed, so a flood of them can leave a long backlog of postponed steps, and that kept two thirds of the leader. Since 2027-01-09, steps that have missed their 5 s get a ninth while requests that would fit are behind.
+Timers, and steps that can still be in time, keep their weight, so no storm pays for it. In `TestABacklogOfPostponedStepsLeavesRequestsTheirTime`, 552 of 3,000 messages failed before, 3 with the weight of sweeps, and none now. The slowest takes 4.5 s. Such a backlog lasts longer for it.
+
+**Still open** (`timers-crowd-out-requests`). During those first 5 s, requests wait, and a leader refuses those that have waited for 2 s, which their nodes then repeat. `TestTheCostlyDeadlinesOfASuddenOverloadGetNoRequestRefused` is expected to fail. Its model postpones no steps.
+That part is a conflict. Deadlines with 4 s of steps, beside requests that need 60% of the core, are 7 s of work in 5 s. Neither could have been refused, since whether a deadline fires is decided later. So one has to wait, and the bound on timers comes first.
 
 Since 2027-01-08, a queue that only due work has made long stays open. The table has the model's refusals, of 12,000 publications, beside a flood of one process.
 

@@ -16,6 +16,9 @@ In the last 30 s, all the timers of a storm were judged as warm, so refused star
 the timers were accepted, or lie on a slower disk. Fan-outs are not booked. The peak night itself [now keeps its 5 s](../2027-01-08-the-tail-at-scale.md#the-night) on 400 machines of two cores, with 1.9 and 1.6 s.
 That is 2,500 timers for each core, and far larger storms are accepted. With one core for each node, it has been run only on 12 machines, with 3.4 and 4.8 s.
 
+The expected failure that remains is a conflict. Its nodes become a hundred times slower after the last start has been answered, so [the proof for starved nodes](2027-01-09-starved-nodes-fire-late.md#what-remains-is-a-conflict) applies.
+That does not cover caches that a reboot has emptied, which a lower limit for all nodes would. That has not been built, for the reason above.
+
 **Test.** `TestAStormOfTimersIsOnTimeWhenAMachineIsLost` in `internal/testing/sim/storms_test.go` fails without the fix, where its 1,500 timers are 10 s late. `TestAColdNodeAcceptsFewerTimersUnlessTheyAreDueSoon` in `internal/shardhost`
 fails without the factor. `TestAStormOfTimersIsOnTimeOnNodesThatAreColdByThen` is expected to fail, and stands for stores that are cold or slow for any of those reasons.
 [Performance](../runs/performance.md#storms-and-overload-after-the-fixes) has the runs on real nodes.

@@ -8,8 +8,10 @@ P5 asks that the instance has moved on. Such an instance has only left the event
 **Fix.** Only in part. The backlog of postponed steps refuses its process's starts, and [the gauge and the alert show it](2027-01-02-postponed-lateness-unseen.md).
 Since 2027-01-08, a leader also [rehearses the steps](../2027-01-08-rehearsals.md) after timers that are bound to fire, and refuses starts before there are too many. That covers this flood, and cycles.
 
-**Still open.** Nothing is foreseen of deadlines, of signals, or of what a called process or a decision costs. Nor does a refusal help if running instances set the timers, or if 200 timers are already too many.
+**Still open.** Nothing is foreseen of deadlines, of signals, or of what a called process or a decision costs. Nor does a refusal help if running instances set the timers. A rehearsal sees only the first 10 to 20 ms of the steps, and hundreds of processes can set their timers before each has had one.
 No general fix exists: whether a deadline fires, and what its steps cost, can depend on what comes after it was set, and an accepted instance may not be dropped.
+To see that, take a million instances that wait for a job, with a deadline whose script runs over a list. In one run the jobs are done. In another, the same until the last start has been answered, the workers stop and messages make the lists long.
+The starts get the same answers in both. The first run is the ordinary load, so they are accepted, and P7 lets the messages in. The second then has more work due than fits. That is the contract's third conflict, and both expected failures begin from such a state.
 A deadline around postponed steps fires only after them. To cut them off would change the outcome, which the order of promises puts above the 5 s. The steps after a signal are late in the same way.
 If each step is very costly, the starts of other processes are refused too, although a process should be slowed alone. On simulated nodes with a twentieth of the usual speed, scripts over 30,000 items got 33 of a light process's 40 starts refused, and scripts over 15,000 got up to 14 refused, in 9 timings of 24.
 A step cannot be divided. In those runs one took 163 ms, and up to 489 ms where three shards shared a core. A start waited behind it, and the next start of its process was refused, because none might join a queue that was over 200 ms old.

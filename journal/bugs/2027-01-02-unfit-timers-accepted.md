@@ -10,6 +10,8 @@ It then previews the first step of that process's starts, and refuses those that
 
 **Still open.** Instances that are running can set more timers for one instant than fit. That only gets their process's starts refused. No fix exists: the due time may come with a job's result, which P7 lets in, a timer may be neither
 dropped nor made an incident, and a shard fires only so many in 5 s. The same goes for a start by message or call until its first timers have shown the crowd.
+Nor can the starts be refused instead. Two runs can be the same until the last start has been answered, and then get results with spread due times in one and a single due time in the other.
+To be safe in both, a shard could hold no more waiting instances than it fires in 5 s, whatever their timers turn out to be, and even then one result can set thousands. This is the contract's third conflict.
 The costly steps themselves [are as late as before](2027-01-02-steps-after-timers-late.md).
 
 **Test.** `TestTimersFireInTimeWhateverTheStepsAfterThemCost` in `internal/shard/step_allowance_test.go`, `internal/shardhost/timer_admission_test.go` and `internal/testing/sim/storms_test.go` fail without the fix.

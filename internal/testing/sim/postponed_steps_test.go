@@ -125,16 +125,22 @@ var timersBeforeCostlySteps = map[string]string{"at a date": "date =due", "after
 // stormOfCostlySteps offers cheap starts, which all come before the first of their timers is due. The scripts of all would
 // take each shard 12 s at the usual speed. It returns how many were accepted, and how late the last of those moved on.
 func stormOfCostlySteps(t *testing.T, p plan, timer string) (accepted int, latest time.Duration) {
+	return stormOfCostlyStepsIn(t, p, timer, "nap")
+}
+
+func stormOfCostlyStepsIn(t *testing.T, p plan, timer string, processes ...string) (accepted int, latest time.Duration) {
 	const loading, starts = 3 * time.Second, 4500
 	var naps []uint64
 	w := simulate(t, p, logs(), func(w *world) {
 		w.awaitReady()
 		const script = "\nwork: scriptTask; script n =count(for i in 1..15000 return i)\n"
-		w.deploy(sketched("nap", "doze: intermediateCatchEvent; "+timer+script+"start -> doze -> work -> end"), sketched("clock", "start -> end"))
+		for _, id := range processes {
+			w.deploy(sketched(id, "doze: intermediateCatchEvent; "+timer+script+"start -> doze -> work -> end"), sketched("clock", "start -> end"))
+		}
 		date := w.eventsOf(w.command(startOf("clock")).Key, "INSTANCE_STARTED")[0].Time.Add(loading + time.Second)
-		for range starts {
+		for n := range starts {
 			w.meanwhile(loading, func() {
-				start := startOf("nap")
+				start := startOf(processes[n%len(processes)])
 				start.GetStart().Variables = fmt.Appendf(nil, `{"due":%q}`, date.UTC().Format(time.RFC3339Nano))
 				if _, response := w.exchange(w.anyNode(), start); response.GetCode() != api.Code_RESOURCE_EXHAUSTED {
 					w.must(response.GetCode() == api.Code_OK, "a start got %v", response)
@@ -179,4 +185,54 @@ func TestSlowNodesRefuseStartsBeforeTheStepsAfterTheirTimersWouldBeLate(t *testi
 			require.LessOrEqual(t, latest, promisedDelay)
 		})
 	}
+}
+
+func TestTenProcessesTakeOnNoMoreStepsAfterTimersThanFit(t *testing.T) {
+	t.Parallel()
+	for name, timer := range timersBeforeCostlySteps {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := withSeed(slowPlan(), 1)
+			p.timePerWork = 10 * time.Nanosecond
+			accepted, latest := stormOfCostlyStepsIn(t, p, timer, "a", "b", "c", "d", "e", "f", "g", "h", "i", "j")
+			require.LessOrEqual(t, latest, promisedDelay)
+			require.Greater(t, accepted, 300)
+		})
+	}
+}
+
+// The steps after the deadlines take each shard over 30 s, and the messages need about half of its time.
+func TestABacklogOfPostponedStepsLeavesRequestsTheirTime(t *testing.T) {
+	t.Parallel()
+	const listeners, perSecond, seconds = 300, 120, 25
+	failed := map[api.Code]int{}
+	var slowest time.Duration
+	w := simulate(t, withSeed(slowPlan(), 1), logs(), func(w *world) {
+		w.awaitReady()
+		w.deploy(sketched("nap", "work: scriptTask; script n =count(for i in 1..3000 return i)\n"+workAfterDeadline),
+			sketched("listen", "news: intermediateCatchEvent; message news =\"k\"\nwork: scriptTask; script n =count(for i in 1..1000 return i)\nstart -> news -> work -> news"))
+		var keys []uint64
+		for range listeners {
+			keys = append(keys, w.command(startOf("listen")).Key)
+		}
+		due := w.now + 11*time.Second
+		for range 3000 {
+			w.meanwhile(10*time.Second, func() { w.startDozer("nap", due) })
+		}
+		w.sleep(due - w.now)
+		for n := range perSecond * seconds {
+			w.meanwhile(seconds*time.Second, func() {
+				sent := w.now
+				_, response := w.exchange(w.anyNode(), &api.Request{Op: &api.Request_SendMessage{SendMessage: &api.SendMessage{InstanceKey: keys[n%listeners], Name: "news"}}})
+				slowest = max(slowest, w.now-sent)
+				if response.GetCode() != api.Code_OK {
+					failed[response.GetCode()]++
+				}
+			})
+		}
+		w.sleep((seconds + 10) * time.Second)
+	})
+	require.Empty(t, w.failures)
+	t.Logf("the slowest message took %s", slowest)
+	require.Empty(t, failed)
 }
