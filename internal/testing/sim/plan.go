@@ -27,8 +27,8 @@ type plan struct {
 	timePerWork time.Duration
 	// neighbours is how many busy programs share each node's core.
 	neighbours int
-	sizes       engine.Sizes
-	trustDisks  bool
+	sizes      engine.Sizes
+	trustDisks bool
 	// reshapes says that shards will split and move.
 	reshapes     bool
 	replaceAfter time.Duration
