@@ -24,3 +24,4 @@ With twenty such processes on real nodes, none of the other process's starts is 
 A third ran 24 costly versions in the simulation, with timers, long paths and restarts. Paused instances still stood for minutes where the timers of other versions never caught up. A flow's count of batches began anew after
 each parse, so their turn did not come, and one turn would only have found their model unparsed. They now go first in two of every eight batches that bring a model (`TestPausedInstancesGoOnBesideTheTimersOfManyCostlyVersions`). They are slow, but move.
 A fourth put the paused instances into three versions, the oldest, a middle one and the newest, beside 16 ticking ones, and rebooted a node while they ran. All three had completed at the first look, 30 s after the reboot. That test fails without the turn.
+The independent check of the second fix at aaa05cfd found nothing lost, doubled or reordered on real nodes, also under kills. At the first use of 70 costly models, 11 of a bystander's 73 starts were still refused, against 13 of 74 before. The cause of that was not looked for.
