@@ -71,9 +71,38 @@ func TestAResumptionDoesNotProlongAMessageWithoutATimeToLive(t *testing.T) {
 	for n, req := range []*api.Request{suspension(key, false), complete(jobs["load"], nil), publish("m", "k2", 0, nil), complete(jobs["pack"], nil), suspension(key, true)} {
 		c.tell(fmt.Sprint(n), req)
 	}
-	taken := c.countEvents(key, "MESSAGE_RECEIVED")
-	require.LessOrEqual(t, taken, 1, knownissue.Worse)
-	knownissue.Expect(t, "resumption-stretches-expired-message", func(t testing.TB) { require.Zero(t, taken) })
+	require.Zero(t, c.countEvents(key, "MESSAGE_RECEIVED"))
+}
+
+func TestAMigrationDuringASuspensionDoesNotProlongAMessageForALaterWait(t *testing.T) {
+	c := newDayLongCluster(t)
+	for _, id := range []string{"p", "q"} {
+		c.deploy(id, "take: receiveTask; message m k2\nhear: intermediateCatchEvent; signal s2\nnext: receiveTask; message m k2\nstart -> take -> hear -> next")
+	}
+	key := c.tell("r", start("p", "", nil))
+	for n, req := range []*api.Request{
+		suspension(key, false), publish("m", "k2", 100, nil), publish("m", "k2", 100, nil), broadcast("s2", nil), c.migrationTo("q", key, "take"), suspension(key, true),
+	} {
+		c.tell(fmt.Sprint(n), req)
+	}
+	require.Equal(t, 1, c.countEvents(key, "SIGNAL_RECEIVED"))
+	require.Equal(t, 1, c.countEvents(key, "MESSAGE_RECEIVED"))
+}
+
+func TestALoopWithAJobTakesAllTheMessagesOfItsSuspension(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "again: exclusiveGateway\na: receiveTask; message m k2\nb: receiveTask; message m k2\nwork: serviceTask; job work\nstart -> again -> a -> b -> work -> again")
+	key := c.tell("r", start("p", "", nil))
+	c.tell("suspend", suspension(key, false))
+	for n := range 6 {
+		c.tell(fmt.Sprint(n), publish("m", "k2", 3*state.Second, nil))
+	}
+	c.now += minute
+	c.tell("resume", suspension(key, true))
+	for range 2 {
+		c.tell("j", complete(c.latestJob(key), nil))
+	}
+	require.Equal(t, 6, c.countEvents(key, "MESSAGE_RECEIVED"))
 }
 
 func TestAQueuedResultDoesNotPassTheSignalThatAnEarlierOneThrows(t *testing.T) {

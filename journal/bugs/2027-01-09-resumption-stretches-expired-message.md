@@ -6,6 +6,10 @@
 
 **Cause.** The first wait really closes at the resumption, and the messages in line for it begin their time to live again then.
 
-**Still open.** Dating the departure at its cause would lose messages whose loop could only go on after the resumption. 676b87a1 extended a message without a time to live only behind another such. A wait that a migration opens again then lost its messages, which is worse. Each stay would need a second end, for such messages alone.
+**Fix.** A stay has two ends: the real one, and the time of its cause. A wait that counts from before the real end goes by the cause (`messages/extension.go`).
 
-**Test.** `TestAResumptionDoesNotProlongAMessageWithoutATimeToLive` in `internal/shard/overtaken_test.go` is expected to fail.
+Dating every departure at its cause would lose the messages of a loop with a job, which can go on only after the resumption. 676b87a1 extended a message without a time to live only behind another such, and a wait that a migration opens again then lost its messages.
+
+**Test.** `TestAResumptionDoesNotProlongAMessageWithoutATimeToLive` and `TestAMigrationDuringASuspensionDoesNotProlongAMessageForALaterWait` in `internal/shard/overtaken_test.go`. `TestALoopWithAJobTakesAllTheMessagesOfItsSuspension` guards the loop.
+
+**Cost.** A few bytes in a delayed departure. A delay of under 50 ms still prolongs the messages in line, as any lag did before.

@@ -65,7 +65,7 @@ func (mb *Mailboxes) noteDeparture(b *mailbox, consumer *record.Consumer, update
 	if answersOffer && update.Took != 0 {
 		notePace(consumer, update.LeftAt, 1+len(update.TookFollowing))
 	}
-	mb.addStays(b, consumer, t, []*record.Stay{{Since: cmp.Or(t.Away.GetUntil(), claimedSince(t)), Until: update.LeftAt}})
+	mb.addStays(b, consumer, t, []*record.Stay{{Since: cmp.Or(t.Away.GetUntil(), claimedSince(t)), Until: update.LeftAt, Lag: update.Lag}})
 }
 
 func dropStays(consumer *record.Consumer) {
@@ -82,7 +82,7 @@ func dropStays(consumer *record.Consumer) {
 func (mb *Mailboxes) addStays(b *mailbox, consumer *record.Consumer, t *record.Subscription, added []*record.Stay) {
 	own := mb.addInstanceStays(b, staysKey(b, consumer, t), added)
 	for _, stay := range added {
-		consumer.Stays = withStay(consumer.Stays, stay.Since, stay.Until)
+		consumer.Stays = withStay(consumer.Stays, stay.Since, stay.Until, 0)
 	}
 	consumer.Reaches = withReach(consumer.Reaches, own[0].Since, lastDeparture(own), mb.Meta.Now-b.longestLife())
 	mb.extendSkipped(b, consumer, t, lastDeparture(own))
@@ -125,8 +125,8 @@ func (mb *Mailboxes) noteRefusal(b *mailbox) {
 }
 
 func addRefusal(consumer *record.Consumer, since, until int64) {
-	consumer.Stays = withStay(consumer.Stays, since, until)
-	consumer.Refusals = withStay(consumer.Refusals, since, until)
+	consumer.Stays = withStay(consumer.Stays, since, until, 0)
+	consumer.Refusals = withStay(consumer.Refusals, since, until, 0)
 }
 
 // prolongRefusals brings the stays of refusals that have not been retried up to the present. No request is retried after the dedup window.
@@ -165,7 +165,7 @@ func (mb *Mailboxes) instanceStays(b *mailbox, consumer *record.Consumer, t *rec
 	stays := mb.storedStays(b, consumer, t)
 	for _, refusal := range consumer.Refusals {
 		if len(stays) > 0 && refusal.Until > stays[0].Since {
-			stays = joined(stays, max(refusal.Since, stays[0].Since), refusal.Until)
+			stays = joined(stays, max(refusal.Since, stays[0].Since), refusal.Until, 0)
 		}
 	}
 	return stays
@@ -180,7 +180,7 @@ func (mb *Mailboxes) addInstanceStays(b *mailbox, key rows.Key, added []*record.
 		mb.Sweeps.At(keptUntil, state.SweepStays, key)
 	}
 	for _, stay := range added {
-		row.Stays = withStay(row.Stays, stay.Since, stay.Until)
+		row.Stays = withStay(row.Stays, stay.Since, stay.Until, stay.Lag)
 	}
 	row.KeptUntil = max(row.KeptUntil, keptUntil)
 	mb.Rows.Put(key, mb.Encode(row))
@@ -203,34 +203,57 @@ func (mb *Mailboxes) ForgetStays(key rows.Key) {
 }
 
 // lastDeparture returns when the last of some stays ended, or zero if there is none.
-func lastDeparture(stays []*record.Stay) int64 {
-	if len(stays) == 0 {
-		return 0
+func lastDeparture(stays []*record.Stay) (last int64) {
+	for _, stay := range stays {
+		last = max(last, stay.Until)
 	}
-	return stays[len(stays)-1].Until
+	return last
 }
 
-// joined adds a stay to a list, and joins it with those that it touches.
-func joined(stays []*record.Stay, since, until int64) []*record.Stay {
+// A stay can end long after its cause, as at a resumption. For a wait that counts from before that end, it ends with that cause, as it would
+// have without the delay. For any later wait it does not, since a loop could go on only from the real end.
+//
+// leastLag leaves out the delays of ordinary work, which the clocks of two shards cannot tell apart.
+const leastLag = 50
+
+func causeOfEnd(stay *record.Stay) int64 {
+	return max(min(stay.Since, stay.Until), stay.Until-stay.Lag)
+}
+
+// staysAsOf returns an instance's stays as they count for one of its waits. It changes them in place.
+// A wait that a migration has opened again owes its whole claim to them.
+func staysAsOf(t *record.Subscription, stays []*record.Stay) []*record.Stay {
+	for _, stay := range stays {
+		if t.Lateness >= leastLag && t.Seniority == 0 && stay.Until > cmp.Or(t.Away.GetUntil(), claimedSince(t)) {
+			stay.Until = causeOfEnd(stay)
+		}
+	}
+	return stays
+}
+
+// joined adds a stay to a list, and joins it with those that it touches without their lags.
+func joined(stays []*record.Stay, since, until, lag int64) []*record.Stay {
+	caused := causeOfEnd(&record.Stay{Since: since, Until: until, Lag: lag})
 	stays = slices.DeleteFunc(stays, func(other *record.Stay) bool {
-		touches := other.Since <= until && since <= other.Until
+		touches := other.Since <= caused && since <= causeOfEnd(other)
 		if touches {
 			since = min(since, other.Since)
 			until = max(until, other.Until)
+			caused = max(caused, causeOfEnd(other))
 		}
 		return touches
 	})
-	return inserted(stays, since, until)
+	return inserted(stays, &record.Stay{Since: since, Until: until, Lag: until - caused})
 }
 
-func inserted(stays []*record.Stay, since, until int64) []*record.Stay {
-	at, _ := slices.BinarySearchFunc(stays, since, func(stay *record.Stay, since int64) int { return cmp.Compare(stay.Since, since) })
-	return slices.Insert(stays, at, &record.Stay{Since: since, Until: until})
+func inserted(stays []*record.Stay, added *record.Stay) []*record.Stay {
+	at, _ := slices.BinarySearchFunc(stays, added.Since, func(stay *record.Stay, since int64) int { return cmp.Compare(stay.Since, since) })
+	return slices.Insert(stays, at, added)
 }
 
 // withStay is like joined, for a list that is stored and so must stay short.
-func withStay(stays []*record.Stay, since, until int64) []*record.Stay {
-	stays = joined(stays, since, until)
+func withStay(stays []*record.Stay, since, until, lag int64) []*record.Stay {
+	stays = joined(stays, since, until, lag)
 	if len(stays) <= MaxStays {
 		return stays
 	}
@@ -238,7 +261,8 @@ func withStay(stays []*record.Stay, since, until int64) []*record.Stay {
 }
 
 func mergedWithPrevious(stays []*record.Stay, n int) []*record.Stay {
-	stays[n-1].Until = stays[n].Until
+	stays[n-1].Until = max(stays[n-1].Until, stays[n].Until)
+	stays[n-1].Lag = stays[n-1].Until - causeOfEnd(stays[n])
 	return slices.Delete(stays, n, n+1)
 }
 
@@ -249,7 +273,7 @@ func withReach(reaches []*record.Stay, since, until, spent int64) []*record.Stay
 		return reaches
 	}
 	reaches = slices.DeleteFunc(reaches, func(other *record.Stay) bool { return since <= other.Since && other.Until <= until })
-	reaches = inserted(reaches, since, until)
+	reaches = inserted(reaches, &record.Stay{Since: since, Until: until})
 	if len(reaches) <= MaxStays {
 		return reaches
 	}
