@@ -16,7 +16,8 @@ import (
 // waited for that write. The last write of the variable will not do, since the condition may have held before that.
 //
 // So each write is judged for all the conditions that watch it, whether or not a token waits there, and the host keeps the
-// spans in which they held. Beyond StepWork for one element, a token keeps its own time.
+// spans in which they held. That must not stop a run, so it has a budget of its own, and leaves out the later steps of a long run.
+// A token keeps its own time after a write that has not been judged.
 
 // ConditionSpans is the part of a Host that keeps them, for each scope that is written and each expression.
 type ConditionSpans interface {
@@ -33,14 +34,18 @@ type watchedWrite struct {
 	former []Variable
 }
 
+// maxJudgedRun is the work that a run may have done before a step that is judged.
+const maxJudgedRun = StepWork / 4
+
 // judgeWrites tells the host what the writes since its last call have done to the conditions.
 func (r *Runner) judgeWrites() {
 	writes := r.conditions.unjudged
-	if len(writes) == 0 || r.inst.State != api.State_ACTIVE {
+	if len(writes) == 0 || r.inst.State != api.State_ACTIVE || r.conditions.runBefore > maxJudgedRun {
 		return
 	}
 	r.conditions.unjudged = nil
-	judge := Runner{inst: r.inst, now: r.now, host: r.host} // It leaves the random numbers of the step alone.
+	defer r.excuse(r.Work())
+	judge := Runner{inst: r.inst, now: r.now, host: r.host, work: r.conditions.judgingWork} // It leaves the random numbers of the step alone.
 	for len(writes) > 0 && judge.work < StepWork {
 		first := writes[0]
 		var former []Variable
@@ -51,7 +56,8 @@ func (r *Runner) judgeWrites() {
 			judge.judgeWrite(scope, first.by, former)
 		}
 	}
-	r.work += judge.work
+	r.earlierWork += judge.work - r.conditions.judgingWork
+	r.conditions.judgingWork = judge.work
 }
 
 func (r *Runner) judgeWrite(scope *token, by Origin, former []Variable) {

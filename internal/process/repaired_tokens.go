@@ -1,6 +1,10 @@
 package process
 
-import "github.com/millrace-io/millrace/internal/model/bpmn"
+import (
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+)
 
 // A token that a repair has moved during a suspension goes on ahead of the inputs that the instance has queued.
 //
@@ -18,6 +22,8 @@ type TokenTurns interface {
 	QueueToken(inst *Instance, of Origin, token uint64, move Move)
 	// HasTurnQueued reports whether a token waits for that.
 	HasTurnQueued(inst *Instance, token uint64) bool
+	// QueuedTokens returns all the tokens that do.
+	QueuedTokens(inst *Instance) []uint64
 	// QueueEvent is QueueToken for the check of a condition.
 	QueueEvent(inst *Instance, of Origin, wait uint64)
 }
@@ -122,4 +128,43 @@ func (r *Runner) TakeTurn(inst *Instance, c Cause, id uint64, move Move) []byte 
 		return nil
 	}
 	return r.finish()
+}
+
+// doomedScopes has those that the queued turns will end, with true, or only empty, with false. A later modification must put nothing there.
+type doomedScopes map[*token]bool
+
+// around reports whether t is within such a scope, and whether within one that will end.
+func (d doomedScopes) around(t *token) (isDoomed, ends bool) {
+	for ; t != nil && len(d) > 0 && !ends; t = t.parent {
+		var found bool
+		ends, found = d[t]
+		isDoomed = isDoomed || found
+	}
+	return isDoomed, ends
+}
+
+// findDoomedScopes leaves out the turns of some tokens that are about to be terminated.
+func (r *Runner) findDoomedScopes(withdrawn []uint64) doomedScopes {
+	if !r.inst.Suspended() {
+		return nil
+	}
+	doomed := doomedScopes{}
+	withdrawn = slices.Sorted(slices.Values(withdrawn))
+	for _, id := range r.host.QueuedTokens(r.inst) {
+		_, isWithdrawn := slices.BinarySearch(withdrawn, id)
+		switch t := r.inst.running(id); {
+		case t == nil || isWithdrawn:
+		case t.element.Kind == bpmn.TerminateEnd:
+			doomed[t.parent] = t.parent.parent != nil
+		case t.element.Kind == bpmn.Throw:
+			r.scope.reset(t)
+			code, _ := r.evaluateCode("code", t.element.Trigger.Name)
+			if c := t.catcher(thrown{kind: t.element.Trigger.Kind, code: code}); c != nil && !c.event.NonInterrupting {
+				doomed[c.owner] = doomed[c.owner] || c.event.Kind == bpmn.BoundaryEvent
+			}
+		default:
+			doomed[t] = true
+		}
+	}
+	return doomed
 }

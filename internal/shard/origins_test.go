@@ -301,3 +301,11 @@ func TestAnEventThatTheEndOfItsScopeBringsForwardCountsFromItsWrite(t *testing.T
 	require.Equal(t, 1, c.countEvents(key, "SIGNAL_WAIT_OPENED"))
 	require.Empty(t, c.signalsReceivedBy(key))
 }
+
+func TestACostlyConditionAtWhichNoTokenWaitsDoesNotStopALoop(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "count: scriptTask; script n =n + 1\nmore: exclusiveGateway\nrest: serviceTask; job rest\n"+
+		"on: intermediateCatchEvent; when =count(for x in 1..3000 return x + n) = 0\nstart -> count -> more\nmore -> count if =n < 1000\nmore -> rest if =n >= 1000\nrest -> on")
+	c.tell("r", start("p", "", numbered(0)))
+	require.Contains(t, c.openJobs(), "rest")
+}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -279,4 +280,26 @@ func TestBufferedMessagesOfTwoKeysKeepTheirOrderDespiteTheClocks(t *testing.T) {
 	require.True(t, isInOrder(0, minute, 100))
 	hidden := isInOrder(1, 90, 100)
 	knownissue.Expect(t, "clocks-reorder-keys", func(t testing.TB) { require.True(t, hidden) })
+}
+
+func TestARepairThatAwaitsItsTurnDoesNotUndoALaterOne(t *testing.T) {
+	const model = "pay: serviceTask; job pay\nstart -> pay\nstart -> sub\nsub: subProcess\n  work: serviceTask; job work\n  redo: serviceTask; job redo\n" +
+		"  on: task\n  stop: endEvent; terminate\n  fail: endEvent; error e\n  sub-start -> work -> redo -> on\n  redo -> stop\n  redo -> fail\n" +
+		"caught: boundaryEvent; on sub; error e\nafter: serviceTask; job after\nhalt: endEvent; terminate\nsub -> after -> halt\ncaught -> after\nheard: boundaryEvent; on sub; signal s2"
+	for _, target := range []string{"on", "stop", "fail", "halt"} {
+		c := newDayLongCluster(t)
+		c.deploy("p", model)
+		key := c.tell("r", start("p", "", nil))
+		for n, req := range []*api.Request{suspension(key, false), complete(c.openJobs()["pay"], nil), moveToken(key, "work", target)} {
+			c.tell(fmt.Sprint(n), req)
+		}
+		if target == "halt" {
+			require.Equal(t, api.Code_INVALID_STATE, c.submit(c.command("late", "", activation(key, "redo", ""))).Code)
+			c.tell("back", moveToken(key, "halt", "after"))
+		}
+		c.tell("redo", activation(key, "redo", ""))
+		c.tell("resume", suspension(key, true))
+		require.Equal(t, []string{"after", "redo"}, slices.Sorted(maps.Keys(c.openJobs())), target)
+		require.Equal(t, 1, c.countEvents(key, "JOB_COMPLETED"))
+	}
 }

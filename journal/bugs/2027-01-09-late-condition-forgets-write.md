@@ -11,5 +11,5 @@ The time of the variable's last write would not do: with `n > 5`, writes of 6 an
 
 **Test.** `TestAWaitBehindALateConditionCountsFromTheWriteThatMadeItTrue` and `TestALateTokenPassesAConditionWhenThatFirstHeld` in `internal/shard/origins_test.go`. The random test no longer excuses the case.
 
-**Cost.** Two evaluations for each condition that watches a write, and one small row when its truth changes. The evaluations count towards `RUN_TOO_LONG`, so a tight loop on a watched variable reaches that up to a third sooner. Models without conditional events pay nothing. A condition that needs a local variable of an element that has yet to begin counts from the last write.
-A token keeps its own time if the write came before the upgrade, and spans before the last eight count as one.
+**Cost.** Two evaluations for each condition that watches a write, and one small row when its truth changes. Models without conditional events pay nothing. A condition that needs a local variable of an element that has yet to begin counts from the last write.
+A token keeps its own time if the write came before the upgrade or [late in a long run](2027-01-09-unreached-condition-stops-loop.md), and spans before the last eight count as one.

@@ -65,6 +65,16 @@ func (ft *Table) HasTurnQueued(inst *process.Instance, token uint64) bool {
 	return (inst.Suspended() || ft.isCatchingUp(inst)) && ft.Rows.Get(tokenTurnKey(inst.Key, token)) != nil
 }
 
+// QueuedTokens implements process.Host.
+func (ft *Table) QueuedTokens(inst *process.Instance) (tokens []uint64) {
+	all := rows.Annex(inst.Key, rows.AnnexTokenTurn)
+	ft.Rows.Scan(all, all.End(), func(key, _ []byte) bool {
+		tokens = append(tokens, rows.Number(key[len(all):]))
+		return true
+	})
+	return tokens
+}
+
 // QueueEvent implements process.Host.
 func (ft *Table) QueueEvent(inst *process.Instance, of process.Origin, wait uint64) {
 	if place := ft.placeOfToken(inst, of); !ft.hasEvent(inst.Key, place.Serial, nil, wait) {
