@@ -88,6 +88,8 @@ type StartRequest struct {
 	RequestID string
 	// OnlyRepeat has it refused with [CodeNotFound] unless a start is stored under RequestID.
 	OnlyRepeat bool
+	// Origin is a digest of what has led to it, or zero. With OnlyRepeat, the stored start must have it too.
+	Origin uint64
 }
 
 // Started is the result of Start.
@@ -100,7 +102,7 @@ type Started struct {
 func (c *Client) Start(ctx context.Context, r StartRequest) (Started, error) {
 	op := &api.Start{
 		ProcessId: r.ProcessID, Version: r.Version, DefinitionKey: uint64(r.DefinitionKey), BusinessId: r.BusinessID,
-		StartBefore: r.StartBefore, TerminateAfter: r.TerminateAfter, Tags: r.Tags, OnlyRepeat: r.OnlyRepeat,
+		StartBefore: r.StartBefore, TerminateAfter: r.TerminateAfter, Tags: r.Tags, OnlyRepeat: r.OnlyRepeat, Origin: r.Origin,
 	}
 	resp, err := c.writeWith(ctx, r.RequestID, &api.Request{Op: &api.Request_Start{Start: op}}, &op.Variables, r.Variables)
 	return Started{InstanceKey: int64(resp.GetKey()), Definition: definitionOf(resp.GetDefinition())}, err
@@ -117,32 +119,40 @@ type PublishRequest struct {
 	RequestID string
 	// NoRenewal keeps a repeat from giving the message a new time to live if it has expired.
 	NoRenewal bool
-	// Receivers are the elements that get other variables, or do not get the message. With OnlyReceivers no other gets it.
+	// Receivers make it a connector's message. No element with an inbound connector gets that unless a receiver says so, or
+	// for a start event, Starts. With OnlyReceivers no element without a connector gets it either.
 	Receivers     []Receiver
 	OnlyReceivers bool
 	// Starts has the keys of definitions that it starts in the place of their processes' latest versions. If one has been
 	// deleted, it is refused with [CodeNotFound], unless it is a repeat.
 	Starts []int64
-	// Unstarted has processes that its name does not start from some version on. Unlike Receivers, they may differ in a repeat.
-	Unstarted []Receiver
 	// Processes has a repeat refused with [CodeAlreadyExists] if the stored message cannot reach one of them. The error's
 	// key is its place in the list, from 1.
 	Processes []string
 	// OnlyRepeat has it refused with [CodeNotFound] unless a message is stored under RequestID.
 	OnlyRepeat bool
+	// Origin is as in [StartRequest].
+	Origin uint64
+	// Record is set for a Kafka record, to the Mark of its first message. An instance takes only one of the messages that have it.
+	Record uint64
 }
 
-// A Receiver says what a message is to one element, in one version of a process and the later ones up to the next
-// Receiver's. Connectors use it, because each element has a condition and variables of its own.
+// A Receiver says what a message is to the elements of one process that have one connector, in any version. Each
+// connector has a condition and variables of its own.
 type Receiver struct {
-	ProcessID   string
+	ProcessID string
+	// Connector is the digest of the connector's properties.
+	Connector uint64
+	// FromVersion, unless zero, is the first version that the sender does not know. From there on it stands for its element with any connector.
 	FromVersion int32
+	// IfMigrated says that it is excluded only because it goes by another name, key or id. A wait that a migration has kept gets the message.
+	IfMigrated bool
 	// ElementID is empty for the start event of the process.
 	ElementID string
 	Excluded  bool
 	// Variables, unless nil, are a JSON object that replaces the message's.
 	Variables []byte
-	// Alternatives has the [PublishRequest.Mark] of each message that brings the same news to another version. An
+	// Alternatives has the [PublishRequest.MarkOfTaking] of each message that brings the same news to another version. An
 	// instance that has taken one of those, and was then migrated, does not get this one. They must name it in turn.
 	Alternatives []uint64
 }
@@ -150,18 +160,22 @@ type Receiver struct {
 // Mark stands for the message's name, correlation key and id.
 func (r PublishRequest) Mark() uint64 { return api.MessageMark(r.Name, r.CorrelationKey, r.RequestID) }
 
+// MarkOfTaking stands for the message, as taken by the receiver with an element's id.
+func (r PublishRequest) MarkOfTaking(elementID string) uint64 {
+	return api.MarkOfTaking(r.Mark(), elementID)
+}
+
 // Publish publishes a message and returns its key, for [Client.MessageStatus].
 func (c *Client) Publish(ctx context.Context, r PublishRequest) (int64, error) {
 	op := &api.Publish{
 		Name: r.Name, CorrelationKey: r.CorrelationKey, TimeToLive: r.TimeToLive.Milliseconds(), NoRenewal: r.NoRenewal, OnlyReceivers: r.OnlyReceivers,
 		Starts: convert(r.Starts, func(key int64) uint64 { return uint64(key) }), OnlyRepeat: r.OnlyRepeat, Processes: r.Processes,
+		Origin: r.Origin, Record: r.Record,
 	}
-	op.Unstarted = convert(r.Unstarted, func(p Receiver) *api.Receiver {
-		return &api.Receiver{ProcessId: p.ProcessID, FromVersion: p.FromVersion}
-	})
 	for _, to := range r.Receivers {
 		op.Receivers = append(op.Receivers, &api.Receiver{
 			ProcessId: to.ProcessID, FromVersion: to.FromVersion, ElementId: to.ElementID, Excluded: to.Excluded, Variables: to.Variables, Alternatives: to.Alternatives,
+			Connector: to.Connector, IfMigrated: to.IfMigrated,
 		})
 	}
 	resp, err := c.writeWith(ctx, r.RequestID, &api.Request{Op: &api.Request_Publish{Publish: op}}, &op.Variables, r.Variables)

@@ -14,7 +14,6 @@ import (
 
 	"github.com/millrace-io/millrace/client"
 	ct "github.com/millrace-io/millrace/internal/model/connector/connectortest"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/tools/localcluster"
 )
 
@@ -202,8 +201,101 @@ func TestKafkaStartsAcrossDeployments(t *testing.T) {
 		c.awaitCommitted(1)
 		m.deploy("late", ct.Start("", nil), ct.Hold("scan", c.taking("=true", ct.Fields{"groupId": "waits", "resultExpression": "={own: value.n}"})))
 		await(t, "the later group has committed", func() bool { return c.committed("waits") == 1 })
-		received := m.received(m.start("late"))
-		require.Equal(t, 1, strings.Count(received, "{"), knownissue.Worse)
-		knownissue.Expect(t, "later-element-takes-shared-message", func(t testing.TB) { require.Equal(t, `{"own":1}`, received) })
+		require.Equal(t, `{"own":1}`, m.received(m.start("late")))
+	})
+}
+
+func TestKafkaGroupsThatShareAMessage(t *testing.T) {
+	t.Parallel()
+	run := newKafka(t, launch(t, localcluster.Config{Nodes: 1}).Nodes[0].Host).start().subtests(t)
+	stalled := ct.Fields{"additionalProperties": `={"client.id": "{{secrets.NONE}}"}`}
+	// behind returns the properties of an element in a second group.
+	behind := func(c topicRig, condition string) ct.Fields {
+		return c.taking(condition, ct.Fields{"groupId": c.topic + "-behind", "correlationRequired": "required", "resultExpression": "={parcel: key, own: value.n}"})
+	}
+	awaitBehind := func(c topicRig, records int) {
+		await(c.t, "the second group has committed", func() bool { return c.committed(c.topic+"-behind") == records })
+	}
+	begin := func(c topicRig, records ...string) modeler {
+		m := c.nodes.modeler(c.t)
+		m.deploy("ahead", ct.Start("", nil), ct.Hold("scan", c.taking("=true", nil)))
+		c.put(0, records...)
+		c.connectors(c.nodes.Cluster).start()
+		c.awaitCommitted(len(records))
+		return m
+	}
+
+	run("a wait gets its own group's records, by its condition and in order", func(t *testing.T, c topicRig) {
+		m := begin(c, `{"n":1}`, `{"n":2}`)
+		own := behind(c, "=value.n > 1")
+		m.deploy("behind", ct.Start("", nil), ct.Hold("scan", ct.With(own, stalled)))
+		key := m.start("behind")
+		c.put(0, `{"n":3}`)
+		c.awaitCommitted(3)
+		m.deploy("behind", ct.Start("", nil), ct.Hold("scan", own))
+		awaitBehind(c, 3)
+		require.Equal(t, `{"parcel":"KP-1","own":2}{"parcel":"KP-1","own":3}`, m.received(key))
+		m.deploy("plain", ct.Start("", nil), ct.Hold("scan", nil))
+		for _, id := range []string{"ahead", "plain"} {
+			require.Equal(t, `{"parcel":"KP-1","n":1}{"parcel":"KP-1","n":2}{"parcel":"KP-1","n":3}`, m.received(m.start(id)))
+		}
+	})
+
+	run("an instance that the backlog starts gets the records for its waits", func(t *testing.T, c topicRig) {
+		m := begin(c, `{"n":1}`, `{"n":2}`)
+		m.deploy("behind", ct.Start("scan", behind(c, "=value.n = 1")), ct.Hold("scan", behind(c, "=value.n = 2")))
+		awaitBehind(c, 2)
+		require.Equal(t, `{"parcel":"KP-1","own":1}{"parcel":"KP-1","own":2}`, m.received(int64(c.nodes.endpoint(0).census()[0])))
+	})
+
+	run("a renamed wait gets what was kept for its process", func(t *testing.T, c topicRig) {
+		m := begin(c, `{"n":1}`, `{"n":2}`)
+		m.deploy("behind", ct.Start("", nil), ct.Hold("scan", behind(c, "=value.n = 2")))
+		awaitBehind(c, 2)
+		m.deploy("behind", ct.Start("", nil), ct.Catch("scan", behind(c, "=value.n = 2")))
+		require.Equal(t, `{"parcel":"KP-1","own":2}`, m.received(m.start("behind")))
+	})
+
+	run("a start with a key comes once, although its message changes", func(t *testing.T, c topicRig) {
+		m := c.nodes.modeler(t)
+		m.deploy("behind", ct.Start("scan", ct.With(behind(c, "=true"), stalled)))
+		begin(c, `{"n":1}`)
+		m.deploy("behind", ct.Start("own", behind(c, "=true")))
+		awaitBehind(c, 1)
+		require.Len(t, c.nodes.endpoint(0).census(), 1)
+	})
+
+	run("a migration between the processes neither loses nor doubles a record", func(t *testing.T, c topicRig) {
+		m := begin(c, `{"n":1}`)
+		ahead := m.deploy("ahead", ct.Start("", nil), ct.Hold("scan", c.taking("=true", nil)))
+		slow := m.deploy("behind", ct.Start("", nil), ct.Hold("scan", ct.With(behind(c, "=true"), stalled)))
+		targets := map[int64]client.Definition{m.start("ahead"): slow, m.start("behind"): ahead}
+		for key, target := range targets {
+			require.NoError(t, m.Migrate(t.Context(), client.MigrateRequest{InstanceKey: key, DefinitionKey: target.Key, Mappings: map[string]string{"hold": "hold", "on-scan": "on-scan"}}))
+		}
+		m.deploy("behind", ct.Start("", nil), ct.Hold("scan", behind(c, "=true")))
+		awaitBehind(c, 1)
+		for key := range targets {
+			require.Equal(t, 1, strings.Count(m.received(key), "{"))
+		}
+	})
+
+	run("a reset offset doubles nothing, although a shared message and its id have changed", func(t *testing.T, c topicRig) {
+		m := c.nodes.modeler(t)
+		m.deploy("p", ct.Start("order", c.consuming(c.topic, nil)))
+		m.deploy("other", ct.Start("order", c.consuming(c.topic, nil)))
+		m.deploy("derived", ct.Start("third", c.consuming(c.topic, ct.Fields{"messageIdExpression": "=value.n"})))
+		c.put(0, `{"n":1}`)
+		h := c.connectors(c.nodes.Cluster).start()
+		c.awaitCommitted(1)
+		h.signal(syscall.SIGTERM)
+		m.deploy("p", ct.Start("own", c.consuming(c.topic, nil)))
+		m.deploy("new", ct.Start("own", c.consuming(c.topic, nil)))
+		m.deploy("derived", ct.Start("third", c.consuming(c.topic, ct.Fields{"messageIdExpression": "=value.n + 10"})))
+		c.setOffset(c.topic, 0)
+		c.put(0, `{"n":2}`)
+		h.start()
+		c.awaitCommitted(2)
+		c.awaitStarted(1, 1, 1, 1, 2, 2, 2, 2)
 	})
 }

@@ -31,7 +31,17 @@ needed the element and the version in each subscription, and a migration changes
 
 So the receivers travel with the variables, and the instance decides. It declines a message that is not for its element, and the
 mailbox treats it as having overtaken that one. Where versions differ in name, key or id, each copy names the others, and an instance that
-takes one keeps a small row, so that it takes no other after a migration. A message for which all elements agree is stored as before.
+takes one keeps a small row, so that it takes no other after a migration.
+
+At first a receiver was an element's id from some version on, and an element that was not named took the message like any other.
+The independent check of 7f921593 showed that this lets in whatever the sender does not know: other webhook ids, topics, groups and
+later versions. Now every connector's message has receivers, and an element with a connector takes only one that names it. A
+receiver names a connector by a digest of its properties. Equal properties give an equal verdict, so the version, the
+element's id and migrations need no rules of their own. Ranges of versions were weighed, but lose what is buffered for a renamed element.
+
+Two rules remain beside that. A version that the sender could not know gets what was buffered for the same element's id. And a wait that has
+kept an old name or key through a migration gets that message, by its present condition and variables.
+The cost is about 50 bytes in each message, and decoding them for each offer.
 
 ## A repeat is planned as its first attempt was
 
@@ -46,6 +56,6 @@ commit that it kept. Each page also says which tenants and processes it covered.
 
 ## What is left
 
-- Two groups on one topic share the id of a message that both have, and [the first to come decides](bugs/2027-01-09-later-element-takes-shared-message.md) for the waits of both.
+- Two groups on one topic share the id of a message that both have. The first to come used to decide for the waits of both, and now does so [only within one process](bugs/2027-01-09-later-element-takes-shared-message.md).
 - A wait is not owed what was planned, under another name, before its version was deployed.
 - The first rule for renamed elements asked whether an element had a namesake in another version. The seeded test showed at once that this doubles a record with three versions.

@@ -41,6 +41,8 @@ type deployments struct {
 	// deletedAt has when each was first seen to be deleted, and countedAt is when the last whole census began.
 	deletedAt map[file]time.Time
 	countedAt time.Time
+	// migratedAt has when each process last had a migrated instance, whose waits may have the names and keys of any version.
+	migratedAt map[string]time.Time
 }
 
 // A file is a definition and its content.
@@ -111,12 +113,16 @@ func (d *deployments) readFile(ctx context.Context, f file) error {
 func (d *deployments) routes() (routes []inbound.Route) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	next := map[string]int32{}
+	for _, v := range d.inventory.Versions {
+		next[v.Definition.ProcessID] = max(next[v.Definition.ProcessID], v.Definition.Version+1)
+	}
 	for _, v := range d.inventory.Versions {
 		for _, event := range d.events[fileOf(v)] {
 			if event.Type == connector.Webhook && d.standing(v) == inbound.Retired && time.Since(d.deletedAt[fileOf(v)]) > d.dedupWindow {
 				continue // No call of it can be repeated any more.
 			}
-			routes = append(routes, inbound.Route{Event: event, Definition: v.Definition, Deletion: d.deletion(v), Standing: d.standing(v)})
+			routes = append(routes, inbound.Route{Event: event, Definition: v.Definition, Deletion: d.deletion(v), Standing: d.standing(v), NextVersion: next[v.Definition.ProcessID]})
 		}
 	}
 	slices.SortStableFunc(routes, inbound.ByRank)
@@ -142,7 +148,7 @@ func (d *deployments) standing(v client.DeployedVersion) inbound.Standing {
 		return inbound.Latest
 	case !d.usedAt[v.Definition].IsZero():
 		return inbound.InUse
-	case v.Deleted && d.countedAt.Sub(d.deletedAt[fileOf(v)]) > lingerFor:
+	case v.Deleted && d.countedAt.Sub(d.deletedAt[fileOf(v)]) > lingerFor && d.migratedAt[v.Definition.ProcessID].Before(d.countedAt):
 		return inbound.Retired
 	}
 	return inbound.Dormant
@@ -162,8 +168,11 @@ func (d *deployments) takeCensus(ctx context.Context) error {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for _, definition := range inUse {
-		d.usedAt[definition] = now
+	for _, used := range inUse {
+		d.usedAt[used.Definition] = now
+		if used.HasMigrated {
+			d.migratedAt[used.ProcessID] = now
+		}
 	}
 	if !whole {
 		return errIncomplete

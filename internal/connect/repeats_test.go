@@ -83,6 +83,35 @@ func TestARepeatIsRecognisedAfterItsMessageIDHasChanged(t *testing.T) {
 		r.deploy(ct.Process("p", ct.Start("", hook("new", ct.Fields{"messageIdExpression": id}))))
 		r.expect(200, "new", `{"parcel":"a","n":1}`)
 	}
+	require.Len(t, r.instances("p"), 1)
+}
+
+func TestOnlyTheSameCallIsARepeatUnderAnotherMessageID(t *testing.T) {
+	const body = `{"parcel":"a","n":1}`
+	for _, c := range []struct {
+		id, key string
+		want    int
+	}{{"=request.body.n", "", 1}, {"=request.headers.event", "k", 1}, {"", "k", 1}, {"=request.headers.event", "", 2}, {"", "", 2}, {"=string(now())", "", 2}} {
+		t.Run(c.id+" "+c.key, func(t *testing.T) {
+			r := newRig(t)
+			for _, id := range []string{"=request.body.parcel", c.id} {
+				r.deploy(ct.Process("p", ct.Start("order", hook("new", ct.Fields{"messageIdExpression": id, "correlationKeyExpression": ""}))))
+				r.expect(200, "new", body, "Idempotency-Key", c.key, "Event", "for "+id)
+			}
+			require.Len(t, r.instances("p"), c.want)
+		})
+	}
+}
+
+func TestARepeatIsRecognisedAfterItsMessageIDHasMovedToAHeader(t *testing.T) {
+	r := newRig(t)
+	for _, id := range []string{"=request.body.parcel", "=request.headers.event"} {
+		r.deploy(ct.Process("p", ct.Start("", hook("new", ct.Fields{"messageIdExpression": id}))))
+		for range 2 {
+			r.expect(200, "new", `{"parcel":"a"}`, "Event", "1")
+		}
+	}
+	require.Contains(t, []int{1, 2}, len(r.instances("p")), knownissue.Worse)
 	knownissue.Expect(t, "changed-message-id-acts-again", func(t testing.TB) { require.Len(t, r.instances("p"), 1) })
 }
 

@@ -6,7 +6,7 @@ import "github.com/millrace-io/millrace/internal/schema/api"
 const maxReceivers, maxAlternatives = 1024, 64
 
 func (c *check) receivers(op *api.Publish) {
-	if named := max(len(op.Starts), len(op.Processes), len(op.Unstarted)); named > maxReceivers {
+	if named := max(len(op.Starts), len(op.Processes)); named > maxReceivers {
 		c.invalid("the message names %d processes and the limit is %d: use several messages", named, maxReceivers)
 	}
 	if len(op.Receivers) == 0 {

@@ -6,8 +6,11 @@
 
 **Cause.** The cluster has stored only the old id and the variables, which another input may have too.
 
-**Fix.** ea5388cd took such an input for a repeat, and [lost new calls](2027-01-09-new-call-taken-for-repeat.md). A fix would have to store a digest of the whole input with each write.
+**Fix.** ea5388cd took such an input for a repeat, and [lost new calls](2027-01-09-new-call-taken-for-repeat.md). A write with a derived id now stores a digest of its input, and the question for an old version's write names that. The question is asked for one process, so a message that several share is no obstacle. A second group [no longer starts another's process](2027-01-09-later-element-takes-shared-message.md).
 
-**Test.** `TestARepeatIsRecognisedAfterItsMessageIDHasChanged`, which is expected to fail.
+**Still open.** A call's digest has its `Idempotency-Key`, address and body. Other headers differ between attempts, as timestamps and signatures do. So without a key, a repeat cannot be told from a new call with the same body once the id comes from a header, which the old version did not know to keep. With no id at all, the two can be the very same bytes. The call then counts as new, which loses nothing. Writes of 41c8fb7b have no digest.
+If one process has a message in two groups, a stored one does not say which group has sent it, so nothing is asked.
 
-**Cost.** None.
+**Test.** `TestARepeatIsRecognisedAfterItsMessageIDHasChanged`, `TestOnlyTheSameCallIsARepeatUnderAnotherMessageID`, and two subtests of `TestKafkaGroupsThatShareAMessage`. `TestARepeatIsRecognisedAfterItsMessageIDHasMovedToAHeader` is expected to fail.
+
+**Cost.** Ten bytes for each write with a derived id.

@@ -6,8 +6,8 @@
 
 **Cause.** A message is for every element of its name and key unless it names that element, and it cannot name one that is not deployed yet. The later group's own publication is a repeat.
 
-**Fix.** None yet. A message of its own would reach the wait beside the first, so the record would be taken twice. The shard would have to know which elements have a connector, and keep every message of a connector from those that it does not name. A new version's waits would then miss what was buffered for the old one.
+**Fix.** A group publishes only for its own processes, and [no other's connector takes that message](../2027-01-09-connectors-across-changes.md#a-message-names-its-receivers). A group that finds the id taken publishes a copy for each of its processes, so each gets the records in its own group's order. An instance notes each record that it meets, and takes one copy of it even if it is migrated to another process in between.
 
-**Test.** The last subtest of `TestKafkaStartsAcrossDeployments`, which is expected to fail.
+**Test.** `TestKafkaGroupsThatShareAMessage`, the last subtest of `TestKafkaStartsAcrossDeployments`, and `copies_test.go` in `internal/connect`.
 
-**Cost.** None.
+**Cost.** One small row for each record that a wait meets. A group that comes second makes two writes for each record, and each wait declines the other groups' copies. An element with a Kafka connector no longer gets the records of another process's connector.

@@ -6,8 +6,8 @@
 
 **Cause.** The old version was started as planned, and the new one by the name of the other process's message. In the second case both groups started it.
 
-**Fix.** A publication keeps its name from starting later versions of the processes that the plan knows. A start without a correlation key is left to its own group.
+**Fix.** A connector's message starts no other connector's start event. A start without a correlation key is left to its own group.
 
 **Test.** Two subtests of `TestKafkaStartsAcrossDeployments`.
 
-**Cost.** `Publish.unstarted`. If two groups share a start message without a key, the second takes three writes for each record. With a key, [the lag can still double](2027-01-09-changed-message-id-acts-again.md).
+**Cost.** If two groups share a message, [the second takes two writes](2027-01-09-later-element-takes-shared-message.md) for each record.

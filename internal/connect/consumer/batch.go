@@ -115,7 +115,7 @@ func (p *partition) planEntry(e *entry, noted, widened, latest *inbound.Routes) 
 }
 
 func (p *partition) writesOf(e *entry, routes *inbound.Routes) ([]inbound.Write, error) {
-	return routes.Plan(&recordInput{Record: e.Record}, requestID(p.topicID, e.Record), nil)
+	return routes.Plan(&recordInput{Record: e.Record}, identityOf(p.topicID, e.Record), nil)
 }
 
 func stoppedAt(e *entry, why error) error {

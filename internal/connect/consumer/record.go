@@ -34,6 +34,11 @@ func requestID(topicID kadm.TopicID, r *kgo.Record) string {
 	return string(strconv.AppendUint(id, hash>>16, 36))
 }
 
+func identityOf(topicID kadm.TopicID, r *kgo.Record) inbound.Identity {
+	id := requestID(topicID, r)
+	return inbound.Identity{RequestID: id, Digest: xxhash.Sum64String(id) | 1, IsUnique: true}
+}
+
 // A recordInput is a record as expressions see it. It encodes only what they read.
 type recordInput struct {
 	*kgo.Record

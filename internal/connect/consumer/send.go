@@ -53,7 +53,7 @@ func (p *partition) send(ctx context.Context, e *entry, latest *inbound.Routes) 
 		attempt = client.InDoubt(ctx)
 	}
 	if e.Offset < p.note.UnnotedUpTo {
-		recalled, err := latest.Recall(ctx, p.Client, &recordInput{Record: e.Record}, requestID(p.topicID, e.Record), e.writes, func(inbound.Write) bool { return true })
+		recalled, err := latest.Recall(ctx, p.Client, &recordInput{Record: e.Record}, identityOf(p.topicID, e.Record), e.writes)
 		if err != nil {
 			return fmt.Errorf("the cluster has not said yet whether it has offset %d: %w", e.Offset, err)
 		}
@@ -95,7 +95,7 @@ func (p *partition) insteadOf(old inbound.Write, e *entry, latest *inbound.Route
 	if !latest.Supersede(old) {
 		return nil, false
 	}
-	switch instead, err := latest.PlanInstead(old, &recordInput{Record: e.Record}, requestID(p.topicID, e.Record)); {
+	switch instead, err := latest.PlanInstead(old, &recordInput{Record: e.Record}, identityOf(p.topicID, e.Record)); {
 	case len(instead) == 1 && instead[0].Repeats(old) && p.note.Instead != several:
 		return instead, true
 	case err == nil && client.CodeOf(failure) == client.CodeNotFound: // A stored start gets its first answer even after a deletion.

@@ -15,59 +15,87 @@ func (w *Write) address(verdicts []verdict, earlier []Write) {
 	a.OnlyReceivers = w.Route.Standing == Dormant || slices.ContainsFunc(earlier, func(other Write) bool {
 		return other.Route.Message == w.Route.Message && (other.CorrelationKey == w.CorrelationKey || w.Route.Standing != Latest)
 	})
-	isSameForAll := !a.OnlyReceivers
+	w.isOptional = w.Route.Standing == Dormant || w.Route.Standing != Latest && len(earlier) > 0 && earlier[0].Route.Standing == Latest
+	// A consumer group publishes only for its own processes, so that each gets the records in one group's order.
+	isOwn := map[string]bool{}
 	for _, v := range verdicts {
-		if v.Message != w.Route.Message {
-			if v.Starts { // Its next version may start on this message.
-				a.Unstarted = append(a.Unstarted, client.Receiver{ProcessID: v.Definition.ProcessID, FromVersion: v.Definition.Version + 1})
-			}
-			continue
+		if !v.Bystander && v.Message == w.Route.Message {
+			isOwn[v.Definition.ProcessID] = true
 		}
-		r := client.Receiver{ProcessID: v.Definition.ProcessID, FromVersion: v.firstVersion, Excluded: !v.matches || !v.write.isSameAs(*w)}
-		if !v.Starts {
-			r.ElementID = v.ElementID
-		} else if v.Bystander && w.CorrelationKey == "" {
-			r.Excluded = true // Its own group may come to this input under another version. With a key, the start must keep its place among the messages.
-		}
-		if !r.Excluded {
-			w.include(v, &r)
-			r.Alternatives = v.alternatives(verdicts)
-		}
-		isSameForAll = isSameForAll && !r.Excluded && r.Variables == nil && r.Alternatives == nil
-		a.Receivers = append(a.Receivers, r)
 	}
-	w.receivers = a.Receivers
-	if isSameForAll {
-		a.Receivers = nil
-		w.dormant = nil
+	for _, v := range verdicts {
+		if isOwn[v.Definition.ProcessID] {
+			w.name(v, verdicts)
+		}
 	}
 }
 
-// include makes the message suit an element that gets it, and whose receiver is the next.
-func (w *Write) include(v verdict, r *client.Receiver) {
+// name adds an element's receiver, if the message concerns that.
+func (w *Write) name(v verdict, verdicts []verdict) {
+	r := client.Receiver{ProcessID: v.Definition.ProcessID, Connector: v.Digest, Excluded: !v.matches || !v.write.isSameAs(*w)}
+	if v.Starts && v.Bystander && w.CorrelationKey == "" {
+		r.Excluded = true // Its own group may come to this input under another version. With a key, the start must keep its place among the messages.
+	}
+	if !v.Starts {
+		r.ElementID = v.ElementID
+	}
+	others := v.inOtherVersions(verdicts)
+	wasTaker := slices.ContainsFunc(others, func(other verdict) bool { return other.write.isSameAs(*w) })
+	if v.Message == w.Route.Message {
+		r.FromVersion = v.NextVersion
+	} else if !wasTaker {
+		return
+	}
+	r.IfMigrated = wasTaker && v.matches
+	if !r.Excluded || r.IfMigrated {
+		r.Alternatives = v.marksOf(others)
+		if !bytes.Equal(v.write.Variables, w.Variables) {
+			r.Variables = append([]byte{}, v.write.Variables...)
+		}
+		w.include(v)
+	}
+	w.receivers = append(w.receivers, receiver{r, v.element})
+}
+
+// include makes the message suit an element that gets it.
+func (w *Write) include(v verdict) {
 	if v.Starts {
 		w.starts = append(w.starts, v.Definition)
 	}
-	if id := v.Definition.ProcessID; w.isOrdered() && v.IsLive() && !v.Bystander && !slices.Contains(w.audience.Processes, id) {
+	if id := v.Definition.ProcessID; w.isOrdered() && !v.Bystander && !slices.Contains(w.audience.Processes, id) {
 		w.audience.Processes = append(w.audience.Processes, id)
 	}
-	if !bytes.Equal(v.write.Variables, w.Variables) {
-		r.Variables = append([]byte{}, v.write.Variables...)
-	}
-	if v.Standing == Dormant && w.Route.Standing != Dormant {
-		w.dormant = append(w.dormant, len(w.audience.Receivers))
-	} else {
+	if v.Standing != Dormant || w.Route.Standing == Dormant {
 		w.audience.TimeToLive = max(w.audience.TimeToLive, v.TimeToLive)
 	}
 }
 
-// alternatives returns the messages by which the input reaches this element in other versions.
-func (v verdict) alternatives(verdicts []verdict) (marks []uint64) {
-	for _, other := range verdicts {
-		if v.isSameAs(other.Route) && other.matches && !v.Starts && !other.Starts && !v.write.isSameAs(other.write) {
-			marks = append(marks, other.write.publication().Mark())
-		}
+// marksOf returns a mark for each way in which an instance may have taken other versions' messages.
+func (v verdict) marksOf(others []verdict) (marks []uint64) {
+	for _, other := range others {
+		message := other.write.publication()
+		marks = append(marks, message.MarkOfTaking(other.ElementID), message.MarkOfTaking(v.ElementID))
 	}
 	slices.Sort(marks)
 	return slices.Compact(marks)
+}
+
+// inOtherVersions returns the verdicts by which the input reaches this element in other versions, by other messages.
+func (v verdict) inOtherVersions(verdicts []verdict) (found []verdict) {
+	for _, other := range verdicts {
+		if !other.isSent || v.Starts || other.Starts || !v.isSameAs(other.Route) || v.matches && v.write.isSameAs(other.write) {
+			continue
+		}
+		if v.ElementID == other.ElementID || !v.hasSiblingFor(other.write, verdicts) && !other.hasSiblingFor(v.write, verdicts) {
+			found = append(found, other)
+		}
+	}
+	return found
+}
+
+// hasSiblingFor reports whether an element beside this one gets a message.
+func (v verdict) hasSiblingFor(w Write, verdicts []verdict) bool {
+	return slices.ContainsFunc(verdicts, func(s verdict) bool {
+		return s.Definition.ProcessID == v.Definition.ProcessID && !v.isSameAs(s.Route) && s.matches && !s.Starts && s.write.isSameAs(w)
+	})
 }

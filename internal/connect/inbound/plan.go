@@ -18,6 +18,16 @@ type Input interface {
 	Whole() ([]byte, error)
 }
 
+// An Identity tells an input from others.
+type Identity struct {
+	// RequestID is that of its writes, unless the model derives its own. Digest is then stored with them.
+	RequestID string
+	Digest    uint64
+	// IsUnique says that just its repeats have the same two. Otherwise the first is new each time, and the second
+	// is that of every call with the same address and body.
+	IsUnique bool
+}
+
 var (
 	// ErrUnmatched says that an input meets no route's condition, and that not all of them allow that.
 	ErrUnmatched = errors.New("it meets no activation condition: change one, or turn on consumeUnmatchedEvents")
@@ -32,12 +42,13 @@ type Mask func(variables []byte, by connector.Result) []byte
 type verdict struct {
 	*element
 	matches bool
-	write   Write
+	// isSent says that its write is made, if only for the waits that have been migrated from this version.
+	isSent bool
+	write  Write
 }
 
-// Plan returns the writes for an input: one for each process or message that the routes lead to. They have the given
-// request id, unless the model derives its own. mask may be nil.
-func (routes *Routes) Plan(in Input, id string, mask Mask) (writes []Write, err error) {
+// Plan returns the writes for an input: one for each process or message that the routes lead to. mask may be nil.
+func (routes *Routes) Plan(in Input, id Identity, mask Mask) (writes []Write, err error) {
 	var ofOldVersion error
 	verdicts := make([]verdict, len(routes.elements))
 	for i := range verdicts {
@@ -46,7 +57,7 @@ func (routes *Routes) Plan(in Input, id string, mask Mask) (writes []Write, err 
 		if mask != nil {
 			w.Variables = mask(w.Variables, e.Result)
 		}
-		verdicts[i] = verdict{e, matches && err == nil, w}
+		verdicts[i] = verdict{element: e, matches: matches && err == nil, isSent: matches && err == nil, write: w}
 		switch {
 		case e.Bystander:
 		case err != nil && e.Standing == Latest:
@@ -64,12 +75,34 @@ func (routes *Routes) Plan(in Input, id string, mask Mask) (writes []Write, err 
 	default:
 		return nil, refusal
 	}
+	for i := range verdicts {
+		if v := &verdicts[i]; v.sendForMigrated(verdicts, in, id) && !slices.ContainsFunc(writes, v.write.isSameAs) {
+			writes = append(writes, v.write)
+		}
+	}
 	for i := range writes {
 		if !writes[i].Route.Plain {
 			writes[i].address(verdicts, writes[:i])
 		}
 	}
 	return writes, nil
+}
+
+// sendForMigrated reports whether an element passes over an input that it takes in another version, by another name or key.
+// A wait that was migrated there has kept this one's, so that message is needed too.
+func (v *verdict) sendForMigrated(verdicts []verdict, in Input, id Identity) bool {
+	takers := slices.DeleteFunc(v.inOtherVersions(verdicts), func(other verdict) bool { return !other.matches || other.Bystander })
+	if v.matches || v.Bystander || len(takers) == 0 {
+		return false
+	}
+	w, err := v.emptyWrite(in, id)
+	isElsewhere := func(other verdict) bool {
+		return other.Message != v.Message || other.write.CorrelationKey != w.CorrelationKey
+	}
+	w.Route.Standing = Dormant
+	v.write = w
+	v.isSent = err == nil && slices.ContainsFunc(takers, isElsewhere)
+	return v.isSent
 }
 
 // IsWanted reports whether a plan has more than writes for dormant versions.
@@ -92,7 +125,7 @@ func (routes *Routes) refusalOfUnmatched() error {
 	return refusal
 }
 
-func (r Route) plan(in Input, id string) (w Write, matches bool, err error) {
+func (r Route) plan(in Input, id Identity) (w Write, matches bool, err error) {
 	if r.Condition != nil {
 		holds, err := in.Eval(r.Condition)
 		if err != nil {
@@ -102,7 +135,16 @@ func (r Route) plan(in Input, id string) (w Write, matches bool, err error) {
 			return w, false, nil
 		}
 	}
-	w = Write{Route: r, ID: id}
+	w, err = r.emptyWrite(in, id)
+	if err == nil {
+		w.Variables, err = Variables(r.Result, in)
+	}
+	return w, true, err
+}
+
+// emptyWrite returns an input's write without its variables.
+func (r Route) emptyWrite(in Input, id Identity) (w Write, err error) {
+	w = Write{Route: r, ID: id.RequestID}
 	if r.Plain {
 		w.starts = append(w.starts, r.Definition)
 	}
@@ -111,11 +153,9 @@ func (r Route) plan(in Input, id string) (w Write, matches bool, err error) {
 	}
 	if err == nil && r.MessageID != nil {
 		w.ID, err = name(in, "message id", r.MessageID)
+		w.origin = id.Digest
 	}
-	if err == nil {
-		w.Variables, err = Variables(r.Result, in)
-	}
-	return w, true, err
+	return w, err
 }
 
 func name(in Input, what string, e *feel.Expression) (string, error) {

@@ -45,8 +45,10 @@ type Route struct {
 	Definition client.Definition
 	Standing   Standing
 	Deletion   Deletion
-	// Bystander says that it gets the same inputs through another consumer group. Whichever group comes first
-	// publishes a message that both have, so that must suit the elements of both.
+	// NextVersion is the first of its process that is not deployed yet.
+	NextVersion int32
+	// Bystander says that it gets the same inputs through another consumer group. If one process has a message in both
+	// groups, whichever comes first publishes it, so that must suit the elements of both.
 	Bystander bool
 }
 
@@ -74,14 +76,13 @@ type Routes struct {
 	elements []element
 	// former has those of the versions that are not the latest, newest first, and one for each kind of write.
 	former []element
-	// isShared is by message.
-	isShared map[string]bool
+	// isShared is by process and message.
+	isShared map[[2]string]bool
 }
 
-// An element stands for the routes of successive versions that treat each input alike.
+// An element stands for the routes of successive versions that have the same connector and message.
 type element struct {
 	Route
-	firstVersion int32
 	// beside has the ids of the elements that are in any version together with one of this id.
 	beside map[string]bool
 }
@@ -111,19 +112,18 @@ func Gather(all []Route) *Routes {
 		if r.Standing != Latest {
 			if kind := fmt.Sprintf("%q %q %v %v %v", name, r.Message, r.Condition, r.CorrelationKey, r.MessageID); !isFormer[kind] {
 				isFormer[kind] = true
-				routes.former = append(routes.former, element{r, r.Definition.Version, beside[name]})
+				routes.former = append(routes.former, element{r, beside[name]})
 			}
 		}
 		switch at, hasNewer := newer[name]; {
 		case !r.MayWant():
-		case hasNewer && routes.elements[at].treatment() == r.treatment():
-			routes.elements[at].firstVersion = r.Definition.Version
+		case hasNewer && routes.elements[at].Place == r.Place && routes.elements[at].Bystander == r.Bystander:
 			if r.Standing < routes.elements[at].Standing {
 				routes.elements[at].Route = r
 			}
 		default:
 			newer[name] = len(routes.elements)
-			routes.elements = append(routes.elements, element{r, r.Definition.Version, beside[name]})
+			routes.elements = append(routes.elements, element{r, beside[name]})
 		}
 	}
 	routes.Edition = strings.Join(edition, " ")
@@ -148,10 +148,6 @@ func neighbours(all []Route) map[[2]string]map[string]bool {
 		}
 	}
 	return beside
-}
-
-func (r Route) treatment() string {
-	return fmt.Sprintf("%v\n%v\n%v\n%v\n%v\n%q\n%v\n%v", r.Place, r.Condition, r.CorrelationKey, r.MessageID, r.TimeToLive, r.Result.Variable, r.Result.Expression, r.Bystander)
 }
 
 // AsOf returns the routes as they were at an earlier Edition, or these for none. The second result has the waits of later versions too.

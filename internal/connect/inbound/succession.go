@@ -16,14 +16,8 @@ func (routes *Routes) Supersede(w Write) bool {
 
 // PlanInstead returns what the routes have in the place of an earlier plan's write: whatever starts its processes, and its
 // message, if an element still wants that. These start no other process, since the rest of that plan does.
-func (routes *Routes) PlanInstead(old Write, in Input, id string) ([]Write, error) {
+func (routes *Routes) PlanInstead(old Write, in Input, id Identity) ([]Write, error) {
 	isOther := func(processID string) bool { return !old.startsProcess(processID) }
-	var others []client.Receiver
-	for _, e := range routes.elements {
-		if e.Starts && isOther(e.Definition.ProcessID) {
-			others = append(others, client.Receiver{ProcessID: e.Definition.ProcessID})
-		}
-	}
 	if old.Route.Plain {
 		routes = Gather(slices.DeleteFunc(slices.Clone(routes.All), func(r Route) bool { return !r.Starts || !old.startsProcess(r.Definition.ProcessID) }))
 	}
@@ -34,8 +28,9 @@ func (routes *Routes) PlanInstead(old Write, in Input, id string) ([]Write, erro
 	for i := range writes {
 		w := &writes[i]
 		w.starts = slices.DeleteFunc(w.starts, func(d client.Definition) bool { return isOther(d.ProcessID) })
-		w.audience.Processes = slices.DeleteFunc(w.audience.Processes, isOther)
-		w.audience.Unstarted = append(w.audience.Unstarted, others...)
+		w.audience.Processes = slices.DeleteFunc(w.audience.Processes, func(id string) bool {
+			return isOther(id) && !(w.isSameAs(old) && slices.Contains(old.audience.Processes, id))
+		})
 	}
 	return slices.DeleteFunc(writes, func(w Write) bool { return !w.isSameAs(old) && !w.startsLike(old) }), err
 }

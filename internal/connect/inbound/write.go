@@ -1,6 +1,7 @@
 package inbound
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -22,14 +23,30 @@ type Write struct {
 
 	// starts has the definitions that it starts.
 	starts []client.Definition
-	// receivers has all, even where the audience needs none.
-	receivers []client.Receiver
+	// origin is its input's digest, if the model has derived its id.
+	origin    uint64
+	receivers []receiver
 	// audience is the rest of a publication.
 	audience client.PublishRequest
-	// dormant has the indexes of the receivers that are for dormant versions.
-	dormant []int
+	// isOptional says that it is for older versions, which must not get the input refused.
+	isOptional bool
 	// onlyRepeat has it refused unless it is stored already.
 	onlyRepeat bool
+}
+
+type receiver struct {
+	client.Receiver
+	of *element
+}
+
+// takers returns the elements that get its message.
+func (w Write) takers() (all []*element) {
+	for _, r := range w.receivers {
+		if !r.Excluded {
+			all = append(all, r.of)
+		}
+	}
+	return all
 }
 
 func (w Write) isSameAs(other Write) bool {
@@ -62,7 +79,14 @@ func (w Write) publication() client.PublishRequest {
 	for _, s := range w.starts {
 		r.Starts = append(r.Starts, s.Key)
 	}
+	for _, to := range w.receivers {
+		r.Receivers = append(r.Receivers, to.Receiver)
+	}
+	if w.isOrdered() {
+		r.Record = cmp.Or(r.Record, r.Mark())
+	}
 	r.OnlyRepeat = w.onlyRepeat
+	r.Origin = w.origin
 	r.NoRenewal = w.onlyRepeat || w.isOrdered() // It would come behind the later inputs of its key.
 	return r
 }
@@ -88,7 +112,7 @@ func Widen(earlier, all []Write) (writes []Write) {
 // Size returns the bytes of its variables.
 func (w Write) Size() int {
 	size := len(w.Variables)
-	for _, r := range w.audience.Receivers {
+	for _, r := range w.receivers {
 		size += len(r.Variables)
 	}
 	return size
@@ -102,7 +126,7 @@ func (w Write) Size() int {
 // expression that reads the clock, the input has taken effect already. The key is then zero.
 func (w Write) Send(ctx context.Context, c *client.Client) (key int64, err error) {
 	if d := w.Route.Definition; w.Route.Plain {
-		r := client.StartRequest{ProcessID: d.ProcessID, Variables: w.Variables, RequestID: w.ID, OnlyRepeat: w.onlyRepeat}
+		r := client.StartRequest{ProcessID: d.ProcessID, Variables: w.Variables, RequestID: w.ID, OnlyRepeat: w.onlyRepeat, Origin: w.origin}
 		if w.isOrdered() {
 			r.Version = d.Version
 		}
@@ -118,41 +142,62 @@ func (w Write) Send(ctx context.Context, c *client.Client) (key int64, err error
 	return key, err
 }
 
-// publish lets nothing that is for a dormant version get an input refused.
+// publish lets nothing that is for an older version get an input refused that a newer one takes.
 func (w Write) publish(ctx context.Context, c *client.Client) (int64, error) {
 	r := w.publication()
 	key, err := c.Publish(ctx, r)
-	switch late, _ := errors.AsType[*client.Error](err); {
-	case client.CodeOf(err) == client.CodeAlreadyExists && 0 < late.Key && late.Key <= int64(len(r.Processes)):
+	if late, _ := errors.AsType[*client.Error](err); client.CodeOf(err) == client.CodeAlreadyExists && 0 < late.Key && late.Key <= int64(len(r.Processes)) {
 		return w.publishApart(ctx, c, r.Processes[late.Key-1])
+	}
+	switch {
 	case w.onlyRepeat:
-	case w.Route.Standing == Dormant && (IsBad(err) || client.CodeOf(err) == client.CodePermissionDenied):
+	case IsBad(err) && w.dropLargest():
+		return w.publish(ctx, c)
+	case IsBad(err) && w.isOptional, client.CodeOf(err) == client.CodePermissionDenied && w.Route.Standing == Dormant:
 		return 0, nil
-	case IsBad(err) && len(w.dormant) > 0:
-		r.Receivers = slices.Clone(r.Receivers)
-		for _, i := range w.dormant {
-			r.Receivers[i].Excluded = true
-			r.Receivers[i].Variables = nil
-		}
-		return c.Publish(ctx, r)
 	}
 	return key, err
 }
 
-// publishApart gives a record a message of its own for a process that the shared one cannot reach, because another
-// consumer group has published that before the process's present version was deployed.
-func (w Write) publishApart(ctx context.Context, c *client.Client, processID string) (int64, error) {
-	own := w
-	own.ID = fmt.Sprintf("apart:%.16x", sha256.Sum256(fmt.Appendf(nil, "%q %q", w.ID, processID)))
-	own.starts = slices.DeleteFunc(slices.Clone(w.starts), func(d client.Definition) bool { return d.ProcessID != processID })
-	own.dormant = nil
-	own.audience = client.PublishRequest{TimeToLive: w.audience.TimeToLive, OnlyReceivers: true}
-	own.audience.Receivers = slices.DeleteFunc(slices.Clone(w.receivers), func(r client.Receiver) bool { return r.ProcessID != processID })
-	if _, err := own.Send(ctx, c); err != nil {
-		return 0, err
+// dropLargest excludes the receiver with the most variables among those of older versions, and reports whether there was one.
+func (w *Write) dropLargest() bool {
+	w.receivers = slices.Clone(w.receivers)
+	var largest *receiver
+	for i, r := range w.receivers {
+		isOptional := r.Excluded || r.of.Standing > w.Route.Standing
+		if isOptional && r.Variables != nil && (largest == nil || len(r.Variables) > len(largest.Variables)) {
+			largest = &w.receivers[i]
+		}
 	}
+	if largest != nil {
+		largest.Excluded = true
+		largest.IfMigrated = false
+		largest.Variables = nil
+	}
+	return largest != nil
+}
+
+// publishApart gives a process a copy of a record's message, because the stored one cannot reach it, as if another consumer group has come first.
+func (w Write) publishApart(ctx context.Context, c *client.Client, processID string) (int64, error) {
+	own := w.without(func(id string) bool { return id != processID })
+	own.ID = fmt.Sprintf("apart:%.16x", sha256.Sum256(fmt.Appendf(nil, "%q %q", w.ID, processID)))
+	own.audience = client.PublishRequest{TimeToLive: w.audience.TimeToLive, OnlyReceivers: true, Record: w.publication().Record}
 	w.audience.Processes = slices.DeleteFunc(slices.Clone(w.audience.Processes), func(id string) bool { return id == processID })
+	if key, err := own.Send(ctx, c); err != nil || len(w.audience.Processes) == 0 {
+		return key, err
+	}
 	return w.publish(ctx, c)
+}
+
+// without returns the message as it is for all but some of its processes.
+func (w Write) without(isLeftOut func(processID string) bool) Write {
+	w.starts = slices.DeleteFunc(slices.Clone(w.starts), func(d client.Definition) bool { return isLeftOut(d.ProcessID) })
+	w.receivers = slices.DeleteFunc(slices.Clone(w.receivers), func(r receiver) bool { return isLeftOut(r.ProcessID) })
+	w.audience.Processes = slices.DeleteFunc(slices.Clone(w.audience.Processes), isLeftOut)
+	if takers := w.takers(); len(takers) > 0 {
+		w.Route = takers[0].Route
+	}
+	return w
 }
 
 // IsBad reports whether the cluster has refused a write for what it contains.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"mime"
@@ -75,13 +76,14 @@ func fieldsOf(encoded, what string) (map[string]any, *refusal) {
 	return fields, nil
 }
 
-// requestID is the same for a repeat of a call that has an Idempotency-Key, and otherwise new. It covers the content,
-// so that a sender who uses a key twice loses nothing.
-func requestID(r *http.Request, body []byte) string {
+// identityOf has the same request id for a repeat of a call that has an Idempotency-Key, and otherwise a new one. That covers
+// the content, so that a sender who uses a key twice loses nothing.
+func identityOf(r *http.Request, body []byte) inbound.Identity {
 	key := r.Header.Get(idempotencyHeader)
-	if key == "" {
-		return "webhook:" + rand.Text()
-	}
 	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %x", key, r.URL.RequestURI(), sha256.Sum256(body)))
-	return fmt.Sprintf("webhook:%x", sum[:16])
+	id := inbound.Identity{RequestID: fmt.Sprintf("webhook:%x", sum[:16]), Digest: binary.BigEndian.Uint64(sum[:]) | 1, IsUnique: key != ""}
+	if !id.IsUnique {
+		id.RequestID = "webhook:" + rand.Text()
+	}
+	return id
 }

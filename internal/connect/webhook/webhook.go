@@ -180,7 +180,7 @@ func (s *Server) take(ctx context.Context, e *endpoint, r *http.Request, body []
 		return answer, nil
 	}
 	var writes []inbound.Write
-	id := requestID(r, body)
+	id := identityOf(r, body)
 	if err == nil {
 		writes, err = e.gathered.Plan(request, id, e.secrets.MaskJSON)
 	}
@@ -190,8 +190,7 @@ func (s *Server) take(ctx context.Context, e *endpoint, r *http.Request, body []
 	if err != nil {
 		return nil, &refusal{http.StatusUnprocessableEntity, "nothing was stored: " + e.secrets.MaskText(err.Error())}
 	}
-	mayRepeat := func(w inbound.Write) bool { return w.ID != id || r.Header.Get(idempotencyHeader) != "" }
-	writes, err = e.gathered.Recall(ctx, s.Client, request, id, writes, mayRepeat)
+	writes, err = e.gathered.Recall(ctx, s.Client, request, id, writes)
 	if err != nil {
 		return nil, &refusal{http.StatusServiceUnavailable, "the cluster cannot say whether the call is a repeat; nothing was stored, try again"}
 	}

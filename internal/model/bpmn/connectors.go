@@ -2,7 +2,11 @@ package bpmn
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/millrace-io/millrace/internal/model/connector"
@@ -50,6 +54,29 @@ func (p *parser) connectors(process *Process) (set connector.Set) {
 	return set
 }
 
+// connectorDigest returns Element.Connector. It is stored in messages, so it must stay the same from release to release.
+func connectorDigest(n *node) uint64 {
+	list := n.extension("properties")
+	if list == nil {
+		return 0
+	}
+	properties := fieldsOf(list, "property", "name", "value")
+	if kind := strings.TrimSpace(properties[api.InboundTypeProperty]); kind != connector.Webhook && kind != connector.KafkaInbound {
+		return 0
+	}
+	digest := sha256.New()
+	for _, name := range slices.Sorted(maps.Keys(properties)) {
+		fmt.Fprintf(digest, "%d %s%d %s", len(name), name, len(properties[name]), properties[name])
+	}
+	return binary.BigEndian.Uint64(digest.Sum(nil)) | 1
+}
+
+// Awaits reports whether an instance can wait at an element for the message with a fixed name.
+func (e *Element) Awaits(message string) bool {
+	isStart := e.Kind == StartEvent && e.Scope.Kind == Root
+	return !isStart && e.Trigger != nil && e.Trigger.Kind == Message && api.Bare(e.Trigger.Name.Static) == api.Bare(message)
+}
+
 func isConnector(jobType string) bool {
 	return strings.HasPrefix(jobType, "io.camunda:") || strings.HasPrefix(jobType, "io.camunda.") && jobType != userTaskJobType
 }
@@ -66,7 +93,7 @@ func fieldsOf(list *node, tag, name, value string) connector.Fields {
 }
 
 func placeOf(process *Process, e *Element) connector.Place {
-	place := connector.Place{Starts: e.Kind == StartEvent && e.Scope.Kind == Root, Plain: e == process.NoneStart}
+	place := connector.Place{Starts: e.Kind == StartEvent && e.Scope.Kind == Root, Plain: e == process.NoneStart, Digest: e.Connector}
 	if e.Trigger != nil && e.Trigger.Kind == Message {
 		place.Message = e.Trigger.Name.Static
 	}

@@ -125,6 +125,8 @@ type Element struct {
 	Inputs, Outputs    []Mapping
 	// Properties is a JSON object of the extension properties about connectors and tools, or nil.
 	Properties []byte
+	// Connector is a digest of the properties of its inbound connector, or zero if it has none.
+	Connector uint64
 	// Scope is the process, subprocess or multi-instance body around the element.
 	Scope *Element
 

@@ -19,6 +19,8 @@ type Place struct {
 	Starts, Plain bool
 	// Message is the name of its message, if it has one that is fixed.
 	Message string
+	// Digest is the same for elements whose connectors have the same properties.
+	Digest uint64
 }
 
 // An Event is an inbound connector.

@@ -1,7 +1,9 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -14,69 +16,95 @@ func (op *Publish) Content() []byte {
 	if len(op.Receivers) == 0 && !op.OnlyReceivers {
 		return op.Variables
 	}
-	encoded, _ := (&Publish{Variables: op.Variables, Receivers: op.Receivers, OnlyReceivers: op.OnlyReceivers}).MarshalVT() // It cannot fail.
+	content := Publish{Variables: op.Variables, Receivers: op.Receivers, OnlyReceivers: op.OnlyReceivers, Starts: op.Starts, Record: op.Record}
+	encoded, _ := content.MarshalVT() // It cannot fail.
 	return append([]byte{withReceivers}, encoded...)
-}
-
-// A Reception is what a message is to one element.
-type Reception struct {
-	// Named says that one of the message's receivers is for the element.
-	Named, Excluded bool
-	Variables       []byte
-	Alternatives    []uint64
-}
-
-// ReceiverOf reads the result of Content for an element of a definition, or for its start event if elementID is empty.
-func ReceiverOf(content []byte, d *Definition, elementID string) Reception {
-	if !HasReceivers(content) {
-		return Reception{Variables: content}
-	}
-	op := decodeContent(content)
-	var nearest *Receiver
-	var ofProcess []uint64 // An element that is not named may be one that a later version has renamed.
-	for _, r := range op.Receivers {
-		if r.ProcessId != Bare(d.ProcessId) {
-			continue
-		}
-		ofProcess = append(ofProcess, r.Alternatives...)
-		if r.ElementId == elementID && r.FromVersion <= d.Version && r.FromVersion >= nearest.GetFromVersion() {
-			nearest = r
-		}
-	}
-	if nearest == nil {
-		return Reception{Excluded: op.OnlyReceivers, Variables: op.Variables, Alternatives: ofProcess}
-	}
-	if nearest.Variables != nil {
-		op.Variables = nearest.Variables
-	}
-	return Reception{Named: true, Excluded: nearest.Excluded, Variables: op.Variables, Alternatives: nearest.Alternatives}
-}
-
-func decodeContent(content []byte) *Publish {
-	op := new(Publish)
-	if err := op.UnmarshalVT(content[1:]); err != nil {
-		panic(fmt.Sprintf("api: the receivers of a message are damaged: %v", err))
-	}
-	return op
-}
-
-// ShutOut has, for each process that the result of Content names, whether all its receivers are excluded.
-func ShutOut(content []byte) map[string]bool {
-	if !HasReceivers(content) {
-		return nil
-	}
-	all := map[string]bool{}
-	for _, r := range decodeContent(content).Receivers {
-		sofar, isKnown := all[r.ProcessId]
-		all[r.ProcessId] = r.Excluded && (sofar || !isKnown)
-	}
-	return all
 }
 
 // HasReceivers reports whether the result of Content is more than variables.
 func HasReceivers(content []byte) bool { return len(content) > 0 && content[0] == withReceivers }
 
-// MessageMark stands for a message in Receiver.alternatives. It is stored, so it must stay the same from release to release.
+// An Audience is a content that has receivers.
+type Audience struct{ *Publish }
+
+// AudienceOf decodes one.
+func AudienceOf(content []byte) Audience {
+	op := new(Publish)
+	if err := op.UnmarshalVT(content[1:]); err != nil {
+		panic(fmt.Sprintf("api: the receivers of a message are damaged: %v", err))
+	}
+	return Audience{op}
+}
+
+// Receiver returns the one for a waiting element that has a connector, or nil.
+func (a Audience) Receiver(d *Definition, elementID string, connector uint64) (found *Receiver) {
+	var earlier *Receiver
+	for _, r := range a.Receivers {
+		switch {
+		case r.ProcessId != Bare(d.ProcessId) || r.ElementId == "":
+		case r.Connector != connector:
+			if earlier == nil && r.ElementId == elementID && r.FromVersion != 0 && r.FromVersion <= d.Version {
+				earlier = r
+			}
+		// One connector is both included and excluded only if versions differ in the name of its message.
+		case found == nil, found.Excluded && !r.Excluded, found.Excluded == r.Excluded && r.ElementId == elementID:
+			found = r
+		}
+	}
+	return cmp.Or(found, earlier)
+}
+
+// Wait returns a receiver by which some wait of a process gets the message, or nil.
+func (a Audience) Wait(processID string) *Receiver {
+	return a.included(func(r *Receiver) bool { return r.ProcessId == Bare(processID) && r.ElementId != "" })
+}
+
+func (a Audience) included(suits func(*Receiver) bool) *Receiver {
+	if at := slices.IndexFunc(a.Receivers, func(r *Receiver) bool { return !r.Excluded && suits(r) }); at >= 0 {
+		return a.Receivers[at]
+	}
+	return nil
+}
+
+// Names reports whether the message has any receiver in a process.
+func (a Audience) Names(processID string) bool {
+	return slices.ContainsFunc(a.Receivers, func(r *Receiver) bool { return r.ProcessId == Bare(processID) })
+}
+
+// VariablesOf returns those that a receiver gets, or for nil an element without a connector.
+func (a Audience) VariablesOf(r *Receiver) []byte {
+	if r != nil && r.Variables != nil {
+		return r.Variables
+	}
+	return a.Variables
+}
+
+// VariablesOfStart returns those with which the result of Content starts a definition.
+func VariablesOfStart(content []byte, d *Definition) []byte {
+	if !HasReceivers(content) {
+		return content
+	}
+	a := AudienceOf(content)
+	return a.VariablesOf(a.included(func(r *Receiver) bool { return r.ProcessId == Bare(d.ProcessId) && r.ElementId == "" }))
+}
+
+// ShutOut returns a function that reports whether the result of Content is for no connector of a process.
+func ShutOut(content []byte) func(processID string) bool {
+	isIncluded := map[string]bool{}
+	if HasReceivers(content) {
+		for _, r := range AudienceOf(content).Receivers {
+			isIncluded[r.ProcessId] = isIncluded[r.ProcessId] || !r.Excluded || r.IfMigrated
+		}
+	}
+	return func(id string) bool { return HasReceivers(content) && !isIncluded[id] }
+}
+
+// MessageMark stands for a message. It is stored, so it must stay the same from release to release.
 func MessageMark(name, correlationKey, id string) uint64 {
 	return xxhash.Sum64(fmt.Appendf(nil, "%x %x %x", Bare(name), correlationKey, id))
+}
+
+// MarkOfTaking stands in Receiver.alternatives for a message that the receiver with an element's id has taken. It is stored too.
+func MarkOfTaking(message uint64, elementID string) uint64 {
+	return xxhash.Sum64(fmt.Appendf(nil, "%x %s", message, elementID))
 }

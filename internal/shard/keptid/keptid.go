@@ -73,6 +73,13 @@ func (ki *Table) Keep(row rows.Key, id *record.KeptID, storedAt int64) {
 	}
 }
 
+// Prolong keeps an id that is kept until a copy of its message has gone.
+func (ki *Table) Prolong(row rows.Key, copiedUntil int64) {
+	id := rows.Load[record.KeptID](ki.Rows, row)
+	id.CopiedUntil = max(id.CopiedUntil, copiedUntil)
+	ki.Rows.Put(row, ki.Encode(id))
+}
+
 // Answer returns the reply to a request whose id is kept in a row, and reports whether there is such a row.
 func (ki *Table) Answer(row rows.Key, requestID string, fingerprint uint64) (_ state.Result, known bool) {
 	switch id := rows.Load[record.KeptID](ki.Rows, row); {
@@ -90,6 +97,8 @@ func (ki *Table) Review(row rows.Key) {
 	id := rows.Load[record.KeptID](ki.Rows, row)
 	query := &record.InstanceQuery{Row: bytes.Clone(row)}
 	switch {
+	case id.GetCopiedUntil() > ki.Meta.Passed:
+		ki.Sweeps.At(id.CopiedUntil, state.SweepKeptID, row)
 	case len(id.GetInstances()) > 0:
 		query.Instance = id.Instances[0]
 		ki.Outbox.Send(&record.Envelope{Slot: keys.Slot(query.Instance), InstanceQuery: query})

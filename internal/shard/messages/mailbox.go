@@ -181,6 +181,9 @@ func (mb *Mailboxes) Publish(cmd *record.Command, op *api.Publish) state.Result 
 	if refusal, isRefused := mb.outOfReach(cmd, op, first); isRefused {
 		return refusal
 	}
+	if mb.hasOtherOrigin(cmd, op, first) {
+		return state.NoRepeat
+	}
 	if first != nil {
 		if first.Fingerprint != cmd.Fingerprint {
 			return state.Reused(id)
@@ -235,6 +238,7 @@ func (mb *Mailboxes) Publish(cmd *record.Command, op *api.Publish) state.Result 
 	msg.Deliveries = survivors
 	msg.DoubtedAfterLoss = mb.LatestLoss()
 	msg.NeedsReceiver = op.NeedsReceiver
+	msg.Origin = op.Origin
 	msg.Momentary = mb.ClockMayStand && op.TimeToLive == 0
 	mb.Rows.Insert(rows.In(rows.TableMessage).Key(key), mb.Encode(msg))
 	mb.Sweeps.At(msg.ExpiresAt+mb.Meta.Settings.DedupWindow, state.SweepMessage, rows.NumberValue(key))
@@ -476,7 +480,9 @@ func (mb *Mailboxes) endOffer(b *mailbox, consumer *record.Consumer, o *record.O
 		}
 		mb.Effects.Released = append(mb.Effects.Released, answer.TookFollowing...)
 		consumer.LastFollowing = uint32(len(answer.TookFollowing))
-		mb.noteTaken(b, consumer, answer.Subscription.Instance, answer.TookThrough)
+		if !answer.LeftForSibling {
+			mb.noteTaken(b, consumer, answer.Subscription.Instance, answer.TookThrough)
+		}
 	} else if consumer.BesideThrough != 0 {
 		consumer.LeftBehind = true
 	}

@@ -296,8 +296,11 @@ func (mb *Mailboxes) noteTaken(b *mailbox, consumer *record.Consumer, instance, 
 }
 
 // noteStarted records that the message at a position has started an instance. That instance has overtaken
-// the earlier messages which could not start it, such as those from before its process was deployed.
+// the earlier messages which could not start it, such as those from before its process was deployed, unless one is for its waits.
 func (mb *Mailboxes) noteStarted(b *mailbox, consumer *record.Consumer, instance, position uint64) {
+	if consumer.LeftForWait > consumer.Cursor {
+		return
+	}
 	mb.noteTaken(b, consumer, instance, position)
 	if consumer.Cursor < position {
 		noteSkipped(consumer, position-1)

@@ -1,8 +1,10 @@
 package messages
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/keptid"
@@ -15,41 +17,111 @@ import (
 // The problem: elements that wait for the same message may each have a condition and variables of their own. A mailbox
 // knows neither the element of a wait nor its version, and a migration changes both.
 //
+// The invariant: an element with an inbound connector takes a connector's message only if its own connector has accepted the input.
+// A receiver names a connector by the digest of its properties, so versions, migrations and the ids of elements do not matter.
+//
 // The steps:
 //
 //  1. The receivers travel with the variables, and the mailbox offers the message like any other.
 //  2. The instance looks up its element. If that is excluded, it declines the offer and names the message's position.
-//  3. The wait then counts as having overtaken the message, which is left to the other waits (offer.go).
+//  3. The wait then counts as having overtaken the message, which is left to the other waits (offer.go). So does
+//     its instance once it takes a later one, unless another of its elements could take the message.
+//
+// Consumer groups each publish a copy of a record for their own processes, at their own pace. An instance that is migrated
+// to another process between two copies must take just one. So it notes the record when it meets the first: that it has
+// taken it, or else the definition that it had then, whose copy it may still take.
+
+// wasTaken is in the row of a message that the instance has taken. Any other has the key of a definition.
+const wasTaken = "\x01"
 
 func alternativeKey(instance, mark uint64) rows.Key {
 	return rows.Annex(instance, rows.AnnexAlternative).Number(mark)
 }
 
-// receiverOf returns what a message with some content is to a wait.
-func (mw *Waits) receiverOf(w *messageWait, content []byte) api.Reception {
-	if !api.HasReceivers(content) {
-		return api.Reception{Variables: content}
+// receiverOf reports whether a wait would get a message at some element, and by which receiver. That is nil without a connector.
+func (mw *Waits) receiverOf(w *messageWait, e *bpmn.Element, a api.Audience) (r *api.Receiver, gets bool) {
+	var noted []byte
+	if a.Record != 0 {
+		noted = mw.Rows.Get(alternativeKey(w.inst.Key, a.Record))
 	}
-	in := func(definition uint64) api.Reception {
-		return api.ReceiverOf(content, mw.Instances.Models.Definition(definition), w.ElementID())
+	if string(noted) == wasTaken {
+		return nil, false
 	}
-	r := in(w.inst.DefinitionKey)
-	// A wait that a migration has kept still has the name and the key of the version that opened it.
-	if former := w.inst.DefinitionsSince(w.ID); r.Excluded && len(former) > 0 {
-		r = in(former[len(former)-1])
-		r.Excluded = r.Excluded && r.Named
+	d := mw.Instances.Models.Definition(w.inst.DefinitionKey)
+	if e.Connector != 0 {
+		r = a.Receiver(d, e.ID, e.Connector)
 	}
-	r.Excluded = r.Excluded || slices.ContainsFunc(r.Alternatives, func(mark uint64) bool { return mw.Rows.Get(alternativeKey(w.inst.Key, mark)) != nil })
-	return r
+	switch {
+	case r != nil:
+	case e.Connector != 0 && noted != nil && !a.Names(d.ProcessId):
+		r = a.Wait(mw.Instances.Models.Definition(rows.Number(noted)).ProcessId)
+	case e.Connector == 0:
+		return nil, !a.OnlyReceivers
+	case !e.Awaits(w.Name): // A migration has kept the wait, and its present connector never sends that name.
+		r = a.Wait(d.ProcessId)
+		if r == nil {
+			return nil, !a.OnlyReceivers
+		}
+	}
+	isMigrated := w.BeforeMigration != nil || len(w.inst.DefinitionsSince(w.ID)) > 0
+	hasTaken := func(mark uint64) bool { return string(mw.Rows.Get(alternativeKey(w.inst.Key, mark))) == wasTaken }
+	return r, r != nil && (!r.Excluded || r.IfMigrated && isMigrated) && !slices.ContainsFunc(r.Alternatives, hasTaken)
 }
 
-// accept returns the variables that a wait gets from a message, and keeps its instance from taking an alternative later.
-func (mw *Waits) accept(w *messageWait, messageID string, content []byte) []byte {
-	r := mw.receiverOf(w, content)
-	if len(r.Alternatives) > 0 {
-		mw.Rows.Put(alternativeKey(w.inst.Key, api.MessageMark(w.Name, w.CorrelationKey, messageID)), []byte{1})
+// gets reports whether a message with some content is for a wait.
+func (mw *Waits) gets(w *messageWait, content []byte) bool {
+	if !api.HasReceivers(content) {
+		return true
 	}
-	return r.Variables
+	_, gets := mw.receiverOf(w, w.Element(), api.AudienceOf(content))
+	return gets
+}
+
+// passOver notes what must be known later of an offered message that is not for a wait.
+func (mw *Waits) passOver(w *messageWait, position uint64, content []byte) {
+	a := api.AudienceOf(content)
+	w.PassedThrough = position
+	mw.Meter.ChargeWork(len(w.inst.Model.Elements))
+	w.LeftForSibling = w.LeftForSibling || slices.ContainsFunc(w.inst.Model.Elements, func(e *bpmn.Element) bool {
+		if e == w.Element() || !e.Awaits(w.Name) {
+			return false
+		}
+		mw.Meter.ChargeWork(len(a.Receivers))
+		_, gets := mw.receiverOf(w, e, a)
+		return gets
+	})
+	if row := alternativeKey(w.inst.Key, a.Record); a.Record != 0 && !a.Names(w.ProcessID()) && mw.Rows.Get(row) == nil {
+		mw.Rows.Put(row, rows.NumberValue(w.inst.DefinitionKey))
+	}
+}
+
+// accept returns the variables that a wait gets from a message, and keeps its instance from taking an alternative or a copy later.
+func (mw *Waits) accept(w *messageWait, messageID string, content []byte) []byte {
+	if !api.HasReceivers(content) {
+		return content
+	}
+	a := api.AudienceOf(content)
+	r, _ := mw.receiverOf(w, w.Element(), a)
+	if len(r.GetAlternatives()) > 0 {
+		mark := api.MarkOfTaking(cmp.Or(a.Record, api.MessageMark(w.Name, w.CorrelationKey, messageID)), r.ElementId)
+		mw.Rows.Put(alternativeKey(w.inst.Key, mark), []byte(wasTaken))
+	}
+	if a.Record != 0 {
+		mw.Rows.Put(alternativeKey(w.inst.Key, a.Record), []byte(wasTaken))
+	}
+	return a.VariablesOf(r)
+}
+
+// mayStart reports whether a message's content lets it start a definition that has a start event for it.
+func (mb *Mailboxes) mayStart(msg *record.Message, definition uint64) bool {
+	if !api.HasReceivers(msg.Variables) {
+		return true
+	}
+	a := api.AudienceOf(msg.Variables)
+	isOfProcess := func(key uint64) bool {
+		return mb.Models.Definition(key).ProcessId == mb.Models.Definition(definition).ProcessId
+	} // A renewal may be for a later version.
+	return slices.ContainsFunc(a.Starts, isOfProcess) || !a.OnlyReceivers && mb.Models.Process(definition).StartFor(bpmn.Message, msg.Name).Connector == 0
 }
 
 // notePassed keeps a subscription from being offered again what its wait has declined as not for it.
@@ -73,20 +145,21 @@ func (mb *Mailboxes) notePassed(b *mailbox, consumer *record.Consumer, update *r
 // cannot start. The first answer would say otherwise. first is nil unless the message is still buffered.
 func (mb *Mailboxes) outOfReach(cmd *record.Command, op *api.Publish, first *record.BufferedMessage) (refusal state.Result, isRefused bool) {
 	var reached []string
-	var shutOut map[string]bool
+	var msg *record.Message
 	switch {
 	case len(op.Processes) == 0:
 		return refusal, false
 	case first != nil:
-		msg := mb.Message(first.Message)
+		msg = mb.Message(first.Message)
 		reached = mb.processesOf(msg)
-		shutOut = api.ShutOut(msg.Variables)
 	default:
-		reached = rows.Load[record.KeptID](mb.Rows, keptid.OfMessage(cmd.Slot, op.Name, op.CorrelationKey, cmd.Request.RequestId)).GetProcesses()
-		if len(reached) == 0 {
+		id := mb.keptIDOf(cmd, op)
+		reached = id.GetProcesses()
+		if len(reached) == 0 && id.GetCopiedUntil() == 0 {
 			return refusal, false
 		}
 	}
+	isShutOut := api.ShutOut(msg.GetVariables())
 	isToStart := map[string]bool{}
 	for _, key := range op.Starts {
 		if mb.Models.HasLogged(key) { // A deleted one need not be.
@@ -94,7 +167,8 @@ func (mb *Mailboxes) outOfReach(cmd *record.Command, op *api.Publish, first *rec
 		}
 	}
 	for i, id := range op.Processes {
-		if (first == nil || shutOut[id] || isToStart[id]) && !slices.ContainsFunc(reached, func(other string) bool { return api.Bare(other) == id }) {
+		if (first == nil || isShutOut(id) || isToStart[id]) && !slices.ContainsFunc(reached, func(other string) bool { return api.Bare(other) == id }) {
+			mb.expectCopy(cmd, op, first)
 			refusal = state.Refuse(api.Code_ALREADY_EXISTS, "the message is stored already, and cannot reach process %.256q: publish it for that one under another id", id)
 			refusal.Key = uint64(i + 1)
 			return refusal, true
@@ -103,15 +177,47 @@ func (mb *Mailboxes) outOfReach(cmd *record.Command, op *api.Publish, first *rec
 	return refusal, false
 }
 
-// processesOf returns the processes that have taken a message, or that it could start.
+// expectCopy keeps a message's id for as long as that of the copy which the sender of a refused repeat will publish.
+func (mb *Mailboxes) expectCopy(cmd *record.Command, op *api.Publish, first *record.BufferedMessage) {
+	switch until := mb.Meta.Now + op.TimeToLive + mb.Meta.Settings.DedupWindow; {
+	case op.OnlyRepeat:
+	case first != nil:
+		msg := mb.Message(first.Message)
+		msg.CopiedUntil = max(msg.CopiedUntil, until)
+		mb.Rows.Put(rows.In(rows.TableMessage).Key(first.Message), mb.Encode(msg))
+	default:
+		mb.KeptIDs.Prolong(keptid.OfMessage(cmd.Slot, op.Name, op.CorrelationKey, cmd.Request.RequestId), until)
+	}
+}
+
+// keptIDOf returns what is left of the deleted message that a publication repeats, or nil.
+func (mb *Mailboxes) keptIDOf(cmd *record.Command, op *api.Publish) *record.KeptID {
+	return rows.Load[record.KeptID](mb.Rows, keptid.OfMessage(cmd.Slot, op.Name, op.CorrelationKey, cmd.Request.RequestId))
+}
+
+// hasOtherOrigin reports whether a publication only asks for a message, and finds one that another input has led to.
+func (mb *Mailboxes) hasOtherOrigin(cmd *record.Command, op *api.Publish, first *record.BufferedMessage) bool {
+	if !op.OnlyRepeat || op.Origin == 0 {
+		return false
+	}
+	if first != nil {
+		return mb.Message(first.Message).Origin != op.Origin
+	}
+	id := mb.keptIDOf(cmd, op)
+	return id != nil && id.Origin != op.Origin
+}
+
+// processesOf returns the processes that have taken a message, or that it could start. If it has receivers, that is by their connectors.
 func (mb *Mailboxes) processesOf(msg *record.Message) (ids []string) {
 	for _, d := range msg.Deliveries {
 		ids = append(ids, d.ProcessId)
 	}
-	for _, key := range msg.Starts {
-		if d := mb.Models.Definition(key); !api.ReceiverOf(msg.Variables, d, "").Excluded {
-			ids = append(ids, d.ProcessId)
-		}
+	starts := msg.Starts
+	if api.HasReceivers(msg.Variables) {
+		starts = api.AudienceOf(msg.Variables).Starts
+	}
+	for _, key := range starts {
+		ids = append(ids, mb.Models.Definition(key).ProcessId)
 	}
 	slices.Sort(ids)
 	return slices.Compact(ids)

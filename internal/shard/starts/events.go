@@ -69,7 +69,7 @@ func (se *Events) OnlyStarts(name string) bool {
 // the table, and for anything else from the node that sent it.
 func (se *Events) Resolve(cmd *record.Command) []uint64 {
 	if publish := cmd.Request.GetPublish(); publish != nil {
-		if len(publish.Starts)+len(publish.Unstarted) > 0 && !cmd.Deleted {
+		if len(publish.Starts) > 0 && !cmd.Deleted {
 			return se.asPlanned(publish)
 		}
 		return se.LookUp(false, publish.Name)
@@ -92,21 +92,14 @@ func (se *Events) Resolve(cmd *record.Command) []uint64 {
 // asPlanned returns the definitions that a message names, and what its name may start of other processes. A connector names
 // them, because it has made its messages for those versions, and a later one may start on another.
 func (se *Events) asPlanned(op *api.Publish) []uint64 {
-	unstartedFrom := map[string]int32{}
-	for _, p := range op.Unstarted {
-		unstartedFrom[p.ProcessId] = p.FromVersion
-	}
+	isNamed := map[string]bool{}
 	for _, key := range op.Starts {
 		if !se.Models.HasLogged(key) {
 			return op.Starts // The command comes again after the model.
 		}
-		unstartedFrom[api.Bare(se.Models.Definition(key).ProcessId)] = 0
+		isNamed[se.Models.Definition(key).ProcessId] = true
 	}
-	others := slices.DeleteFunc(slices.Clone(se.LookUp(false, op.Name)), func(key uint64) bool {
-		d := se.Models.Definition(key)
-		from, isNamed := unstartedFrom[api.Bare(d.ProcessId)]
-		return isNamed && d.Version >= from
-	})
+	others := slices.DeleteFunc(slices.Clone(se.LookUp(false, op.Name)), func(key uint64) bool { return isNamed[se.Models.Definition(key).ProcessId] })
 	return append(others, op.Starts...)
 }
 

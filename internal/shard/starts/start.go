@@ -69,11 +69,11 @@ func (st *Table) Start(cmd *record.Command, op *api.Start) state.Result {
 	m := st.Models.Process(cmd.Definitions[0])
 	requestID := cmd.Request.RequestId
 	key, latest, first := st.findStart(cmd.Slot, m.ID, op.BusinessId, requestID)
+	if op.OnlyRepeat && (first == nil || op.Origin != 0 && op.Origin != first.Origin) {
+		return state.NoRepeat
+	}
 	if first != nil {
 		return st.repeatStart(cmd, first)
-	}
-	if op.OnlyRepeat {
-		return state.NoRepeat
 	}
 	if cmd.Deleted {
 		return state.Deleted(cmd)
@@ -98,7 +98,7 @@ func (st *Table) Start(cmd *record.Command, op *api.Start) state.Result {
 		st.Instances.Evict(inst.Key)
 		return state.Result{Code: refusal.Code, Detail: refusal.Detail}
 	}
-	answer := st.answers.New(st.Turn, record.Answer{Key: inst.Key, Fingerprint: cmd.Fingerprint, Definition: m.Definition.Key, Awaited: op.Await != nil})
+	answer := st.answers.New(st.Turn, record.Answer{Key: inst.Key, Fingerprint: cmd.Fingerprint, Definition: m.Definition.Key, Awaited: op.Await != nil, Origin: op.Origin})
 	if op.BusinessId != "" { // Otherwise the key has it.
 		answer.RequestId = requestID
 	}
@@ -147,7 +147,7 @@ func (st *Table) StartByMessage(slot uint32, m *instances.Model, key uint64, msg
 	inst := st.Instances.Blank(slot, m)
 	step := st.Runner.StartByMessage(inst.Instance, m.Definition.Key,
 		process.Cause{Time: st.Meta.Now, RequestID: msg.MessageId},
-		process.Message{Key: key, Name: msg.Name, CorrelationKey: msg.CorrelationKey, Variables: api.ReceiverOf(msg.Variables, m.Definition, "").Variables})
+		process.Message{Key: key, Name: msg.Name, CorrelationKey: msg.CorrelationKey, Variables: api.VariablesOfStart(msg.Variables, m.Definition)})
 	return st.CreateWithoutRequest(inst, step)
 }
 

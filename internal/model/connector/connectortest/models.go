@@ -22,7 +22,10 @@ func With(sets ...Fields) Fields {
 }
 
 // An Element is one step of a Process.
-type Element struct{ id, xml, message string }
+type Element struct {
+	id, xml  string
+	messages []string
+}
 
 func list(outer, tag, name, value string, fields Fields) string {
 	var text strings.Builder
@@ -38,7 +41,7 @@ func event(tag, id, attributes, message string, properties Fields) Element {
 		definition = fmt.Sprintf(`<messageEventDefinition messageRef="message-%s"/>`, message)
 	}
 	extensions := list("properties", "property", "name", "value", properties)
-	return Element{id, fmt.Sprintf(`<%s id="%s" %s><extensionElements>%s</extensionElements>%s</%[1]s>`, tag, id, attributes, extensions, definition), message}
+	return Element{id, fmt.Sprintf(`<%s id="%s" %s><extensionElements>%s</extensionElements>%s</%[1]s>`, tag, id, attributes, extensions, definition), []string{message}}
 }
 
 // Start is a start event, which is plain if it has no message.
@@ -54,14 +57,14 @@ func Catch(message string, properties Fields) Element {
 // Receive is like Catch, as a receive task.
 func Receive(message string, properties Fields) Element {
 	task := event("receiveTask", "await-"+message, fmt.Sprintf(`messageRef="message-%s"`, message), "", properties)
-	task.message = message
+	task.messages = []string{message}
 	return task
 }
 
 // Hold is a task that nobody does. Its boundary event takes any number of messages, whose correlation key is the variable parcel.
 func Hold(message string, properties Fields) Element {
 	boundary := event("boundaryEvent", "on-"+message, `attachedToRef="hold" cancelActivity="false"`, message, properties)
-	return Element{"hold", `<serviceTask id="hold"><extensionElements><z:taskDefinition type="nobody"/></extensionElements></serviceTask>` + boundary.xml, message}
+	return Element{"hold", `<serviceTask id="hold"><extensionElements><z:taskDefinition type="nobody"/></extensionElements></serviceTask>` + boundary.xml, boundary.messages}
 }
 
 // Task is the service task "task", with two attempts. Its boundary event "caught" takes any error, and ends the instance.
@@ -69,6 +72,20 @@ func Task(jobType string, inputs, headers Fields) Element {
 	return Element{id: "task", xml: fmt.Sprintf(`<serviceTask id="task"><extensionElements><z:taskDefinition type="%s" retries="2"/>%s%s</extensionElements></serviceTask>`+
 		`<boundaryEvent id="caught" attachedToRef="task"><errorEventDefinition/></boundaryEvent>`,
 		jobType, list("ioMapping", "input", "target", "source", inputs), list("taskHeaders", "header", "key", "value", headers))}
+}
+
+// As gives a Catch another id.
+func (e Element) As(id string) Element {
+	e.xml = strings.Replace(e.xml, `id="`+e.id+`"`, `id="`+id+`"`, 1)
+	e.id = id
+	return e
+}
+
+// And gives a Hold a further boundary event.
+func (e Element) And(id, message string, properties Fields) Element {
+	e.xml += event("boundaryEvent", id, `attachedToRef="hold" cancelActivity="false"`, message, properties).xml
+	e.messages = append(slices.Clip(e.messages), message)
+	return e
 }
 
 // ForEach makes a Task run for one item after the other.
@@ -82,13 +99,18 @@ func (e Element) ForEach(item, collection string) Element {
 // Process returns a file in which the elements follow each other.
 func Process(id string, elements ...Element) []byte {
 	var steps, messages strings.Builder
+	isDeclared := map[string]bool{"": true}
 	for i, e := range elements {
 		steps.WriteString("\n" + e.xml)
 		if i > 0 {
 			fmt.Fprintf(&steps, `<sequenceFlow id="to-%s" sourceRef="%s" targetRef="%[1]s"/>`, e.id, elements[i-1].id)
 		}
-		if e.message != "" && !slices.ContainsFunc(elements[:i], func(other Element) bool { return other.message == e.message }) {
-			fmt.Fprintf(&messages, `<message id="message-%s" name="%[1]s"><extensionElements><z:subscription correlationKey="=parcel"/></extensionElements></message>`, e.message)
+		for _, message := range e.messages {
+			if isDeclared[message] {
+				continue
+			}
+			isDeclared[message] = true
+			fmt.Fprintf(&messages, `<message id="message-%s" name="%[1]s"><extensionElements><z:subscription correlationKey="=parcel"/></extensionElements></message>`, message)
 		}
 	}
 	return fmt.Appendf(nil, `<definitions xmlns="http://www.omg.org/spec/BPMN/20100524/MODEL" xmlns:z="http://camunda.org/schema/zeebe/1.0">`+

@@ -1,0 +1,71 @@
+package connect_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/client"
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/model/connector"
+	ct "github.com/millrace-io/millrace/internal/model/connector/connectortest"
+)
+
+var reading = ct.Fields{"inbound.type": connector.KafkaInbound, "topic.bootstrapServers": "kafka.example:9092", "topic.topicName": "scans", "correlationKeyExpression": "=key"}
+
+func readingProcess(id string) []byte {
+	return ct.Process(id, ct.Start("", nil), ct.Hold("scan", reading))
+}
+
+// copyOfRecord returns what the consumer group of a readingProcess publishes for one record. The first has the id "record".
+func copyOfRecord(processID, messageID string) client.PublishRequest {
+	event := must(bpmn.Connectors("m.bpmn", processID, readingProcess(processID))).Events[0]
+	r := client.PublishRequest{
+		Name: "scan", CorrelationKey: "a", RequestID: "record", TimeToLive: time.Minute, Variables: []byte(`{"n":1}`), Processes: []string{processID},
+		Receivers: []client.Receiver{{ProcessID: processID, ElementID: event.ElementID, Connector: event.Digest}},
+	}
+	r.Record = r.Mark()
+	r.RequestID = messageID
+	return r
+}
+
+func TestAnInstanceThatIsMigratedBetweenTwoCopiesOfARecordTakesOne(t *testing.T) {
+	for _, move := range [][2]string{{"first", "second"}, {"second", "first"}} {
+		t.Run(move[0], func(t *testing.T) {
+			r := newEngine(t)
+			var target client.Definition
+			for _, id := range move {
+				target = r.deploy(readingProcess(id))
+			}
+			key := r.start(move[0], parcelA)
+			must(r.client.Publish(t.Context(), copyOfRecord("first", "record")))
+			require.NoError(t, r.client.Migrate(t.Context(), client.MigrateRequest{InstanceKey: key, DefinitionKey: target.Key, Mappings: map[string]string{"hold": "hold", "on-scan": "on-scan"}}))
+			must(r.client.Publish(t.Context(), copyOfRecord("second", "copy")))
+			must(r.engine.Settle(t.Context()))
+			require.Equal(t, `{"n":1}`, r.received(key))
+		})
+	}
+}
+
+func TestARepeatIsLedToItsCopyAfterTheFirstMessageIsGone(t *testing.T) {
+	r := newEngine(t)
+	must(r.client.Publish(t.Context(), copyOfRecord("first", "record")))
+	for range 4 { // Each comes within the dedup window of the one before.
+		_, err := r.client.Publish(t.Context(), copyOfRecord("second", "record"))
+		require.Equal(t, client.CodeAlreadyExists, client.CodeOf(err))
+		require.NoError(t, r.engine.Pin(t.Context(), r.engine.Now().Add(23*time.Hour)))
+		must(r.engine.Settle(t.Context()))
+	}
+}
+
+func TestAMigratedWaitTakesNoCopyForAnotherProcess(t *testing.T) {
+	r := newEngine(t)
+	r.deploy(ct.Process("p", ct.Start("", nil), ct.Hold("scan", nil)))
+	key := r.start("p", parcelA)
+	require.NoError(t, r.client.Migrate(t.Context(), client.MigrateRequest{InstanceKey: key, DefinitionKey: r.deploy(readingProcess("p")).Key, MapUnchanged: true}))
+	must(r.client.Publish(t.Context(), client.PublishRequest{
+		Name: "scan", CorrelationKey: "a", Variables: []byte(`{"n":1}`), OnlyReceivers: true, Receivers: []client.Receiver{{ProcessID: "other"}},
+	}))
+	require.Empty(t, r.received(key))
+}

@@ -1,0 +1,103 @@
+package connect_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/client"
+	ct "github.com/millrace-io/millrace/internal/model/connector/connectortest"
+)
+
+// scans returns the properties of an element that takes the calls of the webhook scan whose n meets a test.
+func scans(test string, more ...ct.Fields) ct.Fields {
+	return hook("scan", ct.Fields{"activationCondition": "=request.body.n " + test, "consumeUnmatchedEvents": "true", "resultExpression": "={n: request.body.n}"}, ct.With(more...))
+}
+
+func (r *rig) scan(numbers ...int) {
+	for _, n := range numbers {
+		r.expect(200, "scan", fmt.Sprintf(`{"parcel":"a","booking":"b","n":%d}`, n))
+	}
+}
+
+func TestACallThatOneWaitDeclinesReachesALaterOneInOrder(t *testing.T) {
+	r := newRig(t)
+	r.deploy(ct.Process("p", ct.Start("", nil), ct.Catch("scan", scans("= 2")), ct.Hold("scan", scans("!= 2"))))
+	r.scan(1, 2, 3)
+	require.Equal(t, `{"n":2}{"n":1}{"n":3}`, r.received(r.start("p", parcelA)))
+}
+
+func TestACallForAWaitMayComeBeforeTheCallThatStartsItsInstance(t *testing.T) {
+	r := newRig(t)
+	starting := scans("= 2", ct.Fields{"correlationRequired": "required", "resultExpression": `={parcel: "a"}`})
+	r.deploy(ct.Process("p", ct.Start("scan", starting), ct.Hold("scan", scans("= 1"))))
+	r.scan(1, 2)
+	require.Equal(t, `{"parcel":"a"}{"n":1}`, r.received(r.instances("p")[0].InstanceKey))
+}
+
+func TestAnOpenWebhookMovesNoElementWhoseOwnNeedsAKey(t *testing.T) {
+	r := newRig(t)
+	r.scanning("scan", nil)
+	r.start("p", map[string]string{"parcel": "other"})
+	r.scanning("scan", ct.With(keyed("k"), ct.Fields{"inbound.context": "closed"}))
+	r.deploy(ct.Process("started", ct.Start("scan", hook("start", keyed("k")))))
+	key := r.start("p", parcelA)
+	r.scan(1)
+	r.expect(200, "closed?key=k", `{"parcel":"a","n":2}`)
+	require.Equal(t, `{"n":2}`, r.received(key))
+	require.Empty(t, r.instances("started"))
+}
+
+func TestARemovedConnectorMovesNoWaitOfALaterVersion(t *testing.T) {
+	r := newEngine(t)
+	for _, waiting := range []ct.Fields{scans("= 1"), nil} {
+		r.deploy(ct.Process("p", ct.Start("", scans("= 0")), ct.Hold("scan", waiting)))
+	}
+	r.startConnectors()
+	key := r.start("p", parcelA)
+	r.scan(1)
+	require.Empty(t, r.received(key))
+}
+
+func TestAMigratedWaitGoesByItsPresentConditionAndVariables(t *testing.T) {
+	for _, later := range []struct{ message, key string }{{"scan", "parcel"}, {"renamed", "parcel"}, {"scan", "booking"}} {
+		t.Run(later.message+" by "+later.key, func(t *testing.T) {
+			r := newRig(t)
+			r.scanning("scan", scans("< 3"))
+			key := r.start("p", parcelA)
+			target := r.scanning(later.message, scans("> 1", ct.Fields{"resultExpression": "={new: request.body.n}", "correlationKeyExpression": "=request.body." + later.key}))
+			mappings := map[string]string{"hold": "hold", "on-scan": "on-" + later.message}
+			require.NoError(t, r.client.Migrate(t.Context(), client.MigrateRequest{InstanceKey: key, DefinitionKey: target.Key, Mappings: mappings}))
+			inUse, _, err := r.client.DefinitionsInUse(t.Context())
+			require.NoError(t, err)
+			require.True(t, inUse[0].HasMigrated)
+			r.scan(1, 2, 3)
+			require.Equal(t, `{"new":2}{"new":3}`, r.received(key))
+		})
+	}
+}
+
+func TestTwoRenamedWaitsBothGetACall(t *testing.T) {
+	r := newRig(t)
+	var keys []int64
+	for _, version := range []string{"old", "new"} {
+		r.deploy(ct.Process("p", ct.Start("", nil), ct.Hold("none", nil).And(version+"-x", "x", scans("> 0")).And(version+"-y", "y", scans("> 0"))))
+		keys = append(keys, r.start("p", map[string]string{"parcel": version}))
+	}
+	for i, version := range []string{"old", "new"} {
+		r.expect(200, "scan", `{"parcel":"`+version+`","n":1}`)
+		require.Equal(t, `{"n":1}{"n":1}`, r.received(keys[i]))
+	}
+}
+
+func TestAnOlderVersionsLargeVariablesGetNoCallRefused(t *testing.T) {
+	r := newRig(t)
+	r.scanning("scan", ct.Fields{"resultExpression": "={copies: for i in 1..400 return request.body}"})
+	r.start("p", map[string]string{"parcel": "other"})
+	r.expect(200, "scan", `{"parcel":"other"}`)
+	r.scanning("scan", nil)
+	key := r.start("p", parcelA)
+	r.expect(200, "scan", fmt.Sprintf(`{"parcel":"a","n":1,"note":"%3000s"}`, ""))
+	require.Equal(t, `{"n":1}`, r.received(key))
+}
