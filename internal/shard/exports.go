@@ -134,7 +134,8 @@ type (
 		NextTimer(process uint64) int64
 		TimerQueues() []timers.TimerQueue
 		VisitBookings(from, before int64, visit func(Booking))
-		Rehearse(instance, wait uint64, goOn func(work int) bool)
+		Rehearse(instance, wait uint64, goOn func(work int) bool) (written int)
+		RehearseFirst(q timers.TimerQueue, goOn func(work int) bool) (written int)
 		FirstTimer() int64
 		UpcomingTimers(process uint64, cursor []byte, before int64, limit int) (instances [][]byte, next []byte)
 		VisitTimers(process uint64, cursor []byte, from, before int64, limit int, visit func(due int64, instance []byte)) (next []byte)
