@@ -134,8 +134,7 @@ type (
 		NextTimer(process uint64) int64
 		TimerQueues() []timers.TimerQueue
 		VisitBookings(from, before int64, visit func(Booking))
-		Rehearse(instance, wait uint64, goOn func(work int) bool) (written int)
-		RehearseFirst(q timers.TimerQueue, goOn func(work int) bool) (written int)
+		Rehearse(instance, wait uint64, goOn func(work int) bool)
 		FirstTimer() int64
 		UpcomingTimers(process uint64, cursor []byte, before int64, limit int) (instances [][]byte, next []byte)
 		VisitTimers(process uint64, cursor []byte, from, before int64, limit int, visit func(due int64, instance []byte)) (next []byte)

@@ -47,9 +47,8 @@ type timerScheduler struct {
 	// drained has the flows whose last batch has been answered since the last poll.
 	drained []flow.ID
 	// alarm is for the next poll that neither a commit nor a tick will bring about.
-	alarm     *loop.Alarm
-	writes    writeThrottle
-	screening writeScreen
+	alarm  *loop.Alarm
+	writes writeThrottle
 	// bursts counts the busy flows that are working off a burst.
 	bursts int
 	// committedAt is the time of the last commit, and resumedAt that of the first since an outage. Both begin with the term.
@@ -115,9 +114,7 @@ func (t *timerScheduler) poll() {
 	due, next := t.findDue(now)
 	slices.SortStableFunc(due, func(a, b dueWork) int { return cmp.Compare(t.writes.lastTurn(a.flow), t.writes.lastTurn(b.flow)) })
 	for _, work := range due {
-		if t.screen(work) {
-			t.topUp(work, now)
-		}
+		t.topUp(work, now)
 	}
 	for _, id := range t.drained {
 		if state := t.busy[id]; state != nil && state.inFlight == 0 {

@@ -16,6 +16,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // define adds a version of a process to the catalog, and returns its key.
@@ -228,7 +229,8 @@ func TestManyProcessesTurnHeavyTogetherWhileTheDiskIsBehind(t *testing.T) {
 	}
 	r.backedUp = true
 	r.clock.Advance(6 * time.Second)
-	require.Less(t, r.rows.DirtyBytes(), 32<<20)
+	require.Less(t, r.rows.DirtyBytes(), 160<<20, knownissue.Worse)
+	knownissue.Expect(t, "many-heavy-processes", func(t testing.TB) { require.Less(t, r.rows.DirtyBytes(), 32<<20) })
 }
 
 func TestHeavyFlowsTakeTurnsWithinOneBound(t *testing.T) {

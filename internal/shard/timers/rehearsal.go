@@ -2,7 +2,6 @@ package timers
 
 import (
 	"github.com/millrace-io/millrace/internal/process"
-	"github.com/millrace-io/millrace/internal/shard/rows"
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
@@ -46,27 +45,14 @@ func (tq *Queues) unexpect(inst *process.Instance, w *process.Wait) {
 }
 
 // Rehearse is process.RehearseTimer for a stored instance, if that could take the timer now. It changes no row, and is for use between commits.
-func (tq *Queues) Rehearse(instance, wait uint64, goOn func(work int) bool) (written int) {
+func (tq *Queues) Rehearse(instance, wait uint64, goOn func(work int) bool) {
 	defer tq.Instances.Release()
 	i := tq.Instances.Get(instance)
 	if i == nil || i.Wait(wait) == nil || i.Running() || i.Suspended() || i.PagedTokens() > 0 {
-		return 0
+		return
 	}
 	tq.Instances.Evict(instance)
 	// A step that panics is left to the real firing, which says what to do.
 	defer func() { _ = recover() }()
-	return process.RehearseTimer(i.Instance, i.Wait(wait), goOn)
-}
-
-// RehearseFirst is Rehearse for the first timer of a queue.
-func (tq *Queues) RehearseFirst(q TimerQueue, goOn func(work int) bool) (written int) {
-	var instance, wait uint64
-	tq.Rows.Unmetered.Scan(timersOf(q.Process).Time(q.Next), timersOf(q.Process+1), func(key, _ []byte) bool {
-		instance, wait = rows.InstanceAndWait(key)
-		return false
-	})
-	if wait == 0 || isScheduleTimer(instance) {
-		return 0
-	}
-	return tq.Rehearse(instance, wait, goOn)
+	process.RehearseTimer(i.Instance, i.Wait(wait), goOn)
 }
