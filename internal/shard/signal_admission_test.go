@@ -235,6 +235,27 @@ func TestTheDirectoryFollowsTheNumberOfSubscribers(t *testing.T) {
 	c.must("large", "", large)
 }
 
+// The subscribers' shard reports numbers that would take too long to start.
+func TestASignalIsRefusedWhileOneShardHasTooManySubscribersToReachInTime(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "news: intermediateCatchEvent; signal s2\nstart -> news -> end")
+	key := c.startMany("p", 1)[0]
+	c.settle()
+	report := func(subscribers int64) {
+		row := c.shards[1].directory.Overlapping(&record.InterestUpdate{Name: "s2"})[0]
+		row.Epoch++
+		row.Subscribers = subscribers
+		c.deliver(&record.Envelope{Slot: c.shards[1].Slots.First, Interest: row})
+	}
+	report(1_000_000)
+	require.Equal(t, api.Code_TOO_LARGE, c.submit(c.command("g", "", broadcast("s2", nil))).Code)
+	require.Empty(t, c.signalsReceivedBy(key))
+	report(500_000 * 4 / 3) // A count can be so much too high.
+	c.must("g", "", broadcast("s2", nil))
+	c.settle()
+	require.Len(t, c.signalsReceivedBy(key), 1)
+}
+
 func TestManyInstancesThatThrowOneSignalWaitForRoom(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("thrower", "shout: endEvent; signal s2\nstart -> shout")

@@ -19,4 +19,14 @@ A mend needs a step that can stop before a large write. Making light flows wait 
 
 **A second attempt, 2027-01-09 (`f2783018`, undone).** While the disk was behind, the leader forgot which processes had been light. The 200 processes that turn heavy together then stayed under 32 MiB.
 But a light process beside them had not taken the step after its timer 5 s later, which `TestALightProcessGoesOnBesideManyThatTurnHeavy` now guards. A meter cannot tell the two apart before their steps have run.
-What is left to try is to run each such step on a copy first, and to postpone only the large ones.
+
+**A third attempt, 2027-01-09 (ATTEMPT).** While many flows were busy, the leader fired a light flow's next timer in a copy, and sent the flow back to its trial if that wrote much. Both of those tests passed.
+But real nodes gained nothing. Three one-core nodes with a budget of 2,048 MB had 300 processes that had been light, each with three instances that wrote 2 MB at one instant:
+
+| | Runs | Highest memory, MB | The bystander's latest timer |
+|---|---|---|---|
+| Without it | 2 | 2,423 and 2,825 | 5.4 and 5.9 s |
+| With it | 3 | 2,520, 2,967 and 2,604 | 11.9, 8.9 and 5.2 s |
+
+The first 5 s were gentler, with 0.9 GB against 1.2 in the runs that showed them. But one node then went on growing. In the one that was profiled, which led no shard by then, 2.6 GB were rows that awaited a checkpoint.
+So the larger cause is that only the leader's disk holds a flow back. What is left to try is to let followers report theirs.

@@ -8,18 +8,22 @@
 they count towards the backlog for which further signals of that name are refused. A process whose deliveries are costly by their bytes is passed over after a quota, and served in later passes (`shard/signals/fanout.go`).
 A wide signal is refused while the deliveries that other names owe on its name's shard would keep it past 4 s.
 
+Since 2027-01-09, a client's signal gets 413 if one shard reports over 700,000 subscribers. That had been rejected because no repeat can succeed until nodes are added, which splits the shard. But the contract puts the 5 s before going on without an operator.
+One core took 5.8 s for 501,000 subscribers, and a signal for a million is now refused. The limit is no lower because a count can be a third too high, and 500,000 must be reachable. So from about 450,000, or fewer on slow or cold nodes, a signal is still accepted and late.
+`TestASignalIsRefusedWhileOneShardHasTooManySubscribersToReachInTime` fails without the rule.
+
 **Still open.** The copying itself can take over 5 s, and then makes that process's own deliveries late. A client gets 413 for such variables, but a thrower has moved on before the name's shard has counted the subscribers.
-Nor is a first signal refused for the mere number of its subscribers, or for other names' signals that have not reached its name's shard.
+Nor is a signal refused for other names' signals that have not reached its name's shard.
 Signals that outran one instance waited in its family's queue for over 9 s. The time that a client's signal has waited there now counts once its turn comes, so a family that is blocked gets nothing refused (`TestSignalsThatOutrunAnInstanceAreRefusedOrArriveInTime`).
 It counts for at most 100 ms for each input that is still queued, or a single signal that an outage had held up would get its name refused.
 Thrown signals do not count. When they did, a circle within one instance had its own throws refused, and its request was not answered in 30 s.
 
-The bottleneck is that each subscriber's journal gets its own copy, at about 32 MB a second for a shard. Four ways to close the rest were weighed on 2027-01-08, and none was built.
+For a thrown signal with too many subscribers, this is the contract's third conflict. The thrower and the subscribers may all have been started before a job's result gave them the name, so nothing could be refused, and P3 owes the signal to each.
+Large variables are no such conflict. The bottleneck there is that each subscriber's journal gets its own copy, at about 32 MB a second for a shard. Three ways to close the rest have been weighed, and none was built.
 
 | Design | Why not |
 |---|---|
 | An incident at the throw, judged by the subscribers on the thrower's own shard | Every process's subscribers would get nothing until an operator acts, where now only the heavy one's are late. |
-| Refusing a signal for the number of its subscribers | No repeat could succeed, so those instances could never be reached. |
 | Refusing the starts that would add subscribers to a full name | It would cap a healthy population for a signal that may never come, and running instances open waits too. |
 | One copy for each shard, to which the journals refer | It would cure large variables. But replay, splits, erasure and backups all take a journal to be whole by itself. |
 

@@ -64,6 +64,8 @@ const (
 	copiedBytesPerMicrosecond = 32
 	// A client's signal with more than smallVariables is too large if copying them alone takes over maxCopyTime.
 	smallVariables, maxCopyTime = 1 << 10, 3000 * Millisecond
+	// So is any with more than maxSubscribers on a shard. At most a quarter of those have left since they were counted, and the rest take a whole core over 5 s.
+	maxSubscribers = 700_000
 
 	// deliveryWork is added to each delivery for loading its instance.
 	deliveryWork = 1000
@@ -203,6 +205,10 @@ func (sd *Directory) refusal(op *record.BroadcastRequest, directory []*record.In
 		if op.Thrower == 0 && len(op.Variables) > smallVariables && copyTime(row.Subscribers, op.Variables) > maxCopyTime {
 			return state.Refuse(api.Code_TOO_LARGE, "signal %q has about %d subscribers on one shard, and its %d bytes of variables cannot be copied to them in time: send at most %d bytes, such as a reference to the data",
 				name, row.Subscribers, len(op.Variables), max(smallVariables, maxCopyTime*copiedBytesPerMicrosecond/row.Subscribers))
+		}
+		if op.Thrower == 0 && row.Subscribers > maxSubscribers {
+			return state.Refuse(api.Code_TOO_LARGE, "signal %q has about %d subscribers on one shard, which cannot be reached within 5 s: add nodes, so that no shard has over %d",
+				name, row.Subscribers, maxSubscribers)
 		}
 		wait = max(wait, row.BusyUntil-now)
 		own = max(own, sd.Fanouts.deliveryTime(row.Subscribers, op.Variables))
