@@ -25,9 +25,6 @@ const maxLoad, maxLoadForStarts = 100_000, 40_000
 // for as many as can come without filling maxLoadForStarts in their first two seconds.
 const maxHeldLoad, heldAfter = 100_000, time.Second
 
-// keptForStarts is the room that starts have whatever else is under way, since that may be waiting for a shard that is down.
-const keptForStarts = 1_000
-
 // maxPatientWeight keeps the envelopes that wait for shards which are down from taking the room of requests.
 const maxPatientWeight = 4
 
@@ -44,8 +41,6 @@ type caller struct {
 	readLoad atomic.Int64
 	// heldLoad is the same for the writes that stepAside has taken out of load. It changes only on the loop.
 	heldLoad atomic.Int64
-	// startLoad is the weight of the starts among them all.
-	startLoad atomic.Int64
 	// gatherings weighs the reads of many shards, from before their calls are made.
 	gatherings load
 	shedder    flow.Shedder
@@ -140,9 +135,7 @@ func (r *caller) begin(c *call, to router.Address, kind wire.Call_Kind, body []b
 	c.Request = router.Request{To: to, Kind: kind, Body: body, Deadline: deadline, Impatient: !c.isEnvelope || c.weight > maxPatientWeight, Done: c.onReply}
 	c.HearsNotYet = !c.isEnvelope && c.isWrite()
 	c.TakesShortcut = c.HearsNotYet && to.IsSlot()
-	load := c.counter().Add(c.weight)
-	hasOwnRoom := kind == wire.Call_START && r.startLoad.Add(c.weight) <= keptForStarts
-	if !hasOwnRoom && (load > maxLoad || kind == wire.Call_READ && load > maxReadLoad || kind == wire.Call_START && load > maxLoadForStarts) {
+	if load := c.counter().Add(c.weight); load > maxLoad || kind == wire.Call_READ && load > maxReadLoad || kind == wire.Call_START && load > maxLoadForStarts {
 		c.finish(tooManyRequests(c.isWrite()))
 		return
 	}
@@ -179,9 +172,6 @@ func (c *call) counter() *atomic.Int64 {
 func (c *call) attempt() { c.caller.Router.Send(&c.Request) }
 
 func (c *call) finish(response *api.Response) {
-	if c.Kind == wire.Call_START {
-		c.caller.startLoad.Add(-c.weight)
-	}
 	if load := c.counter().Add(-c.weight); load < 0 {
 		panic(fmt.Sprintf("a call of weight %d leaves the node with a load of %d, so some request was answered twice", c.weight, load))
 	}
