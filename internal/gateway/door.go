@@ -108,7 +108,11 @@ func (d *door) turnsAway(hash uint64) bool {
 		d.measuredAt = now
 	}
 	held := d.placeOf(hash)
-	if held.hash != hash || now >= held.until || d.taken.Load()-answered < d.room {
+	open := d.taken.Load() - answered
+	if open > mostRoom*d.cores && d.busy() { // The queue may be in a client, where no shard sees it.
+		return true
+	}
+	if held.hash != hash || now >= held.until || open < d.room {
 		return false
 	}
 	if d.busy() {
