@@ -108,11 +108,7 @@ func (d *door) turnsAway(hash uint64) bool {
 		d.measuredAt = now
 	}
 	held := d.placeOf(hash)
-	open := d.taken.Load() - answered
-	if open > mostRoom*d.cores && d.busy() { // The queue may be in a client, where no shard sees it.
-		return true
-	}
-	if held.hash != hash || now >= held.until || open < d.room {
+	if held.hash != hash || now >= held.until || d.taken.Load()-answered < d.room {
 		return false
 	}
 	if d.busy() {
