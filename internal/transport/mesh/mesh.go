@@ -341,7 +341,6 @@ func (m *Mesh) tick() {
 		m.reviewState(p, now)
 	}
 	m.reviewCrowd(now)
-	m.reviewShunned(now)
 	m.pingSilentLinks(now)
 	for _, p := range m.active {
 		quiet := now - p.lastSent

@@ -32,9 +32,6 @@ const lateAfter, silentAfter = 250 * time.Millisecond, 2 * time.Second
 // stalePathsFor bounds how often the paths are found again for distant nodes, of which there may be hundreds.
 const stalePathsFor = time.Second
 
-// shunFor is how long a report of a dead relay is believed. The next frame that is sent its way brings another.
-const shunFor = 10 * time.Second
-
 // A pathTable has up to two paths from this node to each other. The first is a shortest one, and the second
 // shares no relay with it. The table is rebuilt when the overlay or the state of a link changes.
 type pathTable struct {
@@ -48,8 +45,6 @@ type pathTable struct {
 	// isStale says that a distant node has become slow since foundAt, or has ceased to be.
 	isStale bool
 	foundAt time.Duration
-	// shunned has the distant nodes that relays have reported as dead, and until when that is believed.
-	shunned map[uint64]time.Duration
 }
 
 // A path has the nodes that a frame visits, the last of which is its destination.
@@ -117,7 +112,7 @@ func (m *Mesh) search(reached []path) {
 func (m *Mesh) extend(from []path) (added []path) {
 	t := &m.paths
 	for _, relays := range from {
-		if len(relays) == maxHops || t.shunned[relays.destination()] != 0 {
+		if len(relays) == maxHops {
 			continue
 		}
 		for _, next := range t.overlay.Links(relays.destination()) {
@@ -207,28 +202,4 @@ func (m *Mesh) Links() (links []Link) {
 		}
 	}
 	return append(links, others)
-}
-
-// shun has a node avoided as a relay for a while.
-func (m *Mesh) shun(node uint64) {
-	t := &m.paths
-	if m.isLink(node) {
-		return
-	}
-	if t.shunned == nil {
-		t.shunned = map[uint64]time.Duration{}
-	}
-	if t.shunned[node] == 0 {
-		t.to = nil
-	}
-	t.shunned[node] = m.Runtime.Now() + shunFor
-}
-
-func (m *Mesh) reviewShunned(now time.Duration) {
-	for node, until := range m.paths.shunned {
-		if now >= until {
-			delete(m.paths.shunned, node)
-			m.paths.to = nil
-		}
-	}
 }

@@ -26,7 +26,6 @@ import (
 //     would on a direct connection. They then bypass the overlay for a while.
 //  4. The last relay tells the sender if the receiver's machine refuses connections. The sender then tries for
 //     itself, and so learns of a dead process nearly as soon as its neighbours do.
-//  5. A relay that goes round a silent node tells the sender too, whose next frames then have two short paths again.
 const (
 	// A frame larger than largestRelayed is worth a packet of its own.
 	largestRelayed = 64 << 10
@@ -155,7 +154,6 @@ func (m *Mesh) receiveRelayed(payload []byte) {
 		m.noteLastHop(way[0], in.rest)
 	}
 	if len(way) > 1 && m.stateOf(way[0]) >= late {
-		m.reportDeadRelay(way[0], in.rest)
 		way = m.pathsTo(way.destination()).first
 	}
 	if len(way) > 0 && way[0] != m.Self && m.enclose(way, hops, in.rest) {
@@ -184,21 +182,10 @@ func (m *Mesh) noteLastHop(receiver uint64, frame []byte) {
 	}
 }
 
-// reportDeadRelay is step 5, for a frame whose next relay has stopped answering.
-func (m *Mesh) reportDeadRelay(relay uint64, frame []byte) {
-	if h, _, ok := parseHeader(frame); ok && h.from != m.Self && m.stateOf(relay) == silent {
-		m.sendUndeliverable(h.from, relay)
-	}
-}
-
-func (m *Mesh) sendUndeliverable(sender, dead uint64) {
-	m.SendBytes(sender, undeliverable, Batched, func(frame []byte) []byte { return binary.AppendUvarint(frame, dead) })
-}
-
 func (m *Mesh) reportUndeliverable(receiver *peer) {
 	for _, sender := range receiver.senders.nodes {
 		if sender != 0 {
-			m.sendUndeliverable(sender, receiver.id)
+			m.SendBytes(sender, undeliverable, Batched, func(frame []byte) []byte { return binary.AppendUvarint(frame, receiver.id) })
 		}
 	}
 	receiver.senders = recentSenders{}
@@ -207,7 +194,6 @@ func (m *Mesh) reportUndeliverable(receiver *peer) {
 // receiveUndeliverable does not take the relay's word, because a firewall may refuse only that one.
 func (m *Mesh) receiveUndeliverable(_ uint64, payload []byte) {
 	receiver, _ := binary.Uvarint(payload)
-	m.shun(receiver)
 	now := m.Runtime.Now()
 	if p := m.peers[receiver]; p != nil && p.awaited > p.echoed && !p.overlayHasTurn(now) {
 		m.bypass(p, now)
