@@ -6,8 +6,18 @@
 
 **Likely cause.** A page's time is mostly waits for a flush at each hop. The longer paths around dead relays, and the pings for dead shards, add such waits.
 
-**What is left to try.** Relaying nodes now flush sooner while they are idle. Measure that on 48 real nodes with quiet cores, and mend what remains.
+**Test.** `TestReadersOfTheFeedKeepTheirRateBesideADeadCell` in `internal/testing/sim` is expected to fail, and asserts that the readers keep 90%. It runs 48 nodes twice from one seed, once with two nodes of a cell killed, and counts four readers'
+pages in 3 s, from about 12 s into the outage. An earlier test (`075a7afb`) never saw a steady rate, because the simulation moves the batch interval from 1 to 20 ms every 20 s. This one keeps that of an idle node.
 
-**Test.** There is none, because one attempt (`075a7afb`) did not reproduce a lasting slowdown. It simulates 48 nodes with one seed, four readers and eight clients that start instances, and kills two nodes of one cell.
-With more rounds of 3 s than that commit has, the readers got 488, 569 and 529 pages before the outage, and 89 in its first round. After a pause of 5 s they got 347, 452, 523, 725 and 934.
-The early loss was time spent on refused reads, which took up to about 0.65 s each until some 17 s into the outage. The rate never settled, so the run does not show that the bug is gone. A test needs a steady rate before the outage.
+| Starts a second | Pages without the outage | With it |
+|---|---|---|
+| 155, as in the real runs | 2,216 | 2,159 (97%) |
+| 500, as in the test | 1,966 | 1,881 (96%) |
+| 1,000 | 1,676 | 1,569 (94%) |
+
+At the first rate, the refusals of the dead shards took about 0.6% of the readers' time. In the first ten seconds or so they take most of it, while each node finds out, which the guarantees allow.
+
+**An attempt that failed.** "Try again to let senders avoid a distant dead relay" gave each sender two live paths again. The readers got 1,842 pages instead of 1,881, so "Take back the avoiding of distant dead relays" undid it.
+That speaks against detours as the cause. Fewer pings were [tried before](../2027-01-08-shards-that-are-down.md), and would delay a shard's return.
+
+**What is left.** Dead nodes are relays too, and without them some shortest paths are longer, whatever the routing. Whether that explains all of the loss has not been shown. Nothing has been measured on 48 real nodes with quiet cores since relaying nodes flush sooner.

@@ -29,6 +29,8 @@ type plan struct {
 	neighbours int
 	sizes      engine.Sizes
 	trustDisks bool
+	// idle says that the nodes always have the batch interval of one with time to spare.
+	idle bool
 	// reshapes says that shards will split and move.
 	reshapes     bool
 	replaceAfter time.Duration

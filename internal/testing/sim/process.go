@@ -260,6 +260,9 @@ func (l *serial) runNext() {
 
 // BatchInterval wanders over the range that a real node's load gives it.
 func (p *process) BatchInterval() time.Duration {
+	if p.world.plan.idle {
+		return time.Millisecond
+	}
 	return time.Duration(1+p.Now()/time.Second%20) * time.Millisecond
 }
 
