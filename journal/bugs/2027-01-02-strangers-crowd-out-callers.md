@@ -32,3 +32,10 @@ On the clients' ports, only a whole greeting now counts as input, so a single by
 
 Under TLS a stranger at a caller's address sends the same greeting as the caller. Whatever order the node serves them in, it must pay for a handshake to tell them apart, so enough
 strangers fill any bounded room. Looking for a token in the waiting input would pass the first of the two tests, but only in plain text, which a public node does not use. It was not built.
+
+**No fix exists on the clients' ports.** A new stock client shows no secret before its handshake has ended, so a stranger who runs the same program at the same address looks the same until then. A node with bounded memory and time (P7, P10) can finish
+only some number H of handshakes within a client's time limit. Among N such strangers, every rule therefore serves the client with a probability of at most H/(N+1), and the strangers choose N. With many addresses the same holds, since the node does not know
+the address of a new client. A fix needs a secret in the first bytes, which stock clients cannot send.
+
+**That proof covers only a part of the peer port.** A new or wiped node shares no secret with the others, and it takes a costly check to tell its signature from a false one, so the same bound holds. But a member that restarts with its data could put
+a cheap proof of a secret of the cluster into its greeting. That needs such a secret, with its distribution and renewal, and has not been tried.

@@ -10,6 +10,10 @@
 address remains. A signed cookie would not help, since anybody can fetch one. Without the bound, strangers could have the provider block the node. A trusted proxy's
 header would help behind that proxy alone, and needs a new setting, so it was not built.
 
+**Why no fix exists.** Before a first sign-in, a browser has only what the node gives to anybody, and a code that is opaque to all but the provider. So a stranger at the same address can send requests that look the same, and the node
+must ask the provider once for each that it wants to judge. If it asks at most B times a second, a person among N such requests a second is served with a probability of at most B/(N+1), under any rule. Without a bound of the node's own,
+B is the provider's, and strangers would use it up for the renewals of those who are signed in too. Only more knowledge escapes this: a proxy's header, or a provider that signs its redirect. Both depend on how a site is set up.
+
 **Test.** `TestStrangersAtDozensOfAddressesDelayNobodyElsewhere`. `TestAStrangerAtAPersonsOwnAddressDoesNotDelayASignIn` is expected to fail.
 
 **Cost.** Behind a few proxies, a node takes 100 first sign-ins a second instead of 200.
