@@ -152,7 +152,7 @@ func (q query) number(field string, value int64) {
 
 func (q query) time(field string, operator api.Condition_Operator, value time.Time) {
 	if !value.IsZero() {
-		q.Conditions = append(q.Conditions, &api.Condition{Field: field, Operator: operator, Operands: []*api.Operand{{Number: operator.Millis(value)}}})
+		q.Conditions = append(q.Conditions, &api.Condition{Field: field, Operator: operator, Operands: []*api.Operand{operator.Bound(value)}})
 	}
 }
 

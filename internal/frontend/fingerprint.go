@@ -154,7 +154,22 @@ func timeless(plan *api.BatchPlan) *api.BatchPlan {
 	plan.Conditions = slices.DeleteFunc(plan.Conditions, func(c *api.Condition) bool {
 		return plan.EndedAgo != nil && c.IsLatestEndDate() || c.IsScope()
 	})
+	roundDown(plan.Conditions)
 	return plan
+}
+
+// roundDown makes the times of a filter what they are in stored fingerprints.
+func roundDown(conditions []*api.Condition) {
+	for _, c := range conditions {
+		for n, operand := range c.Operands {
+			if operand.RoundedUp {
+				c.Operands[n] = &api.Operand{Number: operand.Number - 1}
+			}
+		}
+		for _, alternative := range c.Alternatives {
+			roundDown(alternative.Conditions)
+		}
+	}
 }
 
 type fields []byte

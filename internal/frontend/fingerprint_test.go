@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
@@ -74,4 +75,15 @@ func TestWhatAWriteExpectsIsPartOfItsContent(t *testing.T) {
 	// Earlier builds have stored these.
 	require.Equal(t, xxhash.Sum64(fields{}.number(11).variables(nil))|1, setting(""))
 	require.Equal(t, xxhash.Sum64(fields{}.number(15).variables(nil).text(""))|1, completing(""))
+}
+
+func TestABoundBetweenMillisecondsHasTheFingerprintThatClusterVersion2Stored(t *testing.T) {
+	of := func(bound *api.Operand) uint64 {
+		c := &api.Condition{Field: api.FieldStartDate, Operator: api.Condition_AT_LEAST, Operands: []*api.Operand{bound}}
+		either := &api.Condition{Alternatives: []*api.Alternative{{Conditions: []*api.Condition{c}}}}
+		return fingerprint(&api.Request{Op: &api.Request_CreateBatch{CreateBatch: &api.BatchPlan{Conditions: []*api.Condition{c, either}}}})
+	}
+	bound := api.Condition_AT_LEAST.Bound(time.UnixMicro(7_123))
+	require.Equal(t, of(&api.Operand{Number: 7}), of(bound))
+	require.EqualValues(t, 8, bound.Number)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/model/variables"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
 func activation(instance uint64, element, doc string) *api.Request {
@@ -407,4 +408,22 @@ func TestTheVariablesOfAQueuedFailureDoNotHideALaterWrite(t *testing.T) {
 		c.tell(fmt.Sprint(n), req)
 	}
 	require.Equal(t, numbered(3), c.home(key).instances.Get(key).Job(c.openJobs()["a"], nil).Variables)
+}
+
+// Cluster version 2 queued a write to a watched variable, instead of making it early.
+func TestAWriteThatWasQueuedBehindTheLastResultIsMadeBeforeTheEnd(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "a: serviceTask; job a\nstart -> a -> end")
+	key := c.tell("r", start("p", "", nil))
+	job := c.latestJob(key)
+	c.must("hold", "", &api.Request{Op: &api.Request_Suspend{Suspend: &api.Suspend{InstanceKey: key}}})
+	c.must("done", "", complete(job, numbered(1)))
+	r := c.home(key)
+	r.Begin(c.now, c.now)
+	r.families.Taker.Park(r.instances.Get(key), &record.Input{Request: c.command("write", "", set(key, numbered(3))), At: r.Meta.Now, Block: r.Meta.Block})
+	r.instances.Release()
+	r.Commit()
+	c.tell("resume", &api.Request{Op: &api.Request_Suspend{Suspend: &api.Suspend{InstanceKey: key, Resume: true}}})
+	require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State)
+	require.Equal(t, "3", c.variable(key, "n"))
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // The keys of two versions of a process, of which only the first has listeners.
@@ -213,6 +214,36 @@ func TestAFurtherPartOfAnAnswerIsAsOfTheFirst(t *testing.T) {
 		require.Equal(t, first.Coverage.String(), again.Coverage.String())
 		require.Equal(t, fmt.Sprint(first.Items), fmt.Sprint(again.Items))
 	}
+}
+
+// pageBesideABusyJournal returns a further part of an answer, after an instance with a long journal has had a new snapshot.
+func pageBesideABusyJournal(t *testing.T, conditions ...*api.Condition) *api.Found {
+	f := newFixture(t)
+	busy := f.start(order, "busy", "")
+	f.start(order, "quiet", "")
+	write := func(times int) {
+		for n := range times {
+			f.setVariables(busy, fmt.Sprintf(`{"text":"%0100000d"}`, n))
+		}
+		f.Follow()
+	}
+	write(50)
+	req := &api.Search{Conditions: conditions, Limit: 1000}
+	req.AsOf = f.page(req).Coverage.Position
+	write(5)
+	return f.page(req)
+}
+
+func TestABusyInstanceThatCannotMatchDoesNotCutAnAnswerShort(t *testing.T) {
+	found := pageBesideABusyJournal(t, where(api.FieldBusinessID, api.Condition_LIKE, "q*"))
+	require.Len(t, found.Items, 1)
+	require.Nil(t, found.Next)
+}
+
+func TestABusyInstanceThatMatchesDoesNotCutAnAnswerShort(t *testing.T) {
+	found := pageBesideABusyJournal(t)
+	require.True(t, len(found.Items) == 2 || found.Next != nil, "an answer that was cut must say so")
+	knownissue.Expect(t, "busy-instance-refuses-sort", func(t testing.TB) { require.Len(t, found.Items, 2) })
 }
 
 func TestAMultiInstanceWithoutItemsIsCounted(t *testing.T) {

@@ -494,7 +494,7 @@ func (s *Search) examine(key uint64) {
 	s.view.shard.Visit(key, func(kept shard.Kept) {
 		mayHaveChildren = kept.Summary().MayHaveChildren
 		s.chargeLoad(max(kept.Size(), kept.Weight())) // A search may read all its pages.
-		if !isReached || changed && (s.signalCameAfter(kept, version) || !s.rewind(&kept, version)) {
+		if !isReached || changed && (s.neverMatched(kept, version) || s.signalCameAfter(kept, version) || !s.rewind(&kept, version)) {
 			return
 		}
 		s.loadedAt = s.Spent
@@ -513,6 +513,11 @@ func (s *Search) examine(key uint64) {
 		}
 	})
 	s.found.MayHaveChildren = s.found.MayHaveChildren || s.req.WithoutChildren && mayHaveChildren
+}
+
+// neverMatched reports whether facts that have not changed since a version rule an instance out.
+func (s *Search) neverMatched(kept shard.Kept, version uint64) bool {
+	return len(kept.DefinitionsSince(version)) == 0 && !s.admits(search.OfDefinition(kept.Definition()), ofOwner(kept.Instance))
 }
 
 // rewind takes an instance back to a version. If that is too costly it reports false, and ends the page before

@@ -190,7 +190,9 @@ func (c *call) operand(field string, operator api.Condition_Operator, datatype a
 	case api.Time:
 		var t time.Time
 		err = json.Unmarshal(value, &t)
-		operand.Number = operator.Millis(t)
+		bound := operator.Bound(t)
+		operand.Number = bound.Number
+		operand.RoundedUp = bound.RoundedUp
 	case api.Truth:
 		var truth bool
 		err = json.Unmarshal(value, &truth)

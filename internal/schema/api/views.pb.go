@@ -632,9 +632,11 @@ func (x *Alternative) GetConditions() []*Condition {
 
 // Operand is a text, or else a number, key, time or truth value (0 or 1).
 type Operand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Text          string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
-	Number        int64                  `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Text   string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	Number int64                  `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// The number is a time that was rounded up to a whole millisecond.
+	RoundedUp     bool `protobuf:"varint,3,opt,name=rounded_up,json=roundedUp,proto3" json:"rounded_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -681,6 +683,13 @@ func (x *Operand) GetNumber() int64 {
 		return x.Number
 	}
 	return 0
+}
+
+func (x *Operand) GetRoundedUp() bool {
+	if x != nil {
+		return x.RoundedUp
+	}
+	return false
 }
 
 // Place is where an item comes in the order of a search: by its instance's start,
@@ -2283,10 +2292,12 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\vAlternative\x126\n" +
 	"\n" +
 	"conditions\x18\x01 \x03(\v2\x16.millrace.v1.ConditionR\n" +
-	"conditions\"5\n" +
+	"conditions\"T\n" +
 	"\aOperand\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x03R\x06number\"\xb3\x02\n" +
+	"\x06number\x18\x02 \x01(\x03R\x06number\x12\x1d\n" +
+	"\n" +
+	"rounded_up\x18\x03 \x01(\bR\troundedUp\"\xb3\x02\n" +
 	"\x05Place\x12\x1d\n" +
 	"\n" +
 	"started_at\x18\x01 \x01(\x03R\tstartedAt\x12\x10\n" +

@@ -226,11 +226,12 @@ func (ft *Table) Unserved(inst *process.Instance) (inputs []process.Unserved) {
 			inputs = append(inputs, process.Unserved{What: "all later inputs"})
 			return false
 		}
-		if in := rows.Parse[record.Input](value); in.Journalled {
+		in := rows.Parse[record.Input](value)
+		if writes := ft.writesOf(inst, in); writes != nil {
+			inputs = append(inputs, process.Unserved{Writes: writes})
+		} else if in.Journalled {
 			id, what, _ := DescribeInput(in)
 			inputs = append(inputs, process.Unserved{RequestID: id, What: what})
-		} else if writes := ft.writesOf(inst, in); writes != nil {
-			inputs = append(inputs, process.Unserved{Writes: writes})
 		}
 		return true
 	})

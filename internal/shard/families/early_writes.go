@@ -158,8 +158,11 @@ func IsEarlyWrite(in *record.Input) bool {
 	return len(in.GetWrites()) > 0 || in.GetWritten() != nil || in.GetEvent() != nil || in.GetRetries() != nil || in.GetToken() != nil
 }
 
-// writesOf returns nil unless an input is an early write.
+// writesOf returns nil unless an input is an early write, or a write that cluster version 2 has queued.
 func (ft *Table) writesOf(inst *process.Instance, in *record.Input) []process.Write {
+	if in.Journalled {
+		return ft.Runner.WritesOf(inst, in.Request.GetRequest().GetSetVariables())
+	}
 	writes := ft.Runner.WritesOf(inst, in.Written)
 	for _, w := range in.Writes {
 		writes = append(writes, process.Write{Scope: w.Scope, Variables: w.Variables})
