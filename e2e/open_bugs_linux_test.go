@@ -22,11 +22,14 @@ import (
 type bugScript struct {
 	openBug, folder string
 	byChance        bool // The bug depends on timing, so it does not show in every run.
+	mended          bool // It is the part of an open bug that has been mended, and must not show.
 }
 
 var bugScripts = []bugScript{
 	{openBug: "old-backlog-ends-differently", folder: "upgrade"},
 	{openBug: "old-instances-lack-data", folder: "upgrade"},
+	{mended: true, openBug: "old-subprocess-lacks-variables", folder: "upgrade"},
+	{mended: true, openBug: "old-suspension-misses-message", folder: "upgrade"},
 	{openBug: "signal-event-without-key", folder: "upgrade", byChance: true},
 }
 
@@ -47,6 +50,10 @@ func (s bugScript) expectFailure(t *testing.T, machine *sync.RWMutex) {
 		earlierBuilds(t)
 	}
 	shown, output, err := s.run(t, machine.RLocker(), 90*time.Second)
+	if s.mended {
+		require.True(t, !shown && err == nil, "%v:\n%s", err, output)
+		return
+	}
 	if !shown && s.byChance {
 		t.Skipf("The known issue did not show in this run (%v):\n%s", err, output)
 	}

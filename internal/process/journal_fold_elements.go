@@ -224,6 +224,7 @@ func (inst *Instance) dismissWorker(subprocess *token) {
 func (inst *Instance) beginHandler(handler *token) {
 	l := &handler.parent.undo
 	if last := len(l.counted) - 1; last >= 0 {
+		inst.takeFormerScope(&l.counted[last], handler)
 		l.counted[last].count--
 		if l.counted[last].count <= 0 {
 			l.counted = l.counted[:last]
@@ -247,10 +248,12 @@ func (inst *Instance) noteUndoable(t *token, completion *event) {
 	}
 	if to := completion.destination; (to == keepsVariables || to == handsOn) && !t.variables.empty() {
 		inst.keepVariables(t)
+	} else if len(t.undo.counted) > 0 && !t.variables.empty() && t.loop == nil {
+		t.keepFormerScope()
 	}
 	inst.moveUndoable(&t.parent.undo, &t.undo, nil)
 	if t.element.Undo != nil {
-		t.parent.undo.add(undoable{t.element, 1})
+		t.parent.undo.add(undoable{activity: t.element, count: 1})
 	}
 }
 

@@ -102,6 +102,7 @@ const (
 	stuckCallsMark
 	turnsMark
 	firedDateMark
+	formerScopeMark
 )
 
 // appendRest appends the rarely used parts of a token's state, or nothing if it has none.
@@ -126,9 +127,8 @@ func (t *token) appendRest(b []byte, migrations []migration, pages *pageWriter) 
 	}
 	b = appendNumbers(b, bit(t.loop != nil))
 	if t.loop != nil && pages != nil {
-		return pages.appendLoop(b, t)
-	}
-	if t.loop != nil {
+		b = pages.appendLoop(b, t)
+	} else if t.loop != nil {
 		l := t.loop
 		l.loadResults()
 		b = appendNumbers(appendBytes(b, l.allItems()), uint64(l.total), uint64(l.begun), uint64(l.completed), uint64(len(l.results)))
@@ -136,7 +136,7 @@ func (t *token) appendRest(b []byte, migrations []migration, pages *pageWriter) 
 			b = appendBytes(b, result)
 		}
 	}
-	return b
+	return t.appendFormerScopes(b)
 }
 
 func (t *token) appendScope(b []byte, pages *pageWriter) []byte {
@@ -218,6 +218,8 @@ func (r *restorer) rests() {
 		switch id := r.uint(); id {
 		case undoLogMark:
 			r.undoLog()
+		case formerScopeMark:
+			r.formerScope()
 		case firedDateMark:
 			t := r.tokenWithID(r.uint())
 			t.firedDates = append(t.firedDates, r.string())
@@ -330,7 +332,7 @@ func (r *restorer) rest(t *token) {
 	t.item = int32(r.below(maxItems + 1))
 	r.repeat(func() {
 		activity := r.element()
-		t.undo.add(undoable{activity, r.below(math.MaxInt)})
+		t.undo.add(undoable{activity: activity, count: r.below(math.MaxInt)})
 		if activity.Undo == nil {
 			r.fail()
 		}

@@ -10,7 +10,9 @@
 But completions with variables are compensated after those without. So an instance that the first release had already compensated, with one activity before the subprocess,
 no longer folded, and its shard stopped after the upgrade. The script now has such an instance too.
 
-**Fix left to try.** Keep those variables beside the counted completions, without changing their order. That is a new form of snapshot.
-It cannot help an instance with a long journal, which is loaded from a snapshot that lacks them.
+**Narrowed.** The fold now keeps those variables beside the counted completions, without changing their order (`process/compensation_v1.go`). Snapshots have a new mark for them.
 
-**Test.** `e2e/testdata/open/upgrade/old_instances_lack_data.py`. The export's wrong variable has none.
+**What is left.** An instance whose journal passed 16 KiB under an earlier release is loaded from a snapshot that lacks them. The facts are still in its journal, but a step may not replay a journal of any length.
+An event subprocess that completed under 41c8fb7b is not compensated at all. Keeping its completions would change how the later compensations in old journals fold, as in the attempt above.
+
+**Tests.** `e2e/testdata/open/upgrade/old_instances_lack_data.py` shows the first, and `old_subprocess_lacks_variables.py` beside it the mended case. The event subprocess and the export's wrong variable have none.

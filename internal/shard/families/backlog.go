@@ -193,7 +193,7 @@ func (ft *Table) Suspend(i *instances.Instance) {
 func (ft *Table) Resume(i *instances.Instance) {
 	b := ft.Backlog(i.Key)
 	if i.Running() {
-		c := state.CauseOf(cmp.Or(b.Run, ft.Unheld().Record()))
+		c := ft.causeOfUnfinished(i, b)
 		c.Holds = ft.Cause.Holds
 		ft.CausedBy(c, func() { ft.beginRunOf(i) })
 		f := ft.change(i.Instance)
@@ -211,6 +211,19 @@ func (ft *Table) Resume(i *instances.Instance) {
 		b.Work = 0
 		ft.saveBacklog(i.Key, b)
 	}
+}
+
+// causeOfUnfinished returns the cause of the work that a resumption lets go on. Cluster version 1 kept none. That work
+// counts from just after the event before the resumption, by which time all its inputs had come.
+func (ft *Table) causeOfUnfinished(i *instances.Instance, b *record.Backlog) state.Cause {
+	if b.Run != nil {
+		return state.CauseOf(b.Run)
+	}
+	c := ft.Unheld()
+	for _, last := range ft.Instances.Events(i, i.Version-1, 1) {
+		c.From = min(c.From, last.Time+1)
+	}
+	return state.CauseOf(c.Record())
 }
 
 // Unserved implements process.Host. It returns the inputs that the journal of an instance shows as queued, as that is about to end. It also
