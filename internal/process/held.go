@@ -53,23 +53,57 @@ func mayHoldAtStart(e *bpmn.Element) bool {
 func (r *Runner) supersedeWithin(t, scope *token, written variables.Index) {
 	r.earlierWork++
 	if t.held != nil && (t.incident != nil || t.termination.awaited > 0 || t.id == r.inst.leaving || t.listeners.stage == startingScope) {
-		r.earlierWork += len(t.held) / bytesPerWork
-		var rest []byte
-		superseded := false
-		for name, value := range variables.All(t.held) {
-			if written[string(name)] != nil && t.propagatesTo(string(name)) == scope {
-				superseded = true
-			} else {
-				rest = variables.Append(rest, name, value)
-			}
-		}
-		if superseded {
-			r.emitAbout(t, &event{kind: variablesSet, variables: rest, destination: toHeld})
-		}
+		r.dropHeld(t, scope, written)
 	}
 	r.inst.loadChildren(t)
 	for child := t.newestChild; child != nil; child = child.older {
 		r.supersedeWithin(child, scope, written)
+	}
+}
+
+// dropHeld takes out of t's held result the variables that have been written to a scope.
+func (r *Runner) dropHeld(t, scope *token, written variables.Index) {
+	r.earlierWork += len(t.held) / bytesPerWork
+	var rest []byte
+	superseded := false
+	for name, value := range variables.All(t.held) {
+		if written[string(name)] != nil && t.propagatesTo(string(name)) == scope {
+			superseded = true
+		} else {
+			rest = variables.Append(rest, name, value)
+		}
+	}
+	if superseded {
+		r.emitAbout(t, &event{kind: variablesSet, variables: rest, destination: toHeld})
+	}
+}
+
+// supersedeByOtherPaths is supersedeHeld for the step's latest writes, and the start events that wait for their listeners.
+// A write from the same event subprocess does not count, because it may only be what another event has brought.
+func (r *Runner) supersedeByOtherPaths() {
+	if writes := r.closings.writes[r.closings.compared:]; len(writes) > 0 {
+		r.closings.compared += len(writes)
+		r.supersedeAtStarts(&r.inst.root, writes)
+	}
+}
+
+func (r *Runner) supersedeAtStarts(t *token, writes []madeWrite) {
+	if !slices.ContainsFunc(r.inst.Model.ListenedScopes, func(e *bpmn.Element) bool { return e.Within(t.element) }) {
+		return
+	}
+	r.inst.loadChildren(t)
+	for child := t.newestChild; child != nil; child = child.older {
+		r.earlierWork++
+		r.supersedeAtStarts(child, writes)
+		if child.held == nil || child.listeners.stage != startingScope {
+			continue
+		}
+		for _, w := range writes {
+			if w.version > child.id && !w.writer.Within(t.element) {
+				r.earlierWork += len(w.Variables) / bytesPerWork
+				r.dropHeld(child, r.inst.token(w.Scope), variables.IndexOf(w.Variables))
+			}
+		}
 	}
 }
 

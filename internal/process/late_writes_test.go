@@ -113,6 +113,17 @@ func TestAStartListenersVariablesHideThoseOfItsMessage(t *testing.T) {
 	require.JSONEq(t, `{"id":1,"seen":2}`, string(h.live.Variables(nil)))
 }
 
+func TestAStartListenerBringsNoMessageBackOverAnotherPathsResult(t *testing.T) {
+	for _, mapping := range []string{"", "; output status =status"} {
+		h, _ := started(t, "notes: eventSubProcess; listen start audit\n  told: startEvent; message m k; non-interrupting\n"+
+			"ship: serviceTask; job ship"+mapping+"\nwork: userTask; with userTask\nstart -> ship -> work", "")
+		h.must(send("m", `{"status":"in transit"}`))
+		h.must(end(h.waitAt("ship"), []byte(`{"status":"delivered"}`)))
+		h.must(end(h.jobs()[0], nil))
+		require.JSONEq(t, `{"status":"delivered"}`, string(h.live.Variables(nil)))
+	}
+}
+
 // seenBehindAStartListener returns what the paths of three messages read, which all wait for their listeners at once.
 func seenBehindAStartListener(t *testing.T, mapping string) string {
 	h, _ := started(t, `

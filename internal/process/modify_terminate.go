@@ -117,14 +117,18 @@ func (r *Runner) listenAgain(scope *token, unopened bool, happened *bpmn.Element
 		r.emitAbout(scope, &event{kind: scopeReopened})
 	}
 	return r.subscribe(scope, slices.DeleteFunc(slices.Clone(catchesOf(scope.element, true)), func(catch *bpmn.Element) bool {
-		return (catch == happened || slices.Contains(scope.firedDates, catch.ID)) && r.isPastDate(scope, catch.Trigger)
+		dueAt, isPast := r.pastDate(scope, catch.Trigger)
+		return isPast && (catch == happened || slices.ContainsFunc(scope.firedDates, func(d firedDate) bool {
+			return d.dueAt == dueAt && (d.id == catch.ID || r.inst.Model.Element(d.id) == nil) // A migration may have renamed it.
+		}))
 	}))
 }
 
-func (r *Runner) isPastDate(scope *token, trigger *bpmn.Trigger) bool {
+func (r *Runner) pastDate(scope *token, trigger *bpmn.Trigger) (dueAt int64, isPast bool) {
 	var timer event
 	r.scope.reset(scope)
-	return trigger.Kind == bpmn.Date && r.awaitTime(&timer, trigger) == nil && timer.dueAt <= r.now
+	isPast = trigger.Kind == bpmn.Date && r.awaitTime(&timer, trigger) == nil && timer.dueAt <= r.now
+	return timer.dueAt, isPast
 }
 
 // staysInterrupted reports whether the reason why a scope starts no event subprocess still holds.

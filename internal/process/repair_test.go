@@ -113,6 +113,28 @@ start -> sub`, "")
 	require.NotNil(t, h.waitAt("deadline"))
 }
 
+func TestAMoveTellsADateThatHasFiredByItsDueTime(t *testing.T) {
+	const model = `
+work: serviceTask; job work
+hold: eventSubProcess
+  told: startEvent; message m k
+  check: serviceTask; job check
+  told -> check
+start -> work
+first: eventSubProcess
+  `
+	for due, timers := range map[string]int{"2001-01-01T00:00:00Z": 0, "2002-01-01T00:00:00Z": 1} {
+		for _, id := range []string{"reminder", "renamed"} {
+			h, _ := started(t, model+"reminder: startEvent; date =due; non-interrupting", `{"due":"2001-01-01T00:00:00Z"}`)
+			h.must(end(h.waitAt("reminder"), nil))
+			h.must(send("m", `{"due":"`+due+`"}`))
+			h.migrateTo(model+id+": startEvent; date =due; non-interrupting", "hold", "check")
+			h.must(move("check", "work"))
+			require.Equal(t, timers, h.live.Count(TimerWait), "%s at %s", id, due)
+		}
+	}
+}
+
 func TestAnAdHocSubProcessThatAModificationCreatesHasItsVariables(t *testing.T) {
 	h, _ := started(t, `
 work: serviceTask; job work

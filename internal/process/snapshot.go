@@ -108,8 +108,8 @@ const (
 // appendRest appends the rarely used parts of a token's state, or nothing if it has none.
 func (t *token) appendRest(b []byte, migrations []migration, pages *pageWriter) []byte {
 	b = t.appendUndoLog(b, pages)
-	for _, id := range t.firedDates {
-		b = appendBytes(appendNumbers(b, firedDateMark, t.id), id)
+	for _, d := range t.firedDates {
+		b = appendNumbers(appendBytes(appendNumbers(b, firedDateMark, t.id), d.id), uint64(d.dueAt))
 	}
 	leaving := t.incident != nil && t.incident.leaving
 	if !leaving && !t.interrupted && !t.unused && t.listeners.stage == noListeners && t.item == 0 && t.loop == nil && len(t.undo.counted)+len(migrations) == 0 && t.termination == (termination{}) {
@@ -222,7 +222,7 @@ func (r *restorer) rests() {
 			r.formerScope()
 		case firedDateMark:
 			t := r.tokenWithID(r.uint())
-			t.firedDates = append(t.firedDates, r.string())
+			t.firedDates = append(t.firedDates, firedDate{r.string(), int64(r.uint())})
 		case suspensionMark:
 			r.inst.suspendedAt = int64(r.uint())
 			r.inst.resumedAt = int64(r.uint())

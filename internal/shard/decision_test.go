@@ -245,9 +245,9 @@ func TestADecisionsResultIsWrittenAfterThatOfAParallelScript(t *testing.T) {
 func TestTheDecisionsOfParallelItemsSeeTheVariablesOfTheirEntry(t *testing.T) {
 	for _, items := range []int{3, 2000} {
 		c := newDayLongCluster(t)
-		c.deployDecisions("fee: =fee + 1")
-		c.deploy("p", "each: subProcess; each x =for i in 1..n return i; collect all =mine\n  "+decidesAs("a", "fee")+
-			"\n  keep: scriptTask; script mine =fee\n  each-start -> a -> keep\nsum: scriptTask; script sum =sum(all)\nstart -> each -> sum")
+		c.deployDecisions("fee: =if seen = x then 1 else 0")
+		c.deploy("p", "each: subProcess; input seen =x; each x =for i in 1..n return i; collect all =mine\n  "+decidesAs("a", "fee")+
+			"\n  spoil: scriptTask; script seen =0\n  keep: scriptTask; script mine =fee\n  each-start -> a -> keep\n  each-start -> spoil\nsum: scriptTask; script sum =sum(all)\nstart -> each -> sum")
 		key := c.must("p", "k1", start("p", "", fmt.Appendf(nil, `{"fee":0,"n":%d}`, items)))
 		for range 20 {
 			c.commit(c.home(key), work(512, 0, 0))
@@ -265,4 +265,13 @@ func TestResultsThatCannotAllWaitInAnInstanceDoNotMix(t *testing.T) {
 		"\n  pass: task\n  keep: scriptTask; script mine =fee.amount = x\n  each-start -> a -> pass -> keep\nsum: scriptTask; script right =all(all)\nstart -> each -> sum")
 	key := c.tell("p", start("p", "", fmt.Appendf(nil, `{"terms":"%0100000d"}`, 0)))
 	require.Equal(t, "true", c.variable(key, "right"))
+}
+
+func TestADecisionThatReadsAnEarlierOnesResultWaitsForIt(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deployDecisions("fee: =total + x")
+	for n, result := range []string{"total", "sum; output total =sum"} {
+		c.deploy("p", decidesAs("a", result)+"; each x =[1,2,3,4]\nstart -> a")
+		require.Equal(t, "10", c.variable(c.tell(fmt.Sprint(n), start("p", "", []byte(`{"total":0}`))), "total"), result)
+	}
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 func (c *losingCluster) postMany(count int) {
@@ -89,4 +91,32 @@ func TestAShardThatHasLostWritesWaitsForTheOthersOnlyForAWhile(t *testing.T) {
 	c.now += minute
 	c.repeatPost("m")
 	require.Equal(t, 1, c.countEvents(key, "MESSAGE_RECEIVED"))
+}
+
+func TestAShardThatHasLostWritesWaitsForAsLongAsAnotherIsReading(t *testing.T) {
+	c := newLosingCluster(t, "wait: receiveTask; message other k1\nbusy: task; each x =for i in 1..3000 return i; sequential\nstart -> busy -> wait")
+	for n := range 12 {
+		c.begin(fmt.Sprint(n))
+	}
+	c.recallWait = minute / 2
+	c.lose(2, func() {})
+	for range 6 {
+		c.now += minute / 6
+		c.commit(c.shards[0], work(0, 0, 64))
+		c.deliverOnce()
+	}
+	require.True(t, c.shards[0].Meta.Losses.Recalling)
+	require.True(t, c.submit(c.command("m", "", publish("item", "k2", hour, nil))).Provisional)
+}
+
+func TestAMessageFromBeforeTheLostTimeReachesTheInstanceThatIsStartedAgain(t *testing.T) {
+	c := newLosingCluster(t, awaitsMessage)
+	c.post("m")
+	c.lose(1, func() { c.begin("r") })
+	c.repair()
+	key := c.begin("r")
+	unasked := c.countEvents(key, "MESSAGE_RECEIVED")
+	c.repeatPost("m")
+	require.Equal(t, 1, c.countEvents(key, "MESSAGE_RECEIVED"))
+	knownissue.Expect(t, "accepted-loss-needs-repeat", func(t testing.TB) { require.Equal(t, 1, unasked) })
 }

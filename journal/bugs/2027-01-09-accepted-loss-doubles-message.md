@@ -9,4 +9,5 @@ Until all shards have reported, it holds back publications, and waits that could
 
 **Tests.** `TestAMessageWhoseTakerLostNothingIsNotDeliveredAgain` in `internal/testing/sim`, and `internal/shard/lost_deliveries_test.go`.
 
-**Cost and limits.** Each loss has the journals of all instances with messages read once. The losing shard's messages wait for that, which takes a few seconds in the simulation. They wait for at most 30 s; see [accepted-loss-delivers-again](2027-01-09-accepted-loss-delivers-again.md).
+**Cost and limits.** Each loss has the journals of all instances with messages read once. The losing shard's messages wait for that, which took 1.1 s on a small cluster, and over 30 s with 200,000 instances on each of six nodes that shared three cores.
+At first the wait ended after 30 s, and the independent check of this fix then saw 15 doubles. A shard that is still reading now prolongs it. For one that is down, see [accepted-loss-delivers-again](2027-01-09-accepted-loss-delivers-again.md).

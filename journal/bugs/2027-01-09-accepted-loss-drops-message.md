@@ -13,3 +13,7 @@ Recording the taker's commit in every delivery was rejected. It costs bytes with
 **Tests.** `TestAWaitThatALossHasReopenedGetsTheRepeatOfItsMessage` in `internal/testing/sim`, and `internal/shard/lost_deliveries_test.go`.
 
 **Cost and limits.** That repeat waits for the taker's shard, as the first attempt did. Only a message that is still stored is asked about, so the repeat must come within the dedup window after its expiry.
+
+**Still open** as accepted-loss-needs-repeat, which the independent check of this fix found. Nothing happens without a repeat, and the sender of an older message has no reason for one.
+A sweep could ask about every stored delivery. Its answers come in any order, so it would have to collect them for each mailbox before it renews any. That was not tried.
+`TestAMessageFromBeforeTheLostTimeReachesTheInstanceThatIsStartedAgain` is expected to fail.

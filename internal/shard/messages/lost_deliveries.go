@@ -24,7 +24,8 @@ import (
 //
 //  1. Each shard reads its journals, and tells the lost slots which of their messages it has (Recall). The loss
 //     counts as repaired only after that.
-//  2. Meanwhile the losing shard matches no message that may have been taken. It waits for at most Loss.recall_wait, because another shard may be down.
+//  2. Meanwhile the losing shard matches no message that may have been taken. It gives up once nobody is reading any more, because
+//     another shard may be down.
 //  3. The repeat of a message asks each taker in a lost slot whether its journal still has the message. If not, the repeat renews it.
 
 // eventsPerRead bounds the events that one item of a sweep or one envelope reads, and takingsPerEnvelope what is then sent.
@@ -66,7 +67,10 @@ func (mb *Mailboxes) recallCursor(instance, readThrough uint64) []byte {
 // cursorAfter returns the cursor at the next instance. After the last, it names none.
 func (mb *Mailboxes) cursorAfter(instance uint64) []byte {
 	next, _ := mb.Instances.InstancesAfter(instance, 1)
-	return mb.recallCursor(append(next, 0)[0], 0)
+	if len(next) == 0 || keys.Block(next[0]) > mb.Meta.Losses.RecallThrough {
+		return mb.recallCursor(0, 0)
+	}
+	return mb.recallCursor(next[0], 0)
 }
 
 // Recall is the sweep of step 1. It goes on once what it has sent is confirmed, and returns how many instances it has visited.
@@ -74,6 +78,7 @@ func (mb *Mailboxes) Recall(cursor []byte) (visited int) {
 	if _, _, current := mb.ReadLossCursor(cursor); !current {
 		return 0
 	}
+	mb.noteReading()
 	takings := &record.Takings{Cursor: slices.Clone(cursor)}
 	for left := eventsPerRead; left > 0 && len(takings.List) < takingsPerEnvelope && (visited == 0 || !mb.Meter.Exhausted()); visited++ {
 		version, instance, _ := mb.ReadLossCursor(takings.Cursor)
@@ -86,6 +91,18 @@ func (mb *Mailboxes) Recall(cursor []byte) (visited int) {
 	slices.SortStableFunc(takings.List, func(a, b *record.Taking) int { return cmp.Compare(keys.Slot(a.Message), keys.Slot(b.Message)) })
 	mb.sendTakings(takings)
 	return visited
+}
+
+// A shard that is still reading says so every noteReadingEvery, and the losing shard then waits for readerWait more.
+const noteReadingEvery, readerWait = 5 * state.Second, 30 * state.Second
+
+func (mb *Mailboxes) noteReading() {
+	if repair := mb.Meta.Losses; mb.Meta.Now >= repair.RecallNotedAt+noteReadingEvery {
+		repair.RecallNotedAt = mb.Meta.Now
+		for _, lost := range repair.Lost {
+			mb.Outbox.Send(&record.Envelope{Slot: lost.First, Takings: new(record.Takings)})
+		}
+	}
 }
 
 // recallSome reads on in one journal, moves the cursor, and returns how many events it may have read.
@@ -120,6 +137,9 @@ func (mb *Mailboxes) sendTakings(takings *record.Takings) {
 
 // OnTakings records those that are for this shard. The receipt says where the others begin.
 func (mb *Mailboxes) OnTakings(takings *record.Takings) *record.Receipt {
+	if mb.awaitsRecall() {
+		mb.Meta.Losses.RecallUntil = max(mb.Meta.Losses.RecallUntil, mb.Meta.Passed+readerWait)
+	}
 	for _, t := range takings.List {
 		if mb.Slots.Contains(keys.Slot(t.Message)) {
 			mb.restoreDelivery(t)
@@ -130,6 +150,9 @@ func (mb *Mailboxes) OnTakings(takings *record.Takings) *record.Receipt {
 
 // OnTakingsConfirmed sends on what the receiver has left to other shards.
 func (mb *Mailboxes) OnTakingsConfirmed(takings *record.Takings, receipt *record.Receipt) {
+	if len(takings.List) == 0 {
+		return
+	}
 	last := max(receipt.GetLossRepair().GetLastSlot(), keys.Slot(takings.List[0].Message))
 	rest := slices.DeleteFunc(slices.Clone(takings.List), func(t *record.Taking) bool { return keys.Slot(t.Message) <= last })
 	mb.sendTakings(&record.Takings{List: rest, Cursor: takings.Cursor})
