@@ -53,7 +53,7 @@ func (ib *receiver) passOn(m *record.Envelope, cmd *record.Command) (result Resu
 	case m.StartedInstanceEnded != nil:
 		ib.mailboxes.OnStartedInstanceEnded(m)
 	case m.Takings != nil:
-		result.Receipt = ib.mailboxes.OnTakings(m.Takings)
+		result = ib.mailboxes.OnTakings(m.Takings)
 	case m.Doubted != nil:
 		result.Receipt = ib.mailboxes.OnDoubted(m.Doubted)
 	case m.Pin != nil:

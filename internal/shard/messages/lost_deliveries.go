@@ -136,7 +136,10 @@ func (mb *Mailboxes) sendTakings(takings *record.Takings) {
 }
 
 // OnTakings records those that are for this shard. The receipt says where the others begin.
-func (mb *Mailboxes) OnTakings(takings *record.Takings) *record.Receipt {
+func (mb *Mailboxes) OnTakings(takings *record.Takings) state.Result {
+	if len(takings.List) > 0 && rows.Number(takings.Cursor) > mb.LatestLoss() {
+		return state.Result{Provisional: true} // The shard must first log its loss, to know which keys are lost.
+	}
 	if mb.awaitsRecall() {
 		mb.Meta.Losses.RecallUntil = max(mb.Meta.Losses.RecallUntil, mb.Meta.Passed+readerWait)
 	}
@@ -145,7 +148,7 @@ func (mb *Mailboxes) OnTakings(takings *record.Takings) *record.Receipt {
 			mb.restoreDelivery(t)
 		}
 	}
-	return &record.Receipt{LossRepair: &record.StartEventsProgress{LastSlot: mb.Slots.Last}}
+	return state.Result{Receipt: &record.Receipt{LossRepair: &record.StartEventsProgress{LastSlot: mb.Slots.Last}}}
 }
 
 // OnTakingsConfirmed sends on what the receiver has left to other shards.
