@@ -67,6 +67,19 @@ func (r *Replica) tickClock() {
 	r.timeAhead = ahead
 }
 
+// watchClocks keeps its count beyond the term. So the lead does not return to a replica that has
+// given it up for want of the time, until that one can tell the time again.
+func (rn *raftNode) watchClocks() {
+	if !rn.leading && rn.ticksWithoutTime == 0 {
+		return
+	}
+	if _, ok := rn.replica.readClock(); ok {
+		rn.ticksWithoutTime = 0
+	} else if rn.leading {
+		rn.ticksWithoutTime++
+	}
+}
+
 // whyTimeIsWrong is empty unless the time in the log has run ahead.
 func (r *Replica) whyTimeIsWrong() string {
 	if r.timeAhead == 0 {

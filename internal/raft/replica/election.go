@@ -171,7 +171,7 @@ func (rn *raftNode) handicap() string {
 		return "it has stopped applying the log"
 	case rn.flow.tooFarBehindToLead() && !rn.fellBehindAsLeader():
 		return "it is behind in applying the log"
-	case rn.leadership.ticksWithoutTime > stuckTicks:
+	case rn.ticksWithoutTime > stuckTicks:
 		return "it cannot find a quorum of clocks that agree"
 	default:
 		return ""

@@ -31,8 +31,6 @@ type tenure struct {
 	// awaitingClock says that a timer is set for the end of the batch's clock uncertainty. If that
 	// is soon, readsAwaitClock has the reads wait too, so that they share the batch's frames.
 	awaitingClock, readsAwaitClock bool
-	// ticksWithoutTime counts the ticks for which no quorum of clocks has agreed.
-	ticksWithoutTime int
 }
 
 // serve takes a call. Whatever is answered from the group's state is either logged or goes through the readQueue,
@@ -224,11 +222,6 @@ func (rn *raftNode) tickLeader() {
 	}
 	if rn.serving {
 		rn.tickControlEntries()
-	}
-	if _, ok := rn.replica.readClock(); ok {
-		rn.leadership.ticksWithoutTime = 0
-	} else {
-		rn.leadership.ticksWithoutTime++
 	}
 	rn.leadership.proposals.tick(rn.host.Runtime.Now(), rn.host.commitDiskDelay()+rn.commitLinkDelay())
 	rn.watchStall()

@@ -70,6 +70,8 @@ type raftNode struct {
 	leadership tenure
 	// awaitsOwnPreVote says that the replica has campaigned, and Raft counts its own pre-vote only after the next sync.
 	awaitsOwnPreVote bool
+	// ticksWithoutTime counts the ticks for which it has led since a quorum of clocks last agreed.
+	ticksWithoutTime int
 	// claimed is the end of the log that the replica's latest pre-vote has named.
 	claimed   store.Position
 	applyLoop hangDetector
@@ -203,6 +205,7 @@ func (rn *raftNode) tick() {
 	rn.workOffBacklog()
 	rn.flow.tick()
 	rn.watchFollowersDisks()
+	rn.watchClocks()
 	if rn.leading {
 		rn.tickLeader()
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
@@ -131,6 +130,5 @@ func TestClocksThatAllDisagreeCauseFewElections(t *testing.T) {
 		w.sleep(30 * time.Second)
 		elections = len(w.elections) - before
 	})
-	require.LessOrEqual(t, elections, 150, knownissue.Worse)
-	knownissue.Expect(t, "clockless-leaders-rotate", func(t testing.TB) { require.LessOrEqual(t, elections, 9) })
+	require.LessOrEqual(t, elections, 9)
 }
