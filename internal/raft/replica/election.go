@@ -116,10 +116,7 @@ func (rn *raftNode) carryOut(d leadership.Decision) {
 		_ = rn.raft.ForgetLeader()
 	}
 	if d.Campaign && rn.mayLead() {
-		rn.campaigning = true
-		rn.awaitsOwnPreVote = true
-		_ = rn.raft.Campaign()
-		rn.campaigning = false
+		rn.campaign()
 	}
 	if d.Beacon {
 		rn.sendBeacons(d.Doubts)
@@ -140,6 +137,36 @@ func (rn *raftNode) carryOut(d leadership.Decision) {
 	if d.Abruptly && rn.leading {
 		rn.send(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(h.Self), To: new(d.PassTo), Term: new(rn.term)}, mesh.Immediate)
 	}
+}
+
+// campaign begins a pre-vote, unless the replica is a candidate that may still win. That one only repeats its requests,
+// because Raft drops the votes that come after a pre-vote has begun, and no estimate of their time is always long enough.
+func (rn *raftNode) campaign() {
+	if c := &rn.candidacy; rn.awaits(raftpb.MsgVoteResp) && !c.refused && !rn.host.Mesh.Suspect(rn.seat.Supporter()) {
+		for _, m := range c.requests {
+			rn.requestVote(m)
+		}
+		return
+	}
+	rn.campaigning = true
+	rn.awaitsOwnPreVote = true
+	_ = rn.raft.Campaign()
+	rn.campaigning = false
+}
+
+// A candidacy is the latest term in which the replica has asked for votes.
+type candidacy struct {
+	term     uint64
+	requests []*raftpb.Message
+	// refused says that a peer has turned it down.
+	refused bool
+}
+
+func (c *candidacy) add(request *raftpb.Message) {
+	if request.GetTerm() != c.term {
+		*c = candidacy{term: request.GetTerm()}
+	}
+	c.requests = append(c.requests, request)
 }
 
 func (rn *raftNode) sendBeacons(doubts bool) {
@@ -290,9 +317,13 @@ func (rn *raftNode) admitRaft(m *raftpb.Message, sender traits) bool {
 		if from == rn.leader && m.GetTerm() > rn.term {
 			_ = rn.raft.ForgetLeader()
 		}
-		if m.GetType() == raftpb.MsgVote {
+		switch {
+		case m.GetType() == raftpb.MsgVote && m.GetTerm() < rn.term:
+			// Raft would not answer, and the candidate would go on asking. To a pre-vote it answers with the later term.
+			m.Type = raftpb.MsgPreVote.Enum()
+		case m.GetType() == raftpb.MsgVote:
 			rn.seat.OnBallot()
-		} else if !rn.admitPreVote(m) {
+		case !rn.admitPreVote(m):
 			return false
 		}
 		return rn.replica.recovery.MayVoteFor(recovery.Position{Index: m.GetIndex(), Term: m.GetLogTerm()})
@@ -300,6 +331,9 @@ func (rn *raftNode) admitRaft(m *raftpb.Message, sender traits) bool {
 		if !m.GetReject() && rn.awaits(m.GetType()) {
 			rn.seat.OnSupported(rn.voter(from))
 			return !rn.holdsBackVote(m)
+		}
+		if m.GetReject() && m.GetType() == raftpb.MsgVoteResp && m.GetTerm() == rn.candidacy.term {
+			rn.candidacy.refused = true
 		}
 	case raftpb.MsgTimeoutNow:
 		if m.GetTerm() >= rn.term {

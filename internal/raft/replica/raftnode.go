@@ -65,6 +65,7 @@ type raftNode struct {
 	held []*raftpb.Message
 	// earlyVote is a peer's vote that has come before this candidate's own was durable, or nil.
 	earlyVote *raftpb.Message
+	candidacy candidacy
 
 	seat       *leadership.Seat
 	leadership tenure
@@ -130,6 +131,7 @@ func (rn *raftNode) drain() {
 			case m.GetTo() == raft.LocalApplyThread:
 				rn.held = append(rn.held, m)
 			case m.GetType() == raftpb.MsgVote:
+				rn.candidacy.add(m)
 				rn.requestVote(m)
 			case rn.nextBatchSupersedes(m):
 			default:
