@@ -103,6 +103,20 @@ func (s *Seat) avoidable(backlog time.Duration, rival Peer) time.Duration {
 	return max(0, time.Duration(float64(backlog)*(1-float64(2*rival.Pace)/float64(own)))-2*rival.Backlog)
 }
 
+// credibleDelay returns a rival's delay, as far as the third replica bears it out.
+//
+// What comes over a long link is old, and may be from before that link slowed down. A rival that is quicker
+// than its link to the leader must be near the third replica, which then has no longer to wait for an answer.
+func (f *Facts) credibleDelay(rival Peer) time.Duration {
+	for _, third := range f.Peers {
+		nearest := min(rival.Link, third.Delay-diskDelay(third.Sync))
+		if third.ID != rival.ID && third.Able && nearest > farLink {
+			return max(rival.Delay, nearest)
+		}
+	}
+	return rival.Delay
+}
+
 // excessOver returns what a delay adds to the sum in a tick that has taken some time. It is negative for a fair delay.
 func excessOver(own, rival, elapsed time.Duration) float64 {
 	return (own - 2*rival - margin).Seconds() * elapsed.Seconds()

@@ -107,6 +107,15 @@ func TestHowSoonASlowLeaderPassesTheLeadOn(t *testing.T) {
 			r.BestSync = time.Second
 			r.setPeers(func(p *Peer) { p.Delay = 600 * ms })
 		}, never, never},
+		"a distant rival that the third replica contradicts": {func(r *rig) {
+			r.slowLinks(400 * ms)
+			r.Peers[0].Delay = 400 * ms
+		}, never, never},
+		"a distant rival beside a slow disk": {func(r *rig) {
+			r.slowLinks(400 * ms)
+			r.Peers[0].Delay = 400 * ms
+			r.Peers[0].Sync = 400 * ms
+		}, 400 * ms, 500 * ms},
 		"a lag with no more work": {func(r *rig) {
 			r.load(1000, 1000, usualPace)
 			r.slowLinks(30 * ms)

@@ -99,7 +99,7 @@ func (s *Seat) tickOffice(f *Facts, own delay, d *Decision) {
 		} else {
 			own.rest += s.avoidable(f.Backlog, rival)
 		}
-		excess = excessOver(own.total(), rival.Delay, m.elapsed)
+		excess = excessOver(own.total(), f.credibleDelay(rival), m.elapsed)
 		d.TimeDisk = excess > 0 && own.disk > 0
 	}
 	s.judge(excess)
