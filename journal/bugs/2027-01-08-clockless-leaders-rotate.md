@@ -5,8 +5,8 @@ In the simulation, three shards have 81 elections in 30 s.
 
 **Cause.** A leader that finds no quorum of clocks passes the lead on, in case only its own view is at fault. Followers do not report that they have none either.
 
-**Still open.** The shard serves nobody meanwhile in any case, so this costs only log lines and alerts. A follower could say whether it can tell the time. That has not been tried.
+**Fix.** A replica that has led for a second without the time keeps that handicap after its term, until it can tell the time again. So each replica is tried once.
 
-**Test.** `TestClocksThatAllDisagreeCauseFewElections` in `internal/testing/sim/quick_failover_test.go` is expected to fail.
+**Test.** `TestClocksThatAllDisagreeCauseFewElections` in `internal/testing/sim/quick_failover_test.go` fails without the fix.
 
-**Cost.** None.
+**Cost.** A follower may read only its leader's clock. If that one stays wrong after the others are corrected, the handicap stays too, and the next election can take about a second longer.

@@ -5,8 +5,8 @@
 **Cause.** The leader's [delay](../2027-01-08-leadership.md) rose to 660 ms. The second follower's last report had left just as its links slowed down, and said 114 ms.
 So the leader passed the lead to the slowest replica, which passed it back. That took two elections over slow links.
 
-**A partial fix, which is not in the release.** A distant rival can be quick only if it is near the third replica. In `aedbcc27`, the leader does not believe that while the third reports a long delay which its disk does not explain.
-The seed passes with that. It came too late to be tested with the whole suite, and was taken out again.
+**A partial fix.** A distant rival can be quick only if it is near the third replica. In `aedbcc27`, the leader does not believe that while the third reports a long delay which its disk does not explain.
+The seed passes with that. It came too late to be tested with the whole suite, and was taken out again. It is now back.
 
 **What that fix leaves open.** If the links of both followers slow down at once, both reports are old. Until newer ones come, that looks just as if the leader's own links had slowed down.
 Waiting for newer reports would delay the replacement of every leader behind slow links, which takes only one fault, so it was not tried.
@@ -14,6 +14,6 @@ The slowest node can also win an election, and then be replaced. At 500 ms and 1
 
 Even with 6 s between the two faults, the latest timer of six runs was 4.4 to 6.2 s late. The quick node keeps its leads, but the second slow node must be replaced in its own shards by a [distant pair](2027-01-02-slow-pair-late.md), which took 4.2 s in the worst run.
 
-**Test.** `internal/testing/sim/slow_followers_test.go`. It is expected to fail. The tests of the partial fix are in its commit.
+**Test.** `internal/testing/sim/slow_followers_test.go`. It is expected to fail. `TestHowSoonASlowLeaderPassesTheLeadOn` in `internal/raft/leadership` fails without the partial fix.
 
 **Cost.** With the partial fix, a leader behind slow links keeps the lead for longer if one follower has had a long delay in the last second or two.

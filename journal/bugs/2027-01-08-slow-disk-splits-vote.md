@@ -11,10 +11,11 @@ Either follower was the slow one, and the two met again after 0.1, 0.7, 2.5 or 5
 
 Times were rounded down to whole seconds. The longest on this build was 18 s.
 
-**Cause.** It is not known. The last row suggests that the rule which lengthens a tie beside a slow disk now does more harm than good.
+**Cause.** A trace showed no split vote. The candidate judged how long to wait by the voter's recent syncs, which had been quick. It then began a pre-vote, and Raft dropped the vote when that came.
 
-**Still open.** A replica with such a disk is not live, so no promise is broken, and every run elected a leader.
+**Fix.** A candidate that nobody has turned down, and whose supporter still answers, repeats its requests in the same term. A replica in a later term answers them with that term. A repeat is only what a network might do, so it bears on no rule of safety.
+With the last member slow, all of 200 runs now take one term. Before, over 30 of 80 took three or four.
 
-**Test.** `TestASlowDiskOfTheLastMemberDoesNotSplitTheVote` in `internal/testing/sim/slow_leader_test.go` is expected to fail.
+**Test.** `TestASlowDiskOfTheLastMemberDoesNotSplitTheVote` in `internal/testing/sim/slow_leader_test.go` fails without the fix.
 
-**Cost.** None.
+**Cost.** None was measured.

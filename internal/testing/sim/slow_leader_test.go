@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
@@ -238,15 +237,14 @@ func TestASlowDiskDoesNotSplitTheVote(t *testing.T) {
 	})
 }
 
-// About one timing in five needs more terms, so several are tried.
+// The vote comes later than expected in about one timing in five, so several are tried.
 func TestASlowDiskOfTheLastMemberDoesNotSplitTheVote(t *testing.T) {
 	t.Parallel()
 	var terms uint64
 	for seed := uint64(1); seed <= 40 && terms <= termsOfOneElection; seed++ {
 		terms = termsToElect(t, seed, 2)
 	}
-	require.LessOrEqual(t, terms, 4*termsOfOneElection, knownissue.Worse)
-	knownissue.Expect(t, "slow-disk-splits-vote", func(t testing.TB) { require.LessOrEqual(t, terms, termsOfOneElection) })
+	require.LessOrEqual(t, terms, termsOfOneElection)
 }
 
 // Only one replica can win, and it expects a vote from a slow disk. The voter dies first, and a majority with sound disks is back at once.
