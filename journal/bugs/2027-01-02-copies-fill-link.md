@@ -6,10 +6,21 @@ It has not been tried on real nodes, but they can probably meet it without a fau
 
 **Cause.** The router learns that a frame to or from a peer was lost, but not which. So it sends every call that is pending there again, with its whole body: a read or a call in doubt at once, and any other write after half a second.
 The limit of 16 early copies in a tick counts copies and not bytes, and does not apply after half a second (`internal/transport/router/copies.go`). The copies lengthen the queue, so more calls are pending at the next loss.
+Raft adds copies of its own. While it looks for the end of a follower's log, it repeats up to 512 KiB of entries at each answer to a heartbeat.
 
-**Still open.** A limit on the bytes of copies, or a question to the peer about which calls it has, might mend it. Neither has been tried. A limit must still let [a flapping leader answer](2027-01-02-flapping-link-discards-replies.md).
+**Fix, in part.** The calls that wait for a node share 128 KiB/s for their early repeats, so small ones still reach [a flapping leader](2027-01-02-flapping-link-discards-replies.md) at once. And Raft's repeats go without their entries if those exceed 4 KiB.
+These are the failed requests in four simulated runs of 30 s each, with 2% of the frames lost:
 
-**Test.** `TestAFewLostFramesDoNotMultiplyTheBytesOnALink` in `internal/transport/router/copies_test.go` is expected to fail. With 16 calls of 60 KB pending, two lost frames triple the bytes that are sent.
-It shows the cause and not the failed requests, because the simulation's links have no limit on their rate. The review added one for its own runs.
+| A message every | Before | With the router's limit | With both |
+|---|---|---|---|
+| 70 ms, of 1,712 | 916 | 373 | 63 |
+| 62 ms, of 1,932 | 1,421 | 1,324 | 737 |
+| 55 ms, of 2,180 | 1,774 | 1,592 | 1,544 |
 
-**Cost.** None.
+Holding the new attempt after 2.5 s to the same rate changed none of these numbers, and was dropped.
+
+**Still open.** After one lost frame, Raft sends all the entries behind it again, which on a link with a long queue is that whole queue. And nothing refuses requests for want of bandwidth: at 55 ms, two runs of four collapsed without any loss.
+
+**Test.** `TestAFewLostFramesDoNotMultiplyTheBytesOnALink` in `internal/transport/router` and `TestLinksThatAreThreeQuartersFullBearAFewLostFrames` in `internal/testing/sim` fail without the fix. `TestNearlyFullLinksBearAFewLostFrames` is expected to fail.
+
+**Cost.** A large call whose frame was really lost is repeated after up to 2.5 s, instead of half a second or less.

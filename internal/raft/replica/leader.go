@@ -21,6 +21,8 @@ type tenure struct {
 	control   proposedControl
 	// keptWriteSets has those that each follower could not be sent yet.
 	keptWriteSets map[uint64]*writeSetQueue
+	// lastLargeAppend has the first index of the one that each follower was last sent; see trimRepeatedProbe.
+	lastLargeAppend map[uint64]uint64
 
 	// firstIndex is the term's first entry, or zero until that is committed.
 	firstIndex uint64

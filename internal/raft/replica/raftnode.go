@@ -135,6 +135,7 @@ func (rn *raftNode) drain() {
 				rn.requestVote(m)
 			case rn.nextBatchSupersedes(m):
 			default:
+				rn.trimRepeatedProbe(m)
 				rn.send(m, priorityOf(m, len(ready.Entries) > 0))
 			}
 		}
@@ -184,6 +185,7 @@ func (rn *raftNode) observe() {
 		now := rn.host.Runtime.Now()
 		rn.leadership = tenure{
 			preamble: rn.replica.Preamble, proposals: newProposalQueue(rn.replica.classifier, now),
+			lastLargeAppend:         map[uint64]uint64{},
 			inheritedCommitWaitEnds: now + (roundingUncertainty+overlappedUncertainty)*time.Millisecond,
 		}
 		rn.proposeUpgradeSeal()

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -34,11 +33,7 @@ func TestSnapshotsCrossANarrowLinkOnce(t *testing.T) {
 				w.awaitReady()
 				w.deploy(sketched("long", "work: serviceTask; job long\nstart -> work -> end"))
 				for range instances {
-					variables := []byte(`{"noise":"`)
-					for len(variables) < each {
-						variables = fmt.Appendf(variables, "%x", w.rand.Uint64())
-					}
-					response := w.command(&api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: "long", Variables: append(variables, `"}`...)}}})
+					response := w.command(&api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: "long", Variables: w.noise(each)}}})
 					w.must(response.Code == api.Code_OK, "a start got %v", response)
 				}
 				w.sleep(15 * time.Second)

@@ -22,7 +22,11 @@ import (
 //  2. A node remembers for a while the writes that come over a link which has lost frames.
 //  3. It ignores the copy of one that it is still serving, and repeats its reply to one that it has served.
 //     The log refuses any other copy of a write that has arrived, and the caller then makes a new attempt.
+//  4. Nobody knows which calls a lost frame held, so most repeats are needless, and on a full link they cause the next loss.
+//     The calls that wait for a node therefore get equal shares of a fixed rate for them.
 const (
+	// repeatedBytesPerSecond is that rate.
+	repeatedBytesPerSecond = 128 << 10
 	// earlyCopiesPerTick is how many attempts are sent again at once. A leader whose link flaps needs many
 	// copies, but a full queue also loses frames, and must not be sent more of them.
 	earlyCopiesPerTick = 16
@@ -35,6 +39,30 @@ func (req *Request) mayCopy() bool { return req.InDoubt || req.isRead() }
 
 func (req *Request) isRead() bool { return req.Kind == wire.Call_READ || req.Kind == wire.Call_GATHER }
 
+// countWaiting notes how many attempts have waited for each node for a tick or more.
+func (r *Router) countWaiting() {
+	clear(r.waitingFor)
+	now := r.Runtime.Now()
+	for _, req := range r.attempts {
+		if req != nil && now-req.sentAt < tick {
+			break // The rest are younger still.
+		}
+		if req != nil {
+			r.waitingFor[req.via]++
+		}
+	}
+}
+
+// seemsLost reports whether an attempt is to be repeated before its time is up, because a frame has been lost.
+func (r *Router) seemsLost(req *Request, now time.Duration) bool {
+	return r.Transport.LostSince(req.via, req.copiedAt) && r.answerIsDue(req, now) && r.hasEarnedRepeat(req, now)
+}
+
+// hasEarnedRepeat is step 4.
+func (r *Router) hasEarnedRepeat(req *Request, now time.Duration) bool {
+	return (now-req.copiedAt).Seconds()*repeatedBytesPerSecond >= float64(len(req.Body)*r.waitingFor[req.via])
+}
+
 // sendCopies is step 1.
 func (r *Router) sendCopies() {
 	now := r.Runtime.Now()
@@ -43,7 +71,7 @@ func (r *Router) sendCopies() {
 		if req != nil && now-req.sentAt <= tick {
 			break // The rest are younger still.
 		}
-		if req == nil || !req.mayCopy() || !r.Transport.LostSince(req.via, req.copiedAt) || !r.answerIsDue(req, now) {
+		if req == nil || !req.mayCopy() || !r.seemsLost(req, now) {
 			continue
 		}
 		if waited := now - req.copiedAt; waited > 10*tick || waited > tick && sent < earlyCopiesPerTick {

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/schema/wire"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 func (r *rig) loseFrame(node uint64) {
@@ -59,10 +58,7 @@ func TestAFewLostFramesDoNotMultiplyTheBytesOnALink(t *testing.T) {
 	for _, m := range r.sent {
 		sentBytes += len(m.call.Body)
 	}
-	require.LessOrEqual(t, sentBytes, 3*calls*bodyBytes, knownissue.Worse)
-	knownissue.Expect(t, "copies-fill-link", func(t testing.TB) {
-		require.Less(t, sentBytes, 2*calls*bodyBytes, "two lost frames have doubled the traffic, or worse")
-	})
+	require.Less(t, sentBytes, 2*calls*bodyBytes, "two lost frames have doubled the traffic, or worse")
 }
 
 // receiveWrite has node 2 send a write.

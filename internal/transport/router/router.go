@@ -139,6 +139,8 @@ type Router struct {
 	// a random number, so that a reply to an earlier run of this node matches none.
 	attempts []*Request
 	firstID  uint64
+	// waitingFor counts them by node, as of the last tick; see copies.go.
+	waitingFor map[uint64]int
 	// pingID is the id of all pings, and of no attempt. It also identifies this run of the node to leaders.
 	pingID  uint64
 	ticking bool
@@ -176,6 +178,7 @@ type route struct {
 func New(config Config) *Router {
 	r := &Router{Config: config, routes: map[uint64]*route{}, cellsQuietUntil: map[uint64]time.Duration{}, pingID: config.Rand.Uint64() >> 24}
 	r.firstID = r.pingID + 1
+	r.waitingFor = map[uint64]int{}
 	r.startedAt = r.Runtime.Now()
 	return r
 }
@@ -329,6 +332,7 @@ func (r *Router) tick() {
 	if r.givingUp {
 		r.expireAll()
 	}
+	r.countWaiting()
 	r.reviewAttempts()
 	r.sendCopies()
 	r.recent.expire(r.Runtime.Now())
@@ -378,7 +382,7 @@ func (r *Router) reviewAttempts() {
 		// A leader that is merely slow answers in the end. One that has been replaced, or has missed a frame, may
 		// never answer.
 		replaced := route.via != 0 && route.via != req.via || route.moved
-		missed := !req.mayCopy() && r.Transport.LostSince(req.via, req.sentAt) && r.answerIsDue(req, now)
+		missed := !req.mayCopy() && r.seemsLost(req, now)
 		retryEarly := now-req.sentAt > 10*tick && (replaced || missed) || replaced && late
 		if timedOut || retryEarly || now >= req.Deadline || r.Transport.Suspect(req.via) {
 			r.attempts[i] = nil
