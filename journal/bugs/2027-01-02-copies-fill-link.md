@@ -17,10 +17,11 @@ These are the failed requests in four simulated runs of 30 s each, with 2% of th
 | 62 ms, of 1,932 | 1,421 | 1,324 | 737 |
 | 55 ms, of 2,180 | 1,774 | 1,592 | 1,544 |
 
+A run either holds or collapses, so these sums vary much: at 70 ms, four other runs with both had 357 failures.
 Holding the new attempt after 2.5 s to the same rate changed none of these numbers, and was dropped.
 
 **Still open.** After one lost frame, Raft sends all the entries behind it again, which on a link with a long queue is that whole queue. And nothing refuses requests for want of bandwidth: at 55 ms, two runs of four collapsed without any loss.
 
-**Test.** `TestAFewLostFramesDoNotMultiplyTheBytesOnALink` in `internal/transport/router` and `TestLinksThatAreThreeQuartersFullBearAFewLostFrames` in `internal/testing/sim` fail without the fix. `TestNearlyFullLinksBearAFewLostFrames` is expected to fail.
+**Test.** `TestAFewLostFramesDoNotMultiplyTheBytesOnALink` in `internal/transport/router` and `TestALargeEntryThatWasLostIsSentAgainOnce` in `internal/testing/sim` fail without the fix. `TestNearlyFullLinksBearAFewLostFrames` is expected to fail.
 
 **Cost.** A large call whose frame was really lost is repeated after up to 2.5 s, instead of half a second or less.

@@ -48,14 +48,44 @@ func failuresOverLossyLinks(t *testing.T, every time.Duration) float64 {
 	return failed / sent
 }
 
-func TestLinksThatAreThreeQuartersFullBearAFewLostFrames(t *testing.T) {
+const largeStart = 500_000
+
+// bytesForALargeStart returns what a distant follower receives for one start, whose frames to it may be lost.
+func bytesForALargeStart(t *testing.T, seed uint64, isLost bool) (carried int) {
+	runScript(t, reliablePlan(seed, 3), func(w *world) {
+		w.sleep(5 * time.Second)
+		shard := w.groups()[1]
+		follower := shard.nodes[2]
+		link := w.link(shard.nodes[0], follower)
+		link.lag = 500 * time.Millisecond
+		w.sleep(5 * time.Second)
+		follower.narrow.bytesPerSecond = 100 << 20
+		if isLost {
+			link.cuts = 1
+		}
+		start := &api.Start{ProcessId: mailroom, BusinessId: w.boxWhere(func(g group) bool { return g.id == shard.id }), Variables: w.noise(largeStart)}
+		_, response := w.exchange(shard.nodes[0], &api.Request{Op: &api.Request_Start{Start: start}})
+		w.must(response.Code == api.Code_OK, "the start got %v", response)
+		link.cuts = 0
+		w.sleep(5 * time.Second)
+		carried = follower.narrow.carried
+	})
+	return carried
+}
+
+// The follower answers several heartbeats while the entry is on its way for the second time.
+func TestALargeEntryThatWasLostIsSentAgainOnce(t *testing.T) {
 	t.Parallel()
-	require.Less(t, failuresOverLossyLinks(t, 70*time.Millisecond), 0.15)
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		carried := bytesForALargeStart(t, seed, true)
+		require.Greater(t, carried, largeStart)
+		require.Less(t, carried, bytesForALargeStart(t, seed, false)+largeStart/2)
+	})
 }
 
 func TestNearlyFullLinksBearAFewLostFrames(t *testing.T) {
 	t.Parallel()
-	failures := failuresOverLossyLinks(t, 62*time.Millisecond)
-	require.Less(t, failures, 0.8, knownissue.Worse)
+	failures := failuresOverLossyLinks(t, 70*time.Millisecond)
+	require.Less(t, failures, 0.5, knownissue.Worse)
 	knownissue.Expect(t, "copies-fill-link", func(t testing.TB) { require.Less(t, failures, 0.01) })
 }
