@@ -102,7 +102,7 @@ func (rn *raftNode) proposeBatch() {
 	if !rn.proposePreface(at) {
 		return
 	}
-	for len(l.proposals.batch) > 0 {
+	for len(l.proposals.batch) > 0 && l.proposals.batch[0].sentBy <= at.Latest {
 		e := l.proposals.batch[0]
 		entry := encodeEntry(at, e.commands, e.bytes)
 		if !rn.propose(entry) {

@@ -32,10 +32,9 @@ type proposalQueue struct {
 	scheduler *flow.Scheduler[queuedCommand]
 	// classifier is nil in a group that has no starts.
 	classifier Classifier
-	// batch has the entries that are about to be proposed. Their commands had all been sent by the time
-	// sentBy, in milliseconds.
-	batch  []batchedEntry
-	sentBy int64
+	// batch has the entries that are about to be proposed. The latest of them were formed at formedAt.
+	batch    []batchedEntry
+	formedAt time.Duration
 	// clockWait is how long the latest batch had to wait for the time to be certain.
 	clockWait time.Duration
 	// stuck counts the ticks for which commands were ready without a batch getting through.
@@ -73,6 +72,8 @@ type batchedEntry struct {
 	commands [][]byte
 	replies  []Reply
 	bytes    int
+	// sentBy is a time by which they had all been sent, in milliseconds.
+	sentBy int64
 }
 
 func newProposalQueue(classifier Classifier, now time.Duration) proposalQueue {
@@ -98,26 +99,34 @@ func (q *proposalQueue) add(ticket flow.Ticket, command []byte, reply Reply, now
 	return q.scheduler.Add(ticket, queuedCommand{command, reply, ticket.Flow.Class == flow.Start && !ticket.InDoubt}, now)
 }
 
-// stampBatch forms a batch of the commands whose turn it is, unless one is waiting already. Given the bounds
-// of the time now, it returns the batch's stamp, and how many milliseconds of that may lie in the future.
+// stampBatch forms a batch of the commands whose turn it is, unless one is waiting already. A long wait for the
+// clocks does not keep later commands from beginning their own. Given the bounds of the time now, it returns the stamp of the batch's
+// first entry, and how many milliseconds of that may lie in the future.
 func (q *proposalQueue) stampBatch(now Stamp, monotonic time.Duration) (_ Stamp, uncertainty int64) {
-	if len(q.batch) == 0 || now.Latest < q.sentBy {
+	for i := range q.batch {
+		q.batch[i].sentBy = min(q.batch[i].sentBy, now.Latest)
+	}
+	if len(q.batch) == 0 || q.clockWait > tick && monotonic-q.formedAt >= tick {
 		for q.scheduler.HasRoom() {
-			if e := q.takeEntry(monotonic); len(e.commands) > 0 {
+			if e := q.takeEntry(now.Latest, monotonic); len(e.commands) > 0 {
 				q.batch = append(q.batch, e)
 			}
+			q.formedAt = monotonic
+			q.clockWait = time.Duration(max(0, now.Latest-now.Earliest-roundingUncertainty)) * time.Millisecond
 		}
-		q.sentBy = now.Latest
-		q.clockWait = time.Duration(max(0, now.Latest-now.Earliest-roundingUncertainty)) * time.Millisecond
 	}
-	return Stamp{Earliest: now.Earliest, Latest: max(now.Earliest, q.sentBy)}, q.sentBy - now.Earliest
+	sentBy := now.Latest
+	if len(q.batch) > 0 {
+		sentBy = q.batch[0].sentBy
+	}
+	return Stamp{Earliest: now.Earliest, Latest: max(now.Earliest, sentBy)}, sentBy - now.Earliest
 }
 
 // takeEntry returns an empty entry if all the commands that were next have been refused.
-func (q *proposalQueue) takeEntry(now time.Duration) batchedEntry {
+func (q *proposalQueue) takeEntry(sentBy int64, now time.Duration) batchedEntry {
 	s := q.scheduler
 	likely := min(s.Len(), 1024)
-	e := batchedEntry{commands: make([][]byte, 0, likely), replies: make([]Reply, 0, likely)}
+	e := batchedEntry{commands: make([][]byte, 0, likely), replies: make([]Reply, 0, likely), sentBy: sentBy}
 	for s.HasRoom() {
 		next := s.Next()
 		if len(e.commands) > 0 && (s.EntryIsFull() || e.bytes+len(next.command) > maxEntryBytes) {
