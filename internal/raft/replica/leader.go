@@ -21,8 +21,8 @@ type tenure struct {
 	control   proposedControl
 	// keptWriteSets has those that each follower could not be sent yet.
 	keptWriteSets map[uint64]*writeSetQueue
-	// lastLargeAppend has the first index of the one that each follower was last sent; see trimRepeatedProbe.
-	lastLargeAppend map[uint64]uint64
+	// lastAppend has the index at which the last one to each follower began; see trimRepeatedProbe.
+	lastAppend map[uint64]uint64
 
 	// firstIndex is the term's first entry, or zero until that is committed.
 	firstIndex uint64

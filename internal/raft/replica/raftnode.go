@@ -124,7 +124,7 @@ func (rn *raftNode) drain() {
 			return // Committed entries are still on their way from the disk.
 		}
 		rn.observe()
-		for _, m := range ready.Messages {
+		for i, m := range ready.Messages {
 			switch {
 			case m.GetTo() == raft.LocalAppendThread:
 				rn.append(m)
@@ -135,7 +135,7 @@ func (rn *raftNode) drain() {
 				rn.requestVote(m)
 			case rn.nextBatchSupersedes(m):
 			default:
-				rn.trimRepeatedProbe(m)
+				rn.trimRepeatedProbe(m, ready.Messages[i+1:])
 				rn.send(m, priorityOf(m, len(ready.Entries) > 0))
 			}
 		}
@@ -185,7 +185,7 @@ func (rn *raftNode) observe() {
 		now := rn.host.Runtime.Now()
 		rn.leadership = tenure{
 			preamble: rn.replica.Preamble, proposals: newProposalQueue(rn.replica.classifier, now),
-			lastLargeAppend:         map[uint64]uint64{},
+			lastAppend:              map[uint64]uint64{},
 			inheritedCommitWaitEnds: now + (roundingUncertainty+overlappedUncertainty)*time.Millisecond,
 		}
 		rn.proposeUpgradeSeal()
