@@ -17,7 +17,7 @@ These are the failed requests in four simulated runs of 30 s each, with 2% of th
 | 62 ms, of 1,932 | 1,421 | 1,324 | 737 |
 | 55 ms, of 2,180 | 1,774 | 1,592 | 1,544 |
 
-A run either holds or collapses, so these sums vary much: at 70 ms, four other runs with both had 357 failures.
+A run either holds or collapses, so these sums vary much: at 70 ms, four other runs with both had 357 failures. Those fell to 84 once a probe that follows an empty one was trimmed too.
 Holding the new attempt after 2.5 s to the same rate changed none of these numbers, and was dropped.
 
 **Still open.** After one lost frame, Raft sends all the entries behind it again, which on a link with a long queue is that whole queue. And nothing refuses requests for want of bandwidth: at 55 ms, two runs of four collapsed without any loss.

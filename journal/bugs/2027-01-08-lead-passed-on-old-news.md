@@ -14,6 +14,9 @@ The slowest node can also win an election, and then be replaced. At 500 ms and 1
 
 Even with 6 s between the two faults, the latest timer of six runs was 4.4 to 6.2 s late. The quick node keeps its leads, but the second slow node must be replaced in its own shards by a [distant pair](2027-01-02-slow-pair-late.md), which took 4.2 s in the worst run.
 
+**Measured again, 2027-01-09.** In 100 runs of the test's two faults, timers were over 5 s late in 52, by up to 14.9 s. With the partial fix and [quicker elections](2027-01-02-slow-pair-late.md), that is still 52, by up to 13.6 s.
+The worst run that was traced had no wrong transfer. The slowest node had the longest log, won after 5.4 s, and was then replaced. So what remains is mostly the cost of elections over such links.
+
 **Test.** `internal/testing/sim/slow_followers_test.go`. It is expected to fail. `TestHowSoonASlowLeaderPassesTheLeadOn` in `internal/raft/leadership` fails without the partial fix.
 
 **Cost.** With the partial fix, a leader behind slow links keeps the lead for longer if one follower has had a long delay in the last second or two.

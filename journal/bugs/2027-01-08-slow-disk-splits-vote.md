@@ -18,4 +18,4 @@ With the last member slow, all of 200 runs now take one term. Before, over 30 of
 
 **Test.** `TestASlowDiskOfTheLastMemberDoesNotSplitTheVote` in `internal/testing/sim/slow_leader_test.go` fails without the fix.
 
-**Cost.** None was measured.
+**Cost.** By itself, it made a vote that was really split over a slow link last a second longer. [That split is now avoided](2027-01-02-slow-pair-late.md).

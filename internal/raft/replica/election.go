@@ -169,6 +169,14 @@ func (c *candidacy) add(request *raftpb.Message) {
 	c.requests = append(c.requests, request)
 }
 
+// noteRefusal takes a message which shows that its sender will not vote for this replica in that term.
+func (rn *raftNode) noteRefusal(m *raftpb.Message) {
+	if m.GetTerm() == rn.candidacy.term && rn.awaits(raftpb.MsgVoteResp) {
+		rn.candidacy.refused = true
+		rn.seat.OnRefused(m.GetFrom())
+	}
+}
+
 func (rn *raftNode) sendBeacons(doubts bool) {
 	priority := mesh.Piggyback
 	if doubts {
@@ -241,7 +249,7 @@ func (rn *raftNode) admitPreVote(m *raftpb.Message) bool {
 	tied := rn.claimed == store.Position{Index: m.GetIndex(), Term: m.GetLogTerm()} && rn.raft.BasicStatus().RaftState == raft.StatePreCandidate
 	supporter := rn.seat.Supporter()
 	rn.seat.OnPreVote(rn.voter(rival), supporter != 0 && rn.host.Mesh.Suspect(supporter))
-	if tied && rn.seat.WinsTie(rn.voter(rival), rn.host.reportedSyncTime()) {
+	if tied && rn.seat.WinsTie(rn.tiedRival(rival), rn.host.reportedSyncTime()) {
 		rn.outbid()
 		return false
 	}
@@ -251,6 +259,18 @@ func (rn *raftNode) admitPreVote(m *raftpb.Message) bool {
 func (rn *raftNode) voter(id uint64) leadership.Voter {
 	roundTrip, _ := rn.host.Mesh.RoundTrip(id)
 	return leadership.Voter{ID: id, RoundTrip: roundTrip, Sync: rn.peerConditions[id].Sync}
+}
+
+// longestFirstAnswer is how long a rival's silence may come from the distance alone.
+const longestFirstAnswer = 3 * time.Second
+
+// tiedRival allows for a link that has not been timed since it slowed down. Its round trip is at least the wait for an answer so far.
+func (rn *raftNode) tiedRival(id uint64) leadership.Voter {
+	rival := rn.voter(id)
+	if waited := rn.host.Mesh.Delay(id); waited < longestFirstAnswer {
+		rival.RoundTrip = max(rival.RoundTrip, waited)
+	}
+	return rival
 }
 
 // quickestVoteWithout returns how soon a peer other than the given one can answer with a stored vote.
@@ -323,6 +343,7 @@ func (rn *raftNode) admitRaft(m *raftpb.Message, sender traits) bool {
 			m.Type = raftpb.MsgPreVote.Enum()
 		case m.GetType() == raftpb.MsgVote:
 			rn.seat.OnBallot()
+			rn.noteRefusal(m) // The sender has voted for itself.
 		case !rn.admitPreVote(m):
 			return false
 		}
@@ -332,8 +353,8 @@ func (rn *raftNode) admitRaft(m *raftpb.Message, sender traits) bool {
 			rn.seat.OnSupported(rn.voter(from))
 			return !rn.holdsBackVote(m)
 		}
-		if m.GetReject() && m.GetType() == raftpb.MsgVoteResp && m.GetTerm() == rn.candidacy.term {
-			rn.candidacy.refused = true
+		if m.GetReject() && m.GetType() == raftpb.MsgVoteResp {
+			rn.noteRefusal(m)
 		}
 	case raftpb.MsgTimeoutNow:
 		if m.GetTerm() >= rn.term {

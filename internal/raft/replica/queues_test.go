@@ -71,6 +71,19 @@ func TestACommandThatArrivesDuringTheClockWaitGetsALaterStamp(t *testing.T) {
 	require.Equal(t, Stamp{120, 140}, at)
 }
 
+func TestLongWaitsForTheClocksOverlap(t *testing.T) {
+	q := newProposalQueue(nil, 0)
+	q.add(cheap, []byte("early"), nil, 0)
+	q.stampBatch(Stamp{0, 1000}, 0)
+	q.add(cheap, []byte("late"), nil, 200*time.Millisecond)
+	q.stampBatch(Stamp{200, 1200}, 200*time.Millisecond)
+	require.Equal(t, 1, proposeNext(&q, 1))
+
+	at, uncertainty := q.stampBatch(Stamp{1000, 2000}, time.Second)
+	require.Equal(t, Stamp{1000, 1200}, at)
+	require.EqualValues(t, 200, uncertainty)
+}
+
 func TestAnEntryIsPresentOnceItsUncertaintyAndThatOfAllBeforeItHasPassed(t *testing.T) {
 	const ms = time.Millisecond
 	q := newProposalQueue(nil, 0)

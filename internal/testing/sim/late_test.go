@@ -84,6 +84,14 @@ func TestTwoReplicasGoOnFiringTimersOverAVerySlowLink(t *testing.T) {
 	}
 }
 
+// A split vote would cost two more round trips.
+func TestTwoReplicasWhoseLinkHasJustSlowedDownNeedOneElection(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "860ms", func(t *testing.T, seed uint64) {
+		require.Less(t, timersThrough(t, seed, slowPair(860*time.Millisecond, 30*time.Second)), 8200*time.Millisecond)
+	})
+}
+
 func TestTwoReplicasFireTimersInTimeOverAVerySlowLink(t *testing.T) {
 	t.Parallel()
 	latest := timersThrough(t, 1, slowPair(860*time.Millisecond, 30*time.Second))
