@@ -17,7 +17,7 @@ A node cannot tell that client from 2,048 callers who each send their next start
 
 ## 2027-01-09: closing the door sooner failed
 
-"Try closing the door before a shard refuses" turned starts away whenever a busy node had over 1,000 requests open for each core, and this bug's test passed. One real node on one core then had 2,048 REST connections for 8 s.
+"Try closing the door before a shard refuses" (`64b78423`) turned starts away whenever a busy node had over 1,000 requests open for each core, and this bug's test passed. One real node on one core then had 2,048 REST connections for 8 s.
 These are single runs, and the callers ignored `Retry-After`.
 
 | Load | Today | With the attempt |
@@ -25,7 +25,7 @@ These are single runs, and the callers ignored `Retry-After`.
 | Each connection sends its next start at once | 253,949 accepted, none refused, p99 104 ms | 127,292 accepted, 151,212 refused, p99 237 ms |
 | One client queues 60,000 requests a second, of which one in 200 is a message | 477,600 starts accepted, messages' p99 11.2 s | 199,557 accepted, messages' p99 5.4 s |
 
-So callers who overloaded nothing lost half their starts, and messages still waited for seconds. "Take back the early closing of the door" undid it.
+So callers who overloaded nothing lost half their starts, and messages still waited for seconds. "Take back the early closing of the door" (`f6b124e0`) undid it.
 
 ## Why no node can mend it
 

@@ -6,9 +6,9 @@
 
 **Cause.** The node keeps a write's body in order to repeat it. The body counts towards the load at which starts are refused until the shard first answers "not yet", after two seconds.
 
-**An attempt that failed.** "Try a room of their own for starts" admitted up to 1,000 small starts whatever else was under way, and this bug's test passed. The same scenario was then run once with 320 publications,
+**An attempt that failed.** "Try a room of their own for starts" (`68d3131d`) admitted up to 1,000 small starts whatever else was under way, and this bug's test passed. The same scenario was then run once with 320 publications,
 and a start beside each. All 320 starts were accepted, while 128 of the messages for running instances were refused for overload. That breaks P7, by which starts are refused first, and the rule does not depend on any outage.
-"Take back the room for starts" undid it.
+"Take back the room for starts" (`0e2901a8`) undid it.
 
 **Why no way of counting mends it.** A held write keeps its body for 7 s, and a node has room for 200 MB of writes. Above 29 MB a second it must therefore refuse messages. P7 then demands that it refuse starts, and P9 that it accept them.
 Other limits for starts, or an earlier "not yet", could at most move the threshold of a lasting flood from 20 to 29 MB a second.

@@ -17,7 +17,7 @@ pages in 3 s, from about 12 s into the outage. An earlier test (`075a7afb`) neve
 
 At the first rate, the refusals of the dead shards took about 0.6% of the readers' time. In the first ten seconds or so they take most of it, while each node finds out, which the guarantees allow.
 
-**An attempt that failed.** "Try again to let senders avoid a distant dead relay" gave each sender two live paths again. The readers got 1,842 pages instead of 1,881, so "Take back the avoiding of distant dead relays" undid it.
+**An attempt that failed.** "Try again to let senders avoid a distant dead relay" (`3b74974f`) gave each sender two live paths again. The readers got 1,842 pages instead of 1,881, so "Take back the avoiding of distant dead relays" (`a4ccd2bc`) undid it.
 That speaks against detours as the cause. Fewer pings were [tried before](../2027-01-08-shards-that-are-down.md), and would delay a shard's return.
 
 **What is left.** Dead nodes are relays too, and without them some shortest paths are longer, whatever the routing. Whether that explains all of the loss has not been shown. Nothing has been measured on 48 real nodes with quiet cores since relaying nodes flush sooner.
