@@ -29,3 +29,6 @@ A fence that lapses within 10 s escapes the proof, but helps only a machine that
 Let B readmit C without A. In one history, C stays dead and B's machine reboots. In another, A is only cut off; B returns and acknowledges a write with C; C dies, and B reboots on a copy from its stop. A and B are the same in both, so they must wait in both.
 So a shard either waits after a planned reboot beside a dead node, or waits if the one remaining node fails during that stop. The first is what each replacement of a pod during an outage would meet. The second takes one more fault, and ends when A is up for a moment.
 An independent review found the argument valid, and that it proves a trade-off. The contract allows the first wait and not the second, so keeping the fence by default is a choice.
+
+So this wait has no proof of the kind that the other two have. If B and C return without a reboot, they know that they hold everything. B waits only to keep its promise, on which A would rely after a later reboot of B.
+Giving no fence at a planned stop would end the wait and lose nothing. It would bring back the wait after each planned reboot beside a dead node, which [the manual](../../docs/operations.md) promises not to happen. The argument above proves that those two promises conflict.

@@ -8,6 +8,10 @@
 
 **Still open.** A wrong time that lasts for over a minute, or that a node starts with, is still believed, and is then only reported. No node can tell it from a correction or from a long outage. Its name is lasting-clock-jump, and `TestALoneNodeThatBootedWithItsClockAhead` is expected to fail.
 
+**What is proved.** A lone node stops, and starts with a clock that shows a day later. In one history a day has passed, and P5 demands that the day's timers fire. In the other the clock is wrong. Its disk and its clock are the same in both, and a boot resets the monotonic clock.
+The kernel's word that it is synchronized is the same too if the time server is wrong, and never comes on a machine without one. So the timers fire in both.
+That new timers then wait is not proved to be necessary. It follows from a shard's time never going back, on which the order of messages and signals rests. No other design has been tried.
+
 **Test.** `TestAJumpOfAllClocksIsBelievedOnlyOnceItHasLasted` in `internal/transport/mesh/clock_test.go` and `TestAShortJumpOfAllClocksDoesNotStopTimers` in `internal/testing/sim/clocks_test.go` fail without the fix. Both reproductions hold.
 
 **Cost.** If all of a shard's clocks are rightly stepped ahead, as when a laptop wakes, it takes no writes and fires no timers for up to a minute.

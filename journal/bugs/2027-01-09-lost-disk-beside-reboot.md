@@ -24,3 +24,14 @@ A testament that reaches beyond both logs does not help either. It may name just
 
 **Withdrawn.** The testament in the mark [lost writes too](2027-01-09-stale-testament-on-former-machine.md), so testaments and their test are gone. They are whole at 4cd49d6c.
 Only the fix for many wrong folders stays, and `TestOneLostDiskBesideARebootNeedsNoOperator` has its first form again.
+
+**The proof for that form.** A stays up, B reboots, and C loses only its data folder, so that its machine's memory and other disks survive. From some moment, A hears neither for a while.
+
+| | First history | Second history |
+|---|---|---|
+| Meanwhile | B and C are down. | A is cut off. C's data folder runs on a spare machine. B and C elect a leader, and acknowledge a write. |
+| Then | B boots on its own disks. C starts with an empty folder. | B boots on a copy of its whole machine from that moment. C starts on its first machine with an empty folder. |
+
+All files and all memory of the three machines are then the same in both, whatever a design keeps there. The second has two bad disks and a write that nobody holds, so P8 demands a wait. The contract's exception is for two older copies, and not for an empty disk.
+
+The proof needs a time in which A heard from neither. It does not cover a B that has long been back and in touch with A, but could not prove its disk because only its link to C was cut. A could know enough there, and the rules do not use that.

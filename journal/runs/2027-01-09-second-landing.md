@@ -35,4 +35,4 @@ All these runs came before [testaments were removed](../bugs/2027-01-09-stale-te
 - At 20 Mbit/s, a repeated deployment of 3.8 MB gets 504 for 40 s, while the links carry 200 MB.
 - A wiped node partly wrote a deleted backup again, which blocked `--restore`.
 - A read-only backup beside a full or unreachable `--backup-dir` now stops a restore.
-- Replacing a TCP connection may cut a frame that begins at that moment.
+- Replacing a TCP connection may cut a frame that begins at that moment. (Read later: it can, but only on a connection whose far end has not confirmed its address. Any frame may be lost, so its sender repeats it.)

@@ -89,3 +89,33 @@ func TestNearlyFullLinksBearAFewLostFrames(t *testing.T) {
 	require.Less(t, failures, 0.5, knownissue.Worse)
 	knownissue.Expect(t, "copies-fill-link", func(t testing.TB) { require.Less(t, failures, 0.01) })
 }
+
+// The links could carry the deployment to both followers in 3 s.
+func TestALargeDeploymentCrossesNarrowLinks(t *testing.T) {
+	t.Parallel()
+	var elections, attempts int
+	runScript(t, reliablePlan(1, 3), func(w *world) {
+		starts := w.startWaiters()
+		w.sleep(5 * time.Second)
+		model := sketched("large", "start -> end")
+		model.Content = fmt.Appendf(model.Content, "<!-- %s -->", w.noise(3_800_000))
+		for _, n := range w.nodes {
+			n.uplink.bytesPerSecond = 20_000_000 / 8
+		}
+		before := len(w.elections)
+		for deployed := false; !deployed && attempts < 3; attempts++ {
+			_, response := w.exchange(w.nodes[0], &api.Request{Op: &api.Request_Deploy{Deploy: &api.Deploy{Resources: []*api.Resource{model}}}})
+			deployed = response != nil && response.Code == api.Code_OK
+		}
+		elections = len(w.elections) - before
+		for _, n := range w.nodes {
+			n.uplink.bytesPerSecond = 0
+		}
+		w.deploy(model)
+		w.mustKeep(starts)
+	})
+	knownissue.Expect(t, "large-entry-deposes-leader", func(t testing.TB) {
+		require.Equal(t, 1, attempts)
+		require.Zero(t, elections)
+	})
+}

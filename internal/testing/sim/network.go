@@ -29,7 +29,7 @@ type linkQuality struct {
 // longestBacklog is how long a frame may wait for a bottleneck, as in package tcp.
 const longestBacklog = 2 * time.Second
 
-// A bottleneck is shared by all the links to a node. With a rate of zero it takes no time.
+// A bottleneck is shared by all the links to a node, or from one. With a rate of zero it takes no time.
 type bottleneck struct {
 	bytesPerSecond, carried int
 	busyUntil               time.Duration
@@ -70,10 +70,11 @@ func (w *world) transmit(from, to *node, frame []byte) {
 	if l.cuts > 0 || w.chance(odds.loss) {
 		return
 	}
-	if to.narrow.backlog(w.now) > longestBacklog {
+	if max(from.uplink.backlog(w.now), to.narrow.backlog(w.now)) > longestBacklog {
 		return
 	}
-	l.lastArrival = max(l.lastArrival, w.now+to.narrow.carry(w.now, frame)+l.lag+from.lag+to.lag+w.between(w.linkLatency/2, w.linkLatency))
+	carriedIn := max(from.uplink.carry(w.now, frame), to.narrow.carry(w.now, frame))
+	l.lastArrival = max(l.lastArrival, w.now+carriedIn+l.lag+from.lag+to.lag+w.between(w.linkLatency/2, w.linkLatency))
 	delay := l.lastArrival - w.now
 	if w.chance(odds.repeats) {
 		w.deliver(to, bytes.Clone(frame), delay+w.between(0, odds.delay))

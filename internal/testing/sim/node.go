@@ -48,6 +48,8 @@ type node struct {
 
 	spent  nodeUsage
 	narrow bottleneck
+	// uplink limits what it sends.
+	uplink bottleneck
 
 	skew, clockError time.Duration
 	// crawl is how long a sync takes on a slow disk.
