@@ -4,6 +4,8 @@ package e2e
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
 	"log/slog"
 	"testing"
 
@@ -49,4 +51,40 @@ func TestAKafkaExportEndsIfItIsStoppedWithUnsentRecords(t *testing.T) {
 			require.Fail(t, "the export has not ended")
 		}
 	}
+}
+
+func TestAKafkaExportPassesOverWhatAMigrationBringsAgainAfterTheUpgrade(t *testing.T) {
+	t.Parallel()
+	k := newKafka(t, launch(t, localcluster.Config{Nodes: 1}).Nodes[0].Host).start()
+	var written []string
+	// exportOne runs a new copy until it has stored a page with some versions of two instances.
+	exportOne := func(page rest.Feed, versions map[rest.Key][]uint64) {
+		for _, key := range []rest.Key{1, 2} {
+			for _, version := range versions[key] {
+				page.Events = append(page.Events, rest.FeedEvent{ProcessInstanceKey: key, Event: rest.Event{Version: version}})
+			}
+		}
+		page.Cursor = fmt.Sprint(versions)
+		ctx, stop := context.WithCancel(boundedContext(t))
+		defer stop()
+		config := export.Config{Cluster: "c", Workers: 1, Logger: slog.New(slog.DiscardHandler)}
+		config.Read = func(_ context.Context, cursor string, _ bool) (rest.Feed, error) {
+			if cursor == page.Cursor {
+				stop()
+			}
+			return page, ctx.Err()
+		}
+		hook := onBuffered(func(record *kgo.Record) {
+			var e struct{ Version int }
+			if record.Topic == "events" && json.Unmarshal(record.Value, &e) == nil {
+				written = append(written, fmt.Sprintf("%s/%d", record.Key, e.Version))
+			}
+		})
+		require.NoError(t, export.Kafka(ctx, config, export.Topic{Name: "events", Part: 1, Parts: 1, Options: []kgo.Opt{kgo.SeedBrokers(k.Address), kgo.WithHooks(hook)}}))
+	}
+	scoped := rest.Feed{Provenance: &rest.FeedProvenance{Scope: rest.FeedScope{Processes: []string{"p"}}}}
+	exportOne(rest.Feed{}, map[rest.Key][]uint64{1: {1, 2}, 2: {1}}) // The earlier release gives no provenance.
+	exportOne(scoped, map[rest.Key][]uint64{1: {1, 2, 3}})
+	exportOne(scoped, map[rest.Key][]uint64{2: {1, 2}})
+	require.Equal(t, []string{"1/1", "1/2", "2/1", "1/3", "2/2"}, written)
 }

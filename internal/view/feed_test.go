@@ -10,6 +10,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/view/search"
 )
 
@@ -248,6 +249,18 @@ func TestAReaderOfOneProcessGetsAMigratedJournalWithoutGapsWheneverItReads(t *te
 		f.setVariables(key, `{"moved":true}`)
 		check(target)
 	}
+}
+
+func TestAReaderThatLagsAcrossTheUpgradeGetsNoEventTwice(t *testing.T) {
+	f := newFixture(t)
+	key := f.start(order, "", "")
+	// 41c8fb7b gave this page to a reader of the target that came after the migration.
+	early := f.feed(&api.ReadFeed{Cursor: beginning(), Limit: 1000}).GetFeed()
+	next := f.instance(key).Summary.JournalVersion + 1
+	require.Equal(t, api.Code_OK, f.migrate(key, parcel, "pack").Code)
+	late := f.feed(&api.ReadFeed{Cursor: early.Next, Limit: 1000, Scope: &api.Scope{Processes: []string{"parcel"}}}).GetFeed()
+	require.LessOrEqual(t, late.Steps[0].Events[0].Version, next, knownissue.Worse)
+	knownissue.Expect(t, "scoped-export-stalls-after-upgrade", func(t testing.TB) { require.Equal(t, next, late.Steps[0].Events[0].Version) })
 }
 
 func TestACursorKnowsWhereItsHistoryLeftThatOfABackup(t *testing.T) {

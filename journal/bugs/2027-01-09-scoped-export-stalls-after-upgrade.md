@@ -10,4 +10,12 @@
 
 **Test.** `TestPostgresPassesOverWhatAMigrationBringsAgain`.
 
-**Cost.** One more look-up for each event of such an export. The Kafka export still writes those events twice.
+**Cost.** One more look-up for each event of such an export.
+
+## Kafka
+
+The Kafka export wrote those events twice. While it has a cursor that has not caught up since the earlier release, it now reads its topic once at each start, and passes over what that has. `TestAKafkaExportPassesOverWhatAMigrationBringsAgainAfterTheUpgrade` shows it. That costs the right to read the topic, and memory for each active instance.
+
+## Still open
+
+Any other reader of some processes, as the old exporter is, gets those events twice. No fix is possible in the feed. A reader that passed them before the migration did not get them, one that passed them afterwards did, and 41c8fb7b gave both the same cursor. To leave them out would lose them for the first. `TestAReaderThatLagsAcrossTheUpgradeGetsNoEventTwice` is expected to fail.

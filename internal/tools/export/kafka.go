@@ -50,6 +50,8 @@ type place struct {
 	Cursor  string `json:"cursor,omitempty"`
 	// Scope is nil in the records of earlier releases.
 	Scope *rest.FeedScope `json:"scope,omitempty"`
+	// Inherited says that the cursor has not caught up since an earlier release moved it. See inherited.go.
+	Inherited bool `json:"inherited,omitempty"`
 	// Start tells the record with which a copy begins from all earlier ones.
 	Start string `json:"start,omitempty"`
 }
@@ -57,7 +59,7 @@ type place struct {
 // Kafka exports until ctx ends, or until something is wrong that waiting will not mend.
 func Kafka(ctx context.Context, config Config, topic Topic) error {
 	for {
-		err := (&producer{exporter: &exporter{Config: config}, topic: topic}).run(ctx)
+		err := (&producer{exporter: &exporter{Config: config}, topic: topic, isInherited: map[int64]bool{}}).run(ctx)
 		switch refusal, _ := errors.AsType[*kerr.Error](err); {
 		case ctx.Err() != nil:
 			return nil
@@ -85,6 +87,9 @@ type producer struct {
 	kafka *kgo.Client
 	// scope is that of the part's pages, or nil if it has had none.
 	scope *rest.FeedScope
+	// isInherited is by cursor. exported has the last version in the topic of each active instance, once that has been needed.
+	isInherited map[int64]bool
+	exported    map[rest.Key]uint64
 }
 
 // A delivery is a page on its way from the reader of a cursor to the writer.
@@ -188,6 +193,7 @@ func (p *producer) resume(ctx context.Context) (map[int64]string, error) {
 			name, isOurs := strings.CutPrefix(string(record.Key), fmt.Sprint(p.topic.Part, "/"))
 			if id, err := strconv.ParseInt(name, 10, 64); isOurs && err == nil {
 				cursors[id] = at.Cursor
+				p.isInherited[id] = at.Inherited || at.Scope == nil
 				p.scope = cmp.Or(at.Scope, p.scope)
 			}
 		}
@@ -261,14 +267,21 @@ func (p *producer) recordsOf(ctx context.Context, pages []delivery, cursors map[
 			}
 			p.scope = &from.Scope
 		}
-		for i := range page.Events {
-			value := inbound.JSON(&page.Events[i])
-			records = append(records, &kgo.Record{Topic: p.topic.Name, Key: strconv.AppendUint(nil, uint64(page.Events[i].ProcessInstanceKey), 10), Value: value})
+		events, err := p.newEventsOf(ctx, page)
+		if err != nil {
+			return nil, err
 		}
-		records = append(records, p.placeRecord(page.id, place{Cursor: page.Cursor}))
+		for i := range events {
+			records = append(records, &kgo.Record{Topic: p.topic.Name, Key: strconv.AppendUint(nil, uint64(events[i].ProcessInstanceKey), 10), Value: inbound.JSON(&events[i])})
+		}
+		wasInherited := p.isInherited[page.id] || page.Provenance == nil
+		isInherited := wasInherited && !endsInheritance(page.Feed)
+		p.isInherited[page.id] = isInherited
+		records = append(records, p.placeRecord(page.id, place{Cursor: page.Cursor, Inherited: isInherited}))
 		if id := int64(len(cursors)); page.Rest != "" {
 			cursors[id] = page.Rest
-			records = append(records, p.placeRecord(id, place{Cursor: page.Rest}))
+			p.isInherited[id] = wasInherited
+			records = append(records, p.placeRecord(id, place{Cursor: page.Rest, Inherited: wasInherited}))
 		}
 	}
 	return records, nil
