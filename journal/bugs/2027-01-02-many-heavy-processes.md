@@ -20,7 +20,7 @@ A mend needs a step that can stop before a large write. Making light flows wait 
 **A second attempt, 2027-01-09 (`f2783018`, undone).** While the disk was behind, the leader forgot which processes had been light. The 200 processes that turn heavy together then stayed under 32 MiB.
 But a light process beside them had not taken the step after its timer 5 s later, which `TestALightProcessGoesOnBesideManyThatTurnHeavy` now guards. A meter cannot tell the two apart before their steps have run.
 
-**A third attempt, 2027-01-09 (ATTEMPT).** While many flows were busy, the leader fired a light flow's next timer in a copy, and sent the flow back to its trial if that wrote much. Both of those tests passed.
+**A third attempt, 2027-01-09 (`901ccf80`, "Rehearse a light flow's next timer while many flows are busy", undone by `49332b67`, "Undo the rehearsals of light flows' timers").** While many flows were busy, the leader fired a light flow's next timer in a copy, and sent the flow back to its trial if that wrote much. Both of those tests passed.
 But real nodes gained nothing. Three one-core nodes with a budget of 2,048 MB had 300 processes that had been light, each with three instances that wrote 2 MB at one instant:
 
 | | Runs | Highest memory, MB | The bystander's latest timer |
