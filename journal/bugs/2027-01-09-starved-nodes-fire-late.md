@@ -18,6 +18,8 @@ Three one-core nodes, each beside busy loops throughout, in single runs:
 
 - **Test:** `TestNodesWithBusyNeighboursAcceptOnlyAStormThatTheyCanFire` is 8.9 s late without the share. `TestANodeDoesNotYieldItsCoreToBusyNeighbours` checks the first rule.
 - **Cost:** on contested cores, a request can wait for the kernel's next tick behind the node's own work, and 10 ms behind a trial. Smaller storms are accepted there, even if the neighbours would have gone by then.
+  With three nodes and `bench shipments --rate 2500` on two cores of a busy machine, in alternation, the p99 was 85, 94, 90, 177, 83 and 108 ms at 7f921593, and 751, 86, 107, 121, 94 and 72 ms at 642e4823.
+  The run with 751 ms refused 7% of its starts. Its cause was not found.
 
 ## What remains is a conflict
 
