@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/model/variables"
 )
 
 // A token that a repair has moved during a suspension goes on ahead of the inputs that the instance has queued.
@@ -19,13 +20,21 @@ type TokenTurns interface {
 	// It then returns a version through which the waits of those inputs had opened.
 	RepairedAt(inst *Instance, of Origin) uint64
 	// QueueToken has Runner.TakeTurn called once the inputs before an origin have been taken.
-	QueueToken(inst *Instance, of Origin, token uint64, move Move)
+	QueueToken(inst *Instance, of Origin, turn Turn)
 	// HasTurnQueued reports whether a token waits for that.
 	HasTurnQueued(inst *Instance, token uint64) bool
 	// QueuedTokens returns all the tokens that do.
 	QueuedTokens(inst *Instance) []uint64
 	// QueueEvent is QueueToken for the check of a condition.
 	QueueEvent(inst *Instance, of Origin, wait uint64)
+}
+
+// A Turn is that of one token.
+type Turn struct {
+	Token uint64
+	Move  Move
+	// Sources has the variables that the output mappings around it would have read at once, as they were then.
+	Sources []Write
 }
 
 // A Move is what a token does in its turn. Its values are stored.
@@ -53,10 +62,47 @@ func (r *Runner) awaitsTurn(t *token, move Move) bool {
 		return false
 	}
 	if version := r.repairedAt(r.Origin()); version != 0 && r.inst.mayEndWaits(t, move, version) {
-		r.host.QueueToken(r.inst, r.Origin(), t.id, move)
+		r.host.QueueToken(r.inst, r.Origin(), Turn{t.id, move, r.sourcesAround(t)})
 		return true
 	}
 	return move == endScope && r.host.HasTurnQueued(r.inst, t.id) // An earlier input has begun a path in it, which has ended.
+}
+
+// sourcesAround returns Turn.Sources. The run that a resumption continues needs none, since it sees all the writes.
+func (r *Runner) sourcesAround(t *token) (sources []Write) {
+	for ; t != nil && r.inst.Suspended(); t = t.parent {
+		for _, output := range t.element.Outputs {
+			if output.Source.Expression == nil {
+				continue
+			}
+			for _, name := range output.Source.Expression.Variables() {
+				if v := t.variable(name); v.Value != nil && r.work < 2*StepWork {
+					sources = append(sources, Write{v.Scope, variables.Append(nil, v.Name, v.Value)})
+					r.work += 1 + len(v.Value)/bytesPerWork
+				}
+			}
+		}
+	}
+	return sources
+}
+
+// sourcesAsOfRepair returns the variables that t's output mappings must see in place of those that a later write has set.
+func (r *Runner) sourcesAsOfRepair(t *token) (doc []byte) {
+	for _, w := range r.turn.sources {
+		for name, value := range variables.All(w.Variables) {
+			r.work += 1 + len(value)/bytesPerWork
+			if now := t.variable(string(name)); now.Scope == w.Scope && r.turn.isLater(now.Scope, name, now.Value) {
+				doc = variables.Append(doc, name, value)
+			}
+		}
+	}
+	return doc
+}
+
+// turnSources is set during the step of a Turn.
+type turnSources struct {
+	sources []Write
+	isLater IsLater
 }
 
 // endAwaitsTurn is awaitsTurn for an empty scope, whose tokens have met with some origin.
@@ -106,13 +152,14 @@ func (t *token) hearsSince(version uint64) bool {
 }
 
 // TakeTurn makes the move that a token has queued. It returns nil if an earlier input or a later repair has dealt with the token.
-func (r *Runner) TakeTurn(inst *Instance, c Cause, id uint64, move Move) []byte {
-	t := inst.running(id)
+func (r *Runner) TakeTurn(inst *Instance, c Cause, turn Turn, isLater IsLater) []byte {
+	t := inst.running(turn.Token)
 	if t == nil || t.children > 0 || t.incident != nil || t.job.key != 0 {
 		return nil
 	}
 	r.begin(inst, &c)
-	switch move {
+	r.turn = turnSources{turn.Sources, isLater}
+	switch turn.Move {
 	case enterElement:
 		for t.waits != nil { // A migration has taken it for entered.
 			r.emit(t.waits.closed())

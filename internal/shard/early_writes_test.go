@@ -427,3 +427,21 @@ func TestAWriteThatWasQueuedBehindTheLastResultIsMadeBeforeTheEnd(t *testing.T) 
 	require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State)
 	require.Equal(t, "3", c.variable(key, "n"))
 }
+
+func TestARestoredWriteLeavesTheInputThatALaterResolutionHasMapped(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "a: serviceTask; job a\nb: serviceTask; job b; input n =assert(n, n != null) * 100\nstart -> a\nstart -> b")
+	key := c.tell("r", start("p", "", nil))
+	var task uint64
+	for _, w := range c.describe(key).Waits {
+		if w.ElementId == "b" {
+			task = w.ElementInstanceKey
+		}
+	}
+	for n, req := range []*api.Request{
+		suspension(key, false), complete(c.openJobs()["a"], nil), set(task, numbered(5)), resolve(c.incidentsOfType(key, "IO_MAPPING_ERROR")[0]), suspension(key, true),
+	} {
+		c.tell(fmt.Sprint(n), req)
+	}
+	require.Equal(t, numbered(500), c.home(key).instances.Get(key).Job(c.openJobs()["b"], nil).Variables)
+}

@@ -303,3 +303,29 @@ func TestARepairThatAwaitsItsTurnDoesNotUndoALaterOne(t *testing.T) {
 		require.Equal(t, 1, c.countEvents(key, "JOB_COMPLETED"))
 	}
 }
+
+func TestAMovedTokenThatTakesAnOlderMessageDoesNotPassAQueuedSignal(t *testing.T) {
+	withEitherClock(t, func(t *testing.T, c *cluster) {
+		c.deploy("p", "sub: subProcess\n  work: serviceTask; job work\n  on: receiveTask; message m k2\n  sub-start -> work -> on\nstop: boundaryEvent; on sub; signal s2\nstart -> sub")
+		key := c.tell("r", start("p", "", nil))
+		for n, req := range []*api.Request{publish("m", "k2", hour, nil), suspension(key, false), broadcast("s2", nil), moveToken(key, "work", "on"), suspension(key, true)} {
+			c.tell(fmt.Sprint(n), req)
+		}
+		require.Equal(t, 1, c.countEvents(key, "SIGNAL_RECEIVED"))
+		c.mustLeaveNothing()
+	})
+}
+
+func TestTheMappingsOfAScopeThatARepairHasEndedDoNotSeeALaterWrite(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "pay: serviceTask; job pay\nstart -> pay\nouter: subProcess; output billed =inner + n\n  sub: subProcess; output inner =n\n    work: serviceTask; job work\n    on: task\n"+
+		"    sub-start -> work -> on\n  stop: boundaryEvent; on sub; signal s2\n  outer-start -> sub\nstart -> outer")
+	key := c.tell("r", start("p", "", numbered(1)))
+	for n, req := range []*api.Request{
+		suspension(key, false), complete(c.openJobs()["pay"], nil), moveToken(key, "work", "on"), set(key, numbered(10)), suspension(key, true),
+	} {
+		c.tell(fmt.Sprint(n), req)
+	}
+	require.Equal(t, "2", c.variable(key, "billed"))
+	require.Equal(t, "10", c.variable(key, "n"))
+}

@@ -166,7 +166,7 @@ func (ft *Table) writesOf(inst *process.Instance, in *record.Input) []process.Wr
 	writes := ft.Runner.WritesOf(inst, in.Written)
 	for _, w := range in.Writes {
 		writes = append(writes, process.Write{Scope: w.Scope, Variables: w.Variables})
-		if in.WrittenFrom != 0 { // An earlier input may have created a variable further in.
+		if in.WrittenFrom != 0 && inst.HasFailedSince(in.WrittenFrom, in.WrittenAt) { // That has created local variables.
 			now := ft.Runner.WritesOf(inst, &api.SetVariables{ScopeKey: in.WrittenFrom, Variables: w.Variables})
 			writes = append(writes, slices.DeleteFunc(now, func(inner process.Write) bool { return inner.Scope <= w.Scope })...)
 		}
@@ -179,6 +179,7 @@ func (ft *Table) TakeEarlyWrite(i *instances.Instance, in *record.Input) {
 	if i == nil || i.State != api.State_ACTIVE {
 		return
 	}
+	ft.endPassing(i.Key, in)
 	var step []byte
 	switch c := (process.Cause{Time: ft.Meta.Now}); {
 	case in.Token != nil:
