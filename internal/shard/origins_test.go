@@ -309,3 +309,23 @@ func TestACostlyConditionAtWhichNoTokenWaitsDoesNotStopALoop(t *testing.T) {
 	c.tell("r", start("p", "", numbered(0)))
 	require.Contains(t, c.openJobs(), "rest")
 }
+
+func TestAConditionThatALongRunMakesTrueCountsFromThatRun(t *testing.T) {
+	signalsBehind := func(elements int) int {
+		c := newDayLongCluster(t)
+		c.deploy("q", "form: serviceTask; job form\nstart -> form")
+		c.deploy("p", "leg: callActivity; call q\non: intermediateCatchEvent; when =ready\nhear: intermediateCatchEvent; signal s2\nstart -> leg -> on -> hear\n"+
+			fmt.Sprintf("work: serviceTask; job work\nbusy: task; each n =for i in 1..%d return i; sequential\n", elements)+
+			"flag: scriptTask; script ready =true\nstart -> work -> busy -> flag")
+		key := c.tell("r", start("p", "", nil))
+		child := c.instanceWith("form")
+		jobs := c.openJobs()
+		for n, req := range []*api.Request{suspension(child, false), complete(jobs["form"], nil), broadcast("s2", nil), complete(jobs["work"], nil), suspension(child, true)} {
+			c.tell(fmt.Sprint(n), req)
+		}
+		return len(c.signalsReceivedBy(key))
+	}
+	require.Zero(t, signalsBehind(100))
+	taken := signalsBehind(3000)
+	knownissue.Expect(t, "late-condition-forgets-write", func(t testing.TB) { require.Zero(t, taken) })
+}

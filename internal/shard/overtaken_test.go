@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/shard/rows"
 	"github.com/millrace-io/millrace/internal/shard/state"
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
@@ -328,4 +329,40 @@ func TestTheMappingsOfAScopeThatARepairHasEndedDoNotSeeALaterWrite(t *testing.T)
 	}
 	require.Equal(t, "2", c.variable(key, "billed"))
 	require.Equal(t, "10", c.variable(key, "n"))
+}
+
+func TestATimerDoesNotPassTheSignalOfALateWaitInAnOutage(t *testing.T) {
+	takenAfter := func(outage int) int {
+		c := newDayLongCluster(t)
+		key := c.fallBehind("hear: intermediateCatchEvent; signal s2\nwork -> hear\nlate: eventSubProcess\n  due: startEvent; duration PT1M")
+		c.tell("g", broadcast("s2", nil))
+		c.now += minute
+		c.must("resume", "", suspension(key, true))
+		for range outage {
+			c.now += state.Second
+			c.workOff()
+		}
+		c.carryMeasured(0)
+		return c.countEvents(key, "SIGNAL_RECEIVED")
+	}
+	require.Equal(t, 1, takenAfter(0))
+	taken := takenAfter(5)
+	knownissue.Expect(t, "timer-passes-requested-signal", func(t testing.TB) { require.Equal(t, 1, taken) })
+}
+
+func TestAModificationOfFormatThreeKeepsItsVariables(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "a: serviceTask; job a\nrest: serviceTask; job rest\nstart -> a -> rest")
+	key := c.tell("r", start("p", "", nil))
+	for n, req := range []*api.Request{suspension(key, false), complete(c.openJobs()["a"], numbered(1)), activation(key, "rest", `{"n":2}`)} {
+		c.tell(fmt.Sprint(n), req)
+	}
+	r := c.home(key)
+	r.reopenInFormat(3, func() { // That kept no early write for it.
+		inputs := rows.In(rows.TableInput)
+		r.Rows.Delete(r.Rows.FirstKeys(inputs, inputs.End(), 2)[1])
+	})
+	c.tell("resume", suspension(key, true))
+	require.Equal(t, 1, c.countEvents(key, "JOB_COMPLETED"))
+	knownissue.Expect(t, "old-modification-overwritten", func(t testing.TB) { require.Equal(t, "2", c.variable(key, "n")) })
 }

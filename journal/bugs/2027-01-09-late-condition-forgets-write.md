@@ -9,7 +9,9 @@
 **Fix.** Each write of a watched variable is judged for the conditions that watch it, and the shard keeps the spans in which each has held (`process/condition_spans.go`). A token counts from the write that began the first span that it was in time for.
 The time of the variable's last write would not do: with `n > 5`, writes of 6 and 7 would lose a signal that came between them.
 
+**Still open.** Only the first steps of a run are judged. Judging all of them (19ba108a) [stopped finite loops](2027-01-09-unreached-condition-stops-loop.md), and without counting that work, an endless run took up to 18% more than its bound allows. `TestAConditionThatALongRunMakesTrueCountsFromThatRun` is expected to fail.
+
 **Test.** `TestAWaitBehindALateConditionCountsFromTheWriteThatMadeItTrue` and `TestALateTokenPassesAConditionWhenThatFirstHeld` in `internal/shard/origins_test.go`. The random test no longer excuses the case.
 
 **Cost.** Two evaluations for each condition that watches a write, and one small row when its truth changes. Models without conditional events pay nothing. A condition that needs a local variable of an element that has yet to begin counts from the last write.
-A token keeps its own time if the write came before the upgrade or [late in a long run](2027-01-09-unreached-condition-stops-loop.md), and spans before the last eight count as one.
+A token keeps its own time if the write came before the upgrade, and spans before the last eight count as one.

@@ -6,6 +6,14 @@
 
 **Cause.** The request does not wait for that shard any longer.
 
-**Still open.** While the two shards cannot reach each other, either the child's request fails, or the parent's read fails, or they disagree. P9 forbids the first two, since neither addresses the other instance.
+**Tried.** Until 59772396, the child's request waited for the report without a limit. A job's failure then got 504 for as long as the parent's shard was down.
+
+**Still open.** Cut the two shards off from each other, each with its quorum and its clients. In one run a child's job fails, and in the other it does not. The parent's shard sees the same in both, and so answers a read alike. If that
+answer is `false` it is wrong in the first run, and if `true` in the second. So one of the two requests must be refused:
+
+- To refuse the child's is what was tried.
+- To refuse the parent's makes every read, search and count of an instance with spread children need all their shards, which for a wide one is every shard. The parent's shard cannot know of the cut at once either, so each read would have to ask them.
+
+P9 forbids both, since neither request addresses the other instance. The parent's answer does reflect its own journal at the version that it names (P4, P6).
 
 **Test.** `TestAParentThatWasCutOffShowsItsChildsAcknowledgedIncident` in `internal/shard/status_test.go` is expected to fail.

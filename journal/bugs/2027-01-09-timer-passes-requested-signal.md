@@ -1,0 +1,12 @@
+# A timer ends a late wait that has yet to collect its signal
+
+**Found by.** Seed 5633 of `TestEachInputReachesJustTheWaitsThatItsTimeAllows`, which does not excuse it.
+
+**How it showed.** A suspended instance queued the input that leads to a signal wait, and the signal followed. At the resumption, the shard of its name was cut off. An overdue timer ended the wait.
+
+**Cause.** The instance's shard had no subscriber for that name, so only the name's shard has the signal. A timer [passes a shard that is silent](../2027-01-09-only-silence-is-passed.md) after a second.
+
+**Still open.** Take two runs that differ only in whether the signal was sent. They are the same on the instance's shard until the outage ends, since a signal involves no shard without subscribers (P9). In the run without it, P5 has the timer fire within 5 s. So it fires in the other too.
+To register a suspended instance's names beforehand would narrow that, but a name can be computed from a later input. That has not been tried.
+
+**Test.** `TestATimerDoesNotPassTheSignalOfALateWaitInAnOutage` in `internal/shard/overtaken_test.go` is expected to fail.
