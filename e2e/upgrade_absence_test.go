@@ -9,6 +9,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 func (c *cluster) awaitGivenUp() {
@@ -35,6 +36,23 @@ func TestANodeHoldsAnUpgradeBackEvenWhileItIsDead(t *testing.T) {
 	c.replace(c.Nodes[1], binary)
 	c.replace(holder, binary)
 	c.awaitVersion(record.ClusterVersion, c.Nodes...)
+}
+
+func TestAHolderOnTheLastReleaseHoldsAnUpgradeBackWhileItIsDead(t *testing.T) {
+	t.Parallel()
+	released := earlierBuilds(t)
+	c := foundWith(t, released, 3, "--cores", "1", "--replace-after", "3s")
+	holder := c.Nodes[2]
+	c.replace(holder, released, "--max-cluster-version", fmt.Sprint(record.ClusterVersion-1))
+	for _, n := range c.Nodes[:2] {
+		c.replace(n, binary, n.Flags...)
+	}
+	require.EqualValues(t, record.ClusterVersion-1, c.endpoint(0).cluster().ClusterVersion, "it holds while it runs")
+	holder.Kill()
+	c.awaitVersion(record.ClusterVersion, c.Nodes[:2]...)
+	knownissue.Expect(t, "downgraded-holder-lets-switch", func(t testing.TB) {
+		require.EqualValues(t, record.ClusterVersion-1, c.endpoint(0).cluster().ClusterVersion)
+	})
 }
 
 func TestANodeThatHasMissedBothSwitchesOfAnUpgradeFollows(t *testing.T) {

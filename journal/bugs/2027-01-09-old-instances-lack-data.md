@@ -15,4 +15,4 @@ no longer folded, and its shard stopped after the upgrade. The script now has su
 **What is left.** An instance whose journal passed 16 KiB under an earlier release is loaded from a snapshot that lacks them. The facts are still in its journal, but a step may not replay a journal of any length.
 An event subprocess that completed under 41c8fb7b is not compensated at all. Keeping its completions would change how the later compensations in old journals fold, as in the attempt above.
 
-**Tests.** `e2e/testdata/open/upgrade/old_instances_lack_data.py` shows the first, and `old_subprocess_lacks_variables.py` beside it the mended case. The event subprocess and the export's wrong variable have none.
+**Tests.** `e2e/testdata/open/upgrade/old_instances_lack_data.py` shows the first, and `old_subprocess_lacks_variables.py` beside it the mended case. `old_event_subprocess_uncompensated.py` shows the second. The export's wrong variable has none.
