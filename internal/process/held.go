@@ -81,6 +81,7 @@ func (r *Runner) dropHeld(t, scope *token, written variables.Index) {
 // supersedeByOtherPaths is supersedeHeld for the step's latest writes, and the start events that wait for their listeners.
 // A write from the same event subprocess does not count, because it may only be what another event has brought.
 func (r *Runner) supersedeByOtherPaths() {
+	r.closings.writer = nil // The next piece of work may as well be the first of a step.
 	if writes := r.closings.writes[r.closings.compared:]; len(writes) > 0 {
 		r.closings.compared += len(writes)
 		r.supersedeAtStarts(&r.inst.root, writes)
