@@ -32,3 +32,5 @@ An independent review found the argument valid, and that it proves a trade-off. 
 
 So this wait has no proof of the kind that the other two have. If B and C return without a reboot, they know that they hold everything. B waits only to keep its promise, on which A would rely after a later reboot of B.
 Giving no fence at a planned stop would end the wait and lose nothing. It would bring back the wait after each planned reboot beside a dead node, which [the manual](../../docs/operations.md) promises not to happen. The argument above proves that those two promises conflict.
+
+**The independent check of the proofs at 45e0d0f3**, by reading. It is valid as a trade-off only.

@@ -18,6 +18,8 @@ A node that gets SIGTERM [gives that promise as it stops](../2027-01-08-planned-
 
 **Review.** An independent review checked the proof. It assumes no availability that the contract gives up, and its second history has only one bad disk, so it holds.
 
-**Looked at again, 2027-01-09.** The check of the clients' record at 41c8fb7b showed the wait again. [Testaments](2027-01-09-lost-disk-beside-reboot.md) end the wait beside a lost disk, because two machines then speak for the pair B and C. They cannot end this one.
+**Looked at again, 2027-01-09.** The check of the clients' record at 41c8fb7b showed the wait again. [Testaments](2027-01-09-lost-disk-beside-reboot.md), which have since been withdrawn, could not have ended it.
 C is silent, so all evidence is on A or on B. Let the copy in the second history above be of B's whole machine, with its `--state-dir`. Then each file of B's is the same in both histories, and so is all that A has heard. Going on would lose a write to one restored machine.
 Two ways round it fail too. If C had been silent for an hour, it may still have been working with B in the moment in which A heard neither. And A's own lead proves nothing once it has not heard from B for an election's time, which a reboot always takes.
+
+**The independent check of the proofs at 45e0d0f3**, by reading. It holds.

@@ -17,3 +17,5 @@
 A read-only backup was still restored without any claim if `--backup-dir` merely failed. That stops the restore too now, as `TestAFailingBackupDirStopsOnlyARestoreThatHasNoOtherClaim` shows.
 Refusing every restore that has nowhere to write was weighed again. The operator would then name some new `--backup-dir`, which an earlier restore has not seen either, so it would delay a recovery and keep no keys apart.
 An independent review found two more cases that the proof did not cover: a full disk, and 128 claims. Both stop the restore now, and say what to do. `TestARestoreStopsOnceEveryRangeIsClaimed` shows the second.
+
+**The independent check of the proofs at 45e0d0f3**, by reading. It holds for restores that share no writable place.

@@ -19,3 +19,5 @@ So the empty key is one correlation key among others, with one shard, for the na
 **Test.** `internal/shard/message_keyless_test.go`, whose last test is expected to fail, and `TestANameThatIsAnExpressionCatchesOnlyWhatBeginsLikeIt` in `internal/cluster/catalog`.
 
 **Cost.** A referred message that starts an instance takes two more commits.
+
+**The independent check of the proofs at 45e0d0f3**, by reading. It holds for P9, since a message and a wait need a shard in common. It does not prove that one shard must commit every such message. A leased flag that nobody waits could spread the load, though not end the dependence.

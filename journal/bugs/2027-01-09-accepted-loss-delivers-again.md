@@ -12,3 +12,5 @@ That is why the shard waits until an operator accepts the loss, and why the comm
 A shard that is down cannot show its journals. Waiting for it without a bound would let one shard stop the messages of another, so the losing shard goes on after 30 s.
 
 **Test.** `TestAMessageThatWasTakenInALostTimeIsDeliveredAgain` in `internal/testing/sim` shows the limit, and one delivery without the loss.
+
+**The independent check of the proofs at 45e0d0f3**, by reading. It holds where every record is lost. The case of a shard that stays down for 30 s more is a trade-off against P9, since the other shard knows that a report is missing and could wait.

@@ -11,3 +11,5 @@ Likewise, a bit of a reply can flip after the last check. Only clients that sign
 Running the entries is half of a node's work, so the followers go on running a sample.
 
 **Test.** `TestALeaderPassesOnARowThatItsMemoryHasSpoiled` in `internal/testing/sim` shows the spreading, and `TestFollowersThatAuditAWriteSetOutvoteALeaderWithAWrongRow` what a sample catches.
+
+**The independent check of the proofs at 45e0d0f3**, by reading. The argument holds, and the tested case is rightly called a choice.

@@ -12,3 +12,5 @@
 A shard must outlive one dead node, so they serve in the first history, and therefore in the second. A lease would not help, because two of three must be able to renew it. Only the operator can keep them down, as the command demands.
 
 `TestGivenUpNodesThatAreCutOffServeAndKeepWhatTheyAcknowledged` shows the limit. It also shows that they stop at first contact, and that what they acknowledged can be backed up and restored.
+
+**The independent check of the proofs at 45e0d0f3**, by reading. It holds.

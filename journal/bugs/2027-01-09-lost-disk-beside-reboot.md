@@ -32,6 +32,9 @@ Only the fix for many wrong folders stays, and `TestOneLostDiskBesideARebootNeed
 | Meanwhile | B and C are down. | A is cut off. C's data folder runs on a spare machine. B and C elect a leader, and acknowledge a write. |
 | Then | B boots on its own disks. C starts with an empty folder. | B boots on a copy of its whole machine from that moment. C starts on its first machine with an empty folder. |
 
-All files and all memory of the three machines are then the same in both, whatever a design keeps there. The second has two bad disks and a write that nobody holds, so P8 demands a wait. The contract's exception is for two older copies, and not for an empty disk.
+All files and all memory of the three machines are then the same in both. The second has two bad disks and a write that nobody holds, so P8 demands a wait. The contract's exception is for two older copies, and not for an empty disk.
 
 The proof needs a time in which A heard from neither. It does not cover a B that has long been back and in touch with A, but could not prove its disk because only its link to C was cut. A could know enough there, and the rules do not use that.
+
+**The independent check of the proofs at 45e0d0f3**, by reading. The first proof holds. The table holds only if C leaves for the spare machine by a planned stop, with its promise to B, since it could not otherwise vote there without A.
+C's first machine could record that promise. So that form is a trade-off against planned moves, is not proved for every design, and stays an open bug.

@@ -11,3 +11,5 @@ The same goes for a cluster of one node, whose clock is its majority.
 **What the proof leaves out.** That timers wait after such clocks are corrected is [lasting-clock-jump](2027-01-02-lone-clock-jump.md), which stays an open bug.
 
 **Test.** `TestMostClocksThatAreAheadFireTimersEarly` in `internal/testing/sim` shows the limit, and that one such clock fires nothing.
+
+**The independent check of the proofs at 45e0d0f3**, by reading. It holds if only the shard's replicas are asked, and in a larger cluster that is a choice. In the second history all machines must have been switched off, because `CLOCK_BOOTTIME` shows an ordinary suspension.

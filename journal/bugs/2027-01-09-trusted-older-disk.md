@@ -8,3 +8,5 @@
 Without the flags they [wait in both](2027-01-02-reboot-beside-dead.md), which is the default.
 
 **Test.** `TestATrustedDiskThatIsSetBackGoesUnnoticed` in `internal/testing/sim` shows the loss under each flag, and none by default.
+
+**The independent check of the proofs at 45e0d0f3**, by reading. It holds.
