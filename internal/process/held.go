@@ -83,13 +83,14 @@ func (r *Runner) dropHeld(t, scope *token, written variables.Index) {
 func (r *Runner) supersedeByOtherPaths() {
 	r.closings.writer = nil // The next piece of work may as well be the first of a step.
 	if writes := r.closings.writes[r.closings.compared:]; len(writes) > 0 {
+		defer r.excuse(r.Work())
 		r.closings.compared += len(writes)
 		r.supersedeAtStarts(&r.inst.root, writes)
 	}
 }
 
 func (r *Runner) supersedeAtStarts(t *token, writes []madeWrite) {
-	if !slices.ContainsFunc(r.inst.Model.ListenedScopes, func(e *bpmn.Element) bool { return e.Within(t.element) }) {
+	if !slices.ContainsFunc(r.inst.Model.ListenedScopes, func(e *bpmn.Element) bool { return mayBeOvertaken(e.Start) && e.Within(t.element) }) {
 		return
 	}
 	r.inst.loadChildren(t)

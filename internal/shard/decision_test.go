@@ -275,3 +275,12 @@ func TestADecisionThatReadsAnEarlierOnesResultWaitsForIt(t *testing.T) {
 		require.Equal(t, "10", c.variable(c.tell(fmt.Sprint(n), start("p", "", []byte(`{"total":0}`))), "total"), result)
 	}
 }
+
+func TestAListenedEventSubProcessDoesNotStopAWideRun(t *testing.T) {
+	for _, event := range []string{"start", "end"} {
+		c := newDayLongCluster(t)
+		c.deploy("p", "each: subProcess; each x =for i in 1..6000 return i\n  write: scriptTask; script y =x\n  work: serviceTask; job work\n"+
+			"  aside: eventSubProcess; listen "+event+" audit\n    on: startEvent; escalation E; non-interrupting\n  each-start -> write -> work\nstart -> each")
+		require.False(t, c.describe(c.tell("p", start("p", "", nil))).Summary.HasIncident, event)
+	}
+}
