@@ -38,12 +38,9 @@ func (l *load) release(weight int64) { l.weight.Add(-weight) }
 // admitUntilDone admits a request until the function that it returns is called in place of done. If there is
 // no room, it refuses the request and returns nil.
 func (l *load) admitUntilDone(req *api.Request, limit int64, done func(*api.Response)) func(*api.Response) {
-	return l.holdUntilDone(weigh(req.SizeVT()-len(req.GetStart().GetVariables())), limit, req.Role() != api.RoleRead, done)
-}
-
-func (l *load) holdUntilDone(weight, limit int64, isWrite bool, done func(*api.Response)) func(*api.Response) {
+	weight := weigh(req.SizeVT() - len(req.GetStart().GetVariables()))
 	if !l.admit(weight, limit) {
-		done(tooManyRequests(isWrite))
+		done(tooManyRequests(req.Role() != api.RoleRead))
 		return nil
 	}
 	return func(response *api.Response) {
@@ -52,14 +49,17 @@ func (l *load) holdUntilDone(weight, limit int64, isWrite bool, done func(*api.R
 	}
 }
 
-// admitDeployment is like admitUntilDone. It comes before the parsing, which no queue orders and no deadline ends.
-func (f *Frontend) admitDeployment(op *api.Deploy, done func(*api.Response)) func(*api.Response) {
+// admitDeployment comes before the parsing, which no queue orders and no deadline ends. It returns nil if there is no room.
+func (f *Frontend) admitDeployment(op *api.Deploy) (release func()) {
 	limit := int64(maxDeploying)
 	size := int64(op.SizeVT())
 	if size <= smallDeployment {
 		limit *= 2
 	}
-	return f.deployments.holdUntilDone(size, limit, true, done)
+	if !f.deployments.admit(size, limit) {
+		return nil
+	}
+	return func() { f.deployments.release(size) }
 }
 
 // admitLocalRead is like admitUntilDone for a read that needs no shard. It counts among the node's other reads.

@@ -13,17 +13,19 @@ import (
 
 // deploy parses the files on this node, so that the catalog logs only valid ones.
 func (f *Frontend) deploy(cmd *record.Command, tenant string, op *api.Deploy, deadline time.Duration, done func(*api.Response)) {
-	done = f.admitDeployment(op, done)
-	if done == nil {
+	release := f.admitDeployment(op)
+	if release == nil {
+		done(tooManyRequests(true))
 		return
 	}
 	sources, err := deployment.ParseFor(tenant, op.Resources)
 	if err != nil {
+		release()
 		done(api.Failure(deployment.CodeOf(err), "%v", err))
 		return
 	}
 	warnings := deployment.Warnings(op.Resources)
-	f.changeResources(cmd, &record.CatalogCommand{Deploy: sources}, deadline, func(response *api.Response) {
+	f.changeAndRollOut(cmd, &record.CatalogCommand{Deploy: sources}, deadline, release, func(response *api.Response) {
 		if deployed := response.GetDeployment(); deployed != nil {
 			deployed.Warnings = warnings
 		}
@@ -37,16 +39,23 @@ const maxChangeBytes = 32 << 20
 // changeResources has the catalog log a change. Before it answers, it announces the change to every node
 // and waits for its rollout, so that the client's next request finds the change in force.
 func (f *Frontend) changeResources(cmd *record.Command, change *record.CatalogCommand, deadline time.Duration, done func(*api.Response)) {
+	f.changeAndRollOut(cmd, change, deadline, func() {}, done)
+}
+
+// changeAndRollOut is changeResources, and calls decided once only other nodes and shards are left to wait for.
+func (f *Frontend) changeAndRollOut(cmd *record.Command, change *record.CatalogCommand, deadline time.Duration, decided func(), done func(*api.Response)) {
 	change.RequestId = cmd.Request.RequestId
 	change.Fingerprint = cmd.Fingerprint
 	change.FormerFingerprint = cmd.FormerFingerprint
 	change.Actor = cmd.Actor
 	if size := change.SizeVT(); size > maxChangeBytes {
+		decided()
 		done(api.Failure(api.Code_TOO_LARGE, "with the names of all that its processes wait for, this deployment takes %d bytes, "+
 			"and the limit is %d: deploy fewer processes at once", size, maxChangeBytes))
 		return
 	}
 	f.calls.sendForReceipt(router.Catalog, wire.Call_WRITE, wire.Marshal(change), deadline-catalog.AnnounceFor, func(response *api.Response, receipt *record.Receipt) {
+		decided()
 		deployed := response.GetDeployment()
 		if deployed == nil {
 			done(response)

@@ -9,6 +9,6 @@
 **Fix.** A node has at most 4 MiB of deployments under way, and refuses further ones before it parses them. Small ones have as much room again, so large ones cannot keep them out (`internal/frontend/admission.go`).
 With a bound of 8 MiB, one answer still took 7.8 s.
 
-**Test.** `TestLargeDeploymentsUnderWayAreBoundedAndLeaveRoomForSmallOnes` fails without the fix. The original cases now have their slowest answers after 2.2 and 3.4 s. Another process's writes still take up to 1.4 s beside them.
+**Test.** `TestLargeDeploymentsUnderWayAreBoundedAndLeaveRoomForSmallOnes` fails without the fix. The original cases then had their slowest answers after 2.2 and 3.4 s, but see [waiting-deployments-refuse-others](2027-01-09-waiting-deployments-refuse-others.md). Another process's writes still take up to 1.4 s beside them.
 
 **Cost.** A program that sends over 4 MiB of deployments to one node at once has to repeat some.

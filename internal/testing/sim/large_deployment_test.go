@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
 func TestADeploymentWhoseEntryIsTooLargeIsRefused(t *testing.T) {
@@ -25,4 +27,22 @@ func TestADeploymentWhoseEntryIsTooLargeIsRefused(t *testing.T) {
 		w.must(response.Code == api.Code_TOO_LARGE, "the deployment got %s: %.200s", response.Code, response.Detail)
 	})
 	require.Empty(t, w.failures)
+}
+
+func TestDeploymentsThatWaitForADeadShardKeepNoOthersOut(t *testing.T) {
+	t.Parallel()
+	large := func(id, sketch string) *api.Request {
+		resource := sketched(id, sketch)
+		resource.Content = append(resource.Content, strings.Repeat(" ", 2200<<10)...)
+		return deploymentOf(resource)
+	}
+	withDoomedCell(t, "", func(d doomedCell) {
+		defer d.stopAll(record.Kill, d.cell...)()
+		d.meanwhile(time.Millisecond, func() {
+			d.mustAnswerWithin(8*time.Second, d.outsiders[0], large("waits", "start: startEvent; message other\nstart -> end"), api.Code_UNKNOWN)
+		})
+		d.sleep(2 * time.Second)
+		d.mustAnswerWithin(5*time.Second, d.outsiders[0], large("plain", "start -> end"), api.Code_OK)
+		d.sleep(6 * time.Second)
+	})
 }
