@@ -133,7 +133,9 @@ type PublishRequest struct {
 	OnlyRepeat bool
 	// Origin is as in [StartRequest].
 	Origin uint64
-	// Record is set for a Kafka record, to the Mark of its first message. An instance takes only one of the messages that have it.
+	// IsCopy says that it is for the processes of its receivers alone.
+	IsCopy bool
+	// Record is set for an input that may get copies, to the Mark of its first message. An instance takes only one of the messages that have it.
 	Record uint64
 }
 
@@ -170,7 +172,7 @@ func (c *Client) Publish(ctx context.Context, r PublishRequest) (int64, error) {
 	op := &api.Publish{
 		Name: r.Name, CorrelationKey: r.CorrelationKey, TimeToLive: r.TimeToLive.Milliseconds(), NoRenewal: r.NoRenewal, OnlyReceivers: r.OnlyReceivers,
 		Starts: convert(r.Starts, func(key int64) uint64 { return uint64(key) }), OnlyRepeat: r.OnlyRepeat, Processes: r.Processes,
-		Origin: r.Origin, Record: r.Record,
+		Origin: r.Origin, Record: r.Record, IsCopy: r.IsCopy,
 	}
 	for _, to := range r.Receivers {
 		op.Receivers = append(op.Receivers, &api.Receiver{

@@ -69,3 +69,21 @@ func TestAMigratedWaitTakesNoCopyForAnotherProcess(t *testing.T) {
 	}))
 	require.Empty(t, r.received(key))
 }
+
+func TestAWaitBesideAConnectorTakesOnlyItsOwnProcessesCopies(t *testing.T) {
+	r := newEngine(t)
+	r.deploy(ct.Process("second", ct.Start("", nil), ct.Hold("scan", nil), ct.Catch("scan", reading)))
+	key := r.start("second", parcelA)
+	own := copyOfRecord("second", "copy")
+	own.Variables = []byte(`{"own":1}`)
+	must(r.client.Publish(t.Context(), copyOfRecord("first", "record")))
+	must(r.client.Publish(t.Context(), own))
+	require.Equal(t, `{"own":1}`, r.received(key))
+}
+
+func TestAStartBesideAConnectorTakesNoOtherProcessesRecord(t *testing.T) {
+	r := newEngine(t)
+	r.deploy(ct.Process("second", ct.Start("scan", nil), ct.Catch("scan", reading)))
+	must(r.client.Publish(t.Context(), copyOfRecord("first", "record")))
+	require.Empty(t, r.instances("second"))
+}

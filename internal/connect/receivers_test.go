@@ -3,11 +3,13 @@ package connect_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/client"
 	ct "github.com/millrace-io/millrace/internal/model/connector/connectortest"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // scans returns the properties of an element that takes the calls of the webhook scan whose n meets a test.
@@ -100,4 +102,60 @@ func TestAnOlderVersionsLargeVariablesGetNoCallRefused(t *testing.T) {
 	key := r.start("p", parcelA)
 	r.expect(200, "scan", fmt.Sprintf(`{"parcel":"a","n":1,"note":"%3000s"}`, ""))
 	require.Equal(t, `{"n":1}`, r.received(key))
+}
+
+func TestTwoWebhooksMayGiveOneMessageID(t *testing.T) {
+	r := newRig(t)
+	keys := map[string]int64{}
+	for _, c := range []struct{ process, hook, parcel string }{{"p", "old", "other"}, {"p", "new", "a"}, {"q", "third", "a"}} {
+		r.deploy(ct.Process(c.process, ct.Start("", nil), ct.Hold("scan", scans("> 0", ct.Fields{"inbound.context": c.hook, "messageIdExpression": "=request.body.n"}))))
+		keys[c.hook] = r.start(c.process, map[string]string{"parcel": c.parcel})
+	}
+	for _, id := range []string{"old", "new", "third", "new", "third"} {
+		r.expect(200, id, `{"parcel":"a","n":1}`)
+	}
+	require.Equal(t, []string{`{"n":1}`, `{"n":1}`}, []string{r.received(keys["new"]), r.received(keys["third"])})
+}
+
+func TestAMigrationKeepsOnlyTheEarlierCallsOfTheOldWebhook(t *testing.T) {
+	r := newRig(t)
+	version := func(id string) client.Definition {
+		return r.deploy(ct.Process("p", ct.Start("", nil), ct.Catch("go", nil), ct.Hold("scan", scans("> 0", ct.Fields{"inbound.context": id}))))
+	}
+	version("scan")
+	r.start("p", map[string]string{"parcel": "other"})
+	key := r.start("p", parcelA)
+	moved := version("moved")
+	r.scan(1)
+	require.NoError(t, r.client.Migrate(t.Context(), client.MigrateRequest{InstanceKey: key, DefinitionKey: moved.Key, MapUnchanged: true}))
+	require.NoError(t, r.engine.Pin(t.Context(), r.engine.Now().Add(time.Second)))
+	r.scan(2)
+	must(r.client.Publish(t.Context(), client.PublishRequest{Name: "go", CorrelationKey: "a"}))
+	must(r.engine.Settle(t.Context()))
+	require.Equal(t, `{"n":1}`, r.received(key))
+}
+
+func TestAMovedWebhookMayGiveAMessageIDFromBeforeItsDeployment(t *testing.T) {
+	r := newRig(t)
+	for _, id := range []string{"scan", "moved"} {
+		r.scanning("scan", ct.Fields{"inbound.context": id, "messageIdExpression": "=request.body.n"})
+		r.start("p", map[string]string{"parcel": "other"})
+	}
+	r.scan(1)
+	key := r.start("p", parcelA)
+	r.scanning("scan", ct.Fields{"inbound.context": "moved", "messageIdExpression": "=request.body.n", "messageTtl": "PT2H"})
+	r.expect(200, "moved", `{"parcel":"a","n":1}`)
+	require.Contains(t, []string{"", `{"n":1}`}, r.received(key), knownissue.Worse)
+	knownissue.Expect(t, "second-webhook-taken-for-repeat", func(t testing.TB) { require.Equal(t, `{"n":1}`, r.received(key)) })
+}
+
+func TestAMigratedWaitIsServedAlthoughItsMessageAndWebhookHaveChanged(t *testing.T) {
+	r := newRig(t)
+	r.scanning("scan", nil)
+	key := r.start("p", parcelA)
+	moved := r.scanning("renamed", ct.Fields{"inbound.context": "moved"})
+	require.NoError(t, r.client.Migrate(t.Context(), client.MigrateRequest{InstanceKey: key, DefinitionKey: moved.Key, Mappings: map[string]string{"hold": "hold", "on-scan": "on-renamed"}}))
+	r.expect(200, "moved", `{"parcel":"a","n":1}`)
+	require.Contains(t, []string{"", `{"n":1}`}, r.received(key), knownissue.Worse)
+	knownissue.Expect(t, "migrated-wait-loses-its-route", func(t testing.TB) { require.Equal(t, `{"n":1}`, r.received(key)) })
 }

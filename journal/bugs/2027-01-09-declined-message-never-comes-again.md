@@ -10,4 +10,4 @@
 
 **Test.** `TestACallThatOneWaitDeclinesReachesALaterOneInOrder` and `TestACallForAWaitMayComeBeforeTheCallThatStartsItsInstance`.
 
-**Cost.** Each turn of a loop declines anew the messages that are still buffered for the model's other waits.
+**Cost.** [One more offer](2027-01-09-loop-declines-siblings-anew.md) for each turn of a loop, while such messages are buffered.

@@ -11,3 +11,4 @@
 **Test.** `TestADeletedVersionIsServedWhileItsProcessHasAMigratedInstance`.
 
 **Cost.** Those messages are stored for longer. A wait whose new version has both another message and another webhook id or topic is still not served, since no input has both. Leave it out of the migration's mapping, which opens it anew.
+`TestAMigratedWaitIsServedAlthoughItsMessageAndWebhookHaveChanged` is expected to fail.

@@ -62,7 +62,7 @@ func (w *Write) include(v verdict) {
 	if v.Starts {
 		w.starts = append(w.starts, v.Definition)
 	}
-	if id := v.Definition.ProcessID; w.isOrdered() && !v.Bystander && !slices.Contains(w.audience.Processes, id) {
+	if id := v.Definition.ProcessID; w.mayBeShared() && !v.Bystander && !slices.Contains(w.audience.Processes, id) {
 		w.audience.Processes = append(w.audience.Processes, id)
 	}
 	if v.Standing != Dormant || w.Route.Standing == Dormant {

@@ -44,10 +44,10 @@ func (w *Write) becomeQuestion() {
 	w.audience.TimeToLive = w.Route.TimeToLive
 	w.Route.Standing = Latest // It was, if the write is stored.
 	w.onlyRepeat = true
-	if w.isOrdered() {
+	if w.mayBeShared() {
 		w.audience.Processes = []string{w.Route.Definition.ProcessID}
 	}
-	if w.isOrdered() && w.Route.Starts {
+	if w.mayBeShared() && w.Route.Starts {
 		w.starts = []client.Definition{w.Route.Definition}
 	}
 }

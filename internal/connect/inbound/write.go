@@ -70,6 +70,9 @@ func (w Write) startsLike(other Write) bool {
 // isOrdered reports whether its input has a place among others, as a record has and a call has not.
 func (w Write) isOrdered() bool { return w.Route.Type == connector.KafkaInbound }
 
+// mayBeShared reports whether another consumer group, topic or webhook may publish under its id.
+func (w Write) mayBeShared() bool { return w.isOrdered() || w.Route.MessageID != nil }
+
 func (w Write) publication() client.PublishRequest {
 	r := w.audience
 	r.Name = w.Route.Message
@@ -82,7 +85,7 @@ func (w Write) publication() client.PublishRequest {
 	for _, to := range w.receivers {
 		r.Receivers = append(r.Receivers, to.Receiver)
 	}
-	if w.isOrdered() {
+	if w.mayBeShared() {
 		r.Record = cmp.Or(r.Record, r.Mark())
 	}
 	r.OnlyRepeat = w.onlyRepeat
@@ -177,11 +180,11 @@ func (w *Write) dropLargest() bool {
 	return largest != nil
 }
 
-// publishApart gives a process a copy of a record's message, because the stored one cannot reach it, as if another consumer group has come first.
+// publishApart gives a process a copy of a message, because the stored one cannot reach it, as if another consumer group has come first.
 func (w Write) publishApart(ctx context.Context, c *client.Client, processID string) (int64, error) {
 	own := w.without(func(id string) bool { return id != processID })
 	own.ID = fmt.Sprintf("apart:%.16x", sha256.Sum256(fmt.Appendf(nil, "%q %q", w.ID, processID)))
-	own.audience = client.PublishRequest{TimeToLive: w.audience.TimeToLive, OnlyReceivers: true, Record: w.publication().Record}
+	own.audience = client.PublishRequest{TimeToLive: w.audience.TimeToLive, OnlyReceivers: w.audience.OnlyReceivers, IsCopy: true, Record: w.publication().Record}
 	w.audience.Processes = slices.DeleteFunc(slices.Clone(w.audience.Processes), func(id string) bool { return id == processID })
 	if key, err := own.Send(ctx, c); err != nil || len(w.audience.Processes) == 0 {
 		return key, err

@@ -74,7 +74,16 @@ func connectorDigest(n *node) uint64 {
 // Awaits reports whether an instance can wait at an element for the message with a fixed name.
 func (e *Element) Awaits(message string) bool {
 	isStart := e.Kind == StartEvent && e.Scope.Kind == Root
-	return !isStart && e.Trigger != nil && e.Trigger.Kind == Message && api.Bare(e.Trigger.Name.Static) == api.Bare(message)
+	return !isStart && e.hasMessage(message)
+}
+
+// HasConnectorFor reports whether any element has an inbound connector for a message.
+func (p *Process) HasConnectorFor(message string) bool {
+	return slices.ContainsFunc(p.Elements, func(e *Element) bool { return e.Connector != 0 && e.hasMessage(message) })
+}
+
+func (e *Element) hasMessage(name string) bool {
+	return e.Trigger != nil && e.Trigger.Kind == Message && api.Bare(e.Trigger.Name.Static) == api.Bare(name)
 }
 
 func isConnector(jobType string) bool {

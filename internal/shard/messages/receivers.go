@@ -39,7 +39,7 @@ func alternativeKey(instance, mark uint64) rows.Key {
 }
 
 // receiverOf reports whether a wait would get a message at some element, and by which receiver. That is nil without a connector.
-func (mw *Waits) receiverOf(w *messageWait, e *bpmn.Element, a api.Audience) (r *api.Receiver, gets bool) {
+func (mw *Waits) receiverOf(w *messageWait, e *bpmn.Element, a api.Audience, storedAt int64) (r *api.Receiver, gets bool) {
 	var noted []byte
 	if a.Record != 0 {
 		noted = mw.Rows.Get(alternativeKey(w.inst.Key, a.Record))
@@ -48,19 +48,21 @@ func (mw *Waits) receiverOf(w *messageWait, e *bpmn.Element, a api.Audience) (r 
 		return nil, false
 	}
 	d := mw.Instances.Models.Definition(w.inst.DefinitionKey)
-	if e.Connector != 0 {
-		r = a.Receiver(d, e.ID, e.Connector)
+	if e.Connector == 0 {
+		return nil, isOpenTo(a, d, func() bool { return w.inst.Model.HasConnectorFor(w.Name) })
+	}
+	r = a.Receiver(d, e.ID, e.Connector)
+	if r == nil {
+		r = mw.formerReceiver(w, e, a, storedAt)
 	}
 	switch {
 	case r != nil:
-	case e.Connector != 0 && noted != nil && !a.Names(d.ProcessId):
+	case noted != nil && !a.Names(d.ProcessId):
 		r = a.Wait(mw.Instances.Models.Definition(rows.Number(noted)).ProcessId)
-	case e.Connector == 0:
-		return nil, !a.OnlyReceivers
 	case !e.Awaits(w.Name): // A migration has kept the wait, and its present connector never sends that name.
 		r = a.Wait(d.ProcessId)
 		if r == nil {
-			return nil, !a.OnlyReceivers
+			return nil, !a.OnlyReceivers && !a.IsCopy
 		}
 	}
 	isMigrated := w.BeforeMigration != nil || len(w.inst.DefinitionsSince(w.ID)) > 0
@@ -68,40 +70,78 @@ func (mw *Waits) receiverOf(w *messageWait, e *bpmn.Element, a api.Audience) (r 
 	return r, r != nil && (!r.Excluded || r.IfMigrated && isMigrated) && !slices.ContainsFunc(r.Alternatives, hasTaken)
 }
 
+// isOpenTo reports whether a definition's elements without a connector get a message. One that has a connector for it
+// elsewhere takes no other process's, which could come twice or out of order beside its own.
+func isOpenTo(a api.Audience, d *api.Definition, hasConnector func() bool) bool {
+	return !a.OnlyReceivers && (a.Names(d.ProcessId) || !a.IsCopy && !hasConnector())
+}
+
+// recentMigrations bounds those that one offer looks at.
+const recentMigrations = 16
+
+// formerReceiver returns the one that an element had when a message was stored, if its instance has been migrated since.
+func (mw *Waits) formerReceiver(w *messageWait, e *bpmn.Element, a api.Audience, storedAt int64) (r *api.Receiver) {
+	at, from := w.inst.MigrationBefore(w.inst.Version + 1)
+	for n := 0; r == nil && at != 0 && n < recentMigrations; n++ {
+		if mw.Instances.Events(mw.Instances.Get(w.inst.Key), at, 1)[0].Time < storedAt {
+			return nil
+		}
+		connector := e.Connector
+		elements := w.inst.ModelAt(at - 1).Elements
+		mw.Meter.ChargeWork(len(elements))
+		if i := slices.IndexFunc(elements, func(former *bpmn.Element) bool { return former.ID == e.ID && former.Connector != 0 }); i >= 0 {
+			connector = elements[i].Connector
+		}
+		r = a.Receiver(mw.Instances.Models.Definition(from), e.ID, connector)
+		at, from = w.inst.MigrationBefore(at)
+	}
+	return r
+}
+
 // gets reports whether a message with some content is for a wait.
-func (mw *Waits) gets(w *messageWait, content []byte) bool {
+func (mw *Waits) gets(w *messageWait, content []byte, storedAt int64) bool {
 	if !api.HasReceivers(content) {
 		return true
 	}
-	_, gets := mw.receiverOf(w, w.Element(), api.AudienceOf(content))
+	_, gets := mw.receiverOf(w, w.Element(), api.AudienceOf(content), storedAt)
 	return gets
 }
 
 // passOver notes what must be known later of an offered message that is not for a wait.
-func (mw *Waits) passOver(w *messageWait, position uint64, content []byte) {
+func (mw *Waits) passOver(w *messageWait, o *record.Offer, content []byte, storedAt int64) {
 	a := api.AudienceOf(content)
-	w.PassedThrough = position
+	w.PassedThrough = o.Position
+	// The next wait of a loop is offered the same first message, and need not decline the others again.
+	w.FirstPassed = cmp.Or(w.FirstPassed, o.Message)
+	place := alternativeKey(w.inst.Key, api.MarkOfTaking(w.FirstPassed, w.ElementID())).Number(w.inst.DefinitionKey)
+	if row := mw.Rows.Get(place); row != nil {
+		w.PassedEarlier = rows.Number(row)
+		w.LeftForSibling = true
+	}
 	mw.Meter.ChargeWork(len(w.inst.Model.Elements))
 	w.LeftForSibling = w.LeftForSibling || slices.ContainsFunc(w.inst.Model.Elements, func(e *bpmn.Element) bool {
 		if e == w.Element() || !e.Awaits(w.Name) {
 			return false
 		}
 		mw.Meter.ChargeWork(len(a.Receivers))
-		_, gets := mw.receiverOf(w, e, a)
+		_, gets := mw.receiverOf(w, e, a, storedAt)
 		return gets
 	})
+	if w.LeftForSibling {
+		mw.Rows.Put(place, rows.NumberValue(max(w.PassedThrough, w.PassedEarlier)))
+	}
 	if row := alternativeKey(w.inst.Key, a.Record); a.Record != 0 && !a.Names(w.ProcessID()) && mw.Rows.Get(row) == nil {
 		mw.Rows.Put(row, rows.NumberValue(w.inst.DefinitionKey))
 	}
 }
 
 // accept returns the variables that a wait gets from a message, and keeps its instance from taking an alternative or a copy later.
-func (mw *Waits) accept(w *messageWait, messageID string, content []byte) []byte {
+func (mw *Waits) accept(w *messageWait, messageID string, content []byte, storedAt int64) []byte {
 	if !api.HasReceivers(content) {
 		return content
 	}
 	a := api.AudienceOf(content)
-	r, _ := mw.receiverOf(w, w.Element(), a)
+	r, _ := mw.receiverOf(w, w.Element(), a, storedAt)
 	if len(r.GetAlternatives()) > 0 {
 		mark := api.MarkOfTaking(cmp.Or(a.Record, api.MessageMark(w.Name, w.CorrelationKey, messageID)), r.ElementId)
 		mw.Rows.Put(alternativeKey(w.inst.Key, mark), []byte(wasTaken))
@@ -121,7 +161,9 @@ func (mb *Mailboxes) mayStart(msg *record.Message, definition uint64) bool {
 	isOfProcess := func(key uint64) bool {
 		return mb.Models.Definition(key).ProcessId == mb.Models.Definition(definition).ProcessId
 	} // A renewal may be for a later version.
-	return slices.ContainsFunc(a.Starts, isOfProcess) || !a.OnlyReceivers && mb.Models.Process(definition).StartFor(bpmn.Message, msg.Name).Connector == 0
+	hasConnector := func() bool { return mb.Models.Process(definition).HasConnectorFor(msg.Name) }
+	return slices.ContainsFunc(a.Starts, isOfProcess) ||
+		isOpenTo(a, mb.Models.Definition(definition), hasConnector) && mb.Models.Process(definition).StartFor(bpmn.Message, msg.Name).Connector == 0
 }
 
 // notePassed keeps a subscription from being offered again what its wait has declined as not for it.
@@ -134,7 +176,7 @@ func (mb *Mailboxes) notePassed(b *mailbox, consumer *record.Consumer, update *r
 	if t == nil || t.TakenBefore >= update.PassedThrough {
 		return
 	}
-	t.TakenBefore = update.PassedThrough
+	t.TakenBefore = max(update.PassedThrough, min(update.PassedEarlier, b.Last))
 	noteSkipped(consumer, t.TakenBefore)
 	if t != consumer.First {
 		mb.Rows.Put(messageSubscriptionKey(b, consumer, t), mb.Encode(t))
@@ -159,7 +201,7 @@ func (mb *Mailboxes) outOfReach(cmd *record.Command, op *api.Publish, first *rec
 			return refusal, false
 		}
 	}
-	isShutOut := api.ShutOut(msg.GetVariables())
+	isShutOut := api.ShutOut(msg.GetVariables(), op)
 	isToStart := map[string]bool{}
 	for _, key := range op.Starts {
 		if mb.Models.HasLogged(key) { // A deleted one need not be.

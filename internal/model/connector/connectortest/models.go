@@ -74,13 +74,6 @@ func Task(jobType string, inputs, headers Fields) Element {
 		jobType, list("ioMapping", "input", "target", "source", inputs), list("taskHeaders", "header", "key", "value", headers))}
 }
 
-// As gives a Catch another id.
-func (e Element) As(id string) Element {
-	e.xml = strings.Replace(e.xml, `id="`+e.id+`"`, `id="`+id+`"`, 1)
-	e.id = id
-	return e
-}
-
 // And gives a Hold a further boundary event.
 func (e Element) And(id, message string, properties Fields) Element {
 	e.xml += event("boundaryEvent", id, `attachedToRef="hold" cancelActivity="false"`, message, properties).xml
