@@ -44,7 +44,7 @@ Another independent review healed the link and then killed either replica, in ca
 Another independent review checked the last change to `internal/testing/verify/check/liveness.go`: it rewords the comment on `slowPairLag`, whose 600 ms and whose use are unchanged, so the checker is as strict as it was.
 Another independent review ran the cuts in one direction with the rule about old echoes and without it. The latest timer was the same at 1, 50, 300 and 1,200 ms each way, and at 700 ms it was 9.7 s late instead of 27.5 s.
 The tests of failover and of slow links pass with the rule, and its own test fails without it. They found no fault.
-A sixth person found `TestADistantPairKeepsALeaderThroughOneWayCuts` stricter than before: it has the same faults and the same limit, and must now pass.
+Another independent review found `TestADistantPairKeepsALeaderThroughOneWayCuts` stricter than before: it has the same faults and the same limit, and must now pass.
 
 **Narrowed again, 2027-01-09.** Traces showed two needless waits.
 
@@ -52,6 +52,8 @@ A sixth person found `TestADistantPairKeepsALeaderThroughOneWayCuts` stricter th
 |---|---|---|---|---|
 | In half of the runs the vote was split, because the rule for ties went by a round trip that had not been timed yet. | It also counts the wait for an answer so far. A candidate whose supporter votes for another tries again at once. | At 860 ms, the latest timer of 20 runs was 9.0 s late, and at 1,300 ms 14.4 s. | 7.5 s and 10.6 s | `TestTwoReplicasWhoseLinkHasJustSlowedDownNeedOneElection` |
 | A command waited out the clocks for the batch before its own, and then again. | Waits of over 100 ms overlap. | Of 120 starts, 113 were acknowledged at 860 ms, 87 at 1,000 ms and 53 at 1,300 ms. | 120, 104 and 75 | `TestLongWaitsForTheClocksOverlap` |
+
+Trying again at once was then taken back, because it made 6 of the 128 runs of `TestFollowersLeaveABrieflyDeafLeaderTimeToReturn` late. The first row's test passes without it, but its figures were not measured again.
 
 The three expected failures remain. A new leader needs five round trips for its first timer: the pre-vote, the vote, its first entry, the wait for the clocks and the commit.
 No design fires in time beyond 2.5 s each way, since a commit takes a round trip. Below that there is no proof.

@@ -65,7 +65,7 @@ The bound now covers the whole outbox. Other processes' starts, calls, publicati
 Two limits in older tests follow from the longer circles. `TestAnEndlessChainHoldsNeitherItsStartNorAnyEnvelope` allows a depth of 64, and 384 envelopes for the circle through a child, which holds 315.
 Two circles in `TestEveryStartIsAcknowledged` get 200,000 random steps instead of 20,000, because they took about 34,000 and 159,000. `TestARequestFollowsChainsThatMeet` used to stop at its first failure, and now must pass every seed that it reached then.
 
-A sixth person restored that rule, because safety ranks above bounds on time. `TestChainsThatComeBackToABusyInstanceAreAcknowledgedWhileTheLoadLasts` now demands that no answer is early and that all come once the load ends. Its demand for answers under load is expected to fail.
+Another independent review restored that rule, because safety ranks above bounds on time. `TestChainsThatComeBackToABusyInstanceAreAcknowledgedWhileTheLoadLasts` now demands that no answer is early and that all come once the load ends. Its demand for answers under load is expected to fail.
 They also checked the bound on the outbox. It reads at most 256 rows, through the meter, and only replicated ones, so all replicas agree. Without it, its tests find 20,547 links held and up to 3,884 envelopes at one shard's barriers.
 For a given chain it never gives up earlier than the rule about names did. But a circle now reaches a depth of 64, and can lend that depth to a short chain that it meets in a busy instance, which is then given up.
 Beside one to six endless circles, 14 of 14,400 such requests were acknowledged too soon with the rule for circles alone, and none with both rules or with neither. That does not prove that it cannot happen with both.

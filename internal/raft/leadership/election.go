@@ -218,13 +218,6 @@ func (s *Seat) OnSupported(by Voter) {
 	}
 }
 
-// OnRefused ends the wait for a supporter that has voted for another after all.
-func (s *Seat) OnRefused(by uint64) {
-	if by == s.supporter {
-		s.campaignAt = min(s.campaignAt, s.silence+ballotTicks)
-	}
-}
-
 // OnChosen is called when the leader tells the replica to take over. One vote is enough, so the leader's disk, which
 // may have stalled, is allowed for only as far as the other follower is as slow.
 func (s *Seat) OnChosen(leader Voter, otherVoteTakes time.Duration) {

@@ -173,7 +173,6 @@ func (c *candidacy) add(request *raftpb.Message) {
 func (rn *raftNode) noteRefusal(m *raftpb.Message) {
 	if m.GetTerm() == rn.candidacy.term && rn.awaits(raftpb.MsgVoteResp) {
 		rn.candidacy.refused = true
-		rn.seat.OnRefused(m.GetFrom())
 	}
 }
 
