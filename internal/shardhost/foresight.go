@@ -61,6 +61,8 @@ type foresight struct {
 type estimate struct {
 	work  int64
 	takes time.Duration
+	// quicker is the time of the rehearsals if that was less than the meter says, and otherwise zero.
+	quicker time.Duration
 }
 
 // A forecast is what is known of the timers at one element.
@@ -140,9 +142,12 @@ func (f *foresight) timeFor(steps estimate) (each, booked time.Duration) {
 	if pace.Assured > 0 {
 		metered = time.Duration(steps.work) * time.Second / time.Duration(pace.Assured)
 	}
-	measured := time.Duration(float64(steps.takes) * (1 + pace.Rivals))
+	each = time.Duration(float64(cmp.Or(steps.quicker, steps.takes)) * (1 + pace.Rivals))
+	if steps.quicker == 0 {
+		each = max(each, metered)
+	}
 	alwaysAccepted := max(fewestInCrowd, minBookings*f.costlySites) * shard.TimersPerBooking
-	return max(metered, measured), min(metered, fireWithin/time.Duration(alwaysAccepted))
+	return each, min(metered, fireWithin/time.Duration(alwaysAccepted))
 }
 
 // tick keeps the stepLedger up to date. A site that gets starts refused is rehearsed again, in case it has only met a hiccup.
@@ -212,6 +217,10 @@ func (f *forecast) learn(work int64, took time.Duration) {
 	f.early.work = max(0, lowerMedian(f.samples[:count])-ordinaryStep)
 	usual := time.Duration(f.early.work) * usualTimePerWork
 	f.early.takes = min(max(usual, lowerMedian(f.times[:count])-coldStart), maxSlowdown*usual)
+	f.early.quicker = 0
+	if measured := lowerMedian(f.times[:count]); measured < usual {
+		f.early.quicker = measured
+	}
 	if count > 1 {
 		f.estimate = f.early
 	}

@@ -2,12 +2,14 @@ package shardhost
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 const (
@@ -120,4 +122,23 @@ func TestCyclesThatEndBeforeTheirFirstOccurrenceAreNotCounted(t *testing.T) {
 		return most
 	}
 	require.Less(t, 10*foreseen("PT0.1S"), foreseen("PT1H"))
+}
+
+func TestADueTimeThatIsFullOfStepsHasRoomForAModestNeighbour(t *testing.T) {
+	r, tomorrow := newPricedRig(t)
+	require.Less(t, len(r.offer(r.deploy("p", pricedAlarmClock), 3000, at(tomorrow))), 3000)
+	require.Len(t, r.offer(r.deploy("modest", strings.Replace(pricedAlarmClock, "400", "100", 1)), 500, at(tomorrow)), 500)
+}
+
+func TestThreeCostlyInstancesGetNoCheapOnesRefused(t *testing.T) {
+	r, tomorrow := newPricedRig(t)
+	odd := time.UnixMilli(tomorrow + 1).UTC().Format(time.RFC3339Nano)
+	definition := r.deploy("p", fmt.Sprintf("price: scriptTask; script n =if due = %q then count(for i in 1..400 return i) else 0\n"+
+		"ring: intermediateCatchEvent; date =due\nstart -> ring -> price", odd))
+	for range 3 {
+		require.Len(t, r.offer(definition, 1, at(tomorrow+1)), 1)
+	}
+	admitted := len(r.offer(definition, 3000, at(tomorrow)))
+	require.Greater(t, admitted, 200, knownissue.Worse)
+	knownissue.Expect(t, "three-costly-timers-refuse-cheap-ones", func(t testing.TB) { require.Equal(t, 3000, admitted) })
 }

@@ -54,3 +54,13 @@ func TestOneCostlyInstanceDoesNotCloseADueTimeForLong(t *testing.T) {
 	require.Len(t, r.offer(definition, 1000, at(tomorrow)), 1000)
 	require.Empty(t, r.host.ledger.sites)
 }
+
+func TestStepsThatTheMeterOverratesAreWeighedByTheirTime(t *testing.T) {
+	r := newRig(t)
+	r.pace.Assured = usualAssured
+	r.pace.Rivals = 1
+	var f forecast
+	f.learn(2_000_000, 7*time.Millisecond)
+	each, _ := r.host.leader.foresight.timeFor(f.early)
+	require.Equal(t, 14*time.Millisecond, each)
+}

@@ -142,7 +142,7 @@ func (a *timerAdmission) review(cause shard.Booking, speed int64) *crowd {
 	process := a.leader.processOf(cause.Definition)
 	var found *crowd
 	var period busyPeriod
-	hasSteps := a.stepsAfter(cause, speed) > 0
+	isCostly := a.leader.foresight.stepsAfter(cause) >= costlyStep*shard.TimersPerBooking
 	endPeriod := func() {
 		c := &crowd{process: process, first: period.first - crowdMargin.Milliseconds(), last: period.lastUnfit + crowdMargin.Milliseconds(), cause: cause}
 		if period.lastUnfit != 0 && c.covers(cause.Due) && a.hasPartIn(process, &period, speed) {
@@ -156,8 +156,8 @@ func (a *timerAdmission) review(cause shard.Booking, speed int64) *crowd {
 			period = busyPeriod{first: b.Due, bookings: map[uint64]booked{}}
 		}
 		b.Work = a.firing(b)
-		if steps := a.stepsAfter(b, speed); steps > 0 && (hasSteps || a.leader.processOf(b.Definition) == process) {
-			b.Work += steps // Those of other processes give way to timers, but not to their steps.
+		if steps := a.stepsAfter(b, speed); steps > 0 && (isCostly || a.leader.processOf(b.Definition) == process) {
+			b.Work += steps // Those of other processes give way to a process with modest steps.
 		}
 		period.add(b, speed)
 	})
