@@ -159,3 +159,13 @@ func TestAMigratedWaitIsServedAlthoughItsMessageAndWebhookHaveChanged(t *testing
 	require.Contains(t, []string{"", `{"n":1}`}, r.received(key), knownissue.Worse)
 	knownissue.Expect(t, "migrated-wait-loses-its-route", func(t testing.TB) { require.Equal(t, `{"n":1}`, r.received(key)) })
 }
+
+func TestAnOlderVersionsWaitWithoutAConnectorGetsItsCalls(t *testing.T) {
+	r := newRig(t)
+	r.deploy(ct.Process("p", ct.Start("", nil), ct.Catch("scan", scans("> 0")), ct.Hold("scan", nil)))
+	key := r.start("p", parcelA)
+	r.scanning("scan", ct.Fields{"correlationKeyExpression": "=request.body.booking"})
+	r.scan(1, 2)
+	require.Contains(t, r.received(key), `{"n":1}`, knownissue.Worse)
+	knownissue.Expect(t, "old-versions-plain-wait-starves", func(t testing.TB) { require.Equal(t, `{"n":1}{"n":2}`, r.received(key)) })
+}
