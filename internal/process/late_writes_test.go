@@ -7,6 +7,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 func (h *harness) jobTypes() (types []string) {
@@ -148,4 +149,18 @@ func TestTheLastWriteInAScopeTriggersAnOlderEventBesideItFirst(t *testing.T) {
 		"inner: boundaryEvent; on checks; when =damaged; output damaged =false", "")
 	h.must(end(h.waitAt("inspect"), []byte(`{"damaged":true}`)))
 	require.Equal(t, []string{"claim"}, h.jobTypes())
+}
+
+func TestAStartListenerBringsNoMessageBackOverAnEarlierPathsResult(t *testing.T) {
+	h, _ := started(t, "notes: eventSubProcess; listen start audit\n  told: startEvent; message m k; non-interrupting\n"+
+		"  handle: serviceTask; job handle\n  told -> handle\nwork: userTask; with userTask\nstart -> work", "")
+	h.must(send("m", `{"status":"one"}`))
+	h.must(end(h.jobs()[0], nil))
+	h.must(send("m", `{"status":"two"}`))
+	h.must(end(h.waitAt("handle"), []byte(`{"status":"handled"}`)))
+	require.JSONEq(t, `{"status":"handled"}`, string(h.live.Variables(nil)), knownissue.Worse)
+	h.must(end(h.jobs()[0], nil))
+	knownissue.Expect(t, "start-listener-undoes-own-result", func(t testing.TB) {
+		require.JSONEq(t, `{"status":"handled"}`, string(h.live.Variables(nil)))
+	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/state"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // deployDecisions logs nothing: a shard gets the file when it asks for it.
@@ -283,4 +284,30 @@ func TestAListenedEventSubProcessDoesNotStopAWideRun(t *testing.T) {
 			"  aside: eventSubProcess; listen "+event+" audit\n    on: startEvent; escalation E; non-interrupting\n  each-start -> write -> work\nstart -> each")
 		require.False(t, c.describe(c.tell("p", start("p", "", nil))).Summary.HasIncident, event)
 	}
+}
+
+func TestTheSecondDecisionOfAnItemReadsThatItemsFirst(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deployDecisions("fee: =if again then fee * 10 else x")
+	c.deploy("p", "each: subProcess; each x =[1,2,3]; collect all =mine\n  "+decidesAs("a", "fee")+"; input again =false\n  "+
+		decidesAs("b", "mine")+"; input again =true\n  each-start -> a -> b\nstart -> each")
+	key := c.tell("p", start("p", "", nil))
+	require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State, knownissue.Worse)
+	all := c.variable(key, "all")
+	knownissue.Expect(t, "second-decision-changes-first", func(t testing.TB) { require.Equal(t, "[10,20,30]", all) })
+}
+
+func TestParallelDecisionsThatReadAnEarlierResultCostTheSameAtAnyWidth(t *testing.T) {
+	costOfAnItem := func(items int) (work int) {
+		c := newDayLongCluster(t)
+		c.deployDecisions("fee: =fee + 1")
+		c.deploy("p", decidesAs("a", "fee")+"\n"+decidesAs("b", "mine")+"; each x =for i in 1..n return 1; collect all =mine\nstart -> a -> b")
+		c.committed = func(_ *replica, _ entry, _ []Result, effects *Effects) { work += effects.Cost.Work }
+		key := c.tell("p", start("p", "", fmt.Appendf(nil, `{"fee":0,"n":%d}`, items)))
+		require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State, knownissue.Worse)
+		return work / items
+	}
+	narrow := costOfAnItem(500)
+	wide := costOfAnItem(5000)
+	knownissue.Expect(t, "wide-decisions-turn-quadratic", func(t testing.TB) { require.Less(t, wide, narrow*5/4) })
 }

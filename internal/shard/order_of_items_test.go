@@ -73,3 +73,23 @@ func TestAQueuedResultPassesNoMessageOfVeryManyItems(t *testing.T) {
 	require.NotEqual(t, api.MessageStatus_EXPIRED, outcome, knownissue.Worse)
 	knownissue.Expect(t, "items-result-passes-message", func(t testing.TB) { require.Equal(t, api.MessageStatus_DELIVERED, outcome) })
 }
+
+// The other shards do not answer, because no envelope is delivered.
+func TestAResumedItemDoesNotWaitForTheShardOfAnothersKey(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", fmt.Sprintf(`each: subProcess; each key =["k1",%q]
+  work: serviceTask; job work
+  take: boundaryEvent; on work; message cleared =key
+  each-start -> work
+start -> each`, c.keyElsewhere()))
+	instance := c.tell("r", start("p", "", nil))
+	job := c.openJobs()["work"]
+	c.tell("suspend", suspension(instance, false))
+	c.tell("j", complete(job, nil))
+	c.tell("m", publish("cleared", c.keyElsewhere(), hour, nil))
+	c.must("resume", "", suspension(instance, true))
+	wentOn := c.hasEvent(instance, "JOB_COMPLETED")
+	c.settle()
+	require.Equal(t, api.State_COMPLETED, c.describe(instance).Summary.State, knownissue.Worse)
+	knownissue.Expect(t, "resumed-item-waits-for-others-shard", func(t testing.TB) { require.True(t, wentOn) })
+}
