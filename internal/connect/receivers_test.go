@@ -169,3 +169,13 @@ func TestAnOlderVersionsWaitWithoutAConnectorGetsItsCalls(t *testing.T) {
 	require.Contains(t, r.received(key), `{"n":1}`, knownissue.Worse)
 	knownissue.Expect(t, "old-versions-plain-wait-starves", func(t testing.TB) { require.Equal(t, `{"n":1}{"n":2}`, r.received(key)) })
 }
+
+func TestACallThatAnOlderVersionCannotStoreIsNotLostInSilence(t *testing.T) {
+	r := newRig(t)
+	r.scanning("scan", ct.Fields{"resultExpression": "={copies: for i in 1..400 return request.body}"})
+	key := r.start("p", parcelA)
+	r.scanning("scan", nil)
+	status, _ := r.post("scan", fmt.Sprintf(`{"parcel":"a","n":1,"note":"%3000s"}`, ""))
+	require.Contains(t, []int{200, 413}, status, knownissue.Worse)
+	knownissue.Expect(t, "older-version-misses-input", func(t testing.TB) { require.True(t, status != 200 || r.received(key) != "") })
+}
