@@ -120,3 +120,26 @@ func TestAMessageFromBeforeTheLostTimeReachesTheInstanceThatIsStartedAgain(t *te
 	require.Equal(t, 1, c.countEvents(key, "MESSAGE_RECEIVED"))
 	knownissue.Expect(t, "accepted-loss-needs-repeat", func(t testing.TB) { require.Equal(t, 1, unasked) })
 }
+
+func TestANewMessageAfterALossWaitsForNoOtherShard(t *testing.T) {
+	c := newLosingCluster(t, awaitsMessage)
+	c.recallWait = minute
+	c.lose(2, func() {})
+	isHeld := c.submit(c.command("m", "", publish("item", "k2", hour, nil))).Provisional
+	c.repair()
+	c.repeatPost("m")
+	knownissue.Expect(t, "accepted-loss-holds-messages", func(t testing.TB) { require.False(t, isHeld) })
+}
+
+func TestAMessageWhoseTakerIsDownAfterALossIsNotDeliveredAgain(t *testing.T) {
+	c := newLosingCluster(t, awaitsMessage)
+	first := c.begin("first")
+	c.recallWait = minute
+	c.lose(2, func() { c.post("m") })
+	c.now += minute
+	second := c.must("second", "k2", start("p", "", nil))
+	c.repeatPost("m")
+	takings := c.countEvents(first, "MESSAGE_RECEIVED") + c.countEvents(second, "MESSAGE_RECEIVED")
+	require.NotZero(t, takings, knownissue.Worse)
+	knownissue.Expect(t, "accepted-loss-doubles-message", func(t testing.TB) { require.Equal(t, 1, takings) })
+}
