@@ -8,6 +8,6 @@
 
 **Fix.** None has been tried. The wait could decline a whole run of an offer's messages.
 
-**Test.** None yet.
+**Test.** `TestAWaitPassesOverTheCopiesForAnotherProcessInFewCommits`, which is expected to fail.
 
 **Cost.** None.
