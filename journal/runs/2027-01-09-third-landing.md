@@ -20,6 +20,12 @@ Suspension with repairs, and messages that several connectors share, again gave 
 | `FuzzRandomRepairs`, for a minute | e0667f0d | Failed at seed 678, as on 7f921593: a suspended instance that is continued lost its pause. No shard does that, and it is mended. |
 | `bench shipments --nodes 3 --rate 2500 --duration 20s --residents 20000`, six times on two cores | with the fixes to admission | One run had a p99 of 751 ms and refused 7%, for no known reason. The others had 72 to 121 ms. |
 | A full storm of timers in multi-instances of 20 items | with those fixes | 5.3 s late, in its only run. It is listed as wide-storm-late. |
+| The reproductions of connectors | 0a9e454c | 34 of 35 held. changed-catch-takes-twice gave no verdict, and the frozen exporter met its trigger in none of 115 tries. Eight earlier runs were void, because they shared a network namespace. |
+| Those of access and protocols | 0a9e454c | many-processes-take-more stood with 25% on shared cores. On 954f2048, at a raised priority, it held twice with 49%. |
+| Those of replication | before 954f2048 | Twelve held. reboot-beside-dead, lost-disk-beside-reboot and fence-blocks-majority stand. |
+| `go test ./internal/raft/recovery -deep` | before 954f2048 | Eight of nine searches passed. `no_receipts_and_other` was ended after 28 minutes. |
+| A Kafka test of `./e2e`, and one run of `./internal/testing/sim` | before 954f2048 | Each ran out of time once on the busy machine. The first passed when it was repeated, and the second with `-seeds 100`. |
+| The reproductions of models and views, `make demo` and `.ci/run` | 954f2048 | All 28 held, and both commands passed. |
 
 ## Gaps
 
