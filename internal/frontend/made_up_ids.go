@@ -6,13 +6,20 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/transport/router"
 )
 
 // maxDraws bounds the search for an id whose shard is not down.
 const maxDraws = 64
 
-func (f *Frontend) makeUpID() string { return f.IDPrefix + strconv.FormatUint(f.lastID.Add(1), 36) }
+func (f *Frontend) makeUpID() string {
+	id := f.IDPrefix + strconv.FormatUint(f.lastID.Add(1), 36)
+	if loss := f.Catalog.Map().UnrepairedLoss(); loss != 0 {
+		return id + record.AfterLoss(loss)
+	}
+	return id
+}
 
 // isPlacedByID reports whether nothing but its request id ties a write to a shard.
 func isPlacedByID(req *api.Request) bool {

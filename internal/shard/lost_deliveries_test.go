@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
@@ -119,6 +120,45 @@ func TestAMessageFromBeforeTheLostTimeReachesTheInstanceThatIsStartedAgain(t *te
 	c.repeatPost("m")
 	require.Equal(t, 1, c.countEvents(key, "MESSAGE_RECEIVED"))
 	knownissue.Expect(t, "accepted-loss-needs-repeat", func(t testing.TB) { require.Equal(t, 1, unasked) })
+}
+
+func TestAMessageWithoutAnIDPassesAShardThatIsDownAfterALoss(t *testing.T) {
+	c := newLosingCluster(t, takesNotes)
+	c.recallWait = hour
+	old := c.begin("old")
+	c.post("old")
+	c.lose(2, func() {})
+	for n := range 2 {
+		require.False(t, c.submit(c.command(fmt.Sprint(n, record.AfterLoss(1)), "", publish("item", "k2", hour, nil))).Provisional)
+		c.settleWithout(c.shards[2])
+	}
+	require.Equal(t, 3, c.countEvents(old, "MESSAGE_RECEIVED"))
+}
+
+func TestAMessageWithoutAnIDWaitsAfterALossWhereItCouldGoWrong(t *testing.T) {
+	const startsOrWaits = "start: startEvent; message item\n" + awaitsMessage
+	for name, tc := range map[string]struct {
+		model         string
+		knownLoss     uint64
+		hasOlder      bool
+		needsReceiver bool
+	}{
+		"its node did not know of the loss": {model: awaitsMessage},
+		"an older message is on offer":      {model: awaitsMessage, knownLoss: 1, hasOlder: true},
+		"it needs a receiver":               {model: awaitsMessage, knownLoss: 1, needsReceiver: true},
+		"it could start an instance":        {model: startsOrWaits, knownLoss: 1},
+	} {
+		c := newLosingCluster(t, tc.model)
+		if tc.hasOlder {
+			c.begin("r")
+			c.must("older", "", publish("item", "k2", hour, nil))
+		}
+		c.recallWait = hour
+		c.lose(2, c.settle)
+		req := publish("item", "k2", hour, nil)
+		req.GetPublish().NeedsReceiver = tc.needsReceiver
+		require.True(t, c.submit(c.command("m"+record.AfterLoss(tc.knownLoss), "", req)).Provisional, name)
+	}
 }
 
 func TestANewMessageAfterALossWaitsForNoOtherShard(t *testing.T) {

@@ -5,4 +5,19 @@
 - **Cause.** The shards needed longer to read their journals than the losing shard waited.
 - **Fix.** It waits for as long as another shard reports that it is still reading. The original case was not run again.
 - **Test.** `TestAShardThatHasLostWritesWaitsForAsLongAsAnotherIsReading`.
-- **Cost.** Even a new message waits for every shard then, which breaks P9 (accepted-loss-holds-messages). The shard cannot tell it from the repeat of one that it has lost. Reading only the journals that changed since the loss would shorten the wait, and has not been tried.
+- **Cost.** Even a new message waits for every shard then, which breaks P9 (accepted-loss-holds-messages).
+
+## What need not wait
+
+A node that knows of a loss says so in the ids that it makes up, and no lost message can have had such an id. So a message without an id of its own now goes on, and so does the wait that takes it.
+It still waits behind an untaken message from before the loss. It also waits if it needs a receiver, or could both start an instance and reach a wait, because the mailbox may have forgotten that wait.
+`TestMessagesWithoutIDsGoOnWhileALossIsRepaired` in `internal/testing/sim` and `TestAMessageWithoutAnIDPassesAShardThatIsDownAfterALoss` fail without this.
+
+## The proof for the rest
+
+Let L be the losing shard, and X any other, from which L has not heard since. A client publishes M under an id that L does not know, and an instance on L waits for it.
+In one history M is new. In the other it was published in the lost time, an instance of the same process on X took it, and the client repeats it as the manual advises.
+All shards but X hold the same in both. P9 has L deliver M without X in the first, and P1 forbids that in the second. So each such message either waits for every shard or may be
+[delivered twice](2027-01-09-accepted-loss-doubles-message.md). The same holds for a buffered message whose taking L may have lost. `TestANewMessageAfterALossWaitsForNoOtherShard` is expected to fail.
+
+The proof does not say how long the wait must be. Reading only the journals that changed since the loss would shorten it, and has not been tried.

@@ -2,7 +2,9 @@ package messages
 
 import (
 	"cmp"
+	"math"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -40,7 +42,23 @@ func (mb *Mailboxes) awaitsRecall() bool {
 
 // mayLackDelivery reports whether a consumer could be offered a message whose taking is yet to be recalled.
 func (mb *Mailboxes) mayLackDelivery(b *mailbox, consumer *record.Consumer) bool {
-	return mb.awaitsRecall() && (consumer.Cursor < b.Last || len(consumer.Skips) > 0)
+	if !mb.awaitsRecall() {
+		return false
+	}
+	cursor, _ := rewound(consumer, math.MinInt64)
+	next := mb.bufferedAfter(b, cursor)
+	return next != nil && keys.Block(next.Message) <= slices.Max(mb.Meta.Losses.KeptBlocks)
+}
+
+// needsRecall reports whether a publication has to wait for step 2. Its id may be that of a lost message, it may set off the
+// offer of an older one, or it would be refused or start an instance for want of a wait that is yet to be announced again.
+func (mb *Mailboxes) needsRecall(b *mailbox, cmd *record.Command, op *api.Publish) bool {
+	if !mb.awaitsRecall() {
+		return false
+	}
+	return !strings.HasSuffix(cmd.Request.RequestId, record.AfterLoss(mb.LatestLoss())) ||
+		slices.ContainsFunc(b.Consumers, func(c *record.Consumer) bool { return c.First != nil && mb.mayLackDelivery(b, c) }) ||
+		op.NeedsReceiver || len(cmd.Definitions) > 0 && !mb.StartEvents.OnlyStarts(op.Name)
 }
 
 // takingsAfter returns the published messages in some of a journal's events, and the last version that it has read.

@@ -168,15 +168,15 @@ func (mb *Mailboxes) messageOf(b *mailbox, buffered *record.BufferedMessage) *re
 // Publish applies a Publish request. The request id is the message's id, so a repeat finds the first
 // message.
 func (mb *Mailboxes) Publish(cmd *record.Command, op *api.Publish) state.Result {
-	if mb.awaitsRecall() {
-		return untilRecalled
-	}
 	id := cmd.Request.RequestId
 	boxID := id
 	if cmd.Referred {
 		boxID = ""
 	}
 	b := mb.Load(cmd.Slot, op.Name, op.CorrelationKey, boxID)
+	if mb.needsRecall(b, cmd, op) {
+		return untilRecalled
+	}
 	first := mb.bufferedWithID(b, id)
 	if refusal, isRefused := mb.outOfReach(cmd, op, first); isRefused {
 		return refusal

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -205,6 +206,26 @@ func TestAMessageWhoseTakerLostNothingIsNotDeliveredAgain(t *testing.T) {
 		}
 	})
 	require.Zero(t, doubled)
+}
+
+// One cell of two loses writes, and is cut off from the other before that has read its journals.
+func TestMessagesWithoutIDsGoOnWhileALossIsRepaired(t *testing.T) {
+	t.Parallel()
+	mustRecover(t, reliablePlan(1, 6), func(w *world) {
+		cell := w.cellWithoutQuorumOfCatalog()
+		var box string
+		for box == "" || !slices.Contains(w.shardOfBox(box).nodes, cell[0]) {
+			box = w.fresh("box")
+		}
+		w.loseWrites(cell, func() {})
+		w.orderRecovery(anyGroup)
+		heal := w.sever(cell, w.others(cell...))
+		w.sleep(3 * time.Second)
+		w.must(w.catalog().UnrepairedLoss() != 0, "the loss is already repaired")
+		c := w.call(cell[0], record.Request{Op: record.Publish, Name: mail, Box: box, TTL: lasting, Token: w.fresh("t")})
+		w.must(c.OK(), "the message waits for the other cell")
+		heal()
+	})
 }
 
 func (w *world) messagesOf(key record.Key) int {
