@@ -120,7 +120,7 @@ type PublishRequest struct {
 	// NoRenewal keeps a repeat from giving the message a new time to live if it has expired.
 	NoRenewal bool
 	// Receivers make it a connector's message. No element with an inbound connector gets that unless a receiver says so, or
-	// for a start event, Starts. With OnlyReceivers no element without a connector gets it either.
+	// for a start event, Starts. With OnlyReceivers no element without a connector gets it either, unless a receiver lends it.
 	Receivers     []Receiver
 	OnlyReceivers bool
 	// Starts has the keys of definitions that it starts in the place of their processes' latest versions. If one has been
@@ -137,6 +137,8 @@ type PublishRequest struct {
 	IsCopy bool
 	// Record is set for an input that may get copies, to the Mark of its first message. An instance takes only one of the messages that have it.
 	Record uint64
+	// Taking, unless zero, is noted by an instance that takes the message. See Receiver.Alternatives.
+	Taking uint64
 }
 
 // A Receiver says what a message is to the elements of one process that have one connector, in any version. Each
@@ -147,6 +149,10 @@ type Receiver struct {
 	Connector uint64
 	// FromVersion, unless zero, is the first version that the sender does not know. From there on it stands for its element with any connector.
 	FromVersion int32
+	// SinceVersion is the first version that has the element with this connector.
+	SinceVersion int32
+	// Lends says that the elements of its models which wait for the same message without a connector get this one in its name.
+	Lends bool
 	// IfMigrated says that it is excluded only because it goes by another name, key or id. A wait that a migration has kept gets the message.
 	IfMigrated bool
 	// ElementID is empty for the start event of the process.
@@ -154,7 +160,7 @@ type Receiver struct {
 	Excluded  bool
 	// Variables, unless nil, are a JSON object that replaces the message's.
 	Variables []byte
-	// Alternatives has the [PublishRequest.MarkOfTaking] of each message that brings the same news to another version. An
+	// Alternatives has the Taking, or its [MarkOfTaking], of each message that brings the same news to another version. An
 	// instance that has taken one of those, and was then migrated, does not get this one. They must name it in turn.
 	Alternatives []uint64
 }
@@ -162,22 +168,20 @@ type Receiver struct {
 // Mark stands for the message's name, correlation key and id.
 func (r PublishRequest) Mark() uint64 { return api.MessageMark(r.Name, r.CorrelationKey, r.RequestID) }
 
-// MarkOfTaking stands for the message, as taken by the receiver with an element's id.
-func (r PublishRequest) MarkOfTaking(elementID string) uint64 {
-	return api.MarkOfTaking(r.Mark(), elementID)
-}
+// MarkOfTaking narrows a message's Taking to the receiver with an element's id.
+func MarkOfTaking(taking uint64, elementID string) uint64 { return api.MarkOfTaking(taking, elementID) }
 
 // Publish publishes a message and returns its key, for [Client.MessageStatus].
 func (c *Client) Publish(ctx context.Context, r PublishRequest) (int64, error) {
 	op := &api.Publish{
 		Name: r.Name, CorrelationKey: r.CorrelationKey, TimeToLive: r.TimeToLive.Milliseconds(), NoRenewal: r.NoRenewal, OnlyReceivers: r.OnlyReceivers,
 		Starts: convert(r.Starts, func(key int64) uint64 { return uint64(key) }), OnlyRepeat: r.OnlyRepeat, Processes: r.Processes,
-		Origin: r.Origin, Record: r.Record, IsCopy: r.IsCopy,
+		Origin: r.Origin, Record: r.Record, Taking: r.Taking, IsCopy: r.IsCopy,
 	}
 	for _, to := range r.Receivers {
 		op.Receivers = append(op.Receivers, &api.Receiver{
 			ProcessId: to.ProcessID, FromVersion: to.FromVersion, ElementId: to.ElementID, Excluded: to.Excluded, Variables: to.Variables, Alternatives: to.Alternatives,
-			Connector: to.Connector, IfMigrated: to.IfMigrated,
+			Connector: to.Connector, IfMigrated: to.IfMigrated, SinceVersion: to.SinceVersion, Lends: to.Lends,
 		})
 	}
 	resp, err := c.writeWith(ctx, r.RequestID, &api.Request{Op: &api.Request_Publish{Publish: op}}, &op.Variables, r.Variables)

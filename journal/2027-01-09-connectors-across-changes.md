@@ -43,6 +43,19 @@ Two rules remain beside that. A version that the sender could not know gets what
 kept an old name or key through a migration gets that message, by its present condition and variables.
 The cost is about 50 bytes in each message, and decoding them for each offer.
 
+## One rule
+
+Each check found new bugs where connectors or versions share a message, so the cases were put under one rule.
+
+- **A wait gets an input as if its present version were the only one.** That version's connector gives the verdict and the variables, also to
+  the waits of its model that have no connector. The input is published under every name and key that such a wait can have kept through a migration.
+- **An instance takes one of an input's messages for each element,** in whatever versions.
+- **A write is a repeat if its name, key and id are stored, and that message has reached the process, has come from the same
+  webhook or topic, or can reach all that the write is for.** Otherwise it gets a copy.
+- **What a version cannot get is a problem that is reported.**
+
+`TestAnInstanceTakesOnceWhatItsConnectorAccepts` holds random deployments, migrations, calls and repeats against the first three. It failed 14 of its 24 seeds at 954f2048.
+
 ## A repeat is planned as its first attempt was
 
 The note beside an offset names the versions that were the latest. A repeat makes those writes first, and adds those for later

@@ -126,6 +126,7 @@ func (d *deployments) routes() (routes []inbound.Route) {
 		}
 	}
 	slices.SortStableFunc(routes, inbound.ByRank)
+	inbound.NoteAliases(routes)
 	return routes
 }
 

@@ -2,6 +2,8 @@ package connect_test
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -117,6 +119,19 @@ func TestTwoWebhooksMayGiveOneMessageID(t *testing.T) {
 	require.Equal(t, []string{`{"n":1}`, `{"n":1}`}, []string{r.received(keys["new"]), r.received(keys["third"])})
 }
 
+func TestThreeWebhooksOfOneProcessMayGiveOneMessageID(t *testing.T) {
+	r := newRig(t)
+	ids := []string{"first", "second", "third"}
+	for _, id := range ids {
+		r.scanning("scan", ct.Fields{"inbound.context": id, "messageIdExpression": "=request.body.n"})
+		r.start("p", map[string]string{"parcel": "other"})
+	}
+	for _, id := range slices.Repeat(ids, 2) {
+		r.expect(200, id, `{"parcel":"a","n":1}`)
+	}
+	require.Equal(t, []string{`{"n":1}`, ""}, []string{r.received(r.start("p", parcelA)), r.received(r.start("p", parcelA))})
+}
+
 func TestAMigrationKeepsOnlyTheEarlierCallsOfTheOldWebhook(t *testing.T) {
 	r := newRig(t)
 	version := func(id string) client.Definition {
@@ -145,8 +160,7 @@ func TestAMovedWebhookMayGiveAMessageIDFromBeforeItsDeployment(t *testing.T) {
 	key := r.start("p", parcelA)
 	r.scanning("scan", ct.Fields{"inbound.context": "moved", "messageIdExpression": "=request.body.n", "messageTtl": "PT2H"})
 	r.expect(200, "moved", `{"parcel":"a","n":1}`)
-	require.Contains(t, []string{"", `{"n":1}`}, r.received(key), knownissue.Worse)
-	knownissue.Expect(t, "second-webhook-taken-for-repeat", func(t testing.TB) { require.Equal(t, `{"n":1}`, r.received(key)) })
+	require.Equal(t, `{"n":1}`, r.received(key))
 }
 
 func TestAMigratedWaitIsServedAlthoughItsMessageAndWebhookHaveChanged(t *testing.T) {
@@ -156,8 +170,7 @@ func TestAMigratedWaitIsServedAlthoughItsMessageAndWebhookHaveChanged(t *testing
 	moved := r.scanning("renamed", ct.Fields{"inbound.context": "moved"})
 	require.NoError(t, r.client.Migrate(t.Context(), client.MigrateRequest{InstanceKey: key, DefinitionKey: moved.Key, Mappings: map[string]string{"hold": "hold", "on-scan": "on-renamed"}}))
 	r.expect(200, "moved", `{"parcel":"a","n":1}`)
-	require.Contains(t, []string{"", `{"n":1}`}, r.received(key), knownissue.Worse)
-	knownissue.Expect(t, "migrated-wait-loses-its-route", func(t testing.TB) { require.Equal(t, `{"n":1}`, r.received(key)) })
+	require.Equal(t, `{"n":1}`, r.received(key))
 }
 
 func TestAnOlderVersionsWaitWithoutAConnectorGetsItsCalls(t *testing.T) {
@@ -166,8 +179,7 @@ func TestAnOlderVersionsWaitWithoutAConnectorGetsItsCalls(t *testing.T) {
 	key := r.start("p", parcelA)
 	r.scanning("scan", ct.Fields{"correlationKeyExpression": "=request.body.booking"})
 	r.scan(1, 2)
-	require.Contains(t, r.received(key), `{"n":1}`, knownissue.Worse)
-	knownissue.Expect(t, "old-versions-plain-wait-starves", func(t testing.TB) { require.Equal(t, `{"n":1}{"n":2}`, r.received(key)) })
+	require.Equal(t, `{"n":1}{"n":2}`, r.received(key))
 }
 
 func TestACallThatAnOlderVersionCannotStoreIsNotLostInSilence(t *testing.T) {
@@ -178,4 +190,52 @@ func TestACallThatAnOlderVersionCannotStoreIsNotLostInSilence(t *testing.T) {
 	status, _ := r.post("scan", fmt.Sprintf(`{"parcel":"a","n":1,"note":"%3000s"}`, ""))
 	require.Contains(t, []int{200, 413}, status, knownissue.Worse)
 	knownissue.Expect(t, "older-version-misses-input", func(t testing.TB) { require.True(t, status != 200 || r.received(key) != "") })
+}
+
+func TestACallThatAnOlderVersionCannotTakeIsReported(t *testing.T) {
+	large := ct.Fields{"resultExpression": "={copies: for i in 1..400 return request.body}"}
+	for name, old := range map[string]ct.Fields{
+		"too much":                large,
+		"too much under its key":  ct.With(large, ct.Fields{"correlationKeyExpression": "=request.body.n"}),
+		"no key in the new forms": {"correlationKeyExpression": "=request.body.former"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.scanning("scan", old)
+			r.start("p", parcelA)
+			r.scanning("scan", nil)
+			r.expect(200, "scan", fmt.Sprintf(`{"parcel":"a","n":1,"note":"%3000s"}`, ""))
+			r.await("the miss is a problem", func() bool {
+				return strings.Contains(r.problems(), `"the waits of on-scan in version 1 of p":"they have missed 1 inputs`)
+			})
+		})
+	}
+}
+
+func TestTwoVersionsGetVariablesThatFitOnlyApart(t *testing.T) {
+	r := newRig(t)
+	keys := map[string]int64{}
+	for _, name := range []string{"old", "new"} {
+		r.scanning("scan", ct.Fields{"resultExpression": "={" + name + ": for i in 1..200 return request.body}"})
+		keys[name] = r.start("p", map[string]string{"parcel": name})
+	}
+	for name, key := range keys {
+		for range 2 {
+			r.expect(200, "scan", fmt.Sprintf(`{"parcel":%q,"note":"%3000s"}`, name, ""), "Idempotency-Key", "k")
+		}
+		require.Equal(t, 1, strings.Count(r.received(key), `{"`+name+`":[`))
+	}
+}
+
+func TestThirtyVersionsMayEachHaveAnotherMessage(t *testing.T) {
+	r := newRig(t)
+	var keys []int64
+	for n := range 30 {
+		r.scanning(fmt.Sprint("scan-", n), nil)
+		keys = append(keys, r.start("p", parcelA))
+	}
+	r.scan(1)
+	for _, key := range keys {
+		require.Equal(t, `{"n":1}`, r.received(key))
+	}
 }

@@ -77,6 +77,17 @@ func TestANewCallIsNoRepeatForSharingAnOldMessageID(t *testing.T) {
 	require.Equal(t, `{"n":1}{"n":2}`, r.received(key))
 }
 
+func TestAMigratedInstanceGetsNewCallsThatShareAnOldMessageID(t *testing.T) {
+	r := newRig(t)
+	r.scanning("scan", ct.Fields{"messageIdExpression": "=request.body.parcel"})
+	key := r.start("p", parcelA)
+	mended := r.scanning("scan", ct.Fields{"messageIdExpression": "=request.body.n"})
+	r.scan(1)
+	require.NoError(t, r.client.Migrate(t.Context(), client.MigrateRequest{InstanceKey: key, DefinitionKey: mended.Key, MapUnchanged: true}))
+	r.scan(1, 2, 3)
+	require.Equal(t, `{"n":1}{"n":2}{"n":3}`, r.received(key))
+}
+
 func TestARepeatIsRecognisedAfterItsMessageIDHasChanged(t *testing.T) {
 	r := newRig(t)
 	for _, id := range []string{"=request.body.parcel", "=request.body.n"} {

@@ -205,8 +205,11 @@ func (c *cluster) configure(dedupWindow, retention time.Duration) {
 }
 
 func (c *cluster) deploy(processID, sketch string) {
+	c.deployFile(processID, bpmntest.Sketch(api.Bare(processID), sketch))
+}
+
+func (c *cluster) deployFile(processID string, xml []byte) {
 	c.deployments++
-	xml := bpmntest.Sketch(api.Bare(processID), sketch)
 	key := c.deployments
 	processes, err := bpmn.Parse("sketch.bpmn", xml)
 	require.NoError(c.t, err)

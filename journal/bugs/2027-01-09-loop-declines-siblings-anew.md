@@ -8,6 +8,6 @@
 
 **Fix.** The instance notes how far an element has declined, and its next wait skips there after one offer.
 
-**Test.** None in the project, since only the time differs. The check's own case was run again.
+**Test.** `TestATurnOfALoopCostsTheSameHoweverMuchIsLeftForALaterWait` counts 32 commits instead of 16 without the skip. The check's own case was run again.
 
 **Cost.** One more offer for each turn.

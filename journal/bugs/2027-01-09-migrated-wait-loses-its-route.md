@@ -8,7 +8,11 @@
 
 **Fix.** The census also says which processes have migrated instances. Their deleted versions go on getting messages.
 
-**Test.** `TestADeletedVersionIsServedWhileItsProcessHasAMigratedInstance`.
+A wait whose new version had both another message and another webhook id or topic was still not served, since no input had both.
+Now each input is also published under the names and keys that its element has in other versions, wherever those listen.
 
-**Cost.** Those messages are stored for longer. A wait whose new version has both another message and another webhook id or topic is still not served, since no input has both. Leave it out of the migration's mapping, which opens it anew.
-`TestAMigratedWaitIsServedAlthoughItsMessageAndWebhookHaveChanged` is expected to fail.
+**Test.** `TestADeletedVersionIsServedWhileItsProcessHasAMigratedInstance`, `TestAMigratedWaitIsServedAlthoughItsMessageAndWebhookHaveChanged`
+and `TestAnInstanceTakesOnceWhatItsConnectorAccepts`.
+
+**Cost.** Those messages are stored for longer, and there is one more for each such name until its versions are deleted. If the instances
+of two versions compute different keys, the old version's expression must find its key in the new input.

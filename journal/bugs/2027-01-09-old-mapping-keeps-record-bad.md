@@ -10,4 +10,4 @@
 
 **Test.** `TestAnOlderVersionsLargeVariablesGetNoCallRefused`.
 
-**Cost.** That version's waits do not get the input, and nothing says so. That is the open bug older-version-misses-input, and `TestACallThatAnOlderVersionCannotStoreIsNotLostInSilence` is expected to fail.
+**Cost.** That version's waits [did not get the input](2027-01-09-older-version-misses-input.md), and nothing said so.

@@ -6,8 +6,9 @@
 
 **Cause.** An older version's message is kept from all elements without a connector, so that they get no input twice.
 
-**Fix.** None has been tried. The message could be open to a model that has one of its receivers' connectors.
+**Fix.** A receiver lends its message to the elements of its own model that have no connector. They get it with its variables, and
+not if the instance has taken the input under another message. See [the rule](../2027-01-09-connectors-across-changes.md#one-rule).
 
-**Test.** `TestAnOlderVersionsWaitWithoutAConnectorGetsItsCalls`, which is expected to fail.
+**Test.** `TestAnOlderVersionsWaitWithoutAConnectorGetsItsCalls` and `TestAnInstanceTakesOnceWhatItsConnectorAccepts`.
 
-**Cost.** None.
+**Cost.** Such a wait looks through its model's elements for each offer.

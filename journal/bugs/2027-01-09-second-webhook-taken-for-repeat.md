@@ -6,9 +6,12 @@
 
 **Cause.** The first message shut out other connectors, and only Kafka's groups asked for copies.
 
-**Fix.** Every message with a derived id asks for one, also for another connector of the same process.
+**Fix.** Every message with a derived id asks for one, also for another connector of the same process. At first the shard told two
+webhooks apart only if both senders knew the same versions, so a deployment between the calls still lost the second. Now a stored
+message stands for a repeat if the two have a connector in common, or if it reaches all of the repeat's receivers. For that, each
+receiver says since which version it exists. A third webhook's call gets a copy of the copy.
 
-**Test.** `TestTwoWebhooksMayGiveOneMessageID`.
+**Test.** `TestTwoWebhooksMayGiveOneMessageID`, `TestAMovedWebhookMayGiveAMessageIDFromBeforeItsDeployment` and `TestThreeWebhooksOfOneProcessMayGiveOneMessageID`.
 
-**Cost.** A small row for each such message that a wait takes. Within one process, the second call still counts as a repeat if that was deployed between the two.
-`TestAMovedWebhookMayGiveAMessageIDFromBeforeItsDeployment` is expected to fail.
+**Cost.** A small row for each such message that a wait takes. A process that has taken a message does not get its name, key and id
+again from another webhook, just as it does not from the API.

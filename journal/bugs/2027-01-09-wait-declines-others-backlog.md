@@ -6,8 +6,10 @@
 
 **Cause.** Each group now stores its own copy, and each foreign one costs an offer and its refusal.
 
-**Fix.** None has been tried. The wait could decline a whole run of an offer's messages.
+**Fix.** A wait that has declined a message is offered runs, and passes over all in a run that are not for it, also between those
+that it takes. A filter in the mailbox was weighed, but the instance must see each copy, in case it is migrated to that process.
 
-**Test.** `TestAWaitPassesOverTheCopiesForAnotherProcessInFewCommits`, which is expected to fail.
+**Test.** `TestAWaitPassesOverTheCopiesForAnotherProcessInFewCommits` and `TestAWaitTakesItsOwnAmongOthersCopiesInFewCommits`, which took
+407 and 2,005 commits before. `TestWhatOneInstancePassesOverReachesAnotherInOrder` mixes the kinds of wait.
 
-**Cost.** None.
+**Cost.** A wait that takes one message may be sent a run in vain.

@@ -32,6 +32,7 @@ import (
 type Config struct {
 	Client  *client.Client
 	Board   *health.Board
+	Misses  *inbound.Misses
 	Secrets guard.Secrets
 	Hosts   guard.Hosts
 	// DeadLetterTopic, if not empty, takes the bad records. Otherwise one stops its partition.

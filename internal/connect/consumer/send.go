@@ -60,15 +60,18 @@ func (p *partition) send(ctx context.Context, e *entry, latest *inbound.Routes) 
 		e.writes = recalled
 	}
 	began := time.Now()
+	missed := func(r inbound.Route, why error) {
+		p.Misses.Note(r, fmt.Sprintf("offset %d of %s", e.Offset, p.name()), p.secrets.MaskError(why))
+	}
 	var wasPublished bool
 	for i := 0; i < len(e.writes) && !(wasPublished && e.writes[i].Added); {
-		key, err := e.writes[i].Send(attempt, p.Client)
+		key, err := e.writes[i].Send(attempt, p.Client, missed)
 		if err == nil {
 			wasPublished = wasPublished || key == 0 && !e.writes[i].Route.Starts
 			i++
 			continue
 		}
-		if e.sentSince.IsZero() && (i > 0 || client.OutcomeOf(err) == client.Unknown) {
+		if e.sentSince.IsZero() && (i > 0 || inbound.MayBeStored(err)) {
 			e.sentSince = began
 		}
 		instead, isSafe := p.insteadOf(e.writes[i], e, latest, err)

@@ -9,11 +9,12 @@ import (
 
 // address says who gets a message, and with what. Its name and key alone would take it to every element that waits for
 // those, whatever that one's own connector makes of the input. earlier has the input's writes before it.
-func (w *Write) address(verdicts []verdict, earlier []Write) {
+func (w *Write) address(verdicts []verdict, earlier []Write, id Identity) {
 	a := &w.audience
-	// Elements without a connector get one message of a name and key for an input, and none more for the sake of an older version.
-	a.OnlyReceivers = w.Route.Standing == Dormant || slices.ContainsFunc(earlier, func(other Write) bool {
-		return other.Route.Message == w.Route.Message && (other.CorrelationKey == w.CorrelationKey || w.Route.Standing != Latest)
+	// Elements without a connector get one message of a name and key for an input. One for an older version is only for that version's.
+	isSecond := slices.ContainsFunc(earlier, w.sharesMailboxWith)
+	a.OnlyReceivers = isSecond || w.Route.Standing == Dormant || slices.ContainsFunc(earlier, func(other Write) bool {
+		return other.Route.Message == w.Route.Message && w.Route.Standing != Latest
 	})
 	w.isOptional = w.Route.Standing == Dormant || w.Route.Standing != Latest && len(earlier) > 0 && earlier[0].Route.Standing == Latest
 	// A consumer group publishes only for its own processes, so that each gets the records in one group's order.
@@ -24,20 +25,29 @@ func (w *Write) address(verdicts []verdict, earlier []Write) {
 		}
 	}
 	for _, v := range verdicts {
-		if isOwn[v.Definition.ProcessID] {
-			w.name(v, verdicts)
+		if isOwn[v.Definition.ProcessID] && !v.isAlias {
+			w.name(v, verdicts, !isSecond)
 		}
+	}
+	// A repeat that is known for one may bring alternatives later, if a version has been deployed by then.
+	if id.IsUnique || slices.ContainsFunc(w.receivers, func(r receiver) bool { return len(r.Alternatives) > 0 }) {
+		a.Taking = w.taking()
 	}
 }
 
+// taking stands for the message of this very input. Other inputs may have its id, if the model derives that.
+func (w Write) taking() uint64 { return w.publication().Mark() ^ w.origin }
+
 // name adds an element's receiver, if the message concerns that.
-func (w *Write) name(v verdict, verdicts []verdict) {
+func (w *Write) name(v verdict, verdicts []verdict, isFirstInMailbox bool) {
 	r := client.Receiver{ProcessID: v.Definition.ProcessID, Connector: v.Digest, Excluded: !v.matches || !v.write.isSameAs(*w)}
 	if v.Starts && v.Bystander && w.CorrelationKey == "" {
 		r.Excluded = true // Its own group may come to this input under another version. With a key, the start must keep its place among the messages.
 	}
 	if !v.Starts {
 		r.ElementID = v.ElementID
+		r.SinceVersion = v.since
+		r.Lends = isFirstInMailbox && v.matches && w.sharesMailboxWith(v.write)
 	}
 	others := v.inOtherVersions(verdicts)
 	wasTaker := slices.ContainsFunc(others, func(other verdict) bool { return other.write.isSameAs(*w) })
@@ -47,8 +57,11 @@ func (w *Write) name(v verdict, verdicts []verdict) {
 		return
 	}
 	r.IfMigrated = wasTaker && v.matches
+	if r.IfMigrated {
+		others = append(others, v) // The instance may have taken the element's own message.
+	}
 	if !r.Excluded || r.IfMigrated {
-		r.Alternatives = v.marksOf(others)
+		r.Alternatives = v.marksOf(others, verdicts)
 		if !bytes.Equal(v.write.Variables, w.Variables) {
 			r.Variables = append([]byte{}, v.write.Variables...)
 		}
@@ -70,11 +83,16 @@ func (w *Write) include(v verdict) {
 	}
 }
 
-// marksOf returns a mark for each way in which an instance may have taken other versions' messages.
-func (v verdict) marksOf(others []verdict) (marks []uint64) {
+// marksOf returns a mark for each way in which an instance may have taken other versions' messages. Which element
+// has taken one matters only if it is for a sibling too.
+func (v verdict) marksOf(others, verdicts []verdict) (marks []uint64) {
 	for _, other := range others {
-		message := other.write.publication()
-		marks = append(marks, message.MarkOfTaking(other.ElementID), message.MarkOfTaking(v.ElementID))
+		taking := other.write.taking()
+		if v.hasSiblingFor(other.write, verdicts) || other.hasSiblingFor(other.write, verdicts) {
+			marks = append(marks, client.MarkOfTaking(taking, other.ElementID), client.MarkOfTaking(taking, v.ElementID))
+		} else {
+			marks = append(marks, taking)
+		}
 	}
 	slices.Sort(marks)
 	return slices.Compact(marks)

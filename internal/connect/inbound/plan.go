@@ -44,12 +44,15 @@ type verdict struct {
 	matches bool
 	// isSent says that its write is made, if only for the waits that have been migrated from this version.
 	isSent bool
-	write  Write
+	// isAlias says that it stands for an Alias, and for no connector.
+	isAlias bool
+	write   Write
 }
 
 // Plan returns the writes for an input: one for each process or message that the routes lead to. mask may be nil.
 func (routes *Routes) Plan(in Input, id Identity, mask Mask) (writes []Write, err error) {
 	var ofOldVersion error
+	var misses []miss
 	verdicts := make([]verdict, len(routes.elements))
 	for i := range verdicts {
 		e := &routes.elements[i]
@@ -58,6 +61,9 @@ func (routes *Routes) Plan(in Input, id Identity, mask Mask) (writes []Write, er
 			w.Variables = mask(w.Variables, e.Result)
 		}
 		verdicts[i] = verdict{element: e, matches: matches && err == nil, isSent: matches && err == nil, write: w}
+		if err != nil && !e.Bystander {
+			misses = append(misses, miss{e.Route, err})
+		}
 		switch {
 		case e.Bystander:
 		case err != nil && e.Standing == Latest:
@@ -80,10 +86,14 @@ func (routes *Routes) Plan(in Input, id Identity, mask Mask) (writes []Write, er
 			writes = append(writes, v.write)
 		}
 	}
+	verdicts, writes = withAliases(verdicts, writes, in)
 	for i := range writes {
 		if !writes[i].Route.Plain {
-			writes[i].address(verdicts, writes[:i])
+			writes[i].address(verdicts, writes[:i], id)
 		}
+	}
+	if len(writes) > 0 {
+		writes[0].misses = misses
 	}
 	return writes, nil
 }

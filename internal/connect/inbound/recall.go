@@ -36,7 +36,7 @@ func (routes *Routes) Recall(ctx context.Context, c *client.Client, in Input, id
 			}
 		}
 	}
-	return writes, nil
+	return withoutStrayAliases(writes), nil
 }
 
 // becomeQuestion turns one element's write into the question whether it is stored for that element's process.
@@ -47,8 +47,12 @@ func (w *Write) becomeQuestion() {
 	if w.mayBeShared() {
 		w.audience.Processes = []string{w.Route.Definition.ProcessID}
 	}
-	if w.mayBeShared() && w.Route.Starts {
-		w.starts = []client.Definition{w.Route.Definition}
+	switch d := w.Route.Definition; {
+	case !w.mayBeShared():
+	case w.Route.Starts:
+		w.starts = []client.Definition{d}
+	default: // What another webhook or topic has stored is no answer.
+		w.audience.Receivers = []client.Receiver{{ProcessID: d.ProcessID, Connector: w.Route.Digest, ElementID: w.Route.ElementID, SinceVersion: d.Version}}
 	}
 }
 
@@ -128,7 +132,7 @@ func (w Write) hasIDOfContent() bool {
 // lookUp returns what Send would for a repeat, and stores nothing.
 func (w Write) lookUp(ctx context.Context, c *client.Client) (key int64, isStored bool, err error) {
 	w.onlyRepeat = true
-	key, err = w.Send(ctx, c)
+	key, err = w.Send(ctx, c, func(Route, error) {})
 	if code := client.CodeOf(err); code == client.CodeNotFound || code == client.CodePermissionDenied || IsBad(err) {
 		return 0, false, nil
 	}

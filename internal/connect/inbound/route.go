@@ -50,6 +50,8 @@ type Route struct {
 	// Bystander says that it gets the same inputs through another consumer group. If one process has a message in both
 	// groups, whichever comes first publishes it, so that must suit the elements of both.
 	Bystander bool
+	// Aliases are set by NoteAliases.
+	Aliases []Alias
 }
 
 func (r Route) String() string {
@@ -85,6 +87,8 @@ type element struct {
 	Route
 	// beside has the ids of the elements that are in any version together with one of this id.
 	beside map[string]bool
+	// since is the first of its versions.
+	since int32
 }
 
 // isSameAs reports whether a route is this element's in some version. An element with another id is taken to have been
@@ -112,18 +116,19 @@ func Gather(all []Route) *Routes {
 		if r.Standing != Latest {
 			if kind := fmt.Sprintf("%q %q %v %v %v", name, r.Message, r.Condition, r.CorrelationKey, r.MessageID); !isFormer[kind] {
 				isFormer[kind] = true
-				routes.former = append(routes.former, element{r, beside[name]})
+				routes.former = append(routes.former, element{r, beside[name], r.Definition.Version})
 			}
 		}
 		switch at, hasNewer := newer[name]; {
 		case !r.MayWant():
 		case hasNewer && routes.elements[at].Place == r.Place && routes.elements[at].Bystander == r.Bystander:
+			routes.elements[at].since = r.Definition.Version
 			if r.Standing < routes.elements[at].Standing {
 				routes.elements[at].Route = r
 			}
 		default:
 			newer[name] = len(routes.elements)
-			routes.elements = append(routes.elements, element{r, beside[name]})
+			routes.elements = append(routes.elements, element{r, beside[name], r.Definition.Version})
 		}
 	}
 	routes.Edition = strings.Join(edition, " ")

@@ -28,11 +28,20 @@ type Write struct {
 	receivers []receiver
 	// audience is the rest of a publication.
 	audience client.PublishRequest
+	// misses are those of its input, if it is the first write of that.
+	misses []miss
+	// aliasOf has the writes that it repeats under an Alias, if it does.
+	aliasOf []Write
 	// isOptional says that it is for older versions, which must not get the input refused.
 	isOptional bool
 	// onlyRepeat has it refused unless it is stored already.
 	onlyRepeat bool
 }
+
+// Missed is told of each element of an older version that does not get an input which others do.
+type Missed func(r Route, why error)
+
+var errPartlySent = errors.New("it is stored for only some versions")
 
 type receiver struct {
 	client.Receiver
@@ -49,9 +58,11 @@ func (w Write) takers() (all []*element) {
 	return all
 }
 
-func (w Write) isSameAs(other Write) bool {
-	return w.Route.Message == other.Route.Message && w.CorrelationKey == other.CorrelationKey && w.ID == other.ID && !w.Route.Plain
+func (w Write) sharesMailboxWith(other Write) bool {
+	return w.Route.Message == other.Route.Message && w.CorrelationKey == other.CorrelationKey && !w.Route.Plain
 }
+
+func (w Write) isSameAs(other Write) bool { return w.sharesMailboxWith(other) && w.ID == other.ID }
 
 // Repeats reports whether the cluster takes it for a repeat of another.
 func (w Write) Repeats(other Write) bool {
@@ -82,11 +93,15 @@ func (w Write) publication() client.PublishRequest {
 	for _, s := range w.starts {
 		r.Starts = append(r.Starts, s.Key)
 	}
+	r.Receivers = slices.Clip(r.Receivers)
 	for _, to := range w.receivers {
 		r.Receivers = append(r.Receivers, to.Receiver)
 	}
 	if w.mayBeShared() {
 		r.Record = cmp.Or(r.Record, r.Mark())
+	}
+	if r.Taking == r.Record {
+		r.Taking = 0 // That is noted anyway.
 	}
 	r.OnlyRepeat = w.onlyRepeat
 	r.Origin = w.origin
@@ -127,7 +142,7 @@ func (w Write) Size() int {
 //
 // The id stands for the input. So if the cluster knows it with other content, as after a new version or from an
 // expression that reads the clock, the input has taken effect already. The key is then zero.
-func (w Write) Send(ctx context.Context, c *client.Client) (key int64, err error) {
+func (w Write) Send(ctx context.Context, c *client.Client, missed Missed) (key int64, err error) {
 	if d := w.Route.Definition; w.Route.Plain {
 		r := client.StartRequest{ProcessID: d.ProcessID, Variables: w.Variables, RequestID: w.ID, OnlyRepeat: w.onlyRepeat, Origin: w.origin}
 		if w.isOrdered() {
@@ -137,59 +152,88 @@ func (w Write) Send(ctx context.Context, c *client.Client) (key int64, err error
 		started, err = c.Start(ctx, r)
 		key = started.InstanceKey
 	} else {
-		key, err = w.publish(ctx, c)
+		key, err = w.publish(ctx, c, missed)
 	}
 	if client.CodeOf(err) == client.CodeRequestIDReused {
 		return 0, nil
+	}
+	for i := 0; err == nil && i < len(w.misses); i++ {
+		missed(w.misses[i].Route, w.misses[i].why)
 	}
 	return key, err
 }
 
 // publish lets nothing that is for an older version get an input refused that a newer one takes.
-func (w Write) publish(ctx context.Context, c *client.Client) (int64, error) {
+func (w Write) publish(ctx context.Context, c *client.Client, missed Missed) (int64, error) {
 	r := w.publication()
 	key, err := c.Publish(ctx, r)
 	if late, _ := errors.AsType[*client.Error](err); client.CodeOf(err) == client.CodeAlreadyExists && 0 < late.Key && late.Key <= int64(len(r.Processes)) {
-		return w.publishApart(ctx, c, r.Processes[late.Key-1])
+		return w.publishApart(ctx, c, r.Processes[late.Key-1], missed)
 	}
 	switch {
 	case w.onlyRepeat:
-	case IsBad(err) && w.dropLargest():
-		return w.publish(ctx, c)
+	case IsBad(err) && w.largestOptional() >= 0:
+		return w.publishDivided(ctx, c, missed)
 	case IsBad(err) && w.isOptional, client.CodeOf(err) == client.CodePermissionDenied && w.Route.Standing == Dormant:
+		for _, e := range w.takers() {
+			missed(e.Route, err)
+		}
 		return 0, nil
 	}
 	return key, err
 }
 
-// dropLargest excludes the receiver with the most variables among those of older versions, and reports whether there was one.
-func (w *Write) dropLargest() bool {
-	w.receivers = slices.Clone(w.receivers)
-	var largest *receiver
+// largestOptional returns the place of the receiver with the most variables among those of older versions, or -1.
+func (w Write) largestOptional() int {
+	largest := -1
 	for i, r := range w.receivers {
 		isOptional := r.Excluded || r.of.Standing > w.Route.Standing
-		if isOptional && r.Variables != nil && (largest == nil || len(r.Variables) > len(largest.Variables)) {
-			largest = &w.receivers[i]
+		if isOptional && r.Variables != nil && (largest < 0 || len(r.Variables) > len(w.receivers[largest].Variables)) {
+			largest = i
 		}
 	}
-	if largest != nil {
-		largest.Excluded = true
-		largest.IfMigrated = false
-		largest.Variables = nil
+	return largest
+}
+
+// publishDivided gives the largest optional receiver a copy of its own, since its variables may fit alone.
+func (w Write) publishDivided(ctx context.Context, c *client.Client, missed Missed) (int64, error) {
+	at := w.largestOptional()
+	r := w.receivers[at]
+	w.receivers = slices.Clone(w.receivers)
+	w.receivers[at].Receiver = client.Receiver{ProcessID: r.ProcessID, Connector: r.Connector, FromVersion: r.FromVersion, ElementID: r.ElementID, Excluded: true}
+	w.audience.Record = cmp.Or(w.audience.Record, w.publication().Mark())
+	own := Write{Route: w.Route, CorrelationKey: w.CorrelationKey, ID: idApart(w.ID, fmt.Sprint(r.ProcessID, r.Connector)), Variables: r.Variables, isOptional: true}
+	own.audience = client.PublishRequest{TimeToLive: w.audience.TimeToLive, OnlyReceivers: true, IsCopy: true, Record: w.audience.Record, Taking: w.audience.Taking}
+	r.Variables = nil
+	r.FromVersion = 0
+	own.receivers = []receiver{r}
+	key, err := w.publish(ctx, c, missed)
+	if err == nil || client.CodeOf(err) == client.CodeRequestIDReused {
+		if _, failure := own.Send(ctx, c, missed); failure != nil {
+			return 0, fmt.Errorf("%w: %w", errPartlySent, failure)
+		}
 	}
-	return largest != nil
+	return key, err
 }
 
 // publishApart gives a process a copy of a message, because the stored one cannot reach it, as if another consumer group has come first.
-func (w Write) publishApart(ctx context.Context, c *client.Client, processID string) (int64, error) {
+// That may go for the copy too, if a third webhook or topic gives the id.
+func (w Write) publishApart(ctx context.Context, c *client.Client, processID string, missed Missed) (int64, error) {
 	own := w.without(func(id string) bool { return id != processID })
-	own.ID = fmt.Sprintf("apart:%.16x", sha256.Sum256(fmt.Appendf(nil, "%q %q", w.ID, processID)))
-	own.audience = client.PublishRequest{TimeToLive: w.audience.TimeToLive, OnlyReceivers: w.audience.OnlyReceivers, IsCopy: true, Record: w.publication().Record}
+	own.ID = idApart(w.ID, processID)
+	own.misses = nil
+	own.audience.IsCopy = true
+	own.audience.Record = w.publication().Record
 	w.audience.Processes = slices.DeleteFunc(slices.Clone(w.audience.Processes), func(id string) bool { return id == processID })
-	if key, err := own.Send(ctx, c); err != nil || len(w.audience.Processes) == 0 {
+	if key, err := own.Send(ctx, c, missed); err != nil || len(w.audience.Processes) == 0 {
 		return key, err
 	}
-	return w.publish(ctx, c)
+	return w.publish(ctx, c, missed)
+}
+
+// idApart returns the id of a further message for the input that has an id.
+func idApart(id, purpose string) string {
+	return fmt.Sprintf("apart:%.16x", sha256.Sum256(fmt.Appendf(nil, "%q %q", id, purpose)))
 }
 
 // without returns the message as it is for all but some of its processes.
@@ -201,6 +245,11 @@ func (w Write) without(isLeftOut func(processID string) bool) Write {
 		w.Route = takers[0].Route
 	}
 	return w
+}
+
+// MayBeStored reports whether a write that has failed may have taken effect, for some receivers or all.
+func MayBeStored(err error) bool {
+	return errors.Is(err, errPartlySent) || client.OutcomeOf(err) == client.Unknown
 }
 
 // IsBad reports whether the cluster has refused a write for what it contains.

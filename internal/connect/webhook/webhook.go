@@ -37,6 +37,7 @@ const (
 type Config struct {
 	Client  *client.Client
 	Board   *health.Board
+	Misses  *inbound.Misses
 	Secrets guard.Secrets
 	MaxBody int64
 	// Refresh returns once Update has been told of all deployments that were acknowledged before.
@@ -223,15 +224,18 @@ func (s *Server) takeAfterCensus(ctx context.Context, r *http.Request, body []by
 // send returns a JSON object with the keys that the writes have got.
 func (s *Server) send(ctx context.Context, e *endpoint, writes []inbound.Write) ([]byte, *refusal) {
 	correlation := map[string]any{"tenantId": cmp.Or(s.Client.Tenant(), client.DefaultTenant)}
+	missed := func(r inbound.Route, why error) {
+		s.Misses.Note(r, "a call at "+time.Now().UTC().Format(time.RFC3339), e.secrets.MaskError(why))
+	}
 	for i, w := range writes {
-		key, err := w.Send(ctx, s.Client)
+		key, err := w.Send(ctx, s.Client, missed)
 		switch {
 		case err == nil && (key == 0 || !w.Route.IsLive()):
 		case err == nil && w.Route.Plain:
 			correlation["processInstanceKey"] = strconv.FormatInt(key, 10)
 		case err == nil:
 			correlation["messageKey"] = strconv.FormatInt(key, 10)
-		case i > 0 || client.OutcomeOf(err) == client.Unknown:
+		case i > 0 || inbound.MayBeStored(err):
 			return nil, &refusal{http.StatusGatewayTimeout, "the call may have taken effect: repeat it, with the same Idempotency-Key or message id"}
 		case client.CodeOf(err) == client.CodeTooLarge:
 			return nil, &refusal{http.StatusRequestEntityTooLarge, e.secrets.MaskText(err.Error())}

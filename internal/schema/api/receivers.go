@@ -16,7 +16,7 @@ func (op *Publish) Content() []byte {
 	if len(op.Receivers) == 0 && !op.OnlyReceivers {
 		return op.Variables
 	}
-	content := Publish{Variables: op.Variables, Receivers: op.Receivers, OnlyReceivers: op.OnlyReceivers, Starts: op.Starts, Record: op.Record, IsCopy: op.IsCopy}
+	content := Publish{Variables: op.Variables, Receivers: op.Receivers, OnlyReceivers: op.OnlyReceivers, Starts: op.Starts, Record: op.Record, IsCopy: op.IsCopy, Taking: op.Taking}
 	encoded, _ := content.MarshalVT() // It cannot fail.
 	return append([]byte{withReceivers}, encoded...)
 }
@@ -88,25 +88,33 @@ func VariablesOfStart(content []byte, d *Definition) []byte {
 	return a.VariablesOf(a.included(func(r *Receiver) bool { return r.ProcessId == Bare(d.ProcessId) && r.ElementId == "" }))
 }
 
-// ShutOut returns a function that reports whether the result of Content is for none of the connectors that a repeat has in a process.
+// ShutOut returns a function that reports whether the result of Content cannot stand for a repeat in a process.
+//
+// It can if their senders have a connector in common, and so serve the same webhook or topic, or if it reaches all that the repeat is for.
 func ShutOut(content []byte, repeat *Publish) func(processID string) bool {
 	if !HasReceivers(content) {
 		return func(string) bool { return false }
 	}
+	stored := AudienceOf(content)
 	isIncluded := map[string]bool{}
 	isNamed := map[uint64]bool{}
-	unknownFrom := map[string]int32{}
-	for _, r := range AudienceOf(content).Receivers {
+	for _, r := range stored.Receivers {
 		isIncluded[r.ProcessId] = isIncluded[r.ProcessId] || !r.Excluded || r.IfMigrated
 		isNamed[r.Connector] = true
-		unknownFrom[r.ProcessId] = max(unknownFrom[r.ProcessId], r.FromVersion)
 	}
-	// If both senders knew the same versions and have no connector in common, they serve different webhooks or topics.
-	mayBeSame := map[string]bool{}
+	hasSameSource := map[string]bool{}
 	for _, r := range repeat.Receivers {
-		mayBeSame[r.ProcessId] = mayBeSame[r.ProcessId] || isNamed[r.Connector] || r.FromVersion != 0 && r.FromVersion != unknownFrom[r.ProcessId]
+		hasSameSource[r.ProcessId] = hasSameSource[r.ProcessId] || isNamed[r.Connector]
 	}
-	return func(id string) bool { return !isIncluded[id] || len(repeat.Receivers) > 0 && !mayBeSame[id] }
+	return func(id string) bool {
+		return !isIncluded[id] || !hasSameSource[id] && slices.ContainsFunc(repeat.Receivers, func(r *Receiver) bool {
+			if r.ProcessId != id || r.Excluded && !r.IfMigrated {
+				return false
+			}
+			given := stored.Receiver(&Definition{ProcessId: id, Version: r.SinceVersion}, r.ElementId, r.Connector)
+			return given == nil || given.Excluded
+		})
+	}
 }
 
 // MessageMark stands for a message. It is stored, so it must stay the same from release to release.

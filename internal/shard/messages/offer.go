@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
@@ -20,7 +21,7 @@ import (
 //  2. The wait takes the first. For as long as the instance is then waiting at the same mailbox
 //     again, it takes the next, in a step of its own. The mailbox never learns of the waits in
 //     between.
-//  3. The answer lists what was taken, which is always the beginning of the run, and names the wait
+//  3. The answer lists what was taken, which with what was passed over is the beginning of the run, and names the wait
 //     with which the instance has come back. The rest of the run is offered again.
 //
 // The length of a run follows what the last one delivered, so that little is sent in vain to an
@@ -60,7 +61,8 @@ func (mb *Mailboxes) sendFirstOffer(b *mailbox, consumer *record.Consumer, next 
 	t := next.subscription
 	consumer.OfferWithheld = false
 	m := mb.offerEnvelope(b, consumer, next, consumer.OfferSerial)
-	if (t.Returns || t.StaysOpen) && !t.Once {
+	mayPassOver := t.TakenBefore != 0 && api.HasReceivers(m.Variables)
+	if (t.Returns || t.StaysOpen) && !t.Once || mayPassOver {
 		mb.addFollowing(b, consumer, m)
 	}
 	if following := m.Offer.Following; len(following) > 0 {

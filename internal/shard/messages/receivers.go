@@ -7,6 +7,7 @@ import (
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/instances"
 	"github.com/millrace-io/millrace/internal/shard/keptid"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 	"github.com/millrace-io/millrace/internal/shard/state"
@@ -26,6 +27,7 @@ import (
 //  2. The instance looks up its element. If that is excluded, it declines the offer and names the message's position.
 //  3. The wait then counts as having overtaken the message, which is left to the other waits (offer.go). So does
 //     its instance once it takes a later one, unless another of its elements could take the message.
+//  4. A wait that has declined one is offered runs, and passes over all in a run that are not for it.
 //
 // Consumer groups each publish a copy of a record for their own processes, at their own pace. An instance that is migrated
 // to another process between two copies must take just one. So it notes the record when it meets the first: that it has
@@ -38,7 +40,7 @@ func alternativeKey(instance, mark uint64) rows.Key {
 	return rows.Annex(instance, rows.AnnexAlternative).Number(mark)
 }
 
-// receiverOf reports whether a wait would get a message at some element, and by which receiver. That is nil without a connector.
+// receiverOf reports whether a wait would get a message at some element, and by which receiver. That may be nil without a connector.
 func (mw *Waits) receiverOf(w *messageWait, e *bpmn.Element, a api.Audience, storedAt int64) (r *api.Receiver, gets bool) {
 	var noted []byte
 	if a.Record != 0 {
@@ -49,7 +51,7 @@ func (mw *Waits) receiverOf(w *messageWait, e *bpmn.Element, a api.Audience, sto
 	}
 	d := mw.Instances.Models.Definition(w.inst.DefinitionKey)
 	if e.Connector == 0 {
-		return nil, isOpenTo(a, d, func() bool { return w.inst.Model.HasConnectorFor(w.Name) })
+		return mw.lenderOf(w, e, a, d)
 	}
 	r = a.Receiver(d, e.ID, e.Connector)
 	if r == nil {
@@ -65,9 +67,46 @@ func (mw *Waits) receiverOf(w *messageWait, e *bpmn.Element, a api.Audience, sto
 			return nil, !a.OnlyReceivers && !a.IsCopy
 		}
 	}
-	isMigrated := w.BeforeMigration != nil || len(w.inst.DefinitionsSince(w.ID)) > 0
-	hasTaken := func(mark uint64) bool { return string(mw.Rows.Get(alternativeKey(w.inst.Key, mark))) == wasTaken }
-	return r, r != nil && (!r.Excluded || r.IfMigrated && isMigrated) && !slices.ContainsFunc(r.Alternatives, hasTaken)
+	return r, r != nil && (!r.Excluded || r.IfMigrated && w.isMigrated()) && !mw.hasTakenAlternative(w, r)
+}
+
+func (w *messageWait) isMigrated() bool {
+	return w.BeforeMigration != nil || len(w.inst.DefinitionsSince(w.ID)) > 0
+}
+
+func (mw *Waits) hasTakenAlternative(w *messageWait, r *api.Receiver) bool {
+	return slices.ContainsFunc(r.Alternatives, func(mark uint64) bool { return string(mw.Rows.Get(alternativeKey(w.inst.Key, mark))) == wasTaken })
+}
+
+// lenderOf is receiverOf for an element without a connector. If a wait of its model takes the input by a connector, it
+// gets the input as that one does, whatever other versions make of it. Otherwise it gets a message that is open to it.
+func (mw *Waits) lenderOf(w *messageWait, e *bpmn.Element, a api.Audience, d *api.Definition) (_ *api.Receiver, gets bool) {
+	model := w.inst.Model
+	isOpen := isOpenTo(a, d, func() bool { return model.HasConnectorFor(w.Name) })
+	name := cmp.Or(e.Trigger.Name.Static, w.Name)
+	var elsewhere *api.Receiver
+	mw.Meter.ChargeWork(len(model.Elements))
+	for _, sibling := range model.Elements {
+		if sibling.Connector == 0 || !sibling.Awaits(name) {
+			continue
+		}
+		mw.Meter.ChargeWork(len(a.Receivers))
+		switch r := a.Receiver(d, sibling.ID, sibling.Connector); {
+		case r.GetLends():
+			return r, !mw.hasTakenAlternative(w, r)
+		case r.GetIfMigrated():
+			elsewhere = r
+		}
+	}
+	if elsewhere != nil {
+		start := model.StartFor(bpmn.Message, w.Name) // It may have this key, and an older version's is never named.
+		mayBeOwn := w.isMigrated() || isOpen && start != nil && start.Connector != 0
+		return elsewhere, mayBeOwn && !mw.hasTakenAlternative(w, elsewhere)
+	}
+	if r := a.Wait(d.ProcessId); len(r.GetAlternatives()) > 0 {
+		return r, isOpen && !mw.hasTakenAlternative(w, r)
+	}
+	return nil, isOpen
 }
 
 // isOpenTo reports whether a definition's elements without a connector get a message. One that has a connector for it
@@ -108,18 +147,27 @@ func (mw *Waits) gets(w *messageWait, content []byte, storedAt int64) bool {
 }
 
 // passOver notes what must be known later of an offered message that is not for a wait.
-func (mw *Waits) passOver(w *messageWait, o *record.Offer, content []byte, storedAt int64) {
+func (mw *Waits) passOver(w *messageWait, message, position uint64, content []byte, storedAt int64) {
 	a := api.AudienceOf(content)
-	w.PassedThrough = o.Position
+	w.PassedThrough = position
 	// The next wait of a loop is offered the same first message, and need not decline the others again.
-	w.FirstPassed = cmp.Or(w.FirstPassed, o.Message)
+	w.FirstPassed = cmp.Or(w.FirstPassed, message)
 	place := alternativeKey(w.inst.Key, api.MarkOfTaking(w.FirstPassed, w.ElementID())).Number(w.inst.DefinitionKey)
 	if row := mw.Rows.Get(place); row != nil {
 		w.PassedEarlier = rows.Number(row)
 		w.LeftForSibling = true
 	}
+	w.LeftForSibling = w.LeftForSibling || mw.isForSibling(w, a, storedAt)
+	if w.LeftForSibling {
+		mw.Rows.Put(place, rows.NumberValue(max(w.PassedThrough, w.PassedEarlier)))
+	}
+	mw.noteForeign(w, a)
+}
+
+// isForSibling reports whether any element of a wait's model but its own would get a message.
+func (mw *Waits) isForSibling(w *messageWait, a api.Audience, storedAt int64) bool {
 	mw.Meter.ChargeWork(len(w.inst.Model.Elements))
-	w.LeftForSibling = w.LeftForSibling || slices.ContainsFunc(w.inst.Model.Elements, func(e *bpmn.Element) bool {
+	return slices.ContainsFunc(w.inst.Model.Elements, func(e *bpmn.Element) bool {
 		if e == w.Element() || !e.Awaits(w.Name) {
 			return false
 		}
@@ -127,11 +175,25 @@ func (mw *Waits) passOver(w *messageWait, o *record.Offer, content []byte, store
 		_, gets := mw.receiverOf(w, e, a, storedAt)
 		return gets
 	})
-	if w.LeftForSibling {
-		mw.Rows.Put(place, rows.NumberValue(max(w.PassedThrough, w.PassedEarlier)))
-	}
+}
+
+// noteForeign notes an instance's definition when it first declines another process's message for a record.
+func (mw *Waits) noteForeign(w *messageWait, a api.Audience) {
 	if row := alternativeKey(w.inst.Key, a.Record); a.Record != 0 && !a.Names(w.ProcessID()) && mw.Rows.Get(row) == nil {
 		mw.Rows.Put(row, rows.NumberValue(w.inst.DefinitionKey))
+	}
+}
+
+// passOverRun passes over an offer's first message, and over those behind it up to one that is for the wait.
+func (mw *Waits) passOverRun(i *instances.Instance, w *messageWait, m *record.Envelope) {
+	o := m.Offer
+	mw.passOver(w, o.Message, o.Position, m.Variables, mw.LocalTime(m, o.StoredAt))
+	for n, next := range o.Following {
+		storedAt := mw.LocalTime(m, next.StoredAt)
+		if w.PassedEarlier > w.PassedThrough || mw.Meter.Exhausted() || !mw.admitsFollowing(i, w, m, next) || mw.gets(w, m.FollowingVariables[n], storedAt) {
+			return
+		}
+		mw.passOver(w, next.Message, next.Position, m.FollowingVariables[n], storedAt)
 	}
 }
 
@@ -143,11 +205,13 @@ func (mw *Waits) accept(w *messageWait, messageID string, content []byte, stored
 	a := api.AudienceOf(content)
 	r, _ := mw.receiverOf(w, w.Element(), a, storedAt)
 	if len(r.GetAlternatives()) > 0 {
-		mark := api.MarkOfTaking(cmp.Or(a.Record, api.MessageMark(w.Name, w.CorrelationKey, messageID)), r.ElementId)
+		mark := api.MarkOfTaking(cmp.Or(a.Taking, a.Record, api.MessageMark(w.Name, w.CorrelationKey, messageID)), r.ElementId)
 		mw.Rows.Put(alternativeKey(w.inst.Key, mark), []byte(wasTaken))
 	}
-	if a.Record != 0 {
-		mw.Rows.Put(alternativeKey(w.inst.Key, a.Record), []byte(wasTaken))
+	for _, mark := range [...]uint64{a.Record, a.Taking} {
+		if mark != 0 {
+			mw.Rows.Put(alternativeKey(w.inst.Key, mark), []byte(wasTaken))
+		}
 	}
 	return a.VariablesOf(r)
 }
@@ -168,9 +232,16 @@ func (mb *Mailboxes) mayStart(msg *record.Message, definition uint64) bool {
 
 // notePassed keeps a subscription from being offered again what its wait has declined as not for it.
 func (mb *Mailboxes) notePassed(b *mailbox, consumer *record.Consumer, update *record.SubscriptionUpdate) {
-	isPassed := func(o *record.OpenOffer) bool { return o.Position == update.PassedThrough && answers(update, o) }
+	isPassed := func(o *record.OpenOffer) bool {
+		isInRun := o.Serial == consumer.OfferSerial && o.Position < update.PassedThrough && update.PassedThrough <= consumer.OfferedThrough
+		return (o.Position == update.PassedThrough || isInRun) && answers(update, o)
+	}
 	if update.PassedThrough == 0 || !hasOffer(consumer, isPassed) {
 		return
+	}
+	noteSkipped(consumer, update.PassedThrough)
+	if consumer.OfferedPosition < update.PassedThrough {
+		consumer.LastFollowing = uint32(min(update.PassedThrough-consumer.OfferedPosition, MaxFollowing))
 	}
 	t := mb.findSubscription(b, consumer, update.Subscription)
 	if t == nil || t.TakenBefore >= update.PassedThrough {

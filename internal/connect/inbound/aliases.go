@@ -1,0 +1,106 @@
+package inbound
+
+import (
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/model/feel"
+)
+
+// An Alias is a message that an element waits for in another version, whichever webhook or topic it has there. A wait
+// that is migrated from there keeps that name and key, and must get this version's inputs under them.
+type Alias struct {
+	Message string
+	// Key is the other version's. It is nil if the instances of both compute the same, so that this version's own is right.
+	Key *feel.Expression
+}
+
+// NoteAliases takes all routes, of every webhook and topic.
+func NoteAliases(all []Route) {
+	// A kind has one route for each element that waits for one message in one way.
+	type kind []Route
+	kinds := map[string][]kind{}
+	places := map[[4]string]int{}
+	isListed := map[[5]string]bool{}
+	messages := map[int64][][2]string{}
+	canWait := func(r Route) bool { return !r.Starts && r.MayWant() && r.Problem == nil }
+	for _, r := range all {
+		if !canWait(r) {
+			continue
+		}
+		id := r.Definition.ProcessID
+		messages[r.Definition.Key] = append(messages[r.Definition.Key], [2]string{r.Message, r.WaitsBy})
+		name := [4]string{id, r.Message, r.WaitsBy, r.CorrelationKey.String()}
+		if _, isKnown := places[name]; !isKnown {
+			places[name] = len(kinds[id])
+			kinds[id] = append(kinds[id], nil)
+		}
+		if listed := [5]string{id, name[1], name[2], name[3], r.ElementID}; !isListed[listed] {
+			isListed[listed] = true
+			kinds[id][places[name]] = append(kinds[id][places[name]], r)
+		}
+	}
+	beside := neighbours(all)
+	for i, r := range all {
+		e := element{Route: r, beside: beside[[2]string{r.Definition.ProcessID, r.ElementID}]}
+		for _, k := range kinds[r.Definition.ProcessID] {
+			isOwn := slices.Contains(messages[r.Definition.Key], [2]string{k[0].Message, k[0].WaitsBy})
+			if !canWait(r) || isOwn || !slices.ContainsFunc(k, e.isSameAs) {
+				continue
+			}
+			alias := Alias{Message: k[0].Message}
+			if k[0].WaitsBy != r.WaitsBy {
+				alias.Key = k[0].CorrelationKey
+			}
+			all[i].Aliases = append(all[i].Aliases, alias)
+		}
+	}
+}
+
+// withAliases adds a verdict for each alias of an input's takers, and a write unless the element has one under that name and key.
+// The verdict counts even then, because an earlier attempt may have made its write.
+func withAliases(verdicts []verdict, writes []Write, in Input) ([]verdict, []Write) {
+	own := verdicts
+	for _, v := range own {
+		for _, alias := range v.Aliases {
+			if !v.matches || v.Bystander {
+				break
+			}
+			added := v.under(alias, in)
+			isCovered := slices.ContainsFunc(own, func(other verdict) bool {
+				return other.isSent && !other.Starts && v.isSameAs(other.Route) && other.write.sharesMailboxWith(added.write)
+			})
+			if !slices.ContainsFunc(verdicts[len(own):], func(other verdict) bool { return v.isSameAs(other.Route) && other.write.isSameAs(added.write) }) {
+				verdicts = append(verdicts, added)
+			}
+			switch at := slices.IndexFunc(writes, added.write.isSameAs); {
+			case !added.isSent || isCovered:
+			case at >= 0:
+				writes[at].aliasOf = append(writes[at].aliasOf, v.write)
+			default:
+				writes = append(writes, added.write)
+			}
+		}
+	}
+	return verdicts, writes
+}
+
+// withoutStrayAliases drops the writes under aliases of those that have been replaced.
+func withoutStrayAliases(writes []Write) []Write {
+	isSent := func(w Write) bool { return slices.ContainsFunc(writes, w.isSameAs) }
+	return slices.DeleteFunc(slices.Clone(writes), func(w Write) bool { return w.aliasOf != nil && !slices.ContainsFunc(w.aliasOf, isSent) })
+}
+
+// under returns the verdict for an alias. Its message has an id of its own, since the other webhook or topic may give the same.
+func (v verdict) under(alias Alias, in Input) verdict {
+	event := *v.Event
+	event.Message = alias.Message
+	e := *v.element
+	e.Event = &event
+	e.Standing = Dormant
+	w := Write{Route: e.Route, CorrelationKey: v.write.CorrelationKey, ID: idApart(v.write.ID, "alias"), origin: v.write.origin, aliasOf: []Write{v.write}}
+	var err error
+	if alias.Key != nil {
+		w.CorrelationKey, err = name(in, "correlation key", alias.Key)
+	}
+	return verdict{element: &e, isSent: err == nil, isAlias: true, write: w}
+}

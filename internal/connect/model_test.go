@@ -1,0 +1,186 @@
+package connect_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/client"
+	ct "github.com/millrace-io/millrace/internal/model/connector/connectortest"
+)
+
+var modelSeeds = flag.Uint64("model-seeds", 24, "how many histories of deployments, migrations and calls are tried")
+
+// A design is what one version does with calls.
+type design struct {
+	client.Definition
+	hook, message, key string
+	hasID, onlyOdd     bool
+	// label is in the variables that its connector makes.
+	label int
+}
+
+// A call is for one instance, whose two keys it has. Calls of different webhooks may be about one event.
+type call struct {
+	hook          string
+	to            *subject
+	number, event int
+}
+
+func (d *design) accepts(c call) bool { return d.hook == c.hook && (!d.onlyOdd || c.event%2 == 1) }
+
+// A subject is an instance. Its wait may have kept another message than its design has.
+type subject struct {
+	*design
+	instance int64
+	name     string
+	awaited  string
+	taken    []taking
+}
+
+type taking struct{ Number, Event, Label int }
+
+// A history changes one process at random. With isPlain, the wait that has the connector is followed by one that has none.
+type history struct {
+	*rig
+	*rand.Rand
+	isPlain  bool
+	designs  []*design
+	subjects []*subject
+	calls    []call
+}
+
+func pick[T any](h *history, all ...T) T { return all[h.IntN(len(all))] }
+
+func (h *history) deployDesign() {
+	d := &design{hook: pick(h, "one", "two"), message: pick(h, "x", "y"), key: pick(h, "parcel", "booking"), hasID: h.IntN(2) == 0, onlyOdd: h.IntN(3) == 0, label: h.IntN(3)}
+	fields := hook(d.hook, ct.Fields{
+		"correlationKeyExpression": "=request.body." + d.key, "consumeUnmatchedEvents": "true",
+		"resultExpression": fmt.Sprintf("={number: request.body.number, event: request.body.event, label: %d}", d.label),
+	})
+	if d.hasID {
+		fields["messageIdExpression"] = "=request.body.event"
+	}
+	if d.onlyOdd {
+		fields["activationCondition"] = "=odd(request.body.event)"
+	}
+	elements := []ct.Element{ct.Start("", nil), ct.Hold(d.message, fields)}
+	if h.isPlain {
+		elements = []ct.Element{ct.Start("", nil), ct.Catch(d.message, fields), ct.Hold(d.message, nil)}
+	}
+	xml := bytes.ReplaceAll(ct.Process("p", elements...), []byte(`"=parcel"`), []byte(`"=`+d.key+`"`))
+	d.Definition = h.deploy(fmt.Appendf(xml, "<!-- %d -->", len(h.designs)))
+	h.designs = append(h.designs, d)
+	h.t.Logf("deployed version %d: %+v", d.Version, *d)
+}
+
+func (h *history) startSubject() {
+	s := &subject{design: pick(h, h.designs...), name: fmt.Sprint(len(h.subjects))}
+	s.awaited = s.message
+	variables := map[string]string{"parcel": "p" + s.name, "booking": "b" + s.name}
+	s.instance = must(h.client.Start(h.t.Context(), client.StartRequest{ProcessID: "p", Version: s.Version, Variables: variables})).InstanceKey
+	h.subjects = append(h.subjects, s)
+	h.t.Logf("started %s in version %d", s.name, s.Version)
+}
+
+func (h *history) migrate() {
+	s := pick(h, h.subjects...)
+	target := pick(h, h.designs...)
+	if target == s.design {
+		return
+	}
+	mappings := map[string]string{"hold": "hold"}
+	switch {
+	case h.isPlain && len(s.taken) == 0:
+		mappings = map[string]string{"await-" + s.message: "await-" + target.message}
+	case h.IntN(2) == 0:
+		mappings["on-"+s.message] = "on-" + target.message
+	default:
+		s.awaited = target.message
+	}
+	h.t.Logf("migrating %s to version %d by %v", s.name, target.Version, mappings)
+	require.NoError(h.t, h.client.Migrate(h.t.Context(), client.MigrateRequest{InstanceKey: s.instance, DefinitionKey: target.Key, Mappings: mappings}))
+	s.design = target
+	h.newlyTaken(s)
+}
+
+// newlyTaken requires that no call has been taken twice.
+func (h *history) newlyTaken(s *subject) (added []taking) {
+	must(h.engine.Settle(h.t.Context()))
+	var all []taking
+	require.NoError(h.t, json.Unmarshal([]byte("["+strings.ReplaceAll(h.received(s.instance), "}{", "},{")+"]"), &all))
+	added = all[len(s.taken):]
+	for _, one := range added {
+		h.t.Logf("  %s took %+v", s.name, one)
+		require.False(h.t, slices.ContainsFunc(s.taken, func(earlier taking) bool { return earlier.Number == one.Number }), "call %d was taken twice", one.Number)
+		s.taken = append(s.taken, one)
+	}
+	return added
+}
+
+func (h *history) send(c call) []taking {
+	body := fmt.Sprintf(`{"parcel":"p%s","booking":"b%[1]s","number":%d,"event":%d}`, c.to.name, c.number, c.event)
+	status, reply := h.post(c.hook, body, "Idempotency-Key", "k")
+	h.t.Logf("%s got %s: %d", c.hook, body, status)
+	require.Contains(h.t, []int{200, 404}, status, reply)
+	return h.newlyTaken(c.to)
+}
+
+// sendNew requires that an instance takes at once what its present connector accepts, unless it has had the event, and
+// takes nothing else. Only a wait without a connector, or with a former message, may hear another webhook.
+func (h *history) sendNew(c call) {
+	s := c.to
+	c.number = len(h.calls)
+	h.calls = append(h.calls, c)
+	hadEvent := slices.ContainsFunc(s.taken, func(earlier taking) bool { return earlier.Event == c.event })
+	hearsOthers := h.isPlain && len(s.taken) > 0 || s.awaited != s.message && s.hook != c.hook
+	switch added := h.send(c); {
+	case s.accepts(c) && !hadEvent:
+		require.Contains(h.t, added, taking{c.number, c.event, s.label})
+	case !s.accepts(c) && !hearsOthers:
+		require.Empty(h.t, added)
+	}
+}
+
+func (h *history) step() {
+	switch n := h.IntN(12); {
+	case n < 1:
+		h.deployDesign()
+	case n < 2:
+		h.startSubject()
+	case n < 4:
+		h.migrate()
+	case n < 8 || len(h.calls) == 0:
+		h.sendNew(call{hook: pick(h, "one", "two"), to: pick(h, h.subjects...), event: len(h.calls)})
+	case n < 10:
+		h.send(pick(h, h.calls...))
+	default:
+		other := pick(h, h.calls...)
+		other.hook = pick(h, "one", "two")
+		if !slices.ContainsFunc(h.calls, func(c call) bool { return c.event == other.event && c.hook == other.hook }) {
+			h.sendNew(other)
+		}
+	}
+}
+
+func TestAnInstanceTakesOnceWhatItsConnectorAccepts(t *testing.T) {
+	t.Parallel()
+	for seed := range *modelSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			h := &history{rig: newRig(t), Rand: rand.New(rand.NewPCG(seed, 0)), isPlain: seed%3 == 0}
+			h.deployDesign()
+			h.deployDesign()
+			h.startSubject()
+			for range 60 {
+				h.step()
+			}
+		})
+	}
+}
