@@ -200,7 +200,7 @@ func (c *Client) callAs(ctx context.Context, req *api.Request, wait time.Duratio
 			body, _ = encodeRequest(req, inDoubt) // The same request encoded without an error before.
 		}
 		if !Code(resp.Code).transient() {
-			return nil, newError(req, resp, inDoubt, nil)
+			return nil, c.failure(req, resp, inDoubt, nil)
 		}
 		if as != nil && c.interrupted(ctx) == nil {
 			as.attemptFailed(newError(req, resp, inDoubt, nil))
@@ -213,7 +213,16 @@ func (c *Client) callAs(ctx context.Context, req *api.Request, wait time.Duratio
 			break
 		}
 	}
-	return nil, newError(req, resp, inDoubt, c.interrupted(ctx))
+	return nil, c.failure(req, resp, inDoubt, c.interrupted(ctx))
+}
+
+// failure returns the error that ends a call, and remembers a write whose outcome it leaves unknown.
+func (c *Client) failure(req *api.Request, last *api.Response, inDoubt bool, cause error) *Error {
+	err := newError(req, last, inDoubt, cause)
+	if err.Outcome == Unknown {
+		c.doubts.add(req.RequestId)
+	}
+	return err
 }
 
 var neverSent = api.Failure(api.Code_UNAVAILABLE, "the request was not sent")

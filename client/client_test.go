@@ -171,6 +171,18 @@ func TestDoubtOutlastsACall(t *testing.T) {
 	})
 }
 
+func TestACallThatWasMarkedInDoubtIsRemembered(t *testing.T) {
+	for _, first := range []api.Code{api.Code_UNKNOWN, api.Code_RESOURCE_EXHAUSTED} {
+		synctest.Test(t, func(t *testing.T) {
+			c := oneNode(t, &gatewaytest.Script{Failures: []api.Code{first, api.Code_RESOURCE_EXHAUSTED}}, client.WithoutRetries())
+			for _, ctx := range []context.Context{client.InDoubt(t.Context()), t.Context()} {
+				_, err := c.Start(ctx, client.StartRequest{ProcessID: "shipment", RequestID: "mine"})
+				requireFailure(t, err, client.CodeUnknown, client.Unknown)
+			}
+		})
+	}
+}
+
 func TestARetryInDoubtIsNotCalledNew(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		engine := &gatewaytest.Script{Failures: []api.Code{api.Code_RESOURCE_EXHAUSTED, api.Code_UNKNOWN}}
