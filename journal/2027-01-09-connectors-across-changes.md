@@ -54,7 +54,7 @@ Each check found new bugs where connectors or versions share a message, so the c
   webhook or topic, or can reach all that the write is for.** Otherwise it gets a copy.
 - **What a version cannot get is a problem that is reported.**
 
-`TestAnInstanceTakesOnceWhatItsConnectorAccepts` holds random deployments, migrations, calls and repeats against the first three. It failed 14 of its 24 seeds at 954f2048.
+`TestAnInstanceTakesOnceWhatItsConnectorAccepts` holds random deployments, migrations, calls and repeats against the first three. Its first form failed 14 of its 24 seeds at 954f2048.
 
 ## A repeat is planned as its first attempt was
 

@@ -8,12 +8,14 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/client"
 	ct "github.com/millrace-io/millrace/internal/model/connector/connectortest"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 var modelSeeds = flag.Uint64("model-seeds", 24, "how many histories of deployments, migrations and calls are tried")
@@ -34,15 +36,20 @@ type call struct {
 	number, event int
 }
 
+func (c call) body() string {
+	return fmt.Sprintf(`{"parcel":"p%s","booking":"b%[1]s","number":%d,"event":%d}`, c.to.name, c.number, c.event)
+}
+
 func (d *design) accepts(c call) bool { return d.hook == c.hook && (!d.onlyOdd || c.event%2 == 1) }
 
 // A subject is an instance. Its wait may have kept another message than its design has.
 type subject struct {
 	*design
-	instance int64
-	name     string
-	awaited  string
-	taken    []taking
+	instance    int64
+	name        string
+	awaited     string
+	taken       []taking
+	hasKeptWait bool
 }
 
 type taking struct{ Number, Event, Label int }
@@ -108,6 +115,7 @@ func (h *history) migrate() {
 	h.t.Logf("migrating %s to version %d by %v", s.name, target.Version, mappings)
 	require.NoError(h.t, h.client.Migrate(h.t.Context(), client.MigrateRequest{InstanceKey: s.instance, DefinitionKey: target.Key, Mappings: mappings}))
 	s.design = target
+	s.hasKeptWait = len(mappings) > 1 || mappings["hold"] == ""
 	h.newlyTaken(s)
 }
 
@@ -126,9 +134,8 @@ func (h *history) newlyTaken(s *subject) (added []taking) {
 }
 
 func (h *history) send(c call) []taking {
-	body := fmt.Sprintf(`{"parcel":"p%s","booking":"b%[1]s","number":%d,"event":%d}`, c.to.name, c.number, c.event)
-	status, reply := h.post(c.hook, body, "Idempotency-Key", "k")
-	h.t.Logf("%s got %s: %d", c.hook, body, status)
+	status, reply := h.post(c.hook, c.body(), "Idempotency-Key", "k")
+	h.t.Logf("%s got %s: %d", c.hook, c.body(), status)
 	require.Contains(h.t, []int{200, 404}, status, reply)
 	return h.newlyTaken(c.to)
 }
@@ -149,8 +156,30 @@ func (h *history) sendNew(c call) {
 	}
 }
 
+// sendHalf has only a call's first message stored, deploys a version, and repeats the call. A wait that a migration has
+// kept may miss it, which is the known issue migrated-wait-loses-its-route.
+func (h *history) sendHalf() {
+	s := pick(h, h.subjects...)
+	c := call{hook: s.hook, to: s, number: len(h.calls), event: len(h.calls)}
+	h.calls = append(h.calls, c)
+	var first atomic.Pointer[api.Request]
+	h.refuse(func(req *api.Request) bool {
+		op := req.GetPublish()
+		return op != nil && !op.OnlyRepeat && !first.CompareAndSwap(nil, req) && first.Load() != req
+	}, api.Code_ALREADY_EXISTS)
+	status, _ := h.post(c.hook, c.body(), "Idempotency-Key", "k")
+	h.t.Logf("%s got only half of %s: %d", c.hook, c.body(), status)
+	h.fault.Store(nil)
+	h.deployDesign()
+	if added := h.send(c); s.accepts(c) && !s.hasKeptWait {
+		require.Contains(h.t, added, taking{c.number, c.event, s.label})
+	}
+}
+
 func (h *history) step() {
 	switch n := h.IntN(12); {
+	case n < 1 && h.IntN(2) == 0:
+		h.sendHalf()
 	case n < 1:
 		h.deployDesign()
 	case n < 2:

@@ -132,6 +132,17 @@ func TestThreeWebhooksOfOneProcessMayGiveOneMessageID(t *testing.T) {
 	require.Equal(t, []string{`{"n":1}`, ""}, []string{r.received(r.start("p", parcelA)), r.received(r.start("p", parcelA))})
 }
 
+func TestALaterVersionGetsWhatIsBufferedUnderAnyEarlierKey(t *testing.T) {
+	r := newRig(t)
+	for _, key := range []string{"parcel", "booking"} {
+		r.scanning("scan", ct.Fields{"correlationKeyExpression": "=request.body." + key})
+		r.start("p", map[string]string{"parcel": "other"})
+	}
+	r.scan(1)
+	r.scanning("scan", ct.Fields{"messageTtl": "PT2H"})
+	require.Equal(t, `{"n":1}`, r.received(r.start("p", parcelA)))
+}
+
 func TestAMigrationKeepsOnlyTheEarlierCallsOfTheOldWebhook(t *testing.T) {
 	r := newRig(t)
 	version := func(id string) client.Definition {

@@ -1,6 +1,7 @@
 package connect_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/millrace-io/millrace/client"
 	ct "github.com/millrace-io/millrace/internal/model/connector/connectortest"
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
@@ -42,6 +44,46 @@ func TestARepeatedCallIsNotTakenAgainUnderAnotherName(t *testing.T) {
 		r.expect(200, "scan", body, "Idempotency-Key", "k")
 	}
 	require.Equal(t, `{"n":1}{"n":2}`, r.received(key))
+}
+
+func TestARepeatAfterARollbackCompletesAHalfStoredCall(t *testing.T) {
+	for _, starts := range []bool{false, true} {
+		t.Run(fmt.Sprint("it starts ", starts), func(t *testing.T) {
+			r := newRig(t)
+			deploy := func(message string) { r.scanning(message, nil) }
+			deploy("old")
+			key := r.start("p", parcelA)
+			if starts {
+				deploy = func(message string) { r.deploy(ct.Process("p", ct.Start(message, hook("scan")))) }
+			}
+			deploy("new")
+			r.refuse(func(req *api.Request) bool {
+				return req.GetPublish().GetName() == "old" && !req.GetPublish().OnlyRepeat
+			}, api.Code_ALREADY_EXISTS)
+			r.expect(504, "scan", `{"parcel":"a","n":1}`, "Idempotency-Key", "k")
+			r.fault.Store(nil)
+			instances := len(r.instances("p"))
+			deploy("old")
+			r.expect(200, "scan", `{"parcel":"a","n":1}`, "Idempotency-Key", "k")
+			require.Equal(t, `{"n":1}`, r.received(key))
+			require.Len(t, r.instances("p"), instances)
+		})
+	}
+}
+
+func TestARepeatCompletesAHalfStoredCallForAMigratedWait(t *testing.T) {
+	r := newRig(t)
+	r.scanning("old", ct.Fields{"inbound.context": "former"})
+	key := r.start("p", parcelA)
+	moved := r.scanning("new", nil)
+	require.NoError(t, r.client.Migrate(t.Context(), client.MigrateRequest{InstanceKey: key, DefinitionKey: moved.Key, Mappings: map[string]string{"hold": "hold", "on-old": "on-new"}}))
+	r.refuse(func(req *api.Request) bool { return req.GetPublish().GetName() == "old" }, api.Code_ALREADY_EXISTS)
+	r.expect(504, "scan", `{"parcel":"a","n":1}`, "Idempotency-Key", "k")
+	r.fault.Store(nil)
+	r.scanning("old", nil)
+	r.expect(200, "scan", `{"parcel":"a","n":1}`, "Idempotency-Key", "k")
+	require.Contains(t, []string{"", `{"n":1}`}, r.received(key), knownissue.Worse)
+	knownissue.Expect(t, "migrated-wait-loses-its-route", func(t testing.TB) { require.Equal(t, `{"n":1}`, r.received(key)) })
 }
 
 func TestAMessageStartsTheVersionThatItNames(t *testing.T) {

@@ -11,6 +11,10 @@
 A wait whose new version had both another message and another webhook id or topic was still not served, since no input had both.
 Now each input is also published under the names and keys that its element has in other versions, wherever those listen.
 
+**Still open.** A call is half stored, and before its repeat a version brings the old name to the same webhook. The repeat plans only that version's message under the
+name, and drops it because the call is known. Sending the further message then was weighed, but an instance that took the input under 41c8fb7b has no note of it,
+and would take it again after a reset of offsets. `TestARepeatCompletesAHalfStoredCallForAMigratedWait` is expected to fail.
+
 **Test.** `TestADeletedVersionIsServedWhileItsProcessHasAMigratedInstance`, `TestAMigratedWaitIsServedAlthoughItsMessageAndWebhookHaveChanged`
 and `TestAnInstanceTakesOnceWhatItsConnectorAccepts`.
 

@@ -12,9 +12,8 @@ import (
 func (w *Write) address(verdicts []verdict, earlier []Write, id Identity) {
 	a := &w.audience
 	// Elements without a connector get one message of a name and key for an input. One for an older version is only for that version's.
-	isSecond := slices.ContainsFunc(earlier, w.sharesMailboxWith)
-	a.OnlyReceivers = isSecond || w.Route.Standing == Dormant || slices.ContainsFunc(earlier, func(other Write) bool {
-		return other.Route.Message == w.Route.Message && w.Route.Standing != Latest
+	a.OnlyReceivers = w.Route.Standing == Dormant || slices.ContainsFunc(earlier, func(other Write) bool {
+		return other.Route.Message == w.Route.Message && (other.CorrelationKey == w.CorrelationKey || w.Route.Standing != Latest)
 	})
 	w.isOptional = w.Route.Standing == Dormant || w.Route.Standing != Latest && len(earlier) > 0 && earlier[0].Route.Standing == Latest
 	// A consumer group publishes only for its own processes, so that each gets the records in one group's order.
@@ -26,7 +25,7 @@ func (w *Write) address(verdicts []verdict, earlier []Write, id Identity) {
 	}
 	for _, v := range verdicts {
 		if isOwn[v.Definition.ProcessID] && !v.isAlias {
-			w.name(v, verdicts, !isSecond)
+			w.name(v, verdicts, earlier)
 		}
 	}
 	// A repeat that is known for one may bring alternatives later, if a version has been deployed by then.
@@ -39,7 +38,7 @@ func (w *Write) address(verdicts []verdict, earlier []Write, id Identity) {
 func (w Write) taking() uint64 { return w.publication().Mark() ^ w.origin }
 
 // name adds an element's receiver, if the message concerns that.
-func (w *Write) name(v verdict, verdicts []verdict, isFirstInMailbox bool) {
+func (w *Write) name(v verdict, verdicts []verdict, earlier []Write) {
 	r := client.Receiver{ProcessID: v.Definition.ProcessID, Connector: v.Digest, Excluded: !v.matches || !v.write.isSameAs(*w)}
 	if v.Starts && v.Bystander && w.CorrelationKey == "" {
 		r.Excluded = true // Its own group may come to this input under another version. With a key, the start must keep its place among the messages.
@@ -47,10 +46,14 @@ func (w *Write) name(v verdict, verdicts []verdict, isFirstInMailbox bool) {
 	if !v.Starts {
 		r.ElementID = v.ElementID
 		r.SinceVersion = v.since
-		r.Lends = isFirstInMailbox && v.matches && w.sharesMailboxWith(v.write)
 	}
 	others := v.inOtherVersions(verdicts)
 	wasTaker := slices.ContainsFunc(others, func(other verdict) bool { return other.write.isSameAs(*w) })
+	// It lends the first message in its own mailbox that is not another version's of itself.
+	canLend := func(m Write) bool {
+		return m.sharesMailboxWith(v.write) && !slices.ContainsFunc(others, func(other verdict) bool { return other.write.isSameAs(m) })
+	}
+	r.Lends = !v.Starts && v.matches && canLend(*w) && !slices.ContainsFunc(earlier, canLend)
 	if v.Message == w.Route.Message {
 		r.FromVersion = v.NextVersion
 	} else if !wasTaker {

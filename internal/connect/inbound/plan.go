@@ -92,6 +92,8 @@ func (routes *Routes) Plan(in Input, id Identity, mask Mask) (writes []Write, er
 			writes[i].address(verdicts, writes[:i], id)
 		}
 	}
+	// Recall relies on this order, whichever of the older versions had instances at the last census.
+	slices.SortStableFunc(writes, func(a, b Write) int { return cmp.Compare(b.precedence(), a.precedence()) })
 	if len(writes) > 0 {
 		writes[0].misses = misses
 	}

@@ -25,7 +25,7 @@ func (routes *Routes) Recall(ctx context.Context, c *client.Client, in Input, id
 		old.becomeQuestion()
 		// An attempt that knew both has sent them in this order. So only an earlier one can have stored the old write alone.
 		for i := 0; i < len(writes) && !(writes[i].Repeats(old) && writes[i].serves(process)); i++ {
-			if !e.isSucceededBy(writes[i]) || routes.isShared[[2]string{process, writes[i].Route.Message}] {
+			if writes[i].isOwed || !e.isSucceededBy(writes[i]) || routes.isShared[[2]string{process, writes[i].Route.Message}] {
 				continue
 			}
 			switch alone, err := old.isStoredWithout(ctx, c, writes[i], id); {
@@ -57,8 +57,18 @@ func (w *Write) becomeQuestion() {
 }
 
 // replacing returns what is left to send of a stored write's successor: its part for other processes, or else a repeat of the stored one.
+// If it is also for a wait that the stored one's sender knew, that sender has failed before it, and only its start is left out.
 func (w Write) replacing(successor Write) Write {
-	if rest := successor.without(func(id string) bool { return id == w.Route.Definition.ProcessID }); len(rest.takers()) > 0 {
+	d := w.Route.Definition
+	if slices.ContainsFunc(successor.takers(), func(e *element) bool {
+		return e.Definition.ProcessID == d.ProcessID && !e.Starts && e.since <= d.Version
+	}) {
+		successor.isOwed = true
+		successor.starts = slices.DeleteFunc(slices.Clone(successor.starts), func(s client.Definition) bool { return s.ProcessID == d.ProcessID })
+		successor.receivers = slices.DeleteFunc(slices.Clone(successor.receivers), func(r receiver) bool { return r.ProcessID == d.ProcessID && r.of.Starts })
+		return successor
+	}
+	if rest := successor.without(func(id string) bool { return id == d.ProcessID }); len(rest.takers()) > 0 {
 		return rest
 	}
 	w.origin = 0 // It may have been recognised without.

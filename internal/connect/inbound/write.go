@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/millrace-io/millrace/client"
@@ -34,6 +35,8 @@ type Write struct {
 	aliasOf []Write
 	// isOptional says that it is for older versions, which must not get the input refused.
 	isOptional bool
+	// isOwed says that an earlier attempt has failed before it.
+	isOwed bool
 	// onlyRepeat has it refused unless it is stored already.
 	onlyRepeat bool
 }
@@ -56,6 +59,17 @@ func (w Write) takers() (all []*element) {
 		}
 	}
 	return all
+}
+
+// precedence is highest for a latest version's write. Otherwise it is the key of the newest definition that gets it, if any does.
+func (w Write) precedence() (key int64) {
+	if w.Route.Standing == Latest {
+		return math.MaxInt64
+	}
+	for _, e := range w.takers() {
+		key = max(key, e.Definition.Key)
+	}
+	return key
 }
 
 func (w Write) sharesMailboxWith(other Write) bool {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -199,11 +200,12 @@ func (s *Server) take(ctx context.Context, e *endpoint, r *http.Request, body []
 	if refused != nil {
 		return nil, refused
 	}
-	if !inbound.IsWanted(writes) {
+	wanted := slices.IndexFunc(writes, func(w inbound.Write) bool { return w.Route.IsLive() })
+	if wanted < 0 {
 		return &reply{Body: []byte(`{"unmatched":true}`)}, nil
 	}
 	request.Names["correlation"] = correlation
-	answer, err = replyOf(request, writes[0].Route.Response)
+	answer, err = replyOf(request, writes[wanted].Route.Response)
 	if err != nil { // The call has taken effect, so an error would only have it sent again.
 		s.Board.Warn("a response expression has failed", "of", e.newest.String(), "error", e.secrets.MaskError(err))
 	}
@@ -235,7 +237,7 @@ func (s *Server) send(ctx context.Context, e *endpoint, writes []inbound.Write) 
 			correlation["processInstanceKey"] = strconv.FormatInt(key, 10)
 		case err == nil:
 			correlation["messageKey"] = strconv.FormatInt(key, 10)
-		case i > 0 || inbound.MayBeStored(err):
+		case i > 0 && (inbound.IsWanted(writes[:i]) || !inbound.IsBad(err)) || inbound.MayBeStored(err):
 			return nil, &refusal{http.StatusGatewayTimeout, "the call may have taken effect: repeat it, with the same Idempotency-Key or message id"}
 		case client.CodeOf(err) == client.CodeTooLarge:
 			return nil, &refusal{http.StatusRequestEntityTooLarge, e.secrets.MaskText(err.Error())}

@@ -43,7 +43,9 @@ func (a Audience) Receiver(d *Definition, elementID string, connector uint64) (f
 		switch {
 		case r.ProcessId != Bare(d.ProcessId) || r.ElementId == "":
 		case r.Connector != connector:
-			if earlier == nil && r.ElementId == elementID && r.FromVersion != 0 && r.FromVersion <= d.Version {
+			// The newest says what is for a later version, but that may have gone back to an older one's key.
+			isBetter := earlier == nil || earlier.IfMigrated && !r.Excluded
+			if isBetter && r.ElementId == elementID && r.FromVersion != 0 && r.FromVersion <= d.Version {
 				earlier = r
 			}
 		// One connector is both included and excluded only if versions differ in the name of its message.

@@ -33,8 +33,9 @@ import (
 // to another process between two copies must take just one. So it notes the record when it meets the first: that it has
 // taken it, or else the definition that it had then, whose copy it may still take.
 
-// wasTaken is in the row of a message that the instance has taken. Any other has the key of a definition.
-const wasTaken = "\x01"
+// wasTaken is in the row of a message that the instance has taken, and wasReplaced in those of its alternatives, which
+// may be older and not name it. Any other row has the key of a definition.
+const wasTaken, wasReplaced = "\x01", "\x02"
 
 func alternativeKey(instance, mark uint64) rows.Key {
 	return rows.Annex(instance, rows.AnnexAlternative).Number(mark)
@@ -46,7 +47,7 @@ func (mw *Waits) receiverOf(w *messageWait, e *bpmn.Element, a api.Audience, sto
 	if a.Record != 0 {
 		noted = mw.Rows.Get(alternativeKey(w.inst.Key, a.Record))
 	}
-	if string(noted) == wasTaken {
+	if string(noted) == wasTaken || string(noted) == wasReplaced || a.Taking != 0 && string(mw.Rows.Get(alternativeKey(w.inst.Key, a.Taking))) == wasReplaced {
 		return nil, false
 	}
 	d := mw.Instances.Models.Definition(w.inst.DefinitionKey)
@@ -204,6 +205,9 @@ func (mw *Waits) accept(w *messageWait, messageID string, content []byte, stored
 	}
 	a := api.AudienceOf(content)
 	r, _ := mw.receiverOf(w, w.Element(), a, storedAt)
+	for _, mark := range r.GetAlternatives() {
+		mw.Rows.Put(alternativeKey(w.inst.Key, mark), []byte(wasReplaced))
+	}
 	if len(r.GetAlternatives()) > 0 {
 		mark := api.MarkOfTaking(cmp.Or(a.Taking, a.Record, api.MessageMark(w.Name, w.CorrelationKey, messageID)), r.ElementId)
 		mw.Rows.Put(alternativeKey(w.inst.Key, mark), []byte(wasTaken))
