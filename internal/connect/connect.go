@@ -62,7 +62,7 @@ type Config struct {
 // by deployments that were read after it had arrived.
 type runtime struct {
 	board       *health.Board
-	misses      inbound.Misses
+	misses      misses
 	deployments deployments
 	webhooks    *webhook.Server
 	consumers   *consumer.Consumers
@@ -77,7 +77,7 @@ type runtime struct {
 func Run(ctx context.Context, c Config) error {
 	servers, ctx := errgroup.WithContext(ctx)
 	r := &runtime{board: health.New(c.Logger)}
-	r.misses.Board = r.board
+	r.misses.board = r.board
 	r.deployments = deployments{
 		client: c.Client, dedupWindow: c.DedupWindow,
 		events: map[file][]*connector.Event{}, usedAt: map[client.Definition]time.Time{}, deletedAt: map[file]time.Time{}, migratedAt: map[string]time.Time{},
@@ -85,9 +85,9 @@ func Run(ctx context.Context, c Config) error {
 	refreshes := r.reads(ctx, "reading the deployments", readGap, r.refresh)
 	censuses := r.reads(ctx, "finding the versions that have instances", censusGap, r.takeCensus)
 	updates := r.reads(ctx, "updating", readGap, r.update)
-	r.webhooks = webhook.New(webhook.Config{Client: c.Client, Board: r.board, Misses: &r.misses, Secrets: c.Secrets, MaxBody: c.MaxBody, Refresh: refreshes.await, Census: censuses.await})
+	r.webhooks = webhook.New(webhook.Config{Client: c.Client, Board: r.board, NoteMiss: r.misses.note, Secrets: c.Secrets, MaxBody: c.MaxBody, Refresh: refreshes.await, Census: censuses.await})
 	r.consumers = consumer.New(consumer.Config{
-		Client: c.Client, Board: r.board, Misses: &r.misses, Secrets: c.Secrets, Hosts: c.Hosts, Refresh: refreshes.await, Census: censuses.await, UpdateSoon: func() { updates.join() },
+		Client: c.Client, Board: r.board, NoteMiss: r.misses.note, Secrets: c.Secrets, Hosts: c.Hosts, Refresh: refreshes.await, Census: censuses.await, UpdateSoon: func() { updates.join() },
 		DeadLetterTopic: c.DeadLetterTopic, DedupWindow: c.DedupWindow, AcceptRepeats: c.AcceptRepeats,
 	})
 	known := &models{client: c.Client, byKey: map[client.Definition]*rounds[connector.Set]{}}
@@ -166,7 +166,7 @@ func (r *runtime) update(ctx context.Context) error {
 	}
 	problems := r.webhooks.Update(ofType(connector.Webhook))
 	maps.Copy(problems, r.consumers.Update(ofType(connector.KafkaInbound)))
-	maps.Copy(problems, r.misses.Problems(routes))
+	maps.Copy(problems, r.misses.problems(routes))
 	for subject := range r.problems {
 		r.board.Report(subject, problems[subject])
 	}

@@ -32,7 +32,6 @@ import (
 type Config struct {
 	Client  *client.Client
 	Board   *health.Board
-	Misses  *inbound.Misses
 	Secrets guard.Secrets
 	Hosts   guard.Hosts
 	// DeadLetterTopic, if not empty, takes the bad records. Otherwise one stops its partition.
@@ -43,6 +42,8 @@ type Config struct {
 	// and is off because it breaks exactly once. Turn it on for one run, after a partition has stopped and said so.
 	// See journal/2027-01-08-connectors.md.
 	AcceptRepeats bool
+	// NoteMiss is told of each input that an older version does not get although others do.
+	NoteMiss func(r inbound.Route, input string, why error)
 	// Refresh returns once Update has been told of all deployments that were acknowledged before.
 	Refresh func(context.Context) error
 	// Census returns once Update has been told of all versions that had instances before.

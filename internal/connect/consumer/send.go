@@ -61,7 +61,7 @@ func (p *partition) send(ctx context.Context, e *entry, latest *inbound.Routes) 
 	}
 	began := time.Now()
 	missed := func(r inbound.Route, why error) {
-		p.Misses.Note(r, fmt.Sprintf("offset %d of %s", e.Offset, p.name()), p.secrets.MaskError(why))
+		p.NoteMiss(r, fmt.Sprintf("offset %d of %s", e.Offset, p.name()), p.secrets.MaskError(why))
 	}
 	var wasPublished bool
 	for i := 0; i < len(e.writes) && !(wasPublished && e.writes[i].Added); {

@@ -41,6 +41,12 @@ type Write struct {
 	onlyRepeat bool
 }
 
+// A miss is why an element of an older version does not get an input that has taken effect for others.
+type miss struct {
+	Route
+	why error
+}
+
 // Missed is told of each element of an older version that does not get an input which others do.
 type Missed func(r Route, why error)
 

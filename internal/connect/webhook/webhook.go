@@ -38,9 +38,10 @@ const (
 type Config struct {
 	Client  *client.Client
 	Board   *health.Board
-	Misses  *inbound.Misses
 	Secrets guard.Secrets
 	MaxBody int64
+	// NoteMiss is told of each input that an older version does not get although others do.
+	NoteMiss func(r inbound.Route, input string, why error)
 	// Refresh returns once Update has been told of all deployments that were acknowledged before.
 	Refresh func(context.Context) error
 	// Census returns once Update has been told of all versions that had instances before.
@@ -227,7 +228,7 @@ func (s *Server) takeAfterCensus(ctx context.Context, r *http.Request, body []by
 func (s *Server) send(ctx context.Context, e *endpoint, writes []inbound.Write) ([]byte, *refusal) {
 	correlation := map[string]any{"tenantId": cmp.Or(s.Client.Tenant(), client.DefaultTenant)}
 	missed := func(r inbound.Route, why error) {
-		s.Misses.Note(r, "a call at "+time.Now().UTC().Format(time.RFC3339), e.secrets.MaskError(why))
+		s.NoteMiss(r, "a call at "+time.Now().UTC().Format(time.RFC3339), e.secrets.MaskError(why))
 	}
 	for i, w := range writes {
 		key, err := w.Send(ctx, s.Client, missed)
