@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // All deadlines are overdue at the resumption, and the first item's turn can come while the others' waits are unconfirmed.
@@ -69,9 +68,7 @@ func TestOneItemsQueuedResultDoesNotPassAnothersMessage(t *testing.T) {
 }
 
 func TestAQueuedResultPassesNoMessageOfVeryManyItems(t *testing.T) {
-	outcome := messageOfTheLastItem(t, 500, 100)
-	require.NotEqual(t, api.MessageStatus_EXPIRED, outcome, knownissue.Worse)
-	knownissue.Expect(t, "items-result-passes-message", func(t testing.TB) { require.Equal(t, api.MessageStatus_DELIVERED, outcome) })
+	require.Equal(t, api.MessageStatus_DELIVERED, messageOfTheLastItem(t, 500, 100))
 }
 
 // The other shards do not answer, because no envelope is delivered.
@@ -90,6 +87,7 @@ start -> each`, c.keyElsewhere()))
 	c.must("resume", "", suspension(instance, true))
 	wentOn := c.hasEvent(instance, "JOB_COMPLETED")
 	c.settle()
-	require.Equal(t, api.State_COMPLETED, c.describe(instance).Summary.State, knownissue.Worse)
-	knownissue.Expect(t, "resumed-item-waits-for-others-shard", func(t testing.TB) { require.True(t, wentOn) })
+	require.Equal(t, api.State_COMPLETED, c.describe(instance).Summary.State)
+	require.True(t, wentOn)
+	c.mustLeaveNothing()
 }

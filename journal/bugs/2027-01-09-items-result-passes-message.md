@@ -6,11 +6,9 @@
 
 **Cause.** A parked wait becomes unconfirmed at the resumption, and an unconfirmed wait blocks only the inputs of its own item.
 
-**Fix.** A parked wait blocks all the inputs of its instance until it has had its message (`internal/shard/messages/wait.go`).
+**Fix.** At first, a parked wait blocked all the inputs of its instance. That went only for 64 waits, because each input looked at them all, and it caused [another bug](2027-01-09-resumed-item-waits-for-others-shard.md).
+The waits are now listed by the age of their messages, and an input looks at the oldest (`internal/shard/families/resumed_waits.go`).
 
-**Still open.** That goes for the first 64 such waits of a family. Each input looks at every wait that may block it, so the work of a resumption would otherwise grow with the square of the messages.
-An index of the unconfirmed waits by the age of what they are owed would remove the bound. It was not built. `TestAQueuedResultPassesNoMessageOfVeryManyItems` is expected to fail. The message that is passed stays buffered.
+**Test.** `TestOneItemsQueuedResultDoesNotPassAnothersMessage` and `TestAQueuedResultPassesNoMessageOfVeryManyItems` in `internal/shard/order_of_items_test.go`. The second failed at 954f2048.
 
-**Test.** `TestOneItemsQueuedResultDoesNotPassAnothersMessage` in `internal/shard/order_of_items_test.go` fails without the fix.
-
-**Cost.** While the shard of such a wait's key is down, the resumed instance's other items wait too.
+**Cost.** One more row for each such wait until it has had its message, and up to 128 reads for each input meanwhile.
