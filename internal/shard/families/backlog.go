@@ -21,9 +21,14 @@ import (
 // That is more results than an instance can have jobs.
 const maxUnserved, maxUnservedBytes = 64 << 10, 256 << 20
 
+// HoldsInputs reports whether an instance is suspended, and has not been terminated. One that has can enter no element whatever it takes.
+func HoldsInputs(inst *process.Instance) bool {
+	return inst.ShownState() == api.State_SUSPENDED && !inst.Terminating()
+}
+
 // AwaitsResumption reports whether an input goes into the backlog of an instance, which may be nil. An operator's requests do not.
 func AwaitsResumption(i *instances.Instance, in *record.Input) bool {
-	if i == nil || i.ShownState() != api.State_SUSPENDED {
+	if i == nil || !HoldsInputs(i.Instance) {
 		return false
 	}
 	if req := in.Request.GetRequest(); req != nil {
@@ -199,6 +204,7 @@ func (ft *Table) Resume(i *instances.Instance) {
 		f := ft.change(i.Instance)
 		f.Work += b.Work
 		f.Resumed = i.Key
+		f.RunBlock = 0
 	}
 	if b.Bytes > 0 {
 		ft.openBacklog(i.Instance)

@@ -56,7 +56,7 @@ func (mb *Mailboxes) noteDeparture(b *mailbox, consumer *record.Consumer, update
 	if known := mb.findSubscription(b, consumer, t); known != nil {
 		t = known // Only that has the leeway.
 	}
-	if earlier := mb.storedStays(b, consumer, t); len(earlier) > 0 && lastDeparture(earlier) != update.LeftAt {
+	if earlier := mb.storedStays(b, consumer, t).GetStays(); len(earlier) > 0 && lastDeparture(earlier) != update.LeftAt {
 		consumer.ReturnedAt = max(consumer.ReturnedAt, lastDeparture(earlier), update.LeftAt)
 	}
 	if update.LeftAt > consumer.RefusedAt {
@@ -65,7 +65,7 @@ func (mb *Mailboxes) noteDeparture(b *mailbox, consumer *record.Consumer, update
 	if answersOffer && update.Took != 0 {
 		notePace(consumer, update.LeftAt, 1+len(update.TookFollowing))
 	}
-	mb.addStays(b, consumer, t, []*record.Stay{{Since: cmp.Or(t.Away.GetUntil(), claimedSince(t)), Until: update.LeftAt, Lag: update.Lag}})
+	mb.addStays(b, consumer, t, []*record.Stay{{Since: cmp.Or(t.Away.GetUntil(), claimedSince(t)), Until: update.LeftAt, Lag: update.Lag}}, t.CausedBy)
 }
 
 func dropStays(consumer *record.Consumer) {
@@ -78,9 +78,9 @@ func dropStays(consumer *record.Consumer) {
 	consumer.RefusedAt = 0
 }
 
-// addStays records some stays of a subscription's instance.
-func (mb *Mailboxes) addStays(b *mailbox, consumer *record.Consumer, t *record.Subscription, added []*record.Stay) {
-	own := mb.addInstanceStays(b, staysKey(b, consumer, t), added)
+// addStays records some stays of a subscription's instance, and the messages that have led to them.
+func (mb *Mailboxes) addStays(b *mailbox, consumer *record.Consumer, t *record.Subscription, added []*record.Stay, causedBy []uint64) {
+	own := mb.addInstanceStays(b, staysKey(b, consumer, t), added, causedBy)
 	for _, stay := range added {
 		consumer.Stays = withStay(consumer.Stays, stay.Since, stay.Until, 0)
 	}
@@ -152,27 +152,28 @@ func staysKey(b *mailbox, consumer *record.Consumer, t *record.Subscription) row
 	return b.key.Under(rows.TableStays).Text(consumer.ProcessId).Key(cmp.Or(t.TopInstance, t.Instance))
 }
 
-// storedStays returns the stays of a subscription's instance that can still extend a message.
-func (mb *Mailboxes) storedStays(b *mailbox, consumer *record.Consumer, t *record.Subscription) []*record.Stay {
+// storedStays returns the stays of a subscription's instance that can still extend a message, or nil.
+func (mb *Mailboxes) storedStays(b *mailbox, consumer *record.Consumer, t *record.Subscription) *record.InstanceStays {
 	if len(consumer.Stays) == 0 {
 		return nil // The line has been empty since the last departure.
 	}
-	return rows.Load[record.InstanceStays](mb.Rows, staysKey(b, consumer, t)).GetStays()
+	return rows.Load[record.InstanceStays](mb.Rows, staysKey(b, consumer, t))
 }
 
 // instanceStays adds to storedStays the times of refusal since the first of them.
-func (mb *Mailboxes) instanceStays(b *mailbox, consumer *record.Consumer, t *record.Subscription) []*record.Stay {
-	stays := mb.storedStays(b, consumer, t)
+func (mb *Mailboxes) instanceStays(b *mailbox, consumer *record.Consumer, t *record.Subscription) (stays []*record.Stay, causedBy []uint64) {
+	row := mb.storedStays(b, consumer, t)
+	stays = row.GetStays()
 	for _, refusal := range consumer.Refusals {
 		if len(stays) > 0 && refusal.Until > stays[0].Since {
 			stays = joined(stays, max(refusal.Since, stays[0].Since), refusal.Until, 0)
 		}
 	}
-	return stays
+	return stays, row.GetCausedBy()
 }
 
 // addInstanceStays adds some stays to an instance's row, and returns all the stays in it.
-func (mb *Mailboxes) addInstanceStays(b *mailbox, key rows.Key, added []*record.Stay) []*record.Stay {
+func (mb *Mailboxes) addInstanceStays(b *mailbox, key rows.Key, added []*record.Stay, causedBy []uint64) []*record.Stay {
 	keptUntil := lastDeparture(added) + b.longestLife() + mb.Meta.Settings.DedupWindow
 	row := rows.Load[record.InstanceStays](mb.Rows, key)
 	if row == nil {
@@ -182,6 +183,7 @@ func (mb *Mailboxes) addInstanceStays(b *mailbox, key rows.Key, added []*record.
 	for _, stay := range added {
 		row.Stays = withStay(row.Stays, stay.Since, stay.Until, stay.Lag)
 	}
+	row.CausedBy = state.Past{Messages: row.CausedBy}.Join(state.Past{Messages: causedBy}).Messages
 	row.KeptUntil = max(row.KeptUntil, keptUntil)
 	mb.Rows.Put(key, mb.Encode(row))
 	return row.Stays
