@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 	"github.com/millrace-io/millrace/internal/shard/state"
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
@@ -364,5 +365,40 @@ func TestAModificationOfFormatThreeKeepsItsVariables(t *testing.T) {
 	})
 	c.tell("resume", suspension(key, true))
 	require.Equal(t, 1, c.countEvents(key, "JOB_COMPLETED"))
-	knownissue.Expect(t, "old-modification-overwritten", func(t testing.TB) { require.Equal(t, "2", c.variable(key, "n")) })
+	require.Equal(t, "2", c.variable(key, "n"))
+}
+
+// The steps before the bar are made in format 3.
+func TestOnlyTheOwnVariablesOfAnOldModificationAreRestored(t *testing.T) {
+	for story, want := range map[string]string{"am|": "300", "pm|": "300", "amb|": "2", "am|b": "2", "am|s": "100", "a|mb": "2", "ao|": "1", "aLmL|": "300", "amM|": "400"} {
+		c := newDayLongCluster(t)
+		c.deploy("p", "a: serviceTask; job a\nb: serviceTask; job b\ntake: receiveTask; message m k2\nrest: serviceTask; job rest\nmap: task; output n =7\n"+
+			"start -> a -> rest -> map\nstart -> b\nstart -> take\nstay: serviceTask; job stay\nstart -> stay")
+		key := c.tell("r", start("p", "", nil))
+		jobs := c.openJobs()
+		c.tell("suspend", suspension(key, false))
+		for n, step := range story {
+			if r := c.home(key); step == '|' {
+				r.reopenInFormat(3, func() { forgetEarlyWrites(r, key) })
+				continue
+			}
+			c.tell(fmt.Sprint(n), map[rune]*api.Request{
+				'a': complete(jobs["a"], numbered(1)), 'b': complete(jobs["b"], numbered(2)), 'p': publish("m", "k2", hour, numbered(3)), 's': set(key, numbered(100)),
+				'm': activation(key, "rest", `{"n":300}`), 'M': activation(key, "rest", `{"n":400}`), 'o': activation(key, "map", ""), 'L': set(key, padded("long", 100_000)),
+			}[step])
+		}
+		c.tell("resume", suspension(key, true))
+		require.Equal(t, want, c.variable(key, "n"), story)
+		c.mustLeaveNothing()
+	}
+}
+
+func forgetEarlyWrites(r *replica, instance uint64) {
+	for _, all := range []rows.Key{rows.In(rows.TableInput), rows.Annex(instance, rows.AnnexEarlyWrites), rows.Annex(instance, rows.AnnexRepair)} {
+		for _, key := range r.Rows.FirstKeys(all, all.End(), 1000) {
+			if key[0] != rows.TableInput || !rows.Load[record.Input](r.Rows, key).Journalled {
+				r.Rows.Delete(key)
+			}
+		}
+	}
 }

@@ -6,6 +6,9 @@
 
 **Cause.** That release kept only requests to set variables as [early writes](../2027-01-09-early-writes.md), so it has this fault itself. Its backlog does not say that the modification happened.
 
-**Still open.** No fix has been tried. The first resumption could find such writes in the journal, but that does not tell a modification's own variables from those that its elements have computed.
+**Fix.** The resumption of a suspension that began before the upgrade finds those writes in the journal, and makes early writes of the ones that still stand (`internal/shard/families/old_modifications.go`).
+A modification's own variables can be told from those that its elements compute, because they come before the placement of its last token.
 
-**Test.** `TestAModificationOfFormatThreeKeepsItsVariables` in `internal/shard/overtaken_test.go` is expected to fail.
+**Test.** `TestAModificationOfFormatThreeKeepsItsVariables` and `TestOnlyTheOwnVariablesOfAnOldModificationAreRestored` in `internal/shard/overtaken_test.go`. The first failed at 954f2048.
+
+**Cost.** That one resumption reads the events of its suspension, up to 64 MiB of them. An input of the same millisecond as the modification counts as the later one.

@@ -1,0 +1,56 @@
+package families
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+
+	"github.com/millrace-io/millrace/internal/model/variables"
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/instances"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+)
+
+// maxOldSuspension bounds the bytes of a journal that KeepOldModifications reads.
+const maxOldSuspension = 64 << 20
+
+// KeepOldModifications is called just before an instance with earlier inputs is resumed. Format 3 kept no early write for a
+// modification, so they are made from the journal. A variable that has been written since needs none.
+func (ft *Table) KeepOldModifications(i *instances.Instance) {
+	if i.SuspendedAt() > ft.Meta.ConvertedAt {
+		return
+	}
+	seen := map[uint64]bool{}
+	for _, w := range slices.Backward(ft.modifiedWritesOfSuspension(i)) {
+		in := ft.inputAt(&record.InputPlace{At: w.Time, Serial: 1})
+		for name, value := range variables.All(w.Variables) {
+			variable, _ := hashesOf(w.Scope, name, nil)
+			if !seen[variable] && w.Time <= ft.Meta.ConvertedAt && bytes.Equal(i.ValueIn(w.Scope, name), value) {
+				addWrite(in, w.Scope, name, value)
+			}
+			seen[variable] = true
+		}
+		if in.Writes != nil {
+			ft.Collect(i.Instance, in)
+			ft.pendingOf(i.Key).count(in, 1)
+		}
+	}
+}
+
+func (ft *Table) modifiedWritesOfSuspension(i *instances.Instance) (writes []process.ModifiedWrite) {
+	from := uint64(1 + sort.Search(int(i.Version), func(n int) bool { return ft.Instances.TimeOfEvent(i.Key, uint64(n+1)) >= i.SuspendedAt() }))
+	size := 0
+	add := func(first uint64, steps []byte) bool {
+		found, err := i.ModifiedWrites(steps, first)
+		rows.Check(err)
+		writes = append(writes, found...)
+		size += len(steps)
+		return size < maxOldSuspension
+	}
+	if from <= i.Head.Chunked {
+		ft.Instances.Chunks(i.Key, from, add)
+	}
+	add(i.Head.Chunked+1, bytes.Clone(i.Tail()))
+	return slices.DeleteFunc(writes, func(w process.ModifiedWrite) bool { return w.Time < i.SuspendedAt() })
+}
