@@ -2,6 +2,7 @@ package process
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/millrace-io/millrace/internal/model/variables"
 )
@@ -60,6 +61,26 @@ func (inst *Instance) noteReplaced(scope *token, doc []byte) {
 	}
 	if inst.Suspended() {
 		c.replaced = append(c.replaced, former...)
+	} else if c.host != nil {
+		c.changedFrom = append(c.changedFrom, former...)
+	}
+}
+
+// doubtHeldEvent is called when a variable of a wait has changed. If the event before it in a resumed run has done that, the wait
+// is checked again, as it would have been without the suspension. It keeps its event if a later request had made it false already.
+func (r *Runner) doubtHeldEvent(w *Wait) {
+	if !w.held || r.inst.Suspended() {
+		return
+	}
+	var former store
+	for _, v := range slices.Backward(r.conditions.changedFrom) {
+		r.work += 1 + len(v.Value)/bytesPerWork
+		if w.token.propagatesTo(string(v.Name)).id == v.Scope {
+			former.set(variables.Append(nil, v.Name, v.Value))
+		}
+	}
+	if r.holds(w, former.document()) {
+		r.note(&event{kind: conditionDeferred, element: w.element, subject: w.ID})
 	}
 }
 

@@ -18,6 +18,8 @@ func TestASuspensionOfAFamilyLeavesTheSameJobs(t *testing.T) {
 	const call = "leg: callActivity; call q\nship: serviceTask; job ship\nleg -> ship\n"
 	const review = "review: userTask; with userTask\nstart -> review\n"
 	const hold = "hold: serviceTask; job hold\nstop -> hold\n"
+	const sharing = "a: intermediateCatchEvent; when =x > 0; output x =x - 1\nb: intermediateCatchEvent; when =x > 0; output x =x - 1\n" +
+		"first: serviceTask; job first\nsecond: serviceTask; job second\nstart -> a -> first\nstart -> b -> second\n"
 	onEvent := func(job, trigger, first string) string {
 		return fmt.Sprintf("%[1]s-sub: eventSubProcess\n  %[1]s-on: startEvent; %[2]s\n  %[1]s-first: %[3]s\n  %[1]s: serviceTask; job %[1]s\n  %[1]s-on -> %[1]s-first -> %[1]s\n", job, trigger, first)
 	}
@@ -44,6 +46,10 @@ func TestASuspensionOfAFamilyLeavesTheSameJobs(t *testing.T) {
 			pay + "pack: serviceTask; job pack\npay -> pack\n" + onEvent("inspect", "when =x > 0; non-interrupting", "scriptTask; script x =0") +
 				onEvent("notify", "when =x > 0; non-interrupting", "task"), pay, `pay {"x":1}`, "inspect notify pack",
 		},
+		"an event makes the next one's condition false": {sharing, pay, `{"x":1}`, "first"},
+		"an event leaves the next one's condition true": {sharing, pay, `{"x":2}`, "first second"},
+		"a later write takes back neither event":        {sharing, pay, `{"x":2} {"x":0}`, "first second"},
+		"a second write is for the second event":        {sharing, pay, `{"x":1} {"x":5}`, "first second"},
 		"a write repeats a result at a new wait": {
 			pay + review + "pack: serviceTask; job pack\nreview -> pack\nstop: boundaryEvent; on pack; when =y = 1; non-interrupting\n" + hold, pay, `review pay{"y":1} {"y":1}`, "hold pack",
 		},
