@@ -7,7 +7,6 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/instances"
-	"github.com/millrace-io/millrace/internal/shard/rows"
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
@@ -31,26 +30,11 @@ func placeOf(own *record.OwnSignal) state.Moment { return state.Moment{At: own.A
 // AwaitOwn is the task of a throw. i may be nil.
 func (sd *Directory) AwaitOwn(i *instances.Instance, thrown *record.Envelope) {
 	a := thrown.BroadcastRequest
-	pending := sd.Outbox.Pending(thrown)
-	if pending == nil {
+	if sd.Outbox.Pending(thrown) == nil {
 		sd.catchUpListeners(a)
-		return
+	} else if i != nil && len(sd.listenersOf(a)) > 0 {
+		sd.Families.AwaitThrow(i.Instance, a.Own, thrown.Slot)
 	}
-	// The signal has no key yet, since only the shard of its name can give it one.
-	signal := &record.Signal{Name: a.Name, RequestId: a.RequestId, Own: a.Own}
-	for _, listener := range sd.listenersOf(a) {
-		sd.Rows.Put(takenEarlyKey(listener.Key, a.Own), []byte{1})
-		in := &record.Input{Signal: &record.SignalInput{Signal: signal, Variables: pending.BroadcastRequest.Variables, At: sd.Meta.Now}}
-		c := sd.Unheld()
-		c.Late = false
-		in.Cause = placeIfOwn(listener.Instance, in, c).Record()
-		sd.Families.Collect(listener.Instance, in)
-	}
-}
-
-// takenEarlyKey marks an instance that has had an own signal ahead of its broadcast.
-func takenEarlyKey(instance uint64, own *record.OwnSignal) rows.Key {
-	return rows.Annex(instance, rows.AnnexCounted).Key(own.Thrower).Number(own.Version)
 }
 
 func (sd *Directory) listenersOf(a *record.BroadcastRequest) []*instances.Instance {
