@@ -8,6 +8,6 @@
 
 **Fix.** A terminating instance can enter no element, so it takes its backlog and all later inputs at once (`internal/shard/families/backlog.go`). Its listeners' jobs are still not handed out while it is suspended.
 
-**Test.** `TestACancellationDoesNotWaitForTheResumptionToTakeAListenersResult` in `internal/shard/resumption_test.go` fails without the fix.
+**Test.** `TestACancellationDoesNotWaitForTheResumptionToTakeAListenersResult` in `internal/shard/resumption_test.go` fails without the fix. `TestShardsActLikeOneMachine` expected such results at the time of the resumption, and now expects them at their own.
 
 **Cost.** None.
