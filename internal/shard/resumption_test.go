@@ -8,6 +8,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/shard/state"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 func TestASuspendedParentTakesAMessageBeforeTheResultThatItHasCaused(t *testing.T) {
@@ -90,4 +91,54 @@ func TestACancellationDoesNotWaitForTheResumptionToTakeAListenersResult(t *testi
 			c.mustLeaveNothing()
 		})
 	}
+}
+
+// The shard of the signal's name does not answer until the end.
+func TestAResumedFamilyDoesNotWaitForTheShardOfItsOwnSignal(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "check: serviceTask; job check\nfailed: intermediateThrowEvent; signal s2\npay: serviceTask; job pay\nship: serviceTask; job ship\n"+
+		"aborted: boundaryEvent; on pay; signal s2\nstart -> check -> failed\nstart -> pay\nstart -> ship")
+	key := c.tell("r", start("p", "", nil))
+	jobs := c.openJobs()
+	for n, req := range []*api.Request{suspension(key, false), complete(jobs["check"], nil), complete(jobs["pay"], nil), complete(jobs["ship"], nil)} {
+		c.tell(fmt.Sprint(n), req)
+	}
+	c.must("resume", "", suspension(key, true))
+	taken := c.countEvents(key, "JOB_COMPLETED")
+	c.settle()
+	require.Equal(t, 2, c.countEvents(key, "JOB_COMPLETED"), knownissue.Worse)
+	require.Equal(t, 1, c.countEvents(key, "SIGNAL_RECEIVED"), knownissue.Worse)
+	for _, e := range c.journal(key, 1) {
+		require.False(t, e.Type == "SIGNAL_RECEIVED" && e.Key == 0, "a search by the signal's key would miss the instance")
+	}
+	knownissue.Expect(t, "backlog-waits-for-own-signal", func(t testing.TB) { require.Equal(t, 2, taken) })
+}
+
+func TestAChildOfAQueuedInputDoesNotCopyALaterWrite(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("q", "look: serviceTask; job look\nstart -> look")
+	c.deploy("p", "pay: serviceTask; job pay\nnote: scriptTask; script seen =n\nleg: callActivity; call q\nrest: serviceTask; job rest\n"+
+		"warm: boundaryEvent; on rest; when =n > 8\nstart -> pay -> note -> leg\nstart -> rest")
+	key := c.tell("r", start("p", "", numbered(1)))
+	for n, req := range []*api.Request{suspension(key, false), complete(c.openJobs()["pay"], nil), set(key, numbered(2)), suspension(key, true)} {
+		c.tell(fmt.Sprint(n), req)
+	}
+	copied := c.variable(c.instanceWith("look"), "n")
+	require.Equal(t, "2", c.variable(key, "n"), knownissue.Worse)
+	require.Equal(t, c.variable(key, "seen"), copied, "one path has seen the write, and then has not")
+	knownissue.Expect(t, "queued-input-sees-later-write", func(t testing.TB) { require.Equal(t, "1", copied) })
+}
+
+func TestATokenThatIsMovedToATerminateEndEventEndsASuspendedInstanceAtOnce(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "pay: serviceTask; job pay\nwork: serviceTask; job work\nrest: serviceTask; job rest\nstop: endEvent; terminate\nstart -> pay -> rest\nstart -> work -> stop")
+	key := c.tell("r", start("p", "", nil))
+	for n, req := range []*api.Request{suspension(key, false), complete(c.openJobs()["pay"], nil), moveToken(key, "work", "stop")} {
+		c.tell(fmt.Sprint(n), req)
+	}
+	left := len(c.describe(key).Waits)
+	c.tell("resume", suspension(key, true))
+	require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State, knownissue.Worse)
+	require.Equal(t, 1, c.countEvents(key, "JOB_COMPLETED"), knownissue.Worse)
+	knownissue.Expect(t, "moved-token-waits-for-resumption", func(t testing.TB) { require.Zero(t, left) })
 }

@@ -13,4 +13,4 @@ What another family does about such a signal, or a spread child about its call, 
 
 **Test.** `TestAQueuedResultDoesNotPassTheSignalThatAnEarlierOneThrows` and `TestAResumedFamilyTakesItsOwnSignalAtThePlaceOfItsCause` in `internal/shard/overtaken_test.go`.
 
-**Cost.** One round trip for each such signal, and the rest of the backlog waits while the shard of the name is down. A timer passes after a second. As with a hold, the order is kept for 64 throws of one input. Listeners are looked for among the 64 members nearest to the thrower.
+**Cost.** One round trip for each such signal, and the rest of the backlog [waits while the shard of the name is down](2027-01-09-backlog-waits-for-own-signal.md). A timer passes after a second. As with a hold, the order is kept for 64 throws of one input. Listeners are looked for among the 64 members nearest to the thrower.
