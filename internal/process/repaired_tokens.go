@@ -121,9 +121,8 @@ func (inst *Instance) mayEndWaits(t *token, move Move, version uint64) bool {
 		kind := t.element.Kind
 		return kind == bpmn.Throw || kind == bpmn.TerminateEnd || kind == bpmn.CallActivity && !inst.Suspended() && inst.mayCatchAround(scope)
 	}
-	completion := t.completion()
 	switch around := scope.element; {
-	case t.hearsSince(version), inst.options != nil && inst.options.terminatesAfter(&completion):
+	case t.hearsSince(version), inst.options.terminatesAfter(t.element):
 		return true
 	case t.item > 0:
 		return around.Loop.Until != nil && scope.id <= version

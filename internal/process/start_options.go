@@ -50,9 +50,8 @@ func (o *startOptions) tags() []string {
 	return o.Tags
 }
 
-// terminatesAfter reports whether e ends an element after which the instance is to be terminated. Of a
-// multi-instance activity, only the body counts.
-func (o *startOptions) terminatesAfter(e *event) bool {
-	ends := e.kind == elementCompleted || e.kind == elementTerminated
-	return ends && e.element.Scope.Kind != bpmn.MultiInstance && slices.Contains(o.TerminateAfter, e.element.ID)
+// terminatesAfter reports whether the instance is to be terminated once an element has ended. Of a
+// multi-instance activity, only the body counts. o may be nil.
+func (o *startOptions) terminatesAfter(e *bpmn.Element) bool {
+	return o != nil && slices.Contains(o.TerminateAfter, e.ID) && e.Scope.Kind != bpmn.MultiInstance
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -141,4 +142,20 @@ func TestATokenThatIsMovedToATerminateEndEventEndsASuspendedInstanceAtOnce(t *te
 	require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State, knownissue.Worse)
 	require.Equal(t, 1, c.countEvents(key, "JOB_COMPLETED"), knownissue.Worse)
 	knownissue.Expect(t, "moved-token-waits-for-resumption", func(t testing.TB) { require.Zero(t, left) })
+}
+
+func TestASuspendedInstanceWithStartOptionsCanBeRepaired(t *testing.T) {
+	for after, want := range map[string]api.State{"": api.State_ACTIVE, "rest": api.State_ACTIVE, "on": api.State_TERMINATED} {
+		c := newDayLongCluster(t)
+		c.deploy("p", "pay: serviceTask; job pay\nwork: serviceTask; job work\non: task\nrest: serviceTask; job rest\nstart -> pay\nstart -> work -> on -> rest")
+		first := start("p", "", nil)
+		first.GetStart().Tags = []string{"express"}
+		first.GetStart().TerminateAfter = strings.Fields(after)
+		key := c.tell("r", first)
+		for n, req := range []*api.Request{suspension(key, false), complete(c.openJobs()["pay"], nil), moveToken(key, "work", "on"), suspension(key, true)} {
+			c.tell(fmt.Sprint(n), req)
+		}
+		require.Equal(t, want, c.describe(key).Summary.State, after)
+		require.Equal(t, 1, c.countEvents(key, "JOB_COMPLETED"), after)
+	}
 }
