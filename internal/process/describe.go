@@ -112,7 +112,7 @@ func (t *token) visible() []byte {
 	if t.parent == nil {
 		return t.variables.document()
 	}
-	if t.variables.empty() {
+	if t.variables.empty() && t.overtaken == nil {
 		return t.parent.visible()
 	}
 	var merged store
@@ -125,6 +125,7 @@ func (t *token) mergeVisible(merged *store) {
 	if t.parent != nil {
 		t.parent.mergeVisible(merged)
 	}
+	merged.set(t.ownValues())
 	merged.set(t.variables.document())
 	if t.loop != nil && t.element.Loop.Results != "" {
 		name := t.element.Loop.Results

@@ -8,7 +8,7 @@ import (
 // expect refuses a conditional write unless t sees each variable of a document with that value. Null stands for none too.
 func (t *token) expect(doc []byte) *Refusal {
 	for name, expected := range variables.All(doc) {
-		value := t.lookup(string(name))
+		value := t.stored(string(name))
 		if value == nil {
 			value = null
 		}

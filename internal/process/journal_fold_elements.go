@@ -350,3 +350,23 @@ func (inst *Instance) applyQueuedDecision(t *token, e *event, now int64) {
 	}
 	inst.openWait(t, TurnWait, e, now)
 }
+
+// applyOwnValues has the path of an event subprocess see some values in place of the outer variables; see overtaken.go.
+func (inst *Instance) applyOwnValues(scope *token, doc []byte) {
+	if len(doc) == 0 {
+		return
+	}
+	o := scope.ensureOvertaken()
+	inst.localBytes += len(doc) - len(o.values)
+	o.values = doc
+	o.since = inst.Version
+	for name := range variables.All(doc) {
+		hidden := scope.propagatesTo(string(name)).ensureOvertaken().hidden
+		v, isKnown := hidden[string(name)]
+		if !isKnown {
+			v.writtenAt = inst.Version
+		}
+		v.isHidden = true
+		hidden[string(name)] = v
+	}
+}

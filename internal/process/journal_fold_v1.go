@@ -60,7 +60,7 @@ const (
 // postponedSize is what a result counts beside its variables.
 const postponedSize = 64
 
-func (to destination) postpones() bool { return to >= toBacklog }
+func (to destination) postpones() bool { return to >= toBacklog && to <= toBacklogOnDisk }
 
 func (p postponed) isMessage() bool {
 	return p.interruption != nil && p.element.Trigger.Kind == bpmn.Message

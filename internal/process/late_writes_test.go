@@ -7,7 +7,6 @@ import (
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 func (h *harness) jobTypes() (types []string) {
@@ -151,16 +150,49 @@ func TestTheLastWriteInAScopeTriggersAnOlderEventBesideItFirst(t *testing.T) {
 	require.Equal(t, []string{"claim"}, h.jobTypes())
 }
 
-func TestAStartListenerBringsNoMessageBackOverAnEarlierPathsResult(t *testing.T) {
-	h, _ := started(t, "notes: eventSubProcess; listen start audit\n  told: startEvent; message m k; non-interrupting\n"+
-		"  handle: serviceTask; job handle\n  told -> handle\nwork: userTask; with userTask\nstart -> work", "")
+// overtakenByAResult returns an instance in which a result has overwritten a second message during that one's start listener.
+func overtakenByAResult(t *testing.T, mapping, path string) *harness {
+	h, _ := started(t, "notes: eventSubProcess; listen start audit"+mapping+"\n  told: startEvent; message m k; non-interrupting\n"+
+		"  handle: serviceTask; job handle\n  told -> handle\n"+path+"work: userTask; with userTask\nstart -> work", "")
 	h.must(send("m", `{"status":"one"}`))
 	h.must(end(h.jobs()[0], nil))
 	h.must(send("m", `{"status":"two"}`))
 	h.must(end(h.waitAt("handle"), []byte(`{"status":"handled"}`)))
-	require.JSONEq(t, `{"status":"handled"}`, string(h.live.Variables(nil)), knownissue.Worse)
 	h.must(end(h.jobs()[0], nil))
-	knownissue.Expect(t, "start-listener-undoes-own-result", func(t testing.TB) {
+	return h
+}
+
+func TestAStartListenerBringsNoMessageBackOverAnEarlierPathsResult(t *testing.T) {
+	for _, mapping := range []string{"", "; input q =1"} {
+		h := overtakenByAResult(t, mapping, "")
 		require.JSONEq(t, `{"status":"handled"}`, string(h.live.Variables(nil)))
-	})
+		job := h.waitAt("handle").JobKey
+		require.Contains(t, string(h.live.Job(job, nil).Variables), `"status":"two"`)
+		require.JSONEq(t, `{"status":"two"}`, string(h.live.Job(job, []string{"status"}).Variables))
+		h.must(end(h.waitAt("handle"), []byte(`{"status":"again"}`)))
+		require.JSONEq(t, `{"status":"again"}`, string(h.live.Variables(nil)))
+	}
+}
+
+func TestAPathSeesItsOwnMessageOnlyUntilTheVariableIsWritten(t *testing.T) {
+	for _, doc := range []string{`{"status":"handled"}`, `{"status":"corrected"}`} {
+		h := overtakenByAResult(t, "", "  seen: boundaryEvent; on handle; when =status != \"one\" and status != \"two\"; non-interrupting\n")
+		h.runner.TakeTally()
+		h.must(request((*Runner).SetVariables, &api.SetVariables{ScopeKey: h.live.Key, Variables: []byte(doc)}))
+		require.JSONEq(t, doc, string(h.live.Job(h.waitAt("handle").JobKey, nil).Variables))
+		require.EqualValues(t, 1, h.runner.TakeTally()[conditionMet])
+	}
+}
+
+func TestTheLastMessageStaysWhateverOrderItsListenersEndIn(t *testing.T) {
+	for _, mapping := range []string{"", "; input q =1"} {
+		h, _ := started(t, "notes: eventSubProcess; listen start audit; listen start again"+mapping+"\n  told: startEvent; message m k; non-interrupting\n"+
+			"  note: scriptTask; script seen =append(seen, id)\n  told -> note\nwork: userTask; with userTask\nstart -> work", `{"seen":[]}`)
+		h.must(send("m", `{"id":1}`))
+		h.must(send("m", `{"id":2}`))
+		for len(h.jobs()) > 0 {
+			h.must(end(h.jobs()[len(h.jobs())-1], nil))
+		}
+		require.JSONEq(t, `{"id":2,"seen":[2,1]}`, string(h.live.Variables(nil)))
+	}
 }

@@ -103,11 +103,12 @@ const (
 	turnsMark
 	firedDateMark
 	formerScopeMark
+	overtakenMark
 )
 
 // appendRest appends the rarely used parts of a token's state, or nothing if it has none.
 func (t *token) appendRest(b []byte, migrations []migration, pages *pageWriter) []byte {
-	b = t.appendUndoLog(b, pages)
+	b = t.appendOvertaken(t.appendUndoLog(b, pages))
 	for _, d := range t.firedDates {
 		b = appendNumbers(appendBytes(appendNumbers(b, firedDateMark, t.id), d.id), uint64(d.dueAt))
 	}
@@ -220,6 +221,8 @@ func (r *restorer) rests() {
 			r.undoLog()
 		case formerScopeMark:
 			r.formerScope()
+		case overtakenMark:
+			r.overtaken()
 		case firedDateMark:
 			t := r.tokenWithID(r.uint())
 			t.firedDates = append(t.firedDates, firedDate{r.string(), int64(r.uint())})

@@ -311,3 +311,15 @@ func TestParallelDecisionsThatReadAnEarlierResultCostTheSameAtAnyWidth(t *testin
 	wide := costOfAnItem(5000)
 	knownissue.Expect(t, "wide-decisions-turn-quadratic", func(t testing.TB) { require.Less(t, wide, narrow*5/4) })
 }
+
+func TestWritesBesideListenedEventSubProcessesCostTheSameAtAnyWidth(t *testing.T) {
+	costOfAnItem := func(items int) (work int) {
+		c := newDayLongCluster(t)
+		c.deploy("p", "each: subProcess; each x =for i in 1..n return i\n  write: scriptTask; script y =x\n  work: serviceTask; job work\n"+
+			"  aside: eventSubProcess; listen start audit\n    on: startEvent; escalation E; non-interrupting\n  each-start -> write -> work\nstart -> each")
+		c.committed = func(_ *replica, _ entry, _ []Result, effects *Effects) { work += effects.Cost.Work }
+		c.tell("p", start("p", "", numbered(items)))
+		return work / items
+	}
+	require.Less(t, costOfAnItem(5000), costOfAnItem(500)*5/4)
+}

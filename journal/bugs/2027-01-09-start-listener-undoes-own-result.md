@@ -4,9 +4,11 @@
 
 **How it shows.** A second message waits for its start listener. Meanwhile the first one's path completes a job that writes the same variable. When the listener ends, the variable has the second message's value again.
 
-**Cause.** The start event writes its variables again after its listeners, so that each path begins with its own. Only writes from outside the subprocess prevent that.
+**Cause.** The start event wrote its variables again after its listeners, so that each path began with its own. Only writes from outside the subprocess prevented that.
 
-**Still open.** One variable cannot have both values. Without the earlier fix, the second path would read the first one's result and never see its own message, which was judged worse.
-Showing the message only to its own path would keep both, and has not been tried.
+**Fix.** The variables are written once, when the event happens. Those that differ when the listeners end are shown to that path alone, until they are next written (`process/overtaken.go`).
+Local variables would not do, because they would swallow the path's results and hide later writes. The walk that looked for waiting messages after each write is gone.
 
-**Test.** `TestAStartListenerBringsNoMessageBackOverAnEarlierPathsResult` in `internal/process` is expected to fail.
+**Cost.** Two more destinations in the journal, and a mark in snapshots. The overwritten values count towards the instance's limit until the subprocess ends. Searches show only the instance's value.
+
+**Tests.** `TestAStartListenerBringsNoMessageBackOverAnEarlierPathsResult`, `TestTheLastMessageStaysWhateverOrderItsListenersEndIn` and `TestAPathSeesItsOwnMessageOnlyUntilTheVariableIsWritten` in `internal/process`.

@@ -1,0 +1,156 @@
+package process
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/model/variables"
+)
+
+// The problem: a non-interrupting event subprocess waits for its start listeners, and its event's variables are overwritten
+// meanwhile, by the next event or by a result. Its path must begin with its own values, and the instance must keep the newer ones.
+//
+// So the variables are written once, when the event happens, and the start event holds a copy. When the listeners are done,
+// the values that differ by then stay with the subprocess. Its path sees each of them until that variable is next written.
+
+// overtaken is a scope's part in that.
+type overtaken struct {
+	// values has those of the scope's own event, and since is the version from which its path sees them.
+	values []byte
+	since  uint64
+	// hidden has the scope's variables for which a path inside it has ever had its own value. So a write need not look for those paths.
+	hidden map[string]hiddenVariable
+}
+
+type hiddenVariable struct {
+	writtenAt uint64
+	// isHidden says that a path has got its own value since that write.
+	isHidden bool
+}
+
+// mayBeOvertaken reports whether an element is a start event that can happen again while it waits for its scope's listeners.
+func mayBeOvertaken(e *bpmn.Element) bool {
+	return e.NonInterrupting && e.StartsEventSubProcess() && len(e.Scope.Listeners.On(startingScope.event())) > 0
+}
+
+// holdCopy has such a start event keep the variables that it has just written.
+func (r *Runner) holdCopy(t *token, written ...write) {
+	if !mayBeOvertaken(t.element) {
+		return
+	}
+	var copied store
+	for _, w := range written {
+		copied.set(w.doc)
+	}
+	if !copied.empty() {
+		r.emitAbout(t, &event{kind: variablesSet, variables: copied.document(), destination: toCopy})
+	}
+}
+
+// keepOwnValues is called when a start event has no listener left to wait for.
+func (r *Runner) keepOwnValues(start *token) {
+	if !start.holdsCopy || start.held == nil {
+		return
+	}
+	r.work += len(start.held) / bytesPerWork
+	var overwritten []byte
+	for name, value := range variables.All(start.held) {
+		if !bytes.Equal(start.lookup(string(name)), value) {
+			overwritten = variables.Append(overwritten, name, value)
+		}
+	}
+	r.emitAbout(start, &event{kind: variablesSet, variables: overwritten, destination: toPath})
+}
+
+func (t *token) ensureOvertaken() *overtaken {
+	if t.overtaken == nil {
+		t.overtaken = &overtaken{hidden: map[string]hiddenVariable{}}
+	}
+	return t.overtaken
+}
+
+// ownValue returns the value that t's path still sees in place of an outer variable, or nil.
+func (t *token) ownValue(name string) []byte {
+	value := variables.Get(t.overtaken.values, name)
+	if value == nil || !t.stillHides(name) {
+		return nil
+	}
+	return value
+}
+
+// ownValues returns a document of all those values.
+func (t *token) ownValues() (doc []byte) {
+	if t.overtaken == nil {
+		return nil
+	}
+	for name, value := range variables.All(t.overtaken.values) {
+		if t.stillHides(string(name)) {
+			doc = variables.Append(doc, name, value)
+		}
+	}
+	return doc
+}
+
+func (t *token) stillHides(name string) bool {
+	owner := t.propagatesTo(name).overtaken
+	if owner == nil {
+		return false
+	}
+	v, isKnown := owner.hidden[name]
+	return isKnown && v.writtenAt <= t.overtaken.since
+}
+
+// isHidden reports whether a write of the same value may still change what a path sees. Here and below, o may be nil.
+func (o *overtaken) isHidden(name []byte) bool { return o != nil && o.hidden[string(name)].isHidden }
+
+func (o *overtaken) noteWrite(doc []byte, version uint64) {
+	if o == nil {
+		return
+	}
+	for name := range variables.All(doc) {
+		if o.isHidden(name) {
+			o.hidden[string(name)] = hiddenVariable{writtenAt: version}
+		}
+	}
+}
+
+func (o *overtaken) size() int {
+	if o == nil {
+		return 0
+	}
+	return len(o.values)
+}
+
+func (t *token) appendOvertaken(b []byte) []byte {
+	o := t.overtaken
+	if o == nil && !t.holdsCopy {
+		return b
+	}
+	b = appendNumbers(b, overtakenMark, t.id, bit(t.holdsCopy), bit(o != nil))
+	if o == nil {
+		return b
+	}
+	b = appendNumbers(appendBytes(b, o.values), o.since, uint64(len(o.hidden)))
+	for _, name := range slices.Sorted(maps.Keys(o.hidden)) {
+		b = appendNumbers(appendBytes(b, name), o.hidden[name].writtenAt, bit(o.hidden[name].isHidden))
+	}
+	return b
+}
+
+func (r *restorer) overtaken() {
+	t := r.knownToken()
+	t.holdsCopy = r.uint() != 0
+	if r.uint() == 0 {
+		return
+	}
+	o := t.ensureOvertaken()
+	o.values = r.bytes()
+	o.since = r.uint()
+	r.inst.localBytes += o.size()
+	r.repeat(func() {
+		name := r.string()
+		o.hidden[name] = hiddenVariable{r.uint(), r.uint() != 0}
+	})
+}
