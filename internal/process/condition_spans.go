@@ -71,7 +71,7 @@ func (r *Runner) judgeWrite(scope *token, by Origin, former []Variable) {
 			watchers[e] = true
 		}
 	}
-	for _, e := range slices.SortedFunc(maps.Keys(watchers), func(a, b *bpmn.Element) int { return cmp.Compare(a.Index, b.Index) }) {
+	for _, e := range slices.SortedFunc(maps.Keys(watchers), byIndex) {
 		if r.work >= StepWork {
 			return
 		}
@@ -98,3 +98,5 @@ func (r *Runner) sinceCondition(w *Wait, own Origin) Origin {
 	}
 	return own
 }
+
+func byIndex(a, b *bpmn.Element) int { return cmp.Compare(a.Index, b.Index) }

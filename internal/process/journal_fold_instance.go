@@ -138,11 +138,13 @@ func (inst *Instance) applyMigration(e *event) bool {
 	for source, target := range variables.All(e.variables) {
 		p.add(string(source), idOf(target))
 	}
+	clear(inst.turns)
 	for _, w := range inst.waits {
 		w.element = p.element(w.element)
 		if w.element == nil {
 			return false
 		}
+		inst.countTurn(w, 1)
 	}
 	for _, t := range inst.tokens {
 		if target := p.element(t.element); target != nil && e.number == renamesCollections {

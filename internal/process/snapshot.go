@@ -51,6 +51,9 @@ func (inst *Instance) appendState(b []byte, tokens []*token, waits []*Wait, page
 	}
 	if inst.Awaits(TurnWait) {
 		b = appendNumbers(b, turnsMark, uint64(inst.Count(TurnWait)))
+		for _, task := range slices.SortedFunc(maps.Keys(inst.turns), byIndex) {
+			b = appendNumbers(b, taskTurnsMark, uint64(task.Index), uint64(inst.turns[task]))
+		}
 	}
 	if inst.notes != 0 {
 		b = appendNumbers(b, notesMark, inst.notes)
@@ -104,6 +107,7 @@ const (
 	firedDateMark
 	formerScopeMark
 	overtakenMark
+	taskTurnsMark
 )
 
 // appendRest appends the rarely used parts of a token's state, or nothing if it has none.
@@ -239,6 +243,8 @@ func (r *restorer) rests() {
 			r.inst.stuckCalls = r.uint()
 		case turnsMark:
 			r.inst.waiting[TurnWait] = int(r.uint())
+		case taskTurnsMark:
+			r.inst.setTurns(r.element(), r.below(math.MaxInt))
 		case notesMark:
 			r.inst.notes = r.uint()
 		case resumingMark:

@@ -304,12 +304,10 @@ func TestParallelDecisionsThatReadAnEarlierResultCostTheSameAtAnyWidth(t *testin
 		c.deploy("p", decidesAs("a", "fee")+"\n"+decidesAs("b", "mine")+"; each x =for i in 1..n return 1; collect all =mine\nstart -> a -> b")
 		c.committed = func(_ *replica, _ entry, _ []Result, effects *Effects) { work += effects.Cost.Work }
 		key := c.tell("p", start("p", "", fmt.Appendf(nil, `{"fee":0,"n":%d}`, items)))
-		require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State, knownissue.Worse)
+		require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State)
 		return work / items
 	}
-	narrow := costOfAnItem(500)
-	wide := costOfAnItem(5000)
-	knownissue.Expect(t, "wide-decisions-turn-quadratic", func(t testing.TB) { require.Less(t, wide, narrow*5/4) })
+	require.Less(t, costOfAnItem(5000), costOfAnItem(500)*5/4)
 }
 
 func TestWritesBesideListenedEventSubProcessesCostTheSameAtAnyWidth(t *testing.T) {

@@ -8,4 +8,4 @@
 - **A regression.** The independent check of this fix at aaa05cfd found that parallel decisions which added to one total lost their updates. A decision that reads a waiting result is now evaluated in its turn, as `TestADecisionThatReadsAnEarlierOnesResultWaitsForIt` shows.
 - **Tests.** `TestTheSecondOfTwoParallelDecisionsSeesTheVariablesOfItsEntry`, `TestTheDecisionsOfParallelItemsSeeTheVariablesOfTheirEntry` and `TestALaterDecisionWithTheSameResultChangesNothingForTheFirst`.
 - **Still open.** Such a decision sees the variables of its turn. So of two decisions in a row in parallel items, each second one reads the last item's first result, as at 41c8fb7b. `TestTheSecondDecisionOfAnItemReadsThatItemsFirst` is expected to fail.
-- **Cost and limits.** A decision beside a moving path takes one more step and event, and its result is journalled twice. One that reads any decision's variable looks through all the waits, which is quadratic in a wide multi-instance. Once waiting results take half of an instance's room, further decisions are evaluated in their turn, as all were at 41c8fb7b. `TestResultsThatCannotAllWaitInAnInstanceDoNotMix` covers that.
+- **Cost and limits.** A decision beside a moving path takes one more step and event, and its result is journalled twice. Once waiting results take half of an instance's room, further decisions are evaluated in their turn, as all were at 41c8fb7b. `TestResultsThatCannotAllWaitInAnInstanceDoNotMix` covers that.

@@ -4,8 +4,10 @@
 
 **How it shows.** 20,000 parallel decisions that read an earlier decision's result took over 7 s, against 0.4 s. 73d1d6b8 brought that to 4.3 s. The results are right.
 
-**Cause.** `hasReadWaitingResult` looks through all the waits for each such decision. Likewise, `supersedeAtStarts` walks all the items after each write, if they contain an event subprocess with a start listener.
+**Cause.** Each such decision looked through all the waits. Likewise, each write walked all the items, if they contained an event subprocess with a start listener.
 
-**Still open.** A count of the waiting results by element, and one of the held messages, would end both walks. That has not been tried.
+**Fix.** An instance counts its waiting results by element. The second walk went with the fix of [start-listener-undoes-own-result](2027-01-09-start-listener-undoes-own-result.md).
 
-**Test.** `TestParallelDecisionsThatReadAnEarlierResultCostTheSameAtAnyWidth` in `internal/shard` is expected to fail. The listeners' case has no test.
+**Cost.** A mark in snapshots, while results wait.
+
+**Tests.** `TestParallelDecisionsThatReadAnEarlierResultCostTheSameAtAnyWidth` and `TestWritesBesideListenedEventSubProcessesCostTheSameAtAnyWidth` in `internal/shard`.
