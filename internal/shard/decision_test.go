@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -320,4 +321,27 @@ func TestWritesBesideListenedEventSubProcessesCostTheSameAtAnyWidth(t *testing.T
 		return work / items
 	}
 	require.Less(t, costOfAnItem(5000), costOfAnItem(500)*5/4)
+}
+
+func TestAConditionalBoundaryEventComesBeforeADecisionsResult(t *testing.T) {
+	const rest = "\nheld: serviceTask; job held\nship: serviceTask; job ship\nwrite: scriptTask; script hold =true\non -> held\nstart -> a -> ship\n"
+	for _, test := range []struct{ task, event, paths, given, jobs, fee string }{
+		{"", "=hold", "ship -> write", `{"x":1,"hold":true}`, "[held]", ""},
+		{"", "=hold", "ship -> write", `{"x":-1,"hold":true}`, "[held]", ""},
+		{"", "=hold; non-interrupting", "ship -> write", `{"x":1,"hold":true}`, "[held ship]", "1"},
+		{"", "=hold", "start -> write", `{"x":1}`, "[held]", ""},
+		{"", "=hold; non-interrupting", "start -> write", `{"x":1}`, "[held ship]", "1"},
+		{"", "=fee = 1", "start -> write", `{"x":1}`, "[ship]", "1"},
+		{"; output fee =fee + 1", "=fee != null", "start -> write", `{"x":1}`, "[ship]", "2"},
+		{"; output fee =fee + 1; listen end audit", "=fee != null", "start -> write", `{"x":1}`, "[audit]", "2"},
+		{"", "=hold", "ship -> write", `{"x":-1}`, "[]", ""},
+	} {
+		c := newDayLongCluster(t)
+		c.deployDecisions("fee: =assert(x, x > 0)")
+		c.deploy("p", decidesAs("a", "fee")+test.task+"\non: boundaryEvent; on a; when "+test.event+rest+test.paths)
+		key := c.tell("p", start("p", "", []byte(test.given)))
+		require.Equal(t, test.jobs, fmt.Sprint(slices.Sorted(maps.Keys(c.openJobs()))), test)
+		require.Equal(t, test.fee, c.variable(key, "fee"), test)
+		require.Equal(t, test.jobs == "[]", c.describe(key).Summary.HasIncident, test)
+	}
 }

@@ -5,4 +5,4 @@
 - **Cause.** All were evaluated before any result was written.
 - **Fix.** A decision that reads a waiting result is evaluated in its turn.
 - **Test.** `TestADecisionThatReadsAnEarlierOnesResultWaitsForIt`.
-- **Cost.** See [wide-decisions-turn-quadratic](2027-01-09-wide-decisions-turn-quadratic.md). A conditional boundary event of a rule task still does not fire for a parallel write, as it did at 41c8fb7b, because the decision now comes first.
+- **Cost.** See [wide-decisions-turn-quadratic](2027-01-09-wide-decisions-turn-quadratic.md).
