@@ -2,6 +2,7 @@ package process
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -79,4 +80,20 @@ start -> all -> think -> back -> rest`, items)
 	h.hurry(func() {})
 	require.Equal(t, "rest", h.jobs()[0].Name)
 	require.Zero(t, h.live.localBytes)
+}
+
+func TestARunOfAnEventSubProcessCompensatesNoEarlierRun(t *testing.T) {
+	for _, test := range []struct{ input, throw, jobs string }{
+		{"", "compensate", "unbook refund"}, {"; input local =1", "compensate", "unbook refund"}, {"", "compensate book", "unbook"},
+	} {
+		h, _ := started(t, "pay: task; undo refund\nrefund: serviceTask; job refund; handler\nwork: userTask; with userTask\nall: endEvent; compensate\nstart -> pay -> work -> all\n"+
+			"runs: eventSubProcess"+test.input+"\n  on: startEvent; message m k; non-interrupting\n  book: task; undo unbook\n  unbook: serviceTask; job unbook; handler\n"+
+			"  check: exclusiveGateway\n  undo: endEvent; "+test.throw+"\n  fine: endEvent\n  on -> book -> check\n  check -> undo if =bad\n  check -> fine by default", "")
+		for _, bad := range []string{"false", "false", "true"} {
+			h.must(send("m", `{"bad":`+bad+`}`))
+		}
+		require.ElementsMatch(t, strings.Fields(test.jobs), h.jobTypes(), test)
+		h.must(end(h.waitAt("work"), nil))
+		require.ElementsMatch(t, strings.Fields("unbook unbook unbook refund"), h.jobTypes(), test)
+	}
 }

@@ -257,10 +257,19 @@ func (inst *Instance) noteUndoable(t *token, completion *event) {
 	}
 }
 
-func (inst *Instance) applyCompensation(t *token) {
-	inst.moveUndoable(&t.undo, &t.parent.undo, t.element.Undoes)
-	if kind := t.parent.element.Kind; kind == bpmn.EventSubProcess || kind == bpmn.AdHocPath {
-		inst.moveUndoable(&t.undo, &t.parent.parent.undo, t.element.Undoes)
+func (inst *Instance) applyCompensation(t *token, e *event) {
+	var named func(*bpmn.Element) bool
+	if t.element.Undoes != nil {
+		named = func(activity *bpmn.Element) bool { return activity.Within(t.element.Undoes) }
+	}
+	scope := t.parent
+	inst.moveUndoable(&t.undo, &scope.undo, named)
+	if kind := scope.element.Kind; kind == bpmn.EventSubProcess && e.number == sparesOtherRuns {
+		inst.moveUndoable(&t.undo, &scope.parent.undo, func(activity *bpmn.Element) bool {
+			return !activity.Within(scope.element) && (named == nil || named(activity))
+		})
+	} else if kind == bpmn.EventSubProcess || kind == bpmn.AdHocPath {
+		inst.moveUndoable(&t.undo, &scope.parent.undo, named)
 	}
 	inst.queueChild(t)
 }
