@@ -64,6 +64,13 @@ func TestMappingsOfOneElementSeeOnlyEachOthersTargets(t *testing.T) {
 		"input claim.id =claim.id; input n =1; input claim.amount =claim.amount":        `{"claim":{"id":1,"amount":900},"n":1}`,
 		"input claim.id =claim.id; input claim.state =claim.state; input sent =claim":   `{"claim":{"id":1,"state":"open"},"sent":{"id":1,"state":"open"}}`,
 		`input claim =duration("P3D"); input slow =claim > @"P1D"; input n =claim.days`: `{"claim":"PT72H","slow":true,"n":3}`,
+
+		// A bare name is an earlier sibling, unless it is a variable.
+		"output claim.net =7; output claim.gross =net * 2; output other =net":                  `{"claim":{"id":1,"state":"open","amount":900,"net":7,"gross":14},"other":null}`,
+		`input claim.on =date("2031-06-02"); input claim.year =on.year; input claim.n =amount`: `{"claim":{"on":"2031-06-02","year":2031,"n":null}}`,
+		"input a.x =1; input a.b.y =x; input a.b.x =2; input a.b.z =x; input a.w =b.x + x":     `{"claim":{"id":1,"state":"open","amount":900},"a":{"x":1,"b":{"y":1,"x":2,"z":2},"w":3}}`,
+		"output claim =1; output a.claim =2; output a.n =claim; output b.n =n":                 `{"claim":1,"a":{"claim":2,"n":1},"b":{"n":null}}`,
+		"output a.claim =2; output a.n =claim.amount":                                          `{"claim":{"id":1,"state":"open","amount":900},"a":{"claim":2,"n":250}}`,
 	} {
 		h, _ := started(t, "work: serviceTask; job work; "+mappings+"\nstart -> work", before)
 		got := h.live.waits[0].token.visible()

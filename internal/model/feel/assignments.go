@@ -1,8 +1,17 @@
 package feel
 
+import "slices"
+
 // Assignments lays values over a scope's variables, or over members of them. The values keep their types,
 // which JSON would lose. A variable is decoded only if an expression reads it.
-type Assignments struct{ variables []assignedVariable }
+type Assignments struct {
+	variables []assignedVariable
+	// members has the paths of the assignments to members.
+	members [][]string
+	// Target is the path that the next expression's value is for. A name that is no variable stands for
+	// an assigned member beside that target, or beside one of the contexts around it.
+	Target []string
+}
 
 // An AssignedScope is a Scope whose variables are seen through assignments.
 type AssignedScope interface {
@@ -35,6 +44,7 @@ func (a *Assignments) Assign(path []string, value Value) {
 		v.pending = nil
 	} else {
 		v.pending = append(v.pending, memberAssignment{path[1:], value})
+		a.members = append(a.members, path)
 	}
 }
 
@@ -49,15 +59,21 @@ func (a *Assignments) find(name string) *assignedVariable {
 
 // readVariable returns a variable of the scope, with what has been assigned to it.
 func (m *machine) readVariable(name string) Value {
-	var v *assignedVariable
+	var a *Assignments
 	if scope, ok := m.scope.(AssignedScope); ok {
-		v = scope.Assignments().find(name)
+		a = scope.Assignments()
 	}
+	v := a.find(name)
 	if v == nil {
-		return m.decodeVariable(name)
+		value, exists := m.decodeVariable(name)
+		if !exists && a != nil {
+			return m.readSibling(a, name)
+		}
+		return value
 	}
 	if !v.loaded {
-		v.variable = variable{value: m.decodeVariable(name), loaded: true}
+		v.value, _ = m.decodeVariable(name)
+		v.loaded = true
 	}
 	for ; len(v.pending) > 0; v.pending = v.pending[1:] {
 		context, ok := v.value.(*Context)
@@ -69,9 +85,30 @@ func (m *machine) readVariable(name string) Value {
 	return v.value
 }
 
-func (m *machine) decodeVariable(name string) (value Value) {
-	if raw, ok := m.scope.Variable(name); ok {
+func (m *machine) readSibling(a *Assignments, name string) Value {
+	for depth := len(a.Target) - 1; depth > 0; depth-- {
+		m.read(len(a.members))
+		path := append(a.Target[:depth:depth], name)
+		if !slices.ContainsFunc(a.members, func(p []string) bool { return len(p) > depth && slices.Equal(p[:depth+1], path) }) {
+			continue
+		}
+		value := m.readVariable(path[0])
+		for _, member := range path[1:] {
+			context, ok := value.(*Context)
+			if !ok {
+				return nil
+			}
+			value, _ = context.Get(member)
+		}
+		return value
+	}
+	return nil
+}
+
+func (m *machine) decodeVariable(name string) (value Value, exists bool) {
+	raw, exists := m.scope.Variable(name)
+	if exists {
 		value, _ = m.decodeJSON(raw)
 	}
-	return value
+	return value, exists
 }
