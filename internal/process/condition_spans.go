@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/model/feel"
 	"github.com/millrace-io/millrace/internal/model/variables"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -16,7 +17,7 @@ import (
 // waited for that write. The last write of the variable will not do, since the condition may have held before that.
 //
 // So each write is judged for all the conditions that watch it, whether or not a token waits there, and the host keeps the
-// spans in which they held. That must not stop a run, so it has a budget of its own, and leaves out the later steps of a long run.
+// spans in which they held. That must not stop a run, so it has a budget of its own, which is small in the middle of a long run.
 // A token keeps its own time after a write that has not been judged.
 
 // ConditionSpans is the part of a Host that keeps them, for each scope that is written and each expression.
@@ -34,33 +35,49 @@ type watchedWrite struct {
 	former []Variable
 }
 
-// maxJudgedRun is the work that a run may have done before a step that is judged.
-const maxJudgedRun = StepWork / 4
+const (
+	// maxJudgedRun is the work that a run may have done before a step that is judged in full.
+	maxJudgedRun = StepWork / 4
+	// judgingShare divides the work of a later step. An endless run is dearer by that part.
+	judgingShare = 16
+)
 
-// judgeWrites tells the host what the writes since its last call have done to the conditions.
-func (r *Runner) judgeWrites() {
+// judgeStep judges the writes that are left at the end of a step.
+func (r *Runner) judgeStep() {
+	inst := r.inst
+	// Steps between calls and answers may be short and many, so only the last of those that pauses have divided counts.
+	endsRun := r.wentOnAt != 0 && !inst.Running() && inst.Caller.Instance == 0 && len(r.passedDown) == 0
+	if r.conditions.runBefore <= maxJudgedRun || endsRun {
+		r.judgeWrites(StepWork)
+	} else {
+		r.judgeWrites(r.work / judgingShare)
+	}
+}
+
+// judgeWrites tells the host what the writes since its last call have done to the conditions, as far as the step's budget for that goes.
+func (r *Runner) judgeWrites(budget int) {
 	writes := r.conditions.unjudged
-	if len(writes) == 0 || r.inst.State != api.State_ACTIVE || r.conditions.runBefore > maxJudgedRun {
+	if len(writes) == 0 || r.inst.State != api.State_ACTIVE {
 		return
 	}
 	r.conditions.unjudged = nil
 	defer r.excuse(r.Work())
 	judge := Runner{inst: r.inst, now: r.now, host: r.host, work: r.conditions.judgingWork} // It leaves the random numbers of the step alone.
-	for len(writes) > 0 && judge.work < StepWork {
+	for len(writes) > 0 && judge.work < budget {
 		first := writes[0]
 		var former []Variable
 		for ; len(writes) > 0 && writes[0].scope == first.scope && writes[0].by == first.by; writes = writes[1:] {
 			former = append(former, writes[0].former...)
 		}
 		if scope := r.inst.token(first.scope); scope != nil {
-			judge.judgeWrite(scope, first.by, former)
+			judge.judgeWrite(scope, first.by, former, budget)
 		}
 	}
 	r.earlierWork += judge.work - r.conditions.judgingWork
 	r.conditions.judgingWork = judge.work
 }
 
-func (r *Runner) judgeWrite(scope *token, by Origin, former []Variable) {
+func (r *Runner) judgeWrite(scope *token, by Origin, former []Variable, budget int) {
 	var before store
 	watchers := map[*bpmn.Element]bool{}
 	for _, v := range slices.Backward(former) {
@@ -72,24 +89,40 @@ func (r *Runner) judgeWrite(scope *token, by Origin, former []Variable) {
 		}
 	}
 	for _, e := range slices.SortedFunc(maps.Keys(watchers), byIndex) {
-		if r.work >= StepWork {
+		if r.work >= budget {
 			return
 		}
 		expression := e.Trigger.Condition.Expression
 		r.scope.reset(scope)
-		holds, _ := r.evaluate(expression)
+		holds, _ := r.judge(expression, budget)
 		r.scope.lent = before
-		held, _ := r.evaluate(expression)
+		held, isJudged := r.judge(expression, budget)
+		if !isJudged {
+			return
+		}
 		// A missing variable may be local to an element that has yet to begin. The last write then counts.
-		if held == true || holds == true || slices.ContainsFunc(expression.Variables(), func(name string) bool { return scope.lookup(name) == nil }) {
-			r.host.NoteCondition(r.inst, scope.id, expression.String(), by, held == true, holds == true)
+		if held || holds || slices.ContainsFunc(expression.Variables(), func(name string) bool { return scope.lookup(name) == nil }) {
+			r.host.NoteCondition(r.inst, scope.id, expression.String(), by, held, holds)
 		}
 	}
 }
 
+// judge evaluates a condition. It gives up at the end of a small budget, while a full one is only tested between conditions.
+func (r *Runner) judge(condition *feel.Expression, budget int) (holds, isJudged bool) {
+	if budget >= StepWork {
+		value, _ := r.evaluate(condition)
+		return value == true, true
+	}
+	value, steps, _ := condition.EvalWithin((budget-r.work)/feelStepWork, r.seededScope(), r.clock())
+	r.work += expressionWork + steps*feelStepWork
+	return value == true, r.work < budget
+}
+
 // sinceCondition returns the origin of a token that has found the condition of its wait true.
 func (r *Runner) sinceCondition(w *Wait, own Origin) Origin {
-	r.judgeWrites()
+	if r.conditions.runBefore <= maxJudgedRun {
+		r.judgeWrites(StepWork)
+	}
 	condition := w.element.Trigger.Condition
 	for scope := w.token; scope != nil; scope = scope.parent {
 		if slices.ContainsFunc(condition.Variables, func(name string) bool { return w.token.propagatesTo(name) == scope }) {

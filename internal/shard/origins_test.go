@@ -311,12 +311,13 @@ func TestACostlyConditionAtWhichNoTokenWaitsDoesNotStopALoop(t *testing.T) {
 }
 
 func TestAConditionThatALongRunMakesTrueCountsFromThatRun(t *testing.T) {
-	signalsBehind := func(elements int) int {
+	signalsBehind := func(before, after int, condition string) int {
 		c := newDayLongCluster(t)
 		c.deploy("q", "form: serviceTask; job form\nstart -> form")
-		c.deploy("p", "leg: callActivity; call q\non: intermediateCatchEvent; when =ready\nhear: intermediateCatchEvent; signal s2\nstart -> leg -> on -> hear\n"+
-			fmt.Sprintf("work: serviceTask; job work\nbusy: task; each n =for i in 1..%d return i; sequential\n", elements)+
-			"flag: scriptTask; script ready =true\nstart -> work -> busy -> flag")
+		c.deploy("p", "leg: callActivity; call q\non: intermediateCatchEvent; when ="+condition+"\nhear: intermediateCatchEvent; signal s2\nstart -> leg -> on -> hear\n"+
+			fmt.Sprintf("work: serviceTask; job work\nbusy: task; each n =for i in 1..%d return i; sequential\n", before)+
+			fmt.Sprintf("more: task; each n =for i in 1..%d return i; sequential\n", after)+
+			"flag: scriptTask; script ready =true\nstart -> work -> busy -> flag -> more")
 		key := c.tell("r", start("p", "", nil))
 		child := c.instanceWith("form")
 		jobs := c.openJobs()
@@ -325,7 +326,11 @@ func TestAConditionThatALongRunMakesTrueCountsFromThatRun(t *testing.T) {
 		}
 		return len(c.signalsReceivedBy(key))
 	}
-	require.Zero(t, signalsBehind(100))
-	taken := signalsBehind(3000)
+	const costly = "ready and count(for x in 1..3000 return x) > 0"
+	require.Zero(t, signalsBehind(100, 1, costly))
+	require.Zero(t, signalsBehind(3000, 1, costly))
+	require.Zero(t, signalsBehind(3000, 1, "ready"))
+	require.Zero(t, signalsBehind(3000, 3000, "ready"))
+	taken := signalsBehind(3000, 3000, costly)
 	knownissue.Expect(t, "late-condition-forgets-write", func(t testing.TB) { require.Zero(t, taken) })
 }

@@ -9,7 +9,9 @@
 **Fix.** Each write of a watched variable is judged for the conditions that watch it, and the shard keeps the spans in which each has held (`process/condition_spans.go`). A token counts from the write that began the first span that it was in time for.
 The time of the variable's last write would not do: with `n > 5`, writes of 6 and 7 would lose a signal that came between them.
 
-**Still open.** Only the first steps of a run are judged. Judging all of them (19ba108a) [stopped finite loops](2027-01-09-unreached-condition-stops-loop.md), and without counting that work, an endless run took up to 18% more than its bound allows. `TestAConditionThatALongRunMakesTrueCountsFromThatRun` is expected to fail.
+**Narrowed.** At first, only the first steps of a run were judged. Judging all of them (19ba108a) [stopped finite loops](2027-01-09-unreached-condition-stops-loop.md), and without counting that work, an endless run took up to 18% more than its bound allows. Now the last step is judged too, and each one between may spend a sixteenth of its own work on that.
+
+**Still open.** That share is too small for a costly condition, or in a short step. The last case of `TestAConditionThatALongRunMakesTrueCountsFromThatRun` is expected to fail.
 
 **Test.** `TestAWaitBehindALateConditionCountsFromTheWriteThatMadeItTrue` and `TestALateTokenPassesAConditionWhenThatFirstHeld` in `internal/shard/origins_test.go`. The random test no longer excuses the case.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Each write was judged for that condition, and that counted towards the run.
 
-**Fix.** The writes of a step are judged together, on a budget of their own. A step is not judged once its run has entered about 250 elements.
+**Fix.** The writes of a step are judged together, on a budget of their own. That is small once the run has entered about 250 elements.
 
 **Test.** `TestACostlyConditionAtWhichNoTokenWaitsDoesNotStopALoop` in `internal/shard/origins_test.go`.
 

@@ -102,9 +102,16 @@ func (f Functions) assemble(source string, read func() node) (e *Expression, err
 // or an operand of the wrong type gives null. An error is an exceeded budget or a failed assert.
 // Either way it reports its work in steps, each of which takes in the order of 100 ns.
 func (e *Expression) Eval(scope Scope, now time.Time) (result Value, steps int, err error) {
+	return e.EvalWithin(maxSteps, scope, now)
+}
+
+// EvalWithin is Eval that also fails once it needs more than some steps.
+func (e *Expression) EvalWithin(limit int, scope Scope, now time.Time) (result Value, steps int, err error) {
 	m := acquireMachine(scope, now, e.variables)
+	withheld := maxSteps - min(max(limit, 0), maxSteps)
+	m.steps -= int64(withheld)
 	defer func() {
-		steps = m.spent()
+		steps = m.spent() - withheld
 		m.release()
 	}()
 	defer catchAbort(&err)
