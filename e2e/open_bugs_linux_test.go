@@ -29,6 +29,7 @@ var bugScripts = []bugScript{
 	{openBug: "old-backlog-ends-differently", folder: "upgrade"},
 	{openBug: "old-event-subprocess-uncompensated", folder: "upgrade"},
 	{openBug: "old-instances-lack-data", folder: "upgrade"},
+	{mended: true, openBug: "old-event-subprocess-dropped", folder: "upgrade"},
 	{mended: true, openBug: "old-subprocess-lacks-variables", folder: "upgrade"},
 	{mended: true, openBug: "old-suspension-misses-message", folder: "upgrade"},
 	{openBug: "signal-event-without-key", folder: "upgrade", byChance: true},

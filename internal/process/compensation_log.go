@@ -36,6 +36,10 @@ func (u undoRecord) ends() bool { return u.variables == nil && u.count == 0 && u
 
 func (u undoRecord) size() int { return 1 + len(u.variables) }
 
+func (u undoRecord) fits(model *bpmn.Process) bool {
+	return u.count == 0 || u.activity < len(model.Elements) && model.Elements[u.activity].Undo != nil
+}
+
 func (l *undoLog) size() int {
 	if l == nil {
 		return 0
@@ -208,10 +212,7 @@ func (r *restorer) undoLog() {
 	l := &undoLog{bytes: r.below(math.MaxInt)}
 	inner := restorer{reader: reader{data: r.bytes()}, paging: r.paging}
 	l.records = inner.undoRecords()
-	elements := r.inst.Model.Elements
-	isUnsound := func(u undoRecord) bool {
-		return u.blob != nil && r.paging == nil || u.count > 0 && (u.activity >= len(elements) || elements[u.activity].Undo == nil)
-	}
+	isUnsound := func(u undoRecord) bool { return u.blob != nil && r.paging == nil || !u.fits(r.inst.Model) }
 	if inner.failed || slices.ContainsFunc(l.records, isUnsound) {
 		r.fail()
 	}

@@ -243,7 +243,12 @@ func (inst *Instance) beginHandler(handler *token) {
 // noteUndoable hands a completed activity, and all that completed inside it, to its scope for later
 // compensation.
 func (inst *Instance) noteUndoable(t *token, completion *event) {
-	if t.element.Kind == bpmn.EventSubProcess && completion.destination != handsOn || t.parent.element.Kind == bpmn.Compensate {
+	if t.parent.element.Kind == bpmn.Compensate {
+		return
+	}
+	drops := t.element.Kind == bpmn.EventSubProcess && completion.destination != handsOn
+	t.handOnDropped(drops)
+	if drops {
 		return
 	}
 	if to := completion.destination; (to == keepsVariables || to == handsOn) && !t.variables.empty() {
@@ -255,6 +260,14 @@ func (inst *Instance) noteUndoable(t *token, completion *event) {
 	if t.element.Undo != nil {
 		t.parent.undo.add(undoable{activity: t.element, count: 1})
 	}
+}
+
+func (inst *Instance) applyDropped(scope *token, e *event) bool {
+	log := decodeDropped(inst.Model, []byte(e.text))
+	scope.undo.dropped = nil
+	inst.localBytes += log.size()
+	inst.moveUndoable(&scope.undo, &undoList{log: log}, nil)
+	return log != nil
 }
 
 func (inst *Instance) applyCompensation(t *token, e *event) {

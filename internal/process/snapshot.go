@@ -112,11 +112,12 @@ const (
 	overtakenMark
 	taskTurnsMark
 	decidedInTurnMark
+	droppedMark
 )
 
 // appendRest appends the rarely used parts of a token's state, or nothing if it has none.
 func (t *token) appendRest(b []byte, migrations []migration, pages *pageWriter) []byte {
-	b = t.appendOvertaken(t.appendUndoLog(b, pages))
+	b = t.appendOvertaken(t.appendDropped(t.appendUndoLog(b, pages)))
 	for _, d := range t.firedDates {
 		b = appendNumbers(appendBytes(appendNumbers(b, firedDateMark, t.id), d.id), uint64(d.dueAt))
 	}
@@ -231,6 +232,8 @@ func (r *restorer) rests() {
 			r.formerScope()
 		case overtakenMark:
 			r.overtaken()
+		case droppedMark:
+			r.dropped()
 		case firedDateMark:
 			t := r.tokenWithID(r.uint())
 			t.firedDates = append(t.firedDates, firedDate{r.string(), int64(r.uint())})
