@@ -37,6 +37,11 @@ func (t *token) keepFormerScope() {
 	}
 }
 
+func (t *token) seesFormerScopes() bool {
+	hasAny := func(u undoable) bool { return len(u.formerScopes) > 0 }
+	return t != nil && (slices.ContainsFunc(t.undo.counted, hasAny) || t.parent.seesFormerScopes())
+}
+
 // takeFormerScope gives a handler the variables of the completion that it is about to take.
 func (inst *Instance) takeFormerScope(u *undoable, handler *token) {
 	last := len(u.formerScopes) - 1

@@ -277,12 +277,15 @@ func (inst *Instance) applyCompensation(t *token, e *event) {
 	}
 	scope := t.parent
 	inst.moveUndoable(&t.undo, &scope.undo, named)
-	if kind := scope.element.Kind; kind == bpmn.EventSubProcess && e.number == sparesOtherRuns {
+	if kind := scope.element.Kind; kind == bpmn.EventSubProcess && e.number&sparesOtherRuns != 0 {
 		inst.moveUndoable(&t.undo, &scope.parent.undo, func(activity *bpmn.Element) bool {
 			return !activity.Within(scope.element) && (named == nil || named(activity))
 		})
 	} else if kind == bpmn.EventSubProcess || kind == bpmn.AdHocPath {
 		inst.moveUndoable(&t.undo, &scope.parent.undo, named)
+	}
+	for i := 0; e.number&givesFormerScopes == 0 && i < len(t.undo.counted); i++ {
+		t.undo.counted[i].formerScopes = nil
 	}
 	inst.queueChild(t)
 }
