@@ -6,8 +6,9 @@
 
 **Cause.** That release let a signal bypass the shard of its name, which hands out the key. So the event has the name and the request id, but no key.
 
-**Why the conversion does not mend it.** The only row that joins the key to the id is the broadcast, which that release deleted after the dedup window.
-If every delivery bypassed the name's shard, the key is then stored nowhere. For the signals of the last window, a search could ask for the id first, and then look for that.
-This would need a second index of every signal's event, and was not built.
+**The facts are gone after the dedup window.** Only the broadcast and the rows of seen signals join the key to the id, and that release deletes both then.
+With `--dedup-window 30s`, it answered 404 for all eight keys 45 s later, while five instances' events had no key. Other instances' events may have it, but if every delivery bypassed the name's shard, it is stored nowhere.
+
+**Within the window,** a search could ask for the id first and look for that, through a second index. Its answer would shrink again when the window ends, which P6 forbids. A lasting fix would have to add events to journals during the upgrade, those of ended instances included. Neither was built.
 
 **Test.** `e2e/testdata/open/upgrade/signal_event_without_key.py`.
