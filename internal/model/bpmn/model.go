@@ -35,7 +35,7 @@ type Process struct {
 	IndexedVariables []string
 	// Watched has its conditional events, by the names of the variables that they depend on.
 	Watched map[string][]*Element
-	Excerpt        Excerpt
+	Excerpt Excerpt
 
 	namedStarts map[namedStart]*Element
 	elements    map[string]*Element
