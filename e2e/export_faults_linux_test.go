@@ -3,12 +3,9 @@
 package e2e
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"log/slog"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
@@ -76,38 +73,26 @@ func exportPage(ctx context.Context, url string, page rest.Feed, first ...rest.F
 
 // stalling returns the URL of a relay that passes nothing on once a client has sent some text, and a channel that says so.
 func (db *database) stalling(text string) (url string, stalled <-chan struct{}) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(db.t, err)
-	ctx, stall := context.WithCancel(context.Background())
-	db.t.Cleanup(stall)
-	closeAtEnd := func(c io.Closer) { context.AfterFunc(db.t.Context(), func() { _ = c.Close() }) }
-	closeAtEnd(listener)
-	pump := func(to, from net.Conn) {
-		closeAtEnd(to)
-		for buffer := make([]byte, 4096); ctx.Err() == nil; {
-			n, err := from.Read(buffer)
-			if err != nil || ctx.Err() != nil {
-				return
-			}
-			_, _ = to.Write(buffer[:n])
-			if bytes.Contains(buffer[:n], []byte(text)) {
-				stall()
-			}
-		}
-	}
-	go func() {
-		for {
-			near, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			if far, err := net.Dial("unix", filepath.Join(db.dir, ".s.PGSQL.5432")); err == nil {
-				go pump(near, far)
-				go pump(far, near)
-			}
-		}
-	}()
-	return "postgres://test@" + listener.Addr().String() + "/postgres?sslmode=disable", ctx.Done()
+	address, stalled := stallingRelay(db.t, "unix", filepath.Join(db.dir, ".s.PGSQL.5432"), text, bothWays)
+	return "postgres://test@" + address + "/postgres?sslmode=disable", stalled
+}
+
+func TestPostgresIsWrittenBesideAnExporterThatFreezesInAPage(t *testing.T) {
+	t.Parallel()
+	db := startDatabase(t)
+	c := launch(t, localcluster.Config{Nodes: 1})
+	d := c.endpoint(0)
+	d.deploySketch("box", "start -> end")
+	d.startAs("box", "a", object{"note": strings.Repeat("LONG", 10_000)})
+	url, stalled := db.stalling("LONGLONG")
+	first := c.export(db, "--database", url)
+	defer first.stop(syscall.SIGKILL)
+	<-stalled
+	require.NoError(t, first.Process.Signal(syscall.SIGSTOP))
+	require.NotZero(t, db.number("SELECT count(*) FROM pg_stat_activity WHERE backend_xid IS NOT NULL"), "it holds its cursor")
+	second := c.export(db)
+	c.requireExported(db)
+	second.stop(syscall.SIGTERM)
 }
 
 func TestPostgresTakesACursorFromACopyThatStallsInAPage(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -155,6 +156,35 @@ func TestKafkaGroups(t *testing.T) {
 		h.start()
 		c.awaitCommitted(1)
 		require.Equal(t, `{"parcel":"KP-1","n":1}`, m.received(key))
+	})
+
+	run("records whose answers were lost are taken once, although their wait gets a message id", func(t *testing.T, c topicRig) {
+		m := c.nodes.modeler(t)
+		deploy := func(id string) {
+			m.deploy("p", ct.Start("", nil), ct.Hold("scan", c.taking("=true", ct.Fields{"messageIdExpression": id, "resultExpression": "=value"})))
+		}
+		deploy("")
+		var keys []int64
+		var records []*kgo.Record
+		for n := range 20 {
+			started, err := m.Start(boundedContext(t), client.StartRequest{ProcessID: "p", Variables: object{"parcel": fmt.Sprint(n)}})
+			require.NoError(t, err)
+			keys = append(keys, started.InstanceKey)
+			records = append(records, &kgo.Record{Topic: c.topic, Key: fmt.Append(nil, n), Value: fmt.Appendf(nil, `{"id":"unanswered-%d"}`, n)})
+		}
+		require.NoError(t, c.dial().ProduceSync(t.Context(), records...).FirstErr())
+		h := c.connectors(c.nodes.Cluster)
+		h.args[slices.Index(h.args, "--grpc-address")+1], _ = stallingRelay(t, "tcp", c.nodes.Nodes[0].GRPC, "unanswered-", repliesOnly)
+		h.start()
+		await(t, "a record is taken", func() bool { return slices.ContainsFunc(keys, func(key int64) bool { return m.received(key) != "" }) })
+		h.signal(syscall.SIGKILL)
+		require.Zero(t, c.committed(c.topic), "the records are to be sent again")
+		deploy("=value.id")
+		c.connectors(c.nodes.Cluster).start()
+		c.awaitCommitted(len(records))
+		for n, key := range keys {
+			require.Equal(t, string(records[n].Value), m.received(key))
+		}
 	})
 
 	run("a repeat does not renew a record that has expired", func(t *testing.T, c topicRig) {

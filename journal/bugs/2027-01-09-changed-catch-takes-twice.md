@@ -8,6 +8,7 @@
 
 **Fix.** It names the versions that were deployed, and a repeat is planned by those. See [the decision](../2027-01-09-connectors-across-changes.md).
 
-**Test.** `TestKafkaGroups`. The check's own script now has no verdict: it holds all replies back, so the read of the deployments that comes before a batch never ends, and no record is sent. The test keeps the record in doubt with a suspended process instead, and then does the same kill, deployment and restart.
+**Test.** `TestKafkaGroups`. The check's own script now has no verdict: it holds all replies back, so the read of the deployments that comes before a batch never ends, and no record is sent. The subtest "records whose answers were lost are taken once" is that script with one change: its relay holds the replies back only from the first record on.
+With the program of 41c8fb7b it fails, because a record is taken twice. It is stricter in that it does not accept a stopped partition. Another subtest keeps the record in doubt with a suspended process.
 
-**Cost.** The note has the field `edition`. A webhook call has no note, and can still be doubled in this way.
+**Cost.** The note has the field `edition`. A webhook call has no note, and is [recognised in another way](2027-01-09-changed-message-id-acts-again.md).

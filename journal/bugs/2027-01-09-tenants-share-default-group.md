@@ -11,3 +11,7 @@
 **Test.** `TestKafkaGroups`.
 
 **Cost.** A new name for such groups, and the tenant in each offset's note.
+
+**During the upgrade.** A copy of 41c8fb7b and a new one consumed one tenant's topic together, each in its group, and all 1,380 records were taken once and in order.
+With two tenants, one's old copy went on alone in the shared group while the other's was being replaced, and committed 200 records that the other then never read.
+That is this bug in the old program, which leaves no trace of whose records it has passed over. With both old copies stopped first nothing was lost, so that is an upgrade step.
