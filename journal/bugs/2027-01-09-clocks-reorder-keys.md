@@ -11,6 +11,9 @@
 **Still open.** The part of an offset that the two round trips hide. Take two runs in which a client publishes to A and then to B, or to B and then to A. Shift the clock of A, and the delays of its links by as much in opposite directions. Every node then
 logs the same entries with the same times in both runs, as long as the shift is less than those delays. So one of the two is ordered wrongly, unless the first reply is held for that long. Messages with an ordinary time to live are not to pay that, and it would not help while a link slows down.
 
-**Test.** `TestBufferedMessagesOfTwoKeysKeepTheirOrderDespiteTheClocks` in `internal/shard/overtaken_test.go`. Its last case is expected to fail.
+The same goes for a message and a queued result, which then lapses. The independent check of the promises at 954f2048 saw that in 10 of 471 stories, with clocks 200 ms apart and a delay of 300 ms.
+The offer that parks a wait could order that wait's first message exactly, though no later one. There was no time to try it.
+
+**Test.** `TestBufferedMessagesOfTwoKeysKeepTheirOrderDespiteTheClocks` in `internal/shard/overtaken_test.go`. Its last case is expected to fail, as is that of `TestAQueuedResultStaysBeforeALaterMessageDespiteTheClocks` in `resumption_test.go`.
 
 **Cost.** A few bytes in the row of a family that is owed a message. The offset is that of the delivery, so a message that was stored before its shard's clock jumped is corrected too.

@@ -6,7 +6,7 @@
 
 **Cause.** A write takes effect at once, and the result only at the resumption. `41c8fb7b` does the same, except for a variable that a condition watches. It queued such a write, which [let other repairs pass it](../2027-01-09-early-writes.md).
 
-**Still open.** "Try passing a child the watched variables as of its queued input" gave the child 1, while the script before it on the same path saw 2. No order of the two requests has that outcome, so it was reverted.
+**Still open.** "Try passing a child the watched variables as of its queued input" (1ce2c843) gave the child 1, while the script before it on the same path saw 2. No order of the two requests has that outcome, so it was reverted.
 To hide the write from the whole path would end the use of a suspension to correct a variable before the instance goes on, which the documents of `41c8fb7b` describe.
 
 **Test.** `TestAChildOfAQueuedInputDoesNotCopyALaterWrite` in `internal/shard/resumption_test.go` is expected to fail.
