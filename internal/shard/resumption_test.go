@@ -180,3 +180,21 @@ func TestAQueuedResultStaysBeforeALaterMessageDespiteTheClocks(t *testing.T) {
 	hidden := isInOrder(90, 100)
 	knownissue.Expect(t, "clocks-reorder-keys", func(t testing.TB) { require.True(t, hidden) })
 }
+
+// The first message ends the first wait, so the second has expired by the time of the signal.
+func TestMigrationsDoNotProlongAMessageBeyondTheEndOfASuspendedWait(t *testing.T) {
+	c := newDayLongCluster(t)
+	for _, id := range []string{"p", "q"} {
+		c.deploy(id, "take: receiveTask; message m k2\nhear: intermediateCatchEvent; signal s2\nnext: receiveTask; message m k2\nstart -> take -> hear -> next")
+	}
+	key := c.tell("r", start("p", "", nil))
+	const life = 2500
+	for n, req := range []*api.Request{
+		suspension(key, false), publish("m", "k2", life, nil), publish("m", "k2", life, nil), c.migrationTo("q", key, "take"), c.migrationTo("p", key, "take"),
+		c.migrationTo("q", key, "take"), c.migrationTo("p", key, "take"), broadcast("s2", nil), suspension(key, true),
+	} {
+		c.tell(fmt.Sprint(n), req)
+	}
+	require.Equal(t, 1, c.countEvents(key, "SIGNAL_RECEIVED"))
+	require.Equal(t, 1, c.countEvents(key, "MESSAGE_RECEIVED"))
+}
