@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
@@ -40,6 +41,28 @@ func TestRowsOfAnEarlierFormatAreConvertedOnce(t *testing.T) {
 		_, err := Open(stored, Config{Slots: keys.Range{}})
 		require.NoError(t, err)
 		require.Equal(t, []string{"rewrite", "apply"}, ran)
+	}
+}
+
+func TestAPositionFromBeforeTheUpgradeHasSeenTheSetbacksOfThatTime(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		stored := storeInFormat(t, 3)
+		meta := rows.Parse[record.Meta](stored.Get(rows.In(rows.TableMeta)))
+		meta.LastChange = 40
+		meta.Losses = &record.LossRepair{Setbacks: []uint64{10}}
+		stored.Put(rows.In(rows.TableMeta), marshal(meta))
+		config := Config{}
+		if isRestored {
+			config.Generation = 1
+		}
+		s, err := Open(stored, config)
+		require.NoError(t, err)
+		_, tookBack := s.TookBack((&api.Progress{Change: 40}).Cursor())
+		require.False(t, tookBack)
+		if kept, tookBack := s.TookBack((&api.Progress{Change: 41}).Cursor()); isRestored {
+			require.True(t, tookBack)
+			require.EqualValues(t, 40, kept)
+		}
 	}
 }
 

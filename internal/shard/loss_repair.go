@@ -70,8 +70,16 @@ func (s *Shard) Progress(change uint64) *api.Progress {
 	return p
 }
 
+// SetbacksOf returns how many setbacks a cursor has seen. One that names no cluster is a position without a suffix, which
+// is from before the first setback under this release.
+func (s *Shard) SetbacksOf(cursor *api.FeedCursor) uint32 {
+	if cursor.Cluster == 0 {
+		return max(cursor.Setbacks, s.Meta.Losses.GetSetbacksBeforeUpgrade())
+	}
+	return cursor.Setbacks
+}
+
 // TookBack reports whether a cursor has passed commits that the shard has since lost, and the last one before those.
-// A cursor that names no cluster is from before any setback.
 func (s *Shard) TookBack(cursor *api.FeedCursor) (kept uint64, tookBack bool) {
 	all := s.Setbacks()
 	isOfEarlierCluster := s.Meta.Generation > 0 && cursor.Cluster != 0 && cursor.Cluster != s.Config.Cluster
@@ -81,10 +89,11 @@ func (s *Shard) TookBack(cursor *api.FeedCursor) (kept uint64, tookBack bool) {
 		theirs := cursor.Kept[min(int(shared), len(cursor.Kept)):]
 		return min(slices.Min(slices.Concat(all[shared:], theirs)), cursor.Progress.Change), true
 	}
-	if int(cursor.Setbacks) >= len(all) {
+	seen := s.SetbacksOf(cursor)
+	if int(seen) >= len(all) {
 		return 0, false
 	}
-	kept = slices.Min(all[cursor.Setbacks:])
+	kept = slices.Min(all[seen:])
 	return kept, cursor.Progress.Change > kept || cursor.Progress.Change == kept && (cursor.Steps > 0 || cursor.Events > 0)
 }
 

@@ -2,11 +2,13 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/state"
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
@@ -29,17 +31,21 @@ func TestRepeatsAfterALossLeaveEachMessageInItsJournalOnce(t *testing.T) {
 				for _, n := range []int{0, count - 3, count - 2, count - 1, count - 1} {
 					c.repeatPost(fmt.Sprint("m", n))
 				}
-				var ids []string
-				for version := uint64(1); version <= c.version(key); version++ {
-					if e := c.home(key).instances.Events(c.home(key).instances.Get(key), version, 1)[0]; e.Type == "MESSAGE_RECEIVED" {
-						require.Equal(t, fmt.Sprint("m", len(ids)), e.RequestId)
-						ids = append(ids, e.RequestId)
-					}
-				}
-				require.Len(t, ids, count, "shard %d has lost writes", shard)
+				require.Equal(t, count, c.mustHaveTakenInOrder(key), "shard %d has lost writes", shard)
 			}
 		}
 	}
+}
+
+// mustHaveTakenInOrder returns how many messages of postMany an instance has taken.
+func (c *losingCluster) mustHaveTakenInOrder(key uint64) (count int) {
+	for version := uint64(1); version <= c.version(key); version++ {
+		if e := c.home(key).instances.Events(c.home(key).instances.Get(key), version, 1)[0]; e.Type == "MESSAGE_RECEIVED" {
+			require.Equal(c.t, fmt.Sprint("m", count), e.RequestId)
+			count++
+		}
+	}
+	return count
 }
 
 // repeatPost sends a message until its answer is final.
@@ -116,10 +122,77 @@ func TestAMessageFromBeforeTheLostTimeReachesTheInstanceThatIsStartedAgain(t *te
 	c.lose(1, func() { c.begin("r") })
 	c.repair()
 	key := c.begin("r")
-	unasked := c.countEvents(key, "MESSAGE_RECEIVED")
+	require.Equal(t, 1, c.countEvents(key, "MESSAGE_RECEIVED"))
 	c.repeatPost("m")
 	require.Equal(t, 1, c.countEvents(key, "MESSAGE_RECEIVED"))
-	knownissue.Expect(t, "accepted-loss-needs-repeat", func(t testing.TB) { require.Equal(t, 1, unasked) })
+	c.mustLeaveNothing()
+}
+
+func TestMessagesWhoseTakingWasLostComeAgainInOrder(t *testing.T) {
+	const loop = "wait: receiveTask; message item k2\nstart -> wait -> wait"
+	for _, model := range []string{takesNotes, loop} {
+		for _, tc := range []struct{ kept, lost int }{{1, 2}, {2500, 2}, {3, 600}} {
+			c := newLosingCluster(t, model)
+			key := c.begin("r")
+			c.postMany(tc.kept)
+			c.lose(1, func() { c.postMany(tc.kept + tc.lost) })
+			c.repair()
+			c.passSeconds(5)
+			require.Equal(t, tc.kept+tc.lost, c.mustHaveTakenInOrder(key))
+			c.mustLeaveNothing()
+		}
+	}
+}
+
+func (c *losingCluster) passSeconds(count int) {
+	for range count {
+		c.now += state.Second
+		c.settle()
+	}
+}
+
+func TestAMessageWhoseTakingWasLostKeepsItsExpiry(t *testing.T) {
+	c := newLosingCluster(t, awaitsMessage)
+	c.deploy("q", awaitsMessage)
+	inTime := c.begin("r")
+	var late uint64
+	c.lose(1, func() {
+		c.must("m", "", publish("item", "k2", 0, nil))
+		c.passSeconds(60)
+		late = c.must("late", "k2", start("q", "", nil))
+	})
+	c.repair()
+	c.passSeconds(5)
+	require.Equal(t, []int{1, 0}, []int{c.countEvents(inTime, "MESSAGE_RECEIVED"), c.countEvents(late, "MESSAGE_RECEIVED")})
+}
+
+func TestAMessageWhoseTakingWasLostGoesToItsWaitRatherThanStartAnInstance(t *testing.T) {
+	c := newLosingCluster(t, "start: startEvent; message item\n"+awaitsMessage+"\nplain: startEvent\nplain -> wait")
+	key := c.begin("r")
+	c.lose(1, func() { c.post("m") })
+	c.repair()
+	c.passSeconds(5)
+	require.Equal(t, []uint64{key}, c.allInstances())
+	require.Equal(t, 1, c.countEvents(key, "MESSAGE_RECEIVED"))
+}
+
+// The sweep has found the taking lost, but its answer is slow. Meanwhile a repeat has the message taken again.
+func TestALateAnswerToTheSweepUndoesNoNewTaking(t *testing.T) {
+	c := newLosingCluster(t, awaitsMessage)
+	first := c.begin("first")
+	c.lose(1, func() { c.post("m") })
+	c.workOff()
+	at := slices.IndexFunc(c.shards[1].outbox(), func(m *record.Envelope) bool { return m.Doubts != nil })
+	answer := c.deliver(c.shards[1].outbox()[at])
+	require.Len(t, answer.Confirmations[0].Receipt.LostTakings, 1)
+	for range 5 {
+		c.submit(c.command("m", "", publish("item", "k2", hour, nil)))
+		c.carryExcept(func(_ *replica, m *record.Envelope) bool { return m.Doubts != nil })
+	}
+	require.Equal(t, 1, c.countEvents(first, "MESSAGE_RECEIVED"))
+	c.commit(c.shards[1], answer)
+	c.passSeconds(5)
+	require.Zero(t, c.countEvents(c.begin("second"), "MESSAGE_RECEIVED"))
 }
 
 func TestAMessageWithoutAnIDPassesAShardThatIsDownAfterALoss(t *testing.T) {

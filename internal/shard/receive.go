@@ -54,6 +54,8 @@ func (ib *receiver) passOn(m *record.Envelope, cmd *record.Command) (result Resu
 		ib.mailboxes.OnStartedInstanceEnded(m)
 	case m.Takings != nil:
 		result = ib.mailboxes.OnTakings(m.Takings)
+	case m.Doubts != nil:
+		result = ib.mailboxes.OnDoubts(m.Doubts)
 	case m.Doubted != nil:
 		result.Receipt = ib.mailboxes.OnDoubted(m.Doubted)
 	case m.Pin != nil:
@@ -132,6 +134,8 @@ func (ib *receiver) onConfirmed(m *record.Envelope, receipt *record.Receipt) {
 		ib.messageWaits.OnAnswer(m.Wait, receipt)
 	case m.Takings != nil:
 		ib.mailboxes.OnTakingsConfirmed(m.Takings, receipt)
+	case m.Doubts != nil:
+		ib.mailboxes.OnDoubtsAnswered(m.Doubts, receipt)
 	case m.Doubted != nil:
 		ib.mailboxes.OnDoubtAnswered(m, receipt)
 	case m.BroadcastRequest != nil:

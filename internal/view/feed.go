@@ -86,7 +86,7 @@ func (r *FeedRead) begin() {
 	r.noteSetbacks()
 	if r.slots.Last < from.LastSlot {
 		r.page.Rest = &api.FeedCursor{Progress: &api.Progress{FirstSlot: r.slots.Last + 1, LastSlot: from.LastSlot, Change: from.Change}, Steps: steps, Events: events}
-		r.page.Rest.Setbacks = r.req.Cursor.Setbacks
+		r.page.Rest.Setbacks = state.SetbacksOf(r.req.Cursor)
 		r.page.Rest.Kept = r.req.Cursor.Kept
 	}
 	if kept, wentBack := r.setback(); wentBack {

@@ -14,6 +14,14 @@ Recording the taker's commit in every delivery was rejected. It costs bytes with
 
 **Cost and limits.** That repeat waits for the taker's shard, as the first attempt did. Only a message that is still stored is asked about, so the repeat must come within the dedup window after its expiry.
 
-**Still open** as accepted-loss-needs-repeat, which the independent check of this fix found. Nothing happens without a repeat, and the sender of an older message has no reason for one.
-A sweep could ask about every stored delivery. Its answers come in any order, so it would have to collect them for each mailbox before it renews any. That was not tried.
-`TestAMessageFromBeforeTheLostTimeReachesTheInstanceThatIsStartedAgain` is expected to fail.
+## Without a repeat
+
+The independent check of this fix found accepted-loss-needs-repeat: nothing happened without a repeat, and the sender of an older message has no reason for one.
+
+**Fix.** After a loss, each shard goes through its stored messages, 256 at a time, and asks the takers in the lost slots about them. Once a batch is answered, its lost messages return to the ends of their lines, in order.
+They keep their expiry, so none reaches a wait that opened too late. A taker answers only after it has announced its waits again, because the message could otherwise start an instance.
+
+**Tests.** `TestAWaitThatALossHasReopenedGetsItsMessageWithoutARepeat` in `internal/testing/sim`, and `TestAMessageFromBeforeTheLostTimeReachesTheInstanceThatIsStartedAgain` and the tests after it.
+
+**Cost and limits.** Each loss has every stored message read once, in the background, and a taker's journal once for each batch that names it. A message that was sent later can come first.
+One that expires before its wait opens again shows as expired, and a repeat renews it.

@@ -29,6 +29,7 @@ import (
 //  2. Meanwhile the losing shard matches no message that may have been taken. It gives up once nobody is reading any more, because
 //     another shard may be down.
 //  3. The repeat of a message asks each taker in a lost slot whether its journal still has the message. If not, the repeat renews it.
+//  4. A sweep asks the same about the messages that nobody repeats; see lost_takings.go.
 
 // eventsPerRead bounds the events that one item of a sweep or one envelope reads, and takingsPerEnvelope what is then sent.
 const eventsPerRead, takingsPerEnvelope = 16 * state.RowsPerItem, state.RowsPerItem / 2
@@ -63,7 +64,7 @@ func (mb *Mailboxes) needsRecall(b *mailbox, cmd *record.Command, op *api.Publis
 
 // takingsAfter returns the published messages in some of a journal's events, and the last version that it has read.
 func (mb *Mailboxes) takingsAfter(i *instances.Instance, version uint64) (found []*record.Taking, through uint64) {
-	if version >= i.Version || !i.HasLeftMessageWait() && !i.Awaits(process.MessageWait) && i.StartMessage == "" {
+	if version >= i.Version {
 		return nil, i.Version
 	}
 	events := mb.Instances.Events(i, version+1, state.RowsPerItem)
@@ -128,7 +129,7 @@ func (mb *Mailboxes) recallSome(takings *record.Takings, key, version uint64) in
 	defer mb.Instances.Release()
 	takings.Cursor = mb.cursorAfter(key)
 	i := mb.Instances.Get(key)
-	if i == nil || i.Version <= version {
+	if i == nil || i.Version <= version || !i.HasLeftMessageWait() && !i.Awaits(process.MessageWait) && i.StartMessage == "" {
 		return 0
 	}
 	found, through := mb.takingsAfter(i, version)
@@ -218,10 +219,8 @@ func (mb *Mailboxes) doubtsTakers(key uint64) (waits bool) {
 	}
 	msg := mb.Message(key)
 	for _, d := range msg.Deliveries {
-		question := &record.Envelope{Slot: keys.Slot(d.InstanceKey), Doubted: &record.Taking{
-			Message: key, Delivery: d, Name: msg.Name, CorrelationKey: msg.CorrelationKey, MessageId: msg.MessageId,
-		}}
-		if msg.DoubtedAfterLoss != mb.LatestLoss() && !isStarting(d) && mb.isLostElsewhere(d.InstanceKey) {
+		question := &record.Envelope{Slot: keys.Slot(d.InstanceKey), Doubted: takingOf(key, msg, d)}
+		if mb.isInDoubt(msg, d) {
 			mb.Outbox.SendFor(mb.HeldBy(key), question)
 		}
 		waits = waits || mb.Outbox.Pending(question) != nil
@@ -233,24 +232,50 @@ func (mb *Mailboxes) doubtsTakers(key uint64) (waits bool) {
 	return waits
 }
 
+func takingOf(key uint64, msg *record.Message, d *api.Delivery) *record.Taking {
+	return &record.Taking{Message: key, Delivery: d, Name: msg.Name, CorrelationKey: msg.CorrelationKey, MessageId: msg.MessageId}
+}
+
+// isInDoubt reports whether a taker may have lost a message, and no repeat has asked it.
+func (mb *Mailboxes) isInDoubt(msg *record.Message, d *api.Delivery) bool {
+	return msg.DoubtedAfterLoss != mb.LatestLoss() && !isStarting(d) && mb.isLostElsewhere(d.InstanceKey)
+}
+
 // OnDoubted answers that question, and changes nothing.
 func (mb *Mailboxes) OnDoubted(doubted *record.Taking) *record.Receipt {
-	i := mb.Instances.Get(doubted.Delivery.InstanceKey)
-	if i == nil {
-		return &record.Receipt{TakingLost: mb.HasLostKey(doubted.Delivery.InstanceKey)}
+	lost, unread := mb.lookFor([]*record.Taking{doubted})
+	if len(unread) > 0 {
+		return &record.Receipt{ReadThrough: unread[0].ReadThrough}
 	}
-	for version := doubted.ReadThrough; ; {
-		found, through := mb.takingsAfter(i, version)
-		switch {
-		case slices.ContainsFunc(found, func(t *record.Taking) bool { return isSameMessage(t, doubted) }):
-			return nil
-		case through >= i.Version:
-			return &record.Receipt{TakingLost: true}
-		case through >= doubted.ReadThrough+eventsPerRead || mb.Meter.Exhausted():
-			return &record.Receipt{ReadThrough: through}
+	return &record.Receipt{TakingLost: len(lost) > 0}
+}
+
+// lookFor reads on in the journal of some takings, which are all of one instance. It returns copies of those that it
+// has not found: as lost if it has come to the end, and otherwise as unread.
+func (mb *Mailboxes) lookFor(takings []*record.Taking) (lost, unread []*record.Taking) {
+	var missing []*record.Taking
+	for _, t := range takings {
+		missing = append(missing, proto.CloneOf(t))
+	}
+	key, from := takings[0].Delivery.InstanceKey, takings[0].ReadThrough
+	i := mb.Instances.Get(key)
+	if i == nil && !mb.HasLostKey(key) {
+		return nil, nil
+	}
+	for version := from; i != nil && version < i.Version && len(missing) > 0; {
+		if version >= from+eventsPerRead || version > from && mb.Meter.Exhausted() {
+			for _, t := range missing {
+				t.ReadThrough = version
+			}
+			return nil, missing
 		}
-		version = through
+		var found []*record.Taking
+		found, version = mb.takingsAfter(i, version)
+		missing = slices.DeleteFunc(missing, func(t *record.Taking) bool {
+			return slices.ContainsFunc(found, func(other *record.Taking) bool { return isSameMessage(t, other) })
+		})
 	}
+	return missing, nil
 }
 
 // isSameMessage also knows the repeat of a lost message, which has another key.
@@ -268,8 +293,12 @@ func (mb *Mailboxes) OnDoubtAnswered(question *record.Envelope, receipt *record.
 		further.ReadThrough = receipt.ReadThrough
 		mb.Outbox.SendFor(mb.HeldBy(doubted.Message), &record.Envelope{Slot: question.Slot, Doubted: further})
 	case receipt.GetTakingLost():
-		msg.Deliveries = slices.DeleteFunc(msg.Deliveries, func(d *api.Delivery) bool { return d.InstanceKey == doubted.Delivery.InstanceKey })
-		msg.LostByTaker = true
-		mb.Rows.Put(RowKey(doubted.Message), mb.Encode(msg))
+		mb.forgetTaking(msg, doubted)
 	}
+}
+
+func (mb *Mailboxes) forgetTaking(msg *record.Message, lost *record.Taking) {
+	msg.Deliveries = slices.DeleteFunc(msg.Deliveries, func(d *api.Delivery) bool { return d.InstanceKey == lost.Delivery.InstanceKey })
+	msg.LostByTaker = true
+	mb.Rows.Put(RowKey(lost.Message), mb.Encode(msg))
 }

@@ -330,18 +330,23 @@ func isPast(msg *record.Message, expiry, now int64) bool { return msg.Momentary 
 // late, gets it in the original order. A consumer skips whichever place it comes to second, because
 // the message's row says which processes have taken it.
 func (mb *Mailboxes) renew(cmd *record.Command, b *mailbox, known *record.BufferedMessage, msg *record.Message) {
-	if msg.FirstPosition == 0 {
-		msg.FirstPosition = msg.Position
-	} else {
-		mb.removeBuffered(b, msg.Position)
-	}
-	msg.Position = b.Last + 1
+	mb.moveToEnd(b, msg)
 	timeToLive := cmd.Request.GetPublish().TimeToLive
 	msg.ExpiresAt = mb.Meta.Now + timeToLive
 	msg.Starts = cmd.Definitions
 	msg.LostByTaker = false
 	mb.Rows.Put(rows.In(rows.TableMessage).Key(known.Message), mb.Encode(msg))
 	mb.enqueue(b, &record.BufferedMessage{Message: known.Message, Fingerprint: known.Fingerprint, MessageId: msg.MessageId, Renewal: true}, msg, timeToLive)
+}
+
+// moveToEnd gives a message the next position as its second, at which the caller must then buffer it.
+func (mb *Mailboxes) moveToEnd(b *mailbox, msg *record.Message) {
+	if msg.FirstPosition == 0 {
+		msg.FirstPosition = msg.Position
+	} else {
+		mb.removeBuffered(b, msg.Position)
+	}
+	msg.Position = b.Last + 1
 }
 
 // enqueue adds a stored message to the end of its mailbox, and lets each consumer act on it.

@@ -177,6 +177,31 @@ func TestAWaitThatALossHasReopenedGetsTheRepeatOfItsMessage(t *testing.T) {
 	require.Zero(t, missed)
 }
 
+// One cell of two goes back to before some instances took their messages, and nobody repeats those.
+func TestAWaitThatALossHasReopenedGetsItsMessageWithoutARepeat(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "6-nodes", func(t *testing.T, seed uint64) {
+		mustRecover(t, reliablePlan(seed, 6), func(w *world) {
+			cell := w.cellWithoutQuorumOfCatalog()
+			var waiters []record.Key
+			var messages []record.Request
+			for len(waiters) < 40 {
+				if box := w.fresh("box"); !slices.Contains(w.shardOfBox(box).nodes, cell[0]) {
+					waiters = append(waiters, w.mustStart(record.Request{Process: mailroom, Box: box, Delay: lasting}))
+					messages = append(messages, w.identify(record.Request{Op: record.Publish, Name: mail, Box: box, TTL: lasting}))
+				}
+			}
+			w.sleep(time.Second)
+			w.loseWrites(cell, func() { all(w, messages, func(r record.Request) { w.insist(r) }) })
+			w.recoverGroups(anyGroup)
+			w.sleep(10 * time.Second)
+			for _, key := range waiters {
+				w.must(w.messagesOf(key) == 1, "instance %d has %d messages", key, w.messagesOf(key))
+			}
+		})
+	})
+}
+
 // One cell of two goes back to before some buffered messages were taken.
 func TestAMessageWhoseTakerLostNothingIsNotDeliveredAgain(t *testing.T) {
 	t.Parallel()
