@@ -7,6 +7,7 @@
 package points
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"time"
@@ -163,13 +164,16 @@ func (k *keeper) onPolled(ended bool) {
 	point, chains, err := r.outcome(k.Catalog.Map())
 	order := k.Catalog.Order()
 	k.onStorage(func() func() {
-		if err == nil {
-			err = k.ledger.Fence(order)
-		}
-		if err == nil {
+		refusal := k.ledger.Fence(order)
+		if err = cmp.Or(err, refusal); err == nil {
 			err = k.ledger.Publish(point, chains, r.catalog.Changes, k.Catalog.Change)
 		}
-		return func() { k.onEnded(r, point, err) }
+		return func() {
+			k.onEnded(r, point, err)
+			if refusal == nil {
+				k.prune(cmp.Or(point.Began, r.began))
+			}
+		}
 	})
 }
 
@@ -185,11 +189,15 @@ func (k *keeper) onEnded(r *round, point backup.Point, err error) {
 	k.Logger.Debug("a point of the backup is whole", "point", r.number, "took", k.Runtime.Now()-r.begunAt)
 	k.Mesh.HearOfPoints(mesh.Points{WholeAt: uint64(point.Began)})
 	k.beginAt = r.begunAt + k.Every
+}
+
+// prune follows a point that has failed too, because the cause may be a full disk.
+func (k *keeper) prune(now int64) {
 	if k.Keep > 0 && !k.pruning && k.Runtime.Now() >= k.pruneAt {
 		k.pruning = true
 		k.pruneAt = k.Runtime.Now() + k.Keep/prunesPerKeep
 		points := k.ledger.Points
-		k.Host.Archive(func() { k.remove(points.Prune(point.Began - k.Keep.Milliseconds())) })
+		k.Host.Archive(func() { k.remove(points.Prune(now - k.Keep.Milliseconds())) })
 	}
 }
 

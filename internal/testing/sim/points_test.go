@@ -248,6 +248,26 @@ func (b breakable) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	return b.FS.Create(name, category)
 }
 
+func TestOldPointsArePrunedWhileTheStorageTakesNoFiles(t *testing.T) {
+	t.Parallel()
+	const keep = 10 * time.Second
+	p := pointsPlan(1, 1, time.Second, keep)
+	storage := breakable{p.archive, backupDir, new(atomic.Bool)}
+	p.archive = storage
+	mustRecover(t, p, func(w *world) {
+		for range 8 {
+			w.insist(w.waiter())
+			w.awaitPoint()
+		}
+		storage.broken.Store(true)
+		w.sleep(2 * keep)
+		w.must(len(w.points()) == 1, "%d points are left", len(w.points()))
+		w.mustHaveOnlyWholePoints()
+		storage.broken.Store(false)
+		w.mustEqualAFullBackup()
+	})
+}
+
 func TestStorageThatFailsOrHangsStopsNeitherWritesNorMoves(t *testing.T) {
 	t.Parallel()
 	for _, hangs := range []bool{false, true} {
