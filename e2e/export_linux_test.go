@@ -23,6 +23,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 	ct "github.com/millrace-io/millrace/internal/model/connector/connectortest"
+	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/tools/export"
 	"github.com/millrace-io/millrace/internal/tools/localcluster"
 )
@@ -197,6 +198,32 @@ func TestPostgresGetsEachEventOnceWhateverFails(t *testing.T) {
 	latin := c.export(db, "--database", db.url()+"&dbname=latin")
 	require.Error(t, latin.Wait())
 	require.Contains(t, latin.log.String(), "its encoding is LATIN1")
+}
+
+func TestPostgresFollowsAClusterBackToTheLastRelease(t *testing.T) {
+	t.Parallel()
+	db := startDatabase(t)
+	backups := t.TempDir()
+	released := earlierBuilds(t)
+	c := foundWith(t, released, 1, "--backup-dir", backups, "--backup-every", "500ms")
+	start := func() {
+		c.endpoint(0).must(post(object{"processDefinitionId": "order", "variables": object{"ref": "r", "queue": "none"}}, "/v2/process-instances"))
+	}
+	start()
+	chosen := c.endpoint(0).awaitPoint(backups)
+	c.replace(c.Nodes[0], binary)
+	c.awaitVersion(record.ClusterVersion, c.Nodes...)
+	start()
+	e := c.export(db)
+	c.requireExported(db)
+	e.stop(syscall.SIGINT)
+	c.killAll()
+
+	c = launch(t, localcluster.Config{Nodes: 1, Binary: released, Flags: []string{"--restore", backups, "--restore-at", chosen.Time.Format(time.RFC3339Nano)}})
+	e = c.export(db, "--accept-loss")
+	db.awaitCluster(c)
+	c.requireExported(db)
+	e.stop(syscall.SIGINT)
 }
 
 func TestPostgresGoesOnAfterARestore(t *testing.T) {

@@ -114,6 +114,9 @@ func (e *exporter) moveByTime(ctx context.Context, tx pgx.Tx) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
+	if err := e.dropUselessCommits(ctx, tx, began.Add(-timeSlack)); err != nil {
+		return 0, err
+	}
 	const near = selectDoubts + "WHERE time BETWEEN $1 AND $2 AND commit_number IS NULL GROUP BY 1"
 	rows, _ := tx.Query(ctx, near, began.Add(-timeSlack), until.Add(timeSlack))
 	doubts, err := pgx.CollectRows(rows, pgx.RowToStructByPos[doubt])
@@ -131,6 +134,18 @@ func (e *exporter) moveByTime(ctx context.Context, tx pgx.Tx) (int64, error) {
 	}
 	late, err := moveLost(ctx, tx, "WHERE time > $1 AND commit_number IS NULL", until.Add(timeSlack))
 	return moved + late, err
+}
+
+// dropUselessCommits takes the commits from the rows since some time, if the restored cluster runs an earlier release.
+// Its feed does not say which commit was the last to be kept.
+func (e *exporter) dropUselessCommits(ctx context.Context, tx pgx.Tx, since time.Time) error {
+	reading, cancel := context.WithTimeout(ctx, readFor)
+	defer cancel()
+	page, err := e.Read(reading, "", true)
+	if err == nil && page.Provenance == nil {
+		_, err = tx.Exec(ctx, "UPDATE millrace_events SET commit_number = NULL WHERE time >= $1 AND commit_number IS NOT NULL", since)
+	}
+	return err
 }
 
 func (e *exporter) moveUnlessInJournals(ctx context.Context, tx pgx.Tx, doubts []doubt, backedUp time.Time) (int64, error) {
