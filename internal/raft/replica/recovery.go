@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -281,12 +282,37 @@ func (r *Replica) sendProbes(probes []recovery.Probe) {
 	for _, p := range probes {
 		r.afterDurable(func() {
 			probe := &wire.Probe{Group: r.ID, Purpose: wire.Probe_Purpose(p.Purpose), Nonce: p.Nonce, Incarnation: uint64(p.Own)}
-			r.host.Mesh.Send(p.To, mesh.Probe, mesh.Immediate, probe)
+			r.sendProbe(p.To, probe, r.host.Mesh.Suspect(p.To))
 		})
 	}
 }
 
+// sendProbe can also send a recovery's question or answer by way of the third replica. A broken link then keeps no
+// replica from proving its disk, which the group would need if it lost another.
+func (r *Replica) sendProbe(to uint64, probe *wire.Probe, alsoRound bool) {
+	r.host.Mesh.Send(to, mesh.Probe, mesh.Immediate, probe)
+	if !alsoRound || probe.Purpose != wire.Probe_RECOVER {
+		return
+	}
+	for _, third := range r.others() {
+		if third != to && !r.host.Mesh.Suspect(third) {
+			probe.PassTo = to
+			r.host.Mesh.Send(third, mesh.Probe, mesh.Immediate, probe)
+		}
+	}
+}
+
 func (r *Replica) receiveProbe(from uint64, probe *wire.Probe) {
+	if other := cmp.Or(probe.PassTo, probe.PassedFor); other != 0 && !slices.Contains(r.others(), other) {
+		return
+	}
+	if to := probe.PassTo; to != 0 {
+		probe.PassTo = 0
+		probe.PassedFor = from
+		r.host.Mesh.Send(to, mesh.Probe, mesh.Immediate, probe)
+		return
+	}
+	from = cmp.Or(probe.PassedFor, from)
 	if !r.lifecycle.logReconciled() || r.isObserver() || probe.Disk > uint32(recovery.Lost) {
 		return
 	}
@@ -325,13 +351,14 @@ func (r *Replica) answerProbe(to uint64, probe *wire.Probe) {
 		r.node.drain()
 	}
 	question := recovery.Probe{Purpose: recovery.Purpose(probe.Purpose), Nonce: probe.Nonce, Own: recovery.Incarnation(probe.Incarnation)}
+	wasPassedOn := probe.PassedFor != 0
 	report := r.recovery.OnProbe(to, question, r.recoveryLog(), r.contact)
 	r.saveRecovery()
 	r.afterDurable(func() {
 		answer := encodeReport(report.WithLog(r.recoveryLog()))
 		answer.Group = r.ID
 		answer.Stored = r.durable.Index
-		r.host.Mesh.Send(to, mesh.Probe, mesh.Immediate, answer)
+		r.sendProbe(to, answer, wasPassedOn)
 	})
 }
 

@@ -850,8 +850,11 @@ type Probe struct {
 	Incarnation      uint64 `protobuf:"varint,19,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	YourIncarnation  uint64 `protobuf:"varint,20,opt,name=your_incarnation,json=yourIncarnation,proto3" json:"your_incarnation,omitempty"`
 	ThirdIncarnation uint64 `protobuf:"varint,21,opt,name=third_incarnation,json=thirdIncarnation,proto3" json:"third_incarnation,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The third replica is to pass the probe on to this node, or has done so for that one.
+	PassTo        uint64 `protobuf:"varint,23,opt,name=pass_to,json=passTo,proto3" json:"pass_to,omitempty"`
+	PassedFor     uint64 `protobuf:"varint,24,opt,name=passed_for,json=passedFor,proto3" json:"passed_for,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Probe) Reset() {
@@ -1034,6 +1037,20 @@ func (x *Probe) GetYourIncarnation() uint64 {
 func (x *Probe) GetThirdIncarnation() uint64 {
 	if x != nil {
 		return x.ThirdIncarnation
+	}
+	return 0
+}
+
+func (x *Probe) GetPassTo() uint64 {
+	if x != nil {
+		return x.PassTo
+	}
+	return 0
+}
+
+func (x *Probe) GetPassedFor() uint64 {
+	if x != nil {
+		return x.PassedFor
 	}
 	return 0
 }
@@ -2218,7 +2235,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06Gather\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.millrace.v1.RequestR\arequest\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\x04R\x06shards\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\x90\x06\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xc8\x06\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x16\n" +
@@ -2246,7 +2263,10 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06waives\x18\x12 \x01(\bR\x06waives\x12 \n" +
 	"\vincarnation\x18\x13 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10your_incarnation\x18\x14 \x01(\x04R\x0fyourIncarnation\x12+\n" +
-	"\x11third_incarnation\x18\x15 \x01(\x04R\x10thirdIncarnation\"Z\n" +
+	"\x11third_incarnation\x18\x15 \x01(\x04R\x10thirdIncarnation\x12\x17\n" +
+	"\apass_to\x18\x17 \x01(\x04R\x06passTo\x12\x1d\n" +
+	"\n" +
+	"passed_for\x18\x18 \x01(\x04R\tpassedFor\"Z\n" +
 	"\aPurpose\x12\v\n" +
 	"\aOBSERVE\x10\x00\x12\v\n" +
 	"\aRECOVER\x10\x01\x12\x11\n" +

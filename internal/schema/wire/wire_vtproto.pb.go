@@ -475,6 +475,20 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PassedFor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassedFor))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.PassTo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassTo))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.CommonIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommonIndex))
 		i--
@@ -1853,6 +1867,12 @@ func (m *Probe) SizeVT() (n int) {
 	}
 	if m.CommonIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommonIndex))
+	}
+	if m.PassTo != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PassTo))
+	}
+	if m.PassedFor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PassedFor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3833,6 +3853,44 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CommonIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassTo", wireType)
+			}
+			m.PassTo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PassTo |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedFor", wireType)
+			}
+			m.PassedFor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PassedFor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -109,6 +109,25 @@ func TestOneLostDiskBesideARebootNeedsNoOperator(t *testing.T) {
 	})
 }
 
+// The third node relays B's question and C's answer, so B has proved its disk before C loses its own.
+func TestADiskMayBeLostBesideARebootThatOnlyABrokenLinkKeptFromIt(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		mustHold(t, unfencedPlan(seed), func(w *world) {
+			starts := w.startWaiters()
+			heal := w.sever(w.nodes[1:2], w.nodes[2:])
+			w.stop(record.Reboot, w.nodes[1])()
+			w.sleep(10 * time.Second)
+			restartC := w.stop(record.Wipe, w.nodes[2])
+			w.nodes[2].disk.replace(dataDir, nil)
+			heal()
+			restartC()
+			w.must(w.eventually(time.Minute, w.nodes[2].ready), "the shards wait")
+			w.mustKeep(starts)
+		})
+	})
+}
+
 // Two sound replicas are up, but one has rebooted since the third died.
 func TestARebootedReplicaCountsBesideADeadOne(t *testing.T) {
 	t.Parallel()
