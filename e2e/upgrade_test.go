@@ -160,6 +160,21 @@ func contentsOf(t *testing.T, dir string) map[string]string {
 	return contents
 }
 
+func TestAnUpgradeDoesNotBeginWithoutTheProgramOfALaterStep(t *testing.T) {
+	t.Parallel()
+	earlierBuilds(t)
+	c := foundWith(t, binary+"-v1", 1)
+	n := c.Nodes[0]
+	n.Kill()
+	before := contentsOf(t, n.DataDir)
+
+	n.Binary = filepath.Join(t.TempDir(), "millrace")
+	require.NoError(t, os.Link(binary, n.Binary))
+	require.NoError(t, os.Link(binary+"-v1", n.Binary+"-v1"))
+	require.Regexp(t, `takes the program \S+millrace-v2; no data was changed`, c.refusesToRun(n))
+	require.Equal(t, before, contentsOf(t, n.DataDir))
+}
+
 func TestAnUpgradeWithoutTheEarlierBinaryChangesNothing(t *testing.T) {
 	t.Parallel()
 	released := earlierBuilds(t)
