@@ -36,20 +36,6 @@ func (sc *Schedules) scheduleKey(processID string) rows.Key {
 	return rows.In(rows.TableSchedule).Slot(keys.SlotOf(sc.Salt, processID)).Text(processID)
 }
 
-// replacedKey is that of the row in which a replaced version works off what it owes, beside the latest.
-func (sc *Schedules) replacedKey(processID string, definition uint64) rows.Key {
-	return sc.scheduleKey(processID).Number(definition)
-}
-
-// firing returns the schedule to which a definition's timer row belongs.
-func (sc *Schedules) firing(definition uint64) *record.Schedule {
-	id := sc.Models.Definition(definition).ProcessId
-	if replaced := rows.Load[record.Schedule](sc.Rows, sc.replacedKey(id, definition)); replaced != nil {
-		return replaced
-	}
-	return rows.Load[record.Schedule](sc.Rows, sc.scheduleKey(id))
-}
-
 // scheduleTimer returns the key of a schedule's timer, or nil if it has run out.
 func (sc *Schedules) scheduleTimer(schedule *record.Schedule) rows.Key {
 	if len(schedule.GetTimers()) == 0 {
@@ -69,7 +55,7 @@ func (sc *Schedules) NextOrder(orders []*record.Schedule) (next *record.Schedule
 	known := rows.Load[record.Schedule](sc.Rows, sc.scheduleKey(orders[0].ProcessId))
 	for _, order := range orders {
 		switch isOwed := leavesOwed(order, known); {
-		case isOwed && known.Until != 0, outdates(order, known) && sc.Rows.Get(sc.replacedKey(order.ProcessId, order.Definition)) != nil:
+		case isOwed && known.Until != 0:
 			return nil, true
 		case isOwed || outdates(order, known):
 			return order, false
@@ -164,23 +150,13 @@ func (sc *Schedules) save(schedule *record.Schedule, notBefore int64) {
 		sc.Rows.Insert(timer, []byte{})
 		sc.Timers.floors.lower(schedule.Definition, nextStart(schedule))
 	}
-	key, replacedKey := sc.scheduleKey(schedule.ProcessId), sc.replacedKey(schedule.ProcessId, schedule.Definition)
-	isApart := sc.Rows.Get(replacedKey) != nil
-	if schedule.Until != 0 && len(schedule.Timers) > 0 {
-		sc.Rows.Put(replacedKey, sc.Encode(schedule))
-		schedule.Timers = nil
-	} else if isApart {
-		sc.Rows.Delete(replacedKey)
-	}
-	if !isApart {
-		sc.Rows.Put(key, sc.Encode(schedule))
-	}
+	sc.Rows.Put(sc.scheduleKey(schedule.ProcessId), sc.Encode(schedule))
 }
 
 // fire starts an instance for a schedule's earliest due time, and moves the schedule on.
 func (sc *Schedules) fire(timer rows.Key, definition uint64) {
 	m := sc.Models.Process(definition)
-	schedule := sc.firing(definition)
+	schedule := rows.Load[record.Schedule](sc.Rows, sc.scheduleKey(m.ID))
 	due := schedule.Timers[0]
 	if due.DueAt > sc.Meta.Passed {
 		panic(fmt.Sprintf("shard: the timer start event of %q is due at %d, and would fire at %d", m.ID, due.DueAt, sc.Meta.Passed))
@@ -203,7 +179,7 @@ func (sc *Schedules) fire(timer rows.Key, definition uint64) {
 // stays due.
 func (sc *Schedules) postpone(timer rows.Key, definition uint64) {
 	sc.Rows.Delete(timer)
-	sc.save(sc.firing(definition), sc.Meta.Passed+state.Second)
+	sc.save(rows.Load[record.Schedule](sc.Rows, sc.scheduleKey(sc.Models.Definition(definition).ProcessId)), sc.Meta.Passed+state.Second)
 }
 
 // NextTimerStarts returns when each of the shard's timer start events is next due.
