@@ -38,7 +38,7 @@ const eventsPerRead, takingsPerEnvelope = 16 * state.RowsPerItem, state.RowsPerI
 var untilRecalled = state.Result{Provisional: true}
 
 func (mb *Mailboxes) awaitsRecall() bool {
-	return mb.DirectoriesInDoubt() && mb.Meta.Losses.RecallUntil != 0
+	return mb.DirectoriesInDoubt() && mb.Meta.Passed < mb.Meta.Losses.RecallUntil
 }
 
 // mayLackDelivery reports whether a consumer could be offered a message whose taking is yet to be recalled.
