@@ -25,12 +25,28 @@ A [planned stop beside a dead replica](../2027-01-08-planned-stop.md) also leave
 **Review.** An independent review reran the reproduction with default flags, and the random runs with fences on new seeds. Those held, and the reproduction with `--fence-after` still waits. Another independent review wrote the proof out, and weighed two ways round it on paper.
 A fence that lapses within 10 s escapes the proof, but helps only a machine that reboots in less than that, and rests on B's clock. A refused connection does not prove that A and its memory of the fence are gone, because a firewall refuses in the same way.
 
-**The planned stop, 2027-01-09.** The check of the clients' record showed this wait with the default flags: C is down, B is stopped, A dies, and B and C return. No design ends both that wait and the one that the fence avoids.
-Let B readmit C without A. In one history, C stays dead and B's machine reboots. In another, A is only cut off; B returns and acknowledges a write with C; C dies, and B reboots on a copy from its stop. A and B are the same in both, so they must wait in both.
-So a shard either waits after a planned reboot beside a dead node, or waits if the one remaining node fails during that stop. The first is what each replacement of a pod during an outage would meet. The second takes one more fault, and ends when A is up for a moment.
-An independent review found the argument valid, and that it proves a trade-off. The contract allows the first wait and not the second, so keeping the fence by default is a choice.
+## The planned stop
 
-So this wait has no proof of the kind that the other two have. If B and C return without a reboot, they know that they hold everything. B waits only to keep its promise, on which A would rely after a later reboot of B.
-Giving no fence at a planned stop would end the wait and lose nothing. It would bring back the wait after each planned reboot beside a dead node, which [the manual](../../docs/operations.md) promises not to happen. The argument above proves that those two promises conflict.
+The check of the clients' record showed this wait with the default flags. No rule among three machines, with or without clocks, keeps all three of these promises.
 
-**The independent check of the proofs at 45e0d0f3**, by reading. It is valid as a trade-off only.
+1. A node that got SIGTERM while a peer was down can be rebooted, and goes on without that peer if the third keeps running ([the manual](../../docs/operations.md#reboots)).
+2. A replica counts as live 10 s after its process restarts (P8).
+3. One older disk loses no acknowledged write (P1, P8).
+
+Three histories begin alike. C is down, and B stops on SIGTERM, after whatever exchange with A the rule likes.
+
+| | First | Second | Third |
+|---|---|---|---|
+| A | dies. | runs, and hears from nobody. | runs, cut off. |
+| Meanwhile | The processes of B and C start again, and B is sent a write. | B and C stay down. | The same happens as in the first. Then C dies. |
+| Later | | B boots, and reaches A. | B boots on a copy of its machine from the stop, and reaches A. |
+
+B and C cannot tell the third from the first, so by promise 2 they acknowledge the write in both. A and B cannot tell the third from the second, so by promise 1 they go on in both. The third then loses the write, with one bad disk.
+A lease does not help, because promise 1 sets no limit on the reboot. One that lapsed within the 10 s of promise 2 would withdraw promise 1 from every longer reboot. Nor does a record on B help, since the copy includes it.
+A witness outside the three would escape the proof, but a cluster of three has none, and P9 forbids an election that needs the catalog.
+The exhaustive search finds this loss once B may lift its fence alone, in `TestTheSearchCatchesABrokenRule`.
+
+So promise 1 or 2 must give way, and the proof does not say which. Only 2 is in the contract, which allows the wait that 1 avoids, so **the contract does not excuse this bug**.
+The fence stays because promise 1 is released, and every replacement of a pod during an outage relies on it. The wait that it causes takes one more fault, and ends when A is up for a moment. `--trust-state-dir` gives up part of promise 3, and ends both waits.
+
+**The independent check of the proofs at 45e0d0f3** read the argument when it had only the last two histories, and found it valid as a trade-off only.

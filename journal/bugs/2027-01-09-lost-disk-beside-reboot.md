@@ -34,7 +34,21 @@ Only the fix for many wrong folders stays, and `TestOneLostDiskBesideARebootNeed
 
 All files and all memory of the three machines are then the same in both. The second has two bad disks and a write that nobody holds, so P8 demands a wait. The contract's exception is for two older copies, and not for an empty disk.
 
-The proof needs a time in which A heard from neither. It does not cover a B that has long been back and in touch with A, but could not prove its disk because only its link to C was cut. A could know enough there, and the rules do not use that.
+The proof needs a time in which A heard from neither. See [the other cases](#the-other-cases).
 
 **The independent check of the proofs at 45e0d0f3**, by reading. The first proof holds. The table holds only if C leaves for the spare machine by a planned stop, with its promise to B, since it could not otherwise vote there without A.
 C's first machine could record that promise. So that form is a trade-off against planned moves, is not proved for every design, and stays an open bug.
+
+## The other cases
+
+B has rebooted and has not proved its disk, and C's disk is lost. What counts is whether A heard from C's old disk after it first heard from the rebooted B.
+
+**If it did not,** there is a moment after A's last news of C and before its first of the rebooted B. Let B's former run last until that moment, cut off from A, and acknowledge a write with C. Then let C lose its disk, and B boot on a copy
+from the time at which it really went down. Nothing that A or the new B receives has changed, however long B was away and whichever fault came first. Only a clock could show that the moment was too short, and no rule here may rest on one.
+So the shard must wait unless C's machine has kept evidence. What its other disks keep may have been restored, which is the first proof above. What its memory keeps is the table's case, and remains a trade-off with two failed attempts.
+
+**If it did,** A could have carried B's question to C and the answer back, and now it does. A recovering replica also sends its probe through the third once the direct link is suspect, and the answer takes both ways.
+The protocol is unchanged, since it already allows for late and repeated answers. `TestADiskMayBeLostBesideARebootThatOnlyABrokenLinkKeptFromIt` fails without this. It costs two fields in a probe.
+B then needs about 0.7 s from its start to prove its disk. A loss within that time still stops the shard, and has no proof.
+
+No independent check has read this section.
