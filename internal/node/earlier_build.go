@@ -34,7 +34,8 @@ func findEarlierBuild(ending error, logger *slog.Logger) error {
 	var binary string
 	for version := uint32(record.ClusterVersion - 1); version >= needed.Version; version-- {
 		wanted := filepath.Join(filepath.Dir(self), fmt.Sprint("millrace-v", version))
-		if binary, err = exec.LookPath(wanted); err != nil {
+		binary, err = exec.LookPath(wanted)
+		if err != nil {
 			return fmt.Errorf("%w, which takes the program %s; no data was changed: copy it there from this release, "+
 				"or from bin/ after `make build` in a clone with git's history (%w)", needed, wanted, errors.Unwrap(err))
 		}

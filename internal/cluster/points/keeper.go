@@ -165,7 +165,8 @@ func (k *keeper) onPolled(ended bool) {
 	order := k.Catalog.Order()
 	k.onStorage(func() func() {
 		refusal := k.ledger.Fence(order)
-		if err = cmp.Or(err, refusal); err == nil {
+		err = cmp.Or(err, refusal)
+		if err == nil {
 			err = k.ledger.Publish(point, chains, r.catalog.Changes, k.Catalog.Change)
 		}
 		return func() {

@@ -257,7 +257,8 @@ func (mb *Mailboxes) lookFor(takings []*record.Taking) (lost, unread []*record.T
 	for _, t := range takings {
 		missing = append(missing, proto.CloneOf(t))
 	}
-	key, from := takings[0].Delivery.InstanceKey, takings[0].ReadThrough
+	key := takings[0].Delivery.InstanceKey
+	from := takings[0].ReadThrough
 	i := mb.Instances.Get(key)
 	if i == nil && !mb.HasLostKey(key) {
 		return nil, nil
