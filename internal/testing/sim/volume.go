@@ -50,6 +50,8 @@ type space struct {
 	// Once the disk is filling, only so many more claims for room succeed.
 	filling bool
 	claims  int
+	// A cramped disk takes the log, but has no room for a copy of a shard.
+	cramped bool
 	// jammed is how many more folders cannot be renamed, for want of room in the one that lists them.
 	jammed int
 	// dead makes each sync of the Raft log fail.
@@ -112,6 +114,9 @@ func (v *volume) find(name string) (*inode, error) {
 func (v *volume) claim(name string) error {
 	if strings.HasPrefix(name, markDir) {
 		return nil
+	}
+	if v.space.cramped && strings.Contains(name, ".import") {
+		return syscall.ENOSPC
 	}
 	return v.space.claim()
 }
