@@ -104,7 +104,7 @@ func (h *holdings) describeGroup(m *catalog.Map, p *record.Placement, cacheBytes
 	config := shardhost.Config{
 		ID: p.Id, Node: h.frontend.ShardNode(), Runtime: h.runtime, Counters: h.counters, Leaves: h.handoffs[p.Id],
 		Shard:     shard.Config{Slots: catalog.Slots(p), Salt: m.Salt, Generation: m.Restored().GetGeneration(), Cluster: m.Cluster, ClockMayStand: h.config.ClockMayStand, CacheBytes: cacheBytes, Models: h.models},
-		Deletions: h.listeners[p.Id], OnWork: h.config.OnWork, Parsers: h.parsers, Previews: &h.previews, SlowestLink: h.mesh.SlowestLink,
+		Deletions: h.listeners[p.Id], OnWork: h.config.OnWork, Parsers: h.parsers, Previews: &h.previews, ClockDoubt: h.mesh.ClockDoubt,
 	}
 	if origin != nil {
 		g.Origin = replica.Origin{Move: catalog.MoveID(origin), Pending: m.Move(catalog.MoveID(origin)) != nil}

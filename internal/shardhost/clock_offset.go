@@ -88,16 +88,16 @@ func (c clockOffset) inward() (offset, doubt int64) {
 	return c.high, 0
 }
 
-// slowLink is the round trip from which a link is worth an entry in the log of an idle shard.
+// slowLink is the doubt from which a link is worth an entry in the log of an idle shard.
 const slowLink = 10 * time.Millisecond
 
-// pollLinks logs the doubt that the node's slowest link leaves about the clocks, for the sake of shards that have sent nothing here yet.
+// pollLinks logs the doubt that the node's links leave about the clocks, for the sake of shards that have sent nothing here yet.
 func (l *leaderState) pollLinks() {
-	if l.SlowestLink == nil || l.proposingDoubt {
+	if l.ClockDoubt == nil || l.proposingDoubt {
 		return
 	}
-	if roundTrip := l.SlowestLink(); roundTrip >= slowLink && l.shard.LacksClockDoubt(roundTrip.Milliseconds()*3/4, l.env.Now()) {
+	if doubt := l.ClockDoubt(); doubt >= slowLink && l.shard.LacksClockDoubt(doubt.Milliseconds()*3/4, l.env.Now()) {
 		l.proposingDoubt = true
-		l.propose(&record.Command{ClockDoubt: roundTrip.Milliseconds()}, func(bool) { l.proposingDoubt = false })
+		l.propose(&record.Command{ClockDoubt: doubt.Milliseconds()}, func(bool) { l.proposingDoubt = false })
 	}
 }

@@ -87,8 +87,8 @@ type Config struct {
 	Deletions *DeletionListener
 	// OnWork, if set, is told what each entry has cost.
 	OnWork func(flow.Work)
-	// SlowestLink, if set, returns the round trip to the farthest node that this one talks to.
-	SlowestLink func() time.Duration
+	// ClockDoubt, if set, returns by how much the clocks of the nodes that this one talks to may differ.
+	ClockDoubt func() time.Duration
 	// Successor says that a move created the shard, so it began with its predecessor's rows.
 	Successor bool
 	// Inherits has the leases of the shard's predecessor, and is nil unless that was on this node. Leaves is

@@ -9,7 +9,7 @@ package state
 // margin. So with any offset within the margin, a wait from before the sending gets it, and none from after the reply does.
 //
 // The margin is the largest offset that a shard which has lately sent envelopes here could not rule out, and at least
-// the round trip of a slow link of the leader's node. No shard is asked for it.
+// the doubt that the leader's node has about its peers' clocks. No shard is asked for it.
 
 const (
 	// MaxMargin bounds what a slow link costs the clients of a shard.

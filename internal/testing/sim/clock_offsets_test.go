@@ -229,20 +229,66 @@ func TestALastingDelayDoesNotHideThatAMailboxsClockIsBehind(t *testing.T) {
 	})
 }
 
-// No round trip has shown the delay yet. So the two shards cannot tell this from good clocks and a message that expired just before its wait.
+// No round trip has shown the delay yet, and no envelope the offset.
 func TestASuddenDelayDoesNotHideThatAMailboxsClockIsBehind(t *testing.T) {
 	t.Parallel()
-	lost := 0
 	eachWayToWait(t, 0, 0, func(d distantSites) {
 		d.must(d.takesOneSentOnSight(), "the message was lost before the fault")
 		d.lag = 300 * time.Millisecond
 		d.setClocks(-200 * time.Millisecond)
 		d.home.setLag(d.post, d.lag)
+		d.must(d.takesOneSentOnSight(), "the message was lost as the delay began")
+		d.sleep(2 * time.Second)
+		d.must(d.takesOneSentOnSight(), "the message was lost after the delay had lasted")
+	})
+}
+
+// afterSuddenDelay steps the clocks of one site, and slows the link down after a pause.
+func afterSuddenDelay(t *testing.T, stepsHome bool, step, pause time.Duration, script func(d distantSites)) {
+	eachWayToWait(t, 0, 0, func(d distantSites) {
+		d.must(d.takesOneSentOnSight(), "the message was lost before the fault")
+		stepped := d.post
+		if stepsHome {
+			stepped = d.home
+		}
+		for _, n := range stepped.members {
+			n.clockError += step
+		}
+		d.sleep(pause)
+		d.lag = step.Abs() + 100*time.Millisecond
+		d.home.setLag(d.post, d.lag)
+		script(d)
+	})
+}
+
+func TestAStepOfTheClocksIsAllowedForWheneverTheLinkSlowsDown(t *testing.T) {
+	t.Parallel()
+	for _, stepsHome := range []bool{false, true} {
+		for _, step := range []time.Duration{-200 * time.Millisecond, 200 * time.Millisecond} {
+			for _, pause := range []time.Duration{0, 3500 * time.Millisecond, 5 * time.Second, time.Minute} {
+				t.Run(fmt.Sprint("home ", stepsHome, ", by ", step, ", after ", pause), func(t *testing.T) {
+					afterSuddenDelay(t, stepsHome, step, pause, func(d distantSites) { d.must(d.takesOneSentOnSight(), "the message was lost") })
+					afterSuddenDelay(t, stepsHome, step, pause, func(d distantSites) {
+						d.must(!d.takesOneThatExpired(0), "the message was taken after its acknowledgement")
+					})
+				})
+			}
+		}
+	}
+}
+
+// No reply waits long enough for this offset.
+func TestAVerySlowLinkDoesNotHideThatAMailboxsClockIsFarBehind(t *testing.T) {
+	t.Parallel()
+	lost := 0
+	afterSuddenDelay(t, true, 1200*time.Millisecond, 0, func(d distantSites) {
 		if !d.takesOneSentOnSight() {
 			lost++
 		}
-		d.sleep(2 * time.Second)
-		d.must(d.takesOneSentOnSight(), "the message was lost after the delay had lasted")
+		d.lag = 0
+		d.home.setLag(d.post, 0)
+		d.sleep(5 * time.Second)
+		d.must(d.takesOneSentOnSight(), "the message was lost after the link had healed")
 	})
 	knownissue.Expect(t, "sudden-delay-hides-clock", func(t testing.TB) { require.Zero(t, lost) })
 }

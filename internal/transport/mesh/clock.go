@@ -48,6 +48,7 @@ type clockBounds struct {
 	since time.Duration
 	// trusted is the furthest ahead that the clock has lately been without probation, as an offset like high.
 	trusted, probationEnds time.Duration
+	former                 formerTime
 }
 
 // sample records that the peer's clock showed wall at some moment between from and to on our
@@ -69,6 +70,7 @@ func (c *clockBounds) sample(wall, from, to time.Duration) {
 		high = min(high, oldHigh)
 	default:
 		c.jump(oldHigh, low, to)
+		c.former.note(min(max(low, oldLow), oldHigh), low, to)
 	}
 	c.low = low
 	c.high = high
@@ -230,12 +232,25 @@ func appendIf(chosen, readings []reading, test func(c, other *clockBounds) bool)
 	return chosen
 }
 
-// combine returns the bounds that a majority of the clocks support, if they agree.
+// combine returns the bounds that a majority of the clocks support, if they agree. It may change the readings.
 func (m *Mesh) combine(readings []reading, majority int, now time.Duration) (earliest, latest time.Duration, ok bool) {
-	read := len(readings)
-	if read < majority {
+	if len(readings) < majority {
 		return 0, 0, false
 	}
+	earliest, latest, disagreement := supported(readings, majority)
+	bearsOut := func(r reading) bool { return !r.clock.onProbation(now) && earliest-r.high <= maxStep }
+	if disagreement > maxDisagreement || !slices.ContainsFunc(readings, bearsOut) && !m.clocksAreMoved() {
+		return 0, 0, false
+	}
+	// A lone node has no other shard's clock to keep in step with.
+	if len(m.peers) > 0 && slices.ContainsFunc(readings, func(r reading) bool { return now < r.clock.former.until }) {
+		earliest, latest = reachFormerTime(earliest, latest, readings, majority, now)
+	}
+	return earliest, latest, true
+}
+
+// supported returns a time that a majority of the clocks have reached, one that a majority have not passed, and how far apart those clocks are at least.
+func supported(readings []reading, majority int) (earliest, latest, disagreement time.Duration) {
 	lows := make([]time.Duration, 0, 5)
 	highs := make([]time.Duration, 0, 5)
 	for _, r := range readings {
@@ -244,11 +259,6 @@ func (m *Mesh) combine(readings []reading, majority int, now time.Duration) (ear
 	}
 	slices.Sort(lows)
 	slices.Sort(highs)
-	earliest = lows[read-majority]
-	latest = highs[majority-1]
-	bearsOut := func(r reading) bool { return !r.clock.onProbation(now) && earliest-r.high <= maxStep }
-	if lows[majority-1]-highs[read-majority] > maxDisagreement || !slices.ContainsFunc(readings, bearsOut) && !m.clocksAreMoved() {
-		return 0, 0, false
-	}
-	return earliest, latest, true
+	read := len(readings)
+	return lows[read-majority], highs[majority-1], lows[majority-1] - highs[read-majority]
 }

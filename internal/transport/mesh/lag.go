@@ -112,21 +112,15 @@ func (m *Mesh) RoundTrip(node uint64) (shortest time.Duration, known bool) {
 	return p.roundTrips.lastShortest, true
 }
 
-// SlowestLink returns the longest round trip that any active peer has kept up for half a second. It is safe on any loop.
-func (m *Mesh) SlowestLink() time.Duration { return time.Duration(m.slowestLink.Load()) }
-
 // reviewLag marks the peers that are slow.
 func (m *Mesh) reviewLag(now time.Duration) {
 	var averages []time.Duration
-	var slowest time.Duration
 	for _, p := range m.active {
 		p.roundTrips.tick(now)
 		if p.roundTrips.current(now) {
 			averages = append(averages, p.roundTrips.average)
-			slowest = max(slowest, slices.Min(p.roundTrips.lasting[:]))
 		}
 	}
-	m.slowestLink.Store(int64(slowest))
 	if len(averages) == 0 {
 		return
 	}

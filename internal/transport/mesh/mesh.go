@@ -3,7 +3,7 @@
 //   - It packs messages into few frames, because a packet costs far more than the bytes in it. See
 //     flush.go, and relay.go and order.go for large clusters.
 //   - It detects peers that do not answer or are slow. See peer.go, lag.go and holdups.go.
-//   - It puts bounds on the peers' clocks. See clock.go.
+//   - It puts bounds on the peers' clocks. See clock.go and doubt.go.
 //
 // Delivery is best effort: a message may be lost, late or repeated. A caller that needs an answer
 // must retry.
@@ -73,8 +73,8 @@ type Mesh struct {
 	handlers [kinds]handler
 	// decodedBytes is what Decode has made and Receive has not yet taken.
 	decodedBytes atomic.Int64
-	// slowestLink is what SlowestLink returns.
-	slowestLink atomic.Int64
+	// clockDoubt is what ClockDoubt returns.
+	clockDoubt atomic.Int64
 	// earlyBytes is the size of all the peers' early frames.
 	earlyBytes int
 	peers      map[uint64]*peer
@@ -337,6 +337,7 @@ func (m *Mesh) tick() {
 	m.readOwnClock(now)
 	m.holdUps.tick()
 	m.reviewLag(now)
+	m.reviewDoubt(now)
 	for _, p := range m.active {
 		m.reviewState(p, now)
 	}
