@@ -291,7 +291,11 @@ func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
 	if m.GetType() == raftpb.MsgSnap {
 		rn.replica.sender.onOffered(m.GetTo(), rn.host.Runtime.Now())
 	}
-	rn.host.Mesh.SendBytes(m.GetTo(), mesh.Raft, priority, func(frame []byte) []byte {
+	var lane uint64
+	if m.GetType() == raftpb.MsgApp {
+		lane = rn.replica.ID + 1 // Heartbeats and other groups' entries may pass a large one.
+	}
+	rn.host.Mesh.SendInLane(m.GetTo(), mesh.Raft, lane, priority, func(frame []byte) []byte {
 		frame = binary.AppendUvarint(binary.AppendUvarint(frame, rn.replica.ID), rn.committed)
 		frame = binary.AppendUvarint(frame, rn.replica.replicated)
 		frame = binary.AppendUvarint(frame, rn.commonFor(m))

@@ -114,8 +114,6 @@ func TestALargeDeploymentCrossesNarrowLinks(t *testing.T) {
 		w.deploy(model)
 		w.mustKeep(starts)
 	})
-	knownissue.Expect(t, "large-entry-deposes-leader", func(t testing.TB) {
-		require.Equal(t, 1, attempts)
-		require.Zero(t, elections)
-	})
+	require.Equal(t, 1, attempts)
+	require.Zero(t, elections)
 }

@@ -35,6 +35,8 @@ const (
 	Comparison
 	ReadAhead
 	undeliverable
+	piece
+	pieceReceived
 	kinds
 )
 

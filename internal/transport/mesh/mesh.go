@@ -1,7 +1,7 @@
 // Package mesh carries messages between nodes. It has three jobs:
 //
 //   - It packs messages into few frames, because a packet costs far more than the bytes in it. See
-//     flush.go, and relay.go and order.go for large clusters.
+//     flush.go, and relay.go and order.go for large clusters. Large messages are cut up instead; see stream.go.
 //   - It detects peers that do not answer or are slow. See peer.go, lag.go and holdups.go.
 //   - It puts bounds on the peers' clocks. See clock.go and doubt.go.
 //
@@ -84,6 +84,9 @@ type Mesh struct {
 	active []*peer
 	// immediate has the peers for which an Immediate message is queued.
 	immediate []*peer
+	// streams has the peers' outStreams, and lastStream is the id of the latest.
+	streams    []*outStream
+	lastStream uint64
 	flushSchedule
 	budget budget
 	relaying
@@ -111,6 +114,8 @@ func New(config Config) *Mesh {
 		m.immediate = m.immediate[:0]
 	}
 	m.handlers[undeliverable] = handler{handle: func(from uint64, payload []byte, _ any) { m.receiveUndeliverable(from, payload) }}
+	m.handlers[piece] = handler{handle: m.receivePiece}
+	m.handlers[pieceReceived] = handler{handle: m.receiveAcknowledgement}
 	m.reviewBudget()
 	loop.Every(m.Loop, tick, m.tick)
 	return m
@@ -136,6 +141,11 @@ func (m *Mesh) Send(to uint64, kind Kind, priority Priority, msg Message) {
 
 // SendBytes queues a message whose payload is what write appends to the frame.
 func (m *Mesh) SendBytes(to uint64, kind Kind, priority Priority, write func(frame []byte) []byte) {
+	m.SendInLane(to, kind, 0, priority, write)
+}
+
+// SendInLane is SendBytes for a kind whose messages need not all stay in order. A message may pass a large one of another lane.
+func (m *Mesh) SendInLane(to uint64, kind Kind, laneID uint64, priority Priority, write func(frame []byte) []byte) {
 	p := m.peer(to)
 	if p == nil {
 		return
@@ -148,7 +158,11 @@ func (m *Mesh) SendBytes(to uint64, kind Kind, priority Priority, write func(fra
 	p.frame = write(append(p.frame, byte(kind), 0, 0, 0, 0))
 	binary.LittleEndian.PutUint32(p.frame[at+1:], uint32(len(p.frame)-at-prefixSize))
 
-	switch {
+	switch l := (lane{kind, laneID}); {
+	case p.belongsInStream(l, len(p.frame)-at):
+		m.addToStream(p, l, p.frame[at:])
+		p.frame = p.frame[:at]
+		m.sendPieces(p.out)
 	case len(p.frame) >= fullFrame:
 		p.directUntil = m.Runtime.Now() + directFor
 		m.sendFrame(p)
@@ -341,6 +355,7 @@ func (m *Mesh) tick() {
 	for _, p := range m.active {
 		m.reviewState(p, now)
 	}
+	m.reviewStreams(now)
 	m.reviewCrowd(now)
 	m.pingSilentLinks(now)
 	for _, p := range m.active {

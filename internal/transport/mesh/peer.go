@@ -83,6 +83,10 @@ type peer struct {
 	answeredAt time.Duration
 	losses     lossShare
 
+	// out is nil unless large messages are on their way to the peer; see stream.go.
+	out *outStream
+	in  inStream
+
 	clock      clockBounds
 	roundTrips roundTrips
 	// slowUntil is how long relayed frames avoid the peer for its lag.

@@ -38,7 +38,9 @@ const (
 	// writeRoundTrips is how many round trips a write takes at most: one to the leader, two while that waits out the
 	// uncertainty of the clocks for the batch before and for its own, and one to commit.
 	writeRoundTrips = 4
-	tick            = 50 * time.Millisecond
+	// timePerLargeByte lets a large write reach its leader and both followers over links of 20 Mbit/s.
+	timePerLargeByte = 700 * time.Nanosecond
+	tick             = 50 * time.Millisecond
 )
 
 // A Request is a call on its way. It may be given to Send again once it is done, and then keeps its
@@ -410,7 +412,7 @@ func (r *Router) answerIsDue(req *Request, now time.Duration) bool {
 	return !known || now-req.copiedAt > roundTrip+tick
 }
 
-// linkDelay returns how long an attempt may take for the distance alone. One that is given up sooner would only be
+// linkDelay returns how long an attempt may take for the distance and its size alone. One that is given up sooner would only be
 // followed by another that takes as long. This node may be near a leader that is far from its followers, and the check of a
 // slow route then brings word of that.
 func (r *Router) linkDelay(req *Request) time.Duration {
@@ -420,7 +422,11 @@ func (r *Router) linkDelay(req *Request) time.Duration {
 			nearest = roundTrip
 		}
 	}
-	return writeRoundTrips * max(nearest, req.route.reach)
+	delay := writeRoundTrips * max(nearest, req.route.reach)
+	if len(req.Body) > mesh.LargeMessage {
+		delay += time.Duration(len(req.Body)) * timePerLargeByte
+	}
+	return delay
 }
 
 // retry makes another attempt, unless the request is a call for jobs that may have been served. Each attempt of that takes other jobs.

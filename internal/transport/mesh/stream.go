@@ -1,0 +1,245 @@
+package mesh
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"time"
+)
+
+// Large messages.
+//
+// The problem: a message of megabytes fills a narrow link for seconds. The heartbeats behind it are late, and the election
+// that follows discards the very entry that it held.
+//
+// The invariant: the messages of one lane stay in order, and all others wait for about streamDelay at most.
+//
+// The steps:
+//
+//  1. A large message joins its peer's stream of bytes. So do the later ones of its lane, while it is there.
+//  2. The stream is sent in pieces, of which only a window is under way. That grows while acknowledgements are prompt.
+//  3. The receiver takes pieces only in order, and delivers each message once it is whole.
+//  4. If acknowledgements stop, the sender goes back to the last one. In the end it drops the stream, which counts as a loss.
+const (
+	// LargeMessage is the size beyond which a message is sent in pieces. An entry of many commands is smaller.
+	LargeMessage = 640 << 10
+
+	leastWindow, largestPiece = 128 << 10, 256 << 10
+	streamDelay               = 50 * time.Millisecond
+	// A distant peer's first window is what modestRate, in bytes a second, carries in a round trip.
+	modestRate = 4 << 20
+	// maxStreamBytes bounds what waits for one peer, apart from its last message.
+	maxStreamBytes = 32 << 20
+	// These are the times without progress for step 4, beyond two round trips.
+	resendPiecesAfter, dropStreamAfter = 300 * time.Millisecond, 2 * time.Second
+	// forgetPiecesAfter is when the receiver frees a message that has not been finished.
+	forgetPiecesAfter = 10 * time.Second
+)
+
+// A lane is the messages to one peer that must stay in order.
+type lane struct {
+	kind Kind
+	id   uint64
+}
+
+type streamed struct {
+	lane lane
+	// bytes has the message as it would be in a frame.
+	bytes []byte
+}
+
+// An outStream has what a peer has yet to acknowledge.
+type outStream struct {
+	to *peer
+	// id is higher for each new stream of this boot. boot is the peer's, or zero.
+	id, boot uint64
+	messages []streamed
+	// These count bytes from the start of the stream. The first message begins at first.
+	first, acknowledged, sent, end int
+	window                         int
+	// quickest is the shortest round trip, and latest that of the last piece.
+	quickest, latest time.Duration
+	// progressAt is when the last byte was acknowledged, and resentAt is the later of that and the last going back.
+	progressAt, resentAt time.Duration
+}
+
+// An inStream has the unfinished message of a peer's latest stream.
+type inStream struct {
+	boot, id uint64
+	received int
+	pending  []byte
+	// forgetting says that a timer watches over pending, which last grew at grownAt.
+	forgetting bool
+	grownAt    time.Duration
+}
+
+// Streaming reports whether large messages are leaving this node, which may delay all its frames a little.
+func (m *Mesh) Streaming() bool { return len(m.streams) > 0 }
+
+// belongsInStream leaves out the kinds whose receivers ask for one piece at a time.
+func (p *peer) belongsInStream(l lane, size int) bool {
+	if size > LargeMessage {
+		return l.kind != Chunk && l.kind != LogStream && l.kind != relayed
+	}
+	return p.out != nil && slices.ContainsFunc(p.out.messages, func(s streamed) bool { return s.lane == l })
+}
+
+// addToStream is step 1. It copies the message.
+func (m *Mesh) addToStream(p *peer, l lane, message []byte) {
+	now := m.Runtime.Now()
+	if p.out == nil {
+		m.lastStream++
+		roundTrip := p.roundTrips.lastShortest
+		p.out = &outStream{
+			to: p, id: m.lastStream, boot: p.boot, window: leastWindow + int(roundTrip.Seconds()*modestRate),
+			quickest: maxRoundTrip, latest: roundTrip, progressAt: now, resentAt: now,
+		}
+		m.streams = append(m.streams, p.out)
+	}
+	s := p.out
+	switch {
+	case len(message) > LargeMessage && slices.ContainsFunc(s.messages, func(other streamed) bool { return bytes.Equal(other.bytes, message) }):
+		// The first copy will arrive, or be reported as lost.
+	case s.end-s.first > maxStreamBytes:
+		p.lossAt = now
+	default:
+		s.end += len(message)
+		if last := len(s.messages) - 1; last >= 0 && s.messages[last].lane == l && len(s.messages[last].bytes)+len(message) <= LargeMessage {
+			s.messages[last].bytes = append(s.messages[last].bytes, message...)
+		} else {
+			s.messages = append(s.messages, streamed{l, bytes.Clone(message)})
+		}
+	}
+}
+
+// sendPieces is step 2.
+func (m *Mesh) sendPieces(s *outStream) {
+	begins := s.first
+	for _, message := range s.messages {
+		for s.sent < begins+len(message.bytes) {
+			if s.sent-s.acknowledged >= s.window {
+				return
+			}
+			rest := message.bytes[s.sent-begins:]
+			rest = rest[:min(len(rest), s.window/4, largestPiece)]
+			m.SendBytes(s.to.id, piece, Immediate, func(frame []byte) []byte {
+				return append(appendStreamPlace(frame, s.id, s.sent, m.Runtime.Now()), rest...)
+			})
+			m.sendFrameIfAny(s.to)
+			s.sent += len(rest)
+		}
+		begins += len(message.bytes)
+	}
+}
+
+// A piece and its acknowledgement both begin with a stream, an offset in it, and the time at which the piece was sent.
+func appendStreamPlace(b []byte, id uint64, offset int, sentAt time.Duration) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, id), uint64(offset)), uint64(sentAt))
+}
+
+func parseStreamPlace(b []byte) (id uint64, offset int, sentAt time.Duration, rest []byte, ok bool) {
+	in := decoder{rest: b}
+	id = in.uvarint()
+	offset = int(in.uvarint())
+	sentAt = time.Duration(in.uvarint())
+	return id, offset, sentAt, in.rest, !in.failed
+}
+
+// receivePiece is step 3.
+func (m *Mesh) receivePiece(from uint64, payload []byte, _ any) {
+	id, offset, sentAt, data, ok := parseStreamPlace(payload)
+	p := m.peers[from]
+	s := &p.in
+	if ok && offset == 0 && (s.boot != p.boot || id > s.id) {
+		*s = inStream{boot: p.boot, id: id, forgetting: s.forgetting}
+	}
+	if !ok || s.boot != p.boot || id != s.id || s.received < 0 {
+		return
+	}
+	if offset <= s.received && s.received < offset+len(data) {
+		s.pending = append(s.pending, data[s.received-offset:]...)
+		s.received = offset + len(data)
+		s.grownAt = m.Runtime.Now()
+	}
+	m.SendBytes(from, pieceReceived, Immediate, func(frame []byte) []byte {
+		return binary.LittleEndian.AppendUint64(appendStreamPlace(frame, id, s.received, sentAt), s.boot)
+	})
+	for kind, message, rest, whole := nextMessage(s.pending); whole; kind, message, rest, whole = nextMessage(s.pending) {
+		s.pending = rest
+		if kind < kinds && kind != piece {
+			m.handlers[kind].deliver(from, message, nil)
+		}
+	}
+	if len(s.pending) == 0 {
+		s.pending = nil
+	} else if !s.forgetting {
+		m.forgetLater(s)
+	}
+}
+
+func (m *Mesh) forgetLater(s *inStream) {
+	s.forgetting = true
+	m.Loop.After(forgetPiecesAfter, func() {
+		s.forgetting = false
+		switch {
+		case s.pending == nil:
+		case m.Runtime.Now()-s.grownAt < forgetPiecesAfter:
+			m.forgetLater(s)
+		default:
+			s.pending = nil
+			s.received = -1 // The id stays, so that a late copy cannot begin the stream again.
+		}
+	})
+}
+
+func (m *Mesh) receiveAcknowledgement(from uint64, payload []byte, _ any) {
+	id, received, sentAt, rest, ok := parseStreamPlace(payload)
+	boot := decoder{rest: rest}
+	s := m.peers[from].out
+	if !ok || boot.fixed() != m.Boot || s == nil || s.id != id || received <= s.acknowledged || received > s.end {
+		return
+	}
+	now := m.Runtime.Now()
+	s.latest = now - sentAt
+	s.quickest = min(s.quickest, s.latest)
+	if gained := received - s.acknowledged; s.latest < s.quickest+streamDelay {
+		s.window += gained
+	} else {
+		s.window = max(leastWindow, s.window-gained/2)
+	}
+	s.acknowledged = received
+	s.sent = max(s.sent, received)
+	s.progressAt = now
+	s.resentAt = now
+	for len(s.messages) > 0 && s.first+len(s.messages[0].bytes) <= received {
+		s.first += len(s.messages[0].bytes)
+		s.messages = slices.Delete(s.messages, 0, 1)
+	}
+	if len(s.messages) == 0 {
+		m.endStream(s)
+	}
+	m.sendPieces(s)
+}
+
+func (m *Mesh) endStream(s *outStream) {
+	s.to.out = nil
+	m.streams = slices.DeleteFunc(m.streams, func(other *outStream) bool { return other == s })
+}
+
+// reviewStreams is step 4.
+func (m *Mesh) reviewStreams(now time.Duration) {
+	for _, s := range slices.Clone(m.streams) {
+		p := s.to
+		roundTrips := 2 * max(s.latest, p.roundTrips.lastShortest)
+		switch {
+		case p.refused || s.boot != 0 && s.boot != p.boot || now-s.progressAt > dropStreamAfter+roundTrips:
+			m.endStream(s)
+			p.lossAt = now
+		case now-s.resentAt > resendPiecesAfter+roundTrips && !m.UnderWay(p.id, s.resentAt+tick):
+			s.sent = s.acknowledged
+			s.window = max(leastWindow, s.window/2)
+			s.resentAt = now
+			m.sendPieces(s)
+		}
+	}
+}
