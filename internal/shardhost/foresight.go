@@ -74,6 +74,8 @@ type forecast struct {
 	times      [keptRehearsals]time.Duration
 	rehearsals int
 	nextAt     time.Duration
+	// extra is how many rehearsals need not wait for nextAt. They are granted anew when set reaches renewAt.
+	extra, renewAt int
 	// latest has the last timer that was set, and counted says that the site is in the stepLedger.
 	latest  shard.ExpectedTimers
 	counted bool
@@ -92,7 +94,7 @@ func (f *foresight) committed(effects *shard.Effects) {
 		usage := &effects.Usage[slices.IndexFunc(effects.Usage, func(u flow.Usage) bool { return u.Process == timers.Definition })]
 		if timers.Set > 0 {
 			forecast.latest = timers
-			forecast.set += timers.Set
+			forecast.countSet(timers.Set)
 			usage.Rehearsed += f.rehearse(forecast)
 			usage.Unforeseen = usage.Unforeseen || forecast.isOverdue()
 			f.countIfMisjudged(forecast, effects.Timers)
@@ -176,10 +178,11 @@ func (f *foresight) tick(now time.Duration) {
 func (f *foresight) rehearse(forecast *forecast) flow.Work {
 	s := f.leader.shard
 	now := f.leader.Runtime.Now()
-	if now < max(forecast.nextAt, f.nextAt) || now < f.restedAt-rehearsalBurst && !forecast.isOverdue() {
+	if now < forecast.nextAt && forecast.extra == 0 || now < f.nextAt || now < f.restedAt-rehearsalBurst && !forecast.isOverdue() {
 		return 0
 	}
 	forecast.attempts++
+	forecast.extra = max(0, forecast.extra-1)
 	before := s.LoadedBytes()
 	work := 0
 	s.Rehearse(forecast.latest.Instance, forecast.latest.Wait, func(step int) bool {
@@ -223,6 +226,19 @@ func (f *forecast) learn(work int64, took time.Duration) {
 	}
 	if count > 1 {
 		f.estimate = f.early
+	}
+	if median := f.early.work + ordinaryStep; 2*max(work, ordinaryStep) > median && work < 2*median {
+		f.extra = 0
+	}
+}
+
+// countSet has the estimate checked each time that the timers have doubled, so that the first few do not speak for a crowd.
+// Rehearsals that contradict it go on until they outnumber the others.
+func (f *forecast) countSet(timers int) {
+	f.set += timers
+	if f.set >= f.renewAt {
+		f.renewAt = 2 * f.set
+		f.extra = keptRehearsals/2 + 1
 	}
 }
 

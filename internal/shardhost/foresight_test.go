@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 const (
@@ -139,6 +138,5 @@ func TestThreeCostlyInstancesGetNoCheapOnesRefused(t *testing.T) {
 		require.Len(t, r.offer(definition, 1, at(tomorrow+1)), 1)
 	}
 	admitted := len(r.offer(definition, 3000, at(tomorrow)))
-	require.Greater(t, admitted, 200, knownissue.Worse)
-	knownissue.Expect(t, "three-costly-timers-refuse-cheap-ones", func(t testing.TB) { require.Equal(t, 3000, admitted) })
+	require.Equal(t, 3000, admitted)
 }
