@@ -38,7 +38,8 @@ func TestMessagesShareFramesAndKeepTheirOrder(t *testing.T) {
 	require.Len(t, a.sent, 2)
 	require.Len(t, b.got, 8)
 
-	a.say(2, Piggyback, strings.Repeat("x", fullFrame))
+	a.say(2, Piggyback, strings.Repeat("x", fullFrame/2))
+	a.say(2, Piggyback, strings.Repeat("x", fullFrame/2))
 	require.Len(t, a.sent, 3, "a full frame waits for nothing")
 }
 

@@ -31,7 +31,7 @@ const (
 	// maxStreamBytes bounds what waits for one peer, apart from its last message.
 	maxStreamBytes = 32 << 20
 	// These are the times without progress for step 4, beyond two round trips.
-	resendPiecesAfter, dropStreamAfter = 300 * time.Millisecond, 2 * time.Second
+	resendPiecesAfter, dropStreamAfter = tick, 2 * time.Second
 	// forgetPiecesAfter is when the receiver frees a message that has not been finished.
 	forgetPiecesAfter = 10 * time.Second
 )
@@ -59,8 +59,8 @@ type outStream struct {
 	window                         int
 	// quickest is the shortest round trip, and latest that of the last piece.
 	quickest, latest time.Duration
-	// progressAt is when the last byte was acknowledged, and resentAt is the later of that and the last going back.
-	progressAt, resentAt time.Duration
+	// progressAt is when the last byte was acknowledged, and lastPieceAt when the last was sent.
+	progressAt, lastPieceAt time.Duration
 }
 
 // An inStream has the unfinished message of a peer's latest stream.
@@ -92,7 +92,7 @@ func (m *Mesh) addToStream(p *peer, l lane, message []byte) {
 		roundTrip := p.roundTrips.lastShortest
 		p.out = &outStream{
 			to: p, id: m.lastStream, boot: p.boot, window: leastWindow + int(roundTrip.Seconds()*modestRate),
-			quickest: maxRoundTrip, latest: roundTrip, progressAt: now, resentAt: now,
+			quickest: maxRoundTrip, latest: roundTrip, progressAt: now,
 		}
 		m.streams = append(m.streams, p.out)
 	}
@@ -125,6 +125,7 @@ func (m *Mesh) sendPieces(s *outStream) {
 			m.SendBytes(s.to.id, piece, Immediate, func(frame []byte) []byte {
 				return append(appendStreamPlace(frame, s.id, s.sent, m.Runtime.Now()), rest...)
 			})
+			s.lastPieceAt = m.Runtime.Now()
 			m.sendFrameIfAny(s.to)
 			s.sent += len(rest)
 		}
@@ -210,7 +211,6 @@ func (m *Mesh) receiveAcknowledgement(from uint64, payload []byte, _ any) {
 	s.acknowledged = received
 	s.sent = max(s.sent, received)
 	s.progressAt = now
-	s.resentAt = now
 	for len(s.messages) > 0 && s.first+len(s.messages[0].bytes) <= received {
 		s.first += len(s.messages[0].bytes)
 		s.messages = slices.Delete(s.messages, 0, 1)
@@ -235,10 +235,9 @@ func (m *Mesh) reviewStreams(now time.Duration) {
 		case p.refused || s.boot != 0 && s.boot != p.boot || now-s.progressAt > dropStreamAfter+roundTrips:
 			m.endStream(s)
 			p.lossAt = now
-		case now-s.resentAt > resendPiecesAfter+roundTrips && !m.UnderWay(p.id, s.resentAt+tick):
+		case now-max(s.progressAt, s.lastPieceAt) > resendPiecesAfter+roundTrips && !m.UnderWay(p.id, s.lastPieceAt):
 			s.sent = s.acknowledged
 			s.window = max(leastWindow, s.window/2)
-			s.resentAt = now
 			m.sendPieces(s)
 		}
 	}
