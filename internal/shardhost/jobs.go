@@ -24,7 +24,7 @@ const (
 )
 
 // A jobLeaser leases a shard's queued jobs to workers. Leases are not logged, so a job is promised to one
-// worker only until the shard has another leader.
+// worker only until the shard has another leader. One that is still running passes them on; see lease_passing.go.
 type jobLeaser struct {
 	*leaderState
 	// queues has the types that may have a job without a lease.
@@ -91,6 +91,9 @@ func (j *jobLeaser) offer(jobType string, place shard.JobPlace) {
 // jobsChanged brings the leases and the queues up to date with a commit.
 func (h *Host) jobsChanged(changes []shard.JobChange) {
 	for _, c := range changes {
+		if c.Lease != nil {
+			h.leases.noteChange(c.Place, h.Runtime.Now()+time.Duration(*c.Lease)*time.Millisecond)
+		}
 		switch {
 		case c.Withheld:
 		case c.Lease == nil && !c.Queued:
@@ -113,6 +116,7 @@ func (h *Host) endLease(place shard.JobPlace) {
 	if h.leader != nil {
 		delete(h.leader.jobs.lapsed, place.Key)
 	}
+	h.leases.noteChange(place, 0)
 	if h.leases.byJob[place.Key].place == place {
 		h.leases.remove(place.Key)
 	}

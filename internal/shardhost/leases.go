@@ -37,10 +37,12 @@ type leaseTable struct {
 	// ofType and ofProcess count them.
 	ofType    map[string]int
 	ofProcess map[uint64]int
+	// changedUnheld has the new ends of leases that were not in the table; see noteChange.
+	changedUnheld map[shard.JobPlace]time.Duration
 }
 
 func newLeaseTable() *leaseTable {
-	return &leaseTable{byJob: map[uint64]lease{}, ofType: map[string]int{}, ofProcess: map[uint64]int{}}
+	return &leaseTable{byJob: map[uint64]lease{}, ofType: map[string]int{}, ofProcess: map[uint64]int{}, changedUnheld: map[shard.JobPlace]time.Duration{}}
 }
 
 // put adds a lease, or replaces that of the same job.
@@ -73,6 +75,7 @@ func (t *leaseTable) clear() {
 	clear(t.byJob)
 	clear(t.ofType)
 	clear(t.ofProcess)
+	clear(t.changedUnheld)
 }
 
 // admits reports whether one more job may be leased.

@@ -314,14 +314,6 @@ func (a *applier) applyEntry(e committedEntry) error {
 
 func (a *applier) follow() { a.Post(a.stopLeading) }
 
-func (a *applier) noteOtherLeader() {
-	a.Post(func() {
-		if leaser, ok := a.machine.(Leaser); ok && !a.decision.Sealed {
-			leaser.ForgetLeases()
-		}
-	})
-}
-
 func (a *applier) stopLeading() {
 	if a.leading {
 		a.leading = false

@@ -19,6 +19,7 @@ type tenure struct {
 	proposals proposalQueue
 	reads     readQueue
 	control   proposedControl
+	leases    leaseWait
 	// keptWriteSets has those that each follower could not be sent yet.
 	keptWriteSets map[uint64]*writeSetQueue
 	// lastAppend has the index at which the last one to each follower began; see trimRepeatedProbe.
@@ -48,7 +49,9 @@ func (rn *raftNode) serve(call *wire.Call, reply Reply) {
 	case wire.Call_OVERRIDE:
 		rn.serveOverride(call.Body, reply)
 	case wire.Call_READ, wire.Call_LEASE, wire.Call_CONTROL_STATE:
-		rn.enqueueRead(call, reply)
+		if !rn.keepsBack(call, reply) {
+			rn.enqueueRead(call, reply)
+		}
 	case wire.Call_FIRST_ANSWER:
 		if rn.flow.admitsUrgentRead() {
 			rn.enqueueRead(call, reply)
@@ -226,6 +229,7 @@ func (rn *raftNode) tickLeader() {
 		rn.tickControlEntries()
 	}
 	rn.leadership.proposals.tick(rn.host.Runtime.Now(), rn.host.commitDiskDelay()+rn.commitLinkDelay())
+	rn.reviewLeaseWait()
 	rn.watchStall()
 }
 
@@ -249,5 +253,6 @@ func (rn *raftNode) stepDown() {
 	rn.serving = false
 	rn.leadership.proposals.onLeadLost()
 	rn.leadership.reads.onLeadLost()
+	rn.leadership.leases.onLeadLost()
 	rn.leadership = tenure{}
 }

@@ -33,6 +33,9 @@ type StateMachine interface {
 type Leaser interface {
 	// ForgetLeases says that another replica leads, and so is the one to hear which leases end.
 	ForgetLeases()
+	// PassLeases encodes them for the TakeLeases of the next leader; see leases.go.
+	PassLeases() []byte
+	TakeLeases([]byte)
 }
 
 // A Reply is called once with the outcome of a call, on any loop.

@@ -66,6 +66,8 @@ type raftNode struct {
 	// earlyVote is a peer's vote that has come before this candidate's own was durable, or nil.
 	earlyVote *raftpb.Message
 	candidacy candidacy
+	// former is the latest leader that it has known, which may be this replica.
+	former reign
 
 	seat       *leadership.Seat
 	leadership tenure
@@ -175,7 +177,7 @@ func (rn *raftNode) observe() {
 		}
 	}
 	if status.Lead != rn.leader && status.Lead != 0 && !leading {
-		rn.replica.applier.noteOtherLeader()
+		rn.noteOtherLeader(status.Lead, status.GetTerm())
 	}
 	rn.term = status.GetTerm()
 	rn.leader = status.Lead
@@ -188,6 +190,7 @@ func (rn *raftNode) observe() {
 			lastAppend:              map[uint64]uint64{},
 			inheritedCommitWaitEnds: now + (roundingUncertainty+overlappedUncertainty)*time.Millisecond,
 		}
+		rn.beginLeaseWait()
 		rn.proposeUpgradeSeal()
 	}
 }
@@ -263,6 +266,7 @@ func (rn *raftNode) apply(m *raftpb.Message) {
 	}
 	rn.backlog.endBatch(m.Responses[0])
 	rn.workOffBacklog()
+	rn.reviewLeaseWait()
 }
 
 // nextBatchSupersedes reports whether a message only carries the commit index, to a follower that is about to get that

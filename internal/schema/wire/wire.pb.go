@@ -219,7 +219,7 @@ func (x Probe_Purpose) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Probe_Purpose.Descriptor instead.
 func (Probe_Purpose) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{5, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type MoveProgress_Stage int32
@@ -273,7 +273,7 @@ func (x MoveProgress_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MoveProgress_Stage.Descriptor instead.
 func (MoveProgress_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{9, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type Greeting_Kind int32
@@ -329,7 +329,7 @@ func (x Greeting_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Greeting_Kind.Descriptor instead.
 func (Greeting_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{12, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // Call asks something of the leader of a group: a shard, or the catalog.
@@ -756,6 +756,51 @@ func (x *Lease) GetShares() uint32 {
 	return 0
 }
 
+// PassedLeases is what a leader tells the replica that has taken over from it.
+type PassedLeases struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Leases        []*PassedLeases_Lease  `protobuf:"bytes,1,rep,name=leases,proto3" json:"leases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PassedLeases) Reset() {
+	*x = PassedLeases{}
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PassedLeases) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PassedLeases) ProtoMessage() {}
+
+func (x *PassedLeases) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PassedLeases.ProtoReflect.Descriptor instead.
+func (*PassedLeases) Descriptor() ([]byte, []int) {
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PassedLeases) GetLeases() []*PassedLeases_Lease {
+	if x != nil {
+		return x.Leases
+	}
+	return nil
+}
+
 // Gather is the body of a GATHER call. The answer merges those of the shards that the node leads. Its coverage has
 // the position of each that answered, and names as missing each that refused. The caller must ask the others itself.
 type Gather struct {
@@ -771,7 +816,7 @@ type Gather struct {
 
 func (x *Gather) Reset() {
 	*x = Gather{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[4]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +828,7 @@ func (x *Gather) String() string {
 func (*Gather) ProtoMessage() {}
 
 func (x *Gather) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[4]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +841,7 @@ func (x *Gather) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gather.ProtoReflect.Descriptor instead.
 func (*Gather) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{4}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Gather) GetRequest() *api.Request {
@@ -859,7 +904,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +916,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +929,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{5}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Probe) GetGroup() uint64 {
@@ -1079,7 +1124,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[6]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1136,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[6]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1149,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{6}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Chunk) GetGroup() uint64 {
@@ -1203,7 +1248,7 @@ type LogStream struct {
 
 func (x *LogStream) Reset() {
 	*x = LogStream{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1260,7 @@ func (x *LogStream) String() string {
 func (*LogStream) ProtoMessage() {}
 
 func (x *LogStream) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1273,7 @@ func (x *LogStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogStream.ProtoReflect.Descriptor instead.
 func (*LogStream) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{7}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LogStream) GetGroup() uint64 {
@@ -1297,7 +1342,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1354,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1367,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{8}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -1360,7 +1405,7 @@ type MoveProgress struct {
 
 func (x *MoveProgress) Reset() {
 	*x = MoveProgress{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1417,7 @@ func (x *MoveProgress) String() string {
 func (*MoveProgress) ProtoMessage() {}
 
 func (x *MoveProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1430,7 @@ func (x *MoveProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgress.ProtoReflect.Descriptor instead.
 func (*MoveProgress) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{9}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MoveProgress) GetGroup() uint64 {
@@ -1460,7 +1505,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1517,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1530,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Comparison) GetGroup() uint64 {
@@ -1572,7 +1617,7 @@ type Gossip struct {
 
 func (x *Gossip) Reset() {
 	*x = Gossip{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1629,7 @@ func (x *Gossip) String() string {
 func (*Gossip) ProtoMessage() {}
 
 func (x *Gossip) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1642,7 @@ func (x *Gossip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gossip.ProtoReflect.Descriptor instead.
 func (*Gossip) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{11}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Gossip) GetVersion() uint64 {
@@ -1752,7 +1797,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1809,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1822,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{12}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Greeting) GetKind() Greeting_Kind {
@@ -1839,7 +1884,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1896,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +1909,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{13}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Demand) GetWorkers() []*Workers {
@@ -1886,7 +1931,7 @@ type Workers struct {
 
 func (x *Workers) Reset() {
 	*x = Workers{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +1943,7 @@ func (x *Workers) String() string {
 func (*Workers) ProtoMessage() {}
 
 func (x *Workers) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +1956,7 @@ func (x *Workers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Workers.ProtoReflect.Descriptor instead.
 func (*Workers) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{14}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Workers) GetJobType() string {
@@ -1950,7 +1995,7 @@ type Supply struct {
 
 func (x *Supply) Reset() {
 	*x = Supply{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2007,7 @@ func (x *Supply) String() string {
 func (*Supply) ProtoMessage() {}
 
 func (x *Supply) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2020,7 @@ func (x *Supply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Supply.ProtoReflect.Descriptor instead.
 func (*Supply) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{15}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Supply) GetJobType() string {
@@ -2032,7 +2077,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2089,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2102,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{16}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Report) GetSurvey() uint64 {
@@ -2121,7 +2166,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[17]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2178,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[17]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2191,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{17}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Leadership) GetGroup() uint64 {
@@ -2166,6 +2211,108 @@ func (x *Leadership) GetTerm() uint64 {
 func (x *Leadership) GetTimerLateness() int64 {
 	if x != nil {
 		return x.TimerLateness
+	}
+	return 0
+}
+
+type PassedLeases_Lease struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Type  string                 `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
+	// The job's place in its queue.
+	Since int64  `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
+	Job   uint64 `protobuf:"fixed64,3,opt,name=job,proto3" json:"job,omitempty"`
+	// For how many more milliseconds it lasts.
+	Left          int64  `protobuf:"varint,4,opt,name=left,proto3" json:"left,omitempty"`
+	Worker        string `protobuf:"bytes,5,opt,name=worker,proto3" json:"worker,omitempty"`
+	Holder        uint64 `protobuf:"varint,6,opt,name=holder,proto3" json:"holder,omitempty"`
+	Fetch         uint64 `protobuf:"fixed64,7,opt,name=fetch,proto3" json:"fetch,omitempty"`
+	Process       uint64 `protobuf:"fixed64,8,opt,name=process,proto3" json:"process,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PassedLeases_Lease) Reset() {
+	*x = PassedLeases_Lease{}
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PassedLeases_Lease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PassedLeases_Lease) ProtoMessage() {}
+
+func (x *PassedLeases_Lease) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PassedLeases_Lease.ProtoReflect.Descriptor instead.
+func (*PassedLeases_Lease) Descriptor() ([]byte, []int) {
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{4, 0}
+}
+
+func (x *PassedLeases_Lease) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
+func (x *PassedLeases_Lease) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *PassedLeases_Lease) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *PassedLeases_Lease) GetLeft() int64 {
+	if x != nil {
+		return x.Left
+	}
+	return 0
+}
+
+func (x *PassedLeases_Lease) GetWorker() string {
+	if x != nil {
+		return x.Worker
+	}
+	return ""
+}
+
+func (x *PassedLeases_Lease) GetHolder() uint64 {
+	if x != nil {
+		return x.Holder
+	}
+	return 0
+}
+
+func (x *PassedLeases_Lease) GetFetch() uint64 {
+	if x != nil {
+		return x.Fetch
+	}
+	return 0
+}
+
+func (x *PassedLeases_Lease) GetProcess() uint64 {
+	if x != nil {
+		return x.Process
 	}
 	return 0
 }
@@ -2231,7 +2378,18 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x05fetch\x18\x02 \x01(\x06R\x05fetch\x12\x1c\n" +
 	"\tabandoned\x18\x03 \x03(\x06R\tabandoned\x12\x16\n" +
 	"\x06wanted\x18\x04 \x03(\tR\x06wanted\x12\x16\n" +
-	"\x06shares\x18\x05 \x01(\rR\x06shares\"f\n" +
+	"\x06shares\x18\x05 \x01(\rR\x06shares\"\x86\x02\n" +
+	"\fPassedLeases\x12<\n" +
+	"\x06leases\x18\x01 \x03(\v2$.millrace.wire.v1.PassedLeases.LeaseR\x06leases\x1a\xb7\x01\n" +
+	"\x05Lease\x12\x12\n" +
+	"\x04type\x18\x01 \x01(\tR\x04type\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x10\n" +
+	"\x03job\x18\x03 \x01(\x06R\x03job\x12\x12\n" +
+	"\x04left\x18\x04 \x01(\x03R\x04left\x12\x16\n" +
+	"\x06worker\x18\x05 \x01(\tR\x06worker\x12\x16\n" +
+	"\x06holder\x18\x06 \x01(\x04R\x06holder\x12\x14\n" +
+	"\x05fetch\x18\a \x01(\x06R\x05fetch\x12\x18\n" +
+	"\aprocess\x18\b \x01(\x06R\aprocess\"f\n" +
 	"\x06Gather\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.millrace.v1.RequestR\arequest\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\x04R\x06shards\x12\x14\n" +
@@ -2397,7 +2555,7 @@ func file_millrace_wire_v1_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_wire_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_millrace_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_millrace_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_millrace_wire_v1_wire_proto_goTypes = []any{
 	(Call_Kind)(0),              // 0: millrace.wire.v1.Call.Kind
 	(Reply_Status)(0),           // 1: millrace.wire.v1.Reply.Status
@@ -2408,55 +2566,58 @@ var file_millrace_wire_v1_wire_proto_goTypes = []any{
 	(*Reply)(nil),               // 6: millrace.wire.v1.Reply
 	(*Timing)(nil),              // 7: millrace.wire.v1.Timing
 	(*Lease)(nil),               // 8: millrace.wire.v1.Lease
-	(*Gather)(nil),              // 9: millrace.wire.v1.Gather
-	(*Probe)(nil),               // 10: millrace.wire.v1.Probe
-	(*Chunk)(nil),               // 11: millrace.wire.v1.Chunk
-	(*LogStream)(nil),           // 12: millrace.wire.v1.LogStream
-	(*Entry)(nil),               // 13: millrace.wire.v1.Entry
-	(*MoveProgress)(nil),        // 14: millrace.wire.v1.MoveProgress
-	(*Comparison)(nil),          // 15: millrace.wire.v1.Comparison
-	(*Gossip)(nil),              // 16: millrace.wire.v1.Gossip
-	(*Greeting)(nil),            // 17: millrace.wire.v1.Greeting
-	(*Demand)(nil),              // 18: millrace.wire.v1.Demand
-	(*Workers)(nil),             // 19: millrace.wire.v1.Workers
-	(*Supply)(nil),              // 20: millrace.wire.v1.Supply
-	(*Report)(nil),              // 21: millrace.wire.v1.Report
-	(*Leadership)(nil),          // 22: millrace.wire.v1.Leadership
-	(*api.Response)(nil),        // 23: millrace.v1.Response
-	(*record.ControlEntry)(nil), // 24: millrace.record.v1.ControlEntry
-	(*record.Receipt)(nil),      // 25: millrace.record.v1.Receipt
-	(*api.ActivateJobs)(nil),    // 26: millrace.v1.ActivateJobs
-	(*api.Request)(nil),         // 27: millrace.v1.Request
-	(*record.Change)(nil),       // 28: millrace.record.v1.Change
-	(*record.Member)(nil),       // 29: millrace.record.v1.Member
-	(*api.Activity)(nil),        // 30: millrace.v1.Activity
-	(*api.JobQueue)(nil),        // 31: millrace.v1.JobQueue
+	(*PassedLeases)(nil),        // 9: millrace.wire.v1.PassedLeases
+	(*Gather)(nil),              // 10: millrace.wire.v1.Gather
+	(*Probe)(nil),               // 11: millrace.wire.v1.Probe
+	(*Chunk)(nil),               // 12: millrace.wire.v1.Chunk
+	(*LogStream)(nil),           // 13: millrace.wire.v1.LogStream
+	(*Entry)(nil),               // 14: millrace.wire.v1.Entry
+	(*MoveProgress)(nil),        // 15: millrace.wire.v1.MoveProgress
+	(*Comparison)(nil),          // 16: millrace.wire.v1.Comparison
+	(*Gossip)(nil),              // 17: millrace.wire.v1.Gossip
+	(*Greeting)(nil),            // 18: millrace.wire.v1.Greeting
+	(*Demand)(nil),              // 19: millrace.wire.v1.Demand
+	(*Workers)(nil),             // 20: millrace.wire.v1.Workers
+	(*Supply)(nil),              // 21: millrace.wire.v1.Supply
+	(*Report)(nil),              // 22: millrace.wire.v1.Report
+	(*Leadership)(nil),          // 23: millrace.wire.v1.Leadership
+	(*PassedLeases_Lease)(nil),  // 24: millrace.wire.v1.PassedLeases.Lease
+	(*api.Response)(nil),        // 25: millrace.v1.Response
+	(*record.ControlEntry)(nil), // 26: millrace.record.v1.ControlEntry
+	(*record.Receipt)(nil),      // 27: millrace.record.v1.Receipt
+	(*api.ActivateJobs)(nil),    // 28: millrace.v1.ActivateJobs
+	(*api.Request)(nil),         // 29: millrace.v1.Request
+	(*record.Change)(nil),       // 30: millrace.record.v1.Change
+	(*record.Member)(nil),       // 31: millrace.record.v1.Member
+	(*api.Activity)(nil),        // 32: millrace.v1.Activity
+	(*api.JobQueue)(nil),        // 33: millrace.v1.JobQueue
 }
 var file_millrace_wire_v1_wire_proto_depIdxs = []int32{
 	0,  // 0: millrace.wire.v1.Call.kind:type_name -> millrace.wire.v1.Call.Kind
 	1,  // 1: millrace.wire.v1.Reply.status:type_name -> millrace.wire.v1.Reply.Status
-	23, // 2: millrace.wire.v1.Reply.response:type_name -> millrace.v1.Response
-	24, // 3: millrace.wire.v1.Reply.control_state:type_name -> millrace.record.v1.ControlEntry
-	25, // 4: millrace.wire.v1.Reply.receipt:type_name -> millrace.record.v1.Receipt
+	25, // 2: millrace.wire.v1.Reply.response:type_name -> millrace.v1.Response
+	26, // 3: millrace.wire.v1.Reply.control_state:type_name -> millrace.record.v1.ControlEntry
+	27, // 4: millrace.wire.v1.Reply.receipt:type_name -> millrace.record.v1.Receipt
 	7,  // 5: millrace.wire.v1.Reply.timing:type_name -> millrace.wire.v1.Timing
-	26, // 6: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
-	27, // 7: millrace.wire.v1.Gather.request:type_name -> millrace.v1.Request
-	2,  // 8: millrace.wire.v1.Probe.purpose:type_name -> millrace.wire.v1.Probe.Purpose
-	13, // 9: millrace.wire.v1.LogStream.entries:type_name -> millrace.wire.v1.Entry
-	3,  // 10: millrace.wire.v1.MoveProgress.stage:type_name -> millrace.wire.v1.MoveProgress.Stage
-	28, // 11: millrace.wire.v1.Gossip.changes:type_name -> millrace.record.v1.Change
-	4,  // 12: millrace.wire.v1.Greeting.kind:type_name -> millrace.wire.v1.Greeting.Kind
-	29, // 13: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
-	16, // 14: millrace.wire.v1.Greeting.gossip:type_name -> millrace.wire.v1.Gossip
-	19, // 15: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
-	22, // 16: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
-	30, // 17: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity
-	31, // 18: millrace.wire.v1.Report.queues:type_name -> millrace.v1.JobQueue
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	28, // 6: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
+	24, // 7: millrace.wire.v1.PassedLeases.leases:type_name -> millrace.wire.v1.PassedLeases.Lease
+	29, // 8: millrace.wire.v1.Gather.request:type_name -> millrace.v1.Request
+	2,  // 9: millrace.wire.v1.Probe.purpose:type_name -> millrace.wire.v1.Probe.Purpose
+	14, // 10: millrace.wire.v1.LogStream.entries:type_name -> millrace.wire.v1.Entry
+	3,  // 11: millrace.wire.v1.MoveProgress.stage:type_name -> millrace.wire.v1.MoveProgress.Stage
+	30, // 12: millrace.wire.v1.Gossip.changes:type_name -> millrace.record.v1.Change
+	4,  // 13: millrace.wire.v1.Greeting.kind:type_name -> millrace.wire.v1.Greeting.Kind
+	31, // 14: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
+	17, // 15: millrace.wire.v1.Greeting.gossip:type_name -> millrace.wire.v1.Gossip
+	20, // 16: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
+	23, // 17: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
+	32, // 18: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity
+	33, // 19: millrace.wire.v1.Report.queues:type_name -> millrace.v1.JobQueue
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_millrace_wire_v1_wire_proto_init() }
@@ -2470,7 +2631,7 @@ func file_millrace_wire_v1_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_wire_v1_wire_proto_rawDesc), len(file_millrace_wire_v1_wire_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

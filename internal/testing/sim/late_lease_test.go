@@ -8,7 +8,6 @@ import (
 
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // The worker's node gives up on the shard after a second. A lease that the shard granted later would hide the job for an hour.
@@ -33,9 +32,24 @@ func TestAJobIsNotLeasedToAFetchThatWasGivenUp(t *testing.T) {
 	require.Empty(t, w.failures)
 }
 
-// Each freeze is too short for the followers to campaign, so it is the leader that passes the lead on.
 func TestALeaseOutlivesAPlannedChangeOfLeader(t *testing.T) {
 	t.Parallel()
+	leaseOutlives(t, func(w *world, busy *node) {
+		heal := w.slowLinks(busy, 30*time.Millisecond)
+		w.sleep(40 * time.Second)
+		heal()
+	})
+}
+
+func TestALeaseOutlivesALeaderWhoseHostIsBusy(t *testing.T) {
+	t.Parallel()
+	leaseOutlives(t, func(w *world, busy *node) {
+		w.stutter(busy, 250*time.Millisecond, 750*time.Millisecond, 36*time.Second)
+	})
+}
+
+// leaseOutlives has a fault take the lead from a node, and keep it away for 36 s.
+func leaseOutlives(t *testing.T, fault func(w *world, leader *node)) {
 	again := 0
 	runScript(t, reliablePlan(1, 3), func(w *world) {
 		w.deploy(sketched("long", "work: serviceTask; job long\nstart -> work -> end"))
@@ -54,7 +68,7 @@ func TestALeaseOutlivesAPlannedChangeOfLeader(t *testing.T) {
 		leased := poll()
 		w.must(len(leased) == 1 && len(poll()) == 0, "the job was not handed out once")
 		w.must(busy.leads(shard.id), "%s does not lead its shard", busy)
-		w.meanwhile(0, func() { w.stutter(busy, 250*time.Millisecond, 750*time.Millisecond, 36*time.Second) })
+		w.meanwhile(0, func() { fault(w, busy) })
 		w.startThrough(shard.nodes[1:], 36*time.Second)
 		w.must(!busy.leads(shard.id), "%s still leads", busy)
 		for _, job := range poll() {
@@ -64,5 +78,5 @@ func TestALeaseOutlivesAPlannedChangeOfLeader(t *testing.T) {
 		_, response := w.exchange(via, &api.Request{Op: &api.Request_CompleteJob{CompleteJob: &api.CompleteJob{JobKey: leased[0].Key}}})
 		w.must(response != nil && response.Code == api.Code_OK, "the first worker's result got %v", response)
 	})
-	knownissue.Expect(t, "busy-hosts-rotate-leaders", func(t testing.TB) { require.Zero(t, again, "the job was handed out again") })
+	require.Zero(t, again, "the job was handed out again")
 }

@@ -21,7 +21,7 @@ type handler struct {
 // HandleDecoded sets the handler for a kind of message. decode must be safe on any goroutine, and returns nil for a
 // message that is to be dropped. Both must copy whatever they keep of the payload.
 func (m *Mesh) HandleDecoded(kind Kind, decode func(payload []byte) any, handle func(from uint64, payload []byte, msg any)) {
-	if kind == ping || kind == relayed || kind >= undeliverable {
+	if kind == ping || kind == relayed || kind == undeliverable || kind >= piece {
 		panic(fmt.Sprintf("mesh: kind %d is the mesh's own or unknown, and cannot have a handler", kind))
 	}
 	m.handlers[kind] = handler{decode, handle}

@@ -35,6 +35,7 @@ const (
 	Comparison
 	ReadAhead
 	undeliverable
+	Leases
 	piece
 	pieceReceived
 	kinds

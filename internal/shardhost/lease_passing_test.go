@@ -1,0 +1,35 @@
+package shardhost
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/shard"
+)
+
+func TestPassedLeasesGiveWayToWhatTheLogHasSaidSince(t *testing.T) {
+	former := newRig(t)
+	place := func(job uint64) shard.JobPlace { return shard.JobPlace{Since: 7, Key: job} }
+	const kept, ended, given, extended = 1, 2, 3, 4
+	for job := range uint64(4) {
+		former.host.leases.put(lease{jobType: "t", place: place(job + 1), until: former.host.Runtime.Now() + time.Hour, worker: "w", fetch: 9})
+	}
+	next := newRig(t)
+	now := next.host.Runtime.Now()
+	next.host.jobsChanged([]shard.JobChange{
+		{Type: "t", Place: place(ended)},
+		{Type: "t", Place: place(given), Lease: new(int64(0))},
+		{Type: "t", Place: place(extended), Lease: new(2 * time.Hour.Milliseconds())},
+	})
+	next.host.TakeLeases(former.host.PassLeases())
+	next.host.leader.jobs.expire(now)
+	require.Equal(t, map[uint64]lease{
+		kept:     {jobType: "t", place: place(kept), until: now + time.Hour, worker: "w", fetch: 9},
+		extended: {jobType: "t", place: place(extended), until: now + 2*time.Hour, worker: "w", fetch: 9},
+	}, next.host.leases.byJob)
+
+	next.host.leader.jobs.abandon([]uint64{9})
+	require.Empty(t, next.host.leases.byJob)
+}
