@@ -76,12 +76,19 @@ type inStream struct {
 // Streaming reports whether large messages are leaving this node, which may delay all its frames a little.
 func (m *Mesh) Streaming() bool { return len(m.streams) > 0 }
 
-// belongsInStream leaves out the kinds whose receivers ask for one piece at a time.
 func (p *peer) belongsInStream(l lane, size int) bool {
-	if size > LargeMessage {
-		return l.kind != Chunk && l.kind != LogStream && l.kind != relayed
+	return isLarge(l.kind, size) || p.out != nil && slices.ContainsFunc(p.out.messages, func(s streamed) bool { return s.lane == l })
+}
+
+func isLarge(kind Kind, size int) bool {
+	switch kind {
+	case Chunk, LogStream, relayed: // These are paced or bounded by their senders.
+		return false
+	case WriteSet: // A busy leader's ordinary ones nearly fill a frame.
+		return size > 2*fullFrame
+	default:
+		return size > LargeMessage
 	}
-	return p.out != nil && slices.ContainsFunc(p.out.messages, func(s streamed) bool { return s.lane == l })
 }
 
 // addToStream is step 1. It copies the message.
