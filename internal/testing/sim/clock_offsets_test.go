@@ -316,3 +316,27 @@ func TestARequestGetsALaterTimeThanOneThatWasAnsweredWithinTheSameMillisecond(t 
 	})
 	require.Empty(t, w.failures)
 }
+
+// A time from before a step is converted by the offset from after it.
+func TestAStepOfAShardsClocksMisplacesTheWaitOfASuspendedInstance(t *testing.T) {
+	t.Parallel()
+	heard := false
+	withSites(t, *firstSeed, 2, func(w *world, sites []site) {
+		d := distantSites{w, sites[0], sites[1], 0, sites[0].anyShard(), sites[1].anyShard()}
+		name := d.boxOn(d.mailboxes)
+		d.deploy(sketched("hearer", "go: receiveTask; message go =box\nhear: intermediateCatchEvent; signal "+name+"\nstart -> go -> hear"))
+		key := d.home.tell(startAt("hearer", d.boxOn(d.instances), d.boxOn(d.instances))).Key
+		d.home.tell(&api.Request{Op: &api.Request_Suspend{Suspend: &api.Suspend{InstanceKey: key}}})
+		d.home.tell(&api.Request{Op: &api.Request_SendMessage{SendMessage: &api.SendMessage{InstanceKey: key, Name: "go"}}})
+		d.post.tell(&api.Request{Op: &api.Request_Broadcast{Broadcast: &api.Broadcast{Name: name}}})
+		d.setClocks(200 * time.Millisecond)
+		d.sleep(10 * time.Second)
+		d.deploy(sketched("reader", waysToWait["at once"]))
+		d.must(d.takesOneSentOnSight(), "a later message was lost")
+		d.home.tell(&api.Request{Op: &api.Request_Suspend{Suspend: &api.Suspend{InstanceKey: key, Resume: true}}})
+		d.sleep(2 * time.Second)
+		d.must(d.hasEvent(key, record.SignalWaitOpened), "the wait has not opened")
+		heard = d.hasEvent(key, record.SignalReceived)
+	})
+	knownissue.Expect(t, "clock-step-misplaces-old-wait", func(t testing.TB) { require.True(t, heard) })
+}

@@ -84,6 +84,25 @@ func TestALoneNodeThatBootedWithItsClockAhead(t *testing.T) {
 	knownissue.Expect(t, "lasting-clock-jump", func(t testing.TB) { require.True(t, onTime, "new timers wait for an hour") })
 }
 
+// This fails if a shard's time follows its clock back.
+func TestASignalFromBeforeACorrectionOfTheClockReachesNoLaterWait(t *testing.T) {
+	withClocks(t, 1, func(w *world) {
+		w.deploy(sketched("hearer", "doze: intermediateCatchEvent; duration PT0S\nhear: intermediateCatchEvent; signal go\nstart -> doze -> hear"))
+		n := w.nodes[0]
+		n.kill()
+		n.clockError = time.Hour
+		n.revive()
+		w.command(&api.Request{Op: &api.Request_Broadcast{Broadcast: &api.Broadcast{Name: "go"}}})
+		w.sleep(time.Second)
+		n.clockError = 0
+		w.sleep(2 * time.Second)
+		key := w.command(startOf("hearer")).Key
+		w.sleep(time.Hour + time.Minute)
+		w.must(len(w.eventsOf(key, "SIGNAL_WAIT_OPENED")) == 1, "the wait has not opened")
+		w.must(len(w.eventsOf(key, "SIGNAL_RECEIVED")) == 0, "a signal reached a wait whose cause came after its acknowledgement")
+	})
+}
+
 func TestAWrongClockDoesNotMakeALiveMessageReadExpired(t *testing.T) {
 	withClocks(t, 3, func(w *world) {
 		wrong := w.nodes[0]

@@ -246,3 +246,42 @@ func TestNodesWithBusyNeighboursAcceptOnlyAStormThatTheyCanFire(t *testing.T) {
 	require.LessOrEqual(t, latest, promisedDelay)
 	require.Greater(t, len(naps), 1000)
 }
+
+// wideStormBesideALostMachine offers more multi-instances than fit, with a timer in each item. The nodes have measured their speed by then.
+func wideStormBesideALostMachine(t *testing.T, items int) (latest time.Duration) {
+	var naps []uint64
+	offered := 3000 / items
+	w := simulate(t, crawlingPlan(), logs(), func(w *world) {
+		w.awaitReady()
+		w.deploy(sketched("other", dozeSketch+"start -> doze -> end"), sketched("nap",
+			fmt.Sprintf("all: subProcess; each item =for i in 1..%d return i\n  %s  begin: startEvent\n  begin -> doze\nstart -> all -> end", items, dozeSketch)))
+		w.startDozers("other", w.now+time.Hour, 1500)
+		due := w.now + 5*time.Minute
+		for range offered {
+			naps = append(naps, w.startDozers("nap", due, 1)...)
+			w.sleep(time.Duration(items) * 20 * time.Millisecond)
+		}
+		w.sleep(due - w.now)
+		restart := w.stop(record.Kill, w.nodes[0])
+		w.sleep(time.Minute)
+		restart()
+		for _, key := range naps {
+			fired := w.eventsOf(key, "TIMER_FIRED")
+			w.must(len(fired) == items, "%d timers of instance %d have fired", len(fired), key)
+			for _, e := range fired {
+				latest = max(latest, e.Time.Sub(e.DueAt))
+			}
+		}
+	})
+	require.Empty(t, w.failures)
+	t.Logf("%d with %d items were accepted, and the latest timer was %s late", len(naps), items, latest)
+	require.Less(t, len(naps), offered, "the storm is not full")
+	return latest
+}
+
+func TestAFullStormOfTimersInMultiInstancesIsOnTime(t *testing.T) {
+	t.Parallel()
+	for _, items := range []int{1, 5, 20, 50} {
+		require.LessOrEqual(t, wideStormBesideALostMachine(t, items), promisedDelay)
+	}
+}
