@@ -85,21 +85,22 @@ func TestALoneNodeThatBootedWithItsClockAhead(t *testing.T) {
 }
 
 // This fails if a shard's time follows its clock back.
-func TestASignalFromBeforeACorrectionOfTheClockReachesNoLaterWait(t *testing.T) {
+func TestASignalReachesALateWaitThroughACorrectionOfTheClock(t *testing.T) {
 	withClocks(t, 1, func(w *world) {
-		w.deploy(sketched("hearer", "doze: intermediateCatchEvent; duration PT0S\nhear: intermediateCatchEvent; signal go\nstart -> doze -> hear"))
+		w.deploy(sketched("hearer", "go: receiveTask; message go =box\nhear: intermediateCatchEvent; signal news\nstart -> go -> hear"))
 		n := w.nodes[0]
 		n.kill()
 		n.clockError = time.Hour
 		n.revive()
-		w.command(&api.Request{Op: &api.Request_Broadcast{Broadcast: &api.Broadcast{Name: "go"}}})
-		w.sleep(time.Second)
+		key := w.command(startAt("hearer", "id", "box")).Key
+		w.command(&api.Request{Op: &api.Request_Suspend{Suspend: &api.Suspend{InstanceKey: key}}})
+		w.command(&api.Request{Op: &api.Request_SendMessage{SendMessage: &api.SendMessage{InstanceKey: key, Name: "go"}}})
 		n.clockError = 0
 		w.sleep(2 * time.Second)
-		key := w.command(startOf("hearer")).Key
-		w.sleep(time.Hour + time.Minute)
-		w.must(len(w.eventsOf(key, "SIGNAL_WAIT_OPENED")) == 1, "the wait has not opened")
-		w.must(len(w.eventsOf(key, "SIGNAL_RECEIVED")) == 0, "a signal reached a wait whose cause came after its acknowledgement")
+		w.command(&api.Request{Op: &api.Request_Broadcast{Broadcast: &api.Broadcast{Name: "news"}}})
+		w.command(&api.Request{Op: &api.Request_Suspend{Suspend: &api.Suspend{InstanceKey: key, Resume: true}}})
+		w.sleep(time.Second)
+		w.must(len(w.eventsOf(key, "SIGNAL_RECEIVED")) == 1, "the wait has missed a signal that was sent after its cause")
 	})
 }
 
