@@ -149,11 +149,6 @@ func (rn *raftNode) campaign() {
 		return
 	}
 	rn.campaigning = true
-	if rn.skipsPreVote() {
-		_ = rn.raft.Step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(rn.former.leader), To: new(rn.host.Self), Term: new(rn.term)})
-		rn.campaigning = false
-		return
-	}
 	rn.awaitsOwnPreVote = true
 	_ = rn.raft.Campaign()
 	rn.campaigning = false
@@ -404,17 +399,4 @@ func (rn *raftNode) requestVote(m *raftpb.Message) {
 			}
 		})
 	})
-}
-
-// skipsPreVote saves the first in line a round trip, if nothing at all has come from the leader's node.
-func (rn *raftNode) skipsPreVote() bool {
-	if rn.former.term != rn.term || rn.host.Mesh.Silence(rn.former.leader) < 3*tick || rn.raft.BasicStatus().RaftState != raft.StateFollower {
-		return false
-	}
-	for _, id := range rn.replica.Replicas {
-		if id != rn.former.leader {
-			return id == rn.host.Self
-		}
-	}
-	return false
 }
