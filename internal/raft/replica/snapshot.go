@@ -266,7 +266,7 @@ func (f *snapshotFetcher) onOffer(offer *raftpb.Message) {
 // raceTheLog fetches a snapshot for a replica that has come back to far more work than that takes, as after a flood of
 // costly entries whose write sets nobody has any more. Whichever gets there first is used.
 func (f *snapshotFetcher) raceTheLog() {
-	const clearGain = 1
+	const clearGain = 4
 	r := f.replica
 	rn := r.node
 	now := r.host.Runtime.Now()
