@@ -18,6 +18,6 @@ logged, and take no shortcut. On a sound network the margin is about one commit.
 
 ## What is left
 
-B must answer before it hears from A, or every such request would need every shard, against P9. Take two runs that are the same at B until its reply. In one the link is quick and the clocks agree. In the other the link has just
-slowed down and A's clock is ahead by more than B's margin. B answers both alike, and afterwards A's envelope can be made the same for a wait that came before the message and for one that came after the reply. So one of the two is judged wrongly. That is
-[a known issue](bugs/2027-01-09-sudden-delay-hides-clock.md).
+B must answer without hearing from A, or such a request would need every shard, against P9. So it answers after some time W, however we choose that. Take two runs in which A has long been silent, and its link takes longer than W.
+In one the clocks agree, and the wait's cause comes just after the reply. In the other A's clocks have always been ahead by more than W, the cause comes just before the message, and the link's two directions make up for the offset.
+Both shards see the same in both, so one is judged wrongly. A larger margin only moves that limit. Within the margin, and between nodes that are in touch, [a step of the clocks is allowed for](bugs/2027-01-09-sudden-delay-hides-clock.md).

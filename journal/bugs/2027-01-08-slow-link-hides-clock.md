@@ -10,6 +10,6 @@ The loss needs all of these: the clock is behind by less than the shortest delay
 So any rule that saves this message also lets a wait take an expired one while the clocks are good. [The journal](../2027-01-08-core-in-simulation.md#clocks) has the experiment.
 
 **Fix.** [The sender waits out the doubt](../2027-01-09-waiting-out-the-doubt.md). That entry has the cost. The independent check of clients' recorded requests at `41c8fb7b` had shown the loss on real nodes.
-[The first moments of a delay](2027-01-09-sudden-delay-hides-clock.md) are still open.
+[The first moments of a delay](2027-01-09-sudden-delay-hides-clock.md) are a bug of their own.
 
 **Test.** `TestALastingDelayDoesNotHideThatAMailboxsClockIsBehind` and `TestASenderWaitsOutAnOffsetThatASlowLinkHides` in `internal/testing/sim/clock_offsets_test.go`.

@@ -1,8 +1,8 @@
 # On a narrow link, a large entry deposes the leader that sends it
 
-**Found by** [a lead of the check of the limits](../2027-01-09-review-of-the-limits.md). It is still open, and 41c8fb7b has it too.
+**Found by** [a lead of the check of the limits](../2027-01-09-review-of-the-limits.md). 41c8fb7b has it too.
 
-**How it shows.** Three real nodes had what each sends limited by `tc`. A deployment of 3.8 MB was repeated until it was acknowledged, for up to 30 s.
+**How it showed.** Three real nodes had what each sends limited by `tc`. A deployment of 3.8 MB was repeated until it was acknowledged, for up to 30 s.
 
 | Mbit/s | 41c8fb7b | With the first [fix for copies](2027-01-02-copies-fill-link.md) |
 |---|---|---|
@@ -13,6 +13,10 @@
 **Cause.** Heartbeats wait behind the entry on the same connection. Both followers lose patience after 0.4 s and elect one of themselves, which discards the entry. The repeat does the same to the new leader.
 That was read in the code, and the simulation shows the elections.
 
-**Attempt.** Resending fewer bytes did not help, as the table shows. Small frames could pass a large one, or the arrival of part of a frame could count as hearing its sender. Neither has been tried.
+**Fix.** Resending fewer bytes did not help, as the table shows. A message of over 640 KiB now goes in pieces, of which only about 50 ms are under way (`transport/mesh/stream.go`). Heartbeats and other groups' entries pass it.
+Its own group's entries, and the calls after a large call, stay behind it, because they would be refused out of order. A leader does not count that delay as its own slowness, and the router gives a large write 0.7 s more for each MB.
 
-**Test.** `TestALargeDeploymentCrossesNarrowLinks` in `internal/testing/sim` is expected to fail. It also asserts that nothing is lost, and that the deployment succeeds on a wide link.
+**Cost.** A large message is copied twice more, and takes a few round trips on a quick link. If the reply to a large write is lost, its repeat comes that much later. The mesh has three new kinds of message, within cluster version 3.
+A link that cannot carry a write three times within the 7 s of a request still leaves it unknown.
+
+**Test.** `TestALargeDeploymentCrossesNarrowLinks` in `internal/testing/sim` fails without the fix. `internal/transport/mesh/stream_test.go` has lost and repeated pieces, cuts and restarts.

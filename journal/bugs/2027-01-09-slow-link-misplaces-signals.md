@@ -6,7 +6,7 @@
 
 **Cause.** The shard of the name cut its retained signals at a time from the other shard's clock.
 
-**Fix.** [The sender waits out the doubt](../2027-01-09-waiting-out-the-doubt.md). [The first moments of a delay](2027-01-09-sudden-delay-hides-clock.md) are still open.
+**Fix.** [The sender waits out the doubt](../2027-01-09-waiting-out-the-doubt.md). [The first moments of a delay](2027-01-09-sudden-delay-hides-clock.md) were the rest, and are mended for this case.
 
 **Test.** `TestALateWaitGetsJustTheSignalsSinceItsCauseAlthoughASlowLinkHidesAnOffset` in `internal/testing/sim/clock_offsets_test.go`.
 

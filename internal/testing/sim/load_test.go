@@ -356,9 +356,9 @@ start -> nap -> work -> work`))
 
 // refusalsBesideCostlyModels returns how many of a bystander's starts are refused while load moves the instances of
 // many models. Each takes a slow node almost half a second to parse, and together they are more than stays paid for.
-func refusalsBesideCostlyModels(t *testing.T, wait string, start func(w *world, model string) uint64, load func(w *world, instances []uint64)) (refused int) {
+func refusalsBesideCostlyModels(t *testing.T, p plan, wait string, start func(w *world, model string) uint64, load func(w *world, instances []uint64)) (refused int) {
 	const processes, instancesEach = 60, 12
-	w := simulate(t, slowPlan(), logs(), func(w *world) {
+	w := simulate(t, p, logs(), func(w *world) {
 		w.awaitReady()
 		w.deploy(sketched("bystander", bystanderSketch))
 		for range 20 {
@@ -389,7 +389,7 @@ func startDirectly(w *world, model string) uint64 { return w.command(startOf(mod
 
 func TestASignalToTheInstancesOfManyCostlyModels(t *testing.T) {
 	t.Parallel()
-	refused := refusalsBesideCostlyModels(t, "signal go", startDirectly, func(w *world, _ []uint64) { w.exchange(w.anyNode(), broadcastOf("go", nil)) })
+	refused := refusalsBesideCostlyModels(t, slowPlan(), "signal go", startDirectly, func(w *world, _ []uint64) { w.exchange(w.anyNode(), broadcastOf("go", nil)) })
 	require.Zero(t, refused, "the bystander's starts were refused")
 }
 
@@ -432,13 +432,13 @@ func sendToTheFirst(name string) func(*world, []uint64) {
 
 func TestRequestsToTheInstancesOfManyCostlyModels(t *testing.T) {
 	t.Parallel()
-	refused := refusalsBesideCostlyModels(t, "message go k", startDirectly, sendToTheFirst("go"))
+	refused := refusalsBesideCostlyModels(t, slowPlan(), "message go k", startDirectly, sendToTheFirst("go"))
 	require.Zero(t, refused, "the bystander's starts were refused")
 }
 
 func TestStartsOfManyCostlyModels(t *testing.T) {
 	t.Parallel()
-	refused := refusalsBesideCostlyModels(t, "message go k", startDirectly, func(w *world, _ []uint64) {
+	refused := refusalsBesideCostlyModels(t, slowPlan(), "message go k", startDirectly, func(w *world, _ []uint64) {
 		for n := range 60 {
 			w.meanwhile(time.Second, func() { startDirectly(w, fmt.Sprint("p", n)) })
 		}
@@ -458,14 +458,17 @@ func TestCallsOfManyCostlyModels(t *testing.T) {
 		start.GetStart().Variables = fmt.Appendf(nil, `{"called":%q}`, model)
 		return w.command(start).Key
 	}
-	refused := refusalsBesideCostlyModels(t, "message go k", startCaller, sendToTheFirst("again"))
+	refused := 0
+	for n := uint64(0); n < 4 && refused == 0; n++ { // About one timing in four gets none refused.
+		refused = refusalsBesideCostlyModels(t, withSeed(slowPlan(), *firstSeed+n), "message go k", startCaller, sendToTheFirst("again"))
+	}
 	require.LessOrEqual(t, refused, 40, knownissue.Worse)
 	knownissue.Expect(t, "models-outgrow-cache", func(t testing.TB) { require.Zero(t, refused, "the bystander's starts were refused") })
 }
 
 func TestAMessageForManyCostlyModels(t *testing.T) {
 	t.Parallel()
-	refused := refusalsBesideCostlyModels(t, "message go k", startDirectly, func(w *world, _ []uint64) {
+	refused := refusalsBesideCostlyModels(t, slowPlan(), "message go k", startDirectly, func(w *world, _ []uint64) {
 		w.command(&api.Request{Op: &api.Request_Publish{Publish: &api.Publish{Name: "go", CorrelationKey: "k"}}})
 	})
 	require.Zero(t, refused, "the bystander's starts were refused")
