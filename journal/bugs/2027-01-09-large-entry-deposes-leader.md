@@ -16,6 +16,9 @@ That was read in the code, and the simulation shows the elections.
 **Fix.** Resending fewer bytes did not help, as the table shows. A message of over 640 KiB now goes in pieces, of which only about 50 ms are under way (`transport/mesh/stream.go`). Heartbeats and other groups' entries pass it.
 Its own group's entries, and the calls after a large call, stay behind it, because they would be refused out of order. A leader does not count that delay as its own slowness, and the router gives a large write 0.7 s more for each MB.
 
+On three real nodes whose links shared 40 Mbit/s, `954f2048` answered only 504 for 20 s, three times, with 30 to 41 changes of leader each. With the fix, eight of nine deployments took 1.9 to 4.4 s, and no leader changed.
+One got 504 first, 3 s after another. Each crossed the links five or six times, so gossip probably still sends copies of its own.
+
 **Cost.** A large message is copied twice more, and takes a few round trips on a quick link. If the reply to a large write is lost, its repeat comes that much later. The mesh has three new kinds of message, within cluster version 3.
 A link that cannot carry a write three times within the 7 s of a request still leaves it unknown.
 
