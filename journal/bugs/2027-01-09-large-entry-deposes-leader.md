@@ -13,8 +13,8 @@
 **Cause.** Heartbeats wait behind the entry on the same connection. Both followers lose patience after 0.4 s and elect one of themselves, which discards the entry. The repeat does the same to the new leader.
 That was read in the code, and the simulation shows the elections.
 
-**Fix.** Resending fewer bytes did not help, as the table shows. A message of over 640 KiB now goes in pieces, of which only about 50 ms are under way (`transport/mesh/stream.go`). Heartbeats and other groups' entries pass it.
-Its own group's entries, and the calls after a large call, stay behind it, because they would be refused out of order. A leader does not count that delay as its own slowness, and the router gives a large write 0.7 s more for each MB.
+**Fix.** Resending fewer bytes did not help, as the table shows. A message of over 640 KiB now goes in pieces, of which only about 50 ms are under way (`transport/mesh/stream.go`). Heartbeats, replies and what is for other groups pass it.
+Its own group's later entries or calls stay behind it, because they would be refused out of order. A leader does not count that delay as its own slowness, and the router gives a large write 0.7 s more for each MB.
 
 On three real nodes whose links shared 40 Mbit/s, `954f2048` answered only 504 for 20 s, three times, with 30 to 41 changes of leader each. With the fix, eight of nine deployments took 1.9 to 4.4 s, and no leader changed.
 One got 504 first, 3 s after another. Each crossed the links five or six times, so gossip probably still sends copies of its own.

@@ -128,9 +128,13 @@ type Message interface {
 	UnmarshalVT([]byte) error
 }
 
-// Send queues a message for another node.
+// Send queues a message for another node. If it is for a Raft group, that is its lane.
 func (m *Mesh) Send(to uint64, kind Kind, priority Priority, msg Message) {
-	m.SendBytes(to, kind, priority, func(frame []byte) []byte {
+	var laneID uint64
+	if addressed, ok := msg.(interface{ GetGroup() uint64 }); ok {
+		laneID = addressed.GetGroup()
+	}
+	m.SendInLane(to, kind, laneID, priority, func(frame []byte) []byte {
 		at := len(frame)
 		size := msg.SizeVT()
 		frame = slices.Grow(frame, size)[:at+size]

@@ -76,8 +76,9 @@ type inStream struct {
 // Streaming reports whether large messages are leaving this node, which may delay all its frames a little.
 func (m *Mesh) Streaming() bool { return len(m.streams) > 0 }
 
+// belongsInStream lets replies pass in any case, because their order means nothing.
 func (p *peer) belongsInStream(l lane, size int) bool {
-	return isLarge(l.kind, size) || p.out != nil && slices.ContainsFunc(p.out.messages, func(s streamed) bool { return s.lane == l })
+	return isLarge(l.kind, size) || p.out != nil && l.kind != Reply && slices.ContainsFunc(p.out.messages, func(s streamed) bool { return s.lane == l })
 }
 
 func isLarge(kind Kind, size int) bool {
