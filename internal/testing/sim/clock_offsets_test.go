@@ -340,3 +340,18 @@ func TestAStepOfAShardsClocksMisplacesTheWaitOfASuspendedInstance(t *testing.T) 
 	})
 	knownissue.Expect(t, "clock-step-misplaces-old-wait", func(t testing.TB) { require.True(t, heard) })
 }
+
+func TestAQueuedResultComesBeforeALaterMessageAlthoughASlowLinkHidesAnOffset(t *testing.T) {
+	eachHiddenOffset(t, func(d distantSites) {
+		d.deploy(sketched("worker", "work: serviceTask; job work\nrecall: boundaryEvent; on work; message recall =box\nstart -> work -> end"))
+		box := d.boxOn(d.mailboxes)
+		key := d.home.tell(startAt("worker", d.boxOn(d.instances), box)).Key
+		job := d.activate("work", 1)[0]
+		d.home.tell(&api.Request{Op: &api.Request_Suspend{Suspend: &api.Suspend{InstanceKey: key}}})
+		d.home.tell(completionOf(job))
+		d.post.tell(publication("recall", box, time.Hour))
+		d.home.tell(&api.Request{Op: &api.Request_Suspend{Suspend: &api.Suspend{InstanceKey: key, Resume: true}}})
+		d.sleep(3 * time.Second)
+		d.must(d.hasEvent(key, record.JobCompleted), "the result has lapsed")
+	})
+}
