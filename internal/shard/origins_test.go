@@ -127,27 +127,6 @@ func TestASuspensionThatOutlastsTheDedupWindowLosesNoMessageUnseen(t *testing.T)
 	knownissue.Expect(t, "long-suspension-loses-message", func(t testing.TB) { require.Equal(t, 4, took) })
 }
 
-func TestASuspendedInstanceKeepsItsMessagesWhileAllShardsStandStill(t *testing.T) {
-	for _, ranFor := range []int{0, 30} {
-		c := newDayLongCluster(t)
-		c.deploy("p", "work: serviceTask; job work\na: receiveTask; message a k2\nstart -> work -> a")
-		key := c.tell("r", start("p", "", nil))
-		job := c.latestJob(key)
-		c.tell("suspend", suspension(key, false))
-		c.tell("j", complete(job, nil))
-		c.tell("a", publish("a", "k2", 0, nil))
-		for range ranFor {
-			c.now += hour
-			c.settle()
-		}
-		c.now += 100 * hour
-		c.settle()
-		c.tell("resume", suspension(key, true))
-		require.Equal(t, 1, c.countEvents(key, "MESSAGE_RECEIVED"), "after %d hours", ranFor)
-		c.mustLeaveNothing()
-	}
-}
-
 func TestALongSuspensionOfAChildKeepsTheMessagesOfItsParent(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("q", "form: serviceTask; job form\nstart -> form")

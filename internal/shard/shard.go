@@ -123,9 +123,6 @@ func (s *Shard) Begin(earliest, latest int64) {
 	s.Meter.BeginEntry()
 	s.instances.Begin()
 	s.holds.Begin(0)
-	if window := s.Meta.Settings.DedupWindow; window > 0 && latest-s.Meta.Now >= window/2 {
-		s.Meta.AwokeAt = latest
-	}
 	s.Meta.Passed = max(s.Meta.Passed, earliest)
 	s.Meta.Now = max(s.Meta.Now, latest)
 	s.Effects = Effects{Envelopes: s.Effects.Envelopes[:0], Jobs: s.Effects.Jobs[:0], Released: s.Effects.Released[:0], Changed: s.Effects.Changed[:0], Booked: s.Effects.Booked[:0], Expected: s.Effects.Expected[:0], Timers: s.Effects.Timers[:0], Usage: s.Effects.Usage[:0]}

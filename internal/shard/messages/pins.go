@@ -121,9 +121,6 @@ func (mb *Mailboxes) hasRunOut(key rows.Key) bool {
 	return row != nil && int64(rows.Number(row)) <= mb.Meta.Passed
 }
 
-// pinGrace is how long a shard that has stood still, as in a backup, deletes no message. The pins are then overdue too.
-func (mb *Mailboxes) pinGrace() int64 { return mb.Meta.Settings.DedupWindow / 4 }
-
 // isPinned reports whether a suspended instance may yet come for a message. In doubt it does.
 func (mb *Mailboxes) isPinned(b *mailbox, msg *record.Message) (pinned bool) {
 	all := b.key.Under(rows.TablePin)
