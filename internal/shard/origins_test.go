@@ -127,6 +127,28 @@ func TestASuspensionThatOutlastsTheDedupWindowLosesNoMessageUnseen(t *testing.T)
 	knownissue.Expect(t, "long-suspension-loses-message", func(t testing.TB) { require.Equal(t, 4, took) })
 }
 
+func TestASuspendedInstanceKeepsItsMessagesWhileAllShardsStandStill(t *testing.T) {
+	takenAfter := func(jumps, hours int64) int {
+		c := newDayLongCluster(t)
+		c.deploy("p", "work: serviceTask; job work\na: receiveTask; message a k2\nstart -> work -> a")
+		key := c.tell("r", start("p", "", nil))
+		job := c.latestJob(key)
+		c.tell("suspend", suspension(key, false))
+		c.tell("j", complete(job, nil))
+		c.tell("a", publish("a", "k2", 0, nil))
+		for range jumps {
+			c.now += hours * hour
+			c.settle()
+		}
+		c.tell("resume", suspension(key, true))
+		defer c.mustLeaveNothing()
+		return c.countEvents(key, "MESSAGE_RECEIVED")
+	}
+	require.Equal(t, 1, takenAfter(100, 1), knownissue.Worse)
+	took := takenAfter(1, 100)
+	knownissue.Expect(t, "standstill-outruns-pin", func(t testing.TB) { require.Equal(t, 1, took) })
+}
+
 func TestALongSuspensionOfAChildKeepsTheMessagesOfItsParent(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("q", "form: serviceTask; job form\nstart -> form")

@@ -1,0 +1,13 @@
+# After a restore or a long outage, a suspended instance's message is deleted before its pin arrives
+
+**Found by** the independent check of the operator's tools at 954f2048. It is a gap in the fix of [long-suspension-loses-message](2027-01-09-long-suspension-loses-message.md), and 41c8fb7b loses the message too.
+
+**How it shows.** An instance is suspended, a job's result is queued, and the message for its next wait is published. A backup from then is restored after more than the dedup window. After the resumption, 30 of 30 instances waited for ever, with no note in their journals.
+
+**Cause.** The pin and the deletion are both overdue, and the deletion comes first. The late pin still counts as made, so `MESSAGE_MAY_HAVE_BEEN_MISSED` is left out.
+
+**An attempt.** "Try to delete no message just after a shard has stood still" put each deletion off once, by a quarter of the window, if the shard had had no commit for half a window. The test below then passed.
+But a shard cannot tell an outage from idleness that way, so idle shards kept messages and their ids beyond the window. `TestTheDeletionOfALaterMessageHidesNoOlderOne` and two of `TestScripts` failed for that, and it was reverted.
+It also did nothing for an outage of only the instance's shard. A fix may well exist. Not counting a late pin would at least restore the note, and has not been tried.
+
+**Test.** `TestASuspendedInstanceKeepsItsMessagesWhileAllShardsStandStill` is expected to fail.
