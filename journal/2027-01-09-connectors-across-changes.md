@@ -48,7 +48,7 @@ The cost is about 50 bytes in each message, and decoding them for each offer.
 Each check found new bugs where connectors or versions share a message, so the cases were put under one rule.
 
 - **A wait gets an input as if its present version were the only one.** That version's connector gives the verdict and the variables, also to
-  the waits of its model that have no connector. The input is published under every name and key that such a wait can have kept through a migration.
+  the waits of its model that have no connector. The input is published under every name that such a wait can have kept through a migration, as far as its key is known.
 - **An instance takes one of an input's messages for each element,** in whatever versions.
 - **A write is a repeat if its name, key and id are stored, and that message has reached the process, has come from the same
   webhook or topic, or can reach all that the write is for.** Otherwise it gets a copy.

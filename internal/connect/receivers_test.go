@@ -1,6 +1,7 @@
 package connect_test
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -182,6 +183,19 @@ func TestAMigratedWaitIsServedAlthoughItsMessageAndWebhookHaveChanged(t *testing
 	require.NoError(t, r.client.Migrate(t.Context(), client.MigrateRequest{InstanceKey: key, DefinitionKey: moved.Key, Mappings: map[string]string{"hold": "hold", "on-scan": "on-renamed"}}))
 	r.expect(200, "moved", `{"parcel":"a","n":1}`)
 	require.Equal(t, `{"n":1}`, r.received(key))
+}
+
+func TestAMigratedWaitGetsNoOthersCallThoughItsKeyAndWebhookHaveChanged(t *testing.T) {
+	r := newRig(t)
+	r.scanning("scan", nil)
+	key := r.start("p", map[string]string{"parcel": "a", "booking": "a"})
+	fields := hook("moved", ct.Fields{"correlationKeyExpression": "=request.body.booking", "resultExpression": "={n: request.body.n}"})
+	moved := r.deploy(bytes.ReplaceAll(ct.Process("p", ct.Start("", nil), ct.Hold("renamed", fields)), []byte(`"=parcel"`), []byte(`"=booking"`)))
+	require.NoError(t, r.client.Migrate(t.Context(), client.MigrateRequest{InstanceKey: key, DefinitionKey: moved.Key, Mappings: map[string]string{"hold": "hold", "on-scan": "on-renamed"}}))
+	r.expect(200, "moved", `{"parcel":"a","booking":"other","n":1}`)
+	r.expect(200, "moved", `{"booking":"a","n":2}`)
+	require.Contains(t, []string{"", `{"n":2}`}, r.received(key), knownissue.Worse)
+	knownissue.Expect(t, "migrated-wait-loses-its-route", func(t testing.TB) { require.Equal(t, `{"n":2}`, r.received(key)) })
 }
 
 func TestAnOlderVersionsWaitWithoutAConnectorGetsItsCalls(t *testing.T) {

@@ -9,14 +9,16 @@
 **Fix.** The census also says which processes have migrated instances. Their deleted versions go on getting messages.
 
 A wait whose new version had both another message and another webhook id or topic was still not served, since no input had both.
-Now each input is also published under the names and keys that its element has in other versions, wherever those listen.
+Now each input is also published under the names that its element has in other versions, wherever those listen.
 
-**Still open.** A call is half stored, and before its repeat a version brings the old name to the same webhook. The repeat plans only that version's message under the
+**Still open.** If the versions compute the key differently on both sides, nothing says which part of a new input is the kept key. The old expression was
+tried on it, and [reached a wrong instance](2027-01-09-alias-reaches-wrong-instance.md), so that was undone.
+
+Also, a call is half stored, and before its repeat a version brings the old name to the same webhook. The repeat plans only that version's message under the
 name, and drops it because the call is known. Sending the further message then was weighed, but an instance that took the input under 41c8fb7b has no note of it,
 and would take it again after a reset of offsets. `TestARepeatCompletesAHalfStoredCallForAMigratedWait` is expected to fail.
 
 **Test.** `TestADeletedVersionIsServedWhileItsProcessHasAMigratedInstance`, `TestAMigratedWaitIsServedAlthoughItsMessageAndWebhookHaveChanged`
 and `TestAnInstanceTakesOnceWhatItsConnectorAccepts`.
 
-**Cost.** Those messages are stored for longer, and there is one more for each such name until its versions are deleted. If the instances
-of two versions compute different keys, the old version's expression must find its key in the new input.
+**Cost.** Those messages are stored for longer, and there is one more for each such name until its versions are deleted.

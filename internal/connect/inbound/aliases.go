@@ -1,20 +1,12 @@
 package inbound
 
-import (
-	"slices"
+import "slices"
 
-	"github.com/millrace-io/millrace/internal/model/feel"
-)
-
-// An Alias is a message that an element waits for in another version, whichever webhook or topic it has there. A wait
-// that is migrated from there keeps that name and key, and must get this version's inputs under them.
-type Alias struct {
-	Message string
-	// Key is the other version's. It is nil if the instances of both compute the same, so that this version's own is right.
-	Key *feel.Expression
-}
-
-// NoteAliases takes all routes, of every webhook and topic.
+// NoteAliases takes all routes, of every webhook and topic. An alias is a message that an element waits for in another
+// version, wherever it listens there. A wait that is migrated from there keeps that name, and must get this version's inputs under it.
+//
+// It keeps its key too. So there is no alias unless the two versions compute that alike, in the instance or from the input:
+// the other version's expression could find somebody else's key in an input of this one's form.
 func NoteAliases(all []Route) {
 	// A kind has one route for each element that waits for one message in one way.
 	type kind []Route
@@ -44,28 +36,26 @@ func NoteAliases(all []Route) {
 		e := element{Route: r, beside: beside[[2]string{r.Definition.ProcessID, r.ElementID}]}
 		for _, k := range kinds[r.Definition.ProcessID] {
 			isOwn := slices.Contains(messages[r.Definition.Key], [2]string{k[0].Message, k[0].WaitsBy})
-			if !canWait(r) || isOwn || !slices.ContainsFunc(k, e.isSameAs) {
+			if !canWait(r) || isOwn || k[0].WaitsBy != r.WaitsBy && k[0].CorrelationKey.String() != r.CorrelationKey.String() {
 				continue
 			}
-			alias := Alias{Message: k[0].Message}
-			if k[0].WaitsBy != r.WaitsBy {
-				alias.Key = k[0].CorrelationKey
+			if !slices.Contains(all[i].Aliases, k[0].Message) && slices.ContainsFunc(k, e.isSameAs) {
+				all[i].Aliases = append(all[i].Aliases, k[0].Message)
 			}
-			all[i].Aliases = append(all[i].Aliases, alias)
 		}
 	}
 }
 
 // withAliases adds a verdict for each alias of an input's takers, and a write unless the element has one under that name and key.
 // The verdict counts even then, because an earlier attempt may have made its write.
-func withAliases(verdicts []verdict, writes []Write, in Input) ([]verdict, []Write) {
+func withAliases(verdicts []verdict, writes []Write) ([]verdict, []Write) {
 	own := verdicts
 	for _, v := range own {
 		for _, alias := range v.Aliases {
 			if !v.matches || v.Bystander {
 				break
 			}
-			added := v.under(alias, in)
+			added := v.under(alias)
 			isCovered := slices.ContainsFunc(own, func(other verdict) bool {
 				return other.isSent && !other.Starts && v.isSameAs(other.Route) && other.write.sharesMailboxWith(added.write)
 			})
@@ -73,7 +63,7 @@ func withAliases(verdicts []verdict, writes []Write, in Input) ([]verdict, []Wri
 				verdicts = append(verdicts, added)
 			}
 			switch at := slices.IndexFunc(writes, added.write.isSameAs); {
-			case !added.isSent || isCovered:
+			case isCovered:
 			case at >= 0:
 				writes[at].aliasOf = append(writes[at].aliasOf, v.write)
 			default:
@@ -91,16 +81,12 @@ func withoutStrayAliases(writes []Write) []Write {
 }
 
 // under returns the verdict for an alias. Its message has an id of its own, since the other webhook or topic may give the same.
-func (v verdict) under(alias Alias, in Input) verdict {
+func (v verdict) under(alias string) verdict {
 	event := *v.Event
-	event.Message = alias.Message
+	event.Message = alias
 	e := *v.element
 	e.Event = &event
 	e.Standing = Dormant
 	w := Write{Route: e.Route, CorrelationKey: v.write.CorrelationKey, ID: idApart(v.write.ID, "alias"), origin: v.write.origin, aliasOf: []Write{v.write}}
-	var err error
-	if alias.Key != nil {
-		w.CorrelationKey, err = name(in, "correlation key", alias.Key)
-	}
-	return verdict{element: &e, isSent: err == nil, isAlias: true, write: w}
+	return verdict{element: &e, isSent: true, isAlias: true, write: w}
 }

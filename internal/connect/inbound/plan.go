@@ -44,7 +44,7 @@ type verdict struct {
 	matches bool
 	// isSent says that its write is made, if only for the waits that have been migrated from this version.
 	isSent bool
-	// isAlias says that it stands for an Alias, and for no connector.
+	// isAlias says that it stands for an alias, and for no connector.
 	isAlias bool
 	write   Write
 }
@@ -86,7 +86,7 @@ func (routes *Routes) Plan(in Input, id Identity, mask Mask) (writes []Write, er
 			writes = append(writes, v.write)
 		}
 	}
-	verdicts, writes = withAliases(verdicts, writes, in)
+	verdicts, writes = withAliases(verdicts, writes)
 	for i := range writes {
 		if !writes[i].Route.Plain {
 			writes[i].address(verdicts, writes[:i], id)

@@ -51,7 +51,7 @@ type Route struct {
 	// groups, whichever comes first publishes it, so that must suit the elements of both.
 	Bystander bool
 	// Aliases are set by NoteAliases.
-	Aliases []Alias
+	Aliases []string
 }
 
 func (r Route) String() string {

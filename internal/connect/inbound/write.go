@@ -31,7 +31,7 @@ type Write struct {
 	audience client.PublishRequest
 	// misses are those of its input, if it is the first write of that.
 	misses []miss
-	// aliasOf has the writes that it repeats under an Alias, if it does.
+	// aliasOf has the writes that it repeats under an alias, if it does.
 	aliasOf []Write
 	// isOptional says that it is for older versions, which must not get the input refused.
 	isOptional bool
