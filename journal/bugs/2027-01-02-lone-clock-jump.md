@@ -12,7 +12,7 @@
 The kernel's word that it is synchronized is the same too if the time server is wrong, and never comes on a machine without one. So the timers fire in both.
 That new timers then wait is not proved to be necessary. It follows from a shard's time never going back, on which the order of messages and signals rests.
 
-**An attempt that failed.** "Try letting a shard's time follow its clocks back" set it back when a stamp was over 5 s behind. New timers were then on time, and this bug's test passed.
+**An attempt that failed.** "Try letting a shard's time follow its clocks back" (`b9f748d1`) set it back when a stamp was over 5 s behind. New timers were then on time, and this bug's test passed.
 But a suspended instance's wait, whose cause had the old time, missed a signal that was acknowledged after the correction. A loss is worse than a delay, so it was undone, and `TestASignalReachesALateWaitThroughACorrectionOfTheClock` guards against it.
 A whole fix needs two times in each row: one that orders inputs and never goes back, and one for timers. While the time stands still, messages do not expire either.
 

@@ -58,5 +58,5 @@ Trying again at once was then taken back, because it made 6 of the 128 runs of `
 The three expected failures remain. A new leader needs five round trips for its first timer: the pre-vote, the vote, its first entry, the wait for the clocks and the commit.
 No design fires in time beyond 2.5 s each way, since a commit takes a round trip. Below that there is no proof.
 
-**An attempt that failed.** "Try skipping the pre-vote beside a silent leader" let the first follower in line ask for votes at once. Over eight seeds, the latest timer went from 6.7–7.2 s to 8.0–8.9 s at 860 ms, and from 3.6–4.4 s to 4.8–9.3 s at 600 ms.
+**An attempt that failed.** "Try skipping the pre-vote beside a silent leader" (`c7603753`) let the first follower in line ask for votes at once. Over eight seeds, the latest timer went from 6.7–7.2 s to 8.0–8.9 s at 860 ms, and from 3.6–4.4 s to 4.8–9.3 s at 600 ms.
 We did not trace why. `TestFollowersLeaveABrieflyDeafLeaderTimeToReturn` failed too, so it was undone. At 860 ms, 5 s leave room for fewer than three round trips, so three of the five would have to go.

@@ -12,7 +12,7 @@
 logs the same entries with the same times in both runs, as long as the shift is less than those delays. So one of the two is ordered wrongly, unless the first reply is held for that long. Messages with an ordinary time to live are not to pay that, and it would not help while a link slows down.
 
 The same goes for a message and a queued result, which then lapses. The independent check of the promises at 954f2048 saw that in 10 of 471 stories, with clocks 200 ms apart and a delay of 300 ms.
-The offer that parks a wait could order that wait's first message exactly, though no later one. There was no time to try it.
+[A result that comes first](2027-01-09-clocks-let-later-message-lapse-result.md) is now safe within the margin. The offer that parks a wait could order that wait's first message exactly, though no later one. There was no time to try it.
 
 **Test.** `TestBufferedMessagesOfTwoKeysKeepTheirOrderDespiteTheClocks` in `internal/shard/overtaken_test.go`. Its last case is expected to fail, as is that of `TestAQueuedResultStaysBeforeALaterMessageDespiteTheClocks` in `resumption_test.go`.
 

@@ -14,7 +14,7 @@ One of three one-core nodes was rebooted for 11 s under shipments, once for each
 | 7,000 | 14.2 s | 16.9 s |
 | 8,500, with refusals | 21.1 s | 16.9 s |
 
-**A second attempt.** "Try racing a snapshot against any longer backlog" fetched a snapshot as soon as the entries at hand would take longer than that, instead of four times as long. The test failed as before, so it was undone.
+**A second attempt.** "Try racing a snapshot against any longer backlog" (`6b4da6be`) fetched a snapshot as soon as the entries at hand would take longer than that, instead of four times as long. The test failed as before, so it was undone.
 
 **Still open.** Leaders could take a fresh checkpoint for such a follower, which helps only a small store, or refuse starts until it has caught up. Neither was tried.
 

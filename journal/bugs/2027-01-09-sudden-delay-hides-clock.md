@@ -12,7 +12,7 @@ Three more cases were from before the fault, and are [another bug](2027-01-09-cl
 - For 4 s after a step of up to 750 ms, a shard's time is taken to be anywhere between the old and the new. Each write waits until its stamp is right by both.
 - That alone would only move the dangerous moment by 4 s. So an offset that a node sees between two pairs of its peers' clocks also counts as doubt, like a slow link.
 
-Three runs with five times the load and a fault of 12 s then misplaced none of 16,000 signals.
+Three runs with five times the load and a fault of 12 s then misplaced none of 16,000 signals, and the first case none of 1,592.
 
 **Cost.** After such a step, writes and timers wait for as long as the step, for 4 s. While two clocks are over 7 ms ahead of two others, signals and messages that expire at once wait for three times that, up to 1.5 s. One wrong clock costs nothing.
 
