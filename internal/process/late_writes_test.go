@@ -196,3 +196,13 @@ func TestTheLastMessageStaysWhateverOrderItsListenersEndIn(t *testing.T) {
 		require.JSONEq(t, `{"id":2,"seen":[2,1]}`, string(h.live.Variables(nil)))
 	}
 }
+
+func TestTheEndOfAStartListenerTriggersNoConditionAgain(t *testing.T) {
+	h, _ := started(t, "notes: eventSubProcess; listen start audit\n  told: startEvent; message m k; non-interrupting\n"+
+		"work: userTask; with userTask\non: boundaryEvent; on work; when =x = 1; non-interrupting\nstart -> work", "")
+	h.must(send("m", `{"x":1}`))
+	h.must(send("m", `{"x":2}`))
+	h.must(end(h.jobs()[0], nil))
+	h.must(end(h.jobs()[0], nil))
+	require.EqualValues(t, 1, h.runner.TakeTally()[conditionMet])
+}

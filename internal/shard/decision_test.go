@@ -370,3 +370,14 @@ func TestAConditionalBoundaryEventComesBeforeADecisionsResult(t *testing.T) {
 		require.Equal(t, test.jobs == "[]", c.describe(key).Summary.HasIncident, test)
 	}
 }
+
+func TestTheEndListenerOfAWatchedDecisionSeesItsResult(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deployDecisions("fee: =7")
+	c.deploy("p", decidesAs("a", "fee")+"; output z =fee; listen end =string(fee)\non: boundaryEvent; on a; when =fee = 7\nstart -> a")
+	key := c.tell("p", start("p", "", []byte(`{"fee":0}`)))
+	job := c.openJobs()["7"]
+	require.JSONEq(t, `{"fee":7,"z":7}`, string(c.home(key).instances.Get(key).Job(job, nil).Variables))
+	c.tell("c", complete(job, nil))
+	require.JSONEq(t, `{"fee":0,"z":7}`, string(c.describe(key).Variables))
+}
