@@ -198,6 +198,24 @@ func TestAMigratedWaitGetsNoOthersCallThoughItsKeyAndWebhookHaveChanged(t *testi
 	knownissue.Expect(t, "migrated-wait-loses-its-route", func(t testing.TB) { require.Equal(t, `{"n":2}`, r.received(key)) })
 }
 
+func TestAWaitThatIsMigratedApartFromItsSiblingGetsOnlyItsOwnCalls(t *testing.T) {
+	for _, id := range []string{"c", "renamed"} {
+		t.Run(id, func(t *testing.T) {
+			r := newRig(t)
+			deploy := func(id, message string, fields ct.Fields) client.Definition {
+				return r.deploy(ct.Process("p", ct.Start("", nil), ct.Hold("none", nil).And(id, message, fields), ct.Catch("scan", scans("= 2"))))
+			}
+			deploy("c", "scan", scans("= 1"))
+			key := r.start("p", parcelA)
+			moved := deploy(id, "own", scans("> 0", ct.Fields{"inbound.context": "moved"}))
+			require.NoError(t, r.client.Migrate(t.Context(), client.MigrateRequest{InstanceKey: key, DefinitionKey: moved.Key, Mappings: map[string]string{"hold": "hold", "c": id}}))
+			r.scan(2, 1)
+			r.expect(200, "moved", `{"parcel":"a","n":3}`)
+			require.Equal(t, `{"n":1}{"n":3}`, r.received(key))
+		})
+	}
+}
+
 func TestAnOlderVersionsWaitWithoutAConnectorGetsItsCalls(t *testing.T) {
 	r := newRig(t)
 	r.deploy(ct.Process("p", ct.Start("", nil), ct.Catch("scan", scans("> 0")), ct.Hold("scan", nil)))

@@ -13,14 +13,14 @@ func NoteAliases(all []Route) {
 	kinds := map[string][]kind{}
 	places := map[[4]string]int{}
 	isListed := map[[5]string]bool{}
-	messages := map[int64][][2]string{}
+	ofVersion := map[int64][]Route{}
 	canWait := func(r Route) bool { return !r.Starts && r.MayWant() && r.Problem == nil }
 	for _, r := range all {
 		if !canWait(r) {
 			continue
 		}
 		id := r.Definition.ProcessID
-		messages[r.Definition.Key] = append(messages[r.Definition.Key], [2]string{r.Message, r.WaitsBy})
+		ofVersion[r.Definition.Key] = append(ofVersion[r.Definition.Key], r)
 		name := [4]string{id, r.Message, r.WaitsBy, r.CorrelationKey.String()}
 		if _, isKnown := places[name]; !isKnown {
 			places[name] = len(kinds[id])
@@ -35,11 +35,17 @@ func NoteAliases(all []Route) {
 	for i, r := range all {
 		e := element{Route: r, beside: beside[[2]string{r.Definition.ProcessID, r.ElementID}]}
 		for _, k := range kinds[r.Definition.ProcessID] {
-			isOwn := slices.Contains(messages[r.Definition.Key], [2]string{k[0].Message, k[0].WaitsBy})
+			isOwn := k[0].Message == r.Message && k[0].WaitsBy == r.WaitsBy
 			if !canWait(r) || isOwn || k[0].WaitsBy != r.WaitsBy && k[0].CorrelationKey.String() != r.CorrelationKey.String() {
 				continue
 			}
-			if !slices.Contains(all[i].Aliases, k[0].Message) && slices.ContainsFunc(k, e.isSameAs) {
+			// Where ids have changed, one that a sibling has the connector of was that sibling.
+			wasThis := func(other Route) bool {
+				return other.ElementID == r.ElementID || e.isSameAs(other) && !slices.ContainsFunc(ofVersion[r.Definition.Key], func(sibling Route) bool {
+					return sibling.ElementID != r.ElementID && sibling.Message == other.Message && sibling.Digest == other.Digest
+				})
+			}
+			if !slices.Contains(all[i].Aliases, k[0].Message) && slices.ContainsFunc(k, wasThis) {
 				all[i].Aliases = append(all[i].Aliases, k[0].Message)
 			}
 		}

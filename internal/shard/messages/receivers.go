@@ -63,12 +63,20 @@ func (mw *Waits) receiverOf(w *messageWait, e *bpmn.Element, a api.Audience, sto
 	case noted != nil && !a.Names(d.ProcessId):
 		r = a.Wait(mw.Instances.Models.Definition(rows.Number(noted)).ProcessId)
 	case !e.Awaits(w.Name): // A migration has kept the wait, and its present connector never sends that name.
-		r = a.Wait(d.ProcessId)
-		if r == nil {
+		if !a.NamesWait(d.ProcessId) {
 			return nil, !a.OnlyReceivers && !a.IsCopy
 		}
+		mw.Meter.ChargeWork(len(w.inst.Model.Elements))
+		r = a.WaitExcept(d.ProcessId, func(r *api.Receiver) bool { return isOfSibling(r, e, w.inst.Model) })
 	}
 	return r, r != nil && (!r.Excluded || r.IfMigrated && w.isMigrated()) && !mw.hasTakenAlternative(w, r)
+}
+
+// isOfSibling reports whether a receiver stands for another of a model's elements than e.
+func isOfSibling(r *api.Receiver, e *bpmn.Element, model *bpmn.Process) bool {
+	return r.ElementId != e.ID && slices.ContainsFunc(model.Elements, func(other *bpmn.Element) bool {
+		return other != e && other.Connector != 0 && (other.ID == r.ElementId || other.Connector == r.Connector)
+	})
 }
 
 func (w *messageWait) isMigrated() bool {
