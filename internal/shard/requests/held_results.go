@@ -34,7 +34,7 @@ func (ir *Handler) HoldIfRefused(i *instances.Instance, in *record.Input, result
 		return false
 	}
 	job, _ := req.Target()
-	if !i.AcceptsResult(job) {
+	if !i.AcceptsResult(job) || req.GetThrowError() != nil && i.IsListenersJob(job) { // Cluster version 2 queued such errors.
 		return false
 	}
 	step, incident := ir.Runner.HoldResult(i.Instance, process.Cause{Time: ir.Meta.Now}, job, process.Refusal{Code: result.Code, Detail: result.Detail})
