@@ -6,7 +6,7 @@
 
 **Cause.** The pin and the deletion are both overdue, and the deletion comes first. The late pin still counts as made, so `MESSAGE_MAY_HAVE_BEEN_MISSED` is left out.
 
-**An attempt.** "Try to delete no message just after a shard has stood still" put each deletion off once, by a quarter of the window, if the shard had had no commit for half a window. The test below then passed.
+**An attempt.** "Try to delete no message just after a shard has stood still" (e9823e80) put each deletion off once, by a quarter of the window, if the shard had had no commit for half a window. The test below then passed.
 But a shard cannot tell an outage from idleness that way, so idle shards kept messages and their ids beyond the window. `TestTheDeletionOfALaterMessageHidesNoOlderOne` and two of `TestScripts` failed for that, and it was reverted.
 It also did nothing for an outage of only the instance's shard. A fix may well exist. Not counting a late pin would at least restore the note, and has not been tried.
 
