@@ -119,7 +119,7 @@ func (r *Runner) listenAgain(scope *token, unopened bool, happened *bpmn.Element
 	return r.subscribe(scope, slices.DeleteFunc(slices.Clone(catchesOf(scope.element, true)), func(catch *bpmn.Element) bool {
 		dueAt, isPast := r.pastDate(scope, catch.Trigger)
 		return isPast && (catch == happened || slices.ContainsFunc(scope.firedDates, func(d firedDate) bool {
-			return d.dueAt == dueAt && (d.id == catch.ID || r.inst.Model.Element(d.id) == nil) // A migration may have renamed it.
+			return !d.isOnlyMoved && d.dueAt == dueAt && (d.id == catch.ID || r.inst.Model.Element(d.id) == nil) // A migration may have renamed it.
 		}))
 	}))
 }

@@ -113,13 +113,19 @@ const (
 	taskTurnsMark
 	decidedInTurnMark
 	droppedMark
+	_ // undoLogMark
+	movedDateMark
 )
 
 // appendRest appends the rarely used parts of a token's state, or nothing if it has none.
 func (t *token) appendRest(b []byte, migrations []migration, pages *pageWriter) []byte {
 	b = t.appendOvertaken(t.appendDropped(t.appendUndoLog(b, pages)))
 	for _, d := range t.firedDates {
-		b = appendNumbers(appendBytes(appendNumbers(b, firedDateMark, t.id), d.id), uint64(d.dueAt))
+		mark := uint64(firedDateMark)
+		if d.isOnlyMoved {
+			mark = movedDateMark
+		}
+		b = appendNumbers(appendBytes(appendNumbers(b, mark, t.id), d.id), uint64(d.dueAt))
 	}
 	leaving := t.incident != nil && t.incident.leaving
 	if !leaving && !t.interrupted && !t.unused && t.listeners.stage == noListeners && t.item == 0 && t.loop == nil && len(t.undo.counted)+len(migrations) == 0 && t.termination == (termination{}) {
@@ -235,8 +241,9 @@ func (r *restorer) rests() {
 		case droppedMark:
 			r.dropped()
 		case firedDateMark:
-			t := r.tokenWithID(r.uint())
-			t.firedDates = append(t.firedDates, firedDate{r.string(), int64(r.uint())})
+			r.firedDate(false)
+		case movedDateMark:
+			r.firedDate(true)
 		case suspensionMark:
 			r.inst.suspendedAt = int64(r.uint())
 			r.inst.resumedAt = int64(r.uint())
@@ -336,6 +343,11 @@ func (r *restorer) token() {
 	if t.element.UserTask != nil {
 		r.inst.setTask(t, r.string())
 	}
+}
+
+func (r *restorer) firedDate(isOnlyMoved bool) {
+	t := r.tokenWithID(r.uint())
+	t.firedDates = append(t.firedDates, firedDate{r.string(), int64(r.uint()), isOnlyMoved})
 }
 
 func (r *restorer) rest(t *token) {

@@ -1,6 +1,8 @@
 package process
 
 import (
+	"slices"
+
 	"github.com/millrace-io/millrace/internal/model/cycle"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -34,6 +36,9 @@ func (r *Runner) MoveTimer(inst *Instance, c Cause, req *api.MoveTimer) ([]byte,
 	dueAt := max(req.DueAt, c.Time) // A due time in the past would make a cycle catch up on occurrences that never were.
 	for i, w := range timers {
 		moved := event{kind: timerScheduled, element: w.element, subject: w.token.id, name: movedCycle(w.Name, dueAt), dueAt: dueAt}
+		if w.isDateOfStart() {
+			moved.number = uint64(w.token.dateBeforeMove(w))
+		}
 		if i == 0 {
 			moved.kind = timerMoved
 		}
@@ -41,6 +46,24 @@ func (r *Runner) MoveTimer(inst *Instance, c Cause, req *api.MoveTimer) ([]byte,
 		r.emit(&moved)
 	}
 	return r.finish(), nil
+}
+
+// dateBeforeMove returns the date that the model gave the timer of an event subprocess in t. That is what its firing uses up.
+func (t *token) dateBeforeMove(w *Wait) int64 {
+	for _, d := range t.firedDates {
+		if d.isOnlyMoved && d.id == w.element.ID {
+			return d.dueAt
+		}
+	}
+	return w.DueAt
+}
+
+// noteMovedDate folds what the scheduling of a timer means for dateBeforeMove.
+func (t *token) noteMovedDate(e *event) {
+	t.firedDates = slices.DeleteFunc(t.firedDates, func(d firedDate) bool { return d.isOnlyMoved && d.id == e.element.ID })
+	if e.movedFrom() != 0 {
+		t.firedDates = append(t.firedDates, firedDate{e.element.ID, e.movedFrom(), true})
+	}
 }
 
 // movedCycle returns what remains of a timer's cycle, if it has one, so that its later occurrences count from the new time.

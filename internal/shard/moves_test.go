@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // Each path has one result. Only "d" has an incoming flow.
@@ -32,19 +31,23 @@ func TestAModificationPairsItsActivationsWithTheAdHocPathsThatItVacates(t *testi
 	}
 }
 
-func TestADateThatWasMovedAndHasFiredDoesNotFireAgain(t *testing.T) {
-	c := newDayLongCluster(t)
-	c.deploy("p", "work: serviceTask; job work\nstart -> work\nremind: eventSubProcess\n  due: startEvent; non-interrupting; date "+time.UnixMilli(c.now+minute).UTC().Format(time.RFC3339)+
-		"\nhold: eventSubProcess\n  told: startEvent; message m k2\n  check: serviceTask; job check\n  told -> check")
-	key := c.tell("r", start("p", "", nil))
-	c.tell("now", &api.Request{Op: &api.Request_MoveTimer{MoveTimer: &api.MoveTimer{InstanceKey: key, ElementId: "due"}}})
-	c.now += 2 * minute
-	c.tell("m", send(key, "m", nil))
-	require.Equal(t, 1, c.countEvents(key, "TIMER_FIRED"))
-	c.tell("back", moveToken(key, "check", "work"))
-	c.now += minute
-	c.settle()
-	fired := c.countEvents(key, "TIMER_FIRED")
-	require.LessOrEqual(t, fired, 2, knownissue.Worse)
-	knownissue.Expect(t, "moved-date-fires-again", func(t testing.TB) { require.Equal(t, 1, fired) })
+// A capital moves the timer far ahead, and a small letter to the present. The model's date has passed before the token is moved back.
+func TestADateThatWasMovedFiresOnce(t *testing.T) {
+	for _, moves := range []string{"n", "Fn", "F", "FF"} {
+		c := newDayLongCluster(t)
+		c.deploy("p", "work: serviceTask; job work\nstart -> work\nremind: eventSubProcess\n  due: startEvent; non-interrupting; date "+time.UnixMilli(c.now+minute).UTC().Format(time.RFC3339)+
+			"\nhold: eventSubProcess\n  told: startEvent; message m k2\n  check: serviceTask; job check\n  told -> check")
+		key := c.tell("r", start("p", "", nil))
+		for n, move := range moves {
+			op := &api.MoveTimer{InstanceKey: key, ElementId: "due", DueAt: map[rune]int64{'F': c.now + hour}[move]}
+			c.tell(fmt.Sprint(n), &api.Request{Op: &api.Request_MoveTimer{MoveTimer: op}})
+		}
+		c.now += 2 * minute
+		c.settle()
+		c.tell("m", send(key, "m", nil))
+		c.tell("back", moveToken(key, "check", "work"))
+		c.now += minute
+		c.settle()
+		require.Equal(t, 1, c.countEvents(key, "TIMER_FIRED"), moves)
+	}
 }

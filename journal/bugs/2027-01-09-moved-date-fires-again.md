@@ -6,6 +6,8 @@
 
 **Cause.** The scope [remembers the date that fired](2027-01-09-move-refires-date.md), which is the moved one, and compares that with the model's.
 
-**Still open.** A moved timer would have to keep its first date, also in snapshots. There was no time to try that.
+**Fix.** The move journals the model's date, and the scope counts that as used up once the moved timer fires (`internal/process/timer_move.go`).
 
-**Test.** `TestADateThatWasMovedAndHasFiredDoesNotFireAgain` in `internal/shard/moves_test.go` is expected to fail.
+**Test.** `TestADateThatWasMovedFiresOnce` in `internal/shard/moves_test.go`. Its first story fails without the fix.
+
+**Cost.** A few bytes in the event of such a move.
