@@ -189,9 +189,6 @@ func (ib *receiver) deliverLocal() {
 func (ib *receiver) receiveLocal(since int) {
 	for len(ib.outbox.Local) > 0 {
 		m := ib.outbox.Local[0]
-		if m.BroadcastRequest != nil && ib.families.HasDue() {
-			return // The run that has thrown it goes first, as it does if the name is on another shard.
-		}
 		if len(ib.outbox.Local) == 1 {
 			ib.outbox.Local = ib.outbox.Local[:0] // This keeps the memory for the next.
 		} else {
