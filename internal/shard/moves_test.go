@@ -51,3 +51,14 @@ func TestADateThatWasMovedFiresOnce(t *testing.T) {
 		require.Equal(t, 1, c.countEvents(key, "TIMER_FIRED"), moves)
 	}
 }
+
+func TestAModificationDoesNotGuessWhichAdHocPathEachActivationIsFor(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "tools: adHocSubProcess; with adHoc activeElementsCollection =[\"b\",\"a\"]\n"+
+		"  a: serviceTask; job a\n  b: serviceTask; job b\n  c: serviceTask; job c\n  d: serviceTask; job d\n  a -> c\n  b -> d\nstart -> tools")
+	move := &api.Modify{
+		InstanceKey: c.tell("r", start("p", "", nil)),
+		Terminate:   []*api.Termination{{ElementId: "a"}, {ElementId: "b"}}, Activate: []*api.Activation{{ElementId: "c"}, {ElementId: "d"}},
+	}
+	require.Equal(t, api.Code_INVALID_ARGUMENT, c.submit(c.command("move", "", &api.Request{Op: &api.Request_Modify{Modify: move}})).Code)
+}

@@ -370,7 +370,7 @@ func TestAModificationOfFormatThreeKeepsItsVariables(t *testing.T) {
 
 // The steps before the bar are made in format 3.
 func TestOnlyTheOwnVariablesOfAnOldModificationAreRestored(t *testing.T) {
-	for story, want := range map[string]string{"am|": "300", "pm|": "300", "amb|": "2", "am|b": "2", "am|s": "100", "a|mb": "2", "ao|": "1", "aLmL|": "300", "amM|": "400"} {
+	for story, want := range map[string]string{"am|": "300", "pm|": "300", "amb|": "2", "am|b": "2", "am|s": "100", "a|mb": "2", "ao|": "1", "aLmL|": "300", "amM|": "400", "aO|": "7", "ams|": "100", "amsb|": "2"} {
 		c := newDayLongCluster(t)
 		c.deploy("p", "a: serviceTask; job a\nb: serviceTask; job b\ntake: receiveTask; message m k2\nrest: serviceTask; job rest\nmap: task; output n =7\n"+
 			"start -> a -> rest -> map\nstart -> b\nstart -> take\nstay: serviceTask; job stay\nstart -> stay")
@@ -384,7 +384,8 @@ func TestOnlyTheOwnVariablesOfAnOldModificationAreRestored(t *testing.T) {
 			}
 			c.tell(fmt.Sprint(n), map[rune]*api.Request{
 				'a': complete(jobs["a"], numbered(1)), 'b': complete(jobs["b"], numbered(2)), 'p': publish("m", "k2", hour, numbered(3)), 's': set(key, numbered(100)),
-				'm': activation(key, "rest", `{"n":300}`), 'M': activation(key, "rest", `{"n":400}`), 'o': activation(key, "map", ""), 'L': set(key, padded("long", 100_000)),
+				'm': activation(key, "rest", `{"n":300}`), 'M': activation(key, "rest", `{"n":400}`), 'o': activation(key, "map", ""), 'O': activation(key, "map", `{"n":300}`),
+				'L': set(key, padded("long", 100_000)),
 			}[step])
 		}
 		c.tell("resume", suspension(key, true))

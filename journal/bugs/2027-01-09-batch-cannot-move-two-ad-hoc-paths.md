@@ -8,6 +8,8 @@
 
 **Fix.** An activation fills the oldest such path, and the next goes on to another, or begins a new one. Further elements with incoming flows share the last (`internal/process/modify.go`).
 
+7ddf45fb did so whatever was terminated, and its independent check showed that two different moves then swapped their paths' variables. Those are refused, as they were at 954f2048 (`TestAModificationDoesNotGuessWhichAdHocPathEachActivationIsFor`).
+
 **Test.** `TestAModificationPairsItsActivationsWithTheAdHocPathsThatItVacates` in `internal/shard/moves_test.go` fails without the fix.
 
-**Cost.** None.
+**Cost.** Different elements in several paths take one batch each.

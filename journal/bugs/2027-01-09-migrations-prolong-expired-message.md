@@ -1,4 +1,4 @@
-# Migrations during a suspension prolonged an expired message for a later wait
+# Migrations during a suspension prolong an expired message for a later wait
 
 **Found by** a lead of the third landing.
 
@@ -6,8 +6,7 @@
 
 **Cause.** Each migration to another process ends a stay, and so prolongs the messages in line. The last wait's stay [ends with its cause](2027-01-09-resumption-stretches-expired-message.md), which is the first message, but the earlier stays kept their ends.
 
-**Fix.** The stay of a wait that a migration has opened again begins with the first of those waits. They then join into one, which ends with that cause (`internal/shard/messages/extension.go`).
+**Still open.** accbb3b9 began the stay of a wait that a migration has opened again with the first of those waits, and all 450 stories then held. But under the new process, that stay prolonged the messages that other instances of the old one had used.
+The independent check of that commit saw this in 12 of 12 instances, with one migration and no suspension. That is worse, so it was undone.
 
-**Test.** `TestMigrationsDoNotProlongAMessageBeyondTheEndOfASuspendedWait` in `internal/shard/resumption_test.go` fails without the fix.
-
-**Cost.** None.
+**Test.** `TestMigrationsDoNotProlongAMessageBeyondTheEndOfASuspendedWait` in `internal/shard/resumption_test.go` is expected to fail. `TestAMigratedWaitDoesNotReviveAMessageThatAnotherInstanceHasUsed` fails with that attempt.

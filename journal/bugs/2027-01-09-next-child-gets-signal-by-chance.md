@@ -6,7 +6,7 @@
 
 **Cause.** A throw is sent at once, while its run may take more commits, as a long one does. An instance that starts after the signal was logged on its shard does not get it.
 
-**Still open.** "Try delivering a local throw only after the rest of its run" did not change that on three nodes: 21 of 30 completed. It was reverted.
+**Still open.** "Try delivering a local throw only after the rest of its run" (8b7688cf) did not change that on three nodes: 21 of 30 completed. It was reverted.
 Every throw would have to wait for the end of its run, but a loop of throws is one run, and is throttled by the delivery of its earlier throws.
 
 **Test.** `TestTheNextChildGetsItsSiblingsSignalHoweverSlowThatIs` in `internal/shard/sibling_signal_test.go` is expected to fail.

@@ -16,7 +16,7 @@ import (
 const maxOldSuspension = 64 << 20
 
 // KeepOldModifications is called just before an instance with earlier inputs is resumed. Format 3 kept no early write for a
-// modification, so they are made from the journal. A variable that has been written since needs none.
+// modification, so they are made from the journal. Each has its variable's present value, which the model may have computed from it.
 func (ft *Table) KeepOldModifications(i *instances.Instance) {
 	if i.SuspendedAt() > ft.Meta.ConvertedAt {
 		return
@@ -24,9 +24,9 @@ func (ft *Table) KeepOldModifications(i *instances.Instance) {
 	seen := map[uint64]bool{}
 	for _, w := range slices.Backward(ft.modifiedWritesOfSuspension(i)) {
 		in := ft.inputAt(&record.InputPlace{At: w.Time, Serial: 1})
-		for name, value := range variables.All(w.Variables) {
+		for name := range variables.All(w.Variables) {
 			variable, _ := hashesOf(w.Scope, name, nil)
-			if !seen[variable] && w.Time <= ft.Meta.ConvertedAt && bytes.Equal(i.ValueIn(w.Scope, name), value) {
+			if value := i.ValueIn(w.Scope, name); value != nil && !seen[variable] && w.Time <= ft.Meta.ConvertedAt {
 				addWrite(in, w.Scope, name, value)
 			}
 			seen[variable] = true

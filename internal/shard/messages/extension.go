@@ -65,7 +65,7 @@ func (mb *Mailboxes) noteDeparture(b *mailbox, consumer *record.Consumer, update
 	if answersOffer && update.Took != 0 {
 		notePace(consumer, update.LeftAt, 1+len(update.TookFollowing))
 	}
-	mb.addStays(b, consumer, t, []*record.Stay{{Since: cmp.Or(t.Away.GetUntil(), claimedSince(t)-t.Seniority), Until: update.LeftAt, Lag: update.Lag}}, t.CausedBy)
+	mb.addStays(b, consumer, t, []*record.Stay{{Since: cmp.Or(t.Away.GetUntil(), claimedSince(t)), Until: update.LeftAt, Lag: update.Lag}}, t.CausedBy)
 }
 
 func dropStays(consumer *record.Consumer) {
