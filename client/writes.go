@@ -139,6 +139,9 @@ type PublishRequest struct {
 	Record uint64
 	// Taking, unless zero, is noted by an instance that takes the message. See Receiver.Alternatives.
 	Taking uint64
+	// OtherIDs are those of the input's other messages of this name and key. If one is stored without receivers, and so is
+	// for all waits, this one is refused with [CodeRequestIDReused].
+	OtherIDs []string
 }
 
 // A Receiver says what a message is to the elements of one process that have one connector, in any version. Each
@@ -176,7 +179,7 @@ func (c *Client) Publish(ctx context.Context, r PublishRequest) (int64, error) {
 	op := &api.Publish{
 		Name: r.Name, CorrelationKey: r.CorrelationKey, TimeToLive: r.TimeToLive.Milliseconds(), NoRenewal: r.NoRenewal, OnlyReceivers: r.OnlyReceivers,
 		Starts: convert(r.Starts, func(key int64) uint64 { return uint64(key) }), OnlyRepeat: r.OnlyRepeat, Processes: r.Processes,
-		Origin: r.Origin, Record: r.Record, Taking: r.Taking, IsCopy: r.IsCopy,
+		Origin: r.Origin, Record: r.Record, Taking: r.Taking, OtherIds: r.OtherIDs, IsCopy: r.IsCopy,
 	}
 	for _, to := range r.Receivers {
 		op.Receivers = append(op.Receivers, &api.Receiver{

@@ -86,6 +86,18 @@ func TestARepeatCompletesAHalfStoredCallForAMigratedWait(t *testing.T) {
 	knownissue.Expect(t, "migrated-wait-loses-its-route", func(t testing.TB) { require.Equal(t, `{"n":1}`, r.received(key)) })
 }
 
+func TestARepeatAddsNothingToAMessageThatAnEarlierReleaseStoredForAllVersions(t *testing.T) {
+	r := newRig(t)
+	r.scanning("scan", nil)
+	key := r.start("p", parcelA)
+	r.scanning("scan", ct.Fields{"messageIdExpression": "=request.body.n"})
+	must(r.client.Publish(t.Context(), client.PublishRequest{Name: "scan", CorrelationKey: "a", RequestID: "1", TimeToLive: time.Hour, Variables: map[string]int{"n": 1}}))
+	for _, body := range []string{`{"parcel":"a","n":1}`, `{"parcel":"a","n":2}`} {
+		r.expect(200, "scan", body, "Idempotency-Key", "k")
+	}
+	require.Equal(t, `{"n":1}{"n":2}`, r.received(key))
+}
+
 func TestAMessageStartsTheVersionThatItNames(t *testing.T) {
 	r := newEngine(t)
 	publish := func(name, id string, d client.Definition) client.Code {

@@ -9,6 +9,9 @@ func (c *check) receivers(op *api.Publish) {
 	if named := max(len(op.Starts), len(op.Processes)); named > maxReceivers {
 		c.invalid("the message names %d processes and the limit is %d: use several messages", named, maxReceivers)
 	}
+	if len(op.OtherIds) > maxAlternatives {
+		c.invalid("the message has %d other ids and the limit is %d: delete old versions of its process", len(op.OtherIds), maxAlternatives)
+	}
 	if len(op.Receivers) == 0 {
 		return
 	}

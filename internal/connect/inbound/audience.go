@@ -7,6 +7,9 @@ import (
 	"github.com/millrace-io/millrace/client"
 )
 
+// mostOtherIDs keeps a message within the limit of the API.
+const mostOtherIDs = 64
+
 // address says who gets a message, and with what. Its name and key alone would take it to every element that waits for
 // those, whatever that one's own connector makes of the input. earlier has the input's writes before it.
 func (w *Write) address(verdicts []verdict, earlier []Write, id Identity) {
@@ -26,6 +29,11 @@ func (w *Write) address(verdicts []verdict, earlier []Write, id Identity) {
 	for _, v := range verdicts {
 		if isOwn[v.Definition.ProcessID] && !v.isAlias {
 			w.name(v, verdicts, earlier)
+		}
+	}
+	for _, other := range earlier {
+		if id.IsUnique && len(w.starts) == 0 && w.sharesMailboxWith(other) && len(a.OtherIDs) < mostOtherIDs {
+			a.OtherIDs = append(a.OtherIDs, other.ID)
 		}
 	}
 	// A repeat that is known for one may bring alternatives later, if a version has been deployed by then.

@@ -205,6 +205,9 @@ func (mb *Mailboxes) Publish(cmd *record.Command, op *api.Publish) state.Result 
 	if op.OnlyRepeat {
 		return state.NoRepeat
 	}
+	if mb.isStoredForAll(b, op) {
+		return state.Reused(id)
+	}
 	if cmd.Deleted {
 		return state.Refuse(api.Code_NOT_FOUND, "a process definition that the message is to start has been deleted, or has no start event for it: name another version")
 	}

@@ -302,6 +302,14 @@ func (mb *Mailboxes) outOfReach(cmd *record.Command, op *api.Publish, first *rec
 	return refusal, false
 }
 
+// isStoredForAll reports whether a message's input is stored under another id without receivers, as earlier releases did it.
+func (mb *Mailboxes) isStoredForAll(b *mailbox, op *api.Publish) bool {
+	return slices.ContainsFunc(op.OtherIds, func(id string) bool {
+		other := mb.bufferedWithID(b, id)
+		return other != nil && !api.HasReceivers(mb.Message(other.Message).Variables)
+	})
+}
+
 // expectCopy keeps a message's id for as long as that of the copy which the sender of a refused repeat will publish.
 func (mb *Mailboxes) expectCopy(cmd *record.Command, op *api.Publish, first *record.BufferedMessage) {
 	switch until := mb.Meta.Now + op.TimeToLive + mb.Meta.Settings.DedupWindow; {

@@ -1,0 +1,13 @@
+# A call that was repeated after the upgrade was taken twice
+
+**Found by** the independent check of the connectors at 7644ff47. Giving each version its own message had caused it.
+
+**How it showed.** A second version only added a message id. The first version's instance took a call under 41c8fb7b, and took its repeat again after the upgrade.
+
+**Cause.** 41c8fb7b stored one message for a name and key, under the latest version's id. The repeat also had one under the older version's id, which was new to the cluster.
+
+**Fix.** Such a message names the ids of those before it. It is not stored if one of them is there without receivers, since that is for all waits.
+
+**Test.** `TestARepeatAddsNothingToAMessageThatAnEarlierReleaseStoredForAllVersions`. The check's own case was run again, with a real upgrade.
+
+**Cost.** While such a message is kept, a new input with its id is a duplicate for the older versions too, as it was in 41c8fb7b. That also goes for a message from the API.
