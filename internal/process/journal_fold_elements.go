@@ -385,13 +385,5 @@ func (inst *Instance) applyOwnValues(scope *token, doc []byte) {
 	inst.localBytes += len(doc) - len(o.values)
 	o.values = doc
 	o.since = inst.Version
-	for name := range variables.All(doc) {
-		hidden := scope.propagatesTo(string(name)).ensureOvertaken().hidden
-		v, isKnown := hidden[string(name)]
-		if !isKnown {
-			v.writtenAt = inst.Version
-		}
-		v.isHidden = true
-		hidden[string(name)] = v
-	}
+	inst.noteCopies(scope, doc, true)
 }

@@ -206,3 +206,25 @@ func TestTheEndOfAStartListenerTriggersNoConditionAgain(t *testing.T) {
 	h.must(end(h.jobs()[0], nil))
 	require.EqualValues(t, 1, h.runner.TakeTally()[conditionMet])
 }
+
+func TestAPathBehindAStartListenerBuildsOnAnotherPathsResult(t *testing.T) {
+	for _, mapping := range []string{"", "; input q =1"} {
+		h, _ := started(t, "notes: eventSubProcess; listen start audit"+mapping+"\n  told: startEvent; message m k; non-interrupting\n"+
+			"  note: task; output order.seen =true; output n =n + 1\n  told -> note\npay: serviceTask; job pay\nwork: userTask; with userTask\nstart -> pay -> work", "")
+		h.must(send("m", `{"order":{"id":1},"n":1}`))
+		h.must(end(h.waitAt("pay"), []byte(`{"order":{"id":1,"paid":true},"n":10}`)))
+		h.must(end(h.jobs()[0], nil))
+		require.JSONEq(t, `{"order":{"id":1,"paid":true,"seen":true},"n":11}`, string(h.live.Variables(nil)))
+	}
+}
+
+func TestAnUnchangedValueIsNewsOnlyToAPathThatHasSeenItsOwn(t *testing.T) {
+	h, _ := started(t, "notes: eventSubProcess; listen start audit\n  told: startEvent; message m k; non-interrupting\n  rest: userTask; with userTask\n  told -> rest\n"+
+		"work: userTask; with userTask\non: boundaryEvent; on work; when =x = 2; non-interrupting\nstart -> work", "")
+	h.must(send("m", `{"x":1}`))
+	h.must(send("m", `{"x":2}`))
+	h.must(end(h.jobs()[0], nil))
+	h.must(end(h.jobs()[0], nil))
+	h.must(request((*Runner).SetVariables, &api.SetVariables{ScopeKey: h.live.Key, Variables: []byte(`{"x":2}`)}))
+	require.EqualValues(t, 1, h.runner.TakeTally()[conditionMet])
+}

@@ -10,17 +10,18 @@ import (
 )
 
 // The problem: a non-interrupting event subprocess waits for its start listeners, and its event's variables are overwritten
-// meanwhile, by the next event or by a result. Its path must begin with its own values, and the instance must keep the newer ones.
+// meanwhile, by the next event or by an earlier path. Its path must begin with its own values, and the instance must keep the newer ones.
 //
 // So the variables are written once, when the event happens, and the start event holds a copy. When the listeners are done,
 // the values that differ by then stay with the subprocess. Its path sees each of them until that variable is next written.
+// A write from outside the subprocess is no rival of that kind, but news for the path too. So it takes its variables out of the copy.
 
 // overtaken is a scope's part in that.
 type overtaken struct {
 	// values has those of the scope's own event, and since is the version from which its path sees them.
 	values []byte
 	since  uint64
-	// hidden has the scope's variables for which a path inside it has ever had its own value. So a write need not look for those paths.
+	// hidden has the scope's variables of which a start event inside it has ever held a copy. So a write need not look for those paths.
 	hidden map[string]hiddenVariable
 }
 
@@ -49,6 +50,40 @@ func (r *Runner) holdCopy(t *token, written ...write) {
 	}
 }
 
+// supersedeByOtherPaths is supersedeHeld for the step's latest writes, and the copies.
+func (r *Runner) supersedeByOtherPaths() {
+	r.closings.writer = nil // The next piece of work may as well be the first of a step.
+	writes := r.closings.writes[r.closings.compared:]
+	r.closings.compared += len(writes)
+	if len(r.inst.Model.ListenedScopes) == 0 {
+		return
+	}
+	defer r.excuse(r.Work())
+	for _, w := range writes {
+		if scope := r.inst.token(w.Scope); scope != nil && scope.overtaken.hasCopied(w.Variables) {
+			r.supersedeCopies(scope, scope, w)
+		}
+	}
+}
+
+func (r *Runner) supersedeCopies(t, scope *token, w madeWrite) {
+	isAffected := func(e *bpmn.Element) bool {
+		return mayBeOvertaken(e.Start) && e.Within(t.element) && !w.writer.Within(e)
+	}
+	if !slices.ContainsFunc(r.inst.Model.ListenedScopes, isAffected) {
+		return
+	}
+	r.inst.loadChildren(t)
+	for child := t.newestChild; child != nil; child = child.older {
+		r.earlierWork++
+		r.supersedeCopies(child, scope, w)
+		if child.holdsCopy && child.held != nil && w.version > child.id && !w.writer.Within(t.element) {
+			r.earlierWork += len(w.Variables) / bytesPerWork
+			r.dropHeld(child, scope, variables.IndexOf(w.Variables))
+		}
+	}
+}
+
 // keepOwnValues is called when a start event has no listener left to wait for.
 func (r *Runner) keepOwnValues(start *token) {
 	if !start.holdsCopy || start.held == nil {
@@ -62,6 +97,32 @@ func (r *Runner) keepOwnValues(start *token) {
 		}
 	}
 	r.emitAbout(start, &event{kind: variablesSet, variables: overwritten, destination: toPath})
+}
+
+// noteCopies tells the scopes that hold some variables that t has a copy of those, or that its path is to see them.
+func (inst *Instance) noteCopies(t *token, doc []byte, areShown bool) {
+	for name := range variables.All(doc) {
+		hidden := t.propagatesTo(string(name)).ensureOvertaken().hidden
+		v, isKnown := hidden[string(name)]
+		if !isKnown {
+			v.writtenAt = inst.Version
+		}
+		v.isHidden = v.isHidden || areShown
+		hidden[string(name)] = v
+	}
+}
+
+// noteRevealed is noteChange for a write of the same value, which is new only to the paths that have seen their own.
+func (inst *Instance) noteRevealed(scope *token, name string, value []byte) {
+	inst.loadAll()
+	for _, t := range inst.tokens {
+		if t.overtaken == nil || t.propagatesTo(name) != scope {
+			continue
+		}
+		if own := t.ownValue(name); own != nil && !isSameValue(own, value) {
+			inst.noteChange(t, name, false)
+		}
+	}
 }
 
 func (t *token) ensureOvertaken() *overtaken {
@@ -104,6 +165,18 @@ func (t *token) stillHides(name string) bool {
 
 // isHidden reports whether a write of the same value may still change what a path sees. Here and below, o may be nil.
 func (o *overtaken) isHidden(name []byte) bool { return o != nil && o.hidden[string(name)].isHidden }
+
+func (o *overtaken) hasCopied(doc []byte) bool {
+	if o == nil {
+		return false
+	}
+	for name := range variables.All(doc) {
+		if _, isKnown := o.hidden[string(name)]; isKnown {
+			return true
+		}
+	}
+	return false
+}
 
 func (o *overtaken) noteWrite(doc []byte, version uint64) {
 	if o == nil {

@@ -5,4 +5,4 @@
 - **Cause.** The start event kept a copy that no later write superseded.
 - **Fix.** A write from outside the event subprocess removes its variables from that copy.
 - **Test.** `TestAStartListenerBringsNoMessageBackOverAnotherPathsResult`.
-- **Cost.** Writes from inside remained. The fix of [start-listener-undoes-own-result](2027-01-09-start-listener-undoes-own-result.md) has replaced this one.
+- **Cost.** For writes from inside, see [start-listener-undoes-own-result](2027-01-09-start-listener-undoes-own-result.md).

@@ -6,7 +6,7 @@
 
 **Cause.** Each such decision looked through all the waits. Likewise, each write walked all the items, if they contained an event subprocess with a start listener.
 
-**Fix.** An instance counts its waiting results by element. The second walk went with the fix of [start-listener-undoes-own-result](2027-01-09-start-listener-undoes-own-result.md).
+**Fix.** An instance counts its waiting results by element. The second walk is made only for a write from outside the subprocess, of a variable that one of its events has brought.
 
 **Cost.** A mark in snapshots, while results wait.
 

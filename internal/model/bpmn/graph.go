@@ -99,6 +99,9 @@ func (g *graph) place(e *Element, n *node, scope *Element) {
 	if c := e.condition(); c != nil {
 		g.watch(e, c)
 	}
+	if e.Kind == EventSubProcess && e.Listeners != nil {
+		g.ListenedScopes = append(g.ListenedScopes, e)
+	}
 	if e.Kind == AdHocSubProcess {
 		g.fillAdHoc(e, n)
 	} else if e.IsScope() {

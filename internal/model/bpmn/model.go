@@ -35,7 +35,9 @@ type Process struct {
 	IndexedVariables []string
 	// Watched has its conditional events, by the names of the variables that they depend on.
 	Watched map[string][]*Element
-	Excerpt Excerpt
+	// ListenedScopes has its event subprocesses that have listeners.
+	ListenedScopes []*Element
+	Excerpt        Excerpt
 
 	namedStarts map[namedStart]*Element
 	elements    map[string]*Element
