@@ -139,7 +139,6 @@ func (inst *Instance) applyMigration(e *event) bool {
 		p.add(string(source), idOf(target))
 	}
 	clear(inst.turns)
-	inst.decidedInTurn = nil
 	for _, w := range inst.waits {
 		w.element = p.element(w.element)
 		if w.element == nil {

@@ -54,9 +54,6 @@ func (inst *Instance) appendState(b []byte, tokens []*token, waits []*Wait, page
 		for _, task := range slices.SortedFunc(maps.Keys(inst.turns), byIndex) {
 			b = appendNumbers(b, taskTurnsMark, uint64(task.Index), uint64(inst.turns[task]))
 		}
-		for _, task := range inst.decidedInTurn {
-			b = appendNumbers(b, decidedInTurnMark, uint64(task.Index))
-		}
 	}
 	if inst.notes != 0 {
 		b = appendNumbers(b, notesMark, inst.notes)
@@ -111,7 +108,6 @@ const (
 	formerScopeMark
 	overtakenMark
 	taskTurnsMark
-	decidedInTurnMark
 	droppedMark
 	_ // undoLogMark
 	movedDateMark
@@ -259,8 +255,6 @@ func (r *restorer) rests() {
 			r.inst.waiting[TurnWait] = int(r.uint())
 		case taskTurnsMark:
 			r.inst.setTurns(r.element(), r.below(math.MaxInt))
-		case decidedInTurnMark:
-			r.inst.decidedInTurn = append(r.inst.decidedInTurn, r.element())
 		case notesMark:
 			r.inst.notes = r.uint()
 		case resumingMark:

@@ -287,40 +287,15 @@ func TestAListenedEventSubProcessDoesNotStopAWideRun(t *testing.T) {
 	}
 }
 
-// resultsOfItems returns what three parallel items collect, whose task a writes the item to the shared variable fee.
-func resultsOfItems(t *testing.T, paths string) string {
-	c := newDayLongCluster(t)
-	c.deployDecisions("fee: =if step = 1 then x else if step = 2 then fee * 10 else total + x")
-	c.deploy("p", "each: subProcess; each x =[1,2,3]; collect all =mine\n  "+decidesAs("a", "fee")+"; input step =1\n  "+
-		decidesAs("b", "mine")+"; input step =2\n  "+decidesAs("add", "total")+"; input step =3\n  aside: task\n  each-start -> a\n  "+paths+"\nstart -> each")
-	key := c.must("p", "k1", start("p", "", []byte(`{"total":0}`)))
-	for range 20 {
-		c.commit(c.home(key), work(1, 0, 0))
-		c.home(key).restart()
-	}
-	c.settle()
-	require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State, knownissue.Worse)
-	require.Equal(t, "6", c.variable(key, "total"), knownissue.Worse)
-	return c.variable(key, "all")
-}
-
 func TestTheSecondDecisionOfAnItemReadsThatItemsFirst(t *testing.T) {
-	for _, paths := range []string{"a -> b -> aside -> add", "a -> add -> aside -> b"} {
-		require.Equal(t, "[10,20,30]", resultsOfItems(t, paths), paths)
-	}
-}
-
-func TestADecisionBehindAForkReadsItsItemsFirst(t *testing.T) {
-	all := resultsOfItems(t, "a -> b\n  a -> aside -> add")
-	knownissue.Expect(t, "second-decision-changes-first", func(t testing.TB) { require.Equal(t, "[10,20,30]", all) })
-}
-
-func TestALoopOfDecisionsLetsAWaitingOneHaveItsTurn(t *testing.T) {
 	c := newDayLongCluster(t)
-	c.deployDecisions("fee: =x")
-	c.deploy("p", decidesAs("a", "fee")+"; input x =1\n"+decidesAs("b", "fee")+"; input x =2\nstop: scriptTask; script done =true\nmore: exclusiveGateway\n"+
-		"start -> a -> more\nmore -> a by default\nmore -> end if =done = true\nstart -> b -> stop")
-	require.Equal(t, api.State_COMPLETED, c.describe(c.tell("p", start("p", "", nil))).Summary.State)
+	c.deployDecisions("fee: =if again then fee * 10 else x")
+	c.deploy("p", "each: subProcess; each x =[1,2,3]; collect all =mine\n  "+decidesAs("a", "fee")+"; input again =false\n  "+
+		decidesAs("b", "mine")+"; input again =true\n  each-start -> a -> b\nstart -> each")
+	key := c.tell("p", start("p", "", nil))
+	require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State, knownissue.Worse)
+	all := c.variable(key, "all")
+	knownissue.Expect(t, "second-decision-changes-first", func(t testing.TB) { require.Equal(t, "[10,20,30]", all) })
 }
 
 func TestParallelDecisionsThatReadAnEarlierResultCostTheSameAtAnyWidth(t *testing.T) {
@@ -380,4 +355,12 @@ func TestTheEndListenerOfAWatchedDecisionSeesItsResult(t *testing.T) {
 	require.JSONEq(t, `{"fee":7,"z":7}`, string(c.home(key).instances.Get(key).Job(job, nil).Variables))
 	c.tell("c", complete(job, nil))
 	require.JSONEq(t, `{"fee":0,"z":7}`, string(c.describe(key).Variables))
+}
+
+func TestDecisionsBehindAForkAddToOneTotalBesideAnotherDecision(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deployDecisions("fee: =if adds then total + 1 else 100")
+	c.deploy("p", decidesAs("base", "total")+"; input adds =false\n"+decidesAs("other", "risk")+"; input adds =false\n"+
+		decidesAs("a", "total")+"; input adds =true\n"+decidesAs("b", "total")+"; input adds =true\nstart -> base -> a\nbase -> b\nstart -> other")
+	require.Equal(t, "102", c.variable(c.tell("p", start("p", "", nil)), "total"))
 }

@@ -7,6 +7,6 @@
 - **Fix.** Every decision is evaluated at once, and its task keeps the result until the other paths have gone as far as they can. That is the moment at which 41c8fb7b wrote it. The analysis of which decisions share a variable is gone. Copying the variables at the entry was rejected, because its size has no bound.
 - **A regression.** The independent check of this fix at aaa05cfd found that parallel decisions which added to one total lost their updates. A decision that reads a waiting result is now evaluated in its turn, as `TestADecisionThatReadsAnEarlierOnesResultWaitsForIt` shows.
 - **Tests.** `TestTheSecondOfTwoParallelDecisionsSeesTheVariablesOfItsEntry`, `TestTheDecisionsOfParallelItemsSeeTheVariablesOfTheirEntry` and `TestALaterDecisionWithTheSameResultChangesNothingForTheFirst`.
-- **Narrowed.** Of two decisions in a row in parallel items, each second one still read the last item's first result, as at 41c8fb7b. A path now keeps its turn while a waiting task would overwrite one of its results. `TestTheSecondDecisionOfAnItemReadsThatItemsFirst` shows that.
-- **Still open.** A path that has forked goes to the back, or its branches would mix their results. So does a loop's second round, or it could starve the others (`TestALoopOfDecisionsLetsAWaitingOneHaveItsTurn`). They then read the shared variable as it is, as scripts on parallel paths do. `TestADecisionBehindAForkReadsItsItemsFirst` is expected to fail. Nested queues of turns could mend the fork, and have not been tried.
+- **Still open.** Such a decision sees the variables of its turn. So of two decisions in a row in parallel items, each second one reads the last item's first result, as at 41c8fb7b. `TestTheSecondDecisionOfAnItemReadsThatItemsFirst` is expected to fail.
+- **Attempt** (2590b6b2, undone). A path kept its turn while a waiting task would overwrite one of its results. That mended two decisions in a row, but [lost updates and overwrote other paths' results](2027-01-09-kept-turn-loses-running-total.md). With one variable, any order of turns that serves one path can spoil another's.
 - **Cost and limits.** A decision beside a moving path takes one more step and event, and its result is journalled twice. Once waiting results take half of an instance's room, further decisions are evaluated in their turn, as all were at 41c8fb7b. `TestResultsThatCannotAllWaitInAnInstanceDoNotMix` covers that.
