@@ -70,6 +70,8 @@ func TestMappingsOfOneElementSeeOnlyEachOthersTargets(t *testing.T) {
 		`input claim.on =date("2031-06-02"); input claim.year =on.year; input claim.n =amount`: `{"claim":{"on":"2031-06-02","year":2031,"n":null}}`,
 		"input a.x =1; input a.b.y =x; input a.b.x =2; input a.b.z =x; input a.w =b.x + x":     `{"claim":{"id":1,"state":"open","amount":900},"a":{"x":1,"b":{"y":1,"x":2,"z":2},"w":3}}`,
 		"output claim =1; output a.claim =2; output a.n =claim; output b.n =n":                 `{"claim":1,"a":{"claim":2,"n":1},"b":{"n":null}}`,
+		"input id =id; output o.id =7; output o.customer.id =id":                               `{"claim":{"id":1,"state":"open","amount":900},"o":{"id":7,"customer":{"id":null}}}`,
+		"output o.price =10; output o.dear =[{free: true}][item.price > 5]":                    `{"claim":{"id":1,"state":"open","amount":900},"o":{"price":10,"dear":[]}}`,
 		"output a.claim =2; output a.n =claim.amount":                                          `{"claim":{"id":1,"state":"open","amount":900},"a":{"claim":2,"n":250}}`,
 	} {
 		h, _ := started(t, "work: serviceTask; job work; "+mappings+"\nstart -> work", before)
