@@ -108,6 +108,7 @@ const (
 	formerScopeMark
 	overtakenMark
 	taskTurnsMark
+	_
 	droppedMark
 	_ // undoLogMark
 	movedDateMark
