@@ -128,7 +128,8 @@ func TestASuspensionThatOutlastsTheDedupWindowLosesNoMessageUnseen(t *testing.T)
 }
 
 func TestASuspendedInstanceKeepsItsMessagesWhileAllShardsStandStill(t *testing.T) {
-	takenAfter := func(jumps, hours int64) int {
+	// The shards run for some hours, stand still, and run again.
+	story := func(before, still int64) (taken, noted int) {
 		c := newDayLongCluster(t)
 		c.deploy("p", "work: serviceTask; job work\na: receiveTask; message a k2\nstart -> work -> a")
 		key := c.tell("r", start("p", "", nil))
@@ -136,17 +137,26 @@ func TestASuspendedInstanceKeepsItsMessagesWhileAllShardsStandStill(t *testing.T
 		c.tell("suspend", suspension(key, false))
 		c.tell("j", complete(job, nil))
 		c.tell("a", publish("a", "k2", 0, nil))
-		for range jumps {
-			c.now += hours * hour
+		for n := range before + 50 {
+			c.now += hour
+			if n == before {
+				c.now += still * hour
+			}
 			c.settle()
 		}
 		c.tell("resume", suspension(key, true))
 		defer c.mustLeaveNothing()
-		return c.countEvents(key, "MESSAGE_RECEIVED")
+		return c.countEvents(key, "MESSAGE_RECEIVED"), c.countEvents(key, "MESSAGE_MAY_HAVE_BEEN_MISSED")
 	}
-	require.Equal(t, 1, takenAfter(100, 1), knownissue.Worse)
-	took := takenAfter(1, 100)
-	knownissue.Expect(t, "standstill-outruns-pin", func(t testing.TB) { require.Equal(t, 1, took) })
+	lost := 0
+	for _, before := range []int64{0, 30} {
+		taken, noted := story(before, 10)
+		require.Equal(t, []int{1, 0}, []int{taken, noted}, knownissue.Worse)
+		taken, noted = story(before, 100)
+		require.Equal(t, 1, noted, "a loss must show in the journal")
+		lost += 1 - taken
+	}
+	knownissue.Expect(t, "standstill-outruns-pin", func(t testing.TB) { require.Zero(t, lost) })
 }
 
 func TestALongSuspensionOfAChildKeepsTheMessagesOfItsParent(t *testing.T) {

@@ -26,6 +26,7 @@ import (
 //     of its queued inputs, and does the same for its callers in the family. So a short suspension sends nothing.
 //  2. It pins each of them for two windows. A pin only runs out, so its envelope is harmless twice and in any order.
 //  3. The mailbox deletes no message that was alive at the pin's time and that the process has not had.
+//  4. A pin that is a period late, as after a restore, may come after the deletion. From then on the instance's pins spare no wait the note.
 //
 // No other key is affected, and no sender is refused. A key that comes from a published message, a decision or a child cannot be foreseen.
 
@@ -34,9 +35,18 @@ const maxForeseen, maxPinsRead = 64, 64
 
 func (mw *Waits) pinPeriod() int64 { return max(mw.Meta.Settings.DedupWindow/2, 5*state.Second) }
 
-// PinLater is called as an instance is suspended, and again in each period.
+// PinLater is called as an instance is suspended.
 func (mw *Waits) PinLater(instance uint64, suspendedAt int64) {
-	mw.Sweeps.At(mw.Meta.Now+mw.pinPeriod(), state.SweepSuspension, rows.Key(nil).Number(instance).Time(suspendedAt))
+	mw.schedulePin(instance, suspendedAt, true)
+}
+
+// schedulePin gives the next sweep a deadline, which has passed already unless all before it were in time.
+func (mw *Waits) schedulePin(instance uint64, suspendedAt int64, inTime bool) {
+	deadline := suspendedAt
+	if inTime {
+		deadline = mw.Meta.Now + 2*mw.pinPeriod()
+	}
+	mw.Sweeps.At(mw.Meta.Now+mw.pinPeriod(), state.SweepSuspension, rows.Key(nil).Number(instance).Time(suspendedAt).Time(deadline))
 }
 
 // Pin is the sweep that PinLater schedules. It returns how many pins it has sent.
@@ -46,16 +56,17 @@ func (mw *Waits) Pin(argument []byte) int {
 	if i == nil || i.ShownState() != api.State_SUSPENDED || i.SuspendedAt() != int64(rows.Number(argument[8:])) {
 		return 0
 	}
-	mw.PinLater(i.Key, i.SuspendedAt())
+	inTime := len(argument) == 24 && mw.Meta.Now <= int64(rows.Number(argument[16:]))
+	mw.schedulePin(i.Key, i.SuspendedAt(), inTime)
 	since, inputs := mw.Families.Outlook(i.Instance, maxForeseen)
-	sent := mw.pinFor(i, since, inputs)
+	sent := mw.pinFor(i, since, inputs, inTime)
 	for n := 0; n < maxCallersPinned && i.Key != i.Family() && !mw.Meter.Exhausted(); n++ {
 		inputs = process.AsResultOf(i.Caller.Wait, inputs)
 		i = mw.Instances.Get(i.Caller.Instance)
 		if i == nil || i.State != api.State_ACTIVE {
 			break
 		}
-		sent += mw.pinFor(i, since, inputs)
+		sent += mw.pinFor(i, since, inputs, inTime)
 	}
 	return sent
 }
@@ -63,7 +74,7 @@ func (mw *Waits) Pin(argument []byte) int {
 // maxCallersPinned bounds the instances above a suspended one whose next waits it foresees too.
 const maxCallersPinned = 8
 
-func (mw *Waits) pinFor(i *instances.Instance, since int64, inputs []process.QueuedInput) int {
+func (mw *Waits) pinFor(i *instances.Instance, since int64, inputs []process.QueuedInput, inTime bool) int {
 	foreseen := mw.Runner.ForeseeMailboxes(i.Instance, mw.Meta.Now, inputs, maxForeseen)
 	var pinned rows.Key
 	for _, box := range foreseen {
@@ -72,7 +83,9 @@ func (mw *Waits) pinFor(i *instances.Instance, since int64, inputs []process.Que
 			Instance: i.Key, Name: box.Name, CorrelationKey: box.CorrelationKey, ProcessId: i.Model.ID, Since: since - since%mw.pinPeriod() - state.MaxMargin, Lasts: 4 * mw.pinPeriod(),
 		}})
 	}
-	if pinned != nil {
+	if !inTime {
+		mw.Rows.Delete(rows.Annex(i.Key, rows.AnnexPinned))
+	} else if pinned != nil {
 		mw.Rows.Put(rows.Annex(i.Key, rows.AnnexPinned), pinned)
 	}
 	return len(foreseen)
