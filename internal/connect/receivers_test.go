@@ -270,10 +270,10 @@ func TestTwoVersionsGetVariablesThatFitOnlyApart(t *testing.T) {
 	}
 }
 
-func TestThirtyVersionsMayEachHaveAnotherMessage(t *testing.T) {
+func TestSixtyVersionsMayEachHaveAnotherMessage(t *testing.T) {
 	r := newRig(t)
 	var keys []int64
-	for n := range 30 {
+	for n := range 60 {
 		r.scanning(fmt.Sprint("scan-", n), nil)
 		keys = append(keys, r.start("p", parcelA))
 	}

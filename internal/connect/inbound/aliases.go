@@ -94,5 +94,5 @@ func (v verdict) under(alias string) verdict {
 	e.Event = &event
 	e.Standing = Dormant
 	w := Write{Route: e.Route, CorrelationKey: v.write.CorrelationKey, ID: idApart(v.write.ID, "alias"), origin: v.write.origin, aliasOf: []Write{v.write}}
-	return verdict{element: &e, isSent: true, isAlias: true, write: w}
+	return verdict{element: &e, isSent: true, isAlias: true, write: w, siblings: v.siblings}
 }

@@ -7,9 +7,6 @@ import (
 	"github.com/millrace-io/millrace/client"
 )
 
-// mostOtherIDs keeps a message within the limit of the API.
-const mostOtherIDs = 64
-
 // address says who gets a message, and with what. Its name and key alone would take it to every element that waits for
 // those, whatever that one's own connector makes of the input. earlier has the input's writes before it.
 func (w *Write) address(verdicts []verdict, earlier []Write, id Identity) {
@@ -26,13 +23,13 @@ func (w *Write) address(verdicts []verdict, earlier []Write, id Identity) {
 			isOwn[v.Definition.ProcessID] = true
 		}
 	}
-	for _, v := range verdicts {
-		if isOwn[v.Definition.ProcessID] && !v.isAlias {
-			w.name(v, verdicts, earlier)
+	for i := range verdicts {
+		if v := &verdicts[i]; !v.isAlias && isOwn[v.Definition.ProcessID] {
+			w.name(v, earlier)
 		}
 	}
 	for _, other := range earlier {
-		if id.IsUnique && len(w.starts) == 0 && w.sharesMailboxWith(other) && len(a.OtherIDs) < mostOtherIDs {
+		if id.IsUnique && len(w.starts) == 0 && w.sharesMailboxWith(other) && len(a.OtherIDs) < mostListed {
 			a.OtherIDs = append(a.OtherIDs, other.ID)
 		}
 	}
@@ -46,7 +43,7 @@ func (w *Write) address(verdicts []verdict, earlier []Write, id Identity) {
 func (w Write) taking() uint64 { return w.publication().Mark() ^ w.origin }
 
 // name adds an element's receiver, if the message concerns that.
-func (w *Write) name(v verdict, verdicts []verdict, earlier []Write) {
+func (w *Write) name(v *verdict, earlier []Write) {
 	r := client.Receiver{ProcessID: v.Definition.ProcessID, Connector: v.Digest, Excluded: !v.matches || !v.write.isSameAs(*w)}
 	if v.Starts && v.Bystander && w.CorrelationKey == "" {
 		r.Excluded = true // Its own group may come to this input under another version. With a key, the start must keep its place among the messages.
@@ -55,12 +52,9 @@ func (w *Write) name(v verdict, verdicts []verdict, earlier []Write) {
 		r.ElementID = v.ElementID
 		r.SinceVersion = v.since
 	}
-	others := v.inOtherVersions(verdicts)
-	wasTaker := slices.ContainsFunc(others, func(other verdict) bool { return other.write.isSameAs(*w) })
+	wasTaker := v.isElsewhereFor(w)
 	// It lends the first message in its own mailbox that is not another version's of itself.
-	canLend := func(m Write) bool {
-		return m.sharesMailboxWith(v.write) && !slices.ContainsFunc(others, func(other verdict) bool { return other.write.isSameAs(m) })
-	}
+	canLend := func(m Write) bool { return m.sharesMailboxWith(v.write) && !v.isElsewhereFor(&m) }
 	r.Lends = !v.Starts && v.matches && canLend(*w) && !slices.ContainsFunc(earlier, canLend)
 	if v.Message == w.Route.Message {
 		r.FromVersion = v.NextVersion
@@ -68,11 +62,11 @@ func (w *Write) name(v verdict, verdicts []verdict, earlier []Write) {
 		return
 	}
 	r.IfMigrated = wasTaker && v.matches
-	if r.IfMigrated {
-		others = append(others, v) // The instance may have taken the element's own message.
-	}
 	if !r.Excluded || r.IfMigrated {
-		r.Alternatives = v.marksOf(others, verdicts)
+		r.Alternatives = v.marks
+		if r.IfMigrated { // The instance may have taken the element's own message.
+			r.Alternatives = sortedSet(slices.Concat(v.marks, v.marksOf(v)))
+		}
 		if !bytes.Equal(v.write.Variables, w.Variables) {
 			r.Variables = append([]byte{}, v.write.Variables...)
 		}
@@ -82,7 +76,7 @@ func (w *Write) name(v verdict, verdicts []verdict, earlier []Write) {
 }
 
 // include makes the message suit an element that gets it.
-func (w *Write) include(v verdict) {
+func (w *Write) include(v *verdict) {
 	if v.Starts {
 		w.starts = append(w.starts, v.Definition)
 	}
@@ -92,39 +86,4 @@ func (w *Write) include(v verdict) {
 	if v.Standing != Dormant || w.Route.Standing == Dormant {
 		w.audience.TimeToLive = max(w.audience.TimeToLive, v.TimeToLive)
 	}
-}
-
-// marksOf returns a mark for each way in which an instance may have taken other versions' messages. Which element
-// has taken one matters only if it is for a sibling too.
-func (v verdict) marksOf(others, verdicts []verdict) (marks []uint64) {
-	for _, other := range others {
-		taking := other.write.taking()
-		if v.hasSiblingFor(other.write, verdicts) || other.hasSiblingFor(other.write, verdicts) {
-			marks = append(marks, client.MarkOfTaking(taking, other.ElementID), client.MarkOfTaking(taking, v.ElementID))
-		} else {
-			marks = append(marks, taking)
-		}
-	}
-	slices.Sort(marks)
-	return slices.Compact(marks)
-}
-
-// inOtherVersions returns the verdicts by which the input reaches this element in other versions, by other messages.
-func (v verdict) inOtherVersions(verdicts []verdict) (found []verdict) {
-	for _, other := range verdicts {
-		if !other.isSent || v.Starts || other.Starts || !v.isSameAs(other.Route) || v.matches && v.write.isSameAs(other.write) {
-			continue
-		}
-		if v.ElementID == other.ElementID || !v.hasSiblingFor(other.write, verdicts) && !other.hasSiblingFor(v.write, verdicts) {
-			found = append(found, other)
-		}
-	}
-	return found
-}
-
-// hasSiblingFor reports whether an element beside this one gets a message.
-func (v verdict) hasSiblingFor(w Write, verdicts []verdict) bool {
-	return slices.ContainsFunc(verdicts, func(s verdict) bool {
-		return s.Definition.ProcessID == v.Definition.ProcessID && !v.isSameAs(s.Route) && s.matches && !s.Starts && s.write.isSameAs(w)
-	})
 }

@@ -47,6 +47,12 @@ type verdict struct {
 	// isAlias says that it stands for an alias, and for no connector.
 	isAlias bool
 	write   Write
+	// siblings has the writes of the elements beside it, and others is the result of inOtherVersions.
+	siblings []*Write
+	others   []*verdict
+	// marks are its alternatives. taking, unless zero, is that of its write.
+	marks  []uint64
+	taking uint64
 }
 
 // Plan returns the writes for an input: one for each process or message that the routes lead to. mask may be nil.
@@ -81,12 +87,14 @@ func (routes *Routes) Plan(in Input, id Identity, mask Mask) (writes []Write, er
 	default:
 		return nil, refusal
 	}
+	noteSiblings(verdicts)
 	for i := range verdicts {
 		if v := &verdicts[i]; v.sendForMigrated(verdicts, in, id) && !slices.ContainsFunc(writes, v.write.isSameAs) {
 			writes = append(writes, v.write)
 		}
 	}
 	verdicts, writes = withAliases(verdicts, writes)
+	noteAlternatives(verdicts)
 	for i := range writes {
 		if !writes[i].Route.Plain {
 			writes[i].address(verdicts, writes[:i], id)
@@ -103,12 +111,15 @@ func (routes *Routes) Plan(in Input, id Identity, mask Mask) (writes []Write, er
 // sendForMigrated reports whether an element passes over an input that it takes in another version, by another name or key.
 // A wait that was migrated there has kept this one's, so that message is needed too.
 func (v *verdict) sendForMigrated(verdicts []verdict, in Input, id Identity) bool {
-	takers := slices.DeleteFunc(v.inOtherVersions(verdicts), func(other verdict) bool { return !other.matches || other.Bystander })
-	if v.matches || v.Bystander || len(takers) == 0 {
+	if v.matches || v.Bystander {
+		return false
+	}
+	takers := slices.DeleteFunc(v.inOtherVersions(verdicts), func(other *verdict) bool { return !other.matches || other.Bystander })
+	if len(takers) == 0 {
 		return false
 	}
 	w, err := v.emptyWrite(in, id)
-	isElsewhere := func(other verdict) bool {
+	isElsewhere := func(other *verdict) bool {
 		return other.Message != v.Message || other.write.CorrelationKey != w.CorrelationKey
 	}
 	w.Route.Standing = Dormant

@@ -1,0 +1,82 @@
+package inbound
+
+import (
+	"slices"
+
+	"github.com/millrace-io/millrace/client"
+)
+
+// mostListed is the API's limit for the alternatives of a receiver, and for the other ids of a message.
+const mostListed = 64
+
+// noteSiblings sets verdict.siblings.
+func noteSiblings(verdicts []verdict) {
+	for i := range verdicts {
+		v := &verdicts[i]
+		for j := range verdicts {
+			if s := &verdicts[j]; s.matches && !s.Starts && s.Definition.ProcessID == v.Definition.ProcessID && !v.isSameAs(s.Route) {
+				v.siblings = append(v.siblings, &s.write)
+			}
+		}
+	}
+}
+
+// hasSiblingFor reports whether an element beside this one gets a message.
+func (v *verdict) hasSiblingFor(w *Write) bool {
+	return slices.ContainsFunc(v.siblings, func(other *Write) bool { return other.isSameAs(*w) })
+}
+
+// inOtherVersions returns the verdicts by which the input reaches this element in other versions, by other messages.
+func (v *verdict) inOtherVersions(verdicts []verdict) (found []*verdict) {
+	for i := range verdicts {
+		other := &verdicts[i]
+		if !other.isSent || v.Starts || other.Starts || !v.isSameAs(other.Route) || v.matches && v.write.isSameAs(other.write) {
+			continue
+		}
+		if v.ElementID == other.ElementID || !v.hasSiblingFor(&other.write) && !other.hasSiblingFor(&v.write) {
+			found = append(found, other)
+		}
+	}
+	return found
+}
+
+// isElsewhereFor reports whether the element gets a message in another version.
+func (v *verdict) isElsewhereFor(w *Write) bool {
+	return slices.ContainsFunc(v.others, func(other *verdict) bool { return other.write.isSameAs(*w) })
+}
+
+// noteAlternatives sets verdict.others and verdict.marks, once all verdicts are known.
+func noteAlternatives(verdicts []verdict) {
+	for i := range verdicts {
+		v := &verdicts[i]
+		if v.isAlias {
+			continue
+		}
+		v.others = v.inOtherVersions(verdicts)
+		v.marks = v.marksOf(v.others...)
+		if len(v.marks)+2 > mostListed { // Those of aliases matter only to a repeat after a deployment.
+			v.marks = v.marksOf(slices.DeleteFunc(slices.Clone(v.others), func(other *verdict) bool { return other.isAlias })...)
+		}
+	}
+}
+
+// marksOf returns a mark for each way in which an instance may have taken some verdicts' messages. Which element
+// has taken one matters only if it is for a sibling too.
+func (v *verdict) marksOf(others ...*verdict) (marks []uint64) {
+	for _, other := range others {
+		if other.taking == 0 {
+			other.taking = other.write.taking()
+		}
+		if v.hasSiblingFor(&other.write) || other.hasSiblingFor(&other.write) {
+			marks = append(marks, client.MarkOfTaking(other.taking, other.ElementID), client.MarkOfTaking(other.taking, v.ElementID))
+		} else {
+			marks = append(marks, other.taking)
+		}
+	}
+	return sortedSet(marks)
+}
+
+func sortedSet(marks []uint64) []uint64 {
+	slices.Sort(marks)
+	return slices.Compact(marks)
+}
