@@ -91,3 +91,41 @@ start -> each`, c.keyElsewhere()))
 	require.True(t, wentOn)
 	c.mustLeaveNothing()
 }
+
+// No envelope is sent twice, and no time passes. The result must come after all the messages.
+func TestResumedItemsThatShareKeysTakeTheirMessagesInOrderWithoutAPause(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", `each: subProcess; each n =for i in 1..240 return i
+  take: receiveTask; message m ="k"+string(1+modulo(n,3))
+  each-start -> take
+top: serviceTask; job top
+start -> each
+start -> top`)
+	instance := c.tell("r", start("p", "", nil))
+	job := c.openJobs()["top"]
+	c.tell("suspend", suspension(instance, false))
+	var messages []uint64
+	for n, key := range "1231332211123213" {
+		messages = append(messages, c.tell(fmt.Sprint(n), publish("m", "k"+string(key), hour, nil)))
+	}
+	c.tell("j", complete(job, nil))
+	c.must("resume", "", suspension(instance, true))
+	sent := map[string]bool{}
+	for before := -1; c.workOff() || before < len(sent); {
+		before = len(sent)
+		for _, r := range c.shards {
+			for _, m := range r.outbox() {
+				if id := string(marshal(m)); !sent[id] {
+					sent[id] = true
+					if confirmation := c.deliver(m); confirmation != nil {
+						c.commit(r, confirmation)
+					}
+				}
+			}
+		}
+	}
+	require.Equal(t, messages, c.messagesTakenBy(instance))
+	c.settle()
+	require.True(t, c.hasEvent(instance, "JOB_COMPLETED"))
+	c.mustLeaveNothing()
+}

@@ -9,6 +9,9 @@
 **Fix.** At first, a parked wait blocked all the inputs of its instance. That went only for 64 waits, because each input looked at them all, and it caused [another bug](2027-01-09-resumed-item-waits-for-others-shard.md).
 The waits are now listed by the age of their messages, and an input looks at the oldest (`internal/shard/families/resumed_waits.go`).
 
+The independent check of c7322c62 found that items which share a key then took three to five messages a second, as 954f2048 did for its first 64 waits. The others stayed listed for a message that one had taken, until their next answer.
+One of them now asks again at once, and the rest block nothing meanwhile (`TestResumedItemsThatShareKeysTakeTheirMessagesInOrderWithoutAPause`).
+
 **Test.** `TestOneItemsQueuedResultDoesNotPassAnothersMessage` and `TestAQueuedResultPassesNoMessageOfVeryManyItems` in `internal/shard/order_of_items_test.go`. The second failed at 954f2048.
 
 **Cost.** One more row for each such wait until it has had its message, and up to 128 reads for each input meanwhile.

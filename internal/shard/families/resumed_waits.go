@@ -16,6 +16,9 @@ import (
 //
 // The invariant: such a wait also blocks the inputs of other items that came after its message, and no others. It is listed by the
 // age of that message, so an input looks only at the oldest few.
+//
+// The waits of one consumer are all owed the same message. Once one has taken it, just one of the others asks again for them all.
+// The rest are kept at the end of the list, where they block nothing, until they have had another answer.
 
 // oldestListed is more than one, because waits that share a message or a millisecond need not block alike.
 const oldestListed = 64
@@ -33,8 +36,7 @@ func (ft *Table) ListByAge(inst *process.Instance, path []byte, wait uint64, fro
 	f := ft.change(inst)
 	key := ft.waitKey(f.key, path, inst.Key, wait)
 	u := ft.unconfirmedAt(f, key)
-	ft.list(key, u, listOf(f, inst.Caller.Path), from)
-	ft.putWait(f, key, u)
+	ft.relist(f, key, u, listOf(f, inst.Caller.Path), from)
 }
 
 func (ft *Table) list(key rows.Key, u *record.Unconfirmed, list rows.Key, at state.Moment) {
@@ -56,10 +58,51 @@ func (ft *Table) listByOwed(key rows.Key, u *record.Unconfirmed) {
 	}
 }
 
+func outdatedOf(list rows.Key, consumer uint64) rows.Key {
+	return slices.Concat(list, state.Moment{At: state.Never, Serial: consumer}.Place())
+}
+
+// OutdateListed is called when an item has taken an offer, whose first message was stored at some time. It returns
+// the wait that is to ask again, or zeros.
+func (ft *Table) OutdateListed(inst *process.Instance, o *record.Offer, storedAt int64) (instance, wait uint64) {
+	f := ft.peek(inst.Family())
+	if f == nil || f.ResumedAt == 0 {
+		return 0, 0
+	}
+	list := listOf(f, inst.Caller.Path)
+	consumer := ConsumerHash(o.Name, o.CorrelationKey, o.ProcessId)
+	for from, others := list, 0; others < oldestListed; {
+		next := ft.Rows.FirstKeys(from, outdatedOf(list, 0), 1)
+		if len(next) == 0 {
+			break
+		}
+		from = rows.After(next[0])
+		key := next[0][len(list)+state.PlaceSize:]
+		if u := ft.unconfirmedAt(f, key); u.Owed.GetConsumer() == consumer {
+			ft.relist(f, key, u, list, state.Moment{At: state.Never, Serial: consumer})
+		} else {
+			others++
+		}
+	}
+	outdated := outdatedOf(list, consumer)
+	for _, row := range ft.Rows.FirstKeys(outdated, outdated.End(), 1) {
+		key := row[len(outdated):]
+		ft.relist(f, key, ft.unconfirmedAt(f, key), list, state.Moment{At: storedAt})
+		return rows.InstanceAndWait(key)
+	}
+	return 0, 0
+}
+
+func (ft *Table) relist(f *family, key rows.Key, u *record.Unconfirmed, list rows.Key, at state.Moment) {
+	ft.list(key, u, list, at)
+	ft.storeWait(f, key, u)
+	ft.touch(f)
+}
+
 // visitListed is visitBlockers for the list of the instances at a path. It returns false if visit has.
 func (ft *Table) visitListed(f *family, path []byte, in *record.Input, offeredAt int64, visit func(*unconfirmed) bool) bool {
 	list := listOf(f, string(path))
-	for _, row := range ft.Rows.FirstKeys(list, list.End(), oldestListed) {
+	for _, row := range ft.Rows.FirstKeys(list, outdatedOf(list, 0), oldestListed) {
 		key := row[len(list)+state.PlaceSize:]
 		u := ft.unconfirmedAt(f, key)
 		if u.Owed == nil && cameBefore(in, state.MomentAt(row[len(list):])) {
