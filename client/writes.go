@@ -142,6 +142,9 @@ type PublishRequest struct {
 	// OtherIDs are those of the input's other messages of this name and key. If one is stored without receivers, and so is
 	// for all waits, this one is refused with [CodeRequestIDReused].
 	OtherIDs []string
+	// KnownVersion, with OnlyRepeat, lets a stored message not count if its sender did not know that version of KnownProcess.
+	KnownProcess string
+	KnownVersion int32
 }
 
 // A Receiver says what a message is to the elements of one process that have one connector, in any version. Each
@@ -180,6 +183,9 @@ func (c *Client) Publish(ctx context.Context, r PublishRequest) (int64, error) {
 		Name: r.Name, CorrelationKey: r.CorrelationKey, TimeToLive: r.TimeToLive.Milliseconds(), NoRenewal: r.NoRenewal, OnlyReceivers: r.OnlyReceivers,
 		Starts: convert(r.Starts, func(key int64) uint64 { return uint64(key) }), OnlyRepeat: r.OnlyRepeat, Processes: r.Processes,
 		Origin: r.Origin, Record: r.Record, Taking: r.Taking, OtherIds: r.OtherIDs, IsCopy: r.IsCopy,
+	}
+	if r.KnownVersion != 0 {
+		op.Known = &api.Receiver{ProcessId: r.KnownProcess, SinceVersion: r.KnownVersion}
 	}
 	for _, to := range r.Receivers {
 		op.Receivers = append(op.Receivers, &api.Receiver{

@@ -216,6 +216,26 @@ func TestAWaitThatIsMigratedApartFromItsSiblingGetsOnlyItsOwnCalls(t *testing.T)
 	}
 }
 
+func TestSiblingsTakeACallAsOftenAsTheirVersionHasMessagesForIt(t *testing.T) {
+	r := newRig(t)
+	deploy := func(first, second string) client.Definition {
+		catch := ct.Catch(first, scans("> 0"))
+		xml := ct.Process("p", ct.Start("", nil), catch, ct.Hold("none", nil).And("second", second, scans("> 0")))
+		return r.deploy(bytes.ReplaceAll(xml, []byte("await-"+first), []byte("first")))
+	}
+	deploy("old", "old")
+	migrated := r.start("p", map[string]string{"parcel": "migrated"})
+	renamed := deploy("new", "new")
+	require.NoError(t, r.client.Migrate(t.Context(), client.MigrateRequest{InstanceKey: migrated, DefinitionKey: renamed.Key, MapUnchanged: true}))
+	r.expect(200, "scan", `{"parcel":"migrated","n":1}`)
+	require.Equal(t, `{"n":1}`, r.received(migrated))
+
+	deploy("new", "old")
+	apart := r.start("p", parcelA)
+	r.scan(2)
+	require.Equal(t, `{"n":2}{"n":2}`, r.received(apart))
+}
+
 func TestAnOlderVersionsWaitWithoutAConnectorGetsItsCalls(t *testing.T) {
 	r := newRig(t)
 	r.deploy(ct.Process("p", ct.Start("", nil), ct.Catch("scan", scans("> 0")), ct.Hold("scan", nil)))

@@ -98,6 +98,37 @@ func TestARepeatAddsNothingToAMessageThatAnEarlierReleaseStoredForAllVersions(t 
 	require.Equal(t, `{"n":1}{"n":2}`, r.received(key))
 }
 
+func TestARepeatIsRecognisedAlthoughItsMessageHasGoneBackAndForth(t *testing.T) {
+	for _, names := range []string{"ba", "bab"} {
+		t.Run(names, func(t *testing.T) {
+			r := newRig(t)
+			withID := ct.Fields{"messageIdExpression": "=request.body.n"}
+			r.scanning("a", withID)
+			key := r.start("p", parcelA)
+			r.scan(1)
+			var later []client.Definition
+			for _, name := range names {
+				later = append(later, r.scanning(string(name), withID))
+			}
+			require.NoError(t, r.client.Migrate(t.Context(), client.MigrateRequest{InstanceKey: key, DefinitionKey: later[0].Key, Mappings: map[string]string{"hold": "hold"}}))
+			r.scan(1)
+			require.Equal(t, `{"n":1}`, r.received(key)+r.received(r.start("p", parcelA)))
+		})
+	}
+}
+
+func TestAMigratedInstanceGetsANewCallWithAnEarlierOnesBody(t *testing.T) {
+	r := newRig(t)
+	r.scanning("scan", ct.Fields{"messageIdExpression": "=request.body.n"})
+	key := r.start("p", parcelA)
+	target := r.scanning("scan", ct.Fields{"messageIdExpression": "=request.headers.event"})
+	r.expect(200, "scan", `{"parcel":"a","n":1}`, "Event", "first")
+	require.NoError(t, r.client.Migrate(t.Context(), client.MigrateRequest{InstanceKey: key, DefinitionKey: target.Key, Mappings: map[string]string{"hold": "hold"}}))
+	require.Equal(t, `{"n":1}`, r.received(key))
+	r.expect(200, "scan", `{"parcel":"a","n":1}`, "Event", "second")
+	require.Equal(t, `{"n":1}{"n":1}`, r.received(key))
+}
+
 func TestAMessageStartsTheVersionThatItNames(t *testing.T) {
 	r := newEngine(t)
 	publish := func(name, id string, d client.Definition) client.Code {

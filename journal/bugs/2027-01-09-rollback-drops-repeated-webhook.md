@@ -11,4 +11,4 @@ The seeded test then showed the same loss for a version that had just got an ins
 
 **Test.** `TestARepeatAfterARollbackCompletesAHalfStoredCall`, and the half-stored calls of `TestAnInstanceTakesOnceWhatItsConnectorAccepts`.
 
-**Cost.** If a name has gone back and forth, a stored write does not say which of those versions has sent it. The repeat is then published. The instance that took the call declines it, but another with the same key can take it.
+**Cost.** One more question for such a repeat, [which version has sent the stored write](2027-01-09-repeat-by-message-id-taken-twice.md).

@@ -15,7 +15,7 @@ func noteSiblings(verdicts []verdict) {
 		v := &verdicts[i]
 		for j := range verdicts {
 			if s := &verdicts[j]; s.matches && !s.Starts && s.Definition.ProcessID == v.Definition.ProcessID && !v.isSameAs(s.Route) {
-				v.siblings = append(v.siblings, &s.write)
+				v.siblings = append(v.siblings, s)
 			}
 		}
 	}
@@ -23,7 +23,7 @@ func noteSiblings(verdicts []verdict) {
 
 // hasSiblingFor reports whether an element beside this one gets a message.
 func (v *verdict) hasSiblingFor(w *Write) bool {
-	return slices.ContainsFunc(v.siblings, func(other *Write) bool { return other.isSameAs(*w) })
+	return slices.ContainsFunc(v.siblings, func(s *verdict) bool { return s.write.isSameAs(*w) })
 }
 
 // inOtherVersions returns the verdicts by which the input reaches this element in other versions, by other messages.
@@ -46,28 +46,36 @@ func (v *verdict) isElsewhereFor(w *Write) bool {
 }
 
 // noteAlternatives sets verdict.others and verdict.marks, once all verdicts are known.
-func noteAlternatives(verdicts []verdict) {
+func noteAlternatives(verdicts []verdict, id Identity) {
 	for i := range verdicts {
 		v := &verdicts[i]
 		if v.isAlias {
 			continue
 		}
 		v.others = v.inOtherVersions(verdicts)
-		v.marks = v.marksOf(v.others...)
+		// A new call may have an earlier one's body. If this element tells those apart, the other's message names this one's instead.
+		named := slices.Clone(v.others)
+		if len(named) > 0 && !id.IsUnique && !v.hasIDOfContent() {
+			named = slices.DeleteFunc(named, func(other *verdict) bool { return other.hasIDOfContent() })
+		}
+		v.marks = v.marksOf(named...)
 		if len(v.marks)+2 > mostListed { // Those of aliases matter only to a repeat after a deployment.
-			v.marks = v.marksOf(slices.DeleteFunc(slices.Clone(v.others), func(other *verdict) bool { return other.isAlias })...)
+			v.marks = v.marksOf(slices.DeleteFunc(named, func(other *verdict) bool { return other.isAlias })...)
 		}
 	}
 }
 
 // marksOf returns a mark for each way in which an instance may have taken some verdicts' messages. Which element
-// has taken one matters only if it is for a sibling too.
+// has taken one matters only if it is a sibling's too, and the two do not just compete for it in the other version.
 func (v *verdict) marksOf(others ...*verdict) (marks []uint64) {
 	for _, other := range others {
 		if other.taking == 0 {
 			other.taking = other.write.taking()
 		}
-		if v.hasSiblingFor(&other.write) || other.hasSiblingFor(&other.write) {
+		takesApart := func(s *verdict) bool {
+			return s.write.isSameAs(other.write) && (s.overlaps(v.element) || !s.overlaps(other.element))
+		}
+		if slices.ContainsFunc(v.siblings, takesApart) || slices.ContainsFunc(other.siblings, takesApart) {
 			marks = append(marks, client.MarkOfTaking(other.taking, other.ElementID), client.MarkOfTaking(other.taking, v.ElementID))
 		} else {
 			marks = append(marks, other.taking)

@@ -33,8 +33,8 @@ func (w *Write) address(verdicts []verdict, earlier []Write, id Identity) {
 			a.OtherIDs = append(a.OtherIDs, other.ID)
 		}
 	}
-	// A repeat that is known for one may bring alternatives later, if a version has been deployed by then.
-	if id.IsUnique || slices.ContainsFunc(w.receivers, func(r receiver) bool { return len(r.Alternatives) > 0 }) {
+	// Even if it has no alternatives yet, a repeat after a deployment may bring some.
+	if id.IsUnique || w.origin != 0 || len(verdicts) > 1 {
 		a.Taking = w.taking()
 	}
 }

@@ -47,9 +47,8 @@ type verdict struct {
 	// isAlias says that it stands for an alias, and for no connector.
 	isAlias bool
 	write   Write
-	// siblings has the writes of the elements beside it, and others is the result of inOtherVersions.
-	siblings []*Write
-	others   []*verdict
+	// siblings are the waits beside it that get the input, and others is the result of inOtherVersions.
+	siblings, others []*verdict
 	// marks are its alternatives. taking, unless zero, is that of its write.
 	marks  []uint64
 	taking uint64
@@ -94,7 +93,7 @@ func (routes *Routes) Plan(in Input, id Identity, mask Mask) (writes []Write, er
 		}
 	}
 	verdicts, writes = withAliases(verdicts, writes)
-	noteAlternatives(verdicts)
+	noteAlternatives(verdicts, id)
 	for i := range writes {
 		if !writes[i].Route.Plain {
 			writes[i].address(verdicts, writes[:i], id)

@@ -28,11 +28,12 @@ func (routes *Routes) Recall(ctx context.Context, c *client.Client, in Input, id
 			if writes[i].isOwed || !e.isSucceededBy(writes[i]) || routes.isShared[[2]string{process, writes[i].Route.Message}] {
 				continue
 			}
-			switch alone, err := old.isStoredWithout(ctx, c, writes[i], id); {
-			case err != nil:
+			alone, err := old.isStoredWithout(ctx, c, writes[i], id)
+			if alone && err == nil {
+				writes[i], err = old.completing(ctx, c, writes[i])
+			}
+			if err != nil {
 				return nil, err
-			case alone:
-				writes[i] = old.replacing(writes[i])
 			}
 		}
 	}
@@ -56,18 +57,34 @@ func (w *Write) becomeQuestion() {
 	}
 }
 
+// completing returns what to send for a stored write's successor. If that is also for a wait which the stored one's
+// sender knew, the sender has failed before it, and only its start is left out.
+func (w Write) completing(ctx context.Context, c *client.Client, successor Write) (_ Write, err error) {
+	d := w.Route.Definition
+	oldest := d.Version + 1
+	for _, e := range successor.takers() {
+		if e.Definition.ProcessID == d.ProcessID && !e.Starts {
+			oldest = min(oldest, e.since)
+		}
+	}
+	if oldest <= d.Version { // Several versions may make the stored write.
+		question := w
+		question.origin = 0
+		question.audience.KnownProcess = d.ProcessID
+		question.audience.KnownVersion = oldest
+		_, successor.isOwed, err = question.lookUp(ctx, c)
+	}
+	if !successor.isOwed {
+		return w.replacing(successor), err
+	}
+	successor.starts = slices.DeleteFunc(slices.Clone(successor.starts), func(s client.Definition) bool { return s.ProcessID == d.ProcessID })
+	successor.receivers = slices.DeleteFunc(slices.Clone(successor.receivers), func(r receiver) bool { return r.ProcessID == d.ProcessID && r.of.Starts })
+	return successor, nil
+}
+
 // replacing returns what is left to send of a stored write's successor: its part for other processes, or else a repeat of the stored one.
-// If it is also for a wait that the stored one's sender knew, that sender has failed before it, and only its start is left out.
 func (w Write) replacing(successor Write) Write {
 	d := w.Route.Definition
-	if slices.ContainsFunc(successor.takers(), func(e *element) bool {
-		return e.Definition.ProcessID == d.ProcessID && !e.Starts && e.since <= d.Version
-	}) {
-		successor.isOwed = true
-		successor.starts = slices.DeleteFunc(slices.Clone(successor.starts), func(s client.Definition) bool { return s.ProcessID == d.ProcessID })
-		successor.receivers = slices.DeleteFunc(slices.Clone(successor.receivers), func(r receiver) bool { return r.ProcessID == d.ProcessID && r.of.Starts })
-		return successor
-	}
 	if rest := successor.without(func(id string) bool { return id == d.ProcessID }); len(rest.takers()) > 0 {
 		return rest
 	}
@@ -122,7 +139,7 @@ func (w Write) isStoredFor(ctx context.Context, c *client.Client, successor Writ
 			return isStored, err
 		}
 	}
-	if !id.IsUnique && !successor.hasIDOfContent() {
+	if !id.IsUnique && !successor.Route.hasIDOfContent() {
 		return false, nil
 	}
 	_, isStored, err := w.lookUp(ctx, c)
@@ -135,8 +152,8 @@ var (
 )
 
 // hasIDOfContent reports whether its model gives one id to all calls with the same address and body, and so takes them for one.
-func (w Write) hasIDOfContent() bool {
-	return w.Route.MessageID != nil && !restOfCall.MatchString(contentOfCall.ReplaceAllString(w.Route.MessageID.String(), ""))
+func (r Route) hasIDOfContent() bool {
+	return r.MessageID != nil && !restOfCall.MatchString(contentOfCall.ReplaceAllString(r.MessageID.String(), ""))
 }
 
 // lookUp returns what Send would for a repeat, and stores nothing.

@@ -87,8 +87,17 @@ type element struct {
 	Route
 	// beside has the ids of the elements that are in any version together with one of this id.
 	beside map[string]bool
-	// since is the first of its versions.
-	since int32
+	// since and until are the first and the last of its versions.
+	since, until int32
+}
+
+func newElement(r Route, beside map[string]bool) element {
+	return element{r, beside, r.Definition.Version, r.Definition.Version}
+}
+
+// overlaps reports whether some version may have both elements.
+func (e *element) overlaps(other *element) bool {
+	return e.since <= other.until && other.since <= e.until
 }
 
 // isSameAs reports whether a route is this element's in some version. An element with another id is taken to have been
@@ -116,7 +125,7 @@ func Gather(all []Route) *Routes {
 		if r.Standing != Latest {
 			if kind := fmt.Sprintf("%q %q %v %v %v", name, r.Message, r.Condition, r.CorrelationKey, r.MessageID); !isFormer[kind] {
 				isFormer[kind] = true
-				routes.former = append(routes.former, element{r, beside[name], r.Definition.Version})
+				routes.former = append(routes.former, newElement(r, beside[name]))
 			}
 		}
 		switch at, hasNewer := newer[name]; {
@@ -128,7 +137,7 @@ func Gather(all []Route) *Routes {
 			}
 		default:
 			newer[name] = len(routes.elements)
-			routes.elements = append(routes.elements, element{r, beside[name], r.Definition.Version})
+			routes.elements = append(routes.elements, newElement(r, beside[name]))
 		}
 	}
 	routes.Edition = strings.Join(edition, " ")

@@ -39,6 +39,10 @@ func AudienceOf(content []byte) Audience {
 // Receiver returns the one for a waiting element that has a connector, or nil.
 func (a Audience) Receiver(d *Definition, elementID string, connector uint64) (found *Receiver) {
 	var earlier *Receiver
+	// An element may have had a connector and a message in several runs of versions.
+	isCloser := func(r, than *Receiver) bool {
+		return than.ElementId != elementID || r.SinceVersion <= d.Version && (than.SinceVersion > d.Version || than.SinceVersion <= r.SinceVersion)
+	}
 	for _, r := range a.Receivers {
 		switch {
 		case r.ProcessId != Bare(d.ProcessId) || r.ElementId == "":
@@ -49,7 +53,7 @@ func (a Audience) Receiver(d *Definition, elementID string, connector uint64) (f
 				earlier = r
 			}
 		// One connector is both included and excluded only if versions differ in the name of its message.
-		case found == nil, found.Excluded && !r.Excluded, found.Excluded == r.Excluded && r.ElementId == elementID:
+		case found == nil, found.Excluded && !r.Excluded, found.Excluded == r.Excluded && r.ElementId == elementID && isCloser(r, found):
 			found = r
 		}
 	}

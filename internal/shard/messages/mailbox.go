@@ -181,7 +181,7 @@ func (mb *Mailboxes) Publish(cmd *record.Command, op *api.Publish) state.Result 
 	if refusal, isRefused := mb.outOfReach(cmd, op, first); isRefused {
 		return refusal
 	}
-	if mb.hasOtherOrigin(cmd, op, first) {
+	if mb.hasOtherOrigin(cmd, op, first) || mb.isFromBefore(op, first) {
 		return state.NoRepeat
 	}
 	if first != nil {

@@ -340,6 +340,17 @@ func (mb *Mailboxes) hasOtherOrigin(cmd *record.Command, op *api.Publish, first 
 	return id != nil && id.Origin != op.Origin
 }
 
+// isFromBefore reports whether a publication only asks for a message, and finds one whose sender did not know the version that it names.
+func (mb *Mailboxes) isFromBefore(op *api.Publish, first *record.BufferedMessage) bool {
+	if !op.OnlyRepeat || op.Known == nil || first == nil {
+		return false
+	}
+	content := mb.Message(first.Message).Variables
+	return api.HasReceivers(content) && slices.ContainsFunc(api.AudienceOf(content).Receivers, func(r *api.Receiver) bool {
+		return r.ProcessId == op.Known.ProcessId && r.FromVersion != 0 && r.FromVersion <= op.Known.SinceVersion
+	})
+}
+
 // processesOf returns the processes that have taken a message, or that it could start. If it has receivers, that is by their connectors.
 func (mb *Mailboxes) processesOf(msg *record.Message) (ids []string) {
 	for _, d := range msg.Deliveries {
