@@ -7,6 +7,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 func (h *harness) jobTypes() (types []string) {
@@ -227,4 +228,38 @@ func TestAnUnchangedValueIsNewsOnlyToAPathThatHasSeenItsOwn(t *testing.T) {
 	h.must(end(h.jobs()[0], nil))
 	h.must(request((*Runner).SetVariables, &api.SetVariables{ScopeKey: h.live.Key, Variables: []byte(`{"x":2}`)}))
 	require.EqualValues(t, 1, h.runner.TakeTally()[conditionMet])
+}
+
+// orderBehindAnEarlierPath returns the variables after a second message's task has ended with a result. The first path has paid the order
+// during that message's start listener.
+func orderBehindAnEarlierPath(t *testing.T, task, result string) string {
+	h, _ := started(t, "notes: eventSubProcess; listen start audit\n  told: startEvent; message m k; non-interrupting\n"+
+		"  note: "+task+"\n  pay: serviceTask; job pay\n  told -> note -> pay\nwork: userTask; with userTask\nstart -> work", "")
+	endNote := func(doc string) {
+		if w := h.waitAt("note"); w.Kind == ChildWait {
+			h.must(end(w, nil)) // The child starts.
+		}
+		h.must(end(h.waitAt("note"), []byte(doc)))
+	}
+	h.must(send("m", `{"order":{"id":1}}`))
+	h.must(end(h.jobs()[0], nil))
+	endNote("")
+	h.must(send("m", `{"order":{"id":1}}`))
+	h.must(end(h.waitAt("pay"), []byte(`{"order":{"id":1,"paid":true}}`)))
+	require.JSONEq(t, `{"order":{"id":1,"paid":true}}`, string(h.live.Variables(nil)), knownissue.Worse)
+	h.must(end(h.jobs()[0], nil))
+	endNote(result)
+	return string(h.live.Variables(nil))
+}
+
+func TestNeitherAMappingNorAChildBringsAPathsOwnValueBack(t *testing.T) {
+	require.JSONEq(t, `{"order":{"id":1,"paid":true,"seen":true}}`, orderBehindAnEarlierPath(t, "serviceTask; job note; output order.seen =true", `{"n":1}`))
+	require.JSONEq(t, `{"order":{"id":1,"paid":true},"n":1}`, orderBehindAnEarlierPath(t, "callActivity; call kid", `{"order":{"id":1},"n":1}`))
+}
+
+func TestAWorkerThatReturnsItsPathsOwnValueUndoesNoResult(t *testing.T) {
+	got := orderBehindAnEarlierPath(t, "serviceTask; job note", `{"order":{"id":1}}`)
+	knownissue.Expect(t, "own-copy-undoes-earlier-paths-result", func(t testing.TB) {
+		require.JSONEq(t, `{"order":{"id":1,"paid":true}}`, got)
+	})
 }

@@ -154,6 +154,16 @@ func (t *token) ownValues() (doc []byte) {
 	return doc
 }
 
+// withoutOwnValues takes those values out of the variables of t's child, which has only handed them back.
+func (t *token) withoutOwnValues(doc []byte) (rest []byte) {
+	for name, value := range variables.All(doc) {
+		if !bytes.Equal(t.lookup(string(name)), value) || bytes.Equal(t.stored(string(name)), value) {
+			rest = variables.Append(rest, name, value)
+		}
+	}
+	return rest
+}
+
 func (t *token) stillHides(name string) bool {
 	owner := t.propagatesTo(name).overtaken
 	if owner == nil {

@@ -9,6 +9,6 @@
 **Fix.** The variables are written once, when the event happens. Those that differ when the listeners end are shown to that path alone, until they are next written (`process/overtaken.go`).
 Local variables would not do, because they would swallow the path's results and hide later writes. A write from outside the subprocess is seen by the path too; see [own-value-undoes-newer-result](2027-01-09-own-value-undoes-newer-result.md).
 
-**Cost.** Two more destinations in the journal, and a mark in snapshots. The overwritten values count towards the instance's limit until the subprocess ends. A path that writes its own value back, as a call activity does by default, replaces the newer one. Searches show only the instance's value.
+**Cost.** Two more destinations in the journal, and a mark in snapshots. The overwritten values count towards the instance's limit until the subprocess ends. A path can [write its own value back](2027-01-09-own-copy-undoes-earlier-paths-result.md). Searches show only the instance's value.
 
 **Tests.** `TestAStartListenerBringsNoMessageBackOverAnEarlierPathsResult`, `TestTheLastMessageStaysWhateverOrderItsListenersEndIn` and `TestAPathSeesItsOwnMessageOnlyUntilTheVariableIsWritten` in `internal/process`.
