@@ -216,6 +216,45 @@ func TestAWaitThatIsMigratedApartFromItsSiblingGetsOnlyItsOwnCalls(t *testing.T)
 	}
 }
 
+func TestAWaitThatIsMappedToAnotherElement(t *testing.T) {
+	deploy := func(r *rig, process, id, message, result, laterMessage string) client.Definition {
+		hold := ct.Hold("none", nil).And(id, message, scans("> 0", ct.Fields{"inbound.context": "a" + process}))
+		second := scans("> 0", ct.Fields{"inbound.context": "b" + process, "resultVariable": result})
+		return r.deploy(ct.Process(process, ct.Start("", nil), hold, ct.Catch(laterMessage, second)))
+	}
+	// call migrates a wait of the webhook ap, and reports whether it then takes another's call.
+	call := func(r *rig, key int64, to client.Definition, elementID, webhook string) bool {
+		require.NoError(r.t, r.client.Migrate(r.t.Context(), client.MigrateRequest{InstanceKey: key, DefinitionKey: to.Key, Mappings: map[string]string{"hold": "hold", "c": elementID}}))
+		r.expect(200, webhook, `{"parcel":"a","n":1}`)
+		return r.received(key) != ""
+	}
+	t.Run("of its own model still gets its old webhook's calls", func(t *testing.T) {
+		r := newRig(t)
+		version := func(first string) client.Definition {
+			hold := ct.Hold("none", nil).And(first, "B", scans("> 0"))
+			if first == "c" {
+				hold = ct.Hold("none", nil).And(first, "A", scans("> 0", ct.Fields{"inbound.context": "ap"}))
+			}
+			return r.deploy(ct.Process("p", ct.Start("", nil), hold, ct.Catch("A", scans("> 0", ct.Fields{"inbound.context": "ap"}))))
+		}
+		version("c")
+		key := r.start("p", parcelA)
+		require.True(t, call(r, key, version("d"), "d", "ap"))
+	})
+	t.Run("of another process gets its new webhook's calls", func(t *testing.T) {
+		r := newRig(t)
+		deploy(r, "p", "c", "A", "d", "B")
+		takes := call(r, r.start("p", parcelA), deploy(r, "q", "c", "X", "d", "Y"), "c", "aq")
+		knownissue.Expect(t, "migrated-wait-loses-its-route", func(t testing.TB) { require.True(t, takes) })
+	})
+	t.Run("gets no call of a former sibling that has changed too", func(t *testing.T) {
+		r := newRig(t)
+		deploy(r, "p", "c", "A", "d", "A")
+		takes := call(r, r.start("p", parcelA), deploy(r, "p", "x", "X", "y", "Y"), "x", "bp")
+		knownissue.Expect(t, "migrated-wait-loses-its-route", func(t testing.TB) { require.False(t, takes) })
+	})
+}
+
 func TestSiblingsTakeACallAsOftenAsTheirVersionHasMessagesForIt(t *testing.T) {
 	r := newRig(t)
 	deploy := func(first, second string) client.Definition {

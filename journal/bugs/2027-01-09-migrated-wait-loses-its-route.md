@@ -14,6 +14,9 @@ Now each input is also published under the names that its element has in other v
 **Still open.** If the versions compute the key differently on both sides, nothing says which part of a new input is the kept key. The old expression was
 tried on it, and [reached a wrong instance](2027-01-09-alias-reaches-wrong-instance.md), so that was undone.
 
+Nor does `connect` know the mapping. It publishes under an element's own former names, and not under a sibling's or another process's, which would be every name for every input.
+And the instance tells a former sibling's receiver from its own only by a present element's id or connector. Two subtests of `TestAWaitThatIsMappedToAnotherElement` are expected to fail.
+
 Also, a call is half stored, and before its repeat a version brings the old name to the same webhook. The repeat plans only that version's message under the
 name, and drops it because the call is known. Sending the further message then was weighed, but an instance that took the input under 41c8fb7b has no note of it,
 and would take it again after a reset of offsets. `TestARepeatCompletesAHalfStoredCallForAMigratedWait` is expected to fail.

@@ -62,17 +62,12 @@ func (a Audience) Receiver(d *Definition, elementID string, connector uint64) (f
 
 // Wait returns a receiver by which some wait of a process gets the message, or nil.
 func (a Audience) Wait(processID string) *Receiver {
-	return a.WaitExcept(processID, func(*Receiver) bool { return false })
+	return a.included(func(r *Receiver) bool { return r.ProcessId == Bare(processID) && r.ElementId != "" })
 }
 
-// WaitExcept is like Wait, without some receivers.
-func (a Audience) WaitExcept(processID string, isLeftOut func(*Receiver) bool) *Receiver {
-	return a.included(func(r *Receiver) bool { return r.ProcessId == Bare(processID) && r.ElementId != "" && !isLeftOut(r) })
-}
-
-// NamesWait reports whether any wait of a process is among the receivers, if only as excluded.
-func (a Audience) NamesWait(processID string) bool {
-	return slices.ContainsFunc(a.Receivers, func(r *Receiver) bool { return r.ProcessId == Bare(processID) && r.ElementId != "" })
+// Waits returns the receivers that stand for the waits of a process, included or not.
+func (a Audience) Waits(processID string) []*Receiver {
+	return slices.DeleteFunc(slices.Clone(a.Receivers), func(r *Receiver) bool { return r.ProcessId != Bare(processID) || r.ElementId == "" })
 }
 
 func (a Audience) included(suits func(*Receiver) bool) *Receiver {

@@ -63,11 +63,18 @@ func (mw *Waits) receiverOf(w *messageWait, e *bpmn.Element, a api.Audience, sto
 	case noted != nil && !a.Names(d.ProcessId):
 		r = a.Wait(mw.Instances.Models.Definition(rows.Number(noted)).ProcessId)
 	case !e.Awaits(w.Name): // A migration has kept the wait, and its present connector never sends that name.
-		if !a.NamesWait(d.ProcessId) {
+		waits := a.Waits(d.ProcessId)
+		if len(waits) == 0 {
 			return nil, !a.OnlyReceivers && !a.IsCopy
 		}
-		mw.Meter.ChargeWork(len(w.inst.Model.Elements))
-		r = a.WaitExcept(d.ProcessId, func(r *api.Receiver) bool { return isOfSibling(r, e, w.inst.Model) })
+		mw.Meter.ChargeWork(len(waits) * len(w.inst.Model.Elements))
+		// If all are its siblings, it has been mapped from one of them.
+		if own := slices.DeleteFunc(slices.Clone(waits), func(r *api.Receiver) bool { return isOfSibling(r, e, w.inst.Model) }); len(own) > 0 {
+			waits = own
+		}
+		if at := slices.IndexFunc(waits, func(r *api.Receiver) bool { return !r.Excluded }); at >= 0 {
+			r = waits[at]
+		}
 	}
 	return r, r != nil && (!r.Excluded || r.IfMigrated && w.isMigrated()) && !mw.hasTakenAlternative(w, r)
 }
