@@ -67,9 +67,13 @@ func (inst *Instance) noteReplaced(scope *token, doc []byte) {
 }
 
 // doubtHeldEvent is called when a variable of a wait has changed. If the event before it in a resumed run has done that, the wait
-// is checked again, as it would have been without the suspension. It keeps its event if a later request had made it false already.
+// is checked again, as it would have been without the suspension. It keeps an event that a later write has caused, or that one had made false already.
 func (r *Runner) doubtHeldEvent(w *Wait) {
 	if !w.held || r.inst.Suspended() {
+		return
+	}
+	changedBy := r.conditions.changedBy
+	if write := r.host.Meet(r.inst, w.deferredCheck(), "", false); r.host.JoinOrigins(changedBy, write) != r.host.JoinOrigins(changedBy, "") {
 		return
 	}
 	var former store

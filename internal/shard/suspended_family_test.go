@@ -18,8 +18,8 @@ func TestASuspensionOfAFamilyLeavesTheSameJobs(t *testing.T) {
 	const call = "leg: callActivity; call q\nship: serviceTask; job ship\nleg -> ship\n"
 	const review = "review: userTask; with userTask\nstart -> review\n"
 	const hold = "hold: serviceTask; job hold\nstop -> hold\n"
-	const sharing = "a: intermediateCatchEvent; when =x > 0; output x =x - 1\nb: intermediateCatchEvent; when =x > 0; output x =x - 1\n" +
-		"first: serviceTask; job first\nsecond: serviceTask; job second\nstart -> a -> first\nstart -> b -> second\n"
+	const behindEach = "first: serviceTask; job first\nsecond: serviceTask; job second\nstart -> a -> first\nstart -> b -> second\n"
+	const sharing = "a: intermediateCatchEvent; when =x > 0; output x =x - 1\nb: intermediateCatchEvent; when =x > 0; output x =x - 1\n" + behindEach
 	onEvent := func(job, trigger, first string) string {
 		return fmt.Sprintf("%[1]s-sub: eventSubProcess\n  %[1]s-on: startEvent; %[2]s\n  %[1]s-first: %[3]s\n  %[1]s: serviceTask; job %[1]s\n  %[1]s-on -> %[1]s-first -> %[1]s\n", job, trigger, first)
 	}
@@ -50,6 +50,12 @@ func TestASuspensionOfAFamilyLeavesTheSameJobs(t *testing.T) {
 		"an event leaves the next one's condition true": {sharing, pay, `{"x":2}`, "first second"},
 		"a later write takes back neither event":        {sharing, pay, `{"x":2} {"x":0}`, "first second"},
 		"a second write is for the second event":        {sharing, pay, `{"x":1} {"x":5}`, "first second"},
+		"an event does not take back that of a later write": {
+			"a: intermediateCatchEvent; when =x > 0; output y =0\nb: intermediateCatchEvent; when =y > 0\n" + behindEach, pay, `{"x":1} {"y":1}`, "first second",
+		},
+		"a second write's events share its value": {
+			"c: intermediateCatchEvent; when =y > 0\nstart -> c\n" + sharing, pay, `{"y":1} {"x":1}`, "first",
+		},
 		"a write repeats a result at a new wait": {
 			pay + review + "pack: serviceTask; job pack\nreview -> pack\nstop: boundaryEvent; on pack; when =y = 1; non-interrupting\n" + hold, pay, `review pay{"y":1} {"y":1}`, "hold pack",
 		},
