@@ -213,3 +213,23 @@ func TestAMigratedWaitDoesNotReviveAMessageThatAnotherInstanceHasUsed(t *testing
 	}
 	require.Zero(t, c.countEvents(key, "MESSAGE_RECEIVED"))
 }
+
+func TestARepeatedWriteHasItsEventAlthoughAHeldOneChangesItsVariable(t *testing.T) {
+	eventsOf := func(suspends bool) int {
+		c := newDayLongCluster(t)
+		c.deploy("p", "a: intermediateCatchEvent; when =n > 0; output n =0\nb: intermediateCatchEvent; when =n > 0\nstart -> a\nstart -> b")
+		key := c.tell("r", start("p", "", numbered(0)))
+		steps := []*api.Request{set(key, numbered(1)), set(key, numbered(1))}
+		if suspends {
+			steps = []*api.Request{suspension(key, false), steps[0], steps[1], suspension(key, true)}
+		}
+		for n, req := range steps {
+			c.tell(fmt.Sprint(n), req)
+		}
+		return c.countEvents(key, "CONDITION_MET")
+	}
+	require.Equal(t, 2, eventsOf(false))
+	events := eventsOf(true)
+	require.NotZero(t, events, knownissue.Worse)
+	knownissue.Expect(t, "held-event-undoes-later-write", func(t testing.TB) { require.Equal(t, 2, events) })
+}
