@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // All deadlines are overdue at the resumption, and the first item's turn can come while the others' waits are unconfirmed.
@@ -128,4 +129,26 @@ start -> top`)
 	c.settle()
 	require.True(t, c.hasEvent(instance, "JOB_COMPLETED"))
 	c.mustLeaveNothing()
+}
+
+func TestAQueuedResultDoesNotPassTheMessageOfAnotherItemsNextWait(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", `each: subProcess; each key =["k2","k3"]; until =true
+  work: serviceTask; job work
+  stop: endEvent; terminate
+  take: receiveTask; message m =key
+  next: receiveTask; message n =key
+  each-start -> work -> stop
+  each-start -> take -> next
+start -> each`)
+	instance := c.tell("r", start("p", "", nil))
+	for n, req := range []*api.Request{
+		suspension(instance, false), publish("m", "k2", hour, nil), publish("n", "k2", hour, nil), complete(c.jobsOf(instance)[1], nil), suspension(instance, true),
+	} {
+		c.tell(fmt.Sprint(n), req)
+	}
+	taken := c.countEvents(instance, "MESSAGE_RECEIVED")
+	require.NotZero(t, taken, knownissue.Worse)
+	require.Equal(t, api.State_COMPLETED, c.describe(instance).Summary.State, knownissue.Worse)
+	knownissue.Expect(t, "items-result-passes-message", func(t testing.TB) { require.Equal(t, 2, taken) })
 }
