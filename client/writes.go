@@ -159,6 +159,8 @@ type Receiver struct {
 	SinceVersion int32
 	// Lends says that the elements of its models which wait for the same message without a connector get this one in its name.
 	Lends bool
+	// HasCopy says that it is excluded because it gets a copy of its own, and so do the elements to which it would have lent this one.
+	HasCopy bool
 	// IfMigrated says that it is excluded only because it goes by another name, key or id. A wait that a migration has kept gets the message.
 	IfMigrated bool
 	// ElementID is empty for the start event of the process.
@@ -190,7 +192,7 @@ func (c *Client) Publish(ctx context.Context, r PublishRequest) (int64, error) {
 	for _, to := range r.Receivers {
 		op.Receivers = append(op.Receivers, &api.Receiver{
 			ProcessId: to.ProcessID, FromVersion: to.FromVersion, ElementId: to.ElementID, Excluded: to.Excluded, Variables: to.Variables, Alternatives: to.Alternatives,
-			Connector: to.Connector, IfMigrated: to.IfMigrated, SinceVersion: to.SinceVersion, Lends: to.Lends,
+			Connector: to.Connector, IfMigrated: to.IfMigrated, SinceVersion: to.SinceVersion, Lends: to.Lends, HasCopy: to.HasCopy,
 		})
 	}
 	resp, err := c.writeWith(ctx, r.RequestID, &api.Request{Op: &api.Request_Publish{Publish: op}}, &op.Variables, r.Variables)

@@ -314,11 +314,36 @@ func TestACallThatAnOlderVersionCannotTakeIsReported(t *testing.T) {
 	}
 }
 
-func TestTwoVersionsGetVariablesThatFitOnlyApart(t *testing.T) {
+func TestAWaitWithoutAConnectorGetsItsVersionsVariablesThatFitOnlyApart(t *testing.T) {
+	r := newRig(t)
+	large := func(name string) ct.Fields {
+		return hook("scan", ct.Fields{"resultExpression": "={" + name + ": for i in 1..300 return request.body}"})
+	}
+	r.deploy(ct.Process("p", ct.Start("", nil), ct.Hold("scan", nil), ct.Catch("scan", large("oldest"))))
+	key := r.start("p", parcelA)
+	r.scanning("scan", large("old"))
+	r.scanning("scan", large("new"))
+	r.expect(200, "scan", fmt.Sprintf(`{"parcel":"a","note":"%3000s"}`, ""))
+	require.Equal(t, []int{1, 0}, []int{strings.Count(r.received(key), `{"oldest":[`), strings.Count(r.received(key), `{"new":[`)})
+}
+
+func TestAMigratedInstanceTakesNoCallFromBeforeItsLast(t *testing.T) {
+	r := newRig(t)
+	r.scanning("scan", scans("= 2"))
+	key := r.start("p", parcelA)
+	renamed := r.scanning("renamed", scans("> 0"))
+	r.scan(1, 2)
+	require.NoError(t, r.client.Migrate(t.Context(), client.MigrateRequest{InstanceKey: key, DefinitionKey: renamed.Key, Mappings: map[string]string{"hold": "hold"}}))
+	must(r.engine.Settle(t.Context()))
+	require.Contains(t, []string{`{"n":2}`, `{"n":2}{"n":1}`}, r.received(key), knownissue.Worse)
+	knownissue.Expect(t, "rejected-input-taken-late", func(t testing.TB) { require.Equal(t, `{"n":2}`, r.received(key)) })
+}
+
+func TestThreeVersionsGetVariablesThatFitOnlyApart(t *testing.T) {
 	r := newRig(t)
 	keys := map[string]int64{}
-	for _, name := range []string{"old", "new"} {
-		r.scanning("scan", ct.Fields{"resultExpression": "={" + name + ": for i in 1..200 return request.body}"})
+	for _, name := range []string{"oldest", "old", "new"} {
+		r.scanning("scan", ct.Fields{"resultExpression": "={" + name + ": for i in 1..300 return request.body}"})
 		keys[name] = r.start("p", map[string]string{"parcel": name})
 	}
 	for name, key := range keys {
@@ -329,10 +354,10 @@ func TestTwoVersionsGetVariablesThatFitOnlyApart(t *testing.T) {
 	}
 }
 
-func TestSixtyVersionsMayEachHaveAnotherMessage(t *testing.T) {
+func TestSeventyVersionsMayEachHaveAnotherMessage(t *testing.T) {
 	r := newRig(t)
 	var keys []int64
-	for n := range 60 {
+	for n := range 70 {
 		r.scanning(fmt.Sprint("scan-", n), nil)
 		keys = append(keys, r.start("p", parcelA))
 	}

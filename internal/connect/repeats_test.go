@@ -87,15 +87,32 @@ func TestARepeatCompletesAHalfStoredCallForAMigratedWait(t *testing.T) {
 }
 
 func TestARepeatAddsNothingToAMessageThatAnEarlierReleaseStoredForAllVersions(t *testing.T) {
-	r := newRig(t)
-	r.scanning("scan", nil)
-	key := r.start("p", parcelA)
-	r.scanning("scan", ct.Fields{"messageIdExpression": "=request.body.n"})
-	must(r.client.Publish(t.Context(), client.PublishRequest{Name: "scan", CorrelationKey: "a", RequestID: "1", TimeToLive: time.Hour, Variables: map[string]int{"n": 1}}))
-	for _, body := range []string{`{"parcel":"a","n":1}`, `{"parcel":"a","n":2}`} {
-		r.expect(200, "scan", body, "Idempotency-Key", "k")
+	withID := ct.Fields{"messageIdExpression": "=request.body.n"}
+	// repeat has the first version's instance take the second's message, and returns all it has after a repeat and a new call.
+	repeat := func(t *testing.T, key string, later ...ct.Fields) string {
+		r := newEngine(t)
+		r.scanning("scan", nil)
+		instance := r.start("p", parcelA)
+		r.scanning("scan", withID)
+		must(r.client.Publish(t.Context(), client.PublishRequest{Name: "scan", CorrelationKey: "a", RequestID: "1", TimeToLive: time.Hour, Variables: map[string]int{"n": 1}}))
+		for _, fields := range later {
+			r.scanning("scan", fields)
+		}
+		r.startConnectors()
+		for _, body := range []string{`{"parcel":"a","n":1}`, `{"parcel":"a","n":2}`} {
+			r.expect(200, "scan", body, "Idempotency-Key", key)
+		}
+		return r.received(instance)
 	}
-	require.Equal(t, `{"n":1}{"n":2}`, r.received(key))
+	const once = `{"n":1}{"n":2}`
+	t.Run("with a key", func(t *testing.T) { require.Equal(t, once, repeat(t, "k")) })
+	t.Run("without a key", func(t *testing.T) { require.Equal(t, once, repeat(t, "")) })
+	t.Run("of a version without instances", func(t *testing.T) { require.Equal(t, once, repeat(t, "k", ct.Fields{"inbound.context": "moved"})) })
+	t.Run("after the first id has come back", func(t *testing.T) {
+		got := repeat(t, "k", nil)
+		require.Contains(t, []string{once, `{"n":1}` + once}, got, knownissue.Worse)
+		knownissue.Expect(t, "repeat-after-upgrade-taken-twice", func(t testing.TB) { require.Equal(t, once, got) })
+	})
 }
 
 func TestARepeatIsRecognisedAlthoughItsMessageHasGoneBackAndForth(t *testing.T) {

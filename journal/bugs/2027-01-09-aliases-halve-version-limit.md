@@ -6,8 +6,8 @@
 
 **Cause.** Each name gave two marks, and the alternatives were worked out anew for each write and each receiver.
 
-**Fix.** The marks of aliases are left out where they do not fit. An element's siblings and alternatives are worked out once for an input.
+**Fix.** Marks that do not fit are left out, first those of aliases and then those of the oldest versions, so no input is refused for them. An element's siblings and alternatives are worked out once for an input.
 
-**Test.** `TestSixtyVersionsMayEachHaveAnotherMessage`.
+**Test.** `TestSeventyVersionsMayEachHaveAnotherMessage`.
 
-**Cost.** None. Over 64 versions whose messages all differ are still refused, with the advice to delete some.
+**Cost.** With over 62 versions whose messages all differ, an instance that is migrated from one of the oldest to another can take an input twice.

@@ -6,8 +6,11 @@
 
 **Cause.** 41c8fb7b stored one message for a name and key, under the latest version's id. The repeat also had one under the older version's id, which was new to the cluster.
 
-**Fix.** Such a message names the ids of those before it. It is not stored if one of them is there without receivers, since that is for all waits.
+**Fix.** Such a message names the ids of those before it, and of newer versions. It is not stored if one of them is there without receivers, since that is for all waits.
 
-**Test.** `TestARepeatAddsNothingToAMessageThatAnEarlierReleaseStoredForAllVersions`. The check's own case was run again, with a real upgrade.
+**Still open.** If a later version has gone back to the first id, its message is stored again. Naming older versions' ids too would stop that, and would
+lose every new call to which an old version gives a used id, as [ea5388cd did](2027-01-09-new-call-taken-for-repeat.md).
+
+**Test.** `TestARepeatAddsNothingToAMessageThatAnEarlierReleaseStoredForAllVersions`, whose last subtest is expected to fail. The check's own case was run again, with a real upgrade.
 
 **Cost.** While such a message is kept, a new input with its id is a duplicate for the older versions too, as it was in 41c8fb7b. That also goes for a message from the API.

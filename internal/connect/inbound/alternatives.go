@@ -58,9 +58,10 @@ func noteAlternatives(verdicts []verdict, id Identity) {
 		if len(named) > 0 && !id.IsUnique && !v.hasIDOfContent() {
 			named = slices.DeleteFunc(named, func(other *verdict) bool { return other.hasIDOfContent() })
 		}
+		// Those of aliases and of the oldest versions come last, and give way. Their own messages still name the newest.
 		v.marks = v.marksOf(named...)
-		if len(v.marks)+2 > mostListed { // Those of aliases matter only to a repeat after a deployment.
-			v.marks = v.marksOf(slices.DeleteFunc(named, func(other *verdict) bool { return other.isAlias })...)
+		for fitting := min(len(named), mostListed); len(v.marks)+2 > mostListed; fitting-- {
+			v.marks = v.marksOf(named[:fitting]...)
 		}
 	}
 }

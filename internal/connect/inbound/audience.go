@@ -28,9 +28,12 @@ func (w *Write) address(verdicts []verdict, earlier []Write, id Identity) {
 			w.name(v, earlier)
 		}
 	}
-	for _, other := range earlier {
-		if id.IsUnique && len(w.starts) == 0 && w.sharesMailboxWith(other) && len(a.OtherIDs) < mostListed {
-			a.OtherIDs = append(a.OtherIDs, other.ID)
+	// An older version's id is not among these, since it may be that of many inputs which this one tells apart.
+	for i := range verdicts {
+		v := &verdicts[i]
+		isOther := v.matches && w.sharesMailboxWith(v.write) && v.write.ID != w.ID && !slices.Contains(a.OtherIDs, v.write.ID)
+		if isOther && len(w.starts) == 0 && len(a.OtherIDs) < mostListed && (v.Definition.Key > w.Route.Definition.Key || slices.ContainsFunc(earlier, v.write.isSameAs)) {
+			a.OtherIDs = append(a.OtherIDs, v.write.ID)
 		}
 	}
 	// Even if it has no alternatives yet, a repeat after a deployment may bring some.

@@ -220,7 +220,7 @@ func (w Write) publishDivided(ctx context.Context, c *client.Client, missed Miss
 	at := w.largestOptional()
 	r := w.receivers[at]
 	w.receivers = slices.Clone(w.receivers)
-	w.receivers[at].Receiver = client.Receiver{ProcessID: r.ProcessID, Connector: r.Connector, FromVersion: r.FromVersion, ElementID: r.ElementID, Excluded: true}
+	w.receivers[at].Receiver = client.Receiver{ProcessID: r.ProcessID, Connector: r.Connector, FromVersion: r.FromVersion, ElementID: r.ElementID, Excluded: true, HasCopy: r.Lends}
 	w.audience.Record = cmp.Or(w.audience.Record, w.publication().Mark())
 	own := Write{Route: w.Route, CorrelationKey: w.CorrelationKey, ID: idApart(w.ID, fmt.Sprint(r.ProcessID, r.Connector)), Variables: r.Variables, isOptional: true}
 	own.audience = client.PublishRequest{TimeToLive: w.audience.TimeToLive, OnlyReceivers: true, IsCopy: true, Record: w.audience.Record, Taking: w.audience.Taking}

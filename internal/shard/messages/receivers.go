@@ -108,6 +108,8 @@ func (mw *Waits) lenderOf(w *messageWait, e *bpmn.Element, a api.Audience, d *ap
 		}
 		mw.Meter.ChargeWork(len(a.Receivers))
 		switch r := a.Receiver(d, sibling.ID, sibling.Connector); {
+		case r.GetHasCopy():
+			return nil, false
 		case r.GetLends():
 			return r, !mw.hasTakenAlternative(w, r)
 		case r.GetIfMigrated():
