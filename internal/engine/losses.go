@@ -68,11 +68,14 @@ func (l *losses) accept(group uint64, gone []uint64, done func(silent []uint64, 
 	if len(l.unrecorded) == 0 {
 		l.waitUntil = l.runtime.Now() + answerOrderWithin
 	}
-	loss := &record.Loss{Id: l.rand.Uint64(), FirstSlot: m.Placement(group).FirstSlot, LastSlot: m.Placement(group).LastSlot}
-	loss.RecallWait = recallWait.Milliseconds()
+	loss := l.lossOf(m.Placement(group))
 	l.unrecorded = append(l.unrecorded, loss)
 	l.host.AcceptLossWhen(group, func(kept []uint64) bool { return l.gossip.AllKnowOfLoss(loss.Id, kept) })
 	l.awaitRecord(loss, func() { done(append(slices.Clip(wait.GivenUp()), absent...), nil) })
+}
+
+func (l *losses) lossOf(group *record.Placement) *record.Loss {
+	return &record.Loss{Id: l.rand.Uint64(), FirstSlot: group.FirstSlot, LastSlot: group.LastSlot, RecallWait: recallWait.Milliseconds()}
 }
 
 func (l *losses) waitOf(group uint64) replica.Wait { return l.statusOf(group).Wait }

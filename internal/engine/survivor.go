@@ -49,7 +49,7 @@ func (l *losses) goOnAlone(group *record.Placement, gone []uint64, done func(sil
 	case err != nil:
 		done(nil, err)
 	case !l.catalog.Map().HoldsCatalog(group.Id):
-		cmd.Loss = &record.Loss{Id: l.rand.Uint64(), FirstSlot: group.FirstSlot, LastSlot: group.LastSlot}
+		cmd.Loss = l.lossOf(group)
 		tell()
 	default:
 		l.gossip.Canvass(l.rand.Uint64(), gone, func(silent, differing []uint64) {

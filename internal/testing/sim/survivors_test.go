@@ -126,3 +126,32 @@ func TestNoGroupIsLeftToOneReplicaWhileAnotherAnswers(t *testing.T) {
 		}
 	})
 }
+
+// The waits that are still open are announced again at once, which is sooner than the journals are read.
+func TestAShardThatGoesOnAloneDoesNotDeliverAMessageAgain(t *testing.T) {
+	t.Parallel()
+	mustRecover(t, reliablePlan(1, 6), func(w *world) {
+		var boxes []string
+		for range 40 {
+			box := w.fresh("box")
+			boxes = append(boxes, box)
+			w.insist(w.identify(record.Request{Op: record.Publish, Name: mail, Box: box, TTL: lasting}))
+		}
+		w.sleep(time.Second)
+		cell := w.cellWithoutQuorumOfCatalog()
+		restart := w.stop(record.Kill, cell[2])
+		var takers []record.Key
+		for _, box := range slices.Repeat(boxes, 2) {
+			takers = append(takers, w.mustStart(record.Request{Process: mailroom, Box: box, Delay: lasting}))
+		}
+		w.sleep(time.Second)
+		w.stopAll(record.Kill, cell[:2]...)
+		restart()
+		w.sleep(5 * time.Second)
+		w.leaveToSurvivors(cell[:2])
+		w.sleep(10 * time.Second)
+		for i, box := range boxes {
+			w.must(w.messagesOf(takers[i])+w.messagesOf(takers[len(boxes)+i]) <= 1, "two instances have the message of %s", box)
+		}
+	})
+}
