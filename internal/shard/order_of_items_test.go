@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
@@ -93,24 +94,56 @@ start -> each`, c.keyElsewhere()))
 	c.mustLeaveNothing()
 }
 
-// No envelope is sent twice, and no time passes. The result must come after all the messages.
-func TestResumedItemsThatShareKeysTakeTheirMessagesInOrderWithoutAPause(t *testing.T) {
-	c := newDayLongCluster(t)
+// resumeItemsThatShareKeys gives them messages and then a result, and returns those messages. Nothing is delivered after the resumption.
+func resumeItemsThatShareKeys(t *testing.T) (c *cluster, instance uint64, messages []uint64) {
+	c = newDayLongCluster(t)
 	c.deploy("p", `each: subProcess; each n =for i in 1..240 return i
   take: receiveTask; message m ="k"+string(1+modulo(n,3))
   each-start -> take
 top: serviceTask; job top
 start -> each
 start -> top`)
-	instance := c.tell("r", start("p", "", nil))
+	instance = c.tell("r", start("p", "", nil))
 	job := c.openJobs()["top"]
 	c.tell("suspend", suspension(instance, false))
-	var messages []uint64
 	for n, key := range "1231332211123213" {
 		messages = append(messages, c.tell(fmt.Sprint(n), publish("m", "k"+string(key), hour, nil)))
 	}
 	c.tell("j", complete(job, nil))
 	c.must("resume", "", suspension(instance, true))
+	return c, instance, messages
+}
+
+// In each round, all envelopes are sent again. The answers of the items that get no message take three rounds, and so are outdated.
+func TestResumedItemsThatShareKeysTakeTheirMessagesInFewRoundTrips(t *testing.T) {
+	c, instance, messages := resumeItemsThatShareKeys(t)
+	slow := map[int][]*record.Command{}
+	rounds := 0
+	for ; !c.hasEvent(instance, "JOB_COMPLETED") && rounds < 200; rounds++ {
+		for _, r := range c.shards {
+			for _, m := range r.outbox() {
+				confirmation := c.deliver(m)
+				if isIdle := m.Wait.GetSubscription().GetWait() > c.version(instance)/2; confirmation != nil && isIdle && rounds > 0 {
+					slow[rounds+3] = append(slow[rounds+3], confirmation)
+				} else if confirmation != nil {
+					c.commit(r, confirmation)
+				}
+			}
+		}
+		for _, confirmation := range slow[rounds] {
+			c.commit(c.home(instance), confirmation)
+		}
+		for c.workOff() {
+		}
+	}
+	require.Equal(t, messages, c.messagesTakenBy(instance), knownissue.Worse)
+	require.LessOrEqual(t, rounds, 2*len(messages), knownissue.Worse)
+	knownissue.Expect(t, "resumed-items-share-keys-slowly", func(t testing.TB) { require.Less(t, rounds, 6) })
+}
+
+// No envelope is sent twice, and no time passes.
+func TestResumedItemsThatShareKeysTakeTheirMessagesInOrderWithoutAPause(t *testing.T) {
+	c, instance, messages := resumeItemsThatShareKeys(t)
 	sent := map[string]bool{}
 	for before := -1; c.workOff() || before < len(sent); {
 		before = len(sent)

@@ -18,7 +18,7 @@ import (
 // age of that message, so an input looks only at the oldest few.
 //
 // The waits of one consumer are all owed the same message. Once one has taken it, just one of the others asks again for them all.
-// The rest are kept at the end of the list, where they block nothing, until they have had another answer.
+// The rest are kept at the end of the list, where they block nothing, because their own answers may be outdated as they arrive.
 
 // oldestListed is more than one, because waits that share a message or a millisecond need not block alike.
 const oldestListed = 64
@@ -53,7 +53,11 @@ func (ft *Table) unlist(key rows.Key, u *record.Unconfirmed) {
 
 // listByOwed moves a listed wait to the place of the message that its mailbox has named.
 func (ft *Table) listByOwed(key rows.Key, u *record.Unconfirmed) {
-	if n := len(u.ListedAt) - state.PlaceSize; n > 0 && u.Owed != nil && state.MomentAt(u.ListedAt[n:]).At != u.OwedFrom {
+	n := len(u.ListedAt) - state.PlaceSize
+	if n <= 0 || u.Owed == nil {
+		return
+	}
+	if at := state.MomentAt(u.ListedAt[n:]).At; at != u.OwedFrom && at != state.Never {
 		ft.list(key, u, u.ListedAt[:n], state.Moment{At: u.OwedFrom})
 	}
 }
