@@ -364,3 +364,12 @@ func TestDecisionsBehindAForkAddToOneTotalBesideAnotherDecision(t *testing.T) {
 		decidesAs("a", "total")+"; input adds =true\n"+decidesAs("b", "total")+"; input adds =true\nstart -> base -> a\nbase -> b\nstart -> other")
 	require.Equal(t, "102", c.variable(c.tell("p", start("p", "", nil)), "total"))
 }
+
+func TestADecisionAndAParallelScriptBothAddToOneTotal(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deployDecisions("fee: =total + 1")
+	for n, result := range []string{"total", "sum; output total =sum"} {
+		c.deploy("p", decidesAs("a", result)+"\nadd: scriptTask; script total =total + 10\nstart -> a\nstart -> add")
+		require.Equal(t, "11", c.variable(c.tell(fmt.Sprint(n), start("p", "", []byte(`{"total":0}`))), "total"), result)
+	}
+}
