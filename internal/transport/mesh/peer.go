@@ -86,6 +86,8 @@ type peer struct {
 	// out is nil unless large messages are on their way to the peer; see stream.go.
 	out *outStream
 	in  inStream
+	// wasWide says that a stream's window has reached wideWindow since the link last seemed to grow longer.
+	wasWide bool
 
 	clock      clockBounds
 	roundTrips roundTrips

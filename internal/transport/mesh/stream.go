@@ -26,6 +26,8 @@ const (
 
 	leastWindow, largestPiece = 128 << 10, 256 << 10
 	streamDelay               = 50 * time.Millisecond
+	// Only a link with room to spare lets the window grow to wideWindow.
+	wideWindow = 4 * leastWindow
 	// A distant peer's first window is what modestRate, in bytes a second, carries in a round trip.
 	modestRate = 4 << 20
 	// maxStreamBytes bounds what waits for one peer, apart from its last message.
@@ -213,8 +215,13 @@ func (m *Mesh) receiveAcknowledgement(from uint64, payload []byte, _ any) {
 	s.quickest = min(s.quickest, s.latest)
 	if gained := received - s.acknowledged; s.latest < s.quickest+streamDelay {
 		s.window += gained
+		s.to.wasWide = s.to.wasWide || s.window >= wideWindow
 	} else {
 		s.window = max(leastWindow, s.window-gained/2)
+		if s.window == leastWindow && s.to.wasWide {
+			s.quickest = s.latest // So little fills no queue on that link, which must have grown longer.
+			s.to.wasWide = false
+		}
 	}
 	s.acknowledged = received
 	s.sent = max(s.sent, received)

@@ -45,6 +45,18 @@ func TestOnlyOtherLanesPassALargeMessage(t *testing.T) {
 	}
 }
 
+func TestAStreamRegainsItsPaceOverALinkThatHasGrownLonger(t *testing.T) {
+	r := newRig(10 * time.Millisecond)
+	r.chat(time.Second)
+	for _, letter := range "ABCDEFGH" {
+		r.nodes[1].sayInLane(1, large(string(letter)))
+	}
+	r.Advance(45 * time.Millisecond)
+	r.delay = 70 * time.Millisecond
+	r.chat(3 * time.Second)
+	require.Equal(t, "ABCDEFGH", initials(t, r))
+}
+
 func TestALargeMessageSurvivesLostPiecesAndAcknowledgements(t *testing.T) {
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 0))
