@@ -227,13 +227,13 @@ func (f *forecast) learn(work int64, took time.Duration) {
 	if count > 1 {
 		f.estimate = f.early
 	}
-	if median := f.early.work + ordinaryStep; 2*max(work, ordinaryStep) > median && work < 2*median {
+	if 2*max(work, ordinaryStep) > f.early.work+ordinaryStep {
 		f.extra = 0
 	}
 }
 
 // countSet has the estimate checked each time that the timers have doubled, so that the first few do not speak for a crowd.
-// Rehearsals that contradict it go on until they outnumber the others.
+// Rehearsals that are far cheaper go on until they outnumber the others. Costlier ones do not, or a few in a row would get the crowd refused.
 func (f *forecast) countSet(timers int) {
 	f.set += timers
 	if f.set >= f.renewAt {

@@ -130,13 +130,26 @@ func TestADueTimeThatIsFullOfStepsHasRoomForAModestNeighbour(t *testing.T) {
 }
 
 func TestThreeCostlyInstancesGetNoCheapOnesRefused(t *testing.T) {
+	require.Equal(t, 3000, cheapOnesAdmittedAfter(t, 0, 3))
+}
+
+func TestAFewCostlyInstancesDoNotOutvoteEarlierCheapOnes(t *testing.T) {
+	for cheap := 3; cheap <= 16; cheap++ {
+		require.Equal(t, 3000, cheapOnesAdmittedAfter(t, cheap, 4), "after %d cheap ones", cheap)
+	}
+}
+
+// cheapOnesAdmittedAfter offers 3,000 cheap timers, after some cheap and then some costly ones of the same site.
+func cheapOnesAdmittedAfter(t *testing.T, cheap, costly int) int {
 	r, tomorrow := newPricedRig(t)
 	odd := time.UnixMilli(tomorrow + 1).UTC().Format(time.RFC3339Nano)
 	definition := r.deploy("p", fmt.Sprintf("price: scriptTask; script n =if due = %q then count(for i in 1..400 return i) else 0\n"+
 		"ring: intermediateCatchEvent; date =due\nstart -> ring -> price", odd))
-	for range 3 {
+	for range cheap {
+		require.Len(t, r.offer(definition, 1, at(tomorrow)), 1)
+	}
+	for range costly {
 		require.Len(t, r.offer(definition, 1, at(tomorrow+1)), 1)
 	}
-	admitted := len(r.offer(definition, 3000, at(tomorrow)))
-	require.Equal(t, 3000, admitted)
+	return len(r.offer(definition, 3000, at(tomorrow)))
 }
