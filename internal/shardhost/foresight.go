@@ -178,7 +178,7 @@ func (f *foresight) tick(now time.Duration) {
 func (f *foresight) rehearse(forecast *forecast) flow.Work {
 	s := f.leader.shard
 	now := f.leader.Runtime.Now()
-	if now < forecast.nextAt && forecast.extra == 0 || now < f.nextAt || now < f.restedAt-rehearsalBurst && !forecast.isOverdue() && forecast.extra == 0 {
+	if now < forecast.nextAt && forecast.extra == 0 || now < f.nextAt || now < f.restedAt-rehearsalBurst && !forecast.isOverdue() {
 		return 0
 	}
 	forecast.attempts++
