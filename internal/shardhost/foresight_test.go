@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 const (
@@ -131,6 +132,12 @@ func TestADueTimeThatIsFullOfStepsHasRoomForAModestNeighbour(t *testing.T) {
 
 func TestThreeCostlyInstancesGetNoCheapOnesRefused(t *testing.T) {
 	require.Equal(t, 3000, cheapOnesAdmittedAfter(t, 0, 3))
+}
+
+func TestFourCostlyInstancesAheadOfCheapOnes(t *testing.T) {
+	admitted := cheapOnesAdmittedAfter(t, 0, 4)
+	require.Greater(t, admitted, 200, knownissue.Worse)
+	knownissue.Expect(t, "first-costly-timers-refuse-cheap-ones", func(t testing.TB) { require.Equal(t, 3000, admitted) })
 }
 
 func TestAFewCostlyInstancesDoNotOutvoteEarlierCheapOnes(t *testing.T) {
