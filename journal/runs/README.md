@@ -9,9 +9,9 @@ These are the records of measurements and checks, as they stood at the first rel
 | [promises](promises.md) | Seven independent checks of each promise |
 | [promise check](2027-01-08-promise-check.md) | The independent check of the second release |
 | [promise check of `41c8fb7b`](2027-01-09-promise-check.md) | Models, operations and access under faults |
-| promise checks of [`4b37015e`](2027-01-09-promise-check-of-4b37015e.md) and [`7f921593`](2027-01-09-promise-check-of-7f921593.md) | A verdict on each promise |
+| promise checks of [`4b37015e`](2027-01-09-promise-check-of-4b37015e.md), [`7f921593`](2027-01-09-promise-check-of-7f921593.md) and [`954f2048`](2027-01-09-promise-check-of-954f2048.md) | Clients' records, judged against the promises |
 | [cost of the fixes](2027-01-09-cost-of-the-fixes.md) | Cluster version 3 against version 2 |
-| [first](2027-01-09-first-landing.md), [second](2027-01-09-second-landing.md) and [third landing](2027-01-09-third-landing.md) | The checks of the fixes under cluster version 3 |
+| [first](2027-01-09-first-landing.md), [second](2027-01-09-second-landing.md), [third](2027-01-09-third-landing.md) and [fourth landing](2027-01-09-fourth-landing.md) | The checks of the fixes under cluster version 3 |
 | [sweeps](2027-01-08-sweeps.md) | The simulation of the second release on new seeds, and its determinism |
 | [new reader](2027-01-08-new-reader.md) | A first use of the second release, from its manual alone |
 | [release check](2027-01-08-release-check.md) | The package, the upgrade and the manual of the second release, tried from outside |
