@@ -28,11 +28,12 @@ func (w *Write) address(verdicts []verdict, earlier []Write, id Identity) {
 			w.name(v, earlier)
 		}
 	}
-	// An older version's id is not among these, since it may be that of many inputs which this one tells apart.
+	// The id of an older version, or of another process, is not among these, since it may be that of many inputs which this one tells apart.
 	for i := range verdicts {
 		v := &verdicts[i]
 		isOther := v.matches && w.sharesMailboxWith(v.write) && v.write.ID != w.ID && !slices.Contains(a.OtherIDs, v.write.ID)
-		if isOther && len(w.starts) == 0 && len(a.OtherIDs) < mostListed && (v.Definition.Key > w.Route.Definition.Key || slices.ContainsFunc(earlier, v.write.isSameAs)) {
+		isNewer := v.Definition.ProcessID == w.Route.Definition.ProcessID && v.Definition.Key > w.Route.Definition.Key
+		if isOther && len(w.starts) == 0 && len(a.OtherIDs) < mostListed && (isNewer || slices.ContainsFunc(earlier, v.write.isSameAs)) {
 			a.OtherIDs = append(a.OtherIDs, v.write.ID)
 		}
 	}
