@@ -18,3 +18,18 @@ scripts/bench-table.sh "0-15 shipments --rate 8415 $o" "0-15 early --rate 7000 $
 
 By the medians, the fixes take 6, 8 and 12% more CPU time, and a start takes 2 to 5 ms longer, which fits the two further syncs of a commit.
 No answer was wrong. Each build missed the limits in one run of `shipments`, with 1,682 and 1,266 refusals. The highest rate that each holds was not searched for.
+
+## The final rules
+
+41c8fb7b and 8140fc2f ran in the same way, without a warm-up.
+
+| Scenario | Build | CPU time for each, µs | p99, ms | A start's p50, ms |
+|---|---|---|---|---|
+| `shipments` | 41c8fb7b | 279, 282, 280 | 57, 45, 42 | 14.4, 12.2, 12.6 |
+| | 8140fc2f | 278, 296, 284 | 41, 55, 51 | 12.1, 15.4, 12.8 |
+| `early` | 41c8fb7b | 319, 303, 319 | 40, 34, 44 | 10.7, 9.6, 10.3 |
+| | 8140fc2f | 338, 323, 342 | 68, 43, 55 | 12.7, 11.0, 13.9 |
+| `mixed` | 41c8fb7b | 442, 458, 443 | 41, 110, 43 | 10.3, 11.4, 10.9 |
+| | 8140fc2f | 501, 489, 476 | 64, 62, 47 | 15.3, 13.6, 12.4 |
+
+By the medians, that is 1, 6 and 10% more CPU time. Nothing was refused or wrong, and only the second `mixed` of 41c8fb7b missed the limits.
