@@ -17,7 +17,7 @@ import (
 )
 
 // lastRelease is the commit that users upgrade from.
-const lastRelease = "41c8fb7b"
+const lastRelease = "a46fcb10"
 
 var errNoHistory = errors.New("the earlier builds need git's history")
 

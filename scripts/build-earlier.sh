@@ -1,5 +1,5 @@
 #!/bin/sh
-# Builds millrace-v1 and millrace-v2 into a folder. Those are the binaries of the earlier cluster versions, which a
+# Builds millrace-v1 to millrace-v3 into a folder. Those are the binaries of the earlier cluster versions, which a
 # node runs until its data has been handed over; see docs/upgrades.md. Their sources are in git's history.
 #
 # Usage: build-earlier.sh FOLDER [COMMIT NAME]
@@ -8,7 +8,8 @@
 set -eu
 if [ $# = 1 ]; then
 	"$0" "$1" 82dadb9dcaa7dc3ecd32d3251e4c7a05ef023751 millrace-v1
-	exec "$0" "$1" 278e8ad8958e7629de23ddf438bd4d014b519624 millrace-v2
+	"$0" "$1" 278e8ad8958e7629de23ddf438bd4d014b519624 millrace-v2
+	exec "$0" "$1" a46fcb1015782a4c82caffd7b721dccf4a813e39 millrace-v3
 fi
 commit=$2
 name=$3
