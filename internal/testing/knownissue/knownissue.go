@@ -23,7 +23,7 @@ func Expect(t testing.TB, name string, check func(t testing.TB)) {
 	t.Helper()
 	failures := run(t, check)
 	if len(failures) == 0 {
-		t.Fatalf("The known issue %q no longer shows. Make this an ordinary test, and delete its line in README.md or docs/known-issues.md.", name)
+		t.Fatalf("The known issue %q no longer shows. Make this an ordinary test, and delete its file in entries/known-issues.", name)
 	}
 	t.Skipf("Expected failure, known issue %q:\n%s", name, strings.Join(failures, "\n"))
 }

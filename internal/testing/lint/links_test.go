@@ -23,7 +23,7 @@ var (
 
 func TestLinksInDocumentsResolve(t *testing.T) {
 	repository := os.DirFS("../../..")
-	for _, root := range []string{"README.md", "CHANGELOG.md", "docs", "journal", "internal", "e2e/promisecheck", "console/README.md", "examples/workers/README.md"} {
+	for _, root := range []string{"README.md", "CHANGELOG.md", "docs", "entries/README.md", "journal", "internal", "e2e/promisecheck", "console/README.md", "examples/workers/README.md"} {
 		for _, link := range brokenLinks(t, repository, root) {
 			t.Errorf("broken link in %s", link)
 		}
