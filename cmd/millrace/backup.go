@@ -32,7 +32,7 @@ To restore, start new nodes with empty data folders and --restore FOLDER.`,
 		Args:  cobra.ExactArgs(1),
 		RunE:  verifyBackup,
 	}
-	verify.Flags().Time("at", time.Time{}, []string{time.RFC3339Nano}, "check the point that --restore-at takes for this time (default: the latest)")
+	verify.Flags().Time("at", time.Time{}, []string{time.RFC3339Nano}, "check the backup that --restore-at takes for this time (default: the latest)")
 	cmd.AddCommand(verify, backupListCommand())
 	root.AddCommand(cmd)
 }
@@ -78,7 +78,7 @@ func verifyBackup(cmd *cobra.Command, args []string) error {
 		err = restore.Verify(b)
 	}
 	if err == nil {
-		fmt.Fprintf(cmd.OutOrStdout(), "Backup %s is whole: the catalog and %d shards.\n", b.Name, len(b.Parts))
+		fmt.Fprintf(cmd.OutOrStdout(), "Backup %s is whole: the catalog and %d shards.\nIt is %s.\n", b.Name, len(b.Parts), restore.Age(b.Times, at, time.Now()))
 	}
 	return err
 }

@@ -71,7 +71,7 @@ Unless --peer-listen is on loopback, the founders wait until you have run millra
 	f.DurationVar(&c.BackupEvery, "backup-every", 0, "how often the cluster adds a point to its continuous backup, the same on every node; 0 means never")
 	f.DurationVar(&c.BackupKeep, "backup-keep", 7*24*time.Hour, "how far back the points of --backup-every reach, the same on every node; 0 means for ever")
 	f.StringVar(&c.Restore, "restore", "", "the folder or the s3:// URL of a backup or a --backup-dir, from which a new cluster is to begin")
-	f.TimeVar(&c.RestoreAt, "restore-at", time.Time{}, []string{time.RFC3339Nano}, "with --restore, take the last point at or before this time, such as 2027-01-08T09:30:00Z (default: the latest)")
+	f.TimeVar(&c.RestoreAt, "restore-at", time.Time{}, []string{time.RFC3339Nano}, "with --restore, take the newest backup at or before this time, such as 2027-01-08T09:30:00Z (default: the latest)")
 	f.Uint32Var(&c.MaxClusterVersion, "max-cluster-version", 0, "keep the cluster from switching to a cluster version above this, so that an upgrade can be undone; 0 means no limit")
 	f.StringVar(&c.Certs, "certs", "", "the node's folder from millrace certs: turns on TLS for clients and mutual TLS between nodes")
 	f.StringVar(&c.PublicCerts, "public-certs", "", "a folder with another tls.crt and tls.key to show to clients")

@@ -48,6 +48,9 @@ func describeCluster(w io.Writer, c rest.Cluster) {
 		}
 	}
 	fmt.Fprintf(w, "Cluster %s, as node %d sees it: %d of %d shards have a leader\n\n", c.ID, c.Self, len(c.Shards)-len(leaderless), len(c.Shards))
+	if from := c.RestoredFrom; from != nil {
+		fmt.Fprintf(w, "It was restored from a backup of cluster %s, which has the writes up to %s.\n\n", from.Cluster, from.Time)
+	}
 	tableRow(w, "NODE", "HTTP", "GRPC", "LEADS", "OF KEYS", "HOLDS", "VERSION", "ZONE", "STATE")
 	for _, n := range c.Nodes {
 		tableRow(w, n.ID, n.Address, n.GRPCAddress, leads[n.ID], fmt.Sprintf("%.1f%%", 100*slots[n.ID]), holds[n.ID], cmp.Or(n.Version, "-"), cmp.Or(n.Zone, "-"), describeMember(c, n))

@@ -21,6 +21,8 @@ type Config struct {
 	// Place and At choose it, as for backup.Choose.
 	Place backup.Place
 	At    time.Time
+	// Now reads the wall clock.
+	Now func() time.Time
 	// LimitWait makes Place fail after some time, unless inTime has been called by then.
 	LimitWait func(time.Duration) (inTime func() bool)
 	// Limit is the cluster version as far as which the node goes.
@@ -71,6 +73,17 @@ func open(config Config, at time.Time) (*Origin, error) {
 	return &Origin{Backup: b, config: config, catalog: new(catalog.Map).With(b.Changes...)}, nil
 }
 
+// Age says how old a backup is, and how much older than the time that was asked for, unless that is zero.
+func Age(b backup.Times, at, now time.Time) string {
+	switch {
+	case b.Began == 0:
+		return "of unknown age"
+	case at.IsZero():
+		return fmt.Sprintf("%s old", b.Age(now))
+	}
+	return fmt.Sprintf("%s old, and from %s before the time asked for", b.Age(now), b.Age(at))
+}
+
 // Refound makes the first change of a new cluster's catalog that of a restored one. It waits for the backup's storage
 // and for backups, which may be nil, because it records the restore in both.
 func (o *Origin) Refound(first *record.Change, cluster uint64, backups backup.Place) error {
@@ -81,7 +94,7 @@ func (o *Origin) Refound(first *record.Change, cluster uint64, backups backup.Pl
 	if err != nil {
 		return fmt.Errorf("--restore: %w", err)
 	}
-	o.config.Logger.Info("restoring", "backup", o.Name, "time", time.UnixMilli(o.Began).UTC())
+	o.config.Logger.Warn("restoring a backup, which lacks the writes after its time", "backup", o.Name, "time", time.UnixMilli(o.Began).UTC(), "age", Age(o.Times, o.config.At, o.config.Now()))
 	catalog.Refound(first, o.Name, o.catalog, o.Parts, generation)
 	first.Restored.Began = o.Began
 	first.Restored.Until = o.Until

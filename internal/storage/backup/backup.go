@@ -15,6 +15,7 @@ import (
 	"io/fs"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -134,6 +135,11 @@ type Backup struct {
 // Times says what a backup has: every write that was acknowledged before Began, and none that was sent after Until.
 // They are in Unix milliseconds. A full backup does not know the second, and that of a development build neither.
 type Times struct{ Began, Until int64 }
+
+// Age returns how long before a time the backup began, to the second.
+func (t Times) Age(at time.Time) time.Duration {
+	return at.Sub(time.UnixMilli(t.Began)).Round(time.Second)
+}
 
 // Open reads the catalog of a full backup, and makes sure that no part is missing.
 func Open(place Place) (*Backup, error) {

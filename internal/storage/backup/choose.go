@@ -155,9 +155,8 @@ func (b *Backup) hasEraAfter(stamp uint64) bool {
 }
 
 // Choose opens the backup in a place that a restore to a time takes, or the last for the zero time. A backup's own
-// time, Began, names it. Any other time gets the last one that has no write from after that time.
-//
-// A full backup does not know where its writes end, so it is taken for another time only if no point will do.
+// time, Began, names it. Any other time gets the newest one of either kind that fits: a point that has no write from after
+// that time, or a full backup that began by then, since that does not know where its writes end.
 //
 // The choice does not depend on which backups are sound. If the one that is meant is not, or may not be, that is an error.
 func Choose(place Place, at time.Time) (*Backup, error) {
@@ -196,8 +195,7 @@ func Choose(place Place, at time.Time) (*Backup, error) {
 func indexFor(at time.Time, all []Listed) int {
 	for _, fits := range []func(Listed) bool{
 		func(l Listed) bool { return at.IsZero() || l.Began == at.UnixMilli() },
-		func(l Listed) bool { return l.Number != 0 && l.Until <= at.UnixMilli() },
-		func(l Listed) bool { return l.Number == 0 && l.Began <= at.UnixMilli() },
+		func(l Listed) bool { return max(l.Began, l.Until) <= at.UnixMilli() },
 	} {
 		if i := slices.IndexFunc(all, fits); i >= 0 {
 			return i
