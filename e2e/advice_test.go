@@ -30,7 +30,9 @@ func TestANodeSaysWhatIsWrongWithItsFlags(t *testing.T) {
 	}
 
 	restartWith("--retention", "1h")
-	awaitLine(n, `disagree on a flag.*--retention=1h0m0s.*--retention=168h0m0s`)
+	awaitLine(n, `differ from the cluster's settings.*--retention=1h0m0s.*--retention=168h0m0s`)
+	restartWith("--backup-dir", t.TempDir(), "--backup-every", "1h")
+	awaitLine(n, `disagree on a flag.*--backup-every=1h0m0s.*--backup-every=0s`)
 
 	require.NoError(t, n.Stop())
 	stray := exec.Command(binary, "node", "--data", n.DataDir, "--mark-dir", t.TempDir(), "--state-dir", t.TempDir(), "--join", first.HTTP+","+first.GRPC,

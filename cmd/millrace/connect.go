@@ -49,7 +49,7 @@ It keeps no state, and takes up new deployments by itself. Run as many copies as
 	}
 	cmd.Flags().StringSliceVar(&addresses, "grpc-address", []string{"127.0.0.1:26500"}, "a node's gRPC address, or several to spread the work over")
 	flags.add(cmd.Flags())
-	cmd.Flags().DurationVar(&flags.DedupWindow, "dedup-window", flags.DedupWindow, "the nodes' --dedup-window")
+	cmd.Flags().DurationVar(&flags.DedupWindow, "dedup-window", flags.DedupWindow, "the cluster's dedup window, which millrace settings shows")
 	credentials.Add(cmd.Flags())
 	root.AddCommand(cmd)
 }

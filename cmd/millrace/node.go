@@ -8,12 +8,16 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/millrace-io/millrace/internal/cluster/upgrade"
 	"github.com/millrace-io/millrace/internal/node"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 const maxVariablesUsage = "how large the variables of one request may be, up to 1.5MiB (default: 1MiB)"
+
+const onlyAtFounding = "; it counts when a cluster is founded, and millrace settings set changes it later"
 
 func init() {
 	var c node.Config
@@ -34,6 +38,7 @@ Unless --peer-listen is on loopback, the founders wait until you have run millra
 			if _, inEnvironment := os.LookupEnv("MILLRACE_RESTORE"); c.Restore == "" && cmd.Flags().Changed("restore") && !inEnvironment {
 				return errors.New("--restore is empty: name the backup, or leave the flag out to begin with no data")
 			}
+			c.Settings = givenSettings(cmd.Flags())
 			node.ShareCores()
 			var log io.Writer = os.Stderr
 			if freezeFile != "" {
@@ -60,8 +65,8 @@ Unless --peer-listen is on loopback, the founders wait until you have run millra
 	f.IntVar(&c.Expect, "expect", 1, "how many nodes must be up to bootstrap a new cluster")
 	f.StringVar(&c.Machine, "machine", "", "the failure domain: nodes that name the same machine are assumed to fail together (default: the host's name)")
 	f.StringVar(&c.Zone, "zone", "", "the node's zone, so that no single zone holds a quorum of a shard's replicas")
-	f.DurationVar(&c.DedupWindow, "dedup-window", 24*time.Hour, "how long request ids are remembered")
-	f.DurationVar(&c.Retention, "retention", 7*24*time.Hour, "how long ended instances are kept")
+	f.Duration(api.DedupWindow.Name, api.DedupWindow.Default, "how long request ids are remembered"+onlyAtFounding)
+	f.Duration(api.Retention.Name, api.Retention.Default, "how long ended instances are kept"+onlyAtFounding)
 	f.DurationVar(&c.FenceAfter, "fence-after", 0, "how long a replica may be silent before the other two of its shard fence it off, so that either can reboot without it; it then counts again only once both have been up; 0 means never")
 	f.DurationVar(&c.ReplaceAfter, "replace-after", 5*time.Minute, "how long a node may be silent before its replicas are rebuilt on other nodes; 0 means never")
 	f.IntVar(&c.Cores, "cores", 0, "how many cores the node is to use, which decides its share of the shards (default: all that it may run on, up to its container's limit and one for each 512MiB of --memory)")
@@ -69,7 +74,7 @@ Unless --peer-listen is on loopback, the founders wait until you have run millra
 	f.Var(&c.MaxVariables, "max-variables", maxVariablesUsage)
 	f.StringVar(&c.BackupDir, "backup-dir", "", "where this node writes its parts of backups: s3://BUCKET/PREFIX, or a folder that all nodes share")
 	f.DurationVar(&c.BackupEvery, "backup-every", 0, "how often the cluster adds a point to its continuous backup, the same on every node; 0 means never")
-	f.DurationVar(&c.BackupKeep, "backup-keep", 7*24*time.Hour, "how far back the points of --backup-every reach, the same on every node; 0 means for ever")
+	f.Duration(api.BackupKeep.Name, api.BackupKeep.Default, "how far back the points of --backup-every reach, or 0 for no limit"+onlyAtFounding)
 	f.StringVar(&c.Restore, "restore", "", "the folder or the s3:// URL of a backup or a --backup-dir, from which a new cluster is to begin")
 	f.TimeVar(&c.RestoreAt, "restore-at", time.Time{}, []string{time.RFC3339Nano}, "with --restore, take the newest backup at or before this time, such as 2027-01-08T09:30:00Z (default: the latest)")
 	f.Uint32Var(&c.MaxClusterVersion, "max-cluster-version", 0, "keep the cluster from switching to a cluster version above this, so that an upgrade can be undone; 0 means no limit")
@@ -104,6 +109,17 @@ Unless --peer-listen is on loopback, the founders wait until you have run millra
 	_ = f.MarkHidden("test-log-spare")
 	_ = f.MarkHidden("test-clock-file")
 	root.AddCommand(cmd)
+}
+
+// givenSettings leaves out the defaults, so that a node without the flags agrees with any cluster.
+func givenSettings(flags *pflag.FlagSet) *api.Settings {
+	given := new(api.Settings)
+	for _, s := range api.AllSettings {
+		if value, err := flags.GetDuration(s.Name); err == nil && flags.Changed(s.Name) {
+			s.Set(given, value)
+		}
+	}
+	return given
 }
 
 // defaultStateDir follows the XDG Base Directory Specification. It returns "" for a user without a home.

@@ -56,6 +56,7 @@ func describeCluster(w io.Writer, c rest.Cluster) {
 		tableRow(w, n.ID, n.Address, n.GRPCAddress, leads[n.ID], fmt.Sprintf("%.1f%%", 100*slots[n.ID]), holds[n.ID], cmp.Or(n.Version, "-"), cmp.Or(n.Zone, "-"), describeMember(c, n))
 	}
 	describeBalance(w, c, slots)
+	describeSettings(w, c)
 	describeZoneRisks(w, c)
 	describeUnserved(w, c)
 	for _, shard := range leaderless {

@@ -7,8 +7,10 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/cluster/catalog"
 	"github.com/millrace-io/millrace/internal/engine"
 	"github.com/millrace-io/millrace/internal/platform/nap"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -19,20 +21,17 @@ import (
 // joinsWithin is how long a node may take to join before its --join list is suspected.
 const joinsWithin = 3 * time.Second
 
-// sharedFlags returns the flags whose values decide what a shard or the catalog does while this node leads it.
-func (c *Config) sharedFlags() []string {
-	return []string{
-		fmt.Sprint("--dedup-window=", c.DedupWindow), fmt.Sprint("--retention=", c.Retention), fmt.Sprint("--backup-every=", c.BackupEvery),
-		fmt.Sprint("--backup-keep=", c.BackupKeep),
-	}
-}
+const backupFlagPrefix = "--backup-every="
+
+// backupFlag returns the flag that decides how often the cluster takes a point while this node leads the catalog.
+func (c *Config) backupFlag() string { return fmt.Sprint(backupFlagPrefix, c.BackupEvery) }
 
 // advise ends once the node is a member, and has compared its flags with the others'.
 func (c *Config) advise(ctx context.Context, e *engine.Engine, self *record.Member) {
 	probed := map[string]bool{}
 	for nap.For(ctx, joinsWithin) {
 		if m := e.Catalog(); m.MemberAt(self.PeerAddress) != nil {
-			c.compareFlags(m.Members, self)
+			c.compareFlags(m, self)
 			return
 		}
 		for _, address := range c.Join {
@@ -43,15 +42,17 @@ func (c *Config) advise(ctx context.Context, e *engine.Engine, self *record.Memb
 	}
 }
 
-// compareFlags names one other node for each flag that differs.
-func (c *Config) compareFlags(members []*record.Member, self *record.Member) {
-	for i, flag := range self.SharedFlags {
-		at := slices.IndexFunc(members, func(other *record.Member) bool {
-			return other.PeerAddress != self.PeerAddress && !other.Gone && i < len(other.SharedFlags) && other.SharedFlags[i] != flag
-		})
-		if at >= 0 {
+// compareFlags names the flags that the cluster's settings overrule, and one other node with another schedule of backups.
+func (c *Config) compareFlags(m *catalog.Map, self *record.Member) {
+	if ignored := m.IgnoredFlags(self); len(ignored) > 0 {
+		c.Logger.Warn("flags differ from the cluster's settings, and have no effect; `millrace settings set` changes those", "here", ignored, "cluster", m.Settings().Flags())
+	}
+	for _, other := range m.Members {
+		at := slices.IndexFunc(other.SharedFlags, func(flag string) bool { return strings.HasPrefix(flag, backupFlagPrefix) && flag != c.backupFlag() })
+		if at >= 0 && other.PeerAddress != self.PeerAddress && !other.Gone {
 			c.Logger.Warn("nodes disagree on a flag, so its value depends on which one leads; give all the same, unless you are changing it node by node",
-				"here", flag, "there", members[at].SharedFlags[i], "other node", members[at].PeerAddress)
+				"here", c.backupFlag(), "there", other.SharedFlags[at], "other node", other.PeerAddress)
+			return
 		}
 	}
 }

@@ -97,7 +97,7 @@ func startCompany(t *testing.T, roles map[string]string) *company {
 	config := loopback(t)
 	config.Auth.Tokens = c.tokensFile
 	config.BackupDir = t.TempDir()
-	config.Retention = time.Hour
+	api.Retention.Set(config.Settings, time.Hour)
 	config.Logger = slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: slog.LevelError}))
 	c.listeners = start(t, config)
 	c.askers = map[string]func(*api.Request) *api.Response{}

@@ -64,9 +64,9 @@ func startRun(ctx context.Context, c Config, at time.Time) (*run, error) {
 		// A node with one core has one shard, so a single probe sees all that is pending.
 		Self: &record.Member{
 			PeerAddress: "sandbox", Machine: "sandbox", HttpAddress: c.HTTPAddress, GrpcAddress: c.GRPCAddress,
-			Cores: 1, ClusterVersion: record.ClusterVersion,
+			Cores: 1, ClusterVersion: record.ClusterVersion, SharedFlags: []string{api.DedupWindow.Flag(dedupWindow), api.Retention.Flag(retention)},
 		},
-		DedupWindow: dedupWindow, Retention: retention, Sizes: engine.DefaultSizes,
+		Sizes:          engine.DefaultSizes,
 		ClocksAreMoved: func() bool { return true }, ClockMayStand: true,
 	}
 	_, _ = rand.Read(config.Seed[:]) // It never fails.

@@ -39,7 +39,7 @@ func (s *startEventSync) poll() {
 	}
 	s.propose(&record.Command{StartEvents: &record.StartEvents{
 		CatalogVersion: wanted.CatalogVersion, Events: updates[:count], Partial: count < len(updates),
-		ProcessSettings: wanted.ProcessSettings,
+		ProcessSettings: wanted.ProcessSettings, Settings: wanted.Settings,
 	}})
 }
 

@@ -28,14 +28,16 @@ backups:
   claim: ""
   # How often the continuous backup takes a point, such as 1m. Empty means that backups are taken only on request.
   every: ""
-  # How far back its points reach, such as 72h. Empty means 7 days.
+  # How far back its points reach, such as 72h. Empty means 7 days. It counts when the cluster is founded.
+  # Change it later with `millrace settings set backup-keep=72h`.
   keep: ""
 
 # A Secret whose keys become variables, such as AWS_ACCESS_KEY_ID or MILLRACE_OIDC_CLIENT_SECRET.
 envFromSecret: ""
 # A ServiceAccount through which the cloud gives the pods a role, in place of such keys.
 serviceAccountName: ""
-# Further flags of `millrace node`, such as --retention=720h.
+# Further flags of `millrace node`, such as --retention=720h. That flag and --dedup-window count when the cluster
+# is founded, and `millrace settings set` changes them later.
 extraArgs: []
 
 storage:

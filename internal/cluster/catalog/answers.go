@@ -36,7 +36,7 @@ func (m *StateMachine) changeResources(cmd *record.CatalogCommand, now int64) *a
 			return refusal
 		}
 	} else if !cmd.Repeats(answer.Fingerprint) {
-		return api.Failure(api.Code_REQUEST_ID_REUSED, "request id %q was used before for another deployment, deletion, suspension, index or backup: give this one a new id", cmd.RequestId)
+		return api.Failure(api.Code_REQUEST_ID_REUSED, "request id %q was used before for another deployment, deletion, suspension, index, setting or backup: give this one a new id", cmd.RequestId)
 	}
 	deployment := proto.CloneOf(answer.Deployment)
 	deployment.Key += answer.SkippedKeys

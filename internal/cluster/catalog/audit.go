@@ -49,6 +49,8 @@ func (m *Map) describe(c *record.Change) (action string, subjects []string) {
 		return "CREATE_INDEX", describeIndex(c.Index)
 	case c.Tenant != nil:
 		return "SAVE_TENANT", []string{"tenant " + c.Tenant.Id}
+	case c.Settings != nil && c.LoggedAt != 0:
+		return "CHANGE_SETTINGS", c.Settings.Flags()
 	case c.Backup:
 		return "BACKUP", nil
 	}

@@ -131,6 +131,7 @@ func (m *StateMachine) beginTerm(start *record.TermStart) *api.Response {
 		m.rows.Put([]byte{tableSkipDue}, []byte{1})
 	}
 	m.skipKeysIfDue()
+	m.adoptFlagsIfDue()
 	return &api.Response{Key: m.current.Version()}
 }
 
@@ -145,6 +146,7 @@ func (m *StateMachine) relog(a *record.Arrangement) *api.Response {
 	if version := m.current.Version(); a.After == version && a.Change.Follows == m.current.changeID(version) {
 		m.add(a.Change)
 		m.skipKeysIfDue()
+		m.adoptFlagsIfDue()
 	}
 	return &api.Response{Key: m.current.Version()}
 }

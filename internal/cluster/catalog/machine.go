@@ -190,6 +190,8 @@ func (m *StateMachine) carryOut(cmd *record.CatalogCommand, change *record.Chang
 		return m.index(cmd.Index, change)
 	case cmd.Tenant != nil:
 		return m.saveTenant(cmd.Tenant, change)
+	case cmd.Settings != nil:
+		return m.changeSettings(cmd.Settings, change), nil
 	}
 	return m.addVersions(cmd.Deploy, change), nil
 }

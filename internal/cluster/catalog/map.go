@@ -77,6 +77,9 @@ type Map struct {
 	// processSettings is nil until an operator has made one.
 	processSettings *record.ProcessSettings
 	losses          *record.Losses
+	// settingsStamp is what the shards know the settings by; see settings.go.
+	settings      *api.Settings
+	settingsStamp uint64
 	// keyFloor is how many keys a loss in the catalog may have used, and lastSkip the version that said so.
 	keyFloor, lastSkip uint64
 	// era is zero until such a loss; see eras.go.
@@ -180,6 +183,7 @@ func (m *Map) apply(c *record.Change, version uint64) {
 	if c.Tenant != nil {
 		m.applyTenant(c.Tenant)
 	}
+	m.applySettings(c, version)
 	if changesProcessSettings(c) {
 		m.applyProcessSettings(c, m.stamp(version))
 	}

@@ -18,6 +18,7 @@ import (
 // over the replica sets that the new cluster would have had. The generation must be later than old's.
 func Refound(first *record.Change, name string, old *Map, parts []keys.Range, generation uint32) {
 	first.Restored = &record.Restoration{Backup: name, Salt: uint64(old.Salt), Version: old.Version(), Generation: generation, Cluster: old.Cluster}
+	first.Settings = longest(first.Settings, old.keptSettings())
 	places := first.Shards
 	first.Shards = nil
 	for i, slots := range parts {

@@ -14,7 +14,7 @@ import (
 // deployment's start events must log them before it is acknowledged. That is called a rollout.
 
 // StartEventsVersion returns the stamp of the last change that may have altered what some
-// message or signal starts, or the process settings. It is zero if there was none.
+// message or signal starts, or the settings of processes or of the cluster. It is zero if there was none.
 func (m *Map) StartEventsVersion() uint64 { return m.startEventsVersion }
 
 // StartEvents returns what the shard of some slots needs, if it has all the start events of a stamp. A shard has those of
@@ -23,7 +23,7 @@ func (m *Map) StartEventsVersion() uint64 { return m.startEventsVersion }
 // The events are those of the names that may have changed since, so the shard's work does not grow with all that was ever
 // deployed. After a stamp of an earlier era anything may have changed. Then isWhole is set, and the shard must drop all other names.
 func (m *Map) StartEvents(slots keys.Range, has uint64) (update *record.StartEvents, isWhole bool) {
-	update = &record.StartEvents{CatalogVersion: m.startEventsVersion, ProcessSettings: m.processSettings}
+	update = &record.StartEvents{CatalogVersion: m.startEventsVersion, ProcessSettings: m.processSettings, Settings: m.ShardSettings()}
 	isWhole = m.IsOfEarlierEra(has)
 	changes := m.Changes
 	if !isWhole {
@@ -70,7 +70,7 @@ func sortedSet(names []string) []string {
 
 // rolloutOf returns the rollout that the answer to a command must wait for, or nil.
 func (m *Map) rolloutOf(cmd *record.CatalogCommand) *record.Rollout {
-	if cmd.Suspend != nil || cmd.Index != nil || m.unreachedEra != 0 && !cmd.Backup {
+	if cmd.Suspend != nil || cmd.Index != nil || cmd.Settings != nil || m.unreachedEra != 0 && !cmd.Backup {
 		return &record.Rollout{CatalogVersion: m.startEventsVersion, AllSlots: true}
 	}
 	return m.rolloutFor(m.processesIn(cmd.Deploy, cmd.Delete))

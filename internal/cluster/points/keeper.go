@@ -15,6 +15,7 @@ import (
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/raft/replica"
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/storage/backup"
@@ -22,12 +23,10 @@ import (
 	"github.com/millrace-io/millrace/internal/transport/router"
 )
 
-// A Schedule says how often a point is taken, and how far back the points reach. Zero means never, and for ever.
-type Schedule struct{ Every, Keep time.Duration }
-
 // Config holds the dependencies of a node's keeper.
 type Config struct {
-	Schedule
+	// Every is how often a point is taken. Zero means never.
+	Every   time.Duration
 	Backups backup.Place
 	Runtime loop.Runtime
 	// Loop is the control loop.
@@ -44,7 +43,7 @@ const (
 	tickEvery = 200 * time.Millisecond
 	// retryAfter is how soon a point follows one that failed, unless the schedule is quicker.
 	retryAfter = 10 * time.Second
-	// The points are pruned prunesPerKeep times within Schedule.Keep, since that lists all of them.
+	// The points are pruned prunesPerKeep times within the time that they reach back, since that lists all of them.
 	prunesPerKeep = 32
 )
 
@@ -59,8 +58,10 @@ type keeper struct {
 	round *round
 	seen  uint64
 
-	beginAt, pruneAt time.Duration
-	pruning          bool
+	beginAt time.Duration
+	// prunedAt is zero until the first pruning.
+	prunedAt time.Duration
+	pruning  bool
 }
 
 // Start starts a node's keeper.
@@ -144,6 +145,7 @@ func (k *keeper) begin(now int64) {
 		k.busy = false
 		k.round = r
 		r.catalog = k.Catalog.Map()
+		r.isCatalogFresh = fresh
 		r.catalogAt, _ = k.Host.Time()
 		if !fresh {
 			r.failure = errors.New("the catalog did not answer")
@@ -171,7 +173,7 @@ func (k *keeper) onPolled(ended bool) {
 		}
 		return func() {
 			k.onEnded(r, point, err)
-			if refusal == nil {
+			if refusal == nil && r.isCatalogFresh { // A stale cache may have a shorter setting than the cluster.
 				k.prune(cmp.Or(point.Began, r.began))
 			}
 		}
@@ -194,11 +196,12 @@ func (k *keeper) onEnded(r *round, point backup.Point, err error) {
 
 // prune follows a point that has failed too, because the cause may be a full disk.
 func (k *keeper) prune(now int64) {
-	if k.Keep > 0 && !k.pruning && k.Runtime.Now() >= k.pruneAt {
+	keep, _ := api.BackupKeep.In(k.Catalog.Map().Settings())
+	if keep > 0 && !k.pruning && (k.prunedAt == 0 || k.Runtime.Now() >= k.prunedAt+keep/prunesPerKeep) {
 		k.pruning = true
-		k.pruneAt = k.Runtime.Now() + k.Keep/prunesPerKeep
+		k.prunedAt = k.Runtime.Now()
 		points := k.ledger.Points
-		k.Host.Archive(func() { k.remove(points.Prune(now - k.Keep.Milliseconds())) })
+		k.Host.Archive(func() { k.remove(points.Prune(now - keep.Milliseconds())) })
 	}
 }
 

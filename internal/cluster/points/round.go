@@ -32,7 +32,9 @@ type round struct {
 	// catalog is the point's, and was read by the time catalogAt.
 	catalog   *catalog.Map
 	catalogAt int64
-	failure   error
+	// isCatalogFresh says that the catalog's group has confirmed it.
+	isCatalogFresh bool
+	failure        error
 }
 
 // waitsFor returns the shards that are not known to be done. A successor inherits what its parent has done.

@@ -231,6 +231,7 @@ func (s *Surveyor) leaders(m *catalog.Map) map[uint64]uint64 {
 
 func (s *Surveyor) describeCluster(m *catalog.Map) *api.Cluster {
 	cluster := &api.Cluster{Id: m.ClusterName(), Self: s.Self, ClusterVersion: m.ClusterVersion, CatalogReplicas: m.Catalog.Replicas, CatalogGroup: m.Catalog.Id, Settled: s.judged == m && s.atRest}
+	cluster.Settings = m.Settings()
 	cluster.MaxReportAge = reportLife(m).Milliseconds()
 	if from := m.Restored(); from.GetCluster() != 0 {
 		cluster.RestoredFrom = &api.RestoredFrom{Cluster: fmt.Sprintf("%016x", from.Cluster), Began: from.Began, Until: from.Until}
@@ -250,6 +251,7 @@ func (s *Surveyor) describeCluster(m *catalog.Map) *api.Cluster {
 		cluster.Nodes = append(cluster.Nodes, &api.Node{
 			Id: member.Id, Address: member.HttpAddress, GrpcAddress: member.GrpcAddress, PeerAddress: member.PeerAddress, Version: report.GetVersion(),
 			ClusterVersion: member.ClusterVersion, Machine: member.Machine, Zone: member.Zone, State: state, Detail: report.GetTrouble(), Draining: member.Draining, Gone: member.Gone,
+			IgnoredFlags: m.IgnoredFlags(member),
 		})
 	}
 	describeShards(cluster, m, s.leaders(m))

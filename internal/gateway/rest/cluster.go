@@ -31,6 +31,8 @@ type Cluster struct {
 	ClusterVersion  uint32   `json:"clusterVersion,omitempty" doc:"The newest cluster version that all nodes know. The shards switch to it."`
 	MaxReportAge    int64    `json:"maxReportAge,omitempty" doc:"Milliseconds by which the nodes' states and activities, the leaders and the queues may be out of date. Left out for up to 24 nodes, where they are current."`
 
+	Settings Settings `json:"settings,omitzero"`
+
 	Queues []JobQueue `json:"queues,omitempty" doc:"The job types that have waiting jobs or workers, the one with the oldest job first."`
 
 	ZoneRisks    []ZoneRisk    `json:"zoneRisks,omitempty" doc:"The zones whose loss would now stop a shard or the catalog. Left out if no node has a zone."`
@@ -90,6 +92,8 @@ type Node struct {
 	ClusterVersion uint32 `json:"clusterVersion,omitempty" doc:"The newest cluster version that the node knows and is allowed to run."`
 	Version        string `json:"version,omitempty" doc:"The version of its program. Left out while it is unreachable."`
 
+	IgnoredFlags []string `json:"ignoredFlags,omitempty" doc:"Those of its flags that differ from the cluster's settings, and so have no effect."`
+
 	Activity Activity `json:"activity,omitzero" doc:"Left out while it is unreachable."`
 }
 
@@ -128,10 +132,10 @@ func clusterOf(resp *api.Response) Cluster {
 	return Cluster{
 		ID: c.GetId(), Self: c.GetSelf(), CatalogReplicas: ids(c.GetCatalogReplicas()), Shards: list(c.GetShards(), shardOf),
 		Nodes: list(c.GetNodes(), func(n *api.Node) Node {
-			return Node{n.Id, n.Address, n.GrpcAddress, n.PeerAddress, n.State, n.Detail, n.Machine, n.Zone, n.Draining, n.Gone, n.ClusterVersion, n.Version, activityOf(n.Activity)}
+			return Node{n.Id, n.Address, n.GrpcAddress, n.PeerAddress, n.State, n.Detail, n.Machine, n.Zone, n.Draining, n.Gone, n.ClusterVersion, n.Version, n.IgnoredFlags, activityOf(n.Activity)}
 		}),
 		CatalogGroup: c.GetCatalogGroup(), Settled: c.GetSettled(), ClusterVersion: c.GetClusterVersion(), Queues: list(c.GetQueues(), jobQueueOf),
-		MaxReportAge: c.GetMaxReportAge(), RestoredFrom: restoredFromOf(c.GetRestoredFrom()), ZoneRisks: zoneRisksOf(c),
+		MaxReportAge: c.GetMaxReportAge(), RestoredFrom: restoredFromOf(c.GetRestoredFrom()), ZoneRisks: zoneRisksOf(c), Settings: SettingsOf(c.GetSettings()),
 		Moves: list(c.GetMoves(), func(m *api.Move) Move { return Move{shardOf(m.From), list(m.To, shardOf), m.Catalog} }),
 	}
 }

@@ -52,7 +52,7 @@ func (r *Request) Role() Role {
 		return RoleWrite
 	case *Request_Erase, *Request_SuspendProcess, *Request_IndexVariable:
 		return RoleAdmin
-	case *Request_Deploy, *Request_BeginBackup, *Request_DeleteResource, *Request_Drain, *Request_SaveTenant:
+	case *Request_Deploy, *Request_BeginBackup, *Request_DeleteResource, *Request_Drain, *Request_SaveTenant, *Request_ChangeSettings:
 		return RoleAdmin
 	}
 	return 0

@@ -81,6 +81,8 @@ type Change struct {
 	EraReached uint64 `protobuf:"varint,92,opt,name=era_reached,json=eraReached,proto3" json:"era_reached,omitempty"`
 	// A tenant is created, or replaces the one with the same id.
 	Tenant *api.Tenant `protobuf:"bytes,252,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// The settings that get new values. The first change has all of them; see catalog/settings.go.
+	Settings *api.Settings `protobuf:"bytes,380,opt,name=settings,proto3" json:"settings,omitempty"`
 	// The answers that clients have got since the last change, this one's included. See catalog/answers.go.
 	Answered      []*Answered `protobuf:"bytes,178,rep,name=answered,proto3" json:"answered,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -334,6 +336,13 @@ func (x *Change) GetTenant() *api.Tenant {
 	return nil
 }
 
+func (x *Change) GetSettings() *api.Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
 func (x *Change) GetAnswered() []*Answered {
 	if x != nil {
 		return x.Answered
@@ -578,7 +587,8 @@ type Member struct {
 	LoneRun uint64 `protobuf:"fixed64,90,opt,name=lone_run,json=loneRun,proto3" json:"lone_run,omitempty"`
 	// For a founder, the random id of the blank disk with which it founded the cluster; see identity/first_disk.go.
 	FirstDisk uint64 `protobuf:"fixed64,95,opt,name=first_disk,json=firstDisk,proto3" json:"first_disk,omitempty"`
-	// The values of the flags that should be the same on every node, such as "--retention=168h0m0s".
+	// The values of the flags that should be the same on every node, such as "--retention=168h0m0s". One of the
+	// cluster's settings is left out if the node was not given it.
 	SharedFlags []string `protobuf:"bytes,170,rep,name=shared_flags,json=sharedFlags,proto3" json:"shared_flags,omitempty"`
 	// The remaining fields are set by the catalog, not by the node. Nodes of one cell replicate
 	// each other's shards.
@@ -1122,6 +1132,7 @@ type CatalogCommand struct {
 	Repaired      uint64          `protobuf:"varint,87,opt,name=repaired,proto3" json:"repaired,omitempty"`
 	EraReached    uint64          `protobuf:"varint,92,opt,name=era_reached,json=eraReached,proto3" json:"era_reached,omitempty"`
 	Tenant        *api.SaveTenant `protobuf:"bytes,252,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Settings      *api.Settings   `protobuf:"bytes,380,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1334,6 +1345,13 @@ func (x *CatalogCommand) GetEraReached() uint64 {
 func (x *CatalogCommand) GetTenant() *api.SaveTenant {
 	if x != nil {
 		return x.Tenant
+	}
+	return nil
+}
+
+func (x *CatalogCommand) GetSettings() *api.Settings {
+	if x != nil {
+		return x.Settings
 	}
 	return nil
 }
@@ -1617,7 +1635,7 @@ var File_millrace_record_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1dmillrace/record/v1/loss.proto\x1a\x15millrace/v1/api.proto\"\xc4\t\n" +
+	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1dmillrace/record/v1/loss.proto\x1a\x15millrace/v1/api.proto\"\xf8\t\n" +
 	"\x06Change\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.millrace.record.v1.MemberR\amembers\x125\n" +
@@ -1652,7 +1670,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x03era\x18[ \x01(\rR\x03era\x12\x1f\n" +
 	"\vera_reached\x18\\ \x01(\x04R\n" +
 	"eraReached\x12,\n" +
-	"\x06tenant\x18\xfc\x01 \x01(\v2\x13.millrace.v1.TenantR\x06tenant\x129\n" +
+	"\x06tenant\x18\xfc\x01 \x01(\v2\x13.millrace.v1.TenantR\x06tenant\x122\n" +
+	"\bsettings\x18\xfc\x02 \x01(\v2\x15.millrace.v1.SettingsR\bsettings\x129\n" +
 	"\banswered\x18\xb2\x01 \x03(\v2\x1c.millrace.record.v1.AnsweredR\banswered\"J\n" +
 	"\bSurvivor\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
@@ -1726,7 +1745,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\aexcerpt\x18\xbe\x01 \x03(\rR\aexcerpt\x12\x1e\n" +
 	"\n" +
 	"parse_work\x18\xbf\x01 \x01(\x03R\tparseWork\x12*\n" +
-	"\x10binds_deployment\x18\x84\x02 \x01(\bR\x0fbindsDeploymentJ\x04\b!\x10\"J\x04\b\"\x10#J\x04\b$\x10%\"\xc1\b\n" +
+	"\x10binds_deployment\x18\x84\x02 \x01(\bR\x0fbindsDeploymentJ\x04\b!\x10\"J\x04\b\"\x10#J\x04\b$\x10%\"\xf5\b\n" +
 	"\x0eCatalogCommand\x12.\n" +
 	"\x04join\x18\x01 \x01(\v2\x1a.millrace.record.v1.MemberR\x04join\x12\x1d\n" +
 	"\n" +
@@ -1756,7 +1775,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\brepaired\x18W \x01(\x04R\brepaired\x12\x1f\n" +
 	"\vera_reached\x18\\ \x01(\x04R\n" +
 	"eraReached\x120\n" +
-	"\x06tenant\x18\xfc\x01 \x01(\v2\x17.millrace.v1.SaveTenantR\x06tenantJ\x06\b\xae\x01\x10\xaf\x01\"W\n" +
+	"\x06tenant\x18\xfc\x01 \x01(\v2\x17.millrace.v1.SaveTenantR\x06tenant\x122\n" +
+	"\bsettings\x18\xfc\x02 \x01(\v2\x15.millrace.v1.SettingsR\bsettingsJ\x06\b\xae\x01\x10\xaf\x01\"W\n" +
 	"\vArrangement\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x122\n" +
 	"\x06change\x18\x02 \x01(\v2\x1a.millrace.record.v1.ChangeR\x06change\"Q\n" +
@@ -1810,14 +1830,15 @@ var file_millrace_record_v1_catalog_proto_goTypes = []any{
 	(*api.IndexVariable)(nil),  // 15: millrace.v1.IndexVariable
 	(*Loss)(nil),               // 16: millrace.record.v1.Loss
 	(*api.Tenant)(nil),         // 17: millrace.v1.Tenant
-	(*api.Requirements)(nil),   // 18: millrace.v1.Requirements
-	(*api.Decision)(nil),       // 19: millrace.v1.Decision
-	(*api.Form)(nil),           // 20: millrace.v1.Form
-	(*api.Definition)(nil),     // 21: millrace.v1.Definition
-	(*api.SuspendProcess)(nil), // 22: millrace.v1.SuspendProcess
-	(*api.Drain)(nil),          // 23: millrace.v1.Drain
-	(*api.SaveTenant)(nil),     // 24: millrace.v1.SaveTenant
-	(*api.Deployment)(nil),     // 25: millrace.v1.Deployment
+	(*api.Settings)(nil),       // 18: millrace.v1.Settings
+	(*api.Requirements)(nil),   // 19: millrace.v1.Requirements
+	(*api.Decision)(nil),       // 20: millrace.v1.Decision
+	(*api.Form)(nil),           // 21: millrace.v1.Form
+	(*api.Definition)(nil),     // 22: millrace.v1.Definition
+	(*api.SuspendProcess)(nil), // 23: millrace.v1.SuspendProcess
+	(*api.Drain)(nil),          // 24: millrace.v1.Drain
+	(*api.SaveTenant)(nil),     // 25: millrace.v1.SaveTenant
+	(*api.Deployment)(nil),     // 26: millrace.v1.Deployment
 }
 var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
 	4,  // 0: millrace.record.v1.Change.members:type_name -> millrace.record.v1.Member
@@ -1831,33 +1852,35 @@ var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
 	16, // 8: millrace.record.v1.Change.loss:type_name -> millrace.record.v1.Loss
 	2,  // 9: millrace.record.v1.Change.catchers:type_name -> millrace.record.v1.Catcher
 	17, // 10: millrace.record.v1.Change.tenant:type_name -> millrace.v1.Tenant
-	14, // 11: millrace.record.v1.Change.answered:type_name -> millrace.record.v1.Answered
-	5,  // 12: millrace.record.v1.Move.to:type_name -> millrace.record.v1.Placement
-	8,  // 13: millrace.record.v1.Source.processes:type_name -> millrace.record.v1.Deployed
-	18, // 14: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
-	19, // 15: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
-	20, // 16: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
-	21, // 17: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
-	4,  // 18: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
-	7,  // 19: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
-	22, // 20: millrace.record.v1.CatalogCommand.suspend:type_name -> millrace.v1.SuspendProcess
-	15, // 21: millrace.record.v1.CatalogCommand.index:type_name -> millrace.v1.IndexVariable
-	10, // 22: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
-	12, // 23: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
-	23, // 24: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
-	11, // 25: millrace.record.v1.CatalogCommand.term_start:type_name -> millrace.record.v1.TermStart
-	10, // 26: millrace.record.v1.CatalogCommand.relog:type_name -> millrace.record.v1.Arrangement
-	1,  // 27: millrace.record.v1.CatalogCommand.survivor:type_name -> millrace.record.v1.Survivor
-	16, // 28: millrace.record.v1.CatalogCommand.loss:type_name -> millrace.record.v1.Loss
-	24, // 29: millrace.record.v1.CatalogCommand.tenant:type_name -> millrace.v1.SaveTenant
-	0,  // 30: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
-	25, // 31: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
-	13, // 32: millrace.record.v1.Answered.answer:type_name -> millrace.record.v1.DeployAnswer
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	18, // 11: millrace.record.v1.Change.settings:type_name -> millrace.v1.Settings
+	14, // 12: millrace.record.v1.Change.answered:type_name -> millrace.record.v1.Answered
+	5,  // 13: millrace.record.v1.Move.to:type_name -> millrace.record.v1.Placement
+	8,  // 14: millrace.record.v1.Source.processes:type_name -> millrace.record.v1.Deployed
+	19, // 15: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
+	20, // 16: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
+	21, // 17: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
+	22, // 18: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
+	4,  // 19: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
+	7,  // 20: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
+	23, // 21: millrace.record.v1.CatalogCommand.suspend:type_name -> millrace.v1.SuspendProcess
+	15, // 22: millrace.record.v1.CatalogCommand.index:type_name -> millrace.v1.IndexVariable
+	10, // 23: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
+	12, // 24: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
+	24, // 25: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
+	11, // 26: millrace.record.v1.CatalogCommand.term_start:type_name -> millrace.record.v1.TermStart
+	10, // 27: millrace.record.v1.CatalogCommand.relog:type_name -> millrace.record.v1.Arrangement
+	1,  // 28: millrace.record.v1.CatalogCommand.survivor:type_name -> millrace.record.v1.Survivor
+	16, // 29: millrace.record.v1.CatalogCommand.loss:type_name -> millrace.record.v1.Loss
+	25, // 30: millrace.record.v1.CatalogCommand.tenant:type_name -> millrace.v1.SaveTenant
+	18, // 31: millrace.record.v1.CatalogCommand.settings:type_name -> millrace.v1.Settings
+	0,  // 32: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
+	26, // 33: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
+	13, // 34: millrace.record.v1.Answered.answer:type_name -> millrace.record.v1.DeployAnswer
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_catalog_proto_init() }

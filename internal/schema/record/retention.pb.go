@@ -467,6 +467,68 @@ func (x *InstanceQuery) GetRow() []byte {
 	return nil
 }
 
+// Settings are those of the cluster's that a shard goes by, in milliseconds.
+type Settings struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	DedupWindow int64                  `protobuf:"varint,1,opt,name=dedup_window,json=dedupWindow,proto3" json:"dedup_window,omitempty"`
+	Retention   int64                  `protobuf:"varint,2,opt,name=retention,proto3" json:"retention,omitempty"`
+	// The stamp of the catalog that last changed them. It is zero before cluster version 4.
+	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Settings) Reset() {
+	*x = Settings{}
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Settings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Settings) ProtoMessage() {}
+
+func (x *Settings) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Settings.ProtoReflect.Descriptor instead.
+func (*Settings) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Settings) GetDedupWindow() int64 {
+	if x != nil {
+		return x.DedupWindow
+	}
+	return 0
+}
+
+func (x *Settings) GetRetention() int64 {
+	if x != nil {
+		return x.Retention
+	}
+	return 0
+}
+
+func (x *Settings) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 var File_millrace_record_v1_retention_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_retention_proto_rawDesc = "" +
@@ -511,7 +573,11 @@ const file_millrace_record_v1_retention_proto_rawDesc = "" +
 	"\rInstanceQuery\x12/\n" +
 	"\x05reach\x18\x0f \x01(\v2\x19.millrace.record.v1.ReachR\x05reach\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x10\n" +
-	"\x03row\x18\x02 \x01(\fR\x03rowB8Z6github.com/millrace-io/millrace/internal/schema/recordb\x06proto3"
+	"\x03row\x18\x02 \x01(\fR\x03row\"e\n" +
+	"\bSettings\x12!\n" +
+	"\fdedup_window\x18\x01 \x01(\x03R\vdedupWindow\x12\x1c\n" +
+	"\tretention\x18\x02 \x01(\x03R\tretention\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversionB8Z6github.com/millrace-io/millrace/internal/schema/recordb\x06proto3"
 
 var (
 	file_millrace_record_v1_retention_proto_rawDescOnce sync.Once
@@ -525,21 +591,22 @@ func file_millrace_record_v1_retention_proto_rawDescGZIP() []byte {
 	return file_millrace_record_v1_retention_proto_rawDescData
 }
 
-var file_millrace_record_v1_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_millrace_record_v1_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_millrace_record_v1_retention_proto_goTypes = []any{
 	(*Erasure)(nil),        // 0: millrace.record.v1.Erasure
 	(*Answer)(nil),         // 1: millrace.record.v1.Answer
 	(*KeptID)(nil),         // 2: millrace.record.v1.KeptID
 	(*RecalledSignal)(nil), // 3: millrace.record.v1.RecalledSignal
 	(*InstanceQuery)(nil),  // 4: millrace.record.v1.InstanceQuery
-	(*Reach)(nil),          // 5: millrace.record.v1.Reach
-	(*api.Delivery)(nil),   // 6: millrace.v1.Delivery
+	(*Settings)(nil),       // 5: millrace.record.v1.Settings
+	(*Reach)(nil),          // 6: millrace.record.v1.Reach
+	(*api.Delivery)(nil),   // 7: millrace.v1.Delivery
 }
 var file_millrace_record_v1_retention_proto_depIdxs = []int32{
-	5, // 0: millrace.record.v1.KeptID.reaches:type_name -> millrace.record.v1.Reach
-	6, // 1: millrace.record.v1.KeptID.survivors:type_name -> millrace.v1.Delivery
-	5, // 2: millrace.record.v1.RecalledSignal.reach:type_name -> millrace.record.v1.Reach
-	5, // 3: millrace.record.v1.InstanceQuery.reach:type_name -> millrace.record.v1.Reach
+	6, // 0: millrace.record.v1.KeptID.reaches:type_name -> millrace.record.v1.Reach
+	7, // 1: millrace.record.v1.KeptID.survivors:type_name -> millrace.v1.Delivery
+	6, // 2: millrace.record.v1.RecalledSignal.reach:type_name -> millrace.record.v1.Reach
+	6, // 3: millrace.record.v1.InstanceQuery.reach:type_name -> millrace.record.v1.Reach
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
@@ -559,7 +626,7 @@ func file_millrace_record_v1_retention_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_retention_proto_rawDesc), len(file_millrace_record_v1_retention_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -37,6 +37,7 @@ type StartEvents struct {
 	BarrierPaths uint32 `protobuf:"varint,4,opt,name=barrier_paths,json=barrierPaths,proto3" json:"barrier_paths,omitempty"`
 	// By the same catalog. It is not set until an operator has made such a setting.
 	ProcessSettings *ProcessSettings `protobuf:"bytes,170,opt,name=process_settings,json=processSettings,proto3" json:"process_settings,omitempty"`
+	Settings        *Settings        `protobuf:"bytes,380,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -102,6 +103,13 @@ func (x *StartEvents) GetBarrierPaths() uint32 {
 func (x *StartEvents) GetProcessSettings() *ProcessSettings {
 	if x != nil {
 		return x.ProcessSettings
+	}
+	return nil
+}
+
+func (x *StartEvents) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
 	}
 	return nil
 }
@@ -851,13 +859,14 @@ var File_millrace_record_v1_start_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_start_proto_rawDesc = "" +
 	"\n" +
-	"\x1emillrace/record/v1/start.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\xfe\x01\n" +
+	"\x1emillrace/record/v1/start.proto\x12\x12millrace.record.v1\x1a\"millrace/record/v1/retention.proto\x1a\x15millrace/v1/api.proto\"\xb9\x02\n" +
 	"\vStartEvents\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x126\n" +
 	"\x06events\x18\x02 \x03(\v2\x1e.millrace.record.v1.StartEventR\x06events\x12\x18\n" +
 	"\apartial\x18\x03 \x01(\bR\apartial\x12#\n" +
 	"\rbarrier_paths\x18\x04 \x01(\rR\fbarrierPaths\x12O\n" +
-	"\x10process_settings\x18\xaa\x01 \x01(\v2#.millrace.record.v1.ProcessSettingsR\x0fprocessSettings\"\x86\x01\n" +
+	"\x10process_settings\x18\xaa\x01 \x01(\v2#.millrace.record.v1.ProcessSettingsR\x0fprocessSettings\x129\n" +
+	"\bsettings\x18\xfc\x02 \x01(\v2\x1c.millrace.record.v1.SettingsR\bsettings\"\x86\x01\n" +
 	"\x0fProcessSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
 	"\tsuspended\x18\x02 \x03(\x04R\tsuspended\x12;\n" +
@@ -954,27 +963,29 @@ var file_millrace_record_v1_start_proto_goTypes = []any{
 	(*StartTimer)(nil),            // 8: millrace.record.v1.StartTimer
 	(*ConditionalEvaluation)(nil), // 9: millrace.record.v1.ConditionalEvaluation
 	(*HoldingStart)(nil),          // 10: millrace.record.v1.HoldingStart
-	(*api.Definition)(nil),        // 11: millrace.v1.Definition
-	(*api.Requirements)(nil),      // 12: millrace.v1.Requirements
-	(*api.Decision)(nil),          // 13: millrace.v1.Decision
-	(*api.StartedInstance)(nil),   // 14: millrace.v1.StartedInstance
+	(*Settings)(nil),              // 11: millrace.record.v1.Settings
+	(*api.Definition)(nil),        // 12: millrace.v1.Definition
+	(*api.Requirements)(nil),      // 13: millrace.v1.Requirements
+	(*api.Decision)(nil),          // 14: millrace.v1.Decision
+	(*api.StartedInstance)(nil),   // 15: millrace.v1.StartedInstance
 }
 var file_millrace_record_v1_start_proto_depIdxs = []int32{
 	3,  // 0: millrace.record.v1.StartEvents.events:type_name -> millrace.record.v1.StartEvent
 	1,  // 1: millrace.record.v1.StartEvents.process_settings:type_name -> millrace.record.v1.ProcessSettings
-	2,  // 2: millrace.record.v1.ProcessSettings.indexes:type_name -> millrace.record.v1.VariableIndex
-	11, // 3: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
-	12, // 4: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
-	13, // 5: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
-	6,  // 6: millrace.record.v1.Schedule.model:type_name -> millrace.record.v1.Model
-	8,  // 7: millrace.record.v1.Schedule.timers:type_name -> millrace.record.v1.StartTimer
-	14, // 8: millrace.record.v1.ConditionalEvaluation.started:type_name -> millrace.v1.StartedInstance
-	10, // 9: millrace.record.v1.ConditionalEvaluation.holding:type_name -> millrace.record.v1.HoldingStart
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	11, // 2: millrace.record.v1.StartEvents.settings:type_name -> millrace.record.v1.Settings
+	2,  // 3: millrace.record.v1.ProcessSettings.indexes:type_name -> millrace.record.v1.VariableIndex
+	12, // 4: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
+	13, // 5: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
+	14, // 6: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
+	6,  // 7: millrace.record.v1.Schedule.model:type_name -> millrace.record.v1.Model
+	8,  // 8: millrace.record.v1.Schedule.timers:type_name -> millrace.record.v1.StartTimer
+	15, // 9: millrace.record.v1.ConditionalEvaluation.started:type_name -> millrace.v1.StartedInstance
+	10, // 10: millrace.record.v1.ConditionalEvaluation.holding:type_name -> millrace.record.v1.HoldingStart
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_start_proto_init() }
@@ -982,6 +993,7 @@ func file_millrace_record_v1_start_proto_init() {
 	if File_millrace_record_v1_start_proto != nil {
 		return
 	}
+	file_millrace_record_v1_retention_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -213,6 +213,8 @@ func (e *Eraser) ForgetJournal(key uint64) bool {
 	switch i := e.Instances.Get(key); {
 	case i == nil:
 		return e.forget(key) // It has been erased or set aside.
+	case i.EndedAt+e.Meta.Settings.Retention > e.Meta.Passed: // The retention has been raised since it ended.
+		e.Sweeps.At(i.EndedAt+e.Meta.Settings.Retention, state.SweepJournal, rows.NumberValue(key))
 	case i.Caller.Instance != 0:
 		e.askAboutParent(i)
 	default:

@@ -127,6 +127,7 @@ func (se *Events) update(update *record.StartEvents) {
 		}
 	}
 	se.UpdateProcessSettings(update.ProcessSettings)
+	se.UpdateSettings(update.Settings)
 	se.Meta.StartEventsBegun = update.CatalogVersion
 	if !update.Partial {
 		se.Meta.StartEventsVersion = update.CatalogVersion

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/millrace-io/millrace/internal/cluster/points"
 	"github.com/millrace-io/millrace/internal/engine"
 )
 
@@ -41,9 +40,9 @@ type plan struct {
 	// archive is the disk for backups, and restore the one there that the cluster begins from.
 	archive vfs.FS
 	restore string
-	// restoreAt chooses a point there, and schedule is that of the continuous backup.
-	restoreAt time.Time
-	schedule  points.Schedule
+	// restoreAt chooses a point there. backupEvery and backupKeep are the flags of the continuous backup.
+	restoreAt               time.Time
+	backupEvery, backupKeep time.Duration
 
 	// These hold all the time, and excuse no deadline.
 	linkLatency, syncLatency time.Duration

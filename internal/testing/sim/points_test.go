@@ -14,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/millrace-io/millrace/internal/cluster/points"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/shard"
 	"github.com/millrace-io/millrace/internal/storage/backup"
@@ -24,7 +23,8 @@ import (
 
 func pointsPlan(seed uint64, nodes int, every, keep time.Duration) plan {
 	p := reliablePlan(seed, nodes)
-	p.schedule = points.Schedule{Every: every, Keep: keep}
+	p.backupEvery = every
+	p.backupKeep = keep
 	return p
 }
 

@@ -1,0 +1,37 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+func (c *cluster) hasJournal(key uint64) bool {
+	c.settle()
+	return len(c.page(key, 1, 0)) > 0
+}
+
+func TestALeaderWithOlderSettingsDeletesNothing(t *testing.T) {
+	c := newCluster(t)
+	c.everywhere(&record.Command{Settings: &record.Settings{Version: 9, DedupWindow: hour, Retention: 10 * hour}})
+	c.everywhere(&record.Command{Settings: &record.Settings{Version: 8, DedupWindow: minute, Retention: minute}})
+	c.deploy("p", "start -> end")
+	key := c.must("a", "a", start("p", "", nil))
+	c.now += 9 * hour
+	require.True(t, c.hasJournal(key))
+}
+
+func TestALongerRetentionKeepsTheInstancesThatHaveEndedAlready(t *testing.T) {
+	c := newCluster(t)
+	c.everywhere(&record.Command{Settings: &record.Settings{DedupWindow: hour, Retention: hour}})
+	c.deploy("p", "start -> end")
+	key := c.must("a", "a", start("p", "", nil))
+	c.everywhere(&record.Command{Settings: &record.Settings{DedupWindow: hour, Retention: 10 * hour}})
+	c.now += 9 * hour
+	require.True(t, c.hasJournal(key))
+	c.now += 2 * hour
+	require.False(t, c.hasJournal(key))
+	c.mustLeaveNothing()
+}
