@@ -60,11 +60,14 @@ type Instance struct {
 	View
 	Variables json.RawMessage
 	Waits     []Wait
+	// HoldBefore has the elements that no token enters while the instance is suspended.
+	HoldBefore []string
 }
 
 // A Wait is something that must happen before an instance can move on.
 type Wait struct {
-	// Kind is JOB, TIMER, MESSAGE, SIGNAL, USER_TASK, CHILD, PARENT, DECISION, CONDITION or INCIDENT.
+	// Kind is JOB, TIMER, MESSAGE, SIGNAL, USER_TASK, CHILD, PARENT, DECISION, CONDITION, FORM, RESUMPTION or INCIDENT.
+	// RESUMPTION is a token that a suspension holds, or without an element the instance's end.
 	Kind               string
 	ElementID          string
 	ElementInstanceKey int64
@@ -106,7 +109,7 @@ func (c *Client) instance(ctx context.Context, op *api.GetInstance) (Instance, e
 	wait := time.Duration(op.Await.GetTimeout()) * time.Millisecond
 	resp, err := c.call(ctx, &api.Request{Op: &api.Request_GetInstance{GetInstance: op}}, wait)
 	i := resp.GetInstance()
-	return Instance{View: viewOf(i.GetSummary()), Variables: object(i.GetVariables()), Waits: convert(i.GetWaits(), waitOf)}, err
+	return Instance{View: viewOf(i.GetSummary()), Variables: object(i.GetVariables()), Waits: convert(i.GetWaits(), waitOf), HoldBefore: i.GetHoldBefore()}, err
 }
 
 func waitOf(w *api.Wait) Wait {
@@ -143,6 +146,8 @@ type Event struct {
 	ErrorMessage   string
 	// ListenerEvent is set where a job is created for a listener.
 	ListenerEvent string
+	// HoldBefore is set on INSTANCE_SUSPENDED, to all elements that no token enters from then on.
+	HoldBefore []string
 }
 
 // Journal reads up to limit events (zero means 1,000), starting at version from.
@@ -158,7 +163,7 @@ func eventOf(e *api.Event) Event {
 	return Event{
 		Version: int64(e.Version), Type: e.Type, Time: timeOf(e.Time), ElementID: e.ElementId, RequestID: e.RequestId,
 		Variables: e.Variables, Local: e.Local, DueAt: timeOf(e.DueAt), Key: int64(e.Key), Name: e.Name,
-		CorrelationKey: e.CorrelationKey, Retries: e.Retries, ErrorMessage: e.ErrorMessage, ListenerEvent: e.ListenerEvent.Name(),
+		CorrelationKey: e.CorrelationKey, Retries: e.Retries, ErrorMessage: e.ErrorMessage, HoldBefore: e.HoldBefore, ListenerEvent: e.ListenerEvent.Name(),
 	}
 }
 

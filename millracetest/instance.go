@@ -74,6 +74,22 @@ func (i *Instance) CompleteUserTask(elementID string, variables any) {
 	})
 }
 
+// Suspend suspends the instance. No token enters the elements with these ids until [Instance.Resume].
+func (i *Instance) Suspend(holdBefore ...string) {
+	i.engine.t.Helper()
+	i.engine.act("suspend the instance", func(ctx context.Context) error {
+		return i.engine.client.Suspend(ctx, client.SuspendRequest{InstanceKey: i.Key, HoldBefore: holdBefore})
+	})
+}
+
+// Resume releases all that [Instance.Suspend] has held back.
+func (i *Instance) Resume() {
+	i.engine.t.Helper()
+	i.engine.act("resume the instance", func(ctx context.Context) error {
+		return i.engine.client.Resume(ctx, client.ResumeRequest{InstanceKey: i.Key})
+	})
+}
+
 // AssertCompleted checks that the instance has run to its end.
 func (i *Instance) AssertCompleted() {
 	i.engine.t.Helper()

@@ -45,6 +45,7 @@ type batchFlags struct {
 	migration       migrationFlags
 	moves           map[string]string
 	skipListeners   bool
+	holdBefore      []string
 	confirmed, wait bool
 }
 
@@ -62,6 +63,7 @@ func createBatchCommand() *cobra.Command {
 	f.filter.addFlags(cmd)
 	f.migration.addFlags(cmd, "for migrate: ")
 	cmd.Flags().BoolVar(&f.skipListeners, "skip-listeners", false, "for cancel: "+skipListenersUsage)
+	cmd.Flags().StringSliceVar(&f.holdBefore, "hold-before", nil, "for suspend: "+holdBeforeUsage)
 	cmd.Flags().StringToStringVar(&f.moves, "move", nil, "for modify: SOURCE=TARGET, an element to terminate and one to activate in its place")
 	cmd.Flags().BoolVar(&f.confirmed, "yes", false, "begin the operation; without this, its instances are only counted")
 	cmd.Flags().BoolVar(&f.wait, "wait", false, "wait until it has ended, and fail unless it changed all its instances")
@@ -82,6 +84,8 @@ func (f *batchFlags) body(action string) (map[string]any, error) {
 		return nil, errors.New("migrate needs --to, and only migrate takes --to, --map and --map-unchanged")
 	case action != "cancel" && f.skipListeners:
 		return nil, errors.New("only cancel takes --skip-listeners")
+	case action != "suspend" && len(f.holdBefore) > 0:
+		return nil, errors.New("only suspend takes --hold-before")
 	case (action == "modify") != (len(f.moves) > 0):
 		return nil, errors.New("modify needs --move, and only modify takes it")
 	}
@@ -95,6 +99,9 @@ func (f *batchFlags) body(action string) (map[string]any, error) {
 	}
 	if f.skipListeners {
 		body["skipListeners"] = true
+	}
+	if len(f.holdBefore) > 0 {
+		body["holdBefore"] = f.holdBefore
 	}
 	if action == "modify" {
 		body["moveInstructions"] = instructions(f.moves)

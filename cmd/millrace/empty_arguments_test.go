@@ -15,7 +15,7 @@ import (
 func requestsOf(t *testing.T, args ...string) ([]*api.Request, error) {
 	engine, server := serveScript(t)
 	cmd := &cobra.Command{SilenceUsage: true, SilenceErrors: true, PersistentPreRunE: root.PersistentPreRunE}
-	cmd.AddCommand(batchCommand(), instancesCommand(), moveTimerCommand(), startCommand(), suspensionCommand("suspend", "suspension", "Suspended", ""))
+	cmd.AddCommand(batchCommand(), instancesCommand(), moveTimerCommand(), startCommand(), suspendCommand())
 	cmd.SetOut(io.Discard)
 	cmd.SetArgs(append(args, "--address", server.URL))
 	err := cmd.ExecuteContext(t.Context())

@@ -12,10 +12,18 @@ import (
 )
 
 func init() {
-	root.AddCommand(
-		suspensionCommand("suspend", "suspension", "Suspended", "Stop an instance, or a whole process, until it is resumed"),
-		suspensionCommand("resume", "resumption", "Resumed", "Let a suspended instance or process go on"))
+	resuming := &suspensionFlags{route: "resumption", outcome: "Resumed"}
+	root.AddCommand(suspendCommand(), resuming.command("resume", "Let a suspended instance or process go on"))
 }
+
+func suspendCommand() *cobra.Command {
+	f := &suspensionFlags{route: "suspension", outcome: "Suspended"}
+	cmd := f.command("suspend", "Hold back the jobs, timers and end of an instance, or of a whole process, until it is resumed")
+	cmd.Flags().StringSliceVar(&f.holdBefore, "hold-before", nil, holdBeforeUsage)
+	return cmd
+}
+
+const holdBeforeUsage = "the `ids` of elements that no token enters until the resumption"
 
 // suspensionFlags holds the flags of `millrace suspend` or `millrace resume`, and the words in which they differ.
 type suspensionFlags struct {
@@ -24,10 +32,10 @@ type suspensionFlags struct {
 	process                string
 	version                int
 	withoutInstances, wait bool
+	holdBefore             []string
 }
 
-func suspensionCommand(name, route, outcome, summary string) *cobra.Command {
-	f := &suspensionFlags{route: route, outcome: outcome}
+func (f *suspensionFlags) command(name, summary string) *cobra.Command {
 	cmd := remoteWriteCommand(&cobra.Command{Use: name + " (INSTANCE | --process ID)", Short: summary, Args: cobra.MaximumNArgs(1)}, f.run)
 	cmd.Flags().StringVar(&f.process, "process", "", "the id of a process, in place of one instance")
 	versionFlag(cmd, &f.version, "only this `version` of the process")
@@ -40,14 +48,20 @@ func (f *suspensionFlags) run(ctx context.Context, r *remote, args []string) err
 	if (len(args) == 0) == (f.process == "") {
 		return errors.New("give either the key of an instance or --process")
 	}
-	if f.process != "" {
-		return f.changeProcess(ctx, r)
+	body := map[string]any{}
+	if len(f.holdBefore) > 0 {
+		body["holdBefore"] = f.holdBefore
 	}
-	return r.changeInstance(ctx, args[0], f.route, nil, f.outcome)
+	if f.process != "" {
+		return f.changeProcess(ctx, r, body)
+	}
+	return r.changeInstance(ctx, args[0], f.route, body, f.outcome)
 }
 
-func (f *suspensionFlags) changeProcess(ctx context.Context, r *remote) error {
-	body := map[string]any{"processDefinitionId": f.process, "processDefinitionVersion": f.version, "includeProcessInstances": !f.withoutInstances}
+func (f *suspensionFlags) changeProcess(ctx context.Context, r *remote, body map[string]any) error {
+	body["processDefinitionId"] = f.process
+	body["processDefinitionVersion"] = f.version
+	body["includeProcessInstances"] = !f.withoutInstances
 	var changed rest.ProcessSuspension
 	if err := r.post(ctx, "/v2/process-definitions/"+f.route, body, &changed); err != nil {
 		return err

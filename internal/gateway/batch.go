@@ -26,6 +26,7 @@ func (c *check) batchPlan(p *api.BatchPlan) {
 	case p.DefinitionKey != 0, !modifies && len(p.Mappings) > 0:
 		c.invalid("only a migration has a target definition, and only a migration or a modification has instructions")
 	}
+	c.holdBefore(p.HoldBefore, p.Type == api.BatchPlan_SUSPEND_PROCESS_INSTANCE)
 	c.count("instruction", len(p.Mappings))
 	sources := map[string]bool{}
 	for _, mapping := range p.Mappings {
@@ -77,4 +78,18 @@ func (c *check) suspendProcess(s *api.SuspendProcess) {
 	}
 	c.optional("process definition id", s.ProcessId)
 	c.position("process definition key", s.DefinitionKey)
+	c.holdBefore(s.HoldBefore, !s.Resume)
+}
+
+func (c *check) holdBefore(ids []string, suspends bool) {
+	switch {
+	case len(ids) > 0 && !suspends:
+		c.invalid("only a suspension holds tokens before elements: leave holdBefore out")
+	case len(ids) > api.MaxHoldBefore:
+		c.invalid("holdBefore names %d elements: give at most %d", len(ids), api.MaxHoldBefore)
+	default:
+		for _, id := range ids {
+			c.required("id of an element in holdBefore", id)
+		}
+	}
 }

@@ -163,7 +163,7 @@ func (inst *Instance) Summary() Summary {
 		HasIncident: inst.HasIncident(), Parent: inst.Caller.Instance, ParentElement: inst.Caller.Element, options: inst.options,
 	}
 	if summary.State == api.State_SUSPENDED {
-		summary.SuspendedAt = inst.suspendedAt
+		summary.SuspendedAt = inst.SuspendedAt()
 	}
 	return summary
 }
@@ -207,6 +207,12 @@ func (inst *Instance) Describe(fetch ...string) *api.Instance {
 	}
 	if len(described.Waits) > 0 {
 		described.UntakenMessages = inst.inbox.firstNames()
+	}
+	if inst.ShownState() == api.State_SUSPENDED {
+		described.HoldBefore = inst.suspension.holdBefore
+		if inst.IsHeldAtEnd() {
+			described.Waits = append(described.Waits, &api.Wait{Kind: ResumptionWait.String(), Since: inst.SuspendedAt()})
+		}
 	}
 	for _, t := range inst.tokens {
 		if i := t.incident; i != nil {

@@ -1,11 +1,13 @@
 package process
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/model/variables"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // This file folds the events that concern no particular kind of element: incidents, terminations and an operator's changes.
@@ -113,18 +115,39 @@ func (inst *Instance) applyTerminatingInstance() {
 	inst.backlog = backlog{} // All its tokens have been terminated.
 }
 
+func encodeIDs(ids []string) string {
+	var b []byte
+	for _, id := range ids {
+		b = appendBytes(b, id)
+	}
+	return string(b)
+}
+
+func decodeIDs(text string) (ids []string) {
+	for r := (reader{data: []byte(text)}); r.more(); {
+		ids = append(ids, r.string())
+	}
+	return ids
+}
+
 func (inst *Instance) applySuspension(e *event, now int64) bool {
-	resumes := e.kind == instanceResumed
-	if resumes != inst.Suspended() {
-		return false
+	if e.kind != instanceResumed {
+		inst.suspension = suspension{cmp.Or(inst.suspension.since, now, 1), decodeIDs(e.text), e.number == withParent}
+		return true
 	}
-	if resumes {
-		inst.suspendedAt = 0
-		inst.resumedAt = now
-	} else {
-		inst.suspendedAt = max(now, 1)
+	wasSuspended := inst.Suspended()
+	inst.suspension = suspension{}
+	inst.resumedAt = now
+	return wasSuspended
+}
+
+// migrate gives the held elements their ids in the target. One without a mapping keeps its id.
+func (s *suspension) migrate(p *migrationPlan) {
+	var ids []string
+	for _, id := range s.holdBefore {
+		ids = append(ids, cmp.Or(p.ids[id], id))
 	}
-	return true
+	s.holdBefore = api.MergeHoldBefore(ids, nil)
 }
 
 // applyMigration checks only what it needs, so that an old journal folds whatever
@@ -155,6 +178,7 @@ func (inst *Instance) applyMigration(e *event) bool {
 		return false
 	}
 	inst.migrations = append(inst.migrations, migration{inst.Version, inst.DefinitionKey})
+	inst.suspension.migrate(p)
 	inst.Model = p.to
 	inst.DefinitionKey = e.key
 	return true

@@ -61,8 +61,11 @@ func (inst *Instance) appendState(b []byte, tokens []*token, waits []*Wait, page
 	for _, id := range inst.resuming {
 		b = appendNumbers(b, resumingMark, id)
 	}
-	if inst.suspendedAt != 0 || inst.resumedAt != 0 {
-		b = appendNumbers(b, suspensionMark, uint64(inst.suspendedAt), uint64(inst.resumedAt))
+	if inst.Suspended() || inst.resumedAt != 0 {
+		b = appendNumbers(b, suspensionMark, uint64(inst.suspension.since), uint64(inst.resumedAt))
+	}
+	if s := inst.suspension; s.isShared || len(s.holdBefore) > 0 || inst.Awaits(ResumptionWait) {
+		b = appendBytes(appendNumbers(b, heldMark, uint64(inst.Count(ResumptionWait)), bit(s.isShared)), encodeIDs(s.holdBefore))
 	}
 	if c := inst.Caller; c.Instance != 0 {
 		b = appendNumbers(b, callerMark, c.Instance, c.Wait, c.Element, uint64(c.Depth), c.flags(), c.Top.Instance, c.Top.Wait)
@@ -112,6 +115,7 @@ const (
 	droppedMark
 	_ // undoLogMark
 	movedDateMark
+	heldMark
 )
 
 // appendRest appends the rarely used parts of a token's state, or nothing if it has none.
@@ -242,8 +246,12 @@ func (r *restorer) rests() {
 		case movedDateMark:
 			r.firedDate(true)
 		case suspensionMark:
-			r.inst.suspendedAt = int64(r.uint())
+			r.inst.suspension.since = int64(r.uint())
 			r.inst.resumedAt = int64(r.uint())
+		case heldMark:
+			r.inst.waiting[ResumptionWait] = r.below(math.MaxInt)
+			r.inst.suspension.isShared = r.uint() != 0
+			r.inst.suspension.holdBefore = decodeIDs(r.string())
 		case backlogMark:
 			r.backlog()
 		case earlyMark:

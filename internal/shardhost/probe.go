@@ -31,7 +31,8 @@ func (h *Host) Probe(done func(Pending)) {
 		for _, q := range h.shard.TimerQueues() {
 			nextTimer = min(nextTimer, q.Next)
 		}
-		busy := !applied || h.shard.Pending().Delivering || nextTimer <= h.shard.Now() || h.hasEnvelopes() || h.wantsBindings() || h.leader.schedules.behind()
+		busy := !applied || h.shard.Pending().Delivering || nextTimer <= h.shard.Now() || h.hasEnvelopes() || h.wantsBindings() ||
+			h.leader.schedules.behind() || h.shard.NextBatch(0) != nil
 		done(Pending{Busy: busy, NextTimer: nextTimer, JobTypes: h.shard.JobTypes(math.MaxInt)})
 	})
 }

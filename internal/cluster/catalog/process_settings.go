@@ -14,6 +14,8 @@ import (
 const (
 	maxSuspended = 1000
 	maxIndexes   = 100
+	// maxHeldBytes bounds the ids of the held elements of all definitions.
+	maxHeldBytes = 256 << 10
 )
 
 func changesProcessSettings(c *record.Change) bool {
@@ -24,15 +26,29 @@ func changesProcessSettings(c *record.Change) bool {
 func (m *Map) applyProcessSettings(c *record.Change, stamp uint64) {
 	suspended := slices.Concat(m.processSettings.GetSuspended(), c.Suspended)
 	suspended = slices.DeleteFunc(suspended, func(key uint64) bool { return slices.Contains(c.Resumed, key) })
-	slices.Sort(suspended)
+	suspended = slices.Compact(slices.Sorted(slices.Values(suspended)))
 	indexes := slices.Clone(m.processSettings.GetIndexes())
 	if c.Index.GetDrop() {
 		indexes = slices.DeleteFunc(indexes, isIndex(c.Index))
 	} else if c.Index != nil {
 		indexes = append(indexes, &record.VariableIndex{ProcessId: c.Index.ProcessId, Variable: c.Index.Variable, Since: stamp})
 	}
-	m.processSettings = &record.ProcessSettings{Version: stamp, Suspended: suspended, Indexes: indexes}
+	m.processSettings = &record.ProcessSettings{Version: stamp, Suspended: suspended, Indexes: indexes, Held: m.heldAfter(c, suspended)}
 	m.startEventsVersion = stamp
+}
+
+// heldAfter returns the held elements of some definitions, as they are after a change.
+func (m *Map) heldAfter(c *record.Change, definitions []uint64) (held []*record.HeldElements) {
+	for _, key := range definitions {
+		ids := m.processSettings.HeldIn(key)
+		if slices.Contains(c.Suspended, key) {
+			ids = api.MergeHoldBefore(ids, c.HoldBefore)
+		}
+		if len(ids) > 0 {
+			held = append(held, &record.HeldElements{Definition: key, ElementIds: ids})
+		}
+	}
+	return held
 }
 
 func isIndex(op *api.IndexVariable) func(*record.VariableIndex) bool {
@@ -56,11 +72,11 @@ func (m *Map) Status(key uint64) *api.DefinitionStatus {
 		}
 	}
 	slices.Sort(indexed)
-	return &api.DefinitionStatus{Suspended: m.suspended(key), IndexedVariables: slices.Compact(indexed)}
+	return &api.DefinitionStatus{Suspended: m.suspended(key), IndexedVariables: slices.Compact(indexed), HoldBefore: m.processSettings.HeldIn(key)}
 }
 
-// selected returns the definitions that a request names. Deleted ones count, because they may have instances.
-func (m *Map) selected(op *api.SuspendProcess) []*Definition {
+// Selected returns the definitions that a request names. Deleted ones count, because they may have instances.
+func (m *Map) Selected(op *api.SuspendProcess) []*Definition {
 	if op.ProcessId != "" && op.Version == 0 {
 		return m.versions[op.ProcessId]
 	}
@@ -78,9 +94,10 @@ func (m *Map) selected(op *api.SuspendProcess) []*Definition {
 func (m *StateMachine) suspend(op *api.SuspendProcess, change *record.Change) (*api.Deployment, *api.Response) {
 	answer := new(api.Deployment)
 	var changed []uint64
-	for _, d := range m.current.selected(op) {
+	for _, d := range m.current.Selected(op) {
 		answer.Definitions = append(answer.Definitions, d.Definition)
-		if key := d.Definition.Key; m.current.suspended(key) == op.Resume {
+		key := d.Definition.Key
+		if held := m.current.processSettings.HeldIn(key); m.current.suspended(key) == op.Resume || len(api.MergeHoldBefore(held, op.HoldBefore)) > len(held) {
 			changed = append(changed, key)
 		} else {
 			answer.UnchangedDefinitions = append(answer.UnchangedDefinitions, key)
@@ -91,12 +108,31 @@ func (m *StateMachine) suspend(op *api.SuspendProcess, change *record.Change) (*
 		return nil, api.Failure(api.Code_NOT_FOUND, "there is no such process definition: a search of definitions lists them")
 	case op.Resume:
 		change.Resumed = changed
-	case len(m.current.processSettings.GetSuspended())+len(changed) > maxSuspended:
-		return nil, api.Failure(api.Code_TOO_LARGE, "at most %d process definitions can be suspended at once: resume some, or name one version", maxSuspended)
 	default:
 		change.Suspended = changed
+		change.HoldBefore = op.HoldBefore
+		return answer, m.current.checkSuspension(change)
 	}
 	return answer, nil
+}
+
+// checkSuspension refuses a change after which the settings would be too large.
+func (m *Map) checkSuspension(c *record.Change) *api.Response {
+	suspended := slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.processSettings.GetSuspended(), c.Suspended))))
+	if len(suspended) > maxSuspended {
+		return api.Failure(api.Code_TOO_LARGE, "at most %d process definitions can be suspended at once: resume some, or name one version", maxSuspended)
+	}
+	size := 0
+	for _, held := range m.heldAfter(c, suspended) {
+		if len(held.ElementIds) > api.MaxHoldBefore {
+			return api.Failure(api.Code_TOO_LARGE, "process definition %d would hold tokens before %d elements, and the limit is %d: name fewer", held.Definition, len(held.ElementIds), api.MaxHoldBefore)
+		}
+		size += held.SizeVT()
+	}
+	if size > maxHeldBytes {
+		return api.Failure(api.Code_TOO_LARGE, "the ids of the held elements of all suspended definitions would take more than %d bytes: name fewer, or one version", maxHeldBytes)
+	}
+	return nil
 }
 
 // index declares or drops the index of a variable, by adding to change.

@@ -140,6 +140,7 @@ func batchCreatedOf(resp *api.Response) BatchCreated { return batchReply(resp).B
 type batchPreviewRequest struct {
 	batchRequest
 	cancellationRequest
+	suspensionRequest
 	BatchOperationType string               `json:"batchOperationType"`
 	MigrationPlan      migrationRequest     `json:"migrationPlan,omitzero"`
 	MoveInstructions   []mappingInstruction `json:"moveInstructions,omitempty"`
@@ -155,6 +156,7 @@ func previewBatch(c *call, b *batchPreviewRequest) *api.Request {
 	}
 	plan.DefinitionKey = uint64(b.MigrationPlan.TargetProcessDefinitionKey)
 	plan.Mappings = mappingsOf(b.MoveInstructions)
+	plan.HoldBefore = b.HoldBefore
 	c.r = c.r.WithContext(gateway.AsWriter(c.r.Context()))
 	if plan.Type == api.BatchPlan_MIGRATE_PROCESS_INSTANCE && plan.DefinitionKey != 0 {
 		plan.Conditions = append(plan.Conditions, c.inTenantOf(plan.DefinitionKey))
@@ -217,6 +219,7 @@ type BatchOperation struct {
 	OperationsFailedCount    uint64          `json:"operationsFailedCount"`
 	Failures                 []BatchFailure  `json:"failures" doc:"The first few. A list of operations leaves them out."`
 	Filter                   json.RawMessage `json:"filter,omitempty" doc:"As in a search of instances. A list of operations leaves it out."`
+	HoldBefore               []string        `json:"holdBefore,omitempty" doc:"The elements that a suspension names."`
 	TenantIDs                []string        `json:"tenantIds,omitempty" doc:"The tenants that it may reach, with * for all. Left out if that is only the default tenant."`
 	Coverage
 
@@ -253,7 +256,7 @@ func batchPageOf(resp *api.Response) BatchPage {
 			OperationsTotalCount: total, OperationsCompletedCount: b.Completed, OperationsFailedCount: b.Failed,
 			Failures: list(b.Failures, func(f *api.BatchFailure) BatchFailure { return BatchFailure{Key(f.InstanceKey), f.Detail} }),
 			Filter:   instanceFilterOf(b.Plan.Conditions), Coverage: coverageOf(all.Coverage), ActorID: NullableText(b.Actor), Errors: []Null{},
-			TenantIDs: b.Plan.Scope().GetTenants(),
+			TenantIDs: b.Plan.Scope().GetTenants(), HoldBefore: b.Plan.HoldBefore,
 		}
 	})
 	return BatchPage{items, Paging{TotalItems: uint64(len(items)), HasMoreTotalItems: len(items) >= api.MaxListedBatches}, coverageOf(all.GetCoverage())}

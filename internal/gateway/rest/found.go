@@ -44,6 +44,7 @@ type ProcessDefinition struct {
 	State                string       `json:"state" doc:"ACTIVE or SUSPENDED."`
 	VersionTag           NullableText `json:"versionTag"`
 	IndexedVariables     []string     `json:"indexedVariables" doc:"Those that its model or an operator has declared."`
+	HoldBefore           []string     `json:"holdBefore,omitempty" doc:"The elements that its suspension names."`
 }
 
 func processDefinitionOf(item *api.Item) ProcessDefinition {
@@ -54,7 +55,7 @@ func processDefinitionOf(item *api.Item) ProcessDefinition {
 	}
 	return ProcessDefinition{
 		Key(d.Key), d.ProcessId, item.Instance.ProcessName, d.Version, d.ResourceName, api.TenantID(d.Tenant), d.StartForm != nil, state.String(),
-		NullableText(item.Instance.VersionTag), append([]string{}, item.Status.GetIndexedVariables()...),
+		NullableText(item.Instance.VersionTag), append([]string{}, item.Status.GetIndexedVariables()...), item.Status.GetHoldBefore(),
 	}
 }
 

@@ -161,10 +161,11 @@ func getInstance(c *call) *api.Request {
 // An Instance is the state of an instance at a journal version.
 type Instance struct {
 	View
-	Variables json.RawMessage `json:"variables"`
-	Waits     []Wait          `json:"waits"`
-	Elements  []ElementCount  `json:"elements" doc:"Those that are active, and the gateways at which tokens wait."`
-	Joins     []Join          `json:"joins,omitempty" doc:"The first 1,000."`
+	Variables  json.RawMessage `json:"variables"`
+	Waits      []Wait          `json:"waits"`
+	Elements   []ElementCount  `json:"elements" doc:"Those that are active, and the gateways at which tokens wait."`
+	Joins      []Join          `json:"joins,omitempty" doc:"The first 1,000."`
+	HoldBefore []string        `json:"holdBefore,omitempty" doc:"The elements that no token enters while the instance is suspended."`
 }
 
 // A Join is the tokens that wait at one gateway in one scope.
@@ -179,7 +180,7 @@ func joinOf(j *api.Join) Join { return Join{j.ElementId, Key(j.ScopeKey), j.Toke
 
 // A Wait is something that must happen before an instance can move on.
 type Wait struct {
-	Kind               string `json:"kind" doc:"JOB, TIMER, MESSAGE, SIGNAL, USER_TASK, CHILD, PARENT, DECISION, CONDITION, FORM or INCIDENT."`
+	Kind               string `json:"kind" doc:"JOB, TIMER, MESSAGE, SIGNAL, USER_TASK, CHILD, PARENT, DECISION, CONDITION, FORM, RESUMPTION or INCIDENT. RESUMPTION is a token that a suspension holds, or without an element the instance's end."`
 	ElementID          string `json:"elementId"`
 	ElementInstanceKey Key    `json:"elementInstanceKey,omitzero"`
 	Since              Time   `json:"since,omitempty"`
@@ -207,7 +208,7 @@ func instanceOf(resp *api.Response) Instance {
 			list(w.ScopeKeys, func(key uint64) Key { return Key(key) }),
 			Subject{Key(w.Key), w.Name, w.CorrelationKey, optionalTime(w.DueAt), w.Retries, w.ErrorMessage},
 		}
-	}), list(i.GetElements(), elementCountOf), list(i.GetJoins(), joinOf)}
+	}), list(i.GetElements(), elementCountOf), list(i.GetJoins(), joinOf), i.GetHoldBefore()}
 }
 
 func getJournal(c *call) *api.Request {
@@ -233,6 +234,7 @@ type Event struct {
 	Variables         json.RawMessage `json:"variables,omitempty"`
 	Local             bool            `json:"local,omitempty" doc:"The variables went to an element's own scope."`
 	ListenerEventType string          `json:"listenerEventType,omitempty" doc:"Set where a job is created for a listener."`
+	HoldBefore        []string        `json:"holdBefore,omitempty" doc:"On INSTANCE_SUSPENDED: all elements that no token enters from then on."`
 	Subject
 }
 
@@ -243,7 +245,7 @@ func journalOf(resp *api.Response) Journal {
 
 func eventOf(e *api.Event) Event {
 	return Event{
-		e.Version, e.Type, timeOf(e.Time), e.ElementId, e.RequestId, e.Actor, e.Variables, e.Local, e.ListenerEvent.Name(),
+		e.Version, e.Type, timeOf(e.Time), e.ElementId, e.RequestId, e.Actor, e.Variables, e.Local, e.ListenerEvent.Name(), e.HoldBefore,
 		Subject{Key(e.Key), e.Name, e.CorrelationKey, optionalTime(e.DueAt), e.Retries, e.ErrorMessage},
 	}
 }

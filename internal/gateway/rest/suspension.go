@@ -6,16 +6,30 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// suspendOrResume is the direction of a request that can go either way.
-type suspendOrResume bool
-
-const suspending, resuming suspendOrResume = false, true
-
-func (resume suspendOrResume) instance(c *call, _ *emptyRequest) *api.Request {
-	return &api.Request{Op: &api.Request_Suspend{Suspend: &api.Suspend{InstanceKey: c.path("key"), Resume: bool(resume)}}}
+type suspensionRequest struct {
+	HoldBefore []string `json:"holdBefore,omitempty" doc:"The ids of up to 32 elements that no token enters until the resumption. They are added to those of an earlier suspension. Camunda lacks this."`
 }
 
-type processSuspensionRequest struct {
+func suspendInstance(c *call, b *suspensionRequest) *api.Request {
+	return &api.Request{Op: &api.Request_Suspend{Suspend: &api.Suspend{InstanceKey: c.path("key"), HoldBefore: b.HoldBefore}}}
+}
+
+func resumeInstance(c *call, _ *emptyRequest) *api.Request {
+	return &api.Request{Op: &api.Request_Suspend{Suspend: &api.Suspend{InstanceKey: c.path("key"), Resume: true}}}
+}
+
+type batchSuspensionRequest struct {
+	batchRequest
+	suspensionRequest
+}
+
+func suspendBatch(c *call, b *batchSuspensionRequest) *api.Request {
+	plan := b.plan(c, api.BatchPlan_SUSPEND_PROCESS_INSTANCE)
+	plan.HoldBefore = b.HoldBefore
+	return createBatch(plan)
+}
+
+type processResumptionRequest struct {
 	ProcessDefinitionID      string `json:"processDefinitionId,omitempty" doc:"Give either this or processDefinitionKey."`
 	ProcessDefinitionVersion int32  `json:"processDefinitionVersion,omitempty" doc:"The default is all versions."`
 	ProcessDefinitionKey     Key    `json:"processDefinitionKey,omitempty"`
@@ -23,12 +37,23 @@ type processSuspensionRequest struct {
 	TenantID                 string `json:"tenantId,omitempty"`
 }
 
-func (resume suspendOrResume) process(_ *call, b *processSuspensionRequest) *api.Request {
+type processSuspensionRequest struct {
+	processResumptionRequest
+	suspensionRequest
+}
+
+func (b *processResumptionRequest) request(resume bool, holdBefore []string) *api.Request {
 	return &api.Request{Tenant: b.TenantID, Op: &api.Request_SuspendProcess{SuspendProcess: &api.SuspendProcess{
 		ProcessId: b.ProcessDefinitionID, Version: b.ProcessDefinitionVersion, DefinitionKey: uint64(b.ProcessDefinitionKey),
-		Resume: bool(resume), IncludeInstances: b.IncludeProcessInstances,
+		Resume: resume, IncludeInstances: b.IncludeProcessInstances, HoldBefore: holdBefore,
 	}}}
 }
+
+func suspendProcess(_ *call, b *processSuspensionRequest) *api.Request {
+	return b.request(false, b.HoldBefore)
+}
+
+func resumeProcess(_ *call, b *processResumptionRequest) *api.Request { return b.request(true, nil) }
 
 // A ProcessSuspension answers the suspension or the resumption of process definitions.
 type ProcessSuspension struct {

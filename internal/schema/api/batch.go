@@ -13,12 +13,12 @@ func (p *BatchPlan) Selection() []*Condition {
 		all = append(all, &Condition{Field: field, Operator: operator, Operands: operands})
 	}
 	state := func(s State) *Operand { return &Operand{Text: s.String()} }
-	switch p.Type {
-	case BatchPlan_DELETE_PROCESS_INSTANCE:
+	switch {
+	case p.Type == BatchPlan_DELETE_PROCESS_INSTANCE:
 		require(FieldState, Condition_IN, state(State_COMPLETED), state(State_TERMINATED))
-	case BatchPlan_SUSPEND_PROCESS_INSTANCE:
+	case p.Type == BatchPlan_SUSPEND_PROCESS_INSTANCE && len(p.HoldBefore) == 0:
 		require(FieldState, Condition_IN, state(State_ACTIVE))
-	case BatchPlan_RESUME_PROCESS_INSTANCE:
+	case p.Type == BatchPlan_RESUME_PROCESS_INSTANCE:
 		require(FieldState, Condition_IN, state(State_SUSPENDED))
 	default:
 		require(FieldState, Condition_IN, state(State_ACTIVE), state(State_SUSPENDED))

@@ -41,9 +41,11 @@ type Change struct {
 	// The key of a resource that is deleted.
 	Deleted uint64 `protobuf:"varint,30,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// The keys of the definitions that are suspended, and of those that are resumed.
-	Suspended []uint64           `protobuf:"varint,170,rep,packed,name=suspended,proto3" json:"suspended,omitempty"`
-	Resumed   []uint64           `protobuf:"varint,171,rep,packed,name=resumed,proto3" json:"resumed,omitempty"`
-	Index     *api.IndexVariable `protobuf:"bytes,172,opt,name=index,proto3" json:"index,omitempty"`
+	Suspended []uint64 `protobuf:"varint,170,rep,packed,name=suspended,proto3" json:"suspended,omitempty"`
+	Resumed   []uint64 `protobuf:"varint,171,rep,packed,name=resumed,proto3" json:"resumed,omitempty"`
+	// These are added to the held elements of each definition in suspended.
+	HoldBefore []string           `protobuf:"bytes,179,rep,name=hold_before,json=holdBefore,proto3" json:"hold_before,omitempty"`
+	Index      *api.IndexVariable `protobuf:"bytes,172,opt,name=index,proto3" json:"index,omitempty"`
 	// For a change that a client asked for: when it was logged, in milliseconds since the Unix epoch, and who asked.
 	LoggedAt int64  `protobuf:"varint,90,opt,name=logged_at,json=loggedAt,proto3" json:"logged_at,omitempty"`
 	Actor    string `protobuf:"bytes,173,opt,name=actor,proto3" json:"actor,omitempty"`
@@ -192,6 +194,13 @@ func (x *Change) GetSuspended() []uint64 {
 func (x *Change) GetResumed() []uint64 {
 	if x != nil {
 		return x.Resumed
+	}
+	return nil
+}
+
+func (x *Change) GetHoldBefore() []string {
+	if x != nil {
+		return x.HoldBefore
 	}
 	return nil
 }
@@ -1635,7 +1644,8 @@ var File_millrace_record_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1dmillrace/record/v1/loss.proto\x1a\x15millrace/v1/api.proto\"\xf8\t\n" +
+	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1dmillrace/record/v1/loss.proto\x1a\x15millrace/v1/api.proto\"\x9a\n" +
+	"\n" +
 	"\x06Change\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.millrace.record.v1.MemberR\amembers\x125\n" +
@@ -1647,7 +1657,9 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\tabandoned\x18H \x03(\x04R\tabandoned\x12\x18\n" +
 	"\adeleted\x18\x1e \x01(\x04R\adeleted\x12\x1d\n" +
 	"\tsuspended\x18\xaa\x01 \x03(\x04R\tsuspended\x12\x19\n" +
-	"\aresumed\x18\xab\x01 \x03(\x04R\aresumed\x121\n" +
+	"\aresumed\x18\xab\x01 \x03(\x04R\aresumed\x12 \n" +
+	"\vhold_before\x18\xb3\x01 \x03(\tR\n" +
+	"holdBefore\x121\n" +
 	"\x05index\x18\xac\x01 \x01(\v2\x1a.millrace.v1.IndexVariableR\x05index\x12\x1b\n" +
 	"\tlogged_at\x18Z \x01(\x03R\bloggedAt\x12\x15\n" +
 	"\x05actor\x18\xad\x01 \x01(\tR\x05actor\x12\x16\n" +

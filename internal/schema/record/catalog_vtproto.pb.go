@@ -74,6 +74,17 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if len(m.HoldBefore) > 0 {
+		for iNdEx := len(m.HoldBefore) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.HoldBefore[iNdEx])
+			copy(dAtA[i:], m.HoldBefore[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HoldBefore[iNdEx])))
+			i--
+			dAtA[i] = 0xb
+			i--
+			dAtA[i] = 0x9a
+		}
+	}
 	if len(m.Answered) > 0 {
 		for iNdEx := len(m.Answered) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Answered[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1837,6 +1848,12 @@ func (m *Change) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.HoldBefore) > 0 {
+		for _, s := range m.HoldBefore {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.Tenant != nil {
 		l = m.Tenant.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3341,6 +3358,38 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 			if err := m.Answered[len(m.Answered)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 179:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldBefore", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HoldBefore = append(m.HoldBefore, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 252:
 			if wireType != 2 {

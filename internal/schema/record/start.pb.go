@@ -120,8 +120,10 @@ type ProcessSettings struct {
 	// The version of the catalog that last changed it.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The keys of the suspended definitions, ascending.
-	Suspended     []uint64         `protobuf:"varint,2,rep,packed,name=suspended,proto3" json:"suspended,omitempty"`
-	Indexes       []*VariableIndex `protobuf:"bytes,3,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	Suspended []uint64         `protobuf:"varint,2,rep,packed,name=suspended,proto3" json:"suspended,omitempty"`
+	Indexes   []*VariableIndex `protobuf:"bytes,3,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	// Of the suspended definitions that have any, ascending by key.
+	Held          []*HeldElements `protobuf:"bytes,4,rep,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,6 +179,66 @@ func (x *ProcessSettings) GetIndexes() []*VariableIndex {
 	return nil
 }
 
+func (x *ProcessSettings) GetHeld() []*HeldElements {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+// HeldElements has the ids of the elements that no token of a suspended definition's new instances enters.
+type HeldElements struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Definition    uint64                 `protobuf:"varint,1,opt,name=definition,proto3" json:"definition,omitempty"`
+	ElementIds    []string               `protobuf:"bytes,2,rep,name=element_ids,json=elementIds,proto3" json:"element_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldElements) Reset() {
+	*x = HeldElements{}
+	mi := &file_millrace_record_v1_start_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldElements) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldElements) ProtoMessage() {}
+
+func (x *HeldElements) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_start_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldElements.ProtoReflect.Descriptor instead.
+func (*HeldElements) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_start_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *HeldElements) GetDefinition() uint64 {
+	if x != nil {
+		return x.Definition
+	}
+	return 0
+}
+
+func (x *HeldElements) GetElementIds() []string {
+	if x != nil {
+		return x.ElementIds
+	}
+	return nil
+}
+
 // VariableIndex says that a variable is indexed in all versions of a process.
 type VariableIndex struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -190,7 +252,7 @@ type VariableIndex struct {
 
 func (x *VariableIndex) Reset() {
 	*x = VariableIndex{}
-	mi := &file_millrace_record_v1_start_proto_msgTypes[2]
+	mi := &file_millrace_record_v1_start_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -202,7 +264,7 @@ func (x *VariableIndex) String() string {
 func (*VariableIndex) ProtoMessage() {}
 
 func (x *VariableIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_start_proto_msgTypes[2]
+	mi := &file_millrace_record_v1_start_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -215,7 +277,7 @@ func (x *VariableIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VariableIndex.ProtoReflect.Descriptor instead.
 func (*VariableIndex) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_start_proto_rawDescGZIP(), []int{2}
+	return file_millrace_record_v1_start_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *VariableIndex) GetProcessId() string {
@@ -253,7 +315,7 @@ type StartEvent struct {
 
 func (x *StartEvent) Reset() {
 	*x = StartEvent{}
-	mi := &file_millrace_record_v1_start_proto_msgTypes[3]
+	mi := &file_millrace_record_v1_start_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -265,7 +327,7 @@ func (x *StartEvent) String() string {
 func (*StartEvent) ProtoMessage() {}
 
 func (x *StartEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_start_proto_msgTypes[3]
+	mi := &file_millrace_record_v1_start_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -278,7 +340,7 @@ func (x *StartEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartEvent.ProtoReflect.Descriptor instead.
 func (*StartEvent) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_start_proto_rawDescGZIP(), []int{3}
+	return file_millrace_record_v1_start_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StartEvent) GetSignal() bool {
@@ -320,7 +382,7 @@ type StartEventsProgress struct {
 
 func (x *StartEventsProgress) Reset() {
 	*x = StartEventsProgress{}
-	mi := &file_millrace_record_v1_start_proto_msgTypes[4]
+	mi := &file_millrace_record_v1_start_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -332,7 +394,7 @@ func (x *StartEventsProgress) String() string {
 func (*StartEventsProgress) ProtoMessage() {}
 
 func (x *StartEventsProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_start_proto_msgTypes[4]
+	mi := &file_millrace_record_v1_start_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -345,7 +407,7 @@ func (x *StartEventsProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartEventsProgress.ProtoReflect.Descriptor instead.
 func (*StartEventsProgress) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_start_proto_rawDescGZIP(), []int{4}
+	return file_millrace_record_v1_start_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StartEventsProgress) GetCatalogVersion() uint64 {
@@ -375,7 +437,7 @@ type Rollout struct {
 
 func (x *Rollout) Reset() {
 	*x = Rollout{}
-	mi := &file_millrace_record_v1_start_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_start_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +449,7 @@ func (x *Rollout) String() string {
 func (*Rollout) ProtoMessage() {}
 
 func (x *Rollout) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_start_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_start_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +462,7 @@ func (x *Rollout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
 func (*Rollout) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_start_proto_rawDescGZIP(), []int{5}
+	return file_millrace_record_v1_start_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Rollout) GetCatalogVersion() uint64 {
@@ -442,7 +504,7 @@ type Model struct {
 
 func (x *Model) Reset() {
 	*x = Model{}
-	mi := &file_millrace_record_v1_start_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_start_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +516,7 @@ func (x *Model) String() string {
 func (*Model) ProtoMessage() {}
 
 func (x *Model) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_start_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_start_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +529,7 @@ func (x *Model) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Model.ProtoReflect.Descriptor instead.
 func (*Model) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_start_proto_rawDescGZIP(), []int{6}
+	return file_millrace_record_v1_start_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Model) GetDefinition() *api.Definition {
@@ -538,7 +600,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_millrace_record_v1_start_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_start_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +612,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_start_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_start_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +625,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_start_proto_rawDescGZIP(), []int{7}
+	return file_millrace_record_v1_start_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Schedule) GetProcessId() string {
@@ -641,7 +703,7 @@ type StartTimer struct {
 
 func (x *StartTimer) Reset() {
 	*x = StartTimer{}
-	mi := &file_millrace_record_v1_start_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_start_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +715,7 @@ func (x *StartTimer) String() string {
 func (*StartTimer) ProtoMessage() {}
 
 func (x *StartTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_start_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_start_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +728,7 @@ func (x *StartTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartTimer.ProtoReflect.Descriptor instead.
 func (*StartTimer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_start_proto_rawDescGZIP(), []int{8}
+	return file_millrace_record_v1_start_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StartTimer) GetElement() uint32 {
@@ -711,7 +773,7 @@ type ConditionalEvaluation struct {
 
 func (x *ConditionalEvaluation) Reset() {
 	*x = ConditionalEvaluation{}
-	mi := &file_millrace_record_v1_start_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_start_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +785,7 @@ func (x *ConditionalEvaluation) String() string {
 func (*ConditionalEvaluation) ProtoMessage() {}
 
 func (x *ConditionalEvaluation) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_start_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_start_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +798,7 @@ func (x *ConditionalEvaluation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConditionalEvaluation.ProtoReflect.Descriptor instead.
 func (*ConditionalEvaluation) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_start_proto_rawDescGZIP(), []int{9}
+	return file_millrace_record_v1_start_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ConditionalEvaluation) GetKey() uint64 {
@@ -813,7 +875,7 @@ type HoldingStart struct {
 
 func (x *HoldingStart) Reset() {
 	*x = HoldingStart{}
-	mi := &file_millrace_record_v1_start_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_start_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +887,7 @@ func (x *HoldingStart) String() string {
 func (*HoldingStart) ProtoMessage() {}
 
 func (x *HoldingStart) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_start_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_start_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +900,7 @@ func (x *HoldingStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldingStart.ProtoReflect.Descriptor instead.
 func (*HoldingStart) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_start_proto_rawDescGZIP(), []int{10}
+	return file_millrace_record_v1_start_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HoldingStart) GetDefinition() uint64 {
@@ -866,11 +928,18 @@ const file_millrace_record_v1_start_proto_rawDesc = "" +
 	"\apartial\x18\x03 \x01(\bR\apartial\x12#\n" +
 	"\rbarrier_paths\x18\x04 \x01(\rR\fbarrierPaths\x12O\n" +
 	"\x10process_settings\x18\xaa\x01 \x01(\v2#.millrace.record.v1.ProcessSettingsR\x0fprocessSettings\x129\n" +
-	"\bsettings\x18\xfc\x02 \x01(\v2\x1c.millrace.record.v1.SettingsR\bsettings\"\x86\x01\n" +
+	"\bsettings\x18\xfc\x02 \x01(\v2\x1c.millrace.record.v1.SettingsR\bsettings\"\xbc\x01\n" +
 	"\x0fProcessSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
 	"\tsuspended\x18\x02 \x03(\x04R\tsuspended\x12;\n" +
-	"\aindexes\x18\x03 \x03(\v2!.millrace.record.v1.VariableIndexR\aindexes\"`\n" +
+	"\aindexes\x18\x03 \x03(\v2!.millrace.record.v1.VariableIndexR\aindexes\x124\n" +
+	"\x04held\x18\x04 \x03(\v2 .millrace.record.v1.HeldElementsR\x04held\"O\n" +
+	"\fHeldElements\x12\x1e\n" +
+	"\n" +
+	"definition\x18\x01 \x01(\x04R\n" +
+	"definition\x12\x1f\n" +
+	"\velement_ids\x18\x02 \x03(\tR\n" +
+	"elementIds\"`\n" +
 	"\rVariableIndex\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x12\x1a\n" +
@@ -950,42 +1019,44 @@ func file_millrace_record_v1_start_proto_rawDescGZIP() []byte {
 	return file_millrace_record_v1_start_proto_rawDescData
 }
 
-var file_millrace_record_v1_start_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_millrace_record_v1_start_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_millrace_record_v1_start_proto_goTypes = []any{
 	(*StartEvents)(nil),           // 0: millrace.record.v1.StartEvents
 	(*ProcessSettings)(nil),       // 1: millrace.record.v1.ProcessSettings
-	(*VariableIndex)(nil),         // 2: millrace.record.v1.VariableIndex
-	(*StartEvent)(nil),            // 3: millrace.record.v1.StartEvent
-	(*StartEventsProgress)(nil),   // 4: millrace.record.v1.StartEventsProgress
-	(*Rollout)(nil),               // 5: millrace.record.v1.Rollout
-	(*Model)(nil),                 // 6: millrace.record.v1.Model
-	(*Schedule)(nil),              // 7: millrace.record.v1.Schedule
-	(*StartTimer)(nil),            // 8: millrace.record.v1.StartTimer
-	(*ConditionalEvaluation)(nil), // 9: millrace.record.v1.ConditionalEvaluation
-	(*HoldingStart)(nil),          // 10: millrace.record.v1.HoldingStart
-	(*Settings)(nil),              // 11: millrace.record.v1.Settings
-	(*api.Definition)(nil),        // 12: millrace.v1.Definition
-	(*api.Requirements)(nil),      // 13: millrace.v1.Requirements
-	(*api.Decision)(nil),          // 14: millrace.v1.Decision
-	(*api.StartedInstance)(nil),   // 15: millrace.v1.StartedInstance
+	(*HeldElements)(nil),          // 2: millrace.record.v1.HeldElements
+	(*VariableIndex)(nil),         // 3: millrace.record.v1.VariableIndex
+	(*StartEvent)(nil),            // 4: millrace.record.v1.StartEvent
+	(*StartEventsProgress)(nil),   // 5: millrace.record.v1.StartEventsProgress
+	(*Rollout)(nil),               // 6: millrace.record.v1.Rollout
+	(*Model)(nil),                 // 7: millrace.record.v1.Model
+	(*Schedule)(nil),              // 8: millrace.record.v1.Schedule
+	(*StartTimer)(nil),            // 9: millrace.record.v1.StartTimer
+	(*ConditionalEvaluation)(nil), // 10: millrace.record.v1.ConditionalEvaluation
+	(*HoldingStart)(nil),          // 11: millrace.record.v1.HoldingStart
+	(*Settings)(nil),              // 12: millrace.record.v1.Settings
+	(*api.Definition)(nil),        // 13: millrace.v1.Definition
+	(*api.Requirements)(nil),      // 14: millrace.v1.Requirements
+	(*api.Decision)(nil),          // 15: millrace.v1.Decision
+	(*api.StartedInstance)(nil),   // 16: millrace.v1.StartedInstance
 }
 var file_millrace_record_v1_start_proto_depIdxs = []int32{
-	3,  // 0: millrace.record.v1.StartEvents.events:type_name -> millrace.record.v1.StartEvent
+	4,  // 0: millrace.record.v1.StartEvents.events:type_name -> millrace.record.v1.StartEvent
 	1,  // 1: millrace.record.v1.StartEvents.process_settings:type_name -> millrace.record.v1.ProcessSettings
-	11, // 2: millrace.record.v1.StartEvents.settings:type_name -> millrace.record.v1.Settings
-	2,  // 3: millrace.record.v1.ProcessSettings.indexes:type_name -> millrace.record.v1.VariableIndex
-	12, // 4: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
-	13, // 5: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
-	14, // 6: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
-	6,  // 7: millrace.record.v1.Schedule.model:type_name -> millrace.record.v1.Model
-	8,  // 8: millrace.record.v1.Schedule.timers:type_name -> millrace.record.v1.StartTimer
-	15, // 9: millrace.record.v1.ConditionalEvaluation.started:type_name -> millrace.v1.StartedInstance
-	10, // 10: millrace.record.v1.ConditionalEvaluation.holding:type_name -> millrace.record.v1.HoldingStart
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	12, // 2: millrace.record.v1.StartEvents.settings:type_name -> millrace.record.v1.Settings
+	3,  // 3: millrace.record.v1.ProcessSettings.indexes:type_name -> millrace.record.v1.VariableIndex
+	2,  // 4: millrace.record.v1.ProcessSettings.held:type_name -> millrace.record.v1.HeldElements
+	13, // 5: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
+	14, // 6: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
+	15, // 7: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
+	7,  // 8: millrace.record.v1.Schedule.model:type_name -> millrace.record.v1.Model
+	9,  // 9: millrace.record.v1.Schedule.timers:type_name -> millrace.record.v1.StartTimer
+	16, // 10: millrace.record.v1.ConditionalEvaluation.started:type_name -> millrace.v1.StartedInstance
+	11, // 11: millrace.record.v1.ConditionalEvaluation.holding:type_name -> millrace.record.v1.HoldingStart
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_start_proto_init() }
@@ -1000,7 +1071,7 @@ func file_millrace_record_v1_start_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_start_proto_rawDesc), len(file_millrace_record_v1_start_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

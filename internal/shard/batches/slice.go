@@ -150,7 +150,13 @@ func (r *sliceRun) change(i *instances.Instance, turn *record.BatchTurn) bool {
 		if r.plan.FollowsDefinition && r.DefinitionSuspended(i.DefinitionKey) == resume {
 			return true // A later request has changed the definition back.
 		}
+		holdBefore := r.plan.HoldBefore
+		if r.plan.FollowsDefinition { // Its elements may belong to other versions.
+			holdBefore = i.HoldableOf(holdBefore)
+		}
 		switch mark := rows.Annex(i.Key, rows.AnnexEarlyTurn).Number(turn.Batch); {
+		case !resume && i.IsSuspendedAs(holdBefore):
+			return true
 		case !resume:
 		case r.Rows.Get(mark) != nil:
 			return true
@@ -159,7 +165,7 @@ func (r *sliceRun) change(i *instances.Instance, turn *record.BatchTurn) bool {
 		default:
 			r.bringFamilyForward(i)
 		}
-		req.Op = &api.Request_Suspend{Suspend: &api.Suspend{InstanceKey: i.Key, Resume: resume}}
+		req.Op = &api.Request_Suspend{Suspend: &api.Suspend{InstanceKey: i.Key, Resume: resume, HoldBefore: holdBefore}}
 	case api.BatchPlan_RESOLVE_INCIDENT:
 		turn.Incidents = cmp.Or(turn.Incidents, &record.IncidentCursor{Instance: i.Key, Through: i.Version})
 		return r.resolveIncidents(i, turn)
