@@ -127,8 +127,7 @@ func (b admittedBody) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// decode reads the JSON body, which may be empty, into body. It passes over
-// members that Camunda's API does not have, since stock clients send some.
+// decode reads the JSON body, which may be empty, into body.
 func (c *call) decode(body any) {
 	data, err := c.readJSON()
 	switch {
@@ -164,6 +163,8 @@ func (c *call) explain(err error) {
 	wrong, isWrong := errors.AsType[*json.UnmarshalTypeError](err)
 	switch {
 	case err == nil:
+	case errors.As(err, new(*unknownMember)):
+		c.invalid("%v", err)
 	case isSyntax:
 		c.invalid("the body is not JSON: %v, at byte %d", syntax, syntax.Offset)
 	case !isWrong || wrong.Field == "":

@@ -70,6 +70,8 @@ func (c *call) conditions(kind api.Search_Kind, f filter) (all []*api.Condition)
 		switch datatype := api.Fields[kind][field]; {
 		case field == api.FieldOr && c.isOwnEmptyList(f[field]):
 			c.invalid("filter.$or is empty, so nothing could match: give it an alternative, or leave it out")
+		case !isFilterField(field):
+			c.invalid("%v", &unknownMember{"filter.", field, slices.Sorted(maps.Keys(api.Fields[kind]))})
 		case unset(f[field]):
 		case field == api.FieldOr && kind == api.Search_INSTANCES:
 			all = append(all, c.alternatives(kind, f[field]))
@@ -115,8 +117,11 @@ func (c *call) tagConditions(member json.RawMessage) []*api.Condition {
 
 func (c *call) variableConditions(field string, member json.RawMessage) (all []*api.Condition) {
 	var variables []struct {
-		Name  string
-		Value json.RawMessage
+		Name  string          `json:"name"`
+		Value json.RawMessage `json:"value"`
+	}
+	if unknown := findUnknownIn(member, reflect.TypeOf(variables), false); unknown != nil {
+		c.invalid("%v", unknown.within("filter."+field))
 	}
 	if json.Unmarshal(member, &variables) != nil {
 		c.invalid("filter.%s must be a list of objects with a name and a value", field)
@@ -146,10 +151,10 @@ func (c *call) comparisons(field string, datatype api.Datatype, member json.RawM
 		condition := &api.Condition{Field: field, Operator: operator}
 		values := []json.RawMessage{byOperator[name]}
 		switch {
+		case !known:
+			c.invalid("filter.%s has no operator %.40q: %s", field, name, remedy(name, slices.Sorted(maps.Keys(operators))))
 		case unset(values[0]):
 			continue
-		case !known:
-			c.invalid("filter.%s has the operator %.40q, which is not supported", field, name)
 		case name == "$exists":
 			if c.operand(field+".$exists", operator, api.Truth, values[0]).Number == 0 {
 				condition.Operator = api.Condition_ABSENT
@@ -224,6 +229,7 @@ func fieldsSchema(kind api.Search_Kind) dict {
 		case api.FiltersVariables(field):
 			properties[field] = dict{"type": "array", "items": dict{
 				"type": "object", "required": []string{"name", "value"}, "properties": dict{"name": dict{"type": "string"}, "value": value},
+				"additionalProperties": false,
 			}}
 		case field == api.FieldTags:
 			properties[field] = dict{"type": "array", "items": dict{"type": "string"}}

@@ -35,7 +35,7 @@ func countValues(text []byte) (values int) {
 			end := variables.StringEnd(text, i)
 			name = text[i:end]
 			i = end - 1
-		case char == '{' && (inVariables > 0 || bytes.EqualFold(name, []byte(`"variables"`))):
+		case char == '{' && (inVariables > 0 || string(name) == `"variables"`):
 			inVariables++
 		case char == '}' && inVariables > 0:
 			inVariables--

@@ -53,11 +53,8 @@ func TestLongListsAreRefusedBeforeTheyAreDecoded(t *testing.T) {
 }
 
 func TestVariablesMayHaveAnyNumberOfValues(t *testing.T) {
-	// Members are decoded whatever their case.
-	for _, name := range []string{"variables", "Variables"} {
-		body := `{"signalName":"s","` + name + `": {"a":{"b":"}"},"c":[` + listOf("0", 400_000) + `]}}`
-		require.Equal(t, http.StatusOK, answer(New(new(gatewaytest.Script)), newRequest("POST", "/v2/signals/broadcast", body)).Code)
-	}
+	body := `{"signalName":"s","variables": {"a":{"b":"}"},"c":[` + listOf("0", 400_000) + `]}}`
+	require.Equal(t, http.StatusOK, answer(New(new(gatewaytest.Script)), newRequest("POST", "/v2/signals/broadcast", body)).Code)
 }
 
 func withBudget(t *testing.T, r *http.Request, bytes int) *http.Request {

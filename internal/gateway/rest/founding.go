@@ -16,7 +16,11 @@ type Founding struct {
 }
 
 func serveFounding(self Self, w http.ResponseWriter, r *http.Request) {
-	if founding, err := self.Found(r.Context()); err != nil {
+	c := &call{w: w, r: r}
+	c.decode(new(emptyRequest))
+	if c.problem != nil {
+		refuse(w, r, c.problem)
+	} else if founding, err := self.Found(r.Context()); err != nil {
 		refuse(w, r, problemOf(api.Failure(api.Code_UNKNOWN, "%v: it is safe to repeat this", err)))
 	} else {
 		send(w, http.StatusOK, jsonType, founding)

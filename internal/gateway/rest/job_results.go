@@ -34,6 +34,8 @@ func taskPropertiesOf(change *api.TaskChange) *taskProperties {
 
 // jobResult has the members of both of Camunda's kinds of result. The job decides which may be set.
 type jobResult struct {
+	Type ignored `json:"type,omitempty"`
+
 	Denied       bool            `json:"denied,omitempty" doc:"For a task listener: drops the change."`
 	DeniedReason string          `json:"deniedReason,omitempty"`
 	Corrections  taskCorrections `json:"corrections,omitempty" doc:"For a task listener: what is left out or null stays as it is."`

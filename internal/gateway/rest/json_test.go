@@ -2,6 +2,7 @@ package rest
 
 import (
 	"encoding/json"
+	"errors"
 	"math/rand/v2"
 	"reflect"
 	"strings"
@@ -92,7 +93,12 @@ func FuzzEveryBodyIsDecodedAsTheStandardLibraryWould(f *testing.F) {
 		body := types[uint(which)%uint(len(types))]
 		want := reflect.New(body).Interface()
 		got := reflect.New(body).Interface()
-		require.Equal(t, json.Unmarshal(text, want), unmarshal(text, got))
-		require.Equal(t, want, got)
+		if err := unmarshal(text, got); errors.As(err, new(*unknownMember)) {
+			require.NotNil(t, findUnknownIn(text, body, true))
+		} else {
+			require.Nil(t, findUnknownIn(text, body, true))
+			require.Equal(t, json.Unmarshal(text, want), err)
+			require.Equal(t, want, got)
+		}
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 
@@ -37,14 +36,14 @@ func newMux() *Mux {
 	return m
 }
 
-// Handle serves path, a pattern of http.ServeMux, to the callers that have role.
-func (m *Mux) Handle(method, path string, role api.Role, serve http.HandlerFunc) {
-	m.HandleGranted(method, path, role, 0, serve)
+// Handle serves path, a pattern of http.ServeMux, to the callers that have role. A route of the API takes only the query parameters that are named.
+func (m *Mux) Handle(method, path string, role api.Role, serve http.HandlerFunc, query ...string) {
+	m.HandleGranted(method, path, role, 0, serve, query...)
 }
 
 // HandleGranted is Handle for a route that is also served to the callers with a grant of one of some actions.
-func (m *Mux) HandleGranted(method, path string, role api.Role, actions api.Actions, serve http.HandlerFunc) {
-	m.handle(method, path, role, actions, func(w http.ResponseWriter, r *http.Request) {
+func (m *Mux) HandleGranted(method, path string, role api.Role, actions api.Actions, serve http.HandlerFunc, query ...string) {
+	m.handle(method, path, role, actions, query, func(w http.ResponseWriter, r *http.Request) {
 		aside(w, func() {
 			watchClient(w)
 			serve(w, r)
@@ -75,32 +74,25 @@ func aside(w http.ResponseWriter, rest func()) {
 }
 
 // handle is HandleGranted for a route that calls aside and watchClient itself, where it may wait.
-func (m *Mux) handle(method, path string, role api.Role, actions api.Actions, serve http.HandlerFunc) {
+func (m *Mux) handle(method, path string, role api.Role, actions api.Actions, query []string, serve http.HandlerFunc) {
 	if m.methods[path] == nil {
 		m.methods[path] = methods{}
 		m.paths.Handle(path, m.methods[path])
 	}
 	m.endpoints = append(m.endpoints, Endpoint{method, path, role, actions})
 	operation := method + " " + path
+	inAPI := strings.HasPrefix(path, "/v2/") || strings.HasPrefix(path, "/api/")
 	m.methods[path][method] = func(w http.ResponseWriter, r *http.Request) {
 		if refusal := api.Refuses(r.Context(), operation, role, actions); refusal != nil {
 			refuse(w, r, problemOf(refusal))
 		} else if m.origins.Check(r) != nil {
 			refuse(w, r, problemOf(api.Failure(api.Code_PERMISSION_DENIED, "a page of another site may not send this")))
-		} else if err := checkQuery(r.URL.RawQuery); err != nil {
-			refuse(w, r, problemOf(api.Failure(api.Code_INVALID_ARGUMENT, "the query is malformed: %v", err)))
+		} else if err := checkQuery(r.URL.RawQuery, inAPI, query); err != nil {
+			refuse(w, r, problemOf(api.Failure(api.Code_INVALID_ARGUMENT, "%v", err)))
 		} else {
 			serve(w, r)
 		}
 	}
-}
-
-// checkQuery returns the error that URL.Query drops, together with the parameter that has it.
-func checkQuery(query string) (err error) {
-	if strings.ContainsAny(query, "&;%") {
-		_, err = url.ParseQuery(query)
-	}
-	return err
 }
 
 // Endpoints lists all that is served.

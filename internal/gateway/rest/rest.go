@@ -45,7 +45,7 @@ func New(backend api.Backend) *Mux {
 			serve = func(w http.ResponseWriter, r *http.Request) { route.servePromptly(backend, w, r) }
 		}
 		// Grants are judged with each request that the route makes.
-		mux.handle(route.method, route.path, route.role, api.AnyAction, serve)
+		mux.handle(route.method, route.path, route.role, api.AnyAction, route.request.query, serve)
 	}
 	return mux
 }

@@ -52,8 +52,15 @@ func HandleSandbox(mux *Mux, s Sandbox) {
 		}
 		return s.Pin(c.r.Context(), time.UnixMilli(int64(body.Timestamp)))
 	})
-	change("POST", resetClockPath, func(c *call) error { return s.Unpin(c.r.Context()) })
-	change("POST", purgePath, func(c *call) error { return s.Purge(c.r.Context()) })
+	for path, apply := range map[string]func(context.Context) error{resetClockPath: s.Unpin, purgePath: s.Purge} {
+		change("POST", path, func(c *call) error {
+			c.decode(new(emptyRequest))
+			if c.problem != nil {
+				return nil
+			}
+			return apply(c.r.Context())
+		})
+	}
 	mux.Handle("GET", clockPath, api.RoleRead, func(w http.ResponseWriter, _ *http.Request) {
 		send(w, http.StatusOK, jsonType, clockReading{millis(s.Now().UnixMilli())})
 	})

@@ -34,7 +34,10 @@ type (
 	incidentSearch   searchRequest[incidentFilter]
 	elementSearch    searchRequest[elementFilter]
 	variableSearch   searchRequest[variableFilter]
-	userTaskSearch   searchRequest[userTaskFilter]
+	userTaskSearch   struct {
+		searchRequest[userTaskFilter]
+		IncludeVariables unsupported `json:"includeVariables"`
+	}
 )
 
 func searchInstances(c *call, b *instanceSearch) *api.Request {
@@ -66,7 +69,7 @@ func searchVariables(c *call, b *variableSearch) *api.Request {
 }
 
 func searchUserTasks(c *call, b *userTaskSearch) *api.Request {
-	return (*searchRequest[userTaskFilter])(b).parse(c, api.Search_USER_TASKS)
+	return b.parse(c, api.Search_USER_TASKS)
 }
 
 func (b *searchRequest[Filter]) parse(c *call, kind api.Search_Kind) *api.Request {

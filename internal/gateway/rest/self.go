@@ -114,16 +114,19 @@ func HandleSelf(mux *Mux, self Self) {
 			w.WriteHeader(http.StatusNoContent)
 		}
 	})
-	mux.Handle("POST", setAsidePath, api.RoleAdmin, func(w http.ResponseWriter, r *http.Request) { serveSetAside(self, w, r) })
+	mux.Handle("POST", setAsidePath, api.RoleAdmin, func(w http.ResponseWriter, r *http.Request) { serveSetAside(self, w, r) }, "command", "instance")
 	mux.Handle("POST", foundingPath, api.RoleAdmin, func(w http.ResponseWriter, r *http.Request) { serveFounding(self, w, r) })
 	for _, route := range selfRoutes {
-		mux.HandleGranted(route.method, route.path, route.role, api.MayMonitor, func(w http.ResponseWriter, r *http.Request) { route.serve(self, w, r) })
+		mux.HandleGranted(route.method, route.path, route.role, api.MayMonitor, func(w http.ResponseWriter, r *http.Request) { route.serve(self, w, r) }, route.query...)
 	}
 }
 
 func (route selfRoute) serve(self Self, w http.ResponseWriter, r *http.Request) {
 	c := &call{w: w, r: r}
 	shard := c.path("id")
+	if route.method != http.MethodGet {
+		c.decode(new(emptyRequest))
+	}
 	if c.problem != nil {
 		refuse(w, r, c.problem)
 	} else if body, err := route.operate(self, c, shard); c.problem != nil {

@@ -18,6 +18,7 @@ type SetAside struct {
 func serveSetAside(self Self, w http.ResponseWriter, r *http.Request) {
 	c := &call{w: w, r: r}
 	shard := c.path("id")
+	c.decode(new(emptyRequest))
 	what := SetAside{Command: Key(c.query("command")), Instance: Key(c.query("instance"))}
 	if c.problem != nil {
 		refuse(w, r, c.problem)

@@ -97,6 +97,9 @@ func countElementsOfInstance(c *call, _ *noBody) *InstanceStatistics {
 type offsetPage struct {
 	From  int32 `json:"from,omitempty"`
 	Limit int32 `json:"limit,omitempty" doc:"100 by default."`
+
+	After  unsupported `json:"after"`
+	Before unsupported `json:"before"`
 }
 
 type processCountRequest struct {
