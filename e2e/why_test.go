@@ -67,7 +67,7 @@ func TestWhyFollowsCallsToAJobAnIncidentAndASuspension(t *testing.T) {
 
 	d.must(post(nil, "/v2/process-instances/%d/suspension", key))
 	e = d.why(key)
-	require.Equal(t, []string{"SUSPENDED", "INCIDENT"}, []string{e.Findings[0].Cause, e.Findings[len(e.Findings)-1].Cause})
+	require.Equal(t, []string{"SUSPENDED", "INCIDENT"}, []string{e.Findings[0].Cause, e.Findings[1].Cause})
 
 	d.must(post(nil, "/v2/process-instances/%d/cancellation", key))
 	advance(time.Hour / 2)

@@ -185,13 +185,14 @@ func (s Summary) View(key uint64) *api.View {
 func (inst *Instance) Describe(fetch ...string) *api.Instance {
 	inst.loadAll()
 	described := &api.Instance{Summary: inst.Summary().View(inst.Key), Variables: inst.Variables(fetch), Elements: inst.CountElements(), Joins: inst.describeJoins()}
+	described.Standing = inst.describeStanding()
 	for _, w := range inst.waits {
 		if w.Pending {
 			continue // A reader would take it for open, and send a signal that it misses.
 		}
 		shown := &api.Wait{
 			Kind: w.Kind.String(), ElementId: elementID(w.element), ElementInstanceKey: w.token.shownKey(),
-			Since: w.OpenedAt, Name: w.Name, CorrelationKey: w.CorrelationKey, DueAt: w.DueAt,
+			Since: w.OpenedAt, Name: w.Name, CorrelationKey: w.CorrelationKey, DueAt: w.DueAt, Optional: w.isOptional(),
 		}
 		switch {
 		case w.Kind == ChildWait:
@@ -201,7 +202,7 @@ func (inst *Instance) Describe(fetch ...string) *api.Instance {
 		case w.element == w.token.element:
 			shown.Key = w.token.job.key
 			shown.Retries = w.token.job.retries
-			shown.FailedVersion = w.token.job.failed * bit(w.Kind == TimerWait)
+			shown.FailedVersion = w.token.job.failed
 		}
 		described.Waits = append(described.Waits, shown)
 	}

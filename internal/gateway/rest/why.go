@@ -17,8 +17,9 @@ type Explanation struct {
 
 // A Finding is one wait or one obstacle. Its sentences are for people, and may change from release to release.
 type Finding struct {
-	Cause              string `json:"cause" doc:"The kind of a wait, or JOIN_STUCK, SUSPENDED, NO_WORKER, JOB_FAILED, LEASES_RUN_OUT, MESSAGE_MISDIRECTED, MESSAGE_EXPIRED, MESSAGE_UNDER_OTHER_NAME, TIMER_LATE, TASK_OVERDUE, SHARD_DOWN, NO_WAIT or UNREADABLE."`
+	Cause              string `json:"cause" doc:"The kind of a wait, or ACTIVATION, SUBSCRIPTION, TERMINATION, RUN, END, JOIN, JOIN_STUCK, SUSPENDED, NO_WORKER, JOB_FAILED, LEASES_RUN_OUT, MESSAGE_MISDIRECTED, MESSAGE_EXPIRED, MESSAGE_UNDER_OTHER_NAME, MESSAGE_TAKEN_BY_OTHER, TIMER_LATE, TASK_OVERDUE, SHARD_DOWN, NO_WAIT or UNREADABLE."`
 	Trouble            bool   `json:"trouble" doc:"Something is wrong, or the wait is unusually long."`
+	Fine               bool   `json:"fine" doc:"There is evidence that the wait is as it should be. Most findings have neither this nor trouble."`
 	Text               string `json:"text"`
 	Advice             string `json:"advice,omitempty"`
 	Count              int    `json:"count" doc:"How many alike it stands for, at the same element of the same definition."`
@@ -50,5 +51,5 @@ func explain(c *call, _ *noBody) *Explanation {
 }
 
 func findingOf(f *why.Finding) Finding {
-	return Finding{f.Cause, f.Trouble, f.Text, f.Advice, f.Count, Key(f.Instance.GetInstanceKey()), f.Instance.GetJournalVersion(), f.ElementID, optionalTime(f.Since)}
+	return Finding{f.Cause, f.Trouble, f.Fine, f.Text, f.Advice, f.Count, Key(f.Instance.GetInstanceKey()), f.Instance.GetJournalVersion(), f.ElementID, optionalTime(f.Since)}
 }

@@ -40,9 +40,10 @@ func (q *inquiry) compare(w wait, f *Finding) {
 	}
 	slow := ended.Percentile(95)
 	verdict := "not unusual"
+	f.Fine = f.Cause == w.Kind && w.LapsedLeases == 0
 	if w.instance.ReadAt-w.Since > max(leastUnusual.Milliseconds(), unusualFactor*slow) {
 		verdict = "unusually long"
-		f.Trouble = true
+		f.Trouble, f.Fine = true, false
 	}
 	f.say("That is %s: of the %d other recent runs of this step, %d have completed, half of them within %s and 95%% within %s.",
 		verdict, peers, ended.Completed, span(ended.Percentile(50)), span(slow))

@@ -21,16 +21,13 @@ type wait struct {
 // examine adds the findings of one instance, and returns the keys of its children.
 func (q *inquiry) examine(instance *api.Instance) (children []uint64) {
 	view := instance.Summary
-	suspended := view.State == api.State_SUSPENDED
-	if suspended {
-		q.add(&Finding{
-			Cause: "SUSPENDED", Trouble: true, Instance: view, Since: view.SuspendedAt,
-			Text: fmt.Sprintf("%q has been suspended for %s. Its jobs are not handed out, and its timers do not fire.",
-				view.Definition.ProcessId, span(instance.ReadAt-view.SuspendedAt)),
-			Advice: fmt.Sprintf("Its journal says who did that. Run `millrace resume %d`.", view.InstanceKey),
-		})
-	} else if len(instance.Waits)+len(instance.Joins) == 0 && !view.State.Ended() {
-		q.add(q.betweenSteps(view))
+	if view.State == api.State_SUSPENDED {
+		q.add(suspension(instance))
+	} else if len(instance.Waits)+len(instance.Joins)+len(instance.Standing) == 0 && !view.State.Ended() {
+		q.add(ending(view))
+	}
+	for _, token := range instance.Standing {
+		q.add(q.standing(wait{token, instance}))
 	}
 	q.noteUntaken(instance)
 	q.examineJoins(instance)
@@ -39,7 +36,6 @@ func (q *inquiry) examine(instance *api.Instance) (children []uint64) {
 		switch {
 		case w.Kind == "INCIDENT":
 			q.add(incident(w))
-		case suspended:
 		case !q.mayDiagnose():
 			q.Partial = true
 		default:
@@ -62,23 +58,23 @@ func (q *inquiry) mayDiagnose() bool {
 
 // isComparable reports whether the wait lasts as long as its step does, and depends on something outside the cluster.
 func (w wait) isComparable() bool {
-	return slices.Contains([]string{"JOB", "MESSAGE", "USER_TASK", "SIGNAL", "CONDITION"}, w.Kind) && w.holdsToken()
+	return slices.Contains([]string{"JOB", "MESSAGE", "USER_TASK", "SIGNAL", "CONDITION"}, w.Kind) && w.holdsToken() && !w.isSuspended()
+}
+
+// holdsToken is false for an optional wait, and for that of an event after a gateway.
+func (w wait) holdsToken() bool {
+	return slices.ContainsFunc(w.instance.Elements, func(e *api.ElementCount) bool { return e.ElementId == w.ElementId })
 }
 
 func (w wait) isLate() bool {
 	return w.Kind == "TIMER" && w.instance.ReadAt-w.DueAt > promisedLateness.Milliseconds()
 }
 
-// holdsToken is false for the wait of a boundary event, an event subprocess or an event after a gateway.
-func (w wait) holdsToken() bool {
-	return slices.ContainsFunc(w.instance.Elements, func(e *api.ElementCount) bool { return e.ElementId == w.ElementId })
-}
-
 // finding begins with a sentence that says what the wait is for.
 func (w wait) finding(format string, args ...any) *Finding {
 	view := w.instance.Summary
 	verb := "has been waiting"
-	if !w.holdsToken() {
+	if w.Optional {
 		verb = "has been ready"
 	}
 	place := fmt.Sprintf("at %q", w.ElementId)
@@ -86,7 +82,7 @@ func (w wait) finding(format string, args ...any) *Finding {
 		place = "between two steps"
 	}
 	text := fmt.Sprintf("%q %s %s for %s, for %s.", view.Definition.ProcessId, verb, place, span(w.instance.ReadAt-w.Since), fmt.Sprintf(format, args...))
-	return &Finding{Cause: w.Kind, Instance: view, ElementID: w.ElementId, Since: w.Since, Text: text}
+	return &Finding{Cause: w.Kind, Instance: view, ElementID: w.ElementId, Since: w.Since, Text: text, particulars: w.Name}
 }
 
 func (f *Finding) say(format string, args ...any) { f.Text += " " + fmt.Sprintf(format, args...) }
@@ -94,7 +90,7 @@ func (f *Finding) say(format string, args ...any) { f.Text += " " + fmt.Sprintf(
 // blame turns a finding into one of trouble.
 func (f *Finding) blame(cause, advice string) {
 	f.Cause = cause
-	f.Trouble = true
+	f.Trouble, f.Fine = true, false
 	f.Advice = advice
 }
 
@@ -108,14 +104,18 @@ func (q *inquiry) diagnose(w wait) (f *Finding) {
 		}
 		return q.unlessShardIsDown(w.finding("the start of the process that it calls"))
 	case "JOB":
-		return afterLapses(w, q.job(w))
+		return afterLapses(w, q.afterFailure(w, q.job(w)))
 	case "MESSAGE":
-		return q.besideUntaken(w, q.message(w))
+		return q.message(w)
 	case "USER_TASK":
 		return q.userTask(w)
+	case "RESUMPTION":
+		return held(w)
+	case "TURN":
+		return w.finding("the other paths to go as far as they can")
 	case "SIGNAL":
 		f = w.finding("the signal %q", w.Name)
-		f.Advice = "A signal reaches only the instances that wait for it already. If it was sent too early, send it again."
+		f.Advice = "A signal reaches only the instances that wait for it already. If it came too early, modify this instance, because another broadcast would reach every other one that waits."
 	case "CONDITION":
 		f = w.finding("its condition to become true")
 		f.Advice = fmt.Sprintf("`millrace variables %d` shows the variables that the condition sees.", w.instance.Summary.InstanceKey)
@@ -129,11 +129,11 @@ func (q *inquiry) diagnose(w wait) (f *Finding) {
 
 func incident(w wait) *Finding {
 	view := w.instance.Summary
-	f := &Finding{Instance: view, ElementID: w.ElementId, Since: w.Since}
+	f := &Finding{Instance: view, ElementID: w.ElementId, Since: w.Since, particulars: w.Name + w.ErrorMessage}
 	f.Text = fmt.Sprintf("%q stopped at %q %s ago with the incident %s: %.500q.", view.Definition.ProcessId, w.ElementId, span(w.instance.ReadAt-w.Since), w.Name, w.ErrorMessage)
 	f.blame("INCIDENT", fmt.Sprintf("Correct the variables or the model, and run `millrace incidents resolve %d`.", w.Key))
 	if w.Name == "JOB_NO_RETRIES" {
-		f.Advice = "Fix what made the job fail. Then retry it in the console, or with `millrace batch create resolve` and a filter such as --business-id."
+		f.Advice = "Fix what made the job fail, and check that its attempts have done no part of the work. Then retry it in the console, or with `millrace batch create resolve` and a filter such as --business-id."
 	}
 	return f
 }
@@ -146,24 +146,32 @@ func timer(w wait) *Finding {
 		what = "the next attempt of a job that has failed"
 	}
 	f := w.finding("%s", what)
+	if w.isSuspended() && w.ElementId != "" {
+		return untilResumed(f, "That does not come")
+	}
 	if w.isLate() {
 		f.say("That was due %s ago.", span(w.instance.ReadAt-w.DueAt))
 		f.blame("TIMER_LATE", "Its shard is behind, or the process is being slowed. `millrace status` shows how late timers are.")
 	} else {
 		f.say("That is due in %s.", span(w.DueAt-w.instance.ReadAt))
+		f.Fine = true
 	}
 	return f
 }
 
 func (q *inquiry) job(w wait) *Finding {
 	f := w.finding("a job of the type %q", w.Name)
+	if w.isSuspended() && w.LeasedUntil == 0 {
+		return untilResumed(f, "No worker gets it")
+	}
 	if w.LeasedUntil != 0 {
 		f.say("The worker %q holds it for another %s.", w.Worker, span(w.LeasedUntil-w.instance.ReadAt))
 		f.Advice = "If that worker has died, the job is offered again then."
 		return f
 	}
 	if queue := q.queueOf(w); queue != nil && (queue.Unserved() || len(queue.Workers) == 0 && queue.Held == 0) {
-		f.say("No worker has asked for such jobs for at least %s.", span(queue.Unasked))
+		// A shard forgets its workers along with its last job, so only the time in which jobs have waited is certain.
+		f.say("No worker has asked for such jobs for at least %s.", span(queue.Idle))
 		f.blame("NO_WORKER", "Start a worker for this type. `millrace queues` shows the types that workers ask for, in case it is misspelt.")
 		return f
 	}
@@ -188,39 +196,10 @@ func (q *inquiry) queueOf(w wait) *api.JobQueue {
 	if len(cluster.Nodes) == 0 || age < jobListedAfter.Milliseconds() {
 		return nil
 	}
-	return &api.JobQueue{Unasked: min(age, workerListedFor.Milliseconds())}
+	return &api.JobQueue{Idle: min(age, workerListedFor.Milliseconds())}
 }
 
 func (w wait) tenant() string { return api.TenantID(w.instance.Summary.Definition.GetTenant()) }
-
-func (q *inquiry) message(w wait) *Finding {
-	f := w.finding("the message %q with the correlation key %q", w.Name, w.CorrelationKey)
-	f.Advice = "Ask its sender whether it was published with exactly that name and key."
-	if w.CorrelationKey == "" || api.CallerOf(q.ctx).Forbids(q.ctx, api.RoleRead, api.MayPublish|api.WithinTenants) != nil {
-		return f
-	}
-	listing := &api.ListMessages{CorrelationKey: w.CorrelationKey, Name: w.Name}
-	response := q.ask(q.ctx, &api.Request{Tenant: w.tenant(), Op: &api.Request_ListMessages{ListMessages: listing}})
-	if response.Code == api.Code_UNAVAILABLE {
-		f.say("The messages of that key cannot be read: %s.", response.Detail)
-		return shardDown(f)
-	}
-	var otherNames []string
-	for _, m := range response.GetMessages().GetMessages() {
-		switch {
-		case m.Name == w.Name && m.State == api.MessageStatus_EXPIRED && !f.Trouble:
-			f.say("Such a message was published %s ago, and expired %s before the wait began.", span(w.instance.ReadAt-m.PublishedAt), span(w.Since-m.ExpiresAt))
-			f.blame("MESSAGE_EXPIRED", "Publish it again, and have its sender give a longer time to live.")
-		case m.Name != w.Name && m.State != api.MessageStatus_DELIVERED && !slices.Contains(otherNames, m.Name):
-			otherNames = append(otherNames, m.Name)
-		}
-	}
-	if len(otherNames) > 0 && !f.Trouble && w.holdsToken() {
-		f.say("Messages with that key have come under other names, and nobody has taken them: %q.", otherNames)
-		f.underOtherName()
-	}
-	return f
-}
 
 func (q *inquiry) userTask(w wait) *Finding {
 	f := w.finding("a person to complete the task %d", w.Key)
@@ -237,6 +216,9 @@ func (q *inquiry) userTask(w wait) *Finding {
 	default:
 		f.say("It has neither an assignee nor candidates.")
 	}
+	if w.isSuspended() {
+		return untilResumed(f, "Nobody can work on it")
+	}
 	f.Advice = fmt.Sprintf("Work on it in the console, or with `millrace tasks complete %d`.", w.Key)
 	if due, err := time.Parse(time.RFC3339, task.GetDueDate()); err == nil && due.UnixMilli() < w.instance.ReadAt {
 		f.say("It was due %s ago.", span(w.instance.ReadAt-due.UnixMilli()))
@@ -245,10 +227,33 @@ func (q *inquiry) userTask(w wait) *Finding {
 	return f
 }
 
-func (q *inquiry) betweenSteps(view *api.View) *Finding {
-	text := fmt.Sprintf("%q has no open wait. It is between two steps.", view.Definition.ProcessId)
+// standing explains a token that has no wait.
+func (q *inquiry) standing(w wait) *Finding {
+	view := w.instance.Summary
+	f := &Finding{Cause: w.Kind, Instance: view, ElementID: w.ElementId, Text: fmt.Sprintf("%q stands at %q.", view.Definition.ProcessId, w.ElementId)}
+	switch w.Kind {
+	case "ACTIVATION":
+		f.say("Nothing is active in that ad-hoc subprocess, and it waits for an element to be activated.")
+		f.Advice = fmt.Sprintf("It does not go on by itself. See in the journal what has run, and then activate what is left with `POST /v2/element-instances/ad-hoc-activities/%d/activation`.", w.Key)
+	case "SUBSCRIPTION":
+		f.say("Its wait for the signal %q is being opened.", w.Name)
+		return q.unlessShardIsDown(f)
+	case "TERMINATION":
+		f.say("It goes on once the elements that it interrupts have ended, which wait for their listeners or children.")
+	case "RUN":
+		f.say("It goes on from there as soon as the instance's present run does.")
+	default:
+		f.say("It has no open wait there, and nothing is known that would move it on.")
+		f.blame("NO_WAIT", fmt.Sprintf("If that lasts, report it with the output of `millrace journal %d`.", view.InstanceKey))
+	}
+	return f
+}
+
+// ending is for the moment in which a resumption has yet to release an instance's end.
+func ending(view *api.View) *Finding {
+	text := fmt.Sprintf("%q has no token left, and is about to end.", view.Definition.ProcessId)
 	advice := fmt.Sprintf("If that lasts, `millrace journal %d` shows its last step.", view.InstanceKey)
-	return q.unlessShardIsDown(&Finding{Cause: "NO_WAIT", Instance: view, Text: text, Advice: advice})
+	return &Finding{Cause: "END", Instance: view, Text: text, Advice: advice}
 }
 
 // unlessShardIsDown adds to the finding of a wait for another shard that some have no leader.

@@ -2,6 +2,10 @@
 //
 // It stores nothing. It reads the instance and those that it has called, and then whatever bears on their waits: the
 // queues of jobs, the messages with the same correlation key, and how earlier instances fared at the same step.
+//
+// Two rules hold for all findings. One is called fine only on evidence, and not for the lack of any. And no advice tells
+// the reader to repeat what may have taken effect already.
+//
 // Every read but that of the cluster is made with the caller's own roles.
 package why
 
@@ -31,11 +35,12 @@ type Explanation struct {
 	Partial bool
 }
 
-// A Finding is one wait or one obstacle. Those with the same cause at the same element of one definition are counted in the first.
+// A Finding is one wait or one obstacle. Those that say the same of one element of one definition are counted in the first.
 type Finding struct {
 	// Cause is the kind of a wait, or names what is wrong.
-	Cause   string
-	Trouble bool
+	Cause string
+	// Trouble and Fine each need evidence, so most findings have neither.
+	Trouble, Fine bool
 	// Instance is nil if it could not be read.
 	Instance  *api.View
 	ElementID string
@@ -43,6 +48,8 @@ type Finding struct {
 	Count     int
 	// Text says what is the case, and Advice, which may be empty, what to do.
 	Text, Advice string
+	// particulars tell it from others of its cause, as an error's text does.
+	particulars string
 }
 
 // Ask sends a read, and returns its answer.
@@ -61,16 +68,19 @@ type inquiry struct {
 	waits, comparisons int
 	// untaken has the messages that lie in the instances examined so far.
 	untaken []untaken
+	// receipts has the latest messages of those instances whose journals were read for them.
+	receipts map[uint64]*receipts
 }
 
 type likeness struct {
-	definition       uint64
-	elementID, cause string
+	definition                    uint64
+	elementID, cause, particulars string
+	trouble, fine                 bool
 }
 
 // Explain takes an instance's key or a business id. The response is a refusal if there is no explanation.
 func Explain(ctx context.Context, ask Ask, id string) (*Explanation, *api.Response) {
-	q := &inquiry{ctx: ctx, ask: ask, deadline: time.Now().Add(patience), visited: map[uint64]bool{}, alike: map[likeness]*Finding{}}
+	q := &inquiry{ctx: ctx, ask: ask, deadline: time.Now().Add(patience), visited: map[uint64]bool{}, alike: map[likeness]*Finding{}, receipts: map[uint64]*receipts{}}
 	roots, refusal := q.resolve(id)
 	if refusal != nil {
 		return nil, refusal
@@ -87,8 +97,8 @@ func (f *Finding) urgency() int {
 	switch {
 	case f.Trouble:
 		return 2
-	case f.Cause == "CHILD":
-		return 0 // What the child waits for says more.
+	case f.Cause == "CHILD", f.Cause == "JOIN", f.Cause == "TERMINATION":
+		return 0 // What the child or the other paths wait for says more.
 	}
 	return 1
 }
@@ -223,10 +233,11 @@ func (q *inquiry) readCluster() *api.Cluster {
 
 // add reports false if it has only counted the finding in an earlier one, or has no room for it. Trouble has room of its own.
 func (q *inquiry) add(f *Finding) bool {
-	kind := likeness{f.Instance.GetDefinition().GetKey(), f.ElementID, f.Cause}
+	kind := likeness{f.Instance.GetDefinition().GetKey(), f.ElementID, f.Cause, f.particulars, f.Trouble, f.Fine}
 	switch first := q.alike[kind]; {
 	case first != nil:
 		first.Count++
+		first.Fine = first.Fine && (f.Fine || f.Since >= first.Since) // A comparison says nothing of a longer wait.
 	case len(q.Findings) >= 2*maxFindings, len(q.Findings) >= maxFindings && !f.Trouble:
 		q.Partial = true
 	default:
@@ -252,9 +263,9 @@ func (q *inquiry) summarize(id string, roots []*api.Instance) string {
 	case len(q.Findings) > 0 && q.Findings[0].Trouble:
 		return subject + " needs attention."
 	case q.Partial:
-		return subject + " is waiting. Nothing is wrong in the part that was looked at."
+		return subject + " is waiting. No fault was found in the part that was looked at."
 	}
-	return subject + " is waiting, and nothing is known to be wrong."
+	return subject + " is waiting, and no fault was found."
 }
 
 // span puts some milliseconds into the largest unit of which they are at least two.
