@@ -28,7 +28,8 @@ func TestTheConsoleInABrowser(t *testing.T) {
 		"forms.spec.ts": {Nodes: 1}, "resend.spec.ts": {Nodes: 1}, "slips.spec.ts": {Nodes: 1},
 		"migrate.spec.ts": {Nodes: 1}, "tasks.spec.ts": {Nodes: 1}, "dialogs.spec.ts": {Nodes: 1}, "truth.spec.ts": {Nodes: 1},
 		"elections.spec.ts": {Nodes: 3}, "durations.spec.ts": {Nodes: 1}, "offers.spec.ts": {Nodes: 1}, "tenants.spec.ts": withSignIn(t),
-		"races.spec.ts": {Nodes: 1}, "explain.spec.ts": {Nodes: 1},
+		"races.spec.ts": {Nodes: 1}, "explain.spec.ts": {Nodes: 1}, "addresses.spec.ts": withSignIn(t), "feel.spec.ts": {Nodes: 1},
+		"hold.spec.ts": {Nodes: 1},
 	}
 	specs, err := filepath.Glob("../console/test/*.spec.ts")
 	require.NoError(t, err)

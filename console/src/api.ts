@@ -1,3 +1,4 @@
+import { addressedTenant } from "./place";
 import type { Definition, Found, Statistics } from "./replies";
 
 /** timeout is longer than a node takes to give up on a shard, so its own answer comes first. */
@@ -61,20 +62,16 @@ async function call(method: string, path: string, body?: object, requestId?: str
   }
 }
 
-let tenant: string | undefined;
-
-/** inAllTenants is the empty query of a search that is not limited to the chosen tenant. */
+/** inAllTenants is the empty query of a search that the user has asked to leave the page's tenant. */
 export const inAllTenants = {};
 
-/** chosenTenant is undefined if the user has no choice. */
-export const chosenTenant = () => tenant;
-
-export const limitToTenant = (id?: string) => void (tenant = id);
+/** spansTenants matches the list of the caller's tenants, and one batch operation, whose page names those that it changes. */
+const spansTenants = /^(api\/v1\/caller$|v2\/batch-operations\/\d)/;
 
 async function attempt(method: string, path: string, body?: object, requestId?: string): Promise<string> {
   const headers = new Headers(requestId ? { "Idempotency-Key": requestId } : {});
-  // A batch operation may span tenants, and must be within reach of whoever may stop it. Its page names them.
-  if (tenant && body !== inAllTenants && !/^v2\/batch-operations\/\d/.test(path)) headers.set("Millrace-Tenant", tenant);
+  // Even a caller of one tenant names it, because the credentials may gain another while the page is open.
+  if (body !== inAllTenants && !spansTenants.test(path)) headers.set("Millrace-Tenant", addressedTenant());
   const isForm = body instanceof FormData;
   if (body && !isForm) headers.set("Content-Type", "application/json");
   // Paths are relative, so that the console also works under a proxy's prefix. The

@@ -1,8 +1,9 @@
 // form-js computes each expression field once for a change, in no order, so one that uses another lags behind.
-// Here they are computed until none changes any more.
+// Here they are computed in rounds, which filling.ts repeats until none changes any more.
 import { buildExpressionContext, ExpressionField, type Form } from "@bpmn-io/form-js-viewer";
-import { Calculator } from "./decimals";
-import { forFormJS, isSame, mapLeaves, valueAt, type Draft, type Path } from "./draft";
+import { forFormJS, isSame, mapLeaves, valueAt, withValue, type Draft, type Path } from "./draft";
+import type { Context } from "./evaluator";
+import type { Language } from "./language";
 
 /** IdleField takes the place of form-js's own expression field. */
 export const IdleField = Object.assign(() => null, { config: ExpressionField.config });
@@ -21,7 +22,7 @@ function visibleData(form: Form, draft: Draft) {
 }
 
 /** contextAt adds the names by which a field in a list knows its item. It returns nothing if that has been removed. */
-function contextAt(data: unknown, path: Path): object | undefined {
+function contextAt(data: unknown, path: Path): Context | undefined {
   let scope = { data, this: data, parent: null as unknown, i: [] as number[] };
   for (const [depth, step] of path.entries()) {
     if (typeof step !== "number") continue;
@@ -31,19 +32,38 @@ function contextAt(data: unknown, path: Path): object | undefined {
   return scope.this ? buildExpressionContext(scope) : undefined;
 }
 
-/** compute brings fields up to date. A chain needs at most a pass for each, and fields that use each other get no more. */
-export function compute(form: Form, draft: Draft, fields: Computed[]) {
-  const calculator = new Calculator();
-  let data = fields.length > 0 && visibleData(form, draft);
-  for (let turn = 0, until = fields.length; turn < Math.min(until, fields.length ** 2); turn++) {
-    const { fieldInstance, expression } = fields[turn % fields.length]!;
-    const context = contextAt(data, fieldInstance.valuePath);
-    if (!context) continue;
-    const exact = expression.startsWith("=") ? calculator.evaluate(expression.slice(1), context) : expression;
-    if (isSame(exact, valueAt(data, fieldInstance.valuePath))) continue;
-    const update = { fieldInstance, value: forFormJS(exact), exact };
-    form._update(update);
-    data = visibleData(form, draft);
-    until = turn + fields.length;
-  }
+/** compute gives the fields those results that have come, and reports whether that has changed any. */
+export function compute(form: Form, draft: Draft, language: Language, fields: Computed[]) {
+  const data = fields.length > 0 && visibleData(form, draft);
+  const updates = fields.flatMap(({ fieldInstance, expression }) => {
+    const path = fieldInstance.valuePath;
+    // A field that names itself sees what the task has, so that `count + 1` counts once.
+    const context = contextAt(data, path) && contextAt(withValue(data, path, draft.storedAt(path) ?? null), path);
+    const answer =
+      context && (language.isExpression(expression) ? language.answerTo(expression, context) : { result: expression });
+    if (!answer || isSame(answer.result, valueAt(data, path))) return [];
+    return { fieldInstance, value: forFormJS(answer.result), exact: answer.result };
+  });
+  updates.forEach((update) => form._update(update));
+  return updates.length > 0;
+}
+
+const isLong = (shown: unknown) => typeof shown !== "object" && /^-?[\d.]{16}/.test(String(shown));
+
+/**
+ * exactVariables puts the numbers back for which the form has floats or texts of digits. It finds one in the item of a list
+ * by its name and value, and by the item's place.
+ */
+export function exactVariables(form: Form, draft: Draft, variables: Context, context: Context) {
+  const place = (context._i_ ?? []) as number[];
+  const isHere = (path: Path) =>
+    path.filter((step) => typeof step === "number").every((index, depth) => (place[depth] ?? index + 1) === index + 1);
+  return mapLeaves(variables, (shown, path) => {
+    let exact = draft.exactAt(path, shown);
+    if (exact === shown && isLong(shown) && /^_?(this|parent)_?$/.test(String(path[0])))
+      mapLeaves(form._getState().data, (leaf, at) => {
+        if (leaf === shown && at.at(-1) === path.at(-1) && isHere(at)) exact = draft.exactAt(at, shown);
+      });
+    return exact;
+  }) as Context;
 }

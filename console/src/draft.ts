@@ -14,7 +14,7 @@ const memberOf = (value: unknown, step: string | number) =>
 export const valueAt = (root: unknown, path: Path) => path.reduce(memberOf, root);
 
 /** withValue returns a copy of root that has a value at a path. Whatever is in the way is replaced. */
-function withValue(root: unknown, [step, ...rest]: Path, value: unknown): unknown {
+export function withValue(root: unknown, [step, ...rest]: Path, value: unknown): unknown {
   if (step === undefined) return value;
   const inner = withValue(memberOf(root, step), rest, value);
   if (typeof step === "number") return Object.assign(Array.isArray(root) ? [...root] : [], { [step]: inner });
@@ -92,6 +92,18 @@ export class Draft {
       return digits && (shown === Number(digits) || shown === forFormJS(exact));
     };
     return [this.exact, this.stored].map((root) => valueAt(root, path)).find(standsFor) ?? shown;
+  }
+
+  /** storedAt returns the value that the task has. */
+  storedAt(path: Path) {
+    return valueAt(this.stored, path);
+  }
+
+  /** renew takes another value for a variable, and forgets what was entered for it. */
+  renew(name: string, stored: unknown, shown: unknown) {
+    this.stored = withValue(this.stored, [name], stored);
+    this.shown = withValue(this.shown, [name], shown);
+    this.exact = withValue(this.exact, [name], undefined);
   }
 
   /** spliceList follows a list that has lost an item or gained one, so that the other items keep their values. */

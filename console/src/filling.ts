@@ -1,9 +1,10 @@
-// Only this module, computed.ts and strict-fields.ts know form-js. They are loaded with the first form.
+// Only this module, computed.ts, language.ts and strict-fields.ts know form-js. They are loaded with the first form.
 import { Checklist, Form, Taglist } from "@bpmn-io/form-js-viewer";
 import { parseJSON } from "./api";
-import { compute, IdleField } from "./computed";
+import { compute, exactVariables, IdleField } from "./computed";
 import { Draft, exactOptions, forFormJS, isSame, valueAt, type Path } from "./draft";
-import { shownForm } from "./exact-feel";
+import { Evaluator, type Engine } from "./evaluator";
+import { Language } from "./language";
 import type { Variables } from "./replies";
 import { inputProblem, isUnreadable, momentProblems, newNumberField, noteTyping } from "./strict-fields";
 
@@ -36,6 +37,13 @@ for (const { config } of [Checklist, Taglist]) {
   config.sanitizeValue = (field) => (Array.isArray(field.value) ? sanitize(field) : []);
 }
 
+/** An InvalidExpression is a fault of the form, which asking again would not mend. */
+class InvalidExpression extends Error {
+  readonly isOfForm = true;
+}
+
+const retryPause = 2000;
+
 const pathsOf = (instances: FieldInstance[]) => instances.map((instance) => instance.valuePath);
 
 const fieldElement = (target: EventTarget | null) => (target as Element | null)?.closest(".fjs-form-field");
@@ -45,21 +53,34 @@ export class Filling {
   asksForFiles = false;
   private readonly form: Form;
   private given: Variables = {};
-  private computing?: number;
+  private readonly evaluator: Evaluator;
+  private readonly language: Language;
+  /** settling is the evaluation that is under way. It takes in the changes that are made meanwhile. */
+  private settling?: Promise<void>;
+  private retry?: number;
+  private isDestroyed = false;
+  /** edits counts the changes of the form's data, but for those of computed fields. */
+  private edits = 0;
+  /** onProblem is told why the form's values are not up to date, or that they are again. */
+  onProblem = (_?: Error) => {};
+  problem?: Error;
   private draft = new Draft({}, {});
   /** touched has the elements of the fields that the user has pressed or typed in. */
   private readonly touched = new Set<Element>();
   /** settled has the elements of the fields that have been drawn, and have dropped what was not among their first options. */
-  private readonly settled = new WeakSet<Element>();
-  private readonly drawings = new MutationObserver(() => this.noteDrawn());
+  private settled = new WeakSet<Element>();
 
   /** buttons has what the form's own buttons do. */
   constructor(
     private readonly container: HTMLElement,
     private readonly buttons: Record<string, () => void>,
+    engine: Engine,
   ) {
+    this.evaluator = new Evaluator(engine, (...all) => exactVariables(this.form, this.draft, ...all));
+    this.language = new Language(this.evaluator);
     // With its usual delay, form-js erases what has just been typed whenever it draws the form again. Its types lack the option.
-    const options = { container, debounce: false };
+    const services = { expressionLanguage: ["value", this.language], templating: ["value", this.language.templating()] };
+    const options = { container, debounce: false, additionalModules: [services] };
     this.form = new Form(options);
     const kinds = this.form.get<{ register(type: string, field: object): void }>("formFields");
     kinds.register(
@@ -77,14 +98,21 @@ export class Filling {
 
   async show(schema: string, variables: Variables) {
     this.given = variables;
-    this.attend();
     const exactSchema = parseJSON(schema);
     const bus = this.form.get<{ on<E>(type: string, listener: (event: E) => void): void }>("eventBus");
-    bus.on("import.done", () => void (this.draft = new Draft(variables, structuredClone(this.form._getState().data))));
+    bus.on("import.done", () => {
+      this.draft = new Draft(variables, structuredClone(this.form._getState().data));
+      this.language.optionExpressions = new Set(
+        this.fields()
+          .getAll()
+          .map((field) => field.valuesExpression),
+      );
+    });
     bus.on<{ fieldInstance: FieldInstance; value: unknown; exact?: unknown }>(
       "field.updated",
       ({ fieldInstance, value, exact }) => {
         const { type } = this.fieldOf(fieldInstance);
+        if (type !== "expression") this.noteEdit();
         const byItself = exact === undefined && this.changesByItself(fieldInstance);
         const isChosen = !byItself && (this.isSelection(fieldInstance) || type === "select" || type === "radio");
         if (type !== "dynamiclist")
@@ -93,10 +121,12 @@ export class Filling {
         else if (this.isSelection(fieldInstance)) this.draft.noteChosen(fieldInstance.valuePath, value);
       },
     );
-    for (const type of ["changed", "formFieldInstance.added"])
-      bus.on(type, () => void (this.computing ??= window.setTimeout(() => this.compute(["change"]))));
-    bus.on<ListChange>("repeatRenderManager.add", ({ dataPath, index }) => this.draft.spliceList(dataPath, index, 0, {}));
-    bus.on<ListChange>("repeatRenderManager.remove", ({ dataPath, index }) => this.draft.spliceList(dataPath, index, 1));
+    const splice = ({ dataPath, index }: ListChange, removed: number, ...added: object[]) => {
+      this.draft.spliceList(dataPath, index, removed, ...added);
+      this.language.forgetPlaces();
+    };
+    bus.on<ListChange>("repeatRenderManager.add", (change) => splice(change, 0, {}));
+    bus.on<ListChange>("repeatRenderManager.remove", (change) => splice(change, 1));
     for (const type of ["pointerdown", "click", "keydown", "input", "change"]) {
       this.container.addEventListener(type, (event) => this.noteTouch(event), { capture: true });
     }
@@ -104,14 +134,13 @@ export class Filling {
       this.container.addEventListener(type, (event) => this.guardMoment(event), { capture: true });
     }
     this.container.addEventListener("click", (click) => this.pressButton(click));
-    this.drawings.observe(this.container, { childList: true, subtree: true });
     await this.form.importSchema(forFormJS(exactSchema), forFormJS(variables));
     // A deployment refuses file pickers, but an earlier release may have stored one.
     for (const field of this.fields()
       .getAll()
       .filter(({ type }) => type === "filepicker"))
       field.readonly = this.asksForFiles = true;
-    await this.redraw();
+    await this.follow();
   }
 
   /**
@@ -119,14 +148,9 @@ export class Filling {
    * It marks the fields that are not valid, and throws if there are any.
    */
   async entries(): Promise<Variables> {
-    await this.redraw();
-    // A result may reveal further fields.
-    for (
-      const seen = new Set<string>();
-      seen.size < seen.add(JSON.stringify(pathsOf(this.instances()))).size;
-      await this.redraw()
-    )
-      this.compute(["change", "presubmit"]);
+    while (this.settling) await this.follow();
+    this.evaluator.forgetTime();
+    await this.settle(["change", "presubmit"]);
     const { data, errors, files } = this.form.submit();
     if (files.size > 0) throw new Error("Millrace stores no files: open the task again, and pick none");
     if (Object.keys(errors).length > 0) throw new Error("some fields are missing or not valid: correct those that are marked");
@@ -136,31 +160,97 @@ export class Filling {
     return Object.fromEntries(Object.entries(result).filter(([name, value]) => !isSame(value, valueAt(this.given, [name]))));
   }
 
-  /** attend makes this the form whose long numbers conditions and templates see. */
-  attend() {
-    shownForm.exactAt = (path, shown) => this.draft.exactAt(path, shown);
-    shownForm.data = () => this.form._getState().data;
-    return this;
+  /** namesRead returns those of the variables on which the entries may depend, or nothing if that is all of them. */
+  namesRead() {
+    const names = this.language.namesRead();
+    // A field in a list reads its item without naming the list.
+    const lists = pathsOf(this.instances()).filter((path) => path.some((step) => typeof step === "number"));
+    return names?.some((name) => /^_?(this|parent)_?$/.test(name)) ? [...names, ...lists.map(([name]) => String(name))] : names;
+  }
+
+  /** renew shows the values that another client has given some variables, and computes with them. */
+  async renew(changed: Variables) {
+    this.given = { ...this.given, ...changed };
+    const fresh = this.form._getInitializedFieldData(forFormJS(this.given));
+    const shown = () => Object.fromEntries(Object.keys(changed).map((name) => [name, structuredClone(fresh[name])]));
+    for (const [name, value] of Object.entries(shown())) this.draft.renew(name, changed[name], value);
+    this.language.forgetPlaces();
+    this.settled = new WeakSet();
+    const { data, initialData } = this.form._getState();
+    this.form._setState({ data: { ...data, ...shown() }, initialData: { ...initialData, ...shown() } });
+    this.noteEdit();
+    await this.follow();
   }
 
   destroy() {
-    this.drawings.disconnect();
+    this.isDestroyed = true;
+    clearTimeout(this.retry);
     this.form.destroy();
-    clearTimeout(this.computing);
   }
 
-  /** compute brings the expression fields up to date that are computed on some occasions. */
-  private compute(occasions: string[]) {
-    const fields = this.instances().flatMap((fieldInstance) => {
+  private noteEdit() {
+    this.edits++;
+    this.language.offersOptions = false;
+    this.follow();
+  }
+
+  /** follow brings the form up to date with what has been entered. */
+  private follow() {
+    return (this.settling ?? this.settle(["change"])).catch(() => {});
+  }
+
+  /** settle ends once every expression has been evaluated on the form's present data. It throws if that cannot be done. */
+  private settle(occasions: string[]) {
+    const end = (problem?: Error) => {
+      this.settling = undefined;
+      this.container.removeAttribute("aria-busy");
+      this.onProblem((this.problem = problem));
+      if (!problem) return;
+      if (!(problem instanceof InvalidExpression)) this.retry = window.setTimeout(() => this.follow(), retryPause);
+      throw problem;
+    };
+    clearTimeout(this.retry);
+    this.container.setAttribute("aria-busy", "true");
+    // The first round must wait for the update that has called for it.
+    return (this.settling = Promise.resolve()
+      .then(() => this.evaluateInRounds(occasions))
+      .then(() => end(), end));
+  }
+
+  /** evaluateInRounds goes on until a round in which the fields had their final options has asked and changed nothing. */
+  private async evaluateInRounds(occasions: string[]) {
+    const { language, evaluator } = this;
+    language.offersOptions = false;
+    for (let changes = 0; !this.isDestroyed;) {
+      const { edits } = this;
+      const hadOptions = language.offersOptions;
+      evaluator.beginRound();
+      language.refusals.clear();
+      await this.redraw();
+      if (hadOptions) await this.redraw();
+      const fields = this.computedFields(occasions);
+      const changed = compute(this.form, this.draft, language, fields);
+      if (occasions.includes("presubmit")) this.form.validate();
+      const isQuiet = !(await evaluator.askNode()) && !changed && edits === this.edits;
+      if (isQuiet && hadOptions) break;
+      language.offersOptions = isQuiet;
+      changes = edits === this.edits ? changes + Number(changed) : 0;
+      // A chain of fields needs a round for each, and so does one whose results reveal further fields.
+      if (changes > 2 * (fields.length + this.fields().getAll().length))
+        throw new InvalidExpression("the form's computed fields use each other, and never come to a result");
+    }
+    this.container.querySelectorAll(".fjs-form-field").forEach((element) => this.settled.add(element));
+    for (const { expression, refusal } of language.refusals)
+      throw new InvalidExpression(`the form's expression ${expression} has no result, because ${refusal}`);
+  }
+
+  private computedFields(occasions: string[]) {
+    return this.instances().flatMap((fieldInstance) => {
       const { type, expression, computeOn = "", disabled } = this.fieldOf(fieldInstance);
       return type === "expression" && expression && !disabled && occasions.includes(computeOn)
         ? { fieldInstance, expression }
         : [];
     });
-    compute(this.form, this.draft, fields);
-    // Its own changes call for no further round.
-    clearTimeout(this.computing);
-    this.computing = undefined;
   }
 
   /**
@@ -168,7 +258,8 @@ export class Filling {
    * what was typed, and when a select field drops a value that is not among its options.
    */
   private async redraw() {
-    this.form._setState({});
+    // form-js evaluates its expressions again only for a new object.
+    this.form._setState({ data: { ...this.form._getState().data } });
     await new Promise((drawn) => setTimeout(drawn));
   }
 
@@ -192,12 +283,6 @@ export class Filling {
   private elementOf({ id, indexes = {} }: FieldInstance) {
     const input = CSS.escape([`fjs-form-${this.form._id}-${id}`, ...Object.values(indexes)].join("_"));
     return fieldElement(this.container.querySelector(`[id="${input}"]`) ?? this.container.querySelector(`[id^="${input}-"]`));
-  }
-
-  /** noteDrawn waits until after the next frame, as the fields do, and so comes just after them. */
-  private noteDrawn() {
-    const drawn = this.container.querySelectorAll(".fjs-form-field");
-    requestAnimationFrame(() => setTimeout(() => drawn.forEach((element) => this.settled.add(element))));
   }
 
   private noteTouch({ target, isTrusted }: Event) {

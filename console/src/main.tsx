@@ -1,7 +1,7 @@
 import { render } from "preact";
 import { useEffect, useRef } from "preact/hooks";
 import { CallerContext, hasTenants, holds, mayWrite } from "./caller";
-import { useRead, type Reading } from "./hooks";
+import { seldom, useRead, type Reading } from "./hooks";
 import { BatchesPage, BatchPage } from "./pages/batches";
 import { ClusterPage } from "./pages/cluster";
 import { DurationsPage } from "./pages/durations";
@@ -18,12 +18,12 @@ import { TimersPage } from "./pages/timers";
 import { LateFailures } from "./parts/late-failures";
 import { Page } from "./parts/layout";
 import { Empty, Loaded } from "./parts/states";
-import { go, isKey, link, usePlace, type Place } from "./place";
+import { addressedTenant, go, isKey, link, usePlace, type Place } from "./place";
 import { usePulse, verdict, type Pulse } from "./pulse";
-import { get, search } from "./api";
+import { get, Problem, search } from "./api";
 import type { Caller } from "./replies";
 import { Account, SessionEnded, SignedOut, useSessionEnded } from "./session";
-import { enterTenant, lacksTenant, NoSuchTenant, TenantChoice } from "./tenant";
+import { enterTenant, NoSuchTenant, TenantChoice } from "./tenant";
 
 /** A section is shown to those who may read everything, and to those with a grant of one of its actions. */
 const sections = [
@@ -42,7 +42,8 @@ const sections = [
 const homes = new Map(Object.entries({ signals: "send", messages: "send", durations: "processes" }));
 
 function App() {
-  const { value: caller, error } = useRead(() => get<Caller>("api/v1/caller").then(enterTenant), []);
+  // A renewed token, or a sign-in in another tab, may bring other roles and tenants.
+  const { value: caller, error } = useRead(() => get<Caller>("api/v1/caller").then(enterTenant), [], seldom);
   const ended = useSessionEnded();
   if (ended && !caller) return <SignedOut />;
   // Without the caller it is not known which tenant a page would read and change.
@@ -54,7 +55,7 @@ function App() {
         </main>
       )
     );
-  if (lacksTenant(caller)) return <NoSuchTenant caller={caller} />;
+  if (!caller.tenants.includes(addressedTenant())) return <NoSuchTenant caller={caller} />;
   return (
     <CallerContext.Provider value={caller}>
       <Console caller={caller} ended={ended} />
@@ -62,7 +63,7 @@ function App() {
   );
 }
 
-function Console({ caller, ended }: { caller?: Caller; ended: boolean }) {
+function Console({ caller, ended }: { caller: Caller; ended: boolean }) {
   const shown = sections.filter(
     ({ actions, wholeCluster, writes }) =>
       (writes ? mayWrite : holds)(caller, ...actions) && !(wholeCluster && hasTenants(caller)),
@@ -187,7 +188,7 @@ function Health({ pulse: { value, error } }: { pulse: Reading<Pulse> }) {
     text,
     section = "",
   }: { tone: string; text: string; section?: string } = error
-    ? { tone: "bad", text: "No answer" }
+    ? { tone: "bad", text: error instanceof Problem && error.status === 401 ? "Signed out" : "No answer" }
     : value
       ? verdict(value.cluster)
       : { tone: "", text: "Connecting" };

@@ -13,6 +13,8 @@ export interface ModelElement {
   scope: string;
   /** expanded says that the diagram shows what is inside it. */
   expanded: boolean;
+  /** isEntered is false for an event that happens by itself, and for an event subprocess. */
+  isEntered: boolean;
 }
 
 /** A Model is one process of a BPMN file. */
@@ -43,6 +45,10 @@ function parseModel(xml: string, processId: string): Model {
   const nameAt = (node: Element, attribute: string) => elements.get(node.getAttribute(attribute) ?? "")?.name;
   for (const event of all(process, "boundaryEvent").filter((event) => all(event, "compensateEventDefinition").length > 0))
     elements.get(event.id)!.name = `Compensation of ${nameAt(event, "attachedToRef")}`;
+  for (const flow of all(process, "sequenceFlow")) {
+    const [source, target] = ["sourceRef", "targetRef"].map((end) => elements.get(flow.getAttribute(end) ?? ""));
+    if (target && source?.type === "eventBasedGateway") target.isEntered = false;
+  }
   const flows = new Map(all(process, "sequenceFlow").map((flow) => [flow.id, `Flow from ${nameAt(flow, "sourceRef")}`]));
   const outermost = nodes.find((node) => node.parentElement === process && shapes.has(node.id));
   const diagram = outermost && shapes.get(outermost.id)!.closest("BPMNDiagram");
@@ -67,6 +73,7 @@ const describe = (node: Element, shape?: Element): ModelElement => ({
   type: node.localName,
   scope: node.parentElement!.id,
   expanded: shape?.getAttribute("isExpanded") === "true",
+  isEntered: !["startEvent", "boundaryEvent"].includes(node.localName) && node.getAttribute("triggeredByEvent") !== "true",
 });
 
 /** withFirst suits bpmn-js, which opens a file's first diagram. */

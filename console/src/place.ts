@@ -16,6 +16,9 @@ export function link(path: string, query: Query = {}) {
   return `#/${path}${given.size > 0 ? "?" + given : ""}`;
 }
 
+/** addressedTenant is empty only until the caller is known. */
+export const addressedTenant = () => new URLSearchParams(location.search).get("tenant") ?? "";
+
 export const go = (path: string, query?: Query) => location.assign(link(path, query));
 
 /** bookmark notes in the address what a page already shows, and leaves no stop for the Back button. */

@@ -81,7 +81,8 @@ export interface Definition {
   name: string;
   version: number;
   resourceName: string;
-  state: "ACTIVE" | "SUSPENDED";
+  state: "ACTIVE" | "SUSPENDED" | "DRAINING" | "DELETED";
+  holdBefore?: string[];
   indexedVariables: string[];
 }
 
@@ -132,6 +133,7 @@ export interface Instance extends View {
   variables: Variables;
   waits: Wait[];
   joins?: Join[];
+  holdBefore?: string[];
   elements: ElementCounts[];
 }
 
@@ -171,6 +173,7 @@ export interface JournalEvent extends Subject {
   elementId?: string;
   requestId?: string;
   actor?: string;
+  holdBefore?: string[];
   variables?: Variables;
 }
 
@@ -215,6 +218,7 @@ export interface MigrationProposal {
   migrationPlan: { targetProcessDefinitionKey: Key };
   elements: ProposedMapping[];
   newEventIds: string[];
+  refusals?: string[];
 }
 
 export interface ProposedMapping {
@@ -250,6 +254,7 @@ export interface BatchOperation extends Gathered {
   tenantIds?: string[];
   actorId?: string;
   filter?: object;
+  holdBefore?: string[];
   failures: { processInstanceKey?: Key; errorMessage: string }[];
 }
 
@@ -306,7 +311,15 @@ export interface SequenceFlow {
 export interface Explanation {
   summary: string;
   partial: boolean;
-  findings: { trouble: boolean; text: string; advice?: string; count: number; processInstanceKey?: Key }[];
+  findings: {
+    trouble: boolean;
+    fine: boolean;
+    text: string;
+    advice?: string;
+    count: number;
+    processInstanceKey?: Key;
+    journalVersion?: number;
+  }[];
 }
 
 export interface Runs {

@@ -1,8 +1,8 @@
 import { useEffect, useState } from "preact/hooks";
-import { chosenTenant, session } from "./api";
+import { session } from "./api";
 import { Empty, Notice } from "./parts/states";
+import { addressedTenant } from "./place";
 import type { Caller } from "./replies";
-import { askedTenant } from "./tenant";
 
 export function useSessionEnded() {
   const [ended, setEnded] = useState(false);
@@ -15,9 +15,7 @@ export function useSessionEnded() {
 }
 
 /** The node brings the user back to the same tenant and screen afterwards. */
-const SignInLink = () => (
-  <a href={`sign-in?${new URLSearchParams({ to: location.hash, tenant: chosenTenant() ?? askedTenant() })}`}>Sign in</a>
-);
+const SignInLink = () => <a href={`sign-in?${new URLSearchParams({ to: location.hash, tenant: addressedTenant() })}`}>Sign in</a>;
 
 export const SignedOut = () => (
   <main>

@@ -1,9 +1,11 @@
 // form-js drops keys that do not fit a number, lets a date overflow into another year, and rounds a time down, all without
 // a word. Here such a field keeps what was typed, and either stores what that means or shows an error.
 import { Numberfield, Textfield } from "@bpmn-io/form-js-viewer";
-import { floatDigits } from "./decimals";
 import { isSame, type Path } from "./draft";
 import { readDate, readNumber, readTime, type Read } from "./typed";
+
+/** floatDigits is how many digits a float is sure to hold. */
+const floatDigits = 15;
 
 /** An Unreadable is the value of a number field whose text is no number. */
 interface Unreadable {

@@ -1,38 +1,51 @@
-// The console shows one tenant at a time, because its pages and its changes go by the ids of processes.
-import { limitToTenant } from "./api";
+// The console shows one tenant at a time, because its pages and its changes go by the ids of processes. The address is the
+// only place that says which: the header shows it, and each request takes it from there. To change it loads another page.
+import { useCaller } from "./caller";
 import { Empty } from "./parts/states";
+import { addressedTenant } from "./place";
 import type { Caller } from "./replies";
+import { Account } from "./session";
 
-/** askedTenant is the one in the page's address, or empty. */
-export const askedTenant = () => new URLSearchParams(location.search).get("tenant") ?? "";
+export const defaultTenant = "<default>";
 
-/** chosen is the tenant in the page's address, or else the first. It is undefined if there is no choice. */
-const chosen = ({ tenants }: Caller) => (tenants.length > 1 ? askedTenant() || tenants[0] : undefined);
+const addressOf = (tenant: string, fragment = "") => `?${new URLSearchParams({ tenant })}${fragment}`;
 
-export const lacksTenant = ({ tenants }: Caller) => askedTenant() !== "" && !tenants.includes(askedTenant());
+/** enterTenant writes the caller's first tenant into an address that has none. */
+export function enterTenant(caller: Caller) {
+  const [first] = caller.tenants;
+  if (!addressedTenant() && first) history.replaceState(history.state, "", addressOf(first, location.hash));
+  return caller;
+}
+
+/** useShownTenant returns the tenant for a page to name. That is none if the caller knows of nothing but the default one. */
+export const useShownTenant = () => (useCaller()?.tenants.some((id) => id !== defaultTenant) ? addressedTenant() : undefined);
 
 export const NoSuchTenant = ({ caller }: { caller: Caller }) => (
   <main>
     <div class="card">
-      <Empty title={`You have no tenant ${askedTenant()}`}>
-        Go to one of yours: {caller.tenants.map((tenant) => [" ", <a href={`?${new URLSearchParams({ tenant })}`}>{tenant}</a>])}
+      <Empty title={`You have no tenant ${addressedTenant()}`}>
+        {caller.tenants.length > 0 && (
+          <p>Go to one of yours: {caller.tenants.map((tenant) => [" ", <a href={addressOf(tenant)}>{tenant}</a>])}</p>
+        )}
+        <Account caller={caller} />
       </Empty>
     </div>
   </main>
 );
 
-export function enterTenant(caller: Caller) {
-  limitToTenant(chosen(caller));
-  return caller;
-}
-
-export function TenantChoice({ caller, section }: { caller?: Caller; section: string }) {
-  if (!caller || !chosen(caller)) return null;
-  const change = (tenant: string) => location.assign(`?${new URLSearchParams({ tenant })}#/${section}`);
+export function TenantChoice({ caller, section }: { caller: Caller; section: string }) {
+  const shown = useShownTenant();
+  if (!shown) return null;
+  function change({ currentTarget: choice }: { currentTarget: HTMLSelectElement }) {
+    const address = addressOf(choice.value, `#/${section}`);
+    // This page stays in its own tenant, and the Back button may bring it back just as it was left.
+    choice.value = addressedTenant();
+    location.assign(address);
+  }
   return (
-    <select aria-label="Tenant" value={chosen(caller)} onChange={(event) => change(event.currentTarget.value)}>
+    <select aria-label="Tenant" autocomplete="off" value={shown} onChange={change}>
       {caller.tenants.map((id) => (
-        <option>{id}</option>
+        <option key={id}>{id}</option>
       ))}
     </select>
   );

@@ -23,14 +23,15 @@ export interface Concern {
 
 const longestValue = 300;
 
+export function changedTo(name: string, now: unknown) {
+  const value = JSON.stringify(now);
+  return `Since you began, ${name} has been changed to ${value.length > longestValue ? value.slice(0, longestValue) + "…" : value}`;
+}
+
 /** overwritten returns the concern, if there is one, about writing a variable that had one value when the user began. */
 export function overwritten(name: string, before: unknown, now: unknown): Concern[] {
   if (now === undefined || isSame(before, now)) return [];
-  const value = JSON.stringify(now);
-  const shown = value.length > longestValue ? value.slice(0, longestValue) + "…" : value;
-  return [
-    { about: `${name}=${value}`, text: `Since you began, ${name} has been changed to ${shown}, which this would overwrite.` },
-  ];
+  return [{ about: `${name}=${JSON.stringify(now)}`, text: `${changedTo(name, now)}, which this would overwrite.` }];
 }
 
 /** largestExpected keeps what a write expects well within the size of a request. */

@@ -18,10 +18,16 @@ export const order = { port: "Oslo", hold: "PT48H", returnWindow: "P7D" };
 
 /** Programs do what a company's own would, beside the person at the console. */
 export class Programs {
-  constructor(private readonly request: APIRequestContext) {}
+  constructor(
+    private readonly request: APIRequestContext,
+    private readonly tenant = "",
+  ) {}
 
   private async post(path: string, options: object) {
-    const reply = await this.request.post(path, { ...options, headers: { Authorization: `Bearer ${cluster.adminToken}` } });
+    const reply = await this.request.post(path, {
+      ...options,
+      headers: { Authorization: `Bearer ${cluster.adminToken}`, "Millrace-Tenant": this.tenant },
+    });
     expect(reply.ok(), await reply.text()).toBe(true);
     return reply.status() === 204 ? undefined : reply.json();
   }

@@ -2,7 +2,7 @@
 import { expect } from "@playwright/test";
 import { writeFileSync } from "node:fs";
 import { badge, button, card, heading, rows, submit, test, tile } from "./cluster";
-import { calls, element, job, manyJobs, model, timer, times, userTask } from "./models";
+import { awaits, calls, element, job, manyJobs, model, timer, times, userTask } from "./models";
 
 test("a batch operation takes the filter on the screen, and states it", async ({ page, programs }) => {
   await programs.deployText("ports.bpmn", model("ports", [job("check")]));
@@ -125,17 +125,13 @@ test("a multi-instance's badge counts its items", async ({ page, programs }) => 
   await expect(badge(page, "box")).toHaveText("70");
 });
 
-test("the journal explains queued and lapsed inputs", async ({ page, programs }) => {
-  const key = await programs.run("paused", [job("scan"), job("load")]);
-  const { jobKey } = await programs.take("scan");
-  await programs.call(`/v2/process-instances/${key}/suspension`, {});
-  await programs.call(`/v2/jobs/${jobKey}/completion`, { variables: { depot: "Hull" } });
-  await programs.call(`/v2/process-instances/${key}/cancellation`, {});
+test("the journal tells a message that was taken from one that was kept", async ({ page, programs }) => {
+  const key = await programs.run("posted", [awaits("paid"), job("load")]);
+  for (const name of ["Paid", "paid"]) await programs.call(`/api/v1/instances/${key}/messages`, { name });
   await page.goto(`/#/instances/${key}`);
-  const event = (type: string) => card(page, "Journal").getByRole("listitem").filter({ hasText: type });
-  await expect(event("Input queued")).toContainText(new RegExp(`completion of job ${jobKey}.*resumed.*Hull`, "s"));
-  await expect(event("Input lapsed")).toContainText("never taken");
-  await expect(event("Input lapsed").locator(".alarm")).toBeVisible();
+  const events = card(page, "Journal").getByRole("listitem");
+  await expect(events.filter({ hasText: "Message kept" })).toContainText(/Paid/);
+  await expect(events.filter({ hasText: "Message received" })).toContainText(/paid/);
 });
 
 test("a caller shows that its child has run for too long", async ({ page, programs }) => {

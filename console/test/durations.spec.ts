@@ -1,5 +1,6 @@
 import { expect } from "@playwright/test";
 import { badge, button, card, order, rows, shape, shipment, test } from "./cluster";
+import { job } from "./models";
 
 const brief = { ...order, hold: "PT0S", returnWindow: "PT0S" };
 
@@ -68,4 +69,11 @@ test("instances are listed by their ends, and by their past incidents", async ({
   await page.getByLabel("Ended until").fill("2020-01-01T00:00");
   await button(page, "Search").click();
   await expect(card(page, "Results")).toContainText("No instance matches");
+});
+
+test("runs that were cut short are named beside the times that leave them out", async ({ page, programs }) => {
+  const key = await programs.run("cut", [job("review")]);
+  await programs.call(`/v2/process-instances/${key}/cancellation`, {});
+  await page.goto(`/#/durations/${(await programs.read(`/api/v1/instances/${key}`)).processDefinitionKey}`);
+  await expect(page.getByText("The times are those of completed runs")).toContainText("review (1 of 1)");
 });

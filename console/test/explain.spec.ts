@@ -1,6 +1,6 @@
 import { expect, type Page } from "@playwright/test";
 import { button, card, test } from "./cluster";
-import { awaits, calls, job, model, userTask } from "./models";
+import { awaits, calls, job, model, timer, userTask } from "./models";
 
 async function explain(page: Page, key: string) {
   await page.goto(`/#/instances/${key}`);
@@ -41,4 +41,11 @@ test("nobody is advised to complete a task that is being cancelled", async ({ pa
   const explanation = await explain(page, key);
   await expect(explanation).toContainText("which is canceling");
   await expect(explanation).not.toContainText("tasks complete");
+});
+
+test("only a wait with evidence is called fine", async ({ page, programs }) => {
+  const key = await programs.run("evidence", [timer("nap", "P1D")], [awaits("unsent")]);
+  const findings = (await explain(page, key)).locator("dl > div");
+  await expect(findings.filter({ hasText: '"nap"' }).locator("dt")).toHaveText("Fine");
+  await expect(findings.filter({ hasText: '"unsent"' }).locator("dt")).toHaveText("Waits");
 });

@@ -1,29 +1,6 @@
-import { expect, type Page } from "@playwright/test";
-import { button, heading, test, type Programs } from "./cluster";
-import { job, model, userTask } from "./models";
-
-/** openTask starts a process whose task has a form of some fields, and opens that. The variables are JSON text, which keeps all digits. */
-async function openTask(page: Page, programs: Programs, id: string, fields: object[], variables: string) {
-  await programs.deployText(`${id}.form`, JSON.stringify({ id, type: "default", schemaVersion: 16, components: fields }));
-  await programs.deployText(`${id}.bpmn`, model(id, [userTask("review", id), job("pay")]));
-  const start = `{"processDefinitionId": "${id}", "variables": ${variables}}`;
-  const { processInstanceKey } = await programs.call("/v2/process-instances", Buffer.from(start));
-  await page.goto(`/#/tasks/${await programs.taskOf(processInstanceKey)}`);
-  await expect(button(page, "Complete")).toBeEnabled();
-  return processInstanceKey as string;
-}
-
-async function complete(page: Page, programs: Programs, processInstanceKey: string) {
-  await button(page, "Complete").click();
-  return completed(page, programs, processInstanceKey);
-}
-
-/** completed returns the instance's variables as JSON text, by their names. */
-async function completed(page: Page, programs: Programs, processInstanceKey: string) {
-  await expect(heading(page)).toContainText("Tasks");
-  const { items } = await programs.call("/v2/variables/search", { filter: { processInstanceKey, scopeKey: processInstanceKey } });
-  return Object.fromEntries(items.map(({ name, value }: Record<string, string>) => [name, value]));
-}
+import { expect } from "@playwright/test";
+import { button, heading, test } from "./cluster";
+import { complete, completed, computed, openTask } from "./tasks";
 
 test("what is typed stays when another field changes at that moment", async ({ page, programs }) => {
   const fields = [
@@ -262,8 +239,6 @@ test("a list with computed options can be filled in although its variable is no 
   expect(await complete(page, programs, key)).toEqual({ papers: '["visa"]', seals: '"tape"', ports: "null", berths: "7" });
 });
 
-const computed = (key: string, expression: string, computeOn = "change") => ({ type: "expression", key, expression, computeOn });
-
 for (const delay of [0, 10, 80])
   test(`expressions that use each other follow keys that come ${delay} ms apart`, async ({ page, programs }) => {
     const fields = [
@@ -307,7 +282,7 @@ test("a form computes the numbers that the engine does", async ({ page, programs
     "[0.1, 0.7][item * 3 > 0.3]",
     "[1, 2][-1]",
     "absent + 1",
-    "unit price * 3",
+    "`unit price` * 3",
     'string(date("2027-01-31") + duration("P1D"))',
     "sum(lines.total)",
     "sqrt(price)",
@@ -373,9 +348,7 @@ test("a form computes the numbers that the engine does", async ({ page, programs
   expect(stored.lines).toBe('[{"each":0.1,"total":0.3},{"each":0.7,"total":2.1}]');
   const variables = Object.entries(stored).map(([name, value]) => `"${name}": ${value}`);
   for (const [n, text] of expressions.entries()) {
-    const data = Buffer.from(
-      `{"expression": ${JSON.stringify(text.replace("unit price", "`$&`"))}, "variables": {${variables}}}`,
-    );
+    const data = Buffer.from(`{"expression": ${JSON.stringify(text)}, "variables": {${variables}}}`);
     const reply = await page.request.post("/v2/expression/evaluation", { data });
     expect.soft(await reply.text()).toContain(`"result":${stored[`e${n}`]},`);
   }
@@ -418,7 +391,7 @@ test("conditions and templates compute in decimals", async ({ page, programs }) 
   const fields = [
     { type: "number", key: "price", label: "Price" },
     { type: "text", text: "Total {{price * 3}} for {{stored + 1}}{{#if price * 3 = 59.85}}, exactly{{/if}}" },
-    { type: "text", text: '{{#loop lines}}<{{each * 3}}>{{/loop}} {{#loop [date("2027-01-31")]}}{{_this_.year}}{{/loop}}' },
+    { type: "text", text: '{{#loop lines}}<{{each * 3}}>{{/loop}} {{#loop [date("2027-01-31")]}}{{date(_this_).year}}{{/loop}}' },
     { type: "textfield", key: "reason", label: "Reason", conditional: { hide: "=price * 3 < 59.85" } },
     shownIf("Next", `stored + 1 > ${id}`),
     {

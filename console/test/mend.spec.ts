@@ -97,8 +97,8 @@ test("a process is suspended with its instances, and gets an index", async ({ pa
   await expect(tile(page, "Changed")).toHaveText("1");
   await page.goto("/#/processes/1");
   await expect(tile(page, "Suspended")).toHaveText("1");
-  await submit(page, "Start instance", {}, "Start");
-  await expect(page.getByRole("alert")).toContainText("is suspended");
+  await expect(page.getByText("is suspended, so it cannot be started")).toBeVisible();
+  await expect(button(page, "Start instance")).toBeHidden();
   await page.goto("/#/processes");
   await expect(rows(page, "Recent changes").first()).toContainText(/Suspend\s*process claim version 1/);
 });

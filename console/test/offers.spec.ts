@@ -49,12 +49,15 @@ test("an open dialog does not undo a later migration", async ({ page, programs }
   expect((await programs.read(`/api/v1/instances/${key}`)).processDefinitionVersion).toBe(3);
 });
 
-test("an explanation has a time, and goes when the instance moves on", async ({ page, programs }) => {
+test("an explanation has a time, and says when the instance has moved on", async ({ page, programs }) => {
   await page.goto(`/#/instances/${await programs.run("explained", [job("weigh"), job("stamp")])}`);
   await button(page, "Explain").click();
   await expect(card(page, "Why it waits")).toContainText(/weigh.*As of/);
   await programs.work("weigh", 1, "completion");
-  await expect(card(page, "Why it waits")).not.toContainText("weigh");
+  await expect(card(page, "Why it waits")).toContainText(/out of date.*weigh/);
+  await expect(card(page, "Why it waits").locator("small")).toHaveCount(0);
+  await button(page, "Explain again").click();
+  await expect(card(page, "Why it waits")).not.toContainText(/weigh|out of date/);
 });
 
 test("a child's incident does not get the name of its caller's element", async ({ page, programs }) => {

@@ -34,7 +34,7 @@ test("a sign-in at another node ends at the console's own address", async ({ pag
   await page.getByLabel("Name").fill("ada");
   await page.getByLabel("Role").fill("read");
   await button(page, "Continue").click();
-  await expect(page).toHaveURL(`${cluster.nodes[0].url}/#/tasks`);
+  await expect(page).toHaveURL(`${cluster.nodes[0].url}/?tenant=%3Cdefault%3E#/tasks`);
   await expect(page.getByText("No open tasks")).toBeVisible();
 });
 
@@ -90,7 +90,7 @@ test("a clerk sees only their own tasks, and completes one", async ({ page, prog
 
   const { userTaskKey } = (await all()).find((task: { processInstanceKey: string }) => task.processInstanceKey === foreign);
   await page.goto(`/#/tasks/${userTaskKey}`);
-  await expect(page.getByText("there is no user task with key")).toBeVisible();
+  await expect(page.getByText("somebody else may have claimed it")).toBeVisible();
   await page.goto(`/#/instances/${foreign}`);
   await expect(page.getByText("Your roles do not allow this page")).toBeVisible();
   expect(refused, "the console asks for what a clerk may not have").toEqual([]);
@@ -115,7 +115,7 @@ test("a tenant's people see only that tenant, and an administrator chooses one",
   page.on("response", (reply) => reply.status() === 403 && refused.push(reply.url()));
   await signIn(page, "ada", "write millrace:tenant:acme");
   await expect(page.getByText("of-acme")).toBeVisible();
-  await expect(page.getByLabel("Tenant")).toBeHidden();
+  await expect(page.getByLabel("Tenant").locator("option")).toHaveText(["acme"]);
   const sections = page.getByRole("navigation", { name: "Sections" }).getByRole("link");
   await expect(sections.first()).toHaveText("Processes");
   for (const section of await sections.all()) {

@@ -117,7 +117,7 @@ func ruleOf(req *api.Request, caller *api.Caller) rule {
 	case *api.Request_GetTenants:
 		return rule{actions: api.AnyAction, scope: &op.GetTenants.Scope}
 	case *api.Request_EvaluateExpression:
-		return rule{actions: api.WithinTenants} // It reads nothing that is stored.
+		return rule{actions: api.MayClerk | seeing | api.WithinTenants} // It reads nothing that is stored, and a task's form needs it.
 	case *api.Request_Search:
 		return ruleOfSearch(op.Search, req.Tenant, caller)
 	case *api.Request_Count:

@@ -5,10 +5,11 @@ import { plural } from "../format";
 import { useRead } from "../hooks";
 import { Criteria } from "../parts/criteria";
 import type { sharedFilter } from "../parts/filters";
-import { Empty, Loaded, MissingShards, NoneFound } from "../parts/states";
+import { Empty, Loaded, MissingShards, NoneFound, Notice } from "../parts/states";
 import { go } from "../place";
 import type { BatchOperation, BatchPreview, BatchType, Counts } from "../replies";
-import { Choice, Field, Form, openDialog, type Entries } from "./form";
+import { Choice, Field, Form, openDialog, Pending, type Entries } from "./form";
+import { whileSuspended } from "./hold";
 import { Migration } from "./migrate";
 
 interface Action {
@@ -39,12 +40,12 @@ export const actions: Record<BatchType, Action> = {
   SUSPEND_PROCESS_INSTANCE: {
     verb: "Suspend instances",
     route: "suspension",
-    effect: "will stand still until they are resumed.",
+    effect: `will be suspended. ${whileSuspended}`,
   },
   RESUME_PROCESS_INSTANCE: {
     verb: "Resume instances",
     route: "resumption",
-    effect: "will go on. Their overdue timers fire at once.",
+    effect: "will go on. Their held tokens move, and their overdue timers fire at once.",
   },
   DELETE_PROCESS_INSTANCE: {
     verb: "Erase ended instances",
@@ -89,6 +90,7 @@ function BatchForm({ type, filter, instructions, effect = actions[type].effect, 
   return (
     <Form verb={verb} dangerous={type !== "RESOLVE_INCIDENT" && type !== "RESUME_PROCESS_INSTANCE"} submit={begin}>
       {children}
+      {!preview.value && !preview.error && <Pending />}
       <Loaded reading={preview}>
         {(found) => (
           <>
@@ -100,6 +102,7 @@ function BatchForm({ type, filter, instructions, effect = actions[type].effect, 
               </strong>{" "}
               {effect}
             </p>
+            {found.hasMoreTotalItems && <Notice tone="warn">The count stopped there, so there may be many times as many.</Notice>}
           </>
         )}
       </Loaded>
@@ -122,6 +125,22 @@ function MoveAll({ filter }: { filter: object }) {
         pattern={pairsPattern}
         placeholder="source=target, source=target"
         hint="The ids of the elements where instances are now, and where they are to be."
+        onInput={(event) => setElements(event.currentTarget.value)}
+      />
+    </BatchForm>
+  );
+}
+
+function SuspendAll({ filter }: { filter: object }) {
+  const [elements, setElements] = useState("");
+  const ids = elements.split(/[\s,]+/).filter(Boolean);
+  return (
+    <BatchForm type="SUSPEND_PROCESS_INSTANCE" filter={filter} instructions={ids.length > 0 ? { holdBefore: ids } : {}}>
+      <Field
+        label="Hold tokens before"
+        name="holdBefore"
+        placeholder="id, id"
+        hint="Optional. A token that comes to one of these elements waits in front of it until its instance is resumed."
         onInput={(event) => setElements(event.currentTarget.value)}
       />
     </BatchForm>
@@ -193,10 +212,17 @@ export function openRetryAll({ elementId, errorMessage, state: _, ...ofInstance 
 export const openChangeAll = (filter: InstanceFilter) =>
   openDialog("Change all matching instances", () => <AnyBatchForm filter={filter} />);
 
+/** ownForms has those of the operations that take more than a filter. */
+const ownForms: Partial<Record<BatchType, (props: { filter: InstanceFilter }) => Children>> = {
+  MIGRATE_PROCESS_INSTANCE: MigrateAll,
+  MODIFY_PROCESS_INSTANCE: MoveAll,
+  SUSPEND_PROCESS_INSTANCE: SuspendAll,
+};
+
 function AnyBatchForm({ filter }: { filter: InstanceFilter }) {
   const [type, setType] = useState<BatchType>("RESOLVE_INCIDENT");
   const options = Object.entries(actions).map(([value, { verb }]) => [value, verb]);
-  const Operation = type === "MIGRATE_PROCESS_INSTANCE" ? MigrateAll : type === "MODIFY_PROCESS_INSTANCE" ? MoveAll : BatchForm;
+  const Operation = ownForms[type] ?? BatchForm;
   return (
     <div class="form">
       <Choice label="Operation" name="type" options={options} onChoose={(chosen) => setType(chosen as BatchType)} />

@@ -1,9 +1,10 @@
 import { useState } from "preact/hooks";
 import { write } from "../api";
 import { moment, plural } from "../format";
-import { useModel } from "../model";
+import { labelOf, useModel } from "../model";
 import type { Instance, Wait } from "../replies";
 import { Action, Choice, Dialog, Field, Form, VariablesField, type Entries } from "./form";
+import { Hold } from "./hold";
 import { MigrateForm } from "./migrate";
 import { ModifyForm } from "./modify";
 
@@ -38,6 +39,7 @@ export function InstanceActions({ of }: { of: Instance }) {
         primary={of.state === "SUSPENDED"}
         send={(id) => write("POST", `v2/process-instances/${key}/${route}`, {}, id)}
       />
+      <Hold of={of} />
       {timers.length > 0 && (
         <Dialog button="Move timer" title="Move a timer, or fire it now">
           {(close) => (
@@ -135,9 +137,13 @@ function MessageField({ of: { waits, elements } }: { of: Instance }) {
 
 function TimerFields({ of, timers }: { of: Instance; timers: string[] }) {
   const [now, setNow] = useState(false);
+  const model = useModel(of).value;
   function describe(id: string) {
     const [first, ...others] = of.waits.filter((wait) => isMovable(wait) && wait.elementId === id);
-    return [id, `${id}: ${others.length > 0 ? `all ${plural(others.length + 1, "timer")}` : `due ${moment(first!.dueAt!)}`}`];
+    return [
+      id,
+      `${labelOf(model, id)}: ${others.length > 0 ? `all ${plural(others.length + 1, "timer")}` : `due ${moment(first!.dueAt!)}`}`,
+    ];
   }
   const times = [
     ["later", "At a time"],

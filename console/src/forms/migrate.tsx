@@ -1,7 +1,7 @@
 import type { ComponentChildren as Children } from "preact";
 import { useState } from "preact/hooks";
 import { ask, definitions, get, latestDefinitions, write } from "../api";
-import { plural } from "../format";
+import { capital, plural } from "../format";
 import { useRead } from "../hooks";
 import { labelOf, nameOf, useModel, type Model } from "../model";
 import { Empty, Loaded, Notice } from "../parts/states";
@@ -104,7 +104,7 @@ function Mappings({ source, target, active = [], children }: Props & { target: D
   );
   return (
     <Loaded reading={reading}>
-      {({ migrationPlan, elements, newEventIds, choices: answered }) => {
+      {({ migrationPlan, elements, newEventIds, refusals = [], choices: answered }) => {
         const asked = elements.filter(
           ({ sourceElementId: id, targetElementId }) => !targetElementId || active.includes(id) || choices.has(id),
         );
@@ -126,6 +126,9 @@ function Mappings({ source, target, active = [], children }: Props & { target: D
                 {newEventIds.map((id) => labelOf(to, id)).join(", ")}. A timer among them begins now.
               </Notice>
             )}
+            {refusals.map((refusal) => (
+              <Notice tone="bad">{capital(refusal)}</Notice>
+            ))}
             {answered !== choices && <Pending />}
           </>
         );

@@ -2,6 +2,7 @@ import { write } from "../api";
 import { go } from "../place";
 import type { Definition, Key } from "../replies";
 import { Choice, Dialog, Field, Form, type Entries } from "./form";
+import { heldBefore, HoldField, whileSuspended } from "./hold";
 
 /** Suspension suspends a version of a process, or resumes it if it is suspended. */
 export function Suspension({ of }: { of: Definition }) {
@@ -12,6 +13,7 @@ export function Suspension({ of }: { of: Definition }) {
       processDefinitionId: of.processDefinitionId,
       processDefinitionVersion: entries.text("versions") === "all" ? undefined : of.version,
       includeProcessInstances: entries.text("instances") === "include",
+      holdBefore: heldBefore(entries),
     };
     return write<{ batchOperationKey?: Key }>("POST", `v2/process-definitions/${route}`, body, requestId);
   }
@@ -26,7 +28,7 @@ export function Suspension({ of }: { of: Definition }) {
           <p>
             {suspended
               ? "It can be started again."
-              : "Requests to start it are refused. An instance that a message, a signal, a timer or a call starts is suspended at once."}
+              : `Requests to start it are refused. An instance that a message, a signal, a timer or a call starts is suspended at once. ${whileSuspended}`}
           </p>
           <Choice
             label="Versions"
@@ -44,6 +46,7 @@ export function Suspension({ of }: { of: Definition }) {
               ["leave", "Leave them as they are"],
             ]}
           />
+          {!suspended && <HoldField of={of} />}
         </Form>
       )}
     </Dialog>

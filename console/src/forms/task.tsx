@@ -1,11 +1,13 @@
 import { useEffect, useRef, useState } from "preact/hooks";
-import { get, parseJSON, searchUpTo, unlessMissing, write } from "../api";
+import { ask, get, parseJSON, type Problem, searchUpTo, unlessMissing, write } from "../api";
 import { isSame, valueAt } from "../draft";
+import type { Answer, Engine } from "../evaluator";
 import type { Filling } from "../filling";
+import { capital } from "../format";
 import { useRead } from "../hooks";
 import { Loading, Notice, WriteFailure } from "../parts/states";
 import type { Key, UserTask, Variable, Variables } from "../replies";
-import { expecting, orCheckAgain, overwritten, useWarnings } from "../warnings";
+import { changedTo, expecting, orCheckAgain, overwritten, useWarnings, Warning } from "../warnings";
 import { isRepeatedClick, useWriter } from "../writer";
 import { Form, VariablesField } from "./form";
 
@@ -23,6 +25,15 @@ async function readVariables(task: UserTask, names?: string[]): Promise<Variable
 
 /** readSchema returns nothing for a form that has been deleted. */
 const readSchema = (task: UserTask) => get<{ schema: string }>(`${pathOf(task)}/form`).then((form) => form.schema, unlessMissing);
+
+const engine: Engine = (expression, variables) =>
+  ask<Answer>("v2/expression/evaluation", { expression, variables }).then(
+    ({ result }) => ({ expression, result }),
+    (error: Problem) => {
+      if ([400, 413].includes(error.status)) return { expression, result: null, refusal: error.message };
+      throw new Error(`the form's expressions could not be evaluated, because ${error.message}`);
+    },
+  );
 
 /** Work is what a task gives its user to begin with. */
 interface Work {
@@ -47,11 +58,13 @@ interface TaskFormProps extends Work {
   me?: string;
   /** onAccepted is called when the node has taken the completion, which a listener may still deny. */
   onAccepted: () => void;
+  /** onRenewed is called when the form has taken over what another client has changed. */
+  onRenewed: (variables: Variables) => void;
 }
 
 /** A Desk has what the user has entered for a task. It outlasts the page, so that a look at another one loses nothing. */
 interface Desk {
-  /** variables are those that the user began with. */
+  /** variables are those that the user has been shown. */
   variables: Variables;
   /** text is the result of a task that has no form. */
   text?: string;
@@ -81,7 +94,7 @@ function deskFor(taskKey: Key, variables: Variables): Desk {
   return { ...newDesk(variables), replacesAnother: true };
 }
 
-export function TaskForm({ task, me, schema, variables, onAccepted }: TaskFormProps) {
+export function TaskForm({ task, me, schema, variables, onAccepted, onRenewed }: TaskFormProps) {
   const warn = useWarnings();
   const [desk, setDesk] = useState(() => deskFor(task.userTaskKey, variables));
   const keep = () => void desks.set(task.userTaskKey, desk);
@@ -93,11 +106,31 @@ export function TaskForm({ task, me, schema, variables, onAccepted }: TaskFormPr
   );
   const [failure, setFailure] = useState<Error>();
   const expected = useRef(new Map<string, object>());
+  /** renew always stops the write, because that was computed from the old values. */
+  async function renew(filling: Filling, changed: [string, unknown][]): Promise<never> {
+    const values = Object.fromEntries(changed.map(([name, value]) => [name, value ?? null]));
+    desk.variables = { ...desk.variables, ...values };
+    onRenewed(desk.variables);
+    await filling.renew(values);
+    const changes = Object.entries(values).map(([name, value]) => `${changedTo(name, value)}.`);
+    throw new Warning(`${changes.join(" ")} The form has been computed again, so check it.`);
+  }
   const completion: Completion = {
     async check(result) {
-      const [{ assignee }, now] = await Promise.all([get<UserTask>(pathOf(task)), readVariables(task, Object.keys(result))]);
-      const values = Object.keys(result).map((name): [string, unknown] => [name, valueAt(now, [name])]);
-      expected.current.set(JSON.stringify(result), { expectedAssignee: assignee ?? "", expectedVariables: expecting(values) });
+      const filling = failure ? undefined : await desk.filling;
+      const written = Object.keys(result);
+      const read = filling ? filling.namesRead() : [];
+      const [{ assignee }, now] = await Promise.all([
+        get<UserTask>(pathOf(task)),
+        readVariables(task, read && [...new Set([...written, ...read])]),
+      ]);
+      const inputs = [...new Set(read ?? Object.keys(now))].filter((name) => !written.includes(name));
+      const valuesOf = (names: string[]) => names.map((name): [string, unknown] => [name, valueAt(now, [name])]);
+      const changed = valuesOf(inputs).filter(([name, value]) => !isSame(value ?? null, valueAt(desk.variables, [name]) ?? null));
+      if (changed.length > 0) await renew(filling!, changed);
+      const values = valuesOf(written);
+      const expectedVariables = expecting([...values, ...valuesOf(inputs)]);
+      expected.current.set(JSON.stringify(result), { expectedAssignee: assignee ?? "", expectedVariables });
       const claimed =
         assignee && assignee !== me ? [{ about: assignee, text: `This task has been claimed by ${assignee}.` }] : [];
       warn([...claimed, ...values.flatMap(([name, value]) => overwritten(name, desk.variables[name], value))]);
@@ -111,7 +144,7 @@ export function TaskForm({ task, me, schema, variables, onAccepted }: TaskFormPr
   };
   function reset() {
     desks.delete(task.userTaskKey);
-    setDesk(newDesk(variables));
+    setDesk(newDesk(desk.variables));
   }
   if (schema && !failure) return <DeployedForm key={desk} {...{ schema, desk, keep, reset, ...completion }} fail={setFailure} />;
   return (
@@ -151,18 +184,25 @@ function DeployedForm({ schema, desk, check, complete, keep, reset, fail }: Depl
   const button = useRef<HTMLButtonElement>(null);
   const [filling, setFilling] = useState<Filling>();
   const [invalid, setInvalid] = useState<Error>();
+  const [problem, setProblem] = useState<Error>();
+  const [evaluating, setEvaluating] = useState(false);
   const writer = useWriter({ name: "Complete" });
   useEffect(() => {
     Object.assign(desk.buttons, { submit: () => button.current?.click(), reset });
     container.current!.append(desk.container);
     desk.filling ??= import("../filling").then(async ({ Filling }) => {
-      const made = new Filling(desk.container, desk.buttons);
+      const made = new Filling(desk.container, desk.buttons, engine);
       await made.show(schema, desk.variables);
       return made;
     });
-    desk.filling.then((made) => setFilling(made.attend()), fail);
+    desk.filling.then((made) => {
+      made.onProblem = setProblem;
+      setProblem(made.problem);
+      setFilling(made);
+    }, fail);
   }, []);
   async function send() {
+    setEvaluating(true);
     try {
       const entries = await filling!.entries();
       setInvalid(undefined);
@@ -172,8 +212,9 @@ function DeployedForm({ schema, desk, check, complete, keep, reset, fail }: Depl
         () => check(entries),
       );
     } catch (error) {
-      setInvalid(error as Error);
+      setInvalid(error === filling!.problem ? undefined : (error as Error));
     }
+    setEvaluating(false);
   }
   return (
     <div class="form">
@@ -184,16 +225,29 @@ function DeployedForm({ schema, desk, check, complete, keep, reset, fail }: Depl
       {filling?.asksForFiles && (
         <Notice tone="warn">Millrace stores no files, so none can be picked. Change the form to ask for a link.</Notice>
       )}
-      <div class="filling" ref={container} onInputCapture={keep} onClickCapture={keep} onKeyDownCapture={keep} />
+      <div
+        class="filling"
+        hidden={!filling}
+        ref={container}
+        onInputCapture={keep}
+        onClickCapture={keep}
+        onKeyDownCapture={keep}
+      />
       {!filling && <Loading />}
+      {problem && (
+        <Notice tone="bad">
+          {capital(problem.message)}. The form cannot be completed like this.{" "}
+          {"isOfForm" in problem && <button onClick={() => fail(problem)}>Give the result as variables</button>}
+        </Notice>
+      )}
       <WriteFailure of={invalid ? { doubt: writer.failure.doubt, refusal: invalid } : writer.failure} />
       <div class="row">
         <button
           ref={button}
           class="primary"
           disabled={!filling}
-          aria-busy={writer.busy}
-          onClick={(click) => isRepeatedClick(click) || send()}
+          aria-busy={writer.busy || evaluating}
+          onClick={(click) => isRepeatedClick(click) || evaluating || writer.busy || send()}
         >
           Complete
         </button>

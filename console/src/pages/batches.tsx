@@ -1,8 +1,9 @@
 import { useState } from "preact/hooks";
-import { chosenTenant, get, inAllTenants, search, write } from "../api";
+import { get, inAllTenants, search, write } from "../api";
 import { count, moment, words } from "../format";
 import { actions } from "../forms/batch";
 import { Action } from "../forms/form";
+import { listHeld } from "../forms/hold";
 import { often, useRead } from "../hooks";
 import { Criteria } from "../parts/criteria";
 import { Card, Page, Table, Tile, type Column, type Tone } from "../parts/layout";
@@ -10,6 +11,7 @@ import { Empty, Loaded, MissingShards, NoneFound, Notice } from "../parts/states
 import { InstanceLink, Nothing, Pill, When } from "../parts/values";
 import { link } from "../place";
 import type { BatchOperation, Key } from "../replies";
+import { defaultTenant, useShownTenant } from "../tenant";
 
 const tones: Record<BatchOperation["state"], Tone> = {
   CREATED: "warn",
@@ -32,16 +34,15 @@ const columns: Column<BatchOperation>[] = [
   { name: "Of", numeric: true, cell: (b) => (b.state === "COMPLETED" ? count(b.operationsTotalCount) : <Nothing />) },
 ];
 
-const tenantsOf = ({ tenantIds = ["<default>"] }: BatchOperation) =>
+const tenantsOf = ({ tenantIds = [defaultTenant] }: BatchOperation) =>
   tenantIds.includes("*") ? "all tenants" : tenantIds.join(", ");
 
 const tenantColumn: Column<BatchOperation> = { name: "Tenants", cell: tenantsOf };
 
 export function BatchesPage() {
+  const tenant = useShownTenant();
   const [ofAll, setOfAll] = useState(false);
-  const choice = chosenTenant() && (
-    <button onClick={() => setOfAll(!ofAll)}>{ofAll ? `Show only ${chosenTenant()}` : "Show all tenants"}</button>
-  );
+  const choice = tenant && <button onClick={() => setOfAll(!ofAll)}>{ofAll ? `Show only ${tenant}` : "Show all tenants"}</button>;
   const reading = useRead(() => search<BatchOperation>("batch-operations", ofAll ? inAllTenants : {}), [ofAll], often);
   return (
     <Page title="Batch operations" lead="Each changes all the instances that meet a filter. One that has not ended stays listed.">
@@ -56,7 +57,7 @@ export function BatchesPage() {
               <Table
                 rows={all}
                 id={(b) => b.batchOperationKey}
-                columns={chosenTenant() ? columns.toSpliced(1, 0, tenantColumn) : columns}
+                columns={tenant ? columns.toSpliced(1, 0, tenantColumn) : columns}
               />
             ) : (
               <NoneFound of={reading.value!}>
@@ -82,10 +83,11 @@ const failureColumns: Column<BatchOperation["failures"][number]>[] = [
 ];
 
 export function BatchPage({ batchKey }: { batchKey: Key }) {
+  const tenant = useShownTenant();
   const reading = useRead(() => get<BatchOperation>(`v2/batch-operations/${batchKey}`), [], often);
   const order = (label: string, route: string) => (
     <Action
-      label={batch && chosenTenant() ? `${label} in ${tenantsOf(batch)}` : label}
+      label={batch && tenant ? `${label} in ${tenantsOf(batch)}` : label}
       send={(id) => write("POST", `v2/batch-operations/${batchKey}/${route}`, {}, id)}
     />
   );
@@ -109,16 +111,20 @@ export function BatchPage({ batchKey }: { batchKey: Key }) {
 }
 
 function Progress({ of: batch }: { of: BatchOperation }) {
+  const tenant = useShownTenant();
   const { operationsCompletedCount: changed, operationsFailedCount: failed, operationsTotalCount: total } = batch;
   // Unless the index can count the filter's matches, the total is only how many had been found when the work began.
-  const sample = useRead(() => search("process-instances", { filter: batch.filter, page: { limit: 1 } }), []).value;
+  const sample = useRead(
+    async () => batch.filter && search("process-instances", { filter: batch.filter, page: { limit: 1 } }),
+    [],
+  ).value;
   const done = batch.state === "COMPLETED";
   const known = done || (sample?.page.hasMoreTotalItems === false && changed + failed < total);
   return (
     <>
-      {chosenTenant() && tenantsOf(batch) !== chosenTenant() && (
+      {tenant && tenantsOf(batch) !== tenant && (
         <Notice tone="warn">
-          You have chosen {chosenTenant()}, but this operation changes instances of {tenantsOf(batch)}.
+          You have chosen {tenant}, but this operation changes instances of {tenantsOf(batch)}.
         </Notice>
       )}
       <MissingShards of={batch} />
@@ -134,6 +140,7 @@ function Progress({ of: batch }: { of: BatchOperation }) {
         </Tile>
         <Tile label="Failed" value={count(failed)} tone={failed > 0 ? "bad" : ""} />
       </div>
+      {batch.holdBefore && <Notice tone="live">{listHeld(undefined, batch.holdBefore)}</Notice>}
       {batch.filter && (
         <Card title="Filter">
           <Criteria filter={batch.filter} />

@@ -7,9 +7,17 @@ import { Nothing, Pill } from "../parts/values";
 import { link } from "../place";
 import { clusterRate, nodeRate, promisedLateness, type Sample, type Counter, type Pulse } from "../pulse";
 import type { Cluster, Counts, Move, Node, Shard } from "../replies";
+import { useShownTenant } from "../tenant";
+
+/** useWithin returns the words that say whose instances are counted. All else on the page is of the whole cluster. */
+function useWithin() {
+  const tenant = useShownTenant();
+  return tenant ? ` in ${tenant}` : "";
+}
 
 export function ClusterPage({ pulse }: { pulse: Reading<Pulse> }) {
   const counts = useRead(() => get<Counts>("api/v1/counts"), [], often);
+  const within = useWithin();
   const seen = pulse.value?.cluster;
   const lead =
     seen && `${plural(seen.nodes.length, "node")} and ${plural(seen.shards.length, "shard")}, as node ${seen.self} sees them`;
@@ -29,7 +37,7 @@ export function ClusterPage({ pulse }: { pulse: Reading<Pulse> }) {
             <Tiles cluster={cluster} samples={samples} counts={counts.error ? undefined : counts.value} />
             {counts.value?.definitions.length === 0 && isWhole(counts.value) && (
               <Notice tone="live">
-                Nothing runs here yet. <a href={link("processes")}>Deploy a process and start an instance.</a>
+                Nothing runs{within || " here"} yet. <a href={link("processes")}>Deploy a process and start an instance.</a>
               </Notice>
             )}
             {cluster.moves.length > 0 && <Moves moves={cluster.moves} />}
@@ -45,6 +53,7 @@ export function ClusterPage({ pulse }: { pulse: Reading<Pulse> }) {
 const latenessTone = (ms: number): Tone => (ms > promisedLateness ? "bad" : ms > promisedLateness / 5 ? "warn" : "");
 
 function Tiles({ cluster, samples, counts }: Pulse & { counts?: Counts }) {
+  const within = useWithin();
   const total = (member: "active" | "withIncident") => counts && sum(counts.definitions, (d) => d[member]);
   const [active, stuck] = [total("active"), total("withIncident")];
   // A shard without a leader fires no timers, and cannot say how late they are.
@@ -61,16 +70,16 @@ function Tiles({ cluster, samples, counts }: Pulse & { counts?: Counts }) {
   return (
     <div class="tiles">
       <Tile
-        label="Active instances"
+        label={`Active instances${within}`}
         value={active === undefined ? "–" : atLeast(active, counts)}
         href={link("instances", { state: "ACTIVE" })}
       >
         {!!stuck && (
           <a class="alarm" href={link("incidents")}>
-            {brief(stuck)} with an incident
+            {brief(stuck)} with an incident{within}
           </a>
         )}
-        {stuck === 0 && isWhole(counts) && <span>None with an incident</span>}
+        {stuck === 0 && isWhole(counts) && <span>None with an incident{within}</span>}
       </Tile>
       {rateTile("Started", "started")}
       {rateTile("Completed", "completed")}

@@ -125,6 +125,7 @@ function Durations({ of }: { of: Selection }) {
           const subject = nameOf(model, query.element);
           return (
             <>
+              {measure.isTime && <CutShort of={elements.value} model={model} />}
               <Diagram model={model} marks={heat(of, elements.value)} onPick={(element) => change({ element })} />
               <OverTime of={of} subject={subject} />
               <Card title="By element">
@@ -150,6 +151,21 @@ function Durations({ of }: { of: Selection }) {
 }
 
 const nameOf = (model: Model, id?: string) => (id ? (model.elements.get(id)?.name ?? id) : "Whole instances");
+
+/** CutShort names the elements that may be slower than their figures say. */
+function CutShort({ of, model }: { of?: Statistics; model: Model }) {
+  const groups = of?.groups.filter((group) => group.terminated > 0) ?? [];
+  if (groups.length === 0) return null;
+  const shares = groups.map(
+    (g) => `${nameOf(model, g.elementId)} (${count(g.terminated)} of ${count(g.terminated + g.completed)})`,
+  );
+  return (
+    <Notice tone="warn">
+      The times are those of completed runs. They leave out the runs that a boundary event or a cancellation has ended, which may
+      be the slowest: {shares.join(", ")}.
+    </Notice>
+  );
+}
 
 /** heat colours each element by its share of the greatest figure. */
 function heat({ measure, query }: Selection, answer?: Statistics): Mark[] {

@@ -4,12 +4,13 @@ import type { Mark } from "../drawing";
 import { moment, plural, sum, words } from "../format";
 import { openRetryAll } from "../forms/batch";
 import { Erase } from "../forms/erase";
+import { listHeld, whileSuspended } from "../forms/hold";
 import { InstanceActions } from "../forms/instance";
 import { Retry } from "../forms/retry";
 import { often, seldom, useRead, useSettled } from "../hooks";
 import { nameOf, useModel, type Model } from "../model";
 import { Diagram, marksOf } from "../parts/diagram";
-import { Card, Page } from "../parts/layout";
+import { Card, Page, type Tone } from "../parts/layout";
 import { Empty, Loaded, Notice } from "../parts/states";
 import { InstanceLink, Pill, ProcessLink, State, When } from "../parts/values";
 import { bookmark, link } from "../place";
@@ -74,8 +75,8 @@ function History({ now, asked }: { now: Instance; asked: number }) {
     <>
       {now.state === "SUSPENDED" && (
         <Notice tone="warn">
-          This instance is suspended. Its jobs are not handed out and its timers do not fire. Whatever arrives is recorded, and it
-          goes on from there once it is resumed.
+          This instance is suspended. {whileSuspended}
+          {listHeld(model.value, now.holdBefore)}
         </Notice>
       )}
       {(now.hasIncident || now.waits.some((wait) => wait.kind === "CHILD")) && <Incidents of={now} model={model.value} />}
@@ -119,6 +120,9 @@ function instanceMarks(model: Model, shown: Instance, events: JournalEvent[], ta
     ...[...lastLeaving].map(([id, how]) => ({ id, classes: [how] })),
     ...taken.map(({ elementId }) => ({ id: elementId, classes: ["taken"] })),
     ...marksOf(model, shown.elements),
+    ...shown.waits
+      .filter((wait) => wait.kind === "RESUMPTION" && wait.elementId)
+      .map((wait) => ({ id: wait.elementId, classes: ["held"] })),
     ...(concerned ? [{ id: concerned, classes: ["concerned"] }] : []),
   ];
 }
@@ -169,6 +173,13 @@ function Incidents({ of, model }: { of: Instance; model?: Model }) {
   );
 }
 
+const waitTones: Record<string, Tone> = { INCIDENT: "bad", RESUMPTION: "warn" };
+
+function placeOf({ kind, elementId, name }: Wait, model?: Model) {
+  if (!elementId) return kind === "RESUMPTION" ? "at the instance's end" : "between elements";
+  return `${kind === "RESUMPTION" && !name ? "before" : "at"} ${nameOf(model, elementId)}`;
+}
+
 function Standing({ of, model, isPast }: { of: Instance; model?: Model; isPast: boolean }) {
   const asOf = isPast && <Pill tone="warn">As of version {of.journalVersion}</Pill>;
   const joins = (of.joins ?? []).toSorted((a, b) => Number(a.canOpen ?? true) - Number(b.canOpen ?? true));
@@ -197,12 +208,12 @@ function Standing({ of, model, isPast }: { of: Instance; model?: Model; isPast: 
           {of.waits.slice(0, mostListed).map((wait) => (
             <div>
               <dt>
-                <Pill tone={wait.kind === "INCIDENT" ? "bad" : "live"}>{words(wait.kind)}</Pill>
+                <Pill tone={waitTones[wait.kind] ?? "live"}>{words(wait.kind)}</Pill>
               </dt>
               <dd>
                 <Awaited wait={wait} model={model} isPast={isPast} />
                 <small>
-                  {wait.elementId ? `at ${nameOf(model, wait.elementId)}` : "between elements"}
+                  {placeOf(wait, model)}
                   {wait.since && [", opened ", <When time={wait.since} />]}
                 </small>
               </dd>
@@ -216,6 +227,8 @@ function Standing({ of, model, isPast }: { of: Instance; model?: Model; isPast: 
 }
 
 function Awaited({ wait, model, isPast }: { wait: Wait; model?: Model; isPast: boolean }) {
+  if (wait.kind === "RESUMPTION")
+    return <>Held until the instance is resumed{wait.name && [", and then throws ", <code>{wait.name}</code>]}</>;
   if (!wait.elementId) return <>Its turn to go on</>;
   if (wait.kind === "USER_TASK") return <a href={link(`tasks/${wait.key}`)}>{nameOf(model, wait.elementId)}</a>;
   if (wait.dueAt)

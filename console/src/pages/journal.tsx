@@ -15,6 +15,10 @@ interface Stepping {
   step: (version: number) => void;
 }
 
+/** titleOf tells a message that a wait has taken from one that has only come. */
+const titleOf = ({ type, elementId }: JournalEvent) =>
+  type === "MESSAGE_RECEIVED" && !elementId ? "Message kept for a later wait" : words(type);
+
 export function Stepper({ version, last, event, model, step }: Stepping & { event?: JournalEvent }) {
   return (
     <div class={`stepper ${version < last ? "past" : ""}`}>
@@ -36,7 +40,7 @@ export function Stepper({ version, last, event, model, step }: Stepping & { even
         <strong>
           Version {count(version)} of {count(last)}
         </strong>
-        <small>{event && words(event.type) + (event.elementId ? `: ${nameOf(model, event.elementId)}` : "")}&nbsp;</small>
+        <small>{event && titleOf(event) + (event.elementId ? `: ${nameOf(model, event.elementId)}` : "")}&nbsp;</small>
       </output>
       <button disabled={version === last} onClick={() => step(last)}>
         Back to now
@@ -74,7 +78,7 @@ export function Events({ events, version, last, model, step }: Stepping & { even
             <button tabindex={-1} onClick={() => step(event.version)}>
               <span class="muted">{event.version}</span>
               <span>
-                <strong class={alarming.test(event.type) ? "alarm" : undefined}>{words(event.type)}</strong>
+                <strong class={alarming.test(event.type) ? "alarm" : undefined}>{titleOf(event)}</strong>
                 {event.elementId && ` · ${nameOf(model, event.elementId)}`}
               </span>
               <time class="muted" datetime={event.time} title={moment(event.time)}>
@@ -110,13 +114,14 @@ const sectionOfKey: Record<string, string> = {
 
 /** meanings explains the events whose types do not speak for themselves. */
 const meanings: Record<string, string> = {
-  INPUT_QUEUED: "kept until the instance is resumed",
+  INPUT_QUEUED: "recorded by an earlier release, to be taken later",
+  ELEMENT_HELD: "it goes on when the instance is resumed",
   INPUT_LAPSED: "never taken, because its wait had ended before its turn",
   MESSAGE_MAY_HAVE_BEEN_MISSED: "a timer or a cancellation went on before the shard of this key had answered",
 };
 
 function Particulars({
-  of: { type, key, name, correlationKey, dueAt, errorMessage, variables, requestId, actor },
+  of: { type, key, name, correlationKey, dueAt, errorMessage, variables, holdBefore, requestId, actor },
 }: {
   of: JournalEvent;
 }) {
@@ -127,6 +132,7 @@ function Particulars({
       {correlationKey && <span>key {correlationKey}</span>}
       {dueAt && <span>due {moment(dueAt)}</span>}
       {meanings[type] && <span>{meanings[type]}</span>}
+      {holdBefore && <span>holds tokens before {holdBefore.join(", ")}</span>}
       {errorMessage && <span>{errorMessage}</span>}
       {variables && Object.keys(variables).length > 0 && <Json value={variables} />}
       {actor && <strong>by {actor}</strong>}

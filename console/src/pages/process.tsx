@@ -1,5 +1,6 @@
 import { definitions, get } from "../api";
 import { words } from "../format";
+import { listHeld } from "../forms/hold";
 import { IndexVariable, Suspension } from "../forms/process";
 import { Start } from "../forms/start";
 import { often, seldom, useRead } from "../hooks";
@@ -46,12 +47,16 @@ function Process({ definition }: { definition: Definition }) {
           <a href={link(`durations/${definition.processDefinitionKey}`)}>Durations</a>
           <IndexVariable of={definition} />
           <Suspension of={definition} />
-          {!deleted && <Start of={definition} />}
+          {!deleted && definition.state !== "SUSPENDED" && <Start of={definition} />}
         </>
       }
     >
       {deleted && <Notice tone="warn">This version has been deleted, so it cannot be started.</Notice>}
-      {definition.state === "SUSPENDED" && <Notice tone="warn">This version is suspended, so it cannot be started.</Notice>}
+      {definition.state === "SUSPENDED" && (
+        <Notice tone="warn">
+          This version is suspended, so it cannot be started.{listHeld(model.value, definition.holdBefore)}
+        </Notice>
+      )}
       <MissingShards of={counts.value} />
       <Loaded reading={counts}>
         {() => (

@@ -1,5 +1,5 @@
 import { useEffect, useRef, useState } from "preact/hooks";
-import { get, unlessMissing, write } from "../api";
+import { get, isMissing, Problem, unlessMissing, write } from "../api";
 import { useAssignee } from "../assignee";
 import { useSeesInstances } from "../caller";
 import { moment, words } from "../format";
@@ -10,7 +10,7 @@ import { Card, Page } from "../parts/layout";
 import { Empty, Loaded, Notice } from "../parts/states";
 import { InstanceLink, Nothing, Pill, ProcessLink } from "../parts/values";
 import { go, link } from "../place";
-import type { Journal, Key, UserTask } from "../replies";
+import type { Journal, Key, UserTask, Variables } from "../replies";
 import { eventsPerPage } from "./journal";
 import { candidates, Due, openStates } from "./tasks";
 import { VariableList } from "./variables";
@@ -21,6 +21,9 @@ const changes: Record<string, string> = {
   USER_TASK_UPDATING: "update",
   USER_TASK_COMPLETING: "completion",
 };
+
+const notYours = "this task is not among yours: somebody else may have claimed it, or it is no longer kept";
+const notInTenant = "no task that you may see in this tenant has this key, or it is no longer kept";
 
 /** A Followed is a task, with the latest change that was proposed since its page was opened, and why that was denied if it was. */
 interface Followed {
@@ -34,7 +37,10 @@ interface Followed {
  * A clerk cannot read that, and only finds that the task is open although its completion was accepted.
  */
 async function follow(taskKey: Key, earlier: Followed | undefined, seesInstances: boolean, accepted: boolean): Promise<Followed> {
-  const now = { ...earlier, task: await get<UserTask>(`v2/user-tasks/${taskKey}`) };
+  // The node gives one answer for a task that does not exist and for one that the caller may not see.
+  const orOutOfReach = (error: unknown) =>
+    Promise.reject(isMissing(error) ? new Problem(404, seesInstances ? notInTenant : notYours) : error);
+  const now = { ...earlier, task: await get<UserTask>(`v2/user-tasks/${taskKey}`).catch(orOutOfReach) };
   const { processInstanceKey, journalVersion, state } = now.task;
   const withoutJournal = {
     task: now.task,
@@ -146,6 +152,7 @@ function Claim({ task, me }: { task: UserTask; me: ReturnType<typeof useAssignee
 
 function Work({ task, me, onAccepted }: { task: UserTask; me?: string; onAccepted: () => void }) {
   const reading = useWork(task);
+  const [renewed, setRenewed] = useState<Variables>();
   const details = {
     Assignee: task.assignee ?? <Nothing />,
     Candidates: candidates(task),
@@ -155,7 +162,9 @@ function Work({ task, me, onAccepted }: { task: UserTask; me?: string; onAccepte
   return (
     <div class="columns">
       <Card title="Form">
-        <Loaded reading={reading}>{(work) => <TaskForm {...work} task={task} me={me} onAccepted={onAccepted} />}</Loaded>
+        <Loaded reading={reading}>
+          {(work) => <TaskForm {...work} task={task} me={me} onAccepted={onAccepted} onRenewed={setRenewed} />}
+        </Loaded>
       </Card>
       <div class="stack">
         <Card title="Details">
@@ -169,7 +178,7 @@ function Work({ task, me, onAccepted }: { task: UserTask; me?: string; onAccepte
           </dl>
         </Card>
         <Card title="Variables">
-          <VariableList variables={Object.entries(reading.value?.variables ?? {})} />
+          <VariableList variables={Object.entries(renewed ?? reading.value?.variables ?? {})} />
         </Card>
       </div>
     </div>

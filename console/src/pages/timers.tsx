@@ -1,4 +1,4 @@
-import { chosenTenant, get } from "../api";
+import { get } from "../api";
 import { brief, count, dayAndHour, hour, plural, relative, sum } from "../format";
 import { seldom, useRead } from "../hooks";
 import { HourChart } from "../parts/hour-chart";
@@ -6,6 +6,7 @@ import { Card, Page, Table } from "../parts/layout";
 import { Empty, isWhole, Loaded, MissingShards, Notice } from "../parts/states";
 import { Pill } from "../parts/values";
 import type { Timers } from "../replies";
+import { useShownTenant } from "../tenant";
 import { stormFactor, storms, stormTimers } from "../storms";
 
 /** The present hour has partly gone, so the week reaches into one more. */
@@ -33,11 +34,12 @@ function week({ hours }: Timers): Hour[] {
 const ahead = ({ begins }: Hour) => (begins <= Date.now() ? "this hour" : relative(new Date(begins).toJSON()));
 
 export function TimersPage() {
+  const tenant = useShownTenant();
   const timers = useRead(() => get<Timers>(`api/v1/timers?hours=${hoursAhead}`), [], seldom);
   return (
     <Page
       title="Timers"
-      lead={`Timers ${chosenTenant() ? "of all tenants " : ""}that are already scheduled and due in the next seven days, each cycle with its next time. Times are in ${Intl.DateTimeFormat().resolvedOptions().timeZone}.`}
+      lead={`Timers ${tenant ? "of all tenants " : ""}that are already scheduled and due in the next seven days, each cycle with its next time. Times are in ${Intl.DateTimeFormat().resolvedOptions().timeZone}.`}
     >
       <MissingShards of={timers.value} />
       <Loaded reading={timers}>

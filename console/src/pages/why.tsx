@@ -1,25 +1,22 @@
-import { useState } from "preact/hooks";
+import { useRef, useState } from "preact/hooks";
 import { get } from "../api";
 import { count, moment } from "../format";
 import { onRefresh, refresh, useRead } from "../hooks";
 import { Card } from "../parts/layout";
-import { Loaded } from "../parts/states";
+import { Loaded, Notice } from "../parts/states";
 import { InstanceLink, Pill } from "../parts/values";
 import type { Explanation, Instance } from "../replies";
 
 /** withCommands shows as code what an advice has between backticks. */
 const withCommands = (advice: string) => advice.split("`").map((part, at) => (at % 2 ? <code>{part}</code> : part));
 
-/** Why reads nothing until it is asked to, because an explanation may search every shard. That goes when the instance moves on. */
+/** Why reads nothing until it is asked to, because an explanation may search every shard. */
 export function Why({ of }: { of: Instance }) {
-  const [askedAt, setAskedAt] = useState<number>();
-  const asked = askedAt === of.journalVersion;
+  const [asked, setAsked] = useState(false);
   return (
     <Card
       title="Why it waits"
-      aside={
-        <button onClick={asked ? refresh : () => setAskedAt(of.journalVersion)}>{asked ? "Explain again" : "Explain"}</button>
-      }
+      aside={<button onClick={asked ? refresh : () => setAsked(true)}>{asked ? "Explain again" : "Explain"}</button>}
     >
       {asked && <Findings of={of} />}
     </Card>
@@ -27,20 +24,36 @@ export function Why({ of }: { of: Instance }) {
 }
 
 function Findings({ of }: { of: Instance }) {
+  const latest = useRef(of);
+  latest.current = of;
   const reading = useRead(
-    async () => ({ ...(await get<Explanation>(`api/v1/why?id=${of.processInstanceKey}`)), time: new Date().toJSON() }),
+    async () => ({
+      version: latest.current.journalVersion,
+      ...(await get<Explanation>(`api/v1/why?id=${of.processInstanceKey}`)),
+      time: new Date().toJSON(),
+    }),
     [],
     onRefresh,
   );
+  // The explanation may be newer than the page.
+  const hasMovedOn = (findings: Explanation["findings"], version: number) =>
+    of.journalVersion > (findings.find((one) => one.processInstanceKey === of.processInstanceKey)?.journalVersion ?? version);
   return (
     <Loaded reading={reading}>
-      {({ summary, findings, partial, time }) => (
+      {({ summary, findings, partial, time, version }) => (
         <>
+          {hasMovedOn(findings, version) && <Notice tone="warn">The instance has moved on since, so this is out of date.</Notice>}
           <dl>
             {findings.map((finding) => (
               <div>
                 <dt>
-                  <Pill tone={finding.trouble ? "bad" : ""}>{finding.trouble ? "Look" : "Fine"}</Pill>
+                  {finding.trouble ? (
+                    <Pill tone="bad">Look</Pill>
+                  ) : finding.fine ? (
+                    <Pill tone="good">Fine</Pill>
+                  ) : (
+                    <Pill tone="">Waits</Pill>
+                  )}
                 </dt>
                 <dd>
                   {finding.text}
@@ -51,7 +64,7 @@ function Findings({ of }: { of: Instance }) {
                       <InstanceLink to={{ processInstanceKey: finding.processInstanceKey }} />,
                       ".",
                     ]}
-                  {finding.advice && <small>{withCommands(finding.advice)}</small>}
+                  {finding.advice && !hasMovedOn(findings, version) && <small>{withCommands(finding.advice)}</small>}
                 </dd>
               </div>
             ))}
