@@ -1,0 +1,43 @@
+import java.io.*;
+import java.nio.charset.StandardCharsets;
+import java.util.*;
+import java.util.regex.*;
+
+/** Reads lines of a pattern and a text in hexadecimal. Prints the byte offsets of all matches and their groups. */
+public class Oracle {
+  public static void main(String[] args) throws IOException {
+    var in = new BufferedReader(new InputStreamReader(System.in));
+    var out = new PrintWriter(System.out);
+    out.println(Runtime.version().feature());
+    for (String line; (line = in.readLine()) != null; ) {
+      String[] fields = line.split(" ", -1);
+      out.println(answer(decode(fields[0]), decode(fields[1])));
+    }
+    out.flush();
+  }
+
+  static String decode(String hex) {
+    return new String(HexFormat.of().parseHex(hex), StandardCharsets.UTF_8);
+  }
+
+  static String answer(String pattern, String text) {
+    try {
+      var matches = new ArrayList<List<Integer>>();
+      for (Matcher m = Pattern.compile(pattern).matcher(text); m.find(); ) {
+        var offsets = new ArrayList<Integer>();
+        for (int group = 0; group <= m.groupCount(); group++) {
+          offsets.add(bytes(text, m.start(group)));
+          offsets.add(bytes(text, m.end(group)));
+        }
+        matches.add(offsets);
+      }
+      return matches.toString();
+    } catch (RuntimeException e) {
+      return "invalid";
+    }
+  }
+
+  static int bytes(String text, int end) {
+    return end < 0 ? -1 : text.substring(0, end).getBytes(StandardCharsets.UTF_8).length;
+  }
+}
