@@ -74,6 +74,8 @@ func useHistoryRoutes(d endpoint) {
 	expression := post(object{"expression": "=[weight * 2, fee]", "variables": object{"weight": 4}}, "/v2/expression/evaluation")
 	require.JSONEq(t, `{"expression": "=[weight * 2, fee]", "result": [8, null], "warnings": [{"message": "there is no variable \"fee\""}], "referencedSecrets": []}`,
 		d.must(expression).body)
+	mismatch := post(object{"expression": "=weight > 3", "variables": object{"weight": "4"}}, "/v2/expression/evaluation")
+	require.Contains(t, d.must(mismatch).body, `gives null for the string \"4\" and the number 3`)
 	require.Equal(t, 400, d.send(post(object{"expression": "=1 +"}, "/v2/expression/evaluation")).status)
 }
 

@@ -38,11 +38,15 @@ func (f *Frontend) withTime(done func(*api.Response), evaluate func(now time.Tim
 // maxMissingVariables bounds the names in one result.
 const maxMissingVariables = 10
 
-// A notingScope remembers the first names that are no variables.
+// A notingScope remembers the first names that are no variables, and the other causes of null.
 type notingScope struct {
 	requestScope
 	missing []string
+	causes  feel.Causes
 }
+
+// Causes implements feel.Inquisitive.
+func (s *notingScope) Causes() *feel.Causes { return &s.causes }
 
 // Variable implements feel.Scope.
 func (s *notingScope) Variable(name string) ([]byte, bool) {
@@ -74,5 +78,5 @@ func (f *Frontend) expressionResult(op *api.EvaluateExpression, now time.Time) *
 	if err != nil {
 		return api.Failure(api.Code_INVALID_ARGUMENT, "the result cannot be JSON: %v", err)
 	}
-	return answer(&api.ExpressionResult{Value: json, MissingVariables: scope.missing})
+	return answer(&api.ExpressionResult{Value: json, MissingVariables: scope.missing, Causes: scope.causes.Texts()})
 }

@@ -96,9 +96,11 @@ func (p *taskParts) date(what string, text bpmn.Text) string {
 	if value == nil {
 		return ""
 	}
-	at, ok := instant(value)
-	if year := at.UTC().Year(); !ok || year < 0 || year > 9999 {
-		p.refuse(what, text, value, "a date and time before the year 10000")
+	at, want := instant(value)
+	if want != "" {
+		p.refuse(what, text, value, want)
+	} else if at.UTC().Year() < 0 {
+		p.refuse(what, text, value, "a date and time from the year 0000 on")
 	}
 	return formatDate(at)
 }

@@ -3,15 +3,23 @@ package process
 import (
 	"fmt"
 	"strings"
+
+	"github.com/millrace-io/millrace/internal/model/feel"
 )
 
-// inputs remembers some of the variables that an expression has read. FEEL turns a missing variable or an
-// operand of the wrong type into null, so an incident can show the cause only by naming these.
+// inputs remembers some of the variables that an expression has read, and why its operations have given null. FEEL
+// turns a missing variable or an operand of the wrong type into null, so only these show an incident's cause.
 type inputs struct {
 	// missing is the first name that was no variable.
 	missing string
 	first   [3]variableRead
 	count   int
+	causes  feel.Causes
+}
+
+func (in *inputs) reset() {
+	in.causes.Reset()
+	*in = inputs{causes: in.causes}
 }
 
 type variableRead struct {
@@ -30,13 +38,14 @@ func (in *inputs) note(name string, value []byte) {
 	}
 }
 
-// explain returns an ending for an incident's message, or nothing if no variable was read.
+// explain returns an ending for an incident's message, or nothing if there is nothing to tell.
 func (in *inputs) explain() string {
 	const maxValueBytes = 60
 	var facts []string
 	if in.missing != "" {
 		facts = append(facts, fmt.Sprintf("there is no variable %.60q", in.missing))
 	}
+	facts = append(facts, in.causes.Texts()...)
 	for _, read := range in.first[:in.count] {
 		value := string(read.value[:min(len(read.value), maxValueBytes)])
 		if len(read.value) > maxValueBytes {

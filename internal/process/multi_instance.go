@@ -179,7 +179,7 @@ func (r *Runner) evaluatePath(expression *feel.Expression, path []string) ([]byt
 	if path == nil {
 		return r.evaluateJSON(expression)
 	}
-	r.scope.inputs = inputs{}
+	r.scope.inputs.reset()
 	value, _ := r.scope.Variable(path[0])
 	value, isDirect := memberAt(value, path[1:])
 	if !isDirect {

@@ -27,7 +27,7 @@ func (v anyValue) MarshalJSON() ([]byte, error) { return json.RawMessage(v).Mars
 type expressionResult struct {
 	Expression        string              `json:"expression"`
 	Result            anyValue            `json:"result"`
-	Warnings          []expressionWarning `json:"warnings" doc:"One for each of the first variables that are missing."`
+	Warnings          []expressionWarning `json:"warnings" doc:"One for each of the first variables that are missing, and of the first operations that gave null."`
 	ReferencedSecrets []Null              `json:"referencedSecrets" doc:"Always empty."`
 }
 
@@ -40,5 +40,8 @@ func expressionResultOf(req *api.Request, resp *api.Response) expressionResult {
 	warnings := list(result.GetMissingVariables(), func(name string) expressionWarning {
 		return expressionWarning{fmt.Sprintf("there is no variable %.256q", name)}
 	})
+	for _, cause := range result.GetCauses() {
+		warnings = append(warnings, expressionWarning{cause})
+	}
 	return expressionResult{req.GetEvaluateExpression().GetExpression(), result.GetValue(), warnings, []Null{}}
 }

@@ -184,7 +184,7 @@ func (p *parser) timer(definition *node) *Trigger {
 	case "timeDate":
 		text := p.text(n, "date", n.content())
 		if _, err := feel.ParseDateTime(text.Static); err != nil && text.Static != "" {
-			p.refuse(n, "the date %.60q is not ISO 8601: write it like 2030-01-31T00:00:00Z", text.Static)
+			p.refuse(n, "the date %.60q is not an ISO 8601 date and time: %v", text.Static, err)
 		}
 		return &Trigger{Kind: Date, Time: text}
 	case "timeCycle":

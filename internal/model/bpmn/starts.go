@@ -25,7 +25,7 @@ func (p *parser) startEvent(e *Element, definition *node) {
 			return
 		}
 		e.Kind = StartEvent
-		if e.Trigger.Time.Expression != nil && !isTime(e.Trigger.Kind, p.constant(definition, e.Trigger.Time.Expression)) && p.constantSteps <= maxConstantSteps {
+		if e.Trigger.Time.Expression != nil && !isTime(e.Trigger.Kind, p.constant(definition, e.Trigger.Time.Expression)) && p.constantSteps <= maxConstantSteps && !p.stored {
 			p.refuse(definition, "the timer of a start event must give its date, duration or cycle without any variables: enter a fixed one")
 		}
 	case definition.is("conditionalEventDefinition"):
@@ -56,7 +56,9 @@ func (p *parser) startName(at, named *node, name Text) string {
 		p.startNames[name.Expression] = static
 	}
 	if static == "" || len(static) > api.MaxName {
-		p.refuse(at, "the name that starts a process must give 1 to %d bytes of text without any variables: enter a fixed name", api.MaxName)
+		if !p.stored { // Its expression may have given a name under an earlier release.
+			p.refuse(at, "the name that starts a process must give 1 to %d bytes of text without any variables: enter a fixed name", api.MaxName)
+		}
 		return ""
 	}
 	return static

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/millrace-io/millrace/internal/model/feel"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -64,8 +65,8 @@ func (p *parser) optional(n *node, attr string) Text {
 
 func (p *parser) taskDate(n *node, attr string) Text {
 	date := p.optional(n, attr)
-	if date.Static != "" && !isTime(Date, date.Static) {
-		p.refuse(n, "the %s %.60q is not ISO 8601: write it like 2030-01-31T00:00:00Z", attr, date.Static)
+	if _, err := feel.ParseDateTime(date.Static); err != nil && date.Static != "" {
+		p.refuse(n, "the %s %.60q is not an ISO 8601 date and time: %v", attr, date.Static, err)
 	}
 	return date
 }

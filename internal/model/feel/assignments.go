@@ -110,5 +110,6 @@ func (m *machine) decodeVariable(name string) (value Value, exists bool) {
 	if exists {
 		value, _ = m.decodeJSON(raw)
 	}
+	m.madeNull = m.madeNull || !exists
 	return value, exists
 }

@@ -132,9 +132,11 @@ func combineDateTime(_ *machine, date, timeOrZone Value) Value {
 		return orNull(day.at(t), ok)
 	}
 	d, name, ok := both[DateTime, string](date, timeOrZone)
-	zone, kind, known := parseZone(name)
-	if !known || kind != offsetZone {
-		zone, kind, known = parseZone("@" + name)
+	zone, kind, known := parseZone("@" + name)
+	if seconds, isOffset := parseOffsetID(name); isOffset || name == "Z" {
+		zone = fixedZone(seconds)
+		kind = offsetZone
+		known = true
 	}
 	if !ok || !known {
 		return nil

@@ -1,6 +1,11 @@
 package feel
 
-import "strings"
+import (
+	"fmt"
+	"strings"
+
+	"github.com/millrace-io/millrace/internal/model/pattern"
+)
 
 var patternFunctions = []definition{
 	{"matches(input, pattern, flags?)", takesPattern(2, matches)},
@@ -10,91 +15,94 @@ var patternFunctions = []definition{
 	{"extract(input, pattern)", takesPattern(2, extract)},
 }
 
-func takesPattern(flagsAt int, run func(m *machine, s string, p *pattern, rest []Value) Value) implementation {
-	return func(m *machine, arguments []Value) Value {
+// takesPattern fails the evaluation for a pattern that cannot be used. Camunda gives null for one that is invalid, but here
+// that could not be told from one which is valid and not supported.
+func takesPattern(flagsAt int, run func(m *machine, s string, p *pattern.Pattern, rest []Value) (Value, error)) implementation {
+	return func(m *machine, arguments []Value) (result Value) {
 		s, source, ok := both[string, string](arguments[0], arguments[1])
 		flags, flagsOK := optional(arguments, flagsAt, "")
 		if !ok || !flagsOK {
 			return nil
 		}
-		if p := m.pattern(source, flags); p != nil {
-			return run(m, s, p, arguments[2:])
+		p, err := m.pattern(source, flags)
+		if err == nil {
+			result, err = run(m, s, p, arguments[2:])
 		}
-		return nil
+		if err != nil {
+			panic(abort{unusable(source, err)})
+		}
+		return result
 	}
 }
 
-func matches(m *machine, s string, p *pattern, _ []Value) Value { return m.find(p, s, 0) != nil }
+func unusable(source string, err error) error {
+	return fmt.Errorf("the pattern %.100q cannot be used: %w", source, err)
+}
 
-func extract(m *machine, s string, p *pattern, _ []Value) Value {
+type patternKey struct{ source, flags string }
+
+// pattern lets a loop pay for compiling only once. A cache that outlived the evaluation would have to be charged for as if it missed.
+func (m *machine) pattern(source, flags string) (p *pattern.Pattern, err error) {
+	key := patternKey{source: source}
+	// Camunda passes over other letters, so "gi" works as it does in JavaScript.
+	for _, flag := range []string{"s", "m", "i", "x"} {
+		if strings.Contains(flags, flag) {
+			key.flags += flag
+		}
+	}
+	if m.patterns[key] == nil {
+		if m.patterns == nil {
+			m.patterns = map[patternKey]*pattern.Pattern{}
+		}
+		m.patterns[key], err = pattern.Parse(source, key.flags, m.spend)
+	}
+	return m.patterns[key], err
+}
+
+func matches(_ *machine, s string, p *pattern.Pattern, _ []Value) (Value, error) { return p.Matches(s) }
+
+func extract(_ *machine, s string, p *pattern.Pattern, _ []Value) (Value, error) {
+	all, err := p.FindAll(s)
 	found := List{}
-	for _, match := range m.findAll(p, s) {
+	for _, match := range all {
 		found = append(found, s[match[0]:match[1]])
 	}
-	return found
+	return found, err
 }
 
-func split(m *machine, s string, p *pattern, _ []Value) Value {
+func split(_ *machine, s string, p *pattern.Pattern, _ []Value) (Value, error) {
+	all, err := p.FindAll(s)
 	parts := List{}
 	from := 0
-	for _, match := range m.findAll(p, s) {
+	for _, match := range all {
 		if match[1] > 0 {
 			parts = append(parts, s[from:match[0]])
 			from = match[1]
 		}
 	}
-	return append(parts, s[from:])
+	return append(parts, s[from:]), err
 }
 
-func replace(m *machine, s string, p *pattern, rest []Value) Value {
+// replace follows Java in reading the replacement only if something matches.
+func replace(m *machine, s string, p *pattern.Pattern, rest []Value) (Value, error) {
 	template, ok := rest[0].(string)
 	if !ok {
-		return nil
+		return nil, nil
+	}
+	all, err := p.FindAll(s)
+	if len(all) == 0 {
+		return s, err
+	}
+	replacement, err := p.Replacement(template)
+	if err != nil {
+		return nil, err
 	}
 	var pieces []string
 	from := 0
-	for _, match := range m.findAll(p, s) {
-		m.spend(len(template))
-		pieces, ok = expand(append(pieces, s[from:match[0]]), template, s, match)
-		if !ok {
-			return nil
-		}
+	for _, match := range all {
+		m.spend(len(replacement))
+		pieces = replacement.Append(append(pieces, s[from:match[0]]), s, match)
 		from = match[1]
 	}
-	return m.join(append(pieces, s[from:]), "")
-}
-
-// expand follows Java's rules: $1 is a group, of as many digits as still name one, and a
-// backslash quotes the next character.
-func expand(pieces []string, template, s string, match []int) ([]string, bool) {
-	groups := len(match) / 2
-	for {
-		i := strings.IndexAny(template, `$\`)
-		if i < 0 {
-			return append(pieces, template), true
-		}
-		mark := template[i]
-		rest := template[i+1:]
-		pieces = append(pieces, template[:i])
-		if mark == '\\' && rest != "" {
-			pieces = append(pieces, rest[:1])
-			template = rest[1:]
-			continue
-		}
-		group := 0
-		digits := 0
-		for digits < len(rest) && isDigit(rest[digits]) && group*10+int(rest[digits]-'0') < groups {
-			group = group*10 + int(rest[digits]-'0')
-			digits = digits + 1
-		}
-		if digits == 0 {
-			return nil, false
-		}
-		start := match[2*group]
-		end := match[2*group+1]
-		if start >= 0 {
-			pieces = append(pieces, s[start:end])
-		}
-		template = rest[digits:]
-	}
+	return m.join(append(pieces, s[from:]), ""), nil
 }

@@ -1,6 +1,9 @@
 package feel
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+)
 
 // inputName stands for the tested value in a unary test: x in (? > 5).
 const inputName = "?"
@@ -9,7 +12,8 @@ type compiler struct {
 	// slots numbers the names that may turn out to be variables of the scope.
 	slots map[string]int
 	// aiCalls has the arguments of each call of fromAi.
-	aiCalls [][]node
+	aiCalls      [][]node
+	patternCalls []patternCall
 	// locals are the names bound around the node being compiled, innermost last. They tell the
 	// call of a function literal from a mistyped built-in.
 	locals []local
@@ -69,7 +73,13 @@ func (c *compiler) compileNode(n node) code {
 		return c.name(n.name)
 	case negationNode:
 		operand := c.compile(n.operand)
-		return func(m *machine, f *frame) Value { return negate(operand(m, f)) }
+		return func(m *machine, f *frame) Value {
+			v := operand(m, f)
+			if negated := negate(v); negated != nil {
+				return negated
+			}
+			return m.null(failedOperator, "-", v)
+		}
 	case binaryNode:
 		return c.binary(n)
 	case betweenNode:
@@ -135,21 +145,38 @@ func (c *compiler) binary(n binaryNode) code {
 	}
 	operate := operators[n.operator]
 	if precedence[n.operator] == comparisonLevel { // A comparison charges for its operands itself.
-		return func(m *machine, f *frame) Value { return operate(m, left(m, f), right(m, f)) }
+		return func(m *machine, f *frame) Value { return m.apply(n.operator, operate, left(m, f), right(m, f)) }
 	}
 	return func(m *machine, f *frame) Value {
 		a := left(m, f)
 		b := right(m, f)
 		m.touch(a)
 		m.touch(b)
-		return operate(m, a, b)
+		return m.apply(n.operator, operate, a, b)
 	}
 }
+
+func (m *machine) apply(name string, operate operator, a, b Value) Value {
+	if result := operate(m, a, b); result != nil {
+		return result
+	}
+	return m.null(failedOperator, name, a, b)
+}
+
+// settles folds a condition into a verdict.
+func (m *machine) settles(v *verdict, condition Value) bool {
+	if _, ok := condition.(bool); !ok {
+		m.null(wrongOperand, mustBeBoolean, condition)
+	}
+	return v.settledBy(condition)
+}
+
+const mustBeBoolean = "a condition must be true or false"
 
 func logical(left, right code, decisive bool) code {
 	return func(m *machine, f *frame) Value {
 		v := verdict{decisive: decisive}
-		_ = v.settledBy(left(m, f)) || v.settledBy(right(m, f))
+		_ = m.settles(&v, left(m, f)) || m.settles(&v, right(m, f))
 		return v.result()
 	}
 }
@@ -160,7 +187,11 @@ func (c *compiler) between(n betweenNode) code {
 	high := c.compile(n.high)
 	return func(m *machine, f *frame) Value {
 		v := value(m, f)
-		return m.within(v, Range{low(m, f), high(m, f), true, true})
+		r := Range{low(m, f), high(m, f), true, true}
+		if inside := m.within(v, r); inside != nil {
+			return inside
+		}
+		return m.null(failedOperator, "between", v, r.start, r.end)
 	}
 }
 
@@ -191,6 +222,7 @@ func (c *compiler) unaryTest(t unaryTest) testCode {
 			return operand(m, &frame{name: inputName, value: input, parent: f})
 		}
 	}
+	name := cmp.Or(t.operator, "in")
 	test := (*machine).isIn
 	switch t.operand.(type) {
 	case literalNode:
@@ -201,7 +233,7 @@ func (c *compiler) unaryTest(t unaryTest) testCode {
 	if t.operator != "" {
 		test = operators[t.operator]
 	}
-	return func(m *machine, f *frame, input Value) Value { return test(m, input, operand(m, f)) }
+	return func(m *machine, f *frame, input Value) Value { return m.apply(name, test, input, operand(m, f)) }
 }
 
 func (c *compiler) instanceOf(n instanceNode) code {
@@ -217,7 +249,7 @@ func (c *compiler) conditional(n ifNode) code {
 	then := c.compile(n.then)
 	otherwise := c.compile(n.otherwise)
 	return func(m *machine, f *frame) Value {
-		if condition(m, f) == true {
+		if m.settles(&verdict{decisive: true}, condition(m, f)) {
 			return then(m, f)
 		}
 		return otherwise(m, f)
@@ -262,7 +294,9 @@ func (c *compiler) interval(n rangeNode) code {
 	end := c.compile(n.end)
 	return func(m *machine, f *frame) Value {
 		r := Range{start(m, f), end(m, f), n.startIncluded, n.endIncluded}
-		_, ordered := m.compare(r.start, r.end)
-		return orNull(r, ordered)
+		if _, ordered := m.compare(r.start, r.end); !ordered {
+			return m.null(failedOperator, "..", r.start, r.end)
+		}
+		return r
 	}
 }

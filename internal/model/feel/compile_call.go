@@ -46,17 +46,19 @@ func (c *compiler) builtinCall(n callNode, overloads []builtin) code {
 			if strings.HasPrefix(b.signature, "fromAi(") {
 				c.aiCalls = append(c.aiCalls, arguments)
 			}
+			name := n.callee.(nameNode).name
+			c.notePattern(name, b, arguments)
 			if c.typed {
-				c.spellFor(n.callee.(nameNode).name, arguments)
+				c.spellFor(name, arguments)
 			}
-			return c.invokeBuiltin(b.run, arguments)
+			return c.invokeBuiltin(name, b.run, arguments)
 		}
 		signatures = append(signatures, b.signature)
 	}
 	panic(refuse(n.offset, "the arguments do not fit: write %s", strings.Join(signatures, " or ")))
 }
 
-func (c *compiler) invokeBuiltin(run implementation, nodes []node) code {
+func (c *compiler) invokeBuiltin(name string, run implementation, nodes []node) code {
 	arguments := make([]code, len(nodes))
 	for i, n := range nodes {
 		arguments[i] = c.compile(n)
@@ -70,6 +72,9 @@ func (c *compiler) invokeBuiltin(run implementation, nodes []node) code {
 			m.arguments = append(m.arguments, v)
 		}
 		result := run(m, m.arguments[base:])
+		if result == nil {
+			m.null(failedFunction, name, m.arguments[base:]...)
+		}
 		m.dropArguments(base)
 		if experiment, ok := m.scope.(Experiment); ok {
 			return experiment.Replace(result)
@@ -87,18 +92,21 @@ func (c *compiler) literalCall(n callNode) code {
 	}
 	named := len(arguments) > 0 && n.arguments[0].name != ""
 	return func(m *machine, f *frame) Value {
-		fn, ok := callee(m, f).(Function)
-		if !ok || !named && (len(arguments) > len(fn.parameters) || len(arguments) < len(fn.parameters)-fn.optional) {
-			return nil
+		called := callee(m, f)
+		fn, ok := called.(Function)
+		if !ok {
+			return m.null(wrongOperand, "what is called must be a function", called)
+		} else if !named && (len(arguments) > len(fn.parameters) || len(arguments) < len(fn.parameters)-fn.optional) {
+			return m.null(wrongOperand, "the count of a call's arguments must be that of the function's parameters", integer(len(arguments)))
 		}
 		m.spend(len(fn.parameters))
 		values := make([]Value, len(fn.parameters))
 		for i, argument := range arguments {
-			if named {
-				m.spend(len(fn.parameters) * (1 + len(n.arguments[i].name)/bytesPerStep))
-				i = slices.Index(fn.parameters, n.arguments[i].name)
+			if name := n.arguments[i].name; named {
+				m.spend(len(fn.parameters) * (1 + len(name)/bytesPerStep))
+				i = slices.Index(fn.parameters, name)
 				if i < 0 {
-					return nil
+					return m.null(wrongOperand, "an argument's name must be that of a parameter", name)
 				}
 			}
 			values[i] = argument(m, f)

@@ -15,7 +15,7 @@ func (c *compiler) loop(n loopNode) code {
 	decisive := n.keyword == "some"
 	return func(m *machine, f *frame) Value {
 		v := verdict{decisive: decisive}
-		if !each(m, f, func(f *frame) bool { return !v.settledBy(body(m, f)) }) {
+		if !each(m, f, func(f *frame) bool { return !m.settles(&v, body(m, f)) }) {
 			return nil
 		}
 		return v.result()
@@ -61,7 +61,7 @@ func (c *compiler) iterator(it iterator) walk {
 	}
 	c.locals = append(c.locals, local{name: it.name})
 	return func(m *machine, f *frame, visit func(*frame) bool) bool {
-		list, ok := source(m, f).(List)
+		list, ok := m.list("what a loop runs over must be a list", source(m, f))
 		for _, item := range list {
 			if !visit(&frame{name: it.name, value: item, parent: f}) {
 				break
@@ -94,8 +94,11 @@ func counter(name string, start, end code) walk {
 func (m *machine) wholeNumber(v Value) (int64, bool) {
 	m.touch(v)
 	if n, ok := v.(Number); ok {
-		return n.Int64()
+		if whole, ok := n.Int64(); ok {
+			return whole, true
+		}
 	}
+	m.null(wrongOperand, "a loop must count between whole numbers", v)
 	return 0, false
 }
 
@@ -106,13 +109,13 @@ func (c *compiler) filter(n filterNode) code {
 	binary, isBinary := n.condition.(binaryNode)
 	mayBeIndex := !isBinary || precedence[binary.operator] > comparisonLevel
 	return func(m *machine, f *frame) Value {
-		list, ok := target(m, f).(List)
+		list, ok := m.list("what is filtered or indexed must be a list", target(m, f))
 		if !ok {
 			return nil
 		}
 		if mayBeIndex {
 			if position, ok := condition(m, f).(Number); ok {
-				return itemAt(list, position)
+				return m.itemAt(list, position)
 			}
 		}
 		kept := List{}
@@ -127,11 +130,19 @@ func (c *compiler) filter(n filterNode) code {
 	}
 }
 
-func itemAt(list List, position Number) Value {
+func (m *machine) list(demand string, v Value) (List, bool) {
+	list, ok := v.(List)
+	if !ok {
+		m.null(wrongOperand, demand, v)
+	}
+	return list, ok
+}
+
+func (m *machine) itemAt(list List, position Number) Value {
 	if i, ok := indexAt(position, len(list)); ok && i < len(list) {
 		return list[i]
 	}
-	return nil
+	return m.null(failedOperator, "[]", list, position)
 }
 
 // indexAt converts a position that counts from 1 at the start or from -1 at the end. Any position

@@ -102,8 +102,11 @@ func zoneSuffix(t time.Time, kind zoneKind) string {
 	case offsetOf(t) == 0:
 		return "Z"
 	}
+	return formatOffset(offsetOf(t))
+}
+
+func formatOffset(seconds int) string {
 	sign := "+"
-	seconds := offsetOf(t)
 	if seconds < 0 {
 		sign = "-"
 		seconds = -seconds

@@ -1,17 +1,19 @@
 package feel
 
 import (
-	"fmt"
+	"errors"
 	"strings"
 	"time"
 )
 
 // ParseDateTime reads an ISO 8601 date and time. The zone may be absent, an offset, a name
-// (@Europe/Berlin), or both (+01:00[Europe/Berlin]). The year must suit timers.
+// (@Europe/Berlin), or both (+01:00[Europe/Berlin]). The year must suit timers. The error does not repeat the text.
 func ParseDateTime(s string) (DateTime, error) {
 	d, ok := parseDateTime(s)
-	if !ok || !SuitsTimers(d.t) {
-		return DateTime{}, fmt.Errorf("%.64q is not a date and time: write it like 2027-03-01T09:30:00Z or 2027-03-01T09:30:00@Europe/Berlin", s)
+	if !ok {
+		return DateTime{}, errors.New(whyNoDateTime(s))
+	} else if !SuitsTimers(d.t) {
+		return DateTime{}, errors.New("its year must be from 0000 to 9999")
 	}
 	return d, nil
 }
@@ -121,16 +123,37 @@ func parseZone(s string) (*time.Location, zoneKind, bool) {
 		zone, ok := LoadZone(s[1:])
 		return zone, namedZone, ok
 	}
-	unsigned, negative := cutSign(s)
-	clock, rest, ok := cutClock(unsigned)
-	seconds := int(clock / time.Second)
-	if !ok || unsigned == s || rest != "" || seconds > maxOffset {
-		return nil, 0, false
+	seconds, ok := parseOffset(s)
+	return fixedZone(seconds), offsetZone, ok
+}
+
+const noSuchDay = "the calendar has no such day"
+
+func isWrittenAsDate(s string) bool {
+	_, rest, yearOK := cutYear(s)
+	_, rest, monthOK := cutField(rest, '-')
+	_, rest, dayOK := cutField(rest, '-')
+	return yearOK && monthOK && dayOK && rest == ""
+}
+
+// whyNoDateTime says what keeps a text from being a date and time, and what to do.
+func whyNoDateTime(s string) string {
+	day, rest, hasTime := strings.Cut(s, "T")
+	_, dateOK := parseDate(day)
+	_, zone, clockOK := cutClock(rest)
+	switch {
+	case !dateOK && isWrittenAsDate(day):
+		return noSuchDay
+	case !dateOK:
+		return "write it like 2027-03-01T09:30:00Z"
+	case !hasTime:
+		return "it has no time of day, so add one like T09:30:00Z"
+	case !clockOK || strings.HasPrefix(zone, ":"):
+		return "write the time of day like 09:30:00, from 00:00:00 to 23:59:59"
+	case strings.ContainsAny(zone, "@["):
+		return "its zone is unknown or malformed, so write one like @Europe/Berlin or +01:00[Europe/Berlin]"
 	}
-	if negative {
-		seconds = -seconds
-	}
-	return fixedZone(seconds), offsetZone, true
+	return "write its offset like Z or +02:00, up to 18 hours"
 }
 
 // parseTemporal reads the text of an @"..." literal.

@@ -45,6 +45,8 @@ type Expression struct {
 	aiCalls [][]node
 	prefix  string
 	uses    []Use
+	// patternCalls are for a Review.
+	patternCalls []patternCall
 }
 
 // Compile checks source, which has no leading "=". Its error names the column and a remedy.
@@ -95,12 +97,16 @@ func (f Functions) assemble(source string, read func() node) (e *Expression, err
 	run := c.compile(tree)
 	names := slices.Sorted(maps.Keys(c.slots))
 	reads := c.readingNodes + (c.nodes-c.readingNodes)*readsPerStep
-	return &Expression{source: source, run: run, variables: len(names), nodes: c.nodes, reads: reads, names: names, aiCalls: c.aiCalls, prefix: prefixOf(tree), uses: c.uses}, nil
+	return &Expression{
+		source: source, run: run, variables: len(names), nodes: c.nodes, reads: reads, names: names,
+		aiCalls: c.aiCalls, prefix: prefixOf(tree), uses: c.uses, patternCalls: c.patternCalls,
+	}, nil
 }
 
 // Eval computes the expression; a nil scope has no variables. As in Camunda, a missing variable
-// or an operand of the wrong type gives null. An error is an exceeded budget or a failed assert.
-// Either way it reports its work in steps, each of which takes in the order of 100 ns.
+// or an operand of the wrong type gives null, whose cause an Inquisitive scope is told. An error is an exceeded
+// budget, a failed assert or a pattern that cannot be used. Either way it reports its work in steps,
+// each of which takes in the order of 100 ns.
 func (e *Expression) Eval(scope Scope, now time.Time) (result Value, steps int, err error) {
 	return e.EvalWithin(maxSteps, scope, now)
 }

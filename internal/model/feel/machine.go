@@ -5,6 +5,8 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"github.com/millrace-io/millrace/internal/model/pattern"
 )
 
 // These limits, and what each operation is charged against them, decide whether a logged
@@ -59,11 +61,13 @@ type machine struct {
 	variables []variable
 	// arguments is a stack, so that calling a built-in function allocates nothing.
 	arguments []Value
-	patterns  map[string]*pattern
+	patterns  map[patternKey]*pattern.Pattern
 	// decoded has the variables that the earlier expressions of a Series have read.
 	decoded map[string]Value
 	// mixedZones is for Series.MixedZones.
 	mixedZones bool
+	// madeNull says that a variable was missing, or that an operation has given null.
+	madeNull bool
 }
 
 type variable struct {
@@ -81,6 +85,7 @@ func acquireMachine(scope Scope, now time.Time, variables int) *machine {
 	m.text = maxTextBytes
 	m.reads = 0
 	m.depth = 0
+	m.madeNull = false
 	m.prepare(variables)
 	return m
 }

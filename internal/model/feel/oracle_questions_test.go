@@ -16,6 +16,7 @@ var (
 	numbers   = []string{"0", "1", "2", "3", "-1", "-2", "10", "2.5", "-2.5", "0.125", "1234.5678"}
 	texts     = []string{`""`, `"a"`, `"b"`, `"a,b, c"`, `" Pad "`, `"12.50"`, `"Äß"`, `"[a-c]+"`, `"(a)(,)"`, `"$2$1"`, `"i"`, `","`, `"."`}
 	isoTexts  = []string{`"2027-03-01"`, `"23:59:01"`, `"10:00:00+02:00"`, `"2027-03-01T10:00:00"`, `"2027-03-28T01:30:00Z"`, `"PT36H"`, `"P1Y2M"`, `"-P1D"`, `"Europe/Berlin"`, `"{\"a\":[1,null]}"`}
+	patterns  = []string{`"^.{1,2000}$"`, `"\\p{Alpha}"`, `"\\p{IsLatin}\\Z"`, `"(?=[A-Z,])"`, `"(?<!a)[,.]"`, `"(?iu)ä"`, `"[a-z&&[^b]]"`, `"\\h*+"`, `"(?<n>.)(.)$"`}
 	booleans  = []string{"true", "false", "null"}
 	dates     = []string{`@"2027-03-01"`, `@"2028-02-29"`, `@"2026-12-31"`, `@"2027-03-01T10:00:00"`, `@"2027-03-27T12:00:00@Europe/Berlin"`, `@"2027-03-01T23:30:00-05:00"`}
 	times     = []string{`@"10:00:00"`, `@"23:30:15"`, `@"10:00:00+02:00"`, `@"09:00:00Z"`}
@@ -35,7 +36,9 @@ func operandsFor(function, parameter string) []string {
 		return numbers
 	case "year", "month", "day", "hour", "minute", "second":
 		return []string{"0", "1", "2", "12", "29", "31", "60", "2028"}
-	case "string", "input", "pattern", "replacement", "flags", "delimiter", "prefix", "suffix", "key", "grouping separator", "decimal separator":
+	case "pattern":
+		return slices.Concat(texts, patterns)
+	case "string", "input", "replacement", "flags", "delimiter", "prefix", "suffix", "key", "grouping separator", "decimal separator":
 		return texts
 	case "list", "lists", "keys", "entries", "contexts":
 		return lists

@@ -6,20 +6,30 @@ import "time"
 func (m *machine) property(v Value, name string) Value {
 	if context, ok := v.(*Context); ok {
 		m.readText(name)
-		entry, _ := context.Get(name)
-		return entry
+		if entry, exists := context.Get(name); exists {
+			return entry
+		}
+		return m.null(missingMember, name, v)
 	}
 	m.spend(1 + len(name)/bytesPerStep)
-	switch v := v.(type) {
-	case List:
+	if list, ok := v.(List); ok {
 		m.descend()
 		defer m.ascend()
-		m.spend(len(v))
-		projected := make(List, len(v))
-		for i, item := range v {
+		m.spend(len(list))
+		projected := make(List, len(list))
+		for i, item := range list {
 			projected[i] = m.property(item, name)
 		}
 		return projected
+	}
+	if part := builtinProperty(v, name); part != nil {
+		return part
+	}
+	return m.null(missingMember, name, v)
+}
+
+func builtinProperty(v Value, name string) Value {
+	switch v := v.(type) {
 	case Date:
 		return dateProperty(v.midnight, name)
 	case Time:

@@ -36,14 +36,60 @@ var zones = sync.OnceValue(func() map[string]func() (*time.Location, error) {
 	return loaders
 })
 
-// LoadZone finds an IANA zone, such as Europe/Berlin, in rules that are the same on every host.
+// LoadZone finds an IANA zone, such as Europe/Berlin, in rules that are the same on every host. It also knows Java's
+// names for a fixed offset, such as UTC+8.
 func LoadZone(name string) (*time.Location, bool) {
 	load, ok := zones()[name]
 	if !ok {
-		return nil, false
+		return prefixedZone(name)
 	}
 	location, err := load()
 	return location, err == nil
+}
+
+func prefixedZone(name string) (*time.Location, bool) {
+	for _, prefix := range []string{"UTC", "GMT", "UT"} {
+		offset, found := strings.CutPrefix(name, prefix)
+		seconds, ok := parseOffsetID(offset)
+		if found && (ok || offset == "") {
+			if seconds != 0 {
+				prefix += formatOffset(seconds)
+			}
+			return time.FixedZone(prefix, seconds), true
+		}
+	}
+	return nil, false
+}
+
+// parseOffsetID reads an offset that stands alone, which may also be written like +2 or +0230.
+func parseOffsetID(s string) (seconds int, ok bool) {
+	if digits := len(s) - 1; digits > 0 && skipDigits(s, 1) == len(s) {
+		switch digits {
+		case 1:
+			s = s[:1] + "0" + s[1:]
+		case 4:
+			s = s[:3] + ":" + s[3:]
+		case 6:
+			s = s[:3] + ":" + s[3:5] + ":" + s[5:]
+		}
+	}
+	return parseOffset(s)
+}
+
+// parseOffset reads a sign, and then hh, hh:mm or hh:mm:ss.
+func parseOffset(s string) (seconds int, ok bool) {
+	unsigned, negative := cutSign(s)
+	signed := unsigned != s
+	if len(unsigned) == len("hh") {
+		unsigned += ":00"
+	}
+	clock, rest, ok := cutClock(unsigned)
+	seconds = int(clock / time.Second)
+	ok = ok && signed && rest == "" && seconds <= maxOffset
+	if negative {
+		seconds = -seconds
+	}
+	return seconds, ok
 }
 
 type zoneKind uint8
