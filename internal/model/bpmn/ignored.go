@@ -26,6 +26,7 @@ func (p *parser) warnOfIgnored(n *node) {
 	if text := ignored(n); text != "" {
 		p.warn(n, text)
 	}
+	p.warnOfMisread(n)
 	for _, child := range n.children {
 		p.warnOfIgnored(child)
 	}

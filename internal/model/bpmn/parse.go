@@ -40,14 +40,21 @@ func (u *Usage) Parse(resourceName string, xml []byte) ([]*Process, error) {
 	return processes, err
 }
 
-// Warnings lists what Parse passes over in a file although its author may expect an effect. They have
+// Warnings lists what Parse accepts in a file although it will not work as its author may expect. They have
 // the same form as the problems.
 func Warnings(resourceName string, xml []byte) []string {
+	return WarningsBeside(func(_, _ string) bool { return true }, resourceName, xml)
+}
+
+// WarningsBeside is Warnings for a caller that knows more of the decisions.
+func WarningsBeside(decisionReads DecisionReads, resourceName string, xml []byte) []string {
 	processes, p, _ := new(Usage).parse(resourceName, xml, everyProcess)
 	if p == nil {
 		return nil
 	}
+	races := raceFinder{parser: p, decisionReads: decisionReads, warned: map[write]bool{}}
 	for _, process := range processes {
+		races.search(process)
 		p.warnOfIgnored(p.byID[process.ID])
 		p.warnOfUnreached(process)
 		p.warnOfConnectors(process)
@@ -98,6 +105,7 @@ type parser struct {
 	byID     map[string]*node
 	problems []problem
 	warnings []problem
+	review   feel.Review
 	// These keep a message that many events share from being
 	// compiled, evaluated and complained about for each of them.
 	named      map[*node]*Trigger

@@ -5,6 +5,7 @@ package deployment
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -81,13 +82,19 @@ func CodeOf(err error) api.Code {
 	return api.Code_INVALID_ARGUMENT
 }
 
-// Warnings lists what a deployment of the files accepts and ignores, though it may be a mistake.
+// Warnings lists what a deployment of the files accepts, though it may be a mistake.
 func Warnings(resources []*api.Resource) (warnings []string) {
-	for _, r := range resources {
+	ofDecisions := make([][]string, len(resources))
+	namesRead := map[string]map[string]bool{}
+	for i, r := range resources {
+		var names map[string]map[string]bool
+		ofDecisions[i], names = dmn.Warnings(r.Name, inUTF8(r).Content) // Each of these passes over other kinds of file.
+		maps.Copy(namesRead, names)
+	}
+	decisionReads := func(id, variable string) bool { return namesRead[id] == nil || namesRead[id][variable] }
+	for i, r := range resources {
 		r = inUTF8(r)
-		warnings = append(warnings, bpmn.Warnings(r.Name, r.Content)...) // Each of these passes over other kinds of file.
-		warnings = append(warnings, dmn.Warnings(r.Name, r.Content)...)
-		warnings = append(warnings, formWarnings(r)...)
+		warnings = append(warnings, slices.Concat(bpmn.WarningsBeside(decisionReads, r.Name, r.Content), ofDecisions[i], formWarnings(r))...)
 	}
 	return warnings
 }

@@ -24,6 +24,7 @@ func (p *parser) expression(at element, source func() string) *feel.Expression {
 	if strings.Contains(text, conformName) {
 		if checked, err := append(slices.Clip(p.functions), conformName).Compile(text); err == nil {
 			p.compiled += len(text)
+			p.note(cellElement{element: at}, "the boxed expression", checked)
 			return checked
 		}
 		p.warn(at, "the boxed expression is too large to have the types inside it checked: split it")

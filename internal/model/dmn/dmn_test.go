@@ -33,7 +33,8 @@ func TestScripts(t *testing.T) {
 				if err != nil {
 					return err.Error()
 				}
-				return strings.Join(append([]string{"ok"}, Warnings("m.dmn", xml)...), "\n")
+				warnings, _ := Warnings("m.dmn", xml)
+				return strings.Join(append([]string{"ok"}, warnings...), "\n")
 			}
 			for line := range strings.Lines(d.Input) {
 				doc, err := variables.Normalize([]byte(line))

@@ -103,10 +103,18 @@ func (p *parser) rule(t *table, e ruleElement, number int) *rule {
 	for i, c := range e.Tests {
 		// An empty cell is charged like a dash, so that the budget bounds a table's width.
 		c.Text = cmp.Or(strings.TrimSpace(c.Text), "-")
-		r.tests = append(r.tests, p.compile(c, fmt.Sprintf("input %d of rule %d", i+1, number), p.functions.CompileTests))
+		what := fmt.Sprintf("input %d of rule %d", i+1, number)
+		r.tests = append(r.tests, p.compile(c, what, p.functions.CompileTests))
+		if i < len(t.inputs) {
+			p.reviewCell(c, what, r.tests[i], t.inputs[i].declared)
+		}
 	}
 	for i, c := range e.Entries {
-		r.entries = append(r.entries, p.compile(c, fmt.Sprintf("output %d of rule %d", i+1, number), p.functions.Compile))
+		what := fmt.Sprintf("output %d of rule %d", i+1, number)
+		r.entries = append(r.entries, p.compile(c, what, p.functions.Compile))
+		if i < len(t.outputs) {
+			p.reviewCell(c, what, r.entries[i], t.outputs[i].declared)
+		}
 	}
 	return r
 }
