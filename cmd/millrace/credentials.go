@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -22,16 +23,29 @@ func certsCommand() *cobra.Command {
 		Long: `Make the certificates of a cluster's nodes, and an authority if --dir has none.
 
 Each argument is one node: the names and IP addresses by which clients and other nodes
-reach it. Its folder is named after the first. Run this again to add or renew a node.`,
-		Example: "  millrace certs n1.example.com n2.example.com n3.example.com,10.0.0.3",
-		Args:    cobra.MinimumNArgs(1),
+reach it. Its folder is named after the first. Run this again to add or renew a node.
+
+--revoke first adds a certificate to ca.crl, which every node then needs beside its ca.crt.`,
+		Example: "  millrace certs n1.example.com n2.example.com n3.example.com,10.0.0.3\n  millrace certs --revoke certs/n2.example.com/tls.crt n2.example.com",
 	}
 	dir := cmd.Flags().String("dir", "certs", "the authority's folder")
 	life := cmd.Flags().Duration("valid-for", 365*24*time.Hour, "how long the nodes' certificates last")
+	revoke := cmd.Flags().StringArray("revoke", nil, "the file of a node's certificate that is no longer to be accepted; it may be repeated")
 	cmd.RunE = func(cmd *cobra.Command, nodes []string) error {
+		if len(nodes)+len(*revoke) == 0 {
+			return errors.New("name at least one node, or a certificate to --revoke")
+		}
 		authority, err := certs.OpenAuthority(*dir)
 		if err != nil {
 			return err
+		}
+		for _, file := range *revoke {
+			if err := authority.Revoke(file); err != nil {
+				return err
+			}
+		}
+		if len(*revoke) > 0 {
+			fmt.Fprintf(cmd.OutOrStdout(), "%s\tcopy into every node's --certs\n", filepath.Join(*dir, certs.RevocationsFile))
 		}
 		for _, node := range nodes {
 			hosts := strings.Split(node, ",")

@@ -36,6 +36,13 @@ groups:
         annotations:
           summary: "A certificate of {{ $labels.instance }} expires within 30 days."
 
+      # A node refuses what it cannot check after 15 minutes, or for an issuer after an hour.
+      - alert: MillraceCredentialsUnchecked
+        expr: millrace_credentials_unchecked_seconds > 180
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read its {{ $labels.source }}, and will soon refuse those credentials."
+
       # One backup may be missed. A cluster that has never had one counts from 1970.
       - alert: MillraceBackupOld
         expr: time() - max by (job) (millrace_backup_timestamp_seconds) > 2 * max by (job) (millrace_backup_interval_seconds > 0)

@@ -199,6 +199,19 @@ tests:
           - exp_labels: {instance: b, severity: warning}
             exp_annotations: {summary: A certificate of b expires within 30 days.}
 
+  - name: a file of tokens that cannot be read, and an issuer that answers each minute
+    interval: 1m
+    input_series:
+      - {series: 'millrace_credentials_unchecked_seconds{instance="a", source="tokens"}', values: "0+60x10"}
+      - {series: 'millrace_credentials_unchecked_seconds{instance="a", source="issuer"}', values: "65x10"}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: MillraceCredentialsUnchecked}
+      - eval_time: 4m
+        alertname: MillraceCredentialsUnchecked
+        exp_alerts:
+          - exp_labels: {instance: a, source: tokens, severity: page}
+            exp_annotations: {summary: "a cannot read its tokens, and will soon refuse those credentials."}
+
   - name: a job type without workers pages, and one with too few warns
     interval: 1m
     input_series:

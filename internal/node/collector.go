@@ -34,6 +34,7 @@ type collector struct {
 	budget      memory.Bytes
 	clients     *memory.Pool
 	security    Security
+	credentials credentialSources
 	backupEvery time.Duration
 }
 
@@ -48,6 +49,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.with("version", version.Current()).gauge("build_info", "Always 1. The label is the node's version.", 1)
 	s.gauge("groups", "Raft groups that the cluster should have, by this node's catalog: the shards and the catalog itself.", c.groups())
 	s.gauge("certificate_expiry_timestamp_seconds", "When the first of this node's certificates expires. It is infinite without TLS, and 0 if one cannot be read.", c.certificateExpiry())
+	for source, age := range c.credentials.unchecked() {
+		s.with("source", source).gauge("credentials_unchecked_seconds", "For how long the file of tokens, the issuer's keys or the revoked certificates have not been read.", age.Seconds())
+	}
 	s.gauge("backup_timestamp_seconds", "When the latest whole backup or point began, or 0 if there is none.", float64(h.BackedUpAt)/1000)
 	s.gauge("backup_interval_seconds", "This node's --backup-every, or 0 if it has no schedule.", c.backupEvery.Seconds())
 	s.gauge("log_bytes", "Size of the Raft log on disk.", float64(h.LogBytes))

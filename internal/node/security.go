@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"time"
 
 	"github.com/millrace-io/millrace/internal/gateway/serve"
 	"github.com/millrace-io/millrace/internal/security/auth"
@@ -48,12 +49,14 @@ func (c *Config) checkExposure() error {
 	return nil
 }
 
-// peerTLS returns nil for links in plain text.
-func (c *Config) peerTLS(ctx context.Context) (func() *tls.Config, error) {
+// peerTLS returns nil for links in plain text. It adds the revocations to some sources.
+func (c *Config) peerTLS(ctx context.Context, sources *credentialSources) (func() *tls.Config, error) {
 	if c.Certs == "" {
 		return nil, nil
 	}
-	return certs.ForPeers(ctx, c.Certs, c.Logger)
+	var err error
+	sources.peers, err = certs.ForPeers(ctx, c.Certs, c.Logger)
+	return sources.peers.Config, err
 }
 
 // hosts returns the names under which the node answers.
@@ -77,6 +80,25 @@ func (c *Config) hosts() serve.Hosts {
 type clientRules struct {
 	serve.Rules
 	signIn *auth.SignIn
+	credentialSources
+}
+
+// credentialSources are where a node learns that a credential is revoked. Either may be nil.
+type credentialSources struct {
+	guard *auth.Guard
+	peers *certs.Peers
+}
+
+// unchecked returns for how long each source has not been read, by its name.
+func (s credentialSources) unchecked() map[string]time.Duration {
+	ages := map[string]time.Duration{}
+	if s.guard != nil {
+		ages = s.guard.Unchecked()
+	}
+	if s.peers != nil {
+		ages["revocations"] = s.peers.Unchecked()
+	}
+	return ages
 }
 
 func (c *Config) clientRules(ctx context.Context) (rules clientRules, err error) {
@@ -96,6 +118,7 @@ func (c *Config) clientRules(ctx context.Context) (rules clientRules, err error)
 			return rules, err
 		}
 		rules.Identify = newRefusalLog(c.Logger).attach(guard.Identify)
+		rules.guard = guard
 		rules.signIn = guard.SignIn
 		if guard.SignIn != nil {
 			rules.Session = guard.SignIn.Authorization

@@ -19,6 +19,7 @@ const (
 	tableSkipDue    = 3                 // one row, likewise
 	tableUnrecorded = 4                 // one row; see answers.go
 	tableChange     = store.Ordered | 1 // keyed by version
+	tableSignOut    = store.Ordered | 2 // keyed by sequence number; see sign_outs.go
 )
 
 // StateMachine is the catalog's replicated state. The Key of each of its responses is the version
@@ -121,6 +122,8 @@ func (m *StateMachine) Apply(at replica.Stamp, commands [][]byte, replies []repl
 			response = m.arrange(cmd.Arrange)
 		case cmd.WholeBackup != 0:
 			response = m.confirmBackup(cmd.WholeBackup)
+		case cmd.SignOut != nil:
+			response = m.recordSignOut(cmd.SignOut, at.Earliest)
 		case cmd.Loaded:
 			response = m.recordLoaded()
 		case cmd.Outcome != nil:
@@ -140,12 +143,16 @@ func (m *StateMachine) Apply(at replica.Stamp, commands [][]byte, replies []repl
 	}
 }
 
-// Query implements replica.StateMachine. The only query is for the current version. Its body may
-// hold the version of the asker's cache, which is then told the id of that change.
+// Query implements replica.StateMachine. Every query gets the current version. Its body may
+// hold the version of the asker's cache, which is then told the id of that change, or be a SignOutsQuery.
 func (m *StateMachine) Query(call *wire.Call, reply replica.Reply) {
-	cached, _ := binary.Uvarint(call.GetBody())
+	cached, n := binary.Uvarint(call.GetBody())
 	version := m.current.Version()
-	reply(&wire.Reply{Response: &api.Response{Key: version}, Receipt: &record.Receipt{ChangeId: m.current.changeID(min(cached, version))}})
+	receipt := &record.Receipt{ChangeId: m.current.changeID(min(cached, version))}
+	if sequence, size := binary.Uvarint(call.GetBody()[max(0, n):]); size > 0 {
+		receipt.SignOuts = m.signOutsAfter(sequence)
+	}
+	reply(&wire.Reply{Response: &api.Response{Key: version}, Receipt: receipt})
 }
 
 // Lead implements replica.StateMachine.

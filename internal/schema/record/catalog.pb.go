@@ -1141,6 +1141,7 @@ type CatalogCommand struct {
 	Repaired      uint64          `protobuf:"varint,87,opt,name=repaired,proto3" json:"repaired,omitempty"`
 	EraReached    uint64          `protobuf:"varint,92,opt,name=era_reached,json=eraReached,proto3" json:"era_reached,omitempty"`
 	Tenant        *api.SaveTenant `protobuf:"bytes,252,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	SignOut       *SignOut        `protobuf:"bytes,381,opt,name=sign_out,json=signOut,proto3" json:"sign_out,omitempty"`
 	Settings      *api.Settings   `protobuf:"bytes,380,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1354,6 +1355,13 @@ func (x *CatalogCommand) GetEraReached() uint64 {
 func (x *CatalogCommand) GetTenant() *api.SaveTenant {
 	if x != nil {
 		return x.Tenant
+	}
+	return nil
+}
+
+func (x *CatalogCommand) GetSignOut() *SignOut {
+	if x != nil {
+		return x.SignOut
 	}
 	return nil
 }
@@ -1644,7 +1652,7 @@ var File_millrace_record_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1dmillrace/record/v1/loss.proto\x1a\x15millrace/v1/api.proto\"\x9a\n" +
+	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1dmillrace/record/v1/loss.proto\x1a!millrace/record/v1/sign_out.proto\x1a\x15millrace/v1/api.proto\"\x9a\n" +
 	"\n" +
 	"\x06Change\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x124\n" +
@@ -1757,7 +1765,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\aexcerpt\x18\xbe\x01 \x03(\rR\aexcerpt\x12\x1e\n" +
 	"\n" +
 	"parse_work\x18\xbf\x01 \x01(\x03R\tparseWork\x12*\n" +
-	"\x10binds_deployment\x18\x84\x02 \x01(\bR\x0fbindsDeploymentJ\x04\b!\x10\"J\x04\b\"\x10#J\x04\b$\x10%\"\xf5\b\n" +
+	"\x10binds_deployment\x18\x84\x02 \x01(\bR\x0fbindsDeploymentJ\x04\b!\x10\"J\x04\b\"\x10#J\x04\b$\x10%\"\xae\t\n" +
 	"\x0eCatalogCommand\x12.\n" +
 	"\x04join\x18\x01 \x01(\v2\x1a.millrace.record.v1.MemberR\x04join\x12\x1d\n" +
 	"\n" +
@@ -1787,7 +1795,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\brepaired\x18W \x01(\x04R\brepaired\x12\x1f\n" +
 	"\vera_reached\x18\\ \x01(\x04R\n" +
 	"eraReached\x120\n" +
-	"\x06tenant\x18\xfc\x01 \x01(\v2\x17.millrace.v1.SaveTenantR\x06tenant\x122\n" +
+	"\x06tenant\x18\xfc\x01 \x01(\v2\x17.millrace.v1.SaveTenantR\x06tenant\x127\n" +
+	"\bsign_out\x18\xfd\x02 \x01(\v2\x1b.millrace.record.v1.SignOutR\asignOut\x122\n" +
 	"\bsettings\x18\xfc\x02 \x01(\v2\x15.millrace.v1.SettingsR\bsettingsJ\x06\b\xae\x01\x10\xaf\x01\"W\n" +
 	"\vArrangement\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x122\n" +
@@ -1850,7 +1859,8 @@ var file_millrace_record_v1_catalog_proto_goTypes = []any{
 	(*api.SuspendProcess)(nil), // 23: millrace.v1.SuspendProcess
 	(*api.Drain)(nil),          // 24: millrace.v1.Drain
 	(*api.SaveTenant)(nil),     // 25: millrace.v1.SaveTenant
-	(*api.Deployment)(nil),     // 26: millrace.v1.Deployment
+	(*SignOut)(nil),            // 26: millrace.record.v1.SignOut
+	(*api.Deployment)(nil),     // 27: millrace.v1.Deployment
 }
 var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
 	4,  // 0: millrace.record.v1.Change.members:type_name -> millrace.record.v1.Member
@@ -1884,15 +1894,16 @@ var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
 	1,  // 28: millrace.record.v1.CatalogCommand.survivor:type_name -> millrace.record.v1.Survivor
 	16, // 29: millrace.record.v1.CatalogCommand.loss:type_name -> millrace.record.v1.Loss
 	25, // 30: millrace.record.v1.CatalogCommand.tenant:type_name -> millrace.v1.SaveTenant
-	18, // 31: millrace.record.v1.CatalogCommand.settings:type_name -> millrace.v1.Settings
-	0,  // 32: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
-	26, // 33: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
-	13, // 34: millrace.record.v1.Answered.answer:type_name -> millrace.record.v1.DeployAnswer
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	26, // 31: millrace.record.v1.CatalogCommand.sign_out:type_name -> millrace.record.v1.SignOut
+	18, // 32: millrace.record.v1.CatalogCommand.settings:type_name -> millrace.v1.Settings
+	0,  // 33: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
+	27, // 34: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
+	13, // 35: millrace.record.v1.Answered.answer:type_name -> millrace.record.v1.DeployAnswer
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_catalog_proto_init() }
@@ -1901,6 +1912,7 @@ func file_millrace_record_v1_catalog_proto_init() {
 		return
 	}
 	file_millrace_record_v1_loss_proto_init()
+	file_millrace_record_v1_sign_out_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

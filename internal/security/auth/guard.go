@@ -32,8 +32,8 @@ type Config struct {
 	// Scopes has spaces between them.
 	Scopes string
 
-	// keysInterval is how often the provider's keys are fetched. Only tests set it.
-	keysInterval time.Duration
+	// keysInterval is how often the provider's keys are fetched, and keysLife for how long they count. Only tests set them.
+	keysInterval, keysLife time.Duration
 }
 
 // Guarded reports whether callers need a credential.
@@ -41,7 +41,8 @@ func (c Config) Guarded() bool { return c.Tokens != "" || c.Issuer != "" }
 
 // A Guard authenticates credentials. It is safe for concurrent use.
 type Guard struct {
-	tokens   func() map[digest]grant
+	// Either of these may be nil.
+	tokens   *reload.Value[map[digest]grant]
 	provider *provider
 	// SignIn is nil without a ClientID.
 	SignIn *SignIn
@@ -54,12 +55,14 @@ type grant struct {
 	name string
 	// until is zero for a token that does not expire.
 	until time.Time
+	// claims identifies a token of the provider, however its signature is spelled.
+	claims digest
 }
 
 // NewGuard follows the file of tokens and the provider's keys until ctx ends. It does not wait for the
 // provider, since a node must be able to restart while that is down.
 func NewGuard(ctx context.Context, c Config, logger *slog.Logger) (g *Guard, err error) {
-	g = &Guard{tokens: func() map[digest]grant { return nil }}
+	g = new(Guard)
 	if c.Tokens != "" {
 		file := &tokenFile{path: c.Tokens, logger: logger}
 		g.tokens, err = reload.Every(ctx, logger, file.load)
@@ -86,7 +89,7 @@ func (g *Guard) Identify(ctx context.Context, authorization string) api.Caller {
 		err = errExpired
 	}
 	switch {
-	case errors.Is(err, errProviderSilent):
+	case errors.Is(err, errUnchecked):
 		return api.Caller{Doubt: api.RefuseForNow(api.Code_UNAVAILABLE, "%v", err)}
 	case err != nil:
 		return api.Caller{Doubt: api.Failure(api.Code_UNAUTHENTICATED, "%v", err)}
@@ -94,16 +97,38 @@ func (g *Guard) Identify(ctx context.Context, authorization string) api.Caller {
 	return api.Caller{Role: found.Role, Grants: found.Grants, Name: strings.ToValidUTF8(found.name[:min(len(found.name), api.MaxName)], "")}
 }
 
-var errExpired = errors.New("the token has expired: get a new one")
+// Unchecked returns for how long each source of credentials has not been read, by its name.
+func (g *Guard) Unchecked() map[string]time.Duration {
+	ages := map[string]time.Duration{}
+	if g.tokens != nil {
+		ages["tokens"] = g.tokens.Age()
+	}
+	if g.provider != nil {
+		ages["issuer"] = g.provider.keysAge()
+	}
+	return ages
+}
+
+var (
+	errExpired = errors.New("the token has expired: get a new one")
+	// errUnchecked is no verdict on the token.
+	errUnchecked = errors.New("the token cannot be checked now")
+)
 
 func (g *Guard) lookUp(ctx context.Context, token string) (grant, error) {
 	if token == "" {
 		return grant{}, errors.New("this cluster needs a token: send it as Authorization: Bearer TOKEN, or give --token")
 	}
-	if found, ok := g.tokens()[digestOf(token)]; ok {
-		return found, nil
+	isForFile := g.provider == nil || strings.HasPrefix(token, tokenPrefix)
+	if g.tokens != nil {
+		found, isListed := g.tokens.Latest()[digestOf(token)]
+		if (isListed || isForFile) && g.tokens.Age() > reload.TrustedFor {
+			return grant{}, fmt.Errorf("%w, because this node has not been able to read its --tokens file for %s", errUnchecked, reload.TrustedFor)
+		} else if isListed {
+			return found, nil
+		}
 	}
-	if g.provider == nil || strings.HasPrefix(token, tokenPrefix) {
+	if isForFile {
 		return grant{}, errors.New("this node does not know the token: it is mistyped or revoked, or not in this node's --tokens file")
 	}
 	return g.provider.verify(ctx, token)

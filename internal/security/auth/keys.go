@@ -16,6 +16,8 @@ import (
 const (
 	// defaultKeysInterval is how long a withdrawn key stays valid if no token makes the node fetch the keys.
 	defaultKeysInterval = time.Minute
+	// defaultKeysLife is how long the keys count while they cannot be fetched. Few tokens last longer, and a provider that is down renews none.
+	defaultKeysLife = time.Hour
 	// maxKeysBytes bounds the document that lists the keys.
 	maxKeysBytes = 1 << 20
 	// maxVerified bounds the tokens whose signature need not be checked again.
@@ -118,16 +120,29 @@ func (p *provider) followKeys(ctx context.Context, interval time.Duration) {
 			continue
 		}
 		if _, err := p.refreshKeys(ctx); err != nil && ctx.Err() == nil {
-			p.logger.Warn("cannot fetch the OIDC provider's keys, so one that it has withdrawn stays valid here", "error", err)
+			p.logger.Warn("cannot fetch the OIDC provider's keys, so its tokens will be refused once those are too old", "age", p.keysAge().Round(time.Second), "limit", defaultKeysLife, "error", err)
 		}
 	}
+}
+
+// keysAge returns how long ago the keys were fetched, or zero if there are none.
+func (p *provider) keysAge() time.Duration {
+	if at := p.fetchedAt.Load(); at != nil {
+		return time.Since(*at)
+	}
+	return 0
 }
 
 // refreshKeys shares one fetch among all who wait for it, and returns when that began.
 func (p *provider) refreshKeys(ctx context.Context) (began time.Time, err error) {
 	fetch := func() (any, error) {
 		time.Sleep(p.pace.Reserve().Delay())
-		return time.Now(), p.fetchKeys()
+		began := time.Now()
+		err := p.fetchKeys()
+		if err == nil {
+			p.fetchedAt.Store(&began)
+		}
+		return began, err
 	}
 	select {
 	case fetched := <-p.fetching.DoChan("", fetch):

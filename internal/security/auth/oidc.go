@@ -1,7 +1,9 @@
 package auth
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -28,7 +30,7 @@ const (
 	providerTimeout = 5 * time.Second
 )
 
-var errProviderSilent = errors.New("the token cannot be checked now, because this node has no answer from the OIDC provider")
+var errProviderSilent = fmt.Errorf("%w, because this node has no answer from the OIDC provider", errUnchecked)
 
 // A provider checks the tokens of one issuer against the keys that it publishes.
 type provider struct {
@@ -42,13 +44,18 @@ type provider struct {
 
 	fetching singleflight.Group
 	keys     atomic.Pointer[keySet]
+	// fetchedAt is when the last fetch of the keys that succeeded began, or nil.
+	fetchedAt atomic.Pointer[time.Time]
+
+	signOuts *signOuts
 }
 
 // discovered is what an issuer publishes about itself.
 type discovered struct {
 	verifier *oidc.IDTokenVerifier
 	endpoint oauth2.Endpoint
-	keysURL  string
+	// revocationURL may be empty.
+	keysURL, revocationURL string
 }
 
 func newProvider(c Config, logger *slog.Logger) (*provider, error) {
@@ -59,7 +66,7 @@ func newProvider(c Config, logger *slog.Logger) (*provider, error) {
 	case c.Audience == "":
 		return nil, errors.New("--oidc-issuer needs --oidc-audience, or the tokens of every other application would be good here")
 	}
-	p := &provider{Config: c, logger: logger, pace: rate.NewLimiter(1, 4)}
+	p := &provider{Config: c, logger: logger, pace: rate.NewLimiter(1, 4), signOuts: newSignOuts()}
 	p.keys.Store(new(keySet))
 	p.web = issuer.Client(providerTimeout)
 	return p, nil
@@ -69,6 +76,19 @@ func newProvider(c Config, logger *slog.Logger) (*provider, error) {
 func IsLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
 func (p *provider) verify(ctx context.Context, token string) (grant, error) {
+	if p.keysAge() > cmp.Or(p.keysLife, defaultKeysLife) {
+		if _, err := p.refreshKeys(ctx); err != nil {
+			return grant{}, errProviderSilent
+		}
+	}
+	g, err := p.recallOrCheck(ctx, token)
+	if err == nil && p.signOuts.has(g) {
+		return grant{}, errSignedOut
+	}
+	return g, err
+}
+
+func (p *provider) recallOrCheck(ctx context.Context, token string) (grant, error) {
 	hash := digestOf(token)
 	// If the keys change during the check, its result is forgotten with the old ones.
 	keys := p.keys.Load()
@@ -88,7 +108,7 @@ func (p *provider) check(ctx context.Context, token string) (grant, error) {
 		return grant{}, errProviderSilent
 	}
 	// The verifier checks the signature too, but does not pass on why that has failed.
-	_, err = p.VerifySignature(ctx, token)
+	payload, err := p.VerifySignature(ctx, token)
 	var genuine *oidc.IDToken
 	if err == nil {
 		genuine, err = found.verifier.Verify(ctx, token)
@@ -108,7 +128,7 @@ func (p *provider) check(ctx context.Context, token string) (grant, error) {
 	case err != nil:
 		return grant{}, fmt.Errorf("the token is not one of %s for %s: %w", p.Issuer, p.Audience, err)
 	}
-	return grant{p.rolesOf(claims), nameIn(claims), genuine.Expiry}, nil
+	return grant{p.rolesOf(claims), nameIn(claims), genuine.Expiry, sha256.Sum256(payload)}, nil
 }
 
 // refuseLookalikes refuses a claim such as AUD. The verifier matches names without regard to case, so it may have judged that in place of aud.
@@ -159,7 +179,8 @@ func (p *provider) discover(ctx context.Context) (*discovered, error) {
 func (p *provider) fetchAddresses() error {
 	found, err := oidc.NewProvider(oidc.ClientContext(context.Background(), p.web), p.Issuer)
 	var published struct {
-		KeysURL string `json:"jwks_uri"`
+		KeysURL       string `json:"jwks_uri"`
+		RevocationURL string `json:"revocation_endpoint"`
 	}
 	if err == nil {
 		err = found.Claims(&published)
@@ -174,7 +195,7 @@ func (p *provider) fetchAddresses() error {
 		algorithms = append(algorithms, string(algorithm))
 	}
 	verifier := oidc.NewVerifier(p.Issuer, p, &oidc.Config{ClientID: p.Audience, SupportedSigningAlgs: algorithms})
-	p.discovered.Store(&discovered{verifier, found.Endpoint(), published.KeysURL})
+	p.discovered.Store(&discovered{verifier, found.Endpoint(), published.KeysURL, published.RevocationURL})
 	return nil
 }
 

@@ -229,13 +229,6 @@ func (s *SignIn) choose(ctx context.Context, tokens *oauth2.Token) (string, erro
 	return "", fmt.Errorf("no token can be used: %w", reasons)
 }
 
-// signOut makes the browser forget its tokens. The person's session at the provider goes on.
-func (s *SignIn) signOut(w http.ResponseWriter, _ *http.Request) {
-	s.setCookie(w, tokenCookie, "")
-	s.setCookie(w, refreshCookie, "")
-	w.WriteHeader(http.StatusNoContent)
-}
-
 // failSignIn answers in plain text, because a person reads it. The status is not 401, which would make the
 // browser ask for a password.
 func failSignIn(w http.ResponseWriter, err error) {

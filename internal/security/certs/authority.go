@@ -36,6 +36,7 @@ const (
 
 // An Authority signs the certificates of one cluster's nodes.
 type Authority struct {
+	dir  string
 	pair tls.Certificate
 	// trusted is the authority's file. It may list others after this one.
 	trusted []byte
@@ -47,7 +48,7 @@ func OpenAuthority(dir string) (*Authority, error) {
 	keyFile := filepath.Join(dir, AuthorityKeyFile)
 	if _, err := os.Stat(file); errors.Is(err, fs.ErrNotExist) {
 		template := &x509.Certificate{
-			Subject: pkix.Name{CommonName: "Millrace cluster " + rand.Text()[:8]}, KeyUsage: x509.KeyUsageCertSign,
+			Subject: pkix.Name{CommonName: "Millrace cluster " + rand.Text()[:8]}, KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
 			IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true,
 		}
 		if err := create(template, authorityLife, nil, file, keyFile); err != nil {
@@ -59,7 +60,7 @@ func OpenAuthority(dir string) (*Authority, error) {
 		return nil, fmt.Errorf("%s must hold the authority's %s and %s, or neither: %w", dir, AuthorityFile, AuthorityKeyFile, err)
 	}
 	trusted, err := os.ReadFile(file)
-	return &Authority{pair, trusted}, err
+	return &Authority{dir, pair, trusted}, err
 }
 
 // Issue fills dir with all that a node needs, in place of what it had. hosts are
@@ -79,7 +80,11 @@ func (a *Authority) Issue(dir string, hosts []string, life time.Duration) error 
 	if err := create(template, life, &a.pair, filepath.Join(dir, NodeFile), filepath.Join(dir, NodeKeyFile)); err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(dir, AuthorityFile), a.trusted, 0o644)
+	revoked, err := readRevocations(a.dir)
+	if len(revoked) > 0 {
+		err = revoked.write(dir)
+	}
+	return errors.Join(err, os.WriteFile(filepath.Join(dir, AuthorityFile), a.trusted, 0o644))
 }
 
 // create writes a new key and its certificate, which signs itself if signer is nil.

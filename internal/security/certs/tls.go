@@ -8,15 +8,27 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/millrace-io/millrace/internal/security/reload"
 )
 
-// ForPeers returns the source of settings for either end of a link between two
-// nodes: each shows the certificate in dir, and wants one from an authority there.
-// It follows changes until ctx ends.
-func ForPeers(ctx context.Context, dir string, logger *slog.Logger) (latest func() *tls.Config, err error) {
-	return reload.Every(ctx, logger, func() (*tls.Config, error) {
+// Peers is the source of settings for either end of a link between two nodes: each shows the certificate in
+// a folder, and wants one from an authority there that has not revoked it.
+type Peers struct {
+	config  *reload.Value[*tls.Config]
+	revoked *reload.Value[revocations]
+}
+
+// ForPeers follows the changes in dir until ctx ends.
+func ForPeers(ctx context.Context, dir string, logger *slog.Logger) (p *Peers, err error) {
+	p = new(Peers)
+	// The list is read apart, so that a mistake in another file cannot keep a revocation out.
+	p.revoked, err = reload.Every(ctx, logger, func() (revocations, error) { return readRevocations(dir) })
+	if err != nil {
+		return nil, err
+	}
+	p.config, err = reload.Every(ctx, logger, func() (*tls.Config, error) {
 		pair, err := loadPair(dir)
 		if err != nil {
 			return nil, err
@@ -24,16 +36,23 @@ func ForPeers(ctx context.Context, dir string, logger *slog.Logger) (latest func
 		pool, err := Pool(filepath.Join(dir, AuthorityFile))
 		return &tls.Config{
 			Certificates: []tls.Certificate{pair}, RootCAs: pool, ClientCAs: pool,
-			ClientAuth: tls.RequireAndVerifyClientCert, MinVersion: tls.VersionTLS13,
+			ClientAuth: tls.RequireAndVerifyClientCert, MinVersion: tls.VersionTLS13, VerifyConnection: p.verifyPeer,
 		}, err
 	})
+	return p, err
 }
+
+// Config returns the latest settings. Their VerifyConnection may be called again for a link that is open.
+func (p *Peers) Config() *tls.Config { return p.config.Latest() }
+
+// Unchecked returns for how long the revocations have not been read.
+func (p *Peers) Unchecked() time.Duration { return p.revoked.Age() }
 
 // ForClients returns the settings of a server that shows the certificate in dir,
 // and asks for none. It follows changes until ctx ends.
 func ForClients(ctx context.Context, dir string, logger *slog.Logger) (*tls.Config, error) {
-	latest, err := reload.Every(ctx, logger, func() (tls.Certificate, error) { return loadPair(dir) })
-	return &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return new(latest()), nil }}, err
+	pair, err := reload.Every(ctx, logger, func() (tls.Certificate, error) { return loadPair(dir) })
+	return &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return new(pair.Latest()), nil }}, err
 }
 
 func loadPair(dir string) (tls.Certificate, error) {

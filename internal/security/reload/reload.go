@@ -12,16 +12,38 @@ import (
 // Interval is how long a change may go unnoticed, if loading takes no longer than Patience.
 const Interval, Patience = time.Second, 300 * time.Millisecond
 
-// Every calls load at once and then twice in each Interval, until ctx ends. It returns a function that
-// gives the latest value that loaded without an error, since a file may be read while it is half
-// written.
-func Every[T any](ctx context.Context, logger *slog.Logger, load func() (T, error)) (latest func() T, err error) {
-	first, err := load()
-	if err != nil {
+// TrustedFor is how long a file that can revoke a credential counts after it was last read. It leaves an operator time to act on the alert.
+const TrustedFor = 15 * time.Minute
+
+// A Value is what some files held when they last loaded without an error, since a file may be read while it is half
+// written. It is safe for concurrent use.
+type Value[T any] struct{ last atomic.Pointer[loaded[T]] }
+
+type loaded[T any] struct {
+	value T
+	at    time.Time
+}
+
+// Latest returns the value.
+func (v *Value[T]) Latest() T { return v.last.Load().value }
+
+// Age returns how long ago the value was loaded. It grows while the files fail to load, and while reading them hangs.
+func (v *Value[T]) Age() time.Duration { return time.Since(v.last.Load().at) }
+
+// Every calls load at once and then twice in each Interval, until ctx ends.
+func Every[T any](ctx context.Context, logger *slog.Logger, load func() (T, error)) (*Value[T], error) {
+	v := new(Value[T])
+	update := func() error {
+		began := time.Now()
+		value, err := load()
+		if err == nil {
+			v.last.Store(&loaded[T]{value, began})
+		}
+		return err
+	}
+	if err := update(); err != nil {
 		return nil, err
 	}
-	var current atomic.Pointer[T]
-	current.Store(&first)
 	go func() {
 		for ticks, failing := time.Tick(Interval/2), false; ; {
 			select {
@@ -29,14 +51,12 @@ func Every[T any](ctx context.Context, logger *slog.Logger, load func() (T, erro
 			case <-ctx.Done():
 				return
 			}
-			next, err := load()
-			if err == nil {
-				current.Store(&next)
-			} else if !failing {
-				logger.Error("cannot read a file again; going on with what it held before", "error", err)
+			err := update()
+			if err != nil && !failing {
+				logger.Error("cannot read a file again; going on for now with what it held before", "error", err)
 			}
 			failing = err != nil
 		}
 	}()
-	return func() T { return *current.Load() }, nil
+	return v, nil
 }

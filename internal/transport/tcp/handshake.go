@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
+	"maps"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/platform/nap"
@@ -109,6 +111,26 @@ func mayClaim(stream net.Conn, address string) bool {
 	host, _, _ := net.SplitHostPort(address)
 	chain := secured.ConnectionState().PeerCertificates
 	return len(chain) > 0 && chain[0].VerifyHostname(host) == nil
+}
+
+// reverifyEvery is how long a link may outlive the far end's certificate.
+const reverifyEvery = time.Second
+
+func (n *Network) closeRevokedPeriodically() {
+	for nap.For(n.ctx, reverifyEvery) {
+		verify := n.mutual().VerifyConnection
+		if verify == nil {
+			continue
+		}
+		n.mu.Lock()
+		open := slices.Concat(slices.Collect(maps.Values(n.connections))...)
+		n.mu.Unlock()
+		for _, c := range open {
+			if err := verify(c.out.(*tls.Conn).ConnectionState()); err != nil {
+				c.fail(err)
+			}
+		}
+	}
 }
 
 // readFrom receives frames until the connection fails, and then forgets it.

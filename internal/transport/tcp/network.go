@@ -73,7 +73,8 @@ type Network struct {
 // sender, with a slice that receive may keep. Blocking there slows that sender, and
 // after a second or two makes it reconnect.
 //
-// Unless mutual is nil, it gives the TLS settings for both ends of each new link.
+// Unless mutual is nil, it gives the TLS settings for both ends of each new link. Open links
+// are closed once its VerifyConnection refuses them.
 func Listen(address string, mutual func() *tls.Config, receive func(frame []byte), logger *slog.Logger) (*Network, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
@@ -101,6 +102,9 @@ func Listen(address string, mutual func() *tls.Config, receive func(frame []byte
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.goroutines.Go(n.serve)
 	n.goroutines.Go(n.closeUnusedPeriodically)
+	if mutual != nil {
+		n.goroutines.Go(n.closeRevokedPeriodically)
+	}
 	return n, nil
 }
 

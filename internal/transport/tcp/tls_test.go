@@ -22,9 +22,9 @@ import (
 func issue(t *testing.T, by *certs.Authority, host string, life time.Duration) *tls.Config {
 	dir := t.TempDir()
 	require.NoError(t, by.Issue(dir, []string{host}, life))
-	latest, err := certs.ForPeers(t.Context(), dir, slog.Default())
+	peers, err := certs.ForPeers(t.Context(), dir, slog.Default())
 	require.NoError(t, err)
-	return latest()
+	return peers.Config()
 }
 
 func listenWithTLS(t *testing.T, host string, config *tls.Config) node {

@@ -15,8 +15,8 @@ import (
 const (
 	// ConsoleClient is the id of the client through which people sign in.
 	ConsoleClient = "console"
-	// authorizationPath is the one that oidctest publishes.
-	authorizationPath = "/auth"
+
+	authorizationPath, revocationPath = "/auth", "/revoke"
 )
 
 // A login is a person who has signed in. challenge and redirect are empty once its code has been redeemed.
@@ -54,7 +54,7 @@ func (p *Provider) redeem(w http.ResponseWriter, r *http.Request, life time.Dura
 	_ = json.NewEncoder(w).Encode(map[string]any{
 		"token_type": "Bearer", "expires_in": int(life.Seconds()), "refresh_token": refreshToken,
 		"access_token": p.Sign(map[string]any{
-			"preferred_username": l.name, "exp": time.Now().Add(life).Unix(), "roles": []string{"millrace:" + l.role}, "groups": strings.Fields(l.group),
+			"jti": rand.Text(), "preferred_username": l.name, "exp": time.Now().Add(life).Unix(), "roles": []string{"millrace:" + l.role}, "groups": strings.Fields(l.group),
 		}),
 	})
 }

@@ -65,6 +65,12 @@ func Start(t *testing.T, life time.Duration) *Provider {
 			p.redeem(w, r, life)
 		case r.URL.Path == TokenPath:
 			p.grant(w, r, life)
+		case r.URL.Path == revocationPath:
+			p.logins.Delete(r.FormValue("token"))
+		case !p.KeysMoved.Load() && r.URL.Path == "/.well-known/openid-configuration":
+			_ = json.NewEncoder(w).Encode(map[string]string{
+				"issuer": p.URL, "jwks_uri": p.URL + "/keys", "authorization_endpoint": p.URL + authorizationPath, "token_endpoint": p.URL + TokenPath, "revocation_endpoint": p.URL + revocationPath,
+			})
 		case p.KeysMoved.Load() && r.URL.Path == "/keys":
 			http.NotFound(w, r)
 		case p.KeysMoved.Load() && r.URL.Path != "/moved/keys":

@@ -1,0 +1,40 @@
+package engine
+
+import (
+	"errors"
+
+	"github.com/millrace-io/millrace/internal/cluster/catalog"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/transport/router"
+)
+
+// SignOut adds a token to the catalog's list of those that are signed out, and gives done no entries. It is safe on any goroutine.
+func (e *Engine) SignOut(entry *record.SignOut, done func([]*record.SignOut, error)) {
+	e.callSignOuts(wire.Call_WRITE, wire.Marshal(&record.CatalogCommand{SignOut: entry}), done)
+}
+
+// SignOutsAfter reads that list from a sequence number on. It is safe on any goroutine.
+func (e *Engine) SignOutsAfter(sequence uint64, done func([]*record.SignOut, error)) {
+	e.callSignOuts(wire.Call_READ, catalog.SignOutsQuery(sequence), done)
+}
+
+func (e *Engine) callSignOuts(kind wire.Call_Kind, body []byte, done func([]*record.SignOut, error)) {
+	if !e.member.Load() {
+		done(nil, errNoCluster)
+		return
+	}
+	e.loop.Post(func() {
+		e.router.Send(&router.Request{To: router.Catalog, Kind: kind, Body: body, Deadline: e.runtime.Now() + router.Timeout, Done: func(reply *wire.Reply) {
+			switch {
+			case reply == nil || reply.Status != wire.Reply_DONE:
+				done(nil, errors.New("the catalog does not answer"))
+			case reply.Response.GetCode() != api.Code_OK:
+				done(nil, errors.New(reply.Response.Detail))
+			default:
+				done(reply.Receipt.GetSignOuts(), nil)
+			}
+		}})
+	})
+}
