@@ -17,7 +17,7 @@ func auditCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "audit",
 		Short: "List who deployed, deleted, suspended or indexed a process, newest first",
-		Long:  "List who deployed, deleted, suspended or indexed a process, newest first. `millrace journal` says who changed an instance.",
+		Long:  "List who deployed, deleted, suspended or indexed a process, changed a setting or accepted a loss, newest first. `millrace journal` says who changed an instance.",
 		Args:  cobra.NoArgs,
 	}
 	before := cmd.Flags().Uint64("before", 0, "list the entries before this version")

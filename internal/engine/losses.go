@@ -37,7 +37,7 @@ type losses struct {
 }
 
 // accept lets a waiting replica go on, and tells done for which nodes it waited.
-func (l *losses) accept(group uint64, gone []uint64, done func(silent []uint64, err error)) {
+func (l *losses) accept(group uint64, gone []uint64, actor string, done func(silent []uint64, err error)) {
 	m := l.catalog.Map()
 	wait := l.waitOf(group)
 	isUnnamed := func(node uint64) bool { return !slices.Contains(gone, node) }
@@ -47,7 +47,7 @@ func (l *losses) accept(group uint64, gone []uint64, done func(silent []uint64, 
 		return
 	}
 	if wait.Reason == "" && l.isSurvivor(m.Placement(group), gone) {
-		l.goOnAlone(m.Placement(group), gone, done)
+		l.goOnAlone(m.Placement(group), gone, actor, done)
 		return
 	}
 	if wait.Reason == "" || m.Placement(group) == nil {
@@ -69,6 +69,7 @@ func (l *losses) accept(group uint64, gone []uint64, done func(silent []uint64, 
 		l.waitUntil = l.runtime.Now() + answerOrderWithin
 	}
 	loss := l.lossOf(m.Placement(group))
+	loss.Actor = actor
 	l.unrecorded = append(l.unrecorded, loss)
 	l.host.AcceptLossWhen(group, func(kept []uint64) bool { return l.gossip.AllKnowOfLoss(loss.Id, kept) })
 	l.awaitRecord(loss, func() { done(append(slices.Clip(wait.GivenUp()), absent...), nil) })

@@ -31,9 +31,9 @@ func (l *losses) whyNotAlone(group *record.Placement) error {
 	return nil
 }
 
-func (l *losses) goOnAlone(group *record.Placement, gone []uint64, done func(silent []uint64, err error)) {
+func (l *losses) goOnAlone(group *record.Placement, gone []uint64, actor string, done func(silent []uint64, err error)) {
 	peers := l.peersIn(group)
-	cmd := &record.CatalogCommand{Survivor: &record.Survivor{Group: group.Id, Node: l.self}, GivenUp: gone}
+	cmd := &record.CatalogCommand{Survivor: &record.Survivor{Group: group.Id, Node: l.self}, GivenUp: gone, Actor: actor}
 	tell := func() {
 		l.tell(cmd, func() {
 			l.gossip.Refresh(func(bool) {

@@ -123,7 +123,7 @@ func (s *self) Digest(ctx context.Context, shard uint64) (rest.Digest, error) {
 
 func (s *self) AcceptLoss(ctx context.Context, shard uint64, gone []uint64) (rest.AcceptedLoss, error) {
 	return await(ctx, func(done func(rest.AcceptedLoss, error)) {
-		s.engine().AcceptLoss(shard, gone, func(silent []uint64, err error) {
+		s.engine().AcceptLoss(shard, gone, api.Actor(ctx), func(silent []uint64, err error) {
 			s.audit(ctx, "accept_loss", outcomeOf(err), "shard", shard, "gone", gone)
 			done(rest.AcceptedLoss{WipeBeforeRestart: silent}, err)
 		})

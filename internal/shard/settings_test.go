@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,5 +34,28 @@ func TestALongerRetentionKeepsTheInstancesThatHaveEndedAlready(t *testing.T) {
 	require.True(t, c.hasJournal(key))
 	c.now += 2 * hour
 	require.False(t, c.hasJournal(key))
+	c.mustLeaveNothing()
+}
+
+func TestRequestIDsOutlastAnOutage(t *testing.T) {
+	c := newCluster(t)
+	c.everywhere(&record.Command{Settings: &record.Settings{DedupWindow: hour, Retention: minute}})
+	c.deploy("p", "start -> end")
+	sendAll := func() []uint64 {
+		defer c.settle()
+		return []uint64{c.must("s", "s", start("p", "", nil)), c.must("m", "", publish("m", "k", minute, nil)), c.must("b", "", broadcast("b", nil))}
+	}
+	first := sendAll()
+	for range 2 {
+		c.now += 72 * hour
+		c.everywhere(&record.Command{BeginsTerm: true})
+		c.settle()
+		later := c.must(fmt.Sprint(c.now), "", start("p", "", nil))
+		c.now += hour - minute
+		require.False(t, c.hasJournal(later), "what is stored after the outage expires as usual")
+		require.Equal(t, first, sendAll())
+	}
+	c.now += 2 * hour
+	require.False(t, c.hasJournal(first[0]))
 	c.mustLeaveNothing()
 }

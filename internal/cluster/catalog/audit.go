@@ -49,10 +49,15 @@ func (m *Map) describe(c *record.Change) (action string, subjects []string) {
 		return "CREATE_INDEX", describeIndex(c.Index)
 	case c.Tenant != nil:
 		return "SAVE_TENANT", []string{"tenant " + c.Tenant.Id}
-	case c.Settings != nil && c.LoggedAt != 0:
-		return "CHANGE_SETTINGS", c.Settings.Flags()
 	case c.Backup:
 		return "BACKUP", nil
+	case c.LoggedAt == 0: // An earlier version's loss, or the settings that a cluster begins with.
+	case c.Loss != nil:
+		return "ACCEPT_LOSS", []string{fmt.Sprintf("the shard of slots %d to %d", c.Loss.FirstSlot, c.Loss.LastSlot)}
+	case c.SkipsKeys || c.Survivor != nil:
+		return "ACCEPT_LOSS", []string{"the catalog"}
+	case c.Settings != nil:
+		return "CHANGE_SETTINGS", c.Settings.Flags()
 	}
 	return "", nil
 }

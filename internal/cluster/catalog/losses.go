@@ -66,7 +66,9 @@ func (m *Map) applyLosses(c *record.Change) {
 func (m *StateMachine) recordLoss(loss *record.Loss) *api.Response {
 	if !m.current.HasLoss(loss.Id) {
 		loss.Version = m.current.Stamp() + 1
-		m.commit(&record.Change{Loss: loss})
+		change := &record.Change{Loss: loss, LoggedAt: m.now, Actor: loss.Actor}
+		loss.Actor = ""
+		m.commit(change)
 	}
 	return &api.Response{Key: m.current.Version()}
 }

@@ -100,7 +100,7 @@ func (m *Map) skipKeys(c *record.Change, version uint64) {
 func (m *StateMachine) skipKeysIfDue() {
 	if m.rows.Get([]byte{tableSkipDue}) != nil && !m.lacksChanges() {
 		m.rows.Delete([]byte{tableSkipDue})
-		m.commit(&record.Change{SkipsKeys: true, Era: m.nextEra()})
+		m.commit(&record.Change{SkipsKeys: true, Era: m.nextEra(), LoggedAt: m.now})
 	}
 }
 

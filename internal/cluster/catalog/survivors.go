@@ -59,7 +59,7 @@ func (m *StateMachine) recordSurvivor(cmd *record.CatalogCommand) *api.Response 
 			cmd.Loss.Version = m.current.Stamp() + 1
 		}
 		cmd.Survivor.Order = max(m.current.latestOrder()+1, uint64(max(0, m.now)))
-		m.commit(&record.Change{Survivor: cmd.Survivor, Loss: cmd.Loss})
+		m.commit(&record.Change{Survivor: cmd.Survivor, Loss: cmd.Loss, LoggedAt: m.now, Actor: cmd.Actor})
 		for _, node := range cmd.GivenUp {
 			m.updateMember(node, func(member *record.Member) { member.Gone = true })
 		}

@@ -45,6 +45,8 @@ const (
 	retryAfter = 10 * time.Second
 	// The points are pruned prunesPerKeep times within the time that they reach back, since that lists all of them.
 	prunesPerKeep = 32
+	// leastChainLife keeps a short reach from making every point a full one.
+	leastChainLife = time.Hour
 )
 
 // A keeper belongs to the control loop.
@@ -136,6 +138,9 @@ func (k *keeper) review() {
 }
 
 func (k *keeper) begin(now int64) {
+	if keep, _ := api.BackupKeep.In(k.Catalog.Map().Settings()); keep > 0 {
+		k.ledger.RenewChainsFrom(now - max(keep, leastChainLife).Milliseconds())
+	}
 	k.seen = k.ledger.Begin(k.seen, now)
 	r := &round{number: k.seen, isOwn: true, begunAt: k.Runtime.Now(), began: now, losses: k.Catalog.Map().Losses()}
 	k.Mesh.HearOfPoints(mesh.Points{Latest: r.number})

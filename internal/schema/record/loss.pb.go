@@ -34,7 +34,9 @@ type Loss struct {
 	// The version of the catalog that recorded it.
 	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	// For how many milliseconds the losing shard may wait to hear which of its messages have been taken.
-	RecallWait    int64 `protobuf:"varint,5,opt,name=recall_wait,json=recallWait,proto3" json:"recall_wait,omitempty"`
+	RecallWait int64 `protobuf:"varint,5,opt,name=recall_wait,json=recallWait,proto3" json:"recall_wait,omitempty"`
+	// Who accepted it. The catalog moves this to its change.
+	Actor         string `protobuf:"bytes,6,opt,name=actor,proto3" json:"actor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -102,6 +104,13 @@ func (x *Loss) GetRecallWait() int64 {
 		return x.RecallWait
 	}
 	return 0
+}
+
+func (x *Loss) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
 }
 
 // Losses is all that the catalog knows of accepted losses.
@@ -305,7 +314,7 @@ var File_millrace_record_v1_loss_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_loss_proto_rawDesc = "" +
 	"\n" +
-	"\x1dmillrace/record/v1/loss.proto\x12\x12millrace.record.v1\x1a\x1fmillrace/record/v1/signal.proto\"\x8d\x01\n" +
+	"\x1dmillrace/record/v1/loss.proto\x12\x12millrace.record.v1\x1a\x1fmillrace/record/v1/signal.proto\"\xa3\x01\n" +
 	"\x04Loss\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +
@@ -313,7 +322,8 @@ const file_millrace_record_v1_loss_proto_rawDesc = "" +
 	"\tlast_slot\x18\x03 \x01(\rR\blastSlot\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vrecall_wait\x18\x05 \x01(\x03R\n" +
-	"recallWait\"Z\n" +
+	"recallWait\x12\x14\n" +
+	"\x05actor\x18\x06 \x01(\tR\x05actor\"Z\n" +
 	"\x06Losses\x124\n" +
 	"\baccepted\x18\x01 \x03(\v2\x18.millrace.record.v1.LossR\baccepted\x12\x1a\n" +
 	"\brepaired\x18\x02 \x01(\x04R\brepaired\"\xcf\x03\n" +

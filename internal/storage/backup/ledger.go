@@ -93,6 +93,14 @@ func (l *Ledger) loadLast() (hasNoPoint bool) {
 	return err == nil && len(points) == 0
 }
 
+// RenewChainsFrom has the next point begin anew if a chain of changes began before some time. Its first file would
+// otherwise keep the rows that have been erased or have expired since, for as long as the shard changes little.
+func (l *Ledger) RenewChainsFrom(before int64) {
+	l.anew = l.anew || slices.ContainsFunc(l.contents.GetShards(), func(chain *record.Chain) bool {
+		return len(chain.Files) > 1 && chain.Files[0].Point < NextPoint(0, before, false)
+	})
+}
+
 // Begin returns the number of the next point.
 func (l *Ledger) Begin(latest uint64, now int64) uint64 {
 	number := NextPoint(max(latest, l.last.Number), now, l.anew)

@@ -166,7 +166,7 @@ func (w *world) acceptLoss(n *node) {
 	health, _ := n.health()
 	for _, r := range health.Replicas {
 		if r.Wait.Reason != "" {
-			n.process.engine.AcceptLoss(r.Group, nil, func(silent []uint64, err error) {
+			n.process.engine.AcceptLoss(r.Group, nil, "", func(silent []uint64, err error) {
 				if err != nil || !slices.Equal(silent, []uint64{1}) {
 					w.failf("accepting the loss of group %d on %s names %v: %v", r.Group, n, silent, err)
 				}

@@ -407,7 +407,7 @@ func (n *node) endWaits(matches func(replica.Status) bool) {
 	}
 	for _, r := range health.Replicas {
 		if matches(r) {
-			p.engine.AcceptLoss(r.Group, members, func([]uint64, error) {})
+			p.engine.AcceptLoss(r.Group, members, "", func([]uint64, error) {})
 		}
 	}
 }

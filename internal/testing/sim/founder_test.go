@@ -162,7 +162,7 @@ func TestAnOperatorCanEndAFoundersWaitForADeadNewcomer(t *testing.T) {
 
 			health, _ := founder.health()
 			for _, r := range health.Replicas {
-				founder.process.engine.AcceptLoss(r.Group, nil, func(_ []uint64, err error) {
+				founder.process.engine.AcceptLoss(r.Group, nil, "", func(_ []uint64, err error) {
 					if err != nil {
 						w.failf("accepting the loss of group %d: %v", r.Group, err)
 					}

@@ -57,7 +57,7 @@ func (w *world) orderRecovery(matches func(group uint64) bool, gone ...*node) (o
 		for _, r := range health.Replicas {
 			if r.Wait.Reason != "" && matches(r.Group) {
 				err, _ := await(&w.scheduler, 10*time.Second, func(give func(error)) {
-					n.process.engine.AcceptLoss(r.Group, ids, func(_ []uint64, err error) { give(err) })
+					n.process.engine.AcceptLoss(r.Group, ids, "", func(_ []uint64, err error) { give(err) })
 				})
 				outcomes = append(outcomes, err)
 			}

@@ -43,7 +43,7 @@ func (w *world) leaveToSurvivors(gone []*node) {
 			if len(left) == 1 && len(p.Replicas) > 1 {
 				done = false
 				await(&w.scheduler, 20*time.Second, func(give func(error)) {
-					left[0].process.engine.AcceptLoss(p.Id, ids, func(_ []uint64, err error) { give(err) })
+					left[0].process.engine.AcceptLoss(p.Id, ids, "", func(_ []uint64, err error) { give(err) })
 				})
 			}
 		}
@@ -120,7 +120,7 @@ func TestNoGroupIsLeftToOneReplicaWhileAnotherAnswers(t *testing.T) {
 		named := []uint64{m.MemberAt(w.nodes[1].address).Id, m.MemberAt(w.nodes[2].address).Id}
 		for _, p := range m.Groups() {
 			err, _ := await(&w.scheduler, 20*time.Second, func(give func(error)) {
-				w.nodes[0].process.engine.AcceptLoss(p.Id, named, func(_ []uint64, err error) { give(err) })
+				w.nodes[0].process.engine.AcceptLoss(p.Id, named, "", func(_ []uint64, err error) { give(err) })
 			})
 			w.must(err != nil && w.catalog().Version() == m.Version(), "group %d has given up a node that is up", p.Id)
 		}
