@@ -35,6 +35,9 @@ A flag that is left out agrees with any cluster, or every node would be named fo
 
 The command takes `retention=720h` as an argument. With a flag, the node's `MILLRACE_RETENTION` in the same environment would have joined any change unasked.
 
+We upgraded three real nodes from `a46fcb10`, restarting them with `--retention 2160h --backup-keep 0`, `--retention 3s` and `--dedup-window 48h`.
+The cluster began with 2160h, 48h and for ever, `millrace status` named the second node, and all 60 instances that then ended were kept.
+
 ## What a new value reaches
 
 Deletions are scheduled when a thing is stored. A user who raises the retention expects that nothing more is deleted, so the sweep of
