@@ -31,7 +31,7 @@ other pages described them as behaviour. They were read, and not run. This entry
 We backed up 30 starts, restored them with the clocks 72 hours on, and sent them again with their ids. `a46fcb10` made 30 second
 instances, and this build none. Its overdue sweeps had run before any client could.
 
-A shard now takes a silence of over 30 s before a term as an outage. The sweeps that were scheduled by then, and that can delete an id, wait for as long
+A shard now takes a silence of over 30 s before a term as an outage, if a sweep has fallen due in it. The sweeps that were scheduled by then, and that can delete an id, wait for as long
 as the silence lasted, up to one dedup window. That includes the deletion of journals, which hold ids.
 
 | option | why not |
@@ -39,9 +39,10 @@ as the silence lasted, up to one dedup window. That includes the deletion of jou
 | Count the window in the shard's uptime | It is a second clock in every sweep row, and an idle shard logs nothing by which to count. |
 | Pause only after a restore | An outage of a day has the same effect. |
 | Pause for any long gap between entries | Every quiet minute would count, and so would each move of a sandbox's clock. |
-| Pause all sweeps, whenever they were scheduled | A change of leader on an idle shard would then delay the retention of all later instances. |
+| Take any silence before a term for an outage | We built this first. The simulation of a week killed a node of an idle cluster ten minutes before the retention ended, and the journals were still there after it. |
+| Pause all sweeps, whenever they were scheduled | An outage would then delay the retention of all later instances. |
 
-Two gaps remain. If all processes are frozen and thawed without a new term, nothing is noticed. A shard that is up while its clients
+Three gaps remain. An id whose time ends just after an outage in which nothing fell due gets no more. If all processes are frozen and thawed without a new term, nothing is noticed. A shard that is up while its clients
 cannot reach it has no outage either, so the window is still the limit for their repeats.
 
 ## Sources that cannot be read

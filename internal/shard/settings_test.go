@@ -59,3 +59,15 @@ func TestRequestIDsOutlastAnOutage(t *testing.T) {
 	require.False(t, c.hasJournal(first[0]))
 	c.mustLeaveNothing()
 }
+
+func TestAnIdleShardsNewLeaderPostponesNothing(t *testing.T) {
+	c := newCluster(t)
+	c.everywhere(&record.Command{Settings: &record.Settings{DedupWindow: hour, Retention: hour}})
+	c.deploy("p", "start -> end")
+	key := c.must("s", "s", start("p", "", nil))
+	c.now += hour - minute
+	c.settle()
+	c.everywhere(&record.Command{BeginsTerm: true})
+	c.now += 2 * minute
+	require.False(t, c.hasJournal(key))
+}

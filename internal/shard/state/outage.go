@@ -5,18 +5,18 @@ import "strings"
 // The problem: a client can repeat a request only while the shard is up. If the dedup window ran on during an outage, or
 // between a backup and its restore, the shard would forget the ids just before the repeats arrive.
 //
-// The invariant: whatever remembers a request id when an outage begins is kept afterwards for as long as the outage has
-// lasted, up to one dedup window.
+// The invariant: an id whose time ends during an outage is kept afterwards for as long as the outage has lasted, up to one dedup window.
 //
-// An outage shows as the silence in the log before a term. A shard that was merely idle looks the same, and keeps a few rows longer.
+// Such an outage shows as a silence in the log before a term, during which a sweep has fallen due. The leader of a shard
+// that was merely idle would have run that.
 
 // forgettingSweeps has the kinds of sweep that can delete a request id.
 const forgettingSweeps = string(SweepJournal) + string(SweepIDs) + string(SweepMessage) + string(SweepBroadcast) + string(SweepSeenSignal) +
 	string(SweepBatch) + string(SweepCall) + string(SweepReferral) + string(SweepEvaluation) + string(SweepKeptID)
 
-// BeginTerm is given the time of the entry before the term's first, which is zero in a new shard.
+// BeginTerm is given the time of the entry before the term's first.
 func (s *State) BeginTerm(previous int64) {
-	if silence := s.Meta.Now - previous; previous != 0 && silence > shortestOutage {
+	if silence := s.Meta.Now - previous; silence > shortestOutage && s.Meta.SweepFloor <= s.Meta.Passed {
 		s.Meta.ForgetsAfter = max(s.Meta.ForgetsAfter, s.Meta.Now+min(silence, s.IdLife()))
 		s.Meta.OutageSerial = s.Meta.Serial
 	}
