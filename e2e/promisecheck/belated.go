@@ -131,3 +131,16 @@ var belatedKinds = map[string]storyKind{
 		}
 	}},
 }
+
+// pastItsLife says how long after a message's expiry a loop's timer fell due and led to the wait that took it.
+// The time to live begins again whenever the loop leaves its wait, which is when it sets that timer.
+func pastItsLife(message *Call, opened Event, loop []Event) int64 {
+	alive, cause := message.ackAt()+message.TTL, opened.Time
+	for _, nap := range events(loop, "TIMER_SCHEDULED", "") {
+		if nap.Due <= opened.Time {
+			alive = max(alive, nap.Time+message.TTL)
+			cause = nap.Due
+		}
+	}
+	return cause - alive
+}

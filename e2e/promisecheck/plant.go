@@ -140,6 +140,15 @@ func planted(rec *Record, clean *verdict) bool {
 		}
 		panic("nothing to plant on")
 	}
+	// strike spoils all of the stories' events of one type at one element.
+	strike := func(r *Record, eventType, element string, spoil func(*Event)) {
+		for key, h := range r.Own {
+			if at := slices.IndexFunc(h, func(e Event) bool { return e.Type == eventType && e.Element == element }); at >= 0 {
+				r.Own[key] = slices.Clone(h)
+				spoil(&r.Own[key][at])
+			}
+		}
+	}
 	vanish := func(kind, label string) func(*Record) {
 		return func(r *Record) { _, _, e := own(r, kind, label); erase(e) }
 	}
@@ -187,10 +196,26 @@ func planted(rec *Record, clean *verdict) bool {
 					}
 				}
 			}},
-			{"a queued input was neither taken nor shown as lapsed", "queued-input-unsettled", vanish("queue", "result")},
+			{"a suspended instance queued a result", "suspended-input-waits", add("intake", "suspend", func(_ *Story, e *Event) { e.Type = "INPUT_QUEUED" })},
+			{"a suspended instance did not take its message", "suspended-input-waits", vanish("intake", "next")},
+			{"a queued input was neither taken nor shown as lapsed", "queued-input-unsettled", add("intake", "suspend", func(_ *Story, e *Event) {
+				e.Type, e.RequestID = "INPUT_QUEUED", "forgotten"
+			})},
 			{"a queued result lapsed although its job was open", "lapsed-without-cause", func(r *Record) {
-				_, _, e := own(r, "queue", "result")
-				e.Type = "INPUT_LAPSED"
+				_, key, e := own(r, "intake", "suspend")
+				queued, lapsed := *e, *e
+				queued.Type, lapsed.Type = "INPUT_QUEUED", "INPUT_LAPSED"
+				r.Own[key] = slices.Insert(r.Own[key], int(e.Version), queued, lapsed)
+			}},
+			{"a suspended instance threw a signal", "suspension-ignored", add("held", "suspend", func(_ *Story, e *Event) { e.Type, e.RequestID = "SIGNAL_THROWN", "" })},
+			{"a suspended instance completed", "suspension-ignored", vanish("intake", "resume")},
+			{"a held step was never released", "held-step-lost", func(r *Record) {
+				strike(r, "SIGNAL_RECEIVED", "xlisten.xheld-listener", erase)
+				strike(r, "ELEMENT_COMPLETED", "xship.xheld-before", erase)
+			}},
+			{"a timer passed a signal wait that had no answer", "timer-passes-signal", func(r *Record) { strike(r, "SIGNAL_WAIT_OPENED", "xclosed.xunanswered", erase) }},
+			{"a timer was late behind a signal wait that had its answer", "timer-late", func(r *Record) {
+				strike(r, "TIMER_FIRED", "xdeadline.xunanswered", func(e *Event) { e.Time += 5100 * ms })
 			}},
 			{"a correlation is gone", "lost", vanish("correlate", "message")},
 			{"a conditional start is gone", "conditional-wrong", vanish("conditional", "evaluate")},

@@ -107,6 +107,7 @@ func storyModels() []string {
 		process("xopens-begun", row(begins(onMessage("opens")), listen)),
 		process("xmodify", row(none, a, rest), row(ref("xrest"), b)),
 		process("xmover0", mover...), process("xmover1", mover...),
+		process("xloop-away", row(none, tag("exclusiveGateway", "xmerge", "", ""), a, pause("xnap", "PT1.5S"), ref("xmerge"))),
 		process("xsuspend", row(none, catch("xnap", onDate), job("xwork", "xjob"), a)),
 		process("xlease", row(none, job("xwork", "xlease"))),
 		process("xconditional", row(tag("startEvent", "xif1", "", onCondition("n &gt; 1"))), row(tag("startEvent", "xif2", "", onCondition("n &gt; 2"))), row(tag("startEvent", "xif3", "", onCondition("n &gt; 3")))),
@@ -140,7 +141,7 @@ func storyModels() []string {
 		process("xthrower", row(none, a, tag("endEvent", "xthrow", "", onSignal))),
 		process("xfarewell", row(none, tag("userTask", "xtask", "", ext(`<zeebe:userTask/><zeebe:taskListeners><zeebe:taskListener eventType="canceling" type="xjob"/></zeebe:taskListeners>`)))),
 	}
-	parts = slices.Concat(parts, consequenceModels(), belatedModels(), queueModels(), []string{pathsModel()})
+	parts = slices.Concat(parts, consequenceModels(), belatedModels(), suspensionModels(), []string{pathsModel(), unansweredModel()})
 	names := []string{`<signal id="s-own" name="=sig"/><message id="m-begun" name="xbegun"/><message id="m-opens" name="xopens"/><message id="m-vacancy" name="xvacancy"/><message id="m-held" name="xheld"/>`,
 		`<message id="m-fixed" name="xa">` + ext(`<zeebe:subscription correlationKey="=sig"/>`) + `</message>`}
 	older := []string{process("xsame", mover...), process("xtimed", mover...), process("xdead-migrated", row(none, a)), process("xopens-migrated", row(none, a))}
@@ -690,20 +691,14 @@ func init() {
 			s.at("resume", key, "resumption", "{}", "INSTANCE_RESUMED")
 		}, func(v *verdict, s *Story) {
 			v.ends(s)
-			key, suspended := s.one("start").key(), false
+			key := s.one("start").key()
 			v.need("suspension-ignored", dig(s.one("suspended").reply(), "state") == "SUSPENDED", v.about(s, "read %s", s.one("suspended").reply()))
 			for _, e := range v.journal(s) {
-				suspended = e.Type == "INSTANCE_SUSPENDED" || suspended && e.Type != "INSTANCE_RESUMED"
-				if suspended {
-					v.need("suspension-ignored", !slices.Contains([]string{"TIMER_FIRED", "ELEMENT_ACTIVATED", "INSTANCE_COMPLETED"}, e.Type), v.about(s, "%s while suspended", e.Type))
-				}
 				if due := max(e.Due, s.one("resume").ackAt()); e.Type == "TIMER_FIRED" && v.live(key, due, due+5*sec, false) {
 					v.weigh("timer-late", e.Time <= due+5*sec, e.Time-due, v.about(s, "%.1f s after the resumption", secs(e.Time-due)))
 				}
 			}
-			for _, p := range v.handed[key] {
-				v.need("suspension-ignored", p.Sent < s.one("suspend").ackAt() || p.Got > s.one("resume").first(), v.about(s, "its job was handed out through n%d at %s", p.Node, stamp(p.Got)))
-			}
+			v.noJobsBetween(s, key)
 		}},
 
 		"lease": {3, "-", func(s *Story) {
@@ -1080,7 +1075,8 @@ func init() {
 	maps.Copy(storyKinds, circleKinds)
 	maps.Copy(storyKinds, mirrorKinds)
 	maps.Copy(storyKinds, tripletKinds)
-	maps.Copy(storyKinds, queueKinds)
+	maps.Copy(storyKinds, suspensionKinds)
+	maps.Copy(storyKinds, unansweredKinds)
 }
 
 // alone wants no two instances that the story's messages started to be active at once.

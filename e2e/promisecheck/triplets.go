@@ -85,7 +85,7 @@ var tripletKinds = map[string]storyKind{
 		from := rand.IntN(len(inputs))
 		to := from + rand.IntN(len(inputs)-from)
 		for i := range inputs {
-			for inputs[i] == "" || inputs[i] == "J" && from < i && i <= to { // a suspended instance shows no new job
+			for inputs[i] == "" || inputs[i] == "J" && from < i && i <= to { // a suspended instance hands out no new job
 				inputs[i] = pick(strings.Split(letters, ""))
 			}
 		}
@@ -98,7 +98,7 @@ var tripletKinds = map[string]storyKind{
 		each([]string{"control", "other", "start"}, 3, func(label string) {
 			ref := s.ID + label
 			key := s.start(label, fmt.Sprint("xtriplet", model), object{"ck": ref, "sig": ref})
-			suspends := label == "start" && !strings.ContainsAny(outline, "^CM") // children go on, and a thrown signal joins the queue
+			suspends := label == "start" && !strings.ContainsAny(outline, "^CM") // children go on, and a thrown signal is held
 			for i, input := range inputs {
 				if suspends && i == from {
 					s.at("suspend", key, "suspension", "{}", "")
