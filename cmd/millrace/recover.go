@@ -47,16 +47,21 @@ Without --accept-data-loss it only says what may be lost.`,
 		for _, id := range *goneFlag {
 			gone = append(gone, uint64(id))
 		}
-		if !cmd.Flags().Changed("shard") {
-			return recoverAll(ctx, r, *accept, gone)
+		var err error
+		switch {
+		case !cmd.Flags().Changed("shard"):
+			err = recoverAll(ctx, r, *accept, gone)
+		case len(r.addresses) > 1:
+			err = errors.New("--address names several nodes: give the one whose replica waits")
+		case *accept:
+			err = acceptLoss(ctx, r, *shard, gone)
+		default:
+			err = explainLoss(ctx, r, *shard)
 		}
-		if len(r.addresses) > 1 {
-			return errors.New("--address names several nodes: give the one whose replica waits")
+		if err == nil {
+			reportLossRepair(ctx, r)
 		}
-		if *accept {
-			return acceptLoss(ctx, r, *shard, gone)
-		}
-		return explainLoss(ctx, r, *shard)
+		return err
 	})
 	return cmd
 }

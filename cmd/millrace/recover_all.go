@@ -64,6 +64,9 @@ func recoverAll(ctx context.Context, r *remote, accept bool, gone []uint64) erro
 	if err != nil {
 		return err
 	}
+	if !accept && !r.asJSON {
+		describeLossRepair(r.out, cluster)
+	}
 	shards := findWaiting(ctx, r, cluster, allGroups(cluster), replicaEvidence.waits)
 	if len(withoutQuorum(cluster, gone)) > 0 {
 		return recoverSurvivors(ctx, r, cluster, shards, accept, gone)

@@ -59,6 +59,7 @@ func describeCluster(w io.Writer, c rest.Cluster) {
 	describeSettings(w, c)
 	describeZoneRisks(w, c)
 	describeUnserved(w, c)
+	describeLossRepair(w, c)
 	for _, shard := range leaderless {
 		fmt.Fprintf(w, "Shard %d has no leader; its replicas are on nodes %v\n", shard.ID, shard.Replicas)
 	}

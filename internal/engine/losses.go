@@ -14,8 +14,6 @@ const (
 	// answerOrderWithin is how long the answer to an operator waits for the catalog, which may be recovering too.
 	answerOrderWithin = 3 * time.Second
 	pollLossEvery     = 20 * time.Millisecond
-	// recallWait is explained in shard/messages/lost_deliveries.go.
-	recallWait = 30 * time.Second
 )
 
 // losses has the catalog record each loss that an operator accepts on this node, so that all shards
@@ -76,7 +74,7 @@ func (l *losses) accept(group uint64, gone []uint64, actor string, done func(sil
 }
 
 func (l *losses) lossOf(group *record.Placement) *record.Loss {
-	return &record.Loss{Id: l.rand.Uint64(), FirstSlot: group.FirstSlot, LastSlot: group.LastSlot, RecallWait: recallWait.Milliseconds()}
+	return &record.Loss{Id: l.rand.Uint64(), FirstSlot: group.FirstSlot, LastSlot: group.LastSlot}
 }
 
 func (l *losses) waitOf(group uint64) replica.Wait { return l.statusOf(group).Wait }

@@ -23,6 +23,8 @@ type Counters struct {
 	queues map[uint64][]*api.JobQueue
 	// totals has the last report of each shard that is led here.
 	totals map[uint64]map[string]view.Total
+	// lossesReported has a version for each shard that is led here, and has done its part after an accepted loss.
+	lossesReported sync.Map
 	// lateUntil is when the last report of late timers lapses.
 	lateUntil atomic.Int64
 }

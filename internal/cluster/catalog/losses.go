@@ -44,6 +44,11 @@ func (m *Map) HasLostSince(stamp uint64, slots keys.Range) bool {
 	})
 }
 
+// HasUnrepairedLoss reports whether a loss in any of some slots is still being repaired.
+func (m *Map) HasUnrepairedLoss(slots keys.Range) bool {
+	return m.HasLostSince(m.losses.GetRepaired(), slots)
+}
+
 // UnrepairedLoss returns the stamp of the latest loss, or zero if all are repaired.
 func (m *Map) UnrepairedLoss() uint64 {
 	if accepted := m.losses.GetAccepted(); len(accepted) > 0 && accepted[len(accepted)-1].Version > m.losses.Repaired {

@@ -167,7 +167,9 @@ func (s *Surveyor) report(survey uint64) *wire.Report {
 	report.Queues = api.MergeQueues(append(s.Counters.Queues(replicas), s.Dispatcher.Workers(dispatch.ListedFor)...))
 	for _, r := range replicas {
 		if r.Leading {
-			report.Leads = append(report.Leads, &wire.Leadership{Group: r.Group, Term: r.Term, TimerLateness: r.Lateness.Milliseconds()})
+			report.Leads = append(report.Leads, &wire.Leadership{
+				Group: r.Group, Term: r.Term, TimerLateness: r.Lateness.Milliseconds(), LossReported: s.Counters.LossReported(r.Group),
+			})
 		}
 	}
 	return report
@@ -195,6 +197,7 @@ func (s *Surveyor) endSurvey() {
 	m := s.Catalog.Map()
 	s.answer = s.describeCluster(m)
 	addActivity(s.answer, s.reports)
+	s.answer.LossRepair = lossRepair(m, s.answer.Shards, s.reports)
 	s.described = nil
 	if s.judged == m {
 		s.described = m

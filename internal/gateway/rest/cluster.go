@@ -37,6 +37,20 @@ type Cluster struct {
 
 	ZoneRisks    []ZoneRisk    `json:"zoneRisks,omitempty" doc:"The zones whose loss would now stop a shard or the catalog. Left out if no node has a zone."`
 	RestoredFrom *RestoredFrom `json:"restoredFrom,omitempty" doc:"Left out unless the cluster began from a backup."`
+	LossRepair   *LossRepair   `json:"lossRepair,omitempty" doc:"Left out unless an accepted loss is being repaired."`
+}
+
+// A LossRepair says why shards hold messages back after an accepted loss.
+type LossRepair struct {
+	LosingShards  []uint64 `json:"losingShards" doc:"The shards that have lost writes. Their messages wait, unless they cannot be repeats."`
+	AwaitedShards []uint64 `json:"awaitedShards" doc:"The shards that have yet to report which of those messages they have delivered. If there are none, the catalog has yet to record the repair."`
+}
+
+func lossRepairOf(repair *api.LossRepair) *LossRepair {
+	if repair == nil {
+		return nil
+	}
+	return &LossRepair{ids(repair.LosingShards), ids(repair.AwaitedShards)}
 }
 
 // RestoredFrom describes the backup that a cluster began from.
@@ -136,7 +150,8 @@ func clusterOf(resp *api.Response) Cluster {
 		}),
 		CatalogGroup: c.GetCatalogGroup(), Settled: c.GetSettled(), ClusterVersion: c.GetClusterVersion(), Queues: list(c.GetQueues(), jobQueueOf),
 		MaxReportAge: c.GetMaxReportAge(), RestoredFrom: restoredFromOf(c.GetRestoredFrom()), ZoneRisks: zoneRisksOf(c), Settings: SettingsOf(c.GetSettings()),
-		Moves: list(c.GetMoves(), func(m *api.Move) Move { return Move{shardOf(m.From), list(m.To, shardOf), m.Catalog} }),
+		LossRepair: lossRepairOf(c.GetLossRepair()),
+		Moves:      list(c.GetMoves(), func(m *api.Move) Move { return Move{shardOf(m.From), list(m.To, shardOf), m.Catalog} }),
 	}
 }
 

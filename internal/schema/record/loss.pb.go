@@ -33,8 +33,6 @@ type Loss struct {
 	LastSlot  uint32 `protobuf:"varint,3,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
 	// The version of the catalog that recorded it.
 	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
-	// For how many milliseconds the losing shard may wait to hear which of its messages have been taken.
-	RecallWait int64 `protobuf:"varint,5,opt,name=recall_wait,json=recallWait,proto3" json:"recall_wait,omitempty"`
 	// Who accepted it. The catalog moves this to its change.
 	Actor         string `protobuf:"bytes,6,opt,name=actor,proto3" json:"actor,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -95,13 +93,6 @@ func (x *Loss) GetLastSlot() uint32 {
 func (x *Loss) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
-	}
-	return 0
-}
-
-func (x *Loss) GetRecallWait() int64 {
-	if x != nil {
-		return x.RecallWait
 	}
 	return 0
 }
@@ -185,11 +176,10 @@ type LossRepair struct {
 	KeptBlocks []uint64 `protobuf:"varint,7,rep,packed,name=kept_blocks,json=keptBlocks,proto3" json:"kept_blocks,omitempty"`
 	// It is still telling those slots which of their messages its journals have.
 	Recalling bool `protobuf:"varint,8,opt,name=recalling,proto3" json:"recalling,omitempty"`
-	// After a loss of its own, it waits no longer than this for the other shards to do so.
-	RecallUntil int64 `protobuf:"varint,9,opt,name=recall_until,json=recallUntil,proto3" json:"recall_until,omitempty"`
-	// The last block of the instances whose journals it reads, and when it last said that it is still reading.
+	// It has had a loss of its own, and waits for the other shards to do so. Up to cluster version 3 this was a deadline.
+	AwaitsRecall bool `protobuf:"varint,9,opt,name=awaits_recall,json=awaitsRecall,proto3" json:"awaits_recall,omitempty"`
+	// The last block of the instances whose journals it reads.
 	RecallThrough uint64 `protobuf:"varint,10,opt,name=recall_through,json=recallThrough,proto3" json:"recall_through,omitempty"`
-	RecallNotedAt int64  `protobuf:"varint,11,opt,name=recall_noted_at,json=recallNotedAt,proto3" json:"recall_noted_at,omitempty"`
 	// How many of the setbacks were under a release whose positions did not count them.
 	SetbacksBeforeUpgrade uint32 `protobuf:"varint,12,opt,name=setbacks_before_upgrade,json=setbacksBeforeUpgrade,proto3" json:"setbacks_before_upgrade,omitempty"`
 	unknownFields         protoimpl.UnknownFields
@@ -282,23 +272,16 @@ func (x *LossRepair) GetRecalling() bool {
 	return false
 }
 
-func (x *LossRepair) GetRecallUntil() int64 {
+func (x *LossRepair) GetAwaitsRecall() bool {
 	if x != nil {
-		return x.RecallUntil
+		return x.AwaitsRecall
 	}
-	return 0
+	return false
 }
 
 func (x *LossRepair) GetRecallThrough() uint64 {
 	if x != nil {
 		return x.RecallThrough
-	}
-	return 0
-}
-
-func (x *LossRepair) GetRecallNotedAt() int64 {
-	if x != nil {
-		return x.RecallNotedAt
 	}
 	return 0
 }
@@ -314,19 +297,17 @@ var File_millrace_record_v1_loss_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_loss_proto_rawDesc = "" +
 	"\n" +
-	"\x1dmillrace/record/v1/loss.proto\x12\x12millrace.record.v1\x1a\x1fmillrace/record/v1/signal.proto\"\xa3\x01\n" +
+	"\x1dmillrace/record/v1/loss.proto\x12\x12millrace.record.v1\x1a\x1fmillrace/record/v1/signal.proto\"\x88\x01\n" +
 	"\x04Loss\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +
 	"first_slot\x18\x02 \x01(\rR\tfirstSlot\x12\x1b\n" +
 	"\tlast_slot\x18\x03 \x01(\rR\blastSlot\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x1f\n" +
-	"\vrecall_wait\x18\x05 \x01(\x03R\n" +
-	"recallWait\x12\x14\n" +
-	"\x05actor\x18\x06 \x01(\tR\x05actor\"Z\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05actor\x18\x06 \x01(\tR\x05actorJ\x04\b\x05\x10\x06\"Z\n" +
 	"\x06Losses\x124\n" +
 	"\baccepted\x18\x01 \x03(\v2\x18.millrace.record.v1.LossR\baccepted\x12\x1a\n" +
-	"\brepaired\x18\x02 \x01(\x04R\brepaired\"\xcf\x03\n" +
+	"\brepaired\x18\x02 \x01(\x04R\brepaired\"\xaf\x03\n" +
 	"\n" +
 	"LossRepair\x12\x16\n" +
 	"\x06latest\x18\x01 \x01(\x04R\x06latest\x12\x1a\n" +
@@ -339,12 +320,11 @@ const file_millrace_record_v1_loss_proto_rawDesc = "" +
 	"\x04lost\x18\x06 \x03(\v2\x18.millrace.record.v1.SpanR\x04lost\x12\x1f\n" +
 	"\vkept_blocks\x18\a \x03(\x04R\n" +
 	"keptBlocks\x12\x1c\n" +
-	"\trecalling\x18\b \x01(\bR\trecalling\x12!\n" +
-	"\frecall_until\x18\t \x01(\x03R\vrecallUntil\x12%\n" +
+	"\trecalling\x18\b \x01(\bR\trecalling\x12#\n" +
+	"\rawaits_recall\x18\t \x01(\bR\fawaitsRecall\x12%\n" +
 	"\x0erecall_through\x18\n" +
-	" \x01(\x04R\rrecallThrough\x12&\n" +
-	"\x0frecall_noted_at\x18\v \x01(\x03R\rrecallNotedAt\x126\n" +
-	"\x17setbacks_before_upgrade\x18\f \x01(\rR\x15setbacksBeforeUpgradeB8Z6github.com/millrace-io/millrace/internal/schema/recordb\x06proto3"
+	" \x01(\x04R\rrecallThrough\x126\n" +
+	"\x17setbacks_before_upgrade\x18\f \x01(\rR\x15setbacksBeforeUpgradeJ\x04\b\v\x10\fB8Z6github.com/millrace-io/millrace/internal/schema/recordb\x06proto3"
 
 var (
 	file_millrace_record_v1_loss_proto_rawDescOnce sync.Once

@@ -56,11 +56,6 @@ func (m *Loss) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x32
 	}
-	if m.RecallWait != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecallWait))
-		i--
-		dAtA[i] = 0x28
-	}
 	if m.Version != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
 		i--
@@ -170,18 +165,18 @@ func (m *LossRepair) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x60
 	}
-	if m.RecallNotedAt != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecallNotedAt))
-		i--
-		dAtA[i] = 0x58
-	}
 	if m.RecallThrough != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecallThrough))
 		i--
 		dAtA[i] = 0x50
 	}
-	if m.RecallUntil != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecallUntil))
+	if m.AwaitsRecall {
+		i--
+		if m.AwaitsRecall {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
 		i--
 		dAtA[i] = 0x48
 	}
@@ -293,9 +288,6 @@ func (m *Loss) SizeVT() (n int) {
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
 	}
-	if m.RecallWait != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecallWait))
-	}
 	l = len(m.Actor)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -365,14 +357,11 @@ func (m *LossRepair) SizeVT() (n int) {
 	if m.Recalling {
 		n += 2
 	}
-	if m.RecallUntil != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecallUntil))
+	if m.AwaitsRecall {
+		n += 2
 	}
 	if m.RecallThrough != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecallThrough))
-	}
-	if m.RecallNotedAt != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecallNotedAt))
 	}
 	if m.SetbacksBeforeUpgrade != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SetbacksBeforeUpgrade))
@@ -473,25 +462,6 @@ func (m *Loss) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Version |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecallWait", wireType)
-			}
-			m.RecallWait = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RecallWait |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -984,9 +954,9 @@ func (m *LossRepair) UnmarshalVT(dAtA []byte) error {
 			m.Recalling = bool(v != 0)
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecallUntil", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsRecall", wireType)
 			}
-			m.RecallUntil = 0
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -996,11 +966,12 @@ func (m *LossRepair) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RecallUntil |= int64(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.AwaitsRecall = bool(v != 0)
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecallThrough", wireType)
@@ -1016,25 +987,6 @@ func (m *LossRepair) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RecallThrough |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecallNotedAt", wireType)
-			}
-			m.RecallNotedAt = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RecallNotedAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -2160,6 +2160,8 @@ type Leadership struct {
 	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// As in millrace.v1.Shard.
 	TimerLateness int64 `protobuf:"varint,90,opt,name=timer_lateness,json=timerLateness,proto3" json:"timer_lateness,omitempty"`
+	// The version of the last accepted loss for which the shard has done its part of the repair.
+	LossReported  uint64 `protobuf:"varint,3,opt,name=loss_reported,json=lossReported,proto3" json:"loss_reported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2211,6 +2213,13 @@ func (x *Leadership) GetTerm() uint64 {
 func (x *Leadership) GetTimerLateness() int64 {
 	if x != nil {
 		return x.TimerLateness
+	}
+	return 0
+}
+
+func (x *Leadership) GetLossReported() uint64 {
+	if x != nil {
+		return x.LossReported
 	}
 	return 0
 }
@@ -2535,12 +2544,13 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x05leads\x18\x04 \x03(\v2\x1c.millrace.wire.v1.LeadershipR\x05leads\x121\n" +
 	"\bactivity\x18Z \x01(\v2\x15.millrace.v1.ActivityR\bactivity\x12\x19\n" +
 	"\aversion\x18\xaa\x01 \x01(\tR\aversion\x12.\n" +
-	"\x06queues\x18\xab\x01 \x03(\v2\x15.millrace.v1.JobQueueR\x06queues\"]\n" +
+	"\x06queues\x18\xab\x01 \x03(\v2\x15.millrace.v1.JobQueueR\x06queues\"\x82\x01\n" +
 	"\n" +
 	"Leadership\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12%\n" +
-	"\x0etimer_lateness\x18Z \x01(\x03R\rtimerLatenessB6Z4github.com/millrace-io/millrace/internal/schema/wireb\x06proto3"
+	"\x0etimer_lateness\x18Z \x01(\x03R\rtimerLateness\x12#\n" +
+	"\rloss_reported\x18\x03 \x01(\x04R\flossReportedB6Z4github.com/millrace-io/millrace/internal/schema/wireb\x06proto3"
 
 var (
 	file_millrace_wire_v1_wire_proto_rawDescOnce sync.Once

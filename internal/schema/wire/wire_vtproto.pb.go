@@ -1738,6 +1738,11 @@ func (m *Leadership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if m.LossReported != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossReported))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Term != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
 		i--
@@ -2434,6 +2439,9 @@ func (m *Leadership) SizeVT() (n int) {
 	}
 	if m.Term != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
+	}
+	if m.LossReported != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LossReported))
 	}
 	if m.TimerLateness != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimerLateness))
@@ -6672,6 +6680,25 @@ func (m *Leadership) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Term |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossReported", wireType)
+			}
+			m.LossReported = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LossReported |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
+	"github.com/millrace-io/millrace/internal/testing/short"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
@@ -250,6 +252,55 @@ func TestMessagesWithoutIDsGoOnWhileALossIsRepaired(t *testing.T) {
 		c := w.call(cell[0], record.Request{Op: record.Publish, Name: mail, Box: box, TTL: lasting, Token: w.fresh("t")})
 		w.must(c.OK(), "the message waits for the other cell")
 		heal()
+	})
+}
+
+// The losing shard takes none of those waits until the repair has ended, and the reports for that are in the same outbox.
+func TestAnOutboxFullOfHeldWaitsDoesNotKeepALossFromBeingRepaired(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	const waits = 5000
+	mustRecover(t, reliablePlan(1, 6), func(w *world) {
+		cell := w.cellWithoutQuorumOfCatalog()
+		w.deploy(sketched("crowd", fmt.Sprintf("first: receiveTask; message first =box\nnap: intermediateCatchEvent; duration PT3S\n"+
+			"take: receiveTask; message late =box; each n =for i in 1..%d return i\nstart -> first -> nap -> take", waits)))
+		var box string
+		var key uint64
+		for key == 0 || !slices.Contains(w.shardOfBox(box).nodes, cell[0]) || slices.Contains(w.shardOf(record.Key(key)).nodes, cell[0]) {
+			box = w.fresh("box")
+			key = w.startWith("crowd", fmt.Sprintf(`{"box":%q}`, box))
+		}
+		w.command(publication("late", box, time.Hour))
+		w.command(publication("first", box, time.Hour))
+		w.loseWrites(cell, func() {})
+		w.sleep(time.Minute)
+		w.must(len(w.describe(key).Waits) >= waits, "the waits have not opened: %v", w.describe(key).Summary)
+		w.orderRecovery(anyGroup)
+		w.sleep(15 * time.Second)
+		w.must(w.catalog().UnrepairedLoss() == 0, "the loss is not repaired")
+		w.sleep(15 * time.Second)
+		w.must(len(w.describe(key).Waits) == waits-1, "the buffered message has not been taken once")
+	})
+}
+
+func TestTheClusterNamesTheShardsThatALosingShardWaitsFor(t *testing.T) {
+	t.Parallel()
+	mustRecover(t, reliablePlan(1, 6), func(w *world) {
+		cell := w.cellWithoutQuorumOfCatalog()
+		w.loseWrites(cell, func() {})
+		w.orderRecovery(anyGroup)
+		heal := w.sever(cell, w.others(cell...))
+		w.sleep(time.Minute)
+		cluster := w.describeCluster(cell[0])
+		w.must(len(cluster.GetLossRepair().GetLosingShards()) > 0, "no shard is named as losing: %v", cluster)
+		for _, shard := range cluster.Shards {
+			isLosing := slices.Contains(w.nodesOf(w.catalog(), shard.Replicas), cell[0])
+			w.must(slices.Contains(cluster.LossRepair.LosingShards, shard.Id) == isLosing, "shard %d is misplaced in %v", shard.Id, cluster.LossRepair)
+			w.must(slices.Contains(cluster.LossRepair.AwaitedShards, shard.Id) != isLosing, "shard %d is misplaced in %v", shard.Id, cluster.LossRepair)
+		}
+		heal()
+		w.sleep(15 * time.Second)
+		w.must(w.describeCluster(cell[0]).LossRepair == nil, "the repair has not ended")
 	})
 }
 
