@@ -152,13 +152,15 @@ type cluster struct {
 	schedules []*record.Schedule
 	// cannotResolve keeps the leaders from answering the bindings that runs wait for.
 	cannotResolve bool
+	// unresolved does so for only some decisions.
+	unresolved map[string]bool
 	// committing and committed, if set, are called before and after every commit.
 	committing func(*replica)
 	committed  func(*replica, entry, []Result, *Effects)
 }
 
 func newCluster(t testing.TB) *cluster {
-	c := &cluster{t: t, now: epoch, caught: map[string]bool{}, definitions: map[string]uint64{}}
+	c := &cluster{t: t, now: epoch, caught: map[string]bool{}, definitions: map[string]uint64{}, unresolved: map[string]bool{}}
 	for n := range shardCount {
 		c.shards = append(c.shards, newReplica(t, slotsOf(n), 64<<20))
 	}

@@ -115,8 +115,9 @@ func (s *story) upgradedAt(t *testing.T, at int) *cluster {
 	return c
 }
 
-func TestWorkOfFormat2RunsToItsEndFromAnyCommit(t *testing.T) {
-	file, err := os.Open("testdata/format2.jsonl.gz")
+// readStories returns the stories in a file that have one of some names, or all of them.
+func readStories(t *testing.T, path string, names ...string) (stories []story) {
+	file, err := os.Open(path)
 	require.NoError(t, err)
 	defer file.Close()
 	lines, err := gzip.NewReader(file)
@@ -124,6 +125,15 @@ func TestWorkOfFormat2RunsToItsEndFromAnyCommit(t *testing.T) {
 	for decoder := json.NewDecoder(lines); decoder.More(); {
 		var s story
 		require.NoError(t, decoder.Decode(&s))
+		if len(names) == 0 || slices.Contains(names, s.Name) {
+			stories = append(stories, s)
+		}
+	}
+	return stories
+}
+
+func TestWorkOfFormat2RunsToItsEndFromAnyCommit(t *testing.T) {
+	for _, s := range readStories(t, "testdata/format2.jsonl.gz") {
 		for at, still := range s.Stills {
 			t.Run(fmt.Sprint(s.Name, "/", at), func(t *testing.T) {
 				t.Parallel()

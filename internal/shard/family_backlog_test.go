@@ -12,7 +12,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/keys"
 )
 
-func TestASuspendedInstanceQueuesMoreResultsThanItsVariablesHaveRoomFor(t *testing.T) {
+func TestASuspendedInstanceTakesMoreResultsThanItsVariablesHaveRoomFor(t *testing.T) {
 	c := newBoundedCluster(t)
 	c.deploy("p", "scan: serviceTask; job scan\nlog: scriptTask; script route =append(route, depot)\nscan -> log"+strings.Repeat("\nstart -> scan", 7))
 	key := c.must("r", "k1", start("p", "", []byte(`{"route":[]}`)))
@@ -25,18 +25,13 @@ func TestASuspendedInstanceQueuesMoreResultsThanItsVariablesHaveRoomFor(t *testi
 	require.True(t, strings.Contains(string(c.describe(key).Variables), `"route":[0,1,2,3,4,5,6]`))
 }
 
-func TestAQueuedSignalWithLargeVariablesReachesManyWaitsInBoundedEntries(t *testing.T) {
+func TestACollectedSignalWithLargeVariablesReachesManyWaitsInBoundedEntries(t *testing.T) {
 	const waits = 100
 	c := newBoundedCluster(t)
-	c.deploy("p", "wait: intermediateCatchEvent; signal s2; output seen =true\nwait -> end"+strings.Repeat("\nstart -> wait", waits))
-	key := c.must("r", "k1", start("p", "", nil))
-	c.settle()
-	c.must("suspend", "", suspension(key, false))
-	c.must("g", "", broadcast("s2", padded("photo", 500_000)))
-	c.settle()
+	key := c.delayToken("wait: intermediateCatchEvent; signal s2; output seen =true\nwait -> end" + strings.Repeat("\nwork -> wait", waits))
+	c.tell("g", broadcast("s2", padded("photo", 500_000)))
 	before := c.home(key).store.DirtyBytes()
-	c.must("resume", "", suspension(key, true))
-	c.settle()
+	c.catchUp(key)
 	require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State)
 	require.InDelta(t, before, c.home(key).store.DirtyBytes(), 5*500_000, "the variables are not stored for each wait")
 }
@@ -67,7 +62,7 @@ func TestTheEventOfAWriteDoesNotPassEarlierInputs(t *testing.T) {
 		require.True(t, c.acknowledged("watched", set(key, numbered(1))))
 	}
 	require.JSONEq(t, `{"n":1}`, string(c.describe(key).Variables))
-	require.Equal(t, 1, c.countEvents(key, "INPUT_QUEUED"))
+	require.Equal(t, 1, c.countEvents(key, "JOB_COMPLETED"))
 	c.must("resume", "", suspension(key, true))
 	c.settle()
 	require.Contains(t, c.openJobs(), "rest")
@@ -76,15 +71,13 @@ func TestTheEventOfAWriteDoesNotPassEarlierInputs(t *testing.T) {
 	c.mustLeaveNothing()
 }
 
-// After the resumption, each item is told that it is owed the first message. That is out of date once one has taken it.
-func TestAMessageForOneItemDoesNotPassAnEarlierInputOfTheBacklog(t *testing.T) {
+// The waits are heard of late, and each item is told that it is owed the first message. That is out of date once one has taken it.
+func TestAMessageForOneItemDoesNotPassAnEarlierQueuedInput(t *testing.T) {
 	for seed := range uint64(30) {
 		c := newDayLongCluster(t)
 		c.deploy("p", "take: receiveTask; message item k2; each n =[1,2,3]\nstart -> take")
 		key := c.must("r", "k1", start("p", "", nil))
-		c.must("suspend", "", suspension(key, false))
-		for n, req := range []*api.Request{publish("item", "k2", hour, nil), send(key, "item", nil), publish("item", "k2", hour, nil), suspension(key, true)} {
-			c.settle()
+		for n, req := range []*api.Request{publish("item", "k2", hour, nil), send(key, "item", nil), publish("item", "k2", hour, nil)} {
 			c.now++
 			c.must(fmt.Sprint(n), "", req)
 		}

@@ -91,24 +91,27 @@ func TestSignalsThatOutrunAnInstanceAreRefusedOrArriveInTime(t *testing.T) {
 	require.LessOrEqual(t, longest, int64(5*state.Second))
 }
 
-// Only a refusal of the name, which would stop its other subscribers, or a loss could bound these.
+// The instance waits for a shard that is down. Only a refusal of the name, which would stop its other subscribers, or a loss could bound these.
 func TestTheSignalsThatQueueAtAnInstanceAreBounded(t *testing.T) {
-	const signals = 2 * families.MaxQueued
+	const signals = families.MaxQueued + 100
 	c := newDayLongCluster(t)
-	c.deploy("p", listensInALoop)
-	key := c.tell("r", start("p", "", nil))
-	c.tell("suspend", suspension(key, false))
+	c.deploy("p", listensInALoop+"\ntake: receiveTask; message m k3\nstart -> take")
+	key := c.must("r", "k1", start("p", "", nil))
+	c.settleWithout(c.shards[2])
 	var accepted []string
 	for n := range signals {
 		c.now += 10
-		if c.submit(c.command(fmt.Sprint(n), "", broadcast("s2", nil))).Code == api.Code_OK {
+		if c.submit(c.command(fmt.Sprint(n), "", broadcast("s2", nil))).Key != 0 {
 			accepted = append(accepted, fmt.Sprint(n))
 		}
-		c.settle()
+		if n%50 == 49 || n == signals-1 {
+			c.carrySlowly(200, c.shards[2])
+		}
 	}
-	c.tell("resume", suspension(key, true))
+	queued := c.queuedAt(key)
+	require.LessOrEqual(t, queued, len(accepted), knownissue.Worse)
+	c.settle()
 	require.Equal(t, accepted, c.signalsReceivedBy(key))
-	queued := len(c.signalsReceivedBy(key))
 	knownissue.Expect(t, "queued-signals-unbounded", func(t testing.TB) { require.LessOrEqual(t, queued, families.MaxQueued) })
 }
 

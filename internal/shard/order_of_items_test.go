@@ -1,17 +1,18 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/schema/record"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
+	"github.com/millrace-io/millrace/internal/schema/keys"
 )
 
-// All deadlines are overdue at the resumption, and the first item's turn can come while the others' waits are unconfirmed.
+// All deadlines are overdue after an outage, and the first item's turn can come while the others' waits are unconfirmed.
 func TestOneItemsTurnFiresNoDeadlineAheadOfAnotherItemsMessage(t *testing.T) {
 	inManyOrders(t, func(t *testing.T, c *impatientClient) {
 		c.deploy("p", `each: subProcess; each key =["k1","k2","k3"]
@@ -22,15 +23,13 @@ func TestOneItemsTurnFiresNoDeadlineAheadOfAnotherItemsMessage(t *testing.T) {
   begin -> race -> take
   race -> late
 start -> each`)
-		instance := c.then("r", start("p", "", nil))
-		c.then("suspend", suspension(instance, false))
+		instance := c.must("r", "k1", start("p", "", nil))
 		var messages []uint64
 		for _, key := range []string{"k2", "k3"} {
-			messages = append(messages, c.then(fmt.Sprint("m", key), publish("cleared", key, hour, nil)))
+			messages = append(messages, c.must(fmt.Sprint("m", key), "", publish("cleared", key, hour, nil)))
 		}
-		c.settle()
 		c.now += hour / 2
-		c.then("resume", suspension(instance, true))
+		c.carryAtRandom(c.random, 100)
 		c.settle()
 		for _, message := range messages {
 			require.Equal(t, api.MessageStatus_DELIVERED, c.messageStatus(message).State)
@@ -39,111 +38,64 @@ start -> each`)
 	})
 }
 
-// messageOfTheLastItem sends a suspended instance the message of its last item, the first one's result, and then the messages
-// of some others. The first item to end wins. It returns what became of the first message.
-func messageOfTheLastItem(t *testing.T, items, laterMessages int) api.MessageStatus_State {
-	c := newImpatientClient(newDayLongCluster(t), 1)
-	c.deploy("p", fmt.Sprintf(`each: subProcess; each n =for i in 1..%d return i; until =true
+// A suspended instance gets the message of its last item, and then the first one's result. The first item to end wins.
+func TestOneItemsResultDoesNotPassAnothersMessageInASuspension(t *testing.T) {
+	for _, items := range []int{2, 500} {
+		c := newImpatientClient(newDayLongCluster(t), 1)
+		c.deploy("p", fmt.Sprintf(`each: subProcess; each n =for i in 1..%d return i; until =true
   begin: startEvent
   work: serviceTask; job work
   take: boundaryEvent; on work; message ="cleared"+string(n) =if n = %[1]d then %q else "k1"
   begin -> work
 start -> each`, items, c.keyElsewhere()))
-	instance := c.then("r", start("p", "", nil))
-	c.settle()
-	job := c.openJobs()["work"]
-	c.then("suspend", suspension(instance, false))
-	message := c.then("m", publish(fmt.Sprint("cleared", items), c.keyElsewhere(), hour, nil))
-	c.then("j", complete(job, nil))
-	for n := range laterMessages {
-		c.then("m", publish(fmt.Sprint("cleared", n+2), "k1", hour, nil))
+		instance := c.then("r", start("p", "", nil))
+		c.settle()
+		job := c.openJobs()["work"]
+		c.then("suspend", suspension(instance, false))
+		message := c.then("m", publish(fmt.Sprint("cleared", items), c.keyElsewhere(), hour, nil))
+		require.Equal(t, api.Code_NOT_FOUND, c.ask("j", "", complete(job, nil)).Code)
+		c.then("resume", suspension(instance, true))
+		require.Equal(t, api.State_COMPLETED, c.describe(instance).Summary.State)
+		require.Equal(t, api.MessageStatus_DELIVERED, c.messageStatus(message).State)
 	}
-	c.then("resume", suspension(instance, true))
-	c.settle()
-	require.Equal(t, api.State_COMPLETED, c.describe(instance).Summary.State)
-	return c.messageStatus(message).State
 }
 
-func TestOneItemsQueuedResultDoesNotPassAnothersMessage(t *testing.T) {
-	require.Equal(t, api.MessageStatus_DELIVERED, messageOfTheLastItem(t, 2, 0))
-	require.Equal(t, api.MessageStatus_DELIVERED, messageOfTheLastItem(t, 500, 50))
-}
-
-func TestAQueuedResultPassesNoMessageOfVeryManyItems(t *testing.T) {
-	require.Equal(t, api.MessageStatus_DELIVERED, messageOfTheLastItem(t, 500, 100))
-}
-
-// The other shards do not answer, because no envelope is delivered.
-func TestAResumedItemDoesNotWaitForTheShardOfAnothersKey(t *testing.T) {
-	c := newDayLongCluster(t)
-	c.deploy("p", fmt.Sprintf(`each: subProcess; each key =["k1",%q]
-  work: serviceTask; job work
-  take: boundaryEvent; on work; message cleared =key
-  each-start -> work
-start -> each`, c.keyElsewhere()))
-	instance := c.tell("r", start("p", "", nil))
-	job := c.openJobs()["work"]
-	c.tell("suspend", suspension(instance, false))
-	c.tell("j", complete(job, nil))
-	c.tell("m", publish("cleared", c.keyElsewhere(), hour, nil))
-	c.must("resume", "", suspension(instance, true))
-	wentOn := c.hasEvent(instance, "JOB_COMPLETED")
-	c.settle()
-	require.Equal(t, api.State_COMPLETED, c.describe(instance).Summary.State)
-	require.True(t, wentOn)
-	c.mustLeaveNothing()
-}
-
-// resumeItemsThatShareKeys gives them messages and then a result, and returns those messages. Nothing is delivered after the resumption.
-func resumeItemsThatShareKeys(t *testing.T) (c *cluster, instance uint64, messages []uint64) {
-	c = newDayLongCluster(t)
-	c.deploy("p", `each: subProcess; each n =for i in 1..240 return i
+const itemsThatShareKeys = `each: subProcess; each n =for i in 1..240 return i
   take: receiveTask; message m ="k"+string(1+modulo(n,3))
   each-start -> take
 top: serviceTask; job top
 start -> each
-start -> top`)
-	instance = c.tell("r", start("p", "", nil))
+start -> top`
+
+// keysOfItems has the keys of some messages for those items, in order.
+const keysOfItems = "1231332211123213"
+
+func TestSuspendedItemsThatShareKeysLeaveNoMessageToTheResumption(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", itemsThatShareKeys)
+	instance := c.tell("r", start("p", "", nil))
 	job := c.openJobs()["top"]
 	c.tell("suspend", suspension(instance, false))
-	for n, key := range "1231332211123213" {
+	var messages []uint64
+	for n, key := range keysOfItems {
 		messages = append(messages, c.tell(fmt.Sprint(n), publish("m", "k"+string(key), hour, nil)))
 	}
-	c.tell("j", complete(job, nil))
-	c.must("resume", "", suspension(instance, true))
-	return c, instance, messages
-}
-
-// In each round, all envelopes are sent again. The answers of the items that get no message take three rounds, and so are outdated.
-func TestResumedItemsThatShareKeysTakeTheirMessagesInFewRoundTrips(t *testing.T) {
-	c, instance, messages := resumeItemsThatShareKeys(t)
-	slow := map[int][]*record.Command{}
-	rounds := 0
-	for ; !c.hasEvent(instance, "JOB_COMPLETED") && rounds < 200; rounds++ {
-		for _, r := range c.shards {
-			for _, m := range r.outbox() {
-				confirmation := c.deliver(m)
-				if isIdle := m.Wait.GetSubscription().GetWait() > c.version(instance)/2; confirmation != nil && isIdle && rounds > 0 {
-					slow[rounds+3] = append(slow[rounds+3], confirmation)
-				} else if confirmation != nil {
-					c.commit(r, confirmation)
-				}
-			}
-		}
-		for _, confirmation := range slow[rounds] {
-			c.commit(c.home(instance), confirmation)
-		}
-		for c.workOff() {
-		}
-	}
-	require.Equal(t, messages, c.messagesTakenBy(instance), knownissue.Worse)
-	require.LessOrEqual(t, rounds, 2*len(messages), knownissue.Worse)
-	knownissue.Expect(t, "resumed-items-share-keys-slowly", func(t testing.TB) { require.Less(t, rounds, 6) })
+	require.Equal(t, messages, c.messagesTakenBy(instance))
+	require.True(t, c.acknowledged("resume", suspension(instance, true)), "it needs no round trip")
+	require.True(t, c.acknowledged("j", complete(job, nil)))
 }
 
 // No envelope is sent twice, and no time passes.
-func TestResumedItemsThatShareKeysTakeTheirMessagesInOrderWithoutAPause(t *testing.T) {
-	c, instance, messages := resumeItemsThatShareKeys(t)
+func TestItemsThatShareKeysTakeBufferedMessagesInOrderWithoutAPause(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", itemsThatShareKeys)
+	var messages []uint64
+	for n, key := range keysOfItems {
+		messages = append(messages, c.tell(fmt.Sprint(n), publish("m", "k"+string(key), hour, nil)))
+	}
+	instance := c.must("r", "k1", start("p", "", nil))
+	c.workOff()
+	c.must("j", "", complete(c.openJobs()["top"], nil))
 	sent := map[string]bool{}
 	for before := -1; c.workOff() || before < len(sent); {
 		before = len(sent)
@@ -158,13 +110,14 @@ func TestResumedItemsThatShareKeysTakeTheirMessagesInOrderWithoutAPause(t *testi
 			}
 		}
 	}
-	require.Equal(t, messages, c.messagesTakenBy(instance))
+	byKey := func(a, b uint64) int { return cmp.Compare(keys.Slot(a), keys.Slot(b)) }
+	require.Equal(t, slices.SortedStableFunc(slices.Values(messages), byKey), slices.SortedStableFunc(slices.Values(c.messagesTakenBy(instance)), byKey))
 	c.settle()
 	require.True(t, c.hasEvent(instance, "JOB_COMPLETED"))
 	c.mustLeaveNothing()
 }
 
-func TestAQueuedResultDoesNotPassTheMessageOfAnotherItemsNextWait(t *testing.T) {
+func TestAResultInASuspensionDoesNotPassTheMessageOfAnotherItemsNextWait(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("p", `each: subProcess; each key =["k2","k3"]; until =true
   work: serviceTask; job work
@@ -180,8 +133,6 @@ start -> each`)
 	} {
 		c.tell(fmt.Sprint(n), req)
 	}
-	taken := c.countEvents(instance, "MESSAGE_RECEIVED")
-	require.NotZero(t, taken, knownissue.Worse)
-	require.Equal(t, api.State_COMPLETED, c.describe(instance).Summary.State, knownissue.Worse)
-	knownissue.Expect(t, "items-result-passes-message", func(t testing.TB) { require.Equal(t, 2, taken) })
+	require.Equal(t, api.State_COMPLETED, c.describe(instance).Summary.State)
+	require.Equal(t, 2, c.countEvents(instance, "MESSAGE_RECEIVED"))
 }

@@ -35,23 +35,25 @@ func (c *cluster) carrySlowly(span int64, away *replica) {
 
 const underDeadline = "overdue: eventSubProcess\n  overdue-on: startEvent; duration PT1H\n"
 
-// resumeWithBacklog resumes an instance that is owed some messages, and whose deadline is overdue.
-func (c *cluster) resumeWithBacklog(messages int) uint64 {
-	c.deploy("p", underDeadline+"a: receiveTask; message a k2\nb: receiveTask; message b k3\nstart -> a -> b -> a")
-	key := c.tell("r", start("p", "", nil))
-	c.tell("suspend", suspension(key, false))
+const takesTurnsUnderDeadline = underDeadline + "a: receiveTask; message a k2\nb: receiveTask; message b k3\nstart -> a -> b -> a"
+
+// returnToBacklog returns an instance whose shard has been down since its start. It is owed some messages, and its deadline is overdue.
+func (c *cluster) returnToBacklog(messages int) uint64 {
+	c.deploy("p", takesTurnsUnderDeadline)
+	key := c.must("r", "k1", start("p", "", nil))
 	for n := range messages / 2 {
-		c.tell(fmt.Sprint("a", n), publish("a", "k2", 0, nil))
-		c.tell(fmt.Sprint("b", n), publish("b", "k3", 0, nil))
+		c.now++
+		require.True(c.t, c.acknowledged(fmt.Sprint("a", n), publish("a", "k2", 2*hour, nil)))
+		c.now++
+		require.True(c.t, c.acknowledged(fmt.Sprint("b", n), publish("b", "k3", 2*hour, nil)))
 	}
 	c.now += hour
-	c.must("resume", "", suspension(key, true))
 	return key
 }
 
 func TestADeadlineBehindALongBacklogIsOnTime(t *testing.T) {
 	c := newDayLongCluster(t)
-	key := c.resumeWithBacklog(200)
+	key := c.returnToBacklog(200)
 	c.carrySlowly(5*state.Second, nil)
 	fired := c.countEvents(key, "TIMER_FIRED")
 	c.carrySlowly(minute, nil)
@@ -60,11 +62,27 @@ func TestADeadlineBehindALongBacklogIsOnTime(t *testing.T) {
 	knownissue.Expect(t, "backlog-delays-timer", func(t testing.TB) { require.Equal(t, 1, fired) })
 }
 
+func TestASuspensionLeavesNoBacklogAheadOfADeadline(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", takesTurnsUnderDeadline)
+	key := c.tell("r", start("p", "", nil))
+	c.tell("suspend", suspension(key, false))
+	for n := range 100 {
+		c.tell(fmt.Sprint("a", n), publish("a", "k2", 0, nil))
+		c.tell(fmt.Sprint("b", n), publish("b", "k3", 0, nil))
+	}
+	c.now += hour
+	c.must("resume", "", suspension(key, true))
+	c.carrySlowly(state.Second, nil)
+	require.Equal(t, 200, c.countEvents(key, "MESSAGE_RECEIVED"))
+	require.Equal(t, 1, c.countEvents(key, "TIMER_FIRED"))
+}
+
 func TestADeadlineDoesNotPassAMailboxThatAnswers(t *testing.T) {
 	for _, fault := range []string{"none", "an outage of its own shard"} {
 		t.Run(fault, func(t *testing.T) {
 			c := newDayLongCluster(t)
-			key := c.resumeWithBacklog(80)
+			key := c.returnToBacklog(80)
 			c.carrySlowly(2*state.Second, nil)
 			if fault != "none" {
 				c.now += 3 * state.Second
@@ -93,11 +111,10 @@ func TestTwoWaitsForOneMessageTakeABacklogWithoutAskingAgain(t *testing.T) {
 	c.deploy("p", "rest: serviceTask; job rest\na: boundaryEvent; on rest; message m k2; non-interrupting\n"+
 		"b: eventSubProcess\n  b-on: startEvent; message m k2; non-interrupting\nstart -> rest")
 	key := c.must("r", "k1", start("p", "", nil))
-	c.tell("suspend", suspension(key, false))
 	for n := range 30 {
-		c.tell(fmt.Sprint(n), publish("m", "k2", hour, nil))
+		c.now++
+		c.must(fmt.Sprint(n), "", publish("m", "k2", hour, nil))
 	}
-	c.must("resume", "", suspension(key, true))
 	carried := map[[2]uint64]bool{}
 	for range 100 {
 		for n, r := range c.shards {
@@ -205,21 +222,30 @@ func TestTheTimersOfAnOldFamilyFireInOrderBeforeTheyAreListed(t *testing.T) {
 	require.False(t, r.Meta.HasUnlistedTimers)
 }
 
+// Their ends are held, and so reach the parent in the order of the calls. If it is suspended too, they reach it as they come.
 func TestABatchResumesSiblingsTogether(t *testing.T) {
-	c := newDayLongCluster(t)
-	c.deploy("a", "ask: serviceTask; job a\nstart -> ask")
-	c.deploy("b", "ask: serviceTask; job b\nstart -> ask")
-	c.deploy("p", "a: callActivity; call a\nb: callActivity; call b\nstart -> a\nstart -> b")
-	key := c.tell("r", start("p", "", nil))
-	jobs := c.openJobs()
-	children := []uint64{c.instanceWith("a"), c.instanceWith("b")}
-	for _, child := range children {
-		c.tell("suspend", suspension(child, false))
+	for withParent, want := range map[bool]string{false: "1", true: "2"} {
+		c := newDayLongCluster(t)
+		c.deploy("a", "ask: serviceTask; job a\nstart -> ask")
+		c.deploy("b", "ask: serviceTask; job b\nstart -> ask")
+		c.deploy("p", "a: callActivity; call a\nb: callActivity; call b\nstart -> a\nstart -> b")
+		key := c.tell("r", start("p", "", nil))
+		jobs := c.openJobs()
+		members := []uint64{c.instanceWith("a"), c.instanceWith("b")}
+		if withParent {
+			members = append([]uint64{key}, members...)
+		}
+		for _, member := range members {
+			c.tell("suspend", suspension(member, false))
+		}
+		c.tell("b", complete(jobs["b"], numbered(1)))
+		c.tell("a", complete(jobs["a"], numbered(2)))
+		c.resumeByBatch(members, func() {
+			c.settle()
+			require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State, "the first slice resumes them all")
+		})
+		require.Equal(t, want, c.variable(key, "n"))
 	}
-	c.tell("b", complete(jobs["b"], numbered(1)))
-	c.tell("a", complete(jobs["a"], numbered(2)))
-	require.EqualValues(t, 2, c.resumeByBatch(children, c.settle))
-	require.Equal(t, "2", c.variable(key, "n"))
 }
 
 func TestABatchResumesAChildOnlyOnce(t *testing.T) {
@@ -238,7 +264,7 @@ func TestABatchForASignalResumesAFamilyTogether(t *testing.T) {
 	for _, items := range []int{1, 20_000} {
 		c := newDayLongCluster(t)
 		c.deploy("q", fmt.Sprintf("busy: task; each n =for i in 1..%d return i; sequential\n", items)+
-			"hear: intermediateCatchEvent; signal s2\nask: serviceTask; job ask\nstart -> busy -> hear -> ask")
+			"hear: intermediateCatchEvent; signal s2\nask: serviceTask; job ask\nnap: intermediateCatchEvent; duration PT1M\nstart -> busy -> hear -> ask -> nap")
 		c.deploy("p", "leg: callActivity; call q\nlate: boundaryEvent; on leg; duration PT1H\nhear: intermediateCatchEvent; signal s2\nstart -> leg\nstart -> hear")
 		key := c.must("r", "", start("p", "", nil))
 		c.settle()

@@ -4,13 +4,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // The run takes several commits, and the shard of the name is quick or slow.
 func TestTheNextChildGetsItsSiblingsSignalHoweverSlowThatIs(t *testing.T) {
-	outcomes := map[int]bool{}
 	for _, isSlow := range []bool{false, true} {
 		c := newDayLongCluster(t)
 		c.deploy("first", "work: serviceTask; job work\ndone: intermediateThrowEvent; signal s2\nstart -> work -> done\nnote: eventSubProcess\n  heard: startEvent; non-interrupting; signal s2")
@@ -21,9 +18,7 @@ func TestTheNextChildGetsItsSiblingsSignalHoweverSlowThatIs(t *testing.T) {
 		for isSlow && c.workOff() {
 		}
 		c.settle()
-		require.Equal(t, 1, c.countAllEvents("SIGNAL_THROWN"), knownissue.Worse)
-		require.LessOrEqual(t, c.countAllEvents("SIGNAL_RECEIVED"), 1, knownissue.Worse)
-		outcomes[c.countAllEvents("SIGNAL_RECEIVED")] = true
+		require.Equal(t, 1, c.countAllEvents("SIGNAL_THROWN"))
+		require.Equal(t, 1, c.countAllEvents("SIGNAL_RECEIVED"), "slow: %v", isSlow)
 	}
-	knownissue.Expect(t, "next-child-gets-signal-by-chance", func(t testing.TB) { require.Len(t, outcomes, 1) })
 }

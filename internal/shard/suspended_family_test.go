@@ -11,8 +11,8 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// Each story is told with and without a suspension of the whole family around it, and must leave the same jobs.
-// A step is a job and its result, a write to the parent, or one of the requests in the table.
+// Each story is told with and without a suspension of the whole family around it, and must leave the same jobs. Only a held throw
+// changes them, to those behind the bar. A step is a job and its result, a write to the parent, or one of the requests in the table.
 func TestASuspensionOfAFamilyLeavesTheSameJobs(t *testing.T) {
 	const pay = "pay: serviceTask; job pay\nstart -> pay\n"
 	const call = "leg: callActivity; call q\nship: serviceTask; job ship\nleg -> ship\n"
@@ -29,7 +29,7 @@ func TestASuspensionOfAFamilyLeavesTheSameJobs(t *testing.T) {
 		},
 		"a new child does not get an earlier throw": {
 			pay + call + "pay -> leg\ncheck: serviceTask; job check\nfailed: intermediateThrowEvent; signal s2\nstart -> check -> failed",
-			"hear: intermediateCatchEvent; signal s2\nstart -> hear", "check pay", "",
+			"hear: intermediateCatchEvent; signal s2\nstart -> hear", "check pay", "|ship",
 		},
 		"a condition follows a child's result": {call + "start -> leg\nstop: boundaryEvent; on leg; when =x > 0\n" + hold, pay, `pay {"x":1}`, "ship"},
 		"a user task follows a child's result": {
@@ -72,7 +72,11 @@ func TestASuspensionOfAFamilyLeavesTheSameJobs(t *testing.T) {
 					c.deploy("q", story.child)
 					c.deploy("p", story.parent)
 					c.deploy("copy", story.parent)
-					require.Equal(t, story.jobs, c.tellFamily(strings.Fields(story.steps), suspends))
+					want, ifHeld, throws := strings.Cut(story.jobs, "|")
+					if throws && suspends {
+						want = ifHeld
+					}
+					require.Equal(t, want, c.tellFamily(strings.Fields(story.steps), suspends))
 					c.mustLeaveNothing()
 				})
 			})

@@ -14,7 +14,9 @@ At first the wait ended after 30 s, and the independent check of this fix then s
 
 **A regression.** Seed 17 of `TestSeedsWithFences` listed deliveries twice, because a report came before the shard had logged its loss. Such a report is now sent again.
 
-**Still open, and a failed attempt.** If the taker's shard stays down for those 30 s, the message is delivered twice. `TestAMessageWhoseTakerIsDownAfterALossIsNotDeliveredAgain` is expected to fail.
+**Open up to cluster version 3, and a failed attempt.** If the taker's shard stays down for those 30 s, the message is delivered twice. `TestAMessageWhoseTakerIsDownAfterALossIsNotDeliveredAgain` was expected to fail.
 "Try to hold messages for as long as any shard is down after a loss" (b69aaa46) removed the bound. That ended the double, and failed `TestAShardThatHasLostWritesWaitsForTheOthersOnlyForAWhile`:
 any shard that is down then stops the losing shard's messages without end, even one that never took any. [No rule avoids both](2027-01-09-slow-recall-doubles-message.md#the-proof-for-the-rest).
 It was reverted, because the contract wants safety without a request's hearing from every shard, and the operator has accepted this very risk. That is a choice, since the contract's order also puts safety before time.
+
+**Mended.** Under cluster version 4 [the wait has no deadline](../2027-01-10-no-timeout-on-safety.md), and `millrace status` names the shards that it is for. What remains is a delay, [accepted-loss-holds-messages](2027-01-09-slow-recall-doubles-message.md). `TestAMessageWhoseTakerIsDownAfterALossIsNotDeliveredAgain` in `internal/shard` shows it.

@@ -6,7 +6,9 @@
 
 **Cause.** The event of the first write runs at the resumption, after both writes, and so its mapping has the last word.
 
-**Still open.** 954f2048 let every held event happen, and so gave this story its second event. But it gave it for a single write too. Against that, the present rule mends 88 of the pairs and breaks 9, all with two writes of one variable. In 169 pairs the jobs still differ, and only those 9 were read.
+**Open up to cluster version 3.** 954f2048 let every held event happen, and so gave this story its second event. But it gave it for a single write too. Against that, the present rule mends 88 of the pairs and breaks 9, all with two writes of one variable. In 169 pairs the jobs still differ, and only those 9 were read.
 Each write's events would have to run with the variables of its own time, which has [the cost](2027-01-09-queued-input-sees-later-write.md) of hiding a later write from a whole path.
 
-**Test.** `TestARepeatedWriteHasItsEventAlthoughAHeldOneChangesItsVariable` in `internal/shard/resumption_test.go` is expected to fail.
+**Test.** `TestARepeatedWriteHasItsEventAlthoughAHeldOneChangesItsVariable` in `internal/shard/resumption_test.go` was expected to fail.
+
+**Mended.** A suspended instance now takes its inputs as they come, under cluster version 4. No event is held, so each write is judged in its turn. `TestARepeatedWriteHasItsEventAlthoughAnEarlierOneChangesItsVariable` in `internal/shard` shows it.

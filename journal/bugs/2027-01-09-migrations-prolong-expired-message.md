@@ -6,7 +6,9 @@
 
 **Cause.** Each migration to another process ends a stay, and so prolongs the messages in line. The last wait's stay [ends with its cause](2027-01-09-resumption-stretches-expired-message.md), which is the first message, but the earlier stays kept their ends.
 
-**Still open.** accbb3b9 began the stay of a wait that a migration has opened again with the first of those waits, and all 450 stories then held. But under the new process, that stay prolonged the messages that other instances of the old one had used.
+**Open up to cluster version 3.** accbb3b9 began the stay of a wait that a migration has opened again with the first of those waits, and all 450 stories then held. But under the new process, that stay prolonged the messages that other instances of the old one had used.
 The independent check of that commit saw this in 12 of 12 instances, with one migration and no suspension. That is worse, so it was undone.
 
-**Test.** `TestMigrationsDoNotProlongAMessageBeyondTheEndOfASuspendedWait` in `internal/shard/resumption_test.go` is expected to fail. `TestAMigratedWaitDoesNotReviveAMessageThatAnotherInstanceHasUsed` fails with that attempt.
+**Test.** `TestMigrationsDoNotProlongAMessageBeyondTheEndOfASuspendedWait` in `internal/shard/resumption_test.go` was expected to fail. `TestAMigratedWaitDoesNotReviveAMessageThatAnotherInstanceHasUsed` fails with that attempt.
+
+**Mended.** A suspended instance now takes its inputs as they come, under cluster version 4. The first wait ends with its message, so no migration opens it again. `TestMigrationsDuringASuspensionProlongNoMessage` in `internal/shard` shows it.

@@ -8,7 +8,7 @@
 
 **Tried.** Until 59772396, the child's request waited for the report without a limit. A job's failure then got 504 for as long as the parent's shard was down.
 
-**Still open.** Cut the two shards off from each other, each with its quorum and its clients. In one run a child's job fails, and in the other it does not. The parent's shard sees the same in both, and so answers a read alike. If that
+**Open up to cluster version 3.** Cut the two shards off from each other, each with its quorum and its clients. In one run a child's job fails, and in the other it does not. The parent's shard sees the same in both, and so answers a read alike. If that
 answer is `false` it is wrong in the first run, and if `true` in the second. So one of the two requests must be refused:
 
 - To refuse the child's is what was tried.
@@ -16,4 +16,6 @@ answer is `false` it is wrong in the first run, and if `true` in the second. So 
 
 P9 forbids both, since neither request addresses the other instance. The parent's answer does reflect its own journal at the version that it names (P4, P6).
 
-**Test.** `TestAParentThatWasCutOffShowsItsChildsAcknowledgedIncident` in `internal/shard/status_test.go` is expected to fail.
+**Test.** `TestAParentThatWasCutOffShowsItsChildsAcknowledgedIncident` in `internal/shard/status_test.go` was expected to fail.
+
+**Mended.** Safety comes before P9, so under cluster version 4 [the child's reply waits](../2027-01-10-no-timeout-on-safety.md) without a limit again. What remains is a delay, [child-incident-waits-for-parent](2027-01-10-child-incident-waits-for-parent.md). `TestAParentThatWasCutOffShowsItsChildsAcknowledgedIncident` in `internal/shard` shows it.

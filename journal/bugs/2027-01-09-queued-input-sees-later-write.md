@@ -6,7 +6,9 @@
 
 **Cause.** A write takes effect at once, and the result only at the resumption. `41c8fb7b` does the same, except for a variable that a condition watches. It queued such a write, which [let other repairs pass it](../2027-01-09-early-writes.md).
 
-**Still open.** "Try passing a child the watched variables as of its queued input" (1ce2c843) gave the child 1, while the script before it on the same path saw 2. No order of the two requests has that outcome, so it was reverted.
+**Open up to cluster version 3.** "Try passing a child the watched variables as of its queued input" (1ce2c843) gave the child 1, while the script before it on the same path saw 2. No order of the two requests has that outcome, so it was reverted.
 To hide the write from the whole path would end the use of a suspension to correct a variable before the instance goes on, which the documents of `41c8fb7b` describe.
 
-**Test.** `TestAChildOfAQueuedInputDoesNotCopyALaterWrite` in `internal/shard/resumption_test.go` is expected to fail.
+**Test.** `TestAChildOfAQueuedInputDoesNotCopyALaterWrite` in `internal/shard/resumption_test.go` was expected to fail.
+
+**Mended.** A suspended instance now takes its inputs as they come, under cluster version 4. So the child has started before the write. To correct a variable in front of an element, name that in `holdBefore`. `TestAChildThatStartsInASuspensionDoesNotCopyALaterWrite` in `internal/shard` shows it.

@@ -11,6 +11,8 @@
 
 **Cause.** The messages are taken in the order of their times, and a key's next is offered only once its last has been answered. So each costs a round trip, while all the other waits keep asking.
 
-**Still open.** Two attempts have only narrowed it: 2fbdf834, and no longer listing a wait again for an answer that may be outdated. If the one wait that asks for the others ends without a message, they are now ordered only within their own items.
+**Open up to cluster version 3.** Two attempts have only narrowed it: 2fbdf834, and no longer listing a wait again for an answer that may be outdated. If the one wait that asks for the others ends without a message, they are now ordered only within their own items.
 
-**Test.** `TestResumedItemsThatShareKeysTakeTheirMessagesInFewRoundTrips` in `internal/shard/order_of_items_test.go` is expected to fail. Its bound of two round trips for each message fails at 2fbdf834.
+**Test.** `TestResumedItemsThatShareKeysTakeTheirMessagesInFewRoundTrips` in `internal/shard/order_of_items_test.go` was expected to fail. Its bound of two round trips for each message fails at 2fbdf834.
+
+**Mended.** A suspended instance now takes its inputs as they come, under cluster version 4. The resumption has no messages left to take. `TestSuspendedItemsThatShareKeysLeaveNoMessageToTheResumption` in `internal/shard` shows it.

@@ -3,7 +3,7 @@
 - **Found by** the independent check of the fixes to models at aaa05cfd, in that of [accepted-loss-doubles-message](2027-01-09-accepted-loss-doubles-message.md).
 - **How it showed.** With 200,000 instances on each of six nodes, publications were held for 30 s after an accepted loss, and then 15 messages were delivered twice.
 - **Cause.** The shards needed longer to read their journals than the losing shard waited.
-- **Fix.** It waits for as long as another shard reports that it is still reading. The original case was not run again.
+- **Fix.** It waited for as long as another shard reported that it was still reading, and since cluster version 4 it [waits for every report](../2027-01-10-no-timeout-on-safety.md). The original case was not run again.
 - **Test.** `TestAShardThatHasLostWritesWaitsForAsLongAsAnotherIsReading`.
 - **Cost.** Even a new message waits for every shard then, which breaks P9 (accepted-loss-holds-messages).
 
@@ -20,4 +20,6 @@ In one history M is new. In the other it was published in the lost time, an inst
 All shards but X hold the same in both. P9 has L deliver M without X in the first, and P1 forbids that in the second. So each such message either waits for every shard or may be
 [delivered twice](2027-01-09-accepted-loss-doubles-message.md). The same holds for a buffered message whose taking L may have lost. `TestANewMessageAfterALossWaitsForNoOtherShard` is expected to fail.
 
-The proof does not say how long the wait must be. Reading only the journals that changed since the loss would shorten it, and has not been tried.
+Nothing in this depends on how long X has been silent, so no deadline is safe either. `TestAShardThatHasLostWritesWaitsForTheOthersOnlyForAWhile` is expected to fail for that.
+
+The proof does not say how long the wait must be while all shards are up. Reading only the journals that changed since the loss would shorten it, and has not been tried.

@@ -12,4 +12,6 @@
 But a shard cannot tell an outage from idleness that way, so idle shards kept messages and their ids beyond the window. `TestTheDeletionOfALaterMessageHidesNoOlderOne` and two of `TestScripts` failed for that, and it was reverted.
 It also did nothing for an outage of only the instance's shard. A fix may well exist.
 
-**Test.** `TestASuspendedInstanceKeepsItsMessagesWhileAllShardsStandStill` is expected to fail for the message. It requires the note, and failed for that without the fix.
+**Test.** `TestASuspendedInstanceKeepsItsMessagesWhileAllShardsStandStill` was expected to fail for the message. It requires the note, and failed for that without the fix.
+
+**Mended.** A suspended instance now takes its inputs as they come, under cluster version 4. The message is taken at once, so there is no pin to renew. `TestASuspendedInstanceKeepsItsMessagesWhileAllShardsStandStill` in `internal/shard` shows it.

@@ -301,11 +301,7 @@ func (p *randomClients) endAll() {
 
 func (p *randomClients) waitsOnlyForCancelingListeners(key uint64) bool {
 	instance := p.instance(key)
-	// The unfinished work of a suspended instance shows as a timer without an element.
-	waits := without(instance.Waits, func(w *api.Wait) bool {
-		return instance.Summary.State == api.State_SUSPENDED && w.Kind == "TIMER" && w.ElementId == ""
-	})
-	return len(waits) > 0 && !slices.ContainsFunc(waits, func(w *api.Wait) bool {
+	return len(instance.Waits) > 0 && !slices.ContainsFunc(instance.Waits, func(w *api.Wait) bool {
 		if w.ElementInstanceKey == 0 || !slices.Contains([]string{"USER_TASK", "JOB", "INCIDENT"}, w.Kind) {
 			return true
 		}
@@ -354,7 +350,7 @@ func (p *randomClients) judgeJournals() {
 	p.everyInstance(func(key uint64) {
 		listed += min(1, len(p.acknowledged[key]))
 		instance := p.instance(key)
-		f := fold{variables: map[string]json.RawMessage{}, inbox: map[string][][]byte{}, active: map[string]int{}, requests: map[string]int{}, queued: map[string]int{}}
+		f := fold{variables: map[string]json.RawMessage{}, inbox: map[string][][]byte{}, active: map[string]int{}, requests: map[string]int{}}
 		for f.version < instance.Summary.JournalVersion {
 			_, response := p.ask(&api.Request{Op: &api.Request_GetJournal{GetJournal: &api.GetJournal{
 				InstanceKey: key, From: f.version + 1, Limit: uint32(instance.Summary.JournalVersion - f.version),
@@ -370,8 +366,7 @@ func (p *randomClients) judgeJournals() {
 			journalsWith[id]++
 		}
 		for _, id := range p.acknowledged[key] {
-			isQueued := f.requests[id] == 0 && f.queued[id] == 1 && instance.Summary.State == api.State_SUSPENDED
-			p.must(f.requests[id] == 1 || isQueued, "the journal of %d has %s %d times", key, id, f.requests[id])
+			p.must(f.requests[id] == 1, "the journal of %d has %s %d times", key, id, f.requests[id])
 		}
 	})
 	for _, id := range slices.Sorted(maps.Keys(p.startedByConditions)) {
@@ -382,12 +377,11 @@ func (p *randomClients) judgeJournals() {
 
 // A fold reads a journal as docs/events.md says to, without any of the engine's code.
 type fold struct {
-	version          uint64
-	variables        map[string]json.RawMessage
-	inbox            map[string][][]byte
-	active, requests map[string]int
-	// queued counts the requests that came during a suspension. Each must later be taken, or lapse.
-	queued map[string]int
+	version            uint64
+	variables          map[string]json.RawMessage
+	inbox              map[string][][]byte
+	active, requests   map[string]int
+	suspended, isChild bool
 }
 
 // triggered knows by its id an element of a random model that only its trigger activates.
@@ -395,11 +389,27 @@ func triggered(id string) bool {
 	return strings.HasSuffix(id, "y") || strings.HasSuffix(id, "z") || strings.HasSuffix(id, "-on")
 }
 
+// keepsSuspension reports false if an input is queued, or if an event leaves a suspended instance. A child may end if its parent is suspended too.
+func (f *fold) keepsSuspension(e *api.Event) bool {
+	switch e.Type {
+	case "CALL_RECEIVED":
+		f.isChild = true
+	case "INSTANCE_SUSPENDED", "INSTANCE_RESUMED":
+		f.suspended = e.Type == "INSTANCE_SUSPENDED"
+	case "INPUT_QUEUED", "INPUT_LAPSED":
+		return false
+	case "TIMER_FIRED", "SIGNAL_THROWN":
+		return !f.suspended
+	case "INSTANCE_COMPLETED":
+		return !f.suspended || f.isChild
+	}
+	return true
+}
+
 func (f *fold) read(e *api.Event) (ok bool) {
 	f.version++
-	if e.Type == "INPUT_QUEUED" {
-		f.queued[e.RequestId]++
-		return e.Version == f.version
+	if !f.keepsSuspension(e) {
+		return false
 	}
 	f.requests[e.RequestId]++
 	doc := e.Variables
@@ -408,8 +418,6 @@ func (f *fold) read(e *api.Event) (ok bool) {
 		if e.ElementId == "" {
 			f.inbox[e.Name] = append(f.inbox[e.Name], doc)
 		}
-	case "INPUT_LAPSED":
-		doc = nil
 	case "MESSAGE_CONSUMED":
 		doc = f.inbox[e.Name][0]
 		f.inbox[e.Name] = f.inbox[e.Name][1:]

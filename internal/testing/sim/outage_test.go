@@ -250,7 +250,7 @@ func TestAStartThatIsInDoubtStaysWithItsShard(t *testing.T) {
 	})
 }
 
-func TestAChildsIncidentDoesNotNeedTheShardOfItsParent(t *testing.T) {
+func TestAChildsIncidentIsAcknowledgedOnlyOnceTheShardOfItsParentIsBack(t *testing.T) {
 	t.Parallel()
 	withDoomedCell(t, "", func(d doomedCell) {
 		d.deploy(sketched("fleet", "legs: callActivity; call long; each x =for i in 1..12 return i\nstart -> legs"))
@@ -264,17 +264,43 @@ func TestAChildsIncidentDoesNotNeedTheShardOfItsParent(t *testing.T) {
 		}
 		mend := d.stopAll(record.Kill, d.cell[:2]...)
 		jobs = without(jobs, func(job *api.Job) bool { return d.has(job.Key) })
-		known := map[uint64]bool{}
-		for _, job := range jobs {
-			shard := d.shardOf(record.Key(job.Key)).id
-			limit := map[bool]time.Duration{false: 5 * time.Second, true: atOnce}[known[shard]]
-			d.mustAnswerWithin(limit, d.outsiders[0], &api.Request{Op: &api.Request_FailJob{FailJob: &api.FailJob{JobKey: job.Key}}}, api.Code_OK)
-			known[shard] = true
+		failure := func(job *api.Job, retries int32) *api.Request {
+			return &api.Request{RequestId: "failure", Op: &api.Request_FailJob{FailJob: &api.FailJob{JobKey: job.Key, Retries: retries}}}
+		}
+		d.mustAnswerWithin(atOnce, d.outsiders[0], failure(jobs[0], 2), api.Code_OK)
+		for _, job := range jobs[1:] {
+			d.mustAnswerWithin(8*time.Second, d.outsiders[0], failure(job, 0), api.Code_UNKNOWN)
+			d.must(d.describe(job.InstanceKey).Summary.HasIncident, "the failure has not taken effect")
 		}
 		mend()
-		d.sleep(15 * time.Second)
+		repeat := d.sendUntilAnswered(failure(jobs[1], 0), d.outsiders...)
+		d.must(repeat.Code == api.Code_OK, "the repeat got %v", repeat)
 		shown := d.command(&api.Request{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: parent}}})
 		d.must(shown.GetInstance().Summary.HasIncident, "the parent of %d failed jobs shows no incident", len(jobs))
+	})
+}
+
+// All instances are of one process. A timer leads each to a wait for its own signal, and to a deadline.
+func TestOnlyTheFamiliesThatWaitForTheShardOfASignalHaveLateTimers(t *testing.T) {
+	t.Parallel()
+	withDoomedCell(t, "", func(d doomedCell) {
+		d.deploy(sketched("lookout", "nap: intermediateCatchEvent; duration PT5S\nrest: serviceTask; job rest\n"+
+			"hear: boundaryEvent; on rest; signal =name\ndue: boundaryEvent; on rest; duration PT2S\nstart -> nap -> rest"))
+		instances := map[bool][]uint64{}
+		for len(instances[true]) < 5 || len(instances[false]) < 5 {
+			name := d.fresh("port")
+			if key := d.startWith("lookout", fmt.Sprintf(`{"name":%q}`, name)); !d.has(key) {
+				isDoomed := slices.Contains(d.shards, d.shardOfBox(name).id)
+				instances[isDoomed] = append(instances[isDoomed], key)
+			}
+		}
+		mend := d.stopAll(record.Kill, d.cell[:2]...)
+		d.sleep(12 * time.Second)
+		d.mustEachHave(instances[false], record.TimerFired, times(2))
+		d.mustEachHave(instances[true], record.TimerFired, times(1))
+		mend()
+		d.sleep(15 * time.Second)
+		d.mustEachHave(instances[true], record.TimerFired, times(2))
 	})
 }
 

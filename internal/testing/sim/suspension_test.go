@@ -23,7 +23,7 @@ func (w *world) takeJobs(jobType string) []*api.Job {
 	return w.sendUntilAnswered(&api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: ask}}, w.nodes...).GetJobs().GetJobs()
 }
 
-func TestASuspendedInstanceRecordsItsInputsAndGoesNoFurther(t *testing.T) {
+func TestASuspendedInstanceTakesItsInputsAndLetsNothingOut(t *testing.T) {
 	t.Parallel()
 	runScript(t, reliablePlan(1, 3), func(w *world) {
 		w.deploy(sketched("held", `fork: parallelGateway
@@ -31,10 +31,11 @@ hold: intermediateCatchEvent; duration PT20S
 engrave: serviceTask; job engrave
 polish: serviceTask; job polish
 hear: intermediateCatchEvent; message go ="key"
+tell: intermediateThrowEvent; signal polished
 listen: intermediateCatchEvent; signal all-clear
 start -> fork -> hold -> end
 fork -> engrave -> end
-fork -> polish -> end
+fork -> polish -> tell -> end
 fork -> hear -> listen -> end`))
 		key := w.startMany("held", 1)[0]
 		mustHave := func(eventType string, want int) { w.mustEachHave([]uint64{key}, eventType, times(want)) }
@@ -47,24 +48,23 @@ fork -> hear -> listen -> end`))
 
 		w.command(suspension(key, false))
 		w.must(w.codeOf(suspension(key, false)) == api.Code_INVALID_STATE, "an instance can be suspended twice")
-		// This message leads to a signal wait, which its acknowledgement must not wait for.
 		message := w.command(publication("go", "key", 0)).Key
 		w.command(&api.Request{Op: &api.Request_CompleteJob{CompleteJob: &api.CompleteJob{JobKey: leased[0].Key}}})
 		w.stopAll(record.Reboot, w.nodes...)()
 		w.sleep(time.Minute)
 		w.must(w.describe(key).Summary.State == api.State_SUSPENDED, "it is %v", w.describe(key).Summary)
 		w.must(len(w.takeJobs("engrave")) == 0, "a suspended instance's job was handed out")
-		w.must(w.messageState(message) == api.MessageStatus_BUFFERED, "its message is %v", w.messageStatus(message))
-		mustHave("INPUT_QUEUED", 1)
-		mustHave("MESSAGE_RECEIVED", 0)
-		mustHave("JOB_COMPLETED", 0)
-		mustHave("TIMER_FIRED", 0)
-		mustHave("SIGNAL_WAIT_OPENED", 0)
-
-		w.command(suspension(key, true))
+		w.must(w.messageState(message) == api.MessageStatus_DELIVERED, "its message is %v", w.messageStatus(message))
 		mustHave("MESSAGE_RECEIVED", 1)
 		mustHave("JOB_COMPLETED", 1)
 		w.command(&api.Request{Op: &api.Request_Broadcast{Broadcast: &api.Broadcast{Name: "all-clear"}}})
+		mustHave("SIGNAL_RECEIVED", 1)
+		mustHave("ELEMENT_HELD", 1)
+		mustHave("SIGNAL_THROWN", 0)
+		mustHave("TIMER_FIRED", 0)
+
+		w.command(suspension(key, true))
+		mustHave("SIGNAL_THROWN", 1)
 		w.command(&api.Request{Op: &api.Request_CompleteJob{CompleteJob: &api.CompleteJob{JobKey: w.takeJobs("engrave")[0].Key}}})
 		w.sleep(time.Second)
 		mustHave("TIMER_FIRED", 1)
