@@ -84,6 +84,8 @@ type (
 		LastChange() uint64
 		TrimmedChange() uint64
 		AppendChanges(dst []Change, row uint64) []Change
+		DeletedThrough(row uint64) uint64
+		Tombstone(instance uint64) *record.Tombstone
 	}
 	erasureReads interface {
 		Erased(instance uint64) bool

@@ -52,16 +52,17 @@ func TestTheChangeLogIsTrimmedInBatchesAndNeverPastItsEnd(t *testing.T) {
 	s := newState(t)
 	s.Sweeps = state.SweepQueue{State: s}
 	changes := instances.ChangeLog{State: s}
-	for version := range uint64(state.RowsPerItem + 3) {
-		changes.Add(Change{Instance: 1, Version: version + 1, Events: 1}, nil)
+	table := instances.NewTable(&instances.Models{State: s}, &changes, 0, nil)
+	for range state.RowsPerItem + 3 {
+		table.Remove(1, nil)
 		changes.Save()
 		changes.Save() // A commit without changes writes no row.
 	}
 
-	require.Equal(t, state.RowsPerItem, changes.Trim(state.RowsPerItem+2))
-	require.Equal(t, 2, changes.Trim(state.RowsPerItem+2))
+	require.Equal(t, state.RowsPerItem, changes.Trim(rows.NumberValue(state.RowsPerItem+2)))
+	require.Equal(t, 2, changes.Trim(rows.NumberValue(state.RowsPerItem+2)))
 	require.Equal(t, 1, countRows(s, rows.TableChange))
-	require.Panics(t, func() { changes.Trim(state.RowsPerItem + 4) })
+	require.Panics(t, func() { changes.Trim(rows.NumberValue(state.RowsPerItem + 4)) })
 }
 
 func TestAJobIsQueuedWhileItsWaitIsOpen(t *testing.T) {

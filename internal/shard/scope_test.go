@@ -126,7 +126,7 @@ func TestARequestIDThatAnEarlierBuildKeptWithoutItsTenantAnswersOnlyItsRepeat(t 
 	for id, fingerprint := range map[string]uint64{"default": plain, "acme": inAcme} {
 		s.Rows.Put(rows.Annex(key, rows.AnnexReceipt).Number(key).Text(id), rows.NumberValue(fingerprint))
 	}
-	s.instances.Remove(key)
+	s.instances.Remove(key, nil)
 	answer := func(id string, fingerprint, former uint64, scope *api.Scope) api.Code {
 		cmd := c.command(id, "", &api.Request{Op: &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: key}}})
 		cmd.Fingerprint = fingerprint

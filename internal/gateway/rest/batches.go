@@ -218,7 +218,7 @@ type BatchOperation struct {
 	OperationsCompletedCount uint64          `json:"operationsCompletedCount"`
 	OperationsFailedCount    uint64          `json:"operationsFailedCount"`
 	Failures                 []BatchFailure  `json:"failures" doc:"The first few. A list of operations leaves them out."`
-	Filter                   json.RawMessage `json:"filter,omitempty" doc:"As in a search of instances. A list of operations leaves it out."`
+	Filter                   json.RawMessage `json:"filter,omitempty" doc:"As in a search of instances. A list of operations leaves it out, and so does an operation whose filter has values that were erased."`
 	HoldBefore               []string        `json:"holdBefore,omitempty" doc:"The elements that a suspension names."`
 	TenantIDs                []string        `json:"tenantIds,omitempty" doc:"The tenants that it may reach, with * for all. Left out if that is only the default tenant."`
 	Coverage
@@ -241,6 +241,13 @@ type BatchPage struct {
 	Coverage
 }
 
+func shownFilterOf(plan *api.BatchPlan) json.RawMessage {
+	if plan.Redacted || plan.QuotesErasedData() {
+		return nil
+	}
+	return instanceFilterOf(plan.Conditions)
+}
+
 func batchReply(resp *api.Response) BatchOperation { return batchPageOf(resp).Items[0] }
 
 func batchPageOf(resp *api.Response) BatchPage {
@@ -255,7 +262,7 @@ func batchPageOf(resp *api.Response) BatchPage {
 			State:        b.State.String(), StartDate: timeOf(b.CreatedAt), EndDate: nullableTime(b.EndedAt),
 			OperationsTotalCount: total, OperationsCompletedCount: b.Completed, OperationsFailedCount: b.Failed,
 			Failures: list(b.Failures, func(f *api.BatchFailure) BatchFailure { return BatchFailure{Key(f.InstanceKey), f.Detail} }),
-			Filter:   instanceFilterOf(b.Plan.Conditions), Coverage: coverageOf(all.Coverage), ActorID: NullableText(b.Actor), Errors: []Null{},
+			Filter:   shownFilterOf(b.Plan), Coverage: coverageOf(all.Coverage), ActorID: NullableText(b.Actor), Errors: []Null{},
 			TenantIDs: b.Plan.Scope().GetTenants(), HoldBefore: b.Plan.HoldBefore,
 		}
 	})

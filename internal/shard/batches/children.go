@@ -40,7 +40,7 @@ func (bo *Operations) EraseAnyway(argument []byte) {
 }
 
 func (r *sliceRun) eraseChild(i *instances.Instance) {
-	if part := r.part; !part.Walked && keys.Block(i.Key) <= part.LastBlock && r.judgeAgain(i).Matches {
+	if part := r.part; !part.Walked && !part.Batch.Plan.Redacted && keys.Block(i.Key) <= part.LastBlock && r.judgeAgain(i).Matches {
 		part.Batch.Completed++
 	}
 	r.Eraser.OnErasure(&record.Erasure{Child: i.Key, Batch: r.part.Batch.Key})

@@ -126,6 +126,9 @@ func (bo *Operations) setState(b *api.Batch, state api.Batch_State) {
 	if b.Ended() {
 		b.EndedAt = bo.Meta.Now
 	}
+	if b.Ended() && b.Plan.QuotesErasedData() {
+		bo.redact(b)
+	}
 }
 
 // Update creates the shard's part unless it exists, and adds the orders that it lacks. It is idempotent.
@@ -146,6 +149,11 @@ func (bo *Operations) Update(sent *api.Batch) state.Result {
 	part.Batch.AddOrders(sent.Orders)
 	if !part.Batch.Ended() {
 		bo.setState(part.Batch, part.Batch.OrderedState())
+	}
+	if part.Batch.Plan.Redacted && !part.Batch.Ended() {
+		detail := "a shard heard of this operation only after the others had ended it and dropped its filter: create it again, with a new request id"
+		part.Batch.Failures = []*api.BatchFailure{{Detail: detail}}
+		bo.setState(part.Batch, api.Batch_FAILED)
 	}
 	bo.save(part)
 	return state.Result{Receipt: &record.Receipt{BatchSlotsEnd: bo.Slots.Last + 1}}
@@ -224,7 +232,11 @@ func (bo *Operations) Read(operation uint64, scope *api.Scope) *api.Batches {
 		}
 		return answer
 	}
-	for _, key := range bo.listed(scope) {
+	limit := 2 * api.MaxListedBatches
+	if scope != nil {
+		limit = api.MaxSiftedBatches
+	}
+	for _, key := range bo.listed(limit) {
 		part := bo.load(key)
 		if part == nil {
 			panic(fmt.Sprintf("shard: the list of batch operations has the key %d, but no part", key))
@@ -243,11 +255,7 @@ func (bo *Operations) Read(operation uint64, scope *api.Scope) *api.Batches {
 }
 
 // listed returns the keys of the newest operations, and then of the others that have not ended.
-func (bo *Operations) listed(scope *api.Scope) (operations []uint64) {
-	limit := 2 * api.MaxListedBatches
-	if scope != nil {
-		limit = api.MaxSiftedBatches
-	}
+func (bo *Operations) listed(limit int) (operations []uint64) {
 	for _, kind := range []byte{batchByAge, batchActive, batchSuspended} {
 		all := rows.In(rows.TableBatch).Kind(kind)
 		for _, row := range bo.Rows.FirstKeys(all, all.End(), limit) {

@@ -20,8 +20,8 @@ import (
 //
 // The journal goes at once, as it would in a sweep. The request ids stay for the dedup window, or else
 // the repeat of a start would create the instance again. So does the result of an awaited start; see starts/start.go.
-// The change log still names the instance, so a row in rows.TableErased tells the change feed that these events
-// were not lost by accident. The sweep that would have deleted the journal deletes that row.
+// The change log gets a tombstone, from which the change feed tells its readers. A row in rows.TableErased passes the
+// erasure on to the children that turn up later. The sweep that would have deleted the journal deletes that row.
 //
 // A child is kept for as long as its parent, unless it is erased by its own key. It has copies of its parent's
 // data, and is a part of its history. The steps:
@@ -67,13 +67,13 @@ func (e *Eraser) Apply(cmd *record.Command) state.Result {
 		return state.Refuse(api.Code_INVALID_STATE, "instance %d is active: cancel it, and then erase it", key)
 	}
 	e.Instances.FileReceipt(i, id, process.Receipt{Target: key, Fingerprint: instances.FingerprintOf(cmd)})
-	e.CausedBy(e.HeldBy(hold), func() { e.Erase(i, e.Meta.Now+e.IdLife(), 0) })
+	e.CausedBy(e.HeldBy(hold), func() { e.Erase(i, e.Meta.Now+e.IdLife(), 0, cmd.Actor) })
 	return state.Result{Hold: hold}
 }
 
 // Erase deletes an ended instance, and keeps its request ids until idsEnd. Its row in rows.TableErased has the present cause and
 // the batch operation, which may be zero, until all the chunks are deleted, because those may show further children.
-func (e *Eraser) Erase(i *instances.Instance, idsEnd int64, batch uint64) {
+func (e *Eraser) Erase(i *instances.Instance, idsEnd int64, batch uint64, actor string) {
 	key := i.Key
 	swept := i.IsChunked()
 	e.Holds.Add(e.Cause.Holds)
@@ -82,14 +82,19 @@ func (e *Eraser) Erase(i *instances.Instance, idsEnd int64, batch uint64) {
 		head = rows.Key{byBatch}.Number(batch)
 	}
 	e.Rows.Put(erasedKey(key), append(head, e.Encode(e.Cause.Record())...))
-	e.deleteJournal(i, idsEnd)
+	tombstone := &record.Tombstone{State: i.State, StartedAt: i.StartedAt, EndedAt: i.EndedAt, ErasedAt: e.Meta.Now, Actor: actor}
+	for tenure := range i.Definitions() {
+		tombstone.Definitions = append(tombstone.Definitions, tenure.Key)
+		tombstone.LastVersions = append(tombstone.LastVersions, tenure.Through)
+	}
+	e.deleteJournal(i, idsEnd, tombstone)
 	if !swept {
 		e.ClearAnnex(state.SweepAnnex, rows.NumberValue(key)) // Even a short journal can have left user tasks there.
 	}
 }
 
-// deleteJournal deletes an ended instance, and keeps its request ids until idsEnd.
-func (e *Eraser) deleteJournal(i *instances.Instance, idsEnd int64) {
+// deleteJournal deletes an ended instance, and keeps its request ids until idsEnd. The tombstone is nil if its retention is over.
+func (e *Eraser) deleteJournal(i *instances.Instance, idsEnd int64, tombstone *record.Tombstone) {
 	key := i.Key
 	for _, child := range slices.Collect(process.Children(key, i.Tail())) {
 		e.eraseChild(key, child)
@@ -105,7 +110,7 @@ func (e *Eraser) deleteJournal(i *instances.Instance, idsEnd int64) {
 			e.ClearAnnex(state.SweepAnnex, rows.NumberValue(key))
 		}
 	}
-	e.Instances.Remove(key)
+	e.Instances.Remove(key, tombstone)
 }
 
 // ClearAnnex is a sweep that deletes a part of an instance's annex, under the cause of its erasure if there was one.
@@ -171,10 +176,10 @@ func (e *Eraser) OnErasure(m *record.Erasure) {
 	case i == nil:
 	case m.Expired:
 		if i.State.Ended() && i.EndedAt+e.Meta.Settings.Retention <= e.Meta.Passed {
-			e.deleteJournal(i, i.EndedAt+e.IdLife())
+			e.deleteJournal(i, i.EndedAt+e.IdLife(), nil)
 		}
 	case i.State.Ended():
-		e.Erase(i, i.EndedAt+e.IdLife(), m.Batch)
+		e.Erase(i, i.EndedAt+e.IdLife(), m.Batch, "")
 	default:
 		e.Rows.Put(rows.Annex(i.Key, rows.AnnexParentGone), []byte{1})
 	}
@@ -200,7 +205,7 @@ func (e *Eraser) OnQueryConfirmed(query *record.InstanceQuery, keptUntil int64) 
 	case i == nil:
 		e.Sweeps.Soon(state.SweepJournal, child) // It may have been erased meanwhile, and have left a row.
 	case keptUntil == 0:
-		e.deleteJournal(i, i.EndedAt+e.IdLife())
+		e.deleteJournal(i, i.EndedAt+e.IdLife(), nil)
 	default:
 		// The pauses double, or the questions to a parent that calls for ever would grow without bound.
 		e.Sweeps.At(max(keptUntil, 2*e.Meta.Now-i.EndedAt), state.SweepJournal, child)
@@ -218,7 +223,7 @@ func (e *Eraser) ForgetJournal(key uint64) bool {
 	case i.Caller.Instance != 0:
 		e.askAboutParent(i)
 	default:
-		e.deleteJournal(i, i.EndedAt+e.IdLife())
+		e.deleteJournal(i, i.EndedAt+e.IdLife(), nil)
 	}
 	return true
 }

@@ -1,0 +1,120 @@
+package instances
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/shard/state"
+)
+
+// Trimming the change log.
+//
+// The problem: the feed must give the events of every journal that is kept, and an instance can outlive the retention by years.
+// But the log must not grow with the instances that are gone.
+//
+// The invariant: a change is dropped only after its lifetime, and only once its instance is gone. A gap takes its place, so the
+// other changes of its row keep their places, which cursors name. A row that has only gaps is deleted.
+//
+// So a first sweep goes through the rows in order. Where it leaves any, it schedules another for those rows, and so on.
+
+const (
+	// minChangeLife is the least time that a change is kept, however short the retention.
+	minChangeLife = int64(time.Minute / time.Millisecond)
+	trimEvery     = 10 * state.Second
+)
+
+func (cl *ChangeLog) lifetime() int64 { return max(cl.Meta.Settings.Retention, minChangeLife) }
+
+func (cl *ChangeLog) scheduleTrim() {
+	cl.Meta.TrimScheduledAt = cl.Meta.Now
+	cl.Sweeps.At(cl.Meta.Now+cl.lifetime(), state.SweepChanges, rows.NumberValue(cl.Meta.LastChange))
+}
+
+// Trim is the first sweep of the rows up to a number. It schedules itself again for those that it has no time for.
+func (cl *ChangeLog) Trim(argument []byte) (visited int) {
+	through := rows.Number(argument)
+	if through > cl.Meta.LastChange {
+		panic(fmt.Sprintf("shard: the change log is to be trimmed through row %d, but ends at %d", through, cl.Meta.LastChange))
+	}
+	if cl.Meta.TrimmedChange < through {
+		cl.Meta.TrimmedChange, visited = cl.trimSome(cl.Meta.TrimmedChange, through, cl.lifetime())
+	}
+	if cl.Meta.TrimmedChange < through {
+		cl.Sweeps.Soon(state.SweepChanges, argument)
+	}
+	// A shard that has fallen idle saves no more changes, so nothing else would schedule the trimming of
+	// its last rows.
+	if through < cl.Meta.LastChange && cl.Meta.TrimScheduledAt+cl.lifetime() < cl.Meta.Passed {
+		cl.scheduleTrim()
+	}
+	return visited
+}
+
+// TrimAgain is a later sweep of some rows. The pauses double, so a long-lived instance costs few of them.
+func (cl *ChangeLog) TrimAgain(argument []byte) (visited int) {
+	through := rows.Number(argument[8:])
+	pause := int64(rows.Number(argument[16:]))
+	reached, visited := cl.trimSome(rows.Number(argument), through, 2*pause)
+	if reached < through {
+		cl.Sweeps.Soon(state.SweepOldChanges, oldRows(reached, through, pause))
+	}
+	return visited
+}
+
+func oldRows(after, through uint64, pause int64) []byte {
+	return rows.Key(nil).Number(after).Number(through).Number(uint64(pause))
+}
+
+// trimSome trims the first rows of a range, and returns the last of them. What is left of them is swept again after a pause.
+func (cl *ChangeLog) trimSome(after, through uint64, pause int64) (reached uint64, visited int) {
+	var firstLeft, lastLeft uint64
+	isKept := map[uint64]bool{}
+	for reached = after; reached < through && reached-after < state.RowsPerItem && (reached == after || !cl.Meter.Exhausted()); {
+		reached++
+		if cl.trimRow(reached, isKept) {
+			lastLeft = reached
+		}
+		if firstLeft == 0 {
+			firstLeft = lastLeft
+		}
+	}
+	if lastLeft != 0 {
+		cl.Sweeps.At(cl.Meta.Now+pause, state.SweepOldChanges, oldRows(firstLeft-1, lastLeft, pause))
+	}
+	return reached, int(reached - after)
+}
+
+// trimRow drops the changes of the instances that are gone, and reports whether any are left. isKept remembers its look-ups.
+func (cl *ChangeLog) trimRow(number uint64, isKept map[uint64]bool) (hasAny bool) {
+	row := cl.Rows.Get(changeKey(number))
+	if row == nil {
+		return false
+	}
+	row = bytes.Clone(row)
+	var left []byte
+	gap := uint64(0)
+	for _, c := range appendDecoded(nil, row) {
+		if _, known := isKept[c.Instance]; !known && c.Version > 0 {
+			isKept[c.Instance] = cl.Rows.Get(RowKey(c.Instance)) != nil
+		}
+		if c.Erased {
+			cl.Rows.Delete(tombstoneKey(c.Instance))
+		}
+		if !isKept[c.Instance] {
+			gap++
+			continue
+		}
+		left = appendEncoded(appendGap(left, gap), c)
+		gap = 0
+	}
+	if left == nil {
+		cl.Rows.Delete(changeKey(number))
+		return false
+	}
+	if left = appendGap(left, gap); !bytes.Equal(left, row) {
+		cl.Rows.Put(changeKey(number), left)
+	}
+	return true
+}
