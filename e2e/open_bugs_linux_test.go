@@ -33,7 +33,7 @@ var bugScripts = []bugScript{
 	{mended: true, openBug: "old-event-subprocess-dropped", folder: "upgrade"},
 	{mended: true, openBug: "old-subprocess-lacks-variables", folder: "upgrade"},
 	{mended: true, openBug: "old-suspension-misses-message", folder: "upgrade"},
-	{openBug: "signal-event-without-key", folder: "upgrade", byChance: true},
+	{mended: true, openBug: "signal-event-without-key", folder: "upgrade"},
 }
 
 func TestOpenBugs(t *testing.T) {

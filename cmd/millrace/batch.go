@@ -196,7 +196,7 @@ func listBatchesCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list", Short: "List the newest batch operations, and those that have not ended", Args: cobra.NoArgs}
 	remoteCommand(cmd, func(ctx context.Context, r *remote, _ []string) error {
 		var page rest.BatchPage
-		if err := r.post(ctx, "/v2/batch-operations/search", nil, &page); err != nil {
+		if err := r.post(ctx, "/v2/batch-operations/search?allowPartial=true", nil, &page); err != nil {
 			return err
 		}
 		return r.reportFromShards(page, "instances", page.MissingShards, func(w io.Writer) { describeBatches(w, page.Items...) })

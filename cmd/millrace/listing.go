@@ -46,7 +46,7 @@ func searchKeeping[Item any](ctx context.Context, r *remote, q query, keep func(
 		size := min(largestPage, limit-len(l.Items))
 		search["page"] = map[string]any{"limit": size, "after": page.Page.EndCursor}
 		page = rest.Page[Item]{}
-		if err := r.post(ctx, "/v2/"+q.collection+"/search", search, &page); err != nil {
+		if err := r.post(ctx, "/v2/"+q.collection+"/search?allowPartial=true", search, &page); err != nil {
 			return nil, err
 		}
 		l.Items = keep(append(l.Items, page.Items...))

@@ -33,7 +33,7 @@ const (
 // write is acknowledged once all shards have logged it. If only some have, the outcome is unknown, and a
 // repeat or any later order brings the others up to date. An operation's key is a hash of its request id,
 // so a repeat meets the first attempt.
-type batchCoordinator struct{ calls *caller }
+type batchCoordinator struct{ *Frontend }
 
 // idHash returns a valid key for a request id.
 func idHash(requestID string) uint64 { return xxhash.Sum64String(requestID)>>1 | 1 }
@@ -119,6 +119,9 @@ func mergeParts(parts []*api.Batch, coverage *api.Coverage) *api.Batch {
 	states := map[api.Batch_State]bool{}
 	endedAt := int64(0)
 	for _, part := range parts {
+		if whole.Plan.Redacted {
+			whole.Plan = part.Plan
+		}
 		states[part.State] = true
 		endedAt = max(endedAt, part.EndedAt)
 		whole.CreatedAt = min(whole.CreatedAt, part.CreatedAt)
@@ -170,13 +173,14 @@ func (c batchCoordinator) create(cmd *record.Command, address string, deadline t
 		case len(found.Batches) > 0 && (!cmd.Repeats(found.Batches[0].Fingerprint) || tenantsDiffer(found.Batches[0].Plan, plan)):
 			done(api.Failure(api.Code_REQUEST_ID_REUSED, "request id %q was used before for another batch operation: give this one a new id", cmd.Request.RequestId))
 		case len(found.Batches) > 0:
+			found.Batches[0].Plan = found.Batches[0].Plan.Unredact(plan) // Some shard may not have logged it.
 			c.spread(found.Batches[0], true, deadline, created, done)
 		case len(found.Coverage.MissingShards) > 0:
 			done(api.RefuseForNow(api.Code_UNAVAILABLE, "a batch operation needs every shard, and shards %v did not answer", found.Coverage.MissingShards))
 		case cmd.Deleted:
 			done(api.Failure(api.Code_NOT_FOUND, "process definition %d has been deleted: deploy it again, or name another version", plan.DefinitionKey))
 		default:
-			c.decide(b, deadline, created, done)
+			c.unlessSignalIsKeyless(plan.Conditions, done, func() { c.decide(b, deadline, created, done) })
 		}
 	})
 }

@@ -80,13 +80,12 @@ func (f *Frontend) searchShards(op *api.Search, slots keys.Range, byShares bool,
 			all.PartialInstances = slices.DeleteFunc(all.PartialInstances, func(key uint64) bool { return key == search.Unnamed })
 			if op.From == nil && len(all.Items) == 0 && all.Next == nil && len(all.PartialInstances) > 0 {
 				// Stock clients ignore the list of partial instances, and would believe an empty answer.
-				done(api.Failure(api.Code_TOO_LARGE, "the journal of instance %d is too long to search for what has ended: "+
-					"filter by a current state, or read /api/v1/instances/{key}/journal", all.PartialInstances[0]))
+				done(search.TooLongToSearch(all.PartialInstances[0]))
 				return
 			}
 			all.Exact = all.Exact && whole
 			all.Next = search.NextCursor(op, all, g.missing)
-			done(found(all))
+			f.unlessKeyless(op, all, done)
 		},
 	}
 	f.calls.gather(&api.Request{Op: &api.Request_Search{Search: asked}}, slots, g)

@@ -99,7 +99,7 @@ func (g *guard) proceed(p passage) {
 	if req.GetGetCluster() != nil {
 		done = p.showingOnlyOwnWork(done)
 	}
-	if req.GetListInstances() != nil && !p.seesAll() {
+	if req.GetListInstances() != nil && !p.seesAll() || req.GetCount().GetTimerHours() > 0 && !p.caller.ReachesAllTenants() {
 		req.Scope = p.reach()
 	}
 	p.qualifyID()

@@ -24,6 +24,8 @@ type narrowing struct {
 	signal      *api.Operand
 	signalHours []uint32
 	nextHour    uint32
+	// hasKeyless says that the shard has deliveries of the first release that name no signal's key.
+	hasKeyless bool
 	// reached has its instances on one page.
 	reached     []uint64
 	reachedPage uint64
@@ -87,13 +89,22 @@ func (s *Search) findSignal() (goOn bool) {
 			n.signalHours = append(n.signalHours, hour)
 			n.pages = append(n.pages, pages...)
 		}
+		n.hasKeyless = n.hasKeyless || table.HasReachedAny(hour, 0)
 		n.nextHour = hour + 1
-		s.chargeUndivided(2*costOfRow + costOfScannedRow*time.Duration(len(pages)))
+		s.chargeUndivided(3*costOfRow + costOfScannedRow*time.Duration(len(pages)))
 		if s.stepIsOver() {
 			return false
 		}
 	}
 	return true
+}
+
+// keylessUntil returns api.Found.KeylessUntil. A shard delivers a signal either with its key to all, or without it to all.
+func (s *Search) keylessUntil() int64 {
+	if n := &s.narrowing; n.hasKeyless && len(n.signalHours) == 0 {
+		return s.view.shard.Meta.ConvertedAt
+	}
+	return 0
 }
 
 // meetsSignal reports whether the filter names no signal, or one that has reached an instance.

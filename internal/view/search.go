@@ -559,6 +559,7 @@ func (s *Search) Found() *api.Found {
 		s.found.Next.ByEnd = s.req.ByEnd
 	}
 	s.found.Tally = s.sortedTally()
+	s.found.KeylessUntil = s.keylessUntil()
 	s.found.Exact = s.counted
 	if !s.counted {
 		s.found.Total = uint64(len(s.found.Items))

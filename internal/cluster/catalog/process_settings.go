@@ -72,7 +72,7 @@ func (m *Map) Status(key uint64) *api.DefinitionStatus {
 		}
 	}
 	slices.Sort(indexed)
-	return &api.DefinitionStatus{Suspended: m.suspended(key), IndexedVariables: slices.Compact(indexed), HoldBefore: m.processSettings.HeldIn(key)}
+	return &api.DefinitionStatus{Suspended: m.suspended(key), Deleted: m.Deleted(key), IndexedVariables: slices.Compact(indexed), HoldBefore: m.processSettings.HeldIn(key)}
 }
 
 // Selected returns the definitions that a request names. Deleted ones count, because they may have instances.

@@ -49,6 +49,8 @@ func (c *call) ask(req *api.Request) *api.Response {
 	resp := c.answer(req)
 	if resp.Code != api.Code_OK {
 		c.problem = problemOf(resp)
+	}
+	if c.problem != nil {
 		return nil
 	}
 	return resp

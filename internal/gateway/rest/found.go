@@ -41,7 +41,7 @@ type ProcessDefinition struct {
 	ResourceName         string       `json:"resourceName"`
 	TenantID             string       `json:"tenantId"`
 	HasStartForm         bool         `json:"hasStartForm"`
-	State                string       `json:"state" doc:"ACTIVE or SUSPENDED."`
+	State                string       `json:"state" doc:"ACTIVE, SUSPENDED or DELETED. Instances of a deleted version may still run."`
 	VersionTag           NullableText `json:"versionTag"`
 	IndexedVariables     []string     `json:"indexedVariables" doc:"Those that its model or an operator has declared."`
 	HoldBefore           []string     `json:"holdBefore,omitempty" doc:"The elements that its suspension names."`
@@ -49,12 +49,14 @@ type ProcessDefinition struct {
 
 func processDefinitionOf(item *api.Item) ProcessDefinition {
 	d := item.Instance.Definition
-	state := api.State_ACTIVE
-	if item.Status.GetSuspended() {
-		state = api.State_SUSPENDED
+	state := api.State_ACTIVE.String()
+	if item.Status.GetDeleted() {
+		state = "DELETED"
+	} else if item.Status.GetSuspended() {
+		state = api.State_SUSPENDED.String()
 	}
 	return ProcessDefinition{
-		Key(d.Key), d.ProcessId, item.Instance.ProcessName, d.Version, d.ResourceName, api.TenantID(d.Tenant), d.StartForm != nil, state.String(),
+		Key(d.Key), d.ProcessId, item.Instance.ProcessName, d.Version, d.ResourceName, api.TenantID(d.Tenant), d.StartForm != nil, state,
 		NullableText(item.Instance.VersionTag), append([]string{}, item.Status.GetIndexedVariables()...), item.Status.GetHoldBefore(),
 	}
 }

@@ -21,7 +21,7 @@ func (c *call) gather(op *api.Search, enough int) *api.Response {
 			return resp
 		}
 	}
-	return tooMuchToGather()
+	return tooMuchToGather(op)
 }
 
 // gatherAtOnePosition returns nil if a shard can no longer show an instance as it was at that position.
@@ -47,7 +47,7 @@ func (c *call) gatherAtOnePosition(op *api.Search, enough int) (first *api.Respo
 		needsAll := enough > maxGatheredItems
 		switch {
 		case needsAll && max(uint64(gathered), page.Total) > maxGatheredItems || size > maxGatheredBytes:
-			return tooMuchToGather()
+			return tooMuchToGather(op)
 		case page.Next == nil || search.OnlyMissingRemain(op, page):
 			all.Total = uint64(gathered)
 			all.Exact = len(all.Coverage.GetMissingShards())+len(all.PartialInstances) == 0
@@ -60,12 +60,12 @@ func (c *call) gatherAtOnePosition(op *api.Search, enough int) (first *api.Respo
 		op.From = page.Next
 		op.AsOf = all.Coverage.GetPosition()
 	}
-	return tooMuchToGather()
+	return tooMuchToGather(op)
 }
 
-func tooMuchToGather() *api.Response {
+func tooMuchToGather(op *api.Search) *api.Response {
 	return api.Failure(api.Code_TOO_LARGE, "this request needs all its matches at once, and they are too many (over %d, or %d MiB) or take too long to find: "+
-		"narrow the filter, or leave out sort and page.from", maxGatheredItems, maxGatheredBytes>>20)
+		"%s, or leave out sort and page.from", maxGatheredItems, maxGatheredBytes>>20, remedyFor(op))
 }
 
 func appendPage(all, page *api.Found) {

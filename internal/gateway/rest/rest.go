@@ -101,10 +101,14 @@ func (route *route) parse(c *call) *api.Request {
 }
 
 func (route *route) await(c *call, req *api.Request) {
-	if req.GetActivateJobs() != nil || req.Awaits() || c.arrangement != nil {
+	if req.GetActivateJobs() != nil || req.Awaits() || req.GetSearch() != nil {
 		watchClient(c.w)
 	}
-	route.respond(c, req, c.answer(req))
+	if resp := c.answer(req); c.problem != nil {
+		refuse(c.w, c.r, c.problem)
+	} else {
+		route.respond(c, req, resp)
+	}
 }
 
 func (route *route) respond(c *call, req *api.Request, resp *api.Response) {

@@ -122,12 +122,8 @@ func (c *call) sortMember(p presentation, name string) []int {
 	return nil
 }
 
-// answer is submit for a request that may be a search with an arrangement.
-func (c *call) answer(req *api.Request) *api.Response {
-	op := req.GetSearch()
-	if op == nil || c.arrangement == nil {
-		return c.submit(req)
-	}
+// answerArranged answers a search that has an arrangement.
+func (c *call) answerArranged(op *api.Search) *api.Response {
 	limit := min(cmp.Or(int(op.Limit), gateway.DefaultItems), gateway.MaxItems)
 	switch a := c.arrangement; {
 	case a.mayGoByEnd:
@@ -139,7 +135,7 @@ func (c *call) answer(req *api.Request) *api.Response {
 	case len(a.passOver) > 0:
 		return c.answerPassingOver(op, limit)
 	}
-	return c.submit(req)
+	return c.readOn(op)
 }
 
 func (c *call) answerAtOffset(op *api.Search, limit int) *api.Response {

@@ -26,7 +26,7 @@ func (c *call) answerSortedOrByEnd(op *api.Search, limit int) *api.Response {
 	byEnd.ByEnd = true
 	byEnd.NewestFirst = c.arrangement.fields[0].descending
 	c.arrangement = &arrangement{skip: c.arrangement.skip, passOver: returned}
-	return c.answer(&api.Request{Op: &api.Request_Search{Search: byEnd}})
+	return c.answerArranged(byEnd)
 }
 
 // answerPassingOver returns the next instances in the shards' order that no earlier page has had. It reads on while

@@ -41,6 +41,7 @@ func countElements(c *call, b *statisticsRequest) *Statistics {
 		c.fail(api.Code_TOO_LARGE, "these instances have too much history to count what has ended: narrow the filter, such as by startDate, "+
 			"or read /api/v1/counts?processDefinitionKey=%d, which counts what is active in any number of instances", key)
 	}
+	c.failIfEmptyByChance(len(found.GetTally()), found.GetCoverage().GetMissingShards())
 	return &Statistics{list(found.GetTally(), func(e *api.ElementCount) ElementStatistics {
 		return ElementStatistics{e.ElementId, e.Active - e.Incidents, e.Incidents, e.Completed, e.Terminated}
 	}), coverageOf(found.GetCoverage())}
@@ -233,6 +234,7 @@ func pageAt[Item any](c *call, page offsetPage, all []Item, coverage Coverage) P
 	}
 	from := min(int(page.From), len(all))
 	to := min(from+cmp.Or(int(page.Limit), defaultLimit), len(all))
+	c.failIfEmptyByChance(to-from, coverage.MissingShards)
 	paging := Paging{TotalItems: uint64(len(all)), HasMoreTotalItems: len(coverage.MissingShards) > 0, HasMore: to < len(all)}
 	return Page[Item]{Items: append([]Item{}, all[from:to]...), Page: paging, Coverage: coverage}
 }

@@ -48,7 +48,7 @@ func (r *run) findOnly(d *restEndpoint, it item, filter object) error {
 		Page          struct{ HasMore bool }
 		MissingShards []int64
 	}
-	err := d.call(r.ctx, "/v2/process-instances/search", "", object{"filter": filter}, &reply)
+	err := d.call(r.ctx, "/v2/process-instances/search?allowPartial=true", "", object{"filter": filter}, &reply)
 	switch {
 	case err != nil:
 		return err

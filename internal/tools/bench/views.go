@@ -68,7 +68,7 @@ func (r *run) firstPage(d *restEndpoint) error {
 		MissingShards []int64
 	}
 	element := []string{"await-customs", "hold"}[rand.N(2)]
-	err := d.call(r.ctx, "/v2/process-instances/search", "", object{
+	err := d.call(r.ctx, "/v2/process-instances/search?allowPartial=true", "", object{
 		"filter": object{"processDefinitionId": "shipment", "state": "ACTIVE", "elementId": element},
 		"sort":   []object{{"field": "startDate", "order": "DESC"}}, "page": object{"limit": pageLength},
 	}, &reply)

@@ -128,6 +128,15 @@ func (t *Table) PagesReached(hour uint32, signal uint64) (pages []uint64) {
 	return pages
 }
 
+// HasReachedAny reports whether PagesReached would return any.
+func (t *Table) HasReachedAny(hour uint32, signal uint64) (has bool) {
+	t.rows.Scan(t.key(hour, rowSignal, signal), t.key(hour, rowSignal, signal+1), func(_, _ []byte) bool {
+		has = true
+		return false
+	})
+	return has
+}
+
 // AppendReached appends those instances of one page.
 func (t *Table) AppendReached(dst []uint64, hour uint32, signal, page uint64) []uint64 {
 	return decodeNumbers(dst, t.rows.Get(t.key(hour, rowSignal, signal, page)))

@@ -58,3 +58,9 @@ func asksWhereEndedWere(filter Filter) bool {
 		return api.FiltersIncidents(c.Field) || (c.Field == api.FieldElementID || c.Field == api.FieldErrorMessage) && !c.Negative()
 	})
 }
+
+// TooLongToSearch refuses a search that has found nothing, but has left out the ended items of an instance.
+func TooLongToSearch(instance uint64) *api.Response {
+	return api.Failure(api.Code_TOO_LARGE, "the journal of instance %d is too long to search for what has ended: "+
+		"filter by a current state, or read /api/v1/instances/{key}/journal", instance)
+}

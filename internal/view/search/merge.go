@@ -48,6 +48,7 @@ func MergeFound(s *api.Search, all, part *api.Found) {
 	all.Exact = all.Exact && part.Exact && len(part.PartialInstances) == 0
 	all.PartialInstances = AddPartial(all.PartialInstances, part.PartialInstances...)
 	all.MayHaveChildren = all.MayHaveChildren || part.MayHaveChildren
+	all.KeylessUntil = max(all.KeylessUntil, part.KeylessUntil)
 	all.Tally = mergeElements(all.Tally, part.Tally)
 	if all.Next == nil || part.Next != nil && Compare(s, part.Next, all.Next) < 0 {
 		all.Next = part.Next

@@ -1,4 +1,4 @@
-"""The first release delivers signals while two of four nodes are paused. After the upgrade, each is searched for by its key."""
+"""The first release delivers signals while two of four nodes are paused. After the upgrade, each is searched for by its key, and must be found whole or refused."""
 from lib import *
 
 names = [f"n{i}" for i in range(8)]
@@ -17,5 +17,22 @@ assert c.ready(40)
 keys = {name: send(name, c.must)["signalKey"] for name in names}
 c.upgrade()
 assert all(len(c.events(key, "SIGNAL_RECEIVED")) == 1 for name in names for key in waiting[name])
-found = lambda: sum(len(c.must("POST", "/v2/process-instances/search", {"filter": {"signalKey": key}})["items"]) for key in keys.values())
-verdict(not until(8, lambda: found() == 96), f"searches by signalKey find {found()} of 96 instances")
+
+
+def search(key):
+    """Returns how many instances a whole answer has, or None for a refusal."""
+    for _ in range(20):
+        status, page = c.call("POST", "/v2/process-instances/search", {"filter": {"signalKey": key}})
+        if status == 409 or status == 200 and not page["missingShards"]:
+            return len(page["items"]) if status == 200 else None
+        time.sleep(1)
+    raise AssertionError(page)
+
+
+found = [search(key) for key in keys.values()]
+erasures = [c.call("POST", "/v2/process-instances/deletion", {"filter": {"signalKey": key}})[0] for key in keys.values()]
+assert erasures == [200 if count is not None else 409 for count in found], (found, erasures)
+time.sleep(2)
+c.start("n0")
+later = search(c.must("POST", "/v2/signals/broadcast", {"signalName": "n0"})["signalKey"])
+verdict(later != 1 or set(found) - {12, None}, f"searches by signalKey find {found} of 12 instances each, and {later} of 1 for a later signal")

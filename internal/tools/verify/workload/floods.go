@@ -95,7 +95,7 @@ func (n neighbour) summon() message {
 // search asks for a variable that is not indexed and matches nowhere, so that every journal must be read.
 func (n neighbour) search() message {
 	variables := []object{{"name": "name", "value": object{"$like": "*nowhere*"}}}
-	return post("/v2/process-instances/search", object{"filter": object{"processDefinitionId": n.process(), "variables": variables}})
+	return post("/v2/process-instances/search?allowPartial=true", object{"filter": object{"processDefinitionId": n.process(), "variables": variables}})
 }
 
 // Flood has the neighbour overload the cluster in each of the named shapes once, and again for as long as

@@ -54,7 +54,7 @@ func (a *actor) searchOwn() (keys []record.Key, err error) {
 			}
 		}
 		body := object{"filter": object{"processDefinitionId": object{"$like": a.prefix + "*"}}, "page": page}
-		if err := a.askEveryShard(post("/v2/process-instances/search", body), &got, &got.reflection); err != nil {
+		if err := a.askEveryShard(post("/v2/process-instances/search?allowPartial=true", body), &got, &got.reflection); err != nil {
 			return nil, err
 		}
 		for _, item := range got.Items {

@@ -107,7 +107,7 @@ func (a *actor) search(key record.Key) {
 		Items         []summary
 		MissingShards []int
 	}
-	reply := a.exchange(a.ctx, a.anyNode(), post("/v2/process-instances/search", object{"filter": object{"processInstanceKey": key}}), &answer)
+	reply := a.exchange(a.ctx, a.anyNode(), post("/v2/process-instances/search?allowPartial=true", object{"filter": object{"processInstanceKey": key}}), &answer)
 	for _, item := range answer.Items {
 		a.note(item.read(reply, record.FromSearch, key))
 	}

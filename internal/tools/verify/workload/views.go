@@ -94,7 +94,7 @@ func (a *actor) listActive(process string) {
 		if asked != nil {
 			body["minPosition"] = asked.String()
 		}
-		reply := a.exchange(a.ctx, a.anyNode(), post("/v2/process-instances/search", body), &got)
+		reply := a.exchange(a.ctx, a.anyNode(), post("/v2/process-instances/search?allowPartial=true", body), &got)
 		if !reply.OK() {
 			return
 		}
