@@ -7,9 +7,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
@@ -87,4 +90,37 @@ func TestAKafkaExportPassesOverWhatAMigrationBringsAgainAfterTheUpgrade(t *testi
 	exportOne(scoped, map[rest.Key][]uint64{1: {1, 2, 3}})
 	exportOne(scoped, map[rest.Key][]uint64{2: {1, 2}})
 	require.Equal(t, []string{"1/1", "1/2", "2/1", "1/3", "2/2"}, written)
+}
+
+func TestAKafkaExportStopsAtATopicThatLosesEvents(t *testing.T) {
+	t.Parallel()
+	k := newKafka(t, launch(t, localcluster.Config{Nodes: 1}).Nodes[0].Host).start()
+	// exportTo runs a copy whose feed has one event, and calls then once that is stored.
+	exportTo := func(topic string, then func()) error {
+		then = sync.OnceFunc(then)
+		config := export.Config{Cluster: "c", Workers: 1, Logger: slog.New(slog.DiscardHandler)}
+		config.Read = func(_ context.Context, cursor string, _ bool) (rest.Feed, error) {
+			if cursor != "end" {
+				return rest.Feed{Cursor: "end", Events: make([]rest.FeedEvent, 1)}, nil
+			}
+			then()
+			return rest.Feed{Cursor: cursor, CaughtUp: true}, nil
+		}
+		return export.Kafka(boundedContext(t), config, export.Topic{Name: topic, Part: 1, Parts: 1, Options: []kgo.Opt{kgo.SeedBrokers(k.Address)}})
+	}
+	mustNotRun := func() { t.Error("the export has gone on") }
+
+	require.ErrorContains(t, exportTo("compacted", func() {
+		_, err := k.admin.AlterTopicConfigs(t.Context(), []kadm.AlterConfig{{Name: "cleanup.policy", Value: new("compact,delete")}}, "compacted")
+		assert.NoError(t, err)
+	}), "is compacted")
+	require.ErrorContains(t, exportTo("compacted", mustNotRun), "is compacted")
+
+	require.ErrorContains(t, exportTo("deleted", func() {
+		_, err := k.admin.DeleteTopic(t.Context(), "deleted")
+		assert.NoError(t, err)
+	}), "was deleted")
+	require.ErrorContains(t, exportTo("deleted", mustNotRun), "was deleted")
+	k.makeTopic("deleted", 1)
+	require.ErrorContains(t, exportTo("deleted", mustNotRun), "was deleted")
 }

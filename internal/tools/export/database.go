@@ -26,6 +26,11 @@ func openDatabase(ctx context.Context, url string, connections int) (*pgxpool.Po
 	}
 	settings.MaxConns = int32(connections)
 	settings.ConnConfig.RuntimeParams["client_encoding"] = "UTF8"
+	if mode := &settings.ConnConfig.DefaultQueryExecMode; *mode == pgx.QueryExecModeCacheStatement {
+		// A pooler gives each transaction another session, so statements must have no names. The other such modes send the data
+		// right behind the statement, and the limit on a silent transaction would then not cover it.
+		*mode = pgx.QueryExecModeDescribeExec
+	}
 	dial := settings.ConnConfig.DialFunc
 	settings.ConnConfig.DialFunc = func(dialing context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(dialing, network, address)

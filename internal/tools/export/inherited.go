@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // A reader of some processes gets an instance's earlier events with its migration into those. An earlier release gave them at
@@ -86,7 +87,7 @@ func noteExported(exported map[rest.Key]uint64, record *kgo.Record) {
 	}
 	switch {
 	case json.Unmarshal(record.Value, &e) != nil: // It ends a transaction.
-	case e.Type == "INSTANCE_COMPLETED" || e.Type == "INSTANCE_TERMINATED":
+	case e.Type == "INSTANCE_COMPLETED" || e.Type == "INSTANCE_TERMINATED" || e.Type == api.EventErased:
 		delete(exported, e.ProcessInstanceKey)
 	default:
 		exported[e.ProcessInstanceKey] = e.Version

@@ -12,7 +12,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"golang.org/x/sync/errgroup"
@@ -48,6 +47,8 @@ type place struct {
 	Tenants string `json:"tenants,omitempty"`
 	Parts   int    `json:"parts"`
 	Cursor  string `json:"cursor,omitempty"`
+	// TopicID tells the events' topic from a later one of its name. It is empty in the records of earlier releases.
+	TopicID string `json:"topicId,omitempty"`
 	// Scope is nil in the records of earlier releases.
 	Scope *rest.FeedScope `json:"scope,omitempty"`
 	// Inherited says that the cursor has not caught up since an earlier release moved it. See inherited.go.
@@ -85,6 +86,9 @@ type producer struct {
 	*exporter
 	topic Topic
 	kafka *kgo.Client
+	// hasBegun says that the part has stored a cursor, and topicID is that of the topic that it writes to, once that is known.
+	hasBegun bool
+	topicID  string
 	// scope is that of the part's pages, or nil if it has had none.
 	scope *rest.FeedScope
 	// isInherited is by cursor. exported has the last version in the topic of each active instance, once that has been needed.
@@ -100,7 +104,12 @@ type delivery struct {
 }
 
 func (p *producer) run(ctx context.Context) error {
-	limit, err := p.makeTopics(ctx)
+	admin, err := newTopicAdmin(p.topic)
+	if err != nil {
+		return finalError{err}
+	}
+	defer admin.Close()
+	limit, err := admin.prepare(ctx)
 	if err != nil {
 		return fmt.Errorf("cannot prepare the topics: %w", err)
 	}
@@ -117,49 +126,15 @@ func (p *producer) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	p.topicID, err = admin.checkEvents(ctx, p.hasBegun, p.topicID)
+	if err != nil {
+		return err
+	}
 	p.Logger.Info("exporting", "cluster", p.Cluster)
 	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return admin.watchEvents(ctx, p.topicID) })
 	tasks.Go(func() error { return p.write(ctx, tasks, cursors) })
 	return tasks.Wait()
-}
-
-// makeTopics returns the size of the largest batch that the events' topic takes.
-func (p *producer) makeTopics(ctx context.Context) (int32, error) {
-	c, err := kgo.NewClient(p.topic.Options...)
-	if err != nil {
-		return 0, finalError{err}
-	}
-	defer c.Close()
-	ctx, cancel := context.WithTimeout(ctx, transactionFor)
-	defer cancel()
-	admin := kadm.NewClient(c)
-	existing, err := admin.ListTopics(ctx, p.topic.Name, p.topic.cursors())
-	const brokersDefault = -1
-	if err == nil && !existing.Has(p.topic.Name) {
-		_, err = admin.CreateTopic(ctx, brokersDefault, brokersDefault, map[string]*string{"max.message.bytes": new(strconv.Itoa(largestRecord))}, p.topic.Name)
-	}
-	if err == nil && !existing.Has(p.topic.cursors()) {
-		_, err = admin.CreateTopic(ctx, 1, brokersDefault, map[string]*string{"cleanup.policy": new("compact"), "segment.bytes": new("16777216")}, p.topic.cursors())
-	}
-	if err != nil {
-		return 0, err
-	}
-	described, err := admin.DescribeTopicConfigs(ctx, p.topic.Name, p.topic.cursors())
-	settings := map[string]string{}
-	for _, topic := range described {
-		err = cmp.Or(err, topic.Err)
-		for _, setting := range topic.Configs {
-			settings[topic.Name+" "+setting.Key] = setting.MaybeValue()
-		}
-	}
-	if err != nil {
-		return 0, err
-	}
-	if settings[p.topic.cursors()+" cleanup.policy"] != "compact" || len(existing[p.topic.cursors()].Partitions) > 1 {
-		return 0, finalError{fmt.Errorf("%s must have one partition and cleanup.policy=compact, or it would lose cursors", p.topic.cursors())}
-	}
-	limit, err := strconv.Atoi(settings[p.topic.Name+" max.message.bytes"])
-	return int32(min(limit, largestRecord)), err
 }
 
 // resume shuts out any earlier copy, and returns the cursors by their ids. It writes a record of its own and reads up
@@ -193,6 +168,8 @@ func (p *producer) resume(ctx context.Context) (map[int64]string, error) {
 			name, isOurs := strings.CutPrefix(string(record.Key), fmt.Sprint(p.topic.Part, "/"))
 			if id, err := strconv.ParseInt(name, 10, 64); isOurs && err == nil {
 				cursors[id] = at.Cursor
+				p.hasBegun = true
+				p.topicID = cmp.Or(at.TopicID, p.topicID)
 				p.isInherited[id] = at.Inherited || at.Scope == nil
 				p.scope = cmp.Or(at.Scope, p.scope)
 			}
@@ -217,6 +194,7 @@ func (p *producer) placeRecord(name any, at place) *kgo.Record {
 	at.Cluster = p.Cluster
 	at.Tenants = p.Tenants
 	at.Parts = p.topic.Parts
+	at.TopicID = p.topicID
 	at.Scope = p.scope
 	value, _ := json.Marshal(at)
 	return &kgo.Record{Topic: p.topic.cursors(), Key: fmt.Append(nil, p.topic.Part, "/", name), Value: value}

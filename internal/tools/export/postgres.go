@@ -12,6 +12,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/connect/inbound"
 	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // Postgres exports until ctx ends, or until something is wrong that waiting will not mend.
@@ -147,6 +148,9 @@ func (e *exporter) advance(ctx context.Context, tx pgx.Tx, c cursor, page rest.F
 		err = store(ctx, tx, page)
 	}
 	if err == nil {
+		err = dropErasedData(ctx, tx, page.Events)
+	}
+	if err == nil {
 		const move = `UPDATE millrace_cursors SET cursor = $2, due_at = clock_timestamp() + $3, lost_at = CASE WHEN $4 THEN now() ELSE lost_at END,
 			backup_commit = $5, backup_setbacks = $6 WHERE id = $1`
 		_, err = tx.Exec(ctx, move, c.ID, page.Cursor, pause, page.Lost, c.BackupCommit, c.BackupSetbacks)
@@ -183,6 +187,22 @@ func (e *exporter) keepScope(ctx context.Context, tx pgx.Tx, reads *rest.FeedSco
 		}
 	}
 	_, err := tx.Exec(ctx, "UPDATE millrace_export SET scope = $1", string(inbound.JSON(reads)))
+	return err
+}
+
+// dropErasedData takes the data out of all the rows of the instances whose erasures are among some events.
+func dropErasedData(ctx context.Context, tx pgx.Tx, events []rest.FeedEvent) error {
+	var erased []int64
+	for i := range events {
+		if events[i].Type == api.EventErased {
+			erased = append(erased, int64(events[i].ProcessInstanceKey))
+		}
+	}
+	if len(erased) == 0 {
+		return nil
+	}
+	const drop = " SET event = millrace_without_data(event) WHERE process_instance_key = ANY($1)"
+	_, err := tx.Exec(ctx, "WITH lost AS (UPDATE millrace_lost_events"+drop+") UPDATE millrace_events"+drop, erased)
 	return err
 }
 
