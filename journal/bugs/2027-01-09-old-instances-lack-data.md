@@ -15,4 +15,7 @@ no longer folded, and its shard stopped after the upgrade. The script now has su
 **What is left.** An instance whose journal passed 16 KiB under an earlier release is loaded from a snapshot that lacks them. The facts are still in its journal, but a step may not replay a journal of any length.
 The same holds for an event subprocess that completed under an earlier release, which dropped its completions. Without a snapshot or a bookmark, the fold now keeps those aside, up to 1 MiB a scope, and the next throw takes them back by an event of its own (`process/compensation_v2.go`). So the compensations in old journals fold as they did. A migration under an earlier release loses them too, because its event names no target for their activities. That case has no script of its own.
 
-**Tests.** `e2e/testdata/open/upgrade/old_instances_lack_data.py` shows the first, and `old_subprocess_lacks_variables.py` beside it the mended case. `old_event_subprocess_uncompensated.py` shows the second, and `old_event_subprocess_dropped.py` its mended case. The export's wrong variable has none.
+**The export's wrong variable** had another cause. The first release could give a message back to the front of the inbox (`MESSAGE_RETURNED`), and `millrace_variables` paired the nth `MESSAGE_CONSUMED` with the nth arrival all the same.
+Two instances of the frozen corpus have such a return. The view now follows it, which also mends the rows that are exported already. Attaching the variables in the feed would not have, and would need a replay for each such event. `TestPostgresFoldsAMessageThatTheFirstReleaseReturned` shows it.
+
+**Tests.** `e2e/testdata/open/upgrade/old_instances_lack_data.py` shows the first, and `old_subprocess_lacks_variables.py` beside it the mended case. `old_event_subprocess_uncompensated.py` shows the second, and `old_event_subprocess_dropped.py` its mended case.

@@ -10,12 +10,7 @@
 
 **Test.** `TestAPositionFromALostHistoryIsRefused` in `internal/testing/sim`.
 
-**Cost.** After a setback, an entry has a suffix. It has none before, because its form is documented and programs may parse it.
+**The rest, under cluster version 4.** At first an entry had a suffix only after a setback, because its form was documented and programs may parse it. So two unrelated clusters gave the very same text, and the position of one was accepted by the other.
+Now every entry names its cluster, and the changelog gives the step. An entry without a suffix is still accepted, since readers have stored such ones. See [the design](../2027-01-10-answers-that-do-not-mislead.md).
 
-A position that names an unrelated cluster gets 400 as `minPosition` too, as it did in the feed.
-
-**Still open.** The position of an unrelated cluster that was never set back is not recognized. While an entry has its documented form, no fix is possible: it is a range of slots and a count of commits, so two clusters give the very same text.
-A suffix on every entry would end that, and would break each program that parses the count, to guard against a mistake that no fault causes. The feed's cursors, which are what readers store, do name their cluster.
-The subtest `never_set_back` is expected to fail. Nothing is resumed from `catalog:N`.
-
-Two ways round the proof were weighed on paper. Counting from a number of the cluster's own keeps the form, but 41c8fb7b documents N as the number of commits. A field beside `position` would not reach the feed or `minPosition`, which are given the entries alone.
+Two other ways were weighed on paper. Counting from a number of the cluster's own keeps the form, but 41c8fb7b documents N as the number of commits. A field beside `position` would not reach the feed or `minPosition`, which are given the entries alone.

@@ -16,6 +16,7 @@
 
 The Kafka export wrote those events twice. While it has a cursor that has not caught up since the earlier release, it now reads its topic once at each start, and passes over what that has. `TestAKafkaExportPassesOverWhatAMigrationBringsAgainAfterTheUpgrade` shows it. That costs the right to read the topic, and memory for each active instance.
 
-## Still open
+## Other readers
 
-Any other reader of some processes, as the old exporter is, gets those events twice. No fix is possible in the feed. A reader that passed them before the migration did not get them, one that passed them afterwards did, and 41c8fb7b gave both the same cursor. To leave them out would lose them for the first. `TestAReaderThatLagsAcrossTheUpgradeGetsNoEventTwice` is expected to fail.
+Any other reader of some processes got those events twice, and the feed cannot tell which reader would. One that passed them before the migration did not get them, one that passed them afterwards did, and 41c8fb7b gave both the same cursor.
+So the feed now refuses such a page with 409, unless the reader says that it passes over repeats. See [the design](../2027-01-10-answers-that-do-not-mislead.md). `TestAReaderThatLagsAcrossTheUpgradeGetsNoEventTwice` shows it.
