@@ -61,20 +61,13 @@ func (c *Client) Inventory(ctx context.Context, known Inventory) (Inventory, err
 	}
 }
 
-// A UsedDefinition is one with active instances.
-type UsedDefinition struct {
-	Definition
-	// HasMigrated says that one of them has been migrated.
-	HasMigrated bool
-}
-
 // DefinitionsInUse returns the definitions that have active instances. It asks every shard, and whole is false if
 // some did not answer.
-func (c *Client) DefinitionsInUse(ctx context.Context) (definitions []UsedDefinition, whole bool, err error) {
+func (c *Client) DefinitionsInUse(ctx context.Context) (definitions []Definition, whole bool, err error) {
 	resp, err := c.call(ctx, &api.Request{Op: &api.Request_Count{Count: &api.Count{}}}, 0)
 	for _, count := range resp.GetCounts().GetDefinitions() {
 		if count.Active > 0 {
-			definitions = append(definitions, UsedDefinition{definitionOf(count.Definition), count.HasMigrated})
+			definitions = append(definitions, definitionOf(count.Definition))
 		}
 	}
 	return definitions, err == nil && len(resp.GetCounts().GetCoverage().GetMissingShards()) == 0, err

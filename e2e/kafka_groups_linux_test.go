@@ -35,10 +35,27 @@ func (c *cluster) modeler(t *testing.T, options ...client.Option) modeler {
 	return modeler{dialed, t}
 }
 
+func (m modeler) tryToDeploy(acceptRepeats bool, id string, elements ...ct.Element) (client.Deployment, error) {
+	resources := []client.Resource{{Name: id + ".bpmn", Content: ct.Process(id, elements...)}}
+	return m.Deploy(boundedContext(m.t), client.DeployRequest{Resources: resources, AcceptRepeats: acceptRepeats})
+}
+
 func (m modeler) deploy(id string, elements ...ct.Element) client.Definition {
-	made, err := m.Deploy(boundedContext(m.t), client.DeployRequest{Resources: []client.Resource{{Name: id + ".bpmn", Content: ct.Process(id, elements...)}}})
+	made, err := m.tryToDeploy(false, id, elements...)
 	require.NoError(m.t, err)
 	return made.Definitions[0]
+}
+
+func (m modeler) requireRefused(id string, elements ...ct.Element) {
+	_, err := m.tryToDeploy(false, id, elements...)
+	require.ErrorContains(m.t, err, "acceptRepeats")
+}
+
+// deployAccepting deploys a model that is refused unless it accepts repeats.
+func (m modeler) deployAccepting(id string, elements ...ct.Element) {
+	m.requireRefused(id, elements...)
+	_, err := m.tryToDeploy(true, id, elements...)
+	require.NoError(m.t, err)
 }
 
 func (m modeler) delete(d client.Definition) {
@@ -151,7 +168,7 @@ func TestKafkaGroups(t *testing.T) {
 		h.awaitProblem(t, "is suspended")
 		h.signal(syscall.SIGKILL)
 		require.Zero(t, c.committed(c.topic), "the record is to be sent again")
-		m.deploy("p", ct.Start("", nil), ct.Hold("scan", c.taking("=true", ct.Fields{"messageIdExpression": "=value.n"})))
+		m.deployAccepting("p", ct.Start("", nil), ct.Hold("scan", c.taking("=true", ct.Fields{"messageIdExpression": "=value.n"})))
 		d.must(post(object{"processDefinitionId": "brake"}, "/v2/process-definitions/resumption"))
 		h.start()
 		c.awaitCommitted(1)
@@ -160,10 +177,10 @@ func TestKafkaGroups(t *testing.T) {
 
 	run("records whose answers were lost are taken once, although their wait gets a message id", func(t *testing.T, c topicRig) {
 		m := c.nodes.modeler(t)
-		deploy := func(id string) {
-			m.deploy("p", ct.Start("", nil), ct.Hold("scan", c.taking("=true", ct.Fields{"messageIdExpression": id, "resultExpression": "=value"})))
+		hold := func(id string) ct.Element {
+			return ct.Hold("scan", c.taking("=true", ct.Fields{"messageIdExpression": id, "resultExpression": "=value"}))
 		}
-		deploy("")
+		m.deploy("p", ct.Start("", nil), hold(""))
 		var keys []int64
 		var records []*kgo.Record
 		for n := range 20 {
@@ -179,12 +196,46 @@ func TestKafkaGroups(t *testing.T) {
 		await(t, "a record is taken", func() bool { return slices.ContainsFunc(keys, func(key int64) bool { return m.received(key) != "" }) })
 		h.signal(syscall.SIGKILL)
 		require.Zero(t, c.committed(c.topic), "the records are to be sent again")
-		deploy("=value.id")
+		m.deployAccepting("p", ct.Start("", nil), hold("=value.id"))
 		c.connectors(c.nodes.Cluster).start()
 		c.awaitCommitted(len(records))
 		for n, key := range keys {
 			require.Equal(t, string(records[n].Value), m.received(key))
 		}
+	})
+
+	run("two groups of one process keep their message's id", func(t *testing.T, c topicRig) {
+		m := c.nodes.modeler(t)
+		elements := func(first, second string) []ct.Element {
+			inFirst := c.taking("=value.n = 1", ct.Fields{"messageIdExpression": first, "resultExpression": "=value"})
+			inSecond := c.taking("=true", ct.Fields{"groupId": "second", "messageIdExpression": second, "resultExpression": "=value"})
+			return []ct.Element{ct.Start("", nil), ct.Catch("scan", inFirst), ct.Hold("scan", inSecond)}
+		}
+		m.deploy("p", elements("", "")...)
+		key := m.start("p")
+		c.put(0, `{"n":1}`, `{"n":2}`)
+		for range 2 {
+			h := c.connectors(c.nodes.Cluster).start()
+			await(t, "both groups have committed", func() bool { return c.committed(c.topic)+c.committed("second") == 4 })
+			require.Equal(t, `{"n":1}{"n":2}`, m.received(key))
+			h.signal(syscall.SIGTERM)
+			m.requireRefused("p", elements("=value.n", "=value.n")...)
+			m.requireRefused("p", elements("", "=value.n")...)
+			c.setOffset(c.topic, 0)
+			c.setOffset("second", 0)
+		}
+	})
+
+	run("a record that an older version cannot map is an incident, without its headers", func(t *testing.T, c topicRig) {
+		m := c.nodes.modeler(t)
+		m.deploy("p", ct.Start("", nil), ct.Hold("scan", c.taking("=true", ct.Fields{"resultExpression": "=value.n"})))
+		key := m.start("p")
+		m.deploy("p", ct.Start("", nil), ct.Hold("scan", c.taking("=true", nil)))
+		record := &kgo.Record{Topic: c.topic, Key: []byte("KP-1"), Value: []byte(`{"n":1}`), Headers: []kgo.RecordHeader{{Key: "token", Value: []byte("t")}}}
+		require.NoError(t, c.dial().ProduceSync(t.Context(), record).FirstErr())
+		c.connectors(c.nodes.Cluster).start()
+		c.awaitCommitted(1)
+		require.JSONEq(t, fmt.Sprintf(`{"millraceInput":{"key":"KP-1","value":{"n":1},"source":"%s:%d:0"}}`, c.topic, record.Partition), m.received(key))
 	})
 
 	run("a repeat does not renew a record that has expired", func(t *testing.T, c topicRig) {

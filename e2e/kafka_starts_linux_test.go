@@ -28,7 +28,7 @@ type halfSentBatch struct {
 
 func (c topicRig) crashInBatch(message string) *halfSentBatch {
 	b := &halfSentBatch{topicRig: c, m: c.nodes.modeler(c.t), h: c.connectors(c.nodes.Cluster)}
-	b.first = b.startOn(message)
+	b.first = b.m.deploy("p", ct.Start(message, b.consuming(b.topic, nil)))
 	var records []*kgo.Record
 	for n := range 100 { // They have one key, so each waits for the one before.
 		records = append(records, &kgo.Record{Topic: c.topic, Key: []byte("k"), Value: fmt.Appendf(nil, `{"n":%d}`, n)})
@@ -39,8 +39,9 @@ func (c topicRig) crashInBatch(message string) *halfSentBatch {
 	return b
 }
 
-func (b *halfSentBatch) startOn(message string) client.Definition {
-	return b.m.deploy("p", ct.Start(message, b.consuming(b.topic, nil)))
+// startOn accepts repeats, and the batch must have none all the same.
+func (b *halfSentBatch) startOn(message string) {
+	b.m.deployAccepting("p", ct.Start(message, b.consuming(b.topic, nil)))
 }
 
 func (b *halfSentBatch) goOnAndCrash() {
@@ -108,7 +109,7 @@ func TestKafkaStartsAcrossDeployments(t *testing.T) {
 			other := c.nodes.modeler(t).deploy("other", ct.Start("", c.consuming(c.topic, nil)))
 			b := c.crashInBatch("own")
 			b.startOn("order")
-			b.m.deploy("other", ct.Start("order", c.consuming(c.topic, nil)))
+			b.m.deployAccepting("other", ct.Start("order", c.consuming(c.topic, nil)))
 			b.m.delete(b.first)
 			if deletesBoth {
 				b.m.delete(other)
@@ -126,7 +127,7 @@ func TestKafkaStartsAcrossDeployments(t *testing.T) {
 		c.put(0, `{"n":1}`)
 		c.connectors(c.nodes.Cluster).start()
 		c.awaitCommitted(1)
-		m.deploy("behind", ct.Start("own", c.consuming(c.topic, ct.Fields{"groupId": "behind"})))
+		m.deployAccepting("behind", ct.Start("own", c.consuming(c.topic, ct.Fields{"groupId": "behind"})))
 		await(t, "the other group has committed", func() bool { return c.committed("behind") == 1 })
 		c.awaitStarted(1, 1)
 	})
@@ -134,7 +135,8 @@ func TestKafkaStartsAcrossDeployments(t *testing.T) {
 	run("a reset offset doubles nothing that an earlier version has started", func(t *testing.T, c topicRig) {
 		h := c.connectors(c.nodes.Cluster).start()
 		for i, message := range []string{"", "one", "two"} {
-			c.deploy(message, nil)
+			c.deploy("", ct.Fields{"resultVariable": message})
+			c.nodes.modeler(t).requireRefused("p", ct.Start(message+"-start", c.consuming(c.topic, nil)))
 			c.put(0, fmt.Sprintf(`{"n":%d}`, i))
 			c.awaitCommitted(i + 1)
 		}
@@ -256,22 +258,24 @@ func TestKafkaGroupsThatShareAMessage(t *testing.T) {
 		require.Equal(t, `{"parcel":"KP-1","own":2}`, m.received(m.start("behind")))
 	})
 
-	run("a start with a key comes once, although its message changes", func(t *testing.T, c topicRig) {
+	run("a start with a key comes once, because its message cannot change", func(t *testing.T, c topicRig) {
 		m := c.nodes.modeler(t)
 		m.deploy("behind", ct.Start("scan", ct.With(behind(c, "=true"), stalled)))
 		begin(c, `{"n":1}`)
-		m.deploy("behind", ct.Start("own", behind(c, "=true")))
+		m.requireRefused("behind", ct.Start("own", behind(c, "=true")))
+		m.deploy("behind", ct.Start("scan", behind(c, "=true")))
 		awaitBehind(c, 1)
 		require.Len(t, c.nodes.endpoint(0).census(), 1)
 	})
 
-	run("a migration between the processes neither loses nor doubles a record", func(t *testing.T, c topicRig) {
+	run("a migration between the processes is refused, and each takes the record once", func(t *testing.T, c topicRig) {
 		m := begin(c, `{"n":1}`)
 		ahead := m.deploy("ahead", ct.Start("", nil), ct.Hold("scan", c.taking("=true", nil)))
 		slow := m.deploy("behind", ct.Start("", nil), ct.Hold("scan", ct.With(behind(c, "=true"), stalled)))
 		targets := map[int64]client.Definition{m.start("ahead"): slow, m.start("behind"): ahead}
 		for key, target := range targets {
-			require.NoError(t, m.Migrate(t.Context(), client.MigrateRequest{InstanceKey: key, DefinitionKey: target.Key, Mappings: map[string]string{"hold": "hold", "on-scan": "on-scan"}}))
+			err := m.Migrate(t.Context(), client.MigrateRequest{InstanceKey: key, DefinitionKey: target.Key, Mappings: map[string]string{"hold": "hold", "on-scan": "on-scan"}})
+			require.ErrorContains(t, err, "could take one twice")
 		}
 		m.deploy("behind", ct.Start("", nil), ct.Hold("scan", behind(c, "=true")))
 		awaitBehind(c, 1)
@@ -280,7 +284,7 @@ func TestKafkaGroupsThatShareAMessage(t *testing.T) {
 		}
 	})
 
-	run("a reset offset doubles nothing, although a shared message and its id have changed", func(t *testing.T, c topicRig) {
+	run("a reset offset doubles nothing, because a shared message and its id cannot change", func(t *testing.T, c topicRig) {
 		m := c.nodes.modeler(t)
 		m.deploy("p", ct.Start("order", c.consuming(c.topic, nil)))
 		m.deploy("other", ct.Start("order", c.consuming(c.topic, nil)))
@@ -289,9 +293,9 @@ func TestKafkaGroupsThatShareAMessage(t *testing.T) {
 		h := c.connectors(c.nodes.Cluster).start()
 		c.awaitCommitted(1)
 		h.signal(syscall.SIGTERM)
-		m.deploy("p", ct.Start("own", c.consuming(c.topic, nil)))
+		m.requireRefused("p", ct.Start("own", c.consuming(c.topic, nil)))
 		m.deploy("new", ct.Start("own", c.consuming(c.topic, nil)))
-		m.deploy("derived", ct.Start("third", c.consuming(c.topic, ct.Fields{"messageIdExpression": "=value.n + 10"})))
+		m.requireRefused("derived", ct.Start("third", c.consuming(c.topic, ct.Fields{"messageIdExpression": "=value.n + 10"})))
 		c.setOffset(c.topic, 0)
 		c.put(0, `{"n":2}`)
 		h.start()

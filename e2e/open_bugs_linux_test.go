@@ -28,7 +28,9 @@ type bugScript struct {
 var bugScripts = []bugScript{
 	{openBug: "old-backlog-ends-differently", folder: "upgrade"},
 	{openBug: "old-event-subprocess-uncompensated", folder: "upgrade"},
-	{openBug: "old-input-taken-twice-after-migration", folder: "upgrade"},
+	{mended: true, openBug: "migrated-wait-loses-its-route", folder: "upgrade"},
+	{mended: true, openBug: "migrated-wait-of-version-2", folder: "upgrade"},
+	{mended: true, openBug: "old-input-taken-twice-after-migration", folder: "upgrade"},
 	{openBug: "old-instances-lack-data", folder: "upgrade"},
 	{mended: true, openBug: "old-event-subprocess-dropped", folder: "upgrade"},
 	{mended: true, openBug: "old-subprocess-lacks-variables", folder: "upgrade"},

@@ -63,7 +63,7 @@ func NewAt(t testing.TB, now time.Time) *Engine {
 	t.Helper()
 	e := &Engine{t: t, handlers: map[string]client.Handler{}}
 	e.do("start the engine", func(ctx context.Context) (err error) {
-		e.sandbox, err = sandbox.Start(ctx, sandbox.Config{Logger: slog.New(slog.DiscardHandler), Pinned: now})
+		e.sandbox, err = sandbox.Start(ctx, sandbox.Config{Logger: slog.New(slog.DiscardHandler), Pinned: now, AcceptRepeats: true})
 		return err
 	})
 	pipe := bufconn.Listen(pipeBytes)

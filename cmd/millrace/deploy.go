@@ -18,7 +18,8 @@ import (
 func init() { root.AddCommand(deployCommand()) }
 
 func deployCommand() *cobra.Command {
-	return remoteWriteCommand(&cobra.Command{
+	var acceptRepeats bool
+	cmd := remoteWriteCommand(&cobra.Command{
 		Use:     "deploy FILE...",
 		Short:   "Deploy BPMN models, DMN decisions and forms",
 		Example: "  millrace deploy examples/models/shipment.bpmn",
@@ -28,7 +29,7 @@ func deployCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		call, err := deploymentCall(resources)
+		call, err := deploymentCall(resources, acceptRepeats)
 		if err != nil {
 			return err
 		}
@@ -48,6 +49,8 @@ func deployCommand() *cobra.Command {
 			}
 		})
 	})
+	cmd.Flags().BoolVar(&acceptRepeats, "accept-repeats", false, "let a model change how its connectors tell calls and records from their repeats, which then act again")
+	return cmd
 }
 
 func printDeployed(w io.Writer, d rest.Deployed) {
@@ -64,7 +67,7 @@ func printDeployed(w io.Writer, d rest.Deployed) {
 	}
 }
 
-func deploymentCall(resources []*api.Resource) (remoteCall, error) {
+func deploymentCall(resources []*api.Resource, acceptRepeats bool) (remoteCall, error) {
 	var body bytes.Buffer
 	form := multipart.NewWriter(&body)
 	for _, resource := range resources {
@@ -77,5 +80,9 @@ func deploymentCall(resources []*api.Resource) (remoteCall, error) {
 		}
 	}
 	err := form.Close()
-	return remoteCall{http.MethodPost, "/v2/deployments", form.FormDataContentType(), body.Bytes()}, err
+	path := "/v2/deployments"
+	if acceptRepeats {
+		path += "?acceptRepeats=true"
+	}
+	return remoteCall{http.MethodPost, path, form.FormDataContentType(), body.Bytes()}, err
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/millrace-io/millrace/internal/platform/fair"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
 // The flows of local reads. Evaluations are spread over several by their decision.
@@ -34,10 +35,12 @@ type localReads struct {
 	queue *fair.Queue
 	// processNames belongs to Frontend.processName.
 	processNames map[*api.Definition]string
+	// identities belongs to Frontend.identitiesOf.
+	identities map[*api.Definition]*record.Identities
 }
 
 func newLocalReads(runtime loop.Runtime, l loop.Loop) *localReads {
-	return &localReads{l, fair.NewQueue(runtime, l, localReadLimits), map[*api.Definition]string{}}
+	return &localReads{l, fair.NewQueue(runtime, l, localReadLimits), map[*api.Definition]string{}, map[*api.Definition]*record.Identities{}}
 }
 
 // run calls done with what answer returns, or with a refusal. It is safe on any goroutine.

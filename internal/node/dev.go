@@ -35,7 +35,7 @@ func RunDev(ctx context.Context, c Config, ready func(httpAddress, grpcAddress s
 		return err
 	}
 	defer clients.release()
-	config := sandbox.Config{Logger: c.Logger, HTTPAddress: clients.httpListener.Addr().String(), GRPCAddress: clients.grpcListener.Addr().String()}
+	config := sandbox.Config{Logger: c.Logger, AcceptRepeats: true, HTTPAddress: clients.httpListener.Addr().String(), GRPCAddress: clients.grpcListener.Addr().String()}
 	box, err := sandbox.Start(ctx, config)
 	if err != nil {
 		return err

@@ -37,6 +37,7 @@ func ProposeMigration(from, to *bpmn.Process, req *api.ProposeMigration) (*api.M
 	p.proposeFlows()
 	p.proposeCompensations()
 	p.listNewEvents()
+	p.listRefusals()
 	return p.proposal, nil
 }
 

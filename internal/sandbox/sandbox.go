@@ -29,6 +29,9 @@ type Config struct {
 	Logger *slog.Logger
 	// Pinned is the time at which the clock stands at first. If it is zero, the clock runs.
 	Pinned time.Time
+	// AcceptRepeats has every deployment and deletion accept repeats. It spares those who develop a model the refusals that
+	// protect a cluster's data, and is off in tests of those. See journal/2027-01-10-fixed-identity-and-route.md.
+	AcceptRepeats bool
 	// These are only reported in the topology.
 	HTTPAddress, GRPCAddress string
 }
@@ -66,6 +69,12 @@ func (s *Sandbox) Close() error {
 func (s *Sandbox) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
 	if req.Role() != api.RoleRead && req.GetActivateJobs() == nil {
 		s.used.Store(true)
+	}
+	if op := req.GetDeploy(); op != nil && s.config.AcceptRepeats {
+		op.AcceptRepeats = true
+	}
+	if op := req.GetDeleteResource(); op != nil && s.config.AcceptRepeats {
+		op.AcceptRepeats = true
 	}
 	s.current.Load().submit(ctx, req, done)
 }

@@ -45,7 +45,6 @@ func (v *View) describeCount(c index.Count) *api.DefinitionCount {
 	case kind == index.Incident:
 		d.Elements = []*api.ElementCount{{ElementId: v.element(c.Term).id, Incidents: times}}
 	case kind == index.Element || kind == index.Body:
-		d.HasMigrated = times > 0 && c.Term.Has(index.Migrated)
 		if e := v.element(c.Term); e.isBody == (kind == index.Body) {
 			d.Elements = []*api.ElementCount{{ElementId: e.id, Active: times}}
 		}

@@ -190,7 +190,7 @@ func (m *StateMachine) carryOut(cmd *record.CatalogCommand, change *record.Chang
 		change.BackupNonce = cmd.BackupNonce
 		return new(api.Deployment), nil
 	case cmd.Delete != 0:
-		return m.delete(cmd.Delete, change)
+		return m.delete(cmd, change)
 	case cmd.Suspend != nil:
 		return m.suspend(cmd.Suspend, change)
 	case cmd.Index != nil:
@@ -199,6 +199,9 @@ func (m *StateMachine) carryOut(cmd *record.CatalogCommand, change *record.Chang
 		return m.saveTenant(cmd.Tenant, change)
 	case cmd.Settings != nil:
 		return m.changeSettings(cmd.Settings, change), nil
+	}
+	if refusal := m.current.refusalOfVersions(cmd); refusal != nil {
+		return nil, refusal
 	}
 	return m.addVersions(cmd.Deploy, change), nil
 }
@@ -212,10 +215,14 @@ func (m *StateMachine) confirmBackup(id uint64) *api.Response {
 }
 
 // delete marks a definition or a file as deleted.
-func (m *StateMachine) delete(key uint64, change *record.Change) (*api.Deployment, *api.Response) {
+func (m *StateMachine) delete(cmd *record.CatalogCommand, change *record.Change) (*api.Deployment, *api.Response) {
+	key := cmd.Delete
 	r := m.current.Resource(key)
 	if isFile := r != nil && r.Decision == nil; !isFile && m.current.Definition(key) == nil || m.current.Deleted(key) {
 		return nil, api.Failure(api.Code_NOT_FOUND, "there is no process definition, DMN file or form with key %d: it was never deployed, or is already deleted", key)
+	}
+	if refusal := m.current.refusalOfDeletion(cmd); refusal != nil {
+		return nil, refusal
 	}
 	change.Deleted = key
 	return new(api.Deployment), nil

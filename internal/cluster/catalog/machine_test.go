@@ -71,7 +71,7 @@ func (c *catalog) apply(cmd *record.CatalogCommand) (response *api.Response) {
 }
 
 func source(xml, process string, messageStarts ...string) *record.Source {
-	return &record.Source{Xml: []byte(xml), Processes: []*record.Deployed{{Definition: &api.Definition{ProcessId: process}, MessageStarts: messageStarts}}}
+	return &record.Source{Xml: []byte(xml), Processes: []*record.Deployed{{Definition: &api.Definition{ProcessId: process}, MessageStarts: messageStarts, Identities: new(record.Identities)}}}
 }
 
 // deploy returns the key and the version of each process.

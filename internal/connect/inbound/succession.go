@@ -16,7 +16,7 @@ func (routes *Routes) Supersede(w Write) bool {
 
 // PlanInstead returns what the routes have in the place of an earlier plan's write: whatever starts its processes, and its
 // message, if an element still wants that. These start no other process, since the rest of that plan does.
-func (routes *Routes) PlanInstead(old Write, in Input, id Identity) ([]Write, error) {
+func (routes *Routes) PlanInstead(old Write, in Received, id Identity) ([]Write, error) {
 	isOther := func(processID string) bool { return !old.startsProcess(processID) }
 	if old.Route.Plain {
 		routes = Gather(slices.DeleteFunc(slices.Clone(routes.All), func(r Route) bool { return !r.Starts || !old.startsProcess(r.Definition.ProcessID) }))

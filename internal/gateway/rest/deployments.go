@@ -12,7 +12,7 @@ type file string
 
 func deploy(c *call) *api.Request {
 	resources, tenant := c.resources()
-	return &api.Request{Tenant: tenant, Op: &api.Request_Deploy{Deploy: &api.Deploy{Resources: resources}}}
+	return &api.Request{Tenant: tenant, Op: &api.Request_Deploy{Deploy: &api.Deploy{Resources: resources, AcceptRepeats: c.flag("acceptRepeats", false)}}}
 }
 
 // Deployment answers a deployment.
@@ -91,7 +91,8 @@ type deletionRequest struct {
 }
 
 func deleteResource(c *call, _ *deletionRequest) *api.Request {
-	return &api.Request{Op: &api.Request_DeleteResource{DeleteResource: &api.DeleteResource{ResourceKey: c.path("key")}}}
+	op := &api.DeleteResource{ResourceKey: c.path("key"), AcceptRepeats: c.flag("acceptRepeats", false)}
+	return &api.Request{Op: &api.Request_DeleteResource{DeleteResource: op}}
 }
 
 type deletion struct {

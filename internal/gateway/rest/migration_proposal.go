@@ -21,6 +21,7 @@ type MigrationProposal struct {
 	MigrationPlan migrationRequest  `json:"migrationPlan" doc:"To be sent as it is, for one instance or for a batch."`
 	Elements      []ProposedMapping `json:"elements" doc:"What lies in an element without a target, or is attached to it, is left out."`
 	NewEventIDs   []string          `json:"newEventIds" doc:"The target's events that nothing is mapped to. The migration opens their waits."`
+	Refusals      []string          `json:"refusals,omitempty" doc:"Why this plan would be refused for the sake of a connector's inputs, each with its remedy. An instance's earlier migrations can add to these."`
 }
 
 // A ProposedMapping says what an element, or a flow into a join, becomes.
@@ -39,5 +40,5 @@ func proposalOf(req *api.Request, resp *api.Response) MigrationProposal {
 	elements := list(proposal.GetMappings(), func(m *api.ProposedMapping) ProposedMapping {
 		return ProposedMapping{m.SourceId, NullableText(m.TargetId), m.IfUnmapped.String(), append([]string{}, m.Candidates...)}
 	})
-	return MigrationProposal{plan, elements, append([]string{}, proposal.GetNewEventIds()...)}
+	return MigrationProposal{plan, elements, append([]string{}, proposal.GetNewEventIds()...), proposal.GetRefusals()}
 }

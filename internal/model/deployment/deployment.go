@@ -195,9 +195,20 @@ func (p *parser) listNames(deployed *record.Deployed, process *bpmn.Process) {
 		return
 	}
 	deployed.MessageCatches, deployed.MessagePrefixes = process.MessageCatches()
+	deployed.Identities = IdentitiesOf(process)
+	p.listedBytes += deployed.Identities.SizeVT()
 	for _, name := range slices.Concat(deployed.MessageStarts, deployed.SignalStarts, deployed.MessageCatches, deployed.MessagePrefixes) {
 		p.listedBytes += len(name)
 	}
+}
+
+// IdentitiesOf returns a model's in the form that the catalog compares.
+func IdentitiesOf(process *bpmn.Process) *record.Identities {
+	identities := new(record.Identities)
+	for _, i := range process.Identities() {
+		identities.List = append(identities.List, &record.Identity{Subject: i.Subject, Digest: i.Digest, Selection: i.Selection})
+	}
+	return identities
 }
 
 func (p *parser) decisions(r *api.Resource, source *record.Source) error {

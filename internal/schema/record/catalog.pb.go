@@ -977,8 +977,10 @@ type Deployed struct {
 	ParseWork int64    `protobuf:"varint,191,opt,name=parse_work,json=parseWork,proto3" json:"parse_work,omitempty"`
 	// It calls a process or a decision, or shows a form, with the binding deployment.
 	BindsDeployment bool `protobuf:"varint,260,opt,name=binds_deployment,json=bindsDeployment,proto3" json:"binds_deployment,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// It is missing in the definitions of cluster versions up to 3.
+	Identities    *Identities `protobuf:"bytes,300,opt,name=identities,proto3" json:"identities,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Deployed) Reset() {
@@ -1102,6 +1104,127 @@ func (x *Deployed) GetBindsDeployment() bool {
 	return false
 }
 
+func (x *Deployed) GetIdentities() *Identities {
+	if x != nil {
+		return x.Identities
+	}
+	return nil
+}
+
+// Identities say how the inputs of a definition's inbound connectors are told from their repeats; see bpmn.Identity.
+type Identities struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	List  []*Identity            `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"`
+	// Only in a CatalogCommand: the key of their definition.
+	Definition    uint64 `protobuf:"varint,2,opt,name=definition,proto3" json:"definition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Identities) Reset() {
+	*x = Identities{}
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Identities) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Identities) ProtoMessage() {}
+
+func (x *Identities) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Identities.ProtoReflect.Descriptor instead.
+func (*Identities) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Identities) GetList() []*Identity {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
+func (x *Identities) GetDefinition() uint64 {
+	if x != nil {
+		return x.Definition
+	}
+	return 0
+}
+
+type Identity struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Subject       string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Selection     uint64                 `protobuf:"fixed64,3,opt,name=selection,proto3" json:"selection,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Identity) Reset() {
+	*x = Identity{}
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Identity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Identity) ProtoMessage() {}
+
+func (x *Identity) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Identity.ProtoReflect.Descriptor instead.
+func (*Identity) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Identity) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *Identity) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *Identity) GetSelection() uint64 {
+	if x != nil {
+		return x.Selection
+	}
+	return 0
+}
+
 // CatalogCommand asks for a change. Ids, keys and versions are left for the
 // catalog to fill in.
 type CatalogCommand struct {
@@ -1113,7 +1236,11 @@ type CatalogCommand struct {
 	FormerFingerprint uint64    `protobuf:"fixed64,257,opt,name=former_fingerprint,json=formerFingerprint,proto3" json:"former_fingerprint,omitempty"`
 	Deploy            []*Source `protobuf:"bytes,4,rep,name=deploy,proto3" json:"deploy,omitempty"`
 	Delete            uint64    `protobuf:"varint,30,opt,name=delete,proto3" json:"delete,omitempty"`
-	Backup            bool      `protobuf:"varint,80,opt,name=backup,proto3" json:"backup,omitempty"`
+	// With deploy or delete: as in millrace.v1.Deploy.
+	AcceptRepeats bool `protobuf:"varint,300,opt,name=accept_repeats,json=acceptRepeats,proto3" json:"accept_repeats,omitempty"`
+	// With deploy or delete: those of the same processes' definitions that were stored without any.
+	EarlierIdentities []*Identities `protobuf:"bytes,301,rep,name=earlier_identities,json=earlierIdentities,proto3" json:"earlier_identities,omitempty"`
+	Backup            bool          `protobuf:"varint,80,opt,name=backup,proto3" json:"backup,omitempty"`
 	// With backup: the highest stamp of a backup that the sender has heard of. The new backup gets a higher one.
 	BackupAfter uint64 `protobuf:"varint,181,opt,name=backup_after,json=backupAfter,proto3" json:"backup_after,omitempty"`
 	// With backup: see Change.
@@ -1149,7 +1276,7 @@ type CatalogCommand struct {
 
 func (x *CatalogCommand) Reset() {
 	*x = CatalogCommand{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1288,7 @@ func (x *CatalogCommand) String() string {
 func (*CatalogCommand) ProtoMessage() {}
 
 func (x *CatalogCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1301,7 @@ func (x *CatalogCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogCommand.ProtoReflect.Descriptor instead.
 func (*CatalogCommand) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{9}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CatalogCommand) GetJoin() *Member {
@@ -1217,6 +1344,20 @@ func (x *CatalogCommand) GetDelete() uint64 {
 		return x.Delete
 	}
 	return 0
+}
+
+func (x *CatalogCommand) GetAcceptRepeats() bool {
+	if x != nil {
+		return x.AcceptRepeats
+	}
+	return false
+}
+
+func (x *CatalogCommand) GetEarlierIdentities() []*Identities {
+	if x != nil {
+		return x.EarlierIdentities
+	}
+	return nil
 }
 
 func (x *CatalogCommand) GetBackup() bool {
@@ -1385,7 +1526,7 @@ type Arrangement struct {
 
 func (x *Arrangement) Reset() {
 	*x = Arrangement{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1538,7 @@ func (x *Arrangement) String() string {
 func (*Arrangement) ProtoMessage() {}
 
 func (x *Arrangement) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1551,7 @@ func (x *Arrangement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrangement.ProtoReflect.Descriptor instead.
 func (*Arrangement) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{10}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Arrangement) GetAfter() uint64 {
@@ -1439,7 +1580,7 @@ type TermStart struct {
 
 func (x *TermStart) Reset() {
 	*x = TermStart{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[11]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1592,7 @@ func (x *TermStart) String() string {
 func (*TermStart) ProtoMessage() {}
 
 func (x *TermStart) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[11]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1605,7 @@ func (x *TermStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
 func (*TermStart) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{11}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TermStart) GetCachedVersion() uint64 {
@@ -1491,7 +1632,7 @@ type MoveOutcome struct {
 
 func (x *MoveOutcome) Reset() {
 	*x = MoveOutcome{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[12]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1644,7 @@ func (x *MoveOutcome) String() string {
 func (*MoveOutcome) ProtoMessage() {}
 
 func (x *MoveOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[12]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1657,7 @@ func (x *MoveOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveOutcome.ProtoReflect.Descriptor instead.
 func (*MoveOutcome) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{12}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MoveOutcome) GetMove() uint64 {
@@ -1546,7 +1687,7 @@ type DeployAnswer struct {
 
 func (x *DeployAnswer) Reset() {
 	*x = DeployAnswer{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[13]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1699,7 @@ func (x *DeployAnswer) String() string {
 func (*DeployAnswer) ProtoMessage() {}
 
 func (x *DeployAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[13]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1712,7 @@ func (x *DeployAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeployAnswer.ProtoReflect.Descriptor instead.
 func (*DeployAnswer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{13}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DeployAnswer) GetFingerprint() uint64 {
@@ -1606,7 +1747,7 @@ type Answered struct {
 
 func (x *Answered) Reset() {
 	*x = Answered{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[14]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1759,7 @@ func (x *Answered) String() string {
 func (*Answered) ProtoMessage() {}
 
 func (x *Answered) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[14]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1772,7 @@ func (x *Answered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answered.ProtoReflect.Descriptor instead.
 func (*Answered) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{14}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Answered) GetRequestIds() []string {
@@ -1747,7 +1888,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\x12%\n" +
 	"\x04form\x18\f \x01(\v2\x11.millrace.v1.FormR\x04form\x12\x1e\n" +
 	"\n" +
-	"parse_work\x18\xbe\x01 \x01(\x03R\tparseWork\"\xaf\x04\n" +
+	"parse_work\x18\xbe\x01 \x01(\x03R\tparseWork\"\xf0\x04\n" +
 	"\bDeployed\x127\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
@@ -1765,7 +1906,21 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\aexcerpt\x18\xbe\x01 \x03(\rR\aexcerpt\x12\x1e\n" +
 	"\n" +
 	"parse_work\x18\xbf\x01 \x01(\x03R\tparseWork\x12*\n" +
-	"\x10binds_deployment\x18\x84\x02 \x01(\bR\x0fbindsDeploymentJ\x04\b!\x10\"J\x04\b\"\x10#J\x04\b$\x10%\"\xae\t\n" +
+	"\x10binds_deployment\x18\x84\x02 \x01(\bR\x0fbindsDeployment\x12?\n" +
+	"\n" +
+	"identities\x18\xac\x02 \x01(\v2\x1e.millrace.record.v1.IdentitiesR\n" +
+	"identitiesJ\x04\b!\x10\"J\x04\b\"\x10#J\x04\b$\x10%\"^\n" +
+	"\n" +
+	"Identities\x120\n" +
+	"\x04list\x18\x01 \x03(\v2\x1c.millrace.record.v1.IdentityR\x04list\x12\x1e\n" +
+	"\n" +
+	"definition\x18\x02 \x01(\x04R\n" +
+	"definition\"Z\n" +
+	"\bIdentity\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x1c\n" +
+	"\tselection\x18\x03 \x01(\x06R\tselection\"\xa6\n" +
+	"\n" +
 	"\x0eCatalogCommand\x12.\n" +
 	"\x04join\x18\x01 \x01(\v2\x1a.millrace.record.v1.MemberR\x04join\x12\x1d\n" +
 	"\n" +
@@ -1773,7 +1928,9 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprint\x12.\n" +
 	"\x12former_fingerprint\x18\x81\x02 \x01(\x06R\x11formerFingerprint\x122\n" +
 	"\x06deploy\x18\x04 \x03(\v2\x1a.millrace.record.v1.SourceR\x06deploy\x12\x16\n" +
-	"\x06delete\x18\x1e \x01(\x04R\x06delete\x12\x16\n" +
+	"\x06delete\x18\x1e \x01(\x04R\x06delete\x12&\n" +
+	"\x0eaccept_repeats\x18\xac\x02 \x01(\bR\racceptRepeats\x12N\n" +
+	"\x12earlier_identities\x18\xad\x02 \x03(\v2\x1e.millrace.record.v1.IdentitiesR\x11earlierIdentities\x12\x16\n" +
 	"\x06backup\x18P \x01(\bR\x06backup\x12\"\n" +
 	"\fbackup_after\x18\xb5\x01 \x01(\x04R\vbackupAfter\x12\"\n" +
 	"\fbackup_nonce\x18\xb6\x01 \x01(\x06R\vbackupNonce\x126\n" +
@@ -1831,7 +1988,7 @@ func file_millrace_record_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_millrace_record_v1_catalog_proto_rawDescData
 }
 
-var file_millrace_record_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_millrace_record_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_millrace_record_v1_catalog_proto_goTypes = []any{
 	(*Change)(nil),             // 0: millrace.record.v1.Change
 	(*Survivor)(nil),           // 1: millrace.record.v1.Survivor
@@ -1842,25 +1999,27 @@ var file_millrace_record_v1_catalog_proto_goTypes = []any{
 	(*Move)(nil),               // 6: millrace.record.v1.Move
 	(*Source)(nil),             // 7: millrace.record.v1.Source
 	(*Deployed)(nil),           // 8: millrace.record.v1.Deployed
-	(*CatalogCommand)(nil),     // 9: millrace.record.v1.CatalogCommand
-	(*Arrangement)(nil),        // 10: millrace.record.v1.Arrangement
-	(*TermStart)(nil),          // 11: millrace.record.v1.TermStart
-	(*MoveOutcome)(nil),        // 12: millrace.record.v1.MoveOutcome
-	(*DeployAnswer)(nil),       // 13: millrace.record.v1.DeployAnswer
-	(*Answered)(nil),           // 14: millrace.record.v1.Answered
-	(*api.IndexVariable)(nil),  // 15: millrace.v1.IndexVariable
-	(*Loss)(nil),               // 16: millrace.record.v1.Loss
-	(*api.Tenant)(nil),         // 17: millrace.v1.Tenant
-	(*api.Settings)(nil),       // 18: millrace.v1.Settings
-	(*api.Requirements)(nil),   // 19: millrace.v1.Requirements
-	(*api.Decision)(nil),       // 20: millrace.v1.Decision
-	(*api.Form)(nil),           // 21: millrace.v1.Form
-	(*api.Definition)(nil),     // 22: millrace.v1.Definition
-	(*api.SuspendProcess)(nil), // 23: millrace.v1.SuspendProcess
-	(*api.Drain)(nil),          // 24: millrace.v1.Drain
-	(*api.SaveTenant)(nil),     // 25: millrace.v1.SaveTenant
-	(*SignOut)(nil),            // 26: millrace.record.v1.SignOut
-	(*api.Deployment)(nil),     // 27: millrace.v1.Deployment
+	(*Identities)(nil),         // 9: millrace.record.v1.Identities
+	(*Identity)(nil),           // 10: millrace.record.v1.Identity
+	(*CatalogCommand)(nil),     // 11: millrace.record.v1.CatalogCommand
+	(*Arrangement)(nil),        // 12: millrace.record.v1.Arrangement
+	(*TermStart)(nil),          // 13: millrace.record.v1.TermStart
+	(*MoveOutcome)(nil),        // 14: millrace.record.v1.MoveOutcome
+	(*DeployAnswer)(nil),       // 15: millrace.record.v1.DeployAnswer
+	(*Answered)(nil),           // 16: millrace.record.v1.Answered
+	(*api.IndexVariable)(nil),  // 17: millrace.v1.IndexVariable
+	(*Loss)(nil),               // 18: millrace.record.v1.Loss
+	(*api.Tenant)(nil),         // 19: millrace.v1.Tenant
+	(*api.Settings)(nil),       // 20: millrace.v1.Settings
+	(*api.Requirements)(nil),   // 21: millrace.v1.Requirements
+	(*api.Decision)(nil),       // 22: millrace.v1.Decision
+	(*api.Form)(nil),           // 23: millrace.v1.Form
+	(*api.Definition)(nil),     // 24: millrace.v1.Definition
+	(*api.SuspendProcess)(nil), // 25: millrace.v1.SuspendProcess
+	(*api.Drain)(nil),          // 26: millrace.v1.Drain
+	(*api.SaveTenant)(nil),     // 27: millrace.v1.SaveTenant
+	(*SignOut)(nil),            // 28: millrace.record.v1.SignOut
+	(*api.Deployment)(nil),     // 29: millrace.v1.Deployment
 }
 var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
 	4,  // 0: millrace.record.v1.Change.members:type_name -> millrace.record.v1.Member
@@ -1868,42 +2027,45 @@ var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
 	5,  // 2: millrace.record.v1.Change.catalog:type_name -> millrace.record.v1.Placement
 	7,  // 3: millrace.record.v1.Change.sources:type_name -> millrace.record.v1.Source
 	6,  // 4: millrace.record.v1.Change.moves:type_name -> millrace.record.v1.Move
-	15, // 5: millrace.record.v1.Change.index:type_name -> millrace.v1.IndexVariable
+	17, // 5: millrace.record.v1.Change.index:type_name -> millrace.v1.IndexVariable
 	3,  // 6: millrace.record.v1.Change.restored:type_name -> millrace.record.v1.Restoration
 	1,  // 7: millrace.record.v1.Change.survivor:type_name -> millrace.record.v1.Survivor
-	16, // 8: millrace.record.v1.Change.loss:type_name -> millrace.record.v1.Loss
+	18, // 8: millrace.record.v1.Change.loss:type_name -> millrace.record.v1.Loss
 	2,  // 9: millrace.record.v1.Change.catchers:type_name -> millrace.record.v1.Catcher
-	17, // 10: millrace.record.v1.Change.tenant:type_name -> millrace.v1.Tenant
-	18, // 11: millrace.record.v1.Change.settings:type_name -> millrace.v1.Settings
-	14, // 12: millrace.record.v1.Change.answered:type_name -> millrace.record.v1.Answered
+	19, // 10: millrace.record.v1.Change.tenant:type_name -> millrace.v1.Tenant
+	20, // 11: millrace.record.v1.Change.settings:type_name -> millrace.v1.Settings
+	16, // 12: millrace.record.v1.Change.answered:type_name -> millrace.record.v1.Answered
 	5,  // 13: millrace.record.v1.Move.to:type_name -> millrace.record.v1.Placement
 	8,  // 14: millrace.record.v1.Source.processes:type_name -> millrace.record.v1.Deployed
-	19, // 15: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
-	20, // 16: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
-	21, // 17: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
-	22, // 18: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
-	4,  // 19: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
-	7,  // 20: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
-	23, // 21: millrace.record.v1.CatalogCommand.suspend:type_name -> millrace.v1.SuspendProcess
-	15, // 22: millrace.record.v1.CatalogCommand.index:type_name -> millrace.v1.IndexVariable
-	10, // 23: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
-	12, // 24: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
-	24, // 25: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
-	11, // 26: millrace.record.v1.CatalogCommand.term_start:type_name -> millrace.record.v1.TermStart
-	10, // 27: millrace.record.v1.CatalogCommand.relog:type_name -> millrace.record.v1.Arrangement
-	1,  // 28: millrace.record.v1.CatalogCommand.survivor:type_name -> millrace.record.v1.Survivor
-	16, // 29: millrace.record.v1.CatalogCommand.loss:type_name -> millrace.record.v1.Loss
-	25, // 30: millrace.record.v1.CatalogCommand.tenant:type_name -> millrace.v1.SaveTenant
-	26, // 31: millrace.record.v1.CatalogCommand.sign_out:type_name -> millrace.record.v1.SignOut
-	18, // 32: millrace.record.v1.CatalogCommand.settings:type_name -> millrace.v1.Settings
-	0,  // 33: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
-	27, // 34: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
-	13, // 35: millrace.record.v1.Answered.answer:type_name -> millrace.record.v1.DeployAnswer
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	21, // 15: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
+	22, // 16: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
+	23, // 17: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
+	24, // 18: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
+	9,  // 19: millrace.record.v1.Deployed.identities:type_name -> millrace.record.v1.Identities
+	10, // 20: millrace.record.v1.Identities.list:type_name -> millrace.record.v1.Identity
+	4,  // 21: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
+	7,  // 22: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
+	9,  // 23: millrace.record.v1.CatalogCommand.earlier_identities:type_name -> millrace.record.v1.Identities
+	25, // 24: millrace.record.v1.CatalogCommand.suspend:type_name -> millrace.v1.SuspendProcess
+	17, // 25: millrace.record.v1.CatalogCommand.index:type_name -> millrace.v1.IndexVariable
+	12, // 26: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
+	14, // 27: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
+	26, // 28: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
+	13, // 29: millrace.record.v1.CatalogCommand.term_start:type_name -> millrace.record.v1.TermStart
+	12, // 30: millrace.record.v1.CatalogCommand.relog:type_name -> millrace.record.v1.Arrangement
+	1,  // 31: millrace.record.v1.CatalogCommand.survivor:type_name -> millrace.record.v1.Survivor
+	18, // 32: millrace.record.v1.CatalogCommand.loss:type_name -> millrace.record.v1.Loss
+	27, // 33: millrace.record.v1.CatalogCommand.tenant:type_name -> millrace.v1.SaveTenant
+	28, // 34: millrace.record.v1.CatalogCommand.sign_out:type_name -> millrace.record.v1.SignOut
+	20, // 35: millrace.record.v1.CatalogCommand.settings:type_name -> millrace.v1.Settings
+	0,  // 36: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
+	29, // 37: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
+	15, // 38: millrace.record.v1.Answered.answer:type_name -> millrace.record.v1.DeployAnswer
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_catalog_proto_init() }
@@ -1919,7 +2081,7 @@ func file_millrace_record_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_catalog_proto_rawDesc), len(file_millrace_record_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

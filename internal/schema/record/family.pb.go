@@ -576,6 +576,8 @@ type Input struct {
 	WrittenFrom uint64 `protobuf:"fixed64,41,opt,name=written_from,json=writtenFrom,proto3" json:"written_from,omitempty"`
 	// A task of a resumption; see shard/requests/suspension.go.
 	Release uint64 `protobuf:"varint,50,opt,name=release,proto3" json:"release,omitempty"`
+	// The instance is to open anew the waits that an earlier release has migrated; see process/reroute.go.
+	Reroute bool `protobuf:"varint,300,opt,name=reroute,proto3" json:"reroute,omitempty"`
 	// Its envelope is from another family, so the queue can have a copy of it.
 	Repeatable    bool `protobuf:"varint,42,opt,name=repeatable,proto3" json:"repeatable,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -799,6 +801,13 @@ func (x *Input) GetRelease() uint64 {
 		return x.Release
 	}
 	return 0
+}
+
+func (x *Input) GetReroute() bool {
+	if x != nil {
+		return x.Reroute
+	}
+	return false
 }
 
 func (x *Input) GetRepeatable() bool {
@@ -1462,7 +1471,7 @@ const file_millrace_record_v1_family_proto_rawDesc = "" +
 	"\x04work\x18\t \x01(\x03R\x04work\x12\x1f\n" +
 	"\vearly_bytes\x18\n" +
 	" \x01(\x03R\n" +
-	"earlyBytes\"\xfd\a\n" +
+	"earlyBytes\"\x98\b\n" +
 	"\x05Input\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x125\n" +
 	"\arequest\x18\x02 \x01(\v2\x1b.millrace.record.v1.CommandR\arequest\x128\n" +
@@ -1496,7 +1505,8 @@ const file_millrace_record_v1_family_proto_rawDesc = "" +
 	"\x05token\x18' \x01(\v2\x1d.millrace.record.v1.TokenTurnR\x05token\x12\x18\n" +
 	"\awatched\x18( \x03(\x06R\awatched\x12!\n" +
 	"\fwritten_from\x18) \x01(\x06R\vwrittenFrom\x12\x18\n" +
-	"\arelease\x182 \x01(\x04R\arelease\x12\x1e\n" +
+	"\arelease\x182 \x01(\x04R\arelease\x12\x19\n" +
+	"\areroute\x18\xac\x02 \x01(\bR\areroute\x12\x1e\n" +
 	"\n" +
 	"repeatable\x18* \x01(\bR\n" +
 	"repeatable\"-\n" +

@@ -467,6 +467,18 @@ func (m *Input) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Reroute {
+		i--
+		if m.Reroute {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Release != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Release))
 		i--
@@ -1531,6 +1543,9 @@ func (m *Input) SizeVT() (n int) {
 	}
 	if m.Release != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Release))
+	}
+	if m.Reroute {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3641,6 +3656,26 @@ func (m *Input) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reroute", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Reroute = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

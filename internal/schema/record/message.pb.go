@@ -915,6 +915,8 @@ type WaitRecord struct {
 	AfterLoss uint64 `protobuf:"varint,86,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
 	// The cause of its token, if a migration has only opened the wait again.
 	BeforeMigration *Cause `protobuf:"bytes,87,opt,name=before_migration,json=beforeMigration,proto3" json:"before_migration,omitempty"`
+	// If it has replaced a wait that an earlier release migrated, the time of that migration.
+	ReroutedSince int64 `protobuf:"varint,300,opt,name=rerouted_since,json=reroutedSince,proto3" json:"rerouted_since,omitempty"`
 	// As in Subscription.
 	Lateness   int64    `protobuf:"varint,14,opt,name=lateness,proto3" json:"lateness,omitempty"`
 	Away       *Stay    `protobuf:"bytes,15,opt,name=away,proto3" json:"away,omitempty"`
@@ -1032,6 +1034,13 @@ func (x *WaitRecord) GetBeforeMigration() *Cause {
 		return x.BeforeMigration
 	}
 	return nil
+}
+
+func (x *WaitRecord) GetReroutedSince() int64 {
+	if x != nil {
+		return x.ReroutedSince
+	}
+	return 0
 }
 
 func (x *WaitRecord) GetLateness() int64 {
@@ -2364,8 +2373,6 @@ type Message struct {
 	DoubtedAfterLoss uint64 `protobuf:"varint,86,opt,name=doubted_after_loss,json=doubtedAfterLoss,proto3" json:"doubted_after_loss,omitempty"`
 	// One of them has lost it, and it has not been renewed since.
 	LostByTaker bool `protobuf:"varint,87,opt,name=lost_by_taker,json=lostByTaker,proto3" json:"lost_by_taker,omitempty"`
-	// As in Publish.
-	Origin uint64 `protobuf:"fixed64,56,opt,name=origin,proto3" json:"origin,omitempty"`
 	// A repeat has been told to publish a copy, which lasts until then. So does this id, which leads the next repeat there.
 	CopiedUntil   int64 `protobuf:"varint,57,opt,name=copied_until,json=copiedUntil,proto3" json:"copied_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2507,13 +2514,6 @@ func (x *Message) GetLostByTaker() bool {
 	return false
 }
 
-func (x *Message) GetOrigin() uint64 {
-	if x != nil {
-		return x.Origin
-	}
-	return 0
-}
-
 func (x *Message) GetCopiedUntil() int64 {
 	if x != nil {
 		return x.CopiedUntil
@@ -2612,7 +2612,7 @@ const file_millrace_record_v1_message_proto_rawDesc = "" +
 	"\x06parked\x18\r \x01(\bR\x06parked\x12#\n" +
 	"\rasking_family\x18\x0e \x01(\x06R\faskingFamily\x12\x10\n" +
 	"\x03lag\x18( \x01(\x03R\x03lagJ\x04\b\n" +
-	"\x10\v\"\x80\x06\n" +
+	"\x10\v\"\xa8\x06\n" +
 	"\n" +
 	"WaitRecord\x12\x12\n" +
 	"\x04took\x18\x06 \x01(\x06R\x04took\x12%\n" +
@@ -2625,7 +2625,8 @@ const file_millrace_record_v1_message_proto_rawDesc = "" +
 	"\x06parked\x18\r \x01(\bR\x06parked\x12\x1d\n" +
 	"\n" +
 	"after_loss\x18V \x01(\x04R\tafterLoss\x12D\n" +
-	"\x10before_migration\x18W \x01(\v2\x19.millrace.record.v1.CauseR\x0fbeforeMigration\x12\x1a\n" +
+	"\x10before_migration\x18W \x01(\v2\x19.millrace.record.v1.CauseR\x0fbeforeMigration\x12&\n" +
+	"\x0ererouted_since\x18\xac\x02 \x01(\x03R\rreroutedSince\x12\x1a\n" +
 	"\blateness\x18\x0e \x01(\x03R\blateness\x12,\n" +
 	"\x04away\x18\x0f \x01(\v2\x18.millrace.record.v1.StayR\x04away\x12\x14\n" +
 	"\x05epoch\x18\x10 \x01(\x04R\x05epoch\x12\x1b\n" +
@@ -2771,7 +2772,7 @@ const file_millrace_record_v1_message_proto_rawDesc = "" +
 	"\x03lag\x18\x03 \x01(\x03R\x03lag\"2\n" +
 	"\x04Skip\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x03R\x05until\"\xce\x04\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\"\xbc\x04\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -2791,9 +2792,8 @@ const file_millrace_record_v1_message_proto_rawDesc = "" +
 	"\x0eneeds_receiver\x18n \x01(\bR\rneedsReceiver\x12\x1d\n" +
 	"\tmomentary\x18\x82\x01 \x01(\bR\tmomentary\x12,\n" +
 	"\x12doubted_after_loss\x18V \x01(\x04R\x10doubtedAfterLoss\x12\"\n" +
-	"\rlost_by_taker\x18W \x01(\bR\vlostByTaker\x12\x16\n" +
-	"\x06origin\x188 \x01(\x06R\x06origin\x12!\n" +
-	"\fcopied_until\x189 \x01(\x03R\vcopiedUntilJ\x06\b\xc8\x01\x10\xc9\x01B8Z6github.com/millrace-io/millrace/internal/schema/recordb\x06proto3"
+	"\rlost_by_taker\x18W \x01(\bR\vlostByTaker\x12!\n" +
+	"\fcopied_until\x189 \x01(\x03R\vcopiedUntilJ\x06\b\xc8\x01\x10\xc9\x01J\x04\b8\x109B8Z6github.com/millrace-io/millrace/internal/schema/recordb\x06proto3"
 
 var (
 	file_millrace_record_v1_message_proto_rawDescOnce sync.Once

@@ -798,6 +798,13 @@ func (m *WaitRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReroutedSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReroutedSince))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.ParkedFrom) > 0 {
 		i -= len(m.ParkedFrom)
 		copy(dAtA[i:], m.ParkedFrom)
@@ -2129,14 +2136,6 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc8
 	}
-	if m.Origin != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Origin))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xc1
-	}
 	if m.FirstPosition != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstPosition))
 		i--
@@ -2609,6 +2608,9 @@ func (m *WaitRecord) SizeVT() (n int) {
 	l = len(m.ParkedFrom)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReroutedSince != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReroutedSince))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3107,9 +3109,6 @@ func (m *Message) SizeVT() (n int) {
 	}
 	if m.FirstPosition != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstPosition))
-	}
-	if m.Origin != 0 {
-		n += 10
 	}
 	if m.CopiedUntil != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopiedUntil))
@@ -5669,6 +5668,25 @@ func (m *WaitRecord) UnmarshalVT(dAtA []byte) error {
 				m.ParkedFrom = []byte{}
 			}
 			iNdEx = postIndex
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReroutedSince", wireType)
+			}
+			m.ReroutedSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReroutedSince |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8816,16 +8834,6 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 56:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
-			}
-			m.Origin = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Origin = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 57:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CopiedUntil", wireType)

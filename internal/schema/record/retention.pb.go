@@ -107,9 +107,7 @@ type Answer struct {
 	// In the row of a business id: how many of its other starts have rows of their own.
 	Earlier uint64 `protobuf:"varint,5,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	// The start awaited its instance's result.
-	Awaited bool `protobuf:"varint,6,opt,name=awaited,proto3" json:"awaited,omitempty"`
-	// As in Start.
-	Origin        uint64 `protobuf:"fixed64,56,opt,name=origin,proto3" json:"origin,omitempty"`
+	Awaited       bool `protobuf:"varint,6,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,13 +184,6 @@ func (x *Answer) GetAwaited() bool {
 	return false
 }
 
-func (x *Answer) GetOrigin() uint64 {
-	if x != nil {
-		return x.Origin
-	}
-	return 0
-}
-
 // KeptID is what is left of a message or a signal that has been deleted.
 type KeptID struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -208,9 +199,8 @@ type KeptID struct {
 	LastTakenRows [][]byte `protobuf:"bytes,5,rep,name=last_taken_rows,json=lastTakenRows,proto3" json:"last_taken_rows,omitempty"`
 	// The processes that took the message, or that it could start. Earlier releases did not record them.
 	Processes []string `protobuf:"bytes,14,rep,name=processes,proto3" json:"processes,omitempty"`
-	// These are the message's.
-	Origin      uint64 `protobuf:"fixed64,56,opt,name=origin,proto3" json:"origin,omitempty"`
-	CopiedUntil int64  `protobuf:"varint,57,opt,name=copied_until,json=copiedUntil,proto3" json:"copied_until,omitempty"`
+	// It is the message's.
+	CopiedUntil int64 `protobuf:"varint,57,opt,name=copied_until,json=copiedUntil,proto3" json:"copied_until,omitempty"`
 	// The row was made from a RecalledSignal, and the fingerprint is that one's.
 	Recalled bool `protobuf:"varint,6,opt,name=recalled,proto3" json:"recalled,omitempty"`
 	// Only for a message that the shard has lost: who has had it. Its repeat is published for the other processes.
@@ -296,13 +286,6 @@ func (x *KeptID) GetProcesses() []string {
 		return x.Processes
 	}
 	return nil
-}
-
-func (x *KeptID) GetOrigin() uint64 {
-	if x != nil {
-		return x.Origin
-	}
-	return 0
 }
 
 func (x *KeptID) GetCopiedUntil() int64 {
@@ -538,7 +521,7 @@ const file_millrace_record_v1_retention_proto_rawDesc = "" +
 	"\x06parent\x18\x01 \x01(\x06R\x06parent\x12\x14\n" +
 	"\x05child\x18\x02 \x01(\x06R\x05child\x12\x18\n" +
 	"\aexpired\x18\x03 \x01(\bR\aexpired\x12\x14\n" +
-	"\x05batch\x18\x04 \x01(\x04R\x05batch\"\xc7\x01\n" +
+	"\x05batch\x18\x04 \x01(\x04R\x05batch\"\xb5\x01\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x1d\n" +
@@ -548,8 +531,7 @@ const file_millrace_record_v1_retention_proto_rawDesc = "" +
 	"definition\x18\x04 \x01(\x04R\n" +
 	"definition\x12\x18\n" +
 	"\aearlier\x18\x05 \x01(\x04R\aearlier\x12\x18\n" +
-	"\aawaited\x18\x06 \x01(\bR\aawaited\x12\x16\n" +
-	"\x06origin\x188 \x01(\x06R\x06origin\"\x80\x03\n" +
+	"\aawaited\x18\x06 \x01(\bR\aawaitedJ\x04\b8\x109\"\xee\x02\n" +
 	"\x06KeptID\x123\n" +
 	"\areaches\x18\x0f \x03(\v2\x19.millrace.record.v1.ReachR\areaches\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12 \n" +
@@ -558,11 +540,10 @@ const file_millrace_record_v1_retention_proto_rawDesc = "" +
 	"\n" +
 	"has_status\x18\x04 \x01(\bR\thasStatus\x12&\n" +
 	"\x0flast_taken_rows\x18\x05 \x03(\fR\rlastTakenRows\x12\x1c\n" +
-	"\tprocesses\x18\x0e \x03(\tR\tprocesses\x12\x16\n" +
-	"\x06origin\x188 \x01(\x06R\x06origin\x12!\n" +
+	"\tprocesses\x18\x0e \x03(\tR\tprocesses\x12!\n" +
 	"\fcopied_until\x189 \x01(\x03R\vcopiedUntil\x12\x1a\n" +
 	"\brecalled\x18\x06 \x01(\bR\brecalled\x123\n" +
-	"\tsurvivors\x18V \x03(\v2\x15.millrace.v1.DeliveryR\tsurvivors\"\xa8\x01\n" +
+	"\tsurvivors\x18V \x03(\v2\x15.millrace.v1.DeliveryR\tsurvivorsJ\x04\b8\x109\"\xa8\x01\n" +
 	"\x0eRecalledSignal\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +

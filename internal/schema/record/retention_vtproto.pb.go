@@ -110,14 +110,6 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Origin != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Origin))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xc1
-	}
 	if m.Awaited {
 		i--
 		if m.Awaited {
@@ -210,14 +202,6 @@ func (m *KeptID) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xc8
-	}
-	if m.Origin != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Origin))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xc1
 	}
 	if len(m.Reaches) > 0 {
 		for iNdEx := len(m.Reaches) - 1; iNdEx >= 0; iNdEx-- {
@@ -513,9 +497,6 @@ func (m *Answer) SizeVT() (n int) {
 	if m.Awaited {
 		n += 2
 	}
-	if m.Origin != 0 {
-		n += 10
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -558,9 +539,6 @@ func (m *KeptID) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.Origin != 0 {
-		n += 10
 	}
 	if m.CopiedUntil != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopiedUntil))
@@ -892,16 +870,6 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Awaited = bool(v != 0)
-		case 56:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
-			}
-			m.Origin = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Origin = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1163,16 +1131,6 @@ func (m *KeptID) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 56:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
-			}
-			m.Origin = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Origin = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 57:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CopiedUntil", wireType)

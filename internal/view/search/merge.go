@@ -85,7 +85,6 @@ func addDefinition(to, d *api.DefinitionCount) {
 	to.Suspended = to.Suspended + d.Suspended
 	to.Completed = to.Completed + d.Completed
 	to.Terminated = to.Terminated + d.Terminated
-	to.HasMigrated = to.HasMigrated || d.HasMigrated
 	to.ProcessName = cmp.Or(to.ProcessName, d.ProcessName)
 	to.Elements = mergeElements(to.Elements, d.Elements)
 }
