@@ -32,6 +32,7 @@ var bugScripts = []bugScript{
 	{mended: true, openBug: "migrated-wait-of-version-2", folder: "upgrade"},
 	{mended: true, openBug: "old-input-taken-twice-after-migration", folder: "upgrade"},
 	{openBug: "old-instances-lack-data", folder: "upgrade"},
+	{mended: true, openBug: "cell-ahead-at-upgrade", folder: "upgrade"},
 	{mended: true, openBug: "old-event-subprocess-dropped", folder: "upgrade"},
 	{mended: true, openBug: "old-subprocess-lacks-variables", folder: "upgrade"},
 	{mended: true, openBug: "old-suspension-misses-message", folder: "upgrade"},

@@ -1,7 +1,7 @@
 # Time that one wrong clock cannot move
 
 Date: 2027-01-01
-Status: current
+Status: holds for timers; the order of inputs now goes by [one time for the cluster](2027-01-10-one-time.md)
 
 ## Problem
 

@@ -201,6 +201,21 @@ groups:
         annotations:
           summary: "The view of shard {{ $labels.group }} on {{ $labels.instance }} is not catching up."
 
+      # The uncertainty grows by 40 ms a minute while no news comes from the catalog's leader.
+      - alert: MillraceTimeUncertain
+        expr: max by (job) (millrace_time_uncertainty_seconds) > 0.05
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Writes are slowing, because some nodes do not get the time from the catalog.
+
+      - alert: MillraceClockOff
+        expr: abs(millrace_time_wall_offset_seconds) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is over a second from the cluster's time."
+
       - alert: MillraceLeadersChange
         expr: max by (job, group) (changes(millrace_replica_term[15m])) > 5
         labels: {severity: warning}

@@ -15,6 +15,32 @@ tests:
           - exp_labels: {job: millrace, group: "1", severity: page}
             exp_annotations: {summary: "Group 1 has no leader, so its instances stand still."}
 
+  - name: an outage of the catalog warns until it is over
+    interval: 1m
+    input_series:
+      - {series: 'millrace_time_uncertainty_seconds{job="millrace", instance="a"}', values: "0.001+0.04x10 0.001x5"}
+      - {series: 'millrace_time_uncertainty_seconds{job="millrace", instance="b"}', values: "0.001x15"}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: MillraceTimeUncertain}
+      - eval_time: 3m
+        alertname: MillraceTimeUncertain
+        exp_alerts:
+          - exp_labels: {job: millrace, severity: warning}
+            exp_annotations: {summary: "Writes are slowing, because some nodes do not get the time from the catalog."}
+      - {eval_time: 12m, alertname: MillraceTimeUncertain}
+
+  - name: a clock that is behind warns, and one that is close does not
+    interval: 1m
+    input_series:
+      - {series: 'millrace_time_wall_offset_seconds{job="millrace", instance="a"}', values: "-3x10"}
+      - {series: 'millrace_time_wall_offset_seconds{job="millrace", instance="b"}', values: "0.2x10"}
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: MillraceClockOff
+        exp_alerts:
+          - exp_labels: {job: millrace, instance: a, severity: warning}
+            exp_annotations: {summary: "The clock of a is over a second from the cluster's time."}
+
   - name: damage that was found before the first scrape warns for an hour
     interval: 1m
     input_series:

@@ -168,5 +168,6 @@ const (
 	CallsWaiting  Refusal = "the instances that this process has already called, or started by signals, are waiting for room"
 	DiskBehind    Refusal = "its disk is not keeping up"
 	DiskFull      Refusal = "its disk is nearly full"
+	TimeAhead     Refusal = "its time is ahead of the cluster's, and it takes no writes until that has caught up"
 	OverShare     Refusal = "this process brings more work than the shard can do in time"
 )

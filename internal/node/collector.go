@@ -54,6 +54,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 	s.gauge("backup_timestamp_seconds", "When the latest whole backup or point began, or 0 if there is none.", float64(h.BackedUpAt)/1000)
 	s.gauge("backup_interval_seconds", "This node's --backup-every, or 0 if it has no schedule.", c.backupEvery.Seconds())
+	s.gauge("time_uncertainty_seconds", "How unsure this node is of the cluster's time. Each write waits as long, up to twice --max-clock-error. It grows while the catalog is out of reach.", h.Time.Uncertainty.Seconds())
+	s.gauge("time_wall_offset_seconds", "How far this node's clock is ahead of the cluster's time.", h.Time.WallOffset.Seconds())
+	s.counter("time_conflicts_total", "Frames whose sender differed from this node on the cluster's time, as after a machine was suspended.", float64(h.Time.Conflicts))
 	s.gauge("log_bytes", "Size of the Raft log on disk.", float64(h.LogBytes))
 	s.counter("log_syncs_total", "Writes to the Raft log, each with its fsyncs.", float64(h.Syncs))
 	s.counter("log_sync_seconds_total", "Time spent writing and syncing the Raft log.", h.SyncTime.Seconds())
@@ -179,7 +182,7 @@ func (s scrape) replica(r replica.Status, viewLag uint64) {
 	s.gauge("replica_delay_seconds", "How long the oldest unapplied entry has waited. Followers wait for write sets, so 0.2 s is normal for them.", r.Delay.Seconds())
 	s.gauge("replica_view_lag_changes", "Commits that this replica's view has yet to take in.", float64(viewLag))
 	s.gauge("replica_timer_lateness_seconds", "How far a leader's timers, and the steps that were postponed or paused, are behind.", oneIf(r.Leading)*r.Lateness.Seconds())
-	s.gauge("replica_time_ahead_seconds", "How far the time in the log is ahead of the clocks, if that is over 5 s. New timers are late by as much.", r.TimeAhead.Seconds())
+	s.gauge("replica_time_ahead_seconds", "How far the time in the log is ahead of the clocks or of the cluster's time, if that is over 5 s. New timers, or all writes, wait as long.", r.TimeAhead.Seconds())
 	s.gauge("replica_disk_bytes", "Size of the replica's store.", float64(r.Store.DiskBytes))
 	s.gauge("replica_compaction_debt_bytes", "Bytes that compaction has yet to rewrite.", float64(r.Store.CompactionDebt))
 	s.gauge("replica_l0_sublevels", "Checkpoints that compaction has yet to merge.", float64(r.Store.L0Sublevels))

@@ -71,9 +71,9 @@ func (r *Runner) FirstStart(start *bpmn.Element, deployedAt, since, now int64) (
 		c, ok = c.From(since)
 		return since, c.String(), ok
 	default:
-		due, ok = c.First(since, now)
+		due, ok = c.First(since, r.timersFrom())
 		r.work += c.SearchWork(since, due, ok)
-		return due, c.ScheduledAt(now).String(), ok
+		return due, c.ScheduledAt(r.timersFrom()).String(), ok
 	}
 }
 

@@ -119,6 +119,9 @@ func (s *Shard) FirstAnswer(cmd *record.Command) Result {
 // Passed returns the latest time that has surely come, by the entries applied so far.
 func (s *Shard) Passed() int64 { return s.Meta.Passed }
 
+// TimersPassed is Passed by the replicas' wall clocks too.
+func (s *Shard) TimersPassed() int64 { return s.Meta.Passed - s.WallsBehind }
+
 // Now returns the latest time that may have come.
 func (s *Shard) Now() int64 { return s.Meta.Now }
 

@@ -43,7 +43,6 @@ type rig struct {
 
 	pace     flow.Pace
 	crowded  bool
-	timeless bool
 	bursts   int
 	reads    int
 	rowsRead int
@@ -161,8 +160,7 @@ func (r *rig) After(d time.Duration, f func()) {
 func (r *rig) Loop() loop.Loop                { return r }
 func (r *rig) Store() *store.Store            { return r.rows }
 func (r *rig) Now() int64                     { return r.clock.Wall().UnixMilli() }
-func (r *rig) Uncertainty() int64             { return 0 }
-func (r *rig) KnowsTime() bool                { return !r.timeless }
+func (r *rig) WallOffset() int64              { return 0 }
 func (r *rig) Pace() flow.Pace                { return r.pace }
 func (r *rig) Crowded() bool                  { return r.crowded }
 func (r *rig) ReportBurst()                   { r.bursts++ }

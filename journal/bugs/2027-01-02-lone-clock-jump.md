@@ -21,3 +21,5 @@ A whole fix needs two times in each row: one that orders inputs and never goes b
 **Cost.** If all of a shard's clocks are rightly stepped ahead, as when a laptop wakes, it takes no writes and fires no timers for up to a minute.
 
 **Review.** An independent review ran both reproductions again, and the simulation's test for 30 seeds. A peer that was first read after the jump got round the probation, which is first-reading-confirms-jump.
+
+**Since [one time for the cluster](../2027-01-10-one-time.md)** the time does not stand still after the correction, but runs at a sixteenth of its speed, which keeps inputs in order. Timers are late for a fifteenth longer.

@@ -1,6 +1,6 @@
 # A step of the clocks misplaces the wait of a suspended instance
 
-**Found by** the runs that confirmed [sudden-delay-hides-clock](2027-01-09-sudden-delay-hides-clock.md). `954f2048` has it too. It is still open.
+**Found by** the runs that confirmed [sudden-delay-hides-clock](2027-01-09-sudden-delay-hides-clock.md). `954f2048` has it too.
 
 **How it shows.** A suspended instance gets a result, and a signal follows within 200 ms. Then all the clocks of one of the two shards step by 200 ms, and the instance is resumed. The wait behind the result misses the signal.
 With the other sign it takes one from just before its cause. Six real nodes, with a fault of 4 s, showed 0 to 2 cases in 4,600 on `954f2048`, and 0, 9 and 17 with the fix for that bug.
@@ -13,4 +13,6 @@ In the other they are right at first, the signal comes 100 ms after the cause, a
 
 **What the proof leaves out.** A sudden step shows against the monotonic clock, so each shard could log its steps and correct its older times. That has not been tried.
 
-**Test.** `TestAStepOfAShardsClocksMisplacesTheWaitOfASuspendedInstance` in `internal/testing/sim/clock_offsets_test.go` is expected to fail.
+**Ended** by [one time for the cluster](../2027-01-10-one-time.md). The proof let monotonic clocks gain any amount. With a bound on their drift, no time needs converting.
+
+**Test.** `TestAStepOfAShardsClocksDoesNotMisplaceADelayedWait` in `internal/testing/sim/late_by_clocks_test.go` fails on `a46fcb10`. A suspension no longer delays a wait, so its token waits for a message from a third site that is cut off.

@@ -16,8 +16,9 @@ Three runs with five times the load and a fault of 12 s then misplaced none of 1
 
 **Cost.** After such a step, writes and timers wait for as long as the step, for 4 s. While two clocks are over 7 ms ahead of two others, signals and messages that expire at once wait for three times that, up to 1.5 s. One wrong clock costs nothing.
 
-**Still open.** An offset above 750 ms on a link that is slower still, and an offset between nodes that have exchanged nothing lately, as in a large cluster.
+**What that left open.** An offset above 750 ms on a link that is slower still, and an offset between nodes that have exchanged nothing lately, as in a large cluster.
 [No design can rule those out](../2027-01-09-waiting-out-the-doubt.md#what-is-left) without asking every shard.
 
-**Test.** `TestASuddenDelayDoesNotHideThatAMailboxsClockIsBehind` in `internal/testing/sim/clock_offsets_test.go` fails without the fix. `TestAStepOfTheClocksIsAllowedForWheneverTheLinkSlowsDown` tries both shards, both directions and four moments.
-`TestAVerySlowLinkDoesNotHideThatAMailboxsClockIsFarBehind` is expected to fail.
+**Ended** by [one time for the cluster](../2027-01-10-one-time.md). No wall clock of a shard moves that, so there is no offset to hide. The doubt and the margin are gone, and with them both costs above.
+
+**Test.** `TestAVerySlowLinkDoesNotHideThatAMailboxsClockIsFarBehind` in `internal/testing/sim/clock_offsets_test.go` fails on `a46fcb10`.

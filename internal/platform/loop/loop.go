@@ -12,6 +12,8 @@ import "time"
 type Runtime interface {
 	// Now is a monotonic clock: the time since the node started.
 	Now() time.Duration
+	// Uptime is the machine's raw monotonic clock, whose rate no time daemon changes. It costs a system call.
+	Uptime() time.Duration
 	// Wall is the machine's clock, which may be wrong and may jump.
 	Wall() time.Time
 	// BatchInterval is how long work should gather before it is sent or proposed. It grows with the

@@ -41,9 +41,12 @@ type Leaser interface {
 // A Reply is called once with the outcome of a call, on any loop.
 type Reply = func(*wire.Reply)
 
-// A Stamp bounds the time at which an entry was proposed, in milliseconds, by the
-// clocks of a quorum of the replicas.
-type Stamp struct{ Earliest, Latest int64 }
+// A Stamp bounds the cluster's time at which an entry was proposed, in milliseconds.
+type Stamp struct {
+	Earliest, Latest int64
+	// WallOffset is that of a mesh.Time.
+	WallOffset int64
+}
 
 // An Env is what a StateMachine is given to work with.
 type Env interface {
@@ -56,10 +59,8 @@ type Env interface {
 	Propose(ticket flow.Ticket, command []byte, reply Reply)
 	// Now estimates the Earliest of a Stamp taken now.
 	Now() int64
-	// Uncertainty is how much later the Latest of that Stamp would be. An entry's own may be narrower, since the leader waits before it proposes.
-	Uncertainty() int64
-	// KnowsTime reports whether a quorum of clocks has ever agreed. Until then, Now may be behind by any amount.
-	KnowsTime() bool
+	// WallOffset estimates that of the same Stamp.
+	WallOffset() int64
 	// Pace says how a leader is to size its own work. It is zero until that is known.
 	Pace() flow.Pace
 	// BackedUp reports whether the store holds more in memory than checkpoints can keep up with.
@@ -88,8 +89,9 @@ type Env interface {
 const entryFormat = record.ClusterVersion
 
 func encodeEntry(at Stamp, commands [][]byte, size int) []byte {
-	data := append(buffers.Get(32 + size + 4*len(commands))[:0], entryFormat)
+	data := append(buffers.Get(40 + size + 4*len(commands))[:0], entryFormat)
 	data = binary.AppendVarint(binary.AppendVarint(data, at.Earliest), at.Latest-at.Earliest)
+	data = binary.AppendVarint(data, at.WallOffset)
 	for _, command := range commands {
 		data = append(binary.AppendUvarint(data, uint64(len(command))), command...)
 	}
@@ -98,14 +100,24 @@ func encodeEntry(at Stamp, commands [][]byte, size int) []byte {
 
 // decodeEntry appends the commands of an entry, which has passed its checksum.
 func decodeEntry(data []byte, commands [][]byte) (Stamp, [][]byte) {
-	earliest, n := binary.Varint(data[1:])
-	uncertainty, m := binary.Varint(data[1+n:])
-	for data = data[1+n+m:]; len(data) > 0; {
+	at, data := decodeStamp(data)
+	for len(data) > 0 {
 		length, n := binary.Uvarint(data)
 		commands = append(commands, data[n:][:length])
 		data = data[n+int(length):]
 	}
-	return Stamp{earliest, earliest + uncertainty}, commands
+	return at, commands
+}
+
+func decodeStamp(data []byte) (at Stamp, rest []byte) {
+	rest = data[1:]
+	for _, field := range [...]*int64{&at.Earliest, &at.Latest, &at.WallOffset} {
+		var n int
+		*field, n = binary.Varint(rest)
+		rest = rest[n:]
+	}
+	at.Latest += at.Earliest
+	return at, rest
 }
 
 // CommandsOf returns the commands in the data of a log entry, or none if it has none that this build would run.

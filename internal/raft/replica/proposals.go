@@ -19,6 +19,8 @@ const (
 	roundingUncertainty = 1
 	// overlappedUncertainty is how many more milliseconds are waited out during replication instead of before it.
 	overlappedUncertainty = 4
+	// maxLead is therefore how far a stamp may lie in the future as it is proposed.
+	maxLead = roundingUncertainty + overlappedUncertainty
 )
 
 // A proposalQueue holds a leader's commands from their arrival until their entries are committed.
@@ -119,7 +121,8 @@ func (q *proposalQueue) stampBatch(now Stamp, monotonic time.Duration) (_ Stamp,
 	if len(q.batch) > 0 {
 		sentBy = q.batch[0].sentBy
 	}
-	return Stamp{Earliest: now.Earliest, Latest: max(now.Earliest, sentBy)}, sentBy - now.Earliest
+	now.Latest = max(now.Earliest, sentBy)
+	return now, sentBy - now.Earliest
 }
 
 // takeEntry returns an empty entry if all the commands that were next have been refused.
@@ -149,13 +152,12 @@ func (q *proposalQueue) takeEntry(sentBy int64, now time.Duration) batchedEntry 
 	return e
 }
 
-// onProposed says that Raft has put the batch's first entry at an index.
-func (q *proposalQueue) onProposed(index uint64, at Stamp, now time.Duration) {
+// onProposed says that Raft has put the batch's first entry at an index. Its stamp lies in the future for no longer than ahead.
+func (q *proposalQueue) onProposed(index uint64, at Stamp, now, ahead time.Duration) {
 	if last := len(q.inflight) - 1; last >= 0 && q.inflight[last].index >= index {
 		panic(fmt.Sprintf("replica: entry %d is proposed after entry %d", index, q.inflight[last].index))
 	}
-	ahead := time.Duration(at.Latest-at.Earliest) * time.Millisecond
-	q.inflight = append(q.inflight, proposal{index, q.batch[0].replies, now, now + max(0, ahead), at.Latest})
+	q.inflight = append(q.inflight, proposal{index, q.batch[0].replies, now, now + ahead, at.Latest})
 	q.batch = slices.Delete(q.batch, 0, 1)
 	q.stuck = 0
 }

@@ -21,7 +21,7 @@ func (a answers) of(caller string) Reply {
 
 func proposeNext(q *proposalQueue, index uint64) int {
 	commands := len(q.batch[0].commands)
-	q.onProposed(index, Stamp{}, 0)
+	q.onProposed(index, Stamp{}, 0, 0)
 	return commands
 }
 
@@ -31,7 +31,7 @@ func TestOnlyProposedCommandsAreInDoubtWhenTheLeadIsLost(t *testing.T) {
 	got := answers{}
 	q := newProposalQueue(nil, 0)
 	q.add(cheap, []byte("a"), got.of("proposed"), 0)
-	q.stampBatch(Stamp{100, 100}, 0)
+	q.stampBatch(Stamp{Earliest: 100, Latest: 100}, 0)
 	proposeNext(&q, 7)
 	q.add(cheap, []byte("b"), got.of("queued"), 0)
 	q.onLeadLost()
@@ -42,7 +42,7 @@ func TestStuckCommandsAreRefusedAndThoseInFlightAreKept(t *testing.T) {
 	got := answers{}
 	q := newProposalQueue(nil, 0)
 	q.add(cheap, []byte("a"), got.of("proposed"), 0)
-	q.stampBatch(Stamp{100, 100}, 0)
+	q.stampBatch(Stamp{Earliest: 100, Latest: 100}, 0)
 	proposeNext(&q, 7)
 	q.add(cheap, []byte("b"), got.of("queued"), 0)
 	for range stuckTicks {
@@ -58,39 +58,39 @@ func TestStuckCommandsAreRefusedAndThoseInFlightAreKept(t *testing.T) {
 func TestACommandThatArrivesDuringTheClockWaitGetsALaterStamp(t *testing.T) {
 	q := newProposalQueue(nil, 0)
 	q.add(cheap, []byte("early"), nil, 0)
-	_, uncertainty := q.stampBatch(Stamp{100, 120}, 0)
+	_, uncertainty := q.stampBatch(Stamp{Earliest: 100, Latest: 120}, 0)
 	require.EqualValues(t, 20, uncertainty)
 
 	q.add(cheap, []byte("late"), nil, 0)
-	at, uncertainty := q.stampBatch(Stamp{120, 140}, 0)
-	require.Equal(t, Stamp{120, 120}, at)
+	at, uncertainty := q.stampBatch(Stamp{Earliest: 120, Latest: 140}, 0)
+	require.Equal(t, Stamp{Earliest: 120, Latest: 120}, at)
 	require.Zero(t, uncertainty)
 	require.Equal(t, 1, proposeNext(&q, 1), "the late command may have been sent after 120")
 
-	at, _ = q.stampBatch(Stamp{120, 140}, 0)
-	require.Equal(t, Stamp{120, 140}, at)
+	at, _ = q.stampBatch(Stamp{Earliest: 120, Latest: 140}, 0)
+	require.Equal(t, Stamp{Earliest: 120, Latest: 140}, at)
 }
 
 func TestLongWaitsForTheClocksOverlap(t *testing.T) {
 	q := newProposalQueue(nil, 0)
 	q.add(cheap, []byte("early"), nil, 0)
-	q.stampBatch(Stamp{0, 1000}, 0)
+	q.stampBatch(Stamp{Earliest: 0, Latest: 1000}, 0)
 	q.add(cheap, []byte("late"), nil, 200*time.Millisecond)
-	q.stampBatch(Stamp{200, 1200}, 200*time.Millisecond)
+	q.stampBatch(Stamp{Earliest: 200, Latest: 1200}, 200*time.Millisecond)
 	require.Equal(t, 1, proposeNext(&q, 1))
 
-	at, uncertainty := q.stampBatch(Stamp{1000, 2000}, time.Second)
-	require.Equal(t, Stamp{1000, 1200}, at)
+	at, uncertainty := q.stampBatch(Stamp{Earliest: 1000, Latest: 2000}, time.Second)
+	require.Equal(t, Stamp{Earliest: 1000, Latest: 1200}, at)
 	require.EqualValues(t, 200, uncertainty)
 }
 
 func TestAnEntryIsPresentOnceItsUncertaintyAndThatOfAllBeforeItHasPassed(t *testing.T) {
 	const ms = time.Millisecond
 	q := newProposalQueue(nil, 0)
-	for i, at := range []Stamp{{100, 101}, {101, 106}, {102, 104}} {
+	for i, at := range []Stamp{{Earliest: 100, Latest: 101}, {Earliest: 101, Latest: 106}, {Earliest: 102, Latest: 104}} {
 		q.add(cheap, []byte("a"), nil, 0)
 		q.stampBatch(at, 0)
-		q.onProposed(uint64(i+1), at, time.Duration(i)*ms)
+		q.onProposed(uint64(i+1), at, time.Duration(i)*ms, time.Duration(at.Latest-at.Earliest)*ms)
 	}
 	for i, want := range []time.Duration{ms, 6 * ms, 6 * ms} {
 		_, ends := q.lastStamp(uint64(i + 1))

@@ -78,7 +78,7 @@ func TestALoneNodeThatBootedWithItsClockAhead(t *testing.T) {
 		health, _ := n.health()
 		w.must(strings.Contains(health.Trouble, "ahead of the clocks"), "the node's trouble is %q", health.Trouble)
 		onTime = w.napsOnTime()
-		w.sleep(time.Hour)
+		w.sleep(64 * time.Minute) // Meanwhile the time runs on at a sixteenth of its speed, which keeps the inputs in order.
 		w.must(w.napsOnTime(), "timers are late even after the clock has caught up")
 	})
 	knownissue.Expect(t, "lasting-clock-jump", func(t testing.TB) { require.True(t, onTime, "new timers wait for an hour") })

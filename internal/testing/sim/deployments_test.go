@@ -209,7 +209,10 @@ func TestANodeThatCanKnowWhatIsDeployedStartsItWithoutTheCatalog(t *testing.T) {
 			return func() {}
 		},
 		"blackout": func(w *world, o remoteCell) func() {
-			w.stopAll(record.Reboot, w.others(o.keepers...)...)()
+			// One machine keeps its power, and so the cluster's time. Without any, the shards would wait for the catalog.
+			rebooted := w.others(o.keepers...)
+			spared := slices.IndexFunc(rebooted, func(n *node) bool { return !slices.Contains(o.cell, n) })
+			w.stopAll(record.Reboot, slices.Delete(rebooted, spared, spared+1)...)()
 			return func() {}
 		},
 	} {

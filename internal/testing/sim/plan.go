@@ -66,7 +66,8 @@ type plan struct {
 	// keepsNotes gives the nodes a --state-dir, which they share and which no fault touches.
 	keepsNotes bool
 	// trustsNotes lets that vouch for their disks.
-	trustsNotes bool
+	trustsNotes   bool
+	maxClockError time.Duration
 	// clockShift is how far all the wall clocks have been stepped together. Scripts change it.
 	clockShift time.Duration
 }

@@ -39,6 +39,11 @@ type process struct {
 
 func (p *process) Now() time.Duration { return p.now + p.worked() - p.started }
 
+func (p *process) Uptime() time.Duration {
+	ran := time.Hour + p.now + p.worked() - p.node.suspended
+	return ran + ran/1000*p.node.drift/1000
+}
+
 func (p *process) Wall() time.Time {
 	return p.trueTime().Add(p.worked() + p.node.skew + p.node.clockError)
 }

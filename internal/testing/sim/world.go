@@ -38,6 +38,9 @@ type world struct {
 	byAddress map[string]*node
 	// clockFreeAt is when another clock may go wrong.
 	clockFreeAt time.Duration
+	// comparedAt is when the nodes' intervals were last compared. splitsTime is set by a script in which they need not meet.
+	comparedAt time.Duration
+	splitsTime bool
 	// opened says that the cluster has acknowledged something, or has grown.
 	opened bool
 	// expectsPanics is set by a script that plants a bug.
@@ -86,6 +89,7 @@ func simulate(t *testing.T, p plan, logs io.Writer, script func(*world)) *world 
 		director.spawn(func() { script(w) })
 		for !director.idle() && len(w.failures) == 0 {
 			w.step()
+			w.compareIntervals()
 		}
 	})
 	return w

@@ -10,7 +10,7 @@ import (
 // requireTrue checks that node 1's bounds enclose the true time, and closely.
 func requireTrue(t *testing.T, r *rig) {
 	t.Helper()
-	earliest, latest, ok := r.nodes[1].Time(everyone)
+	earliest, latest, ok := r.nodes[1].wallMillis(everyone)
 	require.True(t, ok)
 	require.LessOrEqual(t, earliest, r.Wall().UnixMilli())
 	require.GreaterOrEqual(t, latest, r.Wall().UnixMilli())
@@ -37,7 +37,7 @@ func TestOneWrongClockMovesNeitherBound(t *testing.T) {
 func TestTwoClocksMustAgreeWhenTheThirdIsSilent(t *testing.T) {
 	r := newRig(time.Millisecond)
 	known := func() bool {
-		_, _, ok := r.nodes[1].Time(everyone)
+		_, _, ok := r.nodes[1].wallMillis(everyone)
 		return ok
 	}
 	require.False(t, known(), "its own clock is no majority")
@@ -87,7 +87,7 @@ func TestASenderThatStallsBetweenReadingItsClocksMovesNeitherBound(t *testing.T)
 
 func TestALoneNodeGoesByItsOwnClock(t *testing.T) {
 	r := newRig(0)
-	earliest, latest, ok := r.nodes[1].Time([]uint64{1})
+	earliest, latest, ok := r.nodes[1].wallMillis([]uint64{1})
 	require.Equal(t, []any{r.Wall().UnixMilli(), r.Wall().UnixMilli(), true}, []any{earliest, latest, ok})
 }
 
@@ -102,7 +102,7 @@ func TestALateFrameDoesNotRenewAnOldReading(t *testing.T) {
 	*old = clockBounds{readAt: longAgo}
 	old.sample(wrongThen, longAgo, longAgo)
 	old.sample(wrongThen, longAgo, now)
-	_, _, ok := node.Time([]uint64{1, 3})
+	_, _, ok := node.wallMillis([]uint64{1, 3})
 	require.False(t, ok)
 }
 
@@ -110,7 +110,7 @@ func TestALateFrameDoesNotRenewAnOldReading(t *testing.T) {
 func requireNotAhead(t *testing.T, r *rig, nodes []uint64, span time.Duration) {
 	t.Helper()
 	for range span / tick {
-		if earliest, _, ok := r.nodes[1].Time(nodes); ok {
+		if earliest, _, ok := r.nodes[1].wallMillis(nodes); ok {
 			require.LessOrEqual(t, earliest, r.Wall().UnixMilli())
 		}
 		r.chat(tick)
@@ -145,7 +145,7 @@ func TestAJumpOfAllClocksIsBelievedOnlyOnceItHasLasted(t *testing.T) {
 			}
 		}
 		ahead := func() time.Duration {
-			earliest, _, ok := r.nodes[1].Time(nodes)
+			earliest, _, ok := r.nodes[1].wallMillis(nodes)
 			require.True(t, ok)
 			return time.UnixMilli(earliest).Sub(r.Wall()).Round(time.Second)
 		}
@@ -176,7 +176,7 @@ func TestAClockThatIsFirstReadAfterAJumpDoesNotConfirmIt(t *testing.T) {
 		r.Advance(unnoticed)
 		requireNotAhead(t, r, everyone, maxProbation-2*time.Second)
 		r.chat(3 * time.Second)
-		_, _, ok := r.nodes[1].Time(everyone)
+		_, _, ok := r.nodes[1].wallMillis(everyone)
 		require.True(t, ok, "the jump has lasted")
 	}
 }
@@ -203,14 +203,20 @@ func TestTwoClocksGiveATimeOverAVerySlowLink(t *testing.T) {
 		r.delay = delay
 		r.nodes[2].skew = -lapse
 		r.chat(5 * time.Second)
-		earliest, latest, ok := r.nodes[1].Time(everyone)
+		earliest, latest, ok := r.nodes[1].wallMillis(everyone)
 		require.True(t, ok)
 		require.LessOrEqual(t, earliest, r.Wall().Add(-lapse).UnixMilli())
 		require.GreaterOrEqual(t, latest, r.Wall().UnixMilli())
 
 		r.nodes[2].mute = true
 		r.chat(delay + maxReadingAge + tick)
-		_, _, ok = r.nodes[1].Time(everyone)
+		_, _, ok = r.nodes[1].wallMillis(everyone)
 		require.False(t, ok, "the readings are stale")
 	}
+}
+
+// wallMillis rounds the bounds of wallTime outwards.
+func (n *node) wallMillis(nodes []uint64) (earliest, latest int64, ok bool) {
+	low, high, ok := n.wallTime(nodes)
+	return low.Milliseconds(), (high + time.Millisecond - 1).Milliseconds(), ok
 }

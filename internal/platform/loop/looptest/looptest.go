@@ -27,6 +27,9 @@ type task struct {
 // Now implements loop.Runtime.
 func (m *Manual) Now() time.Duration { return m.now }
 
+// Uptime implements loop.Runtime.
+func (m *Manual) Uptime() time.Duration { return m.now }
+
 // Wall implements loop.Runtime.
 func (m *Manual) Wall() time.Time { return Epoch.Add(m.now) }
 

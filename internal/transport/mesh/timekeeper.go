@@ -1,0 +1,136 @@
+package mesh
+
+import (
+	"slices"
+	"time"
+)
+
+// Keeping the cluster's time near the wall clocks.
+//
+// The problem: intervals widen, and drift away from the true time. One node must narrow them, and that node changes.
+//
+// The invariant: no span of time is spent twice; see cluster_time.go.
+//
+// The steps, which the catalog's leader takes several times a second:
+//
+//  1. It notes its interval, and announces by KeptUntil that it may spend the next few seconds.
+//  2. Raft confirms that it still leads. So no successor had been elected at step 1, and a quorum has heard the announcement.
+//  3. It narrows the noted interval, by what the time since its last turn allows. Its first turn also spends the time between the
+//     last announcement that it has heard and its own. That is how the intervals become narrow at once after an outage.
+//
+// If no node has an interval, or the wall clocks are more than maxStep away, the keeper begins a new era from those instead. A node that has not
+// heard of that is out of order with the others. Stamps never go back: an era that begins behind them runs slowly until it has caught up.
+
+const (
+	turnEvery = 200 * time.Millisecond
+	// keptAhead allows for a node that has restarted, and whose KeptUntil is a few seconds old.
+	keptAhead = 5 * time.Second
+)
+
+// A keeper is the state of the catalog's leader. Its times are by Runtime.Uptime.
+type keeper struct {
+	lead Lead
+	// It may spend the time after spentUntil. Its last turn began at turnAt.
+	spentUntil, turnAt time.Duration
+	// era is the one in which spentUntil was reckoned, and confirming says that a turn is at step 2.
+	era        uint64
+	confirming bool
+}
+
+// A Lead names one term of the catalog's group.
+type Lead struct{ Group, Term uint64 }
+
+// A Catalog is the keeper's view of its group.
+type Catalog struct {
+	Lead
+	Nodes []uint64
+	// Logged is the latest stamp that any of this node's replicas has, since the Unix epoch.
+	Logged time.Duration
+	// Confirm calls done, on the mesh's loop, with whether a quorum has confirmed the lead since.
+	Confirm func(done func(ok bool))
+}
+
+// KeepTime takes a turn, if one is due. The catalog's leader calls it at each tick.
+func (m *Mesh) KeepTime(c Catalog) {
+	k := &m.keeper
+	if k.lead != c.Lead {
+		*k = keeper{lead: c.Lead}
+	}
+	began := m.Runtime.Uptime()
+	low, high, hasWalls := m.wallTime(c.Nodes)
+	noted := m.Interval()
+	high += noted.Uptime - began // The process can stall between the readings.
+	if m.GoesByWallClock || !hasWalls || k.confirming || noted.Era != 0 && noted.Uptime-k.turnAt < turnEvery-tick/2 {
+		return
+	}
+	var finish func()
+	switch {
+	case m.needsEra(c, noted, low, high):
+		finish = func() { m.beginEra(c, noted.Era) }
+	case m.quorumAgrees(c.Nodes):
+		if k.era != noted.Era {
+			k.era = noted.Era
+			k.spentUntil = noted.Uptime - max(0, noted.Low-noted.KeptUntil)
+		}
+		m.interval.KeptUntil = max(noted.KeptUntil, noted.High+keptAhead)
+		finish = func() { m.narrow(noted, low, high) }
+	default:
+		return
+	}
+	k.turnAt = noted.Uptime
+	k.confirming = true
+	c.Confirm(func(ok bool) {
+		if k.lead != c.Lead {
+			return
+		}
+		k.confirming = false
+		if ok {
+			finish()
+		}
+	})
+}
+
+// narrow takes step 3. It moves each end of the noted interval inwards, towards the bounds that the wall clocks had then.
+func (m *Mesh) narrow(noted Interval, low, high time.Duration) {
+	credit := ppm(noted.Uptime-m.keeper.spentUntil, 2*(widening-maxDrift))
+	m.keeper.spentUntil = noted.Uptime
+	narrowed := noted
+	narrowed.Low = min(max(low, noted.Low), noted.Low+credit, noted.High)
+	narrowed.High = max(min(high, noted.High), noted.High-credit, noted.Low)
+	own := m.Interval()
+	if narrowed = narrowed.at(own.Uptime); own.meets(narrowed) {
+		m.interval = own.intersect(narrowed)
+	}
+}
+
+// needsEra is given the bounds of the catalog's wall clocks.
+func (m *Mesh) needsEra(c Catalog, t Interval, low, high time.Duration) bool {
+	if t.Era == 0 {
+		mayKnow := func(id uint64) bool { return (m.peers[id] == nil || !m.peers[id].time.answered) && !m.Suspect(id) }
+		return !slices.ContainsFunc(m.Neighbours(), mayKnow)
+	}
+	return low-t.High > maxStep || t.Low-high > maxStep || c.Logged-t.stamp(t.High) > maxStep/m.Lasts(1)
+}
+
+// beginEra sets the time by the wall clocks, unless there has been news since an era was found to need that.
+func (m *Mesh) beginEra(c Catalog, after uint64) {
+	began := m.Runtime.Uptime()
+	low, high, ok := m.wallTime(c.Nodes)
+	old := m.Interval()
+	if !ok || old.Era != after || !m.needsEra(c, old, low, high) {
+		return
+	}
+	t := Interval{Uptime: old.Uptime, Low: low, High: high + old.Uptime - began, Era: after + 1, KeptUntil: high + keptAhead}
+	used := c.Logged
+	if m.quorumAgrees(c.Nodes) {
+		used = max(used, old.stamp(old.High))
+	}
+	if used > low {
+		t.SlowUntil = used + (used-low)/(slowdown-1)
+	}
+	if after != 0 || used-low > maxStep {
+		m.Logger.Warn("the cluster's time is set anew, because it is far from the clocks of the catalog's nodes or behind a shard's",
+			"time", time.Unix(0, int64(t.stamp(low))).UTC(), "runs slowly for", max(0, t.SlowUntil-low).Round(time.Second))
+	}
+	m.setInterval(t)
+}
