@@ -59,9 +59,10 @@ func TestTurnsThatPassBeforeTheShardHearsOfADeploymentFireLate(t *testing.T) {
 func TestEachVersionFiresTheOccurrencesOfItsTimeAfterAnOutage(t *testing.T) {
 	t.Parallel()
 	const processes = 12
-	for _, deletesThird := range []bool{false, true} {
+	for seed := range uint64(6) {
+		deletesThird := seed%2 == 0
 		var lastSent, lastAcknowledged record.Time
-		w := simulate(t, reliablePlan(1, 9), logs(), func(w *world) {
+		w := simulate(t, reliablePlan(1+seed/2, 9), logs(), func(w *world) {
 			w.open()
 			w.awaitReady()
 			keepers := w.groups()[0].nodes
