@@ -61,6 +61,8 @@ type outStream struct {
 	window                         int
 	// quickest is the shortest round trip, and latest that of the last piece.
 	quickest, latest time.Duration
+	// distance is the round trip from before the stream.
+	distance time.Duration
 	// progressAt is when the last byte was acknowledged, and lastPieceAt when the last was sent.
 	progressAt, lastPieceAt time.Duration
 }
@@ -100,8 +102,12 @@ func (m *Mesh) addToStream(p *peer, l lane, message []byte) {
 	if p.out == nil {
 		m.lastStream++
 		roundTrip := p.roundTrips.lastShortest
+		distance := roundTrip
+		if now < p.queuedUntil {
+			distance = min(distance, p.unqueuedRoundTrip)
+		}
 		p.out = &outStream{
-			to: p, id: m.lastStream, boot: p.boot, window: leastWindow + int(roundTrip.Seconds()*modestRate),
+			to: p, id: m.lastStream, boot: p.boot, window: leastWindow + int(distance.Seconds()*modestRate), distance: distance,
 			quickest: maxRoundTrip, latest: roundTrip, progressAt: now,
 		}
 		m.streams = append(m.streams, p.out)
@@ -238,6 +244,8 @@ func (m *Mesh) receiveAcknowledgement(from uint64, payload []byte, _ any) {
 
 func (m *Mesh) endStream(s *outStream) {
 	s.to.out = nil
+	s.to.unqueuedRoundTrip = s.distance
+	s.to.queuedUntil = m.Runtime.Now() + activeFor
 	m.streams = slices.DeleteFunc(m.streams, func(other *outStream) bool { return other == s })
 }
 
