@@ -54,6 +54,7 @@ func TestAFounderDoesNotReviveTheGroupsThatItHeldAlone(t *testing.T) {
 // returnOutOfReach grows a lone founder's cluster to three nodes, and reboots the founder with an
 // older disk while it is cut off. It returns instances that only the true cluster has.
 func (w *world) returnOutOfReach(older *inode) (starts []*record.Call, heal func()) {
+	w.splitsTime = true
 	w.onLoopback = true
 	founder := w.nodes[0]
 	w.join(3 - len(w.nodes))

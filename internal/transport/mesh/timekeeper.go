@@ -98,7 +98,8 @@ func (m *Mesh) narrow(noted Interval, low, high time.Duration) {
 	narrowed.Low = min(max(low, noted.Low), noted.Low+credit, noted.High)
 	narrowed.High = max(min(high, noted.High), noted.High-credit, noted.Low)
 	own := m.Interval()
-	if narrowed = narrowed.at(own.Uptime); own.meets(narrowed) {
+	narrowed = narrowed.at(own.Uptime)
+	if own.meets(narrowed) {
 		m.interval = own.intersect(narrowed)
 	}
 }
