@@ -20,8 +20,8 @@ func sampleCommands() []*Command {
 		{Request: &api.Request{Op: &api.Request_Publish{Publish: &api.Publish{Variables: []byte(`{"long":true}`), TimeToLive: 5}}}},
 		{Request: &api.Request{Op: &api.Request_CompleteJob{CompleteJob: &api.CompleteJob{JobKey: 6, Variables: []byte(`{"b":2}`)}}}},
 		{Envelope: wait},
-		{Envelope: offer, SentAt: 7},
-		{Bundle: []*Envelope{wait, offer, wait}, SentAt: 8},
+		{Envelope: offer, Parsed: 7},
+		{Bundle: []*Envelope{wait, offer, wait}, Parsed: 7},
 		{Confirmations: []*Confirmation{{Serial: 9, Plain: true}, {Serial: 10}}},
 	}
 }

@@ -76,8 +76,6 @@ type Family struct {
 	// When a member was last resumed, and how many OwnSignals the latest other input has led to.
 	ResumedAt  int64  `protobuf:"varint,29,opt,name=resumed_at,json=resumedAt,proto3" json:"resumed_at,omitempty"`
 	OwnSignals uint32 `protobuf:"varint,30,opt,name=own_signals,json=ownSignals,proto3" json:"own_signals,omitempty"`
-	// The clocks of the mailboxes that have owed it messages; see shard/families/clocks.go.
-	Clocks []*KnownClock `protobuf:"bytes,31,rep,name=clocks,proto3" json:"clocks,omitempty"`
 	// The Input.block of what has begun the run, or zero if that is not known.
 	RunBlock      uint64 `protobuf:"varint,40,opt,name=run_block,json=runBlock,proto3" json:"run_block,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -324,77 +322,9 @@ func (x *Family) GetOwnSignals() uint32 {
 	return 0
 }
 
-func (x *Family) GetClocks() []*KnownClock {
-	if x != nil {
-		return x.Clocks
-	}
-	return nil
-}
-
 func (x *Family) GetRunBlock() uint64 {
 	if x != nil {
 		return x.RunBlock
-	}
-	return 0
-}
-
-// KnownClock has the bounds of how far a clock is ahead, and what a family takes from its times.
-type KnownClock struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Low           int64                  `protobuf:"zigzag64,1,opt,name=low,proto3" json:"low,omitempty"`
-	High          int64                  `protobuf:"zigzag64,2,opt,name=high,proto3" json:"high,omitempty"`
-	Offset        int64                  `protobuf:"zigzag64,3,opt,name=offset,proto3" json:"offset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *KnownClock) Reset() {
-	*x = KnownClock{}
-	mi := &file_millrace_record_v1_family_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *KnownClock) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*KnownClock) ProtoMessage() {}
-
-func (x *KnownClock) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_family_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use KnownClock.ProtoReflect.Descriptor instead.
-func (*KnownClock) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *KnownClock) GetLow() int64 {
-	if x != nil {
-		return x.Low
-	}
-	return 0
-}
-
-func (x *KnownClock) GetHigh() int64 {
-	if x != nil {
-		return x.High
-	}
-	return 0
-}
-
-func (x *KnownClock) GetOffset() int64 {
-	if x != nil {
-		return x.Offset
 	}
 	return 0
 }
@@ -410,7 +340,7 @@ type OpenBacklog struct {
 
 func (x *OpenBacklog) Reset() {
 	*x = OpenBacklog{}
-	mi := &file_millrace_record_v1_family_proto_msgTypes[2]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +352,7 @@ func (x *OpenBacklog) String() string {
 func (*OpenBacklog) ProtoMessage() {}
 
 func (x *OpenBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_family_proto_msgTypes[2]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +365,7 @@ func (x *OpenBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenBacklog.ProtoReflect.Descriptor instead.
 func (*OpenBacklog) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{2}
+	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *OpenBacklog) GetInstance() uint64 {
@@ -469,7 +399,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_millrace_record_v1_family_proto_msgTypes[3]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +411,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_family_proto_msgTypes[3]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +424,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{3}
+	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Backlog) GetBytes() int64 {
@@ -586,7 +516,7 @@ type Input struct {
 
 func (x *Input) Reset() {
 	*x = Input{}
-	mi := &file_millrace_record_v1_family_proto_msgTypes[4]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +528,7 @@ func (x *Input) String() string {
 func (*Input) ProtoMessage() {}
 
 func (x *Input) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_family_proto_msgTypes[4]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +541,7 @@ func (x *Input) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Input.ProtoReflect.Descriptor instead.
 func (*Input) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{4}
+	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Input) GetInstance() uint64 {
@@ -827,7 +757,7 @@ type QueuedEvent struct {
 
 func (x *QueuedEvent) Reset() {
 	*x = QueuedEvent{}
-	mi := &file_millrace_record_v1_family_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +769,7 @@ func (x *QueuedEvent) String() string {
 func (*QueuedEvent) ProtoMessage() {}
 
 func (x *QueuedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_family_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +782,7 @@ func (x *QueuedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueuedEvent.ProtoReflect.Descriptor instead.
 func (*QueuedEvent) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{5}
+	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *QueuedEvent) GetWait() uint64 {
@@ -875,7 +805,7 @@ type TokenTurn struct {
 
 func (x *TokenTurn) Reset() {
 	*x = TokenTurn{}
-	mi := &file_millrace_record_v1_family_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +817,7 @@ func (x *TokenTurn) String() string {
 func (*TokenTurn) ProtoMessage() {}
 
 func (x *TokenTurn) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_family_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +830,7 @@ func (x *TokenTurn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenTurn.ProtoReflect.Descriptor instead.
 func (*TokenTurn) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{6}
+	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TokenTurn) GetId() uint64 {
@@ -936,7 +866,7 @@ type PassingRepair struct {
 
 func (x *PassingRepair) Reset() {
 	*x = PassingRepair{}
-	mi := &file_millrace_record_v1_family_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +878,7 @@ func (x *PassingRepair) String() string {
 func (*PassingRepair) ProtoMessage() {}
 
 func (x *PassingRepair) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_family_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +891,7 @@ func (x *PassingRepair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassingRepair.ProtoReflect.Descriptor instead.
 func (*PassingRepair) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{7}
+	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PassingRepair) GetVersion() uint64 {
@@ -990,7 +920,7 @@ type ConditionSpans struct {
 
 func (x *ConditionSpans) Reset() {
 	*x = ConditionSpans{}
-	mi := &file_millrace_record_v1_family_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +932,7 @@ func (x *ConditionSpans) String() string {
 func (*ConditionSpans) ProtoMessage() {}
 
 func (x *ConditionSpans) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_family_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +945,7 @@ func (x *ConditionSpans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConditionSpans.ProtoReflect.Descriptor instead.
 func (*ConditionSpans) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{8}
+	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ConditionSpans) GetSince() []byte {
@@ -1042,7 +972,7 @@ type ConditionSpan struct {
 
 func (x *ConditionSpan) Reset() {
 	*x = ConditionSpan{}
-	mi := &file_millrace_record_v1_family_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +984,7 @@ func (x *ConditionSpan) String() string {
 func (*ConditionSpan) ProtoMessage() {}
 
 func (x *ConditionSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_family_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +997,7 @@ func (x *ConditionSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConditionSpan.ProtoReflect.Descriptor instead.
 func (*ConditionSpan) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{9}
+	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ConditionSpan) GetSince() []byte {
@@ -1095,7 +1025,7 @@ type ScopeWrite struct {
 
 func (x *ScopeWrite) Reset() {
 	*x = ScopeWrite{}
-	mi := &file_millrace_record_v1_family_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1037,7 @@ func (x *ScopeWrite) String() string {
 func (*ScopeWrite) ProtoMessage() {}
 
 func (x *ScopeWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_family_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1050,7 @@ func (x *ScopeWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScopeWrite.ProtoReflect.Descriptor instead.
 func (*ScopeWrite) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{10}
+	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ScopeWrite) GetScope() uint64 {
@@ -1147,7 +1077,7 @@ type PendingHashes struct {
 
 func (x *PendingHashes) Reset() {
 	*x = PendingHashes{}
-	mi := &file_millrace_record_v1_family_proto_msgTypes[11]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1089,7 @@ func (x *PendingHashes) String() string {
 func (*PendingHashes) ProtoMessage() {}
 
 func (x *PendingHashes) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_family_proto_msgTypes[11]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1102,7 @@ func (x *PendingHashes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingHashes.ProtoReflect.Descriptor instead.
 func (*PendingHashes) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{11}
+	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PendingHashes) GetSorted() []*PendingHash {
@@ -1195,7 +1125,7 @@ type PendingHash struct {
 
 func (x *PendingHash) Reset() {
 	*x = PendingHash{}
-	mi := &file_millrace_record_v1_family_proto_msgTypes[12]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1137,7 @@ func (x *PendingHash) String() string {
 func (*PendingHash) ProtoMessage() {}
 
 func (x *PendingHash) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_family_proto_msgTypes[12]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1150,7 @@ func (x *PendingHash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingHash.ProtoReflect.Descriptor instead.
 func (*PendingHash) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{12}
+	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PendingHash) GetHash() uint64 {
@@ -1256,7 +1186,7 @@ type PendingChange struct {
 
 func (x *PendingChange) Reset() {
 	*x = PendingChange{}
-	mi := &file_millrace_record_v1_family_proto_msgTypes[13]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1198,7 @@ func (x *PendingChange) String() string {
 func (*PendingChange) ProtoMessage() {}
 
 func (x *PendingChange) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_family_proto_msgTypes[13]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1211,7 @@ func (x *PendingChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingChange.ProtoReflect.Descriptor instead.
 func (*PendingChange) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{13}
+	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PendingChange) GetPlace() *InputPlace {
@@ -1315,7 +1245,7 @@ type MetConditions struct {
 
 func (x *MetConditions) Reset() {
 	*x = MetConditions{}
-	mi := &file_millrace_record_v1_family_proto_msgTypes[14]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1257,7 @@ func (x *MetConditions) String() string {
 func (*MetConditions) ProtoMessage() {}
 
 func (x *MetConditions) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_family_proto_msgTypes[14]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1270,7 @@ func (x *MetConditions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetConditions.ProtoReflect.Descriptor instead.
 func (*MetConditions) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{14}
+	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MetConditions) GetWaits() []uint64 {
@@ -1362,7 +1292,7 @@ type InputPlace struct {
 
 func (x *InputPlace) Reset() {
 	*x = InputPlace{}
-	mi := &file_millrace_record_v1_family_proto_msgTypes[15]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1304,7 @@ func (x *InputPlace) String() string {
 func (*InputPlace) ProtoMessage() {}
 
 func (x *InputPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_family_proto_msgTypes[15]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1317,7 @@ func (x *InputPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputPlace.ProtoReflect.Descriptor instead.
 func (*InputPlace) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{15}
+	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *InputPlace) GetAt() int64 {
@@ -1415,7 +1345,7 @@ var File_millrace_record_v1_family_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_family_proto_rawDesc = "" +
 	"\n" +
-	"\x1fmillrace/record/v1/family.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/batch.proto\x1a\x1emillrace/record/v1/cause.proto\x1a\x1emillrace/record/v1/shard.proto\x1a\x1fmillrace/record/v1/signal.proto\x1a\x15millrace/v1/api.proto\"\x93\b\n" +
+	"\x1fmillrace/record/v1/family.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/batch.proto\x1a\x1emillrace/record/v1/cause.proto\x1a\x1emillrace/record/v1/shard.proto\x1a\x1fmillrace/record/v1/signal.proto\x1a\x15millrace/v1/api.proto\"\xe1\a\n" +
 	"\x06Family\x12\x1a\n" +
 	"\bunjudged\x18< \x01(\bR\bunjudged\x12\x19\n" +
 	"\blate_for\x18= \x01(\x06R\alateFor\x12+\n" +
@@ -1454,14 +1384,8 @@ const file_millrace_record_v1_family_proto_rawDesc = "" +
 	"\n" +
 	"resumed_at\x18\x1d \x01(\x03R\tresumedAt\x12\x1f\n" +
 	"\vown_signals\x18\x1e \x01(\rR\n" +
-	"ownSignals\x126\n" +
-	"\x06clocks\x18\x1f \x03(\v2\x1e.millrace.record.v1.KnownClockR\x06clocks\x12\x1b\n" +
-	"\trun_block\x18( \x01(\x04R\brunBlock\"J\n" +
-	"\n" +
-	"KnownClock\x12\x10\n" +
-	"\x03low\x18\x01 \x01(\x12R\x03low\x12\x12\n" +
-	"\x04high\x18\x02 \x01(\x12R\x04high\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x12R\x06offset\"?\n" +
+	"ownSignals\x12\x1b\n" +
+	"\trun_block\x18( \x01(\x04R\brunBlockJ\x04\b\x1f\x10 \"?\n" +
 	"\vOpenBacklog\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x14\n" +
 	"\x05holds\x18\x02 \x03(\x06R\x05holds\"\x81\x01\n" +
@@ -1559,59 +1483,57 @@ func file_millrace_record_v1_family_proto_rawDescGZIP() []byte {
 	return file_millrace_record_v1_family_proto_rawDescData
 }
 
-var file_millrace_record_v1_family_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_millrace_record_v1_family_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_millrace_record_v1_family_proto_goTypes = []any{
 	(*Family)(nil),           // 0: millrace.record.v1.Family
-	(*KnownClock)(nil),       // 1: millrace.record.v1.KnownClock
-	(*OpenBacklog)(nil),      // 2: millrace.record.v1.OpenBacklog
-	(*Backlog)(nil),          // 3: millrace.record.v1.Backlog
-	(*Input)(nil),            // 4: millrace.record.v1.Input
-	(*QueuedEvent)(nil),      // 5: millrace.record.v1.QueuedEvent
-	(*TokenTurn)(nil),        // 6: millrace.record.v1.TokenTurn
-	(*PassingRepair)(nil),    // 7: millrace.record.v1.PassingRepair
-	(*ConditionSpans)(nil),   // 8: millrace.record.v1.ConditionSpans
-	(*ConditionSpan)(nil),    // 9: millrace.record.v1.ConditionSpan
-	(*ScopeWrite)(nil),       // 10: millrace.record.v1.ScopeWrite
-	(*PendingHashes)(nil),    // 11: millrace.record.v1.PendingHashes
-	(*PendingHash)(nil),      // 12: millrace.record.v1.PendingHash
-	(*PendingChange)(nil),    // 13: millrace.record.v1.PendingChange
-	(*MetConditions)(nil),    // 14: millrace.record.v1.MetConditions
-	(*InputPlace)(nil),       // 15: millrace.record.v1.InputPlace
-	(*Cause)(nil),            // 16: millrace.record.v1.Cause
-	(*Command)(nil),          // 17: millrace.record.v1.Command
-	(*Envelope)(nil),         // 18: millrace.record.v1.Envelope
-	(*SignalInput)(nil),      // 19: millrace.record.v1.SignalInput
-	(*BatchTurn)(nil),        // 20: millrace.record.v1.BatchTurn
-	(*api.SetVariables)(nil), // 21: millrace.v1.SetVariables
-	(*api.UpdateJob)(nil),    // 22: millrace.v1.UpdateJob
+	(*OpenBacklog)(nil),      // 1: millrace.record.v1.OpenBacklog
+	(*Backlog)(nil),          // 2: millrace.record.v1.Backlog
+	(*Input)(nil),            // 3: millrace.record.v1.Input
+	(*QueuedEvent)(nil),      // 4: millrace.record.v1.QueuedEvent
+	(*TokenTurn)(nil),        // 5: millrace.record.v1.TokenTurn
+	(*PassingRepair)(nil),    // 6: millrace.record.v1.PassingRepair
+	(*ConditionSpans)(nil),   // 7: millrace.record.v1.ConditionSpans
+	(*ConditionSpan)(nil),    // 8: millrace.record.v1.ConditionSpan
+	(*ScopeWrite)(nil),       // 9: millrace.record.v1.ScopeWrite
+	(*PendingHashes)(nil),    // 10: millrace.record.v1.PendingHashes
+	(*PendingHash)(nil),      // 11: millrace.record.v1.PendingHash
+	(*PendingChange)(nil),    // 12: millrace.record.v1.PendingChange
+	(*MetConditions)(nil),    // 13: millrace.record.v1.MetConditions
+	(*InputPlace)(nil),       // 14: millrace.record.v1.InputPlace
+	(*Cause)(nil),            // 15: millrace.record.v1.Cause
+	(*Command)(nil),          // 16: millrace.record.v1.Command
+	(*Envelope)(nil),         // 17: millrace.record.v1.Envelope
+	(*SignalInput)(nil),      // 18: millrace.record.v1.SignalInput
+	(*BatchTurn)(nil),        // 19: millrace.record.v1.BatchTurn
+	(*api.SetVariables)(nil), // 20: millrace.v1.SetVariables
+	(*api.UpdateJob)(nil),    // 21: millrace.v1.UpdateJob
 }
 var file_millrace_record_v1_family_proto_depIdxs = []int32{
-	16, // 0: millrace.record.v1.Family.run:type_name -> millrace.record.v1.Cause
-	2,  // 1: millrace.record.v1.Family.backlogs:type_name -> millrace.record.v1.OpenBacklog
-	1,  // 2: millrace.record.v1.Family.clocks:type_name -> millrace.record.v1.KnownClock
-	16, // 3: millrace.record.v1.Backlog.run:type_name -> millrace.record.v1.Cause
-	17, // 4: millrace.record.v1.Input.request:type_name -> millrace.record.v1.Command
-	18, // 5: millrace.record.v1.Input.envelope:type_name -> millrace.record.v1.Envelope
-	19, // 6: millrace.record.v1.Input.signal:type_name -> millrace.record.v1.SignalInput
-	20, // 7: millrace.record.v1.Input.batch:type_name -> millrace.record.v1.BatchTurn
-	16, // 8: millrace.record.v1.Input.cause:type_name -> millrace.record.v1.Cause
-	10, // 9: millrace.record.v1.Input.writes:type_name -> millrace.record.v1.ScopeWrite
-	21, // 10: millrace.record.v1.Input.written:type_name -> millrace.v1.SetVariables
-	5,  // 11: millrace.record.v1.Input.event:type_name -> millrace.record.v1.QueuedEvent
-	22, // 12: millrace.record.v1.Input.retries:type_name -> millrace.v1.UpdateJob
-	6,  // 13: millrace.record.v1.Input.token:type_name -> millrace.record.v1.TokenTurn
-	10, // 14: millrace.record.v1.TokenTurn.sources:type_name -> millrace.record.v1.ScopeWrite
-	15, // 15: millrace.record.v1.PassingRepair.place:type_name -> millrace.record.v1.InputPlace
-	9,  // 16: millrace.record.v1.ConditionSpans.ended:type_name -> millrace.record.v1.ConditionSpan
-	15, // 17: millrace.record.v1.ConditionSpan.until:type_name -> millrace.record.v1.InputPlace
-	12, // 18: millrace.record.v1.PendingHashes.sorted:type_name -> millrace.record.v1.PendingHash
-	15, // 19: millrace.record.v1.PendingHash.latest:type_name -> millrace.record.v1.InputPlace
-	15, // 20: millrace.record.v1.PendingChange.place:type_name -> millrace.record.v1.InputPlace
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	15, // 0: millrace.record.v1.Family.run:type_name -> millrace.record.v1.Cause
+	1,  // 1: millrace.record.v1.Family.backlogs:type_name -> millrace.record.v1.OpenBacklog
+	15, // 2: millrace.record.v1.Backlog.run:type_name -> millrace.record.v1.Cause
+	16, // 3: millrace.record.v1.Input.request:type_name -> millrace.record.v1.Command
+	17, // 4: millrace.record.v1.Input.envelope:type_name -> millrace.record.v1.Envelope
+	18, // 5: millrace.record.v1.Input.signal:type_name -> millrace.record.v1.SignalInput
+	19, // 6: millrace.record.v1.Input.batch:type_name -> millrace.record.v1.BatchTurn
+	15, // 7: millrace.record.v1.Input.cause:type_name -> millrace.record.v1.Cause
+	9,  // 8: millrace.record.v1.Input.writes:type_name -> millrace.record.v1.ScopeWrite
+	20, // 9: millrace.record.v1.Input.written:type_name -> millrace.v1.SetVariables
+	4,  // 10: millrace.record.v1.Input.event:type_name -> millrace.record.v1.QueuedEvent
+	21, // 11: millrace.record.v1.Input.retries:type_name -> millrace.v1.UpdateJob
+	5,  // 12: millrace.record.v1.Input.token:type_name -> millrace.record.v1.TokenTurn
+	9,  // 13: millrace.record.v1.TokenTurn.sources:type_name -> millrace.record.v1.ScopeWrite
+	14, // 14: millrace.record.v1.PassingRepair.place:type_name -> millrace.record.v1.InputPlace
+	8,  // 15: millrace.record.v1.ConditionSpans.ended:type_name -> millrace.record.v1.ConditionSpan
+	14, // 16: millrace.record.v1.ConditionSpan.until:type_name -> millrace.record.v1.InputPlace
+	11, // 17: millrace.record.v1.PendingHashes.sorted:type_name -> millrace.record.v1.PendingHash
+	14, // 18: millrace.record.v1.PendingHash.latest:type_name -> millrace.record.v1.InputPlace
+	14, // 19: millrace.record.v1.PendingChange.place:type_name -> millrace.record.v1.InputPlace
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_family_proto_init() }
@@ -1629,7 +1551,7 @@ func file_millrace_record_v1_family_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_family_proto_rawDesc), len(file_millrace_record_v1_family_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

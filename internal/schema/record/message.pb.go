@@ -256,9 +256,8 @@ type Unconfirmed struct {
 	Cause *Cause                 `protobuf:"bytes,1,opt,name=cause,proto3" json:"cause,omitempty"`
 	// The oldest acknowledged message that it is owed. Not set until the mailbox has answered.
 	Owed *Owed `protobuf:"bytes,2,opt,name=owed,proto3" json:"owed,omitempty"`
-	// When that message was stored, by this shard's clock: as best known, and at the earliest.
-	OwedAt   int64 `protobuf:"varint,3,opt,name=owed_at,json=owedAt,proto3" json:"owed_at,omitempty"`
-	OwedFrom int64 `protobuf:"varint,4,opt,name=owed_from,json=owedFrom,proto3" json:"owed_from,omitempty"`
+	// When that message was stored.
+	OwedAt int64 `protobuf:"varint,3,opt,name=owed_at,json=owedAt,proto3" json:"owed_at,omitempty"`
 	// The journal says that it may have missed a message.
 	Noted bool `protobuf:"varint,5,opt,name=noted,proto3" json:"noted,omitempty"`
 	// When it was asked about, or its mailbox last answered. Zero gives it no time of its own.
@@ -267,8 +266,6 @@ type Unconfirmed struct {
 	Slot uint32 `protobuf:"varint,7,opt,name=slot,proto3" json:"slot,omitempty"`
 	// Set if it stands for the throw of an OwnSignal: the time of the last inputs that it blocks.
 	BlocksThrough int64 `protobuf:"varint,8,opt,name=blocks_through,json=blocksThrough,proto3" json:"blocks_through,omitempty"`
-	// The KnownClock.offset of its mailbox, once that has answered.
-	ClockOffset *int64 `protobuf:"zigzag64,9,opt,name=clock_offset,json=clockOffset,proto3,oneof" json:"clock_offset,omitempty"`
 	// Set if it blocks other items too: its key in the list by age, without its own key, which follows.
 	ListedAt      []byte `protobuf:"bytes,10,opt,name=listed_at,json=listedAt,proto3" json:"listed_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -326,13 +323,6 @@ func (x *Unconfirmed) GetOwedAt() int64 {
 	return 0
 }
 
-func (x *Unconfirmed) GetOwedFrom() int64 {
-	if x != nil {
-		return x.OwedFrom
-	}
-	return 0
-}
-
 func (x *Unconfirmed) GetNoted() bool {
 	if x != nil {
 		return x.Noted
@@ -361,13 +351,6 @@ func (x *Unconfirmed) GetBlocksThrough() int64 {
 	return 0
 }
 
-func (x *Unconfirmed) GetClockOffset() int64 {
-	if x != nil && x.ClockOffset != nil {
-		return *x.ClockOffset
-	}
-	return 0
-}
-
 func (x *Unconfirmed) GetListedAt() []byte {
 	if x != nil {
 		return x.ListedAt
@@ -375,7 +358,7 @@ func (x *Unconfirmed) GetListedAt() []byte {
 	return nil
 }
 
-// Owed names a message, and says when it was stored by its own shard's clock. All families order messages alike by it.
+// Owed names a message, and says when it was stored. All families order messages alike by it.
 type Owed struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	StoredAt int64                  `protobuf:"varint,1,opt,name=stored_at,json=storedAt,proto3" json:"stored_at,omitempty"`
@@ -522,8 +505,7 @@ type Subscription struct {
 	Instance uint64                 `protobuf:"fixed64,1,opt,name=instance,proto3" json:"instance,omitempty"`
 	Wait     uint64                 `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
 	OpenedAt int64                  `protobuf:"varint,3,opt,name=opened_at,json=openedAt,proto3" json:"opened_at,omitempty"`
-	// How long before opened_at the wait may really have opened, given that
-	// clocks are only known within bounds. Doubt goes in the wait's favour.
+	// How long before opened_at the wait has opened by its mailbox's time. Only waits from before cluster version 4 have one.
 	Leeway int64 `protobuf:"varint,4,opt,name=leeway,proto3" json:"leeway,omitempty"`
 	// The instance at the top of its tree of calls, or zero if it has no parent.
 	TopInstance uint64 `protobuf:"fixed64,20,opt,name=top_instance,json=topInstance,proto3" json:"top_instance,omitempty"`
@@ -1581,9 +1563,7 @@ type BufferedMessage struct {
 	Renewal    bool  `protobuf:"varint,7,opt,name=renewal,proto3" json:"renewal,omitempty"`
 	TimeToLive int64 `protobuf:"varint,8,opt,name=time_to_live,json=timeToLive,proto3" json:"time_to_live,omitempty"`
 	// Only where the clock may stand still: the serial of the moment at which it was stored.
-	StoredSerial uint64 `protobuf:"varint,9,opt,name=stored_serial,json=storedSerial,proto3" json:"stored_serial,omitempty"`
-	// The shard's margin as it was stored, if its time to live is less than that.
-	Margin        int64 `protobuf:"varint,10,opt,name=margin,proto3" json:"margin,omitempty"`
+	StoredSerial  uint64 `protobuf:"varint,9,opt,name=stored_serial,json=storedSerial,proto3" json:"stored_serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1684,13 +1664,6 @@ func (x *BufferedMessage) GetTimeToLive() int64 {
 func (x *BufferedMessage) GetStoredSerial() uint64 {
 	if x != nil {
 		return x.StoredSerial
-	}
-	return 0
-}
-
-func (x *BufferedMessage) GetMargin() int64 {
-	if x != nil {
-		return x.Margin
 	}
 	return 0
 }
@@ -2544,20 +2517,18 @@ const file_millrace_record_v1_message_proto_rawDesc = "" +
 	"process_id\x18\x03 \x01(\tR\tprocessId\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x03R\x05since\x12\x14\n" +
 	"\x05lasts\x18\x05 \x01(\x03R\x05lasts\x12\x1a\n" +
-	"\binstance\x18\x06 \x01(\x06R\binstance\"\xe4\x02\n" +
+	"\binstance\x18\x06 \x01(\x06R\binstance\"\x9a\x02\n" +
 	"\vUnconfirmed\x12/\n" +
 	"\x05cause\x18\x01 \x01(\v2\x19.millrace.record.v1.CauseR\x05cause\x12,\n" +
 	"\x04owed\x18\x02 \x01(\v2\x18.millrace.record.v1.OwedR\x04owed\x12\x17\n" +
-	"\aowed_at\x18\x03 \x01(\x03R\x06owedAt\x12\x1b\n" +
-	"\towed_from\x18\x04 \x01(\x03R\bowedFrom\x12\x14\n" +
+	"\aowed_at\x18\x03 \x01(\x03R\x06owedAt\x12\x14\n" +
 	"\x05noted\x18\x05 \x01(\bR\x05noted\x12\x19\n" +
 	"\bheard_at\x18\x06 \x01(\x03R\aheardAt\x12\x12\n" +
 	"\x04slot\x18\a \x01(\rR\x04slot\x12%\n" +
-	"\x0eblocks_through\x18\b \x01(\x03R\rblocksThrough\x12&\n" +
-	"\fclock_offset\x18\t \x01(\x12H\x00R\vclockOffset\x88\x01\x01\x12\x1b\n" +
+	"\x0eblocks_through\x18\b \x01(\x03R\rblocksThrough\x12\x1b\n" +
 	"\tlisted_at\x18\n" +
-	" \x01(\fR\blistedAtB\x0f\n" +
-	"\r_clock_offset\"\x96\x01\n" +
+	" \x01(\fR\blistedAtJ\x04\b\x04\x10\x05J\x04\b\t\x10\n" +
+	"\"\x96\x01\n" +
 	"\x04Owed\x12\x1b\n" +
 	"\tstored_at\x18\x01 \x01(\x03R\bstoredAt\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\x06R\amessage\x12\x1a\n" +
@@ -2686,7 +2657,7 @@ const file_millrace_record_v1_message_proto_rawDesc = "" +
 	"\rlatest_expiry\x18\x05 \x01(\x03R\flatestExpiry\x12!\n" +
 	"\fsegment_life\x18n \x01(\x03R\vsegmentLife\x12!\n" +
 	"\flongest_life\x18\b \x01(\x03R\vlongestLife\x12$\n" +
-	"\rfirst_message\x18\xbe\x01 \x01(\x06R\ffirstMessageJ\x04\b\x06\x10\aJ\x06\b\xc8\x01\x10\xc9\x01\"\xe8\x02\n" +
+	"\rfirst_message\x18\xbe\x01 \x01(\x06R\ffirstMessageJ\x04\b\x06\x10\aJ\x06\b\xc8\x01\x10\xc9\x01\"\xd6\x02\n" +
 	"\x0fBufferedMessage\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\x06R\amessage\x12 \n" +
@@ -2700,9 +2671,8 @@ const file_millrace_record_v1_message_proto_rawDesc = "" +
 	"\arenewal\x18\a \x01(\bR\arenewal\x12 \n" +
 	"\ftime_to_live\x18\b \x01(\x03R\n" +
 	"timeToLive\x12#\n" +
-	"\rstored_serial\x18\t \x01(\x04R\fstoredSerial\x12\x16\n" +
-	"\x06margin\x18\n" +
-	" \x01(\x03R\x06margin\"\xd1\f\n" +
+	"\rstored_serial\x18\t \x01(\x04R\fstoredSerialJ\x04\b\n" +
+	"\x10\v\"\xd1\f\n" +
 	"\bConsumer\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x126\n" +
@@ -2874,7 +2844,6 @@ func file_millrace_record_v1_message_proto_init() {
 		return
 	}
 	file_millrace_record_v1_cause_proto_init()
-	file_millrace_record_v1_message_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -254,11 +254,6 @@ func (m *Unconfirmed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x52
 	}
-	if m.ClockOffset != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(*m.ClockOffset)<<1)^uint64((*m.ClockOffset>>63))))
-		i--
-		dAtA[i] = 0x48
-	}
 	if m.BlocksThrough != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BlocksThrough))
 		i--
@@ -283,11 +278,6 @@ func (m *Unconfirmed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x28
-	}
-	if m.OwedFrom != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwedFrom))
-		i--
-		dAtA[i] = 0x20
 	}
 	if m.OwedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwedAt))
@@ -1405,11 +1395,6 @@ func (m *BufferedMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
-	if m.Margin != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Margin))
-		i--
-		dAtA[i] = 0x50
-	}
 	if m.StoredSerial != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoredSerial))
 		i--
@@ -2329,9 +2314,6 @@ func (m *Unconfirmed) SizeVT() (n int) {
 	if m.OwedAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OwedAt))
 	}
-	if m.OwedFrom != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.OwedFrom))
-	}
 	if m.Noted {
 		n += 2
 	}
@@ -2343,9 +2325,6 @@ func (m *Unconfirmed) SizeVT() (n int) {
 	}
 	if m.BlocksThrough != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BlocksThrough))
-	}
-	if m.ClockOffset != nil {
-		n += 1 + protohelpers.SizeOfZigzag(uint64(*m.ClockOffset))
 	}
 	l = len(m.ListedAt)
 	if l > 0 {
@@ -2813,9 +2792,6 @@ func (m *BufferedMessage) SizeVT() (n int) {
 	}
 	if m.StoredSerial != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoredSerial))
-	}
-	if m.Margin != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Margin))
 	}
 	if m.SegmentLife != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SegmentLife))
@@ -3775,25 +3751,6 @@ func (m *Unconfirmed) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OwedFrom", wireType)
-			}
-			m.OwedFrom = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.OwedFrom |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Noted", wireType)
@@ -3871,28 +3828,6 @@ func (m *Unconfirmed) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClockOffset", wireType)
-			}
-			var v uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
-			v2 := int64(v)
-			m.ClockOffset = &v2
 		case 10:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ListedAt", wireType)
@@ -6925,25 +6860,6 @@ func (m *BufferedMessage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StoredSerial |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Margin", wireType)
-			}
-			m.Margin = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Margin |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

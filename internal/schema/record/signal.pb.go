@@ -41,9 +41,7 @@ type SignalInput struct {
 	// Set if a late wait has collected it: the retained signals that are to follow.
 	Missed *MissedSignals `protobuf:"bytes,9,opt,name=missed,proto3" json:"missed,omitempty"`
 	// If set, the instance has had no other signal of the name after this place and before this one.
-	After []byte `protobuf:"bytes,10,opt,name=after,proto3" json:"after,omitempty"`
-	// Only at its origin: as in Broadcast.
-	Margin        int64 `protobuf:"varint,12,opt,name=margin,proto3" json:"margin,omitempty"`
+	After         []byte `protobuf:"bytes,10,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -146,13 +144,6 @@ func (x *SignalInput) GetAfter() []byte {
 		return x.After
 	}
 	return nil
-}
-
-func (x *SignalInput) GetMargin() int64 {
-	if x != nil {
-		return x.Margin
-	}
-	return 0
 }
 
 // MissedSignals is a range of the retained signals of a name. Each field is a place: a time and a serial.
@@ -1271,9 +1262,7 @@ type Broadcast struct {
 	// Later signals of its name wait for its receipts.
 	Awaited bool `protobuf:"varint,161,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// They include every instance that it has reached.
-	Reaches []*Reach `protobuf:"bytes,38,rep,name=reaches,proto3" json:"reaches,omitempty"`
-	// The shard's margin as a client sent it.
-	Margin        int64 `protobuf:"varint,40,opt,name=margin,proto3" json:"margin,omitempty"`
+	Reaches       []*Reach `protobuf:"bytes,38,rep,name=reaches,proto3" json:"reaches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1439,13 +1428,6 @@ func (x *Broadcast) GetReaches() []*Reach {
 		return x.Reaches
 	}
 	return nil
-}
-
-func (x *Broadcast) GetMargin() int64 {
-	if x != nil {
-		return x.Margin
-	}
-	return 0
 }
 
 // Span is the slots from first to last, inclusive.
@@ -1795,7 +1777,7 @@ var File_millrace_record_v1_signal_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_signal_proto_rawDesc = "" +
 	"\n" +
-	"\x1fmillrace/record/v1/signal.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/cause.proto\"\xfb\x02\n" +
+	"\x1fmillrace/record/v1/signal.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/cause.proto\"\xe9\x02\n" +
 	"\vSignalInput\x122\n" +
 	"\x06signal\x18\x01 \x01(\v2\x1a.millrace.record.v1.SignalR\x06signal\x12\x1c\n" +
 	"\tvariables\x18\x02 \x01(\fR\tvariables\x12\x0e\n" +
@@ -1808,8 +1790,7 @@ const file_millrace_record_v1_signal_proto_rawDesc = "" +
 	"\fthrough_wait\x18\b \x01(\x04R\vthroughWait\x129\n" +
 	"\x06missed\x18\t \x01(\v2!.millrace.record.v1.MissedSignalsR\x06missed\x12\x14\n" +
 	"\x05after\x18\n" +
-	" \x01(\fR\x05after\x12\x16\n" +
-	"\x06margin\x18\f \x01(\x03R\x06marginJ\x04\b\x06\x10\a\"[\n" +
+	" \x01(\fR\x05afterJ\x04\b\x06\x10\aJ\x04\b\f\x10\r\"[\n" +
 	"\rMissedSignals\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\fR\x05after\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\fR\athrough\x12\x14\n" +
@@ -1912,7 +1893,7 @@ const file_millrace_record_v1_signal_proto_rawDesc = "" +
 	"\x0elast_signal_at\x18\f \x01(\x03R\flastSignalAt\x12&\n" +
 	"\x0ffirst_signal_at\x18\r \x01(\x03R\rfirstSignalAt\x12,\n" +
 	"\x12last_signal_serial\x18\x0e \x01(\x04R\x10lastSignalSerial\x12!\n" +
-	"\fqueued_until\x18\x0f \x01(\x03R\vqueuedUntilJ\x04\b(\x10)J\x04\b)\x10*\"\xa3\x05\n" +
+	"\fqueued_until\x18\x0f \x01(\x03R\vqueuedUntilJ\x04\b(\x10)J\x04\b)\x10*\"\x91\x05\n" +
 	"\tBroadcast\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1939,8 +1920,7 @@ const file_millrace_record_v1_signal_proto_rawDesc = "" +
 	"\x0fstart_variables\x18\x8d\x01 \x01(\fR\x0estartVariables\x12\x19\n" +
 	"\acharged\x18\xa0\x01 \x01(\bR\acharged\x12\x19\n" +
 	"\aawaited\x18\xa1\x01 \x01(\bR\aawaited\x123\n" +
-	"\areaches\x18& \x03(\v2\x19.millrace.record.v1.ReachR\areaches\x12\x16\n" +
-	"\x06margin\x18( \x01(\x03R\x06marginJ\x04\b\a\x10\bJ\x04\b\"\x10#J\x04\b$\x10%J\x04\b%\x10&\"M\n" +
+	"\areaches\x18& \x03(\v2\x19.millrace.record.v1.ReachR\areachesJ\x04\b\a\x10\bJ\x04\b\"\x10#J\x04\b$\x10%J\x04\b%\x10&J\x04\b(\x10)\"M\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\rR\x04last\x12\x1b\n" +

@@ -49,11 +49,6 @@ func (m *SignalInput) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Margin != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Margin))
-		i--
-		dAtA[i] = 0x60
-	}
 	if m.Past != nil {
 		size, err := m.Past.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1098,13 +1093,6 @@ func (m *Broadcast) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xb2
 		}
 	}
-	if m.Margin != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Margin))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc0
-	}
 	if m.Cause != nil {
 		size, err := m.Cause.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1556,9 +1544,6 @@ func (m *SignalInput) SizeVT() (n int) {
 		l = m.Past.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Margin != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Margin))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1981,9 +1966,6 @@ func (m *Broadcast) SizeVT() (n int) {
 	if m.Cause != nil {
 		l = m.Cause.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Margin != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Margin))
 	}
 	if len(m.Delivering) > 0 {
 		for _, e := range m.Delivering {
@@ -2432,25 +2414,6 @@ func (m *SignalInput) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Margin", wireType)
-			}
-			m.Margin = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Margin |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5087,25 +5050,6 @@ func (m *Broadcast) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 40:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Margin", wireType)
-			}
-			m.Margin = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Margin |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Delivering", wireType)

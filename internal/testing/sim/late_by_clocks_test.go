@@ -16,6 +16,7 @@ import (
 type gatedToken struct {
 	distantSites
 	key  uint64
+	box  string
 	heal func()
 }
 
@@ -25,7 +26,8 @@ func (d distantSites) gate(third site, rest string) gatedToken {
 	process := d.fresh("gated")
 	d.deploy(sketched(process, napFirst+"gate: receiveTask; message gate "+box+"\nnap -> gate\n"+rest))
 	third.tell(publication("gate", box, time.Hour))
-	key := d.home.tell(startAt(process, d.boxOn(d.instances), d.boxOn(d.mailboxes))).Key
+	own := d.boxOn(d.mailboxes)
+	key := d.home.tell(startAt(process, d.boxOn(d.instances), own)).Key
 	var due int64
 	for _, e := range d.events(key) {
 		due = max(due, e.DueAt)
@@ -33,7 +35,7 @@ func (d distantSites) gate(third site, rest string) gatedToken {
 	d.sleep(5 * time.Second)
 	heal := d.sever(third.members, d.others(third.members...))
 	d.sleep(time.UnixMilli(due).Sub(d.trueTime().Add(d.home.members[0].clockError)) - 100*time.Millisecond)
-	return gatedToken{d, key, heal}
+	return gatedToken{d, key, own, heal}
 }
 
 func (g gatedToken) awaitCause() {
@@ -111,10 +113,11 @@ func TestALateWaitGetsJustTheSignalsSinceItsCauseAlthoughASlowLinkHidesAnOffset(
 	})
 }
 
-// The result is queued, because the gate's shard has not answered.
+// The result is queued, because the message's shard has not heard of the wait.
 func TestAQueuedResultComesBeforeALaterMessageAlthoughASlowLinkHidesAnOffset(t *testing.T) {
 	eachOffsetBehindALink(t, func(t *testing.T, d distantSites, third site) {
-		g := d.gate(third, "work: serviceTask; job work\nrecall: boundaryEvent; on work; message recall =box\nstart -> work")
+		g := d.gate(third, "work: serviceTask; job work\nrecall: boundaryEvent; on work; message recall =box\nnap -> work")
+		reconnect := d.sever(d.home.members, d.post.members)
 		g.awaitCause()
 		var job uint64
 		for _, e := range d.events(g.key) {
@@ -124,9 +127,9 @@ func TestAQueuedResultComesBeforeALaterMessageAlthoughASlowLinkHidesAnOffset(t *
 		}
 		d.spawn(func() { d.exchange(d.home.members[0], completionOf(&api.Job{Key: job})) })
 		d.sleep(20 * time.Millisecond)
-		d.spawn(func() { d.post.tell(publication("recall", d.boxOn(d.mailboxes), time.Hour)) })
-		d.sleep(2 * time.Second)
+		d.post.tell(publication("recall", g.box, time.Hour))
 		d.must(!d.hasEvent(g.key, record.JobCompleted), "the result was not queued")
+		reconnect()
 		g.letPass()
 		assert.True(t, d.hasEvent(g.key, record.JobCompleted), "the result has lapsed")
 	})
