@@ -71,6 +71,7 @@ By argument, a cell that is lastingly far from the catalog pays up to that round
 ## Wrong guesses
 
 - We first set timers by wall clocks that are far ahead until the keeper was known to have seen them. A test then waited an hour for one timer. Now the shard first waits up to 8 s for that news.
+- The keeper first moved the cluster's time up to that of any replica on its node. On nine real nodes the catalog spans the cells, so one cell that was 40 s ahead at the upgrade made all timers wait. Now only shards on the catalog's own machines count.
 - The unit test's stand-in for Raft confirmed every turn, and intervals missed each other by 35 ms in one of 40 seeds. The confirmation is what makes a quorum hear of the spent time.
 - Two tests that failed seemed to be about time, and failed as often under other seeds before. A restarted shard fired timer starts before its node knew what was deployed (4 of 20 seeds, now none).
   And a stream took the queue of the one before it for distance (8 of 20 seeds, now 2 of 30).

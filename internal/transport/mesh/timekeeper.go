@@ -44,7 +44,7 @@ type Lead struct{ Group, Term uint64 }
 type Catalog struct {
 	Lead
 	Nodes []uint64
-	// Logged is the latest stamp that any of this node's replicas has, since the Unix epoch.
+	// Logged is the latest stamp of the groups that are mostly on those nodes, since the Unix epoch.
 	Logged time.Duration
 	// Confirm calls done, on the mesh's loop, with whether a quorum has confirmed the lead since.
 	Confirm func(done func(ok bool))
