@@ -9,6 +9,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/millrace-io/millrace/internal/model/feel"
 )
 
 // maxFormFindings bounds the problems of one form, and its warnings.
@@ -17,6 +19,9 @@ const maxFormFindings = 50
 // shownComponents are the types of component that the console can show.
 var shownComponents = strings.Fields(`button checkbox checklist datetime dynamiclist expression group html image number radio
 	select separator spacer table taglist text textarea textfield`)
+
+// expressionMembers are those whose FEEL has a say in what a form stores.
+var expressionMembers = strings.Fields("expression valuesExpression dataSource readonly hide min max minLength maxLength")
 
 var (
 	foreignImage = regexp.MustCompile(`(?i)(!\[[^\]]*\]\(|\bsrc\s*=|\burl\()[\s"'<]*(https?:)?//`)
@@ -70,14 +75,25 @@ func (f *formInspection) readMembers() map[string]string {
 		name, _ := f.next().(string)
 		value := f.next()
 		members[name], _ = value.(string)
-		if name == "components" && value != nil {
+		switch {
+		case name == "components" && value != nil:
 			f.readComponents(value)
-		} else {
+		case (name == "conditional" || name == "validate") && value == json.Delim('{'):
+			f.readMembers()
+		case slices.Contains(expressionMembers, name) && strings.HasPrefix(members[name], "="):
+			f.checkExpression(name, members[name][1:])
+		default:
 			f.skip(value)
 		}
 	}
 	f.next()
 	return members
+}
+
+func (f *formInspection) checkExpression(member, source string) {
+	if _, err := feel.Compile(source); err != nil {
+		f.warn(fmt.Sprintf("%s:%d: the console cannot complete this form, because %q is not valid FEEL: %v", f.file, f.line, member, err))
+	}
 }
 
 func (f *formInspection) readComponents(first json.Token) {

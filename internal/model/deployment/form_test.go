@@ -33,6 +33,8 @@ func TestWhatOnlyTheConsoleCannotShowIsAWarning(t *testing.T) {
 		`{"type": "text", "text": "![logo](https://example.com/a.png)"}`: "no images",
 		`{"type": "html", "content": "<img src='//example.com/a.png'>"}`: "no images",
 		`{"type": "html", "content": "<script>sum()</script>"}`:          "no scripts",
+		`{"type": "expression", "expression": "=unit price * 3"}`:        `"expression" is not valid FEEL`,
+		`{"type": "number", "conditional": {"hide": "=a == 1"}}`:         `"hide" is not valid FEEL`,
 		`{"type": "signature"}`: `of type "signature"`,
 	} {
 		_, err := Parse(formWith(component))
@@ -42,6 +44,7 @@ func TestWhatOnlyTheConsoleCannotShowIsAWarning(t *testing.T) {
 		require.Regexp(t, "^f.form:3: .*"+want, warnings[0])
 	}
 	require.Empty(t, Warnings(formWith(`{"type": "image", "source": "data:image/png;base64,", "properties": {"type": "iframe"}},
+		{"type": "number", "readonly": true, "validate": {"min": "=a + 1", "max": 3}},
 		{"type": "text", "text": "[terms](https://example.com)"}`)))
 }
 
