@@ -42,11 +42,12 @@ Answers are kept by expression and values. A round draws the form, which makes f
 answers that have come, and fetches the rest. Rounds go on until one asks and changes nothing. A completion runs them with the `presubmit` fields and the validation,
 and reads the form's data in the same turn of the event loop as the last round ends, so no evaluation can be under way.
 
-Three things needed care.
+Four things needed care.
 
 - **Options.** A select field drops a value that is not among its options, so an empty list for a missing answer would erase a stored value. So would
   options computed from half of a chain of fields. A field therefore gets new options only after a quiet round, and before its first gets something that is not a list.
 - **A field that names itself** would count once for each round. It sees the task's value instead.
+- **Each computed field has answers of its own.** At first the items of a list shared one for `uuid()`, and so got the same id.
 - **The form's library is a bundle of its own.** The first draft imported the API's module there, which would have given it a second session, and two
   renewals of a refresh token that is good only once. The page hands it the function that asks.
 
@@ -57,4 +58,5 @@ counter on a parallel branch would then keep a form from ever being completed. T
 ## What it costs
 
 Results pass through JSON, so a date in a template's loop is text. Names with spaces need backticks, as in models. Two old tests relied on those, and were changed.
-A list of n items with m expressions each makes n × m requests when it opens, four at a time. A route for several expressions would mend that if it matters.
+A list of n items with m expressions each makes n × m requests when it opens, four at a time. With 200 items and three expressions each, that was 1,120 requests, as some
+were asked again once their item's computed field had its value. On one machine the form opened in 2.5 s, and a change took 9 requests and 0.6 s. A route for several expressions would mend that if it matters.

@@ -77,6 +77,8 @@ async function attempt(method: string, path: string, body?: object, requestId?: 
   // Paths are relative, so that the console also works under a proxy's prefix. The
   // base leaves out any token in the page's address, which fetch would refuse.
   const url = new URL(path, location.origin + location.pathname);
+  // Each page of a search says which shards are missing and whether more follows, so it can take the pages as they come.
+  if (/^v2\/.*\/search\b/.test(path)) url.searchParams.set("allowPartial", "true");
   let reply: Response, text: string;
   try {
     reply = await fetch(url, {

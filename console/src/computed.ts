@@ -40,7 +40,7 @@ export function compute(form: Form, draft: Draft, language: Language, fields: Co
     // A field that names itself sees what the task has, so that `count + 1` counts once.
     const context = contextAt(data, path) && contextAt(withValue(data, path, draft.storedAt(path) ?? null), path);
     const answer =
-      context && (language.isExpression(expression) ? language.answerTo(expression, context) : { result: expression });
+      context && (language.isExpression(expression) ? language.answerTo(expression, context, path) : { result: expression });
     if (!answer || isSame(answer.result, valueAt(data, path))) return [];
     return { fieldInstance, value: forFormJS(answer.result), exact: answer.result };
   });

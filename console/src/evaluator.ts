@@ -1,6 +1,8 @@
 // There is one FEEL, the engine's, so a form's expressions are sent to the node. form-js wants a result at once. It gets the
 // one that has come for the same expression and the same values, and filling.ts draws the form again when more have come.
 
+import type { Path } from "./draft";
+
 export type Context = Record<string, unknown>;
 
 /** An Answer has the result of an expression, or else the engine's reason for giving none. */
@@ -41,11 +43,11 @@ export class Evaluator {
     private readonly exactly: (variables: Context, context: Context) => Context,
   ) {}
 
-  /** answerTo returns nothing if the node has yet to be asked. */
-  answerTo(expression: string, context: Context): Answer | undefined {
+  /** answerTo returns nothing if the node has yet to be asked. Two owners never share an answer, which may be random. */
+  answerTo(expression: string, context: Context, owner?: Path): Answer | undefined {
     const names = [...mentionedNames(expression)].filter((name) => Object.hasOwn(context, name));
     const variables = this.exactly(Object.fromEntries(names.map((name) => [name, context[name]])), context);
-    const key = JSON.stringify([expression, variables]);
+    const key = JSON.stringify([expression, variables, owner]);
     const question = this.questions.get(key) ?? this.earlier.get(key) ?? { expression, variables };
     this.questions.set(key, question);
     return question.answer;

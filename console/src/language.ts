@@ -1,6 +1,6 @@
 // These take the place of the services with which form-js evaluates conditions, options, limits and templates.
 import { FeelersTemplating } from "@bpmn-io/form-js-viewer";
-import { forFormJS } from "./draft";
+import { forFormJS, type Path } from "./draft";
 import { mentionedNames, type Answer, type Context, type Evaluator } from "./evaluator";
 import { withEvaluation } from "./template-feel";
 
@@ -32,10 +32,10 @@ export class Language {
   namesRead = () => (this.readsAll ? undefined : [...this.names]);
 
   /** answerTo is for an expression that has a say in what the form stores. */
-  answerTo(expression: string, context: Context) {
+  answerTo(expression: string, context: Context, owner?: Path) {
     mentionedNames(expression).forEach((name) => this.names.add(name));
     this.readsAll ||= wholeScope.test(expression);
-    const answer = this.evaluator.answerTo(expression, context);
+    const answer = this.evaluator.answerTo(expression, context, owner);
     if (answer?.refusal) this.refusals.add(answer);
     return answer;
   }

@@ -81,7 +81,7 @@ export interface Definition {
   name: string;
   version: number;
   resourceName: string;
-  state: "ACTIVE" | "SUSPENDED" | "DRAINING" | "DELETED";
+  state: "ACTIVE" | "SUSPENDED" | "DELETED";
   holdBefore?: string[];
   indexedVariables: string[];
 }

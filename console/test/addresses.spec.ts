@@ -107,7 +107,7 @@ test("every page names the default tenant too", async ({ page }) => {
     (request) => /\/(v2|api)\/(?!v1\/caller)/.test(request.url()) && named.add(request.headers()["millrace-tenant"]),
   );
   await page.goto("/");
-  await signIn(page, "ada", "write");
+  await signIn(page, "root", "admin");
   await expect(heading(page)).toContainText("Cluster");
   for (const section of await page.getByRole("navigation").getByRole("link").all()) {
     await section.click();

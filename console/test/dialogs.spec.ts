@@ -1,6 +1,6 @@
 // A dialog acts on what it states, and its failures are told truly.
 import { expect } from "@playwright/test";
-import { writeFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { badge, button, card, heading, rows, submit, test, tile } from "./cluster";
 import { awaits, calls, element, job, manyJobs, model, timer, times, userTask } from "./models";
 
@@ -183,4 +183,20 @@ test("a deleted definition cannot be started", async ({ page, programs }) => {
   await page.goto(`/#/processes/${key}`);
   await expect(page.getByText("This version has been deleted")).toBeVisible();
   await expect(button(page, "Start instance")).toBeHidden();
+});
+
+test("repeats can be accepted once a deployment has been refused for them", async ({ page, programs }) => {
+  const file = "../examples/connectors/shipping.bpmn";
+  await programs.deploy(file);
+  const changed = readFileSync(file, "utf8").replace(/(messageIdExpression" value="=request.body.)booking/, "$1event");
+  await page.goto("/#/processes");
+  await button(page, "Deploy").click();
+  const dialog = page.getByRole("dialog");
+  await dialog.getByLabel("Files").setInputFiles({ name: "shipping.bpmn", mimeType: "text/xml", buffer: Buffer.from(changed) });
+  await expect(dialog.getByLabel("Accept repeats")).toBeHidden();
+  await dialog.getByRole("button", { name: "Deploy" }).click();
+  await expect(dialog.getByRole("alert")).toContainText("would act again");
+  await dialog.getByLabel("Accept repeats").check();
+  await dialog.getByRole("button", { name: "Deploy" }).click();
+  await expect(dialog).toContainText(/Deployed.*v2/);
 });

@@ -7,7 +7,7 @@ test("a slow answer shows as loading", async ({ page, programs }) => {
   await programs.deploy(shipment);
   let answer = () => {};
   const held = new Promise<void>((resolve) => (answer = resolve));
-  await page.route("**/process-definitions/search", (route) => held.then(() => route.continue()));
+  await page.route("**/process-definitions/search?*", (route) => held.then(() => route.continue()));
   await page.goto("/#/processes");
   await expect(page.getByText("Loading…")).toBeVisible();
   answer();

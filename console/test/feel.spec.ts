@@ -157,3 +157,10 @@ for (const [name, fields, reason] of [
     await button(page, "Complete").click();
     expect(await completed(page, programs, key)).toEqual({ a: "7", b: "1" });
   });
+
+test("the items of a list do not share a random value", async ({ page, programs }) => {
+  const list = { type: "dynamiclist", path: "lines", isRepeating: true, components: [computed("id", "=uuid()")] };
+  const key = await openTask(page, programs, "random", [list], '{"lines": [{}, {}]}');
+  const [first, second] = JSON.parse((await complete(page, programs, key)).lines);
+  expect(first.id).not.toBe(second.id);
+});

@@ -52,7 +52,7 @@ test("the second click of a double click retries nothing", async ({ page, progra
   await button(page, "Retry").first().hover();
   await page.mouse.down({ clickCount: 2 });
   await page.mouse.up({ clickCount: 2 });
-  await Promise.all([page.waitForResponse("**/incidents/search"), button(page, "Refresh").click()]);
+  await Promise.all([page.waitForResponse("**/incidents/search?*"), button(page, "Refresh").click()]);
   expect(writes).toHaveLength(count);
   expect(await incidentsAt(programs, "clicked")).toHaveLength(2);
 });

@@ -37,7 +37,7 @@ test("nothing is read until the tenant is known", async ({ page }) => {
   await signIn(page, "ada", both);
   await expect(page.getByLabel("Tenant")).toHaveValue("acme");
   await page.route("**/api/v1/caller", (route) => route.abort(), { times: 1 });
-  const sent = page.waitForRequest("**/user-tasks/search");
+  const sent = page.waitForRequest("**/user-tasks/search?*");
   await page.goto("/?tenant=globex#/tasks");
   expect((await sent).headers()["millrace-tenant"]).toBe("globex");
 });

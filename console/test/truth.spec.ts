@@ -95,7 +95,7 @@ test("a list that lacks shards does not claim to be empty", async ({ page }) => 
     shards: shards.map((s: object) => ({ ...s, leader: null })),
   }));
   for (const what of ["batch-operations", "user-tasks"])
-    await alter(page, `**/${what}/search`, () => ({ items: [], missingShards: [1] }));
+    await alter(page, `**/${what}/search?*`, () => ({ items: [], missingShards: [1] }));
   for (const list of ["queues", "batches", "tasks"]) {
     await page.goto(`/#/${list}`);
     await expect(page.locator("h1")).toContainText(list.slice(0, 4), { ignoreCase: true });
@@ -147,7 +147,7 @@ test("a shard whose node is slow to report is not called leaderless", async ({ p
 });
 
 test("a list that leaves out a part of a long journal says so", async ({ page }) => {
-  await alter(page, "**/incidents/search", () => ({ partialInstances: ["7"] }));
+  await alter(page, "**/incidents/search?*", () => ({ partialInstances: ["7"] }));
   await page.goto("/#/incidents");
   await expect(page.getByText("very long journals, such as 7")).toBeVisible();
 });

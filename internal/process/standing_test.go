@@ -42,7 +42,7 @@ func (h *harness) checkExplanation(seed uint64) (causes []string) {
 		require.True(h.t, f.Cause != "END" || h.live.IsHeldAtEnd(), "seed %d: %s", seed, f.Text)
 		require.NotContains(h.t, f.Text, "%!")
 		// Nothing is known of workers, people or other runs here, and only a timer needs none of them.
-		require.True(h.t, !f.Fine || f.Cause == "TIMER" && (!h.live.Suspended() || f.ElementID == ""), "seed %d: %s", seed, f.Text)
+		require.True(h.t, !f.Fine || f.Cause == "TIMER" && !h.live.Suspended(), "seed %d: %s", seed, f.Text)
 	}
 	if len(findings) >= 50 { // Further ones are left out.
 		return causes

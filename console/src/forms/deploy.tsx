@@ -1,5 +1,5 @@
 import { useState } from "preact/hooks";
-import { write } from "../api";
+import { Problem, write } from "../api";
 import { useIsAdmin } from "../caller";
 import { Notice } from "../parts/states";
 import { ProcessLink } from "../parts/values";
@@ -30,13 +30,22 @@ async function readFiles({ data }: Entries, forget: () => void) {
 function DeployForm() {
   const [choice, setChoice] = useState(0);
   const [deployed, setDeployed] = useState<Deployment>();
+  const [changesIdentity, setChangesIdentity] = useState(false);
+  async function deploy({ data }: Entries, requestId: string) {
+    const files = new FormData();
+    data.getAll("resources").forEach((file) => files.append("resources", file));
+    try {
+      setDeployed(
+        await write("POST", `v2/deployments${data.has("acceptRepeats") ? "?acceptRepeats=true" : ""}`, files, requestId),
+      );
+    } catch (error) {
+      if (error instanceof Problem && error.status === 409 && error.message.includes("acceptRepeats")) setChangesIdentity(true);
+      throw error;
+    }
+  }
   if (deployed) return <Deployed {...deployed} />;
   return (
-    <Form
-      verb="Deploy"
-      check={(entries) => readFiles(entries, () => setChoice(choice + 1))}
-      submit={async ({ data }, id) => setDeployed(await write("POST", "v2/deployments", data, id))}
-    >
+    <Form verb="Deploy" check={(entries) => readFiles(entries, () => setChoice(choice + 1))} submit={deploy}>
       <Field
         key={choice}
         label="Files"
@@ -46,7 +55,13 @@ function DeployForm() {
         multiple
         required
         hint="Processes (.bpmn), decisions (.dmn) and forms (.form). Running instances keep their version."
+        onChange={() => setChangesIdentity(false)}
       />
+      {changesIdentity && (
+        <label class="tick">
+          <input type="checkbox" name="acceptRepeats" /> Accept repeats: an earlier input that is sent again will act again
+        </label>
+      )}
     </Form>
   );
 }

@@ -47,7 +47,8 @@ function EraseForm({ of }: { of: Instance }) {
   return (
     <div class="form">
       <p tabindex={-1} autofocus>
-        Its journal and variables are deleted. Backups and exports keep their copies. This cannot be undone.
+        Its journal and variables are deleted. The change feed tells its readers and the exports to drop their copies. Backups
+        keep theirs. This cannot be undone.
       </p>
       <Loaded reading={useRead(() => descendants(of), [])}>
         {(called) => (

@@ -154,7 +154,7 @@ func timer(w wait) *Finding {
 		f.blame("TIMER_LATE", "Its shard is behind, or the process is being slowed. `millrace status` shows how late timers are.")
 	} else {
 		f.say("That is due in %s.", span(w.DueAt-w.instance.ReadAt))
-		f.Fine = true
+		f.Fine = w.ElementId != "" // A pause may be that of an endless loop.
 	}
 	return f
 }
