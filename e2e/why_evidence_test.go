@@ -129,7 +129,8 @@ func TestWhyNamesTheInstanceThatTookTheMessage(t *testing.T) {
 	t.Parallel()
 	d, _ := pinnedDev(t)
 	d.deploySketch("order", "paid: receiveTask; message paid =ref\nstart -> paid -> end")
-	first, second := d.startAs("order", "", object{"ref": "O1"}), d.startAs("order", "", object{"ref": "O1"})
+	first := d.startAs("order", "", object{"ref": "O1"})
+	second := d.startAs("order", "", object{"ref": "O1"})
 	d.publishFor(time.Hour, "paid", "O1")
 	require.Contains(t, d.findingAt(second, "paid").Text, fmt.Sprintf("the instance %d took it", first))
 }

@@ -22,7 +22,8 @@ func (inst *Instance) describeStanding() (standing []*api.Wait) {
 		shown := &api.Wait{Kind: "UNKNOWN", ElementId: t.element.ID, ElementInstanceKey: t.shownKey(), Key: t.key}
 		switch {
 		case w != nil:
-			shown.Kind, shown.Name = "SUBSCRIPTION", w.Name
+			shown.Kind = "SUBSCRIPTION"
+			shown.Name = w.Name
 		case t.termination.awaited > 0:
 			shown.Kind = "TERMINATION"
 		case inst.Running():

@@ -43,7 +43,8 @@ func (q *inquiry) compare(w wait, f *Finding) {
 	f.Fine = f.Cause == w.Kind && w.LapsedLeases == 0
 	if w.instance.ReadAt-w.Since > max(leastUnusual.Milliseconds(), unusualFactor*slow) {
 		verdict = "unusually long"
-		f.Trouble, f.Fine = true, false
+		f.Trouble = true
+		f.Fine = false
 	}
 	f.say("That is %s: of the %d other recent runs of this step, %d have completed, half of them within %s and 95%% within %s.",
 		verdict, peers, ended.Completed, span(ended.Percentile(50)), span(slow))

@@ -90,7 +90,8 @@ func (f *Finding) say(format string, args ...any) { f.Text += " " + fmt.Sprintf(
 // blame turns a finding into one of trouble.
 func (f *Finding) blame(cause, advice string) {
 	f.Cause = cause
-	f.Trouble, f.Fine = true, false
+	f.Trouble = true
+	f.Fine = false
 	f.Advice = advice
 }
 
