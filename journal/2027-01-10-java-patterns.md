@@ -41,10 +41,12 @@ differences. Each kind became an error, since copying it would mean copying an a
 - Java refuses a look-behind that repeats a group with choices, although its length is bounded.
 - `[a&&[b]c&&d]` is not read from left to right.
 - A group inside a repeated group of a fixed form can keep the text of a failed attempt, even of an earlier match. The first guess
-  was that only a variable count does so. Seeds 3 and 4 showed it for `((\w)){2}` too.
+  was that only a variable count does so. Seeds 3 and 4 showed it for `((\w)){2}` too, and seed 7 for `((a)+){2}`.
 
-Loops whose body can match nothing were foreseen, and are restricted likewise. With seed 1, 204,095 answers are the same, 44,702
-patterns are invalid in both, 16,479 work only in `matches`, and 33,648 are not supported. The generator favours odd forms, such as
+Seeds 1 to 20 now show no difference. Seed 5 first kept Java busy for ten minutes on a text of a few dozen letters, so its reads are now counted.
+
+Loops whose body can match nothing were foreseen, and are restricted likewise. With seed 1, about 203,000 answers are the same, 45,000
+are errors in both, 16,000 come only from `matches`, and 35,000 are not supported. The generator favours odd forms, such as
 possessive quantifiers on groups.
 
 Two guesses were wrong. Camunda's flag `i` does not include Unicode's cases, so `matches("Ä", "ä", "i")` is false there, and now here.

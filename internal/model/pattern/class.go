@@ -121,7 +121,7 @@ func (p *parser) escapedCharacter() rune {
 		return controls[c]
 	case c == '0':
 		return p.octal()
-	case c == 'c' && p.ahead(0) != end && p.ahead(0) == p.peek():
+	case c == 'c' && '?' <= p.ahead(0) && p.ahead(0) <= 'z' && p.ahead(0) != '\\':
 		return p.take() ^ 0x40
 	case c == 'x' && p.ahead(0) == '{':
 		c = hexadecimal(p.braced())

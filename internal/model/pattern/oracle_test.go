@@ -32,7 +32,7 @@ func TestGeneratedPatternsAgreeWithTheOracle(t *testing.T) {
 			fmt.Fprintf(&input, "%x %x\n", q.pattern, q.text)
 		}
 	}
-	java := exec.Command("java", "testdata/Oracle.java")
+	java := exec.CommandContext(t.Context(), "java", "testdata/Oracle.java")
 	java.Stdin = strings.NewReader(input.String())
 	output, err := java.Output()
 	require.NoError(t, err)
@@ -63,6 +63,8 @@ func compare(source, s, answer string) (verdict string, ours any) {
 		matches, err = p.Matches(s)
 	}
 	switch {
+	case answer == "too slow":
+		return "too slow for Java", nil
 	case err != nil && !valid:
 		return "invalid in both", nil
 	case err != nil:

@@ -381,9 +381,12 @@ func (p *parser) asJavaRepeats(body *node, least, most int, groups []*node) *nod
 		if body.prefersEmpty || body.assertions > 0 {
 			p.unsure = "only matches() supports this kind of " + strings.TrimPrefix(advice, "a ")
 		}
-	case !body.chooses:
-		p.doubt(slices.DeleteFunc(slices.Clone(groups), func(g *node) bool { return g == body }),
-			"in which Java can leave the text of a failed attempt, because a group around it is repeated: capture the whole repetition")
+	default:
+		// Java writes a group that is repeated itself once more after the match, with the text of an earlier turn of the loop around it.
+		isSafe := func(g *node) bool { return g == body || body.chooses && !g.isRepeated }
+		p.doubt(slices.DeleteFunc(slices.Clone(groups), isSafe),
+			"in which Java can leave the text of an earlier attempt, because a group around it is repeated: capture the whole repetition")
+		body.isRepeated = body.kind == capture
 	}
 	return body
 }

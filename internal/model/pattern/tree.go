@@ -27,7 +27,9 @@ type node struct {
 	// group is the number of a capture, and unsure says why Go may give it another text than Java.
 	group  int
 	unsure string
-	test   *test
+	// isRepeated marks a capture that has a quantifier of its own, other than ?.
+	isRepeated bool
+	test       *test
 
 	// shortest and longest count the characters of a match.
 	shortest, longest int

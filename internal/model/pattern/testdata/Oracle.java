@@ -23,7 +23,7 @@ public class Oracle {
   static String answer(String pattern, String text) {
     try {
       var matches = new ArrayList<List<Integer>>();
-      for (Matcher m = Pattern.compile(pattern).matcher(text); m.find(); ) {
+      for (Matcher m = Pattern.compile(pattern).matcher(new Bounded(text, new int[1])); m.find(); ) {
         var offsets = new ArrayList<Integer>();
         for (int group = 0; group <= m.groupCount(); group++) {
           offsets.add(bytes(text, m.start(group)));
@@ -32,8 +32,30 @@ public class Oracle {
         matches.add(offsets);
       }
       return matches.toString();
+    } catch (TooSlow e) {
+      return "too slow";
     } catch (RuntimeException e) {
       return "invalid";
+    }
+  }
+
+  static class TooSlow extends RuntimeException {}
+
+  /** Ends a match that backtracks for too long. */
+  record Bounded(String text, int[] reads) implements CharSequence {
+    public char charAt(int at) {
+      if (++reads[0] > 1_000_000) {
+        throw new TooSlow();
+      }
+      return text.charAt(at);
+    }
+
+    public int length() {
+      return text.length();
+    }
+
+    public CharSequence subSequence(int from, int to) {
+      return text.subSequence(from, to);
     }
   }
 
