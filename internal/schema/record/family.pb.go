@@ -77,7 +77,9 @@ type Family struct {
 	ResumedAt  int64  `protobuf:"varint,29,opt,name=resumed_at,json=resumedAt,proto3" json:"resumed_at,omitempty"`
 	OwnSignals uint32 `protobuf:"varint,30,opt,name=own_signals,json=ownSignals,proto3" json:"own_signals,omitempty"`
 	// The Input.block of what has begun the run, or zero if that is not known.
-	RunBlock      uint64 `protobuf:"varint,40,opt,name=run_block,json=runBlock,proto3" json:"run_block,omitempty"`
+	RunBlock uint64 `protobuf:"varint,40,opt,name=run_block,json=runBlock,proto3" json:"run_block,omitempty"`
+	// The members that have yet to be brought up to date, the next one last; see shard/families/upgrade.go.
+	Upgrading     []uint64 `protobuf:"fixed64,62,rep,packed,name=upgrading,proto3" json:"upgrading,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +331,13 @@ func (x *Family) GetRunBlock() uint64 {
 	return 0
 }
 
+func (x *Family) GetUpgrading() []uint64 {
+	if x != nil {
+		return x.Upgrading
+	}
+	return nil
+}
+
 // OpenBacklog names a member with acknowledged inputs, and the holds that wait until it has taken them.
 type OpenBacklog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -508,6 +517,8 @@ type Input struct {
 	Release uint64 `protobuf:"varint,50,opt,name=release,proto3" json:"release,omitempty"`
 	// The instance is to open anew the waits that an earlier release has migrated; see process/reroute.go.
 	Reroute bool `protobuf:"varint,300,opt,name=reroute,proto3" json:"reroute,omitempty"`
+	// It comes between the unfinished run of a thawed instance and its backlog; see shard/families/thaw.go.
+	KeepsComputed bool `protobuf:"varint,51,opt,name=keeps_computed,json=keepsComputed,proto3" json:"keeps_computed,omitempty"`
 	// Its envelope is from another family, so the queue can have a copy of it.
 	Repeatable    bool `protobuf:"varint,42,opt,name=repeatable,proto3" json:"repeatable,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -736,6 +747,13 @@ func (x *Input) GetRelease() uint64 {
 func (x *Input) GetReroute() bool {
 	if x != nil {
 		return x.Reroute
+	}
+	return false
+}
+
+func (x *Input) GetKeepsComputed() bool {
+	if x != nil {
+		return x.KeepsComputed
 	}
 	return false
 }
@@ -1280,6 +1298,67 @@ func (x *MetConditions) GetWaits() []uint64 {
 	return nil
 }
 
+// Refold is the progress of folding a journal anew; see shard/instances/refold.go.
+type Refold struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Definition      uint64                 `protobuf:"varint,1,opt,name=definition,proto3" json:"definition,omitempty"`
+	Snapshot        []byte                 `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	TimesOfArrivals []int64                `protobuf:"varint,3,rep,packed,name=times_of_arrivals,json=timesOfArrivals,proto3" json:"times_of_arrivals,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Refold) Reset() {
+	*x = Refold{}
+	mi := &file_millrace_record_v1_family_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Refold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Refold) ProtoMessage() {}
+
+func (x *Refold) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_family_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Refold.ProtoReflect.Descriptor instead.
+func (*Refold) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Refold) GetDefinition() uint64 {
+	if x != nil {
+		return x.Definition
+	}
+	return 0
+}
+
+func (x *Refold) GetSnapshot() []byte {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+func (x *Refold) GetTimesOfArrivals() []int64 {
+	if x != nil {
+		return x.TimesOfArrivals
+	}
+	return nil
+}
+
 // InputPlace has the fields by which an Input is ordered.
 type InputPlace struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1292,7 +1371,7 @@ type InputPlace struct {
 
 func (x *InputPlace) Reset() {
 	*x = InputPlace{}
-	mi := &file_millrace_record_v1_family_proto_msgTypes[14]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1383,7 @@ func (x *InputPlace) String() string {
 func (*InputPlace) ProtoMessage() {}
 
 func (x *InputPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_family_proto_msgTypes[14]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1396,7 @@ func (x *InputPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputPlace.ProtoReflect.Descriptor instead.
 func (*InputPlace) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{14}
+	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *InputPlace) GetAt() int64 {
@@ -1345,7 +1424,7 @@ var File_millrace_record_v1_family_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_family_proto_rawDesc = "" +
 	"\n" +
-	"\x1fmillrace/record/v1/family.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/batch.proto\x1a\x1emillrace/record/v1/cause.proto\x1a\x1emillrace/record/v1/shard.proto\x1a\x1fmillrace/record/v1/signal.proto\x1a\x15millrace/v1/api.proto\"\xe1\a\n" +
+	"\x1fmillrace/record/v1/family.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/batch.proto\x1a\x1emillrace/record/v1/cause.proto\x1a\x1emillrace/record/v1/shard.proto\x1a\x1fmillrace/record/v1/signal.proto\x1a\x15millrace/v1/api.proto\"\xff\a\n" +
 	"\x06Family\x12\x1a\n" +
 	"\bunjudged\x18< \x01(\bR\bunjudged\x12\x19\n" +
 	"\blate_for\x18= \x01(\x06R\alateFor\x12+\n" +
@@ -1385,7 +1464,8 @@ const file_millrace_record_v1_family_proto_rawDesc = "" +
 	"resumed_at\x18\x1d \x01(\x03R\tresumedAt\x12\x1f\n" +
 	"\vown_signals\x18\x1e \x01(\rR\n" +
 	"ownSignals\x12\x1b\n" +
-	"\trun_block\x18( \x01(\x04R\brunBlockJ\x04\b\x1f\x10 \"?\n" +
+	"\trun_block\x18( \x01(\x04R\brunBlock\x12\x1c\n" +
+	"\tupgrading\x18> \x03(\x06R\tupgradingJ\x04\b\x1f\x10 \"?\n" +
 	"\vOpenBacklog\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x14\n" +
 	"\x05holds\x18\x02 \x03(\x06R\x05holds\"\x81\x01\n" +
@@ -1395,7 +1475,7 @@ const file_millrace_record_v1_family_proto_rawDesc = "" +
 	"\x04work\x18\t \x01(\x03R\x04work\x12\x1f\n" +
 	"\vearly_bytes\x18\n" +
 	" \x01(\x03R\n" +
-	"earlyBytes\"\x98\b\n" +
+	"earlyBytes\"\xbf\b\n" +
 	"\x05Input\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x125\n" +
 	"\arequest\x18\x02 \x01(\v2\x1b.millrace.record.v1.CommandR\arequest\x128\n" +
@@ -1430,7 +1510,8 @@ const file_millrace_record_v1_family_proto_rawDesc = "" +
 	"\awatched\x18( \x03(\x06R\awatched\x12!\n" +
 	"\fwritten_from\x18) \x01(\x06R\vwrittenFrom\x12\x18\n" +
 	"\arelease\x182 \x01(\x04R\arelease\x12\x19\n" +
-	"\areroute\x18\xac\x02 \x01(\bR\areroute\x12\x1e\n" +
+	"\areroute\x18\xac\x02 \x01(\bR\areroute\x12%\n" +
+	"\x0ekeeps_computed\x183 \x01(\bR\rkeepsComputed\x12\x1e\n" +
 	"\n" +
 	"repeatable\x18* \x01(\bR\n" +
 	"repeatable\"-\n" +
@@ -1464,7 +1545,13 @@ const file_millrace_record_v1_family_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
 	"\fformer_value\x18\x03 \x01(\fR\vformerValue\"%\n" +
 	"\rMetConditions\x12\x14\n" +
-	"\x05waits\x18\x01 \x03(\x04R\x05waits\"J\n" +
+	"\x05waits\x18\x01 \x03(\x04R\x05waits\"p\n" +
+	"\x06Refold\x12\x1e\n" +
+	"\n" +
+	"definition\x18\x01 \x01(\x04R\n" +
+	"definition\x12\x1a\n" +
+	"\bsnapshot\x18\x02 \x01(\fR\bsnapshot\x12*\n" +
+	"\x11times_of_arrivals\x18\x03 \x03(\x03R\x0ftimesOfArrivals\"J\n" +
 	"\n" +
 	"InputPlace\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x16\n" +
@@ -1483,7 +1570,7 @@ func file_millrace_record_v1_family_proto_rawDescGZIP() []byte {
 	return file_millrace_record_v1_family_proto_rawDescData
 }
 
-var file_millrace_record_v1_family_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_millrace_record_v1_family_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_millrace_record_v1_family_proto_goTypes = []any{
 	(*Family)(nil),           // 0: millrace.record.v1.Family
 	(*OpenBacklog)(nil),      // 1: millrace.record.v1.OpenBacklog
@@ -1499,36 +1586,37 @@ var file_millrace_record_v1_family_proto_goTypes = []any{
 	(*PendingHash)(nil),      // 11: millrace.record.v1.PendingHash
 	(*PendingChange)(nil),    // 12: millrace.record.v1.PendingChange
 	(*MetConditions)(nil),    // 13: millrace.record.v1.MetConditions
-	(*InputPlace)(nil),       // 14: millrace.record.v1.InputPlace
-	(*Cause)(nil),            // 15: millrace.record.v1.Cause
-	(*Command)(nil),          // 16: millrace.record.v1.Command
-	(*Envelope)(nil),         // 17: millrace.record.v1.Envelope
-	(*SignalInput)(nil),      // 18: millrace.record.v1.SignalInput
-	(*BatchTurn)(nil),        // 19: millrace.record.v1.BatchTurn
-	(*api.SetVariables)(nil), // 20: millrace.v1.SetVariables
-	(*api.UpdateJob)(nil),    // 21: millrace.v1.UpdateJob
+	(*Refold)(nil),           // 14: millrace.record.v1.Refold
+	(*InputPlace)(nil),       // 15: millrace.record.v1.InputPlace
+	(*Cause)(nil),            // 16: millrace.record.v1.Cause
+	(*Command)(nil),          // 17: millrace.record.v1.Command
+	(*Envelope)(nil),         // 18: millrace.record.v1.Envelope
+	(*SignalInput)(nil),      // 19: millrace.record.v1.SignalInput
+	(*BatchTurn)(nil),        // 20: millrace.record.v1.BatchTurn
+	(*api.SetVariables)(nil), // 21: millrace.v1.SetVariables
+	(*api.UpdateJob)(nil),    // 22: millrace.v1.UpdateJob
 }
 var file_millrace_record_v1_family_proto_depIdxs = []int32{
-	15, // 0: millrace.record.v1.Family.run:type_name -> millrace.record.v1.Cause
+	16, // 0: millrace.record.v1.Family.run:type_name -> millrace.record.v1.Cause
 	1,  // 1: millrace.record.v1.Family.backlogs:type_name -> millrace.record.v1.OpenBacklog
-	15, // 2: millrace.record.v1.Backlog.run:type_name -> millrace.record.v1.Cause
-	16, // 3: millrace.record.v1.Input.request:type_name -> millrace.record.v1.Command
-	17, // 4: millrace.record.v1.Input.envelope:type_name -> millrace.record.v1.Envelope
-	18, // 5: millrace.record.v1.Input.signal:type_name -> millrace.record.v1.SignalInput
-	19, // 6: millrace.record.v1.Input.batch:type_name -> millrace.record.v1.BatchTurn
-	15, // 7: millrace.record.v1.Input.cause:type_name -> millrace.record.v1.Cause
+	16, // 2: millrace.record.v1.Backlog.run:type_name -> millrace.record.v1.Cause
+	17, // 3: millrace.record.v1.Input.request:type_name -> millrace.record.v1.Command
+	18, // 4: millrace.record.v1.Input.envelope:type_name -> millrace.record.v1.Envelope
+	19, // 5: millrace.record.v1.Input.signal:type_name -> millrace.record.v1.SignalInput
+	20, // 6: millrace.record.v1.Input.batch:type_name -> millrace.record.v1.BatchTurn
+	16, // 7: millrace.record.v1.Input.cause:type_name -> millrace.record.v1.Cause
 	9,  // 8: millrace.record.v1.Input.writes:type_name -> millrace.record.v1.ScopeWrite
-	20, // 9: millrace.record.v1.Input.written:type_name -> millrace.v1.SetVariables
+	21, // 9: millrace.record.v1.Input.written:type_name -> millrace.v1.SetVariables
 	4,  // 10: millrace.record.v1.Input.event:type_name -> millrace.record.v1.QueuedEvent
-	21, // 11: millrace.record.v1.Input.retries:type_name -> millrace.v1.UpdateJob
+	22, // 11: millrace.record.v1.Input.retries:type_name -> millrace.v1.UpdateJob
 	5,  // 12: millrace.record.v1.Input.token:type_name -> millrace.record.v1.TokenTurn
 	9,  // 13: millrace.record.v1.TokenTurn.sources:type_name -> millrace.record.v1.ScopeWrite
-	14, // 14: millrace.record.v1.PassingRepair.place:type_name -> millrace.record.v1.InputPlace
+	15, // 14: millrace.record.v1.PassingRepair.place:type_name -> millrace.record.v1.InputPlace
 	8,  // 15: millrace.record.v1.ConditionSpans.ended:type_name -> millrace.record.v1.ConditionSpan
-	14, // 16: millrace.record.v1.ConditionSpan.until:type_name -> millrace.record.v1.InputPlace
+	15, // 16: millrace.record.v1.ConditionSpan.until:type_name -> millrace.record.v1.InputPlace
 	11, // 17: millrace.record.v1.PendingHashes.sorted:type_name -> millrace.record.v1.PendingHash
-	14, // 18: millrace.record.v1.PendingHash.latest:type_name -> millrace.record.v1.InputPlace
-	14, // 19: millrace.record.v1.PendingChange.place:type_name -> millrace.record.v1.InputPlace
+	15, // 18: millrace.record.v1.PendingHash.latest:type_name -> millrace.record.v1.InputPlace
+	15, // 19: millrace.record.v1.PendingChange.place:type_name -> millrace.record.v1.InputPlace
 	20, // [20:20] is the sub-list for method output_type
 	20, // [20:20] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name
@@ -1551,7 +1639,7 @@ func file_millrace_record_v1_family_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_family_proto_rawDesc), len(file_millrace_record_v1_family_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

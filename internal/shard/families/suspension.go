@@ -6,7 +6,7 @@ import (
 )
 
 // This file owns the annex rows of the kind rows.AnnexSuspension. An instance has one while it is suspended, so that the
-// other members of its family need not load it to know that. Only one that IsFrozen lacks it.
+// other members of its family need not load it to know that. Only a frozen one lacks it; see thaw.go.
 
 func suspensionKey(instance uint64) rows.Key { return rows.Annex(instance, rows.AnnexSuspension) }
 
@@ -26,5 +26,5 @@ func (ft *Table) NoteSuspension(inst *process.Instance) {
 	}
 }
 
-// NoteResumption is told of each instance that is resumed.
-func (ft *Table) NoteResumption(inst *process.Instance) { ft.Rows.Delete(suspensionKey(inst.Key)) }
+// NoteEndOfSuspension is told of each suspended instance that is resumed or ends.
+func (ft *Table) NoteEndOfSuspension(inst *process.Instance) { ft.Rows.Delete(suspensionKey(inst.Key)) }

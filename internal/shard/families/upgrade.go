@@ -1,0 +1,106 @@
+package families
+
+import (
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/shard/instances"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/shard/state"
+)
+
+// The upgrade of a family that cluster version 3 or an earlier one has stored. This file owns the annex rows of the kind rows.AnnexUpgrade.
+//
+// The problem: a conversion may not visit every instance, but a member's snapshot may lack data (instances/refold.go), and
+// a suspended one has a backlog (thaw.go). The run of any member can reach the others.
+//
+// The invariant: an old family does nothing else until all its members are up to date. That work is done once, from the top
+// down and in bounded pieces. A sweep begins it, unless an input or the family's own work comes first.
+
+// The kinds of those rows, with the rest of each key and, after the arrow, the value.
+const (
+	upgradeBegun  = 'b' // → a mark on the family's first instance
+	upgradeCursor = 'c' // → the key of the next input of a backlog
+	upgradeWrite  = 'w' // scope, variable → a hash of its value at the thaw, the key of the input that writes it last
+)
+
+func upgradeKey(instance uint64, kind byte) rows.Key {
+	return rows.Annex(instance, rows.AnnexUpgrade).Kind(kind)
+}
+
+// BeginToUpgrade is the conversion of a shard.
+func (ft *Table) BeginToUpgrade() {
+	ft.Meta.OldBlocks = ft.Meta.Block
+	ft.Sweeps.Soon(state.SweepFrozen, rows.In(rows.TableInstance))
+}
+
+func (ft *Table) awaitsUpgrade(family uint64) bool {
+	return keys.Block(family) <= ft.Meta.OldBlocks && ft.Rows.Get(upgradeKey(family, upgradeBegun)) == nil
+}
+
+// UpgradeIfOld begins the upgrade of an instance's family, if that needs one.
+func (ft *Table) UpgradeIfOld(i *instances.Instance) {
+	switch {
+	case i.State != api.State_ACTIVE:
+	case ft.isFrozen(i.Instance):
+		ft.beginUpgrade(ft.change(i.Instance), i.Key)
+	case keys.Block(i.Family()) > ft.Meta.OldBlocks:
+	case (i.Caller.Family != 0 || i.Awaits(process.ChildWait) || ft.Instances.NeedsRefold(i)) && ft.awaitsUpgrade(i.Family()):
+		ft.beginUpgrade(ft.change(i.Instance), i.Key)
+	}
+}
+
+// upgradeFamilyIfOld is UpgradeIfOld for a family that was at work when its shard was converted.
+func (ft *Table) upgradeFamilyIfOld(f *family) {
+	if len(f.Upgrading) == 0 && (f.Run != nil || f.hasQueue()) && ft.awaitsUpgrade(f.key) {
+		if i := ft.Instances.Get(f.key); i != nil {
+			ft.UpgradeIfOld(i)
+		}
+	}
+}
+
+// beginUpgrade names the member too, because one whose call is over cannot be found from the top.
+func (ft *Table) beginUpgrade(f *family, member uint64) {
+	if len(f.Upgrading) > 0 {
+		return
+	}
+	if member != f.key {
+		f.Upgrading = append(f.Upgrading, member)
+	}
+	f.Upgrading = append(f.Upgrading, f.key)
+	if ft.Instances.Get(f.key) != nil {
+		ft.Rows.Put(upgradeKey(f.key, upgradeBegun), []byte{1})
+	}
+}
+
+// upgradeNext does one piece of the upgrade of the next member.
+func (ft *Table) upgradeNext(f *family) {
+	last := len(f.Upgrading) - 1
+	i := ft.Instances.Get(f.Upgrading[last])
+	if i == nil || i.State != api.State_ACTIVE {
+		f.Upgrading = f.Upgrading[:last]
+		return
+	}
+	isFrozen := ft.isFrozen(i.Instance)
+	if isFrozen && !ft.listEarlyWrites(i) {
+		return
+	}
+	times := i.TimesOfArrivals()
+	if ft.Instances.NeedsRefold(i) || isFrozen && ft.lacksTimes(i) {
+		var isDone bool
+		times, isDone = ft.Instances.Refold(i)
+		if !isDone {
+			return
+		}
+		i = ft.Instances.Get(i.Key)
+	}
+	f.Upgrading = f.Upgrading[:last]
+	for w := range i.Waits() {
+		if w.InFamily && w.Child != 0 {
+			f.Upgrading = append(f.Upgrading, w.Child)
+		}
+	}
+	if isFrozen {
+		ft.thaw(i, times)
+	}
+}
