@@ -34,12 +34,16 @@ type BatchTurn struct {
 	// Set once the turn has begun to resolve incidents: those that are left.
 	Incidents *IncidentCursor `protobuf:"bytes,3,opt,name=incidents,proto3" json:"incidents,omitempty"`
 	Cancels   bool            `protobuf:"varint,4,opt,name=cancels,proto3" json:"cancels,omitempty"`
-	// Cluster version 3 brought this turn forward. It is dropped, since the cursor comes to its instance too.
+	// The resumption of another member of its family has brought this turn forward.
 	WithCaller bool `protobuf:"varint,5,opt,name=with_caller,json=withCaller,proto3" json:"with_caller,omitempty"`
+	// That member. Those that are no younger have had their turns.
+	BroughtBy uint64 `protobuf:"fixed64,6,opt,name=brought_by,json=broughtBy,proto3" json:"brought_by,omitempty"`
 	// The operation has erased the instance's parent, so the instance goes whether or not it meets the filter.
 	FollowsParent bool `protobuf:"varint,7,opt,name=follows_parent,json=followsParent,proto3" json:"follows_parent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// How much of its journal such a turn has searched for the signal that the filter names.
+	SearchedThrough uint64 `protobuf:"varint,8,opt,name=searched_through,json=searchedThrough,proto3" json:"searched_through,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BatchTurn) Reset() {
@@ -107,11 +111,25 @@ func (x *BatchTurn) GetWithCaller() bool {
 	return false
 }
 
+func (x *BatchTurn) GetBroughtBy() uint64 {
+	if x != nil {
+		return x.BroughtBy
+	}
+	return 0
+}
+
 func (x *BatchTurn) GetFollowsParent() bool {
 	if x != nil {
 		return x.FollowsParent
 	}
 	return false
+}
+
+func (x *BatchTurn) GetSearchedThrough() uint64 {
+	if x != nil {
+		return x.SearchedThrough
+	}
+	return 0
 }
 
 // BatchPart is a shard's part of a batch operation.
@@ -428,15 +446,18 @@ var File_millrace_record_v1_batch_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_batch_proto_rawDesc = "" +
 	"\n" +
-	"\x1emillrace/record/v1/batch.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\x1a\x17millrace/v1/views.proto\"\xeb\x01\n" +
+	"\x1emillrace/record/v1/batch.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\x1a\x17millrace/v1/views.proto\"\xa9\x02\n" +
 	"\tBatchTurn\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12@\n" +
 	"\tincidents\x18\x03 \x01(\v2\".millrace.record.v1.IncidentCursorR\tincidents\x12\x18\n" +
 	"\acancels\x18\x04 \x01(\bR\acancels\x12\x1f\n" +
 	"\vwith_caller\x18\x05 \x01(\bR\n" +
-	"withCaller\x12%\n" +
-	"\x0efollows_parent\x18\a \x01(\bR\rfollowsParentJ\x04\b\x06\x10\aJ\x04\b\b\x10\t\"\x88\x02\n" +
+	"withCaller\x12\x1d\n" +
+	"\n" +
+	"brought_by\x18\x06 \x01(\x06R\tbroughtBy\x12%\n" +
+	"\x0efollows_parent\x18\a \x01(\bR\rfollowsParent\x12)\n" +
+	"\x10searched_through\x18\b \x01(\x04R\x0fsearchedThrough\"\x88\x02\n" +
 	"\tBatchPart\x12(\n" +
 	"\x05batch\x18\x01 \x01(\v2\x12.millrace.v1.BatchR\x05batch\x12\x1d\n" +
 	"\n" +

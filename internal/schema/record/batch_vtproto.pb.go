@@ -50,6 +50,11 @@ func (m *BatchTurn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SearchedThrough != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SearchedThrough))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.FollowsParent {
 		i--
 		if m.FollowsParent {
@@ -59,6 +64,12 @@ func (m *BatchTurn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x38
+	}
+	if m.BroughtBy != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BroughtBy))
+		i--
+		dAtA[i] = 0x31
 	}
 	if m.WithCaller {
 		i--
@@ -388,8 +399,14 @@ func (m *BatchTurn) SizeVT() (n int) {
 	if m.WithCaller {
 		n += 2
 	}
+	if m.BroughtBy != 0 {
+		n += 9
+	}
 	if m.FollowsParent {
 		n += 2
+	}
+	if m.SearchedThrough != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SearchedThrough))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -643,6 +660,16 @@ func (m *BatchTurn) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WithCaller = bool(v != 0)
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BroughtBy", wireType)
+			}
+			m.BroughtBy = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BroughtBy = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FollowsParent", wireType)
@@ -663,6 +690,25 @@ func (m *BatchTurn) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FollowsParent = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SearchedThrough", wireType)
+			}
+			m.SearchedThrough = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SearchedThrough |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,11 +7,13 @@ import (
 	"strings"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/instances"
 	"github.com/millrace-io/millrace/internal/shard/requests"
+	"github.com/millrace-io/millrace/internal/shard/rows"
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
@@ -100,17 +102,16 @@ func (r *sliceRun) giveTurn(instance uint64, turn *record.BatchTurn) bool {
 		return false
 	}
 	in := &record.Input{Batch: turn}
-	if mayGo := r.Families.Admits(i, in) || r.needsNoTurn(i); !mayGo || !r.change(i, turn) {
+	if r.plan.Type == api.BatchPlan_RESUME_PROCESS_INSTANCE {
+		in.Path = []byte{} // It may resume any member, so the unconfirmed waits of all items concern it.
+	}
+	if mayGo := r.Families.Admits(i, in) || r.plan.Type == api.BatchPlan_SUSPEND_PROCESS_INSTANCE; !mayGo || !r.change(i, turn) {
 		r.queue(i, in)
 		if r.spent() {
 			r.Families.Yield(i.Instance)
 		}
 	}
 	return true
-}
-
-func (r *sliceRun) needsNoTurn(i *instances.Instance) bool {
-	return r.plan.Type == api.BatchPlan_SUSPEND_PROCESS_INSTANCE || r.plan.Type == api.BatchPlan_RESUME_PROCESS_INSTANCE && r.Requests.MovesNoToken(i)
 }
 
 // change does to an instance what the plan says. It returns false if that needs another turn.
@@ -120,7 +121,15 @@ func (r *sliceRun) change(i *instances.Instance, turn *record.BatchTurn) bool {
 		return true
 	}
 	if turn.WithCaller {
-		return true
+		if turn.SearchedThrough == 0 {
+			r.bringChildrenForward(i, turn.BroughtBy)
+		}
+		if keys.Age(i.Key) <= keys.Age(turn.BroughtBy) {
+			return true
+		}
+		if !r.findsSignal(i, turn) {
+			return turn.SearchedThrough >= i.Version
+		}
 	}
 	if turn.Incidents == nil && i.Version != turn.Version && !r.stillMatches(i) {
 		return true
@@ -148,8 +157,16 @@ func (r *sliceRun) change(i *instances.Instance, turn *record.BatchTurn) bool {
 		if r.plan.FollowsDefinition { // Its elements may belong to other versions.
 			holdBefore = i.HoldableOf(holdBefore)
 		}
-		if !resume && i.IsSuspendedAs(holdBefore) {
+		switch mark := rows.Annex(i.Key, rows.AnnexEarlyTurn).Number(turn.Batch); {
+		case !resume && i.IsSuspendedAs(holdBefore):
 			return true
+		case !resume:
+		case r.Rows.Get(mark) != nil:
+			return true
+		case turn.WithCaller:
+			r.Rows.Insert(mark, []byte{1})
+		default:
+			r.bringFamilyForward(i)
 		}
 		req.Op = &api.Request_Suspend{Suspend: &api.Suspend{InstanceKey: i.Key, Resume: resume, HoldBefore: holdBefore}}
 	case api.BatchPlan_RESOLVE_INCIDENT:
@@ -165,6 +182,53 @@ func (r *sliceRun) change(i *instances.Instance, turn *record.BatchTurn) bool {
 	}
 	r.count(i.Key, r.send(i, &req))
 	return true
+}
+
+// bringFamilyForward gives the other members of an instance's family their turns ahead of all its inputs. So the members that one
+// operation resumes go on as by one input, and no overdue deadline passes the end that another has held.
+func (r *sliceRun) bringFamilyForward(i *instances.Instance) {
+	if i.Key == i.Family() {
+		r.bringChildrenForward(i, i.Key)
+	} else {
+		r.bringForward(i, i.Family(), i.Key)
+	}
+}
+
+// findsSignal reports whether the filter names no signal, or one that has reached an instance. A judge leaves that to the search,
+// which has not come to a turn that is brought forward. So this reads the journal, for as long as the slice lasts.
+func (r *sliceRun) findsSignal(i *instances.Instance, turn *record.BatchTurn) bool {
+	const eventsPerPage, workPerEvent = 1000, 50
+	at := slices.IndexFunc(r.plan.Conditions, func(c *api.Condition) bool { return c.Field == api.FieldSignalKey })
+	if at < 0 {
+		return true
+	}
+	for more := true; more; more = turn.SearchedThrough < i.Version && !r.spent() {
+		events := r.Instances.Events(i, turn.SearchedThrough+1, eventsPerPage)
+		r.Meter.ChargeWork(len(events) * workPerEvent)
+		turn.SearchedThrough += uint64(max(1, len(events)))
+		if slices.ContainsFunc(events, func(e *api.Event) bool {
+			return e.Type == "SIGNAL_RECEIVED" && e.Key == uint64(r.plan.Conditions[at].Operands[0].Number)
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *sliceRun) bringChildrenForward(i *instances.Instance, by uint64) {
+	if !i.Awaits(process.ChildWait) {
+		return
+	}
+	for w := range i.Waits() {
+		if w.InFamily && w.Child != 0 && keys.Block(w.Child) <= r.part.LastBlock {
+			r.bringForward(i, w.Child, by)
+		}
+	}
+}
+
+func (r *sliceRun) bringForward(i *instances.Instance, member, by uint64) {
+	const beforeAll = 1
+	r.queue(i, &record.Input{Instance: member, At: beforeAll, Batch: &record.BatchTurn{Batch: r.part.Batch.Key, WithCaller: true, BroughtBy: by}})
 }
 
 func (r *sliceRun) judgeAgain(i *instances.Instance) Judgement {

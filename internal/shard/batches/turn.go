@@ -34,7 +34,11 @@ func (bo *Operations) Take(i *instances.Instance, in *record.Input) {
 		return
 	}
 	if i != nil && !newSliceRun(bo, part).change(i, in.Batch) {
-		bo.queue(i, &record.Input{Instance: i.Key, Batch: in.Batch, At: bo.Meta.Now, Path: in.Path})
+		next := &record.Input{Instance: i.Key, Batch: in.Batch, At: bo.Meta.Now, Path: in.Path}
+		if in.Batch.WithCaller {
+			next.At = in.At
+		}
+		bo.queue(i, next)
 	}
 	bo.saveProgress(part)
 }
