@@ -64,8 +64,6 @@ type Family struct {
 	// For how long its runs have been seen to stall within that span, and when they last were.
 	Stalled   int64 `protobuf:"varint,22,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	StalledAt int64 `protobuf:"varint,23,opt,name=stalled_at,json=stalledAt,proto3" json:"stalled_at,omitempty"`
-	// The member whose resumption has begun the unfinished run, if any.
-	Resumed uint64 `protobuf:"fixed64,24,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	// When it last found the waits that block it half-way to being passed, and the heard_at of the last that it has passed.
 	SilenceSeenAt int64 `protobuf:"varint,25,opt,name=silence_seen_at,json=silenceSeenAt,proto3" json:"silence_seen_at,omitempty"`
 	SilencePassed int64 `protobuf:"varint,26,opt,name=silence_passed,json=silencePassed,proto3" json:"silence_passed,omitempty"`
@@ -73,9 +71,8 @@ type Family struct {
 	Silences uint32 `protobuf:"varint,27,opt,name=silences,proto3" json:"silences,omitempty"`
 	// The slot of the wait that it has passed last.
 	SilentSlot uint32 `protobuf:"varint,28,opt,name=silent_slot,json=silentSlot,proto3" json:"silent_slot,omitempty"`
-	// When a member was last resumed, and how many OwnSignals the latest other input has led to.
-	ResumedAt  int64  `protobuf:"varint,29,opt,name=resumed_at,json=resumedAt,proto3" json:"resumed_at,omitempty"`
-	OwnSignals uint32 `protobuf:"varint,30,opt,name=own_signals,json=ownSignals,proto3" json:"own_signals,omitempty"`
+	// When a member was last thawed; see shard/families/thaw.go.
+	ResumedAt int64 `protobuf:"varint,29,opt,name=resumed_at,json=resumedAt,proto3" json:"resumed_at,omitempty"`
 	// The Input.block of what has begun the run, or zero if that is not known.
 	RunBlock uint64 `protobuf:"varint,40,opt,name=run_block,json=runBlock,proto3" json:"run_block,omitempty"`
 	// The members that have yet to be brought up to date, the next one last; see shard/families/upgrade.go.
@@ -275,13 +272,6 @@ func (x *Family) GetStalledAt() int64 {
 	return 0
 }
 
-func (x *Family) GetResumed() uint64 {
-	if x != nil {
-		return x.Resumed
-	}
-	return 0
-}
-
 func (x *Family) GetSilenceSeenAt() int64 {
 	if x != nil {
 		return x.SilenceSeenAt
@@ -313,13 +303,6 @@ func (x *Family) GetSilentSlot() uint32 {
 func (x *Family) GetResumedAt() int64 {
 	if x != nil {
 		return x.ResumedAt
-	}
-	return 0
-}
-
-func (x *Family) GetOwnSignals() uint32 {
-	if x != nil {
-		return x.OwnSignals
 	}
 	return 0
 }
@@ -391,17 +374,14 @@ func (x *OpenBacklog) GetHolds() []uint64 {
 	return nil
 }
 
-// Backlog is what a suspended instance has left to do.
+// Backlog describes the lane of one member; see shard/families/backlog.go.
 type Backlog struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The size of the inputs that its journal shows as queued.
+	// The size of its inputs.
 	Bytes int64 `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	// The cause of the run that the suspension interrupted, if any.
-	Run *Cause `protobuf:"bytes,2,opt,name=run,proto3" json:"run,omitempty"`
-	// What that run had cost when the instance was suspended.
-	Work int64 `protobuf:"varint,9,opt,name=work,proto3" json:"work,omitempty"`
-	// The part of bytes that early writes take.
-	EarlyBytes    int64 `protobuf:"varint,10,opt,name=early_bytes,json=earlyBytes,proto3" json:"early_bytes,omitempty"`
+	// Only before a thaw: the cause of the run that the suspension interrupted, if any, and what that run had cost.
+	Run           *Cause `protobuf:"bytes,2,opt,name=run,proto3" json:"run,omitempty"`
+	Work          int64  `protobuf:"varint,9,opt,name=work,proto3" json:"work,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,13 +437,6 @@ func (x *Backlog) GetWork() int64 {
 	return 0
 }
 
-func (x *Backlog) GetEarlyBytes() int64 {
-	if x != nil {
-		return x.EarlyBytes
-	}
-	return 0
-}
-
 // Input is something that a family takes in its turn, or a task of a run.
 type Input struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -484,7 +457,7 @@ type Input struct {
 	QueuedAt int64 `protobuf:"varint,10,opt,name=queued_at,json=queuedAt,proto3" json:"queued_at,omitempty"`
 	// The items of parallel multi-instances that enclose what it addresses.
 	Path []byte `protobuf:"bytes,11,opt,name=path,proto3" json:"path,omitempty"`
-	// The journal shows it as queued.
+	// The journal shows it as queued, as it did for a suspended instance up to cluster version 3.
 	Journalled bool `protobuf:"varint,12,opt,name=journalled,proto3" json:"journalled,omitempty"`
 	// What the binding of its envelope has resolved to, or zero if that is not deployed.
 	Resource uint64 `protobuf:"varint,13,opt,name=resource,proto3" json:"resource,omitempty"`
@@ -492,35 +465,29 @@ type Input struct {
 	Block uint64 `protobuf:"varint,14,opt,name=block,proto3" json:"block,omitempty"`
 	// How long before its time a timer was due, if it was set late.
 	Overdue int64 `protobuf:"varint,30,opt,name=overdue,proto3" json:"overdue,omitempty"`
-	// What the instance has written ahead of this turn, and its version then; see shard/families/early_writes.go.
+	// A task's process.Origin.
+	Origin []byte `protobuf:"bytes,35,opt,name=origin,proto3" json:"origin,omitempty"`
+	// The incident of a look-up that has made way for a timer, and is to be tried again.
+	Retry uint64 `protobuf:"fixed64,37,opt,name=retry,proto3" json:"retry,omitempty"`
+	// A task of a resumption; see shard/requests/suspension.go.
+	Release uint64 `protobuf:"varint,50,opt,name=release,proto3" json:"release,omitempty"`
+	// What a repair has written ahead of this turn, and the instance's version then.
 	Writes    []*ScopeWrite `protobuf:"bytes,32,rep,name=writes,proto3" json:"writes,omitempty"`
 	WrittenAt uint64        `protobuf:"varint,33,opt,name=written_at,json=writtenAt,proto3" json:"written_at,omitempty"`
 	// Such a write as format 3 has left it.
 	Written *api.SetVariables `protobuf:"bytes,31,opt,name=written,proto3" json:"written,omitempty"`
-	// A task: the id of a message wait that has opened too late; see shard/messages/pins.go.
+	// A task that lapses.
 	Unforeseen uint64 `protobuf:"varint,34,opt,name=unforeseen,proto3" json:"unforeseen,omitempty"`
-	// A task's process.Origin.
-	Origin []byte `protobuf:"bytes,35,opt,name=origin,proto3" json:"origin,omitempty"`
-	// A conditional event whose condition a write has made true during a suspension.
+	// A conditional event whose condition a repair has made true.
 	Event *QueuedEvent `protobuf:"bytes,36,opt,name=event,proto3" json:"event,omitempty"`
-	// The incident of a look-up that has made way for a timer, and is to be tried again.
-	Retry uint64 `protobuf:"fixed64,37,opt,name=retry,proto3" json:"retry,omitempty"`
 	// The retries that an operator has given a job ahead of this turn, at the version written_at.
 	Retries *api.UpdateJob `protobuf:"bytes,38,opt,name=retries,proto3" json:"retries,omitempty"`
 	// A repaired token that has stopped for the sake of the inputs before this turn.
 	Token *TokenTurn `protobuf:"bytes,39,opt,name=token,proto3" json:"token,omitempty"`
-	// A hash of each variable among the writes that has a PendingChange.
-	Watched []uint64 `protobuf:"fixed64,40,rep,packed,name=watched,proto3" json:"watched,omitempty"`
-	// The element instance from which the writes have propagated, if that is not the instance itself.
-	WrittenFrom uint64 `protobuf:"fixed64,41,opt,name=written_from,json=writtenFrom,proto3" json:"written_from,omitempty"`
-	// A task of a resumption; see shard/requests/suspension.go.
-	Release uint64 `protobuf:"varint,50,opt,name=release,proto3" json:"release,omitempty"`
 	// The instance is to open anew the waits that an earlier release has migrated; see process/reroute.go.
 	Reroute bool `protobuf:"varint,300,opt,name=reroute,proto3" json:"reroute,omitempty"`
-	// It comes between the unfinished run of a thawed instance and its backlog; see shard/families/thaw.go.
+	// It comes between the unfinished run and the backlog.
 	KeepsComputed bool `protobuf:"varint,51,opt,name=keeps_computed,json=keepsComputed,proto3" json:"keeps_computed,omitempty"`
-	// Its envelope is from another family, so the queue can have a copy of it.
-	Repeatable    bool `protobuf:"varint,42,opt,name=repeatable,proto3" json:"repeatable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -660,6 +627,27 @@ func (x *Input) GetOverdue() int64 {
 	return 0
 }
 
+func (x *Input) GetOrigin() []byte {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+func (x *Input) GetRetry() uint64 {
+	if x != nil {
+		return x.Retry
+	}
+	return 0
+}
+
+func (x *Input) GetRelease() uint64 {
+	if x != nil {
+		return x.Release
+	}
+	return 0
+}
+
 func (x *Input) GetWrites() []*ScopeWrite {
 	if x != nil {
 		return x.Writes
@@ -688,25 +676,11 @@ func (x *Input) GetUnforeseen() uint64 {
 	return 0
 }
 
-func (x *Input) GetOrigin() []byte {
-	if x != nil {
-		return x.Origin
-	}
-	return nil
-}
-
 func (x *Input) GetEvent() *QueuedEvent {
 	if x != nil {
 		return x.Event
 	}
 	return nil
-}
-
-func (x *Input) GetRetry() uint64 {
-	if x != nil {
-		return x.Retry
-	}
-	return 0
 }
 
 func (x *Input) GetRetries() *api.UpdateJob {
@@ -723,27 +697,6 @@ func (x *Input) GetToken() *TokenTurn {
 	return nil
 }
 
-func (x *Input) GetWatched() []uint64 {
-	if x != nil {
-		return x.Watched
-	}
-	return nil
-}
-
-func (x *Input) GetWrittenFrom() uint64 {
-	if x != nil {
-		return x.WrittenFrom
-	}
-	return 0
-}
-
-func (x *Input) GetRelease() uint64 {
-	if x != nil {
-		return x.Release
-	}
-	return 0
-}
-
 func (x *Input) GetReroute() bool {
 	if x != nil {
 		return x.Reroute
@@ -754,13 +707,6 @@ func (x *Input) GetReroute() bool {
 func (x *Input) GetKeepsComputed() bool {
 	if x != nil {
 		return x.KeepsComputed
-	}
-	return false
-}
-
-func (x *Input) GetRepeatable() bool {
-	if x != nil {
-		return x.Repeatable
 	}
 	return false
 }
@@ -810,13 +756,11 @@ func (x *QueuedEvent) GetWait() uint64 {
 	return 0
 }
 
-// TokenTurn is the turn of a token; see process/repaired_tokens.go. Without an id, it only ends a PassingRepair.
+// TokenTurn has the arguments of process.Runner.TakeTurn.
 type TokenTurn struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// A process.Move.
-	Move          uint32        `protobuf:"varint,2,opt,name=move,proto3" json:"move,omitempty"`
-	Sources       []*ScopeWrite `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Move          uint32                 `protobuf:"varint,2,opt,name=move,proto3" json:"move,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -865,67 +809,6 @@ func (x *TokenTurn) GetMove() uint32 {
 	return 0
 }
 
-func (x *TokenTurn) GetSources() []*ScopeWrite {
-	if x != nil {
-		return x.Sources
-	}
-	return nil
-}
-
-// PassingRepair is a repair that has passed queued inputs.
-type PassingRepair struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The instance's version before it.
-	Version       uint64      `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Place         *InputPlace `protobuf:"bytes,3,opt,name=place,proto3" json:"place,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PassingRepair) Reset() {
-	*x = PassingRepair{}
-	mi := &file_millrace_record_v1_family_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PassingRepair) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PassingRepair) ProtoMessage() {}
-
-func (x *PassingRepair) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_family_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PassingRepair.ProtoReflect.Descriptor instead.
-func (*PassingRepair) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *PassingRepair) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *PassingRepair) GetPlace() *InputPlace {
-	if x != nil {
-		return x.Place
-	}
-	return nil
-}
-
 // ConditionSpans says when a condition has held; see process/condition_spans.go.
 type ConditionSpans struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -938,7 +821,7 @@ type ConditionSpans struct {
 
 func (x *ConditionSpans) Reset() {
 	*x = ConditionSpans{}
-	mi := &file_millrace_record_v1_family_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +833,7 @@ func (x *ConditionSpans) String() string {
 func (*ConditionSpans) ProtoMessage() {}
 
 func (x *ConditionSpans) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_family_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +846,7 @@ func (x *ConditionSpans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConditionSpans.ProtoReflect.Descriptor instead.
 func (*ConditionSpans) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{7}
+	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ConditionSpans) GetSince() []byte {
@@ -990,7 +873,7 @@ type ConditionSpan struct {
 
 func (x *ConditionSpan) Reset() {
 	*x = ConditionSpan{}
-	mi := &file_millrace_record_v1_family_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +885,7 @@ func (x *ConditionSpan) String() string {
 func (*ConditionSpan) ProtoMessage() {}
 
 func (x *ConditionSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_family_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +898,7 @@ func (x *ConditionSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConditionSpan.ProtoReflect.Descriptor instead.
 func (*ConditionSpan) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{8}
+	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ConditionSpan) GetSince() []byte {
@@ -1043,7 +926,7 @@ type ScopeWrite struct {
 
 func (x *ScopeWrite) Reset() {
 	*x = ScopeWrite{}
-	mi := &file_millrace_record_v1_family_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +938,7 @@ func (x *ScopeWrite) String() string {
 func (*ScopeWrite) ProtoMessage() {}
 
 func (x *ScopeWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_family_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +951,7 @@ func (x *ScopeWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScopeWrite.ProtoReflect.Descriptor instead.
 func (*ScopeWrite) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{9}
+	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ScopeWrite) GetScope() uint64 {
@@ -1085,175 +968,7 @@ func (x *ScopeWrite) GetVariables() []byte {
 	return nil
 }
 
-// PendingHashes is a part of the index of what an instance has written ahead of its backlog.
-type PendingHashes struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sorted        []*PendingHash         `protobuf:"bytes,1,rep,name=sorted,proto3" json:"sorted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PendingHashes) Reset() {
-	*x = PendingHashes{}
-	mi := &file_millrace_record_v1_family_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PendingHashes) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PendingHashes) ProtoMessage() {}
-
-func (x *PendingHashes) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_family_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PendingHashes.ProtoReflect.Descriptor instead.
-func (*PendingHashes) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *PendingHashes) GetSorted() []*PendingHash {
-	if x != nil {
-		return x.Sorted
-	}
-	return nil
-}
-
-// PendingHash stands for a variable, or for one with a value.
-type PendingHash struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Hash   uint64                 `protobuf:"fixed64,1,opt,name=hash,proto3" json:"hash,omitempty"`
-	Writes int64                  `protobuf:"varint,2,opt,name=writes,proto3" json:"writes,omitempty"`
-	// Only for a variable: the place of the last of those writes.
-	Latest        *InputPlace `protobuf:"bytes,3,opt,name=latest,proto3" json:"latest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PendingHash) Reset() {
-	*x = PendingHash{}
-	mi := &file_millrace_record_v1_family_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PendingHash) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PendingHash) ProtoMessage() {}
-
-func (x *PendingHash) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_family_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PendingHash.ProtoReflect.Descriptor instead.
-func (*PendingHash) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *PendingHash) GetHash() uint64 {
-	if x != nil {
-		return x.Hash
-	}
-	return 0
-}
-
-func (x *PendingHash) GetWrites() int64 {
-	if x != nil {
-		return x.Writes
-	}
-	return 0
-}
-
-func (x *PendingHash) GetLatest() *InputPlace {
-	if x != nil {
-		return x.Latest
-	}
-	return nil
-}
-
-// PendingChange stands for a request's early write of a watched variable.
-type PendingChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Place         *InputPlace            `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	FormerValue   []byte                 `protobuf:"bytes,3,opt,name=former_value,json=formerValue,proto3" json:"former_value,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PendingChange) Reset() {
-	*x = PendingChange{}
-	mi := &file_millrace_record_v1_family_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PendingChange) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PendingChange) ProtoMessage() {}
-
-func (x *PendingChange) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_family_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PendingChange.ProtoReflect.Descriptor instead.
-func (*PendingChange) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *PendingChange) GetPlace() *InputPlace {
-	if x != nil {
-		return x.Place
-	}
-	return nil
-}
-
-func (x *PendingChange) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *PendingChange) GetFormerValue() []byte {
-	if x != nil {
-		return x.FormerValue
-	}
-	return nil
-}
-
-// MetConditions has the waits whose events the step of an early write has made a part of the run, in ascending order.
+// MetConditions has the waits whose events a repair under cluster version 3 has made a part of the run, in ascending order.
 type MetConditions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Waits         []uint64               `protobuf:"varint,1,rep,packed,name=waits,proto3" json:"waits,omitempty"`
@@ -1263,7 +978,7 @@ type MetConditions struct {
 
 func (x *MetConditions) Reset() {
 	*x = MetConditions{}
-	mi := &file_millrace_record_v1_family_proto_msgTypes[13]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +990,7 @@ func (x *MetConditions) String() string {
 func (*MetConditions) ProtoMessage() {}
 
 func (x *MetConditions) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_family_proto_msgTypes[13]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1003,7 @@ func (x *MetConditions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetConditions.ProtoReflect.Descriptor instead.
 func (*MetConditions) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{13}
+	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MetConditions) GetWaits() []uint64 {
@@ -1310,7 +1025,7 @@ type Refold struct {
 
 func (x *Refold) Reset() {
 	*x = Refold{}
-	mi := &file_millrace_record_v1_family_proto_msgTypes[14]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1037,7 @@ func (x *Refold) String() string {
 func (*Refold) ProtoMessage() {}
 
 func (x *Refold) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_family_proto_msgTypes[14]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1050,7 @@ func (x *Refold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refold.ProtoReflect.Descriptor instead.
 func (*Refold) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{14}
+	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Refold) GetDefinition() uint64 {
@@ -1371,7 +1086,7 @@ type InputPlace struct {
 
 func (x *InputPlace) Reset() {
 	*x = InputPlace{}
-	mi := &file_millrace_record_v1_family_proto_msgTypes[15]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1098,7 @@ func (x *InputPlace) String() string {
 func (*InputPlace) ProtoMessage() {}
 
 func (x *InputPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_family_proto_msgTypes[15]
+	mi := &file_millrace_record_v1_family_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1111,7 @@ func (x *InputPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputPlace.ProtoReflect.Descriptor instead.
 func (*InputPlace) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{15}
+	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *InputPlace) GetAt() int64 {
@@ -1424,7 +1139,7 @@ var File_millrace_record_v1_family_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_family_proto_rawDesc = "" +
 	"\n" +
-	"\x1fmillrace/record/v1/family.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/batch.proto\x1a\x1emillrace/record/v1/cause.proto\x1a\x1emillrace/record/v1/shard.proto\x1a\x1fmillrace/record/v1/signal.proto\x1a\x15millrace/v1/api.proto\"\xff\a\n" +
+	"\x1fmillrace/record/v1/family.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/batch.proto\x1a\x1emillrace/record/v1/cause.proto\x1a\x1emillrace/record/v1/shard.proto\x1a\x1fmillrace/record/v1/signal.proto\x1a\x15millrace/v1/api.proto\"\xd0\a\n" +
 	"\x06Family\x12\x1a\n" +
 	"\bunjudged\x18< \x01(\bR\bunjudged\x12\x19\n" +
 	"\blate_for\x18= \x01(\x06R\alateFor\x12+\n" +
@@ -1453,29 +1168,24 @@ const file_millrace_record_v1_family_proto_rawDesc = "" +
 	"\x0fimpatient_until\x18\x15 \x01(\x03R\x0eimpatientUntil\x12\x18\n" +
 	"\astalled\x18\x16 \x01(\x03R\astalled\x12\x1d\n" +
 	"\n" +
-	"stalled_at\x18\x17 \x01(\x03R\tstalledAt\x12\x18\n" +
-	"\aresumed\x18\x18 \x01(\x06R\aresumed\x12&\n" +
+	"stalled_at\x18\x17 \x01(\x03R\tstalledAt\x12&\n" +
 	"\x0fsilence_seen_at\x18\x19 \x01(\x03R\rsilenceSeenAt\x12%\n" +
 	"\x0esilence_passed\x18\x1a \x01(\x03R\rsilencePassed\x12\x1a\n" +
 	"\bsilences\x18\x1b \x01(\rR\bsilences\x12\x1f\n" +
 	"\vsilent_slot\x18\x1c \x01(\rR\n" +
 	"silentSlot\x12\x1d\n" +
 	"\n" +
-	"resumed_at\x18\x1d \x01(\x03R\tresumedAt\x12\x1f\n" +
-	"\vown_signals\x18\x1e \x01(\rR\n" +
-	"ownSignals\x12\x1b\n" +
+	"resumed_at\x18\x1d \x01(\x03R\tresumedAt\x12\x1b\n" +
 	"\trun_block\x18( \x01(\x04R\brunBlock\x12\x1c\n" +
-	"\tupgrading\x18> \x03(\x06R\tupgradingJ\x04\b\x1f\x10 \"?\n" +
+	"\tupgrading\x18> \x03(\x06R\tupgradingJ\x04\b\x18\x10\x19J\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"?\n" +
 	"\vOpenBacklog\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x14\n" +
-	"\x05holds\x18\x02 \x03(\x06R\x05holds\"\x81\x01\n" +
+	"\x05holds\x18\x02 \x03(\x06R\x05holds\"f\n" +
 	"\aBacklog\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\x12+\n" +
 	"\x03run\x18\x02 \x01(\v2\x19.millrace.record.v1.CauseR\x03run\x12\x12\n" +
-	"\x04work\x18\t \x01(\x03R\x04work\x12\x1f\n" +
-	"\vearly_bytes\x18\n" +
-	" \x01(\x03R\n" +
-	"earlyBytes\"\xbf\b\n" +
+	"\x04work\x18\t \x01(\x03R\x04workJ\x04\b\n" +
+	"\x10\v\"\xe8\a\n" +
 	"\x05Input\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x125\n" +
 	"\arequest\x18\x02 \x01(\v2\x1b.millrace.record.v1.CommandR\arequest\x128\n" +
@@ -1494,36 +1204,27 @@ const file_millrace_record_v1_family_proto_rawDesc = "" +
 	"journalled\x12\x1a\n" +
 	"\bresource\x18\r \x01(\x04R\bresource\x12\x14\n" +
 	"\x05block\x18\x0e \x01(\x04R\x05block\x12\x18\n" +
-	"\aoverdue\x18\x1e \x01(\x03R\aoverdue\x126\n" +
+	"\aoverdue\x18\x1e \x01(\x03R\aoverdue\x12\x16\n" +
+	"\x06origin\x18# \x01(\fR\x06origin\x12\x14\n" +
+	"\x05retry\x18% \x01(\x06R\x05retry\x12\x18\n" +
+	"\arelease\x182 \x01(\x04R\arelease\x126\n" +
 	"\x06writes\x18  \x03(\v2\x1e.millrace.record.v1.ScopeWriteR\x06writes\x12\x1d\n" +
 	"\n" +
 	"written_at\x18! \x01(\x04R\twrittenAt\x123\n" +
 	"\awritten\x18\x1f \x01(\v2\x19.millrace.v1.SetVariablesR\awritten\x12\x1e\n" +
 	"\n" +
 	"unforeseen\x18\" \x01(\x04R\n" +
-	"unforeseen\x12\x16\n" +
-	"\x06origin\x18# \x01(\fR\x06origin\x125\n" +
-	"\x05event\x18$ \x01(\v2\x1f.millrace.record.v1.QueuedEventR\x05event\x12\x14\n" +
-	"\x05retry\x18% \x01(\x06R\x05retry\x120\n" +
+	"unforeseen\x125\n" +
+	"\x05event\x18$ \x01(\v2\x1f.millrace.record.v1.QueuedEventR\x05event\x120\n" +
 	"\aretries\x18& \x01(\v2\x16.millrace.v1.UpdateJobR\aretries\x123\n" +
-	"\x05token\x18' \x01(\v2\x1d.millrace.record.v1.TokenTurnR\x05token\x12\x18\n" +
-	"\awatched\x18( \x03(\x06R\awatched\x12!\n" +
-	"\fwritten_from\x18) \x01(\x06R\vwrittenFrom\x12\x18\n" +
-	"\arelease\x182 \x01(\x04R\arelease\x12\x19\n" +
+	"\x05token\x18' \x01(\v2\x1d.millrace.record.v1.TokenTurnR\x05token\x12\x19\n" +
 	"\areroute\x18\xac\x02 \x01(\bR\areroute\x12%\n" +
-	"\x0ekeeps_computed\x183 \x01(\bR\rkeepsComputed\x12\x1e\n" +
-	"\n" +
-	"repeatable\x18* \x01(\bR\n" +
-	"repeatable\"-\n" +
+	"\x0ekeeps_computed\x183 \x01(\bR\rkeepsComputedJ\x04\b(\x10+\"-\n" +
 	"\vQueuedEvent\x12\x12\n" +
-	"\x04wait\x18\x01 \x01(\x04R\x04waitJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"i\n" +
+	"\x04wait\x18\x01 \x01(\x04R\x04waitJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"5\n" +
 	"\tTokenTurn\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04move\x18\x02 \x01(\rR\x04move\x128\n" +
-	"\asources\x18\x03 \x03(\v2\x1e.millrace.record.v1.ScopeWriteR\asources\"_\n" +
-	"\rPassingRepair\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\x124\n" +
-	"\x05place\x18\x03 \x01(\v2\x1e.millrace.record.v1.InputPlaceR\x05place\"_\n" +
+	"\x04move\x18\x02 \x01(\rR\x04moveJ\x04\b\x03\x10\x04\"_\n" +
 	"\x0eConditionSpans\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\fR\x05since\x127\n" +
 	"\x05ended\x18\x02 \x03(\v2!.millrace.record.v1.ConditionSpanR\x05ended\"[\n" +
@@ -1533,17 +1234,7 @@ const file_millrace_record_v1_family_proto_rawDesc = "" +
 	"\n" +
 	"ScopeWrite\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\x04R\x05scope\x12\x1c\n" +
-	"\tvariables\x18\x02 \x01(\fR\tvariables\"H\n" +
-	"\rPendingHashes\x127\n" +
-	"\x06sorted\x18\x01 \x03(\v2\x1f.millrace.record.v1.PendingHashR\x06sorted\"q\n" +
-	"\vPendingHash\x12\x12\n" +
-	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x16\n" +
-	"\x06writes\x18\x02 \x01(\x03R\x06writes\x126\n" +
-	"\x06latest\x18\x03 \x01(\v2\x1e.millrace.record.v1.InputPlaceR\x06latest\"\x82\x01\n" +
-	"\rPendingChange\x124\n" +
-	"\x05place\x18\x01 \x01(\v2\x1e.millrace.record.v1.InputPlaceR\x05place\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
-	"\fformer_value\x18\x03 \x01(\fR\vformerValue\"%\n" +
+	"\tvariables\x18\x02 \x01(\fR\tvariables\"%\n" +
 	"\rMetConditions\x12\x14\n" +
 	"\x05waits\x18\x01 \x03(\x04R\x05waits\"p\n" +
 	"\x06Refold\x12\x1e\n" +
@@ -1570,7 +1261,7 @@ func file_millrace_record_v1_family_proto_rawDescGZIP() []byte {
 	return file_millrace_record_v1_family_proto_rawDescData
 }
 
-var file_millrace_record_v1_family_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_millrace_record_v1_family_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_millrace_record_v1_family_proto_goTypes = []any{
 	(*Family)(nil),           // 0: millrace.record.v1.Family
 	(*OpenBacklog)(nil),      // 1: millrace.record.v1.OpenBacklog
@@ -1578,50 +1269,41 @@ var file_millrace_record_v1_family_proto_goTypes = []any{
 	(*Input)(nil),            // 3: millrace.record.v1.Input
 	(*QueuedEvent)(nil),      // 4: millrace.record.v1.QueuedEvent
 	(*TokenTurn)(nil),        // 5: millrace.record.v1.TokenTurn
-	(*PassingRepair)(nil),    // 6: millrace.record.v1.PassingRepair
-	(*ConditionSpans)(nil),   // 7: millrace.record.v1.ConditionSpans
-	(*ConditionSpan)(nil),    // 8: millrace.record.v1.ConditionSpan
-	(*ScopeWrite)(nil),       // 9: millrace.record.v1.ScopeWrite
-	(*PendingHashes)(nil),    // 10: millrace.record.v1.PendingHashes
-	(*PendingHash)(nil),      // 11: millrace.record.v1.PendingHash
-	(*PendingChange)(nil),    // 12: millrace.record.v1.PendingChange
-	(*MetConditions)(nil),    // 13: millrace.record.v1.MetConditions
-	(*Refold)(nil),           // 14: millrace.record.v1.Refold
-	(*InputPlace)(nil),       // 15: millrace.record.v1.InputPlace
-	(*Cause)(nil),            // 16: millrace.record.v1.Cause
-	(*Command)(nil),          // 17: millrace.record.v1.Command
-	(*Envelope)(nil),         // 18: millrace.record.v1.Envelope
-	(*SignalInput)(nil),      // 19: millrace.record.v1.SignalInput
-	(*BatchTurn)(nil),        // 20: millrace.record.v1.BatchTurn
-	(*api.SetVariables)(nil), // 21: millrace.v1.SetVariables
-	(*api.UpdateJob)(nil),    // 22: millrace.v1.UpdateJob
+	(*ConditionSpans)(nil),   // 6: millrace.record.v1.ConditionSpans
+	(*ConditionSpan)(nil),    // 7: millrace.record.v1.ConditionSpan
+	(*ScopeWrite)(nil),       // 8: millrace.record.v1.ScopeWrite
+	(*MetConditions)(nil),    // 9: millrace.record.v1.MetConditions
+	(*Refold)(nil),           // 10: millrace.record.v1.Refold
+	(*InputPlace)(nil),       // 11: millrace.record.v1.InputPlace
+	(*Cause)(nil),            // 12: millrace.record.v1.Cause
+	(*Command)(nil),          // 13: millrace.record.v1.Command
+	(*Envelope)(nil),         // 14: millrace.record.v1.Envelope
+	(*SignalInput)(nil),      // 15: millrace.record.v1.SignalInput
+	(*BatchTurn)(nil),        // 16: millrace.record.v1.BatchTurn
+	(*api.SetVariables)(nil), // 17: millrace.v1.SetVariables
+	(*api.UpdateJob)(nil),    // 18: millrace.v1.UpdateJob
 }
 var file_millrace_record_v1_family_proto_depIdxs = []int32{
-	16, // 0: millrace.record.v1.Family.run:type_name -> millrace.record.v1.Cause
+	12, // 0: millrace.record.v1.Family.run:type_name -> millrace.record.v1.Cause
 	1,  // 1: millrace.record.v1.Family.backlogs:type_name -> millrace.record.v1.OpenBacklog
-	16, // 2: millrace.record.v1.Backlog.run:type_name -> millrace.record.v1.Cause
-	17, // 3: millrace.record.v1.Input.request:type_name -> millrace.record.v1.Command
-	18, // 4: millrace.record.v1.Input.envelope:type_name -> millrace.record.v1.Envelope
-	19, // 5: millrace.record.v1.Input.signal:type_name -> millrace.record.v1.SignalInput
-	20, // 6: millrace.record.v1.Input.batch:type_name -> millrace.record.v1.BatchTurn
-	16, // 7: millrace.record.v1.Input.cause:type_name -> millrace.record.v1.Cause
-	9,  // 8: millrace.record.v1.Input.writes:type_name -> millrace.record.v1.ScopeWrite
-	21, // 9: millrace.record.v1.Input.written:type_name -> millrace.v1.SetVariables
+	12, // 2: millrace.record.v1.Backlog.run:type_name -> millrace.record.v1.Cause
+	13, // 3: millrace.record.v1.Input.request:type_name -> millrace.record.v1.Command
+	14, // 4: millrace.record.v1.Input.envelope:type_name -> millrace.record.v1.Envelope
+	15, // 5: millrace.record.v1.Input.signal:type_name -> millrace.record.v1.SignalInput
+	16, // 6: millrace.record.v1.Input.batch:type_name -> millrace.record.v1.BatchTurn
+	12, // 7: millrace.record.v1.Input.cause:type_name -> millrace.record.v1.Cause
+	8,  // 8: millrace.record.v1.Input.writes:type_name -> millrace.record.v1.ScopeWrite
+	17, // 9: millrace.record.v1.Input.written:type_name -> millrace.v1.SetVariables
 	4,  // 10: millrace.record.v1.Input.event:type_name -> millrace.record.v1.QueuedEvent
-	22, // 11: millrace.record.v1.Input.retries:type_name -> millrace.v1.UpdateJob
+	18, // 11: millrace.record.v1.Input.retries:type_name -> millrace.v1.UpdateJob
 	5,  // 12: millrace.record.v1.Input.token:type_name -> millrace.record.v1.TokenTurn
-	9,  // 13: millrace.record.v1.TokenTurn.sources:type_name -> millrace.record.v1.ScopeWrite
-	15, // 14: millrace.record.v1.PassingRepair.place:type_name -> millrace.record.v1.InputPlace
-	8,  // 15: millrace.record.v1.ConditionSpans.ended:type_name -> millrace.record.v1.ConditionSpan
-	15, // 16: millrace.record.v1.ConditionSpan.until:type_name -> millrace.record.v1.InputPlace
-	11, // 17: millrace.record.v1.PendingHashes.sorted:type_name -> millrace.record.v1.PendingHash
-	15, // 18: millrace.record.v1.PendingHash.latest:type_name -> millrace.record.v1.InputPlace
-	15, // 19: millrace.record.v1.PendingChange.place:type_name -> millrace.record.v1.InputPlace
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	7,  // 13: millrace.record.v1.ConditionSpans.ended:type_name -> millrace.record.v1.ConditionSpan
+	11, // 14: millrace.record.v1.ConditionSpan.until:type_name -> millrace.record.v1.InputPlace
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_family_proto_init() }
@@ -1639,7 +1321,7 @@ func file_millrace_record_v1_family_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_family_proto_rawDesc), len(file_millrace_record_v1_family_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -264,9 +264,9 @@ type Unconfirmed struct {
 	HeardAt int64 `protobuf:"varint,6,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"`
 	// The slot that is to answer.
 	Slot uint32 `protobuf:"varint,7,opt,name=slot,proto3" json:"slot,omitempty"`
-	// Set if it stands for the throw of an OwnSignal: the time of the last inputs that it blocks.
+	// Only cluster version 3 set this, for the throw of an OwnSignal: the time of the last inputs that it blocks.
 	BlocksThrough int64 `protobuf:"varint,8,opt,name=blocks_through,json=blocksThrough,proto3" json:"blocks_through,omitempty"`
-	// Set if it blocks other items too: its key in the list by age, without its own key, which follows.
+	// Only cluster version 3 set this: the key of a row that listed it, without its own key, which follows.
 	ListedAt      []byte `protobuf:"bytes,10,opt,name=listed_at,json=listedAt,proto3" json:"listed_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -708,7 +708,7 @@ type SubscriptionUpdate struct {
 	LeftForSibling bool `protobuf:"varint,57,opt,name=left_for_sibling,json=leftForSibling,proto3" json:"left_for_sibling,omitempty"`
 	// The position up to which an earlier wait at its element has declined them.
 	PassedEarlier uint64 `protobuf:"varint,58,opt,name=passed_earlier,json=passedEarlier,proto3" json:"passed_earlier,omitempty"`
-	// Its instance is suspended. It keeps its claim, but is offered nothing.
+	// It stands for a suspended instance, and keeps its claim, but is offered nothing; see shard/messages/places.go.
 	Parked bool `protobuf:"varint,13,opt,name=parked,proto3" json:"parked,omitempty"`
 	// The wait is unconfirmed, and this is its family. The receipt is to say what it is owed.
 	AskingFamily uint64 `protobuf:"fixed64,14,opt,name=asking_family,json=askingFamily,proto3" json:"asking_family,omitempty"`
@@ -911,9 +911,7 @@ type WaitRecord struct {
 	// As in Input.
 	Path []byte `protobuf:"bytes,17,opt,name=path,proto3" json:"path,omitempty"`
 	// The key of the first message that it declined because it is not among the receivers.
-	FirstPassed uint64 `protobuf:"fixed64,59,opt,name=first_passed,json=firstPassed,proto3" json:"first_passed,omitempty"`
-	// The place of the offer that has parked it, if no message for it had been acknowledged by then.
-	ParkedFrom    []byte `protobuf:"bytes,88,opt,name=parked_from,json=parkedFrom,proto3" json:"parked_from,omitempty"`
+	FirstPassed   uint64 `protobuf:"fixed64,59,opt,name=first_passed,json=firstPassed,proto3" json:"first_passed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1086,13 +1084,6 @@ func (x *WaitRecord) GetFirstPassed() uint64 {
 		return x.FirstPassed
 	}
 	return 0
-}
-
-func (x *WaitRecord) GetParkedFrom() []byte {
-	if x != nil {
-		return x.ParkedFrom
-	}
-	return nil
 }
 
 // Offer asks a wait to take a message. The answer is a SubscriptionUpdate. Without a
@@ -2583,7 +2574,7 @@ const file_millrace_record_v1_message_proto_rawDesc = "" +
 	"\x06parked\x18\r \x01(\bR\x06parked\x12#\n" +
 	"\rasking_family\x18\x0e \x01(\x06R\faskingFamily\x12\x10\n" +
 	"\x03lag\x18( \x01(\x03R\x03lagJ\x04\b\n" +
-	"\x10\v\"\xa8\x06\n" +
+	"\x10\v\"\x8d\x06\n" +
 	"\n" +
 	"WaitRecord\x12\x12\n" +
 	"\x04took\x18\x06 \x01(\x06R\x04took\x12%\n" +
@@ -2607,9 +2598,7 @@ const file_millrace_record_v1_message_proto_rawDesc = "" +
 	"\asignals\x18\x14 \x03(\v2\x1e.millrace.record.v1.PastSignalR\asignals\x12:\n" +
 	"\bunlisted\x18\x15 \x01(\v2\x1e.millrace.record.v1.PastSignalR\bunlisted\x12\x12\n" +
 	"\x04path\x18\x11 \x01(\fR\x04path\x12!\n" +
-	"\ffirst_passed\x18; \x01(\x06R\vfirstPassed\x12\x1f\n" +
-	"\vparked_from\x18X \x01(\fR\n" +
-	"parkedFromJ\x04\b\x01\x10\x06J\x04\b\t\x10\f\"\xd7\x04\n" +
+	"\ffirst_passed\x18; \x01(\x06R\vfirstPassedJ\x04\b\x01\x10\x06J\x04\b\t\x10\fJ\x04\bX\x10Y\"\xd7\x04\n" +
 	"\x05Offer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +

@@ -795,15 +795,6 @@ func (m *WaitRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
-	if len(m.ParkedFrom) > 0 {
-		i -= len(m.ParkedFrom)
-		copy(dAtA[i:], m.ParkedFrom)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ParkedFrom)))
-		i--
-		dAtA[i] = 0x5
-		i--
-		dAtA[i] = 0xc2
-	}
 	if m.BeforeMigration != nil {
 		size, err := m.BeforeMigration.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2582,10 +2573,6 @@ func (m *WaitRecord) SizeVT() (n int) {
 	}
 	if m.BeforeMigration != nil {
 		l = m.BeforeMigration.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.ParkedFrom)
-	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ReroutedSince != 0 {
@@ -5567,40 +5554,6 @@ func (m *WaitRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.BeforeMigration.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
-			}
-			iNdEx = postIndex
-		case 88:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ParkedFrom", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ParkedFrom = append(m.ParkedFrom[:0], dAtA[iNdEx:postIndex]...)
-			if m.ParkedFrom == nil {
-				m.ParkedFrom = []byte{}
 			}
 			iNdEx = postIndex
 		case 300:

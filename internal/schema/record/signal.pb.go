@@ -548,8 +548,7 @@ type Signal struct {
 	// Earlier signals of the name took some time to deliver, so this one gets no first batch.
 	Costly bool `protobuf:"varint,5,opt,name=costly,proto3" json:"costly,omitempty"`
 	// It is not to be delivered, and only asks for the FanoutResult again, which a loss may have taken.
-	Reminder bool       `protobuf:"varint,7,opt,name=reminder,proto3" json:"reminder,omitempty"`
-	Own      *OwnSignal `protobuf:"bytes,40,opt,name=own,proto3" json:"own,omitempty"`
+	Reminder bool `protobuf:"varint,7,opt,name=reminder,proto3" json:"reminder,omitempty"`
 	// When the shard of its name logged it.
 	SentAt        int64 `protobuf:"varint,41,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -628,13 +627,6 @@ func (x *Signal) GetReminder() bool {
 	return false
 }
 
-func (x *Signal) GetOwn() *OwnSignal {
-	if x != nil {
-		return x.Own
-	}
-	return nil
-}
-
 func (x *Signal) GetSentAt() int64 {
 	if x != nil {
 		return x.SentAt
@@ -642,18 +634,13 @@ func (x *Signal) GetSentAt() int64 {
 	return 0
 }
 
-// OwnSignal says where a signal that a resumed family has thrown belongs in its queue; see shard/signals/own.go.
+// OwnSignal names the throw of a resumed family, whose queue cluster version 3 had wait for its answer.
 type OwnSignal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Family uint64                 `protobuf:"fixed64,1,opt,name=family,proto3" json:"family,omitempty"`
 	// The instance, and the event in its journal.
-	Thrower uint64 `protobuf:"fixed64,2,opt,name=thrower,proto3" json:"thrower,omitempty"`
-	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	// The effective time of the throw, by the clock of the family's shard.
-	At     int64  `protobuf:"varint,4,opt,name=at,proto3" json:"at,omitempty"`
-	Serial uint64 `protobuf:"varint,5,opt,name=serial,proto3" json:"serial,omitempty"`
-	// The time of that event.
-	ThrownAt      int64 `protobuf:"varint,6,opt,name=thrown_at,json=thrownAt,proto3" json:"thrown_at,omitempty"`
+	Thrower       uint64 `protobuf:"fixed64,2,opt,name=thrower,proto3" json:"thrower,omitempty"`
+	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -705,27 +692,6 @@ func (x *OwnSignal) GetThrower() uint64 {
 func (x *OwnSignal) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
-	}
-	return 0
-}
-
-func (x *OwnSignal) GetAt() int64 {
-	if x != nil {
-		return x.At
-	}
-	return 0
-}
-
-func (x *OwnSignal) GetSerial() uint64 {
-	if x != nil {
-		return x.Serial
-	}
-	return 0
-}
-
-func (x *OwnSignal) GetThrownAt() int64 {
-	if x != nil {
-		return x.ThrownAt
 	}
 	return 0
 }
@@ -1826,7 +1792,7 @@ const file_millrace_record_v1_signal_proto_rawDesc = "" +
 	"cheapUntil\x12\x18\n" +
 	"\aguessed\x18\r \x01(\x03R\aguessed\x12'\n" +
 	"\x0fcontinues_after\x18\x0e \x01(\fR\x0econtinuesAfterJ\x04\b\n" +
-	"\x10\vJ\x04\b(\x10)\"\xf9\x01\n" +
+	"\x10\vJ\x04\b(\x10)\"\xce\x01\n" +
 	"\x06Signal\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -1834,16 +1800,12 @@ const file_millrace_record_v1_signal_proto_rawDesc = "" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12 \n" +
 	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x12\x16\n" +
 	"\x06costly\x18\x05 \x01(\bR\x06costly\x12\x1a\n" +
-	"\breminder\x18\a \x01(\bR\breminder\x12/\n" +
-	"\x03own\x18( \x01(\v2\x1d.millrace.record.v1.OwnSignalR\x03own\x12\x17\n" +
-	"\asent_at\x18) \x01(\x03R\x06sentAtJ\x04\b\x06\x10\aJ\x04\b\b\x10\t\"\x9c\x01\n" +
+	"\breminder\x18\a \x01(\bR\breminder\x12\x17\n" +
+	"\asent_at\x18) \x01(\x03R\x06sentAtJ\x04\b\x06\x10\aJ\x04\b\b\x10\tJ\x04\b(\x10)\"]\n" +
 	"\tOwnSignal\x12\x16\n" +
 	"\x06family\x18\x01 \x01(\x06R\x06family\x12\x18\n" +
 	"\athrower\x18\x02 \x01(\x06R\athrower\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x0e\n" +
-	"\x02at\x18\x04 \x01(\x03R\x02at\x12\x16\n" +
-	"\x06serial\x18\x05 \x01(\x04R\x06serial\x12\x1b\n" +
-	"\tthrown_at\x18\x06 \x01(\x03R\bthrownAt\"\xfa\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversionJ\x04\b\x04\x10\a\"\xfa\x01\n" +
 	"\x10BroadcastRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1994,20 +1956,19 @@ var file_millrace_record_v1_signal_proto_depIdxs = []int32{
 	17, // 1: millrace.record.v1.SignalInput.past:type_name -> millrace.record.v1.Cause
 	1,  // 2: millrace.record.v1.SignalInput.missed:type_name -> millrace.record.v1.MissedSignals
 	0,  // 3: millrace.record.v1.PastSignals.signals:type_name -> millrace.record.v1.SignalInput
-	7,  // 4: millrace.record.v1.Signal.own:type_name -> millrace.record.v1.OwnSignal
-	7,  // 5: millrace.record.v1.BroadcastRequest.own:type_name -> millrace.record.v1.OwnSignal
-	11, // 6: millrace.record.v1.FanoutResult.reach:type_name -> millrace.record.v1.Reach
-	14, // 7: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
-	17, // 8: millrace.record.v1.Broadcast.cause:type_name -> millrace.record.v1.Cause
-	11, // 9: millrace.record.v1.Broadcast.reaches:type_name -> millrace.record.v1.Reach
-	6,  // 10: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
-	16, // 11: millrace.record.v1.Fanout.costly:type_name -> millrace.record.v1.CostlyProcess
-	17, // 12: millrace.record.v1.Fanout.cause:type_name -> millrace.record.v1.Cause
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	7,  // 4: millrace.record.v1.BroadcastRequest.own:type_name -> millrace.record.v1.OwnSignal
+	11, // 5: millrace.record.v1.FanoutResult.reach:type_name -> millrace.record.v1.Reach
+	14, // 6: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
+	17, // 7: millrace.record.v1.Broadcast.cause:type_name -> millrace.record.v1.Cause
+	11, // 8: millrace.record.v1.Broadcast.reaches:type_name -> millrace.record.v1.Reach
+	6,  // 9: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
+	16, // 10: millrace.record.v1.Fanout.costly:type_name -> millrace.record.v1.CostlyProcess
+	17, // 11: millrace.record.v1.Fanout.cause:type_name -> millrace.record.v1.Cause
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_signal_proto_init() }

@@ -192,7 +192,7 @@ func (mb *Mailboxes) addInstanceStays(b *mailbox, key rows.Key, added []*record.
 func (b *mailbox) longestLife() int64 { return max(b.LongestLife, b.Newest.GetTimeToLive()) }
 
 // ForgetStays deletes an instance's stays, unless later ones have been added since this sweep was scheduled, or
-// they ended while an instance that has pinned the mailbox was suspended.
+// a suspended instance may yet need them.
 func (mb *Mailboxes) ForgetStays(key rows.Key) {
 	switch stays := rows.Load[record.InstanceStays](mb.Rows, key); {
 	case stays.GetKeptUntil() > mb.Meta.Passed:
