@@ -26,12 +26,15 @@ type bugScript struct {
 }
 
 var bugScripts = []bugScript{
-	{openBug: "old-backlog-ends-differently", folder: "upgrade"},
-	{openBug: "old-event-subprocess-uncompensated", folder: "upgrade"},
+	{mended: true, openBug: "old-backlog-ends-differently", folder: "upgrade"},
+	{mended: true, openBug: "old-event-subprocess-uncompensated", folder: "upgrade"},
 	{mended: true, openBug: "migrated-wait-loses-its-route", folder: "upgrade"},
 	{mended: true, openBug: "migrated-wait-of-version-2", folder: "upgrade"},
 	{mended: true, openBug: "old-input-taken-twice-after-migration", folder: "upgrade"},
-	{openBug: "old-instances-lack-data", folder: "upgrade"},
+	{mended: true, openBug: "old-instances-lack-data", folder: "upgrade"},
+	{mended: true, openBug: "old-backlog-in-snapshot", folder: "upgrade"},
+	{mended: true, openBug: "old-event-subprocess-migrated", folder: "upgrade"},
+	{mended: true, openBug: "suspended-under-version-3", folder: "upgrade"},
 	{mended: true, openBug: "cell-ahead-at-upgrade", folder: "upgrade"},
 	{mended: true, openBug: "old-event-subprocess-dropped", folder: "upgrade"},
 	{mended: true, openBug: "old-subprocess-lacks-variables", folder: "upgrade"},

@@ -12,6 +12,8 @@ for name in "ab":
     time.sleep(1)
 if "IS_FOLLOWED" in globals():
     c.must("PUT", f"/v2/element-instances/{key}/variables", {"variables": {"x": 1}})
+for n in range(3 * ("HAS_SNAPSHOT" in globals())):
+    c.must("PUT", f"/v2/element-instances/{key}/variables", {"variables": {"text": str(n) * 20_000 * (n < 2)}})
 c.upgrade()
 c.must("POST", f"/v2/process-instances/{key}/resumption", {})
 ended = until(8, lambda: c.must("GET", f"/api/v1/instances/{key}")["state"] == "COMPLETED")
