@@ -15,7 +15,7 @@ import (
 // All deadlines are overdue after an outage, and the first item's turn can come while the others' waits are unconfirmed.
 func TestOneItemsTurnFiresNoDeadlineAheadOfAnotherItemsMessage(t *testing.T) {
 	inManyOrders(t, func(t *testing.T, c *impatientClient) {
-		c.deploy("p", `each: subProcess; each key =["k1","k2","k3"]
+		c.deploy("p", `each: subProcess; each key =["k2","k3","k1"]
   race: eventBasedGateway
   take: intermediateCatchEvent; message cleared =key
   late: intermediateCatchEvent; duration PT1M
@@ -24,16 +24,14 @@ func TestOneItemsTurnFiresNoDeadlineAheadOfAnotherItemsMessage(t *testing.T) {
   race -> late
 start -> each`)
 		instance := c.must("r", "k1", start("p", "", nil))
-		var messages []uint64
-		for _, key := range []string{"k2", "k3"} {
-			messages = append(messages, c.must(fmt.Sprint("m", key), "", publish("cleared", key, hour, nil)))
-		}
+		message := c.must("m", "", publish("cleared", "k3", hour, nil))
 		c.now += hour / 2
+		c.workOff()
+		c.settleWithout(c.shards[2])
 		c.carryAtRandom(c.random, 100)
 		c.settle()
-		for _, message := range messages {
-			require.Equal(t, api.MessageStatus_DELIVERED, c.messageStatus(message).State)
-		}
+		require.Equal(t, api.MessageStatus_DELIVERED, c.messageStatus(message).State)
+		require.Equal(t, 2, c.countEvents(instance, "TIMER_FIRED"))
 		require.Equal(t, api.State_COMPLETED, c.describe(instance).Summary.State)
 	})
 }

@@ -95,6 +95,17 @@ func TestADeadlineDoesNotPassAMailboxThatAnswers(t *testing.T) {
 	}
 }
 
+func TestADeadlineThatPassesASilentShardTakesAnEarlierOfferAlong(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "a: receiveTask; message a k2\nlate: boundaryEvent; on a; duration PT1S\nsilent: receiveTask; message b k3\nstart -> a\nstart -> silent")
+	key := c.must("r", "k1", start("p", "", nil))
+	require.True(t, c.acknowledged("m", publish("a", "k2", hour, nil)))
+	c.carrySlowly(500, c.shards[2])
+	require.False(t, c.hasEvent(key, "MESSAGE_RECEIVED"))
+	c.carrySlowly(4*state.Second, c.shards[2])
+	require.Equal(t, []int{1, 0}, []int{c.countEvents(key, "MESSAGE_RECEIVED"), c.countEvents(key, "TIMER_FIRED")})
+}
+
 func TestADeadlinePassesAMailboxThatWaitsForASilentShard(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("p", "a: receiveTask; message a k2\nlate: boundaryEvent; on a; duration PT1S\nstart -> a")

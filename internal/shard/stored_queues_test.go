@@ -102,3 +102,10 @@ func TestAStoredResultLapsesBehindAnEarlierInput(t *testing.T) {
 		})
 	}
 }
+
+func TestAMessageThatOnlyAStoredPinHasKeptIsTaken(t *testing.T) {
+	withStoredQueue(t, "a result and a pinned message", func(t *testing.T, c *cluster, key uint64) {
+		c.tell("last", suspension(key, true))
+		require.Equal(t, 1, c.countEvents(key, "MESSAGE_RECEIVED"))
+	})
+}
