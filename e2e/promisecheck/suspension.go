@@ -60,9 +60,6 @@ var suspensionKinds = map[string]storyKind{
 
 	// A message leads a suspended instance to a throw, to an element that the operator has named, to a new child, or round a loop.
 	"held": {4, "throw before child loop", func(s *Story) {
-		if hasOldRules() {
-			return
-		}
 		if s.Variant == "throw" {
 			s.start("listener", "xheld-listener", nil)
 		}
@@ -90,9 +87,6 @@ var suspensionKinds = map[string]storyKind{
 			}
 		}
 	}, func(v *verdict, s *Story) {
-		if s.one("start") == nil {
-			return
-		}
 		v.takenInSuspension(s, s.one("message"))
 		resumed := s.one("resume").first() - 2*ms
 		switch s.Variant {
