@@ -96,6 +96,24 @@ func TestASuspensionThatCannotHoldItsElementsChangesNothing(t *testing.T) {
 	requireRefusal(t, engine.Client().Suspend(t.Context(), client.SuspendRequest{InstanceKey: i.Key, HoldBefore: []string{"ok"}}), client.CodeInvalidState, "already")
 }
 
+func TestFurtherSuspensionsCannotNameMoreElementsThanOneMay(t *testing.T) {
+	var ids []string
+	model := "work: serviceTask; job work\nstart -> work\n"
+	for n := range 33 {
+		ids = append(ids, fmt.Sprint("e", n))
+		model += fmt.Sprintf("%s: task\nwork -> %[1]s\n", ids[n])
+	}
+	engine := millracetest.New(t)
+	engine.Deploy(sketch("p", model))
+	i := engine.Start("p", nil)
+	i.Suspend(ids[1:]...)
+	requireRefusal(t, engine.Client().Suspend(t.Context(), client.SuspendRequest{InstanceKey: i.Key, HoldBefore: ids[:1]}), client.CodeTooLarge, "33 elements")
+	_, err := engine.Client().SuspendProcess(t.Context(), client.ProcessSuspensionRequest{ProcessID: "p", HoldBefore: ids[1:]})
+	require.NoError(t, err)
+	_, err = engine.Client().SuspendProcess(t.Context(), client.ProcessSuspensionRequest{ProcessID: "p", HoldBefore: ids[:1]})
+	requireRefusal(t, err, client.CodeTooLarge, "33 elements")
+}
+
 func TestASuspendedProcessHoldsTheTokensOfItsOldAndItsNewInstances(t *testing.T) {
 	engine := millracetest.New(t)
 	engine.Deploy(sketch("p", "work: serviceTask; job work\nstart -> work -> end"))

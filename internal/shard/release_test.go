@@ -43,6 +43,31 @@ func TestTheTerminationThatAStartAsksForWaitsForTheResumption(t *testing.T) {
 	}
 }
 
+func TestABatchLeavesAnInstanceThatLacksAnElementAsItWas(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "work: serviceTask; job work\nok: task\nstart -> work -> ok")
+	c.deploy("q", "work: serviceTask; job work\nstart -> work")
+	slice := &record.BatchSlice{BatchKey: 1}
+	for n, id := range []string{"p", "p", "q"} {
+		slice.Targets = append(slice.Targets, &record.BatchTarget{Instance: c.tell(fmt.Sprint(n), start(id, "", nil))})
+	}
+	c.tell("suspend", suspension(slice.Targets[1].Instance, false))
+	for _, target := range slice.Targets {
+		target.Version = c.version(target.Instance)
+	}
+	r := c.shards[0]
+	c.commit(r, &record.Command{Batch: &api.Batch{Key: 1, Plan: &api.BatchPlan{Type: api.BatchPlan_SUSPEND_PROCESS_INSTANCE, HoldBefore: []string{"ok"}}}})
+	c.commit(r, &record.Command{BatchSlice: slice})
+
+	for _, target := range slice.Targets[:2] {
+		require.Equal(t, []string{"ok"}, c.describe(target.Instance).HoldBefore)
+	}
+	require.Equal(t, api.State_ACTIVE, c.stateOf(slice.Targets[2].Instance))
+	failures := r.batches.Read(1, nil).Batches[0].Failures
+	require.Len(t, failures, 1)
+	require.Contains(t, failures[0].Detail, `"ok"`)
+}
+
 func TestHeldTokensAreCountedWhileTheirPagesAreUnread(t *testing.T) {
 	const items = 2000
 	c := newDayLongCluster(t)
