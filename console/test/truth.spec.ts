@@ -151,3 +151,20 @@ test("a list that leaves out a part of a long journal says so", async ({ page })
   await page.goto("/#/incidents");
   await expect(page.getByText("very long journals, such as 7")).toBeVisible();
 });
+
+test("a count that stopped early is not taken for nearly all", async ({ page, programs }) => {
+  await programs.run("countless", [job("check")]);
+  await alter(page, "**/batch-operations/preview", () => ({ totalItems: 2046, hasMoreTotalItems: true }));
+  await page.goto("/#/instances?process=countless");
+  await button(page, "Change all matching").click();
+  await expect(page.getByRole("dialog")).toContainText(/At least 2,046 instances.*many times as many/);
+});
+
+test("the reasons against a migration are shown with its proposal", async ({ page, programs }) => {
+  const key = await programs.run("rerouted", [job("check")]);
+  await programs.deployText("rerouted.bpmn", model("rerouted", [job("check"), job("more")]));
+  await alter(page, "**/migrations/proposal", () => ({ refusals: ["this would change a route"] }));
+  await page.goto(`/#/instances/${key}`);
+  await button(page, "Migrate").click();
+  await expect(page.getByRole("dialog").getByRole("alert")).toHaveText("This would change a route");
+});
