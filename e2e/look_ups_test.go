@@ -81,7 +81,7 @@ func lookUpTaskVariables(d endpoint, task rest.Key) {
 		require.Equal(d.t, []any{v.ScopeKey, v.Name, v.Value}, []any{byKey.ScopeKey, byKey.Name, byKey.Value})
 	}
 	require.Equal(d.t, 404, d.send(get("/v2/variables/%d", all[0].VariableKey^1)).status)
-	require.Equal(d.t, 409, d.send(post(nil, "/v2/user-tasks/%d/variables/search", task)).status)
+	require.Equal(d.t, []string{`ref="R"`, "amount=2", `note="mine"`}, variables("effective-variables", nil))
 }
 
 func lookUpWaits(d endpoint, key rest.Key) {

@@ -24,6 +24,8 @@ type Record struct {
 	Item *api.Item
 	// Holder is the element of a scope, a user task or an open job, as it was when that ended or as it is now.
 	Holder ActiveElement
+	// EndVersion is that of the event which ended a scope, or zero.
+	EndVersion uint64
 	// task is the ID of a decision instance's token.
 	task uint64
 }
@@ -193,6 +195,7 @@ func (r *recorder) noteScope(m *moment) {
 	}
 	if m.endsElement() {
 		r.open[m.subject].Holder = frozen(m.token)
+		r.open[m.subject].EndVersion = r.inst.Version
 		delete(r.open, m.subject)
 	}
 }

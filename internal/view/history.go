@@ -195,3 +195,21 @@ func (s *Search) namesEndedVariable(kept shard.Kept) bool {
 	}
 	return len(missing) > 0
 }
+
+// scopesAtEnd returns the scopes around an element that has ended, as they were then. Somebody who may see only that
+// element must not learn what came later.
+func (s *Search) scopesAtEnd(kept shard.Kept, key uint64) []process.ActiveElement {
+	records, ok := s.historyOf(kept, api.Search_VARIABLES)
+	at := slices.IndexFunc(records, func(r *process.Record) bool { return r.EndVersion != 0 && r.Holder.Key() == key })
+	then := kept
+	if at >= 0 {
+		s.chargeUndivided(costOfReplayedEvent * time.Duration(records[at].EndVersion))
+		s.chargeReads(s.view.shard, func() { then, ok = kept.At(records[at].EndVersion - 1) })
+		s.loadedAt = s.Spent
+	}
+	if !ok {
+		s.found.PartialInstances = search.AddPartial(s.found.PartialInstances, kept.Key) // Whoever may see the element knows that key.
+		return nil
+	}
+	return then.ScopesAround(key)
+}

@@ -201,10 +201,13 @@ type hider func(scope process.ActiveElement, name string) bool
 func (s *Search) taskVariables(kept shard.Kept, emit emitter) {
 	task, _ := s.filter.Listed(api.FieldUserTaskKey) // The gateway has checked that there is one.
 	key := uint64(task.Operands[0].Number)
-	if c, ok := s.filter.Listed(api.FieldScope); ok && !c.Scope.HasTask(kept.Model.ID, kept.UserTask(key)) {
+	if c, ok := s.filter.Listed(api.FieldScope); ok && !c.Scope.HasTask(kept.Model.ID, kept.OpenOrEndedTask(key)) {
 		return
 	}
 	scopes := kept.ScopesAround(key)
+	if len(scopes) == 0 {
+		scopes = s.scopesAtEnd(kept, key)
+	}
 	var hides hider
 	if s.req.Kind == api.Search_EFFECTIVE_TASK_VARIABLES {
 		hides = func(scope process.ActiveElement, name string) bool {

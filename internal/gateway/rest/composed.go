@@ -146,10 +146,7 @@ func searchTaskVariables(kind api.Search_Kind) func(*call, *taskVariableSearch) 
 		op.Conditions = append(op.Conditions, c.keyIs(api.FieldUserTaskKey))
 		op.Truncate = c.flag("truncateValues", true)
 		resp := c.ask(req)
-		// The task is read second. If it is still open now, the search has seen its scopes.
-		if task := c.ask(getUserTask(c)).GetUserTask(); task.GetState() == api.UserTask_COMPLETED || task.GetState() == api.UserTask_CANCELED {
-			c.fail(api.Code_INVALID_STATE, "the user task is %s, and its scopes have ended: search the variables of its instance", task.State)
-		}
+		c.ask(getUserTask(c)) // A task that does not exist gets 404.
 		return new(variablePageOf(resp))
 	}
 }

@@ -104,10 +104,7 @@ func (it *Table) UserTask(key uint64) *api.UserTask {
 	if i == nil {
 		return nil
 	}
-	task := i.UserTask(key)
-	if task == nil {
-		task = it.endedTask(i.Key, key)
-	}
+	task := it.ForReading(i).OpenOrEndedTask(key)
 	if task != nil {
 		task.Definition = it.Models.Definition(i.DefinitionKey)
 		task.Tags = i.Tags()
@@ -127,11 +124,15 @@ func (it *Table) InScope(scope *api.Scope, i *Instance, key uint64) bool {
 	case len(scope.TaskProcesses) == 0:
 		return scope.HasProcess(i.Model.ID) || scope.HasJobType(i.JobType(key))
 	}
-	task := i.UserTask(key)
-	if task == nil {
-		task = it.endedTask(i.Key, key)
+	return scope.HasTask(i.Model.ID, it.ForReading(i).OpenOrEndedTask(key))
+}
+
+// OpenOrEndedTask returns nil if the instance has had no such user task.
+func (k Kept) OpenOrEndedTask(key uint64) *api.UserTask {
+	if task := k.UserTask(key); task != nil {
+		return task
 	}
-	return scope.HasTask(i.Model.ID, task)
+	return k.table.endedTask(k.Key, key)
 }
 
 func (it *Table) endedTask(instance, key uint64) *api.UserTask {
