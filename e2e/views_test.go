@@ -112,7 +112,8 @@ func TestAStalledViewIsNamedAndHoldsNothingUp(t *testing.T) {
 	steer("pause")
 	d.finish(key, order{ref: "first"})
 
-	page := search[rest.InstancePage](d, "process-instances", nil)
+	require.Equal(t, 503, d.try(post(nil, "/v2/process-instances/search")).status, "an empty page would say that there is no instance")
+	page := answer[rest.InstancePage](d, post(nil, "/v2/process-instances/search?allowPartial=true"))
 	require.Equal(t, []uint64{stalled.ID}, page.MissingShards)
 	require.True(t, page.Page.HasMoreTotalItems)
 	require.Empty(t, page.Items)

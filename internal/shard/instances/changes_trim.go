@@ -113,7 +113,8 @@ func (cl *ChangeLog) trimRow(number uint64, isKept map[uint64]bool) (hasAny bool
 		cl.Rows.Delete(changeKey(number))
 		return false
 	}
-	if left = appendGap(left, gap); !bytes.Equal(left, row) {
+	left = appendGap(left, gap)
+	if !bytes.Equal(left, row) {
 		cl.Rows.Put(changeKey(number), left)
 	}
 	return true
