@@ -36,6 +36,7 @@ A gate on the upgrade mends none of these, because the old program goes on showi
   Changes now outlast the retention, so this lasts for as long as such an instance is kept, unless an earlier release has trimmed the change.
 - **Which signal a delivery of the first release was.** The statistics have those under the key 0. A shard that has any, and none with the wanted key, says so. The node then reads the signal's status, and answers only if it was sent after the conversion.
   Otherwise the search gets 409, and so does a new batch operation. The status is kept for the dedup window, so a later signal is refused after that, until the retention has passed the old deliveries.
+  On four real nodes that were upgraded from that release, 3 and 4 of 8 signals were refused in two runs, the others were found whole, and so was a later one.
   One case is not caught. A signal whose outcome was unknown under the first release, and which is first repeated after the upgrade, gets its key only then.
 
 ## Positions and cursors still betray that hidden instances exist

@@ -45,4 +45,5 @@ So an erasure also redacts the ended operations that share one of its values, am
 
 A gap takes the place of dropped changes, so that a cursor inside a commit still means the same, and a page reports a loss only if it passes one. A gap does not say whose change it was, so a reader of other slots or processes is told of a loss too, as it was before.
 
-The price is at the end of a change's life. Trimming used to delete rows unread, and now reads each and looks its instances up. Rows that are left are visited again after pauses that double, so an instance of a year costs six visits. This was not timed.
+The price is at the end of a change's life. Trimming used to delete rows unread, and now reads each and looks its instances up. Rows that are left are visited again after pauses that double, so an instance of a year costs six visits.
+Sweeping 100,000 ended instances and their 200,000 changes took 1.06, 1.20 and 1.16 s at a46fcb10, and 1.14, 1.37 and 1.13 s now, run alternately on one shard with its files in memory. A cold disk was not timed.
