@@ -39,7 +39,7 @@ as the silence lasted, up to one dedup window. That includes the deletion of jou
 | Count the window in the shard's uptime | It is a second clock in every sweep row, and an idle shard logs nothing by which to count. |
 | Pause only after a restore | An outage of a day has the same effect. |
 | Pause for any long gap between entries | Every quiet minute would count, and so would each move of a sandbox's clock. |
-| Take any silence before a term for an outage | We built this first. The simulation of a week killed a node of an idle cluster ten minutes before the retention ended, and the journals were still there after it. |
+| Take any silence before a term for an outage | We built this first. The simulation of a week killed a node of an idle cluster ten minutes before the retention ended, and the journals were still there after it. Asking for an overdue sweep did not cure that by itself, because a term logged nothing until its first sweep. A new leader now logs one entry at once. |
 | Pause all sweeps, whenever they were scheduled | An outage would then delay the retention of all later instances. |
 
 Three gaps remain. An id whose time ends just after an outage in which nothing fell due gets no more. If all processes are frozen and thawed without a new term, nothing is noticed. A shard that is up while its clients

@@ -38,7 +38,8 @@ func readRevocations(dir string) (lists revocations, err error) {
 	}
 	for lists == nil || len(bytes.TrimSpace(text)) > 0 {
 		var block *pem.Block
-		if block, text = pem.Decode(text); block == nil {
+		block, text = pem.Decode(text)
+		if block == nil {
 			return nil, fmt.Errorf("%s must hold revocation lists in PEM, as `millrace certs --revoke` writes them", file)
 		}
 		list, err := x509.ParseRevocationList(block.Bytes)
