@@ -146,12 +146,14 @@ func (rn *raftNode) workOffBacklog() {
 // withinReach keeps the apply loop's queue short while a follower is catching up, so that a snapshot which has won its
 // race against the log need not wait behind that.
 func (rn *raftNode) withinReach(index uint64) uint64 {
-	const leastAhead, workAhead = 2, 500 * time.Millisecond
+	const leastAhead, smallWindow, workAhead = 2, 10, 500 * time.Millisecond
 	if rn.leading || rn.flow.caughtUp {
 		return index
 	}
-	atItsPace := (rn.applied - rn.flow.appliedThen) * uint64(workAhead) / uint64(max(tick, rn.flow.delay()))
-	return min(index, rn.applied+max(leastAhead, atItsPace))
+	measured := rn.applied - rn.flow.appliedThen
+	atItsPace := measured * uint64(workAhead) / uint64(max(tick, rn.flow.delay()))
+	// A few cheap entries say little about the next, so beyond a small window a batch at most doubles.
+	return min(index, rn.applied+max(leastAhead, min(atItsPace, max(smallWindow, measured))))
 }
 
 // useWriteSet reports whether the follower is done with a write set.
