@@ -1,6 +1,6 @@
 # Connectors and exports across changes
 
-2027-01-09. Status: stands.
+2027-01-09. Status: stands, except that [refusals](2027-01-10-fixed-identity-and-route.md) have replaced its rules for migrated waits and changed ids.
 
 The independent check of 41c8fb7b showed that connectors and exports survived crashes, and failed at changes: new versions,
 migrations, tenants, tokens and restores. Each had guessed at something that it could not know.

@@ -6,8 +6,10 @@
 
 **Cause.** Order is kept within one name and key. The new wait is at another mailbox, where the instance has overtaken nothing.
 
-**Fix.** None has been tried. The instance would have to note when the last input that it took was stored, and decline earlier ones under other names.
+**Earlier.** None has been tried. The instance would have to note when the last input that it took was stored, and decline earlier ones under other names.
 
-**Test.** `TestAMigratedInstanceTakesNoCallFromBeforeItsLast`, which is expected to fail.
+**Fix.** A migration that replaces a route is refused. A mended condition can be had under the old message, where the instance has overtaken what it rejected. An event that is added beside the old one still gets the buffered inputs that nothing in the instance has taken, as a later element of one model does. See [the decision](../2027-01-10-fixed-identity-and-route.md).
 
-**Cost.** None.
+**Test.** `TestAMigrationThatWouldChangeARouteIsRefused`, and the check of order in `TestAnInstanceTakesOnceWhatItsConnectorAccepts`.
+
+**Cost.** Renaming a message takes two migrations.

@@ -6,11 +6,13 @@
 
 **Cause.** 41c8fb7b stored one message for a name and key, under the latest version's id. The repeat also had one under the older version's id, which was new to the cluster.
 
-**Fix.** Such a message names the ids of those before it, and of newer versions. It is not stored if one of them is there without receivers, since that is for all waits.
+**Earlier.** Such a message names the ids of those before it, and of newer versions. It is not stored if one of them is there without receivers, since that is for all waits.
 
-**Still open.** If a later version has gone back to the first id, its message is stored again. Naming older versions' ids too would stop that, and would
+**What that left.** If a later version has gone back to the first id, its message is stored again. Naming older versions' ids too would stop that, and would
 lose every new call to which an old version gives a used id, as [ea5388cd did](2027-01-09-new-call-taken-for-repeat.md).
 
-**Test.** `TestARepeatAddsNothingToAMessageThatAnEarlierReleaseStoredForAllVersions`, whose last subtest is expected to fail. The check's own case was run again, with a real upgrade.
+**Fix.** Going back to the first id is refused, also against versions that an earlier release deployed. An input has the id of the newest version that takes it, which is the one that 41c8fb7b stored it under. See [the decision](../2027-01-10-fixed-identity-and-route.md).
 
-**Cost.** While such a message is kept, a new input with its id is a duplicate for the older versions too, as it was in 41c8fb7b. That also goes for a message from the API.
+**Test.** `TestARepeatAddsNothingToAMessageThatAnEarlierReleaseStoredForAllVersions`, `TestACallThatOnlyAnOlderVersionTakesKeepsThatVersionsID`, and the end of `e2e/testdata/open/upgrade/migrated_wait_loses_its_route.py`.
+
+**Cost.** Versions that share a message, a key and an input share its id.
