@@ -6,7 +6,7 @@
 
 **Cause.** Each version's message is stored apart, and nothing said that two were one input.
 
-**Fix.** All messages of an input have one mark. An instance notes under which definition it has taken that, and an event whose route that definition lacked declines it. See [the decision](../2027-01-10-fixed-identity-and-route.md).
+**Fix.** All messages of an input have one mark. An instance notes under which definition it has taken that, and declines a further message of it unless that definition would have taken this too. Declining only where it lacked the route was tried first, and the random test failed 7 of 120 seeds: an event whose condition a migration widens is as good as added. See [the decision](../2027-01-10-fixed-identity-and-route.md).
 
 **Test.** `TestAnEventThatAMigrationAddsTakesNoInputThatTheInstanceHasHad`.
 

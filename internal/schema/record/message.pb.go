@@ -2485,6 +2485,68 @@ func (x *Message) GetCopiedUntil() int64 {
 	return 0
 }
 
+// TakenInput says how an instance has last taken a connector's input; see shard/messages/taken_inputs.go.
+type TakenInput struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Definition uint64                 `protobuf:"varint,1,opt,name=definition,proto3" json:"definition,omitempty"`
+	// These are its receiver's, or zero.
+	SinceVersion  int32 `protobuf:"varint,2,opt,name=since_version,json=sinceVersion,proto3" json:"since_version,omitempty"`
+	UntilVersion  int32 `protobuf:"varint,3,opt,name=until_version,json=untilVersion,proto3" json:"until_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakenInput) Reset() {
+	*x = TakenInput{}
+	mi := &file_millrace_record_v1_message_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakenInput) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakenInput) ProtoMessage() {}
+
+func (x *TakenInput) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_message_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakenInput.ProtoReflect.Descriptor instead.
+func (*TakenInput) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_message_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *TakenInput) GetDefinition() uint64 {
+	if x != nil {
+		return x.Definition
+	}
+	return 0
+}
+
+func (x *TakenInput) GetSinceVersion() int32 {
+	if x != nil {
+		return x.SinceVersion
+	}
+	return 0
+}
+
+func (x *TakenInput) GetUntilVersion() int32 {
+	if x != nil {
+		return x.UntilVersion
+	}
+	return 0
+}
+
 var File_millrace_record_v1_message_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_message_proto_rawDesc = "" +
@@ -2752,7 +2814,14 @@ const file_millrace_record_v1_message_proto_rawDesc = "" +
 	"\tmomentary\x18\x82\x01 \x01(\bR\tmomentary\x12,\n" +
 	"\x12doubted_after_loss\x18V \x01(\x04R\x10doubtedAfterLoss\x12\"\n" +
 	"\rlost_by_taker\x18W \x01(\bR\vlostByTaker\x12!\n" +
-	"\fcopied_until\x189 \x01(\x03R\vcopiedUntilJ\x06\b\xc8\x01\x10\xc9\x01J\x04\b8\x109B8Z6github.com/millrace-io/millrace/internal/schema/recordb\x06proto3"
+	"\fcopied_until\x189 \x01(\x03R\vcopiedUntilJ\x06\b\xc8\x01\x10\xc9\x01J\x04\b8\x109\"v\n" +
+	"\n" +
+	"TakenInput\x12\x1e\n" +
+	"\n" +
+	"definition\x18\x01 \x01(\x04R\n" +
+	"definition\x12#\n" +
+	"\rsince_version\x18\x02 \x01(\x05R\fsinceVersion\x12#\n" +
+	"\runtil_version\x18\x03 \x01(\x05R\funtilVersionB8Z6github.com/millrace-io/millrace/internal/schema/recordb\x06proto3"
 
 var (
 	file_millrace_record_v1_message_proto_rawDescOnce sync.Once
@@ -2766,7 +2835,7 @@ func file_millrace_record_v1_message_proto_rawDescGZIP() []byte {
 	return file_millrace_record_v1_message_proto_rawDescData
 }
 
-var file_millrace_record_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_millrace_record_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_millrace_record_v1_message_proto_goTypes = []any{
 	(*Takings)(nil),              // 0: millrace.record.v1.Takings
 	(*Taking)(nil),               // 1: millrace.record.v1.Taking
@@ -2788,23 +2857,24 @@ var file_millrace_record_v1_message_proto_goTypes = []any{
 	(*Stay)(nil),                 // 17: millrace.record.v1.Stay
 	(*Skip)(nil),                 // 18: millrace.record.v1.Skip
 	(*Message)(nil),              // 19: millrace.record.v1.Message
-	(*api.Delivery)(nil),         // 20: millrace.v1.Delivery
-	(*Cause)(nil),                // 21: millrace.record.v1.Cause
-	(*PastSignal)(nil),           // 22: millrace.record.v1.PastSignal
+	(*TakenInput)(nil),           // 20: millrace.record.v1.TakenInput
+	(*api.Delivery)(nil),         // 21: millrace.v1.Delivery
+	(*Cause)(nil),                // 22: millrace.record.v1.Cause
+	(*PastSignal)(nil),           // 23: millrace.record.v1.PastSignal
 }
 var file_millrace_record_v1_message_proto_depIdxs = []int32{
 	1,  // 0: millrace.record.v1.Takings.list:type_name -> millrace.record.v1.Taking
-	20, // 1: millrace.record.v1.Taking.delivery:type_name -> millrace.v1.Delivery
-	21, // 2: millrace.record.v1.Unconfirmed.cause:type_name -> millrace.record.v1.Cause
+	21, // 1: millrace.record.v1.Taking.delivery:type_name -> millrace.v1.Delivery
+	22, // 2: millrace.record.v1.Unconfirmed.cause:type_name -> millrace.record.v1.Cause
 	4,  // 3: millrace.record.v1.Unconfirmed.owed:type_name -> millrace.record.v1.Owed
 	19, // 4: millrace.record.v1.MessageStart.message:type_name -> millrace.record.v1.Message
 	17, // 5: millrace.record.v1.Subscription.away:type_name -> millrace.record.v1.Stay
 	6,  // 6: millrace.record.v1.SubscriptionUpdate.subscription:type_name -> millrace.record.v1.Subscription
 	6,  // 7: millrace.record.v1.SubscriptionUpdate.successor:type_name -> millrace.record.v1.Subscription
-	21, // 8: millrace.record.v1.WaitRecord.before_migration:type_name -> millrace.record.v1.Cause
+	22, // 8: millrace.record.v1.WaitRecord.before_migration:type_name -> millrace.record.v1.Cause
 	17, // 9: millrace.record.v1.WaitRecord.away:type_name -> millrace.record.v1.Stay
-	22, // 10: millrace.record.v1.WaitRecord.signals:type_name -> millrace.record.v1.PastSignal
-	22, // 11: millrace.record.v1.WaitRecord.unlisted:type_name -> millrace.record.v1.PastSignal
+	23, // 10: millrace.record.v1.WaitRecord.signals:type_name -> millrace.record.v1.PastSignal
+	23, // 11: millrace.record.v1.WaitRecord.unlisted:type_name -> millrace.record.v1.PastSignal
 	6,  // 12: millrace.record.v1.Offer.subscription:type_name -> millrace.record.v1.Subscription
 	10, // 13: millrace.record.v1.Offer.following:type_name -> millrace.record.v1.FollowingMessage
 	13, // 14: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.BufferedMessage
@@ -2812,14 +2882,14 @@ var file_millrace_record_v1_message_proto_depIdxs = []int32{
 	6,  // 16: millrace.record.v1.Consumer.first:type_name -> millrace.record.v1.Subscription
 	18, // 17: millrace.record.v1.Consumer.skips:type_name -> millrace.record.v1.Skip
 	6,  // 18: millrace.record.v1.Consumer.offered_to:type_name -> millrace.record.v1.Subscription
-	21, // 19: millrace.record.v1.Consumer.started_ended_past:type_name -> millrace.record.v1.Cause
+	22, // 19: millrace.record.v1.Consumer.started_ended_past:type_name -> millrace.record.v1.Cause
 	17, // 20: millrace.record.v1.Consumer.stays:type_name -> millrace.record.v1.Stay
 	17, // 21: millrace.record.v1.Consumer.refusals:type_name -> millrace.record.v1.Stay
 	17, // 22: millrace.record.v1.Consumer.reaches:type_name -> millrace.record.v1.Stay
 	15, // 23: millrace.record.v1.Consumer.beside:type_name -> millrace.record.v1.OpenOffer
 	6,  // 24: millrace.record.v1.OpenOffer.to:type_name -> millrace.record.v1.Subscription
 	17, // 25: millrace.record.v1.InstanceStays.stays:type_name -> millrace.record.v1.Stay
-	20, // 26: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
+	21, // 26: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
 	27, // [27:27] is the sub-list for method output_type
 	27, // [27:27] is the sub-list for method input_type
 	27, // [27:27] is the sub-list for extension type_name
@@ -2839,7 +2909,7 @@ func file_millrace_record_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_message_proto_rawDesc), len(file_millrace_record_v1_message_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,12 +1,14 @@
 package messages
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/instances"
+	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
 // Up to cluster version 3, a migration could change the message or the key under which an instance gets a connector's inputs. Each
@@ -60,6 +62,19 @@ func (w *messageWait) isKeptFor(r *api.Receiver) bool {
 	return r.GetIfMigrated() && (w.BeforeMigration != nil || len(w.inst.DefinitionsSince(w.ID)) > 0)
 }
 
+// receiverInFormerProcess returns nil unless an instance has declined another process's copy of a record, has been migrated to that
+// process, and is now offered its own. The record's row has the definition that it had then.
+func (mw *Waits) receiverInFormerProcess(w *messageWait, a api.Audience) *api.Receiver {
+	if a.Record == 0 || a.Names(w.ProcessID()) {
+		return nil
+	}
+	noted := mw.Rows.Get(alternativeKey(w.inst.Key, a.Record))
+	if len(noted) <= len(wasTaken) {
+		return nil
+	}
+	return a.Wait(mw.Instances.Models.Definition(rows.Number(noted)).ProcessId)
+}
+
 // hasTakenAlternative reports whether an instance has had a message's input by another. r may be nil.
 func (mw *Waits) hasTakenAlternative(w *messageWait, a api.Audience, r *api.Receiver) bool {
 	is := func(mark uint64, noted string) bool {
@@ -70,13 +85,14 @@ func (mw *Waits) hasTakenAlternative(w *messageWait, a api.Audience, r *api.Rece
 
 // noteAlternatives keeps an instance that takes a message from taking its input again. r may be nil.
 func (mw *Waits) noteAlternatives(w *messageWait, a api.Audience, r *api.Receiver) {
-	if a.Taking == 0 {
+	if a.Taking == 0 && len(r.GetAlternatives()) == 0 {
 		return
 	}
 	for _, mark := range r.GetAlternatives() {
 		mw.Rows.Put(alternativeKey(w.inst.Key, mark), []byte(wasReplaced))
 	}
-	for _, mark := range []uint64{a.Taking, api.MarkOfTaking(a.Taking, r.GetElementId())} {
+	taking := cmp.Or(a.Taking, a.Record) // It was left out where the two are equal.
+	for _, mark := range []uint64{taking, api.MarkOfTaking(taking, r.GetElementId())} {
 		mw.Rows.Put(alternativeKey(w.inst.Key, mark), []byte(wasTaken))
 	}
 }

@@ -57,6 +57,7 @@ for case in cases:
     if case.id == "suspended":
         c.must("POST", f"/v2/process-instances/{case.key}/suspension", {})
     send(case.hook, 2)
+    assert case.id != "starved" or taken(c, case.key) == [1], "that release serves it"
 
 c.upgrade()
 if RELEASE == "-v2":
