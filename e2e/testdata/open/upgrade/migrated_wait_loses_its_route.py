@@ -45,7 +45,7 @@ for shape in boundary, subprocess_of, loop:
     cases += [Case(id + "-renamed", shape, {"name": "B"}), Case(id + "-rekeyed", shape, BY_BOOKING), Case(id + "-keyless", shape, BY_BOOKING, True)]
 if RELEASE == "-v3":
     cases += [Case("moved", boundary, {"name": "B", "moved": "2"}), Case("suspended", boundary, {"name": "B"}),
-              Case("starved", boundary, {"name": "B", "moved": "2", **BY_BOOKING})]
+              Case("starved", boundary, {"name": "B", "moved": "2", **BY_BOOKING}), Case("handed-over", boundary, {"name": "B", "moved": "2", "to": "2"})]
 else:  # It gives a wait for a new message what the instance has taken under the old, so only the boundary events are sound there.
     cases = [case for case in cases if case.shape != loop and "key" not in case.id]
 connectors = connect(c)
@@ -84,8 +84,12 @@ for case in cases:
     if taken(c, case.key) != [1, 2, 3, 4, 5] or case.incidents():
         wrong[case.id] = taken(c, case.key), case.incidents()
 
-changed = cases[0].xml(messageIdExpression="=request.body.n")
-if (status := c.try_deploy(changed)[0]) != 409:
-    wrong["another id than the earlier release's versions have"] = status
+with open(f"{c.dir}/changed.bpmn", "w") as changed:  # The earlier release has stored no digests of its versions.
+    changed.write(cases[0].xml(messageIdExpression="=request.body.n"))
+deploy = [rig.BIN, "deploy", "--address", f"127.0.0.1:{c.http(0)}", changed.name]
+assert "--accept-repeats" in subprocess.run(deploy, capture_output=True, text=True).stderr
+accepted = json.loads(subprocess.check_output([*deploy, "--accept-repeats", "--json"]))["deployments"][0]["processDefinition"]["processDefinitionKey"]
+assert c.post(f"/v2/resources/{accepted}/deletion")[0] == 409
+c.must("POST", f"/v2/resources/{accepted}/deletion?acceptRepeats=true", {})
 c.must("POST", f"/v2/resources/{cases[0].target}/deletion", {})
 verdict(bool(wrong), f"of {len(cases)} cases, these are wrong: {wrong}")
