@@ -59,17 +59,42 @@ func TestTheEarlierBuildsAreOfThePreviousClusterVersion(t *testing.T) {
 
 // buildNextRelease builds these sources with one more cluster version, and puts this build beside it.
 func buildNextRelease(t *testing.T) string {
+	next := buildRaising(t, "ClusterVersion", record.ClusterVersion)
+	require.NoError(t, os.Link(binary, fmt.Sprint(next, "-v", record.ClusterVersion)))
+	return next
+}
+
+// buildRaising builds these sources with one added to a constant that names the rules.
+func buildRaising(t *testing.T, constant string, value int) string {
 	const file = "../internal/schema/record/cluster_version.go"
 	dir := t.TempDir()
 	source, err := os.ReadFile(file)
 	require.NoError(t, err)
-	raised := strings.Replace(string(source), fmt.Sprint("= ", record.ClusterVersion), fmt.Sprint("= ", record.ClusterVersion+1), 1)
+	raised := strings.Replace(string(source), fmt.Sprint(constant, " = ", value), fmt.Sprint(constant, " = ", value+1), 1)
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "raised.go"), []byte(raised), 0o600))
 	overlay, _ := json.Marshal(object{"Replace": object{file: filepath.Join(dir, "raised.go")}})
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "overlay"), overlay, 0o600))
-	next := filepath.Join(dir, "millrace")
-	output, err := exec.Command("go", "build", "-overlay", filepath.Join(dir, "overlay"), "-o", next, "../cmd/millrace").CombinedOutput()
+	built := filepath.Join(dir, "millrace")
+	output, err := exec.Command("go", "build", "-pgo=off", "-overlay", filepath.Join(dir, "overlay"), "-o", built, "../cmd/millrace").CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	require.NoError(t, os.Link(binary, fmt.Sprint(next, "-v", record.ClusterVersion)))
-	return next
+	return built
+}
+
+func TestDataOfAnotherRevisionOfTheRulesIsRefusedUnchanged(t *testing.T) {
+	t.Parallel()
+	unreleased := buildRaising(t, "RulesRevision", record.RulesRevision)
+	c := foundWith(t, unreleased, 1)
+	n := c.Nodes[0]
+	o := order{ref: "kept"}
+	key := c.endpoint(0).start(o)
+	n.Kill()
+	before := contentsOf(t, n.DataDir)
+
+	n.Binary = binary
+	require.Contains(t, c.refusesToRun(n), "one of the two builds is not a release; nothing was changed")
+	require.Equal(t, before, contentsOf(t, n.DataDir))
+
+	n.Binary = unreleased
+	c.revive(n)
+	c.endpoint(0).finish(key, o)
 }

@@ -31,7 +31,9 @@ var renewFixedLog = flag.Bool("renew-fixed-log", false, "record this cluster ver
 // A fixedLog has what a cluster's shards once logged, and what came of that under its cluster version.
 type fixedLog struct {
 	Cluster uint64
-	Shards  []*fixedShard
+	// Revision is the record.RulesRevision under which it was recorded.
+	Revision int
+	Shards   []*fixedShard
 	// Zones is the hash of the time zone rules, of which the log uses too few to notice a change.
 	Zones [sha256.Size]byte
 }
@@ -43,23 +45,23 @@ type fixedShard struct {
 }
 
 func TestAFixedLogGivesTheSameRowsUnderOneClusterVersion(t *testing.T) {
-	const advice = "the rules have changed: raise record.ClusterVersion if it has been released, and run `make renew-fixed-log`"
+	const advice = "the rules have changed: raise record.ClusterVersion if it has been released and record.RulesRevision if not, and run `make renew-fixed-log`"
 	path := fmt.Sprintf("testdata/fixed-log-%d.gz", record.ClusterVersion)
 	zones, err := os.ReadFile("../internal/model/feel/zoneinfo.zip")
 	require.NoError(t, err)
 	if *renewFixedLog {
+		if _, err := os.Stat(path); err == nil {
+			require.Less(t, loadFixedLog(t, path).Revision, record.RulesRevision, advice)
+		}
 		recorded := recordLog(t)
+		recorded.Revision = record.RulesRevision
 		recorded.Zones = sha256.Sum256(zones)
 		recorded.save(t, path)
 	}
-	file, err := os.Open(path)
-	require.NoError(t, err, advice)
-	defer file.Close()
-	unpacked, err := gzip.NewReader(file)
-	require.NoError(t, err)
-	var log fixedLog
-	require.NoError(t, gob.NewDecoder(unpacked).Decode(&log))
+	require.FileExists(t, path, advice)
+	log := loadFixedLog(t, path)
 
+	require.Equal(t, log.Revision, record.RulesRevision, advice)
 	require.Equal(t, log.Zones, sha256.Sum256(zones), advice)
 	require.NotEmpty(t, log.Shards)
 	for _, s := range log.Shards {
@@ -148,4 +150,15 @@ func (l *fixedLog) save(t *testing.T, path string) {
 	require.NoError(t, err)
 	packed := gzip.NewWriter(file)
 	require.NoError(t, errors.Join(gob.NewEncoder(packed).Encode(l), packed.Close(), file.Close()))
+}
+
+func loadFixedLog(t *testing.T, path string) *fixedLog {
+	file, err := os.Open(path)
+	require.NoError(t, err)
+	defer file.Close()
+	unpacked, err := gzip.NewReader(file)
+	require.NoError(t, err)
+	log := new(fixedLog)
+	require.NoError(t, gob.NewDecoder(unpacked).Decode(log))
+	return log
 }

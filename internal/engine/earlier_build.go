@@ -60,6 +60,9 @@ func folderVersion(files vfs.FS, dir string) (version uint32, err error) {
 		if err != nil {
 			return 0, err
 		}
+		if err := checkRevision(dir, names); err != nil {
+			return 0, err
+		}
 		marked := upgrade.LatestMarked(names)
 		if marked != 0 || !slices.Contains(names, "log") {
 			version = max(version, marked)
@@ -95,6 +98,9 @@ func (e *Engine) markFolder(dir string, m *catalog.Map) error {
 		return err
 	}
 	e.marked = true
+	if err := folder.Make(e.FS, e.FS.PathJoin(dir, revisionMarker)); err != nil {
+		return err
+	}
 	return folder.Make(e.FS, e.FS.PathJoin(dir, upgrade.Marker(record.ClusterVersion)))
 }
 

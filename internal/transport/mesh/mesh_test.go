@@ -124,6 +124,7 @@ func TestForeignFramesLeaveNoTrace(t *testing.T) {
 		"from itself":      frameOf(testCluster, header{from: 1, to: 1}, "hello"),
 		"from no member":   frameOf(testCluster, header{from: 9, to: 1}, "hello"),
 		"another version":  append([]byte{Version + 1}, sound[1:]...),
+		"another revision": append([]byte{Version, sound[1] + 1}, sound[2:]...),
 		"half a header":    sound[:len(sound)/2],
 	} {
 		n := newRig(0).nodes[1]
