@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 	"github.com/millrace-io/millrace/internal/schema/record"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 func (c *cluster) awaitGivenUp() {
@@ -49,13 +49,11 @@ func TestAHolderOnTheLastReleaseHoldsAnUpgradeBackWhileItIsDead(t *testing.T) {
 	}
 	require.EqualValues(t, record.ClusterVersion-1, c.endpoint(0).cluster().ClusterVersion, "it holds while it runs")
 	holder.Kill()
-	c.awaitVersion(record.ClusterVersion, c.Nodes[:2]...)
-	knownissue.Expect(t, "downgraded-holder-lets-switch", func(t testing.TB) {
-		require.EqualValues(t, record.ClusterVersion-1, c.endpoint(0).cluster().ClusterVersion)
-	})
+	c.awaitGivenUp()
+	require.Never(t, func() bool { return c.endpoint(0).cluster().ClusterVersion == record.ClusterVersion }, 5*time.Second, 200*time.Millisecond)
 }
 
-func TestANodeThatHasMissedBothSwitchesOfAnUpgradeFollows(t *testing.T) {
+func TestANodeThatHasMissedEverySwitchOfAnUpgradeFollows(t *testing.T) {
 	t.Parallel()
 	earlierBuilds(t)
 	l := foundWith(t, binary+"-v1", 3, "--cores", "1", "--replace-after", "3s").load()

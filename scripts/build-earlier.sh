@@ -8,7 +8,7 @@
 set -eu
 if [ $# = 1 ]; then
 	"$0" "$1" 82dadb9dcaa7dc3ecd32d3251e4c7a05ef023751 millrace-v1
-	"$0" "$1" 278e8ad8958e7629de23ddf438bd4d014b519624 millrace-v2
+	"$0" "$1" b0a95436679d3d79de99ab0c674f49a7120e9fc0 millrace-v2
 	exec "$0" "$1" a46fcb1015782a4c82caffd7b721dccf4a813e39 millrace-v3
 fi
 commit=$2

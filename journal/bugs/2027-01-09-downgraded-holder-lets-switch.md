@@ -7,3 +7,6 @@ So take two histories in which a node runs that release and then dies, one with 
 Without the flag, the manual has them switch once the node is declared dead, so that a lost machine cannot stop an upgrade. They therefore switch with the flag too. Only a change to the released program could tell the two apart.
 
 **Remembering does not escape it.** The others could remember that the node announced the flag before it was downgraded. But it may have dropped the flag with the downgrade, which looks the same again, and the holder in the test never announced it.
+
+**Since cluster version 4,** the last release is a46fcb10, which announces the flag, and the test is an ordinary one. The case remains only for an upgrade
+that begins at 41c8fb7b, whose released program cannot be changed. `docs/upgrades.md` says to downgrade the holder last.
