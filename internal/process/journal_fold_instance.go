@@ -16,7 +16,7 @@ import (
 func (e *event) isNote() bool {
 	switch e.kind {
 	case executionPaused, executionResumed, conditionDeferred, conditionResumed, instanceSuspended, instanceResumed, instanceStartedSuspended,
-		inputQueued, inputLapsed, messageMayHaveBeenMissed, signalWaitConfirmed, childStarted, childIncidentRaised, childIncidentCleared:
+		inputQueued, inputLapsed, messageMayHaveBeenMissed, signalMayHaveBeenMissed, signalWaitConfirmed, childStarted, childIncidentRaised, childIncidentCleared:
 		return e.destination == nowhere
 	}
 	return false

@@ -467,6 +467,8 @@ type Input struct {
 	Overdue int64 `protobuf:"varint,30,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	// A task's process.Origin.
 	Origin []byte `protobuf:"bytes,35,opt,name=origin,proto3" json:"origin,omitempty"`
+	// A task: the id of a wait that has opened too late; see shard/families/missed.go.
+	OpenedLate uint64 `protobuf:"varint,34,opt,name=opened_late,json=openedLate,proto3" json:"opened_late,omitempty"`
 	// The incident of a look-up that has made way for a timer, and is to be tried again.
 	Retry uint64 `protobuf:"fixed64,37,opt,name=retry,proto3" json:"retry,omitempty"`
 	// A task of a resumption; see shard/requests/suspension.go.
@@ -476,8 +478,6 @@ type Input struct {
 	WrittenAt uint64        `protobuf:"varint,33,opt,name=written_at,json=writtenAt,proto3" json:"written_at,omitempty"`
 	// Such a write as format 3 has left it.
 	Written *api.SetVariables `protobuf:"bytes,31,opt,name=written,proto3" json:"written,omitempty"`
-	// A task that lapses.
-	Unforeseen uint64 `protobuf:"varint,34,opt,name=unforeseen,proto3" json:"unforeseen,omitempty"`
 	// A conditional event whose condition a repair has made true.
 	Event *QueuedEvent `protobuf:"bytes,36,opt,name=event,proto3" json:"event,omitempty"`
 	// The retries that an operator has given a job ahead of this turn, at the version written_at.
@@ -634,6 +634,13 @@ func (x *Input) GetOrigin() []byte {
 	return nil
 }
 
+func (x *Input) GetOpenedLate() uint64 {
+	if x != nil {
+		return x.OpenedLate
+	}
+	return 0
+}
+
 func (x *Input) GetRetry() uint64 {
 	if x != nil {
 		return x.Retry
@@ -667,13 +674,6 @@ func (x *Input) GetWritten() *api.SetVariables {
 		return x.Written
 	}
 	return nil
-}
-
-func (x *Input) GetUnforeseen() uint64 {
-	if x != nil {
-		return x.Unforeseen
-	}
-	return 0
 }
 
 func (x *Input) GetEvent() *QueuedEvent {
@@ -1185,7 +1185,7 @@ const file_millrace_record_v1_family_proto_rawDesc = "" +
 	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\x12+\n" +
 	"\x03run\x18\x02 \x01(\v2\x19.millrace.record.v1.CauseR\x03run\x12\x12\n" +
 	"\x04work\x18\t \x01(\x03R\x04workJ\x04\b\n" +
-	"\x10\v\"\xe8\a\n" +
+	"\x10\v\"\xe9\a\n" +
 	"\x05Input\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x125\n" +
 	"\arequest\x18\x02 \x01(\v2\x1b.millrace.record.v1.CommandR\arequest\x128\n" +
@@ -1205,16 +1205,15 @@ const file_millrace_record_v1_family_proto_rawDesc = "" +
 	"\bresource\x18\r \x01(\x04R\bresource\x12\x14\n" +
 	"\x05block\x18\x0e \x01(\x04R\x05block\x12\x18\n" +
 	"\aoverdue\x18\x1e \x01(\x03R\aoverdue\x12\x16\n" +
-	"\x06origin\x18# \x01(\fR\x06origin\x12\x14\n" +
+	"\x06origin\x18# \x01(\fR\x06origin\x12\x1f\n" +
+	"\vopened_late\x18\" \x01(\x04R\n" +
+	"openedLate\x12\x14\n" +
 	"\x05retry\x18% \x01(\x06R\x05retry\x12\x18\n" +
 	"\arelease\x182 \x01(\x04R\arelease\x126\n" +
 	"\x06writes\x18  \x03(\v2\x1e.millrace.record.v1.ScopeWriteR\x06writes\x12\x1d\n" +
 	"\n" +
 	"written_at\x18! \x01(\x04R\twrittenAt\x123\n" +
-	"\awritten\x18\x1f \x01(\v2\x19.millrace.v1.SetVariablesR\awritten\x12\x1e\n" +
-	"\n" +
-	"unforeseen\x18\" \x01(\x04R\n" +
-	"unforeseen\x125\n" +
+	"\awritten\x18\x1f \x01(\v2\x19.millrace.v1.SetVariablesR\awritten\x125\n" +
 	"\x05event\x18$ \x01(\v2\x1f.millrace.record.v1.QueuedEventR\x05event\x120\n" +
 	"\aretries\x18& \x01(\v2\x16.millrace.v1.UpdateJobR\aretries\x123\n" +
 	"\x05token\x18' \x01(\v2\x1d.millrace.record.v1.TokenTurnR\x05token\x12\x19\n" +

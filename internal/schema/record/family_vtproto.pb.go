@@ -480,8 +480,8 @@ func (m *Input) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x9a
 	}
-	if m.Unforeseen != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unforeseen))
+	if m.OpenedLate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenedLate))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -1241,8 +1241,8 @@ func (m *Input) SizeVT() (n int) {
 	if m.WrittenAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WrittenAt))
 	}
-	if m.Unforeseen != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Unforeseen))
+	if m.OpenedLate != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OpenedLate))
 	}
 	l = len(m.Origin)
 	if l > 0 {
@@ -2911,9 +2911,9 @@ func (m *Input) UnmarshalVT(dAtA []byte) error {
 			}
 		case 34:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Unforeseen", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenedLate", wireType)
 			}
-			m.Unforeseen = 0
+			m.OpenedLate = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2923,7 +2923,7 @@ func (m *Input) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Unforeseen |= uint64(b&0x7F) << shift
+				m.OpenedLate |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

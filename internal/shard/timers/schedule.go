@@ -164,7 +164,9 @@ func (sc *Schedules) fire(timer rows.Key, definition uint64) {
 	sc.Rows.Delete(timer)
 
 	i := sc.Instances.Blank(sc.Starts.AnySlot(), m)
-	sc.Starts.CreateWithoutRequest(i, sc.Runner.StartByTimer(i.Instance, definition, process.Cause{Time: sc.Meta.Now}, m.Elements[due.Element], due.DueAt))
+	sc.CausedBy(sc.DueSince(max(due.DueAt, schedule.LatestSince)), func() {
+		sc.Starts.CreateWithoutRequest(i, sc.Runner.StartByTimer(i.Instance, definition, process.Cause{Time: sc.Meta.Now}, m.Elements[due.Element], due.DueAt))
+	})
 
 	schedule.LastFired = max(schedule.LastFired, due.DueAt)
 	var again bool

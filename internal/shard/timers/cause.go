@@ -1,0 +1,36 @@
+package timers
+
+import (
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/shard/state"
+)
+
+// What a timer leads to counts from its due time.
+//
+// The problem: an outage makes a timer late. The waits behind it must get the messages and signals that they would have got without that.
+//
+// The invariant: a timer counts from its due time, unless it could not have fired then even on a healthy shard, because it was set for
+// the past or a suspension held it. It then counts from just after its setting or the resumption.
+//
+// A timer that is set by a late one, such as the next occurrence of a cycle, may be overdue only because of that delay. Its row of the kind
+// rows.AnnexOverdue keeps the cause that set it, behind the count of setbacks.
+
+// delayedCause returns what the row of an overdue timer keeps of the cause that is setting it.
+func (tq *Queues) delayedCause(inst *process.Instance, w *process.Wait) []byte {
+	if max(tq.Cause.From, inst.ResumedAt()) >= w.DueAt {
+		return nil
+	}
+	return tq.Encode(tq.Cause.Released().Record())
+}
+
+// causeOf returns the cause of a timer that is about to fire. overdue is its row of the kind rows.AnnexOverdue, or nil.
+func (tq *Queues) causeOf(inst *process.Instance, w *process.Wait, overdue []byte) state.Cause {
+	if len(overdue) <= 1 {
+		return tq.DueSince(max(w.DueAt, w.OpenedAt+1, inst.ResumedAt()+1))
+	}
+	c := tq.DueSince(w.DueAt)
+	c.Past = state.CauseOf(rows.Parse[record.Cause](overdue[1:])).Past
+	return c
+}
