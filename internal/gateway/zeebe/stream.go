@@ -16,28 +16,29 @@ import (
 )
 
 const (
-	// streamBatch is how many jobs a stream leases at a time, and how many one sample stands for.
+	// streamBatch is the most jobs that a stream leases at a time.
 	streamBatch = 32
-	// maxSamples lets a stream's worker have about 512 unfinished jobs.
-	maxSamples = 16
-	// A full window is looked at again after a pause, which doubles while it stays full.
-	firstPause, lastPause = 10 * time.Millisecond, time.Second
+	// A full window has about so many samples.
+	samplesPerWindow = 16
+	// A full window is looked at again after a pause within these bounds, which grows while it stays full.
+	firstPause, lastPause = 2 * time.Millisecond, time.Second
 )
 
 // StreamActivatedJobs polls on the worker's behalf, for as long as the worker keeps up.
 func (s *server) StreamActivatedJobs(in *zeebepb.Subscription, rpc grpc.ServerStreamingServer[zeebepb.Job]) error {
 	ctx := rpc.Context()
-	w := window{server: s, holder: rand.Uint64() | 1, lease: time.Duration(min(in.Timeout, gateway.MaxDuration)) * time.Millisecond}
-	for w.awaitRoom(ctx) {
+	lease := time.Duration(min(in.Timeout, gateway.MaxDuration)) * time.Millisecond
+	u := unfinished{server: s, holder: rand.Uint64() | 1, lease: lease, window: newWindow(lease, time.Now())}
+	for u.awaitRoom(ctx) {
 		jobs, err := s.activate(ctx, &api.ActivateJobs{
-			Type: in.Type, Worker: in.Worker, Holder: w.holder, Timeout: in.Timeout, MaxJobs: streamBatch,
+			Type: in.Type, Worker: in.Worker, Holder: u.holder, Timeout: in.Timeout, MaxJobs: int32(min(streamBatch, u.window.size-u.count)),
 			Tenants: tenantsOf(in.Tenants, in.AllTenants), FetchVariables: in.FetchVariables, RequestTimeout: gateway.MaxPollWait,
 		})
 		if err != nil && err != errPollInDoubt {
 			return err
 		}
 		for _, job := range s.failOversized(ctx, jobs) {
-			w.add(job)
+			u.add(job)
 			if err := rpc.Send(job); err != nil {
 				return err
 			}
@@ -46,79 +47,112 @@ func (s *server) StreamActivatedJobs(in *zeebepb.Subscription, rpc grpc.ServerSt
 	return ctx.Err()
 }
 
-// A window estimates how many of a stream's jobs are unfinished.
+// unfinished estimates how many of a stream's jobs its worker has yet to finish.
 //
 // The protocol gives a worker no way to say that it is busy, and the stock clients
 // read all they are sent: gRPC's flow control let a stuck one lease a whole backlog.
-// Nor need its results pass through this node. So the window asks the instances of
+// Nor need its results pass through this node. So the stream asks the instances of
 // a sample of the jobs.
-type window struct {
+type unfinished struct {
 	server *server
 	// holder is on each of the stream's leases, and on no other.
 	holder uint64
 	lease  time.Duration
-	// chosen stands for the jobs that have been sent since the last sample.
-	chosen  sample
-	sent    int
+	window window
+
+	count   int
 	samples []sample
+	// The last sample is to stand for room more jobs, and to be the one that leaves chosenAt. groups counts all samples so far.
+	room, chosenAt, groups int
 }
 
 type sample struct {
+	// weight is how many jobs it stands for.
+	weight        int
 	job, instance uint64
 	retries       int32
 	// The first lease ends at leasedUntil by this node's clock, and at deadline by the shard's.
 	leasedUntil time.Time
 	deadline    int64
-	over        bool
+	fate        fate
 }
 
-func (w *window) add(job *zeebepb.Job) {
-	// The chosen place moves by the golden ratio from batch to batch, so it falls into step with no regular pattern of slow jobs.
-	_, part := math.Modf(float64(w.sent/streamBatch) * math.Phi)
-	w.sent++
-	if w.sent%streamBatch == int(part*streamBatch) {
-		w.chosen = sample{job: job.Key, instance: job.InstanceKey, retries: job.Retries, deadline: job.Deadline, leasedUntil: time.Now().Add(w.lease)}
+type fate int
+
+const (
+	held fate = iota
+	finished
+	// A lost job no longer counts, and does not show that the worker keeps up.
+	lost
+)
+
+func (u *unfinished) add(job *zeebepb.Job) {
+	if u.room == 0 {
+		u.room = max(1, u.window.size/samplesPerWindow)
+		// The chosen place moves by the golden ratio from group to group, so it falls into step with no regular pattern of slow jobs.
+		_, part := math.Modf(float64(u.groups) * math.Phi)
+		u.chosenAt = int(part * float64(u.room))
+		u.groups++
+		u.samples = append(u.samples, sample{})
 	}
-	if w.sent%streamBatch == 0 {
-		w.samples = append(w.samples, w.chosen)
+	u.count++
+	u.room--
+	s := &u.samples[len(u.samples)-1]
+	s.weight++
+	if u.room >= u.chosenAt {
+		*s = sample{weight: s.weight, job: job.Key, instance: job.InstanceKey, retries: job.Retries, deadline: job.Deadline, leasedUntil: time.Now().Add(u.lease)}
 	}
 }
 
 // awaitRoom reports false if ctx ends first.
-func (w *window) awaitRoom(ctx context.Context) bool {
-	for pause := firstPause; ctx.Err() == nil && w.full(ctx); pause = min(2*pause, lastPause) {
+func (u *unfinished) awaitRoom(ctx context.Context) bool {
+	for since := time.Now(); ctx.Err() == nil && u.isFull(ctx); {
+		pause := min(max(u.window.took/samplesPerWindow, time.Since(since)/4), u.lease/32, lastPause)
 		select {
-		case <-time.After(pause):
+		case <-time.After(max(pause, firstPause)):
 		case <-ctx.Done():
 		}
 	}
 	return ctx.Err() == nil
 }
 
-func (w *window) full(ctx context.Context) bool {
-	if len(w.samples) < maxSamples {
+func (u *unfinished) isFull(ctx context.Context) bool {
+	if u.count < u.window.size {
 		return false
 	}
 	var looks sync.WaitGroup
-	for i, s := range w.samples {
-		looks.Go(func() { w.samples[i].over = w.isOver(ctx, s) })
+	for i, s := range u.samples {
+		looks.Go(func() { u.samples[i].fate = u.fateOf(ctx, s) })
 	}
 	looks.Wait()
-	w.samples = slices.DeleteFunc(w.samples, func(s sample) bool { return s.over })
-	return len(w.samples) == maxSamples
+	var jobs [lost + 1]int
+	for _, s := range u.samples {
+		jobs[s.fate] += s.weight
+	}
+	u.samples = slices.DeleteFunc(u.samples, func(s sample) bool { return s.fate != held })
+	u.count = jobs[held]
+	u.room = 0
+	u.window.advance(jobs[finished], time.Now())
+	return u.count >= u.window.size
 }
 
-// isOver reports whether a sampled job has ended or lost its lease. It is also true if the instance cannot be read,
+// fateOf takes a job for lost if its lease has run out. It does so too if the instance cannot be read,
 // so that a shard that is down does not keep the worker from the jobs of the others.
-func (w *window) isOver(ctx context.Context, s sample) bool {
+func (u *unfinished) fateOf(ctx context.Context, s sample) fate {
 	ctx, cancel := context.WithTimeout(api.AsNode(ctx), lastPause) // A worker may not read instances.
 	defer cancel()
-	resp, _ := w.server.ask(ctx, &api.Request{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: s.instance}}})
-	if resp.GetInstance().GetSummary().GetState() == api.State_SUSPENDED {
-		return true // Its result may be queued, which leaves the wait open.
-	}
-	return !slices.ContainsFunc(resp.GetInstance().GetWaits(), func(wait *api.Wait) bool {
+	resp, _ := u.server.ask(ctx, &api.Request{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: s.instance}}})
+	overdue := time.Since(s.leasedUntil)
+	isHeld := slices.ContainsFunc(resp.GetInstance().GetWaits(), func(wait *api.Wait) bool {
 		extension := time.Duration(max(0, wait.LeasedUntil-s.deadline)) * time.Millisecond
-		return wait.Key == s.job && wait.Retries == s.retries && wait.Holder == w.holder && time.Since(s.leasedUntil) <= extension
+		return wait.Key == s.job && wait.Retries == s.retries && wait.Holder == u.holder && overdue <= extension
 	})
+	switch {
+	case isHeld:
+		return held
+	case overdue > 0 || resp.GetInstance() == nil && resp.GetCode() != api.Code_NOT_FOUND:
+		return lost
+	default:
+		return finished
+	}
 }

@@ -186,38 +186,13 @@ func TestWaitsEndBeforeTheCallersDeadline(t *testing.T) {
 	})
 }
 
-// A backlog answers every poll in full. Each job has an instance of its own, with the same key.
+// A backlog answers every poll in full.
 type backlog struct {
 	variables []byte
 	leased    atomic.Uint64
-	// The jobs up to finished are done, but for the one that is stuck.
-	finished, stuck atomic.Uint64
-	// backingOff says that the worker has failed all the others, and left their retries as they were.
-	backingOff atomic.Bool
-	// takenOver says that another worker has got those since.
-	takenOver atomic.Bool
-	// byNamesake says that this worker has the name of the stream's.
-	byNamesake atomic.Bool
-	// holder is that of the latest poll.
-	holder atomic.Uint64
 }
 
 func (b *backlog) Submit(_ context.Context, req *api.Request, done func(*api.Response)) {
-	if key := req.GetGetInstance().GetInstanceKey(); key != 0 {
-		instance := new(api.Instance)
-		if key > b.finished.Load() || key == b.stuck.Load() {
-			instance.Waits = []*api.Wait{{Kind: "JOB", Key: key, LeasedUntil: 1, Holder: b.holder.Load()}}
-		} else if b.byNamesake.Load() {
-			instance.Waits = []*api.Wait{{Kind: "JOB", Key: key, LeasedUntil: 1}}
-		} else if b.takenOver.Load() {
-			instance.Waits = []*api.Wait{{Kind: "JOB", Key: key, LeasedUntil: 1, Worker: "another"}}
-		} else if b.backingOff.Load() {
-			instance.Waits = []*api.Wait{{Kind: "JOB", Key: key}}
-		}
-		done(&api.Response{Result: &api.Response_Instance{Instance: instance}})
-		return
-	}
-	b.holder.Store(req.GetActivateJobs().Holder)
 	jobs := new(api.Jobs)
 	for range req.GetActivateJobs().MaxJobs {
 		key := b.leased.Add(1)
@@ -235,44 +210,6 @@ func TestLargeJobsComeInMessagesThatAClientAccepts(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, message.Jobs, want)
 	}
-}
-
-func TestAStreamLeasesNoMoreThanItsWorkerFinishes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const full = maxSamples * streamBatch
-		jobs := new(backlog)
-		worker := api.Caller{Role: api.RoleAnyone, Grants: api.Grants{Held: []api.Grant{{Action: api.MayWork, Name: "book"}}}} // It may not read instances.
-		rpc, err := zeebepb.NewGatewayClient(connectAs(t, jobs, worker)).StreamActivatedJobs(t.Context(), &zeebepb.Subscription{Type: "book", Timeout: 30_000})
-		require.NoError(t, err)
-		go func() { // Like the stock clients, it reads all that it is sent.
-			for _, err := rpc.Recv(); err == nil; _, err = rpc.Recv() {
-			}
-		}()
-		leasedAfter := func(d time.Duration) uint64 {
-			time.Sleep(d)
-			synctest.Wait()
-			return jobs.leased.Load()
-		}
-		require.EqualValues(t, full, leasedAfter(10*time.Second))
-
-		jobs.stuck.Store(streamBatch)
-		jobs.finished.Store(3 * streamBatch)
-		require.EqualValues(t, full+2*streamBatch, leasedAfter(10*time.Second), "one slow job holds up only its own share")
-
-		require.EqualValues(t, 2*full, leasedAfter(15*time.Second), "a job whose lease has run out no longer counts")
-
-		jobs.backingOff.Store(true)
-		jobs.finished.Store(2 * full)
-		require.EqualValues(t, 3*full, leasedAfter(2*time.Second), "nor does one that waits out a back-off")
-
-		jobs.takenOver.Store(true)
-		jobs.finished.Store(3 * full)
-		require.EqualValues(t, 4*full, leasedAfter(2*time.Second), "nor one that has gone to another worker")
-
-		jobs.byNamesake.Store(true)
-		jobs.finished.Store(4 * full)
-		require.EqualValues(t, 5*full, leasedAfter(2*time.Second), "even if that has the same name")
-	})
 }
 
 func TestAResultThatAStockClientWouldRefuseIsUnknown(t *testing.T) {

@@ -1,0 +1,59 @@
+package zeebe
+
+import "time"
+
+const (
+	// maxWindow bounds the unfinished jobs of any stream.
+	maxWindow = 512
+	// A stream may hold freeWindow jobs, as a stock client's poll does, or freeWork's worth of them. To hold more, and
+	// so keep them from other workers, its worker must get faster by that.
+	freeWindow = 32
+	freeWork   = time.Second
+)
+
+// A window decides how many unfinished jobs a stream may have.
+//
+// The problem: a job's lease runs while it waits in its worker's buffer. If it runs out there, the job is done twice.
+//
+// The invariant: the window is no larger than what the worker has lately finished in two thirds of a lease.
+//
+// It begins at one. A round lasts until the worker has finished as many jobs, or for those two thirds, and its rate decides the next size.
+type window struct {
+	size int
+	// inTime is the part of a lease in which a full window must be done.
+	inTime time.Duration
+
+	// A round begins at the last result before it, so that it has all the time of the jobs that it counts.
+	began, lastResult time.Time
+	finished          int
+	// took and rate are those of the last round, the latter in jobs a second. grew says that the window has grown since.
+	took time.Duration
+	rate float64
+	grew bool
+}
+
+func newWindow(lease time.Duration, now time.Time) window {
+	return window{size: 1, inTime: lease / 3 * 2, began: now, lastResult: now}
+}
+
+// advance is told how many jobs have been finished within their leases since its last call.
+func (w *window) advance(finished int, now time.Time) {
+	if finished > 0 {
+		w.finished += finished
+		w.lastResult = now
+	}
+	took := max(now.Sub(w.began), time.Microsecond)
+	if w.finished < w.size && took < w.inTime {
+		return
+	}
+	rate := float64(w.finished) / took.Seconds()
+	next := w.size + w.size/2
+	switch {
+	case w.size < freeWindow || took < freeWork:
+		next = 2 * w.size
+	case w.grew && rate < 1.2*w.rate: // The added jobs only waited.
+		next = w.size / 2
+	}
+	next = max(1, int(min(float64(next), maxWindow, rate*w.inTime.Seconds())))
+	*w = window{size: next, inTime: w.inTime, began: w.lastResult, lastResult: w.lastResult, took: took, rate: rate, grew: next > w.size || next == maxWindow}
+}
