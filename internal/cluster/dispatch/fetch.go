@@ -230,7 +230,7 @@ func (d *Dispatcher) conclude(w *draw) {
 		if len(w.jobs) < int(p.ask.MaxJobs) {
 			d.announceDemand(w.t)
 		}
-		d.answer(p, &api.Jobs{Jobs: w.jobs, Waited: (w.began - p.began).Milliseconds() + 1})
+		d.answer(p, &api.Jobs{Jobs: w.jobs, Waited: (w.began - p.began).Milliseconds() + 1, InDoubt: w.pending > 0})
 	}
 	w.p = nil
 	w.jobs = nil

@@ -31,7 +31,8 @@ func activateJobs(c *call, b *activationRequest) *api.Request {
 }
 
 type jobs struct {
-	Jobs []job `json:"jobs"`
+	Jobs    []job `json:"jobs"`
+	InDoubt bool  `json:"inDoubt,omitempty" doc:"Another shard has not answered in time. Any jobs that it has leased to this poll will be offered again."`
 }
 
 type job struct {
@@ -66,7 +67,7 @@ func jobsOf(resp *api.Response) jobs {
 			Variables: object(j.Variables), Kind: j.Kind.String(), ListenerEventType: j.ListenerEvent.String(), Tags: tagsOf(j.Tags),
 			PhysicalTenantID: "default", RootProcessInstanceKey: rootOf(j), UserTask: taskPropertiesOf(j.TaskChange),
 		}
-	})}
+	}), resp.GetJobs().GetInDoubt()}
 }
 
 type completionRequest struct {

@@ -66,7 +66,7 @@ func TestEveryReplyIsEncodedAsTheStandardLibraryWould(t *testing.T) {
 			require.Equal(t, string(want), string(got), route.path)
 		}
 	}
-	_, err := appendJSON(nil, jobs{[]job{{Variables: []byte("{")}}})
+	_, err := appendJSON(nil, jobs{Jobs: []job{{Variables: []byte("{")}}})
 	require.Error(t, err)
 }
 

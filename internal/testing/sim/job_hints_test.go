@@ -166,6 +166,7 @@ func TestASilentShardKeepsBackNoJobsOfThePollsOtherShards(t *testing.T) {
 			got[job.Key] = true
 		}
 		w.must(len(got) > jobs/4 && w.now-began < 200*time.Millisecond, "the poll got %d jobs after %s", len(got), w.now-began)
+		w.must(response.GetJobs().InDoubt, "the poll is not told that the slow shards may have leased jobs to it")
 		w.pollInto(got, via, "long", jobs, 30*time.Second)
 		w.must(len(got) == jobs, "the worker got %d of %d jobs while some shards were slow", len(got), jobs)
 		heal()
