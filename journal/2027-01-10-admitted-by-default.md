@@ -24,7 +24,7 @@ other pages described them as behaviour. They were read, and not run. This entry
 | leak | Signing out does not end a token. | [Mended](#signing-out). |
 | leak | Positions and cursors betray hidden keys, and tokens of the default tenant see all tenants' timer counts. | |
 | audit | Accepted losses are audited only in the log, whose lines may be dropped. | Mended: the catalog's change has the time and the actor. Who ended a wait of the catalog itself is still only in the log, since no catalog can take that order. |
-| audit | So are erasures. | This belongs to the erasure's event in the feed. The catalog keeps its changes for good, and could not take one for each instance. |
+| audit | So are erasures. | Mended: the feed's `INSTANCE_ERASED` is committed with the erasure, and has the actor. The catalog keeps its changes for good, and could not take one for each instance. |
 
 ## Request ids over an outage
 
