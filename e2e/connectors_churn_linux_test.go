@@ -33,9 +33,12 @@ type churn struct {
 	// versions are those of the process parcel that are not deleted.
 	versions []client.Definition
 	deployed int
+	// messages has the name for which each version waits, by its key.
+	messages map[int64]string
 }
 
 // deployVersion deploys one that takes the same records as all others, by a message that may differ in every way.
+// It accepts repeats, but no offset is reset, so there must be none.
 func (c *churn) deployVersion() {
 	c.deployed++
 	result := fmt.Sprintf("={parcel: key, n: value.n, by: %d}", c.deployed)
@@ -43,20 +46,25 @@ func (c *churn) deployVersion() {
 	if c.random.IntN(2) == 0 {
 		scan["messageIdExpression"] = "=value.n"
 	}
-	c.versions = append(c.versions, c.deploy("parcel",
+	message := fmt.Sprint("scan-", c.random.IntN(2))
+	made, err := c.tryToDeploy(true, "parcel",
 		ct.Start("", c.kafka.consuming("scans", ct.Fields{"activationCondition": "=value.n = 0", "resultExpression": result})),
-		ct.Hold(fmt.Sprint("scan-", c.random.IntN(2)), c.kafka.consuming("scans", scan))))
+		ct.Hold(message, c.kafka.consuming("scans", scan)))
+	require.NoError(c.t, err)
+	c.versions = append(c.versions, made.Definitions[0])
+	c.messages[made.Definitions[0].Key] = message
 }
 
 func (c *churn) deleteVersion() {
 	c.deployVersion()
 	c.catchUp()
 	at := len(c.versions) - 1 - c.random.IntN(2)
-	c.delete(c.versions[at])
+	_, err := c.DeleteResource(boundedContext(c.t), client.DeleteResourceRequest{ResourceKey: c.versions[at].Key, AcceptRepeats: true})
+	require.NoError(c.t, err)
 	c.versions = append(c.versions[:at], c.versions[at+1:]...)
 }
 
-// migrate moves some instances to any version. No record from before a deployment is owed to its waits, so it first catches up.
+// migrate moves some instances to any version with their message. No record from before a deployment is owed to its waits, so it first catches up.
 func (c *churn) migrate() {
 	c.catchUp()
 	keys := c.nodes.endpoint(0).census()
@@ -66,7 +74,10 @@ func (c *churn) migrate() {
 		}
 		instance, err := c.Instance(boundedContext(c.t), request.InstanceKey)
 		require.NoError(c.t, err)
-		if instance.Definition.Key != request.DefinitionKey {
+		switch from := instance.Definition.Key; {
+		case c.messages[from] != c.messages[request.DefinitionKey]:
+			require.ErrorContains(c.t, c.Migrate(boundedContext(c.t), request), "twice or late")
+		case from != request.DefinitionKey:
 			require.NoError(c.t, c.Migrate(boundedContext(c.t), request))
 		}
 	}
@@ -94,7 +105,7 @@ func TestEveryRecordAndEventIsAccountedForThroughChangesAndFaults(t *testing.T) 
 	k := newKafka(t, nodes.Nodes[0].Host).start()
 	k.makeTopic("scans", 4)
 	db := startDatabase(t)
-	c := &churn{modeler: nodes.modeler(t), nodes: nodes, kafka: k, random: rand.New(rand.NewPCG(*churnSeed, 0))}
+	c := &churn{modeler: nodes.modeler(t), nodes: nodes, kafka: k, messages: map[int64]string{}, random: rand.New(rand.NewPCG(*churnSeed, 0))}
 	c.deployVersion()
 	c.deployVersion()
 	helpers := []*helper{

@@ -40,6 +40,9 @@ Eighteen subtests met a refusal.
 | A reset offset after changed starts, twice, and a start with a key whose message changes | They assert the refusal, and then the same counts. With `acceptRepeats` they would repeat an input. |
 | A migration between two processes of one topic | It asserts the refusal, and the same counts. |
 
+`TestEveryRecordAndEventIsAccountedForThroughChangesAndFaults` makes the same changes under the same faults. Its deployments accept repeats, it asserts the refusal
+of each migration to another message, and it still requires each record once.
+
 ## The reproductions of earlier checks
 
 Of the 25 for connectors, 23 held. renamed-message-comes-twice ends at the refusal of its migration, and `TestARepeatIsNotTakenAgainAfterItsMessageIsRenamed` stands for it.
