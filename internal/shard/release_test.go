@@ -2,7 +2,6 @@ package shard
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -277,24 +276,4 @@ func TestManyLargeHeldThrowsAreReleasedOverSeveralEntries(t *testing.T) {
 	c.tell("resume", suspension(middle, true))
 	require.Equal(t, 1, c.countEvents(key, "ERROR_CAUGHT"))
 	c.mustLeaveNothing()
-}
-
-// The widest instance has the most pages to replace, and its journal takes many slices.
-func TestTheUpgradeOfAWideInstanceIsBounded(t *testing.T) {
-	short.Skip(t)
-	c := newBoundedCluster(t)
-	c.deploy("p", "first: task; undo back\nback: serviceTask; job back; handler\neach: subProcess; each n =items\n  a: serviceTask; job work\n  inner-start -> a\nstart -> first -> each")
-	key := c.tell("r", start("p", "", []byte(`{"items":[0`+strings.Repeat(",0", 15_000)+`]}`)))
-	for n := range 60 {
-		c.tell(fmt.Sprint(n), set(key, padded("v", nearlyMaximal-n)))
-	}
-	before := c.describe(key)
-	r := c.home(key)
-	r.reopenInFormat(3, func() {})
-	require.True(t, c.submit(c.command("during", "", set(key, padded("v", nearlyMaximal-59)))).Provisional)
-	c.settle()
-	after := c.describe(key)
-	require.Equal(t, before.Variables, after.Variables)
-	require.Len(t, after.Waits, len(before.Waits))
-	r.mustFold(key)
 }

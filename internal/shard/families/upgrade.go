@@ -31,7 +31,7 @@ func upgradeKey(instance uint64, kind byte) rows.Key {
 // BeginToUpgrade is the conversion of a shard.
 func (ft *Table) BeginToUpgrade() {
 	ft.Meta.OldBlocks = ft.Meta.Block
-	ft.Sweeps.Soon(state.SweepFrozen, rows.In(rows.TableInstance))
+	ft.Sweeps.Soon(state.SweepFrozen, instances.FirstRow())
 }
 
 func (ft *Table) awaitsUpgrade(family uint64) bool {
