@@ -71,7 +71,7 @@ func (s bugScript) expectFailure(t *testing.T, machine *sync.RWMutex) {
 		shown, output, err = s.run(t, machine, 5*time.Minute)
 	}
 	require.True(t, shown || err == nil, "the script reached no verdict (%v):\n%s", err, output)
-	knownissue.Expect(t, s.openBug, func(t testing.TB) {
+	knownissue.Expect(t, s.openBug, "DEFECT STANDS", func(t testing.TB) {
 		if shown {
 			t.Error(output)
 		}

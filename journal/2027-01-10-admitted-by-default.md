@@ -7,9 +7,9 @@ other pages described them as behaviour. They were read, and not run. This entry
 
 | kind | what was admitted | verdict |
 |---|---|---|
-| loss | A wait that opens late gets only the last hour's signals, and a message is kept only for the dedup window past its expiry. After a longer outage or suspension the miss is silent. | |
-| loss | Once messages and signals overflow an instance's variables by 4 MiB, further ones are kept only in the journal. Their incidents say so. | |
-| loss | The feed drops events after 7 days, even those of active instances. | |
+| loss | A wait that opens late gets only the last hour's signals, and a message is kept only for the dedup window past its expiry. After a longer outage or suspension the miss is silent. | Mended: a suspension makes no wait late, and [the journal says so](bugs/2027-01-10-late-timer-expires-message.md) after such an outage. |
+| loss | Once messages and signals overflow an instance's variables by 4 MiB, further ones are kept only in the journal. Their incidents say so. | Left. It is not silent, nothing is deleted, and without the limit one instance could take all of a node's memory. |
+| loss | The feed drops events after 7 days, even those of active instances. | Mended: it keeps events for as long as their journals. |
 | loss | Damage inside a backup's file is noticed only when somebody runs `verify`. | Open. It needs a verification in the background. |
 | loss | The default `--state-dir` is in the home folder, so it may be rolled back with the data. | [Left](#what-is-left). |
 | doubling | The dedup window keeps running over a restore, so resent writes can double. | [Mended](#request-ids-over-an-outage), also for outages. |
@@ -22,7 +22,7 @@ other pages described them as behaviour. They were read, and not run. This entry
 | leak | An unreadable token file or an unreachable issuer keeps revoked credentials valid. | [Mended](#sources-that-cannot-be-read). |
 | leak | Certificates cannot be revoked. | [Mended](#certificates) between nodes. Clients do not check. |
 | leak | Signing out does not end a token. | [Mended](#signing-out). |
-| leak | Positions and cursors betray hidden keys, and tokens of the default tenant see all tenants' timer counts. | |
+| leak | Positions and cursors betray hidden keys, and tokens of the default tenant see all tenants' timer counts. | The counts are mended. The positions are left, for [this reason](2027-01-10-answers-that-do-not-mislead.md). |
 | audit | Accepted losses are audited only in the log, whose lines may be dropped. | Mended: the catalog's change has the time and the actor. Who ended a wait of the catalog itself is still only in the log, since no catalog can take that order. |
 | audit | So are erasures. | Mended: the feed's `INSTANCE_ERASED` is committed with the erasure, and has the actor. The catalog keeps its changes for good, and could not take one for each instance. |
 

@@ -138,7 +138,7 @@ func TestStartsAreRefusedWhileTheyTakeAllOfAClientsConnections(t *testing.T) {
 			}
 		}
 	})
-	knownissue.Expect(t, "client-queue-hides-overload", func(t testing.TB) {
+	knownissue.Expect(t, "client-queue-hides-overload", "a message behind these starts waits", func(t testing.TB) {
 		require.Positive(t, refused, "a message behind these starts waits for 7 s in the client")
 	})
 }

@@ -24,7 +24,7 @@ func TestTheCostlyStepsAfterAStormOfTimersRunInTime(t *testing.T) {
 	c.workSlowly(&record.Work{Timers: 512, Process: c.definitions["p"]}, func() bool { return c.shards[0].FirstTimer() != Never })
 	late := c.lastEventAt(instances, "INSTANCE_COMPLETED") - due
 	require.LessOrEqual(t, late, int64(60*state.Second), knownissue.Worse)
-	knownissue.Expect(t, "steps-after-timers-late", func(t testing.TB) { require.LessOrEqual(t, late, int64(5*state.Second)) })
+	knownissue.Expect(t, "steps-after-timers-late", `is not less than or equal to "5000"`, func(t testing.TB) { require.LessOrEqual(t, late, int64(5*state.Second)) })
 }
 
 // The steps that were postponed inside a scope must run before its deadline may end it.
@@ -32,7 +32,7 @@ func TestADeadlineAroundPostponedStepsFiresInTime(t *testing.T) {
 	lateness, _ := missDeadlines(t)
 	require.GreaterOrEqual(t, slices.Min(lateness), int64(0), "a timer has fired early")
 	require.LessOrEqual(t, slices.Max(lateness), int64(60*state.Second), knownissue.Worse)
-	knownissue.Expect(t, "steps-after-timers-late", func(t testing.TB) { require.LessOrEqual(t, slices.Max(lateness), int64(5*state.Second)) })
+	knownissue.Expect(t, "steps-after-timers-late", `is not less than or equal to "5000"`, func(t testing.TB) { require.LessOrEqual(t, slices.Max(lateness), int64(5*state.Second)) })
 }
 
 // A client would get 413 for so many copies of these variables, but a thrower cannot be refused.
@@ -43,7 +43,7 @@ func TestAThrownSignalWithLargeVariablesArrivesInTime(t *testing.T) {
 		require.Len(t, c.signalsReceivedBy(key), 1)
 	}
 	require.LessOrEqual(t, took, int64(40*state.Second), knownissue.Worse)
-	knownissue.Expect(t, "unfit-signals-accepted", func(t testing.TB) { require.LessOrEqual(t, took, int64(5*state.Second)) })
+	knownissue.Expect(t, "unfit-signals-accepted", `is not less than or equal to "5000"`, func(t testing.TB) { require.LessOrEqual(t, took, int64(5*state.Second)) })
 }
 
 func TestASuspensionCostsTheSameAtAnyWidth(t *testing.T) {
@@ -51,14 +51,14 @@ func TestASuspensionCostsTheSameAtAnyWidth(t *testing.T) {
 	narrow := costOnWideInstance(t, 1000, suspend)
 	wide := costOnWideInstance(t, 4000, suspend)
 	require.Less(t, wide, 5*narrow, knownissue.Worse)
-	knownissue.Expect(t, "unbounded-wide-reads", func(t testing.TB) { require.Less(t, wide, 2*narrow) })
+	knownissue.Expect(t, "unbounded-wide-reads", "is not less than", func(t testing.TB) { require.Less(t, wide, 2*narrow) })
 }
 
 // The activity would end by itself, and takes far less than the disk's reserve.
 func TestANearlyFullDiskLetsALongMultiInstanceActivityEnd(t *testing.T) {
 	incidents := incidentsOfLongMultiInstance(t, &record.DiskState{NearlyFull: true})
 	require.LessOrEqual(t, len(incidents), 1, knownissue.Worse)
-	knownissue.Expect(t, "low-disk-stops-finite-work", func(t testing.TB) { require.Empty(t, incidents) })
+	knownissue.Expect(t, "low-disk-stops-finite-work", "Should be empty", func(t testing.TB) { require.Empty(t, incidents) })
 }
 
 // The instance needs two round trips for each signal, and gets one every 30 ms.
@@ -112,7 +112,7 @@ func TestTheSignalsThatQueueAtAnInstanceAreBounded(t *testing.T) {
 	require.LessOrEqual(t, queued, len(accepted), knownissue.Worse)
 	c.settle()
 	require.Equal(t, accepted, c.signalsReceivedBy(key))
-	knownissue.Expect(t, "queued-signals-unbounded", func(t testing.TB) { require.LessOrEqual(t, queued, families.MaxQueued) })
+	knownissue.Expect(t, "queued-signals-unbounded", `is not less than or equal to "1024"`, func(t testing.TB) { require.LessOrEqual(t, queued, families.MaxQueued) })
 }
 
 // acknowledgedWithin reports whether a request is acknowledged before some ticks have passed.

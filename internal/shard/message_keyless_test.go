@@ -69,5 +69,5 @@ func TestAMessageWithoutAKeyNeedsOnlyTheShardOfItsID(t *testing.T) {
 	require.False(t, isReferred("first"))
 	c.deploy("never-started", "take: receiveTask; message item =key\nstart -> take")
 	referred := isReferred("second")
-	knownissue.Expect(t, "keyless-messages-pass-one-shard", func(t testing.TB) { require.False(t, referred) })
+	knownissue.Expect(t, "keyless-messages-pass-one-shard", "Should be false", func(t testing.TB) { require.False(t, referred) })
 }

@@ -59,7 +59,7 @@ func TestADeadlineBehindALongBacklogIsOnTime(t *testing.T) {
 	c.carrySlowly(minute, nil)
 	require.Equal(t, 200, c.countEvents(key, "MESSAGE_RECEIVED"))
 	require.Equal(t, 1, c.countEvents(key, "TIMER_FIRED"))
-	knownissue.Expect(t, "backlog-delays-timer", func(t testing.TB) { require.Equal(t, 1, fired) })
+	knownissue.Expect(t, "backlog-delays-timer", "actual : 0", func(t testing.TB) { require.Equal(t, 1, fired) })
 }
 
 func TestASuspensionLeavesNoBacklogAheadOfADeadline(t *testing.T) {

@@ -27,5 +27,5 @@ func TestANewVersionsTimerStartDoesNotWaitForTheBacklogOfTheLast(t *testing.T) {
 	}
 	require.NotEmpty(t, c.allInstances(), "the backlog is worked off")
 	next, _ := c.owner(keys.SlotOf(testSalt, "p")).NextOrder(orders)
-	knownissue.Expect(t, "new-schedule-waits-for-old", func(t testing.TB) { require.NotNil(t, next) })
+	knownissue.Expect(t, "new-schedule-waits-for-old", "Expected value not to be nil", func(t testing.TB) { require.NotNil(t, next) })
 }

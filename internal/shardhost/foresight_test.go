@@ -137,7 +137,7 @@ func TestThreeCostlyInstancesGetNoCheapOnesRefused(t *testing.T) {
 func TestFourCostlyInstancesAheadOfCheapOnes(t *testing.T) {
 	admitted := cheapOnesAdmittedAfter(t, 0, 4)
 	require.Greater(t, admitted, 200, knownissue.Worse)
-	knownissue.Expect(t, "first-costly-timers-refuse-cheap-ones", func(t testing.TB) { require.Equal(t, 3000, admitted) })
+	knownissue.Expect(t, "first-costly-timers-refuse-cheap-ones", "expected: 3000", func(t testing.TB) { require.Equal(t, 3000, admitted) })
 }
 
 func TestAFewCostlyInstancesDoNotOutvoteEarlierCheapOnes(t *testing.T) {

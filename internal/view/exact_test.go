@@ -243,7 +243,7 @@ func TestABusyInstanceThatCannotMatchDoesNotCutAnAnswerShort(t *testing.T) {
 func TestABusyInstanceThatMatchesDoesNotCutAnAnswerShort(t *testing.T) {
 	found := pageBesideABusyJournal(t)
 	require.True(t, len(found.Items) == 2 || found.Next != nil, "an answer that was cut must say so")
-	knownissue.Expect(t, "busy-instance-refuses-sort", func(t testing.TB) { require.Len(t, found.Items, 2) })
+	knownissue.Expect(t, "busy-instance-refuses-sort", "but has 0", func(t testing.TB) { require.Len(t, found.Items, 2) })
 }
 
 func TestAMultiInstanceWithoutItemsIsCounted(t *testing.T) {

@@ -46,5 +46,5 @@ func TestOnlyChanceKeepsApartTwoRestoresThatCanWriteNowhere(t *testing.T) {
 		return new(Map).With(first).skippedKeys() + 1
 	}
 	require.NotEqual(t, firstKey(9), firstKey(11))
-	knownissue.Limit(t, "two-restores-share-keys", func(t testing.TB) { require.NotEqual(t, firstKey(9), firstKey(9+1<<60)) })
+	knownissue.Limit(t, "two-restores-share-keys", "Should not be", func(t testing.TB) { require.NotEqual(t, firstKey(9), firstKey(9+1<<60)) })
 }

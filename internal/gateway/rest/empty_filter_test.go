@@ -107,7 +107,7 @@ func TestTheJavaClientIsRefusedWhereItsEmptyListShows(t *testing.T) {
 // This is what the client writes for processDefinitionId("s").tags(Set.of()), and also without that call of tags.
 func TestAnEmptyListOfAJavaCallerDoesNotWidenABatchOperation(t *testing.T) {
 	seen := cancelAs(javaAgent, `{"variables":[],"tags":[],"processDefinitionId":{"$eq":"s","$in":[],"$notIn":[]},"$or":[]}`)
-	knownissue.Limit(t, "java-empty-list-ignored", func(t testing.TB) { require.Empty(t, seen) })
+	knownissue.Limit(t, "java-empty-list-ignored", "CANCEL_PROCESS_INSTANCE", func(t testing.TB) { require.Empty(t, seen) })
 }
 
 func TestASearchForOneOfNoValuesAsksForNothing(t *testing.T) {

@@ -63,7 +63,7 @@ func TestStrangersAtDozensOfAddressesDelayNobodyElsewhere(t *testing.T) {
 }
 
 func TestAStrangerAtAPersonsOwnAddressDoesNotDelayASignIn(t *testing.T) {
-	knownissue.Expect(t, "strangers-delay-sign-in", func(t testing.TB) { require.True(t, allowedAfterAFlood(0)) })
+	knownissue.Expect(t, "strangers-delay-sign-in", "Should be true", func(t testing.TB) { require.True(t, allowedAfterAFlood(0)) })
 }
 
 func TestAGrantIsSentAgainOnlyIfTheProviderHasNotJudgedIt(t *testing.T) {

@@ -81,7 +81,7 @@ func TestALoneNodeThatBootedWithItsClockAhead(t *testing.T) {
 		w.sleep(64 * time.Minute) // Meanwhile the time runs on at a sixteenth of its speed, which keeps the inputs in order.
 		w.must(w.napsOnTime(), "timers are late even after the clock has caught up")
 	})
-	knownissue.Expect(t, "lasting-clock-jump", func(t testing.TB) { require.True(t, onTime, "new timers wait for an hour") })
+	knownissue.Expect(t, "lasting-clock-jump", "new timers wait for an hour", func(t testing.TB) { require.True(t, onTime, "new timers wait for an hour") })
 }
 
 // This fails if a shard's time follows its clock back.

@@ -38,7 +38,7 @@ func TestADeadNodeIsReplacedBesideOneWithoutRoom(t *testing.T) {
 	}
 	require.True(t, replaces(false))
 	unaided := replaces(true)
-	knownissue.Expect(t, "moves-stick-to-node-without-room", func(t testing.TB) {
+	knownissue.Expect(t, "moves-stick-to-node-without-room", "the shards stay on two disks", func(t testing.TB) {
 		require.True(t, unaided, "the shards stay on two disks, although a node with room is idle")
 	})
 }

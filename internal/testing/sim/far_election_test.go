@@ -72,5 +72,5 @@ func TestADistantPairAnswersWritesThroughAnElection(t *testing.T) {
 			})
 		}
 	}
-	knownissue.Expect(t, "slow-pair-late", func(t testing.TB) { require.Zero(t, unanswered) })
+	knownissue.Expect(t, "slow-pair-late", "Should be zero", func(t testing.TB) { require.Zero(t, unanswered) })
 }

@@ -18,7 +18,7 @@ func TestReadersOfTheFeedKeepTheirRateBesideADeadCell(t *testing.T) {
 	t.Logf("the readers got %d pages without the outage, and %d with it", sound, during)
 	require.Greater(t, 100*during, 90*sound, knownissue.Worse)
 	// They spend under 1% of their time on the refusals of the dead shards.
-	knownissue.Expect(t, "outage-slows-feed", func(t testing.TB) { require.GreaterOrEqual(t, 100*during, 99*sound) })
+	knownissue.Expect(t, "outage-slows-feed", "is not greater than or equal to", func(t testing.TB) { require.GreaterOrEqual(t, 100*during, 99*sound) })
 }
 
 // feedPagesWithout kills some nodes of one cell in 16, and gives the others time to find out. It returns how many pages

@@ -255,7 +255,7 @@ func TestAFounderWithAMachineFromBeforeItsClusterGrewLooksRebooted(t *testing.T)
 			}
 		})
 		require.Empty(t, w.failures)
-		knownissue.Limit(t, "lone-founder-goes-on", func(t testing.TB) {
+		knownissue.Limit(t, "lone-founder-goes-on", "an acknowledged instance answers", func(t testing.TB) {
 			require.True(t, read.OK() || !read.Conclusive(), "an acknowledged instance answers %s", read.Exchange)
 		})
 	})

@@ -87,7 +87,7 @@ func TestNearlyFullLinksBearAFewLostFrames(t *testing.T) {
 	t.Parallel()
 	failures := failuresOverLossyLinks(t, 70*time.Millisecond)
 	require.Less(t, failures, 0.5, knownissue.Worse)
-	knownissue.Expect(t, "copies-fill-link", func(t testing.TB) { require.Less(t, failures, 0.01) })
+	knownissue.Expect(t, "copies-fill-link", `is not less than "0.01"`, func(t testing.TB) { require.Less(t, failures, 0.01) })
 }
 
 // The links could carry the deployment to both followers in 3 s.

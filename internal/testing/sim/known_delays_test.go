@@ -69,5 +69,5 @@ func TestInstancesThatShareAKeyTakeItsBufferedMessagesInParallel(t *testing.T) {
 		together = timeToCollect(func() string { return "vessel" })
 	})
 	require.LessOrEqual(t, together, promisedDelay, knownissue.Worse)
-	knownissue.Expect(t, "shared-key-serial", func(t testing.TB) { require.LessOrEqual(t, together, 3*apart) })
+	knownissue.Expect(t, "shared-key-serial", "is not less than or equal to", func(t testing.TB) { require.LessOrEqual(t, together, 3*apart) })
 }

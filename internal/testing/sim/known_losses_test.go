@@ -49,7 +49,7 @@ func TestTwoRebootsOnOlderCopiesLoseNothing(t *testing.T) {
 	require.Zero(t, countDenials(t, true, script), "only the data folders are set back")
 	t.Run("whole-machines", func(t *testing.T) {
 		denied := countDenials(t, false, script)
-		knownissue.Limit(t, "two-older-copies", func(t testing.TB) { require.Zero(t, denied) })
+		knownissue.Limit(t, "two-older-copies", "Should be zero", func(t testing.TB) { require.Zero(t, denied) })
 	})
 }
 
@@ -101,7 +101,7 @@ func TestAMachineThatIsSetBackWithItsMarkGoesUnnoticed(t *testing.T) {
 		w.sleep(5 * time.Second)
 		return starts
 	})
-	knownissue.Limit(t, "machine-restored-with-mark", func(t testing.TB) { require.Zero(t, denied) })
+	knownissue.Limit(t, "machine-restored-with-mark", "Should be zero", func(t testing.TB) { require.Zero(t, denied) })
 }
 
 // Nodes on loopback need no order to found a cluster, and these have lost their --state-dir along with their data and their marks.
@@ -117,5 +117,5 @@ func TestWipedSeedsOnLoopbackWithoutTheirNotesLookNew(t *testing.T) {
 		ready = slices.ContainsFunc(w.nodes[:3], (*node).ready)
 	})
 	require.Empty(t, w.failures)
-	knownissue.Limit(t, "loopback-seeds-found-again", func(t testing.TB) { require.False(t, ready, "a second cluster serves") })
+	knownissue.Limit(t, "loopback-seeds-found-again", "a second cluster serves", func(t testing.TB) { require.False(t, ready, "a second cluster serves") })
 }

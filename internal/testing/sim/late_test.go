@@ -96,7 +96,7 @@ func TestTwoReplicasFireTimersInTimeOverAVerySlowLink(t *testing.T) {
 	t.Parallel()
 	latest := timersThrough(t, 1, slowPair(860*time.Millisecond, 30*time.Second))
 	require.LessOrEqual(t, latest, 20*time.Second, knownissue.Worse)
-	knownissue.Expect(t, "slow-pair-late", func(t testing.TB) { require.LessOrEqual(t, latest, promisedDelay) })
+	knownissue.Expect(t, "slow-pair-late", `is not less than or equal to "5s"`, func(t testing.TB) { require.LessOrEqual(t, latest, promisedDelay) })
 }
 
 // startsBesideSlowPair returns the answers to two starts a second through B, long after A has died and the link to C has become slow.
@@ -157,7 +157,7 @@ func TestTwoReplicasAnswerWritesOverAnEvenSlowerLink(t *testing.T) {
 	t.Parallel()
 	codes := startsBesideSlowPair(t, 1, 1300*time.Millisecond, 20)
 	require.Subset(t, []api.Code{api.Code_OK, api.Code_UNKNOWN, api.Code_UNAVAILABLE, api.Code_RESOURCE_EXHAUSTED}, codes)
-	knownissue.Expect(t, "slow-pair-late", func(t testing.TB) { require.Equal(t, []api.Code{api.Code_OK}, slices.Compact(codes)) })
+	knownissue.Expect(t, "slow-pair-late", "api.Code{0, 1", func(t testing.TB) { require.Equal(t, []api.Code{api.Code_OK}, slices.Compact(codes)) })
 }
 
 // Whether the leader keeps its quorum depends on the moment at which its links slow down, and on how suddenly.

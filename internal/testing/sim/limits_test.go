@@ -42,7 +42,7 @@ func TestATrustedDiskThatIsSetBackGoesUnnoticed(t *testing.T) {
 	require.Zero(t, deniedWith(func(*world) {}), "by default")
 	for _, trust := range []func(*world){func(w *world) { w.trustDisks = true }, func(w *world) { w.trustsNotes = true }} {
 		denied := deniedWith(trust)
-		knownissue.Limit(t, "trusted-older-disk", func(t testing.TB) { require.Zero(t, denied) })
+		knownissue.Limit(t, "trusted-older-disk", "Should be zero", func(t testing.TB) { require.Zero(t, denied) })
 	}
 }
 
@@ -59,7 +59,7 @@ func TestMostClocksThatAreAheadFireTimersEarly(t *testing.T) {
 		w.must(stateOnceAhead(w.nodes[0]) == api.State_ACTIVE, "one wrong clock fires the timer")
 		state = stateOnceAhead(w.nodes[1])
 	})
-	knownissue.Limit(t, "most-clocks-wrong", func(t testing.TB) { require.NotEqual(t, api.State_COMPLETED, state) })
+	knownissue.Limit(t, "most-clocks-wrong", "Should not be", func(t testing.TB) { require.NotEqual(t, api.State_COMPLETED, state) })
 }
 
 // The two stop at their first contact, and what they acknowledged is saved by the steps in docs/troubleshooting.md.
@@ -92,7 +92,7 @@ func TestGivenUpNodesThatAreCutOffServeAndKeepWhatTheyAcknowledged(t *testing.T)
 		saved = w.awaitBackup(w.beginBackup()).Name
 	})
 	inLife(t, p, 1, saved, func(w *world) { w.mustKeep(starts) })
-	knownissue.Limit(t, "given-up-nodes-serve-again", func(t testing.TB) { require.Empty(t, starts) })
+	knownissue.Limit(t, "given-up-nodes-serve-again", "Should be empty", func(t testing.TB) { require.Empty(t, starts) })
 }
 
 func TestAMessageThatWasTakenInALostTimeIsDeliveredAgain(t *testing.T) {
@@ -121,7 +121,7 @@ func TestAMessageThatWasTakenInALostTimeIsDeliveredAgain(t *testing.T) {
 	}
 	require.Equal(t, 1, takers(false))
 	afterLoss := takers(true)
-	knownissue.Limit(t, "accepted-loss-delivers-again", func(t testing.TB) { require.LessOrEqual(t, afterLoss, 1) })
+	knownissue.Limit(t, "accepted-loss-delivers-again", "is not less than or equal to", func(t testing.TB) { require.LessOrEqual(t, afterLoss, 1) })
 }
 
 // The entry that rewrites the row is not among those that the followers run themselves.
@@ -147,7 +147,7 @@ func TestALeaderPassesOnARowThatItsMemoryHasSpoiled(t *testing.T) {
 		_, events = w.journal(start.Key)
 	})
 	require.NotEmpty(t, events)
-	knownissue.Expect(t, "bad-memory-spreads", func(t testing.TB) { require.Equal(t, start.ID, events[0].RequestID) })
+	knownissue.Expect(t, "bad-memory-spreads", `actual : "hd-`, func(t testing.TB) { require.Equal(t, start.ID, events[0].RequestID) })
 	require.Equal(t, start.ID[1:], events[0].RequestID[1:], "only the spoiled byte differs")
 }
 

@@ -324,7 +324,7 @@ func TestANodeThatRebootsUnderSteadyHeavyLoadIsSoonReady(t *testing.T) {
 		w.must(w.eventually(10*time.Second, w.nodes[0].ready), knownissue.Worse)
 	})
 	require.Empty(t, w.failures)
-	knownissue.Expect(t, "rebooted-node-ready-late", func(t testing.TB) { require.True(t, ready) })
+	knownissue.Expect(t, "rebooted-node-ready-late", "Should be true", func(t testing.TB) { require.True(t, ready) })
 }
 
 // withNoise gives a start a variable that cannot be compressed.
@@ -463,7 +463,7 @@ func TestCallsOfManyCostlyModels(t *testing.T) {
 		refused = refusalsBesideCostlyModels(t, withSeed(slowPlan(), *firstSeed+n), "message go k", startCaller, sendToTheFirst("again"))
 	}
 	require.LessOrEqual(t, refused, 40, knownissue.Worse)
-	knownissue.Expect(t, "models-outgrow-cache", func(t testing.TB) { require.Zero(t, refused, "the bystander's starts were refused") })
+	knownissue.Expect(t, "models-outgrow-cache", "the bystander's starts were refused", func(t testing.TB) { require.Zero(t, refused, "the bystander's starts were refused") })
 }
 
 func TestAMessageForManyCostlyModels(t *testing.T) {

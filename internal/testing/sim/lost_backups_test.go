@@ -308,7 +308,7 @@ func TestAPartialBackupHasNoEffectWithoutItsCauseAfterAllDisksWereSetBackToItsBe
 	t.Parallel()
 	delivered, causeless := setBackToTheBeginningOfABackup(t, reliablePlan(1, 3), true)
 	require.Less(t, causeless, delivered, "the parts that were kept have lost their messages too")
-	knownissue.Expect(t, "two-older-copies", func(t testing.TB) { require.Zero(t, causeless) })
+	knownissue.Expect(t, "two-older-copies", "Should be zero", func(t testing.TB) { require.Zero(t, causeless) })
 }
 
 func TestALeaderThatSavesTheCatalogLateWritesItsPartThen(t *testing.T) {

@@ -82,6 +82,6 @@ func TestAPlannedStopLeavesNoFenceBehind(t *testing.T) {
 	})
 	t.Run("holder-dies-first", func(t *testing.T) {
 		ready := serves(t, 1, true, true)
-		knownissue.Expect(t, "fence-blocks-majority", func(t testing.TB) { require.True(t, ready, "a sound majority waits") })
+		knownissue.Expect(t, "fence-blocks-majority", "a sound majority waits", func(t testing.TB) { require.True(t, ready, "a sound majority waits") })
 	})
 }

@@ -35,5 +35,5 @@ func TestANodeThatHasJustStartedRefusesAtOnceWhatHasLongBeenDown(t *testing.T) {
 	require.Less(t, refusalTakes(false), time.Second)
 	took := refusalTakes(true)
 	require.Less(t, took, 7500*time.Millisecond, knownissue.Worse)
-	knownissue.Expect(t, "restarted-node-refuses-slowly", func(t testing.TB) { require.Less(t, took, time.Second) })
+	knownissue.Expect(t, "restarted-node-refuses-slowly", `is not less than "1s"`, func(t testing.TB) { require.Less(t, took, time.Second) })
 }

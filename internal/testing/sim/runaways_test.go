@@ -254,5 +254,5 @@ func TestALiveInstanceGetsItsResultOnANearlyFullDisk(t *testing.T) {
 	})
 	require.Empty(t, w.failures)
 	require.True(t, answer.GetCode() == api.Code_OK || strings.Contains(answer.GetDetail(), "its disk is nearly full"), "the result got %v", answer)
-	knownissue.Expect(t, "full-disk-refuses-live", func(t testing.TB) { require.Equal(t, api.Code_OK, answer.Code) })
+	knownissue.Expect(t, "full-disk-refuses-live", "actual : 8", func(t testing.TB) { require.Equal(t, api.Code_OK, answer.Code) })
 }

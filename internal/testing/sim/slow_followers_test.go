@@ -22,5 +22,5 @@ func TestTimersAreOnTimeWhenTheLinksOfTwoNodesSlowDown(t *testing.T) {
 		}))
 	}
 	require.LessOrEqual(t, latest, 25*time.Second, knownissue.Worse)
-	knownissue.Expect(t, "lead-passed-on-old-news", func(t testing.TB) { require.LessOrEqual(t, latest, promisedDelay) })
+	knownissue.Expect(t, "lead-passed-on-old-news", `is not less than or equal to "5s"`, func(t testing.TB) { require.LessOrEqual(t, latest, promisedDelay) })
 }

@@ -95,7 +95,7 @@ func TestAStormOfTimersIsOnTimeOnNodesThatAreColdByThen(t *testing.T) {
 	accepted, latest := stormBesideALostMachine(t, withSeed(slowPlan(), 1))
 	require.Equal(t, 1500, accepted)
 	require.LessOrEqual(t, latest, 15*time.Second, knownissue.Worse)
-	knownissue.Expect(t, "night-misses-5s", func(t testing.TB) { require.LessOrEqual(t, latest, promisedDelay) })
+	knownissue.Expect(t, "night-misses-5s", `is not less than or equal to "5s"`, func(t testing.TB) { require.LessOrEqual(t, latest, promisedDelay) })
 }
 
 func TestNodesWhoseStoresOutgrowTheirMemoryAcceptSmallerStorms(t *testing.T) {
@@ -138,7 +138,7 @@ func TestAStormOfTimersThatRunningInstancesSetIsOnTime(t *testing.T) {
 	require.Empty(t, w.failures)
 	t.Logf("the latest timer was %s late", latest)
 	require.LessOrEqual(t, latest, 45*time.Second, knownissue.Worse)
-	knownissue.Expect(t, "unfit-timers-accepted", func(t testing.TB) { require.LessOrEqual(t, latest, promisedDelay) })
+	knownissue.Expect(t, "unfit-timers-accepted", `is not less than or equal to "5s"`, func(t testing.TB) { require.LessOrEqual(t, latest, promisedDelay) })
 }
 
 func TestACrowdedDueTimeRefusesOnlyItsOwnStartsAlsoUnderANewLeader(t *testing.T) {
@@ -222,7 +222,7 @@ func TestTimersAreOnTimeWhileOthersTakeMostOfTheCPUTime(t *testing.T) {
 	})
 	require.Empty(t, w.failures)
 	require.LessOrEqual(t, latest, 20*time.Second, knownissue.Worse)
-	knownissue.Expect(t, "starved-nodes-fire-late", func(t testing.TB) { require.LessOrEqual(t, latest, promisedDelay) })
+	knownissue.Expect(t, "starved-nodes-fire-late", `is not less than or equal to "5s"`, func(t testing.TB) { require.LessOrEqual(t, latest, promisedDelay) })
 }
 
 // Each start is too small to show that the nodes are slow.

@@ -378,7 +378,7 @@ func TestAFloodOfWritesForADeadShardCrowdsOutNoStart(t *testing.T) {
 	started := startBesideHeldWrites(t, 25*time.Millisecond)
 	require.NotNil(t, started)
 	require.Contains(t, []api.Code{api.Code_OK, api.Code_RESOURCE_EXHAUSTED}, started.Code, knownissue.Worse)
-	knownissue.Expect(t, "held-writes-refuse-starts", func(t testing.TB) { require.Equal(t, api.Code_OK, started.Code, started.Detail) })
+	knownissue.Expect(t, "held-writes-refuse-starts", "too many requests under way", func(t testing.TB) { require.Equal(t, api.Code_OK, started.Code, started.Detail) })
 }
 
 // startBesideHeldWrites sends one node 45 publications of 1 MB that wait for a dead shard. It returns that node's

@@ -104,7 +104,7 @@ func TestOneLostDiskBesideARebootNeedsNoOperator(t *testing.T) {
 		}
 	})
 	require.Empty(t, w.failures)
-	knownissue.Expect(t, "lost-disk-beside-reboot", func(t testing.TB) {
+	knownissue.Expect(t, "lost-disk-beside-reboot", "the shards wait", func(t testing.TB) {
 		require.True(t, ready, "the shards wait, although only one disk is bad")
 	})
 }
@@ -143,7 +143,7 @@ func TestARebootedReplicaCountsBesideADeadOne(t *testing.T) {
 		w.mustOnlyWaitFor(restartC, starts)
 	})
 	require.Empty(t, w.failures)
-	knownissue.Expect(t, "reboot-beside-dead", func(t testing.TB) {
+	knownissue.Expect(t, "reboot-beside-dead", "the shards wait", func(t testing.TB) {
 		require.True(t, ready, "the shards wait, although a majority of sound replicas is up")
 	})
 }
@@ -170,7 +170,7 @@ func TestAFencedReplicaCountsBesideADeadOne(t *testing.T) {
 	}
 	require.True(t, counts(plainPlan(1, 3)), "B and C are no majority even without fences")
 	withFences := counts(fencingPlan(1))
-	knownissue.Expect(t, "fence-blocks-majority", func(t testing.TB) {
+	knownissue.Expect(t, "fence-blocks-majority", "the shards wait", func(t testing.TB) {
 		require.True(t, withFences, "the shards wait, although a majority of sound replicas has been up for 10 s")
 	})
 }

@@ -310,5 +310,5 @@ func TestANodeAtANewHostGetsPastStrangers(t *testing.T) {
 		defer conn.Close()
 	}
 	require.NotErrorIs(t, err, context.DeadlineExceeded, "the node neither serves the caller nor lets it go")
-	knownissue.Expect(t, "strangers-crowd-out-callers", func(t testing.TB) { require.NoError(t, err) })
+	knownissue.Expect(t, "strangers-crowd-out-callers", "Received unexpected error", func(t testing.TB) { require.NoError(t, err) })
 }
