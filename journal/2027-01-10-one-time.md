@@ -57,6 +57,9 @@ These are median latencies of a start in the simulation, on an idle cluster, whi
 | Links of 0.5 ms and syncs of 2 ms; 3, 12 and 48 nodes | not measured | 4.4, 4.0, 4.5 |
 | The catalog is down for 1, 10 and 30 minutes (the prototype) | 2.3, 2.1, 2.2 | 43, 410, 751 |
 
+Nine real nodes shared four cores. In three alternating runs, a publication took a median of 1.86, 1.95 and 2.11 ms on `a46fcb10`, and 1.92, 2.08 and 2.15 ms now.
+Their intervals were 0.2 to 0.5 ms wide. With two of the catalog's nodes down for 45 s it took 35 ms, after a restart of all the others 40 ms, and 15 s after the catalog's return 2.2 ms.
+
 By argument, a cell that is lastingly far from the catalog pays up to that round trip on each write. No wide-area cluster was measured.
 
 ## What is left
