@@ -67,6 +67,8 @@ By argument, a cell that is lastingly far from the catalog pays up to that round
 - A new era cannot reach a node that is cut off, and a catalog whose machines all reboot while it is cut off begins a second time. Both are under
   [most-clocks-wrong](bugs/2027-01-09-most-clocks-wrong.md).
 - If most of the catalog's clocks are ahead, the timers of every shard wait. Before, only those of the shards on those machines were wrong.
+- With most of the catalog's clocks 200 ms behind for 25 s, on six real nodes behind a slow link, every rule about order held. But 7 stamps were over 2 ms before their requests by the right clocks,
+  and 7 timers were due later than their stamp plus their duration. Both follow from the design, and the independent checker reports them.
 - A leader whose machine was suspended, unseen by any clock and too briefly to lose its lead, can stamp with the old time until its first frame arrives. Closing that costs a round trip on each write.
 - While two of the catalog's clocks differ and the third is down, the interval widens to span both. The keeper has spent that time, so narrowing it again takes 2.5 times as long.
 - Where the cluster's time is behind the wall clocks, a date that a model computes from `now()` is early by as much, for as long as the time takes to catch up.
