@@ -44,8 +44,8 @@ the proof covered only running nodes that have an interval, with one keeper. The
 The catalog's stamps meet the shards' in three places: the terms of timer start events, the bounds of a backup's point, and the times that reads show. All now have one time.
 Its eras and orders use the time only as a number that rises.
 
-**The upgrade cannot be held before the switch,** because the released program decides that, and knows of no other shard's time. So a shard that is ahead waits after
-it, and keeps its nodes from being ready. On nine real nodes with one cell two minutes ahead, the prototype had 23 of 60 timers over 7 s late.
+**The upgrade waits for a shard whose time is off.** The released program knows of no other shard's time, so we first let such a shard wait after the switch, which stops its
+writes. `millrace-v3` is therefore that release with one more check: the entry by which each shard shows that it can commit also gives its time. The wait after the switch remains for restores. On nine real nodes with one cell two minutes ahead, the prototype had 23 of 60 timers over 7 s late.
 
 ## What it costs
 

@@ -1,6 +1,7 @@
 #!/bin/sh
 # Builds millrace-v1 to millrace-v3 into a folder. Those are the binaries of the earlier cluster versions, which a
-# node runs until its data has been handed over; see docs/upgrades.md. Their sources are in git's history.
+# node runs until its data has been handed over; see docs/upgrades.md. Their sources are in git's history: each is
+# its release, with fixes to the hand-over alone.
 #
 # Usage: build-earlier.sh FOLDER [COMMIT NAME]
 #
@@ -9,7 +10,7 @@ set -eu
 if [ $# = 1 ]; then
 	"$0" "$1" 82dadb9dcaa7dc3ecd32d3251e4c7a05ef023751 millrace-v1
 	"$0" "$1" b0a95436679d3d79de99ab0c674f49a7120e9fc0 millrace-v2
-	exec "$0" "$1" a46fcb1015782a4c82caffd7b721dccf4a813e39 millrace-v3
+	exec "$0" "$1" 20ad3bb8c21ddc092c491cb8b2acd8d13124fd04 millrace-v3
 fi
 commit=$2
 name=$3
