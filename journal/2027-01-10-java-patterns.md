@@ -70,4 +70,4 @@ Twenty-five patterns that were written to be slow took at most 77 ns for each st
 - `\b` is that of Java 19 and later. The comparison ran on Java 17, and so left out `\b` in texts beyond ASCII. It has no text beyond the
   basic plane either, where Java can split a surrogate pair.
 - A start event's name may be a constant expression, which is evaluated whenever its model is parsed. A stored model whose expression
-  now fails still parses, but has lost that name, so it must be deployed again before the upgrade.
+  now fails or gives another name [still starts by the old one](bugs/2027-01-10-start-name-changes-at-upgrade.md).

@@ -1,12 +1,41 @@
 package bpmn
 
 import (
+	"cmp"
+	"strings"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/model/cycle"
 	"github.com/millrace-io/millrace/internal/model/feel"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
+
+type namedStart struct {
+	kind TriggerKind
+	name string
+}
+
+// StartFor returns the start event for a name that was among the MessageStarts or SignalStarts when the process was deployed.
+//
+// The cluster goes by those names, although an expression may give another one, or none, under a later release. So a name that
+// no event has is that of a computed one: the first that has none, or else the first that could have given it.
+func (p *Process) StartFor(kind TriggerKind, name string) *Element {
+	name = api.Bare(name)
+	if e := p.namedStarts[namedStart{kind, name}]; e != nil {
+		return e
+	}
+	var nameless, renamed *Element
+	for _, e := range p.computedStarts {
+		switch {
+		case e.Trigger.Kind != kind || !strings.HasPrefix(name, e.Trigger.nameFrom.Prefix()):
+		case p.namedStarts[namedStart{kind, api.Bare(e.StaticName())}] != e:
+			nameless = cmp.Or(nameless, e)
+		default:
+			renamed = cmp.Or(renamed, e)
+		}
+	}
+	return cmp.Or(nameless, renamed)
+}
 
 // startEvent reads a start event of the process itself.
 func (p *parser) startEvent(e *Element, definition *node) {
@@ -40,6 +69,7 @@ func (p *parser) namedStart(definition *node, tag string, kind TriggerKind) *Tri
 	start := &Trigger{Kind: kind}
 	if named, trigger := p.referredTrigger(definition, tag); trigger != nil {
 		start.Name.Static = p.startName(definition, named, trigger.Name)
+		start.nameFrom = trigger.Name.Expression
 	}
 	return start
 }
@@ -79,7 +109,7 @@ func (p *parser) constant(at *node, expression *feel.Expression) feel.Value {
 	value, steps, _ := expression.Eval(noVariables{}, time.Unix(0, 0).UTC())
 	at.part.work += steps * stepWork
 	p.constantSteps += steps
-	if p.constantSteps > maxConstantSteps {
+	if p.constantSteps > maxConstantSteps && !p.stored {
 		p.refuse(at, "the expressions of the file's start events need more than %d steps together, with those of any files before it: enter fixed values", maxConstantSteps)
 	}
 	return value
@@ -129,10 +159,22 @@ func (g *graph) addStart(e *Element, n *node) {
 
 func (g *graph) addNamedStart(e *Element, n *node, what string, names []string) []string {
 	start := namedStart{e.Trigger.Kind, e.StaticName()}
-	if first := g.namedStarts[start]; first != nil {
+	switch first := g.namedStarts[start]; {
+	case first != nil && !g.stored:
 		g.refuse(n, "%s %q already starts the process at %.256q: remove one of them", what, start.name, first.ID)
-	} else if start.name != "" {
+	case start.name != "" && (first == nil || e.Trigger.fixedLength() > first.Trigger.fixedLength()):
 		g.namedStarts[start] = e
 	}
+	if e.Trigger.nameFrom != nil {
+		g.computedStarts = append(g.computedStarts, e)
+	}
 	return append(names, start.name)
+}
+
+// fixedLength returns how much of a start event's name is spelt out, and so cannot have changed since its deployment.
+func (t *Trigger) fixedLength() int {
+	if t.nameFrom != nil {
+		return len(t.nameFrom.Prefix())
+	}
+	return len(t.Name.Static)
 }
