@@ -29,13 +29,16 @@ and is halved if the rate has not risen by a fifth.
 **A wrong guess.** Rounds first began at the moment of the last decision. A job of 4 s with a lease of 5 s then straddled two rounds, seemed to have taken 0.7 s,
 and 101 leases ran out in the test. A round now begins at the last result.
 
+**Another wrong guess** was that the stock clients' polls make up for a small window. The TypeScript SDK polls for 32 jobs every 30 s, so
+[jobs of over a third of their lease stayed at one at a time](bugs/2027-01-10-stream-stays-at-one-job.md). A stream now sends one job beyond its window once that fits.
+
 ## Prices
 
-A program that reads only the stream, and finishes nothing until it has several jobs, now waits. Jobs that take over a third of their lease come one at a time,
-because two in a row might not fit. The stock clients poll beside their streams, so neither holds them up.
+A program that reads only the stream, and finishes nothing until it has several jobs, now waits. Jobs that take over two thirds of their lease come one at a time.
+A stream that is new or has been idle has a window of one, so one job that hangs leaves the rest to the client's polls until its lease ends.
 A stream with a small window reads an instance for each job, where it read one for 32.
 
 ## Tests
 
-`stream_test.go` in `gateway/zeebe` runs twelve kinds of worker on a fake clock. None lets a lease run out, each is kept over three quarters busy,
+`stream_test.go` in `gateway/zeebe` runs seventeen kinds of worker on a fake clock. None lets a lease run out, each is kept over three quarters busy,
 and none holds more than 64 jobs or three for each thread. They replace `TestAStreamLeasesNoMoreThanItsWorkerFinishes`, which demanded the 512.

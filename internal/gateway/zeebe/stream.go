@@ -31,7 +31,7 @@ func (s *server) StreamActivatedJobs(in *zeebepb.Subscription, rpc grpc.ServerSt
 	u := unfinished{server: s, holder: rand.Uint64() | 1, lease: lease, window: newWindow(lease, time.Now())}
 	for u.awaitRoom(ctx) {
 		jobs, err := s.activate(ctx, &api.ActivateJobs{
-			Type: in.Type, Worker: in.Worker, Holder: u.holder, Timeout: in.Timeout, MaxJobs: int32(min(streamBatch, u.window.size-u.count)),
+			Type: in.Type, Worker: in.Worker, Holder: u.holder, Timeout: in.Timeout, MaxJobs: int32(min(streamBatch, u.window.limit(time.Now())-u.count)),
 			Tenants: tenantsOf(in.Tenants, in.AllTenants), FetchVariables: in.FetchVariables, RequestTimeout: gateway.MaxPollWait,
 		})
 		if err != nil && err != errPollInDoubt {
@@ -87,6 +87,9 @@ const (
 )
 
 func (u *unfinished) add(job *zeebepb.Job) {
+	if u.count == 0 {
+		u.window.resumed = time.Now()
+	}
 	if u.room == 0 {
 		u.room = max(1, u.window.size/samplesPerWindow)
 		// The chosen place moves by the golden ratio from group to group, so it falls into step with no regular pattern of slow jobs.
@@ -133,7 +136,7 @@ func (u *unfinished) isFull(ctx context.Context) bool {
 	u.count = jobs[held]
 	u.room = 0
 	u.window.advance(jobs[finished], time.Now())
-	return u.count >= u.window.size
+	return u.count >= u.window.limit(time.Now())
 }
 
 // fateOf takes a job for lost if its lease has run out. It does so too if the instance cannot be read,

@@ -108,6 +108,7 @@ func TestAStreamKeepsItsWorkerBusyAndHoldsNoMoreThanThatFinishesInTime(t *testin
 	}{
 		{1, s, 300 * s}, {1, s, 5 * s}, {1, 60 * s, 300 * s}, {1, 4 * s, 5 * s}, {1, 3 * s, 5 * s}, {1, 1500 * ms, 5 * s}, {4, 200 * ms, 5 * s}, {4, s, 5 * s},
 		{32, 60 * s, 300 * s}, {200, s, 5 * s}, {200, 10 * s, 300 * s}, {200, 20 * ms, 5 * s},
+		{1, 2 * s, 5 * s}, {2, 2 * s, 5 * s}, {100, 2 * s, 5 * s}, {32, 30 * s, 60 * s}, {4, 3 * s, 5 * s},
 	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

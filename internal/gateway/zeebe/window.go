@@ -26,6 +26,8 @@ type window struct {
 	// A round begins at the last result before it, so that it has all the time of the jobs that it counts.
 	began, lastResult time.Time
 	finished          int
+	// resumed is when a worker without jobs last got one.
+	resumed time.Time
 	// took and rate are those of the last round, the latter in jobs a second. grew says that the window has grown since.
 	took time.Duration
 	rate float64
@@ -34,6 +36,17 @@ type window struct {
 
 func newWindow(lease time.Duration, now time.Time) window {
 	return window{size: 1, inTime: lease / 3 * 2, began: now, lastResult: now}
+}
+
+// limit returns the size, or one more once the worker should be far enough into its present job to finish that one in time too.
+// Otherwise a worker whose jobs take over a third of a lease could never show that it does several at once.
+func (w *window) limit(now time.Time) int {
+	inTime := w.rate * w.inTime.Seconds()
+	progress := min(1, w.rate*min(now.Sub(w.lastResult), now.Sub(w.resumed)).Seconds())
+	if w.size < maxWindow && int(inTime) == w.size {
+		return int(inTime + progress)
+	}
+	return w.size
 }
 
 // advance is told how many jobs have been finished within their leases since its last call.
@@ -55,5 +68,5 @@ func (w *window) advance(finished int, now time.Time) {
 		next = w.size / 2
 	}
 	next = max(1, int(min(float64(next), maxWindow, rate*w.inTime.Seconds())))
-	*w = window{size: next, inTime: w.inTime, began: w.lastResult, lastResult: w.lastResult, took: took, rate: rate, grew: next > w.size || next == maxWindow}
+	*w = window{size: next, inTime: w.inTime, began: w.lastResult, lastResult: w.lastResult, resumed: w.resumed, took: took, rate: rate, grew: next > w.size || next == maxWindow}
 }
