@@ -173,8 +173,7 @@ func (c batchCoordinator) create(cmd *record.Command, address string, deadline t
 		case len(found.Batches) > 0 && (!cmd.Repeats(found.Batches[0].Fingerprint) || tenantsDiffer(found.Batches[0].Plan, plan)):
 			done(api.Failure(api.Code_REQUEST_ID_REUSED, "request id %q was used before for another batch operation: give this one a new id", cmd.Request.RequestId))
 		case len(found.Batches) > 0:
-			found.Batches[0].Plan = found.Batches[0].Plan.Unredact(plan) // Some shard may not have logged it.
-			c.spread(found.Batches[0], true, deadline, created, done)
+			c.spreadKept(found.Batches[0], plan, deadline, created, done) // Some shard may not have logged it.
 		case len(found.Coverage.MissingShards) > 0:
 			done(api.RefuseForNow(api.Code_UNAVAILABLE, "a batch operation needs every shard, and shards %v did not answer", found.Coverage.MissingShards))
 		case cmd.Deleted:
@@ -229,10 +228,17 @@ func (c batchCoordinator) decide(b *api.Batch, deadline time.Duration, success *
 			if len(kept.Batches) == 0 {
 				done(partlyStored())
 			} else {
-				c.spread(kept.Batches[0], true, deadline, success, done)
+				c.spreadKept(kept.Batches[0], b.Plan, deadline, success, done)
 			}
 		})
 	})
+}
+
+// spreadKept spreads an operation that some shards have logged. They may have ended their parts and redacted the plan, so
+// what that lacks is taken from the plan of the request.
+func (c batchCoordinator) spreadKept(kept *api.Batch, requested *api.BatchPlan, deadline time.Duration, success *api.Response, done func(*api.Response)) {
+	kept.Plan = kept.Plan.Unredact(requested)
+	c.spread(kept, true, deadline, success, done)
 }
 
 func partlyStored() *api.Response {

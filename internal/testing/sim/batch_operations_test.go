@@ -322,3 +322,20 @@ func TestOfTwoBatchOperationsUnderOneIDOnlyOneRuns(t *testing.T) {
 		w.mustEachHave(started[1-winner], "INSTANCE_TERMINATED", times(0))
 	})
 }
+
+// The shard that logs an operation first may end its part, and so redact its plan, before the node has read that back.
+func TestAnErasureByDataReachesEveryShardHoweverSoonTheFirstIsDone(t *testing.T) {
+	t.Parallel()
+	runScript(t, reliablePlan(1, 3), func(w *world) {
+		w.deploy(sketched("brief", "start -> end"))
+		odd := textIs(api.FieldVariables, "true")
+		odd.Variable = "odd"
+		erasure := &api.Request_CreateBatch{CreateBatch: planFor(api.BatchPlan_DELETE_PROCESS_INSTANCE, "brief", odd)}
+		w.slowLinks(w.nodes[0], 100*time.Millisecond)
+		for range 8 {
+			w.startMany("brief", 20)
+			created := w.sendUntilAnswered(&api.Request{RequestId: w.fresh("id"), Op: erasure}, w.nodes[0])
+			w.mustComplete(created.GetBatches().Batches[0].Key, 10, 0)
+		}
+	})
+}
