@@ -14,7 +14,7 @@ other pages described them as behaviour. They were read, and not run. This entry
 | loss | The default `--state-dir` is in the home folder, so it may be rolled back with the data. | [Left](#what-is-left). |
 | doubling | The dedup window keeps running over a restore, so resent writes can double. | [Mended](#request-ids-over-an-outage), also for outages. |
 | doubling | After a restore, overdue timers fire before clients can resend. | [Left](#what-is-left). |
-| doubling | After a restore, keys of subscriptions and decision evaluations are used again. | [Left](#what-is-left). |
+| doubling | After a restore, keys of subscriptions and decision evaluations are used again. | [Mended](bugs/2027-01-10-restore-reuses-evaluation-keys.md). |
 | wrong result | An empty list from the Java client widens a batch operation. | [Left](#what-is-left). |
 | leak | Backups are not encrypted. | Open. |
 | leak | Backups keep erased instances. | [Bounded](#erased-instances-in-backups) for the continuous backup. A full backup is the operator's to delete. |
@@ -82,9 +82,6 @@ week by default, and bounds the stay at about twice that time. Rewriting old poi
 - **Overdue timers after a restore.** The cluster cannot know when its clients have resent what the backup lacks. Any fixed delay would break the 5 s
   for timers, and still be too short for a person's decision to resend. Each timer fires once, as after any outage. A restore that begins with all processes suspended
   would let the operator decide, and is not built.
-- **Keys of subscriptions and decision evaluations.** They are made from the instance's key and a version of its journal, and a restored journal goes on from the backup's version.
-  No write takes such a key, so nothing is doubled. But a read by a key from the lost time can show another evaluation of the same instance.
-  A fix needs the restore's generation in those keys, and is not built.
 - **The Java client's empty list.** We looked again for a safe refusal. The client sends the same bytes for an empty list and for none, so any rule
   refuses or serves both, and refusing would stop nearly every batch operation of a stock client. See [the bug](bugs/2027-01-02-java-batch-refused.md).
 - **The default `--state-dir`.** No folder of a machine is known to lie outside its snapshots, so no other default is safer. The loss takes two nodes of a shard

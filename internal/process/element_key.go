@@ -62,3 +62,12 @@ func (r *Runner) replacesComputedKey(e *event) bool {
 	inst.takeOwnKey(t, r.withOwnKey(t, e))
 	return true
 }
+
+// ownKey returns a new key for the message subscription or the evaluation that an event records, if the instance has been set back.
+// Otherwise it returns zero, and clients get a key that is computed from the event's version.
+func (r *Runner) ownKey(kind eventKind) uint64 {
+	if kind != messageWaitOpened && kind != decisionEvaluated && kind != decisionFailed || !r.host.PredatesSetback(r.inst.Key) {
+		return 0
+	}
+	return r.host.NewKey(keys.Slot(r.inst.Key))
+}

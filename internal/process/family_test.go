@@ -69,7 +69,7 @@ start -> outer`
 		paths := map[string]bool{}
 		inFirst := 0
 		for _, job := range h.jobs() {
-			path, exists := h.live.PathOfKey(job.JobKey)
+			path, exists := h.live.PathOfKey(job.Key)
 			require.True(t, exists)
 			require.Equal(t, h.live.PathOf(job), path)
 			paths[path] = true

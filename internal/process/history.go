@@ -354,10 +354,11 @@ func ItemOfJob(w *Wait, eventAt func(version uint64) *api.Event) *api.Item {
 func ItemOfWait(w *Wait) *api.Item {
 	item := &api.Item{State: "CREATED", Wait: &api.Wait{
 		ElementId: w.element.ID, ElementInstanceKey: w.token.shownKey(), Since: w.OpenedAt,
-		Key: w.JobKey, Name: w.Name, CorrelationKey: w.CorrelationKey, Retries: w.token.job.retries,
+		Key: w.Key, Name: w.Name, CorrelationKey: w.CorrelationKey, Retries: w.token.job.retries,
 	}}
 	if w.Kind == MessageWait {
 		item.WaitId = w.ID
+		item.OwnKey = w.Key
 		item.Properties = w.element.Properties
 	}
 	return item
@@ -410,12 +411,16 @@ func (r *recorder) noteCorrelation(m *moment) {
 		return
 	}
 	taken := &api.Wait{Key: m.key, Name: m.name, CorrelationKey: m.correlationKey, Since: m.time, ElementId: m.element.ID}
-	if w := r.inst.Wait(m.subject); w != nil {
-		taken.ElementInstanceKey = w.token.shownKey()
-	} else if at := slices.IndexFunc(m.closed, func(w *Wait) bool { return w.ID == m.subject }); at >= 0 {
-		taken.ElementInstanceKey = m.closed[at].token.shownKey()
+	item := &api.Item{Wait: taken, WaitId: max(1, m.subject)}
+	w := r.inst.Wait(m.subject)
+	if at := slices.IndexFunc(m.closed, func(w *Wait) bool { return w.ID == m.subject }); at >= 0 {
+		w = m.closed[at]
 	}
-	r.add(r.inst.Version, &api.Item{Wait: taken, WaitId: max(1, m.subject)})
+	if w != nil {
+		taken.ElementInstanceKey = w.token.shownKey()
+		item.OwnKey = w.Key
+	}
+	r.add(r.inst.Version, item)
 }
 
 // noteDecision gives an item only the decision's key and id, and the key of its file.
@@ -431,7 +436,7 @@ func (r *recorder) noteDecision(m *moment) {
 		return
 	}
 	record := r.add(r.inst.Version, &api.Item{
-		State: "EVALUATED", EndedAt: m.time, Element: ActiveElement{m.token}.Describe(),
+		State: "EVALUATED", EndedAt: m.time, OwnKey: m.ownKey, Element: ActiveElement{m.token}.Describe(),
 		Decision:         &api.Decision{Key: m.key, Id: m.name, RequirementsKey: m.number},
 		DecisionInstance: &api.DecisionInstance{Version: r.inst.Version, Result: null},
 	})

@@ -79,7 +79,7 @@ func TestAMigrationDoesNotProlongAProcessThatRunsItsEndListeners(t *testing.T) {
 
 func TestAProcessesEndListenerSeesTheVariablesOfItsFailures(t *testing.T) {
 	h, _ := started(t, "process: process; listen end audit\nlast: task; input secret =1\nstart -> last", "")
-	job := h.jobs()[0].JobKey
+	job := h.jobs()[0].Key
 	for _, doc := range []string{`{"a":1}`, `{"b":2}`} {
 		h.must(request((*Runner).FailJob, &api.FailJob{JobKey: job, Retries: 1, Variables: []byte(doc)}))
 	}
@@ -166,7 +166,7 @@ func TestAStartListenerBringsNoMessageBackOverAnEarlierPathsResult(t *testing.T)
 	for _, mapping := range []string{"", "; input q =1"} {
 		h := overtakenByAResult(t, mapping, "")
 		require.JSONEq(t, `{"status":"handled"}`, string(h.live.Variables(nil)))
-		job := h.waitAt("handle").JobKey
+		job := h.waitAt("handle").Key
 		require.Contains(t, string(h.live.Job(job, nil).Variables), `"status":"two"`)
 		require.JSONEq(t, `{"status":"two"}`, string(h.live.Job(job, []string{"status"}).Variables))
 		h.must(end(h.waitAt("handle"), []byte(`{"status":"again"}`)))
@@ -179,7 +179,7 @@ func TestAPathSeesItsOwnMessageOnlyUntilTheVariableIsWritten(t *testing.T) {
 		h := overtakenByAResult(t, "", "  seen: boundaryEvent; on handle; when =status != \"one\" and status != \"two\"; non-interrupting\n")
 		h.runner.TakeTally()
 		h.must(request((*Runner).SetVariables, &api.SetVariables{ScopeKey: h.live.Key, Variables: []byte(doc)}))
-		require.JSONEq(t, doc, string(h.live.Job(h.waitAt("handle").JobKey, nil).Variables))
+		require.JSONEq(t, doc, string(h.live.Job(h.waitAt("handle").Key, nil).Variables))
 		require.EqualValues(t, 1, h.runner.TakeTally()[conditionMet])
 	}
 }

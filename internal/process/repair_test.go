@@ -55,7 +55,7 @@ func TestAMigrationKeepsTheResultsOfAnAdHocSubProcessesWorker(t *testing.T) {
 	const rest = "\n  tool: task\nstart -> agent -> end"
 	h, _ := started(t, "agent: adHocSubProcess; job think; with adHoc outputCollection all outputElement =1; output kept =plan"+rest, "")
 	instruct := func(doc string, instruction *api.AdHocInstruction) {
-		h.must(request((*Runner).CompleteJob, &api.CompleteJob{JobKey: h.waitAt("agent").JobKey, Variables: []byte(doc), AdHoc: instruction}))
+		h.must(request((*Runner).CompleteJob, &api.CompleteJob{JobKey: h.waitAt("agent").Key, Variables: []byte(doc), AdHoc: instruction}))
 	}
 	again := &api.AdHocInstruction{Activate: []*api.AdHocActivation{{ElementId: "tool"}}}
 	instruct(`{"plan":1}`, again)

@@ -83,7 +83,7 @@ func appendTokensAndWaits(b []byte, tokens []*token, waits []*Wait, pages *pageW
 	}
 	b = appendNumbers(b, uint64(len(waits)))
 	for _, w := range waits {
-		b = appendNumbers(b, w.ID, w.token.id, uint64(w.element.Index), uint64(w.Kind), bit(w.Pending), uint64(w.OpenedAt), uint64(w.DueAt), w.JobKey)
+		b = appendNumbers(b, w.ID, w.token.id, uint64(w.element.Index), uint64(w.Kind), bit(w.Pending), uint64(w.OpenedAt), uint64(w.DueAt), w.Key)
 		b = appendBytes(appendBytes(b, w.Name), w.CorrelationKey)
 		if w.Kind == ConditionWait {
 			b = appendNumbers(b, bit(w.deferred)+bit(w.held)+4*bit(w.endsScope), 0)
@@ -390,7 +390,7 @@ func (r *restorer) rest(t *token) {
 func (r *restorer) wait() {
 	w := &Wait{
 		ID: r.uint(), token: r.knownToken(), element: r.element(), Kind: WaitKind(r.below(len(waitKindNames))), Pending: r.uint() != 0,
-		OpenedAt: int64(r.uint()), DueAt: int64(r.uint()), JobKey: r.uint(), Name: r.string(), CorrelationKey: r.string(),
+		OpenedAt: int64(r.uint()), DueAt: int64(r.uint()), Key: r.uint(), Name: r.string(), CorrelationKey: r.string(),
 	}
 	if w.Kind == ConditionWait {
 		owed := r.uint()

@@ -52,7 +52,7 @@ func (c *cluster) play(n int, action string) *record.Command {
 			}
 			for w := range i.Waits() {
 				if w.Kind == process.JobWait && w.Name == word[1] {
-					job = w.JobKey
+					job = w.Key
 				}
 			}
 		}

@@ -68,7 +68,7 @@ func TestTheChangeLogIsTrimmedInBatchesAndNeverPastItsEnd(t *testing.T) {
 func TestAJobIsQueuedWhileItsWaitIsOpen(t *testing.T) {
 	s := newState(t)
 	jobs := jobs.Queues{State: s}
-	wait := &process.Wait{Name: "pack", OpenedAt: 5, JobKey: 9}
+	wait := &process.Wait{Name: "pack", OpenedAt: 5, Key: 9}
 
 	jobs.Enqueue(new(process.Instance), wait)
 	require.Equal(t, 1, countRows(s, rows.TableJob))

@@ -77,7 +77,7 @@ func (o *observer) checkInstances() {
 			require.False(o.t, w.Pending, "%d still waits for the directory", key)
 			require.False(o.t, w.Kind == process.TimerWait && w.DueAt <= o.now, "a timer of %d is overdue", key)
 			if w.Kind == process.JobWait {
-				jobs[JobChange{Type: w.Name, Place: JobPlace{Since: w.OpenedAt, Key: w.JobKey}}] = true
+				jobs[JobChange{Type: w.Name, Place: JobPlace{Since: w.OpenedAt, Key: w.Key}}] = true
 			}
 		}
 	}

@@ -2,10 +2,13 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -34,17 +37,7 @@ func (c *cluster) keysAfterInspection(instance uint64) map[uint64]*api.Wait {
 	}
 	delete(found, 0)
 
-	r := c.home(instance)
-	r.mustFold(instance)
-	var journal [][]byte
-	r.instances.Chunks(instance, 1, func(_ uint64, steps []byte) bool {
-		journal = append(journal, bytes.Clone(steps))
-		return true
-	})
-	stored := r.instances.Get(instance)
-	elements, err := stored.History(api.Search_ELEMENTS, append(journal, stored.Tail()))
-	require.NoError(c.t, err)
-	for _, e := range elements {
+	for _, e := range c.history(instance, api.Search_ELEMENTS) {
 		if run := e.Item.Element; run.ElementId == "fork" || run.ElementId == "passing" {
 			found[run.Key] = &api.Wait{ElementId: run.ElementId}
 		}
@@ -53,16 +46,32 @@ func (c *cluster) keysAfterInspection(instance uint64) map[uint64]*api.Wait {
 	return found
 }
 
+func (c *cluster) history(instance uint64, kind api.Search_Kind) []*process.Record {
+	r := c.home(instance)
+	r.mustFold(instance)
+	var journal [][]byte
+	r.instances.Chunks(instance, 1, func(_ uint64, steps []byte) bool {
+		journal = append(journal, bytes.Clone(steps))
+		return true
+	})
+	stored := r.instances.Get(instance)
+	records, err := stored.History(kind, append(journal, stored.Tail()))
+	require.NoError(c.t, err)
+	return records
+}
+
+var setbacks = map[string]func(*losingCluster, func()){
+	"loss": func(c *losingCluster, lost func()) { c.lose(1, lost) },
+	"restore": func(c *losingCluster, lost func()) {
+		generation := c.shards[0].Config.Generation
+		r := c.forget(1, lost)
+		r.Config.Generation = generation + 1
+		r.Reload()
+	},
+}
+
 func TestAnInstanceThatIsSetBackUsesNoKeyAgain(t *testing.T) {
-	for name, setBack := range map[string]func(*losingCluster, func()){
-		"loss": func(c *losingCluster, lost func()) { c.lose(1, lost) },
-		"restore": func(c *losingCluster, lost func()) {
-			generation := c.shards[0].Config.Generation
-			r := c.forget(1, lost)
-			r.Config.Generation = generation + 1
-			r.Reload()
-		},
-	} {
+	for name, setBack := range setbacks {
 		t.Run(name, func(t *testing.T) {
 			c := newLosingCluster(t, afterInspection)
 			instance := c.begin("start")
@@ -74,6 +83,33 @@ func TestAnInstanceThatIsSetBackUsesNoKeyAgain(t *testing.T) {
 						owner, _ := c.shards[0].instances.OfMember(key)
 						require.Equal(t, instance, owner)
 						used[key] = w
+					}
+				})
+			}
+		})
+	}
+}
+
+func TestAnInstanceThatIsSetBackNumbersNoEvaluationOrSubscriptionAgain(t *testing.T) {
+	for name, setBack := range setbacks {
+		t.Run(name, func(t *testing.T) {
+			c := newLosingCluster(t, "inspect: serviceTask; job inspect\n"+decides+"\nwait: receiveTask; message item k1\nstart -> inspect -> rule -> wait")
+			c.deployDecisions("fee: =1")
+			instance := c.begin("start")
+			var used []uint64
+			for range 3 {
+				setBack(c, func() {
+					c.must("inspected", "", complete(c.jobsOf(instance)[0], nil))
+					c.settle()
+					open := c.history(instance, api.Search_MESSAGE_SUBSCRIPTIONS)[0].Item
+					c.repair()
+					c.must(fmt.Sprint("item", len(used)), "", publish("item", "k1", hour, nil))
+					c.settle()
+					require.Equal(t, open.OwnKey, c.history(instance, api.Search_MESSAGE_SUBSCRIPTIONS)[0].Item.OwnKey)
+					require.Equal(t, open.OwnKey, c.history(instance, api.Search_CORRELATIONS)[0].Item.OwnKey)
+					for _, number := range []uint64{cmp.Or(open.OwnKey, open.WaitId), c.history(instance, api.Search_DECISION_INSTANCES)[0].Item.EvaluationNumber()} {
+						require.NotContains(t, used, number)
+						used = append(used, number)
 					}
 				})
 			}

@@ -231,7 +231,7 @@ func ofDecisionInstance(instance uint64, item *api.Item) search.Facts {
 	return func(c search.Condition) search.Verdict {
 		switch c.Field {
 		case api.FieldEvaluationKey:
-			return c.Texts(api.EvaluationKey(instance, item.DecisionInstance.Version))
+			return c.Texts(api.EvaluationKey(instance, item.EvaluationNumber()))
 		case api.FieldDecisionID:
 			return c.Texts(d.Id)
 		case api.FieldDecisionKey, api.FieldRootDecisionKey:

@@ -12,4 +12,4 @@
 
 **Cost.** An instance that has lived through a setback writes two more rows for every eight elements. `Meta` and `DeployAnswer` have a new field.
 
-**Left.** The keys of message subscriptions and of decision evaluations name a version of a journal, and come again with it. No write takes them.
+**Left.** The keys of message subscriptions and of decision evaluations name a version of a journal, and came again with it until [a later fix](2027-01-10-restore-reuses-evaluation-keys.md).

@@ -43,8 +43,8 @@ func decisionInstanceOf(item *api.Item) DecisionInstance {
 	d := item.Decision
 	evaluated := item.DecisionInstance
 	return DecisionInstance{
-		DecisionEvaluationInstanceKey: api.EvaluationKey(item.Instance.InstanceKey, evaluated.Version),
-		DecisionEvaluationKey:         Key(cmp.Or(keys.OfElement(item.Instance.InstanceKey, evaluated.Version), item.Instance.InstanceKey)),
+		DecisionEvaluationInstanceKey: api.EvaluationKey(item.Instance.InstanceKey, item.EvaluationNumber()),
+		DecisionEvaluationKey:         Key(cmp.Or(item.OwnKey, keys.OfElement(item.Instance.InstanceKey, evaluated.Version), item.Instance.InstanceKey)),
 		State:                         item.State, EvaluationDate: timeOf(item.EndedAt),
 		EvaluationFailure: NullableText(evaluated.Failure), Result: string(evaluated.Result),
 		DecisionDefinitionID: d.Id, DecisionDefinitionKey: Key(d.Key), DecisionDefinitionName: d.Name, DecisionDefinitionVersion: d.Version,
@@ -66,10 +66,10 @@ const evaluationParameter = "evaluation"
 func readDecisionInstance(c *call, _ *noBody) *ExplainedDecisionInstance {
 	first, second, _ := strings.Cut(c.r.PathValue(evaluationParameter), "-")
 	instance := c.number("instance's key before the hyphen", first)
-	version := c.number("version after the hyphen", second)
+	number := c.number("number after the hyphen", second)
 	op := &api.Search{Kind: api.Search_DECISION_INSTANCES, Explain: true, Conditions: []*api.Condition{
 		{Field: api.FieldInstanceKey, Operands: []*api.Operand{{Number: int64(instance)}}},
-		{Field: api.FieldEvaluationKey, Operands: []*api.Operand{{Text: api.EvaluationKey(instance, version)}}},
+		{Field: api.FieldEvaluationKey, Operands: []*api.Operand{{Text: api.EvaluationKey(instance, number)}}},
 	}}
 	return findOnly(c, op, "decision instance", func(item *api.Item) ExplainedDecisionInstance {
 		explanation := item.Explanation

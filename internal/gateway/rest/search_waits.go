@@ -111,9 +111,9 @@ func subscriptionOf(item *api.Item) Subscription {
 	}
 }
 
-// subscriptionKeyOf computes a key from the event that opened the wait, if that is not too far into the journal.
+// subscriptionKeyOf computes a key from the event that opened the wait, unless it has one, and if that is not too far into the journal.
 func subscriptionKeyOf(item *api.Item) Key {
-	return Key(cmp.Or(keys.OfElement(item.Instance.InstanceKey, item.WaitId), item.Wait.ElementInstanceKey, item.Instance.InstanceKey))
+	return Key(cmp.Or(item.OwnKey, keys.OfElement(item.Instance.InstanceKey, item.WaitId), item.Wait.ElementInstanceKey, item.Instance.InstanceKey))
 }
 
 // A Correlation is a published message that an instance has taken, or that has started it.

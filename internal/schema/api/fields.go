@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 )
@@ -214,8 +215,11 @@ func ofInstance(fields map[string]Datatype) map[string]Datatype {
 	return ofDefinition(fields)
 }
 
-// EvaluationKey returns the key of a decision instance, given the version of its event in an instance's journal.
-func EvaluationKey(instance, version uint64) string { return fmt.Sprintf("%d-%d", instance, version) }
+// EvaluationKey returns the key of a decision instance, given its instance's key and its EvaluationNumber.
+func EvaluationKey(instance, number uint64) string { return fmt.Sprintf("%d-%d", instance, number) }
+
+// EvaluationNumber tells a decision instance from the others of its instance, also from those that a restore has taken back.
+func (x *Item) EvaluationNumber() uint64 { return cmp.Or(x.OwnKey, x.DecisionInstance.Version) }
 
 // IsLatestEndDate reports whether a condition bounds the end date from above, as one that stands for BatchPlan.EndedAgo does.
 func (c *Condition) IsLatestEndDate() bool {

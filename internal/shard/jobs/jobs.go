@@ -17,7 +17,7 @@ type Queues struct {
 	*state.State
 }
 
-func placeOf(w *process.Wait) state.JobPlace { return state.JobPlace{Since: w.OpenedAt, Key: w.JobKey} }
+func placeOf(w *process.Wait) state.JobPlace { return state.JobPlace{Since: w.OpenedAt, Key: w.Key} }
 
 func jobKey(jobType string, p state.JobPlace) rows.Key {
 	return rows.In(rows.TableJob).Text(jobType).Time(p.Since).Number(keys.Age(p.Key))
@@ -53,7 +53,7 @@ func (jq *Queues) Withhold(w *process.Wait) {
 
 // Restore undoes withhold, unless there is still a reason for that.
 func (jq *Queues) Restore(inst *process.Instance, w *process.Wait) {
-	if !inst.Suspended() && jq.Rows.Get(queuedResultKey(inst, w.JobKey)) == nil && jq.Rows.Get(jobKey(w.Name, placeOf(w))) == nil {
+	if !inst.Suspended() && jq.Rows.Get(queuedResultKey(inst, w.Key)) == nil && jq.Rows.Get(jobKey(w.Name, placeOf(w))) == nil {
 		jq.insert(inst, w)
 	}
 }
