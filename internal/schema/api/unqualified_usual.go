@@ -19,7 +19,7 @@ func bareUsual(r *Response, tenant string) *Response {
 		for i, job := range result.Jobs.GetJobs() {
 			jobs[i] = c.job(job)
 		}
-		bare.Result = &Response_Jobs{Jobs: &Jobs{Jobs: jobs, Waited: result.Jobs.Waited}}
+		bare.Result = &Response_Jobs{Jobs: &Jobs{Jobs: jobs, Waited: result.Jobs.Waited, InDoubt: result.Jobs.InDoubt}}
 	default:
 		return nil
 	}
