@@ -13,12 +13,18 @@ import (
 // those of several versions, if it is migrated, or if its own version is later than the input and has the events of both.
 //
 // The invariant: it takes a second message of an input only where one version gives it both.
+//
+// If the model gives the id, a repeat may have another content, and so another mark. It is then known by the message that the
+// instance has taken, provided that the connector which took that one accepts the repeat too.
 
 // noteInput keeps what hasTakenInput needs. r may be nil.
 func (mw *Waits) noteInput(w *messageWait, a api.Audience, r *api.Receiver) {
 	if a.Input != 0 {
 		taken := &record.TakenInput{Definition: w.inst.DefinitionKey, SinceVersion: r.GetSinceVersion(), UntilVersion: r.GetUntilVersion()}
 		mw.Rows.Put(alternativeKey(w.inst.Key, a.Input), mw.Encode(taken))
+	}
+	if a.Record != 0 && r != nil && (w.Element().Intake == nil || w.Element().Intake.ID != "") {
+		mw.Rows.Put(alternativeKey(w.inst.Key, api.MarkOfReceipt(a.Record, r.Connector)), mw.Encode(&record.TakenInput{Definition: w.inst.DefinitionKey}))
 	}
 }
 
@@ -29,7 +35,10 @@ func (mw *Waits) hasTakenInput(w *messageWait, e *bpmn.Element, a api.Audience, 
 	}
 	switch taken := rows.Load[record.TakenInput](mw.Rows, alternativeKey(w.inst.Key, a.Input)); {
 	case taken == nil:
-		return false
+		return slices.ContainsFunc(a.SameId, func(mark uint64) bool {
+			first := rows.Load[record.TakenInput](mw.Rows, alternativeKey(w.inst.Key, mark))
+			return first != nil && first.Definition != w.inst.DefinitionKey && !mw.wouldHaveGot(w, e.Route(), a, first.Definition)
+		})
 	case taken.Definition != w.inst.DefinitionKey:
 		return !mw.wouldHaveGot(w, e.Route(), a, taken.Definition)
 	default:
