@@ -190,7 +190,7 @@ func (s *Search) namesEndedVariable(kept shard.Kept) bool {
 	}
 	for scope := range kept.Scopes() {
 		for name := range scope.Variables() {
-			delete(missing, keys.OfVariable(kept.Key, scope.Version(), name))
+			delete(missing, keys.OfVariable(kept.Key, scope.Key(), scope.Version(), name))
 		}
 	}
 	return len(missing) > 0

@@ -257,7 +257,7 @@ func (s *Search) firstVariables(kept shard.Kept, scope process.ActiveElement, hi
 		if string(name) < first || last != "" && string(name) > last {
 			continue
 		}
-		v := &api.Variable{Name: string(name), Value: value, ScopeKey: scope.Key(), Key: keys.OfVariable(kept.Key, scope.Version(), name)}
+		v := &api.Variable{Name: string(name), Value: value, ScopeKey: scope.Key(), Key: keys.OfVariable(kept.Key, scope.Key(), scope.Version(), name)}
 		if !s.admits(ofVariable(v)) || hides != nil && hides(scope, v.Name) {
 			continue
 		}
