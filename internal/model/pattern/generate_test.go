@@ -22,13 +22,29 @@ func (g generator) text() (s string) {
 }
 
 func (g generator) pattern() (s string) {
-	if g.IntN(5) > 0 {
+	if g.IntN(10) == 0 {
+		return g.pick(`  ^  (?m)`) + g.loop(2)
+	} else if g.IntN(5) > 0 {
 		return g.pick(`          (?i)  (?m)  (?s)  (?iu)  (?x)  (?md)  (?d)  (?U)  (?iU)  ^`) + g.alternatives(2)
 	}
 	for range 1 + g.IntN(7) {
 		s += g.pick(`a  b  [  [  ]  ]  [^  ^  $  -  -  &&  &  (  )  (?  (?x)  (?i)  :  <  >  =  !  \  \Q  \E  {  }  1  0  ,  *  +  ?  |  #  ` + " \t  \n  " + `\d  \v  \c  \x  \0  \u00  61  .`)
 	}
 	return s
+}
+
+// loop gives a repeated group whose alternatives need a character, and may begin and end with assertions.
+func (g generator) loop(depth int) string {
+	const edges = `      \b  \B  ^  $  (?=a)  (?!b)  (?<=a)  (?<!b)`
+	var choices []string
+	for range 1 + g.IntN(3) {
+		body := g.pick(`a  b  .  \n  (a)  b+`)
+		if depth > 0 && g.IntN(3) == 0 {
+			body = g.loop(depth - 1)
+		}
+		choices = append(choices, g.pick(edges)+body+g.pick(edges))
+	}
+	return g.pick(`(  (?:`) + strings.Join(choices, "|") + ")" + g.pick(`+  +  +?  {2}  {1,3}`)
 }
 
 func (g generator) alternatives(depth int) (s string) {

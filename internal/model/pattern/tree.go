@@ -33,8 +33,8 @@ type node struct {
 
 	// shortest and longest count the characters of a match.
 	shortest, longest int
-	// assertions is the most that a match passes at one position.
-	assertions int
+	// assertions is the most that a match passes at one position, and allAssertions how many the node has.
+	assertions, allAssertions int
 	// prefersEmpty says that the node may try an empty match before a longer one.
 	prefersEmpty bool
 	// chooses says that it has alternatives or a variable count. The line break \R counts as neither, and sets hasLineBreak.
@@ -45,11 +45,14 @@ func product(a, b int) int { return min(a*b, unbounded) }
 
 func oneOf(s set) *node { return &node{kind: characters, set: s, shortest: 1, longest: 1} }
 
-func asserting(t test) *node { return &node{kind: assertion, test: &t, assertions: 1} }
+func asserting(t test) *node {
+	return &node{kind: assertion, test: &t, assertions: 1, allAssertions: 1}
+}
 
 func combining(kind kind, parts ...*node) *node {
 	n := &node{kind: kind, parts: parts}
 	for _, part := range parts {
+		n.allAssertions += part.allAssertions
 		n.chooses = n.chooses || part.chooses
 		n.hasLineBreak = n.hasLineBreak || part.hasLineBreak
 		n.prefersEmpty = n.prefersEmpty || part.prefersEmpty
@@ -95,6 +98,9 @@ func repeating(body *node, least, most int, lazy bool) *node {
 	n.shortest = product(least, body.shortest)
 	n.longest = product(most, body.longest)
 	n.assertions = body.assertions
+	if most > 1 { // One turn ends where the next begins, perhaps in another alternative.
+		n.assertions = min(2*body.assertions, body.allAssertions)
+	}
 	n.chooses = n.chooses || least != most
 	n.prefersEmpty = n.prefersEmpty || lazy && n.shortest == 0
 	return n
