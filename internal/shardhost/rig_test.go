@@ -161,6 +161,7 @@ func (r *rig) Loop() loop.Loop                { return r }
 func (r *rig) Store() *store.Store            { return r.rows }
 func (r *rig) Now() int64                     { return r.clock.Wall().UnixMilli() }
 func (r *rig) Settled() bool                  { return true }
+func (*rig) HasTime() bool                    { return true }
 func (r *rig) WallOffset() int64              { return 0 }
 func (r *rig) Pace() flow.Pace                { return r.pace }
 func (r *rig) Crowded() bool                  { return r.crowded }

@@ -59,7 +59,9 @@ type Env interface {
 	Propose(ticket flow.Ticket, command []byte, reply Reply)
 	// Now estimates the Earliest of a Stamp taken now.
 	Now() int64
-	// WallOffset estimates that of the same Stamp.
+	// HasTime reports whether a quorum has agreed on the time since the replica was opened. Until then, Now lags by as long as the group was down.
+	HasTime() bool
+	// WallOffset estimates that of a Stamp taken now.
 	WallOffset() int64
 	// Pace says how a leader is to size its own work. It is zero until that is known.
 	Pace() flow.Pace
