@@ -170,7 +170,7 @@ var consequenceKinds = map[string]storyKind{
 	}, func(v *verdict, s *Story) {
 		first := s.one("first")
 		v.need("message-lost", v.taken(first) != nil, v.about(s, "%v", first))
-		if opened := events(v.journal(s), "MESSAGE_WAIT_OPENED", ""); len(opened) > 0 && opened[0].Time+2*ms < first.first() {
+		if opened := events(v.journal(s), "MESSAGE_WAIT_OPENED", ""); len(opened) > 0 && opened[0].Time < v.earliestStamp(first.first()) {
 			v.need("next-expired-behind-timer", v.taken(s.one("second")) != nil, v.about(s, "%v expired, after %v to a wait that opened at %s", s.one("second"), first, stamp(opened[0].Time)))
 		}
 	}},

@@ -242,7 +242,7 @@ func planted(rec *Record, clean *verdict) bool {
 	caught := 0
 	for _, p := range plants {
 		r := &Record{Began: rec.Began, Stopped: rec.Stopped, Quiet: rec.Quiet, Reads: slices.Clone(rec.Reads), Positions: rec.Positions,
-			Spans: rec.Spans, Ranges: rec.Ranges, Journals: maps.Clone(rec.Journals),
+			Spans: rec.Spans, Steps: rec.Steps, Ranges: rec.Ranges, Journals: maps.Clone(rec.Journals),
 			Stories: rec.Stories, Polls: rec.Polls, Own: maps.Clone(rec.Own), Episodes: rec.Episodes, LeaderChanges: rec.LeaderChanges}
 		for _, q := range rec.Requests {
 			own := *q

@@ -90,7 +90,7 @@ var relayKinds = map[string]storyKind{
 	"newname": {0, "", nil, func(v *verdict, s *Story) {
 		first, second := s.one("first"), s.one("second")
 		v.need("message-lost", v.taken(first) != nil, v.about(s, "%v", first))
-		if opened := events(v.journal(s), "MESSAGE_WAIT_OPENED", ""); len(opened) > 0 && opened[0].Time < first.first()-2*ms {
+		if opened := events(v.journal(s), "MESSAGE_WAIT_OPENED", ""); len(opened) > 0 && opened[0].Time < v.earliestStamp(first.first()) {
 			v.need("next-lost-behind-deployment", v.taken(second) != nil, v.about(s, "the first wait of %d opened at %s, but after %v it missed %v", s.one("start").key(), stamp(opened[0].Time), first, second))
 		}
 	}},

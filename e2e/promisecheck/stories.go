@@ -222,7 +222,7 @@ func init() {
 					return
 				}
 				if i < 2 {
-					v.weigh("acknowledged-before-taken", p.e.Time <= c.ackAt()+2*ms, p.e.Time-c.ackAt(), v.about(s, "%v was taken %d ms later", c, (p.e.Time-c.ackAt())/ms))
+					v.weigh("acknowledged-before-taken", p.e.Time <= v.latestStamp(c.ackAt()), p.e.Time-c.ackAt(), v.about(s, "%v was taken %d ms later", c, (p.e.Time-c.ackAt())/ms))
 				}
 			}
 		}},
@@ -311,7 +311,7 @@ func init() {
 			if s.Variant == "boundary" || s.Variant == "gateway" {
 				v.need("timer-twice", fired != (v.taken(c) != nil), v.about(s, "the timer and its rival both won, or neither"))
 			}
-			if c.ok() && c.ackAt() < s.Numbers["at"] && (c.TTL > 0 || len(opened) > 0 && opened[0].Time < c.first()-2*ms) {
+			if c.ok() && c.ackAt() < s.Numbers["at"] && (c.TTL > 0 || len(opened) > 0 && opened[0].Time < v.earliestStamp(c.first())) {
 				won := v.taken(c) != nil && (!fired || s.Variant == "terminate" || s.Variant == "instructed")
 				v.need("message-beaten", won || noted, v.about(s, "%v was acknowledged %d ms before the deadline and lost, without a note", c, (s.Numbers["at"]-c.ackAt())/ms))
 			}
@@ -869,7 +869,7 @@ func init() {
 							turns++
 							v.need("batch-turns", e.RequestID == fmt.Sprint("batch-", c.key()), v.about(s, "%d was changed by %s", start.key(), e.RequestID))
 							if hold := s.one("hold"); hold.ok() {
-								v.need("batch-goes-on", e.Time <= hold.ackAt()+2*ms || e.Time >= s.one("release").first()-2*ms, v.about(s, "%d was changed at %s, after %v", start.key(), stamp(e.Time), hold))
+								v.need("batch-goes-on", e.Time <= v.latestStamp(hold.ackAt()) || e.Time >= v.earliestStamp(s.one("release").first()), v.about(s, "%d was changed at %s, after %v", start.key(), stamp(e.Time), hold))
 							}
 						}
 					}
@@ -941,7 +941,7 @@ func init() {
 			s.write("start", "/v2/process-instances", body, "INSTANCE_STARTED")
 		}, func(v *verdict, s *Story) {
 			h, c := v.journal(s), s.one("start")
-			v.need("await-wrong", ended(h) && h[len(h)-1].Time <= c.ackAt()+2*ms && dig(c.reply(), "variables", "ck") == s.ID, v.about(s, "%v gave %s", c, c.reply()))
+			v.need("await-wrong", ended(h) && h[len(h)-1].Time <= v.latestStamp(c.ackAt()) && dig(c.reply(), "variables", "ck") == s.ID, v.about(s, "%v gave %s", c, c.reply()))
 		}},
 
 		// A process is deployed, replaced, suspended, resumed and deleted, with starts through any node after each.
@@ -1044,7 +1044,7 @@ func init() {
 			for key, h := range v.Own {
 				if strings.HasSuffix(h[0].Element, "."+s.ID) {
 					down, up := events(h, "INSTANCE_SUSPENDED", ""), events(h, "INSTANCE_RESUMED", "")
-					v.need("left-running", h[0].Time >= s.one("resumption").first()-2*ms || len(down) > 0, v.about(s, "%d, started at %s by %s, was never suspended by %v", key, stamp(h[0].Time), h[1].Type, s.one("suspension")))
+					v.need("left-running", h[0].Time >= v.earliestStamp(s.one("resumption").first()) || len(down) > 0, v.about(s, "%d, started at %s by %s, was never suspended by %v", key, stamp(h[0].Time), h[1].Type, s.one("suspension")))
 					v.need("left-suspended", len(down) == len(up), v.about(s, "%d, started at %s by %s, stays suspended after %v", key, stamp(h[0].Time), h[1].Type, s.one("resumption")))
 				}
 			}
@@ -1064,7 +1064,7 @@ func init() {
 			v.need("timer-lost", len(fired) >= 4, v.about(s, "%d of a start event's 4 occurrences fired", len(fired)))
 			v.need("timer-twice", len(fired) <= 4, v.about(s, "a start event fired %d times for 4", len(fired)))
 			for i, e := range fired {
-				v.need("timer-early", e.Time >= s.one("deploy").first()+int64(i+1)*sec-2*ms, v.about(s, "occurrence %d at %s, after %v", i+1, stamp(e.Time), s.one("deploy")))
+				v.need("timer-early", e.Time >= v.earliestStamp(s.one("deploy").first())+int64(i+1)*sec, v.about(s, "occurrence %d at %s, after %v", i+1, stamp(e.Time), s.one("deploy")))
 			}
 		}},
 	}

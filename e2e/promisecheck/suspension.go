@@ -88,7 +88,7 @@ var suspensionKinds = map[string]storyKind{
 		}
 	}, func(v *verdict, s *Story) {
 		v.takenInSuspension(s, s.one("message"))
-		resumed := s.one("resume").first() - 2*ms
+		resumed := v.earliestStamp(s.one("resume").first())
 		switch s.Variant {
 		case "throw":
 			heard := events(v.Own[s.one("listener").key()], "SIGNAL_RECEIVED", "")

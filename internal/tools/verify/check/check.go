@@ -109,7 +109,7 @@ func (r *Report) measure(h *history) {
 	for _, syncs := range h.Syncs {
 		r.SlowestSyncsMs = max(r.SlowestSyncsMs, syncs.Mean().Seconds()*1000)
 	}
-	if shift := h.Audit.ClockShift; shift.Abs() > h.slack {
+	if shift := h.Audit.ClockShift; shift.Abs() > h.Run.Skew+rounding {
 		r.ClockShiftMs = shift.Milliseconds()
 	}
 	live, all := greatestLateness(h)

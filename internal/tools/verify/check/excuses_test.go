@@ -84,7 +84,16 @@ func TestAReportNamesWhatOnlyAStallHasExcused(t *testing.T) {
 	require.Contains(t, report.String(), "Excused only by these stalls: 1 of timer-within-5s")
 }
 
-func TestAClockThatMovedIsNamedBesideAViolationAndExcusesNothing(t *testing.T) {
+func TestAClockThatMovedExcusesOnlyTimesThatAreOffByAsMuch(t *testing.T) {
+	for shift, excused := range map[time.Duration]bool{0: false, time.Millisecond: false, 2 * time.Second: true, 3 * time.Second: false} {
+		s := clean()
+		plants["timer-start-never-early"](s)
+		s.Audit.ClockShift = shift
+		require.Equal(t, excused, Check(s.Record).Err() == nil, "after a move of %v", shift)
+	}
+}
+
+func TestAClockThatMovedIsNamedBesideAViolationAndExcusesNoLateTimer(t *testing.T) {
 	s := clean()
 	s.Audit.ClockShift = -720 * time.Millisecond
 	require.NoError(t, Check(s.Record).Err())

@@ -63,10 +63,17 @@ func (r *request) String() string {
 	return text + ")"
 }
 
+// maxShift is the most that the slack grows by if this machine's clock moves. The cluster's time follows such a step only slowly, so stamps
+// and due times lie anywhere between the old clock and the new. After a longer jump, the shards wait.
+const maxShift = 2 * time.Second
+
 func newHistory(r *record.Record, tolerated []string) *history {
 	h := &history{
 		Record: r, byToken: map[string]*request{}, byKey: map[record.Key]*instance{},
 		live: newLiveness(r, tolerated), slack: r.Run.Skew + rounding,
+	}
+	if shift := r.Audit.ClockShift.Abs(); shift <= maxShift {
+		h.slack += shift
 	}
 	h.groupCalls()
 	h.indexNames()

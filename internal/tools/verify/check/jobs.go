@@ -38,7 +38,7 @@ func leasesAreExclusive(h *history, t *tally) {
 				if h.mayHaveFailed(a, from, until) || h.mayHaveChangedLeader(a.Instance, from, until) {
 					continue
 				}
-				t.expect(until >= from.Add(a.Timeout-h.slack), until, "job %d of instance %d, leased for %s, was handed out by %s and by %s",
+				t.expect(until >= from.Add(a.Timeout-h.Run.Skew-rounding), until, "job %d of instance %d, leased for %s, was handed out by %s and by %s",
 					a.Job, a.Instance, a.Timeout, &a.Exchange, &b.Exchange)
 			}
 		}

@@ -35,7 +35,7 @@ type Report struct {
 	RecorderStalls Stalls `json:"recorderStalls"`
 	// SlowestSyncsMs is the highest mean time of a sync of that disk over a few seconds. It excuses nothing.
 	SlowestSyncsMs float64 `json:"slowestSyncsMs,omitempty"`
-	// ClockShiftMs is how far the machine's clock moved during the run, if that is more than the rules allow for. It excuses nothing.
+	// ClockShiftMs is how far the machine's clock moved during the run, if that is more than the skew. Up to 2 s are allowed for where the engine's times meet the recorder's.
 	ClockShiftMs int64 `json:"clockShiftMs,omitempty"`
 	// ExcusedByStalls counts, by rule, the violations that the run would have but for those stalls.
 	// The nodes may have caused a stall themselves, so these must not pass unseen.
