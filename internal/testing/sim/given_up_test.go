@@ -115,6 +115,7 @@ func TestASurvivorIsCopiedAndItsFormerPeersStop(t *testing.T) {
 func TestGivenUpNodesThatAreCutOffAddNoPoints(t *testing.T) {
 	t.Parallel()
 	mustRecover(t, pointsPlan(1, 3, time.Second, 5*time.Second), func(w *world) {
+		w.splitsTime = true // Each side has a catalog, and so a keeper of the time.
 		pair := w.nodes[:2]
 		survivor := w.nodes[2]
 		w.sever(pair, []*node{survivor})

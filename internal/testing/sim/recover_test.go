@@ -658,7 +658,11 @@ func TestANodeWithAChangeThatTheCatalogHasReplacedStops(t *testing.T) {
 				})
 				w.recoverGroups(firstCatalog, away)
 				for revision := range later {
-					c := w.call(rest[1], w.identify(record.Request{Op: record.Deploy, Process: revised, Revision: 3 + revision}))
+					var c *record.Call
+					w.eventually(5*time.Second, func() bool { // The catalog may still be electing a leader.
+						c = w.call(rest[1], w.identify(record.Request{Op: record.Deploy, Process: revised, Revision: 3 + revision}))
+						return isStored(c) || !c.Refused()
+					})
 					w.must(isStored(c), "a deployment got %s", c.Exchange)
 				}
 				heal()
