@@ -26,8 +26,9 @@ type Record struct {
 	Holder ActiveElement
 	// EndVersion is that of the event which ended a scope, or zero.
 	EndVersion uint64
-	// task is the ID of a decision instance's token.
-	task uint64
+	// task is the ID of a decision instance's token, and laterNow is what Runner.laterNow was at its evaluation.
+	task     uint64
+	laterNow int64
 }
 
 // HasHolder reports whether Holder is set.
@@ -441,6 +442,7 @@ func (r *recorder) noteDecision(m *moment) {
 		DecisionInstance: &api.DecisionInstance{Version: r.inst.Version, Result: null},
 	})
 	record.task = m.subject
+	record.laterNow = m.dueAt
 	for _, result := range variables.All(m.variables) {
 		record.Item.DecisionInstance.Result = result
 	}
