@@ -14,5 +14,5 @@ The same goes for a cluster of one node, whose clock is its majority.
 
 **The independent check of the proofs at 45e0d0f3**, by reading. It holds if only the shard's replicas are asked, and in a larger cluster that is a choice. In the second history all machines must have been switched off, because `CLOCK_BOOTTIME` shows an ordinary suspension.
 
-**Since [one time for the cluster](../2027-01-10-one-time.md)** a timer is early only if the majorities of both the catalog and its shard are ahead. The catalog's alone can make all timers late, and expire messages early.
+**Since [one time for the cluster](../2027-01-10-one-time.md)** a timer is early only if the majorities of both the catalog and its shard are ahead. A majority of the clocks of the catalog and [of its leader's neighbours](2027-01-10-catalog-clocks-move-all-shards.md) can make all timers late, and expire messages early.
 A new era of that time, after a step of over 2 s or a reboot of all the catalog's machines, cannot reach a node that is cut off, which then orders its inputs by the old one.

@@ -18,8 +18,9 @@ import (
 //  3. It narrows the noted interval, by what the time since its last turn allows. Its first turn also spends the time between the
 //     last announcement that it has heard and its own. That is how the intervals become narrow at once after an outage.
 //
-// If no node has an interval, or the wall clocks are more than maxStep away, the keeper begins a new era from those instead. A node that has not
-// heard of that is out of order with the others. Stamps never go back: an era that begins behind them runs slowly until it has caught up.
+// If no node has an interval, or the wall clocks are more than maxStep away, the keeper begins a new era from those instead; see clocksToFollow.
+// A node that has not heard of that is out of order with the others.
+// Stamps never go back: an era that begins behind them runs slowly until it has caught up.
 
 const (
 	turnEvery = 200 * time.Millisecond
@@ -57,7 +58,7 @@ func (m *Mesh) KeepTime(c Catalog) {
 		*k = keeper{lead: c.Lead}
 	}
 	began := m.Runtime.Uptime()
-	low, high, hasWalls := m.wallTime(c.Nodes)
+	low, high, hasWalls := m.clocksToFollow(c)
 	noted := m.Interval()
 	high += noted.Uptime - began // The process can stall between the readings.
 	if m.GoesByWallClock || !hasWalls || k.confirming || noted.Era != 0 && noted.Uptime-k.turnAt < turnEvery-tick/2 {
@@ -91,12 +92,15 @@ func (m *Mesh) KeepTime(c Catalog) {
 }
 
 // narrow takes step 3. It moves each end of the noted interval inwards, towards the bounds that the wall clocks had then.
+// Where those are out of reach, it aims at the nearest that are not. Otherwise one end would outrun the other, and all writes would wait.
 func (m *Mesh) narrow(noted Interval, low, high time.Duration) {
 	credit := ppm(noted.Uptime-m.keeper.spentUntil, 2*(widening-maxDrift))
 	m.keeper.spentUntil = noted.Uptime
 	narrowed := noted
-	narrowed.Low = min(max(low, noted.Low), noted.Low+credit, noted.High)
-	narrowed.High = max(min(high, noted.High), noted.High-credit, noted.Low)
+	maxLow := min(noted.Low+credit, noted.High)
+	minHigh := max(noted.High-credit, noted.Low)
+	narrowed.Low = min(max(low+max(0, minHigh-high), noted.Low), maxLow)
+	narrowed.High = max(min(high-max(0, low-maxLow), noted.High), minHigh)
 	own := m.Interval()
 	narrowed = narrowed.at(own.Uptime)
 	if own.meets(narrowed) {
@@ -104,19 +108,45 @@ func (m *Mesh) narrow(noted Interval, low, high time.Duration) {
 	}
 }
 
-// needsEra is given the bounds of the catalog's wall clocks.
+// clocksToFollow returns the bounds of the catalog's wall clocks. A leap to those would concern every shard and cannot be undone.
+// So if they are far from the cluster's time, the clocks of this node's neighbours have a vote too.
+func (m *Mesh) clocksToFollow(c Catalog) (low, high time.Duration, ok bool) {
+	low, high, ok = m.wallTime(c.Nodes)
+	if !ok || !m.Interval().isFarFrom(low, high) {
+		return low, high, ok
+	}
+	m.pingNow(m.Neighbours()) // Gossip alone leaves their readings too old.
+	voters := slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.Nodes, m.Neighbours()))))
+	voters = slices.DeleteFunc(voters, func(id uint64) bool { return id != m.Self && m.Suspect(id) })
+	readings, _ := m.readClocks(voters, nil, (*clockBounds).sharpOrSlow)
+	agreeing := slices.DeleteFunc(readings, func(r reading) bool { return areFarApart(r.low, r.high, low, high) })
+	if 2*len(agreeing) >= len(voters) {
+		return low, high, true
+	}
+	return m.wallTime(voters[1-len(voters)%2:]) // Only an odd number is sure to have a median.
+}
+
+func areFarApart(low, high, otherLow, otherHigh time.Duration) bool {
+	return low-otherHigh > maxStep || otherLow-high > maxStep
+}
+
+func (t Interval) isFarFrom(low, high time.Duration) bool {
+	return t.Era == 0 || areFarApart(t.Low, t.High, low, high)
+}
+
+// needsEra is given the bounds of clocksToFollow.
 func (m *Mesh) needsEra(c Catalog, t Interval, low, high time.Duration) bool {
 	if t.Era == 0 {
 		mayKnow := func(id uint64) bool { return (m.peers[id] == nil || !m.peers[id].time.answered) && !m.Suspect(id) }
 		return !slices.ContainsFunc(m.Neighbours(), mayKnow)
 	}
-	return low-t.High > maxStep || t.Low-high > maxStep || c.Logged-t.stamp(t.High) > maxStep/m.Lasts(1)
+	return t.isFarFrom(low, high) || c.Logged-t.stamp(t.High) > maxStep/m.Lasts(1)
 }
 
 // beginEra sets the time by the wall clocks, unless there has been news since an era was found to need that.
 func (m *Mesh) beginEra(c Catalog, after uint64) {
 	began := m.Runtime.Uptime()
-	low, high, ok := m.wallTime(c.Nodes)
+	low, high, ok := m.clocksToFollow(c)
 	old := m.Interval()
 	if !ok || old.Era != after || !m.needsEra(c, old, low, high) {
 		return
