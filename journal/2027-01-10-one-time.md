@@ -66,16 +66,18 @@ By argument, a cell that is lastingly far from the catalog pays up to that round
 
 - A new era cannot reach a node that is cut off, and a catalog whose machines all reboot while it is cut off begins a second time. Both are under
   [most-clocks-wrong](bugs/2027-01-09-most-clocks-wrong.md).
-- If most of the catalog's clocks are ahead, the timers of every shard wait. Before, only those of the shards on those machines were wrong.
+- If most of the clocks of the catalog and of its leader's neighbours are wrong, the timers of every shard [wait](bugs/2027-01-10-timers-wait-for-both-times.md). Before, only those of the shards on those machines were wrong.
 - With most of the catalog's clocks 200 ms behind for 25 s, on six real nodes behind a slow link, every rule about order held. But 7 stamps were over 2 ms before their requests by the right clocks,
   and 7 timers were due later than their stamp plus their duration. Both follow from the design, and the independent checker reports them.
-- A leader whose machine was suspended, unseen by any clock and too briefly to lose its lead, can stamp with the old time until its first frame arrives. Closing that costs a round trip on each write.
+- A leader whose machine was suspended, unseen by any clock and too briefly to lose its lead, can [stamp with the old time](bugs/2027-01-10-frozen-leader-stamps-old-time.md) until its first frame arrives. Closing that costs a round trip on each write.
 - While two of the catalog's clocks differ and the third is down, the interval widens to span both. The keeper has spent that time, so narrowing it again takes 2.5 times as long.
-- Where the cluster's time is behind the wall clocks, a date that a model computes from `now()` is early by as much, for as long as the time takes to catch up.
+- A message [expires early](bugs/2027-01-10-leap-without-catalog.md) if the clocks jump ahead while the catalog is out of reach.
+
+An [independent check](runs/2027-01-10-check-of-time.md) found and mended four more faults.
 
 ## Wrong guesses
 
-- We first set timers by wall clocks that are far ahead until the keeper was known to have seen them. A test then waited an hour for one timer. Now the shard first waits up to 8 s for that news.
+- We first set timers by wall clocks that are far ahead until the keeper was known to have seen them. A test then waited an hour for one timer. Now the shard first waits up to 8 s for that news. Ignoring those clocks after the news [fired timers early](bugs/2027-01-10-catalog-clocks-move-all-shards.md), so they count again.
 - The keeper first moved the cluster's time up to that of any replica on its node. On nine real nodes the catalog spans the cells, so one cell that was 40 s ahead at the upgrade made all timers wait. Now only shards on the catalog's own machines count.
 - The unit test's stand-in for Raft confirmed every turn, and intervals missed each other by 35 ms in one of 40 seeds. The confirmation is what makes a quorum hear of the spent time.
 - Two tests that failed seemed to be about time, and failed as often under other seeds before. A restarted shard fired timer starts before its node knew what was deployed (4 of 20 seeds, now none).
