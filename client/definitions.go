@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"iter"
+	"time"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -18,8 +19,18 @@ func (c *Client) LatestDefinitions(ctx context.Context) iter.Seq2[Definition, er
 type Inventory struct {
 	// Versions are in the order of their deployment.
 	Versions []DeployedVersion
-	// Digest changes whenever they do.
+	// DedupWindows say how long a request that starts or reaches them may be repeated.
+	DedupWindows DedupWindows
+	// Digest changes whenever the rest does.
 	Digest uint64
+}
+
+// DedupWindows describe a cluster's setting dedup-window. A request id is kept for that of the time at which it was stored.
+type DedupWindows struct {
+	// Shortest is the shortest that the cluster has had.
+	Present, Shortest time.Duration
+	// ChangedAt is the Unix epoch if it has never changed.
+	ChangedAt time.Time
 }
 
 // A DeployedVersion is an entry of an Inventory.
@@ -46,7 +57,10 @@ func (c *Client) Inventory(ctx context.Context, known Inventory) (Inventory, err
 		case page.Digest == known.Digest:
 			return known, nil
 		case op.From == nil:
-			read = Inventory{Digest: page.Digest}
+			w := page.DedupWindows
+			read = Inventory{Digest: page.Digest, DedupWindows: DedupWindows{
+				Present: time.Duration(w.GetPresent()) * time.Millisecond, Shortest: time.Duration(w.GetShortest()) * time.Millisecond, ChangedAt: time.UnixMilli(w.GetChangedAt()),
+			}}
 		case page.Digest != read.Digest:
 			op.From = nil
 			continue

@@ -247,6 +247,19 @@ func TestKafkaConnectors(t *testing.T) {
 		}
 	})
 
+	for name, windows := range map[string][]string{"is short": {"1h"}, "has been raised since": {"1h", "48h"}} {
+		run("a record that might be doubled waits if the cluster's dedup window "+name, func(t *testing.T, c topicRig) {
+			c.deploy("", nil)
+			c.put(0, `{"n":1}`, `{"n":2}`)
+			for _, window := range windows {
+				c.nodes.endpoint(0).run("settings", "set", "dedup-window="+window)
+			}
+			c.leaveNote(time.Now().Add(-2*time.Hour), "")
+			c.connectors(c.nodes.Cluster).start().awaitProblem(t, "may have forgotten its request id")
+			c.awaitStarted()
+		})
+	}
+
 	for name, note := range map[string]func(topicRig){
 		"may have forgotten its request id": func(c topicRig) { c.leaveNote(time.Now().Add(-25*time.Hour), "") },
 		"has since changed what it starts":  func(c topicRig) { c.leaveNote(time.Now(), "another") },

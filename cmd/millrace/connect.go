@@ -49,7 +49,7 @@ It keeps no state, and takes up new deployments by itself. Run as many copies as
 	}
 	cmd.Flags().StringSliceVar(&addresses, "grpc-address", []string{"127.0.0.1:26500"}, "a node's gRPC address, or several to spread the work over")
 	flags.add(cmd.Flags())
-	cmd.Flags().DurationVar(&flags.DedupWindow, "dedup-window", flags.DedupWindow, "the cluster's dedup window, which millrace settings shows")
+	cmd.Flags().DurationVar(&flags.DedupWindow, "dedup-window", 0, "rely on no longer a dedup window than this (default: the cluster's)")
 	credentials.Add(cmd.Flags())
 	root.AddCommand(cmd)
 }
@@ -66,7 +66,6 @@ type connectFlags struct {
 }
 
 func (f *connectFlags) add(set *pflag.FlagSet) {
-	f.DedupWindow = 24 * time.Hour
 	f.maxBody = 1 << 20
 	set.StringSliceVar(&f.allowed, "allow-host", nil, "a server or a Kafka broker that connectors may call, as HOST, HOST:PORT or *.DOMAIN (default: none)")
 	set.StringVar(&f.tenant, "tenant", client.DefaultTenant, "the tenant whose connectors run, and whose models may use the secrets")
@@ -88,7 +87,7 @@ func (f *connectFlags) addOptional(set *pflag.FlagSet) {
 // open checks the flags, and takes the ports.
 func (f *connectFlags) open() (err error) {
 	f.MaxBody = int64(f.maxBody)
-	if f.Jobs < 1 || f.Jobs > 10_000 || f.MaxBody < 1 || f.MaxBody > 64<<20 || f.DedupWindow < time.Minute {
+	if f.Jobs < 1 || f.Jobs > 10_000 || f.MaxBody < 1 || f.MaxBody > 64<<20 || f.DedupWindow != 0 && f.DedupWindow < time.Minute {
 		return errors.New("give from 1 to 10000 --jobs, a --max-body of up to 64MiB, and a --dedup-window of a minute or more")
 	}
 	if !api.IsTenantID(f.tenant) {

@@ -96,7 +96,8 @@ func (f *Frontend) matchingDefinitions(m *catalog.Map, op *api.Search) *api.Resp
 	page := &api.Found{Exact: true}
 	search.MergeFound(op, page, matches)
 	if op.Inventory {
-		page.Digest = xxhash.Sum64(inventory) | 1
+		page.DedupWindows = m.DedupWindows()
+		page.Digest = xxhash.Sum64(inventory.encoding(page.DedupWindows)) | 1
 	}
 	return found(page)
 }

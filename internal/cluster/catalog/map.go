@@ -80,6 +80,8 @@ type Map struct {
 	// settingsStamp is what the shards know the settings by; see settings.go.
 	settings      *api.Settings
 	settingsStamp uint64
+	// shortestWindow is that of the former dedup windows, and windowChangedAt when the last of them ended.
+	shortestWindow, windowChangedAt int64
 	// keyFloor is how many keys a loss in the catalog may have used, and lastSkip the version that said so.
 	keyFloor, lastSkip uint64
 	// era is zero until such a loss; see eras.go.

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -27,6 +29,12 @@ func (m *Map) ShardSettings() *record.Settings {
 	return &record.Settings{Version: m.settingsStamp, DedupWindow: m.settings.GetDedupWindow(), Retention: m.settings.GetRetention()}
 }
 
+// DedupWindows tells a sender for how long it may repeat a request.
+func (m *Map) DedupWindows() *api.DedupWindows {
+	present := m.keptSettings().GetDedupWindow()
+	return &api.DedupWindows{Present: present, Shortest: min(present, cmp.Or(m.shortestWindow, present)), ChangedAt: m.windowChangedAt}
+}
+
 // IgnoredFlags returns those flags of a node that differ from the cluster's settings.
 func (m *Map) IgnoredFlags(node *record.Member) []string {
 	if m.settings == nil {
@@ -42,6 +50,10 @@ func (m *Map) applySettings(c *record.Change, version uint64) {
 		merged := new(api.Settings)
 		proto.Merge(merged, m.settings)
 		proto.Merge(merged, c.Settings)
+		if before := m.settings.GetDedupWindow(); before != 0 && before != merged.GetDedupWindow() {
+			m.shortestWindow = min(before, cmp.Or(m.shortestWindow, before))
+			m.windowChangedAt = max(m.windowChangedAt, c.LoggedAt)
+		}
 		m.settings = merged
 	}
 	if isFounding || c.Settings != nil || c.Era != 0 {

@@ -36,7 +36,9 @@ type Config struct {
 	Hosts   guard.Hosts
 	// DeadLetterTopic, if not empty, takes the bad records. Otherwise one stops its partition.
 	DeadLetterTopic string
-	// DedupWindow is how long the cluster remembers request ids.
+	// DedupWindows returns the cluster's, as of the last Refresh.
+	DedupWindows func() client.DedupWindows
+	// DedupWindow, unless zero, is the longest that is relied on.
 	DedupWindow time.Duration
 	// AcceptRepeats goes on with records that may take effect a second time. It gains a partition that needs no operator,
 	// and is off because it breaks exactly once. Turn it on for one run, after a partition has stopped and said so.
