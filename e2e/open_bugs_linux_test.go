@@ -31,6 +31,7 @@ var bugScripts = []bugScript{
 	{mended: true, openBug: "migrated-wait-loses-its-route", folder: "upgrade"},
 	{mended: true, openBug: "migrated-wait-of-version-2", folder: "upgrade"},
 	{mended: true, openBug: "old-input-taken-twice-after-migration", folder: "upgrade"},
+	{mended: true, openBug: "copy-for-former-process", folder: "upgrade"},
 	{mended: true, openBug: "old-instances-lack-data", folder: "upgrade"},
 	{mended: true, openBug: "old-backlog-in-snapshot", folder: "upgrade"},
 	{mended: true, openBug: "old-event-subprocess-migrated", folder: "upgrade"},

@@ -1,6 +1,7 @@
 package messages
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
@@ -20,8 +21,10 @@ import (
 // noteInput keeps what hasTakenInput needs. r may be nil.
 func (mw *Waits) noteInput(w *messageWait, a api.Audience, r *api.Receiver) {
 	if a.Input != 0 {
-		taken := &record.TakenInput{Definition: w.inst.DefinitionKey, SinceVersion: r.GetSinceVersion(), UntilVersion: r.GetUntilVersion()}
-		mw.Rows.Put(alternativeKey(w.inst.Key, a.Input), mw.Encode(taken))
+		key := alternativeKey(w.inst.Key, a.Input)
+		taken := cmp.Or(rows.Load[record.TakenInput](mw.Rows, key), &record.TakenInput{Definition: w.inst.DefinitionKey})
+		narrowed, _ := mw.takenWith(taken, w, w.Element(), a, r)
+		mw.Rows.Put(key, mw.Encode(narrowed))
 	}
 	if a.Record != 0 && r != nil && (w.Element().Intake == nil || w.Element().Intake.ID != "") {
 		mw.Rows.Put(alternativeKey(w.inst.Key, api.MarkOfReceipt(a.Record, r.Connector)), mw.Encode(&record.TakenInput{Definition: w.inst.DefinitionKey}))
@@ -33,29 +36,51 @@ func (mw *Waits) hasTakenInput(w *messageWait, e *bpmn.Element, a api.Audience, 
 	if a.Input == 0 {
 		return false
 	}
-	switch taken := rows.Load[record.TakenInput](mw.Rows, alternativeKey(w.inst.Key, a.Input)); {
-	case taken == nil:
-		return slices.ContainsFunc(a.SameId, func(mark uint64) bool {
-			first := rows.Load[record.TakenInput](mw.Rows, alternativeKey(w.inst.Key, mark))
-			return first != nil && first.Definition != w.inst.DefinitionKey && !mw.wouldHaveGot(w, e.Route(), a, first.Definition)
-		})
-	case taken.Definition != w.inst.DefinitionKey:
-		return !mw.wouldHaveGot(w, e.Route(), a, taken.Definition)
-	default:
-		return r != nil && taken.UntilVersion != 0 && (r.UntilVersion < taken.SinceVersion || taken.UntilVersion < r.SinceVersion)
+	if taken := rows.Load[record.TakenInput](mw.Rows, alternativeKey(w.inst.Key, a.Input)); taken != nil {
+		_, isOwed := mw.takenWith(taken, w, e, a, r)
+		return !isOwed
 	}
-}
-
-// wouldHaveGot reports whether a former definition of an instance has an event with a route that gets a message.
-func (mw *Waits) wouldHaveGot(w *messageWait, route bpmn.Route, a api.Audience, definition uint64) bool {
-	elements := w.inst.Models(definition).Elements
-	mw.Meter.ChargeWork(len(elements))
-	return slices.ContainsFunc(elements, func(e *bpmn.Element) bool {
-		if !e.Awaits(w.Name) || e.Route() != route {
+	return slices.ContainsFunc(a.SameId, func(mark uint64) bool {
+		first := rows.Load[record.TakenInput](mw.Rows, alternativeKey(w.inst.Key, mark))
+		if first == nil {
 			return false
 		}
-		mw.Meter.ChargeWork(len(a.Receivers))
-		r := a.Receiver(mw.Instances.Models.Definition(definition), e.ID, e.Connector)
-		return e.Connector == 0 || r != nil && !r.Excluded
+		_, isOwed := mw.takenWith(first, w, e, a, r)
+		return !isOwed
 	})
+}
+
+// takenWith narrows what an instance has taken of an input to the versions that give it one more message, and reports whether any does.
+// That goes by the definition which it had when it took the first.
+func (mw *Waits) takenWith(taken *record.TakenInput, w *messageWait, e *bpmn.Element, a api.Audience, r *api.Receiver) (_ *record.TakenInput, isOwed bool) {
+	isOwed = true
+	if taken.Definition != w.inst.DefinitionKey {
+		r, isOwed = mw.wouldHaveGot(w, e.Route(), a, taken.Definition)
+	}
+	if r.GetUntilVersion() == 0 { // It names no versions.
+		return taken, isOwed
+	}
+	since := max(taken.SinceVersion, r.SinceVersion)
+	until := min(cmp.Or(taken.UntilVersion, r.UntilVersion), r.UntilVersion)
+	return &record.TakenInput{Definition: taken.Definition, SinceVersion: since, UntilVersion: until}, since <= until
+}
+
+// wouldHaveGot reports whether a former definition of an instance has an event with a route that gets a message, and by which receiver.
+// That is nil without a connector.
+func (mw *Waits) wouldHaveGot(w *messageWait, route bpmn.Route, a api.Audience, definition uint64) (_ *api.Receiver, gets bool) {
+	elements := w.inst.Models(definition).Elements
+	mw.Meter.ChargeWork(len(elements))
+	for _, e := range elements {
+		if !e.Awaits(w.Name) || e.Route() != route {
+			continue
+		}
+		if e.Connector == 0 {
+			return nil, true
+		}
+		mw.Meter.ChargeWork(len(a.Receivers))
+		if r := a.Receiver(mw.Instances.Models.Definition(definition), e.ID, e.Connector); r != nil && !r.Excluded {
+			return r, true
+		}
+	}
+	return nil, false
 }
