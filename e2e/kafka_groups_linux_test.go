@@ -52,10 +52,11 @@ func (m modeler) requireRefused(id string, elements ...ct.Element) {
 }
 
 // deployAccepting deploys a model that is refused unless it accepts repeats.
-func (m modeler) deployAccepting(id string, elements ...ct.Element) {
+func (m modeler) deployAccepting(id string, elements ...ct.Element) client.Definition {
 	m.requireRefused(id, elements...)
-	_, err := m.tryToDeploy(true, id, elements...)
+	made, err := m.tryToDeploy(true, id, elements...)
 	require.NoError(m.t, err)
+	return made.Definitions[0]
 }
 
 func (m modeler) delete(d client.Definition) {
@@ -202,6 +203,30 @@ func TestKafkaGroups(t *testing.T) {
 		for n, key := range keys {
 			require.Equal(t, string(records[n].Value), m.received(key))
 		}
+	})
+
+	run("an instance that moves to a renamed message takes each record once and in order", func(t *testing.T, c topicRig) {
+		m := c.nodes.modeler(t)
+		taking := func(condition string) ct.Fields { return c.taking(condition, ct.Fields{"resultExpression": "=value"}) }
+		m.deploy("p", ct.Start("", nil), ct.Hold("scan", taking("=true")))
+		key := m.start("p")
+		both := m.deployAccepting("p", ct.Start("", nil), ct.Hold("scan", taking("=false")).And("on-renamed", "renamed", taking("=true")))
+		renamed := m.deploy("p", ct.Start("", nil), ct.Hold("renamed", taking("=true")))
+		migrate := func(to client.Definition) error {
+			return m.Migrate(t.Context(), client.MigrateRequest{InstanceKey: key, DefinitionKey: to.Key, MapUnchanged: true})
+		}
+		require.ErrorContains(t, migrate(renamed), "twice or late")
+		for i, target := range []client.Definition{both, renamed, {}} {
+			c.put(0, fmt.Sprintf(`{"n":%d}`, 2*i), fmt.Sprintf(`{"n":%d}`, 2*i+1))
+			h := c.connectors(c.nodes.Cluster).start()
+			c.awaitCommitted(2*i + 2)
+			h.signal(syscall.SIGTERM)
+			c.setOffset(c.topic, 0)
+			if target.Key != 0 {
+				require.NoError(t, migrate(target))
+			}
+		}
+		require.Equal(t, `{"n":0}{"n":1}{"n":2}{"n":3}{"n":4}{"n":5}`, m.received(key))
 	})
 
 	run("two groups of one process keep their message's id", func(t *testing.T, c topicRig) {

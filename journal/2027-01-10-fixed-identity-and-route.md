@@ -56,11 +56,9 @@ The `connect` of `a46fcb10` still asks its questions, and a node that ignored th
 
 ## What is left
 
-- A wait with a new message or key is new to every input, so the repeat of a call from before its deployment can reach one instance of the new version. Recall prevented that. Refusing it would forbid renaming any message.
-- An event that a migration adds gets the buffered inputs that the instance has not taken, although it may have taken later ones under another name. Declining those would lose what P2 owes to a new wait.
 - Sources are compared as the model spells them, so two spellings by different secrets are two sources.
 - A deleted version with instances and another id does not make the catalog guard conditions and keys.
-- Of 1,500 seeds of the random test, 196 fails. Two webhooks give one message id, and the second call counts as a repeat of one that the instance had passed over under an earlier model.
-  That is what a message id means, and the test's model is stricter.
+
+A renamed message, the order at an added event and seed 196 of the random test were left too. [The next entry](2027-01-10-where-an-input-goes.md) has those.
 
 The [review of the tests](runs/2027-01-10-connector-tests.md) says what became of each that the prototype deleted.

@@ -8,7 +8,7 @@
 
 **Earlier.** None has been tried. The instance would have to note when the last input that it took was stored, and decline earlier ones under other names.
 
-**Fix.** A migration that replaces a route is refused. A mended condition can be had under the old message, where the instance has overtaken what it rejected. An event that is added beside the old one still gets the buffered inputs that nothing in the instance has taken, as a later element of one model does. See [the decision](../2027-01-10-fixed-identity-and-route.md).
+**Fix.** A migration that replaces a route is refused. A mended condition can be had under the old message, where the instance has overtaken what it rejected. An event that is added beside the old one still gets the buffered inputs that nothing in the instance has taken, as [any wait that opens late](../2027-01-10-where-an-input-goes.md) does. See [the decision](../2027-01-10-fixed-identity-and-route.md).
 
 **Test.** `TestAMigrationThatWouldChangeARouteIsRefused`, and the check of order in `TestAnInstanceTakesOnceWhatItsConnectorAccepts`.
 

@@ -47,3 +47,20 @@ of each migration to another message, and it still requires each record once.
 
 Of the 25 for connectors, 23 held. renamed-message-comes-twice ends at the refusal of its migration, and `TestARepeatIsNotTakenAgainAfterItsMessageIsRenamed` stands for it.
 changed-catch-takes-twice has no verdict, as at `a46fcb10`, because no record is taken before its kill. The subtest "records whose answers were lost are taken once" of `TestKafkaGroups` stands for it.
+
+## A second review
+
+This one is not by the author of the above.
+
+| change | verdict |
+|---|---|
+| Fourteen Kafka subtests accept repeats | Sound. Each asserts the refusal first, and keeps its fault and its exact counts. |
+| Three subtests assert the refusal of a deployment, and one that of a migration | Sound under the ruling, since their triggers are refused by default. They no longer show anything of what follows `acceptRepeats`, and the manual promises nothing for a reset offset then. |
+| The churn test | Its accounting is unchanged. No instance changes its message in it any more, so **the way round had no test with Kafka**. The subtest "an instance that moves to a renamed message" has that now, with reset offsets but without the churn's faults. |
+| The repeated start no longer compared replies | **Weaker than it had to be.** It compares them again, except across the changed mapping, where it requires the reply without a key. |
+| The replacement of renamed-message-comes-twice | **Weaker:** it used a webhook and ended at the refusal. The new subtest has the script's records in the buffer of the new name, and migrates by the way round. |
+| The replacement of changed-catch-takes-twice | As strict. It has the same kill and deployment, shows that a record was taken and none committed, and does not allow the partition to stop. |
+
+[Refusing renamings](../2027-01-10-where-an-input-goes.md) changed further tests. Those that rename or rekey a message deploy by `redirect`, which accepts that refusal and no other, and their assertions are unchanged.
+`TestTheRestOfAConnectorMayChangeFreely` changes the key only with the webhook, and `TestEventsMayBeAddedRenamedAndRemovedFreely` is `TestAnInstanceCanGainAndLoseEvents`.
+The script of old-version-loses-its-key now needs `acceptRepeats`. `copy_for_former_process.py` tests the copy for a process from which an earlier release has migrated an instance.

@@ -19,7 +19,11 @@ import (
 type version struct {
 	*record.Identities
 	isDeleted bool
+	// isSettled says that no input from its time is to be repeated; see destinations.go.
+	isSettled bool
 }
+
+const orAccept = "repeat this with acceptRepeats (--accept-repeats) once no sender has anything to repeat"
 
 // history returns the versions of a process, oldest first.
 func (m *Map) history(id string, cmd *record.CatalogCommand) (all []version, _ *api.Response) {
@@ -27,8 +31,9 @@ func (m *Map) history(id string, cmd *record.CatalogCommand) (all []version, _ *
 	for _, identities := range cmd.EarlierIdentities {
 		earlier[identities.Definition] = identities
 	}
+	settled := m.settledVersions(id)
 	for _, d := range m.versions[id] {
-		v := version{d.Identities, m.deleted[d.Definition.Key]}
+		v := version{d.Identities, m.deleted[d.Definition.Key], settled[d.Definition.Key]}
 		if v.Identities == nil {
 			v.Identities = earlier[d.Definition.Key]
 		}
@@ -60,7 +65,6 @@ func inForce(history []version) (identities map[string]*record.Identity, isMixed
 
 // refusalOfChange compares the identities of a process before and after a change, for the subjects of the version that it concerns.
 func refusalOfChange(id string, concerned *record.Identities, before, after []version) *api.Response {
-	const orAccept = "repeat this with acceptRepeats (--accept-repeats) once no sender has anything to repeat"
 	was, isMixed := inForce(before)
 	now, _ := inForce(after)
 	for _, identity := range concerned.List {
@@ -75,7 +79,7 @@ func refusalOfChange(id string, concerned *record.Identities, before, after []ve
 				"so the repeat of an earlier input would act again: delete the versions with the old id, or %s", api.Bare(id), old.Subject, orAccept)
 		}
 	}
-	return nil
+	return refusalOfDestinations(id, concerned, before, after)
 }
 
 // refusalOfVersions returns nil if a command's files may be deployed.

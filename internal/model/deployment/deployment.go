@@ -202,15 +202,6 @@ func (p *parser) listNames(deployed *record.Deployed, process *bpmn.Process) {
 	}
 }
 
-// IdentitiesOf returns a model's in the form that the catalog compares.
-func IdentitiesOf(process *bpmn.Process) *record.Identities {
-	identities := new(record.Identities)
-	for _, i := range process.Identities() {
-		identities.List = append(identities.List, &record.Identity{Subject: i.Subject, Digest: i.Digest, Selection: i.Selection})
-	}
-	return identities
-}
-
 func (p *parser) decisions(r *api.Resource, source *record.Source) error {
 	graph, err := dmn.Parse(r.Name, r.Content)
 	if err != nil {

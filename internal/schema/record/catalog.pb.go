@@ -1116,9 +1116,12 @@ type Identities struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	List  []*Identity            `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"`
 	// Only in a CatalogCommand: the key of their definition.
-	Definition    uint64 `protobuf:"varint,2,opt,name=definition,proto3" json:"definition,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Definition   uint64         `protobuf:"varint,2,opt,name=definition,proto3" json:"definition,omitempty"`
+	Destinations []*Destination `protobuf:"bytes,3,rep,name=destinations,proto3" json:"destinations,omitempty"`
+	// Their deployment has accepted repeats.
+	AcceptsRepeats bool `protobuf:"varint,4,opt,name=accepts_repeats,json=acceptsRepeats,proto3" json:"accepts_repeats,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Identities) Reset() {
@@ -1165,6 +1168,152 @@ func (x *Identities) GetDefinition() uint64 {
 	return 0
 }
 
+func (x *Identities) GetDestinations() []*Destination {
+	if x != nil {
+		return x.Destinations
+	}
+	return nil
+}
+
+func (x *Identities) GetAcceptsRepeats() bool {
+	if x != nil {
+		return x.AcceptsRepeats
+	}
+	return false
+}
+
+// Destination is as in package bpmn, with digests for texts.
+type Destination struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Source  string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// Zero stands for none.
+	Condition     uint64         `protobuf:"fixed64,3,opt,name=condition,proto3" json:"condition,omitempty"`
+	Requirements  []*Requirement `protobuf:"bytes,4,rep,name=requirements,proto3" json:"requirements,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Destination) Reset() {
+	*x = Destination{}
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Destination) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Destination) ProtoMessage() {}
+
+func (x *Destination) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Destination.ProtoReflect.Descriptor instead.
+func (*Destination) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Destination) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *Destination) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Destination) GetCondition() uint64 {
+	if x != nil {
+		return x.Condition
+	}
+	return 0
+}
+
+func (x *Destination) GetRequirements() []*Requirement {
+	if x != nil {
+		return x.Requirements
+	}
+	return nil
+}
+
+// Requirement is as in package feel, with digests for texts.
+type Requirement struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Variable uint64                 `protobuf:"fixed64,1,opt,name=variable,proto3" json:"variable,omitempty"`
+	// Ascending.
+	Values        []uint64 `protobuf:"fixed64,2,rep,packed,name=values,proto3" json:"values,omitempty"`
+	IsNegated     bool     `protobuf:"varint,3,opt,name=is_negated,json=isNegated,proto3" json:"is_negated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Requirement) Reset() {
+	*x = Requirement{}
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Requirement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Requirement) ProtoMessage() {}
+
+func (x *Requirement) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Requirement.ProtoReflect.Descriptor instead.
+func (*Requirement) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Requirement) GetVariable() uint64 {
+	if x != nil {
+		return x.Variable
+	}
+	return 0
+}
+
+func (x *Requirement) GetValues() []uint64 {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *Requirement) GetIsNegated() bool {
+	if x != nil {
+		return x.IsNegated
+	}
+	return false
+}
+
 type Identity struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Subject       string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
@@ -1176,7 +1325,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1337,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1350,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{10}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Identity) GetSubject() string {
@@ -1276,7 +1425,7 @@ type CatalogCommand struct {
 
 func (x *CatalogCommand) Reset() {
 	*x = CatalogCommand{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[11]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1437,7 @@ func (x *CatalogCommand) String() string {
 func (*CatalogCommand) ProtoMessage() {}
 
 func (x *CatalogCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[11]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1450,7 @@ func (x *CatalogCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogCommand.ProtoReflect.Descriptor instead.
 func (*CatalogCommand) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{11}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CatalogCommand) GetJoin() *Member {
@@ -1526,7 +1675,7 @@ type Arrangement struct {
 
 func (x *Arrangement) Reset() {
 	*x = Arrangement{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[12]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1687,7 @@ func (x *Arrangement) String() string {
 func (*Arrangement) ProtoMessage() {}
 
 func (x *Arrangement) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[12]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1700,7 @@ func (x *Arrangement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrangement.ProtoReflect.Descriptor instead.
 func (*Arrangement) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{12}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Arrangement) GetAfter() uint64 {
@@ -1580,7 +1729,7 @@ type TermStart struct {
 
 func (x *TermStart) Reset() {
 	*x = TermStart{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[13]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1741,7 @@ func (x *TermStart) String() string {
 func (*TermStart) ProtoMessage() {}
 
 func (x *TermStart) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[13]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1754,7 @@ func (x *TermStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
 func (*TermStart) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{13}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TermStart) GetCachedVersion() uint64 {
@@ -1632,7 +1781,7 @@ type MoveOutcome struct {
 
 func (x *MoveOutcome) Reset() {
 	*x = MoveOutcome{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[14]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1793,7 @@ func (x *MoveOutcome) String() string {
 func (*MoveOutcome) ProtoMessage() {}
 
 func (x *MoveOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[14]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1806,7 @@ func (x *MoveOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveOutcome.ProtoReflect.Descriptor instead.
 func (*MoveOutcome) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{14}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MoveOutcome) GetMove() uint64 {
@@ -1687,7 +1836,7 @@ type DeployAnswer struct {
 
 func (x *DeployAnswer) Reset() {
 	*x = DeployAnswer{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[15]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1848,7 @@ func (x *DeployAnswer) String() string {
 func (*DeployAnswer) ProtoMessage() {}
 
 func (x *DeployAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[15]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1861,7 @@ func (x *DeployAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeployAnswer.ProtoReflect.Descriptor instead.
 func (*DeployAnswer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{15}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeployAnswer) GetFingerprint() uint64 {
@@ -1747,7 +1896,7 @@ type Answered struct {
 
 func (x *Answered) Reset() {
 	*x = Answered{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[16]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1908,7 @@ func (x *Answered) String() string {
 func (*Answered) ProtoMessage() {}
 
 func (x *Answered) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[16]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1921,7 @@ func (x *Answered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answered.ProtoReflect.Descriptor instead.
 func (*Answered) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{16}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Answered) GetRequestIds() []string {
@@ -1909,13 +2058,25 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x10binds_deployment\x18\x84\x02 \x01(\bR\x0fbindsDeployment\x12?\n" +
 	"\n" +
 	"identities\x18\xac\x02 \x01(\v2\x1e.millrace.record.v1.IdentitiesR\n" +
-	"identitiesJ\x04\b!\x10\"J\x04\b\"\x10#J\x04\b$\x10%\"^\n" +
+	"identitiesJ\x04\b!\x10\"J\x04\b\"\x10#J\x04\b$\x10%\"\xcc\x01\n" +
 	"\n" +
 	"Identities\x120\n" +
 	"\x04list\x18\x01 \x03(\v2\x1c.millrace.record.v1.IdentityR\x04list\x12\x1e\n" +
 	"\n" +
 	"definition\x18\x02 \x01(\x04R\n" +
-	"definition\"Z\n" +
+	"definition\x12C\n" +
+	"\fdestinations\x18\x03 \x03(\v2\x1f.millrace.record.v1.DestinationR\fdestinations\x12'\n" +
+	"\x0faccepts_repeats\x18\x04 \x01(\bR\x0eacceptsRepeats\"\xa2\x01\n" +
+	"\vDestination\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
+	"\tcondition\x18\x03 \x01(\x06R\tcondition\x12C\n" +
+	"\frequirements\x18\x04 \x03(\v2\x1f.millrace.record.v1.RequirementR\frequirements\"`\n" +
+	"\vRequirement\x12\x1a\n" +
+	"\bvariable\x18\x01 \x01(\x06R\bvariable\x12\x16\n" +
+	"\x06values\x18\x02 \x03(\x06R\x06values\x12\x1d\n" +
+	"\n" +
+	"is_negated\x18\x03 \x01(\bR\tisNegated\"Z\n" +
 	"\bIdentity\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x1c\n" +
@@ -1988,7 +2149,7 @@ func file_millrace_record_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_millrace_record_v1_catalog_proto_rawDescData
 }
 
-var file_millrace_record_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_millrace_record_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_millrace_record_v1_catalog_proto_goTypes = []any{
 	(*Change)(nil),             // 0: millrace.record.v1.Change
 	(*Survivor)(nil),           // 1: millrace.record.v1.Survivor
@@ -2000,26 +2161,28 @@ var file_millrace_record_v1_catalog_proto_goTypes = []any{
 	(*Source)(nil),             // 7: millrace.record.v1.Source
 	(*Deployed)(nil),           // 8: millrace.record.v1.Deployed
 	(*Identities)(nil),         // 9: millrace.record.v1.Identities
-	(*Identity)(nil),           // 10: millrace.record.v1.Identity
-	(*CatalogCommand)(nil),     // 11: millrace.record.v1.CatalogCommand
-	(*Arrangement)(nil),        // 12: millrace.record.v1.Arrangement
-	(*TermStart)(nil),          // 13: millrace.record.v1.TermStart
-	(*MoveOutcome)(nil),        // 14: millrace.record.v1.MoveOutcome
-	(*DeployAnswer)(nil),       // 15: millrace.record.v1.DeployAnswer
-	(*Answered)(nil),           // 16: millrace.record.v1.Answered
-	(*api.IndexVariable)(nil),  // 17: millrace.v1.IndexVariable
-	(*Loss)(nil),               // 18: millrace.record.v1.Loss
-	(*api.Tenant)(nil),         // 19: millrace.v1.Tenant
-	(*api.Settings)(nil),       // 20: millrace.v1.Settings
-	(*api.Requirements)(nil),   // 21: millrace.v1.Requirements
-	(*api.Decision)(nil),       // 22: millrace.v1.Decision
-	(*api.Form)(nil),           // 23: millrace.v1.Form
-	(*api.Definition)(nil),     // 24: millrace.v1.Definition
-	(*api.SuspendProcess)(nil), // 25: millrace.v1.SuspendProcess
-	(*api.Drain)(nil),          // 26: millrace.v1.Drain
-	(*api.SaveTenant)(nil),     // 27: millrace.v1.SaveTenant
-	(*SignOut)(nil),            // 28: millrace.record.v1.SignOut
-	(*api.Deployment)(nil),     // 29: millrace.v1.Deployment
+	(*Destination)(nil),        // 10: millrace.record.v1.Destination
+	(*Requirement)(nil),        // 11: millrace.record.v1.Requirement
+	(*Identity)(nil),           // 12: millrace.record.v1.Identity
+	(*CatalogCommand)(nil),     // 13: millrace.record.v1.CatalogCommand
+	(*Arrangement)(nil),        // 14: millrace.record.v1.Arrangement
+	(*TermStart)(nil),          // 15: millrace.record.v1.TermStart
+	(*MoveOutcome)(nil),        // 16: millrace.record.v1.MoveOutcome
+	(*DeployAnswer)(nil),       // 17: millrace.record.v1.DeployAnswer
+	(*Answered)(nil),           // 18: millrace.record.v1.Answered
+	(*api.IndexVariable)(nil),  // 19: millrace.v1.IndexVariable
+	(*Loss)(nil),               // 20: millrace.record.v1.Loss
+	(*api.Tenant)(nil),         // 21: millrace.v1.Tenant
+	(*api.Settings)(nil),       // 22: millrace.v1.Settings
+	(*api.Requirements)(nil),   // 23: millrace.v1.Requirements
+	(*api.Decision)(nil),       // 24: millrace.v1.Decision
+	(*api.Form)(nil),           // 25: millrace.v1.Form
+	(*api.Definition)(nil),     // 26: millrace.v1.Definition
+	(*api.SuspendProcess)(nil), // 27: millrace.v1.SuspendProcess
+	(*api.Drain)(nil),          // 28: millrace.v1.Drain
+	(*api.SaveTenant)(nil),     // 29: millrace.v1.SaveTenant
+	(*SignOut)(nil),            // 30: millrace.record.v1.SignOut
+	(*api.Deployment)(nil),     // 31: millrace.v1.Deployment
 }
 var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
 	4,  // 0: millrace.record.v1.Change.members:type_name -> millrace.record.v1.Member
@@ -2027,45 +2190,47 @@ var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
 	5,  // 2: millrace.record.v1.Change.catalog:type_name -> millrace.record.v1.Placement
 	7,  // 3: millrace.record.v1.Change.sources:type_name -> millrace.record.v1.Source
 	6,  // 4: millrace.record.v1.Change.moves:type_name -> millrace.record.v1.Move
-	17, // 5: millrace.record.v1.Change.index:type_name -> millrace.v1.IndexVariable
+	19, // 5: millrace.record.v1.Change.index:type_name -> millrace.v1.IndexVariable
 	3,  // 6: millrace.record.v1.Change.restored:type_name -> millrace.record.v1.Restoration
 	1,  // 7: millrace.record.v1.Change.survivor:type_name -> millrace.record.v1.Survivor
-	18, // 8: millrace.record.v1.Change.loss:type_name -> millrace.record.v1.Loss
+	20, // 8: millrace.record.v1.Change.loss:type_name -> millrace.record.v1.Loss
 	2,  // 9: millrace.record.v1.Change.catchers:type_name -> millrace.record.v1.Catcher
-	19, // 10: millrace.record.v1.Change.tenant:type_name -> millrace.v1.Tenant
-	20, // 11: millrace.record.v1.Change.settings:type_name -> millrace.v1.Settings
-	16, // 12: millrace.record.v1.Change.answered:type_name -> millrace.record.v1.Answered
+	21, // 10: millrace.record.v1.Change.tenant:type_name -> millrace.v1.Tenant
+	22, // 11: millrace.record.v1.Change.settings:type_name -> millrace.v1.Settings
+	18, // 12: millrace.record.v1.Change.answered:type_name -> millrace.record.v1.Answered
 	5,  // 13: millrace.record.v1.Move.to:type_name -> millrace.record.v1.Placement
 	8,  // 14: millrace.record.v1.Source.processes:type_name -> millrace.record.v1.Deployed
-	21, // 15: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
-	22, // 16: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
-	23, // 17: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
-	24, // 18: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
+	23, // 15: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
+	24, // 16: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
+	25, // 17: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
+	26, // 18: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
 	9,  // 19: millrace.record.v1.Deployed.identities:type_name -> millrace.record.v1.Identities
-	10, // 20: millrace.record.v1.Identities.list:type_name -> millrace.record.v1.Identity
-	4,  // 21: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
-	7,  // 22: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
-	9,  // 23: millrace.record.v1.CatalogCommand.earlier_identities:type_name -> millrace.record.v1.Identities
-	25, // 24: millrace.record.v1.CatalogCommand.suspend:type_name -> millrace.v1.SuspendProcess
-	17, // 25: millrace.record.v1.CatalogCommand.index:type_name -> millrace.v1.IndexVariable
-	12, // 26: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
-	14, // 27: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
-	26, // 28: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
-	13, // 29: millrace.record.v1.CatalogCommand.term_start:type_name -> millrace.record.v1.TermStart
-	12, // 30: millrace.record.v1.CatalogCommand.relog:type_name -> millrace.record.v1.Arrangement
-	1,  // 31: millrace.record.v1.CatalogCommand.survivor:type_name -> millrace.record.v1.Survivor
-	18, // 32: millrace.record.v1.CatalogCommand.loss:type_name -> millrace.record.v1.Loss
-	27, // 33: millrace.record.v1.CatalogCommand.tenant:type_name -> millrace.v1.SaveTenant
-	28, // 34: millrace.record.v1.CatalogCommand.sign_out:type_name -> millrace.record.v1.SignOut
-	20, // 35: millrace.record.v1.CatalogCommand.settings:type_name -> millrace.v1.Settings
-	0,  // 36: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
-	29, // 37: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
-	15, // 38: millrace.record.v1.Answered.answer:type_name -> millrace.record.v1.DeployAnswer
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	12, // 20: millrace.record.v1.Identities.list:type_name -> millrace.record.v1.Identity
+	10, // 21: millrace.record.v1.Identities.destinations:type_name -> millrace.record.v1.Destination
+	11, // 22: millrace.record.v1.Destination.requirements:type_name -> millrace.record.v1.Requirement
+	4,  // 23: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
+	7,  // 24: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
+	9,  // 25: millrace.record.v1.CatalogCommand.earlier_identities:type_name -> millrace.record.v1.Identities
+	27, // 26: millrace.record.v1.CatalogCommand.suspend:type_name -> millrace.v1.SuspendProcess
+	19, // 27: millrace.record.v1.CatalogCommand.index:type_name -> millrace.v1.IndexVariable
+	14, // 28: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
+	16, // 29: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
+	28, // 30: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
+	15, // 31: millrace.record.v1.CatalogCommand.term_start:type_name -> millrace.record.v1.TermStart
+	14, // 32: millrace.record.v1.CatalogCommand.relog:type_name -> millrace.record.v1.Arrangement
+	1,  // 33: millrace.record.v1.CatalogCommand.survivor:type_name -> millrace.record.v1.Survivor
+	20, // 34: millrace.record.v1.CatalogCommand.loss:type_name -> millrace.record.v1.Loss
+	29, // 35: millrace.record.v1.CatalogCommand.tenant:type_name -> millrace.v1.SaveTenant
+	30, // 36: millrace.record.v1.CatalogCommand.sign_out:type_name -> millrace.record.v1.SignOut
+	22, // 37: millrace.record.v1.CatalogCommand.settings:type_name -> millrace.v1.Settings
+	0,  // 38: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
+	31, // 39: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
+	17, // 40: millrace.record.v1.Answered.answer:type_name -> millrace.record.v1.DeployAnswer
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_catalog_proto_init() }
@@ -2081,7 +2246,7 @@ func file_millrace_record_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_catalog_proto_rawDesc), len(file_millrace_record_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
