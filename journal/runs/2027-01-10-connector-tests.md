@@ -63,4 +63,4 @@ This one is not by the author of the above.
 
 [Refusing renamings](../2027-01-10-where-an-input-goes.md) changed further tests. Those that rename or rekey a message deploy by `redirect`, which accepts that refusal and no other, and their assertions are unchanged.
 `TestTheRestOfAConnectorMayChangeFreely` changes the key only with the webhook, and `TestEventsMayBeAddedRenamedAndRemovedFreely` is `TestAnInstanceCanGainAndLoseEvents`.
-The script of old-version-loses-its-key now needs `acceptRepeats`. `copy_for_former_process.py` tests the copy for a process from which an earlier release has migrated an instance.
+The scripts of old-version-loses-its-key and old-input-taken-twice-after-migration now need `acceptRepeats`, and hold with it. `copy_for_former_process.py` tests the copy for a process from which an earlier release has migrated an instance.

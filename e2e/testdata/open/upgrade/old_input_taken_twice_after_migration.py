@@ -2,9 +2,9 @@
 from webhooks import *
 
 
-def deploy(name: str, ids: str) -> str:
+def deploy(name: str, ids: str, query: str = "") -> str:
     waits = [element("intermediateCatchEvent", id, hook("w") + ON_MESSAGE) for id in ids]
-    return c.deploy(model(process("p", chain(start(), *waits, end())), message(name)))[0]
+    return c.deploy(model(process("p", chain(start(), *waits, end())), message(name)), query=query)[0]
 
 
 def migrate(definition: str) -> int:
@@ -23,7 +23,7 @@ stop(old)
 c.upgrade()
 connect(c)
 renamed = migrate(deploy("B", "cdf"))
-assert migrate(deploy("A", "cdf")) == 204
+assert migrate(deploy("A", "cdf", "?acceptRepeats=true")) == 204
 send("w", 2)
 assert until(30, lambda: 2 in taken(c, key))
 verdict(renamed != 409 or taken(c, key) != [1, 2], f"the migration to another message got {renamed}, and the instance has taken the calls {taken(c, key)}")
