@@ -32,6 +32,7 @@ var bugScripts = []bugScript{
 	{mended: true, openBug: "migrated-wait-of-version-2", folder: "upgrade"},
 	{mended: true, openBug: "old-input-taken-twice-after-migration", folder: "upgrade"},
 	{mended: true, openBug: "copy-for-former-process", folder: "upgrade"},
+	{openBug: "repeat-across-old-renaming", folder: "upgrade"},
 	{mended: true, openBug: "old-instances-lack-data", folder: "upgrade"},
 	{mended: true, openBug: "old-backlog-in-snapshot", folder: "upgrade"},
 	{mended: true, openBug: "old-event-subprocess-migrated", folder: "upgrade"},

@@ -54,3 +54,7 @@ The test's model now knows that case, and `TestAMessageIDThatAnInstanceHasOverta
 `connect` trusted its own flag, 24 hours by default, and [repeated records whose ids a cluster with a shorter window had forgotten](bugs/2027-01-10-connect-ignores-dedup-window.md).
 Reading the present setting is not enough, because an id keeps the window of the time at which it was stored. Noting the window with the batch was weighed, but misses one
 that is lowered and raised again. So the inventory, which is read before each batch anyway, has the present window, the shortest so far and the time of the last change.
+
+## What is left
+
+A renaming that `a46fcb10` has deployed cannot be refused any more, so [a repeat across it and the upgrade acts again](bugs/2027-01-10-repeat-across-old-renaming.md).
