@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/shard/state"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 const (
@@ -73,6 +74,25 @@ func TestEachMissedOccurrenceOfACycleCountsFromItsOwnDueTime(t *testing.T) {
 		c.sendAt(at * state.Second)
 	}
 	require.Equal(t, 3, c.takenAt(10*minute))
+}
+
+// Without an outage, both occurrences wait for the signal when it comes.
+func TestASignalReachesTheWaitsBehindAllTimersThatWereDueBeforeIt(t *testing.T) {
+	taken := func(isOnTime bool) int {
+		c := newDayLongCluster(t)
+		c.deploy("p", hearsSignal+"work: serviceTask; job work\ntick: boundaryEvent; on work; non-interrupting; cycle R2/PT1M\nstart -> work\ntick -> take")
+		c.must("r", "", start("p", "", nil))
+		if isOnTime {
+			c.takenAt(61 * state.Second)
+			c.takenAt(121 * state.Second)
+		}
+		c.sendAt(3 * minute)
+		return c.takenAt(10 * minute)
+	}
+	require.Equal(t, 2, taken(true))
+	afterOutage := taken(false)
+	require.NotZero(t, afterOutage, knownissue.Worse)
+	knownissue.Expect(t, "signal-passes-late-timer", "actual : 1", func(t testing.TB) { require.Equal(t, 2, afterOutage) })
 }
 
 func TestATimerThatASuspensionHeldCountsFromTheResumption(t *testing.T) {
