@@ -75,9 +75,9 @@ We had `a46fcb10` store random clusters with suspended instances, and compared i
 
 Of the first 94 that differed, a step was held in 36, a message went to the inbox instead of lapsing in 35, and 19 had a race or a random number. **Four differed because a repair had passed queued inputs.**
 In three the operator's value now wins, and in one a condition sees a later write. Setting watched variables back at the thaw mended one difference and caused three, so it was undone.
-The 109 that differ in the second sample were not sorted. A list of just the repaired instances cannot be sound, because a buffered message and another member's queue leave no trace in a journal. So the manual has operators list all that are suspended.
+A [later check](runs/2027-01-10-check-of-suspension.md#upgraded-clusters) sorted the second sample, in which most differences came from the harness's skewed clocks. A list of just the repaired instances cannot be sound, because a buffered message and another member's queue leave no trace in a journal. So the manual has operators list all that are suspended.
 
-`internal/shard/thaw_test.go` keeps 99 of the clusters that agree. To make more, take `thaw_compare_test.go` from `ee605a33`, copy it into `a46fcb10`, and run `TestWriteFrozen` there with `FROZEN_DIR` set and `-trials 2000`. The fixture is some of those files, joined and compressed.
+`internal/shard/thaw_test.go` keeps 99 of the clusters that agree. To make more, take `thaw_compare_test.go` from `ee605a33`, copy it into `a46fcb10`, set the drama's skews to zero, and run `TestWriteFrozen` there with `FROZEN_DIR` set and `-trials 2000`. The fixture is some of those files, joined and compressed.
 
 ## Cost
 
