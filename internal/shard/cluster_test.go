@@ -62,9 +62,7 @@ type replica struct {
 	// dir grows by a letter with each split, and successors counts those that have taken one.
 	dir        string
 	successors int
-	// skew is the error of its clock.
-	skew    int64
-	awaited []awaited
+	awaited    []awaited
 }
 
 func newReplica(t testing.TB, slots keys.Range, cacheBytes int) *replica {
@@ -174,7 +172,7 @@ func (c *cluster) owner(slot uint32) *replica {
 func (c *cluster) home(key uint64) *replica { return c.owner(keys.Slot(key)) }
 
 func (c *cluster) commit(r *replica, commands ...*record.Command) []Result {
-	e := entry{earliest: c.now + r.skew, latest: c.now + r.skew + c.doubt}
+	e := entry{earliest: c.now, latest: c.now + c.doubt}
 	for _, cmd := range commands {
 		e.commands = append(e.commands, marshal(cmd))
 	}
@@ -321,7 +319,7 @@ func work(timers, deliveries, sweeps uint32) *record.Command {
 // workOff has each shard do what is due, and reports whether there was anything.
 func (c *cluster) workOff() (worked bool) {
 	for _, r := range c.shards {
-		for b := r.Pending(); b.Delivering || min(r.FirstTimer(), b.NextSweep) <= c.now+r.skew; b = r.Pending() {
+		for b := r.Pending(); b.Delivering || min(r.FirstTimer(), b.NextSweep) <= c.now; b = r.Pending() {
 			c.commit(r, work(512, 512, 256))
 			worked = true
 		}

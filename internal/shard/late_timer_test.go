@@ -25,7 +25,7 @@ func (c *cluster) sendAt(millis int64) {
 // takenAt lets the timers fire, and counts the messages and signals that all instances have then taken.
 func (c *cluster) takenAt(millis int64) (taken int) {
 	c.now = epoch + millis
-	c.carryMeasured(0)
+	c.carryAll()
 	for _, key := range c.allInstances() {
 		taken += c.countEvents(key, "MESSAGE_RECEIVED") + c.countEvents(key, "SIGNAL_RECEIVED")
 	}

@@ -109,7 +109,7 @@ func TestAResumptionThatReleasesNoStepDoesNotWaitForTheShardOfASignal(t *testing
 	require.True(t, c.acknowledged("resume", suspension(key, true)))
 	require.Contains(t, c.openJobs(), "rest")
 	c.waitWithoutNames(120)
-	c.carryMeasured(0)
+	c.carryAll()
 	require.Equal(t, 1, c.countEvents(key, "SIGNAL_RECEIVED"))
 	require.Zero(t, c.countEvents(key, "TIMER_FIRED"))
 }
@@ -125,7 +125,7 @@ func TestAResumptionThatReleasesAStepPassesNoOwedSignal(t *testing.T) {
 	c.waitWithoutNames(1)
 	require.False(t, c.acknowledged("resume", suspension(key, true)))
 	c.waitWithoutNames(120)
-	c.carryMeasured(0)
+	c.carryAll()
 	require.Equal(t, 1, c.countEvents(key, "SIGNAL_RECEIVED"))
 	require.True(t, c.stateOf(key).Ended())
 }

@@ -114,7 +114,7 @@ func (c *cluster) tellFamily(steps []string, suspends bool) string {
 		if job == "message" || c.submit(c.command(fmt.Sprint(n), "", req)).Code != api.Code_OK {
 			refused = append(refused, req)
 		}
-		c.carryMeasured(0)
+		c.carryAll()
 		if !c.shards[0].ClockMayStand {
 			c.now += 1000
 		}

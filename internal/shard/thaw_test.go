@@ -26,7 +26,6 @@ import (
 type frozenCluster struct {
 	Now         int64
 	Slots       []keys.Range
-	Skews       []int64
 	Rows        [][][2][]byte
 	Definitions map[string]uint64
 	Deployments uint64
@@ -59,7 +58,6 @@ func (f *frozenCluster) open(t *testing.T) *cluster {
 	}
 	for n, slots := range f.Slots {
 		r := newReplica(t, slots, 64<<20)
-		r.skew = f.Skews[n]
 		r.store.Confine(0, func(_, _ []byte) bool { return true })
 		for _, row := range f.Rows[n] {
 			r.store.Put(row[0], append([]byte{}, row[1]...))
@@ -76,7 +74,7 @@ func (f *frozenCluster) open(t *testing.T) *cluster {
 func (c *cluster) calmDown() {
 	for range 3 {
 		c.now++
-		c.carryMeasured(0)
+		c.carryAll()
 		c.workOff()
 	}
 }
@@ -137,7 +135,7 @@ func (c *cluster) mustHaveThawed(versionsBefore map[uint64]uint64) {
 
 func TestSuspendedInstancesOfVersionThreeEndAsTheyWouldHaveThere(t *testing.T) {
 	all := readFrozenClusters(t)
-	require.Len(t, all, 99)
+	require.Len(t, all, 100)
 	for n, f := range all {
 		t.Run(fmt.Sprint(n), func(t *testing.T) {
 			t.Parallel()
