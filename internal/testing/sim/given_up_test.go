@@ -121,6 +121,7 @@ func TestGivenUpNodesThatAreCutOffAddNoPoints(t *testing.T) {
 		w.sever(pair, []*node{survivor})
 		restart := w.stopAll(record.Kill, pair...)
 		w.sleep(5 * time.Second)
+		w.splitsTime = true // Each side is to have a catalog, and so a keeper of the time.
 		w.leaveToSurvivors(pair)
 		restart()
 		for range 20 {
