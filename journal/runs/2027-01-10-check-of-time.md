@@ -25,6 +25,8 @@ The proof that intervals meet holds by reading. It says nothing about their widt
 - Three nodes lost none of 1,938 messages with 10 s to live that were sent through three steps of 12 s and three restarts after eight hours.
 - Nine nodes, with all three of the catalog's down: a restart of the others, a pause of 8 s, a cell without its saved time, and a step of 1.2 s. Each time 18 starts had rising times, and their timers fired.
   After a step of 6 s, writes stopped for 13.5 s, and timers were late. The catalog's return and a wipe of one of its nodes cost nothing.
+- A backup of three nodes that were an hour behind was restored, and its 30 overdue timers fired at once. One of nine nodes that were 30 s ahead refused all writes for those 30 s and said why, as the manual describes. `a46fcb10` has no such wait.
+- `millrace dev`, with its clock pinned in 2001 and in 2096, fired a timer for `now()` plus an hour and one for a duration exactly at their millisecond.
 
 ## Tests that the change altered
 
@@ -37,11 +39,11 @@ The proof that intervals meet holds by reading. It says nothing about their widt
 | `TestALoneNodeThatBootedWithItsClockAhead` | Its four more minutes follow from the slow time, and belong to a known issue. |
 | The tests of `mesh/clock_test.go` and `replica/queues_test.go` | Only names and arguments changed. |
 
-Two scripts failed by chance, and both were wrong themselves.
+Two scripts failed by chance, and both were wrong themselves. They now pass for all the seeds below.
 
 - `TestGivenUpNodesThatAreCutOffAddNoPoints` failed for 24 of 60 seeds, by up to 52 µs between intervals. It has two catalogs on purpose, and so two keepers. It now says so, and its own assertions are unchanged.
 - `TestANodeWithAChangeThatTheCatalogHasReplacedStops` failed in 8 of 240 runs with `-script-seeds 60`, and in 3 of 120 on `a46fcb10`. It sent one deployment a second after the recovery, and took a refusal for want of a leader as a failure. It now repeats a refused one for up to 5 s.
 
 ## Not tried
 
-Real nodes behind slow or one-sided links, a split or a move of the catalog during a step, raw clocks that are over 100 ppm off, and macOS, whose raw clock runs on during sleep.
+The upgrade with a cell that is off, new nodes, a recovered catalog, a long idle period, real nodes behind slow or one-sided links, a split or a move of the catalog during a step, raw clocks that are over 100 ppm off, and macOS, whose raw clock runs on during sleep.
