@@ -33,6 +33,7 @@ var bugScripts = []bugScript{
 	{mended: true, openBug: "old-input-taken-twice-after-migration", folder: "upgrade"},
 	{mended: true, openBug: "copy-for-former-process", folder: "upgrade"},
 	{openBug: "repeat-across-old-renaming", folder: "upgrade"},
+	{openBug: "added-event-takes-old-input", folder: "upgrade"},
 	{mended: true, openBug: "old-instances-lack-data", folder: "upgrade"},
 	{mended: true, openBug: "old-backlog-in-snapshot", folder: "upgrade"},
 	{mended: true, openBug: "old-event-subprocess-migrated", folder: "upgrade"},
