@@ -38,7 +38,8 @@ at a webhook with a plain start event is started by the repeat of the other's ca
 ## Runs that failed
 
 `go test -tags clients -run StockClients ./e2e` failed once, in `TestStockClientsOfTwoTenantsKeepApartUnderFaults/pyzeebe`, when a command timed out. The cores were saturated, and the wall clock jumped by three minutes.
-Its nodes had logged "cannot find a quorum of clocks that agree" before that jump. It was not repeated, and the cause is not known.
+Its nodes had logged "cannot find a quorum of clocks that agree" before that jump. It passed when run alone on a later commit, and the cause is not known.
+Of 300 seeds of the connectors' random test, only the known 196 failed.
 
 ## The edited tests
 

@@ -7,7 +7,7 @@ def deploy(**conditions: str) -> str:
     events = "".join(element("boundaryEvent", name, hook("w", activationCondition=condition) + ON_MESSAGE.replace('"m"', f'"m{name}"'),
                              'attachedToRef="hold" cancelActivity="false"')[1] for name, condition in conditions.items())
     messages = [message(name).replace('id="m"', f'id="m{name}"') for name in conditions]
-    return c.deploy(model(process("p", chain(start(), job("hold"), end()), events), *messages))[0]
+    return c.deploy(model(process("p", chain(start(), job("hold"), end()), events), *messages), query="?acceptRepeats=true")[0]
 
 
 c = OldCluster(release="-v3")
