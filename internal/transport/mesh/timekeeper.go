@@ -91,16 +91,27 @@ func (m *Mesh) KeepTime(c Catalog) {
 	})
 }
 
-// narrow takes step 3. It moves each end of the noted interval inwards, towards the bounds that the wall clocks had then.
-// Where those are out of reach, it aims at the nearest that are not. Otherwise one end would outrun the other, and all writes would wait.
+// towards moves each end inwards by up to credit, towards the bounds of the wall clocks. If those lie outside the interval, it aims at
+// the nearest that are within reach. Otherwise one end would outrun the other, and all writes would wait.
+func (t Interval) towards(low, high, credit time.Duration) Interval {
+	maxLow := min(t.Low+credit, t.High)
+	minHigh := max(t.High-credit, t.Low)
+	switch {
+	case low > t.High:
+		high -= low - maxLow
+	case high < t.Low:
+		low += minHigh - high
+	}
+	t.Low = min(max(low, t.Low), maxLow)
+	t.High = max(min(high, t.High), minHigh)
+	return t
+}
+
+// narrow takes step 3. It is given the bounds that the wall clocks had when the interval was noted.
 func (m *Mesh) narrow(noted Interval, low, high time.Duration) {
 	credit := ppm(noted.Uptime-m.keeper.spentUntil, 2*(widening-maxDrift))
 	m.keeper.spentUntil = noted.Uptime
-	narrowed := noted
-	maxLow := min(noted.Low+credit, noted.High)
-	minHigh := max(noted.High-credit, noted.Low)
-	narrowed.Low = min(max(low+max(0, minHigh-high), noted.Low), maxLow)
-	narrowed.High = max(min(high-max(0, low-maxLow), noted.High), minHigh)
+	narrowed := noted.towards(low, high, credit)
 	own := m.Interval()
 	narrowed = narrowed.at(own.Uptime)
 	if own.meets(narrowed) {
