@@ -3,7 +3,8 @@
 Date: 2027-01-10
 
 The check ran real nodes on four shared cores for 35 minutes, while other changes were still landing. No run lost or doubled an acknowledged write, or showed a gap in a journal.
-It found [a wrong deadline after a blackout](../bugs/2027-01-10-deadline-from-before-blackout.md), which is mended, and that [a blackout makes all shards wait for the catalog](../bugs/2027-01-10-blackout-needs-catalog.md), which is open.
+It found [a wrong deadline after a blackout](../bugs/2027-01-10-deadline-from-before-blackout.md) and [a time that left the right clocks](../bugs/2027-01-10-narrowing-leaves-right-clocks.md), which are mended.
+That [a blackout makes all shards wait for the catalog](../bugs/2027-01-10-blackout-needs-catalog.md) is open.
 
 ## The machine's clock moved
 
@@ -17,7 +18,7 @@ Both checkers now measure the movement. They allow for it where one of the engin
 
 ## Runs
 
-`P` stands for `promisecheck -procs 1 -node-flags '--cores 1 --memory 768MiB'`. The first column's runs are of the commits between "Start a stored model by the names that it was deployed with" and this entry.
+`P` stands for `promisecheck -procs 1 -node-flags '--cores 1 --memory 768MiB'`. The runs are of the commits between "Start a stored model by the names that it was deployed with" and this entry.
 
 | command | while the clock moved | judged again with the allowance | without the trigger |
 |---|---|---|---|
@@ -37,25 +38,29 @@ Both checkers now measure the movement. They allow for it where one of the engin
 - **(c) A disk was wiped just before all nodes rebooted.** The shards with a replica on it waited, as is [known](../bugs/2027-01-09-lost-disk-beside-reboot.md), and so did a sound one, for want of the time.
   `millrace recover` then took over its 30 s, on cores that two builds had saturated. All the groups had leaders within a minute.
 - **(d) One start of 68,016 writes got its 504 after 8.16 s,** in a flood and a partition, beside a compiler and two other clusters. That episode and three others held with the same seed on the unchanged program, without the compiler. We take it for a starved core, on that one repeat.
-- **(e) Six of 228 inputs missed the wait behind a timer,** although they were alive or sent after its due time by the wall clock. The cluster's time lagged by up to 150 ms, and by that time they came too early. The guarantees now say so.
+- **(e) Six of 228 such inputs missed the wait behind a timer,** although they were alive or sent after its due time by the wall clock. The cluster's time lagged by up to 150 ms, and by that time they came too early. The guarantees now say so.
 
 These ran on the unchanged program, while the machine's clock was steady.
 
 | run | result |
 |---|---|
 | The six runs of `make test-promises` | Held. |
-LATER
+| `verify --seed 810 --schedule floods --duration 1m` | Held. The latest timer was 0.6 s late. |
+| The upgrade as above with `-seed 805 -duration 2m` | Held. |
+| Our checker, seeds 722 and 724, 150 and 70 s | Held. |
+| The first command with `-seed 800 -grow 2 -duration 5m -rate 5` | Failed: six timers were up to 5.8 s late, while one replica had a wrong clock and another a link of 1 s. That is [slow-pair-late](../bugs/2027-01-02-slow-pair-late.md). None was late in the other 23 episodes, with 49 moves. |
+| The third command with `-seed 802 -duration 5m` | Failed: two timers were due up to 0.1 ms early, and four 2 ms after their stamps allow. That is a [new bug](../bugs/2027-01-10-narrowing-leaves-right-clocks.md). |
 
 ## A checker of our own
 
 It kills, pauses and wipes one, two or all of four nodes, under 12 stories a second. Inverting the observations made each of its rules below fail. `promisecheck` already had the rules for suspension.
 
-| promise | rule | cases in the two runs that held |
+| promise | rule | cases in the three runs that held |
 |---|---|---|
-| A wait behind a timer counts from its due time. | It gets a message that was alive then, or a signal that was sent later, and none that was over. The timer may be in a child. | OWN1 |
-| An erasure reaches the feed. | A reader that follows and one that comes later each get one `INSTANCE_ERASED` for the instance and for its child, last. The later one gets no variable. | OWN2 |
-| An empty page means no match. | Five kinds of search for what was acknowledged either find it or are refused. | OWN3 |
-| The cluster has one time. | Five starts in a row have rising times. | OWN4 |
+| A wait behind a timer counts from its due time. | It gets a message that was alive then, or a signal that was sent later, and none that was over. The timer may be in a child. | 1,582, with 87 inputs that had expired before a late timer fired |
+| An erasure reaches the feed. | A reader that follows and one that comes later each get one `INSTANCE_ERASED` for the instance and for its child, last. The later one gets no variable. | 1,492 |
+| An empty page means no match. | Five kinds of search for what was acknowledged either find it or are refused. | 2,725 |
+| The cluster has one time. | Five starts in a row have rising times. | 391 |
 
 ## What the checkers now excuse
 
