@@ -12,6 +12,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/gateway/zeebepb"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // An endlessQueue answers every poll in full. Each job has an instance of its own, with the same key.
@@ -165,4 +166,20 @@ func TestAJobThatIsNoLongerLeasedToAStreamDoesNotCount(t *testing.T) {
 			require.Greater(t, done, 300, name)
 		})
 	}
+}
+
+func TestANewStreamIsNotHeldUpByOneSlowJob(t *testing.T) {
+	var atFirst, afterIt int
+	synctest.Test(t, func(t *testing.T) {
+		q := streamTo(t, 8, 5*time.Minute, func(job uint64) time.Duration {
+			if job == 1 {
+				return time.Minute
+			}
+			return time.Second
+		})
+		atFirst, _ = q.during(50 * time.Second)
+		afterIt, _ = q.during(time.Minute)
+	})
+	require.Greater(t, afterIt, 100, knownissue.Worse)
+	knownissue.Expect(t, "stream-starts-slowly", "Should not be zero", func(t testing.TB) { require.NotZero(t, atFirst) })
 }
