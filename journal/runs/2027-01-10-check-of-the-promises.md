@@ -2,7 +2,7 @@
 
 Date: 2027-01-10
 
-The check ran real nodes on four shared cores for 35 minutes, while other changes were still landing. No run lost or doubled an acknowledged write, or showed a gap in a journal.
+The check ran real nodes on four shared cores for 40 minutes, while other changes were still landing. No run lost or doubled an acknowledged write, or showed a gap in a journal.
 It found [a wrong deadline after a blackout](../bugs/2027-01-10-deadline-from-before-blackout.md) and [a time that left the right clocks](../bugs/2027-01-10-narrowing-leaves-right-clocks.md), which are mended.
 That [a blackout makes all shards wait for the catalog](../bugs/2027-01-10-blackout-needs-catalog.md) is open.
 
@@ -49,7 +49,8 @@ These ran on the unchanged program, while the machine's clock was steady.
 | The upgrade as above with `-seed 805 -duration 2m` | Held. |
 | Our checker, seeds 722 and 724, 150 and 70 s | Held. |
 | The first command with `-seed 800 -grow 2 -duration 5m -rate 5` | Failed: six timers were up to 5.8 s late, while one replica had a wrong clock and another a link of 1 s. That is [slow-pair-late](../bugs/2027-01-02-slow-pair-late.md). None was late in the other 23 episodes, with 49 moves. |
-| The third command with `-seed 802 -duration 5m` | Failed: two timers were due up to 0.1 ms early, and four 2 ms after their stamps allow. That is a [new bug](../bugs/2027-01-10-narrowing-leaves-right-clocks.md). |
+| The third command with `-seed 802 -duration 5m` | Failed: two timers were due up to 0.1 ms early, and four 2 ms after their stamps allow. That is a [new bug](../bugs/2027-01-10-narrowing-leaves-right-clocks.md). With its fix, the same command held. |
+| The fifth command with `-seed 804 -duration 4m -faults reboot,reboot2,rebootall`, after both fixes | Held, through 18 blackouts. |
 
 ## A checker of our own
 
