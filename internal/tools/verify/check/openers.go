@@ -25,6 +25,10 @@ func (in *instance) findOpeners() {
 		}
 		if w := opens[s]; w != nil {
 			w.prompt = prompt
+			w.promptedAt = prompt.Time
+			if timer := triggers[prompt]; timer != nil && prompt.Type == record.TimerFired {
+				w.promptedAt = min(prompt.Time, timer.opened.DueAt)
+			}
 			if prompt.cause != nil && (prompt.cause.Op == record.Publish || prompt.cause.Op == record.Signal) {
 				w.behind = triggers[prompt]
 			}
@@ -67,7 +71,7 @@ func (h *history) wasAnswered(w *wait, by record.Time) bool {
 func (h *history) findCauses(waits []*wait) {
 	for _, w := range waits {
 		w.held = h.heldReply(w)
-		w.causedAfter = w.prompt.Time.Add(-h.slack)
+		w.causedAfter = w.promptedAt.Add(-h.slack)
 		if w.behind != nil && !w.held {
 			w.causedAfter = min(w.causedAfter, max(w.behind.causedAfter, w.prompt.cause.offered))
 		}
@@ -77,7 +81,7 @@ func (h *history) findCauses(waits []*wait) {
 // claimedAfter is a time before which a message wait did not count as open.
 func (h *history) claimedAfter(w *wait) record.Time {
 	first := w.firstOfItsRun()
-	if first.behind != nil && !first.held {
+	if first.behind != nil && !first.held || first.prompt.Type == record.TimerFired {
 		return first.causedAfter
 	}
 	return h.committed(first.opened)
