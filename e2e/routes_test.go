@@ -116,6 +116,9 @@ func useNodeRoutes(d endpoint) {
 	} {
 		require.Contains(d.t, d.must(get("%s", path)).body, want)
 	}
+	const month = 30 * 24 * 3600 * 1000
+	d.must(write("PATCH", object{"retention": month}, "/api/v1/settings"))
+	require.EqualValues(d.t, month, *read[rest.Settings](d, "/api/v1/settings").Retention)
 	require.Contains(d.t, d.send(post(nil, "/api/v1/shards/1/accept-data-loss")).body, "INVALID_STATE")
 	require.Contains(d.t, d.must(post(nil, "/api/v1/cluster/founding")).body, `"cluster":"`)
 	require.Contains(d.t, d.must(post(nil, "/api/v1/shards/1/set-aside?command=12345")).body, `"command":"12345"`)

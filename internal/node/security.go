@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"time"
@@ -89,11 +90,11 @@ type credentialSources struct {
 	peers *certs.Peers
 }
 
-// unchecked returns for how long each source has not been read, by its name.
+// unchecked returns for how long each source has not been read, by its name. Every node reports the revocations, so that the metric exists.
 func (s credentialSources) unchecked() map[string]time.Duration {
-	ages := map[string]time.Duration{}
+	ages := map[string]time.Duration{"revocations": 0}
 	if s.guard != nil {
-		ages = s.guard.Unchecked()
+		maps.Copy(ages, s.guard.Unchecked())
 	}
 	if s.peers != nil {
 		ages["revocations"] = s.peers.Unchecked()
