@@ -46,6 +46,7 @@ func TestGivenUpNodesStopWhenTheyMeetTheSurvivor(t *testing.T) {
 }
 
 func (w *world) meetGivenUpNodes(meanwhile func(*world)) {
+	w.splitsTime = true // Each side has a catalog, and so a keeper of the time.
 	pair := slices.Clone(w.nodes[:2])
 	survivor := w.nodes[2]
 	for _, n := range pair {
