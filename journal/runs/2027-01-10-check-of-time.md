@@ -44,6 +44,12 @@ Two scripts failed by chance, and both were wrong themselves. They now pass for 
 - `TestGivenUpNodesThatAreCutOffAddNoPoints` failed for 24 of 60 seeds, by up to 52 µs between intervals. It has two catalogs on purpose, and so two keepers. It now says so, and its own assertions are unchanged.
 - `TestANodeWithAChangeThatTheCatalogHasReplacedStops` failed in 8 of 240 runs with `-script-seeds 60`, and in 3 of 120 on `a46fcb10`. It sent one deployment a second after the recovery, and took a refusal for want of a leader as a failure. It now repeats a refused one for up to 5 s.
 
+The whole simulation then ran with `-seeds 40 -backup-seeds 2 -script-seeds 1 -nodes 48 -flat-nodes 48`, and two tests failed.
+
+- `TestGivenUpNodesStopWhenTheyMeetTheSurvivor` has two catalogs too, and got the same exemption.
+- `TestSeedsWithMoves` reported `expired-reaches-nobody` for the seeds 1000000008 and 1000000010. Each wait was behind a timer that a fault had delayed, and such a wait counts from the timer's due time.
+  The checker did not know that rule, and both pass now that it does.
+
 ## Not tried
 
 The upgrade with a cell that is off, new nodes, a recovered catalog, a long idle period, real nodes behind slow or one-sided links, a split or a move of the catalog during a step, raw clocks that are over 100 ppm off, and macOS, whose raw clock runs on during sleep.
