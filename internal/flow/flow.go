@@ -20,6 +20,7 @@
 //     Each process may take on work at the same rate, the level. The level falls while requests are
 //     delayed, and rises otherwise. So the heaviest processes are refused first, and alone. While requests to
 //     running instances are behind, all starts together are held to a small share. Timer cycles, whose work never ends, have a budget of their own.
+//     While a live follower loses ground, all starts together are held to what that one can do; see followers.go.
 //  5. Other nodes hear of refusals, and shed the same process's starts before they send them.
 //     Whatever else is refused is sent again within a window that shrinks with each refusal.
 //  6. The shard sizes its batches of timers and deliveries by the leader's Pace, and admits signals
@@ -160,14 +161,15 @@ type Refusal string
 
 // The refusals.
 const (
-	QueueFull     Refusal = "its queue for such requests is full"
-	TimersLate    Refusal = "the timers of this process are running late"
-	TimersCrowded Refusal = "this process sets timers for a time at which more are due than the shard can fire within 5 s: spread their due times, or add nodes"
-	CyclesFull    Refusal = "the timer cycles of this process take all the time that the shard has for cycles: make them rarer or cheaper, or add nodes"
-	Throttled     Refusal = "the instances of this process throw signals faster than they can be delivered"
-	CallsWaiting  Refusal = "the instances that this process has already called, or started by signals, are waiting for room"
-	DiskBehind    Refusal = "its disk is not keeping up"
-	DiskFull      Refusal = "its disk is nearly full"
-	TimeAhead     Refusal = "its time is ahead of the cluster's, and it takes no writes until that has caught up"
-	OverShare     Refusal = "this process brings more work than the shard can do in time"
+	QueueFull      Refusal = "its queue for such requests is full"
+	TimersLate     Refusal = "the timers of this process are running late"
+	TimersCrowded  Refusal = "this process sets timers for a time at which more are due than the shard can fire within 5 s: spread their due times, or add nodes"
+	CyclesFull     Refusal = "the timer cycles of this process take all the time that the shard has for cycles: make them rarer or cheaper, or add nodes"
+	Throttled      Refusal = "the instances of this process throw signals faster than they can be delivered"
+	CallsWaiting   Refusal = "the instances that this process has already called, or started by signals, are waiting for room"
+	FollowerBehind Refusal = "one of its replicas is on a machine that is not keeping up"
+	DiskBehind     Refusal = "its disk is not keeping up"
+	DiskFull       Refusal = "its disk is nearly full"
+	TimeAhead      Refusal = "its time is ahead of the cluster's, and it takes no writes until that has caught up"
+	OverShare      Refusal = "this process brings more work than the shard can do in time"
 )

@@ -79,6 +79,8 @@ type Facts struct {
 	BestSync, UsualSync time.Duration
 	// Backlog is how long a leader's next request to be applied has waited.
 	Backlog time.Duration
+	// FollowersBacklog is the longest that its node has as a follower of other groups, if that is too long for it to take them over.
+	FollowersBacklog time.Duration
 	// Bursting says that its node is working off a burst, which a new leader would begin again with cold caches.
 	Bursting bool
 	// HeldUp is as in Condition.

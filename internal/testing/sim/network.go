@@ -114,9 +114,12 @@ func (w *world) distance(from, to *node) time.Duration {
 // deliver hands a frame to whichever process the node runs by then.
 func (w *world) deliver(to *node, frame []byte, delay time.Duration) {
 	w.after(delay, func() {
-		if to.process != nil {
+		if p := to.process; p != nil {
 			to.spent.carry(frame)
-			to.process.engine.Receive(frame, func() { clear(frame) }) // A real node recycles it.
+			p.engine.Receive(frame, func() {
+				p.workOnBytes(len(frame), w.workPerFrameByte)
+				clear(frame) // A real node recycles it.
+			})
 		}
 	})
 }

@@ -24,6 +24,8 @@ type plan struct {
 	cores    uint32
 	// timePerWork is how long a node takes for one unit of the meter's work.
 	timePerWork time.Duration
+	// workPerRowByte is what a follower spends on each byte of a write set, and workPerFrameByte what any node spends on each that it receives.
+	workPerRowByte, workPerFrameByte float64
 	// neighbours is how many busy programs share each node's core.
 	neighbours int
 	sizes      engine.Sizes

@@ -67,6 +67,14 @@ func (p *process) work(work flow.Work) {
 	l.workingUntil = p.now + p.worked() + time.Duration(work)*p.timePerWork*time.Duration(sharing*(1+p.neighbours)*max(1, p.node.slowdown))
 }
 
+func (p *process) takeWriteSet(bytes int) { p.workOnBytes(bytes, p.workPerRowByte) }
+
+func (p *process) workOnBytes(bytes int, each float64) {
+	if each > 0 {
+		p.work(flow.Work(float64(bytes) * each))
+	}
+}
+
 func (p *process) CoreShare() float64 { return 1 / float64(1+p.neighbours) }
 
 // worked returns how far the running function is ahead of the world's clock.

@@ -1,0 +1,134 @@
+package flow
+
+import (
+	"sort"
+	"time"
+)
+
+// Followers that lose ground.
+//
+// The problem: a commit needs only the quicker follower's disk, and no follower's apply loop. So a leader could take on work
+// for ever that a slower machine never catches up with. That one could then not take over, and would need one snapshot after another.
+//
+// The invariant: starts are refused only for a follower that is applying the log, and has fallen further behind than it was. One that
+// is dead, hangs, crawls or waits for a snapshot holds up nothing, and neither does one that is catching up.
+//
+// The steps:
+//
+//  1. The leader marks in each tick how far it has applied the log, and how much work that was.
+//  2. From how far a follower has come, it reads off that follower's lag and speed.
+//  3. Once a follower has lost maxLoss, all starts together may take on only as much work as it does. That is
+//     less while the loss exceeds targetLoss, and more while it is smaller.
+
+// A Follower is what a leader knows of another replica.
+type Follower struct {
+	ID uint64
+	// Applied is the last entry that it is known to have applied.
+	Applied uint64
+	// RoundTrip is the time by which that knowledge lags, and Sync how long its disk takes for a write.
+	RoundTrip, Sync time.Duration
+}
+
+type followers struct {
+	// work is that of all the entries that the leader has applied in its term.
+	work  Work
+	marks []mark
+	each  map[uint64]*progress
+}
+
+// A mark says that the leader had applied the log up to an index at some time, and what followers.work was then.
+type mark struct {
+	at    time.Duration
+	index uint64
+	work  Work
+}
+
+// A progress is the record of one follower.
+type progress struct {
+	// work is how much of followers.work it has done. That last grew, or was all there is, at movedAt.
+	work    float64
+	movedAt time.Duration
+	// speed is the average of its work in a tick, and pace that of the leader's ticks which it gets through in one.
+	speed, pace float64
+	lag         time.Duration
+	// excused is the part of its lag that it has not lost, but came back with.
+	excused time.Duration
+	// It limits the starts until limitsUntil.
+	limitsUntil time.Duration
+}
+
+// tick returns the work that all starts together may take on in a tick, or zero if no follower limits that.
+func (f *followers) tick(applied uint64, reports []Follower, leaderSpeed float64, now time.Duration) (limit float64) {
+	if n := len(f.marks); n == 0 || f.marks[n-1].index < applied {
+		f.marks = append(f.marks, mark{now, applied, f.work})
+	}
+	needed := len(f.marks) - 1
+	for _, report := range reports {
+		p := f.each[report.ID]
+		if p == nil {
+			p = &progress{movedAt: now, pace: 1}
+			f.each[report.ID] = p
+		}
+		next := sort.Search(len(f.marks), func(i int) bool { return f.marks[i].index > report.Applied })
+		needed = min(needed, next-1)
+		work, lag := f.position(report.Applied, next, now)
+		p.advance(work, lag, now)
+		own := p.limit(report, lag, leaderSpeed, now)
+		if own > 0 && (limit == 0 || own < limit) {
+			limit = own
+		}
+	}
+	f.marks = f.marks[max(0, needed, len(f.marks)-maxMarks):]
+	return limit
+}
+
+// position returns the work up to an index, and how long ago the leader went beyond it. next is the first mark that is beyond it.
+func (f *followers) position(index uint64, next int, now time.Duration) (work float64, lag time.Duration) {
+	if next == len(f.marks) {
+		return float64(f.marks[next-1].work), 0
+	}
+	after := f.marks[next]
+	if next == 0 {
+		return 0, now - after.at
+	}
+	before := f.marks[next-1]
+	share := float64(index-before.index) / float64(after.index-before.index)
+	return float64(before.work) + share*float64(after.work-before.work), now - after.at
+}
+
+func (p *progress) advance(work float64, lag, now time.Duration) {
+	if lag == 0 || work > p.work {
+		p.movedAt = now
+	}
+	p.speed += (max(0, work-p.work) - p.speed) / followerTicks
+	p.work = work
+	p.pace += (max(0, 1-float64(lag-p.lag)/float64(Tick)) - p.pace) / followerTicks
+	p.lag = lag
+}
+
+// limit is step 3.
+func (p *progress) limit(report Follower, lag time.Duration, leaderSpeed float64, now time.Duration) float64 {
+	lag = max(0, lag-min(report.RoundTrip, longestRoundTrip))
+	least := lightLevel * leaderSpeed
+	p.excused = min(p.excused, lag)
+	loss := lag - p.excused
+	if now-p.movedAt > stalledAfter || report.Sync > crawlingSync || p.pace < crawlingPace {
+		p.excused = lag
+		p.limitsUntil = 0
+		return 0
+	}
+	if loss > maxLoss || now < p.limitsUntil && loss > targetLoss/2 {
+		p.limitsUntil = now + limitFor
+	}
+	if now >= p.limitsUntil {
+		return 0
+	}
+	// It is not enough that one which came back behind stays as far behind.
+	p.excused = max(0, p.excused-regainedPerTick)
+	return max(least, p.speed*max(leastOfFollower, float64(targetLoss)/float64(max(Tick, loss))))
+}
+
+// Followed must be called before each Tick, with the last entry that the leader has applied.
+func (s *Scheduler[T]) Followed(applied uint64, reports []Follower, now time.Duration) {
+	s.admission.ofFollowers = s.followers.tick(applied, reports, s.speed.perTick(), now)
+}
