@@ -130,5 +130,5 @@ func (p *progress) limit(report Follower, lag time.Duration, leaderSpeed float64
 
 // Followed must be called before each Tick, with the last entry that the leader has applied.
 func (s *Scheduler[T]) Followed(applied uint64, reports []Follower, now time.Duration) {
-	s.admission.ofFollowers = s.followers.tick(applied, reports, s.admission.foreseen.perTick(), now)
+	s.admission.ofFollowers = s.followers.tick(applied, reports, s.speed.perTick(), now)
 }

@@ -9,21 +9,13 @@ type foreseenSteps struct {
 	surplus float64
 	// small is the account.foreseen up to which a process has no real part in that.
 	small float64
-	// speed has a long memory. That of the moment is the nominal one while only the starts run, however slowly the machine does their steps.
-	speed speed
 }
 
-func (f *foreseenSteps) perTick() float64 {
-	return float64(Tick) / f.speed.nanosecondsPerUnit(windowPrior)
+func (f *foreseenSteps) refuse(c *account, speed float64, now time.Duration) bool {
+	return f.surplus > maxForeseenTicks*speed && (c.foreseen*c.crowd > f.small || now < c.unforeseenUntil)
 }
 
-func (f *foreseenSteps) refuse(c *account, now time.Duration) bool {
-	return f.surplus > maxForeseenTicks*f.perTick() && (c.foreseen*c.crowd > f.small || now < c.unforeseenUntil)
-}
-
-func (f *foreseenSteps) tick(accounts []*account) {
-	f.speed.decay(memory)
-	speed := f.perTick()
+func (f *foreseenSteps) tick(accounts []*account, speed float64) {
 	// Running instances can set any number of timers. Those close the door for no longer than a few seconds.
 	f.surplus = max(0, min(f.surplus, 3*maxForeseenTicks*speed)-maxLevel*speed)
 	var total, shares float64
