@@ -72,6 +72,7 @@ func TestAnEventMayBeAddedIfItsConditionShowsThatItTakesOtherInputs(t *testing.T
 		{`a.t = 1`, `a.t = "1"`, true},
 		{`true`, `false`, true},
 		{`a.t = 1`, `a.t = 1.0`, false},
+		{`a.t in []`, `a.t in []`, false},
 		{`a.t = "x"`, `b.t = "y"`, false},
 		{`a.t = "x"`, `a.t = "y" or b`, false},
 		{`a.t = "x"`, `a.t = "y" or a.t != "z"`, false},
@@ -88,6 +89,14 @@ func TestAnEventMayBeAddedIfItsConditionShowsThatItTakesOtherInputs(t *testing.T
 			_, err := r.tryToDeploy(twoEvents("="+c.old, "="+c.added), false)
 			require.Equal(t, c.isFree, err == nil, "%v", err)
 		})
+	}
+}
+
+func TestAStartWithoutAMessageMayChangeItsUnusedKey(t *testing.T) {
+	r := newEngine(t)
+	for _, key := range []string{"=request.body.parcel", "=request.body.booking"} {
+		_, err := r.tryToDeploy(ct.Process("p", ct.Start("", hook("scan", ct.Fields{"correlationKeyExpression": key}))), false)
+		require.NoError(t, err)
 	}
 }
 

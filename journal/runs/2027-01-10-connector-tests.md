@@ -64,3 +64,19 @@ This one is not by the author of the above.
 [Refusing renamings](../2027-01-10-where-an-input-goes.md) changed further tests. Those that rename or rekey a message deploy by `redirect`, which accepts that refusal and no other, and their assertions are unchanged.
 `TestTheRestOfAConnectorMayChangeFreely` changes the key only with the webhook, and `TestEventsMayBeAddedRenamedAndRemovedFreely` is `TestAnInstanceCanGainAndLoseEvents`.
 The scripts of old-version-loses-its-key and old-input-taken-twice-after-migration now need `acceptRepeats`, and hold with it. `copy_for_former_process.py` tests the copy for a process from which an earlier release has migrated an instance.
+
+## A third review
+
+This one is of the refusal of renamings, and not by its author.
+
+| change | verdict |
+|---|---|
+| About 30 deployments go by `redirect` | Sound. Their assertions are unchanged, and what they test can still be reached with `acceptRepeats`. `redirect` allows the refusal without requiring it, so they do not test it. `TestNoDeploymentLetsARepeatReachASecondInstance` and the random test do, the latter in both directions. |
+| `TestWebhooksFollowTheDeployments` deletes with `acceptRepeats` | Sound. It asserts no refusal, but `TestADeletionThatBringsBackAnotherMessageIsRefused` has that. |
+| A wait's key no longer changes freely | Sound, since that was one of the seven ways to a second instance. But the same case also showed that the unused key of a start without a message is free, and **that was lost**. `TestAStartWithoutAMessageMayChangeItsUnusedKey` restores it. |
+| The random test checks order by element | Stronger in most seeds, which had no check. It no longer compares two elements, which is right, as those have different messages or follow one another. |
+| The excuse `repeatsDeclined` | **Acceptable, but wider than its case.** It does not ask whether the instance has taken a later call, which is the reason given for it, and it requires nothing of the outcome. The checks for doubles and order still apply, and one fixed test has the exact outcome. In 300 seeds it applied to 1 call of 2,815, whose instance had taken a later one. |
+
+`TestRequirementsHoldWheneverTheirConditionDoes` compares `feel.Requirements` with the evaluator on random conditions. **It found one overlap that counted as disjoint:** `x in []` is true
+for the empty list, but required one of no values, so a message with that condition could be renamed without a refusal. An empty list now gives no requirement, and 300,000 conditions then held.
+`x in ["a"]` is true for the list `["a"]` too. That does no harm, because `x != "a"` is null there.

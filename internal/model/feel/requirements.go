@@ -7,7 +7,7 @@ import (
 )
 
 // A Requirement is something that holds whenever a condition is true: a variable, or a member of one, has one of
-// some values or, with IsNegated, none of them. Its texts are equal just where what they stand for is.
+// some values (or is a list of them) or, with IsNegated, none of them. Its texts are equal just where what they stand for is.
 type Requirement struct {
 	Variable  string
 	Values    []string
@@ -30,7 +30,7 @@ func requirementsOf(tree node) (all []Requirement, canHold bool) {
 	case inNode:
 		var operands []node
 		for _, test := range n.tests {
-			if list, ok := test.operand.(listNode); ok && test.operator == "" {
+			if list, ok := test.operand.(listNode); ok && test.operator == "" && len(list.items) > 0 { // [] in [] is true.
 				operands = append(operands, list.items...)
 			} else if test.operator == "" {
 				operands = append(operands, test.operand)
