@@ -26,8 +26,10 @@ type Config struct {
 	// LimitWait makes Place fail after some time, unless inTime has been called by then.
 	LimitWait func(time.Duration) (inTime func() bool)
 	// Limit is the cluster version as far as which the node goes.
-	Limit  uint32
-	Logger *slog.Logger
+	Limit uint32
+	// AcceptOldRepeats allows a backup that is from soon after a Redirection.
+	AcceptOldRepeats bool
+	Logger           *slog.Logger
 	// Refuse stops the node, because it cannot read the backup.
 	Refuse func(error)
 	// Loop is the control loop, and Background waits for the storage.
@@ -87,7 +89,7 @@ func Age(b backup.Times, at, now time.Time) string {
 // Refound makes the first change of a new cluster's catalog that of a restored one. It waits for the backup's storage
 // and for backups, which may be nil, because it records the restore in both.
 func (o *Origin) Refound(first *record.Change, cluster uint64, backups backup.Place) error {
-	if err := cmp.Or(o.Doubt, o.FindFiles()); err != nil {
+	if err := cmp.Or(o.Doubt, o.FindFiles(), o.refusalOfRepeats()); err != nil {
 		return fmt.Errorf("--restore: %w", err)
 	}
 	generation, err := o.claimGeneration(cluster, backups)
@@ -101,6 +103,19 @@ func (o *Origin) Refound(first *record.Change, cluster uint64, backups backup.Pl
 	first.Restored.AskedFor = max(0, o.config.At.UnixMilli())
 	first.ClusterVersion = max(first.ClusterVersion, o.catalog.ClusterVersion)
 	return nil
+}
+
+// refusalOfRepeats returns an error if an earlier release's backup remembers a call whose repeat this build would not recognise.
+func (o *Origin) refusalOfRepeats() error {
+	if o.config.AcceptOldRepeats || o.catalog.Settings() != nil { // Only data from before cluster version 4 has none.
+		return nil
+	}
+	last, err := LastRedirection(o.catalog, func(source *record.Source, _ *catalog.Definition) ([]byte, error) { return source.Xml, nil })
+	if err != nil || last.StoredUntil.UnixMilli()+o.catalog.DedupWindows().Present < o.Began {
+		return err
+	}
+	return fmt.Errorf("backup %s is from soon after %s, which has sent calls to another message, key or id, so the repeat of an earlier call would act again: "+
+		"add --accept-old-repeats if no sender has such a call to repeat, or else restore it with the release that wrote it, and then upgrade", o.Name, last.Change)
 }
 
 // Fill adds the backup's contents to a restored catalog that lacks them, as it may again after a crash. It returns an error if the

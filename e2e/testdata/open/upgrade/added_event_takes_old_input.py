@@ -19,6 +19,7 @@ both = deploy(old="=false", new="=true")
 send("w", 2)
 assert until(10, lambda: taken(c, key) == [1, 2])
 
+os.environ["MILLRACE_ACCEPT_OLD_REPEATS"] = "true"  # The switch would wait for the change of messages.
 c.upgrade()
 stop(connectors)
 connect(c)

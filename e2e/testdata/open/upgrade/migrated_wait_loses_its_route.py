@@ -59,6 +59,7 @@ for case in cases:
     send(case.hook, 2)
     assert case.id != "starved" or taken(c, case.key) == [1], "that release serves it"
 
+os.environ["MILLRACE_ACCEPT_OLD_REPEATS"] = "true"  # The switch would wait a day after these renamings.
 c.upgrade()
 if RELEASE == "-v2":
     stop(connectors)

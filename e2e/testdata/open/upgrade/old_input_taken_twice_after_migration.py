@@ -20,6 +20,7 @@ old = connect(c)
 send("w", 1)
 assert until(30, lambda: taken(c, key)) == [1]
 stop(old)
+os.environ["MILLRACE_ACCEPT_OLD_REPEATS"] = "true"  # The switch would wait for the change of messages.
 c.upgrade()
 connect(c)
 renamed = migrate(deploy("B", "cdf"))

@@ -1,31 +1,20 @@
-"""An earlier release renames the message of a wait and of a start, and recognises the repeat of an earlier call. So must this one, after the upgrade."""
-from webhooks import *
+"""The upgrade must wait after a renaming, name it, and recognise the repeat of an earlier call meanwhile. An operator can make it go on."""
+from renamings import *
 
+c = Renamed()
+assert c.call_both(c.second) == (1, [])
+c.install()
+assert until(60, lambda: c.has_logged(WAITS) or c.has_logged(HANDS_OVER)) and c.ready(40)
+outcome = c.call_both(c.second)
+if outcome != (1, []):
+    verdict(True, "one call has started %d instances, and a second waiting instance has taken %s" % outcome)
+assert c.has_logged("the deployment of version 2 of process") and not c.has_logged(HANDS_OVER)
+assert c.must("GET", "/api/v1/cluster")["clusterVersion"] == 3
 
-def deploy(name: str) -> None:
-    c.deploy(model(process("waiting", chain(start(), element("intermediateCatchEvent", "on", hook("wait") + ON_MESSAGE), end())), message("wait" + name)))
-    c.deploy(model(process("started", chain(start("on", hook("start") + ON_MESSAGE), end())), message("start" + name)))
-
-
-def call() -> int:
-    """Sends one call to each webhook, and returns how many instances have been started."""
-    send("wait", 1)
-    send("start", 1)
-    time.sleep(1)
-    return len(c.must("POST", "/v2/process-instances/search", {"filter": {"processDefinitionId": "started"}})["items"])
-
-
-c = OldCluster(release="-v3")
-deploy("A")
-first = c.start("waiting", {"k": "a"})
-connectors = connect(c)
-assert (call(), taken(c, first)) == (1, [1])
-deploy("B")
-second = c.start("waiting", {"k": "a"})
-assert (call(), taken(c, second)) == (1, [])
-
-c.upgrade()
-stop(connectors)
+os.environ["MILLRACE_ACCEPT_OLD_REPEATS"] = "true"
+c.install()
+assert until(40, lambda: c.has_logged(HANDS_OVER)) and c.ready(40)
+stop(c.connectors)
 connect(c)
-outcome = call(), taken(c, second)
-verdict(outcome != (1, []), "one call has started %d instances, and a second waiting instance has taken %s" % outcome)
+assert c.call_both(c.second, 2) == (2, [2])
+verdict(False, "the switch waited, and the repeats did nothing")
