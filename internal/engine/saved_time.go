@@ -31,9 +31,14 @@ func (e *Engine) Interval() mesh.Interval {
 
 func (e *Engine) timePath(folder string) string { return e.MarkPath("time-" + folder) }
 
-// loadTime returns the zero interval for a file that is missing or damaged.
+// loadTime returns the zero interval for a file that is missing or damaged, and for a node without data.
 func (e *Engine) loadTime(folder string) (saved mesh.Interval) {
 	if !e.KeepsUptime {
+		return saved
+	}
+	// The data that is gone may have been that of a split brain, whose catalog has kept another time in the same era.
+	if len(e.log.Groups()) == 0 {
+		_ = e.MarkFS.Remove(e.timePath(folder)) // It is usually absent, and the next save replaces it anyway.
 		return saved
 	}
 	file, err := e.MarkFS.Open(e.timePath(folder))

@@ -34,7 +34,7 @@ func TestGivenUpNodesStopWhenTheyMeetTheSurvivor(t *testing.T) {
 			w.must(w.eventually(time.Minute, func() bool { return w.nodes[0].process.engine.Catalog().Catalog.Id != 0 }), "their catalog does not move")
 		},
 	} {
-		for _, seed := range seeds(2) {
+		for _, seed := range append(seeds(2), 11) { // With the last, the two sides' times have parted when the two are wiped.
 			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
 				t.Parallel()
 				p := reliablePlan(seed, 3)
@@ -46,7 +46,6 @@ func TestGivenUpNodesStopWhenTheyMeetTheSurvivor(t *testing.T) {
 }
 
 func (w *world) meetGivenUpNodes(meanwhile func(*world)) {
-	w.splitsTime = true // Each side has a catalog, and so a keeper of the time.
 	pair := slices.Clone(w.nodes[:2])
 	survivor := w.nodes[2]
 	for _, n := range pair {
@@ -116,13 +115,12 @@ func TestASurvivorIsCopiedAndItsFormerPeersStop(t *testing.T) {
 func TestGivenUpNodesThatAreCutOffAddNoPoints(t *testing.T) {
 	t.Parallel()
 	mustRecover(t, pointsPlan(1, 3, time.Second, 5*time.Second), func(w *world) {
-		w.splitsTime = true // Each side has a catalog, and so a keeper of the time.
 		pair := w.nodes[:2]
 		survivor := w.nodes[2]
 		w.sever(pair, []*node{survivor})
 		restart := w.stopAll(record.Kill, pair...)
 		w.sleep(5 * time.Second)
-		w.splitsTime = true // Each side is to have a catalog, and so a keeper of the time.
+		survivor.keepsOwnTime = true
 		w.leaveToSurvivors(pair)
 		restart()
 		for range 20 {

@@ -12,7 +12,7 @@ func (w *world) compareIntervals() {
 	lows := map[era]time.Duration{}
 	highs := map[era]time.Duration{}
 	for _, n := range w.nodes {
-		if n.process == nil || n.process.engine == nil || n.mayStop { // The last may be of a split brain, with a catalog of its own.
+		if n.process == nil || n.process.engine == nil || n.keepsOwnTime || n.mayStop { // The last may be of a split brain too.
 			continue
 		}
 		t := n.process.engine.Interval()
