@@ -207,8 +207,8 @@ type wait struct {
 	// prompt is the input that led to it. If that is a published message or a signal, behind is the wait that took it.
 	prompt *step
 	behind *wait
-	// promptedAt is the time of that input, which for a timer is its due time.
-	promptedAt record.Time
+	// timer is the wait that has fired, if that is the input.
+	timer *wait
 	// held says that the opener's reply waited for it. Otherwise it counts from its cause, which came no sooner than causedAfter.
 	held        bool
 	causedAfter record.Time

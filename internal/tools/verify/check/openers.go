@@ -25,9 +25,8 @@ func (in *instance) findOpeners() {
 		}
 		if w := opens[s]; w != nil {
 			w.prompt = prompt
-			w.promptedAt = prompt.Time
-			if timer := triggers[prompt]; timer != nil && prompt.Type == record.TimerFired {
-				w.promptedAt = min(prompt.Time, timer.opened.DueAt)
+			if prompt.Type == record.TimerFired {
+				w.timer = triggers[prompt]
 			}
 			if prompt.cause != nil && (prompt.cause.Op == record.Publish || prompt.cause.Op == record.Signal) {
 				w.behind = triggers[prompt]
@@ -71,7 +70,10 @@ func (h *history) wasAnswered(w *wait, by record.Time) bool {
 func (h *history) findCauses(waits []*wait) {
 	for _, w := range waits {
 		w.held = h.heldReply(w)
-		w.causedAfter = w.promptedAt.Add(-h.slack)
+		w.causedAfter = w.prompt.Time.Add(-h.slack)
+		if w.timer != nil { // One that was set for the past counts from its own cause.
+			w.causedAfter = min(w.causedAfter, max(w.timer.causedAfter, w.timer.opened.DueAt.Add(-h.slack)))
+		}
 		if w.behind != nil && !w.held {
 			w.causedAfter = min(w.causedAfter, max(w.behind.causedAfter, w.prompt.cause.offered))
 		}

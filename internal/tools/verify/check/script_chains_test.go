@@ -137,6 +137,12 @@ func TestTheEdgesOfChainsRepairsAndSlowLinks(t *testing.T) {
 		{"a late wait takes a signal that came after its cause", "signal-spares-latecomers", hearBehindTimer(50_050), asItIs, true},
 		{"a late wait takes a signal that was acknowledged before its cause", "signal-spares-latecomers", hearBehindTimer(50_400), asItIs, false},
 		{"a wait behind a late timer takes a signal from after the due time", "signal-spares-latecomers", hearBehindTimer(50_400), func(s script) { s.event(1063, 2).DueAt = at(50_050) }, true},
+		{"a wait behind a timer for the past takes a signal from before its setting", "signal-spares-latecomers", hearBehindTimer(50_400), func(s script) {
+			s.call("start1063").Exchange = exchange(50_380, 200)
+			s.event(1063, 1).Time = at(50_385)
+			s.event(1063, 2).Time = at(50_385)
+			s.event(1063, 2).DueAt = at(50_050)
+		}, false},
 		{"a signal is never accepted beside a dead shard", "dead-shard-refuses-nothing", neverAccept, asItIs, false},
 		{"a signal is never accepted while its name's shard is down", "dead-shard-refuses-nothing", neverAccept, func(s script) {
 			s.call("signal").Key = 1069
