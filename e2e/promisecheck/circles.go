@@ -91,7 +91,7 @@ func behindSignals(rule string) func(*verdict, *Story) {
 		at, opened := v.opened[s.ID+"-2"]
 		v.need("message-lost", v.taken(first) != nil, v.about(s, "%v", first))
 		v.need("signal-missed", opened, v.about(s, "the chain of %v never reached its end", first))
-		v.need("acknowledged-before-wait", at <= first.ackAt()+2*ms, v.about(s, "behind %d signals, the wait opened %d ms after %v", s.Numbers["length"], (at-first.ackAt())/ms, first))
+		v.need("acknowledged-before-wait", at <= v.latestStamp(first.ackAt()), v.about(s, "behind %d signals, the wait opened %d ms after %v", s.Numbers["length"], (at-first.ackAt())/ms, first))
 		v.need(rule, v.taken(second) != nil, v.about(s, "behind %d signals, %v", s.Numbers["length"], second))
 	}
 }
