@@ -661,7 +661,7 @@ func TestANodeWithAChangeThatTheCatalogHasReplacedStops(t *testing.T) {
 					var c *record.Call
 					w.eventually(5*time.Second, func() bool { // The catalog may still be electing a leader.
 						c = w.call(rest[1], w.identify(record.Request{Op: record.Deploy, Process: revised, Revision: 3 + revision}))
-						return isStored(c) || !c.Refused()
+						return c.Status != 503
 					})
 					w.must(isStored(c), "a deployment got %s", c.Exchange)
 				}

@@ -127,11 +127,7 @@ func (w *world) overloadSlowCell(t *testing.T, fault func(*world, *node)) {
 		latest = max(latest, w.latestTimerOf(sample[:1]))
 	}
 	t.Logf("goodput %.1f; the slow node was %s behind, then %s, and %s after the load; timers were %s late", goodput, first.backlog, second.backlog, left, latest)
-	least := 0.8 * parcelCapacity
-	if fault != nil {
-		least = 0.7 * parcelCapacity // For half of the time, the cell had one machine fewer than that capacity needs.
-	}
-	w.must(goodput > least, "the goodput was %.1f for each node", goodput)
+	w.must(goodput > 0.8*parcelCapacity, "the goodput was %.1f for each node", goodput)
 	w.must(latest <= promisedDelay, "a timer was %s late", latest)
 	w.must(left < time.Second, "the slow node is %s behind, 10 s after the load", left)
 	w.must(afterwards.refused == 0, "%d starts were refused 10 s after the load", afterwards.refused)

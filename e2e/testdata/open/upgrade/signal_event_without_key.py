@@ -7,6 +7,12 @@ for name in names:
     c.deploy(model(signal_named(name), process(name, chain(start(), hear("h", name), job("j"), end()))))
 waiting = {name: [c.start(name) for _ in range(12)] for name in names}
 send = lambda name, call: call("POST", "/v2/signals/broadcast", {"signalName": name}, headers={"Idempotency-Key": name})
+# This one is sent in calm, and reaches every shard with its key, so nothing excuses a refusal.
+c.deploy(model(signal_named("calm"), process("calm", chain(start(), hear("h", "calm"), job("j"), end()))))
+for _ in range(96):
+    c.start("calm")
+calm = send("calm", c.must)["signalKey"]
+time.sleep(2)
 for node in 2, 3:
     c.procs[node].send_signal(signal.SIGSTOP)
 time.sleep(4)
@@ -29,6 +35,7 @@ def search(key):
     raise AssertionError(page)
 
 
+assert search(calm) == 96, "a signal whose deliveries all have its key is not found whole"
 found = [search(key) for key in keys.values()]
 erasures = [c.call("POST", "/v2/process-instances/deletion", {"filter": {"signalKey": key}})[0] for key in keys.values()]
 assert erasures == [200 if count is not None else 409 for count in found], (found, erasures)
