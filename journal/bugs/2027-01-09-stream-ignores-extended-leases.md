@@ -8,6 +8,6 @@
 
 **Fix.** The window adds the extension that the instance's wait shows.
 
-**Test.** `TestAWindowFollowsExtensionsAndSuspensions` in `internal/gateway/zeebe`.
+**Test.** `TestASampleFollowsTheExtensionOfItsLease` in `internal/gateway/zeebe`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A suspended instance's jobs do not count.
 
-**Test.** `TestAWindowFollowsExtensionsAndSuspensions` in `internal/gateway/zeebe`.
+**Test.** Since cluster version 4, a suspended instance takes the result at once, and that fix is gone. `TestASuspendedInstanceShowsNoWaitForAJobThatIsCompleted` in `internal/shard` guards the cause.
 
 **Cost.** A worker that still has such jobs may be sent as many more.
