@@ -79,10 +79,11 @@ Each run begins with a healthy group that has a leader. In every state it checks
 | 1 | 1 | 1 | 1 | 1 | a copy from any moment | 5,133,981 | with `-deep` |
 | 1 | 0 | 1 | 1 | 2 | a seal | 1,640,896 | with `-deep` |
 | 1 | 0 | 1 | 2 | 1 | a seal | 3,681,660 | with `-deep` |
+| 2 | 0 | 1 | 1 | 2 | a seal | 27,151,061 | with `-deep` |
 
 Each election also writes an entry, and the check of progress adds recoveries and an election of its own. Except in one row, an older copy is the disk's first state.
 The bounds are small, so random runs go on to 5 elections and 8 faults. There are 1,500 by default, and 300,000 with `-deep`, which took 12.5 million steps.
-The default tests take 8 s of CPU time, and the deep ones 7 minutes. Twelve scripts name the everyday cases, of which four must wait. `make soak` passes `-deep`.
+The default tests take 8 s of CPU time, and the deep ones 10 minutes. Twelve scripts name the everyday cases, of which four must wait. `make soak` passes `-deep`.
 
 ### Counter-examples
 
@@ -109,6 +110,7 @@ It finds nothing in the same steps without the mistake. A leads at first, X is t
 | The halves of a split share a record | One half declares all in sync while the other has a pair. B turns to C. |
 
 Two more cases show that today's rule fails the check of progress, and that two older copies lose an entry, as the guarantees admit.
+In a trial with no steps named, the budgets above found 17 of the 18. The lost incarnations take two elections, two faults and two recoveries, which only their named case reaches.
 
 ### Wrong guesses
 

@@ -183,6 +183,7 @@ func TestEveryOrderIsSafeAndGoesOn(t *testing.T) {
 			{elections: 1, writes: 1, notes: 1, faults: 1, recoveries: 1, copies: 1},
 			{elections: 1, notes: 1, faults: 1, recoveries: 2, seals: 1},
 			{elections: 1, notes: 1, faults: 2, recoveries: 1, seals: 1},
+			{elections: 2, notes: 1, faults: 1, recoveries: 2, seals: 1},
 			{writes: 1, notes: 1, faults: 3, recoveries: 3},
 		}
 	}
