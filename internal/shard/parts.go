@@ -55,7 +55,7 @@ func (s *Shard) connectParts() {
 	s.outbox = outbox.Outbox{State: all, Holds: &s.holds}
 	s.keptIDs = keptid.Table{State: all, Outbox: &s.outbox, ForgetLastTaken: s.mailboxes.DeleteLastTaken}
 	s.instances = instances.NewTable(s.models, s.changes, s.Config.CacheBytes, s.afterStep)
-	s.families = families.Table{State: all, Instances: &s.instances, Holds: &s.holds, Bindings: &s.bindings, Taker: dispatcher{s}, Alarms: &s.timers}
+	s.families = families.Table{State: all, Instances: &s.instances, Holds: &s.holds, Bindings: &s.bindings, Taker: dispatcher{s}, Alarms: &s.timers, Timers: &s.timers}
 	s.bindings = families.Bindings{State: all, Models: s.models, Families: &s.families}
 	s.jobs = jobs.Queues{State: all}
 	s.starts = starts.Table{State: all, Models: s.models, Instances: &s.instances, Holds: &s.holds}

@@ -7,10 +7,22 @@ import (
 
 // One operation is a broadcast on one shard, whose subscribers each come back to wait.
 func BenchmarkBroadcast(b *testing.B) {
-	for _, subscribers := range []int{3, 20_000} {
-		b.Run(fmt.Sprint(subscribers), func(b *testing.B) {
+	const hears = "hear: intermediateCatchEvent; signal s1\nstart -> hear -> hear\n"
+	const farTimer = "late: eventSubProcess\n  due: startEvent; duration P300D\n"
+	for _, load := range []struct {
+		name, sketch string
+		subscribers  int
+	}{
+		{"3", hears, 3},
+		{"20000", hears, 20_000},
+		{"20000 with a timer", hears + farTimer, 20_000},
+		{"20000 with a timer and a child", hears + "child: callActivity; call child\nstart -> child\n" + farTimer, 20_000},
+	} {
+		subscribers := load.subscribers
+		b.Run(load.name, func(b *testing.B) {
 			c := newCluster(b)
-			c.deploy("p", "hear: intermediateCatchEvent; signal s1\nstart -> hear -> hear")
+			c.deploy("child", "work: serviceTask; job work\nstart -> work")
+			c.deploy("p", load.sketch)
 			c.startMany("p", subscribers)
 			for n := 0; b.Loop(); n++ {
 				c.now += int64(subscribers)

@@ -1,6 +1,6 @@
 # A signal has its turn before a late timer, and the wait behind that misses it
 
-**Open.** Found by an [independent check](../runs/2027-01-10-check-of-suspension.md), on six real nodes. It is what remains of [late-timer-expires-message](2027-01-10-late-timer-expires-message.md), where a46fcb10 gives the signal to no wait behind a late timer.
+**Fixed.** Found by an [independent check](../runs/2027-01-10-check-of-suspension.md), on six real nodes. It is what remains of [late-timer-expires-message](2027-01-10-late-timer-expires-message.md), where a46fcb10 gives the signal to no wait behind a late timer.
 
 **How it shows.** A non-interrupting cycle, due after 7 and 14 s, leads to a signal wait. The instance's shard is down from 2 to 24 s, and the signal is acknowledged at 17 s.
 Without the outage both waits get it. With it only the first does, and the second waits on without a note.
@@ -8,7 +8,25 @@ Without the outage both waits get it. With it only the first does, and the secon
 **Cause.** A signal is one input of an instance, and reaches the waits that this has in its turn. The first wait collects it, and it then goes ahead of the second occurrence, although that was due before it was sent.
 The instance's mark keeps the second wait from collecting it again. By the code, the same follows if the first wait was open all along, because `fire` gives an instance its signals before a timer.
 
-**Options, none of them built.** Giving the signal a second turn would break the rule that it is one input, on which the marks rest. The sound fix is to fire a family's timers that were due before a signal was first logged ahead of
-that signal. That needs the signal's time at its name's shard in every delivery, and a place in the family's queue for overdue timers by their due times.
+**Fix.** When a signal is next in a family, the timers that count from its sending or earlier join the queue ahead of it, at their own times, until none is left (`shard/families/late_timers.go`).
+They are then ordinary inputs, so the bound on one entry, the waits for mailboxes and the patience of timers need nothing new. One place serves both a fan-out and a collected signal.
+A thrown signal counts from its cause if that is earlier. A deadline that was due before the signal was sent now wins against it, as it does without the outage.
 
-**Test.** `TestASignalReachesTheWaitsBehindAllTimersThatWereDueBeforeIt` is expected to fail.
+**Options that were not built.**
+
+- A second turn for the signal would break the rule that it is one input, on which the marks rest.
+- Firing the timers inside the delivery cannot stop for a wait that one of them opens, and leaves out collected signals.
+- Ordering the queue by `Signal.SentAt` does not help, since a timer that has not been served is not in the queue, and the next occurrence of a cycle does not exist yet.
+
+**What remains.**
+
+- A cycle that is far behind must not hold up an acknowledgement or a cancellation. So after 16,384 timers, or at the bound on the work ahead of an impatient input, the signal goes first.
+  Its first wait then shows `SIGNAL_MAY_HAVE_BEEN_MISSED`.
+- A timer never fires early, so one whose due time has not surely passed on its own shard does not go first.
+- A family with children is searched by the first 64 rows of each of its two lists. By the code, 64 timers that were set for the past or resumed after the signal was sent can hide an overdue one, without a note.
+  So can the timers of an earlier release in the moments before the sweep has listed them.
+
+**Cost.** COST
+
+**Tests.** `TestLateTimersDoNotChangeWhichWaitGetsWhichSignal` plays a random story with punctual and with late timers, and compares which wait has had which signal. Without the fix, 129 of 300 seeds fail.
+Its first form also delayed the deliveries, and failed with the fix too: a signal that is not yet acknowledged may reach a later wait. `late_timer_test.go` also has the case above, the bound, and 5,000 timers in bounded entries.

@@ -10,7 +10,7 @@ and [waits behind a late timer](../bugs/2027-01-10-late-timer-expires-message.md
 | [modification-uses-held-scope](../bugs/2027-01-10-modification-uses-held-scope.md) | no | mended |
 | [shared-suspension-outlives-call](../bugs/2027-01-10-shared-suspension-outlives-call.md) | no | mended |
 | [start-option-holds-cancellation](../bugs/2027-01-10-start-option-holds-cancellation.md) | no | mended |
-| [signal-passes-late-timer](../bugs/2027-01-10-signal-passes-late-timer.md) | worse, by its code | open |
+| [signal-passes-late-timer](../bugs/2027-01-10-signal-passes-late-timer.md) | worse, by its code | fixed afterwards |
 
 The manual also still gave a loss's wait 30 s, and did not say that a suspension withholds the jobs of canceling listeners.
 

@@ -76,7 +76,9 @@ type Family struct {
 	// The Input.block of what has begun the run, or zero if that is not known.
 	RunBlock uint64 `protobuf:"varint,40,opt,name=run_block,json=runBlock,proto3" json:"run_block,omitempty"`
 	// The members that have yet to be brought up to date, the next one last; see shard/families/upgrade.go.
-	Upgrading     []uint64 `protobuf:"fixed64,62,rep,packed,name=upgrading,proto3" json:"upgrading,omitempty"`
+	Upgrading []uint64 `protobuf:"fixed64,62,rep,packed,name=upgrading,proto3" json:"upgrading,omitempty"`
+	// How many timers it has put ahead of signals since one found none; see shard/families/late_timers.go.
+	TimersAhead   uint32 `protobuf:"varint,63,opt,name=timers_ahead,json=timersAhead,proto3" json:"timers_ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -319,6 +321,13 @@ func (x *Family) GetUpgrading() []uint64 {
 		return x.Upgrading
 	}
 	return nil
+}
+
+func (x *Family) GetTimersAhead() uint32 {
+	if x != nil {
+		return x.TimersAhead
+	}
+	return 0
 }
 
 // OpenBacklog names a member with acknowledged inputs, and the holds that wait until it has taken them.
@@ -1139,7 +1148,7 @@ var File_millrace_record_v1_family_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_family_proto_rawDesc = "" +
 	"\n" +
-	"\x1fmillrace/record/v1/family.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/batch.proto\x1a\x1emillrace/record/v1/cause.proto\x1a\x1emillrace/record/v1/shard.proto\x1a\x1fmillrace/record/v1/signal.proto\x1a\x15millrace/v1/api.proto\"\xd0\a\n" +
+	"\x1fmillrace/record/v1/family.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/batch.proto\x1a\x1emillrace/record/v1/cause.proto\x1a\x1emillrace/record/v1/shard.proto\x1a\x1fmillrace/record/v1/signal.proto\x1a\x15millrace/v1/api.proto\"\xf3\a\n" +
 	"\x06Family\x12\x1a\n" +
 	"\bunjudged\x18< \x01(\bR\bunjudged\x12\x19\n" +
 	"\blate_for\x18= \x01(\x06R\alateFor\x12+\n" +
@@ -1177,7 +1186,8 @@ const file_millrace_record_v1_family_proto_rawDesc = "" +
 	"\n" +
 	"resumed_at\x18\x1d \x01(\x03R\tresumedAt\x12\x1b\n" +
 	"\trun_block\x18( \x01(\x04R\brunBlock\x12\x1c\n" +
-	"\tupgrading\x18> \x03(\x06R\tupgradingJ\x04\b\x18\x10\x19J\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"?\n" +
+	"\tupgrading\x18> \x03(\x06R\tupgrading\x12!\n" +
+	"\ftimers_ahead\x18? \x01(\rR\vtimersAheadJ\x04\b\x18\x10\x19J\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"?\n" +
 	"\vOpenBacklog\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x14\n" +
 	"\x05holds\x18\x02 \x03(\x06R\x05holds\"f\n" +

@@ -50,6 +50,13 @@ func (m *Family) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimersAhead != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimersAhead))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf8
+	}
 	if len(m.Upgrading) > 0 {
 		for iNdEx := len(m.Upgrading) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -1131,6 +1138,9 @@ func (m *Family) SizeVT() (n int) {
 	if len(m.Upgrading) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Upgrading)*8)) + len(m.Upgrading)*8
 	}
+	if m.TimersAhead != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimersAhead))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2153,6 +2163,25 @@ func (m *Family) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Upgrading", wireType)
+			}
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimersAhead", wireType)
+			}
+			m.TimersAhead = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimersAhead |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -25,12 +25,19 @@ func (tq *Queues) delayedCause(inst *process.Instance, w *process.Wait) []byte {
 	return tq.Encode(tq.Cause.Released().Record())
 }
 
+// countsFrom returns the time from which a timer counts. overdue is its row of the kind rows.AnnexOverdue, or nil.
+func countsFrom(inst *process.Instance, w *process.Wait, overdue []byte) int64 {
+	if len(overdue) <= 1 {
+		return max(w.DueAt, w.OpenedAt+1, inst.ResumedAt()+1)
+	}
+	return w.DueAt
+}
+
 // causeOf returns the cause of a timer that is about to fire. overdue is its row of the kind rows.AnnexOverdue, or nil.
 func (tq *Queues) causeOf(inst *process.Instance, w *process.Wait, overdue []byte) state.Cause {
-	if len(overdue) <= 1 {
-		return tq.DueSince(max(w.DueAt, w.OpenedAt+1, inst.ResumedAt()+1))
+	c := tq.DueSince(countsFrom(inst, w, overdue))
+	if len(overdue) > 1 {
+		c.Past = state.CauseOf(rows.Parse[record.Cause](overdue[1:])).Past
 	}
-	c := tq.DueSince(w.DueAt)
-	c.Past = state.CauseOf(rows.Parse[record.Cause](overdue[1:])).Past
 	return c
 }
