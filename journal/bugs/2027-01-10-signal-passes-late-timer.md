@@ -26,7 +26,9 @@ A thrown signal counts from its cause if that is earlier. A deadline that was du
 - A family with children is searched by the first 64 rows of each of its two lists. By the code, 64 timers that were set for the past or resumed after the signal was sent can hide an overdue one, without a note.
   So can the timers of an earlier release in the moments before the sweep has listed them.
 
-**Cost.** COST
+**Cost.** A lone instance looks through the waits that it has loaded anyway. A family with children needs a scan, which took 24% of the profile of `BenchmarkBroadcast` with a far timer and a child (907 ms for 20,000 subscribers).
+So the shard first asks whether any of its timers is due at all (556 ms, beside 559 ms without a child; single runs on a busy machine). The search then has no sample in either profile of 7 s.
+The scan remains for a signal that was sent after the due time of any timer that the shard has yet to fire.
 
 **Tests.** `TestLateTimersDoNotChangeWhichWaitGetsWhichSignal` plays a random story with punctual and with late timers, and compares which wait has had which signal. Without the fix, 129 of 300 seeds fail.
 Its first form also delayed the deliveries, and failed with the fix too: a signal that is not yet acknowledged may reach a later wait. `late_timer_test.go` also has the case above, the bound, and 5,000 timers in bounded entries.

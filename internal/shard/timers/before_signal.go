@@ -51,14 +51,35 @@ func (tq *Queues) DueBy(i *instances.Instance, t int64) (due []*record.Input) {
 }
 
 // listedBy returns the first rows of both lists of a family's timers, up to some time.
-func (tq *Queues) listedBy(family uint64, t int64) []rows.Key {
+func (tq *Queues) listedBy(family uint64, t int64) (found []rows.Key) {
 	first := func(kind byte) []rows.Key {
 		return tq.Rows.FirstKeys(rows.Annex(family, kind), rows.Annex(family, kind).Time(t+1), dueAtOnce)
 	}
-	if tq.Meta.OverdueThrough < t {
-		return first(rows.AnnexFamilyTimer)
+	if tq.inBatch || tq.isAnyDueBy(t) {
+		found = first(rows.AnnexFamilyTimer)
 	}
-	return append(first(rows.AnnexFamilyTimer), first(rows.AnnexFamilyOverdue)...)
+	if tq.Meta.OverdueThrough >= t {
+		found = append(found, first(rows.AnnexFamilyOverdue)...)
+	}
+	return found
+}
+
+// isAnyDueBy reports whether any queue of timers has a row up to some time. That mostly saves a fan-out a scan for each family.
+// The floors differ between replicas, so the rows confirm what they say, and nothing is charged.
+func (tq *Queues) isAnyDueBy(t int64) (found bool) {
+	queues := tq.TimerQueues()
+	for n := 0; n < len(queues) && !found; n++ {
+		if q := &queues[n]; q.Next <= t && !q.OfPauses() {
+			next := t + 1
+			tq.Rows.Unmetered.Scan(timersOf(q.Process).Time(q.Next), timersOf(q.Process).Time(next), func(key, _ []byte) bool {
+				next = timerDue(key)
+				return false
+			})
+			q.Next = next
+			found = next <= t
+		}
+	}
+	return found
 }
 
 // QueueDue implements families.Timers.
