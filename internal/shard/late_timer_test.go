@@ -134,7 +134,8 @@ func randomTimersAndSignals(random *rand.Rand, dueTimes *[]int) (sketch string) 
 	}
 	sketch = "fork: parallelGateway\nstart -> fork\n"
 	for n := range 1 + random.IntN(4) {
-		first, second := due(), due()
+		first := due()
+		second := due()
 		branch := []string{
 			"fork -> hear#",
 			fmt.Sprintf("nap#: intermediateCatchEvent; duration PT%dS\nfork -> nap# -> hear#", first),
@@ -178,7 +179,8 @@ func signalsHeard(t *testing.T, seed uint64, isOnTime bool) (heard []string) {
 		}
 		c.now = epoch + second*state.Second + 600
 		if random.IntN(10) == 0 {
-			id, name := fmt.Sprint("g", second), fmt.Sprint("s", 1+random.IntN(2))
+			id := fmt.Sprint("g", second)
+			name := fmt.Sprint("s", 1+random.IntN(2))
 			c.must(id, "", broadcast(name, nil))
 			c.carryWithoutTimers()
 			if isOnTime || !c.acknowledged(id, broadcast(name, nil)) {
