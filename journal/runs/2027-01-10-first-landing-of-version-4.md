@@ -1,0 +1,51 @@
+# The first landing of cluster version 4
+
+Date: 2027-01-10
+
+`a46fcb10` listed 29 bugs that lose data or answer wrongly, and checks of it found 19 more. This landing ends those 48: most by removing their mechanism, five
+by refusing the change that triggers them, three by turning a loss into a delay, and two by the ruling that they are races in the user's model.
+Five independent checks then read the new code and tried it on real processes: [time](2027-01-10-check-of-time.md), [the suspension](2027-01-10-check-of-suspension.md),
+[stored data](2027-01-10-check-of-stored-data.md), [connectors and other edges](2027-01-10-check-of-edges.md), and [the promises](2027-01-10-check-of-the-promises.md).
+
+## Cost
+
+`millrace bench shipments --nodes 3 --rate 5000 --duration 30s --residents 20000 --seed 61`, in turn on a quiet machine of 32 EPYC cores. Version 4 is 47cb7be9, from before the checks' fixes.
+Every run completed all 149,413 shipments, within all limits and with none wrong.
+
+| Build | CPU time for a shipment, µs | Worst p99, ms |
+|---|---|---|
+| `a46fcb10` | 460, 422, 398 | 53, 33, 24 |
+| Version 4 | 406, 422, 427 | 30, 27, 38 |
+
+The runs differ by more than the builds do, so this rules out only a cost of over about 10%.
+
+## The older reproductions
+
+They ran with two or three cases to each set of cores, on a busy machine.
+
+| List | Result |
+|---|---|
+| The 19 finds at `a46fcb10` | All 13 with scripts hold. |
+| The finds at `41c8fb7b` | reboot-beside-dead, lost-disk-beside-reboot, fence-blocks-majority and slow-pair-late stand, as before. late-wait-shares-old-signal stands, and stream-stalls-after-suspension and queued-input-shows-tenant-mark have no verdict, because they assume a suspension's queue or a stream of 512 jobs; [their replacements](2027-01-10-review-of-checkers.md#reproductions-that-no-longer-apply) were checked. renamed-message-comes-twice, changed-catch-takes-twice and, since the last refusal, old-version-loses-its-key [meet a refusal](2027-01-10-connector-tests.md). The rest hold. |
+| The finds at `5c48dae` and `55b86ba7` | EARLIER |
+
+## Runs that failed
+
+| Run | Verdict |
+|---|---|
+| `go test ./internal/testing/sim` at d5679771: 35 runs broke `expired-reaches-nobody`. | The checker still counted a wait behind a timer from the firing. All 35 pass with the due time, and [that change was reviewed](2027-01-10-review-of-checkers.md#a-wait-behind-a-timer). |
+| `TestANodeThatHasMissedEverySwitchOfAnUpgradeFollows` | [A bug](../bugs/2027-01-10-absent-node-stops-at-second-switch.md), mended. |
+| `TestEveryRouteWorks`, and the test of the alerts' metrics | Two new routes had no test, and a new metric was missing on nodes without credentials. Both are mended. |
+| The reproductions of wide-migration-stalls-shard, steer-id-shared-by-callers, own-queues-crowded-out and moved-keys-never-found | The machine was frozen for 20 s to 3 minutes during each. Each held when it was run again. `a46fcb10` failed the first during another freeze. |
+
+## What is open
+
+The README lists the losses and wrong answers. Beyond those:
+
+- One time for the cluster has prices that `a46fcb10` did not have: blackout-needs-catalog, timers-wait-for-both-times, frozen-leader-stamps-old-time, and journal times that are up to 2 s off for hours after a step of the clocks.
+  One idea would let the time follow quickly. The keeper announces a forward offset that takes effect after `KeptUntil`, and a node widens its upper end quickly only once that has run out.
+- Five of 2,000 clusters that `a46fcb10` stored with suspended instances end otherwise after the upgrade, without a proved cause. In three, a signal is no longer taken.
+- After a restore, overdue timers fire before clients can resend. The Kafka export cannot take back an erased instance's records.
+- A job stream [starts slowly](../2027-01-10-stream-window.md#prices), and anchored patterns reach the budget of steps three to five times sooner on text with a final line end.
+- These have had no independent check: the limit on starts beside a slow follower, the waits of the upgrade for clocks and for old repeats, and most of the checks' own fixes.
+- Nothing ran on separate machines.
