@@ -4,7 +4,7 @@ Date: 2027-01-10
 Status: proposed
 
 Nothing here is built. A figure is **measured** only where it says so, and all measurements are of prototypes on `a46fcb10`, in runs too short to be scores.
-Everything else is **argued** from the code at `8fd6cc2d`. No protocol here has been model-checked.
+Everything else is **argued** from the code at `7eaf9511`. No protocol here has been model-checked.
 
 ## Problem
 
@@ -268,7 +268,7 @@ It was not measured. If the first experiment puts most of the lanes' cost on syn
 
 ## What is left of the prototypes
 
-Each patch was applied to `8fd6cc2d` with `git apply --3way`.
+Each patch was applied to `7eaf9511` with `git apply --3way`.
 
 | Prototype | Applies | Of use |
 |---|---|---|

@@ -43,8 +43,8 @@ No fix may queue an input for a suspended instance or back-date a held step, bec
 - **A migration to another process moves no place.** We expected to need that. But the former process's place holds the same messages, and the mailbox carries its stays over anyway. Only the next wait has to close it.
 - **Places and held throws are given up in pieces,** and the places first. A hundred held errors of 1 MB each broke the bound on one entry.
 
-Two attempts failed. A batch brings the other members of a family forward when it resumes one, and that looked like a remnant of the queue. `8decb38c` deleted it.
-A parent's overdue deadline then passed the end that its child had held, so `cf24bfe3` restored it. And a bookmark silently dropped the suspension, because no suspended instance had ever entered an element.
+Two attempts failed. A batch brings the other members of a family forward when it resumes one, and that looked like a remnant of the queue. `10f54663` deleted it.
+A parent's overdue deadline then passed the end that its child had held, so `ab79bb75` restored it. And a bookmark silently dropped the suspension, because no suspended instance had ever entered an element.
 
 ## A resumption in an outage
 

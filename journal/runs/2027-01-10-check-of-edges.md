@@ -1,6 +1,6 @@
 # An independent check of connectors, patterns, streams and unknown members
 
-2027-01-10, from 4d48e51e on, with `a46fcb10` as the earlier release. The probes ran on real nodes, apart from the comparison with Java.
+2027-01-10, from 42d7828c on, with `a46fcb10` as the earlier release. The probes ran on real nodes, apart from the comparison with Java.
 
 ## Finds
 

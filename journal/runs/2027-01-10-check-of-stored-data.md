@@ -1,6 +1,6 @@
 # An independent check of stored data, and of reading it
 
-2027-01-10, from `70062225` on. The nodes were real processes on loopback that shared four cores, unless a row says otherwise.
+2027-01-10, from `4fc63e3d` on. The nodes were real processes on loopback that shared four cores, unless a row says otherwise.
 
 ## Finds
 

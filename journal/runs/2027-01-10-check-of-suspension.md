@@ -1,6 +1,6 @@
 # An independent check of the suspension and of late waits
 
-2027-01-10, from 4d48e51e on. It covers [the suspension without a queue](../2027-01-10-suspension-without-a-queue.md), [no timeout on safety](../2027-01-10-no-timeout-on-safety.md),
+2027-01-10, from 42d7828c on. It covers [the suspension without a queue](../2027-01-10-suspension-without-a-queue.md), [no timeout on safety](../2027-01-10-no-timeout-on-safety.md),
 and [waits behind a late timer](../bugs/2027-01-10-late-timer-expires-message.md). Its author wrote none of them. Real nodes ran on four cores of a busy machine, and were driven over HTTP.
 
 ## Finds

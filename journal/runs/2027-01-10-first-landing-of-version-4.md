@@ -9,7 +9,7 @@ Five independent checks then read the new code and tried it on real processes: [
 
 ## Cost
 
-`millrace bench shipments --nodes 3 --rate 5000 --duration 30s --residents 20000 --seed 61`, in turn on a quiet machine of 32 EPYC cores. Version 4 is 47cb7be9, from before the checks' fixes.
+`millrace bench shipments --nodes 3 --rate 5000 --duration 30s --residents 20000 --seed 61`, in turn on a quiet machine of 32 EPYC cores. Version 4 is 5a03546a, from before the checks' fixes.
 Every run completed all 149,413 shipments, within all limits and with none wrong.
 
 | Build | CPU time for a shipment, µs | Worst p99, ms |
@@ -27,13 +27,13 @@ They ran with two or three cases to each set of cores, on a busy machine.
 |---|---|
 | The 19 finds at `a46fcb10` | All 13 with scripts hold. |
 | The finds at `41c8fb7b` | reboot-beside-dead, lost-disk-beside-reboot, fence-blocks-majority and slow-pair-late stand, as before. late-wait-shares-old-signal stands, and stream-stalls-after-suspension and queued-input-shows-tenant-mark have no verdict, because they assume a suspension's queue or a stream of 512 jobs; [their replacements](2027-01-10-review-of-checkers.md#reproductions-that-no-longer-apply) were checked. renamed-message-comes-twice, changed-catch-takes-twice and, since the last refusal, old-version-loses-its-key [meet a refusal](2027-01-10-connector-tests.md). The rest hold. |
-| The finds at `5c48dae` and `55b86ba7` | EARLIER |
+| The finds at `5c48dae` and `55b86ba7` | Of 167, 137 held at 09958d55 and 20 have no script. fence-blocks-majority, reboot-beside-dead and unfit-signals-accepted stand, three tests do not compile, and oidc-algorithms lacked a Python package. metrics-scrapes stood, and held on cores of its own. slow-failover stood twice on the busy machine, and was not compared with `a46fcb10`. outbox-window-stalls stands, with 35 and 48 answers of 504; `a46fcb10` gave 42 and 43 beside it. |
 
 ## Runs that failed
 
 | Run | Verdict |
 |---|---|
-| `go test ./internal/testing/sim` at d5679771: 35 runs broke `expired-reaches-nobody`. | The checker still counted a wait behind a timer from the firing. All 35 pass with the due time, and [that change was reviewed](2027-01-10-review-of-checkers.md#a-wait-behind-a-timer). |
+| `go test ./internal/testing/sim` at 7612542b: 35 runs broke `expired-reaches-nobody`. | The checker still counted a wait behind a timer from the firing. All 35 pass with the due time, and [that change was reviewed](2027-01-10-review-of-checkers.md#a-wait-behind-a-timer). |
 | `TestANodeThatHasMissedEverySwitchOfAnUpgradeFollows` | [A bug](../bugs/2027-01-10-absent-node-stops-at-second-switch.md), mended. |
 | `TestEveryRouteWorks`, and the test of the alerts' metrics | Two new routes had no test, and a new metric was missing on nodes without credentials. Both are mended. |
 | The reproductions of wide-migration-stalls-shard, steer-id-shared-by-callers, own-queues-crowded-out and moved-keys-never-found | The machine was frozen for 20 s to 3 minutes during each. Each held when it was run again. `a46fcb10` failed the first during another freeze. |
@@ -49,3 +49,9 @@ The README lists the losses and wrong answers. Beyond those:
 - A job stream [starts slowly](../2027-01-10-stream-window.md#prices), and anchored patterns reach the budget of steps three to five times sooner on text with a final line end.
 - These have had no independent check: the limit on starts beside a slow follower, the waits of the upgrade for clocks and for old repeats, and most of the checks' own fixes.
 - Nothing ran on separate machines.
+
+## Kept in history, and not landed
+
+Ten commits, d19fa46a..68343123, let admission tell distance from load, keep the log for a replica that is being copied, and place no copy on a full disk. They were finished too late
+for an independent check, so main has them only through a merge that takes none of their changes. They bring their own tests and journal entries, and can be cherry-picked as they are.
+With them, an idle cluster with 70 ms between its replicas refused no start instead of 8,525. Keeping the log for an absent node was tried there and taken back, and a copy does not yet resume after a restart.
