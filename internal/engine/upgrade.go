@@ -23,6 +23,9 @@ const (
 	upgradeTick, idleReportEvery = 25 * time.Millisecond, 500 * time.Millisecond
 	// awaitSwitchFor is how long a node stays unready for a hand-over that has not begun, as while a shard is down.
 	awaitSwitchFor = 15 * time.Second
+	// maxTimeApart is in milliseconds.
+	maxTimeApart = 2000
+	warnEvery    = 10 * time.Second
 )
 
 // An upgrader connects a node to package upgrade. It runs only if the next build is at hand.
@@ -31,6 +34,7 @@ type upgrader struct {
 	handOver   upgrade.HandOver
 	reportedAt time.Duration
 	caughtUpAt time.Duration
+	warnsAt    time.Duration
 	// acted is the last phase that the replicas have been told of.
 	acted upgrade.Phase
 	// caughtUp says that all the replicas have been ready in this run, and announced that the node has said so.
@@ -105,14 +109,31 @@ func (u *upgrader) tick() {
 	}
 }
 
-// confirm logs a confirmation if every shard can commit an entry.
+// confirm logs a confirmation if every shard can commit an entry, and has about the catalog's time. From the next version
+// on the cluster has one time, and a shard that is ahead of it would have to stop.
 func (u *upgrader) confirm(confirmation *record.CatalogCommand) {
+	catalogReplicas := u.catalog.Map().Catalog.Replicas
+	askedAt, _, ok := u.mesh.Time(catalogReplicas)
+	if !ok {
+		return
+	}
 	u.membership.once("upgrade", func(done func()) {
-		u.frontend.AwaitLossRepair(0, u.runtime.Now()+router.Timeout, func(down []uint64) {
+		var off []uint64
+		compare := func(shard uint64, receipt *record.Receipt) {
+			_, now, ok := u.mesh.Time(catalogReplicas)
+			if !ok || receipt.Earliest > now+maxTimeApart || receipt.Latest < askedAt-maxTimeApart {
+				off = append(off, shard)
+			}
+		}
+		u.frontend.AwaitCommits(u.runtime.Now()+router.Timeout, compare, func(down []uint64) {
 			if len(down) > 0 {
 				u.Logger.Warn("the switch to the next cluster version waits for shards that are down", "shards", down)
 			}
-			u.losses.tellUnlessBehind(confirmation, done)(down)
+			if now := u.runtime.Now(); len(off) > 0 && now >= u.warnsAt {
+				u.warnsAt = now + warnEvery
+				u.Logger.Warn("the switch to the next cluster version waits for shards whose time is over 2 s from the catalog's: correct the clocks of their nodes", "shards", off)
+			}
+			u.losses.tellUnlessBehind(confirmation, done)(append(down, off...))
 		})
 	})
 }

@@ -32,6 +32,8 @@ type rolloutWait struct {
 	// behind has the shards that timed out.
 	behind []uint64
 	done   func(behind []uint64)
+	// seen, if set, is given each receipt that confirms.
+	seen func(shard uint64, receipt *record.Receipt)
 }
 
 // AwaitRollout calls done once all the rollout's shards have confirmed it, or at the deadline with those
@@ -60,6 +62,16 @@ func (f *Frontend) AwaitLossRepair(version uint64, deadline time.Duration, done 
 	w.finishOne()
 }
 
+// AwaitCommits has every shard commit an entry. It gives seen each shard's receipt, with the bounds of its time, and done the shards that have not answered.
+func (f *Frontend) AwaitCommits(deadline time.Duration, seen func(shard uint64, receipt *record.Receipt), done func(down []uint64)) {
+	w := &rolloutWait{
+		core: f.core, query: &record.Command{Losses: new(record.Losses)}, progress: (*record.Receipt).GetLossRepair,
+		deadline: deadline, pending: 1, done: done, seen: seen,
+	}
+	w.await(allSlots)
+	w.finishOne()
+}
+
 func (w *rolloutWait) await(slots keys.Range) {
 	w.pending++
 	w.core.askOwners(slots, func(part keys.Range, answered func(rest uint32)) { w.ask(part, firstRolloutPause, answered) }, w.finishOne)
@@ -78,6 +90,9 @@ func (w *rolloutWait) ask(slots keys.Range, pause time.Duration, answered func(r
 		case progress.GetCatalogVersion() < w.version:
 			w.core.Loop.After(pause, func() { w.ask(slots, min(2*pause, maxRolloutPause), answered) })
 		default:
+			if w.seen != nil {
+				w.seen(req.Group(), reply.Receipt)
+			}
 			answered(progress.LastSlot + 1)
 		}
 	}
