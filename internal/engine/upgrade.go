@@ -6,7 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/cluster/catalog"
 	"github.com/millrace-io/millrace/internal/cluster/identity"
+	"github.com/millrace-io/millrace/internal/cluster/restore"
 	"github.com/millrace-io/millrace/internal/cluster/upgrade"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -40,6 +42,11 @@ type upgrader struct {
 	// caughtUp says that all the replicas have been ready in this run, and announced that the node has said so.
 	caughtUp, announced bool
 	leaving             bool
+	// redirection is the last one as of the catalog's BindingsVersion readAt, which only deployments, deletions and eras change.
+	redirection restore.Redirection
+	readAt      uint64
+	// isDeferred says that the switch has been found to wait for it.
+	isDeferred bool
 }
 
 func (e *Engine) startUpgrader() {
@@ -83,7 +90,7 @@ func (u *upgrader) tick() {
 	}
 	if m.HandsOver() {
 		u.handOver.Begin(now)
-	} else if u.host.Leader(m.Catalog.Id) == u.self && m.Confirmation() != nil {
+	} else if m.Confirmation() != nil && !u.awaitsRepeats(m) && u.host.Leader(m.Catalog.Id) == u.self {
 		u.confirm(m.Confirmation())
 	}
 	if u.handOver.Phase() == upgrade.Preparing && u.acted == upgrade.Serving {
@@ -109,6 +116,56 @@ func (u *upgrader) tick() {
 	}
 }
 
+// awaitsRepeats reports whether a sender may still repeat a call that the next version would not recognise, or that is not known yet.
+func (u *upgrader) awaitsRepeats(m *catalog.Map) bool {
+	if u.AcceptOldRepeats {
+		return false
+	}
+	if u.readAt != m.BindingsVersion() {
+		u.membership.once("redirections", func(done func()) { u.background.Post(func() { u.readRedirection(m, done) }) })
+		return true
+	}
+	earliest, _, ok := u.mesh.Time(m.Catalog.Replicas)
+	until := u.redirection.StoredUntil.Add(u.DedupWindow)
+	if !ok || earliest > until.UnixMilli() {
+		return !ok
+	}
+	u.isDeferred = true
+	u.warn("the switch to the next cluster version waits while a webhook's earlier calls may be repeated, because a change has sent them to another message, key or id: "+
+		"wait, or restart the nodes with MILLRACE_ACCEPT_OLD_REPEATS=true once no sender has such a call to repeat", "change", u.redirection.Change, "until", until)
+	return true
+}
+
+// versionToShow keeps an operator from taking a long wait for the switch, and upgrading connect too early.
+func (e *Engine) versionToShow(m *catalog.Map) uint32 {
+	if e.upgrader != nil && e.upgrader.isDeferred && !m.HandsOver() {
+		return record.ClusterVersion
+	}
+	return m.ClusterVersion
+}
+
+// readRedirection runs in the background.
+func (u *upgrader) readRedirection(m *catalog.Map, done func()) {
+	last, err := restore.LastRedirection(m, func(_ *record.Source, d *catalog.Definition) ([]byte, error) { return u.catalog.Content(d.File) })
+	u.loop.Post(func() {
+		if err == nil {
+			u.redirection = last
+			u.readAt = m.BindingsVersion()
+		} else {
+			u.warn("the switch to the next cluster version waits for a deployed file", "error", err)
+		}
+		done()
+	})
+}
+
+// warn logs at most once in warnEvery.
+func (u *upgrader) warn(text string, args ...any) {
+	if now := u.runtime.Now(); now >= u.warnsAt {
+		u.warnsAt = now + warnEvery
+		u.Logger.Warn(text, args...)
+	}
+}
+
 // confirm logs a confirmation if every shard can commit an entry, and has about the catalog's time. From the next version
 // on the cluster has one time, and a shard that is ahead of it would have to stop.
 func (u *upgrader) confirm(confirmation *record.CatalogCommand) {
@@ -129,9 +186,8 @@ func (u *upgrader) confirm(confirmation *record.CatalogCommand) {
 			if len(down) > 0 {
 				u.Logger.Warn("the switch to the next cluster version waits for shards that are down", "shards", down)
 			}
-			if now := u.runtime.Now(); len(off) > 0 && now >= u.warnsAt {
-				u.warnsAt = now + warnEvery
-				u.Logger.Warn("the switch to the next cluster version waits for shards whose time is over 2 s from the catalog's: correct the clocks of their nodes", "shards", off)
+			if len(off) > 0 {
+				u.warn("the switch to the next cluster version waits for shards whose time is over 2 s from the catalog's: correct the clocks of their nodes", "shards", off)
 			}
 			u.losses.tellUnlessBehind(confirmation, done)(append(down, off...))
 		})

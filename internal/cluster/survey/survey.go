@@ -56,6 +56,8 @@ type Config struct {
 	Version string
 	// WhyNotReady returns an empty string if a node with these replicas is ready.
 	WhyNotReady func([]replica.Status) string
+	// ClusterVersion returns the one that the status is to show.
+	ClusterVersion func(*catalog.Map) uint32
 }
 
 // A Surveyor asks other nodes for reports, and answers them. It belongs to the control loop.
@@ -230,7 +232,7 @@ func (s *Surveyor) leaders(m *catalog.Map) map[uint64]uint64 {
 }
 
 func (s *Surveyor) describeCluster(m *catalog.Map) *api.Cluster {
-	cluster := &api.Cluster{Id: m.ClusterName(), Self: s.Self, ClusterVersion: m.ClusterVersion, CatalogReplicas: m.Catalog.Replicas, CatalogGroup: m.Catalog.Id, Settled: s.judged == m && s.atRest}
+	cluster := &api.Cluster{Id: m.ClusterName(), Self: s.Self, ClusterVersion: s.ClusterVersion(m), CatalogReplicas: m.Catalog.Replicas, CatalogGroup: m.Catalog.Id, Settled: s.judged == m && s.atRest}
 	cluster.MaxReportAge = reportLife(m).Milliseconds()
 	if from := m.Restored(); from.GetCluster() != 0 {
 		cluster.RestoredFrom = &api.RestoredFrom{Cluster: fmt.Sprintf("%016x", from.Cluster), Began: from.Began, Until: from.Until}
