@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -36,11 +37,19 @@ type kafka struct {
 	admin  *kadm.Client
 }
 
+var portsGiven atomic.Int32
+
+// freeAddress gives no port twice, and none that the kernel hands out, so that each stays free while its program is down.
 func freeAddress(t testing.TB, host string) string {
-	listener, err := net.Listen("tcp", net.JoinHostPort(host, "0"))
-	require.NoError(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
+	const first, count = 61_000, 4000
+	for n := portsGiven.Add(1); n < count; n = portsGiven.Add(1) {
+		if listener, err := net.Listen("tcp", net.JoinHostPort(host, fmt.Sprint(first+n))); err == nil {
+			require.NoError(t, listener.Close())
+			return listener.Addr().String()
+		}
+	}
+	t.Fatal("no port is free")
+	return ""
 }
 
 // newKafka takes the host of a node, on which no other test's connection can take a port while the broker is down.

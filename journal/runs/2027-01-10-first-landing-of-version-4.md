@@ -36,6 +36,7 @@ They ran with two or three cases to each set of cores, on a busy machine.
 | `go test ./internal/testing/sim` at 7612542b: 35 runs broke `expired-reaches-nobody`. | The checker still counted a wait behind a timer from the firing. All 35 pass with the due time, and [that change was reviewed](2027-01-10-review-of-checkers.md#a-wait-behind-a-timer). |
 | `TestANodeThatHasMissedEverySwitchOfAnUpgradeFollows` | [A bug](../bugs/2027-01-10-absent-node-stops-at-second-switch.md), mended. |
 | `TestEveryRouteWorks`, and the test of the alerts' metrics | Two new routes had no test, and a new metric was missing on nodes without credentials. Both are mended. |
+| `.ci/run` at 9cfdb5ce: one subtest of `TestKafkaStartsAcrossDeployments` | A restarted `connect` found its port taken. The test's rig had drawn that from the kernel's range, and now gives each program a port of its own outside it. |
 | The reproductions of wide-migration-stalls-shard, steer-id-shared-by-callers, own-queues-crowded-out and moved-keys-never-found | The machine was frozen for 20 s to 3 minutes during each. Each held when it was run again. `a46fcb10` failed the first during another freeze. |
 
 ## What is open
