@@ -27,7 +27,7 @@ They ran with two or three cases to each set of cores, on a busy machine.
 |---|---|
 | The 19 finds at `a46fcb10` | All 13 with scripts hold. |
 | The finds at `41c8fb7b` | reboot-beside-dead, lost-disk-beside-reboot, fence-blocks-majority and slow-pair-late stand, as before. late-wait-shares-old-signal stands, and stream-stalls-after-suspension and queued-input-shows-tenant-mark have no verdict, because they assume a suspension's queue or a stream of 512 jobs; [their replacements](2027-01-10-review-of-checkers.md#reproductions-that-no-longer-apply) were checked. renamed-message-comes-twice, changed-catch-takes-twice and, since the last refusal, old-version-loses-its-key [meet a refusal](2027-01-10-connector-tests.md). The rest hold. |
-| The finds at `5c48dae` and `55b86ba7` | Of 167, 137 held at 09958d55 and 20 have no script. fence-blocks-majority, reboot-beside-dead and unfit-signals-accepted stand, three tests do not compile, and oidc-algorithms lacked a Python package. metrics-scrapes stood, and held on cores of its own. slow-failover stood twice on the busy machine, and was not compared with `a46fcb10`. outbox-window-stalls stands, with 35 and 48 answers of 504; `a46fcb10` gave 42 and 43 beside it. |
+| The finds at `5c48dae` and `55b86ba7` | Of 167, 137 held at 09958d55 and 20 have no script. fence-blocks-majority, reboot-beside-dead and unfit-signals-accepted stand, three tests do not compile, and oidc-algorithms lacked a Python package. metrics-scrapes stood, and held on cores of its own. slow-failover stood twice on the busy machine, and was not compared with `a46fcb10`. In the second run, one stall began before its kill, and the other kill cost 0.12 s. outbox-window-stalls stands, with 35 and 48 answers of 504; `a46fcb10` gave 42 and 43 beside it. |
 
 ## Runs that failed
 
@@ -38,6 +38,17 @@ They ran with two or three cases to each set of cores, on a busy machine.
 | `TestEveryRouteWorks`, and the test of the alerts' metrics | Two new routes had no test, and a new metric was missing on nodes without credentials. Both are mended. |
 | `.ci/run` at 9cfdb5ce: one subtest of `TestKafkaStartsAcrossDeployments` | A restarted `connect` found its port taken. The test's rig had drawn that from the kernel's range, and now gives each program a port of its own outside it. |
 | The reproductions of wide-migration-stalls-shard, steer-id-shared-by-callers, own-queues-crowded-out and moved-keys-never-found | The machine was frozen for 20 s to 3 minutes during each. Each held when it was run again. `a46fcb10` failed the first during another freeze. |
+
+## The promises, after the last fix
+
+Eleven runs of 9cfdb5ce shared sixteen cores, with the seeds 7310 to 7320, and other tests ran beside them. None found anything lost or doubled.
+`verify` held on its random, aimed and floods schedules. `promisecheck` held with wrong clocks, power cuts, the upgrade, and the stories about suspensions. So did the two scripts of the [first check](2027-01-10-check-of-the-promises.md).
+Two runs of `promisecheck -procs 1 -node-flags '--cores 1 --memory 768MiB' -ballast 2 -plant` failed.
+
+| Further flags | What broke | Verdict |
+|---|---|---|
+| `-seed 7310 -nodes 5 -grow 2 -duration 5m -faults harsh -fence 5s -rate 5 -story-rate 10` | `one-bad-disk-waits` once, and five timers up to 113 s late | All fell in one episode, in which a node lost its log, another rebooted, and their shards waited and said why. By that message it is the known lost-disk-beside-reboot. It was not repeated. |
+| `-seed 7313 -nodes 4 -grow 2 -duration 4m -faults plain -aim -rate 3 -story-rate 4 -audit 5` | `suspension-ignored` twice, for `THROWN_TO_PARENT`. That rule's three planted violations were then reported as missed. | The rule is wrong. That event only opens a wait, and each parent caught the throw in the millisecond of the child's resumption. The rule should judge the parent's catch, and has not been changed yet. |
 
 ## What is open
 
