@@ -64,6 +64,12 @@ func (c *doomedCell) lose() {
 	}
 }
 
+// awaitsMoves reports whether the switch is due but for moves. Those begin first if the lost nodes are given up one after the other.
+func (c *doomedCell) awaitsMoves() bool {
+	picture := c.operator.cluster()
+	return picture.ClusterVersion == record.ClusterVersion && len(picture.Moves) > 0
+}
+
 func (c *doomedCell) requireRecovery() {
 	await(c.t, "the lost nodes are missed", func() bool {
 		return !slices.ContainsFunc(c.operator.cluster().Nodes, func(n rest.Node) bool {
@@ -83,7 +89,7 @@ func TestAnUpgradeDoesNotSwitchWhileAShardHasNoQuorum(t *testing.T) {
 			c.upgradeAllBut(c.lost...)
 			c.lose()
 			if nodes > 3 {
-				await(t, "the catalog holds the switch back", func() bool { return c.anyLogHas("waits for shards that are down") })
+				await(t, "the catalog holds the switch back", func() bool { return c.anyLogHas("waits for shards that are down") || c.awaitsMoves() })
 			}
 			require.False(t, c.anyLogHas("preparing to hand over"))
 			c.requireRecovery()

@@ -37,7 +37,7 @@ They ran with two or three cases to each set of cores, on a busy machine.
 | `TestANodeThatHasMissedEverySwitchOfAnUpgradeFollows` | [A bug](../bugs/2027-01-10-absent-node-stops-at-second-switch.md), mended. |
 | `TestEveryRouteWorks`, and the test of the alerts' metrics | Two new routes had no test, and a new metric was missing on nodes without credentials. Both are mended. |
 | `.ci/run` at 9cfdb5ce: one subtest of `TestKafkaStartsAcrossDeployments` | A restarted `connect` found its port taken. The test's rig had drawn that from the kernel's range, and now gives each program a port of its own outside it. |
-| `.ci/run` at edf26515, beside the check of the promises: `TestAnUpgradeDoesNotSwitchWhileAShardHasNoQuorum/6_nodes` | The cluster did not switch, as it must not, but the line that the test awaits never came. By the logs, a stall changed the catalog's leader, so the two dead nodes were given up 3 s apart. Moves then began, and probably held the switch back before the check that logs that line. The test is unchanged, and can fail so again. |
+| `.ci/run` at edf26515, and `make test-e2e` on a quiet machine: `TestAnUpgradeDoesNotSwitchWhileAShardHasNoQuorum/6_nodes` | The cluster did not switch, as it must not, but the line that the test awaits never came. We first blamed the load, wrongly. Both times the catalog's lead moved, so the two dead nodes were given up 3 s apart, and moves began and held the switch back first. The test now accepts that reason too, which nobody else has checked. |
 | The reproductions of wide-migration-stalls-shard, steer-id-shared-by-callers, own-queues-crowded-out and moved-keys-never-found | The machine was frozen for 20 s to 3 minutes during each. Each held when it was run again. `a46fcb10` failed the first during another freeze. |
 
 ## The promises, after the last fix
