@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/millrace-io/millrace/internal/platform/lane"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
@@ -26,6 +27,8 @@ type groupIndex struct {
 	origins map[uint64]*record.Move
 	// movesFrom has Moves by the group that each is to replace.
 	movesFrom map[uint64]*record.Move
+	// catalogs has the ids of all groups that were ever meant to hold the catalog, in order.
+	catalogs []uint64
 }
 
 // MoveID returns the id of a move, or zero for nil.
@@ -45,6 +48,15 @@ func (m *Map) CatalogGroup() uint64 { return m.Catalog.Id }
 // HoldsCatalog reports whether a group is the catalog's or is about to be, and not a shard.
 func (m *Map) HoldsCatalog(group uint64) bool {
 	return group == m.Catalog.Id || group != 0 && group == MoveID(m.MoveOf(m.Catalog.Id))
+}
+
+// Stripe returns what decides the lane of a group. For a group up to LastGroup, every later map says the same.
+// A node's shards mostly have consecutive ids, and so spread evenly over any number of lanes.
+func (m *Map) Stripe(group uint64) lane.Stripe {
+	if _, found := slices.BinarySearch(m.catalogs, group); found {
+		return lane.Control
+	}
+	return lane.Stripe(group % lane.Stripes)
 }
 
 // GroupName names a group in a message for users.
@@ -112,6 +124,7 @@ func (m *Map) found(c *record.Change) {
 	m.Salt = keys.Salt(cmp.Or(c.Restored.GetSalt(), c.Cluster))
 	m.groupIndex = groupIndex{LastGroup: uint64(len(c.Shards)), groups: map[uint64]*record.Placement{}, origins: map[uint64]*record.Move{}}
 	m.movesFrom = map[uint64]*record.Move{}
+	m.catalogs = []uint64{c.Catalog.GetId()}
 	for _, p := range m.Groups() {
 		m.groups[p.Id] = p
 	}
@@ -159,6 +172,9 @@ func (m *Map) beginMove(move *record.Move) {
 	}
 	m.Moves = append(m.Moves, move)
 	m.movesFrom[move.From] = move
+	if from == m.Catalog {
+		m.catalogs = append(slices.Clip(m.catalogs), last.Id)
+	}
 	for _, p := range move.To {
 		m.groups[p.Id] = p
 		m.origins[p.Id] = move
