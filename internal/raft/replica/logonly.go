@@ -194,11 +194,14 @@ func (rn *raftNode) watchStall() {
 		return
 	}
 	rn.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		needsSnapshot := p.State == tracker.StateSnapshot || p.Next <= r.logBase()
-		if needsSnapshot && rn.peerTraits[id]&ableToFastForward != 0 && !rn.host.Mesh.Suspect(id) {
+		if rn.needsSnapshot(p) && rn.peerTraits[id]&ableToFastForward != 0 && !rn.host.Mesh.Suspect(id) {
 			rn.permitFastForward(id)
 		}
 	})
+}
+
+func (rn *raftNode) needsSnapshot(follower tracker.Progress) bool {
+	return follower.State == tracker.StateSnapshot || follower.Next <= rn.replica.logBase()
 }
 
 func (rn *raftNode) permitFastForward(node uint64) {

@@ -21,6 +21,9 @@ const (
 	usualHold = tick * 3 / 2
 	// The share of losses is taken over about lossFrames frames. Each one beyond usualLosses costs a resend.
 	lossFrames, usualLosses, resendTime = 32, 0.15, time.Second
+	// A link's distance is its least round trip in distanceSeconds. A shorter window would take more queues for
+	// distance, and a longer one would be slower to see that a link has grown longer.
+	distanceSeconds = 10
 )
 
 // muchSlower reports whether one lag is clearly longer than another, beyond the usual noise.
@@ -38,6 +41,27 @@ type roundTrips struct {
 	shortest, lastShortest time.Duration
 	// lasting has the last few values of lastShortest.
 	lasting [lagTicks / 2]time.Duration
+	least   windowedMin
+}
+
+// A windowedMin has the least sample in each of the last distanceSeconds.
+type windowedMin [distanceSeconds]struct{ sample, at time.Duration }
+
+func (w *windowedMin) add(sample, now time.Duration) {
+	slot := &w[now/time.Second%distanceSeconds]
+	if slot.at == 0 || slot.at/time.Second != now/time.Second || sample < slot.sample {
+		slot.sample, slot.at = sample, now
+	}
+}
+
+// below lowers a sample to the least in the window.
+func (w *windowedMin) below(sample, now time.Duration) time.Duration {
+	for _, slot := range w {
+		if slot.at != 0 && now-slot.at < distanceSeconds*time.Second {
+			sample = min(sample, slot.sample)
+		}
+	}
+	return sample
 }
 
 func (r *roundTrips) add(took time.Duration) {
@@ -63,6 +87,7 @@ func (r *roundTrips) tick(now time.Duration) {
 	r.lastShortest = r.shortest
 	copy(r.lasting[1:], r.lasting[:])
 	r.lasting[0] = r.shortest
+	r.least.add(r.shortest, now)
 	r.recentCount = 0
 	r.recentTotal = 0
 }
@@ -110,6 +135,16 @@ func (m *Mesh) RoundTrip(node uint64) (shortest time.Duration, known bool) {
 		return 0, false
 	}
 	return p.roundTrips.lastShortest, true
+}
+
+// Distance returns the part of a node's round trip that no queue explains: the least in the last ten seconds. It is known
+// when RoundTrip is.
+func (m *Mesh) Distance(node uint64) (least time.Duration, known bool) {
+	latest, known := m.RoundTrip(node)
+	if !known {
+		return 0, false
+	}
+	return m.peers[node].roundTrips.least.below(latest, m.Runtime.Now()), true
 }
 
 // reviewLag marks the peers that are slow.
