@@ -71,6 +71,12 @@ groups:
         annotations:
           summary: "Group {{ $labels.group }} has met a bug on {{ $labels.instance }}. The node's log has the stack."
 
+      - alert: MillraceCopyRepeats
+        expr: increase(millrace_snapshot_repeats_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has begun to copy a shard again, which is short of a replica meanwhile. The node's log names it."
+
       - alert: MillraceReplicaWaits
         expr: millrace_replica_waiting == 1
         for: 2m

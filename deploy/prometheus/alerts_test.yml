@@ -107,6 +107,19 @@ tests:
           - exp_labels: {instance: a, group: "1", severity: page}
             exp_annotations: {summary: "a has stopped applying group 1 because of a panic. Its /readyz says what to do."}
 
+  - name: a copy that repeats is a warning for an hour
+    interval: 1m
+    input_series:
+      - {series: 'millrace_snapshot_repeats_total{instance="a"}', values: "0x9 1x80"}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: MillraceCopyRepeats}
+      - eval_time: 11m
+        alertname: MillraceCopyRepeats
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "a has begun to copy a shard again, which is short of a replica meanwhile. The node's log names it."}
+      - {eval_time: 75m, alertname: MillraceCopyRepeats}
+
   - name: one late timer among many
     interval: 1m
     input_series:

@@ -61,6 +61,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.counter("log_syncs_total", "Writes to the Raft log, each with its fsyncs.", float64(h.Syncs))
 	s.counter("log_sync_seconds_total", "Time spent writing and syncing the Raft log.", h.SyncTime.Seconds())
 	s.counter("scrubbed_bytes_total", "Bytes of stores and of the Raft log whose checksums were verified in the background.", float64(h.ScrubbedBytes))
+	s.counter("snapshot_repeats_total", "Copies of a store that this node began again, because the last one did not bring its replica up to date.", float64(h.SnapshotRepeats))
 	s.counter("damaged_files_total", "Damaged files that were found, by a scrub, by a read or at start-up. Damage at the end of a manifest looks like a loss of power, and is not counted.", float64(h.DamagedFiles))
 	if usage, err := vfs.Default.GetDiskUsage(c.data); err == nil {
 		s.gauge("disk_free_bytes", "Room left on the disk of --data.", float64(usage.AvailBytes))

@@ -7,9 +7,10 @@ The only move had failed 38 times on the fourth, which `millrace status` showed 
 
 **Cause.** The planner knows nothing of free space, and a replica that cannot stage a snapshot fetches it again without end. The move keeps its nodes busy, so no other begins.
 
-**Still open.** No fix was tried. To count such a node as silent would be short, but a new node then takes a silent one's place, and the cluster would give up the sound replicas that it holds.
-A fix needs a third state between active and gone, in which a node keeps what it has and gets no more, and cells that are formed with that in mind.
+**Fix, 2027-01-10.** To count such a node as silent would have been short, but a new node then takes a silent one's place, and the cluster would give up the sound replicas that it holds.
+So a node's answer to the roll call now says whether it lacks room. It then keeps what it has, and other nodes stand in for it in any replica set that would have it copy a shard.
+[The entry on long copies](../2027-01-10-long-copies.md) has the options.
 
-**Test.** `TestADeadNodeIsReplacedBesideOneWithoutRoom` is expected to fail. It asserts that draining the small node ends the wait, and that nothing is lost.
+**Test.** `TestADeadNodeIsReplacedBesideOneWithoutRoom` fails without the fix, for a nearly full disk and for one on which a copy does not fit. `TestANodeWithoutRoomGetsNoCopyAndHoldsUpNoRepair` checks the planner.
 
-**Cost.** None.
+**Cost.** The planner does not know the sizes of shards. A disk that is too small, but not nearly full, is found out by a copy that fails, and is tried again at growing intervals.

@@ -38,6 +38,8 @@ type GossipConfig struct {
 	// RecognizedBy returns the peers that have confirmed, since the node started, that its replica of a shard is the
 	// latest that they know. It returns none until all the peers have stored that replica's incarnation.
 	RecognizedBy func(shard uint64) []uint64
+	// LacksRoom reports whether the node's disk has no room for another replica.
+	LacksRoom func() bool
 }
 
 // Gossip keeps a member's local cache up to date, and those of its neighbours.
@@ -60,6 +62,8 @@ type Gossip struct {
 	versions map[uint64]uint64
 	// unrecognized has the highest version that each of some nodes has stated only while it was not recognized.
 	unrecognized map[uint64]uint64
+	// full has what each node last said of LacksRoom.
+	full map[uint64]bool
 	// sources are the nodes that have sent changes. They are told when those are saved.
 	sources []uint64
 	pull    pull
@@ -91,7 +95,7 @@ type pull struct {
 
 // NewGossip starts the gossip.
 func NewGossip(config GossipConfig) *Gossip {
-	g := &Gossip{GossipConfig: config, versions: map[uint64]uint64{}, unrecognized: map[uint64]uint64{}, awaitedBy: map[uint64]uint64{}}
+	g := &Gossip{GossipConfig: config, versions: map[uint64]uint64{}, unrecognized: map[uint64]uint64{}, full: map[uint64]bool{}, awaitedBy: map[uint64]uint64{}}
 	mesh.Handle(g.Mesh, mesh.Gossip, g.receive)
 	g.Cache.Watch(g.saved)
 	g.Cache.loss.changed = g.TermStartChanged
@@ -102,6 +106,7 @@ func NewGossip(config GossipConfig) *Gossip {
 func (g *Gossip) send(node uint64, priority mesh.Priority, gossip *wire.Gossip) {
 	gossip.Unrecognized = !g.recognized()
 	gossip.Order = g.Cache.Order()
+	gossip.LacksRoom = g.LacksRoom()
 	g.Mesh.Send(node, mesh.Gossip, priority, gossip)
 }
 
@@ -145,6 +150,7 @@ func (g *Gossip) receive(from uint64, gossip *wire.Gossip) {
 		return
 	}
 	g.versions[from] = gossip.Version
+	g.full[from] = gossip.LacksRoom
 	g.noteRecognition(from, gossip.Version, !gossip.Unrecognized)
 	g.Cache.expectLoss(gossip.LostAfter)
 	g.handleNonce(from, gossip)

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/schema/keys"
@@ -51,6 +52,8 @@ type Conditions struct {
 	BackingOff func(group uint64) bool
 	// Silent has the nodes that do not answer. No replica is placed on them.
 	Silent map[uint64]bool
+	// Full has the nodes whose disks have no room. They keep their replicas, and others stand in for any that they would be given.
+	Full map[uint64]bool
 	// ReplaceSilent lets a new node take the place of a silent one before its grace period is over.
 	ReplaceSilent bool
 }
@@ -211,10 +214,40 @@ func (p *planner) movable(group *record.Placement) bool {
 		!slices.ContainsFunc(p.Moves, from) && !slices.ContainsFunc(p.planned, from) && !p.lacksQuorum(group) && !p.backingOff(group.Id)
 }
 
-// try plans a move, unless one of its nodes is busy, or is to get a replica and is silent.
+// lacksRoom reports whether a node would have to copy a group, and cannot.
+func (p *planner) lacksRoom(node uint64, group *record.Placement) bool {
+	return p.Full[node] && !slices.Contains(group.Replicas, node)
+}
+
+// withRoom returns those of some nodes that can hold a group's successors.
+func (p *planner) withRoom(nodes []*record.Member, group *record.Placement) []*record.Member {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node *record.Member) bool { return p.lacksRoom(node.Id, group) })
+}
+
+// standIn replaces the nodes of a replica set that have no room for a group, if there are others. Those that hold the group
+// come first. A failure domain is crowded only for a group that is short of replicas.
+func (p *planner) standIn(wanted replicaSet, group *record.Placement) []uint64 {
+	kept := p.withRoom(wanted, group)
+	if len(kept) == len(wanted) {
+		return wanted.ids()
+	}
+	among := *p.placer
+	among.nodes = p.withRoom(among.nodes, group)
+	among.load = maps.Clone(among.load)
+	holders := p.activeOf(group.Replicas)
+	set := among.complete(among.keep(kept, holders))
+	crowds := len(among.within(set)) < len(among.within(wanted))
+	if len(set) < len(wanted) || crowds && len(holders) == len(wanted) {
+		return wanted.ids()
+	}
+	return set.ids()
+}
+
+// try plans a move, unless one of its nodes is busy, or is to get a replica and is silent or has no room.
 func (p *planner) try(from *record.Placement, to ...*record.Placement) bool {
 	targets := NodesOf(to...)
-	if !p.movable(from) || !p.free(targets...) || slices.ContainsFunc(targets, p.silent) {
+	unfit := func(node uint64) bool { return p.silent(node) || p.lacksRoom(node, from) }
+	if !p.movable(from) || !p.free(targets...) || slices.ContainsFunc(targets, unfit) {
 		return false
 	}
 	first := to[0].FirstSlot
@@ -238,18 +271,18 @@ func (p *planner) parts(slots float64, leader uint64) uint32 {
 	return uint32(min(max(1, slots/p.slotsPerWeight+0.25), float64(p.weight[leader]), slots))
 }
 
-// divide returns the shards that a range of slots should form, for a node to lead.
-func (p *planner) divide(first, last uint32, leader uint64) (shards []*record.Placement) {
+// divide returns the shards that a range of one shard's slots should form, for a node to lead.
+func (p *planner) divide(from *record.Placement, first, last uint32, leader uint64) (shards []*record.Placement) {
 	slots := last - first + 1
 	n := p.parts(float64(slots), leader)
 	for i := range n {
-		shards = append(shards, &record.Placement{FirstSlot: first + i*slots/n, LastSlot: first + (i+1)*slots/n - 1, Replicas: p.replicaSets[leader].ids()})
+		shards = append(shards, &record.Placement{FirstSlot: first + i*slots/n, LastSlot: first + (i+1)*slots/n - 1, Replicas: p.standIn(p.replicaSets[leader], from)})
 	}
 	return shards
 }
 
 func (p *planner) give(shard *record.Placement, leader uint64) bool {
-	return p.try(shard, p.divide(shard.FirstSlot, shard.LastSlot, leader)...)
+	return p.try(shard, p.divide(shard, shard.FirstSlot, shard.LastSlot, leader)...)
 }
 
 func (p *planner) eachShard(f func(*record.Placement)) {
@@ -260,7 +293,7 @@ func (p *planner) eachShard(f func(*record.Placement)) {
 
 func (p *planner) placeCatalog() {
 	now := p.Catalog
-	next := &record.Placement{Replicas: p.placer.complete(p.placer.keep(nil, p.activeOf(now.Replicas))).ids()}
+	next := &record.Placement{Replicas: p.standIn(p.placer.complete(p.placer.keep(nil, p.activeOf(now.Replicas))), now)}
 	if !slices.Equal(NodesOf(now), NodesOf(next)) {
 		p.try(now, next)
 	}
@@ -270,12 +303,13 @@ func (p *planner) placeCatalog() {
 // capacity takes over, or else one that has the data already.
 func (p *planner) repair(shard *record.Placement) {
 	left := p.activeOf(shard.Replicas)
-	if len(left) == min(replicasPerGroup, len(p.replicaSets)) || !p.movable(shard) {
+	candidates := p.withRoom(p.placer.nodes, shard)
+	if len(left) == min(replicasPerGroup, len(candidates)) || !p.movable(shard) {
 		return
 	}
 	leader := shard.Replicas[0]
 	if p.replicaSets[leader] == nil {
-		leader = p.lightest(p.placer.nodes)
+		leader = p.lightest(candidates)
 		if p.slots[leader]+size(shard) > highShare*p.fair(leader) && len(left) > 0 {
 			leader = p.lightest(left)
 		}
@@ -290,7 +324,10 @@ func (p *planner) lightest(nodes []*record.Member) uint64 {
 // balance passes slots from the nodes that lead most to those that lead least. It waits for those
 // if they are busy, since a second choice would only have to pass the slots on.
 func (p *planner) balance() {
-	nodes := replicaSet(p.placer.nodes).ids()
+	nodes := slices.DeleteFunc(replicaSet(p.placer.nodes).ids(), func(id uint64) bool { return p.Full[id] && p.load(id) < 1 })
+	if len(nodes) == 0 {
+		return
+	}
 	slices.SortStableFunc(nodes, func(a, b uint64) int { return cmp.Compare(p.load(a), p.load(b)) })
 	const step = smallestPiece
 	light := max(p.load(nodes[0])+step/2, 1-step)
@@ -333,7 +370,7 @@ func (p *planner) transfer(donor, recipient uint64, slots float64) {
 		return
 	}
 	boundary := shard.LastSlot - uint32(slots)
-	p.try(shard, append(p.divide(shard.FirstSlot, boundary, donor), p.divide(boundary+1, shard.LastSlot, recipient)...)...)
+	p.try(shard, append(p.divide(shard, shard.FirstSlot, boundary, donor), p.divide(shard, boundary+1, shard.LastSlot, recipient)...)...)
 }
 
 // realign brings a shard into its leader's cell, and splits one that is too large for a core.
@@ -342,7 +379,7 @@ func (p *planner) realign(shard *record.Placement) {
 	if p.replicaSets[leader] == nil {
 		return
 	}
-	misplaced := !slices.Equal(NodesOf(shard), slices.Sorted(slices.Values(p.replicaSets[leader].ids())))
+	misplaced := !slices.Equal(NodesOf(shard), slices.Sorted(slices.Values(p.standIn(p.replicaSets[leader], shard))))
 	if misplaced || len(p.leads[leader]) < p.weight[leader] && p.parts(size(shard), leader) > 1 {
 		p.give(shard, leader)
 	}

@@ -19,6 +19,8 @@ const (
 	quietTicks, maxWaitTicks = 20, 200
 	// A group whose move was abandoned is left alone for a while, and twice as long each time.
 	minBackoffTicks, maxBackoffTicks = 20, 600
+	// recheckRoomTicks spaces the questions to a node without room.
+	recheckRoomTicks = 20
 )
 
 // A rebalancer runs on the catalog's leader for one term. It plans moves and proposes them. What it
@@ -47,11 +49,11 @@ func newRebalancer(m *StateMachine) *rebalancer {
 
 // callRoll asks some nodes to answer. It calls done on the catalog's loop, unless this leader's
 // term has ended by then.
-func (r *rebalancer) callRoll(nodes []uint64, done func(silent []uint64)) {
-	r.config.RollCall(nodes, func(silent []uint64) {
+func (r *rebalancer) callRoll(nodes []uint64, done func(silent, full []uint64)) {
+	r.config.RollCall(nodes, func(silent, full []uint64) {
 		r.env.Loop().Post(func() {
 			if r.rebalancer == r {
-				done(silent)
+				done(silent, full)
 			}
 		})
 	})
@@ -63,7 +65,11 @@ func (r *rebalancer) run() {
 	}
 	r.env.Loop().After(rebalanceEvery, r.run)
 	r.tick++
-	r.liveness.recheck(r.current, func() { r.planned = 0 })
+	planAgain := func() { r.planned = 0 }
+	r.liveness.recheck(r.current, r.liveness.silent, planAgain)
+	if r.tick%recheckRoomTicks == 0 {
+		r.liveness.recheck(r.current, r.liveness.full, planAgain)
+	}
 	if !r.waiting && !r.proposeLostChange() {
 		r.advance(nil)
 	}
@@ -101,7 +107,7 @@ func (r *rebalancer) plan() *record.Change {
 		noneBackingOff = noneBackingOff && !backingOff
 		return backingOff
 	}
-	change := r.current.Plan(Conditions{BackingOff: backingOff, Silent: r.liveness.silent, ReplaceSilent: r.config.ReplaceSilent})
+	change := r.current.Plan(Conditions{BackingOff: backingOff, Silent: r.liveness.silent, Full: r.liveness.full, ReplaceSilent: r.config.ReplaceSilent})
 	if change == nil && noneBackingOff {
 		r.planned = r.current.Version()
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/platform/loop"
+	"github.com/millrace-io/millrace/internal/raft/handoff"
 	"github.com/millrace-io/millrace/internal/raft/leadership"
 )
 
@@ -103,6 +104,27 @@ func (d *diskWatch) addUnwritten(bytes int) {
 // exhausted reports whether the room that is left must be kept for the requests that give space back. Small
 // writes can fill a disk too, and on a full one not even a deletion can be logged.
 func (d *diskWatch) exhausted() bool { return d.storedAtTheEnd.Load() > lastAllowance }
+
+// A roomBackoff keeps copies away from a disk on which one has not fitted. Nothing but another attempt shows that one
+// fits now, and each attempt fills the disk. So the wait doubles with each failure.
+type roomBackoff struct{ wait, until time.Duration }
+
+// The shortest wait outlasts the move, which is abandoned.
+const minRoomBackoff, maxRoomBackoff = 2 * handoff.StallTimeout, time.Hour
+
+func (b *roomBackoff) begin(now time.Duration) {
+	if now < b.until {
+		return
+	}
+	if now > b.until+maxRoomBackoff {
+		b.wait = 0
+	}
+	b.wait = min(max(minRoomBackoff, 2*b.wait), maxRoomBackoff)
+	b.until = now + b.wait
+}
+
+// LacksRoom reports whether the node must be given no further replica for now.
+func (h *Host) LacksRoom() bool { return h.disk.nearlyFull.Load() || h.Runtime.Now() < h.noRoom.until }
 
 // A shortage says how little room a disk has. Each level includes those before it.
 type shortage uint32

@@ -23,7 +23,8 @@ import (
 //
 // The steps:
 //
-//  1. The leader sees that nothing is being committed, and that a follower waits for a snapshot.
+//  1. The leader sees that nothing is being committed, and that a follower waits for a snapshot, or for more
+//     of the log than it could fetch in time.
 //  2. It records on its disk that it guards that follower. Until the guard is lifted, it lets no
 //     other replica fast-forward, and does not fast-forward itself.
 //  3. It sends the follower a permit. The follower fast-forwards: its log continues from the
@@ -48,6 +49,8 @@ const (
 	stallTicks = 3
 	// strandedTicks is how long a log-only leader finds nobody to take over before it counts as stranded.
 	strandedTicks = 100
+	// idleGroupFactor is how many times the spare log may gather behind a group's last entry, for a peer that is log-only.
+	idleGroupFactor = 16
 )
 
 // fastForwardPermit is the data of a snapshot offer that permits a fast-forward.
@@ -157,9 +160,9 @@ func (r *Replica) noteShared(m *raftpb.Message, sender traits) {
 }
 
 // retainUnshared lowers the index up to which the log may be released to what another replica could do without.
-// A group that has stopped writing holds up the deletion of the others' entries, so it does that only up to Config.LogLimit.
+// A group that has stopped writing holds up the deletion of the others' entries, so it does that only up to idleGroupFactor.
 func (r *Replica) retainUnshared(index uint64) uint64 {
-	if len(r.Replicas) == 1 || r.log.BytesSinceLastEntry() >= r.host.LogLimit {
+	if len(r.Replicas) == 1 || r.log.BytesSince(r.last().Index) >= idleGroupFactor*r.host.Log.SpareBytes() {
 		return index
 	}
 	return min(index, r.shared)
@@ -194,7 +197,8 @@ func (rn *raftNode) watchStall() {
 		return
 	}
 	rn.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if rn.needsSnapshot(p) && rn.peerTraits[id]&ableToFastForward != 0 && !rn.host.Mesh.Suspect(id) {
+		farBehind := p.Next <= r.durable.Index && r.log.BytesSince(p.Next) > rn.host.Log.SpareBytes()
+		if (rn.needsSnapshot(p) || farBehind) && rn.peerTraits[id]&ableToFastForward != 0 && !rn.host.Mesh.Suspect(id) {
 			rn.permitFastForward(id)
 		}
 	})

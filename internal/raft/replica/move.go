@@ -152,7 +152,7 @@ func (m *mover) local(now time.Duration) handoff.Local {
 		Checkpointed: r.durable.Index,
 	}
 	if r.isObserver() {
-		local.CanReceive = local.CanReceive && !r.host.disk.nearlyFull.Load()
+		local.CanReceive = local.CanReceive && !r.host.LacksRoom()
 		local.CaughtUp = opened && r.observer.caughtUp(now)
 		local.Advancing = local.Advancing || r.observer.advancing(now)
 	} else {

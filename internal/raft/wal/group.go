@@ -307,12 +307,12 @@ func (g *Group) Keep(index uint64) { g.released = min(g.released, index) }
 // Pins reports whether the group's unreleased entries keep the log larger than SpareBytes.
 func (g *Group) Pins() bool { return g.needsBefore(g.log.excessEnd()) }
 
-// BytesSinceLastEntry returns how much the log has grown since the group's newest entry began, or zero if it holds none.
-func (g *Group) BytesSinceLastEntry() int64 {
-	if len(g.slots) == 0 {
+// BytesSince returns how much the log has grown since an entry began, or zero if the group does not hold it.
+func (g *Group) BytesSince(index uint64) int64 {
+	if index <= g.base.index || index > g.last() {
 		return 0
 	}
-	return g.log.end - g.slots[len(g.slots)-1].position
+	return g.log.end - g.slots[index-g.base.index-1].position
 }
 
 func (g *Group) needsBefore(position int64) bool {

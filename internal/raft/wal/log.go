@@ -222,6 +222,9 @@ func (l *Log) dropReleased() []*segment {
 	return dropped
 }
 
+// SpareBytes returns that option.
+func (l *Log) SpareBytes() int64 { return l.options.SpareBytes }
+
 func (l *Log) spareBytes() int64 { return l.options.SpareBytes - l.forgone }
 
 // LimitSpare lowers the size up to which released entries are kept, until RestoreSpare is called. It never raises it.

@@ -1610,7 +1610,9 @@ type Gossip struct {
 	// Only with an echo: the highest lost_after that the sender has on disk.
 	SavedLostAfter uint64 `protobuf:"varint,97,opt,name=saved_lost_after,json=savedLostAfter,proto3" json:"saved_lost_after,omitempty"`
 	// The latest order to give up nodes that the sender follows; see catalog/given_up.go.
-	Order         uint64 `protobuf:"varint,98,opt,name=order,proto3" json:"order,omitempty"`
+	Order uint64 `protobuf:"varint,98,opt,name=order,proto3" json:"order,omitempty"`
+	// The sender's disk has no room for another replica.
+	LacksRoom     bool `protobuf:"varint,99,opt,name=lacks_room,json=lacksRoom,proto3" json:"lacks_room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1776,6 +1778,13 @@ func (x *Gossip) GetOrder() uint64 {
 		return x.Order
 	}
 	return 0
+}
+
+func (x *Gossip) GetLacksRoom() bool {
+	if x != nil {
+		return x.LacksRoom
+	}
+	return false
 }
 
 // Greeting passes between addresses, before a node knows its cluster.
@@ -2486,7 +2495,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\fR\x02to\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\x06R\x06digest\"\xbd\x04\n" +
+	"\x06digest\x18\x06 \x01(\x06R\x06digest\"\xdc\x04\n" +
 	"\x06Gossip\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -2510,7 +2519,9 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\n" +
 	"lost_after\x18` \x01(\x04R\tlostAfter\x12(\n" +
 	"\x10saved_lost_after\x18a \x01(\x04R\x0esavedLostAfter\x12\x14\n" +
-	"\x05order\x18b \x01(\x04R\x05order\"\xd9\x02\n" +
+	"\x05order\x18b \x01(\x04R\x05order\x12\x1d\n" +
+	"\n" +
+	"lacks_room\x18c \x01(\bR\tlacksRoom\"\xd9\x02\n" +
 	"\bGreeting\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.millrace.wire.v1.Greeting.KindR\x04kind\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.millrace.record.v1.MemberR\x04from\x12\x16\n" +

@@ -1,0 +1,66 @@
+package replica
+
+import (
+	"slices"
+	"time"
+)
+
+// How much of the log is kept.
+//
+// The problem: a replica whose next entry has been deleted must copy the whole store. If the log that gathers during the
+// copy is deleted too, it copies again, and never finishes.
+//
+// The rule: the log is kept for a replica that is being sent a snapshot, for one that makes progress, and for a while for one
+// that is away. All the others keep it, because any may come to lead. The last two end when the log would take
+// more than half of the disk's room. More is kept beside a log-only replica; see logonly.go.
+
+// stalledAfter is how long a replica that is in touch may store nothing before the log is no longer kept for it.
+const stalledAfter = 15 * time.Minute
+
+// A logClaim is how far some replicas have the log, and since when.
+type logClaim struct {
+	index uint64
+	since time.Duration
+}
+
+// follow returns for how long the replicas have stood still, while they lacked entries that could be released.
+func (c *logClaim) follow(index, releasable uint64, now time.Duration) time.Duration {
+	if c.since == 0 || index != c.index || index >= releasable {
+		*c = logClaim{index, now}
+	}
+	return now - c.since
+}
+
+// releaseLog lets the log drop the entries that nobody needs. It reports whether those are all the
+// entries up to the last checkpoint.
+func (r *Replica) releaseLog() (all bool) {
+	h := r.host
+	index := r.durable.Index
+	if !h.disk.nearlyFull.Load() && !h.Log.HasDamagedSegment() {
+		index = r.retainUnshared(index)
+		if lagging := r.retainForLagging(index); h.Log.Bytes() < h.disk.room.Load()-h.disk.unwritten.Load() {
+			index = lagging
+		}
+	}
+	index = r.sender.retain(index)
+	r.log.Release(index)
+	return index == r.durable.Index
+}
+
+// retainForLagging lowers the index up to which the log may be released to what slow and absent replicas, and observers, need.
+func (r *Replica) retainForLagging(index uint64) uint64 {
+	h := r.host
+	now := h.Runtime.Now()
+	if len(r.sender.uploads) > 0 {
+		r.slow.since = now // A copy is progress too, however long it takes.
+	}
+	if r.slow.follow(r.replicated, r.durable.Index, now) < stalledAfter {
+		index = min(index, r.replicated)
+	}
+	common := r.log.Common()
+	away := r.absent.follow(common, r.durable.Index, now)
+	if away < h.KeepLogFor && common >= r.logBase() && !slices.ContainsFunc(r.Replicas, h.Mesh.Stuck) {
+		index = min(index, common)
+	}
+	return r.observers.retain(index, now)
+}
