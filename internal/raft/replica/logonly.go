@@ -197,7 +197,7 @@ func (rn *raftNode) watchStall() {
 		return
 	}
 	rn.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		farBehind := p.Next <= r.durable.Index && r.log.BytesSince(p.Next) > rn.host.Log.SpareBytes()
+		farBehind := p.Next <= r.durable.Index && r.log.BytesSince(p.Next) > max(rn.host.Log.SpareBytes(), maxInflightBytes)
 		if (rn.needsSnapshot(p) || farBehind) && rn.peerTraits[id]&ableToFastForward != 0 && !rn.host.Mesh.Suspect(id) {
 			rn.permitFastForward(id)
 		}
