@@ -106,12 +106,10 @@ Unless --peer-listen is on loopback, the founders wait until you have run millra
 	f.DurationVar(&c.MaxClockError, "max-clock-error", mesh.DefaultMaxClockError, "how far the clocks can be from the true time; while the catalog is out of reach, a write waits for at most twice that")
 	f.StringVar(&c.VMClock, "vmclock", "/dev/vmclock0", "the device by which a hypervisor tells that this machine has been restored with its memory; it need not exist")
 	f.Int64Var(&c.LogSpare, "test-log-spare", 0, "for tests: bytes of log kept for replicas that lag")
-	f.DurationVar(&c.KeepLogFor, "test-keep-log-for", 0, "for tests: how long the log is kept for a node that is away")
 	f.StringVar(&c.TestClockFile, "test-clock-file", "", "for tests: a file with a duration to add to the clock")
 	f.StringVar(&freezeFile, "test-freeze-file", "", "for tests: while this file exists, every use of the disk waits")
 	_ = f.MarkHidden("test-freeze-file")
 	_ = f.MarkHidden("test-log-spare")
-	_ = f.MarkHidden("test-keep-log-for")
 	_ = f.MarkHidden("test-clock-file")
 	root.AddCommand(cmd)
 }

@@ -11,8 +11,8 @@ import (
 // copy is deleted too, it copies again, and never finishes.
 //
 // The rule: the log is kept for a replica that is being sent a snapshot, for one that makes progress, and for a while for one
-// that is away. All the others keep it, because any may come to lead. The last two end when the log would take
-// more than half of the disk's room. More is kept beside a log-only replica; see logonly.go.
+// that is away, if running that log would be quicker than a copy. All the others keep it, because any may come to lead.
+// The last two end when the log would take more than half of the disk's room. More is kept beside a log-only replica; see logonly.go.
 
 // stalledAfter is how long a replica that is in touch may store nothing before the log is no longer kept for it.
 const stalledAfter = 15 * time.Minute
@@ -59,7 +59,8 @@ func (r *Replica) retainForLagging(index uint64) uint64 {
 	}
 	common := r.log.Common()
 	away := r.absent.follow(common, r.durable.Index, now)
-	if away < h.KeepLogFor && common >= r.logBase() && !slices.ContainsFunc(r.Replicas, h.Mesh.Stuck) {
+	beatsCopy := h.Log.Bytes()*h.ReplayCost <= int64(h.storedBytes())
+	if away < h.KeepLogFor && beatsCopy && common >= r.logBase() && !slices.ContainsFunc(r.Replicas, h.Mesh.Stuck) {
 		index = min(index, common)
 	}
 	return r.observers.retain(index, now)

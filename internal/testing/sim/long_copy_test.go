@@ -78,15 +78,22 @@ func TestTheLogIsKeptForANodeThatIsAway(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		away           time.Duration
+		replayCost     int64
 		scarce, copies bool
 	}{
-		"for ten minutes":         {away: 10 * time.Minute},
-		"not for twenty":          {away: 20 * time.Minute, copies: true},
-		"not without room for it": {away: time.Minute, scarce: true, copies: true},
+		"for ten minutes":          {away: 10 * time.Minute},
+		"beside large stores":      {away: time.Minute, replayCost: 2},
+		"not if a copy is quicker": {away: time.Minute, replayCost: 10, copies: true},
+		"not for twenty":           {away: 20 * time.Minute, copies: true},
+		"not without room for it":  {away: time.Minute, scarce: true, copies: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			copies := copiesIn(t, copyingPlan(*firstSeed), func(w *world) {
+			p := copyingPlan(*firstSeed)
+			p.sizes.ReplayCost = c.replayCost
+			copies := copiesIn(t, p, func(w *world) {
+				w.startLarge(60, 100, 0)
+				w.sleep(15 * time.Second)
 				restart := w.stop(record.Kill, w.nodes[2])
 				// Such a disk has 76 MiB of room.
 				w.nodes[0].space.low, w.nodes[1].space.low = c.scarce, c.scarce
