@@ -14,6 +14,9 @@ By calculation, default flags reach this above 180 starts a second for each core
 | Send Pebble's files, to shorten the copy. | A wiped node took 15 s instead of 21 under load, but 11 s instead of 9 when idle. |
 | **Keep it while a replica copies or advances, up to half of the disk's room.** | `TestALongCopyUnderLoadIsMadeOnce` failed before, and has one copy for each shard now. |
 
+On real nodes, with 8 MiB of spare log and the slower copy, the sender kept 262 MB, twice the former limit. The first move finished with one copy, and the second was under way when the run ended after 140 s.
+That is one run on cores that were shared with the simulation, at about 2,800 shipments a second, and we did not repeat it on the build before.
+
 A replica that stores nothing for 15 minutes loses its claim, because a node reads its whole log when it starts. An observer whose source was 400 ms late used to ask another replica,
 which had kept nothing for it, and so copied again. It now goes back to its source first. We found that by reading, and it has no test of its own.
 

@@ -28,7 +28,8 @@ func TestADeadNodeIsReplacedBesideOneWithoutRoom(t *testing.T) {
 				w.must(w.eventually(2*time.Minute, func() bool { return !holds(dead) }), "the shards stay on two disks, although a node with room is idle")
 				w.mustKeep(starts)
 
-				small.space.cramped, small.space.scarce = false, false
+				small.space.cramped = false
+				small.space.scarce = false
 				id := w.catalog().MemberAt(small.address).Id
 				w.must(w.eventually(3*time.Minute, func() bool { return holds(id) && w.catalog().Settled() }), "a node that has room again gets no replica")
 				w.mustKeep(starts)

@@ -96,7 +96,8 @@ func TestTheLogIsKeptForANodeThatIsAway(t *testing.T) {
 				w.sleep(15 * time.Second)
 				restart := w.stop(record.Kill, w.nodes[2])
 				// Such a disk has 76 MiB of room.
-				w.nodes[0].space.low, w.nodes[1].space.low = c.scarce, c.scarce
+				w.nodes[0].space.low = c.scarce
+				w.nodes[1].space.low = c.scarce
 				if c.scarce {
 					w.startLarge(800, 100, 0)
 				}
@@ -113,7 +114,8 @@ func TestAQuorumDoesNotWaitForALongLog(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
 		copiesIn(t, copyingPlan(seed), func(w *world) {
-			b, c := w.nodes[1], w.nodes[2]
+			b := w.nodes[1]
+			c := w.nodes[2]
 			restartC := w.stop(record.Kill, c)
 			w.startLarge(600, 100, 20*time.Millisecond)
 			w.sleep(10 * time.Second)

@@ -50,7 +50,8 @@ type windowedMin [distanceSeconds]struct{ sample, at time.Duration }
 func (w *windowedMin) add(sample, now time.Duration) {
 	slot := &w[now/time.Second%distanceSeconds]
 	if slot.at == 0 || slot.at/time.Second != now/time.Second || sample < slot.sample {
-		slot.sample, slot.at = sample, now
+		slot.sample = sample
+		slot.at = now
 	}
 }
 
