@@ -33,6 +33,6 @@ leader's window, but the queues in front of the log still show the overload.
 |---|---|---|
 | slow-pair-late: the latest timer, and unanswered writes | 5.5 s, 16 | the same |
 | lead-passed-on-old-news: the latest timer | 9.0 s | the same |
-| copies-fill-link: failed requests in four runs | 4% | 11%, together with the [changes to the log](2027-01-10-long-copies.md) |
+| copies-fill-link: failed requests in ten runs | 8% | 6%, together with the [changes to the log](2027-01-10-long-copies.md) |
 
-In the last row, a run either holds or collapses, and earlier sets of four gave from 4% to 21%. So it shows no gain, and we have not shown that it is no loss.
+In the last row, a run either holds or collapses, so the difference says nothing. Sets of four runs gave from 0% to 26% as the code changed, so the test now makes ten.

@@ -22,13 +22,13 @@ which had kept nothing for it, and so copied again. It now goes back to its sour
 
 **An absent node, and a wrong guess.** We first kept the log for any node that was away for under 15 minutes, if the disk had room. With 1 GB of stores, 45 s away and 6,000 shipments a second, the
 node then had over 400 MB of log to run. It judged that too slow, began to copy as well, and was not ready after 75 s. A plain copy of 2 GB had taken 28 s, on a quieter machine.
-So the log is kept only up to a tenth of the stores. The tenth is an estimate from that run. Small stores are copied as before, and ten minutes at that rate need stores of about 50 GB.
+We then kept it only up to a tenth of the stores. That was taken out too, for the reason below, so an absent node has the spare log as before.
 To spare every copy, a returning node would have to take write sets instead of running the entries.
 
-**What a long log costs.** If a second node fails, the quorum would wait until the first has fetched all of it. So a follower that lacks more than the spare log is now fast-forwarded, like one that needs a snapshot.
-In `TestAQuorumDoesNotWaitForALongLog`, with 60 MB of log and a link of 2 MiB/s, its starts took 46 to 48 s without that, 12 to 16 s with it, and 6 to 7 s when no log is kept.
-The difference is probably the 8 MiB for each shard that Raft has under way by then: unlike a snapshot, fetching the log is not paced to the link. That is still open.
-At first the rule also caught followers that were one large message behind a tiny spare log, and the failures of copies-fill-link rose from 4% to 26%. It now spares those within 8 MiB.
+**What a long log costs.** If a second node fails, the quorum would wait until the first has fetched all of it. So a follower that lacked more than the spare log was fast-forwarded, like one that needs a snapshot.
+In a simulation with 60 MB of log and a link of 2 MiB/s, 24 starts took 46 to 48 s without that, 12 to 26 s with it, and 6 to 7 s when no log is kept.
+The difference is probably the 8 MiB for each shard that Raft has under way by then: unlike a snapshot, fetching the log is not paced to the link. That must be mended before a log is kept for an absent node.
+At first the rule also caught followers that were one large message behind a tiny spare log, and the failures of copies-fill-link rose from 4% to 26%. That may have been chance. The rule remains for slow followers beyond 4 GiB a core, which used to lose their log, and has no test of its own.
 
 ## The pace, and repeats
 

@@ -49,8 +49,8 @@ const (
 	stallTicks = 3
 	// strandedTicks is how long a log-only leader finds nobody to take over before it counts as stranded.
 	strandedTicks = 100
-	// idleGroupFactor is how many times the spare log may gather behind a group's last entry, for a peer that is log-only.
-	idleGroupFactor = 16
+	// longLogFactor is how many times the spare log a quorum waits for, and may gather behind a group's last entry.
+	longLogFactor = 16
 )
 
 // fastForwardPermit is the data of a snapshot offer that permits a fast-forward.
@@ -160,9 +160,9 @@ func (r *Replica) noteShared(m *raftpb.Message, sender traits) {
 }
 
 // retainUnshared lowers the index up to which the log may be released to what another replica could do without.
-// A group that has stopped writing holds up the deletion of the others' entries, so it does that only up to idleGroupFactor.
+// A group that has stopped writing holds up the deletion of the others' entries, so it does that only up to longLogFactor.
 func (r *Replica) retainUnshared(index uint64) uint64 {
-	if len(r.Replicas) == 1 || r.log.BytesSince(r.last().Index) >= idleGroupFactor*r.host.Log.SpareBytes() {
+	if len(r.Replicas) == 1 || r.log.BytesSince(r.last().Index) >= longLogFactor*r.host.Log.SpareBytes() {
 		return index
 	}
 	return min(index, r.shared)
@@ -197,7 +197,7 @@ func (rn *raftNode) watchStall() {
 		return
 	}
 	rn.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		farBehind := p.Next <= r.durable.Index && r.log.BytesSince(p.Next) > max(rn.host.Log.SpareBytes(), maxInflightBytes)
+		farBehind := p.Next <= r.durable.Index && r.log.BytesSince(p.Next) > max(longLogFactor*rn.host.Log.SpareBytes(), maxInflightBytes)
 		if (rn.needsSnapshot(p) || farBehind) && rn.peerTraits[id]&ableToFastForward != 0 && !rn.host.Mesh.Suspect(id) {
 			rn.permitFastForward(id)
 		}

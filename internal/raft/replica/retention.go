@@ -1,18 +1,15 @@
 package replica
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // How much of the log is kept.
 //
 // The problem: a replica whose next entry has been deleted must copy the whole store. If the log that gathers during the
 // copy is deleted too, it copies again, and never finishes.
 //
-// The rule: the log is kept for a replica that is being sent a snapshot, for one that makes progress, and for a while for one
-// that is away, if running that log would be quicker than a copy. All the others keep it, because any may come to lead.
-// The last two end when the log would take more than half of the disk's room. More is kept beside a log-only replica; see logonly.go.
+// The rule: the log is kept for a replica that is being sent a snapshot, and for one that makes progress, until it would take
+// more than half of the disk's room. All the others keep it, because any may come to lead. One that is away has only the spare log.
+// More is kept beside a log-only replica; see logonly.go.
 
 // stalledAfter is how long a replica that is in touch may store nothing before the log is no longer kept for it.
 const stalledAfter = 15 * time.Minute
@@ -47,7 +44,7 @@ func (r *Replica) releaseLog() (all bool) {
 	return index == r.durable.Index
 }
 
-// retainForLagging lowers the index up to which the log may be released to what slow and absent replicas, and observers, need.
+// retainForLagging lowers the index up to which the log may be released to what slow replicas and observers need.
 func (r *Replica) retainForLagging(index uint64) uint64 {
 	h := r.host
 	now := h.Runtime.Now()
@@ -56,12 +53,6 @@ func (r *Replica) retainForLagging(index uint64) uint64 {
 	}
 	if r.slow.follow(r.replicated, r.durable.Index, now) < stalledAfter {
 		index = min(index, r.replicated)
-	}
-	common := r.log.Common()
-	away := r.absent.follow(common, r.durable.Index, now)
-	beatsCopy := h.Log.Bytes()*h.ReplayCost <= int64(h.storedBytes())
-	if away < h.KeepLogFor && beatsCopy && common >= r.logBase() && !slices.ContainsFunc(r.Replicas, h.Mesh.Stuck) {
-		index = min(index, common)
 	}
 	return r.observers.retain(index, now)
 }

@@ -17,7 +17,6 @@ func copyingPlan(seed uint64) plan {
 	p := reliablePlan(seed, 3)
 	p.sizes.CheckpointBytes = 1 << 20
 	p.sizes.WriteSetEvery = 0
-	p.sizes.KeepLogFor = 15 * time.Minute
 	return p
 }
 
@@ -71,66 +70,6 @@ func TestALongCopyUnderLoadIsMadeOnce(t *testing.T) {
 			w.must(w.snapshotRepeats(n) == 0, "a copy is reported to have repeated")
 		})
 		require.Equal(t, map[string]int{"1": 1, "2": 1, "3": 1}, copies)
-	})
-}
-
-func TestTheLogIsKeptForANodeThatIsAway(t *testing.T) {
-	t.Parallel()
-	for name, c := range map[string]struct {
-		away           time.Duration
-		replayCost     int64
-		scarce, copies bool
-	}{
-		"for ten minutes":          {away: 10 * time.Minute},
-		"beside large stores":      {away: time.Minute, replayCost: 2},
-		"not if a copy is quicker": {away: time.Minute, replayCost: 10, copies: true},
-		"not for twenty":           {away: 20 * time.Minute, copies: true},
-		"not without room for it":  {away: time.Minute, scarce: true, copies: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			p := copyingPlan(*firstSeed)
-			p.sizes.ReplayCost = c.replayCost
-			copies := copiesIn(t, p, func(w *world) {
-				w.startLarge(60, 100, 0)
-				w.sleep(15 * time.Second)
-				restart := w.stop(record.Kill, w.nodes[2])
-				// Such a disk has 76 MiB of room.
-				w.nodes[0].space.low = c.scarce
-				w.nodes[1].space.low = c.scarce
-				if c.scarce {
-					w.startLarge(800, 100, 0)
-				}
-				w.startLarge(200, 10, c.away/200)
-				restart()
-				w.awaitReady()
-			})
-			require.Equal(t, c.copies, len(copies) > 0, "the copies are %v", copies)
-		})
-	}
-}
-
-func TestAQuorumDoesNotWaitForALongLog(t *testing.T) {
-	t.Parallel()
-	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
-		copiesIn(t, copyingPlan(seed), func(w *world) {
-			b := w.nodes[1]
-			c := w.nodes[2]
-			restartC := w.stop(record.Kill, c)
-			w.startLarge(600, 100, 20*time.Millisecond)
-			w.sleep(10 * time.Second)
-			restartB := w.stop(record.Kill, b)
-			restartC()
-			c.narrow.bytesPerSecond = 2 << 20
-			began := w.now
-			starts := w.startWaitersVia(w.nodes[0], c)
-			// Fetching the log would take 45 s. The entries that are under way already fill the link for some seconds.
-			w.must(w.now-began < 20*time.Second, "the starts took %s", w.now-began)
-			restartB()
-			c.narrow.bytesPerSecond = 0
-			w.awaitReady()
-			w.mustKeep(starts)
-		})
 	})
 }
 
