@@ -17,7 +17,8 @@ By calculation, default flags reach this above 180 starts a second for each core
 On real nodes, with 8 MiB of spare log and the slower copy, the sender kept 262 MB, twice the former limit. The first move finished with one copy, and the second was under way when the run ended after 140 s.
 That is one run on cores that were shared with the simulation, at about 2,800 shipments a second, and we did not repeat it on the build before.
 
-A replica that stores nothing for 15 minutes loses its claim, because a node reads its whole log when it starts. An observer whose source was 400 ms late used to ask another replica,
+The test also showed that a replica which fetches its log over a full link seems to be away now and then. So it keeps its claim through 5 s of silence.
+Otherwise, a replica that stores nothing for 15 minutes loses its claim, because a node reads its whole log when it starts. An observer whose source was 400 ms late used to ask another replica,
 which had kept nothing for it, and so copied again. It now goes back to its source first. We found that by reading, and it has no test of its own.
 
 **An absent node, and a wrong guess.** We first kept the log for any node that was away for under 15 minutes, if the disk had room. With 1 GB of stores, 45 s away and 6,000 shipments a second, the
