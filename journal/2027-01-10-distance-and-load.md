@@ -35,4 +35,4 @@ leader's window, but the queues in front of the log still show the overload.
 | lead-passed-on-old-news: the latest timer | 9.0 s | the same |
 | copies-fill-link: failed requests in ten runs | 8% | 6%, together with the [changes to the log](2027-01-10-long-copies.md) |
 
-In the last row, a run either holds or collapses, so the difference says nothing. Sets of four runs gave from 0% to 26% as the code changed, so the test now makes ten.
+In the last row, a run either holds or collapses, so the difference says nothing. Sets of four runs gave from 0% to 26% as the code changed.
