@@ -23,7 +23,7 @@ which had kept nothing for it, and so copied again. It now goes back to its sour
 
 **An absent node, and a wrong guess.** We first kept the log for any node that was away for under 15 minutes, if the disk had room. With 1 GB of stores, 45 s away and 6,000 shipments a second, the
 node then had over 400 MB of log to run. It judged that too slow, began to copy as well, and was not ready after 75 s. A plain copy of 2 GB had taken 28 s, on a quieter machine.
-We then kept it only up to a tenth of the stores. That was taken out too, for the reason below, so an absent node has the spare log as before.
+We then kept it only up to a tenth of the stores. That was taken out too, for the reason below, in "Keep only the spare log for an absent node again", so an absent node has the spare log as before.
 To spare every copy, a returning node would have to take write sets instead of running the entries.
 
 **What a long log costs.** If a second node fails, the quorum would wait until the first has fetched all of it. So a follower that lacked more than the spare log was fast-forwarded, like one that needs a snapshot.
