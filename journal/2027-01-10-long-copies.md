@@ -39,6 +39,10 @@ It now has a move's pace while its shard commits entries, unless a quorum depend
 `millrace_snapshot_repeats_total` counts a copy that follows one which did not bring the replica up to date. It showed at once that a replica which was only waiting for its link raced the log with a second copy.
 A race now needs an apply loop that has been busy for a second. A copy does not yet resume after a restart.
 
+**Offers that queue.** On a later build, `go test ./internal/testing/sim -run TestALongCopyUnderLoadIsMadeOnce` failed for 2 seeds of 6, and the fault was the system's. Only the first offer after a
+snapshot was answered with the replica's position. Over a full link a second was under way by then, and began a whole needless copy. An offer now says where the leader's log begins,
+and a replica that reaches that far always answers with its position. All of 20 seeds pass.
+
 ## Disks without room
 
 | Option | Why not |

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
+	"io"
 	"regexp"
 	"testing"
 	"time"
@@ -23,7 +25,7 @@ func copyingPlan(seed uint64) plan {
 // copiesIn runs a script, and returns how many snapshots of each shard were fetched.
 func copiesIn(t *testing.T, p plan, script func(*world)) map[string]int {
 	var log bytes.Buffer
-	w := simulate(t, p, &log, func(w *world) {
+	w := simulate(t, p, io.MultiWriter(&log, cmp.Or(logs(), io.Discard)), func(w *world) {
 		w.open()
 		w.awaitReady()
 		w.deploy(sketched("long", "work: serviceTask; job long\nstart -> work -> end"))
