@@ -80,7 +80,7 @@ func (l *fixedLog) replay(t *testing.T, s *fixedShard) (digest uint64) {
 	for _, entry := range s.Entries {
 		at, commands := replica.CommandsOf(entry)
 		state.Begin(at.Earliest, at.Latest)
-		state.SetWallOffset(at.Earliest, at.WallOffset)
+		state.SetWallOffset(at.Earliest, at.WallOffset, at.MayLeap)
 		for _, encoded := range commands {
 			command := new(record.Command)
 			require.NoError(t, command.UnmarshalVT(encoded))

@@ -71,7 +71,7 @@ By argument, a cell that is lastingly far from the catalog pays up to that round
   and 7 timers were due later than their stamp plus their duration. Both follow from the design, and the independent checker reports them.
 - A leader whose machine was suspended, unseen by any clock and too briefly to lose its lead, can [stamp with the old time](bugs/2027-01-10-frozen-leader-stamps-old-time.md) until its first frame arrives. Closing that costs a round trip on each write.
 - While two of the catalog's clocks differ and the third is down, the interval widens to span both. The keeper has spent that time, so narrowing it again takes 2.5 times as long.
-- A message [expires early](bugs/2027-01-10-leap-without-catalog.md) if the clocks jump ahead while the catalog is out of reach.
+- Messages with a time to live [are refused](bugs/2027-01-10-leap-without-catalog.md) if the clocks jump ahead while the catalog is out of reach.
 
 An [independent check](runs/2027-01-10-check-of-time.md) found and mended four more faults.
 

@@ -7,6 +7,14 @@
 **Cause.** The shard waits 8 s for the keeper, and then stamps with the cluster's time, which has not followed yet.
 
 **Options.** Waiting for the keeper without a limit ends it, but lets an outage of the catalog stop a shard whose clocks have jumped. Adding the difference to the time to live keeps messages too long after every small step, unless that has a threshold.
-Two times in each row would end it without either price. None was built, and there is no proof that it must stay.
+Two times in each row would end it without either price, but touch every expiry in the shard. None of these was built.
 
-**Test.** `TestAMessageIsShortLivedIfTheClocksLeapDuringAnOutageOfTheCatalog` in `internal/testing/sim/one_time_steps_test.go` is expected to fail.
+**Fix.** The entry's stamp says that the time may still leap, and the shard then refuses to give a message a time to live, or to renew one. All else goes on after the 8 s.
+The flag is in the stamp, and not in the leader's admission, because a command can be admitted before the jump and stamped after it. It costs a byte in each entry.
+
+**A wrong guess.** We thought the stamp's flag enough. But restarted nodes cannot tell clocks that have long been wrong from a jump, and `TestASiteThatRestartsAloneKeepsToTheClustersTime` failed.
+So the shard also keeps how far its clocks were known to be ahead. It forgets that after a gap in its log as long as the difference, in which the time may have followed them.
+
+**Price.** After such a gap, a shard with wrong clocks whose nodes restart during an outage of the catalog refuses these messages too, until the catalog is back.
+
+**Test.** `TestNoMessageGetsATimeToLiveWhileALeapOfTheClocksAwaitsTheCatalog` in `internal/testing/sim/one_time_steps_test.go`.

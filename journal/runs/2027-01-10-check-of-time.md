@@ -11,7 +11,7 @@ A reboot was imitated by deleting the saved interval. The machine itself was sus
 | [Two clocks of the catalog fire timers early](../bugs/2027-01-10-catalog-clocks-move-all-shards.md) | nine real nodes | no | mended: 60 of 60 timers on time |
 | [A stamp just before a leap](../bugs/2027-01-10-stamp-before-leap.md) | the simulation | no, by argument | mended |
 | [`now()` lags the clocks](../bugs/2027-01-10-now-lags-the-clocks.md) | the simulation | no, by argument | mended |
-| [A leap without the catalog](../bugs/2027-01-10-leap-without-catalog.md) | the simulation | no, by argument | open |
+| [A leap without the catalog](../bugs/2027-01-10-leap-without-catalog.md) | the simulation | no, by argument | mended later, by a refusal |
 | [Timers wait for both times](../bugs/2027-01-10-timers-wait-for-both-times.md) | the simulation, and nine real nodes | no, by argument | open |
 | [A frozen leader](../bugs/2027-01-10-frozen-leader-stamps-old-time.md) | a unit test | yes, by argument | a limit |
 

@@ -44,8 +44,9 @@ type Reply = func(*wire.Reply)
 // A Stamp bounds the cluster's time at which an entry was proposed, in milliseconds.
 type Stamp struct {
 	Earliest, Latest int64
-	// WallOffset is that of a mesh.Time.
+	// These are those of a mesh.Time.
 	WallOffset int64
+	MayLeap    bool
 }
 
 // An Env is what a StateMachine is given to work with.
@@ -94,6 +95,10 @@ func encodeEntry(at Stamp, commands [][]byte, size int) []byte {
 	data := append(buffers.Get(40 + size + 4*len(commands))[:0], entryFormat)
 	data = binary.AppendVarint(binary.AppendVarint(data, at.Earliest), at.Latest-at.Earliest)
 	data = binary.AppendVarint(data, at.WallOffset)
+	data = append(data, 0)
+	if at.MayLeap {
+		data[len(data)-1] = 1
+	}
 	for _, command := range commands {
 		data = append(binary.AppendUvarint(data, uint64(len(command))), command...)
 	}
@@ -119,7 +124,8 @@ func decodeStamp(data []byte) (at Stamp, rest []byte) {
 		rest = rest[n:]
 	}
 	at.Latest += at.Earliest
-	return at, rest
+	at.MayLeap = rest[0] != 0
+	return at, rest[1:]
 }
 
 // CommandsOf returns the commands in the data of a log entry, or none if it has none that this build would run.

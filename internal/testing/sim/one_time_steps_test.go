@@ -115,18 +115,33 @@ func (s site) lifeOfMessage(shard group) time.Duration {
 	return time.UnixMilli(status.ExpiresAt).Sub(s.trueTime().Add(s.members[0].clockError))
 }
 
-func TestAMessageIsShortLivedIfTheClocksLeapDuringAnOutageOfTheCatalog(t *testing.T) {
+func TestNoMessageGetsATimeToLiveWhileALeapOfTheClocksAwaitsTheCatalog(t *testing.T) {
 	t.Parallel()
-	var life time.Duration
 	sitesBesideCatalog(t, func(w *world, s, _, _ site) {
-		w.stopAll(record.Kill, w.groups()[0].nodes...)
+		w.deploy(sketched("napper", napFirst))
+		box := s.boxOn(s.anyShard())
+		publish := func(id string, life time.Duration) *api.Response {
+			req := publication("note", box, life)
+			req.RequestId = id
+			_, response := w.exchange(s.members[0], req)
+			return response
+		}
+		require.Equal(t, api.Code_OK, publish("expired", time.Second).Code)
+		restart := w.stopAll(record.Kill, w.groups()[0].nodes...)
 		w.sleep(2 * time.Second)
 		site{w, w.nodes}.stepClocks(20 * time.Minute)
 		w.sleep(10 * time.Second)
-		life = s.lifeOfMessage(s.anyShard())
+
+		for _, id := range []string{"new", "expired"} {
+			assert.Contains(t, publish(id, time.Second).Detail, "clocks have jumped ahead", id)
+		}
+		assert.Equal(t, api.Code_OK, publish("momentary", 0).Code)
+		assert.NotZero(t, s.tell(startAt("napper", box, "box")).Key, "the shard goes on")
+
+		restart()
+		w.sleep(90 * time.Second)
+		assert.Greater(t, s.lifeOfMessage(s.anyShard()), 59*time.Minute)
 	})
-	require.Greater(t, life, 39*time.Minute, knownissue.Worse)
-	knownissue.Expect(t, "leap-without-catalog", "is not greater than", func(t testing.TB) { require.Greater(t, life, 59*time.Minute) })
 }
 
 func TestTimersAreLateOnAShardWhoseClocksDifferFromTheClustersTime(t *testing.T) {
