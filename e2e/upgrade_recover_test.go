@@ -67,7 +67,8 @@ func (c *doomedCell) lose() {
 // awaitsMoves reports whether the switch is due but for moves. Those begin first if the lost nodes are given up one after the other.
 func (c *doomedCell) awaitsMoves() bool {
 	picture := c.operator.cluster()
-	return picture.ClusterVersion == record.ClusterVersion && len(picture.Moves) > 0
+	holdsBack := func(n rest.Node) bool { return !n.Gone && n.ClusterVersion < record.ClusterVersion }
+	return !slices.ContainsFunc(picture.Nodes, holdsBack) && len(picture.Moves) > 0
 }
 
 func (c *doomedCell) requireRecovery() {

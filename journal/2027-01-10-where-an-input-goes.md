@@ -57,4 +57,4 @@ that is lowered and raised again. So the inventory, which is read before each ba
 
 ## What is left
 
-A renaming that `a46fcb10` has deployed cannot be refused any more, so [the upgrade waits until its repeats are over](2027-01-10-old-repeats-run-out.md).
+A renaming that `a46fcb10` has deployed cannot be refused any more, so [the upgrade waits until an operator says that its repeats are over](2027-01-10-old-repeats-run-out.md).

@@ -10,7 +10,7 @@ set -eu
 if [ $# = 1 ]; then
 	"$0" "$1" 82dadb9dcaa7dc3ecd32d3251e4c7a05ef023751 millrace-v1
 	"$0" "$1" b0a95436679d3d79de99ab0c674f49a7120e9fc0 millrace-v2
-	exec "$0" "$1" 930d367a240d7d8e37b9c35c8c96d37fc2e96d9f millrace-v3
+	exec "$0" "$1" b0d596c6524c0e5611ddafccb9ede1e969e83f35 millrace-v3
 fi
 commit=$2
 name=$3

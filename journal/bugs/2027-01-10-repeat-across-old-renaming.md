@@ -6,7 +6,8 @@
 
 **Cause.** That release allowed the change, and its `connect` asked for the former versions' writes. This one does not ask, and nobody has accepted repeats.
 
-**Fix.** The switch [waits until the ids from before such a change have run out](../2027-01-10-old-repeats-run-out.md), and a backup from that time is restored only with `--accept-old-repeats`.
+**Fix.** The switch [waits after such a change](../2027-01-10-old-repeats-run-out.md), and a backup is refused. Both go on only with `--accept-old-repeats`.
 
-**Tests.** `repeat_across_old_renaming.py`, `switch_after_old_renaming.py` and `restore_after_old_renaming.py` in `e2e/testdata/open/upgrade` try renamings, and each failed before.
+**Tests.** `repeat_across_old_renaming.py` and `restore_after_old_renaming.py` in `e2e/testdata/open/upgrade` try renamings.
+`late_repeat_across_old_change.py` and `late_restore_after_old_change.py` try them after the dedup window. Each failed before.
 `TestOnlyAChangeThatMovesCallsIsARedirection` has keys, ids, conditions and deletions.

@@ -54,9 +54,7 @@ func TestOnlyAChangeThatMovesCallsIsARedirection(t *testing.T) {
 	byBooking := ct.Fields{"correlationKeyExpression": "=request.body.booking"}
 	plain := ct.Process("p", ct.Start("", nil))
 	for name, c := range map[string]struct {
-		steps []any
-		// step counts from one, and is zero for none.
-		step   int
+		steps  []any
 		change string
 	}{
 		"another condition and mapping":  {steps: []any{waiting("a", when("=n > 1")), waiting("a", when("=n > 0"), ct.Fields{"resultVariable": "call"})}},
@@ -65,27 +63,27 @@ func TestOnlyAChangeThatMovesCallsIsARedirection(t *testing.T) {
 		"a removed event":                {steps: []any{twoEvents("=n = 1", "=n = 2"), waiting("a", when("=n = 1"))}},
 		"a narrowed event":               {steps: []any{twoEvents("", "=n = 2"), twoEvents("=n = 1", "=n = 2")}},
 		"the unused key of a start":      {steps: []any{starting(""), starting("", byBooking)}},
-		"a renamed wait":                 {[]any{waiting("a"), waiting("b", ct.Fields{"messageTtl": "PT1H"})}, 2, "deployment of version 2"},
-		"a renamed start":                {[]any{starting("a"), starting("b")}, 2, "deployment of version 2"},
-		"a start that gets a message":    {[]any{starting(""), starting("a")}, 2, "deployment of version 2"},
-		"another key":                    {[]any{waiting("a"), waiting("a", byBooking)}, 2, "deployment of version 2"},
-		"another id":                     {[]any{waiting("a"), waiting("a", ct.Fields{"messageIdExpression": "=request.body.n"})}, 2, "deployment of version 2"},
-		"conditions that change sides":   {[]any{twoEvents("=n = 1", "=n = 2"), twoEvents("=n = 2", "=n = 1")}, 2, "deployment of version 2"},
-		"by way of no connector":         {[]any{waiting("a"), plain, waiting("b")}, 3, "deployment of version 3"},
-		"by way of a deletion":           {[]any{waiting("a"), 1, waiting("b")}, 3, "deployment of version 2"},
-		"a deletion that undoes it":      {[]any{starting("a"), starting("b"), 2}, 3, "deletion of version 2"},
-		"harmless changes that follow":   {[]any{waiting("a"), waiting("b"), waiting("b"), 1, plain}, 2, "deployment of version 2"},
-		"a condition widened afterwards": {[]any{waiting("a"), waiting("b", when("=n = 1")), waiting("b")}, 3, "deployment of version 3"},
+		"a renamed wait":                 {[]any{waiting("a"), waiting("b")}, "deployment of version 2"},
+		"a renamed start":                {[]any{starting("a"), starting("b")}, "deployment of version 2"},
+		"a start that gets a message":    {[]any{starting(""), starting("a")}, "deployment of version 2"},
+		"another key":                    {[]any{waiting("a"), waiting("a", byBooking)}, "deployment of version 2"},
+		"another id":                     {[]any{waiting("a"), waiting("a", ct.Fields{"messageIdExpression": "=request.body.n"})}, "deployment of version 2"},
+		"conditions that change sides":   {[]any{twoEvents("=n = 1", "=n = 2"), twoEvents("=n = 2", "=n = 1")}, "deployment of version 2"},
+		"by way of no connector":         {[]any{waiting("a"), plain, waiting("b")}, "deployment of version 3"},
+		"by way of a deletion":           {[]any{waiting("a"), 1, waiting("b")}, "deployment of version 2"},
+		"a deletion that undoes it":      {[]any{starting("a"), starting("b"), 2}, "deletion of version 2"},
+		"harmless changes that follow":   {[]any{waiting("a"), waiting("b"), waiting("b"), 1, plain}, "deployment of version 2"},
+		"a start with another id":        {[]any{starting(""), starting("", ct.Fields{"messageIdExpression": "=request.body.n"})}, "deployment of version 2"},
+		"a condition widened afterwards": {[]any{waiting("a"), waiting("b", when("=n = 1")), waiting("b")}, "deployment of version 3"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			last, err := LastRedirection(catalogOf(c.steps), func(source *record.Source, _ *catalog.Definition) ([]byte, error) { return source.Xml, nil })
 			require.NoError(t, err)
-			if c.step == 0 {
+			if c.change == "" {
 				require.Zero(t, last)
 				return
 			}
-			require.Contains(t, last.Change, c.change)
-			require.Equal(t, int64(c.step)*3600+60, last.StoredUntil.Unix())
+			require.Contains(t, last, c.change)
 		})
 	}
 }

@@ -27,7 +27,8 @@ type Config struct {
 	LimitWait func(time.Duration) (inTime func() bool)
 	// Limit is the cluster version as far as which the node goes.
 	Limit uint32
-	// AcceptOldRepeats allows a backup that is from soon after a Redirection.
+	// AcceptOldRepeats allows an earlier release's backup in which LastRedirection finds a change. It is off because the repeat
+	// of a call from before that would act again. Turn it on once no sender has one. See journal/2027-01-10-old-repeats-run-out.md.
 	AcceptOldRepeats bool
 	Logger           *slog.Logger
 	// Refuse stops the node, because it cannot read the backup.
@@ -105,17 +106,17 @@ func (o *Origin) Refound(first *record.Change, cluster uint64, backups backup.Pl
 	return nil
 }
 
-// refusalOfRepeats returns an error if an earlier release's backup remembers a call whose repeat this build would not recognise.
+// refusalOfRepeats returns an error if an earlier release's backup may remember a call whose repeat this build would not recognise.
 func (o *Origin) refusalOfRepeats() error {
 	if o.config.AcceptOldRepeats || o.catalog.Settings() != nil { // Only data from before cluster version 4 has none.
 		return nil
 	}
 	last, err := LastRedirection(o.catalog, func(source *record.Source, _ *catalog.Definition) ([]byte, error) { return source.Xml, nil })
-	if err != nil || last.StoredUntil.UnixMilli()+o.catalog.DedupWindows().Present < o.Began {
+	if err != nil || last == "" {
 		return err
 	}
-	return fmt.Errorf("backup %s is from soon after %s, which has sent calls to another message, key or id, so the repeat of an earlier call would act again: "+
-		"add --accept-old-repeats if no sender has such a call to repeat, or else restore it with the release that wrote it, and then upgrade", o.Name, last.Change)
+	return fmt.Errorf("backup %s is from after %s, which has sent calls to another message, key or id, so the repeat of an earlier call would act again: "+
+		"add --accept-old-repeats if no sender has a call to any webhook from before that to repeat", o.Name, last)
 }
 
 // Fill adds the backup's contents to a restored catalog that lacks them, as it may again after a crash. It returns an error if the
