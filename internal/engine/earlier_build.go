@@ -114,7 +114,7 @@ func needsEarlierBuild(version uint32) error {
 // answerEarlierBuild tells a node that was away during the upgrade which of its groups have been handed over.
 func (e *Engine) answerEarlierBuild(asking upgrade.Report) {
 	m := e.catalog.Map()
-	upgraded := e.host.Upgraded()
+	upgraded := e.hosts.Upgraded()
 	answer := upgrade.Report{From: e.self}
 	if len(upgraded) > 0 || m.ClusterVersion >= record.ClusterVersion && len(m.Moves) == 0 {
 		answer.Phase = upgrade.Sealing

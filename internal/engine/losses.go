@@ -34,58 +34,98 @@ type losses struct {
 	waitUntil time.Duration
 }
 
+// An inspection has the status of each of the node's replicas, as their lanes have just given it.
+type inspection map[uint64]replica.Status
+
+func (l *losses) inspect(done func(inspection)) {
+	replica.Gather(l.hosts, (*replica.Host).Status, func(lanes [][]replica.Status) {
+		at := inspection{}
+		for _, status := range slices.Concat(lanes...) {
+			at[status.Group] = status
+		}
+		done(at)
+	})
+}
+
 // accept lets a waiting replica go on, and tells done for which nodes it waited.
-func (l *losses) accept(group uint64, gone []uint64, actor string, done func(silent []uint64, err error)) {
+func (l *losses) accept(at inspection, group uint64, gone []uint64, actor string, done func(silent []uint64, err error)) {
 	m := l.catalog.Map()
-	wait := l.waitOf(group)
-	isUnnamed := func(node uint64) bool { return !slices.Contains(gone, node) }
-	if slices.ContainsFunc(wait.Holders, isUnnamed) {
-		done(nil, fmt.Errorf("nodes %v have entries that no replica at hand has, and no longer answer: "+
-			"bring them back, or name them with --gone to give up all that they hold", wait.Holders))
-		return
-	}
-	if wait.Reason == "" && l.isSurvivor(m.Placement(group), gone) {
-		l.goOnAlone(m.Placement(group), gone, actor, done)
-		return
-	}
-	if wait.Reason == "" || m.Placement(group) == nil {
-		done(l.host.AcceptLoss(group, gone))
-		return
-	}
-	if m.HoldsCatalog(group) {
+	switch wait := at[group].Wait; {
+	case holdersLeftOut(wait, gone) != nil:
+		done(nil, holdersLeftOut(wait, gone))
+	case wait.Reason == "" && l.isSurvivor(m.Placement(group), gone):
+		l.goOnAlone(at, m.Placement(group), gone, actor, done)
+	case wait.Reason == "":
+		done(nil, replica.ErrNotWaiting)
+	case m.Placement(group) == nil:
+		l.acceptNow(group, gone, done)
+	case m.HoldsCatalog(group):
 		l.acceptForCatalog(m.Placement(group), wait, gone, done)
-		return
+	default:
+		l.acceptForShard(m.Placement(group), gone, actor, done)
 	}
-	absent := l.host.AbsentPeers(group)
-	if slices.ContainsFunc(absent, isUnnamed) {
-		done(nil, fmt.Errorf("nodes %v have gone down during the wait, and may have entries that no replica at hand has: "+
-			"bring them back, or name them with --gone to give up all that they hold", absent))
-		return
+}
+
+func holdersLeftOut(wait replica.Wait, gone []uint64) error {
+	if !leavesOut(gone, wait.Holders) {
+		return nil
 	}
-	l.forgetRecorded()
-	if len(l.unrecorded) == 0 {
-		l.waitUntil = l.runtime.Now() + answerOrderWithin
-	}
-	loss := l.lossOf(m.Placement(group))
+	return fmt.Errorf("nodes %v have entries that no replica at hand has, and no longer answer: "+
+		"bring them back, or name them with --gone to give up all that they hold", wait.Holders)
+}
+
+func leavesOut(named, nodes []uint64) bool {
+	return slices.ContainsFunc(nodes, func(node uint64) bool { return !slices.Contains(named, node) })
+}
+
+// acceptNow does without the catalog's record.
+func (l *losses) acceptNow(group uint64, gone []uint64, done func(silent []uint64, err error)) {
+	l.hosts.On(group, func(h *replica.Host) {
+		silent, err := h.AcceptLoss(group, gone)
+		h.OnControl(func() { done(silent, err) })
+	})
+}
+
+func (l *losses) acceptForShard(group *record.Placement, gone []uint64, actor string, done func(silent []uint64, err error)) {
+	loss := l.lossOf(group)
 	loss.Actor = actor
-	l.unrecorded = append(l.unrecorded, loss)
-	l.host.AcceptLossWhen(group, func(kept []uint64) bool { return l.gossip.AllKnowOfLoss(loss.Id, kept) })
-	l.awaitRecord(loss, func() { done(append(slices.Clip(wait.GivenUp()), absent...), nil) })
+	l.hosts.On(group.Id, func(h *replica.Host) {
+		silent, err := deferOrder(h, group.Id, gone, func(kept []uint64) bool { return l.gossip.AllKnowOfLoss(loss.Id, kept) })
+		h.OnControl(func() {
+			if err != nil {
+				done(nil, err)
+				return
+			}
+			l.forgetRecorded()
+			if len(l.unrecorded) == 0 {
+				l.waitUntil = l.runtime.Now() + answerOrderWithin
+			}
+			l.unrecorded = append(l.unrecorded, loss)
+			l.awaitRecord(loss, func() { done(silent, nil) })
+		})
+	})
+}
+
+// deferOrder runs on the group's lane, so that the wait cannot change between its checks and the order.
+func deferOrder(h *replica.Host, group uint64, gone []uint64, due func(kept []uint64) bool) (silent []uint64, err error) {
+	wait := h.StatusOf(group).Wait
+	if wait.Reason == "" {
+		return nil, replica.ErrNotWaiting
+	}
+	if err := holdersLeftOut(wait, gone); err != nil {
+		return nil, err
+	}
+	absent := h.AbsentPeers(group)
+	if leavesOut(gone, absent) {
+		return nil, fmt.Errorf("nodes %v have gone down during the wait, and may have entries that no replica at hand has: "+
+			"bring them back, or name them with --gone to give up all that they hold", absent)
+	}
+	h.AcceptLossWhen(group, due)
+	return append(slices.Clip(wait.GivenUp()), absent...), nil
 }
 
 func (l *losses) lossOf(group *record.Placement) *record.Loss {
 	return &record.Loss{Id: l.rand.Uint64(), FirstSlot: group.FirstSlot, LastSlot: group.LastSlot}
-}
-
-func (l *losses) waitOf(group uint64) replica.Wait { return l.statusOf(group).Wait }
-
-func (l *losses) statusOf(group uint64) replica.Status {
-	for _, r := range l.host.Status() {
-		if r.Group == group {
-			return r
-		}
-	}
-	return replica.Status{}
 }
 
 // acceptForCatalog first makes sure that no member has a change which the catalog would replace, since that member
@@ -95,7 +135,7 @@ func (l *losses) acceptForCatalog(group *record.Placement, wait replica.Wait, go
 	l.gossip.Canvass(l.rand.Uint64(), givenUp, func(silent, differing []uint64) {
 		dissent := dissentOf(silent, differing, givenUp)
 		toWipe := append([]uint64{}, slices.Compact(slices.Sorted(slices.Values(append(silent, wait.GivenUp()...))))...)
-		switch now := l.waitOf(group.Id); {
+		switch now := l.hosts.Control().StatusOf(group.Id).Wait; {
 		case now.Reason == "":
 			done(toWipe, nil)
 		case dissent != nil:
@@ -103,7 +143,7 @@ func (l *losses) acceptForCatalog(group *record.Placement, wait replica.Wait, go
 		case now.Reason != wait.Reason:
 			done(nil, fmt.Errorf("the wait has changed, and this replica now %s", now.Reason))
 		default:
-			_, err := l.host.AcceptLoss(group.Id, gone)
+			_, err := l.hosts.Control().AcceptLoss(group.Id, gone)
 			done(toWipe, err)
 		}
 	})
@@ -148,12 +188,12 @@ func (l *losses) watch() {
 	}
 	m := l.catalog.Map()
 	deadline := l.runtime.Now() + router.Timeout
-	if version := m.UnrepairedLoss(); version != 0 && l.host.Leader(m.Catalog.Id) == l.self {
+	if version := m.UnrepairedLoss(); version != 0 && l.hosts.Control().Leader(m.Catalog.Id) == l.self {
 		l.once("repair", func(done func()) {
 			l.frontend.AwaitLossRepair(version, deadline, l.tellUnlessBehind(&record.CatalogCommand{Repaired: version}, done))
 		})
 	}
-	if rollout := m.EraRollout(); rollout != nil && l.host.Leader(m.Catalog.Id) == l.self {
+	if rollout := m.EraRollout(); rollout != nil && l.hosts.Control().Leader(m.Catalog.Id) == l.self {
 		l.once("era", func(done func()) {
 			l.frontend.AwaitRollout(rollout, deadline, l.tellUnlessBehind(&record.CatalogCommand{EraReached: rollout.CatalogVersion}, done))
 		})

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -127,7 +128,7 @@ func isEmptied(m *catalog.Map, node uint64) bool {
 }
 
 func (s *membership) leads() bool {
-	return slices.ContainsFunc(s.host.Status(), func(r replica.Status) bool { return r.Leading })
+	return slices.ContainsFunc(s.hosts.Status(), func(r replica.Status) bool { return r.Leading })
 }
 
 // finishMove tells the catalog once every successor of a move has a leader. Each is then on a quorum of
@@ -163,17 +164,17 @@ func moveName(id uint64) string { return fmt.Sprint("move ", id) }
 // resign transfers the leadership of the node's groups. It calls done once the node leads none that
 // another could lead, and has left its fences behind, or at the deadline.
 func (s *membership) resign(deadline time.Duration, done func()) {
-	s.host.Resign()
-	if !s.leadsWithOthers(s.catalog.Map()) && s.host.HasParted() || s.runtime.Now() >= deadline {
-		done()
-		return
+	done = sync.OnceFunc(done)
+	s.loop.After(deadline-s.runtime.Now(), done)
+	var ask func()
+	ask = func() {
+		replica.Gather(s.hosts, (*replica.Host).Resign, func(parted []bool) {
+			if !slices.Contains(parted, false) {
+				done()
+			} else if s.runtime.Now() < deadline {
+				s.loop.After(20*time.Millisecond, ask)
+			}
+		})
 	}
-	s.loop.After(20*time.Millisecond, func() { s.resign(deadline, done) })
-}
-
-// leadsWithOthers reports whether the node leads a group that another could.
-func (s *membership) leadsWithOthers(m *catalog.Map) bool {
-	return slices.ContainsFunc(s.host.Status(), func(r replica.Status) bool {
-		return r.Leading && slices.ContainsFunc(m.Placement(r.Group).GetReplicas(), func(id uint64) bool { return id != s.self && !s.mesh.Dead(id) })
-	})
+	ask()
 }

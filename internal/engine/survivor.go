@@ -21,17 +21,17 @@ func (l *losses) peersIn(group *record.Placement) []uint64 {
 	return slices.DeleteFunc(slices.Clone(group.Replicas), func(node uint64) bool { return node == l.self })
 }
 
-func (l *losses) whyNotAlone(group *record.Placement) error {
+func (l *losses) whyNotAlone(at inspection, group *record.Placement) error {
 	if peers := l.peersIn(group); slices.ContainsFunc(peers, func(node uint64) bool { return !l.mesh.Suspect(node) }) {
 		return fmt.Errorf("of nodes %v, one still answers: stop it, or leave it out of --gone", peers)
 	}
-	if status := l.statusOf(group.Id); !status.Verified || !status.HasRows {
+	if status := at[group.Id]; !status.Verified || !status.HasRows {
 		return fmt.Errorf("this replica cannot go on alone yet, since it %s: try again", status.Trouble)
 	}
 	return nil
 }
 
-func (l *losses) goOnAlone(group *record.Placement, gone []uint64, actor string, done func(silent []uint64, err error)) {
+func (l *losses) goOnAlone(at inspection, group *record.Placement, gone []uint64, actor string, done func(silent []uint64, err error)) {
 	peers := l.peersIn(group)
 	cmd := &record.CatalogCommand{Survivor: &record.Survivor{Group: group.Id, Node: l.self}, GivenUp: gone, Actor: actor}
 	tell := func() {
@@ -45,7 +45,7 @@ func (l *losses) goOnAlone(group *record.Placement, gone []uint64, actor string,
 			})
 		})
 	}
-	switch err := l.whyNotAlone(group); {
+	switch err := l.whyNotAlone(at, group); {
 	case err != nil:
 		done(nil, err)
 	case !l.catalog.Map().HoldsCatalog(group.Id):

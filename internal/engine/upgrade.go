@@ -8,7 +8,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/cluster/identity"
 	"github.com/millrace-io/millrace/internal/cluster/upgrade"
-	"github.com/millrace-io/millrace/internal/platform/loop"
+	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/storage/folder"
 	"github.com/millrace-io/millrace/internal/transport/router"
@@ -45,7 +45,7 @@ func (e *Engine) startUpgrader() {
 	u := &upgrader{Engine: e, handOver: upgrade.HandOver{Self: e.self}}
 	e.upgrader = u
 	e.membership.versionToList = u.versionToList
-	loop.Every(e.loop, upgradeTick, u.tick)
+	e.loop.After(upgradeTick, u.tick)
 }
 
 // versionToList returns the cluster version that the catalog is to have for this node.
@@ -72,24 +72,38 @@ func (u *upgrader) standsInForHolder() bool {
 func (u *upgrader) tick() {
 	now := u.runtime.Now()
 	m := u.catalog.Map()
-	if !u.caughtUp && u.Engine.whyNotReady(u.host.Status()) == "" {
+	if !u.caughtUp && u.Engine.whyNotReady(u.hosts.Status()) == "" {
 		u.caughtUp = true
 		u.caughtUpAt = now
 		u.membership.correctListing()
 	}
 	if m.HandsOver() {
 		u.handOver.Begin(now)
-	} else if u.host.Leader(m.Catalog.Id) == u.self && m.Confirmation() != nil {
+	} else if u.hosts.Control().Leader(m.Catalog.Id) == u.self && m.Confirmation() != nil {
 		u.confirm(m.Confirmation())
 	}
 	if u.handOver.Phase() == upgrade.Preparing && u.acted == upgrade.Serving {
 		u.Logger.Info("every node has the next build; preparing to hand over")
-		u.host.PrepareUpgrade()
+		u.hosts.Each((*replica.Host).PrepareUpgrade)
 	}
-	report, changeOver := u.handOver.Advance(now, u.host.UpgradeProgress())
+	u.acted = u.handOver.Phase()
+	replica.Gather(u.hosts, (*replica.Host).UpgradeProgress, func(lanes [][]upgrade.Group) {
+		u.advance(slices.Concat(lanes...))
+		u.loop.After(upgradeTick, u.tick)
+	})
+}
+
+// advance is given the progress of all the node's replicas.
+func (u *upgrader) advance(groups []upgrade.Group) {
+	if u.handOver.Phase() != u.acted {
+		return // A peer has moved the hand-over on while the lanes were asked.
+	}
+	now := u.runtime.Now()
+	m := u.catalog.Map()
+	report, changeOver := u.handOver.Advance(now, groups)
 	u.acted = report.Phase
 	if report.Phase == upgrade.Sealing {
-		u.host.SealForUpgrade()
+		u.hosts.Each((*replica.Host).SealForUpgrade)
 	}
 	if report.Phase != upgrade.Serving || now-u.reportedAt >= idleReportEvery {
 		u.reportedAt = now

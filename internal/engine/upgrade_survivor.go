@@ -33,35 +33,41 @@ func (e *Engine) noteLagging(node uint64) {
 	e.lagging[node] = e.runtime.Now()
 }
 
-// finishHandOver returns an error for as long as a hand-over stands in the way of accepting a group's loss.
-func (e *Engine) finishHandOver(group uint64, gone []uint64) error {
+// finishHandOver gives done an error for as long as a hand-over stands in the way of accepting a group's loss.
+func (e *Engine) finishHandOver(at inspection, group uint64, gone []uint64, done func(error)) {
 	for _, node := range e.catalog.Map().Placement(group).GetReplicas() {
-		if at, ok := e.lagging[node]; ok && e.runtime.Now()-at < laggingFor {
-			return fmt.Errorf("node %d is up with its replica, and has yet to change over to this build: "+
-				"stop the shard's other nodes, and name them with --gone", node)
+		if heardAt, ok := e.lagging[node]; ok && e.runtime.Now()-heardAt < laggingFor {
+			done(fmt.Errorf("node %d is up with its replica, and has yet to change over to this build: "+
+				"stop the shard's other nodes, and name them with --gone", node))
+			return
 		}
 	}
 	if e.upgrader == nil || e.upgrader.handOver.Phase() != upgrade.Sealing {
-		return nil
+		done(nil)
+		return
 	}
 	err := errors.New("this node is changing over to the next build, and until then a shard can go on only with " +
 		"a single replica: name its other nodes with --gone, and try again")
-	for _, held := range slices.Clone(e.holdings.held) {
-		if e.losses.isSurvivor(held, gone) && !slices.Contains(e.holdings.alone, held.Id) {
-			err = errors.Join(err, e.sealAlone(held, gone))
-		}
-	}
-	return err
+	e.sealAlone(at, slices.Clone(e.holdings.held), gone, err, done)
 }
 
-func (e *Engine) sealAlone(group *record.Placement, gone []uint64) error {
-	if e.losses.waitOf(group.Id).Reason != "" {
-		_, err := e.host.AcceptLoss(group.Id, gone)
-		return err
+// sealAlone takes the groups in turn, and adds what stands in their way to err.
+func (e *Engine) sealAlone(at inspection, groups []*record.Placement, gone []uint64, err error, done func(error)) {
+	if len(groups) == 0 {
+		done(err)
+		return
 	}
-	err := e.losses.whyNotAlone(group)
-	if err == nil {
-		e.holdings.runAlone(group.Id)
+	next := func(_ []uint64, more error) { e.sealAlone(at, groups[1:], gone, errors.Join(err, more), done) }
+	switch group := groups[0]; {
+	case !e.losses.isSurvivor(group, gone) || slices.Contains(e.holdings.alone, group.Id):
+		next(nil, nil)
+	case at[group.Id].Wait.Reason != "":
+		e.losses.acceptNow(group.Id, gone, next)
+	default:
+		obstacle := e.losses.whyNotAlone(at, group)
+		if obstacle == nil {
+			e.holdings.runAlone(group.Id)
+		}
+		next(nil, obstacle)
 	}
-	return err
 }

@@ -8,17 +8,24 @@ import (
 // VisitShard calls visit on the apply loop of this node's replica of the shard that owns a slot. If there
 // is no such replica, visit gets nil, on another loop. It is safe on any goroutine.
 func (e *Engine) VisitShard(slot uint32, visit func(*shardhost.Host)) {
+	e.visit(func() uint64 { return e.catalog.Map().Owner(slot).Id }, func(m replica.StateMachine, _ error) {
+		host, _ := m.(*shardhost.Host)
+		visit(host)
+	})
+}
+
+// visit calls f with the machine of this node's replica of a group, on its apply loop, or else with an error on any loop.
+func (e *Engine) visit(group func() uint64, f func(replica.StateMachine, error)) {
 	e.loop.Post(func() {
 		if !e.member.Load() {
-			visit(nil)
+			f(nil, errNoCluster)
 			return
 		}
-		err := e.host.Visit(e.catalog.Map().Owner(slot).Id, func(m replica.StateMachine) {
-			host, _ := m.(*shardhost.Host)
-			visit(host)
+		id := group()
+		e.hosts.On(id, func(h *replica.Host) {
+			if err := h.Visit(id, func(m replica.StateMachine) { f(m, nil) }); err != nil {
+				f(nil, err)
+			}
 		})
-		if err != nil {
-			visit(nil)
-		}
 	})
 }

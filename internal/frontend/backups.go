@@ -91,7 +91,7 @@ func (f *Frontend) saveCatalogBy(deadline time.Duration, m *catalog.Map, id uint
 	f.Loop.After(deadline-f.Runtime.Now(), func() {
 		answer(api.Failure(api.Code_UNKNOWN, "backup %d has begun, but node %d's --backup-dir has not taken its catalog yet: repeat this with the same request id", id, f.Self))
 	})
-	f.Host.Archive(func() {
+	f.Hosts.Archive(func() {
 		saved := f.saveCatalog(m, id)
 		f.Loop.Post(func() { answer(saved) })
 	})
@@ -113,7 +113,7 @@ func (f *Frontend) ConfirmBackup(id uint64, done func(*api.Response)) {
 		done(api.Failure(api.Code_INVALID_STATE, "node %d cannot confirm a backup, since %s", f.Self, noBackupDir))
 		return
 	}
-	f.Host.Archive(func() {
+	f.Hosts.Archive(func() {
 		folder := f.folderOf(f.Catalog.Map(), id).Place
 		if names, err := folder.List(""); errors.Is(err, fs.ErrNotExist) || err == nil && len(names) == 0 {
 			done(api.Failure(api.Code_NOT_FOUND, "%s has been deleted, or is in other nodes' --backup-dir", folder))

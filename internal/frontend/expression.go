@@ -27,7 +27,7 @@ func (f *Frontend) evaluateExpression(op *api.EvaluateExpression, done func(*api
 // has never known that time, it refuses the request.
 func (f *Frontend) withTime(done func(*api.Response), evaluate func(now time.Time)) {
 	f.Loop.Post(func() {
-		if now, known := f.Host.Time(); known {
+		if now, known := f.Hosts.Time(); known {
 			evaluate(time.UnixMilli(now))
 		} else {
 			done(RefuseForNow(false, api.Code_UNAVAILABLE, "this node has not yet found a quorum of clocks that agree"))

@@ -36,7 +36,7 @@ type Config struct {
 	Gossip  *catalog.Gossip
 	Mesh    *mesh.Mesh
 	Router  *router.Router
-	Host    *replica.Host
+	Hosts   *replica.Hosts
 }
 
 const (
@@ -75,7 +75,7 @@ func Start(config Config) {
 	}
 }
 
-func (k *keeper) leadsCatalog() bool { return k.Host.Leads(k.Catalog.Map().Catalog.Id) }
+func (k *keeper) leadsCatalog() bool { return k.Hosts.Control().Leads(k.Catalog.Map().Catalog.Id) }
 
 func (k *keeper) tick() {
 	switch latest := k.Mesh.Points().Latest; {
@@ -97,7 +97,7 @@ func (k *keeper) tick() {
 // onStorage runs work where it may wait for the storage, and then the function that it returns on the control loop.
 func (k *keeper) onStorage(work func() (then func())) {
 	k.busy = true
-	k.Host.Archive(func() {
+	k.Hosts.Archive(func() {
 		then := work()
 		k.Loop.Post(func() {
 			k.busy = false
@@ -109,7 +109,7 @@ func (k *keeper) onStorage(work func() (then func())) {
 // review begins a point if the last whole one is old enough.
 func (k *keeper) review() {
 	if k.ledger == nil {
-		k.ledger = &backup.Ledger{Points: backup.PointsOf(k.Backups, k.Catalog.Map().Cluster), Node: k.Host.Self}
+		k.ledger = &backup.Ledger{Points: backup.PointsOf(k.Backups, k.Catalog.Map().Cluster), Node: k.Hosts.Control().Self}
 	}
 	order := k.Catalog.Order()
 	k.onStorage(func() func() {
@@ -121,7 +121,7 @@ func (k *keeper) review() {
 			if !last.Incomplete {
 				k.Mesh.HearOfPoints(mesh.Points{WholeAt: uint64(last.Began)})
 			}
-			now, known := k.Host.Time()
+			now, known := k.Hosts.Time()
 			wait := k.Every - time.Duration(now-last.Began)*time.Millisecond
 			switch {
 			case !known || k.Mesh.Points().Latest > k.seen:
@@ -151,7 +151,7 @@ func (k *keeper) begin(now int64) {
 		k.round = r
 		r.catalog = k.Catalog.Map()
 		r.isCatalogFresh = fresh
-		r.catalogAt, _ = k.Host.Time()
+		r.catalogAt, _ = k.Hosts.Time()
 		if !fresh {
 			r.failure = errors.New("the catalog did not answer")
 		}
@@ -206,14 +206,14 @@ func (k *keeper) prune(now int64) {
 		k.pruning = true
 		k.prunedAt = k.Runtime.Now()
 		points := k.ledger.Points
-		k.Host.Archive(func() { k.remove(points.Prune(now - keep.Milliseconds())) })
+		k.Hosts.Archive(func() { k.remove(points.Prune(now - keep.Milliseconds())) })
 	}
 }
 
 // remove runs on the archive loop, and lets parts be written between its steps.
 func (k *keeper) remove(removals []func() error, err error) {
 	if err == nil && len(removals) > 0 {
-		k.Host.Archive(func() { k.remove(removals[1:], removals[0]()) })
+		k.Hosts.Archive(func() { k.remove(removals[1:], removals[0]()) })
 		return
 	}
 	if err != nil {

@@ -48,7 +48,7 @@ type Config struct {
 	Rand             *rand.Rand
 	Catalog          *catalog.LocalCache
 	Mesh             *mesh.Mesh
-	Host             *replica.Host
+	Hosts            *replica.Hosts
 	Dispatcher       *dispatch.Dispatcher
 	Counters         *shardhost.Counters
 	Failures         *Failures
@@ -162,7 +162,7 @@ func (s *Surveyor) beginSurvey() {
 }
 
 func (s *Surveyor) report(survey uint64) *wire.Report {
-	replicas := s.Host.Status()
+	replicas := s.Hosts.Status()
 	report := &wire.Report{Survey: survey, Answer: true, Trouble: s.WhyNotReady(replicas), Activity: s.activity(), Version: s.Version}
 	report.Queues = api.MergeQueues(append(s.Counters.Queues(replicas), s.Dispatcher.Workers(dispatch.ListedFor)...))
 	for _, r := range replicas {

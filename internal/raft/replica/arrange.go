@@ -22,25 +22,49 @@ type Arrangement struct {
 // holdings is what a Host needs to get from one Arrangement to the next.
 type holdings struct {
 	wanted Arrangement
-	// strays are the groups that an earlier run of the node left on the disk, and that no Arrangement has covered yet.
-	strays []uint64
+	// begun says that there has been an Arrangement.
+	begun bool
 	// leaving are removed replicas whose files are not gone yet. No replica of the same group can begin until then.
 	leaving    []*Replica
 	spareLoops []loop.Loop
 }
 
 // Arrange starts the replicas that are new, and deletes those that are no longer wanted.
-func (h *Host) Arrange(wanted Arrangement) {
+func (hs *Hosts) Arrange(wanted Arrangement) {
+	hs.wanted = wanted
+	hs.checkpointBytes.Store(int64(wanted.CheckpointBytes))
+	// Only now is the stripe of these strays certain.
+	n, _ := slices.BinarySearch(hs.strays, wanted.LastGroup+1)
+	covered := hs.strays[:n]
+	hs.strays = hs.strays[n:]
+	for _, h := range hs.lanes {
+		own := wanted
+		own.Groups = slices.DeleteFunc(slices.Clone(wanted.Groups), func(g GroupConfig) bool { return hs.of(g.ID) != h })
+		strays := slices.DeleteFunc(slices.Clone(covered), func(id uint64) bool { return hs.of(id) != h })
+		hs.Control().visit(h, func(h *Host) { h.arrange(own, strays) })
+	}
+}
+
+func (h *Host) arrange(wanted Arrangement, strays []uint64) {
+	if !h.holdings.begun {
+		h.holdings.begun = true
+		h.begin()
+	}
 	h.holdings.wanted = wanted
-	h.checkpointBytes.Store(int64(wanted.CheckpointBytes))
 	h.rearrange()
+	for _, id := range strays {
+		if h.byID[id] == nil {
+			h.remove(h.newReplica(GroupConfig{ID: id}))
+		}
+	}
 	h.logWasReplaced = false
+	h.sendReport()
 }
 
 func (h *Host) rearrange() {
 	for _, config := range h.holdings.wanted.Groups {
-		if r := h.byID[config.ID]; r != nil && !r.isObserver() && !slices.Contains(config.Replicas, h.Self) && r.mover.forks == 0 {
-			h.remove(r) // It was given up, and may have entries that the survivor has replaced. It comes back as an observer.
+		if r := h.byID[config.ID]; r != nil && !r.isObserver() && !slices.Contains(config.Replicas, h.Self) {
+			h.removeAfterForks(r) // It was given up, and may have entries that the survivor has replaced. It comes back as an observer.
 		} else if r != nil {
 			r.update(config)
 		} else if !slices.ContainsFunc(h.holdings.leaving, func(r *Replica) bool { return r.ID == config.ID }) {
@@ -53,16 +77,18 @@ func (h *Host) rearrange() {
 	}
 	for _, r := range slices.Clone(h.replicas) {
 		wanted := slices.ContainsFunc(h.holdings.wanted.Groups, func(c GroupConfig) bool { return c.ID == r.ID })
-		if !wanted && r.ID <= h.holdings.wanted.LastGroup && r.mover.forks == 0 {
-			h.remove(r)
+		if !wanted && r.ID <= h.holdings.wanted.LastGroup {
+			h.removeAfterForks(r)
 		}
 	}
-	h.holdings.strays = slices.DeleteFunc(h.holdings.strays, func(id uint64) bool {
-		if h.byID[id] == nil && id <= h.holdings.wanted.LastGroup {
-			h.remove(h.newReplica(GroupConfig{ID: id}))
-		}
-		return id <= h.holdings.wanted.LastGroup
-	})
+}
+
+// removeAfterForks removes a replica, unless successors need its files. The end of their forks then calls for it again.
+func (h *Host) removeAfterForks(r *Replica) {
+	r.mover.unwanted = true
+	if r.mover.forks == 0 {
+		h.remove(r)
+	}
 }
 
 func (h *Host) newReplica(config GroupConfig) *Replica {
@@ -141,15 +167,16 @@ func groupOf(name string) (id uint64, ok bool) {
 	return id, err == nil
 }
 
-func (h *Host) findStrays() error {
+func (hs *Hosts) findStrays() error {
+	h := hs.Control()
 	names, err := h.Store.FS.List(h.Dir)
-	h.holdings.strays = h.Log.Groups()
+	hs.strays = h.Log.Groups()
 	for _, name := range names {
 		if id, ok := groupOf(name); ok {
-			h.holdings.strays = append(h.holdings.strays, id)
+			hs.strays = append(hs.strays, id)
 		}
 	}
-	slices.Sort(h.holdings.strays)
-	h.holdings.strays = slices.Compact(h.holdings.strays)
+	slices.Sort(hs.strays)
+	hs.strays = slices.Compact(hs.strays)
 	return err
 }

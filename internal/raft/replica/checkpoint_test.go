@@ -29,6 +29,8 @@ func (r *checkpointRig) Press(pressure float64)   { r.pressure = pressure }
 func newCheckpointRig(t *testing.T) *checkpointRig {
 	r := new(checkpointRig)
 	h := &Host{Config: Config{Runtime: &r.applying, Loop: new(looptest.Manual), Store: store.Options{FS: vfs.NewMem(), Pacer: r}}}
+	h.common = new(common)
+	h.disk.freeSpace = &h.space
 	h.checkpoints = newCheckpointWriters(&r.writer, 1)
 	h.checkpointBytes.Store(rigCheckpointBytes)
 	rows, err := store.Open("data/store", h.Store)

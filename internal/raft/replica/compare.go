@@ -140,7 +140,7 @@ func (c *comparer) tick() {
 
 // hasCoreToDigest reports whether fewer replicas than cores are hashing many rows.
 func (h *Host) hasCoreToDigest() bool {
-	free := max(1, h.Cores)
+	free := h.ownCores()
 	for _, r := range h.replicas {
 		if h.Runtime.Now() < time.Duration(r.applier.digestsUntil.Load()) {
 			free--

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -39,20 +40,23 @@ type LogWrites struct {
 func (h *Host) LogWrites() LogWrites { return h.disk.LogWrites }
 
 type diskWatch struct {
+	*freeSpace
 	LogWrites
 	recent recentSyncs
-	// nearlyFull is shared with the other loops. So is critical, which says that half of the reserve is gone too.
-	nearlyFull, critical atomic.Bool
-	// low says that less than one and a half times the reserve would be free.
-	low atomic.Bool
-	// outgrowsMemory is Host.storesOutgrowMemory as of the last checkpoint.
-	outgrowsMemory atomic.Bool
 	// unmeasured is what has been logged since the sync loop last looked at the free space for that reason.
 	unmeasured int64
 	// logWithRoom is the size of the log when the disk last had room, or when the host started.
 	logWithRoom int64
+}
+
+// freeSpace is that of the node's disk. It is safe on any loop.
+type freeSpace struct {
+	// critical says that the disk is nearly full, and that half of the reserve is gone too.
+	nearlyFull, critical atomic.Bool
+	// low says that less than one and a half times the reserve would be free.
+	low atomic.Bool
 	// room is the bytes that were free beyond the reserve at the last look, and unwritten the bytes of the
-	// rows that await a checkpoint. Any loop may change them.
+	// rows that await a checkpoint.
 	room, reserve, unwritten atomic.Int64
 	// storedAtTheEnd is the bytes of the rows that were added since only a quarter of the reserve is left.
 	storedAtTheEnd atomic.Int64
@@ -88,7 +92,7 @@ func (h *Host) measureRoom() {
 }
 
 // addUnwritten counts rows that are on their way to the disk, or with a negative number no longer are.
-func (d *diskWatch) addUnwritten(bytes int) {
+func (d *freeSpace) addUnwritten(bytes int) {
 	unwritten := d.unwritten.Add(int64(bytes))
 	room := d.room.Load()
 	d.low.Store(unwritten+d.reserve.Load()/2 > room)
@@ -103,16 +107,21 @@ func (d *diskWatch) addUnwritten(bytes int) {
 
 // exhausted reports whether the room that is left must be kept for the requests that give space back. Small
 // writes can fill a disk too, and on a full one not even a deletion can be logged.
-func (d *diskWatch) exhausted() bool { return d.storedAtTheEnd.Load() > lastAllowance }
+func (d *freeSpace) exhausted() bool { return d.storedAtTheEnd.Load() > lastAllowance }
 
 // A roomBackoff keeps copies away from a disk on which one has not fitted. Nothing but another attempt shows that one
 // fits now, and each attempt fills the disk. So the wait doubles with each failure.
-type roomBackoff struct{ wait, until time.Duration }
+type roomBackoff struct {
+	mu          sync.Mutex
+	wait, until time.Duration
+}
 
 // The shortest wait outlasts the move, which is abandoned.
 const minRoomBackoff, maxRoomBackoff = 2 * handoff.StallTimeout, time.Hour
 
 func (b *roomBackoff) begin(now time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	if now < b.until {
 		return
 	}
@@ -123,8 +132,14 @@ func (b *roomBackoff) begin(now time.Duration) {
 	b.until = now + b.wait
 }
 
+func (b *roomBackoff) lasts(now time.Duration) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return now < b.until
+}
+
 // LacksRoom reports whether the node must be given no further replica for now.
-func (h *Host) LacksRoom() bool { return h.disk.nearlyFull.Load() || h.Runtime.Now() < h.noRoom.until }
+func (h *Host) LacksRoom() bool { return h.disk.nearlyFull.Load() || h.noRoom.lasts(h.Runtime.Now()) }
 
 // A shortage says how little room a disk has. Each level includes those before it.
 type shortage uint32
@@ -137,7 +152,7 @@ const (
 	diskExhausted
 )
 
-func (d *diskWatch) shortage() shortage {
+func (d *freeSpace) shortage() shortage {
 	switch {
 	case d.exhausted():
 		return diskExhausted

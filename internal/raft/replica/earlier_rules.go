@@ -64,13 +64,3 @@ func (a *applier) fetchSnapshotPast(index uint64) {
 
 // leastStored returns how far the store must reach before the log can be applied to it.
 func (r *Replica) leastStored() uint64 { return max(r.logBase(), r.lastForeignEntry) }
-
-// Upgraded returns the groups whose rows on this node are from their seal or later.
-func (h *Host) Upgraded() (groups []uint64) {
-	for _, r := range h.replicas {
-		if r.controlState.GetClusterVersion() >= record.ClusterVersion {
-			groups = append(groups, r.ID)
-		}
-	}
-	return groups
-}

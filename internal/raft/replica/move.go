@@ -20,6 +20,8 @@ type Move struct {
 	ID uint64
 	// Nodes are those that hold a successor.
 	Nodes []uint64
+	// Here has the ids of the successors that this node holds. They may be in any lanes.
+	Here []uint64
 }
 
 // tableDecision has one row, the latest handoff.Decision. It is the replica's, not its state machine's.
@@ -62,7 +64,9 @@ func (r *Replica) update(config GroupConfig) {
 		r.mover.participant = handoff.Participant{}
 		r.mover.coordinator = handoff.Coordinator{}
 		r.mover.asked = handoff.Round{}
+		r.mover.founded = nil
 	}
+	r.mover.unwanted = false
 	r.Move = config.Move
 	r.Preamble = config.Preamble
 	if !slices.Equal(config.Replicas, r.Replicas) {
@@ -86,13 +90,17 @@ func (r *Replica) changeMembers(replicas []uint64) {
 	r.open(nil)
 }
 
-// A mover connects a parent's replica to package handoff. It belongs to the control loop.
+// A mover connects a parent's replica to package handoff. It belongs to the parent's lane.
 type mover struct {
 	replica     *Replica
 	participant handoff.Participant
 	coordinator handoff.Coordinator
-	// forks counts the successors that are taking over the parent's files, which must stay until then.
+	// forks counts the successors that have been offered the parent's files, which must stay until they have done with them.
 	forks int
+	// unwanted says that the parent is to be removed then.
+	unwanted bool
+	// founded has the successors on this node that ran and trusted their disks when they were last asked.
+	founded []uint64
 	// nonce tells the answers to this run's reports from those to an earlier run's. It is zero until the first report.
 	nonce uint64
 	// asked is the round of the latest request for a checkpoint.
@@ -103,13 +111,14 @@ func (m *mover) tick() {
 	r := m.replica
 	switch {
 	case r.decision.Sealed:
-		r.host.tellSuccessors(r.decision.Move, false)
+		m.tellSuccessors(r.decision.Move, false)
 		m.forkIntoSuccessors()
 	case r.Move.ID == 0:
 	case r.Move.ID <= r.decision.Move:
-		r.host.tellSuccessors(r.Move.ID, true)
+		m.tellSuccessors(r.Move.ID, true)
 		if r.serving() {
-			r.host.Abandoned(r.Move.ID)
+			move := r.Move.ID
+			r.host.OnControl(func() { r.host.Abandoned(move) })
 		}
 	default:
 		if slices.Contains(r.Move.Nodes, r.host.Self) {
@@ -125,6 +134,7 @@ func (m *mover) tick() {
 func (m *mover) reportStage() {
 	r := m.replica
 	now := r.host.Runtime.Now()
+	m.askWhoIsFounded()
 	stage := m.participant.Stage(now, m.local(now))
 	if m.nonce == 0 {
 		m.nonce = r.host.Rand.Uint64()
@@ -133,20 +143,36 @@ func (m *mover) reportStage() {
 		m.send(node, &wire.MoveProgress{Stage: wire.MoveProgress_Stage(stage), Nonce: m.nonce, Term: m.asked.Term, Stalls: m.asked.Stalls})
 	}
 	if stage >= handoff.Current {
-		for _, successor := range r.host.successors(r.Move.ID) {
-			successor.readiness.observeParent(now)
-			successor.scrub.excused = r.scrub.verified || r.isObserver()
-		}
+		excused := r.scrub.verified || r.isObserver()
+		m.visitSuccessors(r.Move.ID, func(_ uint64, successor *Replica) {
+			if successor != nil {
+				successor.readiness.observeParent(now)
+				successor.scrub.excused = excused
+			}
+		})
 	}
+}
+
+// askWhoIsFounded gets its answers from other lanes late. That is as safe as a report that is late on its way to the leader.
+func (m *mover) askWhoIsFounded() {
+	parent := m.replica
+	m.visitSuccessors(parent.Move.ID, func(id uint64, successor *Replica) {
+		isFounded := successor != nil && successor.node != nil && successor.verified()
+		parent.host.hosts.of(id).visit(parent.host, func(*Host) {
+			m.founded = slices.DeleteFunc(m.founded, func(other uint64) bool { return other == id })
+			if isFounded {
+				m.founded = append(m.founded, id)
+			}
+		})
+	})
 }
 
 func (m *mover) local(now time.Duration) handoff.Local {
 	r := m.replica
-	successors := r.host.successors(r.Move.ID)
-	notFounded := func(successor *Replica) bool { return successor.node == nil || !successor.verified() }
+	notFounded := func(id uint64) bool { return !slices.Contains(m.founded, id) }
 	opened := r.lifecycle.logReconciled()
 	local := handoff.Local{
-		CanReceive:   len(successors) > 0 && !slices.ContainsFunc(successors, notFounded),
+		CanReceive:   len(r.Move.Here) > 0 && !slices.ContainsFunc(r.Move.Here, notFounded),
 		Advancing:    !opened || r.fetcher.active(),
 		Applied:      r.appliedIndex(),
 		Checkpointed: r.durable.Index,
@@ -181,7 +207,7 @@ func (m *mover) receive(from uint64, message *wire.MoveProgress) {
 	case message.Move != r.Move.ID:
 	case message.Unsealed:
 		if message.Nonce == m.nonce {
-			r.host.tellSuccessors(r.Move.ID, true)
+			m.tellSuccessors(r.Move.ID, true)
 		}
 	case message.CheckpointNow:
 		m.asked = round
@@ -244,21 +270,19 @@ func (m *mover) propose(decision handoff.Decision) {
 // forkIntoSuccessors copies the sealed store into each successor on this node that is still empty.
 func (m *mover) forkIntoSuccessors() {
 	parent := m.replica
-	h := parent.host
-	a := parent.applier
-	for _, successor := range h.successors(parent.decision.Move) {
-		if !successor.uninitialized() || !successor.lifecycle.logReconciled() || !successor.birth.MayFork() {
-			continue
-		}
-		successor.birth.BeginFork()
-		m.forks++
-		generation := successor.lifecycle.generation
-		parent.applyLoop.Post(func() {
-			var fork *store.Import
-			a.protect(func() { fork = a.fork(successor) })
-			h.Loop.Post(func() { successor.installFork(parent, fork, generation) })
-		})
+	if m.unwanted {
+		return
 	}
+	a := parent.applier
+	m.forks += len(parent.Move.Here)
+	ended := func() { parent.host.Loop.Post(m.onForkEnded) }
+	m.visitSuccessors(parent.decision.Move, func(_ uint64, successor *Replica) {
+		if successor == nil {
+			ended()
+		} else {
+			successor.takeFork(a, ended)
+		}
+	})
 }
 
 // fork returns nil if it fails. The next tick then tries again.
@@ -278,4 +302,7 @@ func (m *mover) onForkEnded() {
 		panic(fmt.Sprintf("replica: group %d has ended more forks than it began", m.replica.ID))
 	}
 	m.forks--
+	if m.unwanted {
+		m.replica.host.rearrange()
+	}
 }

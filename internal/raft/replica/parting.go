@@ -14,20 +14,22 @@ import (
 // farewell is the nonce of its probes. A peer writes to its log before it answers one, since a dead disk goes unnoticed on an idle node.
 const farewell = 1
 
-// Resign has the node pass on the lead of all its groups, take none again, and offer its fences.
-func (h *Host) Resign() {
-	if h.resigned {
-		return
+// Resign has the host pass on the lead of all its groups, take none again, and offer its fences. It is called until it
+// reports that the host leads no group that another node could, and has no fence left to offer.
+func (h *Host) Resign() (hasParted bool) {
+	if !h.resigned {
+		h.resigned = true
+		h.answeredFarewell = map[uint64]bool{}
+		for _, r := range h.replicas {
+			r.tendPartingFence()
+		}
 	}
-	h.resigned = true
-	h.answeredFarewell = map[uint64]bool{}
-	for _, r := range h.replicas {
-		r.tendPartingFence()
-	}
+	return !slices.ContainsFunc(h.replicas, (*Replica).leadsWithOthers) && !slices.ContainsFunc(h.replicas, (*Replica).mayOweFence)
 }
 
-// HasParted reports whether a node that has resigned has no fence left to offer.
-func (h *Host) HasParted() bool { return !slices.ContainsFunc(h.replicas, (*Replica).mayOweFence) }
+func (r *Replica) leadsWithOthers() bool {
+	return r.serving() && !r.dormant() && slices.ContainsFunc(r.others(), func(peer uint64) bool { return !r.host.Mesh.Dead(peer) })
+}
 
 // mayOweFence reports whether exactly one peer is absent, or may yet turn out to be.
 func (r *Replica) mayOweFence() bool {

@@ -25,6 +25,8 @@ type readiness struct {
 	founding bool
 	// sawParent says that its parent has been up to date on this node since the node started.
 	sawParent bool
+	// sawSeal says that its parent has been sealed on this node.
+	sawSeal bool
 	// An election and a hand-over are excused until these times.
 	electionUntil, handOverUntil time.Duration
 }

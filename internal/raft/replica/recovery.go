@@ -76,43 +76,17 @@ func (r *Replica) recoveryLog() recovery.Log {
 
 // advanceRecovery takes the recovery as far as it can go now, and asks the peers what is left to ask.
 func (r *Replica) advanceRecovery() {
-	if len(r.Replicas) == 1 && !r.recovery.MayRun() && !r.soleReplicaMayDecide() {
-		return
+	if r.mustCheckAlone() {
+		r.checkAlone()
+	} else {
+		r.decideRecovery()
 	}
+}
+
+func (r *Replica) decideRecovery() {
 	r.recovery.Advance(r.recoveryLog())
 	r.saveRecovery()
 	r.sendProbes(r.recovery.Probes(r.node != nil && r.node.leader != 0))
-}
-
-// soleReplicaMayDecide looks for signs that the disk is from before the group moved on to
-// more nodes. Any of those then has a later catalog, which ends the group here too.
-func (r *Replica) soleReplicaMayDecide() bool {
-	if r.mayHaveEnded() || r.absentees() != "" || r.outgrown() {
-		return false
-	}
-	awaited, mustWait := r.host.PollMembers()
-	r.awaitedMembers = awaited
-	return !mustWait
-}
-
-// outgrown reports whether an only replica that has yet to prove its disk is known to be from before its cluster grew.
-func (r *Replica) outgrown() bool {
-	return len(r.Replicas) == 1 && !r.recovery.MayRun() && r.host.Outgrown != nil && r.host.Outgrown()
-}
-
-// absentees names the nodes without whose word an only replica must not take its cluster for one of a single node.
-func (r *Replica) absentees() string {
-	if len(r.Replicas) > 1 || r.recovery.MayRun() || r.recovery.Durable().Disk != recovery.Founded || r.host.CallRoll == nil {
-		return ""
-	}
-	return r.host.CallRoll()
-}
-
-// mayHaveEnded reports whether an only replica may be empty because its group has ended, by a change
-// that the node's cache of the catalog has lost.
-func (r *Replica) mayHaveEnded() bool {
-	h := r.host
-	return len(r.Replicas) == 1 && r.recovery.Durable().Disk < recovery.Founded && h.CatalogCutShort != nil && h.CatalogCutShort()
 }
 
 // saveRecovery stages what the machine wants stored, and starts Raft once that is durable.
@@ -418,6 +392,7 @@ func (r *Replica) wait() Wait {
 	}
 	state := r.recovery.Wait()
 	w := Wait{Nodes: state.Peers, Lost: r.recovery.Durable().Disk == recovery.Lost, Last: r.last(), Needed: store.Position(r.recovery.Floor())}
+	signs := r.signsOfGrowth()
 	holders := r.recovery.AbsentHolders(r.recoveryLog(), r.host.Mesh.Suspect)
 	w.AtHand = state.Cause == recovery.NoWitness
 	w.Answered = w.AtHand || state.Cause == recovery.TooManyLost || state.Cause == recovery.EntriesMissing
@@ -435,12 +410,12 @@ func (r *Replica) wait() Wait {
 			w.Nodes = slices.Compact(slices.Sorted(slices.Values(append(state.Peers, holders...))))
 		}
 		w.Reason = fmt.Sprintf("lacks log entries that only nodes %v are known to have, and those no longer answer; it waits for them, or for millrace recover to name them with --gone", holders)
-	case r.mayHaveEnded():
+	case signs.mayHaveEnded:
 		w.Reason = "is empty, and this node's copy of the catalog is damaged; it waits for another member to tell it whether the shard has moved"
-	case r.outgrown():
+	case signs.outgrown:
 		w.Reason = "is on a disk from before its cluster grew, as --state-dir shows; it waits for another member, for its true disk or for millrace recover"
-	case r.absentees() != "":
-		w.Reason = fmt.Sprintf("may be on a disk from before its cluster grew; it waits to hear from %s, or for millrace recover", r.absentees())
+	case signs.absentees != "":
+		w.Reason = fmt.Sprintf("may be on a disk from before its cluster grew; it waits to hear from %s, or for millrace recover", signs.absentees)
 	case state.Cause == recovery.TooManyLost && len(w.Nodes) == 0:
 		w.Reason = "has lost its data and has no other replica; it waits for its disk or for millrace recover"
 	case state.Cause == recovery.TooManyLost:
@@ -453,8 +428,8 @@ func (r *Replica) wait() Wait {
 		w.Reason = fmt.Sprintf("knows of log entries up to %d that no replica has now, so writes that were acknowledged may be gone; it waits for the disks of nodes %v or for millrace recover", w.Needed.Index, w.Nodes)
 	case state.Cause == recovery.AwaitsProof:
 		w.Reason = "is empty, and waits to hear from the shard's former nodes whether the shard has moved here yet"
-	case len(r.awaitedMembers) > 0 && !r.recovery.MayRun():
-		w.Nodes = r.awaitedMembers
+	case len(signs.awaited) > 0:
+		w.Nodes = signs.awaited
 		w.Reason = fmt.Sprintf("cannot prove that its disk is not from before the shard moved to other nodes, and waits to hear from nodes %v", w.Nodes)
 	case len(w.Nodes) == 0:
 		return Wait{}
@@ -474,12 +449,6 @@ func (h *Host) Verified(id uint64) bool {
 	return r != nil && r.verified() && !r.decision.Sealed
 }
 
-// MayHaveEnded reports whether a group that the node held alone may have ended, by a change that its cache has lost.
-func (h *Host) MayHaveEnded(id uint64) bool {
-	r := h.byID[id]
-	return r != nil && r.mayHaveEnded()
-}
-
 // RecognizedBy returns the peers that have said, since the node started, that they know no later incarnation of its
 // replica of a group. It returns none unless the replica is verified, which takes all peers to store that incarnation.
 func (h *Host) RecognizedBy(id uint64) []uint64 {
@@ -489,13 +458,16 @@ func (h *Host) RecognizedBy(id uint64) []uint64 {
 	return nil
 }
 
+// ErrNotWaiting refuses an order to accept a loss.
+var ErrNotWaiting = errors.New("this node has no replica of that shard that waits for others")
+
 // AcceptLoss lets a replica that waits go on with what the replicas at hand hold. Writes that
 // only the others hold are then lost. It returns those others. Any of them that is down must
 // be wiped before it comes back. gone has the nodes that the operator has named; see Wait.Holders.
 func (h *Host) AcceptLoss(id uint64, gone []uint64) ([]uint64, error) {
 	r := h.byID[id]
 	if r == nil || r.openWait().Reason == "" {
-		return nil, errors.New("this node has no replica of that shard that waits for others")
+		return nil, ErrNotWaiting
 	}
 	awaited := r.wait().GivenUp()
 	if r.stranded() {
@@ -523,6 +495,8 @@ func (h *Host) AcceptLoss(id uint64, gone []uint64) ([]uint64, error) {
 // A deferredOrder is an operator's order to accept a loss, which is to take effect once due returns true.
 type deferredOrder struct {
 	due func(kept []uint64) bool
+	// asking says that the control loop has yet to call due.
+	asking bool
 	// holders are the Wait.Holders that the operator has given up.
 	holders []uint64
 	// keptLogs has the ends of the logs of the peers that the operator did not mean to give up.
@@ -546,7 +520,7 @@ func (r *Replica) peersToKeep() (peers []uint64) {
 }
 
 // AcceptLossWhen is AcceptLoss for a replica that waits, as soon as due returns true. The order lapses if the wait ends
-// first, and is suspended while it would give up more than it does now. due is told the peers whose logs are kept.
+// first, and is suspended while it would give up more than it does now. due is told, on the control loop, the peers whose logs are kept.
 // The operator must have named the wait's Holders and the AbsentPeers.
 func (h *Host) AcceptLossWhen(id uint64, due func(kept []uint64) bool) {
 	r := h.byID[id]
@@ -560,17 +534,30 @@ func (h *Host) AcceptLossWhen(id uint64, due func(kept []uint64) bool) {
 }
 
 func (r *Replica) obeyDeferredOrder() {
-	if r.deferredOrder == nil || !r.lifecycle.logReconciled() {
+	order := r.deferredOrder
+	if order == nil || order.asking || !r.mayObeyOrder() {
 		return
 	}
-	switch {
-	case r.wait().Reason == "":
-		r.deferredOrder = nil
-	case r.orderStands() && r.deferredOrder.due(slices.Sorted(maps.Keys(r.deferredOrder.keptLogs))):
-		holders := r.deferredOrder.holders
-		r.deferredOrder = nil
-		_, _ = r.host.AcceptLoss(r.ID, holders) // It fails only if the wait has ended.
+	order.asking = true
+	kept := slices.Sorted(maps.Keys(order.keptLogs))
+	askControl(r.host, func() bool { return order.due(kept) }, func(isDue bool) {
+		order.asking = false
+		if isDue && r.deferredOrder == order && r.mayObeyOrder() {
+			r.deferredOrder = nil
+			_, _ = r.host.AcceptLoss(r.ID, order.holders) // It fails only if the wait has ended.
+		}
+	})
+}
+
+// mayObeyOrder drops the deferred order if the wait has ended, and otherwise reports whether it stands.
+func (r *Replica) mayObeyOrder() bool {
+	if !r.lifecycle.logReconciled() {
+		return false
 	}
+	if r.wait().Reason == "" {
+		r.deferredOrder = nil
+	}
+	return r.orderStands()
 }
 
 // orderStands reports whether there is a deferred order, and all the entries that it was to keep are still at hand.

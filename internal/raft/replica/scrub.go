@@ -55,9 +55,6 @@ type scrubber struct {
 // Scrubbed counts the scrubber's work since the node started, and the damaged files that it or any other read has found.
 type Scrubbed struct{ ScrubbedBytes, DamagedFiles uint64 }
 
-// Scrubbed returns the counts.
-func (h *Host) Scrubbed() Scrubbed { return h.scrubber.Scrubbed }
-
 func newScrubber(h *Host) *scrubber {
 	// Opening the log has just verified it.
 	log := scrubSchedule{verified: true, due: h.Runtime.Now() + h.ScrubEvery}

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"github.com/millrace-io/millrace/internal/storage/backup"
 	"github.com/millrace-io/millrace/internal/storage/store"
 )
@@ -34,10 +32,12 @@ func (o Origin) isNew() bool { return o.Move == 0 && o.FirstDisk }
 
 // tellSuccessors lets the blank successors of a move know whether they are new, which they are for as long as the parent
 // has not been sealed. That the move is pending is no proof, because the catalog hears of its end only later.
-func (h *Host) tellSuccessors(move uint64, areNew bool) {
-	for _, successor := range h.successors(move) {
-		successor.recovery.OnProof(areNew)
-	}
+func (m *mover) tellSuccessors(move uint64, areNew bool) {
+	m.visitSuccessors(move, func(_ uint64, successor *Replica) {
+		if successor != nil {
+			successor.recovery.OnProof(areNew)
+		}
+	})
 }
 
 // uninitialized reports whether the replica still lacks the state that its group begins with. A
@@ -57,22 +57,47 @@ func (r *Replica) dormant() bool {
 	}
 	// Until it has heard from its peers and has caught up with its parent, a restarted successor cannot tell whether it is to take over.
 	informed := r.readiness.founding || r.verified() && (r.Origin.Fresh || r.readiness.sawParent)
-	sealedParent := func(parent *Replica) bool { return parent.decision.Sealed && parent.decision.Move == r.Origin.Move }
-	takingOver := r.birth.Forking() || r.birth.HeardFromPeers() || r.recovery.Floor().Index > 0 || slices.ContainsFunc(r.host.replicas, sealedParent)
+	takingOver := r.birth.Forking() || r.birth.HeardFromPeers() || r.recovery.Floor().Index > 0 || r.readiness.sawSeal
 	return informed && !takingOver
 }
 
-// successors returns this node's replicas of the groups that a move creates.
-func (h *Host) successors(move uint64) []*Replica {
-	return slices.DeleteFunc(slices.Clone(h.replicas), func(r *Replica) bool { return r.Origin.Move != move })
+// visitSuccessors calls f for each successor that a move has on this node, on the lane of that successor.
+// f gets nil if that lane has no such replica at present.
+func (m *mover) visitSuccessors(move uint64, f func(id uint64, successor *Replica)) {
+	h := m.replica.host
+	for _, id := range m.replica.Move.Here {
+		h.visit(h.hosts.of(id), func(other *Host) {
+			if r := other.byID[id]; r != nil && r.Origin.Move == move {
+				f(id, r)
+			} else {
+				f(id, nil)
+			}
+		})
+	}
+}
+
+// takeFork is offered the store of the sealed parent, and calls ended on any loop once it has no more use for the parent's files.
+func (r *Replica) takeFork(parent *applier, ended func()) {
+	r.readiness.sawSeal = true
+	if !r.uninitialized() || !r.lifecycle.logReconciled() || !r.birth.MayFork() {
+		ended()
+		return
+	}
+	r.birth.BeginFork()
+	generation := r.lifecycle.generation
+	parent.replica.applyLoop.Post(func() {
+		var fork *store.Import
+		parent.protect(func() { fork = parent.fork(r) })
+		r.host.Loop.Post(func() { r.installFork(parent.replica.ID, fork, generation, ended) })
+	})
 }
 
 // installFork installs a fork, unless it has failed or the replica has been reopened since it began.
 // A fork that is not installed is deleted with the parent's files.
-func (r *Replica) installFork(parent *Replica, fork *store.Import, generation uint64) {
+func (r *Replica) installFork(parent uint64, fork *store.Import, generation uint64, ended func()) {
 	h := r.host
 	if fork != nil && r.lifecycle.accepts(generation) {
-		r.logger.Info("taking over from its parent", "parent", parent.ID)
+		r.logger.Info("taking over from its parent", "parent", parent)
 		r.birth.BeginInstall()
 		// The leader may have offered a snapshot already, and then sends no entries until it is answered.
 		r.fetcher.owesReport = true
@@ -82,8 +107,7 @@ func (r *Replica) installFork(parent *Replica, fork *store.Import, generation ui
 	r.applyLoop.Post(func() {
 		h.Loop.Post(func() {
 			r.birth.EndFork()
-			parent.mover.onForkEnded()
-			h.rearrange()
+			ended()
 		})
 	})
 }
@@ -107,6 +131,7 @@ func (r *Replica) tickSuccessor() {
 	}
 	// The first successor has the move's id, and speaks for all of them.
 	if r.Origin.Pending && r.ID == r.Origin.Move && r.serving() && r.birth.TickLeading() {
-		r.host.Established(r.Origin.Move)
+		move := r.Origin.Move
+		r.host.OnControl(func() { r.host.Established(move) })
 	}
 }
