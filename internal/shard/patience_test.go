@@ -11,7 +11,6 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/batches"
 	"github.com/millrace-io/millrace/internal/shard/instances"
-	"github.com/millrace-io/millrace/internal/shard/rows"
 	"github.com/millrace-io/millrace/internal/shard/state"
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
@@ -220,17 +219,11 @@ func TestTheTimersOfAnOldFamilyFireInOrderBeforeTheyAreListed(t *testing.T) {
 	c.deploy("p", "leg: callActivity; call q\nlate: boundaryEvent; on leg; duration PT28S\nstart -> leg")
 	key := c.tell("r", start("p", "", nil))
 	r := c.home(key)
-	r.reopenInFormat(3, func() {
-		listed := rows.Annex(key, rows.AnnexFamilyTimer)
-		for _, row := range r.Rows.FirstKeys(listed, listed.End(), 2) {
-			r.Rows.Delete(row)
-		}
-	})
+	c.storeAsUnlisted(key)
 	c.now += minute
 	c.commit(r, &record.Command{Work: &record.Work{Timers: 1, Process: c.definitions["p"]}})
 	c.settle()
 	require.Equal(t, 1, c.countEvents(key, "CHILD_COMPLETED"))
-	require.False(t, r.Meta.HasUnlistedTimers)
 }
 
 // Their ends are held, and so reach the parent in the order of the calls. If it is suspended too, they reach it as they come.

@@ -6,7 +6,7 @@
 
 **Cause.** Each process has its own queue of timers, and only the timers of one instance were put in order.
 
-**Fix.** A family that can have several members lists its timers, and a timer first fires those that are listed before it (`timers/family.go`). A sweep lists the timers from before the upgrade.
+**Fix.** A family that can have several members lists its timers, and a timer first fires those that are listed before it (`timers/family.go`). Timers from before the upgrade are [listed with their family](2027-01-09-old-backup-deadline-passes-child.md).
 
 **Test.** `TestADeadlineDoesNotPassAnEarlierTimerOfItsChild` in `internal/shard/patience_test.go`.
 

@@ -18,13 +18,18 @@ import (
 //  1. A family that has such a timer does not admit the signal, which joins its queue.
 //  2. When the signal is next, the earliest of those timers join the queue ahead of it, and are taken like any others.
 //  3. That is repeated until none is left, since each may set another, as a cycle does.
+//
+// Where the search cannot tell, as before an old family's upgrade, the signal waits until it can.
 
 // Timers finds the timers that a signal must not pass.
 type Timers interface {
 	// DueBy returns the first few timers of an instance's family that count from some time or earlier and can fire now, as inputs in their order.
-	DueBy(i *instances.Instance, t int64) []*record.Input
+	// If it is not sure, it may have left out some, and a later call gets further.
+	DueBy(i *instances.Instance, t int64) (due []*record.Input, isSure bool)
 	// QueueDue moves one of those to the family's queue, and reports false if the meter has stopped it.
 	QueueDue(*record.Input) bool
+	// ListAll lists the timers of a member, which an earlier release has set, so that DueBy finds them.
+	ListAll(*process.Instance)
 }
 
 // maxTimersAhead bounds the timers that go first, so that a cycle which is far behind cannot hold up a signal's acknowledgement.
@@ -32,7 +37,7 @@ const maxTimersAhead = 16 << 10
 
 // timersBefore returns the first timers that are to go before a signal. causedAt is the effective time of its cause, which
 // is earlier than its sending if a late run has thrown it.
-func (ft *Table) timersBefore(i *instances.Instance, signal *record.Input, causedAt int64) []*record.Input {
+func (ft *Table) timersBefore(i *instances.Instance, signal *record.Input, causedAt int64) (due []*record.Input, isSure bool) {
 	return ft.Timers.DueBy(i, min(signal.Signal.Signal.SentAt, causedAt, signal.At))
 }
 
@@ -42,7 +47,13 @@ func (ft *Table) putTimersAhead(f *family, signal *record.Input) bool {
 	if i == nil || i.State != api.State_ACTIVE {
 		return false
 	}
-	timers := ft.timersBefore(i, signal, signal.Cause.GetFrom())
+	if ft.UpgradeIfOld(i) { // The run before may have started an old instance's first child.
+		return true
+	}
+	timers, isSure := ft.timersBefore(i, signal, signal.Cause.GetFrom())
+	if !isSure {
+		return true
+	}
 	if len(timers) == 0 {
 		f.TimersAhead = 0
 		return false

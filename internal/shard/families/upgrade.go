@@ -11,15 +11,15 @@ import (
 
 // The upgrade of a family that cluster version 3 or an earlier one has stored. This file owns the annex rows of the kind rows.AnnexUpgrade.
 //
-// The problem: a conversion may not visit every instance, but a member's snapshot may lack data (instances/refold.go), and
-// a suspended one has a backlog (thaw.go). The run of any member can reach the others.
+// The problem: a conversion may not visit every instance, but a member's snapshot may lack data (instances/refold.go), its timers
+// are not listed (timers/family.go), and a suspended one has a backlog (thaw.go). The run of any member can reach the others.
 //
 // The invariant: an old family does nothing else until all its members are up to date. That work is done once, from the top
 // down and in bounded pieces. A sweep begins it, unless an input or the family's own work comes first.
 
 // The kinds of those rows, with the rest of each key and, after the arrow, the value.
 const (
-	upgradeBegun  = 'b' // → a mark on the family's first instance
+	upgradeBegun  = 'b' // → a mark on the instance at the family's top
 	upgradeCursor = 'c' // → the key of the next input of a backlog
 	upgradeWrite  = 'w' // scope, variable → a hash of its value at the thaw, the key of the input that writes it last
 )
@@ -35,19 +35,39 @@ func (ft *Table) BeginToUpgrade() {
 }
 
 func (ft *Table) awaitsUpgrade(family uint64) bool {
-	return keys.Block(family) <= ft.Meta.OldBlocks && ft.Rows.Get(upgradeKey(family, upgradeBegun)) == nil
+	return keys.Block(family) <= ft.Meta.OldBlocks && !ft.hasBegun(family)
 }
 
-// UpgradeIfOld begins the upgrade of an instance's family, if that needs one.
-func (ft *Table) UpgradeIfOld(i *instances.Instance) {
+func (ft *Table) hasBegun(top uint64) bool { return ft.Rows.Get(upgradeKey(top, upgradeBegun)) != nil }
+
+// topOf returns the first instance of a member's family. If that has been erased or set aside, it returns the highest that is left above the member.
+func (ft *Table) topOf(i *instances.Instance) uint64 {
+	if ft.Instances.Get(i.Family()) != nil {
+		return i.Family()
+	}
+	for {
+		parent := ft.Instances.Get(i.Caller.Instance)
+		if parent == nil {
+			return i.Key
+		}
+		i = parent
+	}
+}
+
+// UpgradeIfOld begins the upgrade of an instance's family, if that needs one, and reports whether one is under way.
+func (ft *Table) UpgradeIfOld(i *instances.Instance) (isUpgrading bool) {
 	switch {
 	case i.State != api.State_ACTIVE:
+		return false
 	case ft.isFrozen(i.Instance):
-		ft.beginUpgrade(ft.change(i.Instance), i.Key)
+		ft.beginUpgrade(i)
 	case keys.Block(i.Family()) > ft.Meta.OldBlocks:
-	case (i.Caller.Family != 0 || i.Awaits(process.ChildWait) || ft.Instances.NeedsRefold(i)) && ft.awaitsUpgrade(i.Family()):
-		ft.beginUpgrade(ft.change(i.Instance), i.Key)
+		return false
+	case (i.Caller.Family != 0 || i.Awaits(process.ChildWait) || ft.Instances.NeedsRefold(i)) && ft.awaitsUpgrade(i.Family()) && !ft.hasBegun(ft.topOf(i)):
+		ft.beginUpgrade(i)
 	}
+	f := ft.peek(i.Family())
+	return f != nil && len(f.Upgrading) > 0
 }
 
 // upgradeFamilyIfOld is UpgradeIfOld for a family that was at work when its shard was converted.
@@ -60,17 +80,17 @@ func (ft *Table) upgradeFamilyIfOld(f *family) {
 }
 
 // beginUpgrade names the member too, because one whose call is over cannot be found from the top.
-func (ft *Table) beginUpgrade(f *family, member uint64) {
+func (ft *Table) beginUpgrade(member *instances.Instance) {
+	f := ft.change(member.Instance)
 	if len(f.Upgrading) > 0 {
 		return
 	}
-	if member != f.key {
-		f.Upgrading = append(f.Upgrading, member)
+	top := ft.topOf(member)
+	if member.Key != top {
+		f.Upgrading = append(f.Upgrading, member.Key)
 	}
-	f.Upgrading = append(f.Upgrading, f.key)
-	if ft.Instances.Get(f.key) != nil {
-		ft.Rows.Put(upgradeKey(f.key, upgradeBegun), []byte{1})
-	}
+	f.Upgrading = append(f.Upgrading, top)
+	ft.Rows.Put(upgradeKey(top, upgradeBegun), []byte{1})
 }
 
 // upgradeNext does one piece of the upgrade of the next member.
@@ -95,6 +115,7 @@ func (ft *Table) upgradeNext(f *family) {
 		i = ft.Instances.Get(i.Key)
 	}
 	f.Upgrading = f.Upgrading[:last]
+	ft.Timers.ListAll(i.Instance)
 	for w := range i.Waits() {
 		if w.InFamily && w.Child != 0 {
 			f.Upgrading = append(f.Upgrading, w.Child)

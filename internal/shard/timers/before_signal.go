@@ -1,6 +1,7 @@
 package timers
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -12,56 +13,77 @@ import (
 )
 
 // This is the part of Queues that finds the timers which go before a signal; see families/late_timers.go.
+// It owns the annex rows of the kind rows.AnnexFamilyCause.
+//
+// The invariant: a family that can have several members lists its open timers by the time from which each counts, unless
+// their instances are suspended. So those that go before a signal are the first rows, however many others there are.
 
 // dueAtOnce is how many timers one search returns. A search of a wide instance reads all its waits, so it returns one in dueAtOnce of those.
 const dueAtOnce = 64
 
-// DueBy implements families.Timers. It also finds overdue timers that are in the family's queue already, at a later place.
+func causeKey(inst *process.Instance, w *process.Wait, from int64) rows.Key {
+	return rows.Annex(inst.Family(), rows.AnnexFamilyCause).Time(from).Time(max(0, w.DueAt)).Key(inst.Key).Number(w.ID)
+}
+
+// unlistCause must be called while an overdue timer still has its row.
+func (tq *Queues) unlistCause(inst *process.Instance, w *process.Wait) {
+	if isListed(inst, w) {
+		tq.Rows.Delete(causeKey(inst, w, tq.countsFrom(inst, w)))
+	}
+}
+
+// DueBy implements families.Timers. It also finds timers that are in the family's queue already, at a later place.
 // Such an input lapses once its timer has fired.
-func (tq *Queues) DueBy(i *instances.Instance, t int64) (due []*record.Input) {
+func (tq *Queues) DueBy(i *instances.Instance, t int64) (due []*record.Input, isSure bool) {
 	passed := tq.Meta.Passed - tq.WallsBehind
 	consider := func(member *instances.Instance, w *process.Wait) {
-		if w == nil || w.Kind != process.TimerWait || w.DueAt > min(t, passed) || w.Resumes() || member.Suspended() {
+		if w.DueAt > min(t, passed) {
 			return
 		}
-		if from := countsFrom(member.Instance, w, tq.overdueRow(member.Instance, w)); from <= t {
+		if from := tq.countsFrom(member.Instance, w); from <= t {
 			due = append(due, &record.Input{Instance: member.Key, Timer: w.ID, At: from, Overdue: from - w.DueAt})
 		}
 	}
 	limit := dueAtOnce
+	isSure = true
 	if i.Caller.Family != 0 || i.Model.HasCalls && i.Awaits(process.ChildWait) {
-		for _, row := range tq.listedBy(i.Family(), t) {
-			key, waitID := rows.InstanceAndWait(row)
-			if member := tq.Instances.Get(key); member != nil {
-				consider(member, member.Wait(waitID))
-			}
-		}
-	} else if i.Awaits(process.TimerWait) {
+		isSure = tq.visitListed(i.Instance, t, consider)
+	} else if i.Awaits(process.TimerWait) && !i.Suspended() {
 		tq.Meter.ChargeWork(i.Breadth())
 		limit = max(limit, i.Breadth()/dueAtOnce)
 		for w := range i.Waits() {
-			consider(i, w)
+			if w.Kind == process.TimerWait && !w.Resumes() {
+				consider(i, w)
+			}
 		}
 	}
 	slices.SortFunc(due, func(a, b *record.Input) int {
 		return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(b.Overdue, a.Overdue), cmp.Compare(keys.Age(a.Instance), keys.Age(b.Instance)), cmp.Compare(a.Timer, b.Timer))
 	})
-	due = slices.CompactFunc(due, func(a, b *record.Input) bool { return a.Instance == b.Instance && a.Timer == b.Timer })
-	return due[:min(len(due), limit)]
+	return due[:min(len(due), limit)], isSure
 }
 
-// listedBy returns the first rows of both lists of a family's timers, up to some time.
-func (tq *Queues) listedBy(family uint64, t int64) (found []rows.Key) {
-	first := func(kind byte) []rows.Key {
-		return tq.Rows.FirstKeys(rows.Annex(family, kind), rows.Annex(family, kind).Time(t+1), dueAtOnce)
+// visitListed shows the first timers of an instance's family that count from some time or earlier. It reports false if it has
+// deleted rows in their place, which a member has left by being set aside or migrated.
+func (tq *Queues) visitListed(inst *process.Instance, t int64, visit func(*instances.Instance, *process.Wait)) (isSure bool) {
+	// Such a timer has a later place in its process's queue, has moved to its family's, or is due in the former.
+	if tq.Meta.OverdueThrough < t && !tq.Families.HasImpatient(inst) && !tq.inBatch && !tq.isAnyDueBy(t) {
+		return true
 	}
-	if tq.inBatch || tq.isAnyDueBy(t) {
-		found = first(rows.AnnexFamilyTimer)
+	isSure = true
+	all := rows.Annex(inst.Family(), rows.AnnexFamilyCause)
+	for _, row := range tq.Rows.FirstKeys(all, slices.Clone(all).Time(t+1), dueAtOnce) {
+		key, waitID := rows.InstanceAndWait(row)
+		if member := tq.Instances.Get(key); member != nil && !member.Suspended() {
+			if w := member.Wait(waitID); w != nil && bytes.Equal(row, causeKey(member.Instance, w, tq.countsFrom(member.Instance, w))) {
+				visit(member, w)
+				continue
+			}
+		}
+		tq.Rows.Delete(row)
+		isSure = false
 	}
-	if tq.Meta.OverdueThrough >= t {
-		found = append(found, first(rows.AnnexFamilyOverdue)...)
-	}
-	return found
+	return isSure
 }
 
 // isAnyDueBy reports whether any queue of timers has a row up to some time. That mostly saves a fan-out a scan for each family.

@@ -25,8 +25,13 @@ func (tq *Queues) delayedCause(inst *process.Instance, w *process.Wait) []byte {
 	return tq.Encode(tq.Cause.Released().Record())
 }
 
-// countsFrom returns the time from which a timer counts. overdue is its row of the kind rows.AnnexOverdue, or nil.
-func countsFrom(inst *process.Instance, w *process.Wait, overdue []byte) int64 {
+// countsFrom returns the time from which a timer counts.
+func (tq *Queues) countsFrom(inst *process.Instance, w *process.Wait) int64 {
+	return effectiveTime(inst, w, tq.overdueRow(inst, w))
+}
+
+// effectiveTime is countsFrom for a caller that has the timer's row of the kind rows.AnnexOverdue, or nil.
+func effectiveTime(inst *process.Instance, w *process.Wait, overdue []byte) int64 {
 	if len(overdue) <= 1 {
 		return max(w.DueAt, w.OpenedAt+1, inst.ResumedAt()+1)
 	}
@@ -35,7 +40,7 @@ func countsFrom(inst *process.Instance, w *process.Wait, overdue []byte) int64 {
 
 // causeOf returns the cause of a timer that is about to fire. overdue is its row of the kind rows.AnnexOverdue, or nil.
 func (tq *Queues) causeOf(inst *process.Instance, w *process.Wait, overdue []byte) state.Cause {
-	c := tq.DueSince(countsFrom(inst, w, overdue))
+	c := tq.DueSince(effectiveTime(inst, w, overdue))
 	if len(overdue) > 1 {
 		c.Past = state.CauseOf(rows.Parse[record.Cause](overdue[1:])).Past
 	}
