@@ -73,7 +73,7 @@ Unless --peer-listen is on loopback, the founders wait until you have run millra
 	f.StringVar(&c.Restore, "restore", "", "the folder or the s3:// URL of a backup or a --backup-dir, from which a new cluster is to begin")
 	f.TimeVar(&c.RestoreAt, "restore-at", time.Time{}, []string{time.RFC3339Nano}, "with --restore, take the last point at or before this time, such as 2027-01-08T09:30:00Z (default: the latest)")
 	f.Uint32Var(&c.MaxClusterVersion, "max-cluster-version", 0, "keep the cluster from switching to a cluster version above this, so that an upgrade can be undone; 0 means no limit")
-	f.BoolVar(&c.AcceptOldRepeats, "accept-old-repeats", false, "upgrade although a webhook's message, key or id was changed within the dedup window, so that the repeat of a call from before that acts again")
+	f.BoolVar(&c.AcceptOldRepeats, "accept-old-repeats", false, "upgrade although a webhook's message, key or id has changed, so that the repeat of a call from before that acts again")
 	f.StringVar(&c.Certs, "certs", "", "the node's folder from millrace certs: turns on TLS for clients and mutual TLS between nodes")
 	f.StringVar(&c.PublicCerts, "public-certs", "", "a folder with another tls.crt and tls.key to show to clients")
 	f.StringVar(&c.Auth.Tokens, "tokens", "", "the file from millrace token: callers then need a token")

@@ -43,10 +43,8 @@ type upgrader struct {
 	caughtUp, announced bool
 	leaving             bool
 	// redirection is the last one as of the catalog's BindingsVersion readAt, which only deployments, deletions and eras change.
-	redirection restore.Redirection
+	redirection string
 	readAt      uint64
-	// isDeferred says that the switch has been found to wait for it.
-	isDeferred bool
 }
 
 func (e *Engine) startUpgrader() {
@@ -125,23 +123,20 @@ func (u *upgrader) awaitsRepeats(m *catalog.Map) bool {
 		u.membership.once("redirections", func(done func()) { u.background.Post(func() { u.readRedirection(m, done) }) })
 		return true
 	}
-	earliest, _, ok := u.mesh.Time(m.Catalog.Replicas)
-	until := u.redirection.StoredUntil.Add(u.DedupWindow)
-	if !ok || earliest > until.UnixMilli() {
-		return !ok
+	if u.redirection == "" {
+		return false
 	}
-	u.isDeferred = true
-	u.warn("the switch to the next cluster version waits while a webhook's earlier calls may be repeated, because a change has sent them to another message, key or id: "+
-		"wait, or restart the nodes with MILLRACE_ACCEPT_OLD_REPEATS=true once no sender has such a call to repeat", "change", u.redirection.Change, "until", until)
+	u.warn("the switch to the next cluster version waits while a webhook's earlier calls may be repeated, because a change has sent them to another message, key or id. "+
+		"The wait does not end by itself: restart the nodes with MILLRACE_ACCEPT_OLD_REPEATS=true once no sender has a call to any webhook from before that change to repeat", "change", u.redirection)
 	return true
 }
 
-// versionToShow keeps an operator from taking a long wait for the switch, and upgrading connect too early.
-func (e *Engine) versionToShow(m *catalog.Map) uint32 {
-	if e.upgrader != nil && e.upgrader.isDeferred && !m.HandsOver() {
-		return record.ClusterVersion
+// versionToShow keeps an operator from taking a wait for the switch, and upgrading connect too early.
+func versionToShow(m *catalog.Map) uint32 {
+	if m.HandsOver() {
+		return m.ClusterVersion
 	}
-	return m.ClusterVersion
+	return min(m.ClusterVersion, record.ClusterVersion)
 }
 
 // readRedirection runs in the background.

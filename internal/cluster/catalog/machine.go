@@ -125,6 +125,8 @@ func (m *StateMachine) Apply(at replica.Stamp, commands [][]byte, replies []repl
 			response = m.recordLoaded()
 		case cmd.Outcome != nil:
 			response = m.endMove(cmd.Outcome)
+		case m.current.HandsOver() && (len(cmd.Deploy) > 0 || cmd.Delete != 0):
+			// The hand-over was confirmed for the webhooks as they were. The sender repeats the command, under the next version's rules.
 		default:
 			response = m.changeResources(&cmd, at.Latest)
 		}

@@ -16,16 +16,9 @@ import (
 // The problem: up to cluster version 3, a deployment or a deletion could send a webhook's calls to another message, key or id, and
 // connect looked for a repeat under the former ones. From version 4 on it does not.
 //
-// The invariant: unless an operator accepts that, data leaves version 3 only when the ids from before such a change have run out.
+// The invariant: unless an operator accepts that, data does not leave version 3 after such a change. Time is no excuse, because an id
+// is remembered for as long as any instance that its call has started or reached.
 // The restore of cluster version 4 has a copy of this file, and its tests.
-
-// A Redirection is such a change. The zero value stands for none.
-type Redirection struct {
-	// Change describes it.
-	Change string
-	// StoredUntil is when the last message from before it expires. Its id lasts a dedup window longer.
-	StoredUntil time.Time
-}
 
 // An address is all within which the cluster knows a repeated call.
 type address struct {
@@ -38,37 +31,34 @@ type route struct {
 	condition string
 }
 
-// routes has the time to live of each.
-type routes map[route]time.Duration
+type routes map[route]bool
 
 // A webhookHistory is what the versions of one process have made of one webhook.
 type webhookHistory struct {
 	// versions are the keys of the definitions that have it and are not deleted, oldest first.
-	versions   []uint64
-	inForce    routes
-	used       map[address]bool
-	timeToLive time.Duration
+	versions []uint64
+	inForce  routes
+	used     map[address]bool
 }
 
 // takeUp puts some routes in force, and reports whether a call may go to one that has gone only to another address.
 // Different conditions are taken to overlap.
 func (h *webhookHistory) takeUp(next routes) (redirects bool) {
 	for r := range next {
-		_, isKept := h.inForce[r]
-		_, tookAll := h.inForce[route{address: r.address}]
+		isKept := h.inForce[r]
+		tookAll := h.inForce[route{address: r.address}]
 		hadOther := len(h.used) > 1 || len(h.used) == 1 && !h.used[r.address]
 		redirects = redirects || hadOther && !isKept && !tookAll
 	}
-	for r, timeToLive := range next {
+	for r := range next {
 		h.used[r.address] = true
-		h.timeToLive = max(h.timeToLive, timeToLive)
 	}
 	h.inForce = next
 	return redirects
 }
 
-// LastRedirection returns the one whose earlier calls are remembered longest. file returns the content of a source that has a definition.
-func LastRedirection(m *catalog.Map, file func(*record.Source, *catalog.Definition) ([]byte, error)) (last Redirection, _ error) {
+// LastRedirection describes the last such change, or returns an empty string. file returns the content of a source that has a definition.
+func LastRedirection(m *catalog.Map, file func(*record.Source, *catalog.Definition) ([]byte, error)) (last string, _ error) {
 	histories := map[[2]string]*webhookHistory{}
 	webhooks := map[uint64]map[string]routes{}
 	apply := func(c *record.Change, d *api.Definition, verb string, edit func(versions []uint64) []uint64) {
@@ -79,10 +69,9 @@ func LastRedirection(m *catalog.Map, file func(*record.Source, *catalog.Definiti
 			}
 			h := histories[name]
 			h.versions = edit(h.versions)
-			at := time.UnixMilli(c.LoggedAt).UTC()
-			until := at.Add(h.timeToLive)
-			if len(h.versions) > 0 && h.takeUp(webhooks[h.versions[len(h.versions)-1]][id]) && until.After(last.StoredUntil) {
-				last = Redirection{fmt.Sprintf("the %s of version %d of process %s at %s, for the webhook %.256s", verb, d.Version, d.ProcessId, at.Format(time.RFC3339), id), until}
+			if len(h.versions) > 0 && h.takeUp(webhooks[h.versions[len(h.versions)-1]][id]) {
+				at := time.UnixMilli(c.LoggedAt).UTC()
+				last = fmt.Sprintf("the %s of version %d of process %s at %s, for the webhook %.256s", verb, d.Version, d.ProcessId, at.Format(time.RFC3339), id)
 			}
 		}
 	}
@@ -95,7 +84,7 @@ func LastRedirection(m *catalog.Map, file func(*record.Source, *catalog.Definiti
 				}
 				content, err := file(source, m.Definition(d.Key))
 				if err != nil {
-					return Redirection{}, err
+					return "", err
 				}
 				webhooks[d.Key] = webhooksOf(d, bpmn.Cut(content, p.Excerpt))
 				apply(c, d, "deployment", func(versions []uint64) []uint64 { return append(versions, d.Key) })
@@ -129,7 +118,7 @@ func webhooksOf(d *api.Definition, xml []byte) map[string]routes {
 		if all[id] == nil {
 			all[id] = routes{}
 		}
-		all[id][r] = max(all[id][r], e.TimeToLive)
+		all[id][r] = true
 	}
 	return all
 }
