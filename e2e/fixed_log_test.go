@@ -119,7 +119,7 @@ func recordLog(t *testing.T) *fixedLog {
 	require.NoError(t, err)
 	for _, listed := range picture.Shards {
 		fixed := &fixedShard{Slots: keys.Range{First: keys.Slot(uint64(listed.FirstKey)), Last: keys.Slot(uint64(listed.LastKey))}}
-		fixed.Entries = commandEntries(t, written, listed.ID, applied[listed.ID].Applied)
+		fixed.Entries = commandEntries(t, written.Lane(0), listed.ID, applied[listed.ID].Applied)
 		fixed.Digest = log.replay(t, fixed)
 		require.Equal(t, applied[listed.ID].Digest, fmt.Sprintf("%016x", fixed.Digest), "a replay gives the rows that the cluster had")
 		log.Shards = append(log.Shards, fixed)
@@ -127,7 +127,7 @@ func recordLog(t *testing.T) *fixedLog {
 	return log
 }
 
-func commandEntries(t *testing.T, log *wal.Log, group, last uint64) (all [][]byte) {
+func commandEntries(t *testing.T, log *wal.Lane, group, last uint64) (all [][]byte) {
 	for next := uint64(1); next <= last; {
 		entries, err := log.Group(group).Entries(next, last+1, math.MaxUint64)
 		require.NoError(t, err)

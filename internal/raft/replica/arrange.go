@@ -49,6 +49,8 @@ func (h *Host) arrange(wanted Arrangement, strays []uint64) {
 	if !h.holdings.begun {
 		h.holdings.begun = true
 		h.begin()
+		h.Log.RequestBatch() // The node's first batch needs a part from every lane.
+		h.wake()
 	}
 	h.holdings.wanted = wanted
 	h.rearrange()

@@ -30,27 +30,17 @@ const (
 	stuckAfter = 5 * time.Second
 )
 
-// LogWrites counts the batches written to the log, each with its fsyncs.
-type LogWrites struct {
-	Syncs    uint64
-	SyncTime time.Duration
-}
-
-// LogWrites returns the count since the host started.
-func (h *Host) LogWrites() LogWrites { return h.disk.LogWrites }
-
 type diskWatch struct {
 	*freeSpace
-	LogWrites
 	recent recentSyncs
-	// unmeasured is what has been logged since the sync loop last looked at the free space for that reason.
-	unmeasured int64
 	// logWithRoom is the size of the log when the disk last had room, or when the host started.
 	logWithRoom int64
 }
 
 // freeSpace is that of the node's disk. It is safe on any loop.
 type freeSpace struct {
+	// unmeasured is what has been logged since the LogWriter last looked at the free space for that reason. Only that uses it.
+	unmeasured int64
 	// critical says that the disk is nearly full, and that half of the reserve is gone too.
 	nearlyFull, critical atomic.Bool
 	// low says that less than one and a half times the reserve would be free.
@@ -229,7 +219,7 @@ func (rn *raftNode) preferRoom(facts *leadership.Facts) {
 	}
 }
 
-// logged runs on the sync loop. The log can use up the whole reserve in less than the second between two looks.
+// logged runs on the LogWriter's first loop. The log can use up the whole reserve in less than the second between two looks.
 func (h *Host) logged(bytes int64) {
 	h.disk.unmeasured += bytes
 	if h.disk.unmeasured >= measureAfterBytes {
@@ -276,5 +266,5 @@ func (h *Host) unfinishedSyncTime() time.Duration {
 	if h.writer.isIdle() {
 		return 0
 	}
-	return h.Runtime.Now() - h.writer.unreceipted[0].at - tick
+	return h.Runtime.Now() - h.writer.unreceipted[0] - tick
 }

@@ -25,16 +25,6 @@ const (
 	inTouchFor = time.Second
 )
 
-// recordDoubts records in the groups' logs that the disk has turned out to be an older copy, or may have lost its end.
-// The log goes on showing that until the record is durable.
-func (h *Host) recordDoubts() {
-	for _, id := range h.Log.Groups() {
-		if log := h.Log.Group(id); log.RolledBack() {
-			log.SetRecovery(recovery.Decode(log.Recovery()).RolledBack().Encode())
-		}
-	}
-}
-
 func (r *Replica) newRecovery() recovery.Machine {
 	h := r.host
 	durable := recovery.Decode(r.log.Recovery())

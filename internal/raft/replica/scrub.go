@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/raft/wal"
@@ -59,7 +60,9 @@ func newScrubber(h *Host) *scrubber {
 	// Opening the log has just verified it.
 	log := scrubSchedule{verified: true, due: h.Runtime.Now() + h.ScrubEvery}
 	s := &scrubber{host: h, log: log}
-	if h.Log.Damaged() {
+	if h.Log.ID() != 0 {
+		s.log.due = math.MaxInt64 // The lanes share the log, and the first scrubs it.
+	} else if h.Log.Damaged() {
 		s.DamagedFiles++
 	}
 	return s

@@ -1,13 +1,19 @@
 package wal
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // keptBufferBytes is the largest buffer that is reused, so that one huge batch does not hold on to
 // its memory for ever.
 const keptBufferBytes = 4 << 20
 
-// A Batch is what was staged between two calls of Take. It is stored as one record in a segment.
+// A Batch is what was submitted between two calls of Take. It is stored as one record in a segment.
 type Batch struct {
+	// Parts has each lane's in their order.
+	Parts []*Part
+
 	log     *Log
 	changes []*change
 
@@ -20,44 +26,96 @@ type Batch struct {
 	oldest  uint64
 	dropped []*segment
 
-	// verified lists the groups that are verified after the batch, and stillVerified those that are
-	// verified both before and after. Both are sorted. floors and keptFloors are the like for the groups that
-	// have a floor. revokes says that some group stops being verified, or loses its floor.
-	verified, stillVerified []uint64
-	floors, keptFloors      []groupFloor
-	revokes                 bool
+	// after are the standings after the batch, and kept those from before that last throughout it.
+	// revokes says that some group stops being verified, or loses its floor.
+	after, kept standings
+	revokes     bool
 
 	// These are set by Write.
-	written bool
-	end     int64
-	chain   uint64
+	end   int64
+	chain uint64
 }
 
-func (b *Batch) addVerification(g *Group) {
-	if g.staged.verified {
-		b.verified = append(b.verified, g.id)
-	}
-	if g.verified && g.staged.verified {
-		b.stillVerified = append(b.stillVerified, g.id)
-	}
-	if g.staged.floor.Known {
-		b.floors = append(b.floors, groupFloor{g.id, g.staged.floor})
-	}
-	if g.floor.Known && g.staged.floor.Known {
-		b.keptFloors = append(b.keptFloors, groupFloor{g.id, g.floor})
-	}
-	b.revokes = b.revokes || g.verified && !g.staged.verified || g.floor.Known && !g.staged.floor.Known && !g.staged.verified
+// standings are what the mark says of the groups. Their lists are shared, and so are never changed in place.
+type standings struct {
+	// verified is sorted.
+	verified []uint64
+	floors   []groupFloor
 }
 
-// Write makes the batch durable, and may run on any goroutine.
+func (s standings) verifies(group uint64) bool {
+	_, found := slices.BinarySearch(s.verified, group)
+	return found
+}
+
+func (s *standings) setVerified(group uint64, verified bool) {
+	switch at, was := slices.BinarySearch(s.verified, group); {
+	case verified && !was:
+		s.verified = slices.Concat(s.verified[:at], []uint64{group}, s.verified[at:])
+	case was && !verified:
+		s.verified = slices.Concat(s.verified[:at], s.verified[at+1:])
+	}
+}
+
+func (s *standings) setFloor(group uint64, floor Floor) {
+	s.floors = slices.DeleteFunc(slices.Clone(s.floors), func(f groupFloor) bool { return f.group == group })
+	if floor.Known {
+		s.floors = append(s.floors, groupFloor{group, floor})
+	}
+}
+
+func (b *Batch) add(p *Part) {
+	p.start = b.start
+	b.changes = append(b.changes, p.changes...)
+	for _, c := range p.changes {
+		c.owner.stored = stored{hard: c.hard, recovery: c.recovery, common: c.common, last: c.last(), changedBy: b.start + 1}
+	}
+	for _, s := range p.standings {
+		id := s.group.id
+		losesFloor := floorOf(b.after.floors, id).Known && !s.floor.Known
+		b.revokes = b.revokes || !s.verified && (b.after.verifies(id) || losesFloor)
+		b.after.setVerified(id, s.verified)
+		b.after.setFloor(id, s.floor)
+		if !s.verified {
+			b.kept.setVerified(id, false)
+		}
+		if !s.floor.Known {
+			b.kept.setFloor(id, Floor{})
+		}
+	}
+}
+
+// stored is what the writer knows of a group, so that it can restate the group without waiting for its lane.
+type stored struct {
+	hard     hardState
+	recovery Recovery
+	common   uint64
+	last     entryID
+	// changedBy is one more than the start of the last batch that had a change from the lane, or zero.
+	changedBy int64
+}
+
+// restate adds a change without entries for each group that has none in the batch.
+func (b *Batch) restate(groups []*Group) {
+	for _, g := range groups {
+		if s := &g.stored; s.changedBy <= b.start {
+			b.changes = append(b.changes, &change{group: g.id, hard: s.hard, recovery: s.recovery, common: s.common, after: s.last})
+		}
+	}
+}
+
+// Write makes the batch durable, and is for the writer.
 //
 // After an error it can be called again. Every attempt writes all the bytes anew,
 // because a failed fsync leaves pages that look clean and are not on the disk.
 func (b *Batch) Write() error {
+	if b != b.log.outstanding {
+		panic(fmt.Sprintf("wal: the batch at position %d has been written already", b.start))
+	}
 	// The old mark keeps matching the log until the new one is written. So a group whose entries
 	// this batch may erase must be taken out of it first.
 	if b.revokes {
-		if err := b.log.mark.write(b.previous, b.stillVerified, b.keptFloors); err != nil {
+		if err := b.log.mark.write(b.previous, b.kept.verified, b.kept.floors); err != nil {
 			return err
 		}
 	}
@@ -69,7 +127,7 @@ func (b *Batch) Write() error {
 			b.log.mark.recordMovedOn(c.group)
 		}
 	}
-	if err := b.log.mark.write(b.chain, b.verified, b.floors); err != nil {
+	if err := b.log.mark.write(b.chain, b.after.verified, b.after.floors); err != nil {
 		return err
 	}
 	for _, s := range b.dropped {
@@ -77,17 +135,17 @@ func (b *Batch) Write() error {
 			b.log.options.Logger.Warn("an old Raft log segment stays until the next start", "error", err)
 		}
 	}
-	b.written = true
 	b.dropped = nil
+	for _, p := range b.Parts {
+		p.written = true
+	}
+	b.log.advance(b)
 	return nil
 }
 
 func (l *Log) cannotWrite(cause error) error {
 	return fmt.Errorf("write the Raft log in %s; check the disk and its free space: %w", l.options.Dir, cause)
 }
-
-// Bytes returns what a batch that has been written has added to the log.
-func (b *Batch) Bytes() int64 { return b.end - b.start }
 
 func (b *Batch) store() error {
 	data := b.encode(b.log.buffer[:0])

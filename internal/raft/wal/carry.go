@@ -9,13 +9,23 @@ package wal
 // entry. A group that is merely idle has checkpointed long before that.
 const stuckFactor = 3
 
+func (g *Group) isStuck(held *extent) bool {
+	longAgo := held.end - stuckFactor*g.lane.options.SpareBytes
+	return g.needsBefore(longAgo) && g.slots[len(g.slots)-1].position < longAgo
+}
+
+// isTimeToCarry is true once for each segment, and while a carry waits for a read.
+func (l *Lane) isTimeToCarry(held *extent) bool {
+	return l.carryWaits || l.carriedIn != held.newestNumber()
+}
+
 // carryForward stages the entries of stuck groups again. It increases what is written by half at
-// most, and adds at most a quarter of SpareBytes to one batch.
-func (l *Log) carryForward() {
+// most, and adds at most a quarter of SpareBytes to one part.
+func (l *Lane) carryForward(held *extent) {
 	l.carryWaits = false
-	longAgo := l.end - stuckFactor*l.options.SpareBytes
-	for _, g := range l.groups {
-		if g.changed() || !g.needsBefore(longAgo) || g.slots[len(g.slots)-1].position >= longAgo {
+	l.carriedIn = held.newestNumber()
+	for _, g := range l.own {
+		if g.changed() || len(g.unfinished) > 0 || !g.isStuck(held) {
 			continue
 		}
 		from := max(g.released, g.base.index)
@@ -23,7 +33,7 @@ func (l *Log) carryForward() {
 		for _, s := range g.slots[from-g.base.index:] {
 			size += int64(s.size)
 		}
-		if size > min(l.options.SpareBytes/4, (l.end-l.carriedTo)/2) {
+		if size > min(l.options.SpareBytes/4, (held.end-l.carriedTo.Load())/2) {
 			continue
 		}
 		entries, err := g.Entries(from+1, g.last()+1, uint64(size))
@@ -36,6 +46,6 @@ func (l *Log) carryForward() {
 		}
 		g.staged.entries = entries
 		g.staged.carried = true
-		l.carriedTo = l.end + size
+		l.carriedTo.Store(held.end + size)
 	}
 }

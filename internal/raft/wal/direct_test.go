@@ -73,7 +73,7 @@ func TestALogOnARealDiskOpensAgain(t *testing.T) {
 		l, err := Open(options)
 		require.NoError(t, err)
 		require.False(t, l.Damaged() || l.RolledBack())
-		entries := allEntries(t, l.Group(1))
+		entries := allEntries(t, l.Lane(0).Group(1))
 		require.Len(t, entries, int(10*round))
 		for i, entry := range entries {
 			require.True(t, sameEntry(testEntry(uint64(i+1), 1, 1000), entry))

@@ -179,6 +179,8 @@ type change struct {
 	promises bool
 	// entries is nil during replay, which leaves them on disk.
 	entries []*raftpb.Entry
+	// owner is nil unless a lane has made the change.
+	owner *Group
 }
 
 func changeBytes(entries []*raftpb.Entry) int64 {

@@ -11,10 +11,13 @@ import (
 )
 
 // A Group is one Raft group's part of the log. Its reading methods, which include four of
-// raft.Storage's, see only finished batches.
+// raft.Storage's, see only finished parts. It belongs to its lane.
 type Group struct {
-	log *Log
-	id  uint64
+	id uint64
+	// lane is nil until one has asked for the group.
+	lane *Lane
+	// stored belongs to the writer.
+	stored stored
 
 	hard     hardState
 	recovery Recovery
@@ -36,6 +39,8 @@ type Group struct {
 	err        error
 
 	staged staged
+	// unfinished has the changes that are submitted and not yet visible, oldest first.
+	unfinished []*change
 }
 
 // Recovery is the state of the caller's disk recovery. The log only stores it.
@@ -74,10 +79,10 @@ type staged struct {
 	verified  bool
 	floor     Floor
 
-	hardChanged bool
-	promises    bool
-	reset       *entryID
-	entries     []*raftpb.Entry
+	hardChanged, standingChanged bool
+	promises                     bool
+	reset                        *entryID
+	entries                      []*raftpb.Entry
 	// carried says that the entries are old ones, which are only being written again.
 	carried bool
 }
@@ -137,7 +142,7 @@ func (g *Group) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 }
 
 func (g *Group) lose(index uint64, cause error) {
-	g.log.options.Logger.Error("a Raft log entry is unreadable; check the disk",
+	g.lane.options.Logger.Error("a Raft log entry is unreadable; check the disk",
 		"group", g.id, "index", index, "error", cause)
 	if index > g.released && g.err == nil {
 		g.err = fmt.Errorf("group %d lost entry %d and must be restored from a peer: %w", g.id, index, cause)
@@ -181,7 +186,7 @@ func (g *Group) Append(entries []*raftpb.Entry) {
 		kept = kept[:len(kept)-1]
 	}
 	g.staged.entries = append(kept, entries...)
-	g.log.pending = true
+	g.lane.pending = true
 }
 
 // SetHardState stages a hard state. Raft can learn a commit index again, so a
@@ -190,7 +195,7 @@ func (g *Group) SetHardState(term, vote, commit uint64) {
 	before := g.staged.hard
 	after := hardState{term, vote, commit}
 	if term != before.term || vote != before.vote {
-		g.log.pending = true
+		g.lane.pending = true
 	}
 	if after != before {
 		g.staged.hard = after
@@ -215,7 +220,7 @@ func (g *Group) Reset(index, term uint64) {
 	g.staged.common = min(g.staged.common, index)
 	g.Keep(index)
 	g.err = nil
-	g.log.pending = true
+	g.lane.pending = true
 }
 
 // Blank stages the removal of everything: the entries, the term, the vote, the recovery state and
@@ -236,7 +241,7 @@ func (g *Group) SetRecovery(state Recovery) {
 	if state != g.staged.recovery {
 		g.staged.recovery = state
 		g.staged.hardChanged = true
-		g.log.pending = true
+		g.lane.pending = true
 	}
 }
 
@@ -259,16 +264,15 @@ func (g *Group) Replacing() bool {
 	if g.staged.reset != nil || len(g.staged.entries) > 0 && g.staged.entries[0].GetIndex() <= g.last() {
 		return true
 	}
-	return g.log.outstanding != nil && slices.ContainsFunc(g.log.outstanding.changes, func(c *change) bool {
-		return c.group == g.id && (c.reset || c.after.index < g.last())
-	})
+	return slices.ContainsFunc(g.unfinished, func(c *change) bool { return c.reset || c.after.index < g.last() })
 }
 
 // SetVerified stages what Verified will report.
 func (g *Group) SetVerified(verified bool) {
 	if verified != g.staged.verified {
 		g.staged.verified = verified
-		g.log.pending = true
+		g.staged.standingChanged = true
+		g.lane.pending = true
 	}
 }
 
@@ -279,7 +283,8 @@ func (g *Group) Floor() Floor { return g.floor }
 func (g *Group) SetFloor(floor Floor) {
 	if floor != g.staged.floor {
 		g.staged.floor = floor
-		g.log.pending = true
+		g.staged.standingChanged = true
+		g.lane.pending = true
 	}
 }
 
@@ -289,7 +294,7 @@ func (g *Group) Release(index uint64) {
 	g.released = max(g.released, index)
 	// Only a batch frees the space, and no other reason for one may arise on a disk that is so full
 	// that starts are refused.
-	g.log.pending = g.log.pending || g.log.canDropOldest()
+	g.lane.askToGiveUp()
 }
 
 // DropReleased gives up the released entries up to an index now, although their segments stay.
@@ -305,14 +310,14 @@ func (g *Group) DropReleased(index uint64) {
 func (g *Group) Keep(index uint64) { g.released = min(g.released, index) }
 
 // Pins reports whether the group's unreleased entries keep the log larger than SpareBytes.
-func (g *Group) Pins() bool { return g.needsBefore(g.log.excessEnd()) }
+func (g *Group) Pins() bool { return g.needsBefore(g.lane.excessEnd()) }
 
 // BytesSince returns how much the log has grown since an entry began, or zero if the group does not hold it.
 func (g *Group) BytesSince(index uint64) int64 {
 	if index <= g.base.index || index > g.last() {
 		return 0
 	}
-	return g.log.end - g.slots[index-g.base.index-1].position
+	return g.lane.published.Load().end - g.slots[index-g.base.index-1].position
 }
 
 func (g *Group) needsBefore(position int64) bool {
@@ -348,67 +353,4 @@ func (g *Group) keepCached(count int) {
 		clear(g.cached[:evict])
 		g.cached = g.cached[evict:]
 	}
-}
-
-func (g *Group) changed() bool {
-	return g.staged.hardChanged || g.staged.reset != nil || len(g.staged.entries) > 0
-}
-
-// takeChange returns what is staged, and empties the stage. No batch is outstanding, so the change
-// follows directly on what the group holds.
-func (g *Group) takeChange() *change {
-	s := g.staged
-	g.staged = staged{hard: s.hard, recovery: s.recovery, common: s.common, verified: s.verified, floor: s.floor}
-
-	c := &change{group: g.id, hard: s.hard, recovery: s.recovery, common: s.common, after: g.idAt(g.last()), entries: s.entries}
-	votes := (s.hard.term != g.hard.term || s.hard.vote != g.hard.vote) && (s.skippedTo == 0 || s.hard.term != s.skippedTo)
-	advances := len(s.entries) > 0 && !s.carried || s.reset != nil || votes
-	c.promises = advances && !g.abstaining || s.promises
-	floor := g.base.index
-	if s.reset != nil {
-		c.reset = true
-		c.after = *s.reset
-		floor = s.reset.index
-	}
-	for len(c.entries) > 0 && c.entries[0].GetIndex() <= floor {
-		c.entries = c.entries[1:]
-	}
-	if len(c.entries) > 0 && c.entries[0].GetIndex() <= c.after.index {
-		c.after = g.idAt(c.entries[0].GetIndex() - 1)
-	}
-	for i, entry := range c.entries {
-		if want := c.after.index + 1 + uint64(i); entry.GetIndex() != want {
-			panic(fmt.Sprintf("wal: group %d: appending entry %d after %d", g.id, entry.GetIndex(), want-1))
-		}
-	}
-	return c
-}
-
-// last returns the end of the group's log after a change that has been staged.
-func (c *change) last() entryID {
-	if n := len(c.entries); n > 0 {
-		return entryID{c.entries[n-1].GetIndex(), c.entries[n-1].GetTerm()}
-	}
-	return c.after
-}
-
-// blanks reports whether the change is that of Blank.
-func (c *change) blanks() bool { return c.reset && c.last() == entryID{} && c.recovery == Recovery{} }
-
-// apply makes a durable change visible. Finish and replay both use it, so they cannot disagree.
-func (g *Group) apply(c *change) {
-	// A change can follow an entry that is no longer held because its segment was deleted. That is
-	// why it names the entry's term.
-	if c.reset || c.after.index < g.base.index || c.after.index > g.last() {
-		g.base = c.after
-		g.slots = nil
-		g.cached = nil
-	}
-	replaced := int(g.last() - c.after.index)
-	g.slots = append(g.slots[:len(g.slots)-replaced], c.slots...)
-	g.cached = append(slices.Delete(g.cached, max(0, len(g.cached)-replaced), len(g.cached)), c.entries...)
-	g.hard = c.hard
-	g.recovery = c.recovery
-	g.common = c.common
-	g.hard.commit = min(c.hard.commit, g.last())
 }

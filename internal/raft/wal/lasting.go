@@ -120,8 +120,7 @@ func (f *lastingFile) recordBatch(b *Batch) {
 			*r = lastingReceipt{}
 			f.unsaved = true
 		} else if c.promises {
-			_, verified := slices.BinarySearch(b.verified, c.group)
-			f.record(lastingReceipt{group: c.group, last: c.last(), chain: b.chain}, verified)
+			f.record(lastingReceipt{group: c.group, last: c.last(), chain: b.chain}, b.after.verifies(c.group))
 		}
 	}
 }

@@ -1,16 +1,16 @@
 // Package wal keeps the Raft logs of all of a node's groups in shared, append-only segment files,
-// so that one write serves them all. A write has five steps:
+// so that one write serves them all, whichever loops they run on. A write has five steps:
 //
 //  1. Groups stage changes, with Group.Append and the like.
-//  2. Log.Take gathers everything staged into a Batch.
-//  3. Batch.Write makes the batch durable, and updates the high-water mark (see mark.go).
-//  4. Log.Finish makes it visible to the groups' readers.
-//  5. Log.TakeReceipts and Receipts.Write record that it has been durable (see receipt.go and lasting.go). The next
+//  2. Lane.Submit queues everything that one loop's groups have staged, as a Part.
+//  3. Log.Take gathers the queued parts into a Batch. Batch.Write makes it durable, and updates the high-water mark (see mark.go).
+//  4. Lane.Finish makes a part visible to its groups' readers.
+//  5. Log.WriteReceipts records that batches have been durable (see receipt.go and lasting.go). The next
 //     batch need not wait for that.
 //
-// At most one batch is outstanding, and a crash keeps a batch wholly or not at all. Everything but
-// Batch.Write, Receipts.Write and Read.Run must be called on one goroutine, which never waits for the disk
-// once the log is open. The package has no goroutine, clock or randomness of its own.
+// At most one batch is outstanding, and a crash keeps a batch wholly or not at all. A Lane and its groups belong to one goroutine,
+// which never waits for the disk once the log is open. Step 3 belongs to another, the writer, and step 5 to a third.
+// The package has no goroutine, clock or randomness of its own.
 package wal
 
 import (
@@ -19,9 +19,12 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"sort"
+	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/millrace-io/millrace/internal/platform/lane"
 )
 
 const (
@@ -54,6 +57,8 @@ type Options struct {
 	// OnlyCopy says that no other node has these groups. Open then fails if the disk cannot read the log,
 	// because that may pass.
 	OnlyCopy bool
+	// Lanes is the number of loops that use the log; one by default. It may differ at each Open.
+	Lanes int
 	// Nonce must be drawn at random for each Open.
 	Nonce uint64
 	// SegmentBytes is the size at which a new file is begun; 16 MiB by default.
@@ -64,43 +69,46 @@ type Options struct {
 	Logger     *slog.Logger
 }
 
-// A Log holds the entries and hard states of a node's Raft groups.
+// A Log holds the entries and hard states of a node's Raft groups. Its methods are safe on any goroutine, unless they say otherwise.
 type Log struct {
 	options    Options
 	damaged    bool
 	intact     bool
 	rolledBack bool
+	lanes      []*Lane
+
+	// published is the writer's extent, as the others see it.
+	published atomic.Pointer[extent]
 	// forgone is how much less than SpareBytes the log keeps for now.
-	forgone int64
-
-	groups   []*Group   // by id
-	segments []*segment // oldest first; batches go to the last
-	// end is the position after the last finished batch. Positions count bytes
-	// across segments, and mean nothing after Close.
-	end int64
-	// chain is the last finished batch's chain value, or zero in a blank log.
-	chain uint64
+	forgone atomic.Int64
 	// carriedTo is roughly the position at which the entries that were last carried forward end.
-	carriedTo int64
+	carriedTo atomic.Int64
 	// damagedSegment is the number of the newest segment in which a check has found damage, or zero.
-	damagedSegment uint64
+	damagedSegment atomic.Uint64
 
-	// readers lists the group of each staged read, oldest first, and reading is the outstanding read.
-	readers []*Group
-	reading *Read
-	// carryWaits says that the entries of a stuck group are being read, in order to be carried forward.
-	carryWaits bool
+	// mu is never held while the disk is used. It also guards Group.lane.
+	mu     sync.Mutex
+	groups []*Group // by id
+	queued []*Part
+	// silent counts the lanes that have yet to submit their first part.
+	silent int
 
-	pending     bool
+	// These belong to the writer. Nothing has been written since Open while isFresh is set.
+	extent
+	isFresh bool
+	// chain is the last written batch's chain value, or zero in a blank log.
+	chain uint64
+	// standings are those that the last batch has left.
+	standings   standings
 	outstanding *Batch
-	// mark, newest and buffer belong to the outstanding batch while there is one. newest writes the last segment.
-	mark   mark
+	mark        mark
+	// newest writes the last segment.
 	newest syncedFile
 	buffer []byte
-	// unreceipted has the finished batches that TakeReceipts has yet to take. The two files belong to what it took last.
-	unreceipted []*Batch
-	receipt     receiptFile
-	lasting     lastingFile
+
+	// These belong to WriteReceipts.
+	receipt receiptFile
+	lasting lastingFile
 }
 
 // Damaged reports whether Open set a damaged log aside and started blank.
@@ -117,83 +125,79 @@ func (l *Log) RolledBack() bool { return l.rolledBack }
 // MarkID identifies the high-water mark. It changes whenever the mark is lost, and is never zero.
 func (l *Log) MarkID() uint32 { return l.mark.id }
 
-// Group returns a group's log, which is blank if the id is new.
-func (l *Log) Group(id uint64) *Group {
-	i, found := slices.BinarySearchFunc(l.groups, id, func(g *Group, id uint64) int {
-		return cmp.Compare(g.id, id)
-	})
-	if !found {
-		l.groups = slices.Insert(l.groups, i, &Group{log: l, id: id})
-	}
-	return l.groups[i]
+// Lanes returns the number of lanes.
+func (l *Log) Lanes() int { return len(l.lanes) }
+
+// Lane returns one loop's handle, which is always the same.
+func (l *Log) Lane(id lane.ID) *Lane { return l.lanes[id] }
+
+func findGroup(groups []*Group, id uint64) (at int, found bool) {
+	return slices.BinarySearchFunc(groups, id, func(g *Group, id uint64) int { return cmp.Compare(g.id, id) })
 }
 
-// Groups returns the ids of the groups that the log has heard of.
+// group returns a group's log, which is blank if the id is new. Once the log is open, it needs mu.
+func (l *Log) group(id uint64) *Group {
+	at, found := findGroup(l.groups, id)
+	if !found {
+		l.groups = slices.Insert(l.groups, at, &Group{id: id})
+	}
+	return l.groups[at]
+}
+
+// Groups returns the ids of the groups that the log has heard of, in all lanes or in none.
 func (l *Log) Groups() (ids []uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	for _, g := range l.groups {
 		ids = append(ids, g.id)
 	}
 	return ids
 }
 
-// Forget removes a group that has durably been made Blank, so that new segments do not restate it.
-func (l *Log) Forget(id uint64) {
-	l.groups = slices.DeleteFunc(l.groups, func(g *Group) bool { return g.id == id })
-}
-
-// Pending reports whether something is staged that needs a batch.
-func (l *Log) Pending() bool { return l.pending }
-
-// RequestBatch makes the log pending, even if nothing is staged.
-func (l *Log) RequestBatch() { l.pending = true }
-
-// Bytes is the size of the finished batches that the log still holds.
-func (l *Log) Bytes() int64 {
-	if len(l.segments) == 0 {
-		return 0
+// RecordDoubts changes the recovery state of each group that is RolledBack. It must be called before any lane is used.
+// The first batch stores the new states, also of groups that no lane has asked for, and the log shows the rollback until then.
+func (l *Log) RecordDoubts(doubt func(Recovery) Recovery) {
+	for _, g := range l.groups {
+		if g.rolledBack {
+			g.staged.recovery = doubt(g.staged.recovery)
+			g.stored.recovery = g.staged.recovery
+		}
 	}
-	return l.end - l.segments[0].start
 }
 
-// Take gathers everything staged. The batch must be finished before the next is
-// taken; staging may go on meanwhile.
+// Take gathers the queued parts, or returns nil if there are none. It is for the writer, which must have written the last batch.
+//
+// The first batch replaces the evidence that the log was rolled back or lost. So it waits for a part from every lane,
+// which has what that lane concludes from the evidence.
 func (l *Log) Take() *Batch {
 	if l.outstanding != nil {
-		panic(fmt.Sprintf("wal: Take called before the batch at position %d was finished", l.outstanding.start))
+		panic(fmt.Sprintf("wal: Take called before the batch at position %d was written", l.outstanding.start))
 	}
-	b := &Batch{log: l, previous: l.chain, start: l.end}
-	if l.carryWaits {
-		l.carryForward()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.queued) == 0 || l.silent > 0 {
+		return nil
 	}
-	b.segment, b.opensSegment = l.segmentFor(l.stagedBytes())
-	if b.opensSegment {
-		l.carryForward()
+	b := &Batch{log: l, Parts: l.queued, previous: l.chain, start: l.end, after: l.standings, kept: l.standings}
+	l.queued = nil
+	size := int64(recordHeaderBytes)
+	for _, p := range b.Parts {
+		size += p.bytes
+		b.add(p)
 	}
-	for _, g := range l.groups {
-		// A segment's first batch restates every group, so that replay can begin there.
-		if b.opensSegment || g.changed() {
-			b.changes = append(b.changes, g.takeChange())
-		}
-		b.addVerification(g)
+	b.segment, b.opensSegment = l.segmentFor(size)
+	// A segment's first batch has every group, so that replay can begin there.
+	if b.opensSegment || l.isFresh && l.rolledBack {
+		b.restate(l.groups)
 	}
-	b.dropped = l.dropReleased()
+	b.dropped = l.dropGivenUp()
 	b.oldest = b.segment.number
 	if len(l.segments) > 0 {
 		b.oldest = l.segments[0].number
 	}
-	l.pending = false
+	l.isFresh = false
 	l.outstanding = b
 	return b
-}
-
-func (l *Log) stagedBytes() int64 {
-	size := int64(recordHeaderBytes)
-	for _, g := range l.groups {
-		if g.changed() {
-			size += changeBytes(g.staged.entries)
-		}
-	}
-	return size
 }
 
 func (l *Log) segmentFor(size int64) (s *segment, isNew bool) {
@@ -207,84 +211,19 @@ func (l *Log) segmentFor(size int64) (s *segment, isNew bool) {
 	return last, false
 }
 
-// dropReleased forgets the oldest segments, as far as no group needs them, and returns them. This
-// happens before the batch deletes them, so that readers never touch files which another goroutine
-// owns.
-func (l *Log) dropReleased() []*segment {
-	var dropped []*segment
-	for l.canDropOldest() {
-		for _, g := range l.groups {
-			g.forget(g.countBefore(l.segments[1].start))
-		}
-		dropped = append(dropped, l.segments[0])
-		l.segments = l.segments[1:]
-	}
-	return dropped
-}
-
-// SpareBytes returns that option.
-func (l *Log) SpareBytes() int64 { return l.options.SpareBytes }
-
-func (l *Log) spareBytes() int64 { return l.options.SpareBytes - l.forgone }
-
-// LimitSpare lowers the size up to which released entries are kept, until RestoreSpare is called. It never raises it.
-func (l *Log) LimitSpare(bytes int64) {
-	l.forgone = max(l.forgone, l.options.SpareBytes-bytes)
-	l.pending = l.pending || l.canDropOldest()
-}
-
-// RestoreSpare goes back to keeping SpareBytes.
-func (l *Log) RestoreSpare() { l.forgone = 0 }
-
-func (l *Log) canDropOldest() bool {
-	return len(l.segments) > 1 && (l.Bytes() > l.spareBytes() || l.HasDamagedSegment()) &&
-		!slices.ContainsFunc(l.groups, func(g *Group) bool { return g.needsBefore(l.segments[1].start) })
-}
-
-// excessEnd returns the position before which dropReleased would drop everything, if it were all
-// released.
-func (l *Log) excessEnd() int64 {
-	for i, s := range l.segments {
-		if l.end-s.start <= l.spareBytes() && !l.mustDelete(s) || i == len(l.segments)-1 {
-			return s.start
-		}
-	}
-	return 0
-}
-
-func (l *Log) segmentAt(position int64) *segment {
-	after := sort.Search(len(l.segments), func(i int) bool { return l.segments[i].start > position })
-	return l.segments[after-1]
-}
-
-// Finish makes a batch visible once its Write has succeeded.
-func (l *Log) Finish(b *Batch) {
-	if b != l.outstanding || !b.written {
-		panic(fmt.Sprintf("wal: finishing the batch at position %d: outstanding %t, written %t",
-			b.start, b == l.outstanding, b.written))
-	}
-	if b.start != l.end || b.previous != l.chain {
-		panic(fmt.Sprintf("wal: a batch follows position %d and chain %x, but the log ends at %d with chain %x",
-			b.start, b.previous, l.end, l.chain))
-	}
+// advance makes a batch that has been written the end of the log.
+func (l *Log) advance(b *Batch) {
 	if b.opensSegment {
 		l.segments = append(l.segments, b.segment)
 	}
 	l.end = b.end
 	l.chain = b.chain
+	l.standings = b.after
 	l.outstanding = nil
-	l.unreceipted = append(l.unreceipted, b)
-	for _, c := range b.changes {
-		l.Group(c.group).apply(c)
-	}
-	for _, g := range l.groups {
-		_, g.verified = slices.BinarySearch(b.verified, g.id)
-		g.floor = floorOf(b.floors, g.id)
-		g.evictBefore(b.start - cachedSegments*l.options.SegmentBytes)
-	}
+	l.publish()
 }
 
-// Close closes the files and discards what is only staged. No Write may be running.
+// Close closes the files and discards what is only staged. No other goroutine may be using the log.
 func (l *Log) Close() error {
 	open := l.segments
 	if b := l.outstanding; b != nil {

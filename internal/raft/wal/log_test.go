@@ -2,11 +2,8 @@ package wal
 
 import (
 	"math"
-	"path/filepath"
-	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
@@ -51,7 +48,7 @@ func TestCommitIndexRidesAlongAndIsClamped(t *testing.T) {
 	r.Group(1).SetHardState(1, 2, 9)
 	require.False(t, r.Pending())
 
-	r.grow(2, 1)
+	r.grow(4, 1)
 	r.restart()
 	require.EqualValues(t, 3, r.Group(1).HardState().GetCommit())
 	r.grow(1, 1)
@@ -61,22 +58,22 @@ func TestCommitIndexRidesAlongAndIsClamped(t *testing.T) {
 func TestOnlyUnreleasedEntriesPinTheLog(t *testing.T) {
 	r := newRig(t)
 	idle := r.Group(1)
-	busy := r.Group(2)
+	busy := r.Group(4) // It shares a lane with the idle one.
 	late := r.Group(3)
 	idle.SetHardState(7, 3, 1)
 	r.grow(1, 1)
-	r.grow(2, 40)
+	r.grow(4, 40)
 	require.False(t, idle.Pins(), "the log is still small")
 
-	r.grow(2, 100)
+	r.grow(4, 100)
 	busy.Release(140)
 	r.grow(3, 1)
 	require.Equal(t, []bool{true, false, false}, []bool{idle.Pins(), busy.Pins(), late.Pins()})
 	require.Len(t, allEntries(t, busy), 140)
 
-	require.False(t, r.Pending())
+	require.False(t, idle.lane.Pending())
 	idle.Release(1)
-	require.True(t, r.Pending(), "an idle log would keep its space")
+	require.True(t, idle.lane.Pending(), "an idle log would keep its space")
 	require.False(t, idle.Pins())
 	r.grow(3, 1)
 	require.InDelta(t, 56<<10, r.Bytes(), 10<<10)
@@ -129,14 +126,14 @@ func TestOnlyRecentEntriesAreServedFromMemory(t *testing.T) {
 	require.Empty(t, entries)
 	require.Zero(t, reads)
 
-	require.True(t, runReads(r.Log))
+	require.True(t, runReads(r.Group(1).lane))
 	require.GreaterOrEqual(t, reads, 60)
 	entries, err = r.Group(1).Entries(1, 61, math.MaxUint64)
 	require.NoError(t, err)
 	require.Len(t, entries, 60)
 
-	r.DropIdleReads()
-	r.DropIdleReads()
+	r.Group(1).lane.DropIdleReads()
+	r.Group(1).lane.DropIdleReads()
 	require.Empty(t, r.Group(1).reads)
 }
 
@@ -146,14 +143,14 @@ func TestAnEntryThatIsReplacedDuringItsReadIsNotServed(t *testing.T) {
 	g := r.Group(1)
 	_, err := g.Entries(1, 61, math.MaxUint64)
 	require.NoError(t, err)
-	read := r.TakeRead()
+	read := g.lane.TakeRead()
 	read.Run()
 
 	replacement := testEntry(5, 2, 10)
 	g.Append([]*raftpb.Entry{replacement})
 	r.commit()
 	r.grow(2, 100)
-	r.FinishRead(read)
+	g.lane.FinishRead(read)
 	require.True(t, sameEntry(replacement, allEntries(t, g)[4]))
 }
 
@@ -195,40 +192,6 @@ func TestRetryAfterFailedSyncWritesAgain(t *testing.T) {
 	require.Len(t, allEntries(t, r.Group(1)), 2)
 }
 
-// Under the race detector, this shows that Write shares nothing with the readers.
-func TestRealFilesWithConcurrentWriter(t *testing.T) {
-	dir := t.TempDir()
-	options := Options{
-		FS: vfs.Default, Dir: filepath.Join(dir, "a", "raft"), MarkFS: vfs.Default, MarkPath: filepath.Join(dir, "b", "mark"),
-		SegmentBytes: 16 << 10, SpareBytes: 128 << 10,
-	}
-	l, err := Open(options)
-	require.NoError(t, err)
-	g := l.Group(1)
-	g.SetVerified(true)
-	for index := uint64(1); index <= 200; index++ {
-		b := l.Take()
-		written := make(chan error)
-		go func() { written <- b.Write() }()
-		g.Append([]*raftpb.Entry{testEntry(index, 1, 3000)})
-		g.Release(g.last())
-		_, err := g.Entries(g.base.index+1, g.last()+1, math.MaxUint64)
-		require.NoError(t, err)
-		require.NoError(t, <-written)
-		allEntries(t, g)
-		l.Finish(b)
-	}
-	held := allEntries(t, g)
-	require.NoError(t, l.Close())
-
-	l, err = Open(options)
-	require.NoError(t, err)
-	require.True(t, l.Group(1).Verified())
-	require.True(t, slices.EqualFunc(held, allEntries(t, l.Group(1)), sameEntry))
-	require.Less(t, len(held), 50)
-	require.NoError(t, l.Close())
-}
-
 func TestTheSpareEntriesCanBeGivenUpForRoom(t *testing.T) {
 	r := newRig(t)
 	r.grow(1, 140)
@@ -237,8 +200,8 @@ func TestTheSpareEntriesCanBeGivenUpForRoom(t *testing.T) {
 	r.Group(2).Release(1)
 	usual := r.Bytes()
 
-	r.LimitSpare(0)
-	r.LimitSpare(usual)
+	r.Lane(0).LimitSpare(0)
+	r.Lane(0).LimitSpare(usual)
 	require.True(t, r.Pending(), "an idle log would keep its space")
 	r.grow(2, 1)
 	require.Less(t, r.Bytes(), usual/2)

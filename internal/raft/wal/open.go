@@ -8,6 +8,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/millrace-io/millrace/internal/platform/lane"
 	"github.com/millrace-io/millrace/internal/storage/folder"
 )
 
@@ -19,6 +20,7 @@ import (
 func Open(o Options) (*Log, error) {
 	o.SegmentBytes = cmp.Or(o.SegmentBytes, defaultSegmentBytes)
 	o.SpareBytes = cmp.Or(o.SpareBytes, defaultSpareBytes)
+	o.Lanes = max(1, o.Lanes)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 
 	l, err := open(o)
@@ -57,7 +59,16 @@ func open(o Options) (*Log, error) {
 	}
 	for _, g := range l.groups {
 		g.staged = staged{hard: g.hard, recovery: g.recovery, common: g.common, verified: g.verified, floor: g.floor}
+		g.stored = stored{hard: g.hard, recovery: g.recovery, common: g.common, last: g.idAt(g.last())}
+		l.standings.setVerified(g.id, g.verified)
+		l.standings.setFloor(g.id, g.floor)
 	}
+	for id := range lane.ID(o.Lanes) {
+		l.lanes = append(l.lanes, &Lane{Log: l, id: id})
+	}
+	l.silent = o.Lanes
+	l.isFresh = true
+	l.publish()
 	return l, nil
 }
 
@@ -98,10 +109,10 @@ func (l *Log) checkMark(previous uint64) error {
 		return nil
 	}
 	for _, id := range verified {
-		l.Group(id).verified = true
+		l.group(id).verified = true
 	}
 	for _, f := range floors {
-		l.Group(f.group).floor = f.Floor
+		l.group(f.group).floor = f.Floor
 	}
 	return l.mark.write(l.chain, verified, floors)
 }
@@ -231,7 +242,7 @@ func (r *replay) applyChanges(body []byte, position int64) (ok bool) {
 		if !ok {
 			return false
 		}
-		g := r.Group(c.group)
+		g := r.group(c.group)
 		g.apply(&c)
 		r.lasting.onReplayed(g)
 		body = body[size:]

@@ -177,7 +177,8 @@ func FuzzSegment(f *testing.F) {
 			require.ErrorContains(t, err, "its format is")
 			return
 		}
-		for _, g := range r.groups {
+		for _, id := range r.Groups() {
+			g := r.Group(id)
 			// Each bad entry is skipped, until the rest can be read.
 			for err := raft.ErrCompacted; err != nil; {
 				require.Equal(t, raft.ErrCompacted, err)

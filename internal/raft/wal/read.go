@@ -10,12 +10,11 @@ import (
 // lag. The goroutine that asks for them must not wait for the disk, so a read has steps like a write:
 //
 //  1. Group.Entries finds that an entry is not in memory. It returns none, and stages a read.
-//  2. Log.TakeRead returns a staged read.
+//  2. Lane.TakeRead returns a staged read.
 //  3. Read.Run reads the entries.
-//  4. Log.FinishRead keeps them in memory, for the caller to ask again.
+//  4. Lane.FinishRead keeps them in memory, for the caller to ask again.
 //
-// At most one read is outstanding. It must run on the goroutine that writes the batches, before any
-// batch that was taken after it, because that batch may delete its files.
+// Each lane has at most one read outstanding. It may run on any goroutine, since the lane keeps its segments meanwhile.
 
 const (
 	// readAheadBytes is how much is read at once, unless more was asked for.
@@ -47,12 +46,12 @@ func (g *Group) stageRead(first, bytes uint64) {
 	isStaged := slices.ContainsFunc(g.stagedReads, func(r stagedRead) bool { return r.first == first })
 	if !isStaged && len(g.stagedReads) < keptReads {
 		g.stagedReads = append(g.stagedReads, stagedRead{first, max(bytes, readAheadBytes)})
-		g.log.readers = append(g.log.readers, g)
+		g.lane.readers = append(g.lane.readers, g)
 	}
 }
 
 // TakeRead returns the oldest staged read. It returns nil if there is none, or one is outstanding.
-func (l *Log) TakeRead() *Read {
+func (l *Lane) TakeRead() *Read {
 	for l.reading == nil && len(l.readers) > 0 {
 		g := l.readers[0]
 		staged := g.stagedReads[0]
@@ -68,6 +67,7 @@ func (l *Log) TakeRead() *Read {
 
 func (g *Group) newRead(staged stagedRead) *Read {
 	r := &Read{group: g, first: staged.first}
+	held := g.lane.published.Load()
 	var bytes uint64
 	for _, s := range g.slots[staged.first-g.base.index-1 : len(g.slots)-len(g.cached)] {
 		bytes += uint64(s.size)
@@ -75,7 +75,7 @@ func (g *Group) newRead(staged stagedRead) *Read {
 			break
 		}
 		r.slots = append(r.slots, s)
-		r.segments = append(r.segments, g.log.segmentAt(s.position))
+		r.segments = append(r.segments, held.segmentAt(s.position))
 	}
 	return r
 }
@@ -94,7 +94,7 @@ func (r *Read) Run() {
 
 // FinishRead makes the entries of a read available. If one could not be read, the group drops it and
 // those before it, so that a follower gets a snapshot instead. See Group.Err.
-func (l *Log) FinishRead(r *Read) {
+func (l *Lane) FinishRead(r *Read) {
 	if r != l.reading {
 		panic("wal: finishing a read that is not outstanding")
 	}
@@ -135,8 +135,8 @@ func (g *Group) inMemory(index uint64) *raftpb.Entry {
 }
 
 // DropIdleReads frees the reads that have not been used since its last call.
-func (l *Log) DropIdleReads() {
-	for _, g := range l.groups {
+func (l *Lane) DropIdleReads() {
+	for _, g := range l.own {
 		g.reads = slices.DeleteFunc(g.reads, func(r *Read) bool { return r.idle })
 		for _, r := range g.reads {
 			r.idle = true

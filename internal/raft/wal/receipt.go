@@ -59,34 +59,18 @@ func decodeReceipt(data []byte) (r receipt, valid bool) {
 	return receipt{segment, offset}, true
 }
 
-// Receipts are those of one or more finished batches.
-type Receipts struct {
-	log     *Log
-	batches []*Batch
-}
-
-// TakeReceipts returns the receipts of the batches that were finished since its last call, or nil if there are none. Those
-// of the last call must have been written.
-func (l *Log) TakeReceipts() *Receipts {
-	if len(l.unreceipted) == 0 {
-		return nil
+// WriteReceipts makes durable the receipts of the batches that were written since its last call, given in their order. It may
+// run beside a Batch.Write but not beside itself, and can be called again after an error.
+func (l *Log) WriteReceipts(batches []*Batch) error {
+	last := batches[len(batches)-1]
+	if err := l.receipt.write(receiptAt(last.segment, last.end)); err != nil {
+		return l.cannotWrite(err)
 	}
-	r := &Receipts{log: l, batches: l.unreceipted}
-	l.unreceipted = nil
-	return r
-}
-
-// Write makes the receipts durable. It may run on any goroutine, also beside a Batch.Write, and can be called again after an error.
-func (r *Receipts) Write() error {
-	last := r.batches[len(r.batches)-1]
-	if err := r.log.receipt.write(receiptAt(last.segment, last.end)); err != nil {
-		return r.log.cannotWrite(err)
+	for _, b := range batches {
+		l.lasting.recordBatch(b)
+		l.lasting.recordVouchers(b)
 	}
-	for _, b := range r.batches {
-		r.log.lasting.recordBatch(b)
-		r.log.lasting.recordVouchers(b)
-	}
-	return r.log.lasting.save()
+	return l.lasting.save()
 }
 
 type receiptFile struct {

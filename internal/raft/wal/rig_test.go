@@ -12,14 +12,14 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// A rig is a machine with a log on its disk and a mark in its memory.
+// A rig is a machine with a log on its disk and a mark in its memory. It has three lanes at first, and another number after each restart.
 type rig struct {
 	*Log
 	t            testing.TB
 	disk, memory *vfs.MemFS
 	settings     Options
-	// receipts are those that write took last.
-	receipts *Receipts
+	// unreceipted has the batches that are finished and have no receipts yet.
+	unreceipted []*Batch
 	// onDisk and onMemory, if set, see each file operation first and may fail it.
 	onDisk, onMemory errorfs.InjectorFunc
 }
@@ -50,11 +50,16 @@ func failing(kinds ...errorfs.OpKind) errorfs.InjectorFunc {
 }
 
 // tryRestart opens the log without closing it, as after a kill.
-func (r *rig) tryRestart() (err error) {
+func (r *rig) tryRestart() error {
+	r.settings.Lanes = 3 - int(r.settings.Nonce%3)
 	r.settings.Nonce++
 	r.settings.FS = hooked(r.disk, &r.onDisk)
 	r.settings.MarkFS = hooked(r.memory, &r.onMemory)
-	r.Log, err = Open(r.settings)
+	l, err := Open(r.settings)
+	if err == nil {
+		r.Log = l
+		r.unreceipted = nil
+	}
 	return err
 }
 
@@ -75,7 +80,43 @@ func (r *rig) restore(disk *vfs.MemFS) {
 func (r *rig) commit() {
 	r.t.Helper()
 	require.NoError(r.t, r.write(r.Take()))
-	runReads(r.Log)
+	for _, l := range r.lanes {
+		runReads(l)
+	}
+}
+
+func (r *rig) Group(id uint64) *Group { return r.lanes[id%uint64(len(r.lanes))].Group(id) }
+
+// Pending ticks the lanes, and reports whether any is pending.
+func (r *rig) Pending() (pending bool) {
+	for _, l := range r.lanes {
+		l.Tick()
+		pending = pending || l.Pending()
+	}
+	return pending
+}
+
+// Take has every lane submit a part, and returns their batch.
+func (r *rig) Take() *Batch {
+	for _, l := range r.lanes {
+		l.Submit()
+	}
+	return r.Log.Take()
+}
+
+func (r *rig) Finish(b *Batch) {
+	for _, p := range b.Parts {
+		r.lanes[p.Lane].Finish(p)
+	}
+	r.unreceipted = append(r.unreceipted, b)
+}
+
+func (r *rig) writeReceipts() error {
+	err := r.WriteReceipts(r.unreceipted)
+	if err == nil {
+		r.unreceipted = nil
+	}
+	return err
 }
 
 // write takes a batch through all its steps. After an error, it goes on from the step that failed.
@@ -85,9 +126,8 @@ func (r *rig) write(b *Batch) error {
 			return err
 		}
 		r.Finish(b)
-		r.receipts = r.TakeReceipts()
 	}
-	return r.receipts.Write()
+	return r.writeReceipts()
 }
 
 // grow commits a batch of one 1000-byte entry to a group, count times.
@@ -156,7 +196,7 @@ func allEntries(t testing.TB, g *Group) []*raftpb.Entry {
 }
 
 // runReads reports whether any read was staged.
-func runReads(l *Log) (ran bool) {
+func runReads(l *Lane) (ran bool) {
 	for read := l.TakeRead(); read != nil; read = l.TakeRead() {
 		read.Run()
 		l.FinishRead(read)
@@ -169,7 +209,7 @@ func runReads(l *Log) (ran bool) {
 func readEntries(g *Group, lo, hi uint64) ([]*raftpb.Entry, error) {
 	for {
 		entries, err := g.Entries(lo, hi, math.MaxUint64)
-		if !runReads(g.log) {
+		if !runReads(g.lane) {
 			return entries, err
 		}
 	}

@@ -31,10 +31,11 @@ const checkedAtOnce = 256 << 10
 func (l *Log) Checks() []SegmentCheck {
 	buffer := new([]byte)
 	var checks []SegmentCheck
-	for i, s := range l.segments {
-		end := l.end
-		if i+1 < len(l.segments) {
-			end = l.segments[i+1].start
+	held := l.published.Load()
+	for i, s := range held.segments {
+		end := held.end
+		if i+1 < len(held.segments) {
+			end = held.segments[i+1].start
 		}
 		checks = append(checks, SegmentCheck{options: l.options, number: s.number, salt: s.salt, Bytes: end - s.start, buffer: buffer})
 	}
@@ -42,7 +43,7 @@ func (l *Log) Checks() []SegmentCheck {
 }
 
 // Run reads the segment on any goroutine, and calls pace as it goes. Its result is for
-// Log.Report, which knows whether the segment has been recycled meanwhile.
+// Lane.Report, which knows whether the segment has been recycled meanwhile.
 func (c SegmentCheck) Run(pace func()) error {
 	file, err := c.options.FS.Open(c.options.segmentPath(c.number))
 	if err != nil {
@@ -76,9 +77,9 @@ func (c SegmentCheck) Run(pace func()) error {
 }
 
 // Report takes the result of a check, and returns whether it has found new damage. If so, HasDamagedSegment is
-// true until the log has deleted that segment.
-func (l *Log) Report(c SegmentCheck, result error) (damaged bool) {
-	if result == nil || c.number < l.segments[0].number || c.number <= l.damagedSegment {
+// true until the log has deleted that segment. Only one lane may report.
+func (l *Lane) Report(c SegmentCheck, result error) (damaged bool) {
+	if result == nil || c.number < l.published.Load().segments[0].number || c.number <= l.damagedSegment.Load() {
 		return false
 	}
 	if !errors.Is(result, errDamaged) && !errors.Is(result, fs.ErrNotExist) && !errors.Is(result, syscall.EIO) {
@@ -87,15 +88,18 @@ func (l *Log) Report(c SegmentCheck, result error) (damaged bool) {
 	}
 	l.options.Logger.Error("a segment of the Raft log is damaged, and will be deleted after the next checkpoints; check the disk",
 		"segment", c.number, "error", result)
-	l.damagedSegment = c.number
+	l.damagedSegment.Store(c.number)
 	l.pending = true // If it is the newest segment, the next batch begins another.
 	return true
 }
 
 // HasDamagedSegment reports whether the log still has a segment that is known to be damaged. The groups
 // should then release all that they can.
-func (l *Log) HasDamagedSegment() bool { return len(l.segments) > 0 && l.mustDelete(l.segments[0]) }
+func (l *Log) HasDamagedSegment() bool {
+	held := l.published.Load()
+	return len(held.segments) > 0 && l.mustDelete(held.segments[0])
+}
 
 // mustDelete reports whether a segment must be deleted regardless of SpareBytes. Segments are
 // deleted oldest first, so that holds for all up to the damaged one.
-func (l *Log) mustDelete(s *segment) bool { return s.number <= l.damagedSegment }
+func (l *Log) mustDelete(s *segment) bool { return s.number <= l.damagedSegment.Load() }

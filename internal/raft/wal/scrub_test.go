@@ -8,7 +8,7 @@ import (
 
 func (r *rig) scrub() (damaged bool) {
 	for _, check := range r.Checks() {
-		damaged = r.Report(check, check.Run(func() {})) || damaged
+		damaged = r.Lane(0).Report(check, check.Run(func() {})) || damaged
 	}
 	return damaged
 }
@@ -52,6 +52,6 @@ func TestASegmentThatIsRecycledDuringItsCheckIsNotDamaged(t *testing.T) {
 	r.grow(1, 100)
 	result := check.Run(func() {})
 	require.Error(t, result)
-	require.False(t, r.Report(check, result))
+	require.False(t, r.Lane(0).Report(check, result))
 	require.False(t, r.HasDamagedSegment())
 }

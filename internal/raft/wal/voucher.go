@@ -46,8 +46,7 @@ func (f *lastingFile) recordVouchers(b *Batch) {
 		}
 	}
 	for i, r := range f.receipts {
-		_, verified := slices.BinarySearch(b.verified, r.group)
-		f.issue(&f.receipts[i], verified)
+		f.issue(&f.receipts[i], b.after.verifies(r.group))
 	}
 }
 

@@ -118,11 +118,10 @@ func TestNoBatchCountsUntilItsVoucherIsWritten(t *testing.T) {
 	batch := r.Take()
 	require.NoError(t, batch.Write())
 	r.Finish(batch)
-	receipts := r.TakeReceipts()
 	fault = broken
-	require.ErrorContains(t, receipts.Write(), "lasting receipts")
+	require.ErrorContains(t, r.writeReceipts(), "lasting receipts")
 	fault = nil
-	require.NoError(t, receipts.Write())
+	require.NoError(t, r.writeReceipts())
 	r.rebootOn(older)
 	require.False(t, r.Group(1).Verified())
 }

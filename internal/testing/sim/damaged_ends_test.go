@@ -180,7 +180,5 @@ func TestNothingIsAcknowledgedWithoutReceipts(t *testing.T) {
 	require.Empty(t, w.failures)
 }
 
-func (p *process) receiptLoop() *serial {
-	syncing := p.loopsOf(loop.Sync)
-	return syncing[len(syncing)-1]
-}
+// receiptLoop follows the loops for the catalog's cache and for the log's batches.
+func (p *process) receiptLoop() *serial { return p.loopsOf(loop.Sync)[2] }
