@@ -13,7 +13,7 @@ import (
 	"github.com/millrace-io/millrace/internal/cluster/upgrade"
 	"github.com/millrace-io/millrace/internal/node"
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/transport/mesh"
+	"github.com/millrace-io/millrace/internal/transport/clock"
 )
 
 const maxVariablesUsage = "how large the variables of one request may be, up to 1.5MiB (default: 1MiB)"
@@ -105,7 +105,7 @@ Unless --peer-listen is on loopback, the founders wait until you have run millra
 	f.StringVar(&c.MarkDir, "mark-dir", "/dev/shm/millrace", "the folder for high-water marks; it must outlive the process but not a reboot, and must never be restored with --data")
 	f.BoolVar(&c.TrustStateDir, "trust-state-dir", false, "declare that --state-dir is never restored or left out, so that it can vouch for the data folder and a rebooted node need not hear from all the others")
 	f.StringVar(&c.StateDir, "state-dir", defaultStateDir(), "the folder in which this machine's nodes note their clusters and how far their logs have got; it is synced with each write, should outlive a reboot, and must never be restored with --data; empty means none")
-	f.DurationVar(&c.MaxClockError, "max-clock-error", mesh.DefaultMaxClockError, "how far the clocks can be from the true time; while the catalog is out of reach, a write waits for at most twice that")
+	f.DurationVar(&c.MaxClockError, "max-clock-error", clock.DefaultMaxClockError, "how far the clocks can be from the true time; while the catalog is out of reach, a write waits for at most twice that")
 	f.StringVar(&c.VMClock, "vmclock", "/dev/vmclock0", "the device by which a hypervisor tells that this machine has been restored with its memory; it need not exist")
 	f.Int64Var(&c.LogSpare, "test-log-spare", 0, "for tests: bytes of log kept for replicas that lag")
 	f.StringVar(&c.TestClockFile, "test-clock-file", "", "for tests: a file with a duration to add to the clock")

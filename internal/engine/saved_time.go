@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/millrace-io/millrace/internal/platform/loop"
-	"github.com/millrace-io/millrace/internal/transport/mesh"
+	"github.com/millrace-io/millrace/internal/transport/clock"
 )
 
 // A node saves its interval of the cluster's time beside its marks, so that its shards go on after a restart although no
@@ -22,17 +22,17 @@ import (
 const saveTimeEvery = time.Second
 
 // Interval returns the node's bounds on the cluster's time, for a simulation to compare. It runs on the control loop.
-func (e *Engine) Interval() mesh.Interval {
+func (e *Engine) Interval() clock.Interval {
 	if e.mesh == nil {
-		return mesh.Interval{}
+		return clock.Interval{}
 	}
-	return e.mesh.Interval()
+	return e.mesh.Clock.Interval()
 }
 
 func (e *Engine) timePath(folder string) string { return e.MarkPath("time-" + folder) }
 
 // loadTime returns the zero interval for a file that is missing or damaged, and for a node without data.
-func (e *Engine) loadTime(folder string) (saved mesh.Interval) {
+func (e *Engine) loadTime(folder string) (saved clock.Interval) {
 	if !e.KeepsUptime {
 		return saved
 	}
@@ -48,12 +48,12 @@ func (e *Engine) loadTime(folder string) (saved mesh.Interval) {
 	defer file.Close()
 	data, _ := io.ReadAll(file)
 	if _, err := binary.Decode(data, binary.LittleEndian, &saved); err != nil || !bytes.Equal(data, encodeTime(saved)) || saved.Uptime > e.Runtime.Uptime() {
-		return mesh.Interval{}
+		return clock.Interval{}
 	}
 	return saved
 }
 
-func encodeTime(t mesh.Interval) []byte {
+func encodeTime(t clock.Interval) []byte {
 	data, _ := binary.Append(nil, binary.LittleEndian, t) // It fails only for types without a fixed size.
 	return binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data))
 }
@@ -64,7 +64,7 @@ func (e *Engine) keepSavingTime(folder string) {
 	}
 	var saving, hasWarned bool
 	loop.Every(e.loop, saveTimeEvery, func() {
-		t := e.mesh.Interval()
+		t := e.mesh.Clock.Interval()
 		if saving || t.Era == 0 {
 			return
 		}
@@ -82,7 +82,7 @@ func (e *Engine) keepSavingTime(folder string) {
 	})
 }
 
-func (e *Engine) saveTime(path string, t mesh.Interval) error {
+func (e *Engine) saveTime(path string, t clock.Interval) error {
 	file, err := e.MarkFS.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return fmt.Errorf("save the cluster's time in --mark-dir: %w", err)

@@ -44,7 +44,7 @@ type Reply = func(*wire.Reply)
 // A Stamp bounds the cluster's time at which an entry was proposed, in milliseconds.
 type Stamp struct {
 	Earliest, Latest int64
-	// These are those of a mesh.Time.
+	// These are those of a clock.Time.
 	WallOffset int64
 	MayLeap    bool
 }

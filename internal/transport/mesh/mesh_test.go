@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/transport/clock"
 )
 
 func TestMessagesShareFramesAndKeepTheirOrder(t *testing.T) {
@@ -141,7 +143,7 @@ func FuzzFrames(f *testing.F) {
 	f.Add(frameOf(testCluster, header{from: 2, to: 1, boot: 2, sent: 1, echoBoot: 1}, "\x03"), []byte{})
 	f.Add(frameOf(testCluster, header{from: 2, to: 1}, "\x09"), frameOf(testCluster, header{from: 8, to: 1}, ""))
 	f.Add(frameOf(testCluster, header{from: 2, to: 1, boot: 2, sent: 1 << 62, echoBoot: 1, echo: 1 << 62}, ""), []byte{})
-	f.Add((&header{from: 2, to: 1, boot: 2, sent: 1 << 62, echoBoot: 1}).append((&preamble{cluster: testCluster, wall: -1 << 63}).append(nil)), []byte{})
+	f.Add((&header{from: 2, to: 1, boot: 2, sent: 1 << 62, echoBoot: 1}).append((&preamble{cluster: testCluster, time: clock.Note{Wall: -1 << 63}}).append(nil)), []byte{})
 	relayedFrame := append([]byte{1, 1, 3}, (&header{from: 2, to: 3}).append(nil)...)
 	f.Add(append(frameOf(testCluster, header{from: 2, to: 1}, ""), append([]byte{byte(relayed), byte(len(relayedFrame)), 0, 0, 0}, relayedFrame...)...), []byte{})
 	f.Fuzz(func(t *testing.T, first, second []byte) {
@@ -156,7 +158,7 @@ func FuzzFrames(f *testing.F) {
 		n.Receive(first, Decoded{})
 		n.Receive(second, Decoded{})
 		r.chat(time.Second)
-		n.Time(everyone)
+		n.Clock.Time(everyone)
 		require.LessOrEqual(t, len(n.peers), len(everyone))
 
 		r.nodes[2].mute = true

@@ -27,7 +27,8 @@ const (
 	leastWindow, largestPiece = 128 << 10, 256 << 10
 	streamDelay               = 50 * time.Millisecond
 	// Only a link with room to spare lets the window grow to wideWindow.
-	wideWindow = 4 * leastWindow
+	wideWindow       = 4 * leastWindow
+	longestRoundTrip = 3 * time.Second
 	// A distant peer's first window is what modestRate, in bytes a second, carries in a round trip.
 	modestRate = 4 << 20
 	// maxStreamBytes bounds what waits for one peer, apart from its last message.
@@ -108,7 +109,7 @@ func (m *Mesh) addToStream(p *peer, l lane, message []byte) {
 		}
 		p.out = &outStream{
 			to: p, id: m.lastStream, boot: p.boot, window: leastWindow + int(distance.Seconds()*modestRate), distance: distance,
-			quickest: maxRoundTrip, latest: roundTrip, progressAt: now,
+			quickest: longestRoundTrip, latest: roundTrip, progressAt: now,
 		}
 		m.streams = append(m.streams, p.out)
 	}

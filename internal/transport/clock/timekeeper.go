@@ -1,4 +1,4 @@
-package mesh
+package clock
 
 import (
 	"slices"
@@ -23,7 +23,8 @@ import (
 // Stamps never go back: an era that begins behind them runs slowly until it has caught up.
 
 const (
-	turnEvery = 200 * time.Millisecond
+	// turnAfter gives a turn to every second tick.
+	turnAfter = 150 * time.Millisecond
 	// keptAhead allows for a node that has restarted, and whose KeptUntil is a few seconds old.
 	keptAhead = 5 * time.Second
 )
@@ -47,48 +48,60 @@ type Catalog struct {
 	Nodes []uint64
 	// Logged is the latest stamp of the groups that are mostly on those nodes, since the Unix epoch.
 	Logged time.Duration
-	// Confirm calls done, on the mesh's loop, with whether a quorum has confirmed the lead since.
+	// Confirm calls done, on the control loop, with whether a quorum has confirmed the lead since.
 	Confirm func(done func(ok bool))
 }
 
-// KeepTime takes a turn, if one is due. The catalog's leader calls it at each tick.
-func (m *Mesh) KeepTime(c Catalog) {
-	k := &m.keeper
-	if k.lead != c.Lead {
-		*k = keeper{lead: c.Lead}
-	}
-	began := m.Runtime.Uptime()
-	low, high, hasWalls := m.clocksToFollow(c)
-	noted := m.Interval()
-	high += noted.Uptime - began // The process can stall between the readings.
-	if m.GoesByWallClock || !hasWalls || k.confirming || noted.Era != 0 && noted.Uptime-k.turnAt < turnEvery-tick/2 {
+// KeepTime takes a turn, if one is due. The catalog's leader calls it at each tick, on the control loop.
+func (n *Node) KeepTime(c Catalog) {
+	finish := n.beginTurn(c)
+	if finish == nil {
 		return
 	}
-	var finish func()
-	switch {
-	case m.needsEra(c, noted, low, high):
-		finish = func() { m.beginEra(c, noted.Era) }
-	case m.quorumAgrees(c.Nodes):
-		if k.era != noted.Era {
-			k.era = noted.Era
-			k.spentUntil = noted.Uptime - max(0, noted.Low-noted.KeptUntil)
-		}
-		m.interval.KeptUntil = max(noted.KeptUntil, noted.High+keptAhead)
-		finish = func() { m.narrow(noted, low, high) }
-	default:
-		return
-	}
-	k.turnAt = noted.Uptime
-	k.confirming = true
 	c.Confirm(func(ok bool) {
-		if k.lead != c.Lead {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		if n.keeper.lead != c.Lead {
 			return
 		}
-		k.confirming = false
+		n.keeper.confirming = false
 		if ok {
 			finish()
 		}
 	})
+}
+
+// beginTurn takes step 1 and returns step 3, or nil if no turn is due.
+func (n *Node) beginTurn(c Catalog) (finish func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	k := &n.keeper
+	if k.lead != c.Lead {
+		*k = keeper{lead: c.Lead}
+	}
+	began := n.Runtime.Uptime()
+	low, high, hasWalls := n.clocksToFollow(c)
+	noted := n.current()
+	high += noted.Uptime - began // The process can stall between the readings.
+	if n.GoesByWallClock || !hasWalls || k.confirming || noted.Era != 0 && noted.Uptime-k.turnAt < turnAfter {
+		return nil
+	}
+	switch {
+	case n.needsEra(c, noted, low, high):
+		finish = func() { n.beginEra(c, noted.Era) }
+	case n.quorumAgrees(c.Nodes):
+		if k.era != noted.Era {
+			k.era = noted.Era
+			k.spentUntil = noted.Uptime - max(0, noted.Low-noted.KeptUntil)
+		}
+		n.interval.KeptUntil = max(noted.KeptUntil, noted.High+keptAhead)
+		finish = func() { n.narrow(noted, low, high) }
+	default:
+		return nil
+	}
+	k.turnAt = noted.Uptime
+	k.confirming = true
+	return finish
 }
 
 // towards moves each end inwards by up to credit, towards the bounds of the wall clocks. If those lie outside the interval, it aims at
@@ -108,33 +121,33 @@ func (t Interval) towards(low, high, credit time.Duration) Interval {
 }
 
 // narrow takes step 3. It is given the bounds that the wall clocks had when the interval was noted.
-func (m *Mesh) narrow(noted Interval, low, high time.Duration) {
-	credit := ppm(noted.Uptime-m.keeper.spentUntil, 2*(widening-maxDrift))
-	m.keeper.spentUntil = noted.Uptime
+func (n *Node) narrow(noted Interval, low, high time.Duration) {
+	credit := ppm(noted.Uptime-n.keeper.spentUntil, 2*(widening-maxDrift))
+	n.keeper.spentUntil = noted.Uptime
 	narrowed := noted.towards(low, high, credit)
-	own := m.Interval()
+	own := n.current()
 	narrowed = narrowed.at(own.Uptime)
 	if own.meets(narrowed) {
-		m.interval = own.intersect(narrowed)
+		n.interval = own.intersect(narrowed)
 	}
 }
 
 // clocksToFollow returns the bounds of the catalog's wall clocks. A leap to those would concern every shard and cannot be undone.
 // So if they are far from the cluster's time, the clocks of this node's neighbours have a vote too.
-func (m *Mesh) clocksToFollow(c Catalog) (low, high time.Duration, ok bool) {
-	low, high, ok = m.wallTime(c.Nodes)
-	if !ok || !m.Interval().isFarFrom(low, high) {
+func (n *Node) clocksToFollow(c Catalog) (low, high time.Duration, ok bool) {
+	low, high, ok = n.wallTime(c.Nodes)
+	if !ok || !n.current().isFarFrom(low, high) {
 		return low, high, ok
 	}
-	m.pingNow(m.Neighbours()) // Gossip alone leaves their readings too old.
-	voters := slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.Nodes, m.Neighbours()))))
-	voters = slices.DeleteFunc(voters, func(id uint64) bool { return id != m.Self && m.Suspect(id) })
-	readings, _ := m.readClocks(voters, nil, (*clockBounds).sharpOrSlow)
+	n.pingNeighbours() // Gossip alone leaves their readings too old.
+	voters := slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.Nodes, n.Neighbours()))))
+	voters = slices.DeleteFunc(voters, func(id uint64) bool { return id != n.Self && n.Suspect(id) })
+	readings, _ := n.readClocks(voters, nil, (*clockBounds).sharpOrSlow)
 	agreeing := slices.DeleteFunc(readings, func(r reading) bool { return areFarApart(r.low, r.high, low, high) })
 	if 2*len(agreeing) >= len(voters) {
 		return low, high, true
 	}
-	return m.wallTime(voters[1-len(voters)%2:]) // Only an odd number is sure to have a median.
+	return n.wallTime(voters[1-len(voters)%2:]) // Only an odd number is sure to have a median.
 }
 
 func areFarApart(low, high, otherLow, otherHigh time.Duration) bool {
@@ -146,33 +159,33 @@ func (t Interval) isFarFrom(low, high time.Duration) bool {
 }
 
 // needsEra is given the bounds of clocksToFollow.
-func (m *Mesh) needsEra(c Catalog, t Interval, low, high time.Duration) bool {
+func (n *Node) needsEra(c Catalog, t Interval, low, high time.Duration) bool {
 	if t.Era == 0 {
-		mayKnow := func(id uint64) bool { return (m.peers[id] == nil || !m.peers[id].time.answered) && !m.Suspect(id) }
-		return !slices.ContainsFunc(m.Neighbours(), mayKnow)
+		mayKnow := func(id uint64) bool { return (n.peers[id] == nil || !n.peers[id].answered) && !n.Suspect(id) }
+		return !slices.ContainsFunc(n.Neighbours(), mayKnow)
 	}
-	return t.isFarFrom(low, high) || c.Logged-t.stamp(t.High) > maxStep/m.Lasts(1)
+	return t.isFarFrom(low, high) || c.Logged-t.stamp(t.High) > maxStep/n.lasts(1)
 }
 
 // beginEra sets the time by the wall clocks, unless there has been news since an era was found to need that.
-func (m *Mesh) beginEra(c Catalog, after uint64) {
-	began := m.Runtime.Uptime()
-	low, high, ok := m.clocksToFollow(c)
-	old := m.Interval()
-	if !ok || old.Era != after || !m.needsEra(c, old, low, high) {
+func (n *Node) beginEra(c Catalog, after uint64) {
+	began := n.Runtime.Uptime()
+	low, high, ok := n.clocksToFollow(c)
+	old := n.current()
+	if !ok || old.Era != after || !n.needsEra(c, old, low, high) {
 		return
 	}
 	t := Interval{Uptime: old.Uptime, Low: low, High: high + old.Uptime - began, Era: after + 1, KeptUntil: high + keptAhead}
 	used := c.Logged
-	if m.quorumAgrees(c.Nodes) {
+	if n.quorumAgrees(c.Nodes) {
 		used = max(used, old.stamp(old.High))
 	}
 	if used > low {
 		t.SlowUntil = used + (used-low)/(slowdown-1)
 	}
 	if after != 0 || used-low > maxStep {
-		m.Logger.Warn("the cluster's time is set anew, because it is far from the clocks of the catalog's nodes or behind a shard's",
+		n.Logger.Warn("the cluster's time is set anew, because it is far from the clocks of the catalog's nodes or behind a shard's",
 			"time", time.Unix(0, int64(t.stamp(low))).UTC(), "runs slowly for", max(0, t.SlowUntil-low).Round(time.Second))
 	}
-	m.setInterval(t)
+	n.setInterval(t)
 }

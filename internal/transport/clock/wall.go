@@ -1,4 +1,4 @@
-package mesh
+package clock
 
 import (
 	"slices"
@@ -35,7 +35,7 @@ const (
 //     has jumped, and the new one replaces the old.
 //  4. Between samples the interval widens by the greatest drift that we allow for.
 //
-// Mesh.wallTime combines the intervals of a group's replicas.
+// Node.wallTime combines the intervals of a group's replicas.
 type clockBounds struct {
 	low, high time.Duration
 	// at is when the bounds were computed. The latest reading in them was taken no earlier than
@@ -121,38 +121,38 @@ func (c *clockBounds) sharpOrSlow(now time.Duration) (low, high time.Duration, o
 }
 
 // sampleClock is sample for a node's clock, which warns when that is put on probation.
-func (m *Mesh) sampleClock(node uint64, c *clockBounds, wall, from, to time.Duration) {
+func (n *Node) sampleClock(node uint64, c *clockBounds, wall, from, to time.Duration) {
 	before := c.onProbation(to)
 	c.sample(wall, from, to)
-	if !before && c.onProbation(to) && !m.clocksAreMoved() {
-		m.Logger.Warn("a clock has jumped ahead, and counts again once that has lasted or another clock confirms it",
+	if !before && c.onProbation(to) && !n.clocksAreMoved() {
+		n.Logger.Warn("a clock has jumped ahead, and counts again once that has lasted or another clock confirms it",
 			"node", node, "by", (c.low - c.trusted).Round(time.Second), "wait", (c.probationEnds - to).Round(time.Second))
 	}
 }
 
 // samplePeerClock is sampleClock for a peer. A clock that is read for the first time may have jumped together with
 // ours, unseen. So if it is as far ahead as would put ours on probation, it shares what is left of that probation.
-func (m *Mesh) samplePeerClock(p *peer, wall, from, to time.Duration) {
+func (n *Node) samplePeerClock(node uint64, p *peer, wall, from, to time.Duration) {
 	first := !p.clock.known
-	m.sampleClock(p.id, &p.clock, wall, from, to)
+	n.sampleClock(node, &p.clock, wall, from, to)
 	if !first {
 		return
 	}
-	m.readOwnClock(to)
-	if m.clock.onProbation(to) && p.clock.low-m.clock.trusted > maxStep {
-		p.clock.trusted = m.clock.trusted
-		p.clock.probationEnds = m.clock.probationEnds
+	n.readOwnClock(to)
+	if n.own.onProbation(to) && p.clock.low-n.own.trusted > maxStep {
+		p.clock.trusted = n.own.trusted
+		p.clock.probationEnds = n.own.probationEnds
 	}
 }
 
 // readOwnClock is given a moment just before the call.
-func (m *Mesh) readOwnClock(before time.Duration) time.Duration {
-	wall := time.Duration(m.Runtime.Wall().UnixNano())
-	m.sampleClock(m.Self, &m.clock, wall, before, m.Runtime.Now())
+func (n *Node) readOwnClock(before time.Duration) time.Duration {
+	wall := n.wall()
+	n.sampleClock(n.Self, &n.own, wall, before, n.Runtime.Now())
 	return wall
 }
 
-func (m *Mesh) clocksAreMoved() bool { return m.ClocksAreMoved != nil && m.ClocksAreMoved() }
+func (n *Node) clocksAreMoved() bool { return n.ClocksAreMoved != nil && n.ClocksAreMoved() }
 
 // A reading has bounds on what a clock shows now, if it has not jumped since it was read.
 type reading struct {
@@ -172,16 +172,16 @@ type reading struct {
 //   - A clock that is not on probation must bear the time out. So if all clocks jump ahead, or a lone one
 //     does, there is no time until the jump has lasted. Going on from the old time instead would set
 //     timers too early if the jump was a correction.
-func (m *Mesh) wallTime(nodes []uint64) (low, high time.Duration, ok bool) {
+func (n *Node) wallTime(nodes []uint64) (low, high time.Duration, ok bool) {
 	var room, chosen [5]reading
 	majority := len(nodes)/2 + 1
-	readings, now := m.readClocks(nodes, room[:0], (*clockBounds).sharp)
+	readings, now := n.readClocks(nodes, room[:0], (*clockBounds).sharp)
 	if len(readings) < majority {
-		readings, now = m.readClocks(nodes, room[:0], (*clockBounds).sharpOrSlow)
+		readings, now = n.readClocks(nodes, room[:0], (*clockBounds).sharpOrSlow)
 	}
-	low, high, ok = m.combine(appendIf(chosen[:0], readings, steady), majority, now)
+	low, high, ok = n.combine(appendIf(chosen[:0], readings, steady), majority, now)
 	if !ok {
-		low, high, ok = m.combine(appendIf(chosen[:0], readings, current), majority, now)
+		low, high, ok = n.combine(appendIf(chosen[:0], readings, current), majority, now)
 	}
 	return low, high, ok
 }
@@ -190,13 +190,13 @@ func (m *Mesh) wallTime(nodes []uint64) (low, high time.Duration, ok bool) {
 type gauge func(c *clockBounds, now time.Duration) (low, high time.Duration, ok bool)
 
 // readClocks appends the readings that are good enough, and returns the moment for which they hold.
-func (m *Mesh) readClocks(nodes []uint64, readings []reading, offsets gauge) (_ []reading, now time.Duration) {
-	now = m.Runtime.Now()
+func (n *Node) readClocks(nodes []uint64, readings []reading, offsets gauge) (_ []reading, now time.Duration) {
+	now = n.Runtime.Now()
 	for _, id := range nodes {
-		if id == m.Self {
-			wall := m.readOwnClock(now)
-			readings = append(readings, reading{wall, wall, &m.clock})
-		} else if p := m.peers[id]; p != nil && p.clock.known {
+		if id == n.Self {
+			wall := n.readOwnClock(now)
+			readings = append(readings, reading{wall, wall, &n.own})
+		} else if p := n.peers[id]; p != nil && p.clock.known {
 			if low, high, ok := offsets(&p.clock, now); ok {
 				readings = append(readings, reading{now + low, now + high, &p.clock})
 			}
@@ -220,13 +220,13 @@ func appendIf(chosen, readings []reading, test func(c, other *clockBounds) bool)
 }
 
 // combine returns the bounds that a majority of the clocks support, if they agree. It may change the readings.
-func (m *Mesh) combine(readings []reading, majority int, now time.Duration) (earliest, latest time.Duration, ok bool) {
+func (n *Node) combine(readings []reading, majority int, now time.Duration) (earliest, latest time.Duration, ok bool) {
 	if len(readings) < majority {
 		return 0, 0, false
 	}
 	earliest, latest, disagreement := supported(readings, majority)
 	bearsOut := func(r reading) bool { return !r.clock.onProbation(now) && earliest-r.high <= maxStep }
-	if disagreement > maxDisagreement || !slices.ContainsFunc(readings, bearsOut) && !m.clocksAreMoved() {
+	if disagreement > maxDisagreement || !slices.ContainsFunc(readings, bearsOut) && !n.clocksAreMoved() {
 		return 0, 0, false
 	}
 	return earliest, latest, true

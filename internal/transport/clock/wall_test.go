@@ -1,4 +1,4 @@
-package mesh
+package clock
 
 import (
 	"testing"
@@ -63,7 +63,19 @@ func TestAFrameThatWasHeldUpDoesNotSetTheClockBack(t *testing.T) {
 	late := r.nodes[2].sent[len(r.nodes[2].sent)-1]
 	r.boot(2)
 	r.chat(time.Second)
-	r.nodes[1].Receive(late, Decoded{})
+	r.nodes[1].Hear(2, late)
+	requireTrue(t, r)
+}
+
+func TestANoteThatAnotherLanesHasOvertakenIsNoJump(t *testing.T) {
+	r := newRig(time.Millisecond)
+	r.nodes[1].skew = -time.Hour
+	r.nodes[2].skew = -time.Second
+	r.chat(time.Second)
+	late := r.nodes[2].sent[len(r.nodes[2].sent)-1]
+	r.nodes[2].skew = 0
+	r.chat(3 * tick)
+	r.nodes[1].Hear(2, late)
 	requireTrue(t, r)
 }
 
@@ -79,7 +91,7 @@ func TestASenderThatStallsBetweenReadingItsClocksMovesNeitherBound(t *testing.T)
 			sender.afterReading = nil
 			r.Advance(tick / 4)
 		}
-		sender.sendFrame(sender.peer(1))
+		sender.send(1, false)
 		r.Advance(r.delay)
 		requireTrue(t, r)
 	}

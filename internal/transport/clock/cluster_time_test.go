@@ -1,4 +1,4 @@
-package mesh
+package clock
 
 import (
 	"math/rand/v2"
@@ -43,15 +43,14 @@ func TestTheIntervalsOfAllNodesAlwaysMeet(t *testing.T) {
 			}
 			for i, n := range nodes {
 				n.sent = nil
-				n.got = nil
 				if step%20 == i {
-					n.say(uint64((i+1)%len(nodes)+1), Immediate, "gossip")
+					n.send(uint64((i+1)%len(nodes)+1), true)
 				}
 			}
 			if keeper != 0 {
 				for _, id := range everyone {
 					if id != uint64(keeper) {
-						r.nodes[keeper].say(id, Immediate, "beat")
+						r.nodes[keeper].send(id, true)
 					}
 				}
 				r.nodes[keeper].keepTime(term, time.Duration(random.IntN(300))*time.Millisecond)
@@ -78,7 +77,11 @@ func TestTheIntervalsOfAllNodesAlwaysMeet(t *testing.T) {
 func (n *node) keepTime(term uint64, within time.Duration) {
 	n.KeepTime(Catalog{Lead: Lead{Term: term}, Nodes: everyone, Confirm: func(done func(bool)) {
 		asked := n.Now()
-		n.pingNow(everyone)
+		for _, id := range everyone {
+			if id != n.Self {
+				n.send(id, true)
+			}
+		}
 		n.After(within, func() {
 			done(slices.ContainsFunc(everyone, func(id uint64) bool { return n.peers[id] != nil && n.peers[id].echoed >= asked }))
 		})
@@ -117,4 +120,34 @@ func TestNarrowingKeepsRightClocksInsideTheInterval(t *testing.T) {
 		require.GreaterOrEqual(t, narrowed.High, wall)
 		require.Equal(t, 4*time.Millisecond, narrowed.High-narrowed.Low)
 	}
+}
+
+// A lane that has not yet heard of a peer's restart still answers its former run, to which the new run's uptime means nothing.
+func TestANoteEchoesOnlyTheRunThatItsFrameAnswers(t *testing.T) {
+	r := newRig(time.Millisecond)
+	r.chat(time.Second)
+	former := r.nodes[2].boot
+	r.boot(2)
+	r.chat(time.Second)
+	require.NotZero(t, r.nodes[1].NoteFor(2, r.nodes[2].boot).Echo)
+	require.Zero(t, r.nodes[1].NoteFor(2, former).Echo)
+}
+
+// An interval that is taken back to an earlier reading of the clock becomes narrower.
+func TestTheLocalClocksAreReadOnlyUnderTheLock(t *testing.T) {
+	r := newRig(time.Millisecond)
+	n := r.nodes[1]
+	readings := 0
+	n.onUptime = func() {
+		readings++
+		require.False(t, n.mu.TryLock())
+	}
+	for range 20 {
+		n.keepTime(1, 2*tick)
+		r.chat(3 * tick)
+		n.Time(everyone)
+		n.Status()
+	}
+	require.NotZero(t, n.Interval().Era)
+	require.NotZero(t, readings)
 }

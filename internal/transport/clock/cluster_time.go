@@ -1,4 +1,4 @@
-package mesh
+package clock
 
 import (
 	"cmp"
@@ -17,7 +17,7 @@ import (
 // The steps:
 //
 //  1. Each node runs its interval on Runtime.Uptime, and widens it by widening. No wall clock moves it.
-//  2. Each direct frame carries its sender's interval. The receiver widens that by the round trip, and intersects it with its own.
+//  2. Each frame carries its sender's interval. The receiver widens that by the round trip, and intersects it with its own.
 //     A node without an interval asks others for one, and stamps nothing meanwhile.
 //  3. The catalog's leader alone narrows its interval of its own accord, towards the wall clocks of the catalog's replicas; see timekeeper.go.
 //
@@ -85,119 +85,85 @@ func (t Interval) stamp(bound time.Duration) time.Duration {
 	return max(bound, t.SlowUntil-(t.SlowUntil-bound)/slowdown)
 }
 
-// timekeeping is a node's part in this.
-type timekeeping struct {
-	interval Interval
-	keeper   keeper
-	// conflicts counts the frames whose interval has missed this node's in the same era.
-	conflicts uint64
-	// The node last asked for the time at askedAt, and has done so asks times.
-	askedAt time.Duration
-	asks    int
-}
-
-// A timeNote is the part of a preamble that carries an interval. It times its own round trips, because a time daemon can change
-// the rate of Runtime.Now by several percent.
-type timeNote struct {
-	Interval
-	// echo is the Uptime of the latest note that the sender has had from the receiver, or zero. held is how long ago that came.
-	echo, held time.Duration
-}
-
-// peerTime is what a node knows of a peer's interval.
-type peerTime struct {
-	// sent is the Uptime in the peer's latest note, and heardAt is ours when that came.
-	sent, heardAt time.Duration
-	// answered says that a note has echoed one of ours, and agrees that the latest such has met our interval.
-	answered, agrees bool
-}
-
 // Interval returns this node's, as it is now.
-func (m *Mesh) Interval() Interval { return m.interval.at(m.Runtime.Uptime()) }
-
-func (m *Mesh) timeNoteFor(p *peer) timeNote {
-	note := timeNote{Interval: m.Interval(), echo: p.time.sent}
-	if note.echo != 0 {
-		note.held = note.Uptime - p.time.heardAt
-	}
-	return note
+func (n *Node) Interval() Interval {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.current()
 }
 
-// hearTime takes step 2. isEcho says that the frame answers one of this run.
-func (m *Mesh) hearTime(p *peer, note *timeNote, isEcho bool) {
-	own := m.Interval()
-	p.time.sent = note.Uptime
-	p.time.heardAt = own.Uptime
-	if !isEcho || note.echo == 0 {
-		return
-	}
+func (n *Node) current() Interval { return n.interval.at(n.Runtime.Uptime()) }
+
+// hearInterval takes step 2, for a note that echoes one of this run.
+func (n *Node) hearInterval(node uint64, p *peer, own Interval, note *Note) {
 	theirs := note.Interval
 	theirs.Uptime = own.Uptime
-	roundTrip := max(0, own.Uptime-note.echo-note.held)
-	theirs.High += roundTrip + ppm(roundTrip, widening) + ppm(own.Uptime-note.echo, 2*maxDrift)
-	p.time.answered = true
-	p.time.agrees = true
+	roundTrip := max(0, own.Uptime-note.Echo-note.Held)
+	theirs.High += roundTrip + ppm(roundTrip, widening) + ppm(own.Uptime-note.Echo, 2*maxDrift)
+	p.answered = true
+	p.agrees = true
 	switch {
 	case theirs.Era == 0 || theirs.Era < own.Era:
-		p.time.agrees = false
+		p.agrees = false
 	case theirs.Era > own.Era:
-		m.setInterval(theirs)
+		n.setInterval(theirs)
 	case own.meets(theirs):
-		m.interval = own.intersect(theirs)
+		n.interval = own.intersect(theirs)
 	default:
-		m.conflicts++
-		m.warn("this node and another differ on the cluster's time: one of their machines has been suspended, or has a faulty clock", "other", p.id, "by", theirs.Low-own.Low)
-		p.time.agrees = m.prefers(theirs, own)
-		if p.time.agrees {
-			m.setInterval(theirs)
+		n.conflicts++
+		if now := n.Runtime.Now(); now >= n.nextWarning {
+			n.nextWarning = now + time.Minute
+			n.Logger.Warn("this node and another differ on the cluster's time: one of their machines has been suspended, or has a faulty clock", "other", node, "by", theirs.Low-own.Low)
+		}
+		p.agrees = n.prefers(theirs, own)
+		if p.agrees {
+			n.setInterval(theirs)
 		}
 	}
 }
 
 // prefers settles a conflict. Clocks are far more likely to stand still than to leap, so the later interval wins, unless it is
 // far ahead of this node's wall clock too.
-func (m *Mesh) prefers(theirs, own Interval) bool {
-	limit := time.Duration(m.Runtime.Wall().UnixNano()) + maxStep
+func (n *Node) prefers(theirs, own Interval) bool {
+	limit := n.wall() + maxStep
 	return theirs.Low <= limit && (theirs.Low > own.Low || own.Low > limit)
 }
 
 // setInterval replaces the interval, and passes the news on.
-func (m *Mesh) setInterval(t Interval) {
-	m.interval = t
-	m.pingNow(m.Neighbours())
-}
-
-func (m *Mesh) pingNow(nodes []uint64) {
-	for _, node := range nodes {
-		if node != m.Self {
-			m.SendBytes(node, ping, Immediate, func(frame []byte) []byte { return frame })
-		}
-	}
+func (n *Node) setInterval(t Interval) {
+	n.interval = t
+	n.pingNeighbours()
 }
 
 // askForTime asks the neighbours, and the other members in turn, until one has an interval.
-func (m *Mesh) askForTime(now time.Duration) {
-	if m.HasTime() || m.asks > 0 && now-m.askedAt < askForTimeEvery {
+func (n *Node) askForTime(now time.Duration) {
+	if n.hasTime() || n.asks > 0 && now-n.askedAt < askForTimeEvery {
 		return
 	}
-	m.askedAt = now
-	m.asks++
-	m.pingNow(append(m.Neighbours(), m.Member(m.Self+uint64(m.asks))))
+	n.askedAt = now
+	n.asks++
+	n.pingNeighbours(n.Member(n.Self + uint64(n.asks)))
 }
 
 // HasTime reports whether the node has heard the cluster's time.
-func (m *Mesh) HasTime() bool { return m.interval.Era != 0 || m.GoesByWallClock }
+func (n *Node) HasTime() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.hasTime()
+}
+
+func (n *Node) hasTime() bool { return n.interval.Era != 0 || n.GoesByWallClock }
 
 // quorumAgrees reports whether most of some nodes have lately sent an interval that meets this node's, counting itself.
-func (m *Mesh) quorumAgrees(nodes []uint64) bool {
-	now := m.Runtime.Now()
+func (n *Node) quorumAgrees(nodes []uint64) bool {
+	now := n.Runtime.Now()
 	agreeing := 0
 	for _, id := range nodes {
-		if p := m.peers[id]; id == m.Self || p != nil && p.time.agrees && now-p.clock.at < maxReadingAge {
+		if p := n.peers[id]; id == n.Self || p != nil && p.agrees && now-p.clock.at < maxReadingAge {
 			agreeing++
 		}
 	}
-	return m.interval.Era != 0 && agreeing > len(nodes)/2
+	return n.interval.Era != 0 && agreeing > len(nodes)/2
 }
 
 // A Time is what a group's leader stamps an entry from.
@@ -212,19 +178,21 @@ type Time struct {
 }
 
 // Time returns the time for a group on some nodes. It returns false unless a majority of them agree on the cluster's time, and by their wall clocks.
-func (m *Mesh) Time(nodes []uint64) (_ Time, ok bool) {
-	wallLow, wallHigh, ok := m.wallTime(nodes)
-	if m.GoesByWallClock {
+func (n *Node) Time(nodes []uint64) (_ Time, ok bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	wallLow, wallHigh, ok := n.wallTime(nodes)
+	if n.GoesByWallClock {
 		return Time{Low: wallLow, High: wallHigh}, ok
 	}
-	if !ok || !m.quorumAgrees(nodes) {
+	if !ok || !n.quorumAgrees(nodes) {
 		return Time{}, false
 	}
-	t := m.Interval()
+	t := n.current()
 	low := t.Low
 	high := t.High
 	// An interval that nobody narrows would in the end stop the shard. So it is cut to the part that is closest to the wall clocks.
-	if width := max(wallHigh-wallLow, 2*cmp.Or(m.MaxClockError, DefaultMaxClockError)); high-low > width {
+	if width := max(wallHigh-wallLow, 2*cmp.Or(n.MaxClockError, DefaultMaxClockError)); high-low > width {
 		low = min(max(low, wallLow+(wallHigh-wallLow-width)/2), high-width)
 		high = low + width
 	}
@@ -236,21 +204,21 @@ func (m *Mesh) Time(nodes []uint64) (_ Time, ok bool) {
 	// If the catalog's clocks have jumped with these, the cluster's time is about to leap, and whatever is set to expire would lose that much of its life.
 	// So news of the keeper's next turn is worth a short wait. It may still follow later, so timers are set by these clocks in any case.
 	sinceTurn := t.High - (t.KeptUntil - keptAhead)
-	believed := m.believedFor(nodes)
+	believed := n.believedFor(nodes)
 	now.MayLeap = believed <= sinceTurn+time.Second
 	return now, !now.MayLeap || believed > awaitKeeperFor
 }
 
 // believedFor returns for how long a majority of some nodes' wall clocks have neither been seen to jump nor been on probation.
-func (m *Mesh) believedFor(nodes []uint64) time.Duration {
-	readings, now := m.readClocks(nodes, nil, (*clockBounds).sharpOrSlow)
+func (n *Node) believedFor(nodes []uint64) time.Duration {
+	readings, now := n.readClocks(nodes, nil, (*clockBounds).sharpOrSlow)
 	if len(readings) <= len(nodes)/2 {
 		return 0
 	}
 	since := make([]time.Duration, len(readings))
 	for i, r := range readings {
 		since[i] = r.clock.since
-		if !m.clocksAreMoved() {
+		if !n.clocksAreMoved() {
 			since[i] = max(since[i], r.clock.probationEnds)
 		}
 	}
@@ -259,26 +227,34 @@ func (m *Mesh) believedFor(nodes []uint64) time.Duration {
 }
 
 // Lasts returns the longest that the cluster's time takes to advance by d.
-func (m *Mesh) Lasts(d time.Duration) time.Duration {
-	if m.interval.Low < m.interval.SlowUntil { // Low may be out of date, which errs on the safe side.
+func (n *Node) Lasts(d time.Duration) time.Duration {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.lasts(d)
+}
+
+func (n *Node) lasts(d time.Duration) time.Duration {
+	if n.interval.Low < n.interval.SlowUntil { // Low may be out of date, which errs on the safe side.
 		return d * slowdown
 	}
 	return d
 }
 
-// A TimeStatus describes a node's interval, for its metrics.
-type TimeStatus struct {
+// A Status describes a node's interval, for its metrics.
+type Status struct {
 	// Known says that the node has one. Uncertainty is its width, and WallOffset how far the node's wall clock is ahead of its middle.
 	Known                   bool
 	Uncertainty, WallOffset time.Duration
 	Conflicts               uint64
 }
 
-// TimeStatus describes this node's interval.
-func (m *Mesh) TimeStatus() TimeStatus {
-	t := m.Interval()
+// Status describes this node's interval.
+func (n *Node) Status() Status {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	t := n.current()
 	if t.Era == 0 {
-		return TimeStatus{Known: m.HasTime()}
+		return Status{Known: n.hasTime()}
 	}
-	return TimeStatus{true, t.High - t.Low, time.Duration(m.Runtime.Wall().UnixNano()) - t.stamp(t.Low+(t.High-t.Low)/2), m.conflicts}
+	return Status{true, t.High - t.Low, n.wall() - t.stamp(t.Low+(t.High-t.Low)/2), n.conflicts}
 }
