@@ -8,6 +8,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/cluster/identity"
 	"github.com/millrace-io/millrace/internal/cluster/upgrade"
+	"github.com/millrace-io/millrace/internal/platform/lane"
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/storage/folder"
@@ -175,7 +176,7 @@ func (e *Engine) sendUpgradeReport(to uint64, report upgrade.Report) {
 	m := e.catalog.Map()
 	report.Cluster = m.Cluster
 	report.Version = record.ClusterVersion
-	e.Network.Send(m.Member(to).PeerAddress, report.Encode())
+	e.Network.Send(m.Member(to).PeerAddress, lane.Trunk, report.Encode())
 }
 
 func (e *Engine) receiveUpgradeReport(frame []byte) {

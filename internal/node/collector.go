@@ -82,6 +82,11 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.gauge("peers", "Nodes that this one is connected to.", float64(peers))
 	s.timings("all", h.Timings.All)
 	s.timings("slow", h.Timings.Slow)
+	for _, sent := range h.Traffic {
+		of := s.with("kind", sent.Kind)
+		of.counter("mesh_messages_sent_total", "Messages sent to other nodes. Each hop counts, at the node that makes it.", float64(sent.Messages))
+		of.counter("mesh_message_bytes_sent_total", "Their bytes, without the headers of their frames.", float64(sent.Bytes))
+	}
 	for _, link := range h.Links {
 		s.with("peer", strconv.FormatUint(link.Node, 10)).link(link)
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 
 	"github.com/millrace-io/millrace/internal/engine"
+	"github.com/millrace-io/millrace/internal/platform/lane"
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
 
@@ -77,10 +78,10 @@ func (g *generationGuard) read() (uint64, error) {
 	return binary.LittleEndian.Uint64(page[vmclockGenerationAt:]), nil
 }
 
-func (g *generationGuard) Send(address string, frame []byte) {
+func (g *generationGuard) Send(address string, channel lane.Channel, frame []byte) {
 	if now, err := g.read(); err != nil || now != g.began {
 		g.stop(errMachineRestored)
 		return
 	}
-	g.Network.Send(address, frame)
+	g.Network.Send(address, channel, frame)
 }

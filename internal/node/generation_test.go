@@ -11,11 +11,12 @@ import (
 
 	"github.com/millrace-io/millrace/internal/cluster/identity"
 	"github.com/millrace-io/millrace/internal/engine"
+	"github.com/millrace-io/millrace/internal/platform/lane"
 )
 
 type countingNetwork struct{ sent int }
 
-func (n *countingNetwork) Send(string, []byte) { n.sent++ }
+func (n *countingNetwork) Send(string, lane.Channel, []byte) { n.sent++ }
 
 func writeVMClock(t *testing.T, path string, flags, generation uint64) {
 	page := append([]byte("VCLK"), make([]byte, 4092)...)
@@ -40,11 +41,11 @@ func TestARestoredMachineSendsNothingAndForgetsItsMarks(t *testing.T) {
 	writeVMClock(t, path, 1<<8, 7)
 	first := start()
 	require.Equal(t, first.BootID, start().BootID)
-	first.Network.Send("peer", nil)
+	first.Network.Send("peer", lane.Trunk, nil)
 	require.NoError(t, stopped)
 
 	writeVMClock(t, path, 1<<8, 8)
-	first.Network.Send("peer", nil)
+	first.Network.Send("peer", lane.Trunk, nil)
 	require.ErrorIs(t, stopped, errMachineRestored)
 	require.Equal(t, 1, network.sent)
 	require.NotEqual(t, first.BootID, start().BootID)

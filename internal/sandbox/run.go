@@ -11,6 +11,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/cluster/identity"
 	"github.com/millrace-io/millrace/internal/engine"
+	"github.com/millrace-io/millrace/internal/platform/lane"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/platform/version"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -48,7 +49,7 @@ func (r runtime) Wall() time.Time { return r.clock.now() }
 // noNetwork suits a node that has no peers.
 type noNetwork struct{}
 
-func (noNetwork) Send(string, []byte) {}
+func (noNetwork) Send(string, lane.Channel, []byte) {}
 
 // startRun returns an empty engine that is ready for requests. Its clock is pinned unless at is zero.
 func startRun(ctx context.Context, c Config, at time.Time) (*run, error) {

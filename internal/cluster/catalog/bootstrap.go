@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/platform/lane"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
@@ -157,7 +158,7 @@ func (b *Bootstrap) send(to string, kind wire.Greeting_Kind, dialed string, goss
 	if to == b.Self.PeerAddress {
 		b.Loop.Post(func() { b.Receive(frame) })
 	} else {
-		b.Network.Send(to, frame)
+		b.Network.Send(to, lane.Trunk, frame)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/platform/lane"
 	"github.com/millrace-io/millrace/internal/platform/loop/looptest"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -28,7 +29,7 @@ func newBootstrapNetwork(t *testing.T) *bootstrapNetwork {
 	return &bootstrapNetwork{t: t, nodes: map[string]*Bootstrap{}, admitted: map[string]bool{}}
 }
 
-func (l *bootstrapNetwork) Send(address string, frame []byte) {
+func (l *bootstrapNetwork) Send(address string, _ lane.Channel, frame []byte) {
 	l.After(time.Millisecond, func() {
 		if g := l.nodes[address]; g != nil {
 			g.Receive(frame)

@@ -93,7 +93,7 @@ func (rn *raftNode) noteOtherLeader(leader, term uint64) {
 		if passes {
 			leases := l.PassLeases()
 			a.postToControl(func(r *Replica) {
-				r.host.Mesh.SendBytes(leader, mesh.Leases, mesh.Immediate, func(frame []byte) []byte {
+				r.host.Mesh.SendBytes(leader, r.ID, mesh.Leases, mesh.Immediate, func(frame []byte) []byte {
 					return append(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(frame, r.ID), term), leases...)
 				})
 			})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/engine"
 	"github.com/millrace-io/millrace/internal/flow"
+	"github.com/millrace-io/millrace/internal/platform/lane"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -85,7 +86,7 @@ func (p *process) worked() time.Duration {
 	return max(0, p.running.workingUntil-p.now)
 }
 
-func (p *process) Send(address string, frame []byte) {
+func (p *process) Send(address string, _ lane.Channel, frame []byte) {
 	if !p.dead {
 		p.transmit(p.node, p.byAddress[address], frame)
 	}

@@ -243,10 +243,10 @@ func TestMessagesArriveInOrderWhereverTheyAreDecoded(t *testing.T) {
 		for i := range each {
 			text := strconv.Itoa(len(want))
 			want = append(want, text)
-			sender.SendBytes(1, Call, Batched, func(frame []byte) []byte { return append(frame, text...) })
+			sender.SendBytes(1, 0, Call, Batched, func(frame []byte) []byte { return append(frame, text...) })
 			if i%100 == 0 {
 				sender.say(1, Batched, "undecoded")
-				sender.SendBytes(1, Call, Batched, func(frame []byte) []byte { return frame })
+				sender.SendBytes(1, 0, Call, Batched, func(frame []byte) []byte { return frame })
 			}
 		}
 		sender.sendFrame(sender.peers[1])

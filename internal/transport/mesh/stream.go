@@ -12,11 +12,11 @@ import (
 // The problem: a message of megabytes fills a narrow link for seconds. The heartbeats behind it are late, and the election
 // that follows discards the very entry that it held.
 //
-// The invariant: the messages of one lane stay in order, and all others wait for about streamDelay at most.
+// The invariant: the messages of one sequence stay in order, and all others wait for about streamDelay at most.
 //
 // The steps:
 //
-//  1. A large message joins its peer's stream of bytes. So do the later ones of its lane, while it is there.
+//  1. A large message joins its peer's stream of bytes. So do the later ones of its sequence, while it is there.
 //  2. The stream is sent in pieces, of which only a window is under way. That grows while acknowledgements are prompt.
 //  3. The receiver takes pieces only in order, and delivers each message once it is whole.
 //  4. If acknowledgements stop, the sender goes back to the last one. In the end it drops the stream, which counts as a loss.
@@ -39,14 +39,14 @@ const (
 	forgetPiecesAfter = 10 * time.Second
 )
 
-// A lane is the messages to one peer that must stay in order.
-type lane struct {
+// A sequence is the messages to one peer that must stay in order.
+type sequence struct {
 	kind Kind
 	id   uint64
 }
 
 type streamed struct {
-	lane lane
+	sequence sequence
 	// bytes has the message as it would be in a frame.
 	bytes []byte
 }
@@ -82,8 +82,8 @@ type inStream struct {
 func (m *Mesh) Streaming() bool { return len(m.streams) > 0 }
 
 // belongsInStream lets replies pass in any case, because their order means nothing.
-func (p *peer) belongsInStream(l lane, size int) bool {
-	return isLarge(l.kind, size) || p.out != nil && l.kind != Reply && slices.ContainsFunc(p.out.messages, func(s streamed) bool { return s.lane == l })
+func (p *peer) belongsInStream(l sequence, size int) bool {
+	return isLarge(l.kind, size) || p.out != nil && l.kind != Reply && slices.ContainsFunc(p.out.messages, func(s streamed) bool { return s.sequence == l })
 }
 
 func isLarge(kind Kind, size int) bool {
@@ -98,7 +98,7 @@ func isLarge(kind Kind, size int) bool {
 }
 
 // addToStream is step 1. It copies the message.
-func (m *Mesh) addToStream(p *peer, l lane, message []byte) {
+func (m *Mesh) addToStream(p *peer, l sequence, message []byte) {
 	now := m.Runtime.Now()
 	if p.out == nil {
 		m.lastStream++
@@ -121,7 +121,7 @@ func (m *Mesh) addToStream(p *peer, l lane, message []byte) {
 		p.lossAt = now
 	default:
 		s.end += len(message)
-		if last := len(s.messages) - 1; last >= 0 && s.messages[last].lane == l && len(s.messages[last].bytes)+len(message) <= LargeMessage {
+		if last := len(s.messages) - 1; last >= 0 && s.messages[last].sequence == l && len(s.messages[last].bytes)+len(message) <= LargeMessage {
 			s.messages[last].bytes = append(s.messages[last].bytes, message...)
 		} else {
 			s.messages = append(s.messages, streamed{l, bytes.Clone(message)})
@@ -139,7 +139,7 @@ func (m *Mesh) sendPieces(s *outStream) {
 			}
 			rest := message.bytes[s.sent-begins:]
 			rest = rest[:min(len(rest), s.window/4, largestPiece)]
-			m.SendBytes(s.to.id, piece, Immediate, func(frame []byte) []byte {
+			m.SendBytes(s.to.id, 0, piece, Immediate, func(frame []byte) []byte {
 				return append(appendStreamPlace(frame, s.id, s.sent, m.Runtime.Now()), rest...)
 			})
 			s.lastPieceAt = m.Runtime.Now()
@@ -179,7 +179,7 @@ func (m *Mesh) receivePiece(from uint64, payload []byte, _ any) {
 		s.received = offset + len(data)
 		s.grownAt = m.Runtime.Now()
 	}
-	m.SendBytes(from, pieceReceived, Immediate, func(frame []byte) []byte {
+	m.SendBytes(from, 0, pieceReceived, Immediate, func(frame []byte) []byte {
 		return binary.LittleEndian.AppendUint64(appendStreamPlace(frame, id, s.received, sentAt), s.boot)
 	})
 	for kind, message, rest, whole := nextMessage(s.pending); whole; kind, message, rest, whole = nextMessage(s.pending) {

@@ -24,19 +24,19 @@ func initials(t *testing.T, r *rig) (letters string) {
 	return letters
 }
 
-func (n *node) sayInLane(lane uint64, text string) {
-	n.SendInLane(2, Raft, lane, Immediate, func(frame []byte) []byte { return append(frame, text...) })
+func (n *node) sayInOrder(order uint64, text string) {
+	n.SendOrdered(2, 0, Raft, order, Immediate, func(frame []byte) []byte { return append(frame, text...) })
 }
 
-func TestOnlyOtherLanesPassALargeMessage(t *testing.T) {
+func TestOnlyOtherSequencesPassALargeMessage(t *testing.T) {
 	for _, delay := range []time.Duration{time.Millisecond, 300 * time.Millisecond, 1300 * time.Millisecond} {
 		r := newRig(delay)
 		r.chat(4 * time.Second)
-		r.nodes[1].sayInLane(1, large("A"))
-		r.nodes[1].sayInLane(1, "b")
-		r.nodes[1].sayInLane(1, large("A"))
-		r.nodes[1].sayInLane(1, large("C"))
-		r.nodes[1].sayInLane(2, "x")
+		r.nodes[1].sayInOrder(1, large("A"))
+		r.nodes[1].sayInOrder(1, "b")
+		r.nodes[1].sayInOrder(1, large("A"))
+		r.nodes[1].sayInOrder(1, large("C"))
+		r.nodes[1].sayInOrder(2, "x")
 		r.chat(time.Second + 5*delay)
 		require.Equal(t, "AbC", strings.Replace(initials(t, r), "x", "", 1))
 		require.True(t, initials(t, r)[0] == 'x' || delay > time.Second, "only over a very long link does the first window hold it all")
@@ -49,7 +49,7 @@ func TestAStreamRegainsItsPaceOverALinkThatHasGrownLonger(t *testing.T) {
 	r := newRig(10 * time.Millisecond)
 	r.chat(time.Second)
 	for _, letter := range "ABCDEFGH" {
-		r.nodes[1].sayInLane(1, large(string(letter)))
+		r.nodes[1].sayInOrder(1, large(string(letter)))
 	}
 	r.Advance(45 * time.Millisecond)
 	r.delay = 70 * time.Millisecond
@@ -62,8 +62,8 @@ func TestALargeMessageSurvivesLostPiecesAndAcknowledgements(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		r := newRig(5 * time.Millisecond)
 		r.chat(time.Second)
-		r.nodes[1].sayInLane(1, large("A"))
-		r.nodes[1].sayInLane(1, "b")
+		r.nodes[1].sayInOrder(1, large("A"))
+		r.nodes[1].sayInOrder(1, "b")
 		for range 4000 {
 			r.nodes[1].mute = random.IntN(10) == 0
 			r.nodes[2].mute = random.IntN(10) == 0
@@ -77,7 +77,7 @@ func TestCopiesOfPiecesDeliverNothingAgain(t *testing.T) {
 	r := newRig(time.Millisecond)
 	r.chat(time.Second)
 	before := len(r.nodes[1].sent)
-	r.nodes[1].sayInLane(1, large("A"))
+	r.nodes[1].sayInOrder(1, large("A"))
 	r.Advance(tick)
 	for _, frame := range slices.Clone(r.nodes[1].sent[before:]) {
 		r.nodes[2].Receive(frame, Decoded{})
@@ -94,7 +94,7 @@ func TestAStreamThatCannotGoOnCountsAsLostAndFreesBothEnds(t *testing.T) {
 			r := newRig(10 * time.Millisecond)
 			r.chat(time.Second)
 			sentAt := r.nodes[1].Now()
-			r.nodes[1].sayInLane(1, large("A"))
+			r.nodes[1].sayInOrder(1, large("A"))
 			r.Advance(25 * time.Millisecond)
 			fault(r)
 			r.chat(3 * forgetPiecesAfter)
@@ -102,7 +102,7 @@ func TestAStreamThatCannotGoOnCountsAsLostAndFreesBothEnds(t *testing.T) {
 			require.True(t, r.nodes[1].LostSince(2, sentAt))
 			require.Nil(t, r.nodes[2].peers[1].in.pending)
 			r.nodes[2].deaf = false
-			r.nodes[1].sayInLane(1, large("B"))
+			r.nodes[1].sayInOrder(1, large("B"))
 			r.chat(time.Second)
 			require.Equal(t, "B", initials(t, r))
 		})

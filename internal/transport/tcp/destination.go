@@ -17,13 +17,13 @@ const (
 
 var errStillLookingUp = errors.New("the name servers have not answered yet")
 
-// A destination is an address that is dialed again and again, by one goroutine.
+// A destination is an endpoint that is dialed again and again, by one goroutine.
 //
 // Name servers can take many seconds, as when the first of them is down. So a look-up outlives the dial that began it,
 // and until it ends, dials go by the last answer.
 type destination struct {
-	address string
-	known   []net.IPAddr
+	endpoint
+	known []net.IPAddr
 	// pending is nil unless a look-up has been begun and its result has not been taken.
 	pending chan lookupResult
 }

@@ -31,7 +31,7 @@ func (n *Network) dial(ctx context.Context, to *destination) (*connection, error
 	}
 	self := n.advertised()
 	_ = socket.SetDeadline(time.Now().Add(ackTimeout)) // It fails only if the socket is closed.
-	if _, err := stream.Write(appendIntroduction(appendPreface(nil, self), nameOf(address))); err != nil {
+	if _, err := stream.Write(appendIntroduction(appendPreface(nil, self, to.channel), nameOf(address))); err != nil {
 		fail(err)
 		return nil, err
 	}
@@ -41,8 +41,8 @@ func (n *Network) dial(ctx context.Context, to *destination) (*connection, error
 	c := newConnection(open, fail, stream, nameOf(address))
 	c.preferred = self < address
 	c.dialedAt = time.Now()
-	n.register(address, c)
-	n.goroutines.Go(func() { n.readFrom(address, c, socket, stream) })
+	n.register(to.endpoint, c)
+	n.goroutines.Go(func() { n.readFrom(to.endpoint, c, socket, stream) })
 	return c, nil
 }
 
@@ -74,7 +74,7 @@ func (n *Network) accept(arrived *newcomer) error {
 		stream = tls.Server(arrived, n.tlsConfig())
 	}
 	_ = socket.SetDeadline(time.Now().Add(ackTimeout)) // It fails only if the socket is closed.
-	address, err := readPreface(stream)
+	from, err := readPreface(stream)
 	arrived.endHandshake()
 	arrived.room.endHandshake(arrived)
 	if err != nil {
@@ -91,13 +91,13 @@ func (n *Network) accept(arrived *newcomer) error {
 	}
 	_ = socket.SetDeadline(time.Time{})
 
-	if !mayClaim(stream, address) {
-		address = anonymous
+	if !mayClaim(stream, from.address) {
+		from.address = anonymous
 	}
 	c := newConnection(open, fail, stream, nameOf(self))
-	c.preferred = address < self
-	n.register(address, c)
-	n.readFrom(address, c, socket, stream)
+	c.preferred = from.address < self
+	n.register(from, c)
+	n.readFrom(from, c, socket, stream)
 	return context.Cause(open)
 }
 
@@ -134,8 +134,8 @@ func (n *Network) closeRevokedPeriodically() {
 }
 
 // readFrom receives frames until the connection fails, and then forgets it.
-func (n *Network) readFrom(address string, c *connection, socket net.Conn, stream io.Reader) {
-	defer n.unregister(address, c)
+func (n *Network) readFrom(from endpoint, c *connection, socket net.Conn, stream io.Reader) {
+	defer n.unregister(from, c)
 	c.readFrames(ackDelayingReader{stream, ackDelayer(socket)}, n.receive)
 }
 

@@ -3,7 +3,7 @@
 // Frames are like datagrams: they may be dropped, and those sent around a
 // reconnection may pass each other, but none is corrupted or delivered twice.
 //
-// Two nodes share one connection for both directions, so that TCP's acknowledgements ride on frames
+// Two lanes of two nodes share one connection for both directions, so that TCP's acknowledgements ride on frames
 // instead of being packets of their own. Either may dial it. If both have, they use the one that the
 // node with the lower address dialed, and the other is closed once it is found unused.
 //
@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/platform/buffers"
+	"github.com/millrace-io/millrace/internal/platform/lane"
 	"github.com/millrace-io/millrace/internal/platform/nap"
 )
 
@@ -45,6 +46,12 @@ const unusedAfter = 2 * time.Minute
 // anonymous stands for the address of a node that has not said or proved which it is.
 const anonymous = ""
 
+// An endpoint is a lane of another node, as one of this node's lanes reaches it.
+type endpoint struct {
+	address string
+	channel lane.Channel
+}
+
 // A Network is one node's end of its links. It is safe on any goroutine.
 type Network struct {
 	listener net.Listener
@@ -60,9 +67,9 @@ type Network struct {
 	goroutines sync.WaitGroup
 
 	mu    sync.Mutex
-	peers map[string]*peer
-	// connections has the open connections by the address of the far end, oldest first.
-	connections map[string][]*connection
+	peers map[endpoint]*peer
+	// connections has the open connections by their far ends, oldest first.
+	connections map[endpoint][]*connection
 	self        string
 	refused     func(address string)
 
@@ -91,9 +98,9 @@ func Listen(address string, mutual func() *tls.Config, receive func(frame []byte
 		lookUp:   net.DefaultResolver.LookupIPAddr,
 		logger:   logger,
 		inbound:  newInbound(),
-		peers:    make(map[string]*peer),
+		peers:    make(map[endpoint]*peer),
 
-		connections: make(map[string][]*connection),
+		connections: make(map[endpoint][]*connection),
 	}
 	// Firewalls and fault proxies tell nodes apart by their source address.
 	if local := listener.Addr().(*net.TCPAddr); !local.IP.IsUnspecified() {
@@ -141,27 +148,27 @@ func (n *Network) advertised() string {
 	return n.self
 }
 
-func (n *Network) register(address string, c *connection) {
+func (n *Network) register(to endpoint, c *connection) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.connections[address] = append(n.connections[address], c)
+	n.connections[to] = append(n.connections[to], c)
 }
 
-func (n *Network) unregister(address string, c *connection) {
+func (n *Network) unregister(to endpoint, c *connection) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.connections[address] = slices.DeleteFunc(n.connections[address], func(other *connection) bool { return other == c })
-	if len(n.connections[address]) == 0 {
-		delete(n.connections, address)
+	n.connections[to] = slices.DeleteFunc(n.connections[to], func(other *connection) bool { return other == c })
+	if len(n.connections[to]) == 0 {
+		delete(n.connections, to)
 	}
 }
 
-// connectionTo returns the best of the connections to an address, or nil.
-func (n *Network) connectionTo(address string) (best *connection) {
+// connectionTo returns the best of the connections to an endpoint, or nil.
+func (n *Network) connectionTo(to endpoint) (best *connection) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for _, c := range n.connections[address] {
-		if address != anonymous && c.ctx.Err() == nil && (best == nil || c.rank() >= best.rank()) {
+	for _, c := range n.connections[to] {
+		if to.address != anonymous && c.ctx.Err() == nil && (best == nil || c.rank() >= best.rank()) {
 			best = c
 		}
 	}
@@ -170,27 +177,27 @@ func (n *Network) connectionTo(address string) (best *connection) {
 
 // Send sends or queues a frame for the node at address, and never blocks. The caller must not
 // use the frame afterwards, because its memory is recycled.
-func (n *Network) Send(address string, frame []byte) {
+func (n *Network) Send(address string, channel lane.Channel, frame []byte) {
 	if len(frame) > maxFrameBytes {
 		n.logger.Error("dropped a frame that is too large", "peer", address, "bytes", len(frame), "limit", maxFrameBytes)
 		return
 	}
-	if p := n.peerAt(address); p != nil {
+	if p := n.peerAt(endpoint{address, channel}); p != nil {
 		p.send(frame)
 	}
 }
 
 // peerAt returns nil once the network has been closed.
-func (n *Network) peerAt(address string) *peer {
+func (n *Network) peerAt(to endpoint) *peer {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.peers == nil {
 		return nil
 	}
-	p := n.peers[address]
+	p := n.peers[to]
 	if p == nil {
-		p = n.startPeer(address)
-		n.peers[address] = p
+		p = n.startPeer(to)
+		n.peers[to] = p
 	}
 	p.used = true
 	return p
@@ -206,7 +213,11 @@ func (n *Network) onSent(frame []byte) {
 func (n *Network) Stats() (framesSent, bytesSent uint64, peers int) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.framesSent.Load(), n.bytesSent.Load(), len(n.connections)
+	addresses := map[string]bool{}
+	for to := range n.connections {
+		addresses[to.address] = true
+	}
+	return n.framesSent.Load(), n.bytesSent.Load(), len(addresses)
 }
 
 // Close drops the queued frames, and waits for running calls of receive to return.
@@ -228,10 +239,10 @@ func (n *Network) closeUnusedPeriodically() {
 func (n *Network) closeUnused() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for address, p := range n.peers {
+	for to, p := range n.peers {
 		if !p.used {
 			p.stop()
-			delete(n.peers, address)
+			delete(n.peers, to)
 		}
 		p.used = false
 	}

@@ -18,7 +18,7 @@ const (
 	watchFor = 500 * time.Millisecond
 )
 
-// A peer is the goroutine that sends to one address, over one connection after another.
+// A peer is the goroutine that sends to one endpoint, over one connection after another.
 type peer struct {
 	network *Network
 	destination
@@ -33,9 +33,9 @@ type peer struct {
 	idleOn atomic.Pointer[connection]
 }
 
-func (n *Network) startPeer(address string) *peer {
+func (n *Network) startPeer(to endpoint) *peer {
 	ctx, stop := context.WithCancel(n.ctx)
-	p := &peer{network: n, destination: destination{address: address}, queue: newQueue(), stop: stop, started: time.Now()}
+	p := &peer{network: n, destination: destination{endpoint: to}, queue: newQueue(), stop: stop, started: time.Now()}
 	p.sentAt.Store(int64(-watchFor))
 	n.goroutines.Go(func() { p.run(ctx) })
 	return p
@@ -68,7 +68,7 @@ func (p *peer) run(ctx context.Context) {
 // acknowledged anything on it. The error is nil if all that was sent has arrived.
 func (p *peer) connectAndSend(ctx context.Context) (worked bool, err error) {
 	n := p.network
-	c := n.connectionTo(p.address)
+	c := n.connectionTo(p.endpoint)
 	if c == nil {
 		c, err = n.dial(ctx, &p.destination)
 		if errors.Is(err, syscall.ECONNREFUSED) {
@@ -79,7 +79,7 @@ func (p *peer) connectAndSend(ctx context.Context) (worked bool, err error) {
 		}
 	}
 	for p.awaitFrames(ctx, c) {
-		c = cmp.Or(n.connectionTo(p.address), c)
+		c = cmp.Or(n.connectionTo(p.endpoint), c)
 		if c.retire() {
 			return true, context.Cause(c.ctx)
 		}
@@ -108,7 +108,7 @@ func (p *peer) send(frame []byte) {
 	// The goroutine stops being idle before it takes a frame, so these two must be read in this order.
 	if p.queue.empty(now) {
 		c := p.idleOn.Load()
-		if c != nil && c == p.network.connectionTo(p.address) && !c.isDoubtful() && c.sendNow(frame, p.network.onSent) {
+		if c != nil && c == p.network.connectionTo(p.endpoint) && !c.isDoubtful() && c.sendNow(frame, p.network.onSent) {
 			p.sentAt.Store(int64(now.Sub(p.started)))
 			return
 		}

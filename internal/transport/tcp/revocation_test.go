@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/platform/lane"
 	"github.com/millrace-io/millrace/internal/security/certs"
 	"github.com/millrace-io/millrace/internal/testing/short"
 )
@@ -26,7 +27,7 @@ func TestARevokedCertificateLosesItsOpenLinkAndGetsNoOther(t *testing.T) {
 	require.NoError(t, err)
 
 	to := listenWithTLS(t, "127.0.0.1", member.Config())
-	listenWithTLS(t, "127.0.0.1", revoked.Config()).Send(to.Address(), []byte("hello"))
+	listenWithTLS(t, "127.0.0.1", revoked.Config()).Send(to.Address(), lane.Trunk, []byte("hello"))
 	<-to.inbox
 	require.NoError(t, authority.Revoke(filepath.Join(other, certs.NodeFile)))
 	require.Eventually(t, func() bool {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/platform/lane"
 	"github.com/millrace-io/millrace/internal/security/certs"
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
@@ -57,7 +58,7 @@ func carries(t *testing.T, from, to *tls.Config) bool {
 		t.Cleanup(n.Close)
 		return n
 	}
-	open(from, slog.New(slog.NewTextHandler(failed, nil))).Send(open(to, nil).Address(), []byte("hello"))
+	open(from, slog.New(slog.NewTextHandler(failed, nil))).Send(open(to, nil).Address(), lane.Trunk, []byte("hello"))
 	select {
 	case <-arrived:
 		return true
@@ -109,9 +110,9 @@ func TestANodeCannotClaimTheFramesOfAnotherHost(t *testing.T) {
 	for claimed, believed := range map[string]bool{"127.0.0.1:1": true, "elsewhere:1": false} {
 		other := open()
 		other.Advertise(claimed)
-		other.Send(member.Address(), []byte("hello"))
+		other.Send(member.Address(), lane.Trunk, []byte("hello"))
 		next(t, arrived)
-		require.Equal(t, believed, member.connectionTo(claimed) != nil, claimed)
+		require.Equal(t, believed, member.connectionTo(endpoint{address: claimed}) != nil, claimed)
 	}
 }
 

@@ -9,10 +9,11 @@ import (
 	"math"
 
 	"github.com/millrace-io/millrace/internal/platform/buffers"
+	"github.com/millrace-io/millrace/internal/platform/lane"
 )
 
-// The end that dials sends the preface and its own address. From then on both ends send records. A
-// record is a frame after a header, or a header alone. The header has:
+// The end that dials sends a preface and its own address, and then its own lane and the other's, unless it dials a trunk.
+// From then on both ends send records. A record is a frame after a header, or a header alone. The header has:
 //
 //   - Four bytes with the frame's weight, which is its length plus one, or zero if there is no frame.
 //   - Four bytes with its CRC-32C. TCP's own checksum is too weak for bytes that replicas will store.
@@ -21,6 +22,7 @@ import (
 // Each end's first record is an introduction, which is a header alone with a name in place of the checksum; see introduction.go.
 const (
 	preface     = "millrace link 2\n"
+	lanePreface = "millrace lane 2\n"
 	headerBytes = 16
 	// bufferBytes lets all but a large frame pass in one system call, with its header.
 	bufferBytes = 64 << 10
@@ -35,26 +37,34 @@ var (
 )
 
 // appendPreface leaves out an address that is too long, so that the connection is used one way only.
-func appendPreface(dst []byte, address string) []byte {
+func appendPreface(dst []byte, address string, c lane.Channel) []byte {
 	if len(address) > math.MaxUint8 {
 		address = anonymous
 	}
-	dst = append(dst, preface...)
-	dst = append(dst, byte(len(address)))
-	return append(dst, address...)
+	if c == lane.Trunk {
+		return append(append(append(dst, preface...), byte(len(address))), address...)
+	}
+	dst = append(append(append(dst, lanePreface...), byte(len(address))), address...)
+	return append(dst, byte(c.Local), byte(c.Remote))
 }
 
-func readPreface(r io.Reader) (address string, err error) {
+// readPreface returns the end that has dialed.
+func readPreface(r io.Reader) (from endpoint, err error) {
 	var got [len(preface) + 1]byte
 	if _, err := io.ReadFull(r, got[:]); err != nil {
-		return "", err
+		return from, err
 	}
-	if string(got[:len(preface)]) != preface {
-		return "", errNotANode
+	kind := string(got[:len(preface)])
+	if kind != preface && kind != lanePreface {
+		return from, errNotANode
 	}
 	text := make([]byte, got[len(preface)])
 	_, err = io.ReadFull(r, text)
-	return string(text), err
+	var lanes [2]byte
+	if err == nil && kind == lanePreface {
+		_, err = io.ReadFull(r, lanes[:])
+	}
+	return endpoint{string(text), lane.Channel{Remote: lane.ID(lanes[0]), Local: lane.ID(lanes[1])}}, err
 }
 
 func weight(frame []byte) uint64 { return uint64(len(frame)) + 1 }
