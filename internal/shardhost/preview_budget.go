@@ -6,14 +6,14 @@ import (
 )
 
 const (
-	// A unit of a preview's work is paid for by a rest of previewRest, which keeps previews to a fifth of the control loop.
+	// A unit of a preview's work is paid for by a rest of previewRest, which keeps previews to a fifth of the loop.
 	previewRest = 50 * time.Nanosecond
 	// The previews of one process may be processBurst ahead of their rest, and those of all processes nodeBurst.
 	processBurst, nodeBurst = 100 * time.Millisecond, 400 * time.Millisecond
 )
 
-// A PreviewBudget bounds the time that a node spends on previews of starts; see startGate. All its shards share one, because
-// they share the control loop, to which it belongs. The processes that use it get equal parts.
+// A PreviewBudget bounds the time that a lane spends on previews of starts; see startGate. All its shards share one, because
+// they share its loop, to which it belongs. The processes that use it get equal parts.
 type PreviewBudget struct {
 	// restedAt is when all previews so far have been paid for.
 	restedAt time.Duration

@@ -37,7 +37,7 @@ type Runtime interface {
 type Kind int
 
 const (
-	// Control loops handle messages and timers. They keep the node's deadlines, so they never use the disk.
+	// Control loops handle messages and timers, and a node has one for each lane. They keep the node's deadlines, so they never use the disk.
 	Control Kind = iota
 	// Apply loops run a state machine, and may wait for reads.
 	Apply

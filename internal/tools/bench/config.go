@@ -37,6 +37,8 @@ type Config struct {
 	// ServerCores counts the cores of a running cluster, which it cannot be asked.
 	ServerCores int
 	Protocol    string
+	// Connections is how many the generator has to each node. Zero is one for every four of its cores.
+	Connections int
 	// ClockSkew is how far the nodes' clocks may be ahead of the generator's.
 	ClockSkew time.Duration
 

@@ -56,7 +56,7 @@ func (d *restEndpoint) totals(ctx context.Context) (totals, error) {
 func (r *run) readTotals() totals {
 	since := time.Now()
 	for pause := firstPause; ; {
-		d := newRESTEndpoint(r.servers.login, r.servers.http[r.anyNode()])
+		d := newRESTEndpoint(r.servers.login, r.servers.http[r.nodeOf(r.anyNode())])
 		counted, err := d.totals(r.ctx)
 		d.Close()
 		if err == nil {

@@ -48,7 +48,7 @@ func (r *run) keepAsking(m *meter, k kind, gap time.Duration, endpoints []*restE
 	defer unanswered.Wait()
 	for planned := m.Start; planned.Sub(m.Start) < m.Duration && r.sleepUntil(planned); planned = planned.Add(gap) {
 		unanswered.Go(func() {
-			err := question(endpoints[r.anyNode()])
+			err := question(endpoints[r.nodeOf(r.anyNode())])
 			m.firstAttempt(k, planned, err)
 			if err == nil {
 				m.answered(k, planned)
