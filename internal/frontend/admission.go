@@ -6,7 +6,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// Raft's messages share the control loop with clients' requests, so nothing of a client's may be posted
+// Raft's messages share their loops with clients' requests, so nothing of a client's may be posted
 // there before it has been weighed. A request that is one call to a shard is weighed as that call. These
 // bound the others, in the units of weigh. Those that go on to make reads leave a part of maxReadLoad to the rest.
 const (

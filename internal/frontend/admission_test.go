@@ -10,9 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
+	"github.com/millrace-io/millrace/internal/platform/lane"
 	"github.com/millrace-io/millrace/internal/platform/loop/looptest"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/transport/router"
 )
 
 // A countingLoop runs its timers, and only counts what is posted to it.
@@ -35,7 +37,7 @@ func stalledFrontend(t *testing.T) (*Frontend, *countingLoop) {
 	require.NoError(t, err)
 	cache.Add(0, []*record.Change{catalog.Found(1, []*record.Member{{PeerAddress: "node", Cores: 1}})})
 	disk.Advance(time.Second)
-	return New(Config{Runtime: l, Loop: l, Background: disk, Catalog: cache, Logger: slog.New(slog.DiscardHandler)}), l
+	return New(Config{Runtime: l, Loop: l, Lanes: []Lane{{Loop: l}}, LaneOf: func(router.Address) lane.ID { return 0 }, Background: disk, Catalog: cache, Logger: slog.New(slog.DiscardHandler)}), l
 }
 
 func awaitRequest() *api.Request {

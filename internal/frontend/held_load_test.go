@@ -14,7 +14,7 @@ import (
 func TestHeldWritesAreBoundedByRefusingNewOnes(t *testing.T) {
 	// The loop never runs, so every call that is not refused stays under way.
 	clock := new(looptest.Manual)
-	calls := newCaller(&core{Config: Config{Runtime: clock, Loop: new(looptest.Manual)}})
+	calls := newCaller(&core{Config: Config{Runtime: clock}}, new(bounds), Lane{Loop: new(looptest.Manual)})
 	body := make([]byte, 1<<20)
 	var held []*call
 	holdUntilRefused := func(kind wire.Call_Kind) {
@@ -47,7 +47,7 @@ func TestHeldWritesAreBoundedByRefusingNewOnes(t *testing.T) {
 }
 
 func TestOnlyASmallEnvelopeWaitsForAShardThatIsDown(t *testing.T) {
-	calls := newCaller(&core{Config: Config{Runtime: new(looptest.Manual), Loop: new(looptest.Manual)}})
+	calls := newCaller(&core{Config: Config{Runtime: new(looptest.Manual)}}, new(bounds), Lane{Loop: new(looptest.Manual)})
 	for size, waits := range map[int]bool{1 << 10: true, 60 << 10: false} {
 		c := newCall(nil)
 		c.isEnvelope = true

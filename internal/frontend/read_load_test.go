@@ -14,7 +14,7 @@ import (
 func TestReadsThatWaitLeaveRoomForStarts(t *testing.T) {
 	// The loop never runs, so every call that is not refused stays under way.
 	clock := new(looptest.Manual)
-	calls := newCaller(&core{Config: Config{Runtime: clock, Loop: clock}})
+	calls := newCaller(&core{Config: Config{Runtime: clock}}, new(bounds), Lane{Loop: clock})
 	body := make([]byte, 1<<20)
 	refused := map[wire.Call_Kind]int{}
 	send := func(kind wire.Call_Kind) {

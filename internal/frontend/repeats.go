@@ -114,7 +114,7 @@ func (p *possibleRepeat) answered(response *api.Response) {
 		Deadline: f.Runtime.Now() + lookUpTimeout,
 		Done:     func(reply *wire.Reply) { p.lookedUp(cmd.Slot, response, reply.GetResponse()) },
 	}
-	f.Loop.Post(func() { f.Router.Send(lookUp) })
+	f.route(lookUp)
 }
 
 // lookedUp tells the client what was found, which is nil if the leader did not answer.
@@ -127,7 +127,7 @@ func (p *possibleRepeat) lookedUp(slot uint32, refusal, found *api.Response) {
 	case found.Code == api.Code_UNKNOWN:
 		// The message starts nothing, or the start is stored and its answer waits for its signal waits to open.
 		// Either way the command is like any other write to a live instance.
-		p.frontend.calls.send(router.Slot(slot), wire.Call_WRITE, p.command, p.deadline, p.done)
+		p.frontend.send(router.Slot(slot), wire.Call_WRITE, p.command, p.deadline, p.done)
 	default:
 		p.done(found)
 	}

@@ -24,7 +24,7 @@ type retried interface {
 }
 
 // A retryQueue holds the calls of one flow that one shard has had no room for, and tries them again
-// a few at a time; see flow.RetryWindow. It belongs to the control loop.
+// a few at a time; see flow.RetryWindow. It belongs to one lane.
 type retryQueue struct {
 	clock interface{ Now() time.Duration }
 	loop  loop.Loop

@@ -11,6 +11,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/model/dmn"
+	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/platform/lru"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -168,11 +169,11 @@ func (c *LocalCache) Model(key uint64) *record.Model {
 	return model
 }
 
-// FetchModel is Model for the control loop, on which it calls done.
-func (c *LocalCache) FetchModel(key uint64, done func(*record.Model)) {
+// FetchModel is Model for a loop that must not wait for the disk, on which it calls done.
+func (c *LocalCache) FetchModel(key uint64, on loop.Loop, done func(*record.Model)) {
 	c.reader.Post(func() {
 		model := c.Model(key)
-		c.control.Post(func() { done(model) })
+		on.Post(func() { done(model) })
 	})
 }
 
