@@ -49,6 +49,7 @@ func (h electionWatch) WithAttrs(attrs []slog.Attr) slog.Handler {
 }
 
 func (h electionWatch) Handle(ctx context.Context, r slog.Record) error {
+	h.world.logged[r.Message]++
 	// A replica recovers from a panic, so only its log shows one.
 	if r.Message == replica.PanicMessage && !h.world.expectsPanics {
 		var details []string

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/millrace-io/millrace/internal/engine"
+	"github.com/millrace-io/millrace/internal/platform/lane"
 )
 
 // The node's defaults.
@@ -22,6 +23,8 @@ type plan struct {
 	// joinList is how many of the first nodes are named in --join.
 	joinList int
 	cores    uint32
+	// lanes, if not zero, is the count of every node. Otherwise each start draws one.
+	lanes lane.Count
 	// timePerWork is how long a node takes for one unit of the meter's work.
 	timePerWork time.Duration
 	// workPerRowByte is what a follower spends on each byte of a write set, and workPerFrameByte what any node spends on each that it receives.

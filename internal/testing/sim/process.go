@@ -173,6 +173,8 @@ type serial struct {
 	// scheduled says that a step is in the event queue, or stalled by a pause.
 	scheduled bool
 	stepFunc  func()
+	// stalledUntil is when a loop that a script holds up runs again.
+	stalledUntil time.Duration
 
 	// A Sync loop runs as a task, which can be busy with the disk in mid-function.
 	task    *task
@@ -221,6 +223,10 @@ func (l *serial) step() {
 	}
 	if l.pauses > 0 {
 		l.stalled = append(l.stalled, l)
+		return
+	}
+	if l.now < l.stalledUntil {
+		l.after(l.stalledUntil-l.now, l.stepFunc)
 		return
 	}
 	if len(l.queue) == 0 && l.task == nil {

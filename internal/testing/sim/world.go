@@ -53,6 +53,8 @@ type world struct {
 	clients
 	history   record.Record
 	elections []election
+	// logged counts the nodes' log lines by their messages.
+	logged map[string]int
 	// handOverWaiters are called at the next hand-over, and sealed has the groups that have had
 	// theirs.
 	handOverWaiters []func(handOver)
@@ -65,7 +67,7 @@ type world struct {
 // simulate starts a cluster and runs script as a task, until that returns or
 // something fails. Logs are written only if there is somewhere to write them.
 func simulate(t *testing.T, p plan, logs io.Writer, script func(*world)) *world {
-	w := &world{plan: p, byAddress: map[string]*node{}, sealed: map[uint64]bool{}, trace: xxhash.New()}
+	w := &world{plan: p, byAddress: map[string]*node{}, sealed: map[uint64]bool{}, logged: map[string]int{}, trace: xxhash.New()}
 	w.opened = p.onLoopback // Such nodes get no order to found.
 	w.rand = rand.New(rand.NewPCG(p.seed, 1))
 	w.logger = slog.New(electionWatch{Handler: w.newLogger(logs).Handler(), world: w})
