@@ -160,6 +160,20 @@ func planted(rec *Record, clean *verdict) bool {
 			r.Own[key] = slices.Insert(r.Own[key], int(e.Version), more)
 		}
 	}
+	// escape makes a suspended instance throw to a new parent. What follows at once is added to the journal of the parent or of the thrower.
+	escape := func(inParent, inThrower []Event) func(*Record) {
+		return func(r *Record) {
+			_, key, e := own(r, "intake", "suspend")
+			parent := append([]Event{{Type: "INSTANCE_STARTED"}}, inParent...)
+			thrower := append([]Event{{Type: "CALL_RECEIVED", Key: key + 1}, {Type: "THROWN_TO_PARENT"}}, inThrower...)
+			for _, h := range [][]Event{parent, thrower} {
+				for i := range h {
+					h[i].Version, h[i].Time = int64(i+1), e.Time-ms
+				}
+			}
+			r.Own[key+1], r.Own[key] = parent, slices.Insert(r.Own[key], int(e.Version), thrower...)
+		}
+	}
 	if len(rec.Stories) > 0 && *storyNames == "all" {
 		plants = append(plants, []struct {
 			what, rule string
@@ -209,6 +223,8 @@ func planted(rec *Record, clean *verdict) bool {
 			}},
 			{"a suspended instance threw a signal", "suspension-ignored", add("held", "suspend", func(_ *Story, e *Event) { e.Type, e.RequestID = "SIGNAL_THROWN", "" })},
 			{"a suspended instance completed", "suspension-ignored", vanish("intake", "resume")},
+			{"a parent caught the error of a suspended child", "suspension-ignored", escape([]Event{{Type: "ERROR_CAUGHT"}}, nil)},
+			{"a suspended child's throw came back", "suspension-ignored", escape(nil, []Event{{Type: "THROW_RETURNED"}})},
 			{"a held step was never released", "held-step-lost", func(r *Record) {
 				strike(r, "SIGNAL_RECEIVED", "xlisten.xheld-listener", erase)
 				strike(r, "ELEMENT_COMPLETED", "xship.xheld-before", erase)

@@ -22,6 +22,7 @@ func suspensionModels() []string {
 		process("xheld-before", row(none, a, tag("task", "xship", "", ""))),
 		process("xheld-child", row(none, a, calls("xleg", "xheld-callee"))),
 		process("xheld-callee", row(none, b, job("xpack", "xjob"))),
+		process("xheld-error", row(none, calls("xcall", "xfailing")), row(boundary("xoops", "xcall", true, "<errorEventDefinition/>"), tag("task", "xmend", "", ""))),
 		process("xheld-loop", row(none, tag("exclusiveGateway", "xmerge", "", ""), a, work, ref("xmerge"))),
 	}
 }
@@ -58,12 +59,15 @@ var suspensionKinds = map[string]storyKind{
 		v.takenInSuspension(s, s.Calls[2], s.one("next"))
 	}},
 
-	// A message leads a suspended instance to a throw, to an element that the operator has named, to a new child, or round a loop.
-	"held": {4, "throw before child loop", func(s *Story) {
+	// A message leads a suspended instance to a throw, to an element that the operator has named, to a new child, round a loop, or to an error for its parent.
+	"held": {4, "throw before child loop error", func(s *Story) {
 		if s.Variant == "throw" {
 			s.start("listener", "xheld-listener", nil)
 		}
 		key := s.start("start", "xheld-"+s.Variant, nil)
+		if s.Variant == "error" {
+			key = s.wait(key, "CHILD")
+		}
 		body := object{}
 		if s.Variant == "before" {
 			body["holdBefore"] = []string{"xship.xheld-before"}
@@ -103,6 +107,10 @@ var suspensionKinds = map[string]storyKind{
 			if p := v.taken(s.one("next")); p != nil {
 				v.noJobsBetween(s, p.instance)
 			}
+		case "error":
+			caught := events(v.journal(s), "ERROR_CAUGHT", "")
+			v.need("held-step-lost", len(caught) == 1, v.about(s, "its error was caught %d times", len(caught)))
+			v.need("suspension-ignored", len(caught) == 0 || caught[0].Time >= resumed, v.about(s, "its error was caught before %v", s.one("resume")))
 		case "loop":
 			for _, c := range s.all("next") {
 				v.need("loop-lost-message", v.taken(c) != nil || !v.calm(s.Began, s.Ended), v.about(s, "%v expired in line for a suspended loop", c))
@@ -140,13 +148,13 @@ func (v *verdict) suspensions(journals map[uint64][]Event) {
 			if !suspended {
 				continue
 			}
-			leaves := e.Type == "TIMER_FIRED" || e.Type == "SIGNAL_THROWN" ||
-				(e.Type == "INSTANCE_COMPLETED" || e.Type == "THROWN_TO_PARENT") && !parentIsSuspended(journals, h, e.Time)
+			leaves := e.Type == "TIMER_FIRED" || e.Type == "SIGNAL_THROWN" || e.Type == "INSTANCE_COMPLETED" && !parentIsSuspended(journals, h, e.Time)
 			v.need("suspension-ignored", !leaves, f("%d v%d: %s while suspended", key, e.Version, e.Type))
 			v.need("suspended-input-waits", hasOldRules() || !strings.HasPrefix(e.Type, "INPUT_"), f("%d v%d: %s", key, e.Version, e.Type))
 		}
 		v.queuedInputs(key, h)
 	}
+	v.heldThrows(journals)
 }
 
 // parentIsSuspended reports whether the caller of an instance was suspended at some moment in a millisecond. It believes that of one that is gone.
