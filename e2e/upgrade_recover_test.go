@@ -22,7 +22,8 @@ type doomedCell struct {
 	lost     []*localcluster.Node
 	lostIDs  []string
 	// operator is where commands go.
-	operator endpoint
+	operator     endpoint
+	operatorNode *localcluster.Node
 }
 
 func foundDoomedCell(t *testing.T, nodes int, flags ...string) *doomedCell {
@@ -33,7 +34,7 @@ func foundDoomedCell(t *testing.T, nodes int, flags ...string) *doomedCell {
 	for _, n := range c.Nodes {
 		switch id := c.endpoint(n.Index).cluster().Self; {
 		case nodes > 3 && slices.Contains(picture.CatalogReplicas, id):
-			c.operator = c.endpoint(n.Index)
+			c.operatorNode = n
 		case len(c.lost) < 2:
 			c.lost = append(c.lost, n)
 			c.lostIDs = append(c.lostIDs, fmt.Sprint(id))
@@ -42,8 +43,9 @@ func foundDoomedCell(t *testing.T, nodes int, flags ...string) *doomedCell {
 		}
 	}
 	if nodes == 3 {
-		c.operator = c.endpoint(c.survivor.Index)
+		c.operatorNode = c.survivor
 	}
+	c.operator = c.endpoint(c.operatorNode.Index)
 	return c
 }
 
@@ -53,6 +55,13 @@ func (c *doomedCell) upgradeAllBut(left ...*localcluster.Node) {
 			c.replace(n, binary, n.Flags...)
 		}
 	}
+}
+
+// beginToUpgrade does not wait for the last node, which is not ready before the switch.
+func (c *doomedCell) beginToUpgrade(last *localcluster.Node) {
+	require.NoError(c.t, last.Stop())
+	last.Binary = binary
+	require.NoError(c.t, last.Start())
 }
 
 func (c *doomedCell) lose() {
@@ -98,6 +107,22 @@ func TestAnUpgradeDoesNotSwitchWhileAShardHasNoQuorum(t *testing.T) {
 	}
 }
 
+// Nobody is given up here, so no move begins, and only the catalog's check of the shards can hold the switch back.
+func TestAnUpgradeWaitsForShardsThatLostTheirQuorumAfterTheirNodesWereUpgraded(t *testing.T) {
+	t.Parallel()
+	c := foundDoomedCell(t, 6, "--replace-after", "0")
+	c.upgradeAllBut(c.operatorNode)
+	await(t, "the catalog lists the upgraded nodes", func() bool {
+		behind := slices.DeleteFunc(c.operator.cluster().Nodes, func(n rest.Node) bool { return n.ClusterVersion == record.ClusterVersion })
+		return len(behind) == 1
+	})
+	c.lose()
+	c.beginToUpgrade(c.operatorNode)
+	await(t, "the catalog holds the switch back", func() bool { return c.anyLogHas("waits for shards that are down") })
+	require.False(t, c.anyLogHas("preparing to hand over"))
+	c.requireRecovery()
+}
+
 func TestASurvivorIsRecoveredInTheMiddleOfAnUpgradesSwitch(t *testing.T) {
 	t.Parallel()
 	for _, story := range []struct {
@@ -112,9 +137,7 @@ func TestASurvivorIsRecoveredInTheMiddleOfAnUpgradesSwitch(t *testing.T) {
 		t.Run(fmt.Sprintf("%+v", story), func(t *testing.T) {
 			c := foundDoomedCell(t, story.nodes)
 			c.upgradeAllBut(c.survivor)
-			require.NoError(t, c.survivor.Stop())
-			c.survivor.Binary = binary
-			require.NoError(t, c.survivor.Start())
+			c.beginToUpgrade(c.survivor)
 			await(t, "a node has logged: "+story.step, func() bool { return c.anyLogHas(story.step) })
 			c.lose()
 			if story.reboots {
