@@ -42,7 +42,7 @@ The comparison of 2,000 random clusters with a46fcb10's own resumption differed 
 | 4 | Another instance takes a shared message. |
 | 1 | A random number. |
 | 2 | A wait behind a timer now gets a signal since its due time. |
-| 5 | Not proved. In three (seeds 148, 1408 and 1564) a signal is no longer taken, and in two (1572 and 1896) an instance gets further. The three seem to have had a request or an envelope under way when they were stored. With acknowledged inputs, the shape of the first two held on real nodes. |
+| 5 | Not proved here, but [later](2027-01-10-five-upgraded-clusters.md). In three (seeds 148, 1408 and 1564) a signal is no longer taken, and in two (1572 and 1896) an instance gets further. The three seem to have had a request or an envelope under way when they were stored. With acknowledged inputs, the shape of the first two held on real nodes. |
 
 A script sorted the first four rows by their symptoms.
 

@@ -37,7 +37,7 @@ They ran with two or three cases to each set of cores, on a busy machine.
 | `TestANodeThatHasMissedEverySwitchOfAnUpgradeFollows` | [A bug](../bugs/2027-01-10-absent-node-stops-at-second-switch.md), mended. |
 | `TestEveryRouteWorks`, and the test of the alerts' metrics | Two new routes had no test, and a new metric was missing on nodes without credentials. Both are mended. |
 | `.ci/run` at 9cfdb5ce: one subtest of `TestKafkaStartsAcrossDeployments` | A restarted `connect` found its port taken. The test's rig had drawn that from the kernel's range, and now gives each program a port of its own outside it. |
-| `.ci/run` at edf26515, and `make test-e2e` on a quiet machine: `TestAnUpgradeDoesNotSwitchWhileAShardHasNoQuorum/6_nodes` | The cluster did not switch, as it must not, but the line that the test awaits never came. We first blamed the load, wrongly. Both times the catalog's lead moved, so the two dead nodes were given up 3 s apart, and moves began and held the switch back first. The test now accepts that reason too, which nobody else has checked. |
+| `.ci/run` at edf26515, and `make test-e2e` on a quiet machine: `TestAnUpgradeDoesNotSwitchWhileAShardHasNoQuorum/6_nodes` | The cluster did not switch, as it must not, but the line that the test awaits never came. We first blamed the load, wrongly. Both times the catalog's lead moved, so the two dead nodes were given up 3 s apart, and moves began and held the switch back first. The test now accepts that reason too, which [made it weaker](2027-01-10-review-of-three-tests.md). |
 | The reproductions of wide-migration-stalls-shard, steer-id-shared-by-callers, own-queues-crowded-out and moved-keys-never-found | The machine was frozen for 20 s to 3 minutes during each. Each held when it was run again. `a46fcb10` failed the first during another freeze. |
 
 ## The promises, after the last fix
@@ -49,7 +49,7 @@ Two runs of `promisecheck -procs 1 -node-flags '--cores 1 --memory 768MiB' -ball
 | Further flags | What broke | Verdict |
 |---|---|---|
 | `-seed 7310 -nodes 5 -grow 2 -duration 5m -faults harsh -fence 5s -rate 5 -story-rate 10` | `one-bad-disk-waits` once, and five timers up to 113 s late | All fell in one episode, in which a node lost its log, another rebooted, and their shards waited and said why. By that message it is the known lost-disk-beside-reboot. It was not repeated. |
-| `-seed 7313 -nodes 4 -grow 2 -duration 4m -faults plain -aim -rate 3 -story-rate 4 -audit 5` | `suspension-ignored` twice, for `THROWN_TO_PARENT`. That rule's three planted violations were then reported as missed. | The rule is wrong. That event only opens a wait, and each parent caught the throw in the millisecond of the child's resumption. The rule should judge the parent's catch, and has not been changed yet. |
+| `-seed 7313 -nodes 4 -grow 2 -duration 4m -faults plain -aim -rate 3 -story-rate 4 -audit 5` | `suspension-ignored` twice, for `THROWN_TO_PARENT`. That rule's three planted violations were then reported as missed. | The rule is wrong. That event only opens a wait, and each parent caught the throw in the millisecond of the child's resumption. The rule [now judges the parent's catch](2027-01-10-review-of-three-tests.md). |
 
 ## What is open
 
@@ -57,7 +57,6 @@ The README lists the losses and wrong answers. Beyond those:
 
 - One time for the cluster has prices that `a46fcb10` did not have: blackout-needs-catalog, timers-wait-for-both-times, frozen-leader-stamps-old-time, and journal times that are up to 2 s off for hours after a step of the clocks.
   One idea would let the time follow quickly. The keeper announces a forward offset that takes effect after `KeptUntil`, and a node widens its upper end quickly only once that has run out.
-- Five of 2,000 clusters that `a46fcb10` stored with suspended instances end otherwise after the upgrade, without a proved cause. In three, a signal is no longer taken.
 - After a restore, overdue timers fire before clients can resend. The Kafka export cannot take back an erased instance's records.
 - A job stream [starts slowly](../2027-01-10-stream-window.md#prices), and anchored patterns reach the budget of steps three to five times sooner on text with a final line end.
 - These have had no independent check: the limit on starts beside a slow follower, the waits of the upgrade for clocks and for old repeats, and most of the checks' own fixes.
