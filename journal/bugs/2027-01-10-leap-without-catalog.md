@@ -17,4 +17,7 @@ So the shard also keeps how far its clocks were known to be ahead. It forgets th
 
 **Price.** After such a gap, a shard with wrong clocks whose nodes restart during an outage of the catalog refuses these messages too, until the catalog is back.
 
+**A test that had to change.** `TestARebootedSiteWaitsForTheTimeAndGetsItFromAnyNode` read the shard's time off a message with an hour to live, just after such a jump. Its clocks happened to be wrong, but its shard
+sees the same as one whose clocks are right and which has woken first. It now reads the time off a message without a time to live, within the same second, and requires the refusal too.
+
 **Test.** `TestNoMessageGetsATimeToLiveWhileALeapOfTheClocksAwaitsTheCatalog` in `internal/testing/sim/one_time_steps_test.go`.
