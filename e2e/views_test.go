@@ -3,11 +3,13 @@ package e2e
 import (
 	"fmt"
 	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/tools/bench"
 )
 
 func search[Page any](d endpoint, what string, filter object) Page {
@@ -145,6 +147,14 @@ func TestTheScenariosBeyondTheMainJobGetRightAnswers(t *testing.T) {
 	for _, scenario := range []string{"early", "chain", "mixed"} {
 		require.Regexp(t, `\ncompleted +[1-9]`, d.run("bench", scenario, "--rate", "60", "--duration", "1s", "--residents", "0"))
 	}
+}
+
+func TestTheBenchmarksWorkersTakeTheirWorkTime(t *testing.T) {
+	t.Parallel()
+	output := found(t, 1).endpoint(0).run("bench", "chain", "--work-time", "50ms", "--rate", "60", "--duration", "1s", "--residents", "0", "--json")
+	report := decode[bench.Report](t, output[strings.Index(output, "{"):])
+	require.Zero(t, report.Wrong)
+	require.GreaterOrEqual(t, report.HalfRateP50Ms, 490.0, "ten tasks")
 }
 
 func TestTheBenchmarksOfOrdersFindOneAndChangeAll(t *testing.T) {

@@ -106,6 +106,7 @@ func scenarioCommand(s bench.Scenario) *cobra.Command {
 	f.Float64Var(&cfg.Rate, "rate", 0, "arrivals a second, from all generators together (default: search for the score)")
 	f.Float64Var(&cfg.Guess, "guess", 0, "a rate near the score's, which shortens the search")
 	f.DurationVar(&cfg.Duration, "duration", s.Duration, "how long the rate is held")
+	f.DurationVar(&cfg.WorkTime, "work-time", 0, "how long a worker takes for each job of a measured instance")
 	f.Uint64Var(&cfg.Seed, "seed", 1, "decides the arrivals, ports and variables")
 	f.TimeVar(&cfg.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "when the clock starts, in RFC 3339 (default: after loading)")
 	if s.Timers > 0 {

@@ -39,6 +39,8 @@ type Config struct {
 	Protocol    string
 	// Connections is how many the generator has to each node. Zero is one for every four of its cores.
 	Connections int
+	// WorkTime is how long a worker takes for a job of a measured instance.
+	WorkTime time.Duration
 	// ClockSkew is how far the nodes' clocks may be ahead of the generator's.
 	ClockSkew time.Duration
 
@@ -76,6 +78,8 @@ func (c Config) validate() error {
 		return fmt.Errorf("--protocol is %s, %s or %s, not %q", Stream, REST, Zeebe, c.Protocol)
 	case c.NodeCores < 0:
 		return errors.New("--node-cores cannot be negative")
+	case c.WorkTime < 0 || c.WorkTime > mostWorkTime:
+		return fmt.Errorf("--work-time is from 0 to %s", mostWorkTime)
 	case c.Rate < 0 || c.Guess < 0 || c.Residents < 0 || c.Timers < 0 || c.Subscribers < 0:
 		return errors.New("--rate, --guess, --residents, --timers and --subscribers cannot be negative")
 	case c.Generator < 0 || c.Generator >= c.Generators:

@@ -30,6 +30,7 @@ type Setting struct {
 	ServerCores      int     `json:"serverCores,omitempty"`
 	ResidentsPerNode int     `json:"residentsPerNode"`
 	Payload          int     `json:"payload,omitempty"`
+	WorkTimeMs       float64 `json:"workTimeMs,omitempty"`
 	Population       string  `json:"population,omitempty"`
 	// Generator counts from one, and is zero in a merged report.
 	Generator  int `json:"generator,omitempty"`
