@@ -157,6 +157,14 @@ func TestTheBenchmarksWorkersTakeTheirWorkTime(t *testing.T) {
 	require.GreaterOrEqual(t, report.HalfRateP50Ms, 490.0, "ten tasks")
 }
 
+func TestTheBenchmarkOfASeasonChecksJournalsAndSeesThemExpire(t *testing.T) {
+	t.Parallel()
+	output, err := exec.CommandContext(boundedContext(t), binary, "bench", "season", "--nodes", "3", "--unpinned",
+		"--residents", "100", "--rate", "20", "--wait", "2s", "--duration", "10s", "--json").Output()
+	require.NoError(t, err, "%s", output)
+	require.Regexp(t, `(?s)"completed": [1-9].*"wrong": 0,.*"residentsChecked": [1-9].*"expiryLateMaxMs": [1-9]`, string(output))
+}
+
 func TestTheBenchmarksOfOrdersFindOneAndChangeAll(t *testing.T) {
 	t.Parallel()
 	for scenario, want := range map[string]string{

@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -80,9 +81,11 @@ func benchCommand(use, short string, cfg *bench.Config, run func(*cobra.Command)
 
 func residentsCommand() *cobra.Command {
 	var cfg bench.Config
-	return benchCommand("residents", "Load a --population of residents, for other scenarios to find", &cfg, func(cmd *cobra.Command) error {
+	cmd := benchCommand("residents", "Load a --population of residents, for other scenarios to find", &cfg, func(cmd *cobra.Command) error {
 		return loadPopulation(cmd, cfg)
 	})
+	cmd.Flags().DurationVar(&cfg.Wait, "wait", 0, "load them for one season with this --wait")
+	return cmd
 }
 
 func loadPopulation(cmd *cobra.Command, cfg bench.Config) error {
@@ -109,6 +112,11 @@ func scenarioCommand(s bench.Scenario) *cobra.Command {
 	f.DurationVar(&cfg.WorkTime, "work-time", 0, "how long a worker takes for each job of a measured instance")
 	f.Uint64Var(&cfg.Seed, "seed", 1, "decides the arrivals, ports and variables")
 	f.TimeVar(&cfg.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "when the clock starts, in RFC 3339 (default: after loading)")
+	if s.Name == bench.Season {
+		f.DurationVar(&cfg.Wait, "wait", bench.SeasonWait, "how long each step waits, which must also be the retention and the dedup window of a cluster at --address; only the default gives a score")
+		cfg.Residents = bench.SeasonResidents
+		f.Lookup("residents").DefValue = strconv.Itoa(cfg.Residents)
+	}
 	if s.Timers > 0 {
 		f.IntVar(&cfg.Timers, "timers", s.Timers, "how many timers are due at once")
 	}

@@ -105,6 +105,7 @@ func (r *run) crossOff(listed, earlier []int64) (strangers []int64) {
 				continue
 			}
 			switch at, found := slices.BinarySearch(listed, key); {
+			case !found && r.season != nil: // It was checked before it expired.
 			case !found:
 				r.wrong(c.item(i), "instance %d was acknowledged, but no shard lists it", key)
 			case claimed[at]:

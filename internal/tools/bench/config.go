@@ -58,6 +58,8 @@ type Config struct {
 	Timers, Subscribers int
 	// Payload is the size of a chain's variables in bytes, and zero in other scenarios.
 	Payload int
+	// Wait is that of a season's shipments and residents, and zero in other scenarios.
+	Wait time.Duration
 	// Night is nil unless a night is loaded or run.
 	Night *NightConfig
 
@@ -76,6 +78,8 @@ func (c Config) validate() error {
 	switch {
 	case c.Protocol != Stream && c.Protocol != REST && c.Protocol != Zeebe:
 		return fmt.Errorf("--protocol is %s, %s or %s, not %q", Stream, REST, Zeebe, c.Protocol)
+	case c.Wait < 0 || c.Wait%time.Second != 0 || c.Wait > stallTimeout/2:
+		return fmt.Errorf("--wait is whole seconds, up to %s", stallTimeout/2)
 	case c.NodeCores < 0:
 		return errors.New("--node-cores cannot be negative")
 	case c.WorkTime < 0 || c.WorkTime > mostWorkTime:

@@ -50,6 +50,8 @@ type milestone struct {
 	outcome []byte
 	// A milestone that is loose may change places with the loose ones next to it. One that is optional may be missing.
 	loose, optional bool
+	// inTime says that the story is complete even if it stops short of this milestone.
+	inTime bool
 }
 
 // A story is every told event of a journal, in order.
@@ -97,16 +99,19 @@ func (w *workload) story(it item, s stage) story {
 		return append(w.withJob(told, it, reroute), wait)
 	}
 
-	hold, _ := holdOf(it)
+	hold, window := w.timersOf(it)
 	told = append(told.withMessage(w.clearance(it)), milestone{event: timerScheduled, element: "hold", after: hold})
 	if hold == farTimer {
 		return told
 	}
-	return append(told,
-		milestone{event: timerFired, element: "hold"},
-		milestone{event: timerScheduled, element: "return-window", after: shortTimer},
-		milestone{event: timerFired, element: "return-window"},
-		milestone{event: instanceCompleted})
+	// A season's resident is in its place before its first timer as well as after it.
+	told = append(told,
+		milestone{event: timerFired, element: "hold", inTime: window == farTimer},
+		milestone{event: timerScheduled, element: "return-window", after: window})
+	if window == farTimer {
+		return told
+	}
+	return append(told, milestone{event: timerFired, element: "return-window"}, milestone{event: instanceCompleted})
 }
 
 func (w *workload) withJob(told story, it item, jobType string) story {
@@ -208,7 +213,7 @@ func (s story) read(events []client.Event) (r reading, err error) {
 			r.jobWaits = append(r.jobWaits, e.Time.Sub(jobSince))
 		}
 	}
-	if len(s) > 0 {
+	if len(s) > 0 && !s[0].inTime {
 		r.awaited = s[0].String()
 	}
 	return r, nil

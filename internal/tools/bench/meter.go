@@ -75,6 +75,7 @@ const (
 	countTotals         counter = "totals"
 	countUnrecovered    counter = "unrecovered"
 	countLogEntries     counter = "logEntries"
+	countUnread         counter = "journalsExpiredUnread"
 	countWrong          counter = "wrong"
 )
 
@@ -101,6 +102,7 @@ const (
 	batchP99         series = "batchP99"
 	transit          series = "transit"
 	viewLag          series = "viewLag"
+	expiryLate       series = "expiryLate"
 	shareOfShipments series = "shareOfShipments"
 )
 
@@ -117,6 +119,8 @@ type meter struct {
 	deaf bool
 	// window is nil until a batch operation or a recovery begins.
 	window atomic.Pointer[window]
+	// generations is nil except in a season's trial.
+	generations *generations
 
 	Start    time.Time          `json:"start"`
 	Duration time.Duration      `json:"duration"`
@@ -131,6 +135,8 @@ type meter struct {
 	Night    *nightPlan        `json:"night,omitempty"`
 	Timeline map[int64]*moment `json:"timeline,omitempty"`
 	Outages  []Outage          `json:"outages,omitempty"`
+	// Only a season has these.
+	Generations []Generation `json:"generations,omitempty"`
 }
 
 func newMeter() *meter {
@@ -169,6 +175,10 @@ func (m *meter) tally(k kind, update func(*tally)) {
 // tallyPlanned also counts a request in the window that covers it. It counts it in a night's timeline too,
 // unless it is a poll or a burst's result.
 func (m *meter) tallyPlanned(k kind, planned time.Time, update func(*tally)) {
+	if m.generations != nil {
+		m.generations.at(planned).tally(k, update)
+		return
+	}
 	m.tally(k, update)
 	if w := m.window.Load(); w != nil && w.covers(planned) {
 		w.tally(k, update)
@@ -228,6 +238,7 @@ func (m *meter) absorb(other *meter) {
 	for second, theirs := range other.Timeline {
 		m.during(m.Night.At.Add(time.Duration(second)*time.Second), func(s *moment) { s.absorb(theirs) })
 	}
+	m.absorbGenerations(other.Generations)
 	m.Outages = append(m.Outages, other.Outages...)
 	for c, n := range other.Counts {
 		m.Counts[c] += n

@@ -43,14 +43,16 @@ func (r *run) residentSpans() (forCustoms, onTimers span) {
 
 // locate fills in the keys of a cohort of the population.
 func (r *run) locate(c *cohort) *cohort {
-	offClock := unmeasured()
-	r.each("finding instances", len(c.keys), func(i int) {
-		repeat := r.startRequest(c.item(i), time.Now(), true)
-		attempt := repeat.attempt
-		repeat.attempt = func(d endpoint) (int64, error) { return attempt(inDoubtEndpoint{d}) }
-		c.keys[i], _ = r.send(offClock, repeat)
-	})
+	r.each("finding instances", len(c.keys), func(i int) { c.keys[i] = r.keyOf(c.item(i)) })
 	return c
+}
+
+func (r *run) keyOf(it item) int64 {
+	repeat := r.startRequest(it, time.Now(), true)
+	attempt := repeat.attempt
+	repeat.attempt = func(d endpoint) (int64, error) { return attempt(inDoubtEndpoint{d}) }
+	key, _ := r.send(unmeasured(), repeat)
+	return key
 }
 
 // startedEarlier reports whether an instance was there before the population was looked for.

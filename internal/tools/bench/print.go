@@ -62,6 +62,9 @@ func (r *Report) printScenario(w io.Writer) {
 		fmt.Fprintf(w, "storm\t%d timers fired from %.0f to %.0f ms after their due time; a sample was seen fired from %.0f to %.0f ms\n",
 			r.StormTimers, r.StormEarliestMs, r.StormLatestMs, r.StormEarliestSeenMs, r.StormLatestSeenMs)
 	}
+	if r.SeasonFigures != nil {
+		r.SeasonFigures.print(w)
+	}
 	if r.ChainFigures != nil {
 		fmt.Fprintf(w, "start to end\t%.1f ms when idle and %.1f ms at half the rate, in the median\n", r.IdleP50Ms, r.HalfRateP50Ms)
 	}

@@ -31,6 +31,7 @@ type Setting struct {
 	ResidentsPerNode int     `json:"residentsPerNode"`
 	Payload          int     `json:"payload,omitempty"`
 	WorkTimeMs       float64 `json:"workTimeMs,omitempty"`
+	WaitSeconds      float64 `json:"waitSeconds,omitempty"`
 	Population       string  `json:"population,omitempty"`
 	// Generator counts from one, and is zero in a merged report.
 	Generator  int `json:"generator,omitempty"`
@@ -88,6 +89,7 @@ type Report struct {
 	*OverloadFigures
 	*BatchFigures
 	*NightFigures
+	*SeasonFigures
 
 	NodeLoads []NodeLoad `json:"nodeLoads,omitempty"`
 	Busiest   *NodeLoad  `json:"busiestNode,omitempty"`
@@ -257,6 +259,10 @@ func (r *Report) addScenarioFigures(m *meter) {
 	if m.Night != nil {
 		r.NightFigures = newNightFigures(m)
 	}
+	if m.Generations != nil {
+		r.SeasonFigures = newSeasonFigures(m)
+		r.BacklogGrowthMs = max(r.BacklogGrowthMs, round(m.growth(jobWait)))
+	}
 	if samples[recoveryTime].Count > 0 {
 		r.OverloadFigures = &OverloadFigures{counts[countUnrecovered] == 0, samples[recoveryTime].Max}
 	}
@@ -328,6 +334,10 @@ func (r *Report) missedLimits() (missed []string) {
 	over(r.BacklogGrowthMs, growthLimit, "a backlog grew by %.0f ms")
 	if r.SignalFigures != nil {
 		over(r.LastDeliveryMs, lateLimit, "a signal took %.0f ms to deliver")
+	}
+	if r.SeasonFigures != nil {
+		over(r.ExpiryLateMaxMs, lateLimit, "an instance expired %.0f ms late")
+		over(float64(r.Raw.Counts[countUnread]), 0, "%.0f journals expired before they could be read")
 	}
 	if r.BatchFigures != nil {
 		over(r.BatchOverrunMs, 0, "the batch operation outlasted the shipments by %.0f ms: raise --duration")

@@ -139,6 +139,12 @@ func (d *restEndpoint) exchange(ctx context.Context, path, requestID string, bod
 	method := http.MethodGet
 	if body != nil {
 		method = http.MethodPost
+	}
+	return d.exchangeBy(ctx, method, path, requestID, body)
+}
+
+func (d *restEndpoint) exchangeBy(ctx context.Context, method, path, requestID string, body object) (status int, content []byte, err error) {
+	if body != nil {
 		content, err = json.Marshal(body)
 		if err != nil {
 			return 0, nil, err

@@ -59,6 +59,17 @@ func findLimit(first, stride float64, passes func(rate float64, hold bool) bool)
 // search returns the score's rate, and the measurements of its hold or of the
 // first trial with a wrong answer.
 func (r *run) search(plan func(float64, time.Duration) trial, hold time.Duration) (float64, *meter) {
+	return r.searchBy(r.conductor(plan), hold)
+}
+
+// A conductor offers a rate for a time, and returns the checked measurements.
+type conductor func(rate float64, duration time.Duration) *meter
+
+func (r *run) conductor(plan func(float64, time.Duration) trial) conductor {
+	return func(rate float64, duration time.Duration) *meter { return r.conduct(plan(rate, duration)) }
+}
+
+func (r *run) searchBy(conduct conductor, hold time.Duration) (float64, *meter) {
 	last := newMeter()
 	first := r.cfg.Guess
 	stride := guessStride
@@ -74,10 +85,10 @@ func (r *run) search(plan func(float64, time.Duration) trial, hold time.Duration
 		if isHold {
 			duration = hold
 		}
-		last = r.conduct(plan(rate, duration))
+		last = conduct(rate, duration)
 		r.rate = rate
 		all := newReport(Setting{}, r.pool(last))
-		r.attempts = append(r.attempts, Attempt{round(rate), duration.Seconds(), all.P99Ms, all.CostMicroseconds, all.Missed})
+		r.attempts = append(r.attempts, Attempt{round(rate), last.Duration.Seconds(), all.P99Ms, all.CostMicroseconds, all.Missed})
 		r.say("%.0f a second, p99 %.0f ms, %.0f µs each: %s", rate, all.P99Ms, all.CostMicroseconds, cmp.Or(strings.Join(all.Missed, "; "), "within the limits"))
 		return all.WithinLimits
 	})
@@ -89,11 +100,15 @@ func (r *run) search(plan func(float64, time.Duration) trial, hold time.Duration
 
 // atRateOrScore measures at the given rate, or else at the highest that holds.
 func (r *run) atRateOrScore(plan func(float64, time.Duration) trial) *meter {
+	return r.measureAtRateOrScore(r.conductor(plan))
+}
+
+func (r *run) measureAtRateOrScore(conduct conductor) *meter {
 	r.rate = r.cfg.Rate
 	if r.rate > 0 {
-		return r.conduct(plan(r.rate, r.cfg.Duration))
+		return conduct(r.rate, r.cfg.Duration)
 	}
-	_, m := r.search(plan, r.cfg.Duration)
+	_, m := r.searchBy(conduct, r.cfg.Duration)
 	r.scored = true
 	return m
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/client"
+	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/security/login"
 	"github.com/millrace-io/millrace/internal/tools/localcluster"
 )
@@ -120,6 +121,9 @@ func (r *run) startServers() (*servers, error) {
 	s := &servers{cores: cmp.Or(len(cpus), runtime.NumCPU())}
 	cfg := localcluster.Config{Nodes: nodes, Binary: r.cfg.Binary, Dir: r.cfg.Dir, Secure: r.cfg.Secure}
 	each := max(1, r.cfg.NodeCores)
+	if r.wait > 0 {
+		cfg.Memory = memory.Bytes(each * seasonMemory)
+	}
 	if !r.cfg.Unpinned && 0 < nodes && nodes*each < len(cpus) {
 		s.cores = nodes * each
 		cfg.CPUs = cpus[:s.cores]

@@ -44,6 +44,10 @@ type gauge struct {
 	rss, peakRSS   int64
 	written        int64
 	packets, peers float64
+	// read and readCalls include what came from the page cache and from sockets.
+	read, readCalls, diskRead int64
+	// These are the bytes of its stores, and of its --memory.
+	stores, budget float64
 	// applied adds up the log entries that its replicas have applied.
 	applied float64
 }
@@ -74,12 +78,17 @@ func (r *run) gauge(node int) gauge {
 	}
 	metrics := sumMetrics(string(page))
 	g := gauge{packets: metrics["millrace_frames_sent_total"], peers: metrics["millrace_peers"], applied: metrics["millrace_replica_applied_index"]}
+	g.stores = metrics["millrace_replica_disk_bytes"]
+	g.budget = metrics["millrace_memory_budget_bytes"]
 	if own := r.servers.own; own != nil {
 		usage := own.Nodes[node].Usage()
 		g.cpu = usage.CPU
 		g.rss = usage.RSS
 		g.peakRSS = usage.PeakRSS
 		g.written = usage.Written
+		g.read = usage.Read
+		g.readCalls = usage.ReadCalls
+		g.diskRead = usage.DiskRead
 		return g
 	}
 	g.cpu = time.Duration(metrics["process_cpu_seconds_total"] * float64(time.Second))

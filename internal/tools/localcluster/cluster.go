@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/security/certs"
 	"github.com/millrace-io/millrace/internal/security/login"
 )
@@ -44,6 +45,8 @@ type Config struct {
 	// CPUs pins the nodes to these cores in turn, CoresPerNode each, or else one. Only Linux can do so.
 	CPUs         []int
 	CoresPerNode int
+	// Memory is each node's budget, unless Flags or the environment name one. The default is its share of the machine's.
+	Memory memory.Bytes
 	// Secure gives the nodes certificates, and makes them ask for tokens.
 	Secure bool
 	// Prepare is called for each node before any starts. It may change the

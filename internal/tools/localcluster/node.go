@@ -2,6 +2,7 @@ package localcluster
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -64,6 +65,8 @@ type Usage struct {
 	RSS, PeakRSS int64 // In bytes.
 	// Written is the bytes that its present process has sent to the disk.
 	Written int64
+	// Read and ReadCalls are what that process has read from files and sockets, and DiskRead what the disk had to give for it.
+	Read, ReadCalls, DiskRead int64
 }
 
 func nodeName(index int) string { return fmt.Sprintf("node-%d", index+1) }
@@ -97,7 +100,7 @@ func newNode(cfg Config, index int, addresses Addresses, dir, marks string) *Nod
 	}
 	n.setDefault(stateVariable, filepath.Join(dir, "state"))
 	n.setDefault(coresVariable, strconv.Itoa(cores))
-	n.setDefault(memoryVariable, memory.Default(memory.Bytes(own.Memory/int64(nodes)), cores).String())
+	n.setDefault(memoryVariable, cmp.Or(cfg.Memory, memory.Default(memory.Bytes(own.Memory/int64(nodes)), cores)).String())
 	return n
 }
 
@@ -223,7 +226,9 @@ func (n *Node) Usage() Usage {
 		live = processUsage(n.process.Pid)
 	}
 	n.spent.PeakRSS = max(n.spent.PeakRSS, live.PeakRSS)
-	return Usage{CPU: n.spent.CPU + live.CPU, RSS: live.RSS, PeakRSS: n.spent.PeakRSS, Written: live.Written}
+	live.CPU += n.spent.CPU
+	live.PeakRSS = n.spent.PeakRSS
+	return live
 }
 
 // WaitReady returns once /readyz answers 200, or with an error if the node exits.

@@ -112,8 +112,10 @@ func processUsage(pid int) (usage Usage) {
 		}
 	}
 	traffic, _ := os.ReadFile(fmt.Sprintf("/proc/%d/io", pid))
-	_, written, _ := strings.Cut(string(traffic), "\nwrite_bytes:")
-	_, _ = fmt.Sscan(written, &usage.Written)
+	for name, count := range map[string]*int64{"write_bytes": &usage.Written, "read_bytes": &usage.DiskRead, "rchar": &usage.Read, "syscr": &usage.ReadCalls} {
+		_, rest, _ := strings.Cut("\n"+string(traffic), "\n"+name+":")
+		_, _ = fmt.Sscan(rest, count)
+	}
 	return usage
 }
 
