@@ -15,8 +15,9 @@ package commits
 
 import (
 	"fmt"
-	"slices"
 	"strings"
+
+	"github.com/millrace-io/millrace/internal/testing/models/explore"
 )
 
 // A promise is named by the way in which it is broken.
@@ -84,37 +85,20 @@ func (v verdict) String() string {
 
 // search visits every reachable state, breadth first, until one breaks a promise.
 func search[S comparable](m model[S]) verdict {
-	var start S
-	queue := []S{start}
-	parents := map[S]int{start: 0}
 	v := verdict{taken: map[string]bool{}}
-	for n := 0; n < len(queue) && v.broken == kept; n++ {
-		v.broken = m.broken(queue[n])
-		if v.broken != kept {
-			for at := n; at != 0; at = parents[queue[at]] {
-				v.trace = append(v.trace, stepBetween(m, queue[parents[queue[at]]], queue[at]).String())
-			}
-			slices.Reverse(v.trace)
-		}
-		m.steps(queue[n], func(s step, next S) {
-			if _, seen := parents[next]; !seen {
-				parents[next] = n
-				queue = append(queue, next)
-				v.taken[s.what] = true
-			}
+	steps := func(from S, to func(step, S)) {
+		m.steps(from, func(s step, next S) {
+			v.taken[s.what] = v.taken[s.what] || next != from
+			to(s, next)
 		})
 	}
-	v.states = len(queue)
+	states, last, way := explore.Until(steps, func(s S) bool { return m.broken(s) != kept })
+	v.states = states
+	v.broken = m.broken(last)
+	for _, s := range way {
+		v.trace = append(v.trace, s.String())
+	}
 	return v
-}
-
-func stepBetween[S comparable](m model[S], from, to S) (found step) {
-	m.steps(from, func(s step, next S) {
-		if next == to && found.what == "" {
-			found = s
-		}
-	})
-	return found
 }
 
 // A stage says how far a client's call has come.
