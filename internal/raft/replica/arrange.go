@@ -101,8 +101,7 @@ func (h *Host) newReplica(config GroupConfig) *Replica {
 		log:         h.Log.Group(config.ID),
 		dir:         h.Store.FS.PathJoin(h.Dir, fmt.Sprint(config.ID)),
 
-		latestCalls: map[callSequence]uint64{},
-		readiness:   readiness{founding: config.Origin.Fresh},
+		readiness: readiness{founding: config.Origin.Fresh},
 	}
 	if n := len(h.holdings.spareLoops) - 1; n >= 0 {
 		r.applyLoop = h.holdings.spareLoops[n]

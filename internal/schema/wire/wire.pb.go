@@ -38,6 +38,8 @@ const (
 	Call_LEASE Call_Kind = 3
 	// Asks only who leads.
 	Call_PING Call_Kind = 4
+	// Asks what has become of the caller's attempts that name the same group and term.
+	Call_INQUIRY Call_Kind = 5
 	// Asks for the state that results from the control entries that the leader has applied.
 	Call_CONTROL_STATE Call_Kind = 80
 	// The body is a start's command. Asks, like a READ, for the answer that its request id first got.
@@ -56,6 +58,7 @@ var (
 		2:   "READ",
 		3:   "LEASE",
 		4:   "PING",
+		5:   "INQUIRY",
 		80:  "CONTROL_STATE",
 		90:  "FIRST_ANSWER",
 		140: "OVERRIDE",
@@ -67,6 +70,7 @@ var (
 		"READ":          2,
 		"LEASE":         3,
 		"PING":          4,
+		"INQUIRY":       5,
 		"CONTROL_STATE": 80,
 		"FIRST_ANSWER":  90,
 		"OVERRIDE":      140,
@@ -105,7 +109,7 @@ type Reply_Status int32
 
 const (
 	Reply_DONE Reply_Status = 0
-	// These three promise that the call did nothing and never will.
+	// These three promise that the attempt did nothing and never will, NOT_LEADER only if it is final.
 	Reply_NOT_LEADER  Reply_Status = 1
 	Reply_OVERLOADED  Reply_Status = 2
 	Reply_NEEDS_MODEL Reply_Status = 3
@@ -113,7 +117,7 @@ const (
 	Reply_IN_DOUBT Reply_Status = 4
 	// The call may have taken effect, but its answer is not ready: ask again.
 	Reply_NOT_YET Reply_Status = 5
-	// The group has ended, and its successors have its slots. This attempt did nothing.
+	// The group has ended, and its successors have its slots. If this is final, the attempt did nothing.
 	Reply_MOVED Reply_Status = 70
 )
 
@@ -163,7 +167,7 @@ func (x Reply_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Status.Descriptor instead.
 func (Reply_Status) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{1, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{2, 0}
 }
 
 // These are the values of recovery.Purpose.
@@ -219,7 +223,7 @@ func (x Probe_Purpose) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Probe_Purpose.Descriptor instead.
 func (Probe_Purpose) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{6, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type MoveProgress_Stage int32
@@ -273,7 +277,7 @@ func (x MoveProgress_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MoveProgress_Stage.Descriptor instead.
 func (MoveProgress_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Greeting_Kind int32
@@ -329,7 +333,7 @@ func (x Greeting_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Greeting_Kind.Descriptor instead.
 func (Greeting_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{13, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // Call asks something of the leader of a group: a shard, or the catalog.
@@ -343,12 +347,17 @@ type Call struct {
 	Forward bool `protobuf:"varint,5,opt,name=forward,proto3" json:"forward,omitempty"`
 	// The node that made the call, if it was forwarded.
 	Origin uint64 `protobuf:"varint,6,opt,name=origin,proto3" json:"origin,omitempty"`
-	// A write may be logged only in this term. caller identifies the run of the calling process, within which
-	// ids ascend. Together they keep an old attempt from being logged after a newer one was answered.
-	Term          uint64 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
-	Caller        uint64 `protobuf:"varint,8,opt,name=caller,proto3" json:"caller,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A call that has an effect is taken only in this term. Other calls name none.
+	Term uint64 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
+	// Identifies the calling router, among the lanes and runs of its node.
+	Caller uint64 `protobuf:"varint,8,opt,name=caller,proto3" json:"caller,omitempty"`
+	// Counts that router's attempts at the group from one: those that name a term, and apart from them the others.
+	Sequence uint64 `protobuf:"varint,9,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The attempts that an INQUIRY asks about.
+	AskedIds       []uint64 `protobuf:"varint,10,rep,packed,name=asked_ids,json=askedIds,proto3" json:"asked_ids,omitempty"`
+	AskedSequences []uint64 `protobuf:"varint,11,rep,packed,name=asked_sequences,json=askedSequences,proto3" json:"asked_sequences,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Call) Reset() {
@@ -437,6 +446,82 @@ func (x *Call) GetCaller() uint64 {
 	return 0
 }
 
+func (x *Call) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Call) GetAskedIds() []uint64 {
+	if x != nil {
+		return x.AskedIds
+	}
+	return nil
+}
+
+func (x *Call) GetAskedSequences() []uint64 {
+	if x != nil {
+		return x.AskedSequences
+	}
+	return nil
+}
+
+// Finding answers an INQUIRY with some of its ids. The other attempts are being served.
+type Finding struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These have not arrived.
+	Unseen []uint64 `protobuf:"varint,1,rep,packed,name=unseen,proto3" json:"unseen,omitempty"`
+	// These have been answered, or will never be.
+	Ended         []uint64 `protobuf:"varint,2,rep,packed,name=ended,proto3" json:"ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Finding) Reset() {
+	*x = Finding{}
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Finding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Finding) ProtoMessage() {}
+
+func (x *Finding) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Finding.ProtoReflect.Descriptor instead.
+func (*Finding) Descriptor() ([]byte, []int) {
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Finding) GetUnseen() []uint64 {
+	if x != nil {
+		return x.Unseen
+	}
+	return nil
+}
+
+func (x *Finding) GetEnded() []uint64 {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
 // Reply answers the Call that has the same id.
 type Reply struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -448,8 +533,6 @@ type Reply struct {
 	Group  uint64 `protobuf:"varint,5,opt,name=group,proto3" json:"group,omitempty"`
 	Leader uint64 `protobuf:"varint,6,opt,name=leader,proto3" json:"leader,omitempty"`
 	Term   uint64 `protobuf:"varint,9,opt,name=term,proto3" json:"term,omitempty"`
-	// The leader's answer to a PING also has the round trip to its nearest follower in microseconds, if that is long.
-	Reach uint32 `protobuf:"varint,15,opt,name=reach,proto3" json:"reach,omitempty"`
 	// With a NOT_LEADER for a PING: the replica has been out of touch with a majority of its group for some seconds.
 	Alone bool `protobuf:"varint,16,opt,name=alone,proto3" json:"alone,omitempty"`
 	// Why the group is OVERLOADED.
@@ -461,7 +544,10 @@ type Reply struct {
 	ControlState *record.ControlEntry `protobuf:"bytes,80,opt,name=control_state,json=controlState,proto3" json:"control_state,omitempty"`
 	Receipt      *record.Receipt      `protobuf:"bytes,11,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// The reply comes from another shard than was called.
-	Shortcut bool `protobuf:"varint,240,opt,name=shortcut,proto3" json:"shortcut,omitempty"`
+	Shortcut bool `protobuf:"varint,12,opt,name=shortcut,proto3" json:"shortcut,omitempty"`
+	// With NOT_LEADER or MOVED: it comes from the only place where a copy of the attempt could have been taken.
+	Final   bool     `protobuf:"varint,13,opt,name=final,proto3" json:"final,omitempty"`
+	Finding *Finding `protobuf:"bytes,17,opt,name=finding,proto3" json:"finding,omitempty"`
 	// Set for a sample of the writes.
 	Timing        *Timing `protobuf:"bytes,14,opt,name=timing,proto3" json:"timing,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -470,7 +556,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[1]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +568,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[1]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +581,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{1}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -543,13 +629,6 @@ func (x *Reply) GetLeader() uint64 {
 func (x *Reply) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
-	}
-	return 0
-}
-
-func (x *Reply) GetReach() uint32 {
-	if x != nil {
-		return x.Reach
 	}
 	return 0
 }
@@ -603,6 +682,20 @@ func (x *Reply) GetShortcut() bool {
 	return false
 }
 
+func (x *Reply) GetFinal() bool {
+	if x != nil {
+		return x.Final
+	}
+	return false
+}
+
+func (x *Reply) GetFinding() *Finding {
+	if x != nil {
+		return x.Finding
+	}
+	return nil
+}
+
 func (x *Reply) GetTiming() *Timing {
 	if x != nil {
 		return x.Timing
@@ -625,7 +718,7 @@ type Timing struct {
 
 func (x *Timing) Reset() {
 	*x = Timing{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[2]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +730,7 @@ func (x *Timing) String() string {
 func (*Timing) ProtoMessage() {}
 
 func (x *Timing) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[2]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +743,7 @@ func (x *Timing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timing.ProtoReflect.Descriptor instead.
 func (*Timing) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{2}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Timing) GetTotal() uint32 {
@@ -693,7 +786,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[3]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +798,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[3]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +811,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{3}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Lease) GetActivate() *api.ActivateJobs {
@@ -766,7 +859,7 @@ type PassedLeases struct {
 
 func (x *PassedLeases) Reset() {
 	*x = PassedLeases{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[4]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +871,7 @@ func (x *PassedLeases) String() string {
 func (*PassedLeases) ProtoMessage() {}
 
 func (x *PassedLeases) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[4]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +884,7 @@ func (x *PassedLeases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassedLeases.ProtoReflect.Descriptor instead.
 func (*PassedLeases) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{4}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PassedLeases) GetLeases() []*PassedLeases_Lease {
@@ -816,7 +909,7 @@ type Gather struct {
 
 func (x *Gather) Reset() {
 	*x = Gather{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +921,7 @@ func (x *Gather) String() string {
 func (*Gather) ProtoMessage() {}
 
 func (x *Gather) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +934,7 @@ func (x *Gather) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gather.ProtoReflect.Descriptor instead.
 func (*Gather) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{5}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Gather) GetRequest() *api.Request {
@@ -904,7 +997,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[6]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1009,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[6]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1022,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{6}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Probe) GetGroup() uint64 {
@@ -1124,7 +1217,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1229,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1242,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{7}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Chunk) GetGroup() uint64 {
@@ -1248,7 +1341,7 @@ type LogStream struct {
 
 func (x *LogStream) Reset() {
 	*x = LogStream{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1353,7 @@ func (x *LogStream) String() string {
 func (*LogStream) ProtoMessage() {}
 
 func (x *LogStream) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1366,7 @@ func (x *LogStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogStream.ProtoReflect.Descriptor instead.
 func (*LogStream) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{8}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LogStream) GetGroup() uint64 {
@@ -1342,7 +1435,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1447,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1460,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{9}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -1405,7 +1498,7 @@ type MoveProgress struct {
 
 func (x *MoveProgress) Reset() {
 	*x = MoveProgress{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1510,7 @@ func (x *MoveProgress) String() string {
 func (*MoveProgress) ProtoMessage() {}
 
 func (x *MoveProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1523,7 @@ func (x *MoveProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgress.ProtoReflect.Descriptor instead.
 func (*MoveProgress) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MoveProgress) GetGroup() uint64 {
@@ -1505,7 +1598,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1610,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1623,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{11}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Comparison) GetGroup() uint64 {
@@ -1619,7 +1712,7 @@ type Gossip struct {
 
 func (x *Gossip) Reset() {
 	*x = Gossip{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1724,7 @@ func (x *Gossip) String() string {
 func (*Gossip) ProtoMessage() {}
 
 func (x *Gossip) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1737,7 @@ func (x *Gossip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gossip.ProtoReflect.Descriptor instead.
 func (*Gossip) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{12}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Gossip) GetVersion() uint64 {
@@ -1806,7 +1899,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1911,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +1924,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{13}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Greeting) GetKind() Greeting_Kind {
@@ -1893,7 +1986,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +1998,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +2011,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{14}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Demand) GetWorkers() []*Workers {
@@ -1940,7 +2033,7 @@ type Workers struct {
 
 func (x *Workers) Reset() {
 	*x = Workers{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2045,7 @@ func (x *Workers) String() string {
 func (*Workers) ProtoMessage() {}
 
 func (x *Workers) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2058,7 @@ func (x *Workers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Workers.ProtoReflect.Descriptor instead.
 func (*Workers) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{15}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Workers) GetJobType() string {
@@ -2004,7 +2097,7 @@ type Supply struct {
 
 func (x *Supply) Reset() {
 	*x = Supply{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2016,7 +2109,7 @@ func (x *Supply) String() string {
 func (*Supply) ProtoMessage() {}
 
 func (x *Supply) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2029,7 +2122,7 @@ func (x *Supply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Supply.ProtoReflect.Descriptor instead.
 func (*Supply) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{16}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Supply) GetJobType() string {
@@ -2086,7 +2179,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[17]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2191,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[17]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2204,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{17}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Report) GetSurvey() uint64 {
@@ -2177,7 +2270,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[18]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2282,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[18]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2295,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{18}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Leadership) GetGroup() uint64 {
@@ -2251,7 +2344,7 @@ type PassedLeases_Lease struct {
 
 func (x *PassedLeases_Lease) Reset() {
 	*x = PassedLeases_Lease{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[19]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2356,7 @@ func (x *PassedLeases_Lease) String() string {
 func (*PassedLeases_Lease) ProtoMessage() {}
 
 func (x *PassedLeases_Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[19]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2369,7 @@ func (x *PassedLeases_Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassedLeases_Lease.ProtoReflect.Descriptor instead.
 func (*PassedLeases_Lease) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{4, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *PassedLeases_Lease) GetType() string {
@@ -2339,7 +2432,7 @@ var File_millrace_wire_v1_wire_proto protoreflect.FileDescriptor
 
 const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x1bmillrace/wire/v1/wire.proto\x12\x10millrace.wire.v1\x1a\x1fmillrace/record/v1/backup.proto\x1a millrace/record/v1/catalog.proto\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\xcd\x02\n" +
+	"\x1bmillrace/wire/v1/wire.proto\x12\x10millrace.wire.v1\x1a\x1fmillrace/record/v1/backup.proto\x1a millrace/record/v1/catalog.proto\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\xbd\x03\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12/\n" +
@@ -2348,17 +2441,25 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\aforward\x18\x05 \x01(\bR\aforward\x12\x16\n" +
 	"\x06origin\x18\x06 \x01(\x04R\x06origin\x12\x12\n" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12\x16\n" +
-	"\x06caller\x18\b \x01(\x04R\x06caller\"|\n" +
+	"\x06caller\x18\b \x01(\x04R\x06caller\x12\x1a\n" +
+	"\bsequence\x18\t \x01(\x04R\bsequence\x12\x1b\n" +
+	"\tasked_ids\x18\n" +
+	" \x03(\x04R\baskedIds\x12'\n" +
+	"\x0fasked_sequences\x18\v \x03(\x04R\x0easkedSequences\"\x89\x01\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05WRITE\x10\x00\x12\t\n" +
 	"\x05START\x10\x01\x12\b\n" +
 	"\x04READ\x10\x02\x12\t\n" +
 	"\x05LEASE\x10\x03\x12\b\n" +
-	"\x04PING\x10\x04\x12\x11\n" +
+	"\x04PING\x10\x04\x12\v\n" +
+	"\aINQUIRY\x10\x05\x12\x11\n" +
 	"\rCONTROL_STATE\x10P\x12\x10\n" +
 	"\fFIRST_ANSWER\x10Z\x12\r\n" +
 	"\bOVERRIDE\x10\x8c\x01\x12\v\n" +
-	"\x06GATHER\x10\x8d\x01\"\x82\x05\n" +
+	"\x06GATHER\x10\x8d\x01\"7\n" +
+	"\aFinding\x12\x16\n" +
+	"\x06unseen\x18\x01 \x03(\x04R\x06unseen\x12\x14\n" +
+	"\x05ended\x18\x02 \x03(\x04R\x05ended\"\xb6\x05\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1e.millrace.wire.v1.Reply.StatusR\x06status\x121\n" +
@@ -2367,15 +2468,16 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x05group\x18\x05 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06leader\x18\x06 \x01(\x04R\x06leader\x12\x12\n" +
 	"\x04term\x18\t \x01(\x04R\x04term\x12\x14\n" +
-	"\x05reach\x18\x0f \x01(\rR\x05reach\x12\x14\n" +
 	"\x05alone\x18\x10 \x01(\bR\x05alone\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12\x12\n" +
 	"\x04more\x18\b \x01(\bR\x04more\x12\x14\n" +
 	"\x05model\x18\n" +
 	" \x01(\x04R\x05model\x12E\n" +
 	"\rcontrol_state\x18P \x01(\v2 .millrace.record.v1.ControlEntryR\fcontrolState\x125\n" +
-	"\areceipt\x18\v \x01(\v2\x1b.millrace.record.v1.ReceiptR\areceipt\x12\x1b\n" +
-	"\bshortcut\x18\xf0\x01 \x01(\bR\bshortcut\x120\n" +
+	"\areceipt\x18\v \x01(\v2\x1b.millrace.record.v1.ReceiptR\areceipt\x12\x1a\n" +
+	"\bshortcut\x18\f \x01(\bR\bshortcut\x12\x14\n" +
+	"\x05final\x18\r \x01(\bR\x05final\x123\n" +
+	"\afinding\x18\x11 \x01(\v2\x19.millrace.wire.v1.FindingR\afinding\x120\n" +
 	"\x06timing\x18\x0e \x01(\v2\x18.millrace.wire.v1.TimingR\x06timing\"i\n" +
 	"\x06Status\x12\b\n" +
 	"\x04DONE\x10\x00\x12\x0e\n" +
@@ -2576,7 +2678,7 @@ func file_millrace_wire_v1_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_wire_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_millrace_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_millrace_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_millrace_wire_v1_wire_proto_goTypes = []any{
 	(Call_Kind)(0),              // 0: millrace.wire.v1.Call.Kind
 	(Reply_Status)(0),           // 1: millrace.wire.v1.Reply.Status
@@ -2584,61 +2686,63 @@ var file_millrace_wire_v1_wire_proto_goTypes = []any{
 	(MoveProgress_Stage)(0),     // 3: millrace.wire.v1.MoveProgress.Stage
 	(Greeting_Kind)(0),          // 4: millrace.wire.v1.Greeting.Kind
 	(*Call)(nil),                // 5: millrace.wire.v1.Call
-	(*Reply)(nil),               // 6: millrace.wire.v1.Reply
-	(*Timing)(nil),              // 7: millrace.wire.v1.Timing
-	(*Lease)(nil),               // 8: millrace.wire.v1.Lease
-	(*PassedLeases)(nil),        // 9: millrace.wire.v1.PassedLeases
-	(*Gather)(nil),              // 10: millrace.wire.v1.Gather
-	(*Probe)(nil),               // 11: millrace.wire.v1.Probe
-	(*Chunk)(nil),               // 12: millrace.wire.v1.Chunk
-	(*LogStream)(nil),           // 13: millrace.wire.v1.LogStream
-	(*Entry)(nil),               // 14: millrace.wire.v1.Entry
-	(*MoveProgress)(nil),        // 15: millrace.wire.v1.MoveProgress
-	(*Comparison)(nil),          // 16: millrace.wire.v1.Comparison
-	(*Gossip)(nil),              // 17: millrace.wire.v1.Gossip
-	(*Greeting)(nil),            // 18: millrace.wire.v1.Greeting
-	(*Demand)(nil),              // 19: millrace.wire.v1.Demand
-	(*Workers)(nil),             // 20: millrace.wire.v1.Workers
-	(*Supply)(nil),              // 21: millrace.wire.v1.Supply
-	(*Report)(nil),              // 22: millrace.wire.v1.Report
-	(*Leadership)(nil),          // 23: millrace.wire.v1.Leadership
-	(*PassedLeases_Lease)(nil),  // 24: millrace.wire.v1.PassedLeases.Lease
-	(*api.Response)(nil),        // 25: millrace.v1.Response
-	(*record.ControlEntry)(nil), // 26: millrace.record.v1.ControlEntry
-	(*record.Receipt)(nil),      // 27: millrace.record.v1.Receipt
-	(*api.ActivateJobs)(nil),    // 28: millrace.v1.ActivateJobs
-	(*api.Request)(nil),         // 29: millrace.v1.Request
-	(*record.Change)(nil),       // 30: millrace.record.v1.Change
-	(*record.Member)(nil),       // 31: millrace.record.v1.Member
-	(*api.Activity)(nil),        // 32: millrace.v1.Activity
-	(*api.JobQueue)(nil),        // 33: millrace.v1.JobQueue
+	(*Finding)(nil),             // 6: millrace.wire.v1.Finding
+	(*Reply)(nil),               // 7: millrace.wire.v1.Reply
+	(*Timing)(nil),              // 8: millrace.wire.v1.Timing
+	(*Lease)(nil),               // 9: millrace.wire.v1.Lease
+	(*PassedLeases)(nil),        // 10: millrace.wire.v1.PassedLeases
+	(*Gather)(nil),              // 11: millrace.wire.v1.Gather
+	(*Probe)(nil),               // 12: millrace.wire.v1.Probe
+	(*Chunk)(nil),               // 13: millrace.wire.v1.Chunk
+	(*LogStream)(nil),           // 14: millrace.wire.v1.LogStream
+	(*Entry)(nil),               // 15: millrace.wire.v1.Entry
+	(*MoveProgress)(nil),        // 16: millrace.wire.v1.MoveProgress
+	(*Comparison)(nil),          // 17: millrace.wire.v1.Comparison
+	(*Gossip)(nil),              // 18: millrace.wire.v1.Gossip
+	(*Greeting)(nil),            // 19: millrace.wire.v1.Greeting
+	(*Demand)(nil),              // 20: millrace.wire.v1.Demand
+	(*Workers)(nil),             // 21: millrace.wire.v1.Workers
+	(*Supply)(nil),              // 22: millrace.wire.v1.Supply
+	(*Report)(nil),              // 23: millrace.wire.v1.Report
+	(*Leadership)(nil),          // 24: millrace.wire.v1.Leadership
+	(*PassedLeases_Lease)(nil),  // 25: millrace.wire.v1.PassedLeases.Lease
+	(*api.Response)(nil),        // 26: millrace.v1.Response
+	(*record.ControlEntry)(nil), // 27: millrace.record.v1.ControlEntry
+	(*record.Receipt)(nil),      // 28: millrace.record.v1.Receipt
+	(*api.ActivateJobs)(nil),    // 29: millrace.v1.ActivateJobs
+	(*api.Request)(nil),         // 30: millrace.v1.Request
+	(*record.Change)(nil),       // 31: millrace.record.v1.Change
+	(*record.Member)(nil),       // 32: millrace.record.v1.Member
+	(*api.Activity)(nil),        // 33: millrace.v1.Activity
+	(*api.JobQueue)(nil),        // 34: millrace.v1.JobQueue
 }
 var file_millrace_wire_v1_wire_proto_depIdxs = []int32{
 	0,  // 0: millrace.wire.v1.Call.kind:type_name -> millrace.wire.v1.Call.Kind
 	1,  // 1: millrace.wire.v1.Reply.status:type_name -> millrace.wire.v1.Reply.Status
-	25, // 2: millrace.wire.v1.Reply.response:type_name -> millrace.v1.Response
-	26, // 3: millrace.wire.v1.Reply.control_state:type_name -> millrace.record.v1.ControlEntry
-	27, // 4: millrace.wire.v1.Reply.receipt:type_name -> millrace.record.v1.Receipt
-	7,  // 5: millrace.wire.v1.Reply.timing:type_name -> millrace.wire.v1.Timing
-	28, // 6: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
-	24, // 7: millrace.wire.v1.PassedLeases.leases:type_name -> millrace.wire.v1.PassedLeases.Lease
-	29, // 8: millrace.wire.v1.Gather.request:type_name -> millrace.v1.Request
-	2,  // 9: millrace.wire.v1.Probe.purpose:type_name -> millrace.wire.v1.Probe.Purpose
-	14, // 10: millrace.wire.v1.LogStream.entries:type_name -> millrace.wire.v1.Entry
-	3,  // 11: millrace.wire.v1.MoveProgress.stage:type_name -> millrace.wire.v1.MoveProgress.Stage
-	30, // 12: millrace.wire.v1.Gossip.changes:type_name -> millrace.record.v1.Change
-	4,  // 13: millrace.wire.v1.Greeting.kind:type_name -> millrace.wire.v1.Greeting.Kind
-	31, // 14: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
-	17, // 15: millrace.wire.v1.Greeting.gossip:type_name -> millrace.wire.v1.Gossip
-	20, // 16: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
-	23, // 17: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
-	32, // 18: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity
-	33, // 19: millrace.wire.v1.Report.queues:type_name -> millrace.v1.JobQueue
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	26, // 2: millrace.wire.v1.Reply.response:type_name -> millrace.v1.Response
+	27, // 3: millrace.wire.v1.Reply.control_state:type_name -> millrace.record.v1.ControlEntry
+	28, // 4: millrace.wire.v1.Reply.receipt:type_name -> millrace.record.v1.Receipt
+	6,  // 5: millrace.wire.v1.Reply.finding:type_name -> millrace.wire.v1.Finding
+	8,  // 6: millrace.wire.v1.Reply.timing:type_name -> millrace.wire.v1.Timing
+	29, // 7: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
+	25, // 8: millrace.wire.v1.PassedLeases.leases:type_name -> millrace.wire.v1.PassedLeases.Lease
+	30, // 9: millrace.wire.v1.Gather.request:type_name -> millrace.v1.Request
+	2,  // 10: millrace.wire.v1.Probe.purpose:type_name -> millrace.wire.v1.Probe.Purpose
+	15, // 11: millrace.wire.v1.LogStream.entries:type_name -> millrace.wire.v1.Entry
+	3,  // 12: millrace.wire.v1.MoveProgress.stage:type_name -> millrace.wire.v1.MoveProgress.Stage
+	31, // 13: millrace.wire.v1.Gossip.changes:type_name -> millrace.record.v1.Change
+	4,  // 14: millrace.wire.v1.Greeting.kind:type_name -> millrace.wire.v1.Greeting.Kind
+	32, // 15: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
+	18, // 16: millrace.wire.v1.Greeting.gossip:type_name -> millrace.wire.v1.Gossip
+	21, // 17: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
+	24, // 18: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
+	33, // 19: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity
+	34, // 20: millrace.wire.v1.Report.queues:type_name -> millrace.v1.JobQueue
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_millrace_wire_v1_wire_proto_init() }
@@ -2652,7 +2756,7 @@ func file_millrace_wire_v1_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_wire_v1_wire_proto_rawDesc), len(file_millrace_wire_v1_wire_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

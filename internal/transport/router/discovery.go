@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
 
 // Finding leaders.
@@ -14,7 +15,7 @@ import (
 //
 // A write is never sent on a guess. A guessed node that is dead would put it in doubt, where it could
 // have been refused. And a write must name a term whose leader was elected before it was sent; see step
-// 5 in the package's comment. So a route comes only from a node that has seen the election:
+// 6 in the package's comment. So a route comes only from a node that has seen the election:
 //
 //  1. For a group that it has never used, a node pings one replica, the likeliest leader. A replica
 //     that does not lead forwards the ping. A client's write to a leader that has long been silent waits for one ping too.
@@ -60,10 +61,11 @@ func (rt *route) forgetLeader() {
 func (r *Router) learnLeader(rt *route, reply *wire.Reply, via uint64) {
 	r.endVerdict(rt)
 	rt.search.outage = outage{}
+	r.publishDown()
 	rt.servedAt = r.Runtime.Now()
+	rt.heardAt = rt.servedAt
 	rt.leader = reply.Leader
 	rt.term = reply.Term
-	rt.reach = time.Duration(reply.Reach) * time.Microsecond
 	rt.via = via
 }
 
@@ -83,9 +85,7 @@ func (r *Router) holdTime() time.Duration {
 
 // park holds a request until a ping finds the leader, or the group is found to be down.
 func (r *Router) park(route *route, req *Request) {
-	if req.Impatient {
-		route.watchedUntil = r.Runtime.Now() + watchFor
-	}
+	r.watchFor(req)
 	if route.search.down && req.endsWhenDown() {
 		r.giveUpOn(req)
 		return
@@ -94,12 +94,19 @@ func (r *Router) park(route *route, req *Request) {
 	r.beginSearch(route)
 }
 
+// watchFor keeps the search that a client has waited for going after its request, so that the next need not wait for a verdict.
+func (r *Router) watchFor(req *Request) {
+	if req.Impatient {
+		req.route.watchedUntil = r.Runtime.Now() + watchFor
+	}
+}
+
 // giveUpOn ends a request for which no leader was found.
 func (r *Router) giveUpOn(req *Request) {
 	if req.Impatient && req.route.search.down {
 		r.watchShardsLike(req.route)
 	}
-	req.Done(nil)
+	r.finish(req, nil)
 }
 
 // beginSearch sends the first pings at once. Later ones go out only at a tick, however often a leader is found and lost again.
@@ -166,7 +173,7 @@ func (r *Router) checkRoute(route *route) {
 	}
 	interval := r.pingInterval()
 	if !r.isLate(route.via) {
-		interval = max(interval, resendAfter)
+		interval = max(interval, longSilence)
 	}
 	if now := r.Runtime.Now(); route.checkedAt == 0 || now-route.checkedAt >= interval {
 		route.checkedAt = now
@@ -183,8 +190,11 @@ func (r *Router) pingReplicas(route *route) {
 
 func (r *Router) pingAll(route *route, nodes []uint64) {
 	for _, node := range nodes {
-		if !r.Transport.Suspect(node) {
-			r.call(node, &wire.Call{Id: r.pingID, Group: route.group, Kind: wire.Call_PING, Forward: true})
+		ping := &wire.Call{Id: r.pingID, Group: route.group, Kind: wire.Call_PING, Forward: true}
+		if node == r.Self {
+			r.pingOwnReplica(ping)
+		} else if !r.Transport.Suspect(node) {
+			r.sendCall(node, mesh.Urgent, ping)
 		}
 	}
 }
@@ -214,11 +224,13 @@ func (r *Router) receivePingReply(from uint64, reply *wire.Reply) {
 	r.sendParked(route)
 }
 
-// leaderRefused takes in the NOT_LEADER or IN_DOUBT that an attempt got. Terms only rise here, so two
+// leaderRefused takes in the NOT_LEADER, IN_DOUBT or MOVED that an attempt got. Terms only rise here, so two
 // replicas cannot send a call back and forth.
-func (r *Router) leaderRefused(req *Request, reply *wire.Reply) {
+func (r *Router) leaderRefused(from uint64, req *Request, reply *wire.Reply) {
 	route := req.route
 	switch {
+	case reply.Status == wire.Reply_MOVED:
+		r.markMoved(from, route)
 	case reply.Leader != 0 && reply.Term > route.term && !req.forwarded && !route.moved:
 		r.learnLeader(route, reply, reply.Leader)
 		r.sendParked(route)
@@ -230,8 +242,9 @@ func (r *Router) leaderRefused(req *Request, reply *wire.Reply) {
 func (r *Router) sendParked(route *route) {
 	parked := route.parked
 	route.parked = nil
+	r.reviewStranded(route)
 	for _, req := range parked {
-		r.Send(req)
+		r.send(req)
 	}
 }
 
@@ -261,6 +274,7 @@ func (r *Router) reviewRoutes() {
 		r.pingIfDue(route)
 		return false
 	})
+	r.publishDown()
 	for _, req := range expired {
 		r.giveUpOn(req)
 	}

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -23,7 +24,7 @@ func TestANewGroupCostsOnePingUnlessThatFails(t *testing.T) {
 }
 
 func (r *rig) refuseNaming(m message, leader, term uint64) {
-	r.router.ReceiveReply(m.to, &wire.Reply{Id: m.call.Id, Status: wire.Reply_NOT_LEADER, Leader: leader, Term: term})
+	r.router.ReceiveReply(m.to, &wire.Reply{Id: m.call.Id, Status: wire.Reply_NOT_LEADER, Leader: leader, Term: term, Final: true})
 }
 
 func TestARefusalThatNamesALaterLeaderSavesThePings(t *testing.T) {
@@ -105,9 +106,9 @@ func TestACallLeavesAFormerLeaderThatIsSlowToRefuseIt(t *testing.T) {
 	require.NotNil(t, req.reply)
 }
 
-// The same, but the link also loses some frame in every tick, so that no attempt grows old. Its round trip is not
+// The same, but the link also loses some frame in every tick. Its round trip is not
 // known, as with relayed frames, or is at times much shorter than usual.
-func TestACallLeavesAFormerLeaderThoughEachAttemptIsGivenUpEarly(t *testing.T) {
+func TestACallLeavesAFormerLeaderBehindALossyLink(t *testing.T) {
 	for _, roundTrips := range []map[uint64]time.Duration{nil, {2: 4 * tick}} {
 		r := newRig(t)
 		r.roundTrips = roundTrips
@@ -127,10 +128,10 @@ func TestACallLeavesAFormerLeaderThoughEachAttemptIsGivenUpEarly(t *testing.T) {
 func TestManySlowCallsCheckTheirRouteOnceAndKeepIt(t *testing.T) {
 	r := newRig(t)
 	r.sendToLeader(wire.Call_WRITE)
-	for range resendAfter/tick - 2 {
+	for range longSilence/tick - 2 {
 		r.request(Slot(0), wire.Call_WRITE)
 		r.takeAttempt(2)
 		r.clock.Advance(tick)
 	}
-	require.Len(t, r.sent, len(r.groups[shard].Replicas))
+	require.Len(t, slices.DeleteFunc(r.sent, isInquiry), len(r.groups[shard].Replicas))
 }

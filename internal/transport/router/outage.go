@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/wire"
 )
 
 // Groups that are down.
@@ -32,6 +33,8 @@ import (
 const (
 	// downAfter is how long a node is silent before it is out of touch. Calls ride out an outage of three seconds.
 	downAfter = 3500 * time.Millisecond
+	// idleAfter is how long a route goes unused before its leader may have restarted without a call's noticing.
+	idleAfter = 500 * time.Millisecond
 	// verdictAfter is how long a search lasts at least, besides one interval of pings. In that time old suspicions are
 	// checked again, and a neighbour can find a leader that this node cannot reach.
 	verdictAfter = 11 * tick
@@ -54,8 +57,25 @@ type outage struct {
 	aloneUntil map[uint64]time.Duration
 }
 
-// Down reports whether impatient calls to an address are being given up at once.
-func (r *Router) Down(to Address) bool { return r.resolve(to).search.down }
+// Down reports whether impatient calls to an address are being given up at once. It is safe on any goroutine.
+func (r *Router) Down(to Address) bool {
+	group := to.group(r.ShardMap())
+	return slices.Contains(*r.owner(group).down.Load(), group)
+}
+
+func (r *Router) publishDown() {
+	var down []uint64
+	for _, rt := range r.searching {
+		if rt.search.down {
+			down = append(down, rt.group)
+		}
+	}
+	if known := *r.down.Load(); !slices.Equal(down, known) {
+		r.down.Store(new(down))
+	}
+}
+
+func (req *Request) isRead() bool { return req.Kind == wire.Call_READ || req.Kind == wire.Call_GATHER }
 
 // endsWhenDown reports whether a parked request is given up with its group. A write that is in doubt may yet get an answer.
 func (req *Request) endsWhenDown() bool {
@@ -63,9 +83,13 @@ func (req *Request) endsWhenDown() bool {
 }
 
 // needsFreshRoute reports whether a ping must go before a request. Nobody notices the death of a node that is sent
-// nothing, and an attempt that went to it could no longer be refused.
-func (r *Router) needsFreshRoute(req *Request) bool {
-	return req.Impatient && !req.mayCopy() && r.isSilent(req.route.via)
+// nothing, and an attempt that went to it could no longer be refused. Nor could one that went to its next run.
+func (r *Router) needsFreshRoute(req *Request, now time.Duration) bool {
+	rt := req.route
+	if !req.Impatient || req.InDoubt || req.isRead() {
+		return false
+	}
+	return r.isSilent(rt.via) || now-rt.heardAt > idleAfter && r.Transport.LostSince(rt.via, rt.heardAt)
 }
 
 func (r *Router) isSilent(node uint64) bool {
@@ -194,18 +218,27 @@ func (r *Router) watchShardsLike(rt *route) {
 		return
 	}
 	r.nextWatch = now + verdictAfter
+	nodes := r.ShardMap().Placement(rt.group).GetReplicas()
+	for _, other := range r.Lanes.routers {
+		r.runOn(other, func() { other.watchShardsOn(nodes) })
+	}
+}
+
+// watchShardsOn searches this lane's shards that have no majority without some nodes.
+func (r *Router) watchShardsOn(nodes []uint64) {
+	now := r.Runtime.Now()
 	shards := r.ShardMap()
-	nodes := shards.Placement(rt.group).GetReplicas()
 	isShared := func(node uint64) bool { return slices.Contains(nodes, node) }
 	for slot := uint32(0); slot < keys.Slots; {
 		owner := shards.Owner(slot)
 		slot = owner.LastSlot + 1
-		if !r.lacksMajority(owner.Id, isShared) {
+		if r.owner(owner.Id) != r || !r.lacksMajority(owner.Id, isShared) {
 			continue
 		}
 		if other := r.route(owner.Id); now-other.servedAt >= downAfter {
 			other.watchedUntil = now + watchFor
 			r.beginSearch(other)
+			r.keepTicking()
 		}
 	}
 }

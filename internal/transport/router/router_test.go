@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/millrace-io/millrace/internal/platform/lane"
+	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/platform/loop/looptest"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -41,6 +43,9 @@ type rig struct {
 	nodeCount int
 	// localLeader is whom the local replicas take for the leader.
 	localLeader uint64
+	// localTerm is the term in which they lead, or zero.
+	localTerm uint64
+	streaming bool
 
 	groups     map[uint64]*record.Placement
 	successors []*record.Placement
@@ -51,10 +56,12 @@ type rig struct {
 
 // A message is a call or a reply. A call to this node's own replicas has serve set.
 type message struct {
-	to    uint64
-	call  *wire.Call
-	reply *wire.Reply
-	serve func(*wire.Reply)
+	to       uint64
+	target   mesh.Target
+	priority mesh.Priority
+	call     *wire.Call
+	reply    *wire.Reply
+	serve    func(*wire.Reply)
 }
 
 func newRig(t *testing.T) *rig {
@@ -62,19 +69,23 @@ func newRig(t *testing.T) *rig {
 		t: t, nodeCount: 9, clock: new(looptest.Manual), suspects: map[uint64]bool{}, lossAt: map[uint64]time.Duration{},
 		groups: map[uint64]*record.Placement{shard: {Id: shard, LastSlot: keys.Slots - 1, Replicas: []uint64{2, 3, 4}}},
 	}
-	r.router = New(Config{
-		Self: self, Runtime: r.clock, Loop: r.clock, Transport: r, Replicas: r, Rand: rand.New(rand.NewPCG(1, 2)),
+	r.router = r.newRouter(NewLanes(1), 0, r.clock)
+	return r
+}
+
+func (r *rig) newRouter(lanes *Lanes, id lane.ID, l loop.Loop) *Router {
+	return New(Config{
+		Self: self, Lanes: lanes, Lane: id, Runtime: r.clock, Loop: l, Transport: r, Replicas: r, Rand: rand.New(rand.NewPCG(1, 2)),
 		ShardMap:      func() ShardMap { return r },
 		AskForCatalog: func(node uint64) { r.askedForCatalog = append(r.askedForCatalog, node) },
 		Neighbours:    func() []uint64 { return []uint64{neighbour} },
 	})
-	return r
 }
 
-func (r *rig) Send(to uint64, _ mesh.Kind, _ mesh.Priority, msg mesh.Message) {
+func (r *rig) SendTo(to uint64, target mesh.Target, _ mesh.Kind, priority mesh.Priority, msg mesh.Message) {
 	call, _ := msg.(*wire.Call)
 	reply, _ := msg.(*wire.Reply)
-	r.sent = append(r.sent, message{to: to, call: proto.CloneOf(call), reply: proto.CloneOf(reply)})
+	r.sent = append(r.sent, message{to: to, target: target, priority: priority, call: proto.CloneOf(call), reply: proto.CloneOf(reply)})
 }
 
 func (r *rig) Serve(call *wire.Call, reply func(*wire.Reply)) {
@@ -84,6 +95,9 @@ func (r *rig) Serve(call *wire.Call, reply func(*wire.Reply)) {
 func (r *rig) Suspect(node uint64) bool                    { return r.suspects[node] }
 func (r *rig) LostSince(node uint64, t time.Duration) bool { return r.lossAt[node] > t }
 func (r *rig) Leader(uint64) uint64                        { return r.localLeader }
+func (r *rig) LeadsIn(uint64) uint64                       { return r.localTerm }
+func (r *rig) Streaming() bool                             { return r.streaming }
+func (r *rig) Stripe(group uint64) lane.Stripe             { return lane.Stripe(group % lane.Stripes) }
 func (r *rig) NodeCount() int                              { return r.nodeCount }
 func (r *rig) CatalogGroup() uint64                        { return shard }
 func (r *rig) Placement(group uint64) *record.Placement    { return r.groups[group] }
@@ -159,7 +173,11 @@ func (r *rig) take(what string, matches func(message) bool) message {
 	return m
 }
 
-func isAttempt(m message) bool { return m.call != nil && m.call.Kind != wire.Call_PING }
+func isAttempt(m message) bool {
+	return m.call != nil && m.call.Kind != wire.Call_PING && !isInquiry(m)
+}
+
+func isInquiry(m message) bool { return m.call.GetKind() == wire.Call_INQUIRY }
 
 func (r *rig) takeAttempt(to uint64) message {
 	r.t.Helper()
@@ -178,15 +196,26 @@ func (r *rig) requireNoAttempt() {
 	require.False(r.t, slices.ContainsFunc(r.sent, isAttempt), "an attempt was sent")
 }
 
+// receive passes a reply to the router of the lane that it is for.
+func (r *rig) receive(from uint64, reply *wire.Reply) {
+	r.router.Lanes.routers[laneOf(reply.Id)].ReceiveReply(from, reply)
+}
+
+// answer has the leader of an attempt's term answer it.
 func (r *rig) answer(m message, status wire.Reply_Status) {
-	r.router.ReceiveReply(m.to, &wire.Reply{Id: m.call.Id, Group: m.call.Group, Status: status})
+	r.receive(m.to, &wire.Reply{Id: m.call.Id, Group: m.call.Group, Status: status, Final: true})
+}
+
+// turnAway has a node refuse an attempt whose term it has not led.
+func (r *rig) turnAway(m message, status wire.Reply_Status) {
+	r.receive(m.to, &wire.Reply{Id: m.call.Id, Status: status})
 }
 
 // answerPing has a node answer a ping with the leader's reply.
 func (r *rig) answerPing(node, group, leader, term uint64) {
 	r.t.Helper()
 	ping := r.takePing(node, group)
-	r.router.ReceiveReply(node, &wire.Reply{Id: ping.call.Id, Group: group, Leader: leader, Term: term})
+	r.receive(node, &wire.Reply{Id: ping.call.Id, Group: group, Leader: leader, Term: term})
 }
 
 // sendToLeader returns a request for the last slot, and its first attempt. Node 2 leads in term 1.
@@ -259,37 +288,6 @@ func TestARequestThatIsSentAgainKeepsItsDeadline(t *testing.T) {
 	r.requireNoAttempt()
 }
 
-func TestALostReplyPutsARequestInDoubtUntilTheLogAnswers(t *testing.T) {
-	r := newRig(t)
-	req, first := r.sendToLeader(wire.Call_START)
-	r.clock.Advance(resendAfter - tick)
-	r.requireNoAttempt()
-	r.clock.Advance(tick)
-	second := r.takeAttempt(2)
-	require.True(t, req.InDoubt)
-	require.Greater(t, second.call.Id, first.call.Id)
-	require.Equal(t, wire.Call_WRITE, second.call.Kind, "a start that may be stored must not be shed")
-
-	r.answer(first, wire.Reply_OVERLOADED)
-	require.False(t, req.done, "a late reply says nothing of the second attempt")
-	r.answer(second, wire.Reply_DONE)
-	require.True(t, req.done)
-	require.False(t, req.InDoubt)
-	r.answer(second, wire.Reply_DONE) // A duplicate must not finish the request again.
-}
-
-func TestAnAttemptIsGivenTimeForTheLinkToTheNearestReplica(t *testing.T) {
-	const near, far = 500 * time.Millisecond, time.Second
-	r := newRig(t)
-	r.roundTrips = map[uint64]time.Duration{2: far, 3: near}
-	req, _ := r.sendToLeader(wire.Call_START)
-	r.clock.Advance(resendAfter + writeRoundTrips*near - tick)
-	r.requireNoAttempt()
-	require.False(t, req.InDoubt)
-	r.clock.Advance(tick)
-	r.takeAttempt(2)
-}
-
 func TestARefusalDoesNotClearTheDoubtOfAnEarlierAttempt(t *testing.T) {
 	r := newRig(t)
 	req, first := r.sendToLeader(wire.Call_WRITE)
@@ -312,9 +310,10 @@ func TestAChangeOfLeader(t *testing.T) {
 			r := newRig(t)
 			req, first := r.sendToLeader(wire.Call_WRITE)
 			if c.restarted {
-				r.lossAt[2] = r.clock.Now()
+				r.turnAway(first, c.status)
+			} else {
+				r.answer(first, c.status)
 			}
-			r.answer(first, c.status)
 			r.requireNoAttempt()
 			r.answerPing(3, shard, 3, 2)
 			require.EqualValues(t, 2, r.takeAttempt(3).call.Term)
@@ -336,25 +335,67 @@ func TestALateRefusalDoesNotUnseatTheNewLeader(t *testing.T) {
 	require.EqualValues(t, 3, r.takeAttempt(2).call.Term)
 }
 
-func TestASuspectLeaderIsLeftAtTheNextTick(t *testing.T) {
+func TestASuspectLeaderIsLeftAsSoonAsTheNextIsFound(t *testing.T) {
 	r := newRig(t)
 	req, _ := r.sendToLeader(wire.Call_WRITE)
 	r.suspects[2] = true
 	r.clock.Advance(tick)
-	require.True(t, req.InDoubt)
 	r.answerPing(4, shard, 4, 2)
 	r.takeAttempt(4)
+	require.True(t, req.InDoubt)
 }
 
-func TestAKnownLossIsRetriedBeforeTheUsualTimeout(t *testing.T) {
+func TestAnAttemptOutlastsAWrongSuspicion(t *testing.T) {
 	r := newRig(t)
-	req, _ := r.sendToLeader(wire.Call_WRITE)
-	r.lossAt[2] = r.clock.Now()
-	r.clock.Advance(9 * tick)
-	require.False(t, req.InDoubt, "the lost frame may have been another one")
+	req, attempt := r.sendToLeader(wire.Call_START)
+	r.suspects[2] = true
+	r.clock.Advance(Timeout / 2)
+	r.suspects[2] = false
 	r.clock.Advance(tick)
-	r.takeAttempt(2)
-	require.True(t, req.InDoubt)
+	r.answerPing(2, shard, 2, 1)
+	r.requireNoAttempt()
+	r.answer(attempt, wire.Reply_OVERLOADED)
+	require.True(t, req.done && !req.InDoubt)
+}
+
+func TestAnAttemptFindsAnotherWayToItsLeader(t *testing.T) {
+	r := newRig(t)
+	req, first := r.sendToLeader(wire.Call_WRITE)
+	r.suspects[2] = true
+	r.clock.Advance(tick)
+	r.answerPing(3, shard, 2, 1)
+	r.clock.Advance(tick)
+	r.find(3, unseen)
+	second := r.takeAttempt(3)
+	first.call.Forward = true
+	require.True(t, proto.Equal(first.call, second.call))
+	r.answer(second, wire.Reply_OVERLOADED)
+	require.True(t, req.done && !req.InDoubt)
+}
+
+// Node 3 has been deposed without knowing it. A copy of the attempt may still reach node 2.
+func TestAnOpenAttemptIsNotReplacedForAnEarlierTerm(t *testing.T) {
+	r := newRig(t)
+	r.request(Slot(0), wire.Call_WRITE)
+	r.answerPing(2, shard, 2, 5)
+	r.turnAway(r.takeAttempt(2), wire.Reply_NOT_LEADER)
+	r.clock.Advance(tick)
+	r.answerPing(3, shard, 3, 4)
+	r.clock.Advance(2 * checkRouteAfter)
+	r.answerPing(2, shard, 2, 5)
+	r.requireNoAttempt()
+}
+
+func TestAWriteDoesNotGoToALeaderThatMayHaveRestarted(t *testing.T) {
+	r := newRig(t)
+	_, first := r.sendToLeader(wire.Call_WRITE)
+	r.answer(first, wire.Reply_DONE)
+	r.clock.Advance(2 * idleAfter)
+	r.lossAt[2] = r.clock.Now()
+	r.router.Send(&Request{To: Slot(0), Impatient: true})
+	r.requireNoAttempt()
+	r.answerPing(2, shard, 2, 3)
+	require.EqualValues(t, 3, r.takeAttempt(2).call.Term)
 }
 
 // Node 2 has been replaced. Its link is slow, and loses some frame in every tick.
@@ -368,7 +409,7 @@ func TestAnAttemptOverASlowAndLossyLinkWaitsForItsAnswer(t *testing.T) {
 		r.clock.Advance(tick)
 	}
 	r.requireNoAttempt()
-	r.router.ReceiveReply(2, &wire.Reply{Id: attempt.call.Id, Group: shard, Status: wire.Reply_NOT_LEADER, Leader: 3, Term: 2})
+	r.router.ReceiveReply(2, &wire.Reply{Id: attempt.call.Id, Group: shard, Status: wire.Reply_NOT_LEADER, Leader: 3, Term: 2, Final: true})
 	r.clock.Advance(tick)
 	r.answer(r.takeAttempt(3), wire.Reply_DONE)
 	require.NotNil(t, req.reply)
@@ -377,8 +418,9 @@ func TestAnAttemptOverASlowAndLossyLinkWaitsForItsAnswer(t *testing.T) {
 func TestALeaseIsNeverRepeatedAfterSilence(t *testing.T) {
 	r := newRig(t)
 	req, _ := r.sendToLeader(wire.Call_LEASE)
-	r.clock.Advance(resendAfter)
-	require.True(t, req.done)
+	r.suspects[2] = true
+	r.clock.Advance(tick)
+	require.True(t, req.done && req.InDoubt)
 	require.Nil(t, req.reply)
 	r.requireNoAttempt()
 }
@@ -394,7 +436,7 @@ func TestALeaseIsNeverRepeatedAfterAReplyThatLeavesItInDoubt(t *testing.T) {
 func TestAReplyToAnEarlierRunIsIgnored(t *testing.T) {
 	r := newRig(t)
 	req, attempt := r.sendToLeader(wire.Call_WRITE)
-	for _, id := range []uint64{0, attempt.call.Id - 2, attempt.call.Id + 1} {
+	for _, id := range []uint64{0, attempt.call.Id - 2*idStep, attempt.call.Id + 1, attempt.call.Id + idStep} {
 		r.router.ReceiveReply(2, &wire.Reply{Id: id})
 	}
 	require.False(t, req.done)
@@ -429,27 +471,24 @@ func TestANodeThatIsCutOffCallsThroughANeighbour(t *testing.T) {
 	attempt := r.takeAttempt(neighbour)
 	require.True(t, attempt.call.Forward)
 
-	r.answer(attempt, wire.Reply_NOT_LEADER)
-	require.True(t, req.InDoubt, "the neighbour may have forwarded another copy")
-
+	r.turnAway(attempt, wire.Reply_NOT_LEADER)
 	r.clock.Advance(tick)
-	r.answerPing(neighbour, shard, 2, 1)
+	r.answerPing(neighbour, shard, 2, 2)
 	r.takeAttempt(neighbour)
+	require.True(t, req.InDoubt, "the neighbour may have forwarded another copy")
 	r.suspects[2] = false
 	r.request(Slot(0), wire.Call_WRITE)
 	require.False(t, r.takeAttempt(2).call.Forward, "the leader can be reached again")
 }
 
-func TestASilentNeighbourIsGivenUpHoweverSlowTheLeaderWas(t *testing.T) {
+func TestANeighbourThatBringsNoWordFromTheLeaderIsGivenUp(t *testing.T) {
 	r := newRig(t)
 	r.suspects = map[uint64]bool{2: true, 3: true, 4: true}
-	req := r.request(Slot(0), wire.Call_WRITE)
+	r.request(Slot(0), wire.Call_WRITE)
 	r.clock.Advance(directSearch)
-	ping := r.takePing(neighbour, shard)
-	r.router.ReceiveReply(neighbour, &wire.Reply{Id: ping.call.Id, Group: shard, Leader: 2, Term: 1, Reach: wire.Microseconds(2 * time.Second)})
+	r.answerPing(neighbour, shard, 2, 1)
 	r.takeAttempt(neighbour)
-	r.clock.Advance(Timeout)
-	require.True(t, req.done)
+	r.clock.Advance(longSilence + tick)
 
 	r.request(Slot(0), wire.Call_WRITE)
 	r.requireNoAttempt()

@@ -1,0 +1,6 @@
+package wire
+
+// HasEffect reports whether serving a call of the kind may change something, so that it matters whether that has happened.
+func (k Call_Kind) HasEffect() bool {
+	return k == Call_WRITE || k == Call_START || k == Call_LEASE || k == Call_OVERRIDE
+}

@@ -1,0 +1,139 @@
+package router
+
+import (
+	"time"
+
+	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/transport/mesh"
+)
+
+// Inquiries.
+//
+// The problem: a call without a reply may be lost, or may wait in a long queue. Sending it again is right in the first
+// case. In the second it makes the queue longer, so that more calls are sent again, and an overload never ends.
+//
+// The invariant: a call that its leader is serving is not sent again, however long that takes.
+//
+// The steps:
+//
+//  1. When attempts have waited for longer than is usual on their route, or a frame has been lost, one inquiry names them all.
+//  2. The leader's router answers at once, from its window.
+//  3. An attempt that has not arrived is copied, on another path. That costs no certainty, since only one copy is judged.
+//  4. One that has ended has lost its reply, unless that comes in a moment. It is given up, and the request is in doubt.
+//  5. One that is being served is asked about at doubling intervals.
+const (
+	// An attempt waits for between leastPatience and mostPatience before it is asked about, besides the round trip.
+	leastPatience, mostPatience = 3 * tick, time.Second
+	// overtakenFor is how long after the finding of step 4 the reply may still come, by a slower path.
+	overtakenFor = 2 * tick
+	// maxAsked keeps an inquiry small enough to be relayed. The other attempts wait for the next tick.
+	maxAsked = 2048
+)
+
+type inquiryState struct {
+	// copiedAt is when the attempt was last transmitted, and askedAt when it has since been asked about, or zero.
+	copiedAt, askedAt time.Duration
+	// lostAt is when its reply counts as lost. It is zero until step 4.
+	lostAt time.Duration
+}
+
+// An inquiryKey has what the attempts of one inquiry have in common.
+type inquiryKey struct{ group, term, via uint64 }
+
+// noteReplyTime follows a rise at once, and a fall over a few dozen replies.
+func (rt *route) noteReplyTime(took time.Duration) {
+	rt.slowest = max(min(took, mostPatience), rt.slowest-rt.slowest/16)
+}
+
+// inquire is step 1.
+func (r *Router) inquire() {
+	now := r.lately
+	var order []inquiryKey
+	inquiries := map[inquiryKey]*wire.Call{}
+	for req := range r.attemptsSentBy(now - tick) {
+		if !r.inquiryIsDue(req, now) {
+			continue
+		}
+		key := inquiryKey{req.route.group, req.namedTerm(), req.via}
+		call := inquiries[key]
+		if call == nil {
+			call = &wire.Call{Id: r.pingID, Caller: r.pingID, Kind: wire.Call_INQUIRY, Group: key.group, Term: key.term, Forward: req.forwarded}
+			inquiries[key] = call
+			order = append(order, key)
+		}
+		if len(call.AskedIds) < maxAsked {
+			call.AskedIds = append(call.AskedIds, req.id-r.pingID)
+			call.AskedSequences = append(call.AskedSequences, req.sequence)
+			req.askedAt = now
+		}
+	}
+	for _, key := range order {
+		r.counts.Inquiries++
+		r.sendCall(key.via, mesh.Urgent, inquiries[key])
+	}
+}
+
+func (r *Router) inquiryIsDue(req *Request, now time.Duration) bool {
+	if req.via == r.Self || req.lostAt != 0 || req.turnedAway {
+		return false
+	}
+	patience := 2 * req.route.slowest
+	if req.route.foundAt >= req.askedAt {
+		patience = max(patience, req.askedAt-req.copiedAt) // This is step 5.
+	}
+	patience = min(max(leastPatience, patience), mostPatience)
+	since := max(req.copiedAt, req.askedAt)
+	if r.Transport.LostSince(req.via, since) {
+		patience = tick
+	}
+	roundTrip, _ := r.Transport.RoundTrip(req.via)
+	return now-since >= patience+roundTrip && now-req.copiedAt >= transferTime(len(req.Body))
+}
+
+// transferTime returns how long a message may be on its way for its size alone, while small ones overtake it.
+func transferTime(bytes int) time.Duration { return time.Duration(bytes) * timePerLargeByte }
+
+// answerInquiry is step 2. A node without a window has seen nothing, and the copy that it then gets shows the caller its mistake.
+func (r *Router) answerInquiry(from uint64, call *wire.Call, w *window) {
+	if len(call.AskedIds) != len(call.AskedSequences) {
+		return
+	}
+	finding := new(wire.Finding)
+	for i, sequence := range call.AskedSequences {
+		if w == nil || w.awaits(sequence) {
+			finding.Unseen = append(finding.Unseen, call.AskedIds[i])
+		} else if !w.serves(sequence) {
+			finding.Ended = append(finding.Ended, call.AskedIds[i])
+		}
+	}
+	r.sendReply(from, mesh.Urgent, &wire.Reply{Id: call.Id, Origin: call.Origin, Group: call.Group, Finding: finding})
+}
+
+// noteAnswer ends an attempt whose reply has just been sent. A large reply is given the time to arrive, since a finding would overtake it.
+func (r *Router) noteAnswer(w *window, sequence uint64, reply *wire.Reply) {
+	if r.Transport.Streaming() && reply.SizeVT() > mesh.LargeMessage {
+		r.Loop.After(longSilence+transferTime(reply.SizeVT()), func() { w.answer(sequence) })
+	} else {
+		w.answer(sequence)
+	}
+}
+
+// receiveFinding is steps 3 and 4.
+func (r *Router) receiveFinding(reply *wire.Reply) {
+	now := r.Runtime.Now()
+	if route := r.routes[reply.Group]; route != nil {
+		route.foundAt = now
+	}
+	for _, offset := range reply.Finding.Unseen {
+		// A finding may come twice.
+		if req := r.openAttempt(r.pingID + offset); req != nil && req.askedAt != 0 && req.lostAt == 0 {
+			r.counts.Copies++
+			r.transmit(req, mesh.OtherPath, now)
+		}
+	}
+	for _, offset := range reply.Finding.Ended {
+		if req := r.openAttempt(r.pingID + offset); req != nil && req.lostAt == 0 {
+			req.lostAt = now + overtakenFor
+		}
+	}
+}
