@@ -86,11 +86,18 @@ func TestALargeEntryThatWasLostIsSentAgainOnce(t *testing.T) {
 func TestNearlyFullLinksBearAFewLostFrames(t *testing.T) {
 	t.Parallel()
 	// A link either bears its losses or collapses, which depends on the timing. So several seeds are tried.
-	var failures float64
-	for seed := uint64(1); seed <= 24 && failures < 0.01; seed += 4 {
-		failures = failuresOverLossyLinks(t, seed, 70*time.Millisecond)
+	for seed := uint64(1); seed <= 24; seed += 4 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			require.Less(t, failuresOverLossyLinks(t, seed, 70*time.Millisecond), 0.01)
+		})
 	}
-	require.Less(t, failures, 0.5, knownissue.Worse)
+}
+
+func TestFullLinksBearAFewLostFrames(t *testing.T) {
+	t.Parallel()
+	failures := failuresOverLossyLinks(t, 1, 55*time.Millisecond)
+	require.Less(t, failures, 0.9, knownissue.Worse)
 	knownissue.Expect(t, "copies-fill-link", `is not less than "0.01"`, func(t testing.TB) { require.Less(t, failures, 0.01) })
 }
 
