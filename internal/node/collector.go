@@ -79,14 +79,15 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.counter("call_copies_total", "Attempts that were sent again because they had not arrived.", float64(h.Copies))
 	s.counter("call_attempts_given_up_total", "Attempts that got no reply, because it was lost, the leader was replaced or the time was up.", float64(h.GivenUp))
 	s.counter("shortcuts_total", "Requests that the second shard on their way has answered, which saves a crossing of the mesh.", float64(h.Shortcuts))
-	s.counter("frames_relayed_total", "Frames passed on for other nodes, inside its own.", float64(h.Relayed))
+	s.counter("frames_relayed_total", "Messages passed on for other nodes.", float64(h.Relayed))
 	s.counter("leader_pings_total", "Questions from other nodes about who leads a group. Like reports and job hints, they should not grow with the cluster.", float64(h.Pings))
 	s.counter("survey_reports_total", "Reports sent to nodes that describe the cluster.", float64(h.Reports))
 	s.counter("job_hints_total", "Hints from other nodes that a shard has jobs for this node's workers.", float64(h.JobHints))
 	s.gauge("peers", "Nodes that this one is connected to.", float64(peers))
 	s.timings("all", h.Timings.All)
 	s.timings("slow", h.Timings.Slow)
-	for _, sent := range h.Traffic {
+	s.counter("trunk_frames_sent_total", "Frames that the control loop has sent to other control loops. Their number does not depend on the lanes.", float64(h.Traffic.TrunkFrames))
+	for _, sent := range h.Traffic.Kinds {
 		of := s.with("kind", sent.Kind)
 		of.counter("mesh_messages_sent_total", "Messages sent to other nodes. Each hop counts, at the node that makes it.", float64(sent.Messages))
 		of.counter("mesh_message_bytes_sent_total", "Their bytes, without the headers of their frames.", float64(sent.Bytes))

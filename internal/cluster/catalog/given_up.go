@@ -59,7 +59,7 @@ func (m *Map) hasKept(node, since uint64) bool {
 	})
 }
 
-// Order returns the latest order that the node follows, or zero.
+// Order returns the latest order that the node follows, or zero. Once the node is a member, it is safe on any goroutine.
 func (c *LocalCache) Order() uint64 { return max(c.joinedAfter, c.Map().latestOrder()) }
 
 // joinAfter notes the order under which an empty cache gets its first changes. That is on the disk before they are.
@@ -79,17 +79,19 @@ func (c *LocalCache) givesUp(changes []*record.Change) bool {
 	return next.hasGivenUp(next.MemberAt(c.owner.address).GetId(), c.joinedAfter)
 }
 
-// Hears reports whether the node may take a frame from another, which follows some order.
-func (b *Bootstrap) Hears(node, order uint64) bool {
-	m := b.Cache.Map()
-	if order >= m.latestOrder() || m.hasKept(node, order) {
-		return true
-	}
-	if now := b.Runtime.Now(); m.Member(node) != nil && now >= b.nextChallenge[node] {
+// Hears reports whether the node may take a message from another, which follows some order. It is safe on any goroutine.
+func (c *LocalCache) Hears(node, order uint64) bool {
+	m := c.Map()
+	return order >= m.latestOrder() || m.hasKept(node, order)
+}
+
+// Challenge sends an invitation to a node that was not heard, unless it has just been sent one.
+func (b *Bootstrap) Challenge(node uint64) {
+	member := b.Cache.Map().Member(node)
+	if now := b.Runtime.Now(); member != nil && now >= b.nextChallenge[node] {
 		b.nextChallenge[node] = now + helloEvery
-		b.Invite(m.Member(node).PeerAddress)
+		b.Invite(member.PeerAddress)
 	}
-	return false
 }
 
 // settlesByOrder deals with a greeting between two sides of an order, and reports whether that is all there is to do.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"time"
+
+	"github.com/millrace-io/millrace/internal/platform/loop"
 )
 
 // A link carries frames one way. Without faults it keeps them in order.
@@ -116,12 +118,27 @@ func (w *world) deliver(to *node, frame []byte, delay time.Duration) {
 	w.after(delay, func() {
 		if p := to.process; p != nil {
 			to.spent.carry(frame)
-			p.engine.Receive(frame, func() {
-				p.workOnBytes(len(frame), w.workPerFrameByte)
-				clear(frame) // A real node recycles it.
-			})
+			p.read(frame)
 		}
 	})
+}
+
+// read stands for the goroutines that read a node's connections. They stop with the process.
+func (p *process) read(frame []byte) {
+	receive := func() {
+		p.engine.Receive(frame, func() {
+			p.workOnBytes(len(frame), p.workPerFrameByte)
+			clear(frame) // A real node recycles it.
+		})
+	}
+	if p.pauses == 0 && (p.reader == nil || len(p.reader.queue) == 0) {
+		receive()
+		return
+	}
+	if p.reader == nil {
+		p.reader = p.NewLoop(loop.Parse).(*serial)
+	}
+	p.reader.Post(receive)
 }
 
 // cut blocks what some nodes send to others, until heal is called.

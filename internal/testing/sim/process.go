@@ -26,6 +26,8 @@ type process struct {
 	backend api.Backend
 	// listener takes clients' requests, as the goroutines of a real node's servers do.
 	listener loop.Loop
+	// reader has the frames that have come during a pause.
+	reader *serial
 	// onExit is called when the process ends: a client's connection breaks, and a pause is over.
 	onExit []func()
 

@@ -32,7 +32,7 @@ func TestOnlyANodeWithManyPacketsInAFlushExceedsTheBudgetWhenItHasNoTimeToSpare(
 		for range 200 {
 			busy.CountReplies(10, 10)
 			for _, to := range peers {
-				busy.say(to, Batched, "call")
+				busy.call(to, Batched, "call")
 			}
 			r.Advance(5 * time.Millisecond)
 		}

@@ -26,17 +26,17 @@ const (
 func (m *Mesh) reviewCrowd(now time.Duration) {
 	asking := 0
 	for _, p := range m.active {
-		if now < p.asksDirectUntil {
+		if p.isTrunk && now < p.asksDirectUntil.get() {
 			asking++
 		}
 	}
-	if asking <= largestCrowd && now >= m.crowdedUntil {
+	if asking <= largestCrowd && now >= m.crowdedUntil.get() {
 		return
 	}
-	works := func(link uint64) bool { return m.stateOf(link) != silent }
-	if !m.usesRelays || !slices.ContainsFunc(m.Overlay().Links(m.Self), works) {
-		m.crowdedUntil = 0
+	works := func(link uint64) bool { return m.states[link] != silent }
+	if !m.relays() || !slices.ContainsFunc(m.Overlay().Links(m.Self), works) {
+		m.crowdedUntil.set(0)
 	} else if asking > largestCrowd {
-		m.crowdedUntil = now + crowdedFor
+		m.crowdedUntil.set(now + crowdedFor)
 	}
 }

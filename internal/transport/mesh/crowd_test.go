@@ -25,8 +25,8 @@ func (r *rig) callOften(target *node, callers []*node, every, d time.Duration) (
 	for end := r.Now() + d; r.Now() < end; r.Advance(every) {
 		times++
 		for _, n := range callers {
-			n.say(target.Self, Batched, "call")
-			target.say(n.Self, Batched, "reply")
+			n.call(target.Self, Batched, "call")
+			target.SendTo(n.Self, ToLane(0), Reply, Batched, text("reply"))
 		}
 	}
 	return times

@@ -20,19 +20,19 @@ func TestADistantNodeRelaysOnlySecondCopiesWhileItIsHeldUp(t *testing.T) {
 	from := r.nodes[1]
 	relay := r.nodes[3]
 	tardy := &tardyLoop{rig: r, late: shortestHoldUp}
-	relay.Loop = tardy
+	relay.loop = tardy
 	r.count(from, relay, 5*time.Second)
 	require.Zero(t, relay.HeldUp())
-	require.Equal(t, pathPair{path{2, 3, 4}, path{6, 5, 4}}, from.pathsTo(4))
+	require.Equal(t, pathPair{path{2, 3, 4}, path{6, 5, 4}}, from.currentRoutes().to(4))
 
 	tardy.late = 10 * time.Millisecond
 	r.count(from, relay, 2*time.Second)
 	require.Greater(t, relay.HeldUp(), relayLimit)
-	require.Equal(t, pathPair{path{6, 5, 4}, path{2, 3, 4}}, from.pathsTo(4))
+	require.Equal(t, pathPair{path{6, 5, 4}, path{2, 3, 4}}, from.currentRoutes().to(4))
 
 	tardy.late = 0
 	r.count(from, relay, 15*time.Second)
-	require.Equal(t, path{2, 3, 4}, from.pathsTo(4).first)
+	require.Equal(t, path{2, 3, 4}, from.currentRoutes().to(4).first)
 }
 
 func TestOnePauseDoesNotMakeASlowRelay(t *testing.T) {
@@ -44,7 +44,7 @@ func TestOnePauseDoesNotMakeASlowRelay(t *testing.T) {
 
 func TestANodeOfASingleCellDoesNotMeasureItsHoldUps(t *testing.T) {
 	r := newRig(time.Millisecond)
-	r.nodes[1].Loop = &tardyLoop{rig: r, late: 10 * time.Millisecond}
+	r.nodes[1].loop = &tardyLoop{rig: r, late: 10 * time.Millisecond}
 	r.count(r.nodes[1], r.nodes[2], time.Second)
 	require.Zero(t, r.nodes[1].HeldUp())
 }

@@ -10,7 +10,7 @@ import (
 // A machine can be slow without failing: its processor may be old, or shared with a noisy neighbour.
 // Frames then wait before they are read and written, which shows in the round trips of all its
 // connections. So the mesh keeps a moving average of each. A link whose round trip is much longer than most
-// is avoided by relayed frames, and Delay sums a link up for those who choose leaders.
+// is avoided by labels, and Delay sums a link up for those who choose leaders.
 const (
 	// The average is over about lagTicks. No round trip counts for more than longestSample, so that
 	// one pause is soon forgotten.
@@ -118,10 +118,18 @@ func (s lossShare) delay() time.Duration {
 // frame that was answered. So it grows from the first moment, whether the node is frozen, deaf, mute or far away.
 func (m *Mesh) Delay(node uint64) time.Duration {
 	now := m.Runtime.Now()
-	p := m.peers[node]
-	if p == nil {
-		return now - m.startedAt
+	quickest := now - m.startedAt
+	if r := m.remote(node); r != nil {
+		for i, p := range r.ends {
+			if delay := m.delayOf(p, now); i == 0 || delay < quickest {
+				quickest = delay
+			}
+		}
 	}
+	return quickest
+}
+
+func (m *Mesh) delayOf(p *peer, now time.Duration) time.Duration {
 	delay := max(0, now-max(p.answeredAt, m.startedAt)-usualHold)
 	if p.roundTrips.current(now) {
 		delay = max(delay, p.roundTrips.average, p.roundTrips.lastShortest)
@@ -131,11 +139,25 @@ func (m *Mesh) Delay(node uint64) time.Duration {
 
 // RoundTrip returns the shortest of the latest round trips to a node. It is unknown if there has been none for a second.
 func (m *Mesh) RoundTrip(node uint64) (shortest time.Duration, known bool) {
-	p := m.peers[node]
-	if p == nil || !p.roundTrips.current(m.Runtime.Now()) {
+	r := m.remote(node)
+	if r == nil {
 		return 0, false
 	}
-	return p.roundTrips.lastShortest, true
+	if p := r.measured(m.Runtime.Now()); p != nil {
+		return p.roundTrips.lastShortest, true
+	}
+	published := r.trunkRoundTrip.get()
+	return max(0, published-1), m.id != 0 && published != 0
+}
+
+// measured returns the end with the shortest round trip, or nil if none has had one for a second.
+func (r *remote) measured(now time.Duration) (best *peer) {
+	for _, p := range r.ends {
+		if p.roundTrips.current(now) && (best == nil || p.roundTrips.lastShortest < best.roundTrips.lastShortest) {
+			best = p
+		}
+	}
+	return best
 }
 
 // Distance returns the part of a node's round trip that no queue explains: the least in the last ten seconds. It is known
@@ -145,16 +167,25 @@ func (m *Mesh) Distance(node uint64) (least time.Duration, known bool) {
 	if !known {
 		return 0, false
 	}
-	return m.peers[node].roundTrips.least.below(latest, m.Runtime.Now()), true
+	now := m.Runtime.Now()
+	for _, p := range m.remote(node).ends {
+		latest = p.roundTrips.least.below(latest, now)
+	}
+	return latest, true
 }
 
-// reviewLag marks the peers that are slow.
+// reviewLag averages the round trips, and marks the nodes whose trunks are slow.
 func (m *Mesh) reviewLag(now time.Duration) {
 	var averages []time.Duration
 	for _, p := range m.active {
 		p.roundTrips.tick(now)
-		if p.roundTrips.current(now) {
+		switch {
+		case !p.isTrunk:
+		case p.roundTrips.current(now):
 			averages = append(averages, p.roundTrips.average)
+			p.trunkRoundTrip.set(p.roundTrips.lastShortest + 1)
+		default:
+			p.trunkRoundTrip.set(0)
 		}
 	}
 	if len(averages) == 0 {
@@ -164,8 +195,8 @@ func (m *Mesh) reviewLag(now time.Duration) {
 	// Most links may be to the same machine, and those to others are not slow merely for that.
 	usual := averages[len(averages)*2/3]
 	for _, p := range m.active {
-		if p.roundTrips.current(now) && muchSlower(p.roundTrips.average, usual) {
-			p.slowUntil = now + avoidFor
+		if p.isTrunk && p.roundTrips.current(now) && muchSlower(p.roundTrips.average, usual) {
+			p.slowUntil.set(now + avoidFor)
 		}
 	}
 }

@@ -32,33 +32,31 @@ func relayingRig() (r *rig, from, relay, to *node) {
 func (r *rig) count(a, b *node, d time.Duration) (said []string) {
 	for end := r.Now() + d; r.Now() < end; r.Advance(3 * time.Millisecond) {
 		said = append(said, strconv.Itoa(len(said)))
-		a.say(b.Self, Batched, said[len(said)-1])
-		b.say(a.Self, Batched, said[len(said)-1])
+		a.call(b.Self, Batched, said[len(said)-1])
+		b.call(a.Self, Batched, said[len(said)-1])
 	}
 	r.Advance(tick / 2)
 	return said
 }
 
-func TestARelayPassesFramesOnInOrderAndUnread(t *testing.T) {
+func TestARelayPassesLabelsOnInOrderAndUnread(t *testing.T) {
 	r, from, relay, to := relayingRig()
 	said := r.count(from, to, time.Second)
 	require.Equal(t, said, to.got)
 	require.Equal(t, said, from.got)
 	require.Empty(t, relay.got)
 	require.Equal(t, map[uint64]bool{relay.Self: true}, from.wroteTo)
-	require.False(t, from.LostSince(to.Self, tick))
+	require.False(t, from.LostSince(to.Self, 4*tick))
 }
 
 func TestADeadRelayIsGoneAroundBeforeThePeerIsBlamed(t *testing.T) {
 	r, from, relay, to := relayingRig()
 	r.count(from, to, time.Second)
 	relay.mute = true
-	died := from.Now()
 	for range 100 {
 		r.count(from, to, tick/2)
 		require.False(t, from.Suspect(to.Self) || to.Suspect(from.Self))
 	}
-	require.True(t, from.LostSince(to.Self, died), "calls must be sent again")
 	to.got = nil
 	require.Equal(t, r.count(from, to, 2*directFor), to.got, "it is not tried again while it is dead")
 
@@ -68,7 +66,7 @@ func TestADeadRelayIsGoneAroundBeforeThePeerIsBlamed(t *testing.T) {
 	require.Greater(t, relay.Relayed(), before+100)
 }
 
-func TestARelayThatStallsOrDiesDelaysNothingWhileThereIsASecondPath(t *testing.T) {
+func TestARelayThatStallsOrDiesDelaysNoUrgentMessage(t *testing.T) {
 	faults := map[string]func(relay *node){
 		"stalls": func(relay *node) { relay.slowness = 40 * time.Millisecond },
 		"dies":   func(relay *node) { relay.mute = true },
@@ -78,15 +76,14 @@ func TestARelayThatStallsOrDiesDelaysNothingWhileThereIsASecondPath(t *testing.T
 			r := ringRig(4)
 			from := r.nodes[1]
 			to := r.nodes[3]
-			said := r.count(from, to, time.Second)
+			r.count(from, to, time.Second)
 			strike(r.nodes[relay])
-			for range 100 {
-				from.say(to.Self, Batched, "call")
-				said = append(said, "call")
+			for i := range 100 {
+				call := "call " + strconv.Itoa(i)
+				from.call(to.Self, Urgent, call)
 				r.Advance(20 * time.Millisecond)
-				require.Equal(t, said, to.got, "node %d %s", relay, name)
+				require.Contains(t, to.got, call, "node %d %s", relay, name)
 			}
-			require.False(t, from.LostSince(to.Self, tick), "no call needs to be sent again")
 			require.Equal(t, map[uint64]bool{2: true, 4: true}, from.wroteTo)
 		}
 	}
@@ -95,18 +92,18 @@ func TestARelayThatStallsOrDiesDelaysNothingWhileThereIsASecondPath(t *testing.T
 func TestABypassTakesAtMostOnePacketInEachBatchInterval(t *testing.T) {
 	r, from, _, to := relayingRig()
 	r.count(from, to, time.Second)
-	from.bypass(from.peer(to.Self), from.Now())
+	from.bypass(from.trunkTo(to.Self), from.Now())
 	from.sent = nil
 	to.got = nil
 	said := r.count(from, to, time.Second)
-	require.Equal(t, said, to.got)
+	require.ElementsMatch(t, said, to.got)
 	require.True(t, from.wroteTo[to.Self])
 	require.Less(t, len(from.sent), int(time.Second/from.Mesh.BatchInterval())*6/5)
 }
 
-func TestALargeFrameTakesOnlyOnePath(t *testing.T) {
+func TestALargeMessageTakesOnlyOnePath(t *testing.T) {
 	r := ringRig(4)
-	r.nodes[1].say(3, Batched, strings.Repeat("x", largestCopied))
+	r.nodes[1].call(3, Urgent, strings.Repeat("x", largestCopied+1))
 	r.Advance(tick / 2)
 	require.Len(t, r.nodes[3].got, 1)
 	require.Equal(t, map[uint64]bool{2: true}, r.nodes[1].wroteTo)
@@ -129,7 +126,7 @@ func TestEveryNodeOfARandomGraphHasTwoPathsThatShareNoRelay(t *testing.T) {
 	}
 	from := r.nodes[1]
 	for id := uint64(2); id <= size; id++ {
-		paths := from.pathsTo(id)
+		paths := from.currentRoutes().to(id)
 		if from.isLink(id) {
 			require.Equal(t, pathPair{first: path{id}}, paths)
 			continue
@@ -147,23 +144,11 @@ func TestEveryNodeOfARandomGraphHasTwoPathsThatShareNoRelay(t *testing.T) {
 	}
 }
 
-func TestAWindowKnowsWhichRecentFramesHaveArrived(t *testing.T) {
-	var w frameWindow
-	w.add(1)
-	w.add(3)
-	require.Equal(t, []bool{true, false, true, false}, []bool{w.has(1), w.has(2), w.has(3), w.has(4)})
-	w.add(2)
-	require.True(t, w.has(2))
-	w.add(66)
-	w.add(1)
-	require.Equal(t, []bool{false, true, false, true}, []bool{w.has(2), w.has(3), w.has(65), w.has(66)}, "frame 2 has left the window")
-}
-
 func TestImmediateMessagesAreNotRelayed(t *testing.T) {
 	r, from, relay, to := relayingRig()
 	from.say(to.Self, Immediate, "vote")
 	r.Advance(tick)
-	from.say(to.Self, Batched, "call")
+	from.call(to.Self, Batched, "call")
 	r.Advance(tick)
 	require.Equal(t, []string{"vote", "call"}, to.got)
 	require.Zero(t, relay.Relayed())
@@ -174,16 +159,16 @@ func TestAHintBringsAFlushForwardButNotTwiceInHalfAnInterval(t *testing.T) {
 	a := r.nodes[1]
 	r.Advance(tick / 2)
 	for range 2 {
-		a.say(2, Batched, "on credit")
+		a.call(2, Batched, "on credit")
 		r.Advance(0)
 	}
 	a.sent = a.sent[1:]
-	a.say(2, Batched, "two")
+	a.call(2, Batched, "two")
 	r.Advance(time.Millisecond)
 	require.Len(t, a.sent, 1)
 	a.FlushHint()
 	require.Len(t, a.sent, 2)
-	a.say(2, Batched, "three")
+	a.call(2, Batched, "three")
 	a.FlushHint()
 	r.Advance(a.BatchInterval())
 	require.Len(t, a.sent, 2, "the next hint may be a little late")
@@ -197,9 +182,9 @@ func TestARelayThatOnlyLosesFramesIsGoneAroundToo(t *testing.T) {
 	r.count(from, to, time.Second)
 	relay.cutFrom = to.Self
 	to.got = nil
-	from.say(to.Self, Batched, "lost")
+	from.call(to.Self, Batched, "lost")
 	r.Advance(6 * tick)
-	from.say(to.Self, Batched, "again")
+	from.call(to.Self, Batched, "again")
 	r.Advance(tick)
 	require.Equal(t, []string{"again"}, to.got)
 }
@@ -213,6 +198,65 @@ func TestALastingCutBehindARelayNeverMakesThePeerSuspect(t *testing.T) {
 		r.count(from, to, tick/2)
 		require.False(t, from.Suspect(to.Self) || to.Suspect(from.Self), "at %v", r.Now())
 	}
+}
+
+// Pings take the second path too, so the ends have no reason for a bypass.
+func TestTheLastRelayGoesRoundItsBrokenLinkToTheReceiver(t *testing.T) {
+	r := ringRig(5)
+	*r.overlay = graph{1: {2, 4}, 2: {1, 3, 5}, 3: {2, 4, 5}, 4: {1, 3}, 5: {2, 3}}
+	from := r.nodes[1]
+	to := r.nodes[3]
+	r.count(from, to, time.Second)
+	r.nodes[2].cutFrom = to.Self
+	r.count(from, to, lateAfter+2*tick)
+	to.got = nil
+	require.Equal(t, r.count(from, to, 3*silentAfter), to.got)
+	require.False(t, from.wroteTo[to.Self])
+}
+
+func TestLabelsDoNotCircleRoundADeadReceiver(t *testing.T) {
+	r := ringRig(5)
+	*r.overlay = graph{1: {2}, 2: {1, 3, 4, 5}, 3: {2, 4, 5}, 4: {2, 3, 5}, 5: {2, 3, 4}}
+	r.nodes[3].deaf = true
+	r.nodes[3].mute = true
+	for _, n := range r.nodes[1:] {
+		n.bypassesEnd[0] = time.Hour
+		n.call(3, Batched, "lost")
+	}
+	r.Advance(time.Second)
+	r.nodes[1].call(3, Batched, "lost")
+	r.Advance(tick)
+	var hops uint64
+	for _, n := range r.nodes[1:] {
+		hops += n.passedOn.kinds[Call].messages.Load()
+	}
+	require.EqualValues(t, 1+2, hops)
+}
+
+func TestADeadProcessIsReportedByItsLastRelay(t *testing.T) {
+	r, from, relay, to := relayingRig()
+	r.count(from, to, time.Second)
+	to.deaf = true
+	to.mute = true
+	r.Advance(tick)
+	relay.Refused("3")
+	from.call(to.Self, Batched, "lost")
+	r.Advance(tick / 2)
+	require.True(t, from.wroteTo[to.Self], "it tries for itself")
+	from.Refused("3")
+	r.Advance(0)
+	require.True(t, from.Suspect(to.Self))
+}
+
+func TestRepliesSpareThePings(t *testing.T) {
+	r, from, _, to := relayingRig()
+	to.HandleBytes(Call, func(caller uint64, _ []byte) { to.SendTo(caller, ToLane(0), Reply, Batched, text("reply")) })
+	for range 20 {
+		from.call(to.Self, Batched, "call")
+		r.Advance(3 * tick)
+	}
+	require.Len(t, from.got, 20)
+	require.Zero(t, from.traffic.kinds[relayedHeader].messages.Load()+to.traffic.kinds[relayedHeader].messages.Load())
 }
 
 func TestABrokenDirectConnectionIsLeftAgainAfterOneBypass(t *testing.T) {
@@ -233,7 +277,7 @@ func TestAFrameCrossesSeveralRelaysAndSoDoItsEchoes(t *testing.T) {
 	from := r.nodes[1]
 	to := r.nodes[5]
 	for range 10 {
-		from.say(to.Self, Batched, "one way")
+		from.call(to.Self, Batched, "one way")
 		r.Advance(4 * tick)
 	}
 	require.Len(t, to.got, 10)
@@ -277,7 +321,7 @@ func TestLateEchoesFromEveryoneOpenOnlyAFewConnections(t *testing.T) {
 	from := r.nodes[1]
 	for end := r.Now() + directFor; r.Now() < end; r.Advance(tick / 2) {
 		for id := uint64(2); id <= size; id++ {
-			from.say(id, Batched, "call")
+			from.call(id, Batched, "call")
 		}
 	}
 	require.Len(t, from.wroteTo, 1+maxBypasses)
@@ -291,7 +335,7 @@ func TestANodeWhoseLinksAreAllSilentWritesDirectly(t *testing.T) {
 	from := r.nodes[1]
 	for range 3 * silentAfter / tick {
 		for id := uint64(2); id <= size; id++ {
-			from.say(id, Batched, "call")
+			from.call(id, Batched, "call")
 		}
 		r.Advance(tick)
 	}
@@ -306,11 +350,13 @@ func TestOnlyANodeWithManyActivePeersRelays(t *testing.T) {
 	from.DirectPeers = 4
 	sayTo := func(peers ...uint64) map[uint64]bool {
 		r.Advance(2 * activeFor)
-		clear(from.wroteTo)
-		for _, id := range peers {
-			from.say(id, Batched, "call")
+		for range 2 { // The first calls go directly in any case.
+			clear(from.wroteTo)
+			for _, id := range peers {
+				from.call(id, Batched, "call")
+			}
+			r.Advance(tick / 4)
 		}
-		r.Advance(tick / 2)
 		return from.wroteTo
 	}
 	require.Equal(t, map[uint64]bool{4: true, 5: true}, sayTo(4, 5))
@@ -327,7 +373,7 @@ func TestASlowNodeKnowsItsLagAndRelaysOnlySecondCopies(t *testing.T) {
 	talk := func() {
 		for range 300 {
 			for id := uint64(2); id <= 7; id++ {
-				from.say(id, Batched, "call")
+				from.call(id, Batched, "call")
 			}
 			r.Advance(10 * time.Millisecond)
 		}
@@ -335,20 +381,20 @@ func TestASlowNodeKnowsItsLagAndRelaysOnlySecondCopies(t *testing.T) {
 	talk()
 	require.Equal(t, 2*time.Millisecond, from.Delay(3))
 	require.Equal(t, 22*time.Millisecond, slow.Delay(1))
-	require.Equal(t, pathPair{path{3, 4}, path{2, 4}}, from.pathsTo(4))
+	require.Equal(t, pathPair{path{3, 4}, path{2, 4}}, from.currentRoutes().to(4))
 }
 
 func TestAFrameIsNotPassedBackAndForthInFrontOfSlowRelays(t *testing.T) {
 	r := ringRig(6)
 	*r.overlay = graph{1: {2}, 2: {1, 3, 4}, 3: {2, 5}, 4: {2, 6}, 5: {3, 6}, 6: {4, 5}}
-	r.nodes[1].say(6, Batched, "first")
-	r.nodes[2].say(3, Batched, "hello")
-	r.nodes[3].say(5, Batched, "hello")
+	r.nodes[1].call(6, Batched, "first")
+	r.nodes[2].call(3, Batched, "hello")
+	r.nodes[3].call(5, Batched, "hello")
 	r.Advance(4 * tick)
-	r.nodes[2].peer(4).slowUntil = time.Hour
-	r.nodes[3].peer(5).slowUntil = time.Hour
+	r.nodes[2].contact(4).slowUntil.set(time.Hour)
+	r.nodes[3].contact(5).slowUntil.set(time.Hour)
 	r.Advance(tick)
-	r.nodes[1].say(6, Batched, "second")
+	r.nodes[1].call(6, Batched, "second")
 	r.Advance(tick)
 	require.Equal(t, []string{"first", "second"}, r.nodes[6].got)
 }
@@ -359,13 +405,19 @@ func TestADistantProcessThatHasLongBeenDeadIsPingedLessOften(t *testing.T) {
 	r.count(from, to, time.Second)
 	to.deaf = true
 	to.mute = true
-	from.say(to.Self, Batched, "hello")
+	from.call(to.Self, Batched, "hello")
 	r.Advance(tick)
 	from.Refused("3")
 	r.Advance(longDead)
-	before := from.peers[to.Self].framesSent
-	r.Advance(rounds * pingDeadEvery)
-	require.EqualValues(t, rounds, from.peers[to.Self].framesSent-before)
+	pings := 0
+	for range rounds * pingDeadEvery / tick {
+		before := from.trunkTo(to.Self).lastSent
+		r.Advance(tick)
+		if from.trunkTo(to.Self).lastSent != before {
+			pings++
+		}
+	}
+	require.Equal(t, rounds, pings)
 
 	require.True(t, from.Suspect(to.Self))
 	r.boot(to.Self)

@@ -78,7 +78,7 @@ type inStream struct {
 	grownAt    time.Duration
 }
 
-// Streaming reports whether large messages are leaving this node, which may delay all its frames a little.
+// Streaming reports whether large messages are leaving this lane, which may delay all its frames a little.
 func (m *Mesh) Streaming() bool { return len(m.streams) > 0 }
 
 // belongsInStream lets replies pass in any case, because their order means nothing.
@@ -88,7 +88,7 @@ func (p *peer) belongsInStream(l sequence, size int) bool {
 
 func isLarge(kind Kind, size int) bool {
 	switch kind {
-	case Chunk, LogStream, relayed: // These are paced or bounded by their senders.
+	case Chunk, LogStream: // These are paced or bounded by their senders.
 		return false
 	case WriteSet: // A busy leader's ordinary ones nearly fill a frame.
 		return size > 2*fullFrame
@@ -118,7 +118,7 @@ func (m *Mesh) addToStream(p *peer, l sequence, message []byte) {
 	case len(message) > LargeMessage && slices.ContainsFunc(s.messages, func(other streamed) bool { return bytes.Equal(other.bytes, message) }):
 		// The first copy will arrive, or be reported as lost.
 	case s.end-s.first > maxStreamBytes:
-		p.lossAt = now
+		p.lossAt.set(now)
 	default:
 		s.end += len(message)
 		if last := len(s.messages) - 1; last >= 0 && s.messages[last].sequence == l && len(s.messages[last].bytes)+len(message) <= LargeMessage {
@@ -139,11 +139,13 @@ func (m *Mesh) sendPieces(s *outStream) {
 			}
 			rest := message.bytes[s.sent-begins:]
 			rest = rest[:min(len(rest), s.window/4, largestPiece)]
-			m.SendBytes(s.to.id, 0, piece, Immediate, func(frame []byte) []byte {
+			m.queue(s.to, sequence{kind: piece}, Immediate, func(frame []byte) []byte {
 				return append(appendStreamPlace(frame, s.id, s.sent, m.Runtime.Now()), rest...)
 			})
 			s.lastPieceAt = m.Runtime.Now()
-			m.sendFrameIfAny(s.to)
+			if s.to.frame != nil {
+				m.sendFrame(s.to)
+			}
 			s.sent += len(rest)
 		}
 		begins += len(message.bytes)
@@ -164,9 +166,8 @@ func parseStreamPlace(b []byte) (id uint64, offset int, sentAt time.Duration, re
 }
 
 // receivePiece is step 3.
-func (m *Mesh) receivePiece(from uint64, payload []byte, _ any) {
+func (m *Mesh) receivePiece(p *peer, payload []byte) {
 	id, offset, sentAt, data, ok := parseStreamPlace(payload)
-	p := m.peers[from]
 	s := &p.in
 	if ok && offset == 0 && (s.boot != p.boot || id > s.id) {
 		*s = inStream{boot: p.boot, id: id, forgetting: s.forgetting}
@@ -179,14 +180,12 @@ func (m *Mesh) receivePiece(from uint64, payload []byte, _ any) {
 		s.received = offset + len(data)
 		s.grownAt = m.Runtime.Now()
 	}
-	m.SendBytes(from, 0, pieceReceived, Immediate, func(frame []byte) []byte {
+	m.queue(p, sequence{kind: pieceReceived}, Immediate, func(frame []byte) []byte {
 		return binary.LittleEndian.AppendUint64(appendStreamPlace(frame, id, s.received, sentAt), s.boot)
 	})
 	for kind, message, rest, whole := nextMessage(s.pending); whole; kind, message, rest, whole = nextMessage(s.pending) {
 		s.pending = rest
-		if kind < kinds && kind != piece {
-			m.handlers[kind].deliver(from, message, nil)
-		}
+		m.deliver(p.remote, kind, message, nil)
 	}
 	if len(s.pending) == 0 {
 		s.pending = nil
@@ -197,7 +196,7 @@ func (m *Mesh) receivePiece(from uint64, payload []byte, _ any) {
 
 func (m *Mesh) forgetLater(s *inStream) {
 	s.forgetting = true
-	m.Loop.After(forgetPiecesAfter, func() {
+	m.loop.After(forgetPiecesAfter, func() {
 		s.forgetting = false
 		switch {
 		case s.pending == nil:
@@ -210,10 +209,10 @@ func (m *Mesh) forgetLater(s *inStream) {
 	})
 }
 
-func (m *Mesh) receiveAcknowledgement(from uint64, payload []byte, _ any) {
+func (m *Mesh) receiveAcknowledgement(p *peer, payload []byte) {
 	id, received, sentAt, rest, ok := parseStreamPlace(payload)
 	boot := decoder{rest: rest}
-	s := m.peers[from].out
+	s := p.out
 	if !ok || boot.fixed() != m.Boot || s == nil || s.id != id || received <= s.acknowledged || received > s.end {
 		return
 	}
@@ -256,10 +255,10 @@ func (m *Mesh) reviewStreams(now time.Duration) {
 		p := s.to
 		roundTrips := 2 * max(s.latest, p.roundTrips.lastShortest)
 		switch {
-		case p.refused || s.boot != 0 && s.boot != p.boot || now-s.progressAt > dropStreamAfter+roundTrips:
+		case p.refused.Load() || s.boot != 0 && s.boot != p.boot || now-s.progressAt > dropStreamAfter+roundTrips:
 			m.endStream(s)
-			p.lossAt = now
-		case now-max(s.progressAt, s.lastPieceAt) > resendPiecesAfter+roundTrips && !m.UnderWay(p.id, s.lastPieceAt):
+			p.lossAt.set(now)
+		case now-max(s.progressAt, s.lastPieceAt) > resendPiecesAfter+roundTrips && p.echoed >= s.lastPieceAt:
 			s.sent = s.acknowledged
 			s.window = max(leastWindow, s.window/2)
 			m.sendPieces(s)

@@ -80,7 +80,7 @@ func TestCopiesOfPiecesDeliverNothingAgain(t *testing.T) {
 	r.nodes[1].sayInOrder(1, large("A"))
 	r.Advance(tick)
 	for _, frame := range slices.Clone(r.nodes[1].sent[before:]) {
-		r.nodes[2].Receive(frame, Decoded{})
+		r.nodes[2].take(frame)
 	}
 	require.Equal(t, "A", initials(t, r))
 }
@@ -100,7 +100,7 @@ func TestAStreamThatCannotGoOnCountsAsLostAndFreesBothEnds(t *testing.T) {
 			r.chat(3 * forgetPiecesAfter)
 			require.False(t, r.nodes[1].Streaming())
 			require.True(t, r.nodes[1].LostSince(2, sentAt))
-			require.Nil(t, r.nodes[2].peers[1].in.pending)
+			require.Nil(t, r.nodes[2].trunkTo(1).in.pending)
 			r.nodes[2].deaf = false
 			r.nodes[1].sayInOrder(1, large("B"))
 			r.chat(time.Second)

@@ -4,17 +4,43 @@ import "sync/atomic"
 
 // kindNames are for the metrics.
 var kindNames = [kinds]string{
-	ping: "ping", Raft: "raft", Probe: "probe", Chunk: "chunk", Call: "call", Reply: "reply", Gossip: "gossip", Demand: "demand", Supply: "supply",
-	Report: "report", LogStream: "log_stream", MoveProgress: "move_progress", relayed: "relayed", WriteSet: "write_set", Comparison: "comparison",
-	ReadAhead: "read_ahead", undeliverable: "undeliverable", Leases: "leases", piece: "piece", pieceReceived: "piece_received",
+	Raft: "raft", Probe: "probe", Chunk: "chunk", LogStream: "log_stream", MoveProgress: "move_progress", WriteSet: "write_set",
+	Comparison: "comparison", ReadAhead: "read_ahead", Leases: "leases", Call: "call", Reply: "reply", Gossip: "gossip", Demand: "demand",
+	Supply: "supply", Report: "report", relayedHeader: "ping", undeliverable: "undeliverable", piece: "piece", pieceReceived: "piece_received",
 }
 
-// traffic counts the messages that have been put into frames.
-type traffic [kinds]struct{ messages, bytes atomic.Uint64 }
+// traffic counts what one lane has sent, or what the readers have passed on.
+type traffic struct {
+	kinds [kindMask + 1]struct{ messages, bytes atomic.Uint64 }
+	// paths counts the first paths that were asked for, and hops their lengths, since the control loop last took these.
+	paths, hops             atomic.Uint64
+	trunkFrames, laneFrames atomic.Uint64
+}
 
-func (t *traffic) add(kind Kind, messages, bytes int) {
-	t[kind].messages.Add(uint64(messages))
-	t[kind].bytes.Add(uint64(bytes))
+func (t *traffic) add(kind Kind, bytes int) {
+	t.kinds[kind].messages.Add(1)
+	t.kinds[kind].bytes.Add(uint64(bytes))
+}
+
+func (t *traffic) addPath(hops int) {
+	if hops > 0 {
+		t.paths.Add(1)
+		t.hops.Add(uint64(hops))
+	}
+}
+
+func (t *traffic) addFrame(isTrunk bool) {
+	if isTrunk {
+		t.trunkFrames.Add(1)
+	} else {
+		t.laneFrames.Add(1)
+	}
+}
+
+// Traffic is what a node has sent.
+type Traffic struct {
+	TrunkFrames, LaneFrames uint64
+	Kinds                   []Sent
 }
 
 // Sent is what a node has sent of one kind of message. Each hop counts, at the node that makes it.
@@ -23,10 +49,23 @@ type Sent struct {
 	Messages, Bytes uint64
 }
 
-// Traffic returns what has been sent of each kind.
-func (m *Mesh) Traffic() (all []Sent) {
-	for kind, name := range kindNames {
-		all = append(all, Sent{name, m.traffic[kind].messages.Load(), m.traffic[kind].bytes.Load()})
+// Traffic adds up the lanes and the readers.
+func (n *Node) Traffic() (all Traffic) {
+	for _, name := range kindNames {
+		all.Kinds = append(all.Kinds, Sent{Kind: name})
+	}
+	all.add(&n.passedOn)
+	for _, m := range n.lanes {
+		all.add(&m.traffic)
 	}
 	return all
+}
+
+func (all *Traffic) add(t *traffic) {
+	all.TrunkFrames += t.trunkFrames.Load()
+	all.LaneFrames += t.laneFrames.Load()
+	for kind := range all.Kinds {
+		all.Kinds[kind].Messages += t.kinds[kind].messages.Load()
+		all.Kinds[kind].Bytes += t.kinds[kind].bytes.Load()
+	}
 }
