@@ -191,3 +191,40 @@ func TestAWorkerWithRoomToSpareGetsTheJobsOfOtherNodes(t *testing.T) {
 		w.must(got >= (rounds-1)*perRound, "the worker got %d of %d jobs", got, rounds*perRound)
 	})
 }
+
+// Each node's worker is away for a moment after every poll, as a real one is.
+func TestJobsStayOnANodeWhoseWorkerKeepsPolling(t *testing.T) {
+	t.Parallel()
+	const size, jobs = 12, 6000
+	var hints float64
+	w := simulate(t, reliablePlan(1, size), logs(), func(w *world) {
+		w.must(w.eventually(time.Minute, func() bool { return len(w.catalog().Members) == w.size }), "no cluster is founded")
+		w.awaitReady()
+		w.deploy(sketched("p", "work: serviceTask; job work\nstart -> work -> end"))
+		taken := 0
+		tasks := taskGroup{scheduler: &w.scheduler}
+		for _, n := range w.nodes {
+			tasks.spawn(func() {
+				for taken < jobs {
+					_, response := w.exchange(n, &api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: &api.ActivateJobs{
+						Type: "work", MaxJobs: 32, Timeout: time.Hour.Milliseconds(), RequestTimeout: 2000,
+					}}})
+					taken += len(response.GetJobs().GetJobs())
+					w.sleep(5 * time.Millisecond)
+				}
+			})
+		}
+		tasks.spawn(func() {
+			for range jobs {
+				tasks.spawn(func() { w.command(startOf("p")) })
+				w.sleep(500 * time.Microsecond)
+			}
+		})
+		w.sleep(500 * time.Millisecond)
+		hints = w.countDuring(jobHints, w.nodes, func() { w.sleep(time.Second) }) / 2000
+		w.must(w.eventually(time.Minute, tasks.idle), "only %d jobs were taken", taken)
+	})
+	require.Empty(t, w.failures)
+	t.Log(hints)
+	require.Less(t, hints, 0.02)
+}
