@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/millrace-io/millrace/internal/gateway/exchange"
 	"github.com/millrace-io/millrace/internal/model/variables"
@@ -41,8 +42,8 @@ const (
 // A Client talks to the nodes of one cluster.
 type Client struct {
 	options
-	nodes []*node
-	turn  atomic.Uint64
+	lines []*exchange.Line
+	pool  *exchange.Pool
 
 	idPrefix string
 	idCount  atomic.Uint64
@@ -84,6 +85,8 @@ func WithDialOptions(dial ...grpc.DialOption) Option {
 
 // Dial returns a client that spreads its calls over the nodes at these gRPC
 // addresses (HOST:PORT). It connects on first use, so they need not be up yet.
+// A node that answers more slowly than most gets fewer calls. If one falls silent, its calls
+// are repeated through the others after about 0.1 s, except those that wait on purpose.
 func Dial(addresses []string, opts ...Option) (*Client, error) {
 	if len(addresses) == 0 {
 		return nil, errors.New("no addresses: give at least one node's gRPC address, such as 127.0.0.1:26500")
@@ -95,23 +98,24 @@ func Dial(addresses []string, opts ...Option) (*Client, error) {
 	for _, opt := range opts {
 		opt(&c.options)
 	}
-	c.turn.Store(uint64(mathrand.Uint32()))
 	c.open, c.close = context.WithCancelCause(context.Background())
+	dial := append(exchange.DialOptions(), grpc.WithTransportCredentials(insecure.NewCredentials()))
 	for _, address := range addresses {
-		n, err := newNode(c.open, address, c.options)
+		conn, err := grpc.NewClient("passthrough:///"+address, append(dial, c.dial...)...)
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("address %q: %w", address, err), c.Close())
 		}
-		c.nodes = append(c.nodes, n)
+		c.lines = append(c.lines, &exchange.Line{Address: address, Conn: conn, Open: c.open, Linger: c.linger})
 	}
+	c.pool = exchange.NewPool(c.lines, !c.once)
 	return c, nil
 }
 
 // Close ends all calls and workers at once, with [ErrClosed].
 func (c *Client) Close() (err error) {
 	c.close(ErrClosed)
-	for _, n := range c.nodes {
-		err = errors.Join(err, n.Conn.Close())
+	for _, line := range c.lines {
+		err = errors.Join(err, line.Conn.Close())
 	}
 	return err
 }
@@ -178,16 +182,19 @@ func (c *Client) callAs(ctx context.Context, req *api.Request, wait time.Duratio
 		return nil, newError(req, api.Failure(api.Code_TOO_LARGE, "the request is %d bytes: send less", len(body)), false, nil)
 	}
 	resp := neverSent
-	at := int(c.turn.Add(1) % uint64(len(c.nodes)))
+	at := c.pool.Pick()
 	if as != nil && as.stays {
-		at = as.node - 1
+		at = c.pool.Prefer(as.node)
 	}
 	for backOff := firstBackOff; c.interrupted(ctx) == nil; backOff = min(2*backOff, lastBackOff) {
-		at = c.pick(at)
+		isFirst := backOff == firstBackOff
+		if !isFirst {
+			at = c.pool.Prefer(at + 1)
+		}
 		if as != nil {
 			as.sentAt = time.Now()
 		}
-		resp = c.nodes[at].attempt(ctx, body, c.attemptTimeout+wait)
+		resp = c.attempt(ctx, at, exchange.Call{Body: body, Timeout: c.attemptTimeout + wait, Brief: isFirst && wait == 0 && req.GetActivateJobs() == nil})
 		if resp.Code == api.Code_OK {
 			if as != nil {
 				as.node = at
@@ -227,23 +234,15 @@ func (c *Client) failure(req *api.Request, last *api.Response, inDoubt bool, cau
 
 var neverSent = api.Failure(api.Code_UNAVAILABLE, "the request was not sent")
 
-// pick returns the node after previous. If that one is down, it draws at random among those that
-// are up, so that no neighbour gets a double share of the load.
-func (c *Client) pick(previous int) int {
-	next := (previous + 1) % len(c.nodes)
-	if !c.nodes[next].down.Load() {
-		return next
+// attempt sends a request once. If the node does not answer, it returns UNAVAILABLE if the
+// request was never sent, and UNKNOWN otherwise.
+func (c *Client) attempt(ctx context.Context, at int, call exchange.Call) *api.Response {
+	resp, answered := c.lines[at].Exchange(ctx, call)
+	// An expired deadline counts too. Otherwise callers with short deadlines would never fail over.
+	if !answered && ctx.Err() != context.Canceled {
+		c.pool.Fail(at)
 	}
-	up := 0
-	for i, n := range c.nodes {
-		if !n.down.Load() {
-			up++
-			if mathrand.N(up) == 0 {
-				next = i
-			}
-		}
-	}
-	return next
+	return resp
 }
 
 func (c *Client) interrupted(ctx context.Context) error {

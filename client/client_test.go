@@ -263,7 +263,7 @@ func TestAFrozenNodeIsAvoidedUntilItThaws(t *testing.T) {
 			}
 			return n
 		}
-		require.Equal(t, 1, failures())
+		require.Zero(t, failures(), "the call that it holds is repeated through the other")
 		close(thaw)
 		time.Sleep(time.Second)
 		require.Zero(t, failures())

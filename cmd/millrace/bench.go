@@ -133,6 +133,7 @@ func scenarioCommand(s bench.Scenario) *cobra.Command {
 func addServerFlags(f *pflag.FlagSet, cfg *bench.Config) {
 	f.DurationVar(&cfg.ClockSkew, "clock-skew", 0, "how far the clocks of the nodes at --address may be ahead of this machine's, beyond 50ms")
 	f.IntVar(&cfg.ServerCores, "server-cores", 0, "how many cores run that cluster's nodes, for the score")
+	f.BoolVar(&cfg.NoSteering, "no-steering", false, "choose nodes at random, and not by their latency as the Go client does")
 	f.IntVar(&cfg.Connections, "connections", 0, "how many connections to open to each node (default: one for every four of its cores)")
 	f.IntVar(&cfg.Nodes, "nodes", 3, "how many nodes to start, without --address")
 	f.StringVar(&cfg.Dir, "data", "", "an empty folder in which to keep the nodes' data and logs (default: a temporary one)")

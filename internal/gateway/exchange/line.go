@@ -46,15 +46,33 @@ func DialOptions() []grpc.DialOption {
 	}
 }
 
+// A Call is one attempt at a request.
+type Call struct {
+	Body    Raw
+	Timeout time.Duration
+	// Brief says that the node has no reason to hold it, and that it has not been tried before. A Pool judges a line by those, and breaks no others off.
+	Brief bool
+}
+
 // Exchange sends an encoded request once, and reports whether the response is the node's own. If it is not, it is
 // UNAVAILABLE if the request was never sent, and UNKNOWN otherwise.
-func (n *Line) Exchange(ctx context.Context, body Raw, timeout time.Duration) (*api.Response, bool) {
-	return n.stream().exchange(ctx, body, timeout)
+func (n *Line) Exchange(ctx context.Context, call Call) (*api.Response, bool) {
+	return n.stream().exchange(ctx, call)
 }
 
 // Begin is Exchange for a caller that does not wait. done must not block, because it holds up the other responses.
-func (n *Line) Begin(body Raw, timeout time.Duration, done func(*api.Response)) {
-	n.stream().begin(body, timeout, done)
+func (n *Line) Begin(call Call, done func(resp *api.Response, answered bool)) {
+	n.stream().begin(call, done)
+}
+
+// takeLatencies returns the sum and the number of those of the brief calls that were answered since it last did.
+func (n *Line) takeLatencies() (took time.Duration, calls int) {
+	if s := n.current.Load(); s != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		took, calls, s.took, s.calls = s.took, s.calls, 0, 0
+	}
+	return took, calls
 }
 
 // stream returns the current stream, and opens another if that has broken.

@@ -33,30 +33,23 @@ type stream struct {
 	broken  bool
 	// watching says that the deadlines of the attempts are looked after.
 	watching bool
+	// heardAt is when the last batch came. took is the sum of the latencies of some calls; see takeLatencies.
+	heardAt time.Time
+	took    time.Duration
+	calls   int
 }
 
 // An attempt is one request in flight. Whoever removes it from pending must answer it.
 type attempt struct {
-	body Raw
+	Call
+	began time.Time
 	// sent is set before the first byte can leave, so an attempt without it certainly had no effect.
 	sent bool
-	// reply takes the response, or nil if the stream broke. An attempt for which no goroutine waits has done and a deadline instead.
-	reply    chan *api.Response
-	done     func(*api.Response)
-	deadline time.Time
+	// done is told whether the response is the node's own.
+	done func(resp *api.Response, answered bool)
 }
 
-// answer takes nil if the stream has broken.
-func (s *stream) answer(a *attempt, resp *api.Response) {
-	if a.done == nil {
-		a.reply <- resp
-		return
-	}
-	if resp == nil {
-		resp, _ = s.broke(a)
-	}
-	a.done(resp)
-}
+func (s *stream) giveUp(a *attempt, reason any) { a.done(s.lost(a, reason), false) }
 
 func openStream(n *Line) *stream {
 	s := &stream{address: n.Address, outbox: NewOutbox[uint64](), pending: map[uint64]*attempt{}}
@@ -84,66 +77,67 @@ func openStream(n *Line) *stream {
 }
 
 // exchange sends body and reports whether the response is the node's own.
-func (s *stream) exchange(ctx context.Context, body Raw, timeout time.Duration) (*api.Response, bool) {
-	a := &attempt{body: body, reply: make(chan *api.Response, 1)}
-	tag, ok := s.register(a)
-	if !ok {
-		return s.broke(a)
-	}
-	s.outbox.Put(tag)
-	timer := time.NewTimer(timeout)
+func (s *stream) exchange(ctx context.Context, call Call) (resp *api.Response, answered bool) {
+	ended := make(chan struct{})
+	a := &attempt{Call: call, began: time.Now(), done: func(r *api.Response, own bool) {
+		resp, answered = r, own
+		close(ended)
+	}}
+	tag := s.submit(a, false)
+	timer := time.NewTimer(call.Timeout)
 	defer timer.Stop()
 
-	var resp *api.Response
 	select {
-	case resp = <-a.reply:
+	case <-ended:
 	case <-timer.C:
 		if s.remove(tag) != nil {
-			return s.lost(a, fmt.Errorf("silent for %s", timeout)), false
+			s.giveUp(a, fmt.Errorf("silent for %s", call.Timeout))
 		}
-		resp = <-a.reply
 	case <-ctx.Done():
 		if s.remove(tag) != nil {
-			return s.lost(a, "the caller stopped waiting"), false
+			s.giveUp(a, "the caller stopped waiting")
 		}
-		resp = <-a.reply
 	}
-	if resp == nil {
-		return s.broke(a)
-	}
-	return resp, true
+	<-ended
+	return resp, answered
 }
 
-func (s *stream) begin(body Raw, timeout time.Duration, done func(*api.Response)) {
-	a := &attempt{body: body, done: done, deadline: time.Now().Add(timeout)}
-	if tag, ok := s.register(a); ok {
+func (s *stream) begin(call Call, done func(*api.Response, bool)) {
+	s.submit(&attempt{Call: call, began: time.Now(), done: done}, true)
+}
+
+// submit queues an attempt, or fails it if the stream has broken. watched says that it has no timer of its own.
+func (s *stream) submit(a *attempt, watched bool) (tag uint64) {
+	tag, ok := s.register(a, watched)
+	if ok {
 		s.outbox.Put(tag)
 	} else {
-		s.answer(a, nil)
+		a.done(s.broke(a))
 	}
+	return tag
 }
 
 // watchDeadlines spares each attempt a timer of its own.
 func (s *stream) watchDeadlines() {
 	for s.alive.Err() == nil {
 		time.Sleep(deadlineSlack)
-		for _, a := range s.removeOverdue() {
-			a.done(s.lost(a, "it has been silent for too long"))
+		now := time.Now()
+		for _, a := range s.removeAll(func(a *attempt) bool { return now.Sub(a.began) > a.Timeout }) {
+			s.giveUp(a, "it has been silent for too long")
 		}
 	}
 }
 
-func (s *stream) removeOverdue() (overdue []*attempt) {
-	now := time.Now()
+func (s *stream) removeAll(matches func(*attempt) bool) (removed []*attempt) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for tag, a := range s.pending {
-		if a.done != nil && now.After(a.deadline) {
-			overdue = append(overdue, a)
+		if matches(a) {
+			removed = append(removed, a)
 			delete(s.pending, tag)
 		}
 	}
-	return overdue
+	return removed
 }
 
 func (s *stream) broke(a *attempt) (resp *api.Response, answered bool) {
@@ -163,13 +157,13 @@ func (s *stream) lost(a *attempt, reason any) *api.Response {
 	return api.Failure(api.Code_UNAVAILABLE, "not sent to %s: %v", s.address, reason)
 }
 
-func (s *stream) register(a *attempt) (tag uint64, ok bool) {
+func (s *stream) register(a *attempt, watched bool) (tag uint64, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.broken {
 		return 0, false
 	}
-	if a.done != nil && !s.watching {
+	if watched && !s.watching {
 		s.watching = true
 		go s.watchDeadlines()
 	}
@@ -193,7 +187,7 @@ func (s *stream) releaseAll() {
 	s.broken = true
 	s.mu.Unlock()
 	for _, a := range pending {
-		s.answer(a, nil)
+		a.done(s.broke(a))
 	}
 }
 
@@ -206,7 +200,7 @@ func (s *stream) send(w *Writer, tags []uint64) error {
 		if a == nil {
 			continue
 		}
-		if err := w.Add(tags[i], &a.body); err != nil {
+		if err := w.Add(tags[i], &a.Body); err != nil {
 			return err
 		}
 	}
@@ -236,7 +230,7 @@ func (s *stream) receive(rpc api.Millrace_ExchangeClient) error {
 		s.asked.Store(batch.LingerMicroseconds)
 		for i, a := range s.removeAnswered(batch.Responses) {
 			if a != nil {
-				s.answer(a, batch.Responses[i])
+				a.done(batch.Responses[i], true)
 			}
 		}
 	}
@@ -247,9 +241,23 @@ func (s *stream) removeAnswered(responses []*api.Response) []*attempt {
 	attempts := make([]*attempt, len(responses))
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.heardAt = time.Now()
 	for i, resp := range responses {
-		attempts[i] = s.pending[resp.Tag]
+		a := s.pending[resp.Tag]
 		delete(s.pending, resp.Tag)
+		attempts[i] = a
+		if a != nil && a.Brief {
+			s.took += latencyOf(resp, s.heardAt.Sub(a.began))
+			s.calls++
+		}
 	}
 	return attempts
+}
+
+// latencyOf keeps a node that refuses quickly from passing for a fast one.
+func latencyOf(resp *api.Response, took time.Duration) time.Duration {
+	if resp.Code == api.Code_RESOURCE_EXHAUSTED || resp.Code == api.Code_UNAVAILABLE {
+		return slowCall
+	}
+	return min(took, slowCall)
 }

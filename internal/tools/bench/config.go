@@ -41,6 +41,8 @@ type Config struct {
 	Connections int
 	// WorkTime is how long a worker takes for a job of a measured instance.
 	WorkTime time.Duration
+	// NoSteering has it choose among its connections at random, and not as the Go client does. The other protocols always do so.
+	NoSteering bool
 	// ClockSkew is how far the nodes' clocks may be ahead of the generator's.
 	ClockSkew time.Duration
 

@@ -24,6 +24,7 @@ type Setting struct {
 	Scenario         string  `json:"scenario"`
 	Run              string  `json:"run"`
 	Protocol         string  `json:"protocol"`
+	Steered          bool    `json:"steered"`
 	Seed             uint64  `json:"seed"`
 	Rate             float64 `json:"rate"`
 	Nodes            int     `json:"nodes"`

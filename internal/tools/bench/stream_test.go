@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/client"
+	"github.com/millrace-io/millrace/internal/gateway/exchange"
 	"github.com/millrace-io/millrace/internal/gateway/gatewaytest"
 	"github.com/millrace-io/millrace/internal/gateway/rpc"
 	"github.com/millrace-io/millrace/internal/gateway/stream"
@@ -87,9 +88,9 @@ func TestACallThatNobodyWaitsForEndsWithItsTimeOrItsStream(t *testing.T) {
 	heard := make(chan struct{})
 	d, server := streamNode(t, gatewaytest.Func(func(context.Context, *api.Request, func(*api.Response)) { heard <- struct{}{} }))
 	ended := make(chan *api.Response)
-	body := encode(&api.Request{Op: &api.Request_GetView{GetView: &api.GetView{InstanceKey: 1 << 50}}}, false)
+	body := encode(&api.Request{Op: &api.Request_GetView{GetView: &api.GetView{InstanceKey: 1 << 50}}}, false).Body
 	for _, timeout := range []time.Duration{time.Hour, time.Millisecond} {
-		d.line.Begin(body, timeout, func(resp *api.Response) { ended <- resp })
+		d.line.Begin(exchange.Call{Body: body, Timeout: timeout}, func(resp *api.Response, _ bool) { ended <- resp })
 		<-heard
 	}
 	require.Contains(t, (<-ended).Detail, "silent")

@@ -1,0 +1,139 @@
+package exchange
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// lookEvery is how often a pool in use looks at its lines, and restAfter how long it goes on after its last call.
+	lookEvery, restAfter = 20 * time.Millisecond, 10 * time.Second
+	// A line's latency is its mean over about latencyMemory. No call counts as more than slowCall, which is also what a refusal for load counts as.
+	latencyMemory, slowCall = time.Second, 300 * time.Millisecond
+	// A line's share falls by a factor of e for each steerScale of the median line's latency by which it is slower, down to leastShare.
+	steerScale, leastShare = 0.12, 0.02
+	// Differences of up to unnoticed do not count, and the others count in full only after many more than fewCalls.
+	unnoticed, fewCalls = 2 * time.Millisecond, 5
+)
+
+// A Pool spreads calls over the lines to some nodes, and gives fewer to those that are slow. It knows nothing of shards.
+// See journal/2027-01-10-steering.md.
+type Pool struct {
+	lines []*pooled
+	// breaksOff says that the callers repeat what a silent node has not answered; see silence.go.
+	breaksOff bool
+	turn      atomic.Uint64
+	// used is set by each call, and looking while the goroutine of look runs.
+	used, looking atomic.Bool
+}
+
+type pooled struct {
+	*Line
+	// shunned is the share of its turns that the line passes on, out of 2³².
+	shunned atomic.Uint32
+	// down is set from a failure until a probe is answered. Calls avoid the line meanwhile, so that only the probe waits on it.
+	down, examined atomic.Bool
+	// took and calls are fading sums, in nanoseconds and calls. They belong to look.
+	took, calls float64
+}
+
+// NewPool takes at least one line. breaksOff is for callers that repeat a call elsewhere if it fails.
+func NewPool(lines []*Line, breaksOff bool) *Pool {
+	p := &Pool{breaksOff: breaksOff}
+	p.turn.Store(uint64(rand.Uint32()))
+	for _, line := range lines {
+		p.lines = append(p.lines, &pooled{Line: line})
+	}
+	return p
+}
+
+// Pick returns the index of the line for a call's first attempt.
+func (p *Pool) Pick() (at int) {
+	if len(p.lines) == 1 {
+		return 0
+	}
+	if !p.used.Load() {
+		p.used.Store(true)
+	}
+	if !p.looking.Load() && p.looking.CompareAndSwap(false, true) {
+		go p.look()
+	}
+	for range p.lines {
+		at = p.Prefer(int(p.turn.Add(1) % uint64(len(p.lines))))
+		if rand.Uint32() >= p.lines[at].shunned.Load() {
+			break
+		}
+	}
+	return at
+}
+
+// Prefer returns at, modulo the number of lines. If that one is down, it draws at random among those that are up, so that no neighbour gets a double share.
+func (p *Pool) Prefer(at int) int {
+	at %= len(p.lines)
+	if !p.lines[at].down.Load() {
+		return at
+	}
+	up := 0
+	for i, line := range p.lines {
+		if !line.down.Load() {
+			up++
+			if rand.N(up) == 0 {
+				at = i
+			}
+		}
+	}
+	return at
+}
+
+func (p *Pool) look() {
+	defer p.looking.Store(false)
+	ticker := time.NewTicker(lookEvery)
+	defer ticker.Stop()
+	for usedAt := time.Now(); time.Since(usedAt) < restAfter; {
+		select {
+		case <-ticker.C:
+		case <-p.open().Done():
+			return
+		}
+		if p.used.Swap(false) {
+			usedAt = time.Now()
+		}
+		p.steer()
+		p.findSilent()
+	}
+}
+
+func (p *Pool) open() context.Context { return p.lines[0].Open }
+
+func (p *Pool) steer() {
+	const kept = 1 - float64(lookEvery)/float64(latencyMemory)
+	var latencies []float64
+	for _, line := range p.lines {
+		took, calls := line.takeLatencies()
+		line.took = kept*line.took + float64(took)
+		line.calls = kept*line.calls + float64(calls)
+		if line.calls >= 1 {
+			latencies = append(latencies, line.latency())
+		}
+	}
+	slices.Sort(latencies)
+	for _, line := range p.lines {
+		share := 1.0
+		if line.calls >= 1 {
+			share = shareOf(line.latency(), latencies[(len(latencies)-1)/2], line.calls)
+		}
+		line.shunned.Store(uint32((1 - share) * math.MaxUint32))
+	}
+}
+
+func (l *pooled) latency() float64 { return l.took / max(1, l.calls) }
+
+// shareOf is given a line's latency, that of the median line, and how many calls the former rests on.
+func shareOf(own, usual, calls float64) float64 {
+	excess := max(0, own-usual-float64(unnoticed)) / max(1, usual) * calls / (calls + fewCalls)
+	return max(leastShare, math.Exp(-excess/steerScale))
+}

@@ -1,0 +1,96 @@
+package exchange
+
+import (
+	"time"
+)
+
+// A call may be slow because its shard is, and repeating it would then only add load. So a pool asks the node itself, with an
+// empty request that costs nothing to refuse. It asks a second node too, since it may be this process or its network that has stalled.
+const (
+	// A line is examined once it has left a brief call without any response for quietFor.
+	quietFor = 30 * time.Millisecond
+	// It is silent if it has sent nothing leastPatience after the second node's answer, or patienceFactor times its usual latency or that node's.
+	leastPatience, patienceFactor = 60 * time.Millisecond, 3
+	// probeTimeout and probeInterval are for a line that is down.
+	probeTimeout, probeInterval = 10 * time.Second, 100 * time.Millisecond
+)
+
+// Fail says that a line has not answered. It gets no calls until it answers a probe.
+func (p *Pool) Fail(at int) {
+	if line := p.lines[at]; line.down.CompareAndSwap(false, true) {
+		go func() {
+			for !line.answersProbe() && line.Open.Err() == nil {
+				time.Sleep(probeInterval)
+			}
+			line.down.Store(false)
+		}()
+	}
+}
+
+func (l *pooled) answersProbe() bool {
+	_, answered := l.Exchange(l.Open, Call{Timeout: probeTimeout})
+	return answered
+}
+
+func (p *Pool) findSilent() {
+	for at, line := range p.lines {
+		if s := line.current.Load(); s != nil && s.hasBeenQuietFor(quietFor) && line.examined.CompareAndSwap(false, true) {
+			go p.examine(at, s, time.Duration(line.latency()))
+		}
+	}
+}
+
+func (p *Pool) examine(at int, s *stream, usual time.Duration) {
+	line := p.lines[at]
+	defer line.examined.Store(false)
+	witness := p.lines[p.Prefer(at+1)]
+	if witness.Address == line.Address || witness.down.Load() {
+		return
+	}
+	began := time.Now()
+	go line.answersProbe()
+	if !witness.answersProbe() {
+		return
+	}
+	deadline := time.Now().Add(max(leastPatience, patienceFactor*max(usual, time.Since(began))))
+	for ; time.Now().Before(deadline); time.Sleep(lookEvery) {
+		if s.alive.Err() != nil || s.hasHeardSince(began) {
+			return
+		}
+	}
+	if s.hasHeardSince(began) {
+		return
+	}
+	p.Fail(at)
+	if p.breaksOff {
+		s.breakOff()
+	}
+}
+
+func (s *stream) hasHeardSince(then time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.heardAt.Before(then)
+}
+
+// hasBeenQuietFor reports whether a brief attempt has waited for so long, and the node has sent nothing meanwhile.
+func (s *stream) hasBeenQuietFor(d time.Duration) bool {
+	since := time.Now().Add(-d)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.heardAt.Before(since) {
+		for _, a := range s.pending {
+			if a.Brief && a.began.Before(since) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// breakOff fails the brief attempts. The others stay, because a poll that is given up may leave jobs leased to nobody.
+func (s *stream) breakOff() {
+	for _, a := range s.removeAll(func(a *attempt) bool { return a.Brief }) {
+		s.giveUp(a, "it has fallen silent")
+	}
+}
