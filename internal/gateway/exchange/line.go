@@ -70,7 +70,8 @@ func (n *Line) takeLatencies() (took time.Duration, calls int) {
 	if s := n.current.Load(); s != nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		took, calls, s.took, s.calls = s.took, s.calls, 0, 0
+		took, s.took = s.took, 0
+		calls, s.calls = s.calls, 0
 	}
 	return took, calls
 }

@@ -80,7 +80,8 @@ func openStream(n *Line) *stream {
 func (s *stream) exchange(ctx context.Context, call Call) (resp *api.Response, answered bool) {
 	ended := make(chan struct{})
 	a := &attempt{Call: call, began: time.Now(), done: func(r *api.Response, own bool) {
-		resp, answered = r, own
+		resp = r
+		answered = own
 		close(ended)
 	}}
 	tag := s.submit(a, false)
