@@ -67,6 +67,34 @@ func TestAFrameThatWasHeldUpDoesNotSetTheClockBack(t *testing.T) {
 	requireTrue(t, r)
 }
 
+func TestTheLateNoteOfADeadRunIsNoJump(t *testing.T) {
+	r := newRig(time.Millisecond)
+	r.nodes[1].skew = -time.Hour
+	r.nodes[2].skew = -time.Minute
+	r.chat(time.Second)
+	late := r.nodes[2].sent[len(r.nodes[2].sent)-1]
+	r.boot(2)
+	r.chat(3 * tick)
+	r.nodes[1].Hear(2, late)
+	requireTrue(t, r)
+}
+
+// Its times are by the clocks of another run, and so give no round trip.
+func TestANoteThatAnswersAnEarlierRunTellsNoTime(t *testing.T) {
+	r := newRig(time.Millisecond)
+	for range 10 {
+		r.nodes[1].keepTime(1, 2*tick)
+		r.chat(3 * tick)
+	}
+	r.boot(2)
+	r.Advance(time.Minute)
+	r.nodes[1].send(2, true)
+	r.Advance(r.delay)
+	require.False(t, r.nodes[2].HasTime())
+	r.chat(3 * tick)
+	require.True(t, r.nodes[2].HasTime())
+}
+
 func TestANoteThatAnotherLanesHasOvertakenIsNoJump(t *testing.T) {
 	r := newRig(time.Millisecond)
 	r.nodes[1].skew = -time.Hour

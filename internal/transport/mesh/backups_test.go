@@ -143,8 +143,9 @@ func TestANewEraArrivesNoLaterThanItsEffects(t *testing.T) {
 	from.mute = false
 
 	var eras []uint64
-	to.in(0).HandleBytes(Call, func(uint64, []byte) { eras = append(eras, to.Clock.Interval().Era) })
 	to.stall(0)
+	// A lane may run its batch at any moment after the reader has decoded the label.
+	to.in(0).HandleDecoded(Call, func([]byte) any { return to.Clock.Interval().Era }, func(_ uint64, _ []byte, era any) { eras = append(eras, era.(uint64)) })
 	from.call(to.Self, Batched, "effect")
 	r.Advance(tick / 4)
 	require.Equal(t, []uint64{2}, eras)

@@ -34,6 +34,7 @@ type contact struct {
 	// The control loop publishes these of the trunk: since when it has waited for an echo, and the latest round trip plus one.
 	trunkWaitingSince, trunkRoundTrip moment
 
+	races races
 	trunk trunkBuffer
 }
 

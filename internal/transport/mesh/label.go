@@ -11,15 +11,18 @@ import (
 //   - The length of all that follows.
 //   - A byte for the relays: four bits count the nodes on the path, three the detours so far, and one marks a second copy.
 //   - The path: the nodes that come after the one that gets this frame.
-//   - The body, which relays do not change: a byte with the kind and three flags, the target, the sender, the sender's
-//     order unless that is zero, and the payload.
+//   - The body, which relays do not change: a byte with the kind and five flags, the target, the sender, the sender's
+//     order unless that is zero, two bytes if the label is in a race, and the payload.
 type label struct {
 	kind      Kind
 	target    Target
 	from      uint64
 	order     uint64
 	condition condition
-	payload   []byte
+	// entry and takeSecond are valid if isRace is set; see race.go.
+	isRace, takeSecond bool
+	entry              raceEntry
+	payload            []byte
 }
 
 // A route is the first part of a label.
@@ -35,34 +38,48 @@ const (
 	maxDetours       = 4
 	copyFlag         = 1 << 7
 
-	kindMask        = 1<<5 - 1
-	labelHeldUpFlag = 1 << 5
-	labelStuckFlag  = 1 << 6
-	labelOrderFlag  = 1 << 7
+	// kindMask is for the kind's distance from Call.
+	kindMask            = 1<<3 - 1
+	labelRaceFlag       = 1 << 3
+	labelTakeSecondFlag = 1 << 4
+	labelHeldUpFlag     = 1 << 5
+	labelStuckFlag      = 1 << 6
+	labelOrderFlag      = 1 << 7
 )
 
 // appendHead appends the body up to the payload.
 func (l *label) appendHead(b []byte) []byte {
-	first := byte(l.kind) | flagIf(l.condition.heldUp, labelHeldUpFlag) | flagIf(l.condition.stuck, labelStuckFlag) | flagIf(l.order != 0, labelOrderFlag)
+	first := byte(l.kind-Call) | flagIf(l.isRace, labelRaceFlag) | flagIf(l.takeSecond, labelTakeSecondFlag) |
+		flagIf(l.condition.heldUp, labelHeldUpFlag) | flagIf(l.condition.stuck, labelStuckFlag) | flagIf(l.order != 0, labelOrderFlag)
 	b = binary.AppendUvarint(append(b, first, byte(l.target)), l.from)
 	if l.order != 0 {
 		b = binary.AppendUvarint(b, l.order)
 	}
+	if l.isRace {
+		b = append(b, byte(l.entry), byte(l.entry>>8))
+	}
 	return b
 }
+
+func kindOf(body []byte) Kind { return Call + Kind(body[0]&kindMask) }
 
 func parseBody(body []byte) (l label, ok bool) {
 	in := decoder{rest: body}
 	first := in.byte()
-	l.kind = Kind(first & kindMask)
+	l.kind = Call + Kind(first&kindMask)
+	l.isRace = first&labelRaceFlag != 0
+	l.takeSecond = first&labelTakeSecondFlag != 0
 	l.condition = condition{heldUp: first&labelHeldUpFlag != 0, stuck: first&labelStuckFlag != 0}
 	l.target = Target(in.byte())
 	l.from = in.uvarint()
 	if first&labelOrderFlag != 0 {
 		l.order = in.uvarint()
 	}
+	if l.isRace {
+		l.entry = raceEntry(in.byte()) | raceEntry(in.byte())<<8
+	}
 	l.payload = in.rest
-	return l, !in.failed && l.kind.isLabelled()
+	return l, !in.failed
 }
 
 // routeAlong returns the route of a label in a frame to the first node of a path. It encodes the rest in room.

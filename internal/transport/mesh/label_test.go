@@ -19,9 +19,14 @@ func TestALabelAddsTenBytesToACallInAClusterOf400(t *testing.T) {
 
 func FuzzALabelSurvivesItsRelays(f *testing.F) {
 	f.Add(byte(0), byte(0), uint64(1), uint64(0), byte(0), []byte{}, []byte{})
-	f.Add(byte(1), byte(80), uint64(400), uint64(1<<63), byte(0xff), []byte("fifteen relays.."), make([]byte, 126))
+	f.Add(byte(0xff), byte(80), uint64(400), uint64(1<<63), byte(0xff), []byte("fifteen relays.."), make([]byte, 126))
 	f.Fuzz(func(t *testing.T, kind, target byte, from, order uint64, flags byte, nodes, payload []byte) {
-		sent := label{Call + Kind(kind)%(piece-Call), Target(target), from, order, condition{flags&1 != 0, flags&2 != 0}, payload}
+		sent := label{kind: Call + Kind(kind)%(piece-Call), target: Target(target), from: from, order: order, condition: condition{flags&1 != 0, flags&2 != 0}, payload: payload}
+		if kind&128 != 0 {
+			sent.isRace = true
+			sent.takeSecond = kind&64 != 0
+			sent.entry = raceEntry(from ^ order)
+		}
 		way := path{1}
 		for _, node := range nodes[:min(len(nodes), maxHops-1)] {
 			way = append(way, uint64(node)<<(node%57))

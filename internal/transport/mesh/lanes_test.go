@@ -74,6 +74,16 @@ func TestAReplicasMessagesReachOnlyTheLaneOfItsGroup(t *testing.T) {
 	})
 }
 
+func TestWhatIsQueuedForOtherLanesThanANodeHasIsDropped(t *testing.T) {
+	r := newRig(time.Millisecond).withLanes(1, 3)
+	from := r.nodes[1]
+	r.nodes[2].say(from.Self, Immediate, "from three lanes")
+	from.say(2, Piggyback, "0")
+	r.Advance(3 * tick)
+	requireRightLanes(t, r.nodes[2])
+	require.True(t, from.LostSince(2, 0))
+}
+
 func TestEqualNodesHaveOneConnectionForEachLaneAndItTakesTheirCallsAlong(t *testing.T) {
 	r := newRig(time.Millisecond).withLanes(3, 3)
 	from := r.nodes[1]

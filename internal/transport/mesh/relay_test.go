@@ -210,7 +210,9 @@ func TestTheLastRelayGoesRoundItsBrokenLinkToTheReceiver(t *testing.T) {
 	r.nodes[2].cutFrom = to.Self
 	r.count(from, to, lateAfter+2*tick)
 	to.got = nil
-	require.Equal(t, r.count(from, to, 3*silentAfter), to.got)
+	said := r.count(from, to, 3*silentAfter)
+	require.ElementsMatch(t, said, to.got)
+	require.NotZero(t, r.nodes[5].Relayed())
 	require.False(t, from.wroteTo[to.Self])
 }
 

@@ -21,7 +21,7 @@ const (
 	Piggyback
 	// Urgent messages are Batched, and take both paths.
 	Urgent
-	// OtherPath messages are Batched, and take only the second path if there is one.
+	// OtherPath messages are Batched, and take only the path that others do not, if there are two.
 	OtherPath
 )
 
@@ -234,7 +234,7 @@ func (m *Mesh) headerFor(p *peer, now time.Duration, hasMessages bool) header {
 		from: m.Self, to: p.id, channel: lane.Channel{Local: m.id, Remote: p.lane}, lanes: m.Lanes, assumed: p.assumed,
 		boot: m.Boot, sent: now, echoBoot: p.boot, echo: p.sent, held: now - p.sentHeardAt, gaps: p.gaps, order: m.Order(),
 		asksEcho: hasMessages || p.pings, hurries: p.pings && m.relays() && p.nearFor == 0,
-		asksDirect: now < p.directUntil.get(), crowded: now < m.crowdedUntil.get(), condition: m.condition(),
+		asksDirect: now < p.directUntil.get(), crowded: now < m.crowdedUntil.get(), takeSecond: p.races.prefersSecond(now), condition: m.condition(),
 	}
 	if h.asksEcho {
 		p.await(now, now)

@@ -11,7 +11,7 @@ var kindNames = [kinds]string{
 
 // traffic counts what one lane has sent, or what the readers have passed on.
 type traffic struct {
-	kinds [kindMask + 1]struct{ messages, bytes atomic.Uint64 }
+	kinds [kinds]struct{ messages, bytes atomic.Uint64 }
 	// paths counts the first paths that were asked for, and hops their lengths, since the control loop last took these.
 	paths, hops             atomic.Uint64
 	trunkFrames, laneFrames atomic.Uint64
