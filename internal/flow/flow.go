@@ -22,7 +22,7 @@
 //     running instances are behind, all starts together are held to a small share. Timer cycles, whose work never ends, have a budget of their own.
 //     While a live follower loses ground, all starts together are held to what that one can do; see followers.go.
 //  5. Other nodes hear of refusals, and shed the same process's starts before they send them.
-//     Whatever else is refused is sent again within a window that shrinks with each refusal.
+//     A node that is too slow for its clients turns them away; see [Intake]. Whatever else is refused is sent again within a window that shrinks with each refusal.
 //  6. The shard sizes its batches of timers and deliveries by the leader's Pace, and admits signals
 //     by the share that deliveries are getting.
 //  7. Tenants have equal shares of each class and of the level; see [Tenant].

@@ -48,10 +48,14 @@ type heldSource struct {
 	until time.Duration
 }
 
-// A source is a caller's starts of one process, as the caller names it.
+// A source is a caller's requests of one kind. The starts of each process, as the caller names it, are a kind of their own.
 type source struct {
-	caller, tenant, process string
-	definition              uint64
+	caller, tenant, operation, process string
+	definition                         uint64
+}
+
+func sourceOf(ctx context.Context, req *api.Request) source {
+	return source{api.Actor(ctx), req.Tenant, req.Operation(), req.GetStart().GetProcessId(), req.GetStart().GetDefinitionKey()}
 }
 
 var crowded = api.RefuseForNow(api.Code_RESOURCE_EXHAUSTED, "this process is over its share, and this node keeps its time for the instances that are running")
@@ -67,8 +71,8 @@ func (d *door) Submit(ctx context.Context, req *api.Request, done func(*api.Resp
 		return
 	}
 	var hash uint64
-	if start := req.GetStart(); start != nil {
-		hash = maphash.Comparable(d.seed, source{api.Actor(ctx), req.Tenant, start.ProcessId, start.DefinitionKey})
+	if req.GetStart() != nil {
+		hash = maphash.Comparable(d.seed, sourceOf(ctx, req))
 		if d.turnsAway(hash) {
 			done(crowded)
 			return

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/engine"
+	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/gateway"
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 	"github.com/millrace-io/millrace/internal/gateway/rpc"
@@ -66,7 +67,8 @@ func (c *Config) listen(rules serve.Rules) (l *listeners, err error) {
 func (l *listeners) open(e *engine.Engine, meter *metrics, tracer *tracing.Tracer, rules clientRules, maxVariables, cores int, stop func(error)) {
 	awaiting, endAwaits := gateway.EndingAwaits(holdWhileOpening(e, l.boundAt))
 	knowing := gateway.KnowingTenants(gateway.OneDeploymentAtATime(awaiting), func(id string) bool { return e.Joined() && e.Catalog().HasTenant(id) })
-	watch := func(next api.Backend) api.Backend { return tracer.Backend(meter.measure(next)) }
+	intake := &flow.Intake{Now: e.Runtime.Now, Post: e.Post}
+	watch := func(next api.Backend) api.Backend { return tracer.Backend(meter.measure(gateway.WithIntake(next, intake))) }
 	backend := gateway.Watched(knowing, maxVariables, watch)
 	rules.Identify = meter.countRejections(rules.Identify)
 	l.turns.Scarce = e.TimersAreLate

@@ -1,0 +1,38 @@
+package gateway
+
+import (
+	"context"
+	"hash/maphash"
+
+	"github.com/millrace-io/millrace/internal/flow"
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+const tooSlow = "this node is not keeping up with its requests, and another may have room"
+
+var (
+	writeForSlowNode = api.RefuseForNow(api.Code_RESOURCE_EXHAUSTED, tooSlow)
+	readForSlowNode  = api.Failure(api.Code_RESOURCE_EXHAUSTED, tooSlow+"; try again later")
+)
+
+// WithIntake returns a backend that refuses what an Intake does, before any check. Polls wait on purpose, and always pass.
+func WithIntake(next api.Backend, intake *flow.Intake) api.Backend {
+	return &intakeBackend{next, intake, maphash.MakeSeed()}
+}
+
+type intakeBackend struct {
+	next   api.Backend
+	intake *flow.Intake
+	seed   maphash.Seed
+}
+
+func (b *intakeBackend) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
+	switch {
+	case !b.intake.Strained(req.GetStart() != nil), req.GetActivateJobs() != nil, b.intake.Admit(maphash.Comparable(b.seed, sourceOf(ctx, req))):
+		b.next.Submit(ctx, req, done)
+	case req.Role() == api.RoleRead:
+		done(readForSlowNode)
+	default:
+		done(writeForSlowNode)
+	}
+}
