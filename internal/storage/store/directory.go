@@ -107,12 +107,16 @@ func removeFiles(files vfs.FS, dir string, unwanted func(name string) bool) erro
 }
 
 func writeFormat(files vfs.FS, dir string) error {
-	path := files.PathJoin(dir, formatFile)
+	return writeFile(files, files.PathJoin(dir, formatFile), []byte(formatText(formatVersion)))
+}
+
+// writeFile durably replaces a file, and makes the names beside it durable too.
+func writeFile(files vfs.FS, path string, contents []byte) error {
 	file, err := files.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write([]byte(formatText(formatVersion)))
+	_, err = file.Write(contents)
 	err = errors.Join(err, file.Sync(), file.Close())
 	if err != nil {
 		return err
@@ -121,7 +125,7 @@ func writeFormat(files vfs.FS, dir string) error {
 }
 
 // recoverInstall undoes or completes an Install that was interrupted, and removes what imports have
-// left behind.
+// left behind, unless that can be resumed.
 func recoverInstall(files vfs.FS, dir string) error {
 	_, err := files.Stat(dir)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -135,7 +139,10 @@ func recoverInstall(files vfs.FS, dir string) error {
 		err = folder.Make(files, dir)
 	}
 	if err == nil {
-		err = errors.Join(files.RemoveAll(dir+replacedSuffix), files.RemoveAll(dir+importSuffix))
+		err = files.RemoveAll(dir + replacedSuffix)
+	}
+	if err == nil && !isResumable(files, dir+importSuffix) {
+		err = files.RemoveAll(dir + importSuffix)
 	}
 	if err != nil {
 		return fmt.Errorf("prepare store %s: %w", dir, err)
