@@ -114,7 +114,7 @@ func (d endpoint) metric(name string) (value float64) {
 func TestAReplicaThatFellBehindTheLogGetsASnapshot(t *testing.T) {
 	t.Parallel()
 	const spare = 1 << 20
-	c := found(t, 3, "--test-log-spare", fmt.Sprint(spare))
+	c := found(t, 3, "--test-log-spare", fmt.Sprint(spare), "--test-keep-log-for", "1ms")
 	d := c.endpoint(0)
 	o := order{ref: "o-1"}
 	behind := c.Nodes[2]

@@ -109,11 +109,13 @@ Unless --peer-listen is on loopback, the founders wait until you have run millra
 	f.StringVar(&c.VMClock, "vmclock", "/dev/vmclock0", "the device by which a hypervisor tells that this machine has been restored with its memory; it need not exist")
 	f.Int64Var(&c.LogSpare, "test-log-spare", 0, "for tests: bytes of log kept for replicas that lag")
 	f.Uint8Var((*uint8)(&c.TestLanes), "test-lanes", 0, "for tests: how many lanes hold shards, whatever the cores")
+	f.DurationVar(&c.KeepLogFor, "test-keep-log-for", 0, "for tests: how long the log is kept for a node that is away")
 	f.StringVar(&c.TestClockFile, "test-clock-file", "", "for tests: a file with a duration to add to the clock")
 	f.StringVar(&freezeFile, "test-freeze-file", "", "for tests: while this file exists, every use of the disk waits")
 	_ = f.MarkHidden("test-freeze-file")
 	_ = f.MarkHidden("test-lanes")
 	_ = f.MarkHidden("test-log-spare")
+	_ = f.MarkHidden("test-keep-log-for")
 	_ = f.MarkHidden("test-clock-file")
 	root.AddCommand(cmd)
 }

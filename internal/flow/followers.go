@@ -19,6 +19,8 @@ import (
 //  2. From how far a follower has come, it reads off that follower's lag and speed.
 //  3. Once a follower has lost maxLoss, all starts together may take on only as much work as it does. That is
 //     less while the loss exceeds targetLoss, and more while it is smaller.
+//
+// A new leader has no marks for the entries of earlier terms. It takes a steady follower that is still applying those for a slow one.
 
 // A Follower is what a leader knows of another replica.
 type Follower struct {
@@ -27,6 +29,8 @@ type Follower struct {
 	Applied uint64
 	// RoundTrip is the time by which that knowledge lags, and Sync how long its disk takes for a write.
 	RoundTrip, Sync time.Duration
+	// Steady says that it has lately been level, and has not been away since.
+	Steady bool
 }
 
 type followers struct {
@@ -51,6 +55,7 @@ type progress struct {
 	// speed is the average of its work in a tick, and pace that of the leader's ticks which it gets through in one.
 	speed, pace float64
 	lag         time.Duration
+	applied     uint64
 	// excused is the part of its lag that it has not lost, but came back with.
 	excused time.Duration
 	// It limits the starts until limitsUntil.
@@ -72,7 +77,11 @@ func (f *followers) tick(applied uint64, reports []Follower, leaderSpeed float64
 		next := sort.Search(len(f.marks), func(i int) bool { return f.marks[i].index > report.Applied })
 		needed = min(needed, next-1)
 		work, lag := f.position(report.Applied, next, now)
-		p.advance(work, lag, now)
+		if next == 0 && report.Steady {
+			p.assumeSlow(report.Applied, lag, leaderSpeed, now)
+		} else {
+			p.advance(work, lag, now)
+		}
 		own := p.limit(report, lag, leaderSpeed, now)
 		if own > 0 && (limit == 0 || own < limit) {
 			limit = own
@@ -103,6 +112,15 @@ func (p *progress) advance(work float64, lag, now time.Duration) {
 	p.speed += (max(0, work-p.work) - p.speed) / followerTicks
 	p.work = work
 	p.pace += (max(0, 1-float64(lag-p.lag)/float64(Tick)) - p.pace) / followerTicks
+	p.lag = lag
+}
+
+func (p *progress) assumeSlow(applied uint64, lag time.Duration, leaderSpeed float64, now time.Duration) {
+	if applied > p.applied {
+		p.movedAt = now
+	}
+	p.applied = applied
+	p.speed = yieldingLevel * leaderSpeed
 	p.lag = lag
 }
 

@@ -79,3 +79,12 @@ func TestAFollowerThatReturnsAndLosesGroundIsBroughtLevel(t *testing.T) {
 	p.run(2*time.Minute, offeredWork/2, Follower{})
 	require.Less(t, p.each[0].lag, maxLoss)
 }
+
+func TestANewLeaderExcusesOnlyAFollowerThatHasBeenAway(t *testing.T) {
+	for _, steady := range []bool{true, false} {
+		p := &pair{followers: followers{each: map[uint64]*progress{}}, leader: 100 * offeredWork}
+		p.run(3*time.Second, offeredWork/2, Follower{Steady: steady})
+		taken := p.run(10*time.Second, offeredWork/2, Follower{Steady: steady})
+		require.Equal(t, steady, taken < 0.5, "it took on %v", taken)
+	}
+}

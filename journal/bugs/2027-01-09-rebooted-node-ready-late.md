@@ -16,6 +16,6 @@ One of three one-core nodes was rebooted for 11 s under shipments, once for each
 
 **A second attempt.** "Try racing a snapshot against any longer backlog" (`6b4da6be`) fetched a snapshot as soon as the entries at hand would take longer than that, instead of four times as long. The test failed as before, so it was undone.
 
-**Still open.** Leaders could take a fresh checkpoint for such a follower, which helps only a small store, or refuse starts until it has caught up. Neither was tried.
+**Fix.** Leaders [keep all write sets](../2027-01-10-kept-write-sets.md) for a follower that is behind, also through the election that its reboot causes.
 
-**Test.** `TestANodeThatRebootsUnderSteadyHeavyLoadIsSoonReady` in `internal/testing/sim` is expected to fail.
+**Test.** `TestANodeThatRebootsUnderSteadyHeavyLoadIsSoonReady` and `TestANodeThatWasAwayTakesWriteSets` in `internal/testing/sim`.

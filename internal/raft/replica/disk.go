@@ -48,6 +48,8 @@ type freeSpace struct {
 	// room is the bytes that were free beyond the reserve at the last look, and unwritten the bytes of the
 	// rows that await a checkpoint.
 	room, reserve, unwritten atomic.Int64
+	// keptWriteSets is the bytes of the files of write sets.
+	keptWriteSets atomic.Int64
 	// storedAtTheEnd is the bytes of the rows that were added since only a quarter of the reserve is left.
 	storedAtTheEnd atomic.Int64
 }

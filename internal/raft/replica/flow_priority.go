@@ -29,7 +29,7 @@ const (
 const shortTurn, usualTurn = 300 * time.Microsecond, time.Millisecond
 
 // On a full core, a leader with short turns would get only what all other threads leave. So in a burst its turn
-// is as long as it has waited for it, up to longestTurn.
+// is as long as it has waited for it, up to longestTurn. So is that of a follower that is behind, which the node's clients would starve.
 const longestTurn = 20 * time.Millisecond
 
 // An applyPriority says whether a replica's apply loop goes before the node's others, or after.
@@ -129,6 +129,8 @@ func (s *applyScheduler) beginTurn(waited time.Duration) {
 		s.load.reportCrowded()
 	}
 	switch priority := s.priority.Load(); {
+	case priority == normalPriority && now-s.handedAt > spareDelay:
+		s.turnEnds = now + min(max(usualTurn, waited), longestTurn)
 	case priority != lowPriority && !s.load.bursting():
 		s.turnEnds = now + usualTurn
 	case priority == highPriority:

@@ -154,9 +154,7 @@ func (hs *Hosts) Close() {
 	for _, h := range hs.lanes {
 		for _, r := range slices.Concat(h.replicas, h.holdings.leaving) {
 			r.applier.close()
-			if r.fetcher.active() {
-				r.fetcher.download.abort()
-			}
+			r.fetcher.suspend()
 			if r.restorer.active() {
 				r.restorer.attempt.abort()
 			}

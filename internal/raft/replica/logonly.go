@@ -49,7 +49,7 @@ const (
 	stallTicks = 3
 	// strandedTicks is how long a log-only leader finds nobody to take over before it counts as stranded.
 	strandedTicks = 100
-	// longLogFactor is how many times the spare log a quorum waits for, and may gather behind a group's last entry.
+	// longLogFactor is how many times the spare log may gather behind a group's last entry.
 	longLogFactor = 16
 )
 
@@ -197,7 +197,7 @@ func (rn *raftNode) watchStall() {
 		return
 	}
 	rn.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		farBehind := p.Next <= r.durable.Index && r.log.BytesSince(p.Next) > max(longLogFactor*rn.host.Log.SpareBytes(), maxInflightBytes)
+		farBehind := p.Next <= r.durable.Index && r.log.BytesSince(p.Next) > max(rn.host.Log.SpareBytes(), maxInflightBytes)
 		if (rn.needsSnapshot(p) || farBehind) && rn.peerTraits[id]&ableToFastForward != 0 && !rn.host.Mesh.Suspect(id) {
 			rn.permitFastForward(id)
 		}

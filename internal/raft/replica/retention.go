@@ -1,14 +1,19 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
 
 // How much of the log is kept.
 //
 // The problem: a replica whose next entry has been deleted must copy the whole store. If the log that gathers during the
 // copy is deleted too, it copies again, and never finishes.
 //
-// The rule: the log is kept for a replica that is being sent a snapshot, and for one that makes progress, until it would take
-// more than half of the disk's room. All the others keep it, because any may come to lead. One that is away has only the spare log.
+// The rule: the log is kept for a replica that is being sent a snapshot, that makes progress, or that has been away for less than
+// KeepLogFor, until it would take more than half of the disk's room. All the others keep it, because any may come to lead.
 // More is kept beside a log-only replica; see logonly.go.
 
 // stalledAfter is how long a replica that is in touch may store nothing before the log is no longer kept for it.
@@ -35,11 +40,11 @@ func (r *Replica) releaseLog() (all bool) {
 	index := r.durable.Index
 	if !h.disk.nearlyFull.Load() && !h.Log.HasDamagedSegment() {
 		index = r.retainUnshared(index)
-		if lagging := r.retainForLagging(index); h.Log.Bytes() < h.disk.room.Load()-h.disk.unwritten.Load() {
+		if lagging := r.retainForLagging(index); h.roomBesideLog() > 0 {
 			index = lagging
 		}
 	}
-	index = r.sender.retain(index)
+	index = r.sender.retain(index, transferTimeout)
 	r.log.Release(index)
 	return index == r.durable.Index
 }
@@ -48,6 +53,7 @@ func (r *Replica) releaseLog() (all bool) {
 func (r *Replica) retainForLagging(index uint64) uint64 {
 	h := r.host
 	now := h.Runtime.Now()
+	index = r.sender.retain(index, stalledAfter)
 	if len(r.sender.uploads) > 0 {
 		r.slow.since = now // A copy is progress too, however long it takes.
 	}
@@ -55,4 +61,34 @@ func (r *Replica) retainForLagging(index uint64) uint64 {
 		index = min(index, r.replicated)
 	}
 	return r.observers.retain(index, now)
+}
+
+// roomBesideLog returns by how much the disk's room exceeds the log.
+func (h *Host) roomBesideLog() int64 {
+	return h.disk.room.Load() - h.disk.unwritten.Load() - h.Log.Bytes()
+}
+
+func (h *Host) hasRoomToKeepWriteSets() bool { return h.roomBesideLog() > h.disk.keptWriteSets.Load() }
+
+// updateReplicated works out, on the leader, how much of the log the replicas have for which it is kept, and how much all have had.
+func (rn *raftNode) updateReplicated() {
+	rn.replica.replicated = rn.appended
+	common := rn.raft.BasicStatus().GetCommit()
+	rn.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		common = min(common, p.Match)
+		if !rn.givenUpOn(id, p) {
+			rn.replica.replicated = min(rn.replica.replicated, p.Match)
+		}
+	})
+	rn.log.RaiseCommon(common)
+}
+
+// givenUpOn reports whether nothing is kept for a follower. One whose link is full seems to be dead now and then.
+func (rn *raftNode) givenUpOn(follower uint64, p tracker.Progress) bool {
+	h := rn.host
+	patience := transferTimeout / 2
+	if !rn.needsSnapshot(p) || rn.replica.sender.serves(follower) {
+		patience = max(patience, h.KeepLogFor)
+	}
+	return h.Mesh.Stuck(follower) || h.Mesh.Dead(follower) && h.Mesh.Silence(follower) >= patience
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -23,6 +24,42 @@ type backlog struct {
 	expectedBy time.Duration
 	// covered is the last entry of the latest write set.
 	covered uint64
+	// Until promisedUntil, the leader is known to keep write sets for this replica. It last had one to deal with at movedAt.
+	promisedUntil, movedAt time.Duration
+}
+
+// maxQueuedWriteSets bounds a writeSetQueue in bytes, well beyond what a leader sends. Each write set counts for writeSetOverhead more.
+const maxQueuedWriteSets, writeSetOverhead = 3 * maxUnappliedWriteSets, 128
+
+// A writeSetQueue has write sets in the order of their entries. When it is full, it drops the oldest.
+type writeSetQueue struct {
+	queued []queuedWriteSet
+	bytes  int
+}
+
+// A queuedWriteSet remembers its size, because the contents may be recycled before it leaves the queue.
+type queuedWriteSet struct {
+	*writeSet
+	bytes int
+}
+
+func (q *writeSetQueue) empty() bool { return len(q.queued) == 0 }
+
+func (q *writeSetQueue) oldest() *writeSet { return q.queued[0].writeSet }
+
+func (q *writeSetQueue) add(ws *writeSet) {
+	bytes := cap(ws.contents) + writeSetOverhead
+	for !q.empty() && q.bytes+bytes > maxQueuedWriteSets {
+		q.dropOldest()
+	}
+	q.queued = append(q.queued, queuedWriteSet{ws, bytes})
+	q.bytes += bytes
+}
+
+func (q *writeSetQueue) dropOldest() {
+	q.bytes -= q.queued[0].bytes
+	q.queued[0] = queuedWriteSet{}
+	q.queued = q.queued[1:]
 }
 
 type waitingEntry struct {
@@ -41,6 +78,9 @@ func (b *backlog) add(e committedEntry, now time.Duration) {
 		// No write set is overdue, however long ago the last one came. The leader has only been idle.
 		b.expectWriteSet(now)
 	}
+	if len(b.waiting) == 0 && (b.covered == 0 || e.GetIndex() <= b.covered+1) {
+		b.movedAt = now
+	}
 	b.waiting = append(b.waiting, waitingEntry{committedEntry: e, until: b.expectedBy})
 }
 
@@ -49,10 +89,23 @@ func (b *backlog) endBatch(response *raftpb.Message) { b.waiting[len(b.waiting)-
 func (b *backlog) addWriteSet(ws *writeSet, now time.Duration) {
 	b.writeSets.add(ws)
 	b.covered = ws.index
+	b.movedAt = now
 	b.expectWriteSet(now)
 }
 
 func (b *backlog) expectWriteSet(now time.Duration) { b.expectedBy = now + writeSetTimeout }
+
+// lastWithoutWriteSet returns the entry up to which the commands have to be run, as far as is known.
+func (b *backlog) lastWithoutWriteSet(now time.Duration) uint64 {
+	switch {
+	case !b.writeSets.empty():
+		return b.writeSets.oldest().after
+	case now < b.promisedUntil:
+		return b.handed
+	default:
+		return math.MaxUint64
+	}
+}
 
 // A writeSetMatch says how a write set relates to the waiting entries.
 type writeSetMatch int
@@ -140,14 +193,27 @@ func (rn *raftNode) workOffBacklog() {
 	for !b.writeSets.empty() && rn.useWriteSet(b.writeSets.oldest()) {
 		b.writeSets.dropOldest()
 	}
-	rn.handThrough(rn.withinReach(b.due(rn.host.Runtime.Now(), rn.leading)))
+	if now := rn.host.Runtime.Now(); !rn.awaitsKeptWriteSets(now) {
+		rn.handThrough(rn.withinReach(b.due(now, rn.leading)))
+	}
+}
+
+// awaitsKeptWriteSets reports whether a follower that is behind lets its entries wait beyond their time. It does
+// while its apply loop has other work, and then for one more timeout.
+func (rn *raftNode) awaitsKeptWriteSets(now time.Duration) bool {
+	b := &rn.backlog
+	return !rn.leading && (now < b.promisedUntil || !b.writeSets.empty()) && (rn.applying() || now < b.movedAt+writeSetTimeout)
+}
+
+func (rn *raftNode) isCatchingUp() bool {
+	return !rn.flow.caughtUp || rn.host.Runtime.Now() < rn.backlog.promisedUntil
 }
 
 // withinReach keeps the apply loop's queue short while a follower is catching up, so that a snapshot which has won its
-// race against the log need not wait behind that.
+// race against the log need not wait behind that, and nor need a write set that comes late.
 func (rn *raftNode) withinReach(index uint64) uint64 {
 	const leastAhead, smallWindow, workAhead = 2, 10, 500 * time.Millisecond
-	if rn.leading || rn.flow.caughtUp {
+	if rn.leading || !rn.isCatchingUp() {
 		return index
 	}
 	measured := rn.applied - rn.flow.appliedThen
@@ -197,11 +263,14 @@ func (rn *raftNode) takeFromBacklog(index uint64) (_ []committedEntry, done func
 			panic(fmt.Sprintf("replica: group %d has applied entry %d after entry %d", rn.replica.ID, last, rn.applied))
 		}
 		rn.applied = last
+		if last <= rn.backlog.covered {
+			rn.backlog.movedAt = rn.host.Runtime.Now()
+		}
 		rn.flow.measureDelay()
 		for _, response := range responses {
 			_ = rn.raft.Step(response)
 		}
-		if !rn.flow.caughtUp && !rn.stopped {
+		if rn.isCatchingUp() && !rn.stopped {
 			rn.workOffBacklog()
 		}
 		rn.host.wake()

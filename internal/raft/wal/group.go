@@ -297,14 +297,6 @@ func (g *Group) Release(index uint64) {
 	g.lane.askToGiveUp()
 }
 
-// DropReleased gives up the released entries up to an index now, although their segments stay.
-func (g *Group) DropReleased(index uint64) {
-	index = min(index, g.released, g.last())
-	if index > g.base.index {
-		g.forget(int(index - g.base.index))
-	}
-}
-
 // Keep takes back the release of the entries after index. It is for a state machine that has gone
 // back to that index.
 func (g *Group) Keep(index uint64) { g.released = min(g.released, index) }

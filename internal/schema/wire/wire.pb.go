@@ -1209,8 +1209,11 @@ type Chunk struct {
 	Last  bool   `protobuf:"varint,6,opt,name=last,proto3" json:"last,omitempty"`
 	Index uint64 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
 	Term  uint64 `protobuf:"varint,8,opt,name=term,proto3" json:"term,omitempty"`
-	// The sender no longer knows the transfer.
-	Ended         bool `protobuf:"varint,11,opt,name=ended,proto3" json:"ended,omitempty"`
+	// The sender no longer knows the transfer, or the receiver has given it up.
+	Ended bool `protobuf:"varint,11,opt,name=ended,proto3" json:"ended,omitempty"`
+	// A receiver that has restarted draws a new resumption, and asks for the rows after last_key.
+	Resumption    uint64 `protobuf:"fixed64,12,opt,name=resumption,proto3" json:"resumption,omitempty"`
+	LastKey       []byte `protobuf:"bytes,13,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1320,6 +1323,20 @@ func (x *Chunk) GetEnded() bool {
 		return x.Ended
 	}
 	return false
+}
+
+func (x *Chunk) GetResumption() uint64 {
+	if x != nil {
+		return x.Resumption
+	}
+	return 0
+}
+
+func (x *Chunk) GetLastKey() []byte {
+	if x != nil {
+		return x.LastKey
+	}
+	return nil
 }
 
 // LogStream is an observer's request for committed entries, or the answer that carries them.
@@ -2550,7 +2567,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\aRECOVER\x10\x01\x12\x11\n" +
 	"\rREQUEST_FENCE\x10\x02\x12\x11\n" +
 	"\rRELEASE_FENCE\x10\x03\x12\x0f\n" +
-	"\vOFFER_FENCE\x10\x04\"\x81\x02\n" +
+	"\vOFFER_FENCE\x10\x04\"\xbc\x02\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1a\n" +
 	"\btransfer\x18\x02 \x01(\x06R\btransfer\x12\x16\n" +
@@ -2563,7 +2580,11 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x04last\x18\x06 \x01(\bR\x04last\x12\x14\n" +
 	"\x05index\x18\a \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\b \x01(\x04R\x04term\x12\x14\n" +
-	"\x05ended\x18\v \x01(\bR\x05ended\"\xe2\x01\n" +
+	"\x05ended\x18\v \x01(\bR\x05ended\x12\x1e\n" +
+	"\n" +
+	"resumption\x18\f \x01(\x06R\n" +
+	"resumption\x12\x19\n" +
+	"\blast_key\x18\r \x01(\fR\alastKey\"\xe2\x01\n" +
 	"\tLogStream\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x16\n" +

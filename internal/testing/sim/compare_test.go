@@ -108,12 +108,11 @@ func TestAFollowerDoesNotExtendARowThatDiffersFromItsLeaders(t *testing.T) {
 			start := w.insist(w.waiter())
 			w.sleep(2 * w.sizes.CheckpointEvery)
 			g := w.shardOf(start.Key)
-			restart := w.plant(g.nodes[1], g.id, w.alterJournal(start))
 			// The leader sends only the new step of a journal that it has in memory.
 			w.send(start.Key, false)
-			// That first write set has the whole row, which would mend the follower's. So it must miss it.
+			// That first write set has the whole row, which would mend the follower's. So it comes before the damage.
 			w.sleep(2 * p.sizes.WriteSetEvery)
-			restart()
+			w.plant(g.nodes[1], g.id, w.alterJournal(start))()
 			for range 8 {
 				w.sleep(300 * time.Millisecond)
 				w.send(start.Key, false)

@@ -301,7 +301,7 @@ func TestANodeThatWasAwayDuringALongFloodIsSoonReadyUnderNewLeaders(t *testing.T
 	require.True(t, ready, "the node runs all that it has missed")
 }
 
-// Running the entries of all three shards takes most of the node's core, so it gains only slowly on their leaders.
+// Running the entries of all three shards would take most of the node's core, so that it gained only slowly on their leaders.
 func TestANodeThatRebootsUnderSteadyHeavyLoadIsSoonReady(t *testing.T) {
 	t.Parallel()
 	const perSecond, lasting = 70, 15 * time.Second
@@ -321,10 +321,9 @@ func TestANodeThatRebootsUnderSteadyHeavyLoadIsSoonReady(t *testing.T) {
 		w.sleep(3 * time.Second)
 		restart()
 		ready = w.eventually(10*time.Second, w.nodes[0].ready)
-		w.must(w.eventually(10*time.Second, w.nodes[0].ready), knownissue.Worse)
 	})
 	require.Empty(t, w.failures)
-	knownissue.Expect(t, "rebooted-node-ready-late", "Should be true", func(t testing.TB) { require.True(t, ready) })
+	require.True(t, ready)
 }
 
 // withNoise gives a start a variable that cannot be compressed.

@@ -119,6 +119,9 @@ func drawPlan(seed uint64) plan {
 		DirectPeers: p.sizes.DirectPeers, WriteSetEvery: p.sizes.WriteSetEvery,
 		ScrubEvery: p.sizes.ScrubEvery, CompareEvery: 2 * time.Second, AuditOneIn: 10,
 	}
+	if seed%2 == 0 {
+		p.sizes.KeepLogFor = engine.DefaultSizes.KeepLogFor
+	}
 	p.trustDisks = r.IntN(6) == 0
 	p.keepsNotes = seed%3 == 0
 	p.trustsNotes = seed%6 == 0 && !p.trustDisks
