@@ -56,6 +56,8 @@ type progress struct {
 	speed, pace float64
 	lag         time.Duration
 	applied     uint64
+	// needs is how long it will take for what it has yet to apply. That is less than its lag once starts have been refused.
+	needs time.Duration
 	// excused is the part of its lag that it has not lost, but came back with.
 	excused time.Duration
 	// It limits the starts until limitsUntil.
@@ -81,6 +83,7 @@ func (f *followers) tick(applied uint64, reports []Follower, leaderSpeed float64
 			p.assumeSlow(report.Applied, lag, leaderSpeed, now)
 		} else {
 			p.advance(work, lag, now)
+			p.needs = time.Duration((float64(f.work) - work) / max(1, p.speed) * float64(Tick))
 		}
 		own := p.limit(report, lag, leaderSpeed, now)
 		if own > 0 && (limit == 0 || own < limit) {
@@ -121,6 +124,7 @@ func (p *progress) assumeSlow(applied uint64, lag time.Duration, leaderSpeed flo
 	}
 	p.applied = applied
 	p.speed = yieldingLevel * leaderSpeed
+	p.needs = maxLoss
 	p.lag = lag
 }
 
@@ -143,7 +147,8 @@ func (p *progress) limit(report Follower, lag time.Duration, leaderSpeed float64
 	}
 	// It is not enough that one which came back behind stays as far behind.
 	p.excused = max(0, p.excused-regainedPerTick)
-	return max(least, p.speed*max(leastOfFollower, float64(targetLoss)/float64(max(Tick, loss))))
+	behind := max(Tick, min(loss, max(p.needs, targetLoss)))
+	return max(least, p.speed*max(leastOfFollower, float64(targetLoss)/float64(behind)))
 }
 
 // Followed must be called before each Tick, with the last entry that the leader has applied.
