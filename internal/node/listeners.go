@@ -68,7 +68,9 @@ func (l *listeners) open(e *engine.Engine, meter *metrics, tracer *tracing.Trace
 	awaiting, endAwaits := gateway.EndingAwaits(holdWhileOpening(e, l.boundAt))
 	knowing := gateway.KnowingTenants(gateway.OneDeploymentAtATime(awaiting), func(id string) bool { return e.Joined() && e.Catalog().HasTenant(id) })
 	intake := &flow.Intake{Now: e.Runtime.Now, Post: e.Post}
-	watch := func(next api.Backend) api.Backend { return tracer.Backend(meter.measure(gateway.WithIntake(next, intake))) }
+	watch := func(next api.Backend) api.Backend {
+		return tracer.Backend(meter.measure(gateway.WithIntake(next, intake)))
+	}
 	backend := gateway.Watched(knowing, maxVariables, watch)
 	rules.Identify = meter.countRejections(rules.Identify)
 	l.turns.Scarce = e.TimersAreLate
