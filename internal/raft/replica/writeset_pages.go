@@ -189,7 +189,8 @@ func readPage(fs vfs.FS, p page) ([]byte, error) {
 
 // removeFile ignores errors, because the next opening removes what is left.
 func (k *keptWriteSets) removeFile(p *page) {
-	if h, path := k.replica.host, p.path; path != "" {
+	h := k.replica.host
+	if path := p.path; path != "" {
 		h.disk.keptWriteSets.Add(-int64(p.bytes))
 		h.background.Post(func() { _ = h.Store.FS.Remove(path) })
 	}

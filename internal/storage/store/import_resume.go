@@ -20,7 +20,8 @@ func (i *Import) progressPath() string { return i.opts.FS.PathJoin(i.staging, pr
 func (i *Import) Save(note []byte) error {
 	return i.step("save", receiving, func() error {
 		files := i.opts.FS
-		if i.parts.endFile(); i.parts.err != nil {
+		i.parts.endFile()
+		if i.parts.err != nil {
 			return i.parts.err
 		}
 		for _, path := range i.parts.paths[len(i.savedSizes)/8:] {
@@ -44,7 +45,8 @@ func ResumeImport(dir string, opts Options) (_ *Import, note []byte) {
 		return nil, nil
 	}
 	progress, err := io.ReadAll(file)
-	if err = errors.Join(err, file.Close()); err == nil {
+	err = errors.Join(err, file.Close())
+	if err == nil {
 		note, err = i.load(progress)
 	}
 	if err != nil {
