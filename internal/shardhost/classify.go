@@ -15,7 +15,7 @@ import (
 
 // These are field numbers of record.Command, api.Request and record.Envelope. A test holds them to the schema.
 const (
-	commandRequest, commandDefinitions, commandEnvelope, commandBundle = 1, 4, 5, 12
+	commandRequest, commandDefinitions, commandEnvelope, commandBundle, commandShortcuts = 1, 4, 5, 12, 14
 
 	requestTag, requestID, requestProbablyNew   = 1, 2, 90
 	requestPublish, requestBroadcast            = 4, 8

@@ -339,10 +339,11 @@ func (Greeting_Kind) EnumDescriptor() ([]byte, []int) {
 // Call asks something of the leader of a group: a shard, or the catalog.
 type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Group uint64                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
-	Kind  Call_Kind              `protobuf:"varint,3,opt,name=kind,proto3,enum=millrace.wire.v1.Call_Kind" json:"kind,omitempty"`
-	Body  []byte                 `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`
+	// Between nodes, a call with a caller has only how many ids this one is past that.
+	Id    uint64    `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Group uint64    `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	Kind  Call_Kind `protobuf:"varint,3,opt,name=kind,proto3,enum=millrace.wire.v1.Call_Kind" json:"kind,omitempty"`
+	Body  []byte    `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`
 	// Asks the receiver to forward the call, for a caller that cannot reach the leader.
 	Forward bool `protobuf:"varint,5,opt,name=forward,proto3" json:"forward,omitempty"`
 	// The node that made the call, if it was forwarded.
@@ -356,8 +357,10 @@ type Call struct {
 	// The attempts that an INQUIRY asks about.
 	AskedIds       []uint64 `protobuf:"varint,10,rep,packed,name=asked_ids,json=askedIds,proto3" json:"asked_ids,omitempty"`
 	AskedSequences []uint64 `protobuf:"varint,11,rep,packed,name=asked_sequences,json=askedSequences,proto3" json:"asked_sequences,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The body is a command that another shard may answer. The receiver adds the attempt to it.
+	TakesShortcut bool `protobuf:"varint,12,opt,name=takes_shortcut,json=takesShortcut,proto3" json:"takes_shortcut,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Call) Reset() {
@@ -465,6 +468,13 @@ func (x *Call) GetAskedSequences() []uint64 {
 		return x.AskedSequences
 	}
 	return nil
+}
+
+func (x *Call) GetTakesShortcut() bool {
+	if x != nil {
+		return x.TakesShortcut
+	}
+	return false
 }
 
 // Finding answers an INQUIRY with some of its ids. The other attempts are being served.
@@ -2449,7 +2459,7 @@ var File_millrace_wire_v1_wire_proto protoreflect.FileDescriptor
 
 const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x1bmillrace/wire/v1/wire.proto\x12\x10millrace.wire.v1\x1a\x1fmillrace/record/v1/backup.proto\x1a millrace/record/v1/catalog.proto\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\xbd\x03\n" +
+	"\x1bmillrace/wire/v1/wire.proto\x12\x10millrace.wire.v1\x1a\x1fmillrace/record/v1/backup.proto\x1a millrace/record/v1/catalog.proto\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\xe4\x03\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12/\n" +
@@ -2462,7 +2472,8 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\bsequence\x18\t \x01(\x04R\bsequence\x12\x1b\n" +
 	"\tasked_ids\x18\n" +
 	" \x03(\x04R\baskedIds\x12'\n" +
-	"\x0fasked_sequences\x18\v \x03(\x04R\x0easkedSequences\"\x89\x01\n" +
+	"\x0fasked_sequences\x18\v \x03(\x04R\x0easkedSequences\x12%\n" +
+	"\x0etakes_shortcut\x18\f \x01(\bR\rtakesShortcut\"\x89\x01\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05WRITE\x10\x00\x12\t\n" +
 	"\x05START\x10\x01\x12\b\n" +

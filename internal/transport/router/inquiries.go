@@ -62,7 +62,7 @@ func (r *Router) inquire() {
 			order = append(order, key)
 		}
 		if len(call.AskedIds) < maxAsked {
-			call.AskedIds = append(call.AskedIds, req.id-r.pingID)
+			call.AskedIds = append(call.AskedIds, (req.id-r.pingID)/idStep)
 			call.AskedSequences = append(call.AskedSequences, req.sequence)
 			req.askedAt = now
 		}
@@ -126,13 +126,13 @@ func (r *Router) receiveFinding(reply *wire.Reply) {
 	}
 	for _, offset := range reply.Finding.Unseen {
 		// A finding may come twice.
-		if req := r.openAttempt(r.pingID + offset); req != nil && req.askedAt != 0 && req.lostAt == 0 {
+		if req := r.openAttempt(r.pingID + offset*idStep); req != nil && req.askedAt != 0 && req.lostAt == 0 {
 			r.counts.Copies++
 			r.transmit(req, mesh.OtherPath, now)
 		}
 	}
 	for _, offset := range reply.Finding.Ended {
-		if req := r.openAttempt(r.pingID + offset); req != nil && req.lostAt == 0 {
+		if req := r.openAttempt(r.pingID + offset*idStep); req != nil && req.lostAt == 0 {
 			req.lostAt = now + overtakenFor
 		}
 	}

@@ -96,7 +96,11 @@ func (r *Router) replyToSelf(reply *wire.Reply) {
 	}
 }
 
+// sendCall changes the call's id to its shorter form, from which ReceiveCall restores it.
 func (r *Router) sendCall(to uint64, priority mesh.Priority, call *wire.Call) {
+	if call.Caller != 0 {
+		call.Id = (call.Id - call.Caller) / idStep
+	}
 	r.Transport.SendTo(to, mesh.ToStripe(r.ShardMap().Stripe(call.Group)), mesh.Call, priority, call)
 }
 

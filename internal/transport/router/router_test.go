@@ -85,7 +85,11 @@ func (r *rig) newRouter(lanes *Lanes, id lane.ID, l loop.Loop) *Router {
 func (r *rig) SendTo(to uint64, target mesh.Target, _ mesh.Kind, priority mesh.Priority, msg mesh.Message) {
 	call, _ := msg.(*wire.Call)
 	reply, _ := msg.(*wire.Reply)
-	r.sent = append(r.sent, message{to: to, target: target, priority: priority, call: proto.CloneOf(call), reply: proto.CloneOf(reply)})
+	call = proto.CloneOf(call)
+	if call.GetCaller() != 0 {
+		call.Id = call.Caller + call.Id*idStep
+	}
+	r.sent = append(r.sent, message{to: to, target: target, priority: priority, call: call, reply: proto.CloneOf(reply)})
 }
 
 func (r *rig) Serve(call *wire.Call, reply func(*wire.Reply)) {

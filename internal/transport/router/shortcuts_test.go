@@ -19,8 +19,10 @@ func TestAShortcutAnswersOnlyAYoungAttempt(t *testing.T) {
 		r.router.Send(&Request{To: Slot(0), TakesShortcut: true, Done: func(reply *wire.Reply) { answers = append(answers, reply.Response.Key) }})
 		r.answerPing(2, shard, 2, 1)
 		call := r.takeAttempt(2).call
+		// The router also plays the leader's, to which a neighbour forwards the call.
+		r.router.ReceiveCall(neighbour, &wire.Call{Id: 1, Caller: call.Caller, Origin: self, Group: shard, Sequence: 1, TakesShortcut: call.TakesShortcut})
 		var cmd record.Command
-		require.NoError(t, cmd.UnmarshalVT(call.Body))
+		require.NoError(t, cmd.UnmarshalVT(r.takeAttempt(self).call.Body))
 
 		r.clock.Advance(age)
 		r.router.Answer(cmd.Attempt, &api.Response{Key: byShortcut})
