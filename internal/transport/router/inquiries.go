@@ -24,8 +24,11 @@ import (
 const (
 	// An attempt waits for between leastPatience and mostPatience before it is asked about, besides the round trip.
 	leastPatience, mostPatience = 3 * tick, time.Second
-	// overtakenFor is how long after the finding of step 4 the reply may still come, by a slower path.
+	// overtakenFor is how long after the finding of step 4 the reply may still come, by a slower path. It doubles with each
+	// reply that a request has given up, or a path that is always slower than this would let none arrive.
 	overtakenFor = 2 * tick
+	// largeReply is the size above which a reply may fall behind a finding for its size alone.
+	largeReply = 64 << 10
 	// maxAsked keeps an inquiry small enough to be relayed. The other attempts wait for the next tick.
 	maxAsked = 2048
 )
@@ -111,8 +114,8 @@ func (r *Router) answerInquiry(from uint64, call *wire.Call, w *window) {
 
 // noteAnswer ends an attempt whose reply has just been sent. A large reply is given the time to arrive, since a finding would overtake it.
 func (r *Router) noteAnswer(w *window, sequence uint64, reply *wire.Reply) {
-	if r.Transport.Streaming() && reply.SizeVT() > mesh.LargeMessage {
-		r.Loop.After(longSilence+transferTime(reply.SizeVT()), func() { w.answer(sequence) })
+	if size := reply.SizeVT(); size > largeReply {
+		r.Loop.After(longSilence+transferTime(size), func() { w.answer(sequence) })
 	} else {
 		w.answer(sequence)
 	}
@@ -133,7 +136,7 @@ func (r *Router) receiveFinding(reply *wire.Reply) {
 	}
 	for _, offset := range reply.Finding.Ended {
 		if req := r.openAttempt(r.pingID + offset*idStep); req != nil && req.lostAt == 0 {
-			req.lostAt = now + overtakenFor
+			req.lostAt = now + overtakenFor<<req.repliesLost
 		}
 	}
 }

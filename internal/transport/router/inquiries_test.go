@@ -62,6 +62,23 @@ func TestALostReplyPutsARequestInDoubtUntilTheLogAnswers(t *testing.T) {
 	r.answer(second, wire.Reply_DONE) // A duplicate must not finish the request again.
 }
 
+func TestRepliesThatAlwaysTakeASlowPathArriveInTheEnd(t *testing.T) {
+	const slowPath = 14 * tick
+	r := newRig(t)
+	req := r.request(Slot(0), wire.Call_READ)
+	r.answerPing(2, shard, 2, 1)
+	for !req.done {
+		if slices.ContainsFunc(r.sent, isAttempt) {
+			attempt := r.takeAttempt(2)
+			r.clock.After(slowPath, func() { r.answer(attempt, wire.Reply_DONE) })
+		} else if slices.ContainsFunc(r.sent, isInquiry) {
+			r.find(2, ended)
+		}
+		r.clock.Advance(tick)
+	}
+	require.NotNil(t, req.reply)
+}
+
 func TestQueuedCallsAreNeverSentAgainAndSeldomAskedAbout(t *testing.T) {
 	r := newRig(t)
 	r.sendToLeader(wire.Call_START)
@@ -137,9 +154,8 @@ func TestALeaderSaysWhatHasBecomeOfEachAttempt(t *testing.T) {
 func TestAFindingDoesNotOvertakeALargeReply(t *testing.T) {
 	r := newRig(t)
 	r.localTerm = 1
-	r.streaming = true
 	r.receiveWrite(1, 1)
-	r.takeAttempt(self).serve(&wire.Reply{Response: &api.Response{Detail: string(make([]byte, mesh.LargeMessage))}})
+	r.takeAttempt(self).serve(&wire.Reply{Response: &api.Response{Detail: string(make([]byte, largeReply))}})
 	r.clock.Advance(longSilence)
 	require.Empty(t, r.askAbout(1, 1).Ended)
 	r.clock.Advance(longSilence)

@@ -89,6 +89,9 @@ func (r *Router) review(req *Request, now time.Duration) {
 	switch {
 	case now >= req.Deadline, lostReply, stranded && mayLeave, replaced && (late || now-req.sentAt > replacedWithin):
 		r.counts.GivenUp++
+		if lostReply {
+			req.repliesLost++
+		}
 		r.closeAttempt(req)
 		req.InDoubt = true
 		r.retry(req)

@@ -45,7 +45,6 @@ type rig struct {
 	localLeader uint64
 	// localTerm is the term in which they lead, or zero.
 	localTerm uint64
-	streaming bool
 
 	groups     map[uint64]*record.Placement
 	successors []*record.Placement
@@ -100,7 +99,6 @@ func (r *rig) Suspect(node uint64) bool                    { return r.suspects[n
 func (r *rig) LostSince(node uint64, t time.Duration) bool { return r.lossAt[node] > t }
 func (r *rig) Leader(uint64) uint64                        { return r.localLeader }
 func (r *rig) LeadsIn(uint64) uint64                       { return r.localTerm }
-func (r *rig) Streaming() bool                             { return r.streaming }
 func (r *rig) Stripe(group uint64) lane.Stripe             { return lane.Stripe(group % lane.Stripes) }
 func (r *rig) NodeCount() int                              { return r.nodeCount }
 func (r *rig) CatalogGroup() uint64                        { return shard }
