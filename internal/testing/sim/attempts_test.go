@@ -21,12 +21,19 @@ func (w *world) routerCounts() (sum router.Counts) {
 	return sum
 }
 
+// namelessWaiter has no request id. With one, the node would look for a first answer before it refused, and so hide a mistake of its router.
+func (w *world) namelessWaiter() record.Request {
+	r := w.waiter()
+	r.ID = ""
+	return r
+}
+
 // startOnceEach sends starts through any nodes, and repeats none. It returns how many got each status.
 func (w *world) startOnceEach(every, lasting time.Duration) map[int]int {
 	statuses := map[int]int{}
 	callers := taskGroup{scheduler: &w.scheduler}
 	for end := w.now + lasting; w.now < end; w.sleep(every) {
-		callers.spawn(func() { statuses[w.call(w.anyNode(), w.waiter()).Status]++ })
+		callers.spawn(func() { statuses[w.call(w.anyNode(), w.namelessWaiter()).Status]++ })
 	}
 	w.must(w.eventually(time.Minute, callers.idle), "a start never ended")
 	return statuses
@@ -77,6 +84,44 @@ func TestARefusedStartStaysRefusedThoughItsCopiesComeLate(t *testing.T) {
 			require.Greater(t, statuses[http.StatusServiceUnavailable], 200)
 		})
 	}
+}
+
+// The leader stores some starts, and is back before its caller misses it. It then knows nothing of them, and no disk has room for more.
+func TestTheRefusalOfARestartedLeaderIsNotFinal(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "6-nodes", func(t *testing.T, seed uint64) {
+		mustHold(t, reliablePlan(seed, 6), func(w *world) {
+			w.startWaiters()
+			w.sleep(6 * time.Second)
+			defer w.logFault(record.Flood, "", nil, nil)()
+			shard := w.groups()[1]
+			leader := shard.nodes[0]
+			caller := w.others(shard.nodes...)[0]
+			start := func() *record.Call {
+				r := w.namelessWaiter()
+				r.BusinessID = w.boxWhere(func(g group) bool { return g.id == shard.id })
+				return w.call(caller, r)
+			}
+			w.must(start().OK() && leader.leads(shard.id), "%s does not serve its shard", leader)
+			heal := w.cut([]*node{leader}, []*node{caller})
+			for range 5 {
+				w.meanwhile(0, func() {
+					c := start()
+					w.must(c.Status != http.StatusServiceUnavailable, "a start that is stored got %s", c.Exchange)
+				})
+			}
+			w.sleep(40 * time.Millisecond)
+			for _, n := range shard.nodes {
+				n.space.scarce = true
+			}
+			w.stop(record.Kill, leader)()
+			heal()
+			w.must(w.eventually(time.Minute, w.storyTasks.idle), "a start never ended")
+			for _, n := range shard.nodes {
+				n.space.scarce = false
+			}
+		})
+	})
 }
 
 func TestCallsThatOvertakeEachOtherNeedNoSecondAttempt(t *testing.T) {
