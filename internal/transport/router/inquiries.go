@@ -20,6 +20,7 @@ import (
 //  2. The leader's router answers at once, from its window.
 //  3. An attempt that has not arrived is copied, on another path. That costs no certainty, since only one copy is judged.
 //  4. One that has ended has lost its reply, unless that comes in a moment. It is given up, and the request is in doubt.
+//     The next attempt and its reply take both paths.
 //  5. One that is being served is asked about at doubling intervals.
 const (
 	// An attempt waits for between leastPatience and mostPatience before it is asked about, besides the round trip.

@@ -55,6 +55,12 @@ func TestALostReplyPutsARequestInDoubtUntilTheLogAnswers(t *testing.T) {
 	require.True(t, req.InDoubt)
 	require.Equal(t, wire.Call_WRITE, second.call.Kind, "a start that may be stored must not be shed")
 
+	require.Equal(t, mesh.Urgent, second.priority)
+	r.router.ReceiveCall(3, proto.CloneOf(second.call))
+	r.takeAttempt(self).serve(new(wire.Reply))
+	r.clock.Advance(0)
+	require.Equal(t, mesh.Urgent, r.sent[len(r.sent)-1].priority)
+
 	r.answer(first, wire.Reply_OVERLOADED)
 	require.False(t, req.done, "a late reply says nothing of the second attempt")
 	r.answer(second, wire.Reply_DONE)
