@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/millrace-io/millrace/internal/engine"
+	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/platform/version"
 	"github.com/millrace-io/millrace/internal/raft/replica"
@@ -29,6 +30,7 @@ import (
 // A collector asks the engine, the network and the disk how they are at each scrape.
 type collector struct {
 	engine      *engine.Engine
+	system      *loop.System
 	network     *tcp.Network
 	data        string
 	budget      memory.Bytes
@@ -84,6 +86,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.counter("survey_reports_total", "Reports sent to nodes that describe the cluster.", float64(h.Reports))
 	s.counter("job_hints_total", "Hints from other nodes that a shard has jobs for this node's workers.", float64(h.JobHints))
 	s.gauge("peers", "Nodes that this one is connected to.", float64(peers))
+	for id, busy := range c.system.ControlBusy() {
+		s.with("lane", strconv.Itoa(id)).counter("lane_busy_seconds_total", "Time for which the loop of a lane has had work. One that nears a second a second is the node's limit.", busy.Seconds())
+	}
 	s.timings("all", h.Timings.All)
 	s.timings("slow", h.Timings.Slow)
 	s.counter("trunk_frames_sent_total", "Frames that the control loop has sent to other control loops. Their number does not depend on the lanes.", float64(h.Traffic.TrunkFrames))
