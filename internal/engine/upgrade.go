@@ -135,7 +135,7 @@ func (u *upgrader) confirm(confirmation *record.CatalogCommand) {
 // leave marks the folder as the next build's, and stops the node.
 func (u *upgrader) leave() {
 	u.leaving = true
-	u.router.GiveUp()
+	u.eachRouter((*router.Router).GiveUp)
 	marker := u.FS.PathJoin(u.Dir, identity.FolderName(u.catalog.Map(), u.self), upgrade.Marker(nextClusterVersion))
 	u.Logger.Info("handing over to the next build", "cluster version", nextClusterVersion)
 	u.background.Post(func() {

@@ -60,7 +60,7 @@ func (h *Host) arrange(wanted Arrangement, strays []uint64) {
 		}
 	}
 	h.logWasReplaced = false
-	h.sendReport()
+	h.SendReport()
 }
 
 func (h *Host) rearrange() {

@@ -114,6 +114,9 @@ func gatherLater[T any](hs *Hosts, ask func(h *Host, answer func(T)), done func(
 	})
 }
 
+// Lane returns the lane of the host. It is safe on any loop.
+func (h *Host) Lane() lane.ID { return h.lane }
+
 // visit runs f on the lane of another host, or at once if that is this one.
 func (h *Host) visit(other *Host, f func(*Host)) {
 	if other == h {

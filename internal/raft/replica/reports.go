@@ -41,7 +41,8 @@ func (h *Host) report() laneReport {
 	return report
 }
 
-func (h *Host) sendReport() {
+// SendReport renews what the control loop knows of this lane.
+func (h *Host) SendReport() {
 	if h != h.hosts.Control() {
 		report := h.report()
 		h.OnControl(func() { h.hosts.reports[h.lane] = report })
