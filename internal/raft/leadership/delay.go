@@ -87,7 +87,8 @@ func (s *Seat) measure(f *Facts) delay {
 	s.busy = (s.busy*(workTicks-1) + time.Duration(float64(s.newBusy)*share)) / workTicks
 	s.newWork = 0
 	s.newBusy = 0
-	m.backlog = max(m.backlog, min(f.Backlog, longestDelay))
+	m.ownBacklog = max(m.ownBacklog, min(f.Backlog, longestDelay))
+	m.backlog = max(m.backlog, m.ownBacklog)
 	m.nextWork += s.work
 	m.nextBusy += s.busy
 	return now

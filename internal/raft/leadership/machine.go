@@ -13,7 +13,7 @@ const (
 	paceWork = 1000
 )
 
-// A Machine is what the seats of one node have in common.
+// A Machine is what the seats of one lane have in common. Its figures count those of the node's other lanes too.
 type Machine struct {
 	// now is the time of the last tick, and elapsed the time between that and the one before.
 	now, elapsed time.Duration
@@ -26,10 +26,30 @@ type Machine struct {
 	pace, backlog  time.Duration
 	// reliefs counts the leads that the node has passed on for being slow.
 	reliefs int
+	// ownBacklog is this lane's part of backlog, and othersReliefs the other lanes' part of reliefs.
+	ownBacklog    time.Duration
+	othersReliefs int
 }
 
-// Tick is called before the seats' ticks.
-func (m *Machine) Tick(now time.Duration, cores int) {
+// A Load is what some lanes add to a node's figures.
+type Load struct {
+	work          uint64
+	busy, backlog time.Duration
+	reliefs       int
+}
+
+// Add adds the load of another lane.
+func (l *Load) Add(more Load) {
+	*l = Load{l.work + more.work, l.busy + more.busy, max(l.backlog, more.backlog), l.reliefs + more.reliefs}
+}
+
+// Load returns that of the machine's own seats.
+func (m *Machine) Load() Load {
+	return Load{m.nextWork, m.nextBusy, m.ownBacklog, m.reliefs - m.othersReliefs}
+}
+
+// Tick is called before the seats' ticks, with the latest load of the node's other lanes.
+func (m *Machine) Tick(now time.Duration, cores int, others Load) {
 	m.elapsed = Tick
 	if m.cores != 0 {
 		m.elapsed = max(Tick, now-m.now)
@@ -39,9 +59,14 @@ func (m *Machine) Tick(now time.Duration, cores int) {
 	m.lateTick.fade()
 	m.lateLeader.fade()
 	m.lateTick.note(m.lateness())
-	m.backlog -= m.backlog / worstTicks
-	m.work, m.nextWork = m.nextWork, 0
-	m.busy, m.nextBusy = m.nextBusy, 0
+	m.ownBacklog -= m.ownBacklog / worstTicks
+	m.backlog = max(m.ownBacklog, others.backlog)
+	m.work = m.nextWork + others.work
+	m.busy = m.nextBusy + others.busy
+	m.nextWork = 0
+	m.nextBusy = 0
+	m.reliefs += others.reliefs - m.othersReliefs
+	m.othersReliefs = others.reliefs
 	if m.isLoaded() && m.work > 0 {
 		m.pace = m.busy * paceWork / time.Duration(m.work)
 	}

@@ -49,7 +49,7 @@ func (r *rig) tick() Decision {
 		r.OnLeaderHeard(r.Leader, 1, r.now)
 	}
 	r.now += r.elapsed
-	r.machine.Tick(r.now, 1)
+	r.machine.Tick(r.now, 1, Load{})
 	r.OnWork(r.work, r.busy)
 	r.neighbour.OnWork(r.neighbourWork, 0)
 	r.neighbour.Tick(Facts{Leading: true})

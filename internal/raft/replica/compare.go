@@ -138,17 +138,6 @@ func (c *comparer) tick() {
 	}
 }
 
-// hasCoreToDigest reports whether fewer replicas than cores are hashing many rows.
-func (h *Host) hasCoreToDigest() bool {
-	free := h.ownCores()
-	for _, r := range h.replicas {
-		if h.Runtime.Now() < time.Duration(r.applier.digestsUntil.Load()) {
-			free--
-		}
-	}
-	return free > 0
-}
-
 // chooseSpan runs on the leader's apply loop.
 func (a *applier) chooseSpan() {
 	span := a.store.NextSpan(min(spanBytes, uint64(a.host.checkpointBytes.Load())))

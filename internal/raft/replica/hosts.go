@@ -44,6 +44,7 @@ type common struct {
 
 	checkpointBytes atomic.Int64
 	load            nodeLoad
+	loads           laneLoads
 	agreed          agreedClock
 	space           freeSpace
 	paces           transferPaces
@@ -137,12 +138,6 @@ func askControl[T any](h *Host, question func() T, done func(T)) {
 		h.hosts.Control().visit(h, func(*Host) { done(answer) })
 	})
 }
-
-// shareOfNode returns the part of the node's cores and memory that falls to a lane.
-func (h *Host) shareOfNode() float64 { return 1 / float64(h.hosts.count) }
-
-// ownCores returns the cores that fall to a lane, which is at least one.
-func (h *Host) ownCores() int { return max(1, h.Cores/int(h.hosts.count)) }
 
 // AfterSync runs f once the log has recorded the replicas that have been arranged so far.
 func (hs *Hosts) AfterSync(f func()) {

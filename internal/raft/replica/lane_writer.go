@@ -16,6 +16,8 @@ type laneWriter struct {
 	// unreceipted says when each part was submitted that the disk owes receipts for, and lastBegan when the latest was.
 	unreceipted []time.Duration
 	lastBegan   time.Duration
+	// sampled counts the LogWriter's samples that the host has taken or passed over.
+	sampled int
 }
 
 // partWaiters are those who wait for parts to pass one stage of the LogWriter.
@@ -81,9 +83,22 @@ func (w *laneWriter) onWritten(part *wal.Part) {
 	w.host.wake()
 }
 
-func (w *laneWriter) onReceipted(part uint64, took time.Duration) {
-	w.host.disk.recent.add(took)
+func (w *laneWriter) onReceipted(part uint64) {
+	w.takeSyncTimes()
 	w.unreceipted = slices.Delete(w.unreceipted, 0, int(part-w.receipts.done))
 	w.receipts.finish(part)
 	w.host.wake()
+}
+
+// takeSyncTimes takes the times of all lanes' writes. So a quiet lane knows the disk as well as a busy one, and need not try it.
+func (w *laneWriter) takeSyncTimes() {
+	shared := w.host.LogWriter
+	shared.mu.Lock()
+	defer shared.mu.Unlock()
+	if w.isIdle() && w.sampled < shared.sampled {
+		w.lastBegan = w.host.Runtime.Now()
+	}
+	for w.sampled = max(w.sampled, shared.sampled-syncSamples); w.sampled < shared.sampled; w.sampled++ {
+		w.host.disk.recent.add(shared.samples[w.sampled%syncSamples])
+	}
 }

@@ -439,9 +439,9 @@ func (h *Host) Verified(id uint64) bool {
 	return r != nil && r.verified() && !r.decision.Sealed
 }
 
-// RecognizedBy returns the peers that have said, since the node started, that they know no later incarnation of its
+// recognizedBy returns the peers that have said, since the node started, that they know no later incarnation of its
 // replica of a group. It returns none unless the replica is verified, which takes all peers to store that incarnation.
-func (h *Host) RecognizedBy(id uint64) []uint64 {
+func (h *Host) recognizedBy(id uint64) []uint64 {
 	if r := h.byID[id]; r != nil && r.lifecycle.logReconciled() && !r.isObserver() && r.verified() {
 		return r.peersHeard
 	}

@@ -25,7 +25,7 @@ type replicaReport struct {
 	// Status has only its Group if the replica is dormant.
 	Status
 	dormant, trusted, upgraded bool
-	members                    []uint64
+	members, recognizedBy      []uint64
 	// loggedTime is logClock.logged.
 	loggedTime int64
 }
@@ -35,7 +35,7 @@ func (h *Host) report() laneReport {
 	for _, r := range h.replicas {
 		report.replicas = append(report.replicas, replicaReport{
 			Status: h.StatusOf(r.ID), dormant: r.dormant(), trusted: h.Verified(r.ID), members: r.Replicas, loggedTime: r.clock.logged,
-			upgraded: r.controlState.GetClusterVersion() >= record.ClusterVersion,
+			recognizedBy: slices.Clone(h.recognizedBy(r.ID)), upgraded: r.controlState.GetClusterVersion() >= record.ClusterVersion,
 		})
 	}
 	return report
@@ -97,6 +97,20 @@ func (hs *Hosts) Upgraded() (groups []uint64) {
 		}
 	}
 	return groups
+}
+
+// RecognizedBy returns the peers that have vouched for the incarnation of a replica; see Host.recognizedBy.
+func (hs *Hosts) RecognizedBy(group uint64) []uint64 {
+	h := hs.of(group)
+	if h == hs.Control() {
+		return h.recognizedBy(group)
+	}
+	for _, r := range hs.reports[h.lane].replicas {
+		if r.Group == group {
+			return r.recognizedBy
+		}
+	}
+	return nil
 }
 
 // Scrubbed returns the counts of all lanes.

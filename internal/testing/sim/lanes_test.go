@@ -45,7 +45,6 @@ func (w *world) timeStart(via *node, shard group) time.Duration {
 	return w.now - began
 }
 
-
 func TestALaneThatStallsHoldsUpOnlyItsOwnShards(t *testing.T) {
 	t.Parallel()
 	const stalledLane, stall, usual = 2, 20 * time.Second, 200 * time.Millisecond
@@ -144,7 +143,7 @@ func TestAShardIsForkedIntoSuccessorsInOtherLanes(t *testing.T) {
 				w.settle(time.Minute)
 			})
 			m := w.catalog()
-			crossings, replicas := 0, 0
+			var crossings, replicas int
 			for _, shard := range m.Shards {
 				if move := m.Origin(shard.Id); move != nil {
 					replicas += len(shard.Replicas)
