@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -14,8 +15,8 @@ import (
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
-// traffic is what a node sends in one second: how many frames, and to how many peers directly.
-type traffic struct{ frames, peers float64 }
+// traffic is what a node sends in one second: how many frames and bytes, and to how many peers directly. It runs so many tasks for that.
+type traffic struct{ frames, bytes, tasks, peers float64 }
 
 // readEverywhere has every node read 500 views a second from random shards. It returns how many were answered so far.
 func (w *world) readEverywhere(d time.Duration) (sent, answered int) {
@@ -46,15 +47,19 @@ func trafficUnderLoad(t *testing.T, size int) (mean, most traffic) {
 		sent, answered := w.readEverywhere(time.Second)
 		w.must(answered > sent*3/4, "only %d of %d reads were answered", answered, sent)
 		for _, n := range w.nodes {
-			own := traffic{frames: float64(n.spent.frames) / 2}
+			own := traffic{frames: float64(n.spent.frames) / 2, bytes: float64(n.spent.bytes) / 2, tasks: float64(n.spent.functions)}
 			for _, l := range n.links {
 				if l.lastUsed >= began {
 					own.peers++
 				}
 			}
 			mean.frames += own.frames / float64(size)
+			mean.bytes += own.bytes / float64(size)
+			mean.tasks += own.tasks / float64(size)
 			mean.peers += own.peers / float64(size)
 			most.frames = max(most.frames, own.frames)
+			most.bytes = max(most.bytes, own.bytes)
+			most.tasks = max(most.tasks, own.tasks)
 			most.peers = max(most.peers, own.peers)
 		}
 	})
@@ -69,6 +74,10 @@ func TestALoadedNodeSendsNoMoreInALargeCluster(t *testing.T) {
 	large, largeMost := trafficUnderLoad(t, *manyNodes)
 	require.Less(t, large.frames, 1.2*small.frames)
 	require.Less(t, large.peers, 1.2*small.peers)
+	longerPaths := math.Log(float64(*manyNodes)) / math.Log(100)
+	require.Less(t, large.bytes, 1.1*longerPaths*small.bytes)
+	require.Less(t, large.tasks, 1.2*small.tasks)
+	require.Less(t, largeMost.bytes, 1.5*longerPaths*smallMost.bytes)
 	require.Less(t, largeMost.frames, 1.5*smallMost.frames)
 	require.Less(t, largeMost.peers, 1.5*smallMost.peers)
 }
