@@ -235,11 +235,12 @@ func (rn *raftNode) useWriteSet(ws *writeSet) bool {
 	case rn.replica.comparer.differs():
 		rn.handThrough(ws.index) // The leader's rows may be the wrong ones.
 	case ws.audited(rn.host.AuditOneIn):
-		rn.handThrough(ws.index)
-		rn.replica.applier.audit(ws)
+		entries, done := rn.takeFromBacklog(ws.index)
+		rn.replica.applier.apply(entries, done)
+		rn.replica.applier.audit(ws, entries)
 	default:
-		_, done := rn.takeFromBacklog(ws.index)
-		rn.replica.applier.applyWriteSet(ws, done)
+		entries, done := rn.takeFromBacklog(ws.index)
+		rn.replica.applier.applyWriteSet(ws, entries, done)
 	}
 	return true
 }

@@ -1,21 +1,47 @@
 package replica
 
 import (
+	"bytes"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/millrace-io/millrace/internal/storage/store"
 )
 
-func TestAWriteSetIsDecodedUnlessItIsCutShort(t *testing.T) {
-	sent := writeSet{group: 1, after: 2, index: 3, term: 4, took: 5, contents: []byte("\x05deltarows")}
+func entriesOf(all ...string) (entries []committedEntry) {
+	for _, data := range all {
+		entries = append(entries, committedEntry{Entry: &raftpb.Entry{Data: []byte(data)}})
+	}
+	return entries
+}
+
+func TestAWriteSetUnpacksOnlyWholeAndWithItsOwnEntries(t *testing.T) {
+	const variables = `{"consignee":"somebody whose name is long enough to be worth a reference","port":"Rotterdam"}`
+	s, err := store.Open("store", store.Options{FS: vfs.NewMem()})
+	require.NoError(t, err)
+	defer s.Close()
+	s.Record(true)
+	s.Put([]byte{1, 1}, []byte(variables))
+	s.Put([]byte{1, 2}, []byte("a row that no entry has, at the end of the write set"))
+	entries := entriesOf("a first entry", "a start with "+variables)
+
+	sent := writeSet{group: 1, after: 2, index: 4, term: 4, took: 5, contents: packContents(entries, []byte("delta"), s)}
 	payload := sent.encode(nil)
+	require.False(t, bytes.Contains(payload, []byte("somebody")))
 	var received writeSet
 	require.True(t, received.decode(payload))
 	require.Equal(t, sent, received)
-	indexDelta, rows := received.parts()
-	require.Equal(t, []string{"delta", "rows"}, []string{string(indexDelta), string(rows)})
+	var parts [][]byte
+	require.NoError(t, received.unpack(entries, func(indexDelta, rows []byte) { parts = [][]byte{bytes.Clone(indexDelta), bytes.Clone(rows)} }))
+	require.Equal(t, [][]byte{[]byte("delta"), s.AppendWriteSet(nil)}, parts)
 
-	for length := range len(payload) - len("rows") {
-		require.False(t, new(writeSet).decode(payload[:length]), length)
+	unused := func(_, _ []byte) { t.Error("a damaged write set is used") }
+	require.Error(t, received.unpack(entriesOf("a first entry", string(bytes.ToUpper(entries[1].Data))), unused))
+	for length := range len(payload) {
+		var cut writeSet
+		require.False(t, cut.decode(payload[:length]) && cut.unpack(entries, unused) == nil, length)
 	}
 }
