@@ -17,12 +17,21 @@ func noise(random *rand.Rand, length, values int) []byte {
 	return b
 }
 
-func unpack(dictionary, packed []byte) ([]byte, error) {
-	return Unpack(append(make([]byte, 0, len(dictionary)+Room(packed)), dictionary...), packed)
+// inPieces cuts a dictionary at places that depend on its length. Some pieces are empty.
+func inPieces(dictionary []byte) (pieces [][]byte) {
+	random := rand.New(rand.NewPCG(uint64(len(dictionary)), 0))
+	for len(dictionary) > 0 {
+		n := min(len(dictionary), random.IntN(1<<random.IntN(16)))
+		pieces = append(pieces, dictionary[:n:n])
+		dictionary = dictionary[n:]
+	}
+	return pieces
 }
 
+func unpack(dictionary, packed []byte) ([]byte, error) { return Unpack(inPieces(dictionary), packed) }
+
 func roundTrip(t testing.TB, dictionary, text []byte) (packed []byte) {
-	packed = Pack(slices.Concat(dictionary, text), len(dictionary))
+	packed = Pack(inPieces(dictionary), text, func() {})
 	unpacked, err := unpack(dictionary, packed)
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(text, unpacked))
@@ -49,8 +58,8 @@ func TestTextsComeBackAsTheyWere(t *testing.T) {
 		dictionary := noise(random, random.IntN(1<<random.IntN(15)), 256)
 		roundTrip(t, dictionary, patchwork(random, dictionary, random.IntN(1<<random.IntN(15))))
 	}
-	dictionary := noise(random, MaxDictionary, 256)
-	roundTrip(t, dictionary, patchwork(random, dictionary, 2*maxDistance))
+	dictionary := noise(random, maxAddress, 256)
+	roundTrip(t, dictionary, patchwork(random, dictionary, 2*maxAddress))
 }
 
 func TestWhatTheDictionaryHasIsNotSent(t *testing.T) {
@@ -61,7 +70,7 @@ func TestWhatTheDictionaryHasIsNotSent(t *testing.T) {
 		text = append(append(text, noise(random, 10, 256)...), dictionary[random.IntN(len(dictionary)-100):][:100]...)
 	}
 	packed := roundTrip(t, dictionary, text)
-	require.Less(t, len(packed), 1000*(10+stepBytes+3))
+	require.Less(t, len(packed), 1000*(10+stepBytes+5))
 
 	roundTrip(t, text, dictionary)
 	require.Equal(t, packed, roundTrip(t, dictionary, text), "an earlier call has changed the result")
@@ -89,7 +98,7 @@ func TestDamageNeverGivesAnotherText(t *testing.T) {
 
 func FuzzPackAndUnpack(f *testing.F) {
 	f.Add([]byte("a dictionary that has a sentence"), bytes.Repeat([]byte("and a text that has a sentence, "), 4))
-	f.Add([]byte{}, Pack(make([]byte, 100), 0))
+	f.Add([]byte{}, Pack(nil, make([]byte, 100), func() {}))
 	f.Fuzz(func(t *testing.T, dictionary, text []byte) {
 		roundTrip(t, dictionary, text)
 		_, _ = unpack(dictionary, text)

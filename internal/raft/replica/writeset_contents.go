@@ -13,40 +13,33 @@ import (
 //
 // Unpacked, they are the length of the index delta, that delta, and the rows.
 
-// dictionaryOf returns the entries' data in a slice from buffers.Get, with room for more.
-func dictionaryOf(entries []committedEntry, room int) []byte {
-	size := 0
-	for _, e := range entries {
-		size = min(size+len(e.Data), lz.MaxDictionary)
-	}
-	dictionary := buffers.Get(size + room)[:size]
-	rest := dictionary
-	for _, e := range entries {
-		rest = rest[copy(rest, e.Data):]
+func dictionaryOf(entries []committedEntry) [][]byte {
+	dictionary := make([][]byte, len(entries))
+	for i, e := range entries {
+		dictionary[i] = e.Data
 	}
 	return dictionary
 }
 
 // packContents returns the contents for the writes that a store has recorded.
-func packContents(entries []committedEntry, indexDelta []byte, s *store.Store) []byte {
-	dictionary := dictionaryOf(entries, binary.MaxVarintLen32+len(indexDelta)+s.RecordedBytes())
-	all := s.AppendWriteSet(append(binary.AppendUvarint(dictionary, uint64(len(indexDelta))), indexDelta...))
-	defer buffers.Put(all)
-	return lz.Pack(all, len(dictionary))
+func packContents(dictionary [][]byte, indexDelta []byte, s *store.Store, yield func()) []byte {
+	text := buffers.Get(binary.MaxVarintLen32 + len(indexDelta) + s.RecordedBytes())
+	text = s.AppendWriteSet(append(binary.AppendUvarint(text[:0], uint64(len(indexDelta))), indexDelta...))
+	defer buffers.Put(text)
+	return lz.Pack(dictionary, text, yield)
 }
 
 // unpack passes the parts of the contents to use, which must not keep them. It fails if the entries are not the leader's.
 func (ws *writeSet) unpack(entries []committedEntry, use func(indexDelta, rows []byte)) error {
-	dictionary := dictionaryOf(entries, lz.Room(ws.contents))
-	defer buffers.Put(dictionary)
-	contents, err := lz.Unpack(dictionary, ws.contents)
+	text, err := lz.Unpack(dictionaryOf(entries), ws.contents)
 	if err != nil {
 		return err
 	}
-	length, n := binary.Uvarint(contents)
-	if n <= 0 || length > uint64(len(contents)-n) {
+	defer buffers.Put(text)
+	length, n := binary.Uvarint(text)
+	if n <= 0 || length > uint64(len(text)-n) {
 		return lz.ErrDamaged
 	}
-	use(contents[n:][:length], contents[n:][length:])
+	use(text[n:][:length], text[n:][length:])
 	return nil
 }

@@ -28,7 +28,7 @@ func TestAWriteSetUnpacksOnlyWholeAndWithItsOwnEntries(t *testing.T) {
 	s.Put([]byte{1, 2}, []byte("a row that no entry has, at the end of the write set"))
 	entries := entriesOf("a first entry", "a start with "+variables)
 
-	sent := writeSet{group: 1, after: 2, index: 4, term: 4, took: 5, contents: packContents(entries, []byte("delta"), s)}
+	sent := writeSet{group: 1, after: 2, index: 4, term: 4, took: 5, contents: packContents(dictionaryOf(entries), []byte("delta"), s, func() {})}
 	payload := sent.encode(nil)
 	require.False(t, bytes.Contains(payload, []byte("somebody")))
 	var received writeSet
