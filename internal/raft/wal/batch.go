@@ -16,6 +16,8 @@ type Batch struct {
 
 	log     *Log
 	changes []*change
+	// bytes is the size of the record, without any groups that it only restates.
+	bytes int64
 
 	segment      *segment
 	opensSegment bool
@@ -66,6 +68,7 @@ func (s *standings) setFloor(group uint64, floor Floor) {
 
 func (b *Batch) add(p *Part) {
 	p.start = b.start
+	b.bytes += p.bytes
 	b.changes = append(b.changes, p.changes...)
 	for _, c := range p.changes {
 		c.owner.stored = stored{hard: c.hard, recovery: c.recovery, common: c.common, last: c.last(), changedBy: b.start + 1}
@@ -148,16 +151,17 @@ func (l *Log) cannotWrite(cause error) error {
 }
 
 func (b *Batch) store() error {
-	data := b.encode(b.log.buffer[:0])
-	if cap(data) <= keptBufferBytes {
-		b.log.buffer = data
-	}
-	b.end = b.start + int64(len(data))
 	w := &b.log.newest
 	if b.opensSegment {
-		return b.segment.create(b.log.options, w, data)
+		return b.segment.create(b.log.options, w, b.encodeInBuffer())
 	}
 	offset := b.start - b.segment.start
+	data := w.room(offset, b.bytes)
+	if data != nil {
+		data = b.encode(data)
+	} else {
+		data = b.encodeInBuffer()
+	}
 	// The batch may still fit where the zeros do not.
 	if zeros := b.segment.zerosAhead(b.log.options, offset, int64(len(data))); zeros > 0 && w.write(data, offset, zeros) == nil {
 		return nil
@@ -165,7 +169,15 @@ func (b *Batch) store() error {
 	return w.write(data, offset, 0)
 }
 
-// encode returns the bytes that belong at b.start. It records the batch's chain value and the
+func (b *Batch) encodeInBuffer() []byte {
+	data := b.encode(b.log.buffer[:0])
+	if cap(data) <= keptBufferBytes {
+		b.log.buffer = data
+	}
+	return data
+}
+
+// encode returns the bytes that belong at b.start. It records the batch's end, its chain value and the
 // position of each entry.
 func (b *Batch) encode(data []byte) []byte {
 	if b.opensSegment {
@@ -179,5 +191,6 @@ func (b *Batch) encode(data []byte) []byte {
 	r := newRecord(data[at+recordHeaderBytes:], b.oldest, b.previous, b.log.options.Nonce)
 	b.segment.putHeader(data[at:], b.start-b.segment.start+int64(at), r)
 	b.chain = r.chain
+	b.end = b.start + int64(len(data))
 	return data
 }

@@ -14,6 +14,8 @@ const (
 	blockBytes = direct.BlockBytes
 	// directBufferBytes is the most that is written at once.
 	directBufferBytes = 1 << 20
+	// maxZeros after the largest data that lies in room are still written at once, and so leave that data as it is.
+	maxRoom, maxZeros = directBufferBytes / 2, directBufferBytes / 4
 )
 
 // A syncedFile is the writing end of a file in which each write is synced, and follows the last or replaces the whole.
@@ -48,6 +50,16 @@ func (f *syncedFile) resume(contents []byte) {
 	if f.direct {
 		copy(f.aligned(blockBytes), contents[len(contents)&^(blockBytes-1):])
 	}
+}
+
+// room returns an empty slice for the data of the next write. Data of up to a given size that is put there need not be
+// copied again. It returns nil if that does not apply.
+func (f *syncedFile) room(offset, size int64) []byte {
+	if !f.direct || size > maxRoom {
+		return nil
+	}
+	head := int(offset % blockBytes)
+	return f.aligned(3*blockBytes + int(size))[blockBytes+head:][:0]
 }
 
 // write makes data durable at an offset, which is zero or the end of the last write that succeeded. At least so many zeros

@@ -44,6 +44,14 @@ func TestASyncedFileHoldsWhatWasWritten(t *testing.T) {
 			data[i] = byte(1 + random.IntN(255))
 		}
 		zeros := random.IntN(2) * random.IntN(3*blockBytes)
+		if step%30 == 5 {
+			data = bytes.Repeat(data, maxRoom/len(data))
+			zeros = maxZeros
+		}
+		written := bytes.Clone(data)
+		if step%3 != 0 {
+			data = append(f.room(int64(len(want)), int64(len(data))), data...)
+		}
 		if random.IntN(4) == 0 {
 			failOnce(errorfs.OpFileSyncData, syscall.EIO)
 			require.ErrorIs(t, f.write(data, int64(len(want)), zeros), syscall.EIO)
@@ -52,7 +60,7 @@ func TestASyncedFileHoldsWhatWasWritten(t *testing.T) {
 			failOnce(errorfs.OpFileWriteAt, syscall.EINVAL)
 		}
 		require.NoError(t, f.write(data, int64(len(want)), zeros))
-		want = append(want, data...)
+		want = append(want, written...)
 		got, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, len(got), len(want)+zeros)

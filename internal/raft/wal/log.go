@@ -178,14 +178,12 @@ func (l *Log) Take() *Batch {
 	if len(l.queued) == 0 || l.silent > 0 {
 		return nil
 	}
-	b := &Batch{log: l, Parts: l.queued, previous: l.chain, start: l.end, after: l.standings, kept: l.standings}
+	b := &Batch{log: l, Parts: l.queued, bytes: recordHeaderBytes, previous: l.chain, start: l.end, after: l.standings, kept: l.standings}
 	l.queued = nil
-	size := int64(recordHeaderBytes)
 	for _, p := range b.Parts {
-		size += p.bytes
 		b.add(p)
 	}
-	b.segment, b.opensSegment = l.segmentFor(size)
+	b.segment, b.opensSegment = l.segmentFor(b.bytes)
 	// A segment's first batch has every group, so that replay can begin there.
 	if b.opensSegment || l.isFresh && l.rolledBack {
 		b.restate(l.groups)
