@@ -55,7 +55,8 @@ func newSpace(dictionary [][]byte, text []byte) *space {
 	s := spaces.Get().(*space)
 	s.textStart = 0
 	for _, data := range dictionary {
-		if data = data[:min(len(data), maxDictionary-s.textStart)]; len(data) == 0 {
+		data = data[:min(len(data), maxDictionary-s.textStart)]
+		if len(data) == 0 {
 			continue
 		}
 		start := s.textStart
