@@ -97,6 +97,9 @@ func (p *process) Send(address string, _ lane.Channel, frame []byte) {
 func (p *process) NewLoop(kind loop.Kind) loop.Loop {
 	l := &serial{process: p, kind: kind}
 	l.stepFunc = l.step
+	if kind == loop.Control && p.node.holdsLanes && p.listener != nil {
+		l.stalledUntil = p.now + time.Hour
+	}
 	if kind == loop.Sync {
 		l.task = newTask(func() {
 			for {
