@@ -21,6 +21,8 @@ type Lane struct {
 	// submitted counts the parts, and unfinished has those that are not yet visible, oldest first.
 	submitted  uint64
 	unfinished []*Part
+	// finishedAt is where the log ended when the lane last finished a part.
+	finishedAt int64
 	// keepsFrom is the start of the oldest segment that the lane may use. The writer reads it; see extent.go.
 	keepsFrom atomic.Int64
 
@@ -101,12 +103,14 @@ func (l *Lane) Pending() bool { return l.pending }
 // RequestBatch makes the lane pending, even if nothing is staged.
 func (l *Lane) RequestBatch() { l.pending = true }
 
-// Tick makes the lane pending if it keeps old segments without need. It must be called now and then, because the log grows
-// by the other lanes' writes too.
+// Tick makes the lane pending if it keeps old segments without need, or has changes that were waiting for any batch. It must
+// be called now and then, because the log grows by the other lanes' writes too.
 func (l *Lane) Tick() {
 	l.askToGiveUp()
 	held := l.published.Load()
 	l.pending = l.pending || l.isTimeToCarry(held) && slices.ContainsFunc(l.own, func(g *Group) bool { return g.isStuck(held) })
+	missedBatch := len(l.unfinished) == 0 && held.end > l.finishedAt
+	l.pending = l.pending || missedBatch && slices.ContainsFunc(l.own, (*Group).changed)
 }
 
 // Submit queues everything staged for the next batch. Earlier parts need not be finished, and staging may go on.
@@ -146,6 +150,7 @@ func (l *Lane) Finish(p *Part) {
 		panic(fmt.Sprintf("wal: lane %d finishes part %d of lane %d: place in line %d, written %t", l.id, p.Number, p.Lane, at, p.written))
 	}
 	l.unfinished = slices.Delete(l.unfinished, 0, 1)
+	l.finishedAt = l.published.Load().end
 	for _, c := range p.changes {
 		c.owner.unfinished = slices.Delete(c.owner.unfinished, 0, 1)
 		c.owner.apply(c)

@@ -68,6 +68,16 @@ func TestALaneWithoutGroupsGivesUpSegmentsAtItsTicks(t *testing.T) {
 	require.LessOrEqual(t, r.Bytes(), r.settings.SpareBytes+r.settings.SegmentBytes)
 }
 
+func TestAQuietLaneStoresItsCommitIndexAfterAnotherLanesBatch(t *testing.T) {
+	r := newRig(t)
+	r.grow(1, 3)
+	r.Group(1).SetHardState(0, 0, 3)
+	r.Group(1).RaiseCommon(3)
+	require.False(t, r.Pending())
+	r.growAlone(2, 1)
+	require.True(t, r.Pending())
+}
+
 func TestAGroupKeepsItsEntriesUntilALaneAsksForIt(t *testing.T) {
 	r := newRig(t)
 	r.grow(1, 5)
