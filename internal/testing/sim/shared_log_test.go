@@ -44,27 +44,28 @@ func TestABadDiskIsRememberedAlthoughOnlyTheControlLoopHasRunOnIt(t *testing.T) 
 // A copy from before the founding lets blank replicas begin as new ones, unless the mark speaks against it.
 func TestCopiesFromBeforeTheFoundingFoundNothingAfterAStartWithoutLanes(t *testing.T) {
 	t.Parallel()
-	eachSeed(t, "two-copies", func(t *testing.T, seed uint64) {
+	eachSeed(t, "copies", func(t *testing.T, seed uint64) {
 		w := simulate(t, plainPlan(seed, 3), logs(), func(w *world) {
-			bad := w.nodes[1:]
-			copies := []*inode{bad[0].backUp(), bad[1].backUp()}
+			var copies []*inode
+			for _, n := range w.nodes {
+				copies = append(copies, n.backUp())
+			}
 			w.open()
 			w.awaitReady()
 			starts := w.startWaiters()
-			for i, n := range bad {
+			for i, n := range w.nodes {
 				n.lanes = 2
 				n.holdsLanes = true
 				w.comeBack(record.Kill, n, copies[i])
-			}
-			w.sleep(3 * time.Second)
-			w.stop(record.Kill, w.nodes[0])
-			for _, n := range bad {
+				w.sleep(2 * time.Second)
 				w.must(n.process.engine.Joined(), "%s has not opened its log", n)
+			}
+			for _, n := range w.nodes {
 				n.holdsLanes = false
 				w.stop(record.Kill, n)()
 			}
 			w.sleep(3 * time.Second)
-			all(w, bad, func(via *node) { w.mustNotAnswer(via, starts) })
+			all(w, w.nodes, func(via *node) { w.mustNotAnswer(via, starts) })
 		})
 		require.Empty(t, w.failures)
 	})
