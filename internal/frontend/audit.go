@@ -20,15 +20,8 @@ func LogAudit(logger *slog.Logger, at time.Time, operation, actor string, outcom
 // logIfUnrecorded writes a line to the node's log for the few operators' requests whose sender is recorded
 // neither in a journal nor in the catalog. It returns done itself for all others.
 func (f *Frontend) logIfUnrecorded(req *api.Request, done func(*api.Response)) func(*api.Response) {
-	var about []any
-	switch op := req.Op.(type) {
-	case *api.Request_Erase:
-		about = []any{"instance", op.Erase.InstanceKey}
-	case *api.Request_SteerBatch:
-		about = []any{"batch", op.SteerBatch.BatchKey, "state", op.SteerBatch.State.String()}
-	case *api.Request_Drain:
-		about = []any{"drained", op.Drain.Node, "cancel", op.Drain.Cancel}
-	default:
+	about := req.Logged()
+	if about == nil {
 		return done
 	}
 	operation := req.Operation()

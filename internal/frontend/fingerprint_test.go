@@ -87,3 +87,14 @@ func TestABoundBetweenMillisecondsHasTheFingerprintThatClusterVersion2Stored(t *
 	require.Equal(t, of(&api.Operand{Number: 7}), of(bound))
 	require.EqualValues(t, 8, bound.Number)
 }
+
+func TestEachKindOfWriteHasAFingerprintOfItsOwn(t *testing.T) {
+	kinds := map[uint64]string{fingerprint(new(api.Request)): "a request without a case"}
+	for name, req := range api.EmptyRequests() {
+		takesNoID := req.GetActivateJobs() != nil || req.GetSteerBatch() != nil || req.GetDrain() != nil
+		if req.Role() >= api.RoleWrite && !takesNoID {
+			require.Empty(t, kinds[fingerprint(req)], "has the fingerprint of %s", name)
+			kinds[fingerprint(req)] = name
+		}
+	}
+}

@@ -33,7 +33,7 @@ type guard struct{ engine api.Backend }
 
 // A passage is one request on its way through the guard.
 type passage struct {
-	rule
+	api.Rule
 	ctx    context.Context
 	caller *api.Caller
 	req    *api.Request
@@ -52,14 +52,14 @@ var unasked = &api.Caller{Role: api.RoleAdmin}
 // submit takes a valid request that the caller's role or one of its grants may allow. The caller may be nil.
 func (g *guard) submit(ctx context.Context, caller *api.Caller, req *api.Request, done func(*api.Response)) {
 	caller = cmp.Or(caller, unasked)
-	p := passage{rule: ruleOf(req, caller), ctx: ctx, caller: caller, req: req, done: done, hasRole: max(caller.Role, caller.TenantRole) >= req.Role()}
+	p := passage{Rule: req.Rule(caller), ctx: ctx, caller: caller, req: req, done: done, hasRole: max(caller.Role, caller.TenantRole) >= req.Role()}
 	if refusal := p.chooseTenants(); refusal != nil {
 		done(refusal)
 		return
 	}
-	if p.hasName() && p.scope == nil && !p.hasRole && !caller.Allows(p.actions, *p.name) {
-		caller.Refused(req.Operation(), api.Code_PERMISSION_DENIED, "name", *p.name)
-		done(api.Failure(api.Code_PERMISSION_DENIED, "the token's roles do not allow this for %q: GET /api/v1/caller lists them", *p.name))
+	if p.HasName() && p.Scope == nil && !p.hasRole && !caller.Allows(p.Actions, *p.Name) {
+		caller.Refused(req.Operation(), api.Code_PERMISSION_DENIED, "name", *p.Name)
+		done(api.Failure(api.Code_PERMISSION_DENIED, "the token's roles do not allow this for %q: GET /api/v1/caller lists them", *p.Name))
 		return
 	}
 	g.proceed(p)
@@ -75,9 +75,9 @@ func (g *guard) proceed(p passage) {
 			return
 		}
 	}
-	for i, key := range p.keys {
+	for i, key := range p.Keys {
 		if key != 0 {
-			p.keys[i] = 0
+			p.Keys[i] = 0
 			g.proceedIfGranted(p, key)
 			return
 		}
@@ -85,15 +85,15 @@ func (g *guard) proceed(p passage) {
 	p.qualifyName()
 	req := p.req
 	done := unqualifying(req, p.done)
-	if p.ownsID && !p.hasRole {
+	if p.OwnsID && !p.hasRole {
 		req.Scope = &api.Scope{User: p.caller.Name}
 		done = withholdingHiddenResult(p.caller, done)
 	}
-	if p.scope != nil {
-		*p.scope = p.reach()
+	if p.Scope != nil {
+		*p.Scope = p.reach()
 		done = auditingNotFound(p.caller, req, done)
 	}
-	if p.conditions != nil {
+	if p.Conditions != nil {
 		p.narrow()
 	}
 	if req.GetGetCluster() != nil {
@@ -111,7 +111,7 @@ func (p *passage) reach() *api.Scope {
 	if p.hasRole {
 		return api.ScopeOfTenants(p.tenants...)
 	}
-	scope := p.caller.Scope(p.actions)
+	scope := p.caller.Scope(p.Actions)
 	scope.Tenants = p.tenants
 	return scope
 }
@@ -122,19 +122,19 @@ func (p *passage) narrow() {
 		// A gateway that reads page after page sends the same search again, so that stays as it is.
 		search = proto.CloneOf(search)
 		p.req.Op = &api.Request_Search{Search: search}
-		p.conditions = &search.Conditions
+		p.Conditions = &search.Conditions
 	} else if p.req.RequestId != "" && !p.hasRole {
 		// An operation's key follows from its request id alone, so another caller's id would lead to that one's operation.
 		p.req.RequestId = fmt.Sprintf("%.16x", sha256.Sum256(fmt.Appendf(nil, "%q%s", p.caller.Name, p.req.RequestId)))
 	}
-	*p.conditions = append(*p.conditions, p.reach().Condition())
+	*p.Conditions = append(*p.Conditions, p.reach().Condition())
 }
 
 // proceedIfGranted goes on if the request may reach what is deployed under a key.
 func (g *guard) proceedIfGranted(p passage, key uint64) {
 	judge := func(id string) {
 		tenant, name := api.Split(id)
-		if id == "" || !api.ListsTenant(p.tenants, tenant) || !p.hasRole && !p.caller.Allows(p.actions, name) {
+		if id == "" || !api.ListsTenant(p.tenants, tenant) || !p.hasRole && !p.caller.Allows(p.Actions, name) {
 			p.caller.Refused(p.req.Operation(), api.Code_NOT_FOUND, "key", key)
 			p.done(api.Failure(api.Code_NOT_FOUND, "there is no definition with key %d for which the tenant and the token's roles allow this", key))
 			return
@@ -211,7 +211,7 @@ func AsWriter(ctx context.Context) context.Context {
 func withholdingHiddenResult(caller *api.Caller, done func(*api.Response)) func(*api.Response) {
 	return func(response *api.Response) {
 		ended := response.GetInstance().GetSummary().GetDefinition()
-		if ended != nil && max(caller.Role, caller.TenantRole) < api.RoleRead && !caller.Allows(starting|seeing, api.Bare(ended.ProcessId)) {
+		if ended != nil && max(caller.Role, caller.TenantRole) < api.RoleRead && !caller.Allows(api.Starting|api.Seeing, api.Bare(ended.ProcessId)) {
 			key := response.Key
 			response = api.Failure(api.Code_UNKNOWN, "instance %d was started, and has moved to a process whose result the token may not see", key)
 			response.Key = key

@@ -72,7 +72,7 @@ func needsTenants(caller *api.Caller, req *api.Request) bool {
 // chooseTenants settles which tenants the request reaches, or returns its refusal.
 func (p *passage) chooseTenants() *api.Response {
 	own := p.caller.Tenants.List()
-	if p.seesAll() || p.actions&api.MayMonitor != 0 && p.caller.Has(api.MayMonitor) {
+	if p.seesAll() || p.Actions&api.MayMonitor != 0 && p.caller.Has(api.MayMonitor) {
 		own = allTenants
 	}
 	poll := p.req.GetActivateJobs()
@@ -95,7 +95,7 @@ func (p *passage) chooseTenants() *api.Response {
 		p.actIn(api.DefaultTenant)
 	case len(p.tenants) == 1 && p.tenants[0] != api.AllTenants:
 		p.actIn(p.tenants[0])
-	case poll != nil || !p.hasName() && !p.inOneTenant:
+	case poll != nil || !p.HasName() && !p.InOneTenant:
 		p.req.Tenant = ""
 	case api.ListsTenant(p.tenants, api.DefaultTenant):
 		p.actIn(api.DefaultTenant)
@@ -103,7 +103,7 @@ func (p *passage) chooseTenants() *api.Response {
 		return api.Failure(api.Code_INVALID_ARGUMENT, "the token is for several tenants: name one of %s", strings.Join(p.tenants, ", "))
 	}
 	p.named = named
-	if len(named) == 0 && p.req.Tenant != "" && (p.hasName() || p.inOneTenant) {
+	if len(named) == 0 && p.req.Tenant != "" && (p.HasName() || p.InOneTenant) {
 		p.named = p.tenants
 	}
 	return nil
@@ -156,12 +156,12 @@ func (g *guard) proceedIfTenantExists(p passage, id string) {
 // qualifyName goes on with a copy of a request that it or qualifyID changes, because a gateway may use one without a tag again.
 // None does so with a start, a message or a poll.
 func (p *passage) qualifyName() {
-	if len(p.tenants) > 0 && (p.hasName() || p.sharesID) && p.req.Tag == 0 && p.req.GetStart() == nil && p.req.GetPublish() == nil && p.req.GetActivateJobs() == nil {
+	if len(p.tenants) > 0 && (p.HasName() || p.SharesID) && p.req.Tag == 0 && p.req.GetStart() == nil && p.req.GetPublish() == nil && p.req.GetActivateJobs() == nil {
 		p.req = proto.CloneOf(p.req)
-		p.rule = ruleOf(p.req, p.caller)
+		p.Rule = p.req.Rule(p.caller)
 	}
-	if p.hasName() {
-		*p.name = api.Qualify(p.req.Tenant, *p.name)
+	if p.HasName() {
+		*p.Name = api.Qualify(p.req.Tenant, *p.Name)
 	}
 	if poll := p.req.GetActivateJobs(); poll != nil {
 		poll.Tenants = nil
@@ -172,7 +172,7 @@ func (p *passage) qualifyName() {
 }
 
 func (p *passage) qualifyID() {
-	if p.sharesID && p.req.RequestId != "" {
+	if p.SharesID && p.req.RequestId != "" {
 		p.req.RequestId = api.Qualify(strings.Join(p.tenants, ","), p.req.RequestId)
 	}
 }

@@ -25,39 +25,6 @@ func (r Role) String() string {
 	return [...]string{"undeclared", "anyone", "read", "write", "admin"}[r]
 }
 
-// Role returns the role that a request needs.
-func (r *Request) Role() Role {
-	switch r.Op.(type) {
-	case *Request_GetView, *Request_GetInstance, *Request_GetJournal, *Request_ListInstances:
-		return RoleRead
-	case *Request_GetMessage, *Request_GetSignal, *Request_GetCluster, *Request_GetBackup, *Request_EvaluateDecision, *Request_GetResource, *Request_GetUserTask:
-		return RoleRead
-	case *Request_Search, *Request_Count, *Request_GetDefinition, *Request_ReadFeed, *Request_EvaluateExpression:
-		return RoleRead
-	case *Request_Start, *Request_Publish, *Request_Broadcast, *Request_EvaluateConditions, *Request_SendMessage:
-		return RoleWrite
-	case *Request_ActivateJobs, *Request_CompleteJob, *Request_FailJob, *Request_ThrowError, *Request_UpdateJob:
-		return RoleWrite
-	case *Request_Cancel, *Request_ResolveIncident, *Request_SetVariables, *Request_ActivateAdHoc:
-		return RoleWrite
-	case *Request_Modify, *Request_Migrate, *Request_CompleteUserTask, *Request_AssignUserTask, *Request_UpdateUserTask:
-		return RoleWrite
-	case *Request_GetBatches, *Request_GetAuditLog, *Request_ProposeMigration, *Request_ListMessages, *Request_GetTenants:
-		return RoleRead
-	case *Request_CreateBatch:
-		return r.GetCreateBatch().Role()
-	case *Request_SteerBatch:
-		return RoleWrite // The engine also holds it to the role of the operation's plan, once it has read that.
-	case *Request_MoveTimer, *Request_Suspend:
-		return RoleWrite
-	case *Request_Erase, *Request_SuspendProcess, *Request_IndexVariable:
-		return RoleAdmin
-	case *Request_Deploy, *Request_BeginBackup, *Request_DeleteResource, *Request_Drain, *Request_SaveTenant, *Request_ChangeSettings:
-		return RoleAdmin
-	}
-	return 0
-}
-
 // Role returns the role that it takes to create a batch operation, and to suspend, resume or cancel it.
 func (p *BatchPlan) Role() Role {
 	if p.GetType() == BatchPlan_DELETE_PROCESS_INSTANCE || p.GetFollowsDefinition() {

@@ -6,15 +6,15 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestEveryKindOfRequestNeedsARole(t *testing.T) {
-	ops := new(Request).ProtoReflect().Descriptor().Oneofs().ByName("op").Fields()
-	for i := range ops.Len() {
-		req := new(Request)
-		req.ProtoReflect().Mutable(ops.Get(i))
-		if req.Role() < RoleRead {
-			t.Errorf("%T has no role: give it one in role.go", req.Op)
+func TestEveryKindOfRequestHasAWholeDescriptor(t *testing.T) {
+	for name, req := range EmptyRequests() {
+		require.Equal(t, name, req.Operation())
+		require.GreaterOrEqual(t, req.Role(), RoleRead, "%s needs a descriptor with a role, in descriptors.go", name)
+		if _, noun := req.Target(); noun != "" {
+			require.NotNil(t, req.Rule(new(Caller)).Scope, "%s addresses a key, so its shard must be told the caller's scope", name)
 		}
 	}
+	require.Zero(t, new(Request).Role())
 }
 
 func TestNobodyMayUseWhatDeclaresNoRole(t *testing.T) {
