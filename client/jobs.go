@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -64,12 +65,17 @@ func (c *Client) activateJobs(ctx context.Context, r ActivateJobsRequest, as *ca
 	wait := cmp.Or(r.RequestTimeout, 10*time.Second)
 	op := &api.ActivateJobs{
 		Type: r.Type, Worker: r.Worker, Timeout: r.Timeout.Milliseconds(), MaxJobs: int32(r.MaxJobs),
-		RequestTimeout: cmp.Or(wait.Milliseconds(), -1), FetchVariables: r.FetchVariables, Tenants: r.Tenants,
+		RequestTimeout: cmp.Or(wait.Milliseconds(), -1), FetchVariables: r.FetchVariables, Tenants: r.Tenants, AcceptsPacked: true,
 	}
 	resp, err := c.callAs(ctx, &api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: op}}, max(wait, 0), as)
 	if as != nil {
 		waited := time.Duration(resp.GetJobs().GetWaited()) * time.Millisecond
 		as.leasedAt = as.sentAt.Add(cmp.Or(waited, time.Since(as.sentAt)))
+	}
+	for _, job := range resp.GetJobs().GetJobs() {
+		if err := job.Unpack(); err != nil {
+			return nil, fmt.Errorf("job %d: %w", job.Key, err)
+		}
 	}
 	return convert(resp.GetJobs().GetJobs(), jobOf), err
 }

@@ -29,7 +29,7 @@ start -> trip -> car -> think -> back`
 
 func (h *harness) handlers() (seen []string) {
 	for _, w := range h.jobs() {
-		seen = append(seen, w.Name+string(w.token.fetch([]string{"guest", "hotel", "plate"})))
+		seen = append(seen, w.Name+string(w.token.fetch([]string{"guest", "hotel", "plate"}).JSON()))
 	}
 	return seen
 }

@@ -1,7 +1,6 @@
 package process
 
 import (
-	"bytes"
 	"slices"
 	"strconv"
 
@@ -13,6 +12,15 @@ import (
 // Job returns a job as a worker gets it, but without its definition and lease, or nil if there is
 // no such job. An empty fetch means all variables. They are a copy.
 func (inst *Instance) Job(jobKey uint64, fetch []string) *api.Job {
+	described := inst.PackedJob(jobKey, fetch)
+	if described != nil {
+		described.SetDocument(variables.Plain(described.Document().JSON()))
+	}
+	return described
+}
+
+// PackedJob is Job with the variables left packed, if they are.
+func (inst *Instance) PackedJob(jobKey uint64, fetch []string) *api.Job {
 	t, refusal := inst.jobToken(jobKey)
 	if refusal != nil {
 		return nil
@@ -34,10 +42,11 @@ func (inst *Instance) Job(jobKey uint64, fetch []string) *api.Job {
 	if !inst.root.variables.canJoin() {
 		inst.root.variables.countScans(scansOfJob)
 	}
-	described.Variables = t.fetch(fetch)
-	if t.isLayer(described.Variables) {
-		described.Variables = bytes.Clone(described.Variables)
+	doc := t.fetch(fetch)
+	if t.isLayer(doc.Bytes()) {
+		doc = doc.Clone()
 	}
+	described.SetDocument(doc)
 	return described
 }
 
@@ -53,7 +62,7 @@ func (t *token) isLayer(doc []byte) bool {
 		return false
 	}
 	layers := t.variables.layers
-	return len(layers) == 1 && &layers[0][0] == &doc[0] || t.parent.isLayer(doc)
+	return len(layers) == 1 && &layers[0].Bytes()[0] == &doc[0] || t.parent.isLayer(doc)
 }
 
 // describeJob returns t's job without its instance and its variables.
@@ -71,15 +80,15 @@ func (t *token) describeJob() *api.Job {
 }
 
 // Variables returns those of the instance's variables that are named, or all if none is.
-func (inst *Instance) Variables(fetch []string) []byte { return inst.root.fetch(fetch) }
+func (inst *Instance) Variables(fetch []string) []byte { return inst.root.fetch(fetch).JSON() }
 
-func (t *token) fetch(fetch []string) (doc []byte) {
+func (t *token) fetch(fetch []string) (doc variables.Packed) {
 	if len(fetch) == 0 {
-		return t.visible()
+		return t.visiblePacked()
 	}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(fetch))) {
 		if value := t.lookup(name); value != nil {
-			doc = variables.Append(doc, []byte(name), value)
+			doc = doc.Append([]byte(name), variables.Plain(value))
 		}
 	}
 	return doc
@@ -108,16 +117,18 @@ func (inst *Instance) HiddenBy(key uint64, name string) (doc []byte, isKnown boo
 }
 
 // visible returns all the variables that t sees.
-func (t *token) visible() []byte {
+func (t *token) visible() []byte { return t.visiblePacked().JSON() }
+
+func (t *token) visiblePacked() variables.Packed {
 	if t.parent == nil {
-		return t.variables.document()
+		return t.variables.packedDocument()
 	}
 	if t.variables.empty() && t.overtaken == nil {
-		return t.parent.visible()
+		return t.parent.visiblePacked()
 	}
 	var merged store
 	t.mergeVisible(&merged)
-	return merged.document()
+	return merged.packedDocument()
 }
 
 // mergeVisible sets the variables of each scope from the root down to t, so that each is copied once however deep t lies.
@@ -126,7 +137,7 @@ func (t *token) mergeVisible(merged *store) {
 		t.parent.mergeVisible(merged)
 	}
 	merged.set(t.ownValues())
-	merged.set(t.variables.document())
+	merged.setPacked(t.variables.packedDocument())
 	if t.loop != nil && t.element.Loop.Results != "" {
 		name := t.element.Loop.Results
 		merged.set(variables.Append(nil, []byte(name), t.lookup(name)))

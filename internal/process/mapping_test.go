@@ -36,7 +36,7 @@ func TestResolvingAnIncidentMapsTheInputsFromWhatTheyWere(t *testing.T) {
 				h.must(failed(h.live.waits[0]))
 				h.must(h.set([]byte(`{"payee":"right"}`)))
 				h.resolve()
-				require.Equal(t, `{"amount":500,"payee":"right"}`, string(h.live.waits[0].token.fetch([]string{"amount", "payee"})), element+loop)
+				require.Equal(t, `{"amount":500,"payee":"right"}`, string(h.live.waits[0].token.fetch([]string{"amount", "payee"}).JSON()), element+loop)
 			}
 		}
 	}

@@ -42,7 +42,7 @@ type overwrite struct {
 	after int
 	// If the store had an index, replaced has the variables of doc. Otherwise layers has all the earlier documents.
 	doc      []byte
-	layers   [][]byte
+	layers   []variables.Packed
 	replaced []replacedVariable
 }
 
@@ -81,7 +81,7 @@ func (o *overwrite) before(name string) (_ entry, wrote bool) {
 	if len(o.replaced) > 0 || variables.Get(o.doc, name) == nil {
 		return entry{}, false
 	}
-	return entry{value: newest(o.layers, name)}, true
+	return entry{value: newest(o.layers, name).JSON()}, true
 }
 
 // pass leaves out the runs of a multi-instance body, whose items have the same id.
@@ -126,11 +126,10 @@ func (inst *Instance) SmallValues(name string, limit int) iter.Seq2[int, []byte]
 }
 
 func (s *store) entry(name string) entry {
-	s.countScans(1)
 	if s.index != nil {
 		return s.index.entries[name]
 	}
-	return entry{value: newest(s.layers, name)}
+	return entry{value: s.get(name)}
 }
 
 func (e entry) upTo(limit int) []byte {

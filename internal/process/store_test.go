@@ -16,7 +16,7 @@ import (
 func TestAStoreSaysTheSameInEitherFormHoweverItIsRead(t *testing.T) {
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		var often, seldom store
+		var often, seldom, packedOften, packedSeldom store
 		indexed := store{index: &index{entries: map[string]entry{}}}
 		for range 1 + random.IntN(2*maxLayers) {
 			var doc []byte
@@ -26,10 +26,14 @@ func TestAStoreSaysTheSameInEitherFormHoweverItIsRead(t *testing.T) {
 			for _, s := range []*store{&often, &seldom, &indexed} {
 				s.set(slices.Clone(doc))
 			}
+			packedOften.setPacked(packedIfLarge(doc))
+			packedSeldom.setPacked(packedIfLarge(doc))
 			name := fmt.Sprint("v", random.IntN(80))
 			require.Equal(t, indexed.get(name), often.get(name))
+			require.Equal(t, indexed.sizeOf(name), packedOften.sizeOf(name))
+			require.Equal(t, indexed.get(name), packedOften.get(name))
 		}
-		for _, s := range []*store{&often, &seldom} {
+		for _, s := range []*store{&often, &seldom, &packedOften, &packedSeldom} {
 			require.GreaterOrEqual(t, s.bound, indexed.size())
 			require.Equal(t, indexed.size(), s.size())
 			require.Equal(t, string(indexed.document()), string(s.document()))

@@ -153,8 +153,12 @@ func preview(model *bpmn.Process, command []byte, wall int64) (timers []process.
 	// A start that panics is left to the apply loop, which halts only its shard and says what to do.
 	defer func() { _ = recover() }()
 	var cmd record.Command
+	size := len(command)
 	if cmd.UnmarshalVT(command) == nil && cmd.Request.GetStart() != nil {
-		timers, work = process.PreviewStart(model, wall, cmd.Request.GetStart())
+		if _, packed, err := cmd.Unpack(); err == nil {
+			size += packed.Saved()
+			timers, work = process.PreviewStart(model, wall, cmd.Request.GetStart())
+		}
 	}
-	return timers, work + previewWork + len(command)/previewBytesPerWork
+	return timers, work + previewWork + size/previewBytesPerWork
 }

@@ -26,7 +26,7 @@ func activateJobs(c *call, b *activationRequest) *api.Request {
 	}
 	return &api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: &api.ActivateJobs{
 		Type: b.Type, Worker: b.Worker, Timeout: int64(b.Timeout), MaxJobs: b.MaxJobsToActivate,
-		RequestTimeout: int64(b.RequestTimeout), FetchVariables: b.FetchVariable, Tenants: b.TenantIDs,
+		RequestTimeout: int64(b.RequestTimeout), FetchVariables: b.FetchVariable, Tenants: b.TenantIDs, AcceptsPacked: true,
 	}}}
 }
 
@@ -47,7 +47,7 @@ type job struct {
 	Worker                 string          `json:"worker"`
 	Retries                int32           `json:"retries"`
 	Deadline               int64           `json:"deadline" doc:"The end of the lease, in milliseconds since the Unix epoch."`
-	Variables              json.RawMessage `json:"variables"`
+	Variables              storedVariables `json:"variables"`
 	Kind                   string          `json:"kind" doc:"BPMN_ELEMENT, EXECUTION_LISTENER, TASK_LISTENER or AD_HOC_SUB_PROCESS."`
 	ListenerEventType      string          `json:"listenerEventType" doc:"START, END, CREATING, ASSIGNING, UPDATING, COMPLETING or CANCELING for a listener, and otherwise UNSPECIFIED."`
 	Tags                   []string        `json:"tags" doc:"Those of its instance."`
@@ -64,7 +64,7 @@ func jobsOf(resp *api.Response) jobs {
 			JobKey: Key(j.Key), Type: j.Type, ProcessInstanceKey: Key(j.InstanceKey), BusinessID: NullableText(j.BusinessId),
 			Definition: definitionOf(j.Definition), ElementID: j.ElementId, ElementInstanceKey: Key(j.ElementInstanceKey),
 			CustomHeaders: object(j.CustomHeaders), Worker: j.Worker, Retries: j.Retries, Deadline: j.Deadline,
-			Variables: object(j.Variables), Kind: j.Kind.String(), ListenerEventType: j.ListenerEvent.String(), Tags: tagsOf(j.Tags),
+			Variables: storedVariables{j.Document()}, Kind: j.Kind.String(), ListenerEventType: j.ListenerEvent.String(), Tags: tagsOf(j.Tags),
 			PhysicalTenantID: "default", RootProcessInstanceKey: rootOf(j), UserTask: taskPropertiesOf(j.TaskChange),
 		}
 	}), resp.GetJobs().GetInDoubt()}

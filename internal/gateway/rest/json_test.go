@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/model/variables"
 )
 
 var (
@@ -22,6 +24,13 @@ func fill(random *rand.Rand, v reflect.Value, depth int) {
 		return
 	}
 	switch kind := v.Kind(); {
+	case v.Type() == reflect.TypeFor[storedVariables]():
+		doc := variables.Append([]byte(`{"a":"<"}`), []byte("b"), []byte(`"`+strings.Repeat("é", random.IntN(1000))+`"`))
+		packed, ok := variables.Pack(nil, doc)
+		if !ok {
+			packed = variables.Plain(doc)
+		}
+		v.Set(reflect.ValueOf(storedVariables{packed}))
 	case kind == reflect.String:
 		v.SetString(awkwardTexts[random.IntN(len(awkwardTexts))])
 	case kind == reflect.Bool:
@@ -66,7 +75,7 @@ func TestEveryReplyIsEncodedAsTheStandardLibraryWould(t *testing.T) {
 			require.Equal(t, string(want), string(got), route.path)
 		}
 	}
-	_, err := appendJSON(nil, jobs{Jobs: []job{{Variables: []byte("{")}}})
+	_, err := appendJSON(nil, jobs{Jobs: []job{{CustomHeaders: []byte("{")}}})
 	require.Error(t, err)
 }
 

@@ -149,19 +149,25 @@ func (c *call) receive(resp *api.Response) *api.Response {
 		// The answer is withheld. A status of 401 would claim that nothing was stored.
 		resp = api.Failure(api.Code_UNKNOWN, "%v, and a write may have taken effect: repeat it with a valid token and the same request id", api.ErrCredentialLapsed)
 	}
-	memory.AccountOf(c.r.Context()).Hold(replyCopies * resp.SizeVT())
+	memory.AccountOf(c.r.Context()).Hold(replyBytes(resp))
 	if resp.CatalogVersion != 0 {
 		c.w.Header().Set(positionHeader, catalogPosition(resp.CatalogVersion))
 	}
 	return resp
 }
 
-// replyCopies is 2, because a reply is in memory as a response and as a body until the client has read it.
-const replyCopies = 2
+// replyBytes counts two copies, because a reply is in memory as a response and as a body until the client has read it.
+func replyBytes(resp *api.Response) int {
+	size := 2 * resp.SizeVT()
+	for _, job := range resp.GetJobs().GetJobs() {
+		size += job.Document().Saved()
+	}
+	return size
+}
 
 // forget gives back the memory of a response that is no part of the reply. It may be nil.
 func (c *call) forget(resp *api.Response) {
-	memory.AccountOf(c.r.Context()).Drop(replyCopies * resp.SizeVT())
+	memory.AccountOf(c.r.Context()).Drop(replyBytes(resp))
 }
 
 const jsonType = "application/json"

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/gateway/camunda"
+	"github.com/millrace-io/millrace/internal/model/variables"
 )
 
 // A Key is sent as a string, since JavaScript's numbers cannot hold one, and is
@@ -75,6 +76,19 @@ func (*unsupported) UnmarshalJSON(data []byte) error {
 
 // notA returns the one kind of error to which encoding/json adds the member's name.
 func notA[T any]() error { return &json.UnmarshalTypeError{Type: reflect.TypeFor[T]()} }
+
+// storedVariables were checked when they came, so they are sent as they are.
+type storedVariables struct{ variables.Packed }
+
+func (v storedVariables) appendTo(out []byte) []byte {
+	if v.Len() == 0 {
+		return append(out, "{}"...)
+	}
+	return v.AppendJSON(out)
+}
+
+// MarshalJSON implements json.Marshaler.
+func (v storedVariables) MarshalJSON() ([]byte, error) { return v.appendTo(nil), nil }
 
 func object(raw []byte) json.RawMessage { return camunda.Object(raw) }
 

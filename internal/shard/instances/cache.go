@@ -97,7 +97,7 @@ func (c *instanceCache) keep(i *Instance) {
 	i.replayBuffer = nil // Its variables may be slices of that.
 	c.young[i.Key] = i
 	c.keptAny = true
-	i.weight = cap(i.row) + i.Size() + int(i.Head.ReplayBytes)
+	i.weight = cap(i.row) + i.Memory() + i.chunkBytes
 	c.bytes += i.weight
 	c.evict()
 }
