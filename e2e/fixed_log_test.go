@@ -101,6 +101,7 @@ func recordLog(t *testing.T) *fixedLog {
 	s.deploy()
 	s.fill("first")
 	s.fillLarge()
+	s.begin("long", object{"n": 0, "lines": orderLines(150)})
 	s.duringBurst(func() {})
 	c.killAll()
 	setClock(t, clock, time.Now().Add(storedTimer))
