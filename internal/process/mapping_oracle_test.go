@@ -86,7 +86,7 @@ func TestMappingsAgreeWithOneContextOfTheOracle(t *testing.T) {
 		require.Len(t, answers, len(cases))
 		for i, c := range cases {
 			h, _ := started(t, "work: serviceTask; job work; "+strings.Join(c.mappings, "; ")+"\nstart -> work", mappedInstance)
-			ours := h.jobs()[0].token.fetch(c.targets)
+			ours := h.jobs()[0].token.fetch(c.targets).JSON()
 			if way == "output" {
 				h.must(end(h.jobs()[0], []byte(mappedResult)))
 				ours = h.live.Variables(c.targets)

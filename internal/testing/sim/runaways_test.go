@@ -246,7 +246,7 @@ func TestALiveInstanceGetsItsResultOnANearlyFullDisk(t *testing.T) {
 		}), "the job was not handed out")
 		result := completionOf(jobs[0])
 		result.RequestId = w.fresh("id")
-		result.GetCompleteJob().Variables = fmt.Appendf(nil, `{"document":%q}`, strings.Repeat("x", 100_000))
+		result.GetCompleteJob().Variables = w.noise(100_000)
 		giveRoom := w.refuseStarts()
 		_, answer = w.exchange(w.anyNode(), result)
 		giveRoom()
