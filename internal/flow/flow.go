@@ -100,8 +100,8 @@ type Ticket struct {
 	InDoubt bool
 	// Late says that the source's timers are so far behind that it should take on no more instances.
 	Late bool
-	// Crowded says that it would set a timer for a time at which too many are due.
-	Crowded bool
+	// Reserves says that the start's timers must find room at their due times, which is judged as it is about to be logged.
+	Reserves bool
 	// DiskBehind says that the disk is not keeping up, so that only a light process may take on more instances.
 	DiskBehind bool
 	// NeedsRoom says that it is a client's request, and none of those that stop an instance or give its space back.

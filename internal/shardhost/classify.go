@@ -147,10 +147,8 @@ func (h *Host) Classify(command []byte) flow.Ticket {
 		// The flow stays the definition's, because it must not change between two attempts at one start.
 		ticket.Process = h.processOf(ticket.Flow.Source)
 		ticket.Tenant = tenantIn(ticket.Process)
-		ticket.Crowded = h.gate.refuses(ticket.Process, ticket.Flow.Source, command)
 		for i, definition := range ticket.AlsoStarts {
 			ticket.AlsoStarts[i] = h.processOf(definition)
-			ticket.Crowded = ticket.Crowded || h.gate.refuses(ticket.AlsoStarts[i], definition, command)
 		}
 	}
 	if ticket.Caller != 0 {
@@ -162,7 +160,19 @@ func (h *Host) Classify(command []byte) flow.Ticket {
 }
 
 // Reserve implements replica.Classifier.
-func (h *Host) Reserve(start []byte) (release func(), ok bool) { return h.ledger.reserve(start) }
+func (h *Host) Reserve(start []byte) (release func(), ok bool) {
+	if !h.gate.inUse.Load() {
+		return nil, true
+	}
+	ticket := Classify(start)
+	for _, definition := range ticket.AlsoStarts {
+		// Only a request to start has timers that a preview finds, so these reserve nothing.
+		if _, ok := h.gate.reserve(h.processOf(definition), definition, start); !ok {
+			return nil, false
+		}
+	}
+	return h.gate.reserve(h.processOf(ticket.Flow.Source), ticket.Flow.Source, start)
+}
 
 // processOf returns the number by which package flow knows a definition's process, so that all versions of
 // a process have one share between them. It is safe on any loop.

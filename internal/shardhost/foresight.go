@@ -45,7 +45,7 @@ const (
 //  1. When a timer is set that is bound to fire, the leader now and then fires it in a copy of the instance.
 //  2. After a duration, timers fire at the rate at which they are set. So their process's starts are charged for the steps.
 //  3. Cycles count towards their budget from when they are set.
-//  4. The timerAdmission adds the steps to the bookings, which finds the timers that are due together. Where those are too coarse, the stepLedger does.
+//  4. The timerAdmission adds the steps to the bookings, which finds the timers that are due together. Where those are too coarse, a countedSite does.
 //
 // All this is the leader's own opinion, and decides only what is logged.
 type foresight struct {
@@ -76,7 +76,7 @@ type forecast struct {
 	nextAt     time.Duration
 	// extra is how many rehearsals need not wait for nextAt. They are granted anew when set reaches renewAt.
 	extra, renewAt int
-	// latest has the last timer that was set, and counted says that the site is in the stepLedger.
+	// latest has the last timer that was set, and counted says that the site is a countedSite.
 	latest  shard.ExpectedTimers
 	counted bool
 	// set counts the timers, charged those whose steps have been reported, and attempts the rehearsals that were begun.
@@ -117,7 +117,7 @@ func (f *foresight) forecastFor(site shard.TimerSite) *forecast {
 		if f.forecasts == nil || len(f.forecasts) == maxForecasts {
 			f.forecasts = map[shard.TimerSite]*forecast{}
 			f.costlySites = 0
-			f.leader.ledger.clear()
+			f.leader.gate.reviewSites(func(shard.TimerSite, *countedSite) bool { return false })
 		}
 		found = new(forecast)
 		f.forecasts[site] = found
@@ -125,7 +125,7 @@ func (f *foresight) forecastFor(site shard.TimerSite) *forecast {
 	return found
 }
 
-// countIfMisjudged enters a site in the stepLedger if its steps take so long that a storm which is booked for 3 s needs 5.
+// countIfMisjudged has a site counted if its steps take so long that a storm which is booked for 3 s needs 5.
 func (f *foresight) countIfMisjudged(forecast *forecast, changes []shard.TimerChange) {
 	if forecast.counted || forecast.early.work == 0 || forecast.latest.Prospect == process.Recurring {
 		return
@@ -133,7 +133,7 @@ func (f *foresight) countIfMisjudged(forecast *forecast, changes []shard.TimerCh
 	at := forecast.latest.TimerSite
 	each, booked := f.timeFor(forecast.early)
 	if model := f.leader.shard.CachedModel(at.Definition); model != nil && each > booked*5/3 {
-		forecast.counted = f.leader.ledger.open(at, &countedSite{process: f.leader.processOf(at.Definition), model: model, each: each}, changes)
+		forecast.counted = f.leader.gate.openSite(at, &countedSite{process: f.leader.processOf(at.Definition), model: model, each: each}, changes)
 	}
 }
 
@@ -152,11 +152,11 @@ func (f *foresight) timeFor(steps estimate) (each, booked time.Duration) {
 	return each, min(metered, fireWithin/time.Duration(alwaysAccepted))
 }
 
-// tick keeps the stepLedger up to date. A site that gets starts refused is rehearsed again, in case it has only met a hiccup.
+// tick keeps the counted sites up to date. A site that gets starts refused is rehearsed again, in case it has only met a hiccup.
 func (f *foresight) tick(now time.Duration) {
 	var doubted []*forecast
 	passed := slotOf(f.leader.env.Now()) - slotsAround
-	f.leader.ledger.review(func(at shard.TimerSite, site *countedSite) bool {
+	f.leader.gate.reviewSites(func(at shard.TimerSite, site *countedSite) bool {
 		forecast := f.forecasts[at]
 		maps.DeleteFunc(site.timers, func(slot int64, _ int) bool { return slot < passed })
 		each, booked := f.timeFor(forecast.early)

@@ -1,6 +1,7 @@
 package shardhost
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,7 +26,7 @@ const (
 )
 
 // A startGate refuses the starts that would add timers to a crowd; see timerAdmission. The apply loop tells it of
-// the crowds, and the control loop asks it about starts.
+// the crowds, and the control loop asks it about each start that is about to be logged.
 //
 // A start does not say when its timers will be due. So while a process has a crowd, the gate previews the first step of
 // each of its starts, and lets those pass whose timers are due at other times. It cannot foresee a timer that a later
@@ -34,12 +35,16 @@ const (
 type startGate struct {
 	runtime loop.Runtime
 	budget  *PreviewBudget
-	// inUse spares a shard without crowds the lock.
+	// inUse spares a shard without crowds or counted sites the lock.
 	inUse atomic.Bool
 	mu    sync.Mutex
 	// processes has those with crowds.
 	processes map[uint64]*gatedProcess
+	// sites has those whose timers are counted one by one; see counted_sites.go.
+	sites map[shard.TimerSite]*countedSite
 }
+
+func (g *startGate) noteUse() { g.inUse.Store(len(g.processes)+len(g.sites) > 0) }
 
 type gatedProcess struct {
 	crowds []*crowd
@@ -85,13 +90,14 @@ func (g *startGate) remove(c *crowd) {
 	if len(p.crowds) == 0 {
 		delete(g.processes, c.process)
 	}
-	g.inUse.Store(len(g.processes) > 0)
+	g.noteUse()
 }
 
 func (g *startGate) clear() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.processes = nil
+	clear(g.sites)
 	g.inUse.Store(false)
 }
 
@@ -120,32 +126,29 @@ func (g *startGate) booked(process uint64, b shard.Booking, modelOf func(definit
 	return c != nil
 }
 
-// refuses reports whether a command that may start a definition of a process is to be refused.
-func (g *startGate) refuses(process, definition uint64, command []byte) bool {
-	if !g.inUse.Load() {
-		return false
-	}
+// reserve counts the first timers of a start until release is called, or reports that they do not fit. release may be nil.
+func (g *startGate) reserve(process, definition uint64, command []byte) (release func(), ok bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	p := g.processes[process]
 	now := g.runtime.Now()
+	p := cmp.Or(g.processes[process], new(gatedProcess))
+	model, doubtedUntil := g.countedModel(definition)
+	model = cmp.Or(model, p.models[definition])
 	switch {
-	case p == nil:
-		return false
 	case now < p.heldUntil:
-		return true
-	case p.models[definition] == nil:
-		return false
+		return nil, false
+	case model == nil:
+		return nil, true
 	case !g.budget.allows(process, now):
-		return now < p.suspectUntil
+		return nil, now >= max(p.suspectUntil, doubtedUntil)
 	}
-	timers, work := preview(p.models[definition], command, g.runtime.Wall().UnixMilli())
-	g.budget.charge(process, work, now)
-	crowded := slices.ContainsFunc(timers, p.crowdsOut)
-	if crowded {
+	timers, work := preview(model, command, g.runtime.Wall().UnixMilli())
+	defer func() { g.budget.charge(process, work, now) }()
+	if slices.ContainsFunc(timers, p.crowdsOut) {
 		p.suspectUntil = now + suspectFor
+		return nil, false
 	}
-	return crowded
+	return g.count(definition, timers, &work)
 }
 
 // preview returns a start's first timers, and what it has cost to find them.

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/raft/handoff"
 	"github.com/millrace-io/millrace/internal/raft/leadership"
@@ -133,29 +134,18 @@ func (b *roomBackoff) lasts(now time.Duration) bool {
 // LacksRoom reports whether the node must be given no further replica for now.
 func (h *Host) LacksRoom() bool { return h.disk.nearlyFull.Load() || h.noRoom.lasts(h.Runtime.Now()) }
 
-// A shortage says how little room a disk has. Each level includes those before it.
-type shortage uint32
-
-const (
-	noShortage shortage = iota
-	diskLow
-	diskNearlyFull
-	diskCritical
-	diskExhausted
-)
-
-func (d *freeSpace) shortage() shortage {
+func (d *freeSpace) shortage() flow.Shortage {
 	switch {
 	case d.exhausted():
-		return diskExhausted
+		return flow.DiskExhausted
 	case d.critical.Load():
-		return diskCritical
+		return flow.DiskCritical
 	case d.nearlyFull.Load():
-		return diskNearlyFull
+		return flow.DiskNearlyFull
 	case d.low.Load():
-		return diskLow
+		return flow.DiskLow
 	default:
-		return noShortage
+		return flow.NoShortage
 	}
 }
 
@@ -170,7 +160,7 @@ type followersDisks struct {
 // watchFollowersDisks runs at each tick. It goes only by fresh reports, since a node can return with another disk.
 func (rn *raftNode) watchFollowersDisks() {
 	var anyLow bool
-	var least shortage
+	var least flow.Shortage
 	counted := 0
 	for _, id := range rn.replica.Replicas {
 		if heardAt, heard := rn.peerHeardAt[id]; !rn.leading || !heard || rn.host.Runtime.Now()-heardAt >= inTouchFor {
@@ -179,8 +169,8 @@ func (rn *raftNode) watchFollowersDisks() {
 		reported := rn.peerTraits[id].shortage()
 		// A disk that is stuck stores nothing. So stopping instances would not spare it, and its room is of no use.
 		if rn.peerConditions[id].Sync < stuckAfter {
-			anyLow = anyLow || reported >= diskLow
-		} else if reported < diskNearlyFull {
+			anyLow = anyLow || reported >= flow.DiskLow
+		} else if reported < flow.DiskNearlyFull {
 			continue
 		}
 		if counted == 0 || reported < least {
@@ -193,11 +183,13 @@ func (rn *raftNode) watchFollowersDisks() {
 }
 
 // shortage is that of the disks which a write needs: the replica's own, and one follower's. It may run on any loop.
-func (r *Replica) shortage() shortage {
-	return max(r.host.disk.shortage(), shortage(r.followersDisks.least.Load()))
+func (r *Replica) shortage() flow.Shortage {
+	return max(r.host.disk.shortage(), flow.Shortage(r.followersDisks.least.Load()))
 }
 
-func (rn *raftNode) hasRoom(peer uint64) bool { return rn.peerTraits[peer].shortage() < diskNearlyFull }
+func (rn *raftNode) hasRoom(peer uint64) bool {
+	return rn.peerTraits[peer].shortage() < flow.DiskNearlyFull
+}
 
 // lacksRoomBeside reports whether the replica would refuse writes for its disk that another would accept as the leader.
 func (rn *raftNode) lacksRoomBeside(peer uint64) bool {

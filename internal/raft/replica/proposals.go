@@ -49,13 +49,13 @@ type proposalQueue struct {
 type queuedCommand struct {
 	command []byte
 	reply   Reply
-	// isNewStart says that it may still be refused in its turn.
-	isNewStart bool
+	// reserves says that it may still be refused in its turn.
+	reserves bool
 }
 
 // reserve returns the reply to log a command with, or false if it is to be refused.
 func (q *proposalQueue) reserve(c queuedCommand) (Reply, bool) {
-	if !c.isNewStart {
+	if !c.reserves {
 		return c.reply, true
 	}
 	reply := c.reply
@@ -98,7 +98,7 @@ func (q *proposalQueue) ready() bool { return len(q.batch) > 0 || q.scheduler.Ha
 // add queues a command, or says why not.
 func (q *proposalQueue) add(ticket flow.Ticket, command []byte, reply Reply, now time.Duration) flow.Refusal {
 	ticket.Bytes = len(command)
-	return q.scheduler.Add(ticket, queuedCommand{command, reply, ticket.Flow.Class == flow.Start && !ticket.InDoubt}, now)
+	return q.scheduler.Add(ticket, queuedCommand{command, reply, ticket.Reserves}, now)
 }
 
 // stampBatch forms a batch of the commands whose turn it is, unless one is waiting already. A long wait for the

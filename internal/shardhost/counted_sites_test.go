@@ -52,7 +52,7 @@ func TestOneCostlyInstanceDoesNotCloseADueTimeForLong(t *testing.T) {
 	require.Less(t, len(r.offer(definition, 100, at(tomorrow))), 100)
 	r.clock.Advance(tick)
 	require.Len(t, r.offer(definition, 1000, at(tomorrow)), 1000)
-	require.Empty(t, r.host.ledger.sites)
+	require.Empty(t, r.host.gate.sites)
 }
 
 func TestStepsThatTheMeterOverratesAreWeighedByTheirTime(t *testing.T) {
