@@ -52,6 +52,7 @@ type progress struct {
 	// work is how much of followers.work it has done. That last grew, or was all there is, at movedAt.
 	work    float64
 	movedAt time.Duration
+	stalled bool
 	// speed is the average of its work in a tick, and pace that of the leader's ticks which it gets through in one.
 	speed, pace float64
 	lag         time.Duration
@@ -124,7 +125,7 @@ func (p *progress) assumeSlow(applied uint64, lag time.Duration, leaderSpeed flo
 	}
 	p.applied = applied
 	p.speed = yieldingLevel * leaderSpeed
-	p.needs = maxLoss
+	p.needs = maxLoss + targetLoss
 	p.lag = lag
 }
 
@@ -133,12 +134,18 @@ func (p *progress) limit(report Follower, lag time.Duration, leaderSpeed float64
 	lag = max(0, lag-min(report.RoundTrip, longestRoundTrip))
 	least := lightLevel * leaderSpeed
 	p.excused = min(p.excused, lag)
-	loss := lag - p.excused
-	if now-p.movedAt > stalledAfter || report.Sync > crawlingSync || p.pace < crawlingPace {
+	stalled := now-p.movedAt > stalledAfter
+	crawls := report.Sync > crawlingSync || p.pace < crawlingPace
+	// Only its next report shows whether one that stalls has been away, or has merely had a long step.
+	if crawls || p.stalled && !report.Steady {
 		p.excused = lag
 		p.limitsUntil = 0
+	}
+	p.stalled = stalled
+	if stalled || crawls {
 		return 0
 	}
+	loss := lag - p.excused
 	if loss > maxLoss || now < p.limitsUntil && loss > targetLoss/2 {
 		p.limitsUntil = now + limitFor
 	}

@@ -88,3 +88,10 @@ func TestANewLeaderExcusesOnlyAFollowerThatHasBeenAway(t *testing.T) {
 		require.Equal(t, steady, taken < 0.5, "it took on %v", taken)
 	}
 }
+
+func TestALongStepExcusesNoLag(t *testing.T) {
+	p := newPair()
+	p.run(2*time.Second, 0, Follower{Steady: true})
+	p.run(time.Second, offeredWork/2, Follower{Steady: true})
+	require.Positive(t, p.limit)
+}
