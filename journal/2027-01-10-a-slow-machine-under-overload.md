@@ -67,14 +67,46 @@ The host's speed varied threefold within that hour, so the cost to a slow cell w
   With the two changes above it gained nothing: 31.0 a second and a lag of 4.5 s, against 31.8 and 2.0.
 - **Not excusing a follower at an election.** Beside a dead node, goodput fell from 26.4 to 25.1, and the worst lag rose from 12 to 14 s.
 
+## The collapse, on the plain build
+
+It does reproduce, with more load. Two nodes shared a core, the third was stopped for 25 ms of every 30, and it received half of 16,000 shipments a second, without steering.
+It held up to 40,000 calls whatever its speed, with Raft's messages behind them. Its leaders then took it for hung or crawling, and refused nothing for its sake. These are single runs, of 40 s in the first two rows and 30 s after that.
+
+| Build | Started a second | p99, s | Unknown outcomes | Latest timer, s | Requests fail after the load |
+|---|---|---|---|---|---|
+| Before | 8,900 | 8.8 | 15,216 | 8.7 | for over 20 s |
+| With [kept write sets](2027-01-10-kept-write-sets.md) alone | 8,300 | 10.0 | 38,646 | 12.5 | for over 20 s |
+| And refusals in the frontend while its loop is late | 6,300 | 9.6 | 198 | 4.8 | for over 12 s |
+| **And those refusals before any check** (`flow.Intake`) | 5,300 | 3.0 | 0 | 3.5 | no |
+
+In the third row, reading and refusing still took 53% of the slow node's time. The last row also has a follower that stays on write sets, and gets longer turns once it is behind.
+The accepted rate is lower, because the half of the starts that goes to the slow node is mostly refused there. A client that steers avoids that.
+
+**Two holes in the limit.** `go test ./internal/testing/sim -run TestACellWithASlowMachineSurvivesOverload` failed for some timings, with the slow node 20 s behind after the load. That was the system's fault.
+
+- A new leader has no marks for earlier terms, so it took a follower that was still applying those for stalled, and excused all its lag. Followers now say whether they have been away.
+- One step of over 1.5 s excused the lag so far, which delayed the limit by 7 s in one trace.
+
+The limit also goes by the time that the backlog will take, once that is less than the lag. Without that, one run's goodput was 25.7 where the test demands 26.4.
+The first seconds still overshoot. The backlog's time shows that about 1.5 s sooner, but a healthy follower that gives way in a burst looks the same, so we did not use it to begin the limit.
+
+## What a start costs later
+
+In the model of `internal/flow`, each start was followed by one to three requests, 40 s apart, and 1,200 starts a second were offered. The cost of a start was the work of the last 10 s over their starts.
+
+| Later requests | What fits | Accepted with 10 s of memory, and requests refused | With the average over ten minutes as a floor |
+|---|---|---|---|
+| 1 | 667 | 8 to 1,200, and 22,335 | 526 to 540, and none |
+| 2 | 400 | 10 to 1,200, and 26,579 | 280 to 320, and none |
+| 3 | 286 | 3 to 1,200, and 25,432 | 148 to 230, and none |
+
+The long average alone settled a little sooner, but would be slow to see a process become costly. It counts only from a process's first refusal, so that an old storm is not charged to a later burst.
+The first generation is still accepted blind, and so are waits of well over ten minutes. This has not been run on real nodes.
+
 ## One owner for admission
 
-This is a plan, and has not been built. A start can be refused for load in `gateway/door.go`, `frontend/admission.go`, `Frontend.shed`, `replica/flow.go`, `shardhost/start_gate.go` and `step_ledger.go`.
+Package `flow` now has the rules for the node (`Intake`, `Shedder`), the disks and the clock (`Conditions`), and the shard's and its followers' time (`Scheduler`). A replica only reports facts.
+The start gate and the step ledger each previewed a start, at different moments and under their own locks. They are one gate now, which the scheduler's caller asks once, as a start is about to be logged.
 
-1. `flow` owns the decision. The others only report facts, as the followers now do: the disk's shortage and backlog, the timers that are due at each time, and the node's requests in flight.
-2. A start has one price, which is a list of amounts by resource and time: the leader's work now, its work when each timer is due, the bytes that followers must write, and the calls to other shards.
-   The account of a process and its rehearsals know most of that already.
-3. One ledger for each shard books those amounts against what each resource can do in that second. A start is accepted if all its bookings fit, and the level divides what is left. That replaces `foreseenSteps`, the start gate, the step ledger and this limit.
-   Booking the followers' bytes in advance would also end the overshoot.
-4. Each resource's speed is measured on the work that it is booked for. Today the speed is taken while cheap starts run, and is then applied to their costly steps.
-5. The front of a node keeps only a bound on its own memory, and the `Shedder` as a cache of the owner's answers.
+The plan went further, to one ledger of bookings by resource and time that would replace the gate, `foreseenSteps` and the followers' limit. That is not built. The gate needs models and rows, so it stays in
+`shardhost`. The door for unary calls stays in `gateway`, because it guards the clients' connections, and the frontend keeps the bounds on its memory.

@@ -36,3 +36,6 @@ leader's window, but the queues in front of the log still show the overload.
 | copies-fill-link: failed requests in ten runs | 8% | 6%, together with the [changes to the log](2027-01-10-long-copies.md) |
 
 In the last row, a run either holds or collapses, so the difference says nothing. Sets of four runs gave from 0% to 26% as the code changed.
+
+**In elections the rule does harm.** We also gave the least round trip to the rules for ties and for the choice of a leader. These faults are links that have just become slow, which the minimum hides for 10 s.
+The latest timer of slow-pair-late went from 7.9 to 17.1 s, and that of lead-passed-on-old-news from 9.3 to 15.0 s. Of the requests of copies-fill-link, 28% failed without it and 34% with it. So it was not kept.

@@ -24,7 +24,7 @@ which had kept nothing for it, and so copied again. It now goes back to its sour
 **An absent node, and a wrong guess.** We first kept the log for any node that was away for under 15 minutes, if the disk had room. With 1 GB of stores, 45 s away and 6,000 shipments a second, the
 node then had over 400 MB of log to run. It judged that too slow, began to copy as well, and was not ready after 75 s. A plain copy of 2 GB had taken 28 s, on a quieter machine.
 We then kept it only up to a tenth of the stores. That was taken out too, for the reason below, in "Keep only the spare log for an absent node again", so an absent node has the spare log as before.
-To spare every copy, a returning node would have to take write sets instead of running the entries.
+To spare every copy, a returning node has to [take write sets](2027-01-10-kept-write-sets.md) instead of running the entries. With those, and a pace for the log, it is kept again.
 
 **What a long log costs.** If a second node fails, the quorum would wait until the first has fetched all of it. So a follower that lacked more than the spare log was fast-forwarded, like one that needs a snapshot.
 In a simulation with 60 MB of log and a link of 2 MiB/s, 24 starts took 46 to 48 s without that, 12 to 26 s with it, and 6 to 7 s when no log is kept.
@@ -37,7 +37,7 @@ A wiped node's copy was not paced. At 70% of the score it raised the p99 to 1,09
 It now has a move's pace while its shard commits entries, unless a quorum depends on it or it races the log. We have not measured what that gains, and the copy takes longer.
 
 `millrace_snapshot_repeats_total` counts a copy that follows one which did not bring the replica up to date. It showed at once that a replica which was only waiting for its link raced the log with a second copy.
-A race now needs an apply loop that has been busy for a second. A copy does not yet resume after a restart.
+A race now needs an apply loop that has been busy for a second.
 
 **Offers that queue.** On a later build, `go test ./internal/testing/sim -run TestALongCopyUnderLoadIsMadeOnce` failed for 2 seeds of 6, and the fault was the system's. Only the first offer after a
 snapshot was answered with the replica's position. Over a full link a second was under way by then, and began a whole needless copy. An offer now says where the leader's log begins,

@@ -160,3 +160,31 @@ func TestAFollowerThatIsNotLiveGetsNoStartRefused(t *testing.T) {
 		})
 	}
 }
+
+// It falls behind by far more write sets than it may queue itself.
+func TestAFollowerThatIsFarBehindGoesOnTakingWriteSets(t *testing.T) {
+	t.Parallel()
+	short.Skip(t)
+	p := slowPlan()
+	p.workPerRowByte = 1
+	w := simulate(t, p, logs(), func(w *world) {
+		w.awaitReady()
+		w.deploy(sketched("heavy", scriptOf10ms+"start -> work -> end"))
+		slow := w.nodes[2]
+		slow.slowdown = 1000
+		load := func(lasting time.Duration) {
+			all(w, make([]int, 50*lasting/time.Second), func(int) {
+				w.sleep(w.between(0, lasting))
+				w.exchange(w.nodes[0], w.withNoise(startOf("heavy"), 15<<10))
+			})
+		}
+		load(80 * time.Second)
+		w.must(slow.backlog() > 30*time.Second, "the test needs a node that is far behind")
+		slow.slowdown = 1
+		share := slow.writeSetShare(func() {
+			w.must(w.eventually(time.Minute, slow.ready), "%s does not catch up", slow)
+		})
+		w.must(share > 0.9, "it took rows for %.2f of its entries", share)
+	})
+	require.Empty(t, w.failures)
+}
