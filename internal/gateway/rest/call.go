@@ -147,14 +147,20 @@ func isPayload(name string, first byte) bool {
 	return (name == "variables" || name == "expectedVariables") && first == '{' || name == "errorMessage"
 }
 
-// readJSON takes the body's length on trust only if that is small.
-func (c *call) readJSON() ([]byte, error) {
+// readJSON takes the body's length on trust only as far as a small body goes, or four times what has arrived.
+func (c *call) readJSON() (data []byte, err error) {
 	const trustedBytes = 4 << 10
-	if c.r.ContentLength <= 0 || c.r.ContentLength > trustedBytes {
+	length := int(c.r.ContentLength)
+	if c.r.ContentLength <= 0 || c.r.ContentLength > maxJSONBody {
 		return io.ReadAll(c.body(maxJSONBody))
 	}
-	data := make([]byte, c.r.ContentLength)
-	_, err := io.ReadFull(admittedBody{c.r.Body, memory.AccountOf(c.r.Context())}, data)
+	for len(data) < length && err == nil {
+		read := len(data)
+		grown := make([]byte, min(length, max(trustedBytes, 4*read)))
+		copy(grown, data)
+		data = grown
+		_, err = io.ReadFull(admittedBody{c.r.Body, memory.AccountOf(c.r.Context())}, data[read:])
+	}
 	return data, err
 }
 

@@ -28,19 +28,16 @@ func (c *call) admitValues(values int) bool {
 // of variables counts as one, because it is never decoded. Malformed text is left for the decoder to refuse.
 func countValues(text []byte) (values int) {
 	var name []byte
-	inVariables := 0
 	for i := 0; i < len(text); i++ {
 		switch char := text[i]; {
 		case char == '"':
 			end := variables.StringEnd(text, i)
 			name = text[i:end]
 			i = end - 1
-		case char == '{' && (inVariables > 0 || string(name) == `"variables"`):
-			inVariables++
-		case char == '}' && inVariables > 0:
-			inVariables--
+		case char == '{' && string(name) == `"variables"`:
+			i = variables.ObjectEnd(text, i) - 1
 			name = nil
-		case inVariables == 0 && (char == '{' || char == '[' || char == ','):
+		case char == '{' || char == '[' || char == ',':
 			values++
 			name = nil
 		}

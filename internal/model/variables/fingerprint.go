@@ -27,6 +27,9 @@ func hashValue(doc []byte, at, depth int) (hash uint64, end int) {
 	}
 	switch doc[at] {
 	case '"':
+		if end := plainEnd(doc, at+1); peek(doc, end) == '"' {
+			return mix(stringSeed, xxhash.Sum64(doc[at+1:end])), end + 1
+		}
 		end = StringEnd(doc, at)
 		return mix(stringSeed, xxhash.Sum64(unescape(doc[at+1:max(at+1, end-1)]))), end
 	case '[':

@@ -19,7 +19,7 @@ func AppendString(dst, text []byte) []byte {
 	const hex = "0123456789abcdef"
 	dst = append(dst, '"')
 	for {
-		plain := plainLength(text)
+		plain := plainEnd(text, 0)
 		dst = append(dst, text[:plain]...)
 		if plain == len(text) {
 			return append(dst, '"')

@@ -68,7 +68,7 @@ func TestPlainTextEndsAtTheSameByteWhereverThatLies(t *testing.T) {
 			if b < ' ' || b == '"' || b == '\\' {
 				want = at
 			}
-			require.Equal(t, want, plainLength(text), "byte %#x at %d", b, at)
+			require.Equal(t, want, plainEnd(text, 0), "byte %#x at %d", b, at)
 		}
 	}
 }
