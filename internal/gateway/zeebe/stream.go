@@ -37,17 +37,11 @@ func (s *server) StreamActivatedJobs(in *zeebepb.Subscription, rpc grpc.ServerSt
 		if err != nil && err != errPollInDoubt {
 			return err
 		}
-		err = s.offer(ctx, jobs, func(jobs []*zeebepb.Job) error {
-			for _, job := range jobs {
-				u.add(job)
-				if err := rpc.Send(job); err != nil {
-					return err
-				}
+		for _, job := range s.failOversized(ctx, jobs) {
+			u.add(job.rest)
+			if err := rpc.SendMsg(job); err != nil {
+				return err
 			}
-			return nil
-		})
-		if err != nil {
-			return err
 		}
 	}
 	return ctx.Err()
