@@ -133,6 +133,7 @@ var tableNames = map[byte]string{
 	rows.TableSignalSubscription: "subscription", rows.TableTimer: "timer", rows.TableBooking: "booking", rows.TableJob: "job", rows.TableOutbox: "outbox",
 	rows.TableFanoutHold: "fan-out-hold", rows.TableRetained: "retained", rows.TableCall: "call", rows.TableLastTaken: "last-taken", rows.TableStays: "stays", rows.TableKeptID: "kept-id",
 	rows.TableFamily: "family", rows.TableInput: "input", rows.TableUnconfirmed: "unconfirmed", rows.TableHold: "hold", rows.TableParked: "parked",
+	rows.TableLocator: "locator", rows.TableSegment: "segment",
 }
 
 // A cluster is some shards, a clock, and no outbox sender: envelopes move when a test moves them.

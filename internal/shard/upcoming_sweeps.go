@@ -15,7 +15,7 @@ func (s *Shard) UpcomingSweeps(cursor []byte, before int64, limit int) (first []
 	next = s.Sweeps.Visit(cursor, before, limit, func(kind byte, argument []byte) {
 		switch kind {
 		case state.SweepJournal:
-			first = append(first, instances.RowKey(rows.Number(argument)))
+			first = append(first, instances.LocatorKey(rows.Number(argument)))
 		case state.SweepIDs:
 			first = append(first, s.starts.LikelyRow(argument[8:]))
 		case state.SweepMessage:
@@ -27,14 +27,18 @@ func (s *Shard) UpcomingSweeps(cursor []byte, before int64, limit int) (first []
 	return first, next
 }
 
-// SweptWith returns the row that a sweep will read after one of those, or nil. It has to read that one to tell.
-func (s *Shard) SweptWith(first []byte) []byte {
-	switch first[0] {
-	case messages.RowKey(0)[0]:
-		return s.mailboxes.MailboxRow(keys.FromAge(first[1:]))
-	case instances.RowKey(0)[0]:
+// SweptWith returns the row that a sweep will read after another, or nil. It has to read that one to tell. origin is the
+// row of UpcomingSweeps that has led there. The way is from a message to its mailbox, and from a locator through the journal to the start.
+func (s *Shard) SweptWith(origin, row []byte) []byte {
+	switch {
+	case row[0] == messages.RowKey(0)[0]:
+		return s.mailboxes.MailboxRow(keys.FromAge(row[1:]))
+	case origin[0] != instances.LocatorKey(0)[0]:
+	case row[0] == origin[0]:
+		return s.instances.Segments.HomeOf(keys.FromAge(origin[1:]))
+	case instances.IsHome(row):
 		defer s.instances.Release()
-		read := &api.GetInstance{InstanceKey: keys.FromAge(first[1:])}
+		read := &api.GetInstance{InstanceKey: keys.FromAge(origin[1:])}
 		if s.instances.IsSmallRead(&api.Request{Op: &api.Request_GetInstance{GetInstance: read}}) {
 			if i := s.instances.Get(read.InstanceKey); i != nil && !i.WasMigrated() {
 				return s.starts.LikelyRow(s.starts.StartRow(i))

@@ -13,7 +13,7 @@ const (
 	// maxSweepReads keeps the readers busy, without a long queue for the timers' reads to wait in.
 	maxSweepReads = 16
 	// maxFollowedBytes is the size of the largest row that is decoded only to find the next.
-	maxFollowedBytes = 16 << 10
+	maxFollowedBytes = 24 << 10
 )
 
 // A sweepReader has the rows that are about to expire read from the disk beforehand.
@@ -37,6 +37,7 @@ type sweepGroup struct {
 	cursor []byte
 	rows   [][]byte
 	bytes  int
+	swept  bool
 }
 
 // committed lets go of the rows that the sweeps have passed but left as they were, and reads on.
@@ -44,7 +45,7 @@ func (r *sweepReader) committed() {
 	before := len(r.groups)
 	for len(r.groups) > 0 && r.shard.IsSwept(r.groups[0].cursor) {
 		r.env.Store().Release(r.groups[0].rows)
-		r.groups[0].rows = nil
+		r.groups[0].swept = true
 		r.bytes -= r.groups[0].bytes
 		r.groups = r.groups[1:]
 	}
@@ -60,10 +61,14 @@ func (r *sweepReader) poll() {
 		if cursor == nil {
 			return
 		}
-		g := &sweepGroup{cursor: cursor, rows: first}
+		g := &sweepGroup{cursor: cursor}
 		r.groups = append(r.groups, g)
 		r.cursor = cursor
-		r.read(first, func() { r.readFurther(g) })
+		trails := make([]sweepTrail, len(first))
+		for n, row := range first {
+			trails[n] = sweepTrail{row, row}
+		}
+		r.follow(g, trails)
 	}
 }
 
@@ -71,27 +76,49 @@ func (r *sweepReader) hasRoom() bool {
 	return len(r.groups) < sweepGroupsAhead && r.bytes < maxSweepBytes && r.env.Store().CanKeep()
 }
 
-// readFurther reads the rows that a group's first rows lead to.
-func (r *sweepReader) readFurther(g *sweepGroup) {
-	var further [][]byte
-	for _, row := range g.rows {
-		size := len(r.env.Store().Kept(row))
-		g.bytes += size
-		r.bytes += size
-		if size == 0 || size > maxFollowedBytes {
-			continue
-		}
-		if next := r.shard.SweptWith(row); next != nil {
-			further = append(further, next)
-		}
+// A sweepTrail is the first row that a sweep reads, and the latest that it has led to.
+type sweepTrail struct{ origin, row []byte }
+
+// follow reads the latest rows of some trails, and then those that they lead to. Many trails share a segment.
+func (r *sweepReader) follow(g *sweepGroup, trails []sweepTrail) {
+	rows := make([][]byte, len(trails))
+	for n, t := range trails {
+		rows[n] = t.row
 	}
-	g.rows = append(g.rows, further...)
-	r.read(further, func() {})
+	slices.SortFunc(rows, bytes.Compare)
+	rows = slices.CompactFunc(rows, bytes.Equal)
+	g.rows = append(g.rows, rows...)
+	r.read(rows, func() {
+		if g.swept {
+			return
+		}
+		for _, row := range rows {
+			size := len(r.env.Store().Kept(row))
+			g.bytes += size
+			r.bytes += size
+		}
+		further := trails[:0]
+		for _, t := range trails {
+			if !r.isAtHand(t.row) {
+				continue
+			}
+			if next := r.shard.SweptWith(t.origin, t.row); next != nil {
+				further = append(further, sweepTrail{t.origin, next})
+			}
+		}
+		if len(further) > 0 {
+			r.follow(g, further)
+		}
+	})
+}
+
+// isAtHand reports whether a row can be decoded without waiting for the disk, and is small enough for that.
+func (r *sweepReader) isAtHand(row []byte) bool {
+	return !r.env.Store().IsCold(row) && len(r.env.Store().Kept(row)) <= maxFollowedBytes
 }
 
 // read leaves the followers out, since they delete a row without reading it.
 func (r *sweepReader) read(rows [][]byte, done func()) {
-	slices.SortFunc(rows, bytes.Compare)
 	reading := r.env.ReadAheadHere(rows, func() {
 		r.pending--
 		if !r.ended {
@@ -101,5 +128,7 @@ func (r *sweepReader) read(rows [][]byte, done func()) {
 	})
 	if reading {
 		r.pending++
+	} else {
+		done()
 	}
 }

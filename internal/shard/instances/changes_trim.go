@@ -97,7 +97,7 @@ func (cl *ChangeLog) trimRow(number uint64, isKept map[uint64]bool) (hasAny bool
 	gap := uint64(0)
 	for _, c := range appendDecoded(nil, row) {
 		if _, known := isKept[c.Instance]; !known && c.Version > 0 {
-			isKept[c.Instance] = cl.Rows.Get(RowKey(c.Instance)) != nil
+			isKept[c.Instance] = isStored(cl.Rows, c.Instance)
 		}
 		if c.Erased {
 			cl.Rows.Delete(tombstoneKey(c.Instance))

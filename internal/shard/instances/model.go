@@ -39,6 +39,7 @@ import (
 // Reads are the affair of one replica. They watch ParseWork, and end their slice after a costly model.
 type Models struct {
 	*state.State
+	segments *Segments
 
 	Cache *parsed.Cache
 	// heads caches what is stored about each model, apart from its source.
@@ -316,7 +317,7 @@ func (mt *Models) StopsAtInstance(key uint64) bool {
 
 // definitionOf returns zero if the key is not that of an instance.
 func (mt *Models) definitionOf(key uint64) uint64 {
-	definition, _ := binary.Uvarint(mt.Rows.Get(RowKey(key)))
+	definition, _ := binary.Uvarint(mt.segments.row(key))
 	return definition
 }
 

@@ -48,7 +48,7 @@ func (k Kept) Retrace(then *process.Instance, after, through uint64, visit func(
 
 // TimeOfEvent returns the time of an event in an instance's journal, or zero if that is gone. It does not load the instance.
 func (it *Table) TimeOfEvent(key, version uint64) (time int64) {
-	row := it.Rows.Get(RowKey(key))
+	row := it.Segments.row(key)
 	if row == nil {
 		return 0
 	}

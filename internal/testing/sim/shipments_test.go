@@ -12,6 +12,8 @@ import (
 
 	"github.com/millrace-io/millrace/examples/models"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	shardrows "github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/storage/segment"
 	"github.com/millrace-io/millrace/internal/storage/store"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
@@ -149,7 +151,7 @@ func (w *world) openStore(n *node, disk *inode, shard int) *store.Store {
 
 func namesParcel(row []byte) bool { return bytes.Contains(row, []byte("parcel-")) }
 
-// spareRows waits for the checkpoints, and returns the rows of all replicas beyond
+// spareRows waits for the checkpoints, and returns the unpacked rows of all replicas beyond
 // those that an empty shard has: its own state, its cluster version, its models with their bindings and message names, its view's state and its sweep's cursors.
 func (w *world) spareRows() (spare [][]byte) {
 	ownTables := []byte{1, 2, 34, 0x3E, store.Ordered | 20, store.Local | 3, store.Local | 0x3D}
@@ -159,6 +161,11 @@ func (w *world) spareRows() (spare [][]byte) {
 			rows := w.openStore(n, n.process.files.root.clone(), int(g.id))
 			for table := byte(1); table < 0xFF; table++ {
 				rows.Scan([]byte{table}, append([]byte{table}, bytes.Repeat([]byte{0xFF}, 16)...), func(key, value []byte) bool {
+					if table == shardrows.TableSegment {
+						entries, err := segment.Unpack(nil, value)
+						w.must(err == nil, "a segment is damaged: %v", err)
+						value = entries
+					}
 					if !slices.Contains(ownTables, table) {
 						spare = append(spare, slices.Concat(key, value))
 					}
