@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/shard/rows"
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
@@ -106,4 +109,27 @@ func TestTheRepeatOfACorrelationCanStillNameItsInstance(t *testing.T) {
 	c.settle()
 	require.Equal(t, instance, correlate())
 	c.mustLeaveNothing()
+}
+
+func TestTheIDOfAMessageThatAnEarlierReleaseKeptIsRememberedAndThenForgotten(t *testing.T) {
+	c := newCluster(t)
+	c.configure(time.Hour, 24*time.Hour)
+	const name = "a message that a wait takes"
+	key, instance := c.sendFirst(name)
+	c.now += 2 * hour
+	c.settle()
+	r := c.home(key)
+	r.reopenInFormat(4, func() {
+		hashed := r.keptIDs.OfMessage(keys.Slot(key), "go", "k2", "id")
+		inFull := rows.In(rows.TableKeptID).Slot(keys.Slot(key)).Kind('m').Text("go").Text("k2").Text("id")
+		r.Rows.Put(inFull, bytes.Clone(r.Rows.Get(hashed)))
+		r.Rows.Delete(hashed)
+		r.Sweeps.At(c.now, state.SweepKeptID, inFull)
+	})
+	c.now += 2 * hour
+	c.settle()
+	require.Equal(t, key, c.must("id", "k2", repeatable[name].request(nil)))
+	c.must("cancel", "", cancel(instance))
+	c.outliveEverything()
+	require.Empty(t, c.rowCounts())
 }

@@ -3,6 +3,7 @@ package keptid
 
 import (
 	"bytes"
+	"crypto/sha256"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
@@ -33,8 +34,20 @@ type Table struct {
 	ForgetLastTaken func(row []byte)
 }
 
-func OfMessage(slot uint32, name, correlationKey, id string) rows.Key {
-	return rows.In(rows.TableKeptID).Slot(slot).Kind('m').Text(name).Text(correlationKey).Text(id)
+// hashBytes of SHA-256 stand for the texts of a message. Nobody can find other texts with the hash of a given message, and
+// a shard would need some 2^48 ids in one slot for two to meet by chance.
+const hashBytes = 12
+
+// OfMessage returns the row of a message's id. Its key is stored twice for days, and is sent with each question, so it has a
+// hash in place of the texts. An earlier release's row has the texts, and stays as it is.
+func (ki *Table) OfMessage(slot uint32, name, correlationKey, id string) rows.Key {
+	var room [256]byte
+	inFull := append(rows.Key(room[:0]), rows.TableKeptID).Slot(slot).Kind('m').Text(name).Text(correlationKey).Text(id)
+	if ki.Meta.UnmarkedUntil != 0 && ki.Rows.Get(inFull) != nil {
+		return bytes.Clone(inFull)
+	}
+	hash := sha256.Sum256(inFull)
+	return append(rows.In(rows.TableKeptID).Slot(slot).Kind('h'), hash[:hashBytes]...)
 }
 
 func OfSignal(slot uint32, name, id string) rows.Key {
