@@ -166,7 +166,7 @@ func (h *history) act() {
 	case n < 368 && run.endedAt != 0 && !run.gone:
 		h.eraseRun(run)
 	case n < 390:
-		h.pass(1 + h.IntN(14))
+		h.pass(1 + h.IntN(25))
 	case n < 393:
 		h.home(run.key).restart()
 	case n < 395:
@@ -193,17 +193,22 @@ func FuzzEndedInstancesAnswerAlikeFromSegments(f *testing.F) {
 			h.act()
 		}
 		h.mustAnswer()
-		require.Positive(t, h.shards[0].Meta.LastSegment)
+		require.Positive(t, h.shards[0].Meta.LastSegment, "nothing was sealed")
 		h.mustLeaveNothing()
 	})
 }
 
-// endMany starts instances that end at once, and lets the last of them be sealed.
+// waitAMinute is a model whose instances live long enough for a segment.
+const waitAMinute = "wait: intermediateCatchEvent; duration PT1M\nstart -> wait -> end"
+
+// endMany starts instances, and lets them end and be sealed.
 func (c *cluster) endMany(count int) (ended []uint64) {
-	c.deploy("p", "start -> end")
+	c.deploy("p", waitAMinute)
 	for n := range count {
 		ended = append(ended, c.must(fmt.Sprint(n), "k1", start("p", "", fmt.Appendf(nil, `{"v":"secret-%d-"}`, n))))
 	}
+	c.now += minute
+	c.settle()
 	c.now += minute
 	c.commit(c.shards[0])
 	return ended
@@ -246,7 +251,7 @@ func TestAnInstanceInASegmentCanBeSetAside(t *testing.T) {
 
 func TestAChildThatItsParentKeepsDoesNotKeepItsNeighbours(t *testing.T) {
 	c := newDayLongCluster(t)
-	c.deploy("child", "start -> end")
+	c.deploy("child", waitAMinute)
 	c.deploy("parent", "leg: callActivity; call child\nwork: serviceTask; job work\nstart -> leg -> work")
 	c.must("parent", "k1", start("parent", "", nil))
 	c.settle()
@@ -266,13 +271,15 @@ func TestManyErasuresInOneEntryAreBounded(t *testing.T) {
 	short.Skip(t)
 	c := newBoundedCluster(t)
 	c.configure(24*time.Hour, 24*time.Hour)
-	c.deploy("p", "start -> end")
+	c.deploy("p", waitAMinute)
 	var erasures []*record.Command
 	for n := range 10_000 {
 		if key := c.must(fmt.Sprint(n), "k1", start("p", "", padded("v", 3500))); n%5 == 0 {
 			erasures = append(erasures, c.command("erase", "", erase(key)))
 		}
 	}
+	c.now += minute
+	c.settle()
 	results := c.commit(c.shards[0], erasures...)
 	require.True(t, results[len(results)-1].Provisional)
 }

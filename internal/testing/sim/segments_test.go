@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/shard/rows"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
@@ -30,14 +31,22 @@ func (w *world) journalIn(tenant string, key uint64) *api.Response {
 	return response
 }
 
-func (w *world) endRuns(count int) (runs []*endedRun) {
+func (w *world) startRuns(count int) (runs []*endedRun) {
 	for n := range count {
 		run := &endedRun{start: &api.Request{RequestId: w.fresh("run"), Tenant: []string{"", "acme"}[n%2]}}
 		variables := fmt.Appendf(nil, `{"v":"%s%s"}`, run.secret(), strings.Repeat("x", w.rand.IntN(3000)))
-		run.start.Op = &api.Request_Start{Start: &api.Start{ProcessId: "brief", BusinessId: w.fresh("order"), Variables: variables}}
+		run.start.Op = &api.Request_Start{Start: &api.Start{ProcessId: "order", BusinessId: w.fresh("order"), Variables: variables}}
 		run.key = w.sendUntilAnswered(run.start, w.nodes...).Key
-		run.journal = w.journalIn(run.start.Tenant, run.key)
 		runs = append(runs, run)
+	}
+	return runs
+}
+
+// endRuns reads each journal at once, before most are in a segment.
+func (w *world) endRuns(runs []*endedRun) []*endedRun {
+	for _, run := range runs {
+		w.cancelInstance(run.key)
+		run.journal = w.journalIn(run.start.Tenant, run.key)
 	}
 	return runs
 }
@@ -53,7 +62,9 @@ func (w *world) eraseSome(runs []*endedRun) {
 
 // mustHaveHistory reads the runs in every way, and looks for the erased ones in the rows of all replicas.
 func (w *world) mustHaveHistory(runs []*endedRun, after string) {
-	stored := bytes.Join(w.spareRows(), nil)
+	spare := w.spareRows()
+	stored := bytes.Join(spare, nil)
+	w.must(slices.ContainsFunc(spare, func(row []byte) bool { return row[0] == rows.TableSegment }), "after %s, there is no segment", after)
 	var kept, found []uint64
 	for _, run := range runs {
 		journal := w.journalIn(run.start.Tenant, run.key)
@@ -68,7 +79,9 @@ func (w *world) mustHaveHistory(runs []*endedRun, after string) {
 		w.must(run.start.Tenant != "" || w.journalIn("acme", run.key).Code == api.Code_NOT_FOUND, "after %s, a tenant reads another's journal", after)
 	}
 	for _, item := range w.allPages(&api.Search{Limit: 1000}) {
-		found = append(found, item.Instance.InstanceKey)
+		if item.Instance.State.Ended() {
+			found = append(found, item.Instance.InstanceKey)
+		}
 	}
 	slices.Sort(kept)
 	slices.Sort(found)
@@ -90,10 +103,12 @@ func TestEndedInstancesOutlastFaultsSplitsAndARestore(t *testing.T) {
 		inLife(t, p, 0, "", func(w *world) {
 			w.sendUntilAnswered(&api.Request{RequestId: "acme", Op: &api.Request_SaveTenant{SaveTenant: &api.SaveTenant{Tenant: &api.Tenant{Id: "acme", Name: "Acme"}}}}, w.nodes...)
 			for _, tenant := range []string{"", "acme"} {
-				w.sendUntilAnswered(&api.Request{RequestId: w.fresh("id"), Tenant: tenant, Op: deployment(sketched("brief", "start -> end").Content)}, w.nodes...)
+				w.sendUntilAnswered(&api.Request{RequestId: w.fresh("id"), Tenant: tenant, Op: deployment(sketched("order", "work: serviceTask; job pack\nstart -> work").Content)}, w.nodes...)
 			}
-			runs = w.endRuns(60)
-			for _, upset := range []struct {
+			waiting := w.startRuns(180)
+			w.sleep(time.Minute)
+			runs = w.endRuns(slices.Clone(waiting[120:]))
+			for n, upset := range []struct {
 				name  string
 				cause func()
 			}{
@@ -102,7 +117,7 @@ func TestEndedInstancesOutlastFaultsSplitsAndARestore(t *testing.T) {
 				{"a split", func() { w.join(2) }},
 				{"a wiped disk", func() { w.spoilDisk(record.Wipe) }},
 			} {
-				all(w, []func(){upset.cause, func() { runs = append(runs, w.endRuns(30)...) }, func() { w.eraseSome(runs) }}, func(f func()) { f() })
+				all(w, []func(){upset.cause, func() { runs = append(runs, w.endRuns(waiting[30*n:][:30])...) }, func() { w.eraseSome(runs) }}, func(f func()) { f() })
 				w.settle(time.Minute)
 				w.awaitReady()
 				w.sleep(20 * time.Second) // A successor has purged the other's rows by then.
