@@ -1,7 +1,7 @@
 # Followers write their leader's rows
 
 Date: 2027-01-01
-Status: current, and extended by [scrubbing and comparing](2027-01-01-scrubbing-and-comparing.md). Write sets were [compressed](2027-01-01-stalls-on-one-core.md) until they were [made cheaper](2027-01-08-cost-of-storage.md).
+Status: current, and extended by [scrubbing and comparing](2027-01-01-scrubbing-and-comparing.md). Write sets were [compressed](2027-01-01-stalls-on-one-core.md) until they were [made cheaper](2027-01-08-cost-of-storage.md), and now [refer to their entries](2027-01-10-smaller-write-sets.md).
 
 ## Problem
 
