@@ -57,7 +57,7 @@ and it waits for a first part from every lane.
 
 ## What the tests found
 
-- The log's own tests now change between three, two and one lanes at each restart. The random test, with parts that build on unfinished ones, passed 1,500 seeds. `TestLanesOnGoroutinesWithRealFiles` is for the race detector.
+- The log's own tests now change between three, two and one lanes at each restart. The random test, with parts that build on unfinished ones, passed 1,500 seeds. `TestLanesOnRealThreadsWithRealFiles` is for the race detector.
 - Two tests changed. A lane now forgets released entries beyond the spare size even while another lane pins their segment, so the test of pinning puts its two groups into one lane. The random test lets a crash leave a group unverified if an earlier part of the lost batch had revoked that.
 - **Our first two simulations of the wait passed without it.** Older and empty disks have other defences. It matters only if all of a group's disks are copies from before the founding, and each node stops again before its lanes have run.
   Without the wait, `TestCopiesFromBeforeTheFoundingFoundNothingAfterAStartWithoutLanes` then gets a 404 for a confirmed instance.

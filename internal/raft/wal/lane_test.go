@@ -135,7 +135,7 @@ func TestARollbackIsRecordedForAGroupWithoutALane(t *testing.T) {
 }
 
 // Under the race detector, this shows what the lanes, the writer, the receipts and the checks share.
-func TestLanesOnGoroutinesWithRealFiles(t *testing.T) {
+func TestLanesOnRealThreadsWithRealFiles(t *testing.T) {
 	const groups, entriesPerRound = 12, 150
 	dir := t.TempDir()
 	options := Options{
