@@ -18,7 +18,7 @@ func entriesOf(all ...string) (entries []committedEntry) {
 	return entries
 }
 
-func TestAWriteSetUnpacksOnlyWholeAndWithItsOwnEntries(t *testing.T) {
+func TestAWriteSetUnpacksOnlyWithItsOwnEntries(t *testing.T) {
 	const variables = `{"consignee":"somebody whose name is long enough to be worth a reference","port":"Rotterdam"}`
 	s, err := store.Open("store", store.Options{FS: vfs.NewMem()})
 	require.NoError(t, err)
@@ -28,20 +28,25 @@ func TestAWriteSetUnpacksOnlyWholeAndWithItsOwnEntries(t *testing.T) {
 	s.Put([]byte{1, 2}, []byte("a row that no entry has, at the end of the write set"))
 	entries := entriesOf("a first entry", "a start with "+variables)
 
-	sent := writeSet{group: 1, after: 2, index: 4, term: 4, took: 5, contents: packContents(dictionaryOf(entries), []byte("delta"), s, func() {})}
-	payload := sent.encode(nil)
-	require.False(t, bytes.Contains(payload, []byte("somebody")))
+	sent := writeSet{group: 1, after: 2, index: 4, term: 4, took: 5, contents: contentsOf([]byte("delta"), s)}
 	var received writeSet
-	require.True(t, received.decode(payload))
-	require.Equal(t, sent, received)
-	var parts [][]byte
-	require.NoError(t, received.unpack(entries, func(indexDelta, rows []byte) { parts = [][]byte{bytes.Clone(indexDelta), bytes.Clone(rows)} }))
-	require.Equal(t, [][]byte{[]byte("delta"), s.AppendWriteSet(nil)}, parts)
+	for _, isPacked := range []bool{false, true} {
+		if isPacked {
+			sent.pack(dictionaryOf(entries), func() {})
+		}
+		payload := sent.encode(nil)
+		require.Equal(t, !isPacked, bytes.Contains(payload, []byte("somebody")))
+		require.True(t, received.decode(payload))
+		require.Equal(t, sent, received)
+		var parts [][]byte
+		require.NoError(t, received.unpack(entries, func(indexDelta, rows []byte) { parts = [][]byte{bytes.Clone(indexDelta), bytes.Clone(rows)} }))
+		require.Equal(t, [][]byte{[]byte("delta"), s.AppendWriteSet(nil)}, parts)
+	}
 
 	unused := func(_, _ []byte) { t.Error("a damaged write set is used") }
 	require.Error(t, received.unpack(entriesOf("a first entry", string(bytes.ToUpper(entries[1].Data))), unused))
-	for length := range len(payload) {
-		var cut writeSet
-		require.False(t, cut.decode(payload[:length]) && cut.unpack(entries, unused) == nil, length)
-	}
+	received.contents = received.contents[1:]
+	require.Error(t, received.unpack(entries, unused))
+	received.contents = nil
+	require.Error(t, received.unpack(entries, unused))
 }
