@@ -22,6 +22,6 @@ Holding the new attempt after 2.5 s to the same rate changed none of these numbe
 
 **Still open.** After one lost frame, Raft sends all the entries behind it again, which on a link with a long queue is that whole queue. And nothing refuses requests for want of bandwidth: at 55 ms, two runs of four collapsed without any loss.
 
-**Test.** `TestAFewLostFramesDoNotMultiplyTheBytesOnALink` in `internal/transport/router` and `TestALargeEntryThatWasLostIsSentAgainOnce` in `internal/testing/sim` fail without the fix. `TestNearlyFullLinksBearAFewLostFrames` is expected to fail.
+**Later.** The router now [asks which calls were lost](../2027-01-10-final-refusals.md), and copies only those, in place of the shared rate. At 70 ms, six sets of four runs had 0 or 1 failures of 1,712 each. At 55 ms, one set had 528 of 2,180.
 
-**Cost.** A large call whose frame was really lost is repeated after up to 2.5 s, instead of half a second or less.
+**Test.** `TestALargeEntryThatWasLostIsSentAgainOnce` and `TestNearlyFullLinksBearAFewLostFrames` in `internal/testing/sim` fail without the fixes. `TestFullLinksBearAFewLostFrames`, at 55 ms, is expected to fail.

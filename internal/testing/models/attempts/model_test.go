@@ -32,7 +32,7 @@ const (
 	takesAnyTerm        mistake = "a leader takes a write that names another term"
 	anyoneRefuses       mistake = "a node without the term's windows refuses for good"
 	strangerEndsAttempt mistake = "such a node's refusal ends the attempt, in doubt"
-	retriesAfterSilence mistake = "silence leads to a new attempt in the same term"
+	retriesAfterSilence mistake = "silence alone ends an attempt"
 	followsEarlierTerm  mistake = "an open attempt is replaced for an earlier term"
 	abandonsLightly     mistake = "an attempt is replaced without doubt"
 	expiresLightly      mistake = "an open attempt's deadline causes no doubt"
@@ -259,11 +259,6 @@ func (s *state) finish() {
 	}
 }
 
-// replaces reports whether an open attempt is given up for one in another reign.
-func (m mistake) replaces(open, next uint8) bool {
-	return next > open || next == open && m == retriesAfterSilence || next < open && m == followsEarlierTerm
-}
-
 func (m mistake) sendingSteps(s state, do doer) {
 	do("the deadline passes", 0, func(s *state) {
 		s.inDoubt = s.inDoubt || s.open && m != expiresLightly
@@ -272,24 +267,25 @@ func (m mistake) sendingSteps(s state, do doer) {
 	if s.atSuccessor && !s.told {
 		do("the successor's lane hands the request over", 0, func(s *state) { s.handedBack = true })
 	}
+	if s.open {
+		// The reign that the caller then takes for the present one is free, so this covers a route that goes back.
+		if names := s.attempts[s.made-1].names; names < s.latest || m == retriesAfterSilence || m == followsEarlierTerm && names > 0 {
+			do("the caller gives up attempt", s.made-1, func(s *state) {
+				s.open = false
+				s.inDoubt = s.inDoubt || m != abandonsLightly
+			})
+		}
+		return
+	}
 	for reign := range s.latest + 1 {
-		if s.open && !m.replaces(s.attempts[s.made-1].names, reign) {
-			continue
-		}
-		abandon := func(s *state) {
-			s.inDoubt = s.inDoubt || s.open && m != abandonsLightly
-			s.open = false
-		}
 		if reign == successor && !s.atSuccessor {
 			do("the request changes lanes", 0, func(s *state) {
-				abandon(s)
 				s.atSuccessor = true
 				s.told = m != handOverDropsNews
 				s.inDoubt = s.inDoubt && m != handOverDropsDoubt
 			})
 		} else if s.atSuccessor == (reign == successor) && s.made < maxAttempts {
 			do("an attempt leaves for reign", reign, func(s *state) {
-				abandon(s)
 				s.attempts[s.made].names = reign
 				s.made++
 				s.open = true
