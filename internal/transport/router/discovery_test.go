@@ -79,6 +79,17 @@ func TestAHeldPingGoesOnceToTheNextLeader(t *testing.T) {
 	require.Empty(t, r.sent, "the ping has expired")
 }
 
+func TestAPingThatIsAnAttemptKeepsItsIDWhileItIsHeld(t *testing.T) {
+	r := newRig(t)
+	r.nodeCount = 10 * pingsPerTick
+	r.groups[shard].Replicas = []uint64{self, 2, 3}
+	r.localLeader = 2
+	r.router.ReceiveCall(neighbour, &wire.Call{Id: 5, Caller: 1000, Group: shard, Kind: wire.Call_PING, Forward: true})
+	r.localLeader = 3
+	r.clock.Advance(tick)
+	require.Equal(t, r.takePing(2, shard).call.Id, r.takePing(3, shard).call.Id)
+}
+
 func TestAHeldPingIsAnsweredOnceItsReplicaServes(t *testing.T) {
 	r := newRig(t)
 	r.holdPing()

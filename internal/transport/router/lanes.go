@@ -96,12 +96,14 @@ func (r *Router) replyToSelf(reply *wire.Reply) {
 	}
 }
 
-// sendCall changes the call's id to its shorter form, from which ReceiveCall restores it.
+// sendCall sends the call's id in its shorter form, from which ReceiveCall restores it.
 func (r *Router) sendCall(to uint64, priority mesh.Priority, call *wire.Call) {
+	id := call.Id
 	if call.Caller != 0 {
-		call.Id = (call.Id - call.Caller) / idStep
+		call.Id = (id - call.Caller) / idStep
 	}
 	r.Transport.SendTo(to, mesh.ToStripe(r.ShardMap().Stripe(call.Group)), mesh.Call, priority, call)
+	call.Id = id
 }
 
 func (r *Router) sendReply(to uint64, priority mesh.Priority, reply *wire.Reply) {
