@@ -32,16 +32,19 @@ func TestPackingChangesNothingThatAClientSees(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		plain := newCluster(t)
 		packing := newCluster(t)
+		cached := newCluster(t)
+		cached.deploy("p", packedSketch)
 		plain.deploy("p", packedSketch)
 		packing.deploy("p", packedSketch)
 		both := func(id string, req *api.Request) uint64 {
 			want := plain.submit(plain.command(id, "k1", req))
 			got := packing.submitPacked(id, req)
 			require.Equal(t, []any{api.Code_OK, want.Key}, []any{got.Code, got.Key})
-			require.GreaterOrEqual(t, got.Cost.Loaded, want.Cost.Loaded-16, "the meter counts the unpacked length")
+			require.Equal(t, got.Cost, cached.submitPacked(id, req).Cost)
+			require.GreaterOrEqual(t, got.Cost.Loaded, len(req.GetStart().GetVariables()), "the meter counts the unpacked length")
 			return want.Key
 		}
-		key := both("start", start("p", "", bulky("lines", 300+random.IntN(900))))
+		key := both("start", start("p", "", bulky("lines", 300+random.IntN(4500))))
 		for n := range 12 {
 			if random.IntN(3) == 0 {
 				packing.home(key).restart()
@@ -53,6 +56,7 @@ func TestPackingChangesNothingThatAClientSees(t *testing.T) {
 			require.True(t, proto.Equal(plain.home(key).Job(key, job, nil), got))
 			both(fmt.Sprint(n), complete(job, bulky([]string{"lines", "more"}[random.IntN(2)], random.IntN(1<<random.IntN(11)))))
 			require.True(t, proto.Equal(plain.describe(key), packing.describe(key)))
+			require.Equal(t, cached.home(key).instances.Get(key).Head, packing.home(key).instances.Get(key).Head)
 		}
 		require.True(t, proto.Equal(&api.Journal{Events: plain.journal(key, 1)}, &api.Journal{Events: packing.journal(key, 1)}))
 		packing.home(key).mustFold(key)
@@ -62,12 +66,13 @@ func TestPackingChangesNothingThatAClientSees(t *testing.T) {
 func TestAJobStaysPackedAfterALoad(t *testing.T) {
 	c := newCluster(t)
 	c.deploy("p", packedSketch)
-	doc := bulky("lines", 700)
+	doc := bulky("lines", 3000)
 	key := c.submitPacked("start", start("p", "", doc)).Key
 	c.home(key).restart()
 	job := c.home(key).Job(key, c.jobsOf(key)[0], nil)
 	require.Less(t, job.SizeVT(), len(doc)/10)
 	require.Greater(t, job.UnpackedSize(), len(doc))
+	require.Greater(t, c.submitPacked("done", complete(job.Key, nil)).Cost.Loaded, len(doc), "a load is charged for the unpacked length")
 }
 
 func TestAnInstancesLimitCountsUnpackedVariables(t *testing.T) {
