@@ -7,7 +7,7 @@ stored shipments, counting all of a node's replicas.
 **Cause.** The filters that were loaded first kept the memory, so the newest files got none. Each checkpoint's files cover all keys, so every check for an absent row then went to Pebble.
 That loads a second copy of each level's filter into the block cache. Once those do not fit either, it reads a whole filter to test one key.
 
-**The fix.** It is in `20127efd`, and came too late for the release. A filter without room is queried in its file, 1 KiB at a time. A checksum for each such page stays in memory, so damage cannot hide a row.
+**The fix.** A filter without room is queried in its file, 1 KiB at a time. A checksum for each such page stays in memory, so damage cannot hide a row.
 The deepest levels give up their memory first. The two rules were not timed apart.
 
 One one-core node had 11.8 million shipments, and was offered 3,000 a second. Smaller budgets stood in for more data. Each entry is a single run of 25 s, one after another on a shared EPYC.
@@ -24,7 +24,7 @@ CPU times drift by 30% there, so the shares of the profile say more.
 
 A larger share for filters would only move the limit. Mapping the files would save the system calls, but a read would then bypass the checksums, and a page fault would stop a node's only thread. Neither was built.
 
-**Test.** `TestMissesSeldomReachPebbleOnceFiltersOutgrowTheirBudget` in `internal/storage/store`. It is expected to fail.
+**Test.** `TestMissesSeldomReachPebbleOnceFiltersOutgrowTheirBudget` in `internal/storage/store`.
 
 **Cost.** With the fix, a look-up makes one system call for each level whose filter is paged. The checksums take a 256th of those filters' size, beyond the budget, and a store holds up to 512 more files open.
 Rows that exist are still read through Pebble and its whole filters. Expiry reads many such rows, and has not been measured on a store of this size.

@@ -134,13 +134,15 @@ func cpuMicroseconds(b *testing.B) float64 {
 
 // BenchmarkShipment wants many checkpoints: run it with -benchtime 2000000x.
 func BenchmarkShipment(b *testing.B) {
-	b.Run("hot", func(b *testing.B) { benchmarkShipments(b, 12_000, 0) })
-	b.Run("cold", func(b *testing.B) { benchmarkShipments(b, 100_000, 0) })
-	b.Run("expiring", func(b *testing.B) { benchmarkShipments(b, 12_000, 500_000) })
+	b.Run("hot", func(b *testing.B) { benchmarkShipments(b, 12_000, 0, 128<<20) })
+	b.Run("cold", func(b *testing.B) { benchmarkShipments(b, 100_000, 0, 128<<20) })
+	b.Run("expiring", func(b *testing.B) { benchmarkShipments(b, 12_000, 500_000, 128<<20) })
+	// The filters of a million shipments fill this cache's share for them.
+	b.Run("outgrown", func(b *testing.B) { benchmarkShipments(b, 12_000, 0, 8<<20) })
 }
 
-func benchmarkShipments(b *testing.B, gap, retained int) {
-	cache := NewCache(128 << 20)
+func benchmarkShipments(b *testing.B, gap, retained int, cacheBytes int64) {
+	cache := NewCache(cacheBytes)
 	defer cache.Close()
 	store, err := Open(b.TempDir(), Options{Cache: cache})
 	require.NoError(b, err)

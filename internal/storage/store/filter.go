@@ -38,10 +38,13 @@ func (p fingerprint) places() uint64 { return uint64(p) * 0x9E3779B97F4A7C15 >> 
 
 type line [lineBytes]byte
 
-func (f filter) lineOf(p fingerprint) *line {
-	number, _ := bits.Mul64(uint64(p), uint64(len(f)/lineBytes))
-	return (*line)(f[number*lineBytes:])
+// lineAt returns where the key's line begins in a filter of that size.
+func (p fingerprint) lineAt(filterBytes int) int {
+	number, _ := bits.Mul64(uint64(p), uint64(filterBytes/lineBytes))
+	return int(number) * lineBytes
 }
+
+func (f filter) lineOf(p fingerprint) *line { return (*line)(f[p.lineAt(len(f)):]) }
 
 func (l *line) add(p fingerprint) {
 	for word, places := 0, p.places(); word < lineBytes; word, places = word+8, places>>6 {
@@ -91,34 +94,34 @@ func (w *filterWriter) Finish(dst []byte) []byte {
 	return dst
 }
 
-// readFilter returns a copy of a sorted file's filter, which has passed its checksum.
-func readFilter(fs vfs.FS, path string) (f filter, err error) {
+// readFilter returns a copy of a sorted file's filter, which has passed its checksum, and its place in the file.
+func readFilter(fs vfs.FS, path string) (f filter, offset int64, err error) {
 	file, err := fs.Open(path)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	readable, err := sstable.NewSimpleReadable(file)
 	if err != nil {
-		return nil, errors.Join(err, file.Close())
+		return nil, 0, errors.Join(err, file.Close())
 	}
 	reader, err := sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{})
 	if err != nil {
-		return nil, errors.Join(err, readable.Close())
+		return nil, 0, errors.Join(err, readable.Close())
 	}
 	defer func() { err = errors.Join(err, reader.Close()) }()
 	layout, err := reader.Layout()
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	place, ok := layout.FilterByName("fullfilter." + filterPolicy{}.Name())
 	if !ok {
-		return nil, fmt.Errorf("%s has no filter", path)
+		return nil, 0, fmt.Errorf("%s has no filter", path)
 	}
 	stored, err := reader.BlockReader().Read(context.Background(), block.NoReadEnv, nil, place, blockkind.Filter,
 		func(*block.Metadata, []byte) error { return nil })
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	defer stored.Release()
-	return slices.Clone(stored.BlockData()), nil
+	return slices.Clone(stored.BlockData()), int64(place.Offset), nil
 }
