@@ -165,7 +165,7 @@ func (r *run) repeatMessages(before processTotals, forCustoms, onTimers span) {
 			return max(excess(forCustoms.count+onTimers.count, shipments.Started-unbooked), excess(unbooked, before.At[bookCarrier]))
 		})
 	})
-	if booked[shipmentProcess].At[onHold] < onTimers.count {
+	if booked[shipmentProcess].onTimers() < onTimers.count {
 		r.clearResidents(r.shareOf(onTimers, 1))
 	}
 }
@@ -179,7 +179,7 @@ func (r *run) awaitLoaded(before totals, spans []span) totals {
 	after := r.awaitTotals("the loaded instances", func(t totals) int {
 		shipments := t[shipmentProcess]
 		return max(
-			excess(shipments.At[bookCarrier], before[shipmentProcess].At[bookCarrier])+excess(loading[parked], shipments.At[onHold]),
+			excess(shipments.At[bookCarrier], before[shipmentProcess].At[bookCarrier])+excess(loading[parked], shipments.onTimers()),
 			excess(loading[waiting]+loading[stranded], shipments.At[awaitCustoms]+shipments.Completed),
 			excess(loading[stored], t[stormProcess].Started))
 	})

@@ -18,6 +18,9 @@ type processTotals struct {
 	At map[string]int
 }
 
+// onTimers includes the residents of a season whose first timer has fired.
+func (t processTotals) onTimers() int { return t.At[onHold] + t.At[returnWindow] }
+
 func (d *restEndpoint) totals(ctx context.Context) (totals, error) {
 	var reply struct {
 		Definitions []struct {
