@@ -1,19 +1,12 @@
 package store
 
 import (
-	"context"
 	"encoding/binary"
-	"errors"
-	"fmt"
 	"math/bits"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/sstable/block"
-	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // A filter is a Bloom filter of a file's keys. A key sets one bit in each of the eight words of one
@@ -52,9 +45,6 @@ func (l *line) add(p fingerprint) {
 	}
 }
 
-// maxLines is more than there are levels and sublevels before starts are refused.
-const maxLines = 2 * MaxSublevels
-
 // has reports whether the line may have a key. It tests four words before it branches, since
 // few lines pass that test and the processor can predict it.
 func (l *line) has(p fingerprint) bool {
@@ -92,36 +82,4 @@ func (w *filterWriter) Finish(dst []byte) []byte {
 	}
 	w.prints = w.prints[:0]
 	return dst
-}
-
-// readFilter returns a copy of a sorted file's filter, which has passed its checksum, and its place in the file.
-func readFilter(fs vfs.FS, path string) (f filter, offset int64, err error) {
-	file, err := fs.Open(path)
-	if err != nil {
-		return nil, 0, err
-	}
-	readable, err := sstable.NewSimpleReadable(file)
-	if err != nil {
-		return nil, 0, errors.Join(err, file.Close())
-	}
-	reader, err := sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{})
-	if err != nil {
-		return nil, 0, errors.Join(err, readable.Close())
-	}
-	defer func() { err = errors.Join(err, reader.Close()) }()
-	layout, err := reader.Layout()
-	if err != nil {
-		return nil, 0, err
-	}
-	place, ok := layout.FilterByName("fullfilter." + filterPolicy{}.Name())
-	if !ok {
-		return nil, 0, fmt.Errorf("%s has no filter", path)
-	}
-	stored, err := reader.BlockReader().Read(context.Background(), block.NoReadEnv, nil, place, blockkind.Filter,
-		func(*block.Metadata, []byte) error { return nil })
-	if err != nil {
-		return nil, 0, err
-	}
-	defer stored.Release()
-	return slices.Clone(stored.BlockData()), int64(place.Offset), nil
 }

@@ -12,7 +12,8 @@ const (
 	// leastScanReads is how many reads must each begin near where the last one ended, before they pass for a scan.
 	leastScanReads = 5
 	// maxScanGap is how near, and covers a block. Reading that too costs a disk less than another request would.
-	maxScanGap = 10 << 10
+	maxScanGap    = 10 << 10
+	prefetchBytes = 256 << 10
 	// watchedSeries is more than the readers that a file has at one time.
 	watchedSeries = 16
 )
@@ -53,6 +54,8 @@ type scanWatchingFile struct {
 type readSeries struct {
 	end   int64
 	reads int
+	// prefetched is where the last prefetch of readAhead ends.
+	prefetched int64
 }
 
 // continuedBy returns the series that a read at an offset would belong to, or nil.
@@ -70,13 +73,28 @@ func (f *scanWatchingFile) ReadAt(p []byte, offset int64) (int, error) {
 	s := f.continuedBy(offset)
 	if s == nil {
 		s = &f.series[f.oldest]
-		s.reads = 0
+		*s = readSeries{}
 		f.oldest = (f.oldest + 1) % watchedSeries
 	}
 	s.end = offset + int64(len(p))
 	s.reads++
 	f.mu.Unlock()
 	return f.File.ReadAt(p, offset)
+}
+
+// readAhead is ReadAt for point reads, which Pebble does not see.
+func (f *scanWatchingFile) readAhead(p []byte, offset int64) (int, error) {
+	f.mu.Lock()
+	s := f.continuedBy(offset)
+	isDue := s != nil && s.reads+1 >= leastScanReads && s.prefetched < offset+int64(len(p))
+	if isDue {
+		s.prefetched = offset + prefetchBytes
+	}
+	f.mu.Unlock()
+	if isDue {
+		_ = f.File.Prefetch(offset, prefetchBytes) // It is only a hint.
+	}
+	return f.ReadAt(p, offset)
 }
 
 // Prefetch is called just before the read at offset.

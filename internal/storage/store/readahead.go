@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// ownKeptBytes is the memory for kept rows of a store that shares no Cache.
-	ownKeptBytes = 4 << 20
 	// keptRowBytes is what a kept row takes beside its key and its value.
 	keptRowBytes = 100
 	// A row that nobody has written is dropped after one to two times keptCalls calls of Idle.
@@ -39,17 +37,6 @@ type keptRows struct {
 type keptRow struct {
 	value []byte
 	read  uint64
-}
-
-func newKeptRows(cache *Cache) *keptRows {
-	k := &keptRows{places: map[string]keptRow{}}
-	if cache != nil {
-		k.budget = &cache.keptBudget
-	} else {
-		k.budget = new(atomic.Int64)
-		k.budget.Store(ownKeptBytes)
-	}
-	return k
 }
 
 func (k *keptRows) find(key []byte) (row keptRow, found bool) {
@@ -176,28 +163,19 @@ func (s *Store) ReadAhead(keys [][]byte) func() {
 	if len(cold) == 0 {
 		return nil
 	}
-	d := s.disk
+	files := s.files
+	levels := make([][]sublevel, len(cold))
+	for i, key := range cold {
+		levels[i] = files.sublevels(key[0])
+	}
 	kept := s.kept
 	read := kept.reserve(cold)
 	return func() {
-		// A damaged block is left for Get or the scrub to report.
-		_ = d.use(func() error {
-			it, err := d.db.NewIter(tableBounds(cold[0][0]))
-			if err != nil {
-				return nil
-			}
+		_ = files.disk.use(func() error {
 			for i, key := range cold {
-				if i > 0 && key[0] != cold[i-1][0] {
-					it.SetOptions(tableBounds(key[0]))
-				}
-				if !it.SeekPrefixGE(key) {
-					continue
-				}
-				if value, err := it.ValueAndErr(); err == nil {
-					kept.fill(key, value, read)
-				}
+				// A damaged block is left for Get or the scrub to report.
+				_, _ = files.read(levels[i], key, func(value []byte) { kept.fill(key, value, read) })
 			}
-			_ = it.Close()
 			return nil
 		})
 	}

@@ -42,8 +42,19 @@ func (d *disk) summarize(tables []byte, pace func()) (summaries []summary) {
 	return summaries
 }
 
+// mayHave is false only if a summary shows that the disk has no row for key.
+func (s *fileSet) mayHave(key []byte) bool {
+	s.asked[key[0]]++
+	summary := s.summaries[key[0]]
+	if summary == nil {
+		return true
+	}
+	p := fingerprintOf(key)
+	return summary.lineOf(p).has(p)
+}
+
 // takeMuchAsked returns the tables that are worth summarizing, and begins to count anew.
-func (s *filterCache) takeMuchAsked() (tables []byte) {
+func (s *fileSet) takeMuchAsked() (tables []byte) {
 	for table, asked := range &s.asked {
 		if asked >= manyMisses {
 			tables = append(tables, byte(table))
@@ -54,7 +65,7 @@ func (s *filterCache) takeMuchAsked() (tables []byte) {
 }
 
 // checkpointed says that the disk has other rows now.
-func (s *filterCache) checkpointed(summaries []summary) {
+func (s *fileSet) checkpointed(summaries []summary) {
 	s.expire()
 	clear(s.summaries[:])
 	for _, one := range summaries {

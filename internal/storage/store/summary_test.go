@@ -38,7 +38,7 @@ func TestNoRowIsHiddenByASummaryOrByAnEarlierRead(t *testing.T) {
 		for range rng.IntN(2) {
 			s.Idle()
 		}
-		if s.filters.summaries[plain] != nil {
+		if s.files.summaries[plain] != nil {
 			summarized++
 		}
 	}
@@ -52,5 +52,5 @@ func TestALargeTableGetsNoSummary(t *testing.T) {
 		s.Insert(numbered(plain, n), noise(2*summarizedBytes/manyMisses))
 	}
 	checkpoint(t, s)
-	require.Nil(t, s.filters.summaries[plain])
+	require.Nil(t, s.files.summaries[plain])
 }

@@ -25,13 +25,12 @@ func interleaved(t *testing.T, s *Store, checkpoints int) {
 	}
 }
 
-// readAll checks the rows and those between, and returns for how many of the latter Pebble was asked.
+// readAll checks the rows and those between, and returns for how many of the latter a file was searched.
 func readAll(t *testing.T, s *Store) (asked int) {
 	for i := range filteredRows {
-		if s.filters.mayHave(numbered(plain, 2*i+1)) {
-			asked++
-		}
+		before := s.DiskReads()
 		require.Nil(t, s.Get(numbered(plain, 2*i+1)))
+		asked += s.DiskReads() - before
 		require.NotNil(t, s.Get(numbered(plain, 2*i)))
 	}
 	return asked
@@ -49,8 +48,8 @@ func TestRowsThatAreFoundTakeNoRoomForFilters(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := open(t, vfs.NewMem())
 		interleaved(t, s, 2)
-		require.NotNil(t, s.Get(numbered(plain, 100)))
-		require.EqualValues(t, ownFilterBytes, s.filters.budget.Load())
+		require.NotNil(t, s.Get(numbered(plain, 102)))
+		require.EqualValues(t, ownCacheBytes/2, s.files.cache.filterBudget.Load())
 	})
 }
 
@@ -58,7 +57,7 @@ func TestTheFilterCacheFollowsACompaction(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := open(t, vfs.NewMem())
 		interleaved(t, s, 2)
-		require.NoError(t, s.filters.list())
+		require.NoError(t, s.files.list())
 		require.NoError(t, s.disk.db.Compact(t.Context(), []byte{plain}, []byte{plain + 1}, false))
 		synctest.Wait()
 		require.Less(t, readAll(t, s), filteredRows/100)
@@ -83,15 +82,15 @@ func TestFiltersKeepToTheirBudgetAndGiveItBack(t *testing.T) {
 func TestMissesSeldomReachPebbleOnceFiltersOutgrowTheirBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := open(t, vfs.NewMem())
-		s.filters.budget.Store(1)
+		s.files.cache.filterBudget.Store(1)
 		interleaved(t, s, 4)
 		require.Less(t, readAll(t, s), filteredRows/100)
-		require.Len(t, s.filters.opened, 4)
+		require.Len(t, s.files.opened, 4)
 
 		require.NoError(t, s.disk.db.Compact(t.Context(), []byte{plain}, []byte{plain + 1}, false))
 		s.Idle()
 		synctest.Wait()
-		require.Empty(t, s.filters.opened)
+		require.Empty(t, s.files.opened)
 		require.Less(t, readAll(t, s), filteredRows/100, "after the files were replaced")
 	})
 }
@@ -99,17 +98,16 @@ func TestMissesSeldomReachPebbleOnceFiltersOutgrowTheirBudget(t *testing.T) {
 func TestTheDeepestFiltersMakeRoomForNewOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := open(t, vfs.NewMem())
-		s.filters.budget.Store(3 * filteredRows)
+		s.files.cache.filterBudget.Store(3 * filteredRows)
 		interleaved(t, s, 1)
 		readAll(t, s)
 		interleaved(t, s, 2)
 		readAll(t, s)
-		files := slices.Concat(s.filters.sublevels(plain)...)
+		files := slices.Concat(s.files.sublevels(plain)...)
 		require.Len(t, files, 3)
 		for _, f := range files {
-			require.Equal(t, f.level > 0, f.paged != nil, "level %d", f.level)
+			require.Equal(t, f.level > 0, f.filter.Load().sums != nil, "level %d", f.level)
 		}
-		require.Len(t, s.filters.opened, 1)
 	})
 }
 
@@ -117,13 +115,15 @@ func TestAFilterThatIsDamagedAfterItWasPagedHidesNoRow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fs := vfs.NewMem()
 		s := open(t, fs)
-		s.filters.budget.Store(0)
+		s.files.cache.filterBudget.Store(0)
 		interleaved(t, s, 1)
 		readAll(t, s)
-		f := s.filters.files[0]
-		clear(fileBytes(t, fs, f.name)[f.offset:][:f.paged.bytes])
+		f := s.files.files[0]
+		paged := f.filter.Load()
+		clear(fileBytes(t, fs, fs.PathBase(f.path))[paged.offset:][:paged.bytes])
+		s.Idle()
 		for i := range filteredRows {
-			require.True(t, s.filters.mayHave(numbered(plain, 2*i)))
+			require.NotNil(t, s.Get(numbered(plain, 2*i)))
 		}
 	})
 }

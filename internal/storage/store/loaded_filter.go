@@ -1,0 +1,92 @@
+package store
+
+import (
+	"hash/crc32"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// filterPageBytes is how much of a filter one checksum covers. So the checksums take a 256th of the filter's size.
+const filterPageBytes = 16 * lineBytes
+
+type filterPage [filterPageBytes]byte
+
+// A loadedFilter is a file's filter, in memory or paged. It never changes.
+//
+// A filter is loaded only after a read of its file has found nothing. So a restart loads none, and neither does a file whose
+// rows are always found.
+//
+// One for which there is no memory is paged: it is queried in its file, a page at a time, which the operating system mostly
+// has in its cache. The file has one checksum for the whole filter, so those of the pages are made from a copy that has passed it.
+type loadedFilter struct {
+	// whole is nil if it is paged, or if the file has none that can be used. The latter has no sums either.
+	whole  filter
+	offset int64
+	bytes  int
+	sums   []uint32
+}
+
+// mayHave is true also if a page cannot be read or is damaged.
+func (l *loadedFilter) mayHave(s *fileSet, f *sortedFile, key fingerprint, buffer *filterPage) bool {
+	if l.whole != nil {
+		return l.whole.lineOf(key).has(key)
+	}
+	if l.sums == nil {
+		return true
+	}
+	at := key.lineAt(l.bytes)
+	number := at / filterPageBytes
+	start := number * filterPageBytes
+	page := buffer[:min(filterPageBytes, l.bytes-start)]
+	if s.readAt(f, page, l.offset+int64(start)) != nil || crc32.Checksum(page, castagnoli) != l.sums[number] {
+		return true
+	}
+	return (*line)(page[at-start:]).has(key)
+}
+
+func (l *loadedFilter) paged() *loadedFilter {
+	p := &loadedFilter{offset: l.offset, bytes: len(l.whole), sums: make([]uint32, 0, len(l.whole)/filterPageBytes+1)}
+	for page := range slices.Chunk(l.whole, filterPageBytes) {
+		p.sums = append(p.sums, crc32.Checksum(page, castagnoli))
+	}
+	return p
+}
+
+// loadFilter leaves damage for the scrub to find, since the file's rows can be read without its filter.
+func (s *fileSet) loadFilter(r *pointReader, f *sortedFile, l *fileLayout) {
+	loaded := &loadedFilter{offset: int64(l.filter.Offset)}
+	if l.filter.Length >= lineBytes {
+		stored, err := r.readBlock(s, f, l, l.filter)
+		if err == nil {
+			loaded.whole = slices.Clone(stored)
+		} else if !pebble.IsCorruptionError(err) {
+			return
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f.listed && f.filter.CompareAndSwap(nil, loaded) {
+		s.cache.filterBudget.Add(-int64(len(loaded.whole)))
+		s.keepToBudget()
+	}
+}
+
+// keepToBudget pages the filters of the deepest levels, until the others fit. Each look-up queries one filter of each level,
+// and the deepest levels are the largest, so that frees the most memory for the fewest reads. It needs mu.
+func (s *fileSet) keepToBudget() {
+	for s.cache.filterBudget.Load() < 0 {
+		var deepest *sortedFile
+		for _, f := range s.files {
+			if loaded := f.filter.Load(); loaded != nil && loaded.whole != nil && (deepest == nil || f.level > deepest.level) {
+				deepest = f.sortedFile
+			}
+		}
+		if deepest == nil {
+			return
+		}
+		loaded := deepest.filter.Load()
+		s.cache.filterBudget.Add(int64(len(loaded.whole)))
+		deepest.filter.Store(loaded.paged())
+	}
+}
