@@ -3,6 +3,8 @@ package instances
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/shard/rows"
@@ -18,11 +20,14 @@ import (
 // other changes of its row keep their places, which cursors name. A row that has only gaps is deleted.
 //
 // So a first sweep goes through the rows in order. Where it leaves any, it schedules another for those rows, and so on.
+// Each change costs the look-up of an instance, so a sweep passes over the rows of which a sample shows that most must stay.
 
 const (
 	// minChangeLife is the least time that a change is kept, however short the retention.
 	minChangeLife = int64(time.Minute / time.Millisecond)
 	trimEvery     = 10 * state.Second
+	// sampledRows give one change each, from a range that has at least as many rows.
+	sampledRows = 16
 )
 
 func (cl *ChangeLog) lifetime() int64 { return max(cl.Meta.Settings.Retention, minChangeLife) }
@@ -70,7 +75,14 @@ func oldRows(after, through uint64, pause int64) []byte {
 // trimSome trims the first rows of a range, and returns the last of them. What is left of them is swept again after a pause.
 func (cl *ChangeLog) trimSome(after, through uint64, pause int64) (reached uint64, visited int) {
 	var firstLeft, lastLeft uint64
-	isKept := map[uint64]bool{}
+	isKept := cl.lookUpOnce()
+	if end := min(through, after+state.RowsPerItem); cl.isMostlyKept(after, end, isKept) {
+		if after < cl.Meta.TrimmedChange {
+			cl.Sweeps.At(cl.Meta.Now+pause, state.SweepOldChanges, oldRows(after, end, pause))
+			return end, sampledRows
+		}
+		isKept = nil // The first sweep has tombstones to delete.
+	}
 	for reached = after; reached < through && reached-after < state.RowsPerItem && (reached == after || !cl.Meter.Exhausted()); {
 		reached++
 		if cl.trimRow(reached, isKept) {
@@ -86,8 +98,44 @@ func (cl *ChangeLog) trimSome(after, through uint64, pause int64) (reached uint6
 	return reached, int(reached - after)
 }
 
-// trimRow drops the changes of the instances that are gone, and reports whether any are left. isKept remembers its look-ups.
-func (cl *ChangeLog) trimRow(number uint64, isKept map[uint64]bool) (hasAny bool) {
+// lookUpOnce returns a function that reports whether an instance is kept, and remembers its answers.
+func (cl *ChangeLog) lookUpOnce() func(instance uint64) bool {
+	known := map[uint64]bool{}
+	return func(instance uint64) bool {
+		isKept, found := known[instance]
+		if !found {
+			isKept = isStored(cl.Rows, instance)
+			known[instance] = isKept
+		}
+		return isKept
+	}
+}
+
+// isMostlyKept goes by a sample of the changes in a range of rows, which differs from one sweep to the next.
+func (cl *ChangeLog) isMostlyKept(after, through uint64, isKept func(uint64) bool) bool {
+	if through-after < sampledRows {
+		return false
+	}
+	draw := rand.NewPCG(after, uint64(cl.Meta.Now))
+	lead := 0
+	for n := 0; n < sampledRows && !cl.Meter.Exhausted(); n++ {
+		changes := cl.AppendChanges(nil, after+1+draw.Uint64()%(through-after))
+		changes = slices.DeleteFunc(changes, func(c Change) bool { return c.Instance == 0 })
+		if len(changes) == 0 {
+			continue
+		}
+		if c := changes[draw.Uint64()%uint64(len(changes))]; c.Version > 0 && isKept(c.Instance) {
+			lead++
+		} else {
+			lead--
+		}
+	}
+	return lead > 0
+}
+
+// trimRow drops the changes of the instances that are gone, and reports whether any are left.
+// Without isKept, it changes only a row that has an erasure, and drops only deletions.
+func (cl *ChangeLog) trimRow(number uint64, isKept func(uint64) bool) (hasAny bool) {
 	row := cl.Rows.Get(changeKey(number))
 	if row == nil {
 		return false
@@ -95,14 +143,15 @@ func (cl *ChangeLog) trimRow(number uint64, isKept map[uint64]bool) (hasAny bool
 	row = bytes.Clone(row)
 	var left []byte
 	gap := uint64(0)
-	for _, c := range appendDecoded(nil, row) {
-		if _, known := isKept[c.Instance]; !known && c.Version > 0 {
-			isKept[c.Instance] = isStored(cl.Rows, c.Instance)
-		}
+	changes := appendDecoded(nil, row)
+	if isKept == nil && !slices.ContainsFunc(changes, func(c Change) bool { return c.Erased }) {
+		return true
+	}
+	for _, c := range changes {
 		if c.Erased {
 			cl.Rows.Delete(tombstoneKey(c.Instance))
 		}
-		if !isKept[c.Instance] {
+		if c.Version == 0 || isKept != nil && !isKept(c.Instance) {
 			gap++
 			continue
 		}
