@@ -21,6 +21,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/security/certs"
 	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/shardhost"
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 	"github.com/millrace-io/millrace/internal/transport/router"
 	"github.com/millrace-io/millrace/internal/transport/tcp"
@@ -104,7 +105,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.processes(c.engine.Counters.Totals(h.Replicas))
 	s.tally(c.engine.Counters.Tally())
 	for _, r := range h.Replicas {
-		s.with("group", strconv.FormatUint(r.Group, 10)).replica(r, c.engine.Counters.ViewLag(r.Group))
+		s.with("group", strconv.FormatUint(r.Group, 10)).replica(r, &c.engine.Counters)
 	}
 }
 
@@ -182,7 +183,7 @@ func (s scrape) link(l mesh.Link) {
 	s.counter("link_round_trip_seconds_total", "Their time in the network and in the two nodes' queues.", l.RoundTripTime.Seconds())
 }
 
-func (s scrape) replica(r replica.Status, viewLag uint64) {
+func (s scrape) replica(r replica.Status, counters *shardhost.Counters) {
 	s.gauge("replica_leading", "Whether this replica leads its group.", oneIf(r.Leading))
 	s.gauge("replica_scrubbed", "Whether all of this replica's files have been scrubbed since the node started.", oneIf(r.Scrubbed))
 	s.gauge("replica_waiting", "Whether this replica must hear from other nodes before it trusts its disk.", oneIf(r.Wait.Reason != ""))
@@ -196,7 +197,8 @@ func (s scrape) replica(r replica.Status, viewLag uint64) {
 	s.gauge("replica_applied_index", "The last entry applied.", float64(r.Applied))
 	s.counter("replica_write_set_entries_total", "Entries for which a follower wrote its leader's write set instead of running their commands.", float64(r.WriteSetEntries))
 	s.gauge("replica_delay_seconds", "How long the oldest unapplied entry has waited. Followers wait for write sets, so 0.2 s is normal for them.", r.Delay.Seconds())
-	s.gauge("replica_view_lag_changes", "Commits that this replica's view has yet to take in.", float64(viewLag))
+	s.gauge("replica_view_lag_changes", "Commits that this replica's view has yet to take in.", float64(counters.ViewLag(r.Group)))
+	s.gauge("replica_expiry_lag_seconds", "For how long a leader's oldest data has been due for deletion. Expiry gives way to requests until the disk is low.", counters.ExpiryLag(r.Group).Seconds())
 	s.gauge("replica_timer_lateness_seconds", "How far a leader's timers, and the steps that were postponed or paused, are behind.", oneIf(r.Leading)*r.Lateness.Seconds())
 	s.gauge("replica_time_ahead_seconds", "How far the time in the log is ahead of the clocks or of the cluster's time, if that is over 5 s. New timers, or all writes, wait as long.", r.TimeAhead.Seconds())
 	s.gauge("replica_disk_bytes", "Size of the replica's store.", float64(r.Store.DiskBytes))

@@ -128,7 +128,7 @@ func (r *replica) outbox() (envelopes []*record.Envelope) {
 var tableNames = map[byte]string{
 	rows.TableStart: "start", rows.TableMailbox: "mailbox", rows.TableMessageID: "message-id", rows.TableSignalID: "signal-id",
 	rows.TableInterest: "interest", rows.TableSeenSignal: "seen-signal", rows.TableAlias: "alias", rows.TableBroadcast: "broadcast",
-	rows.TableMessage: "message", rows.TableInstance: "instance", rows.TableChange: "change", rows.TableSweep: "sweep", rows.TableAnnex: "annex",
+	rows.TableMessage: "message", rows.TableInstance: "instance", rows.TableChange: "change", rows.TableSweep: "sweep", rows.TableTask: "sweep", rows.TableAnnex: "annex",
 	rows.TableBuffered: "buffered", rows.TableMessageSubscription: "message-subscription", rows.TableDirectory: "directory", rows.TableFanout: "fan-out",
 	rows.TableSignalSubscription: "subscription", rows.TableTimer: "timer", rows.TableBooking: "booking", rows.TableJob: "job", rows.TableOutbox: "outbox",
 	rows.TableFanoutHold: "fan-out-hold", rows.TableRetained: "retained", rows.TableCall: "call", rows.TableLastTaken: "last-taken", rows.TableStays: "stays", rows.TableKeptID: "kept-id",

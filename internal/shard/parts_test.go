@@ -24,7 +24,7 @@ func newState(t *testing.T) *state.State {
 	return &state.State{
 		Rows:  &rows.Store{Unmetered: stored, Meter: meter},
 		Meter: meter,
-		Meta:  &record.Meta{Settings: &record.Settings{}, SweepFloor: Never},
+		Meta:  &record.Meta{Settings: &record.Settings{}, SweepFloor: Never, TaskFloor: Never},
 	}
 }
 
@@ -42,9 +42,9 @@ func TestSweepItemsOfOneSecondShareARowAndAreNotDueEarly(t *testing.T) {
 	require.Equal(t, 2, countRows(s, rows.TableSweep))
 
 	s.Meta.Passed = 1999
-	require.Empty(t, sweeps.TakeDue(10))
+	require.Empty(t, sweeps.TakeDue(rows.TableSweep, 10))
 	s.Meta.Passed = 2000
-	require.Len(t, sweeps.TakeDue(10), 1)
+	require.Len(t, sweeps.TakeDue(rows.TableSweep, 10), 1)
 	require.EqualValues(t, 6000, s.Meta.SweepFloor)
 }
 

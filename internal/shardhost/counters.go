@@ -25,6 +25,8 @@ type Counters struct {
 	totals map[uint64]map[string]view.Total
 	// lossesReported has a version for each shard that is led here, and has done its part after an accepted loss.
 	lossesReported sync.Map
+	// expiryLags has a duration for each shard that is led here, and whose expiry is behind.
+	expiryLags sync.Map
 	// lateUntil is when the last report of late timers lapses.
 	lateUntil atomic.Int64
 }
@@ -74,6 +76,21 @@ func (c *Counters) ViewLag(shard uint64) uint64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.viewLags[shard]
+}
+
+func (c *Counters) setExpiryLag(shard uint64, lag time.Duration) {
+	if lag == 0 {
+		c.expiryLags.Delete(shard)
+	} else {
+		c.expiryLags.Store(shard, lag)
+	}
+}
+
+// ExpiryLag returns for how long the oldest data of a shard that is led here has been due for deletion.
+func (c *Counters) ExpiryLag(shard uint64) time.Duration {
+	stored, _ := c.expiryLags.Load(shard)
+	lag, _ := stored.(time.Duration)
+	return lag
 }
 
 func (c *Counters) setQueues(shard uint64, report []*api.JobQueue) {

@@ -62,7 +62,7 @@ func newWriteThrottle() writeThrottle {
 
 func (t *trial) isExempt(id flow.ID) bool {
 	_, known := t.light[id]
-	return known || id == flow.Deliveries || id == sweepFlow
+	return known || id == flow.Deliveries || id == taskFlow || id == expiryFlow
 }
 
 // admit is writeThrottle.admit for a flow that is not known to be heavy.

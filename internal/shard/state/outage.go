@@ -16,7 +16,7 @@ const forgettingSweeps = string(SweepJournal) + string(SweepIDs) + string(SweepM
 
 // BeginTerm is given the time of the entry before the term's first.
 func (s *State) BeginTerm(previous int64) {
-	if silence := s.Meta.Now - previous; silence > shortestOutage && s.Meta.SweepFloor <= s.Meta.Passed {
+	if silence := s.Meta.Now - previous; silence > shortestOutage && min(s.Meta.SweepFloor, s.Meta.TaskFloor) <= s.Meta.Passed {
 		s.Meta.ForgetsAfter = max(s.Meta.ForgetsAfter, s.Meta.Now+min(silence, s.IdLife()))
 		s.Meta.OutageSerial = s.Meta.Serial
 	}
