@@ -9,6 +9,7 @@ import (
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/shard"
 	"github.com/millrace-io/millrace/internal/view"
 	"github.com/millrace-io/millrace/internal/view/search"
 )
@@ -25,6 +26,7 @@ const (
 	costOfReplyByte = 5 * time.Nanosecond
 	// costOfReplyEvent is what they will spend on each event of a journal beyond the first fewEvents, however small it is.
 	costOfReplyEvent, fewEvents = 5 * time.Microsecond, 100
+	maxFetchingReads            = 256
 	// maxReplyBytes lets an answer fit a gRPC message of 16 MiB with what is packed beside it.
 	maxReplyBytes = 14 << 20
 )
@@ -57,6 +59,8 @@ var (
 type readScheduler struct {
 	*leaderState
 	small, large *fair.Queue
+	// fetching counts the reads that wait for the disk on other loops.
+	fetching int
 	// minGeneration is the oldest of the statistics that this leader may show, or zero before its first read of them.
 	minGeneration uint64
 }
@@ -70,9 +74,44 @@ func (r *readScheduler) end() {
 	r.large.Close()
 }
 
-// askEncoded is ask for the body of a call. The commonest read, that of a small instance's view, is usually answered at once.
+// askEncoded is ask for the body of a call.
 func (r *readScheduler) askEncoded(body []byte, reply replica.Reply) {
 	req, err := api.DecodeRequest(body)
+	if err != nil {
+		sendAnswer(reply, api.Failure(api.Code_INVALID_ARGUMENT, "unreadable query"))
+	} else if !r.fetchesFirst(req, reply) {
+		r.askAtOnce(req, reply)
+	}
+}
+
+// fetchesFirst reports whether a read has to wait while another loop gets its instance from the disk.
+func (r *readScheduler) fetchesFirst(req *api.Request, reply replica.Reply) bool {
+	rows := r.env.Store()
+	if !rows.WaitsForDisk() || !rows.CanKeep() || r.fetching == maxFetchingReads {
+		return false
+	}
+	row := shard.InstanceRowOf(req)
+	if row == nil || !rows.Expect(row) {
+		return false
+	}
+	keys := [][]byte{row}
+	isFetching := r.env.ReadAheadHere(keys, func() {
+		r.fetching--
+		if r.ended {
+			reply(replyToDropped(fair.Closed))
+		} else {
+			r.askAtOnce(req, reply)
+		}
+		r.loop.Post(func() { rows.Release(keys) })
+	})
+	if isFetching {
+		r.fetching++
+	}
+	return isFetching
+}
+
+// askAtOnce usually answers the commonest read, that of a small instance's view, without queueing it.
+func (r *readScheduler) askAtOnce(req *api.Request, reply replica.Reply) {
 	viewAtOnce := func() (time.Duration, bool) {
 		if !r.shard.IsSmallRead(req) {
 			return 0, false
@@ -86,9 +125,7 @@ func (r *readScheduler) askEncoded(body []byte, reply replica.Reply) {
 		}
 		return sendAnswer(reply, response), true
 	}
-	if err != nil {
-		sendAnswer(reply, api.Failure(api.Code_INVALID_ARGUMENT, "unreadable query"))
-	} else if req.GetGetView() == nil || !r.small.TryNow(viewAtOnce) {
+	if req.GetGetView() == nil || !r.small.TryNow(viewAtOnce) {
 		r.ask(req, reply)
 	}
 }

@@ -23,3 +23,17 @@ func WriteAtAndSync(f vfs.File, p []byte, offset int64) error {
 	}
 	return f.SyncData()
 }
+
+// A CachedReader is a file that knows what the page cache has of it.
+type CachedReader interface {
+	ReadCached(p []byte, offset int64) int
+}
+
+// ReadCached returns how much of a buffer it could fill without waiting for the disk. A file that cannot tell is read as usual.
+func ReadCached(f vfs.File, p []byte, offset int64) int {
+	if f, ok := f.(CachedReader); ok {
+		return f.ReadCached(p, offset)
+	}
+	n, _ := f.ReadAt(p, offset) // The caller reads the rest again.
+	return n
+}

@@ -28,7 +28,7 @@ type loadedFilter struct {
 }
 
 // mayHave is true also if a page cannot be read or is damaged.
-func (l *loadedFilter) mayHave(s *fileSet, f *sortedFile, key fingerprint, buffer *filterPage) bool {
+func (l *loadedFilter) mayHave(s *fileSet, r *pointReader, f *sortedFile, key fingerprint) bool {
 	if l.whole != nil {
 		return l.whole.lineOf(key).has(key)
 	}
@@ -38,8 +38,8 @@ func (l *loadedFilter) mayHave(s *fileSet, f *sortedFile, key fingerprint, buffe
 	at := key.lineAt(l.bytes)
 	number := at / filterPageBytes
 	start := number * filterPageBytes
-	page := buffer[:min(filterPageBytes, l.bytes-start)]
-	if s.readAt(f, page, l.offset+int64(start)) != nil || crc32.Checksum(page, castagnoli) != l.sums[number] {
+	page := r.page[:min(filterPageBytes, l.bytes-start)]
+	if s.readAt(r, f, page, l.offset+int64(start)) != nil || crc32.Checksum(page, castagnoli) != l.sums[number] {
 		return true
 	}
 	return (*line)(page[at-start:]).has(key)

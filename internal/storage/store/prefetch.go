@@ -54,7 +54,7 @@ type scanWatchingFile struct {
 type readSeries struct {
 	end   int64
 	reads int
-	// prefetched is where the last prefetch of readAhead ends.
+	// prefetched is where the last prefetch for point reads ends.
 	prefetched int64
 }
 
@@ -68,25 +68,31 @@ func (f *scanWatchingFile) continuedBy(offset int64) *readSeries {
 	return nil
 }
 
-func (f *scanWatchingFile) ReadAt(p []byte, offset int64) (int, error) {
-	f.mu.Lock()
+// follow adds a read to its series, and returns that. It needs mu.
+func (f *scanWatchingFile) follow(offset int64, length int) *readSeries {
 	s := f.continuedBy(offset)
 	if s == nil {
 		s = &f.series[f.oldest]
 		*s = readSeries{}
 		f.oldest = (f.oldest + 1) % watchedSeries
 	}
-	s.end = offset + int64(len(p))
+	s.end = offset + int64(length)
 	s.reads++
+	return s
+}
+
+func (f *scanWatchingFile) ReadAt(p []byte, offset int64) (int, error) {
+	f.mu.Lock()
+	f.follow(offset, len(p))
 	f.mu.Unlock()
 	return f.File.ReadAt(p, offset)
 }
 
-// readAhead is ReadAt for point reads, which Pebble does not see.
-func (f *scanWatchingFile) readAhead(p []byte, offset int64) (int, error) {
+// prefetchIfScanning is called just before each point read, which Pebble does not see.
+func (f *scanWatchingFile) prefetchIfScanning(offset int64, length int) {
 	f.mu.Lock()
-	s := f.continuedBy(offset)
-	isDue := s != nil && s.reads+1 >= leastScanReads && s.prefetched < offset+int64(len(p))
+	s := f.follow(offset, length)
+	isDue := s.reads >= leastScanReads && s.prefetched < s.end
 	if isDue {
 		s.prefetched = offset + prefetchBytes
 	}
@@ -94,7 +100,6 @@ func (f *scanWatchingFile) readAhead(p []byte, offset int64) (int, error) {
 	if isDue {
 		_ = f.File.Prefetch(offset, prefetchBytes) // It is only a hint.
 	}
-	return f.ReadAt(p, offset)
 }
 
 // Prefetch is called just before the read at offset.

@@ -15,6 +15,11 @@ type Update struct {
 
 // Apply makes updates, which are in the order of age and have no key twice.
 func (x *Index) Apply(updates []Update) {
+	for n := 0; n < len(updates) && x.rows.WaitsForDisk(); n++ {
+		if number := PageOf(updates[n].Key); n == 0 || number != PageOf(updates[n-1].Key) {
+			x.rows.Expect(x.key(rowPage, number))
+		}
+	}
 	for len(updates) > 0 {
 		number := PageOf(updates[0].Key)
 		n := 1
