@@ -24,15 +24,19 @@ func WriteAtAndSync(f vfs.File, p []byte, offset int64) error {
 	return f.SyncData()
 }
 
-// A CachedReader is a file that knows what the page cache has of it.
+// A CachedReader is a file that stands in for the page cache, in a test.
 type CachedReader interface {
 	ReadCached(p []byte, offset int64) int
 }
 
 // ReadCached returns how much of a buffer it could fill without waiting for the disk. A file that cannot tell is read as usual.
+// The file must stay open meanwhile.
 func ReadCached(f vfs.File, p []byte, offset int64) int {
 	if f, ok := f.(CachedReader); ok {
 		return f.ReadCached(p, offset)
+	}
+	if fd := f.Fd(); Supported && fd != vfs.InvalidFd {
+		return readCached(fd, p, offset)
 	}
 	n, _ := f.ReadAt(p, offset) // The caller reads the rest again.
 	return n

@@ -104,17 +104,17 @@ func (f *file) transfer(operation string, c call, p []byte, offset int64, atEnd 
 	}
 }
 
-// ReadCached implements CachedReader.
-func (f *file) ReadCached(p []byte, offset int64) int {
-	cached := 0
-	if offset >= 0 { // To this call, -1 is the file's own position.
-		_ = f.raw.Control(func(fd uintptr) { cached, _ = unix.Preadv2(int(fd), [][]byte{p}, offset, unix.RWF_NOWAIT) })
+func readCached(fd uintptr, p []byte, offset int64) int {
+	if offset < 0 { // To this call, -1 is the file's own position.
+		return 0
 	}
+	cached, _ := unix.Preadv2(int(fd), [][]byte{p}, offset, unix.RWF_NOWAIT)
 	return max(0, cached)
 }
 
 func (f *file) ReadAt(p []byte, offset int64) (int, error) {
-	cached := f.ReadCached(p, offset)
+	cached := 0
+	_ = f.raw.Control(func(fd uintptr) { cached = readCached(fd, p, offset) })
 	if cached == len(p) {
 		return cached, nil
 	}

@@ -9,3 +9,5 @@ const Supported = false
 
 // FS is the machine's file system.
 var FS = vfs.Default
+
+func readCached(uintptr, []byte, int64) int { return 0 }
