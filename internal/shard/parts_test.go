@@ -48,6 +48,27 @@ func TestSweepItemsOfOneSecondShareARowAndAreNotDueEarly(t *testing.T) {
 	require.EqualValues(t, 6000, s.Meta.SweepFloor)
 }
 
+func TestDeferredStartsDoNotWaitBehindExpiry(t *testing.T) {
+	s := newState(t)
+	sweeps := state.SweepQueue{State: s}
+	sweeps.At(1000, state.SweepJournal, rows.NumberValue(1))
+	s.Meta.Passed = 60_000
+	deferred := []byte{state.SweepMessageStarts, state.SweepSignalStarts, state.SweepConditionalStarts}
+	for _, kind := range deferred {
+		sweeps.Soon(kind, rows.NumberValue(1))
+	}
+	sweeps.Save()
+
+	var swept []byte
+	sweeps.RunBatch(&record.Work{Sweeps: 16, TasksOnly: true}, func(kind byte, _ []byte) int {
+		swept = append(swept, kind)
+		return 0
+	})
+	require.Equal(t, deferred, swept)
+	require.EqualValues(t, Never, s.Meta.TaskFloor)
+	require.EqualValues(t, 2000, s.Meta.SweepFloor)
+}
+
 func TestTheChangeLogIsTrimmedInBatchesAndNeverPastItsEnd(t *testing.T) {
 	s := newState(t)
 	s.Sweeps = state.SweepQueue{State: s}

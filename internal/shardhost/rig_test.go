@@ -48,7 +48,7 @@ type rig struct {
 	rowsRead int
 	supplied map[string]bool
 
-	backedUp bool
+	backedUp, lowOnDisk bool
 	// lateness is what the host has last reported.
 	lateness time.Duration
 	// uncertainty is that of the time in each entry, in milliseconds.
@@ -65,10 +65,12 @@ type rig struct {
 	answered []*record.Shortcut
 }
 
-func newRig(t *testing.T) *rig {
+func newRig(t *testing.T) *rig { return newRigOn(t, vfs.NewMem()) }
+
+func newRigOn(t *testing.T, disk vfs.FS) *rig {
 	cache := store.NewCache(64 << 20)
 	t.Cleanup(cache.Close)
-	rows, err := store.Open("shard", store.Options{FS: vfs.NewMem(), Cache: cache})
+	rows, err := store.Open("shard", store.Options{FS: disk, Cache: cache})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, rows.Close()) })
 	r := &rig{t: t, clock: new(looptest.Manual), rows: rows, latency: roundTrip, supplied: map[string]bool{}, models: map[uint64]*record.Model{}}
@@ -167,7 +169,7 @@ func (r *rig) Pace() flow.Pace                { return r.pace }
 func (r *rig) Crowded() bool                  { return r.crowded }
 func (r *rig) ReportBurst()                   { r.bursts++ }
 func (r *rig) BackedUp() bool                 { return r.backedUp }
-func (*rig) LowOnDisk() bool                  { return false }
+func (r *rig) LowOnDisk() bool                { return r.lowOnDisk }
 func (*rig) NearlyFull() bool                 { return false }
 func (r *rig) ReportLateness(d time.Duration) { r.lateness = d }
 func (*rig) CountReplies(int, int)            {}

@@ -3,9 +3,10 @@ package instances
 import (
 	"bytes"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/millrace-io/millrace/internal/shard/rows"
 	"github.com/millrace-io/millrace/internal/shard/state"
@@ -116,15 +117,15 @@ func (cl *ChangeLog) isMostlyKept(after, through uint64, isKept func(uint64) boo
 	if through-after < sampledRows {
 		return false
 	}
-	draw := rand.NewPCG(after, uint64(cl.Meta.Now))
 	lead := 0
 	for n := 0; n < sampledRows && !cl.Meter.Exhausted(); n++ {
-		changes := cl.AppendChanges(nil, after+1+draw.Uint64()%(through-after))
+		draw := xxhash.Sum64(rows.Key(nil).Number(after).Time(cl.Meta.Now).Number(uint64(n)))
+		changes := cl.AppendChanges(nil, after+1+draw%(through-after))
 		changes = slices.DeleteFunc(changes, func(c Change) bool { return c.Instance == 0 })
 		if len(changes) == 0 {
 			continue
 		}
-		if c := changes[draw.Uint64()%uint64(len(changes))]; c.Version > 0 && isKept(c.Instance) {
+		if c := changes[draw>>32%uint64(len(changes))]; c.Version > 0 && isKept(c.Instance) {
 			lead++
 		} else {
 			lead--
