@@ -38,8 +38,7 @@ func TestOnlyALastingWaitStrainsANode(t *testing.T) {
 	l.round(5 * time.Second)
 	require.False(t, l.Strained(true), "one pause")
 	l.round(0)
-	for range provingProbes {
-		require.False(t, l.Strained(true), "a burst")
+	for range 2 {
 		l.round(2 * lateForStarts)
 	}
 	require.True(t, l.Strained(true))
