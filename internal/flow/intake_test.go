@@ -12,10 +12,12 @@ type slowLoop struct {
 	Intake
 	now    time.Duration
 	queued []func()
+	held   int64
 }
 
 func newSlowLoop() *slowLoop {
-	l := &slowLoop{now: time.Minute}
+	l := &slowLoop{now: time.Minute, held: 2 * heldWhileLate}
+	l.Held = func() int64 { return l.held }
 	l.Now = func() time.Duration { return l.now }
 	l.Post = func(f func()) { l.queued = append(l.queued, f) }
 	return l
@@ -47,6 +49,9 @@ func TestOnlyALastingWaitStrainsANode(t *testing.T) {
 		l.round(2 * lateForAll)
 	}
 	require.True(t, l.Strained(false))
+	l.held = heldWhileLate
+	require.False(t, l.Strained(true), "it holds few calls")
+	l.held = 2 * heldWhileLate
 
 	l.now += 2 * shedFor
 	require.False(t, l.Strained(true), "the waits are old")

@@ -75,3 +75,6 @@ func (f *Frontend) admitLocalRead(bytes int, done func(*api.Response)) func(*api
 	}
 	return finish
 }
+
+// CallsUnderWay leaves out the writes that wait for a shard which is down.
+func (f *Frontend) CallsUnderWay() int64 { return f.calls.load.Load() + f.calls.readLoad.Load() }

@@ -67,7 +67,7 @@ func (c *Config) listen(rules serve.Rules) (l *listeners, err error) {
 func (l *listeners) open(e *engine.Engine, meter *metrics, tracer *tracing.Tracer, rules clientRules, maxVariables, cores int, stop func(error)) {
 	awaiting, endAwaits := gateway.EndingAwaits(holdWhileOpening(e, l.boundAt))
 	knowing := gateway.KnowingTenants(gateway.OneDeploymentAtATime(awaiting), func(id string) bool { return e.Joined() && e.Catalog().HasTenant(id) })
-	intake := &flow.Intake{Now: e.Runtime.Now, Post: e.Post}
+	intake := &flow.Intake{Now: e.Runtime.Now, Post: e.Post, Held: e.CallsUnderWay}
 	watch := func(next api.Backend) api.Backend {
 		return tracer.Backend(meter.measure(gateway.WithIntake(next, intake)))
 	}
