@@ -82,6 +82,13 @@ It held up to 40,000 calls whatever its speed, with Raft's messages behind them.
 In the third row, reading and refusing still took 53% of the slow node's time. The last row also has a follower that stays on write sets, and gets longer turns once it is behind.
 The accepted rate is lower, because the half of the starts that goes to the slow node is mostly refused there. A client that steers avoids that.
 
+A busy machine's stalls must not get a small burst refused. We first demanded six late probes in a row ("Turn no client away for a brief run of stalls"). But each took seconds on the slow node, and timers were 7.6 s late.
+It now has to hold over 1,000 calls. With that rule and the limit as mended below, one run started 2,800 a second, with 377 unknown outcomes and timers within 3.5 s. The node was up to 21 s behind, and level 14 s after the load.
+Another cluster shared its core in both of those runs.
+
+With the Go client's steering and 24,000 offered, the slow node stayed within 1.9 s, and 3,100 and 4,200 a second were completed. Before these changes it fell 10 s behind, and 1,700 were.
+On three equal nodes at about three times their capacity, the intake changed nothing that we could measure: 3,800, 3,500, 11,400 and 12,900 starts a second with it, and 3,700, 3,300, 10,700 and 14,700 without.
+
 **Two holes in the limit.** `go test ./internal/testing/sim -run TestACellWithASlowMachineSurvivesOverload` failed for some timings, with the slow node 20 s behind after the load. That was the system's fault.
 
 - A new leader has no marks for earlier terms, so it took a follower that was still applying those for stalled, and excused all its lag. Followers now say whether they have been away.

@@ -25,6 +25,10 @@ A write set that is too large for a healthy follower is kept too, if it saves 50
 |---|---|---|---|---|---|---|
 | 45 s, `a46fcb10` | 6,500 | 2.0 GB | 28 s | all | 6% | 572 ms |
 | 45 s | 6,000 | 1.3 GB | 15 s | none | none | 110 ms |
+| 10 minutes | 1,500 | 1.0 GB | 32 s | none | none | 143 ms |
+
+The first row is from another day's machine. While the node was away, 2% and 0.5% of the starts were refused, with other work on the same cores. We did not find out what share the keeping has in that.
+A replacement with a copy four times slower and 16 MiB of spare log made one copy of each shard, in 319 s, and its senders kept 1.2 GB of log.
 
 **Wrong guesses.**
 
