@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"syscall"
 	"time"
 
@@ -125,7 +126,11 @@ func (f *snapshotFetcher) raceTheLog() {
 	if !rn.applying() {
 		f.idleAt = now
 	}
-	if rn.leading || rn.leader == 0 || rn.flow.caughtUp || f.active() || now < f.retryAt || rn.flow.timeLeft() < clearGain*r.snapshotTime() {
+	bearable := clearGain * r.snapshotTime()
+	if rn.backlog.lastWithoutWriteSet(now) != math.MaxUint64 {
+		bearable += 2 * r.host.CheckpointEvery // It runs the log since its last checkpoint, as after any restart, and no more.
+	}
+	if rn.leading || rn.leader == 0 || rn.flow.caughtUp || f.active() || now < f.retryAt || rn.flow.timeLeft() < bearable {
 		return
 	}
 	// An apply loop that has waited for entries is not what is slow, and a snapshot would share their link.
