@@ -36,6 +36,7 @@ A replacement with a copy four times slower and 16 MiB of spare log made one cop
 - Write sets that were sent just after a follower died counted against its window for good. It then ran two entries in each timeout.
 - We paced a follower that is short of CPU time by its acknowledgements, which then came seconds apart. It got one write set a round, waited in vain, and ran 150 entries in 20 s. One that is held up for over half of its time now gets the full window.
 - A node with a store of 175 MB that was killed for 5 s raced two copies against its own log since its checkpoint. While write sets are coming, it now bears two checkpoint intervals more.
+- Bulky write sets ended as soon as the queue had been sent, with the follower still 2 s behind, where it stayed. `TestANodeThatRebootsUnderSteadyHeavyLoadIsSoonReady` showed that once no copy raced. They now go on until it is level.
 - The first pace for the log went by each follower's last acknowledgement, of which a new leader has none. It sent 8 MB in its first tick, and lost its quorum.
 
 `TestAFollowerDoesNotExtendARowThatDiffersFromItsLeaders` failed, because it relied on a stopped follower missing a write set, which now mends the planted row. It damages the row after that write set instead.
