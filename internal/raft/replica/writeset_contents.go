@@ -18,9 +18,9 @@ const (
 	packedContents
 )
 
-// A leader packs nothing once its batch interval has reached tooBusyToPack, which is when under a fifth of its time is spare.
+// A leader packs nothing once its batch interval has reached tooBusyToPack, which is when under 30% of its time is spare.
 // Packing saves two thirds of the bytes, but on a quick network it costs about 1% of the CPU time; see journal/2027-01-10-smaller-write-sets.md.
-const tooBusyToPack = 12 * time.Millisecond
+const tooBusyToPack = 6 * time.Millisecond
 
 func dictionaryOf(entries []committedEntry) [][]byte {
 	dictionary := make([][]byte, len(entries))
