@@ -68,4 +68,6 @@ and it waits for a first part from every lane.
 
 ## The cost with one lane
 
-COST
+Three one-core nodes of each build took 3,000 shipments a second, at the same time on the same cores, three times. A shipment cost 397, 462 and 435 µs before, and 398, 462 and 439 with the shared log.
+
+A batch of up to 512 KiB is now encoded in the buffer that the disk reads. By the profiles, that spares a copy of 0.8 µs a shipment, which is too little for such pairs to show.

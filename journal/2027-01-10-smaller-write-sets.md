@@ -51,7 +51,7 @@ What gained nothing:
 
 ## The result
 
-Three one-core nodes counted these bytes, at 6,000 shipments and 1,200 instances of `chain` a second.
+With every write set packed, three one-core nodes counted these bytes, at 6,000 shipments and 1,200 instances of `chain` a second.
 
 | KB | Write sets before | After | All frames before | After |
 |---|---|---|---|---|
@@ -61,7 +61,21 @@ Three one-core nodes counted these bytes, at 6,000 shipments and 1,200 instances
 **It is not free on one machine.** We had expected TCP to give back 2 ns a byte, and on loopback it gives 1. By the profiles, a shipment pays 10 to 12 µs of about 315 for packing and unpacking, and gets 3 to 5 back.
 Each pair below ran at the same time on the same cores, while the machine's load was about 100. All answers were right.
 
-PAIRS
+| µs of CPU time | Plain | Always packed |
+|---|---|---|
+| A shipment, at 3,000 a second each | 429, 440, 421 | 432, 445, 424 |
+| The same on a later build, whose packing side also [spares a copy in the log](2027-01-10-one-log-for-all-lanes.md#the-cost-with-one-lane) | 432, 459, 426 | 440, 464, 431 |
+| `chain` on that build, at 550 a second each; the second pair was overloaded | 1,764, 1,910, 1,786 | 1,777, 1,950, 1,778 |
 
-Between separate machines a kilobyte [cost 2 to 6 µs](2027-01-10-lanes-and-labels.md), so there the 3.2 KB should about pay for it, or more. That is not measured.
-We considered packing only for peers on other machines, and only while a node has time to spare. The first would make a benchmark on one machine unlike any real cluster, and the second would send most when the links are fullest. So it is always on.
+That is 0.7 to 1.9% of a shipment, and would come off the score. **So a leader packs only while 30% of its time is spare,** which it reads from its batch interval. These are single runs.
+
+| Shipments a second | 3,000 | 6,000 | 7,500 | 9,000 |
+|---|---|---|---|---|
+| KB of write sets, with a limit of 12 ms, or a fifth spare | 1.45 | | 2.05 | 2.35 |
+| With 6 ms, which was kept | 1.98 | 3.66 | | 4.51 |
+
+The score lies a little above the last column, so 12 ms still charged it. Time that neighbours take counts as load, and there was much of that.
+The price of this rule is that **a node near its limit sends as much as before,** so a network must be sized as before.
+
+Between separate machines a kilobyte [cost 2 to 6 µs](2027-01-10-lanes-and-labels.md), so there the 3.2 KB should about pay for the packing, or more. That is not measured. If it holds, raise `tooBusyToPack`.
+Packing only for peers on other machines would have been simpler, but it would make a benchmark on one machine unlike any real cluster. The figures for `chain` are from before large variables were packed.
