@@ -107,7 +107,7 @@ func TestNoJobIsLeasedToNobody(t *testing.T) {
 func TestAPollThatMayHoldALeaseIsNotToldThatItHasNone(t *testing.T) {
 	t.Parallel()
 	leases := 0
-	for seed := range uint64(12) {
+	for seed := range uint64(48) {
 		w := simulate(t, reliablePlan(1+seed, 3), logs(), func(w *world) {
 			w.awaitReady()
 			w.deploy(sketched("long", "work: serviceTask; job long\nstart -> work -> end"))
@@ -131,6 +131,7 @@ func TestAPollThatMayHoldALeaseIsNotToldThatItHasNone(t *testing.T) {
 		})
 		require.Empty(t, w.failures)
 	}
+	t.Logf("%d runs had a lease", leases)
 	require.Positive(t, leases)
 }
 

@@ -408,6 +408,12 @@ func TestASuccessorWhoseThreeDisksAreBlankWaits(t *testing.T) {
 			w.revise(founders[0], 1)
 			cell := w.join(3)
 			w.awaitSuccessorOn(cell)
+			// The founder that stays must have heard of the seal, which on a quiet connection takes a heartbeat.
+			for _, move := range w.catalog().Moves {
+				for w.sealed[move.From] && founders[0].replica(move.From).Group == move.From {
+					w.sleep(time.Millisecond)
+				}
+			}
 			endWait := w.logWait("three blank disks", w.nodes)
 			restart := w.stopAll(record.Kill, founders[1:]...)
 			var starts []*record.Call
