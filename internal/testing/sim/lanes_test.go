@@ -242,3 +242,29 @@ func TestOverloadEndsSoonAfterAPause(t *testing.T) {
 		})
 	})
 }
+
+// In the cells that lack the catalog, the control loops send each other next to nothing.
+func TestAGroupCanBeLeftToItsSurvivorAlthoughOnlyLanesHaveMissedTheOthers(t *testing.T) {
+	t.Parallel()
+	for cell := range 4 {
+		t.Run(fmt.Sprint(cell), func(t *testing.T) {
+			t.Parallel()
+			p := reliablePlan(*firstSeed, 12)
+			p.lanes = 2
+			runScript(t, p, func(w *world) {
+				w.sleep(5 * time.Second)
+				shard := w.groups()[1+3*cell]
+				var gone []uint64
+				for _, n := range shard.nodes[1:] {
+					gone = append(gone, w.catalog().MemberAt(n.address).Id)
+					w.stop(record.Reboot, n)
+				}
+				w.sleep(2 * time.Second)
+				err, _ := await(&w.scheduler, 20*time.Second, func(give func(error)) {
+					shard.nodes[0].process.engine.AcceptLoss(shard.id, gone, "", func(_ []uint64, err error) { give(err) })
+				})
+				w.must(err == nil, "the order is refused: %v", err)
+			})
+		})
+	}
+}
