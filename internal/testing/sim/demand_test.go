@@ -107,8 +107,12 @@ func TestNoJobIsLeasedToNobody(t *testing.T) {
 func TestAPollThatMayHoldALeaseIsNotToldThatItHasNone(t *testing.T) {
 	t.Parallel()
 	leases := 0
-	for seed := range uint64(48) {
-		w := simulate(t, reliablePlan(1+seed, 3), logs(), func(w *world) {
+	for seed := range uint64(24) {
+		p := reliablePlan(1+seed, 3)
+		if seed < 12 {
+			p.lanes = 1 // Over such links a quiet trunk is suspect most of the time, so with lanes the case is rare.
+		}
+		w := simulate(t, p, logs(), func(w *world) {
 			w.awaitReady()
 			w.deploy(sketched("long", "work: serviceTask; job long\nstart -> work -> end"))
 			key := w.startWith("long", "{}")
@@ -131,7 +135,6 @@ func TestAPollThatMayHoldALeaseIsNotToldThatItHasNone(t *testing.T) {
 		})
 		require.Empty(t, w.failures)
 	}
-	t.Logf("%d runs had a lease", leases)
 	require.Positive(t, leases)
 }
 

@@ -268,3 +268,17 @@ func TestAGroupCanBeLeftToItsSurvivorAlthoughOnlyLanesHaveMissedTheOthers(t *tes
 		})
 	}
 }
+
+func TestAWorkerGetsJobsOverVerySlowLinksWhateverTheLanes(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "700ms", func(t *testing.T, seed uint64) {
+		p := reliablePlan(seed, 3)
+		p.lanes = 3
+		runScript(t, p, func(w *world) {
+			w.deploy(sketched("long", "work: serviceTask; job long\nstart -> work -> end"))
+			via := w.shardOf(record.Key(w.startWith("long", "{}"))).nodes[2]
+			w.slowLinks(via, 700*time.Millisecond)
+			w.must(w.pollFor(via, "long", 1, 20*time.Second) == 1, "the worker gets no job")
+		})
+	})
+}
