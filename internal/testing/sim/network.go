@@ -19,6 +19,7 @@ type link struct {
 	// lastUsed is when a frame was last sent on it.
 	lastUsed    time.Duration
 	lastArrival time.Duration
+	frames      int
 }
 
 // linkQuality is the probabilities that a frame is lost, duplicated or reordered, and the longest
@@ -65,6 +66,7 @@ func (w *world) transmit(from, to *node, frame []byte) {
 	}
 	l := w.link(from, to)
 	l.lastUsed = w.now
+	l.frames++
 	odds := &w.baseLinkQuality
 	if l.linkQuality != nil {
 		odds = l.linkQuality
