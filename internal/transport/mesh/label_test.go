@@ -95,3 +95,23 @@ func FuzzFrames(f *testing.F) {
 		require.True(t, n.Suspect(2), "a frame has made a dead peer look alive")
 	})
 }
+
+// BenchmarkPassingOn is a reader's work for one call of 200 bytes that is in transit, in a frame with 30 of them.
+func BenchmarkPassingOn(b *testing.B) {
+	const labels = 30
+	r, from, relay, to := relayingRig()
+	from.mute = true
+	for range labels {
+		from.call(to.Self, Batched, string(make([]byte, 200)))
+	}
+	r.Advance(tick / 2)
+	_, _, inTransit, _, _ := relay.open(from.sent[0])
+	a := newArrival(relay.Node)
+	trunk := relay.trunkTo(to.Self)
+	for b.Loop() {
+		a.sortLabels(inTransit)
+		relay.takeLabels(trunk)
+		relay.filled = relay.filled[:0]
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*labels), "ns/label")
+}
