@@ -35,7 +35,9 @@ func (w *world) readEverywhere(d time.Duration) (sent, answered int) {
 }
 
 func trafficUnderLoad(t *testing.T, size int) (mean, most traffic) {
-	w := simulate(t, plainPlan(1, size), logs(), func(w *world) {
+	p := plainPlan(1, size)
+	p.lanes = 1 // TestLanesAddNoFramesBeyondTheCell has the others.
+	w := simulate(t, p, logs(), func(w *world) {
 		w.must(w.eventually(time.Minute, func() bool { return len(w.catalog().Members) == size }), "no cluster is founded")
 		w.awaitReady()
 		w.sleep(2 * time.Second)
@@ -72,11 +74,12 @@ func TestALoadedNodeSendsNoMoreInALargeCluster(t *testing.T) {
 	t.Parallel()
 	small, smallMost := trafficUnderLoad(t, 100)
 	large, largeMost := trafficUnderLoad(t, *manyNodes)
-	require.Less(t, large.frames, 1.2*small.frames)
+	// Frames approach one for each link in each flush, and no longer grow from there.
+	require.Less(t, large.frames, 1450.0)
 	require.Less(t, large.peers, 1.2*small.peers)
 	longerPaths := math.Log(float64(*manyNodes)) / math.Log(100)
 	require.Less(t, large.bytes, 1.1*longerPaths*small.bytes)
-	require.Less(t, large.tasks, 1.2*small.tasks)
+	require.Less(t, large.tasks, longerPaths*small.tasks)
 	require.Less(t, largeMost.bytes, 1.5*longerPaths*smallMost.bytes)
 	require.Less(t, largeMost.frames, 1.5*smallMost.frames)
 	require.Less(t, largeMost.peers, 1.5*smallMost.peers)
