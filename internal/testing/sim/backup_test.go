@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/examples/models"
+	"github.com/millrace-io/millrace/internal/platform/lane"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
@@ -48,21 +49,37 @@ func TestABackupUnderLoadRestoresEveryShipmentOnce(t *testing.T) {
 	for _, seed := range seeds(*backupSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			h := &backupClients{witnessed: map[uint64][]record.Event{}}
-			p := reliablePlan(seed, []int{6, 3, 7, 6}[seed%4])
-			p.linkLatency = 10 * time.Millisecond
-			require.Empty(t, simulate(t, p, logs(), h.workAndBackUp).failures)
-			t.Logf("%d shipments, %d failed backups", len(h.cargoes), h.failures)
-
-			again := reliablePlan(^seed, []int{3, 1, 6, 4, 3}[seed%5])
-			again.archive = p.archive
-			again.restore = backupDir + "/" + h.taken.Name
-			b, err := backup.Open(backup.OnDisk(again.archive, again.restore))
-			require.NoError(t, err)
-			require.NoError(t, b.Verify())
-			require.Empty(t, simulate(t, again, logs(), h.finish).failures)
+			backUpUnderLoadAndRestore(t, reliablePlan(seed, []int{6, 3, 7, 6}[seed%4]))
 		})
 	}
+}
+
+func TestABackupIsConsistentWhileEnvelopesCrossRelaysAndLanes(t *testing.T) {
+	t.Parallel()
+	for _, seed := range seeds(*backupSeeds / 4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			p := reliablePlan(seed, 15)
+			p.sizes.DirectPeers = 0
+			p.lanes = lane.Count(1 + seed%3)
+			backUpUnderLoadAndRestore(t, p)
+		})
+	}
+}
+
+func backUpUnderLoadAndRestore(t *testing.T, p plan) {
+	h := &backupClients{witnessed: map[uint64][]record.Event{}}
+	p.linkLatency = 10 * time.Millisecond
+	require.Empty(t, simulate(t, p, logs(), h.workAndBackUp).failures)
+	t.Logf("%d shipments, %d failed backups", len(h.cargoes), h.failures)
+
+	again := reliablePlan(^p.seed, []int{3, 1, 6, 4, 3}[p.seed%5])
+	again.archive = p.archive
+	again.restore = backupDir + "/" + h.taken.Name
+	b, err := backup.Open(backup.OnDisk(again.archive, again.restore))
+	require.NoError(t, err)
+	require.NoError(t, b.Verify())
+	require.Empty(t, simulate(t, again, logs(), h.finish).failures)
 }
 
 // upsets are the faults that a backup or a restore may meet.
