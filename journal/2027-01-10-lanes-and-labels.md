@@ -1,10 +1,10 @@
 # Lanes and labels
 
 Date: 2027-01-10
-Status: proposed
+Status: built. The parts of it that changed are in [the proposal and what was built](#the-proposal-and-what-was-built).
 
-Nothing here is built. A figure is **measured** only where it says so, and all measurements are of prototypes on `a46fcb10`, in runs too short to be scores.
-Everything else is **argued** from the code at `7eaf9511`. No protocol here has been model-checked.
+The problem and the roofline are from before the work. A figure there is **measured** only where it says so, on prototypes of `a46fcb10` and in runs too short to be scores.
+The rest is **argued** from the code at `7eaf9511`. The commit "Propose lanes and relaying by labels" has the whole proposal.
 
 ## Problem
 
@@ -105,288 +105,102 @@ The second guess is memory: four times the held requests make the heap grow, and
 *The experiment.* Offer 90,000, and hold the node to a third of its CPU time for five seconds. Count attempts for each request, page faults and the collector's share. The guess holds if attempts rise towards three and stay there,
 and if sharing the load counters among the lanes ends that. If attempts stay near one, it is memory or the host. The design shares the bounds in either case.
 
-## The design
+## The proposal and what was built
 
-### What belongs to whom
+Lane 0 is the control loop. Below eight cores it is the only lane. A larger node adds one lane for every four cores, up to 16, and lane 0 then holds no shard. A group's **stripe** decides its lane on every node.
 
-Lane 0 is the control loop. Below eight cores it is the only lane, and the node works as it does today. A larger node adds one lane for every four cores, up to 16, and lane 0 then holds no shard.
+| Proposed | Built | Why |
+|---|---|---|
+| A log for each lane, and a rewriting of all when the cores change | [One log](2027-01-10-one-log-for-all-lanes.md) | Its writer needs a fifth of its time at the goal. |
+| Windows of 1,024 calls, with fences and boots | [No second attempt while the first can be judged](2027-01-10-final-refusals.md) | Calls in a long queue would have fallen out of the window. |
+| Stripes in the catalog, which successors inherit | The group's id modulo 64, or the control loop for the catalog | Nothing is stored, and old data needs no rule. |
+| Each lane probes distant nodes, through `Await` and `Answered` | The control loop watches them for all lanes | Gossip, surveys and dispatch needed no change, and a node is pinged once. |
+| A relay replaces a path once | Up to four times, and also round its broken link to the receiver | Without a second copy, one detour does not get past two dead nodes. |
+| Ordinary labels take the first path | They take the one that wins the races of urgent labels | [A slow relay](#what-went-wrong) made calls fail for good. |
+| Large messages go in the trunk's streams | Those over 640 KB go in a stream of their own lane | Later calls to the same group can then wait behind them. |
 
-| Owner | State |
+The rest of this entry is about the mesh.
+
+### Connections
+
+- A **trunk** joins lane 0 of two nodes. It has the former preface, so greetings and upgrades go on as before. All lanes append labels to its buffer, and only lane 0 flushes it.
+- A **lane connection** joins two lanes that hold replicas of one group. It carries their Raft traffic, and takes along their calls and replies.
+
+So the frames that a node sends beyond its cell do not depend on its lanes. The exception is a message over 640 KB.
+
+Each frame has its sender's count of lanes, and the count that it assumes of the receiver. If that is wrong, the receiver drops the messages for replicas and answers at once. Labels name a stripe instead of a lane, and are never dropped for that.
+A node can therefore return with other lanes while the catalog is down.
+
+The goroutine that reads a frame passes on the labels in transit, decodes the rest, and posts one batch to each lane concerned. It never waits for another link. `mesh/label.go` has the format, which adds ten bytes on 400 nodes.
+
+### What frames gave, and how it was rebuilt
+
+**Suspicion.** A relayed label that asks for something leaves a note, which any reply from that node clears. If the note is 100 ms old, a bare header is relayed on both paths and echoed. From there the old rules apply:
+a bypass after 300 ms, and suspicion after 600, both counted from the label. Under load no ping is sent. A lane that shares groups with a node goes by its own connection, so a stalled lane loses its leads.
+
+**The numbers of backups** are atomic maxima of the node. A reader raises them before it posts or passes on anything, and a sender reads them after it has taken the trunk's buffer.
+Each step of a cause is then either a frame with a number at least as high as its labels had, or a post between lanes that read one number.
+
+**The order** of an operator is in each frame, and in each label unless it is zero. The reader judges the frame. The lane judges it again, since the order may have come meanwhile, and judges each label.
+
+**The cluster's time** is one interval under one lock, and the local clocks are read only under it. The reader takes a frame's note first, so a new era arrives no later than its effects. The proposal missed two things.
+Frames of different lanes overtake each other, and an old reading of a wall clock would look like a jump, so only a peer's newest note counts. And a lane may still answer a peer's former run, so a note echoes only the run that its frame names.
+
+Each of these rules was removed in turn, in 17 ways, and each removal fails a unit test of `mesh` or `clock`. Three at first did not, and got tests. Without the reader's raising of the number,
+9 of 12 seeds of `TestABackupIsConsistentWhileEnvelopesCrossRelaysAndLanes` lose a message in the restore. `TestNoEffectOvertakesItsBackupOnRealThreads` is for the race detector.
+
+## What labels gained
+
+These are KB for each shipment on 24 real nodes that shared four cores, at 1,200 shipments a second for 14 s, in three turns. A call makes 1.7 hops there. The machine was busy, so the runs say nothing about latency or CPU time, which was within the noise for all.
+
+| | Calls and replies, with their relaying | All bytes |
+|---|---|---|
+| Relayed frames | 8.6, 8.6, 10.6, and about 0.7 that went directly | 21.5, 21.5, 24.4 |
+| Labels, all on two paths | 7.4, 9.2, and a run that stalled | 19.1, 23.2 |
+| Labels, with only shortcuts on two paths | 3.7, 3.9, 3.8 | 15.2, 16.0, 15.6 |
+| Labels, with all three legs on two paths, as built | 5.0, 4.9, 4.7 | 13.8, 13.6, 13.0, with [smaller write sets](2027-01-10-smaller-write-sets.md) |
+
+At so low a rate, about 2.3 KB of each total are the headers of frames. A reader takes about 140 ns to pass a label on (`BenchmarkPassingOn`), and lane 0 runs as many tasks for 100 labels as for one.
+
+In the simulation, each node reads 500 views a second from random shards (`TestALoadedNodeSendsNoMoreInALargeCluster`, with `-nodes`). These are the means for a node and a second.
+
+| Nodes | KB, before and after | Frames, before and after | Tasks | Peers |
+|---|---|---|---|---|
+| 100 | 779, 310 | 1,221, 1,091 | 3,030 | 7.7 |
+| 400 | 1,194, 415 | 1,390, 1,321 | 3,445 | 8.0 |
+| 1,000 | not run, 487 | not run, 1,377 | 3,642 | 8.0 |
+
+From 100 to 1,000 nodes, log N grows by 50% and the bytes by 57%. That is the length of the paths, which is log N less a constant, and a second byte for each node's id.
+
+On twelve simulated nodes, three lanes send 367 frames a second beyond the cell where one sends 368, or 361 against 396 with relays. Without relays a start takes 27.5 ms instead of 25.4, because no lane's commit brings the trunk's flush forward.
+Letting each do so could double those frames, so we left it.
+
+**The goal of 14 KB on 400 nodes is not reached,** by calculation, and nothing was run on separate machines.
+
+| KB a shipment | |
 |---|---|
-| Each lane | A `wal.Log` with its receipt, mark and lasting receipts; a `replica.Host`; a `router.Router`; a `mesh.Mesh` for the nodes with which it shares groups; the queues of `frontend.caller`; a random source |
-| Lane 0 alone | The catalog's group and the timekeeper; gossip, membership, surveys, job dispatch and the merging of searches, which took under 0.1 cores in the prototype; paths, bypasses, and the flushing of the overlay's links |
-| The node, safe on any goroutine | The catalog's map; the backup numbers; the order; the cluster's time and the peers' clocks; the links' buffers; whether any log is stuck; the batch interval and its budget |
-| The node, as one bound for all lanes | Held requests, incoming frames, decoded bytes, queued frames, the spare log, caches, the pace of snapshots, and the loops for checkpoints, backups and reads |
-
-Each placement has a **stripe** from 0 to 63, which never changes. Its lane is 1 plus the stripe modulo the number of shard lanes. The catalog numbers each leader's shards in turn, so any number of lanes gets even shares.
-We first meant to have 16 stripes and a power of two for the lanes, but that excludes the six lanes that were measured, and the three that the simulation should draw.
-
-A request enters the lane of its shard on the node that receives it, so it changes loops no more often than today. A successor inherits its parent's stripe, until a fork can cross lanes.
-
-**Invariant 1. While a node runs, each group has one lane, and so one router, one host and one log.** This holds because the stripe and the number of lanes are both fixed.
-The stores stay in one folder. `Host.findStrays` deletes whatever it finds there and was not told to hold, so it must be limited to the lane's own groups. Otherwise lanes would delete each other's stores.
-
-### Packets
-
-There are two kinds of connection.
-
-- A **trunk** joins lane 0 of two nodes. It is today's connection, with today's preface, so greetings and upgrades go on as before. All lanes share it for labels.
-- A **lane connection** joins two lanes that hold replicas of one group. It carries that group's Raft traffic, and takes along the calls and replies between those lanes. It is never relayed.
-
-A lane's mesh keeps its frame numbers and echoes for each remote lane, and a node is suspect to it if any of those is. Equal nodes have one connection for each lane, and unequal ones the least common multiple of their counts.
-Each frame has its sender's count and the one that it assumes of the receiver. If that is wrong, the receiver drops the frame and answers with a bare header. So a node can return with other lanes while the catalog is down.
-
-A lane appends each label to the buffer of the first trunk on its path. The goroutine that reads a trunk appends labels in transit to the next buffer, decodes those that have arrived, and posts one batch to each lane.
-Only lane 0 flushes, on today's schedule. Its work thus follows packets, and no longer messages. With one lane, labels still ride in the frames of Raft.
-
-**Invariant 2. The frames that a node sends to nodes with which it shares no group do not depend on its lanes.** Only one schedule flushes trunks, and no lane can dial outside its groups. This includes clusters of up to 20 nodes,
-whose labels have no relay. Within a cell, frames and syncs do grow with the lanes, but not for each core.
-
-A reader never waits for another link. Each buffer is bounded, and drops what does not fit, second copies first. A message over 64 KB goes directly, as today, in the streams of the trunk.
-
-### The label
-
-| Field | Bytes | Meaning |
-|---|---|---|
-| Length | 1 to 3 | Of all that follows |
-| Flags | 1 | Four bits count the hops that are left. The others say: a second copy, detoured, the sender is held up, an order follows. |
-| Path | 1 or 2 for each hop left | Node ids. Each relay removes the first. |
-| Kind | 1 | As today |
-| Target | 1 | 0 to 63 is a stripe, for a call. 64 plus a lane is for a reply, or for lane 0's own messages. |
-| Sender | 1 or 2 | |
-| Order | 0, or 1 and more | The sender's, unless it is zero |
-
-Numbers are varints, and the mean on 400 nodes is about 10 bytes. The prototype also had a serial number. We leave it out, because a call is recognized by its window, a second reply matches no attempt, and all other kinds may be repeated already.
-A relay whose next link is late replaces the path, once. A malformed label ends its frame. Only the three legs of a request to two shards, and probes, take a second path.
-
-### A refusal is final
-
-Today frames keep their order, and `latestCalls` turns away any write that follows a later one. Labels overtake each other all the time, so that rule would put healthy calls in doubt.
-
-1. A router numbers its calls to each group, except pings, in a **sequence**. A replica keeps a window of the last 1,024 numbers of each calling router, with two bits for each: seen, and answered.
-2. It marks a number as seen before it judges the call. A copy of a seen call gets no reply, since that could overtake the true one. Any other number that is below the window or the floor gets `NOT_YET`.
-3. An attempt's **fence** is the number of its request's last attempt at that group which got neither a leader's reply nor a final refusal. The replica raises the floor above it before it judges the attempt.
-4. A write is still taken only in the term that it names.
-5. `NOT_LEADER`, `MOVED` and the replies to pings carry the node's boot. The boot is zero if this run has deleted a replica of the group, and so has lost its windows.
-   A caller takes such a refusal as final only if it knew that boot before it sent the attempt, and the attempt was not forwarded.
-
-**Invariant 3. While `InDoubt` is false, no attempt but the one just answered can take effect.** All copies of an attempt reach one window, by invariant 1, and only the first is judged. An earlier attempt is either in the log ahead of the later one, where its request id
-is recognized, or is fenced off. A copy that an earlier run has logged is covered by step 5, and one that reaches a later run by step 4. No clock is involved, and windows do not expire.
-
-The first sketch listed every earlier attempt in a retry. One floor is simpler, and only hits calls that a retry has overtaken. That sketch also missed step 5, for which today's router relies on the boot in each frame, through `LostSince`.
-
-### Doubt after a move between lanes
-
-A request changes routers if its slot passes to a group of another stripe, or if it began on lane 0.
-
-**Invariant 4. One router owns a request at a time, and it changes owners only between attempts.** The same `Request` is posted, with its `InDoubt` and its deadline. Its fence is dropped, since the old group is sealed and takes nothing more.
-So a `DONE` from the successor still settles the doubt, and no refusal does. `Done` runs on the loop that first took the request, so the frontend's queues stay on one loop.
-
-The request also names the group that it is handed over for. Otherwise a lane that has not heard of the move would hand it back, for as long as the catalog is down.
-The low five bits of an attempt's id are its lane, so that replies and shortcuts find their router and `record.Attempt` keeps its form.
-
-### Suspicion
-
-Trunks and lane connections keep today's echoes, so elections are as quick as before. For distant nodes, each lane goes by its own calls.
-
-1. When an attempt has had no reply for 150 ms, or for twice the usual time if that is longer, the lane sends a **probe** on two paths. One probe names all such attempts to one target, and it is repeated every 250 ms at most.
-2. The target's lane answers at once, with its boot and with each attempt's bits. A call that it has not seen is copied on the other path, which costs no certainty. One that it has answered gets a new attempt, unless the reply comes within a tick.
-3. A node that has answered nothing for 300 ms is reached by a bypass, of which the whole node has 16. After 600 ms it is suspect. Gossip, surveys and dispatch probe in the same way, without naming attempts.
-4. The last relay still reports a machine that refuses connections, and the sender still tries for itself.
-
-**Invariant 5. A node is suspect only while it owes an answer to a frame or a probe, and suspicion decides no outcome.** So a reply that is held for long makes nobody suspect, and a wrong suspicion can only add doubt.
-
-This has a price. Today's second path hides a dead relay from every call. Now an ordinary call that was inside it loses 150 ms and three crossings, which is about 220 ms on 400 nodes. If the tail suffers, copy all writes, and pay the bytes.
-
-### The backup number, and the order
-
-The numbers of full backups and of points become atomic maxima of the node.
-
-1. A reader checks the sender's order, and raises the numbers, before it posts or passes on anything of the frame.
-2. A sender reads them after it has taken the link's buffer, and so after the last label went in.
-3. A leader reads them after its commands are queued and before it proposes them, as today. They are raised from the catalog before any lane starts.
-
-**Invariant 6. Nothing before one shard's barrier was caused by something after another's.** Each step of a cause is either a frame, which by rules 1 and 2 carries a number at least as high as its labels had, or a post within a node, whose lanes read one number.
-With a number for each lane, as in the prototype, an envelope between two lanes would bring none, and a backup could hold an effect without its cause.
-
-The receiver judges a label's order as it judged a relayed frame's. `Bootstrap.Hears` must be split for that, because its challenge writes to a map of the control loop.
-
-### The cluster's time
-
-Labels carry no time, just as relayed frames carry none today. Every direct frame of any lane does. The node has one interval, one set of bounds on each peer's clock and one note to echo for each peer, all under one lock.
-The reader applies a frame's note before it passes on any message, so a new era still arrives no later than its effects. The keeper stays on lane 0.
-
-**Invariant 7. The intervals of all nodes have a point in common.** The proof in [one time](2027-01-10-one-time.md) stands, since a lane only adds round trips between the same two clocks.
-The local clocks must be read inside the lock. `Interval.at` with an earlier reading would narrow the interval, and so spend time that no keeper has.
-
-An interval for each lane would be sound too. But the keeper's narrowing would have to be passed between the lanes, and each lane would need its own quorum of fresh readings.
-
-### Logs, and a missing one
-
-A **layout** is a generation and a number of lanes. The logs are in `logs-GENERATION-COUNT/LANE`, and their marks and lasting receipts are named alike. Today's `log` is generation 0 with one lane, under today's names.
-The layout's name is also kept beside the marks, and synced beside the lasting receipts. A blank folder adopts that name, so a true disk that is put back is judged as it is today.
-
-**Invariant 8. No group is trusted on the evidence of another log than the one that holds its promises.**
-
-- Within a layout, each log has its own evidence. So one that is missing, damaged or older is just today's lost log, for its groups alone. The folder's name says that it should exist, even after a reboot.
-- If any log is missing or replaced, no lane takes a blank replica for a new one. `SpendFirstDisk` waits for the syncs of all lanes, and `Past.Joined` gets the groups of all logs.
-- If the folder's layout is neither the recorded one nor an unfinished change from it, all its groups count as rolled back, and it is rewritten under a higher generation.
-  Otherwise a copy from before a change would match the marks and vouchers that were left behind.
-
-A node is stuck if any of its logs is. It is ready, has resigned or is sealed for an upgrade only when all its lanes are.
-
-### More or fewer cores
-
-Any layout is correct on any number of cores, so changing it is only for speed. We first meant to change it after a clean stop with every store checkpointed. That is not enough, because a log also has votes,
-recovery states and entries that are acknowledged but not yet applied. Nor does a resized machine always stop cleanly. So the logs are copied at the start, before any lane runs.
-
-1. Open the old logs with all of today's checks.
-2. Write each group's whole state into its new log, under a temporary name. Write the new marks and receipts with the same verdicts and floors. All marks of a node have one id, which is kept.
-3. Sync, and rename the folder. This commits the change.
-4. Record the new layout beside the marks and the lasting receipts. Then delete the old logs and their evidence, and start the lanes.
-
-**Invariant 9. A change of layout loses no promise, and verifies no group that was not verified.** Nothing is promised until step 4 has ended, so until then both layouts have the same content, and a crash leaves one of them whole.
-
-The node keeps its layout, and says why, if the folder is blank or rolled back, the catalog lacks one of its groups, the disk lacks room, or the logs hold over 512 MiB. The last keeps a restart within its ten seconds.
-
-### Data of `a46fcb10`
-
-Its folder is generation 0, so it opens as it does today, and is then changed like any other. No store moves, and log entries are copied as bytes, with the version of their rules. Backups have no logs, so they are untouched.
-A placement without a stripe takes that of its parent, or else its id modulo 64. Founders' shards have consecutive ids, so they spread well, and a move that is under way stays in one lane. A cluster that has grown much may be uneven until forks cross lanes.
-Frames and the catalog's changes take a new form, so this needs an unreleased cluster version, and a new `RulesRevision`.
-
-### What is deleted
-
-- `mesh/order.go`, the kind `relayed`, `enclose`, `receiveRelayed`, frames without a preamble, and the echoes and frame windows of distant peers.
-- `latestCalls`, `callSequence`, `recentWrites`, `mayCopy`, and the use of `LostSince` to decide doubt.
-- The backup numbers, the interval and the clocks as fields of `Mesh`, and the rule that only a node with one thread uses `aside`.
-
-### The option that we keep in reserve
-
-All lanes could share one log, with one writer that syncs their batches together. That needs no layouts and multiplies no syncs. But it is full near 90,000 shipments a second, which is about 30 cores, and `wal.Log` belongs to one loop throughout.
-It was not measured. If the first experiment puts most of the lanes' cost on syncs, prototype it before building the change of layout.
-
-## What is left of the prototypes
-
-Each patch was applied to `7eaf9511` with `git apply --3way`.
-
-| Prototype | Applies | Of use |
-|---|---|---|
-| Lanes | All 18 files, and it compiles | The wiring in `engine` and `frontend`. By the code it cannot take a write any more: each lane's mesh has its own interval, and none hears the keeper. We did not run it. It also has a port, a store folder and bounds for each lane, and handles no fault. |
-| Lanes with the other work on speed | 47 of 48 files; the conflict is in generated code | Not compiled. Packing and the rest are independent of this design. |
-| Labels, steering, local jobs, imitated parallel commits | 39 of 42 files, with one small conflict in each of `engine.go`, `mesh.go` and `shardhost/leader.go` | Not compiled. Keep the counters, the control program, the steering and the hints. Its 102 lines of labels run on the loop and check no bounds, so write those anew. |
-
-So run the two experiments on `a46fcb10`.
-
-## The order of work
-
-### First, the interfaces
-
-One person lands these with one lane and no change of behaviour, since they touch everybody's files. That step also moves the time out of `mesh`, moves `Host.Serve` into `replica/serve.go`, and adds the fields
-`Placement.stripe`, `Call.sequence`, `Call.fence`, `Reply.boot` and the probe's messages. It renames `mesh.SendInLane` to `SendOrdered`, because "lane" has another meaning there.
-Work on the experiments, the window, the label's codec and the layouts needs none of this, and can begin at once.
-
-```go
-package lane // platform/lane
-
-type ID uint8     // Zero is the control loop.
-type Stripe uint8 // Below 64, or Control.
-type Count uint8  // The lanes that hold shards. With one, that is lane 0.
-
-const Control Stripe = 64
-
-func CountFor(cores int) Count
-func (c Count) Of(s Stripe) ID
-
-package clock // transport/clock; safe on any goroutine
-
-func (n *Node) NoteFor(peer uint64) Note
-func (n *Node) Hear(peer, boot uint64, note Note, isEcho bool)
-func (n *Node) SampleWall(peer uint64, wall, notBefore time.Duration)
-func (n *Node) Time(nodes []uint64) (Time, bool)
-func (n *Node) KeepTime(c Catalog) // Only on lane 0.
-
-package mesh
-
-// A Channel is zero for a trunk.
-type Channel struct{ Local, Remote lane.ID }
-type Network interface{ Send(address string, c Channel, frame []byte) }
-
-// A Node is what the lanes share. It is safe on any goroutine.
-func NewNode(c NodeConfig) *Node
-func (n *Node) NewLane(id lane.ID, l loop.Loop) *Mesh
-func (n *Node) Receive(frame []byte, done func()) // Runs on the reader.
-func (n *Node) HearOfBackup(id uint64)
-func (n *Node) LatestBackup() uint64
-func (n *Node) SetStuck(id lane.ID, stuck bool)
-
-// A Target is a stripe or a lane of another node.
-type Target byte
-
-func (m *Mesh) SendTo(node uint64, t Target, kind Kind, p Priority, msg Message) // Priority gains Urgent and OtherPath.
-func (m *Mesh) Await(node uint64)    // A probe has left.
-func (m *Mesh) Answered(node uint64) // A reply has come.
-
-package window // raft/window
-
-type Verdict int // First, Copy or TooOld
-
-func (w *Window) Admit(sequence, fence uint64) Verdict
-func (w *Window) Answer(sequence uint64)
-func (w *Window) State(sequence uint64) (seen, answered bool)
-
-package router
-
-// ShardMap gains Stripe(group uint64) lane.Stripe.
-// Replicas gains State(group, caller, sequence uint64) (seen, answered bool).
-// Config gains Lane lane.ID, Lanes lane.Count, Boot uint64 and Sibling func(lane.ID) *Router.
-func (r *Router) Adopt(req *Request, group uint64) // Safe on any goroutine.
-
-package wal
-
-type SetOptions struct {
-	Options
-	Wanted lane.Count
-	Stripe func(group uint64) (s lane.Stripe, known bool)
-}
-
-func OpenSet(o SetOptions) (*Set, error)
-func (s *Set) Count() lane.Count
-func (s *Set) Log(id lane.ID) *Log
-func (s *Set) AnyReplaced() bool
-
-package replica
-
-// Hosts is what the rest of the node sees of all lanes. It is safe on any goroutine.
-func (hs *Hosts) Arrange(wanted Arrangement)
-func (hs *Hosts) Status() []Status // As of each lane's last tick, so it decides nothing about safety.
-func (hs *Hosts) On(group uint64, f func(*Host)) // Runs f on the group's lane.
-func (hs *Hosts) Each(f func(*Host, func()), done func()) // Runs done on lane 0 once every lane has reported.
-```
-
-### Then five packages of work
-
-Each owns its files, and adds its own test file to `testing/sim`. The owner of the first also reviews every change to `transport`. The counts are targets.
-
-| Work | Files | Tests in the simulation | The count that shows its gain |
-|---|---|---|---|
-| **1. Links and labels** | `transport/mesh`, `clock`, `tcp` and a new `label`; `sim/network.go`, `sim/intervals.go` | A relay dies, stalls or drops labels. Backups and points are taken while envelopes cross relays and lanes. A given-up node sends through a relay. A new era begins under load. The codec is fuzzed. | On 24 local nodes at 2.1 hops, relayed bytes fall from 7.8 KB a shipment to under 5.5. Lane 0 runs no task for a label in transit. Trunk frames a second are within 5% for one and three lanes. |
-| **2. Calls** | `transport/router`, `raft/window`, `replica/serve.go`, the protobuf files of calls | First a model check of invariants 3 and 4. A copy comes after its refusal, a restart, a deleted replica and a move. A request in doubt changes lanes while the catalog is down. A leader is killed. | With shuffled labels and no loss, there is one attempt for each request and no `NOT_YET`. Probes are under 1% of messages. A killed leader costs at most 0.25 s. |
-| **3. Logs** | `raft/wal`, `cluster/identity`, `engine/earlier_build.go`; `sim/volume.go`, `sim/two_disks.go`; the stored fixtures' tests | Power is cut at each write of a change of layout. One log is missing or older, with and without a reboot. A copy from before a change returns, with vouchers. Counts go 1, 3, 2, 1. Each stored fixture opens with three lanes. | A change of 512 MiB adds under 3 s to a start. Syncs a second for each core are no more than on four-core nodes. |
-| **4. Lanes** | The rest of `engine` and `raft/replica`; `frontend`, `shardhost`, `node`, `platform/lane`, `platform/loop`; `sim/node.go` | Each node draws one to three lanes from the seed, in all existing tests. One lane stalls. No lane deletes another's store. Overload follows a pause, and ends. An upgrade and a planned stop cover all lanes. Real nodes run under the race detector, since the simulation has one thread. | The busiest loop is under half at 2,900 a core, and lane 0 under 0.1 cores. CPU time is within 5% of one loop's. One node of 24 cores completes at least 89,800. |
-| **5. Placement and measuring** | `cluster/catalog`, `cluster/dispatch`, `tools/bench`, `client`; `sim/flat_test.go` | Stripes stay even through founding, growth, shrinking and restores. Old catalogs get stripes. On 1,000 nodes no count grows faster than log N. | It runs both experiments first, and prints bytes, hops, frames, syncs and loop time for the others. Lanes' leaders differ by at most one. |
-
-The window lands before labels are turned on, since it is right under today's frames too. The shared backup number, the shared time, the layouts and the change of routers land before any node has a second lane.
-Labels and lanes do not wait for each other, except that lanes outside one cell need the trunks. Removing step 3 or 5 of the refusal, either of the first two backup rules or the check of the layout must each fail a test.
-Confirm on three nodes of 16 cores and on 48 machines, and go to 400 only with a finished build.
-
-Forks across lanes come last, in the fourth package. A parent tells its successors that they are new, and gives them their store, by plain calls within one host. Those must become posts, and need a review of their own.
-
-### Where other work touches this
-
-- **Weighted cells** change slots by moves, and so need nothing new. Cells of like machines also keep lane connections few. A node's speed must be measured over all its lanes.
-- **Merging shards** needs both parents in one host, so it needs equal stripes, and therefore forks across lanes. A merged group has a new id, and so new windows.
-- **Smaller write sets** are the largest saving of bytes after labels. They stay on lane connections, and should be packed on the apply loop.
-- **Steering** is in the client, and knows nothing of lanes. By itself it took the usual p99 on 400 from 322 to 206 ms (measured). Land it first, so that it is not credited to labels.
-- **Local jobs** saved 8% of the bytes on 48 (measured), and the roofline above assumes them. Dispatch stays on lane 0, so each lease changes lanes. It took at most 0.1 cores, which must be checked again at 64.
-- **Parallel commits** would send urgent labels, and may assume no order among them.
+| Calls and replies, 2.25 KB over 3.5 hops | 7.9 |
+| Second copies of the three legs, 1.0 KB over about 4.2 hops | 4.2 |
+| Raft, write sets and the headers of frames | 3.3, 2.4 and 0.2 |
+| All | 18, against 33 before |
+
+Without the second copies of writes it would be about 14. The races make that safer than it was in the prototype, as long as shortcuts still take both paths. Only a run on many machines can show what it costs the tail.
+Shorter headers [cannot do it](2027-01-10-final-refusals.md#shorter-calls): half of a call is the client's random variables and ids.
+
+## What went wrong
+
+- **A slow relay was invisible.** Second copies had hidden it from every message. Now ordinary labels went through it for as long as it was slow, while pings and inquiries took both paths and showed nothing wrong.
+  `go test ./internal/testing/sim -run SeveralSlowRelays -script-seeds 12` failed in 4 of 24 runs, with 504 after 7 s. We weighed three remedies.
+  A relay could go round slow links, but it cannot tell one from a link to another site. It could report them to the senders, but that takes seconds to reach hundreds.
+  The two copies of an urgent label already measure both paths, so the receiver now reports the winner in one bit. All 24 runs then passed.
+- **Two dead nodes of one cell swallowed labels.** We think that the neighbours of each sent them round through the other. `TestReadersOfTheFeedKeepTheirRateBesideADeadCell` fell from 94% to 63%. With the races, and paths that avoid distant silent nodes, it is 96%.
+- **`TestACellWithASlowMachineSurvivesOverload` failed** in a cluster of relays, for 2 of 7 seeds against none of 8 before. With either build the follower fell 6 to 18 s behind, which [was the fault](bugs/2027-01-10-slow-node-stays-behind.md).
+- **One limit was replaced.** The test of a large cluster allowed a fifth more frames than 100 nodes send, which was 1,465. It failed from 400 nodes on, because 100 had gained the most. It now allows 1,450 at any size.
+- `millrace verify --nodes 12 --rate 12 --seed 11`, with three lanes and relays forced, reported no race under the race detector, but missed several bounds on time. Those twelve nodes had four cores. Without the detector every promise held.
+
+## Limits
+
+- A lane that stands still keeps the frames that have labels for it. Once those fill the node's inbox, all its connections wait, as they did for the one loop.
+- Each connection has its own queue of 32 MB, so that bound grows with the lanes.
+- A distant node whose control loop answers is not suspect, even if one of its lanes is stalled. Its callers find the new leader by their inquiries.
+- The races cannot help if both paths are slow.
