@@ -42,6 +42,8 @@ const (
 	maxWallLead = maxStep + time.Second
 	// awaitKeeperFor is how long a group whose clocks are further ahead waits to hear whether the cluster's time follows.
 	awaitKeeperFor = 8 * time.Second
+	// shortestSuspension keeps a clock with a wrong rate from passing for one that has stood still.
+	shortestSuspension = time.Millisecond
 	// askForTimeEvery is for a node that has no interval.
 	askForTimeEvery = 250 * time.Millisecond
 )
@@ -98,8 +100,16 @@ func (n *Node) current() Interval { return n.interval.at(n.Runtime.Uptime()) }
 func (n *Node) hearInterval(node uint64, p *peer, own Interval, note *Note) {
 	theirs := note.Interval
 	theirs.Uptime = own.Uptime
-	roundTrip := max(0, own.Uptime-note.Echo-note.Held)
-	theirs.High += roundTrip + ppm(roundTrip, widening) + ppm(own.Uptime-note.Echo, 2*maxDrift)
+	drift := ppm(own.Uptime-note.Echo, 2*maxDrift)
+	roundTrip := own.Uptime - note.Echo - note.Held
+	// If the peer has held our note for longer than it has been away, this machine has been suspended. The answer has then
+	// waited for an unknown time, and an upper bound that is only a little too low would spread to all nodes.
+	wasSuspended := roundTrip < -drift-shortestSuspension
+	if wasSuspended {
+		roundTrip = maxStep
+	}
+	roundTrip = max(0, roundTrip)
+	theirs.High += roundTrip + ppm(roundTrip, widening) + drift
 	p.answered = true
 	p.agrees = true
 	switch {
@@ -109,6 +119,9 @@ func (n *Node) hearInterval(node uint64, p *peer, own Interval, note *Note) {
 		n.setInterval(theirs)
 	case own.meets(theirs):
 		n.interval = own.intersect(theirs)
+		if wasSuspended {
+			n.interval.High = max(own.High, theirs.High)
+		}
 	default:
 		n.conflicts++
 		if now := n.Runtime.Now(); now >= n.nextWarning {

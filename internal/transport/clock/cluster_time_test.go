@@ -111,6 +111,37 @@ func TestALeaderWhoseClocksHaveAllStoodStillHasTheOldTimeUntilItsFirstFrame(t *t
 	knownissue.Limit(t, "frozen-leader-stamps-old-time", "is not negative", func(t testing.TB) { require.Negative(t, atOnce) })
 }
 
+// The frames that have come meanwhile seem to have taken no time, and the last of them is only a little out of date.
+func TestAMachineThatWasSuspendedTakesNoUpperBoundFromTheFramesThatHaveWaited(t *testing.T) {
+	for _, pause := range []time.Duration{300 * time.Millisecond, maxStep + 5*time.Millisecond} {
+		r := newRig(100 * time.Microsecond)
+		keeper := r.nodes[1]
+		victim := r.nodes[2]
+		for range 20 {
+			keeper.keepTime(1, 2*tick)
+			r.chat(3 * tick)
+		}
+		victim.deaf = true
+		victim.mute = true
+		keeper.sent = nil
+		for end := r.Now() + pause; r.Now() < end; r.Advance(time.Millisecond) {
+			keeper.send(victim.Self, true)
+		}
+		victim.suspended += pause
+		victim.bootedAt += pause
+		for _, waited := range keeper.sent {
+			victim.Hear(keeper.Self, waited)
+		}
+		require.GreaterOrEqual(t, victim.Interval().High, keeper.Interval().High)
+		require.InDelta(t, keeper.Interval().Low, victim.Interval().Low, float64(2*time.Millisecond))
+
+		victim.deaf = false
+		victim.mute = false
+		r.chat(3 * tick)
+		require.InDelta(t, keeper.Interval().High, victim.Interval().High, float64(time.Millisecond))
+	}
+}
+
 // One wrong clock beside a slow link lets an interval widen on one side only.
 func TestNarrowingKeepsRightClocksInsideTheInterval(t *testing.T) {
 	const wall = 1000 * time.Hour
