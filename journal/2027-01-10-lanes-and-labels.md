@@ -181,10 +181,11 @@ Letting each do so could double those frames, so we left it.
 |---|---|
 | Calls and replies, 2.25 KB over 3.5 hops | 7.9 |
 | Second copies of the three legs, 1.0 KB over about 4.2 hops | 4.2 |
-| Raft, write sets and the headers of frames | 3.3, 2.4 and 0.2 |
-| All | 18, against 33 before |
+| Raft, and the headers of frames | 3.5 |
+| Write sets, packed or from a leader that is too busy for that | 1.5 or 5.8 |
+| All | 17 or 21, against 33 before |
 
-Without the second copies of writes it would be about 14. The races make that safer than it was in the prototype, as long as shortcuts still take both paths. Only a run on many machines can show what it costs the tail.
+Without the second copies of writes it would be about 13 or 17. The races make that safer than it was in the prototype, as long as shortcuts still take both paths. Only a run on many machines can show what it costs the tail.
 Shorter headers [cannot do it](2027-01-10-final-refusals.md#shorter-calls): half of a call is the client's random variables and ids.
 
 ## What went wrong
@@ -194,9 +195,13 @@ Shorter headers [cannot do it](2027-01-10-final-refusals.md#shorter-calls): half
   A relay could go round slow links, but it cannot tell one from a link to another site. It could report them to the senders, but that takes seconds to reach hundreds.
   The two copies of an urgent label already measure both paths, so the receiver now reports the winner in one bit. All 24 runs then passed.
 - **Two dead nodes of one cell swallowed labels.** We think that the neighbours of each sent them round through the other. `TestReadersOfTheFeedKeepTheirRateBesideADeadCell` fell from 94% to 63%. With the races, and paths that avoid distant silent nodes, it is 96%.
-- **`TestACellWithASlowMachineSurvivesOverload` failed** in a cluster of relays, for 2 of 7 seeds against none of 8 before. With either build the follower fell 6 to 18 s behind, which [was the fault](bugs/2027-01-10-slow-node-stays-behind.md).
+- **`TestACellWithASlowMachineSurvivesOverload` failed** in a cluster of relays, for 2 of 7 seeds against none of 8 before. With either build the follower fell 6 to 18 s behind, because two cases [excused its lag](2027-01-10-a-slow-machine-under-overload.md). That was the fault.
+- **A suspended machine could spoil the others' time.** The frames that had waited for it seemed to have taken no time, so its upper bound ended up slightly too low, and the others took that over. Their intervals then missed each other by up to 270 µs.
+  `TestASuspendedMachineTakesTheTimeOfTheOthers` failed in 20 of 120 runs with `-lanes 0` and `-first-seed` from 1 to 10, and in 3 with one lane, so the fault was older than lanes. A note that was held for longer than it was away
+  now proves the suspension, and widens the upper bound by 2 s until the next true round trip. None of the 240 runs then failed. A suspension of under a millisecond plus the round trip still goes unnoticed.
 - **One limit was replaced.** The test of a large cluster allowed a fifth more frames than 100 nodes send, which was 1,465. It failed from 400 nodes on, because 100 had gained the most. It now allows 1,450 at any size.
-- `millrace verify --nodes 12 --rate 12 --seed 11`, with three lanes and relays forced, reported no race under the race detector, but missed several bounds on time. Those twelve nodes had four cores. Without the detector every promise held.
+- `millrace verify --nodes 12 --rate 12 --seed 11`, with three lanes and relays forced, reported no race under the race detector, but missed several bounds on time. Those twelve nodes had four cores. Without the detector every promise held,
+  as it did for `--nodes 27 --rate 20 --seed 12`. Both had kills, pauses, partitions and clock steps.
 
 ## Limits
 
