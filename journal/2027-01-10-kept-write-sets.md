@@ -27,7 +27,8 @@ A write set that is too large for a healthy follower is kept too, if it saves 50
 | 45 s | 6,000 | 1.3 GB | 15 s | none | none | 110 ms |
 | 10 minutes | 1,500 | 1.0 GB | 32 s | none | none | 143 ms |
 
-The first row is from another day's machine. While the node was away, 2% and 0.5% of the starts were refused, with other work on the same cores. We did not find out what share the keeping has in that.
+The first row is from another day's machine. While the node was away, 2% and 0.5% of the starts were refused, with other work on the same cores.
+Keeping is not the cause: with a node dead at 7,000 a second, a shipment cost 179 and 202 µs with it, and 186 and 204 µs with `--test-keep-log-for 1ms`. Only the last of those runs had refusals.
 A replacement with a copy four times slower and 16 MiB of spare log made one copy of each shard, in 319 s, and its senders kept 1.2 GB of log.
 
 **Wrong guesses.**
@@ -47,8 +48,11 @@ A replacement with a copy four times slower and 16 MiB of spare log made one cop
 - After a restart, a node still runs its own log from its last checkpoint.
 - For a small store and a long absence, a copy would be quicker than the write sets, but it costs the other nodes more.
 - The other nodes restart more slowly while they keep a long log. We have not measured that.
+- A kill, a pause, a reboot and a rolling restart at 6,000 a second passed the audit of 1.1 million shipments. But their p99 was 0.3 to 3 s, and 1 to 5% of the starts were refused, including calls to the node
+  that had gone. That generator did not steer, and the cores were shared. The aim of 150 ms and 0.1% is not shown.
 
 ## Resuming a copy
 
-The receiver ends its file and notes its place every 5 s. The sender holds its checkpoint for as long as it keeps the log, and seeks to the receiver's last key. A copy still begins again if its sender restarts.
+The receiver ends its file and notes its place every 5 s. The sender holds its checkpoint for as long as it keeps the log, and seeks to the receiver's last key.
+On real nodes under load, all three shards resumed after a reboot in the middle of their copies. A copy still begins again if its sender restarts.
 Going on from a later checkpoint would need write sets that can be applied twice, and those that extend a row cannot.
