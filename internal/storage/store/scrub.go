@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -170,7 +171,38 @@ func checkBlocks(fs vfs.FS, path string, pace func()) error {
 	if err != nil {
 		return errors.Join(err, readable.Close())
 	}
-	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+	return errors.Join(checkChecksums(reader), reader.Close())
+}
+
+// checkChecksums is like Pebble's ValidateBlockChecksums, which would decompress each block into new memory.
+func checkChecksums(reader *sstable.Reader) error {
+	l, err := reader.Layout()
+	if err != nil {
+		return err
+	}
+	var blocks []block.Handle
+	for _, data := range l.Data {
+		blocks = append(blocks, data.Handle)
+	}
+	for _, filter := range l.Filter {
+		blocks = append(blocks, filter.Handle)
+	}
+	// Opening the file and finding its layout have read the indexes and the properties.
+	blocks = append(append(blocks, l.ValueBlock...), l.RangeDel, l.RangeKey, l.BlobReferenceIndex)
+	var stored []byte
+	for _, at := range blocks {
+		if at.Length == 0 {
+			continue
+		}
+		stored = resized(stored, int(at.Length)+block.TrailerLen)
+		if err := reader.BlockReader().Readable().ReadAt(context.Background(), stored, int64(at.Offset)); err != nil {
+			return err
+		}
+		if err := block.ValidateChecksum(reader.BlockReader().ChecksumType(), stored, at); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 type pacedReader struct {
