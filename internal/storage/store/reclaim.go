@@ -19,7 +19,7 @@ import (
 // The steps:
 //
 //  1. A checkpoint divides its tombstones into runs of neighbours.
-//  2. For each run that covers much of the disk, it reads some of the deleted rows to estimate their size.
+//  2. For each run, it reads some of the deleted rows to estimate their size.
 //  3. Once the checkpoint is durable, the runs that are mostly garbage join a list.
 //  4. When the list is large enough, a goroutine has Pebble compact its ranges.
 //
@@ -37,7 +37,7 @@ type reclaimer struct {
 
 const (
 	tombstonesPerRun, samplesPerRun = 256, 4
-	// A run that covers less than minRunBytes is not sampled, so small rows cost no reads.
+	// A run with less garbage than minRunBytes is left to the regular compactions.
 	minRunBytes = 32 << 10
 	// A run with less garbage than largeRunBytes is not halved, and only one part in smallRunDiscount of it counts. Such runs come
 	// steadily while rows expire, and each compaction also rewrites the file at their end.
@@ -62,9 +62,15 @@ func (s *Store) HasDeletions() bool {
 	return slices.ContainsFunc(s.active.tables[:], func(t *table) bool { return t != nil && t.tombstones > 0 })
 }
 
+// A garbageSearch looks at the tombstones of one table in a checkpoint. It is zero for a table that has none.
+type garbageSearch struct {
+	files  *fileSet
+	levels []sublevel
+}
+
 // findGarbage appends the ranges that some sorted rows are about to turn into garbage.
-func (r *reclaimer) findGarbage(found []garbageRange, t *table, rows []entry) []garbageRange {
-	if t.tombstones == 0 {
+func (r garbageSearch) findGarbage(found []garbageRange, t *table, rows []entry) []garbageRange {
+	if r.files == nil {
 		return found
 	}
 	var run [][]byte
@@ -82,19 +88,19 @@ func (r *reclaimer) findGarbage(found []garbageRange, t *table, rows []entry) []
 
 // examine appends the range of a run if it is mostly garbage. A run of large rows that has live rows
 // between them is halved until they are left out. An error only leaves the garbage to a later compaction.
-func (r *reclaimer) examine(found []garbageRange, run [][]byte) []garbageRange {
+func (r garbageSearch) examine(found []garbageRange, run [][]byte) []garbageRange {
 	if len(run) == 0 {
+		return found
+	}
+	garbage := r.estimateGarbage(run)
+	if garbage < minRunBytes {
 		return found
 	}
 	first := run[0]
 	last := run[len(run)-1]
-	covered, err := r.disk.db.EstimateDiskUsage(first, last)
-	if err != nil || covered < minRunBytes {
-		return found
-	}
-	garbage := r.estimateGarbage(run)
+	covered, err := r.files.disk.db.EstimateDiskUsage(first, last)
 	switch {
-	case garbage < minRunBytes:
+	case err != nil || covered < minRunBytes:
 		return found
 	case 2*garbage >= covered || len(run) == 1:
 		counted := min(garbage, covered)
@@ -110,14 +116,11 @@ func (r *reclaimer) examine(found []garbageRange, run [][]byte) []garbageRange {
 }
 
 // estimateGarbage estimates from a few samples how many bytes the rows at some keys have on the disk.
-func (r *reclaimer) estimateGarbage(run [][]byte) uint64 {
+func (r garbageSearch) estimateGarbage(run [][]byte) uint64 {
 	samples := min(len(run), samplesPerRun)
 	sampled := 0
 	for n := range samples {
-		if value, closer, err := r.disk.db.Get(run[n*len(run)/samples]); err == nil {
-			sampled += len(value)
-			_ = closer.Close() // It only repeats an error that Get would have returned.
-		}
+		_, _ = r.files.read(r.levels, run[n*len(run)/samples], func(value []byte) { sampled += len(value) })
 	}
 	return uint64(sampled * len(run) / samples)
 }
