@@ -23,7 +23,7 @@ func TestReplayingAJobsEarlierFailureDoesNotEndItsLease(t *testing.T) {
 	r.clock.Advance(midnight + time.Second)
 	require.Equal(t, 1, r.work(time.Millisecond))
 
-	for _, l := range r.host.leases.byJob {
+	for l := range r.host.leases.all {
 		earlier := shard.JobPlace{Since: l.place.Since - 1, Key: l.place.Key}
 		r.host.jobsChanged([]shard.JobChange{{Type: l.jobType, Place: earlier}, {Type: l.jobType, Place: l.place, Queued: true}})
 	}
@@ -64,7 +64,7 @@ func TestAbandoningAFetchDoesNotEndARenewedLease(t *testing.T) {
 	r := newRig(t)
 	r.store(1)
 	r.clock.Advance(midnight + time.Second)
-	held := r.host.leases.byJob[r.fetch(activation("release", 1))[0]]
+	held, _ := r.host.leases.of(r.fetch(activation("release", 1))[0])
 	timeout := time.Hour.Milliseconds()
 	r.host.leader.jobs.renew(shard.JobChange{Type: held.jobType, Place: held.place, Lease: &timeout})
 
@@ -78,7 +78,7 @@ func TestALeaseShowsTheStreamThatHoldsItEvenAfterARenewal(t *testing.T) {
 	r.clock.Advance(midnight + time.Second)
 	ask := activation("release", 1)
 	ask.Activate.Holder = 7
-	held := r.host.leases.byJob[r.fetch(ask)[0]]
+	held, _ := r.host.leases.of(r.fetch(ask)[0])
 	timeout := time.Hour.Milliseconds()
 	r.host.leader.jobs.renew(shard.JobChange{Type: held.jobType, Place: held.place, Lease: &timeout})
 

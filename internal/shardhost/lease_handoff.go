@@ -22,7 +22,7 @@ func (h *Host) resumeLeases() {
 		return
 	}
 	if earlier := h.Leaves.current.Swap(h.leases); earlier != nil {
-		for _, l := range earlier.byJob {
+		for l := range earlier.all {
 			h.leases.put(l)
 		}
 	}
@@ -33,8 +33,8 @@ func (h *Host) inheritLeases() {
 	if h.Inherits == nil || h.Inherits.leases.Load() == nil {
 		return
 	}
-	for job, l := range h.Inherits.leases.Load().byJob {
-		if h.Shard.Slots.Contains(keys.Slot(job)) {
+	for l := range h.Inherits.leases.Load().all {
+		if h.Shard.Slots.Contains(keys.Slot(l.place.Key)) {
 			h.leases.put(l)
 		}
 	}

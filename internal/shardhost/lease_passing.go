@@ -2,7 +2,6 @@ package shardhost
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -19,7 +18,7 @@ const (
 
 // PassLeases implements replica.Leaser.
 func (h *Host) PassLeases() []byte {
-	leases := slices.SortedFunc(maps.Values(h.leases.byJob), func(a, b lease) int {
+	leases := slices.SortedFunc(h.leases.all, func(a, b lease) int {
 		return cmp.Or(cmp.Compare(b.until, a.until), cmp.Compare(a.place.Key, b.place.Key))
 	})
 	passed := new(wire.PassedLeases)
@@ -59,7 +58,7 @@ func (h *Host) TakeLeases(encoded []byte) {
 
 // noteChange remembers that the log has ended or renewed a lease, which the former leader may yet pass on as it was.
 func (t *leaseTable) noteChange(place shard.JobPlace, until time.Duration) {
-	if _, known := t.changedUnheld[place]; !known && t.byJob[place.Key].place == place {
+	if _, known := t.changedUnheld[place]; !known && t.holds(place) {
 		return
 	}
 	if len(t.changedUnheld) == maxChangedUnheld {

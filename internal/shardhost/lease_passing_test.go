@@ -1,6 +1,7 @@
 package shardhost
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -25,11 +26,12 @@ func TestPassedLeasesGiveWayToWhatTheLogHasSaidSince(t *testing.T) {
 	})
 	next.host.TakeLeases(former.host.PassLeases())
 	next.host.leader.jobs.expire(now)
-	require.Equal(t, map[uint64]lease{
-		kept:     {jobType: "t", place: place(kept), until: now + time.Hour, worker: "w", fetch: 9},
-		extended: {jobType: "t", place: place(extended), until: now + 2*time.Hour, worker: "w", fetch: 9},
-	}, next.host.leases.byJob)
+	require.ElementsMatch(t, []lease{
+		{jobType: "t", place: place(kept), until: now + time.Hour, worker: "w", fetch: 9},
+		{jobType: "t", place: place(extended), until: now + 2*time.Hour, worker: "w", fetch: 9},
+	}, slices.Collect(next.host.leases.all))
 
 	next.host.leader.jobs.abandon([]uint64{9})
 	require.Empty(t, next.host.leases.byJob)
+	require.Empty(t, next.host.leases.numbers)
 }

@@ -33,7 +33,12 @@ type lease struct {
 
 // A leaseTable has the leased jobs of a shard.
 type leaseTable struct {
-	byJob map[uint64]lease
+	byJob map[uint64]packedLease
+	// terms has what many leases share, by its number and the other way round.
+	terms   map[uint64]*sharedTerms
+	numbers map[leaseTerms]uint64
+	// lastTerms is the last of those numbers.
+	lastTerms uint64
 	// ofType and ofProcess count them.
 	ofType    map[string]int
 	ofProcess map[uint64]int
@@ -41,26 +46,90 @@ type leaseTable struct {
 	changedUnheld map[shard.JobPlace]time.Duration
 }
 
+// A packedLease is small, and has no pointers for the collector to follow. Slow workers can hold very many.
+type packedLease struct {
+	since        int64
+	until        time.Duration
+	fetch, terms uint64
+}
+
+type leaseTerms struct {
+	jobType, worker string
+	holder, process uint64
+}
+
+type sharedTerms struct {
+	leaseTerms
+	leases int
+}
+
 func newLeaseTable() *leaseTable {
-	return &leaseTable{byJob: map[uint64]lease{}, ofType: map[string]int{}, ofProcess: map[uint64]int{}, changedUnheld: map[shard.JobPlace]time.Duration{}}
+	return &leaseTable{
+		byJob: map[uint64]packedLease{}, terms: map[uint64]*sharedTerms{}, numbers: map[leaseTerms]uint64{},
+		ofType: map[string]int{}, ofProcess: map[uint64]int{}, changedUnheld: map[shard.JobPlace]time.Duration{},
+	}
+}
+
+func (t *leaseTable) unpack(job uint64, p packedLease) lease {
+	terms := t.terms[p.terms]
+	return lease{terms.jobType, shard.JobPlace{Since: p.since, Key: job}, p.until, terms.worker, terms.holder, p.fetch, terms.process}
+}
+
+// of returns the lease of a job, if it has one.
+func (t *leaseTable) of(job uint64) (_ lease, leased bool) {
+	p, leased := t.byJob[job]
+	if !leased {
+		return lease{}, false
+	}
+	return t.unpack(job, p), true
+}
+
+// holds reports whether the job at a place is leased.
+func (t *leaseTable) holds(place shard.JobPlace) bool {
+	p, leased := t.byJob[place.Key]
+	return leased && p.since == place.Since
+}
+
+// all yields the leases in no order.
+func (t *leaseTable) all(yield func(lease) bool) {
+	for job, p := range t.byJob {
+		if !yield(t.unpack(job, p)) {
+			return
+		}
+	}
 }
 
 // put adds a lease, or replaces that of the same job.
 func (t *leaseTable) put(l lease) {
 	t.remove(l.place.Key)
-	t.byJob[l.place.Key] = l
+	terms := leaseTerms{l.jobType, l.worker, l.holder, l.process}
+	number, known := t.numbers[terms]
+	if !known {
+		t.lastTerms++
+		number = t.lastTerms
+		t.numbers[terms] = number
+		t.terms[number] = &sharedTerms{leaseTerms: terms}
+	}
+	t.terms[number].leases++
+	t.byJob[l.place.Key] = packedLease{l.place.Since, l.until, l.fetch, number}
 	t.ofType[l.jobType]++
 	t.ofProcess[l.process]++
 }
 
 func (t *leaseTable) remove(job uint64) {
-	l, ok := t.byJob[job]
+	p, ok := t.byJob[job]
 	if !ok {
 		return
 	}
 	delete(t.byJob, job)
-	countDown(t.ofType, l.jobType)
-	countDown(t.ofProcess, l.process)
+	terms := t.terms[p.terms]
+	countDown(t.ofType, terms.jobType)
+	countDown(t.ofProcess, terms.process)
+	terms.leases--
+	if terms.leases == 0 {
+		delete(t.terms, p.terms)
+		delete(t.numbers, terms.leaseTerms)
+	}
 }
 
 // countDown keeps no count that is not positive.
@@ -73,6 +142,8 @@ func countDown[K comparable](counts map[K]int, key K) {
 
 func (t *leaseTable) clear() {
 	clear(t.byJob)
+	clear(t.terms)
+	clear(t.numbers)
 	clear(t.ofType)
 	clear(t.ofProcess)
 	clear(t.changedUnheld)
