@@ -11,6 +11,8 @@ import (
 const (
 	// readAheadBy is how long before its timer an instance is read, unless there are too many for that.
 	readAheadBy = 10 * time.Second
+	// That of a steady flow is shorter if its rows would not all be kept, since the others would be read twice.
+	leastReadAheadBy = time.Second
 	// rowsPerRead is how many rows a reader takes at a time.
 	rowsPerRead = 32
 	// maxPendingReads bounds the reads that wait for a reader, and so the rows that one pass looks at in a poll.
@@ -88,7 +90,11 @@ func (r *readAhead) committed(done *shard.Tally) {
 func (r *readAhead) poll() {
 	r.pollFanouts()
 	near := r.leader.env.Now() + readAheadBy.Milliseconds()
-	r.pollTimers(&r.near, near, r.room)
+	if r.survey.horizon < r.leader.env.Now() && !r.leader.env.Store().HasRoomToSpare() {
+		r.pollTimers(&r.near, r.leader.env.Now()+leastReadAheadBy.Milliseconds(), r.room)
+	} else {
+		r.pollTimers(&r.near, near, r.room)
+	}
 	if r.survey.horizon > near {
 		r.pollTimers(&r.early, r.survey.horizon, r.earlyRoom)
 	} else {

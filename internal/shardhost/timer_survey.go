@@ -10,6 +10,8 @@ const (
 	surveyRows              = 4096
 	// fewColdTimers can be read at the usual pace in a small part of readAheadBy.
 	fewColdTimers = 8192
+	// So many timers in each second can be read as they come, however long that goes on.
+	steadyTimers = int(rowsPerStep * time.Second / readStep)
 	// earlyRowTime is the time that is allowed for each row that is read early. A third of it is spare.
 	earlyRowTime = readStep / earlyRowsPerStep * 3 / 2
 )
@@ -88,10 +90,13 @@ func (v *timerSurvey) plan() {
 	now := v.leader.env.Now()
 	total := 0
 	for second, count := range v.cold {
+		if count <= steadyTimers {
+			continue
+		}
 		total += count
 		due := v.from + int64(second)*1000
 		needed := readAheadBy + surveyPause + time.Duration(total)*earlyRowTime
-		if count > 0 && total > fewColdTimers && due-now < needed.Milliseconds() {
+		if total > fewColdTimers && due-now < needed.Milliseconds() {
 			v.horizon = max(v.horizon, due+1000)
 			v.found = true
 		}

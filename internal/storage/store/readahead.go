@@ -135,6 +135,9 @@ func (s *Store) IsCold(key []byte) bool {
 // CanKeep reports whether there is memory for more rows that are read ahead. Without it, they only pass through the caches.
 func (s *Store) CanKeep() bool { return s.kept.budget.Load() > 0 }
 
+// HasRoomToSpare reports whether most of that memory is free.
+func (s *Store) HasRoomToSpare() bool { return s.kept.budget.Load() > s.files.cache.keptBytes*3/4 }
+
 // Kept returns the value of a row that has been read ahead, or nil.
 func (s *Store) Kept(key []byte) []byte {
 	row, _ := s.kept.find(key)
