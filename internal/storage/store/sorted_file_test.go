@@ -82,6 +82,7 @@ func TestAColdRowTakesOneReadOfItsFile(t *testing.T) {
 	for i := 0; i < count; i += 100 {
 		require.NotNil(t, s.Get(numbered(plain, i)))
 	}
+	require.Equal(t, 2, s.files.files[0].layout.Load().indexLevels)
 	require.True(t, s.WaitsForDisk())
 
 	before := disk.Waits()
