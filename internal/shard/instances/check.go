@@ -11,6 +11,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/early"
 	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/storage/segment"
 )
 
 // A Check finds out whether this build can read a shard's instances: that each model parses, and that
@@ -45,7 +46,7 @@ func (c *Check) Add(key, value []byte) error {
 	case table == rows.TableInstance && len(key) == kindAt:
 		return c.addInstance(keys.FromAge(key[1:]), value)
 	case table == rows.TableSegment:
-		return c.addInstance(keys.FromAge(key[9:]), value)
+		return c.addSegment(value)
 	case table == rows.TableAnnex && len(key) == kindAt+1+8 && key[kindAt] == rows.AnnexChunk && len(value) > 8:
 		return c.addChunk(keys.FromAge(key[1:]), rows.Number(key[kindAt+1:]), value[8:])
 	}
@@ -82,6 +83,16 @@ func (c *Check) addInstance(instance uint64, row []byte) error {
 	}
 	c.long = append(c.long, longJournal{instance, chunked, bytes.Clone(tail)})
 	return nil
+}
+
+func (c *Check) addSegment(packed []byte) error {
+	entries, err := segment.Unpack(nil, packed)
+	for instance, row := range entries.All() {
+		if err == nil {
+			err = c.addInstance(instance, row)
+		}
+	}
+	return err
 }
 
 // addChunk passes over the chunks of an instance that has been deleted or set aside.

@@ -62,7 +62,7 @@ func (t *table) leadingDead(it *pebble.Iterator, run []entry, pace func()) (dead
 			return i
 		}
 		if order == 0 {
-			if value := it.LazyValue(); value.Len() > maxDeadValue && c.key()[0] != History {
+			if value := it.LazyValue(); value.Len() > maxDeadValue {
 				return i
 			}
 			valid = it.Next()
