@@ -1,11 +1,14 @@
 package shard
 
 import (
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -24,6 +27,10 @@ type depot struct {
 	queued map[*replica][][]byte
 	booked [][]string
 	ids    int
+	// noise, if it is set, gives the ids and variables of the real benchmark, and holds that end in another order than they began.
+	noise *rand.Rand
+	// closed ends the starts.
+	closed bool
 
 	applying                           time.Duration
 	commands, bytes, envelopes, timers uint64
@@ -48,7 +55,26 @@ func newDepot(b *testing.B) *depot {
 
 func (d *depot) id() string {
 	d.ids++
+	if d.noise != nil {
+		return fmt.Sprintf("%016x%016x%04x", d.noise.Uint64(), d.noise.Uint64(), d.noise.IntN(1<<16))
+	}
 	return fmt.Sprintf("%036d", d.ids)
+}
+
+func (d *depot) text(length int) []byte {
+	const alphabet = "!#$%()*+,-.0123456789:;=?@ABCDEFGHIJKLMNOPQRSTUVWXYZ[]^_`abcdefghijklmnopqrstuvwxyz{|}~"
+	text := []byte(strings.Repeat("x", length))
+	for n := 0; n < length && d.noise != nil; n++ {
+		text[n] = alphabet[d.noise.IntN(len(alphabet))]
+	}
+	return text
+}
+
+func (d *depot) hold() int {
+	if d.noise != nil {
+		return 30 + d.noise.IntN(10)
+	}
+	return 2
 }
 
 func (d *depot) queue(r *replica, cmd *record.Command) {
@@ -62,16 +88,16 @@ func (d *depot) send(place string, req *api.Request) {
 
 func (d *depot) batch() {
 	d.now += batch
-	for n := range shipmentsPerBatch {
-		number := d.id()[12:]
+	for n := 0; n < shipmentsPerBatch && !d.closed; n++ {
+		number := fmt.Sprintf("%024d", d.ids)
 		d.send(number, start("shipment", number, fmt.Appendf(nil,
-			`{"consignee":"%s","hold":"PT2S","manifest":"%s","port":"0123456789-%d","returnWindow":"PT2S","sender":"%[1]s"}`,
-			strings.Repeat("c", 60), strings.Repeat("m", 200), n)))
+			`{"consignee":"%s","hold":"PT%dS","manifest":"%s","port":"0123456789-%d","returnWindow":"PT2S","sender":"%s"}`,
+			d.text(60), d.hold(), d.text(200), n, d.text(60))))
 	}
 	d.booked = append(d.booked, nil)
 	if len(d.booked) > int(state.Second/batch) {
 		for _, reference := range d.booked[0] {
-			d.send("", publish("customs-cleared", reference, hour, fmt.Appendf(nil, `{"declaration":"%084d"}`, 0)))
+			d.send("", publish("customs-cleared", reference, hour, fmt.Appendf(nil, `{"declaration":"%s"}`, d.text(84))))
 		}
 		d.booked = d.booked[1:]
 	}
@@ -149,4 +175,60 @@ func BenchmarkShipment(b *testing.B) {
 	b.ReportMetric(float64(d.bytes)/shipments, "log-bytes/shipment")
 	b.ReportMetric(float64(d.envelopes)/shipments, "envelopes/shipment")
 	b.ReportMetric(float64(d.timers)/shipments, "timers/shipment")
+}
+
+// copyStores does what the replacement of a node does, and returns the size of the copies and the time for them.
+func (d *depot) copyStores() (size uint64, took time.Duration) {
+	for _, r := range d.shards {
+		r.checkpoint()
+		r.checkpoint() // The first has carried some rows.
+		options := store.Options{FS: vfs.NewMem()}
+		began := time.Now()
+		export, err := r.store.Export()
+		require.NoError(d.t, err)
+		staged, err := store.NewImport("copy", options)
+		require.NoError(d.t, err)
+		for last := false; !last; {
+			var chunk []byte
+			chunk, last, err = export.Next(1 << 20)
+			require.NoError(d.t, errors.Join(err, staged.Add(chunk)))
+		}
+		export.Close()
+		require.NoError(d.t, errors.Join(staged.Finish(export.Position()), staged.Install()))
+		took += time.Since(began)
+		copied, err := store.Open("copy", options)
+		require.NoError(d.t, err)
+		size += copied.Health().DiskBytes
+		require.NoError(d.t, copied.Close())
+	}
+	return size, took
+}
+
+// BenchmarkEndedShipment reports what a replica keeps of a shipment that has ended, with its message and after that has expired.
+func BenchmarkEndedShipment(b *testing.B) {
+	const batches = 1000
+	const shipments = batches * shipmentsPerBatch
+	for b.Loop() {
+		d := newDepot(b)
+		d.configure(time.Hour, 24*time.Hour)
+		d.noise = rand.New(rand.NewPCG(1, 1))
+		for n := range batches + 60*state.Second/batch {
+			d.closed = n >= batches
+			d.batch()
+		}
+		size, _ := d.copyStores()
+		b.ReportMetric(float64(size)/shipments, "B/with-message")
+		d.now += 3 * hour
+		d.settle()
+		size, took := d.copyStores()
+		b.ReportMetric(float64(size)/shipments, "B/with-its-id")
+		b.ReportMetric(float64(took)/shipments, "ns/copy")
+		all := d.allInstances()
+		require.Len(b, all, shipments)
+		began := time.Now()
+		for _, n := range d.noise.Perm(shipments) {
+			require.Equal(b, api.State_COMPLETED, d.describe(all[n]).Summary.State)
+		}
+		b.ReportMetric(float64(time.Since(began))/shipments, "ns/read")
+	}
 }
