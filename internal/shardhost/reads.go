@@ -1,6 +1,8 @@
 package shardhost
 
 import (
+	"bytes"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -9,7 +11,6 @@ import (
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/wire"
-	"github.com/millrace-io/millrace/internal/shard"
 	"github.com/millrace-io/millrace/internal/view"
 	"github.com/millrace-io/millrace/internal/view/search"
 )
@@ -79,27 +80,31 @@ func (r *readScheduler) askEncoded(body []byte, reply replica.Reply) {
 	req, err := api.DecodeRequest(body)
 	if err != nil {
 		sendAnswer(reply, api.Failure(api.Code_INVALID_ARGUMENT, "unreadable query"))
-	} else if !r.fetchesFirst(req, reply) {
+	} else if !r.fetchesFirst(req, reply, nil) {
 		r.askAtOnce(req, reply)
 	}
 }
 
-// fetchesFirst reports whether a read has to wait while another loop gets its instance from the disk.
-func (r *readScheduler) fetchesFirst(req *api.Request, reply replica.Reply) bool {
+// fetchesFirst reports whether a read has to wait while another loop gets its instance from the disk. fetched has the
+// rows that it has waited for already, since the way to a segment leads over a locator.
+func (r *readScheduler) fetchesFirst(req *api.Request, reply replica.Reply, fetched [][]byte) bool {
 	rows := r.env.Store()
 	if !rows.WaitsForDisk() || !rows.CanKeep() || r.fetching == maxFetchingReads {
 		return false
 	}
-	row := shard.InstanceRowOf(req)
-	if row == nil || !rows.Expect(row) {
+	row := r.shard.ExpectRowOf(req)
+	if row == nil || slices.ContainsFunc(fetched, func(key []byte) bool { return bytes.Equal(key, row) }) {
 		return false
 	}
-	keys := [][]byte{row}
-	isFetching := r.env.ReadAheadHere(keys, func() {
+	keys := append(fetched, row)
+	isFetching := r.env.ReadAheadHere([][]byte{row}, func() {
 		r.fetching--
-		if r.ended {
+		switch {
+		case r.ended:
 			reply(replyToDropped(fair.Closed))
-		} else {
+		case r.fetchesFirst(req, reply, keys):
+			return
+		default:
 			r.askAtOnce(req, reply)
 		}
 		r.loop.Post(func() { rows.Release(keys) })
