@@ -86,7 +86,8 @@ func WithDialOptions(dial ...grpc.DialOption) Option {
 // Dial returns a client that spreads its calls over the nodes at these gRPC
 // addresses (HOST:PORT). It connects on first use, so they need not be up yet.
 // A node that answers more slowly than most gets fewer calls. If one falls silent, its calls
-// are repeated through the others after about 0.1 s, except those that wait on purpose.
+// are repeated through the others after about 0.1 s, except those that wait on purpose,
+// and messages whose time to live is shorter than [WithAttemptTimeout].
 func Dial(addresses []string, opts ...Option) (*Client, error) {
 	if len(addresses) == 0 {
 		return nil, errors.New("no addresses: give at least one node's gRPC address, such as 127.0.0.1:26500")
@@ -194,7 +195,7 @@ func (c *Client) callAs(ctx context.Context, req *api.Request, wait time.Duratio
 		if as != nil {
 			as.sentAt = time.Now()
 		}
-		resp = c.attempt(ctx, at, exchange.Call{Body: body, Timeout: c.attemptTimeout + wait, Brief: isFirst && wait == 0 && req.GetActivateJobs() == nil})
+		resp = c.attempt(ctx, at, exchange.Call{Body: body, Timeout: c.attemptTimeout + wait, Brief: isFirst && wait == 0 && c.mayBreakOff(req)})
 		if resp.Code == api.Code_OK {
 			if as != nil {
 				as.node = at
@@ -221,6 +222,15 @@ func (c *Client) callAs(ctx context.Context, req *api.Request, wait time.Duratio
 		}
 	}
 	return nil, c.failure(req, resp, inDoubt, c.interrupted(ctx))
+}
+
+// mayBreakOff reports whether it does no harm if an attempt at req arrives after another has been answered.
+// A poll would lease jobs to nobody. A message that has expired by then would be renewed, and could reach a later wait.
+func (c *Client) mayBreakOff(req *api.Request) bool {
+	if message := req.GetPublish(); message != nil {
+		return message.NoRenewal || message.TimeToLive >= c.attemptTimeout.Milliseconds()
+	}
+	return req.GetActivateJobs() == nil
 }
 
 // failure returns the error that ends a call, and remembers a write whose outcome it leaves unknown.

@@ -104,6 +104,21 @@ func TestTheCallsOfASilentNodeAreSoonRepeatedThroughAnother(t *testing.T) {
 	})
 }
 
+func TestAMessageThatNoLateAttemptCanRenewIsSoonRepeated(t *testing.T) {
+	for _, message := range []client.PublishRequest{{Name: "paid", TimeToLive: time.Minute}, {Name: "paid", NoRenewal: true}} {
+		synctest.Test(t, func(t *testing.T) {
+			c, nodes := pacedCluster(t, 0)
+			nodes[0].freeze(time.Second)
+			began := time.Now()
+			for range nodes {
+				_, err := c.Publish(t.Context(), message)
+				require.NoError(t, err)
+			}
+			require.Less(t, time.Since(began), 150*time.Millisecond)
+		})
+	}
+}
+
 func TestNoCallIsRepeatedUnlessOneNodeAloneIsSilent(t *testing.T) {
 	for name, impair := range map[string]func([]*pacedNode){
 		"its shard is slow": func(nodes []*pacedNode) { nodes[0].delay.Store(int64(2 * time.Second)) },
@@ -124,13 +139,17 @@ func TestNoCallIsRepeatedUnlessOneNodeAloneIsSilent(t *testing.T) {
 	}
 }
 
-func TestPollsAndSingleAttemptsWaitForASilentNode(t *testing.T) {
+func TestCallsThatAreUnsafeToRepeatWaitForASilentNode(t *testing.T) {
 	for name, test := range map[string]struct {
 		opts []client.Option
 		call func(context.Context, *testCluster) error
 	}{
 		"a poll": {nil, func(ctx context.Context, c *testCluster) error {
 			_, err := c.ActivateJobs(ctx, client.ActivateJobsRequest{Type: "work", Timeout: time.Minute, MaxJobs: 1, RequestTimeout: -1})
+			return err
+		}},
+		"a message that a late attempt would renew": {nil, func(ctx context.Context, c *testCluster) error {
+			_, err := c.Publish(ctx, client.PublishRequest{Name: "paid", TimeToLive: time.Second})
 			return err
 		}},
 		"without retries": {[]client.Option{client.WithoutRetries()}, func(ctx context.Context, c *testCluster) error {
