@@ -162,6 +162,9 @@ These are KB for each shipment on 24 real nodes that shared four cores, at 1,200
 
 At so low a rate, about 2.3 KB of each total are the headers of frames. A reader takes about 140 ns to pass a label on (`BenchmarkPassingOn`), and lane 0 runs as many tasks for 100 labels as for one.
 
+Small clusters send the same bytes as before. On three nodes at 4,000 a second, a shipment took 298, 307 and 320 µs of CPU time before labels and 277, 303 and 315 with them. On twelve at 2,400 it took
+1,092, 1,155 and 1,181 against 1,119, 1,153 and 1,267. That is too noisy to rule out a loss of 3%.
+
 In the simulation, each node reads 500 views a second from random shards (`TestALoadedNodeSendsNoMoreInALargeCluster`, with `-nodes`). These are the means for a node and a second.
 
 | Nodes | KB, before and after | Frames, before and after | Tasks | Peers |
