@@ -137,6 +137,7 @@ The goroutine that reads a frame passes on the labels in transit, decodes the re
 
 **Suspicion.** A relayed label that asks for something leaves a note, which any reply from that node clears. If the note is 100 ms old, a bare header is relayed on both paths and echoed. From there the old rules apply:
 a bypass after 300 ms, and suspicion after 600, both counted from the label. Under load no ping is sent. A lane that shares groups with a node goes by its own connection, so a stalled lane loses its leads.
+We had missed that lane 0 may then have nothing to send to a dead node of its cell, and so refused `recover --gone`. A lane whose echo is late now has the trunk pinged.
 
 **The numbers of backups** are atomic maxima of the node. A reader raises them before it posts or passes on anything, and a sender reads them after it has taken the trunk's buffer.
 Each step of a cause is then either a frame with a number at least as high as its labels had, or a post between lanes that read one number.
@@ -173,7 +174,8 @@ In the simulation, each node reads 500 views a second from random shards (`TestA
 | 400 | 1,194, 415 | 1,390, 1,321 | 3,445 | 8.0 |
 | 1,000 | not run, 487 | not run, 1,377 | 3,642 | 8.0 |
 
-From 100 to 1,000 nodes, log N grows by 50% and the bytes by 57%. That is the length of the paths, which is log N less a constant, and a second byte for each node's id.
+From 100 to 1,000 nodes, log N grows by 50% and the bytes by 57%. We put that down to the length of the paths, which is log N less a constant, and a second byte for each node's id.
+An idle node sends and receives 93 frames and 12 KB a second at both sizes (`TestALargeClusterCostsANodeNoMoreThanASmallOne`).
 
 On twelve simulated nodes, three lanes send 367 frames a second beyond the cell where one sends 368, or 361 against 396 with relays. Without relays a start takes 27.5 ms instead of 25.4, because no lane's commit brings the trunk's flush forward.
 Letting each do so could double those frames, so we left it.
