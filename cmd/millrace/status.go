@@ -91,6 +91,9 @@ func describeMember(c rest.Cluster, n rest.Node) string {
 	case n.Gone:
 		state += ", given up"
 	}
+	if n.Speed != 0 {
+		state += fmt.Sprintf(", speed %d%%", n.Speed)
+	}
 	if n.ClusterVersion > c.ClusterVersion {
 		state += fmt.Sprintf(", knows cluster version %d and runs %d", n.ClusterVersion, c.ClusterVersion)
 	}

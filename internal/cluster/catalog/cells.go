@@ -15,9 +15,12 @@ import (
 // the same shard.
 type cell []*record.Member
 
-// weight returns how many shards each of the cell's nodes is to lead, and so its share of the slots. The
-// smallest node decides, because it has to follow the shards of the others.
+// weight returns how many shards each of the cell's nodes is to lead. The smallest node decides, because it has to
+// follow the shards of the others.
 func (c cell) weight() int { return weightOf(c[leastBy(c, weightOf)]) }
+
+// power returns the work that each of the cell's nodes can be given, and so its share of the slots. The weakest decides.
+func (c cell) power() int { return powerOf(c[leastBy(c, powerOf)]) }
 
 // sortByFailureDomain returns the nodes sorted by zone and machine, so that those which would fail
 // together are adjacent.
@@ -136,15 +139,15 @@ func (p *placer) sortOutSizes(cells []cell) []cell {
 		return cells
 	}
 	sorted := p.formCells(slices.Concat(mixed...))
-	if float64(totalWeight(sorted)) <= highShare*float64(totalWeight(mixed)) {
+	if float64(totalPower(sorted...)) <= highShare*float64(totalPower(mixed...)) {
 		return cells
 	}
 	return append(even, sorted...)
 }
 
-func totalWeight(cells []cell) (total int) {
+func totalPower(cells ...cell) (total int) {
 	for _, c := range cells {
-		total += len(c) * c.weight()
+		total += len(c) * c.power()
 	}
 	return total
 }

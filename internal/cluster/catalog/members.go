@@ -59,6 +59,7 @@ func (m *Map) Listing(self *record.Member) *record.Member {
 	known := m.MemberAt(self.PeerAddress)
 	listing.Id = known.GetId()
 	listing.Cell = known.GetCell()
+	listing.Speed = known.GetSpeed()
 	listing.Draining = known.GetDraining()
 	listing.FirstDisk = known.GetFirstDisk()
 	listing.Gone = false

@@ -10,7 +10,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
-// Load is measured in slots led, as a share of what is fair for a node of its weight. Shards never merge, so every split is
+// Load is measured in slots led, as a share of what is fair for a node of its cell. Shards never merge, so every split is
 // permanent, and the cluster tolerates some imbalance to avoid making tiny shards.
 const (
 	// Slots pass from one node to another if the first is above highShare or the second is below
@@ -36,9 +36,9 @@ type planner struct {
 	// the number of their slots.
 	leads map[uint64][]*record.Placement
 	slots map[uint64]float64
-	// weight has the weight of each active node's cell, and slotsPerWeight is a fair size for a shard.
-	weight         map[uint64]int
-	slotsPerWeight float64
+	// weight has the weight of each active node's cell, and fair how many slots the node should lead.
+	weight map[uint64]int
+	fair   map[uint64]float64
 	// busy counts the moves that each node takes part in.
 	busy    map[uint64]int
 	planned []*record.Move
@@ -139,7 +139,7 @@ func (m *Map) Draining() bool {
 func (m *Map) newPlanner(active []*record.Member, conditions Conditions) *planner {
 	p := &planner{
 		Map: m, placer: newPlacer(active), leads: map[uint64][]*record.Placement{}, slots: map[uint64]float64{}, busy: map[uint64]int{},
-		weight: map[uint64]int{}, Conditions: conditions, lastID: m.LastGroup,
+		weight: map[uint64]int{}, fair: map[uint64]float64{}, Conditions: conditions, lastID: m.LastGroup,
 	}
 	for _, shard := range m.Shards {
 		p.count(shard)
@@ -148,21 +148,19 @@ func (m *Map) newPlanner(active []*record.Member, conditions Conditions) *planne
 		p.account(move)
 	}
 	cells, _ := cellsOf(active)
+	total := float64(totalPower(cells...))
 	for _, c := range cells {
 		for _, node := range c {
 			p.weight[node.Id] = c.weight()
+			p.fair[node.Id] = float64(c.power()) * keys.Slots / total
 		}
 	}
-	p.slotsPerWeight = keys.Slots / float64(totalWeight(cells))
 	p.replicaSets = p.placer.replicaSets(cells, func(leader uint64) []*record.Member { return m.activeOf(NodesOf(p.leads[leader]...)) })
 	return p
 }
 
-// fair returns how many slots an active node should lead.
-func (p *planner) fair(node uint64) float64 { return float64(p.weight[node]) * p.slotsPerWeight }
-
 // load returns the slots that an active node will lead, as a share of what is fair.
-func (p *planner) load(node uint64) float64 { return p.slots[node] / p.fair(node) }
+func (p *planner) load(node uint64) float64 { return p.slots[node] / p.fair[node] }
 
 func size(shard *record.Placement) float64 { return float64(shard.LastSlot - shard.FirstSlot + 1) }
 
@@ -268,7 +266,8 @@ func (p *planner) try(from *record.Placement, to ...*record.Placement) bool {
 
 // parts returns how many shards a number of slots should be divided into, for a node to lead.
 func (p *planner) parts(slots float64, leader uint64) uint32 {
-	return uint32(min(max(1, slots/p.slotsPerWeight+0.25), float64(p.weight[leader]), slots))
+	weight := float64(p.weight[leader])
+	return uint32(min(max(1, slots*weight/p.fair[leader]+0.25), weight, slots))
 }
 
 // divide returns the shards that a range of one shard's slots should form, for a node to lead.
@@ -310,7 +309,7 @@ func (p *planner) repair(shard *record.Placement) {
 	leader := shard.Replicas[0]
 	if p.replicaSets[leader] == nil {
 		leader = p.lightest(candidates)
-		if p.slots[leader]+size(shard) > highShare*p.fair(leader) && len(left) > 0 {
+		if p.slots[leader]+size(shard) > highShare*p.fair[leader] && len(left) > 0 {
 			leader = p.lightest(left)
 		}
 	}
@@ -341,9 +340,9 @@ func (p *planner) balance() {
 				break
 			}
 			if p.free(recipient) && lacks <= light && has-lacks > 1.5*step && (has > highShare || lacks < lowShare) {
-				surplus := p.slots[donor] - p.fair(donor)
-				deficit := p.fair(recipient) - p.slots[recipient]
-				p.transfer(donor, recipient, max(step*min(p.fair(donor), p.fair(recipient)), min(surplus, deficit)))
+				surplus := p.slots[donor] - p.fair[donor]
+				deficit := p.fair[recipient] - p.slots[recipient]
+				p.transfer(donor, recipient, max(1, step*min(p.fair[donor], p.fair[recipient]), min(surplus, deficit)))
 			}
 		}
 	}
@@ -364,7 +363,7 @@ func (p *planner) transfer(donor, recipient uint64, slots float64) {
 		}
 	})]
 	// A whole shard that takes the recipient above its share would have to be split after all.
-	fits := p.slots[recipient]+size(shard) <= max(p.slots[recipient]+slots+1, highShare*p.fair(recipient))
+	fits := p.slots[recipient]+size(shard) <= max(p.slots[recipient]+slots+1, highShare*p.fair[recipient])
 	if size(shard) <= slots*closeEnough && fits {
 		p.give(shard, recipient)
 		return

@@ -56,6 +56,8 @@ type Config struct {
 	Version string
 	// WhyNotReady returns an empty string if a node with these replicas is ready.
 	WhyNotReady func([]replica.Status) string
+	// OnSpeed takes the reports that are about a node's speed.
+	OnSpeed func(from uint64, speed *wire.Speed)
 }
 
 // A Surveyor asks other nodes for reports, and answers them. It belongs to the control loop.
@@ -86,7 +88,13 @@ type Surveyor struct {
 // New returns a Surveyor that answers the other nodes from now on.
 func New(config Config) *Surveyor {
 	s := &Surveyor{Config: config, reports: map[uint64]*wire.Report{}, askedAt: map[uint64]time.Duration{}}
-	mesh.Handle(s.Mesh, mesh.Report, s.receiveReport)
+	mesh.Handle(s.Mesh, mesh.Report, func(from uint64, report *wire.Report) {
+		if report.Speed != nil {
+			s.OnSpeed(from, report.Speed)
+		} else {
+			s.receiveReport(from, report)
+		}
+	})
 	return s
 }
 
@@ -254,7 +262,7 @@ func (s *Surveyor) describeCluster(m *catalog.Map) *api.Cluster {
 		cluster.Nodes = append(cluster.Nodes, &api.Node{
 			Id: member.Id, Address: member.HttpAddress, GrpcAddress: member.GrpcAddress, PeerAddress: member.PeerAddress, Version: report.GetVersion(),
 			ClusterVersion: member.ClusterVersion, Machine: member.Machine, Zone: member.Zone, State: state, Detail: report.GetTrouble(), Draining: member.Draining, Gone: member.Gone,
-			IgnoredFlags: m.IgnoredFlags(member),
+			IgnoredFlags: m.IgnoredFlags(member), Speed: member.Speed,
 		})
 	}
 	describeShards(cluster, m, s.leaders(m))

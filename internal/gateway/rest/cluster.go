@@ -104,6 +104,7 @@ type Node struct {
 	Draining       bool   `json:"draining,omitempty" doc:"An operator has said that it is to hold no replicas."`
 	Gone           bool   `json:"gone,omitempty" doc:"It has been silent for so long that its replicas are rebuilt on other nodes."`
 	ClusterVersion uint32 `json:"clusterVersion,omitempty" doc:"The newest cluster version that the node knows and is allowed to run."`
+	Speed          uint32 `json:"speed,omitempty" doc:"The speed of its cores by which keys are shared out, in percent of the mean. Left out until the cluster has had to weigh it."`
 	Version        string `json:"version,omitempty" doc:"The version of its program. Left out while it is unreachable."`
 
 	IgnoredFlags []string `json:"ignoredFlags,omitempty" doc:"Those of its flags that differ from the cluster's settings, and so have no effect."`
@@ -146,7 +147,7 @@ func clusterOf(resp *api.Response) Cluster {
 	return Cluster{
 		ID: c.GetId(), Self: c.GetSelf(), CatalogReplicas: ids(c.GetCatalogReplicas()), Shards: list(c.GetShards(), shardOf),
 		Nodes: list(c.GetNodes(), func(n *api.Node) Node {
-			return Node{n.Id, n.Address, n.GrpcAddress, n.PeerAddress, n.State, n.Detail, n.Machine, n.Zone, n.Draining, n.Gone, n.ClusterVersion, n.Version, n.IgnoredFlags, activityOf(n.Activity)}
+			return Node{n.Id, n.Address, n.GrpcAddress, n.PeerAddress, n.State, n.Detail, n.Machine, n.Zone, n.Draining, n.Gone, n.ClusterVersion, n.Speed, n.Version, n.IgnoredFlags, activityOf(n.Activity)}
 		}),
 		CatalogGroup: c.GetCatalogGroup(), Settled: c.GetSettled(), ClusterVersion: c.GetClusterVersion(), Queues: list(c.GetQueues(), jobQueueOf),
 		MaxReportAge: c.GetMaxReportAge(), RestoredFrom: restoredFromOf(c.GetRestoredFrom()), ZoneRisks: zoneRisksOf(c), Settings: SettingsOf(c.GetSettings()),

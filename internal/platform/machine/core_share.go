@@ -15,11 +15,11 @@ const trialTime, trialEvery, confirmAfter = 15 * time.Millisecond, 5 * time.Seco
 // A quiet process cannot tell that from its own work, because the kernel lets a thread that has slept go first. So while other
 // programs compete for its cores, it tries now and then.
 func WatchCoreShare(ctx context.Context, cores int, isContested func() bool, report func(share float64)) {
-	meter := shareMeter{quota: quotaShare(os.DirFS("/")), last: 1}
+	meter := shareMeter{quota: quotaShare(os.DirFS("/"), 1), last: 1}
 	for {
 		found := 1.0
 		if isContested() {
-			found = tryCore(cores)
+			found, _ = tryCore(cores)
 		}
 		share, rest := meter.note(found)
 		report(share)
@@ -47,13 +47,13 @@ func (m *shareMeter) note(found float64) (share float64, rest time.Duration) {
 	return share, rest
 }
 
-// quotaShare returns the part of one core that the process's control groups allow it.
-func quotaShare(root fs.FS) float64 {
+// quotaShare returns the part of so many cores that the process's control groups allow it.
+func quotaShare(root fs.FS, cores int) float64 {
 	system := files{root}
 	share := 1.0
 	for _, group := range system.controlGroups() {
-		if cores := system.exactQuota(group); cores > 0 {
-			share = min(share, cores)
+		if quota := system.exactQuota(group); quota > 0 {
+			share = min(share, quota/float64(cores))
 		}
 	}
 	return share

@@ -20,6 +20,6 @@ func TestACoreShareFallsOnlyAfterTwoTrialsAndRisesAfterOne(t *testing.T) {
 func TestAQuotaOfLessThanACoreIsItsShare(t *testing.T) {
 	for limit, share := range map[string]float64{"25000 100000": 0.25, "250000 100000": 1, "max 100000": 1} {
 		root := fstest.MapFS{"proc/self/cgroup": {Data: []byte("0::/pod/node\n")}, "sys/fs/cgroup/pod/cpu.max": {Data: []byte(limit)}}
-		require.Equal(t, share, quotaShare(root), limit)
+		require.Equal(t, share, quotaShare(root, 1), limit)
 	}
 }

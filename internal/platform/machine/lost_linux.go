@@ -66,16 +66,20 @@ func takenTime(stat string, counts func(core int) bool) (taken time.Duration) {
 	return taken
 }
 
-// tryCore keeps a thread busy, and returns the part of a core that it got. What the process's other threads took is not held against that.
-func tryCore(cores int) float64 {
+// tryCore keeps a thread busy, and returns the part of a core that it got, and the tasks that it did in each second that it
+// ran. What the process's other threads took is not held against it.
+func tryCore(cores int) (share, speed float64) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	began := time.Now()
 	process := CPUTime()
 	thread := threadTime()
+	var work trialWork
 	for {
-		if used := max(threadTime()-thread, (CPUTime()-process)/time.Duration(cores)); used >= trialTime {
-			return min(1, float64(used)/float64(time.Since(began)))
+		work.doTask()
+		ran := threadTime() - thread
+		if used := max(ran, (CPUTime()-process)/time.Duration(cores)); used >= trialTime && ran >= trialTime/4 {
+			return min(1, float64(used)/float64(time.Since(began))), float64(work.tasks) / ran.Seconds()
 		}
 	}
 }

@@ -2,10 +2,20 @@
 
 package machine
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // WatchLostShare reports nothing on this system.
 func WatchLostShare(context.Context, func(share float64)) {}
 
-// tryCore is never called here, since no loss is reported.
-func tryCore(int) float64 { return 1 }
+// tryCore goes by the wall clock here, so a shared core counts as a slow one.
+func tryCore(int) (share, speed float64) {
+	began := time.Now()
+	var work trialWork
+	for time.Since(began) < trialTime {
+		work.doTask()
+	}
+	return 1, float64(work.tasks) / time.Since(began).Seconds()
+}

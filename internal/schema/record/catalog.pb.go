@@ -602,6 +602,8 @@ type Member struct {
 	// The remaining fields are set by the catalog, not by the node. Nodes of one cell replicate
 	// each other's shards.
 	Cell uint32 `protobuf:"varint,8,opt,name=cell,proto3" json:"cell,omitempty"`
+	// How fast its cores have lastingly been, in percent of the mean. Zero stands for 100; see catalog/weigh.go.
+	Speed uint32 `protobuf:"varint,400,opt,name=speed,proto3" json:"speed,omitempty"`
 	// The node is to hold no replicas: draining because an operator said so, or gone because it
 	// has been silent for the whole grace period.
 	Draining      bool `protobuf:"varint,9,opt,name=draining,proto3" json:"draining,omitempty"`
@@ -720,6 +722,13 @@ func (x *Member) GetSharedFlags() []string {
 func (x *Member) GetCell() uint32 {
 	if x != nil {
 		return x.Cell
+	}
+	return 0
+}
+
+func (x *Member) GetSpeed() uint32 {
+	if x != nil {
+		return x.Speed
 	}
 	return 0
 }
@@ -2001,7 +2010,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\acluster\x18\x05 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05began\x18\x06 \x01(\x03R\x05began\x12\x14\n" +
 	"\x05until\x18\a \x01(\x03R\x05until\x12\x1b\n" +
-	"\tasked_for\x18\b \x01(\x03R\baskedFor\"\x90\x03\n" +
+	"\tasked_for\x18\b \x01(\x03R\baskedFor\"\xa7\x03\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12!\n" +
@@ -2015,7 +2024,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"first_disk\x18_ \x01(\x06R\tfirstDisk\x12\"\n" +
 	"\fshared_flags\x18\xaa\x01 \x03(\tR\vsharedFlags\x12\x12\n" +
-	"\x04cell\x18\b \x01(\rR\x04cell\x12\x1a\n" +
+	"\x04cell\x18\b \x01(\rR\x04cell\x12\x15\n" +
+	"\x05speed\x18\x90\x03 \x01(\rR\x05speed\x12\x1a\n" +
 	"\bdraining\x18\t \x01(\bR\bdraining\x12\x12\n" +
 	"\x04gone\x18\n" +
 	" \x01(\bR\x04gone\"s\n" +

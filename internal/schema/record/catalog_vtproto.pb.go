@@ -647,6 +647,13 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Speed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Speed))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.SharedFlags) > 0 {
 		for iNdEx := len(m.SharedFlags) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.SharedFlags[iNdEx])
@@ -2292,6 +2299,9 @@ func (m *Member) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Speed != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Speed))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4671,6 +4681,25 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SharedFlags = append(m.SharedFlags, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Speed", wireType)
+			}
+			m.Speed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Speed |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

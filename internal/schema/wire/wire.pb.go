@@ -2208,7 +2208,9 @@ type Report struct {
 	// As in millrace.v1.Node.
 	Version string `protobuf:"bytes,170,opt,name=version,proto3" json:"version,omitempty"`
 	// The jobs of the shards that it leads, and the workers that poll it.
-	Queues        []*api.JobQueue `protobuf:"bytes,171,rep,name=queues,proto3" json:"queues,omitempty"`
+	Queues []*api.JobQueue `protobuf:"bytes,171,rep,name=queues,proto3" json:"queues,omitempty"`
+	// If set, the message is no part of a survey.
+	Speed         *Speed `protobuf:"bytes,5,opt,name=speed,proto3" json:"speed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2292,6 +2294,85 @@ func (x *Report) GetQueues() []*api.JobQueue {
 	return nil
 }
 
+func (x *Report) GetSpeed() *Speed {
+	if x != nil {
+		return x.Speed
+	}
+	return nil
+}
+
+// Speed asks a node how fast and how busy it has been since it was last asked, or answers that.
+type Speed struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Answer bool                   `protobuf:"varint,1,opt,name=answer,proto3" json:"answer,omitempty"`
+	// In a question: the node is to measure its speed until the next one.
+	Measure bool `protobuf:"varint,2,opt,name=measure,proto3" json:"measure,omitempty"`
+	// The work that one core does in a second. It is zero if it was not measured.
+	PerCore float64 `protobuf:"fixed64,3,opt,name=per_core,json=perCore,proto3" json:"per_core,omitempty"`
+	// The share of its cores for which the node had work.
+	Busy          float64 `protobuf:"fixed64,4,opt,name=busy,proto3" json:"busy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Speed) Reset() {
+	*x = Speed{}
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Speed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Speed) ProtoMessage() {}
+
+func (x *Speed) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Speed.ProtoReflect.Descriptor instead.
+func (*Speed) Descriptor() ([]byte, []int) {
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Speed) GetAnswer() bool {
+	if x != nil {
+		return x.Answer
+	}
+	return false
+}
+
+func (x *Speed) GetMeasure() bool {
+	if x != nil {
+		return x.Measure
+	}
+	return false
+}
+
+func (x *Speed) GetPerCore() float64 {
+	if x != nil {
+		return x.PerCore
+	}
+	return 0
+}
+
+func (x *Speed) GetBusy() float64 {
+	if x != nil {
+		return x.Busy
+	}
+	return 0
+}
+
 type Leadership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -2306,7 +2387,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[19]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2318,7 +2399,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[19]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2331,7 +2412,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{19}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Leadership) GetGroup() uint64 {
@@ -2380,7 +2461,7 @@ type PassedLeases_Lease struct {
 
 func (x *PassedLeases_Lease) Reset() {
 	*x = PassedLeases_Lease{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[20]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2473,7 @@ func (x *PassedLeases_Lease) String() string {
 func (*PassedLeases_Lease) ProtoMessage() {}
 
 func (x *PassedLeases_Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[20]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2691,7 +2772,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x05shard\x18\x02 \x01(\x04R\x05shard\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\x04R\x04node\x12\x14\n" +
 	"\x05first\x18\x04 \x01(\x04R\x05first\x12\x16\n" +
-	"\x06passes\x18\x05 \x01(\rR\x06passes\"\x84\x02\n" +
+	"\x06passes\x18\x05 \x01(\rR\x06passes\"\xb3\x02\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06survey\x18\x01 \x01(\x04R\x06survey\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\bR\x06answer\x12\x18\n" +
@@ -2699,7 +2780,13 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x05leads\x18\x04 \x03(\v2\x1c.millrace.wire.v1.LeadershipR\x05leads\x121\n" +
 	"\bactivity\x18Z \x01(\v2\x15.millrace.v1.ActivityR\bactivity\x12\x19\n" +
 	"\aversion\x18\xaa\x01 \x01(\tR\aversion\x12.\n" +
-	"\x06queues\x18\xab\x01 \x03(\v2\x15.millrace.v1.JobQueueR\x06queues\"\x82\x01\n" +
+	"\x06queues\x18\xab\x01 \x03(\v2\x15.millrace.v1.JobQueueR\x06queues\x12-\n" +
+	"\x05speed\x18\x05 \x01(\v2\x17.millrace.wire.v1.SpeedR\x05speed\"h\n" +
+	"\x05Speed\x12\x16\n" +
+	"\x06answer\x18\x01 \x01(\bR\x06answer\x12\x18\n" +
+	"\ameasure\x18\x02 \x01(\bR\ameasure\x12\x19\n" +
+	"\bper_core\x18\x03 \x01(\x01R\aperCore\x12\x12\n" +
+	"\x04busy\x18\x04 \x01(\x01R\x04busy\"\x82\x01\n" +
 	"\n" +
 	"Leadership\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
@@ -2720,7 +2807,7 @@ func file_millrace_wire_v1_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_wire_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_millrace_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_millrace_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_millrace_wire_v1_wire_proto_goTypes = []any{
 	(Call_Kind)(0),              // 0: millrace.wire.v1.Call.Kind
 	(Reply_Status)(0),           // 1: millrace.wire.v1.Reply.Status
@@ -2746,45 +2833,47 @@ var file_millrace_wire_v1_wire_proto_goTypes = []any{
 	(*Workers)(nil),             // 21: millrace.wire.v1.Workers
 	(*Supply)(nil),              // 22: millrace.wire.v1.Supply
 	(*Report)(nil),              // 23: millrace.wire.v1.Report
-	(*Leadership)(nil),          // 24: millrace.wire.v1.Leadership
-	(*PassedLeases_Lease)(nil),  // 25: millrace.wire.v1.PassedLeases.Lease
-	(*api.Response)(nil),        // 26: millrace.v1.Response
-	(*record.ControlEntry)(nil), // 27: millrace.record.v1.ControlEntry
-	(*record.Receipt)(nil),      // 28: millrace.record.v1.Receipt
-	(*api.ActivateJobs)(nil),    // 29: millrace.v1.ActivateJobs
-	(*api.Request)(nil),         // 30: millrace.v1.Request
-	(*record.Change)(nil),       // 31: millrace.record.v1.Change
-	(*record.Member)(nil),       // 32: millrace.record.v1.Member
-	(*api.Activity)(nil),        // 33: millrace.v1.Activity
-	(*api.JobQueue)(nil),        // 34: millrace.v1.JobQueue
+	(*Speed)(nil),               // 24: millrace.wire.v1.Speed
+	(*Leadership)(nil),          // 25: millrace.wire.v1.Leadership
+	(*PassedLeases_Lease)(nil),  // 26: millrace.wire.v1.PassedLeases.Lease
+	(*api.Response)(nil),        // 27: millrace.v1.Response
+	(*record.ControlEntry)(nil), // 28: millrace.record.v1.ControlEntry
+	(*record.Receipt)(nil),      // 29: millrace.record.v1.Receipt
+	(*api.ActivateJobs)(nil),    // 30: millrace.v1.ActivateJobs
+	(*api.Request)(nil),         // 31: millrace.v1.Request
+	(*record.Change)(nil),       // 32: millrace.record.v1.Change
+	(*record.Member)(nil),       // 33: millrace.record.v1.Member
+	(*api.Activity)(nil),        // 34: millrace.v1.Activity
+	(*api.JobQueue)(nil),        // 35: millrace.v1.JobQueue
 }
 var file_millrace_wire_v1_wire_proto_depIdxs = []int32{
 	0,  // 0: millrace.wire.v1.Call.kind:type_name -> millrace.wire.v1.Call.Kind
 	1,  // 1: millrace.wire.v1.Reply.status:type_name -> millrace.wire.v1.Reply.Status
-	26, // 2: millrace.wire.v1.Reply.response:type_name -> millrace.v1.Response
-	27, // 3: millrace.wire.v1.Reply.control_state:type_name -> millrace.record.v1.ControlEntry
-	28, // 4: millrace.wire.v1.Reply.receipt:type_name -> millrace.record.v1.Receipt
+	27, // 2: millrace.wire.v1.Reply.response:type_name -> millrace.v1.Response
+	28, // 3: millrace.wire.v1.Reply.control_state:type_name -> millrace.record.v1.ControlEntry
+	29, // 4: millrace.wire.v1.Reply.receipt:type_name -> millrace.record.v1.Receipt
 	6,  // 5: millrace.wire.v1.Reply.finding:type_name -> millrace.wire.v1.Finding
 	8,  // 6: millrace.wire.v1.Reply.timing:type_name -> millrace.wire.v1.Timing
-	29, // 7: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
-	25, // 8: millrace.wire.v1.PassedLeases.leases:type_name -> millrace.wire.v1.PassedLeases.Lease
-	30, // 9: millrace.wire.v1.Gather.request:type_name -> millrace.v1.Request
+	30, // 7: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
+	26, // 8: millrace.wire.v1.PassedLeases.leases:type_name -> millrace.wire.v1.PassedLeases.Lease
+	31, // 9: millrace.wire.v1.Gather.request:type_name -> millrace.v1.Request
 	2,  // 10: millrace.wire.v1.Probe.purpose:type_name -> millrace.wire.v1.Probe.Purpose
 	15, // 11: millrace.wire.v1.LogStream.entries:type_name -> millrace.wire.v1.Entry
 	3,  // 12: millrace.wire.v1.MoveProgress.stage:type_name -> millrace.wire.v1.MoveProgress.Stage
-	31, // 13: millrace.wire.v1.Gossip.changes:type_name -> millrace.record.v1.Change
+	32, // 13: millrace.wire.v1.Gossip.changes:type_name -> millrace.record.v1.Change
 	4,  // 14: millrace.wire.v1.Greeting.kind:type_name -> millrace.wire.v1.Greeting.Kind
-	32, // 15: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
+	33, // 15: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
 	18, // 16: millrace.wire.v1.Greeting.gossip:type_name -> millrace.wire.v1.Gossip
 	21, // 17: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
-	24, // 18: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
-	33, // 19: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity
-	34, // 20: millrace.wire.v1.Report.queues:type_name -> millrace.v1.JobQueue
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	25, // 18: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
+	34, // 19: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity
+	35, // 20: millrace.wire.v1.Report.queues:type_name -> millrace.v1.JobQueue
+	24, // 21: millrace.wire.v1.Report.speed:type_name -> millrace.wire.v1.Speed
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_millrace_wire_v1_wire_proto_init() }
@@ -2798,7 +2887,7 @@ func file_millrace_wire_v1_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_wire_v1_wire_proto_rawDesc), len(file_millrace_wire_v1_wire_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

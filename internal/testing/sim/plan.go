@@ -41,6 +41,8 @@ type plan struct {
 	// zones has the nodes' zones by their addresses, if they have any.
 	zones      map[string]string
 	fenceAfter time.Duration
+	// weighEvery is the length of a round in which the machines' speeds are measured, or zero.
+	weighEvery time.Duration
 
 	// archive is the disk for backups, and restore the one there that the cluster begins from.
 	archive vfs.FS

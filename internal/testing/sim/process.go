@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -38,6 +39,8 @@ type process struct {
 	stalled []*serial
 	// resumedAt is when the last pause ended.
 	resumedAt time.Duration
+	// busyTime is how long its core has worked, and busyAt when the engine last asked for that.
+	busyTime, busyAt time.Duration
 }
 
 func (p *process) Now() time.Duration { return p.now + p.worked() - p.started }
@@ -67,7 +70,21 @@ func (p *process) work(work flow.Work) {
 			sharing++
 		}
 	}
-	l.workingUntil = p.now + p.worked() + time.Duration(work)*p.timePerWork*time.Duration(sharing*(1+p.neighbours)*max(1, p.node.slowdown))
+	alone := time.Duration(float64(time.Duration(work)*p.timePerWork) * p.slowness())
+	p.busyTime += alone
+	l.workingUntil = p.now + p.worked() + alone*time.Duration(sharing)
+}
+
+func (p *process) slowness() float64 { return float64(1+p.neighbours) * cmp.Or(p.node.slowdown, 1) }
+
+// trySpeed is wrong by up to a quarter, either way.
+func (p *process) trySpeed() float64 { return (0.75 + p.rand.Float64()/2) / p.slowness() }
+
+func (p *process) busy() time.Duration {
+	now := p.Now()
+	p.busyTime += time.Duration(p.node.seemsBusy * float64(now-p.busyAt))
+	p.busyAt = now
+	return p.busyTime
 }
 
 func (p *process) takeWriteSet(bytes int) { p.workOnBytes(bytes, p.workPerRowByte) }

@@ -1,0 +1,30 @@
+package machine
+
+import (
+	"os"
+	"slices"
+)
+
+// TrySpeed keeps a thread busy for a moment, and returns how much work each of the process's cores does in a second. The
+// figure is lower on a slower processor, and where other programs, other virtual machines or a quota take a part of the time.
+// It is good only for comparing machines that run the same build.
+func TrySpeed(cores int) float64 {
+	share, speed := tryCore(cores)
+	return min(share, quotaShare(os.DirFS("/"), cores)) * speed
+}
+
+// trialWork is sorting. Like the engine's work, that has many branches and needs no special instructions.
+type trialWork struct {
+	tasks   int
+	random  uint64
+	numbers [1024]uint64
+}
+
+func (w *trialWork) doTask() {
+	for i := range w.numbers {
+		w.random = w.random*6364136223846793005 + 1442695040888963407
+		w.numbers[i] = w.random
+	}
+	slices.Sort(w.numbers[:])
+	w.tasks++
+}
