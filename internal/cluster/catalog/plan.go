@@ -39,6 +39,8 @@ type planner struct {
 	// weight has the weight of each active node's cell, and fair how many slots the node should lead.
 	weight map[uint64]int
 	fair   map[uint64]float64
+	// spared has the nodes that are to get no new replica for now.
+	spared map[uint64]bool
 	// busy counts the moves that each node takes part in.
 	busy    map[uint64]int
 	planned []*record.Move
@@ -95,9 +97,36 @@ func (m *Map) Plan(conditions Conditions) *record.Change {
 	p := m.newPlanner(active, conditions)
 	p.placeCatalog()
 	p.eachShard(p.repair)
+	p.spared = p.overburdened()
+	p.evenOut()
+	if len(p.spared) > 0 && len(p.busy) == 0 {
+		p.spared = nil
+		p.evenOut()
+	}
+	return p.change()
+}
+
+func (p *planner) evenOut() {
 	p.balance()
 	p.eachShard(p.realign)
-	return p.change()
+}
+
+// overburdened returns the slow nodes that hold more than their share. They are the bottleneck, so they get new replicas
+// only once they have been relieved, or nothing else can move.
+func (p *planner) overburdened() map[uint64]bool {
+	held := map[uint64]float64{}
+	for _, shard := range p.Shards {
+		for _, node := range shard.Replicas {
+			held[node] += size(shard)
+		}
+	}
+	over := map[uint64]bool{}
+	for _, node := range p.placer.nodes {
+		if speedOf(node) < lowShare*usualSpeed && held[node.Id] > replicasPerGroup*p.fair[node.Id] {
+			over[node.Id] = true
+		}
+	}
+	return over
 }
 
 // planWithFewNodes moves only the shards that gain replicas by it, as one that was left to its survivor does. For
@@ -244,7 +273,9 @@ func (p *planner) standIn(wanted replicaSet, group *record.Placement) []uint64 {
 // try plans a move, unless one of its nodes is busy, or is to get a replica and is silent or has no room.
 func (p *planner) try(from *record.Placement, to ...*record.Placement) bool {
 	targets := NodesOf(to...)
-	unfit := func(node uint64) bool { return p.silent(node) || p.lacksRoom(node, from) }
+	unfit := func(node uint64) bool {
+		return p.silent(node) || p.lacksRoom(node, from) || p.spared[node] && !slices.Contains(from.Replicas, node)
+	}
 	if !p.movable(from) || !p.free(targets...) || slices.ContainsFunc(targets, unfit) {
 		return false
 	}

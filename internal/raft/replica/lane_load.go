@@ -14,8 +14,8 @@ type laneLoad struct {
 	leadership.Load
 	// followersBacklog is the longest delay of the followers that have been level, and are now too far behind to lead.
 	followersBacklog time.Duration
-	// leaders is how many shards it would lead after the loss of a machine, which is twice its share.
-	leaders     float64
+	// ledSlots is how many slots it would lead after the loss of a machine, which is twice its share.
+	ledSlots    float64
 	storedBytes uint64
 	// digesting counts the replicas that are hashing many rows.
 	digesting int
@@ -25,7 +25,7 @@ type laneLoad struct {
 func (l *laneLoad) add(more laneLoad) {
 	l.Load.Add(more.Load)
 	l.followersBacklog = max(l.followersBacklog, more.followersBacklog)
-	l.leaders += more.leaders
+	l.ledSlots += more.ledSlots
 	l.storedBytes += more.storedBytes
 	l.digesting += more.digesting
 	l.streaming = l.streaming || more.streaming
@@ -46,7 +46,7 @@ func (h *Host) ownLoad() laneLoad {
 			l.followersBacklog = max(l.followersBacklog, rn.flow.delay())
 		}
 		if r.classifier != nil && rn != nil && r.Move.ID == 0 {
-			l.leaders += min(1, 2/float64(len(r.Replicas)))
+			l.ledSlots += float64(r.Slots) * min(1, 2/float64(len(r.Replicas)))
 		}
 		if now < time.Duration(r.applier.digestsUntil.Load()) {
 			l.digesting++
@@ -81,9 +81,10 @@ func (h *Host) wholeLoad() laneLoad {
 
 func (h *Host) followersBacklog() time.Duration { return h.wholeLoad().followersBacklog }
 
-// leadersPerCore returns how many shards would share a core after the loss of a machine.
-func (h *Host) leadersPerCore() float64 {
-	return max(1, h.wholeLoad().leaders/float64(max(1, h.Cores)))
+// leadersPerCore returns how many shards of some size would share a core after the loss of a machine. Load comes in
+// proportion to the slots, so a small piece from a split takes little from a large shard.
+func (h *Host) leadersPerCore(slots uint32) float64 {
+	return max(1, h.wholeLoad().ledSlots/float64(max(1, slots))/float64(max(1, h.Cores)))
 }
 
 func (h *Host) storesOutgrowMemory() bool {

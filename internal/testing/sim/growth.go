@@ -37,6 +37,28 @@ func drawMovingPlan(seed uint64) plan {
 	return p
 }
 
+// drawWeighingPlan is drawMovingPlan for several cells, whose machines keep changing their speeds.
+func drawWeighingPlan(seed uint64) plan {
+	p := drawMovingPlan(seed)
+	p.size = 6 + int(seed%4)
+	p.joinList = 3
+	p.cores = 1
+	p.weighEvery = 300 * time.Millisecond
+	p.deck = append(p.deck, slices.Repeat([]fault{{6, (*world).changeSpeed}}, len(p.deck))...)
+	return p
+}
+
+// changeSpeed has a busy machine run at another speed from now on.
+func (w *world) changeSpeed() {
+	n := w.anyNode()
+	w.reshape(record.Replace, []*node{n}, func() {
+		n.slowdown = oneOf(w.rand, 0.5, 1, 2, 3)
+		n.seemsBusy++
+		w.sleep(30 * w.weighEvery)
+		n.seemsBusy--
+	})
+}
+
 // drawRepairPlan has one fault at a time, so that the readinessWatch has much to judge. A dead node's
 // grace outlasts the run, as it does a real repair.
 func drawRepairPlan(seed uint64) plan {

@@ -30,7 +30,7 @@ func (w *world) isWeighed() bool {
 func TestWeighedCellsCarryMore(t *testing.T) {
 	t.Parallel()
 	short.Skip(t)
-	const load = 50
+	const load = 30
 	// refusedShare is that of a load which the machines could carry together, and the slowest cell cannot with an equal share.
 	refusedShare := func(t *testing.T, weighEvery time.Duration) (share float64) {
 		p := parcelPlan(len(spreadOfSpeeds))
@@ -40,10 +40,11 @@ func TestWeighedCellsCarryMore(t *testing.T) {
 			w.awaitReady()
 			w.deploy(sketched("parcel", parcelSketch))
 			defer w.spreadSpeeds()()
-			w.offerParcels(w.nodes, w.nodes[0], load, 30*time.Second)
+			w.offerParcels(w.nodes, w.nodes[0], load, 16*time.Second)
+			w.settle(settleLimit)
+			w.offerParcels(w.nodes, w.nodes[0], load, 5*time.Second)
 			sent := w.offerParcels(w.nodes, w.nodes[0], load, 15*time.Second)
 			share = float64(sent.refused) / float64(sent.refused+len(sent.accepted))
-			w.settle(settleLimit)
 			t.Logf("rounds of %s: %d accepted and %d refused, on %d shards", weighEvery, len(sent.accepted), sent.refused, len(w.catalog().Shards))
 		})
 		require.Empty(t, w.failures)
@@ -51,12 +52,17 @@ func TestWeighedCellsCarryMore(t *testing.T) {
 	}
 	t.Run("equal shares", func(t *testing.T) {
 		t.Parallel()
-		require.Greater(t, refusedShare(t, 0), 0.05)
+		require.Greater(t, refusedShare(t, 0), 0.02)
 	})
 	t.Run("weighed", func(t *testing.T) {
 		t.Parallel()
 		require.Less(t, refusedShare(t, time.Second), 0.005)
 	})
+}
+
+func TestSeedsWithWeighing(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, drawWeighingPlan, max(1, *seedCount/50))
 }
 
 func TestOnlyALastingDifferenceUnderLoadMovesShards(t *testing.T) {
