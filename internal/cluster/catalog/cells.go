@@ -19,9 +19,6 @@ type cell []*record.Member
 // follow the shards of the others.
 func (c cell) weight() int { return weightOf(c[leastBy(c, weightOf)]) }
 
-// power returns the work that each of the cell's nodes can be given, and so its share of the slots. The weakest decides.
-func (c cell) power() int { return powerOf(c[leastBy(c, powerOf)]) }
-
 // sortByFailureDomain returns the nodes sorted by zone and machine, so that those which would fail
 // together are adjacent.
 func sortByFailureDomain(nodes []*record.Member) []*record.Member {
@@ -139,17 +136,10 @@ func (p *placer) sortOutSizes(cells []cell) []cell {
 		return cells
 	}
 	sorted := p.formCells(slices.Concat(mixed...))
-	if float64(totalPower(sorted...)) <= highShare*float64(totalPower(mixed...)) {
+	if totalPower(sorted...) <= highShare*totalPower(mixed...) {
 		return cells
 	}
 	return append(even, sorted...)
-}
-
-func totalPower(cells ...cell) (total int) {
-	for _, c := range cells {
-		total += len(c) * c.power()
-	}
-	return total
 }
 
 // sizeMismatch is the cost of the cores that would be left idle if a node joined a cell. It outweighs the

@@ -10,13 +10,15 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
-// Load is measured in slots led, as a share of what is fair for a node of its cell. Shards never merge, so every split is
+// Load is measured in slots led, as a share of what is fair for that node. Shards never merge, so every split is
 // permanent, and the cluster tolerates some imbalance to avoid making tiny shards.
 const (
 	// Slots pass from one node to another if the first is above highShare or the second is below
 	// lowShare.
 	highShare, lowShare = 1.15, 0.75
 	smallestPiece       = 1.0 / 6
+	// fewestSlots is the least fair share, so that its smallest piece has some.
+	fewestSlots = 12
 	// A shard moves whole if it is within this factor of the piece that is wanted.
 	closeEnough = 4.0 / 3
 	// maxMoves bounds the moves under way in the whole cluster, and with them the catalog's work.
@@ -36,9 +38,9 @@ type planner struct {
 	// the number of their slots.
 	leads map[uint64][]*record.Placement
 	slots map[uint64]float64
-	// weight has the weight of each active node's cell, and fair how many slots the node should lead.
-	weight map[uint64]int
-	fair   map[uint64]float64
+	// weight has the weight of each active node's cell. fair has how many slots the node should lead, and mean the mean of that in its cell.
+	weight     map[uint64]int
+	fair, mean map[uint64]float64
 	// spared has the nodes that are to get no new replica for now.
 	spared map[uint64]bool
 	// busy counts the moves that each node takes part in.
@@ -122,7 +124,7 @@ func (p *planner) overburdened() map[uint64]bool {
 	}
 	over := map[uint64]bool{}
 	for _, node := range p.placer.nodes {
-		if speedOf(node) < lowShare*usualSpeed && held[node.Id] > replicasPerGroup*p.fair[node.Id] {
+		if speedOf(node) < lowShare*usualSpeed && held[node.Id] > replicasPerGroup*p.mean[node.Id] {
 			over[node.Id] = true
 		}
 	}
@@ -168,7 +170,7 @@ func (m *Map) Draining() bool {
 func (m *Map) newPlanner(active []*record.Member, conditions Conditions) *planner {
 	p := &planner{
 		Map: m, placer: newPlacer(active), leads: map[uint64][]*record.Placement{}, slots: map[uint64]float64{}, busy: map[uint64]int{},
-		weight: map[uint64]int{}, fair: map[uint64]float64{}, Conditions: conditions, lastID: m.LastGroup,
+		weight: map[uint64]int{}, fair: map[uint64]float64{}, mean: map[uint64]float64{}, Conditions: conditions, lastID: m.LastGroup,
 	}
 	for _, shard := range m.Shards {
 		p.count(shard)
@@ -177,11 +179,13 @@ func (m *Map) newPlanner(active []*record.Member, conditions Conditions) *planne
 		p.account(move)
 	}
 	cells, _ := cellsOf(active)
-	total := float64(totalPower(cells...))
+	total := totalPower(cells...)
 	for _, c := range cells {
-		for _, node := range c {
+		for i, lead := range c.leads() {
+			node := c[i]
 			p.weight[node.Id] = c.weight()
-			p.fair[node.Id] = float64(c.power()) * keys.Slots / total
+			p.mean[node.Id] = c.power() * keys.Slots / total
+			p.fair[node.Id] = max(fewestSlots, lead*p.mean[node.Id])
 		}
 	}
 	p.replicaSets = p.placer.replicaSets(cells, func(leader uint64) []*record.Member { return m.activeOf(NodesOf(p.leads[leader]...)) })
@@ -298,7 +302,7 @@ func (p *planner) try(from *record.Placement, to ...*record.Placement) bool {
 // parts returns how many shards a number of slots should be divided into, for a node to lead.
 func (p *planner) parts(slots float64, leader uint64) uint32 {
 	weight := float64(p.weight[leader])
-	return uint32(min(max(1, slots*weight/p.fair[leader]+0.25), weight, slots))
+	return uint32(min(max(1, slots*weight/p.mean[leader]+0.25), weight, slots))
 }
 
 // divide returns the shards that a range of one shard's slots should form, for a node to lead.
@@ -373,7 +377,7 @@ func (p *planner) balance() {
 			if p.free(recipient) && lacks <= light && has-lacks > 1.5*step && (has > highShare || lacks < lowShare) {
 				surplus := p.slots[donor] - p.fair[donor]
 				deficit := p.fair[recipient] - p.slots[recipient]
-				p.transfer(donor, recipient, max(1, step*min(p.fair[donor], p.fair[recipient]), min(surplus, deficit)))
+				p.transfer(donor, recipient, max(step*min(p.fair[donor], p.fair[recipient]), min(surplus, deficit)))
 			}
 		}
 	}

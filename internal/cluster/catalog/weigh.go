@@ -11,23 +11,19 @@ import (
 )
 
 // Machines of one size differ in speed, and with equal shares the slowest would set the capacity of the whole cluster.
-// So a member has a speed, and a cell gets slots in proportion to the power of its weakest node. Weighing changes only the
+// So a member has a speed, and a cell gets slots in proportion to its power. Weighing changes only the
 // members' speeds and cells. The planner then moves the shards, as it does after a join.
 //
-// Moves cost copying, and splits are permanent. So the cluster is weighed only if that is sure to raise its capacity by
+// Moves cost copying, and splits are permanent. So the cluster is weighed only if that should raise its capacity by
 // leastGain. Then all that is worth changing is changed at once, since each step on the way would split shards of its own.
 
 const (
-	// usualSpeed is that of a node which has not been weighed. The bounds keep a wild figure from emptying or flooding a cell.
-	usualSpeed, lowestSpeed, highestSpeed = 100, 10, 400
-	leastGain                             = 1.15
+	// These bounds keep a wild figure from emptying or flooding a cell.
+	lowestSpeed, highestSpeed = 10, 400
+	leastGain                 = 1.15
 	// leastSwapGain is what a swap of two nodes must add to the power of their two cells.
 	leastSwapGain = 1.05
 )
-
-func speedOf(node *record.Member) uint32 { return cmp.Or(node.Speed, usualSpeed) }
-
-func powerOf(node *record.Member) int { return weightOf(node) * int(speedOf(node)) }
 
 // A Speed is what has been measured of a node's cores for some time, as a share of the cluster's mean.
 type Speed struct {
@@ -48,7 +44,7 @@ func (m *Map) Weighable() []uint64 {
 }
 
 // Weigh returns the change that adapts the cells and their shares to the speeds of some nodes, and the factor by which
-// that raises the capacity at least. The change is nil if the gain is small, or the cluster is still changing its shape.
+// that should raise the capacity. The change is nil if the gain is small, or the cluster is still changing its shape.
 // Other nodes keep their speeds, and their cells stay as they are.
 func (m *Map) Weigh(measured map[uint64]Speed) (change *record.Change, gain float64) {
 	if len(m.Weighable()) == 0 || m.HandsOver() || !m.Settled() {
@@ -63,10 +59,10 @@ func (m *Map) Weigh(measured map[uint64]Speed) (change *record.Change, gain floa
 	proven := withSpeeds(cells, measured, func(recorded uint32, s Speed) uint32 { return min(max(recorded, percent(s.Low)), percent(s.High)) })
 	worst := math.Inf(1)
 	for i, c := range cells {
-		worst = min(worst, float64(proven[i].power())/float64(c.power()))
+		worst = min(worst, proven[i].power()/c.power())
 	}
 	p.sortBySpeed(proven, isMeasured)
-	gain = float64(totalPower(proven...)) / (worst * float64(totalPower(cells...)))
+	gain = totalPower(proven...) / (worst * totalPower(cells...))
 	if gain < leastGain {
 		return nil, gain
 	}
@@ -124,7 +120,7 @@ func (p *placer) sortBySpeed(cells []cell, mayMove func(*record.Member) bool) {
 // bestSwap returns a place in a cell and one in another, whose nodes gain most by changing places, or nil. No swap crowds
 // a machine or a zone more than before.
 func (p *placer) bestSwap(a cell, others []cell) (node, other **record.Member) {
-	best := 0
+	best := 0.0
 	for _, b := range others {
 		before := totalPower(a, b)
 		crowdingOfA, crowdingOfB := p.crowding(a), p.crowding(b)
@@ -132,7 +128,7 @@ func (p *placer) bestSwap(a cell, others []cell) (node, other **record.Member) {
 			for j := range b {
 				a[i], b[j] = b[j], a[i]
 				after := totalPower(a, b)
-				if after-before > best && float64(after) >= leastSwapGain*float64(before) && p.crowding(a) <= crowdingOfA && p.crowding(b) <= crowdingOfB {
+				if after-before > best && after >= leastSwapGain*before && p.crowding(a) <= crowdingOfA && p.crowding(b) <= crowdingOfB {
 					best, node, other = after-before, &a[i], &b[j]
 				}
 				a[i], b[j] = b[j], a[i]

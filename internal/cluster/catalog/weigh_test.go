@@ -40,13 +40,14 @@ func (h *plannedCatalog) weigh(speeds map[uint64]float64) bool {
 	return change != nil
 }
 
-// capacity returns the load at which the first node is full, as a share of what all could do. Each replica costs the same.
+// capacity returns the load at which the first node is full, as a share of what all could do, if no lead is passed on.
 func (h *plannedCatalog) capacity(speeds map[uint64]float64) float64 {
 	held := map[uint64]float64{}
 	for _, shard := range h.Shards {
 		for _, node := range shard.Replicas {
-			held[node] += size(shard) / keys.Slots / replicasPerGroup
+			held[node] += holdingCost * size(shard) / keys.Slots / replicasPerGroup
 		}
+		held[shard.Replicas[0]] += (1 - holdingCost) * size(shard) / keys.Slots
 	}
 	least, total := math.Inf(1), 0.0
 	for _, node := range h.active() {
@@ -60,7 +61,7 @@ func (h *plannedCatalog) capacity(speeds map[uint64]float64) float64 {
 func TestWeighingFreesTheClusterFromItsSlowestMachine(t *testing.T) {
 	short.Skip(t)
 	// Cells that borrow nodes from smaller zones gain least.
-	for name, gain := range map[string]float64{"no zones": 2, "three zones": 2, "zones 50:25:25": 1} {
+	for name, gain := range map[string]float64{"no zones": 2, "three zones": 2, "zones 50:25:25": 1.5} {
 		for _, nodes := range []int{12, 48, 400} {
 			h := newPlannedCatalog(t, founders(nodes, 2, layouts[name]))
 			speeds := spreadOfSpeeds(nodes, h.random)
@@ -131,10 +132,10 @@ func TestNothingIsWeighedWithoutAClearGain(t *testing.T) {
 		require.Nil(t, change, name)
 	}
 
-	slow := with(Speed{0.4, 0.5, 0.6})
+	slow := with(Speed{0.3, 0.35, 0.4})
 	change, _ := h.Weigh(slow)
 	h.commit(change)
-	require.EqualValues(t, 50, h.Listing(founders(12, 2, layouts["three zones"])[4]).Speed, "a restart keeps the speed")
-	change, _ = h.Weigh(with(Speed{0.2, 0.2, 0.2}))
+	require.EqualValues(t, 35, h.Listing(founders(12, 2, layouts["three zones"])[4]).Speed, "a restart keeps the speed")
+	change, _ = h.Weigh(with(Speed{0.1, 0.1, 0.1}))
 	require.Nil(t, change, "the shards have yet to move")
 }

@@ -100,10 +100,8 @@ func (s *Scale) beginRound() {
 	}
 }
 
-// propose has no effect if the catalog has changed since m. The history ends in any case, so two weighings are
-// at least its length apart.
+// propose has no effect if the catalog has changed since m.
 func (s *Scale) propose(m *catalog.Map, change *record.Change, gain float64) {
-	s.history = nil
 	s.Logger.Info("the machines differ in speed, so their keys are shared out anew", "gain", fmt.Sprintf("%.0f%%", 100*(gain-1)))
 	s.Tell(&record.CatalogCommand{Arrange: &record.Arrangement{After: m.Version(), Change: change}})
 }

@@ -30,7 +30,7 @@ func (w *world) isWeighed() bool {
 func TestWeighedCellsCarryMore(t *testing.T) {
 	t.Parallel()
 	short.Skip(t)
-	const load = 30
+	const load = 33
 	// refusedShare is that of a load which the machines could carry together, and the slowest cell cannot with an equal share.
 	refusedShare := func(t *testing.T, weighEvery time.Duration) (share float64) {
 		p := parcelPlan(len(spreadOfSpeeds))
@@ -40,7 +40,7 @@ func TestWeighedCellsCarryMore(t *testing.T) {
 			w.awaitReady()
 			w.deploy(sketched("parcel", parcelSketch))
 			defer w.spreadSpeeds()()
-			w.offerParcels(w.nodes, w.nodes[0], load, 16*time.Second)
+			w.offerParcels(w.nodes, w.nodes[0], load, 18*time.Second)
 			w.settle(settleLimit)
 			w.offerParcels(w.nodes, w.nodes[0], load, 5*time.Second)
 			sent := w.offerParcels(w.nodes, w.nodes[0], load, 15*time.Second)
