@@ -29,7 +29,8 @@ func powerOf(node *record.Member, weight int) float64 {
 // power returns the work that the cell can do for each of its nodes, which decides its share of the slots.
 func (c cell) power() float64 {
 	weight := c.weight()
-	sum, least := 0.0, math.Inf(1)
+	sum := 0.0
+	least := math.Inf(1)
 	for _, node := range c {
 		sum += powerOf(node, weight)
 		least = min(least, powerOf(node, weight))
@@ -61,7 +62,8 @@ func (c cell) leads() []float64 {
 
 // divideByMean turns equal values into exactly one each.
 func divideByMean(values []float64) {
-	first, excess := values[0], 0.0
+	first := values[0]
+	excess := 0.0
 	for _, value := range values {
 		excess += value - first
 	}

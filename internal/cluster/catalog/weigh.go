@@ -123,13 +123,16 @@ func (p *placer) bestSwap(a cell, others []cell) (node, other **record.Member) {
 	best := 0.0
 	for _, b := range others {
 		before := totalPower(a, b)
-		crowdingOfA, crowdingOfB := p.crowding(a), p.crowding(b)
+		crowdingOfA := p.crowding(a)
+		crowdingOfB := p.crowding(b)
 		for i := range a {
 			for j := range b {
 				a[i], b[j] = b[j], a[i]
 				after := totalPower(a, b)
 				if after-before > best && after >= leastSwapGain*before && p.crowding(a) <= crowdingOfA && p.crowding(b) <= crowdingOfB {
-					best, node, other = after-before, &a[i], &b[j]
+					best = after - before
+					node = &a[i]
+					other = &b[j]
 				}
 				a[i], b[j] = b[j], a[i]
 			}

@@ -49,7 +49,8 @@ func (h *plannedCatalog) capacity(speeds map[uint64]float64) float64 {
 		}
 		held[shard.Replicas[0]] += (1 - holdingCost) * size(shard) / keys.Slots
 	}
-	least, total := math.Inf(1), 0.0
+	least := math.Inf(1)
+	total := 0.0
 	for _, node := range h.active() {
 		power := speeds[node.Id] * float64(node.Cores)
 		least = min(least, power/held[node.Id])

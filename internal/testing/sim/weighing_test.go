@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -40,7 +41,11 @@ func TestWeighedCellsCarryMore(t *testing.T) {
 			w.awaitReady()
 			w.deploy(sketched("parcel", parcelSketch))
 			defer w.spreadSpeeds()()
-			w.offerParcels(w.nodes, w.nodes[0], load, 18*time.Second)
+			// A slow machine that is overloaded may miss rounds which are this short.
+			slowest := slices.MaxFunc(w.nodes, func(a, b *node) int { return cmp.Compare(a.slowdown, b.slowdown) })
+			for weighEvery > 0 && w.now < 2*time.Minute && cmp.Or(w.catalog().MemberAt(slowest.address).Speed, 100) > 50 {
+				w.offerParcels(w.nodes, slowest, load, weighEvery)
+			}
 			w.settle(settleLimit)
 			w.offerParcels(w.nodes, w.nodes[0], load, 5*time.Second)
 			sent := w.offerParcels(w.nodes, w.nodes[0], load, 15*time.Second)
@@ -56,7 +61,7 @@ func TestWeighedCellsCarryMore(t *testing.T) {
 	})
 	t.Run("weighed", func(t *testing.T) {
 		t.Parallel()
-		require.Less(t, refusedShare(t, time.Second), 0.005)
+		require.Less(t, refusedShare(t, 2*time.Second), 0.005)
 	})
 }
 
