@@ -108,4 +108,3 @@ func TestOnlyALastingDifferenceUnderLoadMovesShards(t *testing.T) {
 	})
 	require.Empty(t, w.failures)
 }
-
