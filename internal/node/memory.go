@@ -33,15 +33,6 @@ type memoryShares struct {
 	engine            engine.Sizes
 }
 
-// fixedBytes is what a node needs whatever its budget: the program, the runtime, and buffers that do not shrink.
-const fixedBytes = 96 << 20
-
-// beyondFixed returns the budget by which the engine's sizes go. In proportion to a small budget itself, they would
-// leave the collector no room, and it would take half of the core.
-func beyondFixed(budget memory.Bytes) memory.Bytes {
-	return min(budget, memory.Bytes(float64(budget-fixedBytes)/float64(memory.Standard-fixedBytes)*float64(memory.Standard)))
-}
-
 func divide(budget memory.Bytes) memoryShares {
 	return memoryShares{
 		budget:      budget,
@@ -51,6 +42,6 @@ func divide(budget memory.Bytes) memoryShares {
 		strangers:   budget.Scale(standardStrangers),
 		connections: budget.Scale(standardConnections),
 		inbox:       max(tcp.LargeFrameBytes, budget.Scale(standardInbox)),
-		engine:      engine.DefaultSizes.Scaled(beyondFixed(budget).Scale),
+		engine:      engine.DefaultSizes.Scaled(budget.Scale),
 	}
 }
