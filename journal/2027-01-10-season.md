@@ -70,6 +70,34 @@ from second to second. A crowded node gets one batch of 64 at a time, and a low 
 Expiry can then lag without bound, so whatever somebody may wait for has moved to a table of tasks. We list the kinds that may lag, and not those that
 may not, so a new kind is safe by default. Putting tasks under the time zero of the same table would have needed no new table, but would have hidden the lag.
 
+## Where it stands
+
+This is `millrace bench season --nodes 3 --rate 1500`, on four cores and without a profile for the compiler. A build shared those cores during the first three generations.
+
+| generation | 2 | 4 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|
+| µs a shipment | 616 | 928 | 1,229 | 1,330 | 1,442 | 1,474 | 1,428 |
+| p99, ms | 209 | 172 | 97 | 78 | 155 | 433 | 230 |
+| starts refused, of 60,000 | 0 | 0 | 0 | 0 | 0 | 1,293 | 479 |
+| stores, GiB | 7.9 | 8.9 | 10.0 | 10.5 | 10.7 | 11.0 | 11.3 |
+
+It is the only run with a base level that follows the memory. Level 0 had 16 to 19 sublevels at its end, but the rate was lower too, so that change's own gain is not known.
+
+**The goals are missed:** 2,000 a core, 65% of the main job, and a disk that levels off. The cost is level from the eighth generation on, when every kind of work has begun, but longer runs and
+a node of 55 million instances for each GiB were not tried. The study's 2,650 a second are not comparable, since its nodes had eight times the memory and a twentieth of the residents, and read no journals.
+
+No profile was taken of that run. This is the single node's eighth generation, at 629 µs, where the goal allows 500 for three replicas:
+
+| | share |
+|---|---|
+| point reads, wherever they are made | 30%, of which paged filters are 5 and the search among 29 sublevels 4 |
+| scans | 12%, of which 5 look for the annex of an expiring instance, which is mostly empty |
+| sweeps, with their own reads and scans | 18%, and 5 of those trim the change log |
+| allocation and the collector | 12% |
+| compactions and checkpoints | 11%, which every replica pays |
+
+No single cost is left that would close the gap. The next steps would be a mark in the instance that it has no annex, merging level 0 sooner while reads are many, and trimming the change log by segment.
+
 ## Wrong guesses
 
 - **That the steps' own reads were the largest cost.** It was the change log. Its trim looked up the instance of every change, at doubling intervals for as

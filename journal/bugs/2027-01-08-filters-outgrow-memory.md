@@ -27,4 +27,4 @@ A larger share for filters would only move the limit. Mapping the files would sa
 **Test.** `TestMissesSeldomReachPebbleOnceFiltersOutgrowTheirBudget` in `internal/storage/store`.
 
 **Cost.** With the fix, a look-up makes one system call for each level whose filter is paged. The checksums take a 256th of those filters' size, beyond the budget, and a store holds up to 512 more files open.
-Rows that exist are still read through Pebble and its whole filters. Expiry reads many such rows, and has not been measured on a store of this size.
+Rows that exist [no longer go through Pebble either](../2027-01-10-season.md).
