@@ -247,28 +247,39 @@ func TestCallsMoveOnFromSilentAndDeadNodes(t *testing.T) {
 }
 
 func TestAFrozenNodeIsAvoidedUntilItThaws(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		thaw := make(chan struct{})
-		engine := new(gatewaytest.Script)
-		frozen := gatewaytest.Func(func(ctx context.Context, req *api.Request, done func(*api.Response)) {
-			<-thaw // Holds up the stream's reader, and so the probes too.
-			engine.Submit(ctx, req, done)
-		})
-		c := newCluster(t, []api.Backend{frozen, new(gatewaytest.Script)})
-		failures := func() (n int) {
-			for range 10 {
-				if _, err := c.Start(within(t, time.Second), shipment); err != nil {
-					n++
+	for name, test := range map[string]struct {
+		timeToLive time.Duration
+		failures   int
+	}{
+		"its call is repeated through the other": {time.Hour, 0},
+		"its call ends with its context":         {0, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				thaw := make(chan struct{})
+				engine := new(gatewaytest.Script)
+				frozen := gatewaytest.Func(func(ctx context.Context, req *api.Request, done func(*api.Response)) {
+					<-thaw // Holds up the stream's reader, and so the probes too.
+					engine.Submit(ctx, req, done)
+				})
+				c := newCluster(t, []api.Backend{frozen, new(gatewaytest.Script)})
+				failures := func() (n int) {
+					for range 10 {
+						if _, err := c.Publish(within(t, time.Second), client.PublishRequest{Name: "paid", TimeToLive: test.timeToLive}); err != nil {
+							n++
+						}
+					}
+					return n
 				}
-			}
-			return n
-		}
-		require.Zero(t, failures(), "the call that it holds is repeated through the other")
-		close(thaw)
-		time.Sleep(time.Second)
-		require.Zero(t, failures())
-		require.Len(t, engine.Seen(), 1+5)
-	})
+				whileFrozen := failures()
+				close(thaw)
+				require.Equal(t, test.failures, whileFrozen)
+				time.Sleep(time.Second)
+				require.Zero(t, failures())
+				require.Len(t, engine.Seen(), 1+5)
+			})
+		})
+	}
 }
 
 func TestCloseEndsCalls(t *testing.T) {
