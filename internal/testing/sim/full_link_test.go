@@ -97,7 +97,7 @@ func TestNearlyFullLinksBearAFewLostFrames(t *testing.T) {
 func TestFullLinksBearAFewLostFrames(t *testing.T) {
 	t.Parallel()
 	failures := failuresOverLossyLinks(t, 1, 55*time.Millisecond)
-	require.Less(t, failures, 0.9, knownissue.Worse)
+	require.Less(t, failures, 0.5, knownissue.Worse)
 	knownissue.Expect(t, "copies-fill-link", `is not less than "0.01"`, func(t testing.TB) { require.Less(t, failures, 0.01) })
 }
 
