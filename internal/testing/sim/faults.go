@@ -197,6 +197,9 @@ func (w *world) flood() {
 }
 
 func (w *world) partition() {
+	if len(w.nodes) == 1 {
+		return
+	}
 	these, those := w.sides()
 	w.block(record.Partition, these, those, w.faultDuration())
 }
