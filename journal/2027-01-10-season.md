@@ -51,7 +51,9 @@ twelve calls, or less where neighbours share a block. The rows themselves are 1 
 | Leases without pointers | 96 bytes each | 40 | The size of a map's slot |
 | Filters that are paged (`26623ba0`) | 36.3, 40.6, 43.3 µs | 35.8, 40.3, 43.3 µs | `BenchmarkShipment/cold`, whose filters fit. [Its own entry](bugs/2027-01-08-filters-outgrow-memory.md) has the gain. |
 
-`BenchmarkShipment/hot` took 11.1, 11.6 and 13.5 µs before all of these, and 11.2, 12.1 and 13.6 after them.
+`BenchmarkShipment/hot` took 11.1, 11.6 and 13.5 µs before all of these, and 11.2, 12.1 and 13.6 after them. For the main job, pairs of single nodes ran side by side at 6,000 a second for 10 s,
+which is too short for a checkpoint. The point reads, the trim and the pace took it from 113, 133 and 116 µs to 114, 137 and 117. The later changes took it from 143, 116 and 108 to 143, 118 and 107.
+One longer run of each at 8,000 a second, which refused starts, went from 107 to 113 and from 106 to 112. So a loss of 1 to 5% is not ruled out, and three nodes were not compared.
 
 The scrub, the leases, the kept iterators, the smaller blocks and a shorter lead for steady timers were run on a node only together. At 1,500 a second:
 
@@ -81,7 +83,7 @@ This is `millrace bench season --nodes 3 --rate 1500`, on four cores and without
 | starts refused, of 60,000 | 0 | 0 | 0 | 0 | 0 | 1,293 | 479 |
 | stores, GiB | 7.9 | 8.9 | 10.0 | 10.5 | 10.7 | 11.0 | 11.3 |
 
-It is the only run with a base level that follows the memory. Level 0 had 16 to 19 sublevels at its end, but the rate was lower too, so that change's own gain is not known.
+No answer was wrong, and the final check passed. It is the only run with a base level that follows the memory. Level 0 had 16 to 19 sublevels at its end, but the rate was lower too, so that change's own gain is not known.
 
 **The goals are missed:** 2,000 a core, 65% of the main job, and a disk that levels off. The cost is level from the eighth generation on, when every kind of work has begun, but longer runs and
 a node of 55 million instances for each GiB were not tried. The study's 2,650 a second are not comparable, since its nodes had eight times the memory and a twentieth of the residents, and read no journals.
