@@ -59,3 +59,30 @@ func TestAReplicaAsksForTheLeadAfterItsRestAndOnceItsNodeIsSteady(t *testing.T) 
 		require.LessOrEqual(t, took, earliest+trialTicks*Tick)
 	}
 }
+
+func TestASlowMachinePassesOnALeadThatItInherits(t *testing.T) {
+	const ownPace = Tick / 5
+	for name, c := range map[string]struct {
+		// sinceRelief is how long ago it gave up another lead.
+		sinceRelief, theirPace time.Duration
+		otherIsAble            bool
+		heir                   uint64
+	}{
+		"to a far quicker machine":      {time.Second, ownPace / 3, true, 3},
+		"not to one a little quicker":   {time.Second, ownPace * 2 / 3, true, 0},
+		"not to one of unknown speed":   {time.Second, 0, true, 0},
+		"not long after it was slow":    {loadedRest, ownPace / 3, true, 0},
+		"not back to where it has been": {time.Second, ownPace / 3, false, 0},
+	} {
+		r := newRig(2, 1)
+		r.load(1000, 1000, c.theirPace)
+		r.neighbour.beginRest(delay{}, true)
+		for range c.sinceRelief / Tick {
+			r.tick()
+		}
+		r.Peers[0].Able = !c.otherIsAble
+		r.Peers[1].Able = c.otherIsAble
+		r.follow(2)
+		require.Equal(t, c.heir, r.tick().PassTo, name)
+	}
+}

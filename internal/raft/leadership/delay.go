@@ -98,7 +98,7 @@ func (s *Seat) measure(f *Facts) delay {
 // backlog itself has no room for more.
 func (s *Seat) avoidable(backlog time.Duration, rival Peer) time.Duration {
 	own := s.machine.pace
-	if rival.Pace == 0 || own <= 2*rival.Pace || !s.machine.isLoaded() {
+	if !s.machine.isFarSlowerThan(rival) || !s.machine.isLoaded() {
 		return 0
 	}
 	return max(0, time.Duration(float64(backlog)*(1-float64(2*rival.Pace)/float64(own)))-2*rival.Backlog)

@@ -38,6 +38,8 @@ type election struct {
 	// former is the latest leader that it has followed, or zero. It was first heard at knownSince, and last at heardAt.
 	former, formerTerm  uint64
 	knownSince, heardAt time.Duration
+	// predecessor is that leader too, but is not forgotten when the replica leads.
+	predecessor uint64
 	// silence counts the ticks since then. The replica campaigns when it reaches campaignAt.
 	silence, campaignAt int
 	// attempts counts its turns to campaign since then, and attemptedAt is the silence at the latest.
@@ -87,6 +89,7 @@ func (s *Seat) OnLeaderHeard(leader, term uint64, now time.Duration) {
 	if leader != s.former || term != s.formerTerm {
 		s.forgetDoubts()
 		s.former = leader
+		s.predecessor = leader
 		s.formerTerm = term
 		s.knownSince = now
 	} else if gap := now - s.heardAt; gap < longestPatience*Tick {

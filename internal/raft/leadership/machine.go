@@ -26,6 +26,8 @@ type Machine struct {
 	pace, backlog  time.Duration
 	// reliefs counts the leads that the node has passed on for being slow.
 	reliefs int
+	// relievedUntil is a while after the last of those.
+	relievedUntil time.Duration
 	// ownBacklog is this lane's part of backlog, and othersReliefs the other lanes' part of reliefs.
 	ownBacklog    time.Duration
 	othersReliefs int
@@ -65,12 +67,22 @@ func (m *Machine) Tick(now time.Duration, cores int, others Load) {
 	m.busy = m.nextBusy + others.busy
 	m.nextWork = 0
 	m.nextBusy = 0
-	m.reliefs += others.reliefs - m.othersReliefs
+	m.relieve(others.reliefs - m.othersReliefs)
 	m.othersReliefs = others.reliefs
 	if m.isLoaded() && m.work > 0 {
 		m.pace = m.busy * paceWork / time.Duration(m.work)
 	}
 }
+
+func (m *Machine) relieve(leads int) {
+	m.reliefs += leads
+	if leads > 0 {
+		m.relievedUntil = m.now + loadedRest
+	}
+}
+
+// isFarSlowerThan reports whether the node took over twice as long as a rival's for the same work, when each was last loaded.
+func (m *Machine) isFarSlowerThan(rival Peer) bool { return rival.Pace > 0 && m.pace > 2*rival.Pace }
 
 // isLoaded reports whether the node's leaders do enough to matter.
 func (m *Machine) isLoaded() bool { return m.busy > Tick/20 }
