@@ -97,6 +97,24 @@ On three equal nodes at about three times their capacity, the intake changed not
 The limit also goes by the time that the backlog will take, once that is less than the lag. Without that, one run's goodput was 25.7 where the test demands 26.4.
 The first seconds still overshoot. The backlog's time shows that about 1.5 s sooner, but a healthy follower that gives way in a burst looks the same, so we did not use it to begin the limit.
 
+## The slow machine inherited the leads
+
+`go test ./internal/testing/sim -run TestACellWithASlowMachineSurvivesOverload` failed again, with a goodput of 25.6 beside a cut-off node. That was the system's fault too.
+The slow node won all three elections after the fault, and kept those leads for 22 to 25 s. Leading costs it about three times as much as following, and the other shard refused starts for its sake meanwhile.
+The rules that move a lead go by backlogs, and admission kept those short.
+
+A node that has given up a lead within two minutes, and takes over twice as long for the same work as the other replica, now passes on a lead as soon as it inherits it. We did not make it campaign later,
+since that would lengthen a failover whenever it has the longer log.
+
+| Goodput with `-first-seed` from 1 to 8, where 26.4 is needed | Before | After | After, from 1 to 24 |
+|---|---|---|---|
+| Alone | 29.8 to 32.7 | the same | |
+| Beside a dead node | 25.8 to 29.3, and one failed | 28.3 to 30.8 | 27.0 to 30.8 |
+| Beside a cut-off node | 25.6 to 30.5, and three failed | 28.7 to 30.8 | 27.5 to 30.8 |
+| In a cluster of relays | 32.5 to 33.8 | 32.8 to 33.8 | |
+
+The latest timer fell from 2.0 to 1.0 s. This was not run on real nodes.
+
 ## What a start costs later
 
 In the model of `internal/flow`, each start was followed by one to three requests, 40 s apart, and 1,200 starts a second were offered. The cost of a start was the work of the last 10 s over their starts.
