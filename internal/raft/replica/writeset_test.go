@@ -30,6 +30,7 @@ func TestAWriteSetUnpacksOnlyWithItsOwnEntries(t *testing.T) {
 
 	sent := writeSet{group: 1, after: 2, index: 4, term: 4, took: 5, contents: contentsOf([]byte("delta"), s)}
 	var received writeSet
+	unused := func(_, _ []byte) { t.Error("a damaged write set is used") }
 	for _, isPacked := range []bool{false, true} {
 		if isPacked {
 			sent.pack(dictionaryOf(entries), func() {})
@@ -41,9 +42,19 @@ func TestAWriteSetUnpacksOnlyWithItsOwnEntries(t *testing.T) {
 		var parts [][]byte
 		require.NoError(t, received.unpack(entries, func(indexDelta, rows []byte) { parts = [][]byte{bytes.Clone(indexDelta), bytes.Clone(rows)} }))
 		require.Equal(t, [][]byte{[]byte("delta"), s.AppendWriteSet(nil)}, parts)
+
+		// Only the frame's checksum covers the end of rows that are not packed.
+		checked := len(payload)
+		if !isPacked {
+			checked -= len(parts[1])
+		}
+		for length := range checked {
+			if cut := new(writeSet); cut.decode(payload[:length]) {
+				require.Error(t, cut.unpack(entries, unused), length)
+			}
+		}
 	}
 
-	unused := func(_, _ []byte) { t.Error("a damaged write set is used") }
 	require.Error(t, received.unpack(entriesOf("a first entry", string(bytes.ToUpper(entries[1].Data))), unused))
 	received.contents = received.contents[1:]
 	require.Error(t, received.unpack(entries, unused))
