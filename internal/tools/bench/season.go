@@ -44,7 +44,7 @@ func (w *workload) residentHold(it item) time.Duration {
 // A seasonRun has what lasts from one trial to the next.
 type seasonRun struct {
 	*run
-	// booking has the keys of the jobs that are being worked on, so that one which is handed out again is taken on once.
+	// booking has the keys of the jobs that are being worked on or have just been, so that one which is handed out again is taken on once.
 	booking sync.Map
 	// checked counts the instances whose journal was asked for at their end.
 	checked atomic.Int64
@@ -202,7 +202,10 @@ func (s *seasonRun) replace(staying resident) (leaving resident) {
 func (s *seasonRun) book(all *meter, it item, job *client.Job, result client.CompleteJobRequest) {
 	if _, again := s.booking.LoadOrStore(job.Key, nil); !again {
 		s.later(s.wait, func(planned time.Time) {
-			s.complete(all, it, job, result, planned, func() { s.booking.Delete(job.Key) })
+			s.complete(all, it, job, result, planned, func() {
+				// The reply of a poll that came before the completion may not have been read yet.
+				s.later(s.wait, func(time.Time) { s.booking.Delete(job.Key) })
+			})
 		})
 	}
 }
