@@ -7,7 +7,7 @@ import (
 )
 
 func TestCountFollowsCores(t *testing.T) {
-	for cores, want := range map[int]Count{0: 1, 1: 1, 7: 1, 8: 2, 24: 6, 64: 16, 1024: 16} {
+	for cores, want := range map[int]Count{0: 1, 1: 1, 7: 1, 8: 3, 16: 5, 24: 8, 64: 16, 1024: 16} {
 		require.Equal(t, want, CountFor(cores), "%d cores", cores)
 	}
 }
