@@ -14,7 +14,7 @@ import (
 const mostDrawnLanes = 3
 
 // forcedLanes, if not zero, is the count of every node that neither its plan nor its script gives one.
-var forcedLanes lane.Count = 1
+var forcedLanes lane.Count
 
 // drawLanes returns the lanes of the node's next process. It leaves the run's other random numbers alone.
 func (n *node) drawLanes() lane.Count {
