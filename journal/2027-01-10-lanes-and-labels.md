@@ -107,13 +107,13 @@ and if sharing the load counters among the lanes ends that. If attempts stay nea
 
 ## The proposal and what was built
 
-Lane 0 is the control loop. Below eight cores it is the only lane. A larger node adds one lane for every four cores, up to 16, and lane 0 then holds no shard. A group's **stripe** decides its lane on every node.
+Lane 0 is the control loop. Below eight cores it is the only lane. A larger node adds one lane for every three cores, up to 16, and lane 0 then holds no shard. A group's **stripe** decides its lane on every node.
 
 | Proposed | Built | Why |
 |---|---|---|
 | A log for each lane, and a rewriting of all when the cores change | [One log](2027-01-10-one-log-for-all-lanes.md) | Its writer needs a fifth of its time at the goal. |
 | Windows of 1,024 calls, with fences and boots | [No second attempt while the first can be judged](2027-01-10-final-refusals.md) | Calls in a long queue would have fallen out of the window. |
-| Stripes in the catalog, which successors inherit | The group's id modulo 64, or the control loop for the catalog | Nothing is stored, and old data needs no rule. |
+| Stripes in the catalog, which successors inherit | [The group's id modulo 64](2027-01-10-lanes.md), or the control loop for the catalog | Nothing is stored, and old data needs no rule. |
 | Each lane probes distant nodes, through `Await` and `Answered` | The control loop watches them for all lanes | Gossip, surveys and dispatch needed no change, and a node is pinged once. |
 | A relay replaces a path once | Up to four times, and also round its broken link to the receiver | Without a second copy, one detour does not get past two dead nodes. |
 | Ordinary labels take the first path | They take the one that wins the races of urgent labels | [A slow relay](#what-went-wrong) made calls fail for good. |
