@@ -49,6 +49,7 @@ Two scripts failed to set up their case, and were changed:
 - `TestAPollThatMayHoldALeaseIsNotToldThatItHasNone` met its race in 11 of 48 seeds with one lane, and in none with three. Over links with a round trip of 1.4 s a quiet trunk is mostly suspect, so hints take longer.
   Its twelve seeds keep one lane, and twelve more draw theirs. A new script shows that such a worker still gets its job, after 4.9 s.
 
+`TestTwoReplicasWhoseLinkHasJustSlowedDownNeedOneElection` fails in 4 of 40 seeds with drawn lanes, and in none with one. It keeps one lane, and the other case is [an open bug](bugs/2027-01-10-lanes-recover-later.md).
 `TestAdmissionTellsDistanceFromLoad`, with the dead disk, fails in 3 of 12 other seeds with one lane and in 4 with drawn lanes. We left it.
 
 **A lane that stalls** costs its shards an election, and the others nothing. But requests for its shards that reach its own node wait in its queue, and count against the node's bounds. A lane never waits for a disk, so we know no cause for a lasting stall but a bug.

@@ -202,7 +202,7 @@ func TestABackupOfSeveralLanesIsRestoredOntoOthers(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "3-to-2", func(t *testing.T, seed uint64) {
 		h := &backupClients{witnessed: map[uint64][]record.Event{}}
-		p := widePlan(reliablePlan(seed, 1+2*int(seed%2))) // On one node, every envelope passes between lanes without a frame.
+		p := widePlan(reliablePlan(seed, 3))
 		require.Empty(t, simulate(t, p, logs(), h.workAndBackUp).failures)
 
 		again := widePlan(reliablePlan(^seed, 3))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/platform/lane"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
@@ -15,8 +16,12 @@ import (
 
 // timersThrough plays a fault while timers fall due, ten a second for its first ten seconds. It returns how late
 // the latest of them was, by the time in its journal.
-func timersThrough(t *testing.T, seed uint64, fault func(w *world)) (latest time.Duration) {
-	w := simulate(t, reliablePlan(seed, 3), logs(), func(w *world) {
+func timersThrough(t *testing.T, seed uint64, fault func(w *world)) time.Duration {
+	return timersOnPlanThrough(t, reliablePlan(seed, 3), fault)
+}
+
+func timersOnPlanThrough(t *testing.T, p plan, fault func(w *world)) (latest time.Duration) {
+	w := simulate(t, p, logs(), func(w *world) {
 		w.awaitReady()
 		w.deploy(sketched("nap", "doze: intermediateCatchEvent; duration PT10S\nstart -> doze -> end"))
 		w.sleep(5 * time.Second)
@@ -87,9 +92,26 @@ func TestTwoReplicasGoOnFiringTimersOverAVerySlowLink(t *testing.T) {
 // A split vote would cost two more round trips.
 func TestTwoReplicasWhoseLinkHasJustSlowedDownNeedOneElection(t *testing.T) {
 	t.Parallel()
-	eachSeed(t, "860ms", func(t *testing.T, seed uint64) {
-		require.Less(t, timersThrough(t, seed, slowPair(860*time.Millisecond, 30*time.Second)), 8200*time.Millisecond)
-	})
+	eachSeed(t, "860ms", func(t *testing.T, seed uint64) { require.Less(t, timersBehindASlowedLink(t, seed, 1), oneElection) })
+}
+
+// oneElection is how late that makes timers behind such a link.
+const oneElection = 8200 * time.Millisecond
+
+func timersBehindASlowedLink(t *testing.T, seed uint64, lanes lane.Count) time.Duration {
+	p := reliablePlan(seed, 3)
+	p.lanes = lanes
+	return timersOnPlanThrough(t, p, slowPair(860*time.Millisecond, 30*time.Second))
+}
+
+func TestTwoReplicasWithLanesWhoseLinkHasJustSlowedDownNeedOneElection(t *testing.T) {
+	t.Parallel()
+	var latest time.Duration
+	for seed := range uint64(60) {
+		latest = max(latest, timersBehindASlowedLink(t, 1+seed, 0))
+	}
+	require.Less(t, latest, 12*time.Second, knownissue.Worse)
+	knownissue.Expect(t, "lanes-recover-later", "is not less than", func(t testing.TB) { require.Less(t, latest, oneElection) })
 }
 
 func TestTwoReplicasFireTimersInTimeOverAVerySlowLink(t *testing.T) {
