@@ -30,6 +30,7 @@ func TestAFileThatCannotBeReadKeepsItsTokensValidOnlyForATime(t *testing.T) {
 		require.NoError(t, os.Remove(file))
 		require.NoError(t, os.Rename(file+".kept", file))
 		time.Sleep(time.Second)
+		synctest.Wait() // A reading is due at this instant, and must not meet the removal of the folder.
 		require.Equal(t, "read", judge("Bearer "+token))
 	})
 }
