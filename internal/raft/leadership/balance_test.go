@@ -84,5 +84,6 @@ func TestASlowMachinePassesOnALeadThatItInherits(t *testing.T) {
 		r.Peers[1].Able = c.otherIsAble
 		r.follow(2)
 		require.Equal(t, c.heir, r.tick().PassTo, name)
+		require.Equal(t, c.heir != 0, r.Condition(ms).Delay == smallDelay, name)
 	}
 }

@@ -76,10 +76,13 @@ func TestALoadedNodeSendsNoMoreInALargeCluster(t *testing.T) {
 	large, largeMost := trafficUnderLoad(t, *manyNodes)
 	// Frames approach one for each link in each flush, and no longer grow from there.
 	require.Less(t, large.frames, 1450.0)
+	if *manyNodes <= 200 {
+		require.Less(t, large.frames, 1.2*small.frames)
+	}
 	require.Less(t, large.peers, 1.2*small.peers)
 	longerPaths := math.Log(float64(*manyNodes)) / math.Log(100)
 	require.Less(t, large.bytes, 1.1*longerPaths*small.bytes)
-	require.Less(t, large.tasks, longerPaths*small.tasks)
+	require.Less(t, large.tasks, min(longerPaths, 1.25)*small.tasks)
 	require.Less(t, largeMost.bytes, 1.5*longerPaths*smallMost.bytes)
 	require.Less(t, largeMost.frames, 1.5*smallMost.frames)
 	require.Less(t, largeMost.peers, 1.5*smallMost.peers)
