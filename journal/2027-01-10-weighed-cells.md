@@ -18,7 +18,7 @@ The first two rows were judged on paper.
 | The time that `/proc/stat` shows as lost | Steal accrues only while a node wants the core, so it follows the load too. It misses a slow processor. |
 | **A trial: sorting for 15 ms** | It costs 0.15% of one core. It sees no disk, network or memory bandwidth, and overrates a core that is shared with a neighbour who sleeps often. |
 
-A trial gives the speed of a core times the part of it that the process gets, so a node's power is that times its cores. Cores still count only up to 16.
+A trial gives the speed of a core times the part of it that the process gets, so a node's power is that times its cores.
 
 One node asks all the others once a minute. Reports that nodes send by themselves would be a change of the catalog each, and would come at different
 times, so that a load which slows all alike would look like a difference. No trial runs in an idle cluster, or in one of a single cell.

@@ -41,7 +41,6 @@ func TestWeighedCellsCarryMore(t *testing.T) {
 			w.awaitReady()
 			w.deploy(sketched("parcel", parcelSketch))
 			defer w.spreadSpeeds()()
-			// A slow machine that is overloaded may miss rounds which are this short.
 			slowest := slices.MaxFunc(w.nodes, func(a, b *node) int { return cmp.Compare(a.slowdown, b.slowdown) })
 			for weighEvery > 0 && w.now < 2*time.Minute && cmp.Or(w.catalog().MemberAt(slowest.address).Speed, 100) > 50 {
 				w.offerParcels(w.nodes, slowest, load, weighEvery)
