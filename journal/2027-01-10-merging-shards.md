@@ -8,7 +8,14 @@ Status: a proposal. Only the model of the hand-over exists.
 Shards only split. Growing by one node at a time leaves three or four for each core, a cluster that shrinks keeps all that it had, and each [weighing](2027-01-10-weighed-cells.md) may add some.
 Because splits are permanent, the planner also tolerates shares that are 15% too large.
 
-COST
+Three nodes of one core each ran 5,000 shipments a second for 10 s, alternately with 3 shards and with 12. The second kind was founded with `--cores 4` and restarted with one.
+
+| Shards for each core | Processor time for a shipment, µs | A publication's median, ms | Its p99, ms |
+|---|---|---|---|
+| 1 | 378, 436, 374 | 23, 22, 20 | 56, 48, 55 |
+| 4 | 447, 466, 463 | 31, 30, 33 | 58, 69, 62 |
+
+So merging would give such a cluster back 6 to 19% of its processor time, and about a third of its median.
 
 ## Why a merge is not a split in reverse
 
@@ -64,7 +71,7 @@ because a parent may still have stale copies of the other's rows from an earlier
 | Subject | Rule |
 |---|---|
 | Keys | The block and the serial go on from the greater of the two. Keys that exist differ in their slots, so none is used again, and a new one is younger than all. |
-| Time | Both bounds are the greater of the two, and so are `closed_through` and the other marks that only rise. Floors are the lesser. |
+| Time | Both bounds are the greater of the two, and so are `closed_through` and the other marks that only rise. Floors are the lesser. `unmarked_until` is the greater too, or the message ids of earlier releases would no longer be found. |
 | Request ids | They are rows of a slot, and need nothing. The merged group has a new id, so its windows of attempts are new, as after a split. |
 | Envelopes | Rows of the outbox are united, and the new leader sends them all. One between the two parents becomes local, and is harmless twice. A confirmation names a row and its serial, which are unchanged. |
 | Leases | The merged group inherits from two `LeaseHandoff`s. |

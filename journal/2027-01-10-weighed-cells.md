@@ -1,7 +1,7 @@
 # Weighing cells by measured speed
 
 Date: 2027-01-10
-Status: current
+Status: current, and off by default (`--weigh-every`)
 
 ## The problem
 
@@ -72,3 +72,23 @@ The third row showed two faults. We mended them together, and did not measure th
 - **The slow node got new replicas before it lost its old ones.** It was then too far behind for any move to end. It now gets none while it holds more than its share, unless nothing else can move.
 
 `TestWeighedCellsCarryMore` first failed with and without weighing, because the watch on readiness saw the overloaded slow node fall behind. The script now records the unequal speeds as a fault.
+
+## On local processes, and why it is off
+
+Six nodes shared three cores in fixed turns, by stop and continue signals. Two nodes of one cell got shorter turns. Rounds lasted 2 or 3 s, so the trials took 3 to 5% of a core,
+and the load was measured for 10 to 12 s, soon after the moves. The host was noisy: the same work took 0.25 or 0.37 cores in different runs. Each row is one pair of runs, and no answer was wrong.
+
+| The slow nodes' speed, as weighed | Shipments a second | Refused with equal shares | Refused when weighed |
+|---|---|---|---|
+| 43 and 54% | 7,000 | 7.4% | 5.5% |
+| 46 and 48% | 6,000 | 0 | 2.2% |
+| 29 and 30% | 6,000 | 4.5% | 11.4% |
+| The same | 7,500 | 7.5% | 9.5% |
+
+The trials found the slow nodes, and the shards moved as planned, but it mostly lost. In two more runs the cluster was not weighed at all, and we did not find out which condition had failed.
+
+We had expected the slow cell to be the limit. But a slow node passes on its leads, the client steers around it, and it then follows a whole cell on a tenth of a core. So the quick nodes were about as full as the slow ones already.
+The likely cause of the loss is that weighing took them from three replicas to as many as six, and [shards are not free](2027-01-10-merging-shards.md). Trials and the aftermath of the splits add to that. We did not measure these apart.
+
+The simulation charges nothing for a shard or a client, and its client does not steer, so it overrates the gain. Weighing would also begin its copying just when a cluster is busy.
+It stays off until a run on separate machines shows a gain. The two mends are in force in any case, though the second matters only once nodes have speeds.

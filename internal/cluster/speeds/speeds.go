@@ -21,9 +21,6 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/wire"
 )
 
-// DefaultRound makes the history ten minutes long.
-const DefaultRound = time.Minute
-
 // Config is the node that a Scale is part of.
 type Config struct {
 	Self uint64
