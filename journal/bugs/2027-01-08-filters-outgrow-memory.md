@@ -24,7 +24,7 @@ CPU times drift by 30% there, so the shares of the profile say more.
 
 A larger share for filters would only move the limit. Mapping the files would save the system calls, but a read would then bypass the checksums, and a page fault would stop a node's only thread. Neither was built.
 
-**Test.** `TestMissesSeldomReachPebbleOnceFiltersOutgrowTheirBudget` in `internal/storage/store`.
+**Test.** `TestMissesSeldomSearchAFileOnceFiltersOutgrowTheirBudget` in `internal/storage/store`.
 
 **Cost.** With the fix, a look-up makes one system call for each level whose filter is paged. The checksums take a 256th of those filters' size, beyond the budget, and a store holds up to 512 more files open.
 Rows that exist [no longer go through Pebble either](../2027-01-10-season.md).

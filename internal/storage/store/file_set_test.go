@@ -36,7 +36,7 @@ func readAll(t *testing.T, s *Store) (asked int) {
 	return asked
 }
 
-func TestMissesSeldomReachPebble(t *testing.T) {
+func TestMissesSeldomSearchAFile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := open(t, vfs.NewMem())
 		interleaved(t, s, 4)
@@ -48,8 +48,16 @@ func TestRowsThatAreFoundTakeNoRoomForFilters(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := open(t, vfs.NewMem())
 		interleaved(t, s, 2)
-		require.NotNil(t, s.Get(numbered(plain, 102)))
+		const inOlderFile, inNewerFile = 100, 102
+		require.NotNil(t, s.Get(numbered(plain, inNewerFile)))
 		require.EqualValues(t, ownCacheBytes/2, s.files.cache.filterBudget.Load())
+
+		require.NotNil(t, s.Get(numbered(plain, inOlderFile)))
+		files := slices.Concat(s.files.sublevels(plain)...)
+		require.Len(t, files, 2)
+		slices.SortFunc(files, func(a, b sublevelFile) int { return a.age - b.age })
+		require.NotNil(t, files[0].filter.Load(), "the newer file was searched in vain")
+		require.Nil(t, files[1].filter.Load())
 	})
 }
 
@@ -79,18 +87,25 @@ func TestFiltersKeepToTheirBudgetAndGiveItBack(t *testing.T) {
 	})
 }
 
-func TestMissesSeldomReachPebbleOnceFiltersOutgrowTheirBudget(t *testing.T) {
+func TestMissesSeldomSearchAFileOnceFiltersOutgrowTheirBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := open(t, vfs.NewMem())
 		s.files.cache.filterBudget.Store(1)
 		interleaved(t, s, 4)
 		require.Less(t, readAll(t, s), filteredRows/100)
 		require.Len(t, s.files.opened, 4)
+		var handles []*fileHandle
+		for _, f := range s.files.opened {
+			handles = append(handles, f.handle)
+		}
 
 		require.NoError(t, s.disk.db.Compact(t.Context(), []byte{plain}, []byte{plain + 1}, false))
 		s.Idle()
 		synctest.Wait()
 		require.Empty(t, s.files.opened)
+		for _, h := range handles {
+			require.Zero(t, h.users.Load(), "a replaced file is still open")
+		}
 		require.Less(t, readAll(t, s), filteredRows/100, "after the files were replaced")
 	})
 }
@@ -108,6 +123,20 @@ func TestTheDeepestFiltersMakeRoomForNewOnes(t *testing.T) {
 		for _, f := range files {
 			require.Equal(t, f.level > 0, f.filter.Load().sums != nil, "level %d", f.level)
 		}
+
+		// A miss that the filters settle opens only the file whose filter is paged.
+		settled := 0
+		for i := range filteredRows - 1 {
+			s.Idle()
+			before := s.DiskReads()
+			require.Nil(t, s.Get(numbered(plain, 2*i+1)))
+			if s.DiskReads() == before {
+				settled++
+				require.Len(t, s.files.opened, 1)
+				require.Positive(t, s.files.opened[0].level)
+			}
+		}
+		require.Greater(t, settled, filteredRows*99/100)
 	})
 }
 
@@ -120,11 +149,10 @@ func TestAFilterThatIsDamagedAfterItWasPagedHidesNoRow(t *testing.T) {
 		readAll(t, s)
 		f := s.files.files[0]
 		paged := f.filter.Load()
+		require.NotEmpty(t, paged.sums)
 		clear(fileBytes(t, fs, fs.PathBase(f.path))[paged.offset:][:paged.bytes])
 		s.Idle()
-		for i := range filteredRows {
-			require.NotNil(t, s.Get(numbered(plain, 2*i)))
-		}
+		require.GreaterOrEqual(t, readAll(t, s), filteredRows-1, "a damaged page rules nothing out")
 	})
 }
 
