@@ -6,6 +6,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/platform/buffers"
+	"github.com/millrace-io/millrace/internal/platform/cpucache"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
@@ -99,7 +100,10 @@ func encodeEntry(at Stamp, commands [][]byte, size int) []byte {
 	if at.MayLeap {
 		data[len(data)-1] = 1
 	}
-	for _, command := range commands {
+	for n, command := range commands {
+		if n+2 < len(commands) {
+			cpucache.FetchStart(commands[n+2])
+		}
 		data = append(binary.AppendUvarint(data, uint64(len(command))), command...)
 	}
 	return data
