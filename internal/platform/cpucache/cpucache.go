@@ -12,6 +12,3 @@ func Fetch[T any](value *T) { fetch(unsafe.Pointer(value), unsafe.Sizeof(*value)
 
 // FetchBytes hints that all of b will be read.
 func FetchBytes(b []byte) { fetch(unsafe.Pointer(unsafe.SliceData(b)), uintptr(len(b))) }
-
-// FetchStart is FetchBytes for a slice of any length. The processor itself reads ahead in a long one.
-func FetchStart(b []byte) { FetchBytes(b[:min(len(b), 1<<10)]) }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/platform/buffers"
-	"github.com/millrace-io/millrace/internal/platform/cpucache"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
@@ -100,10 +99,7 @@ func encodeEntry(at Stamp, commands [][]byte, size int) []byte {
 	if at.MayLeap {
 		data[len(data)-1] = 1
 	}
-	for n, command := range commands {
-		if n+2 < len(commands) {
-			cpucache.FetchStart(commands[n+2])
-		}
+	for _, command := range commands {
 		data = append(binary.AppendUvarint(data, uint64(len(command))), command...)
 	}
 	return data

@@ -99,9 +99,6 @@ func (ht *Holds) row(name uint64) (row []byte) {
 	return row
 }
 
-// FetchPlace tells the processor that a hold will be read.
-func (ht *Holds) FetchPlace(name uint64) { ht.Rows.Unmetered.FetchPlace(holdKey(name)) }
-
 // Read returns a hold without loading it for a change. The result is valid until the next call.
 func (ht *Holds) Read(name uint64) *record.Hold {
 	if h := ht.loaded.Get(name); h != nil {

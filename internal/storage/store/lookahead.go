@@ -40,6 +40,3 @@ func (l *Lookahead) Fetch() {
 		}
 	}
 }
-
-// FetchPlace has the processor fetch where a row is or would be, for a use that follows after other work.
-func (s *Store) FetchPlace(key []byte) { s.active.fetchSlot(key[0], hashKey(key)) }
