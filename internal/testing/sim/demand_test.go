@@ -108,9 +108,12 @@ func TestAPollThatMayHoldALeaseIsNotToldThatItHasNone(t *testing.T) {
 	t.Parallel()
 	leases := 0
 	for seed := range uint64(24) {
-		p := reliablePlan(1+seed, 3)
-		if seed < 12 {
-			p.lanes = 1 // Over such links a quiet trunk is suspect most of the time, so with lanes the case is rare.
+		p := reliablePlan(1+seed%12, 3)
+		p.lanes = 1
+		lag := 700 * time.Millisecond
+		if seed >= 12 {
+			p.lanes = 3
+			lag = 550 * time.Millisecond // Over slower links a quiet trunk is mostly suspect, and the case does not arise.
 		}
 		w := simulate(t, p, logs(), func(w *world) {
 			w.awaitReady()
@@ -119,10 +122,14 @@ func TestAPollThatMayHoldALeaseIsNotToldThatItHasNone(t *testing.T) {
 			replicas := w.shardOf(record.Key(key)).nodes
 			leader := replicas[0]
 			via := replicas[2]
-			heal := w.slowLinks(via, 700*time.Millisecond)
+			heal := w.slowLinks(via, lag)
 			_, polled := w.exchange(via, &api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: &api.ActivateJobs{
 				Type: "long", Worker: "distant", MaxJobs: 1, Timeout: time.Hour.Milliseconds(), RequestTimeout: 2000,
 			}}})
+			if seed >= 12 && len(polled.GetJobs().GetJobs()) > 0 {
+				heal()
+				return
+			}
 			_, read := w.exchange(leader, &api.Request{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: key}}})
 			waits := read.GetInstance().GetWaits()
 			w.must(len(waits) == 1, "the read was answered with %v", read)

@@ -400,7 +400,7 @@ func TestAShardWhoseThreeDisksAreBlankWaits(t *testing.T) {
 // The catalog fails before it has heard of the hand-over, and so goes on calling the move pending.
 func TestASuccessorWhoseThreeDisksAreBlankWaits(t *testing.T) {
 	t.Parallel()
-	eachSeed(t, "3-to-6", func(t *testing.T, seed uint64) {
+	play := func(t *testing.T, seed uint64, awaitsSeal bool, reason string) {
 		p := movingPlan(seed, 3)
 		p.replaceAfter = 0
 		mustHold(t, p, func(w *world) {
@@ -408,9 +408,9 @@ func TestASuccessorWhoseThreeDisksAreBlankWaits(t *testing.T) {
 			w.revise(founders[0], 1)
 			cell := w.join(3)
 			w.awaitSuccessorOn(cell)
-			// The founder that stays must have heard of the seal, which on a quiet connection takes a heartbeat.
+			// On a quiet connection, the founder that stays hears of the seal only with a heartbeat.
 			for _, move := range w.catalog().Moves {
-				for w.sealed[move.From] && founders[0].replica(move.From).Group == move.From {
+				for awaitsSeal && w.sealed[move.From] && founders[0].replica(move.From).Group == move.From {
 					w.sleep(time.Millisecond)
 				}
 			}
@@ -426,14 +426,16 @@ func TestASuccessorWhoseThreeDisksAreBlankWaits(t *testing.T) {
 			sound := w.exchangeDisks(record.Wipe, cell, make([]*inode, len(cell)))
 			w.sleep(5 * time.Second)
 			w.mustNotDeny(cell[0], starts)
-			w.mustSay(cell[0], "has lost its data, and so have nodes")
+			w.mustSay(cell[0], reason)
 			w.exchangeDisks(record.Kill, cell, sound)
 			restart()
 			w.settle(settleLimit)
 			endWait()
 			w.mustKeep(starts)
 		})
-	})
+	}
+	eachSeed(t, "3-to-6", func(t *testing.T, seed uint64) { play(t, seed, true, "has lost its data, and so have nodes") })
+	eachSeed(t, "the seal may be unknown", func(t *testing.T, seed uint64) { play(t, seed, false, "waits") })
 }
 
 // The parent's leader is frozen and cut off while the others seal the parent. It then runs only in short
