@@ -2,7 +2,7 @@
 
 Date: 2027-01-10
 
-The check ran real nodes on four shared cores for 35 minutes, while other changes were still landing. No run lost or doubled an acknowledged write, and no refused write took effect.
+The check ran real nodes on four shared cores for 40 minutes, while other changes were still landing. No run lost or doubled an acknowledged write, and no refused write took effect.
 It found [a message that a late attempt renewed](../bugs/2027-01-10-late-attempt-renews-message.md). The new part of that is mended, and an older part is now a known issue.
 
 ## What was promised, and what judged it
@@ -28,6 +28,7 @@ P9 and P10 were judged only as far as `verify` does in passing.
 | `P -seed 9102 -nodes 3 -duration 120s -hold 0.5 -faults reboot,reboot2,rebootall,wipe,stale,pause,kill -power -ops backup -rate 5 -story-rate 6 -ballast 0` | Held, with 13 backups. |
 | `P -seed 9103 -nodes 4 -duration 100s -hold 0.5 -faults kill,pause,isolate,links,reboot -ops roll,backup -rate 4 -story-rate 6 -ballast 2`, from version 3 to 4 | Held. A first try had no `millrace-v3` beside the program, which said so. |
 | `P -seed 9104 -nodes 22 -funnel 3 -procs 1 -lanes 2 -duration 100s -hold 0.5 -faults kill,kill2,pause,pause2,links,bridge,flap,resets,slow,isolate,deaf,mute -ops backup -rate 3 -story-rate 3 -ballast 0`, with `--cores 1 --memory 512MiB` | Held, with 375,677 relayed labels. |
+| The same with `-seed 9111 -grow 2 -duration 90s -hold 0.4 -faults reboot,reboot2,rebootall,links,pause2,kill2 -power -ops backup,grow -ballast 1` | Held, through four blackouts and 13 moves. |
 | `P -seed 9105 -nodes 3 -grow 1 -duration 150s -hold 0.6 -faults all -ops grow,backup,index,drain,roll -rate 2 -story-rate 3 -ballast 1 -aim`, built with `-race`, with `--memory 2GiB --test-log-spare 1` | Held, and no race was reported. |
 | `P -seed 9106 -nodes 3 -grow 4 -duration 150s -hold 0.3 -faults reboot,reboot2,rebootall,reboot,kill,wipe,stale,pause -power -aim -ops grow,grow,grow,backup,drain -rate 3 -story-rate 3 -ballast 6` | Held. 16 of its 20 episodes met a move. |
 | `P -seed 9107 -nodes 4 -duration 150s -hold 0.6 -faults plain -ops none -rate 3 -story-rate 4 -audit 5 -ballast 0 -points -plant` | Held, and 109 of 109 plants were caught. |
@@ -81,5 +82,5 @@ The simulation's test of a lost region, which had failed with lanes, was mended 
 
 - Stock clients that repeat a publication after a short timeout of their own meet the open part of the renewal sooner.
 - Lanes under a load that fills them, and more than three.
-- Relays beside power cuts, and beside an upgrade.
+- Relays beside an upgrade.
 - A suspended machine with lanes, which only the simulation has tried.
