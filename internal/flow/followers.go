@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"sort"
 	"time"
 )
@@ -21,6 +22,7 @@ import (
 //     less while the loss exceeds targetLoss, and more while it is smaller.
 //
 // A new leader has no marks for the entries of earlier terms. It takes a steady follower that is still applying those for a slow one.
+// If another leader on its node is limited by a follower, it begins with that limit. It would otherwise learn it by overloading that follower.
 
 // A Follower is what a leader knows of another replica.
 type Follower struct {
@@ -63,6 +65,8 @@ type progress struct {
 	excused time.Duration
 	// It limits the starts until limitsUntil.
 	limitsUntil time.Duration
+	// adopted is the speed that another leader had measured when this one began, or zero.
+	adopted float64
 }
 
 // tick returns the work that all starts together may take on in a tick, or zero if no follower limits that.
@@ -124,7 +128,7 @@ func (p *progress) assumeSlow(applied uint64, lag time.Duration, leaderSpeed flo
 		p.movedAt = now
 	}
 	p.applied = applied
-	p.speed = yieldingLevel * leaderSpeed
+	p.speed = cmp.Or(p.adopted, yieldingLevel*leaderSpeed)
 	p.needs = maxLoss + targetLoss
 	p.lag = lag
 }
@@ -157,6 +161,38 @@ func (p *progress) limit(report Follower, lag time.Duration, leaderSpeed float64
 	behind := max(Tick, min(loss, max(p.needs, targetLoss)))
 	return max(least, p.speed*max(leastOfFollower, float64(targetLoss)/float64(behind)))
 }
+
+// A SlowFollower limits a leader's starts. Speed is its work in a tick.
+type SlowFollower struct {
+	ID    uint64
+	Speed float64
+}
+
+func (f *followers) appendSlow(slow []SlowFollower, now time.Duration) []SlowFollower {
+	for id, p := range f.each {
+		if now < p.limitsUntil && !p.stalled {
+			slow = append(slow, SlowFollower{id, p.speed})
+		}
+	}
+	return slow
+}
+
+// adopt goes by the highest speed, since a shard with little to do shows little of it.
+func (f *followers) adopt(slow []SlowFollower, now time.Duration) {
+	for _, s := range slow {
+		if known := f.each[s.ID]; known == nil || s.Speed > known.speed {
+			f.each[s.ID] = &progress{movedAt: now, pace: 1, speed: s.Speed, adopted: s.Speed, limitsUntil: now + limitFor}
+		}
+	}
+}
+
+// AppendSlowFollowers appends those that limit the starts, in no order.
+func (s *Scheduler[T]) AppendSlowFollowers(slow []SlowFollower, now time.Duration) []SlowFollower {
+	return s.followers.appendSlow(slow, now)
+}
+
+// Adopt gives a new scheduler the slow followers of its node's other leaders.
+func (s *Scheduler[T]) Adopt(slow []SlowFollower, now time.Duration) { s.followers.adopt(slow, now) }
 
 // Followed must be called before each Tick, with the last entry that the leader has applied.
 func (s *Scheduler[T]) Followed(applied uint64, reports []Follower, now time.Duration) {

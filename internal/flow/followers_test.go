@@ -95,3 +95,17 @@ func TestALongStepExcusesNoLag(t *testing.T) {
 	p.run(time.Second, offeredWork/2, Follower{Steady: true})
 	require.Positive(t, p.limit)
 }
+
+func TestANewLeaderBeginsWithTheLimitOfAnother(t *testing.T) {
+	for canDo, limits := range map[float64]bool{offeredWork / 4: true, offeredWork: false, 0: false} {
+		other := newPair()
+		other.run(20*time.Second, canDo, Follower{Steady: true})
+		p := &pair{followers: followers{each: map[uint64]*progress{}}, now: other.now}
+		p.adopt(other.appendSlow(nil, other.now), p.now)
+		taken := p.run(maxLoss, offeredWork/4, Follower{Steady: true})
+		require.Equal(t, limits, taken < 0.6, "beside a follower that does %v, it took on %v", canDo, taken)
+
+		p.run(10*time.Second, 2*offeredWork, Follower{Steady: true})
+		require.Zero(t, p.limit, "the limit has outlasted its cause")
+	}
+}

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/platform/lane"
 	"github.com/millrace-io/millrace/internal/raft/leadership"
 )
@@ -14,6 +16,8 @@ type laneLoad struct {
 	leadership.Load
 	// followersBacklog is the longest delay of the followers that have been level, and are now too far behind to lead.
 	followersBacklog time.Duration
+	// slowFollowers are those for which its leaders refuse starts. Lanes share the slice, so it is never changed.
+	slowFollowers []flow.SlowFollower
 	// ledSlots is how many slots it would lead after the loss of a machine, which is twice its share.
 	ledSlots    float64
 	storedBytes uint64
@@ -25,6 +29,7 @@ type laneLoad struct {
 func (l *laneLoad) add(more laneLoad) {
 	l.Load.Add(more.Load)
 	l.followersBacklog = max(l.followersBacklog, more.followersBacklog)
+	l.slowFollowers = slices.Concat(l.slowFollowers, more.slowFollowers)
 	l.ledSlots += more.ledSlots
 	l.storedBytes += more.storedBytes
 	l.digesting += more.digesting
@@ -44,6 +49,9 @@ func (h *Host) ownLoad() laneLoad {
 		rn := r.node
 		if rn != nil && !rn.leading && rn.flow.caughtUp && rn.flow.tooFarBehindToLead() {
 			l.followersBacklog = max(l.followersBacklog, rn.flow.delay())
+		}
+		if r.classifier != nil && rn != nil && rn.leading {
+			l.slowFollowers = rn.leadership.proposals.scheduler.AppendSlowFollowers(l.slowFollowers, now)
 		}
 		if r.classifier != nil && rn != nil && r.Move.ID == 0 {
 			l.ledSlots += float64(r.Slots) * min(1, 2/float64(len(r.Replicas)))
