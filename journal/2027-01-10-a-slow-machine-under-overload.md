@@ -103,17 +103,24 @@ The first seconds still overshoot. The backlog's time shows that about 1.5 s soo
 The slow node won all three elections after the fault, and kept those leads for 22 to 25 s. Leading costs it about three times as much as following, and the other shard refused starts for its sake meanwhile.
 The rules that move a lead go by backlogs, and admission kept those short.
 
-A node that has given up a lead within two minutes, and takes over twice as long for the same work as the other replica, now passes on a lead as soon as it inherits it. We did not make it campaign later,
-since that would lengthen a failover whenever it has the longer log.
+1. **A slow machine passes on a lead that it inherits,** if it has given up another within two minutes, and takes over twice as long for the same work as the other replica. We did not make it campaign later,
+   since that would lengthen a failover whenever it has the longer log.
+2. **A new leader begins with the limits of its node's other leaders.** It used to accept all starts for 2 to 3 s, and left the slow node about 7 s behind. Such a burst also costs more. In one trace its write sets had 2.3 bytes for each
+   byte of the log, where steady load has 1.3. We suppose that the rows of late instances are sent whole again.
 
-| Goodput with `-first-seed` from 1 to 8, where 26.4 is needed | Before | After | After, from 1 to 24 |
+This is the goodput, where 26.4 is needed, with `-first-seed` from 1 to 8, or to 24 where a fault strikes one of three nodes after the changes.
+
+| | Before | With the first change | With both |
 |---|---|---|---|
-| Alone | 29.8 to 32.7 | the same | |
-| Beside a dead node | 25.8 to 29.3, and one failed | 28.3 to 30.8 | 27.0 to 30.8 |
-| Beside a cut-off node | 25.6 to 30.5, and three failed | 28.7 to 30.8 | 27.5 to 30.8 |
-| In a cluster of relays | 32.5 to 33.8 | 32.8 to 33.8 | |
+| Alone | 29.8 to 32.7 | the same | 29.8 to 33.1 |
+| Beside a dead node | 25.8 to 29.3, mean 28.2, and one failed | 27.5 to 30.7, mean 28.9 | 27.5 to 32.6, mean 30.5 |
+| Beside a cut-off node | 25.6 to 30.5, mean 28.0, and three failed | 26.8 to 31.8, mean 29.0 | 27.4 to 32.3, mean 30.1 |
+| In a cluster of relays | 32.5 to 33.8 | 32.9 to 33.5 | 33.2 to 34.4 |
 
-The latest timer fell from 2.0 to 1.0 s. This was not run on real nodes.
+The slow node is busy for 98% of the load's time or more, nearly all of it with write sets. What still varies is their size for each parcel, and the first burst is unchanged. No slow machine was tried on real nodes with these changes.
+
+**What failed.** The limit swings with a period of about 7 s, and we guessed that the slow node idled in its troughs. With the square root of its correction, the goodput was 27.0 to 30.3 in twelve runs, and the lag reached 13 s.
+With that only for cuts, it was 26.8 to 31.3. Sharing the limits within one lane alone gained little, since the shards mostly had lanes of their own.
 
 ## What a start costs later
 

@@ -49,7 +49,7 @@ A replacement with a copy four times slower and 16 MiB of spare log made one cop
 - For a small store and a long absence, a copy would be quicker than the write sets, but it costs the other nodes more.
 - The other nodes restart more slowly while they keep a long log. We have not measured that.
 - A kill, a pause, a reboot and a rolling restart at 6,000 a second passed the audit of 1.1 million shipments. But their p99 was 0.3 to 3 s, and 1 to 5% of the starts were refused, including calls to the node
-  that had gone. That generator did not steer, and the cores were shared. The aim of 150 ms and 0.1% is not shown.
+  that had gone. That generator did not steer, and the cores were shared. The aim of 150 ms and 0.1% is not shown. [With steering](runs/2027-01-10-faults-with-steering.md), a pause and a rolling restart still miss it.
 
 ## Resuming a copy
 

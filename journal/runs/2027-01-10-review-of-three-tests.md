@@ -33,3 +33,16 @@ Their reviewer wrote neither change.
 The race cannot be taken out of the first test. Its version rises only when the dead nodes are given up, and the first of those can start moves. So it stays as it is, and
 `TestAnUpgradeWaitsForShardsThatLostTheirQuorumAfterTheirNodesWereUpgraded` has the old assertions without the race. There the two nodes die after their upgrade, nobody is given up, and another node's upgrade raises the version.
 It requires the line that only the check logs, that no hand-over begins, and that a recovery completes the upgrade and all orders.
+
+## More changed tests
+
+Their reviewer wrote none of these changes either.
+
+| Change | Verdict |
+|---|---|
+| `TestALoadedNodeSendsNoMoreInALargeCluster` allows 1,450 frames a second, instead of a fifth more than 100 nodes send. | Weaker. The number is below the old 1,465, but at the usual 200 nodes it allowed a third more. The fifth is back for that size, where 1,225 are sent against 1,091. 1,000 nodes send 1,377, which is 26% more, so only the number holds there. |
+| The same commit let that test's tasks grow with log N, instead of by a fifth, and did not say so. | Stricter at 200 nodes, but it allowed half as many again at 1,000. Those run 20.2% more, so they just miss the old limit. It is now at most a quarter, which is still looser than it was. The test was rerun at both sizes. |
+| `TestExpiryFindsItsRowsInMemoryAndLeavesNoneThere` left out the reads of two minutes. | Weaker, since nothing bounded them. They are 6,146, for trimming the changes of 6,144 instances that are still kept. It now allows one for each, counts the rest against the old limit, and requires that no row expires in that time. |
+| `spareRows` unpacks segments. | As strict. Compression would otherwise hide an erased value, and both tests that search the rows for one also require that they find what is kept. It does not unpack large variables, which a test of those would need. |
+| `TestALiveInstanceGetsItsResultOnANearlyFullDisk` sends noise instead of one repeated letter. | As strict. The size and the assertions are the same, and it still fails as its known issue expects. |
+| `TestEveryReplyIsEncodedAsTheStandardLibraryWould` puts its invalid JSON in a job's headers, instead of its variables. | As strict for raw JSON, which takes the same path. A job's variables are no longer checked a second time on their way out, by design. The test compares them, plain and packed, with the standard library's output, which does check them. |
