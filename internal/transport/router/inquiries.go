@@ -138,6 +138,10 @@ func (r *Router) receiveFinding(reply *wire.Reply) {
 	for _, offset := range reply.Finding.Ended {
 		if req := r.openAttempt(r.pingID + offset*idStep); req != nil && req.lostAt == 0 {
 			req.lostAt = now + overtakenFor<<req.repliesLost
+			if r.Transport.LostSince(req.via, req.sentAt) { // The link has lost a frame, and works at this instant.
+				req.lostAt = now
+				r.review(req, now)
+			}
 		}
 	}
 }
