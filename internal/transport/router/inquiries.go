@@ -84,6 +84,8 @@ func (r *Router) inquiryIsDue(req *Request, now time.Duration) bool {
 	patience := 2 * req.route.slowest
 	if req.route.foundAt >= req.askedAt {
 		patience = max(patience, req.askedAt-req.copiedAt) // This is step 5.
+	} else if req.askedAt != 0 {
+		patience = 0 // A finding waits in no shard's queue, so slow replies do not explain a missing one.
 	}
 	patience = min(max(leastPatience, patience), mostPatience)
 	since := max(req.copiedAt, req.askedAt)
