@@ -53,7 +53,8 @@ On the stream, the p99 was longer too: 101, 194 and 221 ms, against 95, 168 and 
 
 Alone and in turn at the goal's 10,800 a second, `a46fcb10` took 199, 202 and 199 µs, with p99s of 98, 83 and 89 ms. This build took 214, 217 and 224 µs, with 104, 86 and 102 ms, and so missed the limit twice.
 That is 7 to 13% dearer. But the same generator also took 8 to 17% longer in those runs, which points at the machine. In a fourth turn under `perf`, this build took 203 µs, and `a46fcb10` refused 13% while its writes were slow.
-A quiet machine has to settle it. Runs of 20 s with few residents are no score.
+A second series, with the final profile, gave 236, 214 and 217 µs (146, 84 and 89 ms) against 204, 224 and 205 (71, 88 and 87 ms).
+So this build was dearer in five of six turns, and kept the limits in three where `a46fcb10` did in six. Pairs that share cores may hide a cost that a node has alone. A quiet machine has to settle it. Runs of 20 s with few residents are no score.
 
 ## Why the goal is missed
 
