@@ -46,3 +46,9 @@ Their reviewer wrote none of these changes either.
 | `spareRows` unpacks segments. | As strict. Compression would otherwise hide an erased value, and both tests that search the rows for one also require that they find what is kept. It does not unpack large variables, which a test of those would need. |
 | `TestALiveInstanceGetsItsResultOnANearlyFullDisk` sends noise instead of one repeated letter. | As strict. The size and the assertions are the same, and it still fails as its known issue expects. |
 | `TestEveryReplyIsEncodedAsTheStandardLibraryWould` puts its invalid JSON in a job's headers, instead of its variables. | As strict for raw JSON, which takes the same path. A job's variables are no longer checked a second time on their way out, by design. The test compares them, plain and packed, with the standard library's output, which does check them. |
+
+## A test of an older disk that depended on its timing
+
+`TestANodeThatCanKnowWhatIsDeployedStartsItWithoutTheCatalog/restarted-older` failed in 5 of 30 runs once lanes were drawn, and in none with one lane. It restarts a node from a copy of its folder, beside a dead peer,
+and requires it to serve. The copy was taken just after a deployment. In each failing run that we traced, and in no other, the node's log was written after the copy, so the node found its log rolled back and refused with 503.
+That is what it must do. The test is about an older cache of the catalog, and now takes the copy a second later. It passed 60 runs.

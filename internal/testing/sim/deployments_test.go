@@ -221,6 +221,11 @@ func TestANodeThatCanKnowWhatIsDeployedStartsItWithoutTheCatalog(t *testing.T) {
 			p.trustDisks = name == "rebooted-and-trusted"
 			mustHold(t, p, func(w *world) {
 				o := w.newOutpost()
+				if name == "restarted-older" {
+					// Only its cache of the catalog is to be older. With an older log too, it must wait for the dead node.
+					w.sleep(time.Second)
+					o.older = o.cell[0].backUp()
+				}
 				deploy := w.revise(o.keepers[0], 2)
 				restartKeepers := w.stopAll(record.Kill, o.keepers...)
 				end := play(w, o)
