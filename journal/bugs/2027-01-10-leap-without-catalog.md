@@ -21,3 +21,8 @@ So the shard also keeps how far its clocks were known to be ahead. It forgets th
 sees the same as one whose clocks are right and which has woken first. It now reads the time off a message without a time to live, within the same second, and requires the refusal too.
 
 **Test.** `TestNoMessageGetsATimeToLiveWhileALeapOfTheClocksAwaitsTheCatalog` in `internal/testing/sim/one_time_steps_test.go`.
+
+## What is open
+
+A review found that the refusal of a renewal is passed on as final, although the same call's earlier attempt may have stored the message. The commit
+"Tell no call that has stored a message that it was refused for a leap of the clocks" has the fix and its test. It changes the rules, came after the last full test run had begun, and is only [in history](../runs/2027-01-10-second-landing-of-version-4.md#kept-in-history-and-not-landed).
