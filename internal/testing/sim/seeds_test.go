@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/platform/machine"
 )
 
 var (
@@ -24,6 +26,8 @@ var (
 func TestMain(m *testing.M) {
 	// A run's heap is small and its garbage is not.
 	debug.SetGCPercent(800)
+	// But when several large clusters run at once, nine times their heaps is more than the machine has.
+	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), machine.Own().Memory/2))
 	os.Exit(m.Run())
 }
 
