@@ -33,6 +33,15 @@ None of these figures is a score. Most are short runs, and each entry gives its 
 | `TestAFileThatCannotBeReadKeepsItsTokensValidOnlyForATime` | A reading met the removal of the test's folder. The test now waits for it. |
 | `.ci/run` at efcd354f | The simulation was killed at 130 GB, since it lets its heap grow ninefold. It now has a limit. We have not found out which tests hold so much. |
 
+## The promises, after the last fix
+
+`.ci/run` passed on a clean clone of 2cccab07. Twelve runs of that build then shared the machine: the main ones of the [second check](2027-01-10-check-of-lanes-and-labels.md), with seeds from 8300. Eleven held, and none found anything lost or doubled.
+
+The twelfth was `promisecheck -seed 8301 -procs 2 -lanes 3 -node-flags '--cores 2 --memory 1GiB' -nodes 3 -duration 120s -hold 0.5 -faults reboot,reboot2,rebootall,wipe,stale,pause,kill -ops backup -rate 5 -story-rate 6 -ballast 0 -power`.
+It broke `comes-back` once and `timer-late` four times. One node was wiped and another rebooted, and their shards waited and said why, until the checker ran `millrace recover --accept-data-loss`. That is the known lost-disk-beside-reboot. The run was not repeated.
+
+The older reproductions were not run on this build.
+
 ## What is open
 
 - The README lists three losses or wrong answers, which were all found after the work on speed had begun. Two have a fix in history. The third is shown only in a model, and has none.
@@ -53,4 +62,4 @@ None has run the whole simulation. Several raise `RulesRevision`, so renew the g
 | efcd354f..93ca5f78 | An arbiter, off by default. All eight pairs of faults pass with a fourth node. Its last known issue is on main already. |
 | efcd354f..922aef72 | A standby cluster that answers no reads yet, `millrace promote`, and a preferred zone for leaders |
 | efcd354f..852b1683 | Priorities, fairness, limits and fenced leases for jobs, without quotas |
-| efcd354f..b7bc4ec5 | Documents and watching, with three ways to lose or answer wrongly that its entry lists |
+| efcd354f..b7bc4ec5 | Documents and watching, with three ways to lose or answer wrongly that its entry lists. It loosens six tests. |
