@@ -86,8 +86,7 @@ func WithDialOptions(dial ...grpc.DialOption) Option {
 // Dial returns a client that spreads its calls over the nodes at these gRPC
 // addresses (HOST:PORT). It connects on first use, so they need not be up yet.
 // A node that answers more slowly than most gets fewer calls. If one falls silent, its calls
-// are repeated through the others after about 0.1 s, except those that wait on purpose,
-// and messages whose time to live is shorter than [WithAttemptTimeout].
+// are repeated through the others after about 0.1 s, except polls and those that wait on purpose.
 func Dial(addresses []string, opts ...Option) (*Client, error) {
 	if len(addresses) == 0 {
 		return nil, errors.New("no addresses: give at least one node's gRPC address, such as 127.0.0.1:26500")
@@ -146,9 +145,10 @@ func requestIDVariable(req *api.Request) []byte {
 	return variables.Get(doc, variables.RequestID)
 }
 
-// encodeRequest tells the node whether a start may be stored already.
+// encodeRequest tells the node whether a start may be stored already, and that the client renews its own messages.
 func encodeRequest(req *api.Request, inDoubt bool) ([]byte, error) {
 	req.ProbablyNew = req.GetStart() != nil && !inDoubt
+	req.CallerRenews = req.GetPublish() != nil
 	return req.MarshalVT()
 }
 
@@ -195,7 +195,16 @@ func (c *Client) callAs(ctx context.Context, req *api.Request, wait time.Duratio
 		if as != nil {
 			as.sentAt = time.Now()
 		}
-		resp = c.attempt(ctx, at, exchange.Call{Body: body, Timeout: c.attemptTimeout + wait, Brief: isFirst && wait == 0 && c.mayBreakOff(req)})
+		// A poll that was broken off would lease jobs to nobody.
+		isBrief := isFirst && wait == 0 && req.GetActivateJobs() == nil
+		resp = c.attempt(ctx, at, exchange.Call{Body: body, Timeout: c.attemptTimeout + wait, Brief: isBrief})
+		for resp.ExpiredPosition != 0 {
+			// A renewal takes a second request, so that no attempt which the client has given up leads to one.
+			req.GetPublish().Renews = resp.ExpiredPosition
+			inDoubt = true // The message is stored, perhaps by this call.
+			body, _ = encodeRequest(req, inDoubt)
+			resp = c.attempt(ctx, at, exchange.Call{Body: body, Timeout: c.attemptTimeout})
+		}
 		if resp.Code == api.Code_OK {
 			if as != nil {
 				as.node = at
@@ -222,15 +231,6 @@ func (c *Client) callAs(ctx context.Context, req *api.Request, wait time.Duratio
 		}
 	}
 	return nil, c.failure(req, resp, inDoubt, c.interrupted(ctx))
-}
-
-// mayBreakOff reports whether it does no harm if an attempt at req arrives after another has been answered.
-// A poll would lease jobs to nobody. A message that has expired by then would be renewed, and could reach a later wait.
-func (c *Client) mayBreakOff(req *api.Request) bool {
-	if message := req.GetPublish(); message != nil {
-		return message.NoRenewal || message.TimeToLive >= c.attemptTimeout.Milliseconds()
-	}
-	return req.GetActivateJobs() == nil
 }
 
 // failure returns the error that ends a call, and remembers a write whose outcome it leaves unknown.

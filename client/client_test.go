@@ -248,11 +248,11 @@ func TestCallsMoveOnFromSilentAndDeadNodes(t *testing.T) {
 
 func TestAFrozenNodeIsAvoidedUntilItThaws(t *testing.T) {
 	for name, test := range map[string]struct {
-		timeToLive time.Duration
-		failures   int
+		call     func(context.Context, *testCluster) error
+		failures int
 	}{
-		"its call is repeated through the other": {time.Hour, 0},
-		"its call ends with its context":         {0, 1},
+		"its call is repeated through the other": {publishBriefly, 0},
+		"its call ends with its context":         {pollOnce, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -265,7 +265,7 @@ func TestAFrozenNodeIsAvoidedUntilItThaws(t *testing.T) {
 				c := newCluster(t, []api.Backend{frozen, new(gatewaytest.Script)})
 				failures := func() (n int) {
 					for range 10 {
-						if _, err := c.Publish(within(t, time.Second), client.PublishRequest{Name: "paid", TimeToLive: test.timeToLive}); err != nil {
+						if test.call(within(t, time.Second), c) != nil {
 							n++
 						}
 					}

@@ -24,6 +24,7 @@ func requireRequests(t *testing.T, got []*api.Request, want ...string) {
 		require.NoError(t, prototext.Unmarshal([]byte(text), req))
 		req.Tag = got[i].Tag
 		req.ProbablyNew = req.GetStart() != nil
+		req.CallerRenews = req.GetPublish() != nil
 		require.True(t, proto.Equal(req, got[i]), "want %v\n got %v", req, got[i])
 	}
 }

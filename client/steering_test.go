@@ -104,19 +104,26 @@ func TestTheCallsOfASilentNodeAreSoonRepeatedThroughAnother(t *testing.T) {
 	})
 }
 
-func TestAMessageThatNoLateAttemptCanRenewIsSoonRepeated(t *testing.T) {
-	for _, message := range []client.PublishRequest{{Name: "paid", TimeToLive: time.Minute}, {Name: "paid", NoRenewal: true}} {
-		synctest.Test(t, func(t *testing.T) {
-			c, nodes := pacedCluster(t, 0)
-			nodes[0].freeze(time.Second)
-			began := time.Now()
-			for range nodes {
-				_, err := c.Publish(t.Context(), message)
-				require.NoError(t, err)
-			}
-			require.Less(t, time.Since(began), 150*time.Millisecond)
-		})
-	}
+func publishBriefly(ctx context.Context, c *testCluster) error {
+	_, err := c.Publish(ctx, client.PublishRequest{Name: "paid"})
+	return err
+}
+
+func pollOnce(ctx context.Context, c *testCluster) error {
+	_, err := c.ActivateJobs(ctx, client.ActivateJobsRequest{Type: "work", Timeout: time.Minute, MaxJobs: 1, RequestTimeout: -1})
+	return err
+}
+
+func TestAMessageWithoutATimeToLiveIsSoonRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, nodes := pacedCluster(t, 0)
+		nodes[0].freeze(time.Second)
+		began := time.Now()
+		for range nodes {
+			require.NoError(t, publishBriefly(t.Context(), c))
+		}
+		require.Less(t, time.Since(began), 150*time.Millisecond)
+	})
 }
 
 func TestNoCallIsRepeatedUnlessOneNodeAloneIsSilent(t *testing.T) {
@@ -144,14 +151,7 @@ func TestCallsThatAreUnsafeToRepeatWaitForASilentNode(t *testing.T) {
 		opts []client.Option
 		call func(context.Context, *testCluster) error
 	}{
-		"a poll": {nil, func(ctx context.Context, c *testCluster) error {
-			_, err := c.ActivateJobs(ctx, client.ActivateJobsRequest{Type: "work", Timeout: time.Minute, MaxJobs: 1, RequestTimeout: -1})
-			return err
-		}},
-		"a message that a late attempt would renew": {nil, func(ctx context.Context, c *testCluster) error {
-			_, err := c.Publish(ctx, client.PublishRequest{Name: "paid", TimeToLive: time.Second})
-			return err
-		}},
+		"a poll": {nil, pollOnce},
 		"without retries": {[]client.Option{client.WithoutRetries()}, func(ctx context.Context, c *testCluster) error {
 			_, err := c.Start(ctx, shipment)
 			return err

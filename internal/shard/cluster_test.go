@@ -11,6 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
@@ -291,7 +292,17 @@ func (c *cluster) submit(cmd *record.Command) Result {
 	if result.Receipt.GetReferred() {
 		return c.submit(messages.Referred(cmd, testSalt))
 	}
+	if result.ExpiredPosition != 0 {
+		return c.submit(renewal(cmd, result))
+	}
 	return result
+}
+
+// renewal is what follows a publication that has found its message expired.
+func renewal(cmd *record.Command, found Result) *record.Command {
+	cmd = proto.CloneOf(cmd)
+	cmd.Request.GetPublish().Renews = found.ExpiredPosition
+	return cmd
 }
 
 func (c *cluster) must(id, place string, req *api.Request) uint64 {

@@ -40,7 +40,7 @@ func (s *script) number(r *replica) int { return slices.Index(s.shards, r) + 1 }
 func (s *script) narrate(r *replica, e entry, results []Result, effects *Effects) {
 	var cmd record.Command
 	rows.Decode(e.commands[0], &cmd)
-	if cmd.Request != nil && !results[0].Receipt.GetReferred() {
+	if cmd.Request != nil && !results[0].Receipt.GetReferred() && results[0].ExpiredPosition == 0 {
 		s.answer(r, cmd.Request, results[0])
 	}
 	for _, change := range r.AppendChanges(nil, r.LastChange()) {

@@ -143,7 +143,7 @@ func (o *observer) observe(r *replica, e entry, results []Result, effects *Effec
 	for n, command := range e.commands {
 		var cmd record.Command
 		rows.Decode(command, &cmd)
-		if cmd.Request != nil && r.Settings().DedupWindow > 0 && !results[n].Receipt.GetReferred() {
+		if cmd.Request != nil && r.Settings().DedupWindow > 0 && !results[n].Receipt.GetReferred() && results[n].ExpiredPosition == 0 {
 			o.answered(cmd.Request, results[n])
 			if cmd.Request.GetPublish() != nil && results[n].Key != 0 {
 				o.sawPublication(r, results[n])
