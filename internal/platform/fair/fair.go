@@ -4,8 +4,8 @@
 // as they came, anyone who may read could take all of a loop's time.
 //
 // The invariant: over any period, a Queue takes at most a quarter of its loop's time, plus its burst, one
-// slice and any stalls. One that is told of the urgent work takes three quarters while there is hardly any. The tasks
-// that wait in it are bounded in number, in bytes and in time.
+// slice, any stalls and its share of the loop's last round. It gets that quarter on a busy loop too. One that is told of the urgent
+// work takes three quarters while there is hardly any. The tasks that wait in it are bounded in number, in bytes and in time.
 //
 // The steps:
 //
@@ -31,6 +31,8 @@ const (
 	busyPerWork, longestBusy = 20, time.Second
 	// burst is how much work may run at once after a quiet time.
 	burst = 2 * time.Millisecond
+	// A loop that keeps a queue waiting for more than longestRound has mostly been stalled, and owes it nothing for the rest.
+	longestRound = 200 * time.Millisecond
 	// A slice that lasts longer than longestSlice has mostly waited for a stalled disk, or its process was
 	// paused. Charging for that would make the tasks wait three times as long again after the stall.
 	longestSlice = 250 * time.Millisecond
@@ -114,7 +116,7 @@ func (q *Queue) Add(flowIndex int, task *Task) {
 	task.deadline = q.runtime.Now() + q.limits.Timeout
 	f.insert(len(f.tasks), task)
 	if !q.awake {
-		q.run()
+		q.run(burst)
 	}
 }
 
@@ -155,15 +157,22 @@ func (q *Queue) Close() {
 	}
 }
 
-// run runs slices until none is left or the bucket is empty.
-func (q *Queue) run() {
+// resume ends a pause. A busy loop comes to it late, and the queue keeps its share of that delay. It would
+// otherwise get one burst in each of the loop's rounds, however long those are, and nearly all its tasks would time out.
+func (q *Queue) resume() {
+	late := min(q.runtime.Now()-q.paidAt, longestRound)
+	q.run(max(burst, late*usualShare/4))
+}
+
+// run runs slices until none is left or the bucket is empty. The bucket holds at most some work.
+func (q *Queue) run(most time.Duration) {
 	q.awake = true
 	// The clock is read once, so time that passes in slices does not pay for more of them.
 	now := q.runtime.Now()
-	q.paidAt = max(q.paidAt, now-q.timeFor(burst, now))
+	q.paidAt = max(q.paidAt, now-q.timeFor(most, now))
 	for f := q.next(); f != nil; f = q.next() {
 		if q.paidAt > now {
-			q.loop.After(q.paidAt-q.runtime.Now(), q.run)
+			q.loop.After(q.paidAt-q.runtime.Now(), q.resume)
 			return
 		}
 		q.runSlice(f)

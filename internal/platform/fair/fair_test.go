@@ -133,3 +133,45 @@ func TestAStallInASliceIsNotPaidForAfterwards(t *testing.T) {
 	clock.Advance(time.Second)
 	require.Equal(t, 1, c.finished)
 }
+
+// A busyLoop runs what has been scheduled only between its rounds of other work.
+type busyLoop struct {
+	*looptest.Manual
+	due []func()
+}
+
+func (l *busyLoop) After(d time.Duration, f func()) {
+	l.Manual.After(d, func() { l.due = append(l.due, f) })
+}
+
+func (l *busyLoop) round(length time.Duration) {
+	l.Advance(length)
+	due := l.due
+	l.due = nil
+	for _, f := range due {
+		f()
+	}
+}
+
+func newQueueOnBusyLoop(c *counter) *busyLoop {
+	l := &busyLoop{Manual: new(looptest.Manual)}
+	fair.NewQueue(l, l, fair.Limits{Flows: 1, Timeout: time.Hour}).Add(0, c.task(1<<30, 100*time.Microsecond))
+	return l
+}
+
+func TestAQueueKeepsItsQuarterOfALoopWithLongRounds(t *testing.T) {
+	for _, round := range []time.Duration{5 * time.Millisecond, 30 * time.Millisecond, 150 * time.Millisecond} {
+		var c counter
+		l := newQueueOnBusyLoop(&c)
+		for l.Now() < 3*time.Second {
+			l.round(round)
+		}
+		require.InDelta(t, 750*time.Millisecond, c.spent, float64(3*time.Millisecond), "in rounds of %s", round)
+	}
+}
+
+func TestAStallOfTheLoopIsNotMadeUpFor(t *testing.T) {
+	var c counter
+	newQueueOnBusyLoop(&c).round(10 * time.Second)
+	require.Less(t, c.spent, 55*time.Millisecond)
+}
