@@ -39,6 +39,8 @@ const (
 	// maxBegun is how many of a flow's tasks take turns. Each holds a partial result. If all took turns, they would
 	// all time out together, and send those results in one burst.
 	maxBegun = 4
+	// A flow with manyTasks takes no more once the first has waited for one part in backedUpDivisor of its timeout.
+	manyTasks, backedUpDivisor = 256, 4
 )
 
 // A Task is work that is done in slices.
@@ -109,7 +111,7 @@ func (q *Queue) Add(flowIndex int, task *Task) {
 		return
 	case len(f.tasks) == 0:
 		f.served = max(f.served, q.served)
-	case len(f.tasks) >= q.limits.Tasks || f.bytes+task.Bytes > q.limits.Bytes:
+	case len(f.tasks) >= q.limits.Tasks || f.bytes+task.Bytes > q.limits.Bytes || q.isBackedUp(f):
 		task.Drop(Full)
 		return
 	}
@@ -118,6 +120,12 @@ func (q *Queue) Add(flowIndex int, task *Task) {
 	if !q.awake {
 		q.run(burst)
 	}
+}
+
+// isBackedUp reports whether a flow has many tasks, and has kept the first waiting for a good part of its time. Most
+// of those that joined it would only hold memory until they timed out.
+func (q *Queue) isBackedUp(f *flow) bool {
+	return len(f.tasks) >= manyTasks && f.tasks[0].deadline-q.runtime.Now() < q.limits.Timeout-q.limits.Timeout/backedUpDivisor
 }
 
 // TryNow runs a slice at once if the queue is empty and has time to spare, and reports whether that has finished the work.

@@ -175,3 +175,26 @@ func TestAStallOfTheLoopIsNotMadeUpFor(t *testing.T) {
 	newQueueOnBusyLoop(&c).round(10 * time.Second)
 	require.Less(t, c.spent, 55*time.Millisecond)
 }
+
+func TestAFlowThatHasFallenBehindRefusesAtOnceAndWastesNoTime(t *testing.T) {
+	q, clock := newQueue(1<<20, 1<<30)
+	var c counter
+	const offered = 20_000 // in 10 s, of which a quarter of the time suffices for 5,000
+	for i := range offered {
+		q.Add(0, c.task(1, 500*time.Microsecond))
+		clock.Advance(500 * time.Microsecond)
+		require.Less(t, i-c.finished-c.dropped[fair.Full], 1100, "tasks are held")
+	}
+	require.InDelta(t, 5000, c.finished, 10)
+	require.Less(t, c.dropped[fair.TimedOut], 10, "only those that joined before the flow was closed")
+}
+
+func TestAFewSlowTasksCloseNoFlow(t *testing.T) {
+	q, clock := newQueue(1<<20, 1<<30)
+	var c counter
+	for range 100 {
+		q.Add(0, c.task(1000, time.Millisecond))
+		clock.Advance(15 * time.Millisecond)
+	}
+	require.Zero(t, c.dropped[fair.Full])
+}
