@@ -39,6 +39,10 @@ const (
 	lastBackOff  = time.Second
 )
 
+// maxRepeatedReads is how many reads that were refused for load may be under way again. A backlog of them would
+// otherwise all come again each second, and keep the nodes too busy with refusing to work it off.
+const maxRepeatedReads = 256
+
 // A Client talks to the nodes of one cluster.
 type Client struct {
 	options
@@ -48,6 +52,8 @@ type Client struct {
 	idPrefix string
 	idCount  atomic.Uint64
 	doubts   inDoubtSet
+	// repeatedReads has an element for each; see maxRepeatedReads.
+	repeatedReads chan struct{}
 
 	open  context.Context
 	close context.CancelCauseFunc
@@ -93,8 +99,9 @@ func Dial(addresses []string, opts ...Option) (*Client, error) {
 		return nil, errors.New("no addresses: give at least one node's gRPC address, such as 127.0.0.1:26500")
 	}
 	c := &Client{
-		options:  options{linger: -1, attemptTimeout: 10 * time.Second},
-		idPrefix: rand.Text()[:16],
+		options:       options{linger: -1, attemptTimeout: 10 * time.Second},
+		idPrefix:      rand.Text()[:16],
+		repeatedReads: make(chan struct{}, maxRepeatedReads),
 	}
 	for _, opt := range opts {
 		opt(&c.options)
@@ -189,6 +196,10 @@ func (c *Client) callAs(ctx context.Context, req *api.Request, wait time.Duratio
 	}
 	for backOff := firstBackOff; c.interrupted(ctx) == nil; backOff = min(2*backOff, lastBackOff) {
 		isFirst := backOff == firstBackOff
+		takesTurn := resp.Code == api.Code_RESOURCE_EXHAUSTED && wait == 0 && req.Role() == api.RoleRead
+		if takesTurn && !c.awaitTurn(ctx) {
+			break
+		}
 		if !isFirst {
 			at = c.pool.Prefer(at + 1)
 		}
@@ -196,6 +207,9 @@ func (c *Client) callAs(ctx context.Context, req *api.Request, wait time.Duratio
 			as.sentAt = time.Now()
 		}
 		resp = c.attempt(ctx, at, exchange.Call{Body: body, Timeout: c.attemptTimeout + wait, Brief: isFirst && wait == 0 && c.mayBreakOff(req)})
+		if takesTurn {
+			<-c.repeatedReads
+		}
 		if resp.Code == api.Code_OK {
 			if as != nil {
 				as.node = at
@@ -222,6 +236,17 @@ func (c *Client) callAs(ctx context.Context, req *api.Request, wait time.Duratio
 		}
 	}
 	return nil, c.failure(req, resp, inDoubt, c.interrupted(ctx))
+}
+
+// awaitTurn takes a place in repeatedReads. It reports false if the call is interrupted first.
+func (c *Client) awaitTurn(ctx context.Context) bool {
+	select {
+	case c.repeatedReads <- struct{}{}:
+		return true
+	case <-ctx.Done():
+	case <-c.open.Done():
+	}
+	return false
 }
 
 // mayBreakOff reports whether it does no harm if an attempt at req arrives after another has been answered.
