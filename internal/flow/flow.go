@@ -112,6 +112,8 @@ type Ticket struct {
 type Usage struct {
 	Process uint64
 	Work    Work
+	// Ended counts its instances that have ended.
+	Ended int
 	// TimerWork is the part of Work that was spent on the timers that fired.
 	TimerWork   Work
 	TimersFired int
