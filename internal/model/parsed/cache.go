@@ -21,6 +21,8 @@ type Cache struct {
 	// inUse finds a process that has left the cache while a cached instance still refers to it. Without
 	// it, each such instance could come to hold a copy of its own.
 	inUse map[ID]weak.Pointer[bpmn.Process]
+	// idle has the unwanted models that nobody has asked for since the last call of ForgetIdle.
+	idle map[ID]bool
 }
 
 // An ID includes the hash of the source, so that a shard only ever runs what its own log holds.
@@ -41,6 +43,7 @@ func NewCache(bytes int) *Cache {
 func (c *Cache) Get(id ID, bytes int) (_ Model, ok bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	delete(c.idle, id)
 	if m := c.recent.Get(id); m != (Model{}) {
 		return m, true
 	}
@@ -59,6 +62,7 @@ func (c *Cache) Add(id ID, m Model, bytes int) Model {
 		m.Process = cmp.Or(c.inUse[id].Value(), m.Process)
 		c.inUse[id] = weak.Make(m.Process)
 	}
+	delete(c.idle, id)
 	c.recent.Put(id, m, bytes)
 	return m
 }
@@ -68,6 +72,26 @@ func (c *Cache) Add(id ID, m Model, bytes int) Model {
 func (c *Cache) Forget(unwanted func(key uint64) bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.recent.DeleteFunc(func(id ID) bool { return unwanted(id.Key) })
+	c.drop(func(id ID) bool { return unwanted(id.Key) })
+}
+
+// ForgetIdle is Forget, but spares the models that were used since its last call. A deleted model comes back whenever
+// the log is replayed, or one of its instances is read or expires.
+func (c *Cache) ForgetIdle(unwanted func(key uint64) bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	wasIdle := c.idle
+	c.idle = map[ID]bool{}
+	c.drop(func(id ID) bool {
+		if unwanted(id.Key) && !wasIdle[id] {
+			c.idle[id] = true
+		}
+		return wasIdle[id]
+	})
+}
+
+// drop needs mu.
+func (c *Cache) drop(unwanted func(ID) bool) {
+	c.recent.DeleteFunc(unwanted)
 	maps.DeleteFunc(c.inUse, func(_ ID, p weak.Pointer[bpmn.Process]) bool { return p.Value() == nil })
 }
