@@ -51,6 +51,13 @@ groups:
         annotations:
           summary: "The continuous backup of {{ $labels.job }} is failing or falling behind."
 
+      # Damage may be found before the first scrape, so increase() would miss it.
+      - alert: MillraceBackupDamaged
+        expr: millrace_backup_damage_total > 0 unless millrace_backup_damage_total == millrace_backup_damage_total offset 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has found a damaged file in the backup. Its log names it."
+
       - alert: MillraceShardHasNoLeader
         expr: max by (job, group) (millrace_replica_leading) == 0
         for: 30s

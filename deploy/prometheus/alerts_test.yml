@@ -299,6 +299,19 @@ tests:
           - exp_labels: {job: stopped, severity: warning}
             exp_annotations: {summary: The continuous backup of stopped is failing or falling behind.}
 
+  - name: damage in the backup warns for an hour, even if it was found before the first scrape
+    interval: 1m
+    input_series:
+      - {series: 'millrace_backup_damage_total{job="millrace", instance="a"}', values: "1x120"}
+      - {series: 'millrace_backup_damage_total{job="millrace", instance="b"}', values: "0x120"}
+    alert_rule_test:
+      - eval_time: 30m
+        alertname: MillraceBackupDamaged
+        exp_alerts:
+          - exp_labels: {job: millrace, instance: a, severity: warning}
+            exp_annotations: {summary: a has found a damaged file in the backup. Its log names it.}
+      - {eval_time: 70m, alertname: MillraceBackupDamaged}
+
   - name: the alert lasts as long as the incidents do, through a change of leader
     interval: 1m
     input_series:

@@ -57,6 +57,8 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 	s.gauge("backup_timestamp_seconds", "When the latest whole backup or point began, or 0 if there is none.", float64(h.BackedUpAt)/1000)
 	s.gauge("backup_interval_seconds", "This node's --backup-every, or 0 if it has no schedule.", c.backupEvery.Seconds())
+	s.counter("backup_scrubbed_bytes_total", "Bytes of the latest point that this node has verified in the background, as the catalog's leader.", float64(c.engine.BackupCounters.ScrubbedBytes.Load()))
+	s.counter("backup_damage_total", "How often that has met a damaged file.", float64(c.engine.BackupCounters.Damaged.Load()))
 	s.gauge("time_uncertainty_seconds", "How unsure this node is of the cluster's time. Each write waits as long, up to twice --max-clock-error. It grows while the catalog is out of reach.", h.Time.Uncertainty.Seconds())
 	s.gauge("time_wall_offset_seconds", "How far this node's clock is ahead of the cluster's time.", h.Time.WallOffset.Seconds())
 	s.counter("time_conflicts_total", "Frames whose sender differed from this node on the cluster's time, as after a machine was suspended.", float64(h.Time.Conflicts))

@@ -1,5 +1,5 @@
 // Package points drives the continuous backup: it begins each point, publishes it once every shard has written its
-// part, and prunes the old ones. It also tells the catalog when a restored cluster has loaded all its shards.
+// part, scrubs the last, and prunes the old ones. It also tells the catalog when a restored cluster has loaded all its shards.
 //
 // Points leave nothing in the catalog, which could not hold one every few seconds for good. A point's number travels in
 // every frame (replica/backup.go), each shard's log says which files it has written, and the storage says which points
@@ -30,13 +30,14 @@ type Config struct {
 	Backups backup.Place
 	Runtime loop.Runtime
 	// Loop is the control loop.
-	Loop    loop.Loop
-	Logger  *slog.Logger
-	Catalog *catalog.LocalCache
-	Gossip  *catalog.Gossip
-	Mesh    *mesh.Mesh
-	Router  *router.Router
-	Hosts   *replica.Hosts
+	Loop     loop.Loop
+	Logger   *slog.Logger
+	Catalog  *catalog.LocalCache
+	Gossip   *catalog.Gossip
+	Mesh     *mesh.Mesh
+	Router   *router.Router
+	Hosts    *replica.Hosts
+	Counters *Counters
 }
 
 const (
@@ -64,6 +65,7 @@ type keeper struct {
 	// prunedAt is zero until the first pruning.
 	prunedAt time.Duration
 	pruning  bool
+	scrubber scrubber
 }
 
 // Start starts a node's keeper.
@@ -78,6 +80,7 @@ func Start(config Config) {
 func (k *keeper) leadsCatalog() bool { return k.Hosts.Control().Leads(k.Catalog.Map().Catalog.Id) }
 
 func (k *keeper) tick() {
+	k.scrubSome()
 	switch latest := k.Mesh.Points().Latest; {
 	case k.busy:
 	case k.round != nil: // It is finished even without the lead, unless the next leader has superseded it.
@@ -101,6 +104,7 @@ func (k *keeper) onStorage(work func() (then func())) {
 		then := work()
 		k.Loop.Post(func() {
 			k.busy = false
+			k.scrubber.contents = k.ledger.Contents()
 			then()
 		})
 	})
@@ -141,6 +145,10 @@ func (k *keeper) begin(now int64) {
 	if keep, _ := api.BackupKeep.In(k.Catalog.Map().Settings()); keep > 0 {
 		k.ledger.RenewChainsFrom(now - max(keep, leastChainLife).Milliseconds())
 	}
+	for _, file := range k.scrubber.damaged {
+		k.ledger.Avoid(file)
+	}
+	k.scrubber.damaged = nil
 	k.seen = k.ledger.Begin(k.seen, now)
 	r := &round{number: k.seen, isOwn: true, begunAt: k.Runtime.Now(), began: now, losses: k.Catalog.Map().Losses()}
 	k.Mesh.HearOfPoints(mesh.Points{Latest: r.number})

@@ -87,6 +87,8 @@ func (w *Writer) Abort() { w.file.Abort() }
 type Reader struct {
 	file io.ReadCloser
 	path string
+	// bytes is the stored size of the records so far.
+	bytes int
 }
 
 func open(place Place, name string) (r *Reader, label string, err error) {
@@ -142,6 +144,7 @@ func (r *Reader) Next() ([]byte, error) {
 	if _, err := io.ReadFull(r.file, packed); err != nil {
 		return nil, r.unread(err)
 	}
+	r.bytes += recordHeaderBytes + len(packed)
 	if crc32.Checksum(packed, castagnoli) != binary.BigEndian.Uint32(header[4:]) {
 		return nil, r.damaged(errors.New("wrong checksum"))
 	}

@@ -346,13 +346,61 @@ func TestPointsBeginAnewWhenAFileIsGoneOrDamaged(t *testing.T) {
 
 		w.startWaiters()
 		w.awaitPoint()
-		file, _ := w.archive.Create(folder+slices.Max(slices.Collect(maps.Keys(w.filesOfPoints()))), vfs.WriteCategoryUnspecified)
+		last := slices.Max(slices.Collect(maps.Keys(w.filesOfPoints())))
+		w.awaitPoint() // By then the scrub has read that file, and leaves it alone for a day.
+		file, _ := w.archive.Create(folder+last, vfs.WriteCategoryUnspecified)
 		w.must(file.Close() == nil && w.openPoint(w.awaitPoint()).Verify() != nil, "the file is not needed")
 		for range 40 { // The file is read when it is merged.
 			w.insist(w.waiter())
 			w.sleep(time.Second)
 		}
 		w.mustEqualAFullBackup()
+	})
+}
+
+// An idle shard merges nothing, so only the scrub reads its files.
+func TestPointsBeginAnewWhenAFileRotsThatNothingElseReads(t *testing.T) {
+	t.Parallel()
+	mustRecover(t, pointsPlan(1, 3, time.Minute, 0), func(w *world) {
+		rot := func(folder, name string) {
+			file, _ := w.archive.Create(w.pointsFolder().Place.Sub(folder).Sub(name).String(), vfs.WriteCategoryUnspecified)
+			w.must(file.Close() == nil, "%s stays", name)
+		}
+		isSound := func(p backup.Point) bool {
+			b, err := w.pointsFolder().Open(p)
+			return err == nil && b.Verify() == nil
+		}
+		damage := func() (count uint64) {
+			for _, n := range w.nodes {
+				count += n.process.engine.BackupCounters.Damaged.Load()
+			}
+			return count
+		}
+		restart := func() {
+			w.exchangeDisks(record.Reboot, w.nodes, copiesOf(w.nodes))
+			w.awaitReady()
+		}
+		w.startWaiters()
+		w.awaitPoint()
+		w.sleep(10 * time.Second)
+		w.must(damage() == 0, "a sound file counts as damaged")
+
+		rot("rows", slices.Max(slices.Collect(maps.Keys(w.filesOfPoints()))))
+		w.must(!isSound(w.awaitPoint()), "the file is not needed")
+		restart() // A new leader reads all files, which saves waiting for a day.
+		w.must(w.eventually(3*time.Minute, func() bool { return damage() == 1 }), "the damage is not counted")
+		w.must(isSound(w.awaitPoint()), "the next point is broken too")
+
+		names, _ := w.pointsFolder().Place.Sub("catalog").List("")
+		for _, name := range names {
+			rot("catalog", name)
+		}
+		restart()
+		w.must(w.eventually(3*time.Minute, func() bool { return damage() > 0 }), "the catalog's damage is not counted")
+		for _, name := range names {
+			w.must(w.pointsFolder().Place.Sub("catalog").Remove(name) == nil, "%s stays", name)
+		}
+		w.must(isSound(w.awaitPoint()), "deleting the files does not mend the next point")
 	})
 }
 
