@@ -46,12 +46,22 @@ func TestStartsAreWelcomeAgainWhileOlderInstancesGoOn(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			l := newLeaderInSeason(t)
 			interrupt(l)
-			soon := l.startsInSeason(t, 30*time.Second)
+			require.Greater(t, l.startsInSeason(t, 30*time.Second), seasonRate*3/4)
 			l.run(3*time.Minute, l.offerSeason)
-			require.Greater(t, l.startsInSeason(t, 30*time.Second), seasonRate*9/10, knownissue.Worse)
-			knownissue.Expect(t, "starts-stay-refused", "starts a second", func(t testing.TB) {
-				require.Greater(t, soon, seasonRate*3/4, "starts a second")
-			})
+			require.Greater(t, l.startsInSeason(t, 30*time.Second), seasonRate*9/10)
 		})
 	}
+}
+
+func TestStartsAreWelcomeAgainBeforeAnyInstanceHasEnded(t *testing.T) {
+	short.Skip(t)
+	l := newLeader()
+	l.run(realWait, l.offerSeason)
+	l.run(time.Minute, func() {})
+	soon := l.startsInSeason(t, 30*time.Second)
+	l.run(time.Minute, l.offerSeason)
+	require.Greater(t, l.startsInSeason(t, 30*time.Second), seasonRate*9/10, knownissue.Worse)
+	knownissue.Expect(t, "starts-stay-refused", "starts a second", func(t testing.TB) {
+		require.Greater(t, soon, seasonRate*3/4, "starts a second")
+	})
 }
