@@ -39,8 +39,9 @@ const (
 	lastBackOff  = time.Second
 )
 
-// maxRepeatedReads is how many reads that were refused for load may be under way again. A backlog of them would
-// otherwise all come again each second, and keep the nodes too busy with refusing to work it off.
+// maxRepeatedReads is how many reads that were refused for load are being repeated at a time. A backlog of them would
+// otherwise all come again each second, and keep the nodes too busy with refusing to work it off. A read keeps its turn
+// until it ends, or each refusal would put it behind the whole backlog again.
 const maxRepeatedReads = 256
 
 // A Client talks to the nodes of one cluster.
@@ -94,6 +95,7 @@ func WithDialOptions(dial ...grpc.DialOption) Option {
 // A node that answers more slowly than most gets fewer calls. If one falls silent, its calls
 // are repeated through the others after about 0.1 s, except those that wait on purpose,
 // and messages whose time to live is shorter than [WithAttemptTimeout].
+// Of the reads that are refused for load, 256 are repeated at a time, and the others wait their turn.
 func Dial(addresses []string, opts ...Option) (*Client, error) {
 	if len(addresses) == 0 {
 		return nil, errors.New("no addresses: give at least one node's gRPC address, such as 127.0.0.1:26500")
@@ -190,15 +192,19 @@ func (c *Client) callAs(ctx context.Context, req *api.Request, wait time.Duratio
 		return nil, newError(req, api.Failure(api.Code_TOO_LARGE, "the request is %d bytes: send less", len(body)), false, nil)
 	}
 	resp := neverSent
+	hasTurn := false
 	at := c.pool.Pick()
 	if as != nil && as.stays {
 		at = c.pool.Prefer(as.node)
 	}
 	for backOff := firstBackOff; c.interrupted(ctx) == nil; backOff = min(2*backOff, lastBackOff) {
 		isFirst := backOff == firstBackOff
-		takesTurn := resp.Code == api.Code_RESOURCE_EXHAUSTED && wait == 0 && req.Role() == api.RoleRead
-		if takesTurn && !c.awaitTurn(ctx) {
-			break
+		if !hasTurn && resp.Code == api.Code_RESOURCE_EXHAUSTED && wait == 0 && req.Role() == api.RoleRead {
+			hasTurn = c.awaitTurn(ctx)
+			if !hasTurn {
+				break
+			}
+			defer func() { <-c.repeatedReads }()
 		}
 		if !isFirst {
 			at = c.pool.Prefer(at + 1)
@@ -207,9 +213,6 @@ func (c *Client) callAs(ctx context.Context, req *api.Request, wait time.Duratio
 			as.sentAt = time.Now()
 		}
 		resp = c.attempt(ctx, at, exchange.Call{Body: body, Timeout: c.attemptTimeout + wait, Brief: isFirst && wait == 0 && c.mayBreakOff(req)})
-		if takesTurn {
-			<-c.repeatedReads
-		}
 		if resp.Code == api.Code_OK {
 			if as != nil {
 				as.node = at

@@ -56,6 +56,6 @@ func TestABacklogOfRefusedReadsComesBackOnlyAsFastAsItIsAnswered(t *testing.T) {
 		began = time.Now()
 		reads.Wait()
 		require.Less(t, time.Since(began), 2*time.Second)
-		require.Less(t, repeated, int64(1400), "reads came again in a second")
+		require.Less(t, repeated, int64(400), "reads came again in a second")
 	})
 }
