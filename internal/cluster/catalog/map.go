@@ -126,6 +126,10 @@ func (m *Map) With(changes ...*record.Change) *Map {
 		next.caught = map[string]bool{}
 		maps.Copy(next.caught, m.caught)
 	}
+	if slices.ContainsFunc(changes, func(c *record.Change) bool { return c.Deleted != 0 }) {
+		next.deleted = map[uint64]bool{}
+		maps.Copy(next.deleted, m.deleted)
+	}
 	if slices.ContainsFunc(changes, movesGroups) {
 		next.unshare()
 	}
@@ -191,9 +195,7 @@ func (m *Map) apply(c *record.Change, version uint64) {
 		m.applyProcessSettings(c, m.stamp(version))
 	}
 	if c.Deleted != 0 {
-		deleted := map[uint64]bool{c.Deleted: true}
-		maps.Copy(deleted, m.deleted)
-		m.deleted = deleted
+		m.deleted[c.Deleted] = true
 	}
 	for i, source := range c.Sources {
 		for _, p := range source.Processes {

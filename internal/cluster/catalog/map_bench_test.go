@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
@@ -32,5 +33,28 @@ func BenchmarkMap(b *testing.B) {
 				}
 			})
 		}
+	}
+}
+
+// BenchmarkAge measures the work that grows with a cluster's age. Versions of one process have been deployed and deleted.
+func BenchmarkAge(b *testing.B) {
+	for _, versions := range []int{1000, 10_000} {
+		history := []*record.Change{Found(1, founders(3, 1, layouts["three zones"]))}
+		for n := range versions {
+			d := &api.Definition{Key: uint64(n + 1), ProcessId: "order", Version: int32(n + 1)}
+			deployed := &record.Source{Processes: []*record.Deployed{{Definition: d, MessageCatches: []string{"paid"}}}}
+			history = append(history, &record.Change{Sources: []*record.Source{deployed}}, &record.Change{Deleted: d.Key})
+		}
+		old := new(Map).With(history...)
+		b.Run(fmt.Sprint(versions, "/restart"), func(b *testing.B) {
+			for b.Loop() {
+				new(Map).With(history...)
+			}
+		})
+		b.Run(fmt.Sprint(versions, "/change"), func(b *testing.B) {
+			for b.Loop() {
+				old.With(new(record.Change))
+			}
+		})
 	}
 }
