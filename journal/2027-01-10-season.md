@@ -113,4 +113,4 @@ No single cost is left that would close the gap. The next steps would be a mark 
 
 - **Rows that lie together.** A mailbox and its instance are on different shards, and an instance is one row already.
 - **Reading an entry's rows while it is replicated.** The apply loop still waits for the disk about twice for each entry, and for the rows of starts and of sweeps that nobody has foreseen.
-- **Recovery from overload.** Once a node of 256 MiB had fallen behind, it refused nearly all starts for the remaining two or three minutes, in every such run. [Its own entry](bugs/2027-01-10-starts-stay-refused.md) has the causes.
+- **Recovery from overload.** Once a node of 256 MiB had fallen behind, it refused nearly all starts for the remaining two or three minutes, in every such run. That is mended only in part, and [its own entry](bugs/2027-01-10-starts-stay-refused.md) has the causes.

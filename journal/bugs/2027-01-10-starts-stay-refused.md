@@ -15,7 +15,7 @@ We then took the first cause below for the main one. It is in the scheduler's mo
    at least its average over ten minutes, and that average begins from the same ten seconds, so it keeps the error. This needs no overload. In the scheduler's model, a load that fits stopped for a minute. It then got 20 of its 600 starts a second through, and all of them after 140 s.
 2. Reads get one burst of 2 ms in each round of the apply loop, however long that is, and not the quarter that is meant. At 6,000 a second they had 1% of the core, and 34,260 of 34,580 reads of journals were refused, after 2.6 s on average.
 3. Clients repeat what was refused, with no bound on how many at a time. The node holds each attempt for seconds, which is what fills its heap.
-4. Nothing shows what cold steps and expiry cost until they come. The first four generations took 40 to 200 µs for each start, and a whole life takes about 500, so the node owes more than a minute of work when it first refuses.
+4. Nothing shows what cold steps and expiry cost until they come. The first four generations took 40 to 200 µs for each start, and a whole life took 500 or more in the season's own runs, so the node owes more than a minute of work when it first refuses.
 5. Expiry catches up at full speed as soon as the node is not crowded. It then took a quarter of the core, and reading ahead a sixth, while starts were refused. The shard's measured speed, which bounds the starts, was a quarter of its usual one.
 
 ## What was built
@@ -23,7 +23,7 @@ We then took the first cause below for the main one. It is in the scheduler's mo
 | commit | by itself |
 |---|---|
 | "Divide a process's work by its ends while those exceed its starts" | In the model, the 30 s after the pause accept 600 starts a second instead of 31. After 30 s at half speed, all are accepted again within 20 s instead of 120. On a node, a start's charge stayed under 5,000 units instead of passing 38,000. |
-| "Give reads their quarter of a busy loop too" | Reads had 5% of the core instead of 1%, and the node collapsed all the same. Timers were 18 s late instead of 14. |
+| "Give reads their quarter of a busy loop too" | Only its unit test shows a clear gain. At 6,000 a second reads had 5% of the core instead of 1%, but the old build had 5% too at 4,500. The node collapsed all the same, with timers 18 s late instead of 14. |
 | "Refuse reads at once while their flow is far behind" | It was not run alone. With the one before, 75% of the reads of journals were answered instead of 46%, in a sample of 5 s. |
 | "Bound the refused reads that the Go client has under way again" | With the old node, 46% of them were answered instead of 5%, and starts were refused instead of timing out. Hardly any was accepted by the eleventh generation. |
 | "Let a repeated read keep its turn until it ends" | The run ends. With a turn for each attempt, both long runs gave up on a read that had no answer for two minutes. |
@@ -45,6 +45,9 @@ for the reads that watch timers, and the node's own histogram had none beyond 15
 
 **Cost.** A round of a busy loop is up to a third longer while reads are behind, which writes and timers pay for. A client whose 256 turns are all taken by reads of one overloaded shard makes its refused reads of other shards wait too. First attempts never wait.
 The main job was not measured with these changes.
+
+**Simulations.** About 80 tests of overloads, floods, storms and tenants ran with the first four commits. Only `TestANodeThatCanKnowWhatIsDeployedStartsItWithoutTheCatalog/restarted-older` failed, as it did without them.
+After the backup's scrub was added, 75 tests of overloads, reads and backups ended without a failure, and eight were cut short. None ran after the last change to the client or that to the catalog, and nor did the tests in `e2e`.
 
 ## Still open
 

@@ -10,7 +10,9 @@ import (
 )
 
 func TestOnlyADeletedModelThatNobodyUsesIsDropped(t *testing.T) {
-	deployed, deleted, deletedButRunning := ID{Key: 1}, ID{Key: 2}, ID{Key: 3}
+	deployed := ID{Key: 1}
+	deleted := ID{Key: 2}
+	deletedButRunning := ID{Key: 3}
 	isDeleted := func(key uint64) bool { return key != deployed.Key }
 	c := NewCache(0)
 	has := func(id ID) bool {
