@@ -39,6 +39,11 @@ const (
 	lastBackOff  = time.Second
 )
 
+// maxRepeatedReads is how many reads that were refused for load are being repeated at a time. A backlog of them would
+// otherwise all come again each second, and keep the nodes too busy with refusing to work it off. A read keeps its turn
+// until it ends, or each refusal would put it behind the whole backlog again.
+const maxRepeatedReads = 256
+
 // A Client talks to the nodes of one cluster.
 type Client struct {
 	options
@@ -48,6 +53,8 @@ type Client struct {
 	idPrefix string
 	idCount  atomic.Uint64
 	doubts   inDoubtSet
+	// repeatedReads has an element for each; see maxRepeatedReads.
+	repeatedReads chan struct{}
 
 	open  context.Context
 	close context.CancelCauseFunc
@@ -87,13 +94,15 @@ func WithDialOptions(dial ...grpc.DialOption) Option {
 // addresses (HOST:PORT). It connects on first use, so they need not be up yet.
 // A node that answers more slowly than most gets fewer calls. If one falls silent, its calls
 // are repeated through the others after about 0.1 s, except polls and those that wait on purpose.
+// Of the reads that are refused for load, 256 are repeated at a time, and the others wait their turn.
 func Dial(addresses []string, opts ...Option) (*Client, error) {
 	if len(addresses) == 0 {
 		return nil, errors.New("no addresses: give at least one node's gRPC address, such as 127.0.0.1:26500")
 	}
 	c := &Client{
-		options:  options{linger: -1, attemptTimeout: 10 * time.Second},
-		idPrefix: rand.Text()[:16],
+		options:       options{linger: -1, attemptTimeout: 10 * time.Second},
+		idPrefix:      rand.Text()[:16],
+		repeatedReads: make(chan struct{}, maxRepeatedReads),
 	}
 	for _, opt := range opts {
 		opt(&c.options)
@@ -183,12 +192,20 @@ func (c *Client) callAs(ctx context.Context, req *api.Request, wait time.Duratio
 		return nil, newError(req, api.Failure(api.Code_TOO_LARGE, "the request is %d bytes: send less", len(body)), false, nil)
 	}
 	resp := neverSent
+	hasTurn := false
 	at := c.pool.Pick()
 	if as != nil && as.stays {
 		at = c.pool.Prefer(as.node)
 	}
 	for backOff := firstBackOff; c.interrupted(ctx) == nil; backOff = min(2*backOff, lastBackOff) {
 		isFirst := backOff == firstBackOff
+		if !hasTurn && resp.Code == api.Code_RESOURCE_EXHAUSTED && wait == 0 && req.Role() == api.RoleRead {
+			hasTurn = c.awaitTurn(ctx)
+			if !hasTurn {
+				break
+			}
+			defer func() { <-c.repeatedReads }()
+		}
 		if !isFirst {
 			at = c.pool.Prefer(at + 1)
 		}
@@ -231,6 +248,17 @@ func (c *Client) callAs(ctx context.Context, req *api.Request, wait time.Duratio
 		}
 	}
 	return nil, c.failure(req, resp, inDoubt, c.interrupted(ctx))
+}
+
+// awaitTurn takes a place in repeatedReads. It reports false if the call is interrupted first.
+func (c *Client) awaitTurn(ctx context.Context) bool {
+	select {
+	case c.repeatedReads <- struct{}{}:
+		return true
+	case <-ctx.Done():
+	case <-c.open.Done():
+	}
+	return false
 }
 
 // failure returns the error that ends a call, and remembers a write whose outcome it leaves unknown.
