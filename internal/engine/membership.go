@@ -124,7 +124,7 @@ func (s *membership) silentForTooLong(m *catalog.Map, node uint64) bool {
 }
 
 func isEmptied(m *catalog.Map, node uint64) bool {
-	return m.Member(node).Draining && !slices.Contains(catalog.NodesOf(m.Groups()...), node)
+	return m.Member(node).Draining && !m.Needs(node)
 }
 
 func (s *membership) leads() bool {

@@ -81,6 +81,7 @@ func (c Conditions) silent(node uint64) bool { return c.Silent[node] }
 //  3. Shards that are short of replicas are moved.
 //  4. Slots are passed from the nodes that lead most to those that lead least.
 //  5. Shards are brought into their leaders' cells, and those that are too large are split.
+//  6. Groups are moved in place to change their arbiters.
 //
 // A move that cannot begin now, because one of its nodes is busy or silent, is left for a later
 // call.
@@ -105,6 +106,8 @@ func (m *Map) Plan(conditions Conditions) *record.Change {
 		p.spared = nil
 		p.evenOut()
 	}
+	p.renewArbiter(p.Catalog)
+	p.eachShard(p.renewArbiter)
 	return p.change()
 }
 
@@ -161,10 +164,10 @@ func (m *Map) Settled() bool {
 	return len(m.Moves) == 0 && m.Plan(Conditions{}) == nil
 }
 
-// Draining reports whether a node that is being drained still holds a replica. With too few other nodes, that
+// Draining reports whether a node that is being drained is still needed. With too few other nodes, that
 // lasts although no move can be planned.
 func (m *Map) Draining() bool {
-	return slices.ContainsFunc(NodesOf(m.Groups()...), func(node uint64) bool { return m.Member(node).Draining })
+	return slices.ContainsFunc(m.Members, func(node *record.Member) bool { return node.Draining && m.Needs(node.Id) })
 }
 
 func (m *Map) newPlanner(active []*record.Member, conditions Conditions) *planner {
@@ -292,6 +295,7 @@ func (p *planner) try(from *record.Placement, to ...*record.Placement) bool {
 	for _, successor := range to {
 		p.lastID++
 		successor.Id = p.lastID
+		successor.Arbiter = p.arbiterFor(successor)
 	}
 	move := &record.Move{From: from.Id, To: to}
 	p.planned = append(p.planned, move)

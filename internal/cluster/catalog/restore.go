@@ -26,6 +26,7 @@ func Refound(first *record.Change, name string, old *Map, parts []keys.Range, ge
 			Id: uint64(i + 1), FirstSlot: slots.First, LastSlot: slots.Last, Replicas: places[i*len(places)/len(parts)].Replicas,
 		})
 	}
+	appointFirstArbiters(first)
 }
 
 // ResourceChanges returns the changes that follow the first in a cluster restored from m. They are m's

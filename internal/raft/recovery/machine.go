@@ -37,7 +37,7 @@
 // a replica keeps probing while there is no leader, and a later testimony may lower the floor. It
 // never does so below an entry that anyone has reported as committed.
 //
-// fence.go explains how a replica recovers while one of its peers has long been absent, and
+// fence.go and arbiter.go explain two ways in which a replica recovers while one of its peers is absent, and
 // incarnation.go how it learns that its node has run on another machine.
 //
 // # What cannot be done
@@ -57,6 +57,8 @@ type Config struct {
 	// Peers are the group's other replicas.
 	Peers   []uint64
 	Durable Durable
+	// Self is the replica's own id. It is needed only in a group that has an arbiter.
+	Self uint64
 	// Trusted says that the disk is known not to be an older copy, by the mark or by the operator's word.
 	Trusted bool
 	// HasFloor says that the mark shows the replica to have been CatchingUp on this disk, towards Floor.
@@ -90,6 +92,9 @@ type Machine struct {
 
 	peers     [maxPeers]peer
 	peerCount int
+	self      uint64
+
+	consultation consultation
 
 	// highestTerm, committed and common are the greatest that any peer has reported.
 	highestTerm uint64
@@ -142,7 +147,7 @@ func New(config Config) Machine {
 	if len(config.Peers) > maxPeers {
 		panic(fmt.Sprintf("recovery: a group has %d replicas, and at most %d are supported", len(config.Peers)+1, maxPeers+1))
 	}
-	m := Machine{durable: config.Durable, nonce: config.Nonce, mark: config.Mark, awaitsProof: config.AwaitsProof, peerCount: len(config.Peers)}
+	m := Machine{self: config.Self, durable: config.Durable, nonce: config.Nonce, mark: config.Mark, awaitsProof: config.AwaitsProof, peerCount: len(config.Peers)}
 	for i, id := range config.Peers {
 		m.peers[i].id = id
 	}
@@ -212,7 +217,7 @@ func (m *Machine) KnownFloor() (floor Position, known bool) {
 // OnLogLoss starts the recovery again, for a log that has turned out to lack entries. The
 // caller must have stopped Raft, and must give a new nonce.
 func (m *Machine) OnLogLoss(nonce uint64) {
-	fresh := Machine{durable: m.durable, nonce: nonce, mark: m.mark, peerCount: m.peerCount}
+	fresh := Machine{self: m.self, durable: m.durable, nonce: nonce, mark: m.mark, peerCount: m.peerCount}
 	fresh.durable.Disk = Lost
 	for i, p := range m.allPeers() {
 		fresh.peers[i].id = p.id
@@ -248,7 +253,7 @@ func (m *Machine) OnProbe(from uint64, probe Probe, log Log, contacts Contacts) 
 	at := m.indexOf(from)
 	report := Report{
 		Purpose: probe.Purpose, Nonce: probe.Nonce, Log: log, Disk: m.durable.Disk,
-		Witness: m.proven || m.MayRun() || m.hadFloor, Floor: later(m.Floor(), m.formerFloor),
+		Witness: m.isWitness(), Floor: later(m.Floor(), m.formerFloor),
 		Own: m.durable.Own, Yours: m.durable.Peers[at], Third: m.durable.Peers[1-at],
 	}
 	report.Log.Committed = later(log.Committed, m.committed)
@@ -265,6 +270,8 @@ func (m *Machine) OnProbe(from uint64, probe Probe, log Log, contacts Contacts) 
 	}
 	return report
 }
+
+func (m *Machine) isWitness() bool { return m.proven || m.MayRun() || m.hadFloor }
 
 // OnReport takes a peer's answer. log is the replica's own.
 func (m *Machine) OnReport(from uint64, report Report, log Log) {
@@ -320,6 +327,7 @@ func (m *Machine) record(p *peer, report Report, log Log) {
 	m.recordFence(p, report)
 
 	testimony, valid := m.testimonyIn(p, report)
+	valid = valid && report.Yours >= m.consultation.claim
 	unproven := !report.Witness && !m.proven && !m.lossAccepted && !p.waived
 	if valid && !(unproven && m.discredits(testimony, log)) && (!p.testified || testimony.Before(p.testimony)) {
 		p.testified = true
@@ -434,6 +442,7 @@ func (m *Machine) forgetAnswers() {
 	m.committed = Position{}
 	m.common = 0
 	m.lossAccepted = false
+	m.consultation = consultation{}
 	for i := range m.allPeers() {
 		m.peers[i] = peer{id: m.peers[i].id, promise: m.peers[i].promise, question: m.peers[i].question}
 	}

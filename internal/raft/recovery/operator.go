@@ -52,6 +52,8 @@ func (m *Machine) Wait() Wait {
 		return Wait{TooManyLost, lost}
 	case m.phase == Blocked:
 		return Wait{NoWitness, m.peersWithoutTestimony()}
+	case m.phase == CatchingUp && m.awaitsExcusedPeer():
+		return Wait{AwaitsAnswers, []uint64{m.consultation.excused}}
 	case m.phase == CatchingUp && len(m.peersWhere(func(p peer) bool { return !p.last.Before(m.Floor()) })) == 0:
 		return m.waitForEntries()
 	case m.releasing:

@@ -41,6 +41,8 @@ func (rn *raftNode) respond(m *raftpb.Message) {
 		case response.GetTo() == rn.host.Self:
 			rn.awaitsOwnPreVote = rn.awaitsOwnPreVote && response.GetType() != raftpb.MsgPreVoteResp
 			_ = rn.raft.Step(response)
+			rn.gate.take(response, rn.replica.recovery.Durable().Own, 0)
+			rn.gate.advance()
 			rn.countEarlyVote()
 		case response.GetType() == raftpb.MsgAppResp && !response.GetReject() && len(m.Entries) == 0:
 			rn.send(response, mesh.Piggyback)

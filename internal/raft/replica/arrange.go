@@ -12,6 +12,8 @@ import (
 // An Arrangement is all that a node should hold, by one version of the catalog.
 type Arrangement struct {
 	Groups []GroupConfig
+	// Arbitrated are the groups whose arbiter the node is.
+	Arbitrated []ArbitratedGroup
 	// LastGroup is the highest id that the catalog has given out. A later group that is
 	// found on the disk is left alone, since this node's copy of the catalog is behind.
 	LastGroup uint64
@@ -34,13 +36,14 @@ func (hs *Hosts) Arrange(wanted Arrangement) {
 	hs.wanted = wanted
 	hs.checkpointBytes.Store(int64(wanted.CheckpointBytes))
 	// Only now is the stripe of these strays certain.
-	n, _ := slices.BinarySearch(hs.strays, wanted.LastGroup+1)
-	covered := hs.strays[:n]
-	hs.strays = hs.strays[n:]
+	isCovered := func(id uint64) bool { return GroupOfLog(id) <= wanted.LastGroup }
+	covered := slices.DeleteFunc(slices.Clone(hs.strays), func(id uint64) bool { return !isCovered(id) })
+	hs.strays = slices.DeleteFunc(hs.strays, isCovered)
 	for _, h := range hs.lanes {
 		own := wanted
 		own.Groups = slices.DeleteFunc(slices.Clone(wanted.Groups), func(g GroupConfig) bool { return hs.of(g.ID) != h })
-		strays := slices.DeleteFunc(slices.Clone(covered), func(id uint64) bool { return hs.of(id) != h })
+		own.Arbitrated = slices.DeleteFunc(slices.Clone(wanted.Arbitrated), func(g ArbitratedGroup) bool { return hs.of(g.ID) != h })
+		strays := slices.DeleteFunc(slices.Clone(covered), func(id uint64) bool { return hs.of(GroupOfLog(id)) != h })
 		hs.Control().visit(h, func(h *Host) { h.arrange(own, strays) })
 	}
 }
@@ -54,8 +57,12 @@ func (h *Host) arrange(wanted Arrangement, strays []uint64) {
 	}
 	h.holdings.wanted = wanted
 	h.rearrange()
+	h.arrangeArbiters()
 	for _, id := range strays {
-		if h.byID[id] == nil {
+		switch group := GroupOfLog(id); {
+		case group != id && h.arbiterOf(group) == nil:
+			h.dropArbitersLog(group)
+		case group == id && h.byID[id] == nil:
 			h.remove(h.newReplica(GroupConfig{ID: id}))
 		}
 	}

@@ -55,13 +55,13 @@ func (h *Host) missesFarewell(peer uint64) bool {
 }
 
 func (r *Replica) mayOfferFence() bool {
-	return len(r.Replicas) == 3 && !r.host.rebootsAlone() && r.lifecycle.logReconciled() && !r.isObserver() && r.verified() && !r.partingFenceHeld
+	return len(r.Replicas) == 3 && r.needsFences() && r.lifecycle.logReconciled() && !r.isObserver() && r.verified() && !r.partingFenceHeld
 }
 
 // tendPartingFence offers the fence before a stop, and takes it back afterwards.
 func (r *Replica) tendPartingFence() {
 	h := r.host
-	if !h.resigned && !h.fences() && r.verified() {
+	if !h.resigned && !r.fences() && r.verified() {
 		r.recovery.SeekRelease()
 	}
 	if !h.resigned || !r.mayOfferFence() {

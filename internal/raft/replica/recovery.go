@@ -33,10 +33,15 @@ func (r *Replica) newRecovery() recovery.Machine {
 		r.log.SetRecovery(durable.Encode())
 	}
 	trusted := r.log.Verified() || h.TrustDisks
-	config := recovery.Config{Durable: durable, Trusted: trusted, AwaitsProof: r.Origin.Pending, Mark: h.Log.MarkID(), Nonce: h.Rand.Uint64()}
+	config := recovery.Config{Self: h.Self, Durable: durable, Trusted: trusted, AwaitsProof: r.Origin.Pending, Mark: h.Log.MarkID(), Nonce: h.Rand.Uint64()}
 	floor := r.log.Floor()
 	config.HasFloor = floor.Known
 	config.Floor = recovery.Position{Index: floor.Index, Term: floor.Term}
+	if r.hasArbiter() && !h.rebootsAlone() && durable.Own != 0 {
+		// A mark may be that of a former machine, and only one peer and the arbiter may know of the later one.
+		config.Trusted = false
+		config.HasFloor = false
+	}
 	if !r.isObserver() {
 		config.Peers = r.others()
 	}
@@ -124,6 +129,13 @@ func (r *Replica) onLogFoundShort() {
 	r.loseLog()
 }
 
+// onSuperseded is for a running replica of which another party knows a later incarnation.
+func (r *Replica) onSuperseded() {
+	r.logger.Error("this replica has run on another disk since it was last on this one; asking the others")
+	r.open(nil)
+	r.loseLog()
+}
+
 // admitsIncarnation reports whether a Raft message may be acted on. If not, it tells the sender why.
 func (r *Replica) admitsIncarnation(from uint64, sender recovery.Incarnation) bool {
 	if !r.lifecycle.logReconciled() || r.isObserver() {
@@ -199,13 +211,14 @@ func (r *Replica) tickRecovery() {
 		return
 	}
 	r.advanceRecovery()
+	r.tickConsultation()
 	r.askWhoHasRows()
 	r.askForIncarnation()
 	r.tendPartingFence()
 	r.sendProbes(r.recovery.FenceProbes(r.contact))
 	// Two followers may have nothing to say to each other, which must not pass for absence.
 	for _, peer := range r.others() {
-		if r.recovery.Fences(peer) || r.host.fences() && r.host.Mesh.Silence(peer) > r.host.FenceAfter/2 {
+		if r.recovery.Fences(peer) || r.fences() && r.host.Mesh.Silence(peer) > r.host.FenceAfter/2 {
 			r.host.Mesh.Send(peer, mesh.Probe, mesh.Piggyback, &wire.Probe{Group: r.ID})
 		}
 	}
@@ -221,8 +234,11 @@ func (r *Replica) askForIncarnation() {
 	}
 }
 
-// fences reports whether absent replicas are fenced off. Trusted disks have no need of that.
-func (h *Host) fences() bool { return h.FenceAfter > 0 && !h.rebootsAlone() }
+// fences reports whether absent replicas are fenced off.
+func (r *Replica) fences() bool { return r.host.FenceAfter > 0 && r.needsFences() }
+
+// needsFences reports whether nothing else lets the replica reboot beside an absent one.
+func (r *Replica) needsFences() bool { return !r.host.rebootsAlone() && !r.hasArbiter() }
 
 // rebootsAlone reports whether the node's replicas vote after a reboot without asking their peers.
 func (h *Host) rebootsAlone() bool { return h.TrustDisks || h.TrustStateDir }
@@ -230,11 +246,11 @@ func (h *Host) rebootsAlone() bool { return h.TrustDisks || h.TrustStateDir }
 func (r *Replica) contact(peer uint64) recovery.Contact {
 	h := r.host
 	switch silence := h.Mesh.Absence(peer); {
-	case h.missesFarewell(peer):
+	case h.missesFarewell(peer) && !r.hasArbiter():
 		return recovery.Absent
 	case silence < inTouchFor && h.Mesh.EverHeard(peer):
 		return recovery.InTouch
-	case h.fences() && silence > h.FenceAfter:
+	case r.fences() && silence > h.FenceAfter:
 		return recovery.Absent
 	default:
 		return recovery.Quiet
@@ -294,14 +310,15 @@ func (r *Replica) receiveProbe(from uint64, probe *wire.Probe) {
 	report := decodeReport(probe)
 	r.partingFenceHeld = r.partingFenceHeld || report.Purpose == recovery.OfferFence && report.Vouches
 	if r.recovery.MayRun() && r.recovery.Superseded(report) {
-		r.logger.Error("this replica has run on another disk since it was last on this one; asking the others")
-		r.open(nil)
-		r.loseLog()
+		r.onSuperseded()
 		return
 	}
 	before := r.recovery.Durable()
 	r.recovery.OnReport(from, report, r.recoveryLog())
 	r.saveRecovery()
+	if report.Purpose == recovery.Recover {
+		r.consultArbiter()
+	}
 	if after := r.recovery.Durable(); after.Disk != before.Disk || after.Own != before.Own {
 		// Founding takes three exchanges and a recovery two, which need not be a tick apart.
 		r.sendProbes(r.recovery.Probes(true))

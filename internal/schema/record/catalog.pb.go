@@ -599,6 +599,8 @@ type Member struct {
 	// The values of the flags that should be the same on every node, such as "--retention=168h0m0s". One of the
 	// cluster's settings is left out if the node was not given it.
 	SharedFlags []string `protobuf:"bytes,170,rep,name=shared_flags,json=sharedFlags,proto3" json:"shared_flags,omitempty"`
+	// The node may be the arbiter of groups of which it has no replica.
+	Arbitrates bool `protobuf:"varint,410,opt,name=arbitrates,proto3" json:"arbitrates,omitempty"`
 	// The remaining fields are set by the catalog, not by the node. Nodes of one cell replicate
 	// each other's shards.
 	Cell uint32 `protobuf:"varint,8,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -719,6 +721,13 @@ func (x *Member) GetSharedFlags() []string {
 	return nil
 }
 
+func (x *Member) GetArbitrates() bool {
+	if x != nil {
+		return x.Arbitrates
+	}
+	return false
+}
+
 func (x *Member) GetCell() uint32 {
 	if x != nil {
 		return x.Cell
@@ -753,7 +762,9 @@ type Placement struct {
 	FirstSlot uint32                 `protobuf:"varint,2,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
 	LastSlot  uint32                 `protobuf:"varint,3,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
 	// Node ids. The first is the preferred leader.
-	Replicas      []uint64 `protobuf:"varint,4,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
+	Replicas []uint64 `protobuf:"varint,4,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
+	// A fourth node, or zero. It never changes; see raft/recovery/arbiter.go.
+	Arbiter       uint64 `protobuf:"varint,5,opt,name=arbiter,proto3" json:"arbiter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -814,6 +825,13 @@ func (x *Placement) GetReplicas() []uint64 {
 		return x.Replicas
 	}
 	return nil
+}
+
+func (x *Placement) GetArbiter() uint64 {
+	if x != nil {
+		return x.Arbiter
+	}
+	return 0
 }
 
 // Move replaces a group with successors, which take over its slots. Its id is that of the first
@@ -2010,7 +2028,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\acluster\x18\x05 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05began\x18\x06 \x01(\x03R\x05began\x12\x14\n" +
 	"\x05until\x18\a \x01(\x03R\x05until\x12\x1b\n" +
-	"\tasked_for\x18\b \x01(\x03R\baskedFor\"\xa7\x03\n" +
+	"\tasked_for\x18\b \x01(\x03R\baskedFor\"\xc8\x03\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12!\n" +
@@ -2023,18 +2041,22 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\blone_run\x18Z \x01(\x06R\aloneRun\x12\x1d\n" +
 	"\n" +
 	"first_disk\x18_ \x01(\x06R\tfirstDisk\x12\"\n" +
-	"\fshared_flags\x18\xaa\x01 \x03(\tR\vsharedFlags\x12\x12\n" +
+	"\fshared_flags\x18\xaa\x01 \x03(\tR\vsharedFlags\x12\x1f\n" +
+	"\n" +
+	"arbitrates\x18\x9a\x03 \x01(\bR\n" +
+	"arbitrates\x12\x12\n" +
 	"\x04cell\x18\b \x01(\rR\x04cell\x12\x15\n" +
 	"\x05speed\x18\x90\x03 \x01(\rR\x05speed\x12\x1a\n" +
 	"\bdraining\x18\t \x01(\bR\bdraining\x12\x12\n" +
 	"\x04gone\x18\n" +
-	" \x01(\bR\x04gone\"s\n" +
+	" \x01(\bR\x04gone\"\x8d\x01\n" +
 	"\tPlacement\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"first_slot\x18\x02 \x01(\rR\tfirstSlot\x12\x1b\n" +
 	"\tlast_slot\x18\x03 \x01(\rR\blastSlot\x12\x1a\n" +
-	"\breplicas\x18\x04 \x03(\x04R\breplicas\"I\n" +
+	"\breplicas\x18\x04 \x03(\x04R\breplicas\x12\x18\n" +
+	"\aarbiter\x18\x05 \x01(\x04R\aarbiter\"I\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12-\n" +
 	"\x02to\x18\x02 \x03(\v2\x1d.millrace.record.v1.PlacementR\x02to\"\xa9\x02\n" +

@@ -647,6 +647,18 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Arbitrates {
+		i--
+		if m.Arbitrates {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Speed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Speed))
 		i--
@@ -790,6 +802,11 @@ func (m *Placement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Arbiter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Arbiter))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Replicas) > 0 {
 		var pksize2 int
@@ -2303,6 +2320,9 @@ func (m *Member) SizeVT() (n int) {
 	if m.Speed != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Speed))
 	}
+	if m.Arbitrates {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2328,6 +2348,9 @@ func (m *Placement) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Arbiter != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Arbiter))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4700,6 +4723,26 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 410:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Arbitrates", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Arbitrates = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4883,6 +4926,25 @@ func (m *Placement) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Replicas", wireType)
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Arbiter", wireType)
+			}
+			m.Arbiter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Arbiter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

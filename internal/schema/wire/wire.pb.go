@@ -226,6 +226,58 @@ func (Probe_Purpose) EnumDescriptor() ([]byte, []int) {
 	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{7, 0}
 }
 
+type Arbitration_Purpose int32
+
+const (
+	// A candidate or a leader asks the arbiter to store a note.
+	Arbitration_NOTE Arbitration_Purpose = 0
+	// A replica that has started asks the arbiter what it may have acknowledged.
+	Arbitration_CONSULT Arbitration_Purpose = 1
+	// An arbiter that has started asks a replica the same.
+	Arbitration_POLL Arbitration_Purpose = 2
+)
+
+// Enum value maps for Arbitration_Purpose.
+var (
+	Arbitration_Purpose_name = map[int32]string{
+		0: "NOTE",
+		1: "CONSULT",
+		2: "POLL",
+	}
+	Arbitration_Purpose_value = map[string]int32{
+		"NOTE":    0,
+		"CONSULT": 1,
+		"POLL":    2,
+	}
+)
+
+func (x Arbitration_Purpose) Enum() *Arbitration_Purpose {
+	p := new(Arbitration_Purpose)
+	*p = x
+	return p
+}
+
+func (x Arbitration_Purpose) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Arbitration_Purpose) Descriptor() protoreflect.EnumDescriptor {
+	return file_millrace_wire_v1_wire_proto_enumTypes[3].Descriptor()
+}
+
+func (Arbitration_Purpose) Type() protoreflect.EnumType {
+	return &file_millrace_wire_v1_wire_proto_enumTypes[3]
+}
+
+func (x Arbitration_Purpose) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Arbitration_Purpose.Descriptor instead.
+func (Arbitration_Purpose) EnumDescriptor() ([]byte, []int) {
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{8, 0}
+}
+
 type MoveProgress_Stage int32
 
 const (
@@ -264,11 +316,11 @@ func (x MoveProgress_Stage) String() string {
 }
 
 func (MoveProgress_Stage) Descriptor() protoreflect.EnumDescriptor {
-	return file_millrace_wire_v1_wire_proto_enumTypes[3].Descriptor()
+	return file_millrace_wire_v1_wire_proto_enumTypes[4].Descriptor()
 }
 
 func (MoveProgress_Stage) Type() protoreflect.EnumType {
-	return &file_millrace_wire_v1_wire_proto_enumTypes[3]
+	return &file_millrace_wire_v1_wire_proto_enumTypes[4]
 }
 
 func (x MoveProgress_Stage) Number() protoreflect.EnumNumber {
@@ -277,7 +329,7 @@ func (x MoveProgress_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MoveProgress_Stage.Descriptor instead.
 func (MoveProgress_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{11, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type Greeting_Kind int32
@@ -320,11 +372,11 @@ func (x Greeting_Kind) String() string {
 }
 
 func (Greeting_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_millrace_wire_v1_wire_proto_enumTypes[4].Descriptor()
+	return file_millrace_wire_v1_wire_proto_enumTypes[5].Descriptor()
 }
 
 func (Greeting_Kind) Type() protoreflect.EnumType {
-	return &file_millrace_wire_v1_wire_proto_enumTypes[4]
+	return &file_millrace_wire_v1_wire_proto_enumTypes[5]
 }
 
 func (x Greeting_Kind) Number() protoreflect.EnumNumber {
@@ -333,7 +385,7 @@ func (x Greeting_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Greeting_Kind.Descriptor instead.
 func (Greeting_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{14, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // Call asks something of the leader of a group: a shard, or the catalog.
@@ -1212,6 +1264,101 @@ func (x *Probe) GetPassedFor() uint64 {
 	return 0
 }
 
+// Arbitration passes between a replica and its group's arbiter. An answer repeats its question.
+type Arbitration struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Group   uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Nonce   uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Purpose Arbitration_Purpose    `protobuf:"varint,3,opt,name=purpose,proto3,enum=millrace.wire.v1.Arbitration_Purpose" json:"purpose,omitempty"`
+	Note    *Arbitration_Note      `protobuf:"bytes,4,opt,name=note,proto3" json:"note,omitempty"`
+	// In a consultation, the peer that has testified already.
+	Beside uint64                 `protobuf:"varint,5,opt,name=beside,proto3" json:"beside,omitempty"`
+	Answer *Arbitration_Testimony `protobuf:"bytes,6,opt,name=answer,proto3" json:"answer,omitempty"`
+	// In the answer to a note, that the arbiter has accepted it.
+	Accepted      bool `protobuf:"varint,7,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Arbitration) Reset() {
+	*x = Arbitration{}
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Arbitration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Arbitration) ProtoMessage() {}
+
+func (x *Arbitration) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Arbitration.ProtoReflect.Descriptor instead.
+func (*Arbitration) Descriptor() ([]byte, []int) {
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Arbitration) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Arbitration) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Arbitration) GetPurpose() Arbitration_Purpose {
+	if x != nil {
+		return x.Purpose
+	}
+	return Arbitration_NOTE
+}
+
+func (x *Arbitration) GetNote() *Arbitration_Note {
+	if x != nil {
+		return x.Note
+	}
+	return nil
+}
+
+func (x *Arbitration) GetBeside() uint64 {
+	if x != nil {
+		return x.Beside
+	}
+	return 0
+}
+
+func (x *Arbitration) GetAnswer() *Arbitration_Testimony {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
+func (x *Arbitration) GetAccepted() bool {
+	if x != nil {
+		return x.Accepted
+	}
+	return false
+}
+
 // Chunk asks for one piece of a snapshot's chunk, or carries it.
 type Chunk struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1239,7 +1386,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1398,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1411,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{8}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Chunk) GetGroup() uint64 {
@@ -1377,7 +1524,7 @@ type LogStream struct {
 
 func (x *LogStream) Reset() {
 	*x = LogStream{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1536,7 @@ func (x *LogStream) String() string {
 func (*LogStream) ProtoMessage() {}
 
 func (x *LogStream) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1549,7 @@ func (x *LogStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogStream.ProtoReflect.Descriptor instead.
 func (*LogStream) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{9}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LogStream) GetGroup() uint64 {
@@ -1471,7 +1618,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1630,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1643,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -1534,7 +1681,7 @@ type MoveProgress struct {
 
 func (x *MoveProgress) Reset() {
 	*x = MoveProgress{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1693,7 @@ func (x *MoveProgress) String() string {
 func (*MoveProgress) ProtoMessage() {}
 
 func (x *MoveProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1706,7 @@ func (x *MoveProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgress.ProtoReflect.Descriptor instead.
 func (*MoveProgress) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{11}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MoveProgress) GetGroup() uint64 {
@@ -1634,7 +1781,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1793,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1806,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{12}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Comparison) GetGroup() uint64 {
@@ -1748,7 +1895,7 @@ type Gossip struct {
 
 func (x *Gossip) Reset() {
 	*x = Gossip{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1907,7 @@ func (x *Gossip) String() string {
 func (*Gossip) ProtoMessage() {}
 
 func (x *Gossip) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1920,7 @@ func (x *Gossip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gossip.ProtoReflect.Descriptor instead.
 func (*Gossip) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{13}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Gossip) GetVersion() uint64 {
@@ -1935,7 +2082,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2094,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2107,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{14}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Greeting) GetKind() Greeting_Kind {
@@ -2022,7 +2169,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2181,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2194,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{15}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Demand) GetWorkers() []*Workers {
@@ -2069,7 +2216,7 @@ type Workers struct {
 
 func (x *Workers) Reset() {
 	*x = Workers{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2228,7 @@ func (x *Workers) String() string {
 func (*Workers) ProtoMessage() {}
 
 func (x *Workers) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2241,7 @@ func (x *Workers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Workers.ProtoReflect.Descriptor instead.
 func (*Workers) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{16}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Workers) GetJobType() string {
@@ -2133,7 +2280,7 @@ type Supply struct {
 
 func (x *Supply) Reset() {
 	*x = Supply{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[17]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2145,7 +2292,7 @@ func (x *Supply) String() string {
 func (*Supply) ProtoMessage() {}
 
 func (x *Supply) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[17]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2158,7 +2305,7 @@ func (x *Supply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Supply.ProtoReflect.Descriptor instead.
 func (*Supply) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{17}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Supply) GetJobType() string {
@@ -2217,7 +2364,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[18]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2229,7 +2376,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[18]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2242,7 +2389,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{18}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Report) GetSurvey() uint64 {
@@ -2317,7 +2464,7 @@ type Speed struct {
 
 func (x *Speed) Reset() {
 	*x = Speed{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[19]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2329,7 +2476,7 @@ func (x *Speed) String() string {
 func (*Speed) ProtoMessage() {}
 
 func (x *Speed) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[19]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2342,7 +2489,7 @@ func (x *Speed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Speed.ProtoReflect.Descriptor instead.
 func (*Speed) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{19}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Speed) GetAnswer() bool {
@@ -2387,7 +2534,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[20]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2399,7 +2546,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[20]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2412,7 +2559,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{20}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Leadership) GetGroup() uint64 {
@@ -2461,7 +2608,7 @@ type PassedLeases_Lease struct {
 
 func (x *PassedLeases_Lease) Reset() {
 	*x = PassedLeases_Lease{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[21]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2620,7 @@ func (x *PassedLeases_Lease) String() string {
 func (*PassedLeases_Lease) ProtoMessage() {}
 
 func (x *PassedLeases_Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[21]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2543,6 +2690,152 @@ func (x *PassedLeases_Lease) GetProcess() uint64 {
 		return x.Process
 	}
 	return 0
+}
+
+// Note is a recovery.Note.
+type Arbitration_Note struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Term           uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	CommittedTerm  uint64                 `protobuf:"varint,2,opt,name=committed_term,json=committedTerm,proto3" json:"committed_term,omitempty"`
+	CommittedIndex uint64                 `protobuf:"varint,3,opt,name=committed_index,json=committedIndex,proto3" json:"committed_index,omitempty"`
+	Incarnations   []uint64               `protobuf:"fixed64,4,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Arbitration_Note) Reset() {
+	*x = Arbitration_Note{}
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Arbitration_Note) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Arbitration_Note) ProtoMessage() {}
+
+func (x *Arbitration_Note) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Arbitration_Note.ProtoReflect.Descriptor instead.
+func (*Arbitration_Note) Descriptor() ([]byte, []int) {
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{8, 0}
+}
+
+func (x *Arbitration_Note) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Arbitration_Note) GetCommittedTerm() uint64 {
+	if x != nil {
+		return x.CommittedTerm
+	}
+	return 0
+}
+
+func (x *Arbitration_Note) GetCommittedIndex() uint64 {
+	if x != nil {
+		return x.CommittedIndex
+	}
+	return 0
+}
+
+func (x *Arbitration_Note) GetIncarnations() []uint64 {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
+// Testimony is a recovery.Testimony.
+type Arbitration_Testimony struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Note          *Arbitration_Note      `protobuf:"bytes,1,opt,name=note,proto3" json:"note,omitempty"`
+	FloorTerm     uint64                 `protobuf:"varint,2,opt,name=floor_term,json=floorTerm,proto3" json:"floor_term,omitempty"`
+	FloorIndex    uint64                 `protobuf:"varint,3,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
+	Witness       bool                   `protobuf:"varint,4,opt,name=witness,proto3" json:"witness,omitempty"`
+	Intact        bool                   `protobuf:"varint,5,opt,name=intact,proto3" json:"intact,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Arbitration_Testimony) Reset() {
+	*x = Arbitration_Testimony{}
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Arbitration_Testimony) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Arbitration_Testimony) ProtoMessage() {}
+
+func (x *Arbitration_Testimony) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Arbitration_Testimony.ProtoReflect.Descriptor instead.
+func (*Arbitration_Testimony) Descriptor() ([]byte, []int) {
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{8, 1}
+}
+
+func (x *Arbitration_Testimony) GetNote() *Arbitration_Note {
+	if x != nil {
+		return x.Note
+	}
+	return nil
+}
+
+func (x *Arbitration_Testimony) GetFloorTerm() uint64 {
+	if x != nil {
+		return x.FloorTerm
+	}
+	return 0
+}
+
+func (x *Arbitration_Testimony) GetFloorIndex() uint64 {
+	if x != nil {
+		return x.FloorIndex
+	}
+	return 0
+}
+
+func (x *Arbitration_Testimony) GetWitness() bool {
+	if x != nil {
+		return x.Witness
+	}
+	return false
+}
+
+func (x *Arbitration_Testimony) GetIntact() bool {
+	if x != nil {
+		return x.Intact
+	}
+	return false
 }
 
 var File_millrace_wire_v1_wire_proto protoreflect.FileDescriptor
@@ -2669,7 +2962,32 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\aRECOVER\x10\x01\x12\x11\n" +
 	"\rREQUEST_FENCE\x10\x02\x12\x11\n" +
 	"\rRELEASE_FENCE\x10\x03\x12\x0f\n" +
-	"\vOFFER_FENCE\x10\x04\"\xbc\x02\n" +
+	"\vOFFER_FENCE\x10\x04\"\x9c\x05\n" +
+	"\vArbitration\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12?\n" +
+	"\apurpose\x18\x03 \x01(\x0e2%.millrace.wire.v1.Arbitration.PurposeR\apurpose\x126\n" +
+	"\x04note\x18\x04 \x01(\v2\".millrace.wire.v1.Arbitration.NoteR\x04note\x12\x16\n" +
+	"\x06beside\x18\x05 \x01(\x04R\x06beside\x12?\n" +
+	"\x06answer\x18\x06 \x01(\v2'.millrace.wire.v1.Arbitration.TestimonyR\x06answer\x12\x1a\n" +
+	"\baccepted\x18\a \x01(\bR\baccepted\x1a\x8e\x01\n" +
+	"\x04Note\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12%\n" +
+	"\x0ecommitted_term\x18\x02 \x01(\x04R\rcommittedTerm\x12'\n" +
+	"\x0fcommitted_index\x18\x03 \x01(\x04R\x0ecommittedIndex\x12\"\n" +
+	"\fincarnations\x18\x04 \x03(\x06R\fincarnations\x1a\xb5\x01\n" +
+	"\tTestimony\x126\n" +
+	"\x04note\x18\x01 \x01(\v2\".millrace.wire.v1.Arbitration.NoteR\x04note\x12\x1d\n" +
+	"\n" +
+	"floor_term\x18\x02 \x01(\x04R\tfloorTerm\x12\x1f\n" +
+	"\vfloor_index\x18\x03 \x01(\x04R\n" +
+	"floorIndex\x12\x18\n" +
+	"\awitness\x18\x04 \x01(\bR\awitness\x12\x16\n" +
+	"\x06intact\x18\x05 \x01(\bR\x06intact\"*\n" +
+	"\aPurpose\x12\b\n" +
+	"\x04NOTE\x10\x00\x12\v\n" +
+	"\aCONSULT\x10\x01\x12\b\n" +
+	"\x04POLL\x10\x02\"\xbc\x02\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1a\n" +
 	"\btransfer\x18\x02 \x01(\x06R\btransfer\x12\x16\n" +
@@ -2806,74 +3124,82 @@ func file_millrace_wire_v1_wire_proto_rawDescGZIP() []byte {
 	return file_millrace_wire_v1_wire_proto_rawDescData
 }
 
-var file_millrace_wire_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_millrace_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_millrace_wire_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_millrace_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_millrace_wire_v1_wire_proto_goTypes = []any{
-	(Call_Kind)(0),              // 0: millrace.wire.v1.Call.Kind
-	(Reply_Status)(0),           // 1: millrace.wire.v1.Reply.Status
-	(Probe_Purpose)(0),          // 2: millrace.wire.v1.Probe.Purpose
-	(MoveProgress_Stage)(0),     // 3: millrace.wire.v1.MoveProgress.Stage
-	(Greeting_Kind)(0),          // 4: millrace.wire.v1.Greeting.Kind
-	(*Call)(nil),                // 5: millrace.wire.v1.Call
-	(*Finding)(nil),             // 6: millrace.wire.v1.Finding
-	(*Reply)(nil),               // 7: millrace.wire.v1.Reply
-	(*Timing)(nil),              // 8: millrace.wire.v1.Timing
-	(*Lease)(nil),               // 9: millrace.wire.v1.Lease
-	(*PassedLeases)(nil),        // 10: millrace.wire.v1.PassedLeases
-	(*Gather)(nil),              // 11: millrace.wire.v1.Gather
-	(*Probe)(nil),               // 12: millrace.wire.v1.Probe
-	(*Chunk)(nil),               // 13: millrace.wire.v1.Chunk
-	(*LogStream)(nil),           // 14: millrace.wire.v1.LogStream
-	(*Entry)(nil),               // 15: millrace.wire.v1.Entry
-	(*MoveProgress)(nil),        // 16: millrace.wire.v1.MoveProgress
-	(*Comparison)(nil),          // 17: millrace.wire.v1.Comparison
-	(*Gossip)(nil),              // 18: millrace.wire.v1.Gossip
-	(*Greeting)(nil),            // 19: millrace.wire.v1.Greeting
-	(*Demand)(nil),              // 20: millrace.wire.v1.Demand
-	(*Workers)(nil),             // 21: millrace.wire.v1.Workers
-	(*Supply)(nil),              // 22: millrace.wire.v1.Supply
-	(*Report)(nil),              // 23: millrace.wire.v1.Report
-	(*Speed)(nil),               // 24: millrace.wire.v1.Speed
-	(*Leadership)(nil),          // 25: millrace.wire.v1.Leadership
-	(*PassedLeases_Lease)(nil),  // 26: millrace.wire.v1.PassedLeases.Lease
-	(*api.Response)(nil),        // 27: millrace.v1.Response
-	(*record.ControlEntry)(nil), // 28: millrace.record.v1.ControlEntry
-	(*record.Receipt)(nil),      // 29: millrace.record.v1.Receipt
-	(*api.ActivateJobs)(nil),    // 30: millrace.v1.ActivateJobs
-	(*api.Request)(nil),         // 31: millrace.v1.Request
-	(*record.Change)(nil),       // 32: millrace.record.v1.Change
-	(*record.Member)(nil),       // 33: millrace.record.v1.Member
-	(*api.Activity)(nil),        // 34: millrace.v1.Activity
-	(*api.JobQueue)(nil),        // 35: millrace.v1.JobQueue
+	(Call_Kind)(0),                // 0: millrace.wire.v1.Call.Kind
+	(Reply_Status)(0),             // 1: millrace.wire.v1.Reply.Status
+	(Probe_Purpose)(0),            // 2: millrace.wire.v1.Probe.Purpose
+	(Arbitration_Purpose)(0),      // 3: millrace.wire.v1.Arbitration.Purpose
+	(MoveProgress_Stage)(0),       // 4: millrace.wire.v1.MoveProgress.Stage
+	(Greeting_Kind)(0),            // 5: millrace.wire.v1.Greeting.Kind
+	(*Call)(nil),                  // 6: millrace.wire.v1.Call
+	(*Finding)(nil),               // 7: millrace.wire.v1.Finding
+	(*Reply)(nil),                 // 8: millrace.wire.v1.Reply
+	(*Timing)(nil),                // 9: millrace.wire.v1.Timing
+	(*Lease)(nil),                 // 10: millrace.wire.v1.Lease
+	(*PassedLeases)(nil),          // 11: millrace.wire.v1.PassedLeases
+	(*Gather)(nil),                // 12: millrace.wire.v1.Gather
+	(*Probe)(nil),                 // 13: millrace.wire.v1.Probe
+	(*Arbitration)(nil),           // 14: millrace.wire.v1.Arbitration
+	(*Chunk)(nil),                 // 15: millrace.wire.v1.Chunk
+	(*LogStream)(nil),             // 16: millrace.wire.v1.LogStream
+	(*Entry)(nil),                 // 17: millrace.wire.v1.Entry
+	(*MoveProgress)(nil),          // 18: millrace.wire.v1.MoveProgress
+	(*Comparison)(nil),            // 19: millrace.wire.v1.Comparison
+	(*Gossip)(nil),                // 20: millrace.wire.v1.Gossip
+	(*Greeting)(nil),              // 21: millrace.wire.v1.Greeting
+	(*Demand)(nil),                // 22: millrace.wire.v1.Demand
+	(*Workers)(nil),               // 23: millrace.wire.v1.Workers
+	(*Supply)(nil),                // 24: millrace.wire.v1.Supply
+	(*Report)(nil),                // 25: millrace.wire.v1.Report
+	(*Speed)(nil),                 // 26: millrace.wire.v1.Speed
+	(*Leadership)(nil),            // 27: millrace.wire.v1.Leadership
+	(*PassedLeases_Lease)(nil),    // 28: millrace.wire.v1.PassedLeases.Lease
+	(*Arbitration_Note)(nil),      // 29: millrace.wire.v1.Arbitration.Note
+	(*Arbitration_Testimony)(nil), // 30: millrace.wire.v1.Arbitration.Testimony
+	(*api.Response)(nil),          // 31: millrace.v1.Response
+	(*record.ControlEntry)(nil),   // 32: millrace.record.v1.ControlEntry
+	(*record.Receipt)(nil),        // 33: millrace.record.v1.Receipt
+	(*api.ActivateJobs)(nil),      // 34: millrace.v1.ActivateJobs
+	(*api.Request)(nil),           // 35: millrace.v1.Request
+	(*record.Change)(nil),         // 36: millrace.record.v1.Change
+	(*record.Member)(nil),         // 37: millrace.record.v1.Member
+	(*api.Activity)(nil),          // 38: millrace.v1.Activity
+	(*api.JobQueue)(nil),          // 39: millrace.v1.JobQueue
 }
 var file_millrace_wire_v1_wire_proto_depIdxs = []int32{
 	0,  // 0: millrace.wire.v1.Call.kind:type_name -> millrace.wire.v1.Call.Kind
 	1,  // 1: millrace.wire.v1.Reply.status:type_name -> millrace.wire.v1.Reply.Status
-	27, // 2: millrace.wire.v1.Reply.response:type_name -> millrace.v1.Response
-	28, // 3: millrace.wire.v1.Reply.control_state:type_name -> millrace.record.v1.ControlEntry
-	29, // 4: millrace.wire.v1.Reply.receipt:type_name -> millrace.record.v1.Receipt
-	6,  // 5: millrace.wire.v1.Reply.finding:type_name -> millrace.wire.v1.Finding
-	8,  // 6: millrace.wire.v1.Reply.timing:type_name -> millrace.wire.v1.Timing
-	30, // 7: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
-	26, // 8: millrace.wire.v1.PassedLeases.leases:type_name -> millrace.wire.v1.PassedLeases.Lease
-	31, // 9: millrace.wire.v1.Gather.request:type_name -> millrace.v1.Request
+	31, // 2: millrace.wire.v1.Reply.response:type_name -> millrace.v1.Response
+	32, // 3: millrace.wire.v1.Reply.control_state:type_name -> millrace.record.v1.ControlEntry
+	33, // 4: millrace.wire.v1.Reply.receipt:type_name -> millrace.record.v1.Receipt
+	7,  // 5: millrace.wire.v1.Reply.finding:type_name -> millrace.wire.v1.Finding
+	9,  // 6: millrace.wire.v1.Reply.timing:type_name -> millrace.wire.v1.Timing
+	34, // 7: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
+	28, // 8: millrace.wire.v1.PassedLeases.leases:type_name -> millrace.wire.v1.PassedLeases.Lease
+	35, // 9: millrace.wire.v1.Gather.request:type_name -> millrace.v1.Request
 	2,  // 10: millrace.wire.v1.Probe.purpose:type_name -> millrace.wire.v1.Probe.Purpose
-	15, // 11: millrace.wire.v1.LogStream.entries:type_name -> millrace.wire.v1.Entry
-	3,  // 12: millrace.wire.v1.MoveProgress.stage:type_name -> millrace.wire.v1.MoveProgress.Stage
-	32, // 13: millrace.wire.v1.Gossip.changes:type_name -> millrace.record.v1.Change
-	4,  // 14: millrace.wire.v1.Greeting.kind:type_name -> millrace.wire.v1.Greeting.Kind
-	33, // 15: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
-	18, // 16: millrace.wire.v1.Greeting.gossip:type_name -> millrace.wire.v1.Gossip
-	21, // 17: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
-	25, // 18: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
-	34, // 19: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity
-	35, // 20: millrace.wire.v1.Report.queues:type_name -> millrace.v1.JobQueue
-	24, // 21: millrace.wire.v1.Report.speed:type_name -> millrace.wire.v1.Speed
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	3,  // 11: millrace.wire.v1.Arbitration.purpose:type_name -> millrace.wire.v1.Arbitration.Purpose
+	29, // 12: millrace.wire.v1.Arbitration.note:type_name -> millrace.wire.v1.Arbitration.Note
+	30, // 13: millrace.wire.v1.Arbitration.answer:type_name -> millrace.wire.v1.Arbitration.Testimony
+	17, // 14: millrace.wire.v1.LogStream.entries:type_name -> millrace.wire.v1.Entry
+	4,  // 15: millrace.wire.v1.MoveProgress.stage:type_name -> millrace.wire.v1.MoveProgress.Stage
+	36, // 16: millrace.wire.v1.Gossip.changes:type_name -> millrace.record.v1.Change
+	5,  // 17: millrace.wire.v1.Greeting.kind:type_name -> millrace.wire.v1.Greeting.Kind
+	37, // 18: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
+	20, // 19: millrace.wire.v1.Greeting.gossip:type_name -> millrace.wire.v1.Gossip
+	23, // 20: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
+	27, // 21: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
+	38, // 22: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity
+	39, // 23: millrace.wire.v1.Report.queues:type_name -> millrace.v1.JobQueue
+	26, // 24: millrace.wire.v1.Report.speed:type_name -> millrace.wire.v1.Speed
+	29, // 25: millrace.wire.v1.Arbitration.Testimony.note:type_name -> millrace.wire.v1.Arbitration.Note
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_millrace_wire_v1_wire_proto_init() }
@@ -2886,8 +3212,8 @@ func file_millrace_wire_v1_wire_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_wire_v1_wire_proto_rawDesc), len(file_millrace_wire_v1_wire_proto_rawDesc)),
-			NumEnums:      5,
-			NumMessages:   22,
+			NumEnums:      6,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -41,6 +41,8 @@ type plan struct {
 	// zones has the nodes' zones by their addresses, if they have any.
 	zones      map[string]string
 	fenceAfter time.Duration
+	// arbiters has every node offer itself as an arbiter.
+	arbiters bool
 	// weighEvery is the length of a round in which the machines' speeds are measured, or zero.
 	weighEvery time.Duration
 
@@ -91,10 +93,14 @@ func writeSetInterval(seed uint64) time.Duration {
 	return []time.Duration{400, 100, 10, 100}[seed%4] * time.Millisecond
 }
 
+// everyNodeArbitrates is set by the flag -arbiters.
+var everyNodeArbitrates bool
+
 // plainPlan is for scripts, which bring their own faults.
 func plainPlan(seed uint64, size int) plan {
 	return plan{
 		seed: seed, size: size, joinList: min(size, 3), cores: 1, timePerWork: 10 * time.Nanosecond, fenceAfter: time.Minute, archive: vfs.NewMem(),
+		arbiters: everyNodeArbitrates,
 		sizes: engine.Sizes{
 			BlockCache: 1 << 20, InstanceCache: 64 << 10, CheckpointBytes: 64 << 10, CheckpointEvery: 5 * time.Second,
 			LogSegment: 16 << 10, LogSpare: 64 << 10, DirectPeers: engine.DefaultSizes.DirectPeers, WriteSetEvery: writeSetInterval(seed),

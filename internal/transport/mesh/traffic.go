@@ -5,7 +5,7 @@ import "sync/atomic"
 // kindNames are for the metrics.
 var kindNames = [kinds]string{
 	Raft: "raft", Probe: "probe", Chunk: "chunk", LogStream: "log_stream", MoveProgress: "move_progress", WriteSet: "write_set",
-	Comparison: "comparison", ReadAhead: "read_ahead", Leases: "leases", Call: "call", Reply: "reply", Gossip: "gossip", Demand: "demand",
+	Comparison: "comparison", ReadAhead: "read_ahead", Leases: "leases", Arbitration: "arbitration", Call: "call", Reply: "reply", Gossip: "gossip", Demand: "demand",
 	Supply: "supply", Report: "report", relayedHeader: "ping", undeliverable: "undeliverable", piece: "piece", pieceReceived: "piece_received",
 }
 

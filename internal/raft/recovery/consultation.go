@@ -1,0 +1,118 @@
+package recovery
+
+// This is a replica's part in recovering with one peer and the arbiter; see arbiter.go.
+//
+//  1. The first answers of the two show the latest incarnation under which the replica has run. It claims the next.
+//  2. The peer testifies again, once it has stored that.
+//  3. Then the arbiter does. Its answer counts unless it shows that the peer has recovered meanwhile, and so may have forgotten the claim.
+
+type consultation struct {
+	// claim is the incarnation that voids the replica's earlier promises, or zero. No testimony from before it counts.
+	claim Incarnation
+	// excused is the peer in whose place the arbiter has testified, or zero.
+	excused uint64
+}
+
+// A Question is a replica's to its arbiter.
+type Question struct {
+	Nonce        uint64
+	Incarnations Incarnations
+	// Beside is the peer that has testified.
+	Beside uint64
+}
+
+// Incarnations returns the latest that the replica knows.
+func (m *Machine) Incarnations() (all Incarnations) {
+	all[m.rank(m.self)] = m.durable.Own
+	for i, p := range m.allPeers() {
+		all[m.rank(p.id)] = m.durable.Peers[i]
+	}
+	return all
+}
+
+// HearOf notes the incarnations of its peers that the arbiter knows. It reports whether the replica's own is outdated.
+// If it is running, the caller must then call OnLogLoss.
+func (m *Machine) HearOf(all Incarnations) (superseded bool) {
+	for _, p := range m.allPeers() {
+		m.Admits(p.id, all[m.rank(p.id)])
+	}
+	return m.Superseded(Report{Yours: all[m.rank(m.self)]})
+}
+
+func (m *Machine) rank(id uint64) (rank int) {
+	for _, other := range [...]uint64{m.self, m.peers[0].id, m.peers[1].id} {
+		if other < id {
+			rank++
+		}
+	}
+	return rank
+}
+
+// Testify answers an arbiter that has started. The caller must sync its log first, as for a probe.
+func (m *Machine) Testify(log Log) Testimony {
+	note := Note{Term: log.Term, Committed: log.Committed, Incarnations: m.Incarnations()}
+	return Testimony{Note: note, Floor: later(log.Last, later(m.Floor(), m.formerFloor)), Witness: m.isWitness()}
+}
+
+// Question returns what to ask the arbiter now, if anything. Like a probe, it may be sent only once Durable is stored.
+func (m *Machine) Question(hasLeader bool) (q Question, ask bool) {
+	testified := m.peersWhere(func(p peer) bool { return p.testified })
+	// The arbiter's floor may end in entries that are never committed, so a replica goes on asking as it does its peers.
+	waits := !m.MayRun() || m.phase == CatchingUp && !hasLeader && m.consultation.excused != 0
+	if !waits || m.proven || len(testified) != 1 {
+		return Question{}, false
+	}
+	return Question{Nonce: m.nonce, Incarnations: m.Incarnations(), Beside: testified[0]}, true
+}
+
+// OnTestimony takes the arbiter's answer. log is the replica's own.
+func (m *Machine) OnTestimony(q Question, t Testimony, log Log) {
+	if m.HearOf(t.Note.Incarnations) {
+		m.OnLogLoss(m.nonce)
+	}
+	current, asks := m.Question(false)
+	if !asks || q != current || !t.Witness && (!t.Intact || m.durable.Disk == Lost) {
+		return
+	}
+	absent := m.third(q.Beside)
+	if m.MayRun() {
+		if t.Floor.Before(absent.testimony) {
+			absent.testimony = t.Floor
+		}
+		m.Advance(log)
+		return
+	}
+	latest := max(m.durable.Own, t.Note.Incarnations[m.rank(m.self)], m.peers[0].knows, m.peers[1].knows)
+	if m.consultation.claim == 0 || latest != m.consultation.claim {
+		m.claim(latest.next(m.mark))
+		return
+	}
+	m.highestTerm = max(m.highestTerm, t.Note.Term)
+	m.committed = later(m.committed, t.Note.Committed)
+	absent.testimony = t.Floor
+	absent.excused = true
+	m.consultation.excused = absent.id
+	m.Advance(log)
+	if !m.MayRun() {
+		absent.testimony = Position{}
+		absent.excused = false
+		m.consultation.excused = 0
+	}
+}
+
+func (m *Machine) claim(next Incarnation) {
+	m.durable.Own = next
+	m.consultation.claim = next
+	for i := range m.allPeers() {
+		m.peers[i].testified = false
+		m.peers[i].testimony = Position{}
+		m.peers[i].disk = Blank
+	}
+	m.enter(Polling)
+}
+
+// awaitsExcusedPeer reports whether the arbiter knows of entries that only the absent peer can have.
+func (m *Machine) awaitsExcusedPeer() bool {
+	id := m.consultation.excused
+	return id != 0 && !m.peer(id).answered && m.third(id).last.Before(m.Floor())
+}

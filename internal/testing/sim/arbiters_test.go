@@ -1,0 +1,149 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/tools/verify/record"
+)
+
+func init() {
+	flag.BoolVar(&everyNodeArbitrates, "arbiters", false, "start every node with --arbiter")
+}
+
+// arbitratedPlan has four nodes. So each is a replica or the arbiter of every group, and a script meets its faults in several roles at once.
+func arbitratedPlan(seed uint64) plan {
+	p := reliablePlan(seed, 4)
+	p.arbiters = true
+	p.fenceAfter = 0
+	return p
+}
+
+// mustServe demands that some nodes become ready, and that every shard then takes starts and has kept the earlier ones.
+func (w *world) mustServe(earlier []*record.Call, nodes ...*node) (starts []*record.Call) {
+	for _, n := range nodes {
+		if !w.eventually(10*time.Second, n.ready) {
+			health, _ := n.health()
+			w.must(false, "%s waits: %s", n, health.Trouble)
+		}
+	}
+	w.mustKeep(earlier)
+	return append(earlier, w.startWaiters()...)
+}
+
+// A pairOfFaults returns the node that stays down, if there is one, and what brings that back.
+type pairOfFaults func(w *world, a, b, c, d *node) (down *node, restart func())
+
+var pairsOfFaults = map[string]pairOfFaults{
+	"crash-alone": func(w *world, _, b, _, _ *node) (*node, func()) {
+		w.stop(record.Reboot, b)()
+		return nil, func() {}
+	},
+	"eviction-beside-dead": func(w *world, _, b, c, _ *node) (*node, func()) {
+		restartC := w.stop(record.Kill, c)
+		w.sleep(3 * time.Second)
+		w.stopAsPlanned(record.Reboot, b)()
+		return c, restartC
+	},
+	"roll-beside-dead": func(w *world, a, b, c, d *node) (*node, func()) {
+		restartC := w.stop(record.Kill, c)
+		for _, n := range []*node{b, a, d} {
+			w.sleep(3 * time.Second)
+			w.stopAsPlanned(record.Reboot, n)()
+			w.mustServe(nil, n)
+		}
+		return c, restartC
+	},
+	"crash-beside-dead": func(w *world, _, b, c, _ *node) (*node, func()) {
+		restartC := w.stop(record.Kill, c)
+		w.sleep(3 * time.Second)
+		w.stop(record.Reboot, b)()
+		return c, restartC
+	},
+	"eviction-then-death": func(w *world, _, b, c, _ *node) (*node, func()) {
+		restartB := w.stopAsPlanned(record.Reboot, b)
+		w.sleep(3 * time.Second)
+		restartC := w.stop(record.Kill, c)
+		restartB()
+		return c, restartC
+	},
+	"two-evicted-and-one-pending": func(w *world, _, b, c, _ *node) (*node, func()) {
+		restartB := w.stopAsPlanned(record.Reboot, b)
+		w.sleep(3 * time.Second)
+		restartC := w.stopAsPlanned(record.Reboot, c)
+		restartB()
+		return c, restartC
+	},
+	"blackout-and-one-stays-down": func(w *world, a, b, c, d *node) (*node, func()) {
+		restartC := w.stop(record.Reboot, c)
+		w.stopAll(record.Reboot, a, b, d)()
+		return c, restartC
+	},
+	"blackout-by-turns-and-the-last-stays-down": func(w *world, a, b, c, d *node) (*node, func()) {
+		restartA := w.stop(record.Reboot, a)
+		w.startWaiters()
+		restartRest := w.stopAll(record.Reboot, b, d)
+		restartC := w.stop(record.Reboot, c)
+		restartA()
+		restartRest()
+		return c, restartC
+	},
+	"disk-lost-beside-reboot": func(w *world, _, b, c, _ *node) (*node, func()) {
+		restartB := w.stop(record.Reboot, b)
+		w.comeBack(record.Reboot, c, nil)
+		restartB()
+		return nil, func() {}
+	},
+}
+
+func TestAnArbiterLetsShardsOutlastAPairOfFaults(t *testing.T) {
+	t.Parallel()
+	for name, strike := range pairsOfFaults {
+		eachSeed(t, name, func(t *testing.T, seed uint64) {
+			runScript(t, arbitratedPlan(seed), func(w *world) {
+				starts := w.startWaiters()
+				nth := func(i uint64) *node { return w.nodes[(seed+i)%4] }
+				down, restart := strike(w, nth(0), nth(1), nth(2), nth(3))
+				starts = w.mustServe(starts, w.others(down)...)
+				restart()
+				w.mustServe(starts, w.nodes...)
+			})
+		})
+	}
+}
+
+// A and B acknowledge writes while C is away. Then A dies, and B forgets them.
+func TestAnArbiterVouchesForNoOlderOrEmptyDisk(t *testing.T) {
+	t.Parallel()
+	for _, s := range []lostWrites{
+		{stop: record.Kill, disk: record.Rollback}, {stop: record.Kill, disk: record.Wipe},
+		{stop: record.Reboot, disk: record.Rollback}, {stop: record.Reboot, disk: record.Wipe},
+	} {
+		for _, arbitersFault := range []record.Kind{"", record.Reboot, record.Wipe} {
+			eachSeed(t, fmt.Sprint(s, "-arbiter-", arbitersFault), func(t *testing.T, seed uint64) {
+				runScript(t, arbitratedPlan(seed), func(w *world) {
+					starts, restartA := s.inject(w)
+					if arbitersFault == record.Reboot {
+						w.stop(record.Reboot, w.nodes[3])()
+					} else if arbitersFault == record.Wipe {
+						w.comeBack(record.Reboot, w.nodes[3], nil)
+					}
+					w.sleep(10 * time.Second)
+					forgotten := slices.DeleteFunc(slices.Clone(starts), func(c *record.Call) bool { return slices.Contains(w.shardOf(c.Key).nodes, w.nodes[3]) })
+					w.must(len(forgotten) > 0, "no start is in the shard of A, B and C")
+					all(w, starts, func(c *record.Call) {
+						journal, _ := w.readJournal(w.nodes[2], c.Key, 1)
+						isKept := journal.OK() && !slices.Contains(forgotten, c)
+						w.must(isKept || !journal.Conclusive(), "instance %d was acknowledged, and a read got %s", c.Key, journal.Exchange)
+					})
+					restartA()
+					w.awaitReady()
+					w.mustKeep(starts)
+				})
+			})
+		}
+	}
+}
