@@ -115,6 +115,15 @@ func TestAnArbiterLetsShardsOutlastAPairOfFaults(t *testing.T) {
 	}
 }
 
+// mustNotDeny demands that a read of an acknowledged start finds it or gets no answer, and the latter if no node that runs has it.
+func (w *world) mustNotDeny(starts, forgotten []*record.Call) {
+	all(w, starts, func(c *record.Call) {
+		journal, _ := w.readJournal(w.nodes[2], c.Key, 1)
+		isKept := journal.OK() && !slices.Contains(forgotten, c)
+		w.must(isKept || !journal.Conclusive(), "instance %d was acknowledged, and a read got %s", c.Key, journal.Exchange)
+	})
+}
+
 // A and B acknowledge writes while C is away. Then A dies, and B forgets them.
 func TestAnArbiterVouchesForNoOlderOrEmptyDisk(t *testing.T) {
 	t.Parallel()
@@ -134,12 +143,14 @@ func TestAnArbiterVouchesForNoOlderOrEmptyDisk(t *testing.T) {
 					w.sleep(10 * time.Second)
 					forgotten := slices.DeleteFunc(slices.Clone(starts), func(c *record.Call) bool { return slices.Contains(w.shardOf(c.Key).nodes, w.nodes[3]) })
 					w.must(len(forgotten) > 0, "no start is in the shard of A, B and C")
-					all(w, starts, func(c *record.Call) {
-						journal, _ := w.readJournal(w.nodes[2], c.Key, 1)
-						isKept := journal.OK() && !slices.Contains(forgotten, c)
-						w.must(isKept || !journal.Conclusive(), "instance %d was acknowledged, and a read got %s", c.Key, journal.Exchange)
-					})
+					w.mustNotDeny(starts, forgotten)
 					restartA()
+					if arbitersFault == record.Wipe {
+						// The shards that have lost two disks wait for an operator.
+						w.sleep(10 * time.Second)
+						w.mustNotDeny(starts, nil)
+						return
+					}
 					w.awaitReady()
 					w.mustKeep(starts)
 				})
