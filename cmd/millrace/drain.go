@@ -106,5 +106,6 @@ func holdsAny(c rest.Cluster, node uint64) bool {
 	for _, move := range c.Moves {
 		shards = append(append(shards, move.From), move.To...)
 	}
-	return slices.Contains(c.CatalogReplicas, node) || slices.ContainsFunc(shards, func(s rest.Shard) bool { return slices.Contains(s.Replicas, node) })
+	shards = append(shards, rest.Shard{Replicas: c.CatalogReplicas, Arbiter: c.CatalogArbiter})
+	return slices.ContainsFunc(shards, func(s rest.Shard) bool { return s.Arbiter == node || slices.Contains(s.Replicas, node) })
 }

@@ -242,14 +242,14 @@ func (s *Surveyor) leaders(m *catalog.Map) map[uint64]uint64 {
 
 func (s *Surveyor) describeCluster(m *catalog.Map) *api.Cluster {
 	cluster := &api.Cluster{Id: m.ClusterName(), Self: s.Self, ClusterVersion: m.ClusterVersion, CatalogReplicas: m.Catalog.Replicas, CatalogGroup: m.Catalog.Id, Settled: s.judged == m && s.atRest}
+	cluster.CatalogArbiter = m.Catalog.Arbiter
 	cluster.Settings = m.Settings()
 	cluster.MaxReportAge = reportLife(m).Milliseconds()
 	if from := m.Restored(); from.GetCluster() != 0 {
 		cluster.RestoredFrom = &api.RestoredFrom{Cluster: fmt.Sprintf("%016x", from.Cluster), Began: from.Began, Until: from.Until}
 	}
-	holders := catalog.NodesOf(m.Groups()...)
 	for _, member := range m.Members {
-		if _, holds := slices.BinarySearch(holders, member.Id); member.Gone && member.Draining && !holds {
+		if member.Gone && member.Draining && !m.Needs(member.Id) {
 			continue // It has left.
 		}
 		report := s.reports[member.Id]
@@ -294,7 +294,7 @@ func describeShards(cluster *api.Cluster, m *catalog.Map, leaders map[uint64]uin
 	describe := func(groups ...*record.Placement) (shards []*api.Shard) {
 		for _, p := range groups {
 			first, last := catalog.Slots(p).Keys()
-			shards = append(shards, &api.Shard{Id: p.Id, Leader: leaders[p.Id], Replicas: p.Replicas, FirstKey: first, LastKey: last})
+			shards = append(shards, &api.Shard{Id: p.Id, Leader: leaders[p.Id], Replicas: p.Replicas, Arbiter: p.Arbiter, FirstKey: first, LastKey: last})
 		}
 		return shards
 	}

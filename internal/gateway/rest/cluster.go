@@ -26,6 +26,7 @@ type Cluster struct {
 	Shards          []Shard  `json:"shards"`
 	CatalogReplicas []uint64 `json:"catalogReplicas" doc:"The nodes that hold membership and deployments."`
 	CatalogGroup    uint64   `json:"catalogGroup" doc:"The id of the Raft group of the catalog. Routes that take a shard id accept it."`
+	CatalogArbiter  uint64   `json:"catalogArbiter,omitempty" doc:"Its arbiter, if it has one."`
 	Moves           []Move   `json:"moves"`
 	Settled         bool     `json:"settled" doc:"No move is under way, and none is needed."`
 	ClusterVersion  uint32   `json:"clusterVersion,omitempty" doc:"The newest cluster version that all nodes know. The shards switch to it."`
@@ -138,14 +139,15 @@ type Shard struct {
 	FirstKey Key      `json:"firstKey"`
 	LastKey  Key      `json:"lastKey" doc:"Inclusive."`
 
-	TimerLateness int64 `json:"timerLateness" doc:"Milliseconds that its timers are behind. Zero while it has no leader."`
-	LeaderUnknown bool  `json:"leaderUnknown,omitempty" doc:"The leader is null, but may be a live node that has not reported in time."`
+	TimerLateness int64  `json:"timerLateness" doc:"Milliseconds that its timers are behind. Zero while it has no leader."`
+	Arbiter       uint64 `json:"arbiter,omitempty" doc:"A fourth node. A shard that has one needs any three of its four nodes."`
+	LeaderUnknown bool   `json:"leaderUnknown,omitempty" doc:"The leader is null, but may be a live node that has not reported in time."`
 }
 
 func clusterOf(resp *api.Response) Cluster {
 	c := resp.GetCluster()
 	return Cluster{
-		ID: c.GetId(), Self: c.GetSelf(), CatalogReplicas: ids(c.GetCatalogReplicas()), Shards: list(c.GetShards(), shardOf),
+		ID: c.GetId(), Self: c.GetSelf(), CatalogReplicas: ids(c.GetCatalogReplicas()), CatalogArbiter: c.GetCatalogArbiter(), Shards: list(c.GetShards(), shardOf),
 		Nodes: list(c.GetNodes(), func(n *api.Node) Node {
 			return Node{n.Id, n.Address, n.GrpcAddress, n.PeerAddress, n.State, n.Detail, n.Machine, n.Zone, n.Draining, n.Gone, n.ClusterVersion, n.Speed, n.Version, n.IgnoredFlags, activityOf(n.Activity)}
 		}),
@@ -157,7 +159,7 @@ func clusterOf(resp *api.Response) Cluster {
 }
 
 func shardOf(s *api.Shard) Shard {
-	shard := Shard{ID: s.Id, Replicas: ids(s.Replicas), FirstKey: Key(s.FirstKey), LastKey: Key(s.LastKey), LeaderUnknown: s.LeaderUnknown}
+	shard := Shard{ID: s.Id, Replicas: ids(s.Replicas), FirstKey: Key(s.FirstKey), LastKey: Key(s.LastKey), LeaderUnknown: s.LeaderUnknown, Arbiter: s.Arbiter}
 	if s.Leader != 0 {
 		shard.Leader = &s.Leader
 		shard.TimerLateness = s.TimerLateness

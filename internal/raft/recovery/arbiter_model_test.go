@@ -386,7 +386,7 @@ func (q *quartet) sendNote(i int) {
 // strike restarts a party, perhaps on another disk. Two copies that nothing exposes are beyond the guarantees.
 func (q *quartet) strike(i int) {
 	p := &q.parties[i]
-	p.copies = append(p.copies, p.partyDisk)
+	p.keepCopy()
 	// A new mark stands for a reboot, and an earlier one for a former machine.
 	p.mark = 1 + q.random.Uint32N(3)
 	anotherIsOlder := slices.ContainsFunc(q.parties[:], func(other party) bool { return other.older }) && !p.older

@@ -11,53 +11,75 @@ import (
 	"github.com/millrace-io/millrace/internal/testing/short"
 )
 
-// walk takes random steps from a healthy group. Links stall for long stretches, so that answers outlive their senders.
+// walk takes random steps from a healthy group. Messages stay on their way until a step chooses their link, so they often outlive their senders.
 func walk(seed uint64, planted mistake) *quartet {
 	q := newQuartet(seed, planted)
-	if !q.heal(noNode) {
-		q.fail("the group is not founded")
-	}
+	q.talk(0, 1, 2, fourth)
 	q.trace = nil
 	r := q.random
-	var stalled [replicas + 1][replicas + 1]bool
-	faultOneIn := 5 + r.IntN(60)
-	campaignOneIn := 15 + r.IntN(100)
-	for step := 0; step < 700 && q.err == nil; step++ {
-		i := r.IntN(replicas + 1)
-		switch {
-		case r.IntN(faultOneIn) == 0:
+	for step := 0; step < 150 && q.err == nil; step++ {
+		order := r.Perm(replicas + 1)
+		i := order[0]
+		switch kind := r.IntN(20); {
+		case kind < 2:
 			// Two bad disks make a group wait, after which a run shows little.
-			if !q.hasBadDisk() || r.IntN(8) == 0 {
+			if !q.hasBadDisk() || r.IntN(20) == 0 {
 				q.strike(i)
 			}
-		case r.IntN(40) == 0:
-			for from := range stalled {
-				for to := range stalled {
-					stalled[from][to] = from == i || to == i || r.IntN(10) == 0
-				}
-			}
-		case r.IntN(100) == 0:
-			q.parties[i].copies = append(q.parties[i].copies, q.parties[i].partyDisk)
-		case r.IntN(campaignOneIn) == 0 && i != fourth:
+		case kind < 6:
+			q.talk(order[:min(3, 2+r.IntN(4))]...)
+		case kind < 9:
+			q.recover(i)
+			q.passSome(i, order[1])
+			q.passSome(order[1], i)
+		case kind < 11:
+			q.parties[i].keepCopy()
+		case kind < 14 && i != fourth:
+			q.catchUpOnTerms(i, order[1])
 			q.campaign(i)
-		case r.IntN(4) == 0 && i != fourth:
-			q.write(i)
-		case i != fourth:
-			q.sendNote(i)
-		}
-		if j := r.IntN(replicas + 1); j == fourth || q.parties[j].machine.Phase() != Verified {
-			q.recover(j)
-		}
-		for at := 0; at < len(q.onWay) && q.err == nil; at++ {
-			switch m := q.onWay[at]; {
-			case stalled[m.from][m.to] && r.IntN(60) == 0:
-				q.onWay = slices.Delete(q.onWay, at, at+1)
-			case !stalled[m.from][m.to] && r.IntN(3) == 0:
-				q.deliver(at)
+			q.seekQuorum(i)
+		default:
+			for j := range replicas {
+				if q.parties[j].leading && r.IntN(4) > 0 {
+					q.write(j)
+				}
+				q.seekQuorum(j)
 			}
+		}
+		if len(q.onWay) > 60 {
+			q.onWay = slices.DeleteFunc(q.onWay, func(message) bool { return r.IntN(3) == 0 })
 		}
 	}
 	return q
+}
+
+// seekQuorum takes a candidate or a leader some of the way to its quorum.
+func (q *quartet) seekQuorum(i int) {
+	if p := &q.parties[i]; !p.standing && !p.leading {
+		return
+	}
+	for _, j := range []int{(i + 1 + q.random.IntN(2)) % replicas, fourth} {
+		q.sendNote(i)
+		q.passSome(i, j)
+		q.passSome(j, i)
+	}
+}
+
+// keepCopy keeps the first, and the last few.
+func (p *party) keepCopy() {
+	p.copies = append(p.copies, p.partyDisk)
+	if len(p.copies) > 4 {
+		p.copies = slices.Delete(p.copies, 1, 2)
+	}
+}
+
+// passSome delivers most of the messages on one link.
+func (q *quartet) passSome(from, to int) {
+	for at := len(q.onWay) - 1; at >= 0; at-- {
+		if m := q.onWay[at]; m.from == from && m.to == to && q.random.IntN(4) > 0 {
+			q.deliver(at)
+		}
+	}
 }
 
 func (q *quartet) hasBadDisk() bool {
@@ -93,7 +115,8 @@ func TestAnyThreePartiesGoOn(t *testing.T) {
 		}
 		dead := int(seed % 4)
 		for i := range q.parties {
-			if q.random.IntN(2) == 0 {
+			// A replica that has its floor from the dead one waits for that until it restarts, as it does without an arbiter.
+			if q.random.IntN(2) == 0 || q.parties[i].machine.Phase() == CatchingUp {
 				q.parties[i].mark += 10
 				q.start(i)
 			}
@@ -105,21 +128,93 @@ func TestAnyThreePartiesGoOn(t *testing.T) {
 	t.Logf("%d runs ended with sound disks", checked)
 }
 
-func TestTheWalkCatchesABrokenRuleOfTheArbiter(t *testing.T) {
-	short.Skip(t)
-	for _, planted := range []mistake{
-		commitsOnTwo, leadsOnOneVote, answersOmitThird, arbiterTakesOutdated, arbiterTrustsDisk, lostTrustsRestarted, incarnationIsKept, arbiterBelievesRestarted,
+// talk delivers the messages between some parties, and has those recover. Other messages stay on their way.
+func (q *quartet) talk(among ...int) {
+	for range 6 {
+		for _, i := range among {
+			q.recover(i)
+		}
+		for at := 0; at < len(q.onWay); at++ {
+			if m := q.onWay[at]; slices.Contains(among, m.from) && slices.Contains(among, m.to) {
+				q.deliver(at)
+				at--
+			}
+		}
+	}
+}
+
+// replaceDisk restarts a party on another disk, under the same mark.
+func (q *quartet) replaceDisk(i int, disk partyDisk) {
+	q.parties[i].partyDisk = disk
+	q.start(i)
+}
+
+// In each script A leads at first, and is dead at the end. It must lose an entry with the mistake, and none without.
+func TestTheModelCatchesABrokenRuleOfTheArbiter(t *testing.T) {
+	const a, b, c, x = 0, 1, 2, fourth
+	forgets := func(q *quartet, i int, act func()) {
+		older := q.parties[i].partyDisk
+		act()
+		q.replaceDisk(i, older)
+	}
+	acknowledgeAndForget := func(q *quartet) {
+		forgets(q, b, func() {
+			q.write(a)
+			q.talk(a, b)
+		})
+		q.talk(b, c, x)
+	}
+	commitWithoutC := func(q *quartet) {
+		q.write(a)
+		q.talk(a, b)
+		q.sendNote(a)
+		q.talk(a, x)
+	}
+	lateNote := func(q *quartet) {
+		acknowledgeAndForget(q)
+		q.sendNote(a)
+		q.talk(a, x)
+	}
+	olderArbiterBesideWipe := func(q *quartet) {
+		forgets(q, x, func() { commitWithoutC(q) })
+		q.replaceDisk(b, partyDisk{})
+	}
+	for planted, script := range map[mistake]func(*quartet){
+		commitsOnTwo:         acknowledgeAndForget,
+		arbiterTakesOutdated: lateNote,
+		incarnationIsKept:    lateNote,
+		arbiterTrustsDisk:    olderArbiterBesideWipe,
+		lostTrustsRestarted:  olderArbiterBesideWipe,
+		leadsOnOneVote: func(q *quartet) {
+			forgets(q, b, func() {
+				q.campaign(a)
+				q.campaign(a)
+				q.talk(a, b)
+			})
+			q.talk(b, c, x)
+		},
+		answersOmitThird: func(q *quartet) {
+			acknowledgeAndForget(q)
+			forgets(q, c, func() { q.talk(a, c) })
+		},
+		arbiterBelievesRestarted: func(q *quartet) {
+			forgets(q, b, func() { commitWithoutC(q) })
+			q.replaceDisk(x, partyDisk{})
+		},
 	} {
 		t.Run(string(planted), func(t *testing.T) {
-			t.Parallel()
-			for seed := range uint64(20_000) {
-				if q := walk(seed, planted); q.err != nil {
-					require.Regexp(t, "acknowledged log|two leaders", q.err)
-					t.Logf("seed %d: %v", seed, q.err)
-					return
-				}
+			play := func(planted mistake) error {
+				q := newQuartet(0, planted)
+				q.talk(a, b, c, x)
+				q.campaign(a)
+				q.talk(a, b, c, x)
+				require.True(t, q.parties[a].leading && q.arbiter.Verified())
+				script(q)
+				q.heal(a)
+				return q.err
 			}
-			require.Fail(t, "no run finds it")
+			require.NoError(t, play(""))
+			require.Regexp(t, "acknowledged log|two leaders", play(planted))
 		})
 	}
 }

@@ -58,8 +58,8 @@ func (m *Machine) Testify(log Log) Testimony {
 func (m *Machine) Question(hasLeader bool) (q Question, ask bool) {
 	testified := m.peersWhere(func(p peer) bool { return p.testified })
 	// The arbiter's floor may end in entries that are never committed, so a replica goes on asking as it does its peers.
-	waits := !m.MayRun() || m.phase == CatchingUp && !hasLeader && m.consultation.excused != 0
-	if !waits || m.proven || len(testified) != 1 {
+	waits := !m.MayRun() || m.phase == CatchingUp && !hasLeader && m.consultation.excused != 0 && len(testified) == 1
+	if !waits || m.proven || len(testified) == 0 {
 		return Question{}, false
 	}
 	return Question{Nonce: m.nonce, Incarnations: m.Incarnations(), Beside: testified[0]}, true

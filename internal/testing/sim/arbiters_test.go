@@ -115,8 +115,8 @@ func TestAnArbiterLetsShardsOutlastAPairOfFaults(t *testing.T) {
 	}
 }
 
-// mustNotDeny demands that a read of an acknowledged start finds it or gets no answer, and the latter if no node that runs has it.
-func (w *world) mustNotDeny(starts, forgotten []*record.Call) {
+// mustFindOrWait demands that a read of an acknowledged start finds it or gets no answer, and the latter if no node that runs has it.
+func (w *world) mustFindOrWait(starts, forgotten []*record.Call) {
 	all(w, starts, func(c *record.Call) {
 		journal, _ := w.readJournal(w.nodes[2], c.Key, 1)
 		isKept := journal.OK() && !slices.Contains(forgotten, c)
@@ -143,12 +143,12 @@ func TestAnArbiterVouchesForNoOlderOrEmptyDisk(t *testing.T) {
 					w.sleep(10 * time.Second)
 					forgotten := slices.DeleteFunc(slices.Clone(starts), func(c *record.Call) bool { return slices.Contains(w.shardOf(c.Key).nodes, w.nodes[3]) })
 					w.must(len(forgotten) > 0, "no start is in the shard of A, B and C")
-					w.mustNotDeny(starts, forgotten)
+					w.mustFindOrWait(starts, forgotten)
 					restartA()
 					if arbitersFault == record.Wipe {
 						// The shards that have lost two disks wait for an operator.
 						w.sleep(10 * time.Second)
-						w.mustNotDeny(starts, nil)
+						w.mustFindOrWait(starts, nil)
 						return
 					}
 					w.awaitReady()

@@ -110,6 +110,7 @@ func (w *world) survey(via *node) record.Exchange {
 		return e
 	}
 	layout := &record.Layout{Catalog: ints(cluster.CatalogReplicas), CatalogGroup: int(cluster.CatalogGroup), Shards: shardsOf(cluster.Shards...)}
+	layout.CatalogArbiter = int(cluster.CatalogArbiter)
 	for _, n := range cluster.Nodes {
 		layout.Nodes = append(layout.Nodes, record.Node{ID: int(n.Id), Address: n.Address, Machine: n.Machine})
 	}
@@ -126,7 +127,7 @@ func (w *world) survey(via *node) record.Exchange {
 func shardsOf(described ...*api.Shard) (shards []record.Shard) {
 	for _, s := range described {
 		shards = append(shards, record.Shard{
-			ID: int(s.Id), Leader: int(s.Leader), Replicas: ints(s.Replicas), FirstKey: record.Key(s.FirstKey), LastKey: record.Key(s.LastKey),
+			ID: int(s.Id), Leader: int(s.Leader), Replicas: ints(s.Replicas), Arbiter: int(s.Arbiter), FirstKey: record.Key(s.FirstKey), LastKey: record.Key(s.LastKey),
 		})
 	}
 	return shards

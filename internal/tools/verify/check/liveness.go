@@ -64,8 +64,11 @@ type stop struct{ from, until record.Time }
 // A group is a set of replicas.
 type group struct {
 	members []string
+	// arbiter is empty unless the group has one. Two members are then a majority only together with it.
+	arbiter string
 	// live holds each member's liveness, which depends on its peers.
-	live map[string]track
+	live         map[string]track
+	arbiterLives track
 	// up marks a live majority, quick one whose links were quick too, and down a majority that was not even running.
 	up, quick, down track
 	// inCharge marks when it may have held a shard or the catalog.
@@ -196,21 +199,28 @@ func (l *liveness) linked(a, b string, i int) bool {
 	return !l.stopped[a][i] && !l.stopped[b][i] && (cut == nil || !cut[i])
 }
 
-// group returns the group of the given replicas, working it out if it is new.
-func (l *liveness) group(layout *record.Layout, replicas []int, faults []*record.Fault) *group {
+// group returns the group of a shard's nodes, working it out if it is new.
+func (l *liveness) group(layout *record.Layout, s record.Shard, faults []*record.Fault) *group {
 	var members []string
-	for _, id := range replicas {
+	for _, id := range s.Replicas {
 		if address := layout.Address(id); address != "" {
 			members = append(members, address)
 		}
 	}
 	slices.Sort(members)
-	if i := slices.IndexFunc(l.groups, func(g *group) bool { return slices.Equal(g.members, members) }); i >= 0 {
+	var arbiter string
+	if len(members) == 3 {
+		arbiter = layout.Address(s.Arbiter)
+	}
+	if i := slices.IndexFunc(l.groups, func(g *group) bool { return slices.Equal(g.members, members) && g.arbiter == arbiter }); i >= 0 {
 		return l.groups[i]
 	}
-	g := &group{members: members, live: map[string]track{}, up: l.newTrack(), quick: l.newTrack(), down: l.newTrack(), inCharge: l.newTrack()}
+	g := &group{members: members, arbiter: arbiter, live: map[string]track{}, up: l.newTrack(), quick: l.newTrack(), down: l.newTrack(), inCharge: l.newTrack()}
 	for _, n := range members {
 		g.live[n] = l.replicaLife(n, members, faults)
+	}
+	if arbiter != "" {
+		g.arbiterLives = l.replicaLife(arbiter, members, faults)
 	}
 	for _, f := range l.stuckFences {
 		if slices.Equal(f.members, members) {
@@ -283,7 +293,8 @@ func (l *liveness) quorate(g *group, i int, limit time.Duration) []string {
 				groupPeers++
 			}
 		}
-		return g.live[n][i] && 2*groupPeers > len(g.members)
+		hasThird := g.arbiter == "" || groupPeers == len(g.members) || g.arbiterLives[i] && l.linkedWithin(limit, n, g.arbiter, i)
+		return g.live[n][i] && 2*groupPeers > len(g.members) && hasThird
 	})
 }
 
@@ -387,15 +398,17 @@ func (l *liveness) keptMajority(leader string, key record.Key, from, until recor
 		return false
 	}
 	g := groups[0]
-	loyal := where(g.members, func(n string) bool {
+	isLoyal := func(n string, live track) bool {
 		for i := l.tickOf(from); i <= l.tickOf(until); i++ {
-			if !g.live[n][i] || !l.fit(n, i) || !l.fit(leader, i) || !l.linkedWithin(0, leader, n, i) {
+			if !live[i] || !l.fit(n, i) || !l.fit(leader, i) || !l.linkedWithin(0, leader, n, i) {
 				return false
 			}
 		}
 		return true
-	})
-	return 2*len(loyal) > len(g.members)
+	}
+	loyal := where(g.members, func(n string) bool { return isLoyal(n, g.live[n]) })
+	hasThird := g.arbiter == "" || len(loyal) == len(g.members) || isLoyal(g.arbiter, g.arbiterLives)
+	return 2*len(loyal) > len(g.members) && hasThird
 }
 
 // shardDown reports whether key's shard cannot have had a majority at any moment

@@ -32,7 +32,7 @@ func (l *liveness) findTenures(r *record.Record) {
 			until = r.Layouts[i+1].At
 		}
 		for _, s := range layout.Groups() {
-			g := l.group(layout, s.Replicas, r.Faults)
+			g := l.group(layout, s, r.Faults)
 			t := byID[s.ID]
 			if t == nil || t.group != g {
 				t = &tenure{first: s.FirstKey, last: s.LastKey, group: g, from: from}

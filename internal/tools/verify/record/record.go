@@ -236,12 +236,13 @@ type Lease struct {
 
 // A Layout is the cluster as one of its nodes described it.
 type Layout struct {
-	At           Time
-	Nodes        []Node
-	Shards       []Shard
-	Catalog      []int  `json:"catalogReplicas"`
-	CatalogGroup int    `json:",omitempty"`
-	Moves        []Move `json:",omitempty"`
+	At             Time
+	Nodes          []Node
+	Shards         []Shard
+	Catalog        []int  `json:"catalogReplicas"`
+	CatalogGroup   int    `json:",omitempty"`
+	CatalogArbiter int    `json:",omitempty"`
+	Moves          []Move `json:",omitempty"`
 	// Settled says that no shard moves, or is about to.
 	Settled bool `json:",omitempty"`
 }
@@ -257,7 +258,7 @@ type Move struct {
 func (l *Layout) Groups() []Shard {
 	all := slices.Clone(l.Shards)
 	if len(l.Catalog) > 0 {
-		all = append(all, Shard{ID: l.CatalogGroup, Replicas: l.Catalog, FirstKey: 1})
+		all = append(all, Shard{ID: l.CatalogGroup, Replicas: l.Catalog, Arbiter: l.CatalogArbiter, FirstKey: 1})
 	}
 	for _, move := range l.Moves {
 		for _, s := range append(slices.Clip(move.To), move.From) {
@@ -293,6 +294,7 @@ type Node struct {
 type Shard struct {
 	ID, Leader        int
 	Replicas          []int
+	Arbiter           int `json:",omitempty"`
 	FirstKey, LastKey Key
 }
 
