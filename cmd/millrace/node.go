@@ -101,7 +101,7 @@ Unless --peer-listen is on loopback, the founders wait until you have run millra
 	f.StringVar(&logFormat, "log-format", "text", "text, or json for one object a line")
 	f.BoolVar(&c.Insecure, "insecure", false, "allow listening on addresses other than loopback without credentials")
 	f.StringSliceVar(&c.AllowedHosts, "allowed-hosts", nil, "answer HTTP only under these host names, besides IP addresses, localhost and the node's own name (default: any name, if the node has credentials or --insecure)")
-	f.BoolVar(&c.Arbiter, "arbiter", false, "let this node be the arbiter of new shards of which it has no replica, so that they outlast a reboot beside a dead node; they then need any three of their four nodes")
+	f.StringVar(&c.Arbiter, "arbiter", "", "'also' or 'only': be the arbiter of other nodes' shards, so that they outlast a reboot beside a dead node; a shard then needs any three of its four nodes")
 	f.BoolVar(&c.TrustDisks, "trust-disks", false, "declare that disks are never restored from older copies, so that a rebooted node need not hear from all the others")
 	f.StringVar(&c.MarkDir, "mark-dir", "/dev/shm/millrace", "the folder for high-water marks; it must outlive the process but not a reboot, and must never be restored with --data")
 	f.BoolVar(&c.TrustStateDir, "trust-state-dir", false, "declare that --state-dir is never restored or left out, so that it can vouch for the data folder and a rebooted node need not hear from all the others")

@@ -8,16 +8,16 @@ import (
 
 // A group's arbiter is chosen with its replicas, and like them changes only by a move. See raft/recovery/arbiter.go.
 
-// arbiters returns the nodes that may be the arbiter of some replicas.
+// arbiters returns the members that may be the arbiter of some replicas.
 //
 // A group needs three of its four nodes. So one that would outlast the loss of any machine or zone gets no arbiter that shares
 // one with a replica.
-func (p *placer) arbiters(replicas replicaSet) []*record.Member {
+func (p *placer) arbiters(members []*record.Member, replicas replicaSet) []*record.Member {
 	if len(replicas) != replicasPerGroup {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(p.nodes), func(node *record.Member) bool {
-		return !node.Arbitrates || slices.Contains(replicas, node) || p.crowds(replicas, node)
+	return slices.DeleteFunc(slices.Clone(members), func(node *record.Member) bool {
+		return node.Arbiter == record.Member_NEVER || !isStaying(node) || slices.Contains(replicas, node) || p.crowds(replicas, node)
 	})
 }
 
@@ -36,28 +36,39 @@ func chooseArbiter(group uint64, among []*record.Member) uint64 {
 	return among[group%uint64(len(among))].Id
 }
 
+// firstHolders returns the founders that get replicas. Somebody must, even if all are only arbiters.
+func firstHolders(founders []*record.Member) []*record.Member {
+	if holders := slices.DeleteFunc(slices.Clone(founders), func(node *record.Member) bool { return !isActive(node) }); len(holders) > 0 {
+		return holders
+	}
+	return founders
+}
+
 // appointFirstArbiters gives one to each group of a cluster's first change.
 func appointFirstArbiters(first *record.Change) {
-	p := newPlacer(first.Members)
+	p := newPlacer(firstHolders(first.Members))
 	for _, group := range append([]*record.Placement{first.Catalog}, first.Shards...) {
 		var replicas replicaSet
 		for _, id := range group.Replicas {
 			replicas = append(replicas, first.Members[id-1])
 		}
-		group.Arbiter = chooseArbiter(group.Id, p.arbiters(replicas))
+		group.Arbiter = chooseArbiter(group.Id, p.arbiters(first.Members, replicas))
 	}
 }
 
 // arbiterFor returns the arbiter for a new group, or zero.
 func (p *planner) arbiterFor(group *record.Placement) uint64 {
-	among := p.placer.arbiters(p.activeOf(group.Replicas))
+	among := p.placer.arbiters(p.Members, p.activeOf(group.Replicas))
 	return chooseArbiter(group.Id, slices.DeleteFunc(among, func(node *record.Member) bool { return p.silent(node.Id) }))
 }
 
 // renewArbiter moves a group to the same replicas if its arbiter is to be one no longer, or if it has none and can have one.
 func (p *planner) renewArbiter(group *record.Placement) {
+	if !p.hasArbiters && group.Arbiter == 0 {
+		return
+	}
 	replicas := p.activeOf(group.Replicas)
-	isOutdated := group.Arbiter != 0 && !slices.Contains(p.placer.arbiters(replicas), p.Member(group.Arbiter))
+	isOutdated := group.Arbiter != 0 && !slices.Contains(p.placer.arbiters(p.Members, replicas), p.Member(group.Arbiter))
 	isLacking := group.Arbiter == 0 && p.arbiterFor(group) != 0
 	if len(replicas) == replicasPerGroup && (isOutdated || isLacking) {
 		p.try(group, &record.Placement{FirstSlot: group.FirstSlot, LastSlot: group.LastSlot, Replicas: group.Replicas})

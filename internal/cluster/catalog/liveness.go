@@ -82,10 +82,10 @@ func (l *liveness) check(nodes []uint64, done func()) {
 }
 
 // recheck asks some of the silent or full nodes again, and calls changed for each that no longer is. It forgets
-// those that are no longer to hold replicas.
+// those that are leaving.
 func (l *liveness) recheck(m *Map, nodes map[uint64]bool, changed func()) {
 	for _, node := range slices.Sorted(maps.Keys(nodes)) {
-		if !isActive(m.Member(node)) {
+		if !isStaying(m.Member(node)) {
 			delete(nodes, node)
 		} else if !l.rechecking[node] {
 			l.rechecking[node] = true
@@ -105,6 +105,11 @@ func (l *liveness) toAsk(m *Map, change *record.Change) []uint64 {
 	var groups []*record.Placement
 	for _, move := range change.Moves {
 		groups = append(groups, move.To...)
+		for _, successor := range move.To {
+			if successor.Arbiter != 0 {
+				groups = append(groups, &record.Placement{Replicas: []uint64{successor.Arbiter}})
+			}
+		}
 	}
 	if active := m.active(); slices.ContainsFunc(active, isNew) {
 		groups = append(groups, &record.Placement{Replicas: replicaSet(active).ids()})

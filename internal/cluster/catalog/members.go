@@ -9,7 +9,12 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
-func isActive(member *record.Member) bool { return !member.Gone && !member.Draining }
+// isActive reports whether a member is to hold replicas.
+func isActive(member *record.Member) bool {
+	return isStaying(member) && member.Arbiter != record.Member_ONLY
+}
+
+func isStaying(member *record.Member) bool { return !member.Gone && !member.Draining }
 
 // isNew reports whether a member has joined and has not been assigned to a cell yet.
 func isNew(member *record.Member) bool { return member.Cell == 0 }

@@ -30,6 +30,8 @@ const (
 // A planner computes the next moves from one version of the catalog. See Map.Plan.
 type planner struct {
 	*Map
+	// hasArbiters says that some member offers to be one.
+	hasArbiters bool
 	Conditions
 	placer *placer
 	// replicaSets has, for each node, the nodes on which the shards that it leads belong.
@@ -175,6 +177,7 @@ func (m *Map) newPlanner(active []*record.Member, conditions Conditions) *planne
 		Map: m, placer: newPlacer(active), leads: map[uint64][]*record.Placement{}, slots: map[uint64]float64{}, busy: map[uint64]int{},
 		weight: map[uint64]int{}, fair: map[uint64]float64{}, mean: map[uint64]float64{}, Conditions: conditions, lastID: m.LastGroup,
 	}
+	p.hasArbiters = slices.ContainsFunc(m.Members, func(node *record.Member) bool { return node.Arbiter != record.Member_NEVER })
 	for _, shard := range m.Shards {
 		p.count(shard)
 	}

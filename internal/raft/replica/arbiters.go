@@ -60,6 +60,9 @@ func (h *Host) arrangeArbiters() {
 func (h *Host) openArbiter(group ArbitratedGroup) *arbiter {
 	a := &arbiter{ArbitratedGroup: group, host: h, log: h.Log.Group(group.ID | arbitersLog), nonce: h.Rand.Uint64()}
 	stored := recovery.Decode(a.log.Recovery())
+	if stored.Disk == recovery.Blank {
+		return a // The log may still show a note that is about to be dropped.
+	}
 	index, _ := a.log.LastIndex()
 	term, _ := a.log.Term(index)
 	a.staged = recovery.Note{

@@ -24,6 +24,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Whether the node may be the arbiter of groups of which it has no replica. One that is only that holds no replicas.
+type Member_Arbiter int32
+
+const (
+	Member_NEVER Member_Arbiter = 0
+	Member_ALSO  Member_Arbiter = 1
+	Member_ONLY  Member_Arbiter = 2
+)
+
+// Enum value maps for Member_Arbiter.
+var (
+	Member_Arbiter_name = map[int32]string{
+		0: "NEVER",
+		1: "ALSO",
+		2: "ONLY",
+	}
+	Member_Arbiter_value = map[string]int32{
+		"NEVER": 0,
+		"ALSO":  1,
+		"ONLY":  2,
+	}
+)
+
+func (x Member_Arbiter) Enum() *Member_Arbiter {
+	p := new(Member_Arbiter)
+	*p = x
+	return p
+}
+
+func (x Member_Arbiter) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Member_Arbiter) Descriptor() protoreflect.EnumDescriptor {
+	return file_millrace_record_v1_catalog_proto_enumTypes[0].Descriptor()
+}
+
+func (Member_Arbiter) Type() protoreflect.EnumType {
+	return &file_millrace_record_v1_catalog_proto_enumTypes[0]
+}
+
+func (x Member_Arbiter) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Member_Arbiter.Descriptor instead.
+func (Member_Arbiter) EnumDescriptor() ([]byte, []int) {
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{4, 0}
+}
+
 // Change is one step of the catalog's history. A catalog's version is the number
 // of changes that it has seen, and the first founds the cluster.
 type Change struct {
@@ -598,9 +648,8 @@ type Member struct {
 	FirstDisk uint64 `protobuf:"fixed64,95,opt,name=first_disk,json=firstDisk,proto3" json:"first_disk,omitempty"`
 	// The values of the flags that should be the same on every node, such as "--retention=168h0m0s". One of the
 	// cluster's settings is left out if the node was not given it.
-	SharedFlags []string `protobuf:"bytes,170,rep,name=shared_flags,json=sharedFlags,proto3" json:"shared_flags,omitempty"`
-	// The node may be the arbiter of groups of which it has no replica.
-	Arbitrates bool `protobuf:"varint,410,opt,name=arbitrates,proto3" json:"arbitrates,omitempty"`
+	SharedFlags []string       `protobuf:"bytes,170,rep,name=shared_flags,json=sharedFlags,proto3" json:"shared_flags,omitempty"`
+	Arbiter     Member_Arbiter `protobuf:"varint,410,opt,name=arbiter,proto3,enum=millrace.record.v1.Member_Arbiter" json:"arbiter,omitempty"`
 	// The remaining fields are set by the catalog, not by the node. Nodes of one cell replicate
 	// each other's shards.
 	Cell uint32 `protobuf:"varint,8,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -721,11 +770,11 @@ func (x *Member) GetSharedFlags() []string {
 	return nil
 }
 
-func (x *Member) GetArbitrates() bool {
+func (x *Member) GetArbiter() Member_Arbiter {
 	if x != nil {
-		return x.Arbitrates
+		return x.Arbiter
 	}
-	return false
+	return Member_NEVER
 }
 
 func (x *Member) GetCell() uint32 {
@@ -2028,7 +2077,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\acluster\x18\x05 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05began\x18\x06 \x01(\x03R\x05began\x12\x14\n" +
 	"\x05until\x18\a \x01(\x03R\x05until\x12\x1b\n" +
-	"\tasked_for\x18\b \x01(\x03R\baskedFor\"\xc8\x03\n" +
+	"\tasked_for\x18\b \x01(\x03R\baskedFor\"\x90\x04\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12!\n" +
@@ -2041,15 +2090,17 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\blone_run\x18Z \x01(\x06R\aloneRun\x12\x1d\n" +
 	"\n" +
 	"first_disk\x18_ \x01(\x06R\tfirstDisk\x12\"\n" +
-	"\fshared_flags\x18\xaa\x01 \x03(\tR\vsharedFlags\x12\x1f\n" +
-	"\n" +
-	"arbitrates\x18\x9a\x03 \x01(\bR\n" +
-	"arbitrates\x12\x12\n" +
+	"\fshared_flags\x18\xaa\x01 \x03(\tR\vsharedFlags\x12=\n" +
+	"\aarbiter\x18\x9a\x03 \x01(\x0e2\".millrace.record.v1.Member.ArbiterR\aarbiter\x12\x12\n" +
 	"\x04cell\x18\b \x01(\rR\x04cell\x12\x15\n" +
 	"\x05speed\x18\x90\x03 \x01(\rR\x05speed\x12\x1a\n" +
 	"\bdraining\x18\t \x01(\bR\bdraining\x12\x12\n" +
 	"\x04gone\x18\n" +
-	" \x01(\bR\x04gone\"\x8d\x01\n" +
+	" \x01(\bR\x04gone\"(\n" +
+	"\aArbiter\x12\t\n" +
+	"\x05NEVER\x10\x00\x12\b\n" +
+	"\x04ALSO\x10\x01\x12\b\n" +
+	"\x04ONLY\x10\x02\"\x8d\x01\n" +
 	"\tPlacement\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -2181,88 +2232,91 @@ func file_millrace_record_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_millrace_record_v1_catalog_proto_rawDescData
 }
 
+var file_millrace_record_v1_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_millrace_record_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_millrace_record_v1_catalog_proto_goTypes = []any{
-	(*Change)(nil),             // 0: millrace.record.v1.Change
-	(*Survivor)(nil),           // 1: millrace.record.v1.Survivor
-	(*Catcher)(nil),            // 2: millrace.record.v1.Catcher
-	(*Restoration)(nil),        // 3: millrace.record.v1.Restoration
-	(*Member)(nil),             // 4: millrace.record.v1.Member
-	(*Placement)(nil),          // 5: millrace.record.v1.Placement
-	(*Move)(nil),               // 6: millrace.record.v1.Move
-	(*Source)(nil),             // 7: millrace.record.v1.Source
-	(*Deployed)(nil),           // 8: millrace.record.v1.Deployed
-	(*Identities)(nil),         // 9: millrace.record.v1.Identities
-	(*Destination)(nil),        // 10: millrace.record.v1.Destination
-	(*Requirement)(nil),        // 11: millrace.record.v1.Requirement
-	(*Identity)(nil),           // 12: millrace.record.v1.Identity
-	(*CatalogCommand)(nil),     // 13: millrace.record.v1.CatalogCommand
-	(*Arrangement)(nil),        // 14: millrace.record.v1.Arrangement
-	(*TermStart)(nil),          // 15: millrace.record.v1.TermStart
-	(*MoveOutcome)(nil),        // 16: millrace.record.v1.MoveOutcome
-	(*DeployAnswer)(nil),       // 17: millrace.record.v1.DeployAnswer
-	(*Answered)(nil),           // 18: millrace.record.v1.Answered
-	(*api.IndexVariable)(nil),  // 19: millrace.v1.IndexVariable
-	(*Loss)(nil),               // 20: millrace.record.v1.Loss
-	(*api.Tenant)(nil),         // 21: millrace.v1.Tenant
-	(*api.Settings)(nil),       // 22: millrace.v1.Settings
-	(*api.Requirements)(nil),   // 23: millrace.v1.Requirements
-	(*api.Decision)(nil),       // 24: millrace.v1.Decision
-	(*api.Form)(nil),           // 25: millrace.v1.Form
-	(*api.Definition)(nil),     // 26: millrace.v1.Definition
-	(*api.SuspendProcess)(nil), // 27: millrace.v1.SuspendProcess
-	(*api.Drain)(nil),          // 28: millrace.v1.Drain
-	(*api.SaveTenant)(nil),     // 29: millrace.v1.SaveTenant
-	(*SignOut)(nil),            // 30: millrace.record.v1.SignOut
-	(*api.Deployment)(nil),     // 31: millrace.v1.Deployment
+	(Member_Arbiter)(0),        // 0: millrace.record.v1.Member.Arbiter
+	(*Change)(nil),             // 1: millrace.record.v1.Change
+	(*Survivor)(nil),           // 2: millrace.record.v1.Survivor
+	(*Catcher)(nil),            // 3: millrace.record.v1.Catcher
+	(*Restoration)(nil),        // 4: millrace.record.v1.Restoration
+	(*Member)(nil),             // 5: millrace.record.v1.Member
+	(*Placement)(nil),          // 6: millrace.record.v1.Placement
+	(*Move)(nil),               // 7: millrace.record.v1.Move
+	(*Source)(nil),             // 8: millrace.record.v1.Source
+	(*Deployed)(nil),           // 9: millrace.record.v1.Deployed
+	(*Identities)(nil),         // 10: millrace.record.v1.Identities
+	(*Destination)(nil),        // 11: millrace.record.v1.Destination
+	(*Requirement)(nil),        // 12: millrace.record.v1.Requirement
+	(*Identity)(nil),           // 13: millrace.record.v1.Identity
+	(*CatalogCommand)(nil),     // 14: millrace.record.v1.CatalogCommand
+	(*Arrangement)(nil),        // 15: millrace.record.v1.Arrangement
+	(*TermStart)(nil),          // 16: millrace.record.v1.TermStart
+	(*MoveOutcome)(nil),        // 17: millrace.record.v1.MoveOutcome
+	(*DeployAnswer)(nil),       // 18: millrace.record.v1.DeployAnswer
+	(*Answered)(nil),           // 19: millrace.record.v1.Answered
+	(*api.IndexVariable)(nil),  // 20: millrace.v1.IndexVariable
+	(*Loss)(nil),               // 21: millrace.record.v1.Loss
+	(*api.Tenant)(nil),         // 22: millrace.v1.Tenant
+	(*api.Settings)(nil),       // 23: millrace.v1.Settings
+	(*api.Requirements)(nil),   // 24: millrace.v1.Requirements
+	(*api.Decision)(nil),       // 25: millrace.v1.Decision
+	(*api.Form)(nil),           // 26: millrace.v1.Form
+	(*api.Definition)(nil),     // 27: millrace.v1.Definition
+	(*api.SuspendProcess)(nil), // 28: millrace.v1.SuspendProcess
+	(*api.Drain)(nil),          // 29: millrace.v1.Drain
+	(*api.SaveTenant)(nil),     // 30: millrace.v1.SaveTenant
+	(*SignOut)(nil),            // 31: millrace.record.v1.SignOut
+	(*api.Deployment)(nil),     // 32: millrace.v1.Deployment
 }
 var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
-	4,  // 0: millrace.record.v1.Change.members:type_name -> millrace.record.v1.Member
-	5,  // 1: millrace.record.v1.Change.shards:type_name -> millrace.record.v1.Placement
-	5,  // 2: millrace.record.v1.Change.catalog:type_name -> millrace.record.v1.Placement
-	7,  // 3: millrace.record.v1.Change.sources:type_name -> millrace.record.v1.Source
-	6,  // 4: millrace.record.v1.Change.moves:type_name -> millrace.record.v1.Move
-	19, // 5: millrace.record.v1.Change.index:type_name -> millrace.v1.IndexVariable
-	3,  // 6: millrace.record.v1.Change.restored:type_name -> millrace.record.v1.Restoration
-	1,  // 7: millrace.record.v1.Change.survivor:type_name -> millrace.record.v1.Survivor
-	20, // 8: millrace.record.v1.Change.loss:type_name -> millrace.record.v1.Loss
-	2,  // 9: millrace.record.v1.Change.catchers:type_name -> millrace.record.v1.Catcher
-	21, // 10: millrace.record.v1.Change.tenant:type_name -> millrace.v1.Tenant
-	22, // 11: millrace.record.v1.Change.settings:type_name -> millrace.v1.Settings
-	18, // 12: millrace.record.v1.Change.answered:type_name -> millrace.record.v1.Answered
-	5,  // 13: millrace.record.v1.Move.to:type_name -> millrace.record.v1.Placement
-	8,  // 14: millrace.record.v1.Source.processes:type_name -> millrace.record.v1.Deployed
-	23, // 15: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
-	24, // 16: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
-	25, // 17: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
-	26, // 18: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
-	9,  // 19: millrace.record.v1.Deployed.identities:type_name -> millrace.record.v1.Identities
-	12, // 20: millrace.record.v1.Identities.list:type_name -> millrace.record.v1.Identity
-	10, // 21: millrace.record.v1.Identities.destinations:type_name -> millrace.record.v1.Destination
-	11, // 22: millrace.record.v1.Destination.requirements:type_name -> millrace.record.v1.Requirement
-	4,  // 23: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
-	7,  // 24: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
-	9,  // 25: millrace.record.v1.CatalogCommand.earlier_identities:type_name -> millrace.record.v1.Identities
-	27, // 26: millrace.record.v1.CatalogCommand.suspend:type_name -> millrace.v1.SuspendProcess
-	19, // 27: millrace.record.v1.CatalogCommand.index:type_name -> millrace.v1.IndexVariable
-	14, // 28: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
-	16, // 29: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
-	28, // 30: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
-	15, // 31: millrace.record.v1.CatalogCommand.term_start:type_name -> millrace.record.v1.TermStart
-	14, // 32: millrace.record.v1.CatalogCommand.relog:type_name -> millrace.record.v1.Arrangement
-	1,  // 33: millrace.record.v1.CatalogCommand.survivor:type_name -> millrace.record.v1.Survivor
-	20, // 34: millrace.record.v1.CatalogCommand.loss:type_name -> millrace.record.v1.Loss
-	29, // 35: millrace.record.v1.CatalogCommand.tenant:type_name -> millrace.v1.SaveTenant
-	30, // 36: millrace.record.v1.CatalogCommand.sign_out:type_name -> millrace.record.v1.SignOut
-	22, // 37: millrace.record.v1.CatalogCommand.settings:type_name -> millrace.v1.Settings
-	0,  // 38: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
-	31, // 39: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
-	17, // 40: millrace.record.v1.Answered.answer:type_name -> millrace.record.v1.DeployAnswer
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	5,  // 0: millrace.record.v1.Change.members:type_name -> millrace.record.v1.Member
+	6,  // 1: millrace.record.v1.Change.shards:type_name -> millrace.record.v1.Placement
+	6,  // 2: millrace.record.v1.Change.catalog:type_name -> millrace.record.v1.Placement
+	8,  // 3: millrace.record.v1.Change.sources:type_name -> millrace.record.v1.Source
+	7,  // 4: millrace.record.v1.Change.moves:type_name -> millrace.record.v1.Move
+	20, // 5: millrace.record.v1.Change.index:type_name -> millrace.v1.IndexVariable
+	4,  // 6: millrace.record.v1.Change.restored:type_name -> millrace.record.v1.Restoration
+	2,  // 7: millrace.record.v1.Change.survivor:type_name -> millrace.record.v1.Survivor
+	21, // 8: millrace.record.v1.Change.loss:type_name -> millrace.record.v1.Loss
+	3,  // 9: millrace.record.v1.Change.catchers:type_name -> millrace.record.v1.Catcher
+	22, // 10: millrace.record.v1.Change.tenant:type_name -> millrace.v1.Tenant
+	23, // 11: millrace.record.v1.Change.settings:type_name -> millrace.v1.Settings
+	19, // 12: millrace.record.v1.Change.answered:type_name -> millrace.record.v1.Answered
+	0,  // 13: millrace.record.v1.Member.arbiter:type_name -> millrace.record.v1.Member.Arbiter
+	6,  // 14: millrace.record.v1.Move.to:type_name -> millrace.record.v1.Placement
+	9,  // 15: millrace.record.v1.Source.processes:type_name -> millrace.record.v1.Deployed
+	24, // 16: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
+	25, // 17: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
+	26, // 18: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
+	27, // 19: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
+	10, // 20: millrace.record.v1.Deployed.identities:type_name -> millrace.record.v1.Identities
+	13, // 21: millrace.record.v1.Identities.list:type_name -> millrace.record.v1.Identity
+	11, // 22: millrace.record.v1.Identities.destinations:type_name -> millrace.record.v1.Destination
+	12, // 23: millrace.record.v1.Destination.requirements:type_name -> millrace.record.v1.Requirement
+	5,  // 24: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
+	8,  // 25: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
+	10, // 26: millrace.record.v1.CatalogCommand.earlier_identities:type_name -> millrace.record.v1.Identities
+	28, // 27: millrace.record.v1.CatalogCommand.suspend:type_name -> millrace.v1.SuspendProcess
+	20, // 28: millrace.record.v1.CatalogCommand.index:type_name -> millrace.v1.IndexVariable
+	15, // 29: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
+	17, // 30: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
+	29, // 31: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
+	16, // 32: millrace.record.v1.CatalogCommand.term_start:type_name -> millrace.record.v1.TermStart
+	15, // 33: millrace.record.v1.CatalogCommand.relog:type_name -> millrace.record.v1.Arrangement
+	2,  // 34: millrace.record.v1.CatalogCommand.survivor:type_name -> millrace.record.v1.Survivor
+	21, // 35: millrace.record.v1.CatalogCommand.loss:type_name -> millrace.record.v1.Loss
+	30, // 36: millrace.record.v1.CatalogCommand.tenant:type_name -> millrace.v1.SaveTenant
+	31, // 37: millrace.record.v1.CatalogCommand.sign_out:type_name -> millrace.record.v1.SignOut
+	23, // 38: millrace.record.v1.CatalogCommand.settings:type_name -> millrace.v1.Settings
+	1,  // 39: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
+	32, // 40: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
+	18, // 41: millrace.record.v1.Answered.answer:type_name -> millrace.record.v1.DeployAnswer
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_catalog_proto_init() }
@@ -2277,13 +2331,14 @@ func file_millrace_record_v1_catalog_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_catalog_proto_rawDesc), len(file_millrace_record_v1_catalog_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_millrace_record_v1_catalog_proto_goTypes,
 		DependencyIndexes: file_millrace_record_v1_catalog_proto_depIdxs,
+		EnumInfos:         file_millrace_record_v1_catalog_proto_enumTypes,
 		MessageInfos:      file_millrace_record_v1_catalog_proto_msgTypes,
 	}.Build()
 	File_millrace_record_v1_catalog_proto = out.File

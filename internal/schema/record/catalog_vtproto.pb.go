@@ -647,13 +647,8 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Arbitrates {
-		i--
-		if m.Arbitrates {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.Arbiter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Arbiter))
 		i--
 		dAtA[i] = 0x19
 		i--
@@ -2320,8 +2315,8 @@ func (m *Member) SizeVT() (n int) {
 	if m.Speed != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Speed))
 	}
-	if m.Arbitrates {
-		n += 3
+	if m.Arbiter != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Arbiter))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4725,9 +4720,9 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 			}
 		case 410:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Arbitrates", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Arbiter", wireType)
 			}
-			var v int
+			m.Arbiter = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4737,12 +4732,11 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Arbiter |= Member_Arbiter(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Arbitrates = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,11 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/cluster/catalog"
+	stored "github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
 func init() {
-	flag.BoolVar(&everyNodeArbitrates, "arbiters", false, "start every node with --arbiter")
+	flag.BoolVar(&everyNodeArbitrates, "arbiters", false, "start every node with --arbiter=also")
 }
 
 // arbitratedPlan has four nodes. So each is a replica or the arbiter of every group, and a script meets its faults in several roles at once.
@@ -19,6 +21,13 @@ func arbitratedPlan(seed uint64) plan {
 	p := reliablePlan(seed, 4)
 	p.arbiters = true
 	p.fenceAfter = 0
+	return p
+}
+
+func planOfThreeAndAnArbiter(seed uint64) plan {
+	p := arbitratedPlan(seed)
+	p.arbiters = false
+	p.onlyArbitrates = address(3)
 	return p
 }
 
@@ -102,17 +111,69 @@ var pairsOfFaults = map[string]pairOfFaults{
 func TestAnArbiterLetsShardsOutlastAPairOfFaults(t *testing.T) {
 	t.Parallel()
 	for name, strike := range pairsOfFaults {
-		eachSeed(t, name, func(t *testing.T, seed uint64) {
-			runScript(t, arbitratedPlan(seed), func(w *world) {
-				starts := w.startWaiters()
-				nth := func(i uint64) *node { return w.nodes[(seed+i)%4] }
-				down, restart := strike(w, nth(0), nth(1), nth(2), nth(3))
-				starts = w.mustServe(starts, w.others(down)...)
-				restart()
-				w.mustServe(starts, w.nodes...)
+		for role, draw := range map[string]func(uint64) plan{"also": arbitratedPlan, "only": planOfThreeAndAnArbiter} {
+			eachSeed(t, name+"-"+role, func(t *testing.T, seed uint64) {
+				runScript(t, draw(seed), func(w *world) {
+					starts := w.startWaiters()
+					nth := func(i uint64) *node { return w.nodes[(seed+i)%4] }
+					down, restart := strike(w, nth(0), nth(1), nth(2), nth(3))
+					starts = w.mustServe(starts, w.others(down)...)
+					restart()
+					w.mustServe(starts, w.nodes...)
+				})
 			})
-		})
+		}
 	}
+}
+
+func TestAClusterOfThreeGainsAndLosesAnArbiter(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "only", func(t *testing.T, seed uint64) {
+		p := planOfThreeAndAnArbiter(seed)
+		p.size = 3
+		p.replaceAfter = 20 * time.Second
+		runScript(t, p, func(w *world) {
+			a, b, c := w.nodes[0], w.nodes[1], w.nodes[2]
+			awaitArbiter := func(id uint64) {
+				w.must(w.eventually(2*time.Minute, func() bool {
+					return !slices.ContainsFunc(w.catalog().Groups(), func(p *stored.Placement) bool { return p.Arbiter != id })
+				}), "some group's arbiter is not %d", id)
+			}
+			starts := w.startWaiters()
+			x := w.addNode(a.join, a.expect)
+			awaitArbiter(4)
+			w.must(!slices.Contains(catalog.NodesOf(w.catalog().Groups()...), 4), "%s holds a replica", x)
+			w.awaitReady()
+			_, restartC := pairsOfFaults["crash-beside-dead"](w, a, b, c, x)
+			starts = w.mustServe(starts, a, b)
+			restartC()
+			starts = w.mustServe(starts, c)
+
+			w.stop(record.Kill, x)
+			starts = w.mustServe(starts, a, b, c)
+			awaitArbiter(0)
+			w.sleep(5 * time.Second)
+			w.stop(record.Kill, c)
+			w.mustServe(starts, a, b)
+		})
+	})
+}
+
+// This is the arbiter's price. An empty node at its address is enough to end the wait.
+func TestAShardWaitsWithoutAReplicaAndItsArbiter(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "only", func(t *testing.T, seed uint64) {
+		runScript(t, planOfThreeAndAnArbiter(seed), func(w *world) {
+			starts := w.startWaiters()
+			w.stop(record.Kill, w.nodes[2])
+			x := w.nodes[3]
+			restartX := w.stop(record.Wipe, x)
+			w.must(!w.call(w.nodes[0], w.waiter()).OK(), "two replicas have committed alone")
+			x.disk.replace(dataDir, nil)
+			restartX()
+			w.mustServe(starts, w.others(w.nodes[2])...)
+		})
+	})
 }
 
 // mustFindOrWait demands that a read of an acknowledged start finds it or gets no answer, and the latter if no node that runs has it.

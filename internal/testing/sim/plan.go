@@ -41,8 +41,9 @@ type plan struct {
 	// zones has the nodes' zones by their addresses, if they have any.
 	zones      map[string]string
 	fenceAfter time.Duration
-	// arbiters has every node offer itself as an arbiter.
-	arbiters bool
+	// arbiters has every node offer itself as an arbiter, and onlyArbitrates is the address of one that does nothing else.
+	arbiters       bool
+	onlyArbitrates string
 	// weighEvery is the length of a round in which the machines' speeds are measured, or zero.
 	weighEvery time.Duration
 
