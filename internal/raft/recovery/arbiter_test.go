@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -11,39 +12,43 @@ import (
 	"github.com/millrace-io/millrace/internal/testing/short"
 )
 
-// walk takes random steps from a healthy group. Messages stay on their way until a step chooses their link, so they often outlive their senders.
+// walk takes random steps from a healthy group. Messages stay on their way until a step chooses their link, so they often
+// outlive their senders. One party at a time is left out of most steps, and that is often a leader.
 func walk(seed uint64, planted mistake) *quartet {
 	q := newQuartet(seed, planted)
 	q.talk(0, 1, 2, fourth)
 	q.trace = nil
 	r := q.random
-	for step := 0; step < 150 && q.err == nil; step++ {
-		order := r.Perm(replicas + 1)
-		i := order[0]
-		switch kind := r.IntN(20); {
+	away := 0
+	for step := 0; step < 80 && q.err == nil; step++ {
+		present := slices.DeleteFunc(r.Perm(replicas+1), func(i int) bool { return i == away })
+		i, j := present[0], present[1]
+		switch kind := r.IntN(12); {
 		case kind < 2:
 			// Two bad disks make a group wait, after which a run shows little.
-			if !q.hasBadDisk() || r.IntN(20) == 0 {
+			if !q.hasBadDisk() || r.IntN(10) == 0 {
 				q.strike(i)
 			}
+		case kind < 5:
+			q.talk(present...)
+			for n := r.IntN(4); n > 0 && q.lead(i, present); n-- {
+				q.talk(present...)
+				q.sendNote(i)
+				q.talk(present...)
+			}
 		case kind < 6:
-			q.talk(order[:min(3, 2+r.IntN(4))]...)
-		case kind < 9:
 			q.recover(i)
-			q.passSome(i, order[1])
-			q.passSome(order[1], i)
-		case kind < 11:
-			q.parties[i].keepCopy()
-		case kind < 14 && i != fourth:
-			q.catchUpOnTerms(i, order[1])
-			q.campaign(i)
-			q.seekQuorum(i)
+			q.passSome(i, j)
+			q.passSome(j, i)
+		case kind < 7:
+			away = i
+		case kind < 8:
+			q.sendNote(away)
+			q.passSome(away, i)
+			q.passSome(i, away)
 		default:
-			for j := range replicas {
-				if q.parties[j].leading && r.IntN(4) > 0 {
-					q.write(j)
-				}
-				q.seekQuorum(j)
+			if q.lead(i, present) && r.IntN(3) == 0 {
+				away = i
 			}
 		}
 		if len(q.onWay) > 60 {
@@ -53,21 +58,33 @@ func walk(seed uint64, planted mistake) *quartet {
 	return q
 }
 
-// seekQuorum takes a candidate or a leader some of the way to its quorum.
-func (q *quartet) seekQuorum(i int) {
-	if p := &q.parties[i]; !p.standing && !p.leading {
-		return
+// lead has a replica campaign or write, and takes it some of the way to its quorum.
+func (q *quartet) lead(i int, present []int) bool {
+	if i == fourth || !q.parties[i].machine.MayStand() {
+		return false
 	}
-	for _, j := range []int{(i + 1 + q.random.IntN(2)) % replicas, fourth} {
-		q.sendNote(i)
-		q.passSome(i, j)
-		q.passSome(j, i)
+	if !q.parties[i].leading {
+		q.catchUpOnTerms(i, q.random.IntN(replicas))
+		for range 1 + q.random.IntN(2) {
+			q.campaign(i)
+		}
 	}
+	q.write(i)
+	for range 1 + q.random.IntN(6) {
+		if j := present[q.random.IntN(len(present))]; j != i {
+			q.sendNote(i)
+			q.passSome(i, j)
+			q.passSome(j, i)
+		}
+	}
+	return true
 }
 
 // keepCopy keeps the first, and the last few.
 func (p *party) keepCopy() {
-	p.copies = append(p.copies, p.partyDisk)
+	if n := len(p.copies); n == 0 || !reflect.DeepEqual(p.copies[n-1], p.partyDisk) {
+		p.copies = append(p.copies, p.partyDisk)
+	}
 	if len(p.copies) > 4 {
 		p.copies = slices.Delete(p.copies, 1, 2)
 	}
@@ -75,8 +92,9 @@ func (p *party) keepCopy() {
 
 // passSome delivers most of the messages on one link.
 func (q *quartet) passSome(from, to int) {
+	q.parties[to].keepCopy()
 	for at := len(q.onWay) - 1; at >= 0; at-- {
-		if m := q.onWay[at]; m.from == from && m.to == to && q.random.IntN(4) > 0 {
+		if m := q.onWay[at]; m.from == from && m.to == to && q.random.IntN(8) > 0 {
 			q.deliver(at)
 		}
 	}
@@ -131,6 +149,7 @@ func TestAnyThreePartiesGoOn(t *testing.T) {
 // talk delivers the messages between some parties, and has those recover. Other messages stay on their way.
 func (q *quartet) talk(among ...int) {
 	for range 6 {
+		before := len(q.trace)
 		for _, i := range among {
 			q.recover(i)
 		}
@@ -139,6 +158,9 @@ func (q *quartet) talk(among ...int) {
 				q.deliver(at)
 				at--
 			}
+		}
+		if len(q.trace) == before {
+			return
 		}
 	}
 }
