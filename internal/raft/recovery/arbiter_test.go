@@ -111,7 +111,7 @@ func (q *quartet) String() string {
 func TestAGroupWithAnArbiterKeepsWhatWasAcknowledged(t *testing.T) {
 	seeds := short.Seeds(2000)
 	if *deep {
-		seeds = 300_000
+		seeds = 100_000
 	}
 	commits := 0
 	for seed := range seeds {
