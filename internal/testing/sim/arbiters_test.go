@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -169,6 +170,10 @@ func TestAShardWaitsWithoutAReplicaAndItsArbiter(t *testing.T) {
 			x := w.nodes[3]
 			restartX := w.stop(record.Wipe, x)
 			w.must(!w.call(w.nodes[0], w.waiter()).OK(), "two replicas have committed alone")
+			w.must(w.eventually(20*time.Second, func() bool {
+				health, _ := w.nodes[0].health()
+				return strings.Contains(health.Trouble, "its arbiter, node 4, is down")
+			}), "the shards do not say why they wait")
 			x.disk.replace(dataDir, nil)
 			restartX()
 			w.mustServe(starts, w.others(w.nodes[2])...)
