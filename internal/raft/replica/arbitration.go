@@ -16,6 +16,11 @@ const consultAfterTicks = 3
 // hasArbiter is false for a group that an operator has left to one survivor.
 func (r *Replica) hasArbiter() bool { return r.Arbiter != 0 && len(r.Replicas) == 3 && !r.isObserver() }
 
+// lacksThirdParty reports whether the replica can reach neither its arbiter nor one of its peers.
+func (r *Replica) lacksThirdParty() bool {
+	return r.hasArbiter() && slices.ContainsFunc(r.others(), r.host.Mesh.Dead) && r.host.Mesh.Dead(r.Arbiter)
+}
+
 func (h *Host) sendArbitration(to uint64, m *wire.Arbitration) {
 	h.Mesh.Send(to, mesh.Arbitration, mesh.Immediate, m)
 }

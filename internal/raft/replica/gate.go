@@ -111,6 +111,14 @@ func (g *gate) take(m *raftpb.Message, sender, third recovery.Incarnation) {
 
 func (g *gate) limit() uint64 { return max(g.inherited, g.tally.Settled()) }
 
+// acknowledged returns how far a follower has the log, which may be further than Raft has been told.
+func (g *gate) acknowledged(id uint64) (index uint64) {
+	if g != nil && g.tally.Term == g.node.term {
+		index, _ = g.tally.Acknowledged(g.ranks[id], g.known())
+	}
+	return index
+}
+
 // holdsBack keeps a vote that a peer has granted, which advance passes on.
 func (g *gate) holdsBack(m *raftpb.Message) bool {
 	if g == nil || m.GetType() != raftpb.MsgVoteResp || m.GetTerm() != g.tally.Term {

@@ -181,6 +181,20 @@ func TestAShardWaitsWithoutAReplicaAndItsArbiter(t *testing.T) {
 	})
 }
 
+func TestALeaderThatIsCutOffFromItsArbiterPassesTheLeadOn(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "only", func(t *testing.T, seed uint64) {
+		runScript(t, planOfThreeAndAnArbiter(seed), func(w *world) {
+			w.meanwhile(0, func() { w.block(record.Partition, w.nodes[:1], w.nodes[3:], time.Minute) })
+			w.stop(record.Kill, w.nodes[2])
+			for range 24 {
+				c := w.call(w.nodes[1], w.waiter())
+				w.must(c.OK(), "a start got %s", c.Exchange)
+			}
+		})
+	})
+}
+
 // mustFindOrWait demands that a read of an acknowledged start finds it or gets no answer, and the latter if no node that runs has it.
 func (w *world) mustFindOrWait(starts, forgotten []*record.Call) {
 	all(w, starts, func(c *record.Call) {
