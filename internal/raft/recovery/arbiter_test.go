@@ -22,7 +22,8 @@ func walk(seed uint64, planted mistake) *quartet {
 	away := 0
 	for step := 0; step < 80 && q.err == nil; step++ {
 		present := slices.DeleteFunc(r.Perm(replicas+1), func(i int) bool { return i == away })
-		i, j := present[0], present[1]
+		i := present[0]
+		j := present[1]
 		switch kind := r.IntN(12); {
 		case kind < 2:
 			// Two bad disks make a group wait, after which a run shows little.

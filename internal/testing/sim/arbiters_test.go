@@ -134,7 +134,9 @@ func TestAClusterOfThreeGainsAndLosesAnArbiter(t *testing.T) {
 		p.size = 3
 		p.replaceAfter = 20 * time.Second
 		runScript(t, p, func(w *world) {
-			a, b, c := w.nodes[0], w.nodes[1], w.nodes[2]
+			a := w.nodes[0]
+			b := w.nodes[1]
+			c := w.nodes[2]
 			awaitArbiter := func(id uint64) {
 				w.must(w.eventually(2*time.Minute, func() bool {
 					return !slices.ContainsFunc(w.catalog().Groups(), func(p *stored.Placement) bool { return p.Arbiter != id })
