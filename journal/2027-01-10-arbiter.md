@@ -31,6 +31,7 @@ the replicas' incarnations. Each of these only grows. **Three of the four know o
 4. **The arbiter never trusts its disk.** After each start it takes the testimony of two witnesses before it accepts anything. So there is no protocol to found, move or delete its record.
    As among replicas, parties that have only restarted may rely on each other, and a disk that is known to be lost needs witnesses.
 5. **A replica does not trust its mark either.** It may have returned to a former machine, and only one peer and the arbiter may know of the later one. So every start is a recovery, and causes an election.
+   A fence [has that hole](bugs/2027-01-10-fence-hides-spare-machine.md).
 6. **Placement.** The arbiter is one member, which the catalog names with the replicas. A move to the same replicas adds, changes or drops it. It never shares a machine or a zone with a replica where the replicas are apart.
 
 **A cluster of three nodes gets nothing.** It has no fourth party, and on real nodes the same five cases stop with `--arbiter also`. It gets all eight by adding one node with `--arbiter only`.
@@ -105,6 +106,8 @@ There are three more prices.
 | `go test ./internal/testing/sim -run TestSeeds -arbiters -seeds 120` | About 500 runs pass, some of which have too few nodes for an arbiter. The judge expects no progress from two replicas without their arbiter. |
 | `go test ./internal/raft/recovery -run Arbiter` | The real state machines exchange late and lost messages. Eight scripts each lose an entry or elect two leaders with one planted mistake, and not without. With `-deep`, 100,000 random runs with 1.5 million commits lose nothing. |
 | `promisecheck -seed 71001 -nodes 4 -duration 150s -faults forgetful,twobad,planned,badlog,stale,wipe,reboot,rebootall,reboot2,kill,isolate -hold 0.4 -node-flags "--arbiter also" -rate 15 -story-rate 10 -recover 60s -ops none -ballast 2` | Nothing was lost or wrong in 10,571 requests. **It failed on one timer that was 5.0 s late,** while a replica and the arbiter of its shard rebooted together. That is the first price, which this checker does not know. |
+
+The runs on real nodes, and those of 120 seeds, came before the last change, by which a leader passes the lead on. The arbiter's scripts and 64 further seeds have passed since.
 
 The random runs of the model are weak. With 2,000 seeds each they find only six of the eight planted mistakes unaided, and most of those in two to four seeds. There is no exhaustive search of this protocol, and the model has no moves.
 
