@@ -30,6 +30,8 @@ const (
 // A planner computes the next moves from one version of the catalog. See Map.Plan.
 type planner struct {
 	*Map
+	// hasArbiters says that some member offers to be one.
+	hasArbiters bool
 	Conditions
 	placer *placer
 	// replicaSets has, for each node, the nodes on which the shards that it leads belong.
@@ -81,6 +83,7 @@ func (c Conditions) silent(node uint64) bool { return c.Silent[node] }
 //  3. Shards that are short of replicas are moved.
 //  4. Slots are passed from the nodes that lead most to those that lead least.
 //  5. Shards are brought into their leaders' cells, and those that are too large are split.
+//  6. Groups are moved in place to change their arbiters.
 //
 // A move that cannot begin now, because one of its nodes is busy or silent, is left for a later
 // call.
@@ -105,6 +108,8 @@ func (m *Map) Plan(conditions Conditions) *record.Change {
 		p.spared = nil
 		p.evenOut()
 	}
+	p.renewArbiter(p.Catalog)
+	p.eachShard(p.renewArbiter)
 	return p.change()
 }
 
@@ -161,10 +166,10 @@ func (m *Map) Settled() bool {
 	return len(m.Moves) == 0 && m.Plan(Conditions{}) == nil
 }
 
-// Draining reports whether a node that is being drained still holds a replica. With too few other nodes, that
+// Draining reports whether a node that is being drained is still needed. With too few other nodes, that
 // lasts although no move can be planned.
 func (m *Map) Draining() bool {
-	return slices.ContainsFunc(NodesOf(m.Groups()...), func(node uint64) bool { return m.Member(node).Draining })
+	return slices.ContainsFunc(m.Members, func(node *record.Member) bool { return node.Draining && m.Needs(node.Id) })
 }
 
 func (m *Map) newPlanner(active []*record.Member, conditions Conditions) *planner {
@@ -172,6 +177,7 @@ func (m *Map) newPlanner(active []*record.Member, conditions Conditions) *planne
 		Map: m, placer: newPlacer(active), leads: map[uint64][]*record.Placement{}, slots: map[uint64]float64{}, busy: map[uint64]int{},
 		weight: map[uint64]int{}, fair: map[uint64]float64{}, mean: map[uint64]float64{}, Conditions: conditions, lastID: m.LastGroup,
 	}
+	p.hasArbiters = slices.ContainsFunc(m.Members, func(node *record.Member) bool { return node.Arbiter != record.Member_NEVER })
 	for _, shard := range m.Shards {
 		p.count(shard)
 	}
@@ -292,6 +298,7 @@ func (p *planner) try(from *record.Placement, to ...*record.Placement) bool {
 	for _, successor := range to {
 		p.lastID++
 		successor.Id = p.lastID
+		successor.Arbiter = p.arbiterFor(successor)
 	}
 	move := &record.Move{From: from.Id, To: to}
 	p.planned = append(p.planned, move)
