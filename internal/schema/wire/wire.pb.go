@@ -1927,6 +1927,11 @@ type Greeting struct {
 	// The sender is to be in a new cluster only by an operator's order, and has been given such an order.
 	NeedsOrder bool `protobuf:"varint,5,opt,name=needs_order,json=needsOrder,proto3" json:"needs_order,omitempty"`
 	HasOrder   bool `protobuf:"varint,6,opt,name=has_order,json=hasOrder,proto3" json:"has_order,omitempty"`
+	// A standby's hello asks who the founders would be. The node that would found the cluster answers that.
+	WantsFounders bool             `protobuf:"varint,7,opt,name=wants_founders,json=wantsFounders,proto3" json:"wants_founders,omitempty"`
+	Founders      []*record.Member `protobuf:"bytes,8,rep,name=founders,proto3" json:"founders,omitempty"`
+	// Why that node has just failed to found it.
+	Refusal string `protobuf:"bytes,9,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The cluster version whose rules the sender follows. The first does not say.
 	ClusterVersion uint32 `protobuf:"varint,80,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -2003,6 +2008,27 @@ func (x *Greeting) GetHasOrder() bool {
 		return x.HasOrder
 	}
 	return false
+}
+
+func (x *Greeting) GetWantsFounders() bool {
+	if x != nil {
+		return x.WantsFounders
+	}
+	return false
+}
+
+func (x *Greeting) GetFounders() []*record.Member {
+	if x != nil {
+		return x.Founders
+	}
+	return nil
+}
+
+func (x *Greeting) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
 }
 
 func (x *Greeting) GetClusterVersion() uint32 {
@@ -2746,7 +2772,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x10saved_lost_after\x18a \x01(\x04R\x0esavedLostAfter\x12\x14\n" +
 	"\x05order\x18b \x01(\x04R\x05order\x12\x1d\n" +
 	"\n" +
-	"lacks_room\x18c \x01(\bR\tlacksRoom\"\xd9\x02\n" +
+	"lacks_room\x18c \x01(\bR\tlacksRoom\"\xd2\x03\n" +
 	"\bGreeting\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.millrace.wire.v1.Greeting.KindR\x04kind\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.millrace.record.v1.MemberR\x04from\x12\x16\n" +
@@ -2754,7 +2780,10 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06gossip\x18\x04 \x01(\v2\x18.millrace.wire.v1.GossipR\x06gossip\x12\x1f\n" +
 	"\vneeds_order\x18\x05 \x01(\bR\n" +
 	"needsOrder\x12\x1b\n" +
-	"\thas_order\x18\x06 \x01(\bR\bhasOrder\x12'\n" +
+	"\thas_order\x18\x06 \x01(\bR\bhasOrder\x12%\n" +
+	"\x0ewants_founders\x18\a \x01(\bR\rwantsFounders\x126\n" +
+	"\bfounders\x18\b \x03(\v2\x1a.millrace.record.v1.MemberR\bfounders\x12\x18\n" +
+	"\arefusal\x18\t \x01(\tR\arefusal\x12'\n" +
 	"\x0fcluster_version\x18P \x01(\rR\x0eclusterVersion\"7\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05HELLO\x10\x00\x12\t\n" +
@@ -2864,16 +2893,17 @@ var file_millrace_wire_v1_wire_proto_depIdxs = []int32{
 	4,  // 14: millrace.wire.v1.Greeting.kind:type_name -> millrace.wire.v1.Greeting.Kind
 	33, // 15: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
 	18, // 16: millrace.wire.v1.Greeting.gossip:type_name -> millrace.wire.v1.Gossip
-	21, // 17: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
-	25, // 18: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
-	34, // 19: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity
-	35, // 20: millrace.wire.v1.Report.queues:type_name -> millrace.v1.JobQueue
-	24, // 21: millrace.wire.v1.Report.speed:type_name -> millrace.wire.v1.Speed
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	33, // 17: millrace.wire.v1.Greeting.founders:type_name -> millrace.record.v1.Member
+	21, // 18: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
+	25, // 19: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
+	34, // 20: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity
+	35, // 21: millrace.wire.v1.Report.queues:type_name -> millrace.v1.JobQueue
+	24, // 22: millrace.wire.v1.Report.speed:type_name -> millrace.wire.v1.Speed
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_millrace_wire_v1_wire_proto_init() }
