@@ -72,6 +72,13 @@ type cluster struct {
 
 // launch returns a ready cluster with nothing deployed.
 func launch(t *testing.T, config localcluster.Config) *cluster {
+	c := startProcesses(t, config)
+	require.NoError(t, c.WaitReady(boundedContext(t)))
+	return c
+}
+
+// startProcesses does not wait for the nodes.
+func startProcesses(t *testing.T, config localcluster.Config) *cluster {
 	config.Binary = cmp.Or(config.Binary, binary)
 	started, err := localcluster.Start(config)
 	require.NoError(t, err)
@@ -80,7 +87,6 @@ func launch(t *testing.T, config localcluster.Config) *cluster {
 		c.checkLogs()
 		require.NoError(t, c.Close())
 	})
-	require.NoError(t, c.WaitReady(boundedContext(t)))
 	return c
 }
 

@@ -120,6 +120,8 @@ func useNodeRoutes(d endpoint) {
 	d.must(write("PATCH", object{"retention": month}, "/api/v1/settings"))
 	require.EqualValues(d.t, month, *read[rest.Settings](d, "/api/v1/settings").Retention)
 	require.Contains(d.t, d.send(post(nil, "/api/v1/shards/1/accept-data-loss")).body, "INVALID_STATE")
+	require.Contains(d.t, d.send(get("/api/v1/cluster/promotion")).body, "not of a standby")
+	require.Contains(d.t, d.send(post(object{"acceptDataLoss": true}, "/api/v1/cluster/promotion")).body, "not of a standby")
 	require.Contains(d.t, d.must(post(nil, "/api/v1/cluster/founding")).body, `"cluster":"`)
 	require.Contains(d.t, d.must(post(nil, "/api/v1/shards/1/set-aside?command=12345")).body, `"command":"12345"`)
 	require.Contains(d.t, d.send(post(nil, "/api/v1/nodes/1/drain")).body, "add a node before draining this one")

@@ -58,9 +58,13 @@ func (b *runbook) run(d endpoint) string {
 
 // startNodes runs the next block for each node of a new cluster.
 func (b *runbook) startNodes(count int, flags ...string) *cluster {
+	return launch(b.t, b.nodes(count, flags...))
+}
+
+func (b *runbook) nodes(count int, flags ...string) localcluster.Config {
 	script := filepath.Join(b.t.TempDir(), "node")
 	require.NoError(b.t, os.WriteFile(script, []byte("#!/bin/bash\nFLAGS=${*:2}\nexec "+b.take()), 0o700))
-	return launch(b.t, localcluster.Config{Nodes: count, Binary: script, Env: b.env, Flags: flags})
+	return localcluster.Config{Nodes: count, Binary: script, Env: b.env, Flags: flags}
 }
 
 // foundInZones returns six nodes in some zones, and some orders that wait for their jobs.
@@ -150,23 +154,6 @@ func TestTheRunbookForHalfOfACluster(t *testing.T) {
 	d.finishOrders(orders)
 	d.must(deployment(orderModel + "<!-- 2 -->"))
 	d.awaitThreeReplicasOutside(zone)
-}
-
-func TestTheRunbookForALostRegion(t *testing.T) {
-	t.Parallel()
-	b := openRunbook(t, "A region is lost")
-	backups := t.TempDir()
-	b.set("BACKUPS", backups)
-	flags := []string{"--cores", "1", "--backup-dir", backups, "--backup-every", "1s"}
-	old := found(t, 3, flags...)
-	orders := old.endpoint(0).startOrders()
-	old.endpoint(0).awaitPoint(backups)
-	old.killAll()
-	require.Contains(t, b.run(old.endpoint(0)), "point")
-	d := b.startNodes(3, flags...).endpoint(0)
-	require.Contains(t, b.run(d), "3 of 3 shards have a leader")
-	d.finishOrders(orders)
-	require.Contains(t, d.awaitPoint(backups).Folder, d.cluster().ID)
 }
 
 func TestTheRunbookForAMistakenBatchOperation(t *testing.T) {

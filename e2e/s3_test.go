@@ -158,3 +158,13 @@ func TestAFullBackupInS3Restores(t *testing.T) {
 	require.Contains(t, d.run("backup", "verify", folder), "is whole")
 	launch(t, localcluster.Config{Nodes: 1, Flags: []string{"--restore", folder}}).endpoint(0).finish(key, o)
 }
+
+func TestTheRunbookForALostRegionInS3(t *testing.T) {
+	startS3(t)
+	loseRegionAndGoBack(t, "s3://backups/kestrel")
+}
+
+func TestOnlyOneOfTwoStandbysIsPromotedInS3(t *testing.T) {
+	startS3(t)
+	promoteTwoAtOnce(t, "s3://backups/kestrel")
+}

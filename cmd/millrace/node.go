@@ -1,7 +1,7 @@
 package main
 
 import (
-	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -36,8 +36,11 @@ Unless --peer-listen is on loopback, the founders wait until you have run millra
 		FParseErrWhitelist: cobra.FParseErrWhitelist{UnknownFlags: os.Getenv(upgrade.NextBinary) != ""},
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			// An empty variable is a common way to say "none", but an empty argument is a script's mistake.
-			if _, inEnvironment := os.LookupEnv("MILLRACE_RESTORE"); c.Restore == "" && cmd.Flags().Changed("restore") && !inEnvironment {
-				return errors.New("--restore is empty: name the backup, or leave the flag out to begin with no data")
+			for name, variable := range map[string]string{"restore": "MILLRACE_RESTORE", "standby-of": "MILLRACE_STANDBY_OF"} {
+				flag := cmd.Flag(name)
+				if _, inEnvironment := os.LookupEnv(variable); flag.Value.String() == "" && flag.Changed && !inEnvironment {
+					return fmt.Errorf("--%s is empty: name the backup, or leave the flag out to begin with no data", name)
+				}
 			}
 			c.Settings = givenSettings(cmd.Flags())
 			node.ShareCores()
@@ -77,7 +80,8 @@ Unless --peer-listen is on loopback, the founders wait until you have run millra
 	f.DurationVar(&c.BackupEvery, "backup-every", 0, "how often the cluster adds a point to its continuous backup, the same on every node; 0 means never")
 	f.Duration(api.BackupKeep.Name, api.BackupKeep.Default, "how far back the points of --backup-every reach, or 0 for no limit"+onlyAtFounding)
 	f.StringVar(&c.Restore, "restore", "", "the folder or the s3:// URL of a backup or a --backup-dir, from which a new cluster is to begin")
-	f.TimeVar(&c.RestoreAt, "restore-at", time.Time{}, []string{time.RFC3339Nano}, "with --restore, take the newest backup at or before this time, such as 2027-01-08T09:30:00Z (default: the latest)")
+	f.StringVar(&c.StandbyOf, "standby-of", "", "another cluster's --backup-dir, whose points this node keeps loading until millrace promote")
+	f.TimeVar(&c.RestoreAt, "restore-at", time.Time{}, []string{time.RFC3339Nano}, "with --restore or --standby-of, take the newest backup at or before this time, such as 2027-01-08T09:30:00Z (default: the latest)")
 	f.Uint32Var(&c.MaxClusterVersion, "max-cluster-version", 0, "keep the cluster from switching to a cluster version above this, so that an upgrade can be undone; 0 means no limit")
 	// This ends the wait of an upgrade, or the refusal of a restore, after an earlier release has changed a webhook. It is off because a repeated
 	// call from before that change would act again. Turn it on once no sender has one. See journal/2027-01-10-old-repeats-run-out.md.

@@ -57,6 +57,10 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 	s.gauge("backup_timestamp_seconds", "When the latest whole backup or point began, or 0 if there is none.", float64(h.BackedUpAt)/1000)
 	s.gauge("backup_interval_seconds", "This node's --backup-every, or 0 if it has no schedule.", c.backupEvery.Seconds())
+	if h.Standby != nil {
+		s.gauge("standby_timestamp_seconds", "When the last point that this standby's node has loaded began, or 0 before the first.", float64(h.Standby.Began)/1000)
+		s.gauge("standby_healthy", "Whether this standby's node can load the newest point, and sees all the nodes that a promotion needs.", oneIf(h.Standby.Trouble == ""))
+	}
 	s.gauge("time_uncertainty_seconds", "How unsure this node is of the cluster's time. Each write waits as long, up to twice --max-clock-error. It grows while the catalog is out of reach.", h.Time.Uncertainty.Seconds())
 	s.gauge("time_wall_offset_seconds", "How far this node's clock is ahead of the cluster's time.", h.Time.WallOffset.Seconds())
 	s.counter("time_conflicts_total", "Frames whose sender differed from this node on the cluster's time, as after a machine was suspended.", float64(h.Time.Conflicts))

@@ -139,6 +139,19 @@ func (s *self) Found(ctx context.Context) (rest.Founding, error) {
 	})
 }
 
+func (s *self) Promote(ctx context.Context, order bool) (rest.Promotion, error) {
+	return await(ctx, func(done func(rest.Promotion, error)) {
+		e := s.engine()
+		e.Promote(order, func(p engine.Promotion, err error) {
+			if order {
+				s.audit(ctx, "promote", outcomeOf(err), "cluster", p.Cluster)
+			}
+			point := rest.StandbyPointOf(p.Primary, p.Began, e.Runtime.Wall().UnixMilli())
+			done(rest.Promotion{Point: point, Cluster: p.Cluster, Serves: p.Serves, Trouble: p.Trouble, Refusal: p.Refusal}, err)
+		})
+	})
+}
+
 func (s *self) SteerView(ctx context.Context, shard uint64, order string) (rest.ViewStatus, error) {
 	return await(ctx, func(done func(rest.ViewStatus, error)) {
 		s.engine().SteerView(shard, shardhost.ViewOrder(order), func(status shardhost.ViewStatus, err error) {

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -58,8 +59,10 @@ type BootstrapConfig struct {
 	// DataOf has the clusters whose data the node holds. If there are any, it is not blank even if its
 	// cache is empty, and it joins no other.
 	DataOf []uint64
-	// Found makes the first change of a cluster, and passes it to done on the loop.
-	Found func(cluster uint64, founders []*record.Member, done func(*record.Change))
+	// Found makes the first change of a cluster, and passes it to done on the loop. After an error the node is blank again.
+	Found func(cluster uint64, founders []*record.Member, done func(*record.Change, error))
+	// IsStandby says that the node may wait for long, and wants to know the founders meanwhile; see waiting.go.
+	IsStandby bool
 	// Admit asks the catalog to add a node. It is called only on a member.
 	Admit func(*record.Member)
 	// Verified reports whether the node has verified its replica of a group, and so may have served
@@ -111,6 +114,7 @@ type Bootstrap struct {
 	nextRollCall time.Duration
 	// nextChallenge is when each node whose frames are dropped may be invited again; see given_up.go.
 	nextChallenge map[uint64]time.Duration
+	waiting
 }
 
 type sighting struct {
@@ -150,10 +154,15 @@ func (b *Bootstrap) Listening() bool { return b.Runtime.Now() < b.listensUntil }
 func (b *Bootstrap) isMember() bool { return b.Cache.Map().Admitted(b.Self.PeerAddress) != nil }
 
 func (b *Bootstrap) send(to string, kind wire.Greeting_Kind, dialed string, gossip *wire.Gossip) {
-	body, _ := (&wire.Greeting{
-		Kind: kind, From: b.Self, Dialed: dialed, Gossip: gossip, NeedsOrder: b.NeedsOrder, HasOrder: b.Runtime.Now() < b.orderedUntil,
-		ClusterVersion: record.ClusterVersion,
-	}).MarshalVT()
+	b.sendGreeting(to, &wire.Greeting{Kind: kind, Dialed: dialed, Gossip: gossip, WantsFounders: kind == wire.Greeting_HELLO && b.wantsFounders()})
+}
+
+func (b *Bootstrap) sendGreeting(to string, g *wire.Greeting) {
+	g.From = b.Self
+	g.NeedsOrder = b.NeedsOrder
+	g.HasOrder = b.Runtime.Now() < b.orderedUntil
+	g.ClusterVersion = record.ClusterVersion
+	body, _ := g.MarshalVT()
 	frame := append([]byte{GreetingFrame}, body...)
 	if to == b.Self.PeerAddress {
 		b.Loop.Post(func() { b.Receive(frame) })
@@ -177,7 +186,7 @@ func (b *Bootstrap) sayHello() {
 			b.greet(address)
 		}
 	}
-	if now := b.Runtime.Now(); now >= b.nextLog {
+	if now := b.Runtime.Now(); now >= b.nextLog && (!b.IsStandby || b.WhyNotFoundable() != "") {
 		b.nextLog = now + 10*time.Second
 		b.Logger.Info("waiting for a cluster", "silent addresses", b.silent(), "nodes met", len(b.recentlyMet()), "expected", b.Expect, "reason", b.WhyWaiting())
 	}
@@ -203,6 +212,8 @@ func (b *Bootstrap) WhyWaiting() string {
 	case len(b.DataOf) > 0:
 		return "its folder holds data, but its copy of the catalog is missing or damaged, so it waits for a member of its cluster; " +
 			"to begin anew and lose that data, empty the folder"
+	case b.IsStandby:
+		return cmp.Or(b.WhyNotFoundable(), "it waits for millrace promote")
 	case b.lacksOrder():
 		return "it waits for a member of its cluster; if there is no cluster yet, run millrace init"
 	case len(silent) > 0:
@@ -262,10 +273,11 @@ func (b *Bootstrap) Receive(frame []byte) {
 		// A cluster exists, so this node is not blank, but it cannot welcome others yet.
 	case greeting.Kind == wire.Greeting_HELLO:
 		b.meet(seen)
-		b.send(from.PeerAddress, wire.Greeting_BLANK, greeting.Dialed, nil)
+		b.sendGreeting(from.PeerAddress, b.blankAnswer(&greeting))
 		b.maybeFound()
 	default:
 		b.noteAnswer(greeting.Dialed, seen)
+		b.hearFounder(&greeting)
 		b.maybeFound()
 	}
 }
@@ -321,23 +333,40 @@ func (b *Bootstrap) recentlyMet() (members []*record.Member) {
 	return members
 }
 
-// maybeFound founds a cluster if this node is the one to do so and all conditions are met.
-func (b *Bootstrap) maybeFound() {
-	if len(b.met) < b.Expect || len(b.silent()) > 0 || b.needsNoOther() && b.Listening() || b.lacksOrder() {
-		return
+// founders returns nil unless this node is the one to found a cluster, and has met enough nodes for that.
+func (b *Bootstrap) founders() []*record.Member {
+	if len(b.met) < b.Expect || len(b.silent()) > 0 {
+		return nil
 	}
 	// Nodes may spell the same address differently, so they compare the addresses by which the
 	// answering nodes call themselves.
 	for _, address := range b.Join {
 		if b.answered[address].member.PeerAddress < b.Self.PeerAddress {
-			return
+			return nil
 		}
 	}
-	onList := slices.ContainsFunc(b.Join, func(a string) bool { return b.answered[a].member.PeerAddress == b.Self.PeerAddress })
-	if founders := b.recentlyMet(); onList && len(founders) >= b.Expect {
+	if !slices.ContainsFunc(b.Join, func(a string) bool { return b.answered[a].member.PeerAddress == b.Self.PeerAddress }) {
+		return nil
+	}
+	if founders := b.recentlyMet(); len(founders) >= b.Expect {
+		return founders
+	}
+	return nil
+}
+
+// maybeFound founds a cluster if this node is the one to do so and all conditions are met.
+func (b *Bootstrap) maybeFound() {
+	if len(b.met) < b.Expect || b.needsNoOther() && b.Listening() || b.lacksOrder() || b.Runtime.Now() < b.failedUntil {
+		return
+	}
+	if founders := b.founders(); founders != nil {
 		b.founding = true
 		b.Logger.Info("founding a cluster", "nodes", len(founders))
-		b.Found(b.Rand.Uint64()|1, founders, func(first *record.Change) {
+		b.Found(b.Rand.Uint64()|1, founders, func(first *record.Change, err error) {
+			if err != nil {
+				b.onFoundingFailed(err)
+				return
+			}
 			first.FoundedAt = b.Runtime.Wall().UnixMilli()
 			b.Cache.Add(0, []*record.Change{first})
 		})

@@ -45,8 +45,8 @@ func (l *bootstrapNetwork) boot(expect int, join []string, addresses ...string) 
 			Runtime: l, Loop: l, Network: l, Rand: rand.New(rand.NewPCG(l.boots, 0)), Logger: quiet,
 			Cache: openCopy(l.t, vfs.NewMem(), &l.Manual), Self: &record.Member{PeerAddress: address}, Join: join, Expect: expect,
 			Verified: func(uint64) bool { return true }, SplitBrain: func(string) { delete(l.nodes, address) },
-			Found: func(cluster uint64, founders []*record.Member, done func(*record.Change)) {
-				done(Found(cluster, founders))
+			Found: func(cluster uint64, founders []*record.Member, done func(*record.Change, error)) {
+				done(Found(cluster, founders), nil)
 			},
 			Admit: func(m *record.Member) { l.admitted[m.PeerAddress] = true },
 		})

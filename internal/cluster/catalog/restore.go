@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -19,13 +21,28 @@ import (
 func Refound(first *record.Change, name string, old *Map, parts []keys.Range, generation uint32) {
 	first.Restored = &record.Restoration{Backup: name, Salt: uint64(old.Salt), Version: old.Version(), Generation: generation, Cluster: old.Cluster}
 	first.Settings = longest(first.Settings, old.keptSettings())
-	places := first.Shards
-	first.Shards = nil
+	first.Shards = spread(parts, first.Shards)
+}
+
+func spread(parts []keys.Range, places []*record.Placement) (shards []*record.Placement) {
 	for i, slots := range parts {
-		first.Shards = append(first.Shards, &record.Placement{
+		shards = append(shards, &record.Placement{
 			Id: uint64(i + 1), FirstSlot: slots.First, LastSlot: slots.Last, Replicas: places[i*len(places)/len(parts)].Replicas,
 		})
 	}
+	return shards
+}
+
+// PartsAt returns those parts of a backup that the node with a peer address would hold, if some founders restored it.
+func PartsAt(address string, founders []*record.Member, parts []keys.Range) (held []keys.Range) {
+	first := Found(0, proto.CloneOf(&record.Change{Members: founders}).Members)
+	at := slices.IndexFunc(first.Members, func(m *record.Member) bool { return m.PeerAddress == address })
+	for _, shard := range spread(parts, first.Shards) {
+		if at >= 0 && slices.Contains(shard.Replicas, first.Members[at].Id) {
+			held = append(held, Slots(shard))
+		}
+	}
+	return held
 }
 
 // ResourceChanges returns the changes that follow the first in a cluster restored from m. They are m's

@@ -3,6 +3,8 @@ package identity
 import (
 	"errors"
 	"fmt"
+
+	"github.com/millrace-io/millrace/internal/storage/backup"
 )
 
 // A split brain arises if a node serves alone from an empty or older disk while its real cluster is out of
@@ -39,6 +41,19 @@ func (d *Disks) RecordGivenUp() error {
 	return errors.Join(givenUpError(d.Dir), replaceFile(d.FS, d.FS.PathJoin(d.Dir, givenUpFile), ""))
 }
 
+// supersededFile does the same for a node of a cluster whose standby has been promoted.
+const supersededFile = "SUPERSEDED"
+
+func supersededError(dir string, cause error) error {
+	return fmt.Errorf("this node has stopped for good, because %w. Keep %s, which may have the only copy of the last writes that it has acknowledged. "+
+		"To use the machine again, start it on an empty data folder, as with --standby-of", cause, dir)
+}
+
+// RecordSuperseded is RecordSplitBrain for such a node. cause is backup.ErrSuperseded.
+func (d *Disks) RecordSuperseded(cause error) error {
+	return errors.Join(supersededError(d.Dir, cause), replaceFile(d.FS, d.FS.PathJoin(d.Dir, supersededFile), ""))
+}
+
 // CheckNoSplitBrain returns an error if an earlier run has recorded one.
 func (d *Disks) CheckNoSplitBrain() error {
 	if _, err := d.FS.Stat(d.FS.PathJoin(d.Dir, splitBrainFile)); err == nil {
@@ -46,6 +61,9 @@ func (d *Disks) CheckNoSplitBrain() error {
 	}
 	if _, err := d.FS.Stat(d.FS.PathJoin(d.Dir, givenUpFile)); err == nil {
 		return givenUpError(d.Dir)
+	}
+	if _, err := d.FS.Stat(d.FS.PathJoin(d.Dir, supersededFile)); err == nil {
+		return supersededError(d.Dir, backup.ErrSuperseded)
 	}
 	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard"
 	"github.com/millrace-io/millrace/internal/storage/backup"
+	"github.com/millrace-io/millrace/internal/storage/store"
 )
 
 // Config is what a node was told of the backup that its cluster begins from.
@@ -35,6 +36,8 @@ type Config struct {
 	Refuse func(error)
 	// Loop is the control loop, and Background waits for the storage.
 	Loop, Background loop.Loop
+	// TakePart is set on a standby; see replica.Origin.
+	TakePart func(b *backup.Backup, slots keys.Range, dir string, at store.Position) (*store.Import, error)
 }
 
 // An Origin is that backup. The founder chooses it, and every other node takes the one that the catalog then names.
@@ -67,13 +70,37 @@ func Open(config Config, m *catalog.Map) (*Origin, error) {
 
 func open(config Config, at time.Time) (*Origin, error) {
 	b, err := backup.Choose(config.Place, at)
+	var o *Origin
 	if err == nil {
-		err = readCatalog(b, config.Limit)
+		o, err = From(config, b)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("--restore: %w", err)
+		return nil, fmt.Errorf("%s: %w", config.flag(), err)
+	}
+	return o, nil
+}
+
+// From returns the origin for a backup that the caller has chosen.
+func From(config Config, b *backup.Backup) (*Origin, error) {
+	if err := readCatalog(b, config.Limit); err != nil {
+		return nil, err
 	}
 	return &Origin{Backup: b, config: config, catalog: new(catalog.Map).With(b.Changes...)}, nil
+}
+
+// Undecided returns the origin of a standby's node, which takes whichever backup the founder chooses.
+func Undecided(config Config) *Origin { return &Origin{config: config} }
+
+func (c Config) flag() string {
+	if c.TakePart != nil {
+		return "--standby-of"
+	}
+	return "--restore"
+}
+
+// is reports whether a cluster began from this backup.
+func (o *Origin) is(r *record.Restoration) bool {
+	return o != nil && o.Backup != nil && r.GetBackup() == o.Name
 }
 
 // Age says how old a backup is, and how much older than the time that was asked for, unless that is zero.
@@ -91,11 +118,11 @@ func Age(b backup.Times, at, now time.Time) string {
 // and for backups, which may be nil, because it records the restore in both.
 func (o *Origin) Refound(first *record.Change, cluster uint64, backups backup.Place) error {
 	if err := cmp.Or(o.Doubt, o.FindFiles(), o.refusalOfRepeats()); err != nil {
-		return fmt.Errorf("--restore: %w", err)
+		return fmt.Errorf("%s: %w", o.config.flag(), err)
 	}
 	generation, err := o.claimGeneration(cluster, backups)
 	if err != nil {
-		return fmt.Errorf("--restore: %w", err)
+		return fmt.Errorf("%s: %w", o.config.flag(), err)
 	}
 	o.config.Logger.Warn("restoring a backup, which lacks the writes after its time", "backup", o.Name, "time", time.UnixMilli(o.Began).UTC(), "age", Age(o.Times, o.config.At, o.config.Now()))
 	catalog.Refound(first, o.Name, o.catalog, o.Parts, generation)
@@ -124,11 +151,14 @@ func (o *Origin) refusalOfRepeats() error {
 func (o *Origin) Fill(cache *catalog.LocalCache, again func()) (mustWait bool, err error) {
 	switch m := cache.Map(); {
 	case o == nil || m.Version() == 0:
-	case m.Restored().GetBackup() == o.Name:
+	case o.is(m.Restored()):
 		if m.Founding() == nil {
 			cache.Add(1, o.catalog.ResourceChanges())
 		}
-	case !o.mayHaveMeant(m.Restored()):
+	case o.Backup == nil && m.Restored() == nil:
+		return false, fmt.Errorf("this node is a member of cluster %s, which has never been a standby: leave --standby-of out, "+
+			"or start all nodes of the standby on empty --data folders, with a --join list of their own", m.ClusterName())
+	case o.Backup != nil && !o.mayHaveMeant(m.Restored()):
 		return false, anotherBackup(m, o.Name)
 	case m.IsLoading() && o.missed == nil:
 		o.follow(m, again)
@@ -187,12 +217,15 @@ func (o *Origin) Lack(m *catalog.Map) error {
 // Describe says where the rows of a group that the cluster began with come from. o may be nil.
 func (o *Origin) Describe(m *catalog.Map, p *record.Placement) replica.Origin {
 	from := replica.Origin{Restored: m.Restored() != nil && !m.HoldsCatalog(p.Id)}
-	if from.Restored && o != nil && m.Restored().Backup == o.Name {
+	if from.Restored && o.is(m.Restored()) {
 		open := o.openCheckedPart
 		if o.ClusterVersion == record.ClusterVersion { // The check is a third of a restore's work, and these rules wrote the rows.
 			open = o.openPart
 		}
 		from.OpenPart = func() (*backup.Rows, error) { return open(catalog.Slots(p)) }
+		if take, b := o.config.TakePart, o.Backup; take != nil {
+			from.TakePart = func(dir string, at store.Position) (*store.Import, error) { return take(b, catalog.Slots(p), dir, at) }
+		}
 	}
 	return from
 }

@@ -22,6 +22,8 @@ type Self interface {
 	AcceptLoss(ctx context.Context, shard uint64, gone []uint64) (AcceptedLoss, error)
 	// Found orders the founding of a cluster. An error says that ctx has ended.
 	Found(ctx context.Context) (Founding, error)
+	// Promote reports on a standby, and with order promotes it.
+	Promote(ctx context.Context, order bool) (Promotion, error)
 	// SetAside is the exception: it goes to the shard's leader, and an error says that ctx has ended.
 	SetAside(ctx context.Context, shard uint64, what SetAside) (*api.Response, error)
 }
@@ -116,6 +118,8 @@ func HandleSelf(mux *Mux, self Self) {
 	})
 	mux.Handle("POST", setAsidePath, api.RoleAdmin, func(w http.ResponseWriter, r *http.Request) { serveSetAside(self, w, r) }, "command", "instance")
 	mux.Handle("POST", foundingPath, api.RoleAdmin, func(w http.ResponseWriter, r *http.Request) { serveFounding(self, w, r) })
+	mux.HandleGranted("GET", promotionPath, api.RoleRead, api.MayMonitor, func(w http.ResponseWriter, r *http.Request) { servePromotion(self, w, r) })
+	mux.Handle("POST", promotionPath, api.RoleAdmin, func(w http.ResponseWriter, r *http.Request) { servePromotion(self, w, r) })
 	for _, route := range selfRoutes {
 		mux.HandleGranted(route.method, route.path, route.role, api.MayMonitor, func(w http.ResponseWriter, r *http.Request) { route.serve(self, w, r) }, route.query...)
 	}

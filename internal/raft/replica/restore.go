@@ -46,9 +46,17 @@ func (s *restorer) tick() {
 	r.logger.Info("reading its rows from the backup")
 	attempt := &restoreAttempt{generation: r.lifecycle.generation}
 	open := r.Origin.OpenPart
+	take := r.Origin.TakePart
 	s.attempt = attempt
 	r.applyLoop.Post(func() {
 		var err error
+		if take != nil {
+			attempt.staged, err = take(r.dir, restoredPosition)
+		}
+		if attempt.staged != nil || err != nil {
+			h.Loop.Post(func() { s.finish(attempt, err) })
+			return
+		}
 		attempt.file, err = open()
 		if err == nil {
 			attempt.staged, err = store.NewImport(r.dir, h.Store)

@@ -23,6 +23,8 @@ type Origin struct {
 	// Restored says that the state is a part of a backup. OpenPart is nil if this node lacks that.
 	Restored bool
 	OpenPart func() (*backup.Rows, error)
+	// TakePart, if set, is tried first. It returns a finished import of that part, or nil if the node has not prepared one.
+	TakePart func(dir string, at store.Position) (*store.Import, error)
 }
 
 func (o Origin) hasInitialState() bool { return o.Move != 0 || o.Restored }

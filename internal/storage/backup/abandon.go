@@ -44,6 +44,10 @@ func (p abandonablePlace) List(before string) ([]string, error) {
 	return await(p.ctx, func() ([]string, error) { return p.Place.List(before) })
 }
 
+func (p abandonablePlace) ListAfter(after string) ([]string, error) {
+	return await(p.ctx, func() ([]string, error) { return p.Place.ListAfter(after) })
+}
+
 func (p abandonablePlace) Remove(name string) error {
 	return awaitEnd(p.ctx, func() error { return p.Place.Remove(name) })
 }

@@ -130,6 +130,9 @@ type Backup struct {
 	ClusterVersion uint32
 	// chains is nil for a full backup, and otherwise has one for each part.
 	chains []*record.Chain
+	// These are set only for a point too.
+	point        Point
+	catalogFiles []string
 }
 
 // Times says what a backup has: every write that was acknowledged before Began, and none that was sent after Until.

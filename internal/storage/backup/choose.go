@@ -58,7 +58,7 @@ func List(place Place) ([]Listed, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("cannot read %s: %w", place, err)
 	}
-	if slices.Contains(names, "rows") || slices.Contains(names, "points") {
+	if areOfPoints(names) {
 		return listPoints(Points{place})
 	} else if slices.Contains(names, catalogName) {
 		return []Listed{listFull(place, folderName{})}, nil
@@ -89,6 +89,11 @@ func List(place Place) ([]Listed, error) {
 	dateByLaterCatalogs(all)
 	sortByTime(all)
 	return all, nil
+}
+
+// areOfPoints reports whether the names in a place are those of one cluster's continuous backup.
+func areOfPoints(names []string) bool {
+	return slices.Contains(names, "rows") || slices.Contains(names, "points")
 }
 
 func sortByTime(all []Listed) {
@@ -237,7 +242,7 @@ func checkRelated(all []Listed) error {
 			return fmt.Errorf("%w: name the folder of one cluster", err)
 		}
 		first = cmp.Or(first, b)
-		if b.salt() != first.salt() {
+		if b.Salt() != first.Salt() {
 			return fmt.Errorf("%s and %s are of unrelated clusters: name the folder of one", first.Place, b.Place)
 		}
 	}
@@ -256,7 +261,7 @@ func checkSuccessive(byTime []Listed) error {
 	return nil
 }
 
-// salt is the same in a cluster and all that are restored from it.
-func (b *Backup) salt() uint64 {
+// Salt is the same in a cluster and all that are restored from it.
+func (b *Backup) Salt() uint64 {
 	return cmp.Or(b.Changes[0].Restored.GetSalt(), b.Changes[0].Cluster)
 }

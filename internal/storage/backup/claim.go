@@ -19,7 +19,7 @@ func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is
 
 // Claim creates a file that names its owner, unless the place has one under that name. It reports whether the file is this owner's.
 func Claim(place Place, name string, owner uint64) (ours bool, err error) {
-	text := fmt.Sprintf("%016x\n", owner)
+	text := claimText(owner)
 	if found, err := readClaim(place, name); err == nil {
 		return found == text, nil
 	}
@@ -36,6 +36,22 @@ func Claim(place Place, name string, owner uint64) (ours bool, err error) {
 	}
 	found, err := readClaim(place, name) // Another owner may have been quicker.
 	return found == text, err
+}
+
+const claimLayout = "%016x\n"
+
+func claimText(owner uint64) string { return fmt.Sprintf(claimLayout, owner) }
+
+// Claimant returns the owner that a file of Claim names, or fs.ErrNotExist.
+func Claimant(place Place, name string) (owner uint64, err error) {
+	text, err := readClaim(place, name)
+	if err != nil {
+		return 0, err
+	}
+	if _, err := fmt.Sscanf(text, claimLayout, &owner); err != nil {
+		return 0, fmt.Errorf("%s is damaged: %w", place.Sub(name), err)
+	}
+	return owner, nil
 }
 
 func readClaim(place Place, name string) (string, error) {

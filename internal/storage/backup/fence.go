@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -13,6 +14,9 @@ import (
 
 // Fence records the order that the node follows, which may be zero. It returns an error if the node must not publish.
 func (l *Ledger) Fence(order uint64) error {
+	if err := l.CheckSuccession(0); errors.Is(err, ErrSuperseded) {
+		return err
+	}
 	place := l.Place.Sub("orders")
 	names, _ := place.List("") // A node that may not list is not kept from backing up.
 	for _, name := range names {

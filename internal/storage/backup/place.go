@@ -22,6 +22,8 @@ type Place interface {
 	Open(name string) (io.ReadCloser, error)
 	// List returns the names of the files and places, in no order. Unless before is empty, it leaves out those from there on.
 	List(before string) ([]string, error)
+	// ListAfter is List for the names after some other.
+	ListAfter(after string) ([]string, error)
 	// Remove deletes a file, if there is one.
 	Remove(name string) error
 	// String returns its path or its URL.
@@ -57,6 +59,11 @@ func (p diskPlace) Open(name string) (io.ReadCloser, error) { return p.fs.Open(p
 func (p diskPlace) List(before string) ([]string, error) {
 	names, err := p.fs.List(p.dir)
 	return slices.DeleteFunc(names, func(name string) bool { return before != "" && name >= before }), err
+}
+
+func (p diskPlace) ListAfter(after string) ([]string, error) {
+	names, err := p.fs.List(p.dir)
+	return slices.DeleteFunc(names, func(name string) bool { return name <= after }), err
 }
 
 // Remove syncs the folder, so that files are gone in the order of their removal.

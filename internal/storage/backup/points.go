@@ -21,6 +21,7 @@ import (
 //	rows/NUMBER-NONCE           a file of a shard's chain; see chain.go
 //	catalog/FIRST-LAST-ID       some changes of the catalog, and the id of the last
 //	orders/NUMBER               keeps out the nodes that an operator has given up; see fence.go
+//	promoted                    says that a standby has taken the cluster's place; see succession.go
 type Points struct{ Place Place }
 
 // Numbers are padded, so that names are in order of time.
@@ -76,8 +77,9 @@ func (p Point) name() string {
 }
 
 // List returns the points, oldest first.
-func (p Points) List() (points []Point, err error) {
-	names, err := p.points().List("")
+func (p Points) List() ([]Point, error) { return parsePoints(p.points().List("")) }
+
+func parsePoints(names []string, err error) (points []Point, _ error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
@@ -120,13 +122,21 @@ func coverAllSlots(chains []*record.Chain) bool {
 }
 
 // Open reads a point's catalog. It does not look for the other files.
-func (p Points) Open(point Point) (*Backup, error) {
+func (p Points) Open(point Point) (*Backup, error) { return p.open(point, nil) }
+
+// open shares the catalog of an earlier point, which may be nil, if that is the same.
+func (p Points) open(point Point, earlier *Backup) (*Backup, error) {
 	contents, err := p.read(point)
 	if err != nil {
 		return nil, err
 	}
-	b := &Backup{Folder: Folder{Place: p.Place}, Times: point.Times, ClusterVersion: contents.ClusterVersion, chains: contents.Shards}
-	for _, name := range contents.Catalog {
+	b := &Backup{Folder: Folder{Place: p.Place}, Times: point.Times, ClusterVersion: contents.ClusterVersion, chains: contents.Shards, point: point, catalogFiles: contents.Catalog}
+	unread := contents.Catalog
+	if earlier != nil && slices.Equal(earlier.catalogFiles, unread) {
+		b.Changes = earlier.Changes
+		unread = nil
+	}
+	for _, name := range unread {
 		r, err := openLabelled(p.catalog(), name, name)
 		if err == nil {
 			var first, last uint64

@@ -76,10 +76,18 @@ func (p place) request(key string, send func(context.Context) error) error {
 	return nil
 }
 
-func (p place) List(before string) (names []string, err error) {
+func (p place) List(before string) ([]string, error) { return p.list("", before) }
+
+func (p place) ListAfter(after string) ([]string, error) { return p.list(after, "") }
+
+func (p place) list(after, before string) (names []string, err error) {
 	prefix := strings.TrimPrefix(p.prefix+"/", "/")
+	options := minio.ListObjectsOptions{Prefix: prefix}
+	if after != "" {
+		options.StartAfter = prefix + after
+	}
 	err = p.request(prefix, func(ctx context.Context) error {
-		for object := range p.client.ListObjectsIter(ctx, p.bucket, minio.ListObjectsOptions{Prefix: prefix}) {
+		for object := range p.client.ListObjectsIter(ctx, p.bucket, options) {
 			if object.Err != nil {
 				return object.Err
 			}

@@ -47,6 +47,8 @@ type plan struct {
 	// archive is the disk for backups, and restore the one there that the cluster begins from.
 	archive vfs.FS
 	restore string
+	// standby makes the nodes a standby of that.
+	standby bool
 	// restoreAt chooses a point there. backupEvery and backupKeep are the flags of the continuous backup.
 	restoreAt               time.Time
 	backupEvery, backupKeep time.Duration

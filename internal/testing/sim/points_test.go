@@ -117,16 +117,7 @@ func TestAnyPointUnderLoadAndFaultsRestoresEveryShipmentOnce(t *testing.T) {
 			var chosen backup.Point
 			require.Empty(t, simulate(t, p, logs(), func(w *world) { chosen = h.workThroughFaults(w) }).failures)
 
-			for _, c := range h.cargoes {
-				if c.keyAt.UnixMilli() >= chosen.Began {
-					c.key = 0
-				}
-				if c.clearanceAt.UnixMilli() >= chosen.Began {
-					c.clearance = 0
-				}
-			}
-			// A cargo that was sent after the point would be one instance too many.
-			h.cargoes = slices.DeleteFunc(h.cargoes, func(c *cargo) bool { return c.sentAt.UnixMilli() > chosen.Until })
+			h.forgetAfter(chosen)
 			again := pointsPlan(^seed, []int{3, 1, 6, 4, 3}[seed%5], time.Minute, 0)
 			again.archive = p.archive
 			again.restore = backupDir
@@ -134,6 +125,20 @@ func TestAnyPointUnderLoadAndFaultsRestoresEveryShipmentOnce(t *testing.T) {
 			require.Empty(t, simulate(t, again, logs(), h.finish).failures)
 		})
 	}
+}
+
+// forgetAfter has the clients repeat what a point may lack.
+func (h *backupClients) forgetAfter(chosen backup.Point) {
+	for _, c := range h.cargoes {
+		if c.keyAt.UnixMilli() >= chosen.Began {
+			c.key = 0
+		}
+		if c.clearanceAt.UnixMilli() >= chosen.Began {
+			c.clearance = 0
+		}
+	}
+	// A cargo that was sent after the point would be one instance too many.
+	h.cargoes = slices.DeleteFunc(h.cargoes, func(c *cargo) bool { return c.sentAt.UnixMilli() > chosen.Until })
 }
 
 func (h *backupClients) workThroughFaults(w *world) backup.Point {
