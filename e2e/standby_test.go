@@ -82,8 +82,8 @@ func loseRegionAndGoBack(t *testing.T, backups string) {
 	l.advance(100)
 	second := followRunbook(t, backups, flags, func(standby *cluster) {
 		d := standby.endpoint(0)
-		require.Contains(t, d.send(deployment(orderModel)).body, "is of a standby")
-		require.Contains(t, d.send(get("/readyz")).body, "it has the writes of cluster "+old.endpoint(0).cluster().ID)
+		require.Contains(t, d.try(deployment(orderModel)).body, "is of a standby")
+		require.Contains(t, d.try(get("/readyz")).body, "it has the writes of cluster "+old.endpoint(0).cluster().ID)
 		require.Contains(t, d.refuses("init", "--timeout", "1s"), "millrace promote")
 		require.Contains(t, d.send(post(object{}, "/api/v1/cluster/promotion")).body, "set acceptDataLoss")
 		require.Positive(t, d.series()["millrace_standby_timestamp_seconds"])
@@ -145,6 +145,7 @@ func promoteTwoAtOnce(t *testing.T, backups string) {
 	loser := standbys[1-won]
 	loser.Nodes[0].Kill()
 	require.NoError(t, loser.Nodes[0].Start())
+	loser.endpoint(0).must(get("/healthz"))
 	require.Contains(t, loser.endpoint(0).refuses("promote", "--accept-data-loss"), "a standby has been promoted")
 	winner.finishOrders(orders)
 }

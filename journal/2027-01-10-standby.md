@@ -20,7 +20,7 @@ Only the last was built. The others were ruled out on paper.
 
 So a standby's nodes are founders that wait for their order. Until then there is no Raft group, no leader and no shard. That is why
 no timer fires and no job is handed out, and no code had to learn of a standby. The promotion is the restore that exists already,
-with its ranges of keys, its cursors and its wait for all shards. The only difference is that a replica moves a finished store into place.
+with its ranges of keys, its cursors and its wait for all shards. The only difference is that a replica forks a finished store, by hard links, as the successors of a split do.
 
 The price is that a standby answers no reads, and that all the nodes of its `--join` list must be up for a promotion, as for any founding.
 

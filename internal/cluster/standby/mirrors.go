@@ -113,10 +113,12 @@ func (m *mirror) take(b *backup.Backup, dir string, at store.Position) (*store.I
 	} else if err != nil {
 		return nil, err
 	}
-	open := m.open
-	m.open = nil
-	m.logger.Info("a shard's rows are ready from the standby", "first slot", m.slots.First)
-	return open.Become(dir, at)
+	defer m.close()
+	fork, err := m.open.Fork(at, dir)
+	if err == nil {
+		m.logger.Info("a shard's rows are ready from the standby", "first slot", m.slots.First)
+	}
+	return fork, err
 }
 
 func (m *mirror) keeps(b *backup.Backup) func(key, value []byte) bool {

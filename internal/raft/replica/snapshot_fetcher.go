@@ -102,6 +102,9 @@ func (d *download) abort() {
 // each of those would never end while the group is written to.
 func (f *snapshotFetcher) onOffer(offer *raftpb.Message) {
 	r := f.replica
+	if r.Origin.TakePart != nil { // A leader can be elected before this replica's first tick, and its rows are at hand.
+		r.restorer.tick()
+	}
 	switch reached := min(r.node.raft.BasicStatus().GetCommit(), r.node.receipted.last.Index); {
 	case f.reportPosition(offer), f.active(), r.restorer.active():
 	case offer.GetIndex() <= reached && reached > 0 && r.node.forkedAt == 0:

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-
-	"github.com/millrace-io/millrace/internal/storage/folder"
 )
 
 // The row at mirrorKey has a mirror's label.
@@ -14,7 +12,7 @@ var mirrorKey = []byte{lastTable, 'm'}
 // ErrDiverged says that a mirror has rows which some changes would not put right.
 var ErrDiverged = errors.New("the mirror has changes that are not among the new ones")
 
-// A Mirror is a store that nobody reads. It follows the exports of another, until it becomes a replica's store.
+// A Mirror is a store that nobody reads. It follows the exports of another, until a replica's store is forked from it.
 // It is used from one goroutine at a time.
 type Mirror struct {
 	store *Store
@@ -53,7 +51,7 @@ func (m *Mirror) Err() error { return m.store.Health().Err }
 // The rows and the label change in one durable step, or not at all.
 func (m *Mirror) Advance(dropped, gained []Chunks, keeps func(key, value []byte) bool, label []byte) error {
 	changes := latest{unread: append(readChunks(dropped), readChunks(gained)...)}
-	return m.ingest(label, Position{}, func(parts *ingestWriter) error {
+	return m.ingest(label, func(parts *ingestWriter) error {
 		for table := byte(0); parts.err == nil; changes.next() {
 			key, field, err := changes.row()
 			switch {
@@ -75,7 +73,7 @@ func (m *Mirror) Advance(dropped, gained []Chunks, keeps func(key, value []byte)
 	})
 }
 
-func (m *Mirror) ingest(label []byte, at Position, fill func(*ingestWriter) error) error {
+func (m *Mirror) ingest(label []byte, fill func(*ingestWriter) error) error {
 	d := m.store.disk
 	return d.use(func() error {
 		parts := newIngestWriter(d.fs, d.dir, func() {})
@@ -84,7 +82,7 @@ func (m *Mirror) ingest(label []byte, at Position, fill func(*ingestWriter) erro
 			return err
 		}
 		parts.add(mirrorKey, label)
-		if err := d.ingest(parts, at); err != nil {
+		if err := d.ingest(parts, Position{}); err != nil {
 			return d.fail(err) // Only opening it again shows which rows it has.
 		}
 		m.label = label
@@ -92,25 +90,21 @@ func (m *Mirror) ingest(label []byte, at Position, fill func(*ingestWriter) erro
 	})
 }
 
-// Become closes the mirror, and returns a finished Import that makes it the store in dir, at the given position.
-// The two folders must be on one file system.
-func (m *Mirror) Become(dir string, at Position) (*Import, error) {
-	own := m.store.disk.dir
-	files := m.opts.FS
+// Fork is Store.Fork for a mirror. The copy has no label, and is staged beside dir.
+func (m *Mirror) Fork(at Position, dir string) (*Import, error) {
 	i := newImport(dir, m.opts)
-	i.stage = finished
-	err := errors.Join(m.ingest(nil, at, func(*ingestWriter) error { return nil }), m.Close())
+	i.stage = received
+	err := m.Advance(nil, nil, nil, m.label) // For the reason given at Store.flush.
 	if err == nil {
-		err = files.RemoveAll(i.staging)
+		err = m.store.disk.use(func() error { return m.store.disk.copyTo(i.staging) })
 	}
 	if err == nil {
-		err = files.Rename(own, i.staging)
-	}
-	if err == nil {
-		err = errors.Join(folder.Sync(files, files.PathDir(own)), folder.Sync(files, files.PathDir(dir)))
+		i.parts.add(mirrorKey, nil)
+		err = i.Finish(at)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("move the mirror %s to %s: %w", own, dir, err)
+		i.Abort()
+		return nil, fmt.Errorf("fork the mirror %s: %w", m.store.disk.dir, err)
 	}
 	return i, nil
 }

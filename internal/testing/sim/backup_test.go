@@ -265,16 +265,20 @@ func (h *backupClients) finish(w *world) {
 	})
 	finished = true
 	w.must(old < ageOf(newcomer.key), "a key of the old cluster may be handed out again")
-	w.must(w.eventually(recoveryLimit, func() bool {
-		_, response := w.ask(&api.Request{Op: &api.Request_GetCluster{GetCluster: new(api.GetCluster)}})
-		return response.GetCluster().GetSettled()
-	}), "the restored shards never come to rest")
+	w.awaitRestoredShardsAtRest()
 	w.persist(w.survey)
 	listed := w.list()
 	w.must(len(listed) == len(h.cargoes)+1, "there are %d instances of %d shipments", len(listed), len(h.cargoes)+1)
 	for _, g := range w.groups() {
 		w.compareReplicas(g)
 	}
+}
+
+func (w *world) awaitRestoredShardsAtRest() {
+	w.must(w.eventually(recoveryLimit, func() bool {
+		_, response := w.ask(&api.Request{Op: &api.Request_GetCluster{GetCluster: new(api.GetCluster)}})
+		return response.GetCluster().GetSettled()
+	}), "the restored shards never come to rest")
 }
 
 func ageOf(key uint64) string { return string(keys.AppendByAge(nil, key)) }

@@ -117,6 +117,7 @@ func (w *world) mustPromoteAt(point backup.Point) {
 
 func (w *world) mustHaveOnly(keys []record.Key) {
 	w.awaitReady()
+	w.awaitRestoredShardsAtRest()
 	w.persist(w.survey)
 	listed := slices.Sorted(maps.Keys(w.list()))
 	w.must(slices.Equal(listed, slices.Sorted(slices.Values(keys))), "it has the instances %v, not %v", listed, keys)
