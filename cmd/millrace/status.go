@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -75,7 +76,17 @@ func describeZoneRisks(w io.Writer, c rest.Cluster) {
 		if risk.Catalog {
 			stopped += " and the catalog"
 		}
-		fmt.Fprintf(w, "Warning: the loss of %s would stop %s.\n", zone, stopped)
+		share := 0.0
+		for _, shard := range c.Shards {
+			if slices.Contains(risk.Shards, shard.ID) {
+				share += keyShare(shard)
+			}
+		}
+		fmt.Fprintf(w, "Warning: the loss of %s would stop %s, and so %.0f%% of the keys.\n", zone, stopped, 100*share)
+	}
+	if len(c.ZoneRisks) > 0 {
+		fmt.Fprintln(w, "To go on without such a zone, `millrace recover` would lose the writes that only it has, which after a cut are all since the cut. "+
+			"Keep nodes up in three zones, or run a standby.")
 	}
 }
 
