@@ -105,17 +105,17 @@ func (m *mirror) follow(b *backup.Backup, stopped func() bool) error {
 func (m *mirror) take(b *backup.Backup, dir string, at store.Position) (*store.Import, error) {
 	m.inUse.Lock()
 	defer m.inUse.Unlock()
+	var fork *store.Import
 	err := m.advance(b)
-	if errors.Is(err, store.ErrDiverged) {
-		m.logger.Warn("the standby has not prepared a shard, so all of it is read from the backup", "first slot", m.slots.First)
-		m.close()
-		return nil, m.options.FS.RemoveAll(m.dir)
-	} else if err != nil {
-		return nil, err
-	}
-	defer m.close()
-	fork, err := m.open.Fork(at, dir)
 	if err == nil {
+		fork, err = m.open.Fork(at, dir)
+	}
+	m.close()
+	switch {
+	case errors.Is(err, store.ErrDiverged), errors.Is(err, store.ErrCorrupt):
+		m.logger.Warn("the standby has not prepared a shard, so all of it is read from the backup", "first slot", m.slots.First)
+		return nil, m.options.FS.RemoveAll(m.dir)
+	case err == nil:
 		m.logger.Info("a shard's rows are ready from the standby", "first slot", m.slots.First)
 	}
 	return fork, err
