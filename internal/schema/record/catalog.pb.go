@@ -599,6 +599,8 @@ type Member struct {
 	// The values of the flags that should be the same on every node, such as "--retention=168h0m0s". One of the
 	// cluster's settings is left out if the node was not given it.
 	SharedFlags []string `protobuf:"bytes,170,rep,name=shared_flags,json=sharedFlags,proto3" json:"shared_flags,omitempty"`
+	// Its zone is the one that the operator wants the leaders in.
+	InLeaderZone bool `protobuf:"varint,11,opt,name=in_leader_zone,json=inLeaderZone,proto3" json:"in_leader_zone,omitempty"`
 	// The remaining fields are set by the catalog, not by the node. Nodes of one cell replicate
 	// each other's shards.
 	Cell uint32 `protobuf:"varint,8,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -717,6 +719,13 @@ func (x *Member) GetSharedFlags() []string {
 		return x.SharedFlags
 	}
 	return nil
+}
+
+func (x *Member) GetInLeaderZone() bool {
+	if x != nil {
+		return x.InLeaderZone
+	}
+	return false
 }
 
 func (x *Member) GetCell() uint32 {
@@ -2010,7 +2019,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\acluster\x18\x05 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05began\x18\x06 \x01(\x03R\x05began\x12\x14\n" +
 	"\x05until\x18\a \x01(\x03R\x05until\x12\x1b\n" +
-	"\tasked_for\x18\b \x01(\x03R\baskedFor\"\xa7\x03\n" +
+	"\tasked_for\x18\b \x01(\x03R\baskedFor\"\xcd\x03\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12!\n" +
@@ -2023,7 +2032,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\blone_run\x18Z \x01(\x06R\aloneRun\x12\x1d\n" +
 	"\n" +
 	"first_disk\x18_ \x01(\x06R\tfirstDisk\x12\"\n" +
-	"\fshared_flags\x18\xaa\x01 \x03(\tR\vsharedFlags\x12\x12\n" +
+	"\fshared_flags\x18\xaa\x01 \x03(\tR\vsharedFlags\x12$\n" +
+	"\x0ein_leader_zone\x18\v \x01(\bR\finLeaderZone\x12\x12\n" +
 	"\x04cell\x18\b \x01(\rR\x04cell\x12\x15\n" +
 	"\x05speed\x18\x90\x03 \x01(\rR\x05speed\x12\x1a\n" +
 	"\bdraining\x18\t \x01(\bR\bdraining\x12\x12\n" +
