@@ -223,7 +223,8 @@ func (o *Origin) Describe(m *catalog.Map, p *record.Placement) replica.Origin {
 			open = o.openPart
 		}
 		from.OpenPart = func() (*backup.Rows, error) { return open(catalog.Slots(p)) }
-		if take, b := o.config.TakePart, o.Backup; take != nil {
+		b := o.Backup
+		if take := o.config.TakePart; take != nil {
 			from.TakePart = func(dir string, at store.Position) (*store.Import, error) { return take(b, catalog.Slots(p), dir, at) }
 		}
 	}

@@ -157,7 +157,8 @@ func labelOf(chain *record.Chain) []byte {
 // ensureOpen opens a mirror that is closed or has failed. It empties one that is damaged.
 func (m *mirror) ensureOpen() (err error) {
 	if m.open != nil {
-		if err = m.open.Err(); err == nil {
+		err = m.open.Err()
+		if err == nil {
 			return nil
 		}
 		m.close()
@@ -167,7 +168,8 @@ func (m *mirror) ensureOpen() (err error) {
 	}
 	if errors.Is(err, store.ErrCorrupt) {
 		m.logger.Error("a store of the standby is damaged, and is loaded again", "error", err)
-		if err = m.options.FS.RemoveAll(m.dir); err == nil {
+		err = m.options.FS.RemoveAll(m.dir)
+		if err == nil {
 			m.open, err = store.OpenMirror(m.dir, m.options)
 		}
 	}
@@ -189,7 +191,8 @@ func (m *mirror) load(b *backup.Backup) error {
 	defer staged.Abort()
 	for err == nil {
 		var chunk []byte
-		if chunk, err = rows.Next(); err == nil {
+		chunk, err = rows.Next()
+		if err == nil {
 			err = staged.Add(chunk)
 		}
 	}

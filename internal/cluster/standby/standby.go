@@ -172,10 +172,12 @@ func (s *Standby) load(b *backup.Backup, parts []keys.Range, done func(*backup.B
 	for i, slots := range parts {
 		s.onStorage(i, func() error { return s.mirrors.of(slots).follow(b, s.founded.Load) }, func(err error) {
 			failures[i] = err
-			if left--; left > 0 {
+			left--
+			if left > 0 {
 				return
 			}
-			if err = errors.Join(failures...); err != nil {
+			err = errors.Join(failures...)
+			if err != nil {
 				s.roundAt = s.config.Runtime.Now() + retryLoadAfter
 			}
 			s.report(b, err)
