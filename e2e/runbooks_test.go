@@ -183,3 +183,16 @@ func TestTheRunbookForAMistakenBatchOperation(t *testing.T) {
 	}
 	d.finishOrders(orders)
 }
+
+func TestTheLeadersMoveToTheZoneThatIsNamed(t *testing.T) {
+	t.Parallel()
+	c := launch(t, localcluster.Config{Nodes: 3, Prepare: func(n *localcluster.Node) error {
+		n.Flags = []string{"--cores", "1", "--zone", fmt.Sprint("z", n.Index), "--leader-zone", "z2"}
+		return nil
+	}})
+	await(t, "that zone leads every shard", func() bool {
+		picture := c.endpoint(0).cluster()
+		wanted := picture.Nodes[slices.IndexFunc(picture.Nodes, func(n rest.Node) bool { return n.Zone == "z2" })].ID
+		return !slices.ContainsFunc(picture.Shards, func(s rest.Shard) bool { return s.Leader == nil || *s.Leader != wanted })
+	})
+}

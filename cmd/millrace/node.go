@@ -69,6 +69,9 @@ Unless --peer-listen is on loopback, the founders wait until you have run millra
 	f.IntVar(&c.Expect, "expect", 1, "how many nodes must be up to bootstrap a new cluster")
 	f.StringVar(&c.Machine, "machine", "", "the failure domain: nodes that name the same machine are assumed to fail together (default: the host's name)")
 	f.StringVar(&c.Zone, "zone", "", "the node's zone, so that no single zone holds a quorum of a shard's replicas")
+	// This saves the clients of one region a round trip. It is off because that zone's nodes then do all the leaders' work. Turn it on
+	// if the zones are far apart and the clients are in one of them. See journal/2027-01-10-leader-zone.md.
+	f.StringVar(&c.LeaderZone, "leader-zone", "", "the zone whose nodes lead the shards while they are fit to, the same on every node (default: all zones share the leads)")
 	f.Duration(api.DedupWindow.Name, api.DedupWindow.Default, "how long request ids are remembered"+onlyAtFounding)
 	f.Duration(api.Retention.Name, api.Retention.Default, "how long ended instances are kept"+onlyAtFounding)
 	f.DurationVar(&c.FenceAfter, "fence-after", 0, "how long a replica may be silent before the other two of its shard fence it off, so that either can reboot without it; it then counts again only once both have been up; 0 means never")

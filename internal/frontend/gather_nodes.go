@@ -19,8 +19,9 @@ const nodePatience = gatherTimeout / 2
 func (g *gathering) askNodes() {
 	var nodes []uint64
 	led := map[uint64][]*record.Placement{}
-	for _, shard := range g.caller.Catalog.Map().Shards {
-		node := shard.Replicas[0]
+	m := g.caller.Catalog.Map()
+	for _, shard := range m.Shards {
+		node := m.Favourite(shard)
 		if led[node] == nil {
 			nodes = append(nodes, node)
 		}

@@ -131,14 +131,20 @@ type Seat struct {
 
 // NewSeat returns the seat of one of a group's members. intN draws a number below n.
 func NewSeat(machine *Machine, group, self uint64, members []uint64, intN func(n int) int) *Seat {
+	s := &Seat{machine: machine, self: self, intN: intN, able: true}
+	s.LineUp(group, members)
+	s.campaignAt = longestPatience + s.place(self)
+	return s
+}
+
+// LineUp puts the same members in another order.
+func (s *Seat) LineUp(group uint64, members []uint64) {
 	// Half of a node's groups pass to each of its peers, whether their ids are consecutive or evenly spaced.
 	if bits.OnesCount64(group-1)%2 == 1 {
 		members = slices.Clone(members)
 		slices.Reverse(members[1:])
 	}
-	s := &Seat{machine: machine, self: self, members: members, intN: intN, able: true}
-	s.campaignAt = longestPatience + s.place(self)
-	return s
+	s.members = members
 }
 
 // Begin is called once, before the first tick.

@@ -69,8 +69,11 @@ func (r *Replica) update(config GroupConfig) {
 	r.mover.unwanted = false
 	r.Move = config.Move
 	r.Preamble = config.Preamble
+	r.Favourite = config.Favourite
 	if !slices.Equal(config.Replicas, r.Replicas) {
 		r.changeMembers(config.Replicas)
+	} else if r.node != nil && r.node.seat != nil {
+		r.node.seat.LineUp(r.ID, r.line())
 	}
 	r.Origin.Pending = config.Origin.Pending
 	if !r.Origin.Pending {

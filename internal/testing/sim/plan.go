@@ -39,7 +39,9 @@ type plan struct {
 	reshapes     bool
 	replaceAfter time.Duration
 	// zones has the nodes' zones by their addresses, if they have any.
-	zones      map[string]string
+	zones map[string]string
+	// leaderZone is the flag of the nodes that start from now on.
+	leaderZone string
 	fenceAfter time.Duration
 	// weighEvery is the length of a round in which the machines' speeds are measured, or zero.
 	weighEvery time.Duration
