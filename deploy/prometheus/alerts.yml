@@ -51,6 +51,13 @@ groups:
         annotations:
           summary: "The continuous backup of {{ $labels.job }} is failing or falling behind."
 
+      - alert: MillraceStandbyBehind
+        expr: millrace_standby_healthy == 0 or time() - millrace_standby_timestamp_seconds > 600
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The standby's node {{ $labels.instance }} is behind, or could not be promoted. Its /readyz says why."
+
       - alert: MillraceShardHasNoLeader
         expr: max by (job, group) (millrace_replica_leading) == 0
         for: 30s
@@ -161,7 +168,7 @@ groups:
           summary: "{{ $labels.instance }} does not answer. Its shards cannot lose another node."
 
       - alert: MillraceNodeNotReady
-        expr: millrace_ready == 0
+        expr: millrace_ready == 0 unless millrace_standby_healthy
         for: 10m
         labels: {severity: warning}
         annotations:

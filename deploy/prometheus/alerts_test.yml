@@ -299,6 +299,22 @@ tests:
           - exp_labels: {job: stopped, severity: warning}
             exp_annotations: {summary: The continuous backup of stopped is failing or falling behind.}
 
+  - name: a standby warns if it is behind, and not because it is not ready
+    interval: 1m
+    input_series:
+      - {series: 'millrace_ready{job="standby", instance="sound"}', values: "0x60"}
+      - {series: 'millrace_standby_healthy{job="standby", instance="sound"}', values: "1x60"}
+      - {series: 'millrace_standby_timestamp_seconds{job="standby", instance="sound"}', values: "0+60x60"}
+      - {series: 'millrace_standby_healthy{job="standby", instance="stuck"}', values: "1x60"}
+      - {series: 'millrace_standby_timestamp_seconds{job="standby", instance="stuck"}', values: "60x60"}
+    alert_rule_test:
+      - {eval_time: 30m, alertname: MillraceNodeNotReady}
+      - eval_time: 30m
+        alertname: MillraceStandbyBehind
+        exp_alerts:
+          - exp_labels: {job: standby, instance: stuck, severity: warning}
+            exp_annotations: {summary: "The standby's node stuck is behind, or could not be promoted. Its /readyz says why."}
+
   - name: the alert lasts as long as the incidents do, through a change of leader
     interval: 1m
     input_series:
