@@ -41,6 +41,9 @@ If it cannot reach that storage it goes on serving, so keep clients away from it
 		if err != nil {
 			return err
 		}
+		if p.Refusal != "" {
+			return errors.New("cannot promote: " + p.Refusal)
+		}
 		return r.report(p, func(w io.Writer) { describePromotion(w, p) })
 	})
 	return cmd
@@ -50,10 +53,8 @@ func awaitPromotion(ctx context.Context, r *remote) (rest.Promotion, error) {
 	for deadline := time.Now().Add(r.timeout); ; time.Sleep(repeatOrderEvery) {
 		var p rest.Promotion
 		switch err := r.post(ctx, promotionPath, map[string]any{"acceptDataLoss": true}, &p); {
-		case err != nil || p.Serves:
+		case err != nil || p.Serves || p.Refusal != "":
 			return p, err
-		case p.Refusal != "":
-			return p, errors.New("the standby is not promoted: " + p.Refusal)
 		case time.Now().Before(deadline):
 		case p.Cluster != "":
 			return p, fmt.Errorf("the standby is now cluster %s, but does not serve after %s: %s. Run this again to wait for it", p.Cluster, r.timeout, p.Trouble)

@@ -78,26 +78,23 @@ type Promotion struct {
 	// Cluster is empty until then, and Serves says that all its shards are loaded.
 	Cluster string
 	Serves  bool
-	// Refusal says why the promotion has failed.
+	// Refusal says why the promotion has failed, or that the node is not of a standby.
 	Refusal string
 }
 
-// ErrNoStandby is for a node that was not started as one.
-var ErrNoStandby = errors.New("this node is not of a standby: name one that was started with --standby-of")
-
 // Promote reports on a standby, and with order passes on an operator's word to promote it. That lapses as for OrderFounding.
 // It is safe on any goroutine.
-func (e *Engine) Promote(order bool, done func(Promotion, error)) {
+func (e *Engine) Promote(order bool, done func(Promotion)) {
 	e.loop.Post(func() {
 		if !e.IsStandby {
-			done(Promotion{}, ErrNoStandby)
+			done(Promotion{Refusal: "this node is not of a standby: name one that was started with --standby-of"})
 			return
 		}
 		p := e.promotion()
 		if order && p.Cluster == "" && p.Refusal == "" {
 			e.bootstrap.Order()
 		}
-		done(p, nil)
+		done(p)
 	})
 }
 

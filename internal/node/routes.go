@@ -142,12 +142,16 @@ func (s *self) Found(ctx context.Context) (rest.Founding, error) {
 func (s *self) Promote(ctx context.Context, order bool) (rest.Promotion, error) {
 	return await(ctx, func(done func(rest.Promotion, error)) {
 		e := s.engine()
-		e.Promote(order, func(p engine.Promotion, err error) {
+		e.Promote(order, func(p engine.Promotion) {
+			outcome := api.Code_OK
+			if p.Refusal != "" {
+				outcome = api.Code_INVALID_STATE
+			}
 			if order {
-				s.audit(ctx, "promote", outcomeOf(err), "cluster", p.Cluster)
+				s.audit(ctx, "promote", outcome, "cluster", p.Cluster)
 			}
 			point := rest.StandbyPointOf(p.Primary, p.Began, e.Runtime.Wall().UnixMilli())
-			done(rest.Promotion{Point: point, Cluster: p.Cluster, Serves: p.Serves, Trouble: p.Trouble, Refusal: p.Refusal}, err)
+			done(rest.Promotion{Point: point, Cluster: p.Cluster, Serves: p.Serves, Trouble: p.Trouble, Refusal: p.Refusal}, nil)
 		})
 	})
 }

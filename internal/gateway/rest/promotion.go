@@ -16,7 +16,7 @@ type Promotion struct {
 	Cluster string        `json:"cluster,omitempty" doc:"The id of the node's cluster, once it has been promoted."`
 	Serves  bool          `json:"serves" doc:"That cluster has loaded all its shards."`
 	Trouble string        `json:"trouble,omitempty" doc:"What keeps the node from the newest point, from a promotion, or from being ready."`
-	Refusal string        `json:"refusal,omitempty" doc:"Why a promotion has just failed."`
+	Refusal string        `json:"refusal,omitempty" doc:"Why a promotion has just failed, or that the node is not of a standby."`
 }
 
 // A StandbyPoint is a point of a primary's continuous backup.
@@ -51,7 +51,7 @@ func servePromotion(self Self, w http.ResponseWriter, r *http.Request) {
 	if c.problem != nil {
 		refuse(w, r, c.problem)
 	} else if promotion, err := self.Promote(r.Context(), order.AcceptDataLoss); err != nil {
-		refuse(w, r, problemOfOrder(err))
+		refuse(w, r, problemOf(api.Failure(api.Code_UNKNOWN, "%v: it is safe to repeat this", err)))
 	} else {
 		send(w, http.StatusOK, jsonType, promotion)
 	}
@@ -63,7 +63,6 @@ func (s schemas) promotionOperations() dict {
 			"operationId": operationID(summary), "summary": summary, "description": description,
 			"responses": dict{
 				"200": dict{"description": "How far the node has got.", "content": s.content(jsonType, reflect.TypeFor[Promotion]())},
-				"409": s.problem("The node was not started as one of a standby."),
 				"504": s.problem("The outcome is unknown. It is safe to repeat."),
 			},
 		}

@@ -22,7 +22,7 @@ type Self interface {
 	AcceptLoss(ctx context.Context, shard uint64, gone []uint64) (AcceptedLoss, error)
 	// Found orders the founding of a cluster. An error says that ctx has ended.
 	Found(ctx context.Context) (Founding, error)
-	// Promote reports on a standby, and with order promotes it.
+	// Promote reports on a standby, and with order promotes it. An error says that ctx has ended.
 	Promote(ctx context.Context, order bool) (Promotion, error)
 	// SetAside is the exception: it goes to the shard's leader, and an error says that ctx has ended.
 	SetAside(ctx context.Context, shard uint64, what SetAside) (*api.Response, error)

@@ -89,7 +89,7 @@ func (n *node) promotion(order bool) engine.Promotion {
 	}
 	e := n.process.engine
 	p, _ := await(&n.world.scheduler, time.Second, func(give func(engine.Promotion)) {
-		e.Promote(order, func(p engine.Promotion, _ error) { give(p) })
+		e.Promote(order, give)
 	})
 	return p
 }
