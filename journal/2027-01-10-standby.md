@@ -65,3 +65,63 @@ order would then depose that.
 | A file of a point is damaged or missing | That mirror stays where it was, and the node reports the file. No older point is taken unless `--restore-at` names it. A founder that has met the damage refuses the promotion before it claims anything. |
 | The mirror's point has been pruned | It goes straight to the newest, by the two rules above. |
 | Going back | The old nodes start on empty folders as a standby of the new primary. |
+
+## What it gains
+
+[Performance](../docs/performance.md#backups) has the two runs of `scripts/bench-standby.sh`, with `RESIDENTS` of 100,000 and 1,000,000. The standby served 0.7 and 0.8 s
+after the kill, where a restore took 3.5 and 20 s. The losses were 4.3 and 3.8 s. Other tests shared the four cores, above all during the larger restore.
+The worst lag in 30 samples was 9.1 and 5.8 s, so the aim of 10 s has little room at a point every 3 s. In the smaller run the standby loaded its shard in full five
+times in 23 s. The likely cause is that a young store's size leaves out its rows in memory, so that its chain soon counts as twice as large and begins anew.
+
+## What went wrong
+
+| Run | Finding |
+|---|---|
+| `go test ./internal/testing/sim -run DamagedPointIsNamed -log` | The first draft renamed a mirror into the replicas' folder. The simulated disk allows no renaming between folders, since that is not one step. The replicas then read the backup, so the answers were right and only the log showed it. Mirrors are now forked, and a test counts how often the first file is read. |
+| `go test ./e2e -run LostRegion` | A replica with a fork was elected within 20 ms, and offered snapshots before the others' first tick. They would have copied all rows. An offer now starts the fork first. |
+| The same simulation | It compared the replicas of a group that had split meanwhile. That was the test's fault, and it now waits for the shards to rest, as the restore's tests do. |
+| `go test ./internal/node` | The route that reads the position had no sample of its permissions, and answered 409 to a reader on an ordinary node. It now answers there with a refusal in its body. |
+
+## What is built
+
+- `millrace node --standby-of`, in `cluster/standby`, `store/mirror.go`, `backup/follow.go` and `catalog/waiting.go`.
+- `millrace promote` and `/api/v1/cluster/promotion`. The claim is in `backup/succession.go`, and the former primary's stop in `engine/succession.go`.
+- The lag in `promote`, `/readyz` and two metrics, the alert `MillraceStandbyBehind`, and the runbook.
+- The cost of a zone's loss in the warning of `millrace status`, and [`--leader-zone`](2027-01-10-leader-zone.md).
+
+The rows and the rules are unchanged. `Greeting` has three new fields, and `Member` one.
+
+## What is tested
+
+| Where | What |
+|---|---|
+| `sim/standby_test.go` | Shipments through splits, skipped points, crashes, reboots and wipes, and a kill during the promotion, for 86 seeds. Merged chains, a pruned point, a primary that was set back, a damaged point, a lost claim, a failure after the claim, and a primary that is cut off from its storage, for one seed each. |
+| `e2e/standby_test.go` | The runbook under load, the way back from a running primary, keys that are not reused, and two promotions at once. They ran on the Versity gateway and on a folder, and on a folder with the race detector too. |
+| `store/mirror_test.go` | A mirror equals the merged rows, or says that it has diverged. |
+| Existing tests | The simulations of backups, points, restores, founders, failovers and searches, and the real nodes' tests of routes, runbooks and most backups. |
+
+The simulation plays a primary's points back to a standby, so only the real nodes run both at once.
+
+**These have yet to be run.** The commit "Answer a question about a promotion on any node" came after the last run of real nodes. It is meant to mend
+`TestEachLesserRoleGetsOnlyWhatItIsGranted` and `TestNoRoleOfOneTenantReachesAnother`, which failed before it.
+
+```sh
+go test ./internal/node ./internal/raft/replica
+go test -tags s3 ./e2e -run 'LostRegion|TwoStandbys|EveryRouteWorks'
+go test ./internal/testing/sim    # and the rest of ./e2e, with Schemathesis for the new routes
+```
+
+## What is left
+
+1. **A standby answers no reads.** The mirrors would need a read-only shard over them, and a way to reach the node that has one.
+2. The aim's own run: three nodes with 3 GB each, at 70% of the score, three times over, and checked against the clients' record. The script checks only the residents.
+3. `millrace verify` draws no loss of a region.
+4. A promotion needs all of `--join` and `--expect`. With a node down, the operator must restart the others with a shorter list, and those load the shards that they gain. No test does that.
+5. A split, or a chain that begins anew, makes a node load whole shards, and a promotion waits for that. After a split it could fork the parent's mirror.
+6. `promote` shows the lag of one node, and `millrace status` does not work on a standby. Only the founder's mirrors are checked before the claim. Damage that
+   only another node meets leaves the new cluster loading, as in a restore. The way out is then `--restore` with `--restore-at`, on empty folders.
+7. Nothing scrubs the mirrors. The standby checks the files' checksums, and not the journals, which `backup verify` does.
+8. Storage that ignores the condition on a write is not detected, and two promotions could both succeed there. So could two copies of one founder's data folder. Amazon's S3 has not been tried.
+9. A standby refuses the points of another cluster version, so the next version needs a step for upgrading one.
+10. `--standby-of` on the old data of a cluster that was itself restored or promoted is ignored, since such nodes keep their flags. Only the claim stops them.
+11. The Helm chart has no values for a standby, and its pods would not be ready.
