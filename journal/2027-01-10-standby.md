@@ -95,10 +95,10 @@ The rows and the rules are unchanged. `Greeting` has three new fields, and `Memb
 
 | Where | What |
 |---|---|
-| `sim/standby_test.go` | Shipments through splits, skipped points, crashes, reboots and wipes, and a kill during the promotion, for 86 seeds. Merged chains, a pruned point, a primary that was set back, a damaged point, a lost claim, a failure after the claim, and a primary that is cut off from its storage, for one seed each. |
+| `sim/standby_test.go` | Shipments through splits, skipped points, crashes, reboots and wipes, and a kill during the promotion, for 86 seeds. Merged chains, a pruned point, a primary that was set back, a damaged point, a lost claim, a failure after the claim, a lost node, and a primary that is cut off from its storage, for one seed each. Without the check for divergence, the setback fails. |
 | `e2e/standby_test.go` | The runbook under load, the way back from a running primary, keys that are not reused, and two promotions at once. They ran on the Versity gateway and on a folder, and on a folder with the race detector too. |
 | `store/mirror_test.go` | A mirror equals the merged rows, or says that it has diverged. |
-| Existing tests | The simulations of backups, points, restores, founders, failovers and searches, and the real nodes' tests of routes, runbooks and most backups. |
+| Existing tests | The simulations of backups, points, restores, founders, survivors, failovers and searches, and the real nodes' tests of routes, runbooks and most backups. |
 
 The simulation plays a primary's points back to a standby, so only the real nodes run both at once.
 
@@ -106,7 +106,7 @@ The simulation plays a primary's points back to a standby, so only the real node
 `TestEachLesserRoleGetsOnlyWhatItIsGranted` and `TestNoRoleOfOneTenantReachesAnother`, which failed before it.
 
 ```sh
-go test ./internal/node ./internal/raft/replica
+go test ./internal/node
 go test -tags s3 ./e2e -run 'LostRegion|TwoStandbys|EveryRouteWorks'
 go test ./internal/testing/sim    # and the rest of ./e2e, with Schemathesis for the new routes
 ```
@@ -116,7 +116,7 @@ go test ./internal/testing/sim    # and the rest of ./e2e, with Schemathesis for
 1. **A standby answers no reads.** The mirrors would need a read-only shard over them, and a way to reach the node that has one.
 2. The aim's own run: three nodes with 3 GB each, at 70% of the score, three times over, and checked against the clients' record. The script checks only the residents.
 3. `millrace verify` draws no loss of a region.
-4. A promotion needs all of `--join` and `--expect`. With a node down, the operator must restart the others with a shorter list, and those load the shards that they gain. No test does that.
+4. A promotion needs all of `--join` and `--expect`. With a node down, the operator must restart the others with a shorter list, and those load the shards that they gain.
 5. A split, or a chain that begins anew, makes a node load whole shards, and a promotion waits for that. After a split it could fork the parent's mirror.
 6. `promote` shows the lag of one node, and `millrace status` does not work on a standby. Only the founder's mirrors are checked before the claim. Damage that
    only another node meets leaves the new cluster loading, as in a restore. The way out is then `--restore` with `--restore-at`, on empty folders.

@@ -412,3 +412,36 @@ func TestAPrimaryThatIsCutOffFromItsStorageServesUntilItSeesTheClaim(t *testing.
 		mustHaveStopped()
 	})
 }
+
+// The lost node would have been the founder. The others have not prepared all the shards that they then get.
+func TestAStandbyThatHasLostANodeIsPromotedWithAShorterList(t *testing.T) {
+	t.Parallel()
+	var keys []record.Key
+	r := recordPrimary(t, pointsPlan(1, 4, time.Second, 0), func(w *world) {
+		w.open()
+		for range 12 {
+			keys = append(keys, w.mustStart(w.waiter()))
+		}
+		w.awaitPoint()
+	})
+	require.Empty(t, simulate(t, r.standbyPlan(1, 4), logs(), func(w *world) {
+		last := r.showAll(w)
+		w.awaitStandbyAt(last)
+		lost := w.nodes[0]
+		lost.kill()
+		w.nodes = w.nodes[1:]
+		w.sleep(3 * time.Second)
+		p := w.nodes[0].promotion(true)
+		w.must(strings.Contains(p.Trouble, lost.address), "it reports %+v", p)
+		w.sleep(5 * time.Second)
+		w.must(r.folder.CheckSuccession(0) == nil, "it has claimed the primary's place")
+
+		for _, n := range w.nodes {
+			n.join = []string{w.nodes[0].address, w.nodes[1].address}
+			n.expect = len(w.nodes)
+		}
+		w.stopAll(record.Kill, w.nodes...)()
+		w.mustPromoteAt(last)
+		w.mustHaveOnly(keys)
+	}).failures)
+}
