@@ -1,7 +1,7 @@
 package main
 
 import (
-	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -36,8 +36,11 @@ Unless --peer-listen is on loopback, the founders wait until you have run millra
 		FParseErrWhitelist: cobra.FParseErrWhitelist{UnknownFlags: os.Getenv(upgrade.NextBinary) != ""},
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			// An empty variable is a common way to say "none", but an empty argument is a script's mistake.
-			if _, inEnvironment := os.LookupEnv("MILLRACE_RESTORE"); c.Restore == "" && cmd.Flags().Changed("restore") && !inEnvironment {
-				return errors.New("--restore is empty: name the backup, or leave the flag out to begin with no data")
+			for name, variable := range map[string]string{"restore": "MILLRACE_RESTORE", "standby-of": "MILLRACE_STANDBY_OF"} {
+				flag := cmd.Flag(name)
+				if _, inEnvironment := os.LookupEnv(variable); flag.Value.String() == "" && flag.Changed && !inEnvironment {
+					return fmt.Errorf("--%s is empty: name the backup, or leave the flag out to begin with no data", name)
+				}
 			}
 			c.Settings = givenSettings(cmd.Flags())
 			node.ShareCores()
@@ -66,6 +69,9 @@ Unless --peer-listen is on loopback, the founders wait until you have run millra
 	f.IntVar(&c.Expect, "expect", 1, "how many nodes must be up to bootstrap a new cluster")
 	f.StringVar(&c.Machine, "machine", "", "the failure domain: nodes that name the same machine are assumed to fail together (default: the host's name)")
 	f.StringVar(&c.Zone, "zone", "", "the node's zone, so that no single zone holds a quorum of a shard's replicas")
+	// This saves the clients of one region a round trip. It is off because that zone's nodes then do all the leaders' work. Turn it on
+	// if the zones are far apart and the clients are in one of them. See journal/2027-01-10-leader-zone.md.
+	f.StringVar(&c.LeaderZone, "leader-zone", "", "the zone whose nodes lead the shards while they are fit to, the same on every node (default: all zones share the leads)")
 	f.Duration(api.DedupWindow.Name, api.DedupWindow.Default, "how long request ids are remembered"+onlyAtFounding)
 	f.Duration(api.Retention.Name, api.Retention.Default, "how long ended instances are kept"+onlyAtFounding)
 	f.DurationVar(&c.FenceAfter, "fence-after", 0, "how long a replica may be silent before the other two of its shard fence it off, so that either can reboot without it; it then counts again only once both have been up; 0 means never")
@@ -77,7 +83,8 @@ Unless --peer-listen is on loopback, the founders wait until you have run millra
 	f.DurationVar(&c.BackupEvery, "backup-every", 0, "how often the cluster adds a point to its continuous backup, the same on every node; 0 means never")
 	f.Duration(api.BackupKeep.Name, api.BackupKeep.Default, "how far back the points of --backup-every reach, or 0 for no limit"+onlyAtFounding)
 	f.StringVar(&c.Restore, "restore", "", "the folder or the s3:// URL of a backup or a --backup-dir, from which a new cluster is to begin")
-	f.TimeVar(&c.RestoreAt, "restore-at", time.Time{}, []string{time.RFC3339Nano}, "with --restore, take the newest backup at or before this time, such as 2027-01-08T09:30:00Z (default: the latest)")
+	f.StringVar(&c.StandbyOf, "standby-of", "", "another cluster's --backup-dir, whose points this node keeps loading until millrace promote")
+	f.TimeVar(&c.RestoreAt, "restore-at", time.Time{}, []string{time.RFC3339Nano}, "with --restore or --standby-of, take the newest backup at or before this time, such as 2027-01-08T09:30:00Z (default: the latest)")
 	f.Uint32Var(&c.MaxClusterVersion, "max-cluster-version", 0, "keep the cluster from switching to a cluster version above this, so that an upgrade can be undone; 0 means no limit")
 	// This ends the wait of an upgrade, or the refusal of a restore, after an earlier release has changed a webhook. It is off because a repeated
 	// call from before that change would act again. Turn it on once no sender has one. See journal/2027-01-10-old-repeats-run-out.md.

@@ -39,7 +39,9 @@ type plan struct {
 	reshapes     bool
 	replaceAfter time.Duration
 	// zones has the nodes' zones by their addresses, if they have any.
-	zones      map[string]string
+	zones map[string]string
+	// leaderZone is the flag of the nodes that start from now on.
+	leaderZone string
 	fenceAfter time.Duration
 	// arbiters has every node offer itself as an arbiter, and onlyArbitrates is the address of one that does nothing else.
 	arbiters       bool
@@ -50,6 +52,8 @@ type plan struct {
 	// archive is the disk for backups, and restore the one there that the cluster begins from.
 	archive vfs.FS
 	restore string
+	// standby makes the nodes a standby of that.
+	standby bool
 	// restoreAt chooses a point there. backupEvery and backupKeep are the flags of the continuous backup.
 	restoreAt               time.Time
 	backupEvery, backupKeep time.Duration
