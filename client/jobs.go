@@ -34,6 +34,9 @@ type Job struct {
 	TaskChange *TaskChange
 	// Tags are those of the job's instance.
 	Tags []string
+	// Jobs with a higher Priority go first. Within one priority, the fairness keys take turns.
+	Priority    int32
+	FairnessKey string
 	// These are zero unless the instance has been migrated since the job was created. They name the element whose inputs it has.
 	OriginalDefinition Definition
 	OriginalElementID  string
@@ -88,6 +91,7 @@ func jobOf(j *api.Job) Job {
 		Deadline: timeOf(j.Deadline), Variables: object(j.Variables),
 		Kind: j.Kind.String(), ListenerEvent: j.ListenerEvent.Name(), TaskChange: taskChangeOf(j.TaskChange), Tags: j.Tags,
 		OriginalDefinition: definitionOf(j.OriginalDefinition), OriginalElementID: j.OriginalElementId,
+		Priority: j.Priority, FairnessKey: j.FairnessKey,
 	}
 }
 
@@ -162,12 +166,13 @@ type UpdateJobRequest struct {
 	Retries int32
 	// Timeout is how long from now the job's lease is to last.
 	Timeout   time.Duration
+	Priority  *int32
 	RequestID string
 }
 
-// UpdateJob gives a job new retries, as is needed before its incident is resolved, or its worker more time.
+// UpdateJob gives a job new retries, as is needed before its incident is resolved, another priority, or its worker more time.
 func (c *Client) UpdateJob(ctx context.Context, r UpdateJobRequest) error {
-	op := &api.UpdateJob{JobKey: uint64(r.JobKey), Retries: r.Retries}
+	op := &api.UpdateJob{JobKey: uint64(r.JobKey), Retries: r.Retries, Priority: r.Priority}
 	if timeout := r.Timeout.Milliseconds(); r.Timeout != 0 {
 		op.Timeout = &timeout
 	}

@@ -148,6 +148,8 @@ type Event struct {
 	ListenerEvent string
 	// HoldBefore is set on INSTANCE_SUSPENDED, to all elements that no token enters from then on.
 	HoldBefore []string
+	// Priority is set on JOB_CREATED unless it is zero, and on a JOB_UPDATED that sets it.
+	Priority *int32
 }
 
 // Journal reads up to limit events (zero means 1,000), starting at version from.
@@ -164,6 +166,7 @@ func eventOf(e *api.Event) Event {
 		Version: int64(e.Version), Type: e.Type, Time: timeOf(e.Time), ElementID: e.ElementId, RequestID: e.RequestId,
 		Variables: e.Variables, Local: e.Local, DueAt: timeOf(e.DueAt), Key: int64(e.Key), Name: e.Name,
 		CorrelationKey: e.CorrelationKey, Retries: e.Retries, ErrorMessage: e.ErrorMessage, HoldBefore: e.HoldBefore, ListenerEvent: e.ListenerEvent.Name(),
+		Priority: e.Priority,
 	}
 }
 

@@ -73,6 +73,10 @@ func (t *token) describeJob() *api.Job {
 		Key: t.job.key, Type: t.job.kind, Retries: t.job.retries, CustomHeaders: t.jobHeaders(),
 		ElementId: owner.element.ID, ElementInstanceKey: owner.shownKey(), Kind: t.jobKind(), ListenerEvent: at.event(),
 	}
+	if terms := t.job.terms; terms != nil {
+		described.Priority = terms.Priority
+		described.FairnessKey = terms.FairnessKey
+	}
 	if at.changesTask() {
 		described.TaskChange = t.taskChange()
 	}
@@ -214,6 +218,7 @@ func (inst *Instance) Describe(fetch ...string) *api.Instance {
 			shown.Key = w.token.job.key
 			shown.Retries = w.token.job.retries
 			shown.FailedVersion = w.token.job.failed
+			shown.Priority = w.JobTerms().Priority
 		}
 		described.Waits = append(described.Waits, shown)
 	}

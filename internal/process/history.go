@@ -268,6 +268,8 @@ func createdJob(m *moment) *api.Item {
 	job := &api.Job{Kind: t.jobKind(), ListenerEvent: at.event()}
 	if at == noListeners {
 		job.CustomHeaders = t.element.Job.Headers
+		job.Priority = m.priority()
+		job.FairnessKey = m.fairnessKey()
 	} else {
 		job.CustomHeaders = t.listenedTo(at).element.Listeners.Headers
 	}
@@ -296,6 +298,9 @@ func updateJob(item *api.Item, m *moment) {
 		item.State = "CREATED"
 	case jobUpdated:
 		item.Wait.Retries = m.retries
+		if m.number&setsPriority != 0 {
+			item.Job.Priority = m.priority()
+		}
 	}
 }
 

@@ -116,11 +116,12 @@ const (
 	_ // undoLogMark
 	movedDateMark
 	heldMark
+	jobTermsMark
 )
 
 // appendRest appends the rarely used parts of a token's state, or nothing if it has none.
 func (t *token) appendRest(b []byte, migrations []migration, pages *pageWriter) []byte {
-	b = t.appendOvertaken(t.appendDropped(t.appendUndoLog(b, pages)))
+	b = t.appendJobTerms(t.appendOvertaken(t.appendDropped(t.appendUndoLog(b, pages))))
 	for _, d := range t.firedDates {
 		mark := uint64(firedDateMark)
 		if d.isOnlyMoved {
@@ -239,6 +240,8 @@ func (r *restorer) rests() {
 			r.formerScope()
 		case overtakenMark:
 			r.overtaken()
+		case jobTermsMark:
+			r.jobTerms()
 		case droppedMark:
 			r.dropped()
 		case firedDateMark:

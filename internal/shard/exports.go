@@ -24,6 +24,7 @@ type (
 	Cost           = rows.Cost
 	Tally          = state.Tally
 	JobPlace       = state.JobPlace
+	JobLine        = state.JobLine
 	JobChange      = state.JobChange
 	Booking        = state.Booking
 	TimerSite      = state.TimerSite
@@ -150,3 +151,6 @@ type (
 		InstancesOfSlot(slot uint32, from []byte, limit int) (instances []uint64, next []byte)
 	}
 )
+
+// EndOfJobs is the place after all jobs.
+var EndOfJobs = state.EndOfJobs

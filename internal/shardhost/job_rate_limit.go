@@ -63,7 +63,7 @@ func (j *jobLeaser) spend(jobType string, q *jobQueue, handedOut int) {
 	q.rateLimit.jobs -= float64(handedOut)
 	if q.rateLimit.jobs < 1 {
 		q.withheld = true
-		j.Node.Supply(j.ID, jobType, false)
+		j.Node.Supply(j.ID, jobType, false, 0)
 		j.awaitRefill(jobType, q)
 	}
 }
@@ -74,7 +74,7 @@ func (j *jobLeaser) awaitRefill(jobType string, q *jobQueue) {
 		if q.withheld {
 			j.awaitRefill(jobType, q)
 		} else {
-			j.Node.Supply(j.ID, jobType, true)
+			j.supply(jobType, q)
 		}
 	})
 }

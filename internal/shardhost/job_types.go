@@ -40,7 +40,7 @@ func (j *jobLeaser) listTypes() {
 func (j *jobLeaser) setOverfull(overfull bool) {
 	if overfull != j.overfull {
 		j.overfull = overfull
-		j.Node.Supply(j.ID, AnyJobType, overfull)
+		j.Node.Supply(j.ID, AnyJobType, overfull, 0)
 	}
 }
 
@@ -60,8 +60,8 @@ func (j *jobLeaser) want(jobType string) {
 	if known {
 		return
 	}
-	j.shard.Jobs(jobType, shard.JobPlace{}, func(place shard.JobPlace, _ uint64) bool {
-		j.offer(jobType, place)
+	j.shard.Jobs(jobType, shard.JobPlace{}, func(shard.JobPlace, uint64) bool {
+		j.offer(jobType, shard.JobPlace{})
 		return false
 	})
 }

@@ -31,6 +31,7 @@ func (h *Host) PassLeases() []byte {
 		}
 		passed.Leases = append(passed.Leases, &wire.PassedLeases_Lease{
 			Type: l.jobType, Since: l.place.Since, Job: l.place.Key, Left: left, Worker: l.worker, Holder: l.holder, Fetch: l.fetch, Process: l.process,
+			Priority: l.place.Priority, Group: l.place.Group,
 		})
 	}
 	return wire.Marshal(passed)
@@ -45,6 +46,7 @@ func (h *Host) TakeLeases(encoded []byte) {
 	for _, l := range passed.Leases {
 		place := shard.JobPlace{Since: l.Since, Key: l.Job}
 		until, changed := h.leases.changedUnheld[place]
+		place.JobLine = shard.JobLine{Priority: l.Priority, Group: l.Group}
 		if !changed {
 			until = h.Runtime.Now() + time.Duration(l.Left)*time.Millisecond
 		}
@@ -53,11 +55,13 @@ func (h *Host) TakeLeases(encoded []byte) {
 			h.leader.jobs.nextExpiry = min(h.leader.jobs.nextExpiry, until)
 		}
 	}
+	h.leader.jobs.linesInDoubt = h.leases.sawMove
 	clear(h.leases.changedUnheld)
 }
 
 // noteChange remembers that the log has ended or renewed a lease, which the former leader may yet pass on as it was.
 func (t *leaseTable) noteChange(place shard.JobPlace, until time.Duration) {
+	place.JobLine = shard.JobLine{} // The line may change in between.
 	if _, known := t.changedUnheld[place]; !known && t.holds(place) {
 		return
 	}

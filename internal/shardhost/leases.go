@@ -44,6 +44,10 @@ type leaseTable struct {
 	ofProcess map[uint64]int
 	// changedUnheld has the new ends of leases that were not in the table; see noteChange.
 	changedUnheld map[shard.JobPlace]time.Duration
+	// lines has those of the leased jobs that are not in the zero line.
+	lines map[uint64]shard.JobLine
+	// sawMove says that the priority of a job without a lease in the table has changed at some time.
+	sawMove bool
 }
 
 // A packedLease is small, and has no pointers for the collector to follow. Slow workers can hold very many.
@@ -67,12 +71,13 @@ func newLeaseTable() *leaseTable {
 	return &leaseTable{
 		byJob: map[uint64]packedLease{}, terms: map[uint64]*sharedTerms{}, numbers: map[leaseTerms]uint64{},
 		ofType: map[string]int{}, ofProcess: map[uint64]int{}, changedUnheld: map[shard.JobPlace]time.Duration{},
+		lines: map[uint64]shard.JobLine{},
 	}
 }
 
 func (t *leaseTable) unpack(job uint64, p packedLease) lease {
 	terms := t.terms[p.terms]
-	return lease{terms.jobType, shard.JobPlace{Since: p.since, Key: job}, p.until, terms.worker, terms.holder, p.fetch, terms.process}
+	return lease{terms.jobType, shard.JobPlace{Since: p.since, Key: job, JobLine: t.lines[job]}, p.until, terms.worker, terms.holder, p.fetch, terms.process}
 }
 
 // of returns the lease of a job, if it has one.
@@ -112,8 +117,20 @@ func (t *leaseTable) put(l lease) {
 	}
 	t.terms[number].leases++
 	t.byJob[l.place.Key] = packedLease{l.place.Since, l.until, l.fetch, number}
+	if l.place.JobLine != (shard.JobLine{}) {
+		t.lines[l.place.Key] = l.place.JobLine
+	}
 	t.ofType[l.jobType]++
 	t.ofProcess[l.process]++
+}
+
+// move follows a job to its new place, so that it is offered there when its lease ends.
+func (t *leaseTable) move(to shard.JobPlace) {
+	if t.holds(to) {
+		t.lines[to.Key] = to.JobLine
+	} else {
+		t.sawMove = true
+	}
 }
 
 func (t *leaseTable) remove(job uint64) {
@@ -122,6 +139,7 @@ func (t *leaseTable) remove(job uint64) {
 		return
 	}
 	delete(t.byJob, job)
+	delete(t.lines, job)
 	terms := t.terms[p.terms]
 	countDown(t.ofType, terms.jobType)
 	countDown(t.ofProcess, terms.process)
@@ -142,6 +160,7 @@ func countDown[K comparable](counts map[K]int, key K) {
 
 func (t *leaseTable) clear() {
 	clear(t.byJob)
+	clear(t.lines)
 	clear(t.terms)
 	clear(t.numbers)
 	clear(t.ofType)

@@ -74,7 +74,7 @@ func (c *queueCensus) takeTurn(jobType string, q *jobQueue) int {
 		count.cursor = q.from
 		count.soFar = 0
 		count.oldest = 0
-	} else {
+	} else if q.rota == nil {
 		count.oldest = max(count.oldest, q.from.Since)
 	}
 	rows := 0
@@ -82,7 +82,7 @@ func (c *queueCensus) takeTurn(jobType string, q *jobQueue) int {
 		count.cursor = place
 		rows++
 		if _, leased := c.leader.leases.byJob[place.Key]; !leased && rows <= rowsPerTurn {
-			count.oldest = cmp.Or(count.oldest, place.Since)
+			count.oldest = min(cmp.Or(count.oldest, place.Since), place.Since)
 			count.soFar++
 		}
 		return rows <= rowsPerTurn

@@ -30,7 +30,7 @@ const (
 
 // A rig is a leader's replica.Env and Node, on a clock that the test moves.
 type rig struct {
-	t     *testing.T
+	t     testing.TB
 	clock *looptest.Manual
 	rows  *store.Store
 	host  *Host
@@ -65,9 +65,9 @@ type rig struct {
 	answered []*record.Shortcut
 }
 
-func newRig(t *testing.T) *rig { return newRigOn(t, vfs.NewMem()) }
+func newRig(t testing.TB) *rig { return newRigOn(t, vfs.NewMem()) }
 
-func newRigOn(t *testing.T, disk vfs.FS) *rig {
+func newRigOn(t testing.TB, disk vfs.FS) *rig {
 	cache := store.NewCache(64 << 20)
 	t.Cleanup(cache.Close)
 	rows, err := store.Open("shard", store.Options{FS: disk, Cache: cache})
@@ -203,7 +203,9 @@ func (r *rig) ProcessID(definition uint64) string {
 	return r.models[definition].GetDefinition().GetProcessId()
 }
 
-func (r *rig) Supply(_ uint64, jobType string, available bool) { r.supplied[jobType] = available }
+func (r *rig) Supply(_ uint64, jobType string, available bool, _ int32) {
+	r.supplied[jobType] = available
+}
 
 func (r *rig) BindingsVersion() uint64 { return uint64(len(r.models)) }
 

@@ -23,7 +23,7 @@ func newLoneDispatcher(l *looptest.Manual) *Dispatcher {
 func TestANodeHearsOfWorkersHoweverManyTypesItsShardsOffer(t *testing.T) {
 	d := newLoneDispatcher(new(looptest.Manual))
 	for n := range uint64(maxTypes) {
-		d.Supply(1+n/1024, fmt.Sprint(n), true)
+		d.Supply(1+n/1024, fmt.Sprint(n), true, 0)
 	}
 	d.receiveDemand(2, &wire.Demand{Workers: []*wire.Workers{{JobType: "wanted", Node: 2, Lifetime: 1000}}})
 	require.NotNil(t, d.types["wanted"])

@@ -37,6 +37,11 @@ type source struct {
 	route *route
 	// large says that its next job did not fit a share of a poll.
 	large bool
+	// priority is that of its next job, as last heard.
+	priority int32
+	// late says that a fetch from it is overdue, and answers counts those that have ended.
+	late    bool
+	answers int
 }
 
 // depth returns how many jobs it is expected to give a fetch: as many as it has given so far.
@@ -63,7 +68,7 @@ type fetch struct {
 }
 
 // addSource takes a hint that a shard has jobs, with its route if it is to be passed on.
-func (d *Dispatcher) addSource(t *typeState, shard uint64, r *route) {
+func (d *Dispatcher) addSource(t *typeState, shard uint64, priority int32, r *route) {
 	at := slices.IndexFunc(t.sources, func(s *source) bool { return s.shard == shard })
 	if at < 0 {
 		at = len(t.sources)
@@ -71,6 +76,8 @@ func (d *Dispatcher) addSource(t *typeState, shard uint64, r *route) {
 	}
 	s := t.sources[at]
 	s.hints++
+	s.priority = priority
+	t.ranked = t.ranked || priority != 0
 	if r != nil {
 		if s.route == nil {
 			t.unpassed = append(t.unpassed, s)
@@ -112,9 +119,11 @@ func (d *Dispatcher) match(t *typeState) {
 // choose returns the sources for the first poll, and moves them to the end of the line. It takes as many as are expected
 // to fill the poll, but leaves the other polls theirs.
 func (d *Dispatcher) choose(t *typeState, wanted int) (chosen []*source) {
+	top := t.topPriority(d.slow)
+	passesOver := func(s *source) bool { return s.fetches >= s.width || s.priority < top }
 	free := 0
 	for i := 0; i < len(t.sources) && free < maxShares*len(t.polls); i++ {
-		if s := t.sources[i]; s.fetches < s.width {
+		if !passesOver(t.sources[i]) {
 			free++
 		}
 	}
@@ -122,7 +131,7 @@ func (d *Dispatcher) choose(t *typeState, wanted int) (chosen []*source) {
 	for i := 0; i < len(t.sources) && len(chosen) < most; {
 		s := t.sources[i]
 		alone := s.large || d.slow[s.shard]
-		if s.fetches >= s.width {
+		if passesOver(s) {
 			i++
 			continue
 		}
@@ -174,9 +183,14 @@ func (d *Dispatcher) fetch(w *draw, s *source, lease *wire.Lease) {
 	d.fetches++
 	f := fetch{d.slotsOf(s.shard), d.FirstFetch + d.fetches}
 	lease.Fetch = f.id
+	lease.LeastPriority = w.t.floorFor(s, d.slow)
+	floor := lease.Floor()
+	d.watch(w.t, s)
 	sentAt := d.Runtime.Now()
 	d.call(s.shard, lease, max(fetchTimeout, d.timeouts[s.shard]), func(reply *wire.Reply, inDoubt bool) {
 		s.fetches--
+		s.answers++
+		s.late = false
 		w.pending--
 		d.adapt(s.shard, d.Runtime.Now()-sentAt, inDoubt)
 		jobs := reply.GetResponse().GetJobs().GetJobs()
@@ -193,7 +207,8 @@ func (d *Dispatcher) fetch(w *draw, s *source, lease *wire.Lease) {
 			w.served = append(w.served, f)
 			w.jobs = append(w.jobs, jobs...)
 		}
-		s.large = reply.GetMore() && len(jobs) == 0
+		s.large = reply.GetMore() && len(jobs) == 0 && reply.GetNextPriority() >= floor
+		d.notePriority(w.t, s, reply, s.hints != hints)
 		s.given += len(jobs)
 		if reply.GetMore() {
 			s.width = min(2*s.width, maxFetches)

@@ -235,6 +235,7 @@ type Event struct {
 	Local             bool            `json:"local,omitempty" doc:"The variables went to an element's own scope."`
 	ListenerEventType string          `json:"listenerEventType,omitempty" doc:"Set where a job is created for a listener."`
 	HoldBefore        []string        `json:"holdBefore,omitempty" doc:"On INSTANCE_SUSPENDED: all elements that no token enters from then on."`
+	Priority          *int32          `json:"priority,omitempty" doc:"On JOB_CREATED unless it is zero, and on a JOB_UPDATED that sets it."`
 	Subject
 }
 
@@ -245,7 +246,7 @@ func journalOf(resp *api.Response) Journal {
 
 func eventOf(e *api.Event) Event {
 	return Event{
-		e.Version, e.Type, timeOf(e.Time), e.ElementId, e.RequestId, e.Actor, e.Variables, e.Local, e.ListenerEvent.Name(), e.HoldBefore,
+		e.Version, e.Type, timeOf(e.Time), e.ElementId, e.RequestId, e.Actor, e.Variables, e.Local, e.ListenerEvent.Name(), e.HoldBefore, e.Priority,
 		Subject{Key(e.Key), e.Name, e.CorrelationKey, optionalTime(e.DueAt), e.Retries, e.ErrorMessage},
 	}
 }

@@ -52,7 +52,8 @@ type job struct {
 	ListenerEventType      string          `json:"listenerEventType" doc:"START, END, CREATING, ASSIGNING, UPDATING, COMPLETING or CANCELING for a listener, and otherwise UNSPECIFIED."`
 	Tags                   []string        `json:"tags" doc:"Those of its instance."`
 	PhysicalTenantID       string          `json:"physicalTenantId" doc:"Always default."`
-	Priority               int32           `json:"priority" doc:"Always 0."`
+	Priority               int32           `json:"priority" doc:"Jobs with a higher one go first."`
+	FairnessKey            string          `json:"fairnessKey,omitempty"`
 	RootProcessInstanceKey Key             `json:"rootProcessInstanceKey" doc:"The instance at the top of the tree of calls, which may be this one."`
 	UserTask               *taskProperties `json:"userTask" doc:"Null unless the job is a task listener's."`
 	JobLeaseToken          Null            `json:"jobLeaseToken"`
@@ -65,6 +66,7 @@ func jobsOf(resp *api.Response) jobs {
 			Definition: definitionOf(j.Definition), ElementID: j.ElementId, ElementInstanceKey: Key(j.ElementInstanceKey),
 			CustomHeaders: object(j.CustomHeaders), Worker: j.Worker, Retries: j.Retries, Deadline: j.Deadline,
 			Variables: storedVariables{j.Document()}, Kind: j.Kind.String(), ListenerEventType: j.ListenerEvent.String(), Tags: tagsOf(j.Tags),
+			Priority: j.Priority, FairnessKey: j.FairnessKey,
 			PhysicalTenantID: "default", RootProcessInstanceKey: rootOf(j), UserTask: taskPropertiesOf(j.TaskChange),
 		}
 	}), resp.GetJobs().GetInDoubt()}
@@ -116,13 +118,13 @@ type jobUpdateRequest struct {
 }
 
 type changeset struct {
-	Retries  int32       `json:"retries,omitempty"`
-	Timeout  *millis     `json:"timeout,omitempty" doc:"The lease is to end this many milliseconds from now."`
-	Priority unsupported `json:"priority"`
+	Retries  int32   `json:"retries,omitempty"`
+	Timeout  *millis `json:"timeout,omitempty" doc:"The lease is to end this many milliseconds from now."`
+	Priority *int32  `json:"priority,omitempty" doc:"The job keeps its age and its lease."`
 }
 
 func updateJob(c *call, b *jobUpdateRequest) *api.Request {
 	return &api.Request{Op: &api.Request_UpdateJob{UpdateJob: &api.UpdateJob{
-		JobKey: c.path("key"), Retries: b.Changeset.Retries, Timeout: (*int64)(b.Changeset.Timeout),
+		JobKey: c.path("key"), Retries: b.Changeset.Retries, Timeout: (*int64)(b.Changeset.Timeout), Priority: b.Changeset.Priority,
 	}}}
 }

@@ -147,7 +147,6 @@ func TestMembersThatAskForUniquenessOrFencingAreRefused(t *testing.T) {
 		{"POST", "/v2/jobs/5/failure", `{"jobLeaseToken":%s}`, `"stale"`, `null`},
 		{"POST", "/v2/jobs/5/error", `{"errorCode":"e","jobLeaseToken":%s}`, `"stale"`, `null`},
 		{"PATCH", "/v2/jobs/5", `{"changeset":{"retries":1},"jobLeaseToken":%s}`, `"stale"`, `null`},
-		{"PATCH", "/v2/jobs/5", `{"changeset":{"retries":1,"priority":%s}}`, `7`, `null`},
 	} {
 		engine := new(gatewaytest.Script)
 		w := answer(New(engine), newRequest(c.method, c.path, fmt.Sprintf(c.body, c.used)))

@@ -57,7 +57,7 @@ type FoundJob struct {
 
 	Worker   string       `json:"worker" doc:"The worker that holds it now. Leases are not stored, so this is empty afterwards."`
 	Deadline NullableTime `json:"deadline" doc:"The end of the lease, while a worker holds it."`
-	Priority int32        `json:"priority" doc:"Always 0."`
+	Priority int32        `json:"priority"`
 }
 
 func jobPageOf(resp *api.Response) JobPage { return JobPage(pageOf(api.Search_JOBS, resp, foundJobOf)) }
@@ -70,7 +70,7 @@ func foundJobOf(item *api.Item) FoundJob {
 		CustomHeaders: object(item.Job.GetCustomHeaders()), ElementID: w.ElementId, ElementInstanceKey: Key(w.ElementInstanceKey),
 		Kind: item.Job.GetKind().String(), ListenerEventType: item.Job.GetListenerEvent().String(), Owner: ownerOf(item.Instance),
 		CreationTime: nullableTime(progress.GetCreatedAt()), LastUpdateTime: timeOf(w.Since), EndTime: nullableTime(item.EndedAt),
-		ErrorCode: NullableText(progress.GetErrorCode()), ErrorMessage: NullableText(progress.GetErrorMessage()),
+		Priority: item.Job.GetPriority(), ErrorCode: NullableText(progress.GetErrorCode()), ErrorMessage: NullableText(progress.GetErrorMessage()),
 		HasFailedWithRetriesLeft: progress.GetFailedWithRetriesLeft(), IsDenied: progress.GetDenied(), DeniedReason: NullableText(progress.GetDeniedReason()),
 	}
 }

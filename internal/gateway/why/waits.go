@@ -177,6 +177,9 @@ func (q *inquiry) job(w wait) *Finding {
 		return f
 	}
 	f.say("No worker holds it at the moment.")
+	if w.Priority != 0 {
+		f.say("Its priority is %d, which `millrace prioritize %d` can change.", w.Priority, w.Key)
+	}
 	f.Advice = "`millrace queues` shows whether the workers keep up."
 	return f
 }

@@ -55,7 +55,7 @@ func (p *parser) adHocSubProcess(e *Element, n *node) {
 	if isEventSubProcess(n) {
 		p.refuse(n, "an ad-hoc subprocess cannot be triggered by an event: put it inside an event subprocess")
 	}
-	p.allowExtensions(n, "ioMapping", "adHoc", "taskDefinition", "taskHeaders")
+	p.allowExtensions(n, "ioMapping", "adHoc", "taskDefinition", "taskHeaders", priorityTag)
 	p.mappings(e, n)
 }
 

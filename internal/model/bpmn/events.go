@@ -41,7 +41,7 @@ func (p *parser) event(e *Element, n *node) {
 		return
 	}
 	if e.Kind == JobTask {
-		p.allowExtensions(n, "ioMapping", "taskDefinition", "taskHeaders")
+		p.allowExtensions(n, "ioMapping", "taskDefinition", "taskHeaders", priorityTag)
 	} else {
 		p.allowExtensions(n, "ioMapping", "formDefinition")
 		if form := n.extension("formDefinition"); e.Kind == StartEvent && form != nil && strings.TrimSpace(form.attr("formId")) != "" {

@@ -25,7 +25,7 @@ func (p *parser) process(n *node) *Process {
 	g.Process = &Process{ID: p.identify(n), namedStarts: map[namedStart]*Element{}, elements: map[string]*Element{}}
 	name := strings.TrimSpace(n.attr("name"))
 	g.Name = cmp.Or(strings.ToValidUTF8(name[:min(len(name), api.MaxName)], ""), g.ID)
-	p.allowExtensions(n, "versionTag", "userTaskForm")
+	p.allowExtensions(n, "versionTag", "userTaskForm", priorityTag)
 	if tag := n.extension("versionTag"); tag != nil {
 		g.VersionTag = tag.attr("value")
 	}

@@ -61,8 +61,9 @@ func ignoredInExtension(n *node) string {
 	switch name := n.attr("name"); {
 	case n.parent.Name.Space == bpmnSpace && !n.parent.is("extensionElements"):
 		return fmt.Sprintf("zeebe:%.100s is ignored here: move it into <extensionElements>", n.Name.Local)
+	case n.is("property") && name == fairnessProperty && n.owner().extension("taskDefinition") != nil && !n.owner().is("userTask"):
 	case n.is("property") && strings.HasPrefix(name, "millrace:") && (name != indexProperty || !n.owner().is("process")):
-		return fmt.Sprintf("the property %.100s has no effect here: only a process has one, which is %s", name, indexProperty)
+		return fmt.Sprintf("the property %.100s has no effect here: a process can have %s, and an element with a job type %s", name, indexProperty, fairnessProperty)
 	case n.is("header") && n.attr("key") == "" && n.attr("value") != "":
 		return "a header without a key is ignored: give it one, or remove it"
 	case n.is("ioMapping") && len(n.children) > 0 && n.owner().is("boundaryEvent") && n.owner().child(bpmnSpace, "compensateEventDefinition") != nil:

@@ -16,7 +16,7 @@ func TestWhatWillHaveNoEffectIsNamedAndStillParses(t *testing.T) {
 	}
 	for elements, want := range map[string]string{
 		with("serviceTask", `<z:taskDefinition type="io.camunda:slack:1"/>`):                            "run a worker for that job type",
-		with("task", `<z:properties><z:property name="millrace:index" value="a"/></z:properties>`):      "only a process has one",
+		with("task", `<z:properties><z:property name="millrace:index" value="a"/></z:properties>`):      "a process can have millrace:index",
 		with("task", `<z:ioMapping><z:input source='="see camunda.vars"' target="url"/></z:ioMapping>`): "",
 		with("task", `<c:inputOutput/>`):                                                                                             "<inputOutput> is Camunda 7's",
 		with("userTask", `<z:formDefinition formKey="camunda-forms:bpmn:f"/>`):                                                       "embedded form",

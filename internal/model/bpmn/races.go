@@ -209,7 +209,7 @@ func (r *raceFinder) reads(e *Element, v variable) bool {
 		own = append(own, e.Script.Expression)
 	}
 	if e.Job != nil {
-		own = append(own, e.Job.Type.Expression)
+		own = append(own, e.Job.Type.Expression, e.Job.Priority.Expression, e.Job.FairnessKey.Expression)
 	}
 	if t := e.Trigger; t != nil {
 		own = append(own, t.Name.Expression, t.CorrelationKey.Expression, t.Time.Expression)

@@ -62,7 +62,7 @@ func (c *bareCopier) job(j *Job) *Job {
 		Key: j.Key, Type: Bare(j.Type), InstanceKey: j.InstanceKey, Definition: c.definition(j.Definition), ElementId: Bare(j.ElementId),
 		ElementInstanceKey: j.ElementInstanceKey, CustomHeaders: j.CustomHeaders, Worker: Bare(j.Worker), Retries: j.Retries,
 		Deadline: j.Deadline, Variables: j.Variables, BusinessId: Bare(j.BusinessId), Kind: j.Kind, ListenerEvent: j.ListenerEvent,
-		Tags: bareTexts(j.Tags), RootInstanceKey: j.RootInstanceKey, PackedVariables: j.PackedVariables,
+		Tags: bareTexts(j.Tags), RootInstanceKey: j.RootInstanceKey, PackedVariables: j.PackedVariables, Priority: j.Priority, FairnessKey: Bare(j.FairnessKey),
 	}
 }
 

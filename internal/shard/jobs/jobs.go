@@ -2,6 +2,10 @@
 package jobs
 
 import (
+	"math"
+
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
@@ -9,7 +13,7 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
-// Queues keeps one queue of open jobs for each job type, oldest first. It owns rows.TableJob.
+// Queues keeps one queue of open jobs for each job type, in the order of state.JobPlace. It owns rows.TableJob.
 //
 // A job has a row exactly while its wait is open, its instance is not suspended and no result of it is queued. Which worker holds a job is not stored: leases live
 // in the leader's memory, and the leader follows the queues through Effects.Jobs.
@@ -17,10 +21,32 @@ type Queues struct {
 	*state.State
 }
 
-func placeOf(w *process.Wait) state.JobPlace { return state.JobPlace{Since: w.OpenedAt, Key: w.Key} }
+func placeOf(w *process.Wait) state.JobPlace {
+	terms := w.JobTerms()
+	place := state.JobPlace{Since: w.OpenedAt, Key: w.Key, JobLine: state.JobLine{Priority: terms.Priority}}
+	if terms.FairnessKey != "" {
+		place.Group = xxhash.Sum64String(terms.FairnessKey)>>1 | 1
+	}
+	return place
+}
 
 func jobKey(jobType string, p state.JobPlace) rows.Key {
-	return rows.In(rows.TableJob).Text(jobType).Time(p.Since).Number(keys.Age(p.Key))
+	key := rows.In(rows.TableJob).Text(jobType)
+	if p.JobLine != (state.JobLine{}) {
+		key = key.Time(p.Band()).Number(uint64(math.MaxInt32 - int64(p.Priority))).Number(p.Group)
+	}
+	return key.Time(p.Since).Number(keys.Age(p.Key))
+}
+
+// placeIn undoes jobKey, given what follows the type.
+func placeIn(fields []byte) state.JobPlace {
+	end := len(fields)
+	place := state.JobPlace{Since: int64(rows.Number(fields[end-16:])), Key: keys.FromAge(fields[end-8:])}
+	if end > 16 {
+		place.Priority = int32(math.MaxInt32 - int64(rows.Number(fields[8:])))
+		place.Group = rows.Number(fields[16:])
+	}
+	return place
 }
 
 func (jq *Queues) Enqueue(inst *process.Instance, w *process.Wait) {
@@ -44,11 +70,15 @@ func (jq *Queues) Dequeue(inst *process.Instance, w *process.Wait) {
 }
 
 // Withhold takes an open job out of its queue, if it is there.
-func (jq *Queues) Withhold(w *process.Wait) {
-	if place := placeOf(w); jq.Rows.Get(jobKey(w.Name, place)) != nil {
-		jq.Rows.Delete(jobKey(w.Name, place))
-		jq.Effects.Jobs = append(jq.Effects.Jobs, state.JobChange{Type: w.Name, Place: place, Withheld: true})
+func (jq *Queues) Withhold(w *process.Wait) { jq.withholdAt(w.Name, placeOf(w)) }
+
+func (jq *Queues) withholdAt(jobType string, place state.JobPlace) (wasQueued bool) {
+	wasQueued = jq.Rows.Get(jobKey(jobType, place)) != nil
+	if wasQueued {
+		jq.Rows.Delete(jobKey(jobType, place))
+		jq.Effects.Jobs = append(jq.Effects.Jobs, state.JobChange{Type: jobType, Place: place, Withheld: true})
 	}
+	return wasQueued
 }
 
 // Restore undoes withhold, unless there is still a reason for that.
@@ -93,18 +123,34 @@ func (jq *Queues) Release(inst *process.Instance, job uint64, requestID string) 
 // Update applies an UpdateJob request. A new timeout concerns only the lease, so it is passed to the
 // leader.
 func (jq *Queues) Update(inst *process.Instance, cause process.Cause, op *api.UpdateJob) ([]byte, *process.Refusal) {
+	w := inst.JobWait(op.JobKey)
+	if w == nil {
+		return jq.Runner.UpdateJob(inst, cause, op)
+	}
+	before := placeOf(w)
 	step, refusal := jq.Runner.UpdateJob(inst, cause, op)
-	if w := inst.JobWait(op.JobKey); refusal == nil && op.Timeout != nil && w != nil {
+	if placeOf(w) != before {
+		jq.move(inst, w, before)
+	}
+	if refusal == nil && op.Timeout != nil {
 		jq.Effects.Jobs = append(jq.Effects.Jobs, state.JobChange{Type: w.Name, Place: placeOf(w), Lease: op.Timeout, Definition: inst.DefinitionKey})
 	}
 	return step, refusal
+}
+
+// move follows a change of priority. The job keeps its age.
+func (jq *Queues) move(inst *process.Instance, w *process.Wait, from state.JobPlace) {
+	jq.Effects.Jobs = append(jq.Effects.Jobs, state.JobChange{Type: w.Name, Place: placeOf(w), Moved: true})
+	if jq.withholdAt(w.Name, from) {
+		jq.insert(inst, w)
+	}
 }
 
 // Jobs visits the queue of a type from a place on. The shard knows nothing of leases, so this
 // includes the jobs that workers hold.
 func (jq *Queues) Jobs(jobType string, from state.JobPlace, visit func(place state.JobPlace, instance uint64) bool) {
 	jq.Rows.Scan(jobKey(jobType, from), rows.In(rows.TableJob).Text(jobType).End(), func(key, value []byte) bool {
-		return visit(state.JobPlace{Since: int64(rows.Number(key[len(key)-16:])), Key: keys.FromAge(key[len(key)-8:])}, rows.Number(value))
+		return visit(placeIn(key[rows.SkipText(key, 1):]), rows.Number(value))
 	})
 }
 

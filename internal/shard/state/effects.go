@@ -1,12 +1,10 @@
 package state
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/process"
-	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
@@ -70,17 +68,6 @@ func (e *Effects) OutcomeOf(result Result) Result {
 	return result
 }
 
-// A JobPlace is a job's place in the queue of its type.
-type JobPlace struct {
-	Since int64
-	Key   uint64
-}
-
-// Compare orders places as the queue does. Of the jobs of one millisecond, those with older keys come first.
-func (p JobPlace) Compare(q JobPlace) int {
-	return cmp.Or(cmp.Compare(p.Since, q.Since), cmp.Compare(keys.Age(p.Key), keys.Age(q.Key)))
-}
-
 // A JobChange says that a job can be activated from now on, or no longer.
 type JobChange struct {
 	Type   string
@@ -90,6 +77,8 @@ type JobChange struct {
 	Batch *record.Work
 	// Withheld says that the job left its queue because its instance was suspended. Its lease goes on.
 	Withheld bool
+	// Moved says that the job has a new priority, and so a new place. Its lease goes on.
+	Moved bool
 	// Lease, if set, says instead that the job's lease is to end in so many milliseconds. Definition is then the job's.
 	Lease      *int64
 	Definition uint64

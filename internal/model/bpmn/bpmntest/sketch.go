@@ -104,6 +104,10 @@ func (s *sketcher) element(declaration, inner string) string {
 		switch name {
 		case "job":
 			extensions += tag("z:taskDefinition", "", "type", first, "retries", second)
+		case "priority":
+			extensions += tag("z:jobPriorityDefinition", "", "priority", value)
+		case "fairness":
+			extensions += tag("z:properties", tag("z:property", "", "name", "millrace:fairnessKey", "value", value))
 		case "header":
 			headers += tag("z:header", "", "key", first, "value", second)
 		case "script":

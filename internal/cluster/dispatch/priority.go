@@ -1,0 +1,74 @@
+package dispatch
+
+import (
+	"math"
+
+	"github.com/millrace-io/millrace/internal/schema/wire"
+)
+
+// A node knows the priority of each source's next job from hints and replies. It draws only on the sources with the highest,
+// and has each keep the jobs that are below another's. A shard that is slow to answer holds back no other.
+
+// topPriority returns the priority below which no source is drawn on.
+func (t *typeState) topPriority(slow map[uint64]bool) int32 { return t.highestExcept(nil, slow) }
+
+func (t *typeState) highestExcept(except *source, slow map[uint64]bool) int32 {
+	highest := int32(math.MinInt32)
+	if !t.ranked {
+		return highest
+	}
+	for _, s := range t.sources {
+		if s != except && s.priority > highest && !slow[s.shard] && !s.late {
+			highest = s.priority
+		}
+	}
+	return highest
+}
+
+// floorFor returns the lowest priority that a source is to give, or nil for any.
+func (t *typeState) floorFor(s *source, slow map[uint64]bool) *int32 {
+	if floor := t.highestExcept(s, slow); floor > math.MinInt32 {
+		return new(floor)
+	}
+	return nil
+}
+
+// notePriority takes what a reply says of a source's next job. A hint that has come meanwhile may be newer.
+func (d *Dispatcher) notePriority(t *typeState, s *source, reply *wire.Reply, hinted bool) {
+	if !reply.GetMore() {
+		return
+	}
+	if !hinted || reply.NextPriority > s.priority {
+		s.priority = reply.NextPriority
+	}
+	t.ranked = t.ranked || s.priority != 0
+	// A backlog fills every poll, and the other shards would never hear of this node's workers.
+	if reply.Backlog || t.ranked {
+		d.announceDemand(t)
+	}
+}
+
+// reprioritize follows the highest priority of a shard that is led from here. A rise is news to every node.
+func (d *Dispatcher) reprioritize(t *typeState, s *supply, priority int32) {
+	var r *route
+	if priority > s.priority {
+		s.repeats = 0
+		r = new(route)
+	}
+	s.priority = priority
+	d.addSource(t, s.shard, priority, r)
+}
+
+// watch lets the polls go on to lower priorities if a source does not answer the fetch that is being sent.
+func (d *Dispatcher) watch(t *typeState, s *source) {
+	if !t.ranked {
+		return
+	}
+	answers := s.answers
+	d.Loop.After(gatherFor, func() {
+		if s.answers == answers {
+			s.late = true
+			d.match(t)
+		}
+	})
+}

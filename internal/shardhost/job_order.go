@@ -1,0 +1,198 @@
+package shardhost
+
+import (
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/shard"
+)
+
+// A queue's rows are in the order of priorities, then of fairness keys, and then of age. The leader gives the keys of
+// the highest priority their turns by seeking past the key that had the last one. So it keeps nothing for each key, and a job
+// costs one seek however many there are. A queue with neither priorities nor keys is read in one scan.
+
+// These bound what a queue remembers. Forgetting a span costs a scan, and forgetting a turn begins that round anew.
+const maxSpans, maxTurns = 1024, 1024
+
+type queuedJob struct {
+	place    shard.JobPlace
+	instance uint64
+}
+
+// A rota is the state of a queue that has priorities or fairness keys.
+type rota struct {
+	// turns has for each priority the group at which its round goes on.
+	turns map[int32]uint64
+	taken spans
+}
+
+// restart has a queue forget what it knows, and finds its first job.
+func (j *jobLeaser) restart(jobType string, q *jobQueue) {
+	q.from = shard.JobPlace{}
+	if q.rota != nil {
+		q.rota.taken = nil
+	}
+	for _, from := range []shard.JobPlace{{JobLine: shard.JobLine{Group: 1}}, {}} {
+		j.shard.Jobs(jobType, from, func(place shard.JobPlace, _ uint64) bool {
+			q.from = place
+			q.reopen(place)
+			return false
+		})
+	}
+}
+
+// reopen records that the job at a place is free.
+func (q *jobQueue) reopen(place shard.JobPlace) {
+	if place.Compare(q.from) < 0 {
+		q.from = place
+	}
+	switch {
+	case q.rota != nil:
+		q.rota.taken.cut(place)
+	case place.JobLine != shard.JobLine{}:
+		q.rota = &rota{turns: map[int32]uint64{}}
+	}
+}
+
+// served records that a job has had the turn of its key.
+func (q *jobQueue) served(place shard.JobPlace) {
+	if q.rota != nil {
+		q.rota.turns[place.Priority] = place.Group + 1
+	}
+}
+
+// next returns the free jobs that are to go next, down to some priority, and whether no others are left. The
+// caller must reopen those that it does not lease.
+func (j *jobLeaser) next(jobType string, q *jobQueue, limit int, least int32) (jobs []queuedJob, drained bool) {
+	if q.rota != nil {
+		return j.nextInTurn(jobType, q, limit, least)
+	}
+	if least > 0 {
+		limit = 0
+	}
+	drained = true
+	j.shard.Jobs(jobType, q.from, func(place shard.JobPlace, instance uint64) bool {
+		if j.leases.holds(place) {
+			return true
+		}
+		drained = len(jobs) < limit
+		if drained {
+			jobs = append(jobs, queuedJob{place, instance})
+		} else {
+			q.from = place
+		}
+		return drained
+	})
+	return jobs, drained
+}
+
+func (j *jobLeaser) nextInTurn(jobType string, q *jobQueue, limit int, least int32) (jobs []queuedJob, drained bool) {
+	r := q.rota
+	if len(r.taken) > maxSpans {
+		r.taken = nil
+	}
+	if len(r.turns) > maxTurns {
+		clear(r.turns)
+	}
+	head := j.firstFree(jobType, r, q.from)
+	turn := shard.JobLine{Priority: head.place.Priority, Group: r.turns[head.place.Priority]}
+	for head.place != shard.EndOfJobs && len(jobs) < limit && turn.Priority >= least {
+		job := head
+		if turn.Group > head.place.Group {
+			if later := j.firstFree(jobType, r, shard.JobPlace{JobLine: turn}); later.place != shard.EndOfJobs && later.place.Priority == turn.Priority {
+				job = later
+			}
+		}
+		jobs = append(jobs, job)
+		r.taken.add(job.place, job.place.Next())
+		turn.Group = job.place.Group + 1
+		if job == head {
+			head = j.firstFree(jobType, r, head.place)
+		}
+		if head.place.Priority != turn.Priority {
+			turn = shard.JobLine{Priority: head.place.Priority, Group: r.turns[head.place.Priority]}
+		}
+	}
+	q.from = head.place
+	return jobs, head.place == shard.EndOfJobs
+}
+
+// firstFree returns the first free job from a place on, or else one at shard.EndOfJobs.
+func (j *jobLeaser) firstFree(jobType string, r *rota, from shard.JobPlace) queuedJob {
+	found := queuedJob{place: shard.EndOfJobs}
+	for at := r.taken.skip(from); at != shard.EndOfJobs; {
+		start := at
+		at = shard.EndOfJobs
+		j.shard.Jobs(jobType, start, func(place shard.JobPlace, instance uint64) bool {
+			if beyond := r.taken.skip(place); beyond != place {
+				at = beyond
+				return false
+			}
+			if j.leases.holds(place) {
+				return true
+			}
+			found = queuedJob{place, instance}
+			return false
+		})
+	}
+	r.taken.add(from, found.place)
+	return found
+}
+
+// spans are the stretches of a queue that have no free job, in order. Without them, each turn of a key would read all
+// its leased jobs again.
+type spans []span
+
+// A span begins at from, and ends before to.
+type span struct{ from, to shard.JobPlace }
+
+// find returns the index of the first span that does not end before a place, or at it.
+func (s spans) find(place shard.JobPlace) int {
+	i, endsThere := slices.BinarySearchFunc(s, place, func(s span, p shard.JobPlace) int { return s.to.Compare(p) })
+	if endsThere {
+		i++
+	}
+	return i
+}
+
+// skip returns the first place from some place on that is in no span.
+func (s spans) skip(place shard.JobPlace) shard.JobPlace {
+	if i := s.find(place); i < len(s) && s[i].from.Compare(place) <= 0 {
+		return s[i].to
+	}
+	return place
+}
+
+// add merges the new span with those that it touches.
+func (s *spans) add(from, to shard.JobPlace) {
+	if from == to {
+		return
+	}
+	all := *s
+	first := all.find(from)
+	if first > 0 && all[first-1].to == from {
+		first--
+	}
+	end := first
+	for ; end < len(all) && all[end].from.Compare(to) <= 0; end++ {
+		if all[end].from.Compare(from) < 0 {
+			from = all[end].from
+		}
+		if all[end].to.Compare(to) > 0 {
+			to = all[end].to
+		}
+	}
+	*s = slices.Replace(all, first, end, span{from, to})
+}
+
+// cut takes one place out.
+func (s *spans) cut(place shard.JobPlace) {
+	i := s.find(place)
+	if i == len(*s) || (*s)[i].from.Compare(place) > 0 {
+		return
+	}
+	parts := []span{{(*s)[i].from, place}, {place.Next(), (*s)[i].to}}
+	*s = slices.Replace(*s, i, i+1, slices.DeleteFunc(parts, func(s span) bool { return s.from == s.to })...)
+	if len(*s) > 2*maxSpans {
+		*s = nil
+	}
+}
