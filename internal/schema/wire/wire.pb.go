@@ -568,7 +568,10 @@ type Reply struct {
 	Final   bool     `protobuf:"varint,13,opt,name=final,proto3" json:"final,omitempty"`
 	Finding *Finding `protobuf:"bytes,17,opt,name=finding,proto3" json:"finding,omitempty"`
 	// Set for a sample of the writes.
-	Timing        *Timing `protobuf:"bytes,14,opt,name=timing,proto3" json:"timing,omitempty"`
+	Timing *Timing `protobuf:"bytes,14,opt,name=timing,proto3" json:"timing,omitempty"`
+	// With more, for a LEASE: the priority of the next job, and whether that has waited for long.
+	NextPriority  int32 `protobuf:"zigzag32,30,opt,name=next_priority,json=nextPriority,proto3" json:"next_priority,omitempty"`
+	Backlog       bool  `protobuf:"varint,31,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -722,6 +725,20 @@ func (x *Reply) GetTiming() *Timing {
 	return nil
 }
 
+func (x *Reply) GetNextPriority() int32 {
+	if x != nil {
+		return x.NextPriority
+	}
+	return 0
+}
+
+func (x *Reply) GetBacklog() bool {
+	if x != nil {
+		return x.Backlog
+	}
+	return false
+}
+
 // Timing says where a write spent its time on the leader's node, in microseconds.
 type Timing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -798,7 +815,9 @@ type Lease struct {
 	Wanted []string `protobuf:"bytes,4,rep,name=wanted,proto3" json:"wanted,omitempty"`
 	// The number of shards that one poll draws on at once, if there are several. Each gives no more than its share of
 	// the bytes of an activation, even if that is too little for one job.
-	Shares        uint32 `protobuf:"varint,5,opt,name=shares,proto3" json:"shares,omitempty"`
+	Shares uint32 `protobuf:"varint,5,opt,name=shares,proto3" json:"shares,omitempty"`
+	// Jobs with a lower priority are to stay, because another shard has some with this one.
+	LeastPriority *int32 `protobuf:"zigzag32,6,opt,name=least_priority,json=leastPriority,proto3,oneof" json:"least_priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -864,6 +883,13 @@ func (x *Lease) GetWanted() []string {
 func (x *Lease) GetShares() uint32 {
 	if x != nil {
 		return x.Shares
+	}
+	return 0
+}
+
+func (x *Lease) GetLeastPriority() int32 {
+	if x != nil && x.LeastPriority != nil {
+		return *x.LeastPriority
 	}
 	return 0
 }
@@ -2125,8 +2151,10 @@ type Supply struct {
 	Shard   uint64                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
 	Node    uint64                 `protobuf:"varint,3,opt,name=node,proto3" json:"node,omitempty"`
 	// The node that got this hint first, or zero if it is not to be passed on, and how often it has been passed on.
-	First         uint64 `protobuf:"varint,4,opt,name=first,proto3" json:"first,omitempty"`
-	Passes        uint32 `protobuf:"varint,5,opt,name=passes,proto3" json:"passes,omitempty"`
+	First  uint64 `protobuf:"varint,4,opt,name=first,proto3" json:"first,omitempty"`
+	Passes uint32 `protobuf:"varint,5,opt,name=passes,proto3" json:"passes,omitempty"`
+	// The highest among the shard's free jobs.
+	Priority      int32 `protobuf:"zigzag32,6,opt,name=priority,proto3" json:"priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2192,6 +2220,13 @@ func (x *Supply) GetFirst() uint64 {
 func (x *Supply) GetPasses() uint32 {
 	if x != nil {
 		return x.Passes
+	}
+	return 0
+}
+
+func (x *Supply) GetPriority() int32 {
+	if x != nil {
+		return x.Priority
 	}
 	return 0
 }
@@ -2455,6 +2490,8 @@ type PassedLeases_Lease struct {
 	Holder        uint64 `protobuf:"varint,6,opt,name=holder,proto3" json:"holder,omitempty"`
 	Fetch         uint64 `protobuf:"fixed64,7,opt,name=fetch,proto3" json:"fetch,omitempty"`
 	Process       uint64 `protobuf:"fixed64,8,opt,name=process,proto3" json:"process,omitempty"`
+	Priority      int32  `protobuf:"zigzag32,9,opt,name=priority,proto3" json:"priority,omitempty"`
+	Group         uint64 `protobuf:"fixed64,10,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2545,6 +2582,20 @@ func (x *PassedLeases_Lease) GetProcess() uint64 {
 	return 0
 }
 
+func (x *PassedLeases_Lease) GetPriority() int32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
+func (x *PassedLeases_Lease) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
 var File_millrace_wire_v1_wire_proto protoreflect.FileDescriptor
 
 const file_millrace_wire_v1_wire_proto_rawDesc = "" +
@@ -2578,7 +2629,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06GATHER\x10\x8d\x01\"7\n" +
 	"\aFinding\x12\x16\n" +
 	"\x06unseen\x18\x01 \x03(\x04R\x06unseen\x12\x14\n" +
-	"\x05ended\x18\x02 \x03(\x04R\x05ended\"\xb6\x05\n" +
+	"\x05ended\x18\x02 \x03(\x04R\x05ended\"\xf5\x05\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1e.millrace.wire.v1.Reply.StatusR\x06status\x121\n" +
@@ -2597,7 +2648,9 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\bshortcut\x18\f \x01(\bR\bshortcut\x12\x14\n" +
 	"\x05final\x18\r \x01(\bR\x05final\x123\n" +
 	"\afinding\x18\x11 \x01(\v2\x19.millrace.wire.v1.FindingR\afinding\x120\n" +
-	"\x06timing\x18\x0e \x01(\v2\x18.millrace.wire.v1.TimingR\x06timing\"i\n" +
+	"\x06timing\x18\x0e \x01(\v2\x18.millrace.wire.v1.TimingR\x06timing\x12#\n" +
+	"\rnext_priority\x18\x1e \x01(\x11R\fnextPriority\x12\x18\n" +
+	"\abacklog\x18\x1f \x01(\bR\abacklog\"i\n" +
 	"\x06Status\x12\b\n" +
 	"\x04DONE\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2611,15 +2664,17 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06Timing\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\rR\x05total\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\rR\x06commit\x12\x14\n" +
-	"\x05apply\x18\x03 \x01(\rR\x05apply\"\xa2\x01\n" +
+	"\x05apply\x18\x03 \x01(\rR\x05apply\"\xe1\x01\n" +
 	"\x05Lease\x125\n" +
 	"\bactivate\x18\x01 \x01(\v2\x19.millrace.v1.ActivateJobsR\bactivate\x12\x14\n" +
 	"\x05fetch\x18\x02 \x01(\x06R\x05fetch\x12\x1c\n" +
 	"\tabandoned\x18\x03 \x03(\x06R\tabandoned\x12\x16\n" +
 	"\x06wanted\x18\x04 \x03(\tR\x06wanted\x12\x16\n" +
-	"\x06shares\x18\x05 \x01(\rR\x06shares\"\x86\x02\n" +
+	"\x06shares\x18\x05 \x01(\rR\x06shares\x12*\n" +
+	"\x0eleast_priority\x18\x06 \x01(\x11H\x00R\rleastPriority\x88\x01\x01B\x11\n" +
+	"\x0f_least_priority\"\xb8\x02\n" +
 	"\fPassedLeases\x12<\n" +
-	"\x06leases\x18\x01 \x03(\v2$.millrace.wire.v1.PassedLeases.LeaseR\x06leases\x1a\xb7\x01\n" +
+	"\x06leases\x18\x01 \x03(\v2$.millrace.wire.v1.PassedLeases.LeaseR\x06leases\x1a\xe9\x01\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x10\n" +
@@ -2628,7 +2683,10 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06worker\x18\x05 \x01(\tR\x06worker\x12\x16\n" +
 	"\x06holder\x18\x06 \x01(\x04R\x06holder\x12\x14\n" +
 	"\x05fetch\x18\a \x01(\x06R\x05fetch\x12\x18\n" +
-	"\aprocess\x18\b \x01(\x06R\aprocess\"f\n" +
+	"\aprocess\x18\b \x01(\x06R\aprocess\x12\x1a\n" +
+	"\bpriority\x18\t \x01(\x11R\bpriority\x12\x14\n" +
+	"\x05group\x18\n" +
+	" \x01(\x06R\x05group\"f\n" +
 	"\x06Gather\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.millrace.v1.RequestR\arequest\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\x04R\x06shards\x12\x14\n" +
@@ -2766,13 +2824,14 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\aWorkers\x12\x19\n" +
 	"\bjob_type\x18\x01 \x01(\tR\ajobType\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\x04R\x04node\x12\x1a\n" +
-	"\blifetime\x18\x03 \x01(\x03R\blifetime\"{\n" +
+	"\blifetime\x18\x03 \x01(\x03R\blifetime\"\x97\x01\n" +
 	"\x06Supply\x12\x19\n" +
 	"\bjob_type\x18\x01 \x01(\tR\ajobType\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\x04R\x05shard\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\x04R\x04node\x12\x14\n" +
 	"\x05first\x18\x04 \x01(\x04R\x05first\x12\x16\n" +
-	"\x06passes\x18\x05 \x01(\rR\x06passes\"\xb3\x02\n" +
+	"\x06passes\x18\x05 \x01(\rR\x06passes\x12\x1a\n" +
+	"\bpriority\x18\x06 \x01(\x11R\bpriority\"\xb3\x02\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06survey\x18\x01 \x01(\x04R\x06survey\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\bR\x06answer\x12\x18\n" +
@@ -2881,6 +2940,7 @@ func file_millrace_wire_v1_wire_proto_init() {
 	if File_millrace_wire_v1_wire_proto != nil {
 		return
 	}
+	file_millrace_wire_v1_wire_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
