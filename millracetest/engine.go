@@ -23,6 +23,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -220,9 +221,7 @@ func (e *Engine) work(ctx context.Context, jobTypes []string) (worked bool, err 
 		if handler == nil {
 			continue
 		}
-		jobs, err := e.client.ActivateJobs(ctx, client.ActivateJobsRequest{
-			Type: jobType, Worker: "millracetest", Timeout: patience, MaxJobs: jobsAtOnce, RequestTimeout: -1,
-		})
+		jobs, err := e.take(ctx, jobType)
 		if err != nil {
 			return false, err
 		}
@@ -238,6 +237,22 @@ func (e *Engine) work(ctx context.Context, jobTypes []string) (worked bool, err 
 		}
 	}
 	return false, nil
+}
+
+// take waits for the jobs of a type that has a limit, because limits go by real time.
+func (e *Engine) take(ctx context.Context, jobType string) ([]client.Job, error) {
+	const limitedWait = 5 * time.Second // A new engine grants nothing for 3 s.
+	poll := client.ActivateJobsRequest{Type: jobType, Worker: "millracetest", Timeout: patience, MaxJobs: jobsAtOnce, RequestTimeout: -1}
+	jobs, err := e.client.ActivateJobs(ctx, poll)
+	if err != nil || len(jobs) > 0 {
+		return jobs, err
+	}
+	limits, err := e.client.JobLimits(ctx)
+	if !slices.ContainsFunc(limits, func(l client.JobLimit) bool { return l.Type == jobType }) {
+		return nil, err
+	}
+	poll.RequestTimeout = limitedWait
+	return e.client.ActivateJobs(ctx, poll)
 }
 
 // act makes a change and lets the engine settle.

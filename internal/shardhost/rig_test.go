@@ -61,6 +61,9 @@ type rig struct {
 	alarms int
 	// lookUps counts the calls of ProcessID.
 	lookUps int
+	// limit is that of every job type, and counts has the calls of CountLeases that await their answers.
+	limit  *api.JobLimit
+	counts []func(int, bool)
 	// answered has the shortcuts that were taken.
 	answered []*record.Shortcut
 }
@@ -205,6 +208,12 @@ func (r *rig) ProcessID(definition uint64) string {
 
 func (r *rig) Supply(_ uint64, jobType string, available bool, _ int32) {
 	r.supplied[jobType] = available
+}
+
+func (r *rig) JobLimit(string) *api.JobLimit { return r.limit }
+
+func (r *rig) CountLeases(_ keys.Range, _ string, done func(int, bool)) {
+	r.counts = append(r.counts, done)
 }
 
 func (r *rig) BindingsVersion() uint64 { return uint64(len(r.models)) }

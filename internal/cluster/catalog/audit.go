@@ -47,6 +47,10 @@ func (m *Map) describe(c *record.Change) (action string, subjects []string) {
 		return "DROP_INDEX", describeIndex(c.Index)
 	case c.Index != nil:
 		return "CREATE_INDEX", describeIndex(c.Index)
+	case c.JobLimit != nil && c.JobLimit.LimitsNothing():
+		return "REMOVE_JOB_LIMIT", []string{"job type " + api.Bare(c.JobLimit.Type)}
+	case c.JobLimit != nil:
+		return "SET_JOB_LIMIT", []string{"job type " + api.Bare(c.JobLimit.Type), c.JobLimit.InWords()}
 	case c.Tenant != nil:
 		return "SAVE_TENANT", []string{"tenant " + c.Tenant.Id}
 	case c.Backup:

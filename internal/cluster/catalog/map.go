@@ -75,6 +75,8 @@ type Map struct {
 	resources    resources
 	// tenants is nil until one has been saved.
 	tenants []*api.Tenant
+	// jobLimits is by qualified type.
+	jobLimits map[string]*api.JobLimit
 	// processSettings is nil until an operator has made one.
 	processSettings *record.ProcessSettings
 	losses          *record.Losses
@@ -185,6 +187,9 @@ func (m *Map) apply(c *record.Change, version uint64) {
 	m.resources = m.resources.with(c, version)
 	if c.Tenant != nil {
 		m.applyTenant(c.Tenant)
+	}
+	if c.JobLimit != nil {
+		m.applyJobLimit(c.JobLimit)
 	}
 	m.applySettings(c, version)
 	if changesProcessSettings(c) {

@@ -95,6 +95,8 @@ func (m *Map) tenantOf(c *record.Change) string {
 	switch changed := slices.Concat(c.Suspended, c.Resumed, []uint64{c.Deleted}); {
 	case c.Tenant != nil:
 		return c.Tenant.Id
+	case c.JobLimit != nil:
+		return api.TenantOf(c.JobLimit.Type)
 	case c.Index != nil:
 		return api.TenantOf(c.Index.ProcessId)
 	case len(c.Sources) > 0:

@@ -59,6 +59,8 @@ type draw struct {
 	served  []fetch
 	jobs    []*api.Job
 	overdue bool
+	// permit is nil unless the type has a limit.
+	permit *permit
 }
 
 // A fetch is named by its id, to the shards that have some slots.
@@ -103,14 +105,22 @@ func (d *Dispatcher) match(t *typeState) {
 			d.answer(p, new(api.Jobs))
 			continue
 		}
-		chosen := d.choose(t, int(p.ask.MaxJobs))
+		wanted := int(p.ask.MaxJobs)
+		if t.permit != nil {
+			wanted = min(wanted, t.permit.jobs)
+		} else if d.Map().JobLimit(t.jobType) != nil {
+			d.askForPermit(t)
+			d.announceDemand(t)
+			return
+		}
+		chosen := d.choose(t, wanted)
 		if len(chosen) == 0 {
 			d.announceDemand(t)
 			return
 		}
 		t.polls = t.polls[1:]
 		p.leaveOthers(t)
-		d.draw(t, p, chosen)
+		d.draw(t, p, chosen, wanted)
 		t.drawnAt = d.fetches
 	}
 	d.passHints(t)
@@ -150,14 +160,20 @@ func (d *Dispatcher) choose(t *typeState, wanted int) (chosen []*source) {
 }
 
 // draw divides a poll among some sources. Each is asked for its depth and an equal part of what is left.
-func (d *Dispatcher) draw(t *typeState, p *poll, chosen []*source) {
-	w := &draw{t: t, p: p, pending: len(chosen), began: d.Runtime.Now()}
+func (d *Dispatcher) draw(t *typeState, p *poll, chosen []*source, wanted int) {
+	w := &draw{t: t, p: p, pending: len(chosen), began: d.Runtime.Now(), permit: t.permit}
+	t.permit = nil
 	d.workers.noteFetch(p.ask, d.Runtime.Now())
 	if len(chosen) == 1 {
-		d.fetch(w, chosen[0], &wire.Lease{Activate: p.ask})
+		ask := p.ask
+		if wanted < int(ask.MaxJobs) {
+			ask = proto.CloneOf(ask)
+			ask.MaxJobs = int32(wanted)
+		}
+		d.fetch(w, chosen[0], &wire.Lease{Activate: ask})
 		return
 	}
-	left := int(p.ask.MaxJobs)
+	left := wanted
 	spare := left
 	for _, s := range chosen {
 		spare -= s.depth()
@@ -229,6 +245,15 @@ func (d *Dispatcher) conclude(w *draw) {
 	p := w.p
 	if p == nil || w.pending > 0 && (!w.overdue || len(w.jobs) == 0) {
 		return
+	}
+	if w.permit != nil {
+		if d.Runtime.Now() >= w.permit.until {
+			for _, f := range w.served {
+				p.doubts = append(p.doubts, d.abandon(f))
+			}
+			w.jobs = nil
+		}
+		defer d.settle(w.t, w.permit, w.jobs)
 	}
 	switch {
 	case len(w.jobs) == 0:

@@ -20,7 +20,7 @@ type AuditEntry struct {
 	Version  uint64       `json:"version" doc:"The version of the catalog that the change made."`
 	Time     Time         `json:"time"`
 	Actor    NullableText `json:"actor" doc:"Null if the node asked for no credentials, or acted by itself."`
-	Action   string       `json:"action" doc:"DEPLOY, DELETE, SUSPEND, RESUME, CREATE_INDEX, DROP_INDEX, SAVE_TENANT, CHANGE_SETTINGS, ACCEPT_LOSS or BACKUP."`
+	Action   string       `json:"action" doc:"DEPLOY, DELETE, SUSPEND, RESUME, CREATE_INDEX, DROP_INDEX, SET_JOB_LIMIT, REMOVE_JOB_LIMIT, SAVE_TENANT, CHANGE_SETTINGS, ACCEPT_LOSS or BACKUP."`
 	Subjects []string     `json:"subjects" doc:"What it was done to, in words."`
 	TenantID string       `json:"tenantId" doc:"It is * for a change to the whole cluster."`
 }

@@ -1,6 +1,7 @@
 package why
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -181,7 +182,24 @@ func (q *inquiry) job(w wait) *Finding {
 		f.say("Its priority is %d, which `millrace prioritize %d` can change.", w.Priority, w.Key)
 	}
 	f.Advice = "`millrace queues` shows whether the workers keep up."
+	if limit := q.limitOf(w); limit != nil {
+		f.say("Jobs of this type are limited to %s.", limit.InWords())
+		f.Advice = "`millrace queues` shows how many are waiting, and `millrace job-limits set` changes the limit."
+	}
 	return f
+}
+
+// limitOf returns the limit of a job's type, or nil if it has none that the caller may know of.
+func (q *inquiry) limitOf(w wait) *api.JobLimit {
+	if q.limits == nil {
+		q.limits = cmp.Or(q.ask(q.ctx, &api.Request{Op: &api.Request_GetJobLimits{GetJobLimits: new(api.GetJobLimits)}}).GetJobLimits(), new(api.JobLimits))
+	}
+	for _, limit := range q.limits.Limits {
+		if limit.Type == w.Name && api.TenantID(limit.Tenant) == w.tenant() {
+			return limit
+		}
+	}
+	return nil
 }
 
 // A new job is in the list of queues within jobListedAfter, and a worker stays there for over workerListedFor.

@@ -64,7 +64,9 @@ type inquiry struct {
 	visited  map[uint64]bool
 	alike    map[likeness]*Finding
 	// cluster is read at most once, and is empty if that has failed.
-	cluster            *api.Cluster
+	cluster *api.Cluster
+	// limits is read likewise.
+	limits             *api.JobLimits
 	waits, comparisons int
 	// untaken has the messages that lie in the instances examined so far.
 	untaken []untaken

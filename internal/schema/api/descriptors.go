@@ -86,6 +86,8 @@ var readDescriptors = []described{
 		rule: func(op *GetAuditLog, _ *Request, _ *Caller) Rule { return Rule{Scope: &op.Scope} }}),
 	describe((*Request).GetGetTenants, descriptor[*GetTenants]{role: RoleRead,
 		rule: func(op *GetTenants, _ *Request, _ *Caller) Rule { return Rule{Actions: AnyAction, Scope: &op.Scope} }}),
+	describe((*Request).GetGetJobLimits, descriptor[*GetJobLimits]{role: RoleRead,
+		rule: func(op *GetJobLimits, _ *Request, _ *Caller) Rule { return Rule{Scope: &op.Scope} }}),
 	describe((*Request).GetGetBackup, descriptor[*GetBackup]{role: RoleRead, rule: always[*GetBackup](Rule{Actions: MayMonitor})}),
 	// Stock clients ask for the topology as they connect.
 	describe((*Request).GetGetCluster, descriptor[*GetCluster]{role: RoleRead, rule: always[*GetCluster](Rule{Actions: AnyAction})}),
@@ -104,6 +106,8 @@ var adminDescriptors = []described{
 		}}),
 	describe((*Request).GetIndexVariable, descriptor[*IndexVariable]{role: RoleAdmin,
 		rule: func(op *IndexVariable, _ *Request, _ *Caller) Rule { return Rule{Name: &op.ProcessId, SharesID: true} }}),
+	describe((*Request).GetSetJobLimit, descriptor[*JobLimit]{role: RoleAdmin,
+		rule: func(op *JobLimit, _ *Request, _ *Caller) Rule { return Rule{Name: &op.Type, SharesID: true} }}),
 	describe((*Request).GetSaveTenant, descriptor[*SaveTenant]{role: RoleAdmin, rule: always[*SaveTenant](Rule{})}),
 	describe((*Request).GetChangeSettings, descriptor[*Settings]{role: RoleAdmin, rule: always[*Settings](Rule{})}),
 	describe((*Request).GetBeginBackup, descriptor[*BeginBackup]{role: RoleAdmin, rule: always[*BeginBackup](Rule{})}),

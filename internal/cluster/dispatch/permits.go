@@ -1,0 +1,77 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/shardhost"
+	"github.com/millrace-io/millrace/internal/transport/router"
+)
+
+// askAgainAfter is the pause after the owner of a limit has not answered.
+const askAgainAfter = 50 * time.Millisecond
+
+// A permit lets one draw hand out some jobs of a type that has a limit. shardhost/job_limits.go has the protocol.
+type permit struct {
+	id    uint64
+	jobs  int
+	until time.Duration
+}
+
+// askForPermit is for a type whose first poll waits. It has one question under way at a time.
+func (d *Dispatcher) askForPermit(t *typeState) {
+	if t.asking || !slices.ContainsFunc(t.sources, func(s *source) bool { return s.fetches < s.width }) {
+		return
+	}
+	t.asking = true
+	d.fetches++
+	p := &permit{id: d.FirstFetch + d.fetches, until: d.Runtime.Now() + shardhost.PermitLife}
+	ask := &wire.Permit{Type: t.jobType, Id: p.id, Wanted: uint32(t.polls[0].ask.MaxJobs)}
+	d.callOwner(ask, func(reply *wire.Reply, inDoubt bool) {
+		p.jobs = int(reply.GetAllowance().GetGranted())
+		if p.jobs > 0 {
+			t.asking = false
+			t.permit = p
+			d.match(t)
+		}
+		if inDoubt && p.jobs == 0 || t.permit == p {
+			t.permit = nil
+			d.settle(t, p, nil)
+		}
+		if p.jobs > 0 {
+			return
+		}
+		wait := askAgainAfter
+		if allowance := reply.GetAllowance(); allowance != nil {
+			wait = time.Duration(allowance.RetryAfter) * time.Millisecond
+		}
+		d.Loop.After(wait, func() {
+			t.asking = false
+			d.match(t)
+		})
+	})
+}
+
+// settle tells the owner which jobs a permit has been used for. If that is lost, the whole permit counts as used.
+func (d *Dispatcher) settle(t *typeState, p *permit, jobs []*api.Job) {
+	settled := &wire.Permit{Type: t.jobType, Id: p.id}
+	for _, job := range jobs {
+		settled.Slots = append(settled.Slots, keys.Slot(job.Key))
+	}
+	d.callOwner(settled, func(*wire.Reply, bool) {})
+}
+
+func (d *Dispatcher) callOwner(p *wire.Permit, done func(reply *wire.Reply, inDoubt bool)) {
+	d.send(router.Slot(keys.SlotOf(d.Map().Salt, p.Type)), &wire.Lease{Permit: p}, fetchTimeout, done)
+}
+
+// CountLeases asks how many jobs of a type are leased in some slots. That fails if they are not all in one shard.
+func (d *Dispatcher) CountLeases(slots keys.Range, jobType string, done func(leases int, counted bool)) {
+	d.send(router.Slot(slots.First), &wire.Lease{Count: jobType}, fetchTimeout, func(reply *wire.Reply, _ bool) {
+		a := reply.GetAllowance()
+		done(int(a.GetLeases()), a != nil && a.FirstSlot <= slots.First && slots.Last <= a.LastSlot)
+	})
+}

@@ -1,0 +1,175 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/tools/verify/record"
+)
+
+// limitCalls returns once every node has heard of the limit.
+func (w *world) limitCalls(perSecond, maxActive int32) {
+	w.sendUntilAnswered(&api.Request{RequestId: w.fresh("id"), Op: &api.Request_SetJobLimit{SetJobLimit: &api.JobLimit{Type: "call", PerSecond: perSecond, MaxActive: maxActive}}}, w.nodes...)
+	w.sleep(2 * time.Second)
+}
+
+// ownerOfCalls returns the node that leads the shard which owns the limit.
+func (w *world) ownerOfCalls() *node {
+	for {
+		m := w.catalog()
+		slot := keys.SlotOf(m.Salt, "call")
+		for _, p := range m.Shards {
+			at := slices.IndexFunc(w.nodes, func(n *node) bool { return n.process != nil && n.leads(p.Id) })
+			if at >= 0 && p.FirstSlot <= slot && slot <= p.LastSlot {
+				return w.nodes[at]
+			}
+		}
+		w.sleep(100 * time.Millisecond)
+	}
+}
+
+// callWorkers runs five workers that do not pace themselves, until stop is called.
+func (w *world) callWorkers(handle func(*api.Job)) (stop func()) {
+	workers := taskGroup{scheduler: &w.scheduler}
+	stopped := false
+	for range 5 {
+		workers.spawn(func() {
+			for !stopped {
+				for _, job := range w.pollCalls(w.anyNode(), 32) {
+					workers.spawn(func() { handle(job) })
+				}
+			}
+		})
+	}
+	return func() {
+		stopped = true
+		w.must(w.eventually(time.Minute, workers.idle), "a worker never ended")
+	}
+}
+
+func (w *world) completeCall(job *api.Job) {
+	w.command(&api.Request{Op: &api.Request_CompleteJob{CompleteJob: &api.CompleteJob{JobKey: job.Key}}})
+}
+
+// busiestSecond returns the most moments in any second, less what the way to a worker can take.
+func (w *world) busiestSecond(moments []time.Duration) (most int) {
+	for i, at := range moments {
+		end, _ := slices.BinarySearch(moments, at+time.Second-w.linkLatency)
+		most = max(most, end-i)
+	}
+	return most
+}
+
+func TestACarriersLimitHoldsThroughTheLossOfItsOwnerWithUrgentParcelsFirst(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "9-nodes", func(t *testing.T, seed uint64) {
+		runScript(t, reliablePlan(seed, 9), func(w *world) {
+			w.deploy(sketched("carrier", carrierModel))
+			w.limitCalls(50, 0)
+			w.queueCalls(2000, 0, "big")
+			var activated []time.Duration
+			lastOf := map[string]time.Duration{}
+			countOf := map[string]int{}
+			stop := w.callWorkers(func(job *api.Job) {
+				activated = append(activated, w.now)
+				lastOf[job.FairnessKey] = w.now
+				countOf[job.FairnessKey]++
+				w.completeCall(job)
+			})
+			mustFlow := func() {
+				began, before := w.now, len(activated)
+				clear(countOf)
+				w.queueCalls(20, 10, "premium")
+				w.queueCalls(20, 0, "small")
+				w.sleep(10*time.Second - (w.now - began))
+				t.Logf("%d in 10 s; premium after %s, small after %s", len(activated)-before, lastOf["premium"]-began, lastOf["small"]-began)
+				w.must(len(activated)-before > 450, "10 s had %d activations", len(activated)-before)
+				w.must(countOf["premium"] == 20 && lastOf["premium"]-began < 2*time.Second, "%d premium parcels took %s", countOf["premium"], lastOf["premium"]-began)
+				w.must(countOf["small"] == 20 && lastOf["small"]-began < 5*time.Second, "%d of a small customer took %s", countOf["small"], lastOf["small"]-began)
+			}
+			w.sleep(4 * time.Second)
+			mustFlow()
+			restart := w.stop(record.Kill, w.ownerOfCalls())
+			w.sleep(8 * time.Second)
+			mustFlow()
+			restart()
+			stop()
+			w.must(w.busiestSecond(activated) <= 50, "a second had %d activations", w.busiestSecond(activated))
+		})
+	})
+}
+
+func TestARateIsNeverExceededUnderFaultsAndSplits(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-to-5", func(t *testing.T, seed uint64) {
+		runScript(t, movingPlan(seed, 3), func(w *world) {
+			w.deploy(sketched("carrier", carrierModel))
+			w.limitCalls(8, 0)
+			w.queueCalls(1500, 0, "big")
+			var activated []time.Duration
+			stop := w.callWorkers(func(job *api.Job) {
+				activated = append(activated, w.now)
+				w.completeCall(job)
+			})
+			faults := []func(){
+				func() { w.pause(w.ownerOfCalls(), w.between(time.Second, 5*time.Second)) },
+				func() { w.pause(w.anyNode(), w.between(100*time.Millisecond, 3*time.Second)) },
+				func() { w.keepDown(record.Kill, "", w.ownerOfCalls(), 3*time.Second) },
+				func() {
+					owner := w.ownerOfCalls()
+					w.block(record.Partition, []*node{owner}, w.others(owner), 6*time.Second)
+				},
+			}
+			for round := range 6 {
+				if round == 3 {
+					w.join(2)
+					w.settle(time.Minute)
+				}
+				w.sleep(w.between(time.Second, 5*time.Second))
+				oneOf(w.rand, faults...)()
+			}
+			w.sleep(8 * time.Second)
+			before := len(activated)
+			w.sleep(5 * time.Second)
+			stop()
+			w.must(len(activated)-before >= 30, "5 s after the faults had %d activations, after %d", len(activated)-before, before)
+			w.must(w.busiestSecond(activated) <= 8, "a second had %d activations", w.busiestSecond(activated))
+		})
+	})
+}
+
+func TestWorkersHoldNoMoreThanMaxActiveThroughSplitsAndAChangeOfTheLimit(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-to-5", func(t *testing.T, seed uint64) {
+		runScript(t, movingPlan(seed, 3), func(w *world) {
+			w.deploy(sketched("carrier", carrierModel))
+			w.limitCalls(0, 4)
+			w.queueCalls(600, 0, "big")
+			held, most, done := 0, 0, 0
+			stop := w.callWorkers(func(job *api.Job) {
+				held++
+				most = max(most, held)
+				w.sleep(w.between(0, 4*time.Second))
+				held--
+				w.completeCall(job)
+				done++
+			})
+			shards := len(w.catalog().Shards)
+			w.sleep(5 * time.Second)
+			w.join(2)
+			w.settle(time.Minute)
+			w.must(len(w.catalog().Shards) > shards, "no shard has split")
+			w.sleep(5 * time.Second)
+			w.must(most == 4, "workers held up to %d", most)
+
+			w.limitCalls(0, 9)
+			before := done
+			w.sleep(10 * time.Second)
+			stop()
+			w.must(most == 9 && done-before > 30, "workers held up to %d, and did %d in 10 s", most, done-before)
+		})
+	})
+}
