@@ -46,6 +46,7 @@ type Change struct {
 	// These are added to the held elements of each definition in suspended.
 	HoldBefore []string           `protobuf:"bytes,179,rep,name=hold_before,json=holdBefore,proto3" json:"hold_before,omitempty"`
 	Index      *api.IndexVariable `protobuf:"bytes,172,opt,name=index,proto3" json:"index,omitempty"`
+	JobLimit   *api.JobLimit      `protobuf:"bytes,420,opt,name=job_limit,json=jobLimit,proto3" json:"job_limit,omitempty"`
 	// For a change that a client asked for: when it was logged, in milliseconds since the Unix epoch, and who asked.
 	LoggedAt int64  `protobuf:"varint,90,opt,name=logged_at,json=loggedAt,proto3" json:"logged_at,omitempty"`
 	Actor    string `protobuf:"bytes,173,opt,name=actor,proto3" json:"actor,omitempty"`
@@ -208,6 +209,13 @@ func (x *Change) GetHoldBefore() []string {
 func (x *Change) GetIndex() *api.IndexVariable {
 	if x != nil {
 		return x.Index
+	}
+	return nil
+}
+
+func (x *Change) GetJobLimit() *api.JobLimit {
+	if x != nil {
+		return x.JobLimit
 	}
 	return nil
 }
@@ -1405,6 +1413,7 @@ type CatalogCommand struct {
 	BackupNonce uint64              `protobuf:"fixed64,182,opt,name=backup_nonce,json=backupNonce,proto3" json:"backup_nonce,omitempty"`
 	Suspend     *api.SuspendProcess `protobuf:"bytes,170,opt,name=suspend,proto3" json:"suspend,omitempty"`
 	Index       *api.IndexVariable  `protobuf:"bytes,171,opt,name=index,proto3" json:"index,omitempty"`
+	JobLimit    *api.JobLimit       `protobuf:"bytes,420,opt,name=job_limit,json=jobLimit,proto3" json:"job_limit,omitempty"`
 	Actor       string              `protobuf:"bytes,172,opt,name=actor,proto3" json:"actor,omitempty"`
 	// The id of a backup that has been written whole.
 	WholeBackup uint64       `protobuf:"varint,173,opt,name=whole_backup,json=wholeBackup,proto3" json:"whole_backup,omitempty"`
@@ -1549,6 +1558,13 @@ func (x *CatalogCommand) GetSuspend() *api.SuspendProcess {
 func (x *CatalogCommand) GetIndex() *api.IndexVariable {
 	if x != nil {
 		return x.Index
+	}
+	return nil
+}
+
+func (x *CatalogCommand) GetJobLimit() *api.JobLimit {
+	if x != nil {
+		return x.JobLimit
 	}
 	return nil
 }
@@ -1951,7 +1967,7 @@ var File_millrace_record_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1dmillrace/record/v1/loss.proto\x1a!millrace/record/v1/sign_out.proto\x1a\x15millrace/v1/api.proto\"\x9a\n" +
+	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1dmillrace/record/v1/loss.proto\x1a!millrace/record/v1/sign_out.proto\x1a\x15millrace/v1/api.proto\"\xcf\n" +
 	"\n" +
 	"\x06Change\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x124\n" +
@@ -1967,7 +1983,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\aresumed\x18\xab\x01 \x03(\x04R\aresumed\x12 \n" +
 	"\vhold_before\x18\xb3\x01 \x03(\tR\n" +
 	"holdBefore\x121\n" +
-	"\x05index\x18\xac\x01 \x01(\v2\x1a.millrace.v1.IndexVariableR\x05index\x12\x1b\n" +
+	"\x05index\x18\xac\x01 \x01(\v2\x1a.millrace.v1.IndexVariableR\x05index\x123\n" +
+	"\tjob_limit\x18\xa4\x03 \x01(\v2\x15.millrace.v1.JobLimitR\bjobLimit\x12\x1b\n" +
 	"\tlogged_at\x18Z \x01(\x03R\bloggedAt\x12\x15\n" +
 	"\x05actor\x18\xad\x01 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06backup\x18P \x01(\bR\x06backup\x12\"\n" +
@@ -2090,7 +2107,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\bIdentity\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x1c\n" +
-	"\tselection\x18\x03 \x01(\x06R\tselection\"\xa6\n" +
+	"\tselection\x18\x03 \x01(\x06R\tselection\"\xdb\n" +
 	"\n" +
 	"\x0eCatalogCommand\x12.\n" +
 	"\x04join\x18\x01 \x01(\v2\x1a.millrace.record.v1.MemberR\x04join\x12\x1d\n" +
@@ -2106,7 +2123,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\fbackup_after\x18\xb5\x01 \x01(\x04R\vbackupAfter\x12\"\n" +
 	"\fbackup_nonce\x18\xb6\x01 \x01(\x06R\vbackupNonce\x126\n" +
 	"\asuspend\x18\xaa\x01 \x01(\v2\x1b.millrace.v1.SuspendProcessR\asuspend\x121\n" +
-	"\x05index\x18\xab\x01 \x01(\v2\x1a.millrace.v1.IndexVariableR\x05index\x12\x15\n" +
+	"\x05index\x18\xab\x01 \x01(\v2\x1a.millrace.v1.IndexVariableR\x05index\x123\n" +
+	"\tjob_limit\x18\xa4\x03 \x01(\v2\x15.millrace.v1.JobLimitR\bjobLimit\x12\x15\n" +
 	"\x05actor\x18\xac\x01 \x01(\tR\x05actor\x12\"\n" +
 	"\fwhole_backup\x18\xad\x01 \x01(\x04R\vwholeBackup\x12\x17\n" +
 	"\x06loaded\x18\xb7\x01 \x01(\bR\x06loaded\x129\n" +
@@ -2181,18 +2199,19 @@ var file_millrace_record_v1_catalog_proto_goTypes = []any{
 	(*DeployAnswer)(nil),       // 17: millrace.record.v1.DeployAnswer
 	(*Answered)(nil),           // 18: millrace.record.v1.Answered
 	(*api.IndexVariable)(nil),  // 19: millrace.v1.IndexVariable
-	(*Loss)(nil),               // 20: millrace.record.v1.Loss
-	(*api.Tenant)(nil),         // 21: millrace.v1.Tenant
-	(*api.Settings)(nil),       // 22: millrace.v1.Settings
-	(*api.Requirements)(nil),   // 23: millrace.v1.Requirements
-	(*api.Decision)(nil),       // 24: millrace.v1.Decision
-	(*api.Form)(nil),           // 25: millrace.v1.Form
-	(*api.Definition)(nil),     // 26: millrace.v1.Definition
-	(*api.SuspendProcess)(nil), // 27: millrace.v1.SuspendProcess
-	(*api.Drain)(nil),          // 28: millrace.v1.Drain
-	(*api.SaveTenant)(nil),     // 29: millrace.v1.SaveTenant
-	(*SignOut)(nil),            // 30: millrace.record.v1.SignOut
-	(*api.Deployment)(nil),     // 31: millrace.v1.Deployment
+	(*api.JobLimit)(nil),       // 20: millrace.v1.JobLimit
+	(*Loss)(nil),               // 21: millrace.record.v1.Loss
+	(*api.Tenant)(nil),         // 22: millrace.v1.Tenant
+	(*api.Settings)(nil),       // 23: millrace.v1.Settings
+	(*api.Requirements)(nil),   // 24: millrace.v1.Requirements
+	(*api.Decision)(nil),       // 25: millrace.v1.Decision
+	(*api.Form)(nil),           // 26: millrace.v1.Form
+	(*api.Definition)(nil),     // 27: millrace.v1.Definition
+	(*api.SuspendProcess)(nil), // 28: millrace.v1.SuspendProcess
+	(*api.Drain)(nil),          // 29: millrace.v1.Drain
+	(*api.SaveTenant)(nil),     // 30: millrace.v1.SaveTenant
+	(*SignOut)(nil),            // 31: millrace.record.v1.SignOut
+	(*api.Deployment)(nil),     // 32: millrace.v1.Deployment
 }
 var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
 	4,  // 0: millrace.record.v1.Change.members:type_name -> millrace.record.v1.Member
@@ -2201,46 +2220,48 @@ var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
 	7,  // 3: millrace.record.v1.Change.sources:type_name -> millrace.record.v1.Source
 	6,  // 4: millrace.record.v1.Change.moves:type_name -> millrace.record.v1.Move
 	19, // 5: millrace.record.v1.Change.index:type_name -> millrace.v1.IndexVariable
-	3,  // 6: millrace.record.v1.Change.restored:type_name -> millrace.record.v1.Restoration
-	1,  // 7: millrace.record.v1.Change.survivor:type_name -> millrace.record.v1.Survivor
-	20, // 8: millrace.record.v1.Change.loss:type_name -> millrace.record.v1.Loss
-	2,  // 9: millrace.record.v1.Change.catchers:type_name -> millrace.record.v1.Catcher
-	21, // 10: millrace.record.v1.Change.tenant:type_name -> millrace.v1.Tenant
-	22, // 11: millrace.record.v1.Change.settings:type_name -> millrace.v1.Settings
-	18, // 12: millrace.record.v1.Change.answered:type_name -> millrace.record.v1.Answered
-	5,  // 13: millrace.record.v1.Move.to:type_name -> millrace.record.v1.Placement
-	8,  // 14: millrace.record.v1.Source.processes:type_name -> millrace.record.v1.Deployed
-	23, // 15: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
-	24, // 16: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
-	25, // 17: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
-	26, // 18: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
-	9,  // 19: millrace.record.v1.Deployed.identities:type_name -> millrace.record.v1.Identities
-	12, // 20: millrace.record.v1.Identities.list:type_name -> millrace.record.v1.Identity
-	10, // 21: millrace.record.v1.Identities.destinations:type_name -> millrace.record.v1.Destination
-	11, // 22: millrace.record.v1.Destination.requirements:type_name -> millrace.record.v1.Requirement
-	4,  // 23: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
-	7,  // 24: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
-	9,  // 25: millrace.record.v1.CatalogCommand.earlier_identities:type_name -> millrace.record.v1.Identities
-	27, // 26: millrace.record.v1.CatalogCommand.suspend:type_name -> millrace.v1.SuspendProcess
-	19, // 27: millrace.record.v1.CatalogCommand.index:type_name -> millrace.v1.IndexVariable
-	14, // 28: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
-	16, // 29: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
-	28, // 30: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
-	15, // 31: millrace.record.v1.CatalogCommand.term_start:type_name -> millrace.record.v1.TermStart
-	14, // 32: millrace.record.v1.CatalogCommand.relog:type_name -> millrace.record.v1.Arrangement
-	1,  // 33: millrace.record.v1.CatalogCommand.survivor:type_name -> millrace.record.v1.Survivor
-	20, // 34: millrace.record.v1.CatalogCommand.loss:type_name -> millrace.record.v1.Loss
-	29, // 35: millrace.record.v1.CatalogCommand.tenant:type_name -> millrace.v1.SaveTenant
-	30, // 36: millrace.record.v1.CatalogCommand.sign_out:type_name -> millrace.record.v1.SignOut
-	22, // 37: millrace.record.v1.CatalogCommand.settings:type_name -> millrace.v1.Settings
-	0,  // 38: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
-	31, // 39: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
-	17, // 40: millrace.record.v1.Answered.answer:type_name -> millrace.record.v1.DeployAnswer
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	20, // 6: millrace.record.v1.Change.job_limit:type_name -> millrace.v1.JobLimit
+	3,  // 7: millrace.record.v1.Change.restored:type_name -> millrace.record.v1.Restoration
+	1,  // 8: millrace.record.v1.Change.survivor:type_name -> millrace.record.v1.Survivor
+	21, // 9: millrace.record.v1.Change.loss:type_name -> millrace.record.v1.Loss
+	2,  // 10: millrace.record.v1.Change.catchers:type_name -> millrace.record.v1.Catcher
+	22, // 11: millrace.record.v1.Change.tenant:type_name -> millrace.v1.Tenant
+	23, // 12: millrace.record.v1.Change.settings:type_name -> millrace.v1.Settings
+	18, // 13: millrace.record.v1.Change.answered:type_name -> millrace.record.v1.Answered
+	5,  // 14: millrace.record.v1.Move.to:type_name -> millrace.record.v1.Placement
+	8,  // 15: millrace.record.v1.Source.processes:type_name -> millrace.record.v1.Deployed
+	24, // 16: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
+	25, // 17: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
+	26, // 18: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
+	27, // 19: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
+	9,  // 20: millrace.record.v1.Deployed.identities:type_name -> millrace.record.v1.Identities
+	12, // 21: millrace.record.v1.Identities.list:type_name -> millrace.record.v1.Identity
+	10, // 22: millrace.record.v1.Identities.destinations:type_name -> millrace.record.v1.Destination
+	11, // 23: millrace.record.v1.Destination.requirements:type_name -> millrace.record.v1.Requirement
+	4,  // 24: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
+	7,  // 25: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
+	9,  // 26: millrace.record.v1.CatalogCommand.earlier_identities:type_name -> millrace.record.v1.Identities
+	28, // 27: millrace.record.v1.CatalogCommand.suspend:type_name -> millrace.v1.SuspendProcess
+	19, // 28: millrace.record.v1.CatalogCommand.index:type_name -> millrace.v1.IndexVariable
+	20, // 29: millrace.record.v1.CatalogCommand.job_limit:type_name -> millrace.v1.JobLimit
+	14, // 30: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
+	16, // 31: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
+	29, // 32: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
+	15, // 33: millrace.record.v1.CatalogCommand.term_start:type_name -> millrace.record.v1.TermStart
+	14, // 34: millrace.record.v1.CatalogCommand.relog:type_name -> millrace.record.v1.Arrangement
+	1,  // 35: millrace.record.v1.CatalogCommand.survivor:type_name -> millrace.record.v1.Survivor
+	21, // 36: millrace.record.v1.CatalogCommand.loss:type_name -> millrace.record.v1.Loss
+	30, // 37: millrace.record.v1.CatalogCommand.tenant:type_name -> millrace.v1.SaveTenant
+	31, // 38: millrace.record.v1.CatalogCommand.sign_out:type_name -> millrace.record.v1.SignOut
+	23, // 39: millrace.record.v1.CatalogCommand.settings:type_name -> millrace.v1.Settings
+	0,  // 40: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
+	32, // 41: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
+	17, // 42: millrace.record.v1.Answered.answer:type_name -> millrace.record.v1.DeployAnswer
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_catalog_proto_init() }

@@ -223,7 +223,7 @@ func (x Probe_Purpose) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Probe_Purpose.Descriptor instead.
 func (Probe_Purpose) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{7, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type MoveProgress_Stage int32
@@ -277,7 +277,7 @@ func (x MoveProgress_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MoveProgress_Stage.Descriptor instead.
 func (MoveProgress_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{11, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type Greeting_Kind int32
@@ -333,7 +333,7 @@ func (x Greeting_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Greeting_Kind.Descriptor instead.
 func (Greeting_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{14, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // Call asks something of the leader of a group: a shard, or the catalog.
@@ -570,8 +570,9 @@ type Reply struct {
 	// Set for a sample of the writes.
 	Timing *Timing `protobuf:"bytes,14,opt,name=timing,proto3" json:"timing,omitempty"`
 	// With more, for a LEASE: the priority of the next job, and whether that has waited for long.
-	NextPriority  int32 `protobuf:"zigzag32,30,opt,name=next_priority,json=nextPriority,proto3" json:"next_priority,omitempty"`
-	Backlog       bool  `protobuf:"varint,31,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	NextPriority  int32      `protobuf:"zigzag32,30,opt,name=next_priority,json=nextPriority,proto3" json:"next_priority,omitempty"`
+	Backlog       bool       `protobuf:"varint,31,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	Allowance     *Allowance `protobuf:"bytes,32,opt,name=allowance,proto3" json:"allowance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -739,6 +740,13 @@ func (x *Reply) GetBacklog() bool {
 	return false
 }
 
+func (x *Reply) GetAllowance() *Allowance {
+	if x != nil {
+		return x.Allowance
+	}
+	return nil
+}
+
 // Timing says where a write spent its time on the leader's node, in microseconds.
 type Timing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -818,6 +826,10 @@ type Lease struct {
 	Shares uint32 `protobuf:"varint,5,opt,name=shares,proto3" json:"shares,omitempty"`
 	// Jobs with a lower priority are to stay, because another shard has some with this one.
 	LeastPriority *int32 `protobuf:"zigzag32,6,opt,name=least_priority,json=leastPriority,proto3,oneof" json:"least_priority,omitempty"`
+	// A call with one of these has nothing else. The first is for the shard that owns a type's limit.
+	Permit *Permit `protobuf:"bytes,7,opt,name=permit,proto3" json:"permit,omitempty"`
+	// The job type whose leases are to be counted.
+	Count         string `protobuf:"bytes,8,opt,name=count,proto3" json:"count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -894,6 +906,170 @@ func (x *Lease) GetLeastPriority() int32 {
 	return 0
 }
 
+func (x *Lease) GetPermit() *Permit {
+	if x != nil {
+		return x.Permit
+	}
+	return nil
+}
+
+func (x *Lease) GetCount() string {
+	if x != nil {
+		return x.Count
+	}
+	return ""
+}
+
+// Permit asks for leave to hand out some jobs of a type that has a limit, or says what has become of that.
+type Permit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Type  string                 `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
+	Id    uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	// Zero settles the permit.
+	Wanted uint32 `protobuf:"varint,3,opt,name=wanted,proto3" json:"wanted,omitempty"`
+	// When it is settled: the slot of each job that a worker got.
+	Slots         []uint32 `protobuf:"varint,4,rep,packed,name=slots,proto3" json:"slots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Permit) Reset() {
+	*x = Permit{}
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Permit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Permit) ProtoMessage() {}
+
+func (x *Permit) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Permit.ProtoReflect.Descriptor instead.
+func (*Permit) Descriptor() ([]byte, []int) {
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Permit) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
+func (x *Permit) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Permit) GetWanted() uint32 {
+	if x != nil {
+		return x.Wanted
+	}
+	return 0
+}
+
+func (x *Permit) GetSlots() []uint32 {
+	if x != nil {
+		return x.Slots
+	}
+	return nil
+}
+
+// Allowance answers a Lease that asks for a permit or a count.
+type Allowance struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Granted uint32                 `protobuf:"varint,1,opt,name=granted,proto3" json:"granted,omitempty"`
+	// If that is zero: after how many milliseconds to ask again.
+	RetryAfter uint32 `protobuf:"varint,2,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
+	// The leases, and the slots that they were counted in.
+	Leases        uint32 `protobuf:"varint,3,opt,name=leases,proto3" json:"leases,omitempty"`
+	FirstSlot     uint32 `protobuf:"varint,4,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
+	LastSlot      uint32 `protobuf:"varint,5,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Allowance) Reset() {
+	*x = Allowance{}
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Allowance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Allowance) ProtoMessage() {}
+
+func (x *Allowance) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
+func (*Allowance) Descriptor() ([]byte, []int) {
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Allowance) GetGranted() uint32 {
+	if x != nil {
+		return x.Granted
+	}
+	return 0
+}
+
+func (x *Allowance) GetRetryAfter() uint32 {
+	if x != nil {
+		return x.RetryAfter
+	}
+	return 0
+}
+
+func (x *Allowance) GetLeases() uint32 {
+	if x != nil {
+		return x.Leases
+	}
+	return 0
+}
+
+func (x *Allowance) GetFirstSlot() uint32 {
+	if x != nil {
+		return x.FirstSlot
+	}
+	return 0
+}
+
+func (x *Allowance) GetLastSlot() uint32 {
+	if x != nil {
+		return x.LastSlot
+	}
+	return 0
+}
+
 // PassedLeases is what a leader tells the replica that has taken over from it.
 type PassedLeases struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -904,7 +1080,7 @@ type PassedLeases struct {
 
 func (x *PassedLeases) Reset() {
 	*x = PassedLeases{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1092,7 @@ func (x *PassedLeases) String() string {
 func (*PassedLeases) ProtoMessage() {}
 
 func (x *PassedLeases) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1105,7 @@ func (x *PassedLeases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassedLeases.ProtoReflect.Descriptor instead.
 func (*PassedLeases) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{5}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PassedLeases) GetLeases() []*PassedLeases_Lease {
@@ -954,7 +1130,7 @@ type Gather struct {
 
 func (x *Gather) Reset() {
 	*x = Gather{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[6]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1142,7 @@ func (x *Gather) String() string {
 func (*Gather) ProtoMessage() {}
 
 func (x *Gather) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[6]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1155,7 @@ func (x *Gather) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gather.ProtoReflect.Descriptor instead.
 func (*Gather) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{6}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Gather) GetRequest() *api.Request {
@@ -1042,7 +1218,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1230,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1243,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{7}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Probe) GetGroup() uint64 {
@@ -1265,7 +1441,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1453,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1466,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{8}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Chunk) GetGroup() uint64 {
@@ -1403,7 +1579,7 @@ type LogStream struct {
 
 func (x *LogStream) Reset() {
 	*x = LogStream{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1591,7 @@ func (x *LogStream) String() string {
 func (*LogStream) ProtoMessage() {}
 
 func (x *LogStream) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1604,7 @@ func (x *LogStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogStream.ProtoReflect.Descriptor instead.
 func (*LogStream) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{9}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LogStream) GetGroup() uint64 {
@@ -1497,7 +1673,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1685,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1698,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -1560,7 +1736,7 @@ type MoveProgress struct {
 
 func (x *MoveProgress) Reset() {
 	*x = MoveProgress{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1748,7 @@ func (x *MoveProgress) String() string {
 func (*MoveProgress) ProtoMessage() {}
 
 func (x *MoveProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1761,7 @@ func (x *MoveProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgress.ProtoReflect.Descriptor instead.
 func (*MoveProgress) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{11}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MoveProgress) GetGroup() uint64 {
@@ -1660,7 +1836,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1848,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1861,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{12}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Comparison) GetGroup() uint64 {
@@ -1774,7 +1950,7 @@ type Gossip struct {
 
 func (x *Gossip) Reset() {
 	*x = Gossip{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1962,7 @@ func (x *Gossip) String() string {
 func (*Gossip) ProtoMessage() {}
 
 func (x *Gossip) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1975,7 @@ func (x *Gossip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gossip.ProtoReflect.Descriptor instead.
 func (*Gossip) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{13}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Gossip) GetVersion() uint64 {
@@ -1961,7 +2137,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1973,7 +2149,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1986,7 +2162,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{14}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Greeting) GetKind() Greeting_Kind {
@@ -2048,7 +2224,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2236,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2249,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{15}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Demand) GetWorkers() []*Workers {
@@ -2095,7 +2271,7 @@ type Workers struct {
 
 func (x *Workers) Reset() {
 	*x = Workers{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2107,7 +2283,7 @@ func (x *Workers) String() string {
 func (*Workers) ProtoMessage() {}
 
 func (x *Workers) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2120,7 +2296,7 @@ func (x *Workers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Workers.ProtoReflect.Descriptor instead.
 func (*Workers) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{16}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Workers) GetJobType() string {
@@ -2161,7 +2337,7 @@ type Supply struct {
 
 func (x *Supply) Reset() {
 	*x = Supply{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[17]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2349,7 @@ func (x *Supply) String() string {
 func (*Supply) ProtoMessage() {}
 
 func (x *Supply) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[17]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2362,7 @@ func (x *Supply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Supply.ProtoReflect.Descriptor instead.
 func (*Supply) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{17}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Supply) GetJobType() string {
@@ -2252,7 +2428,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[18]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2264,7 +2440,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[18]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2277,7 +2453,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{18}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Report) GetSurvey() uint64 {
@@ -2352,7 +2528,7 @@ type Speed struct {
 
 func (x *Speed) Reset() {
 	*x = Speed{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[19]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2540,7 @@ func (x *Speed) String() string {
 func (*Speed) ProtoMessage() {}
 
 func (x *Speed) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[19]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2553,7 @@ func (x *Speed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Speed.ProtoReflect.Descriptor instead.
 func (*Speed) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{19}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Speed) GetAnswer() bool {
@@ -2422,7 +2598,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[20]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2610,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[20]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2623,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{20}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Leadership) GetGroup() uint64 {
@@ -2498,7 +2674,7 @@ type PassedLeases_Lease struct {
 
 func (x *PassedLeases_Lease) Reset() {
 	*x = PassedLeases_Lease{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[21]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2510,7 +2686,7 @@ func (x *PassedLeases_Lease) String() string {
 func (*PassedLeases_Lease) ProtoMessage() {}
 
 func (x *PassedLeases_Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[21]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2523,7 +2699,7 @@ func (x *PassedLeases_Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassedLeases_Lease.ProtoReflect.Descriptor instead.
 func (*PassedLeases_Lease) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{5, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *PassedLeases_Lease) GetType() string {
@@ -2629,7 +2805,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06GATHER\x10\x8d\x01\"7\n" +
 	"\aFinding\x12\x16\n" +
 	"\x06unseen\x18\x01 \x03(\x04R\x06unseen\x12\x14\n" +
-	"\x05ended\x18\x02 \x03(\x04R\x05ended\"\xf5\x05\n" +
+	"\x05ended\x18\x02 \x03(\x04R\x05ended\"\xb0\x06\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1e.millrace.wire.v1.Reply.StatusR\x06status\x121\n" +
@@ -2650,7 +2826,8 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\afinding\x18\x11 \x01(\v2\x19.millrace.wire.v1.FindingR\afinding\x120\n" +
 	"\x06timing\x18\x0e \x01(\v2\x18.millrace.wire.v1.TimingR\x06timing\x12#\n" +
 	"\rnext_priority\x18\x1e \x01(\x11R\fnextPriority\x12\x18\n" +
-	"\abacklog\x18\x1f \x01(\bR\abacklog\"i\n" +
+	"\abacklog\x18\x1f \x01(\bR\abacklog\x129\n" +
+	"\tallowance\x18  \x01(\v2\x1b.millrace.wire.v1.AllowanceR\tallowance\"i\n" +
 	"\x06Status\x12\b\n" +
 	"\x04DONE\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2664,15 +2841,30 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06Timing\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\rR\x05total\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\rR\x06commit\x12\x14\n" +
-	"\x05apply\x18\x03 \x01(\rR\x05apply\"\xe1\x01\n" +
+	"\x05apply\x18\x03 \x01(\rR\x05apply\"\xa9\x02\n" +
 	"\x05Lease\x125\n" +
 	"\bactivate\x18\x01 \x01(\v2\x19.millrace.v1.ActivateJobsR\bactivate\x12\x14\n" +
 	"\x05fetch\x18\x02 \x01(\x06R\x05fetch\x12\x1c\n" +
 	"\tabandoned\x18\x03 \x03(\x06R\tabandoned\x12\x16\n" +
 	"\x06wanted\x18\x04 \x03(\tR\x06wanted\x12\x16\n" +
 	"\x06shares\x18\x05 \x01(\rR\x06shares\x12*\n" +
-	"\x0eleast_priority\x18\x06 \x01(\x11H\x00R\rleastPriority\x88\x01\x01B\x11\n" +
-	"\x0f_least_priority\"\xb8\x02\n" +
+	"\x0eleast_priority\x18\x06 \x01(\x11H\x00R\rleastPriority\x88\x01\x01\x120\n" +
+	"\x06permit\x18\a \x01(\v2\x18.millrace.wire.v1.PermitR\x06permit\x12\x14\n" +
+	"\x05count\x18\b \x01(\tR\x05countB\x11\n" +
+	"\x0f_least_priority\"Z\n" +
+	"\x06Permit\x12\x12\n" +
+	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x16\n" +
+	"\x06wanted\x18\x03 \x01(\rR\x06wanted\x12\x14\n" +
+	"\x05slots\x18\x04 \x03(\rR\x05slots\"\x9a\x01\n" +
+	"\tAllowance\x12\x18\n" +
+	"\agranted\x18\x01 \x01(\rR\agranted\x12\x1f\n" +
+	"\vretry_after\x18\x02 \x01(\rR\n" +
+	"retryAfter\x12\x16\n" +
+	"\x06leases\x18\x03 \x01(\rR\x06leases\x12\x1d\n" +
+	"\n" +
+	"first_slot\x18\x04 \x01(\rR\tfirstSlot\x12\x1b\n" +
+	"\tlast_slot\x18\x05 \x01(\rR\blastSlot\"\xb8\x02\n" +
 	"\fPassedLeases\x12<\n" +
 	"\x06leases\x18\x01 \x03(\v2$.millrace.wire.v1.PassedLeases.LeaseR\x06leases\x1a\xe9\x01\n" +
 	"\x05Lease\x12\x12\n" +
@@ -2866,7 +3058,7 @@ func file_millrace_wire_v1_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_wire_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_millrace_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_millrace_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_millrace_wire_v1_wire_proto_goTypes = []any{
 	(Call_Kind)(0),              // 0: millrace.wire.v1.Call.Kind
 	(Reply_Status)(0),           // 1: millrace.wire.v1.Reply.Status
@@ -2878,61 +3070,65 @@ var file_millrace_wire_v1_wire_proto_goTypes = []any{
 	(*Reply)(nil),               // 7: millrace.wire.v1.Reply
 	(*Timing)(nil),              // 8: millrace.wire.v1.Timing
 	(*Lease)(nil),               // 9: millrace.wire.v1.Lease
-	(*PassedLeases)(nil),        // 10: millrace.wire.v1.PassedLeases
-	(*Gather)(nil),              // 11: millrace.wire.v1.Gather
-	(*Probe)(nil),               // 12: millrace.wire.v1.Probe
-	(*Chunk)(nil),               // 13: millrace.wire.v1.Chunk
-	(*LogStream)(nil),           // 14: millrace.wire.v1.LogStream
-	(*Entry)(nil),               // 15: millrace.wire.v1.Entry
-	(*MoveProgress)(nil),        // 16: millrace.wire.v1.MoveProgress
-	(*Comparison)(nil),          // 17: millrace.wire.v1.Comparison
-	(*Gossip)(nil),              // 18: millrace.wire.v1.Gossip
-	(*Greeting)(nil),            // 19: millrace.wire.v1.Greeting
-	(*Demand)(nil),              // 20: millrace.wire.v1.Demand
-	(*Workers)(nil),             // 21: millrace.wire.v1.Workers
-	(*Supply)(nil),              // 22: millrace.wire.v1.Supply
-	(*Report)(nil),              // 23: millrace.wire.v1.Report
-	(*Speed)(nil),               // 24: millrace.wire.v1.Speed
-	(*Leadership)(nil),          // 25: millrace.wire.v1.Leadership
-	(*PassedLeases_Lease)(nil),  // 26: millrace.wire.v1.PassedLeases.Lease
-	(*api.Response)(nil),        // 27: millrace.v1.Response
-	(*record.ControlEntry)(nil), // 28: millrace.record.v1.ControlEntry
-	(*record.Receipt)(nil),      // 29: millrace.record.v1.Receipt
-	(*api.ActivateJobs)(nil),    // 30: millrace.v1.ActivateJobs
-	(*api.Request)(nil),         // 31: millrace.v1.Request
-	(*record.Change)(nil),       // 32: millrace.record.v1.Change
-	(*record.Member)(nil),       // 33: millrace.record.v1.Member
-	(*api.Activity)(nil),        // 34: millrace.v1.Activity
-	(*api.JobQueue)(nil),        // 35: millrace.v1.JobQueue
+	(*Permit)(nil),              // 10: millrace.wire.v1.Permit
+	(*Allowance)(nil),           // 11: millrace.wire.v1.Allowance
+	(*PassedLeases)(nil),        // 12: millrace.wire.v1.PassedLeases
+	(*Gather)(nil),              // 13: millrace.wire.v1.Gather
+	(*Probe)(nil),               // 14: millrace.wire.v1.Probe
+	(*Chunk)(nil),               // 15: millrace.wire.v1.Chunk
+	(*LogStream)(nil),           // 16: millrace.wire.v1.LogStream
+	(*Entry)(nil),               // 17: millrace.wire.v1.Entry
+	(*MoveProgress)(nil),        // 18: millrace.wire.v1.MoveProgress
+	(*Comparison)(nil),          // 19: millrace.wire.v1.Comparison
+	(*Gossip)(nil),              // 20: millrace.wire.v1.Gossip
+	(*Greeting)(nil),            // 21: millrace.wire.v1.Greeting
+	(*Demand)(nil),              // 22: millrace.wire.v1.Demand
+	(*Workers)(nil),             // 23: millrace.wire.v1.Workers
+	(*Supply)(nil),              // 24: millrace.wire.v1.Supply
+	(*Report)(nil),              // 25: millrace.wire.v1.Report
+	(*Speed)(nil),               // 26: millrace.wire.v1.Speed
+	(*Leadership)(nil),          // 27: millrace.wire.v1.Leadership
+	(*PassedLeases_Lease)(nil),  // 28: millrace.wire.v1.PassedLeases.Lease
+	(*api.Response)(nil),        // 29: millrace.v1.Response
+	(*record.ControlEntry)(nil), // 30: millrace.record.v1.ControlEntry
+	(*record.Receipt)(nil),      // 31: millrace.record.v1.Receipt
+	(*api.ActivateJobs)(nil),    // 32: millrace.v1.ActivateJobs
+	(*api.Request)(nil),         // 33: millrace.v1.Request
+	(*record.Change)(nil),       // 34: millrace.record.v1.Change
+	(*record.Member)(nil),       // 35: millrace.record.v1.Member
+	(*api.Activity)(nil),        // 36: millrace.v1.Activity
+	(*api.JobQueue)(nil),        // 37: millrace.v1.JobQueue
 }
 var file_millrace_wire_v1_wire_proto_depIdxs = []int32{
 	0,  // 0: millrace.wire.v1.Call.kind:type_name -> millrace.wire.v1.Call.Kind
 	1,  // 1: millrace.wire.v1.Reply.status:type_name -> millrace.wire.v1.Reply.Status
-	27, // 2: millrace.wire.v1.Reply.response:type_name -> millrace.v1.Response
-	28, // 3: millrace.wire.v1.Reply.control_state:type_name -> millrace.record.v1.ControlEntry
-	29, // 4: millrace.wire.v1.Reply.receipt:type_name -> millrace.record.v1.Receipt
+	29, // 2: millrace.wire.v1.Reply.response:type_name -> millrace.v1.Response
+	30, // 3: millrace.wire.v1.Reply.control_state:type_name -> millrace.record.v1.ControlEntry
+	31, // 4: millrace.wire.v1.Reply.receipt:type_name -> millrace.record.v1.Receipt
 	6,  // 5: millrace.wire.v1.Reply.finding:type_name -> millrace.wire.v1.Finding
 	8,  // 6: millrace.wire.v1.Reply.timing:type_name -> millrace.wire.v1.Timing
-	30, // 7: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
-	26, // 8: millrace.wire.v1.PassedLeases.leases:type_name -> millrace.wire.v1.PassedLeases.Lease
-	31, // 9: millrace.wire.v1.Gather.request:type_name -> millrace.v1.Request
-	2,  // 10: millrace.wire.v1.Probe.purpose:type_name -> millrace.wire.v1.Probe.Purpose
-	15, // 11: millrace.wire.v1.LogStream.entries:type_name -> millrace.wire.v1.Entry
-	3,  // 12: millrace.wire.v1.MoveProgress.stage:type_name -> millrace.wire.v1.MoveProgress.Stage
-	32, // 13: millrace.wire.v1.Gossip.changes:type_name -> millrace.record.v1.Change
-	4,  // 14: millrace.wire.v1.Greeting.kind:type_name -> millrace.wire.v1.Greeting.Kind
-	33, // 15: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
-	18, // 16: millrace.wire.v1.Greeting.gossip:type_name -> millrace.wire.v1.Gossip
-	21, // 17: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
-	25, // 18: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
-	34, // 19: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity
-	35, // 20: millrace.wire.v1.Report.queues:type_name -> millrace.v1.JobQueue
-	24, // 21: millrace.wire.v1.Report.speed:type_name -> millrace.wire.v1.Speed
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	11, // 7: millrace.wire.v1.Reply.allowance:type_name -> millrace.wire.v1.Allowance
+	32, // 8: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
+	10, // 9: millrace.wire.v1.Lease.permit:type_name -> millrace.wire.v1.Permit
+	28, // 10: millrace.wire.v1.PassedLeases.leases:type_name -> millrace.wire.v1.PassedLeases.Lease
+	33, // 11: millrace.wire.v1.Gather.request:type_name -> millrace.v1.Request
+	2,  // 12: millrace.wire.v1.Probe.purpose:type_name -> millrace.wire.v1.Probe.Purpose
+	17, // 13: millrace.wire.v1.LogStream.entries:type_name -> millrace.wire.v1.Entry
+	3,  // 14: millrace.wire.v1.MoveProgress.stage:type_name -> millrace.wire.v1.MoveProgress.Stage
+	34, // 15: millrace.wire.v1.Gossip.changes:type_name -> millrace.record.v1.Change
+	4,  // 16: millrace.wire.v1.Greeting.kind:type_name -> millrace.wire.v1.Greeting.Kind
+	35, // 17: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
+	20, // 18: millrace.wire.v1.Greeting.gossip:type_name -> millrace.wire.v1.Gossip
+	23, // 19: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
+	27, // 20: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
+	36, // 21: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity
+	37, // 22: millrace.wire.v1.Report.queues:type_name -> millrace.v1.JobQueue
+	26, // 23: millrace.wire.v1.Report.speed:type_name -> millrace.wire.v1.Speed
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_millrace_wire_v1_wire_proto_init() }
@@ -2947,7 +3143,7 @@ func file_millrace_wire_v1_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_wire_v1_wire_proto_rawDesc), len(file_millrace_wire_v1_wire_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
