@@ -37,6 +37,8 @@ type Job struct {
 	// Jobs with a higher Priority go first. Within one priority, the fairness keys take turns.
 	Priority    int32
 	FairnessKey string
+	// LeaseToken is set if the job was activated WithLease. Its result must then have it too.
+	LeaseToken string
 	// These are zero unless the instance has been migrated since the job was created. They name the element whose inputs it has.
 	OriginalDefinition Definition
 	OriginalElementID  string
@@ -56,6 +58,9 @@ type ActivateJobsRequest struct {
 	FetchVariables []string
 	// Tenants are those whose jobs are wanted. The default is the client's, or else those that the token names.
 	Tenants []string
+	// WithLease fences the jobs: once one has been handed out again, this worker's result is refused with [CodeInvalidState].
+	// That costs a write for each job.
+	WithLease bool
 }
 
 // ActivateJobs leases jobs, or returns none when the wait is over. Jobs granted
@@ -68,7 +73,7 @@ func (c *Client) activateJobs(ctx context.Context, r ActivateJobsRequest, as *ca
 	wait := cmp.Or(r.RequestTimeout, 10*time.Second)
 	op := &api.ActivateJobs{
 		Type: r.Type, Worker: r.Worker, Timeout: r.Timeout.Milliseconds(), MaxJobs: int32(r.MaxJobs),
-		RequestTimeout: cmp.Or(wait.Milliseconds(), -1), FetchVariables: r.FetchVariables, Tenants: r.Tenants, AcceptsPacked: true,
+		RequestTimeout: cmp.Or(wait.Milliseconds(), -1), FetchVariables: r.FetchVariables, Tenants: r.Tenants, AcceptsPacked: true, WithLease: r.WithLease,
 	}
 	resp, err := c.callAs(ctx, &api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: op}}, max(wait, 0), as)
 	if as != nil {
@@ -91,7 +96,7 @@ func jobOf(j *api.Job) Job {
 		Deadline: timeOf(j.Deadline), Variables: object(j.Variables),
 		Kind: j.Kind.String(), ListenerEvent: j.ListenerEvent.Name(), TaskChange: taskChangeOf(j.TaskChange), Tags: j.Tags,
 		OriginalDefinition: definitionOf(j.OriginalDefinition), OriginalElementID: j.OriginalElementId,
-		Priority: j.Priority, FairnessKey: j.FairnessKey,
+		Priority: j.Priority, FairnessKey: j.FairnessKey, LeaseToken: j.LeaseToken,
 	}
 }
 
@@ -100,9 +105,10 @@ type CompleteJobRequest struct {
 	JobKey    int64
 	Variables any
 	// Verdict is only for a task listener, and AdHoc only for an ad-hoc subprocess. Either may be nil.
-	Verdict   *TaskVerdict
-	AdHoc     *AdHocInstruction
-	RequestID string
+	Verdict    *TaskVerdict
+	AdHoc      *AdHocInstruction
+	LeaseToken string
+	RequestID  string
 }
 
 // Completion returns the request that completes the job with what a [Handler] has returned.
@@ -112,6 +118,7 @@ func (j Job) Completion(result any) CompleteJobRequest {
 		request.Variables = result
 	}
 	request.JobKey = j.Key
+	request.LeaseToken = j.LeaseToken
 	return request
 }
 
@@ -121,7 +128,7 @@ func (c *Client) CompleteJob(ctx context.Context, r CompleteJobRequest) error {
 	if err != nil {
 		return invalid(err)
 	}
-	op := &api.CompleteJob{JobKey: uint64(r.JobKey), Verdict: r.Verdict.encode(), AdHoc: instruction}
+	op := &api.CompleteJob{JobKey: uint64(r.JobKey), LeaseToken: r.LeaseToken, Verdict: r.Verdict.encode(), AdHoc: instruction}
 	_, err = c.writeWith(ctx, r.RequestID, &api.Request{Op: &api.Request_CompleteJob{CompleteJob: op}}, &op.Variables, r.Variables)
 	return err
 }
@@ -134,12 +141,13 @@ type FailJobRequest struct {
 	ErrorMessage string
 	RetryBackOff time.Duration
 	Variables    any
+	LeaseToken   string
 	RequestID    string
 }
 
 // FailJob gives a job back.
 func (c *Client) FailJob(ctx context.Context, r FailJobRequest) error {
-	op := &api.FailJob{JobKey: uint64(r.JobKey), Retries: r.Retries, ErrorMessage: r.ErrorMessage, RetryBackOff: r.RetryBackOff.Milliseconds()}
+	op := &api.FailJob{JobKey: uint64(r.JobKey), LeaseToken: r.LeaseToken, Retries: r.Retries, ErrorMessage: r.ErrorMessage, RetryBackOff: r.RetryBackOff.Milliseconds()}
 	_, err := c.writeWith(ctx, r.RequestID, &api.Request{Op: &api.Request_FailJob{FailJob: op}}, &op.Variables, r.Variables)
 	return err
 }
@@ -150,12 +158,13 @@ type ThrowErrorRequest struct {
 	ErrorCode    string
 	ErrorMessage string
 	Variables    any
+	LeaseToken   string
 	RequestID    string
 }
 
 // ThrowError ends a job with a BPMN error.
 func (c *Client) ThrowError(ctx context.Context, r ThrowErrorRequest) error {
-	op := &api.ThrowError{JobKey: uint64(r.JobKey), ErrorCode: r.ErrorCode, ErrorMessage: r.ErrorMessage}
+	op := &api.ThrowError{JobKey: uint64(r.JobKey), LeaseToken: r.LeaseToken, ErrorCode: r.ErrorCode, ErrorMessage: r.ErrorMessage}
 	_, err := c.writeWith(ctx, r.RequestID, &api.Request{Op: &api.Request_ThrowError{ThrowError: op}}, &op.Variables, r.Variables)
 	return err
 }
@@ -165,14 +174,15 @@ type UpdateJobRequest struct {
 	JobKey  int64
 	Retries int32
 	// Timeout is how long from now the job's lease is to last.
-	Timeout   time.Duration
-	Priority  *int32
-	RequestID string
+	Timeout    time.Duration
+	Priority   *int32
+	LeaseToken string
+	RequestID  string
 }
 
 // UpdateJob gives a job new retries, as is needed before its incident is resolved, another priority, or its worker more time.
 func (c *Client) UpdateJob(ctx context.Context, r UpdateJobRequest) error {
-	op := &api.UpdateJob{JobKey: uint64(r.JobKey), Retries: r.Retries, Priority: r.Priority}
+	op := &api.UpdateJob{JobKey: uint64(r.JobKey), LeaseToken: r.LeaseToken, Retries: r.Retries, Priority: r.Priority}
 	if timeout := r.Timeout.Milliseconds(); r.Timeout != 0 {
 		op.Timeout = &timeout
 	}

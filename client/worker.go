@@ -55,8 +55,9 @@ type WorkOptions struct {
 	RetryBackOff time.Duration
 	// FetchVariables names the variables that the handler needs. Empty means all.
 	FetchVariables []string
-	// Tenants is as in [ActivateJobsRequest].
-	Tenants []string
+	// Tenants and WithLease are as in [ActivateJobsRequest].
+	Tenants   []string
+	WithLease bool
 	// OnError is called for panics, jobs that came too late, and results that were not acknowledged, on any goroutine. The
 	// default logs them with log/slog.
 	OnError func(Job, error)
@@ -165,7 +166,7 @@ func (w *worker) activate(ctx context.Context, room int, poller *caller) ([]Job,
 	})()
 	request := ActivateJobsRequest{
 		Type: w.jobType, Worker: w.Name, Timeout: w.Lease, MaxJobs: room,
-		RequestTimeout: w.PollWait, FetchVariables: w.FetchVariables, Tenants: w.Tenants,
+		RequestTimeout: w.PollWait, FetchVariables: w.FetchVariables, Tenants: w.Tenants, WithLease: w.WithLease,
 	}
 	return w.client.activateJobs(poll, request, poller)
 }
@@ -233,15 +234,15 @@ func (w *worker) handle(ctx context.Context, job Job, leaseEnd time.Time) (varia
 // the job instead, so that it ends in an incident and does not come back for ever. backOff is that of a plain failure.
 func (c *Client) Report(ctx context.Context, job Job, variables any, failure error, backOff time.Duration) error {
 	fail := func(failure error) error {
-		return c.FailJob(ctx, FailJobRequest{JobKey: job.Key, Retries: max(job.Retries-1, 0), ErrorMessage: failure.Error(), RetryBackOff: backOff})
+		return c.FailJob(ctx, FailJobRequest{JobKey: job.Key, LeaseToken: job.LeaseToken, Retries: max(job.Retries-1, 0), ErrorMessage: failure.Error(), RetryBackOff: backOff})
 	}
 	var err error
 	if thrown, ok := errors.AsType[*BPMNError](failure); ok && job.ListenerEvent != "" {
 		return fail(fmt.Errorf("a listener cannot throw an error: %w", failure))
 	} else if ok {
-		err = c.ThrowError(ctx, ThrowErrorRequest{JobKey: job.Key, ErrorCode: thrown.Code, ErrorMessage: thrown.Message, Variables: thrown.Variables})
+		err = c.ThrowError(ctx, ThrowErrorRequest{JobKey: job.Key, LeaseToken: job.LeaseToken, ErrorCode: thrown.Code, ErrorMessage: thrown.Message, Variables: thrown.Variables})
 	} else if own, ok := errors.AsType[*JobError](failure); ok {
-		err = c.FailJob(ctx, FailJobRequest{JobKey: job.Key, Retries: own.Retries, ErrorMessage: own.Message, RetryBackOff: own.RetryBackOff, Variables: own.Variables})
+		err = c.FailJob(ctx, FailJobRequest{JobKey: job.Key, LeaseToken: job.LeaseToken, Retries: own.Retries, ErrorMessage: own.Message, RetryBackOff: own.RetryBackOff, Variables: own.Variables})
 	} else if failure != nil {
 		return fail(failure)
 	} else {

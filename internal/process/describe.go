@@ -30,6 +30,7 @@ func (inst *Instance) PackedJob(jobKey uint64, fetch []string) *api.Job {
 	described.RootInstanceKey = inst.RootKey()
 	described.BusinessId = inst.BusinessID
 	described.Tags = inst.Tags()
+	described.LeaseToken = t.job.terms.orNone().LeaseToken
 	held := t.held
 	if t.listeners.stage == endingProcess {
 		t = &inst.root

@@ -4,10 +4,12 @@ package process
 type JobTerms struct {
 	Priority    int32
 	FairnessKey string
+	// LeaseToken is that of the latest activation, if that has asked for one.
+	LeaseToken string
 }
 
-// setsPriority marks the number of a jobUpdated event that has a priority in its lower half.
-const setsPriority = 1 << 32
+// These mark the number of a jobUpdated event that has a priority in its lower half, or a lease token in its text.
+const setsPriority, setsLeaseToken = 1 << 32, 1 << 33
 
 func storedPriority(priority int32) uint64 { return uint64(uint32(priority)) }
 
@@ -42,6 +44,9 @@ func (t *token) applyJobUpdate(e *event) {
 	if e.number&setsPriority != 0 {
 		terms.Priority = e.priority()
 	}
+	if e.number&setsLeaseToken != 0 {
+		terms.LeaseToken = e.text
+	}
 	t.setJobTerms(terms)
 }
 
@@ -50,9 +55,10 @@ func (t *token) appendJobTerms(b []byte) []byte {
 	if terms == nil {
 		return b
 	}
-	return appendBytes(appendNumbers(b, jobTermsMark, t.id, storedPriority(terms.Priority)), terms.FairnessKey)
+	b = appendNumbers(b, jobTermsMark, t.id, storedPriority(terms.Priority))
+	return appendBytes(appendBytes(b, terms.FairnessKey), terms.LeaseToken)
 }
 
 func (r *restorer) jobTerms() {
-	r.knownToken().setJobTerms(JobTerms{Priority: int32(uint32(r.uint())), FairnessKey: r.string()})
+	r.knownToken().setJobTerms(JobTerms{Priority: int32(uint32(r.uint())), FairnessKey: r.string(), LeaseToken: r.string()})
 }

@@ -203,7 +203,7 @@ func (d *Dispatcher) fetch(w *draw, s *source, lease *wire.Lease) {
 	floor := lease.Floor()
 	d.watch(w.t, s)
 	sentAt := d.Runtime.Now()
-	d.call(s.shard, lease, max(fetchTimeout, d.timeouts[s.shard]), func(reply *wire.Reply, inDoubt bool) {
+	d.call(s.shard, lease, max(fetchTimeout, d.timeouts[s.shard]), d.fenced(w, s.shard, f.id, func(reply *wire.Reply, inDoubt bool) {
 		s.fetches--
 		s.answers++
 		s.late = false
@@ -237,7 +237,7 @@ func (d *Dispatcher) fetch(w *draw, s *source, lease *wire.Lease) {
 		}
 		d.conclude(w)
 		d.match(w.t)
-	})
+	}))
 }
 
 // conclude answers a poll if it has waited long enough for its fetches. If they bring no jobs, the poll goes back to the head of the queue.

@@ -7,15 +7,15 @@ import (
 )
 
 type activationRequest struct {
-	Type              string      `json:"type"`
-	Worker            string      `json:"worker,omitempty"`
-	Timeout           millis      `json:"timeout" doc:"The length of the lease, in milliseconds."`
-	MaxJobsToActivate int32       `json:"maxJobsToActivate"`
-	FetchVariable     []string    `json:"fetchVariable,omitempty" doc:"The default is all."`
-	RequestTimeout    millis      `json:"requestTimeout,omitempty" doc:"Milliseconds to wait for a job. Zero is 10 s; a negative value waits only long enough to hear from other nodes."`
-	TenantIDs         []string    `json:"tenantIds,omitempty" doc:"The default is those that the token names, or else the default tenant."`
-	TenantFilter      string      `json:"tenantFilter,omitempty" doc:"ASSIGNED stands for all the tenants that the token has, in place of tenantIds. The default is PROVIDED."`
-	WithLease         unsupported `json:"withLease"`
+	Type              string   `json:"type"`
+	Worker            string   `json:"worker,omitempty"`
+	Timeout           millis   `json:"timeout" doc:"The length of the lease, in milliseconds."`
+	MaxJobsToActivate int32    `json:"maxJobsToActivate"`
+	FetchVariable     []string `json:"fetchVariable,omitempty" doc:"The default is all."`
+	RequestTimeout    millis   `json:"requestTimeout,omitempty" doc:"Milliseconds to wait for a job. Zero is 10 s; a negative value waits only long enough to hear from other nodes."`
+	TenantIDs         []string `json:"tenantIds,omitempty" doc:"The default is those that the token names, or else the default tenant."`
+	TenantFilter      string   `json:"tenantFilter,omitempty" doc:"ASSIGNED stands for all the tenants that the token has, in place of tenantIds. The default is PROVIDED."`
+	WithLease         bool     `json:"withLease,omitempty" doc:"Each job gets a jobLeaseToken, without which no result is accepted."`
 }
 
 func activateJobs(c *call, b *activationRequest) *api.Request {
@@ -26,7 +26,7 @@ func activateJobs(c *call, b *activationRequest) *api.Request {
 	}
 	return &api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: &api.ActivateJobs{
 		Type: b.Type, Worker: b.Worker, Timeout: int64(b.Timeout), MaxJobs: b.MaxJobsToActivate,
-		RequestTimeout: int64(b.RequestTimeout), FetchVariables: b.FetchVariable, Tenants: b.TenantIDs, AcceptsPacked: true,
+		RequestTimeout: int64(b.RequestTimeout), FetchVariables: b.FetchVariable, Tenants: b.TenantIDs, AcceptsPacked: true, WithLease: b.WithLease,
 	}}}
 }
 
@@ -56,7 +56,7 @@ type job struct {
 	FairnessKey            string          `json:"fairnessKey,omitempty"`
 	RootProcessInstanceKey Key             `json:"rootProcessInstanceKey" doc:"The instance at the top of the tree of calls, which may be this one."`
 	UserTask               *taskProperties `json:"userTask" doc:"Null unless the job is a task listener's."`
-	JobLeaseToken          Null            `json:"jobLeaseToken"`
+	JobLeaseToken          NullableText    `json:"jobLeaseToken" doc:"Null unless the activation was withLease."`
 }
 
 func jobsOf(resp *api.Response) jobs {
@@ -66,7 +66,7 @@ func jobsOf(resp *api.Response) jobs {
 			Definition: definitionOf(j.Definition), ElementID: j.ElementId, ElementInstanceKey: Key(j.ElementInstanceKey),
 			CustomHeaders: object(j.CustomHeaders), Worker: j.Worker, Retries: j.Retries, Deadline: j.Deadline,
 			Variables: storedVariables{j.Document()}, Kind: j.Kind.String(), ListenerEventType: j.ListenerEvent.String(), Tags: tagsOf(j.Tags),
-			Priority: j.Priority, FairnessKey: j.FairnessKey,
+			Priority: j.Priority, FairnessKey: j.FairnessKey, JobLeaseToken: NullableText(j.LeaseToken),
 			PhysicalTenantID: "default", RootProcessInstanceKey: rootOf(j), UserTask: taskPropertiesOf(j.TaskChange),
 		}
 	}), resp.GetJobs().GetInDoubt()}
@@ -76,12 +76,12 @@ type completionRequest struct {
 	Variables     json.RawMessage `json:"variables,omitempty"`
 	Result        *jobResult      `json:"result,omitempty"`
 	BusinessID    unsupported     `json:"businessId"`
-	JobLeaseToken unsupported     `json:"jobLeaseToken"`
+	JobLeaseToken string          `json:"jobLeaseToken,omitempty" doc:"That of the activation, if it was withLease."`
 }
 
 func completeJob(c *call, b *completionRequest) *api.Request {
 	return &api.Request{Op: &api.Request_CompleteJob{CompleteJob: &api.CompleteJob{
-		JobKey: c.path("key"), Variables: b.Variables, Verdict: b.Result.verdict(), AdHoc: b.Result.instruction(),
+		JobKey: c.path("key"), LeaseToken: b.JobLeaseToken, Variables: b.Variables, Verdict: b.Result.verdict(), AdHoc: b.Result.instruction(),
 	}}}
 }
 
@@ -90,12 +90,12 @@ type failureRequest struct {
 	ErrorMessage  string          `json:"errorMessage,omitempty"`
 	RetryBackOff  millis          `json:"retryBackOff,omitempty" doc:"Milliseconds before the job is handed out again."`
 	Variables     json.RawMessage `json:"variables,omitempty"`
-	JobLeaseToken unsupported     `json:"jobLeaseToken"`
+	JobLeaseToken string          `json:"jobLeaseToken,omitempty" doc:"That of the activation, if it was withLease."`
 }
 
 func failJob(c *call, b *failureRequest) *api.Request {
 	return &api.Request{Op: &api.Request_FailJob{FailJob: &api.FailJob{
-		JobKey: c.path("key"), Retries: b.Retries, ErrorMessage: b.ErrorMessage, RetryBackOff: int64(b.RetryBackOff), Variables: b.Variables,
+		JobKey: c.path("key"), LeaseToken: b.JobLeaseToken, Retries: b.Retries, ErrorMessage: b.ErrorMessage, RetryBackOff: int64(b.RetryBackOff), Variables: b.Variables,
 	}}}
 }
 
@@ -103,18 +103,18 @@ type errorRequest struct {
 	ErrorCode     string          `json:"errorCode"`
 	ErrorMessage  string          `json:"errorMessage,omitempty"`
 	Variables     json.RawMessage `json:"variables,omitempty"`
-	JobLeaseToken unsupported     `json:"jobLeaseToken"`
+	JobLeaseToken string          `json:"jobLeaseToken,omitempty" doc:"That of the activation, if it was withLease."`
 }
 
 func throwError(c *call, b *errorRequest) *api.Request {
 	return &api.Request{Op: &api.Request_ThrowError{ThrowError: &api.ThrowError{
-		JobKey: c.path("key"), ErrorCode: b.ErrorCode, ErrorMessage: b.ErrorMessage, Variables: b.Variables,
+		JobKey: c.path("key"), LeaseToken: b.JobLeaseToken, ErrorCode: b.ErrorCode, ErrorMessage: b.ErrorMessage, Variables: b.Variables,
 	}}}
 }
 
 type jobUpdateRequest struct {
-	Changeset     changeset   `json:"changeset"`
-	JobLeaseToken unsupported `json:"jobLeaseToken"`
+	Changeset     changeset `json:"changeset"`
+	JobLeaseToken string    `json:"jobLeaseToken,omitempty" doc:"That of the activation, if it was withLease."`
 }
 
 type changeset struct {
@@ -125,6 +125,6 @@ type changeset struct {
 
 func updateJob(c *call, b *jobUpdateRequest) *api.Request {
 	return &api.Request{Op: &api.Request_UpdateJob{UpdateJob: &api.UpdateJob{
-		JobKey: c.path("key"), Retries: b.Changeset.Retries, Timeout: (*int64)(b.Changeset.Timeout), Priority: b.Changeset.Priority,
+		JobKey: c.path("key"), LeaseToken: b.JobLeaseToken, Retries: b.Changeset.Retries, Timeout: (*int64)(b.Changeset.Timeout), Priority: b.Changeset.Priority,
 	}}}
 }

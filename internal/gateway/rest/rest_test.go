@@ -134,19 +134,13 @@ func TestAnAnswerIsWithheldFromALapsedCredential(t *testing.T) {
 	require.NotContains(t, w.Body.String(), "secret")
 }
 
-func TestMembersThatAskForUniquenessOrFencingAreRefused(t *testing.T) {
-	const poll = `{"type":"j","timeout":1,"maxJobsToActivate":1,"withLease":%s}`
+func TestMembersThatAskForUniquenessAreRefused(t *testing.T) {
 	for _, c := range []struct{ method, path, body, used, unused string }{
 		{"POST", "/v2/messages/publication", `{"name":"m","businessId":%s}`, `"order-1"`, `null`},
 		{"POST", "/v2/process-instances", `{"processDefinitionId":"p","versionTag":%s}`, `"stable"`, `null`},
 		{"POST", "/v2/process-instances", `{"processDefinitionId":"p","processDefinitionVersionTag":%s}`, `"stable"`, `""`},
 		{"POST", "/v2/messages/correlation", `{"name":"m","businessId":%s}`, `"order-1"`, `""`},
-		{"POST", "/v2/jobs/activation", poll, `true`, `false`},
 		{"POST", "/v2/jobs/5/completion", `{"businessId":%s}`, `"order-1"`, `null`},
-		{"POST", "/v2/jobs/5/completion", `{"jobLeaseToken":%s}`, `"stale"`, `null`},
-		{"POST", "/v2/jobs/5/failure", `{"jobLeaseToken":%s}`, `"stale"`, `null`},
-		{"POST", "/v2/jobs/5/error", `{"errorCode":"e","jobLeaseToken":%s}`, `"stale"`, `null`},
-		{"PATCH", "/v2/jobs/5", `{"changeset":{"retries":1},"jobLeaseToken":%s}`, `"stale"`, `null`},
 	} {
 		engine := new(gatewaytest.Script)
 		w := answer(New(engine), newRequest(c.method, c.path, fmt.Sprintf(c.body, c.used)))
