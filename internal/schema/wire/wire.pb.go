@@ -829,7 +829,9 @@ type Lease struct {
 	// A call with one of these has nothing else. The first is for the shard that owns a type's limit.
 	Permit *Permit `protobuf:"bytes,7,opt,name=permit,proto3" json:"permit,omitempty"`
 	// The job type whose leases are to be counted.
-	Count         string `protobuf:"bytes,8,opt,name=count,proto3" json:"count,omitempty"`
+	Count string `protobuf:"bytes,8,opt,name=count,proto3" json:"count,omitempty"`
+	// Jobs of the activation named by fetch that its worker does not get, although it gets the others.
+	Undelivered   []uint64 `protobuf:"fixed64,9,rep,packed,name=undelivered,proto3" json:"undelivered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -918,6 +920,13 @@ func (x *Lease) GetCount() string {
 		return x.Count
 	}
 	return ""
+}
+
+func (x *Lease) GetUndelivered() []uint64 {
+	if x != nil {
+		return x.Undelivered
+	}
+	return nil
 }
 
 // Permit asks for leave to hand out some jobs of a type that has a limit, or says what has become of that.
@@ -2841,7 +2850,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06Timing\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\rR\x05total\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\rR\x06commit\x12\x14\n" +
-	"\x05apply\x18\x03 \x01(\rR\x05apply\"\xa9\x02\n" +
+	"\x05apply\x18\x03 \x01(\rR\x05apply\"\xcb\x02\n" +
 	"\x05Lease\x125\n" +
 	"\bactivate\x18\x01 \x01(\v2\x19.millrace.v1.ActivateJobsR\bactivate\x12\x14\n" +
 	"\x05fetch\x18\x02 \x01(\x06R\x05fetch\x12\x1c\n" +
@@ -2850,7 +2859,8 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06shares\x18\x05 \x01(\rR\x06shares\x12*\n" +
 	"\x0eleast_priority\x18\x06 \x01(\x11H\x00R\rleastPriority\x88\x01\x01\x120\n" +
 	"\x06permit\x18\a \x01(\v2\x18.millrace.wire.v1.PermitR\x06permit\x12\x14\n" +
-	"\x05count\x18\b \x01(\tR\x05countB\x11\n" +
+	"\x05count\x18\b \x01(\tR\x05count\x12 \n" +
+	"\vundelivered\x18\t \x03(\x06R\vundeliveredB\x11\n" +
 	"\x0f_least_priority\"Z\n" +
 	"\x06Permit\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
