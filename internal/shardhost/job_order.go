@@ -116,6 +116,16 @@ func (j *jobLeaser) nextInTurn(jobType string, q *jobQueue, limit int, least int
 	return jobs, head.place == shard.EndOfJobs
 }
 
+// isContended reports whether a queue's highest priority has free jobs of more than one key.
+func (j *jobLeaser) isContended(jobType string) bool {
+	q := j.queues[jobType]
+	if q.rota == nil {
+		return false
+	}
+	other := j.firstFree(jobType, q.rota, shard.JobPlace{JobLine: shard.JobLine{Priority: q.from.Priority, Group: q.from.Group + 1}}).place
+	return other != shard.EndOfJobs && other.Priority == q.from.Priority
+}
+
 // firstFree returns the first free job from a place on, or else one at shard.EndOfJobs.
 func (j *jobLeaser) firstFree(jobType string, r *rota, from shard.JobPlace) queuedJob {
 	found := queuedJob{place: shard.EndOfJobs}

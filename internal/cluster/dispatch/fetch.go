@@ -42,6 +42,8 @@ type source struct {
 	// late says that a fetch from it is overdue, and answers counts those that have ended.
 	late    bool
 	answers int
+	// turns counts those that it has had in a row.
+	turns int
 }
 
 // depth returns how many jobs it is expected to give a fetch: as many as it has given so far.

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"math"
+	"slices"
 
 	"github.com/millrace-io/millrace/internal/schema/wire"
 )
@@ -42,9 +43,28 @@ func (d *Dispatcher) notePriority(t *typeState, s *source, reply *wire.Reply, hi
 		s.priority = reply.NextPriority
 	}
 	t.ranked = t.ranked || s.priority != 0
+	t.extendTurn(s, reply.Contended)
 	// A backlog fills every poll, and the other shards would never hear of this node's workers.
 	if reply.Backlog || t.ranked {
 		d.announceDemand(t)
+	}
+}
+
+// contendedTurns is how many turns in a row a shard gets while several keys wait there. With one each, the shards that have
+// only a big customer's jobs would take most turns from those that still have a small one's.
+const contendedTurns = 4
+
+func (t *typeState) extendTurn(s *source, contended bool) {
+	s.turns = (s.turns + 1) % contendedTurns
+	if !contended {
+		s.turns = 0
+	}
+	if s.turns == 0 {
+		return
+	}
+	if at := slices.Index(t.sources, s); at > 0 {
+		copy(t.sources[1:], t.sources[:at])
+		t.sources[0] = s
 	}
 }
 
