@@ -570,9 +570,11 @@ type Reply struct {
 	// Set for a sample of the writes.
 	Timing *Timing `protobuf:"bytes,14,opt,name=timing,proto3" json:"timing,omitempty"`
 	// With more, for a LEASE: the priority of the next job, and whether that has waited for long.
-	NextPriority  int32      `protobuf:"zigzag32,30,opt,name=next_priority,json=nextPriority,proto3" json:"next_priority,omitempty"`
-	Backlog       bool       `protobuf:"varint,31,opt,name=backlog,proto3" json:"backlog,omitempty"`
-	Allowance     *Allowance `protobuf:"bytes,32,opt,name=allowance,proto3" json:"allowance,omitempty"`
+	NextPriority int32      `protobuf:"zigzag32,30,opt,name=next_priority,json=nextPriority,proto3" json:"next_priority,omitempty"`
+	Backlog      bool       `protobuf:"varint,31,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	Allowance    *Allowance `protobuf:"bytes,32,opt,name=allowance,proto3" json:"allowance,omitempty"`
+	// With more, for a LEASE: several fairness keys wait at the next priority.
+	Contended     bool `protobuf:"varint,33,opt,name=contended,proto3" json:"contended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -745,6 +747,13 @@ func (x *Reply) GetAllowance() *Allowance {
 		return x.Allowance
 	}
 	return nil
+}
+
+func (x *Reply) GetContended() bool {
+	if x != nil {
+		return x.Contended
+	}
+	return false
 }
 
 // Timing says where a write spent its time on the leader's node, in microseconds.
@@ -2814,7 +2823,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06GATHER\x10\x8d\x01\"7\n" +
 	"\aFinding\x12\x16\n" +
 	"\x06unseen\x18\x01 \x03(\x04R\x06unseen\x12\x14\n" +
-	"\x05ended\x18\x02 \x03(\x04R\x05ended\"\xb0\x06\n" +
+	"\x05ended\x18\x02 \x03(\x04R\x05ended\"\xce\x06\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1e.millrace.wire.v1.Reply.StatusR\x06status\x121\n" +
@@ -2836,7 +2845,8 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06timing\x18\x0e \x01(\v2\x18.millrace.wire.v1.TimingR\x06timing\x12#\n" +
 	"\rnext_priority\x18\x1e \x01(\x11R\fnextPriority\x12\x18\n" +
 	"\abacklog\x18\x1f \x01(\bR\abacklog\x129\n" +
-	"\tallowance\x18  \x01(\v2\x1b.millrace.wire.v1.AllowanceR\tallowance\"i\n" +
+	"\tallowance\x18  \x01(\v2\x1b.millrace.wire.v1.AllowanceR\tallowance\x12\x1c\n" +
+	"\tcontended\x18! \x01(\bR\tcontended\"i\n" +
 	"\x06Status\x12\b\n" +
 	"\x04DONE\x10\x00\x12\x0e\n" +
 	"\n" +
