@@ -3,16 +3,20 @@ package frontend
 import (
 	"time"
 
+	"github.com/millrace-io/millrace/internal/cluster/dispatch"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// ReplaceLeaseToken is dispatch.Config.ReplaceLeaseToken. The id of the write is the new token, since no other is like it.
-func (f *Frontend) ReplaceLeaseToken(job *api.Job, withLease bool, deadline time.Duration, done func(token string, stored bool)) {
+// StoreActivation is dispatch.Config.StoreActivation. The id of the write is the new token, since no other is like it.
+func (f *Frontend) StoreActivation(a dispatch.Activation, deadline time.Duration, done func(token string, stored bool)) {
 	id, token := f.makeUpID(), ""
-	if withLease {
+	if a.Fenced {
 		token = id
 	}
-	update := &api.UpdateJob{JobKey: job.Key, LeaseToken: job.LeaseToken, NextLeaseToken: &token}
+	update := &api.UpdateJob{JobKey: a.Job.Key, LeaseToken: a.Job.LeaseToken, NextLeaseToken: &token}
+	if a.Counted {
+		update.StoredLease = &api.StoredLease{FormerEnd: a.Job.StoredLeaseEnd, End: a.Job.Deadline}
+	}
 	f.write(&api.Request{RequestId: id, Op: &api.Request_UpdateJob{UpdateJob: update}}, false, deadline, func(response *api.Response) {
 		stored := response.Code == api.Code_OK
 		f.Loop.Post(func() { done(token, stored) })

@@ -31,6 +31,7 @@ func (inst *Instance) PackedJob(jobKey uint64, fetch []string) *api.Job {
 	described.BusinessId = inst.BusinessID
 	described.Tags = inst.Tags()
 	described.LeaseToken = t.job.terms.orNone().LeaseToken
+	described.StoredLeaseEnd = t.job.terms.orNone().LeaseEnd
 	held := t.held
 	if t.listeners.stage == endingProcess {
 		t = &inst.root

@@ -6,10 +6,13 @@ type JobTerms struct {
 	FairnessKey string
 	// LeaseToken is that of the latest activation, if that has asked for one.
 	LeaseToken string
+	// LeaseEnd is that of the last lease that was stored, or zero.
+	LeaseEnd int64
 }
 
-// These mark the number of a jobUpdated event that has a priority in its lower half, or a lease token in its text.
-const setsPriority, setsLeaseToken = 1 << 32, 1 << 33
+// These mark the number of a jobUpdated event that has a priority in its lower half, a lease token in its text, or
+// the end of a stored lease in its dueAt.
+const setsPriority, setsLeaseToken, setsLeaseEnd = 1 << 32, 1 << 33, 1 << 34
 
 func storedPriority(priority int32) uint64 { return uint64(uint32(priority)) }
 
@@ -47,6 +50,9 @@ func (t *token) applyJobUpdate(e *event) {
 	if e.number&setsLeaseToken != 0 {
 		terms.LeaseToken = e.text
 	}
+	if e.number&setsLeaseEnd != 0 {
+		terms.LeaseEnd = e.dueAt
+	}
 	t.setJobTerms(terms)
 }
 
@@ -55,10 +61,10 @@ func (t *token) appendJobTerms(b []byte) []byte {
 	if terms == nil {
 		return b
 	}
-	b = appendNumbers(b, jobTermsMark, t.id, storedPriority(terms.Priority))
+	b = appendNumbers(b, jobTermsMark, t.id, storedPriority(terms.Priority), uint64(terms.LeaseEnd))
 	return appendBytes(appendBytes(b, terms.FairnessKey), terms.LeaseToken)
 }
 
 func (r *restorer) jobTerms() {
-	r.knownToken().setJobTerms(JobTerms{Priority: int32(uint32(r.uint())), FairnessKey: r.string(), LeaseToken: r.string()})
+	r.knownToken().setJobTerms(JobTerms{Priority: int32(uint32(r.uint())), LeaseEnd: int64(r.uint()), FairnessKey: r.string(), LeaseToken: r.string()})
 }

@@ -92,6 +92,7 @@ type (
 		Erased(instance uint64) bool
 	}
 	jobReads interface {
+		StoredLeases(now int64, visit func(JobChange))
 		Jobs(jobType string, from JobPlace, visit func(place JobPlace, instance uint64) bool)
 		JobTypes(limit int) []string
 	}

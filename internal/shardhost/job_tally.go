@@ -19,7 +19,7 @@ const (
 )
 
 // tallies bound from above how many jobs of one type workers hold. A settled permit raises the bounds of its jobs' shards, and only a
-// shard's own count lowers one. So no shard knows of a limit, and a result costs nothing more.
+// shard's own count lowers one. So no shard knows of a limit. Their leases are stored; see shard/jobs/leases.go.
 type tallies struct {
 	leaser  *jobLeaser
 	jobType string

@@ -11,11 +11,19 @@ import (
 // therefore has a token in its journal, which is replaced before a worker gets the job. A poll that wants no token only
 // removes one. Each write names the token that it replaces, so a late one cannot undo that of a later activation.
 
-// fenced wraps the callback of a fetch, which then sees only jobs whose tokens have been stored.
+// An Activation is one that its shard has to store.
+type Activation struct {
+	Job *api.Job
+	// Fenced asks for a lease token. Counted asks for the lease itself to be stored, because the type has maxActive.
+	Fenced, Counted bool
+}
+
+// fenced wraps the callback of a fetch, which then sees only jobs whose activations have been stored, if they have to be.
 func (d *Dispatcher) fenced(w *draw, shard, fetch uint64, done func(*wire.Reply, bool)) func(*wire.Reply, bool) {
 	return func(reply *wire.Reply, inDoubt bool) {
 		found := reply.GetResponse().GetJobs()
-		needsWrite := func(job *api.Job) bool { return w.p.ask.WithLease || job.LeaseToken != "" }
+		counted := w.permit != nil && d.Map().JobLimit(w.t.jobType).GetMaxActive() > 0
+		needsWrite := func(job *api.Job) bool { return counted || w.p.ask.WithLease || job.LeaseToken != "" }
 		if inDoubt || w.p == nil || !slices.ContainsFunc(found.GetJobs(), needsWrite) {
 			done(reply, inDoubt)
 			return
@@ -27,7 +35,7 @@ func (d *Dispatcher) fenced(w *draw, shard, fetch uint64, done func(*wire.Reply,
 				continue
 			}
 			pending++
-			d.ReplaceLeaseToken(job, w.p.ask.WithLease, d.Runtime.Now()+max(fetchTimeout, d.timeouts[shard]), func(token string, stored bool) {
+			d.StoreActivation(Activation{job, w.p.ask.WithLease, counted}, d.Runtime.Now()+max(fetchTimeout, d.timeouts[shard]), func(token string, stored bool) {
 				job.LeaseToken = token
 				if !stored {
 					undelivered = append(undelivered, job.Key)

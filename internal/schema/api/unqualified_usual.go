@@ -63,7 +63,7 @@ func (c *bareCopier) job(j *Job) *Job {
 		ElementInstanceKey: j.ElementInstanceKey, CustomHeaders: j.CustomHeaders, Worker: Bare(j.Worker), Retries: j.Retries,
 		Deadline: j.Deadline, Variables: j.Variables, BusinessId: Bare(j.BusinessId), Kind: j.Kind, ListenerEvent: j.ListenerEvent,
 		Tags: bareTexts(j.Tags), RootInstanceKey: j.RootInstanceKey, PackedVariables: j.PackedVariables, Priority: j.Priority, FairnessKey: Bare(j.FairnessKey),
-		LeaseToken: Bare(j.LeaseToken),
+		LeaseToken: Bare(j.LeaseToken), StoredLeaseEnd: j.StoredLeaseEnd,
 	}
 }
 

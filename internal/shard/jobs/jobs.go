@@ -13,10 +13,10 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
-// Queues keeps one queue of open jobs for each job type, in the order of state.JobPlace. It owns rows.TableJob.
+// Queues keeps one queue of open jobs for each job type, in the order of state.JobPlace. It owns rows.TableJob and rows.TableLease.
 //
-// A job has a row exactly while its wait is open, its instance is not suspended and no result of it is queued. Which worker holds a job is not stored: leases live
-// in the leader's memory, and the leader follows the queues through Effects.Jobs.
+// A job has a row exactly while its wait is open, its instance is not suspended and no result of it is queued. Leases live
+// in the leader's memory, except as leases.go says, and the leader follows the queues through Effects.Jobs.
 type Queues struct {
 	*state.State
 }
@@ -31,14 +31,17 @@ func placeOf(w *process.Wait) state.JobPlace {
 }
 
 func jobKey(jobType string, p state.JobPlace) rows.Key {
-	key := rows.In(rows.TableJob).Text(jobType)
+	return appendPlace(rows.In(rows.TableJob).Text(jobType), p)
+}
+
+func appendPlace(key rows.Key, p state.JobPlace) rows.Key {
 	if p.JobLine != (state.JobLine{}) {
 		key = key.Time(p.Band()).Number(uint64(math.MaxInt32 - int64(p.Priority))).Number(p.Group)
 	}
 	return key.Time(p.Since).Number(keys.Age(p.Key))
 }
 
-// placeIn undoes jobKey, given what follows the type.
+// placeIn undoes appendPlace.
 func placeIn(fields []byte) state.JobPlace {
 	end := len(fields)
 	place := state.JobPlace{Since: int64(rows.Number(fields[end-16:])), Key: keys.FromAge(fields[end-8:])}
@@ -66,6 +69,7 @@ func (jq *Queues) Dequeue(inst *process.Instance, w *process.Wait) {
 	if !inst.Suspended() {
 		jq.Rows.Delete(jobKey(w.Name, place))
 	}
+	jq.dropLease(w)
 	jq.Effects.Jobs = append(jq.Effects.Jobs, state.JobChange{Type: w.Name, Place: place})
 }
 
@@ -131,6 +135,9 @@ func (jq *Queues) Update(inst *process.Instance, cause process.Cause, op *api.Up
 	step, refusal := jq.Runner.UpdateJob(inst, cause, op)
 	if placeOf(w) != before {
 		jq.move(inst, w, before)
+	}
+	if refusal == nil {
+		jq.storeLease(inst, w, op)
 	}
 	if refusal == nil && op.Timeout != nil {
 		jq.Effects.Jobs = append(jq.Effects.Jobs, state.JobChange{Type: w.Name, Place: placeOf(w), Lease: op.Timeout, Definition: inst.DefinitionKey})

@@ -79,6 +79,8 @@ type JobChange struct {
 	Withheld bool
 	// Moved says that the job has a new priority, and so a new place. Its lease goes on.
 	Moved bool
+	// Stored says, with Lease, that this is the record of an activation, and changes no lease that the leader has.
+	Stored bool
 	// Lease, if set, says instead that the job's lease is to end in so many milliseconds. Definition is then the job's.
 	Lease      *int64
 	Definition uint64

@@ -38,7 +38,7 @@ func (w *world) callWorkers(handle func(*api.Job)) (stop func()) {
 	for range 5 {
 		workers.spawn(func() {
 			for !stopped {
-				for _, job := range w.pollCalls(w.anyNode(), 32) {
+				for _, job := range w.pollCalls(w.anyNode(), 32, 15*time.Second) {
 					workers.spawn(func() { handle(job) })
 				}
 			}
@@ -141,7 +141,7 @@ func TestARateIsNeverExceededUnderFaultsAndSplits(t *testing.T) {
 	})
 }
 
-func TestWorkersHoldNoMoreThanMaxActiveThroughSplitsAndAChangeOfTheLimit(t *testing.T) {
+func TestWorkersHoldNoMoreThanMaxActiveThroughSplitsCrashesAndAChangeOfTheLimit(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "3-to-5", func(t *testing.T, seed uint64) {
 		runScript(t, movingPlan(seed, 3), func(w *world) {
@@ -162,9 +162,13 @@ func TestWorkersHoldNoMoreThanMaxActiveThroughSplitsAndAChangeOfTheLimit(t *test
 			w.join(2)
 			w.settle(time.Minute)
 			w.must(len(w.catalog().Shards) > shards, "no shard has split")
-			w.sleep(5 * time.Second)
+			for _, victim := range []func() *node{w.ownerOfCalls, w.anyNode, w.anyNode} {
+				w.keepDown(record.Kill, "", victim(), 3*time.Second)
+				w.sleep(6 * time.Second)
+			}
 			w.must(most == 4, "workers held up to %d", most)
 
+			w.sleep(15 * time.Second) // The leases of polls whose nodes were killed run out.
 			w.limitCalls(0, 9)
 			before := done
 			w.sleep(10 * time.Second)

@@ -21,9 +21,9 @@ func (w *world) queueCalls(parcels, priority int, customer string) {
 	}
 }
 
-func (w *world) pollCalls(via *node, most int32) []*api.Job {
+func (w *world) pollCalls(via *node, most int32, lease time.Duration) []*api.Job {
 	_, response := w.exchange(via, &api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: &api.ActivateJobs{
-		Type: "call", MaxJobs: most, Timeout: time.Hour.Milliseconds(), RequestTimeout: 1000,
+		Type: "call", MaxJobs: most, Timeout: lease.Milliseconds(), RequestTimeout: 1000,
 	}}})
 	if response == nil || response.Code != api.Code_OK {
 		w.sleep(100 * time.Millisecond)
@@ -41,7 +41,7 @@ func TestPriorityHoldsAcrossShardsForAWorkerWhosePollsAreAlwaysFull(t *testing.T
 			for _, fault := range []func(){func() {}, func() { w.stopAll(record.Kill, w.others(via)[0])() }} {
 				fault()
 				for range 20 {
-					w.pollCalls(via, 2)
+					w.pollCalls(via, 2, time.Hour)
 					w.sleep(500 * time.Millisecond)
 				}
 				w.queueCalls(6, 5, "premium")
@@ -49,7 +49,7 @@ func TestPriorityHoldsAcrossShardsForAWorkerWhosePollsAreAlwaysFull(t *testing.T
 				w.sleep(300 * time.Millisecond)
 				var got []int32
 				for len(got) < 12 {
-					for _, job := range w.pollCalls(via, 2) {
+					for _, job := range w.pollCalls(via, 2, time.Hour) {
 						got = append(got, job.Priority)
 						w.command(&api.Request{Op: &api.Request_CompleteJob{CompleteJob: &api.CompleteJob{JobKey: job.Key}}})
 					}
