@@ -101,7 +101,7 @@ func (w *web) exchange(ctx context.Context, c *call, in *httpInputs) ([]byte, er
 		}
 		return nil, &fault{
 			Code: strconv.Itoa(resp.StatusCode), Message: fmt.Sprintf("%s %s answered %s", req.Method, req.URL.Host, resp.Status),
-			Variables: map[string]json.RawMessage{"response": responseOf(resp, body, in)},
+			Variables: map[string]json.RawMessage{"response": responseOf(resp, body, in)}, retryAfter: retryAfter(resp, time.Now()),
 		}
 	case err != nil:
 		return nil, fmt.Errorf("cannot read the reply of %s: %w", req.URL.Host, cmp.Or(context.Cause(ctx), err))

@@ -21,6 +21,8 @@ type fault struct {
 	Code      string                     `json:"code,omitempty"`
 	Message   string                     `json:"message"`
 	Variables map[string]json.RawMessage `json:"variables,omitempty"`
+	// retryAfter is zero unless the service has said that it is busy, and when to come back.
+	retryAfter time.Duration
 }
 
 func (f *fault) Error() string { return f.Message }
@@ -34,6 +36,7 @@ const faultVariable = "millraceError"
 func (c *call) conclude(response []byte, failure error) (any, error) {
 	names := variables.IndexOf(response)
 	var result, trace []byte
+	var retryAfter time.Duration
 	if failure == nil {
 		names["response"] = response
 		result, failure = inbound.Variables(c.Result, inbound.Document{Names: names, JSON: response})
@@ -43,6 +46,7 @@ func (c *call) conclude(response []byte, failure error) (any, error) {
 		if !ok {
 			described = &fault{Message: failure.Error()}
 		}
+		retryAfter = described.retryAfter
 		described.Message = c.secrets.MaskText(described.Message)
 		result = variables.Append(nil, []byte("error"), inbound.JSON(described))
 		trace = variables.Append(nil, []byte(faultVariable), inbound.JSON(described))
@@ -66,6 +70,8 @@ func (c *call) conclude(response []byte, failure error) (any, error) {
 		failure = errors.Join(fmt.Errorf("the error expression: %w", err), failure)
 	case failure == nil:
 		return c.secrets.MaskJSON(result, c.Result), nil
+	case retryAfter > 0: // This can repeat without end, so it leaves no variable.
+		return nil, &client.JobError{Message: c.secrets.MaskText(failure.Error()), Retries: max(c.job.Retries, 1), RetryBackOff: retryAfter}
 	}
 	return nil, &client.JobError{
 		Message: c.secrets.MaskText(failure.Error()), Retries: max(c.job.Retries-1, 0), RetryBackOff: c.RetryBackOff, Variables: c.secrets.MaskJSON(trace, connector.Result{}),
