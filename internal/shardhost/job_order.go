@@ -128,24 +128,41 @@ func (j *jobLeaser) isContended(jobType string) bool {
 
 // firstFree returns the first free job from a place on, or else one at shard.EndOfJobs.
 func (j *jobLeaser) firstFree(jobType string, r *rota, from shard.JobPlace) queuedJob {
-	found := queuedJob{place: shard.EndOfJobs}
-	for at := r.taken.skip(from); at != shard.EndOfJobs; {
-		start := at
-		at = shard.EndOfJobs
-		j.shard.Jobs(jobType, start, func(place shard.JobPlace, instance uint64) bool {
-			if beyond := r.taken.skip(place); beyond != place {
-				at = beyond
-				return false
-			}
-			if j.leases.holds(place) {
-				return true
-			}
-			found = queuedJob{place, instance}
-			return false
-		})
+	s := &j.search
+	if s.visitor == nil {
+		s.leases, s.visitor = j.leases, s.visit
 	}
-	r.taken.add(from, found.place)
-	return found
+	s.taken = r.taken
+	s.found = queuedJob{place: shard.EndOfJobs}
+	for s.resumeAt = r.taken.skip(from); s.resumeAt != shard.EndOfJobs; {
+		start := s.resumeAt
+		s.resumeAt = shard.EndOfJobs
+		j.shard.Jobs(jobType, start, s.visitor)
+	}
+	r.taken.add(from, s.found.place)
+	return s.found
+}
+
+// A freeSearch is the state of firstFree. A leaser keeps one, because a closure would cost each job several allocations.
+type freeSearch struct {
+	leases  *leaseTable
+	visitor func(shard.JobPlace, uint64) bool
+	taken   spans
+	found   queuedJob
+	// resumeAt is the end of a span that the scan has run into.
+	resumeAt shard.JobPlace
+}
+
+func (s *freeSearch) visit(place shard.JobPlace, instance uint64) bool {
+	if beyond := s.taken.skip(place); beyond != place {
+		s.resumeAt = beyond
+		return false
+	}
+	if s.leases.holds(place) {
+		return true
+	}
+	s.found = queuedJob{place, instance}
+	return false
 }
 
 // spans are the stretches of a queue that have no free job, in order. Without them, each turn of a key would read all

@@ -30,8 +30,13 @@ func placeOf(w *process.Wait) state.JobPlace {
 	return place
 }
 
+// jobKey is small enough to be inlined, so that the key stays on the stack.
 func jobKey(jobType string, p state.JobPlace) rows.Key {
-	return appendPlace(rows.In(rows.TableJob).Text(jobType), p)
+	return appendJob(rows.In(rows.TableJob), jobType, p)
+}
+
+func appendJob(key rows.Key, jobType string, p state.JobPlace) rows.Key {
+	return appendPlace(key.Text(jobType), p)
 }
 
 func appendPlace(key rows.Key, p state.JobPlace) rows.Key {
