@@ -138,6 +138,10 @@ func (jq *Queues) Update(inst *process.Instance, cause process.Cause, op *api.Up
 	}
 	before := placeOf(w)
 	step, refusal := jq.Runner.UpdateJob(inst, cause, op)
+	if inst.JobWait(op.JobKey) == nil { // The step has gone on with other tokens, and those have ended the job.
+		jq.withholdAt(w.Name, before)
+		return step, refusal
+	}
 	if placeOf(w) != before {
 		jq.move(inst, w, before)
 	}
