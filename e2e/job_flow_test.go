@@ -18,7 +18,8 @@ func TestAnOperatorLimitsAndPrioritizesJobsAndAWorkerFencesThem(t *testing.T) {
 	require.Regexp(t, `carrier/book +50 a second and 1 at once`, d.run("job-limits"))
 	require.Contains(t, d.run("audit"), "SET_JOB_LIMIT")
 
-	ordinary, urgent := d.startAs("parcel", "", nil), d.startAs("parcel", "", nil)
+	ordinary := d.startAs("parcel", "", nil)
+	urgent := d.startAs("parcel", "", nil)
 	d.run("prioritize", fmt.Sprint(d.waitOf(ordinary, "JOB").Key), "--", "-5")
 	type fencedJobs struct {
 		Jobs []struct{ JobKey, ProcessInstanceKey, JobLeaseToken string }

@@ -13,7 +13,8 @@ import (
 func TestOnlyTheLatestActivationOfAFencedJobMayReport(t *testing.T) {
 	t.Parallel()
 	engine := millracetest.New(t)
-	c, ctx := engine.Client(), t.Context()
+	c := engine.Client()
+	ctx := t.Context()
 	engine.Deploy(sketch("p", "call: serviceTask; job call\nstart -> call -> end"))
 	instance := engine.Start("p", nil)
 	take := func(withLease bool) client.Job {
@@ -29,7 +30,9 @@ func TestOnlyTheLatestActivationOfAFencedJobMayReport(t *testing.T) {
 		}
 	}
 
-	plain, first, second := take(false), take(true), take(true)
+	plain := take(false)
+	first := take(true)
+	second := take(true)
 	requireFencedOff(plain)
 	requireFencedOff(first)
 	requireRefusal(t, c.UpdateJob(ctx, client.UpdateJobRequest{JobKey: first.Key, LeaseToken: first.LeaseToken, Timeout: time.Hour}), client.CodeInvalidState, "lease token")

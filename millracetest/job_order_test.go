@@ -3,6 +3,7 @@ package millracetest_test
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -57,4 +58,28 @@ func TestAProcessGivesItsPriorityToTasksWithoutOne(t *testing.T) {
 
 	_, err := engine.Client().Deploy(t.Context(), client.DeployRequest{Resources: []client.Resource{sketch("q", "a: serviceTask; job call; priority high\nstart -> a")}})
 	requireRefusal(t, err, client.CodeInvalidArgument, "not a whole number")
+}
+
+func TestAJobKeepsItsPriorityKeyAndLeaseTokenThroughAMigrationAndASuspension(t *testing.T) {
+	engine := millracetest.New(t)
+	c := engine.Client()
+	ctx := t.Context()
+	engine.Deploy(sketch("p", ranked))
+	instance := engine.Start("p", object{"priority": 3, "customer": "ada"})
+	take := func() client.Job {
+		jobs, err := c.ActivateJobs(ctx, client.ActivateJobsRequest{Type: "call", MaxJobs: 1, Timeout: time.Hour, WithLease: true})
+		require.NoError(t, err)
+		return jobs[0]
+	}
+	first := take()
+	engine.Deploy(sketch("q", "call: serviceTask; job call\nstart -> call -> end"))
+	target := engine.Start("q", nil)
+	target.CompleteJob("call", nil)
+	require.NoError(t, c.Migrate(ctx, client.MigrateRequest{InstanceKey: instance.Key, DefinitionKey: target.State().Definition.Key, Mappings: map[string]string{"call": "call"}}))
+	instance.Suspend()
+	require.NoError(t, c.Report(ctx, first, nil, &client.JobError{Retries: 1}, 0))
+	instance.Resume()
+
+	second := take()
+	require.Equal(t, []any{first.Key, int32(3), "ada"}, []any{second.Key, second.Priority, second.FairnessKey})
 }

@@ -9,7 +9,8 @@ import (
 
 // StoreActivation is dispatch.Config.StoreActivation. The id of the write is the new token, since no other is like it.
 func (f *Frontend) StoreActivation(a dispatch.Activation, deadline time.Duration, done func(token string, stored bool)) {
-	id, token := f.makeUpID(), ""
+	id := f.makeUpID()
+	token := ""
 	if a.Fenced {
 		token = id
 	}

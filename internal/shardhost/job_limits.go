@@ -117,7 +117,8 @@ func (l *limiter) settle(req *wire.Permit, now time.Duration) {
 	if at < 0 {
 		return
 	}
-	granted, used := l.open.all[at].jobs, len(req.Slots)
+	granted := l.open.all[at].jobs
+	used := len(req.Slots)
 	l.open.all = slices.Delete(l.open.all, at, at+1)
 	l.open.jobs -= granted
 	l.tokens += float64(granted - used)

@@ -130,7 +130,8 @@ func (j *jobLeaser) isContended(jobType string) bool {
 func (j *jobLeaser) firstFree(jobType string, r *rota, from shard.JobPlace) queuedJob {
 	s := &j.search
 	if s.visitor == nil {
-		s.leases, s.visitor = j.leases, s.visit
+		s.leases = j.leases
+		s.visitor = s.visit
 	}
 	s.taken = r.taken
 	s.found = queuedJob{place: shard.EndOfJobs}

@@ -44,9 +44,11 @@ func (ts *tallies) forget(needed bool) {
 	for _, t := range ts.all {
 		t.replaced = true
 	}
-	ts.all, ts.total = nil, 0
+	ts.all = nil
+	ts.total = 0
 	if needed {
-		ts.all, ts.total = []*tally{{slots: keys.Range{Last: keys.Slots - 1}, leases: uncounted}}, uncounted
+		ts.all = []*tally{{slots: keys.Range{Last: keys.Slots - 1}, leases: uncounted}}
+		ts.total = uncounted
 	}
 }
 

@@ -80,7 +80,8 @@ func TestACarriersLimitHoldsThroughTheLossOfItsOwnerWithUrgentParcelsFirst(t *te
 				w.completeCall(job)
 			})
 			mustFlow := func() {
-				began, before := w.now, len(activated)
+				began := w.now
+				before := len(activated)
 				clear(countOf)
 				w.queueCalls(20, 10, "premium")
 				w.queueCalls(20, 0, "small")
@@ -148,7 +149,7 @@ func TestWorkersHoldNoMoreThanMaxActiveThroughSplitsCrashesAndAChangeOfTheLimit(
 			w.deploy(sketched("carrier", carrierModel))
 			w.limitCalls(0, 4)
 			w.queueCalls(600, 0, "big")
-			held, most, done := 0, 0, 0
+			var held, most, done int
 			stop := w.callWorkers(func(job *api.Job) {
 				held++
 				most = max(most, held)
@@ -175,5 +176,20 @@ func TestWorkersHoldNoMoreThanMaxActiveThroughSplitsCrashesAndAChangeOfTheLimit(
 			stop()
 			w.must(most == 9 && done-before > 30, "workers held up to %d, and did %d in 10 s", most, done-before)
 		})
+	})
+}
+
+func TestALimitHoldsBackNoOtherTenantsJobsOfTheSameType(t *testing.T) {
+	t.Parallel()
+	runScript(t, reliablePlan(1, 3), func(w *world) {
+		w.deploy(sketched("carrier", carrierModel))
+		w.command(&api.Request{Op: &api.Request_SaveTenant{SaveTenant: &api.SaveTenant{Tenant: &api.Tenant{Id: "acme", Name: "Acme"}}}})
+		w.command(&api.Request{Op: &api.Request_SetJobLimit{SetJobLimit: &api.JobLimit{Type: api.Qualify("acme", "call"), PerSecond: 1}}})
+		w.queueCalls(40, 0, "big")
+		w.sleep(2 * time.Second)
+		began := w.now
+		for taken := 0; taken < 40; taken += len(w.pollCalls(w.nodes[0], 32, time.Hour)) {
+			w.must(w.now-began < time.Second, "a second brought %d jobs", taken)
+		}
 	})
 }
