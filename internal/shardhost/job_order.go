@@ -93,7 +93,6 @@ func (j *jobLeaser) nextInTurn(jobType string, q *jobQueue, limit int, least int
 	if len(r.turns) > maxTurns {
 		clear(r.turns)
 	}
-	defer func() { clear(j.search.ahead) }()
 	head := j.firstFree(jobType, r, q.from)
 	turn := shard.JobLine{Priority: head.place.Priority, Group: r.turns[head.place.Priority]}
 	for head.place != shard.EndOfJobs && len(jobs) < limit && turn.Priority >= least {
@@ -124,7 +123,6 @@ func (j *jobLeaser) isContended(jobType string) bool {
 		return false
 	}
 	other := j.firstFree(jobType, q.rota, shard.JobPlace{JobLine: shard.JobLine{Priority: q.from.Priority, Group: q.from.Group + 1}}).place
-	clear(j.search.ahead)
 	return other != shard.EndOfJobs && other.Priority == q.from.Priority
 }
 
@@ -134,17 +132,10 @@ func (j *jobLeaser) firstFree(jobType string, r *rota, from shard.JobPlace) queu
 	if s.visitor == nil {
 		s.leases = j.leases
 		s.visitor = s.visit
-		s.ahead = map[shard.JobPlace]queuedJob{}
 	}
 	s.taken = r.taken
-	s.resumeAt = r.taken.skip(from)
-	if job, known := s.ahead[s.resumeAt]; known && r.taken.skip(job.place) == job.place {
-		r.taken.add(from, job.place)
-		return job
-	}
 	s.found = queuedJob{place: shard.EndOfJobs}
-	s.seen = 0
-	for s.resumeAt != shard.EndOfJobs {
+	for s.resumeAt = r.taken.skip(from); s.resumeAt != shard.EndOfJobs; {
 		start := s.resumeAt
 		s.resumeAt = shard.EndOfJobs
 		j.shard.Jobs(jobType, start, s.visitor)
@@ -161,38 +152,18 @@ type freeSearch struct {
 	found   queuedJob
 	// resumeAt is the end of a span that the scan has run into.
 	resumeAt shard.JobPlace
-	// seen counts the free jobs that the scan has met, and last is the place of the latest.
-	seen int
-	last shard.JobPlace
-	// ahead has the first free job from some places on. It must be cleared before the queue changes.
-	ahead map[shard.JobPlace]queuedJob
 }
-
-// jobsPerSeek is how many free jobs a scan reads. The later ones often spare a seek, which costs far more than a row.
-const jobsPerSeek = 4
 
 func (s *freeSearch) visit(place shard.JobPlace, instance uint64) bool {
 	if beyond := s.taken.skip(place); beyond != place {
-		if s.seen == 0 {
-			s.resumeAt = beyond
-		}
+		s.resumeAt = beyond
 		return false
 	}
 	if s.leases.holds(place) {
-		return s.seen == 0
+		return true
 	}
-	job := queuedJob{place, instance}
-	if s.seen == 0 {
-		s.found = job
-	} else {
-		s.ahead[s.last.Next()] = job
-		if place.JobLine != s.last.JobLine {
-			s.ahead[shard.JobPlace{JobLine: shard.JobLine{Priority: s.last.Priority, Group: s.last.Group + 1}}] = job
-		}
-	}
-	s.last = place
-	s.seen++
-	return s.seen < jobsPerSeek
+	s.found = queuedJob{place, instance}
+	return false
 }
 
 // spans are the stretches of a queue that have no free job, in order. Without them, each turn of a key would read all
