@@ -25,7 +25,8 @@ func TestRowsAreInTheOrderOfTheirPlaces(t *testing.T) {
 		return state.JobPlace{Since: 2 + dice.Int64N(3)<<40, Key: keys.New(dice.Uint32N(3), 1+dice.Uint64N(3)), JobLine: line}
 	}
 	for range 10_000 {
-		p, q := draw(), draw()
+		p := draw()
+		q := draw()
 		require.Equal(t, p, placeIn(appendPlace(nil, p)))
 		require.Equal(t, p.Compare(q), bytes.Compare(jobKey("pack", p), jobKey("pack", q)), "%v and %v", p, q)
 		require.Positive(t, p.Compare(state.JobPlace{}))
