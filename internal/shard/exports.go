@@ -24,6 +24,7 @@ type (
 	Cost           = rows.Cost
 	Tally          = state.Tally
 	JobPlace       = state.JobPlace
+	JobLine        = state.JobLine
 	JobChange      = state.JobChange
 	Booking        = state.Booking
 	TimerSite      = state.TimerSite
@@ -91,6 +92,7 @@ type (
 		Erased(instance uint64) bool
 	}
 	jobReads interface {
+		StoredLeases(now int64, visit func(JobChange))
 		Jobs(jobType string, from JobPlace, visit func(place JobPlace, instance uint64) bool)
 		JobTypes(limit int) []string
 	}
@@ -150,3 +152,6 @@ type (
 		InstancesOfSlot(slot uint32, from []byte, limit int) (instances []uint64, next []byte)
 	}
 )
+
+// EndOfJobs is the place after all jobs.
+var EndOfJobs = state.EndOfJobs

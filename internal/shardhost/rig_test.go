@@ -30,7 +30,7 @@ const (
 
 // A rig is a leader's replica.Env and Node, on a clock that the test moves.
 type rig struct {
-	t     *testing.T
+	t     testing.TB
 	clock *looptest.Manual
 	rows  *store.Store
 	host  *Host
@@ -61,13 +61,16 @@ type rig struct {
 	alarms int
 	// lookUps counts the calls of ProcessID.
 	lookUps int
+	// limit is that of every job type, and counts has the calls of CountLeases that await their answers.
+	limit  *api.JobLimit
+	counts []func(int, bool)
 	// answered has the shortcuts that were taken.
 	answered []*record.Shortcut
 }
 
-func newRig(t *testing.T) *rig { return newRigOn(t, vfs.NewMem()) }
+func newRig(t testing.TB) *rig { return newRigOn(t, vfs.NewMem()) }
 
-func newRigOn(t *testing.T, disk vfs.FS) *rig {
+func newRigOn(t testing.TB, disk vfs.FS) *rig {
 	cache := store.NewCache(64 << 20)
 	t.Cleanup(cache.Close)
 	rows, err := store.Open("shard", store.Options{FS: disk, Cache: cache})
@@ -203,7 +206,15 @@ func (r *rig) ProcessID(definition uint64) string {
 	return r.models[definition].GetDefinition().GetProcessId()
 }
 
-func (r *rig) Supply(_ uint64, jobType string, available bool) { r.supplied[jobType] = available }
+func (r *rig) Supply(_ uint64, jobType string, available bool, _ int32) {
+	r.supplied[jobType] = available
+}
+
+func (r *rig) JobLimit(string) *api.JobLimit { return r.limit }
+
+func (r *rig) CountLeases(_ keys.Range, _ string, done func(int, bool)) {
+	r.counts = append(r.counts, done)
+}
 
 func (r *rig) BindingsVersion() uint64 { return uint64(len(r.models)) }
 

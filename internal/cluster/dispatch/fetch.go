@@ -37,6 +37,13 @@ type source struct {
 	route *route
 	// large says that its next job did not fit a share of a poll.
 	large bool
+	// priority is that of its next job, as last heard.
+	priority int32
+	// late says that a fetch from it is overdue, and answers counts those that have ended.
+	late    bool
+	answers int
+	// turns counts those that it has had in a row.
+	turns int
 }
 
 // depth returns how many jobs it is expected to give a fetch: as many as it has given so far.
@@ -54,6 +61,8 @@ type draw struct {
 	served  []fetch
 	jobs    []*api.Job
 	overdue bool
+	// permit is nil unless the type has a limit.
+	permit *permit
 }
 
 // A fetch is named by its id, to the shards that have some slots.
@@ -63,7 +72,7 @@ type fetch struct {
 }
 
 // addSource takes a hint that a shard has jobs, with its route if it is to be passed on.
-func (d *Dispatcher) addSource(t *typeState, shard uint64, r *route) {
+func (d *Dispatcher) addSource(t *typeState, shard uint64, priority int32, r *route) {
 	at := slices.IndexFunc(t.sources, func(s *source) bool { return s.shard == shard })
 	if at < 0 {
 		at = len(t.sources)
@@ -71,6 +80,8 @@ func (d *Dispatcher) addSource(t *typeState, shard uint64, r *route) {
 	}
 	s := t.sources[at]
 	s.hints++
+	s.priority = priority
+	t.ranked = t.ranked || priority != 0
 	if r != nil {
 		if s.route == nil {
 			t.unpassed = append(t.unpassed, s)
@@ -96,14 +107,22 @@ func (d *Dispatcher) match(t *typeState) {
 			d.answer(p, new(api.Jobs))
 			continue
 		}
-		chosen := d.choose(t, int(p.ask.MaxJobs))
+		wanted := int(p.ask.MaxJobs)
+		if t.permit != nil {
+			wanted = min(wanted, t.permit.jobs)
+		} else if d.Map().JobLimit(t.jobType) != nil {
+			d.askForPermit(t)
+			d.announceDemand(t)
+			return
+		}
+		chosen := d.choose(t, wanted)
 		if len(chosen) == 0 {
 			d.announceDemand(t)
 			return
 		}
 		t.polls = t.polls[1:]
 		p.leaveOthers(t)
-		d.draw(t, p, chosen)
+		d.draw(t, p, chosen, wanted)
 		t.drawnAt = d.fetches
 	}
 	d.passHints(t)
@@ -112,9 +131,11 @@ func (d *Dispatcher) match(t *typeState) {
 // choose returns the sources for the first poll, and moves them to the end of the line. It takes as many as are expected
 // to fill the poll, but leaves the other polls theirs.
 func (d *Dispatcher) choose(t *typeState, wanted int) (chosen []*source) {
+	top := t.topPriority(d.slow)
+	passesOver := func(s *source) bool { return s.fetches >= s.width || s.priority < top }
 	free := 0
 	for i := 0; i < len(t.sources) && free < maxShares*len(t.polls); i++ {
-		if s := t.sources[i]; s.fetches < s.width {
+		if !passesOver(t.sources[i]) {
 			free++
 		}
 	}
@@ -122,7 +143,7 @@ func (d *Dispatcher) choose(t *typeState, wanted int) (chosen []*source) {
 	for i := 0; i < len(t.sources) && len(chosen) < most; {
 		s := t.sources[i]
 		alone := s.large || d.slow[s.shard]
-		if s.fetches >= s.width {
+		if passesOver(s) {
 			i++
 			continue
 		}
@@ -141,14 +162,20 @@ func (d *Dispatcher) choose(t *typeState, wanted int) (chosen []*source) {
 }
 
 // draw divides a poll among some sources. Each is asked for its depth and an equal part of what is left.
-func (d *Dispatcher) draw(t *typeState, p *poll, chosen []*source) {
-	w := &draw{t: t, p: p, pending: len(chosen), began: d.Runtime.Now()}
+func (d *Dispatcher) draw(t *typeState, p *poll, chosen []*source, wanted int) {
+	w := &draw{t: t, p: p, pending: len(chosen), began: d.Runtime.Now(), permit: t.permit}
+	t.permit = nil
 	d.workers.noteFetch(p.ask, d.Runtime.Now())
 	if len(chosen) == 1 {
-		d.fetch(w, chosen[0], &wire.Lease{Activate: p.ask})
+		ask := p.ask
+		if wanted < int(ask.MaxJobs) {
+			ask = proto.CloneOf(ask)
+			ask.MaxJobs = int32(wanted)
+		}
+		d.fetch(w, chosen[0], &wire.Lease{Activate: ask})
 		return
 	}
-	left := int(p.ask.MaxJobs)
+	left := wanted
 	spare := left
 	for _, s := range chosen {
 		spare -= s.depth()
@@ -174,9 +201,14 @@ func (d *Dispatcher) fetch(w *draw, s *source, lease *wire.Lease) {
 	d.fetches++
 	f := fetch{d.slotsOf(s.shard), d.FirstFetch + d.fetches}
 	lease.Fetch = f.id
+	lease.LeastPriority = w.t.floorFor(s, d.slow)
+	floor := lease.Floor()
+	d.watch(w.t, s)
 	sentAt := d.Runtime.Now()
-	d.call(s.shard, lease, max(fetchTimeout, d.timeouts[s.shard]), func(reply *wire.Reply, inDoubt bool) {
+	d.call(s.shard, lease, max(fetchTimeout, d.timeouts[s.shard]), d.fenced(w, s.shard, f.id, func(reply *wire.Reply, inDoubt bool) {
 		s.fetches--
+		s.answers++
+		s.late = false
 		w.pending--
 		d.adapt(s.shard, d.Runtime.Now()-sentAt, inDoubt)
 		jobs := reply.GetResponse().GetJobs().GetJobs()
@@ -193,7 +225,8 @@ func (d *Dispatcher) fetch(w *draw, s *source, lease *wire.Lease) {
 			w.served = append(w.served, f)
 			w.jobs = append(w.jobs, jobs...)
 		}
-		s.large = reply.GetMore() && len(jobs) == 0
+		s.large = reply.GetMore() && len(jobs) == 0 && reply.GetNextPriority() >= floor
+		d.notePriority(w.t, s, reply, s.hints != hints)
 		s.given += len(jobs)
 		if reply.GetMore() {
 			s.width = min(2*s.width, maxFetches)
@@ -206,7 +239,7 @@ func (d *Dispatcher) fetch(w *draw, s *source, lease *wire.Lease) {
 		}
 		d.conclude(w)
 		d.match(w.t)
-	})
+	}))
 }
 
 // conclude answers a poll if it has waited long enough for its fetches. If they bring no jobs, the poll goes back to the head of the queue.
@@ -214,6 +247,15 @@ func (d *Dispatcher) conclude(w *draw) {
 	p := w.p
 	if p == nil || w.pending > 0 && (!w.overdue || len(w.jobs) == 0) {
 		return
+	}
+	if w.permit != nil {
+		if d.Runtime.Now() >= w.permit.until {
+			for _, f := range w.served {
+				p.doubts = append(p.doubts, d.abandon(f))
+			}
+			w.jobs = nil
+		}
+		defer d.settle(w.t, w.permit, w.jobs)
 	}
 	switch {
 	case len(w.jobs) == 0:

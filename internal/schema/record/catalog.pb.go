@@ -96,6 +96,7 @@ type Change struct {
 	// These are added to the held elements of each definition in suspended.
 	HoldBefore []string           `protobuf:"bytes,179,rep,name=hold_before,json=holdBefore,proto3" json:"hold_before,omitempty"`
 	Index      *api.IndexVariable `protobuf:"bytes,172,opt,name=index,proto3" json:"index,omitempty"`
+	JobLimit   *api.JobLimit      `protobuf:"bytes,420,opt,name=job_limit,json=jobLimit,proto3" json:"job_limit,omitempty"`
 	// For a change that a client asked for: when it was logged, in milliseconds since the Unix epoch, and who asked.
 	LoggedAt int64  `protobuf:"varint,90,opt,name=logged_at,json=loggedAt,proto3" json:"logged_at,omitempty"`
 	Actor    string `protobuf:"bytes,173,opt,name=actor,proto3" json:"actor,omitempty"`
@@ -258,6 +259,13 @@ func (x *Change) GetHoldBefore() []string {
 func (x *Change) GetIndex() *api.IndexVariable {
 	if x != nil {
 		return x.Index
+	}
+	return nil
+}
+
+func (x *Change) GetJobLimit() *api.JobLimit {
+	if x != nil {
+		return x.JobLimit
 	}
 	return nil
 }
@@ -1481,6 +1489,7 @@ type CatalogCommand struct {
 	BackupNonce uint64              `protobuf:"fixed64,182,opt,name=backup_nonce,json=backupNonce,proto3" json:"backup_nonce,omitempty"`
 	Suspend     *api.SuspendProcess `protobuf:"bytes,170,opt,name=suspend,proto3" json:"suspend,omitempty"`
 	Index       *api.IndexVariable  `protobuf:"bytes,171,opt,name=index,proto3" json:"index,omitempty"`
+	JobLimit    *api.JobLimit       `protobuf:"bytes,420,opt,name=job_limit,json=jobLimit,proto3" json:"job_limit,omitempty"`
 	Actor       string              `protobuf:"bytes,172,opt,name=actor,proto3" json:"actor,omitempty"`
 	// The id of a backup that has been written whole.
 	WholeBackup uint64       `protobuf:"varint,173,opt,name=whole_backup,json=wholeBackup,proto3" json:"whole_backup,omitempty"`
@@ -1625,6 +1634,13 @@ func (x *CatalogCommand) GetSuspend() *api.SuspendProcess {
 func (x *CatalogCommand) GetIndex() *api.IndexVariable {
 	if x != nil {
 		return x.Index
+	}
+	return nil
+}
+
+func (x *CatalogCommand) GetJobLimit() *api.JobLimit {
+	if x != nil {
+		return x.JobLimit
 	}
 	return nil
 }
@@ -2027,7 +2043,7 @@ var File_millrace_record_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1dmillrace/record/v1/loss.proto\x1a!millrace/record/v1/sign_out.proto\x1a\x15millrace/v1/api.proto\"\x9a\n" +
+	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1dmillrace/record/v1/loss.proto\x1a!millrace/record/v1/sign_out.proto\x1a\x15millrace/v1/api.proto\"\xcf\n" +
 	"\n" +
 	"\x06Change\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x124\n" +
@@ -2043,7 +2059,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\aresumed\x18\xab\x01 \x03(\x04R\aresumed\x12 \n" +
 	"\vhold_before\x18\xb3\x01 \x03(\tR\n" +
 	"holdBefore\x121\n" +
-	"\x05index\x18\xac\x01 \x01(\v2\x1a.millrace.v1.IndexVariableR\x05index\x12\x1b\n" +
+	"\x05index\x18\xac\x01 \x01(\v2\x1a.millrace.v1.IndexVariableR\x05index\x123\n" +
+	"\tjob_limit\x18\xa4\x03 \x01(\v2\x15.millrace.v1.JobLimitR\bjobLimit\x12\x1b\n" +
 	"\tlogged_at\x18Z \x01(\x03R\bloggedAt\x12\x15\n" +
 	"\x05actor\x18\xad\x01 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06backup\x18P \x01(\bR\x06backup\x12\"\n" +
@@ -2173,7 +2190,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\bIdentity\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x1c\n" +
-	"\tselection\x18\x03 \x01(\x06R\tselection\"\xa6\n" +
+	"\tselection\x18\x03 \x01(\x06R\tselection\"\xdb\n" +
 	"\n" +
 	"\x0eCatalogCommand\x12.\n" +
 	"\x04join\x18\x01 \x01(\v2\x1a.millrace.record.v1.MemberR\x04join\x12\x1d\n" +
@@ -2189,7 +2206,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\fbackup_after\x18\xb5\x01 \x01(\x04R\vbackupAfter\x12\"\n" +
 	"\fbackup_nonce\x18\xb6\x01 \x01(\x06R\vbackupNonce\x126\n" +
 	"\asuspend\x18\xaa\x01 \x01(\v2\x1b.millrace.v1.SuspendProcessR\asuspend\x121\n" +
-	"\x05index\x18\xab\x01 \x01(\v2\x1a.millrace.v1.IndexVariableR\x05index\x12\x15\n" +
+	"\x05index\x18\xab\x01 \x01(\v2\x1a.millrace.v1.IndexVariableR\x05index\x123\n" +
+	"\tjob_limit\x18\xa4\x03 \x01(\v2\x15.millrace.v1.JobLimitR\bjobLimit\x12\x15\n" +
 	"\x05actor\x18\xac\x01 \x01(\tR\x05actor\x12\"\n" +
 	"\fwhole_backup\x18\xad\x01 \x01(\x04R\vwholeBackup\x12\x17\n" +
 	"\x06loaded\x18\xb7\x01 \x01(\bR\x06loaded\x129\n" +
@@ -2266,18 +2284,19 @@ var file_millrace_record_v1_catalog_proto_goTypes = []any{
 	(*DeployAnswer)(nil),       // 18: millrace.record.v1.DeployAnswer
 	(*Answered)(nil),           // 19: millrace.record.v1.Answered
 	(*api.IndexVariable)(nil),  // 20: millrace.v1.IndexVariable
-	(*Loss)(nil),               // 21: millrace.record.v1.Loss
-	(*api.Tenant)(nil),         // 22: millrace.v1.Tenant
-	(*api.Settings)(nil),       // 23: millrace.v1.Settings
-	(*api.Requirements)(nil),   // 24: millrace.v1.Requirements
-	(*api.Decision)(nil),       // 25: millrace.v1.Decision
-	(*api.Form)(nil),           // 26: millrace.v1.Form
-	(*api.Definition)(nil),     // 27: millrace.v1.Definition
-	(*api.SuspendProcess)(nil), // 28: millrace.v1.SuspendProcess
-	(*api.Drain)(nil),          // 29: millrace.v1.Drain
-	(*api.SaveTenant)(nil),     // 30: millrace.v1.SaveTenant
-	(*SignOut)(nil),            // 31: millrace.record.v1.SignOut
-	(*api.Deployment)(nil),     // 32: millrace.v1.Deployment
+	(*api.JobLimit)(nil),       // 21: millrace.v1.JobLimit
+	(*Loss)(nil),               // 22: millrace.record.v1.Loss
+	(*api.Tenant)(nil),         // 23: millrace.v1.Tenant
+	(*api.Settings)(nil),       // 24: millrace.v1.Settings
+	(*api.Requirements)(nil),   // 25: millrace.v1.Requirements
+	(*api.Decision)(nil),       // 26: millrace.v1.Decision
+	(*api.Form)(nil),           // 27: millrace.v1.Form
+	(*api.Definition)(nil),     // 28: millrace.v1.Definition
+	(*api.SuspendProcess)(nil), // 29: millrace.v1.SuspendProcess
+	(*api.Drain)(nil),          // 30: millrace.v1.Drain
+	(*api.SaveTenant)(nil),     // 31: millrace.v1.SaveTenant
+	(*SignOut)(nil),            // 32: millrace.record.v1.SignOut
+	(*api.Deployment)(nil),     // 33: millrace.v1.Deployment
 }
 var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
 	5,  // 0: millrace.record.v1.Change.members:type_name -> millrace.record.v1.Member
@@ -2286,47 +2305,49 @@ var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
 	8,  // 3: millrace.record.v1.Change.sources:type_name -> millrace.record.v1.Source
 	7,  // 4: millrace.record.v1.Change.moves:type_name -> millrace.record.v1.Move
 	20, // 5: millrace.record.v1.Change.index:type_name -> millrace.v1.IndexVariable
-	4,  // 6: millrace.record.v1.Change.restored:type_name -> millrace.record.v1.Restoration
-	2,  // 7: millrace.record.v1.Change.survivor:type_name -> millrace.record.v1.Survivor
-	21, // 8: millrace.record.v1.Change.loss:type_name -> millrace.record.v1.Loss
-	3,  // 9: millrace.record.v1.Change.catchers:type_name -> millrace.record.v1.Catcher
-	22, // 10: millrace.record.v1.Change.tenant:type_name -> millrace.v1.Tenant
-	23, // 11: millrace.record.v1.Change.settings:type_name -> millrace.v1.Settings
-	19, // 12: millrace.record.v1.Change.answered:type_name -> millrace.record.v1.Answered
-	0,  // 13: millrace.record.v1.Member.arbiter:type_name -> millrace.record.v1.Member.Arbiter
-	6,  // 14: millrace.record.v1.Move.to:type_name -> millrace.record.v1.Placement
-	9,  // 15: millrace.record.v1.Source.processes:type_name -> millrace.record.v1.Deployed
-	24, // 16: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
-	25, // 17: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
-	26, // 18: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
-	27, // 19: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
-	10, // 20: millrace.record.v1.Deployed.identities:type_name -> millrace.record.v1.Identities
-	13, // 21: millrace.record.v1.Identities.list:type_name -> millrace.record.v1.Identity
-	11, // 22: millrace.record.v1.Identities.destinations:type_name -> millrace.record.v1.Destination
-	12, // 23: millrace.record.v1.Destination.requirements:type_name -> millrace.record.v1.Requirement
-	5,  // 24: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
-	8,  // 25: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
-	10, // 26: millrace.record.v1.CatalogCommand.earlier_identities:type_name -> millrace.record.v1.Identities
-	28, // 27: millrace.record.v1.CatalogCommand.suspend:type_name -> millrace.v1.SuspendProcess
-	20, // 28: millrace.record.v1.CatalogCommand.index:type_name -> millrace.v1.IndexVariable
-	15, // 29: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
-	17, // 30: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
-	29, // 31: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
-	16, // 32: millrace.record.v1.CatalogCommand.term_start:type_name -> millrace.record.v1.TermStart
-	15, // 33: millrace.record.v1.CatalogCommand.relog:type_name -> millrace.record.v1.Arrangement
-	2,  // 34: millrace.record.v1.CatalogCommand.survivor:type_name -> millrace.record.v1.Survivor
-	21, // 35: millrace.record.v1.CatalogCommand.loss:type_name -> millrace.record.v1.Loss
-	30, // 36: millrace.record.v1.CatalogCommand.tenant:type_name -> millrace.v1.SaveTenant
-	31, // 37: millrace.record.v1.CatalogCommand.sign_out:type_name -> millrace.record.v1.SignOut
-	23, // 38: millrace.record.v1.CatalogCommand.settings:type_name -> millrace.v1.Settings
-	1,  // 39: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
-	32, // 40: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
-	18, // 41: millrace.record.v1.Answered.answer:type_name -> millrace.record.v1.DeployAnswer
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	21, // 6: millrace.record.v1.Change.job_limit:type_name -> millrace.v1.JobLimit
+	4,  // 7: millrace.record.v1.Change.restored:type_name -> millrace.record.v1.Restoration
+	2,  // 8: millrace.record.v1.Change.survivor:type_name -> millrace.record.v1.Survivor
+	22, // 9: millrace.record.v1.Change.loss:type_name -> millrace.record.v1.Loss
+	3,  // 10: millrace.record.v1.Change.catchers:type_name -> millrace.record.v1.Catcher
+	23, // 11: millrace.record.v1.Change.tenant:type_name -> millrace.v1.Tenant
+	24, // 12: millrace.record.v1.Change.settings:type_name -> millrace.v1.Settings
+	19, // 13: millrace.record.v1.Change.answered:type_name -> millrace.record.v1.Answered
+	0,  // 14: millrace.record.v1.Member.arbiter:type_name -> millrace.record.v1.Member.Arbiter
+	6,  // 15: millrace.record.v1.Move.to:type_name -> millrace.record.v1.Placement
+	9,  // 16: millrace.record.v1.Source.processes:type_name -> millrace.record.v1.Deployed
+	25, // 17: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
+	26, // 18: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
+	27, // 19: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
+	28, // 20: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
+	10, // 21: millrace.record.v1.Deployed.identities:type_name -> millrace.record.v1.Identities
+	13, // 22: millrace.record.v1.Identities.list:type_name -> millrace.record.v1.Identity
+	11, // 23: millrace.record.v1.Identities.destinations:type_name -> millrace.record.v1.Destination
+	12, // 24: millrace.record.v1.Destination.requirements:type_name -> millrace.record.v1.Requirement
+	5,  // 25: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
+	8,  // 26: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
+	10, // 27: millrace.record.v1.CatalogCommand.earlier_identities:type_name -> millrace.record.v1.Identities
+	29, // 28: millrace.record.v1.CatalogCommand.suspend:type_name -> millrace.v1.SuspendProcess
+	20, // 29: millrace.record.v1.CatalogCommand.index:type_name -> millrace.v1.IndexVariable
+	21, // 30: millrace.record.v1.CatalogCommand.job_limit:type_name -> millrace.v1.JobLimit
+	15, // 31: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
+	17, // 32: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
+	30, // 33: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
+	16, // 34: millrace.record.v1.CatalogCommand.term_start:type_name -> millrace.record.v1.TermStart
+	15, // 35: millrace.record.v1.CatalogCommand.relog:type_name -> millrace.record.v1.Arrangement
+	2,  // 36: millrace.record.v1.CatalogCommand.survivor:type_name -> millrace.record.v1.Survivor
+	22, // 37: millrace.record.v1.CatalogCommand.loss:type_name -> millrace.record.v1.Loss
+	31, // 38: millrace.record.v1.CatalogCommand.tenant:type_name -> millrace.v1.SaveTenant
+	32, // 39: millrace.record.v1.CatalogCommand.sign_out:type_name -> millrace.record.v1.SignOut
+	24, // 40: millrace.record.v1.CatalogCommand.settings:type_name -> millrace.v1.Settings
+	1,  // 41: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
+	33, // 42: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
+	18, // 43: millrace.record.v1.Answered.answer:type_name -> millrace.record.v1.DeployAnswer
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_catalog_proto_init() }

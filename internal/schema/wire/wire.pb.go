@@ -223,7 +223,7 @@ func (x Probe_Purpose) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Probe_Purpose.Descriptor instead.
 func (Probe_Purpose) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{7, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type Arbitration_Purpose int32
@@ -275,7 +275,7 @@ func (x Arbitration_Purpose) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Arbitration_Purpose.Descriptor instead.
 func (Arbitration_Purpose) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{8, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type MoveProgress_Stage int32
@@ -329,7 +329,7 @@ func (x MoveProgress_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MoveProgress_Stage.Descriptor instead.
 func (MoveProgress_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{12, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type Greeting_Kind int32
@@ -385,7 +385,7 @@ func (x Greeting_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Greeting_Kind.Descriptor instead.
 func (Greeting_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{15, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // Call asks something of the leader of a group: a shard, or the catalog.
@@ -620,7 +620,13 @@ type Reply struct {
 	Final   bool     `protobuf:"varint,13,opt,name=final,proto3" json:"final,omitempty"`
 	Finding *Finding `protobuf:"bytes,17,opt,name=finding,proto3" json:"finding,omitempty"`
 	// Set for a sample of the writes.
-	Timing        *Timing `protobuf:"bytes,14,opt,name=timing,proto3" json:"timing,omitempty"`
+	Timing *Timing `protobuf:"bytes,14,opt,name=timing,proto3" json:"timing,omitempty"`
+	// With more, for a LEASE: the priority of the next job, and whether that has waited for long.
+	NextPriority int32      `protobuf:"zigzag32,30,opt,name=next_priority,json=nextPriority,proto3" json:"next_priority,omitempty"`
+	Backlog      bool       `protobuf:"varint,31,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	Allowance    *Allowance `protobuf:"bytes,32,opt,name=allowance,proto3" json:"allowance,omitempty"`
+	// With more, for a LEASE: several fairness keys wait at the next priority.
+	Contended     bool `protobuf:"varint,33,opt,name=contended,proto3" json:"contended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -774,6 +780,34 @@ func (x *Reply) GetTiming() *Timing {
 	return nil
 }
 
+func (x *Reply) GetNextPriority() int32 {
+	if x != nil {
+		return x.NextPriority
+	}
+	return 0
+}
+
+func (x *Reply) GetBacklog() bool {
+	if x != nil {
+		return x.Backlog
+	}
+	return false
+}
+
+func (x *Reply) GetAllowance() *Allowance {
+	if x != nil {
+		return x.Allowance
+	}
+	return nil
+}
+
+func (x *Reply) GetContended() bool {
+	if x != nil {
+		return x.Contended
+	}
+	return false
+}
+
 // Timing says where a write spent its time on the leader's node, in microseconds.
 type Timing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -850,7 +884,15 @@ type Lease struct {
 	Wanted []string `protobuf:"bytes,4,rep,name=wanted,proto3" json:"wanted,omitempty"`
 	// The number of shards that one poll draws on at once, if there are several. Each gives no more than its share of
 	// the bytes of an activation, even if that is too little for one job.
-	Shares        uint32 `protobuf:"varint,5,opt,name=shares,proto3" json:"shares,omitempty"`
+	Shares uint32 `protobuf:"varint,5,opt,name=shares,proto3" json:"shares,omitempty"`
+	// Jobs with a lower priority are to stay, because another shard has some with this one.
+	LeastPriority *int32 `protobuf:"zigzag32,6,opt,name=least_priority,json=leastPriority,proto3,oneof" json:"least_priority,omitempty"`
+	// A call with one of these has nothing else. The first is for the shard that owns a type's limit.
+	Permit *Permit `protobuf:"bytes,7,opt,name=permit,proto3" json:"permit,omitempty"`
+	// The job type whose leases are to be counted.
+	Count string `protobuf:"bytes,8,opt,name=count,proto3" json:"count,omitempty"`
+	// Jobs of the activation named by fetch that its worker does not get, although it gets the others.
+	Undelivered   []uint64 `protobuf:"fixed64,9,rep,packed,name=undelivered,proto3" json:"undelivered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -920,6 +962,184 @@ func (x *Lease) GetShares() uint32 {
 	return 0
 }
 
+func (x *Lease) GetLeastPriority() int32 {
+	if x != nil && x.LeastPriority != nil {
+		return *x.LeastPriority
+	}
+	return 0
+}
+
+func (x *Lease) GetPermit() *Permit {
+	if x != nil {
+		return x.Permit
+	}
+	return nil
+}
+
+func (x *Lease) GetCount() string {
+	if x != nil {
+		return x.Count
+	}
+	return ""
+}
+
+func (x *Lease) GetUndelivered() []uint64 {
+	if x != nil {
+		return x.Undelivered
+	}
+	return nil
+}
+
+// Permit asks for leave to hand out some jobs of a type that has a limit, or says what has become of that.
+type Permit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Type  string                 `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
+	Id    uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	// Zero settles the permit.
+	Wanted uint32 `protobuf:"varint,3,opt,name=wanted,proto3" json:"wanted,omitempty"`
+	// When it is settled: the slot of each job that a worker got.
+	Slots         []uint32 `protobuf:"varint,4,rep,packed,name=slots,proto3" json:"slots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Permit) Reset() {
+	*x = Permit{}
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Permit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Permit) ProtoMessage() {}
+
+func (x *Permit) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Permit.ProtoReflect.Descriptor instead.
+func (*Permit) Descriptor() ([]byte, []int) {
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Permit) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
+func (x *Permit) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Permit) GetWanted() uint32 {
+	if x != nil {
+		return x.Wanted
+	}
+	return 0
+}
+
+func (x *Permit) GetSlots() []uint32 {
+	if x != nil {
+		return x.Slots
+	}
+	return nil
+}
+
+// Allowance answers a Lease that asks for a permit or a count.
+type Allowance struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Granted uint32                 `protobuf:"varint,1,opt,name=granted,proto3" json:"granted,omitempty"`
+	// If that is zero: after how many milliseconds to ask again.
+	RetryAfter uint32 `protobuf:"varint,2,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
+	// The leases, and the slots that they were counted in.
+	Leases        uint32 `protobuf:"varint,3,opt,name=leases,proto3" json:"leases,omitempty"`
+	FirstSlot     uint32 `protobuf:"varint,4,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
+	LastSlot      uint32 `protobuf:"varint,5,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Allowance) Reset() {
+	*x = Allowance{}
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Allowance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Allowance) ProtoMessage() {}
+
+func (x *Allowance) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
+func (*Allowance) Descriptor() ([]byte, []int) {
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Allowance) GetGranted() uint32 {
+	if x != nil {
+		return x.Granted
+	}
+	return 0
+}
+
+func (x *Allowance) GetRetryAfter() uint32 {
+	if x != nil {
+		return x.RetryAfter
+	}
+	return 0
+}
+
+func (x *Allowance) GetLeases() uint32 {
+	if x != nil {
+		return x.Leases
+	}
+	return 0
+}
+
+func (x *Allowance) GetFirstSlot() uint32 {
+	if x != nil {
+		return x.FirstSlot
+	}
+	return 0
+}
+
+func (x *Allowance) GetLastSlot() uint32 {
+	if x != nil {
+		return x.LastSlot
+	}
+	return 0
+}
+
 // PassedLeases is what a leader tells the replica that has taken over from it.
 type PassedLeases struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -930,7 +1150,7 @@ type PassedLeases struct {
 
 func (x *PassedLeases) Reset() {
 	*x = PassedLeases{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1162,7 @@ func (x *PassedLeases) String() string {
 func (*PassedLeases) ProtoMessage() {}
 
 func (x *PassedLeases) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1175,7 @@ func (x *PassedLeases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassedLeases.ProtoReflect.Descriptor instead.
 func (*PassedLeases) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{5}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PassedLeases) GetLeases() []*PassedLeases_Lease {
@@ -980,7 +1200,7 @@ type Gather struct {
 
 func (x *Gather) Reset() {
 	*x = Gather{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[6]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1212,7 @@ func (x *Gather) String() string {
 func (*Gather) ProtoMessage() {}
 
 func (x *Gather) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[6]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1225,7 @@ func (x *Gather) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gather.ProtoReflect.Descriptor instead.
 func (*Gather) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{6}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Gather) GetRequest() *api.Request {
@@ -1068,7 +1288,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1300,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1313,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{7}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Probe) GetGroup() uint64 {
@@ -1282,7 +1502,7 @@ type Arbitration struct {
 
 func (x *Arbitration) Reset() {
 	*x = Arbitration{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1514,7 @@ func (x *Arbitration) String() string {
 func (*Arbitration) ProtoMessage() {}
 
 func (x *Arbitration) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1527,7 @@ func (x *Arbitration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arbitration.ProtoReflect.Descriptor instead.
 func (*Arbitration) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{8}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Arbitration) GetGroup() uint64 {
@@ -1386,7 +1606,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1618,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1631,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{9}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Chunk) GetGroup() uint64 {
@@ -1524,7 +1744,7 @@ type LogStream struct {
 
 func (x *LogStream) Reset() {
 	*x = LogStream{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1756,7 @@ func (x *LogStream) String() string {
 func (*LogStream) ProtoMessage() {}
 
 func (x *LogStream) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1769,7 @@ func (x *LogStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogStream.ProtoReflect.Descriptor instead.
 func (*LogStream) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LogStream) GetGroup() uint64 {
@@ -1618,7 +1838,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1850,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1863,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{11}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -1681,7 +1901,7 @@ type MoveProgress struct {
 
 func (x *MoveProgress) Reset() {
 	*x = MoveProgress{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1913,7 @@ func (x *MoveProgress) String() string {
 func (*MoveProgress) ProtoMessage() {}
 
 func (x *MoveProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1926,7 @@ func (x *MoveProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgress.ProtoReflect.Descriptor instead.
 func (*MoveProgress) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{12}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MoveProgress) GetGroup() uint64 {
@@ -1781,7 +2001,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +2013,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +2026,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{13}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Comparison) GetGroup() uint64 {
@@ -1895,7 +2115,7 @@ type Gossip struct {
 
 func (x *Gossip) Reset() {
 	*x = Gossip{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +2127,7 @@ func (x *Gossip) String() string {
 func (*Gossip) ProtoMessage() {}
 
 func (x *Gossip) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +2140,7 @@ func (x *Gossip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gossip.ProtoReflect.Descriptor instead.
 func (*Gossip) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{14}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Gossip) GetVersion() uint64 {
@@ -2087,7 +2307,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2099,7 +2319,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2112,7 +2332,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{15}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Greeting) GetKind() Greeting_Kind {
@@ -2195,7 +2415,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2427,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2440,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{16}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Demand) GetWorkers() []*Workers {
@@ -2242,7 +2462,7 @@ type Workers struct {
 
 func (x *Workers) Reset() {
 	*x = Workers{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[17]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2474,7 @@ func (x *Workers) String() string {
 func (*Workers) ProtoMessage() {}
 
 func (x *Workers) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[17]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2487,7 @@ func (x *Workers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Workers.ProtoReflect.Descriptor instead.
 func (*Workers) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{17}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Workers) GetJobType() string {
@@ -2298,15 +2518,17 @@ type Supply struct {
 	Shard   uint64                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
 	Node    uint64                 `protobuf:"varint,3,opt,name=node,proto3" json:"node,omitempty"`
 	// The node that got this hint first, or zero if it is not to be passed on, and how often it has been passed on.
-	First         uint64 `protobuf:"varint,4,opt,name=first,proto3" json:"first,omitempty"`
-	Passes        uint32 `protobuf:"varint,5,opt,name=passes,proto3" json:"passes,omitempty"`
+	First  uint64 `protobuf:"varint,4,opt,name=first,proto3" json:"first,omitempty"`
+	Passes uint32 `protobuf:"varint,5,opt,name=passes,proto3" json:"passes,omitempty"`
+	// The highest among the shard's free jobs.
+	Priority      int32 `protobuf:"zigzag32,6,opt,name=priority,proto3" json:"priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Supply) Reset() {
 	*x = Supply{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[18]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2318,7 +2540,7 @@ func (x *Supply) String() string {
 func (*Supply) ProtoMessage() {}
 
 func (x *Supply) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[18]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2331,7 +2553,7 @@ func (x *Supply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Supply.ProtoReflect.Descriptor instead.
 func (*Supply) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{18}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Supply) GetJobType() string {
@@ -2369,6 +2591,13 @@ func (x *Supply) GetPasses() uint32 {
 	return 0
 }
 
+func (x *Supply) GetPriority() int32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
 // Report asks a node for its part of a survey of the cluster, or answers that.
 type Report struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2390,7 +2619,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[19]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2631,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[19]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2644,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{19}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Report) GetSurvey() uint64 {
@@ -2490,7 +2719,7 @@ type Speed struct {
 
 func (x *Speed) Reset() {
 	*x = Speed{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[20]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2502,7 +2731,7 @@ func (x *Speed) String() string {
 func (*Speed) ProtoMessage() {}
 
 func (x *Speed) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[20]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +2744,7 @@ func (x *Speed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Speed.ProtoReflect.Descriptor instead.
 func (*Speed) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{20}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Speed) GetAnswer() bool {
@@ -2560,7 +2789,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[21]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2572,7 +2801,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[21]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2585,7 +2814,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{21}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Leadership) GetGroup() uint64 {
@@ -2628,13 +2857,15 @@ type PassedLeases_Lease struct {
 	Holder        uint64 `protobuf:"varint,6,opt,name=holder,proto3" json:"holder,omitempty"`
 	Fetch         uint64 `protobuf:"fixed64,7,opt,name=fetch,proto3" json:"fetch,omitempty"`
 	Process       uint64 `protobuf:"fixed64,8,opt,name=process,proto3" json:"process,omitempty"`
+	Priority      int32  `protobuf:"zigzag32,9,opt,name=priority,proto3" json:"priority,omitempty"`
+	Group         uint64 `protobuf:"fixed64,10,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PassedLeases_Lease) Reset() {
 	*x = PassedLeases_Lease{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[22]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2877,7 @@ func (x *PassedLeases_Lease) String() string {
 func (*PassedLeases_Lease) ProtoMessage() {}
 
 func (x *PassedLeases_Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[22]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2890,7 @@ func (x *PassedLeases_Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassedLeases_Lease.ProtoReflect.Descriptor instead.
 func (*PassedLeases_Lease) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{5, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *PassedLeases_Lease) GetType() string {
@@ -2718,6 +2949,20 @@ func (x *PassedLeases_Lease) GetProcess() uint64 {
 	return 0
 }
 
+func (x *PassedLeases_Lease) GetPriority() int32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
+func (x *PassedLeases_Lease) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
 // Note is a recovery.Note.
 type Arbitration_Note struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -2731,7 +2976,7 @@ type Arbitration_Note struct {
 
 func (x *Arbitration_Note) Reset() {
 	*x = Arbitration_Note{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[23]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2743,7 +2988,7 @@ func (x *Arbitration_Note) String() string {
 func (*Arbitration_Note) ProtoMessage() {}
 
 func (x *Arbitration_Note) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[23]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2756,7 +3001,7 @@ func (x *Arbitration_Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arbitration_Note.ProtoReflect.Descriptor instead.
 func (*Arbitration_Note) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{8, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *Arbitration_Note) GetTerm() uint64 {
@@ -2801,7 +3046,7 @@ type Arbitration_Testimony struct {
 
 func (x *Arbitration_Testimony) Reset() {
 	*x = Arbitration_Testimony{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[24]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2813,7 +3058,7 @@ func (x *Arbitration_Testimony) String() string {
 func (*Arbitration_Testimony) ProtoMessage() {}
 
 func (x *Arbitration_Testimony) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[24]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2826,7 +3071,7 @@ func (x *Arbitration_Testimony) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arbitration_Testimony.ProtoReflect.Descriptor instead.
 func (*Arbitration_Testimony) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{8, 1}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10, 1}
 }
 
 func (x *Arbitration_Testimony) GetNote() *Arbitration_Note {
@@ -2897,7 +3142,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06GATHER\x10\x8d\x01\"7\n" +
 	"\aFinding\x12\x16\n" +
 	"\x06unseen\x18\x01 \x03(\x04R\x06unseen\x12\x14\n" +
-	"\x05ended\x18\x02 \x03(\x04R\x05ended\"\xb6\x05\n" +
+	"\x05ended\x18\x02 \x03(\x04R\x05ended\"\xce\x06\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1e.millrace.wire.v1.Reply.StatusR\x06status\x121\n" +
@@ -2916,7 +3161,11 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\bshortcut\x18\f \x01(\bR\bshortcut\x12\x14\n" +
 	"\x05final\x18\r \x01(\bR\x05final\x123\n" +
 	"\afinding\x18\x11 \x01(\v2\x19.millrace.wire.v1.FindingR\afinding\x120\n" +
-	"\x06timing\x18\x0e \x01(\v2\x18.millrace.wire.v1.TimingR\x06timing\"i\n" +
+	"\x06timing\x18\x0e \x01(\v2\x18.millrace.wire.v1.TimingR\x06timing\x12#\n" +
+	"\rnext_priority\x18\x1e \x01(\x11R\fnextPriority\x12\x18\n" +
+	"\abacklog\x18\x1f \x01(\bR\abacklog\x129\n" +
+	"\tallowance\x18  \x01(\v2\x1b.millrace.wire.v1.AllowanceR\tallowance\x12\x1c\n" +
+	"\tcontended\x18! \x01(\bR\tcontended\"i\n" +
 	"\x06Status\x12\b\n" +
 	"\x04DONE\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2930,15 +3179,33 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06Timing\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\rR\x05total\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\rR\x06commit\x12\x14\n" +
-	"\x05apply\x18\x03 \x01(\rR\x05apply\"\xa2\x01\n" +
+	"\x05apply\x18\x03 \x01(\rR\x05apply\"\xcb\x02\n" +
 	"\x05Lease\x125\n" +
 	"\bactivate\x18\x01 \x01(\v2\x19.millrace.v1.ActivateJobsR\bactivate\x12\x14\n" +
 	"\x05fetch\x18\x02 \x01(\x06R\x05fetch\x12\x1c\n" +
 	"\tabandoned\x18\x03 \x03(\x06R\tabandoned\x12\x16\n" +
 	"\x06wanted\x18\x04 \x03(\tR\x06wanted\x12\x16\n" +
-	"\x06shares\x18\x05 \x01(\rR\x06shares\"\x86\x02\n" +
+	"\x06shares\x18\x05 \x01(\rR\x06shares\x12*\n" +
+	"\x0eleast_priority\x18\x06 \x01(\x11H\x00R\rleastPriority\x88\x01\x01\x120\n" +
+	"\x06permit\x18\a \x01(\v2\x18.millrace.wire.v1.PermitR\x06permit\x12\x14\n" +
+	"\x05count\x18\b \x01(\tR\x05count\x12 \n" +
+	"\vundelivered\x18\t \x03(\x06R\vundeliveredB\x11\n" +
+	"\x0f_least_priority\"Z\n" +
+	"\x06Permit\x12\x12\n" +
+	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x16\n" +
+	"\x06wanted\x18\x03 \x01(\rR\x06wanted\x12\x14\n" +
+	"\x05slots\x18\x04 \x03(\rR\x05slots\"\x9a\x01\n" +
+	"\tAllowance\x12\x18\n" +
+	"\agranted\x18\x01 \x01(\rR\agranted\x12\x1f\n" +
+	"\vretry_after\x18\x02 \x01(\rR\n" +
+	"retryAfter\x12\x16\n" +
+	"\x06leases\x18\x03 \x01(\rR\x06leases\x12\x1d\n" +
+	"\n" +
+	"first_slot\x18\x04 \x01(\rR\tfirstSlot\x12\x1b\n" +
+	"\tlast_slot\x18\x05 \x01(\rR\blastSlot\"\xb8\x02\n" +
 	"\fPassedLeases\x12<\n" +
-	"\x06leases\x18\x01 \x03(\v2$.millrace.wire.v1.PassedLeases.LeaseR\x06leases\x1a\xb7\x01\n" +
+	"\x06leases\x18\x01 \x03(\v2$.millrace.wire.v1.PassedLeases.LeaseR\x06leases\x1a\xe9\x01\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x10\n" +
@@ -2947,7 +3214,10 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06worker\x18\x05 \x01(\tR\x06worker\x12\x16\n" +
 	"\x06holder\x18\x06 \x01(\x04R\x06holder\x12\x14\n" +
 	"\x05fetch\x18\a \x01(\x06R\x05fetch\x12\x18\n" +
-	"\aprocess\x18\b \x01(\x06R\aprocess\"f\n" +
+	"\aprocess\x18\b \x01(\x06R\aprocess\x12\x1a\n" +
+	"\bpriority\x18\t \x01(\x11R\bpriority\x12\x14\n" +
+	"\x05group\x18\n" +
+	" \x01(\x06R\x05group\"f\n" +
 	"\x06Gather\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.millrace.v1.RequestR\arequest\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\x04R\x06shards\x12\x14\n" +
@@ -3113,13 +3383,14 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\aWorkers\x12\x19\n" +
 	"\bjob_type\x18\x01 \x01(\tR\ajobType\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\x04R\x04node\x12\x1a\n" +
-	"\blifetime\x18\x03 \x01(\x03R\blifetime\"{\n" +
+	"\blifetime\x18\x03 \x01(\x03R\blifetime\"\x97\x01\n" +
 	"\x06Supply\x12\x19\n" +
 	"\bjob_type\x18\x01 \x01(\tR\ajobType\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\x04R\x05shard\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\x04R\x04node\x12\x14\n" +
 	"\x05first\x18\x04 \x01(\x04R\x05first\x12\x16\n" +
-	"\x06passes\x18\x05 \x01(\rR\x06passes\"\xb3\x02\n" +
+	"\x06passes\x18\x05 \x01(\rR\x06passes\x12\x1a\n" +
+	"\bpriority\x18\x06 \x01(\x11R\bpriority\"\xb3\x02\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06survey\x18\x01 \x01(\x04R\x06survey\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\bR\x06answer\x12\x18\n" +
@@ -3154,7 +3425,7 @@ func file_millrace_wire_v1_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_wire_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_millrace_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_millrace_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_millrace_wire_v1_wire_proto_goTypes = []any{
 	(Call_Kind)(0),                // 0: millrace.wire.v1.Call.Kind
 	(Reply_Status)(0),             // 1: millrace.wire.v1.Reply.Status
@@ -3167,69 +3438,73 @@ var file_millrace_wire_v1_wire_proto_goTypes = []any{
 	(*Reply)(nil),                 // 8: millrace.wire.v1.Reply
 	(*Timing)(nil),                // 9: millrace.wire.v1.Timing
 	(*Lease)(nil),                 // 10: millrace.wire.v1.Lease
-	(*PassedLeases)(nil),          // 11: millrace.wire.v1.PassedLeases
-	(*Gather)(nil),                // 12: millrace.wire.v1.Gather
-	(*Probe)(nil),                 // 13: millrace.wire.v1.Probe
-	(*Arbitration)(nil),           // 14: millrace.wire.v1.Arbitration
-	(*Chunk)(nil),                 // 15: millrace.wire.v1.Chunk
-	(*LogStream)(nil),             // 16: millrace.wire.v1.LogStream
-	(*Entry)(nil),                 // 17: millrace.wire.v1.Entry
-	(*MoveProgress)(nil),          // 18: millrace.wire.v1.MoveProgress
-	(*Comparison)(nil),            // 19: millrace.wire.v1.Comparison
-	(*Gossip)(nil),                // 20: millrace.wire.v1.Gossip
-	(*Greeting)(nil),              // 21: millrace.wire.v1.Greeting
-	(*Demand)(nil),                // 22: millrace.wire.v1.Demand
-	(*Workers)(nil),               // 23: millrace.wire.v1.Workers
-	(*Supply)(nil),                // 24: millrace.wire.v1.Supply
-	(*Report)(nil),                // 25: millrace.wire.v1.Report
-	(*Speed)(nil),                 // 26: millrace.wire.v1.Speed
-	(*Leadership)(nil),            // 27: millrace.wire.v1.Leadership
-	(*PassedLeases_Lease)(nil),    // 28: millrace.wire.v1.PassedLeases.Lease
-	(*Arbitration_Note)(nil),      // 29: millrace.wire.v1.Arbitration.Note
-	(*Arbitration_Testimony)(nil), // 30: millrace.wire.v1.Arbitration.Testimony
-	(*api.Response)(nil),          // 31: millrace.v1.Response
-	(*record.ControlEntry)(nil),   // 32: millrace.record.v1.ControlEntry
-	(*record.Receipt)(nil),        // 33: millrace.record.v1.Receipt
-	(*api.ActivateJobs)(nil),      // 34: millrace.v1.ActivateJobs
-	(*api.Request)(nil),           // 35: millrace.v1.Request
-	(*record.Change)(nil),         // 36: millrace.record.v1.Change
-	(*record.Member)(nil),         // 37: millrace.record.v1.Member
-	(*api.Activity)(nil),          // 38: millrace.v1.Activity
-	(*api.JobQueue)(nil),          // 39: millrace.v1.JobQueue
+	(*Permit)(nil),                // 11: millrace.wire.v1.Permit
+	(*Allowance)(nil),             // 12: millrace.wire.v1.Allowance
+	(*PassedLeases)(nil),          // 13: millrace.wire.v1.PassedLeases
+	(*Gather)(nil),                // 14: millrace.wire.v1.Gather
+	(*Probe)(nil),                 // 15: millrace.wire.v1.Probe
+	(*Arbitration)(nil),           // 16: millrace.wire.v1.Arbitration
+	(*Chunk)(nil),                 // 17: millrace.wire.v1.Chunk
+	(*LogStream)(nil),             // 18: millrace.wire.v1.LogStream
+	(*Entry)(nil),                 // 19: millrace.wire.v1.Entry
+	(*MoveProgress)(nil),          // 20: millrace.wire.v1.MoveProgress
+	(*Comparison)(nil),            // 21: millrace.wire.v1.Comparison
+	(*Gossip)(nil),                // 22: millrace.wire.v1.Gossip
+	(*Greeting)(nil),              // 23: millrace.wire.v1.Greeting
+	(*Demand)(nil),                // 24: millrace.wire.v1.Demand
+	(*Workers)(nil),               // 25: millrace.wire.v1.Workers
+	(*Supply)(nil),                // 26: millrace.wire.v1.Supply
+	(*Report)(nil),                // 27: millrace.wire.v1.Report
+	(*Speed)(nil),                 // 28: millrace.wire.v1.Speed
+	(*Leadership)(nil),            // 29: millrace.wire.v1.Leadership
+	(*PassedLeases_Lease)(nil),    // 30: millrace.wire.v1.PassedLeases.Lease
+	(*Arbitration_Note)(nil),      // 31: millrace.wire.v1.Arbitration.Note
+	(*Arbitration_Testimony)(nil), // 32: millrace.wire.v1.Arbitration.Testimony
+	(*api.Response)(nil),          // 33: millrace.v1.Response
+	(*record.ControlEntry)(nil),   // 34: millrace.record.v1.ControlEntry
+	(*record.Receipt)(nil),        // 35: millrace.record.v1.Receipt
+	(*api.ActivateJobs)(nil),      // 36: millrace.v1.ActivateJobs
+	(*api.Request)(nil),           // 37: millrace.v1.Request
+	(*record.Change)(nil),         // 38: millrace.record.v1.Change
+	(*record.Member)(nil),         // 39: millrace.record.v1.Member
+	(*api.Activity)(nil),          // 40: millrace.v1.Activity
+	(*api.JobQueue)(nil),          // 41: millrace.v1.JobQueue
 }
 var file_millrace_wire_v1_wire_proto_depIdxs = []int32{
 	0,  // 0: millrace.wire.v1.Call.kind:type_name -> millrace.wire.v1.Call.Kind
 	1,  // 1: millrace.wire.v1.Reply.status:type_name -> millrace.wire.v1.Reply.Status
-	31, // 2: millrace.wire.v1.Reply.response:type_name -> millrace.v1.Response
-	32, // 3: millrace.wire.v1.Reply.control_state:type_name -> millrace.record.v1.ControlEntry
-	33, // 4: millrace.wire.v1.Reply.receipt:type_name -> millrace.record.v1.Receipt
+	33, // 2: millrace.wire.v1.Reply.response:type_name -> millrace.v1.Response
+	34, // 3: millrace.wire.v1.Reply.control_state:type_name -> millrace.record.v1.ControlEntry
+	35, // 4: millrace.wire.v1.Reply.receipt:type_name -> millrace.record.v1.Receipt
 	7,  // 5: millrace.wire.v1.Reply.finding:type_name -> millrace.wire.v1.Finding
 	9,  // 6: millrace.wire.v1.Reply.timing:type_name -> millrace.wire.v1.Timing
-	34, // 7: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
-	28, // 8: millrace.wire.v1.PassedLeases.leases:type_name -> millrace.wire.v1.PassedLeases.Lease
-	35, // 9: millrace.wire.v1.Gather.request:type_name -> millrace.v1.Request
-	2,  // 10: millrace.wire.v1.Probe.purpose:type_name -> millrace.wire.v1.Probe.Purpose
-	3,  // 11: millrace.wire.v1.Arbitration.purpose:type_name -> millrace.wire.v1.Arbitration.Purpose
-	29, // 12: millrace.wire.v1.Arbitration.note:type_name -> millrace.wire.v1.Arbitration.Note
-	30, // 13: millrace.wire.v1.Arbitration.answer:type_name -> millrace.wire.v1.Arbitration.Testimony
-	17, // 14: millrace.wire.v1.LogStream.entries:type_name -> millrace.wire.v1.Entry
-	4,  // 15: millrace.wire.v1.MoveProgress.stage:type_name -> millrace.wire.v1.MoveProgress.Stage
-	36, // 16: millrace.wire.v1.Gossip.changes:type_name -> millrace.record.v1.Change
-	5,  // 17: millrace.wire.v1.Greeting.kind:type_name -> millrace.wire.v1.Greeting.Kind
-	37, // 18: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
-	20, // 19: millrace.wire.v1.Greeting.gossip:type_name -> millrace.wire.v1.Gossip
-	37, // 20: millrace.wire.v1.Greeting.founders:type_name -> millrace.record.v1.Member
-	23, // 21: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
-	27, // 22: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
-	38, // 23: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity
-	39, // 24: millrace.wire.v1.Report.queues:type_name -> millrace.v1.JobQueue
-	26, // 25: millrace.wire.v1.Report.speed:type_name -> millrace.wire.v1.Speed
-	29, // 26: millrace.wire.v1.Arbitration.Testimony.note:type_name -> millrace.wire.v1.Arbitration.Note
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	12, // 7: millrace.wire.v1.Reply.allowance:type_name -> millrace.wire.v1.Allowance
+	36, // 8: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
+	11, // 9: millrace.wire.v1.Lease.permit:type_name -> millrace.wire.v1.Permit
+	30, // 10: millrace.wire.v1.PassedLeases.leases:type_name -> millrace.wire.v1.PassedLeases.Lease
+	37, // 11: millrace.wire.v1.Gather.request:type_name -> millrace.v1.Request
+	2,  // 12: millrace.wire.v1.Probe.purpose:type_name -> millrace.wire.v1.Probe.Purpose
+	3,  // 13: millrace.wire.v1.Arbitration.purpose:type_name -> millrace.wire.v1.Arbitration.Purpose
+	31, // 14: millrace.wire.v1.Arbitration.note:type_name -> millrace.wire.v1.Arbitration.Note
+	32, // 15: millrace.wire.v1.Arbitration.answer:type_name -> millrace.wire.v1.Arbitration.Testimony
+	19, // 16: millrace.wire.v1.LogStream.entries:type_name -> millrace.wire.v1.Entry
+	4,  // 17: millrace.wire.v1.MoveProgress.stage:type_name -> millrace.wire.v1.MoveProgress.Stage
+	38, // 18: millrace.wire.v1.Gossip.changes:type_name -> millrace.record.v1.Change
+	5,  // 19: millrace.wire.v1.Greeting.kind:type_name -> millrace.wire.v1.Greeting.Kind
+	39, // 20: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
+	22, // 21: millrace.wire.v1.Greeting.gossip:type_name -> millrace.wire.v1.Gossip
+	39, // 22: millrace.wire.v1.Greeting.founders:type_name -> millrace.record.v1.Member
+	25, // 23: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
+	29, // 24: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
+	40, // 25: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity
+	41, // 26: millrace.wire.v1.Report.queues:type_name -> millrace.v1.JobQueue
+	28, // 27: millrace.wire.v1.Report.speed:type_name -> millrace.wire.v1.Speed
+	31, // 28: millrace.wire.v1.Arbitration.Testimony.note:type_name -> millrace.wire.v1.Arbitration.Note
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_millrace_wire_v1_wire_proto_init() }
@@ -3237,13 +3512,14 @@ func file_millrace_wire_v1_wire_proto_init() {
 	if File_millrace_wire_v1_wire_proto != nil {
 		return
 	}
+	file_millrace_wire_v1_wire_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_wire_v1_wire_proto_rawDesc), len(file_millrace_wire_v1_wire_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
