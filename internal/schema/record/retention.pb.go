@@ -96,6 +96,60 @@ func (x *Erasure) GetBatch() uint64 {
 	return 0
 }
 
+// DocumentErasure says that the instance which an upload has named has been erased. Objects are never used again, so it is harmless twice.
+type DocumentErasure struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Instance uint64                 `protobuf:"fixed64,1,opt,name=instance,proto3" json:"instance,omitempty"`
+	// The key of the document's row, and then the name of the upload's object.
+	Upload        []byte `protobuf:"bytes,2,opt,name=upload,proto3" json:"upload,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DocumentErasure) Reset() {
+	*x = DocumentErasure{}
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DocumentErasure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DocumentErasure) ProtoMessage() {}
+
+func (x *DocumentErasure) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DocumentErasure.ProtoReflect.Descriptor instead.
+func (*DocumentErasure) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DocumentErasure) GetInstance() uint64 {
+	if x != nil {
+		return x.Instance
+	}
+	return 0
+}
+
+func (x *DocumentErasure) GetUpload() []byte {
+	if x != nil {
+		return x.Upload
+	}
+	return nil
+}
+
 // Answer is what a request id was first answered with.
 type Answer struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -114,7 +168,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[1]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -126,7 +180,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[1]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -139,7 +193,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{1}
+	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Answer) GetKey() uint64 {
@@ -211,7 +265,7 @@ type KeptID struct {
 
 func (x *KeptID) Reset() {
 	*x = KeptID{}
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[2]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -223,7 +277,7 @@ func (x *KeptID) String() string {
 func (*KeptID) ProtoMessage() {}
 
 func (x *KeptID) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[2]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -236,7 +290,7 @@ func (x *KeptID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptID.ProtoReflect.Descriptor instead.
 func (*KeptID) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{2}
+	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *KeptID) GetReaches() []*Reach {
@@ -325,7 +379,7 @@ type RecalledSignal struct {
 
 func (x *RecalledSignal) Reset() {
 	*x = RecalledSignal{}
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[3]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -337,7 +391,7 @@ func (x *RecalledSignal) String() string {
 func (*RecalledSignal) ProtoMessage() {}
 
 func (x *RecalledSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[3]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -350,7 +404,7 @@ func (x *RecalledSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecalledSignal.ProtoReflect.Descriptor instead.
 func (*RecalledSignal) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{3}
+	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RecalledSignal) GetName() string {
@@ -401,7 +455,7 @@ type InstanceQuery struct {
 
 func (x *InstanceQuery) Reset() {
 	*x = InstanceQuery{}
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[4]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +467,7 @@ func (x *InstanceQuery) String() string {
 func (*InstanceQuery) ProtoMessage() {}
 
 func (x *InstanceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[4]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +480,7 @@ func (x *InstanceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstanceQuery.ProtoReflect.Descriptor instead.
 func (*InstanceQuery) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{4}
+	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *InstanceQuery) GetReach() *Reach {
@@ -463,7 +517,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +529,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +542,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{5}
+	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Settings) GetDedupWindow() int64 {
@@ -521,7 +575,10 @@ const file_millrace_record_v1_retention_proto_rawDesc = "" +
 	"\x06parent\x18\x01 \x01(\x06R\x06parent\x12\x14\n" +
 	"\x05child\x18\x02 \x01(\x06R\x05child\x12\x18\n" +
 	"\aexpired\x18\x03 \x01(\bR\aexpired\x12\x14\n" +
-	"\x05batch\x18\x04 \x01(\x04R\x05batch\"\xb5\x01\n" +
+	"\x05batch\x18\x04 \x01(\x04R\x05batch\"E\n" +
+	"\x0fDocumentErasure\x12\x1a\n" +
+	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x16\n" +
+	"\x06upload\x18\x02 \x01(\fR\x06upload\"\xb5\x01\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x1d\n" +
@@ -572,22 +629,23 @@ func file_millrace_record_v1_retention_proto_rawDescGZIP() []byte {
 	return file_millrace_record_v1_retention_proto_rawDescData
 }
 
-var file_millrace_record_v1_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_millrace_record_v1_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_millrace_record_v1_retention_proto_goTypes = []any{
-	(*Erasure)(nil),        // 0: millrace.record.v1.Erasure
-	(*Answer)(nil),         // 1: millrace.record.v1.Answer
-	(*KeptID)(nil),         // 2: millrace.record.v1.KeptID
-	(*RecalledSignal)(nil), // 3: millrace.record.v1.RecalledSignal
-	(*InstanceQuery)(nil),  // 4: millrace.record.v1.InstanceQuery
-	(*Settings)(nil),       // 5: millrace.record.v1.Settings
-	(*Reach)(nil),          // 6: millrace.record.v1.Reach
-	(*api.Delivery)(nil),   // 7: millrace.v1.Delivery
+	(*Erasure)(nil),         // 0: millrace.record.v1.Erasure
+	(*DocumentErasure)(nil), // 1: millrace.record.v1.DocumentErasure
+	(*Answer)(nil),          // 2: millrace.record.v1.Answer
+	(*KeptID)(nil),          // 3: millrace.record.v1.KeptID
+	(*RecalledSignal)(nil),  // 4: millrace.record.v1.RecalledSignal
+	(*InstanceQuery)(nil),   // 5: millrace.record.v1.InstanceQuery
+	(*Settings)(nil),        // 6: millrace.record.v1.Settings
+	(*Reach)(nil),           // 7: millrace.record.v1.Reach
+	(*api.Delivery)(nil),    // 8: millrace.v1.Delivery
 }
 var file_millrace_record_v1_retention_proto_depIdxs = []int32{
-	6, // 0: millrace.record.v1.KeptID.reaches:type_name -> millrace.record.v1.Reach
-	7, // 1: millrace.record.v1.KeptID.survivors:type_name -> millrace.v1.Delivery
-	6, // 2: millrace.record.v1.RecalledSignal.reach:type_name -> millrace.record.v1.Reach
-	6, // 3: millrace.record.v1.InstanceQuery.reach:type_name -> millrace.record.v1.Reach
+	7, // 0: millrace.record.v1.KeptID.reaches:type_name -> millrace.record.v1.Reach
+	8, // 1: millrace.record.v1.KeptID.survivors:type_name -> millrace.v1.Delivery
+	7, // 2: millrace.record.v1.RecalledSignal.reach:type_name -> millrace.record.v1.Reach
+	7, // 3: millrace.record.v1.InstanceQuery.reach:type_name -> millrace.record.v1.Reach
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
@@ -607,7 +665,7 @@ func file_millrace_record_v1_retention_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_retention_proto_rawDesc), len(file_millrace_record_v1_retention_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
