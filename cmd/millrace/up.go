@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,6 +52,12 @@ func runUp(ctx context.Context, cmd *cobra.Command, cfg localcluster.Config, rea
 	}
 	if err := keepPeerPort(cfg.Dir, cfg.Ports, cmd.Flags().Changed("peer-port")); err != nil {
 		return err
+	}
+	cfg.Prepare = func(n *localcluster.Node) error {
+		if os.Getenv("MILLRACE_DOCUMENTS") == "" { // A flag of the user's comes later, and so wins.
+			n.Flags = append([]string{"--documents", filepath.Join(cmp.Or(cfg.Dir, filepath.Dir(n.LogFile)), "documents")}, n.Flags...)
+		}
+		return nil
 	}
 	cluster, err := localcluster.Start(cfg)
 	if errors.Is(err, localcluster.ErrPortTaken) {

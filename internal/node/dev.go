@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"os"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/gateway"
@@ -35,6 +36,16 @@ func RunDev(ctx context.Context, c Config, ready func(httpAddress, grpcAddress s
 		return err
 	}
 	defer clients.release()
+	c.Data, err = os.MkdirTemp("", "millrace-documents-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(c.Data)
+	c.Documents = c.Data
+	store, err := c.documents()
+	if err != nil {
+		return err
+	}
 	config := sandbox.Config{Logger: c.Logger, AcceptRepeats: true, HTTPAddress: clients.httpListener.Addr().String(), GRPCAddress: clients.grpcListener.Addr().String()}
 	box, err := sandbox.Start(ctx, config)
 	if err != nil {
@@ -43,6 +54,7 @@ func RunDev(ctx context.Context, c Config, ready func(httpAddress, grpcAddress s
 
 	backend := gateway.CheckedWithin(box, maxVariables)
 	mux := rest.New(backend)
+	mux.ServeDocuments(serveDocuments(ctx, store, backend, box.Engine))
 	rest.HandleSelf(mux, &self{engine: box.Engine, logger: c.Logger})
 	rest.HandleSandbox(mux, settling{box})
 	console.Mount(func(pattern string, serve http.HandlerFunc) { mux.Handle("GET", pattern, api.RoleRead, serve) })

@@ -12,6 +12,7 @@ import (
 	"github.com/millrace-io/millrace/internal/engine"
 	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/gateway"
+	"github.com/millrace-io/millrace/internal/gateway/documents"
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 	"github.com/millrace-io/millrace/internal/gateway/rpc"
 	"github.com/millrace-io/millrace/internal/gateway/serve"
@@ -29,6 +30,9 @@ type listeners struct {
 	httpListener, grpcListener net.Listener
 	turns                      *serve.Turns
 	boundAt                    time.Time
+
+	// documents returns nil on a node without a store for them.
+	documents func(api.Backend) *documents.Service
 
 	routes *rest.Mux
 	http   *serve.HTTP
@@ -77,6 +81,7 @@ func (l *listeners) open(e *engine.Engine, meter *metrics, tracer *tracing.Trace
 	busy := func() bool { return e.Runtime.BatchInterval() >= loop.LongestBatchInterval(1, 1)/2 }
 	unary := gateway.Paced(gateway.Watched(knowing, maxVariables, func(next api.Backend) api.Backend { return watch(gateway.WithDoor(next, cores, busy)) }), cores)
 	l.routes = routes(e, unary, meter, rules.signIn, rules.Logger)
+	l.routes.ServeDocuments(l.documents(unary))
 	l.serve(backend, unary, e.BatchInterval, tracer.Handler(l.routes), rules.Rules, stop)
 	l.endWaits = append(l.endWaits, e.EndPolls, endAwaits)
 }

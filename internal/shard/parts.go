@@ -3,6 +3,7 @@ package shard
 import (
 	"github.com/millrace-io/millrace/internal/shard/batches"
 	"github.com/millrace-io/millrace/internal/shard/calls"
+	"github.com/millrace-io/millrace/internal/shard/documents"
 	"github.com/millrace-io/millrace/internal/shard/erasure"
 	"github.com/millrace-io/millrace/internal/shard/families"
 	"github.com/millrace-io/millrace/internal/shard/instances"
@@ -33,6 +34,7 @@ type parts struct {
 	startEvents  starts.Events
 	conditionals starts.Conditionals
 	eraser       erasure.Eraser
+	documents    documents.Table
 	calls        calls.Table
 	directory    signals.Directory
 	signalWaits  signals.Waits
@@ -62,6 +64,7 @@ func (s *Shard) connectParts() {
 	s.startEvents = starts.Events{State: all, Models: s.models}
 	s.conditionals = starts.Conditionals{State: all, Models: s.models, Instances: &s.instances, Starts: &s.starts}
 	s.eraser = erasure.Eraser{State: all, Instances: &s.instances, Starts: &s.starts, Outbox: &s.outbox, Holds: &s.holds}
+	s.documents = documents.Table{State: all, Instances: &s.instances}
 	s.calls = calls.Table{
 		State: all, Models: s.models, Instances: &s.instances, Starts: &s.starts, Outbox: &s.outbox, Families: &s.families,
 		Eraser: &s.eraser, SampleBits: s.Config.treeSampleBits,

@@ -54,6 +54,14 @@ func (s *Shard) Read(req *api.Request, now int64) *api.Response {
 		listed := s.batches.Read(op.GetBatches.BatchKey, op.GetBatches.Scope)
 		listed.Coverage = &api.Coverage{Position: []*api.Progress{s.Progress(s.LastChange())}}
 		res.Result = &api.Response_Batches{Batches: listed}
+	case *api.Request_GetDocument:
+		d := s.documents.Read(op.GetDocument.Id, now)
+		if d == nil {
+			return api.NoSuchDocument(op.GetDocument.Id)
+		}
+		res.Result = &api.Response_Document{Document: d}
+	case *api.Request_ListDiscards:
+		res.Result = &api.Response_Discards{Discards: s.documents.Discards()}
 	case *api.Request_ListInstances:
 		limit := min(cmp.Or(int(op.ListInstances.Limit), keysPerPage), keysPerPage)
 		res.Result = &api.Response_Keys{Keys: &api.Keys{Keys: s.starts.List(op.ListInstances.After, limit)}}

@@ -185,7 +185,7 @@ func (r *readScheduler) readObject(req *api.Request, reply replica.Reply, answer
 		}
 		return sendAnswer(reply, answer()), true
 	}
-	if req.GetListInstances() != nil || req.GetListMessages() != nil || req.GetGetBatches() != nil {
+	if req.GetListInstances() != nil || req.GetListMessages() != nil || req.GetGetBatches() != nil || req.GetListDiscards() != nil {
 		r.large.Add(listingFlow, &fair.Task{Bytes: req.SizeVT(), Slice: slice, Drop: drop})
 		return
 	}

@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/millrace-io/millrace/internal/gateway"
+	"github.com/millrace-io/millrace/internal/gateway/documents"
 	"github.com/millrace-io/millrace/internal/model/variables"
 	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -30,7 +31,9 @@ type call struct {
 	w       http.ResponseWriter
 	r       *http.Request
 	backend api.Backend
-	problem *Problem
+	// documents is nil if the node has no store for them.
+	documents *documents.Service
+	problem   *Problem
 	// arrangement is nil unless the call is a search that this gateway has to sort or to skip in.
 	arrangement *arrangement
 	// response is kept here until the server comes back to a prompt call.

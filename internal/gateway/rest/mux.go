@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/millrace-io/millrace/internal/gateway/documents"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -16,6 +17,7 @@ type Mux struct {
 	paths     *http.ServeMux
 	methods   map[string]methods
 	endpoints []Endpoint
+	documents *documents.Service
 	// origins keeps other web sites from using a browser's token, or its access to a node on loopback.
 	origins http.CrossOriginProtection
 }

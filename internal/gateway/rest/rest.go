@@ -40,7 +40,9 @@ func New(backend api.Backend) *Mux {
 		write(w, http.StatusOK, jsonType, document())
 	})
 	for _, route := range routes {
-		serve := func(w http.ResponseWriter, r *http.Request) { aside(w, func() { route.serve(backend, w, r) }) }
+		serve := func(w http.ResponseWriter, r *http.Request) {
+			aside(w, func() { route.serve(&call{w: w, r: r, backend: backend, documents: mux.documents}) })
+		}
 		if slices.Contains(promptPaths, route.path) {
 			serve = func(w http.ResponseWriter, r *http.Request) { route.servePromptly(backend, w, r) }
 		}
@@ -73,10 +75,14 @@ func (route *route) servePromptly(backend api.Backend, w http.ResponseWriter, r 
 	}
 }
 
-func (route route) serve(backend api.Backend, w http.ResponseWriter, r *http.Request) {
-	c := &call{w: w, r: r, backend: backend}
-	if route.request.compose != nil {
-		watchClient(w)
+func (route route) serve(c *call) {
+	if route.request.serve != nil {
+		route.request.serve(c)
+		if c.problem != nil {
+			refuse(c.w, c.r, c.problem)
+		}
+	} else if route.request.compose != nil {
+		watchClient(c.w)
 		c.sendComposed(route.request.compose(c))
 	} else if req := route.parse(c); req != nil {
 		route.await(c, req)

@@ -42,6 +42,12 @@ func (w *response) WatchClient() {
 	w.conn.watchIfWanted()
 }
 
+// RenewReadTimeout gives the client its time anew for the rest of a long body. It must not be called once that has ended.
+func (w *response) RenewReadTimeout() { w.conn.link.allowToRead(w.conn.rules.Timeout, false) }
+
+// IsSecure reports whether the connection has TLS.
+func (w *response) IsSecure() bool { return w.conn.rules.TLS != nil }
+
 // Aside runs the rest of a handler where it may wait, and may write much. The handler must do nothing after it.
 func (w *response) Aside(rest func()) {
 	if w.conn.inHall() {

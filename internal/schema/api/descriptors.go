@@ -91,6 +91,26 @@ var readDescriptors = []described{
 	describe((*Request).GetGetCluster, descriptor[*GetCluster]{role: RoleRead, rule: always[*GetCluster](Rule{Actions: AnyAction})}),
 }
 
+// These are sent only by the node itself, for the routes of documents; see WithStore.
+var documentDescriptors = []described{
+	describe((*Request).GetStoreDocument, descriptor[*StoreDocument]{role: RoleWrite, key: (*StoreDocument).AttachedTo, noun: NounInstance,
+		rule: func(op *StoreDocument, r *Request, _ *Caller) Rule {
+			if op.Document == nil {
+				return Rule{}
+			}
+			return ruleOfDocument(usingDocuments&^MayRead, &op.Document.Id, r)
+		}}),
+	describe((*Request).GetGetDocument, descriptor[*GetDocument]{role: RoleRead,
+		rule: func(op *GetDocument, r *Request, _ *Caller) Rule { return ruleOfDocument(usingDocuments, &op.Id, r) }}),
+	describe((*Request).GetDeleteDocument, descriptor[*DeleteDocument]{role: RoleWrite,
+		rule: func(op *DeleteDocument, r *Request, _ *Caller) Rule {
+			return ruleOfDocument(usingDocuments&^MayRead, &op.Id, r)
+		},
+		logged: func(op *DeleteDocument) []any { return []any{"tenant", TenantOf(op.Id), "document", Bare(op.Id)} }}),
+	describe((*Request).GetListDiscards, descriptor[*ListDiscards]{role: RoleRead, rule: always[*ListDiscards](Rule{})}),
+	describe((*Request).GetForgetDiscard, descriptor[*Discard]{role: RoleAdmin, rule: always[*Discard](Rule{})}),
+}
+
 // What changes the models and the cluster.
 var adminDescriptors = []described{
 	describe((*Request).GetDeploy, descriptor[*Deploy]{role: RoleAdmin, rule: always[*Deploy](Rule{InOneTenant: true, SharesID: true})}),

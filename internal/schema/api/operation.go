@@ -86,7 +86,7 @@ var undescribed = describe(func(*Request) *Request { return nil }, descriptor[*R
 // operations has each kind of request in the protocol's order, which begins with the frequent ones, so that a search beats a map.
 // It is filled late, since the protocol's descriptors are not ready while the package is initialized.
 var operations = sync.OnceValue(func() (all []operation) {
-	known := append(slices.Concat(workDescriptors, instanceDescriptors, readDescriptors, adminDescriptors), undescribed)
+	known := append(slices.Concat(workDescriptors, instanceDescriptors, readDescriptors, documentDescriptors, adminDescriptors), undescribed)
 	for name, req := range EmptyRequests() {
 		at := slices.IndexFunc(known, func(d described) bool { return d == undescribed || d.isFor(req) })
 		all = append(all, operation{name, reflect.TypeOf(req.Op), known[at]})

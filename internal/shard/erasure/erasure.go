@@ -128,6 +128,9 @@ func (e *Eraser) ClearAnnex(kind byte, argument []byte) (deleted int) {
 			if key[rows.KindOfAnnexAt] == rows.AnnexChild {
 				e.eraseChild(instance, keys.FromAge(key[rows.KindOfAnnexAt+1:]))
 			}
+			if upload := key[rows.KindOfAnnexAt+1:]; key[rows.KindOfAnnexAt] == rows.AnnexDocument && row != nil { // Documents outlive the retention.
+				e.Outbox.Follow(&record.Envelope{Slot: rows.LeadingSlot(upload), DocumentErasure: &record.DocumentErasure{Instance: instance, Upload: upload}})
+			}
 			for _, child := range e.Instances.DeleteAnnexRow(instance, key) {
 				e.eraseChild(instance, child)
 			}

@@ -49,6 +49,9 @@ func After(key []byte) Key { return append(append(make(Key, 0, len(key)+1), key.
 // Number reads the number or the time at the beginning of b.
 func Number(b []byte) uint64 { return binary.BigEndian.Uint64(b) }
 
+// LeadingSlot reads the slot that follows a key's table.
+func LeadingSlot(key []byte) uint32 { return uint32(key[1])<<16 | uint32(key[2])<<8 | uint32(key[3]) }
+
 // NumberValue returns a number as the value of a row.
 func NumberValue(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
 

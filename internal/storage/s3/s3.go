@@ -1,4 +1,4 @@
-// Package s3 keeps backups in a bucket of Amazon S3, or of any storage with the same API.
+// Package s3 keeps backups and documents in a bucket of Amazon S3, or of any storage with the same API.
 package s3
 
 import (
@@ -38,21 +38,29 @@ type place struct {
 // It reads the variables that Amazon's tools do: AWS_ENDPOINT_URL, AWS_REGION, and those of the credentials.
 // Without the latter it tries the file of credentials, and then the role of the machine or the pod.
 func At(name string) (backup.Place, error) {
+	p, err := placeAt(name)
+	if err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+func placeAt(name string) (place, error) {
 	bucket, prefix, _ := strings.Cut(strings.TrimPrefix(name, Scheme), "/")
 	if bucket == "" {
-		return nil, fmt.Errorf("%q names no bucket: write it as %sBUCKET/PREFIX", name, Scheme)
+		return place{}, fmt.Errorf("%q names no bucket: write it as %sBUCKET/PREFIX", name, Scheme)
 	}
 	address := cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
 	endpoint, err := url.Parse(address)
 	if err != nil || endpoint.Scheme != "https" && endpoint.Scheme != "http" {
-		return nil, fmt.Errorf("AWS_ENDPOINT_URL is %q: give a URL such as https://storage.example.com", address)
+		return place{}, fmt.Errorf("AWS_ENDPOINT_URL is %q: give a URL such as https://storage.example.com", address)
 	}
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Secure: endpoint.Scheme == "https", Region: os.Getenv("AWS_REGION"),
 		Creds: credentials.NewChainCredentials([]credentials.Provider{new(credentials.EnvAWS), new(credentials.FileAWSCredentials), new(credentials.IAM)}),
 	})
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", name, err)
+		return place{}, fmt.Errorf("%s: %w", name, err)
 	}
 	return place{*client, bucket, strings.Trim(prefix, "/")}, nil
 }

@@ -1,0 +1,98 @@
+package documents
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/millrace-io/millrace/internal/storage/folder"
+)
+
+// maxFolderCalls bounds the threads that a network disk can hold.
+const maxFolderCalls = 64
+
+// InFolder returns a store in a folder that exists. If that goes missing, as when its disk is not mounted, the store
+// fails. It neither makes the folder anew, nor takes the objects for removed.
+func InFolder(dir string) Store { return inFolder{dir, make(chan struct{}, maxFolderCalls)} }
+
+type inFolder struct {
+	dir   string
+	calls chan struct{}
+}
+
+// path spreads the objects over 1,024 folders.
+func (f inFolder) path(object string) string { return filepath.Join(f.dir, object[:2], object) }
+
+// call stops waiting when ctx ends, since a call to a network disk cannot be cancelled.
+func (f inFolder) call(ctx context.Context, do func() error) error {
+	ended := make(chan error, 1)
+	select {
+	case f.calls <- struct{}{}:
+		go func() {
+			defer func() { <-f.calls }()
+			ended <- do()
+		}()
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-ended:
+		return err
+	case <-ctx.Done():
+		return fmt.Errorf("%s: %w", f.dir, ctx.Err())
+	}
+}
+
+// unlessGone keeps a missing folder from being taken for a missing object.
+func (f inFolder) unlessGone(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		if _, gone := os.Stat(f.dir); gone != nil {
+			return errors.New(gone.Error())
+		}
+	}
+	return err
+}
+
+func (f inFolder) Put(ctx context.Context, object string, content *io.SectionReader) error {
+	path := f.path(object)
+	return f.call(ctx, func() error {
+		if err := os.Mkdir(filepath.Dir(path), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+		file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
+		if err != nil {
+			return err
+		}
+		_, err = io.Copy(file, content)
+		return errors.Join(err, file.Sync(), file.Close(), folder.Sync(vfs.Default, filepath.Dir(path)), folder.Sync(vfs.Default, f.dir))
+	})
+}
+
+func (f inFolder) Open(ctx context.Context, object string) (io.ReadCloser, error) {
+	var file *os.File // One that is opened too late is closed by its finalizer.
+	if err := f.call(ctx, func() (err error) {
+		file, err = os.Open(f.path(object))
+		return f.unlessGone(err)
+	}); err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+func (f inFolder) Remove(ctx context.Context, object string) error {
+	path := f.path(object)
+	return f.call(ctx, func() error {
+		switch err := f.unlessGone(os.Remove(path)); {
+		case errors.Is(err, fs.ErrNotExist):
+			return nil
+		case err != nil:
+			return err
+		}
+		return folder.Sync(vfs.Default, filepath.Dir(path))
+	})
+}

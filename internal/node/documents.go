@@ -1,0 +1,58 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/millrace-io/millrace/internal/engine"
+	"github.com/millrace-io/millrace/internal/gateway/documents"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/storage/folder"
+	"github.com/millrace-io/millrace/internal/storage/s3"
+)
+
+// mostDocumentBytes is well within what S3 takes in one request.
+const mostDocumentBytes = 1 << 30
+
+// documents returns all but the backend. The store is nil if the node has none.
+func (c *Config) documents() (config documents.Config, err error) {
+	config = documents.Config{MaxBytes: cmp.Or(int64(c.MaxDocument), documents.DefaultMaxBytes), SpoolDir: filepath.Join(c.Data, "uploads"), Logger: c.Logger}
+	switch {
+	case c.MaxDocument > mostDocumentBytes:
+		return config, errors.New("--max-document must be at most 1GiB")
+	case strings.HasPrefix(c.Documents, s3.Scheme):
+		config.Store, err = s3.ObjectsAt(c.Documents)
+	case c.Documents != "":
+		config.Store = documents.InFolder(c.Documents)
+		err = folder.Make(vfs.Default, c.Documents)
+	}
+	if err != nil {
+		err = fmt.Errorf("--documents: %w", err)
+	}
+	return config, err
+}
+
+// serveDocuments returns nil without a store. Otherwise the node removes what the shards that it leads have discarded, until ctx ends.
+func serveDocuments(ctx context.Context, config documents.Config, backend api.Backend, current func() *engine.Engine) *documents.Service {
+	if config.Store == nil {
+		return nil
+	}
+	config.Backend = backend
+	service := documents.New(config)
+	go service.KeepCollecting(ctx, func() (shards []uint64) {
+		e := current()
+		for _, r := range health(ctx, e).Replicas {
+			if r.Leading && !e.Catalog().HoldsCatalog(r.Group) {
+				shards = append(shards, r.Group)
+			}
+		}
+		return shards
+	})
+	return service
+}

@@ -1,0 +1,33 @@
+package api
+
+import "context"
+
+// usingDocuments are the actions whose work can involve a document's reference.
+const usingDocuments = Seeing | Starting | working | MayClerk | MayPublish
+
+// ruleOfDocument qualifies an id, for which no grant is needed. Package gateway/documents limits what a lesser role reaches.
+func ruleOfDocument(actions Actions, id *string, r *Request) Rule {
+	return Rule{Actions: actions, Name: id, Scope: &r.Scope}
+}
+
+// AttachedTo returns the instance that the step goes to, or zero.
+func (s *StoreDocument) AttachedTo() uint64 {
+	if s.GetStep() != StoreDocument_ATTACH {
+		return 0
+	}
+	return s.Document.GetInstanceKey()
+}
+
+// NoSuchDocument is also the answer about a document that the caller may not reach.
+func NoSuchDocument(id string) *Response {
+	return Failure(Code_NOT_FOUND, "there is no document %q for this tenant, token and content hash: it never existed, or is no longer kept", Bare(id))
+}
+
+type storeKey struct{}
+
+// WithStore marks the context of requests that are made by the part of a node which has the store of documents.
+// They name objects, so a client that could send them could read or remove the bytes of others.
+func WithStore(ctx context.Context) context.Context { return context.WithValue(ctx, storeKey{}, true) }
+
+// HasStore reports whether WithStore has marked a context.
+func HasStore(ctx context.Context) bool { return ctx.Value(storeKey{}) != nil }
