@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,7 +54,7 @@ func runUp(ctx context.Context, cmd *cobra.Command, cfg localcluster.Config, rea
 	}
 	cfg.Prepare = func(n *localcluster.Node) error {
 		if os.Getenv("MILLRACE_DOCUMENTS") == "" { // A flag of the user's comes later, and so wins.
-			n.Flags = append([]string{"--documents", filepath.Join(cmp.Or(cfg.Dir, filepath.Dir(n.LogFile)), "documents")}, n.Flags...)
+			n.Flags = append([]string{"--documents", filepath.Join(filepath.Dir(n.DataDir), "documents")}, n.Flags...)
 		}
 		return nil
 	}

@@ -12,6 +12,8 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"golang.org/x/text/encoding/charmap"
+
 	"github.com/millrace-io/millrace/internal/gateway/documents"
 	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -158,7 +160,7 @@ func (c *call) addUpload(uploads []documents.Upload, spool *documents.Spool, par
 	if refusal != nil {
 		c.problem = problemOf(refusal)
 	}
-	d := &api.Document{FileName: part.FileName(), ContentType: cmp.Or(part.Header.Get("Content-Type"), binaryType)}
+	d := &api.Document{FileName: string(asUTF8([]byte(part.FileName()))), ContentType: cmp.Or(part.Header.Get("Content-Type"), binaryType)}
 	if text := part.Header.Get(metadataHeader); text != "" {
 		for _, m := range c.metadata([]byte(text)) {
 			c.describe(d, m)
@@ -169,10 +171,9 @@ func (c *call) addUpload(uploads []documents.Upload, spool *documents.Spool, par
 
 // metadata takes a list or one object, since clients send a list either as one part or as a part for each item.
 func (c *call) metadata(text []byte) []metadataRequest {
+	text = asUTF8(text)
 	items := []json.RawMessage{bytes.TrimSpace(text)}
-	if !utf8.Valid(text) {
-		c.invalid("the metadata is not valid UTF-8")
-	} else if bytes.HasPrefix(items[0], []byte("[")) {
+	if bytes.HasPrefix(items[0], []byte("[")) {
 		items = nil
 		c.explain(json.Unmarshal(text, &items))
 	}
@@ -184,6 +185,14 @@ func (c *call) metadata(text []byte) []metadataRequest {
 		c.explain(unmarshal(item, &m))
 		return m
 	})
+}
+
+// asUTF8 takes what is not UTF-8 for Latin-1, in which Camunda's Java client sends the metadata of a batch.
+func asUTF8(text []byte) []byte {
+	if !utf8.Valid(text) {
+		text, _ = charmap.ISO8859_1.NewDecoder().Bytes(text) // Every byte is a character there.
+	}
+	return text
 }
 
 func (c *call) describe(d *api.Document, m metadataRequest) {
