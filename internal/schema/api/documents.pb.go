@@ -27,7 +27,7 @@ const (
 type StoreDocument_Step int32
 
 const (
-	// Before the bytes are written. Response.key is not zero if the document is there already, which ends the upload.
+	// Before the bytes are written. Response.key completes the object's name. It is zero if the document is there already.
 	StoreDocument_RESERVE StoreDocument_Step = 0
 	// Goes to the shard of the document's instance.
 	StoreDocument_ATTACH StoreDocument_Step = 1
