@@ -39,6 +39,7 @@ type company struct {
 	*listeners
 	t               *testing.T
 	tokensFile, log string
+	documentsDir    string
 	tokens          map[string]string
 	askers          map[string]func(*api.Request) *api.Response
 	// deployed has what all instances of a unit share.
@@ -97,6 +98,8 @@ func startCompany(t *testing.T, roles map[string]string) *company {
 	config := loopback(t)
 	config.Auth.Tokens = c.tokensFile
 	config.BackupDir = t.TempDir()
+	c.documentsDir = filepath.Join(dir, "documents")
+	config.Documents = c.documentsDir
 	api.Retention.Set(config.Settings, time.Hour)
 	config.Logger = slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: slog.LevelError}))
 	c.listeners = start(t, config)

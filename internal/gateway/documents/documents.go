@@ -113,7 +113,8 @@ func (s *Service) Put(ctx context.Context, u Upload) *api.Response {
 		return response
 	}
 	response := take(api.StoreDocument_RESERVE)
-	isThere := response.Key != 0
+	isThere := response.Key == 0
+	d.Object = api.ReservedObject(d.Object, response.Key)
 	if response.Code == api.Code_OK && !isThere && d.InstanceKey != 0 {
 		response = take(api.StoreDocument_ATTACH)
 	}

@@ -35,6 +35,9 @@ func FuzzBodies(f *testing.F) {
 	}))
 	f.Fuzz(func(t *testing.T, index uint8, id, body string) {
 		route := routes[int(index)%len(routes)]
+		if route.request.serve != nil {
+			return // It needs a store.
+		}
 		r := newRequest(route.method, strings.NewReplacer("{key}", "1", "{id}", "1", "{tenantId}", "acme").Replace(route.path), body)
 		r.Header.Set(RequestIDHeader, id)
 		passed = nil

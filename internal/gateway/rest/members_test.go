@@ -49,7 +49,7 @@ func withStrayMember(t *testing.T, typ reflect.Type) (texts []string) {
 func TestEveryRouteRefusesAnUnknownNameAtEveryDepth(t *testing.T) {
 	for _, route := range routes {
 		require.Contains(t, refusalOf(t, route.method, route.path+"?stray=1", ""), `"stray"`)
-		if body := route.request.body; body != nil && body != reflect.TypeFor[deploymentForm]() {
+		if body := route.request.body; body != nil && body != reflect.TypeFor[deploymentForm]() && route.request.serve == nil {
 			for _, text := range withStrayMember(t, body) {
 				require.Contains(t, refusalOf(t, route.method, route.path, text), "stray", "%s %s", route.path, text)
 			}

@@ -67,7 +67,9 @@ func TestScripts(t *testing.T) {
 		})
 	})
 	for _, route := range routes {
-		require.Contains(t, succeeded, route.method+" "+route.path)
+		if route.request.serve == nil { // Those of documents need a store, and are tested in package node.
+			require.Contains(t, succeeded, route.method+" "+route.path)
+		}
 	}
 }
 

@@ -96,7 +96,7 @@ var documentDescriptors = []described{
 	describe((*Request).GetStoreDocument, descriptor[*StoreDocument]{role: RoleWrite, key: (*StoreDocument).AttachedTo, noun: NounInstance,
 		rule: func(op *StoreDocument, r *Request, _ *Caller) Rule {
 			if op.Document == nil {
-				return Rule{}
+				return r.byKey(0)
 			}
 			return ruleOfDocument(usingDocuments&^MayRead, &op.Document.Id, r)
 		}}),

@@ -1,6 +1,9 @@
 package api
 
-import "context"
+import (
+	"context"
+	"fmt"
+)
 
 // usingDocuments are the actions whose work can involve a document's reference.
 const usingDocuments = Seeing | Starting | working | MayClerk | MayPublish
@@ -17,6 +20,9 @@ func (s *StoreDocument) AttachedTo() uint64 {
 	}
 	return s.Document.GetInstanceKey()
 }
+
+// ReservedObject returns the name that a shard has reserved for an upload, from what the node has proposed and the key of the answer.
+func ReservedObject(proposed string, key uint64) string { return fmt.Sprintf("%s-%d", proposed, key) }
 
 // NoSuchDocument is also the answer about a document that the caller may not reach.
 func NoSuchDocument(id string) *Response {

@@ -23,7 +23,8 @@ import (
 //
 // The steps:
 //
-//  1. RESERVE notes the object before it is written. A sweep discards it if nothing follows.
+//  1. RESERVE names the object before it is written. A sweep discards it if nothing follows. The name has a new serial
+//     each time, so a late copy of this step cannot bring back an object that has been discarded.
 //  2. ATTACH notes it in the annex of the document's instance, if there is one. The erasure of that sends a DocumentErasure.
 //  3. COMMIT makes the object the document's, or else discards it. A deletion, the expiry and an erasure discard it too.
 //  4. The leader's node removes the discarded objects from the store, and then has the shard forget them.
@@ -128,16 +129,14 @@ func isSame(a, b *api.Document) bool {
 }
 
 func (t *Table) reserve(cmd *record.Command, key rows.Key, d *api.Document) state.Result {
-	result, isAnswered := t.judge(cmd, key, d)
-	reservation := below(key, kindReservation, d.Object)
-	switch {
-	case isAnswered && result.Code == api.Code_OK:
-		result.Key = 1
-	case !isAnswered && t.Rows.Get(reservation) == nil:
-		t.Rows.Put(reservation, []byte{reserved})
-		t.Sweeps.At(t.Meta.Now+ReservationLife, state.SweepDocument, reservation)
+	if result, isAnswered := t.judge(cmd, key, d); isAnswered {
+		return result
 	}
-	return result
+	serial := t.NextSerial()
+	reservation := below(key, kindReservation, api.ReservedObject(d.Object, serial))
+	t.Rows.Put(reservation, []byte{reserved})
+	t.Sweeps.At(t.Meta.Now+ReservationLife, state.SweepDocument, reservation)
+	return state.Result{Key: serial}
 }
 
 func (t *Table) attach(key rows.Key, d *api.Document) state.Result {
@@ -200,6 +199,15 @@ func (t *Table) fileReceipt(cmd *record.Command, key rows.Key) {
 	receipt := below(key, kindReceipt, cmd.Request.RequestId)
 	t.Rows.Put(receipt, rows.NumberValue(cmd.Fingerprint))
 	t.Sweeps.At(t.Meta.Now+t.IdLife(), state.SweepDocumentReceipt, receipt)
+}
+
+// ErasureFor returns the envelope that passes on an erasure, or nil if a row of the instance's annex is about no document.
+func ErasureFor(instance uint64, annexRow rows.Key) *record.Envelope {
+	if annexRow[rows.KindOfAnnexAt] != rows.AnnexDocument {
+		return nil
+	}
+	upload := annexRow[rows.KindOfAnnexAt+1:]
+	return &record.Envelope{Slot: rows.LeadingSlot(upload), DocumentErasure: &record.DocumentErasure{Instance: instance, Upload: upload}}
 }
 
 // OnErasure deletes the document that an upload has made, or keeps it from making one.

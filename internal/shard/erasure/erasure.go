@@ -9,6 +9,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/documents"
 	"github.com/millrace-io/millrace/internal/shard/instances"
 	"github.com/millrace-io/millrace/internal/shard/outbox"
 	"github.com/millrace-io/millrace/internal/shard/rows"
@@ -128,8 +129,8 @@ func (e *Eraser) ClearAnnex(kind byte, argument []byte) (deleted int) {
 			if key[rows.KindOfAnnexAt] == rows.AnnexChild {
 				e.eraseChild(instance, keys.FromAge(key[rows.KindOfAnnexAt+1:]))
 			}
-			if upload := key[rows.KindOfAnnexAt+1:]; key[rows.KindOfAnnexAt] == rows.AnnexDocument && row != nil { // Documents outlive the retention.
-				e.Outbox.Follow(&record.Envelope{Slot: rows.LeadingSlot(upload), DocumentErasure: &record.DocumentErasure{Instance: instance, Upload: upload}})
+			if m := documents.ErasureFor(instance, key); m != nil && row != nil { // Documents outlive the retention.
+				e.Outbox.Follow(m)
 			}
 			for _, child := range e.Instances.DeleteAnnexRow(instance, key) {
 				e.eraseChild(instance, child)
