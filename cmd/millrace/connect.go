@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
 	"os"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/millrace-io/millrace/client"
 	"github.com/millrace-io/millrace/internal/connect"
 	"github.com/millrace-io/millrace/internal/connect/guard"
+	"github.com/millrace-io/millrace/internal/connect/outbound"
 	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/security/login"
@@ -117,6 +119,17 @@ func (f *connectFlags) run(ctx context.Context, as login.Login, addresses []stri
 		return err
 	}
 	defer f.Client.Close()
+	transport := &http.Transport{IdleConnTimeout: time.Minute}
+	defer transport.CloseIdleConnections()
+	f.Documents = outbound.Documents{Tenant: f.tenant, Transport: as.Transport(transport), Nodes: func(ctx context.Context) (roots []string, err error) {
+		cluster, err := f.Client.Cluster(ctx)
+		for _, node := range cluster.Nodes {
+			if node.State != "UNREACHABLE" {
+				roots = append(roots, as.URL(node.Address))
+			}
+		}
+		return roots, err
+	}}
 	f.Logger = slog.New(slog.NewTextHandler(log, nil))
 	f.Logger.Info("running connectors", "webhooks", fmt.Sprintf("http://%s/inbound/", f.Webhooks.Addr()), "status", fmt.Sprintf("http://%s/problems", f.Status.Addr()))
 	return connect.Run(ctx, f.Config)

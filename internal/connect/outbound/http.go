@@ -40,6 +40,7 @@ type web struct {
 	transport http.RoundTripper
 	tokens    tokens
 	maxBody   int64
+	documents Documents
 }
 
 func newWeb(hosts guard.Hosts, maxBody int64, base *connections) *web {

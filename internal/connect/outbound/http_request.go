@@ -30,7 +30,7 @@ type httpInputs struct {
 
 func (w *web) request(ctx context.Context, c *call, in *httpInputs) (*http.Request, error) {
 	if in.StoreResponse == "true" {
-		return nil, errors.New("storeResponse is not supported: turn it off, since Millrace stores no documents")
+		return nil, errors.New("storeResponse is not supported: turn it off, or store the reply from a worker")
 	}
 	target, err := targetOf(c, in)
 	if err != nil {
@@ -47,7 +47,7 @@ func (w *web) request(ctx context.Context, c *call, in *httpInputs) (*http.Reque
 	}
 	var body []byte
 	if method != http.MethodGet && method != http.MethodHead {
-		body, err = bodyOf(in, header)
+		body, err = bodyOf(in, header, &attachments{w.documents, ctx, w.maxBody})
 	}
 	if err != nil {
 		return nil, err
@@ -141,11 +141,7 @@ func addQuery(target *url.URL, parameters url.Values) {
 func valuesOf(context map[string]json.RawMessage) url.Values {
 	values := url.Values{}
 	for name, value := range context {
-		var items []json.RawMessage
-		if json.Unmarshal(value, &items) != nil {
-			items = append(items, value)
-		}
-		for _, item := range items {
+		for _, item := range itemsOf(value) {
 			if text := bytesOf(item); text != nil {
 				values.Add(name, string(text))
 			}
@@ -154,26 +150,46 @@ func valuesOf(context map[string]json.RawMessage) url.Values {
 	return values
 }
 
+// itemsOf takes any other value for a list of one.
+func itemsOf(value json.RawMessage) (items []json.RawMessage) {
+	if json.Unmarshal(value, &items) != nil {
+		return []json.RawMessage{value}
+	}
+	return items
+}
+
 // bodyOf encodes the body as the header says, and says JSON there if that says nothing.
-func bodyOf(in *httpInputs, header http.Header) ([]byte, error) {
+func bodyOf(in *httpInputs, header http.Header, files *attachments) ([]byte, error) {
 	body := bytesOf(in.Body)
 	if body == nil {
 		return nil, nil
 	}
+	if r := referenceIn(in.Body); r != nil {
+		header.Set("Content-Type", cmp.Or(header.Get("Content-Type"), r.contentType()))
+		return files.read(r)
+	}
 	header.Set("Content-Type", cmp.Or(header.Get("Content-Type"), "application/json"))
 	mediaType, _, _ := mime.ParseMediaType(header.Get("Content-Type"))
 	switch {
+	case in.Body[0] == '[':
 	case in.Body[0] != '{':
+		return body, nil
 	case mediaType == "application/x-www-form-urlencoded":
-		var fields map[string]json.RawMessage
-		err := json.Unmarshal(body, &fields)
-		return []byte(valuesOf(fields).Encode()), err
+		body, err := files.inlined(body)
+		return []byte(valuesOf(fieldsOf(body)).Encode()), err
+	case mediaType == "multipart/form-data":
+		return files.multipart(fieldsOf(body), header)
 	case strings.HasPrefix(mediaType, "multipart/"):
-		return nil, errors.New("a multipart body is not supported: send JSON, text or a form")
+		return nil, errors.New("the only multipart body is multipart/form-data")
 	case in.IgnoreNullValues == "true":
-		return withoutNulls(body), nil
+		body = withoutNulls(body)
 	}
-	return body, nil
+	return files.inlined(body)
+}
+
+func fieldsOf(object []byte) (fields map[string]json.RawMessage) {
+	_ = json.Unmarshal(object, &fields) // It is a part of a job's variables.
+	return fields
 }
 
 func withoutNulls(value []byte) []byte {

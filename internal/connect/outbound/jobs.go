@@ -42,7 +42,8 @@ type Config struct {
 	// Jobs is how many of each type run at once.
 	Jobs int
 	// MaxBody bounds the body of a request and of a reply.
-	MaxBody int64
+	MaxBody   int64
+	Documents Documents
 }
 
 // A call is one attempt at a job.
@@ -63,6 +64,7 @@ func Run(ctx context.Context, config Config) {
 	defer abandon()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(grace, abandon) })()
 	web := newWeb(config.Hosts, config.MaxBody, &connections{jobs: config.Jobs})
+	web.documents = config.Documents
 	defer web.close()
 	producers := &producers{hosts: config.Hosts, open: map[string]*producer{}}
 	defer producers.close()

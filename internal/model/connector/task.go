@@ -61,7 +61,7 @@ func (r *reader) httpInputs() map[string]Setting {
 	r.require("url", "method")
 	r.only("authentication.type", "choose None, API key, Basic, Bearer token or OAuth 2.0 with client credentials",
 		"noAuth", "apiKey", "basic", "bearer", "oauth-client-credentials-flow")
-	r.only("storeResponse", "turn it off, since Millrace stores no documents", "false")
+	r.only("storeResponse", "turn it off, or store the reply from a worker", "false")
 	return r.settings(members("authentication", "type", "username", "password", "token", "apiKeyLocation", "name", "value",
 		"oauthTokenEndpoint", "clientId", "clientSecret", "audience", "scopes", "clientAuthentication"), []string{
 		"url", "method", "headers.*", "queryParameters.*", "body.*", "storeResponse", "skipEncoding", "ignoreNullValues", "followRedirects",
