@@ -26,7 +26,7 @@ func TestTheConsoleInABrowser(t *testing.T) {
 		"walk.spec.ts": {Nodes: 3}, "faults.spec.ts": {Nodes: 3}, "moves.spec.ts": {Nodes: 4}, "roles.spec.ts": {Nodes: 3, Secure: true},
 		"operate.spec.ts": {Nodes: 3}, "mend.spec.ts": {Nodes: 1}, "backlog.spec.ts": {Nodes: 3}, "sign-in.spec.ts": withSignIn(t),
 		"forms.spec.ts": {Nodes: 1}, "resend.spec.ts": {Nodes: 1}, "slips.spec.ts": {Nodes: 1},
-		"migrate.spec.ts": {Nodes: 1}, "tasks.spec.ts": {Nodes: 1}, "dialogs.spec.ts": {Nodes: 1}, "truth.spec.ts": {Nodes: 1},
+		"migrate.spec.ts": {Nodes: 1}, "tasks.spec.ts": {Nodes: 1, Flags: []string{"--documents", t.TempDir()}}, "dialogs.spec.ts": {Nodes: 1}, "truth.spec.ts": {Nodes: 1},
 		"elections.spec.ts": {Nodes: 3}, "durations.spec.ts": {Nodes: 1}, "offers.spec.ts": {Nodes: 1}, "tenants.spec.ts": withSignIn(t),
 		"races.spec.ts": {Nodes: 1}, "explain.spec.ts": {Nodes: 1}, "addresses.spec.ts": withSignIn(t), "feel.spec.ts": {Nodes: 1},
 		"hold.spec.ts": {Nodes: 1},

@@ -68,15 +68,17 @@ func deployment(models ...string) request {
 	return deploymentOf(files...)
 }
 
-func deploymentOf(files ...file) request {
+func deploymentOf(files ...file) request { return upload("/v2/deployments", "resources", files...) }
+
+func upload(path, partName string, files ...file) request {
 	var body bytes.Buffer
 	form := multipart.NewWriter(&body)
 	for _, f := range files {
-		part, _ := form.CreateFormFile("resources", f.name)
+		part, _ := form.CreateFormFile(partName, f.name)
 		_, _ = part.Write(f.content)
 	}
 	_ = form.Close()
-	return request{"POST", "/v2/deployments", body.String(), form.FormDataContentType(), rand.Text()}
+	return request{"POST", path, body.String(), form.FormDataContentType(), rand.Text()}
 }
 
 // try makes one attempt. Without a reply the status is zero.

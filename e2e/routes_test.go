@@ -47,7 +47,7 @@ func watched(d endpoint, due func(pattern string, operation any) bool) endpoint 
 
 func TestEveryRouteWorks(t *testing.T) {
 	t.Parallel()
-	d := watched(found(t, 3, "--backup-dir", t.TempDir()).endpoint(2), func(string, any) bool { return true })
+	d := watched(found(t, 3, "--backup-dir", t.TempDir(), "--documents", t.TempDir()).endpoint(2), func(string, any) bool { return true })
 	definition := answer[rest.Deployment](d, deployment(orderModel)).Deployments[0].ProcessDefinition
 	require.EqualValues(t, 1, definition.ProcessDefinitionVersion, "an unchanged file got a new version")
 	o := order{ref: "o-1", hold: "PT1H"}
@@ -73,6 +73,7 @@ func TestEveryRouteWorks(t *testing.T) {
 	useFormRoutes(d)
 	useLookUpRoutes(d)
 	useAdHocRoutes(d)
+	useDocumentRoutes(d)
 	useHistoryRoutes(d)
 	useConditionalRoute(d)
 	useTenantRoutes(d)
@@ -106,6 +107,18 @@ func useEventRoutes(d endpoint, key rest.Key, o order) {
 	message := answer[rest.Published](d, o.payment(object{"price": 2})).MessageKey
 	await(d.t, "the message is delivered", func() bool { return read[object](d, "/api/v1/messages/%d", message)["state"] == "DELIVERED" })
 	require.Contains(d.t, d.must(get("/api/v1/messages/%d", message)).body, fmt.Sprint(key))
+}
+
+func useDocumentRoutes(d endpoint) {
+	scan := file{"scan.txt", []byte("due: 12")}
+	one := answer[rest.DocumentReference](d, upload("/v2/documents", "file", scan))
+	require.Len(d.t, answer[rest.UploadedDocuments](d, upload("/v2/documents/batch", "files", scan, scan)).CreatedDocuments, 2)
+	link, err := url.Parse(answer[rest.DocumentLink](d, post(nil, "/v2/documents/%s/links", one.DocumentID)).URL)
+	require.NoError(d.t, err)
+	require.Equal(d.t, "due: 12", d.must(get("%s", link.Path)).body)
+	require.Equal(d.t, "due: 12", d.must(get("/v2/documents/%s", one.DocumentID)).body)
+	d.must(write("DELETE", nil, "/v2/documents/%s", one.DocumentID))
+	require.Equal(d.t, http.StatusNotFound, d.send(get("%s", link.Path)).status)
 }
 
 func useNodeRoutes(d endpoint) {

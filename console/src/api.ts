@@ -3,6 +3,7 @@ import type { Definition, Found, Statistics } from "./replies";
 
 /** timeout is longer than a node takes to give up on a shard, so its own answer comes first. */
 const timeout = 20_000;
+const uploadTimeout = 300_000;
 
 /** A Problem is a call that failed. Its status is zero if no reply came. */
 export class Problem extends Error {
@@ -68,15 +69,17 @@ export const inAllTenants = {};
 /** spansTenants matches the list of the caller's tenants, and one batch operation, whose page names those that it changes. */
 const spansTenants = /^(api\/v1\/caller$|v2\/batch-operations\/\d)/;
 
+// Paths are relative, so that the console also works under a proxy's prefix. The
+// base leaves out any token in the page's address, which fetch would refuse.
+export const urlOf = (path: string) => new URL(path, location.origin + location.pathname);
+
 async function attempt(method: string, path: string, body?: object, requestId?: string): Promise<string> {
   const headers = new Headers(requestId ? { "Idempotency-Key": requestId } : {});
   // Even a caller of one tenant names it, because the credentials may gain another while the page is open.
   if (body !== inAllTenants && !spansTenants.test(path)) headers.set("Millrace-Tenant", addressedTenant());
   const isForm = body instanceof FormData;
   if (body && !isForm) headers.set("Content-Type", "application/json");
-  // Paths are relative, so that the console also works under a proxy's prefix. The
-  // base leaves out any token in the page's address, which fetch would refuse.
-  const url = new URL(path, location.origin + location.pathname);
+  const url = urlOf(path);
   // Each page of a search says which shards are missing and whether more follows, so it can take the pages as they come.
   if (/^v2\/.*\/search\b/.test(path)) url.searchParams.set("allowPartial", "true");
   let reply: Response, text: string;
@@ -85,7 +88,7 @@ async function attempt(method: string, path: string, body?: object, requestId?: 
       method,
       headers,
       body: isForm ? body : JSON.stringify(body),
-      signal: AbortSignal.timeout(timeout),
+      signal: AbortSignal.timeout(path === "v2/documents" ? uploadTimeout : timeout),
     });
     text = await reply.text();
   } catch {

@@ -2,7 +2,8 @@
 import { Checklist, Form, Taglist } from "@bpmn-io/form-js-viewer";
 import { parseJSON } from "./api";
 import { compute, exactVariables, IdleField } from "./computed";
-import { Draft, exactOptions, forFormJS, isSame, valueAt, type Path } from "./draft";
+import { endpoints, type Uploader } from "./documents";
+import { Draft, exactOptions, forFormJS, isSame, mapLeaves, valueAt, type Path } from "./draft";
 import { Evaluator, type Engine } from "./evaluator";
 import { Language } from "./language";
 import type { Variables } from "./replies";
@@ -50,7 +51,6 @@ const fieldElement = (target: EventTarget | null) => (target as Element | null)?
 
 /** A Filling is a deployed form on the screen. */
 export class Filling {
-  asksForFiles = false;
   private readonly form: Form;
   private given: Variables = {};
   private readonly evaluator: Evaluator;
@@ -75,11 +75,16 @@ export class Filling {
     private readonly container: HTMLElement,
     private readonly buttons: Record<string, () => void>,
     engine: Engine,
+    private readonly upload: Uploader,
   ) {
     this.evaluator = new Evaluator(engine, (...all) => exactVariables(this.form, this.draft, ...all));
     this.language = new Language(this.evaluator);
     // With its usual delay, form-js erases what has just been typed whenever it draws the form again. Its types lack the option.
-    const services = { expressionLanguage: ["value", this.language], templating: ["value", this.language.templating()] };
+    const services = {
+      expressionLanguage: ["value", this.language],
+      templating: ["value", this.language.templating()],
+      documentEndpointBuilder: ["value", endpoints],
+    };
     const options = { container, debounce: false, additionalModules: [services] };
     this.form = new Form(options);
     const kinds = this.form.get<{ register(type: string, field: object): void }>("formFields");
@@ -135,11 +140,6 @@ export class Filling {
     }
     this.container.addEventListener("click", (click) => this.pressButton(click));
     await this.form.importSchema(forFormJS(exactSchema), forFormJS(variables));
-    // A deployment refuses file pickers, but an earlier release may have stored one.
-    for (const field of this.fields()
-      .getAll()
-      .filter(({ type }) => type === "filepicker"))
-      field.readonly = this.asksForFiles = true;
     await this.follow();
   }
 
@@ -152,11 +152,10 @@ export class Filling {
     this.evaluator.forgetTime();
     await this.settle(["change", "presubmit"]);
     const { data, errors, files } = this.form.submit();
-    if (files.size > 0) throw new Error("Millrace stores no files: open the task again, and pick none");
     if (Object.keys(errors).length > 0) throw new Error("some fields are missing or not valid: correct those that are marked");
     const enabled = this.instances().filter((instance) => !this.fieldOf(instance).disabled);
     const selections = enabled.filter((instance) => this.isSelection(instance));
-    const result = this.draft.result(data, pathsOf(enabled), pathsOf(selections));
+    const result = await this.withDocuments(this.draft.result(data, pathsOf(enabled), pathsOf(selections)), files);
     return Object.fromEntries(Object.entries(result).filter(([name, value]) => !isSame(value, valueAt(this.given, [name]))));
   }
 
@@ -186,6 +185,16 @@ export class Filling {
     this.isDestroyed = true;
     clearTimeout(this.retry);
     this.form.destroy();
+  }
+
+  /** withDocuments uploads the files for which a picker's value stands, and puts the list of their references in its place. */
+  private async withDocuments(result: Variables, files: Map<string, File[]>) {
+    if (files.size === 0) return result;
+    const used = new Set<unknown>();
+    mapLeaves(result, (leaf) => used.add(leaf));
+    const references = new Map<unknown, unknown[]>();
+    for (const [key, picked] of files) if (used.has(key)) references.set(key, await Promise.all(picked.map(this.upload)));
+    return mapLeaves(result, (leaf) => references.get(leaf) ?? leaf) as Variables;
   }
 
   private noteEdit() {

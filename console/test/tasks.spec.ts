@@ -83,7 +83,7 @@ test("a deployment names what a form cannot do", async ({ page }) => {
   await button(page, "Deploy").click();
   const dialog = page.getByRole("dialog");
   for (const [field, text] of [
-    [picker, 'Refused: f.form:1: component "photo": a file picker is not supported'],
+    [{ type: "group", components: {} }, 'Refused: f.form:1: "components" must be a list of objects'],
     [{ type: "iframe", url: "https://example.com" }, "the console shows no frames"],
   ] as const) {
     await dialog
@@ -94,14 +94,20 @@ test("a deployment names what a form cannot do", async ({ page }) => {
   }
 });
 
-test("no file is thrown away by a form that an earlier release stored", async ({ page, programs }) => {
-  const { id, url, stored } = await begin(programs, [note]);
-  await page.route("**/form", (route) => route.fulfill({ json: { schema: formOf(id, [note, picker]) } }));
+test("a clerk attaches a file, and another task shows it", async ({ page, programs }) => {
+  const dot = "iVBORw0KGgoAAAANSUhEUgAAAAEAAAABCAYAAAAfFcSJAAAADUlEQVR42mNk+M9QDwADhgGAWjR9awAAAABJRU5ErkJggg==";
+  const { key, url, stored } = await begin(programs, [picker]);
   await page.goto(url);
-  await expect(button(page, "Browse")).toBeDisabled();
-  await expect(page.getByText("Millrace stores no files")).toBeVisible();
+  await page.getByLabel("Photo").setInputFiles({ name: "dent.png", mimeType: "image/png", buffer: Buffer.from(dot, "base64") });
   await complete(page);
-  expect(await stored()).toEqual({ note: "", photo: null });
+  const { photo } = await stored();
+  expect(photo).toMatchObject([{ metadata: { fileName: "dent.png", processInstanceKey: key } }]);
+
+  const next = await begin(programs, [{ type: "documentPreview", dataSource: "=photo" }, picker], [], { photo });
+  await page.goto(next.url);
+  await expect(page.getByAltText("dent.png")).toHaveJSProperty("naturalWidth", 1);
+  await complete(page);
+  expect(await next.stored()).toEqual({ photo });
 });
 
 test("a form stays while a listener is asked about a claim", async ({ page, programs }) => {

@@ -1,5 +1,6 @@
 import { useEffect, useRef, useState } from "preact/hooks";
 import { ask, get, parseJSON, type Problem, searchUpTo, unlessMissing, write } from "../api";
+import { uploaderFor } from "../documents";
 import { isSame, valueAt } from "../draft";
 import type { Answer, Engine } from "../evaluator";
 import type { Filling } from "../filling";
@@ -146,7 +147,8 @@ export function TaskForm({ task, me, schema, variables, onAccepted, onRenewed }:
     desks.delete(task.userTaskKey);
     setDesk(newDesk(desk.variables));
   }
-  if (schema && !failure) return <DeployedForm key={desk} {...{ schema, desk, keep, reset, ...completion }} fail={setFailure} />;
+  if (schema && !failure)
+    return <DeployedForm key={desk} {...{ task, schema, desk, keep, reset, ...completion }} fail={setFailure} />;
   return (
     <Form
       verb="Complete"
@@ -172,6 +174,7 @@ function whyNoForm({ formId, externalFormReference }: UserTask, failure?: Error)
 }
 
 interface DeployedFormProps extends Completion {
+  task: UserTask;
   schema: string;
   desk: Desk;
   keep: () => void;
@@ -179,7 +182,7 @@ interface DeployedFormProps extends Completion {
   fail: (error: Error) => void;
 }
 
-function DeployedForm({ schema, desk, check, complete, keep, reset, fail }: DeployedFormProps) {
+function DeployedForm({ task, schema, desk, check, complete, keep, reset, fail }: DeployedFormProps) {
   const container = useRef<HTMLDivElement>(null);
   const button = useRef<HTMLButtonElement>(null);
   const [filling, setFilling] = useState<Filling>();
@@ -191,7 +194,7 @@ function DeployedForm({ schema, desk, check, complete, keep, reset, fail }: Depl
     Object.assign(desk.buttons, { submit: () => button.current?.click(), reset });
     container.current!.append(desk.container);
     desk.filling ??= import("../filling").then(async ({ Filling }) => {
-      const made = new Filling(desk.container, desk.buttons, engine);
+      const made = new Filling(desk.container, desk.buttons, engine, uploaderFor(task));
       await made.show(schema, desk.variables);
       return made;
     });
@@ -221,9 +224,6 @@ function DeployedForm({ schema, desk, check, complete, keep, reset, fail }: Depl
       <link rel="stylesheet" href="console/filling.css" />
       {desk.replacesAnother && (
         <Notice tone="warn">The variables have changed since your last visit, so the form has begun anew.</Notice>
-      )}
-      {filling?.asksForFiles && (
-        <Notice tone="warn">Millrace stores no files, so none can be picked. Change the form to ask for a link.</Notice>
       )}
       <div
         class="filling"

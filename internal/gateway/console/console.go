@@ -19,8 +19,8 @@ var bundle embed.FS
 
 // policy is the Content-Security-Policy. It keeps the content of a model or a variable from running
 // as a script or being sent elsewhere, and other sites from framing the console. bpmn-js needs
-// inline styles, and a form may embed images.
-const policy = "default-src 'self'; img-src 'self' data:; style-src 'self' 'unsafe-inline'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+// inline styles, and a form may embed images, and previews of the documents that it has fetched.
+const policy = "default-src 'self'; img-src 'self' data: blob:; object-src blob:; frame-src blob:; style-src 'self' 'unsafe-inline'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
 // Mount calls handle for each of the console's files, with a pattern of http.ServeMux.
 func Mount(handle func(pattern string, serve http.HandlerFunc)) {

@@ -17,7 +17,7 @@ import (
 const maxFormFindings = 50
 
 // shownComponents are the types of component that the console can show.
-var shownComponents = strings.Fields(`button checkbox checklist datetime dynamiclist expression group html image number radio
+var shownComponents = strings.Fields(`button checkbox checklist datetime documentPreview dynamiclist expression filepicker group html image number radio
 	select separator spacer table taglist text textarea textfield`)
 
 // expressionMembers are those whose FEEL has a say in what a form stores.
@@ -121,10 +121,6 @@ func (f *formInspection) judge(line int, c map[string]string) {
 	kind := c["type"]
 	at := fmt.Sprintf("%s:%d: component %.80q: ", f.file, line, cmp.Or(c["key"], c["id"], c["label"], kind))
 	switch source := c["source"]; {
-	case kind == "filepicker":
-		f.refuse(at + "a file picker is not supported, because Millrace stores no documents: keep the file elsewhere, and ask for its link in a text field")
-	case kind == "documentPreview":
-		f.refuse(at + "a document preview is not supported, because Millrace stores no documents: show a link to the document in a text view")
 	case kind == "iframe":
 		f.warn(at + "the console shows no frames from other sites: show a link in a text view")
 	case !slices.Contains(shownComponents, kind):

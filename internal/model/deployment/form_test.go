@@ -14,10 +14,16 @@ func formWith(component string) []*api.Resource {
 	return []*api.Resource{{Name: "f.form", Content: []byte(text)}}
 }
 
-func TestAFormThatNeedsDocumentsIsRefused(t *testing.T) {
+func TestAFormMayUseDocuments(t *testing.T) {
+	for _, component := range []string{`{"key": "photo", "type": "filepicker"}`, `{"type": "documentPreview", "dataSource": "=photo"}`} {
+		found := inspectForm("f.form", []byte(`{"components": [`+component+`]}`))
+		require.Empty(t, found.problems)
+		require.Empty(t, found.warnings)
+	}
+}
+
+func TestAFormWithMalformedComponentsIsRefused(t *testing.T) {
 	for component, want := range map[string]string{
-		`{"key": "photo", "type": "filepicker"}`:    `f.form:3: component "photo": a file picker is not supported`,
-		`{"id": "P", "type": "documentPreview"}`:    `f.form:3: component "P": a document preview is not supported`,
 		`{"type": "group", "components": {"a": 1}}`: `f.form:3: "components" must be a list of objects`,
 		`"text"`: `f.form:3: "components" must be a list of objects`,
 	} {
