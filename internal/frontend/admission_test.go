@@ -98,7 +98,7 @@ func TestAWaitOutlastsTheTimeInWhichItsInstanceIsTooWideToRead(t *testing.T) {
 	f, l := stalledFrontend(t)
 	answer := api.Failure(api.Code_TOO_LARGE, "the answer fits no frame")
 	var result *api.Response
-	f.awaitEnd(context.Background(), awaitRequest().GetGetInstance().Await,
+	f.awaitEnd(context.Background(), awaitRequest().GetGetInstance().Await, hasEnded,
 		func(answered func(*api.Response)) { answered(answer) }, func(response *api.Response) { result = response })
 	l.Advance(time.Minute)
 	require.Nil(t, result)

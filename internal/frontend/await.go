@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -10,20 +11,30 @@ import (
 // maxAwaitPause is the longest pause before a wait that a shard had no room for is tried again.
 const maxAwaitPause = 3 * time.Second
 
-// getInstance reads an instance, and first waits for its end if asked to.
+// getInstance reads an instance or its journal, and first waits for its end or its next events if asked to.
 func (f *Frontend) getInstance(ctx context.Context, req *api.Request, done func(*api.Response)) {
-	op := req.GetGetInstance()
-	if op.Await == nil {
+	await := cmp.Or(req.GetGetInstance().GetAwait(), req.GetGetJournal().GetAwait())
+	if await == nil {
 		f.read(req, done)
 		return
 	}
-	f.awaitEnd(ctx, op.Await, func(answered func(*api.Response)) { f.read(req, answered) }, done)
+	isFinal := hasEnded
+	if req.GetGetJournal() != nil {
+		isFinal = hasNews
+	}
+	f.awaitEnd(ctx, await, isFinal, func(answered func(*api.Response)) { f.read(req, answered) }, done)
+}
+
+func hasEnded(response *api.Response) bool { return response.GetInstance().GetSummary().GetState().Ended() }
+
+func hasNews(response *api.Response) bool {
+	return response.Code == api.Code_INVALID_STATE || response.Code == api.Code_OK && !response.GetJournal().IsQuiet()
 }
 
 // awaitEnd repeats a read that carries await, because a leader holds one for a short time only. Those that fail come
 // ever more slowly, because the waits that no shard has room for would otherwise keep the control loop busy. An
 // instance that is too wide to be read is waited for all the same, since it has no waits left once it has ended.
-func (f *Frontend) awaitEnd(ctx context.Context, await *api.Await, read func(answered func(*api.Response)), done func(*api.Response)) {
+func (f *Frontend) awaitEnd(ctx context.Context, await *api.Await, isFinal func(*api.Response) bool, read func(answered func(*api.Response)), done func(*api.Response)) {
 	until := f.Runtime.Now() + time.Duration(await.Timeout)*time.Millisecond
 	pause := retryBusyAfter
 	var answered func(*api.Response)
@@ -33,7 +44,7 @@ func (f *Frontend) awaitEnd(ctx context.Context, await *api.Await, read func(ans
 	}
 	answered = func(response *api.Response) {
 		left := (until - f.Runtime.Now()).Truncate(time.Millisecond)
-		final := response.Code == api.Code_NOT_FOUND || response.GetInstance().GetSummary().GetState().Ended()
+		final := response.Code == api.Code_NOT_FOUND || isFinal(response)
 		switch {
 		case final || left <= 0 || ctx.Err() != nil:
 			done(response)

@@ -29,9 +29,13 @@ func (s *Shard) Read(req *api.Request, now int64) *api.Response {
 		}
 	case *api.Request_GetJournal:
 		if i := s.instances.Get(op.GetJournal.InstanceKey); i != nil {
+			if op.GetJournal.Await != nil && op.GetJournal.From > i.Version+1 {
+				return api.Failure(api.Code_INVALID_STATE, "the journal ends at version %d, so the next is not %d: "+
+					"if you have seen more, the cluster has been restored or has lost writes, so read it from its beginning", i.Version, op.GetJournal.From)
+			}
 			limit := min(cmp.Or(int(op.GetJournal.Limit), eventsPerPage), maxEventsPerPage)
 			events := s.instances.Events(i, max(1, op.GetJournal.From), limit)
-			res.Result = &api.Response_Journal{Journal: &api.Journal{Events: events, JournalVersion: i.Version}}
+			res.Result = &api.Response_Journal{Journal: &api.Journal{Events: events, JournalVersion: i.Version, Ended: i.State.Ended()}}
 		}
 	case *api.Request_GetUserTask:
 		if task := s.instances.UserTask(op.GetUserTask.UserTaskKey); task != nil {

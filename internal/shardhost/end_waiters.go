@@ -12,7 +12,7 @@ import (
 	"github.com/millrace-io/millrace/internal/shard"
 )
 
-// endWaiters holds the reads that wait for an instance to end. It checks each commit's list of changed
+// endWaiters holds the reads that wait for an instance to end, or for its journal to grow. It checks each commit's list of changed
 // instances, so an instance that nobody waits for costs nothing.
 type endWaiters struct {
 	*leaderState
@@ -30,17 +30,29 @@ type endWaiter struct {
 // await returns the answer if the instance has ended. Otherwise it returns nil, and replies later.
 func (e *endWaiters) await(req *api.Request, reply replica.Reply) *api.Response {
 	op := req.GetGetInstance()
-	one := endWaiter{req, reply, e.Runtime.Now() + min(readerWait, time.Duration(op.Await.Timeout)*time.Millisecond)}
-	switch {
-	case !e.shard.Active(op.InstanceKey):
+	if !e.shard.Active(op.InstanceKey) {
 		return e.shard.Read(req, e.env.Now())
-	case e.count < maxReaders:
-		e.waiting[op.InstanceKey] = append(e.waiting[op.InstanceKey], one)
-		e.count++
-	default:
-		reply(&wire.Reply{Status: wire.Reply_OVERLOADED, Reason: "too many callers wait for its instances to end"})
 	}
+	e.hold(op.InstanceKey, op.Await, req, reply)
 	return nil
+}
+
+// watch is await for a journal that has nothing new.
+func (e *endWaiters) watch(req *api.Request, reply replica.Reply) *api.Response {
+	if response := e.shard.Read(req, e.env.Now()); !response.GetJournal().IsQuiet() {
+		return response
+	}
+	e.hold(req.GetGetJournal().InstanceKey, req.GetGetJournal().Await, req, reply)
+	return nil
+}
+
+func (e *endWaiters) hold(key uint64, await *api.Await, req *api.Request, reply replica.Reply) {
+	if e.count >= maxReaders {
+		reply(&wire.Reply{Status: wire.Reply_OVERLOADED, Reason: "too many callers wait for its instances"})
+		return
+	}
+	e.waiting[key] = append(e.waiting[key], endWaiter{req, reply, e.Runtime.Now() + min(readerWait, time.Duration(await.Timeout)*time.Millisecond)})
+	e.count++
 }
 
 // answer goes through the queues again, because thousands may wait for one large instance.
@@ -52,8 +64,9 @@ func (e *endWaiters) committed() {
 	}
 	e.changes = e.shard.AppendChanges(e.changes[:0], e.shard.LastChange())
 	for _, c := range e.changes {
-		if e.waiting[c.Instance] != nil && !e.shard.Active(c.Instance) {
-			e.release(c.Instance, func(endWaiter) bool { return true }, e.answer)
+		if e.waiting[c.Instance] != nil {
+			hasEnded := !e.shard.Active(c.Instance)
+			e.release(c.Instance, func(one endWaiter) bool { return hasEnded || one.req.GetGetJournal() != nil }, e.answer)
 		}
 	}
 }

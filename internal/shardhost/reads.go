@@ -155,6 +155,8 @@ func (r *readScheduler) ask(req *api.Request, reply replica.Reply) {
 	default:
 		if req.GetGetInstance().GetAwait() != nil {
 			r.readObject(req, reply, func() *api.Response { return r.endWaiters.await(req, reply) })
+		} else if req.GetGetJournal().GetAwait() != nil {
+			r.readObject(req, reply, func() *api.Response { return r.endWaiters.watch(req, reply) })
 		} else {
 			r.readNow(req, reply)
 		}

@@ -174,6 +174,7 @@ func (s *Service) Open(ctx context.Context, d *api.Document) (io.ReadCloser, *ap
 	case again.GetDocument().Object != d.Object:
 		return nil, api.NoSuchDocument(d.Id)
 	}
-	return nil, api.Failure(api.Code_INVALID_STATE, "the store lacks object %s of this document: "+
-		"it was deleted after the backup that the cluster was restored from, or the nodes' --documents are not one place", d.Object)
+	s.Logger.Error("the store lacks a document's object", "object", d.Object)
+	return nil, api.Failure(api.Code_INVALID_STATE, "the store lacks the content of this document: "+
+		"it was deleted after the backup that the cluster was restored from, or the nodes' --documents are not one place")
 }

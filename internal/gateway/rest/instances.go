@@ -212,15 +212,18 @@ func instanceOf(resp *api.Response) Instance {
 }
 
 func getJournal(c *call) *api.Request {
-	return &api.Request{Op: &api.Request_GetJournal{GetJournal: &api.GetJournal{
-		InstanceKey: c.path("key"), From: c.query("from"), Limit: uint32(min(c.query("limit"), math.MaxUint32)),
-	}}}
+	op := &api.GetJournal{InstanceKey: c.path("key"), From: c.query("from"), Limit: uint32(min(c.query("limit"), math.MaxUint32))}
+	if wait := c.query("wait"); wait > 0 {
+		op.Await = &api.Await{Timeout: int64(wait)}
+	}
+	return &api.Request{Op: &api.Request_GetJournal{GetJournal: op}}
 }
 
 // A Journal is a page of an instance's history.
 type Journal struct {
 	Events         []Event `json:"events" doc:"A page may end early for its size, but is empty only past the journal's end."`
 	JournalVersion uint64  `json:"journalVersion" doc:"Of the journal's last event, on this page or not."`
+	Ended          bool    `json:"ended,omitempty" doc:"The instance has ended, so that is its last event."`
 }
 
 // An Event is an entry in a journal.
@@ -240,7 +243,7 @@ type Event struct {
 
 func journalOf(resp *api.Response) Journal {
 	j := resp.GetJournal()
-	return Journal{list(j.GetEvents(), eventOf), j.GetJournalVersion()}
+	return Journal{list(j.GetEvents(), eventOf), j.GetJournalVersion(), j.GetEnded()}
 }
 
 func eventOf(e *api.Event) Event {

@@ -76,6 +76,9 @@ func (route *route) servePromptly(backend api.Backend, w http.ResponseWriter, r 
 }
 
 func (route route) serve(c *call) {
+	if route.isWatched(c.r) {
+		route.request.serve = (*call).streamJournal
+	}
 	if route.request.serve != nil {
 		route.request.serve(c)
 		if c.problem != nil {

@@ -20,7 +20,7 @@ import (
 //
 //   - They must not keep a request's headers, whose map the next request uses.
 //   - A request's context ends with the client's leaving only after WatchClient, a method of the http.ResponseWriter.
-//   - They cannot flush, hijack, or send trailers or interim responses.
+//   - They cannot hijack, or send trailers or interim responses.
 //   - A handler that ever calls Later, another such method, may wait only within Aside; see hall.
 type HTTP struct {
 	rules   Rules

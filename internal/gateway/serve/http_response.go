@@ -45,6 +45,13 @@ func (w *response) WatchClient() {
 // RenewReadTimeout gives the client its time anew for the rest of a long body. It must not be called once that has ended.
 func (w *response) RenewReadTimeout() { w.conn.link.allowToRead(w.conn.rules.Timeout, false) }
 
+// FlushError sends what has been written, for http.ResponseController. It may wait, and so is for use within Aside.
+func (w *response) FlushError() error {
+	w.WriteHeader(http.StatusOK)
+	w.flush(nil, false)
+	return w.err
+}
+
 // IsSecure reports whether the connection has TLS.
 func (w *response) IsSecure() bool { return w.conn.rules.TLS != nil }
 

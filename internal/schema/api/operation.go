@@ -150,7 +150,10 @@ func (r *Request) Target() (key uint64, noun string) { return r.operation().targ
 // Rule returns how grants and tenants apply to a request of some caller.
 func (r *Request) Rule(caller *Caller) Rule { return r.operation().ruleFor(r, caller) }
 
-// Awaits reports whether a request waits for an instance's end.
+// IsQuiet reports whether a page has nothing yet, although the journal may grow. It is false for nil.
+func (j *Journal) IsQuiet() bool { return j != nil && len(j.Events) == 0 && !j.Ended }
+
+// Awaits reports whether a request waits for an instance's end, or for its next events.
 func (r *Request) Awaits() bool {
-	return r.GetStart().GetAwait() != nil || r.GetGetInstance().GetAwait() != nil
+	return r.GetStart().GetAwait() != nil || r.GetGetInstance().GetAwait() != nil || r.GetGetJournal().GetAwait() != nil
 }

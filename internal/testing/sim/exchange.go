@@ -49,7 +49,7 @@ func (p *process) submit(req *api.Request) *api.Response {
 	response, inTime := await(&p.scheduler, clientTimeout, func(give func(*api.Response)) {
 		p.onExit = append(p.onExit, func() { give(nil) })
 		p.listener.Post(func() {
-			p.backend.Submit(context.Background(), asOnTheStream(req), func(response *api.Response) {
+			p.backend.Submit(api.WithStore(context.Background()), asOnTheStream(req), func(response *api.Response) {
 				if answered {
 					p.failf("%s answered %v twice", p.node, req)
 				}
