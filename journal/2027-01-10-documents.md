@@ -81,7 +81,7 @@ Six existing tests were loosened for the new routes, and somebody else should ch
 1. The console's file picker and preview, and the `blob:` sources in its policy. They only pass the type check. Run `make test-console`; the new case is in `tasks.spec.ts`. It has no PDF, and none for a clerk's role.
 2. `useDocumentRoutes` in `e2e/routes_test.go`, and Schemathesis on the new routes, which should also be given `--documents`.
 3. The connector against real nodes, documents in `millrace dev`, a link over TLS, and the renewed timeout of a slow upload.
-4. Watching on real nodes. `internal/node` was last run before watching was written.
+4. Watching on real nodes. `internal/node` was last run before watching was written, and before an upload's request got the instance's key as its first field.
 5. The whole simulation, and the rest of `e2e`.
 
 ### Left to do

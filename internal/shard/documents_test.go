@@ -16,7 +16,7 @@ import (
 
 // upload takes one step. As on a node, the fingerprint is the same for all steps and objects.
 func (c *cluster) upload(requestID string, step api.StoreDocument_Step, d *api.Document) Result {
-	cmd := c.command(requestID, d.Id, &api.Request{Op: &api.Request_StoreDocument{StoreDocument: &api.StoreDocument{Document: d, Step: step}}})
+	cmd := c.command(requestID, d.Id, &api.Request{Op: api.UploadStep(d, step)})
 	cmd.Fingerprint = xxhash.Sum64String(d.ContentHash) | 1
 	result := c.submit(cmd)
 	if result.Key != 0 {

@@ -105,8 +105,7 @@ func (s *Service) Put(ctx context.Context, u Upload) *api.Response {
 		d.Id = fmt.Sprintf("%.16x", sha256.Sum256(fmt.Appendf(nil, "%q%q%d", d.Uploader, u.RequestID, u.Place)))
 	}
 	take := func(step api.StoreDocument_Step) *api.Response {
-		op := &api.StoreDocument{Document: proto.CloneOf(d), Step: step}
-		response := s.ask(ctx, &api.Request{Tenant: u.Tenant, RequestId: u.RequestID, Op: &api.Request_StoreDocument{StoreDocument: op}})
+		response := s.ask(ctx, &api.Request{Tenant: u.Tenant, RequestId: u.RequestID, Op: api.UploadStep(proto.CloneOf(d), step)})
 		if response.Code == api.Code_UNKNOWN && step != api.StoreDocument_COMMIT {
 			return api.RefuseForNow(api.Code_UNAVAILABLE, "a shard has not answered in time")
 		}

@@ -93,7 +93,7 @@ var readDescriptors = []described{
 
 // These are sent only by the node itself, for the routes of documents; see WithStore.
 var documentDescriptors = []described{
-	describe((*Request).GetStoreDocument, descriptor[*StoreDocument]{role: RoleWrite, key: (*StoreDocument).AttachedTo, noun: NounInstance,
+	describe((*Request).GetStoreDocument, descriptor[*StoreDocument]{role: RoleWrite, key: (*StoreDocument).GetInstanceKey, noun: NounInstance,
 		rule: func(op *StoreDocument, r *Request, _ *Caller) Rule {
 			if op.Document == nil {
 				return r.byKey(0)

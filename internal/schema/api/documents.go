@@ -13,12 +13,13 @@ func ruleOfDocument(actions Actions, id *string, r *Request) Rule {
 	return Rule{Actions: actions, Name: id, Scope: &r.Scope}
 }
 
-// AttachedTo returns the instance that the step goes to, or zero.
-func (s *StoreDocument) AttachedTo() uint64 {
-	if s.GetStep() != StoreDocument_ATTACH {
-		return 0
+// UploadStep returns the request for one step of a document's upload.
+func UploadStep(d *Document, step StoreDocument_Step) *Request_StoreDocument {
+	op := &StoreDocument{Document: d, Step: step}
+	if step == StoreDocument_ATTACH {
+		op.InstanceKey = d.InstanceKey
 	}
-	return s.Document.GetInstanceKey()
+	return &Request_StoreDocument{StoreDocument: op}
 }
 
 // ReservedObject returns the name that a shard has reserved for an upload, from what the node has proposed and the key of the answer.

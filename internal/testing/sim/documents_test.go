@@ -13,7 +13,7 @@ import (
 func (w *world) describeDocument(instance uint64) *api.Document {
 	d := &api.Document{Id: w.fresh("scan"), Object: w.fresh("object"), InstanceKey: instance}
 	for _, step := range []api.StoreDocument_Step{api.StoreDocument_RESERVE, api.StoreDocument_ATTACH, api.StoreDocument_COMMIT} {
-		op := &api.Request_StoreDocument{StoreDocument: &api.StoreDocument{Document: d, Step: step}}
+		op := api.UploadStep(d, step)
 		if key := w.sendUntilAnswered(&api.Request{RequestId: "upload", Op: op}, w.nodes...).Key; key != 0 {
 			d.Object = api.ReservedObject(d.Object, key)
 		}
