@@ -216,9 +216,11 @@ func (x *Document) GetTenant() string {
 
 // StoreDocument is one step of an upload; see package shard/documents.
 type StoreDocument struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Document      *Document              `protobuf:"bytes,1,opt,name=document,proto3" json:"document,omitempty"`
-	Step          StoreDocument_Step     `protobuf:"varint,2,opt,name=step,proto3,enum=millrace.v1.StoreDocument_Step" json:"step,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The document's instance for ATTACH, and otherwise zero.
+	InstanceKey   uint64             `protobuf:"varint,1,opt,name=instance_key,json=instanceKey,proto3" json:"instance_key,omitempty"`
+	Document      *Document          `protobuf:"bytes,2,opt,name=document,proto3" json:"document,omitempty"`
+	Step          StoreDocument_Step `protobuf:"varint,3,opt,name=step,proto3,enum=millrace.v1.StoreDocument_Step" json:"step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,6 +253,13 @@ func (x *StoreDocument) ProtoReflect() protoreflect.Message {
 // Deprecated: Use StoreDocument.ProtoReflect.Descriptor instead.
 func (*StoreDocument) Descriptor() ([]byte, []int) {
 	return file_millrace_v1_documents_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StoreDocument) GetInstanceKey() uint64 {
+	if x != nil {
+		return x.InstanceKey
+	}
+	return 0
 }
 
 func (x *StoreDocument) GetDocument() *Document {
@@ -527,10 +536,11 @@ const file_millrace_v1_documents_proto_rawDesc = "" +
 	"\x06object\x18\n" +
 	" \x01(\tR\x06object\x12\x1a\n" +
 	"\buploader\x18\v \x01(\tR\buploader\x12\x16\n" +
-	"\x06tenant\x18\f \x01(\tR\x06tenant\"\xa4\x01\n" +
-	"\rStoreDocument\x121\n" +
-	"\bdocument\x18\x01 \x01(\v2\x15.millrace.v1.DocumentR\bdocument\x123\n" +
-	"\x04step\x18\x02 \x01(\x0e2\x1f.millrace.v1.StoreDocument.StepR\x04step\"+\n" +
+	"\x06tenant\x18\f \x01(\tR\x06tenant\"\xc7\x01\n" +
+	"\rStoreDocument\x12!\n" +
+	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\x121\n" +
+	"\bdocument\x18\x02 \x01(\v2\x15.millrace.v1.DocumentR\bdocument\x123\n" +
+	"\x04step\x18\x03 \x01(\x0e2\x1f.millrace.v1.StoreDocument.StepR\x04step\"+\n" +
 	"\x04Step\x12\v\n" +
 	"\aRESERVE\x10\x00\x12\n" +
 	"\n" +
