@@ -81,19 +81,21 @@ Six existing tests were loosened for the new routes, and somebody else should ch
 1. The console's file picker and preview, and the `blob:` sources in its policy. They only pass the type check. Run `make test-console`; the new case is in `tasks.spec.ts`. It has no PDF, and none for a clerk's role.
 2. `useDocumentRoutes` in `e2e/routes_test.go`, and Schemathesis on the new routes, which should also be given `--documents`.
 3. The connector against real nodes, documents in `millrace dev`, a link over TLS, and the renewed timeout of a slow upload.
-4. Watching on real nodes. `internal/node` was last run before watching was written, and before an upload's request got the instance's key as its first field.
+4. Watching on real nodes. `internal/node` was last run before watching was written, before an upload's request got the instance's key as its first field, and before a folder's objects moved into `objects`.
 5. The whole simulation, and the rest of `e2e`.
 
 ### Left to do
 
 1. **Raise `record.RulesRevision` and run `make renew-fixed-log`.** The fixed log still replays to the same rows, but an earlier build does not know the new commands. The log should get an upload.
 2. **Measure the main job.** It has gained only a few comparisons and a pointer in each envelope, and, with `--documents`, one read of each shard every five seconds. The limit of 1% is not shown.
-3. **A node cannot tell that its store is not the others'.** With a private folder, or an empty mount point, it acknowledges uploads that get 409 elsewhere, and takes others' objects for removed. A marker in the store, with an id from the catalog, would refuse that. It could also keep a rehearsal of a restore from deleting the live cluster's bytes.
+3. **A node cannot tell that its store is not the others'.** With a private folder, or if it starts while the disk is not mounted, it acknowledges uploads that get 409 elsewhere, and takes others' objects for removed. A marker in the store, with an id from the catalog, would refuse that. It could also keep a rehearsal of a restore from deleting the live cluster's bytes.
 4. An accepted loss, or a backup between the steps of an upload, may take the instance's note of a document and leave the document. An erasure then misses it. Nothing repairs that yet.
-5. One caller can fill a node's room for uploads, of 100 files, so that others get 503. It needs a share for each tenant.
+5. One caller can fill a node's room for uploads, of 100 files, so that others get 503. It needs a share for each tenant. A deletion should also be let through on a nearly full disk, as an erasure is.
 6. Metrics and an alert for the store's failures and for waiting discards, a test with S3 in `make test-s3`, `--documents` in `deploy/`, methods in the Go client, and `storeResponse` in the connector.
 7. Documents and watchers in the generated stories, in `verify` and in `docs/guarantees.md`.
 8. **Watching by business id.** An id can pass to a later instance, so a stream that resumes must keep its key: look the id up once, and make the events' ids `KEY-VERSION`.
 9. **Business ids for instances that start from a message or from Kafka.** Not begun.
 10. 10,000 watchers on a node, and their delay after a commit, are not measured. Waits count in `millrace_request_seconds{operation="get_journal"}`, which no alert on latency uses, but the dashboard shows.
 11. After a restore, a journal that has grown past a watcher's version again is not noticed, and the watcher gets events of another history. The version needs the shard's generation beside it.
+
+Items 3, 4 and 11 follow from reading the code, and have not been shown by a run. Each can lose data or answer wrongly, so it needs a fix, or a known issue with its test, before a release.

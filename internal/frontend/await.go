@@ -25,7 +25,9 @@ func (f *Frontend) getInstance(ctx context.Context, req *api.Request, done func(
 	f.awaitEnd(ctx, await, isFinal, func(answered func(*api.Response)) { f.read(req, answered) }, done)
 }
 
-func hasEnded(response *api.Response) bool { return response.GetInstance().GetSummary().GetState().Ended() }
+func hasEnded(response *api.Response) bool {
+	return response.GetInstance().GetSummary().GetState().Ended()
+}
 
 func hasNews(response *api.Response) bool {
 	return response.Code == api.Code_INVALID_STATE || response.Code == api.Code_OK && !response.GetJournal().IsQuiet()

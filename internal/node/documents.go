@@ -29,8 +29,9 @@ func (c *Config) documents() (config documents.Config, err error) {
 	case strings.HasPrefix(c.Documents, s3.Scheme):
 		config.Store, err = s3.ObjectsAt(c.Documents)
 	case c.Documents != "":
-		config.Store = documents.InFolder(c.Documents)
-		err = folder.Make(vfs.Default, c.Documents)
+		dir := filepath.Join(c.Documents, "objects") // The folder itself may be a mount point, which stays when its disk goes.
+		config.Store = documents.InFolder(dir)
+		err = folder.Make(vfs.Default, dir)
 	}
 	if err != nil {
 		err = fmt.Errorf("--documents: %w", err)

@@ -72,7 +72,7 @@ func (c *company) link(who, id, body string) string {
 }
 
 func (c *company) objects() []string {
-	found, err := filepath.Glob(filepath.Join(c.documentsDir, "*", "*"))
+	found, err := filepath.Glob(filepath.Join(c.documentsDir, "objects", "*", "*"))
 	require.NoError(c.t, err)
 	return found
 }
