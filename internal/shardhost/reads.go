@@ -155,6 +155,8 @@ func (r *readScheduler) ask(req *api.Request, reply replica.Reply) {
 	default:
 		if req.GetGetInstance().GetAwait() != nil {
 			r.readObject(req, reply, func() *api.Response { return r.endWaiters.await(req, reply) })
+		} else if req.GetGetJournal().GetAwait() != nil {
+			r.readObject(req, reply, func() *api.Response { return r.endWaiters.watch(req, reply) })
 		} else {
 			r.readNow(req, reply)
 		}
@@ -185,7 +187,7 @@ func (r *readScheduler) readObject(req *api.Request, reply replica.Reply, answer
 		}
 		return sendAnswer(reply, answer()), true
 	}
-	if req.GetListInstances() != nil || req.GetListMessages() != nil || req.GetGetBatches() != nil {
+	if req.GetListInstances() != nil || req.GetListMessages() != nil || req.GetGetBatches() != nil || req.GetListDiscards() != nil {
 		r.large.Add(listingFlow, &fair.Task{Bytes: req.SizeVT(), Slice: slice, Drop: drop})
 		return
 	}

@@ -1,0 +1,40 @@
+package api
+
+import (
+	"context"
+	"fmt"
+)
+
+// usingDocuments are the actions whose work can involve a document's reference.
+const usingDocuments = Seeing | Starting | working | MayClerk | MayPublish
+
+// ruleOfDocument qualifies an id, for which no grant is needed. Package gateway/documents limits what a lesser role reaches.
+func ruleOfDocument(actions Actions, id *string, r *Request) Rule {
+	return Rule{Actions: actions, Name: id, Scope: &r.Scope}
+}
+
+// UploadStep returns the request for one step of a document's upload.
+func UploadStep(d *Document, step StoreDocument_Step) *Request_StoreDocument {
+	op := &StoreDocument{Document: d, Step: step}
+	if step == StoreDocument_ATTACH {
+		op.InstanceKey = d.InstanceKey
+	}
+	return &Request_StoreDocument{StoreDocument: op}
+}
+
+// ReservedObject returns the name that a shard has reserved for an upload, from what the node has proposed and the key of the answer.
+func ReservedObject(proposed string, key uint64) string { return fmt.Sprintf("%s-%d", proposed, key) }
+
+// NoSuchDocument is also the answer about a document that the caller may not reach.
+func NoSuchDocument(id string) *Response {
+	return Failure(Code_NOT_FOUND, "there is no document %q for this tenant, token and content hash: it never existed, or is no longer kept", Bare(id))
+}
+
+type storeKey struct{}
+
+// WithStore marks the context of requests that are made by the part of a node which has the store of documents.
+// They name objects, so a client that could send them could read or remove the bytes of others.
+func WithStore(ctx context.Context) context.Context { return context.WithValue(ctx, storeKey{}, true) }
+
+// HasStore reports whether WithStore has marked a context.
+func HasStore(ctx context.Context) bool { return ctx.Value(storeKey{}) != nil }
